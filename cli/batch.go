@@ -30,6 +30,9 @@ In JSON Lines, each line has id, method and args, and may have signers. In CSV, 
 signers and args are the same, and any other is one argument. Whole numbers, true and false are taken as such, and the rest
 as text. A column named NAME:text, NAME:int, NAME:bool or NAME:json says which it is.
 
+A CSV file is sent only if it has the count and the sum that you state with --rows and --sum, or confirm at a terminal.
+Take them from your own books. They catch a row of totals, a row that is there twice, and a file that was cut short.
+
 The whole file is checked first, and nothing is sent if a line is bad. Each id commits at most once, so after any failure
 run the same file again. Lines that were decided before are marked as repeats.
 
@@ -45,6 +48,8 @@ type batchFlags struct {
 	check, asJSON    bool
 	reusePrefix      bool
 	csvFile, subject string
+	rows             int
+	sums             []string
 }
 
 func (app App) batchCommand() *cobra.Command {
@@ -52,13 +57,15 @@ func (app App) batchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "batch FILE", Short: "Submit a file of calls, in JSON Lines or CSV, each at most once", Long: batchHelp,
 		Example: app.examples(
-			"batch payments.csv --method cash/bank.transfer --as inst02 --csv outcomes.csv",
+			"batch payments.csv --method cash/bank.transfer --as inst02 --rows 2 --sum amount=134950 --csv outcomes.csv",
 			"batch payroll.csv --method cash/bank.transfer --as inst02 --id-prefix payroll-2027-03",
 			"batch deals.jsonl --as inst02 --json > outcomes.jsonl"),
 		Args: cobra.ExactArgs(1),
 	}
 	flags := command.Flags()
 	flags.StringVar(&b.Method, "method", "", "the `ledger/contract.method` of lines that name none")
+	flags.IntVar(&b.rows, "rows", 0, "the `number` of calls that the file must have")
+	flags.StringArrayVar(&b.sums, "sum", nil, "what an argument must add up to, as `name=number`; may be repeated")
 	flags.StringVar(&b.IDPrefix, "id-prefix", "", "make ids for lines that have none, from this `name` and what they say")
 	flags.BoolVar(&b.reusePrefix, "reuse-prefix", false, "count lines that were sent under the prefix before as those payments")
 	flags.BoolVar(&b.check, "check", false, "print each line as it is read, with no connection, and send nothing")
@@ -74,16 +81,19 @@ func (app App) batchCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("check", "dry-run")
 	target := app.signerFlags(command, "the `members` who sign lines that name none, the submitter first")
 	run := target.run(func(ctx context.Context, s *session, args []string) error {
-		lines, err := b.read(s, args[0], command.InOrStdin())
+		file, err := b.read(s, args[0], command.InOrStdin())
+		if err == nil {
+			err = b.agree(ctx, command, file, args[0] != "-")
+		}
 		switch {
 		case err != nil:
 			return usageError("%w\nNothing was sent", err)
 		case b.check:
-			return printRows(s.out, true, lines, nil, nil)
+			return printRows(s.out, true, file.Lines, nil, nil)
 		}
 		b.sender.Client, b.sender.Terms.Patience = s.Client, cmp.Or(b.sender.Terms.Patience, client.OneAttempt)
 		b.sender.Silence = orNever(b.sender.Silence)
-		return b.run(ctx, s, lines)
+		return b.run(ctx, s, file.Lines)
 	})
 	command.RunE = func(command *cobra.Command, args []string) error {
 		if err := removeReport(b.csvFile); err != nil {
@@ -150,7 +160,7 @@ func removeReport(path string) error {
 	return errors.Join(os.Remove(path), durable.SyncDir(filepath.Dir(path)))
 }
 
-func (b *batchFlags) read(s *session, path string, stdin io.Reader) ([]*batch.Line, error) {
+func (b *batchFlags) read(s *session, path string, stdin io.Reader) (*batch.File, error) {
 	if b.sender.Parallel < 1 {
 		return nil, errors.New("--parallel must be at least 1")
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -28,6 +29,7 @@ func TestWaysIn(t *testing.T) {
 	testAnInterruptedRunEndsItsPrefix(u)
 	testReceiptsAreKept(u)
 	testADryRunProvesNoDeal(u)
+	testVerifyExitsByTheOutcome(u)
 	testABatchWhoseLedgerGoes(u)
 	testARunWhoseEndIsNotRecordedFails(u)
 }
@@ -53,7 +55,7 @@ func testKillingABatch(u user, dir string) {
 	const payments = 2000
 	before := u.balance("west", "bob")
 	file := write(u.T, filepath.Join(u.TempDir(), "f.csv"), "ledger;amount\r\n"+strings.Repeat("west;3\r\n", payments))
-	line := fmt.Sprintf("batch %s %s --id-prefix run --json", file, asAlice)
+	line := fmt.Sprintf("batch %s %s --id-prefix run --json --rows %d --sum amount=%d", file, asAlice, payments, 3*payments)
 	output, input := io.Pipe()
 	killed := startProcess(u.T, input, strings.Fields(line+" --parallel 20 -n "+dir)...)
 	seen := 0
@@ -103,31 +105,40 @@ func testABatchWithFailures(u user) {
 	batch := func(text, flags string) result {
 		return u.try("batch %s %s %s", write(u.T, file, text), asAlice, flags)
 	}
+	const one, withTotal = "--rows 1 --sum amount=1 ", "id,ledger,amount\na,west,1\nb,west,2\nc,west,3\n"
+	batch(withTotal, "").exits(2).says("--rows N", "--sum NAME=X", "Nothing was sent").omits("6")
+	batch(withTotal, "--rows 2 --sum amount=3").exits(2).says("Without line 4", "Nothing was sent")
+	batch(withTotal, "--rows 2 --sum amount=3 --check").exits(2).says("Without line 4")
+	batch(`{"id":"a"}`, "--rows 0").exits(2).says("--rows says 0")
 	batch("id,ledger,amount\na,west,1\nb,west,1.5", "").exits(2).says("line 3", "Nothing was sent")
-	batch("id,ledger,amuont\na,west,1", "").exits(2).says("line 2", "amuont", "Nothing was sent")
-	batch("id,ledger,amount,memo\na,west,1,\nb,west,1,\nc,west,1,\nd,west,,", "").exits(2).says("line 5", "missing")
-	batch("id,method\na,east/wallet.steal", "").exits(2).says("line 2", "no method")
+	batch("id,ledger,amuont\na,west,1", "--rows 1 --sum amuont=1").exits(2).says("line 2", "amuont", "Nothing was sent")
+	batch("id,ledger,amount,memo\na,west,1,\nb,west,1,\nc,west,1,\nd,west,,", "--rows 4 --sum amount=3").
+		exits(2).says("line 5", "missing")
+	batch("id,method\na,east/wallet.steal", "--rows 1").exits(2).says("line 2", "no method")
 	batch("id,method\na,north/wallet.pay", "").exits(2).says("line 2", "no ledger")
 	batch("id,signers\na,zed", "").exits(2).says("line 2", "no key")
 	batch("id,ledger,amount\na,west,1", "--csv "+file).exits(2).says("would replace")
-	batch("id,ledger,amount\na,west,1", "--contract-version 2").exits(2).says("line 2", "version 2", "Nothing was sent")
+	batch("id,ledger,amount\na,west,1", one+"--contract-version 2").exits(2).says("line 2", "version 2", "Nothing was sent")
 	u.try(`call east/wallet.pay {"ledger":"west","amount":1} --as alice --id=`).exits(2).says("--id", "empty")
 	u.try("propose contract east wallet --version 2 --source= --out %s.p", file).exits(2).says("--source", "empty")
 	batch("id,ledger,amount\na,west,1", "--check").exits(0).says(`"args":{"amount":1,"ledger":"west"}`)
 	batch("id,ledger,amount\na,west,1", "--dry-run").exits(0).says("2  a  rehearsed")
 	u.run("events east --as alice").says("dry run a of alice to east/wallet.pay: rejected").omits("call a of alice")
 
-	const mixed = "id,ledger,amount,memo\na,west,1,\n=b,west,2,=1+1\na,west,1,\nc,west,4,\n"
-	got := fmt.Sprint(batch(mixed, "--json --parallel 1").exits(3).says("line 3", "3 committed, 1 rejected").outcomes())
-	want := "[{2 a committed  false true} {3 =b rejected unwanted false false} " +
-		"{4 a committed  true true} {5 c committed  false true}]"
+	const mixed = `{"id":"a","args":{"ledger":"west","amount":1}}
+
+{"id":"=b","args":{"ledger":"west","amount":2,"memo":"=1+1"}}
+
+{"id":"c","args":{"ledger":"west","amount":4}}`
+	got := fmt.Sprint(batch(mixed, "--json --parallel 1").exits(3).says("line 3", "2 committed, 1 rejected").outcomes())
+	want := "[{1 a committed  false true} {3 =b rejected unwanted false false} {5 c committed  false true}]"
 	if got != want {
 		u.Errorf("got %s", got)
 	}
 	report := filepath.Join(u.TempDir(), "report.csv")
-	batch(strings.Replace(mixed, "c,west,4", "c,west,8", 1), "--csv "+report).exits(6).says("line 5")
+	batch(strings.Replace(mixed, ":4", ":8", 1), "--csv "+report).exits(6).says("line 5")
 	result{T: u.T, stdout: read(u.T, report)}.
-		says("2,a,committed,true,true,", "3,'=b,rejected,true,", "5,c,invalid,false,false,,id_reused")
+		says("1,a,committed,true,true,", "3,'=b,rejected,true,", "5,c,invalid,false,false,,id_reused")
 	user{T: u.T}.try("batch %s --csv %s --network %s.missing", file, report, file).exits(1)
 	if _, err := os.Stat(report); err == nil {
 		u.Error("the earlier report has outlived a run that found no network")
@@ -145,15 +156,22 @@ func testABatchWithFailures(u user) {
 
 func testAContractsCodeIsNotTakenForTheLedgers(u user) {
 	file := write(u.T, filepath.Join(u.TempDir(), "f.csv"), "ledger,amount,memo\nwest,5,reject:too_old\n")
-	u.try("batch %s %s --id-prefix stale", file, asAlice).exits(3).says("too_old")
-	u.try("batch %s %s --id-prefix stale", file, asAlice).exits(2).says("which has ended")
+	u.try("batch %s %s --id-prefix stale --rows 1 --sum amount=5", file, asAlice).exits(3).says("too_old")
+	u.try("batch %s %s --id-prefix stale --rows 1 --sum amount=5", file, asAlice).exits(2).says("which has ended")
 	u.try(`call east/wallet.pay {"ledger":"west","amount":5,"memo":"reject:too_old"} --as alice`).exits(3).omits("To find out")
 }
 
 func testAPrefixBelongsToOneRun(u user) {
 	before, file := u.balance("west", "bob"), filepath.Join(u.TempDir(), "f.csv")
 	batch := func(rows, flags string) result {
-		return u.try("batch %s %s --id-prefix %s", write(u.T, file, "ledger,amount\n"+rows), asAlice, flags)
+		sum := 0
+		for row := range strings.FieldsSeq(rows) {
+			amount, err := strconv.Atoi(strings.TrimPrefix(row, "west,"))
+			must(u.T, err)
+			sum += amount
+		}
+		figures := fmt.Sprintf("--rows %d --sum amount=%d", strings.Count(rows, "\n"), sum)
+		return u.try("batch %s %s %s --id-prefix %s", write(u.T, file, "ledger,amount\n"+rows), asAlice, figures, flags)
 	}
 	const march = "west,10\nwest,10\nwest,100\n"
 	batch(march, "pay --dry-run").exits(0)
@@ -173,28 +191,28 @@ func testAPrefixBelongsToOneRun(u user) {
 	}
 }
 
-// afterTheLastCall does something once a run's calls have all ended, while a pipe holds up the outcomes of its many repeats.
+// afterTheLastCall does something once a run's only call has ended, while a pipe holds up its outcome, which is too long for it.
 // It returns the run's command and its exit code.
 func afterTheLastCall(u user, prefix string, do func(*process)) (line string, code int) {
-	rows := "id,ledger,amount\n,west,1\n" + strings.Repeat(prefix+",west,1\n", 2000)
-	line = fmt.Sprintf("batch %s %s --id-prefix %s --json", write(u.T, filepath.Join(u.TempDir(), "f.csv"), rows), asAlice, prefix)
-	output, input := io.Pipe()
-	run := startProcess(u.T, input, strings.Fields(line+" --timeout 5s "+u.flags)...)
-	go func() {
-		<-run.ended
-		input.Close()
-	}()
-	lines := bufio.NewScanner(output)
-	for range 3 {
-		lines.Scan()
-	}
-	do(run)
-	_, err := io.Copy(io.Discard, output)
+	file := write(u.T, filepath.Join(u.TempDir(), "f.csv"), "letter\nx\n")
+	line = fmt.Sprintf("batch %s --method east/long.answer --as alice --rows 1 --id-prefix %s --json", file, prefix)
+	output, input, err := os.Pipe()
 	must(u.T, err)
+	defer output.Close()
+	run := startProcess(u.T, input, strings.Fields(line+" --timeout 5s "+u.flags)...)
+	input.Close()
+	_, err = output.Read(make([]byte, 1))
+	must(u.T, err)
+	do(run)
+	_, err = io.Copy(io.Discard, output)
+	must(u.T, err)
+	<-run.ended
 	return line, run.ProcessState.ExitCode()
 }
 
 func testAnInterruptedRunEndsItsPrefix(u user) {
+	const long = "def answer(ctx, letter):\n    return letter * 65500\nmethod(answer, takes = {'letter': str}, any_member = True)\n"
+	u.run("devnet deploy east %s", write(u.T, filepath.Join(u.TempDir(), "long.star"), long))
 	line, code := afterTheLastCall(u, "interrupted", func(run *process) { must(u.T, run.Process.Signal(syscall.SIGTERM)) })
 	if code != 0 {
 		u.Errorf("exit code %d", code)
@@ -214,7 +232,8 @@ func testABatchWhoseLedgerGoes(u user) {
 	const payments = 1000
 	before := u.balance("west", "bob")
 	file := write(u.T, filepath.Join(u.TempDir(), "f.csv"), "ledger,amount\n"+strings.Repeat("west,1\n", payments))
-	line := fmt.Sprintf("batch %s %s --id-prefix cut --json", file, asAlice)
+	flags := fmt.Sprintf("%s --id-prefix cut --rows %d --sum amount=%[2]d", asAlice, payments)
+	line := fmt.Sprintf("batch %s %s --json", file, flags)
 	output, input := io.Pipe()
 	cut := startProcess(u.T, input, strings.Fields(line+" --parallel 10 --timeout 5s "+u.flags)...)
 	go func() {
@@ -232,7 +251,7 @@ func testABatchWhoseLedgerGoes(u user) {
 		u.Fatalf("exit code %d, with %d outcomes", code, len(outcomes))
 	}
 	report := filepath.Join(u.TempDir(), "report.csv")
-	u.try("batch %s %s --id-prefix cut --timeout 1s --csv %s", file, asAlice, report).exits(5).says("nothing was sent")
+	u.try("batch %s %s --timeout 1s --csv %s", file, flags, report).exits(5).says("nothing was sent")
 	if got := strings.Count(read(u.T, report), "not_sent"); got != payments {
 		u.Errorf("a run that gave up in its check has reported %d lines", got)
 	}

@@ -42,8 +42,8 @@ func TestCoSigningThroughTheInbox(t *testing.T) {
 
 	declined := send("declined", "alice,bob")
 	bob.run("inbox decline declined --receipt %s", path("withdrawn")).says("withdrawn").omits("signed by")
-	u.run("verify %s", path("withdrawn")).says("bob has withdrawn", "nobody is known to have signed").omits("of alice, bob")
-	u.run("verify %s --json", path("withdrawn")).says(`"code":"withdrawn"`).omits(`"signers"`)
+	u.try("verify %s", path("withdrawn")).exits(3).says("bob has withdrawn", "nobody is known to have signed").omits("of alice, bob")
+	u.run("verify %s --json --any-outcome", path("withdrawn")).says(`"code":"withdrawn"`).omits(`"signers"`)
 	alice.run("inbox show declined").says("bob has withdrawn")
 	bob.try("inbox sign %s", declined.Fingerprint).exits(3).says("bob has withdrawn")
 	u.try("submit %s --as alice,bob", path("declined")).exits(3).says("bob has withdrawn")

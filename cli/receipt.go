@@ -58,12 +58,15 @@ func printEntry(out io.Writer, v view.Entry, asJSON bool) error {
 
 func (app App) verifyCommand() *cobra.Command {
 	var trustFile string
+	var anyOutcome bool
 	command := &cobra.Command{
 		Use:   "verify FILE [METHOD [ARGS]]",
 		Short: "Check receipts, and show what they prove",
 		Long: `Check receipts, and show what they prove. FILE has one receipt on each line.
 
-The exit code is 0 if every receipt is genuine, even one that proves a rejection. It is 8 if one shows that a call is split.
+The exit code is 0 only if every receipt is genuine, and every call in the file has committed. Otherwise it is that of the
+first call that has not: 3 for a rejection, 4 for a refusal, and 1 for a dry run. It is 8 if a call is split. An export of
+history has every kind of outcome, so check that with --any-outcome.
 
 ` + termsHelp + `
 
@@ -71,17 +74,24 @@ A checkpoint knows which validators have retired, and a network folder keeps one
 before they did only with its anchor. That is fetched from the ledger, unless the receipt has been renewed. No other
 receipt needs a connection. The genesis accepts any receipt as it is, on the word of the validators that signed it.`,
 		Example: app.examples(
-			"verify sale-17.json", "verify outcomes.jsonl --trust genesis.pb", "verify sale.receipt --draft sale.call",
+			"verify sale-17.json", "verify history.jsonl --any-outcome --trust genesis.pb",
+			"verify sale.receipt --draft sale.call",
 			"verify sale-17.json title/registry.sell @sale.json --id sale-17 --signers inst02,inst01"),
 		Args: cobra.RangeArgs(1, 3),
 	}
 	command.Flags().StringVar(&trustFile, "trust", "", "a genesis or checkpoint `file` to trust (default the network folder)")
 	asJSON, deal, target := jsonFlag(command), dealFlags(command), app.targetFlags(command)
+	command.Flags().BoolVar(&anyOutcome, "any-outcome", false, "accept genuine receipts of calls that have not committed")
+	command.MarkFlagsMutuallyExclusive("any-outcome", "draft", "id")
 	command.MarkFlagsMutuallyExclusive("trust", "network", "profile")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		var split error
+		var calls verdicts
 		show := func(entry view.Entry) error {
 			deal.consider(entry)
+			if deal.draft == nil && !anyOutcome {
+				calls.consider(entry)
+			}
 			if deal.mayConcern(entry) {
 				split = cmp.Or(split, entry.Split())
 			}
@@ -99,7 +109,7 @@ receipt needs a connection. The genesis accepts any receipt as it is, on the wor
 			if err != nil {
 				return err
 			}
-			return errors.Join(split, deal.verdict(command))
+			return errors.Join(cmp.Or(split, calls.firstFailure()), deal.verdict(command))
 		}
 		if trustFile == "" {
 			return target.run(func(ctx context.Context, s *session, _ []string) error { return verify(ctx, s.Client) })(command, args)

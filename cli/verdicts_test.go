@@ -37,6 +37,17 @@ func testADryRunProvesNoDeal(u user) {
 	u.run(`prepare east/wallet.pay {"ledger":"west","amount":1} --signers alice --dry-run --out %s`, draft)
 	u.run("submit %s --as alice --receipt %s", draft, proof)
 	u.try("verify %s --draft %s", proof, draft).exits(1).says("dry run")
+	u.try("verify %s", proof).exits(1).says("dry run")
+}
+
+func testVerifyExitsByTheOutcome(u user) {
+	file := filepath.Join(u.TempDir(), "receipts")
+	u.run("call %s --id judged --dry-run --receipt %s", oneUnit, file)
+	u.run("call %s --id judged --receipt %s", oneUnit, file)
+	u.run("verify %s", file).says("dry run judged", "call judged")
+	u.try(`call east/wallet.pay {"ledger":"west","amount":5,"memo":"reject:no"} --as alice --id no --receipt %s`, file).exits(3)
+	u.try("verify %s", file).exits(3).says("no commit of call no", "--any-outcome")
+	u.run("verify %s --any-outcome", file)
 }
 
 // testSilenceIsNoVerdict needs the ledger east to be down.

@@ -30,7 +30,10 @@ declare -A payee=([2000]=inst02:1 [200000]=inst04:3 [10]=inst06:5 [1000]=inst08:
 for size in "${!payer[@]}"; do
   { echo payer,payee,amount,currency; seq -f "${payer[$size]},${payee[$size]},%.0f,USD" "$size"; } >"$size.csv"
 done
-pay() { calltree batch "$1.csv" --method cash/bank.transfer --as "${payer[$1]%:*}" --id-prefix "$2" "${@:3}"; }
+pay() {
+  calltree batch "$1.csv" --method cash/bank.transfer --as "${payer[$1]%:*}" --id-prefix "$2" \
+    --rows "$1" --sum "amount=$(($1 * ($1 + 1) / 2))" "${@:3}"
+}
 as_payee() { calltree "${@:2}" --as "${payee[$1]%:*}"; }
 height() { calltree read cash/bank/balance/inst01:0/USD --json | sed -E 's/.*"height":([0-9]+).*/\1/'; }
 
@@ -56,7 +59,7 @@ row '`batch` of a file that has been paid, lines' 2000 200000 send_again
 row '`statement`, changes' 2000 200000 statement
 echo "| \`events\`, entries | 2000 | $small_events s | 200000 | $(median events 200000) s |"
 events 200000 --receipts >200000.receipts 2>/dev/null
-verify() { calltree verify "$1.receipts"; }
+verify() { calltree verify "$1.receipts" --any-outcome; }
 row '`verify`, receipts' 2000 200000 verify
 large_backup=$(median backup)
 echo "| \`validator backup\`, MB | $small_size | $small_backup s | $(du -m backup | cut -f1) | $large_backup s |"

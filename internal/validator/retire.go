@@ -130,7 +130,8 @@ func keep(ctx context.Context, config Config) error {
 		return err
 	}
 	if err := config.EraseKeys(); err != nil {
-		return fmt.Errorf("%w, but its keys could not be erased: %w", errRetired, err)
+		return fmt.Errorf("%w, but its keys could not be erased: %w; destroy them by hand, and start it again to lend its history",
+			errRetired, err)
 	}
 	if config.Keys.Node != nil && config.Relaunch != nil && ctx.Err() == nil { // Nothing else reaches every copy in memory.
 		config.Log.Warn("the erased keys stay in memory until this validator is restarted", "error", config.Relaunch())

@@ -6,8 +6,8 @@
 
 **Cause.** Such a row is a well-formed call.
 
-**Fix.** A row is refused if it has a label such as `Total` and no id, or is a sum and lacks what the others have, or is a sum that is unlikely to be chance.
-[The manual](../../docs/batch.md#the-file) has the rules.
+**Fix.** The sender [states the file's count and sum](../control-figures.md), and a file that differs is not sent. `TestNoTotalIsSentAndNoHonestFileRefused`
+and `tools/faults/batch-pays-total.sh` show it. What follows is the guessing that this replaced, which never ended. Its tests are gone with it.
 
 **A fix that was too narrow.** The first compared a row only with those above it, and took a label alone only in the last row. A model that tested the fixes
 had `Total` paid once the sheet was sorted, and any subtotal but the first (`batch-pays-total-in-the-middle`). Every row is now judged against the whole file.

@@ -96,12 +96,10 @@ func parseColumns(header []string) ([]column, error) {
 	return columns, nil
 }
 
-var errTotals = errors.New("this looks like a row of totals, by its label or as the sum of other rows, and would be paid too: " +
-	"delete it, or if it is a call, send it in a file of its own, or write the file as JSON Lines")
-
 var errNoName = errors.New("a column with no name; a cell that holds the separator needs quotes")
 
 func (f *file) readCSV(text []byte) {
+	f.isCSV = true
 	t := findHeader(text)
 	if len(t.header.cells) == 0 {
 		if len(bytes.TrimSpace(text)) > 0 {
@@ -115,15 +113,16 @@ func (f *file) readCSV(text []byte) {
 		return
 	}
 	for _, row := range t.above {
-		if err := t.checkTitle(row, columns); err != nil && !f.hopeless() {
+		if err := t.checkTitle(row); err != nil && !f.hopeless() {
 			f.fail(row.line, err)
+		} else if filled(row.cells) > 0 {
+			f.title = row.line
 		}
 	}
-	f.readRows(t, columns)
+	f.readRows(t, columns, text)
 }
 
-func (f *file) readRows(t top, columns []column) {
-	var summands []summand
+func (f *file) readRows(t top, columns []column, text []byte) {
 	for !f.hopeless() {
 		row := readRecord(t.rest)
 		if errors.Is(row.err, io.EOF) {
@@ -131,6 +130,10 @@ func (f *file) readRows(t top, columns []column) {
 		}
 		if row.err == nil && (filled(row.cells) == 0 || slices.Equal(row.cells, t.header.cells)) {
 			continue
+		}
+		// Exports leave out the empty cells at the end of a row. But a row that does not end may have been cut off.
+		if end := t.rest.InputOffset(); row.err == nil && text[end-1] == '\n' {
+			row.cells = append(row.cells, make([]string, max(0, len(columns)-len(row.cells)))...)
 		}
 		line := &Line{Number: row.line}
 		if err := cmp.Or(row.err, checkQuotes(row.cells, columns, t.rest.Comma), fill(line, columns, row.cells)); err != nil {
@@ -140,20 +143,14 @@ func (f *file) readRows(t top, columns []column) {
 			f.fail(row.line, err)
 			continue
 		}
-		summands = append(summands, summandOf(row, columns))
 		f.add(line)
-	}
-	for _, number := range findTotals(summands, len(columns)) {
-		if !f.hopeless() {
-			f.fail(number, errTotals)
-		}
 	}
 }
 
 // fill takes a line's parts from a row. An empty cell gives nothing.
 func fill(line *Line, columns []column, row []string) (err error) {
 	if len(row) < len(columns) {
-		return fmt.Errorf("the row has %d cells, and there are %d columns", len(row), len(columns))
+		return fmt.Errorf("the row has %d cells of %d, and the file ends in it, so it may have been cut short", len(row), len(columns))
 	}
 	for i, text := range row {
 		switch text = strings.TrimSpace(text); {

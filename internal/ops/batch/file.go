@@ -10,8 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -44,8 +42,6 @@ type Line struct {
 	Method  string         `json:"method"`
 	Signers []string       `json:"signers"`
 	Args    jsontext.Value `json:"args"`
-	// Repeats is the number of an earlier line that is the same call, or zero.
-	Repeats int `json:"repeats,omitzero"`
 
 	madeID bool
 }
@@ -66,8 +62,17 @@ type Defaults struct {
 	Check func(*Line) error
 }
 
+// File is a file of calls, all of which are well formed.
+type File struct {
+	Lines []*Line
+	name  string
+	isCSV bool
+	// title is the last line that was passed over as one, or zero.
+	title int
+}
+
 // Read reads and checks a whole file of JSON Lines or CSV. Its error names the first few bad lines.
-func Read(name string, source io.Reader, defaults Defaults) ([]*Line, error) {
+func Read(name string, source io.Reader, defaults Defaults) (*File, error) {
 	text, err := io.ReadAll(io.LimitReader(transform.NewReader(source, unicode.BOMOverride(transform.Nop)), FileBytes+1))
 	if err != nil {
 		return nil, err
@@ -78,7 +83,7 @@ func Read(name string, source io.Reader, defaults Defaults) ([]*Line, error) {
 	if !bytes.Contains(text, []byte("\n")) {
 		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
 	}
-	f := &file{Defaults: defaults, name: name, byID: map[idKey]*Line{}, alike: map[identity.Digest]int{}}
+	f := &file{Defaults: defaults, File: File{name: name}, byID: map[idKey]*Line{}, alike: map[identity.Digest]int{}}
 	switch start := bytes.TrimSpace(text); {
 	case !f.isText(text):
 	case bytes.HasPrefix(start, []byte("[")):
@@ -88,7 +93,7 @@ func Read(name string, source io.Reader, defaults Defaults) ([]*Line, error) {
 	default:
 		f.readCSV(text)
 	}
-	if len(f.faults) == 0 && len(f.lines) == 0 {
+	if len(f.faults) == 0 && len(f.Lines) == 0 {
 		return nil, fmt.Errorf("%s holds no calls", name)
 	}
 	if f.hopeless() {
@@ -97,14 +102,13 @@ func Read(name string, source io.Reader, defaults Defaults) ([]*Line, error) {
 	if len(f.faults) > 0 {
 		return nil, errors.Join(f.faults...)
 	}
-	return f.lines, nil
+	return &f.File, nil
 }
 
 // file is one that is being read.
 type file struct {
 	Defaults
-	name   string
-	lines  []*Line
+	File
 	faults []error
 	byID   map[idKey]*Line
 	// alike counts the lines without an id that have had each intent.
@@ -166,19 +170,13 @@ func (f *file) add(line *Line) {
 	}
 	// Each root remembers only its own ids, so two roots would both commit one.
 	key := idKey{submitter: line.Signers[0], id: line.ID}
-	switch first := f.byID[key]; {
-	case first == nil:
-		f.byID[key] = line
-	case first.Method == line.Method && slices.Equal(first.Signers, line.Signers) && bytes.Equal(first.Args, line.Args):
-		line.Repeats = first.Number
-	default:
-		f.fail(line.Number, fmt.Errorf("line %d has the id %s too, for a different call", first.Number, line.ID))
+	if first := f.byID[key]; first != nil {
+		f.fail(line.Number, fmt.Errorf("line %d has the id %s too: delete one line, or give each its own id", first.Number, line.ID))
+		return
 	}
-	f.lines = append(f.lines, line)
+	f.byID[key] = line
+	f.Lines = append(f.Lines, line)
 }
-
-// rounded is what a spreadsheet makes of a long number.
-var rounded = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
 
 func (f *file) complete(line *Line) (err error) {
 	if line.Method = cmp.Or(line.Method, f.Method); line.Method == "" {
@@ -195,15 +193,17 @@ func (f *file) complete(line *Line) (err error) {
 	}
 	call := &wire.Call{Method: line.Method, Args: line.Args, Signers: line.Signers, ExpiresMs: 1}
 	switch {
-	case rounded.MatchString(line.ID):
-		return fmt.Errorf("the id %s looks like a number that a spreadsheet has rounded: keep that column as text", line.ID)
 	case line.ID == "" && f.IDPrefix == "":
 		return errors.New("the call has no id, so it could be paid twice: give each line one, or use --id-prefix")
 	case line.ID == "":
 		line.ID, line.madeID = f.makeID(request.Intent(call)), true
+	case f.isCSV:
+		err = checkCellID(line.ID)
+	default:
+		err = checkID(line.ID)
 	}
 	call.Id = line.ID
-	if err := request.CheckCall(call); err != nil || f.Check == nil {
+	if err := cmp.Or(request.CheckCall(call), err); err != nil || f.Check == nil {
 		return err
 	}
 	return f.Check(line)

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"harbourline.example/calltree/internal/protocol/request"
 )
 
 const (
@@ -42,7 +40,8 @@ type top struct {
 }
 
 // findHeader finds the row that names the columns. That is the first row to name one of ownColumns under any separator, if
-// only narrower rows come before it. Otherwise it is the first row, split into the most columns.
+// only narrower rows come before it. Otherwise it is the first row with several cells, under the separator that gives
+// both it and the next row the most. If there is none, the file has one column.
 func findHeader(text []byte) (found top) {
 	for _, separator := range separators {
 		t, widest := top{rest: newCSV(text, separator)}, 0
@@ -54,28 +53,53 @@ func findHeader(text []byte) (found top) {
 			t.above, widest = append(t.above, t.header), max(widest, filled(t.header.cells))
 		}
 	}
+	widest := 0
 	for _, separator := range separators {
-		t := top{rest: newCSV(text, separator)}
-		for t.header = readRecord(t.rest); t.header.err == nil && filled(t.header.cells) == 0; {
-			t.header = readRecord(t.rest)
+		t := firstRow(text, separator, 2)
+		if width := min(filled(t.header.cells), t.nextWidth()); width > max(widest, 1) {
+			found, widest = firstRow(text, separator, 2), width
 		}
-		if found.rest == nil || len(t.header.cells) > len(found.header.cells) {
+	}
+	if widest > 0 {
+		return found
+	}
+	for _, separator := range separators {
+		if t := firstRow(text, separator, 1); found.rest == nil || len(t.header.cells) > len(found.header.cells) {
 			found = t
 		}
 	}
 	return found
 }
 
-// checkTitle refuses a row above the header, unless it cannot have been meant as a call. Sorting a file can put calls there.
-func (t top) checkTitle(row record, columns []column) error {
+// firstRow takes the first row that has some number of filled cells for the header.
+func firstRow(text []byte, separator rune, cells int) top {
+	t := top{rest: newCSV(text, separator)}
+	for t.header = readRecord(t.rest); t.header.err == nil && filled(t.header.cells) < cells; t.header = readRecord(t.rest) {
+		if filled(t.header.cells) > 0 {
+			t.above = append(t.above, t.header)
+		}
+		if len(t.above) == titleRows {
+			break
+		}
+	}
+	return t
+}
+
+// nextWidth reads on to the next row that holds something, and counts its cells.
+func (t top) nextWidth() int {
+	row := readRecord(t.rest)
+	for row.err == nil && filled(row.cells) == 0 {
+		row = readRecord(t.rest)
+	}
+	return len(row.cells)
+}
+
+// checkTitle refuses a row above the header that is more than a title. Sorting a file can put calls there.
+func (t top) checkTitle(row record) error {
 	if row.err != nil || filled(row.cells) == 0 {
 		return row.err
 	}
-	first := strings.TrimSpace(row.cells[0])
-	alone := filled(row.cells) == 1 && first != "" && !strings.Contains(first, "\n")
-	// A spreadsheet pads a title with empty cells, to the width of a call.
-	noCall := len(row.cells) < len(columns) || columns[0].own == "id" && !request.ValidID(first)
-	if alone && noCall {
+	if filled(row.cells) == 1 && !strings.Contains(strings.Join(row.cells, ""), "\n") {
 		return nil
 	}
 	return fmt.Errorf("this row is above the names of the columns, which are on line %d: move it below them if it is a call, "+

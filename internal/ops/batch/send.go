@@ -35,7 +35,7 @@ type Result struct {
 	Err     error
 	// Unapplied is why a commit is not known to have been applied everywhere.
 	Unapplied error
-	// Repeat is set if the call had been decided before this run began, or is that of an earlier line.
+	// Repeat is set if the call had been decided before this run began.
 	Repeat bool
 }
 
@@ -103,8 +103,6 @@ type run struct {
 	// doubted is how many more lines are looked up before they are sent.
 	doubted int
 	results map[int]*progress
-	// repeated has the numbers of the lines that later ones repeat, with their results once those have been reported.
-	repeated map[int]*Result
 }
 
 type progress struct {
@@ -117,10 +115,7 @@ type progress struct {
 func (s Sender) send(ctx context.Context, lines []*Line, report func(Result) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := &run{lines: lines, doubted: s.Parallel, results: map[int]*progress{}, repeated: map[int]*Result{}}
-	for _, line := range lines {
-		r.repeated[line.Repeats] = nil
-	}
+	r := &run{lines: lines, doubted: s.Parallel, results: map[int]*progress{}}
 	// A call says at most two things, so no callback ever waits.
 	arrivals := make(chan news, 2*len(lines))
 	var cut error
@@ -174,14 +169,12 @@ func (s Sender) fill(ctx context.Context, r *run, arrivals chan<- news) {
 		}
 		var places []int
 		for ; r.started < len(r.lines) && len(places) < together; r.started++ {
-			if line := r.lines[r.started]; line.Repeats == 0 {
-				r.results[r.started], places = &progress{Result: Result{Line: line}}, append(places, r.started)
-			}
+			r.results[r.started], places = &progress{Result: Result{Line: r.lines[r.started]}}, append(places, r.started)
 		}
 		r.open, r.underWay, r.doubted = r.open+len(places), r.underWay+len(places), r.doubted-len(places)
 		if asking {
 			s.lookUp(ctx, r.lines, places, arrivals)
-		} else if len(places) > 0 {
+		} else {
 			s.start(r.lines[places[0]], places[0], arrivals)
 		}
 	}
@@ -235,9 +228,6 @@ func (r *run) report(report func(Result) error, cut error) error {
 		switch line, p := r.lines[r.reported], r.results[r.reported]; {
 		case cut == nil && (r.reported == r.started || p != nil && !p.ended):
 			return nil
-		case line.Repeats != 0:
-			result = *r.repeated[line.Repeats]
-			result.Line, result.Repeat = line, true
 		case p == nil:
 			result = Result{Line: line, Err: unknown(CodeNotSent, cut)}
 		case p.ended:
@@ -248,9 +238,6 @@ func (r *run) report(report func(Result) error, cut error) error {
 			result = Result{Line: line, Err: unknown(client.CodePending, cut)}
 		}
 		delete(r.results, r.reported)
-		if _, wanted := r.repeated[result.Number]; wanted {
-			r.repeated[result.Number] = &result
-		}
 		if err := report(result); err != nil {
 			return err
 		}

@@ -78,6 +78,7 @@ func (open Vault) erase(path string) error {
 			return err
 		}
 	}
+	_ = os.Chmod(path, 0o600) // Keys are often read-only. If the mode cannot be changed, it may still allow writing.
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -87,10 +88,18 @@ func (open Vault) erase(path string) error {
 	}
 	const moreThanAnyKey = 4096
 	_, err = file.Write(make([]byte, moreThanAnyKey))
-	return errors.Join(err, file.Sync(), file.Close(), os.Remove(path), durable.SyncDir(filepath.Dir(path)))
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Remove(path); errors.Is(err, fs.ErrPermission) {
+		return nil // The folder is read-only, and the file holds nothing now.
+	} else if err != nil {
+		return err
+	}
+	return durable.SyncDir(filepath.Dir(path))
 }
 
-// erased reports whether a key's file is gone, or has been overwritten and is yet to be removed.
+// erased reports whether a key's file is gone, or has been overwritten.
 func erased(path string) bool {
 	contents, err := os.ReadFile(path)
 	return errors.Is(err, fs.ErrNotExist) || err == nil && !slices.ContainsFunc(contents, func(b byte) bool { return b != 0 })
