@@ -55,10 +55,11 @@ func Read(bytes int) Cost { return Cost(bytes) * Lookup >> 20 }
 // Share is the part of one core that a peer may use, as a divisor.
 type Share time.Duration
 
-// Two liars of a validator's own ledger can take half a core, and all the validators of another ledger one core.
+// A liar of a validator's own ledger can take a quarter of a core, and one of another ledger a seventh. The shares do not shrink
+// as a ledger grows, since its leader alone carries most of its traffic.
 const (
 	Seat    Share = 4
-	Foreign Share = limits.Seats
+	Foreign Share = 7
 )
 
 const (

@@ -61,8 +61,9 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 	block.unpack(in.Deliveries, consortium, ledger)
 
 	// Signatures of all kinds are verified as one batch.
-	items := make([]any, 0, 2*limits.Seats+len(in.Calls))
-	for _, reading := range in.Readings[:min(len(in.Readings), 2*limits.Seats)] {
+	readings := in.Readings[:min(len(in.Readings), mostReadings(in.Version))]
+	items := make([]any, 0, len(readings)+len(in.Calls))
+	for _, reading := range readings {
 		if reading.Signature != nil {
 			digest := request.DigestOfReading(in.Version, consortium, ledger, reading)
 			items = append(items, claimedReading{reading, identity.Claim{Digest: digest, Signature: reading.Signature}})
@@ -76,7 +77,9 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 	}
 	items = parseAll(items, consortium, in.Calls, parseCall, func(c *request.Call) bool { return c.Ledger == ledger })
 	items = parseAll(items, consortium, in.Queries, parseQuery, func(q *request.Query) bool { return q.Ledger == ledger })
-	items = parseAll(items, consortium, in.Decrees, parseDecree, func(d *request.Decree) bool { return d.Ledger == ledger })
+	items = parseAll(items, consortium, in.Decrees, parseDecree, func(d *request.Decree) bool {
+		return d.Ledger == ledger && d.FitsFormat(in.Version)
+	})
 	genuine, _ := identity.Sift(verifier.Signatures, items, claimsOf)
 	for _, item := range genuine {
 		block.add(item)
@@ -84,6 +87,14 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 	block.Forged = block.Forged || len(genuine) < len(in.Readings)+len(in.Calls)+len(in.Queries)+len(in.Decrees)
 	block.passed = !block.Forged
 	return block
+}
+
+// mostReadings is how many of a block's readings are looked at.
+func mostReadings(format uint32) int {
+	if rule.AnySize.In(format) {
+		return limits.MostSeats + 1 // One may be a newcomer's.
+	}
+	return 2 * limits.FixedSeats
 }
 
 // ownLasting copies the parts of a payload that may be kept for longer than their block, so that they do not keep all of it.

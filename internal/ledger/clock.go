@@ -12,8 +12,8 @@ import (
 
 // A ledger keeps two times and a horizon.
 //
-// Its own time is the third-highest of the seats' latest readings, so two liars can neither push it nor hold it. Deadlines
-// and expiry use it. It goes back only when five seats have seen it and report a time well behind it, which is what
+// Its own time is the highest of the seats' latest readings but f, so f liars can neither push it nor hold it. Deadlines
+// and expiry use it. It goes back only when a quorum has seen it and reports a time well behind it, which is what
 // happens when clocks that were wrong are put right.
 //
 // Active time follows it, but skips this ledger's stalls and the leaps of its clocks. Waits and suspicion use it.
@@ -33,28 +33,28 @@ const latestTime = math.MaxInt64 / 4 / 1000
 
 // readClocks reports whether an honest seat's reading is sure to be among those that it took.
 func (l *Ledger) readClocks(readings []*wire.Reading) (timed bool) {
-	c := l.clock
+	c, set := l.clock, l.charter.Validators
 	var seats uint
 	for _, reading := range readings {
-		seat := l.charter.Validators.Seat(reading.Signature.GetPublicKey())
+		seat := set.Seat(reading.Signature.GetPublicKey())
 		if seat >= 0 && c.Heights[seat] <= reading.Height && reading.Height < l.chain.Height {
 			c.Readings[seat], c.Heights[seat] = min(max(reading.TimeMs, 0), latestTime), reading.Height
 			seats |= 1 << seat
 		}
 	}
-	sorted := [limits.Seats]int64(c.Readings)
-	slices.Sort(sorted[:])
-	switch now := sorted[limits.Seats-1-limits.Faulty]; {
+	sorted := append(make([]int64, 0, limits.MostSeats), c.Readings...)
+	slices.Sort(sorted)
+	switch now := sorted[set.Quorum()-1]; {
 	case now > c.TimeMs:
 		c.ActiveMs += min(now-c.TimeMs, limits.StallMs)
 		l.setTime(now)
-	case l.seatsFarBehind() >= limits.Quorum:
+	case l.seatsFarBehind() >= set.Quorum():
 		l.setBack(now)
 	}
-	return bits.OnesCount(seats) > limits.Faulty
+	return bits.OnesCount(seats) > set.Faulty()
 }
 
-// setTime also forgets how far the highest readings were ahead. Their seats may be in no later block, and three clocks that
+// setTime also forgets how far the highest readings were ahead. Their seats may be in no later block, and f + 1 clocks that
 // were each wrong at another time must not add up to a leap.
 func (l *Ledger) setTime(now int64) {
 	c := l.clock

@@ -52,11 +52,15 @@ func (b *Block) Claims(view *View) []certify.Claim {
 	return claims
 }
 
-// keptHandoverBytes bounds what is kept of a peer's handovers. It is enough for every seat to change hands twice.
-const keptHandoverBytes = 48 << 10
+// keptHandoverBytes bounds what is kept of a peer's handovers. It is enough for every seat to change hands twice. Each handover
+// names every seat, so that takes the square of their number.
+func keptHandoverBytes(seats int) int {
+	const ofSeven = 48 << 10
+	return max(ofSeven, ofSeven*seats*seats/(7*7))
+}
 
 func (p *peer) keepHandover(handover *wire.Certificate) {
-	kept, room := append(slices.Clip(p.Handovers), handover), keptHandoverBytes
+	kept, room := append(slices.Clip(p.Handovers), handover), keptHandoverBytes(p.Validators.Seats())
 	first := len(kept)
 	for ; first > 0 && kept[first-1].SizeVT() <= room; first-- {
 		room -= kept[first-1].SizeVT()
@@ -77,7 +81,8 @@ func (l *Ledger) followHandovers(deliveries []*wire.Delivery) {
 				if followed[from] == limits.Handovers {
 					break
 				}
-				next, err := certify.Follow(l.config.Verifier, l.config.Consortium, from.Validators, []*wire.Certificate{handover})
+				next, err := certify.FollowIn(l.format(), l.config.Verifier, l.config.Consortium, from.Validators,
+					[]*wire.Certificate{handover})
 				if err != nil || next != from.Validators {
 					followed[from]++
 				}

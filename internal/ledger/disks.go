@@ -3,7 +3,6 @@ package ledger
 import (
 	"math/bits"
 
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 
@@ -25,5 +24,5 @@ func (l *Ledger) disksFull(readings []*wire.Reading) bool {
 			seats |= 1 << seat
 		}
 	}
-	return bits.OnesCount(seats) > limits.Faulty
+	return bits.OnesCount(seats) > l.charter.Validators.Faulty()
 }

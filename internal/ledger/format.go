@@ -3,7 +3,6 @@ package ledger
 import (
 	"math/bits"
 
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
@@ -59,5 +58,5 @@ func (b *Block) Vouched(validators *wire.ValidatorSet) bool {
 			seats |= 1 << seat
 		}
 	}
-	return bits.OnesCount(seats) > limits.Faulty
+	return bits.OnesCount(seats) > validators.Faulty()
 }

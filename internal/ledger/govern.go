@@ -22,7 +22,7 @@ func (l *Ledger) govern(decree *request.Decree) {
 			return
 		}
 	}
-	if decree.Approvals(l.charter.Validators) < limits.Quorum {
+	if !decree.Approved(l.charter.Validators) {
 		return
 	}
 	answer := &wire.Answer{Digest: decree.Digest[:]}

@@ -9,7 +9,6 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
@@ -26,7 +25,7 @@ import (
 // for its newcomer goes on waiting in the next.
 
 func (l *Ledger) approveRotation(rotation *wire.Rotation) *wire.Fault {
-	if rotation.Seat >= limits.Seats {
+	if rotation.Seat >= uint32(l.charter.Validators.Seats()) {
 		return l.fault(contract.Invalid, reason.NoSeat, rotation.Seat)
 	}
 	if waiting := l.charter.Rotation; waiting != nil && waiting.Seat != rotation.Seat && l.has(rule.RotationsChecked) {

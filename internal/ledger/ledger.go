@@ -149,10 +149,11 @@ func (c Config) firstMembers() []*wire.Member {
 // New returns a ledger at height 0. The store holds its first state.
 func New(config Config) (*Ledger, error) {
 	founded := identity.Hash("calltree ledger", config.Consortium, []byte(config.Ledger.GetValidators().GetLedger()))
+	seats := config.Ledger.Validators.Seats()
 	saved := &ledgerpb.Saved{
 		Version: oldestFormat,
 		Chain:   &ledgerpb.Chain{StateDigest: config.Ledger.StateHash, Seed: founded[:]},
-		Clock:   &ledgerpb.Clock{Readings: make([]int64, limits.Seats), Heights: make([]uint64, limits.Seats)},
+		Clock:   &ledgerpb.Clock{Readings: make([]int64, seats), Heights: make([]uint64, seats)},
 		Charter: &ledgerpb.Charter{
 			Validators: config.Ledger.Validators,
 			Members:    slices.Clone(config.firstMembers()),

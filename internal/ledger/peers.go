@@ -16,7 +16,8 @@ import (
 // registerPeer admits another ledger, brings its validators up to date, or lets it back after an expulsion.
 func (l *Ledger) registerPeer(validators *wire.ValidatorSet) *wire.Fault {
 	misaddressed := func(v *wire.Validator) bool { return certify.CheckAddresses(v) != nil }
-	if certify.CheckSet(l.config.Verifier, validators) != nil || slices.ContainsFunc(validators.Validators, misaddressed) {
+	if certify.CheckSetIn(l.format(), l.config.Verifier, validators) != nil ||
+		slices.ContainsFunc(validators.Validators, misaddressed) {
 		return l.fault(contract.Invalid, reason.BadValidators)
 	}
 	known := l.streams[validators.Ledger]

@@ -14,7 +14,7 @@ type View struct {
 	Height uint64
 	TimeMs int64
 	// ReadAt is the height of each seat's last clock reading. The ledger passes over a reading for a lower one.
-	ReadAt [limits.Seats]uint64
+	ReadAt [limits.MostSeats]uint64
 	// Enacted counts the governance transactions that have taken their numbers.
 	Enacted uint64
 	// Setbacks counts how often the time has been set back.
@@ -86,8 +86,9 @@ func (l *Ledger) View() *View {
 		TimeMs: l.clock.TimeMs, Setbacks: l.clock.Setbacks, HorizonMs: l.clock.Horizon,
 		Validators: c.Validators, Rotation: c.Rotation, Unsealed: c.Unsealed, Previous: c.Previous, Handovers: c.Handovers,
 		Members: l.members, Sources: l.activeSources(), Limits: c.Limits, Peers: make(map[string]*Peer, len(l.peers)),
-		Undecided: maps.Clone(l.bySubmitter), ReadAt: [limits.Seats]uint64(l.clock.Heights), Enacted: c.Enacted,
+		Undecided: maps.Clone(l.bySubmitter), Enacted: c.Enacted,
 	}
+	copy(view.ReadAt[:], l.clock.Heights)
 	peers := make([]Peer, len(l.peers))
 	for i, p := range l.peers {
 		view.Doubting = view.Doubting || !p.Expelled && p.Doubtful(l.clock.ActiveMs)

@@ -39,8 +39,8 @@ type Block struct {
 
 // Anticipation is the block after the last one that was delivered, before it is final. It is on this validator's disk.
 //
-// If five validators, liars included, anticipate one payload at a height, then no other can become final there. So a
-// validator may execute it and sign the result, and five such signatures are as good as five of a final block. If fewer
+// If a quorum, liars included, anticipates one payload at a height, then no other can become final there. So a
+// validator may execute it and sign the result, and a quorum of such signatures is as good as one of a final block. If fewer
 // anticipate it, another block may be delivered in its place.
 type Anticipation struct {
 	Payload []byte
@@ -83,16 +83,27 @@ type Pace interface {
 // FarTrip is the round trip from which validators count as distant. A delay then costs more than the messages that save it.
 const FarTrip = 8 * time.Millisecond
 
-// QuorumTrip returns the third-longest of the round trips to the other seats, which two liars cannot lengthen.
-func QuorumTrip(pace Pace, seats []NodeKey, self NodeKey) time.Duration {
-	var trips [limits.Seats]time.Duration
-	for seat, key := range seats {
-		if key != self {
+// QuorumTrip returns the longest but f of the round trips to a set's seats, which f liars cannot lengthen.
+func QuorumTrip(pace Pace, set *wire.ValidatorSet, self NodeKey) time.Duration {
+	var trips [limits.MostSeats]time.Duration
+	for seat, validator := range set.Validators {
+		if key := NodeKey(validator.NodeKey); key != self {
 			trips[seat] = pace.RoundTrip(key)
 		}
 	}
-	slices.Sort(trips[:])
-	return trips[limits.Quorum-1]
+	slices.Sort(trips[:set.Seats()])
+	return trips[set.Quorum()-1]
+}
+
+// Reseat moves what is known of each validator of one set to its seat in the next, and clears the rest.
+func Reseat[T any](bySeat []T, before, after *wire.ValidatorSet) {
+	known := slices.Clone(bySeat)
+	clear(bySeat)
+	for seat, validator := range after.Validators {
+		if former := before.Seat(validator.NodeKey); former >= 0 {
+			bySeat[seat] = known[former]
+		}
+	}
 }
 
 // Config starts an engine.

@@ -4,17 +4,16 @@ import (
 	"context"
 	"slices"
 	"time"
-
-	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 const (
 	// A ledger that has been silent for soundAfter is pinged, at another of its seats every soundEvery.
 	soundEvery = time.Second
 	soundAfter = 4 * time.Second
-	// unreachableAfter leaves time to ping every seat.
-	unreachableAfter = soundAfter + (limits.Seats+1)*soundEvery
 )
+
+// unreachableAfter leaves time to ping every seat.
+func unreachableAfter(seats int) time.Duration { return soundAfter + time.Duration(seats+1)*soundEvery }
 
 // watchReach finds the other ledgers of which no validator answers. The ledger itself notices that only when a tree needs one.
 func (n *node) watchReach(ctx context.Context) error {
@@ -32,14 +31,15 @@ func (n *node) watchReach(ctx context.Context) error {
 			continue
 		}
 		var silent []string
-		now, seat := time.Now(), (turn+max(r.driver.Seat(), 0))%limits.Seats
+		now, seat := time.Now(), turn+max(r.driver.Seat(), 0)
 		for name, peer := range r.driver.View().Peers {
 			if peer.Expelled || watchedSince[name].IsZero() {
 				watchedSince[name] = now
 				continue
 			}
-			heard := n.mesh.Sound(name, seat, now.Add(-soundAfter))
-			if min(now.Sub(heard), now.Sub(watchedSince[name])) > unreachableAfter {
+			seats := peer.Validators.Seats()
+			heard := n.mesh.Sound(name, seat%seats, now.Add(-soundAfter))
+			if min(now.Sub(heard), now.Sub(watchedSince[name])) > unreachableAfter(seats) {
 				silent = append(silent, name)
 			}
 		}

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/keeper"
@@ -163,8 +162,7 @@ func (r *replica) leavers() (left []*wire.Validator) {
 	before := r.validatorsOf(0)
 	for epoch := range uint64(len(r.driver.View().Handovers)) {
 		after := r.validatorsOf(epoch + 1)
-		seat := slices.IndexFunc(before.GetValidators(), func(v *wire.Validator) bool { return after.Seat(v.GetNodeKey()) < 0 })
-		left, before = append(left, before.GetValidators()[max(seat, 0)]), after
+		left, before = append(left, before.GetValidators()[max(before.Leaver(after), 0)]), after
 	}
 	return left
 }
@@ -196,10 +194,11 @@ func (r *replica) visitKeepers(ctx context.Context) error {
 		now := r.driver.View().Validators
 		seat := now.Seat(r.self[:])
 		for epoch := uint64(0); seat >= 0 && epoch < now.GetEpoch() && ctx.Err() == nil; epoch++ {
-			held, known := r.validatorsOf(epoch).GetValidators()[seat], r.validatorsOf(epoch+1)
-			if known.Seat(held.GetNodeKey()) < 0 && sharedSeats(known, now) <= limits.Faulty {
+			before, known := r.validatorsOf(epoch), r.validatorsOf(epoch+1)
+			left := before.Leaver(known)
+			if left >= 0 && now.Heir(left) == seat && sharedSeats(known, now) <= known.Faulty() {
 				ctx, cancel := context.WithTimeout(ctx, visitTimeout)
-				r.askKeeper(ctx, mesh.Key(held.GetNodeKey()), new(nodepb.Past))
+				r.askKeeper(ctx, mesh.Key(before.Validators[left].GetNodeKey()), new(nodepb.Past))
 				cancel()
 			}
 		}

@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 const seekEvery = 5 * time.Second
@@ -61,7 +59,7 @@ func (n *node) askThirdLedger(ctx context.Context, ledger string, thirds []strin
 	ctx, cancel := context.WithTimeout(ctx, 2*seekEvery)
 	defer cancel()
 	third := thirds[rand.IntN(len(thirds))]
-	if err := n.mesh.Seek(ctx, ledger, third, rand.IntN(limits.Seats)); err != nil {
+	if err := n.mesh.Seek(ctx, ledger, third, rand.IntN(max(n.mesh.Validators(third).Seats(), 1))); err != nil {
 		n.Log.Debug("cannot ask for a ledger's handovers", "of", ledger, "asked", third, "error", err)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/thread"
 	"harbourline.example/calltree/internal/validator/mesh"
@@ -106,7 +105,7 @@ func (r *replica) measureSpace() error {
 		reserve := min(wanted, usage.TotalBytes/10)
 		full, filling = full || usage.AvailBytes < reserve, filling || usage.AvailBytes < max(4*reserve, usage.TotalBytes/10)
 	}
-	othersFull := r.space.countFull(r.otherSeats()) > limits.Faulty
+	othersFull := r.space.countFull(r.otherSeats()) > r.driver.View().Validators.Faulty()
 	r.space.othersFull.Store(othersFull)
 	r.space.filling.Store(filling)
 	r.space.full.Store(full)

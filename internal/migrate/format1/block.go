@@ -27,7 +27,7 @@ func (l *Ledger) Execute(payload []byte) (*core.Result, error) {
 		block.Reset()
 	}
 	parse := parser{l.config.Consortium, l.name, l.config.Verifier}
-	block.Readings = parseAll(block.Readings[:min(len(block.Readings), 2*limits.Seats)], parse.reading)
+	block.Readings = parseAll(block.Readings[:min(len(block.Readings), 2*limits.FixedSeats)], parse.reading)
 	l.chain.Height++
 	seed := identity.Hash("calltree seed", l.chain.Seed, hash[:])
 	l.chain.Seed, l.random = seed[:], rand.NewChaCha8(identity.Hash("calltree random", seed[:]))
@@ -129,7 +129,7 @@ func (l *Ledger) readClocks(readings []*wire.Reading) {
 		}
 	}
 	sorted := slices.Sorted(slices.Values(c.Readings))
-	now := max(c.TimeMs, sorted[limits.Seats-1-limits.Faulty])
+	now := max(c.TimeMs, sorted[quorum-1])
 	c.ActiveMs += min(now-c.TimeMs, stallMs)
 	c.TimeMs = now
 	c.Logical = max(c.Logical, now+c.Lead)
@@ -167,7 +167,7 @@ func (l *Ledger) followHandovers(deliveries []*wire.Delivery) {
 			continue
 		}
 		if from := l.streams[first.Ledger]; from != nil {
-			from.Validators, _ = certify.Follow(l.config.Verifier, l.config.Consortium, from.Validators, delivery.Handovers)
+			from.Validators, _ = certify.FollowIn(1, l.config.Verifier, l.config.Consortium, from.Validators, delivery.Handovers)
 		}
 	}
 }

@@ -19,6 +19,9 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
+// quorum is of limits.FixedSeats.
+const quorum = 5
+
 func (l *Ledger) govern(decree *request.Decree) {
 	key := decreePrefix + strconv.FormatUint(decree.Number, 10)
 	past := l.store.Get(key)
@@ -54,7 +57,7 @@ func (l *Ledger) approved(decree *request.Decree) bool {
 			seats |= 1 << seat
 		}
 	}
-	return bits.OnesCount(seats) >= limits.Quorum
+	return bits.OnesCount(seats) >= quorum
 }
 
 func (l *Ledger) enact(proposal *wire.Proposal) error {
@@ -99,7 +102,7 @@ func (l *Ledger) setMembers(members []*wire.Member) {
 }
 
 func (l *Ledger) registerPeer(validators *wire.ValidatorSet) error {
-	if err := certify.CheckSet(l.config.Verifier, validators); err != nil {
+	if err := certify.CheckSetIn(1, l.config.Verifier, validators); err != nil {
 		return err
 	}
 	known := l.streams[validators.Ledger]
@@ -119,10 +122,10 @@ func (l *Ledger) registerPeer(validators *wire.ValidatorSet) error {
 }
 
 func (l *Ledger) approveRotation(rotation *wire.Rotation) error {
-	if rotation.Seat >= limits.Seats {
+	if rotation.Seat >= limits.FixedSeats {
 		return fmt.Errorf("there is no seat %d", rotation.Seat)
 	}
-	if err := certify.CheckSet(l.config.Verifier, l.rotated(rotation)); err != nil {
+	if err := certify.CheckSetIn(1, l.config.Verifier, l.rotated(rotation)); err != nil {
 		return err
 	}
 	l.charter.Rotation = rotation

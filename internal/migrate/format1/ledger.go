@@ -72,7 +72,7 @@ func New(config core.Config) (*Ledger, error) {
 	}
 	saved := &format1pb.Saved{
 		Chain: &format1pb.Chain{StateDigest: config.Ledger.StateHash, Seed: founded[:]},
-		Clock: &format1pb.Clock{Readings: make([]int64, limits.Seats), Heights: make([]uint64, limits.Seats)},
+		Clock: &format1pb.Clock{Readings: make([]int64, limits.FixedSeats), Heights: make([]uint64, limits.FixedSeats)},
 		Charter: &format1pb.Charter{
 			Validators: config.Ledger.Validators,
 			Members:    slices.Clone(members),

@@ -108,7 +108,7 @@ func (p parser) decree(raw []byte) *request.Decree {
 		d.Claims = append(d.Claims, identity.Claim{Digest: d.Digest, Signature: approval})
 	}
 	if d.Ledger != p.ledger || d.Change == nil || len(d.GetActivation().GetSource()) > maxSourceBytes ||
-		len(d.Claims) > limits.Seats || len(approvers) < len(d.Claims) || !p.signed(d.Claims...) {
+		len(d.Claims) > limits.FixedSeats || len(approvers) < len(d.Claims) || !p.signed(d.Claims...) {
 		return nil
 	}
 	return d

@@ -12,7 +12,6 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 
@@ -29,22 +28,25 @@ type chain struct {
 
 func newChain(consortium []byte, set *wire.ValidatorSet, height uint64, leader int) chain {
 	id := identity.Hash("calltree/comet/chain", consortium, []byte(set.Ledger), binary.BigEndian.AppendUint64(nil, set.Epoch))
-	return chain{id: hex.EncodeToString(id[:types.MaxChainIDLen/2]), height: height, set: set, leader: leader}
+	return chain{id: hex.EncodeToString(id[:types.MaxChainIDLen/2]), height: height, set: set, leader: leader % set.Seats()}
 }
 
 func (c chain) seat(key []byte) int { return c.set.Seat(key) }
 
+func (c chain) hasSeat(seat uint32) bool { return seat < uint32(c.set.Seats()) }
+
 func (c chain) key(seat int) ed25519.PubKey { return c.set.Validators[seat].NodeKey }
 
-func (c chain) proposer(round int32) int { return (c.leader + int(round%limits.Seats)) % limits.Seats }
+func (c chain) proposer(round int32) int { return (c.leader + int(round)) % c.set.Seats() }
 
-// validators returns the set in seat order, as it stands in a round.
+// validators returns the set in seat order, as it stands in a round. CometBFT asks for more than two thirds of it, which is
+// n - f for every n.
 func (c chain) validators(round int32) *types.ValidatorSet {
 	set := &types.ValidatorSet{}
-	for seat := range limits.Seats {
+	for seat := range c.set.Seats() {
 		validator := types.NewValidator(c.key(seat), 1)
 		// The highest priority proposes in the next round, and then drops to the lowest.
-		validator.ProposerPriority = int64((c.proposer(round) - seat + limits.Seats) % limits.Seats)
+		validator.ProposerPriority = int64((c.proposer(round) - seat + c.set.Seats()) % c.set.Seats())
 		set.Validators = append(set.Validators, validator)
 	}
 	set.Proposer = set.Validators[c.proposer(round)]
@@ -97,7 +99,7 @@ func (b block) id() types.BlockID {
 // proves reports whether a quorum precommitted a decision's block in one round.
 func (c chain) proves(decision *cometpb.Decision) bool {
 	votes := c.decodeVotes(decision.Votes)
-	if len(votes) == 0 || len(votes) > limits.Seats || votes[0].Type != precommit {
+	if len(votes) == 0 || len(votes) > c.set.Seats() || !c.hasSeat(decision.Author) || votes[0].Type != precommit {
 		return false
 	}
 	majority, ok := c.tally(votes).TwoThirdsMajority()

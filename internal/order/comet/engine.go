@@ -14,13 +14,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 )
 
@@ -36,10 +36,9 @@ const (
 	complaintLasts   = 2 * time.Second
 	followerLease    = 5 * time.Second // a follower hears of new blocks for this long after it last spoke
 
-	maxPeers      = 32
-	earlyHeights  = 8   // how far ahead proposals and votes are kept
-	votesPerStall = 128 // taken from each peer
-	heldPayloads  = 8   // by one instance
+	maxPeers     = limits.MostSeats + 25 // the others follow without a seat
+	earlyHeights = 8                     // how far ahead proposals and votes are kept
+	heldPayloads = 8                     // by one instance
 
 	// An answer to a fetch ends with the block that takes it past fetchBytes, each counting for at least leastBlockBytes.
 	fetchBytes      = 2 << 20
@@ -68,8 +67,8 @@ type engine struct {
 
 // New returns an engine. It opens its folder when it is run.
 func New(config order.Config) (order.Engine, error) {
-	if seats := len(config.Validators.GetValidators()); seats != limits.Seats {
-		return nil, fmt.Errorf("a ledger has %d validators, not %d", limits.Seats, seats)
+	if err := certify.CheckSize(config.Validators); err != nil {
+		return nil, err
 	}
 	config.Budget = cmp.Or(config.Budget, budget.New(time.Now))
 	e := &engine{

@@ -8,7 +8,6 @@ import (
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
-	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // fetch is the one request for decisions that a replica has open. The zero value is none.
@@ -32,7 +31,7 @@ func (r *replica) hasPruned(p *peer) bool { return p.status.GetBase() > r.chain.
 func (r *replica) isPrunedAway() bool {
 	const patience = 4 // stalls, for peers that claim to have the block
 	pruned := r.countPeers(func(p *peer) bool { return r.seated(p) && r.hasPruned(p) })
-	return pruned > limits.Faulty && (r.fetch.source == nil || r.stalls >= patience)
+	return pruned > r.chain.set.Faulty() && (r.fetch.source == nil || r.stalls >= patience)
 }
 
 // isWorthAsking passes over a peer that has been slow, until the replica has stalled for want of a better one.
@@ -165,9 +164,9 @@ func (r *replica) behind() uint64 {
 			heights = append(heights, p.height)
 		}
 	}
-	if len(heights) <= limits.Faulty {
+	if len(heights) <= r.chain.set.Faulty() {
 		return 0
 	}
 	slices.Sort(heights)
-	return heights[len(heights)-1-limits.Faulty] - 1 - r.chain.height
+	return heights[len(heights)-1-r.chain.set.Faulty()] - 1 - r.chain.height
 }

@@ -35,7 +35,7 @@ func decode(data []byte) (*cometpb.Message, error) {
 	if max(len(proposal.GetPayload()), len(decision.GetPayload())) > limits.PayloadBytes {
 		return nil, errors.New("the payload is too large")
 	}
-	if max(proposal.GetAuthor(), decision.GetAuthor(), message.GetStatus().GetLeader()) >= limits.Seats {
+	if max(proposal.GetAuthor(), decision.GetAuthor(), message.GetStatus().GetLeader()) >= limits.MostSeats {
 		return nil, errors.New("there is no such seat")
 	}
 	return message, nil
@@ -63,7 +63,7 @@ type inbox struct {
 }
 
 func newInbox(accounts *budget.Accounts) *inbox {
-	return &inbox{make(chan envelope, 2*limits.Seats*budget.HeldBytes/budget.LeastHeld), accounts}
+	return &inbox{make(chan envelope, (limits.MostSeats+1)*budget.HeldBytes/budget.LeastHeld), accounts}
 }
 
 // put reports whether there was room for the message.

@@ -17,7 +17,6 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"harbourline.example/calltree/internal/order/comet/cometpb"
-	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // instance is one run of CometBFT's state machine on one chain. The state machine has its own goroutine, from which it
@@ -143,14 +142,14 @@ func (in *instance) offer(proposal *cometpb.Proposal) {
 func (in *instance) addVotes(peer p2p.ID, votes []*types.Vote) {
 	for _, step := range steps(votes) {
 		from, first := peer, step[0]
-		if len(step) >= limits.Quorum {
+		if len(step) >= in.set.Quorum() {
 			// A peer may open only two future rounds, which must not stop it from proving that a quorum is in a third.
 			if first.Round > in.round.Load()+1 && in.tally(step).HasTwoThirdsAny() {
 				from = p2p.ID(fmt.Sprint("round ", first.Round))
 			}
 			// A liar's second vote is counted only towards a majority that a peer claims. A second claim is ignored.
 			if round := in.machine.GetRoundState(); round.Height == first.Height {
-				if majority, ok := claimedMajority(step); ok {
+				if majority, ok := in.claimedMajority(step); ok {
 					_ = round.Votes.SetPeerMaj23(first.Round, first.Type, peer, majority)
 				}
 			}

@@ -14,11 +14,7 @@ func (r *replica) slack() time.Duration {
 	if r.Pace == nil {
 		return 0
 	}
-	var peers []order.NodeKey
-	for _, validator := range r.chain.set.GetValidators() {
-		peers = append(peers, order.NodeKey(validator.GetNodeKey()))
-	}
-	return r.Pace.Gap() + order.QuorumTrip(r.Pace, peers, order.NodeKey(r.self))
+	return r.Pace.Gap() + order.QuorumTrip(r.Pace, r.chain.set, order.NodeKey(r.self))
 }
 
 // tuning gives one height its timeouts. A follower may begin a height two steps before its leader does.

@@ -6,7 +6,6 @@ import (
 
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
-	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // peer is what another validator, or a follower, says about itself. None of it is proved.
@@ -31,7 +30,7 @@ func (r *replica) heardFrom(e envelope) *peer {
 		if len(r.peers) == maxPeers {
 			return nil
 		}
-		p = &peer{key: e.from, allowance: votesPerStall}
+		p = &peer{key: e.from, allowance: r.chain.votesPerStall()}
 		r.peers[e.from] = p
 	}
 	p.heard = time.Now()
@@ -55,7 +54,7 @@ func (r *replica) countPeers(matches func(*peer) bool) (n int) {
 
 func (r *replica) refillAllowances() {
 	for _, p := range r.peers {
-		p.allowance = votesPerStall
+		p.allowance = r.chain.votesPerStall()
 	}
 }
 
@@ -118,8 +117,8 @@ func (r *replica) sendVotes(to *peer) {
 
 // learnLeader takes the word of more peers than can lie, when the log lacks the block that names the leader.
 func (r *replica) learnLeader() error {
-	for seat := 0; seat < limits.Seats && !r.leaderKnown; seat++ {
-		r.leaderKnown = limits.Faulty < r.countPeers(func(p *peer) bool {
+	for seat := 0; seat < r.chain.set.Seats() && !r.leaderKnown; seat++ {
+		r.leaderKnown = r.chain.set.Faulty() < r.countPeers(func(p *peer) bool {
 			return r.seated(p) && p.statusAt == r.chain.height && p.status.Leader != nil && int(*p.status.Leader) == seat
 		})
 		if r.leaderKnown {

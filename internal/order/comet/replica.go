@@ -23,7 +23,7 @@ type replica struct {
 	chain       chain // of the next height
 	leaderKnown bool
 	instance    *instance // nil while no block is wanted
-	proposals   [limits.Seats]*cometpb.Proposal
+	proposals   [limits.MostSeats]*cometpb.Proposal
 	early       []envelope // proposals and votes that the replica is not ready for
 	wokenLate   bool       // by something that this height's proposal cannot hold
 	deposedTill atomic.Pointer[time.Time]
@@ -105,8 +105,8 @@ var idle = new(instance)
 // replay delivers the blocks that the log holds beyond the application's height.
 func (r *replica) replay(ctx context.Context) error {
 	if last := r.log.decision(r.Height); last != nil {
-		r.chain.leader, r.leaderKnown = int(last.Author), true
-		r.proposer.Store(int32(last.Author))
+		r.chain.leader, r.leaderKnown = int(last.Author)%r.chain.set.Seats(), true
+		r.proposer.Store(int32(r.chain.leader))
 	} else if err := r.log.prune(r.Height + 1); err != nil {
 		return err
 	}
@@ -168,6 +168,7 @@ func (r *replica) deliver(decision *cometpb.Decision) error {
 	}
 	r.chain, r.leaderKnown = newChain(r.Consortium, set, decision.Height+1, leader), true
 	r.next.Store(r.chain.height)
+	r.proposer.Store(int32(r.chain.leader))
 	clear(r.proposals[:])
 	if r.startup.proved { // Until then it must go on asking, however well the others do without it.
 		r.stalls, r.stall = 0, nil
@@ -278,7 +279,7 @@ func (r *replica) receive(e envelope) error {
 		return nil
 	case e.GetStatus() != nil:
 		if e.GetStatus().GetQuestion() != 0 { // Its answer has all the votes of several rounds.
-			r.Budget.Charge(e.from, budget.Sent(votesPerStall*ballotBytes))
+			r.Budget.Charge(e.from, budget.Sent(r.chain.votesPerStall()*ballotBytes))
 		}
 		return r.receiveStatus(from, e.GetStatus())
 	case e.GetDecision() != nil:
@@ -318,7 +319,7 @@ func (r *replica) receiveConsensus(from *peer, message *cometpb.Message) error {
 	}
 	data := message.GetVotes()
 	if proposal := message.GetProposal(); proposal != nil {
-		if proposal.PolkaRound < 0 && int(proposal.Author) != seat {
+		if !r.chain.hasSeat(proposal.Author) || proposal.PolkaRound < 0 && int(proposal.Author) != seat {
 			return nil
 		}
 		r.proposals[seat], data = proposal, proposal.PolkaVotes

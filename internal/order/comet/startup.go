@@ -3,20 +3,18 @@ package comet
 import (
 	"math/rand/v2"
 	"time"
-
-	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // startup guards against votes that the disk has forgotten, since an old disk looks like any other.
 //
-// A validator that voted at height h had seen five precommits for h-1, from validators that had delivered h-2. Of any
-// four peers that answer it now, two are among those, and only one other validator may be faulty. So once it has
-// delivered as much as four peers report, it cannot have voted more than two heights past that tip, and it abstains
+// A validator that voted at height h had seen a quorum precommit h-1, having delivered h-2. Of any peers that
+// make a quorum with it now, f are among those, and only f - 1 other validators may be faulty. So once it has
+// delivered as much as they report, it cannot have voted more than two heights past that tip, and it abstains
 // through those. If the ledger cannot make them without it, it trusts its record after all: should the record be stale,
-// it is one of the two faults that the ledger tolerates.
+// it is one of the faults that the ledger tolerates.
 //
-// Those four must be of the set that decides both heights, so a handover among them calls for the proof again. And a
-// validator with no seat is not one of that set's faults, so it needs five.
+// Those peers must be of the set that decides both heights, so a handover among them calls for the proof again. And a
+// validator with no seat is not one of that set's faults, so it needs a whole quorum.
 type startup struct {
 	question uint64 // tells answers since the start from older messages
 	proved   bool
@@ -39,7 +37,7 @@ func (r *replica) progressStartup() error {
 		if r.hasSeat() {
 			reached++
 		}
-		if reached < limits.Quorum {
+		if reached < r.chain.set.Quorum() {
 			return nil
 		}
 		r.startup.proved, r.startup.through = true, r.chain.height+1
@@ -55,7 +53,7 @@ func (r *replica) progressStartup() error {
 	starters := 1 + r.countPeers(func(p *peer) bool {
 		return r.seated(p) && p.status.GetStarting() && p.height <= r.startup.through
 	})
-	if r.abstains() && starters > limits.Faulty {
+	if r.abstains() && starters > r.chain.set.Faulty() {
 		return r.resumeVoting()
 	}
 	if r.startup.timedAt == r.chain.height {

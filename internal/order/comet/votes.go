@@ -6,8 +6,6 @@ import (
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
-
-	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 const (
@@ -37,7 +35,7 @@ func appendVote(data []byte, vote *types.Vote) []byte {
 
 // appendSet goes seat by seat, because VoteSet.List takes no lock.
 func appendSet(data []byte, set *types.VoteSet) []byte {
-	for seat := range int32(limits.Seats) {
+	for seat := range int32(set.Size()) {
 		if vote := set.GetByIndex(seat); vote != nil {
 			data = appendVote(data, vote)
 		}
@@ -45,15 +43,18 @@ func appendSet(data []byte, set *types.VoteSet) []byte {
 	return data
 }
 
+// votesPerStall is how many are taken from each peer: both votes of every seat in nine rounds, and its own.
+func (c chain) votesPerStall() int { return 2*9*c.set.Seats() + 2 }
+
 // decodeVotes returns no votes if any is malformed or there are too many. It checks no signature.
 func (c chain) decodeVotes(data []byte) []*types.Vote {
-	if len(data) > votesPerStall*ballotBytes {
+	if len(data) > c.votesPerStall()*ballotBytes {
 		return nil
 	}
 	var votes []*types.Vote
 	for chunk := range slices.Chunk(data, ballotBytes) {
 		var b ballot
-		if _, err := binary.Decode(chunk, binary.BigEndian, &b); err != nil || b.Seat >= limits.Seats || b.Round < 0 {
+		if _, err := binary.Decode(chunk, binary.BigEndian, &b); err != nil || !c.hasSeat(uint32(b.Seat)) || b.Round < 0 {
 			return nil
 		}
 		vote := &types.Vote{
@@ -99,11 +100,11 @@ func steps(votes []*types.Vote) [][]*types.Vote {
 }
 
 // claimedMajority returns the block that a quorum of the votes name, whoever signed them.
-func claimedMajority(votes []*types.Vote) (types.BlockID, bool) {
+func (c chain) claimedMajority(votes []*types.Vote) (types.BlockID, bool) {
 	counts := map[string]int{}
 	for _, vote := range votes {
 		key := vote.BlockID.Key()
-		if counts[key]++; counts[key] == limits.Quorum {
+		if counts[key]++; counts[key] == c.set.Quorum() {
 			return vote.BlockID, true
 		}
 	}

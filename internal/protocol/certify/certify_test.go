@@ -172,7 +172,7 @@ func TestUnsoundSetIsRefusedEvenFromAQuorum(t *testing.T) {
 		t.Fatal(err)
 	}
 	for want, spoil := range map[string]func(*wire.ValidatorSet){
-		"has 6 validators":      func(s *wire.ValidatorSet) { s.Validators = s.Validators[1:] },
+		"has 3 validators":      func(s *wire.ValidatorSet) { s.Validators = s.Validators[4:] },
 		"certificate scheme":    func(s *wire.ValidatorSet) { s.Scheme = 9 },
 		"share a name or a key": func(s *wire.ValidatorSet) { s.Validators[1] = s.Validators[0] },
 		"not Ed25519":           func(s *wire.ValidatorSet) { s.Validators[0].NodeKey = nil },

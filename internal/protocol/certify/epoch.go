@@ -8,6 +8,7 @@ import (
 
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -52,7 +53,7 @@ func Open(c Checker, consortium []byte, set *wire.ValidatorSet, certificate *wir
 		return nil, fmt.Errorf("the header is from epoch %d of %s, not epoch %d", header.Epoch, set.Ledger, set.Epoch)
 	}
 	if !c.Certificates([]Claim{{Set: set, Certificate: certificate}})[0] {
-		return nil, fmt.Errorf("the header is not signed by %d validators of %s in epoch %d", limits.Quorum, set.Ledger, set.Epoch)
+		return nil, fmt.Errorf("the header is not signed by %d validators of %s in epoch %d", set.Quorum(), set.Ledger, set.Epoch)
 	}
 	return header, nil
 }
@@ -60,6 +61,13 @@ func Open(c Checker, consortium []byte, set *wire.ValidatorSet, certificate *wir
 // Follow returns the set that the handovers lead to from a trusted one, passing over those of earlier epochs. With an
 // error, it returns the last set that it reached. Each set is checked, so that no ledger can break those who follow it.
 func Follow(c Checker, consortium []byte, set *wire.ValidatorSet, handovers []*wire.Certificate) (*wire.ValidatorSet, error) {
+	return FollowIn(limits.Format, c, consortium, set, handovers)
+}
+
+// FollowIn is Follow for a ledger in some format, which goes no further than a set of a size that the format lacks.
+func FollowIn(
+	format uint32, c Checker, consortium []byte, set *wire.ValidatorSet, handovers []*wire.Certificate,
+) (*wire.ValidatorSet, error) {
 	for _, handover := range handovers {
 		header, err := ParseHeader(consortium, set.Ledger, handover.GetHeader())
 		if err != nil {
@@ -75,7 +83,7 @@ func Follow(c Checker, consortium []byte, set *wire.ValidatorSet, handovers []*w
 		if _, err := Open(c, consortium, set, handover); err != nil {
 			return set, fmt.Errorf("handover: %w", err)
 		}
-		if err := checkSet(c, next, set.Validators); err != nil {
+		if err := checkSet(format, c, next, set); err != nil {
 			return set, fmt.Errorf("handover: %w", err)
 		}
 		if err := checkNewcomers(header, set); err != nil {
@@ -89,7 +97,7 @@ func Follow(c Checker, consortium []byte, set *wire.ValidatorSet, handovers []*w
 // checkNewcomers spares the addresses that were seated under format 1, which had no rule for them.
 func checkNewcomers(handover *wire.Header, old *wire.ValidatorSet) error {
 	for seat, validator := range handover.Next.Validators {
-		if handover.Version > limits.FirstVersion && !proto.Equal(validator, old.Validators[seat]) {
+		if handover.Version > limits.FirstVersion && !stays(validator, seat, old, handover.Next) {
 			if err := CheckAddresses(validator); err != nil {
 				return err
 			}
@@ -98,24 +106,48 @@ func checkNewcomers(handover *wire.Header, old *wire.ValidatorSet) error {
 	return nil
 }
 
-// CheckSet refuses a set unless it names a ledger and a scheme, and seats seven sound and distinct validators.
-func CheckSet(c Checker, set *wire.ValidatorSet) error {
-	return checkSet(c, set, nil)
+// stays reports whether the validator in a seat of the next set had that seat in the old one. When the size changes, it may
+// have had another.
+func stays(validator *wire.Validator, seat int, old, next *wire.ValidatorSet) bool {
+	if old.Seats() != next.Seats() {
+		seat = old.Seat(validator.GetNodeKey())
+	}
+	return seat >= 0 && proto.Equal(validator, old.Validators[seat])
+}
+
+// CheckSet refuses a set unless it names a ledger and a scheme, and seats 4 to 31 sound and distinct validators.
+func CheckSet(c Checker, set *wire.ValidatorSet) error { return CheckSetIn(limits.Format, c, set) }
+
+// CheckSetIn is CheckSet for a ledger in some format.
+func CheckSetIn(format uint32, c Checker, set *wire.ValidatorSet) error {
+	return checkSet(format, c, set, nil)
+}
+
+// CheckSize refuses a set with too few or too many validators.
+func CheckSize(set *wire.ValidatorSet) error {
+	if seats := set.Seats(); seats < limits.FewestSeats || seats > limits.MostSeats {
+		return fmt.Errorf("ledger %s has %d validators, and needs %d to %d",
+			set.GetLedger(), seats, limits.FewestSeats, limits.MostSeats)
+	}
+	return nil
 }
 
 // checkSet spares the validators that are known to be sound their proofs of possession, which take a pairing each.
-func checkSet(c Checker, set *wire.ValidatorSet, sound []*wire.Validator) error {
+func checkSet(format uint32, c Checker, set, sound *wire.ValidatorSet) error {
 	if err := request.CheckName("ledger", set.GetLedger()); err != nil {
 		return err
 	}
 	if set.Scheme != wire.Scheme_SCHEME_BLS && set.Scheme != wire.Scheme_SCHEME_ED25519 {
 		return fmt.Errorf("ledger %s names no known certificate scheme", set.Ledger)
 	}
-	if len(set.Validators) != limits.Seats {
-		return fmt.Errorf("ledger %s has %d validators, and needs %d", set.Ledger, len(set.Validators), limits.Seats)
+	if !rule.AnySize.In(format) && set.Seats() != limits.FixedSeats {
+		return fmt.Errorf("ledger %s has %d validators, and needs %d in format %d", set.Ledger, set.Seats(), limits.FixedSeats, format)
+	}
+	if err := CheckSize(set); err != nil {
+		return err
 	}
 	for seat, validator := range set.Validators {
-		if seat >= len(sound) || !proto.Equal(validator, sound[seat]) {
+		if !stays(validator, seat, sound, set) {
 			if err := c.Validator(validator); err != nil {
 				return fmt.Errorf("ledger %s, seat %d: %w", set.Ledger, seat, err)
 			}

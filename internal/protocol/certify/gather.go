@@ -12,7 +12,7 @@ import (
 
 // Gathering collects the shares of one header until they make a certificate. It is not safe for concurrent use.
 //
-// Five shares are joined and checked as one. Only if that fails are the bad ones sought, and a seat caught that way
+// A quorum's shares are joined and checked as one. Only if that fails are the bad ones sought, and a seat caught that way
 // has its later shares checked alone first, and only when they are needed, so that a liar costs one check a block at most.
 type Gathering struct {
 	verifier *Verifier
@@ -20,7 +20,7 @@ type Gathering struct {
 	header   []byte
 	digest   identity.Digest
 
-	shares           [limits.Seats][]byte
+	shares           [limits.MostSeats][]byte
 	heard, good, bad uint32 // bitmaps of seats
 	certificate      *wire.Certificate
 }
@@ -33,12 +33,12 @@ func (v *Verifier) Gather(set *wire.ValidatorSet, header []byte) *Gathering {
 // Add takes the share that a seat sent, and keeps the slice. Only a seat's first share counts. It returns the verified
 // certificate once there is one, and until then nil.
 func (g *Gathering) Add(seat int, share []byte) *wire.Certificate {
-	if g.certificate != nil || seat < 0 || seat >= limits.Seats || g.heard&(1<<seat) != 0 {
+	if g.certificate != nil || seat < 0 || seat >= g.roster.seats || g.heard&(1<<seat) != 0 {
 		return g.certificate
 	}
 	g.shares[seat] = share
 	g.heard |= 1 << seat
-	for g.certificate == nil && bits.OnesCount32(g.heard&^g.bad) >= limits.Quorum {
+	for g.certificate == nil && bits.OnesCount32(g.heard&^g.bad) >= g.roster.quorum {
 		usable := g.heard &^ g.bad
 		if cheats := usable & g.roster.cheats.Load() &^ g.good; cheats != 0 {
 			g.checkAlone(cheats)

@@ -2,6 +2,7 @@ package certify
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"sync/atomic"
 
 	"harbourline.example/calltree/identity"
@@ -12,16 +13,17 @@ import (
 
 // roster is a validator set's signing keys, parsed once.
 type roster struct {
-	digest identity.Digest
-	scheme wire.Scheme
-	node   [limits.Seats][]byte
-	bls    [limits.Seats]*bls.Key // nil if invalid
+	digest        identity.Digest
+	scheme        wire.Scheme
+	seats, quorum int
+	node          [limits.MostSeats][]byte
+	bls           [limits.MostSeats]*bls.Key // nil if invalid
 	// cheats has a bit for each seat that has sent a bad share. It decides the order of checks, never a verdict.
 	cheats atomic.Uint32
 }
 
 func rosterDigest(set *wire.ValidatorSet) identity.Digest {
-	parts := append(make([][]byte, 0, 1+2*limits.Seats), binary.BigEndian.AppendUint32(nil, uint32(set.GetScheme())))
+	parts := append(make([][]byte, 0, 1+2*set.Seats()), binary.BigEndian.AppendUint32(nil, uint32(set.GetScheme())))
 	for _, validator := range set.GetValidators() {
 		parts = append(parts, validator.GetNodeKey(), validator.GetBlsKey())
 	}
@@ -31,10 +33,10 @@ func rosterDigest(set *wire.ValidatorSet) identity.Digest {
 // newRoster gives a set of the wrong size no scheme, so that it certifies nothing.
 func newRoster(digest identity.Digest, set *wire.ValidatorSet) *roster {
 	r := &roster{digest: digest}
-	if len(set.GetValidators()) != limits.Seats {
+	if CheckSize(set) != nil {
 		return r
 	}
-	r.scheme = set.Scheme
+	r.scheme, r.seats, r.quorum = set.Scheme, set.Seats(), set.Quorum()
 	for seat, validator := range set.Validators {
 		r.node[seat] = validator.GetNodeKey()
 		if r.scheme == wire.Scheme_SCHEME_BLS {
@@ -46,8 +48,8 @@ func newRoster(digest identity.Digest, set *wire.ValidatorSet) *roster {
 
 // Seats lists the seats in a certificate's bitmap of signers.
 func Seats(signers uint32) []int {
-	seats := make([]int, 0, limits.Seats)
-	for seat := range limits.Seats {
+	seats := make([]int, 0, bits.OnesCount32(signers))
+	for seat := range bits.Len32(signers) {
 		if signers&(1<<seat) != 0 {
 			seats = append(seats, seat)
 		}

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/certify/bls"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
@@ -72,7 +70,7 @@ func (v *Verifier) Certificates(claims []Claim) []bool {
 	owners := make([]int, 0, len(claims))
 	for i, claim := range claims {
 		c := claim.Certificate
-		if signers := c.GetSigners(); signers < 1<<limits.Seats && bits.OnesCount32(signers) >= limits.Quorum {
+		if signers := c.GetSigners(); claim.Set.IsQuorum(signers) {
 			attestations = append(attestations, attestation{v.roster(claim.Set), HeaderDigest(c.Header), signers, c.Signature})
 			owners = append(owners, i)
 		}

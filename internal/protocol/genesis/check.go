@@ -13,7 +13,6 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
@@ -82,9 +81,10 @@ func (o owners) checkLedger(ledger *wire.LedgerGenesis) error {
 		return err
 	}
 	who := fmt.Sprintf("ledger %q", set.Ledger)
+	if err := certify.CheckSize(set); err != nil {
+		return err
+	}
 	switch {
-	case len(set.Validators) != limits.Seats:
-		return fmt.Errorf("%s has %d validators, and needs %d", who, len(set.Validators), limits.Seats)
 	case set.Epoch != 0:
 		return fmt.Errorf("%s begins with epoch %d, not 0", who, set.Epoch)
 	case !slices.Contains(Engines, ledger.Engine):

@@ -24,7 +24,15 @@ const OrderVersion = 1
 // Readable reports whether this program reads a version of a message.
 func Readable(version uint32) bool { return FirstVersion <= version && version <= Version }
 
-// A ledger's validators.
+// How many validators a ledger has. Its wire.ValidatorSet says how many of them may be faulty, and how many are a quorum.
+const (
+	FewestSeats  = 4
+	MostSeats    = 31 // so that a set of seats is a bitmap of 32 bits
+	DefaultSeats = 7
+	FixedSeats   = 7 // of every ledger, in the formats before rule.AnySize
+)
+
+// These are on their way out. Ask the set.
 const (
 	Seats  = 7
 	Faulty = 2
@@ -115,7 +123,7 @@ const (
 	SweepMs           = 50     // timers are looked at no more often than this
 	StampSlackMs      = 1000   // a batch waits while its stamp is further ahead than this
 	ClockLeadMs       = 30_000 // a call is refused if its root's time is further ahead than this
-	SetBackMs         = 2000   // the time goes back if five clocks are further behind it than this
+	SetBackMs         = 2000   // the time goes back if a quorum of clocks are further behind it than this
 	AskEveryMs        = 5000   // a participant asks this often for a decision that is overdue
 	RetryAfterMs      = 500    // advice to a client whose call was refused as unavailable or overloaded
 	StallMs           = 500    // a longer gap between two blocks is this ledger's own stall

@@ -7,6 +7,7 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -31,8 +32,9 @@ func ParseDecree(consortium, raw []byte) (*Decree, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(signed.Approvals) == 0 || len(signed.Approvals) > limits.Seats {
-		return nil, fmt.Errorf("the decree has %d approvals, and needs %d to %d", len(signed.Approvals), limits.Quorum, limits.Seats)
+	if len(signed.Approvals) == 0 || len(signed.Approvals) > limits.MostSeats {
+		return nil, fmt.Errorf("the decree has %d approvals, and needs those of a quorum, of %d at most",
+			len(signed.Approvals), limits.MostSeats)
 	}
 	decree := &Decree{Proposal: proposal, Digest: ProposalDigest(signed.Proposal), Raw: raw}
 	approved := map[string]bool{}
@@ -57,6 +59,16 @@ func (d *Decree) Approvals(set *wire.ValidatorSet) (seats int) {
 		}
 	}
 	return seats
+}
+
+// Approved reports whether a quorum of a set claims to approve the decree.
+func (d *Decree) Approved(set *wire.ValidatorSet) bool {
+	return set != nil && d.Approvals(set) >= set.Quorum()
+}
+
+// FitsFormat reports whether a block of some format may have a decree with so many approvals.
+func (d *Decree) FitsFormat(format uint32) bool {
+	return rule.AnySize.In(format) || len(d.Claims) <= limits.FixedSeats
 }
 
 // OpenProposal reads and checks an encoded Proposal that may not be approved yet.

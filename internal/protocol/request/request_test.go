@@ -142,10 +142,10 @@ func TestBadDecrees(t *testing.T) {
 	empty := proposal()
 	empty.Change = nil
 	for cause, decree := range map[string][]byte{
-		"approves twice":  must(request.SignDecree(proposal(), alice, bob, alice)),
-		"has 0 approvals": must(request.SignDecree(proposal())),
-		"has 8 approvals": must(request.SignDecree(proposal(), slices.Repeat([]crypto.Signer{alice}, 8)...)),
-		"changes nothing": must(request.SignDecree(empty, alice)),
+		"approves twice":   must(request.SignDecree(proposal(), alice, bob, alice)),
+		"has 0 approvals":  must(request.SignDecree(proposal())),
+		"has 32 approvals": must(request.SignDecree(proposal(), slices.Repeat([]crypto.Signer{alice}, 32)...)),
+		"changes nothing":  must(request.SignDecree(empty, alice)),
 	} {
 		_, err := request.ParseDecree(consortium, decree)
 		wantCause(t, err, cause)

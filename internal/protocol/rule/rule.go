@@ -76,3 +76,6 @@ const (
 )
 
 // The rules of format 5.
+
+// AnySize lets a ledger and its peers have 4 to 31 validators, where they had to have seven.
+const AnySize Rule = 5

@@ -27,7 +27,7 @@ var commonMutants = []mutant{
 	{"a dry run can be committed", Trust, "presence.go", "if t.DryRun {\n\t\tcounted = 0", "if false {\n\t\tcounted = 0"},
 	{"a signer is only a name", Trust, "receive.go", "!l.acceptsSigner(", "false && !l.acceptsSigner("},
 	{"any stamp is believed", Lease, "stream/inbound.go", "batch.Stamp > latest", "false"},
-	{"time is never set back", Unforgeable, "clock.go", "l.seatsFarBehind() >= limits.Quorum", "false"},
+	{"time is never set back", Unforgeable, "clock.go", "l.seatsFarBehind() >= set.Quorum()", "false"},
 }
 
 // About one seed in 300 catches these. The search ends at the first, and seldom needs as many as uncommonSeeds.

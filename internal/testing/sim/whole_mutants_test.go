@@ -37,7 +37,7 @@ var rarePathMutants = []mutant{
 	breaking(fleet.Certified, "any block's certificate will do", "certify.go",
 		"verdicts[i] && bytes.Equal(theirs, r.header)", "verdicts[i] && (true || bytes.Equal(theirs, r.header))"),
 	breaking(fleet.Running, "a forged certificate shows divergence", "certify.go", "verdicts[i] && err == nil", "err == nil"),
-	breaking(fleet.Running, "two seats show divergence", "round.go", "len(seats) >= limits.Quorum", "len(seats) >= limits.Faulty"),
+	breaking(fleet.Running, "two seats show divergence", "round.go", "len(seats) >= r.set.Quorum()", "len(seats) >= r.set.Faulty()"),
 	breaking(fleet.InStep, "a question gets no shares", "certify.go", "if notice.GetWanted() > 0 {", "if false {"),
 
 	breaking(fleet.Genuine, "readings are not checked", "propose.go", "return h.verified })", "return true })"),
@@ -67,9 +67,11 @@ var rarePathMutants = []mutant{
 	breaking(fleet.Genuine, "a forgery is blamed on every carrier", "check.go",
 		"slices.Contains(s.forgers, a.from.Key)", "len(s.forgers) > 0"),
 	breaking(fleet.Genuine, "a handover is not checked", "check.go",
-		"certify.Follow(m.Verifier, m.Consortium, found.validators, []*wire.Certificate{handover})", "header.GetNext(), error(nil)"),
+		"certify.FollowIn(s.format, m.Verifier, m.Consortium, found.validators, []*wire.Certificate{handover})",
+		"header.GetNext(), error(nil)"),
 	breaking(fleet.Carried, "an overdue batch is not offered", "machine.go", "m.watchStream(p)", "_ = p"),
-	breaking(fleet.Carried, "one seat's word shows that a batch has arrived", "outbox.go", "count >= witnesses", "count >= 1"),
+	breaking(fleet.Carried, "one seat's word shows that a batch has arrived", "outbox.go",
+		"count >= o.destination.Witnesses()", "count >= 1"),
 	breaking(fleet.Carried, "a batch is not owed a block", "judge.go", "waits = append(waits, m.awaitStream(&p.in))", "_ = p"),
 	breaking(fleet.Carried, "batches wait for the slow path", "send.go", "!m.carries(p) ||", "true ||"),
 	breaking(fleet.Carried, "an idle peer is not told of a handover", "outbox.go", "&& p.epoch >= other.epoch", ""),
@@ -78,12 +80,13 @@ var rarePathMutants = []mutant{
 		"if err != nil {\n\t\t\tif from.Key", "if false {\n\t\t\tif from.Key"),
 	breaking(fleet.Restored, "a restored validator signs at once", "certify.go", "m.holdIfRestored(r, before)", ""),
 	breaking(fleet.InStep, "a restore waits for every seat", "restoration.go",
-		"unheard > limits.Faulty", "unheard > 0*limits.Faulty"),
+		"unheard > destination.Faulty()", "unheard > 0"),
 
 	breaking(fleet.Tenure, "anyone may resign for the leader", "certify.go",
 		"notice.GetResigns() && m.isLeader(from.Key)", "notice.GetResigns()"),
 	breaking(fleet.Tenure, "an unchecked certificate shows that a validator lags", "certify.go",
-		"len(r.words) >= limits.Quorum {", "(len(r.words) >= limits.Quorum || share.GetCertificate() != nil) {"),
+		"len(r.words) >= m.view.Validators.Quorum() {",
+		"(len(r.words) >= m.view.Validators.Quorum() || share.GetCertificate() != nil) {"),
 	breaking(fleet.Tenure, "distance and slowness excuse no lull", "judge.go", "leastPatience/4 + 2*(", "leastPatience/4 + 0*("),
 	breaking(fleet.Tenure, "empty blocks give a leader no reason to move the time", "propose.go",
 		"!m.clock.wait.Since.IsZero() ||", ""),
@@ -115,7 +118,8 @@ var rareDriverMutants = []mutant{
 // Among whole validators another rule makes up for each of these, or it costs only time. Each breaks a scripted test.
 var scriptedPathMutants = []mutant{
 	{"a slow leader does not resign", "TestASlowLeaderResigns", "judge.go", "m.resign()", ""},
-	{"one seat's word shows that a certificate is gone", "TestThreeMustSay", "certify.go", "gone() > limits.Faulty", "gone() > 0"},
+	{"one seat's word shows that a certificate is gone", "TestThreeMustSay", "certify.go", "gone() > oldest.set.Faulty()",
+		"gone() > 0"},
 	{"every question is answered", "TestLiarGetsFewAnswers", "certify.go", "2 * budget.Lookup", "0 * budget.Lookup"},
 	{"a handover is shared too early", "TestLiarsWhoKeep", "replay.go", "r.height > m.certifier.height+1 {", "false {"},
 	{"a handover's certificate is not taken from the log", "TestLiarsWhoKeep", "certify.go", "len(handovers) > 0 {", "false {"},
@@ -128,7 +132,7 @@ const fiveUp = "TestAnyFiveValidatorsMakeProgress"
 // Each of these was a real bug, and breaks a test of package fleet. Their files are named from the folder internal.
 var fleetMutants = []mutant{
 	{"only a later snapshot will do", fiveUp, driver + "/driver.go", "d.progress.height.Load() + 1", "d.View().Height"},
-	{"timeouts ignore a slow seat that is needed", fiveUp, engine + "/replica/lag.go", "len(lags) < limits.Quorum-1", "true"},
+	{"timeouts ignore a slow seat that is needed", fiveUp, engine + "/replica/lag.go", "len(lags) < r.set.Quorum()-1", "true"},
 	{
 		"a handover outlives the certificates before it", "TestASealedHandover", driver + "/execute.go",
 		"d.host.SyncPublished()()", "nil",

@@ -155,14 +155,12 @@ func (s *Server) screenDecree(view *ledger.View, raw []byte) (*entrant, error) {
 	if err := s.checkLedger(decree.Ledger); err != nil {
 		return nil, err
 	}
-	approvals := 0
-	for _, claim := range decree.Claims {
-		if view.Validators.Seat(claim.Signature.PublicKey) >= 0 {
-			approvals++
-		}
+	if !decree.FitsFormat(view.Format) {
+		return nil, unauthorized("the decree has %d approvals, and the ledger has %d validators",
+			len(decree.Claims), view.Validators.Seats())
 	}
-	if approvals < limits.Quorum {
-		return nil, unauthorized("%d of the present validators have approved, and %d must", approvals, limits.Quorum)
+	if approvals := decree.Approvals(view.Validators); approvals < view.Validators.Quorum() {
+		return nil, unauthorized("%d of the present validators have approved, and %d must", approvals, view.Validators.Quorum())
 	}
 	return &entrant{
 		request: pool.Request{Kind: pool.Decree, Raw: raw},

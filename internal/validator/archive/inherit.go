@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/internal/order"
-	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // Blocks that every seat lacks may have been pruned, or may be with keepers that are down. A keeper that is down cannot be told
@@ -14,11 +13,11 @@ import (
 //
 // An archive that begins empty above height 0 is inheriting, and has a file to say so. That ends once it has all that it
 // wants, or has learnt that there is no more to be had. From then on, whatever is older than its first block has been given up.
-// A validator that is inheriting waits for a silent keeper, unless five others have given up those blocks. That is as many as a
-// reader needs in order to believe that they are pruned.
+// A validator that is inheriting waits for a silent keeper, unless a quorum of others has given up those blocks. That is as many
+// as a reader needs in order to believe that they are pruned.
 //
-// Only a newcomer needs five, since its own leaver may have what three seats have pruned. One that has lost its disk takes the
-// word of three, which is all that are left when four have. A newcomer's file is not empty.
+// Only a newcomer needs a quorum, since its own leaver may have what f + 1 seats have pruned. One that has lost its disk takes
+// the word of f + 1, which may be all that are left. A newcomer's file is not empty.
 const inheritingName = "inheriting"
 
 // NoteNewcomer says that the validator has yet to take its seat. It is called before the archive is shared.
@@ -74,9 +73,10 @@ func (a *Archive) givenUpBelow() uint64 {
 
 // awaitsKeepers reports whether the end of a gap may yet come from a keeper that has not answered.
 func (b *Backfill) awaitsKeepers(missing gap) bool {
-	givenUp, enough := 0, limits.Faulty+1
+	set := b.Validators(uint64(len(b.Handovers())))
+	givenUp, enough := 0, set.Witnesses()
 	if b.Archive.newcomer {
-		enough = limits.Quorum
+		enough = set.Quorum()
 	}
 	for _, below := range b.givenUp {
 		if below >= missing.end {

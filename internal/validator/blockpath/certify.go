@@ -19,10 +19,10 @@ import (
 )
 
 // Each validator signs the header of each block that it executes, and sends that share to the leader. The leader joins
-// five, checks the result once, and sends the certificate along with its next proposal. A follower checks it together with
+// a quorum's, checks the result once, and sends the certificate along with its next proposal. A follower checks it together with
 // the foreign certificates in that proposal, which costs less than half as much as checking it alone.
 //
-// Distant validators send their shares to everyone, and each joins five for itself. So do all of them at the end of an
+// Distant validators send their shares to everyone, and each joins them for itself. So do all of them at the end of an
 // epoch, when it is unclear who leads. They share that last header only once they have every earlier certificate, since
 // without the leaver the honest ones could not make those any more.
 //
@@ -62,9 +62,9 @@ type certifier struct {
 	executed []*round
 	recent   [recentCertificates]*wire.Certificate
 	// answeredAt is when each seat last answered a question about certificates.
-	answeredAt [limits.Seats]time.Time
+	answeredAt [limits.MostSeats]time.Time
 	// unreached is the first height that each seat then said it could not have signed, or zero.
-	unreached [limits.Seats]uint64
+	unreached [limits.MostSeats]uint64
 	checking  bool
 	// anticipated is the last height whose share took the shortcut before its block was final.
 	anticipated uint64
@@ -181,7 +181,7 @@ func (m *Machine) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
 		if height := share.GetHeight(); c.height < height && height <= c.height+Window && proto.Size(share) <= shareBytes {
 			r := c.round(height)
 			r.keep(from.Key, share, m.now)
-			if r.quorumAt.IsZero() && len(r.words) >= limits.Quorum {
+			if r.quorumAt.IsZero() && len(r.words) >= m.view.Validators.Quorum() {
 				r.quorumAt = m.now
 			}
 		}
@@ -305,7 +305,7 @@ func (m *Machine) certify() {
 
 func (m *Machine) ask(oldest *round) {
 	c := &m.certifier
-	if oldest.gone() > limits.Faulty && m.now.Sub(oldest.at) >= stuckAfter {
+	if oldest.gone() > oldest.set.Faulty() && m.now.Sub(oldest.at) >= stuckAfter {
 		m.fail(ErrGone)
 	}
 	c.askedAt, c.asked, oldest.asked = m.now, oldest.height+Window-1, true

@@ -34,6 +34,8 @@ type streamCheck struct {
 	arrivals       []*arrival
 	validators     *wire.ValidatorSet
 	executed, held standing
+	// format is this ledger's.
+	format uint32
 	// forgers are the carriers whose certificates have failed.
 	forgers []mesh.Key
 }
@@ -102,7 +104,7 @@ func (m *Machine) checkDelivery(d *wire.Delivery, s streamCheck) (findings, erro
 		if header.GetEpoch() != found.validators.GetEpoch() {
 			continue
 		}
-		next, err := certify.Follow(m.Verifier, m.Consortium, found.validators, []*wire.Certificate{handover})
+		next, err := certify.FollowIn(s.format, m.Verifier, m.Consortium, found.validators, []*wire.Certificate{handover})
 		if err != nil {
 			return found, err
 		}

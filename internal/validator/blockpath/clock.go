@@ -31,16 +31,16 @@ const (
 var errFalseReading = errors.New("the signature of its clock reading is false")
 
 // clock is the readings that this validator has heard. They ride on shares, so the leader of a busy ledger always has
-// fresh ones, and it asks for them only after a lull. It waits for five, since two may be lies and the ledger takes the
-// third highest.
+// fresh ones, and it asks for them only after a lull. It waits for a quorum, since f may be lies and the ledger takes the
+// highest but f.
 //
 // A validator is content with a block that carries a recent reading of its own, or that shows its time anyway. If it has
 // not been content for a heartbeat, it wants blocks until it is, and then another leader. So the ledger's time is right,
-// or three honest validators complain. One whose own clock is wrong is still content with an honest leader.
+// or f + 1 honest validators complain. One whose own clock is wrong is still content with an honest leader.
 type clock struct {
-	heard [limits.Seats]*heard
+	heard [limits.MostSeats]*heard
 	// proposed is the height of each seat's last reading in this validator's proposals, which the view may not show yet.
-	proposed                   [limits.Seats]uint64
+	proposed                   [limits.MostSeats]uint64
 	askedAt, readAt, contentAt time.Time
 	// wait began with the first block that did not content this validator.
 	wait pool.Wait
@@ -65,26 +65,27 @@ type rotation struct {
 func (m *Machine) fresh(h *heard) bool { return h != nil && m.now.Sub(h.at) < m.longestGap()+freshFor }
 
 // choose returns the readings for a block, or nil if too few are fresh. Every validator must check each one, so it leaves
-// out those that are below the third highest and near it: they change neither the time nor anyone's contentment.
+// out those that are below the ledger's next time and near it: they change neither the time nor anyone's contentment.
 func (m *Machine) choose() []*heard {
 	var fresh []*heard
-	for seat, h := range m.clock.heard {
-		// A block with only three readings cannot spare one that the ledger passes over, for its height or as a leaver's.
+	set := m.view.Validators
+	for seat, h := range m.clock.heard[:set.Seats()] {
+		// A block with only f + 1 readings cannot spare one that the ledger passes over, for its height or as a leaver's.
 		lowest, highest := max(m.view.ReadAt[seat], m.clock.proposed[seat]), m.view.Height+uint64(len(m.proposer.proposals))
-		if m.fresh(h) && lowest <= h.GetHeight() && h.GetHeight() <= highest && h.from.Key == keyOf(m.view.Validators, seat) {
+		if m.fresh(h) && lowest <= h.GetHeight() && h.GetHeight() <= highest && h.from.Key == keyOf(set, seat) {
 			fresh = append(fresh, h)
 		}
 	}
-	if len(fresh) < limits.Quorum {
+	if len(fresh) < set.Quorum() {
 		return nil
 	}
 	slices.SortStableFunc(fresh, func(a, b *heard) int { return cmp.Compare(b.GetTimeMs(), a.GetTimeMs()) })
-	third := fresh[limits.Faulty].GetTimeMs()
-	if third < m.view.TimeMs {
-		return fresh // Setting the time back takes five.
+	next := fresh[set.Faulty()].GetTimeMs()
+	if next < m.view.TimeMs {
+		return fresh // Setting the time back takes a quorum.
 	}
-	near := func(h *heard) bool { return h.GetTimeMs() > third-closeEnough.Milliseconds()/2 && !h.GetDiskFull() }
-	return slices.Concat(fresh[:limits.Faulty+1], slices.DeleteFunc(fresh[limits.Faulty+1:], near))
+	near := func(h *heard) bool { return h.GetTimeMs() > next-closeEnough.Milliseconds()/2 && !h.GetDiskFull() }
+	return slices.Concat(fresh[:set.Witnesses()], slices.DeleteFunc(fresh[set.Witnesses():], near))
 }
 
 // askForReadings asks more often once a question has not been enough. A quorum may need a seat that is further away than
@@ -158,7 +159,7 @@ func (m *Machine) mayShowReadings() bool {
 		return true
 	}
 	unheard := slices.DeleteFunc(m.otherSeats(), func(seat mesh.Key) bool { return m.RoundTrip(seat) > 0 })
-	return len(unheard) <= limits.Faulty
+	return len(unheard) <= m.view.Validators.Faulty()
 }
 
 // report signs the time, and sends it.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/pool"
@@ -178,7 +177,7 @@ func (m *Machine) review(b Block, in inputs) {
 	if j.lag += (min(lag, longestLull) - j.lag) / 8; in.fresh > 0 {
 		j.fedAt = m.now
 	}
-	if m.leader == 0 && 0 < j.leader && j.leader < limits.Seats-1 {
+	if m.leader == 0 && 0 < j.leader && j.leader < m.view.Validators.Seats()-1 {
 		// The first seat has been given the lead back. A liar there would otherwise be allowed more waste each time.
 		j.doublings = 0
 	}
@@ -220,7 +219,7 @@ func (m *Machine) review(b Block, in inputs) {
 // just before a handover.
 func (m *Machine) isForged(block *ledger.Block) bool {
 	return block.Forged || slices.ContainsFunc(block.Decrees, func(decree *request.Decree) bool {
-		return max(decree.Approvals(m.view.Validators), decree.Approvals(m.view.Previous)) < limits.Quorum
+		return !decree.Approved(m.view.Validators) && !decree.Approved(m.view.Previous)
 	})
 }
 

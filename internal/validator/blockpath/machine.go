@@ -6,7 +6,7 @@
 // are certified, and when to call again. Signatures are made and checked in Tasks, which the driver runs wherever it
 // likes and then hands back.
 //
-// On the fast path everything goes through the leader. Requests, clock readings and shares go to it. It joins five shares
+// On the fast path everything goes through the leader. Requests, clock readings and shares go to it. It joins a quorum's shares
 // into a certificate, and sends the block's batches straight to the leaders of the ledgers that they are for. Nothing
 // depends on that for safety, and every step has a slow path that begins when it is overdue and needs no leader:
 //
@@ -264,9 +264,22 @@ func (m *Machine) Executed(now time.Time, b Block) {
 }
 
 func (m *Machine) adopt(view *ledger.View, batches []ledger.Batch) {
+	if m.view != nil && m.view.Validators.Seats() != view.Validators.Seats() {
+		m.reseat(m.view.Validators, view.Validators)
+	}
 	m.view, m.seat = view, view.Validators.Seat(m.Self[:])
 	m.timeline.record(moment{height: view.Height, setbacks: view.Setbacks, timeMs: view.TimeMs})
 	m.adoptStreams(batches)
+}
+
+// reseat moves what is known of each validator to its seat in a set of another size.
+func (m *Machine) reseat(before, after *wire.ValidatorSet) {
+	order.Reseat(m.clock.heard[:], before, after)
+	order.Reseat(m.clock.proposed[:], before, after)
+	order.Reseat(m.pace.stretches[:], before, after)
+	order.Reseat(m.certifier.answeredAt[:], before, after)
+	order.Reseat(m.certifier.unreached[:], before, after)
+	clear(m.roll.changes)
 }
 
 // Finished takes back a Task that has run.
@@ -389,6 +402,10 @@ func encode(message proto.Message) []byte {
 	return encoded
 }
 
+// keyOf returns a key that is nobody's if the set has no such seat, as when it has just lost the seat that led.
 func keyOf(set *wire.ValidatorSet, seat int) mesh.Key {
+	if seat < 0 || seat >= set.Seats() {
+		return mesh.Key{}
+	}
 	return mesh.Key(set.GetValidators()[seat].GetNodeKey())
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/wire"
 )
@@ -28,9 +27,11 @@ type outbox struct {
 	// neglectedAt is when the destination's leader last lacked something overdue.
 	neglectedAt time.Time
 
-	seats  [limits.Seats]seat
-	leader int // -1 until enough seats have named one
-	polled time.Time
+	// seats are those of the destination, as this validator last knew its set.
+	destination *wire.ValidatorSet
+	seats       []seat
+	leader      int // -1 until enough seats have named one
+	polled      time.Time
 	// turn counts the offers of what is awaited, rounds all offers, and unanswered those since the last answer.
 	turn, rounds int
 	unanswered   int
@@ -68,14 +69,26 @@ func (o *outbox) advance(executed *ledger.Peer) (bytes int) {
 	return bytes
 }
 
-// seat forgets what was known of a seat when it has changed hands. A newcomer does not inherit the lead.
-func (o *outbox) seat(destination *wire.ValidatorSet, n int) *seat {
-	if key := keyOf(destination, n); o.seats[n].key != key {
-		if n == o.leader && o.seats[n].key != (mesh.Key{}) {
-			o.leader = -1
-		}
-		o.seats[n] = seat{key: key}
+// follow forgets what was known of a seat when it has changed hands or gone. A newcomer does not inherit the lead.
+func (o *outbox) follow(destination *wire.ValidatorSet) {
+	if destination == o.destination {
+		return
 	}
+	seats := make([]seat, destination.Seats())
+	for n := range seats {
+		seats[n].key = keyOf(destination, n)
+		if n < len(o.seats) && o.seats[n].key == seats[n].key {
+			seats[n] = o.seats[n]
+		}
+	}
+	if o.leader >= 0 && keyOf(destination, o.leader) != keyOf(o.destination, o.leader) {
+		o.leader = -1
+	}
+	o.destination, o.seats = destination, seats
+}
+
+func (o *outbox) seat(destination *wire.ValidatorSet, n int) *seat {
+	o.follow(destination)
 	return &o.seats[n]
 }
 
@@ -88,7 +101,7 @@ func (o *outbox) arrived(point progress) bool {
 			count++
 		}
 	}
-	return point == progress{} || count >= witnesses
+	return point == progress{} || count >= o.destination.Witnesses()
 }
 
 // back counts a seat's word on who leads, and reports whether that has changed the leader.
@@ -100,7 +113,7 @@ func (o *outbox) back(from *seat, leader int) bool {
 			count++
 		}
 	}
-	if count < witnesses {
+	if count < o.destination.Witnesses() {
 		return false
 	}
 	o.leader = leader

@@ -9,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/wire"
 )
 
 // Every block has a fixed cost on every validator, so the best gap between blocks depends on how much CPU there is to
@@ -16,8 +17,8 @@ import (
 // the machines fill up it grows steeply, so blocks become fewer and larger, and the machines have room again. Neither
 // distance nor the size of a block is in it, and a leader cannot draw it out.
 //
-// Validators tell each other their contention when it has changed by much, and each takes the third highest. That is the
-// slowest seat that a quorum needs, and two liars cannot move it. So all seven agree on the gap, and so do ledgers that
+// Validators tell each other their contention when it has changed by much, and each takes the highest but f. That is the
+// slowest seat that a quorum needs, and f liars cannot move it. So all agree on the gap, and so do ledgers that
 // share their machines.
 //
 // Every other wait in this package is a multiple of the gap and the round trip, so all of them stretch together.
@@ -38,8 +39,8 @@ const (
 
 // pace is what a validator has learned of how fast its ledger is.
 type pace struct {
-	// stretches are the gaps that the seats' contention calls for, and stretch is the third highest.
-	stretches [limits.Seats]time.Duration
+	// stretches are the gaps that the seats' contention calls for, and stretch is the highest but f.
+	stretches [limits.MostSeats]time.Duration
 	stretch   time.Duration
 	// reported is unset when some validator may not have heard this one's contention.
 	reported bool
@@ -92,11 +93,11 @@ func (m *Machine) learn(b Block) {
 	p.cadence.learn(b)
 	work := min(b.Work, greatestWork)
 	p.effort, p.work = smooth(p.effort, b.Effort+m.now.Sub(b.Began)), max(smooth(p.work, work), work)
-	var trips [limits.Seats]time.Duration
+	var trips [limits.MostSeats]time.Duration
 	for seat, key := range m.otherSeats() {
 		trips[seat] = m.RoundTrip(key)
 	}
-	p.trip = thirdHighest(trips)
+	p.trip = ofQuorum(m.view.Validators, trips)
 	if m.seat < 0 {
 		return
 	}
@@ -131,12 +132,13 @@ func (m *Machine) takeContention(seat int, contention uint32) {
 	for n, reported := range stretches {
 		stretches[n] = cmp.Or(reported, greatestGap) // A machine is taken for a crowded one until it has said otherwise.
 	}
-	m.pace.stretch = thirdHighest(stretches)
+	m.pace.stretch = ofQuorum(m.view.Validators, stretches)
 }
 
-func thirdHighest(values [limits.Seats]time.Duration) time.Duration {
-	slices.Sort(values[:])
-	return values[limits.Quorum-1]
+// ofQuorum returns the least value that a quorum of the seats do not pass, which is the highest but f.
+func ofQuorum(set *wire.ValidatorSet, values [limits.MostSeats]time.Duration) time.Duration {
+	slices.Sort(values[:set.Seats()])
+	return values[set.Quorum()-1]
 }
 
 func smooth(usual, sample time.Duration) time.Duration {

@@ -99,7 +99,7 @@ func (m *Machine) takeArrivals(proposing bool) (streams []*streamCheck) {
 	for _, p := range m.peers {
 		if in := &p.in; m.mustCheck(p, proposing) {
 			streams = append(streams, &streamCheck{
-				peer: p, arrivals: p.arrivals, validators: in.validators,
+				peer: p, arrivals: p.arrivals, validators: in.validators, format: m.view.Format,
 				executed: standing{in.executed.Received, in.executed.Chain}, held: standing{in.held().sequence, in.chain()},
 			})
 			p.arrivals = nil

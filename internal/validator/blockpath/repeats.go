@@ -8,7 +8,6 @@ import (
 
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/ledger"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/internal/validator/pool"
@@ -133,7 +132,7 @@ func (m *Machine) sift() {
 		if repeats > 0 {
 			m.beware()
 		}
-		for seat, count := range dropped[:limits.Seats] {
+		for seat, count := range dropped[:m.view.Validators.Seats()] {
 			m.Budget.Charge(keyOf(m.view.Validators, seat), budget.Cost(count)*budget.Signature)
 		}
 	})

@@ -7,14 +7,13 @@ import (
 
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
 )
 
 // A validator may come back with another binary, other contracts or another time zone, and then compute another header
-// for a block that has been certified. If five did, they would certify that height twice. So the share of a replayed
+// for a block that has been certified. If a quorum did, they would certify that height twice. So the share of a replayed
 // block is withheld until the header has been compared with everything that is known of that height:
 //
 //   - If the validator's own archive or a peer has a certificate of the same header, that is adopted and nothing is
@@ -22,11 +21,11 @@ import (
 //   - If either has a certificate of another header, the validator stops.
 //   - If a quorum has answered with no certificate, it signs, unless its own log says that it signed another header.
 //   - In that case it stops, because a client may hold a certificate that no validator does. The exception is a ledger
-//     that was split. Once five other seats say that they did not sign that header, three of them are honest, so it cannot
-//     have had five. Three or four may include liars who did sign it, so they count only with the operator's word.
+//     that was split. Once a quorum of other seats say that they did not sign that header, f + 1 of them are honest, so it
+//     cannot have had a quorum. Fewer may include liars who did sign it, so f + 1 count only with the operator's word.
 //
 // Each header commits to all those before it, so shares are released in the order of their heights. No share is sent or used
-// until its digest is synced in the log, or else a power cut of five could erase every trace of a certificate.
+// until its digest is synced in the log, or else a power cut of a quorum could erase every trace of a certificate.
 
 const (
 	// stragglersFor is how long a validator that has heard from a quorum waits for the other seats' certificates.
@@ -133,7 +132,7 @@ func (m *Machine) checkReplay() {
 			stay = stuckAfter // It is sure, but the others may still need its certificates.
 		}
 		// If the others have dropped the certificate, asking again leads to a snapshot.
-		if contradiction != nil && (w.Certificate != nil || w.gone() <= limits.Faulty) && m.due(w.at.Add(stay)) {
+		if contradiction != nil && (w.Certificate != nil || w.gone() <= w.set.Faulty()) && m.due(w.at.Add(stay)) {
 			m.fail(contradiction)
 		}
 		if w.candidate() == nil && m.due(p.askAt) {
@@ -153,11 +152,11 @@ func (m *Machine) heardPeers(r *round) bool {
 			seats++
 		}
 	}
-	if seats >= limits.Quorum && p.quorumAt.IsZero() {
+	if seats >= r.set.Quorum() && p.quorumAt.IsZero() {
 		p.quorumAt = m.now
 	}
 	return r.candidate() == nil && !m.certifier.checking &&
-		(seats == limits.Seats || seats >= limits.Quorum && m.due(p.quorumAt.Add(stragglersFor)))
+		(seats == r.set.Seats() || seats >= r.set.Quorum() && m.due(p.quorumAt.Add(stragglersFor)))
 }
 
 // contradiction returns why the validator's own record forbids it to sign a header, or nil.
@@ -177,11 +176,11 @@ func (m *Machine) contradiction(w *withheld) error {
 	}
 	// The blocks that were executed while the split lasted are split too.
 	declared := m.SplitAt != 0 && m.SplitAt <= w.height && w.height-m.SplitAt < Window
-	if dissenters >= limits.Quorum || declared && dissenters > limits.Faulty {
+	if dissenters >= w.set.Quorum() || declared && dissenters > w.set.Faulty() {
 		return nil
 	}
 	err := w.replayedOtherwise("was signed by this validator", w.Signed)
-	if dissenters > limits.Faulty {
+	if dissenters > w.set.Faulty() {
 		return fmt.Errorf("%w. %d other seats say that they did not sign it: if their operators confirm that, "+
 			"start it with --split-at %d", err, dissenters, w.height)
 	}

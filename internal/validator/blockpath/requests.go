@@ -8,7 +8,6 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/ledger"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -163,7 +162,8 @@ func (m *Machine) parse(kind pool.Kind, raw []byte, view *ledger.View) (claimed,
 			name, c.Submitter, c.claims = query.Ledger, query.Signer, []identity.Claim{query.Claim}
 		}
 	case pool.Decree:
-		if decree, err := request.ParseDecree(m.Consortium, raw); err == nil && decree.Approvals(view.Validators) >= limits.Quorum {
+		decree, err := request.ParseDecree(m.Consortium, raw)
+		if err == nil && decree.Approved(view.Validators) && decree.FitsFormat(view.Format) {
 			name, c.claims = decree.Ledger, decree.Claims
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/relay/relaypb"
 	"harbourline.example/calltree/wire"
 )
@@ -70,8 +69,8 @@ func (m *Machine) waitsAtEndOfLog() bool {
 	return m.lacksOnlyShares() && m.now.Sub(waiting[len(waiting)-1].at) >= standsStillAfter && m.passedEveryCertificate()
 }
 
-// passedEveryCertificate stands in for catching up, which takes a new block, on a ledger that can order no more. Five seats,
-// this one among them, have signed nothing that it has yet to execute. Any certificate has an honest signer among those.
+// passedEveryCertificate stands in for catching up, which takes a new block, on a ledger that can order no more. A quorum,
+// with this seat in it, has signed nothing that it has yet to execute. Any certificate has an honest signer among those.
 func (m *Machine) passedEveryCertificate() bool {
 	passed := func(unreached uint64) bool { return unreached != 0 && unreached <= m.view.Height+1 }
 	c, seats := &m.certifier, 1
@@ -80,7 +79,7 @@ func (m *Machine) passedEveryCertificate() bool {
 			seats++
 		}
 	}
-	return m.seat >= 0 && passed(m.unreached()) && seats >= limits.Quorum
+	return m.seat >= 0 && passed(m.unreached()) && seats >= m.view.Validators.Quorum()
 }
 
 // unreached is a height from which this validator has never signed, or zero if it does not know one.
@@ -93,9 +92,9 @@ func (m *Machine) unreached() uint64 {
 
 // Reached is the highest block that an honest seat is known to have executed, or to have in its log.
 func (m *Machine) Reached() uint64 {
-	unreached := m.certifier.unreached
-	slices.Sort(unreached[:])
-	return max(unreached[limits.Seats-witnesses], 1) - 1
+	unreached, set := m.certifier.unreached, m.view.Validators
+	slices.Sort(unreached[:set.Seats()])
+	return max(unreached[set.Seats()-set.Witnesses()], 1) - 1
 }
 
 // lacksOnlyShares is how a seat that was not restored can tell that others are holding back: a quorum is in touch, and has
@@ -107,7 +106,7 @@ func (m *Machine) lacksOnlyShares() bool {
 			inTouch++
 		}
 	}
-	return inTouch >= limits.Quorum && len(m.certifier.executed) >= leastWindow
+	return inTouch >= m.view.Validators.Quorum() && len(m.certifier.executed) >= leastWindow
 }
 
 // confirms reports whether a position shows that its sender has seen nothing that a restore has lost.
@@ -144,14 +143,14 @@ func (m *Machine) confirmRestore() {
 	whole := true
 	for _, p := range m.peers {
 		unheard, destination := 0, m.Validators(p.name)
-		for n := range limits.Seats {
+		for n := range destination.Seats() {
 			s := p.out.seat(destination, n)
 			if !s.confirms && (m.Unregistered == nil || !m.Unregistered(p.name, s.key, time.Time{})) {
 				unheard++
 				m.offer(p, n)
 			}
 		}
-		if whole = whole && unheard == 0; unheard > limits.Faulty {
+		if whole = whole && unheard == 0; unheard > destination.Faulty() {
 			silent = append(silent, p.name)
 		}
 	}

@@ -5,15 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/relay/relaypb"
 )
 
 // roll is how a validator makes sure that it has executed every proposal, handover and batch that was certified by some moment,
-// whatever its clock says and however late its messages come. Any five seats include an honest signer of such a block. So it asks
-// how many they have executed, with a number that no earlier answer can have, and waits until it has as many as five.
+// whatever its clock says and however late its messages come. Any quorum includes an honest signer of such a block. So it asks
+// how many they have executed, with a number that no earlier answer can have, and waits until it has as many as a quorum.
 //
 // A batch that another ledger has certified will be acknowledged in a block of this one, however long that takes. So the seats of
 // each peer are asked in the same way how many batches they have sealed for this ledger.
@@ -43,16 +42,16 @@ func (m *Machine) CallRoll(now time.Time, number uint64) {
 func (m *Machine) Level(now time.Time) bool {
 	m.now = now
 	passed := 0
-	for seat := range limits.Seats {
+	for seat := range m.view.Validators.Seats() {
 		if changes, answered := m.roll.changes[seat]; seat == m.seat && m.pastLog() || answered && changes <= m.view.Changes() {
 			passed++
 		}
 	}
-	if passed < limits.Quorum && m.now.Sub(m.roll.askedAt) >= rollAgainAfter {
+	if passed < m.view.Validators.Quorum() && m.now.Sub(m.roll.askedAt) >= rollAgainAfter {
 		m.roll.askedAt = m.now
 		m.send(m.otherSeats(), mesh.Shares, &nodepb.Notice{RollCall: m.roll.number})
 	}
-	return passed >= limits.Quorum
+	return passed >= m.view.Validators.Quorum()
 }
 
 // Unread names the peers that may have certified a batch before the roll was last called which this validator has yet to consume,
@@ -73,7 +72,7 @@ func (m *Machine) Unread(now time.Time) (ledgers []string) {
 				unheard = append(unheard, key)
 			}
 		}
-		if passed < limits.Quorum && !peer.Expelled {
+		if passed < m.Validators(name).Quorum() && !peer.Expelled {
 			ledgers, silent = append(ledgers, name), append(silent, unheard...)
 		}
 	}

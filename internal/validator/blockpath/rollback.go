@@ -10,7 +10,6 @@ import (
 
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/wire"
 )
@@ -160,17 +159,18 @@ func (m *Machine) neverReaches(s *sighting) bool {
 // answered. A ledger that was put back by hand has nothing else to tell it so.
 func (m *Machine) askAboutRollback(p *peer) {
 	o, informed := &p.out, 0
+	o.follow(m.Validators(p.name))
 	for n := range o.seats {
 		if o.seats[n].informed {
 			informed++
 		}
 	}
-	if informed >= witnesses || !m.due(o.askAt) {
+	if informed >= o.destination.Witnesses() || !m.due(o.askAt) {
 		return
 	}
 	o.asked++
 	o.askAt = m.after(silentEvery)
-	m.offer(p, (m.seat+o.asked)%limits.Seats)
+	m.offer(p, m.seat+o.asked)
 }
 
 // Shown takes a certificate of this ledger from a validator to which there is no link, such as one of a ledger that was

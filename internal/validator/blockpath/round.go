@@ -20,7 +20,7 @@ import (
 type round struct {
 	height uint64
 	words  []*word
-	// quorumAt is when others first showed that five had executed the block.
+	// quorumAt is when others first showed that a quorum had executed the block.
 	quorumAt time.Time
 
 	result *ledger.Result
@@ -104,23 +104,23 @@ func (r *round) camps() map[string][]int {
 // join is an attempt to make a certificate with the shares that have come since the last attempt.
 type join struct {
 	round       *round
-	shares      [limits.Seats][]byte
+	shares      [limits.MostSeats][]byte
 	certificate *wire.Certificate
 }
 
-// join returns nil unless five seats agree with this validator, and one of them is new.
+// join returns nil unless a quorum agrees with this validator, and one of them is new.
 func (r *round) join() (*join, error) {
-	if r.certificate != nil || len(r.words) < limits.Quorum {
+	if r.certificate != nil || len(r.words) < r.set.Quorum() {
 		return nil, nil
 	}
 	camps := r.camps()
 	for digest, seats := range camps {
 		// Links are authenticated, so a quorum's word needs no signature check.
-		if len(seats) >= limits.Quorum && digest != string(r.digest[:]) {
+		if len(seats) >= r.set.Quorum() && digest != string(r.digest[:]) {
 			return nil, r.diverged([]byte(digest))
 		}
 	}
-	if len(camps[string(r.digest[:])]) < limits.Quorum {
+	if len(camps[string(r.digest[:])]) < r.set.Quorum() {
 		return nil, nil
 	}
 	var j *join
@@ -165,11 +165,11 @@ func (r *round) split() string {
 		slices.Sort(camps[digest])
 		parts = append(parts, fmt.Sprintf("seats %v signed %.8x", camps[digest], digest))
 	}
-	return fmt.Sprintf("no five validators agree on the header at height %d: %s; check that all run the same release",
-		r.height, strings.Join(parts, ", "))
+	return fmt.Sprintf("no %d validators agree on the header at height %d: %s; check that all run the same release",
+		r.set.Quorum(), r.height, strings.Join(parts, ", "))
 }
 
 func (r *round) diverged(theirs []byte) error {
-	return fmt.Errorf("%w: at height %d of %s it computed header %x, and five validators signed %x; %s",
-		ErrDiverged, r.height, r.set.GetLedger(), r.digest, theirs, remedy)
+	return fmt.Errorf("%w: at height %d of %s it computed header %x, and %d validators signed %x; %s",
+		ErrDiverged, r.height, r.set.GetLedger(), r.digest, r.set.Quorum(), theirs, remedy)
 }

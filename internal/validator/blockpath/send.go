@@ -18,11 +18,8 @@ import (
 // As soon as a block is certified, its leader pushes the new batches to each destination's leader. Every other validator
 // waits for the acknowledgement. When that is overdue, it offers the batches to the destination's leader, and then to one
 // seat after another. A seat that lacks them asks for them, and is owed a block by its leader. If the destination's leader
-// lacked them, this ledger's leader may be at fault, so three seats carry that stream as well for a while.
+// lacked them, this ledger's leader may be at fault, so f + 1 seats carry that stream as well for a while.
 const (
-	// witnesses is how many seats must say the same thing for one of them to be honest.
-	witnesses = limits.Faulty + 1
-
 	pushBytes         = 2 << 20              // a delivery takes no more batches once it has this much
 	deliveryHandovers = limits.Handovers / 2 // so that two deliveries' worth fit in a block
 
@@ -106,7 +103,8 @@ func (m *Machine) carryFrom(tip *certified) {
 
 // carries reports whether this validator pushes a stream's batches unasked.
 func (m *Machine) carries(p *peer) bool {
-	standsIn := m.seat >= 0 && (m.seat-m.leader+limits.Seats)%limits.Seats <= limits.Faulty
+	set := m.view.Validators
+	standsIn := m.seat >= 0 && (m.seat-m.leader+set.Seats())%set.Seats() <= set.Faulty()
 	return m.leads() || standsIn && m.now.Sub(p.out.neglectedAt) < standInFor
 }
 
@@ -116,10 +114,8 @@ func (m *Machine) carry(p *peer) {
 		return
 	}
 	destination := m.Validators(p.name)
-	if p.out.leader >= 0 {
-		p.out.seat(destination, p.out.leader)
-	}
-	for n := range limits.Seats {
+	p.out.follow(destination)
+	for n := range destination.Seats() {
 		if p.out.leader == n || p.out.leader < 0 {
 			m.push(p, p.out.seat(destination, n))
 		}
@@ -165,24 +161,26 @@ func (m *Machine) watchStream(p *peer) {
 	if !m.due(o.offerAt) {
 		return
 	}
-	// Three answers are needed even for a batch that has arrived, if it is one that nobody acknowledges.
+	// f + 1 answers are needed even for a batch that has arrived, if it is one that nobody acknowledges.
 	if o.turn == 0 && o.leader >= 0 {
 		m.offer(p, o.leader)
 	}
 	o.turn++
 	o.rounds++
-	m.offer(p, (m.seat+o.rounds)%limits.Seats)
-	if o.unanswered++; o.unanswered <= limits.Seats {
+	m.offer(p, m.seat+o.rounds)
+	if o.unanswered++; o.unanswered <= len(o.seats) {
 		o.offerAt = m.after(retryEvery)
 	} else {
 		o.offerAt = m.after(silentEvery)
 	}
 }
 
+// offer goes round the destination's seats, if it has fewer than that.
 func (m *Machine) offer(p *peer, seat int) {
+	destination := m.Validators(p.name)
 	position := m.position(p, false)
 	position.Offer = &relaypb.Progress{Sequence: p.out.awaited.sequence, Epoch: p.out.awaited.epoch}
-	m.tell(keyOf(m.Validators(p.name), seat), position)
+	m.tell(keyOf(destination, seat%destination.Seats()), position)
 }
 
 func (m *Machine) tell(to mesh.Key, position *relaypb.Position) {
@@ -194,7 +192,7 @@ func (m *Machine) takePosition(from mesh.Peer, p *peer, position *relaypb.Positi
 	destination := m.Validators(p.name)
 	n := destination.Seat(from.Key[:])
 	// A restored leaver has to be confirmed before it signs its handover.
-	if n < 0 || m.seat < 0 && !m.restoration.holding || position.GetLeader() >= limits.Seats {
+	if n < 0 || m.seat < 0 && !m.restoration.holding || position.GetLeader() >= uint32(destination.Seats()) {
 		return
 	}
 	if offer := position.GetOffer(); offer != nil {
@@ -219,7 +217,7 @@ func (m *Machine) takePosition(from mesh.Peer, p *peer, position *relaypb.Positi
 		m.carry(p)
 	} else if s.backing && m.carries(p) && len(o.batches) > 0 && m.now.Sub(o.polled) >= pollEvery {
 		o.polled = m.now
-		for n := range limits.Seats {
+		for n := range destination.Seats() {
 			m.offer(p, n)
 		}
 	}

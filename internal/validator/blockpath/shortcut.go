@@ -10,7 +10,6 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/relay/relaypb"
@@ -21,7 +20,7 @@ import (
 // leader adds the block's batches. The destination's leader then has the certificate as soon as the source has, and treats
 // the result like any other delivery. Nothing relies on this, since the certified batches follow as usual.
 //
-// They save another delay by sending that share before the block is final, when the engine anticipates it. Five shares
+// They save another delay by sending that share before the block is final, when the engine anticipates it. A quorum's shares
 // then prove that it will be. Such a share never goes to their own ledger, which keeps only one from each seat for a height.
 
 const (
@@ -112,7 +111,7 @@ func (m *Machine) takeShortcut(p *peer, share *relaypb.Share, a *arrival) {
 	m.joinShortcut(p, s)
 }
 
-// joinShortcut does no work until five seats have spoken, so liars alone can cause none.
+// joinShortcut does no work until a quorum has spoken, so liars alone can cause none.
 func (m *Machine) joinShortcut(p *peer, s *shortcut) {
 	if s.joining || s.delivery == nil {
 		return
@@ -120,7 +119,7 @@ func (m *Machine) joinShortcut(p *peer, s *shortcut) {
 	if j, _ := s.join(); j != nil { // All its shares are for one digest, so none can diverge.
 		s.joining = true
 		for _, w := range s.words {
-			m.Budget.Charge(w.from, budget.Certificate/limits.Quorum)
+			m.Budget.Charge(w.from, budget.Certificate/budget.Cost(s.set.Quorum()))
 		}
 		m.start(func() { j.run(m.Gather) }, func() {
 			if s.joining, s.failed = false, j.certificate == nil; s.failed {

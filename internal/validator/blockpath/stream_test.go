@@ -188,7 +188,8 @@ func TestACarrierDoesNotTakeANewcomerForTheLeader(t *testing.T) {
 	w.fx.rotate(3)
 	w.run(time.Second)
 	out := &w.cash.seat(0).Machine.peer("fx").out
-	out.leader, out.seats[3].key = 3, mesh.Key{1}
+	out.follow(w.fx.View().Previous)
+	out.leader = 3
 	w.tamper = func(from, to *validator, _ proto.Message) bool { return from.l == to.l || to != w.fx.seat(3) }
 	w.cross(crossing)
 }

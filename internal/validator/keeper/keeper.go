@@ -79,7 +79,7 @@ type keeper struct {
 }
 
 // ErrStopped means that a keeper's context ended while it was still needed.
-var ErrStopped = errors.New("stopped before five seats had the history; start it again, and do not delete its data")
+var ErrStopped = errors.New("stopped before a quorum of seats had the history; start it again, and do not delete its data")
 
 // Run returns nil only when the history is safe with the seats.
 func Run(ctx context.Context, config Config) error {
@@ -104,7 +104,7 @@ func Run(ctx context.Context, config Config) error {
 			MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}, ClientAuth: tls.RequireAnyClientCert,
 		}))
 	}()
-	k.Log.Info("keeping the history until five seats have it; leave this running, and do not delete its data")
+	k.Log.Info("keeping the history until a quorum of seats has it; leave this running, and do not delete its data")
 	if first, next := k.Archive.Span(); first == next {
 		k.Log.Warn("its archive is empty, so it can lend nothing: if that disk is not mounted, mount it and start again")
 	}

@@ -21,7 +21,7 @@ const pollTimeout = 3 * time.Second
 // answer does. It is not safe for concurrent use.
 type Poller struct {
 	Dialer
-	seats [limits.Seats]polled
+	seats [limits.MostSeats]polled
 }
 
 type polled struct {
@@ -44,12 +44,12 @@ func (p polled) close() {
 
 // Sealed reports whether the handover to a set will outlast any power cut. Its certificate does not show that, since liars
 // can make one with shares that they keep from the others. Nor does its place in the log, since certificates reach the disk
-// only with a checkpoint. Three seats' word that they have written that checkpoint does.
+// only with a checkpoint. The word of f + 1 seats that they have written that checkpoint does.
 func (p *Poller) Sealed(ctx context.Context, set *wire.ValidatorSet) bool {
 	return len(p.poll(ctx, set, func(ctx context.Context, _ int, seat wireconnect.ValidatorServiceClient) bool {
 		health, err := seat.Health(ctx, connect.NewRequest(&wire.HealthRequest{}))
 		return err == nil && health.Msg.GetSavedEpoch() >= set.GetEpoch()
-	})) > limits.Faulty
+	})) > set.Faulty()
 }
 
 // poll puts a question to every seat's public API, and returns the seats that say yes.

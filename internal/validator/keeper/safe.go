@@ -19,7 +19,7 @@ func (k *keeper) safe(ctx context.Context) bool {
 	if !k.claimedAt.IsZero() {
 		asked.HistoryReadWithinMs = uint32(min(time.Since(k.claimedAt).Milliseconds()+1, math.MaxUint32))
 	}
-	var inherits [limits.Seats]bool
+	var inherits [limits.MostSeats]bool
 	seats := k.follow(nil)
 	content := k.poller.poll(ctx, seats, func(ctx context.Context, n int, seat wireconnect.ValidatorServiceClient) bool {
 		k.follow(handoversAfter(ctx, seat, seats.GetEpoch()))
@@ -30,12 +30,12 @@ func (k *keeper) safe(ctx context.Context) bool {
 		inherits[n] = k.inherits(health, first)
 		return inherits[n] || health.GetHistoryWhole()
 	})
-	successor := int(k.Retirement.GetSeat())
-	if len(content) < limits.Quorum || !slices.Contains(content, successor) || k.follow(nil) != seats {
+	successor := seats.Heir(int(k.Retirement.GetSeat()))
+	if len(content) < seats.Quorum() || !slices.Contains(content, successor) || k.follow(nil) != seats {
 		return false
 	}
 	heirs := slices.DeleteFunc(content, func(n int) bool { return !inherits[n] })
-	if len(heirs) <= limits.Faulty && !inherits[successor] {
+	if len(heirs) <= seats.Faulty() && !inherits[successor] {
 		k.warned.Do(func() {
 			k.Log.Warn("too few seats keep as much history as this validator: it stays until its successor raises archive_mib",
 				"seats", len(heirs), "from_height", first)

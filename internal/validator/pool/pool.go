@@ -71,7 +71,7 @@ type Request struct {
 type Origin int
 
 // Client is the origin of requests that came through this validator's own API.
-const Client Origin = limits.Seats
+const Client Origin = limits.MostSeats
 
 // Wait is since when the present leader has had something that belongs in a block. The zero Wait is for nothing.
 type Wait struct {

@@ -71,7 +71,7 @@ func (f *Fetcher) Receive(from order.NodeKey, encoded []byte) {
 	if finished == nil || untrusted.UnmarshalPeer(encoded, transfer) != nil {
 		return
 	}
-	if transfer.GetList() { // It has nothing to offer, but the asker may need its seat to make five.
+	if transfer.GetList() { // It has nothing to offer, but the asker may need its seat to make a quorum.
 		f.answer(from, &nodepb.Held{})
 		return
 	}
@@ -110,7 +110,7 @@ func (f *Fetcher) Fetch(ctx context.Context, atLeast uint64, state *store.Store)
 	return record, cmp.Or(loader.Flush(), err)
 }
 
-// agree pins the newest checkpoint that three validators hold, and waits for three to describe it alike.
+// agree pins the newest checkpoint that f + 1 validators hold, and waits for as many to describe it alike.
 func (f *Fetcher) agree(ctx context.Context, atLeast uint64) (*offer, error) {
 	ticker := time.NewTicker(askEvery)
 	defer ticker.Stop()
@@ -138,9 +138,9 @@ func (f *Fetcher) agree(ctx context.Context, atLeast uint64) (*offer, error) {
 			living := slices.DeleteFunc(slices.Clone(seats), func(seat order.NodeKey) bool {
 				return unanswered[seat] > forgetAfter && vouches[seat] == nil
 			})
-			common := commonHeights(held, living, atLeast)
+			common := commonHeights(held, living, f.validators().Witnesses(), atLeast)
 			switch waited := time.Since(began); {
-			case len(common) == 0 && waited > listPatience && len(held)+1 >= limits.Quorum:
+			case len(common) == 0 && waited > listPatience && len(held)+1 >= f.validators().Quorum():
 				return nil, ErrNoneMade
 			case len(common) == 0 && waited > listPatience, waited > vouchPatience:
 				return nil, ErrUnavailable
@@ -148,7 +148,7 @@ func (f *Fetcher) agree(ctx context.Context, atLeast uint64) (*offer, error) {
 			if len(common) > 0 && !f.confirmed(held, seats) {
 				common = nil
 				warning.Do(func() {
-					f.Log.Info("waiting for five of the ledger's validators to answer, before it trusts a snapshot", "answered", len(held))
+					f.Log.Info("waiting for a quorum of the ledger's validators to answer, before it trusts a snapshot", "answered", len(held))
 				})
 			}
 			if !slices.Contains(common, height) {
@@ -176,7 +176,7 @@ func (f *Fetcher) confirmed(held map[order.NodeKey][]uint64, seats []order.NodeK
 			answered++
 		}
 	}
-	return answered >= limits.Quorum
+	return answered >= f.validators().Quorum()
 }
 
 func (f *Fetcher) seats() (keys []order.NodeKey) {
@@ -186,7 +186,7 @@ func (f *Fetcher) seats() (keys []order.NodeKey) {
 	return keys
 }
 
-func commonHeights(held map[order.NodeKey][]uint64, seats []order.NodeKey, atLeast uint64) (common []uint64) {
+func commonHeights(held map[order.NodeKey][]uint64, seats []order.NodeKey, vouchers int, atLeast uint64) (common []uint64) {
 	holders := map[uint64]int{}
 	for _, seat := range seats {
 		for _, height := range slices.Compact(slices.Sorted(slices.Values(held[seat]))) {
@@ -212,7 +212,7 @@ func (f *Fetcher) open(by order.NodeKey, vouch *nodepb.Vouch) *offer {
 // match finds the seats that have vouched for an offer, and reports whether they are enough.
 func (f *Fetcher) match(vouches map[order.NodeKey][]byte, o *offer) bool {
 	o.vouchers = slices.DeleteFunc(f.seats(), func(seat order.NodeKey) bool { return !bytes.Equal(vouches[seat], o.encoded) })
-	return len(o.vouchers) >= vouchers
+	return len(o.vouchers) >= f.validators().Witnesses()
 }
 
 func (o *offer) check() error {

@@ -21,13 +21,11 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/order"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 )
 
 const (
-	vouchers = limits.Faulty + 1
 	// partBytes is the size past which a part is closed.
 	partBytes = 1 << 20
 	// heldCheckpoints is how many of the newest checkpoints can be pinned.

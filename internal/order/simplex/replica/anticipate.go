@@ -7,10 +7,10 @@ import (
 
 // Between distant validators, the votes to finalize a block take one delay, and the signatures of its result take another.
 // The two can travel together. A replica that has voted to finalize a block shows it to the application, whose signature
-// then implies that vote. No five can skip a slot that five have voted to finalize, so a block with five such signatures
-// is certain to become final.
+// then implies that vote. No quorum can skip a slot that a quorum has voted to finalize, so a block with a quorum of such
+// signatures is certain to become final.
 //
-// That holds only if the five mean the same block, and the application signs a result, which does not name its slot. A
+// That holds only if they all mean the same block, and the application signs a result, which does not name its slot. A
 // liar could propose one payload in several slots, have each skipped, and gather signatures from all of them. So a replica
 // anticipates only a block whose parent is final and in the slot just before. Each height has at most one such block.
 

@@ -2,11 +2,11 @@ package replica
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 
@@ -21,7 +21,14 @@ type ballot struct {
 }
 
 // ballots holds the latest votes by kind and seat.
-type ballots [kinds][limits.Seats][ballotsKept]ballot
+type ballots [kinds][][ballotsKept]ballot
+
+func newBallots(seats int) (b ballots) {
+	for kind := range b {
+		b[kind] = make([][ballotsKept]ballot, seats)
+	}
+	return b
+}
 
 func (b *ballots) find(seat int, s statement) *ballot {
 	if kept := &b[s.kind][seat][s.slot%ballotsKept]; kept.statement == s {
@@ -32,7 +39,7 @@ func (b *ballots) find(seat int, s statement) *ballot {
 
 // skipping counts the seats that have voted to skip a slot.
 func (b *ballots) skipping(slot uint64) (seats int) {
-	for seat := range limits.Seats {
+	for seat := range b[skip] {
 		if b[skip][seat][slot%ballotsKept].slot == slot {
 			seats++
 		}
@@ -60,7 +67,7 @@ func (r *Replica) tally(seat int, vote *simplexpb.Vote) {
 		return
 	}
 	var seats, unverified []int
-	for seat := range limits.Seats {
+	for seat := range r.set.Seats() {
 		if ballot := r.ballots.find(seat, s); ballot != nil {
 			seats = append(seats, seat)
 			if !ballot.verified {
@@ -68,7 +75,7 @@ func (r *Replica) tally(seat int, vote *simplexpb.Vote) {
 			}
 		}
 	}
-	if len(seats) < limits.Quorum {
+	if len(seats) < r.set.Quorum() {
 		return
 	}
 	valid := r.verify(vote.Statement, unverified, func(i int) []byte { return r.ballots.find(unverified[i], s).signature })
@@ -80,11 +87,11 @@ func (r *Replica) tally(seat int, vote *simplexpb.Vote) {
 			seats = slices.DeleteFunc(seats, func(other int) bool { return other == seat })
 		}
 	}
-	if len(seats) < limits.Quorum {
+	if len(seats) < r.set.Quorum() {
 		return
 	}
 	proof := &simplexpb.Certificate{Statement: vote.Statement}
-	for _, seat := range seats[:limits.Quorum] {
+	for _, seat := range seats[:r.set.Quorum()] {
 		proof.Signers |= 1 << seat
 		proof.Signatures = append(proof.Signatures, r.ballots.find(seat, s).signature...)
 	}
@@ -105,7 +112,7 @@ func (r *Replica) learn(proof *simplexpb.Certificate) bool {
 
 // check verifies a certificate, unless the replica holds one that says the same. It does not check its own vote again.
 func (r *Replica) check(proof *simplexpb.Certificate) (certificate, bool) {
-	if proof == nil || proof.Statement.Epoch != r.number {
+	if proof == nil || proof.Statement.Epoch != r.number || !r.isQuorum(proof.Signers) {
 		return certificate{}, false
 	}
 	s := statementOf(proof.Statement)
@@ -116,7 +123,7 @@ func (r *Replica) check(proof *simplexpb.Certificate) (certificate, bool) {
 	}
 	var seats []int
 	var signatures [][]byte
-	for seat, rest := 0, proof.Signatures; seat < limits.Seats; seat++ {
+	for seat, rest := 0, proof.Signatures; seat < r.set.Seats(); seat++ {
 		if proof.Signers&(1<<seat) == 0 {
 			continue
 		}
@@ -128,6 +135,11 @@ func (r *Replica) check(proof *simplexpb.Certificate) (certificate, bool) {
 	}
 	valid := r.verify(proof.Statement, seats, func(i int) []byte { return signatures[i] })
 	return certificate{s, proof}, !slices.Contains(valid, false)
+}
+
+// isQuorum refuses more signers than it takes, since each would have to be checked.
+func (r *Replica) isQuorum(signers uint32) bool {
+	return r.set.IsQuorum(signers) && bits.OnesCount32(signers) == r.set.Quorum()
 }
 
 func (r *Replica) verify(s *simplexpb.Statement, seats []int, signature func(i int) []byte) []bool {

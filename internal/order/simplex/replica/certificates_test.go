@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/bits"
 	"slices"
 	"testing"
 	"time"
@@ -28,6 +29,20 @@ func TestBadlySignedVoteCompletesNoQuorum(t *testing.T) {
 		w.tell(liar, mark, vote)
 		if w.run(10 * time.Millisecond); mark.replica.notarized.slot != s.Slot {
 			t.Error("five votes did not notarize a block")
+		}
+	})
+}
+
+func TestCertificateNeedsJustAQuorumOfTheSetsOwnSeats(t *testing.T) {
+	play(t, settledWorld(1, 6), func(w *world) {
+		r := w.seats[0].replica
+		genuine := r.finalized.proof
+		for signers, want := range map[uint32]bool{genuine.Signers: true, 0b1111: false, 0b111111: false, 0b10001111: false} {
+			signatures := slices.Repeat(genuine.Signatures, 2)[:bits.OnesCount32(signers)*identity.SignatureBytes]
+			if _, valid := r.check(&simplexpb.Certificate{Statement: genuine.Statement, Signers: signers,
+				Signatures: signatures}); valid != want {
+				t.Errorf("signers %b: valid is %v", signers, valid)
+			}
 		}
 	})
 }

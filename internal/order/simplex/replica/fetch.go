@@ -10,7 +10,6 @@ import (
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
-	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 const (
@@ -41,7 +40,7 @@ func (r *Replica) fetch() {
 	wanted := r.wantedBlocks()
 	lacking := r.tip < r.finalized.height || len(wanted) > 0
 	switch {
-	case !lacking && !slices.ContainsFunc(r.peers[:], r.isAhead):
+	case !lacking && !slices.ContainsFunc(r.seated(), r.isAhead):
 		r.rankSource()
 		*f = fetcher{asked: f.asked}
 		return
@@ -51,7 +50,7 @@ func (r *Replica) fetch() {
 	if r.now < f.at {
 		return
 	}
-	if bits.OnesCount(f.gone) > limits.Faulty && f.fruitless >= limits.Seats && r.delivered == r.tip {
+	if bits.OnesCount(f.gone) > r.set.Faulty() && f.fruitless >= r.set.Seats() && r.delivered == r.tip {
 		r.fail(order.ErrBehind)
 		return
 	}
@@ -62,13 +61,13 @@ func (r *Replica) fetch() {
 		request.GapHeight, request.GapHash = height, hash[:]
 	} else if len(wanted) > 0 {
 		// Some may be lost for good, so each in turn is asked of every seat.
-		request.GapHash = wanted[f.fruitless/limits.Seats%len(wanted)][:]
+		request.GapHash = wanted[f.fruitless/r.set.Seats()%len(wanted)][:]
 	}
 	r.send(r.keys[f.asked], &simplexpb.Message{Fetch: request})
 	r.peers[f.asked].epoch = 0 // Its claim is spent until it speaks again.
 	f.fruitless++
 	f.at, f.askedAt, f.gained = r.now+r.usualTimeout(), r.now, 0
-	if r.isAwaited() { // The last leader may have kept blocks from it, and two silent sources must not cost the next one its term.
+	if r.isAwaited() { // The last leader may have kept blocks from it, and silent sources must not cost the next one its term.
 		f.at = r.now + r.usualTimeout()/3
 	}
 }
@@ -91,8 +90,8 @@ func (r *Replica) nextSource(lacking bool) int {
 		return r.Leader()
 	}
 	var seats []int
-	for steps := 1; steps <= limits.Seats; steps++ {
-		if seat := (r.fetcher.asked + steps) % limits.Seats; seat != r.seat && (lacking || r.isAhead(r.peers[seat])) {
+	for steps := 1; steps <= r.set.Seats(); steps++ {
+		if seat := (r.fetcher.asked + steps) % r.set.Seats(); seat != r.seat && (lacking || r.isAhead(r.peers[seat])) {
 			seats = append(seats, seat)
 		}
 	}

@@ -10,9 +10,9 @@ import (
 
 // When seats are down, a quorum may need one whose disk is slow, or which is far away. Timeouts must allow for that seat, or
 // every leader is deposed in turn. So each seat says how long its syncs take, and pings show its distance. A replica allows for
-// the fourth quickest of the other seats that are taking part.
+// the slowest of the quickest seats that are taking part and make a quorum with it.
 //
-// While five honest seats take part, the fourth quickest is no slower than an honest one, whatever two liars say. When fewer do,
+// While a quorum of honest seats takes part, that one is no slower than an honest one, whatever f liars say. When fewer do,
 // the liars can lengthen the timeout. A seat may have dropped out only because a question or its answer was lost, so asking again
 // never waits for that timeout.
 const (
@@ -41,7 +41,7 @@ func (r *Replica) measureLag() time.Duration {
 	if r.seat == guest || !r.rejoin.proved {
 		return r.syncTime
 	}
-	lags := make([]time.Duration, 0, limits.Seats)
+	lags := make([]time.Duration, 0, limits.MostSeats)
 	for seat, key := range r.keys {
 		p := &r.peers[seat]
 		if seat == r.seat || p.unlinked {
@@ -52,9 +52,9 @@ func (r *Replica) measureLag() time.Duration {
 			lags = append(lags, lag)
 		}
 	}
-	if len(lags) < limits.Quorum-1 {
+	if len(lags) < r.set.Quorum()-1 {
 		return r.syncTime
 	}
 	slices.Sort(lags)
-	return max(r.syncTime, lags[limits.Quorum-2]-r.roundTrip())
+	return max(r.syncTime, lags[r.set.Quorum()-2]-r.roundTrip())
 }

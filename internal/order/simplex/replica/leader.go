@@ -10,16 +10,16 @@ import (
 // election decides who leads. A leader keeps its term, across slots and epochs, until it fails or is complained of,
 // or until the preferred seat is back (preference.go).
 //
-// Every message carries the term that its sender wishes for. A replica shares the third-highest wish, which some honest
-// validator holds, and enters the fifth-highest, which three do. Those three bring everyone else along. This is the view
-// synchronizer of Bravo, Chockler and Gotsman (2020), except that a term also falls back when no three wishes hold it
+// Every message carries the term that its sender wishes for. A replica shares the highest wish but f, which some honest
+// validator holds, and enters the highest that a quorum has, of whom f + 1 are honest. Those bring everyone else along. This is
+// the view synchronizer of Bravo, Chockler and Gotsman (2020), except that a term also falls back when no f + 1 wishes hold it
 // up, as happens when most of a ledger has lost its record of the term.
 //
 // Terms only pass one timeout at a time, so validators must never be left in terms that are far apart. Two rules see to that.
-// The pledge has the term, so a restart is like a pause, and any five honest validators include three that reached the latest.
+// The pledge has the term, so a restart is like a pause, and any honest quorum includes f + 1 that reached the latest.
 // And the wishes of seats that have gone silent are forgotten, so that they hold up no term which the living have lost.
 //
-// A wish ends with its reason, or else two liars could join it at any later time, and replace a leader that had done nothing
+// A wish ends with its reason, or else f liars could join it at any later time, and replace a leader that had done nothing
 // wrong. Two kinds are firm for the whole term: a complaint, and a wish for a term that the replica has fallen back from.
 // If that were withdrawn too, wishes and withdrawals could chase each other for ever.
 type election struct {
@@ -35,16 +35,16 @@ func (r *Replica) resumeTerm(term uint64) {
 	}
 }
 
-// forgetSilentWishes is called at a timeout. A replica that hears fewer than four others may be the one that is cut off, and
+// forgetSilentWishes is called at a timeout. A replica that hears less than a quorum may be the one that is cut off, and
 // stays where it is.
 func (r *Replica) forgetSilentWishes() {
 	present := 1
-	for _, p := range r.peers {
+	for _, p := range r.seated() {
 		if p.answered {
 			present++
 		}
 	}
-	if present < limits.Quorum {
+	if present < r.set.Quorum() {
 		return
 	}
 	for seat := range r.keys {
@@ -57,7 +57,7 @@ func (r *Replica) forgetSilentWishes() {
 
 // Leader returns the seat that leads, as far as this replica knows.
 func (r *Replica) Leader() int {
-	return int(r.term % limits.Seats)
+	return int(r.term % uint64(len(r.keys)))
 }
 
 // Complain says that the leader's blocks are wanting. A leader that is too new to have a record is left to the
@@ -93,14 +93,14 @@ func (r *Replica) wishForNextLeader() {
 }
 
 // stepsToLiveSeat returns how far after the leader the next seat is that is not absent. It passes over at
-// most two, so that two liars cannot hand the lead back and forth.
+// most f, so that liars cannot hand the lead back and forth.
 func (r *Replica) stepsToLiveSeat() int {
-	for steps := 1; steps <= limits.Faulty; steps++ {
-		if !r.isAbsent((r.Leader() + steps) % limits.Seats) {
+	for steps := 1; steps <= r.set.Faulty(); steps++ {
+		if !r.isAbsent((r.Leader() + steps) % r.set.Seats()) {
 			return steps
 		}
 	}
-	return limits.Faulty + 1
+	return r.set.Witnesses()
 }
 
 // isSilent reports whether a seat has said nothing since it was last nudged. Followers do not otherwise hear each other.
@@ -108,7 +108,7 @@ func (r *Replica) isSilent(seat int) bool {
 	return seat != r.seat && (r.peers[seat].heard == 0 || r.peers[seat].calledAt != 0)
 }
 
-// isAbsent reports whether a silent seat has had time to answer, or has lost its link. Two liars could join a wish to pass
+// isAbsent reports whether a silent seat has had time to answer, or has lost its link. Liars could join a wish to pass
 // over a live one.
 func (r *Replica) isAbsent(seat int) bool {
 	calledAt := r.peers[seat].calledAt
@@ -134,7 +134,7 @@ func (r *Replica) hear(seat int, m *Message) {
 // too, and each change meanwhile would only double the timeout.
 func (r *Replica) shareWish() {
 	if r.inStep() {
-		r.wish = max(r.wish, r.wishOf(limits.Faulty+1))
+		r.wish = max(r.wish, r.wishOf(r.set.Witnesses()))
 	}
 }
 
@@ -148,7 +148,7 @@ func (r *Replica) withdrawWish() {
 
 func (r *Replica) elect() {
 	r.shareWish()
-	term := min(max(r.term, r.wishOf(limits.Quorum)), r.wishOf(limits.Faulty+1))
+	term := min(max(r.term, r.wishOf(r.set.Quorum())), r.wishOf(r.set.Witnesses()))
 	if term == r.term {
 		return
 	}
@@ -164,12 +164,12 @@ func (r *Replica) elect() {
 
 // wishOf returns the highest term that so many seats wish for.
 func (r *Replica) wishOf(seats int) uint64 {
-	var wishes [limits.Seats]uint64
+	wishes := make([]uint64, len(r.keys), limits.MostSeats)
 	for seat := range wishes {
 		if wishes[seat] = r.peers[seat].wish; seat == r.seat {
 			wishes[seat] = r.wish
 		}
 	}
-	slices.Sort(wishes[:])
-	return wishes[limits.Seats-seats]
+	slices.Sort(wishes)
+	return wishes[len(wishes)-seats]
 }

@@ -58,9 +58,9 @@ func Decode(encoded []byte) (*Message, error) {
 	return m, nil
 }
 
+// isCertificate leaves the number of signers to whoever knows the set of the certificate's epoch.
 func isCertificate(c *simplexpb.Certificate, kind simplexpb.Kind) bool {
-	return c == nil || isStatement(c.Statement, kind) && c.Signers < 1<<limits.Seats &&
-		bits.OnesCount32(c.Signers) == limits.Quorum && len(c.Signatures) == limits.Quorum*identity.SignatureBytes
+	return c == nil || isStatement(c.Statement, kind) && len(c.Signatures) == bits.OnesCount32(c.Signers)*identity.SignatureBytes
 }
 
 func isVote(v *simplexpb.Vote, kind simplexpb.Kind) bool {

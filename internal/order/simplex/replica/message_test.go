@@ -36,7 +36,6 @@ func TestMalformedMessagesAreRefused(t *testing.T) {
 		"certificate": {
 			{Finalized: &simplexpb.Certificate{Signers: 0b11111, Signatures: signatures}},
 			{Finalized: &simplexpb.Certificate{Statement: final, Signers: 0b1111, Signatures: signatures}},
-			{Finalized: &simplexpb.Certificate{Statement: final, Signers: 0b10001111, Signatures: signatures}},
 			{Finalized: &simplexpb.Certificate{Statement: final, Signers: 0b11111, Signatures: signatures[1:]}},
 			{Skipped: &simplexpb.Certificate{Statement: final, Signers: 0b11111, Signatures: signatures}},
 		},

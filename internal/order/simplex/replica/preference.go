@@ -5,18 +5,19 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
-	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // Operators choose who has the first seat, so that leaders are spread over their machines and have the best links. Without
 // a way back, every restart and every bad moment would undo that choice for good.
 //
 // So the first seat bids for the lead whenever it has kept up with the ledger for a while. Each validator that agrees
-// welcomes it to its next term, and five must. Three wishes would be enough to change the leader, but two of those could be lies.
+// welcomes it to its next term, and a quorum must. f + 1 wishes would be enough to change the leader, but f of those could be
+// lies.
 //
-// A wish for that term also counts for every term before it. If only some honest validators had it, two liars could join them
+// A wish for that term also counts for every term before it. If only some honest validators had it, the liars could join them
 // at any time, and move the lead to any seat on the way. So either all wish for it or none does, as in Bracha's reliable
-// broadcast (1987): a validator says so when it has heard five welcomes, or three others that say so, and wishes once five have.
+// broadcast (1987): a validator says so when it has heard a quorum of welcomes, or f + 1 others that say so, and wishes once
+// a quorum has.
 //
 // A liar in the first seat can behave until it leads. Each removal therefore doubles the time until it is welcome
 // again, and after a forgery it never is.
@@ -70,7 +71,8 @@ func (r *Replica) bid() {
 }
 
 func (r *Replica) preferredTerm() uint64 {
-	return r.term - r.term%limits.Seats + limits.Seats + preferredSeat
+	seats := uint64(len(r.keys))
+	return r.term - r.term%seats + seats + preferredSeat
 }
 
 func (r *Replica) receiveWelcome(seat int, m *Message) {
@@ -101,7 +103,7 @@ func (r *Replica) countWelcomes() {
 		return
 	}
 	term, welcomes, welcomed := r.preferredTerm(), 0, 0
-	for _, p := range r.peers {
+	for _, p := range r.seated() {
 		if p.welcome == term {
 			welcomes++
 		}
@@ -109,11 +111,11 @@ func (r *Replica) countWelcomes() {
 			welcomed++
 		}
 	}
-	if own := &r.peers[r.seat]; own.welcomed != term && (welcomes >= limits.Quorum || welcomed > limits.Faulty) {
+	if own := &r.peers[r.seat]; own.welcomed != term && (welcomes >= r.set.Quorum() || welcomed > r.set.Faulty()) {
 		own.welcomed, welcomed = term, welcomed+1
 		r.broadcast(&simplexpb.Message{Welcomed: term})
 	}
-	if welcomed >= limits.Quorum {
+	if welcomed >= r.set.Quorum() {
 		r.wish = max(r.wish, term)
 		r.elect()
 	}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
-	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 const (
@@ -47,7 +46,7 @@ func (r *Replica) propose() {
 		r.proposeEarly()
 		return
 	}
-	if r.notarized.slot > r.finalized.slot && r.ballots.skipping(r.notarized.slot) > limits.Faulty {
+	if r.notarized.slot > r.finalized.slot && r.ballots.skipping(r.notarized.slot) > r.set.Faulty() {
 		r.demand(slot) // Only a child can make that block final now.
 	}
 	block := &simplexpb.Block{Epoch: r.number, Slot: slot, Height: r.base + 1}

@@ -3,19 +3,17 @@ package replica
 import (
 	"math/bits"
 	"time"
-
-	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // rejoin keeps a validator from contradicting votes that it has forgotten. A rewound disk looks like any restart, so
 // every start goes through it.
 //
-// A validator signs in a slot only after a quorum has signed in the one before. Three of that quorum are honest others
-// with their disks, and one of them is among any four others. So once four have answered a fresh nudge, the starter can
-// have signed nothing past the slot after the one that they put it in. It abstains through there, and asks for blocks
-// meanwhile. If the others cannot get there without it, it resumes from its own pledge.
+// A validator signs in a slot only after a quorum has signed in the one before. At least f + 1 of that quorum are honest others
+// with their disks, and one of them is among any that make a quorum with the starter. So once those have answered a fresh nudge,
+// the starter can have signed nothing past the slot after the one that they put it in. It abstains through there, and asks for
+// blocks meanwhile. If the others cannot get there without it, it resumes from its own pledge.
 //
-// A guest may have voted in a later epoch. It is not one of this epoch's faults, so it needs five answers. It has
+// A guest may have voted in a later epoch. It is not one of this epoch's faults, so it needs a whole quorum. It has
 // caught up only once that slot has passed, so that a newcomer can vote from the moment that it has its seat.
 type rejoin struct {
 	// answered has a bit for each seat that has echoed this start's nonce, and for the starter's own.
@@ -61,7 +59,7 @@ func (r *Replica) receiveEcho(seat int, m *Message) {
 	if j.answered |= 1 << seat; r.seat != guest {
 		j.answered |= 1 << r.seat
 	}
-	if bits.OnesCount(j.answered) >= limits.Quorum {
+	if bits.OnesCount(j.answered) >= r.set.Quorum() {
 		j.proved, j.height, j.horizon = true, r.finalized.height, r.provedSlot()+1
 		r.restartTimer()
 	}
@@ -80,13 +78,13 @@ func (r *Replica) considerRejoining() {
 		return
 	}
 	abstaining := 1
-	for seat, p := range r.peers {
+	for seat, p := range r.seated() {
 		if p.abstaining || j.fellows&(1<<seat) != 0 {
 			abstaining++
 		}
 	}
 	switch {
-	case abstaining > limits.Faulty || j.stuckIn == r.slot() && r.now >= j.resumeAt:
+	case abstaining > r.set.Faulty() || j.stuckIn == r.slot() && r.now >= j.resumeAt:
 		j.resumed, j.resumeAt = true, 0
 	case j.stuckIn != r.slot():
 		r.greet = r.greet || j.stuckIn == 0

@@ -1,9 +1,9 @@
 // Package replica is one validator's part in Simplex (Chan and Pass, 2023), as a deterministic state machine. It has no
 // goroutine, socket or clock of its own.
 //
-// Time is divided into slots. In each, a validator votes to notarize at most one block. When it sees five such votes it
-// enters the next slot and votes to finalize that block, unless it has voted to skip the slot. Five skips also open the
-// next slot. A block may follow a notarized parent only if every slot between them is skipped.
+// Time is divided into slots. In each, a validator votes to notarize at most one block. When it sees a quorum of such votes it
+// enters the next slot and votes to finalize that block, unless it has voted to skip the slot. A quorum of skips also
+// opens the next slot. A block may follow a notarized parent only if every slot between them is skipped.
 //
 // Any two quorums share an honest validator. So a slot has at most one notarized block, and no slot is both finalized
 // and skipped. No later block can then be notarized with a parent from before a finalized slot, and by induction every
@@ -20,7 +20,7 @@
 package replica
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -34,7 +34,7 @@ import (
 )
 
 // guest is the seat of a peer that has none.
-const guest = limits.Seats
+const guest = limits.MostSeats
 
 // Host is everything outside a replica but its log. No method may call back into the replica.
 type Host interface {
@@ -80,7 +80,7 @@ type Replica struct {
 	// delivered is the last height executed, handed the last given to the host, and tip the last that could be.
 	delivered, handed, tip uint64
 	// peers has one more entry, which all guests share.
-	peers [limits.Seats + 1]peer
+	peers [guest + 1]peer
 	election
 	preference preference
 	pace
@@ -105,7 +105,8 @@ type peer struct {
 	answered bool
 	// heard is when it last spoke without abstaining, and calledAt when it was first nudged since, or 0.
 	heard, calledAt time.Duration
-	// welcome is the last term to which it has welcomed the preferred seat, and welcomed the last to which it knows that five have.
+	// welcome is the last term to which it has welcomed the preferred seat, and welcomed the last to which it knows that a quorum
+	// has.
 	welcome, welcomed uint64
 	// copyUntil is how long it is sent the votes that would otherwise go only to the leader.
 	copyUntil time.Duration
@@ -116,7 +117,8 @@ type peer struct {
 // epoch is the state that a handover ends.
 type epoch struct {
 	number uint64
-	keys   [limits.Seats]order.NodeKey
+	set    *wire.ValidatorSet
+	keys   []order.NodeKey
 	seat   int
 	// base is the height before the epoch's first block. After a restart it may be later, but by then that block is final.
 	base uint64
@@ -154,18 +156,18 @@ func New(config Config) (*Replica, error) {
 // enter begins an epoch, or takes it up again, at the height after the last one delivered.
 func (r *Replica) enter(set *wire.ValidatorSet) {
 	malformed := func(v *wire.Validator) bool { return len(v.GetNodeKey()) != len(order.NodeKey{}) }
-	if len(set.GetValidators()) != limits.Seats || slices.ContainsFunc(set.Validators, malformed) {
-		r.err = errors.New("a ledger needs seven validators, each with an Ed25519 node key")
+	if set.Seats() < limits.FewestSeats || set.Seats() > limits.MostSeats || slices.ContainsFunc(set.Validators, malformed) {
+		r.err = fmt.Errorf("a ledger needs %d to %d validators, each with an Ed25519 node key", limits.FewestSeats, limits.MostSeats)
 		return
 	}
-	previous := r.keys
-	r.epoch = epoch{number: set.Epoch, base: r.delivered, finalized: trusted(r.log.Latest(set.Epoch))}
-	for seat, validator := range set.Validators {
-		if r.keys[seat] = order.NodeKey(validator.NodeKey); r.keys[seat] != previous[seat] {
-			r.peers[seat] = peer{}
-		}
+	previous := r.set
+	r.epoch = epoch{number: set.Epoch, set: set, base: r.delivered, finalized: trusted(r.log.Latest(set.Epoch))}
+	r.ballots, r.offers, r.early = newBallots(set.Seats()), make([]offer, set.Seats()), make([]offer, set.Seats())
+	for _, validator := range set.Validators {
+		r.keys = append(r.keys, order.NodeKey(validator.NodeKey))
 	}
-	if r.keys[preferredSeat] != previous[preferredSeat] {
+	order.Reseat(r.peers[:], previous, set)
+	if previous.Seat(r.keys[preferredSeat][:]) != preferredSeat {
 		r.preference = preference{movedAt: r.now}
 	}
 	r.seat = r.seatOf(r.config.Self)
@@ -285,8 +287,11 @@ func (r *Replica) slot() uint64 {
 	return max(r.notarized.slot, r.skipped.slot) + 1
 }
 
+// seated returns what each seat has said.
+func (r *Replica) seated() []peer { return r.peers[:len(r.keys)] }
+
 func (r *Replica) seatOf(key order.NodeKey) int {
-	if seat := slices.Index(r.keys[:], key); seat >= 0 {
+	if seat := slices.Index(r.keys, key); seat >= 0 {
 		return seat
 	}
 	return guest

@@ -80,7 +80,7 @@ func (r *Replica) usualTimeout() time.Duration {
 }
 
 func (r *Replica) roundTrip() time.Duration {
-	return order.QuorumTrip(r.config.Pace, r.keys[:], r.config.Self)
+	return order.QuorumTrip(r.config.Pace, r.set, r.config.Self)
 }
 
 func (r *Replica) halfTimeout() time.Duration {

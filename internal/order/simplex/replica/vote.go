@@ -6,7 +6,6 @@ import (
 
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
-	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // voteWindow is how far a validator votes past the last block that it has executed, so that ordering cannot outrun
@@ -25,9 +24,9 @@ type voter struct {
 	// inherited is the slot in which the present term began.
 	inherited uint64
 	// offers holds each seat's latest justified proposal, since a seat may lead before this replica knows it.
-	offers [limits.Seats]offer
+	offers []offer
 	// early holds each seat's latest proposal whose parent was not yet notarized.
-	early [limits.Seats]offer
+	early []offer
 	// expanded holds the payloads of the latest compressed blocks.
 	expanded [leadWindow]expanded
 	// intended are the statements that it will sign once its pledge is durable, and signed the latest that it has.
@@ -142,10 +141,10 @@ func (r *Replica) vote() {
 	}
 }
 
-// givesUp reports whether to skip a slot. Once three have, it cannot be finalized, so there is nothing to wait for.
+// givesUp reports whether to skip a slot. Once f + 1 have, it cannot be finalized, so there is nothing to wait for.
 func (r *Replica) givesUp(slot uint64) bool {
 	skipping := r.ballots.skipping(slot)
-	return r.skipWanted == slot || r.forfeited == slot || skipping > limits.Faulty || r.isInherited(slot) && skipping > 0
+	return r.skipWanted == slot || r.forfeited == slot || skipping > r.set.Faulty() || r.isInherited(slot) && skipping > 0
 }
 
 // isInherited reports whether the old leader may have had votes in a slot. Others may have been a slot ahead when it went.

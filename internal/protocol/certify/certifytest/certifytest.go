@@ -37,8 +37,13 @@ func Validator(name string) (*wire.Validator, certify.Keys) {
 
 // New returns a ledger's committee for epoch 0.
 func New(ledger string, scheme wire.Scheme) *Committee {
+	return OfSize(ledger, scheme, limits.DefaultSeats)
+}
+
+// OfSize is New for some number of seats.
+func OfSize(ledger string, scheme wire.Scheme, seats int) *Committee {
 	c := &Committee{Set: &wire.ValidatorSet{Ledger: ledger, Scheme: scheme}}
-	for seat := range limits.Seats {
+	for seat := range seats {
 		validator, keys := Validator(fmt.Sprintf("%s-%d", ledger, seat))
 		c.Set.Validators, c.Keys = append(c.Set.Validators, validator), append(c.Keys, keys)
 	}
@@ -55,10 +60,21 @@ func (c *Committee) Rotate(seats ...int) *Committee {
 	return next
 }
 
-// Certify returns the certificate that the given seats, in order, make for an encoded header. The default is 0 to 4.
+// Resize returns the next epoch's committee, with the first seats of this one, and newcomers in any after those.
+func (c *Committee) Resize(seats int) *Committee {
+	next := c.Rotate()
+	for seat := c.Set.Seats(); seat < seats; seat++ {
+		validator, keys := Validator(fmt.Sprintf("%s-%d-%d", c.Set.Ledger, seat, next.Set.Epoch))
+		next.Set.Validators, next.Keys = append(next.Set.Validators, validator), append(next.Keys, keys)
+	}
+	next.Set.Validators, next.Keys = next.Set.Validators[:seats], next.Keys[:seats]
+	return next
+}
+
+// Certify returns the certificate that the given seats, in order, make for an encoded header. The default is the first quorum.
 func (c *Committee) Certify(header []byte, seats ...int) *wire.Certificate {
 	if len(seats) == 0 {
-		seats = []int{0, 1, 2, 3, 4}
+		seats = certify.Seats(1<<c.Set.Quorum() - 1)
 	}
 	certificate := &wire.Certificate{Header: header}
 	var shares [][]byte
