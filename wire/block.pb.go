@@ -215,7 +215,9 @@ type Header struct {
 	// between two headers that have the same number.
 	Setbacks uint64 `protobuf:"varint,12,opt,name=setbacks,proto3" json:"setbacks,omitempty"`
 	// How many of the block's leaves are kept, for history and for statements. With it, a copy of only those leaves can be shown to be whole.
-	Listed        *uint32 `protobuf:"varint,15,opt,name=listed,proto3,oneof" json:"listed,omitempty"`
+	Listed *uint32 `protobuf:"varint,15,opt,name=listed,proto3,oneof" json:"listed,omitempty"`
+	// Only in a block that operators have made, to end an epoch that could not end itself. From format 5.
+	Cut           *Cut `protobuf:"bytes,30,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +343,114 @@ func (x *Header) GetListed() uint32 {
 	return 0
 }
 
+func (x *Header) GetCut() *Cut {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
+}
+
+// Cut makes a handover one that nobody follows without being told to. Its block has no leaves, and is one above the last that
+// is kept. A majority of the epoch's node keys sign it, under either scheme, and their signatures lie end to end in seat order.
+type Cut struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It counts from 1.
+	Number uint32 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// The epoch of the last blocks that are kept, whose headers `earlier` covers. It is below the header's if handovers were lost.
+	KeptEpoch uint64 `protobuf:"varint,2,opt,name=kept_epoch,json=keptEpoch,proto3" json:"kept_epoch,omitempty"`
+	// The signers have signed no later block. Otherwise they admit that blocks may be missing.
+	Whole bool `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
+	// The digests of the last headers that are kept, oldest first, if those never got their certificates. Only if it is whole.
+	Uncertified [][]byte `protobuf:"bytes,4,rep,name=uncertified,proto3" json:"uncertified,omitempty"`
+	// The SHA-256 of the whole state that is kept, which no certificate covers.
+	StateHash []byte `protobuf:"bytes,5,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	// The digests of the cuts before it in its chain, and of any others that it supersedes. Its number is above all of theirs.
+	Earlier [][]byte `protobuf:"bytes,6,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// Members' keys that lost blocks may have retired. They are refused until a proposal names their member again.
+	Barred        [][]byte `protobuf:"bytes,7,rep,name=barred,proto3" json:"barred,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cut) Reset() {
+	*x = Cut{}
+	mi := &file_calltree_v1_block_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cut) ProtoMessage() {}
+
+func (x *Cut) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_block_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cut.ProtoReflect.Descriptor instead.
+func (*Cut) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_block_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Cut) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Cut) GetKeptEpoch() uint64 {
+	if x != nil {
+		return x.KeptEpoch
+	}
+	return 0
+}
+
+func (x *Cut) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *Cut) GetUncertified() [][]byte {
+	if x != nil {
+		return x.Uncertified
+	}
+	return nil
+}
+
+func (x *Cut) GetStateHash() []byte {
+	if x != nil {
+		return x.StateHash
+	}
+	return nil
+}
+
+func (x *Cut) GetEarlier() [][]byte {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+func (x *Cut) GetBarred() [][]byte {
+	if x != nil {
+		return x.Barred
+	}
+	return nil
+}
+
 // EpochHeaders commits a handover to the headers before it, so that its signers cannot add one later.
 type EpochHeaders struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -356,7 +466,7 @@ type EpochHeaders struct {
 
 func (x *EpochHeaders) Reset() {
 	*x = EpochHeaders{}
-	mi := &file_calltree_v1_block_proto_msgTypes[3]
+	mi := &file_calltree_v1_block_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +478,7 @@ func (x *EpochHeaders) String() string {
 func (*EpochHeaders) ProtoMessage() {}
 
 func (x *EpochHeaders) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_block_proto_msgTypes[3]
+	mi := &file_calltree_v1_block_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +491,7 @@ func (x *EpochHeaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochHeaders.ProtoReflect.Descriptor instead.
 func (*EpochHeaders) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_block_proto_rawDescGZIP(), []int{3}
+	return file_calltree_v1_block_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EpochHeaders) GetCount() uint64 {
@@ -419,7 +529,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_calltree_v1_block_proto_msgTypes[4]
+	mi := &file_calltree_v1_block_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +541,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_block_proto_msgTypes[4]
+	mi := &file_calltree_v1_block_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +554,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_block_proto_rawDescGZIP(), []int{4}
+	return file_calltree_v1_block_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Certificate) GetHeader() []byte {
@@ -487,7 +597,7 @@ type Leaf struct {
 
 func (x *Leaf) Reset() {
 	*x = Leaf{}
-	mi := &file_calltree_v1_block_proto_msgTypes[5]
+	mi := &file_calltree_v1_block_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +609,7 @@ func (x *Leaf) String() string {
 func (*Leaf) ProtoMessage() {}
 
 func (x *Leaf) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_block_proto_msgTypes[5]
+	mi := &file_calltree_v1_block_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +622,7 @@ func (x *Leaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaf.ProtoReflect.Descriptor instead.
 func (*Leaf) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_block_proto_rawDescGZIP(), []int{5}
+	return file_calltree_v1_block_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Leaf) GetStatement() isLeaf_Statement {
@@ -645,7 +755,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_calltree_v1_block_proto_msgTypes[6]
+	mi := &file_calltree_v1_block_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +767,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_block_proto_msgTypes[6]
+	mi := &file_calltree_v1_block_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +780,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_block_proto_rawDescGZIP(), []int{6}
+	return file_calltree_v1_block_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Proof) GetLeaf() []byte {
@@ -716,7 +826,7 @@ type StreamHead struct {
 
 func (x *StreamHead) Reset() {
 	*x = StreamHead{}
-	mi := &file_calltree_v1_block_proto_msgTypes[7]
+	mi := &file_calltree_v1_block_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +838,7 @@ func (x *StreamHead) String() string {
 func (*StreamHead) ProtoMessage() {}
 
 func (x *StreamHead) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_block_proto_msgTypes[7]
+	mi := &file_calltree_v1_block_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +851,7 @@ func (x *StreamHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamHead.ProtoReflect.Descriptor instead.
 func (*StreamHead) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_block_proto_rawDescGZIP(), []int{7}
+	return file_calltree_v1_block_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StreamHead) GetDestination() string {
@@ -791,7 +901,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_calltree_v1_block_proto_msgTypes[8]
+	mi := &file_calltree_v1_block_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +913,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_block_proto_msgTypes[8]
+	mi := &file_calltree_v1_block_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +926,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_block_proto_rawDescGZIP(), []int{8}
+	return file_calltree_v1_block_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Delivery) GetHandovers() []*Certificate {
@@ -880,7 +990,7 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
 	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x1b\n" +
-	"\tdisk_full\x18\x04 \x01(\bR\bdiskFull\"\x9f\x03\n" +
+	"\tdisk_full\x18\x04 \x01(\bR\bdiskFull\"\xc3\x03\n" +
 	"\x06Header\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -897,8 +1007,19 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	" \x01(\fR\x05joins\x123\n" +
 	"\aearlier\x18\v \x01(\v2\x19.calltree.v1.EpochHeadersR\aearlier\x12\x1a\n" +
 	"\bsetbacks\x18\f \x01(\x04R\bsetbacks\x12\x1b\n" +
-	"\x06listed\x18\x0f \x01(\rH\x00R\x06listed\x88\x01\x01B\t\n" +
-	"\a_listed\"T\n" +
+	"\x06listed\x18\x0f \x01(\rH\x00R\x06listed\x88\x01\x01\x12\"\n" +
+	"\x03cut\x18\x1e \x01(\v2\x10.calltree.v1.CutR\x03cutB\t\n" +
+	"\a_listed\"\xc5\x01\n" +
+	"\x03Cut\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1d\n" +
+	"\n" +
+	"kept_epoch\x18\x02 \x01(\x04R\tkeptEpoch\x12\x14\n" +
+	"\x05whole\x18\x03 \x01(\bR\x05whole\x12 \n" +
+	"\vuncertified\x18\x04 \x03(\fR\vuncertified\x12\x1d\n" +
+	"\n" +
+	"state_hash\x18\x05 \x01(\fR\tstateHash\x12\x18\n" +
+	"\aearlier\x18\x06 \x03(\fR\aearlier\x12\x16\n" +
+	"\x06barred\x18\a \x03(\fR\x06barred\"T\n" +
 	"\fEpochHeaders\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x14\n" +
 	"\x05peaks\x18\x02 \x01(\fR\x05peaks\x12\x18\n" +
@@ -948,48 +1069,50 @@ func file_calltree_v1_block_proto_rawDescGZIP() []byte {
 	return file_calltree_v1_block_proto_rawDescData
 }
 
-var file_calltree_v1_block_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_calltree_v1_block_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_calltree_v1_block_proto_goTypes = []any{
 	(*Payload)(nil),      // 0: calltree.v1.Payload
 	(*Reading)(nil),      // 1: calltree.v1.Reading
 	(*Header)(nil),       // 2: calltree.v1.Header
-	(*EpochHeaders)(nil), // 3: calltree.v1.EpochHeaders
-	(*Certificate)(nil),  // 4: calltree.v1.Certificate
-	(*Leaf)(nil),         // 5: calltree.v1.Leaf
-	(*Proof)(nil),        // 6: calltree.v1.Proof
-	(*StreamHead)(nil),   // 7: calltree.v1.StreamHead
-	(*Delivery)(nil),     // 8: calltree.v1.Delivery
-	(*Signature)(nil),    // 9: calltree.v1.Signature
-	(*ValidatorSet)(nil), // 10: calltree.v1.ValidatorSet
-	(*Outcome)(nil),      // 11: calltree.v1.Outcome
-	(*Applied)(nil),      // 12: calltree.v1.Applied
-	(*Event)(nil),        // 13: calltree.v1.Event
-	(*Answer)(nil),       // 14: calltree.v1.Answer
-	(*Posting)(nil),      // 15: calltree.v1.Posting
-	(*Awaited)(nil),      // 16: calltree.v1.Awaited
+	(*Cut)(nil),          // 3: calltree.v1.Cut
+	(*EpochHeaders)(nil), // 4: calltree.v1.EpochHeaders
+	(*Certificate)(nil),  // 5: calltree.v1.Certificate
+	(*Leaf)(nil),         // 6: calltree.v1.Leaf
+	(*Proof)(nil),        // 7: calltree.v1.Proof
+	(*StreamHead)(nil),   // 8: calltree.v1.StreamHead
+	(*Delivery)(nil),     // 9: calltree.v1.Delivery
+	(*Signature)(nil),    // 10: calltree.v1.Signature
+	(*ValidatorSet)(nil), // 11: calltree.v1.ValidatorSet
+	(*Outcome)(nil),      // 12: calltree.v1.Outcome
+	(*Applied)(nil),      // 13: calltree.v1.Applied
+	(*Event)(nil),        // 14: calltree.v1.Event
+	(*Answer)(nil),       // 15: calltree.v1.Answer
+	(*Posting)(nil),      // 16: calltree.v1.Posting
+	(*Awaited)(nil),      // 17: calltree.v1.Awaited
 }
 var file_calltree_v1_block_proto_depIdxs = []int32{
 	1,  // 0: calltree.v1.Payload.readings:type_name -> calltree.v1.Reading
-	4,  // 1: calltree.v1.Payload.handover:type_name -> calltree.v1.Certificate
-	8,  // 2: calltree.v1.Payload.deliveries:type_name -> calltree.v1.Delivery
-	9,  // 3: calltree.v1.Reading.signature:type_name -> calltree.v1.Signature
-	10, // 4: calltree.v1.Header.next:type_name -> calltree.v1.ValidatorSet
-	3,  // 5: calltree.v1.Header.earlier:type_name -> calltree.v1.EpochHeaders
-	11, // 6: calltree.v1.Leaf.outcome:type_name -> calltree.v1.Outcome
-	12, // 7: calltree.v1.Leaf.applied:type_name -> calltree.v1.Applied
-	13, // 8: calltree.v1.Leaf.event:type_name -> calltree.v1.Event
-	14, // 9: calltree.v1.Leaf.answer:type_name -> calltree.v1.Answer
-	7,  // 10: calltree.v1.Leaf.stream_head:type_name -> calltree.v1.StreamHead
-	15, // 11: calltree.v1.Leaf.posting:type_name -> calltree.v1.Posting
-	16, // 12: calltree.v1.Leaf.awaited:type_name -> calltree.v1.Awaited
-	4,  // 13: calltree.v1.Delivery.handovers:type_name -> calltree.v1.Certificate
-	4,  // 14: calltree.v1.Delivery.certificate:type_name -> calltree.v1.Certificate
-	6,  // 15: calltree.v1.Delivery.head:type_name -> calltree.v1.Proof
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 1: calltree.v1.Payload.handover:type_name -> calltree.v1.Certificate
+	9,  // 2: calltree.v1.Payload.deliveries:type_name -> calltree.v1.Delivery
+	10, // 3: calltree.v1.Reading.signature:type_name -> calltree.v1.Signature
+	11, // 4: calltree.v1.Header.next:type_name -> calltree.v1.ValidatorSet
+	4,  // 5: calltree.v1.Header.earlier:type_name -> calltree.v1.EpochHeaders
+	3,  // 6: calltree.v1.Header.cut:type_name -> calltree.v1.Cut
+	12, // 7: calltree.v1.Leaf.outcome:type_name -> calltree.v1.Outcome
+	13, // 8: calltree.v1.Leaf.applied:type_name -> calltree.v1.Applied
+	14, // 9: calltree.v1.Leaf.event:type_name -> calltree.v1.Event
+	15, // 10: calltree.v1.Leaf.answer:type_name -> calltree.v1.Answer
+	8,  // 11: calltree.v1.Leaf.stream_head:type_name -> calltree.v1.StreamHead
+	16, // 12: calltree.v1.Leaf.posting:type_name -> calltree.v1.Posting
+	17, // 13: calltree.v1.Leaf.awaited:type_name -> calltree.v1.Awaited
+	5,  // 14: calltree.v1.Delivery.handovers:type_name -> calltree.v1.Certificate
+	5,  // 15: calltree.v1.Delivery.certificate:type_name -> calltree.v1.Certificate
+	7,  // 16: calltree.v1.Delivery.head:type_name -> calltree.v1.Proof
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_block_proto_init() }
@@ -1002,7 +1125,7 @@ func file_calltree_v1_block_proto_init() {
 	file_calltree_v1_call_proto_init()
 	file_calltree_v1_consortium_proto_init()
 	file_calltree_v1_block_proto_msgTypes[2].OneofWrappers = []any{}
-	file_calltree_v1_block_proto_msgTypes[5].OneofWrappers = []any{
+	file_calltree_v1_block_proto_msgTypes[6].OneofWrappers = []any{
 		(*Leaf_Outcome)(nil),
 		(*Leaf_Applied)(nil),
 		(*Leaf_Event)(nil),
@@ -1017,7 +1140,7 @@ func file_calltree_v1_block_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_block_proto_rawDesc), len(file_calltree_v1_block_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

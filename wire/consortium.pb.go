@@ -643,6 +643,7 @@ type Proposal struct {
 	//	*Proposal_Settlement
 	//	*Proposal_Successors
 	//	*Proposal_Fence
+	//	*Proposal_Cut
 	//	*Proposal_Upgrade
 	//	*Proposal_Observer
 	Change        isProposal_Change `protobuf_oneof:"change"`
@@ -796,6 +797,15 @@ func (x *Proposal) GetFence() *Fence {
 	return nil
 }
 
+func (x *Proposal) GetCut() []byte {
+	if x != nil {
+		if x, ok := x.Change.(*Proposal_Cut); ok {
+			return x.Cut
+		}
+	}
+	return nil
+}
+
 func (x *Proposal) GetUpgrade() *Upgrade {
 	if x != nil {
 		if x, ok := x.Change.(*Proposal_Upgrade); ok {
@@ -859,6 +869,12 @@ type Proposal_Fence struct {
 	Fence *Fence `protobuf:"bytes,13,opt,name=fence,proto3,oneof"`
 }
 
+type Proposal_Cut struct {
+	// Accepts another ledger's cut, and lets that ledger back if it was expelled. An encoded Succession, which may leave out
+	// the handovers that this ledger has followed. From format 5.
+	Cut []byte `protobuf:"bytes,50,opt,name=cut,proto3,oneof"`
+}
+
 type Proposal_Upgrade struct {
 	Upgrade *Upgrade `protobuf:"bytes,30,opt,name=upgrade,proto3,oneof"`
 }
@@ -885,6 +901,8 @@ func (*Proposal_Settlement) isProposal_Change() {}
 func (*Proposal_Successors) isProposal_Change() {}
 
 func (*Proposal_Fence) isProposal_Change() {}
+
+func (*Proposal_Cut) isProposal_Change() {}
 
 func (*Proposal_Upgrade) isProposal_Change() {}
 
@@ -1453,7 +1471,7 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x13stream_window_bytes\x18\x05 \x01(\rR\x11streamWindowBytes\x12\x1f\n" +
 	"\vblock_steps\x18\x06 \x01(\rR\n" +
 	"blockSteps\x12$\n" +
-	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xa9\x05\n" +
+	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xbd\x05\n" +
 	"\bProposal\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1476,7 +1494,8 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\n" +
 	"successors\x18\f \x01(\v2\x19.calltree.v1.ValidatorSetH\x00R\n" +
 	"successors\x12*\n" +
-	"\x05fence\x18\r \x01(\v2\x12.calltree.v1.FenceH\x00R\x05fence\x120\n" +
+	"\x05fence\x18\r \x01(\v2\x12.calltree.v1.FenceH\x00R\x05fence\x12\x12\n" +
+	"\x03cut\x182 \x01(\fH\x00R\x03cut\x120\n" +
 	"\aupgrade\x18\x1e \x01(\v2\x14.calltree.v1.UpgradeH\x00R\aupgrade\x124\n" +
 	"\bobserver\x18\x14 \x01(\v2\x16.calltree.v1.ValidatorH\x00R\bobserverB\b\n" +
 	"\x06change\";\n" +
@@ -1602,6 +1621,7 @@ func file_calltree_v1_consortium_proto_init() {
 		(*Proposal_Settlement)(nil),
 		(*Proposal_Successors)(nil),
 		(*Proposal_Fence)(nil),
+		(*Proposal_Cut)(nil),
 		(*Proposal_Upgrade)(nil),
 		(*Proposal_Observer)(nil),
 	}

@@ -52,7 +52,9 @@ type Inspection struct {
 	// Those who may follow the ledger without a seat.
 	Observers []*Validator `protobuf:"bytes,30,rep,name=observers,proto3" json:"observers,omitempty"`
 	// The format that the ledger is in, from format 5 on, and otherwise 0.
-	Format        uint32 `protobuf:"varint,40,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,40,opt,name=format,proto3" json:"format,omitempty"`
+	// The ledger's latest cut, if it has had one.
+	Cut           *CutState `protobuf:"bytes,50,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +222,288 @@ func (x *Inspection) GetFormat() uint32 {
 	return 0
 }
 
+func (x *Inspection) GetCut() *CutState {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
+}
+
+// CutState is how far a ledger has come since its latest cut.
+type CutState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cut's encoded Header.
+	Header []byte `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// The ledger takes no calls yet.
+	Closed bool `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
+	// This cut admits that blocks may be missing, or one did that the ledger had not opened after.
+	Loss bool `protobuf:"varint,3,opt,name=loss,proto3" json:"loss,omitempty"`
+	// The peers that it is not yet level with. Only an Inspection has this.
+	Awaited []string `protobuf:"bytes,4,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	// The peers that have a block which a whole cut lacks, and so keep the ledger closed.
+	Later []*LaterBlock `protobuf:"bytes,5,rep,name=later,proto3" json:"later,omitempty"`
+	// How many deals it has named as split since the cut.
+	Splits uint64 `protobuf:"varint,6,opt,name=splits,proto3" json:"splits,omitempty"`
+	// The peers that could not list all the deals that were lost.
+	Unlisted []*Unlisted `protobuf:"bytes,7,rep,name=unlisted,proto3" json:"unlisted,omitempty"`
+	// The keys that peers have retired, and that are refused until a proposal names their member again.
+	Barred        []*BarredKey `protobuf:"bytes,8,rep,name=barred,proto3" json:"barred,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutState) Reset() {
+	*x = CutState{}
+	mi := &file_calltree_v1_inspect_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutState) ProtoMessage() {}
+
+func (x *CutState) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_inspect_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutState.ProtoReflect.Descriptor instead.
+func (*CutState) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CutState) GetHeader() []byte {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *CutState) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *CutState) GetLoss() bool {
+	if x != nil {
+		return x.Loss
+	}
+	return false
+}
+
+func (x *CutState) GetAwaited() []string {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+func (x *CutState) GetLater() []*LaterBlock {
+	if x != nil {
+		return x.Later
+	}
+	return nil
+}
+
+func (x *CutState) GetSplits() uint64 {
+	if x != nil {
+		return x.Splits
+	}
+	return 0
+}
+
+func (x *CutState) GetUnlisted() []*Unlisted {
+	if x != nil {
+		return x.Unlisted
+	}
+	return nil
+}
+
+func (x *CutState) GetBarred() []*BarredKey {
+	if x != nil {
+		return x.Barred
+	}
+	return nil
+}
+
+type LaterBlock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Peer          string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	Height        uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LaterBlock) Reset() {
+	*x = LaterBlock{}
+	mi := &file_calltree_v1_inspect_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaterBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaterBlock) ProtoMessage() {}
+
+func (x *LaterBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_inspect_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaterBlock.ProtoReflect.Descriptor instead.
+func (*LaterBlock) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LaterBlock) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *LaterBlock) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+type Unlisted struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Peer  string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	// Deals with the peer from the cut until this time may be split without having been named.
+	UntilMs       int64 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unlisted) Reset() {
+	*x = Unlisted{}
+	mi := &file_calltree_v1_inspect_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unlisted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unlisted) ProtoMessage() {}
+
+func (x *Unlisted) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_inspect_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unlisted.ProtoReflect.Descriptor instead.
+func (*Unlisted) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Unlisted) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *Unlisted) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+type BarredKey struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member string                 `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Key    []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// The peer that has retired it, or nothing if the cut itself lists it.
+	Peer          string `protobuf:"bytes,3,opt,name=peer,proto3" json:"peer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BarredKey) Reset() {
+	*x = BarredKey{}
+	mi := &file_calltree_v1_inspect_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BarredKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BarredKey) ProtoMessage() {}
+
+func (x *BarredKey) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_inspect_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BarredKey.ProtoReflect.Descriptor instead.
+func (*BarredKey) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BarredKey) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *BarredKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *BarredKey) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
 type PeerState struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Ledger    string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -237,14 +521,18 @@ type PeerState struct {
 	// The last round trip that this validator has seen since it started, or 0.
 	LastRoundTripMs int64 `protobuf:"varint,11,opt,name=last_round_trip_ms,json=lastRoundTripMs,proto3" json:"last_round_trip_ms,omitempty"`
 	// The latest format that the peer has certified, or 0 if it has not been heard. Before format 5 it is always 0.
-	Format        uint32 `protobuf:"varint,16,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,16,opt,name=format,proto3" json:"format,omitempty"`
+	// How many cuts of the peer's this ledger has accepted.
+	Cuts uint32 `protobuf:"varint,50,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	// The streams have restarted after a cut, and the two ledgers have yet to tell each other all their commits.
+	Levelling     bool `protobuf:"varint,51,opt,name=levelling,proto3" json:"levelling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerState) Reset() {
 	*x = PeerState{}
-	mi := &file_calltree_v1_inspect_proto_msgTypes[1]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +544,7 @@ func (x *PeerState) String() string {
 func (*PeerState) ProtoMessage() {}
 
 func (x *PeerState) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_inspect_proto_msgTypes[1]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +557,7 @@ func (x *PeerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerState.ProtoReflect.Descriptor instead.
 func (*PeerState) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{1}
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PeerState) GetLedger() string {
@@ -356,6 +644,20 @@ func (x *PeerState) GetFormat() uint32 {
 	return 0
 }
 
+func (x *PeerState) GetCuts() uint32 {
+	if x != nil {
+		return x.Cuts
+	}
+	return 0
+}
+
+func (x *PeerState) GetLevelling() bool {
+	if x != nil {
+		return x.Levelling
+	}
+	return false
+}
+
 // RootHolds counts what this ledger holds for the trees of one root, one for each tree and key.
 type RootHolds struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -370,7 +672,7 @@ type RootHolds struct {
 
 func (x *RootHolds) Reset() {
 	*x = RootHolds{}
-	mi := &file_calltree_v1_inspect_proto_msgTypes[2]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +684,7 @@ func (x *RootHolds) String() string {
 func (*RootHolds) ProtoMessage() {}
 
 func (x *RootHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_inspect_proto_msgTypes[2]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +697,7 @@ func (x *RootHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootHolds.ProtoReflect.Descriptor instead.
 func (*RootHolds) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{2}
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RootHolds) GetRoot() string {
@@ -437,7 +739,7 @@ type HoldCounts struct {
 
 func (x *HoldCounts) Reset() {
 	*x = HoldCounts{}
-	mi := &file_calltree_v1_inspect_proto_msgTypes[3]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +751,7 @@ func (x *HoldCounts) String() string {
 func (*HoldCounts) ProtoMessage() {}
 
 func (x *HoldCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_inspect_proto_msgTypes[3]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +764,7 @@ func (x *HoldCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldCounts.ProtoReflect.Descriptor instead.
 func (*HoldCounts) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{3}
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HoldCounts) GetLocks() uint32 {
@@ -510,7 +812,7 @@ type HoldDetail struct {
 
 func (x *HoldDetail) Reset() {
 	*x = HoldDetail{}
-	mi := &file_calltree_v1_inspect_proto_msgTypes[4]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +824,7 @@ func (x *HoldDetail) String() string {
 func (*HoldDetail) ProtoMessage() {}
 
 func (x *HoldDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_inspect_proto_msgTypes[4]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +837,7 @@ func (x *HoldDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldDetail.ProtoReflect.Descriptor instead.
 func (*HoldDetail) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{4}
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HoldDetail) GetKey() string {
@@ -612,7 +914,7 @@ var File_calltree_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\x8f\x06\n" +
+	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xb8\x06\n" +
 	"\n" +
 	"Inspection\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
@@ -636,7 +938,28 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\bclock_ms\x18\x10 \x01(\x03R\aclockMs\x12G\n" +
 	"\x10highest_versions\x18\x11 \x03(\v2\x1c.calltree.v1.ContractVersionR\x0fhighestVersions\x124\n" +
 	"\tobservers\x18\x1e \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\x12\x16\n" +
-	"\x06format\x18( \x01(\rR\x06format\"\xfb\x02\n" +
+	"\x06format\x18( \x01(\rR\x06format\x12'\n" +
+	"\x03cut\x182 \x01(\v2\x15.calltree.v1.CutStateR\x03cut\"\x92\x02\n" +
+	"\bCutState\x12\x16\n" +
+	"\x06header\x18\x01 \x01(\fR\x06header\x12\x16\n" +
+	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x12\n" +
+	"\x04loss\x18\x03 \x01(\bR\x04loss\x12\x18\n" +
+	"\aawaited\x18\x04 \x03(\tR\aawaited\x12-\n" +
+	"\x05later\x18\x05 \x03(\v2\x17.calltree.v1.LaterBlockR\x05later\x12\x16\n" +
+	"\x06splits\x18\x06 \x01(\x04R\x06splits\x121\n" +
+	"\bunlisted\x18\a \x03(\v2\x15.calltree.v1.UnlistedR\bunlisted\x12.\n" +
+	"\x06barred\x18\b \x03(\v2\x16.calltree.v1.BarredKeyR\x06barred\"8\n" +
+	"\n" +
+	"LaterBlock\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"9\n" +
+	"\bUnlisted\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x19\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"I\n" +
+	"\tBarredKey\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\tR\x06member\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
+	"\x04peer\x18\x03 \x01(\tR\x04peer\"\xad\x03\n" +
 	"\tPeerState\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
@@ -650,7 +973,9 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\x0ewaits_until_ms\x18\n" +
 	" \x01(\x03R\fwaitsUntilMs\x12+\n" +
 	"\x12last_round_trip_ms\x18\v \x01(\x03R\x0flastRoundTripMs\x12\x16\n" +
-	"\x06format\x18\x10 \x01(\rR\x06format\"\x92\x01\n" +
+	"\x06format\x18\x10 \x01(\rR\x06format\x12\x12\n" +
+	"\x04cuts\x182 \x01(\rR\x04cuts\x12\x1c\n" +
+	"\tlevelling\x183 \x01(\bR\tlevelling\"\x92\x01\n" +
 	"\tRootHolds\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12)\n" +
 	"\x03all\x18\x02 \x01(\v2\x17.calltree.v1.HoldCountsR\x03all\x12)\n" +
@@ -688,37 +1013,45 @@ func file_calltree_v1_inspect_proto_rawDescGZIP() []byte {
 	return file_calltree_v1_inspect_proto_rawDescData
 }
 
-var file_calltree_v1_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_calltree_v1_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_calltree_v1_inspect_proto_goTypes = []any{
 	(*Inspection)(nil),      // 0: calltree.v1.Inspection
-	(*PeerState)(nil),       // 1: calltree.v1.PeerState
-	(*RootHolds)(nil),       // 2: calltree.v1.RootHolds
-	(*HoldCounts)(nil),      // 3: calltree.v1.HoldCounts
-	(*HoldDetail)(nil),      // 4: calltree.v1.HoldDetail
-	(*ValidatorSet)(nil),    // 5: calltree.v1.ValidatorSet
-	(*Rotation)(nil),        // 6: calltree.v1.Rotation
-	(*Limits)(nil),          // 7: calltree.v1.Limits
-	(*ContractVersion)(nil), // 8: calltree.v1.ContractVersion
-	(*Member)(nil),          // 9: calltree.v1.Member
-	(*Validator)(nil),       // 10: calltree.v1.Validator
+	(*CutState)(nil),        // 1: calltree.v1.CutState
+	(*LaterBlock)(nil),      // 2: calltree.v1.LaterBlock
+	(*Unlisted)(nil),        // 3: calltree.v1.Unlisted
+	(*BarredKey)(nil),       // 4: calltree.v1.BarredKey
+	(*PeerState)(nil),       // 5: calltree.v1.PeerState
+	(*RootHolds)(nil),       // 6: calltree.v1.RootHolds
+	(*HoldCounts)(nil),      // 7: calltree.v1.HoldCounts
+	(*HoldDetail)(nil),      // 8: calltree.v1.HoldDetail
+	(*ValidatorSet)(nil),    // 9: calltree.v1.ValidatorSet
+	(*Rotation)(nil),        // 10: calltree.v1.Rotation
+	(*Limits)(nil),          // 11: calltree.v1.Limits
+	(*ContractVersion)(nil), // 12: calltree.v1.ContractVersion
+	(*Member)(nil),          // 13: calltree.v1.Member
+	(*Validator)(nil),       // 14: calltree.v1.Validator
 }
 var file_calltree_v1_inspect_proto_depIdxs = []int32{
-	5,  // 0: calltree.v1.Inspection.validators:type_name -> calltree.v1.ValidatorSet
-	6,  // 1: calltree.v1.Inspection.rotation:type_name -> calltree.v1.Rotation
-	7,  // 2: calltree.v1.Inspection.limits:type_name -> calltree.v1.Limits
-	8,  // 3: calltree.v1.Inspection.contracts:type_name -> calltree.v1.ContractVersion
-	1,  // 4: calltree.v1.Inspection.peers:type_name -> calltree.v1.PeerState
-	2,  // 5: calltree.v1.Inspection.roots:type_name -> calltree.v1.RootHolds
-	9,  // 6: calltree.v1.Inspection.members:type_name -> calltree.v1.Member
-	8,  // 7: calltree.v1.Inspection.highest_versions:type_name -> calltree.v1.ContractVersion
-	10, // 8: calltree.v1.Inspection.observers:type_name -> calltree.v1.Validator
-	3,  // 9: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
-	3,  // 10: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 0: calltree.v1.Inspection.validators:type_name -> calltree.v1.ValidatorSet
+	10, // 1: calltree.v1.Inspection.rotation:type_name -> calltree.v1.Rotation
+	11, // 2: calltree.v1.Inspection.limits:type_name -> calltree.v1.Limits
+	12, // 3: calltree.v1.Inspection.contracts:type_name -> calltree.v1.ContractVersion
+	5,  // 4: calltree.v1.Inspection.peers:type_name -> calltree.v1.PeerState
+	6,  // 5: calltree.v1.Inspection.roots:type_name -> calltree.v1.RootHolds
+	13, // 6: calltree.v1.Inspection.members:type_name -> calltree.v1.Member
+	12, // 7: calltree.v1.Inspection.highest_versions:type_name -> calltree.v1.ContractVersion
+	14, // 8: calltree.v1.Inspection.observers:type_name -> calltree.v1.Validator
+	1,  // 9: calltree.v1.Inspection.cut:type_name -> calltree.v1.CutState
+	2,  // 10: calltree.v1.CutState.later:type_name -> calltree.v1.LaterBlock
+	3,  // 11: calltree.v1.CutState.unlisted:type_name -> calltree.v1.Unlisted
+	4,  // 12: calltree.v1.CutState.barred:type_name -> calltree.v1.BarredKey
+	7,  // 13: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
+	7,  // 14: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_inspect_proto_init() }
@@ -733,7 +1066,7 @@ func file_calltree_v1_inspect_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_inspect_proto_rawDesc), len(file_calltree_v1_inspect_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

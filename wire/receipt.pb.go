@@ -316,6 +316,60 @@ func (x *Lineage) GetHandovers() []*Certificate {
 	return nil
 }
 
+// Succession is the file of a cut.
+type Succession struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// A ledger's handovers from epoch 0 on. The last is the cut.
+	Handovers     []*Certificate `protobuf:"bytes,2,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Succession) Reset() {
+	*x = Succession{}
+	mi := &file_calltree_v1_receipt_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Succession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Succession) ProtoMessage() {}
+
+func (x *Succession) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_receipt_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Succession.ProtoReflect.Descriptor instead.
+func (*Succession) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_receipt_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Succession) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Succession) GetHandovers() []*Certificate {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
+}
+
 var File_calltree_v1_receipt_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_receipt_proto_rawDesc = "" +
@@ -341,6 +395,10 @@ const file_calltree_v1_receipt_proto_rawDesc = "" +
 	"\aledgers\x18\x03 \x03(\v2\x14.calltree.v1.LineageR\aledgers\"r\n" +
 	"\aLineage\x12/\n" +
 	"\x05first\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\x05first\x126\n" +
+	"\thandovers\x18\x02 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"^\n" +
+	"\n" +
+	"Succession\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x126\n" +
 	"\thandovers\x18\x02 \x03(\v2\x18.calltree.v1.CertificateR\thandoversB#Z!harbourline.example/calltree/wireb\x06proto3"
 
 var (
@@ -355,29 +413,31 @@ func file_calltree_v1_receipt_proto_rawDescGZIP() []byte {
 	return file_calltree_v1_receipt_proto_rawDescData
 }
 
-var file_calltree_v1_receipt_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_calltree_v1_receipt_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_calltree_v1_receipt_proto_goTypes = []any{
 	(*Receipt)(nil),        // 0: calltree.v1.Receipt
 	(*AnchorRequest)(nil),  // 1: calltree.v1.AnchorRequest
 	(*AnchorResponse)(nil), // 2: calltree.v1.AnchorResponse
 	(*Checkpoint)(nil),     // 3: calltree.v1.Checkpoint
 	(*Lineage)(nil),        // 4: calltree.v1.Lineage
-	(*Certificate)(nil),    // 5: calltree.v1.Certificate
-	(*Proof)(nil),          // 6: calltree.v1.Proof
-	(*ValidatorSet)(nil),   // 7: calltree.v1.ValidatorSet
+	(*Succession)(nil),     // 5: calltree.v1.Succession
+	(*Certificate)(nil),    // 6: calltree.v1.Certificate
+	(*Proof)(nil),          // 7: calltree.v1.Proof
+	(*ValidatorSet)(nil),   // 8: calltree.v1.ValidatorSet
 }
 var file_calltree_v1_receipt_proto_depIdxs = []int32{
-	5, // 0: calltree.v1.Receipt.handovers:type_name -> calltree.v1.Certificate
-	5, // 1: calltree.v1.Receipt.certificate:type_name -> calltree.v1.Certificate
-	6, // 2: calltree.v1.Receipt.proof:type_name -> calltree.v1.Proof
+	6, // 0: calltree.v1.Receipt.handovers:type_name -> calltree.v1.Certificate
+	6, // 1: calltree.v1.Receipt.certificate:type_name -> calltree.v1.Certificate
+	7, // 2: calltree.v1.Receipt.proof:type_name -> calltree.v1.Proof
 	4, // 3: calltree.v1.Checkpoint.ledgers:type_name -> calltree.v1.Lineage
-	7, // 4: calltree.v1.Lineage.first:type_name -> calltree.v1.ValidatorSet
-	5, // 5: calltree.v1.Lineage.handovers:type_name -> calltree.v1.Certificate
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8, // 4: calltree.v1.Lineage.first:type_name -> calltree.v1.ValidatorSet
+	6, // 5: calltree.v1.Lineage.handovers:type_name -> calltree.v1.Certificate
+	6, // 6: calltree.v1.Succession.handovers:type_name -> calltree.v1.Certificate
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_receipt_proto_init() }
@@ -393,7 +453,7 @@ func file_calltree_v1_receipt_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_receipt_proto_rawDesc), len(file_calltree_v1_receipt_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

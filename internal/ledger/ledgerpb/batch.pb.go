@@ -57,7 +57,9 @@ type Batch struct {
 	// The stream has been jammed, and the sender has left out aborts, votes or failures. This stands for them all.
 	Withheld bool `protobuf:"varint,22,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	// From format 5 on. They take effect after the calls.
-	Loans         []*Loan `protobuf:"bytes,40,rep,name=loans,proto3" json:"loans,omitempty"`
+	Loans []*Loan `protobuf:"bytes,40,rep,name=loans,proto3" json:"loans,omitempty"`
+	// What two ledgers tell each other after a cut, as encoded Levelling messages. From format 5.
+	Levelling     [][]byte `protobuf:"bytes,30,rep,name=levelling,proto3" json:"levelling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +216,13 @@ func (x *Batch) GetWithheld() bool {
 func (x *Batch) GetLoans() []*Loan {
 	if x != nil {
 		return x.Loans
+	}
+	return nil
+}
+
+func (x *Batch) GetLevelling() [][]byte {
+	if x != nil {
+		return x.Levelling
 	}
 	return nil
 }
@@ -976,7 +985,7 @@ var File_calltree_ledger_v1_batch_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\n" +
-	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\"\xf9\x04\n" +
+	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\"\x97\x05\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x18\n" +
@@ -996,7 +1005,8 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\adropped\x18\x14 \x03(\x06R\adropped\x12\x16\n" +
 	"\x06proofs\x18\x15 \x03(\fR\x06proofs\x12\x1a\n" +
 	"\bwithheld\x18\x16 \x01(\bR\bwithheld\x12.\n" +
-	"\x05loans\x18( \x03(\v2\x18.calltree.ledger.v1.LoanR\x05loans\"\xbe\x02\n" +
+	"\x05loans\x18( \x03(\v2\x18.calltree.ledger.v1.LoanR\x05loans\x12\x1c\n" +
+	"\tlevelling\x18\x1e \x03(\fR\tlevelling\"\xbe\x02\n" +
 	"\x04Tree\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x0e\n" +

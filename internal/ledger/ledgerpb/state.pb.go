@@ -444,7 +444,12 @@ type Charter struct {
 	// The ledgers that have been expelled without having been registered, in order, from format 5.
 	Barred []string `protobuf:"bytes,25,rep,name=barred,proto3" json:"barred,omitempty"`
 	// Those who may follow the ledger without a seat, in the order of their names. From format 5.
-	Observers     []*wire.Validator `protobuf:"bytes,20,rep,name=observers,proto3" json:"observers,omitempty"`
+	Observers []*wire.Validator `protobuf:"bytes,20,rep,name=observers,proto3" json:"observers,omitempty"`
+	// How many cuts the ledger has had, and the latest.
+	Cuts uint32         `protobuf:"varint,40,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	Cut  *wire.CutState `protobuf:"bytes,41,opt,name=cut,proto3" json:"cut,omitempty"`
+	// The members' keys that proposals have last retired, oldest first. From format 5.
+	RetiredKeys   [][]byte `protobuf:"bytes,42,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,6 +589,27 @@ func (x *Charter) GetObservers() []*wire.Validator {
 	return nil
 }
 
+func (x *Charter) GetCuts() uint32 {
+	if x != nil {
+		return x.Cuts
+	}
+	return 0
+}
+
+func (x *Charter) GetCut() *wire.CutState {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
+}
+
+func (x *Charter) GetRetiredKeys() [][]byte {
+	if x != nil {
+		return x.RetiredKeys
+	}
+	return nil
+}
+
 // Stream is both directions between this ledger and one peer.
 type Stream struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -628,7 +654,18 @@ type Stream struct {
 	HeldThrough uint64 `protobuf:"varint,45,opt,name=held_through,json=heldThrough,proto3" json:"held_through,omitempty"`
 	Previewed   uint64 `protobuf:"varint,46,opt,name=previewed,proto3" json:"previewed,omitempty"`
 	// The latest format that the peer has certified, from format 5 on.
-	Format        uint32 `protobuf:"varint,50,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,50,opt,name=format,proto3" json:"format,omitempty"`
+	// From format 5 on: the records of the commits that have been sent, and of those that have been taken.
+	SentRecords  *Records `protobuf:"bytes,70,opt,name=sent_records,json=sentRecords,proto3" json:"sent_records,omitempty"`
+	TakenRecords *Records `protobuf:"bytes,71,opt,name=taken_records,json=takenRecords,proto3" json:"taken_records,omitempty"`
+	// How many cuts of the peer's have been accepted, and the last header that had come from it before the latest.
+	Cuts   uint32 `protobuf:"varint,72,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	Fenced []byte `protobuf:"bytes,73,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// Set from a restart until the two ledgers are level.
+	Restart *Restart `protobuf:"bytes,74,opt,name=restart,proto3" json:"restart,omitempty"`
+	// The digest of that latest cut, and the validators that signed it.
+	Cut           []byte             `protobuf:"bytes,75,opt,name=cut,proto3" json:"cut,omitempty"`
+	BeforeCut     *wire.ValidatorSet `protobuf:"bytes,76,opt,name=before_cut,json=beforeCut,proto3" json:"before_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -857,6 +894,55 @@ func (x *Stream) GetFormat() uint32 {
 		return x.Format
 	}
 	return 0
+}
+
+func (x *Stream) GetSentRecords() *Records {
+	if x != nil {
+		return x.SentRecords
+	}
+	return nil
+}
+
+func (x *Stream) GetTakenRecords() *Records {
+	if x != nil {
+		return x.TakenRecords
+	}
+	return nil
+}
+
+func (x *Stream) GetCuts() uint32 {
+	if x != nil {
+		return x.Cuts
+	}
+	return 0
+}
+
+func (x *Stream) GetFenced() []byte {
+	if x != nil {
+		return x.Fenced
+	}
+	return nil
+}
+
+func (x *Stream) GetRestart() *Restart {
+	if x != nil {
+		return x.Restart
+	}
+	return nil
+}
+
+func (x *Stream) GetCut() []byte {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
+}
+
+func (x *Stream) GetBeforeCut() *wire.ValidatorSet {
+	if x != nil {
+		return x.BeforeCut
+	}
+	return nil
 }
 
 type SentBatch struct {
@@ -2620,7 +2706,7 @@ var File_calltree_ledger_v1_state_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ecalltree/ledger/v1/state.proto\x12\x12calltree.ledger.v1\x1a\x1ecalltree/ledger/v1/batch.proto\x1a\x1dcalltree/ledger/v1/fate.proto\x1a\x1ccalltree/ledger/v1/ids.proto\x1a\x17calltree/v1/block.proto\x1a\x16calltree/v1/call.proto\x1a\x1ccalltree/v1/consortium.proto\"\xd6\x03\n" +
+	"\x1ecalltree/ledger/v1/state.proto\x12\x12calltree.ledger.v1\x1a\x1ecalltree/ledger/v1/batch.proto\x1a\x1ccalltree/ledger/v1/cut.proto\x1a\x1dcalltree/ledger/v1/fate.proto\x1a\x1ccalltree/ledger/v1/ids.proto\x1a\x17calltree/v1/block.proto\x1a\x16calltree/v1/call.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x19calltree/v1/inspect.proto\"\xd6\x03\n" +
 	"\x05Saved\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12/\n" +
 	"\x05chain\x18\x02 \x01(\v2\x19.calltree.ledger.v1.ChainR\x05chain\x12/\n" +
@@ -2655,7 +2741,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\ahorizon\x18\b \x01(\x03R\ahorizon\x12\x1a\n" +
 	"\bsetbacks\x18\t \x01(\x04R\bsetbacks\x12\x1e\n" +
 	"\vset_back_ms\x18\n" +
-	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xcc\x05\n" +
+	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xac\x06\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2675,7 +2761,11 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"settled_at\x18\r \x01(\x04R\tsettledAt\x12\x16\n" +
 	"\x06barred\x18\x19 \x03(\tR\x06barred\x124\n" +
-	"\tobservers\x18\x14 \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\"\x80\b\n" +
+	"\tobservers\x18\x14 \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\x12\x12\n" +
+	"\x04cuts\x18( \x01(\rR\x04cuts\x12'\n" +
+	"\x03cut\x18) \x01(\v2\x15.calltree.v1.CutStateR\x03cut\x12!\n" +
+	"\fretired_keys\x18* \x03(\fR\vretiredKeys\"\xb1\n" +
+	"\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2709,7 +2799,15 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\bfreed_ms\x18, \x01(\x03R\afreedMs\x12!\n" +
 	"\fheld_through\x18- \x01(\x04R\vheldThrough\x12\x1c\n" +
 	"\tpreviewed\x18. \x01(\x04R\tpreviewed\x12\x16\n" +
-	"\x06format\x182 \x01(\rR\x06format\"\xa2\x01\n" +
+	"\x06format\x182 \x01(\rR\x06format\x12>\n" +
+	"\fsent_records\x18F \x01(\v2\x1b.calltree.ledger.v1.RecordsR\vsentRecords\x12@\n" +
+	"\rtaken_records\x18G \x01(\v2\x1b.calltree.ledger.v1.RecordsR\ftakenRecords\x12\x12\n" +
+	"\x04cuts\x18H \x01(\rR\x04cuts\x12\x16\n" +
+	"\x06fenced\x18I \x01(\fR\x06fenced\x125\n" +
+	"\arestart\x18J \x01(\v2\x1b.calltree.ledger.v1.RestartR\arestart\x12\x10\n" +
+	"\x03cut\x18K \x01(\fR\x03cut\x128\n" +
+	"\n" +
+	"before_cut\x18L \x01(\v2\x19.calltree.v1.ValidatorSetR\tbeforeCut\"\xa2\x01\n" +
 	"\tSentBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
@@ -2944,11 +3042,14 @@ var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*wire.ContractVersion)(nil), // 26: calltree.v1.ContractVersion
 	(*wire.Activation)(nil),      // 27: calltree.v1.Activation
 	(*wire.Validator)(nil),       // 28: calltree.v1.Validator
-	(*Fates)(nil),                // 29: calltree.ledger.v1.Fates
-	(*Tree)(nil),                 // 30: calltree.ledger.v1.Tree
-	(*wire.PlannedHold)(nil),     // 31: calltree.v1.PlannedHold
-	(*Call)(nil),                 // 32: calltree.ledger.v1.Call
-	(*wire.Fault)(nil),           // 33: calltree.v1.Fault
+	(*wire.CutState)(nil),        // 29: calltree.v1.CutState
+	(*Fates)(nil),                // 30: calltree.ledger.v1.Fates
+	(*Records)(nil),              // 31: calltree.ledger.v1.Records
+	(*Restart)(nil),              // 32: calltree.ledger.v1.Restart
+	(*Tree)(nil),                 // 33: calltree.ledger.v1.Tree
+	(*wire.PlannedHold)(nil),     // 34: calltree.v1.PlannedHold
+	(*Call)(nil),                 // 35: calltree.ledger.v1.Call
+	(*wire.Fault)(nil),           // 36: calltree.v1.Fault
 }
 var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	2,  // 0: calltree.ledger.v1.Saved.chain:type_name -> calltree.ledger.v1.Chain
@@ -2970,33 +3071,38 @@ var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	26, // 16: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
 	26, // 17: calltree.ledger.v1.Charter.cancelled:type_name -> calltree.v1.ContractVersion
 	28, // 18: calltree.ledger.v1.Charter.observers:type_name -> calltree.v1.Validator
-	21, // 19: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
-	23, // 20: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
-	6,  // 21: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
-	29, // 22: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
-	23, // 23: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
-	23, // 24: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
-	30, // 25: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	9,  // 26: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	12, // 27: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	16, // 28: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	11, // 29: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	8,  // 30: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	31, // 31: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
-	32, // 32: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	10, // 33: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	33, // 34: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
-	0,  // 35: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
-	15, // 36: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	14, // 37: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	13, // 38: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
-	13, // 39: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
-	19, // 40: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	29, // 19: calltree.ledger.v1.Charter.cut:type_name -> calltree.v1.CutState
+	21, // 20: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
+	23, // 21: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
+	6,  // 22: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
+	30, // 23: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
+	23, // 24: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
+	23, // 25: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
+	31, // 26: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
+	31, // 27: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
+	32, // 28: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
+	21, // 29: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
+	33, // 30: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	9,  // 31: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	12, // 32: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	16, // 33: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	11, // 34: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	8,  // 35: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	34, // 36: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
+	35, // 37: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	10, // 38: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	36, // 39: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
+	0,  // 40: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
+	15, // 41: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	14, // 42: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	13, // 43: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
+	13, // 44: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
+	19, // 45: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }
@@ -3005,6 +3111,7 @@ func file_calltree_ledger_v1_state_proto_init() {
 		return
 	}
 	file_calltree_ledger_v1_batch_proto_init()
+	file_calltree_ledger_v1_cut_proto_init()
 	file_calltree_ledger_v1_fate_proto_init()
 	file_calltree_ledger_v1_ids_proto_init()
 	type x struct{}

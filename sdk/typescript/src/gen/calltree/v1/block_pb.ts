@@ -20,7 +20,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/block.proto.
  */
 export const file_calltree_v1_block: GenFile = /*@__PURE__*/
-  fileDesc("ChdjYWxsdHJlZS92MS9ibG9jay5wcm90bxILY2FsbHRyZWUudjEiygEKB1BheWxvYWQSDwoHdmVyc2lvbhgBIAEoDRImCghyZWFkaW5ncxgCIAMoCzIULmNhbGx0cmVlLnYxLlJlYWRpbmcSKgoIaGFuZG92ZXIYAyABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIpCgpkZWxpdmVyaWVzGAQgAygLMhUuY2FsbHRyZWUudjEuRGVsaXZlcnkSDQoFY2FsbHMYBSADKAwSDwoHcXVlcmllcxgGIAMoDBIPCgdkZWNyZWVzGAcgAygMImgKB1JlYWRpbmcSDwoHdGltZV9tcxgBIAEoAxIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUSDgoGaGVpZ2h0GAMgASgEEhEKCWRpc2tfZnVsbBgEIAEoCCKsAgoGSGVhZGVyEg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIOCgZsZWRnZXIYAyABKAkSDQoFZXBvY2gYBCABKAQSDgoGaGVpZ2h0GAUgASgEEg8KB3RpbWVfbXMYBiABKAMSFAoMc3RhdGVfZGlnZXN0GAcgASgMEhEKCWxlYWZfcm9vdBgIIAEoDBInCgRuZXh0GAkgASgLMhkuY2FsbHRyZWUudjEuVmFsaWRhdG9yU2V0Eg0KBWpvaW5zGAogASgMEioKB2VhcmxpZXIYCyABKAsyGS5jYWxsdHJlZS52MS5FcG9jaEhlYWRlcnMSEAoIc2V0YmFja3MYDCABKAQSEwoGbGlzdGVkGA8gASgNSACIAQFCCQoHX2xpc3RlZCI9CgxFcG9jaEhlYWRlcnMSDQoFY291bnQYASABKAQSDQoFcGVha3MYAiABKAwSDwoHcGFydGlhbBgDIAEoCCJBCgtDZXJ0aWZpY2F0ZRIOCgZoZWFkZXIYASABKAwSDwoHc2lnbmVycxgCIAEoDRIRCglzaWduYXR1cmUYAyABKAwiswIKBExlYWYSJwoHb3V0Y29tZRgBIAEoCzIULmNhbGx0cmVlLnYxLk91dGNvbWVIABInCgdhcHBsaWVkGAIgASgLMhQuY2FsbHRyZWUudjEuQXBwbGllZEgAEiMKBWV2ZW50GAMgASgLMhIuY2FsbHRyZWUudjEuRXZlbnRIABIlCgZhbnN3ZXIYBCABKAsyEy5jYWxsdHJlZS52MS5BbnN3ZXJIABIuCgtzdHJlYW1faGVhZBgFIAEoCzIXLmNhbGx0cmVlLnYxLlN0cmVhbUhlYWRIABInCgdwb3N0aW5nGAYgASgLMhQuY2FsbHRyZWUudjEuUG9zdGluZ0gAEicKB2F3YWl0ZWQYByABKAsyFC5jYWxsdHJlZS52MS5Bd2FpdGVkSABCCwoJc3RhdGVtZW50IkAKBVByb29mEgwKBGxlYWYYASABKAwSDAoEc2FsdBgCIAEoDBINCgVpbmRleBgDIAEoDRIMCgRwYXRoGAQgASgMIlMKClN0cmVhbUhlYWQSEwoLZGVzdGluYXRpb24YASABKAkSEAoIc2VxdWVuY2UYAiABKAQSDQoFY2hhaW4YAyABKAwSDwoHYXBwbGllZBgEIAEoBCK3AQoIRGVsaXZlcnkSKwoJaGFuZG92ZXJzGAEgAygLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSLQoLY2VydGlmaWNhdGUYAiABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIgCgRoZWFkGAMgASgLMhIuY2FsbHRyZWUudjEuUHJvb2YSDQoFZmlyc3QYBCABKAQSDwoHYmF0Y2hlcxgFIAMoDBINCgVsYXRlchgGIAMoDEIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_applied, file_calltree_v1_books, file_calltree_v1_call, file_calltree_v1_consortium]);
+  fileDesc("ChdjYWxsdHJlZS92MS9ibG9jay5wcm90bxILY2FsbHRyZWUudjEiygEKB1BheWxvYWQSDwoHdmVyc2lvbhgBIAEoDRImCghyZWFkaW5ncxgCIAMoCzIULmNhbGx0cmVlLnYxLlJlYWRpbmcSKgoIaGFuZG92ZXIYAyABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIpCgpkZWxpdmVyaWVzGAQgAygLMhUuY2FsbHRyZWUudjEuRGVsaXZlcnkSDQoFY2FsbHMYBSADKAwSDwoHcXVlcmllcxgGIAMoDBIPCgdkZWNyZWVzGAcgAygMImgKB1JlYWRpbmcSDwoHdGltZV9tcxgBIAEoAxIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUSDgoGaGVpZ2h0GAMgASgEEhEKCWRpc2tfZnVsbBgEIAEoCCLLAgoGSGVhZGVyEg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIOCgZsZWRnZXIYAyABKAkSDQoFZXBvY2gYBCABKAQSDgoGaGVpZ2h0GAUgASgEEg8KB3RpbWVfbXMYBiABKAMSFAoMc3RhdGVfZGlnZXN0GAcgASgMEhEKCWxlYWZfcm9vdBgIIAEoDBInCgRuZXh0GAkgASgLMhkuY2FsbHRyZWUudjEuVmFsaWRhdG9yU2V0Eg0KBWpvaW5zGAogASgMEioKB2VhcmxpZXIYCyABKAsyGS5jYWxsdHJlZS52MS5FcG9jaEhlYWRlcnMSEAoIc2V0YmFja3MYDCABKAQSEwoGbGlzdGVkGA8gASgNSACIAQESHQoDY3V0GB4gASgLMhAuY2FsbHRyZWUudjEuQ3V0QgkKB19saXN0ZWQiggEKA0N1dBIOCgZudW1iZXIYASABKA0SEgoKa2VwdF9lcG9jaBgCIAEoBBINCgV3aG9sZRgDIAEoCBITCgt1bmNlcnRpZmllZBgEIAMoDBISCgpzdGF0ZV9oYXNoGAUgASgMEg8KB2VhcmxpZXIYBiADKAwSDgoGYmFycmVkGAcgAygMIj0KDEVwb2NoSGVhZGVycxINCgVjb3VudBgBIAEoBBINCgVwZWFrcxgCIAEoDBIPCgdwYXJ0aWFsGAMgASgIIkEKC0NlcnRpZmljYXRlEg4KBmhlYWRlchgBIAEoDBIPCgdzaWduZXJzGAIgASgNEhEKCXNpZ25hdHVyZRgDIAEoDCKzAgoETGVhZhInCgdvdXRjb21lGAEgASgLMhQuY2FsbHRyZWUudjEuT3V0Y29tZUgAEicKB2FwcGxpZWQYAiABKAsyFC5jYWxsdHJlZS52MS5BcHBsaWVkSAASIwoFZXZlbnQYAyABKAsyEi5jYWxsdHJlZS52MS5FdmVudEgAEiUKBmFuc3dlchgEIAEoCzITLmNhbGx0cmVlLnYxLkFuc3dlckgAEi4KC3N0cmVhbV9oZWFkGAUgASgLMhcuY2FsbHRyZWUudjEuU3RyZWFtSGVhZEgAEicKB3Bvc3RpbmcYBiABKAsyFC5jYWxsdHJlZS52MS5Qb3N0aW5nSAASJwoHYXdhaXRlZBgHIAEoCzIULmNhbGx0cmVlLnYxLkF3YWl0ZWRIAEILCglzdGF0ZW1lbnQiQAoFUHJvb2YSDAoEbGVhZhgBIAEoDBIMCgRzYWx0GAIgASgMEg0KBWluZGV4GAMgASgNEgwKBHBhdGgYBCABKAwiUwoKU3RyZWFtSGVhZBITCgtkZXN0aW5hdGlvbhgBIAEoCRIQCghzZXF1ZW5jZRgCIAEoBBINCgVjaGFpbhgDIAEoDBIPCgdhcHBsaWVkGAQgASgEIrcBCghEZWxpdmVyeRIrCgloYW5kb3ZlcnMYASADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRItCgtjZXJ0aWZpY2F0ZRgCIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiAKBGhlYWQYAyABKAsyEi5jYWxsdHJlZS52MS5Qcm9vZhINCgVmaXJzdBgEIAEoBBIPCgdiYXRjaGVzGAUgAygMEg0KBWxhdGVyGAYgAygMQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_applied, file_calltree_v1_books, file_calltree_v1_call, file_calltree_v1_consortium]);
 
 /**
  * Payload is what an ordering engine orders. Anything in it that does not check out is passed over when it is executed.
@@ -201,6 +201,13 @@ export type Header = Message<"calltree.v1.Header"> & {
    * @generated from field: optional uint32 listed = 15;
    */
   listed?: number | undefined;
+
+  /**
+   * Only in a block that operators have made, to end an epoch that could not end itself. From format 5.
+   *
+   * @generated from field: calltree.v1.Cut cut = 30;
+   */
+  cut?: Cut | undefined;
 };
 
 /**
@@ -209,6 +216,70 @@ export type Header = Message<"calltree.v1.Header"> & {
  */
 export const HeaderSchema: GenMessage<Header> = /*@__PURE__*/
   messageDesc(file_calltree_v1_block, 2);
+
+/**
+ * Cut makes a handover one that nobody follows without being told to. Its block has no leaves, and is one above the last that
+ * is kept. A majority of the epoch's node keys sign it, under either scheme, and their signatures lie end to end in seat order.
+ *
+ * @generated from message calltree.v1.Cut
+ */
+export type Cut = Message<"calltree.v1.Cut"> & {
+  /**
+   * It counts from 1.
+   *
+   * @generated from field: uint32 number = 1;
+   */
+  number: number;
+
+  /**
+   * The epoch of the last blocks that are kept, whose headers `earlier` covers. It is below the header's if handovers were lost.
+   *
+   * @generated from field: uint64 kept_epoch = 2;
+   */
+  keptEpoch: bigint;
+
+  /**
+   * The signers have signed no later block. Otherwise they admit that blocks may be missing.
+   *
+   * @generated from field: bool whole = 3;
+   */
+  whole: boolean;
+
+  /**
+   * The digests of the last headers that are kept, oldest first, if those never got their certificates. Only if it is whole.
+   *
+   * @generated from field: repeated bytes uncertified = 4;
+   */
+  uncertified: Uint8Array[];
+
+  /**
+   * The SHA-256 of the whole state that is kept, which no certificate covers.
+   *
+   * @generated from field: bytes state_hash = 5;
+   */
+  stateHash: Uint8Array;
+
+  /**
+   * The digests of the cuts before it in its chain, and of any others that it supersedes. Its number is above all of theirs.
+   *
+   * @generated from field: repeated bytes earlier = 6;
+   */
+  earlier: Uint8Array[];
+
+  /**
+   * Members' keys that lost blocks may have retired. They are refused until a proposal names their member again.
+   *
+   * @generated from field: repeated bytes barred = 7;
+   */
+  barred: Uint8Array[];
+};
+
+/**
+ * Describes the message calltree.v1.Cut.
+ * Use `create(CutSchema)` to create a new message.
+ */
+export const CutSchema: GenMessage<Cut> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_block, 3);
 
 /**
  * EpochHeaders commits a handover to the headers before it, so that its signers cannot add one later.
@@ -243,7 +314,7 @@ export type EpochHeaders = Message<"calltree.v1.EpochHeaders"> & {
  * Use `create(EpochHeadersSchema)` to create a new message.
  */
 export const EpochHeadersSchema: GenMessage<EpochHeaders> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_block, 3);
+  messageDesc(file_calltree_v1_block, 4);
 
 /**
  * Certificate is a header that a quorum of its epoch's validators signed.
@@ -276,7 +347,7 @@ export type Certificate = Message<"calltree.v1.Certificate"> & {
  * Use `create(CertificateSchema)` to create a new message.
  */
 export const CertificateSchema: GenMessage<Certificate> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_block, 4);
+  messageDesc(file_calltree_v1_block, 5);
 
 /**
  * Leaf is one certified statement of a block.
@@ -337,7 +408,7 @@ export type Leaf = Message<"calltree.v1.Leaf"> & {
  * Use `create(LeafSchema)` to create a new message.
  */
 export const LeafSchema: GenMessage<Leaf> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_block, 5);
+  messageDesc(file_calltree_v1_block, 6);
 
 /**
  * Proof places a leaf under a header's Merkle root.
@@ -373,7 +444,7 @@ export type Proof = Message<"calltree.v1.Proof"> & {
  * Use `create(ProofSchema)` to create a new message.
  */
 export const ProofSchema: GenMessage<Proof> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_block, 6);
+  messageDesc(file_calltree_v1_block, 7);
 
 /**
  * StreamHead is the newest batch of one outgoing stream.
@@ -411,7 +482,7 @@ export type StreamHead = Message<"calltree.v1.StreamHead"> & {
  * Use `create(StreamHeadSchema)` to create a new message.
  */
 export const StreamHeadSchema: GenMessage<StreamHead> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_block, 7);
+  messageDesc(file_calltree_v1_block, 8);
 
 /**
  * Delivery is a run of one stream's batches, with the proof that the source ledger sent them.
@@ -463,5 +534,5 @@ export type Delivery = Message<"calltree.v1.Delivery"> & {
  * Use `create(DeliverySchema)` to create a new message.
  */
 export const DeliverySchema: GenMessage<Delivery> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_block, 8);
+  messageDesc(file_calltree_v1_block, 9);
 

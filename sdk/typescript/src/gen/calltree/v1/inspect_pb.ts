@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/inspect.proto.
  */
 export const file_calltree_v1_inspect: GenFile = /*@__PURE__*/
-  fileDesc("ChljYWxsdHJlZS92MS9pbnNwZWN0LnByb3RvEgtjYWxsdHJlZS52MSLMBAoKSW5zcGVjdGlvbhIOCgZsZWRnZXIYASABKAkSDgoGaGVpZ2h0GAIgASgEEg8KB3RpbWVfbXMYAyABKAMSFAoMc3RhdGVfZGlnZXN0GAQgASgMEi0KCnZhbGlkYXRvcnMYBSABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSJwoIcm90YXRpb24YBiABKAsyFS5jYWxsdHJlZS52MS5Sb3RhdGlvbhIVCg1uZXh0X3Byb3Bvc2FsGAcgASgEEiMKBmxpbWl0cxgIIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIvCgljb250cmFjdHMYCSADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SEQoJdW5kZWNpZGVkGAogASgNEhYKDnVuYWNrbm93bGVkZ2VkGAsgASgNEiUKBXBlZXJzGAwgAygLMhYuY2FsbHRyZWUudjEuUGVlclN0YXRlEiUKBXJvb3RzGA0gAygLMhYuY2FsbHRyZWUudjEuUm9vdEhvbGRzEg4KBnF1ZXVlZBgOIAEoDRIkCgdtZW1iZXJzGA8gAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEhAKCGNsb2NrX21zGBAgASgDEjYKEGhpZ2hlc3RfdmVyc2lvbnMYESADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SKQoJb2JzZXJ2ZXJzGB4gAygLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yEg4KBmZvcm1hdBgoIAEoDSL3AQoJUGVlclN0YXRlEg4KBmxlZGdlchgBIAEoCRINCgVlcG9jaBgCIAEoBBIRCglzdXNwZWN0ZWQYAyABKAgSFQoNcm91bmRfdHJpcF9tcxgEIAEoAxIMCgRzZW50GAUgASgEEhQKDGFja25vd2xlZGdlZBgGIAEoBBIQCghyZWNlaXZlZBgHIAEoBBIVCg1iYWNrbG9nX2J5dGVzGAggASgEEhAKCGV4cGVsbGVkGAkgASgIEhYKDndhaXRzX3VudGlsX21zGAogASgDEhoKEmxhc3Rfcm91bmRfdHJpcF9tcxgLIAEoAxIOCgZmb3JtYXQYECABKA0ieAoJUm9vdEhvbGRzEgwKBHJvb3QYASABKAkSJAoDYWxsGAIgASgLMhcuY2FsbHRyZWUudjEuSG9sZENvdW50cxIkCgNvbGQYAyABKAsyFy5jYWxsdHJlZS52MS5Ib2xkQ291bnRzEhEKCW9sZGVzdF9tcxgEIAEoAyJCCgpIb2xkQ291bnRzEg0KBWxvY2tzGAEgASgNEg8KB2luc2VydHMYAiABKA0SFAoMcmVzZXJ2YXRpb25zGAMgASgNIqcBCgpIb2xkRGV0YWlsEgsKA2tleRgBIAEoCRIMCgRyb290GAIgASgJEg8KB3NpZ25lcnMYAyADKAkSCgoCaWQYBCABKAkSDAoEbW9kZRgFIAEoCRIOCgZhbW91bnQYBiABKBISDgoGYWdlX21zGAcgASgDEg4KBnF1ZXVlZBgIIAEoCBITCgt3YWl0aW5nX2ZvchgJIAEoCRIOCgZzZXJpYWwYCiABKAZCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_consortium]);
+  fileDesc("ChljYWxsdHJlZS92MS9pbnNwZWN0LnByb3RvEgtjYWxsdHJlZS52MSLwBAoKSW5zcGVjdGlvbhIOCgZsZWRnZXIYASABKAkSDgoGaGVpZ2h0GAIgASgEEg8KB3RpbWVfbXMYAyABKAMSFAoMc3RhdGVfZGlnZXN0GAQgASgMEi0KCnZhbGlkYXRvcnMYBSABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSJwoIcm90YXRpb24YBiABKAsyFS5jYWxsdHJlZS52MS5Sb3RhdGlvbhIVCg1uZXh0X3Byb3Bvc2FsGAcgASgEEiMKBmxpbWl0cxgIIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIvCgljb250cmFjdHMYCSADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SEQoJdW5kZWNpZGVkGAogASgNEhYKDnVuYWNrbm93bGVkZ2VkGAsgASgNEiUKBXBlZXJzGAwgAygLMhYuY2FsbHRyZWUudjEuUGVlclN0YXRlEiUKBXJvb3RzGA0gAygLMhYuY2FsbHRyZWUudjEuUm9vdEhvbGRzEg4KBnF1ZXVlZBgOIAEoDRIkCgdtZW1iZXJzGA8gAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEhAKCGNsb2NrX21zGBAgASgDEjYKEGhpZ2hlc3RfdmVyc2lvbnMYESADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SKQoJb2JzZXJ2ZXJzGB4gAygLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yEg4KBmZvcm1hdBgoIAEoDRIiCgNjdXQYMiABKAsyFS5jYWxsdHJlZS52MS5DdXRTdGF0ZSLSAQoIQ3V0U3RhdGUSDgoGaGVhZGVyGAEgASgMEg4KBmNsb3NlZBgCIAEoCBIMCgRsb3NzGAMgASgIEg8KB2F3YWl0ZWQYBCADKAkSJgoFbGF0ZXIYBSADKAsyFy5jYWxsdHJlZS52MS5MYXRlckJsb2NrEg4KBnNwbGl0cxgGIAEoBBInCgh1bmxpc3RlZBgHIAMoCzIVLmNhbGx0cmVlLnYxLlVubGlzdGVkEiYKBmJhcnJlZBgIIAMoCzIWLmNhbGx0cmVlLnYxLkJhcnJlZEtleSIqCgpMYXRlckJsb2NrEgwKBHBlZXIYASABKAkSDgoGaGVpZ2h0GAIgASgEIioKCFVubGlzdGVkEgwKBHBlZXIYASABKAkSEAoIdW50aWxfbXMYAiABKAMiNgoJQmFycmVkS2V5Eg4KBm1lbWJlchgBIAEoCRILCgNrZXkYAiABKAwSDAoEcGVlchgDIAEoCSKYAgoJUGVlclN0YXRlEg4KBmxlZGdlchgBIAEoCRINCgVlcG9jaBgCIAEoBBIRCglzdXNwZWN0ZWQYAyABKAgSFQoNcm91bmRfdHJpcF9tcxgEIAEoAxIMCgRzZW50GAUgASgEEhQKDGFja25vd2xlZGdlZBgGIAEoBBIQCghyZWNlaXZlZBgHIAEoBBIVCg1iYWNrbG9nX2J5dGVzGAggASgEEhAKCGV4cGVsbGVkGAkgASgIEhYKDndhaXRzX3VudGlsX21zGAogASgDEhoKEmxhc3Rfcm91bmRfdHJpcF9tcxgLIAEoAxIOCgZmb3JtYXQYECABKA0SDAoEY3V0cxgyIAEoDRIRCglsZXZlbGxpbmcYMyABKAgieAoJUm9vdEhvbGRzEgwKBHJvb3QYASABKAkSJAoDYWxsGAIgASgLMhcuY2FsbHRyZWUudjEuSG9sZENvdW50cxIkCgNvbGQYAyABKAsyFy5jYWxsdHJlZS52MS5Ib2xkQ291bnRzEhEKCW9sZGVzdF9tcxgEIAEoAyJCCgpIb2xkQ291bnRzEg0KBWxvY2tzGAEgASgNEg8KB2luc2VydHMYAiABKA0SFAoMcmVzZXJ2YXRpb25zGAMgASgNIqcBCgpIb2xkRGV0YWlsEgsKA2tleRgBIAEoCRIMCgRyb290GAIgASgJEg8KB3NpZ25lcnMYAyADKAkSCgoCaWQYBCABKAkSDAoEbW9kZRgFIAEoCRIOCgZhbW91bnQYBiABKBISDgoGYWdlX21zGAcgASgDEg4KBnF1ZXVlZBgIIAEoCBITCgt3YWl0aW5nX2ZvchgJIAEoCRIOCgZzZXJpYWwYCiABKAZCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_consortium]);
 
 /**
  * @generated from message calltree.v1.Inspection
@@ -132,6 +132,13 @@ export type Inspection = Message<"calltree.v1.Inspection"> & {
    * @generated from field: uint32 format = 40;
    */
   format: number;
+
+  /**
+   * The ledger's latest cut, if it has had one.
+   *
+   * @generated from field: calltree.v1.CutState cut = 50;
+   */
+  cut?: CutState | undefined;
 };
 
 /**
@@ -140,6 +147,151 @@ export type Inspection = Message<"calltree.v1.Inspection"> & {
  */
 export const InspectionSchema: GenMessage<Inspection> = /*@__PURE__*/
   messageDesc(file_calltree_v1_inspect, 0);
+
+/**
+ * CutState is how far a ledger has come since its latest cut.
+ *
+ * @generated from message calltree.v1.CutState
+ */
+export type CutState = Message<"calltree.v1.CutState"> & {
+  /**
+   * The cut's encoded Header.
+   *
+   * @generated from field: bytes header = 1;
+   */
+  header: Uint8Array;
+
+  /**
+   * The ledger takes no calls yet.
+   *
+   * @generated from field: bool closed = 2;
+   */
+  closed: boolean;
+
+  /**
+   * This cut admits that blocks may be missing, or one did that the ledger had not opened after.
+   *
+   * @generated from field: bool loss = 3;
+   */
+  loss: boolean;
+
+  /**
+   * The peers that it is not yet level with. Only an Inspection has this.
+   *
+   * @generated from field: repeated string awaited = 4;
+   */
+  awaited: string[];
+
+  /**
+   * The peers that have a block which a whole cut lacks, and so keep the ledger closed.
+   *
+   * @generated from field: repeated calltree.v1.LaterBlock later = 5;
+   */
+  later: LaterBlock[];
+
+  /**
+   * How many deals it has named as split since the cut.
+   *
+   * @generated from field: uint64 splits = 6;
+   */
+  splits: bigint;
+
+  /**
+   * The peers that could not list all the deals that were lost.
+   *
+   * @generated from field: repeated calltree.v1.Unlisted unlisted = 7;
+   */
+  unlisted: Unlisted[];
+
+  /**
+   * The keys that peers have retired, and that are refused until a proposal names their member again.
+   *
+   * @generated from field: repeated calltree.v1.BarredKey barred = 8;
+   */
+  barred: BarredKey[];
+};
+
+/**
+ * Describes the message calltree.v1.CutState.
+ * Use `create(CutStateSchema)` to create a new message.
+ */
+export const CutStateSchema: GenMessage<CutState> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_inspect, 1);
+
+/**
+ * @generated from message calltree.v1.LaterBlock
+ */
+export type LaterBlock = Message<"calltree.v1.LaterBlock"> & {
+  /**
+   * @generated from field: string peer = 1;
+   */
+  peer: string;
+
+  /**
+   * @generated from field: uint64 height = 2;
+   */
+  height: bigint;
+};
+
+/**
+ * Describes the message calltree.v1.LaterBlock.
+ * Use `create(LaterBlockSchema)` to create a new message.
+ */
+export const LaterBlockSchema: GenMessage<LaterBlock> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_inspect, 2);
+
+/**
+ * @generated from message calltree.v1.Unlisted
+ */
+export type Unlisted = Message<"calltree.v1.Unlisted"> & {
+  /**
+   * @generated from field: string peer = 1;
+   */
+  peer: string;
+
+  /**
+   * Deals with the peer from the cut until this time may be split without having been named.
+   *
+   * @generated from field: int64 until_ms = 2;
+   */
+  untilMs: bigint;
+};
+
+/**
+ * Describes the message calltree.v1.Unlisted.
+ * Use `create(UnlistedSchema)` to create a new message.
+ */
+export const UnlistedSchema: GenMessage<Unlisted> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_inspect, 3);
+
+/**
+ * @generated from message calltree.v1.BarredKey
+ */
+export type BarredKey = Message<"calltree.v1.BarredKey"> & {
+  /**
+   * @generated from field: string member = 1;
+   */
+  member: string;
+
+  /**
+   * @generated from field: bytes key = 2;
+   */
+  key: Uint8Array;
+
+  /**
+   * The peer that has retired it, or nothing if the cut itself lists it.
+   *
+   * @generated from field: string peer = 3;
+   */
+  peer: string;
+};
+
+/**
+ * Describes the message calltree.v1.BarredKey.
+ * Use `create(BarredKeySchema)` to create a new message.
+ */
+export const BarredKeySchema: GenMessage<BarredKey> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_inspect, 4);
 
 /**
  * @generated from message calltree.v1.PeerState
@@ -212,6 +364,20 @@ export type PeerState = Message<"calltree.v1.PeerState"> & {
    * @generated from field: uint32 format = 16;
    */
   format: number;
+
+  /**
+   * How many cuts of the peer's this ledger has accepted.
+   *
+   * @generated from field: uint32 cuts = 50;
+   */
+  cuts: number;
+
+  /**
+   * The streams have restarted after a cut, and the two ledgers have yet to tell each other all their commits.
+   *
+   * @generated from field: bool levelling = 51;
+   */
+  levelling: boolean;
 };
 
 /**
@@ -219,7 +385,7 @@ export type PeerState = Message<"calltree.v1.PeerState"> & {
  * Use `create(PeerStateSchema)` to create a new message.
  */
 export const PeerStateSchema: GenMessage<PeerState> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_inspect, 1);
+  messageDesc(file_calltree_v1_inspect, 5);
 
 /**
  * RootHolds counts what this ledger holds for the trees of one root, one for each tree and key.
@@ -255,7 +421,7 @@ export type RootHolds = Message<"calltree.v1.RootHolds"> & {
  * Use `create(RootHoldsSchema)` to create a new message.
  */
 export const RootHoldsSchema: GenMessage<RootHolds> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_inspect, 2);
+  messageDesc(file_calltree_v1_inspect, 6);
 
 /**
  * @generated from message calltree.v1.HoldCounts
@@ -282,7 +448,7 @@ export type HoldCounts = Message<"calltree.v1.HoldCounts"> & {
  * Use `create(HoldCountsSchema)` to create a new message.
  */
 export const HoldCountsSchema: GenMessage<HoldCounts> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_inspect, 3);
+  messageDesc(file_calltree_v1_inspect, 7);
 
 /**
  * HoldDetail is one tree's hold on one key, or its wait for one.
@@ -356,5 +522,5 @@ export type HoldDetail = Message<"calltree.v1.HoldDetail"> & {
  * Use `create(HoldDetailSchema)` to create a new message.
  */
 export const HoldDetailSchema: GenMessage<HoldDetail> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_inspect, 4);
+  messageDesc(file_calltree_v1_inspect, 8);
 

@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/receipt.proto.
  */
 export const file_calltree_v1_receipt: GenFile = /*@__PURE__*/
-  fileDesc("ChljYWxsdHJlZS92MS9yZWNlaXB0LnByb3RvEgtjYWxsdHJlZS52MSK5AQoHUmVjZWlwdBIPCgd2ZXJzaW9uGAEgASgNEg4KBmxlZGdlchgCIAEoCRIrCgloYW5kb3ZlcnMYAyADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRItCgtjZXJ0aWZpY2F0ZRgEIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiEKBXByb29mGAUgASgLMhIuY2FsbHRyZWUudjEuUHJvb2YSDgoGYW5jaG9yGAYgASgMIh8KDUFuY2hvclJlcXVlc3QSDgoGaGVhZGVyGAEgASgMIiAKDkFuY2hvclJlc3BvbnNlEg4KBmFuY2hvchgBIAEoDCJYCgpDaGVja3BvaW50Eg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIlCgdsZWRnZXJzGAMgAygLMhQuY2FsbHRyZWUudjEuTGluZWFnZSJgCgdMaW5lYWdlEigKBWZpcnN0GAEgASgLMhkuY2FsbHRyZWUudjEuVmFsaWRhdG9yU2V0EisKCWhhbmRvdmVycxgCIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_block, file_calltree_v1_consortium]);
+  fileDesc("ChljYWxsdHJlZS92MS9yZWNlaXB0LnByb3RvEgtjYWxsdHJlZS52MSK5AQoHUmVjZWlwdBIPCgd2ZXJzaW9uGAEgASgNEg4KBmxlZGdlchgCIAEoCRIrCgloYW5kb3ZlcnMYAyADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRItCgtjZXJ0aWZpY2F0ZRgEIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiEKBXByb29mGAUgASgLMhIuY2FsbHRyZWUudjEuUHJvb2YSDgoGYW5jaG9yGAYgASgMIh8KDUFuY2hvclJlcXVlc3QSDgoGaGVhZGVyGAEgASgMIiAKDkFuY2hvclJlc3BvbnNlEg4KBmFuY2hvchgBIAEoDCJYCgpDaGVja3BvaW50Eg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIlCgdsZWRnZXJzGAMgAygLMhQuY2FsbHRyZWUudjEuTGluZWFnZSJgCgdMaW5lYWdlEigKBWZpcnN0GAEgASgLMhkuY2FsbHRyZWUudjEuVmFsaWRhdG9yU2V0EisKCWhhbmRvdmVycxgCIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlIkoKClN1Y2Nlc3Npb24SDwoHdmVyc2lvbhgBIAEoDRIrCgloYW5kb3ZlcnMYAiADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZUIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_block, file_calltree_v1_consortium]);
 
 /**
  * Receipt proves that a ledger certified one leaf.
@@ -159,4 +159,30 @@ export type Lineage = Message<"calltree.v1.Lineage"> & {
  */
 export const LineageSchema: GenMessage<Lineage> = /*@__PURE__*/
   messageDesc(file_calltree_v1_receipt, 4);
+
+/**
+ * Succession is the file of a cut.
+ *
+ * @generated from message calltree.v1.Succession
+ */
+export type Succession = Message<"calltree.v1.Succession"> & {
+  /**
+   * @generated from field: uint32 version = 1;
+   */
+  version: number;
+
+  /**
+   * A ledger's handovers from epoch 0 on. The last is the cut.
+   *
+   * @generated from field: repeated calltree.v1.Certificate handovers = 2;
+   */
+  handovers: Certificate[];
+};
+
+/**
+ * Describes the message calltree.v1.Succession.
+ * Use `create(SuccessionSchema)` to create a new message.
+ */
+export const SuccessionSchema: GenMessage<Succession> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_receipt, 5);
 
