@@ -83,6 +83,7 @@ func (app App) proposeCommand() *cobra.Command {
 	command := group("propose", "Write a change to a ledger as a file, for five of its validators to approve",
 		app.proposeRotation(), app.proposeScheme(), app.proposeMember(), app.proposeKey(), app.proposeRetirement(),
 		app.proposeRemoval(), app.proposeLedger(), app.proposeExpulsion(), app.proposeSettlement(),
+		app.proposeObserver(), app.proposeDismissal(),
 		app.proposeLimits(), app.proposeContract())
 	command.Long = command.Short + ".\n\n" + severalLedgersHelp
 	command.Example = app.examples(

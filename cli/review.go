@@ -98,6 +98,8 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 		}
 		t.row("  and of", "any newcomer that is still waiting for this seat")
 		describeValidator(t, newcomer)
+	case *wire.Proposal_Observer:
+		describeObserver(t, change.Observer)
 	case *wire.Proposal_Member:
 		describeMember(t, change.Member)
 	case *wire.Proposal_Peer:

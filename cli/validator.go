@@ -171,7 +171,7 @@ func (app App) validatorCheckCommand() *cobra.Command {
 				return err
 			}
 			if seat < 0 {
-				fmt.Fprintf(out, "\n%s is NOT a founding validator. It can only take a seat by rotation.\n", cfg.Name)
+				fmt.Fprintf(out, "\n%s is NOT a founding validator. It can be an observer, or take a seat by rotation.\n", cfg.Name)
 			} else {
 				fmt.Fprintf(out, "\n%s has seat %d, with the keys in this folder.\n", cfg.Name, seat)
 			}

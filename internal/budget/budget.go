@@ -62,6 +62,9 @@ const (
 	Foreign Share = 7
 )
 
+// Observer is the share of each of a ledger's observers. Together they have that of one seat.
+func Observer(observers int) Share { return Seat * Share(observers) }
+
 const (
 	// credit is how long a peer may save its share up for. What it then spends at once is too little to cause a timeout.
 	credit = 75 * time.Millisecond

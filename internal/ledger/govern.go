@@ -66,6 +66,8 @@ func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
 		return l.settleTree(change.Settlement)
 	case *wire.Proposal_Fence:
 		return l.fence(change.Fence)
+	case *wire.Proposal_Observer:
+		return l.changeObserver(change.Observer)
 	}
 	return l.fault(contract.Invalid, reason.NoChange)
 }

@@ -116,6 +116,7 @@ func (l *Ledger) beginEpoch(next *wire.ValidatorSet, lastHeader []byte) {
 	if l.successors == nil {
 		l.clock.Readings[c.Rotation.Seat], c.Rotation = 0, nil
 	}
+	c.Observers = unseated(c.Observers, next)
 	c.Previous, c.Validators, c.Unsealed, l.successors = c.Validators, next, lastHeader, nil
 }
 

@@ -27,6 +27,8 @@ type View struct {
 	Validators *wire.ValidatorSet
 	// Rotation has been approved, and waits for the newcomer's reading.
 	Rotation *wire.Rotation
+	// Observers follow the ledger without a seat.
+	Observers []*wire.Validator
 	// Unsealed is the header of the last epoch's last block, until its certificate is in the log.
 	Unsealed []byte
 	// Previous is the last epoch's set.
@@ -89,6 +91,7 @@ func (l *Ledger) View() *View {
 		Undecided: maps.Clone(l.bySubmitter), Enacted: c.Enacted,
 	}
 	copy(view.ReadAt[:], l.clock.Heights)
+	view.Observers = c.Observers
 	peers := make([]Peer, len(l.peers))
 	for i, p := range l.peers {
 		view.Doubting = view.Doubting || !p.Expelled && p.Doubtful(l.clock.ActiveMs)

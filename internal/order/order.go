@@ -133,6 +133,9 @@ type Config struct {
 	Kept func(height uint64, bytes int64)
 	// Budget is charged for what peers' messages cause. If it is nil, the engine keeps accounts of its own.
 	Budget *budget.Accounts
+	// Observes, if set, reports whether a key, which may be the engine's own, is an observer's. An observer is told what is final
+	// and is sent those blocks, but nothing that it says makes the engine wait, ask or order anything. It does not block.
+	Observes func(NodeKey) bool
 	// Pace may be nil, which stands for idle machines side by side.
 	Pace Pace
 	// Runtime is for an engine that can be simulated.

@@ -33,6 +33,10 @@ type Health struct {
 	Version string `json:"version"`
 	// Ready means that the validator has a seat and is keeping up with new blocks, so that the ledger can count on it.
 	Ready bool `json:"ready"`
+	// Observer means that it follows the ledger without a seat. It is then ready while it keeps up.
+	Observer bool `json:"observer,omitempty"`
+	// BehindMs is how long ago the ledger was last known to be no further than this validator.
+	BehindMs int64 `json:"behind_ms"`
 	// Stalled says why it is not ready. The API passes that on only if it has a seat and had caught up.
 	Stalled string `json:"stalled,omitempty"`
 	// Signing means that a header that it signed has been certified since it started.
@@ -58,7 +62,8 @@ func (n *node) health() Health {
 		view := r.driver.View()
 		health.Height, health.Epoch, health.Seat = view.Height, view.Validators.GetEpoch(), view.Validators.Seat(n.self[:])
 		health.Leader, health.TimeMs = r.driver.Leader(), view.TimeMs
-		if health.Signing = r.driver.Signing(); health.Seat >= 0 && r.driver.CaughtUp() {
+		health.Signing, health.Observer, health.BehindMs = r.driver.Signing(), view.IsObserver(n.self[:]), r.driver.Lag().Milliseconds()
+		if (health.Seat >= 0 || health.Observer) && r.driver.CaughtUp() {
 			if health.Stalled = r.driver.Stalled(); view.Validators.Scheme == wire.Scheme_SCHEME_BLS && n.lacksBLSKey(view) {
 				health.Stalled = wrongBLSKey + ", so nothing that it signs counts"
 			}
@@ -73,8 +78,8 @@ func (n *node) whyNotStarted() string {
 	switch r := n.current.Load(); {
 	case r == nil:
 		return "it is opening its data, or fetching a snapshot"
-	case r.driver.Seat() < 0:
-		return "it has no seat"
+	case r.driver.Seat() < 0 && !r.driver.View().IsObserver(n.self[:]):
+		return "it has no seat, and is not an observer"
 	case n.folder.restoredMs.Load() != 0:
 		return "it has not caught up since it started, and is waiting for the other ledgers to confirm its restore"
 	}

@@ -28,8 +28,10 @@ func (b backend) Health() *wire.HealthResponse {
 	reply := &wire.HealthResponse{
 		Ledger: h.Ledger, Validator: h.Name, Version: h.Version, Ready: h.Ready, Stalled: h.Stalled, Unreachable: h.Unreachable,
 		Height: h.Height, Epoch: h.Epoch, Seat: int32(h.Seat), Leader: int32(h.Leader), Warnings: h.Warnings, TimeMs: h.TimeMs,
+		Observer: h.Observer, BehindMs: h.BehindMs,
 	}
 	if r := b.current.Load(); r != nil {
+		reply.Observers = r.driver.View().Observers
 		holding := r.backfill.Holding()
 		reply.HistoryFrom, reply.HistoryWhole, reply.HistoryCopying = holding.From, holding.Whole, holding.Copying
 		reply.HistoryLimit = b.ArchiveBytes

@@ -109,7 +109,10 @@ func (gauges) Describe(chan<- *prometheus.Desc) {}
 func (g gauges) Collect(out chan<- prometheus.Metric) {
 	s := scrape(out)
 	health := g.health()
-	s.put("ready", "1 if the validator has a seat and is keeping up with new blocks.", flag(health.Ready))
+	s.put("ready", "1 if the validator has a seat or is an observer, and is keeping up with new blocks.", flag(health.Ready))
+	s.put("observer", "1 if it follows the ledger as an observer.", flag(health.Observer))
+	s.put("behind_seconds", "How long ago the ledger was last known to be no further than this validator.",
+		float64(health.BehindMs)/1000)
 	s.put("build_info", "1, with the release of the binary.", 1, "version", health.Version)
 	s.put("leading", "1 if the validator proposes its ledger's blocks.", flag(health.Ready && health.Leader == health.Seat))
 	s.put("height", "The last block executed.", float64(health.Height))

@@ -30,6 +30,10 @@ func (n *node) watchReach(ctx context.Context) error {
 		if r == nil {
 			continue
 		}
+		if r.driver.View().IsObserver(n.self[:]) { // It has no links to other ledgers.
+			clear(watchedSince)
+			continue
+		}
 		var silent []string
 		now, seat := time.Now(), turn+max(r.driver.Seat(), 0)
 		for name, peer := range r.driver.View().Peers {

@@ -36,7 +36,8 @@ func (r *replica) isPrunedAway() bool {
 
 // isWorthAsking passes over a peer that has been slow, until the replica has stalled for want of a better one.
 func (r *replica) isWorthAsking(p *peer) bool {
-	return r.isAhead(p) && !r.hasPruned(p) && (r.stalls > 0 || time.Until(p.restUntil) < slownessPenalty*firstStall)
+	return r.isAhead(p) && !r.hasPruned(p) &&
+		(r.stalls > 0 || time.Until(p.restUntil) < slownessPenalty*firstStall && !r.spares(p))
 }
 
 func (r *replica) startFetch() {

@@ -28,11 +28,12 @@ type replica struct {
 	wokenLate   bool       // by something that this height's proposal cannot hold
 	deposedTill atomic.Pointer[time.Time]
 
-	peers   map[order.NodeKey]*peer
-	fetch   fetch
-	startup startup
-	stalls  int // since the last block
-	stall   <-chan time.Time
+	peers    map[order.NodeKey]*peer
+	watchers watchers
+	fetch    fetch
+	startup  startup
+	stalls   int // since the last block
+	stall    <-chan time.Time
 	// newsAt is when the latest message that it has read arrived. Later ones may be waiting for its disk.
 	newsAt time.Time
 }
@@ -45,6 +46,7 @@ func newReplica(e *engine, log *blockLog) *replica {
 		chain:       newChain(e.Consortium, e.Validators, e.Height+1, 0),
 		leaderKnown: e.Height == 0,
 		peers:       map[order.NodeKey]*peer{},
+		watchers:    watchers{},
 		startup:     newStartup(),
 		newsAt:      time.Now(),
 	}
@@ -138,6 +140,7 @@ func (r *replica) decide(run ...*cometpb.Decision) error {
 		return err
 	}
 	r.tellFollowers()
+	r.tellObservers()
 	if err := r.progressStartup(); err != nil {
 		return err
 	}
@@ -262,6 +265,10 @@ func (r *replica) broadcast(c chain, message []byte) {
 }
 
 func (r *replica) receive(e envelope) error {
+	if r.observes(e.from) {
+		r.answerObserver(e)
+		return nil
+	}
 	if e.arrived.After(r.newsAt) {
 		r.newsAt = e.arrived
 	}

@@ -31,6 +31,7 @@ type ledger struct {
 	payloadBytes, nonces atomic.Int64
 	// certifies makes each delivery wait, as a real one may, until a quorum has executed the block before.
 	certifies atomic.Bool
+	observer  atomic.Pointer[validator]
 
 	history sync.Mutex
 	blocks  [][sha256.Size]byte

@@ -21,6 +21,7 @@ type network struct {
 	links      map[[2]*validator]chan parcel
 	cut        func(a, b *validator) bool
 	tamper     func(from *validator, message []byte) [][]byte
+	watch      func(from *validator, to order.NodeKey)
 	carriers   sync.WaitGroup
 }
 
@@ -33,6 +34,9 @@ func (n *network) send(from *validator, to order.NodeKey, message []byte) {
 	n.sent.Add(1)
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if n.watch != nil {
+		n.watch(from, to)
+	}
 	messages := [][]byte{message}
 	if n.tamper != nil {
 		messages = n.tamper(from, message)
@@ -93,6 +97,12 @@ func (n *network) setTamper(tamper func(from *validator, message []byte) [][]byt
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.tamper = tamper
+}
+
+func (n *network) setWatch(watch func(from *validator, to order.NodeKey)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.watch = watch
 }
 
 func (n *network) add(v *validator) {

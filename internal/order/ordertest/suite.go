@@ -32,6 +32,7 @@ func Run(t *testing.T, factory order.Factory) {
 		"serves while delivery waits":     servesWhileDeliveryWaits,
 		"rejoins from a snapshot":         rejoinsFromSnapshot,
 		"replaces every validator":        replacesEveryValidator,
+		"is not moved by an observer":     isNotMovedByAnObserver,
 		"withstands garbage":              withstandsGarbage,
 		"withstands twins":                withstandsTwins,
 	}

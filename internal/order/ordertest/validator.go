@@ -42,8 +42,9 @@ type validator struct {
 	private ed25519.PrivateKey
 	key     order.NodeKey
 	dir     string
-	censors atomic.Bool // it proposes blocks that get nothing done
-	failing atomic.Bool // its deliveries fail
+	censors atomic.Bool   // it proposes blocks that get nothing done
+	failing atomic.Bool   // its deliveries fail
+	boast   atomic.Uint64 // how much further than its application its engine is started
 	process atomic.Pointer[process]
 	opened  atomic.Uint64 // the final height that its engine last found in its log
 
@@ -133,11 +134,12 @@ func (v *validator) start(height uint64) {
 	engine, err := v.factory(order.Config{
 		Dir:         v.dir,
 		Consortium:  []byte("consortium"),
-		Height:      height,
+		Height:      height + v.boast.Load(),
 		Validators:  v.set(v.stateAt(height).Epoch),
 		Key:         v.private,
 		Network:     v,
 		Application: v,
+		Observes:    v.observes,
 		Recorded:    func(count int) { v.unrecorded.Add(-int64(count)) },
 		Opened:      func(final uint64) error { v.opened.Store(final); return nil },
 		Log:         slog.New(slog.NewTextHandler(v.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),

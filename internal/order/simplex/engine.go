@@ -75,6 +75,7 @@ func (m Machine) New(config order.Config) (order.Engine, error) {
 	e.replica, err = replica.New(replica.Config{
 		Consortium: config.Consortium, Height: config.Height, Validators: config.Validators,
 		Self: order.NodeKey(self), Nonce: config.Runtime.Uint64() | 1, Log: log, Host: e.host, Pace: config.Pace, Budget: config.Budget,
+		Observes: config.Observes,
 	})
 	if err == nil && config.Opened != nil {
 		err = config.Opened(max(log.Top(), config.Height))

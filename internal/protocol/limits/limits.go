@@ -39,6 +39,9 @@ const (
 	Quorum = Seats - Faulty
 )
 
+// Observers is how many may follow one ledger without a seat.
+const Observers = 8
+
 // What a client may send.
 const (
 	NameBytes         = 64 // an id, or the name of a ledger, contract, method, member, event or code

@@ -9,6 +9,14 @@ var (
 		"ledger %s is known here under other validators, at epoch %s: name those or later ones, or give a new ledger a new name")
 )
 
+// Why an observer was not admitted, or not removed.
+var (
+	BadObserver      = define("bad_observer", "the observer's name, keys or addresses are malformed")
+	ObserverClashes  = define("observer_clashes", "%s has that name or that node key already")
+	TooManyObservers = define("too_many_observers", "a ledger has at most %s observers")
+	NoObserver       = define("no_observer", "the ledger has no observer %s")
+)
+
 // Why a tree was not settled.
 var (
 	NoConsent   = define("no_consent", "the root may have decided otherwise, so this is a guess, and it was not approved as one")

@@ -79,3 +79,4 @@ const (
 
 // AnySize lets a ledger and its peers have 4 to 31 validators, where they had to have seven.
 const AnySize Rule = 5
+const Observers Rule = 5 // governance admits those who follow the ledger without a seat

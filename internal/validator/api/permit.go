@@ -19,7 +19,7 @@ import (
 type viewer struct {
 	name string
 	key  []byte
-	// seesAll is set for an auditor, and for one of this ledger's validators, which has the data anyway.
+	// seesAll is set for an auditor, and for one of this ledger's validators or observers, which has the data anyway.
 	seesAll bool
 	claim   identity.Claim
 	// judged is the view by which the permit was accepted.
@@ -30,7 +30,7 @@ type viewer struct {
 // stands reports whether the permit is still good, and nothing has changed on which that depends.
 func (v viewer) stands(view *ledger.View) bool {
 	return view != nil && view.Members[v.name] == v.judged.Members[v.name] && view.Validators == v.judged.Validators &&
-		time.Now().Before(v.expires)
+		view.IsObserver(v.key) == v.judged.IsObserver(v.key) && time.Now().Before(v.expires)
 }
 
 // authorize checks a permit for one method, on a validator that has caught up.
@@ -77,7 +77,7 @@ func (s *Server) recheck(who viewer, all bool) error {
 
 // judgeBy gives a viewer the role that its key has in a view, if any.
 func (v *viewer) judgeBy(view *ledger.View) error {
-	if v.judged, v.seesAll = view, true; view.Validators.Seat(v.key) >= 0 {
+	if v.judged, v.seesAll = view, true; view.Validators.Seat(v.key) >= 0 || view.IsObserver(v.key) {
 		return nil
 	}
 	v.seesAll = view.Members[v.name].GetAuditor()

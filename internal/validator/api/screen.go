@@ -37,6 +37,9 @@ func (s *Server) admit(sn *session, items []*wire.Item) error {
 	if err != nil {
 		return err
 	}
+	if s.config.Backend.Health().GetObserver() {
+		return unavailable(errors.New("this is an observer, which takes no calls, queries or proposals; ask a validator"))
+	}
 	if len(items) > limits.APIItems {
 		err := fmt.Errorf("the request has %d items, and the limit is %d", len(items), limits.APIItems)
 		return connect.NewError(connect.CodeInvalidArgument, err)

@@ -373,7 +373,7 @@ func (m *Machine) publish(r *round) {
 	}
 	if m.leads() && m.caughtUp {
 		encoded := encode(&nodepb.Notice{Shares: []*nodepb.Share{{Height: r.height, Certificate: r.certificate}}})
-		for _, to := range m.audience() {
+		for _, to := range m.subscribers() {
 			message := mesh.Message{To: to, Channel: mesh.Shares, Bytes: encoded}
 			if m.now.After(c.prompt[to]) {
 				message.Within = 2 * m.Gap()

@@ -134,7 +134,7 @@ func (m *Machine) pulse() {
 	var to []mesh.Key
 	every, wantsBlock := m.patience()/2, false
 	switch {
-	case m.isNewcomer() && m.caughtUp && m.couldSign():
+	case m.isNewcomer() && m.caughtUp && m.behind < Window && m.couldSign():
 		to = m.otherSeats()
 	case m.seat < 0:
 		return

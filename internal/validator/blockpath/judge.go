@@ -254,6 +254,9 @@ func (m *Machine) Lost(now time.Time, peer mesh.Key) {
 }
 
 func (m *Machine) complain(fault string) {
+	if m.view.OnlyObserves(m.Self[:]) {
+		return
+	}
 	if m.out.Complain, m.out.Distrust = true, m.out.Distrust || fault == forging; m.leads() {
 		m.resign()
 	}

@@ -134,6 +134,8 @@ type Machine struct {
 	// seat is -1 without one, and leader is -1 until the engine has named one.
 	seat, leader int
 	caughtUp     bool
+	// behind is how many blocks after the last were known to be final. An observer may have caught up long ago, and lag again.
+	behind uint64
 	// payer is the peer whose message is being handled, if any.
 	payer mesh.Key
 
@@ -236,6 +238,7 @@ type Block struct {
 func (m *Machine) Executed(now time.Time, b Block) {
 	m.now = now
 	before, view := m.view, b.Result.View
+	m.behind = b.Behind
 	if m.caughtUp {
 		m.noteSkews(view)
 		if back := before.TimeMs - view.TimeMs; back > 0 {

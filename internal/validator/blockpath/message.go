@@ -63,7 +63,12 @@ func (m *Machine) Receive(now time.Time, from mesh.Peer, message *Message) {
 		return
 	}
 	m.payer = from.Key
+	defer func() { m.payer = mesh.Key{} }()
 	m.bill(budget.Cost(message.items) * budget.Item)
+	if from.Ledger == m.name && m.view.OnlyObserves(from.Key[:]) {
+		m.answerObserver(from.Key, message)
+		return
+	}
 	switch body := message.body.(type) {
 	case *nodepb.Offer:
 		m.takeOffer(from, body)
@@ -74,7 +79,6 @@ func (m *Machine) Receive(now time.Time, from mesh.Peer, message *Message) {
 	case *relaypb.Message:
 		m.takeRelayed(from, body, message.size+message.items*decodedItemBytes)
 	}
-	m.payer = mesh.Key{}
 }
 
 // bill charges the peer whose message is being handled.

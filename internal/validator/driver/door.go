@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"harbourline.example/calltree/internal/budget"
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/thread"
 	"harbourline.example/calltree/internal/validator/mesh"
 )
@@ -13,12 +14,17 @@ type Door struct {
 	ledger   string
 	runtime  thread.Runtime
 	accounts *budget.Accounts
+	// view is nil for a validator that has no state yet, and so knows of no observers.
+	view func() *ledger.View
 }
 
 // NewDoor returns a door of a validator of a ledger, at which nobody owes anything.
-func NewDoor(ledger string, runtime thread.Runtime) Door {
-	return Door{ledger, runtime, budget.New(runtime.Now)}
+func NewDoor(name string, runtime thread.Runtime) Door {
+	return Door{ledger: name, runtime: runtime, accounts: budget.New(runtime.Now)}
 }
+
+// observes reports whether a key is that of an observer, for which no rotation waits.
+func (d Door) observes(key mesh.Key) bool { return d.view != nil && d.view().OnlyObserves(key[:]) }
 
 // Admit reports whether to handle a message. It is called on the thread that reads the sender's link, and holds that up.
 func (d Door) Admit(ctx context.Context, from mesh.Peer, channel mesh.Channel, bytes int) bool {
@@ -28,6 +34,8 @@ func (d Door) Admit(ctx context.Context, from mesh.Peer, channel mesh.Channel, b
 	share, cost := budget.Seat, budget.Received(bytes)
 	if from.Ledger != d.ledger {
 		share, cost = budget.Foreign, max(cost, budget.LeastForeign)
+	} else if d.observes(from.Key) {
+		share, cost = budget.Observer(max(len(d.view().Observers), 1)), max(cost, budget.LeastForeign)
 	}
 	if channel == mesh.Snapshot || channel == mesh.Archive {
 		cost = max(cost, budget.Lookup) // Each question on these is answered with one part.

@@ -136,10 +136,13 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 		checkpoints: make(chan checkpoint, 1), unwritten: make(chan struct{}, UnwrittenCheckpoints),
 	}
 	d.progress.height.Store(config.View.Height)
+	d.progress.levelAt.Store(new(d.runtime.Now()))
 	d.progress.moved = thread.NewSignal()
 	d.config.RoundTrip = discounted(config.Path.RoundTrip, d.Crowding)
 	config.Path.RoundTrip = d.config.RoundTrip
 	d.Door = NewDoor(config.View.Validators.GetLedger(), d.runtime)
+	d.Door.view = d.View
+	config.Order.Observes = d.observes
 	config.Path.Budget, config.Order.Budget = d.accounts, d.accounts
 	d.sealing.Runtime, d.syncing.Runtime, d.path.tasks.Runtime = d.runtime, d.runtime, d.runtime
 	d.path.role, d.path.overhear = config.Role, config.Overhear

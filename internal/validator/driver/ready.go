@@ -62,10 +62,19 @@ func (d *Driver) Stranded(certified uint64) bool {
 	return height >= d.logged || height >= certified && height < certified+uncertifiedBlocks
 }
 
-// Stalled says why the ledger cannot count on this validator for its next block. It returns "" if it can.
+// Lag returns how long ago the ledger was last known to be no further than the last block that has been published. Before the
+// first, it is the time since the driver started.
+func (d *Driver) Lag() time.Duration { return d.runtime.Since(*d.progress.levelAt.Load()) }
+
+// Stalled says why the ledger cannot count on this validator for its next block. It returns "" if it can. For an observer,
+// it says why that is not keeping up.
 func (d *Driver) Stalled() string {
 	if d.progress.currentAt.Load() == nil {
 		return "it has not yet seen a new block certified"
+	}
+	if !d.KeepsUp() && d.observes(d.config.Self) {
+		return fmt.Sprintf("it has not kept up with a new block for over %v: it is cut off or has been removed, "+
+			"its disk or its CPU is stuck, or the ledger has no quorum", stalledAfter)
 	}
 	if !d.KeepsUp() {
 		return fmt.Sprintf("it has not kept up with a new block for over %v: it is cut off, its disk or its CPU is stuck, "+
@@ -73,6 +82,9 @@ func (d *Driver) Stalled() string {
 	}
 	if d.runtime.Now().Sub(*d.progress.levelAt.Load()) > stalledAfter {
 		return fmt.Sprintf("it is over %v behind its ledger: it is catching up, or its disk or its CPU is too slow", stalledAfter)
+	}
+	if d.View().IsObserver(d.config.Self[:]) {
+		return ""
 	}
 	// Until a newcomer's handover is certified, the ledger needs five of the old set, and its signature is of no use.
 	if !d.Signing() {

@@ -12,12 +12,15 @@ import (
 
 // rosterOf says whom the mesh links to. Until a handover's certificate is in the log, the old set is still needed to
 // make it, so the roster stays at the old epoch and has the new set as guests.
-func rosterOf(view *ledger.View) mesh.Roster {
+func rosterOf(self mesh.Key, view *ledger.View) mesh.Roster {
 	roster := mesh.Roster{Validators: view.Validators, Handovers: view.Handovers}
 	if view.Unsealed != nil {
 		roster.Validators, roster.Guests = view.Previous, view.Validators.GetValidators()
 	} else if newcomer := view.Rotation.GetNewcomer(); newcomer != nil {
 		roster.Guests = []*wire.Validator{newcomer}
+	}
+	if !view.OnlyObserves(self[:]) { // Observers have nothing to say to each other.
+		roster.Observers = view.Observers
 	}
 	for _, peer := range view.Peers {
 		roster.Peers = append(roster.Peers, peer.Validators)
@@ -34,7 +37,7 @@ type following struct {
 }
 
 func (d *Driver) follow(view *ledger.View) {
-	roster := rosterOf(view)
+	roster := rosterOf(d.config.Self, view)
 	published := d.progress.height.Load()
 	d.ended = slices.DeleteFunc(d.ended, func(e endedEpoch) bool { return e.last <= published })
 	for _, e := range d.ended {

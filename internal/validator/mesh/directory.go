@@ -15,6 +15,8 @@ type Roster struct {
 	Validators *wire.ValidatorSet
 	// Guests follow this ledger without a seat: an approved newcomer, or those who have yet to certify a handover.
 	Guests []*wire.Validator
+	// Observers follow it too, but the ledger waits for none of them.
+	Observers []*wire.Validator
 	// Handovers[n] ended this ledger's epoch n. The last may be one that is certified and not yet in the log.
 	Handovers []*wire.Certificate
 	// Peers are the other ledgers.
@@ -62,7 +64,8 @@ func newDirectory() *directory {
 func (d *directory) update(roster Roster) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	changed := !slices.EqualFunc(roster.Guests, d.roster.Guests, same)
+	changed := !slices.EqualFunc(roster.Guests, d.roster.Guests, same) ||
+		!slices.EqualFunc(roster.Observers, d.roster.Observers, same)
 	d.roster = roster
 	for _, set := range append([]*wire.ValidatorSet{roster.Validators}, roster.Peers...) {
 		ledger := set.GetLedger()
@@ -104,7 +107,14 @@ func (d *directory) index() {
 	for _, peer := range d.roster.Peers {
 		add(peer.GetLedger(), d.proven[peer.GetLedger()].GetValidators())
 	}
-	add(own, slices.Concat(d.roster.Guests, d.roster.Validators.GetValidators(), d.proven[own].GetValidators()))
+	add(own, slices.Concat(d.roster.Observers, d.roster.Guests, d.roster.Validators.GetValidators(), d.proven[own].GetValidators()))
+}
+
+// observes reports whether a key is listed as an observer's.
+func (d *directory) observes(key Key) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return slices.ContainsFunc(d.roster.Observers, func(o *wire.Validator) bool { return string(o.GetNodeKey()) == string(key[:]) })
 }
 
 // learn takes a set that handovers have led to, and reports whether it is newer than what was known.

@@ -23,8 +23,9 @@ type trouble struct {
 	at      time.Time
 }
 
+// noteTrouble passes over an observer, which could otherwise make every seat warn, and so make the ledger seem unhealthy.
 func (m *Mesh) noteTrouble(with Peer, fault error) {
-	if with.Ledger == m.ledger {
+	if with.Ledger == m.ledger && !m.directory.observes(with.Key) {
 		m.troubles.mu.Lock()
 		defer m.troubles.mu.Unlock()
 		m.troubles.latest[with.Key] = trouble{fmt.Sprintf("%s: %v", with.Name, fault), time.Now()}

@@ -73,7 +73,11 @@ func (r *Replica) fetch() {
 }
 
 // isAwaited reports whether the replica leads, or is a newcomer that may be needed for a quorum at any moment.
-func (r *Replica) isAwaited() bool { return r.Leader() == r.seat || r.seat == guest && r.caughtUp }
+func (r *Replica) isAwaited() bool { return r.Leader() == r.seat || r.awaitsSeat() }
+
+func (r *Replica) awaitsSeat() bool {
+	return r.seat == guest && r.caughtUp && !r.observes(r.config.Self)
+}
 
 // rankSource ends a request.
 func (r *Replica) rankSource() {
@@ -86,7 +90,7 @@ func (r *Replica) rankSource() {
 // a later epoch. It passes over silent and slow seats unless it is having no luck.
 func (r *Replica) nextSource(lacking bool) int {
 	// If the leader leaves a newcomer waiting, the right seat gets the blame.
-	if r.seat == guest && r.caughtUp && r.fetcher.fruitless == 0 {
+	if r.awaitsSeat() && r.fetcher.fruitless == 0 {
 		return r.Leader()
 	}
 	var seats []int
@@ -96,6 +100,9 @@ func (r *Replica) nextSource(lacking bool) int {
 		}
 	}
 	next := seats[0]
+	if r.observes(r.config.Self) { // The leader's uplink is the one that the ledger waits for.
+		seats = slices.DeleteFunc(seats, func(seat int) bool { return seat == r.Leader() })
+	}
 	if live := slices.DeleteFunc(seats, r.isSilent); r.fetcher.fruitless == 0 && len(live) > 0 {
 		return slices.MinFunc(live, func(a, b int) int { return cmp.Compare(r.peers[a].turnAt, r.peers[b].turnAt) })
 	}

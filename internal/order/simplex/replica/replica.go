@@ -64,9 +64,10 @@ type Config struct {
 	Nonce uint64
 	Log   *blocklog.Log
 	Host  Host
-	// Pace and Budget may be nil.
-	Pace   order.Pace
-	Budget *budget.Accounts
+	// Pace, Budget and Observes may be nil.
+	Pace     order.Pace
+	Budget   *budget.Accounts
+	Observes func(order.NodeKey) bool
 }
 
 // Replica is not safe for concurrent use. Its inputs only take note, and Advance acts on them.
@@ -295,6 +296,10 @@ func (r *Replica) seatOf(key order.NodeKey) int {
 		return seat
 	}
 	return guest
+}
+
+func (r *Replica) observes(key order.NodeKey) bool {
+	return r.config.Observes != nil && r.seatOf(key) == guest && r.config.Observes(key)
 }
 
 func (r *Replica) at(height uint64) blocklog.Position {

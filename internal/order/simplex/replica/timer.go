@@ -170,7 +170,7 @@ func (r *Replica) answerNudge(from order.NodeKey, seat int, m *Message) {
 		}
 	}
 	r.send(from, answer)
-	if m.Epoch != r.number {
+	if m.Epoch != r.number || r.observes(from) {
 		return
 	}
 	if r.grant(min(m.Nudge.Due, r.slot()+1)); seat == guest {

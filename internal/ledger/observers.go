@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/wire"
+)
+
+// An observer is sent every block, and so sees all that a validator does. That is why it takes a proposal to admit one. The
+// ledger only keeps the list, and no rule of execution looks at it. A rotation may give an observer a seat, which takes it off
+// the list.
+
+// changeObserver admits an observer, replaces the one of its name, or removes that one if there is no node key.
+func (l *Ledger) changeObserver(observer *wire.Validator) *wire.Fault {
+	if !l.has(rule.Observers) {
+		return l.fault(contract.Invalid, reason.NoChange)
+	}
+	c := l.charter
+	others := slices.DeleteFunc(slices.Clone(c.Observers), func(o *wire.Validator) bool { return o.Name == observer.GetName() })
+	if len(observer.GetNodeKey()) == 0 {
+		if len(others) == len(c.Observers) {
+			return l.fault(contract.NotFound, reason.NoObserver, observer.GetName())
+		}
+		c.Observers = others
+		return nil
+	}
+	if fault := l.checkObserver(observer, others); fault != nil {
+		return fault
+	}
+	others = append(others, observer)
+	slices.SortFunc(others, func(a, b *wire.Validator) int { return strings.Compare(a.Name, b.Name) })
+	c.Observers = others
+	return nil
+}
+
+func (l *Ledger) checkObserver(observer *wire.Validator, others []*wire.Validator) *wire.Fault {
+	if request.CheckName("name", observer.Name) != nil || certify.CheckAddresses(observer) != nil ||
+		l.config.Verifier.Validator(observer) != nil {
+		return l.fault(contract.Invalid, reason.BadObserver)
+	}
+	for _, other := range slices.Concat(l.charter.Validators.Validators, others) {
+		if other.Name == observer.Name || bytes.Equal(other.NodeKey, observer.NodeKey) {
+			return l.fault(contract.Invalid, reason.ObserverClashes, other.Name)
+		}
+	}
+	if l.hasLeft(observer.NodeKey) {
+		return l.fault(contract.Invalid, reason.HasLeft, observer.Name)
+	}
+	if len(others) >= limits.Observers {
+		return l.fault(contract.Invalid, reason.TooManyObservers, limits.Observers)
+	}
+	return nil
+}
+
+// unseated returns the observers that have no seat in a set.
+func unseated(observers []*wire.Validator, set *wire.ValidatorSet) []*wire.Validator {
+	return slices.DeleteFunc(slices.Clone(observers), func(o *wire.Validator) bool { return set.Seat(o.NodeKey) >= 0 })
+}
+
+// IsObserver reports whether a node key is on the list of observers.
+func (v *View) IsObserver(key []byte) bool {
+	return slices.ContainsFunc(v.Observers, func(o *wire.Validator) bool { return bytes.Equal(o.NodeKey, key) })
+}
+
+// OnlyObserves reports whether a node key is that of an observer which no rotation waits for. Such a one may ask for blocks,
+// certificates, snapshots and history. Nothing else that it says is heard.
+func (v *View) OnlyObserves(key []byte) bool {
+	return v.IsObserver(key) && !bytes.Equal(v.Rotation.GetNewcomer().GetNodeKey(), key)
+}
