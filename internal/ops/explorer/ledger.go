@@ -79,6 +79,7 @@ type seat struct {
 type epoch struct {
 	Number uint64   `json:"number"`
 	From   uint64   `json:"from"`
+	FromMs int64    `json:"fromMs"`
 	Joined []string `json:"joined,omitempty"`
 	Left   []string `json:"left,omitempty"`
 }
@@ -161,6 +162,7 @@ func epochs(trust *receipt.Trust, name string) (listed []epoch) {
 	for n := len(sets) - 1; n >= 0 && len(listed) < listedEpochs; n-- {
 		e := epoch{Number: sets[n].Epoch}
 		if n > 0 {
+			e.FromMs = trust.EndTime(name, sets[n-1].Epoch).UnixMilli()
 			e.From, e.Joined, e.Left = ends[n-1]+1, strangers(sets[n], sets[n-1]), strangers(sets[n-1], sets[n])
 		}
 		listed = append(listed, e)

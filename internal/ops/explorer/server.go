@@ -143,14 +143,30 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request) {
 	patient := r.Form.Has("patient")
 	found := watch.Find(ctx, s.config.Client, s.config.Viewer, submitters, id, func(watch.Findings) bool { return patient })
 	if answer.Deals = describeAll(found.Calls); found.Incomplete != nil {
-		answer.Trouble = found.Incomplete.Error()
+		answer.Trouble = reasons(found.Incomplete)
 	}
 	if found.TurnedAway != nil {
-		answer.TurnedAway = found.TurnedAway.Error()
+		answer.TurnedAway = reasons(found.TurnedAway)
 	}
 	// A ledger keeps nothing under the id of a dry run. The lists are read again, since a page that has just opened had none.
 	answer.Deals = append(answer.Deals, slices.DeleteFunc(s.monitor().listed(id), func(d deal) bool { return !d.dryRun })...)
 	reply(w, answer)
+}
+
+// reasons words the failures of a search for a reader, without the codes that are for programs.
+func reasons(err error) string {
+	if failure, ok := err.(*client.Error); ok { //nolint:errorlint // A joined error has several, and each is wanted.
+		return strings.ToUpper(failure.Reason[:1]) + failure.Reason[1:] + "."
+	}
+	joined, ok := err.(interface{ Unwrap() []error })
+	if !ok {
+		return err.Error()
+	}
+	var each []string
+	for _, part := range joined.Unwrap() {
+		each = append(each, reasons(part))
+	}
+	return strings.Join(each, " ")
 }
 
 func reply(w http.ResponseWriter, value any) {

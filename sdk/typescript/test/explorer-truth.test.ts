@@ -125,7 +125,7 @@ describe("what the explorer says is so, in Chromium", () => {
     try {
       await search("two-roots");
       await sees("#deal h2", /two-roots.*rejected/);
-      assert.match(await page.locator("#deal").innerText(), /no answer from away/);
+      assert.match(await page.locator("#deal").innerText(), /No answer from away/);
     } finally {
       await devnet.cli("devnet", "recover", "away");
     }

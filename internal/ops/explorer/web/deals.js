@@ -4,6 +4,12 @@ const tones = { committed: "good", rejected: "bad", split: "bad", refused: "warn
 const ledgerColours = 8;
 
 const status = (deal) => badge(tones[deal.status] ?? "quiet", deal.status.replace("_", " "));
+/** The list has a commit as it was decided. Only a deal that has been looked up can be known to be applied. */
+const standing = (deal) => {
+  if (deal.status !== "committed") return status(deal);
+  if (deal.applied) return badge("good", "committed, and applied");
+  return deal.lookedUp ? badge("warning", "committed, not yet applied") : badge("quiet", "committed, perhaps not yet applied");
+};
 const clock = (ms) => new Date(ms).toLocaleTimeString("en-GB");
 
 const keyOf = (deal) => [deal.method, deal.signers[0], deal.id, deal.attempt, deal.status, deal.atMs].join(" ");
@@ -14,7 +20,7 @@ const isNotice = (deal) => deal.status === "split" && deal.attempt === 0;
 export function showDeals(deals, partial, chosen, choose) {
   const columns = [
     ["Time", (deal) => clock(deal.atMs)],
-    ["Id", (deal) => html("button", { title: deal.id }, deal.id), "code"],
+    ["Id", (deal) => html("button", { title: deal.id, "data-key": keyOf(deal) }, deal.id), "code"],
     ["Call", (deal) => deal.method, "code"],
     ["By", (deal) => deal.signers[0]],
     ["Outcome", status],
@@ -74,7 +80,7 @@ function account(deal, ledgers) {
     ),
     deal.result ? fact("Result", html("code", {}, html("bdi", {}, deal.result))) : [],
   ];
-  const heading = html("h2", {}, deal.overtaken ? "Earlier attempt of " : "Deal ", html("code", {}, deal.id), status(deal));
+  const heading = html("h2", {}, deal.overtaken ? "Earlier attempt of " : "Deal ", html("code", {}, deal.id), standing(deal));
   const tree = deal.brief ? [] : timeline(deal, ledgers);
   return html("article", {}, heading, deal.fault && failure(deal.fault), tree, html("dl", {}, facts.flat()));
 }

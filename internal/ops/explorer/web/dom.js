@@ -17,11 +17,14 @@ export const html = (tag, attributes, ...children) => build(document.createEleme
 export const svg = (tag, attributes, ...children) =>
   build(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
-/** Replaces an element's content if it has changed, so that a reader keeps their selection. */
+/** Replaces an element's content if it has changed, so that a reader keeps their selection. The focus stays with its key. */
 export function show(id, ...children) {
   const target = document.getElementById(id);
   const next = build(target.cloneNode(), {}, children);
-  if (!next.isEqualNode(target)) target.replaceChildren(...next.childNodes);
+  if (next.isEqualNode(target)) return;
+  const focused = target.contains(document.activeElement) && document.activeElement.dataset.key;
+  target.replaceChildren(...next.childNodes);
+  [...target.querySelectorAll("[data-key]")].find((node) => node.dataset.key === focused)?.focus({ preventScroll: true });
 }
 
 export const note = (text) => html("p", { class: "note" }, text);

@@ -53,10 +53,15 @@ function card({ name, condition, height, trees, inspected, turnedAway, seats = [
     { class: tones[condition], "aria-label": name },
     html("h2", {}, name, badge(tones[condition], condition)),
     html("p", { class: "seats" }, seats.map(dot), html("span", {}, ready)),
-    html("p", {}, `block ${count(height)}`, inspected && ` · ${count(trees)} open`),
+    html(
+      "p",
+      {},
+      height > 0 ? `block ${count(height)}` : condition !== "asking" && "down",
+      inspected && ` · ${count(trees)} open`,
+    ),
     turnedAway &&
       html("p", { class: "note", title: turnedAway }, "It turns your key away, so its deals, links and holds are not shown."),
-    problems.length > 0 && html("p", { class: "problems", title: problems.join("\n") }, problems.join("; ")),
+    problems.length > 0 && html("p", { class: "problems" }, problems.join("; ")),
   );
 }
 
@@ -134,7 +139,7 @@ function keyTable(ledgers, auditor) {
 function epochTable(ledgers) {
   const change = ({ joined, left, from }) =>
     joined ? `${list(joined)} replaced ${list(left)} at block ${count(from)}` : "the founders";
-  const epochs = gather(ledgers, "epochs").toSorted((a, b) => b.number - a.number);
+  const epochs = gather(ledgers, "epochs").toSorted((a, b) => b.fromMs - a.fromMs || b.number - a.number);
   return table(
     [
       ["Ledger", (e) => e.on],

@@ -45,9 +45,23 @@ function arrive() {
 
 function pick(deal) {
   go("deal", deal.id);
-  choice = { id: deal.id, deals: [deal], picked: deal };
+  choice = { id: deal.id, deals: [deal], picked: deal, looks: 0 };
   showDealPanels();
   follow(choice);
+}
+
+/** On a narrow screen the deal is far down the page, and moves while what is above it is being drawn. */
+function reveal() {
+  if (!choice?.wanted) return;
+  const panel = document.getElementById("deal");
+  if (panel.getBoundingClientRect().top > document.documentElement.clientHeight / 2) panel.scrollIntoView();
+  choice.wanted = state.ledgers.length === 0 || choice.looks === 0;
+}
+
+/** Says at once which ledgers a search will wait for in vain. */
+function hindrance() {
+  const names = state.ledgers.filter((ledger) => ledger.condition === "stopped").map((ledger) => ledger.name);
+  return names.length > 0 ? ` A deal of ${list(names)} cannot be found until that ledger runs again.` : "";
 }
 
 function showDealPanels() {
@@ -57,9 +71,10 @@ function showDealPanels() {
   showChosen(
     deals,
     state.ledgers.map((ledger) => ledger.name),
-    otherwise,
+    choice ? otherwise + hindrance() : otherwise,
     gaps ?? [],
   );
+  reveal();
 }
 
 async function refresh() {
@@ -88,7 +103,7 @@ function sequel(picked, found) {
   if (now?.status === "split" && picked.attempt === 0) return [now]; // What was picked is only the notice of that split.
   if (now?.attempt === picked.attempt && maySplit(picked)) {
     const { status, applied, unheard, fault } = now;
-    return [{ ...picked, status, applied, unheard, fault }];
+    return [{ ...picked, status, applied, unheard, fault, lookedUp: true }];
   }
   const later = now && (now.attempt !== picked.attempt || now.status !== picked.status);
   return later ? [now, { ...picked, overtaken: true }] : [picked];
@@ -101,7 +116,8 @@ function gathered(known, found, trouble) {
 
 /**
  * Looks a choice up until the reader makes another, or its deals are final and every ledger has answered. A refused deal may
- * commit when it is sent again, a commit may be split until every ledger has applied it, and any root may have the id too.
+ * commit when it is sent again, one that is not found may yet be made, a commit may be split until every ledger has applied it, and
+ * any root may have the id too.
  */
 async function follow(chosen) {
   let patient = false;
@@ -115,20 +131,21 @@ async function follow(chosen) {
       trouble: error.message,
     }));
     const { picked } = chosen;
+    chosen.looks++;
+    for (const deal of deals) deal.lookedUp = true;
     if (deals.length > 0) chosen.deals = picked ? sequel(picked, deals) : gathered(chosen.deals, deals, trouble);
     // A deal that was picked from the list is of one root, and the others do not matter.
     const enough = picked && deals.some((deal) => deal.root === picked.root);
     patient = Boolean(trouble) && !enough;
     chosen.gaps = enough ? [] : [trouble, turnedAway].filter(Boolean);
     const none = `No ledger remembers a deal ${chosen.id} that ${state.viewer} may see, of any present or founding member.`;
-    chosen.otherwise = chosen.gaps.join(". ") || `${none} A dry run is found only while it is listed.`;
+    chosen.otherwise = chosen.gaps.join(" ") || `${none} A dry run is found only while it is listed.`;
     showDealPanels();
-    if (chosen.deals.length === 0 && !trouble && waitMs > 0) return; // The first look may come before the lists are read.
   }
 }
 
 function find(id) {
-  choice = { id, deals: [], otherwise: `Looking for ${id}…` };
+  choice = { id, deals: [], otherwise: `Looking for ${id}…`, wanted: true, looks: 0 };
   showDealPanels();
   follow(choice);
 }
