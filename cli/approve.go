@@ -104,6 +104,11 @@ func (app App) approveCommand() *cobra.Command {
 				return err
 			}
 		}
+		if upgrade := ours.GetUpgrade(); upgrade != nil {
+			if err := s.checkRelease(ctx, ledger, operator.Name, upgrade); err != nil {
+				return err
+			}
+		}
 		return s.approve(ctx, ours, *asJSON, operator)
 	})
 	return command
@@ -155,6 +160,11 @@ func (app App) devnetApproveCommand() *cobra.Command {
 		copies, err := s.loadToApprove(args[0])
 		for _, ledger := range slices.Sorted(maps.Keys(copies)) {
 			approvers, err := devnet.Approvers(s.network.Dir, ledger)
+			if errors.Is(err, devnet.ErrNoLedger) && len(copies) > 1 {
+				fmt.Fprintf(s.notes, "The devnet does not run %s, so its validators must approve %s themselves.\n",
+					ledger, copies[ledger].path)
+				continue
+			}
 			if err := cmp.Or(err, consent(copies[ledger])); err != nil {
 				return err
 			}

@@ -84,7 +84,7 @@ func (app App) proposeCommand() *cobra.Command {
 		app.proposeRotation(), app.proposeScheme(), app.proposeMember(), app.proposeKey(), app.proposeRetirement(),
 		app.proposeRemoval(), app.proposeLedger(), app.proposeExpulsion(), app.proposeSettlement(),
 		app.proposeObserver(), app.proposeDismissal(),
-		app.proposeLimits(), app.proposeContract())
+		app.proposeLimits(), app.proposeFormat(), app.proposeContract())
 	command.Long = command.Short + ".\n\n" + severalLedgersHelp
 	command.Example = app.examples(
 		"propose member cash inst41.json --out admit.proposal",

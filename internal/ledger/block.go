@@ -3,13 +3,13 @@ package ledger
 import (
 	"bytes"
 	"crypto/sha256"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger/stream"
-	"harbourline.example/calltree/internal/protocol/format2"
-	"harbourline.example/calltree/internal/protocol/format3"
+	"harbourline.example/calltree/internal/protocol/format4"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
@@ -46,9 +46,8 @@ type Block struct {
 func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier) *Block {
 	block := &Block{Hash: sha256.Sum256(payload)}
 	_, block.Unchecked = verifier.(Credulous)
-	in := &wire.Payload{}
-	if (untrusted.Options{DiscardUnknown: true, Borrow: true}).Unmarshal(payload, in) != nil ||
-		in.Version < oldestFormat || in.Version > limits.Format {
+	in, err := readPayload(payload)
+	if err != nil || in.Version < oldestFormat || in.Version > limits.Format {
 		block.Forged = len(payload) > 0
 		return block
 	}
@@ -69,15 +68,10 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 			items = append(items, claimedReading{reading, identity.Claim{Digest: digest, Signature: reading.Signature}})
 		}
 	}
-	parseCall, parseQuery, parseDecree := request.ParseCall, request.ParseQuery, request.ParseDecree
-	if !rule.FieldsOfFormat3.In(in.Version) {
-		parseCall, parseQuery, parseDecree = request.ParseLoggedCall, format2.ParseQuery, format2.ParseDecree
-	} else if !rule.FieldsOfFormat4.In(in.Version) {
-		parseQuery, parseDecree = format3.Fields.ParseQuery, format3.Fields.ParseDecree
-	}
-	items = parseAll(items, consortium, in.Calls, parseCall, func(c *request.Call) bool { return c.Ledger == ledger })
-	items = parseAll(items, consortium, in.Queries, parseQuery, func(q *request.Query) bool { return q.Ledger == ledger })
-	items = parseAll(items, consortium, in.Decrees, parseDecree, func(d *request.Decree) bool {
+	parse := parsersOf(in.Version)
+	items = parseAll(items, consortium, in.Calls, parse.Call, func(c *request.Call) bool { return c.Ledger == ledger })
+	items = parseAll(items, consortium, in.Queries, parse.Query, func(q *request.Query) bool { return q.Ledger == ledger })
+	items = parseAll(items, consortium, in.Decrees, parse.Decree, func(d *request.Decree) bool {
 		return d.Ledger == ledger && d.FitsFormat(in.Version)
 	})
 	genuine, _ := identity.Sift(verifier.Signatures, items, claimsOf)
@@ -85,7 +79,7 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 		block.add(item)
 	}
 	block.Forged = block.Forged || len(genuine) < len(in.Readings)+len(in.Calls)+len(in.Queries)+len(in.Decrees)
-	block.passed = !block.Forged
+	block.passed = !block.Forged && !slices.ContainsFunc(block.Decrees, isUpgrade)
 	return block
 }
 
@@ -95,6 +89,17 @@ func mostReadings(format uint32) int {
 		return limits.MostSeats + 1 // One may be a newcomer's.
 	}
 	return 2 * limits.FixedSeats
+}
+
+// readPayload decodes a payload with the fields of its own format.
+func readPayload(payload []byte) (*wire.Payload, error) {
+	in, options := &wire.Payload{}, untrusted.Options{DiscardUnknown: true, Borrow: true}
+	shared := format4.Hide(payload, in)
+	err := options.Unmarshal(shared, in)
+	if err == nil && rule.FieldsOfFormat5.In(in.Version) && &shared[0] != &payload[0] {
+		err = options.Unmarshal(payload, in)
+	}
+	return in, err
 }
 
 // ownLasting copies the parts of a payload that may be kept for longer than their block, so that they do not keep all of it.
@@ -111,7 +116,8 @@ func ownLasting(in *wire.Payload) {
 }
 
 func (b *Block) hasInputs() bool {
-	return len(b.Deliveries)+len(b.Calls)+len(b.Queries)+len(b.Decrees) > 0
+	return len(b.Deliveries)+len(b.Calls)+len(b.Queries) > 0 ||
+		slices.ContainsFunc(b.Decrees, func(decree *request.Decree) bool { return !isUpgrade(decree) })
 }
 
 // unpack takes the deliveries. One with no batches need prove nothing, since it may bring only handovers.

@@ -24,7 +24,7 @@ func (b *Block) Mark() []byte {
 // PassedIn reports whether a header is of this block's payload, and says that all its checks passed.
 func (b *Block) PassedIn(header *wire.Header) bool {
 	digest := header.GetStateDigest()
-	return len(digest) == 2*sha256.Size && bytes.Equal(digest[sha256.Size:], b.Mark())
+	return len(digest) >= 2*sha256.Size && bytes.HasPrefix(digest[sha256.Size:], b.Mark())
 }
 
 // Credulous is the Verifier for a payload whose checks others have made. A block that is decoded with it may be executed

@@ -30,6 +30,9 @@ func (l *Ledger) deliver(block *Block) {
 			from.NoteTime(parcel, l.clock.TimeMs)
 			from.NoteUnconsumed(parcel)
 		}
+		if l.has(rule.EnactedFormats) {
+			from.noteFormat(parcel.Header())
+		}
 	}
 	l.recoverFromJams()
 }

@@ -84,6 +84,7 @@ func (l *Ledger) Run(block *Block) (*Result, error) {
 	if l.broken != nil {
 		return nil, l.broken
 	}
+	switched := l.switchFormat()
 	l.closeBlock(result)
 	if l.beginSeal(result, next); l.passed {
 		result.seal.mark = block.Mark()
@@ -92,7 +93,7 @@ func (l *Ledger) Run(block *Block) (*Result, error) {
 		l.sealAll()
 		l.beginEpoch(next, result.HeaderBytes)
 	}
-	result.Checkpoint = l.checkpoint(l.chain.Height == 1 || sealed || l.charter.Rotation != rotation)
+	result.Checkpoint = l.checkpoint(l.chain.Height == 1 || sealed || switched || l.charter.Rotation != rotation)
 	result.View = l.View()
 	return result, nil
 }

@@ -144,6 +144,7 @@ func TestANewVersionWaitsForAKeyThatTheOldOneIsMakingFromTheSameID(t *testing.T)
 
 func TestAVersionFromFormat1ThatRanInFormat2IsToldNoIDWithAMark(t *testing.T) {
 	w := newWorld(t, "", nil)
+	w.upgrade(2)
 	a, saved := w.ledger("a"), &ledgerpb.Saved{}
 	converted := a.Checkpoint()
 	must(0, proto.Unmarshal(converted.Saved, saved))

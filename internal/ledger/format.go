@@ -8,9 +8,8 @@ import (
 )
 
 // A log must replay to the headers that were certified, so every rule whose result has ever changed asks which format the
-// ledger is in. That is one number in its state. It rises at the first block that three seats vouch for in a newer format,
-// before anything in that block runs. A new ledger does nothing until three seats have read their clocks, so it is in its
-// validators' format from its first real block.
+// ledger is in. That is one number in its state. Up to format 4, it rises at the first block that three seats vouch for in a
+// newer format, before anything in that block runs. A later format is in the ledger's genesis, or is enacted: see upgrade.go.
 
 // oldestFormat is the first whose rules this package has. Package migrate has those of format 1.
 const oldestFormat = 2
@@ -19,6 +18,19 @@ func (l *Ledger) format() uint32 { return l.version }
 
 // has reports whether the ledger follows a rule.
 func (l *Ledger) has(r rule.Rule) bool { return r.In(l.version) }
+
+// has reports whether the peer has certified that it follows a rule. Only a ledger of format 5 or later takes note of that.
+func (p *peer) has(r rule.Rule) bool { return r.In(p.Format) }
+
+// PeersWithout names the registered ledgers that have not certified that they follow a rule, but for those that are expelled.
+func (l *Ledger) PeersWithout(r rule.Rule) (names []string) {
+	for _, p := range l.peers {
+		if !p.Expelled && !p.has(r) {
+			names = append(names, p.Peer())
+		}
+	}
+	return names
+}
 
 // followFormat raises the format if a block shows that it is time to, and returns what is to be executed. A payload of
 // any other format than the ledger's is foreign, and runs as an empty one.
@@ -49,8 +61,8 @@ func (l *Ledger) askAgain() {
 	}
 }
 
-// Vouched reports whether an honest validator has read its clock in the block's format. The payload's version alone is
-// no proof: a lying leader could write any, and an older program certified such a block as an empty one.
+// Vouched reports whether an honest validator has read its clock in the block's format, if that can raise it. The payload's
+// version alone is no proof: a lying leader could write any, and an older program certified such a block as an empty one.
 func (b *Block) Vouched(validators *wire.ValidatorSet) bool {
 	var seats uint
 	for _, reading := range b.Readings {
@@ -58,5 +70,5 @@ func (b *Block) Vouched(validators *wire.ValidatorSet) bool {
 			seats |= 1 << seat
 		}
 	}
-	return bits.OnesCount(seats) > validators.Faulty()
+	return !rule.EnactedFormats.In(b.Format) && bits.OnesCount(seats) > validators.Faulty()
 }

@@ -9,15 +9,20 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// upgrade gives every validator a program of a format.
+// upgrade gives every validator a program of a format, and switches the ledgers if that takes a proposal.
 func (w *world) upgrade(format uint32) {
 	for _, l := range w.ledgers {
+		if format == limits.Format {
+			must(0, l.Upgrade(w.nowMs))
+		}
 		l.Format = format
 	}
+	must(0, w.ledgers[0].Refound())
 }
 
 func TestFormatRisesOnceOnThreeSeatsReadings(t *testing.T) {
 	w := newWorld(t, "", nil)
+	w.upgrade(2)
 	a, seats := w.ledger("a"), w.ledger("a").View().Validators.Validators
 	for _, step := range []struct {
 		what            string
@@ -63,7 +68,7 @@ func TestAnAcknowledgementThatWasLostWithFormatOneIsAskedForAgain(t *testing.T) 
 	if w.pass(20_000); !a.View().Peers["d"].Suspected {
 		t.Fatal("format 2 did not lose the acknowledgement")
 	}
-	w.upgrade(limits.Format)
+	w.upgrade(limits.SharedFormat)
 	for _, sent := range w.block(a, &wire.Payload{}).Batches {
 		batch := &ledgerpb.Batch{}
 		if must(0, batch.UnmarshalVT(sent.Bytes)); sent.Destination == "d" && batch.WantsAcknowledgement {

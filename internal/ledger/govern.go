@@ -25,6 +25,9 @@ func (l *Ledger) govern(decree *request.Decree) {
 	if !decree.Approved(l.charter.Validators) {
 		return
 	}
+	if isUpgrade(decree) && checkUpgrade(decree.Proposal, l.version, l.charter.Enacted) != nil {
+		return
+	}
 	answer := &wire.Answer{Digest: decree.Digest[:]}
 	switch {
 	case past != nil:
@@ -64,6 +67,9 @@ func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
 		return l.expel(change.Expulsion)
 	case *wire.Proposal_Settlement:
 		return l.settleTree(change.Settlement)
+	case *wire.Proposal_Upgrade:
+		l.nextFormat = change.Upgrade.Format
+		return nil
 	case *wire.Proposal_Fence:
 		return l.fence(change.Fence)
 	case *wire.Proposal_Observer:

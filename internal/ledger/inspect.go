@@ -8,6 +8,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -32,8 +33,11 @@ func (l *Ledger) Inspect() *wire.Inspection {
 		inspection.Peers = append(inspection.Peers, &wire.PeerState{
 			Ledger: p.Peer(), Epoch: p.Validators.Epoch, Suspected: p.Suspected && !l.excused(p), RoundTripMs: p.RoundTripMs,
 			Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received, BacklogBytes: uint64(p.Backlog()),
-			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p), LastRoundTripMs: p.LastRoundTripMs,
+			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p), LastRoundTripMs: p.LastRoundTripMs, Format: p.Format,
 		})
+	}
+	if l.has(rule.EnactedFormats) { // Validators of both releases must give the same charter.
+		inspection.Format = l.version
 	}
 	roots := map[string]*wire.RootHolds{}
 	l.eachPresence(func(p *presence) {

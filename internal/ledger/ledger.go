@@ -34,6 +34,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -118,6 +119,8 @@ type Ledger struct {
 	passed bool
 	// successors are the next epoch's validators, if this block has changed their scheme.
 	successors *wire.ValidatorSet
+	// nextFormat is the one that this block has enacted, or 0.
+	nextFormat uint32
 	// broken is why this validator cannot go on.
 	broken error
 }
@@ -151,7 +154,7 @@ func New(config Config) (*Ledger, error) {
 	founded := identity.Hash("calltree ledger", config.Consortium, []byte(config.Ledger.GetValidators().GetLedger()))
 	seats := config.Ledger.Validators.Seats()
 	saved := &ledgerpb.Saved{
-		Version: oldestFormat,
+		Version: max(oldestFormat, config.Ledger.Format),
 		Chain:   &ledgerpb.Chain{StateDigest: config.Ledger.StateHash, Seed: founded[:]},
 		Clock:   &ledgerpb.Clock{Readings: make([]int64, seats), Heights: make([]uint64, seats)},
 		Charter: &ledgerpb.Charter{
@@ -165,7 +168,11 @@ func New(config Config) (*Ledger, error) {
 	}
 	for _, other := range config.Genesis.Ledgers {
 		if other.Validators.Ledger != config.Ledger.Validators.Ledger {
-			saved.Streams = append(saved.Streams, stream.New(other.Validators).Stream)
+			fresh := stream.New(other.Validators).Stream
+			if rule.EnactedFormats.In(saved.Version) {
+				fresh.Format = other.Format
+			}
+			saved.Streams = append(saved.Streams, fresh)
 		}
 	}
 	return load(config, saved)

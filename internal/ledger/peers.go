@@ -43,6 +43,9 @@ func (l *Ledger) registerPeer(validators *wire.ValidatorSet) *wire.Fault {
 	if f := &l.streams[validators.Ledger].fates; l.has(rule.ReadmissionsChecked) {
 		f.AdmittedMs = max(f.AdmittedMs, l.clock.TimeMs)
 	}
+	if known != nil && l.has(rule.EnactedFormats) && !known.has(rule.EnactedFormats) && !l.unheard(known) && !known.Jammed() {
+		known.Ask() // It may have switched while it was expelled.
+	}
 	return nil
 }
 

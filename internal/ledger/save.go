@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/contract"
@@ -55,6 +56,14 @@ func (l *Ledger) Save() []byte {
 // unfill clears the fields that are filled only in a saved ledger.
 func unfill(p *ledgerpb.Presence) {
 	p.Segments, p.Holds, p.Waits, p.Events, p.Peers = nil, nil, nil, nil, nil
+}
+
+// FormatOf returns the format of a saved ledger, which is its first field, or 0 if nothing was saved.
+func FormatOf(saved []byte) uint32 {
+	_, _, size := protowire.ConsumeField(saved)
+	first := &ledgerpb.Saved{}
+	_ = proto.Unmarshal(saved[:max(size, 0)], first) // Restore finds any damage.
+	return first.Version
 }
 
 // Restore returns the ledger that was saved. The store must be as it was then.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"harbourline.example/calltree/identity"
@@ -27,8 +28,8 @@ type seal struct {
 	previous     *Result
 	random       *rand.ChaCha8
 	seed, writes []byte
-	// mark is set if all of the block's checks passed.
-	mark []byte
+	// mark is set if all of the block's checks passed, and format from format 5 on.
+	mark, format []byte
 }
 
 func (l *Ledger) beginSeal(result *Result, next *wire.ValidatorSet) {
@@ -41,6 +42,9 @@ func (l *Ledger) beginSeal(result *Result, next *wire.ValidatorSet) {
 	if l.has(rule.SaltSeeds) {
 		seed := identity.Hash("calltree salts", l.chain.Seed)
 		result.SaltSeed = &seed
+	}
+	if l.has(rule.EnactedFormats) {
+		result.seal.format = []byte{byte(l.version)}
 	}
 	l.chain.BytesSinceCheckpoint += uint64(len(writes))
 	l.store.last, l.store.writes = result, nil
@@ -62,8 +66,7 @@ func (r *Result) Seal() {
 		s.commitToLeaves(r)
 		l, header := s.ledger, r.Header
 		digest := identity.Hash("calltree state", l.chain.StateDigest, s.seed, s.writes, header.LeafRoot)
-		//nolint:gocritic // The append is meant to copy, since only the header has the mark.
-		l.chain.StateDigest, header.StateDigest = digest[:], append(digest[:], s.mark...)
+		l.chain.StateDigest, header.StateDigest = digest[:], slices.Concat(digest[:], s.mark, s.format)
 		l.anchor(header)
 		r.HeaderBytes = encode(header)
 		l.accumulate(r.HeaderBytes)

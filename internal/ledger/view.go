@@ -61,6 +61,9 @@ type Peer struct {
 	Validators                   *wire.ValidatorSet
 	Sent, Acknowledged, Received uint64
 	Suspected, Expelled          bool
+	// Format is the latest that the peer has certified, and at least 4. It is 0 until the peer has been heard, and for as long as
+	// this ledger is in format 4.
+	Format uint32
 	// WaitsUntilMs is the stamp of the next batch if that is too far ahead to be consumed now, and otherwise 0.
 	WaitsUntilMs int64
 	// Deferred says that the last block had no room for all that it was delivered, and took what it could.
@@ -100,7 +103,7 @@ func (l *Ledger) View() *View {
 			Validators: p.Validators, Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received,
 			Suspected: p.Suspected, RoundTripMs: p.RoundTripMs, Chain: p.ReceivedChain, Latest: p.Latest, Handovers: p.Handovers,
 			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p), Deferred: p.Deferred, Clash: p.fates.clash(),
-			Fences: p.trees.fences, Settled: p.Settled,
+			Fences: p.trees.fences, Settled: p.Settled, Format: p.Format,
 		}
 	}
 	return view

@@ -31,7 +31,7 @@ type Ledger struct {
 func Open(config ledger.Config, saved []byte) (l *Ledger, err error) {
 	l = &Ledger{config: config}
 	switch {
-	case len(saved) == 0 && config.Genesis.Version == limits.FirstVersion:
+	case len(saved) == 0 && config.Genesis.Version == limits.FirstVersion && config.Ledger.Format == 0:
 		l.old, err = format1.New(config)
 	case len(saved) == 0:
 		l.core, err = ledger.New(config)
@@ -134,7 +134,7 @@ func (l *Ledger) inspected() *ledger.Ledger {
 	if l.old == nil {
 		return l.core
 	}
-	core, err := l.converted(limits.Format)
+	core, err := l.converted(limits.SharedFormat)
 	if err != nil {
 		panic(err) // The state is this program's own, and its contracts have been loaded once.
 	}

@@ -96,7 +96,7 @@ func TestOldPayloadThatClaimsTheNewFormatIsNoSwitch(t *testing.T) {
 		must(t, proto.Unmarshal(r.next(), payload))
 		r.next()
 	}
-	payload.Version = limits.Format
+	payload.Version = limits.SharedFormat
 	if header := r.execute(t, testbed.Encode(payload)).Header; header.Version != limits.FirstVersion {
 		t.Fatalf("the header has version %d", header.Version)
 	}
@@ -105,7 +105,7 @@ func TestOldPayloadThatClaimsTheNewFormatIsNoSwitch(t *testing.T) {
 // Two liars could sign readings of a later format, long before anyone else has upgraded.
 func TestOnlyThreeSeatsTakeALedgerOutOfFormatOne(t *testing.T) {
 	t.Parallel()
-	ledgers, err := testbed.New(testbed.Config{Ledgers: []testbed.LedgerConfig{{Name: "a"}}})
+	ledgers, err := testbed.New(testbed.Config{Ledgers: []testbed.LedgerConfig{{Name: "a", Format: 4}}})
 	must(t, err)
 	a := ledgers[0]
 	a.Config.Genesis.Version = limits.FirstVersion
@@ -113,8 +113,8 @@ func TestOnlyThreeSeatsTakeALedgerOutOfFormatOne(t *testing.T) {
 	r.Ledger, err = migrate.Open(r.config, nil)
 	must(t, err)
 	readings := a.Readings(testbed.StartMs)
-	for seats, want := range []uint32{1, 1, 1, limits.Format} {
-		payload := &wire.Payload{Version: limits.Format, Readings: slices.Concat(readings[:seats], readings[:seats])}
+	for seats, want := range []uint32{1, 1, 1, limits.SharedFormat} {
+		payload := &wire.Payload{Version: limits.SharedFormat, Readings: slices.Concat(readings[:seats], readings[:seats])}
 		if got := r.execute(t, testbed.Encode(payload)).View.Format; got != want {
 			t.Fatalf("after the readings of %d seats, the ledger is in format %d", seats, got)
 		}
@@ -124,14 +124,14 @@ func TestOnlyThreeSeatsTakeALedgerOutOfFormatOne(t *testing.T) {
 func TestALedgerThatJoinsAConsortiumOfFormatOneKeepsItsLimits(t *testing.T) {
 	t.Parallel()
 	planned := &wire.Limits{BytesPerRoot: 1_000_000, BlockSteps: 50_000}
-	ledgers, err := testbed.New(testbed.Config{Ledgers: []testbed.LedgerConfig{{Name: "a", Limits: planned}}})
+	ledgers, err := testbed.New(testbed.Config{Ledgers: []testbed.LedgerConfig{{Name: "a", Format: 4, Limits: planned}}})
 	must(t, err)
 	a := ledgers[0]
 	a.Config.Genesis.Version = limits.FirstVersion
 	r := &recording{config: a.Config}
 	r.Ledger, err = migrate.Open(r.config, nil)
 	must(t, err)
-	payload := &wire.Payload{Version: limits.Format, Readings: a.Readings(testbed.StartMs)}
+	payload := &wire.Payload{Version: limits.SharedFormat, Readings: a.Readings(testbed.StartMs)}
 	if got := r.execute(t, testbed.Encode(payload)).View.Limits; !proto.Equal(got, limits.WithDefaults(planned)) {
 		t.Errorf("it runs with %v", got)
 	}

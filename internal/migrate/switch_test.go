@@ -52,7 +52,9 @@ func newOldRoot(t *testing.T, trees int) *oldRoot {
 	contracts := []contract.Definition{{Name: "s", Version: 1, Program: fanOut{}}}
 	var err error
 	a.ledgers, err = testbed.New(testbed.Config{
-		Members: a.signers, Ledgers: []testbed.LedgerConfig{{Name: "a", Contracts: contracts}, {Name: "b", Contracts: contracts}},
+		Members: a.signers, Ledgers: []testbed.LedgerConfig{
+			{Name: "a", Format: 4, Contracts: contracts}, {Name: "b", Format: 4, Contracts: contracts},
+		},
 	})
 	must(t, err)
 	config := a.ledgers[0].Config
@@ -96,7 +98,7 @@ func TestAFailureOfAnyCauseEndsATreeOfFormatOneAtTheSwitch(t *testing.T) {
 		fault := &wire.Fault{Code: contract.Unauthorized, Ledger: "b", Cause: string(cause), Details: []string{a.signers[1], "b"}}
 		failures := []*ledgerpb.Failure{{Root: "a", Serial: sent.Calls[0].Tree.Serial, Fault: fault}}
 		delivery := a.ledgers[0].Forged("b", [][]byte{testbed.Encode(&ledgerpb.Batch{Version: limits.Version, Failures: failures})})
-		result := a.execute(&wire.Payload{Version: limits.Format, Deliveries: []*wire.Delivery{delivery}})
+		result := a.execute(&wire.Payload{Version: limits.SharedFormat, Deliveries: []*wire.Delivery{delivery}})
 		if a.View().Peers["b"].Received != 1 || result.Leaves[0].GetOutcome().GetStatus() != wire.Status_STATUS_REFUSED {
 			t.Errorf("%s gave %v", cause, result.Leaves[0].Leaf)
 		}
@@ -107,7 +109,7 @@ func TestAFailureOfAnyCauseEndsATreeOfFormatOneAtTheSwitch(t *testing.T) {
 // unconsumed at the upgrade. All that follows it in the stream waits for it, and so do the commits that are sent again.
 func TestALargeBatchOfFormatOneIsStillDelivered(t *testing.T) {
 	a := newOldRoot(t, 50)
-	latest := a.execute(&wire.Payload{Version: limits.Format})
+	latest := a.execute(&wire.Payload{Version: limits.SharedFormat})
 
 	head := slices.IndexFunc(latest.Leaves, func(leaf ledger.Leaf) bool { return leaf.GetStreamHead() != nil })
 	delivery := &wire.Delivery{

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/internal/validator/store"
@@ -30,8 +31,10 @@ func (b backend) Health() *wire.HealthResponse {
 		Height: h.Height, Epoch: h.Epoch, Seat: int32(h.Seat), Leader: int32(h.Leader), Warnings: h.Warnings, TimeMs: h.TimeMs,
 		Observer: h.Observer, BehindMs: h.BehindMs,
 	}
+	reply.NewestFormat = limits.Format
 	if r := b.current.Load(); r != nil {
 		reply.Observers = r.driver.View().Observers
+		reply.Format = r.driver.View().Format
 		holding := r.backfill.Holding()
 		reply.HistoryFrom, reply.HistoryWhole, reply.HistoryCopying = holding.From, holding.Whole, holding.Copying
 		reply.HistoryLimit = b.ArchiveBytes

@@ -15,6 +15,7 @@ import (
 	"path"
 	"strconv"
 
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/store"
 )
@@ -71,7 +72,7 @@ func Backup(ctx context.Context, config Config, out io.Writer, historyFrom uint6
 	if err != nil {
 		return Taken{}, err
 	}
-	about := label{config.Name, cmp.Or(f.format, format), wantedHistory(holding, historyFrom)}
+	about := label{config.Name, cmp.Or(f.format, limits.SharedFormat), wantedHistory(holding, historyFrom)}
 	return Taken{Height: last.GetHeight()}, config.writeBackup(out, about, func(files *tar.Writer) error {
 		for _, part := range parts {
 			if err := addPart(files, part, f.path(part)); err != nil {

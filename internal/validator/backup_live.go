@@ -21,6 +21,7 @@ import (
 	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/store"
@@ -134,8 +135,9 @@ func (n *node) sendBackup(ctx context.Context, w http.ResponseWriter, historyFro
 	var last nodepb.Checkpoint
 	record, err := state.Record()
 	holding := source.archive.Holding()
-	about := label{n.Name, format, wantedHistory(holding, historyFrom)}
-	if err = errors.Join(err, proto.Unmarshal(record, &last)); err == nil && about.historyFrom < holding.From {
+	err = errors.Join(err, proto.Unmarshal(record, &last))
+	about := label{n.Name, int(limits.Written(ledger.FormatOf(last.GetSaved()))), wantedHistory(holding, historyFrom)}
+	if err == nil && about.historyFrom < holding.From {
 		err = fmt.Errorf("its history below block %d is missing or damaged, and it has yet to copy that from the others: "+
 			"try again later, or accept a backup without that with --history-from %[1]d", holding.From)
 	}

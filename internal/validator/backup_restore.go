@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"harbourline.example/calltree/internal/durable"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/store"
 )
@@ -48,7 +49,7 @@ func restoreBackup(config Config, in io.Reader, rewrite func(*folder) error) (ab
 		return about, err
 	}
 	if rewrite != nil {
-		about.format = format
+		about.format = max(about.format, limits.SharedFormat)
 	}
 	defer func() {
 		for _, part := range parts {
@@ -107,8 +108,8 @@ func checkBackup(config Config, files *tar.Reader) (about label, err error) {
 	}
 	records, ledger := header.PAXRecords, config.Ledger.GetValidators().GetLedger()
 	switch about.format, err = strconv.Atoi(records[backupFormat]); {
-	case err != nil || about.format > format:
-		return about, fmt.Errorf("the backup is of format %.20s, and this binary reads up to %d", records[backupFormat], format)
+	case err != nil || about.format > limits.Format:
+		return about, fmt.Errorf("the backup is of format %.20s, and this binary reads up to %d", records[backupFormat], limits.Format)
 	case records[backupConsortium] != hex.EncodeToString(config.Genesis.ID):
 		return about, errors.New("the backup is of another consortium")
 	case records[backupLedger] != ledger:

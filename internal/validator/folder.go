@@ -15,15 +15,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harbourline.example/calltree/internal/durable"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/store"
 )
 
-// format is the version of everything in a validator's folder. It is kept in a file's name, where no damage to the
-// contents of files can make a newer folder look like a broken one.
-const (
-	format       = 4
-	formatPrefix = "format-"
-)
+// formatPrefix begins the name of a file that says which format a binary must know to open the folder. In a name, no damage
+// to the contents of files can make a newer folder look like a broken one.
+const formatPrefix = "format-"
 
 // What a validator's folder holds.
 const (
@@ -85,13 +83,14 @@ func readFolder(dir string) (*folder, error) {
 			f.format = max(f.format, found)
 		}
 	}
-	if f.format > format {
-		return nil, fmt.Errorf("the data in %s is of format %d, and this binary reads up to %d: run a newer one", dir, f.format, format)
+	if f.format > limits.Format {
+		return nil, fmt.Errorf("the data in %s is of format %d, and this binary reads up to %d: run a newer one",
+			dir, f.format, limits.Format)
 	}
 	return f, nil
 }
 
-// openFolder takes a folder for writing in this binary's format.
+// openFolder takes a folder for writing. The release before this one can open it until the ledger switches.
 func openFolder(dir string) (*folder, error) {
 	f, err := lockFolder(dir)
 	if err != nil {
@@ -99,7 +98,7 @@ func openFolder(dir string) (*folder, error) {
 	}
 	// Earlier releases staged a state under these names.
 	err = errors.Join(os.RemoveAll(f.path("state.incoming")), os.RemoveAll(f.path("state.discarded")))
-	if err = errors.Join(err, f.prepare(format), f.readRestored()); err != nil {
+	if err = errors.Join(err, f.prepare(limits.SharedFormat), f.readRestored()); err != nil {
 		f.close()
 		return nil, err
 	}
@@ -113,6 +112,18 @@ func (f *folder) prepare(format int) error {
 		err = errors.Join(err, os.MkdirAll(f.path(part), 0o700), os.RemoveAll(f.path(part, stagingDir)))
 	}
 	return errors.Join(err, f.sync(), store.SyncDir(filepath.Dir(f.dir)))
+}
+
+// noteFormat keeps older binaries out of the folder of a ledger that has left their format.
+func (f *folder) noteFormat(format uint32) error {
+	if int(format) <= max(f.format, limits.SharedFormat) {
+		return nil
+	}
+	err := errors.Join(os.WriteFile(f.path(formatPrefix+strconv.Itoa(int(format))), nil, 0o600), f.sync())
+	if err == nil {
+		f.format = int(format)
+	}
+	return err
 }
 
 func (f *folder) path(names ...string) string { return filepath.Join(f.dir, filepath.Join(names...)) }

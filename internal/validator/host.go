@@ -65,7 +65,12 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, delivered time.Ti
 }
 
 // Final implements driver.Host.
-func (r *replica) Final(*driver.Executed) { close(r.final) }
+func (r *replica) Final(block *driver.Executed) {
+	if err := r.folder.noteFormat(block.View.Format); err != nil {
+		r.stop(err)
+	}
+	close(r.final)
+}
 
 func (r *replica) starts(call *request.Call) bool {
 	r.executing.Lock()

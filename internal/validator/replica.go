@@ -72,6 +72,9 @@ func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
+	if err := n.folder.noteFormat(r.ledger.View().Format); err != nil {
+		return 0, err
+	}
 	if r.archive, err = archive.OpenOn(n.Files, n.folder.path(archiveDir), last.GetHeight(), n.ArchiveBytes); err != nil {
 		return 0, fmt.Errorf("opening the archive: %w", err)
 	}
@@ -103,7 +106,7 @@ func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 			Archived: r.archivedCertificates, Validators: r.mesh.Validators, RoundTrip: r.mesh.RoundTrip, Clock: r.Clock,
 			LeastGap: r.BlockInterval, RestoredMs: r.folder.restoredMs.Load(), DiskFull: r.space.refusing.Load, Log: r.Log,
 			SplitAt: r.SplitAt, Observe: r.metrics.record, Starts: r.starts, Unregistered: r.mesh.Unregistered,
-			Followed: r.mesh.Followed,
+			Followed: r.mesh.Followed, Speaks: r.speaks,
 		},
 		FixFirstNew: r.folder.fixFirstNew, Role: r.noteRole, Overhear: r.api.Overhear, CautiousUntil: r.cautiousUntil,
 		NewEngine: r.newEngine, Order: order.Config{

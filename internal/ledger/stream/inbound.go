@@ -13,6 +13,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/format2"
 	"harbourline.example/calltree/internal/protocol/format3"
+	"harbourline.example/calltree/internal/protocol/format4"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/rule"
@@ -84,6 +85,9 @@ func (p *Parcel) decode(encoded []byte, certified bool) *Inbound {
 
 // inFormat returns a message without the fields that are newer than the payload.
 func (p *Parcel) inFormat(encoded []byte, message proto.Message) []byte {
+	if !rule.FieldsOfFormat5.In(p.format) {
+		encoded = format4.Hide(encoded, message)
+	}
 	switch {
 	case !rule.FieldsOfFormat3.In(p.format):
 		return format2.Hide(encoded, message)
@@ -102,7 +106,11 @@ func Prove(delivery *wire.Delivery, consortium []byte, destination string) (*Par
 func prove(format uint32, delivery *wire.Delivery, consortium []byte, destination string) (*Parcel, error) {
 	p := &Parcel{Delivery: delivery, Header: &wire.Header{}, format: format}
 	leaf := &wire.Leaf{}
-	if untrusted.Unmarshal(delivery.GetCertificate().GetHeader(), p.Header) != nil ||
+	header := delivery.GetCertificate().GetHeader()
+	if !rule.FieldsOfFormat5.In(format) {
+		header = format4.Hide(header, p.Header)
+	}
+	if untrusted.Unmarshal(header, p.Header) != nil ||
 		untrusted.Unmarshal(p.inFormat(delivery.GetHead().GetLeaf(), leaf), leaf) != nil {
 		return nil, errors.New("malformed header or head")
 	}
@@ -181,6 +189,9 @@ type Certified struct{ parcel *Parcel }
 
 // Source is the ledger that sent the parcel.
 func (c Certified) Source() string { return c.parcel.Header.Ledger }
+
+// Header is that of the block which certifies the parcel.
+func (c Certified) Header() *wire.Header { return c.parcel.Header }
 
 // Head is the number of the last batch that the source has certified with it.
 func (c Certified) Head() uint64 { return c.parcel.Head() }

@@ -30,6 +30,7 @@ type ledgerPlan struct {
 	StateHash  string           `toml:"state_sha256"`
 	Validators []string         `toml:"validators"`
 	Limits     Limits           `toml:"limits"`
+	Format     Count            `toml:"format"`
 	// Later names the contracts that will be deployed once the ledger runs, and whose keys the first state may hold.
 	Later []string `toml:"later_contracts"`
 }
@@ -118,6 +119,7 @@ func (p ledgerPlan) read(planFile string) (*wire.LedgerGenesis, error) {
 		Validators: &wire.ValidatorSet{Ledger: p.Name, Scheme: scheme},
 		Engine:     cmp.Or(p.Engine, genesis.DefaultEngine),
 		Limits:     p.Limits.Wire(),
+		Format:     genesis.Founding(p.Format.Value),
 	}
 	for _, name := range slices.Sorted(maps.Keys(p.Contracts)) {
 		ledger.Contracts = append(ledger.Contracts, &wire.ContractVersion{Name: name, Version: p.Contracts[name].Value})

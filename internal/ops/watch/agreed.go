@@ -57,10 +57,12 @@ func agreedCharter(reports []*wire.Inspection) *wire.Inspection {
 	for i, r := range reports {
 		charters[i] = &wire.Inspection{
 			Ledger: r.Ledger, NextProposal: r.NextProposal, Limits: r.Limits, Contracts: r.Contracts, Members: r.Members,
-			Rotation: r.Rotation, HighestVersions: r.HighestVersions,
+			Rotation: r.Rotation, Format: r.Format, HighestVersions: r.HighestVersions,
 		}
 		for _, peer := range r.Peers {
-			charters[i].Peers = append(charters[i].Peers, &wire.PeerState{Ledger: peer.Ledger, Epoch: peer.Epoch, Expelled: peer.Expelled})
+			charters[i].Peers = append(charters[i].Peers, &wire.PeerState{
+				Ledger: peer.Ledger, Epoch: peer.Epoch, Expelled: peer.Expelled, Format: peer.Format,
+			})
 		}
 	}
 	return agreed(charters)

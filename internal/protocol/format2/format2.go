@@ -52,13 +52,19 @@ func (f LastFields) hide(encoded []byte, message protoreflect.MessageDescriptor,
 		switch field := message.Fields().ByNumber(number); {
 		case field == nil || kind == protowire.StartGroupType: // It is unknown as it is.
 		case grown && number > last:
-			putPadded(encoded[:tagSize], protowire.EncodeTag(unusedNumber(message), kind))
+			HideTag(encoded[:tagSize], message)
 		case field.Message() != nil && kind == protowire.BytesType:
 			inner, _ := protowire.ConsumeBytes(encoded[tagSize:])
 			f.hide(inner, field.Message(), depth-1)
 		}
 		encoded = encoded[size:]
 	}
+}
+
+// HideTag gives a field of a message a number that the message does not use.
+func HideTag(tag []byte, message protoreflect.MessageDescriptor) {
+	_, kind, _ := protowire.ConsumeTag(tag)
+	putPadded(tag, protowire.EncodeTag(unusedNumber(message), kind))
 }
 
 func unusedNumber(message protoreflect.MessageDescriptor) protowire.Number {

@@ -13,6 +13,7 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
@@ -85,6 +86,9 @@ func (o owners) checkLedger(ledger *wire.LedgerGenesis) error {
 		return err
 	}
 	switch {
+	case ledger.Format != 0 && (ledger.Format <= limits.SharedFormat || ledger.Format > limits.Format):
+		return fmt.Errorf("%s begins in format %d, and this program founds ledgers in formats %d to %d",
+			who, ledger.Format, limits.SharedFormat, limits.Format)
 	case set.Epoch != 0:
 		return fmt.Errorf("%s begins with epoch %d, not 0", who, set.Epoch)
 	case !slices.Contains(Engines, ledger.Engine):

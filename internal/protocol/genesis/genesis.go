@@ -21,6 +21,15 @@ const (
 	DefaultScheme = wire.Scheme_SCHEME_BLS
 )
 
+// Founding returns what a ledger's genesis says if the ledger is to begin in a format, which is the newest unless one is given.
+// That of the release before is not stated, so that its programs can read the file.
+func Founding(format uint32) uint32 {
+	if format == limits.SharedFormat {
+		return 0
+	}
+	return cmp.Or(format, limits.Format)
+}
+
 // Engines names the ordering engines.
 var Engines = []string{"simplex", "comet"}
 

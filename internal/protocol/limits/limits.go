@@ -11,6 +11,13 @@ import (
 // ledgers, snapshots and links. A ledger follows the rules of the format that it is in until its validators raise that.
 const Format = 5
 
+// SharedFormat is that of the release before this one, whose validators can run beside this one's. A ledger of an earlier
+// format comes into it as soon as its validators have been restarted, and stays in it until it enacts a later one.
+const SharedFormat = 4
+
+// Written returns the format of all that a validator writes and says while its ledger is in some format.
+func Written(format uint32) uint32 { return max(format, SharedFormat) }
+
 // Version is the version of the messages that clients and other ledgers read: genesis files, requests, headers, batches
 // and receipts. What was signed under an earlier one, back to FirstVersion, is still read.
 const (

@@ -62,10 +62,10 @@ func ReadingDigest(consortium []byte, ledger string, height uint64, timeMs int64
 	return ReadingDigestIn(limits.Format, consortium, ledger, height, timeMs)
 }
 
-// ReadingDigestIn is ReadingDigest in any format from 2 on. Each has its own domain, so readings also show which rules
-// their signers follow.
+// ReadingDigestIn is ReadingDigest in any format from 2 on. Up to format 4 each has its own domain, since readings are what
+// raised the format. Later ones keep that of format 4, so that a reading which is on its way at a switch stays good.
 func ReadingDigestIn(format uint32, consortium []byte, ledger string, height uint64, timeMs int64) identity.Digest {
-	domain := "calltree/v" + strconv.Itoa(int(format)) + "/reading"
+	domain := "calltree/v" + strconv.Itoa(int(min(format, limits.SharedFormat))) + "/reading"
 	numbers := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, height), uint64(timeMs))
 	return identity.Hash(domain, consortium, []byte(ledger), numbers)
 }

@@ -79,4 +79,7 @@ const (
 
 // AnySize lets a ledger and its peers have 4 to 31 validators, where they had to have seven.
 const AnySize Rule = 5
-const Observers Rule = 5 // governance admits those who follow the ledger without a seat
+const Observers Rule = 5      // governance admits those who follow the ledger without a seat
+const EnactedFormats Rule = 5 // a proposal raises the format, and headers state it; readings no longer do either
+
+const FieldsOfFormat5 Rule = 5 // messages are read with the fields that format 5 added

@@ -59,6 +59,8 @@ type Ledger struct {
 	Engine    string
 	Scheme    wire.Scheme
 	Contracts []*wire.ContractVersion
+	// Format is the newest unless it is set.
+	Format uint32
 	// State writes the first state, in the format that a ledger exports. It may be nil.
 	State func(io.Writer) error
 }

@@ -128,6 +128,7 @@ func (n *Network) foundLedger(ledger Ledger) (founding *wire.LedgerGenesis, err 
 	founding = &wire.LedgerGenesis{
 		Validators: &wire.ValidatorSet{Ledger: ledger.Name, Scheme: cmp.Or(ledger.Scheme, genesis.DefaultScheme)},
 		Engine:     cmp.Or(ledger.Engine, genesis.DefaultEngine), Contracts: ledger.Contracts,
+		Format: genesis.Founding(ledger.Format),
 	}
 	if ledger.State != nil {
 		if founding.StateHash, err = writeState(filepath.Join(n.Dir, stateFile(ledger.Name)), ledger.State); err != nil {

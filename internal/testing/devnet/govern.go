@@ -18,6 +18,9 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
+// ErrNoLedger says that a ledger is not one of the devnet's own, as one that joined later is not.
+var ErrNoLedger = errors.New("the devnet has no ledger")
+
 // Approvers returns the node keys of a ledger's seated validators, from the folder of a devnet.
 func Approvers(dir, ledger string) (approvers []client.Signer, err error) {
 	var seats seating
@@ -25,7 +28,7 @@ func Approvers(dir, ledger string) (approvers []client.Signer, err error) {
 		return nil, fmt.Errorf("%s is not a devnet's folder: %w", dir, err)
 	}
 	if _, ok := seats[ledger]; !ok {
-		return nil, fmt.Errorf("the devnet has no ledger %.80q", ledger)
+		return nil, fmt.Errorf("%w %.80q", ErrNoLedger, ledger)
 	}
 	for _, name := range seats[ledger] {
 		var key crypto.Signer

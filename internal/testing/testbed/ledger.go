@@ -1,7 +1,6 @@
 package testbed
 
 import (
-	"cmp"
 	"crypto"
 	"crypto/sha256"
 	"maps"
@@ -24,11 +23,13 @@ type Ledger struct {
 	Name   string
 	Store  Store
 	Config ledger.Config
-	// Format is that of the validators' program. It is the newest unless it is set.
+	// Format is that of the validators' program. It is the newest unless it is set. If it is set before any
+	// ledger's first block, that program has made the ledger's genesis too.
 	Format uint32
 	// Decoding and Executing are how long the latest block took, for benchmarks.
 	Decoding, Executing time.Duration
 
+	consortium []*Ledger
 	// The latest block, and the validators that certify it.
 	latest  *ledger.Result
 	signers *wire.ValidatorSet
@@ -42,12 +43,13 @@ type sent struct {
 	chains [][]byte
 }
 
-func (l *Ledger) format() uint32 { return cmp.Or(l.Format, limits.Format) }
-
 // Execute orders, executes and certifies one block. It adds the handover's certificate if that is due.
 func (l *Ledger) Execute(payload *wire.Payload) (*ledger.Result, error) {
+	if err := l.Refound(); err != nil {
+		return nil, err
+	}
 	view := l.View()
-	payload.Version = l.format()
+	payload.Version = l.written()
 	if view.Unsealed != nil && payload.Handover == nil {
 		payload.Handover = Certify(view.Previous, Quorum, view.Unsealed)
 	}

@@ -46,6 +46,8 @@ type LedgerConfig struct {
 	// State maps contract/rest to JSON.
 	State  map[string][]byte
 	Limits *wire.Limits
+	// Format is as in Ledger.
+	Format uint32
 	// A Latecomer is not in the genesis, so no ledger has registered it.
 	Latecomer bool
 }
@@ -56,9 +58,10 @@ func New(config Config) ([]*Ledger, error) {
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(append([]string{Auditor}, config.Members...)))) {
 		genesis.Members = append(genesis.Members, &wire.Member{Name: name, PublicKey: KeyOf(name), Auditor: name == Auditor})
 	}
-	for _, each := range config.Ledgers {
-		if !each.Latecomer {
-			genesis.Ledgers = append(genesis.Ledgers, each.genesis())
+	own := make([]*wire.LedgerGenesis, len(config.Ledgers))
+	for i, each := range config.Ledgers {
+		if own[i] = each.genesis(); !each.Latecomer {
+			genesis.Ledgers = append(genesis.Ledgers, own[i])
 		}
 	}
 	if config.Verifier == nil {
@@ -66,14 +69,14 @@ func New(config Config) ([]*Ledger, error) {
 	}
 	ledgers := make([]*Ledger, len(config.Ledgers))
 	for i, each := range config.Ledgers {
-		l := &Ledger{Name: each.Name, Store: Store{}, sent: map[string]*sent{}}
+		l := &Ledger{Name: each.Name, Store: Store{}, Format: each.Format, consortium: ledgers, sent: map[string]*sent{}}
 		for _, key := range slices.Sorted(maps.Keys(each.State)) {
 			if err := ledger.Import(l.Store, key, each.State[key]); err != nil {
 				return nil, fmt.Errorf("ledger %s: %w", each.Name, err)
 			}
 		}
 		l.Config = ledger.Config{
-			Consortium: Consortium, Genesis: genesis, Ledger: each.genesis(), Store: l.Store,
+			Consortium: Consortium, Genesis: genesis, Ledger: own[i], Store: l.Store,
 			Verifier: config.Verifier, Contracts: each.Contracts, Compile: config.Compile, QueueBytes: config.QueueBytes,
 		}
 		var err error
@@ -90,7 +93,7 @@ func (c LedgerConfig) genesis() *wire.LedgerGenesis {
 	for seat := range limits.Seats {
 		set.Validators = append(set.Validators, Validator(fmt.Sprintf("%s-%d", c.Name, seat)))
 	}
-	genesis := &wire.LedgerGenesis{Validators: set, Limits: c.Limits}
+	genesis := &wire.LedgerGenesis{Validators: set, Limits: c.Limits, Format: founding(c.Format)}
 	for _, definition := range c.Contracts {
 		if !slices.ContainsFunc(genesis.Contracts, func(v *wire.ContractVersion) bool { return v.Name == definition.Name }) {
 			genesis.Contracts = append(genesis.Contracts, &wire.ContractVersion{Name: definition.Name, Version: definition.Version})

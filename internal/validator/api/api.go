@@ -56,6 +56,8 @@ type Config struct {
 	Stranded func() bool
 	// OwnDiskFull, if set, reports whether the validator refuses calls for its own disk alone, so that others may take them.
 	OwnDiskFull func() bool
+	// Speaks returns the newest format that a validator of this ledger knows, or 0 if there is no link to it.
+	Speaks func(nodeKey []byte) uint32
 }
 
 // Server implements wireconnect.ValidatorServiceHandler.

@@ -109,7 +109,7 @@ func (s *Server) screen(view *ledger.View, now time.Time, item *wire.Item) (*ent
 }
 
 func (s *Server) screenCall(view *ledger.View, now time.Time, raw []byte) (*entrant, error) {
-	call, err := request.ParseCall(s.config.Consortium, raw)
+	call, err := view.Parsers().Call(s.config.Consortium, raw)
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +133,7 @@ func (s *Server) screenCall(view *ledger.View, now time.Time, raw []byte) (*entr
 }
 
 func (s *Server) screenQuery(view *ledger.View, now time.Time, raw []byte) (*entrant, error) {
-	query, err := request.ParseQuery(s.config.Consortium, raw)
+	query, err := view.Parsers().Query(s.config.Consortium, raw)
 	if err != nil {
 		return nil, err
 	}
@@ -151,7 +151,7 @@ func (s *Server) screenQuery(view *ledger.View, now time.Time, raw []byte) (*ent
 }
 
 func (s *Server) screenDecree(view *ledger.View, raw []byte) (*entrant, error) {
-	decree, err := request.ParseDecree(s.config.Consortium, raw)
+	decree, err := view.Parsers().Decree(s.config.Consortium, raw)
 	if err != nil {
 		return nil, err
 	}
@@ -164,6 +164,9 @@ func (s *Server) screenDecree(view *ledger.View, raw []byte) (*entrant, error) {
 	}
 	if approvals := decree.Approvals(view.Validators); approvals < view.Validators.Quorum() {
 		return nil, unauthorized("%d of the present validators have approved, and %d must", approvals, view.Validators.Quorum())
+	}
+	if err := view.CheckUpgrade(decree.Proposal, s.config.Speaks); err != nil {
+		return nil, err
 	}
 	return &entrant{
 		request: pool.Request{Kind: pool.Decree, Raw: raw},

@@ -151,11 +151,11 @@ func (m *Machine) pulse() {
 	}
 }
 
-// mayShowReadings keeps a validator that was upgraded early from helping two liars. Three readings in a new format switch the
-// ledger to it, but seats on the old binary would certify that block as an empty one, and their replay would then differ. Only
-// validators of one format link, so once five seats have, too few are left on the old one to order anything.
+// mayShowReadings keeps a validator that was upgraded early from helping two liars. Three readings in format 4 switch an older
+// ledger to it, but seats on the old binary would certify that block as an empty one, and their replay would then differ. Those
+// seats do not link with this one, so once five seats have, too few are left on the old one to order anything.
 func (m *Machine) mayShowReadings() bool {
-	if m.view.Format >= limits.Format {
+	if m.view.Format >= limits.SharedFormat {
 		return true
 	}
 	unheard := slices.DeleteFunc(m.otherSeats(), func(seat mesh.Key) bool { return m.RoundTrip(seat) > 0 })

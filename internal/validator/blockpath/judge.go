@@ -218,7 +218,7 @@ func (m *Machine) review(b Block, in inputs) {
 // isForged reports whether a block has something that no honest leader would have proposed. A decree may have been approved
 // just before a handover.
 func (m *Machine) isForged(block *ledger.Block) bool {
-	return block.Forged || slices.ContainsFunc(block.Decrees, func(decree *request.Decree) bool {
+	return block.Forged || block.Format > m.view.Format || slices.ContainsFunc(block.Decrees, func(decree *request.Decree) bool {
 		return !decree.Approved(m.view.Validators) && !decree.Approved(m.view.Previous)
 	})
 }

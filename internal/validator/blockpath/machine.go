@@ -62,6 +62,9 @@ type Config struct {
 	Followed func(ledger string, epoch uint64) *wire.Certificate
 	// RoundTrip returns the least recent round trip to a validator, or zero.
 	RoundTrip func(mesh.Key) time.Duration
+	// Speaks returns the newest format that a validator of this ledger knows, or 0 if there is no link to it. It is called on
+	// any goroutine.
+	Speaks func(nodeKey []byte) uint32
 	// Unregistered reports whether a validator of another ledger has lately said that its ledger never registered this one,
 	// and was asked no earlier than some time. It may be nil.
 	Unregistered func(ledger string, validator mesh.Key, since time.Time) bool

@@ -39,6 +39,8 @@ type proposal struct {
 	at      time.Time
 	// bytes is the size of its requests or of its deliveries, whichever is more.
 	bytes int
+	// switches says that it may change the format. Any payload that followed it in the old one would be skipped.
+	switches bool
 	// ends are how far it takes each stream.
 	ends map[*peer]progress
 }
@@ -68,6 +70,9 @@ func (m *Machine) mayPropose() bool {
 		m.reoffer()
 	}
 	if !m.leads() || !m.wantsBlock() || len(p.proposals)+len(m.certifier.executed) >= m.window() {
+		return false
+	}
+	if slices.ContainsFunc(p.proposals, func(made proposal) bool { return made.switches }) {
 		return false
 	}
 	// Blocks that the ledger's own queue fills gain nothing from a gap. They go one at a time, since a new request would
@@ -164,7 +169,7 @@ func (m *Machine) Propose(now time.Time) []byte {
 	if p.wokenAt = (time.Time{}); !m.mayPropose() || !m.prepared() {
 		return nil
 	}
-	payload := &wire.Payload{Version: limits.Format, Handover: m.rotation.handover}
+	payload := &wire.Payload{Version: limits.Written(m.view.Format), Handover: m.rotation.handover}
 	for _, h := range p.readings {
 		payload.Readings = append(payload.Readings, h.Reading)
 		if seat := m.view.Validators.Seat(h.from.Key[:]); seat >= 0 {
@@ -178,7 +183,7 @@ func (m *Machine) Propose(now time.Time) []byte {
 	if m.view.Unsealed == nil {
 		requests := m.pool.Propose(limits.Requests, min(m.links.room, requestBytes))
 		payload.Calls, payload.Queries, payload.Decrees = byKind(requests)
-		made.bytes = payload.SizeVT()
+		made.bytes, made.switches = payload.SizeVT(), slices.ContainsFunc(payload.Decrees, m.isUpgrade)
 		payload.Deliveries, made.ends = m.takeDeliveries(deliveryBytes)
 		made.bytes = max(made.bytes, payload.SizeVT()-made.bytes)
 		m.warnIfLarge(requests, payload.Deliveries)

@@ -154,21 +154,27 @@ func (m *Machine) parse(kind pool.Kind, raw []byte, view *ledger.View) (claimed,
 	c, name := claimed{Request: pool.Request{Kind: kind, Raw: raw}}, ""
 	switch kind {
 	case pool.Call:
-		if call, err := request.ParseCall(m.Consortium, raw); err == nil {
+		if call, err := view.Parsers().Call(m.Consortium, raw); err == nil {
 			name, c.Submitter, c.claims = call.Ledger, call.Signers[0], call.Claims
 		}
 	case pool.Query:
-		if query, err := request.ParseQuery(m.Consortium, raw); err == nil {
+		if query, err := view.Parsers().Query(m.Consortium, raw); err == nil {
 			name, c.Submitter, c.claims = query.Ledger, query.Signer, []identity.Claim{query.Claim}
 		}
 	case pool.Decree:
-		decree, err := request.ParseDecree(m.Consortium, raw)
-		if err == nil && decree.Approved(view.Validators) && decree.FitsFormat(view.Format) {
+		decree, err := view.Parsers().Decree(m.Consortium, raw)
+		if err == nil && decree.Approved(view.Validators) && decree.FitsFormat(view.Format) &&
+			view.CheckUpgrade(decree.Proposal, m.Speaks) == nil {
 			name, c.claims = decree.Ledger, decree.Claims
 		}
 	}
 	return c, name == m.name &&
 		(kind == pool.Decree || view.Members[c.Submitter].HasKey(c.claims[0].Signature.PublicKey))
+}
+
+func (m *Machine) isUpgrade(raw []byte) bool {
+	decree, err := request.ParseDecree(m.Consortium, raw)
+	return err == nil && decree.GetUpgrade() != nil
 }
 
 func byKind(requests []pool.Request) (calls, queries, decrees [][]byte) {

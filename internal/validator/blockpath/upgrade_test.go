@@ -17,7 +17,7 @@ func TestAValidatorThatIsUpgradedEarlySignsNoReadingUntilFiveHaveLinked(t *testi
 		early, liar := w.cash.seat(6), w.cash.seat(0)
 		w.cash.each(func(v *validator) { v.dead = v != early })
 		old := *early.view
-		old.Format, early.view = limits.Format-1, &old
+		old.Format, early.view = limits.SharedFormat-1, &old
 		early.RoundTrip = func(peer mesh.Key) time.Duration {
 			if old.Validators.Seat(peer[:]) < linked {
 				return ms

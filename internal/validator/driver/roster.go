@@ -13,7 +13,7 @@ import (
 // rosterOf says whom the mesh links to. Until a handover's certificate is in the log, the old set is still needed to
 // make it, so the roster stays at the old epoch and has the new set as guests.
 func rosterOf(self mesh.Key, view *ledger.View) mesh.Roster {
-	roster := mesh.Roster{Validators: view.Validators, Handovers: view.Handovers}
+	roster := mesh.Roster{Validators: view.Validators, Handovers: view.Handovers, Format: view.Format}
 	if view.Unsealed != nil {
 		roster.Validators, roster.Guests = view.Previous, view.Validators.GetValidators()
 	} else if newcomer := view.Rotation.GetNewcomer(); newcomer != nil {

@@ -29,6 +29,8 @@ type conn struct {
 	frames frameReader
 	// process is the number that the other end's process has drawn.
 	process uint64
+	// speaks is the newest format that the other end knows.
+	speaks uint32
 	// cloned is set if the listener has heard this validator's key from two processes.
 	cloned bool
 	// knownEpoch is the newest epoch of this ledger that the other end knew of when its greeting ended, at greetedAt.

@@ -19,6 +19,8 @@ type Roster struct {
 	Observers []*wire.Validator
 	// Handovers[n] ended this ledger's epoch n. The last may be one that is certified and not yet in the log.
 	Handovers []*wire.Certificate
+	// Format is the one that this ledger is in.
+	Format uint32
 	// Peers are the other ledgers.
 	Peers []*wire.ValidatorSet
 }

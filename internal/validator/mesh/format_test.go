@@ -31,7 +31,7 @@ func TestAValidatorOfAnotherFormatIsNamedInAWarning(t *testing.T) {
 			clear(upgraded.troubles.latest)
 			_, _ = upgraded.admit(far, key)
 			far.close()
-			if got := upgraded.Warnings(); len(got) != warnings || warnings > 0 && !strings.Contains(got[0], "runs format 1") {
+			if got := upgraded.Warnings(); len(got) != warnings || warnings > 0 && !strings.Contains(got[0], "knows format 1") {
 				t.Errorf("the warnings are %q, and there should be %d", got, warnings)
 			}
 		}

@@ -19,7 +19,7 @@ import (
 var (
 	errOtherGenesis  = errors.New("it belongs to another consortium: its genesis differs from this validator's")
 	errOtherFounding = errors.New("its ledger_genesis differs from this validator's")
-	errOtherFormat   = errors.New("validators of two formats cannot talk, so all must run the same release")
+	errOtherFormat   = errors.New("the one with the older binary must be upgraded")
 	errUnregistered  = errors.New("its ledger has not registered this one")
 	errCloned        = errors.New("its node key is in use by two processes, such as a validator and a copy of it")
 )
@@ -78,7 +78,7 @@ func (m *Mesh) admit(c *conn, key Key) (Peer, error) {
 				m.noteMismatch(known.Peer, err)
 			}
 			// The dialler can tell from this hello whether the two differ in version or genesis.
-			return Peer{}, errors.Join(err, (&greeting{mesh: m, conn: c}).say(false))
+			return Peer{}, errors.Join(err, (&greeting{mesh: m, conn: c, theirs: g.theirs}).say(false))
 		}
 		if g.heard.GetSought() != "" {
 			return Peer{}, m.answerSeeker(c, g.heard)
@@ -139,7 +139,8 @@ func (g *greeting) finished() bool {
 func (g *greeting) say(admitted bool) error {
 	handovers := g.mesh.directory.handovers()
 	g.said = &meshpb.Hello{
-		Version:      limits.Format,
+		Version:      g.mesh.neededOf(g.theirs.GetLedger()),
+		NewestFormat: limits.Format,
 		Consortium:   g.mesh.config.Consortium,
 		Founding:     g.mesh.config.Founding,
 		Ledger:       g.mesh.ledger,
@@ -197,9 +198,12 @@ func (g *greeting) take(message []byte) error {
 	if g.theirs == nil {
 		g.theirs = g.mesh.directory.newest(g.heard.GetLedger())
 	}
-	switch {
-	case g.heard.GetVersion() != limits.Format:
-		return fmt.Errorf("it runs format %d, and this validator format %d: %w", g.heard.GetVersion(), limits.Format, errOtherFormat)
+	g.conn.speaks = max(g.heard.GetVersion(), g.heard.GetNewestFormat())
+	switch needed := g.mesh.neededOf(g.heard.GetLedger()); {
+	case g.heard.GetVersion() > limits.Format:
+		return fmt.Errorf("it needs format %d, and this validator knows %d: %w", g.heard.GetVersion(), limits.Format, errOtherFormat)
+	case g.conn.speaks < needed:
+		return fmt.Errorf("it knows format %d, and this validator needs %d: %w", g.conn.speaks, needed, errOtherFormat)
 	case !bytes.Equal(g.heard.GetConsortium(), g.mesh.config.Consortium):
 		return errOtherGenesis
 	case g.heard.GetLedger() == g.mesh.ledger && !bytes.Equal(g.heard.GetFounding(), g.mesh.config.Founding):

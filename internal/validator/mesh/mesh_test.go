@@ -294,7 +294,7 @@ func FuzzHello(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		_ = (&greeting{mesh: m}).take(hello)
+		_ = (&greeting{mesh: m, conn: &conn{}}).take(hello)
 		if set := m.Validators("cash"); set.Epoch > 2 || !proto.Equal(set, cash.set(int(set.Epoch))) {
 			t.Fatalf("learnt a set that no handover names: %v", set)
 		}

@@ -68,7 +68,7 @@ func (m *Mesh) Seek(ctx context.Context, ledger, third string, seat int) error {
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
 	err = c.sendHello(&meshpb.Hello{
-		Version: limits.Format, Consortium: m.config.Consortium, Ledger: m.ledger,
+		Version: limits.SharedFormat, Consortium: m.config.Consortium, Ledger: m.ledger,
 		Sought: ledger, YourEpoch: m.Validators(ledger).GetEpoch(),
 	})
 	if err != nil {

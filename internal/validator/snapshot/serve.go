@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -205,7 +206,8 @@ func (s *Server) describe(c *checkpoint) (*description, error) {
 		return nil, err
 	}
 	d := &description{saved: slices.Collect(slices.Chunk(record.GetSaved(), partBytes))}
-	manifest := &nodepb.Manifest{Version: limits.Format, Height: c.height, RecordParts: uint32(len(d.saved))}
+	format := limits.Written(ledger.FormatOf(record.GetSaved()))
+	manifest := &nodepb.Manifest{Version: format, Height: c.height, RecordParts: uint32(len(d.saved))}
 	for _, part := range d.saved {
 		manifest.Parts = append(manifest.Parts, hashPart(part)...)
 	}
