@@ -12,11 +12,17 @@ import (
 
 // Context is the segment that a method runs in. It is valid until the method returns.
 type Context struct {
-	host  Host
-	scans *scans
+	host Host
+	run  *run
 }
 
-func newContext(host Host) Context { return Context{host, new(scans)} }
+// run is what the copies of one Context share.
+type run struct {
+	scans     scans
+	forwarded bool
+}
+
+func newContext(host Host) Context { return Context{host, new(run)} }
 
 // Ledger is the name of the ledger that runs this segment.
 func (c Context) Ledger() string { return c.host.Ledger() }

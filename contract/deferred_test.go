@@ -6,7 +6,6 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/contracttest"
-	"harbourline.example/calltree/internal/testing/knownbug"
 )
 
 const idle contract.Remote[none, none] = "far/c.idle"
@@ -35,7 +34,6 @@ func TestAMethodMayForwardFromAScanAndDeferAWait(t *testing.T) {
 	}).MustCommit(nil)
 }
 
-// Forward ends a method by a panic, and Go gives no way to see the results of a function that has not returned.
 func TestAnErrorBesideAForwardFailsTheTree(t *testing.T) {
 	for _, run := range []func(contract.Context, none) (none, error){
 		func(ctx contract.Context, _ none) (_ none, err error) {
@@ -47,10 +45,6 @@ func TestAnErrorBesideAForwardFailsTheTree(t *testing.T) {
 			return none{}, errors.New("the books do not balance")
 		},
 	} {
-		var verdict error
-		if callOnce(t, run).Committed() {
-			verdict = errors.New("the error was lost")
-		}
-		knownbug.Expect(t, verdict, "the error was lost")
+		callOnce(t, run).MustAbort(contract.Failed)
 	}
 }

@@ -111,7 +111,7 @@ func TestAValueThatHoldsItselfIsSoonGivenUp(t *testing.T) {
 	wide := []any{counted{&written}, nil}
 	wide[1] = wide
 	for _, value := range []any{&bare, wide} {
-		if failure := failureOf(false, waysOut([]any{value})["put"]); !strings.Contains(failure, "cannot be written") {
+		if failure := failureOf(5, waysOut([]any{value})["put"]); !strings.Contains(failure, "cannot be written") {
 			t.Errorf("got %q", failure)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"harbourline.example/calltree/contract/internal/fault"
 	"harbourline.example/calltree/contract/internal/verbatim"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // JSON libraries write some values that cannot be read, or are read as others. They put U+FFFD for each byte that is not UTF-8,
@@ -28,10 +29,14 @@ func encodeExactly[T any](ctx Context, value T) []byte {
 	if text, ok := any(value).(verbatim.JSON); ok {
 		return text
 	}
-	encoded, layout := encode(ctx, value), layoutOf(reflect.TypeFor[T]())
+	layout := layoutOf(reflect.TypeFor[T]())
 	if layout.kind == anyKind && any(value) != nil {
 		layout = layoutOf(reflect.TypeOf(value))
 	}
+	if layout.loss != nil && fault.Follows(ctx.host, rule.TypesJudged) {
+		ctx.fail(Failed, reason.LossyType, layout.goType, layout.loss.of, layout.loss.field)
+	}
+	encoded := encode(ctx, value)
 	if layout.unchecked || layout.delicate || layout.rivals || bytes.Contains(encoded, replacement) {
 		requireExact(ctx, value, encoded)
 	}
@@ -40,7 +45,8 @@ func encodeExactly[T any](ctx Context, value T) []byte {
 
 // requireExact is a function of its own so that only a value which is searched moves to the heap.
 func requireExact[T any](ctx Context, value T, encoded []byte) {
-	if !fault.BeforeFormat4(ctx.host) && (!utf8.Valid(encoded) || !isExact(reflect.ValueOf(&value), encoded)) {
+	w := writing{text: encoded, typesJudged: fault.Follows(ctx.host, rule.TypesJudged)}
+	if !fault.BeforeFormat4(ctx.host) && (!utf8.Valid(encoded) || !w.isExact(reflect.ValueOf(&value))) {
 		ctx.fail(Failed, reason.Inexact, fmt.Sprintf("%T", value))
 	}
 }
@@ -58,12 +64,27 @@ func readable[T any](ctx Context, key string, record T) []byte {
 	return encoded
 }
 
-// isExact reports whether a value was written unchanged in a text. It has been written, so it does not hold itself. The answer is
+// writing is a text that has been written from a value.
+type writing struct {
+	text []byte
+	// typesJudged is set unless values must be tried for lost fields, as in format 4.
+	typesJudged bool
+}
+
+// keeps reports whether a value that writes itself has been written unchanged.
+func (w writing) keeps(v reflect.Value, as form) bool {
+	return !altersWhatItHolds(v, as, w.text) && (w.typesJudged || !dropsField(v, as))
+}
+
+// isExact reports whether a value was written unchanged. It has been written, so it does not hold itself. The answer is
 // no more than yes or no, since which fault comes first depends on the order of a map.
-func isExact(v reflect.Value, text []byte) bool {
+func (w writing) isExact(v reflect.Value) bool {
 	kind := v.Kind()
+	if kind == reflect.Interface && !v.IsNil() && w.typesJudged && layoutOf(v.Elem().Type()).loss != nil {
+		return false
+	}
 	if kind == reflect.Pointer || kind == reflect.Interface {
-		return v.IsNil() || isExact(v.Elem(), text)
+		return v.IsNil() || w.isExact(v.Elem())
 	}
 	if v.CanInterface() && (kind == reflect.Struct || v.Type().PkgPath() != "") { // No other type has methods.
 		switch own := pointerTo(v).Interface().(type) {
@@ -72,22 +93,22 @@ func isExact(v reflect.Value, text []byte) bool {
 		case *standard.Number:
 			return *own == "" || standard.Valid([]byte(*own)) && strings.TrimSpace(string(*own)) == string(*own)
 		case standard.Marshaler:
-			return keepsWhatItHolds(v, asValue, text)
+			return w.keeps(v, asValue)
 		case encoding.TextMarshaler:
 			written, _ := own.MarshalText()
-			return utf8.Valid(written) && keepsWhatItHolds(v, asValue, text)
+			return utf8.Valid(written) && w.keeps(v, asValue)
 		}
 	}
 	switch kind {
 	case reflect.String:
 		return utf8.ValidString(v.String())
 	case reflect.Struct:
-		return isExactStruct(v, text)
+		return w.isExactStruct(v)
 	case reflect.Map:
-		return isExactMap(v, text)
+		return w.isExactMap(v)
 	case reflect.Array, reflect.Slice:
 		for i := 0; i < v.Len() && v.Type().Elem().Kind() != reflect.Uint8; i++ {
-			if !isExact(v.Index(i), text) {
+			if !w.isExact(v.Index(i)) {
 				return false
 			}
 		}
@@ -96,26 +117,26 @@ func isExact(v reflect.Value, text []byte) bool {
 	return true
 }
 
-func isExactStruct(v reflect.Value, text []byte) bool {
-	if holdsOpaque(v, -1) { // Two embedded types have a method of one name, so the struct has inherited neither.
+func (w writing) isExactStruct(v reflect.Value) bool {
+	if !w.typesJudged && holdsOpaque(v, -1) { // Two embedded types have a method of one name, so the struct has inherited neither.
 		return false
 	}
 	for _, f := range fieldsOf(v.Type()) {
 		member, behindNil := v.FieldByIndexErr(f.index)
-		if behindNil == nil && (!f.optional || !isEmpty(member)) && !isExact(member, text) {
+		if behindNil == nil && (!f.optional || !isEmpty(member)) && !w.isExact(member) {
 			return false
 		}
 	}
 	return true
 }
 
-func isExactMap(v reflect.Value, text []byte) bool {
+func (w writing) isExactMap(v reflect.Value) bool {
 	for key, element := range v.Seq2() {
 		name, _ := keyText(key)
 		if t, isTime := reflect.TypeAssert[time.Time](key); isTime && !isExactTime(t) {
 			return false
 		}
-		if !utf8.ValidString(name) || key.Kind() == reflect.Struct && !keepsWhatItHolds(key, asKey, text) || !isExact(element, text) {
+		if !utf8.ValidString(name) || key.Kind() == reflect.Struct && !w.keeps(key, asKey) || !w.isExact(element) {
 			return false
 		}
 	}

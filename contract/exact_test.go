@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 const (
@@ -23,23 +24,24 @@ const (
 // takingHost takes whatever a method hands to it.
 type takingHost struct {
 	oneRecordHost
-	old bool
+	format uint32
 }
 
-func (h *takingHost) BeforeFormat4() bool                      { return h.old }
+func (h *takingHost) BeforeFormat4() bool                      { return !rule.ExactValues.In(h.format) }
+func (h *takingHost) Follows(r rule.Rule) bool                 { return r.In(h.format) }
 func (h *takingHost) Emit(_ string, data []byte)               { h.record = data }
 func (h *takingHost) EmitTo(_ []string, _ string, data []byte) { h.record = data }
 func (h *takingHost) Start(_ string, args []byte) int          { h.record = args; return 0 }
 func (h *takingHost) Forward(_ string, args, _ []byte)         { h.record = args }
 
-// failureOf runs a method in format 4, or if old in format 3, and returns why it failed.
-func failureOf[R any](old bool, run func(contract.Context) R) (failure string) {
+// failureOf runs a method in a format, and returns why it failed.
+func failureOf[R any](format uint32, run func(contract.Context) R) (failure string) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			failure = fmt.Sprint(cause)
 		}
 	}()
-	method(run).Run(&takingHost{old: old}, []byte("{}"))
+	method(run).Run(&takingHost{format: format}, []byte("{}"))
 	return ""
 }
 
@@ -64,14 +66,21 @@ func waysOut[T any](value T) map[string]func(contract.Context) any {
 	}
 }
 
-// wantWritten checks that every way out takes a value, or that each fails in format 4 with these words.
+// wantWritten checks that every way out takes a value, or that each fails from format 4 on with these words.
 func wantWritten[T any](t *testing.T, value T, want string) {
 	t.Helper()
+	wantWrittenIn(t, value, want, want)
+}
+
+func wantWrittenIn[T any](t *testing.T, value T, format4, format5 string) {
+	t.Helper()
 	for way, run := range waysOut(value) {
-		if got := failureOf(false, run); !strings.Contains(got, want) || (got == "") != (want == "") {
-			t.Errorf("%s of the %T %+v: got %q, want %q", way, value, value, got, want)
+		for format, want := range map[uint32]string{4: format4, 5: format5} {
+			if got := failureOf(format, run); !strings.Contains(got, want) || (got == "") != (want == "") {
+				t.Errorf("%s of the %T %+v in format %d: got %q, want %q", way, value, value, format, got, want)
+			}
 		}
-		if got := failureOf(true, run); strings.Contains(got, "RFC 3339") || strings.Contains(got, unreadable) {
+		if got := failureOf(3, run); strings.Contains(got, "RFC 3339") || strings.Contains(got, unreadable) {
 			t.Errorf("%s of the %T %+v in format 3: %s", way, value, value, got)
 		}
 	}
@@ -82,7 +91,9 @@ func wantWrittenAnywhere[T any](t *testing.T, value T, want string) {
 	type (
 		inner  struct{ V T }
 		first  struct{ Rival int }
-		second struct{ Rival int }
+		second struct {
+			Winner int `json:"Rival"`
+		}
 		rivals struct {
 			first
 			second
@@ -174,7 +185,7 @@ func (l *level) UnmarshalText(text []byte) error {
 func wantUnreadable[T any](t *testing.T, record T) {
 	t.Helper()
 	for way, run := range waysOut(record) {
-		now, before := failureOf(false, run), failureOf(true, run)
+		now, before := failureOf(5, run), failureOf(3, run)
 		stores := way == "put" || way == "insert"
 		if stores != strings.Contains(now, unreadable) || !stores && now != "" || before != "" {
 			t.Errorf("%s of the %T %+v: got %q, and in format 3 %q", way, record, record, now, before)
@@ -224,7 +235,7 @@ func BenchmarkPut(b *testing.B) {
 
 func benchmarkPut[T any](b *testing.B, record T) {
 	b.Run(reflect.TypeFor[T]().Name(), func(b *testing.B) {
-		failureOf(false, func(ctx contract.Context) any {
+		failureOf(5, func(ctx contract.Context) any {
 			for b.Loop() {
 				contract.Records[T]("").Put(ctx, "k", record)
 			}

@@ -1,7 +1,8 @@
 package contract
 
 import (
-	"slices"
+	"cmp"
+	"reflect"
 	"strings"
 
 	"harbourline.example/calltree/contract/internal/fault"
@@ -16,22 +17,41 @@ type Guard interface {
 	MaySeeStatement(member, key string) (allowed bool, steps int)
 }
 
-// GuardOf returns a program's rules. One that is not a Guard has its own MayRead, and the other rules of the Native that it
-// is or embeds.
-func GuardOf(program Program) Guard {
-	if guard, ok := program.(Guard); ok {
-		return guard
-	}
-	guard := nativeGuard{program: program}
-	if embedding, ok := program.(interface{ native() Native }); ok {
-		guard.rules = embedding.native()
-	}
-	return guard
+// Judge is a Guard whose rules can fail. The reader is then told so, and is not merely denied.
+type Judge interface {
+	JudgeRead(member, key string, value func() []byte) (allowed bool, steps int, err error)
+	JudgeStatement(member, key string) (allowed bool, steps int, err error)
 }
 
-// nativeGuard keeps Native from being a Guard itself. A program that embeds one and has a MayRead of its own would be a
-// Guard too, and that MayRead would never be asked.
-type nativeGuard struct {
+// JudgeOf returns a program's rules. One that is neither a Judge nor a Guard has its own MayRead, and the other rules of the
+// Native that it is or embeds.
+func JudgeOf(program Program) Judge {
+	switch rules := program.(type) {
+	case Guard:
+		return guardJudge{rules}
+	case Judge:
+		return rules
+	case interface{ native() Native }:
+		return nativeJudge{program, rules.native()}
+	}
+	return nativeJudge{program: program}
+}
+
+type guardJudge struct{ guard Guard }
+
+func (g guardJudge) JudgeRead(member, key string, value func() []byte) (allowed bool, steps int, err error) {
+	allowed, steps = g.guard.MayReadValue(member, key, value)
+	return allowed, steps, nil
+}
+
+func (g guardJudge) JudgeStatement(member, key string) (allowed bool, steps int, err error) {
+	allowed, steps = g.guard.MaySeeStatement(member, key)
+	return allowed, steps, nil
+}
+
+// nativeJudge keeps Native from being a Judge itself. A program that embeds one and has a MayRead of its own would be a
+// Judge too, and that MayRead would never be asked.
+type nativeJudge struct {
 	program Program
 	rules   Native
 }
@@ -39,30 +59,43 @@ type nativeGuard struct {
 func (n Native) native() Native { return n }
 
 // RecordRule lets members read records by what those hold. [Records.ReadableBy] makes one.
-type RecordRule func(member, key string, value func() []byte) bool
+type RecordRule func(member, key string, value func() []byte) (allowed bool, err error)
 
 // ReadableBy lets a member read one of these records if the rule allows it, given the record's key without the prefix. A
-// record that is missing, or does not fit T, is not allowed. So those who may not read one cannot tell whether it exists.
+// record that is missing is not allowed, so those who may not read one cannot tell whether it exists. One that does not fit T
+// fails the read, unless another rule allows it.
 func (r Records[T]) ReadableBy(rule func(member, key string, record T) bool) RecordRule {
-	return func(member, key string, value func() []byte) bool {
+	return func(member, key string, value func() []byte) (bool, error) {
 		key, ours := strings.CutPrefix(key, string(r))
 		if !ours || value() == nil {
-			return false
+			return false, nil
 		}
 		record, err := decode[T](nil, value(), fromStore)
-		return err == nil && rule(member, key, record)
+		if err != nil {
+			return false, fault.At("a record does not fit "+reflect.TypeFor[T]().String(), err)
+		}
+		return rule(member, key, record), nil
 	}
 }
 
-// MayReadValue implements Guard.
-func (g nativeGuard) MayReadValue(member, key string, value func() []byte) (allowed bool, steps int) {
-	allows := func(rule RecordRule) bool { return rule(member, key, value) }
-	return g.program.MayRead(member, key) || slices.ContainsFunc(g.rules.RecordRules, allows), 0
+// JudgeRead implements Judge.
+func (g nativeJudge) JudgeRead(member, key string, value func() []byte) (allowed bool, steps int, err error) {
+	if g.program.MayRead(member, key) {
+		return true, 0, nil
+	}
+	for _, rule := range g.rules.RecordRules {
+		allowed, failure := rule(member, key, value)
+		if allowed {
+			return true, 0, nil
+		}
+		err = cmp.Or(err, failure)
+	}
+	return false, 0, err
 }
 
-// MaySeeStatement implements Guard.
-func (g nativeGuard) MaySeeStatement(member, key string) (allowed bool, steps int) {
-	return g.rules.Statements != nil && g.rules.Statements(member, key), 0
+// JudgeStatement implements Judge.
+func (g nativeJudge) JudgeStatement(member, key string) (allowed bool, steps int, err error) {
+	return g.rules.Statements != nil && g.rules.Statements(member, key), 0, nil
 }
 
 // Announcer is a Host that can show an event to members who did not sign. Every ledger's Host is one.

@@ -45,7 +45,8 @@ type Host interface {
 	Wait(call int) []byte
 	// Forward ends the segment with a last call, whose result goes straight to whoever waits for this segment's. If
 	// fields is not nil, it and that result must be JSON objects, and they are joined. The called ledger sees the
-	// fields. Forward does not return, and any later operation but Wait, such as a deferred Put, fails the tree.
+	// fields. The call is sent only if the handler then returns nil. Any later operation but Wait, such as a deferred Put,
+	// fails the tree.
 	Forward(method string, args, fields []byte)
 
 	// Emit records an event, which appears only if the tree commits.
@@ -84,7 +85,7 @@ type Program interface {
 type Handler interface {
 	// Allows reports whether the host's caller, or at the root of a tree its signers, may call the method.
 	Allows(Host) bool
-	// Run runs the method from the top, and returns its JSON result.
+	// Run runs the method from the top, and returns its JSON result, or nil after a Forward.
 	Run(host Host, args []byte) []byte
 }
 

@@ -3,13 +3,10 @@ package contract_test
 import (
 	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"math/big"
 	"net/netip"
 	"testing"
 	"time"
-
-	"harbourline.example/calltree/internal/testing/knownbug"
 )
 
 type (
@@ -19,7 +16,7 @@ type (
 		time.Time
 		Sum int64
 	}
-	// These four have methods of their own, and lose nothing.
+	// These four have methods of their own.
 	nullTime struct {
 		time.Time
 		Valid bool
@@ -126,8 +123,6 @@ func TestAFieldThatAnEmbeddedTypeHidesIsNotDropped(t *testing.T) {
 
 func TestATypeThatLosesNothingIsStillWritten(t *testing.T) {
 	wantKeptEverywhere(t, stamp{evenNoon})
-	wantKeptEverywhere(t, dueSum{Time: evenNoon})
-	wantKeptEverywhere(t, givenTime{evenNoon, true})
 	wantKept(t, map[accountDay]int{{evenNoon.Truncate(24 * time.Hour), "a"}: 1})
 	wantWrittenAnywhere(t, nullTime{evenNoon, true}, "")
 	wantWrittenAnywhere(t, nullTime{oddNoon, false}, "")
@@ -170,18 +165,70 @@ type roundedTime struct {
 
 func (r roundedTime) MarshalJSON() ([]byte, error) { return r.Truncate(r.Precision).MarshalJSON() }
 
-// Reflection cannot tell a declared method from an inherited one that writes the same.
 func TestATypeWhoseOwnMethodRoundsATimeIsAlwaysWritten(t *testing.T) {
 	wantWritten(t, roundedTime{evenNoon.Add(time.Millisecond), time.Second}, "")
 	wantWritten(t, struct {
 		time.Time
 		Precision time.Duration `json:"-"`
 	}{evenNoon, time.Second}, "")
-	for _, run := range waysOut(roundedTime{evenNoon, time.Second}) {
-		var verdict error
-		if failure := failureOf(false, run); failure != "" {
-			verdict = errors.New(failure)
-		}
-		knownbug.Expect(t, verdict, inexact)
+	wantWrittenIn(t, roundedTime{evenNoon, time.Second}, inexact, "")
+	wantWrittenIn(t, byPointer{evenNoon, 1}, inexact, "")
+	wantWrittenIn(t, generic[string]{evenNoon, "x"}, inexact, "")
+}
+
+// These declare a method that writes just what the inherited one would.
+type (
+	byPointer struct {
+		time.Time
+		Hint int
 	}
+	generic[T any] struct {
+		time.Time
+		Hint T
+	}
+)
+
+func (b *byPointer) MarshalJSON() ([]byte, error) { return b.Time.MarshalJSON() }
+func (g generic[T]) MarshalJSON() ([]byte, error) { return g.Time.MarshalJSON() }
+
+// constant has a method so small that a wrapper of it holds nothing else.
+type constant struct{}
+
+func (constant) MarshalText() ([]byte, error) { return nil, nil }
+
+func TestALossyTypeIsRefusedWhateverItHolds(t *testing.T) {
+	type (
+		date        time.Time
+		amount      big.Int
+		order       struct{ Ref string }
+		heir[T any] struct {
+			time.Time
+			Sum T
+		}
+	)
+	const loses = "would lose its field "
+	wantWrittenIn(t, dueSum{Time: evenNoon}, "", "dueSum "+loses+"Sum")
+	wantWrittenIn(t, heir[int]{Time: evenNoon}, "", loses+"Sum")
+	wantWrittenIn(t, givenTime{evenNoon, true}, "", loses+"Given")
+	wantWrittenIn(t, struct{ Later []*dueSum }{}, "", loses+"Sum")
+	wantWrittenIn(t, map[dueSum]int{}, "", loses+"Sum")
+	wantWrittenIn(t, date(evenNoon), "", "date "+loses+"wall")
+	wantWrittenIn(t, map[string]*amount{}, "", "amount "+loses+"neg")
+	wantWrittenIn(t, []any{date(evenNoon)}, "", inexact)
+	wantWrittenIn(t, struct {
+		date
+		Name string
+	}{}, "", loses+"wall")
+	wantWrittenIn(t, struct {
+		order
+		rivalShipment
+	}{}, "", loses+"Ref")
+	wantWrittenIn(t, map[struct {
+		constant
+		Sum int
+	}]int(nil), "", loses+"Sum")
+	wantWrittenAnywhere(t, struct {
+		Set  map[string]struct{}
+		Kept int `json:"-"`
+	}{}, "")
 }

@@ -2,6 +2,7 @@ package contract
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 
 	"harbourline.example/calltree/contract/internal/fault"
@@ -57,5 +58,17 @@ func (f *function[A, R]) Run(host Host, encoded []byte) []byte {
 	} else if err != nil {
 		ctx.Reject(Failed, "%v", err)
 	}
+	if ctx.run.forwarded && isBlank(result) {
+		return nil
+	}
 	return encodeExactly(ctx, result)
+}
+
+// isBlank reports whether a result is the zero value that Forward returned, perhaps in an interface or behind a pointer.
+func isBlank[R any](result R) bool {
+	v := reflect.ValueOf(&result)
+	for depth := 0; depth < maxNesting && (v.Kind() == reflect.Pointer || v.Kind() == reflect.Interface); depth++ {
+		v = v.Elem()
+	}
+	return !v.IsValid() || v.IsZero()
 }

@@ -46,10 +46,9 @@ func (r Records[T]) Insert(ctx Context, key string, record T) {
 // Delete removes a record under an exclusive lock.
 func (r Records[T]) Delete(ctx Context, key string) { ctx.host.Delete(ctx.changing(string(r) + key)) }
 
-// Scan yields, in key order, the records whose keys begin with prefix and sort after the key after. It takes a shared
-// lock on the whole prefix, so that no other tree adds, changes or deletes one of them. Each hundred records are shown as
-// they were when the loop reached the first of them, so a loop that writes further on in the prefix should collect its
-// records first.
+// Scan yields, in key order, the records whose keys begin with prefix and sort after the key after, if that is not empty.
+// It takes a shared lock on the whole prefix, so that no other tree adds, changes or deletes one of them. Each record is
+// shown as it is when the loop reaches it, so the loop meets what it has itself written further on.
 func (r Records[T]) Scan(ctx Context, prefix, after string) iter.Seq2[string, T] {
 	return r.scan(ctx, prefix, after, firstScanPiece, math.MaxInt)
 }
@@ -61,9 +60,9 @@ func (r Records[T]) ScanUpTo(ctx Context, prefix, after string, limit int) iter.
 
 func (r Records[T]) scan(ctx Context, prefix, after string, firstPiece, limit int) iter.Seq2[string, T] {
 	return func(yield func(string, T) bool) {
-		s := &scan{host: ctx.host, prefix: string(r) + prefix, last: string(r) + after, piece: firstPiece, left: limit}
-		ctx.scans.open = append(ctx.scans.open, s)
-		defer ctx.scans.close(s)
+		s := newScan(ctx, string(r), prefix, after, firstPiece, limit)
+		ctx.run.scans = append(ctx.run.scans, s)
+		defer ctx.run.scans.close(s)
 		for entry, ok := s.next(); ok; entry, ok = s.next() {
 			if !yield(entry.Key[len(r):], stored[T](ctx, entry.Key, entry.Value)) {
 				return

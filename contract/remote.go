@@ -12,27 +12,34 @@ import (
 type Remote[A, R any] string
 
 // Call makes a call and waits for its result.
-func (r Remote[A, R]) Call(ctx Context, args A) R { return r.Start(ctx, args).Wait() }
+func (r Remote[A, R]) Call(ctx Context, args A) R { return r.start(ctx, args, false).Wait() }
 
 // Start begins a call that runs beside the caller. The tree commits only if it succeeds, even if nobody waits for it.
-func (r Remote[A, R]) Start(ctx Context, args A) Pending[R] {
-	ctx.calling()
+func (r Remote[A, R]) Start(ctx Context, args A) Pending[R] { return r.start(ctx, args, true) }
+
+func (r Remote[A, R]) start(ctx Context, args A, beside bool) Pending[R] {
+	ctx.run.scans.calling(beside)
 	return Pending[R]{ctx: ctx, method: string(r), call: ctx.host.Start(string(r), operand(ctx, args))}
 }
 
 // Forward ends the method with a call whose result becomes the method's own. The result skips this ledger on its way
-// back, which saves a block. Forward does not return; its results only let a method end in a return statement. The
-// tree fails if a deferred function then reads, writes, calls, emits, rejects or panics. Do not defer Forward itself.
+// back, which saves a block. Forward returns a zero result and no error, and the method must return just those. The tree
+// fails if it returns anything else, or uses its context again, even in a deferred function.
 func (r Remote[A, R]) Forward(ctx Context, args A) (result R, err error) {
-	ctx.host.Forward(string(r), encodeExactly(ctx, args), nil)
+	ctx.forward(string(r), encodeExactly(ctx, args), nil)
 	return result, nil
 }
 
 // ForwardWith is Forward for a method that adds fields of its own. Its result, Joined, is the fields of own together
 // with those of the call's result. The called ledger sees own.
 func ForwardWith[Joined, A, R, Own any](ctx Context, r Remote[A, R], args A, own Own) (result Joined, err error) {
-	ctx.host.Forward(string(r), encodeExactly(ctx, args), encodeExactly(ctx, own))
+	ctx.forward(string(r), encodeExactly(ctx, args), encodeExactly(ctx, own))
 	return result, nil
+}
+
+func (c Context) forward(method string, args, fields []byte) {
+	c.host.Forward(method, args, fields)
+	c.run.forwarded = true
 }
 
 // Pending is a call that has been started.
@@ -47,6 +54,7 @@ type Pending[R any] struct {
 func (p Pending[R]) Wait() R {
 	host := p.ctx.host
 	result, err := decode[R](host, host.Wait(p.call), fromCallee)
+	p.ctx.run.scans.answered()
 	if unfit := layoutOf(reflect.TypeFor[R]()).unfit; unfit != "" {
 		fault.Worded(unfit, reason.UnfitResultType, p.method).Reject(host, Failed)
 	}

@@ -5,82 +5,129 @@ import (
 	"strings"
 
 	"harbourline.example/calltree/contract/internal/fault"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
-// A scan shows each page as it was at one moment. The tree pays for all that is fetched, so the first page of a scan that may
-// stop at any entry comes in growing pieces. The rest of it is fetched before the method does anything that could change it.
+// A loop sees each record as it is when the loop reaches it. Records are fetched ahead all the same, and no other tree can
+// change them, since the prefix is locked. This tree can, by a write or by a call that comes back. What was fetched ahead is
+// then dropped. The tree pays for all that is fetched, so a scan that may stop at any entry reads in growing pieces.
 const (
 	scanPage       = 100
 	firstScanPiece = 2
 	scanGrowth     = 8
 )
 
-// scan is one loop's place in a prefix.
-type scan struct {
-	host Host
-	// last is the newest key that was fetched.
-	prefix, last string
-	unread       []Entry
-	// piece is how many entries to fetch next, and left how many more may be fetched in all.
-	fetched, piece, left int
+// scan is one loop's place in a prefix. It is told of whatever could change the records that it has yet to show.
+type scan interface {
+	next() (entry Entry, ok bool)
+	// changing comes before a key is written.
+	changing(key string)
+	// calling comes before a call starts. If that runs beside the method, the loop may go on before it has answered.
+	calling(beside bool)
+	// answered comes once the method has a call's result.
+	answered()
 }
 
-func (s *scan) next() (entry Entry, ok bool) {
-	if len(s.unread) == 0 {
+// newScan begins after the key base+after, or with no after at the very beginning.
+func newScan(ctx Context, base, prefix, after string, firstPiece, limit int) scan {
+	prefix, last := base+prefix, base+after
+	switch {
+	case !fault.Follows(ctx.host, rule.WholeScans):
+		return &pagedScan{host: ctx.host, prefix: prefix, last: last, piece: firstPiece, left: limit}
+	case limit < 0:
+		ctx.fail(Failed, reason.NegativeScanLimit, limit)
+	case after == "":
+		last = "" // The base itself is the key of a record whose own key is empty.
+	}
+	return &liveScan{host: ctx.host, prefix: prefix, shown: last, piece: firstPiece, left: limit}
+}
+
+type liveScan struct {
+	host Host
+	// shown is the key that the loop has reached, and ahead is what follows it.
+	prefix, shown string
+	ahead         []Entry
+	// piece is how many entries to fetch next, and left how many more the loop may be shown.
+	piece, left int
+	// complete is set if nothing follows ahead, and stocked once a page has been fetched for the calls that run beside the loop.
+	complete, stocked bool
+}
+
+func (s *liveScan) next() (entry Entry, ok bool) {
+	if len(s.ahead) == 0 {
 		s.fetch(s.piece)
 	}
-	if len(s.unread) == 0 {
+	if len(s.ahead) == 0 {
 		return entry, false
 	}
-	entry, s.unread = s.unread[0], s.unread[1:]
+	entry, s.ahead = s.ahead[0], s.ahead[1:]
+	s.shown, s.left = entry.Key, s.left-1
 	return entry, true
 }
 
-// fetch reads no further than the end of a page.
-func (s *scan) fetch(size int) {
-	if size = min(size, scanPage-s.fetched%scanPage, s.left); size <= 0 {
+// lastFetched is the key after which the next piece begins.
+func (s *liveScan) lastFetched() string {
+	if len(s.ahead) == 0 {
+		return s.shown
+	}
+	return s.ahead[len(s.ahead)-1].Key
+}
+
+func (s *liveScan) fetch(size int) {
+	size = min(size, s.left-len(s.ahead))
+	if size <= 0 || s.complete {
 		return
 	}
-	if fault.BeforeFormat4(s.host) {
-		size = scanPage
-	}
-	entries := s.host.Scan(s.prefix, s.last, size)
-	s.unread = slices.Concat(s.unread, entries[:min(len(entries), s.left)])
-	s.fetched, s.piece, s.left = s.fetched+len(entries), min(s.piece*scanGrowth, scanPage), s.left-len(entries)
-	if len(entries) < size {
-		s.left = 0
-	} else {
-		s.last = entries[len(entries)-1].Key
+	entries := s.host.Scan(s.prefix, s.lastFetched(), size)
+	s.ahead, s.complete = slices.Concat(s.ahead, entries), len(entries) < size
+	s.piece = min(s.piece*scanGrowth, scanPage)
+}
+
+func (s *liveScan) changing(key string) {
+	if key > s.shown && (s.complete || key <= s.lastFetched()) && strings.HasPrefix(key, s.prefix) {
+		s.drop()
 	}
 }
 
-func (s *scan) finishPage() {
-	if s.fetched%scanPage != 0 {
-		s.fetch(scanPage)
+// calling fetches a page before a call that runs beside the loop. If that call comes back and writes in the prefix, a later
+// fetch is not ordered with the write, and fails the tree.
+func (s *liveScan) calling(beside bool) {
+	if beside && !s.stocked {
+		s.fetch(scanPage - len(s.ahead))
+		s.stocked = true
 	}
-	s.piece = scanPage
+}
+
+func (s *liveScan) answered() { s.drop() }
+
+func (s *liveScan) drop() {
+	s.ahead, s.piece, s.complete, s.stocked = nil, firstScanPiece, false, false
 }
 
 // scans are the loops that a method is in.
-type scans struct{ open []*scan }
+type scans []scan
 
-func (all *scans) close(s *scan) {
-	all.open = slices.DeleteFunc(all.open, func(other *scan) bool { return other == s })
+func (all *scans) close(s scan) {
+	*all = slices.DeleteFunc(*all, func(other scan) bool { return other == s })
 }
 
 // changing is told of a key before it is written, and returns it.
 func (c Context) changing(key string) string {
-	for _, s := range c.scans.open {
-		if key > s.last && strings.HasPrefix(key, s.prefix) {
-			s.finishPage()
-		}
+	for _, s := range c.run.scans {
+		s.changing(key)
 	}
 	return key
 }
 
-// calling is told of a call before it starts, since that may come back and write anything.
-func (c Context) calling() {
-	for _, s := range c.scans.open {
-		s.finishPage()
+func (all *scans) calling(beside bool) {
+	for _, s := range *all {
+		s.calling(beside)
+	}
+}
+
+func (all *scans) answered() {
+	for _, s := range *all {
+		s.answered()
 	}
 }

@@ -63,6 +63,8 @@ type layout struct {
 	unfit string
 	// endless is set if it holds a map or a slice that is its own element, on which the encoder would overflow its stack.
 	endless bool
+	// loss is set if the type is lossy.
+	loss *loss
 	// plain is nil for a type that is not.
 	plain *plain
 	// rivals is set if some struct in it has two fields of one name. Such a type is written by encoding/json, because the
@@ -105,7 +107,7 @@ func findLayout(t reflect.Type) *layout {
 		if s.rivals {
 			s.format2 = &layout{shape: (&shaper{begun: map[reflect.Type]*shape{}, takesFirst: true}).of(t)}
 		}
-		s.goType = t
+		s.goType, s.loss = t, lossIn(t)
 		known, _ = layouts.LoadOrStore(t, &s.layout)
 	}
 	return known.(*layout)

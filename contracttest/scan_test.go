@@ -1,6 +1,9 @@
 package contracttest_test
 
 import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
 	"strconv"
 	"testing"
 
@@ -54,59 +57,89 @@ func TestAScanIsNotChargedForAHundredRecordsThatItDoesNotWant(t *testing.T) {
 	}
 }
 
-func TestALoopDoesNotMeetWhatItChangesInItsOwnPage(t *testing.T) {
+// Whatever a loop does to the records ahead of it, it is shown what a Get of the next key would give.
+func TestALoopSeesEachRecordAsItIsWhenItGetsThere(t *testing.T) {
+	type change struct {
+		Key    string
+		Amount int
+	}
 	const (
-		due   contract.Records[int]                      = "due/"
-		funds contract.Balances                          = "funds/"
-		file  contract.Remote[struct{ Key string }, int] = "a/go.file"
+		due  contract.Records[int]        = "due/"
+		file contract.Remote[change, int] = "a/go.file"
 	)
-	type loop struct{ Change string }
+	apply := func(ctx contract.Context, c change) (int, error) {
+		if c.Amount == 0 {
+			due.Delete(ctx, c.Key)
+		} else {
+			due.Put(ctx, c.Key, c.Amount)
+		}
+		return 0, nil
+	}
+	sweep := func(ctx contract.Context, seed uint64) (int, error) {
+		random, model, prefix := rand.New(rand.NewPCG(seed, 0)), map[string]int{}, fmt.Sprint(seed, "/")
+		draw := func() change {
+			c := change{fmt.Sprintf("%s%03d", prefix, random.IntN(300)), random.IntN(3)}
+			model[c.Key] = c.Amount
+			maps.DeleteFunc(model, func(_ string, amount int) bool { return amount == 0 })
+			return c
+		}
+		next := func(after string) (first string) {
+			for key := range model {
+				if key > after && (first == "" || key < first) {
+					first = key
+				}
+			}
+			return first
+		}
+		for range 40 << (seed % 4) {
+			_, _ = apply(ctx, draw())
+		}
+		last, calls := "", 0
+		for key, amount := range due.Scan(ctx, prefix, "") {
+			if want := next(last); key != want || amount != model[want] {
+				return 0, fmt.Errorf("after %q came %s with %d, and not %s with %d", last, key, amount, want, model[want])
+			}
+			last = key
+			switch choice := random.IntN(40); {
+			case choice == 0 && calls < 3:
+				calls++
+				file.Call(ctx, draw())
+			case choice < 20:
+				_, _ = apply(ctx, draw())
+			}
+		}
+		if missed := next(last); missed != "" {
+			return 0, fmt.Errorf("the loop ended before %s", missed)
+		}
+		return 0, nil
+	}
 	methods := map[string]contract.Handler{
-		"file": contract.Func(func(ctx contract.Context, args struct{ Key string }) (int, error) {
-			due.Put(ctx, args.Key, 100)
-			return 0, nil
-		}, contract.CalledBy("a/go")),
-		"collect": contract.Func(func(ctx contract.Context, args loop) (sum int, _ error) {
-			key := func(n int) string { return args.Change + strconv.Itoa(100+n) }
-			for n := range 40 {
-				due.Put(ctx, key(n), 1)
-				funds.Open(ctx, key(n))
-				funds.Credit(ctx, key(n), 1)
-			}
-			n := 0
-			if args.Change == "credit" {
-				for _, amount := range funds.Scan(ctx, args.Change, "") {
-					sum += int(amount)
-					funds.Credit(ctx, key(39), 100)
-				}
-				return sum, nil
-			}
-			for name, amount := range due.Scan(ctx, args.Change, "") {
-				sum, n = sum+amount, n+1
-				switch args.Change {
-				case "insert":
-					due.Insert(ctx, name+"next", 100)
-				case "put":
-					due.Put(ctx, key(39), 100)
-				case "delete":
-					due.Delete(ctx, key(40-n))
-				case "call":
-					if n < 3 {
-						file.Call(ctx, struct{ Key string }{name + "next"})
-					}
-				}
-			}
-			return sum, nil
-		}, contract.AnyMember),
+		"file": contract.Func(apply, contract.CalledBy("a/go")), "sweep": contract.Func(sweep, contract.AnyMember),
 	}
 	contracts := []contract.Definition{{Name: "go", Version: 1, Program: contract.Native{Methods: methods}}}
 	network := contracttest.New(t, contracttest.Config{
 		Members: []string{"bob"}, Ledgers: []contracttest.Ledger{{Name: "a", Contracts: contracts}},
 	})
-	for _, change := range []string{"insert", "put", "delete", "call", "credit"} {
-		var sum int
-		if network.Call("a/go.collect", loop{change}, "bob").MustCommit(&sum); sum != 40 {
-			t.Errorf("with a %s in the loop, 40 records of 1 came to %d", change, sum)
+	for seed := range 8 {
+		network.Call("a/go.sweep", seed, "bob").MustCommit(nil)
+	}
+}
+
+func TestALoopOverBalancesSeesItsOwnCredit(t *testing.T) {
+	const funds contract.Balances = ""
+	collect := contract.Func(func(ctx contract.Context, _ struct{}) (sum int64, _ error) {
+		for _, amount := range funds.Scan(ctx, "", "") {
+			sum += amount
+			funds.Credit(ctx, "b", 100)
 		}
+		return sum, nil
+	}, contract.AnyMember)
+	network := contracttest.New(t, contracttest.Config{Members: []string{"bob"}, Ledgers: []contracttest.Ledger{{
+		Name: "a", Contracts: []contract.Definition{definition("go", 1, "collect", collect)},
+		State: map[string]any{"go/a": 1, "go/b": 1},
+	}}})
+	var sum int64
+	if network.Call("a/go.collect", struct{}{}, "bob").MustCommit(&sum); sum != 102 {
+		t.Errorf("the balances came to %d", sum)
 	}
 }

@@ -46,10 +46,14 @@ func (n *Network) Balance(key string) (amount int64) {
 	return amount
 }
 
-// MayRead reports whether the ledger shows a key to a member.
+// MayRead reports whether the ledger shows a key to a member. The test fails if the contract's rule does.
 func (n *Network) MayRead(member, key string) bool {
 	n.t.Helper()
-	return n.query(member, key).Fault == nil
+	fault := n.query(member, key).Fault
+	if fault.GetCode() == contract.Failed {
+		n.t.Fatalf("contracttest: read %s: %s", key, reason.Text(fault))
+	}
+	return fault == nil
 }
 
 // MaySeeStatement reports whether the ledger shows a member every change to a balance, which must exist.

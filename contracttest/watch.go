@@ -37,12 +37,25 @@ func (w watched) Method(name string) contract.Handler {
 	return watchedHandler{handler, w.network, w.name + "." + name}
 }
 
-func (w watched) MayReadValue(member, key string, value func() []byte) (allowed bool, steps int) {
-	return contract.GuardOf(w.Program).MayReadValue(member, key, value)
+func (w watched) JudgeRead(member, key string, value func() []byte) (allowed bool, steps int, err error) {
+	defer w.showFailure(key, &err)
+	return contract.JudgeOf(w.Program).JudgeRead(member, key, value)
 }
 
-func (w watched) MaySeeStatement(member, key string) (allowed bool, steps int) {
-	return contract.GuardOf(w.Program).MaySeeStatement(member, key)
+func (w watched) JudgeStatement(member, key string) (allowed bool, steps int, err error) {
+	defer w.showFailure(key, &err)
+	return contract.JudgeOf(w.Program).JudgeStatement(member, key)
+}
+
+// showFailure logs why a rule has failed, since a ledger tells a reader only where.
+func (w watched) showFailure(key string, err *error) {
+	if cause := recover(); cause != nil {
+		w.network.t.Logf("contracttest: a read rule of %s panicked on %s: %v\n%s", w.name, key, cause, debug.Stack())
+		panic(cause)
+	}
+	if *err != nil {
+		w.network.t.Logf("contracttest: a read rule of %s failed on %s: %v", w.name, key, *err)
+	}
 }
 
 type watchedHandler struct {

@@ -2,6 +2,7 @@ package script
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"go.starlark.net/starlark"
@@ -11,6 +12,7 @@ import (
 	"harbourline.example/calltree/contract/internal/verbatim"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 const (
@@ -21,8 +23,10 @@ const (
 	written  = contract.Records[verbatim.JSON]("")
 	balances = contract.Balances("")
 
-	hostSteps   = 32 // for each use of the context
-	defaultScan = 100
+	hostSteps = 32 // for each use of the context
+
+	// scanLimitOfFormat4 is where a scan that named no limit used to stop.
+	scanLimitOfFormat4 = 100
 )
 
 // handle is a value that is good only for its methods.
@@ -104,6 +108,11 @@ func (call *invocation) unpack(namesAndVariables ...any) error {
 	return starlark.UnpackArgs(call.name, call.args, call.kwargs, namesAndVariables...)
 }
 
+// keyword returns the place of a named argument, or -1.
+func (call *invocation) keyword(name starlark.String) int {
+	return slices.IndexFunc(call.kwargs, func(keyword starlark.Tuple) bool { return keyword[0] == name })
+}
+
 // noArguments is the default for the arguments of a call.
 var noArguments = func() starlark.Value {
 	empty := new(starlark.Dict)
@@ -167,7 +176,7 @@ func reading(read func(contract.Context, string) (verbatim.Value, bool)) operati
 
 // emit takes the members that it names by the keyword to.
 func emit(call *invocation, ctx contract.Context, name string) (starlark.Value, error) {
-	n := slices.IndexFunc(call.kwargs, func(keyword starlark.Tuple) bool { return keyword[0] == starlark.String("to") })
+	n := call.keyword("to")
 	if n < 0 || fault.BeforeFormat3(call.context.host) {
 		return writing(func(ctx contract.Context, name string, data verbatim.JSON) { ctx.Emit(name, data) })(call, ctx, name)
 	}
@@ -219,12 +228,16 @@ func balance(call *invocation, ctx contract.Context, key string) (starlark.Value
 }
 
 func scan(call *invocation, ctx contract.Context, prefix string) (starlark.Value, error) {
-	after, limit := "", defaultScan
+	after, limit := "", scanLimitOfFormat4
 	if err := call.unpack("after?", &after, "limit?", &limit); err != nil {
 		return nil, err
 	}
 	if limit < 1 || limit > limits.ScanEntries {
 		return nil, fault.New(reason.ScriptScanLimit, limits.ScanEntries)
+	}
+	limited := len(call.args) > 1 || call.keyword("limit") >= 0
+	if !limited && fault.Follows(call.context.host, rule.WholeScans) {
+		limit = math.MaxInt // If they are too many, the method runs out of steps, or its tree out of bytes.
 	}
 	var entries []starlark.Value
 	for key, record := range records.ScanUpTo(ctx, prefix, after, limit) {
@@ -273,15 +286,20 @@ func forward(call *invocation, ctx contract.Context, method string) (starlark.Va
 		return nil, err
 	}
 	if fields == nil {
-		_, err = remote.Forward(ctx, data)
-		return nil, err
+		_, _ = remote.Forward(ctx, data) // It has no results of its own.
+	} else {
+		own, err := call.toJSON(fields)
+		if err != nil {
+			return nil, err
+		}
+		_, _ = contract.ForwardWith[any](ctx, remote, data, own)
 	}
-	own, err := call.toJSON(fields)
-	if err == nil {
-		_, err = contract.ForwardWith[any](ctx, remote, data, own)
-	}
-	return nil, err
+	call.failure = errForwarded
+	panic(errForwarded)
 }
+
+// errForwarded ends a run as an error would, since forward ends the whole method from within any function.
+var errForwarded = new(fault.Fault)
 
 func reject(call *invocation, ctx contract.Context, code string) (starlark.Value, error) {
 	var words string

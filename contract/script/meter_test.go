@@ -54,7 +54,7 @@ func TestAReadRuleReportsItsSteps(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if allowed, steps := program.(contract.Guard).MayReadValue("m", "k", nil); !allowed || steps < 100 {
+	if allowed, steps, _ := program.(contract.Judge).JudgeRead("m", "k", nil); !allowed || steps < 100 {
 		t.Errorf("got %v after %d steps", allowed, steps)
 	}
 }

@@ -169,6 +169,9 @@ func (m *machine) runMethod(ctx contract.Context, args verbatim.Object) (verbati
 		fault.At("arguments", err).Reject(m.context.host, contract.Invalid)
 	}
 	result, err := m.run(m.method.function, m.stack)
+	if m.failure == errForwarded {
+		return nil, nil
+	}
 	if err != nil {
 		return nil, err
 	}

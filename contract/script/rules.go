@@ -1,6 +1,8 @@
 package script
 
 import (
+	"cmp"
+
 	"go.starlark.net/starlark"
 
 	"harbourline.example/calltree/contract/internal/fault"
@@ -43,24 +45,24 @@ func takes(rule callable, parameters int) bool { return rule != nil && rule.NumP
 
 // MayRead implements contract.Program, for a key that has no value.
 func (p *program) MayRead(member, key string) bool {
-	allowed, _ := p.MayReadValue(member, key, func() []byte { return nil })
+	allowed, _, _ := p.JudgeRead(member, key, func() []byte { return nil })
 	return allowed
 }
 
-// MayReadValue implements contract.Guard.
-func (p *program) MayReadValue(member, key string, value func() []byte) (allowed bool, steps int) {
+// JudgeRead implements contract.Judge.
+func (p *program) JudgeRead(member, key string, value func() []byte) (allowed bool, steps int, err error) {
 	return p.judge(p.readRule, member, key, value)
 }
 
-// MaySeeStatement implements contract.Guard.
-func (p *program) MaySeeStatement(member, key string) (allowed bool, steps int) {
+// JudgeStatement implements contract.Judge.
+func (p *program) JudgeStatement(member, key string) (allowed bool, steps int, err error) {
 	return p.judge(p.statementRule, member, key, nil)
 }
 
 // judge runs a rule. Reading the record does not count against the rule's own budget, so that a large one can be judged too.
-func (p *program) judge(rule callable, member, key string, value func() []byte) (allowed bool, steps int) {
+func (p *program) judge(rule callable, member, key string, value func() []byte) (allowed bool, steps int, err error) {
 	if rule == nil {
-		return false, 0
+		return false, 0, nil
 	}
 	m := borrowMachine(limits.ScriptSteps, p.dialect)
 	defer m.release()
@@ -68,13 +70,17 @@ func (p *program) judge(rule callable, member, key string, value func() []byte) 
 	if takes(rule, byRecord) {
 		var decoded any
 		keep := records.ReadableBy(func(_, _ string, record verbatim.Value) bool { decoded = record; return true })
-		readable := keep(member, key, value) || value() == nil
-		record, err := m.fromJSON(decoded)
-		if args, steps = append(args, record), len(value())/decodedBytesPerStep+m.spent(); !readable || err != nil {
-			return false, steps
+		_, undecoded := keep(member, key, value)
+		record, unconverted := m.fromJSON(decoded)
+		args, steps = append(args, record), len(value())/decodedBytesPerStep+m.spent()
+		if err := cmp.Or(undecoded, unconverted); err != nil {
+			return false, steps, fault.At(rule.Position().String()+": the record cannot be given to it", err)
 		}
 	}
 	m.budget, m.left = limits.ScriptReadSteps, limits.ScriptReadSteps
 	verdict, err := m.run(rule, args)
-	return err == nil && verdict == starlark.True, steps + m.spent()
+	if err == nil && verdict != starlark.True && verdict.Truth() {
+		err = fault.At(rule.Position().String()+": its result is not a bool", fault.New(reason.ScriptArgumentType, "bool"))
+	}
+	return err == nil && verdict == starlark.True, steps + m.spent(), err
 }

@@ -107,7 +107,7 @@ func TestFormat2KnowsNoneOfTheNewRules(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if allowed, _ := contract.GuardOf(program).MaySeeStatement("alice", "k"); allowed {
+		if allowed, _, _ := contract.JudgeOf(program).JudgeStatement("alice", "k"); allowed {
 			t.Errorf("%s allows a statement", source)
 		}
 	}

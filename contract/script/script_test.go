@@ -166,16 +166,21 @@ func TestNothingOutlivesARun(t *testing.T) {
 	}
 }
 
-func TestOnlyTrueAllowsARead(t *testing.T) {
-	n := network(t)
-	n.DeploySource("a", "c", methodOf("pass")+`
+func TestOnlyTrueAllowsAReadAndOnlyAFalseValueDeniesOne(t *testing.T) {
+	program, err := script.Compile("c", methodOf("pass")+`
 def may_read(member, key):
     if key == "slow":
         return len([0] * 20000) > 0
-    return {"yes": member == "alice", "truthy": 1}[key]`)
-	for key, want := range map[string]bool{"yes": true, "truthy": false, "error": false, "slow": false} {
-		if n.MayRead("alice", "a/c/"+key) != want || n.MayRead("bob", "a/c/"+key) {
-			t.Errorf("key %s: want %v for alice and false for bob", key, want)
+    return {"yes": member == "alice", "truthy": 1, "none": None}[key]`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for key, fails := range map[string]bool{"yes": false, "none": false, "truthy": true, "error": true, "slow": true} {
+		for _, member := range []string{"alice", "bob"} {
+			allowed, _, err := contract.JudgeOf(program).JudgeRead(member, key, nil)
+			if allowed != (key == "yes" && member == "alice") || (err != nil) != fails {
+				t.Errorf("%s asks for %s, and gets %v and %v", member, key, allowed, err)
+			}
 		}
 	}
 }

@@ -27,7 +27,7 @@ def cancel(ctx, trip):
 
 def trips(ctx, after = ""):
     prefix = "trip/%s/" % ctx.submitter
-    return {key.removeprefix(prefix): trip for key, trip in ctx.scan(prefix, prefix + after)}
+    return {key.removeprefix(prefix): trip for key, trip in ctx.scan(prefix, prefix + after, limit = 100)}
 
 def may_read(member, key):
     return key.startswith("trip/%s/" % member)

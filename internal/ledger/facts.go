@@ -153,3 +153,6 @@ func (h *host) BeforeFormat3() bool { return !rule.EscapedIDs.In(h.segment.prese
 
 // BeforeFormat4 is the same for the pages of a scan.
 func (h *host) BeforeFormat4() bool { return !rule.ExactValues.In(h.segment.presence.Format) }
+
+// Follows reports whether the tree came to this ledger in a format that has a rule.
+func (h *host) Follows(r rule.Rule) bool { return r.In(h.segment.presence.Format) }

@@ -32,7 +32,7 @@ type host struct {
 	until int
 	// inside is set while the ledger's own code runs. A panic there is not the contract's, and must stop the node.
 	inside bool
-	// over is set once the run has been unwound, so that a contract that recovers can do no more.
+	// over is set once the run has been unwound or has forwarded, so that a contract that recovers can do no more.
 	over bool
 	ending
 }
@@ -58,8 +58,8 @@ func (l *Ledger) run(s *segment) ending {
 		return ending{fault: l.fault(contract.Failed, reason.NoContract, l.name, s.contract)}
 	}
 	value, panicked := h.call(program)
-	if h.hasForwarded() && panicked != nil && panicked != (unwinding{}) {
-		h.fault = l.panicked(s, panicked)
+	if h.hasForwarded() {
+		h.fault = h.checkForward(value, panicked)
 	}
 	if !h.inside && h.fault == nil && (h.forward != nil || !h.over && panicked == nil) {
 		if fault := h.checkOldKeys(); fault != nil {
@@ -244,7 +244,8 @@ func (h *host) Forward(method string, args, fields []byte) {
 	if h.Replaying() {
 		h.reject(contract.Failed, reason.NotDeterministic)
 	}
-	if h.ledger.has(rule.ForwardUnwinds) && isPanicking() {
+	returns := h.Follows(rule.ForwardReturns)
+	if !returns && h.ledger.has(rule.ForwardUnwinds) && isPanicking() {
 		h.reject(contract.Failed, reason.Panicked)
 	}
 	var lineage uint64
@@ -252,7 +253,10 @@ func (h *host) Forward(method string, args, fields []byte) {
 		lineage = h.ledger.random.Uint64()
 	}
 	h.forward, h.fields = h.newCall(method, args, lineage), fields
-	h.unwind()
+	h.over = true
+	if !returns {
+		h.unwind()
+	}
 }
 
 func (h *host) Reject(code, words string) {

@@ -42,10 +42,16 @@ func (l *Ledger) list(member string, asked *wire.ListQuery) *wire.Answer {
 	quarter := l.meter.budget/4 + 1
 	end := l.meter.spent + quarter + int(l.random.Uint64()%uint64(quarter))
 	page, room, full := new(wire.ListPage), limits.ListPageBytes, false
+	var failure *wire.Fault
 	for _, prefix := range prefixes {
 		l.store.Scan(prefix, after, func(key string, stored []byte) bool {
 			value := hold.Value(stored)
-			if l.allows(member, key, func() hold.Value { return value }) {
+			p := l.askAbout(member, key, func() hold.Value { return value })
+			if p.failure != "" {
+				failure = l.withheld(member, key, p, reason.ReadBarred)
+				return false
+			}
+			if p.allowed {
 				entry := &wire.StateEntry{Key: key, Json: bytes.Clone(value.JSON())}
 				page.Entries, room = append(page.Entries, entry), room-entry.SizeVT()
 			}
@@ -56,6 +62,9 @@ func (l *Ledger) list(member string, asked *wire.ListQuery) *wire.Answer {
 			}
 			return !full
 		})
+		if failure != nil {
+			return &wire.Answer{Fault: failure}
+		}
 		if full {
 			page.Cursor = l.sealCursor(after, listing)
 			break

@@ -57,12 +57,16 @@ func (l *Ledger) answer(r *pendingRequest) (done bool) {
 // judge asks the read rule about a query's next key. If the rule looks at the value, its verdict is good for that value alone.
 func (l *Ledger) judge(r *pendingRequest) {
 	n := len(r.Allowed)
-	r.Allowed = append(r.Allowed, l.allows(r.query.Signer, r.query.Keys[n], func() hold.Value {
+	p := l.askAbout(r.query.Signer, r.query.Keys[n], func() hold.Value {
 		value := l.store.Get(r.query.Keys[n])
 		digest := sha256.Sum256(value)
 		r.Judged = append(append(r.Judged, make([][]byte, n-len(r.Judged))...), digest[:])
 		return value
-	}))
+	})
+	r.Allowed = append(r.Allowed, p.allowed)
+	if p.failure != "" {
+		r.Failures = append(append(r.Failures, make([]string, n-len(r.Failures))...), p.failure)
+	}
 }
 
 // outdated reports whether the verdict on a key was about a value that has since changed.
@@ -134,14 +138,17 @@ func (l *Ledger) readAll(r *pendingRequest) *wire.Answer {
 		return &wire.Answer{Fault: l.fault(contract.Invalid, reason.AnswerTooLarge, limits.AnswerBytes)}
 	}
 	for i, key := range query.Keys {
-		allowed := r.Allowed[i]
+		p := permission{allowed: r.Allowed[i]}
+		if i < len(r.Failures) {
+			p.failure = r.Failures[i]
+		}
 		if l.outdated(r, i) {
 			if l.meter.spent > end {
 				return &wire.Answer{Fault: l.overloaded(reason.StateMoved)}
 			}
-			allowed = l.mayRead(query.Signer, key)
+			p = l.askAboutStored(query.Signer, key)
 		}
-		value := &wire.Value{Fault: l.withheld(query.Signer, key, allowed, reason.ReadBarred)}
+		value := &wire.Value{Fault: l.withheld(query.Signer, key, p, reason.ReadBarred)}
 		if value.Fault == nil {
 			value.Json = hold.Value(l.store.Get(key)).JSON()
 		}

@@ -157,6 +157,7 @@ func (s simulated) Run(host contract.Host, args []byte) []byte {
 			answer = string(host.Wait(step.Index))
 		case "forward":
 			host.Forward(step.Key, []byte(`"`+step.Child+`"`), result())
+			return nil
 		case "reject":
 			host.Reject("scripted", "the script says so")
 		default:

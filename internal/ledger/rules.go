@@ -1,48 +1,77 @@
 package ledger
 
 import (
+	"cmp"
+	"errors"
 	"strings"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
 // judgedBytesPerStep prices a record that a rule decodes, since a rule in Go reports no steps of its own.
 const judgedBytesPerStep = 2
 
-// askContract puts a question about a key to its contract, unless the member is an auditor. A rule that panics allows nothing.
-func (l *Ledger) askContract(member, key string, rule func(guard contract.Guard, rest string) (bool, int)) (allowed bool) {
+// permission is what a contract's rule has said about a key.
+type permission struct {
+	allowed bool
+	// failure is set if the rule gave no answer. It says where that happened, but not why, which might quote the record.
+	failure string
+}
+
+// askContract puts a question about a key to its contract, unless the member is an auditor.
+func (l *Ledger) askContract(member, key string, ask func(judge contract.Judge, rest string) (bool, int, error)) (p permission) {
 	l.meter.spent += replaySteps
 	name, rest, _ := strings.Cut(key, "/")
 	active := l.activeVersion(name)
 	if auditor := l.members[member].GetAuditor(); auditor || active == nil {
-		return auditor
+		return permission{allowed: auditor}
 	}
-	program := l.program(name, active.Version)
-	defer func() { _ = recover() }()
-	allowed, steps := rule(contract.GuardOf(program), rest)
+	program, shown := l.program(name, active.Version), l.has(rule.FailedRulesShown)
+	defer func() {
+		if recover() != nil && shown {
+			p.failure = "it panicked"
+		}
+	}()
+	allowed, steps, err := ask(contract.JudgeOf(program), rest)
 	l.meter.spent += steps
-	return allowed
+	if err != nil && shown {
+		return permission{failure: placeOf(err)}
+	}
+	return permission{allowed: allowed}
 }
 
-func (l *Ledger) maySeeStatement(member, key string) bool {
-	return l.askContract(member, key, func(guard contract.Guard, rest string) (bool, int) {
-		return guard.MaySeeStatement(member, rest)
+func placeOf(err error) (place string) {
+	var placed interface{ Place() string }
+	if errors.As(err, &placed) {
+		place = placed.Place()
+	}
+	return cmp.Or(place, "it returned an error")
+}
+
+func (l *Ledger) maySeeStatement(member, key string) permission {
+	return l.askContract(member, key, func(judge contract.Judge, rest string) (bool, int, error) {
+		return judge.JudgeStatement(member, rest)
 	})
 }
 
-func (l *Ledger) mayRead(member, key string) bool {
-	return l.allows(member, key, func() hold.Value { return l.store.Get(key) })
+func (l *Ledger) mayRead(member, key string) bool { return l.askAboutStored(member, key).allowed }
+
+func (l *Ledger) askAboutStored(member, key string) permission {
+	return l.askAbout(member, key, func() hold.Value { return l.store.Get(key) })
 }
 
-// allows is mayRead with a way to get the committed value, which is used once if the rule looks at that, and otherwise never.
-func (l *Ledger) allows(member, key string, get func() hold.Value) bool {
-	return l.askContract(member, key, func(guard contract.Guard, rest string) (bool, int) {
-		var value hold.Value
-		var got bool
-		return guard.MayReadValue(member, rest, func() []byte {
+// askAbout asks the read rule, with a way to get the committed value. That is used once if the rule looks at the value, and
+// otherwise never. A rule that fails on a missing record has only denied it: it hides nothing, and an error would tell those
+// who are denied a record whether it exists.
+func (l *Ledger) askAbout(member, key string, get func() hold.Value) permission {
+	var value hold.Value
+	var got bool
+	p := l.askContract(member, key, func(judge contract.Judge, rest string) (bool, int, error) {
+		return judge.JudgeRead(member, rest, func() []byte {
 			if !got {
 				value, got = get(), true
 				l.meter.spent += operationSteps + len(value)/judgedBytesPerStep
@@ -50,15 +79,21 @@ func (l *Ledger) allows(member, key string, get func() hold.Value) bool {
 			return value.JSON()
 		})
 	})
+	if got && value == nil {
+		p.failure = ""
+	}
+	return p
 }
 
 // withheld returns why a member is not shown something about a key, or nil.
-func (l *Ledger) withheld(member, key string, allowed bool, barred reason.Cause) *wire.Fault {
+func (l *Ledger) withheld(member, key string, p permission, barred reason.Cause) *wire.Fault {
 	name, _, _ := strings.Cut(key, "/")
-	switch {
-	case l.activeVersion(name) == nil:
+	switch active := l.activeVersion(name); {
+	case active == nil:
 		return l.fault(contract.NotFound, reason.NoContract, l.name, name)
-	case !allowed:
+	case p.failure != "": // The key is left out, since a listing may have come upon it.
+		return l.fault(contract.Failed, reason.RuleFailed, active.Version, name, p.failure)
+	case !p.allowed:
 		return l.fault(contract.Unauthorized, barred, member, key)
 	}
 	return nil

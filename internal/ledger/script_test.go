@@ -32,6 +32,9 @@ func (s script) Run(host contract.Host, args []byte) []byte {
 	for len(r.words) > 0 {
 		r.step(r.word())
 	}
+	if r.forwarded {
+		return nil
+	}
 	return r.result()
 }
 
@@ -42,6 +45,7 @@ type scriptRun struct {
 	contract.Host
 	words, seen []string
 	version     int
+	forwarded   bool
 }
 
 func (r *scriptRun) word() string {
@@ -132,6 +136,7 @@ func (r *scriptRun) step(verb string) {
 	case "forward":
 		method, args := r.call()
 		r.Forward(method, args, r.result())
+		r.forwarded = true
 	case "emit":
 		r.Emit(r.word(), []byte("{}"))
 	case "shout":

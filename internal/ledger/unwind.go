@@ -1,9 +1,6 @@
 package ledger
 
 import (
-	"runtime"
-	"slices"
-
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/rule"
@@ -12,7 +9,9 @@ import (
 
 // A run ends early by a panic, so a Go contract's deferred functions run after it is over. Nothing that they ask for is done.
 // After a wait that loses nothing, since the method runs again and defers the same. After a failure the tree aborts anyway.
-// But after a Forward the tree may commit and the method never runs again, so whatever would be skipped fails the tree.
+//
+// A Forward ends a run too, but without a panic, so that the ledger sees how the method itself ends. The tree may then commit
+// and the method never runs again. So it must return nothing, and whatever else it asks for fails the tree.
 
 // unwinding is the panic that ends a run early.
 type unwinding struct{}
@@ -23,12 +22,14 @@ func (h *host) unwind() {
 }
 
 func (h *host) fail(fault *wire.Fault) {
-	h.stopIfOver()
+	if !h.hasForwarded() || !h.Follows(rule.ForwardReturns) {
+		h.stopIfOver()
+	}
 	h.fault = fault
 	h.unwind()
 }
 
-// stopIfOver returns only if the run has not been unwound.
+// stopIfOver returns only if the run has not ended.
 func (h *host) stopIfOver() {
 	if h.hasForwarded() {
 		h.fault = h.ledger.fault(contract.Failed, reason.AfterForward)
@@ -43,26 +44,13 @@ func (h *host) hasForwarded() bool {
 	return h.forward != nil && h.fault == nil && h.ledger.has(rule.ForwardUnwinds)
 }
 
-// isPanicking reports whether its caller runs beneath a function that a panic has called. Unwinding from there would replace
-// that panic, and Go keeps no trace of one that was replaced, so a deferred Forward would commit half of a method.
-func isPanicking() bool { return slices.Contains(wholeStack(runtime.Callers), panicSite) }
-
-// wholeStack doubles its buffer until the stack fits. Fetching it in pieces would walk all the earlier frames for each piece.
-func wholeStack(callers func(skip int, to []uintptr) int) []uintptr {
-	for size := 64; ; size *= 2 {
-		stack := make([]uintptr, size)
-		if found := callers(0, stack); found < size {
-			return stack[:found]
-		}
+// checkForward returns a fault unless a method that has forwarded went on to end in the one way that it may.
+func (h *host) checkForward(value []byte, panicked any) *wire.Fault {
+	switch {
+	case panicked != nil && panicked != (unwinding{}):
+		return h.ledger.panicked(h.segment, panicked)
+	case len(value) > 0 && h.Follows(rule.ForwardReturns):
+		return h.ledger.fault(contract.Failed, reason.ResultBesideForward)
 	}
+	return nil
 }
-
-// panicSite is the place in Go's runtime from which a panic calls deferred functions.
-var panicSite = func() (site uintptr) {
-	defer func() {
-		var caller [1]uintptr
-		runtime.Callers(2, caller[:]) // It skips itself and this function.
-		site, _ = caller[0], recover()
-	}()
-	panic(unwinding{})
-}()

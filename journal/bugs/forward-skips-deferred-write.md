@@ -17,6 +17,5 @@ The test of conventions forbade package `runtime` in the ledger. It now allows `
 
 **Cost.** About a microsecond for each `Forward`. A method that recovers from `Forward` and returns an error now fails; the manual has always forbidden recovering.
 
-**Still open.** An error that is only in the method's results is lost, whether a deferred function sets it after `Forward` or the method returns it before a deferred `Forward`.
-Go does not show the results of a function that ends by a panic. Letting `Forward` return would show them, but would run code that the manual says never runs, and
-could not tell a deferred error from the `return` after `if found { Forward }`. `TestAnErrorBesideAForwardFailsTheTree` is expected to fail.
+**What that left.** An error that was only in the method's results was lost, whether a deferred function set it after `Forward` or the method returned it before a deferred
+`Forward`. In format 5, `Forward` [returns](../whole-answers.md#forward), so the ledger sees how the method ends, and does not look at the stack.

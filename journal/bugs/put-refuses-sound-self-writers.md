@@ -14,4 +14,5 @@ inherited when it writes just what the embedded type would.
 
 **Cost.** A value that looks altered is written once more.
 
-**Still open.** The second case stays, since the check that causes it keeps fields from being lost in silence. `TestATypeWhoseOwnMethodRoundsATimeIsAlwaysWritten` is expected to fail.
+**The second case** ends in format 5, which [judges the type](../whole-answers.md#put) and can tell a declared method from an inherited one. That also refuses
+`type Date time.Time`, which was stored as `{}`. The tests are `TestATypeWhoseOwnMethodRoundsATimeIsAlwaysWritten` and `TestALossyTypeIsRefusedWhateverItHolds`.

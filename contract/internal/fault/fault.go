@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -65,6 +66,9 @@ func (f *Fault) certified() *wire.Fault {
 	}
 	return &wire.Fault{Cause: string(f.cause), Details: details}
 }
+
+// Place is the outermost place of the fault. Unlike the details, it holds nothing of the data.
+func (f *Fault) Place() string { return f.place }
 
 // Because returns the part of the fault that is certified.
 func (f *Fault) Because() (reason.Cause, []string) {
@@ -124,4 +128,12 @@ func BeforeFormat3(host Host) bool {
 func BeforeFormat4(host Host) bool {
 	versioned, ok := host.(interface{ BeforeFormat4() bool })
 	return ok && versioned.BeforeFormat4() || BeforeFormat3(host)
+}
+
+// Follows reports whether the host runs a tree by a rule of format 5 or later. One that does not say follows them all.
+func Follows(host Host, r rule.Rule) bool {
+	if versioned, ok := host.(interface{ Follows(rule.Rule) bool }); ok {
+		return versioned.Follows(r)
+	}
+	return !BeforeFormat4(host)
 }

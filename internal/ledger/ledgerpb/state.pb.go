@@ -2632,7 +2632,9 @@ type Request struct {
 	// Instead, the id whose outcome is to be repeated.
 	Id string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
 	// For each of those keys, the SHA-256 of the value if the read rule looked at it, and otherwise nothing.
-	Judged        [][]byte `protobuf:"bytes,5,rep,name=judged,proto3" json:"judged,omitempty"`
+	Judged [][]byte `protobuf:"bytes,5,rep,name=judged,proto3" json:"judged,omitempty"`
+	// For each of those keys, where the read rule failed if it did, and otherwise nothing.
+	Failures      []string `protobuf:"bytes,6,rep,name=failures,proto3" json:"failures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2698,6 +2700,13 @@ func (x *Request) GetId() string {
 func (x *Request) GetJudged() [][]byte {
 	if x != nil {
 		return x.Judged
+	}
+	return nil
+}
+
+func (x *Request) GetFailures() []string {
+	if x != nil {
+		return x.Failures
 	}
 	return nil
 }
@@ -2985,13 +2994,14 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x16\n" +
 	"\x06served\x18\x03 \x01(\x03R\x06served\x127\n" +
 	"\brequests\x18\x04 \x03(\v2\x1b.calltree.ledger.v1.RequestR\brequests\x12!\n" +
-	"\foutlasted_ms\x18\x05 \x01(\x03R\voutlastedMs\"}\n" +
+	"\foutlasted_ms\x18\x05 \x01(\x03R\voutlastedMs\"\x99\x01\n" +
 	"\aRequest\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x03R\bpriority\x12\x14\n" +
 	"\x05query\x18\x02 \x01(\fR\x05query\x12\x18\n" +
 	"\aallowed\x18\x03 \x03(\bR\aallowed\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x16\n" +
-	"\x06judged\x18\x05 \x03(\fR\x06judged*O\n" +
+	"\x06judged\x18\x05 \x03(\fR\x06judged\x12\x1a\n" +
+	"\bfailures\x18\x06 \x03(\tR\bfailures*O\n" +
 	"\x04Turn\x12\x14\n" +
 	"\x10TURN_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vTURN_WANTED\x10\x01\x12\x11\n" +

@@ -16,6 +16,10 @@ var (
 		"a malformed number, a time that RFC 3339 cannot express, or a field that an embedded type's method would drop")
 	UnreadableRecord = define("unreadable_record", "the record %s cannot be written, since it could not be read again as a %s")
 	UnfitResultType  = define("unfit_result_type", "the type in which the contract awaits the result of %s cannot cross ledgers")
+
+	ResultBesideForward = define("result_beside_forward", "the method called Forward, and then returned a result of its own")
+	NegativeScanLimit   = define("negative_scan_limit", "the limit %s of a scan is negative")
+	LossyType           = define("lossy_type", "a %s cannot be written as JSON, since %s would lose its field %s")
 )
 
 // The ways in which JSON can fail to fit its type.

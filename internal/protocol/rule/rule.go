@@ -75,6 +75,15 @@ const (
 	Witnesses            Rule = 4 // peers witness a ledger's registrations and settlements
 )
 
+// The rules of format 5 for contracts.
+const (
+	ForwardReturns   Rule = 5 // Forward returns, and counts only if its method then returns with no result and no error
+	WholeScans       Rule = 5 // a scan misses no record, and shows each as it is when the loop reaches it
+	TypesJudged      Rule = 5 // a type that would lose a field in JSON is never written, and no other is suspected of that
+	FailedRulesShown Rule = 5 // a rule for reading that fails is an error, and not a denial
+	RawIDsLocated    Rule = 5 // keys from ids that were not escaped are looked for only where governance says that they are
+)
+
 // The rules of format 5.
 
 // AnySize lets a ledger and its peers have 4 to 31 validators, where they had to have seven.

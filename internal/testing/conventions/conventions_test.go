@@ -51,8 +51,10 @@ func breaches(name string, file *ast.File) (found []string) {
 	for _, spec := range file.Imports {
 		imported, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), module)
 		switch {
-		case imported == "runtime" && name == "internal/ledger/unwind.go" && spec.Name == nil:
+		case imported == "runtime" && name == "internal/ledger/forward_format4.go" && spec.Name == nil:
 			// It may see whether a contract is panicking, which the contract alone decides. Any other use is an impurity.
+		case imported == "runtime" && name == "contract/declared.go" && spec.Name == nil:
+			// It may see whether a method has a source, which the contract's types alone decide.
 		case !ours && within(pkg, pure...) && (slices.Contains(impureImports, imported) || within(imported, "runtime")):
 			found = append(found, "a pure package imports "+imported)
 		case !ours:
@@ -108,7 +110,7 @@ func impurities(file *ast.File) (found []string) {
 		case *ast.SelectorExpr:
 			from, name := fmt.Sprint(node.X), node.Sel.Name
 			if from == "time" && slices.Contains(clockCalls, name) || from == "rand" && !strings.Contains(name, "ChaCha8") ||
-				from == "runtime" && hasRuntime && name != "Callers" {
+				from == "runtime" && hasRuntime && name != "Callers" && name != "FuncForPC" {
 				found = append(found, "a pure package uses "+from+"."+name)
 			}
 		}
@@ -156,7 +158,7 @@ func TestEachBreachIsFound(t *testing.T) {
 		`import "` + module + `internal/scenario/workload"`:   "internal/validator",
 		`import "` + module + `internal/validator/mesh/peer"`: "internal/ledger",
 	} {
-		if found := breaches(pkg+"/unwind.go", parse(t, "package p\n"+source)); len(found) != 1 {
+		if found := breaches(pkg+"/forward_format4.go", parse(t, "package p\n"+source)); len(found) != 1 {
 			t.Errorf("%s in %s: found %q", source, pkg, found)
 		}
 	}

@@ -115,7 +115,11 @@ func (p program) Run(host contract.Host, args []byte) []byte {
 		if r.segment != nil {
 			r.segment.historyAt = len(r.attempt.history)
 		}
-		r.observe(i, next, r.perform(next))
+		answer := r.perform(next)
+		if next.operation == forward {
+			return nil
+		}
+		r.observe(i, next, answer)
 	}
 	return r.finish()
 }

@@ -18,8 +18,9 @@ type (
 		Note  string         `json:"note"`
 		Marks map[string]int `json:"marks"`
 		Rate  json.Number    `json:"rate"`
-		Paid  payment        `json:"paid"`
+		Paid  stamp          `json:"paid"`
 	}
+	stamp   struct{ time.Time }
 	payment struct {
 		time.Time
 		Sum int
@@ -38,16 +39,20 @@ type (
 )
 
 const (
-	loans   contract.Records[loan]      = "loan/"
-	parcels contract.Records[any]       = "parcel/"
-	pay     contract.Remote[none, none] = "bank/desk.pay"
+	loans    contract.Records[loan]      = "loan/"
+	payments contract.Records[payment]   = "payment/"
+	parcels  contract.Records[any]       = "parcel/"
+	pay      contract.Remote[none, none] = "bank/desk.pay"
 )
 
 // lend cuts its texts by bytes, and so perhaps in the middle of a character.
 func lend(ctx contract.Context, r request) {
 	record := loan{Note: r.Note[:min(len(r.Note), 4)], Marks: map[string]int{}, Rate: json.Number(r.Rate)}
 	record.Due = ctx.Time().AddDate(r.Years, 0, 0).In(time.FixedZone("", r.Offset))
-	record.Paid = payment{ctx.Time().In(time.FixedZone("", r.PaidIn)), r.Paid}
+	record.Paid = stamp{ctx.Time().In(time.FixedZone("", r.PaidIn))}
+	if r.Paid != 0 {
+		payments.Put(ctx, r.Key, payment{ctx.Time(), r.Paid})
+	}
 	for _, holder := range r.Holders {
 		record.Marks[holder[:1]]++
 	}
