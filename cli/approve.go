@@ -220,7 +220,7 @@ func (app App) enactCommand() *cobra.Command {
 
 Each ledger enacts its own, whatever the others do. It is safe to run the same command again.
 
-A ledger answers only if five of its present validators have approved. If an approver has been replaced since, and too few
+A ledger answers only if a quorum of its present validators has approved. If an approver has been replaced since, and too few
 remain, the exit code is 5, since the proposal may have been enacted. Add approvals and run it again for the ledger's answer.`,
 		Example: app.examples("enact admit.proposal", "enact approvals/*.proposal"),
 		Args:    cobra.MinimumNArgs(1),

@@ -15,7 +15,6 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/protocol/genesis"
-	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 func (app App) checkpointCommand() *cobra.Command {
@@ -26,7 +25,7 @@ func (app App) checkpointCommand() *cobra.Command {
 		Long: `Follow every ledger's handovers, and save them in the network folder. Other commands save those that they meet.
 
 If every validator that the folder knows has retired, name a current one with --seed. A seed is not trusted.
-The exit code is 4 unless five validators of every ledger confirm its epoch. Whatever was learnt is saved all the same.`,
+The exit code is 4 unless a quorum of every ledger's validators confirms its epoch. Whatever was learnt is saved all the same.`,
 		Example: app.examples("checkpoint", "checkpoint --seed cash=cash.inst09.example:7001"),
 		Args:    cobra.NoArgs,
 	}
@@ -79,8 +78,8 @@ func (s *session) catchUp(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
-// isCurrent reports whether a quorum of the newest known epoch's validators are still in it. Fewer would not do, since two
-// may have missed a handover, and two more may lie.
+// isCurrent reports whether a quorum of the newest known epoch's validators are still in it. Fewer would not do, since f
+// may have missed a handover, and f more may lie.
 func (s *session) isCurrent(ctx context.Context, ledger string) bool {
 	ctx, cancel := context.WithTimeout(ctx, client.DefaultPatience)
 	defer cancel()
@@ -93,11 +92,11 @@ func (s *session) isCurrent(ctx context.Context, ledger string) bool {
 			answers <- err == nil && health.Epoch == epoch
 		}()
 	}
-	for range validators {
+	for _, v := range validators {
 		if <-answers {
 			agreed++
 		}
-		if agreed >= limits.Quorum {
+		if agreed >= v.Set().Quorum() {
 			return true
 		}
 	}

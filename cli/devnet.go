@@ -22,6 +22,7 @@ import (
 type devnetOptions struct {
 	dir, host, scheme         string
 	engines, ledgers, members []string
+	seats                     fault.Seats
 	direct                    bool
 }
 
@@ -36,6 +37,7 @@ Other commands find the devnet by themselves. Its subcommands apply faults to it
 		Example: app.examples(
 			"devnet",
 			"devnet --dir net                                      # keep the data, and resume from it",
+			"devnet --seats 4,7,13                                 # ledgers of different sizes",
 			"devnet --ledgers hotel,train --members alice,bob      # empty ledgers to deploy contracts on",
 			"devnet kill cash leader                               # from another terminal"),
 		Args: cobra.NoArgs,
@@ -52,6 +54,7 @@ Other commands find the devnet by themselves. Its subcommands apply faults to it
 	flags.StringVar(&o.host, "host", "", "the `address` of this machine at which clients connect (default loopback)")
 	flags.StringSliceVar(&o.engines, "engine", []string{genesis.DefaultEngine},
 		"ordering engine: "+strings.Join(genesis.Engines, " or ")+"; the ledgers take several in turn")
+	flags.Var(&o.seats, "seats", "how many validators a ledger has, from 4 to 31; the ledgers take several in turn")
 	flags.StringVar(&o.scheme, "scheme", genesis.SchemeName(genesis.DefaultScheme), "certificate scheme: bls or ed25519")
 	flags.StringSliceVar(&o.ledgers, "ledgers", nil, "start these empty ledgers instead of the usual ones")
 	flags.StringSliceVar(&o.members, "members", nil, "admit these members, and one named auditor, instead of the usual ones")
@@ -104,7 +107,8 @@ func (app App) devnetConfig(o devnetOptions) (devnet.Config, error) {
 			return cfg, err
 		}
 		cfg.Ledgers = append(cfg.Ledgers, devnet.Ledger{
-			Name: ledger.Name, Engine: o.engines[i%len(o.engines)], Scheme: scheme, Contracts: contracts, State: ledger.State,
+			Name: ledger.Name, Engine: o.engines[i%len(o.engines)], Scheme: scheme, Seats: o.seats.Of(i),
+			Contracts: contracts, State: ledger.State,
 		})
 	}
 	return cfg, errors.Join(layoutErr, schemeErr)

@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/internal/ops/watch"
-	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // A wait asks again after a pause that doubles, since every round costs the validators new connections.
@@ -119,7 +118,7 @@ func problems(report []watch.Health) error {
 }
 
 func healthCells(h watch.Health) []any {
-	cells := []any{h.Ledger, fmt.Sprintf("%d/%d", h.Ready, limits.Seats), cmp.Or(h.Leader, "-"), h.Epoch, h.Height}
+	cells := []any{h.Ledger, fmt.Sprintf("%d/%d", h.Ready, len(h.Seats)), cmp.Or(h.Leader, "-"), h.Epoch, h.Height}
 	version := cmp.Or(plain(strings.Join(slices.Sorted(maps.Keys(h.Versions)), ",")), "-")
 	if f := h.Flight; f != nil {
 		return append(cells, f.Trees, f.Holds, milliseconds(f.OldestMs), fmt.Sprint(f.BacklogBytes, " B"),

@@ -80,7 +80,7 @@ Then --out is a new folder, with a proposal for each ledger that needs the chang
 The commands review, approve and enact take that folder.`
 
 func (app App) proposeCommand() *cobra.Command {
-	command := group("propose", "Write a change to a ledger as a file, for five of its validators to approve",
+	command := group("propose", "Write a change to a ledger as a file, for a quorum of its validators to approve",
 		app.proposeRotation(), app.proposeScheme(), app.proposeMember(), app.proposeKey(), app.proposeRetirement(),
 		app.proposeRemoval(), app.proposeLedger(), app.proposeExpulsion(), app.proposeSettlement(),
 		app.proposeObserver(), app.proposeDismissal(),
@@ -88,7 +88,7 @@ func (app App) proposeCommand() *cobra.Command {
 	command.Long = command.Short + ".\n\n" + severalLedgersHelp
 	command.Example = app.examples(
 		"propose member cash inst41.json --out admit.proposal",
-		"approve admit.proposal --validator /srv/calltree/cash    # at five operators'",
+		"approve admit.proposal --validator /srv/calltree/cash    # at a quorum of operators'",
 		"enact admit.proposal")
 	return command
 }
@@ -174,8 +174,8 @@ func (app App) proposeRotation() *cobra.Command {
 		"rotation cash 3 newcomer.json --out rotate.proposal", 2,
 		func(proposal *wire.Proposal, args []string, now standing) error {
 			seat, err := strconv.ParseUint(args[0], 10, 32)
-			if err != nil || seat >= limits.Seats {
-				return usageError("the seat is %.80q, not a number from 0 to %d", args[0], limits.Seats-1)
+			if seats := now.session.Trust().Validators(now.Ledger).Seats(); err != nil || seat >= uint64(seats) {
+				return usageError("the seat is %.80q, not a number from 0 to %d", args[0], seats-1)
 			}
 			newcomer, err := config.ReadPublicValidator(args[1])
 			if err != nil {

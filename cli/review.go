@@ -15,7 +15,6 @@ import (
 
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/protocol/genesis"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 
@@ -74,7 +73,7 @@ func (s *session) showMotion(ctx context.Context, motion *govern.Motion, asJSON 
 	table := newTable(s.out)
 	table.row("Proposal", fmt.Sprintf("number %d of ledger %s, in %s", motion.Number, motion.Ledger, s.network.Genesis.Name))
 	describeChange(table, motion.Proposal, set)
-	table.row("Approvals", fmt.Sprintf("%d of the %d needed  %s", len(approvers), limits.Quorum, strings.Join(approvers, ", ")))
+	table.row("Approvals", fmt.Sprintf("%d of the %d needed  %s", len(approvers), set.Quorum(), strings.Join(approvers, ", ")))
 	if strangers := motion.Strangers(set); strangers > 0 {
 		table.row("  not counted", fmt.Sprintf("%d by keys with no seat in epoch %d, the latest that could be found; "+
 			"enact counts any that were seated later", strangers, set.GetEpoch()))

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"math"
+	"reflect"
 	"time"
 
 	"connectrpc.com/connect"
@@ -11,12 +13,12 @@ import (
 )
 
 // feeds are a panel's streams, to a follower that has caught up. One sends entries, and the others count those of each block.
-// Each ends its pages where it likes, so the follower moves as far as all three have come. If they disagree, or one falls behind
+// Each ends its pages where it likes, so the follower moves as far as all have come. If they disagree, or one falls behind
 // the others, they are all closed and every validator is asked, as when a panel fails in any other way.
 type feeds struct {
-	arriving [witnesses]chan arrival
+	arriving []chan arrival
 	// latest has each feed's last page. Another is taken only when the follower has passed it, so a liar can pile up nothing.
-	latest [witnesses]arrival
+	latest []arrival
 	epoch  uint64
 	close  context.CancelFunc
 }
@@ -31,7 +33,8 @@ const earlyPages = 2
 
 func (h *history) subscribe(ctx context.Context) *feeds {
 	ctx, cancel := context.WithCancel(ctx)
-	f := &feeds{epoch: h.panel.epoch, close: cancel}
+	members := len(h.panel.members)
+	f := &feeds{arriving: make([]chan arrival, members), latest: make([]arrival, members), epoch: h.panel.epoch, close: cancel}
 	for n, validator := range h.panel.members {
 		asked := h.request(pageWait)
 		asked.CountBlocks, f.arriving[n] = n > 0, make(chan arrival, earlyPages)
@@ -64,7 +67,7 @@ func (h *history) receive(ctx context.Context, v *Validator, asked *wire.History
 	}
 }
 
-// listen moves From past the next blocks that all three feeds have covered, if they agree on them.
+// listen moves From past the next blocks that all the feeds have covered, if they agree on them.
 func (h *history) listen(ctx context.Context) (entries []Entry, ok bool) {
 	if h.feeds == nil {
 		h.feeds = h.subscribe(ctx)
@@ -78,8 +81,11 @@ func (h *history) listen(ctx context.Context) (entries []Entry, ok bool) {
 	if !f.refill(h.From.Height, &h.panel) || h.epoch() != f.epoch {
 		return nil, false
 	}
-	next := Cursor{Height: min(f.latest[0].next.Height, f.latest[1].next.Height, f.latest[2].next.Height)}
-	entries = union([]page{f.latest[0].page}, h.From, next)
+	next, pages := Cursor{Height: math.MaxUint64}, make([]page, len(f.latest))
+	for n, last := range f.latest {
+		next.Height, pages[n] = min(next.Height, last.next.Height), last.page
+	}
+	entries = union(pages[:1], h.From, next)
 	for _, counter := range f.latest[1:] {
 		counts, counted := counter.blockCounts, uint64(0)
 		ahead := counter.next.Height - h.From.Height
@@ -93,7 +99,7 @@ func (h *history) listen(ctx context.Context) (entries []Entry, ok bool) {
 			return nil, false
 		}
 	}
-	agreed, mark := agreeAt([]page{f.latest[0].page, f.latest[1].page, f.latest[2].page}, next)
+	agreed, mark := agreeAt(pages, len(pages), next)
 	if agreed == nil {
 		return nil, false
 	}
@@ -104,15 +110,15 @@ func (h *history) listen(ctx context.Context) (entries []Entry, ok bool) {
 // refill waits until every feed has a page that covers a height. Once one has, the others have only a short time.
 func (f *feeds) refill(height uint64, p *panel) bool {
 	for deadline := time.Now().Add(2 * pageWait); ; {
-		var wanted [witnesses]chan arrival
+		wanted, lacking := make([]chan arrival, len(f.latest)), false
 		for n, last := range f.latest {
 			if last.next.Height <= height {
-				wanted[n] = f.arriving[n]
+				wanted[n], lacking = f.arriving[n], true
 			} else if due := last.at.Add(limits.FollowGap + panelTime + p.extra); due.Before(deadline) {
 				deadline = due
 			}
 		}
-		if wanted == [witnesses]chan arrival{} {
+		if !lacking {
 			p.adapt(false)
 			return true
 		}
@@ -129,15 +135,12 @@ func (f *feeds) refill(height uint64, p *panel) bool {
 }
 
 // firstOf returns the next page of any feed, with that feed's place, or else -1. A feed that has ended gives an empty page.
-func firstOf(feeds [witnesses]chan arrival, wait time.Duration) (int, arrival) {
-	select {
-	case got := <-feeds[0]:
-		return 0, got
-	case got := <-feeds[1]:
-		return 1, got
-	case got := <-feeds[2]:
-		return 2, got
-	case <-time.After(wait):
-		return -1, arrival{}
+func firstOf(feeds []chan arrival, wait time.Duration) (int, arrival) {
+	cases := []reflect.SelectCase{{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(time.After(wait))}}
+	for _, feed := range feeds {
+		cases = append(cases, reflect.SelectCase{Dir: reflect.SelectRecv, Chan: reflect.ValueOf(feed)})
 	}
+	chosen, value, _ := reflect.Select(cases)
+	got, _ := reflect.TypeAssert[arrival](value)
+	return chosen - 1, got
 }

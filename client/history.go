@@ -19,14 +19,12 @@ import (
 )
 
 const (
-	// witnesses is how many validators must have covered a stretch of history, so that an honest one has.
-	witnesses = limits.Faulty + 1
 	// pageGrace is how long more pages are awaited once there are enough, in case a liar's is short.
 	pageGrace = 30 * time.Millisecond
 	pageWait  = 5 * time.Second
 	pollTime  = 2 * pageWait
 	pagePause = 200 * time.Millisecond
-	// slowPollTime is how long small pages are waited for while they arrive. One large entry from seven validators may take that.
+	// slowPollTime is how long small pages are waited for while they arrive. One large entry from every validator may take that.
 	slowPollTime = 9 * pollTime
 )
 
@@ -239,11 +237,11 @@ type tally struct {
 
 // advance moves From as far as it safely can. It asks every validator, unless the panel can vouch for a stretch.
 func (h *history) advance(ctx context.Context, present uint64) ([]Entry, error) {
-	epoch := h.epoch()
 	validators, err := h.client.Validators(h.ledger)
 	if err != nil {
 		return nil, err
 	}
+	epoch := validators[0].set.Epoch
 	if h.client.now.stale(h.signedAt) {
 		signedAt := h.client.now()
 		if h.permit, err = validators[0].permit(ctx, h.signer, "History"); err != nil {
@@ -266,8 +264,8 @@ func (h *history) advance(ctx context.Context, present uint64) ([]Entry, error) 
 
 func (h *history) askAll(ctx context.Context, validators []*Validator, epoch uint64) ([]Entry, error) {
 	began := time.Now()
-	t := h.poll(ctx, validators)
-	switch agreed, next, mark := agree(t.covered); {
+	t, witnesses, quorum := h.poll(ctx, validators), validators[0].set.Witnesses(), validators[0].set.Quorum()
+	switch agreed, next, mark := agree(t.covered, witnesses); {
 	case agreed != nil:
 		var senders []*Validator
 		for _, p := range agreed {
@@ -290,10 +288,10 @@ func (h *history) askAll(ctx context.Context, validators []*Validator, epoch uin
 		return nil, errAskAgain
 	case t.unlike >= witnesses:
 		return nil, h.goBack("the ledger has another block at that height")
-	case t.behind >= limits.Quorum:
+	case t.behind >= quorum:
 		return nil, h.goBack("it is ahead of the ledger")
-	case len(t.pruned) >= limits.Quorum:
-		return nil, h.skipPruned(t)
+	case len(t.pruned) >= quorum:
+		return nil, h.skipPruned(prunedBelow(t.pruned, quorum))
 	case time.Since(began) >= pollTime && h.pollSize.shrink():
 		return nil, errAskAgain
 	case len(t.pruned) >= witnesses:
@@ -304,7 +302,7 @@ func (h *history) askAll(ctx context.Context, validators []*Validator, epoch uin
 	}
 }
 
-// narrow has the next pages end in the same block as one that three have reached, and reports whether that is any shorter.
+// narrow has the next pages end in the same block as one that f + 1 have reached, and reports whether that is any shorter.
 func (h *history) narrow(end Cursor) bool {
 	last := end.inLastBlock().Height
 	if h.lastHeight > 0 && h.lastHeight <= last {
@@ -314,9 +312,8 @@ func (h *history) narrow(end Cursor) bool {
 	return true
 }
 
-// skipPruned is for when five validators lack a stretch. Only then can three never vouch for it: a silent one may have it.
-func (h *history) skipPruned(t tally) error {
-	oldest := prunedBelow(t.pruned)
+// skipPruned is for when a quorum lacks a stretch. Only then can f + 1 never vouch for it: a silent one may have it.
+func (h *history) skipPruned(oldest uint64) error {
 	if h.anywhere {
 		h.foothold = Cursor{Height: oldest}
 		h.moveTo(h.foothold)
@@ -338,13 +335,14 @@ func (h *history) poll(ctx context.Context, validators []*Validator) (t tally) {
 		go func() { pages <- h.fetch(ctx, validator, asked) }()
 	}
 	var grace <-chan time.Time
+	witnesses, quorum := validators[0].set.Witnesses(), validators[0].set.Quorum()
 	for heard := 0; heard < len(validators); {
 		select {
 		case p := <-pages:
 			heard++
 			t.add(p, h.From, h.place.Height)
 		case <-late.C:
-			// Three honest pages end a poll, so one who sends slowly gains nothing by this. Large pages are better asked for again.
+			// f + 1 honest pages end a poll, so one who sends slowly gains nothing by this. Large pages are better asked for again.
 			arrived := received(validators) - before
 			if before += arrived; arrived < firstPageBytes || h.pollSize > firstPageBytes || time.Since(began) >= slowPollTime {
 				cancel(context.DeadlineExceeded)
@@ -354,14 +352,14 @@ func (h *history) poll(ctx context.Context, validators []*Validator) (t tally) {
 		}
 		enough := t.covered
 		if h.lastHeight > 0 { // The pages have disagreed once, which a quick liar could make them do every time.
-			enough, _, _ = agree(t.covered)
+			enough, _, _ = agree(t.covered, witnesses)
 		}
 		switch {
 		case grace != nil:
 		case max(len(enough), len(t.denied), t.unlike) >= witnesses:
 			grace = time.After(pageGrace)
-		case len(t.pruned) >= limits.Quorum:
-			// Without the other two, quick liars could make a reader that skips what is pruned go one block at a time.
+		case len(t.pruned) >= quorum:
+			// Without the others, quick liars could make a reader that skips what is pruned go one block at a time.
 			grace = time.After(hedgeAfter)
 		}
 	}

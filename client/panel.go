@@ -11,7 +11,7 @@ import (
 // panelTime is how long a panel has for a stretch, unless it has lately run out of time.
 const panelTime = 500 * time.Millisecond
 
-// panel is three validators that vouch for a stretch of history cheaply: one sends its entries, and the others only count
+// panel is f + 1 validators that vouch for a stretch of history cheaply: one sends its entries, and the others only count
 // theirs. Every entry is proved, so a stretch with as many as an honest validator counts is whole. They take turns to
 // send, so a liar's short page costs one turn. If anything else is amiss, all the validators are asked again.
 type panel struct {
@@ -27,7 +27,7 @@ type panel struct {
 // choose draws the members at random, so that followers spread over the validators.
 func (p *panel) choose(candidates []*Validator, epoch uint64) {
 	p.members, p.epoch = nil, epoch
-	for _, i := range rand.Perm(len(candidates))[:witnesses] {
+	for _, i := range rand.Perm(len(candidates))[:candidates[0].set.Witnesses()] {
 		p.members = append(p.members, candidates[i])
 	}
 }
@@ -56,6 +56,7 @@ func (h *history) consult(ctx context.Context) (entries []Entry, ok bool) {
 			p.adapt(false)
 		}
 	}()
+	witnesses := len(p.members)
 	p.turn = (p.turn + 1) % witnesses
 	asked := h.request(panelTime / 2)
 	asked.PageBytes = uint32(p.size)

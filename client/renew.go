@@ -11,7 +11,6 @@ import (
 
 	"harbourline.example/calltree/client/internal/dial"
 	"harbourline.example/calltree/contract"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -142,12 +141,13 @@ func (r *Renewer) reach(ctx context.Context, ledger string) *Error {
 }
 
 // hasEnded reports whether an epoch has ended. A handover proves itself, but that there is none takes the word of a quorum:
-// two validators may have missed it, and two more may lie.
+// f validators may have missed it, and f more may lie.
 func (r *Renewer) hasEnded(ctx context.Context, at ledgerEpoch) (bool, *Error) {
 	trust := r.client.Trust()
 	ended := func() bool { return trust.Validators(at.ledger).Epoch > at.epoch }
 	if _, tried := r.settled[at]; !tried && !ended() {
 		var mu sync.Mutex
+		quorum := trust.Validators(at.ledger).Quorum()
 		heard := map[string]bool{} // A validator may be asked twice.
 		_, failure := askAll(ctx, r.client, at.ledger, func(ctx context.Context, v *Validator) (bool, error) {
 			if _, err := dial.Follow(ctx, trust, at.ledger, v.conn); err != nil || ended() {
@@ -155,7 +155,7 @@ func (r *Renewer) hasEnded(ctx context.Context, at ledgerEpoch) (bool, *Error) {
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if heard[string(v.NodeKey)] = true; len(heard) < limits.Quorum {
+			if heard[string(v.NodeKey)] = true; len(heard) < quorum {
 				return false, errors.New("its word is not enough")
 			}
 			return false, nil
@@ -164,7 +164,7 @@ func (r *Renewer) hasEnded(ctx context.Context, at ledgerEpoch) (bool, *Error) {
 			mu.Lock()
 			failure = refused(contract.Unavailable, at.ledger, fmt.Errorf(
 				"only %d of its validators have answered, and it takes %d to know that epoch %d has not ended",
-				len(heard), limits.Quorum, at.epoch))
+				len(heard), quorum, at.epoch))
 			mu.Unlock()
 		}
 		r.settled[at] = failure
@@ -175,7 +175,7 @@ func (r *Renewer) hasEnded(ctx context.Context, at ledgerEpoch) (bool, *Error) {
 	return false, r.settled[at]
 }
 
-// askAll returns the first good answer from any of a known ledger's validators. If three call the question invalid, it is.
+// askAll returns the first good answer from any of a known ledger's validators. If f + 1 call the question invalid, it is.
 // They are asked again if this process stood still meanwhile, since they could not be heard then.
 func askAll[T any](ctx context.Context, c *Client, ledger string, ask func(context.Context, *Validator) (T, error)) (T, *Error) {
 	for {
@@ -207,8 +207,8 @@ func askAllOnce[T any](
 	}
 	var trouble *Error
 	denials := 0
-	for heard := range validators {
-		if heard == limits.Quorum { // The last two may be faulty, and must not use up the time of the other receipts.
+	for heard, v := range validators {
+		if heard == v.set.Quorum() { // The rest may be faulty, and must not use up the time of the other receipts.
 			defer time.AfterFunc(DefaultPatience, cancel).Stop()
 		}
 		a := <-answers
@@ -216,7 +216,7 @@ func askAllOnce[T any](
 			return a.value, nil
 		}
 		if connect.CodeOf(a.err) == connect.CodeInvalidArgument {
-			if denials++; denials > limits.Faulty {
+			if denials++; denials > v.set.Faulty() {
 				return none, rejected(contract.Invalid, ledger, fmt.Errorf("%.1024s", a.err.Error()))
 			}
 		}

@@ -23,8 +23,8 @@ func (p page) markAt(place Cursor) (mark string, ok bool) {
 	return hex.EncodeToString(p.marks[len(p.marks)-1-int(back)]), true
 }
 
-// agreeAt returns three or more pages that reach a place with the same mark, if there are such.
-func agreeAt(pages []page, place Cursor) (agreed []page, mark string) {
+// agreeAt returns the pages that reach a place with the same mark, if they are enough witnesses.
+func agreeAt(pages []page, witnesses int, place Cursor) (agreed []page, mark string) {
 	byMark := map[string][]page{}
 	for _, p := range pages {
 		if its, ok := p.markAt(place); ok {
@@ -36,11 +36,11 @@ func agreeAt(pages []page, place Cursor) (agreed []page, mark string) {
 	return agreed, mark
 }
 
-// agree returns the furthest end of a page at which three or more agree. It sorts the pages, longest first.
-func agree(pages []page) (agreed []page, next Cursor, mark string) {
+// agree returns the furthest end of a page at which enough witnesses agree. It sorts the pages, longest first.
+func agree(pages []page, witnesses int) (agreed []page, next Cursor, mark string) {
 	slices.SortFunc(pages, func(a, b page) int { return b.next.Compare(a.next) })
 	for _, p := range pages {
-		if agreed, mark = agreeAt(pages, p.next); agreed != nil {
+		if agreed, mark = agreeAt(pages, witnesses, p.next); agreed != nil {
 			return agreed, p.next, mark
 		}
 	}

@@ -52,10 +52,10 @@ func (e prunedError) Error() string {
 	return fmt.Sprintf("that part of the ledger is no longer kept; it now begins after height %d", e.oldest-1)
 }
 
-// prunedBelow returns the height below which five validators, of the five or more that have claimed one, keep nothing.
-func prunedBelow(claims []uint64) uint64 {
+// prunedBelow returns the height below which a quorum keeps nothing, of at least as many claims.
+func prunedBelow(claims []uint64, quorum int) uint64 {
 	slices.Sort(claims)
-	return claims[len(claims)-limits.Quorum]
+	return claims[len(claims)-quorum]
 }
 
 // timesFollowed allows for a retention that moves on between two questions. Without a bound, a liar could lead a reader
@@ -63,8 +63,8 @@ func prunedBelow(claims []uint64) uint64 {
 const timesFollowed = 2
 
 // keptFrom returns the lowest height from which some validator says that it keeps history, since any one of them will do.
-func (s *sources) keptFrom(claims map[string]uint64) uint64 {
-	oldest := prunedBelow(slices.Collect(maps.Values(claims)))
+func (s *sources) keptFrom(claims map[string]uint64, quorum int) uint64 {
+	oldest := prunedBelow(slices.Collect(maps.Values(claims)), quorum)
 	for name, claim := range claims {
 		if s.followed[name] < timesFollowed {
 			oldest = min(oldest, claim)
@@ -130,7 +130,7 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 		err    error
 	}
 	replies, asked := make(chan reply, len(validators)), 0
-	pruned := map[string]uint64{}
+	pruned, quorum := map[string]uint64{}, validators[0].set.Quorum()
 	var denied []error
 	trouble := error(refused(contract.Unavailable, s.ledger, errNoAnswer))
 	began, askedAt, arriving := s.client.watchFromNow(), time.Now(), false
@@ -161,8 +161,8 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 			}
 		case <-time.After(hedgeAfter):
 			arriving = received(validators[:asked])-before >= arrivingBytes && time.Since(began) < arrivalWait
-			gone := len(pruned) >= limits.Quorum && time.Since(askedAt) >= archiveWait
-			if asked == len(validators) && (gone || len(denied) >= limits.Quorum) {
+			gone := len(pruned) >= quorum && time.Since(askedAt) >= archiveWait
+			if asked == len(validators) && (gone || len(denied) >= quorum) {
 				heard = asked
 			}
 		}
@@ -170,11 +170,11 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 		s.failed = append(slices.DeleteFunc(s.failed, func(other string) bool { return other == name }), name)
 	}
 	switch {
-	case len(denied) >= witnesses && !s.client.now.stale(signedAt):
+	case len(denied) >= validators[0].set.Witnesses() && !s.client.now.stale(signedAt):
 		return none, denied[0]
-	case len(pruned) >= limits.Quorum && ctx.Err() == nil && !s.client.vigil.stoodStillSince(began):
+	case len(pruned) >= quorum && ctx.Err() == nil && !s.client.vigil.stoodStillSince(began):
 		// A standstill may have cost it the answer of one that has kept the history.
-		return none, rejected(CodePruned, s.ledger, prunedError{s.keptFrom(pruned)})
+		return none, rejected(CodePruned, s.ledger, prunedError{s.keptFrom(pruned, quorum)})
 	}
 	return none, trouble
 }

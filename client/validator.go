@@ -22,8 +22,12 @@ type Validator struct {
 	*wire.Validator
 	consortium []byte
 	ledger     string
+	set        *wire.ValidatorSet
 	conn       *dial.Conn
 }
+
+// Set returns the set in which the validator has its seat. That says how many of those who were asked with it may lie.
+func (v *Validator) Set() *wire.ValidatorSet { return v.set }
 
 func (c *Client) validators(ledger string) (*wire.ValidatorSet, *Error) {
 	set := c.Trust().Validators(ledger)
@@ -42,7 +46,9 @@ func (c *Client) Validators(ledger string) ([]*Validator, error) {
 	}
 	validators := make([]*Validator, len(set.Validators))
 	for seat, validator := range set.Validators {
-		validators[seat] = &Validator{Validator: validator, consortium: c.Trust().Consortium(), ledger: ledger, conn: c.conn(validator)}
+		validators[seat] = &Validator{
+			Validator: validator, consortium: c.Trust().Consortium(), ledger: ledger, set: set, conn: c.conn(validator),
+		}
 	}
 	return validators, nil
 }

@@ -4,12 +4,11 @@ import (
 	"context"
 	"slices"
 
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
-// ContractVersion returns the active version of a method's contract, or 0 if five validators do not agree on one before
+// ContractVersion returns the active version of a method's contract, or 0 if no quorum of validators agrees on one before
 // the context ends. Any member may ask. It follows the handovers that the client has missed.
 func (c *Client) ContractVersion(ctx context.Context, signer Signer, method string) uint32 {
 	ledger, name, _, _ := request.SplitMethod(method)
@@ -51,9 +50,9 @@ func (c *Client) agreedVersion(ctx context.Context, signer Signer, ledger, name 
 		}()
 	}
 	votes := map[uint32]int{}
-	for range validators {
+	for _, validator := range validators {
 		version := <-reports
-		if votes[version]++; votes[version] == limits.Quorum {
+		if votes[version]++; votes[version] == validator.set.Quorum() {
 			return version
 		}
 	}

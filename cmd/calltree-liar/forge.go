@@ -63,15 +63,16 @@ func forge(l *liar) {
 	l.hear, l.reply = f.refuseAndSubmitLater, f.answer
 }
 
-// certify claims that a quorum signed, with this validator's share five times over.
+// certify claims that a quorum signed, with this validator's share in each place.
 func (f *forger) certify(header []byte) *wire.Certificate {
 	scheme := f.validators.Load().GetScheme()
 	share, _ := f.Keys.Sign(scheme, header)
 	if oneIn(2) {
 		return &wire.Certificate{Header: header, Signers: 1 << max(f.seat(), 0), Signature: share}
 	}
-	shares := slices.Repeat([][]byte{share}, limits.Quorum)
-	return &wire.Certificate{Header: header, Signers: 1<<limits.Quorum - 1, Signature: certify.Join(scheme, shares)}
+	quorum := f.validators.Load().Quorum()
+	shares := slices.Repeat([][]byte{share}, quorum)
+	return &wire.Certificate{Header: header, Signers: 1<<quorum - 1, Signature: certify.Join(scheme, shares)}
 }
 
 // prove puts leaves under a header like a true one. Sometimes it keeps the true signature.
@@ -158,7 +159,7 @@ func (f *forger) relay(to mesh.Key, message *relaypb.Message) {
 		if position.Offer != nil || f.mayOffer(to) {
 			position.Offer = &relaypb.Progress{Sequence: math.MaxUint64}
 		}
-		position.Leader = rand.Uint32N(limits.Seats)
+		position.Leader = uint32(rand.IntN(f.validators.Load().Seats()))
 		if position.Latest != nil {
 			// This would show that the receiver's ledger has been rolled back.
 			position.Latest = f.certify(rewrite(position.Latest.Header, func(h *wire.Header) { h.Height, h.TimeMs = h.Height+1000, 1 }))

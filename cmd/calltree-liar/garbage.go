@@ -78,7 +78,10 @@ func spoilField(message []byte) []byte {
 		fields[n] = nil
 	case kind == protowire.VarintType:
 		number, _ := protowire.ConsumeVarint(value)
-		extremes := []uint64{0, number - 1, number + 1, number + 1000, limits.Seats, math.MaxInt32, math.MaxInt64, math.MaxUint64}
+		extremes := []uint64{
+			0, number - 1, number + 1, number + 1000,
+			limits.DefaultSeats, limits.MostSeats - 1, limits.MostSeats, math.MaxInt32, math.MaxInt64, math.MaxUint64,
+		}
 		fields[n] = protowire.AppendVarint(tag, extremes[rand.IntN(len(extremes))])
 	case kind != protowire.BytesType || oneIn(8):
 		fields[n] = bytes.Repeat(fields[n], 2)

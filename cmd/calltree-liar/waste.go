@@ -8,7 +8,6 @@ import (
 
 	"harbourline.example/calltree/internal/order/comet/cometpb"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
@@ -37,14 +36,15 @@ func replay(l *liar) {
 	}
 }
 
-// starve shows the last two seats no block, and signs no header. Two such liars then order blocks with the other three,
-// and every certificate waits until both victims have fetched the block elsewhere. It begins honestly, since an
+// starve shows the last f seats no block, and signs no header. f such liars then order blocks with the others,
+// and every certificate waits until the victims have fetched the block elsewhere. It begins honestly, since an
 // accomplice that has just started does not vote yet.
 func starve(l *liar) {
 	const honestMessages = 200
 	var shown atomic.Int64
 	l.say = func(to mesh.Key, channel mesh.Channel, message []byte) [][]byte {
-		switch victim := l.validators.Load().Seat(to[:]) >= limits.Quorum; {
+		set := l.validators.Load()
+		switch victim := set.Seat(to[:]) >= set.Quorum(); {
 		case channel == mesh.Shares:
 			return [][]byte{rewrite(message, func(notice *nodepb.Notice) { notice.Shares = nil })}
 		case channel == mesh.Order && victim && l.showsBlocks(message) && shown.Add(1) > honestMessages:

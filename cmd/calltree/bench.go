@@ -51,7 +51,7 @@ It starts six ledgers of its own, unless --network names a running one.`,
 	flags.StringVar(&f.share, "share", "", "send only part `I/N` of the workload, as one of N drivers")
 	flags.TimeVar(&f.Start, "start", time.Time{}, []string{time.RFC3339}, "the `time` at which all the drivers begin")
 	flags.Float64Var(&f.SlackMs, "clock-slack-ms", 0, "how far any machine's clock may be off")
-	for _, own := range []string{"engine", "scheme", "dir", "env", "limits"} {
+	for _, own := range []string{"engine", "seats", "scheme", "dir", "env", "limits"} {
 		command.MarkFlagsMutuallyExclusive("network", own)
 	}
 	command.MarkFlagsMutuallyExclusive("share", "state")
@@ -63,6 +63,7 @@ It starts six ledgers of its own, unless --network names a running one.`,
 		if err != nil {
 			return err
 		}
+		f.devnet.Seats = from.seats
 		f.Progress = progressLine(command.ErrOrStderr())
 		report, err := f.run(command.Context(), w)
 		if err != nil {

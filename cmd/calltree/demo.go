@@ -40,7 +40,8 @@ func runDemo(ctx context.Context, out io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "Starting six ledgers of %d validator processes each: %s.\n", limits.Seats, strings.Join(workload.Kinds, ", "))
+	fmt.Fprintf(out, "Starting six ledgers of %d validator processes each: %s.\n",
+		limits.DefaultSeats, strings.Join(workload.Kinds, ", "))
 	network, err := bench.Start(ctx, w, bench.Devnet{})
 	if err != nil {
 		return err

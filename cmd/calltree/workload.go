@@ -13,12 +13,14 @@ import (
 	"github.com/spf13/pflag"
 
 	"harbourline.example/calltree/internal/scenario/workload"
+	"harbourline.example/calltree/internal/testing/fault"
 )
 
 // source is the flags that say where a command's workload comes from.
 type source struct {
 	name, file string
 	shape      *pflag.FlagSet
+	seats      fault.Seats
 }
 
 func mixFlags(mix *workload.Mix) *pflag.FlagSet {
@@ -45,6 +47,7 @@ func sourceFlags(command *cobra.Command) *source {
 	s := &source{shape: mixFlags(new(workload.Standard()))}
 	command.Flags().StringVar(&s.file, "workload", "", "read the workload from this `file`, instead of generating it")
 	command.Flags().StringVar(&s.name, "name", "standard", "the mix to start from; other flags change it ('workload --list')")
+	command.Flags().Var(&s.seats, "seats", "how many validators a ledger has, from 4 to 31; the ledgers take several in turn")
 	command.Flags().AddFlagSet(s.shape)
 	command.MarkFlagsMutuallyExclusive("workload", "name")
 	s.shape.VisitAll(func(flag *pflag.Flag) { command.MarkFlagsMutuallyExclusive("workload", flag.Name) })
@@ -65,6 +68,7 @@ func (s *source) open() (*workload.Workload, error) {
 		return readWorkload(s.file)
 	}
 	mix, err := workload.Lookup(s.name)
+	mix.Seats = s.seats
 	named := mixFlags(&mix)
 	s.shape.VisitAll(func(flag *pflag.Flag) {
 		if flag.Changed {

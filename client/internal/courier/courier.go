@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"harbourline.example/calltree/client/internal/loop"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
@@ -62,7 +61,7 @@ type Errand struct {
 	bouncedAt time.Time
 	// Bitmaps of seats. The slow ones have had it in the present wait, and let it become overdue. Those that it has
 	// passed said to try another.
-	sent, denied, slow, passed uint8
+	sent, denied, slow, passed uint32
 }
 
 // Resent reports whether more than one block may have seen the request.
@@ -139,8 +138,8 @@ func (c *Courier) Progress(now time.Time, e *Errand, ran time.Duration) {
 		blamed |= e.slow
 	}
 	// If more than the faulty ones were slow, it was the ledger that was.
-	for ; blamed != 0 && bits.OnesCount8(blamed) <= limits.Faulty; blamed &= blamed - 1 {
-		c.seats.shun(now, bits.TrailingZeros8(blamed))
+	for ; blamed != 0 && bits.OnesCount32(blamed) <= c.seats.set.Faulty(); blamed &= blamed - 1 {
+		c.seats.shun(now, bits.TrailingZeros32(blamed))
 	}
 	e.denied, c.progressAt = 0, now
 	c.beginWait(now, e)
@@ -189,12 +188,12 @@ func (c *Courier) note(e *Errand) {
 
 // overdue backs off only once an honest validator must have had the errand.
 func (c *Courier) overdue(rescues int) time.Duration {
-	return min((overdueAfter+2*c.usual)<<min(max(rescues+1-limits.Faulty, 0), 3), overdueCap)
+	return min((overdueAfter+2*c.usual)<<min(max(rescues+1-c.seats.set.Faulty(), 0), 3), overdueCap)
 }
 
 // resend avoids the seats that have failed an errand, until that would leave too few.
-func (c *Courier) resend(now time.Time, e *Errand, avoid uint8) {
-	if avoid |= e.denied; bits.OnesCount8(avoid|e.slow) <= 2*limits.Faulty {
+func (c *Courier) resend(now time.Time, e *Errand, avoid uint32) {
+	if avoid |= e.denied; bits.OnesCount32(avoid|e.slow) <= 2*c.seats.set.Faulty() {
 		avoid |= e.slow
 	}
 	c.dispatch(now, e, c.seats.other(now, avoid, e.seat))
@@ -230,7 +229,7 @@ func (c *Courier) session(now time.Time, seat int) *session {
 // Flush hands errands to their connections. One that has not answered yet gets none, so that trying a dead validator
 // costs a handshake and not a backlog.
 func (c *Courier) Flush() {
-	for seat := range c.seats.records {
+	for seat := range c.seats.set.Seats() {
 		if s := c.seats.records[seat].session; s != nil && s.greeted {
 			s.flush()
 		}
@@ -241,7 +240,7 @@ func (c *Courier) Flush() {
 func (c *Courier) Sweep(now time.Time) {
 	c.followRotation(now)
 	c.watchLinks(now)
-	for seat := range c.seats.records {
+	for seat := range c.seats.set.Seats() {
 		if s := c.seats.records[seat].session; s != nil {
 			c.listen(now, s)
 		}
@@ -280,9 +279,9 @@ func (c *Courier) decline(now time.Time, s *session, decline *wire.Decline) {
 	}
 	if decline.Code == request.Busy && decline.TryAnother {
 		// This says nothing about the ledger's load, so the owner is not told. Each seat is believed once for an errand, or
-		// two liars could pass it back and forth with no pause.
+		// liars could pass it back and forth with no pause.
 		c.seats.shun(now, s.seat)
-		if seat := uint8(1) << s.seat; e.passed&seat == 0 {
+		if seat := uint32(1) << s.seat; e.passed&seat == 0 {
 			e.passed, e.bounces = e.passed|seat, e.bounces+1
 			c.resend(now, e, seat)
 			return
@@ -300,7 +299,7 @@ func (c *Courier) decline(now time.Time, s *session, decline *wire.Decline) {
 		e.owner.Bounced(now, e.sendAt)
 		return
 	}
-	if e.denied |= 1 << s.seat; bits.OnesCount8(e.denied) <= limits.Faulty {
+	if e.denied |= 1 << s.seat; bits.OnesCount32(e.denied) <= c.seats.set.Faulty() {
 		c.resend(now, e, 0)
 		return
 	}
@@ -319,7 +318,13 @@ func (c *Courier) reassign(now time.Time, s *session) {
 }
 
 func (c *Courier) followRotation(now time.Time) {
-	for _, s := range c.seats.update(c.Trust.Validators(c.Ledger)) {
+	set := c.Trust.Validators(c.Ledger)
+	if set.Seats() != c.seats.set.Seats() {
+		for _, e := range c.errands {
+			e.denied, e.slow = 0, 0 // They were counted against another number of liars.
+		}
+	}
+	for _, s := range c.seats.update(set) {
 		s.hangUp()
 		c.reassign(now, s)
 	}

@@ -90,7 +90,7 @@ func (c *Courier) heard(now time.Time, s *session, update *wire.Update, statemen
 
 // followLeader moves to the seat that the current validator names, but only once that one has answered.
 func (c *Courier) followLeader(now time.Time, leader int) {
-	if leader < 0 || leader >= limits.Seats || c.seats.shunned(now, leader) {
+	if leader < 0 || leader >= c.seats.set.Seats() || c.seats.shunned(now, leader) {
 		return
 	}
 	if c.session(now, leader); c.seats.answers(leader) {

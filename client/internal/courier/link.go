@@ -3,8 +3,6 @@ package courier
 import (
 	"sync/atomic"
 	"time"
-
-	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // On a slow link, a validator that is sending a large answer, or is being sent a large backlog, has said nothing for a while.
@@ -82,7 +80,7 @@ func (s *session) watchLink(now time.Time) {
 
 func (c *Courier) watchLinks(now time.Time) {
 	backedUp := 0
-	for seat := range c.seats.records {
+	for seat := range c.seats.set.Seats() {
 		if s := c.seats.records[seat].session; s != nil {
 			if s.watchLink(now); s.draining(now) {
 				backedUp++
@@ -93,14 +91,14 @@ func (c *Courier) watchLinks(now time.Time) {
 			s.busyAt = c.busyAt
 		}
 	}
-	if backedUp > limits.Faulty {
+	if backedUp > c.seats.set.Faulty() {
 		c.slowUntil = now.Add(slowLife)
 	}
 }
 
 // overtake notes that an errand has ended before the pages that other sessions owe.
 func (c *Courier) overtake(e *Errand) {
-	for seat := range c.seats.records {
+	for seat := range c.seats.set.Seats() {
 		if s := c.seats.records[seat].session; s != nil && s != e.holder && e.item.Tag > s.newestTag {
 			s.overtaken = true
 		}

@@ -1,7 +1,6 @@
 package courier
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"time"
 
@@ -40,21 +39,21 @@ func (r *record) failed(now time.Time) {
 // seats decides which validator to talk to.
 type seats struct {
 	set     *wire.ValidatorSet
-	records [limits.Seats]record
+	records [limits.MostSeats]record
 	current int
 }
 
 func newSeats(set *wire.ValidatorSet) seats {
-	return seats{set: set, current: rand.IntN(limits.Seats)}
+	return seats{set: set, current: rand.IntN(set.Seats())}
 }
 
-// update takes in a newer set, and returns the sessions with validators that have left.
+// update takes in a newer set, and returns the sessions with validators that have left their seats.
 func (s *seats) update(set *wire.ValidatorSet) (retired []*session) {
 	if set == s.set {
 		return nil
 	}
-	for seat, validator := range set.Validators {
-		if bytes.Equal(validator.NodeKey, s.set.Validators[seat].NodeKey) {
+	for seat, validator := range s.set.Validators {
+		if set.Seat(validator.NodeKey) == seat {
 			continue
 		}
 		if old := s.records[seat].session; old != nil {
@@ -62,7 +61,7 @@ func (s *seats) update(set *wire.ValidatorSet) (retired []*session) {
 		}
 		s.records[seat] = record{}
 	}
-	s.set = set
+	s.set, s.current = set, s.current%set.Seats()
 	return retired
 }
 
@@ -100,7 +99,7 @@ func (s *seats) proved(now time.Time, seat int) {
 			shunned++
 		}
 	}
-	if shunned < limits.Quorum {
+	if shunned < s.set.Quorum() {
 		return
 	}
 	for seat := range s.records {
@@ -135,7 +134,7 @@ func (s *seats) answers(seat int) bool {
 }
 
 // other returns the current seat or, if that is in the bitmap to avoid, the best one that follows after.
-func (s *seats) other(now time.Time, avoid uint8, after int) int {
+func (s *seats) other(now time.Time, avoid uint32, after int) int {
 	if seat := s.choose(now); avoid&(1<<seat) == 0 {
 		return seat
 	}
@@ -144,10 +143,10 @@ func (s *seats) other(now time.Time, avoid uint8, after int) int {
 
 // next returns the first seat after one that is neither avoided nor shunned. Failing that, it returns the first that
 // answers, or else the one that was last tried longest ago.
-func (s *seats) next(now time.Time, avoid uint8, after int) int {
+func (s *seats) next(now time.Time, avoid uint32, after int) int {
 	best := -1
-	for step := 1; step <= limits.Seats; step++ {
-		seat := (after + step) % limits.Seats
+	for step := 1; step <= s.set.Seats(); step++ {
+		seat := (after + step) % s.set.Seats()
 		switch {
 		case avoid&(1<<seat) != 0:
 		case !s.shunned(now, seat):

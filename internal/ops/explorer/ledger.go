@@ -121,10 +121,10 @@ func survey(ctx context.Context, config Config, name string, auditor bool) ledge
 	if health.TimeMs != 0 {
 		l.aheadMs = new(health.TimeMs - asked.UnixMilli())
 	}
-	for n, validator := range trust.Validators(name).Validators {
+	for n, validator := range health.Validators.GetValidators() {
 		l.Seats = append(l.Seats, seat{validator.Name, health.Seats[n], validator.Name == health.Leader})
 	}
-	if health.Ready < limits.Quorum {
+	if health.Ready < health.Validators.Quorum() {
 		l.Condition = stopped
 	}
 	if config.Severed != nil {

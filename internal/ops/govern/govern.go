@@ -111,6 +111,10 @@ func (m *Motion) Approvers(set *wire.ValidatorSet) []*wire.Validator {
 	return slices.DeleteFunc(slices.Clone(set.GetValidators()), silent)
 }
 
+func (m *Motion) approvedBy(set *wire.ValidatorSet) bool {
+	return set != nil && len(m.Approvers(set)) >= set.Quorum()
+}
+
 // Strangers counts the approvals of keys that have no seat in a set.
 func (m *Motion) Strangers(set *wire.ValidatorSet) int {
 	return len(m.decree.Approvals) - len(m.Approvers(set))
@@ -118,7 +122,7 @@ func (m *Motion) Strangers(set *wire.ValidatorSet) int {
 
 // Enact submits the approvals of the ledger's current validators, and waits for its certified answer.
 func (m *Motion) Enact(ctx context.Context, c *client.Client) error {
-	if len(m.Approvers(c.Trust().Validators(m.Ledger))) < limits.Quorum {
+	if !m.approvedBy(c.Trust().Validators(m.Ledger)) {
 		c.RefreshLedgers(ctx, m.Ledger)
 	}
 	for {
@@ -139,7 +143,7 @@ func (m *Motion) submit(ctx context.Context, c *client.Client, set *wire.Validat
 	for _, approver := range m.Approvers(set) {
 		decree.Approvals = append(decree.Approvals, m.approvalBy(approver.NodeKey))
 	}
-	if len(decree.Approvals) < limits.Quorum {
+	if !m.approvedBy(set) {
 		return m.tooFew(c, set)
 	}
 	encoded, err := proto.Marshal(decree)
@@ -157,14 +161,14 @@ func (m *Motion) tooFew(c *client.Client, set *wire.ValidatorSet) error {
 	approvals := len(m.Approvers(set))
 	sets, _ := c.Trust().Epochs(m.Ledger)
 	sufficed := func(past *wire.ValidatorSet) bool {
-		return past.Epoch < set.Epoch && len(m.Approvers(past)) >= limits.Quorum
+		return past.Epoch < set.Epoch && m.approvedBy(past)
 	}
 	if !slices.ContainsFunc(sets, sufficed) {
-		return fmt.Errorf("%d of the validators of %s have approved, and it takes %d", approvals, m.Ledger, limits.Quorum)
+		return fmt.Errorf("%d of the validators of %s have approved, and it takes %d", approvals, m.Ledger, set.Quorum())
 	}
 	reason := fmt.Sprintf("proposal %d may have been enacted before one of its approvers was replaced. "+
 		"%d of the present validators have approved, and the ledger answers only if %d have: add approvals, and enact it again",
-		m.Number, approvals, limits.Quorum)
+		m.Number, approvals, set.Quorum())
 	return &client.Error{Kind: client.ErrUnknown, Code: contract.Unauthorized, Ledger: m.Ledger, Reason: reason}
 }
 

@@ -12,28 +12,27 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/config"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 
-// Charter returns the part of an inspection that proposals change, as three validators report it alike. A proposal is
-// built on it, so two liars must not be able to choose a member's role, or to hide one who is to be removed.
+// Charter returns the part of an inspection that proposals change, as f + 1 validators report it alike. A proposal is
+// built on it, so liars must not be able to choose a member's role, or to hide one who is to be removed.
 func Charter(ctx context.Context, c *client.Client, signer client.Signer, ledger string) (*wire.Inspection, error) {
 	const pause = 100 * time.Millisecond
 	for {
-		replies, err := askAll(ctx, c, ledger, limits.Quorum, func(v *client.Validator, ctx context.Context) (*wire.Inspection, error) {
+		set, replies, err := askAll(ctx, c, ledger, aQuorum, func(v *client.Validator, ctx context.Context) (*wire.Inspection, error) {
 			return v.Inspect(ctx, signer)
 		})
 		reports, err := answers(replies, err)
-		if charter := agreedCharter(reports); charter != nil {
+		if charter := agreedCharter(set, reports); charter != nil {
 			return charter, nil
 		}
-		if len(reports) <= limits.Faulty {
+		if len(reports) <= set.Faulty() {
 			return nil, fmt.Errorf("only %d validators of %s answered: %w", len(reports), ledger, err)
 		}
 		select {
 		case <-ctx.Done():
-			return nil, fmt.Errorf("no three validators of %s agree on its members and settings: %w", ledger, ctx.Err())
+			return nil, fmt.Errorf("too few validators of %s agree on its members and settings: %w", ledger, ctx.Err())
 		case <-time.After(pause):
 		}
 	}
@@ -52,7 +51,7 @@ func Lacking(charter *wire.Inspection, known []string) map[string]error {
 	return lacking
 }
 
-func agreedCharter(reports []*wire.Inspection) *wire.Inspection {
+func agreedCharter(set *wire.ValidatorSet, reports []*wire.Inspection) *wire.Inspection {
 	charters := make([]*wire.Inspection, len(reports))
 	for i, r := range reports {
 		charters[i] = &wire.Inspection{
@@ -65,7 +64,7 @@ func agreedCharter(reports []*wire.Inspection) *wire.Inspection {
 			})
 		}
 	}
-	return agreed(charters)
+	return agreed(set, charters)
 }
 
 var errDisagreement = errors.New("their answers differ")
@@ -82,7 +81,7 @@ func answers[T any](replies []reply[T], err error) ([]T, error) {
 }
 
 // agreed returns the first report that so many validators give alike that an honest one does, or else nil.
-func agreed[T proto.Message](reports []T) (none T) {
+func agreed[T proto.Message](set *wire.ValidatorSet, reports []T) (none T) {
 	for i, report := range reports {
 		alike := 0
 		for _, other := range reports[:i+1] {
@@ -90,7 +89,7 @@ func agreed[T proto.Message](reports []T) (none T) {
 				alike++
 			}
 		}
-		if alike > limits.Faulty {
+		if alike > set.Faulty() {
 			return report
 		}
 	}

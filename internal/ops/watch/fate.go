@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 
@@ -17,22 +16,23 @@ type Tree struct {
 	Serial uint64
 }
 
-// Fate returns what became of a tree on a ledger. Three validators are enough to show that it has ended there, since one of
-// them is honest. It takes five to show anything else: five executed any certified block, so an honest validator is in both sets.
+// Fate returns what became of a tree on a ledger. f + 1 validators are enough to show that it has ended there, since one of
+// them is honest. It takes a quorum to show anything else: one executed any certified block, and an honest validator is in both.
 func Fate(
 	ctx context.Context, c *client.Client, ledger string, question *wire.FateRequest, serial uint64,
 ) (*wire.FateResponse, error) {
-	replies, err := askAll(ctx, c, ledger, limits.Seats, func(v *client.Validator, ctx context.Context) (*wire.FateResponse, error) {
-		return v.Fate(ctx, question, serial)
-	})
+	set, replies, err := askAll(ctx, c, ledger, everyone,
+		func(v *client.Validator, ctx context.Context) (*wire.FateResponse, error) {
+			return v.Fate(ctx, question, serial)
+		})
 	reports, err := answers(replies, err)
-	if fate := agreedFate(reports); fate != nil {
+	if fate := agreedFate(set, reports); fate != nil {
 		return fate, nil
 	}
 	return nil, fmt.Errorf("too few validators of %s agree on what became of the tree: %w", ledger, cmp.Or(err, errDisagreement))
 }
 
-func agreedFate(reports []*wire.FateResponse) *wire.FateResponse {
+func agreedFate(set *wire.ValidatorSet, reports []*wire.FateResponse) *wire.FateResponse {
 	var ended, open []*wire.FateResponse
 	for _, report := range reports {
 		if report.Fate == wire.Fate_FATE_COMMITTED || report.Fate == wire.Fate_FATE_ABORTED {
@@ -41,28 +41,29 @@ func agreedFate(reports []*wire.FateResponse) *wire.FateResponse {
 			open = append(open, report)
 		}
 	}
-	if fate := agreed(ended); fate != nil || len(open) < limits.Quorum {
+	if fate := agreed(set, ended); fate != nil || len(open) < set.Quorum() {
 		return fate
 	}
-	return agreed(open)
+	return agreed(set, open)
 }
 
-// TreeHolds returns what a ledger holds for one tree, as three validators report it alike. The holds have no ages.
+// TreeHolds returns what a ledger holds for one tree, as f + 1 validators report it alike. The holds have no ages.
 func TreeHolds(
 	ctx context.Context, c *client.Client, signer client.Signer, ledger string, tree Tree,
 ) ([]*wire.HoldDetail, error) {
 	list := func(v *client.Validator, ctx context.Context) (*wire.HoldsResponse, error) {
 		return v.Holds(ctx, signer, "", tree.Root)
 	}
-	reports, err := answers(askAll(ctx, c, ledger, limits.Seats, list))
+	set, replies, err := askAll(ctx, c, ledger, everyone, list)
+	reports, err := answers(replies, err)
 	for _, report := range reports {
 		report.Holds = slices.DeleteFunc(report.Holds, func(h *wire.HoldDetail) bool { return h.Serial != tree.Serial || h.Queued })
 		for _, h := range report.Holds {
 			h.AgeMs = 0
 		}
 	}
-	if report := agreed(reports); report != nil {
+	if report := agreed(set, reports); report != nil {
 		return report.Holds, nil
 	}
-	return nil, fmt.Errorf("no three validators of %s agree on what it holds for the tree: %w", ledger, cmp.Or(err, errDisagreement))
+	return nil, fmt.Errorf("too few validators of %s agree on what it holds for the tree: %w", ledger, cmp.Or(err, errDisagreement))
 }

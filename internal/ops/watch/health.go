@@ -42,13 +42,14 @@ type Health struct {
 	Leader   string   `json:"leader,omitempty"`
 	Flight   *Flight  `json:"in_flight,omitempty"`
 	Problems []string `json:"problems"`
-	// Unreachable names the other ledgers of which three of its validators have lately heard nothing.
+	// Unreachable names the other ledgers of which f + 1 of its validators have lately heard nothing.
 	Unreachable []string `json:"unreachable,omitempty"`
 	// Warnings come from so few validators that the ledger is healthy all the same.
 	Warnings []string `json:"warnings,omitempty"`
 
-	// Seats says which validators are ready. Inspection is there whenever Flight is.
-	Seats      [limits.Seats]bool `json:"-"`
+	// Validators are those that were asked, and Seats says which of them are ready. Inspection is there whenever Flight is.
+	Validators *wire.ValidatorSet `json:"-"`
+	Seats      []bool             `json:"-"`
 	Inspection *wire.Inspection   `json:"-"`
 	// TurnedAway is set if the ledger does not accept the asker's key. That is no problem of the ledger's.
 	TurnedAway error `json:"-"`
@@ -86,7 +87,7 @@ func Ledgers(ctx context.Context, c *client.Client, asker Asker, ledgers []strin
 			if *health = Ledger(ctx, c, asker, ledger); health.TurnedAway != nil {
 				health.problem("%v", health.TurnedAway)
 			}
-			if asker.Key != nil && asker.Validates == "" && health.Ready >= limits.Quorum {
+			if asker.Key != nil && asker.Validates == "" && health.Ready >= health.Validators.Quorum() {
 				health.probe(ctx, c, asker.Signer)
 			}
 		})
@@ -134,14 +135,15 @@ func (h *Health) problem(format string, args ...any) {
 }
 
 func (h *Health) addValidators(ctx context.Context, c *client.Client) {
-	replies, err := askAll(ctx, c, h.Ledger, limits.Seats, (*client.Validator).Health)
+	set, replies, err := askAll(ctx, c, h.Ledger, everyone, (*client.Validator).Health)
 	if err != nil {
 		h.problem("%v", err)
 	}
-	h.judge(replies)
+	h.judge(set, replies)
 }
 
-func (h *Health) judge(replies []reply[*wire.HealthResponse]) {
+func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthResponse]) {
+	h.Validators, h.Seats = set, make([]bool, set.Seats())
 	var answering []*wire.HealthResponse
 	for seat, reply := range replies {
 		switch {
@@ -160,15 +162,15 @@ func (h *Health) judge(replies []reply[*wire.HealthResponse]) {
 	h.addWarnings(replies)
 	h.addVersions(replies)
 	h.addUnreachable(replies)
-	if h.Ready < limits.Quorum {
-		h.problem("no quorum: %d validators are ready, and it takes %d", h.Ready, limits.Quorum)
+	if h.Ready < set.Quorum() {
+		h.problem("no quorum: %d validators are ready, and it takes %d", h.Ready, set.Quorum())
 	}
 	if h.answers = len(answering) > 0; !h.answers {
 		return
 	}
-	typical := thirdHighest(answering, func(a, b *wire.HealthResponse) int { return cmp.Compare(a.Height, b.Height) })
+	typical := highestHonest(set, answering, func(a, b *wire.HealthResponse) int { return cmp.Compare(a.Height, b.Height) })
 	h.Height = typical.Height
-	h.TimeMs = thirdHighest(answering, func(a, b *wire.HealthResponse) int { return cmp.Compare(a.TimeMs, b.TimeMs) }).TimeMs
+	h.TimeMs = highestHonest(set, answering, func(a, b *wire.HealthResponse) int { return cmp.Compare(a.TimeMs, b.TimeMs) }).TimeMs
 	if seat := int(typical.Leader); seat >= 0 && seat < len(replies) {
 		h.Leader = replies[seat].from.Name
 	}
@@ -198,7 +200,7 @@ func (h *Health) addWarnings(replies []reply[*wire.HealthResponse]) {
 	for _, warning := range slices.Sorted(maps.Keys(sayers)) {
 		h.Warnings = append(h.Warnings, fmt.Sprintf("warning from %s: %.400q", strings.Join(sayers[warning], ", "), warning))
 	}
-	if warners > limits.Faulty {
+	if warners > h.Validators.Faulty() {
 		h.Problems, h.Warnings = append(h.Problems, h.Warnings...), nil
 	}
 }
@@ -211,7 +213,7 @@ func (h *Health) addUnreachable(replies []reply[*wire.HealthResponse]) {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(sayers)) {
-		if sayers[name] > limits.Faulty {
+		if sayers[name] > h.Validators.Faulty() {
 			h.Unreachable = append(h.Unreachable, name)
 			h.problem("cannot reach %s", name)
 		}

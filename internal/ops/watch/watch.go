@@ -1,4 +1,4 @@
-// Package watch asks validators how their ledgers are doing. What one says is not certified, so all seven are asked.
+// Package watch asks validators how their ledgers are doing. What one says is not certified, so all are asked.
 package watch
 
 import (
@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
 )
 
 const patience = 2 * time.Second
@@ -21,13 +21,20 @@ type reply[T any] struct {
 	err   error
 }
 
-// askAll asks every validator, and stops waiting for the rest once enough have answered.
+// How many answers are enough.
+var (
+	everyone = (*wire.ValidatorSet).Seats
+	aQuorum  = (*wire.ValidatorSet).Quorum
+)
+
+// askAll asks every validator, and stops waiting for the rest once enough have answered. It returns the set that it asked.
 func askAll[T any](
-	ctx context.Context, c *client.Client, ledger string, enough int32, ask func(*client.Validator, context.Context) (T, error),
-) ([]reply[T], error) {
+	ctx context.Context, c *client.Client, ledger string, enough func(*wire.ValidatorSet) int,
+	ask func(*client.Validator, context.Context) (T, error),
+) (*wire.ValidatorSet, []reply[T], error) {
 	validators, err := c.Validators(ledger)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -38,17 +45,17 @@ func askAll[T any](
 		asking.Go(func() {
 			value, err := ask(validator, ctx)
 			replies[seat] = reply[T]{validator, value, err}
-			if err == nil && answered.Add(1) == enough {
+			if err == nil && answered.Add(1) == int32(enough(validator.Set())) {
 				cancel()
 			}
 		})
 	}
 	asking.Wait()
-	return replies, nil
+	return validators[0].Set(), replies, nil
 }
 
-// thirdHighest passes over whatever two liars may claim. Of fewer than three items it returns the lowest.
-func thirdHighest[T any](items []T, compare func(a, b T) int) T {
+// highestHonest passes over whatever a set's liars may claim. Of no more items than there may be liars, it returns the lowest.
+func highestHonest[T any](set *wire.ValidatorSet, items []T, compare func(a, b T) int) T {
 	slices.SortFunc(items, compare)
-	return items[max(0, len(items)-1-limits.Faulty)]
+	return items[max(0, len(items)-1-set.Faulty())]
 }

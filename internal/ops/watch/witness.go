@@ -22,7 +22,7 @@ type Witness struct {
 
 // Inspect returns the inspection of a validator that is as far on as some honest one.
 func Inspect(ctx context.Context, c *client.Client, signer client.Signer, ledger string) (Witness, error) {
-	replies, err := askAll(ctx, c, ledger, limits.Quorum, func(v *client.Validator, ctx context.Context) (*wire.Inspection, error) {
+	set, replies, err := askAll(ctx, c, ledger, aQuorum, func(v *client.Validator, ctx context.Context) (*wire.Inspection, error) {
 		return v.Inspect(ctx, signer)
 	})
 	var witnesses []Witness
@@ -36,8 +36,8 @@ func Inspect(ctx context.Context, c *client.Client, signer client.Signer, ledger
 	}
 	switch {
 	case len(witnesses) > 0:
-		return choose(witnesses), nil
-	case len(denials) > limits.Faulty:
+		return choose(set, witnesses), nil
+	case len(denials) > set.Faulty():
 		return Witness{}, fmt.Errorf("%s is %w by %s: %w", signer.Name, errTurnedAway, ledger, denials[0])
 	}
 	return Witness{}, fmt.Errorf("no validator of %s answered: %w", ledger, err)
@@ -46,10 +46,10 @@ func Inspect(ctx context.Context, c *client.Client, signer client.Signer, ledger
 // errTurnedAway says that so many validators do not accept the asker's key that an honest one does not.
 var errTurnedAway = errors.New("turned away")
 
-// choose takes the third highest clock for the present, as the ledger's next block would.
-func choose(witnesses []Witness) Witness {
-	nowMs := thirdHighest(witnesses, func(a, b Witness) int { return cmp.Compare(a.ClockMs, b.ClockMs) }).ClockMs
-	w := thirdHighest(witnesses, func(a, b Witness) int {
+// choose takes the highest clock but f for the present, as the ledger's next block would.
+func choose(set *wire.ValidatorSet, witnesses []Witness) Witness {
+	nowMs := highestHonest(set, witnesses, func(a, b Witness) int { return cmp.Compare(a.ClockMs, b.ClockMs) }).ClockMs
+	w := highestHonest(set, witnesses, func(a, b Witness) int {
 		return cmp.Or(cmp.Compare(a.NextProposal, b.NextProposal), cmp.Compare(a.Height, b.Height))
 	})
 	w.stoodMs = max(0, nowMs-w.TimeMs)

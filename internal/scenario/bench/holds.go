@@ -5,12 +5,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/scenario/history"
 	"harbourline.example/calltree/internal/scenario/workload"
 	"harbourline.example/calltree/wire"
@@ -29,16 +27,22 @@ func (d *driver) sampleHolds(ctx context.Context) {
 	if d.options.Share.Index > 0 {
 		return
 	}
-	seats := slices.Repeat([]int{limits.Seats / 2}, len(d.network.ledgers))
+	turns := make([]int, len(d.network.ledgers))
 	for atMs := d.nowMs(); ctx.Err() == nil; atMs = d.nowMs() {
 		lying := d.network.lyingSeats()
 		holds, _ := d.network.gather(ctx, sampleTime, func(ctx context.Context, i int, ledger string) (*wire.Inspection, error) {
-			for lying[place{ledger, seats[i]}] {
-				seats[i] = (seats[i] + 1) % limits.Seats
-			}
-			inspection, err := d.network.inspectSeat(ctx, ledger, seats[i])
+			validators, err := d.network.Client.Validators(ledger)
 			if err != nil {
-				seats[i] = (seats[i] + 1) % limits.Seats
+				return nil, err
+			}
+			seat := func() int { return (len(validators)/2 + turns[i]) % len(validators) }
+			// The last seat is asked even if it lies, so that there is always one to ask.
+			for lying[place{ledger, seat()}] && seat() < len(validators)-1 {
+				turns[i]++
+			}
+			inspection, err := validators[seat()].Inspect(ctx, d.network.Signer(workload.Auditor))
+			if err != nil {
+				turns[i]++
 			}
 			return inspection, err
 		})
@@ -52,21 +56,12 @@ type place struct {
 	seat   int
 }
 
-// lyingSeats leaves out the last seat, so that there is always one to ask.
 func (n *Network) lyingSeats() map[place]bool {
 	lying := map[place]bool{}
 	for _, v := range n.validators() {
-		lying[place{v.Ledger, v.Seat}] = v.Lie != "" && v.Seat < limits.Seats-1
+		lying[place{v.Ledger, v.Seat}] = v.Lie != ""
 	}
 	return lying
-}
-
-func (n *Network) inspectSeat(ctx context.Context, ledger string, seat int) (*wire.Inspection, error) {
-	validators, err := n.Client.Validators(ledger)
-	if err != nil {
-		return nil, err
-	}
-	return validators[seat].Inspect(ctx, n.Signer(workload.Auditor))
 }
 
 // gather inspects every ledger at once. The sample has those that gave an inspection, with or without an error.

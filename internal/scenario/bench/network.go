@@ -39,6 +39,7 @@ type Devnet struct {
 	// Dir, if set, is a new folder in which the validators' data and logs are kept.
 	Dir     string
 	Engines []string // which the ledgers take in turn
+	Seats   fault.Seats
 	Scheme  wire.Scheme
 	Env     []string
 	// Limits, such as locks_per_root:20000, are enacted on every ledger before the run.
@@ -61,7 +62,7 @@ func Start(ctx context.Context, w *workload.Workload, options Devnet) (*Network,
 	}
 	for i, name := range w.Genesis.Ledgers() {
 		ledger := devnet.Ledger{
-			Name: name, Scheme: options.Scheme,
+			Name: name, Scheme: options.Scheme, Seats: options.Seats.Of(i),
 			Contracts: []*wire.ContractVersion{{Name: harbourline.ContractOf(name), Version: harbourline.Version}},
 			State:     func(to io.Writer) error { return w.Genesis.WriteState(name, to) },
 		}

@@ -6,6 +6,7 @@ import (
 
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/fault"
+	"harbourline.example/calltree/wire"
 )
 
 const hourMs = 3600_000.0
@@ -49,24 +50,34 @@ func partitioned(kind, direction string, more ...script) func(*Mix, []string) {
 	}
 }
 
-// pair is the seats that a fault hits on the nth ledger. They differ by ledger, so that leaders and others are hit.
-func pair(n int) []fault.Target {
-	return []fault.Target{fault.Seat(n % limits.Seats), fault.Seat((n + 1 + n%3) % limits.Seats)}
+// size returns a set with as many seats as a ledger begins with.
+func (g *generator) size(ledger string) *wire.ValidatorSet {
+	return &wire.ValidatorSet{Validators: make([]*wire.Validator, g.Seats.Of(max(slices.Index(g.ledgers(), ledger), 0)))}
 }
 
-func twoDown(g *generator) {
-	for n, ledger := range g.ledgers() {
-		for _, seat := range pair(n) {
+// faulty is the seats that a fault hits on a ledger: as many as it tolerates. They differ by ledger, so that leaders and others
+// are hit.
+func (g *generator) faulty(ledger string) (seats []fault.Target) {
+	n, size := slices.Index(g.ledgers(), ledger), g.size(ledger)
+	for i := range size.Faulty() {
+		seats = append(seats, fault.Seat((n+i*(1+n%3))%size.Seats()))
+	}
+	return seats
+}
+
+func faultyDown(g *generator) {
+	for _, ledger := range g.ledgers() {
+		for _, seat := range g.faulty(ledger) {
 			g.hit(0, "kill", ledger, seat)
 		}
 	}
 }
 
-func twoHit(kind, how string) script {
+func faultyHit(kind, how string) script {
 	return func(g *generator) {
 		fromMs, untilMs := g.window()
-		for n, ledger := range g.ledgers() {
-			for _, seat := range pair(n) {
+		for _, ledger := range g.ledgers() {
+			for _, seat := range g.faulty(ledger) {
 				g.fault(fromMs, fault.Fault{Kind: kind, Ledger: ledger, Validator: seat, How: how})
 			}
 			g.recover(untilMs, ledger)
@@ -74,11 +85,13 @@ func twoHit(kind, how string) script {
 	}
 }
 
-// lyingLeaders turns the second seat first, so that it is ready to take over when the first, which leads, is restarted.
+// lyingLeaders turns the later seats first, so that they are ready to take over when the first, which leads, is restarted.
 func lyingLeaders(g *generator, args []string) {
 	fromMs, untilMs := g.window()
 	for _, ledger := range g.ledgers() {
-		g.fault(fromMs/2, fault.Fault{Kind: "lie", Ledger: ledger, Validator: fault.Seat(1), How: args[0]})
+		for seat := 1; seat < g.size(ledger).Faulty(); seat++ {
+			g.fault(fromMs/2, fault.Fault{Kind: "lie", Ledger: ledger, Validator: fault.Seat(seat), How: args[0]})
+		}
 		g.fault(fromMs, fault.Fault{Kind: "lie", Ledger: ledger, Validator: fault.Seat(0), How: args[0]})
 		g.recover(untilMs, ledger)
 	}
@@ -87,8 +100,8 @@ func lyingLeaders(g *generator, args []string) {
 func skewClocks(g *generator) {
 	fromMs, _ := g.window()
 	for n, ledger := range g.ledgers() {
-		for i, seat := range pair(n) {
-			// Both ahead, one of each, or both behind.
+		for i, seat := range g.faulty(ledger) {
+			// All ahead, or the first one or two behind.
 			ms := hourMs
 			if i < n%3 {
 				ms = -hourMs
@@ -118,9 +131,10 @@ func blackout(g *generator) {
 }
 
 func rebuild(g *generator, args []string) {
-	for seat := range limits.Faulty {
+	faulty := g.size(args[0]).Faulty()
+	for seat := range faulty {
 		g.hit(g.endMs*0.05, "wipe", args[0], fault.Seat(seat))
-		g.hit(g.endMs*0.8, "kill", args[0], fault.Seat(limits.Faulty+seat))
+		g.hit(g.endMs*0.8, "kill", args[0], fault.Seat(faulty+seat))
 	}
 	g.recover(g.endMs*0.55, args[0])
 }
@@ -128,10 +142,16 @@ func rebuild(g *generator, args []string) {
 // rotateAll begins after a quiet part, to compare with.
 func rotateAll(g *generator) {
 	fromMs, _ := g.window()
-	ledgers := g.ledgers()
-	turns := limits.Seats * len(ledgers)
-	for n := range turns {
-		g.hit(fromMs+(g.endMs-fromMs)*float64(n)/float64(turns), "rotate", ledgers[n%len(ledgers)], fault.Seat(n/len(ledgers)))
+	var turns []fault.Fault
+	for seat := range limits.MostSeats {
+		for _, ledger := range g.ledgers() {
+			if seat < g.size(ledger).Seats() {
+				turns = append(turns, fault.Fault{Kind: "rotate", Ledger: ledger, Validator: fault.Seat(seat)})
+			}
+		}
+	}
+	for n, turn := range turns {
+		g.fault(fromMs+(g.endMs-fromMs)*float64(n)/float64(len(turns)), turn)
 	}
 }
 
@@ -141,23 +161,27 @@ func rotating(g *generator) {
 	ledgers := g.ledgers()
 	gapMs := everyMs / float64(len(ledgers))
 	for n := 0; float64(n+1)*gapMs < g.endMs; n++ {
-		g.hit(float64(n+1)*gapMs, "rotate", ledgers[n%len(ledgers)], fault.Seat(n/len(ledgers)%limits.Seats))
+		ledger := ledgers[n%len(ledgers)]
+		g.hit(float64(n+1)*gapMs, "rotate", ledger, fault.Seat(n/len(ledgers)%g.size(ledger).Seats()))
 	}
 }
 
-// killTwoLeaders kills every ledger's leader at once, and later every successor. None comes back during the run.
+// killTwoLeaders kills every ledger's leader at once, and later every successor that can be spared. None comes back.
 func killTwoLeaders(g *generator) {
 	for _, ledger := range g.ledgers() {
 		g.hit(g.endMs/3, "kill", ledger, fault.Leader)
-		g.hit(g.endMs*2/3, "kill", ledger, fault.Leader)
+		if g.size(ledger).Faulty() > 1 {
+			g.hit(g.endMs*2/3, "kill", ledger, fault.Leader)
+		}
 	}
 }
 
 func rotateDead(g *generator) {
-	twoDown(g)
-	for n, ledger := range g.ledgers() {
-		for i, seat := range pair(n) {
-			g.hit(g.endMs*float64(i+1)/3, "rotate", ledger, seat)
+	faultyDown(g)
+	for _, ledger := range g.ledgers() {
+		dead := g.faulty(ledger)
+		for i, seat := range dead {
+			g.hit(g.endMs*float64(i+1)/float64(len(dead)+1), "rotate", ledger, seat)
 		}
 	}
 }
@@ -165,8 +189,9 @@ func rotateDead(g *generator) {
 func rotateUnseen(g *generator, args []string) {
 	fromMs, untilMs := g.window()
 	g.fault(fromMs, fault.Fault{Kind: "isolate", Ledger: args[0]})
-	for seat := range limits.Seats {
-		g.hit(fromMs+(untilMs-fromMs)*float64(seat+1)/(limits.Seats+3), "rotate", args[1], fault.Seat(seat))
+	seats := g.size(args[1]).Seats()
+	for seat := range seats {
+		g.hit(fromMs+(untilMs-fromMs)*float64(seat+1)/float64(seats+3), "rotate", args[1], fault.Seat(seat))
 	}
 	g.fault(untilMs, fault.Fault{Kind: "heal"})
 }
@@ -211,7 +236,8 @@ func (g *generator) networkEpisode(fromMs, untilMs float64) {
 }
 
 func (g *generator) ledgerEpisode(fromMs, untilMs float64, ledger string) {
-	seats := g.random.Perm(limits.Seats)[:1+g.random.IntN(limits.Faulty)]
+	size := g.size(ledger)
+	seats := g.random.Perm(size.Seats())[:1+g.random.IntN(size.Faulty())]
 	switch g.random.IntN(8) {
 	case 0:
 		g.hit(fromMs, pick(g, []string{"kill", "pause"}), ledger, fault.All)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/fault"
 )
 
 // Mix describes a workload to generate. The same Mix always gives the same lines.
@@ -14,6 +15,7 @@ type Mix struct {
 	Duration time.Duration
 	Seed     uint64
 	Regions  int
+	Seats    fault.Seats   // of the ledgers that its faults are for
 	Accounts int           // in each region
 	Cargoes  int           // in each region, if that is more than the deals need
 	Skew     float64       // the Zipf exponent of accounts, countries and insurers; 0 draws them evenly

@@ -54,25 +54,26 @@ var Catalogue = []Named{
 	{"rotating", "every ledger replaces a validator every 15 s", func(m *Mix, _ []string) {
 		m.Rate, m.Duration, m.script = 3400, 2*time.Minute, rotating
 	}},
-	{"rotate-dead", "two validators of each ledger die, and are replaced", scripted(rotateDead)},
-	{"rotate-unseen:LEDGER:PEER", "the peer replaces all seven while the ledger is cut off", withArgs(rotateUnseen)},
+	{"rotate-dead", "f validators of each ledger die, and are replaced", scripted(rotateDead)},
+	{"rotate-unseen:LEDGER:PEER", "the peer replaces every validator while the ledger is cut off", withArgs(rotateUnseen)},
 
-	{"two-down", "two validators of each ledger are dead throughout", scripted(twoDown)},
-	{"kill", "two validators of each ledger are killed, and recover", scripted(twoHit("kill", ""))},
-	{"pause", "two of each are frozen, and wake", scripted(twoHit("pause", ""))},
-	{"wipe", "two of each lose their disks", scripted(twoHit("wipe", ""))},
-	{"rewind", "two of each come back with old disks", scripted(twoHit("rewind", ""))},
-	{"lie:HOW", "two of each lie: " + strings.Join(fault.Lies, ", "), func(m *Mix, args []string) {
-		m.script = twoHit("lie", args[0])
+	{"down", "f validators of each ledger are dead throughout: as many as it tolerates", scripted(faultyDown)},
+	{"two-down", "the same, by its name for ledgers of seven", scripted(faultyDown)},
+	{"kill", "f validators of each ledger are killed, and recover", scripted(faultyHit("kill", ""))},
+	{"pause", "f of each are frozen, and wake", scripted(faultyHit("pause", ""))},
+	{"wipe", "f of each lose their disks", scripted(faultyHit("wipe", ""))},
+	{"rewind", "f of each come back with old disks", scripted(faultyHit("rewind", ""))},
+	{"lie:HOW", "f of each lie: " + strings.Join(fault.Lies, ", "), func(m *Mix, args []string) {
+		m.script = faultyHit("lie", args[0])
 	}},
 	{"lying-leaders:HOW", "the same, with each ledger's leader and the next in line as the liars", withArgs(lyingLeaders)},
-	{"skew", "two clocks of each ledger are an hour out", scripted(skewClocks)},
+	{"skew", "f clocks of each ledger are an hour out", scripted(skewClocks)},
 	{"kill-leaders", "each ledger's leader is killed in turn", scripted(inTurn("kill", fault.Leader))},
 	{"kill-two-leaders", "all the leaders are killed at once for good, and later their successors", scripted(killTwoLeaders)},
 	{"pause-leaders", "each ledger's leader is frozen in turn", scripted(inTurn("pause", fault.Leader))},
 	{"kill-ledgers", "each ledger is killed whole in turn", scripted(inTurn("kill", fault.All))},
 	{"blackout", "every validator is killed at once", scripted(blackout)},
-	{"rebuild:LEDGER", "two validators are wiped and rejoin, then two others are killed", withArgs(rebuild)},
+	{"rebuild:LEDGER", "f validators are wiped and rejoin, then f others are killed", withArgs(rebuild)},
 	{"random", "faults of every kind, drawn from the seed", scripted(randomFaults)},
 }
 

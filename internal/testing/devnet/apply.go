@@ -28,7 +28,11 @@ func (n *Network) apply(ctx context.Context, f fault.Fault) error {
 	if f.Ledger == "" || fault.Kinds[f.Kind].Network {
 		return n.applyToNetwork(f)
 	}
-	return each(n.targets(ctx, f), func(v *seated) error {
+	targets, err := n.targets(ctx, f)
+	if err != nil {
+		return err
+	}
+	return each(targets, func(v *seated) error {
 		switch f.Kind {
 		case "kill":
 			return v.kill()
@@ -50,15 +54,19 @@ func (n *Network) apply(ctx context.Context, f fault.Fault) error {
 	})
 }
 
-func (n *Network) targets(ctx context.Context, f fault.Fault) []*seated {
+func (n *Network) targets(ctx context.Context, f fault.Fault) ([]*seated, error) {
 	seat, ok := f.Validator.Seat()
 	if f.Validator == fault.Leader {
 		seat, ok = n.leader(ctx, f.Ledger), true
 	}
-	if ok {
-		return n.seats(f.Ledger)[seat : seat+1]
+	switch seats := n.seats(f.Ledger); {
+	case !ok:
+		return seats, nil
+	case seat >= len(seats):
+		return nil, fmt.Errorf("%s has seats 0 to %d", f.Ledger, len(seats)-1)
+	default:
+		return seats[seat : seat+1], nil
 	}
-	return n.seats(f.Ledger)
 }
 
 func (n *Network) applyToNetwork(f fault.Fault) error {
@@ -75,7 +83,7 @@ func (n *Network) applyToNetwork(f fault.Fault) error {
 	case f.Kind == "cut":
 		n.proxy.Cut(faultproxy.Between(f.Ledger, f.Peer))
 	case f.Kind == "split":
-		n.proxy.Cut(faultproxy.Within(f.Ledger, limits.Seats/2))
+		n.proxy.Cut(faultproxy.Within(f.Ledger, len(n.seats(f.Ledger))/2))
 	case f.Direction == "in":
 		n.proxy.Cut(faultproxy.Inbound(f.Ledger))
 	case f.Direction == "out":
@@ -88,7 +96,8 @@ func (n *Network) applyToNetwork(f fault.Fault) error {
 
 // Severed reports whether a fault drops what one ledger sends to another, or given one ledger twice, splits it.
 func (n *Network) Severed(from, to string) bool {
-	return n.proxy != nil && n.proxy.Drops(faultproxy.Place{Ledger: from}, faultproxy.Place{Ledger: to, Seat: limits.Seats - 1})
+	last := faultproxy.Place{Ledger: to, Seat: limits.MostSeats - 1}
+	return n.proxy != nil && n.proxy.Drops(faultproxy.Place{Ledger: from}, last)
 }
 
 // Undo ends every fault: partitions, delay, skew, and whatever has hit a validator. Ready waits for the result.

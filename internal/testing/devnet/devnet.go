@@ -21,7 +21,6 @@ import (
 
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/protocol/genesis"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/devnet/faultproxy"
 	"harbourline.example/calltree/internal/testing/devnet/ports"
 	"harbourline.example/calltree/receipt"
@@ -55,6 +54,8 @@ type Config struct {
 // Ledger describes how one ledger begins.
 type Ledger struct {
 	Name string
+	// Seats is how many validators it begins with, if not the default.
+	Seats int
 	// Engine and Scheme have the defaults of package genesis.
 	Engine    string
 	Scheme    wire.Scheme
@@ -95,8 +96,8 @@ type Network struct {
 
 type ledger struct {
 	rotating sync.Mutex
-	seats    [limits.Seats]*seated // guarded by Network.mu
-	leader   atomic.Int32          // the latest known
+	seats    []*seated    // guarded by Network.mu
+	leader   atomic.Int32 // the latest known
 }
 
 // Start returns once every validator is ready. The context bounds only the start.
@@ -202,7 +203,7 @@ func (n *Network) seated() []*seated {
 func (n *Network) seats(ledger string) []*seated {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return slices.Clone(n.ledgers[ledger].seats[:])
+	return slices.Clone(n.ledgers[ledger].seats)
 }
 
 func (n *Network) crashed(err error) {

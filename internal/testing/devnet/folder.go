@@ -33,13 +33,7 @@ const (
 	stateFolder      = "state"
 )
 
-type seating map[string][limits.Seats]string
-
-func (s seating) add(place faultproxy.Place, name string) {
-	names := s[place.Ledger]
-	names[place.Seat] = name
-	s[place.Ledger] = names
-}
+type seating map[string][]string
 
 // open loads the devnet in the folder, after founding it if the folder is empty.
 func (n *Network) open() error {
@@ -59,7 +53,7 @@ func (n *Network) open() error {
 		return err
 	}
 	for name, names := range seats {
-		n.ledgers[name] = new(ledger)
+		n.ledgers[name] = &ledger{seats: make([]*seated, len(names))}
 		for seat, holder := range names {
 			if n.ledgers[name].seats[seat], err = n.load(holder, faultproxy.Place{Ledger: name, Seat: seat}); err != nil {
 				return err
@@ -114,8 +108,8 @@ func (n *Network) found() (seating, error) {
 	}
 	seats := seating{}
 	for _, ledger := range ledgers {
-		for seat, validator := range ledger.Validators.Validators {
-			seats.add(faultproxy.Place{Ledger: ledger.Validators.Ledger, Seat: seat}, validator.Name)
+		for _, validator := range ledger.Validators.Validators {
+			seats[ledger.Validators.Ledger] = append(seats[ledger.Validators.Ledger], validator.Name)
 		}
 	}
 	return seats, writeJSON(filepath.Join(n.Dir, seatsFile), seats)
@@ -135,7 +129,7 @@ func (n *Network) foundLedger(ledger Ledger) (founding *wire.LedgerGenesis, err 
 			return nil, fmt.Errorf("the first state of %s: %w", ledger.Name, err)
 		}
 	}
-	for seat := range limits.Seats {
+	for seat := range cmp.Or(ledger.Seats, limits.DefaultSeats) {
 		public, err := n.create(validatorName(ledger.Name, seat), ledger.Name, cmp.Or(n.config.Host, loopback), ledger.State != nil)
 		if err != nil {
 			return nil, err

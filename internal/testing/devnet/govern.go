@@ -102,9 +102,9 @@ func (n *Network) seat(v *seated) error {
 	defer n.mu.Unlock()
 	n.ledgers[v.place.Ledger].seats[v.place.Seat] = v
 	seats := seating{}
-	for _, ledger := range n.ledgers {
+	for name, ledger := range n.ledgers {
 		for _, holder := range ledger.seats {
-			seats.add(holder.place, holder.public.Name)
+			seats[name] = append(seats[name], holder.public.Name)
 		}
 	}
 	return writeJSON(filepath.Join(n.Dir, seatsFile), seats)

@@ -39,7 +39,7 @@ func (n *Network) resumeKeepers() error {
 	for _, data := range folders {
 		name := filepath.Base(filepath.Dir(data))
 		place, ok := n.placeOf(name)
-		if !ok || !precedes(name, n.seats(place.Ledger)[place.Seat].public.Name) {
+		if !ok || !n.hasLeft(name, place) {
 			continue
 		}
 		leaver, err := n.load(name, place)
@@ -53,12 +53,17 @@ func (n *Network) resumeKeepers() error {
 	return nil
 }
 
+func (n *Network) hasLeft(name string, place faultproxy.Place) bool {
+	seats := n.seats(place.Ledger)
+	return place.Seat >= len(seats) || precedes(name, seats[place.Seat].public.Name)
+}
+
 // precedes orders the names of one seat's validators by generation.
 func precedes(a, b string) bool { return len(a) < len(b) || len(a) == len(b) && a < b }
 
 func (n *Network) placeOf(name string) (faultproxy.Place, bool) {
 	for _, ledger := range n.Ledgers() {
-		for seat := range limits.Seats {
+		for seat := range limits.MostSeats {
 			if strings.HasPrefix(name+"-", validatorName(ledger, seat)+"-") {
 				return faultproxy.Place{Ledger: ledger, Seat: seat}, true
 			}

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/ops/config"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/devnet/faultproxy"
 	"harbourline.example/calltree/wire"
 )
@@ -65,7 +64,7 @@ func (v *seated) command(lie string) *exec.Cmd {
 	}
 	// Validators that each believe they have the whole machine waste much of it on spinning threads.
 	cores := runtime.GOMAXPROCS(0)
-	share := min(cores, max(2, 6*cores/(len(n.ledgers)*limits.Seats)))
+	share := min(cores, max(2, 6*cores/len(n.seated())))
 	command.Env = slices.Concat([]string{fmt.Sprint("GOMAXPROCS=", share)}, os.Environ(), n.config.Env)
 	if n.proxy != nil {
 		command.Env = append(command.Env, proxyVariable+"="+n.proxy.Address())

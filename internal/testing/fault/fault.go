@@ -41,7 +41,12 @@ func Seat(seat int) Target { return Target(strconv.Itoa(seat)) }
 // Seat returns the seat that the target names, if it names a fixed one.
 func (t Target) Seat() (int, bool) {
 	seat, err := strconv.Atoi(string(t))
-	return seat, err == nil && seat >= 0 && seat < limits.Seats
+	return seat, err == nil && seat >= 0 && seat < limits.MostSeats
+}
+
+func (t Target) isSeat() bool {
+	seat, ok := t.Seat()
+	return ok && t == Seat(seat)
 }
 
 // MarshalJSON writes a seat as a number.
@@ -89,7 +94,7 @@ var Kinds = map[string]Kind{
 		Needs:  []string{"ledger"}, Allows: []string{"direction"}, Network: true,
 	},
 	"cut":   {Effect: "Silently drop the traffic between two ledgers", Needs: []string{"ledger", "peer"}, Network: true},
-	"split": {Effect: "Cut a ledger's seats 0 to 2 off from its seats 3 to 6", Needs: []string{"ledger"}, Network: true},
+	"split": {Effect: "Cut the lower half of a ledger's seats off from the rest", Needs: []string{"ledger"}, Network: true},
 	"heal":  {Effect: "End every isolate, cut and split"},
 	"delay": {
 		Effect: "Delay the traffic between validators, each way",
@@ -105,7 +110,8 @@ var Lies = append(slices.Clip(PeerLies), "mislead")
 
 const longestMs = 100 * 365 * 24 * 3600_000
 
-// Choices returns the values that a field may have in a network of these ledgers, or nil if it is a number.
+// Choices returns the values that a field may have in a network of these ledgers, or nil if it is a number. A validator may
+// also be any later seat that its ledger has.
 func (k Kind) Choices(field string, ledgers []string) []string {
 	switch field {
 	case "ledger", "peer":
@@ -118,7 +124,7 @@ func (k Kind) Choices(field string, ledgers []string) []string {
 		return []string{"validators", "ledgers"}
 	case "validator":
 		var targets []string
-		for seat := range limits.Seats {
+		for seat := range limits.DefaultSeats {
 			targets = append(targets, string(Seat(seat)))
 		}
 		if k.WholeLedger {
@@ -143,6 +149,7 @@ func (f Fault) Check(ledgers []string) error {
 		case field.value == "":
 		case !needed && !slices.Contains(kind.Allows, field.name):
 			return fmt.Errorf("%s takes no %q", f.Kind, field.name)
+		case field.name == "validator" && f.Validator.isSeat():
 		case choices != nil && !slices.Contains(choices, field.value):
 			return fmt.Errorf("%s: %s is %q, not one of %s", f.Kind, field.name, field.value, strings.Join(choices, ", "))
 		}

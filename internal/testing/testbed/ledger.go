@@ -14,8 +14,11 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// Quorum is the seats that certify every block.
-const Quorum = 1<<limits.Quorum - 1
+// Quorum is QuorumOf a set of the default size.
+const Quorum = 0b11111
+
+// QuorumOf returns the seats of a set that certify every block.
+func QuorumOf(set *wire.ValidatorSet) uint32 { return 1<<set.Quorum() - 1 }
 
 // Ledger is a ledger with what its validators would keep beside it.
 type Ledger struct {
@@ -51,7 +54,7 @@ func (l *Ledger) Execute(payload *wire.Payload) (*ledger.Result, error) {
 	view := l.View()
 	payload.Version = l.written()
 	if view.Unsealed != nil && payload.Handover == nil {
-		payload.Handover = Certify(view.Previous, Quorum, view.Unsealed)
+		payload.Handover = Certify(view.Previous, QuorumOf(view.Previous), view.Unsealed)
 	}
 	result, err := l.Replay(payload)
 	if err != nil {
@@ -125,7 +128,7 @@ func (l *Ledger) Delivery(destination *Ledger, first, last uint64) *wire.Deliver
 	})
 	delivery := &wire.Delivery{
 		Handovers:   l.View().Handovers[known:l.signers.Epoch],
-		Certificate: Certify(l.signers, Quorum, l.latest.HeaderBytes),
+		Certificate: Certify(l.signers, QuorumOf(l.signers), l.latest.HeaderBytes),
 		Head:        l.latest.Proof(head),
 		First:       first,
 	}
@@ -154,7 +157,8 @@ func (l *Ledger) SignReading(validator *wire.Validator, reading *wire.Reading) *
 // Readings returns just enough clocks to bring the ledger to a time.
 func (l *Ledger) Readings(timeMs int64) []*wire.Reading {
 	var readings []*wire.Reading
-	for _, validator := range l.View().Validators.Validators[:limits.Faulty+1] {
+	set := l.View().Validators
+	for _, validator := range set.Validators[:set.Witnesses()] {
 		readings = append(readings, l.Reading(validator, timeMs))
 	}
 	return readings
@@ -165,7 +169,8 @@ func (l *Ledger) Decree(proposal *wire.Proposal) []byte {
 	proposal.Version, proposal.Consortium, proposal.Ledger = limits.Version, Consortium, l.Name
 	proposal.Number = l.Inspect().NextProposal
 	var keys []crypto.Signer
-	for _, validator := range l.View().Validators.Validators[:limits.Quorum] {
+	set := l.View().Validators
+	for _, validator := range set.Validators[:set.Quorum()] {
 		keys = append(keys, Key(validator.NodeKey))
 	}
 	return must(request.SignDecree(proposal, keys...))

@@ -5,13 +5,11 @@ import (
 	"crypto"
 	"crypto/ed25519"
 	"io"
-	"math/bits"
 	"sync"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/certify/certifytest/seeded"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 
@@ -44,7 +42,7 @@ func (k Key) sign(digest []byte) []byte {
 
 // Certify returns the certificate that the seats in a bitmap make for an encoded header.
 func Certify(set *wire.ValidatorSet, signers uint32, header []byte) *wire.Certificate {
-	parts := append(make([][]byte, 0, 1+limits.Seats), header)
+	parts := append(make([][]byte, 0, 1+set.Seats()), header)
 	for seat, validator := range set.Validators {
 		if signers>>seat&1 == 1 {
 			parts = append(parts, validator.NodeKey)
@@ -62,7 +60,7 @@ func (Verifier) Certificates(claims []certify.Claim) []bool {
 	valid := make([]bool, len(claims))
 	for i, claim := range claims {
 		signers := claim.Certificate.GetSigners()
-		valid[i] = signers < 1<<limits.Seats && bits.OnesCount32(signers) >= limits.Quorum &&
+		valid[i] = claim.Set.IsQuorum(signers) &&
 			bytes.Equal(claim.Certificate.Signature, Certify(claim.Set, signers, claim.Certificate.Header).Signature)
 	}
 	return valid

@@ -3,6 +3,7 @@
 package testbed
 
 import (
+	"cmp"
 	"crypto"
 	"fmt"
 	"maps"
@@ -48,6 +49,8 @@ type LedgerConfig struct {
 	Limits *wire.Limits
 	// Format is as in Ledger.
 	Format uint32
+	// Seats is how many validators it begins with, if not the default.
+	Seats int
 	// A Latecomer is not in the genesis, so no ledger has registered it.
 	Latecomer bool
 }
@@ -90,7 +93,7 @@ func New(config Config) ([]*Ledger, error) {
 
 func (c LedgerConfig) genesis() *wire.LedgerGenesis {
 	set := &wire.ValidatorSet{Ledger: c.Name, Scheme: wire.Scheme_SCHEME_ED25519}
-	for seat := range limits.Seats {
+	for seat := range cmp.Or(c.Seats, limits.DefaultSeats) {
 		set.Validators = append(set.Validators, Validator(fmt.Sprintf("%s-%d", c.Name, seat)))
 	}
 	genesis := &wire.LedgerGenesis{Validators: set, Limits: c.Limits, Format: founding(c.Format)}
