@@ -12,7 +12,7 @@ import (
 
 	"harbourline.example/calltree/internal/protocol/certify/certifytest"
 	"harbourline.example/calltree/internal/protocol/genesis"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/wire"
 )
 
@@ -51,7 +51,7 @@ func TestAnInboxDoesNotSearchForLedgersThatHaveGoneWhileNoneAnswers(t *testing.T
 		t.Fatal(err)
 	}
 	user{t, "-n " + dir}.try("inbox --as bob --timeout 3s").says("at shop", "at bank")
-	if n := int(opened.Load()); n > len(ledgers)*limits.Seats {
+	if n := int(opened.Load()); n > len(ledgers)*seven.Seats {
 		t.Errorf("it piled up %d connections", n)
 	}
 }

@@ -13,8 +13,8 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/genesis"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/devnet/ports"
+	"harbourline.example/calltree/internal/testing/seven"
 )
 
 // consortium is set up and run as docs/operating.md says: with a folder for each party, and only public files shared.
@@ -37,7 +37,7 @@ func (c *consortium) pass(from, to string) {
 }
 
 func seats(ledger string) (names []string) {
-	for seat := range limits.Seats {
+	for seat := range seven.Seats {
 		names = append(names, fmt.Sprint(ledger, seat))
 	}
 	return names
@@ -139,7 +139,7 @@ func (c *consortium) govern(format string, args ...any) {
 	file := filepath.Join(dir, "proposal")
 	c.run("propose "+format+" --validator "+c.path(ledger+"6")+" --out "+file, args...)
 	var copies []string
-	for _, name := range seats(ledger)[limits.Faulty:] {
+	for _, name := range seats(ledger)[seven.Faulty:] {
 		copies = append(copies, write(c.T, filepath.Join(dir, name), read(c.T, file)))
 		c.run("approve %s --validator %s", copies[len(copies)-1], c.path(name)).says("1 of the 5", name)
 	}
@@ -243,9 +243,9 @@ func TestLostDisksRunbook(t *testing.T) {
 			c.start(all...)
 			load := startLoad(t, c.path("alice"), "east")
 			restart := func() {
-				c.start(all[:limits.Quorum]...)
+				c.start(all[:seven.Quorum]...)
 				load.await(1)
-				c.start(all[limits.Quorum:]...)
+				c.start(all[seven.Quorum:]...)
 				c.auditor.awaitHealth()
 			}
 			load.await(1)
@@ -260,15 +260,15 @@ func TestLostDisksRunbook(t *testing.T) {
 			restart()
 
 			// A lone survivor has the last saved blocks only if they needed its vote.
-			c.kill(all[limits.Quorum:]...)
+			c.kill(all[seven.Quorum:]...)
 			load.await(1)
-			c.kill(all[:limits.Quorum]...)
+			c.kill(all[:seven.Quorum]...)
 			c.loseDisks(all[1:]...)
 			c.run("validator backup %s %s", c.path("east0"), backup)
 			c.try("validator restore %s %s", c.path("east0"), backup).exits(1).says("holds a state")
 			whole := read(t, backup)
 			c.try("validator restore %s %s", c.path("east1"), write(t, backup+"-cut", whole[:len(whole)-4])).exits(1).says("damaged")
-			for _, name := range all[1:limits.Quorum] {
+			for _, name := range all[1:seven.Quorum] {
 				c.run("validator restore %s %s", c.path(name), backup)
 			}
 			restart()
@@ -334,7 +334,7 @@ func TestALedgerRestoredFromAnOldBackupStaysStopped(t *testing.T) {
 		}
 	}
 	for state, operators := range agreeing {
-		if operators > limits.Faulty && state != firstState("west") {
+		if operators > seven.Faulty && state != firstState("west") {
 			return
 		}
 	}

@@ -9,13 +9,13 @@ import (
 	"github.com/google/uuid"
 
 	"harbourline.example/calltree/internal/protocol/genesis"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 )
 
 // This follows "A ledger has been rolled back" in docs/operating.md.
 func TestAConsortiumThatIsFoundedAgainPaysNoRetry(t *testing.T) {
 	const pay = `call east/wallet.pay {"ledger":"east","amount":100} --id %s`
-	ids, east := []string{"INV/7", uuid.Must(uuid.NewV7()).String()}, seats("east")[:limits.Quorum]
+	ids, east := []string{"INV/7", uuid.Must(uuid.NewV7()).String()}, seats("east")[:seven.Quorum]
 	old := found(t, genesis.DefaultEngine)
 	old.start(east...)
 	for _, id := range ids {

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"harbourline.example/calltree/internal/protocol/genesis"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/testing/seven"
 )
 
 // rewordedProgram is a copy of this program in which the sentence of every cause is in capitals.
@@ -30,7 +30,7 @@ func rewordedProgram(t *testing.T) string {
 func TestReleasesThatWordFaultsDifferentlyCertifyTheSameBlocks(t *testing.T) {
 	c, reworded := found(t, genesis.DefaultEngine), rewordedProgram(t)
 	for seat, name := range seats("east") {
-		if seat < limits.Quorum-1 {
+		if seat < seven.Quorum-1 {
 			c.start(name)
 		} else {
 			c.running[name] = startProgram(t, reworded, nil, "validator", c.path(name))

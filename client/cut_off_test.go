@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
 )
@@ -28,7 +28,7 @@ func (c counted) Accept() (net.Conn, error) {
 func TestAValidatorThatIsCutOffIsAskedForHandoversOnItsOwnConnection(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const last = limits.Seats - 1
+		const last = seven.Seats - 1
 		var founded int
 		var opened atomic.Int64
 		s := newScriptOn(t, func(v *wire.Validator) net.Listener {

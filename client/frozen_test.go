@@ -19,7 +19,7 @@ import (
 	"connectrpc.com/connect"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 	"harbourline.example/calltree/wire/wireconnect"
@@ -127,7 +127,7 @@ func TestAReaderThatWasFrozenDoesNotBlameTheLedger(t *testing.T) {
 		method  string
 		lull    time.Duration
 		pruners int
-	}{{"Session", time.Second, 0}, {"History", time.Second, 0}, {"Locate", time.Second, 0}, {"Locate", 0, limits.Seats - 1}} {
+	}{{"Session", time.Second, 0}, {"History", time.Second, 0}, {"Locate", time.Second, 0}, {"Locate", 0, seven.Seats - 1}} {
 		method := c.method
 		s, f, genesis := newScript(t), &freezer{method: method, lull: c.lull}, filepath.Join(t.TempDir(), "genesis.pb")
 		must(s.client().Do(patient(t), pay("a", alice)))

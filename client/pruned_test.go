@@ -15,7 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/wire"
 	"harbourline.example/calltree/wire/wireconnect"
 )
@@ -48,7 +48,7 @@ func TestHistoryThatThreeValidatorsKeepIsWaitedFor(t *testing.T) {
 func waitForHistoryThatThreeKeep(t *testing.T) {
 	// The last two validators keep everything, and are down for the first rounds. Each call makes one block.
 	for name, c := range map[string]struct {
-		oldest [limits.Quorum]uint64
+		oldest [seven.Quorum]uint64
 		from   client.Cursor
 		want   []string
 	}{
@@ -62,7 +62,7 @@ func waitForHistoryThatThreeKeep(t *testing.T) {
 		}
 		for seat, d := range s.doors {
 			role := partial{ValidatorServiceHandler: d.server, failures: new(atomic.Int64)}
-			if seat < limits.Quorum {
+			if seat < seven.Quorum {
 				role.oldest = c.oldest[seat]
 			} else {
 				role.failures.Store(4)
@@ -123,8 +123,8 @@ func TestAStatementWaitsForTheOneValidatorThatHasKeptIt(t *testing.T) {
 	for range 20 {
 		b.credit("bob", 1)
 	}
-	b.meddle(limits.Seats, meddler{hear: func(*wire.PostingsRequest) { time.Sleep(3 * time.Second) }})
-	b.meddle(limits.Seats-1, meddler{reply: func(r *wire.PostingsResponse) { r.Excerpts, r.Oldest = nil, 15 }})
+	b.meddle(seven.Seats, meddler{hear: func(*wire.PostingsRequest) { time.Sleep(3 * time.Second) }})
+	b.meddle(seven.Seats-1, meddler{reply: func(r *wire.PostingsResponse) { r.Excerpts, r.Oldest = nil, 15 }})
 	b.expect(b.client(), between(1, 20), 1, 20)
 }
 

@@ -10,7 +10,7 @@ import (
 
 	"harbourline.example/calltree/internal/protocol/certify/certifytest"
 	"harbourline.example/calltree/internal/protocol/genesis"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -40,7 +40,7 @@ func TestValidatorsAreAskedAgainForAnAnchorOnlyAfterAStandstill(t *testing.T) {
 				c.vigil.seenAt = c.vigil.seenAt.Add(-2 * standstill)
 				c.vigil.mu.Unlock()
 			}
-			if n <= limits.Seats {
+			if n <= seven.Seats {
 				return false, errors.New("the request was lost")
 			}
 			return true, nil

@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/wire"
 	"harbourline.example/calltree/wire/wireconnect"
 )
@@ -80,7 +80,7 @@ func TestTwoValidatorsCannotUseUpTheDeadlineOfRenew(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, saved := scriptWithOldReceipt(t)
 		for seat, d := range s.doors {
-			if d.become(slowAnswers{ValidatorServiceHandler: d.server, pruned: true}); seat < limits.Faulty {
+			if d.become(slowAnswers{ValidatorServiceHandler: d.server, pruned: true}); seat < seven.Faulty {
 				d.become(slowAnswers{ValidatorServiceHandler: d.server, anchor: 2 * time.Hour})
 			}
 		}
@@ -120,7 +120,7 @@ func TestTwoStaleValidatorsAndTwoLiarsCannotHideAHandover(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s, saved := scriptWithOldReceipt(t)
 			for seat, d := range s.doors {
-				if d.become(slowAnswers{ValidatorServiceHandler: d.server, handovers: othersTake}); seat < limits.Quorum-1 {
+				if d.become(slowAnswers{ValidatorServiceHandler: d.server, handovers: othersTake}); seat < seven.Quorum-1 {
 					d.become(noHandovers{d.server})
 				}
 			}
@@ -136,8 +136,8 @@ func TestRenewNeedsAQuorumOnlyToLeaveAReceiptAsItIs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, old := scriptWithOldReceipt(t)
 		present := must(s.client().Do(patient(t), pay("c", alice))).Statement.Receipt()
-		for up := limits.Seats; up > 0; up-- {
-			if err := s.client().Renew(patient(t), present); errors.Is(err, client.ErrRefused) != (up < limits.Quorum) {
+		for up := seven.Seats; up > 0; up-- {
+			if err := s.client().Renew(patient(t), present); errors.Is(err, client.ErrRefused) != (up < seven.Quorum) {
 				t.Errorf("with %d validators, a receipt of the present epoch gives %v", up, err)
 			}
 			old.Anchor = nil

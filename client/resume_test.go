@@ -14,7 +14,7 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator/api"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/wire"
@@ -60,7 +60,7 @@ func TestAStatementDoesNotGoOnInAnotherHistory(t *testing.T) {
 	for range 3 {
 		b.credit("bob", 1)
 	}
-	b.meddle(limits.Seats, meddler{reply: func(r *wire.PostingsResponse) { r.Excerpts = r.Excerpts[:1] }})
+	b.meddle(seven.Seats, meddler{reply: func(r *wire.PostingsResponse) { r.Excerpts = r.Excerpts[:1] }})
 	var skew atomic.Int64
 	c := b.client()
 	c.SkewClock(&skew)
@@ -104,7 +104,7 @@ func TestHistoryIsWholeWhateverMarksSomeValidatorsGive(t *testing.T) {
 	}{
 		"two quick liars":           {2, func(page *wire.HistoryResponse) { page.Marks = [][]byte{[]byte("a false one")} }},
 		"two of an earlier release": {2, none},
-		"all of an earlier release": {limits.Seats, none},
+		"all of an earlier release": {seven.Seats, none},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -21,10 +21,10 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/certify/certifytest"
 	"harbourline.example/calltree/internal/protocol/genesis"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/race"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator/api"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -58,7 +58,7 @@ type script struct {
 
 	mu        sync.Mutex
 	committee *certifytest.Committee
-	doors     [limits.Seats]*door
+	doors     [seven.Seats]*door
 	height    uint64
 	outcomes  map[string]*wire.Outcome
 	attempts  int
@@ -153,7 +153,7 @@ func newScriptOn(t testing.TB, listen func(*wire.Validator) net.Listener) *scrip
 		members, view.Members[m.Name] = append(members, m), m
 	}
 	s.view.Store(view)
-	var listeners [limits.Seats]net.Listener
+	var listeners [seven.Seats]net.Listener
 	for seat := range listeners {
 		listeners[seat] = listen(s.committee.Set.Validators[seat])
 	}

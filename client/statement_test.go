@@ -20,6 +20,7 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/wire"
 )
 
@@ -80,7 +81,7 @@ func readLongStatement(t *testing.T) {
 	if _, sheets := b.expect(b.client(), client.Period{}, 0, present); sheets != 2 {
 		t.Errorf("602 blocks took %d sheets", sheets)
 	}
-	b.meddle(limits.Seats, meddler{
+	b.meddle(seven.Seats, meddler{
 		hear: func(asked *wire.PostingsRequest) { asked.SharedPaths = false },
 		reply: func(r *wire.PostingsResponse) {
 			r.Excerpts[0].Proofs, r.Excerpts = r.Excerpts[0].Proofs[:1], r.Excerpts[:1]
@@ -130,7 +131,7 @@ func TestAChangeThatIsLeftOutIsNoticed(t *testing.T) {
 			for range 5 {
 				b.credit("bob", 4)
 			}
-			b.meddle(limits.Seats-1, lie)
+			b.meddle(seven.Seats-1, lie)
 			c := b.client()
 			// The honest validator may be asked first, one time in seven.
 			for tries := 0; ; tries++ {
@@ -146,11 +147,11 @@ func TestAChangeThatIsLeftOutIsNoticed(t *testing.T) {
 			defer stop()
 			var asked atomic.Int32
 			count := func() {
-				if asked.Add(1) > 4*limits.Seats {
+				if asked.Add(1) > 4*seven.Seats {
 					stop()
 				}
 			}
-			b.meddle(limits.Seats, lie)
+			b.meddle(seven.Seats, lie)
 			for _, d := range b.doors {
 				d.become(meddler{*d.role.Load(), func(*wire.PostingsRequest) { count() }, nil, func(*wire.LocateRequest) { count() }})
 			}
@@ -171,7 +172,7 @@ func TestAStatementReadsItsOwnBlocksAndFewOthers(t *testing.T) {
 		for _, after := range []uint64{1, blocks / 3, blocks - 11} {
 			b.reads.Store(0)
 			var pages atomic.Int64
-			b.meddle(limits.Seats, meddler{hear: func(*wire.PostingsRequest) { pages.Add(1) }})
+			b.meddle(seven.Seats, meddler{hear: func(*wire.PostingsRequest) { pages.Add(1) }})
 			b.expect(c, between(after, after+10), after, after+10)
 			// Its own ten, the one after, the head's, and the way there.
 			if reads, most := b.reads.Load(), 12+int64(math.Log2(float64(blocks))); reads > most*pages.Load() {
@@ -208,7 +209,7 @@ func TestAStatementSaysWhenItsBlocksAreGone(t *testing.T) {
 	for range 300 {
 		b.credit("bob", 1)
 	}
-	b.meddle(limits.Faulty, meddler{reply: func(r *wire.PostingsResponse) { r.Excerpts, r.Oldest = nil, 299 }})
+	b.meddle(seven.Faulty, meddler{reply: func(r *wire.PostingsResponse) { r.Excerpts, r.Oldest = nil, 299 }})
 	got, _, err := statement(t.Context(), c, client.Period{})
 	if oldest, _ := b.archive.Span(); err != nil || oldest == 1 || got.From.Height >= oldest {
 		t.Fatalf("the archive begins at %d, and the statement after %d: %v", oldest, got.From.Height, err)
@@ -237,7 +238,7 @@ func TestOnlyAFreshHeadOfItsOwnGetsAMemberPostings(t *testing.T) {
 	}
 	var asked [2]atomic.Pointer[wire.PostingsRequest]
 	for i, signer := range []client.Signer{alice, bob} {
-		b.meddle(limits.Seats, meddler{hear: asked[i].Store})
+		b.meddle(seven.Seats, meddler{hear: asked[i].Store})
 		for _, err := range c.Statement(t.Context(), signer, "cash/bank/of/"+signer.Name, client.Period{}) {
 			must(0, err)
 		}
@@ -266,7 +267,7 @@ func TestAStatementWhoseFreshHeadIsLostEndsAsForeign(t *testing.T) {
 	oneBlock := meddler{reply: func(r *wire.PostingsResponse) { r.Excerpts = r.Excerpts[:min(1, len(r.Excerpts))] }}
 	b.credit("bob", 1)
 	b.credit("bob", 2)
-	b.meddle(limits.Seats, oneBlock)
+	b.meddle(seven.Seats, oneBlock)
 	var last error
 	for _, err := range b.client().Statement(patient(t), bob, bobsBalance, client.Period{}) {
 		if last = err; err == nil {
@@ -286,7 +287,7 @@ func TestAStatementWhoseHeadIsAboveARestoredLedgerEndsAsForeign(t *testing.T) {
 		for range 10 {
 			b.credit("bob", 1)
 		}
-		b.meddle(limits.Seats, meddler{reply: func(r *wire.PostingsResponse) { r.Excerpts = r.Excerpts[:min(1, len(r.Excerpts))] }})
+		b.meddle(seven.Seats, meddler{reply: func(r *wire.PostingsResponse) { r.Excerpts = r.Excerpts[:min(1, len(r.Excerpts))] }})
 		var last error
 		for _, err := range b.client().Statement(t.Context(), bob, bobsBalance, client.Period{}) {
 			if last = err; err == nil {
@@ -336,7 +337,7 @@ func TestAListingAndTheStatementAfterItAreExact(t *testing.T) {
 
 func TestAPartyIsShownItsEventsAndTwoValidatorsCannotHideOne(t *testing.T) {
 	b := newBank(t, 0)
-	for _, d := range b.doors[:limits.Faulty] {
+	for _, d := range b.doors[:seven.Faulty] {
 		d.become(censor{d.server})
 	}
 	for range 20 {

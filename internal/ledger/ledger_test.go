@@ -15,6 +15,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -234,20 +235,20 @@ func TestRetiredKeysCertifyNothing(t *testing.T) {
 	w := newWorld(t, "", nil)
 	a, b := w.ledger("a"), w.ledger("b")
 	retired := a.View().Validators
-	for seat := range uint32(limits.Seats) {
+	for seat := range uint32(seven.Seats) {
 		w.rotate(a, seat)
 	}
 	w.submit(w.call("t1", "a", "call b [ put k1 x ]"))
 	w.settle()
 	w.submit(w.call("t2", "a", "call b [ put k2 x ]"))
 	received := b.Received("a")
-	for _, epoch := range []uint64{0, limits.Seats} {
+	for _, epoch := range []uint64{0, seven.Seats} {
 		forged, header := w.pending(a, b), &wire.Header{}
 		if err := proto.Unmarshal(forged.Certificate.Header, header); err != nil {
 			t.Fatal(err)
 		}
 		header.Epoch = epoch
-		forged.Certificate = testbed.Certify(retired, 1<<limits.Seats-1, testbed.Encode(header))
+		forged.Certificate = testbed.Certify(retired, 1<<seven.Seats-1, testbed.Encode(header))
 		w.block(b, &wire.Payload{Deliveries: []*wire.Delivery{forged}})
 	}
 	if len(b.State()) != 1 || b.Received("a") != received {
@@ -285,7 +286,7 @@ func TestForgedRequestsGetNoAnswer(t *testing.T) {
 	proposal := &wire.Proposal{Change: &wire.Proposal_Member{Member: &wire.Member{Name: "bob"}}}
 	a.Decree(proposal)
 	approvers := []crypto.Signer{mallory}
-	for _, validator := range a.View().Validators.Validators[:limits.Quorum-1] {
+	for _, validator := range a.View().Validators.Validators[:seven.Quorum-1] {
 		approvers = append(approvers, testbed.Key(validator.NodeKey))
 	}
 	w.block(a, &wire.Payload{

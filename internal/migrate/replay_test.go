@@ -16,6 +16,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/firststate"
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -92,7 +93,7 @@ func TestOldBlocksAreReplayedToTheirHeaders(t *testing.T) {
 func TestOldPayloadThatClaimsTheNewFormatIsNoSwitch(t *testing.T) {
 	t.Parallel()
 	r, payload := recordings(t)["cash"], &wire.Payload{}
-	for len(payload.Readings) < limits.Quorum {
+	for len(payload.Readings) < seven.Quorum {
 		must(t, proto.Unmarshal(r.next(), payload))
 		r.next()
 	}

@@ -15,6 +15,7 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/internal/validator/blockpath"
 	"harbourline.example/calltree/receipt"
@@ -73,7 +74,7 @@ func (n *network) settle(c *client.Client) {
 		must(n.t, err)
 		validators, err := c.Validators(ledger)
 		must(n.t, err)
-		for _, v := range validators[:limits.Quorum] {
+		for _, v := range validators[:seven.Quorum] {
 			n.until("every tree has ended on "+ledger, func() bool {
 				seen, err := v.Inspect(n.ctx, auditor)
 				return err == nil && seen.Undecided == 0 && seen.Unacknowledged == 0 && len(seen.Roots) == 0
@@ -252,7 +253,7 @@ func TestOldProposalsStillWorkAndDraftsDoUnlessTheyAreOfFormatOne(t *testing.T) 
 		}
 		must(t, err)
 
-		for file, approvals := range map[string]int{"unapproved.proposal": 0, "approved.proposal": limits.Seats} {
+		for file, approvals := range map[string]int{"unapproved.proposal": 0, "approved.proposal": seven.Seats} {
 			motion, err := govern.Parse(consortium, read(t, n.dir, "papers", file))
 			must(t, err)
 			if got := len(motion.Approvers(c.Trust().Validators("b"))); got != approvals {
@@ -302,7 +303,7 @@ func TestOldGenesisFoundsALedgerThatNeverRan(t *testing.T) {
 func TestRestoredLedgerCertifiesNothingUntilItsPeersHaveAnswered(t *testing.T) {
 	t.Parallel()
 	n := open(t, "simplex")
-	restored := n.of("b")[:limits.Quorum]
+	restored := n.of("b")[:seven.Quorum]
 	n.wipe(restored...)
 	for _, v := range restored {
 		_, err := validator.Restore(v.Config, bytes.NewReader(read(t, n.dir, "papers", "b-v6.tar.gz")))

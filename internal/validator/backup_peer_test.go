@@ -13,6 +13,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/relay/relaypb"
 	"harbourline.example/calltree/receipt"
@@ -24,7 +25,7 @@ func (c *cluster) anotherLedger(name string) (seats []*seated, set *wire.Validat
 	ports := &cluster{t: c.t}
 	ports.reservePorts()
 	set = &wire.ValidatorSet{Ledger: name, Scheme: wire.Scheme_SCHEME_ED25519}
-	for seat := range limits.Seats {
+	for seat := range seven.Seats {
 		seats = append(seats, ports.newValidator(fmt.Sprint(name, seat)))
 		set.Validators = append(set.Validators, seats[seat].public)
 	}
@@ -91,7 +92,7 @@ func TestALiveBackupWaitsForAPeersBatchThatIsSlowToArrive(t *testing.T) {
 // restoreAfterAProposal has main register a ledger that does not acknowledge its greeting.
 func restoreAfterAProposal(t *testing.T, lostLedger string, delay time.Duration) {
 	c := newCluster(t, "simplex")
-	up, peers := c.seats[:limits.Quorum], c.foundWithPeer()[:limits.Quorum]
+	up, peers := c.seats[:seven.Quorum], c.foundWithPeer()[:seven.Quorum]
 	joiners, third := c.anotherLedger("third")
 	var silentUntil atomic.Int64
 	var greeted atomic.Bool
@@ -110,8 +111,8 @@ func restoreAfterAProposal(t *testing.T, lostLedger string, delay time.Duration)
 		for _, v := range joiners {
 			v.Genesis, v.Ledger = up[0].Genesis, &wire.LedgerGenesis{Validators: third, Engine: "simplex"}
 		}
-		c.start(joiners[:limits.Quorum]...)
-		c.ready(joiners[:limits.Quorum]...)
+		c.start(joiners[:seven.Quorum]...)
+		c.ready(joiners[:seven.Quorum]...)
 	}
 	decree, err := request.SignDecree(&wire.Proposal{
 		Version: limits.Version, Consortium: up[0].Genesis.ID, Ledger: "main", Change: &wire.Proposal_Peer{Peer: third},
@@ -124,7 +125,7 @@ func restoreAfterAProposal(t *testing.T, lostLedger string, delay time.Duration)
 
 	witness, err := c.client.Validators("main")
 	c.must(err)
-	for _, v := range witness[:limits.Quorum] {
+	for _, v := range witness[:seven.Quorum] {
 		c.until("the peer has acknowledged the registration, and the probes that followed it", func() bool {
 			inspection, err := v.Inspect(c.ctx, alice)
 			known := inspection.GetPeers()

@@ -19,6 +19,7 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/wire"
@@ -69,7 +70,7 @@ func (c *cluster) wantLinkedParts(v *seated) {
 func TestALedgerComesBackFromTheBackupOfARunningValidator(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "simplex")
-	up := c.seats[:limits.Quorum]
+	up := c.seats[:seven.Quorum]
 	c.start(up...)
 	c.add(0)
 	c.ready(up...)
@@ -102,7 +103,7 @@ func TestALedgerComesBackFromTheBackupOfARunningValidator(t *testing.T) {
 func TestALiveBackupHoldsTheLastProposalAndHandover(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "simplex")
-	up := c.seats[:limits.Quorum] // Each block needs every vote.
+	up := c.seats[:seven.Quorum] // Each block needs every vote.
 	c.start(up...)
 	c.ready(up...)
 	v := up[0]
@@ -139,7 +140,7 @@ func TestALiveBackupHoldsTheLastProposalAndHandover(t *testing.T) {
 func TestALiveBackupOfALaggardHoldsTheLastProposal(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "simplex")
-	up, v := c.seats[:limits.Quorum], c.seats[6]
+	up, v := c.seats[:seven.Quorum], c.seats[6]
 	var cut atomic.Pointer[mesh.Key]
 	var keys []crypto.Signer
 	for _, other := range up {
@@ -203,7 +204,7 @@ func TestARunningValidatorGivesNoBackupWithoutTheSecretInItsFolder(t *testing.T)
 
 func TestPartsThatAreLinksAreBackedUpRestoredAndRebuiltInPlace(t *testing.T) {
 	eachEngine(t, func(c *cluster) {
-		up := c.seats[:limits.Quorum]
+		up := c.seats[:seven.Quorum]
 		c.linkParts(up[0])
 		c.start(up...)
 		c.add(0)
@@ -246,7 +247,7 @@ func TestBackupAndRestoreKeepAnOlderFormat(t *testing.T) {
 func TestARestoredLedgerCertifiesNoNewHeightUntilItsPeerConfirms(t *testing.T) {
 	t.Parallel()
 	c := newPair(t, []client.Signer{alice})
-	left, right := c.seats[:limits.Quorum], c.seats[limits.Seats:][:limits.Quorum]
+	left, right := c.seats[:seven.Quorum], c.seats[seven.Seats:][:seven.Quorum]
 	call := func(within time.Duration) error {
 		ctx, cancel := context.WithTimeout(c.ctx, within)
 		defer cancel()

@@ -18,7 +18,7 @@ import (
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/internal/validator/mesh"
 )
@@ -76,7 +76,7 @@ func (c *cluster) awaitCheckpoint(v *seated) {
 // stoppedWithCalls leaves five stopped validators. The first has a checkpoint with one call, and three more in its log, of
 // which the second has lostID.
 func (c *cluster) stoppedWithCalls() (up []*seated) {
-	up = c.seats[:limits.Quorum]
+	up = c.seats[:seven.Quorum]
 	for _, v := range up {
 		v.LogBytes = 0
 	}
@@ -166,7 +166,7 @@ func (c *cluster) countIn(v *seated) (count int64) {
 func TestTheBackupOfAValidatorThatWasCatchingUpIsRefusedAndCanBeSalvaged(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "simplex")
-	up := c.seats[:limits.Quorum]
+	up := c.seats[:seven.Quorum]
 	v := up[0]
 	v.LogBytes = 0
 	c.start(up...)
@@ -304,11 +304,11 @@ func TestTheLostDisksRunbookAllowsForASurvivorThatHadFallenBehind(t *testing.T) 
 		}
 		lasts = append(lasts, found.Last)
 	}
-	if current := slices.DeleteFunc(lasts, func(last uint64) bool { return last < newest.Height }); len(current) > limits.Faulty {
+	if current := slices.DeleteFunc(lasts, func(last uint64) bool { return last < newest.Height }); len(current) > seven.Faulty {
 		c.t.Fatalf("step 2 counts %d survivors", len(current))
 	}
-	c.restore(newestBackup, c.seats[3:limits.Quorum]...)
-	c.start(c.seats[:limits.Quorum]...)
+	c.restore(newestBackup, c.seats[3:seven.Quorum]...)
+	c.start(c.seats[:seven.Quorum]...)
 	c.add(0)
 	c.wantInstalls(stale, 1)
 }

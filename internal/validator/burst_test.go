@@ -14,6 +14,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/race"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -52,7 +53,7 @@ func newPair(t *testing.T, signers []client.Signer) *cluster {
 	for _, name := range []string{"left", "right"} {
 		set := &wire.ValidatorSet{Ledger: name, Scheme: wire.Scheme_SCHEME_ED25519}
 		ledger := &wire.LedgerGenesis{Validators: set, Engine: "simplex", Contracts: []*wire.ContractVersion{{Name: "pay", Version: 1}}}
-		for seat := range limits.Seats {
+		for seat := range seven.Seats {
 			v := c.newValidator(fmt.Sprint(name, seat))
 			v.Ledger, v.Contracts, v.LogBytes, v.Log = ledger, spreader(), 0, slog.New(slog.DiscardHandler)
 			c.seats, set.Validators = append(c.seats, v), append(set.Validators, v.public)

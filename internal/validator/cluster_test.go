@@ -32,6 +32,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/race"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/internal/validator/keeper"
 	"harbourline.example/calltree/receipt"
@@ -121,7 +122,7 @@ func newCluster(t *testing.T, engine string) *cluster {
 		Validators: &wire.ValidatorSet{Ledger: "main", Scheme: wire.Scheme_SCHEME_ED25519},
 		Engine:     engine, Contracts: []*wire.ContractVersion{{Name: "counter", Version: 1}}, StateHash: stateHash,
 	}
-	for seat := range limits.Seats {
+	for seat := range seven.Seats {
 		c.seats = append(c.seats, c.newValidator(fmt.Sprint("founder", seat)))
 		ledger.Validators.Validators = append(ledger.Validators.Validators, c.seats[seat].public)
 	}

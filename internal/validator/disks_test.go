@@ -19,6 +19,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/pin"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/wire"
 	"harbourline.example/calltree/wire/wireconnect"
 )
@@ -75,19 +76,19 @@ func TestABusyValidatorSaysToTryAnotherOnlyForItsOwnDisk(t *testing.T) {
 	}
 	c.until("the one that is full says to try another", says(c.seats[0], true))
 
-	for _, d := range disks[1:][:limits.Faulty+1] {
+	for _, d := range disks[1:][:seven.Faulty+1] {
 		d.free.Store(full)
 	}
 	c.until("it says that the ledger is busy", says(c.seats[0], false))
-	c.until("so does one that has room", says(c.seats[limits.Seats-1], false))
+	c.until("so does one that has room", says(c.seats[seven.Seats-1], false))
 }
 
 func TestALedgerWithThreeFullDisksRefusesWhatItsValidatorsCannot(t *testing.T) {
 	t.Parallel()
 	c := newPair(t, []client.Signer{alice})
-	left, right := c.seats[:limits.Quorum], c.seats[limits.Seats:][:limits.Quorum]
+	left, right := c.seats[:seven.Quorum], c.seats[seven.Seats:][:seven.Quorum]
 	var disks []*disk
-	for _, v := range right[:limits.Faulty+1] {
+	for _, v := range right[:seven.Faulty+1] {
 		disks = append(disks, v.giveDisk(vfs.Default, full))
 	}
 	c.start(slices.Concat(left, right)...)
@@ -114,7 +115,7 @@ func TestALedgerWithThreeFullDisksRefusesWhatItsValidatorsCannot(t *testing.T) {
 func TestAValidatorWhoseDiskHangsStillStops(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "simplex")
-	up, hanging := c.seats[:limits.Quorum], make(chan struct{})
+	up, hanging := c.seats[:seven.Quorum], make(chan struct{})
 	hang := sync.OnceFunc(func() { close(hanging) })
 	up[0].Files = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileWrite {

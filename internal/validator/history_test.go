@@ -20,6 +20,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/pin"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/wire"
 )
@@ -86,7 +87,7 @@ func TestNewcomersInheritTheHistory(t *testing.T) {
 		c.start(c.seats...)
 		c.add(0)
 		var founders []*seated
-		for seat := range limits.Seats {
+		for seat := range seven.Seats {
 			founders = append(founders, c.rotate(seat))
 		}
 		for _, v := range founders {
@@ -153,7 +154,7 @@ func TestAKeeperFinishesThoughEverySeatThatItKnewWasReplacedWhileItWasDown(t *te
 	c.until("the leaver has erased its keys", keeper.erased.Load)
 	c.stop(keeper)
 	var leavers []*seated
-	for seat := range limits.Seats {
+	for seat := range seven.Seats {
 		leavers = append(leavers, c.rotate(seat))
 	}
 	c.watchdog.Reset(patience)
@@ -239,13 +240,13 @@ func TestFullDisksRefuseCallsButNotReadsOrGovernanceAndLoseNothing(t *testing.T)
 	if v := c.seats[0]; !v.reports("disk_filling") || v.reports("disk_refusing") {
 		t.Fatal("a filling disk should warn, and refuse nothing")
 	}
-	for seat := range limits.Faulty {
+	for seat := range seven.Faulty {
 		disks[seat].free.Store(full)
 		c.until("a full one refuses", func() bool { return c.seats[seat].reports("disk_refusing") })
 	}
 	c.add(0)
 
-	disks[limits.Faulty].free.Store(full)
+	disks[seven.Faulty].free.Store(full)
 	for _, v := range c.seats {
 		c.until("all refuse", func() bool { return v.reports("disk_refusing") })
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/internal/validator/blockpath"
 )
@@ -99,7 +100,7 @@ func TestValidatorThatComputesOtherwiseStopsAndSaysSo(t *testing.T) {
 func TestEverySeatChangesHands(t *testing.T) {
 	eachEngine(t, func(c *cluster) {
 		c.start(c.seats...)
-		for seat := range limits.Seats {
+		for seat := range seven.Seats {
 			if leaver := c.rotate(seat); leaver.wait() != nil || !leaver.erased.Load() {
 				c.t.Fatalf("%s ended with %v; keys erased: %v", leaver.Name, leaver.err, leaver.erased.Load())
 			}

@@ -14,6 +14,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/wire"
 )
@@ -119,7 +120,7 @@ func TestBinaryThatLacksTheVersionInUseStopsWhenNoSnapshotIsOnOffer(t *testing.T
 func TestBinariesThatAllHaveOnlyALaterVersionStop(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "simplex")
-	var tries [limits.Seats]searches
+	var tries [seven.Seats]searches
 	for seat, v := range c.seats {
 		v.Contracts, v.Log = counterVersions(2), slog.New(slog.NewTextHandler(&tries[seat], nil))
 	}
@@ -200,7 +201,7 @@ func TestCheckWantsTheContractsThatAreActiveOrScheduled(t *testing.T) {
 	want("version 1 of contract counter")
 	want("", 2) // It would take a snapshot.
 
-	up := c.seats[:limits.Quorum]
+	up := c.seats[:seven.Quorum]
 	for _, v := range up {
 		v.Contracts = counterVersions(1, 2, 3)
 	}

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/blockpath"
 )
@@ -31,10 +31,10 @@ func (c *cluster) forgetCertificates(validators ...*seated) {
 }
 
 func TestALedgerThatComesBackWithAnotherContractStopsUntilItIsRepaired(t *testing.T) {
-	for name, forget := range map[string]int{"by the archives": 0, "by the engines' logs": limits.Quorum} {
+	for name, forget := range map[string]int{"by the archives": 0, "by the engines' logs": seven.Quorum} {
 		t.Run(name, func(t *testing.T) {
 			eachEngine(t, func(c *cluster) {
-				up := c.seats[:limits.Quorum]
+				up := c.seats[:seven.Quorum]
 				c.start(up...)
 				c.addAfterTheLastCheckpoint(up)
 				c.forgetCertificates(up[:forget]...)

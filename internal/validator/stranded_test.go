@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 )
 
 func TestValidatorsThatRestartWithoutAQuorumShowWhatTheyHad(t *testing.T) {
 	eachEngine(t, func(c *cluster) {
-		up := c.seats[:limits.Quorum]
+		up := c.seats[:seven.Quorum]
 		c.start(up...)
 		c.add(0)
 		c.ready(up...)
@@ -78,7 +78,7 @@ func TestAValidatorShowsNothingFromTheMiddleOfASlowReplay(t *testing.T) {
 func TestTheTimeThatAValidatorTakesToOpenItsStateDoesNotStrandIt(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "simplex")
-	up := c.seats[:limits.Quorum]
+	up := c.seats[:seven.Quorum]
 	c.start(up...)
 	c.add(0)
 	c.awaitCheckpoint(up[0])

@@ -9,14 +9,15 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 )
 
 func TestStrangersLoseTheirPlacesAtEveryListenerAndKeepNobodyOut(t *testing.T) {
 	t.Parallel()
 	const surplus = 50
 	c := newCluster(t, "simplex")
-	c.start(c.seats[:limits.Quorum]...)
-	c.ready(c.seats[:limits.Quorum]...)
+	c.start(c.seats[:seven.Quorum]...)
+	c.ready(c.seats[:seven.Quorum]...)
 	door := c.seats[0]
 	for _, address := range []string{door.APIListen, door.PeerListen, door.AdminListen} {
 		c.until("the surplus at "+address+" is gone", func() bool { return c.crowdOut(address, surplus) })

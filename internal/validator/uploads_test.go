@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 )
 
 // Each stranger stops one byte short of its request, and together they send twice what strangers may have unfinished.
@@ -17,7 +18,7 @@ func TestStrangersStalledUploadsAreCutOff(t *testing.T) {
 	t.Parallel()
 	const size, kept = 1 << 19, limits.StrangerBytes >> 19
 	c := newCluster(t, "simplex")
-	c.start(c.seats[:limits.Quorum]...)
+	c.start(c.seats[:seven.Quorum]...)
 	c.ready(c.seats[0])
 	upload := fmt.Sprintf("POST /calltree.v1.ValidatorService/Submit HTTP/1.1\r\nHost: x\r\n"+
 		"Content-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", size, strings.Repeat(" ", size-1))

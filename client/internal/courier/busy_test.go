@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/wire"
 )
 
@@ -59,7 +59,7 @@ func TestNoSeatPassesAnErrandOnTwiceWithoutAPause(t *testing.T) {
 	var got pauses
 	c, now := greetedCourier(t)
 	e := c.Send(now, new(wire.Item), &got)
-	for range limits.Seats + 1 {
+	for range seven.Seats + 1 {
 		if e.holder != nil {
 			c.heard(now, e.holder, &wire.Update{Leader: -1, Declines: tryAnother(e)}, nil)
 		}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/wire"
 )
 
@@ -26,7 +26,7 @@ func TestAnErrandThatHasEndedOrMovedIsNotWritten(t *testing.T) {
 }
 
 func TestABacklogIsWaitedForOnlyIfAnHonestValidatorHasOneToo(t *testing.T) {
-	for _, slow := range []int{limits.Faulty, limits.Faulty + 1} {
+	for _, slow := range []int{seven.Faulty, seven.Faulty + 1} {
 		c, now := greetedCourier(t)
 		var errands []*Errand
 		for c.seats.current = range slow {
@@ -38,7 +38,7 @@ func TestABacklogIsWaitedForOnlyIfAnHonestValidatorHasOneToo(t *testing.T) {
 			now = now.Add(Tick)
 			c.Sweep(now)
 		}
-		if waits := errands[0].holder == holder && errands[0].rescues == 0; waits != (slow > limits.Faulty) {
+		if waits := errands[0].holder == holder && errands[0].rescues == 0; waits != (slow > seven.Faulty) {
 			t.Errorf("with %d slow readers, the errand waits: %v", slow, waits)
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/certify/certifytest"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/wire"
 )
 
@@ -39,7 +39,7 @@ func TestAnOutageBlamesNobody(t *testing.T) {
 	if s.proved(start, 2); s.choose(start) != 2 {
 		t.Fatalf("two faulty seats were forgiven, and seat %d chosen", s.current)
 	}
-	for seat := range limits.Seats {
+	for seat := range seven.Seats {
 		s.shun(start, seat)
 	}
 	s.proved(start, 2)

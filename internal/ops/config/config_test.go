@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 )
 
 func write(t *testing.T, path, text string) string {
@@ -114,7 +114,7 @@ func TestGenesisFromPublicFiles(t *testing.T) {
 		}
 	}
 	var validators string
-	for seat := range limits.Seats {
+	for seat := range seven.Seats {
 		name := fmt.Sprint("v", seat)
 		if err := create(filepath.Join(dir, name), name); err != nil {
 			t.Fatal(err)

@@ -3,6 +3,7 @@ package watch
 import (
 	"testing"
 
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/wire"
 )
 
@@ -13,7 +14,7 @@ func TestTwoLiarsAndTwoLaggardsCannotHideACommit(t *testing.T) {
 		for _, word := range said {
 			reports = append(reports, &wire.FateResponse{Fate: fates[word]})
 		}
-		if got := agreedFate(reports); (got == nil) != (want == 0) || got.GetFate() != fates[want] {
+		if got := agreedFate(seven.Set(), reports); (got == nil) != (want == 0) || got.GetFate() != fates[want] {
 			t.Errorf("%q gives %v", said, got)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/wire"
 )
 
@@ -30,7 +31,7 @@ func TestDoubtsAddUpEachWayWithoutOverflow(t *testing.T) {
 
 func TestTwoLiarsCannotChooseTheWitness(t *testing.T) {
 	for _, heights := range [][]int{{900, 10, 901, 11, 12}, {0, 10, 0, 11, 12}, {0, 10, 900, 11, 12, 12, 10}} {
-		if got := thirdHighest(heights, cmp.Compare); got < 10 || got > 12 {
+		if got := highestHonest(seven.Set(), heights, cmp.Compare); got < 10 || got > 12 {
 			t.Errorf("took %d from %v", got, heights)
 		}
 	}
@@ -43,7 +44,7 @@ func TestAValidatorThatLagsUnawaresIsNotReady(t *testing.T) {
 		replies = append(replies, reply[*wire.HealthResponse]{from: from, value: &wire.HealthResponse{Ready: true, Height: height}})
 	}
 	var health Health
-	health.judge(replies)
+	health.judge(seven.Set(), replies)
 	if want := "[v2 (seat 2) is 960 blocks behind]"; health.Ready != 6 || fmt.Sprint(health.Problems) != want {
 		t.Errorf("%d are ready, with the problems %q; want 6 and %s", health.Ready, health.Problems, want)
 	}
@@ -56,12 +57,12 @@ func TestAWarningIsShownOnceAsTextAndThreeMakeAProblem(t *testing.T) {
 		replies = append(replies, reply[*wire.HealthResponse]{from: from, value: &wire.HealthResponse{Ready: true, Warnings: warnings}})
 	}
 	var health Health
-	health.judge(replies)
+	health.judge(seven.Set(), replies)
 	if want := `[warning from v2: "\x1b[2J\n" warning from v0, v1: "a split"]`; fmt.Sprint(health.Problems) != want {
 		t.Errorf("got %s, want %s", health.Problems, want)
 	}
 	replies[2].value.Warnings, health = nil, Health{}
-	if health.judge(replies); len(health.Problems) != 0 || len(health.Warnings) != 1 {
+	if health.judge(seven.Set(), replies); len(health.Problems) != 0 || len(health.Warnings) != 1 {
 		t.Errorf("with two that warn, the problems are %q and the warnings %q", health.Problems, health.Warnings)
 	}
 }
@@ -74,7 +75,7 @@ func TestAFillingDiskIsShownAndIsNoProblem(t *testing.T) {
 		replies = append(replies, reply[*wire.HealthResponse]{from: from, value: value})
 	}
 	var health Health
-	if health.judge(replies); len(health.Problems) != 0 || len(health.Warnings) != 1 {
+	if health.judge(seven.Set(), replies); len(health.Problems) != 0 || len(health.Warnings) != 1 {
 		t.Errorf("the problems are %q and the warnings %q", health.Problems, health.Warnings)
 	}
 }
@@ -109,7 +110,7 @@ func TestAStalledValidatorIsAProblemAndAMixOfReleasesAWarning(t *testing.T) {
 	}
 	replies[1].value.Ready, replies[1].value.Stalled = false, "cut off"
 	var health Health
-	health.judge(replies)
+	health.judge(seven.Set(), replies)
 	if want := `[s1 (seat 1) is not ready, at block 0: "cut off"]`; health.Ready != 5 || fmt.Sprint(health.Problems) != want {
 		t.Errorf("%d are ready, with the problems %q", health.Ready, health.Problems)
 	}

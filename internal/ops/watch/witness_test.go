@@ -3,6 +3,7 @@ package watch
 import (
 	"testing"
 
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/wire"
 )
 
@@ -19,7 +20,7 @@ func TestHoldsAgeWhileTheirLedgerStandsWhateverTwoClocksSay(t *testing.T) {
 				TimeMs: 10_000, ClockMs: clockMs, Roots: []*wire.RootHolds{root},
 			}})
 		}
-		w := choose(witnesses)
+		w := choose(seven.Set(), witnesses)
 		holds, _ := w.aged(&wire.HoldsResponse{Holds: []*wire.HoldDetail{{AgeMs: 200}}}, nil)
 		if root := w.Roots[0]; root.OldestMs != 31_500 || root.Old.Locks != 3 || holds[0].AgeMs != 31_200 {
 			t.Errorf("with the clocks %v: %v and %v", clocksMs, root, holds)

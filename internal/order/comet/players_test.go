@@ -10,7 +10,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"harbourline.example/calltree/internal/order/comet/cometpb"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/wire"
 )
 
@@ -22,7 +22,7 @@ var (
 
 	keys, validators = func() (keys []ed25519.PrivateKey, set *wire.ValidatorSet) {
 		set = &wire.ValidatorSet{Ledger: "ledger"}
-		for seat := range byte(limits.Seats) {
+		for seat := range byte(seven.Seats) {
 			seed := sha256.Sum256([]byte{seat})
 			keys = append(keys, ed25519.NewKeyFromSeed(seed[:]))
 			set.Validators = append(set.Validators, &wire.Validator{NodeKey: keys[seat].Public().(ed25519.PublicKey)})

@@ -24,7 +24,7 @@ type ledger struct {
 	network
 	t       testing.TB
 	factory order.Factory
-	seats   [limits.Seats]*validator
+	seats   []*validator
 	loops   sync.WaitGroup
 
 	wanted, wantedEpoch  atomic.Uint64 // what the next proposal raises the state to
@@ -42,8 +42,8 @@ type ledger struct {
 // newLedger returns seven running validators.
 func newLedger(t testing.TB, factory order.Factory) *ledger {
 	l := &ledger{network: network{links: map[[2]*validator]chan parcel{}}, t: t, factory: factory, states: []state{{}}}
-	for seat := range l.seats {
-		l.seats[seat] = l.newValidator()
+	for range limits.DefaultSeats {
+		l.seats = append(l.seats, l.newValidator())
 	}
 	l.nameEpoch()
 	t.Cleanup(l.close)
@@ -84,6 +84,8 @@ func (l *ledger) set(epoch uint64) *wire.ValidatorSet {
 	return l.sets[epoch]
 }
 
+func (l *ledger) present() *wire.ValidatorSet { return l.set(l.tip().Epoch) }
+
 func (l *ledger) witness(block order.Block, after state) {
 	digest := sha256.Sum256(block.Payload)
 	l.history.Lock()
@@ -97,7 +99,7 @@ func (l *ledger) witness(block order.Block, after state) {
 
 func (l *ledger) isCertified(height uint64) bool {
 	behind := func(v *validator) bool { return !v.running() || v.current().Height < height }
-	return len(slices.DeleteFunc(slices.Clone(l.all()), behind)) >= limits.Quorum
+	return len(slices.DeleteFunc(slices.Clone(l.all()), behind)) >= l.present().Quorum()
 }
 
 func (l *ledger) stateAt(height uint64) state {
@@ -170,7 +172,7 @@ func (l *ledger) leader() int {
 	for {
 		l.order(1)
 		proposer := l.tip().Proposer
-		if seat := slices.IndexFunc(l.seats[:], func(v *validator) bool { return v.key == proposer }); seat >= 0 {
+		if seat := slices.IndexFunc(l.seats, func(v *validator) bool { return v.key == proposer }); seat >= 0 {
 			return seat
 		}
 	}

@@ -33,6 +33,7 @@ func Run(t *testing.T, factory order.Factory) {
 		"rejoins from a snapshot":         rejoinsFromSnapshot,
 		"replaces every validator":        replacesEveryValidator,
 		"is not moved by an observer":     isNotMovedByAnObserver,
+		"grows and shrinks":               growsAndShrinks,
 		"withstands garbage":              withstandsGarbage,
 		"withstands twins":                withstandsTwins,
 	}
@@ -105,7 +106,7 @@ func stopsIfDeliveryFails(l *ledger) {
 }
 
 func replacesDeadLeaders(l *ledger) {
-	dead := l.from(l.leader())[:limits.Faulty]
+	dead := l.from(l.leader())[:l.present().Faulty()]
 	for _, v := range dead {
 		v.stop()
 	}
@@ -118,12 +119,12 @@ func replacesDeadLeaders(l *ledger) {
 
 func replacesCensoringLeader(l *ledger) {
 	byTurn := l.from(l.leader())
-	for _, v := range byTurn[:limits.Faulty] {
+	for _, v := range byTurn[:l.present().Faulty()] {
 		v.censors.Store(true)
 	}
 	done := l.submit()
 	l.every(500*time.Millisecond, func() {
-		for _, v := range byTurn[limits.Faulty:] {
+		for _, v := range byTurn[l.present().Faulty():] {
 			if v.current().Done < done {
 				v.ifRunning(order.Engine.Complain)
 			}
@@ -227,7 +228,7 @@ func servesWhileDeliveryWaits(l *ledger) {
 	l.seats[3].wipe()
 	l.seats[4].wipe()
 	l.certifies.Store(true)
-	for _, v := range l.seats[:limits.Quorum] {
+	for _, v := range l.seats[:l.present().Quorum()] {
 		v.start(0)
 	}
 	l.order(1)
@@ -264,13 +265,7 @@ func rejoinsFromSnapshot(l *ledger) {
 func replacesEveryValidator(l *ledger) {
 	l.load()
 	for seat, leaver := range l.seats {
-		newcomer := l.newValidator()
-		recent := l.tip()
-		l.awaitAll("reach the tip", nil, func(v *validator) bool { return v.current().Height >= recent.Height })
-		newcomer.start(recent.Height)
-		l.order(3)
-		l.await("the newcomer to catch up", newcomer.engine().CaughtUp)
-		l.seats[seat] = newcomer
+		l.seats[seat] = l.recruit()
 		l.nameEpoch()
 		l.order(2, leaver)
 		l.await("the leaver to see its epoch end", func() bool { return leaver.current().Epoch == uint64(seat+1) })
@@ -281,8 +276,47 @@ func replacesEveryValidator(l *ledger) {
 	l.order(3)
 }
 
+// recruit returns a validator that follows the ledger, and has no seat yet.
+func (l *ledger) recruit() *validator {
+	newcomer := l.newValidator()
+	recent := l.tip()
+	l.awaitAll("reach the tip", nil, func(v *validator) bool { return v.current().Height >= recent.Height })
+	newcomer.start(recent.Height)
+	l.order(3)
+	l.await("the newcomer to catch up", newcomer.engine().CaughtUp)
+	return newcomer
+}
+
+// growsAndShrinks goes to nine seats and then to four. Each leaver is the leader, whose seat the last validator takes.
+func growsAndShrinks(l *ledger) {
+	l.load()
+	survivesItsFaults := func() {
+		if seats := len(l.seats); seats == 9 || seats == 5 {
+			replacesDeadLeaders(l)
+		}
+	}
+	for len(l.seats) < 9 {
+		l.seats = append(l.seats, l.recruit())
+		l.nameEpoch()
+		l.order(2)
+		survivesItsFaults()
+	}
+	for len(l.seats) > limits.FewestSeats {
+		seat, last := l.leader(), len(l.seats)-1
+		leaver := l.seats[seat]
+		l.seats[seat] = l.seats[last]
+		l.seats = l.seats[:last]
+		l.nameEpoch()
+		l.order(2, leaver)
+		leaver.stop()
+		survivesItsFaults()
+	}
+	l.seats[0].stop()
+	l.order(3)
+}
+
 func withstandsGarbage(l *ledger) {
-	liars := l.from(l.leader())[:limits.Faulty]
+	liars := l.from(l.leader())[:l.present().Faulty()]
 	random := rand.New(rand.NewPCG(2, 2))
 	var overheard [][]byte
 	l.setTamper(func(from *validator, message []byte) [][]byte {
@@ -295,7 +329,7 @@ func withstandsGarbage(l *ledger) {
 		return [][]byte{flipped, message[:random.IntN(len(message))], overheard[random.IntN(len(overheard))], message}
 	})
 	l.order(20, liars...)
-	late := l.seats[slices.IndexFunc(l.seats[:], func(v *validator) bool { return !slices.Contains(liars, v) })]
+	late := l.seats[slices.IndexFunc(l.seats, func(v *validator) bool { return !slices.Contains(liars, v) })]
 	late.stop()
 	late.restart()
 	l.order(10, liars...)
@@ -305,7 +339,7 @@ func withstandsGarbage(l *ledger) {
 func withstandsTwins(l *ledger) {
 	random := rand.New(rand.NewPCG(3, 3))
 	byTurn := l.from(l.leader())
-	originals, honest := byTurn[:limits.Faulty], byTurn[limits.Faulty:]
+	originals, honest := byTurn[:l.present().Faulty()], byTurn[l.present().Faulty():]
 	var twins []*validator
 	for _, v := range originals {
 		twin := l.withKey(v.private)

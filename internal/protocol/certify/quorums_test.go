@@ -8,7 +8,7 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/certify/bls"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 )
 
 // Preparing a quorum takes longer than checking a certificate in a batch, and any five may be the first to sign a block.
@@ -22,8 +22,8 @@ func TestNoQuorumOfEightRegionsIsPreparedTwice(t *testing.T) {
 		for seat := range r.bls {
 			r.bls[seat] = key
 		}
-		for signers := range uint32(1 << limits.Seats) {
-			if bits.OnesCount32(signers) != limits.Quorum {
+		for signers := range uint32(1 << seven.Seats) {
+			if bits.OnesCount32(signers) != seven.Quorum {
 				continue
 			}
 			q, prepared := quorum{r.digest, signers}, v.prepared(attestation{roster: r, signers: signers})

@@ -11,6 +11,7 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/certify/blskey"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/wire"
 )
 
@@ -26,7 +27,7 @@ func sound(t testing.TB) *wire.Genesis {
 	}
 	for _, name := range []string{"cash", "fx"} {
 		set := &wire.ValidatorSet{Ledger: name, Scheme: DefaultScheme}
-		for seat := range limits.Seats {
+		for seat := range seven.Seats {
 			validator, err := blskey.Generate().Validator(fmt.Sprint(name, seat), identity.GenerateKey())
 			if err != nil {
 				t.Fatal(err)
@@ -105,7 +106,7 @@ func FuzzParse(f *testing.F) {
 			return
 		}
 		for _, ledger := range file.Ledgers {
-			if len(ledger.Validators.Validators) != limits.Seats || file.Ledger(ledger.Validators.Ledger) != ledger {
+			if len(ledger.Validators.Validators) != seven.Seats || file.Ledger(ledger.Validators.Ledger) != ledger {
 				t.Fatalf("accepted a malformed ledger: %v", ledger)
 			}
 		}

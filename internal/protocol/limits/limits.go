@@ -39,13 +39,6 @@ const (
 	FixedSeats   = 7 // of every ledger, in the formats before rule.AnySize
 )
 
-// These are on their way out. Ask the set.
-const (
-	Seats  = 7
-	Faulty = 2
-	Quorum = Seats - Faulty
-)
-
 // Observers is how many may follow one ledger without a seat.
 const Observers = 8
 

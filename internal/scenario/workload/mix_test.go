@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/scenario/workload"
+	"harbourline.example/calltree/internal/testing/seven"
 )
 
 type arguments struct {
@@ -175,7 +175,7 @@ func TestRandomFaultsHitAtMostTwoOfALedger(t *testing.T) {
 			case line.Kind == "recover":
 				faulty[line.Ledger] = 0
 			case line.Validator != "" && (line.Ms == nil || *line.Ms != 0):
-				if faulty[line.Ledger]++; faulty[line.Ledger] > limits.Faulty {
+				if faulty[line.Ledger]++; faulty[line.Ledger] > seven.Faulty {
 					t.Fatalf("seed %d has too many faults on %s at %v ms", seed, line.Ledger, line.AtMs)
 				}
 			}

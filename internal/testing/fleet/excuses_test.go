@@ -9,6 +9,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -21,7 +22,7 @@ const excuseSeeds = 2
 func newPlot(t *testing.T, seed uint64, plot func(*wire.Payload)) *survivors {
 	s := newSurvivors(t, seed, testbed.LedgerConfig{Name: "fx"})
 	s.makeQuick()
-	for _, m := range s.seated()[:limits.Faulty] {
+	for _, m := range s.seated()[:seven.Faulty] {
 		m.liar = &liar{machine: m, audience: all, plot: plot}
 	}
 	s.every(10*time.Millisecond, func() { s.submit() })
@@ -37,7 +38,7 @@ func (s *survivors) every(period time.Duration, do func()) {
 }
 
 func (s *survivors) followsALiar() bool {
-	return slices.ContainsFunc(s.seated(), func(m *machine) bool { return m.honest() && m.replica.leader < limits.Faulty })
+	return slices.ContainsFunc(s.seated(), func(m *machine) bool { return m.honest() && m.replica.leader < seven.Faulty })
 }
 
 func TestLiarsCannotPadBlocksBehindABatchThatWaitsForItsStamp(t *testing.T) {

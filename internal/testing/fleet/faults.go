@@ -34,16 +34,16 @@ func (f *Fleet) disturb(lasts time.Duration) {
 
 // some returns one, a few or all of the seated machines. The leader is often among them.
 func (g *group) some() []*machine {
-	machines := g.seated()
+	machines, set := g.seated(), g.present()
 	leader := machines[0]
 	if r := pick(g.Fleet, machines...).replica; r != nil {
-		leader = machines[r.leader]
+		leader = machines[r.leader%len(machines)]
 	}
 	g.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
 	if i := slices.Index(machines, leader); g.chance(50) {
 		machines[0], machines[i] = leader, machines[0]
 	}
-	return machines[:pick(g.Fleet, 1, 1, 2, 2, 3, 4, limits.Seats)]
+	return machines[:pick(g.Fleet, 1, 1, set.Faulty(), set.Faulty(), set.Witnesses(), set.Quorum()-1, set.Seats())]
 }
 
 func (m *machine) cutPower(lasts time.Duration) {
@@ -137,9 +137,9 @@ func (g *group) loseDisk(lasts time.Duration) {
 	})
 }
 
-// mayFail counts a validator among the two that may lie or lose a disk, if there is room.
+// mayFail counts a validator among those that may lie or lose a disk, if there is room.
 func (g *group) mayFail(member *wire.Validator) bool {
-	if !slices.Contains(g.faulty, member) && len(g.faulty) < limits.Faulty {
+	if !slices.Contains(g.faulty, member) && len(g.faulty) < g.tolerated {
 		g.faulty = append(g.faulty, member)
 	}
 	return slices.Contains(g.faulty, member)
@@ -219,7 +219,7 @@ func (g *group) strand(leader *machine) {
 	g.tell("%s is stranded with its proposal", leader.member.Name)
 	g.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
 	g.sever(rest[:1], rest[1:], lasts)
-	g.sever([]*machine{leader}, rest[1:1+limits.Faulty], lasts)
+	g.sever([]*machine{leader}, rest[1:1+g.present().Faulty()], lasts)
 	g.After(min(3*g.near/2, lasts), func() { g.sever([]*machine{leader}, rest[1:], max(lasts-3*g.near/2, 0)) })
 }
 

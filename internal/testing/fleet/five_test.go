@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/agenda"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -115,7 +115,7 @@ func (s *survivors) age() {
 
 // replaceTheDead returns as soon as the newcomer has seen its handover sealed.
 func (s *survivors) replaceTheDead() {
-	seat := s.IntN(limits.Seats)
+	seat := s.IntN(seven.Seats)
 	dead := s.seated()[seat]
 	dead.retired = true
 	dead.kill(true)
@@ -169,19 +169,19 @@ func TestAnyFiveValidatorsMakeProgress(t *testing.T) {
 			}
 			s.run(time.Second)
 			s.commit(time.Minute)
-			crashing := pick(s.Fleet, 2, 5, 5, 6, limits.Seats)
+			crashing := pick(s.Fleet, 2, 5, 5, 6, seven.Seats)
 			if seed%3 == 0 {
 				s.replaceTheDead()
-				crashing = limits.Seats
+				crashing = seven.Seats
 			}
 			seats := s.seated()
 			s.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
 			if seed%3 == 1 {
-				s.leaveBehind(seats[limits.Faulty])
-				crashing = limits.Seats
+				s.leaveBehind(seats[seven.Faulty])
+				crashing = seven.Seats
 			}
 			for i, m := range seats[:crashing] {
-				m.retired = i < limits.Faulty
+				m.retired = i < seven.Faulty
 				m.cutPower(time.Second)
 				m.disk.archivedThrough = min(m.disk.archivedThrough, max(m.disk.checkpoint, m.disk.archiveSynced))
 			}
@@ -203,7 +203,7 @@ func TestAnyFiveValidatorsMakeProgress(t *testing.T) {
 			for range commits {
 				s.commit(10*time.Second + 20*slow.slowSync)
 			}
-			if changes := (s.Tally["changes of leader"] - before) / limits.Quorum; changes > mostChanges {
+			if changes := (s.Tally["changes of leader"] - before) / seven.Quorum; changes > mostChanges {
 				t.Errorf("the leader changed %d times in %d commits: %v", changes, commits, s.Tally)
 			}
 		})
@@ -217,7 +217,7 @@ func TestALeaderHasFiveFreshReadingsHoweverFarTheFifthSeatIs(t *testing.T) {
 		s := newSurvivors(t, 1)
 		s.near, s.unit, s.leastGap, s.uplink = 40*ms, leastUnit, 5*ms, 0
 		seats := s.seated()
-		for _, m := range seats[limits.Quorum:] {
+		for _, m := range seats[seven.Quorum:] {
 			m.retired = true
 			m.kill(true)
 		}

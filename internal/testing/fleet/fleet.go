@@ -41,7 +41,7 @@ type Config struct {
 	Ledgers []ledger.Config
 	// Lies allows liars and twins. Trial instead makes everything quick, and has the first two leaders waste time in one way.
 	Lies, Trial bool
-	// Burst is how many bytes of large calls the clients will send at once. Siege has two liars flood each ledger.
+	// Burst is how many bytes of large calls the clients will send at once. Siege has f liars flood each ledger.
 	Burst int
 	Siege bool
 	// Slowest makes every machine as slow as any can be.
@@ -125,6 +125,8 @@ type group struct {
 	// faulty has the validators that lie or have lost a disk.
 	faulty []*wire.Validator
 	lied   bool
+	// tolerated is how many of those there may be.
+	tolerated int
 	// honest has the hashes of the payloads that honest leaders have proposed.
 	honest map[[sha256.Size]byte]bool
 	// wasted counts those that were skipped while nothing failed, and wastedInARow the latest that were for any reason.
@@ -157,7 +159,7 @@ type block struct {
 	certificate *wire.Certificate
 }
 
-// New starts seven validators for each ledger. The fleet must be closed.
+// New starts each ledger's validators. The fleet must be closed.
 func New(config Config) *Fleet {
 	f := &Fleet{Config: config}
 	const µs, ms = time.Microsecond, time.Millisecond
@@ -181,6 +183,7 @@ func New(config Config) *Fleet {
 			Fleet: f, name: config.Ledger.Validators.Ledger, config: config, sets: []*wire.ValidatorSet{config.Ledger.Validators},
 			checkpoints: map[uint64]testbed.Checkpoint{0: {Store: maps.Clone(config.Store.(testbed.Store))}},
 			honest:      map[[sha256.Size]byte]bool{}, ordered: map[string]bool{}, places: map[string]int{},
+			tolerated: config.Ledger.Validators.Faulty(),
 		}
 		first, _ := g.open(0)
 		g.chain = []*block{{Result: &ledger.Result{View: first.View()}}}
@@ -252,6 +255,8 @@ func (g *group) recordIfCertified(certificate *wire.Certificate) {
 }
 
 func (g *group) tip() *block { return g.chain[len(g.chain)-1] }
+
+func (g *group) present() *wire.ValidatorSet { return g.tip().View.Validators }
 
 func (g *group) find(member *wire.Validator) *machine {
 	if i := slices.IndexFunc(g.machines, func(m *machine) bool { return m.member.Name == member.Name }); i >= 0 {

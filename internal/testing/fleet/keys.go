@@ -2,13 +2,11 @@ package fleet
 
 import (
 	"bytes"
-	"math/bits"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/certify/certifytest"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/blockpath"
 	"harbourline.example/calltree/wire"
@@ -50,7 +48,7 @@ func (g *cheapGathering) Add(seat int, share []byte) *wire.Certificate {
 	if g.heard&(1<<seat) == 0 && bytes.Equal(share, genuine) {
 		g.good |= 1 << seat
 	}
-	if g.heard |= 1 << seat; bits.OnesCount32(g.good) < limits.Quorum {
+	if g.heard |= 1 << seat; !g.set.IsQuorum(g.good) {
 		return nil
 	}
 	return testbed.Certify(g.set, g.good, g.header)

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -78,17 +78,21 @@ type liar struct {
 	plot func(*wire.Payload)
 }
 
-// corrupt makes liars of up to two validators. They are often the first to lead, and often tell the same lies.
+// corrupt makes liars of as many validators as the ledger tolerates, or fewer. They are often the first to lead, and often tell
+// the same lies.
 func (g *group) corrupt() {
-	seats := pick(g.Fleet, []int{0, 1}, []int{1, 0}, g.Perm(limits.Seats))[:pick(g.Fleet, 0, 1, 2, 2)]
+	first := certify.Seats(1<<g.tolerated - 1)
+	reversed := slices.Clone(first)
+	slices.Reverse(reversed)
+	seats := pick(g.Fleet, first, reversed, g.Perm(g.present().Seats()))[:pick(g.Fleet, 0, 1, g.tolerated, g.tolerated)]
 	var chosen []lie
 	if g.Trial {
-		seats, chosen = []int{0, 1}, []lie{pick(g.Fleet, hidesCertificates, dawdles, crawls, stuffsBlocks, resendsHoard, resendsHoard)}
+		seats, chosen = first, []lie{pick(g.Fleet, hidesCertificates, dawdles, crawls, stuffsBlocks, resendsHoard, resendsHoard)}
 		if chosen[0] == resendsHoard {
-			seats = []int{limits.Seats - 1}
+			seats = []int{g.present().Seats() - 1}
 		}
 	} else if g.Siege {
-		seats, chosen = g.Perm(limits.Seats)[:limits.Faulty], []lie{floods}
+		seats, chosen = g.Perm(g.present().Seats())[:g.tolerated], []lie{floods}
 	}
 	for _, seat := range seats {
 		if chosen == nil || !g.Trial && !g.Siege && g.chance(30) {
@@ -259,7 +263,7 @@ func (l *liar) forgeCertificate(certificate *wire.Certificate) {
 	case 0:
 		certificate.Signature = l.flip(certificate.Signature)
 	case 1:
-		certificate.Signers ^= 1 << l.IntN(limits.Seats)
+		certificate.Signers ^= 1 << l.IntN(l.present().Seats())
 	default:
 		certificate.Header = edit(certificate.Header, func(header *wire.Header) { header.TimeMs++ })
 	}

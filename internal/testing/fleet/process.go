@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/wire"
@@ -84,7 +83,7 @@ func (m *machine) replicate() {
 	}
 }
 
-// fetch takes the newest checkpoint that three of the validators that it can reach have passed, if there is one in time.
+// fetch takes the newest checkpoint that f + 1 of the validators that it can reach have passed, if there is one in time.
 func (m *machine) fetch(atLeast uint64) {
 	for began := m.Now(); m.Now()-began <= snapshotPatience; {
 		m.process.threads.sleep(tick)
@@ -95,9 +94,10 @@ func (m *machine) fetch(atLeast uint64) {
 				held = append(held, peer.disk.checkpoint)
 			}
 		}
-		if slices.Sort(held); len(held) > limits.Faulty {
+		slices.Sort(held)
+		if faulty := m.process.directory.Validators(m.name).Faulty(); len(held) > faulty {
 			m.Tally["snapshots"]++
-			m.disk.checkpoint = held[len(held)-1-limits.Faulty]
+			m.disk.checkpoint = held[len(held)-1-faulty]
 			m.disk.archivedAfter = m.disk.checkpoint
 			return
 		}
@@ -110,7 +110,7 @@ func (m *machine) noteSeat(set *wire.ValidatorSet) {
 	}
 }
 
-// awaitRetirement stops a validator that has been replaced, once three seats say that they have saved the handover. Liars
+// awaitRetirement stops a validator that has been replaced, once f + 1 seats say that they have saved the handover. Liars
 // say so at once.
 func (m *machine) awaitRetirement() {
 	for p := m.process; !m.retired; {
@@ -126,7 +126,7 @@ func (m *machine) awaitRetirement() {
 				saved++
 			}
 		}
-		m.retired = saved > limits.Faulty
+		m.retired = saved > newest.Faulty()
 	}
 	m.kill(true)
 }

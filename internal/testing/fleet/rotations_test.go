@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 )
 
 // Each rotation calls for two checkpoints, and a validator stops executing while it has too many that are unwritten.
@@ -19,7 +19,7 @@ func TestRotationsInARowDoNotMakeALedgerWaitForItsDisks(t *testing.T) {
 		s.commit(time.Minute)
 		s.run(s.upTo(5 * time.Second))
 		for range rotations {
-			s.rotate(limits.Seats - 1)
+			s.rotate(seven.Seats - 1)
 		}
 		s.commit(time.Minute)
 		var waits []time.Duration
@@ -27,7 +27,7 @@ func TestRotationsInARowDoNotMakeALedgerWaitForItsDisks(t *testing.T) {
 			waits = append(waits, m.replica.waitedForDisk)
 		}
 		slices.Sort(waits)
-		waited += waits[limits.Quorum-1]
+		waited += waits[seven.Quorum-1]
 	}
 	// A write takes from 0.3 to 0.9 s, so a quorum still waits now and then for a disk that has been slower than the rest.
 	if each := waited / (ledgers * rotations); each > writing/30 {

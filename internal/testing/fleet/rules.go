@@ -11,7 +11,6 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	simplex "harbourline.example/calltree/internal/order/simplex/replica"
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/blockpath"
 	"harbourline.example/calltree/internal/validator/mesh"
@@ -156,7 +155,7 @@ func (g *group) checkBlock(block *ledger.Block, result *ledger.Result) {
 	if g.wastedInARow++; g.calmAt == 0 && !g.rotates() {
 		g.wasted++
 	}
-	if g.wastedInARow > limits.Seats || g.wasted > limits.Faulty || g.wasted > 0 && !g.lied {
+	if g.wastedInARow > g.present().Seats() || g.wasted > g.present().Faulty() || g.wasted > 0 && !g.lied {
 		g.Violate(TrueTime, "the honest leader of %s has too few good readings in block %d", g.name, result.View.Height)
 	}
 }

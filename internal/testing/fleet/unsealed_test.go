@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -51,7 +51,7 @@ func TestFiveOfTheNewSetSealACertifiedHandover(t *testing.T) {
 				s.makeQuick()
 				s.commit(time.Minute)
 				old := s.seated()
-				s.keepDown(old[limits.Quorum:]...)
+				s.keepDown(old[seven.Quorum:]...)
 				if c.pruned {
 					s.keptCheckpoints = 3
 					s.age()
@@ -65,7 +65,7 @@ func TestFiveOfTheNewSetSealACertifiedHandover(t *testing.T) {
 				}
 				s.keepDown(old[:3]...)
 				if c.powerCut {
-					for _, m := range old[3:limits.Quorum] {
+					for _, m := range old[3:seven.Quorum] {
 						m.cutAllUnsynced()
 					}
 					s.run(5 * time.Second)
@@ -89,8 +89,8 @@ func TestASealedHandoverDoesNotOutliveTheCertificatesBeforeIt(t *testing.T) {
 		}
 		s.keepDown(old[0])
 		newcomer := s.rotate(0)
-		s.keepDown(old[limits.Quorum:]...)
-		for _, m := range append(old[1:limits.Quorum], newcomer) {
+		s.keepDown(old[seven.Quorum:]...)
+		for _, m := range append(old[1:seven.Quorum], newcomer) {
 			m.cutAllUnsynced()
 		}
 		s.commit(time.Minute)
@@ -102,7 +102,7 @@ func TestANewcomerIsNotReadyUntilItsHandoverIsCertified(t *testing.T) {
 	s.makeQuick()
 	s.commit(time.Minute)
 	old := s.seated()
-	s.keepDown(old[limits.Quorum:]...)
+	s.keepDown(old[seven.Quorum:]...)
 	newcomer := s.beginHandover()
 	s.sharesLost = true
 	d := newcomer.replica.driver

@@ -19,7 +19,8 @@ func (r *replica) vouchFalsely(payload []byte) {
 		Version: limits.Version, Consortium: testbed.Consortium, Ledger: r.name, Epoch: view.Validators.Epoch, Height: view.Height + 1,
 		StateDigest: slices.Concat(mark, mark), LeafRoot: mark,
 	})
-	share := &nodepb.Share{Height: view.Height + 1, Certificate: &wire.Certificate{Header: header, Signers: testbed.Quorum}}
+	unsigned := &wire.Certificate{Header: header, Signers: testbed.QuorumOf(view.Validators)}
+	share := &nodepb.Share{Height: view.Height + 1, Certificate: unsigned}
 	notice := testbed.Encode(&nodepb.Notice{Shares: []*nodepb.Share{share}})
 	for _, validator := range view.Validators.Validators {
 		if to := mesh.Key(validator.NodeKey); to != r.key {

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -79,10 +78,11 @@ func (w *world) restart() {
 	})
 }
 
-// rotate replaces one of a ledger's validators, or up to all seven in a row.
+// rotate replaces one of a ledger's validators, or up to all of them in a row.
 func (w *world) rotate() {
 	n := pick(w, w.nodes...)
-	for _, seat := range w.Perm(limits.Seats)[:pick(w, 1, 1, 3, limits.Seats)] {
+	seats := n.View().Validators.Seats()
+	for _, seat := range w.Perm(seats)[:pick(w, 1, 1, 3, seats)] {
 		w.tally["newcomers"]++
 		newcomer := testbed.Validator(fmt.Sprintf("newcomer-%d", w.tally["newcomers"]))
 		if w.fleet != nil {

@@ -91,7 +91,7 @@ type contentWithFour struct{ testbed.Verifier }
 func (v contentWithFour) Certificates(claims []certify.Claim) []bool {
 	valid := v.Verifier.Certificates(claims)
 	for i, claim := range claims {
-		valid[i] = valid[i] || claim.Certificate.Signers == fourSeats
+		valid[i] = valid[i] || claim.Certificate.Signers == oneShort(claim.Set)
 	}
 	return valid
 }

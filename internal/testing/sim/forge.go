@@ -13,10 +13,9 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-const (
-	allSeats  = 1<<limits.Seats - 1
-	fourSeats = testbed.Quorum >> 1
-)
+func allSeats(set *wire.ValidatorSet) uint32 { return 1<<set.Seats() - 1 }
+
+func oneShort(set *wire.ValidatorSet) uint32 { return testbed.QuorumOf(set) >> 1 }
 
 // forge offers a ledger a few things that are right in every way but one.
 func (w *world) forge() {
@@ -44,32 +43,35 @@ func (w *world) impersonate(n *node) {
 	n.offer(&wire.Payload{Calls: [][]byte{signed}})
 }
 
-func (l *link) shortOfQuorum() *wire.Delivery { return l.invent(l.trusted(), fourSeats, l.to) }
+func (l *link) shortOfQuorum() *wire.Delivery {
+	return l.invent(l.trusted(), oneShort(l.trusted()), l.to)
+}
 
-// padded names five signers, of whom two have signed.
+// padded names a quorum of signers, of whom only the liars have signed.
 func (l *link) padded() *wire.Delivery {
-	forged := l.invent(l.trusted(), 1<<limits.Faulty-1, l.to)
-	forged.Certificate.Signers = testbed.Quorum
+	forged := l.invent(l.trusted(), 1<<l.trusted().Faulty()-1, l.to)
+	forged.Certificate.Signers = testbed.QuorumOf(l.trusted())
 	return forged
 }
 
 func (l *link) retired() *wire.Delivery {
 	if epoch := l.trusted().Epoch; epoch > 0 {
-		return l.invent(l.from.epochs[l.from.world.Uint64N(epoch)], allSeats, l.to)
+		set := l.from.epochs[l.from.world.Uint64N(epoch)]
+		return l.invent(set, allSeats(set), l.to)
 	}
 	return nil
 }
 
-// usurped comes from seven impostors, with a handover to them that four validators have signed.
+// usurped comes from impostors, with a handover to them that is one signer short.
 func (l *link) usurped() *wire.Delivery {
 	usurpers := proto.CloneOf(l.trusted())
 	usurpers.Epoch++
 	for seat, validator := range usurpers.Validators {
 		usurpers.Validators[seat] = testbed.Validator("not-" + validator.Name)
 	}
-	forged, handover := l.invent(usurpers, allSeats, l.to), l.header(l.trusted())
+	forged, handover := l.invent(usurpers, allSeats(usurpers), l.to), l.header(l.trusted())
 	handover.Next = usurpers
-	forged.Handovers = []*wire.Certificate{testbed.Certify(l.trusted(), fourSeats, testbed.Encode(handover))}
+	forged.Handovers = []*wire.Certificate{testbed.Certify(l.trusted(), oneShort(l.trusted()), testbed.Encode(handover))}
 	return forged
 }
 
@@ -85,7 +87,9 @@ func (l *link) altered() *wire.Delivery {
 }
 
 // misaddressed is well certified, but for another destination.
-func (l *link) misaddressed() *wire.Delivery { return l.invent(l.trusted(), allSeats, l.from) }
+func (l *link) misaddressed() *wire.Delivery {
+	return l.invent(l.trusted(), allSeats(l.trusted()), l.from)
+}
 
 var inventedBatch = testbed.Encode(&ledgerpb.Batch{Version: limits.Version, Aborts: []uint64{1}})
 

@@ -272,13 +272,13 @@ func (n *node) propose() *wire.Payload {
 	if behindMs := view.TimeMs - n.readingMs; behindMs >= 0 && behindMs <= limits.SetBackMs {
 		n.readingMs = view.TimeMs + 1 // The time would stand still, and the checks tell attempts apart by it.
 	}
-	seats := limits.Quorum
-	if n.readingMs < view.TimeMs { // Time goes back only on the word of five.
-		seats = limits.Seats
+	seats := view.Validators.Quorum()
+	if n.readingMs < view.TimeMs { // Time goes back only on the word of a quorum.
+		seats = view.Validators.Seats()
 	}
 	for seat, validator := range slices.Backward(view.Validators.Validators[:seats]) {
 		switch {
-		case seat >= limits.Faulty:
+		case seat >= view.Validators.Faulty():
 			payload.Readings = append(payload.Readings, n.Reading(validator, n.readingMs))
 		case w.chance(2):
 			payload.Readings = append(payload.Readings, n.Reading(validator, n.clockMs()+w.between(-dayMs, dayMs)))
@@ -286,7 +286,7 @@ func (n *node) propose() *wire.Payload {
 	}
 	switch {
 	case view.Unsealed != nil && w.chance(20):
-		payload.Handover = testbed.Certify(view.Previous, testbed.Quorum>>1, view.Unsealed)
+		payload.Handover = testbed.Certify(view.Previous, oneShort(view.Previous), view.Unsealed)
 	case view.Rotation != nil && w.chance(40):
 		payload.Readings = append(payload.Readings, n.Reading(view.Rotation.Newcomer, n.clockMs()))
 	case view.Rotation == nil && len(n.decrees) > 0:

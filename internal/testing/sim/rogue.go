@@ -144,10 +144,10 @@ func (r *rogue) certifyAnything(l *link) {
 		header.StateDigest = make([]byte, paddedBytes)
 	}
 	if r.Mutate(pick[proto.Message](w, header, header, delivery)); header.Next != nil {
-		delivery.Handovers = []*wire.Certificate{testbed.Certify(l.trusted(), testbed.Quorum, testbed.Encode(header))}
+		delivery.Handovers = []*wire.Certificate{testbed.Certify(l.trusted(), testbed.QuorumOf(l.trusted()), testbed.Encode(header))}
 	}
 	if w.chance(70) {
-		delivery.Certificate = testbed.Certify(l.trusted(), testbed.Quorum, testbed.Encode(header))
+		delivery.Certificate = testbed.Certify(l.trusted(), testbed.QuorumOf(l.trusted()), testbed.Encode(header))
 	}
 	l.to.offer(&wire.Payload{Deliveries: []*wire.Delivery{delivery}})
 }

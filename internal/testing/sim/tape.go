@@ -31,7 +31,7 @@ func (t *tape) lastCopied() uint64 { return t.copied[len(t.batches)] }
 // play returns a run of the link's tape, certified by the validators that the receiver trusts.
 func (l *link) play(first, last uint64) *wire.Delivery {
 	head := &wire.StreamHead{Destination: l.to.Name, Sequence: last, Chain: l.tape.chains[last]}
-	return l.sign(l.trusted(), testbed.Quorum, head, l.tape.batches[first-1:last])
+	return l.sign(l.trusted(), testbed.QuorumOf(l.trusted()), head, l.tape.batches[first-1:last])
 }
 
 // trusted is the sender's validators as the receiver knows them.

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/pool"
@@ -154,7 +154,7 @@ func TestWorkThatIsLeftOverHasItsBlockAtOnce(t *testing.T) {
 func TestTheSlowPathNeedsNoCarrier(t *testing.T) {
 	w := newWorld(t)
 	w.tamper = func(from, to *validator, _ proto.Message) bool {
-		return from.l == to.l || from.l != w.cash || from.seat > limits.Faulty
+		return from.l == to.l || from.l != w.cash || from.seat > seven.Faulty
 	}
 	w.cross(slowCrossing)
 	w.tamper = nil

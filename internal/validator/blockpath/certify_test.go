@@ -11,7 +11,7 @@ import (
 
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -141,7 +141,7 @@ func (l *toy) fallBehind(seat int) *validator {
 	v.busy = true
 	l.load((Window+20)*leastGap, "put")
 	l.w.run(crossing)
-	for other := range limits.Seats {
+	for other := range seven.Seats {
 		if other != seat {
 			l.start(l.seat(other).peer.Name, 0)
 		}

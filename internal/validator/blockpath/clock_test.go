@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -40,7 +41,7 @@ func TestAnIdleLedgerKeepsTimeWithFewBlocksAndMessages(t *testing.T) {
 func TestABlockCarriesThreeReadingsWhenClocksAgree(t *testing.T) {
 	w := newWorld(t)
 	w.cash.load(100*ms, "put")
-	if readings := w.cash.blocks[len(w.cash.blocks)-1].Decoded.Readings; len(readings) != limits.Faulty+1 {
+	if readings := w.cash.blocks[len(w.cash.blocks)-1].Decoded.Readings; len(readings) != seven.Faulty+1 {
 		t.Fatalf("it has %d", len(readings))
 	}
 }
@@ -96,7 +97,7 @@ func TestEveryEngineExpectsAWithheldHeartbeat(t *testing.T) {
 	}
 	w.run(1900*ms - crossing)
 	early := woken()
-	if w.run(500 * ms); early > 0 || woken() != limits.Seats {
+	if w.run(500 * ms); early > 0 || woken() != seven.Seats {
 		t.Fatalf("%d expected a block early, and %d when it was due", early, woken())
 	}
 }
@@ -163,7 +164,7 @@ func TestTimeThatGoesBackIsLogged(t *testing.T) {
 		w.cash.each(func(v *validator) { v.skew = skew })
 		w.run(5 * time.Second)
 	}
-	if log := w.log.String(); strings.Count(log, "set back") != limits.Seats {
+	if log := w.log.String(); strings.Count(log, "set back") != seven.Seats {
 		t.Fatalf("they logged %q", log)
 	}
 	w.wantNoComplaint()

@@ -15,6 +15,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -104,7 +105,7 @@ func TestAFaultyLedgersSharesAreJoinedOnlyWithinItsBudget(t *testing.T) {
 			header := binary.AppendUvarint(nil, uint64(n))
 			digest := certify.HeaderDigest(header)
 			delivery := &relaypb.Message_Delivery{Delivery: &wire.Delivery{Certificate: &wire.Certificate{Header: header}}}
-			for seat := range limits.Quorum {
+			for seat := range seven.Quorum {
 				from, share := w.fx.seat(seat), &relaypb.Share{Digest: digest[:], Signature: []byte("false")}
 				if genuine {
 					share.Signature, _ = from.Keys.Sign(from.view.Validators.GetScheme(), header)
@@ -180,12 +181,12 @@ func TestAFaultyLedgerCannotTurnALeaderAgainstItsFollowers(t *testing.T) {
 		w.forget()
 		for batches := [][]byte{large}; len(batches) < 10; batches = append(batches, []byte{1}) {
 			fork := fromFx(w.deliveryFromFx(testbed.Quorum, batches...))
-			for seat := 1; seat < limits.Seats; seat++ {
+			for seat := 1; seat < seven.Seats; seat++ {
 				w.cash.seat(seat).hearFrom(w.fx.seat(seat), mesh.Relay, fork)
 			}
 			w.run(ms / 2)
 		}
-		if sent := w.bytes[mesh.Relay]; sent > limits.Seats*len(large) {
+		if sent := w.bytes[mesh.Relay]; sent > seven.Seats*len(large) {
 			t.Fatalf("the followers passed on %d bytes", sent)
 		}
 		w.cash.await(w.cash.seat(3).submit("alice", "put"), crossing)

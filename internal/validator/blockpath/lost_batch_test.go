@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/knownbug"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator/mesh"
 )
 
@@ -49,7 +49,7 @@ func TestARestartDoesNotHideThatAPeerHasConsumedALostBatch(t *testing.T) {
 		w.cash.seat(0).submit("alice", "fx put")
 		w.run(3 * time.Second)
 	}
-	if seats := w.cash.rolledBack(); seats <= limits.Faulty {
+	if seats := w.cash.rolledBack(); seats <= seven.Faulty {
 		t.Errorf("the stream has forked, and %d seats have stopped", seats)
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -79,7 +79,7 @@ func (r *replayed) certifiedRecord(header []byte) Record {
 func (r *replayed) wantStopped(seats ...int) {
 	r.w.t.Helper()
 	r.w.run(3 * stuckAfter)
-	for seat := range limits.Seats {
+	for seat := range seven.Seats {
 		if err := r.seat(seat).err; errors.Is(err, ErrDiverged) != slices.Contains(seats, seat) {
 			r.w.t.Errorf("seat %d ended with %v", seat, err)
 		}
@@ -114,7 +114,7 @@ func TestValidatorsThatAllReplayAnotherHeaderThanTheySignedStop(t *testing.T) {
 	r.replay(signedRecord(r.other), 0, 1, 2, 3, 4)
 	r.replay(Record{}, 5, 6)
 	r.w.run(3 * stuckAfter)
-	for seat := range limits.Quorum {
+	for seat := range seven.Quorum {
 		if err := r.seat(seat).err; !errors.Is(err, ErrDiverged) || r.shared[seat] {
 			t.Errorf("seat %d ended with %v; it has signed: %v", seat, err, r.shared[seat])
 		}
@@ -162,7 +162,7 @@ func TestLiarsAndLaggardsCannotPassACertifiedHeaderOffAsASplit(t *testing.T) {
 
 func TestALedgerThatWasSplitSevenWaysCarriesOnWhenItIsRepaired(t *testing.T) {
 	r := newReplayed(t)
-	for seat := range limits.Seats {
+	for seat := range seven.Seats {
 		r.replay(signedRecord(append([]byte{byte(seat)}, r.other...)), seat)
 	}
 	r.awaitCertificate(stuckAfter, allSeats...)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/pool"
@@ -51,7 +52,7 @@ func TestALyingLeaderCannotMakeARestoredLedgerSign(t *testing.T) {
 // wantRolledBack checks that every seat has stopped, with no certificate past a height.
 func (l *toy) wantRolledBack(certified uint64) {
 	l.w.t.Helper()
-	for seat := range limits.Seats {
+	for seat := range seven.Seats {
 		if v := l.seat(seat); !errors.Is(v.err, ErrRolledBack) || v.confirmed || v.certified > certified {
 			l.w.t.Errorf("%s has certified block %d, and ended with %v", v.peer.Name, v.certified, v.err)
 		}
@@ -120,7 +121,7 @@ func TestARestoredLedgerWaitsForAPeerThatItsBackupHasAsExpelled(t *testing.T) {
 // registerLater has cash register a ledger that never runs.
 func (w *world) registerLater(t *testing.T) {
 	later := &wire.ValidatorSet{Ledger: "later", Scheme: w.fx.View().Validators.GetScheme()}
-	for seat := range limits.Seats {
+	for seat := range seven.Seats {
 		later.Validators = append(later.Validators, testbed.Validator(fmt.Sprint("later", seat)))
 	}
 	w.cash.each(func(v *validator) {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/pool"
@@ -76,7 +77,7 @@ func TestAPeersBatchIsUnreadUntilItIsConsumedWhateverOldAnswersAndTwoLiarsSay(t 
 	w.cash.seat(w.cash.leader).submit("alice", "fx put")
 	w.run(100 * ms)
 	v.CallRoll(w.now, 2)
-	for seat := range limits.Seats {
+	for seat := range seven.Seats {
 		answer(seat, &relaypb.Roll{Answer: 1})
 	}
 	answer(1, &relaypb.Roll{Answer: 2})

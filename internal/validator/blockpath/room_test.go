@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/pool"
@@ -20,7 +21,7 @@ func (l *toy) shape(mbit int) (largest *int) {
 	largest = new(int)
 	l.censor = func(p *wire.Payload) {
 		*largest = max(*largest, p.SizeVT())
-		l.pause = time.Duration(p.SizeVT()*(limits.Seats-1)*8/mbit) * time.Microsecond
+		l.pause = time.Duration(p.SizeVT()*(seven.Seats-1)*8/mbit) * time.Microsecond
 		l.ordering = l.pause + ms
 	}
 	return largest
@@ -182,7 +183,7 @@ func TestSlowSyncsDoNotPassForSlowLinks(t *testing.T) {
 	v.links.latency = 0
 	for offered := 1000; offered < 1<<20; offered += offered / 50 { // The load rises slowly.
 		bytes := min(offered, v.links.room)
-		took := sync + time.Duration(bytes*(limits.Seats-1)*8/mbit)*time.Microsecond
+		took := sync + time.Duration(bytes*(seven.Seats-1)*8/mbit)*time.Microsecond
 		v.measure(Block{Seen: w.now, Began: w.now.Add(took), Packed: bytes / 2}, bytes)
 	}
 	if v.links.room < 400_000 {

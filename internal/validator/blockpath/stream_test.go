@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/relay/relaypb"
@@ -249,7 +250,7 @@ func TestABacklogArrivesInPartsAfterAPartition(t *testing.T) {
 	w.run(silence)
 	// The ledger's own probes are pushed too.
 	messages := w.messages[mesh.Relay]
-	if w.bytes[mesh.Relay] > 300*messages || messages > (limits.Seats+1)*int(silence/silentEvery) {
+	if w.bytes[mesh.Relay] > 300*messages || messages > (seven.Seats+1)*int(silence/silentEvery) {
 		t.Errorf("a silent ledger was sent %d messages, of %d bytes", messages, w.bytes[mesh.Relay])
 	}
 	sent := w.cash.View().Peers["fx"].Sent
@@ -272,7 +273,7 @@ func TestAnIdlePeerHearsOfEveryRotationThatItMissed(t *testing.T) {
 	w.tamper = partition
 	const rotations = deliveryHandovers + 5
 	for epoch := range rotations {
-		w.cash.rotate(epoch % limits.Seats)
+		w.cash.rotate(epoch % seven.Seats)
 	}
 	w.tamper = nil
 	w.settle()
@@ -284,12 +285,12 @@ func TestAnIdlePeerHearsOfEveryRotationThatItMissed(t *testing.T) {
 
 func TestARotationOnEitherSideCostsLittleTime(t *testing.T) {
 	w := newWorld(t)
-	for seat := range limits.Seats {
+	for seat := range seven.Seats {
 		for _, l := range []*toy{w.cash, w.fx} {
-			l.rotate(limits.Seats - 1 - seat)
+			l.rotate(seven.Seats - 1 - seat)
 			w.cross(2 * crossing)
 		}
-		if seat < limits.Seats-1 { // The leader's seat is the last.
+		if seat < seven.Seats-1 { // The leader's seat is the last.
 			w.wantNoComplaint()
 		}
 	}
@@ -328,7 +329,7 @@ func TestALedgerThatWasRolledBackStops(t *testing.T) {
 			height := w.cash.View().Height
 			w.cash.restart(map[bool]int64{true: w.now.UnixMilli()}[restored])
 			w.run(2 * time.Second)
-			for seat := range limits.Seats {
+			for seat := range seven.Seats {
 				if v := w.cash.seat(seat); !errors.Is(v.err, ErrRolledBack) || restored && v.certified > height {
 					t.Errorf("%s has certified block %d, and ended with %v", v.peer.Name, v.certified, v.err)
 				}
@@ -387,7 +388,7 @@ func TestEverythingArrivesThroughRandomFaults(t *testing.T) {
 			return random.Float64() > loss || from.l == to.l && random.IntN(10) > 0
 		}
 		for range 200 {
-			l, seat := []*toy{w.cash, w.fx}[random.IntN(2)], random.IntN(limits.Seats)
+			l, seat := []*toy{w.cash, w.fx}[random.IntN(2)], random.IntN(seven.Seats)
 			switch random.IntN(30) {
 			case 0:
 				l.elect(seat)

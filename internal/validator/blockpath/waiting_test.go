@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/wire"
@@ -143,7 +144,7 @@ func (l *toy) mark() (restore func()) {
 // The restored seats have blocks to replay, so they ask before they have made a new one. Six seats of fx have seen nothing.
 func TestOneSeatsCertificateOfALostBlockOutweighsAQuorum(t *testing.T) {
 	w := newWorld(t)
-	l, holder := w.cash, w.fx.seat((w.fx.leader+1)%limits.Seats)
+	l, holder := w.cash, w.fx.seat((w.fx.leader+1)%seven.Seats)
 	restore := l.mark()
 	w.run(5 * time.Second)
 	rollBack, height := l.rollBack(), l.View().Height
@@ -164,14 +165,14 @@ func TestOneSeatsCertificateOfALostBlockOutweighsAQuorum(t *testing.T) {
 		t.Fatalf("at block %d of %d, whether it is confirmed is %v", l.View().Height, height, l.seat(0).confirmed)
 	}
 	l.order(encode(&wire.Payload{Version: limits.Format, Readings: l.Readings(w.now.UnixMilli())}))
-	if w.run(time.Second); l.rolledBack() != limits.Quorum || l.seat(0).certified > height {
+	if w.run(time.Second); l.rolledBack() != seven.Quorum || l.seat(0).certified > height {
 		t.Errorf("%d seats have stopped, at block %d of %d", l.rolledBack(), l.seat(0).certified, height)
 	}
 }
 
 // The backup's log has so many blocks without a certificate that no new one is ordered, and fx has seen a later one.
 func TestARestoredLedgerThatCanOrderNoMoreStopsIfNoSeatHasWhatAPeerHasSeen(t *testing.T) {
-	for logsMore, want := range map[bool]int{false: limits.Quorum, true: 0} {
+	for logsMore, want := range map[bool]int{false: seven.Quorum, true: 0} {
 		w := newWorld(t)
 		l := w.cash
 		restore, certified := l.mark(), l.View().Height
@@ -212,7 +213,7 @@ func TestARestoredLedgerSignsTheBlocksBeforeAHandoverThatAPeerHasSeen(t *testing
 		l.each(func(v *validator) { v.dead = true })
 		clear(l.certificates)
 		l.blocks, l.pause, l.proposedAt = blocks[:at], time.Hour, w.now
-		for _, seat := range old[:limits.Quorum] {
+		for _, seat := range old[:seven.Quorum] {
 			l.start(seat.GetName(), w.now.UnixMilli())
 			v := l.all[len(l.all)-1]
 			v.Budget, v.FirstNew = nil, handover.View.Height+1

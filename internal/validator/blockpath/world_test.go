@@ -18,6 +18,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/pool"
@@ -304,7 +305,7 @@ func (v *validator) step(input func()) {
 		v.wakes++
 		l.wake(v)
 	}
-	if l.complaints[v] = l.complaints[v] || out.Complain; l.complainers() > limits.Faulty {
+	if l.complaints[v] = l.complaints[v] || out.Complain; l.complainers() > seven.Faulty {
 		l.elect(l.leader + 1)
 	}
 	if !out.Next.IsZero() && !out.Next.Equal(v.armed) {
@@ -355,7 +356,7 @@ func (l *toy) complainers() (count int) {
 }
 
 func (l *toy) elect(seat int) {
-	l.leader, l.censor, l.pause = seat%limits.Seats, nil, 0
+	l.leader, l.censor, l.pause = seat%seven.Seats, nil, 0
 	l.changes++
 	clear(l.complaints)
 	l.w.after(0, func() { l.each(func(v *validator) { v.step(func() {}) }) })
@@ -457,7 +458,7 @@ func (l *toy) rotate(seat int) {
 	rotation := &wire.Rotation{Seat: uint32(seat), Newcomer: newcomer}
 	decree := l.Decree(&wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: rotation}})
 	l.start(newcomer.GetName(), 0)
-	v := l.seat((seat + 1) % limits.Seats)
+	v := l.seat((seat + 1) % seven.Seats)
 	v.step(func() { v.Submit(l.w.now, []pool.Request{{Kind: pool.Decree, Raw: decree}}) })
 	l.w.until("the handover is sealed", 5*time.Second, func() bool { return l.seat(seat) != leaver && l.View().Unsealed == nil })
 	leaver.dead = true
@@ -485,7 +486,7 @@ func (g *gathering) Add(seat int, share []byte) *wire.Certificate {
 	if (testbed.Verifier{}).Signatures([]identity.Claim{{Digest: certify.HeaderDigest(g.header), Signature: signature}})[0] {
 		g.signers |= 1 << seat
 	}
-	if bits.OnesCount32(g.signers) < limits.Quorum {
+	if bits.OnesCount32(g.signers) < seven.Quorum {
 		return nil
 	}
 	g.w.checks++

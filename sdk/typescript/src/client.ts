@@ -211,7 +211,7 @@ export class Client {
     return this.#askingAbout(signer, call.ledger, options, (asker) => readStatus(asker, call.submitter ?? signer.name, call.id));
   }
 
-  /** Returns a ledger's members and keys, limits, peers and contracts, as three of its validators report them alike. */
+  /** Returns a ledger's members and keys, limits, peers and contracts, as f + 1 of its validators report them alike. */
   async describe(signer: Signer, ledger: string, options: WaitOptions = {}): Promise<Description> {
     return this.#asking(signer, ledger, options, readDescription);
   }

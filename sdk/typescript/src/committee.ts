@@ -6,8 +6,9 @@ import { ProofError, quote } from "./errors.js";
 import { hex } from "./format.js";
 import type { Certificate } from "./gen/calltree/v1/block_pb.js";
 import { Scheme, type Validator, type ValidatorSet } from "./gen/calltree/v1/consortium_pb.js";
-import * as limits from "./limits.js";
+import { fewestSeats, mostSeats } from "./limits.js";
 import { signatureBytes, verifies } from "./signer.js";
+import { sizeOf } from "./size.js";
 
 const blsSuite = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const blsSignatureBytes = 48;
@@ -17,8 +18,8 @@ const blsKeys = new LRUCache({ max: 512, memoMethod: (key: string) => bls12_381.
 export class Committee {
   constructor(readonly set: ValidatorSet) {
     const keys = new Set(set.validators.map((validator) => hex(validator.nodeKey)));
-    if (set.validators.length !== limits.seats || keys.size !== limits.seats) {
-      throw new ProofError(`ledger ${quote(set.ledger)} must have ${limits.seats} different validators`);
+    if (keys.size !== set.validators.length || keys.size < fewestSeats || keys.size > mostSeats) {
+      throw new ProofError(`ledger ${quote(set.ledger)} must have ${fewestSeats} to ${mostSeats} different validators`);
     }
     if (set.scheme !== Scheme.BLS && set.scheme !== Scheme.ED25519) {
       throw new ProofError(`ledger ${quote(set.ledger)} names no known certificate scheme`);
@@ -30,7 +31,7 @@ export class Committee {
     const signers = this.#quorum(certificate.signers);
     if (!signers || !this.#signed(certificate, signers)) {
       const { ledger, epoch } = this.set;
-      throw new ProofError(`the header is not signed by ${limits.quorum} validators of ${ledger} in epoch ${epoch}`);
+      throw new ProofError(`the header is not signed by ${sizeOf(this.set).quorum} validators of ${ledger} in epoch ${epoch}`);
     }
     return signers;
   }
@@ -47,7 +48,7 @@ export class Committee {
 
   #quorum(seats: number): Validator[] | undefined {
     const signers = this.set.validators.filter((_, seat) => seats & (1 << seat));
-    return signers.length < limits.quorum || seats >>> limits.seats ? undefined : signers;
+    return signers.length < sizeOf(this.set).quorum || seats >>> this.set.validators.length ? undefined : signers;
   }
 
   #signed({ header, signature }: Certificate, signers: Validator[]): boolean {

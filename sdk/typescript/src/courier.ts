@@ -2,9 +2,9 @@ import { Discovery } from "./discovery.js";
 import { describe } from "./errors.js";
 import { hex } from "./format.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
-import * as limits from "./limits.js";
 import { type Item, Line, type Setback } from "./line.js";
 import { CalltreeError, type Statement } from "./results.js";
+import { sizeOf } from "./size.js";
 import type { Trust } from "./trust.js";
 
 /** Both waits double each time that they run out. */
@@ -70,7 +70,7 @@ export class Courier {
     this.discovery = new Discovery(trust, ledger, seeds);
   }
 
-  /** Fails only if three validators decline the request, or the signal ends the wait. */
+  /** Fails only if so many validators decline the request that an honest one does, or the signal ends the wait. */
   deliver<T>({ signed, paged, subject, settle }: Errand<T>, signal: AbortSignal): Promise<T> {
     const item = { tag: ++this.#lastTag, signed, paged };
     const isCall = signed.case === "call";
@@ -105,7 +105,8 @@ export class Courier {
         timer = setTimeout(send, pauseMs);
       };
       const setBack = (seat: Seat, setback: Setback): void => {
-        const pauseMs = sends < limits.seats ? 0 : roundPauseMs;
+        const { seats, witnesses } = sizeOf(this.trust.validators(this.ledger));
+        const pauseMs = sends < seats ? 0 : roundPauseMs;
         if ("broken" in setback) {
           trouble = setback.broken;
           return moveOn(seat, pauseMs);
@@ -113,7 +114,7 @@ export class Courier {
         const { code, reason } = setback.decline;
         trouble = `${seat.validator.name} said: ${reason.slice(0, 1024)}`;
         if (code !== "invalid" && code !== "unauthorized") return moveOn(seat, Math.min(sends * busyPauseMs, firstOverdueMs));
-        if (deniers.add(seat).size < limits.witnesses) return moveOn(seat, pauseMs);
+        if (deniers.add(seat).size < witnesses) return moveOn(seat, pauseMs);
         if (!isCall) return fail(new CalltreeError("rejected", code, trouble, { ledger: this.ledger }));
         // A denial rests on the members or on the time. Both change, and a liar can keep the attempt until they have.
         const advice = "keep the id, since the call can still run if that changes before it expires";
@@ -163,7 +164,9 @@ export class Courier {
 
   #choose(except: Set<Seat>): Seat {
     this.#reseat();
-    return [...this.#seats.values()].filter((seat) => !except.has(seat)).reduce((a, b) => (b.rank < a.rank ? b : a));
+    const seats = [...this.#seats.values()];
+    const others = seats.filter((seat) => !except.has(seat)); // A ledger that has shrunk may have none.
+    return (others.length > 0 ? others : seats).reduce((a, b) => (b.rank < a.rank ? b : a));
   }
 
   /** Follows a rotation. Newcomers are ranked at random, so that clients spread over the validators. */

@@ -5,10 +5,10 @@ import { Connection } from "./connection.js";
 import { describe } from "./errors.js";
 import { hex } from "./format.js";
 import type { SignedPermit } from "./gen/calltree/v1/api_pb.js";
-import * as limits from "./limits.js";
 import { signPermit } from "./permit.js";
 import type { Asker } from "./query.js";
 import { CalltreeError } from "./results.js";
+import { sizeOf } from "./size.js";
 import { beginWait, staleness } from "./wait.js";
 
 /** The time for a round doubles each time, since large answers may be on a slow link. */
@@ -64,24 +64,26 @@ export async function readDescription(asker: Asker): Promise<Description> {
 
 type Question<T> = (service: Connection["service"], permit: SignedPermit, signal: AbortSignal) => Promise<T>;
 
-/** Returns what three validators report alike, so that an honest one does. It asks again until the wait ends. */
+/** Returns what so many validators report alike that an honest one does. It asks again until the wait ends. */
 async function agreed<T>(asker: Asker, method: string, question: Question<T>): Promise<T> {
   const { trust, ledger, discovery } = asker.courier;
   for (let trouble = "their answers differ", allowedMs = replyMs; ; allowedMs = Math.min(2 * allowedMs, longestReplyMs)) {
     if (asker.signal.aborted) {
-      const reason = `${describe(asker.signal.reason)}, and no three validators agree: ${trouble}`;
+      const reason = `${describe(asker.signal.reason)}, and too few validators agree: ${trouble}`;
       throw new CalltreeError("refused", "unavailable", reason, { ledger });
     }
     const stale = staleness();
     const permit = await signPermit(asker, method);
     const { signal, end } = beginWait(asker.signal, allowedMs);
+    const set = trust.validators(ledger);
+    const { quorum, witnesses } = sizeOf(set);
     const [reports, denials]: [T[], string[]] = [[], []];
-    const common = () => reports.find((a) => reports.filter((b) => isDeepStrictEqual(a, b)).length >= limits.witnesses);
+    const common = () => reports.find((a) => reports.filter((b) => isDeepStrictEqual(a, b)).length >= witnesses);
     await Promise.all(
-      trust.validators(ledger).validators.map(async ({ name, apiAddress, nodeKey }) => {
+      set.validators.map(async ({ name, apiAddress, nodeKey }) => {
         const connection = new Connection(apiAddress, nodeKey);
         try {
-          if (reports.push(await question(connection.service, permit, signal)) >= limits.quorum && common()) end();
+          if (reports.push(await question(connection.service, permit, signal)) >= quorum && common()) end();
         } catch (error) {
           trouble = `validator ${name} at ${apiAddress}: ${describe(error)}`;
           if (ConnectError.from(error).code === Code.Unauthenticated) denials.push(trouble);
@@ -91,7 +93,7 @@ async function agreed<T>(asker: Asker, method: string, question: Question<T>): P
       }),
     );
     end();
-    const [report, denial] = [common(), denials.at(limits.witnesses - 1)];
+    const [report, denial] = [common(), denials.at(witnesses - 1)];
     if (report !== undefined) return report;
     if (denial !== undefined && !stale()) throw new CalltreeError("rejected", "unauthorized", denial, { ledger });
     discovery.prompt();

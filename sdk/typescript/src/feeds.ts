@@ -18,13 +18,13 @@ interface Arrival {
   at: number;
 }
 
-/** Some whole blocks, as three validators have covered them. They hold at least `count` entries, unless one of those lies. */
+/** Some whole blocks, as f + 1 validators have covered them. They hold at least `count` entries, unless one of those lies. */
 export interface Stretch {
   /** The sender's excerpts that no earlier stretch had. They may reach past this one. */
   excerpts: Excerpt[];
   next: bigint;
   count: number;
-  /** The mark that all three give for its last block. */
+  /** The mark that all of them give for its last block. */
   mark: string;
 }
 
@@ -59,8 +59,8 @@ class Feed {
 }
 
 /**
- * Three validators' streams, to a follower that has caught up. One sends entries, and the others count those of each block.
- * Each ends its pages where it likes, so the follower moves as far as all three have come.
+ * The streams of f + 1 validators, to a follower that has caught up. One sends entries, and the others count those of each block.
+ * Each ends its pages where it likes, so the follower moves as far as all have come.
  */
 export class Feeds {
   readonly #feeds: Feed[];
@@ -82,7 +82,7 @@ export class Feeds {
       next: placeOf({ height: latest.next, index: 0 }),
       marks: latest.page?.marks ?? [],
     }));
-    const agreed = agreeAt(endings, placeOf({ height: next, index: 0 }));
+    const agreed = agreeAt(endings, endings.length, placeOf({ height: next, index: 0 }));
     return agreed && { excerpts, next, count: Math.max(...counters.map((feed) => feed.count(height, next))), mark: agreed.mark };
   }
 

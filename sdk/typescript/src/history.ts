@@ -9,17 +9,17 @@ import { decode, hex, same } from "./format.js";
 import { type Excerpt, type HistoryRequest, HistoryRequestSchema } from "./gen/calltree/v1/api_pb.js";
 import { HeaderSchema } from "./gen/calltree/v1/block_pb.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
-import * as limits from "./limits.js";
 import { agree, type Ending } from "./marks.js";
 import { signPermit } from "./permit.js";
 import { ask, type Asker } from "./query.js";
 import { CalltreeError, type Statement } from "./results.js";
+import { type Size, sizeOf } from "./size.js";
 import { patience, staleness, within } from "./wait.js";
 
 const pageWaitMs = 5000;
 /** How long more pages are awaited once there are enough, in case a liar's is short. */
 const graceMs = 30;
-/** The same once five have pruned. Without the other two, quick liars could make a reader skip one block at a time. */
+/** The same once a quorum has pruned. Without the others, quick liars could make a reader skip one block at a time. */
 const prunedGraceMs = 1000;
 const pauseMs = 200;
 /** The least time between two stretches of a follower that has caught up. It lets a busy ledger be followed cheaply. */
@@ -27,7 +27,7 @@ const followGapMs = 400;
 const patienceMs = 10_000;
 /** A page has a fixed time to arrive, or a liar could hold a reader by sending slowly. So its size is fitted to the link. */
 const pollMs = 2 * pageWaitMs;
-/** How long small pages are waited for while they arrive. One large entry from seven validators may take that. */
+/** How long small pages are waited for while they arrive. One large entry from every validator may take that. */
 const slowPollMs = 9 * pollMs;
 const pageBytes = { least: 4 << 10, first: 64 << 10, most: 2 << 20 };
 const firstPlace = placeOf({ height: 1n, index: 0 });
@@ -43,6 +43,8 @@ interface Page extends Ending {
 
 /** What the validators said of the stretch that begins at one place. */
 interface Round {
+  /** That of the set that was asked. */
+  size: Size;
   pages: Page[];
   /** What has been checked already, by its place and the root of its block. */
   proved: Map<string, Statement>;
@@ -61,7 +63,7 @@ interface Round {
 
 /**
  * Reads a member's history. A certificate cannot show that nothing was left out, so every stretch is the union of what at
- * least three validators say that it holds.
+ * least f + 1 validators say that it holds.
  */
 export class History {
   readonly #connections = new Map<string, Connection>();
@@ -144,7 +146,7 @@ export class History {
   }
 
   /**
-   * Follows the streams of three validators, drawn at random, for as long as they agree and keep up with each other. Every entry
+   * Follows the streams of f + 1 validators, drawn at random, for as long as they agree and keep up with each other. Every entry
    * is proved, so a stretch with as many as an honest validator counts is whole.
    */
   async *#listen(candidates: Validator[]): AsyncGenerator<Statement, void> {
@@ -152,13 +154,14 @@ export class History {
     if (positionOf(this.#place).index > 0) return;
     const request = await this.#request();
     const present = trust.validators(ledger).validators;
+    const { witnesses } = sizeOf(trust.validators(ledger));
     const panel = candidates
       .filter((validator) => present.some(({ nodeKey }) => same(nodeKey, validator.nodeKey)))
       .map((validator) => ({ connection: this.#connection(validator), rank: Math.random() }))
       .sort((a, b) => a.rank - b.rank)
-      .slice(0, limits.witnesses)
+      .slice(0, witnesses)
       .map(({ connection }) => connection);
-    if (panel.length < limits.witnesses) return;
+    if (panel.length < witnesses) return;
     const feeds = new Feeds(panel, request, this.asker.signal);
     const sent = new Map<Place, Statement>();
     try {
@@ -207,9 +210,10 @@ export class History {
 
   #advance(round: Round): Statement[] {
     const { pages, pruned, denials, unlike, behind } = round;
+    const { quorum, witnesses } = round.size;
     const { ledger } = this.asker.courier;
     const [from] = this.#marked;
-    const agreed = agree(pages);
+    const agreed = agree(pages, witnesses);
     if (agreed) {
       const stretch = this.#upTo(agreed.next, new Map(agreed.pages.flatMap(({ entries }) => [...entries])));
       this.#pass(stretch, agreed.next, agreed.mark);
@@ -219,18 +223,18 @@ export class History {
     const reached = pages
       .map(({ next }) => inLastBlock(next).height)
       .sort(ascending)
-      .at(-limits.witnesses);
+      .at(-witnesses);
     if (reached !== undefined && (this.#lastHeight === 0n || reached < this.#lastHeight)) {
       [this.#lastHeight, round.again] = [reached, true];
       return [];
     }
-    const denial = denials.at(limits.witnesses - 1);
+    const denial = denials.at(witnesses - 1);
     if (denial !== undefined) throw new CalltreeError("rejected", "unauthorized", denial, { ledger });
-    // Only what five validators lack can never have three witnesses. A silent one may have it.
-    const oldest = pruned.sort(ascending).at(-limits.quorum);
-    if (unlike >= limits.witnesses) {
+    // Only what a quorum lacks can never have f + 1 witnesses. A silent one may have it.
+    const oldest = pruned.sort(ascending).at(-quorum);
+    if (unlike >= witnesses) {
       this.#goBack("the ledger has another block at that height");
-    } else if (behind >= limits.quorum) {
+    } else if (behind >= quorum) {
       this.#goBack("it is ahead of the ledger");
     } else if (oldest !== undefined && this.#anywhere) {
       this.#foothold = [placeOf({ height: oldest, index: 0 }), new Uint8Array()];
@@ -247,13 +251,15 @@ export class History {
     const stale = staleness();
     const request = { ...(await this.#request()), pageBytes: this.#pageBytes, lastHeight: this.#lastHeight };
     const began = performance.now();
-    const round: Round = { pages: [], proved: new Map(), pruned: [], denials: [], unlike: 0, behind: 0 };
+    const size = sizeOf(trust.validators(ledger));
+    const { quorum, witnesses } = size;
+    const round: Round = { size, pages: [], proved: new Map(), pruned: [], denials: [], unlike: 0, behind: 0 };
     const over = new AbortController();
     const end = () => over.abort();
     const connections = trust.validators(ledger).validators.map((validator) => this.#connection(validator));
     const received = () => connections.reduce((bytes, connection) => bytes + connection.received, 0);
     let before = received();
-    // Three honest pages end a poll, so one who sends slowly gains nothing by this. Large pages are better asked for again.
+    // f + 1 honest pages end a poll, so one who sends slowly gains nothing by this. Large pages are better asked for again.
     const endUnlessArriving = () => {
       const arrived = received() - before;
       before += arrived;
@@ -264,11 +270,11 @@ export class History {
     await Promise.all(
       trust.validators(ledger).validators.map(async (validator) => {
         await this.#fetch(validator, request, round, over.signal);
-        // Once the pages have disagreed, any three are not enough. A quick liar could make them disagree every time.
-        const enough = this.#lastHeight > 0n ? (agree(round.pages)?.pages ?? []) : round.pages;
+        // Once the pages have disagreed, any f + 1 are not enough. A quick liar could make them disagree every time.
+        const enough = this.#lastHeight > 0n ? (agree(round.pages, witnesses)?.pages ?? []) : round.pages;
         const agreed = Math.max(enough.length, round.denials.length, round.unlike);
-        if (agreed >= limits.witnesses) timers.push(setTimeout(end, graceMs));
-        else if (round.pruned.length >= limits.quorum) timers.push(setTimeout(end, prunedGraceMs));
+        if (agreed >= witnesses) timers.push(setTimeout(end, graceMs));
+        else if (round.pruned.length >= quorum) timers.push(setTimeout(end, prunedGraceMs));
       }),
     );
     this.asker.signal.removeEventListener("abort", end);
@@ -281,7 +287,7 @@ export class History {
     if (tookMs > pollMs - pauseMs) {
       round.again = this.#pageBytes > pageBytes.first;
       this.#pageBytes = Math.max(Math.min(this.#pageBytes / 4, pageBytes.first), pageBytes.least);
-    } else if (round.more && tookMs < pageWaitMs / 3 && agree(round.pages)) {
+    } else if (round.more && tookMs < pageWaitMs / 3 && agree(round.pages, round.size.witnesses)) {
       this.#pageBytes = Math.min(2 * this.#pageBytes, pageBytes.most);
     }
   }
@@ -318,7 +324,7 @@ export class History {
       }
     } catch (error) {
       const { code, rawMessage } = ConnectError.from(error);
-      if (signal.aborted && round.pages.length >= limits.witnesses) return; // It was only not needed.
+      if (signal.aborted && round.pages.length >= round.size.witnesses) return; // It was only not needed.
       round.trouble = `${validator.name} at ${validator.apiAddress}: ${rawMessage}`;
       if (code === Code.Unauthenticated || code === Code.PermissionDenied) round.denials.push(round.trouble);
       if (code === Code.FailedPrecondition) round.unlike++;

@@ -1,10 +1,8 @@
 /** The version of every signed message. */
 export const version = 2;
 
-export const seats = 7;
-export const quorum = 5;
-/** So many validators include an honest one. */
-export const witnesses = 3;
+export const fewestSeats = 4;
+export const mostSeats = 31;
 
 /** So many certificates are checked as one batch, during which the program waits. */
 export const certificatesTogether = 64;

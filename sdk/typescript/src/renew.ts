@@ -6,8 +6,8 @@ import { followAt } from "./discovery.js";
 import { describe, invalid } from "./errors.js";
 import { decodeText, hex } from "./format.js";
 import { type Receipt, ReceiptSchema } from "./gen/calltree/v1/receipt_pb.js";
-import * as limits from "./limits.js";
 import { CalltreeError } from "./results.js";
+import { sizeOf } from "./size.js";
 import type { Trust } from "./trust.js";
 import { within } from "./wait.js";
 
@@ -52,7 +52,7 @@ export async function renew(
   } catch (failure) {
     const errors: unknown[] = failure instanceof AggregateError ? failure.errors : [failure];
     const denials = errors.filter((error) => error instanceof ConnectError && error.code === Code.InvalidArgument);
-    if (denials.length >= limits.witnesses) throw invalid(describe(denials[0]).slice(0, 1024));
+    if (denials.length >= sizeOf(trust.validators(ledger)).witnesses) throw invalid(describe(denials[0]).slice(0, 1024));
     throw new CalltreeError("refused", "unavailable", describe(errors[0]).slice(0, 1024), { ledger, cause: failure });
   } finally {
     for (const connection of connections.values()) connection.close();
@@ -61,7 +61,7 @@ export async function renew(
 
 /**
  * Learns whether an epoch has ended, or throws. A handover proves itself, whoever has it. That there is none takes the word of a
- * quorum, with their keys pinned: two validators may have missed it, and two more may lie.
+ * quorum, with their keys pinned: f validators may have missed it, and f more may lie.
  */
 async function settle(
   trust: Trust,
@@ -75,6 +75,7 @@ async function settle(
   if (ended()) return;
   const follow = (connection: Connection) => followAt(trust, ledger, connection, signal);
   const failures: unknown[] = [];
+  const { quorum } = sizeOf(trust.validators(ledger));
   const seats = trust.validators(ledger).validators.map(({ apiAddress, nodeKey }) =>
     follow(at(apiAddress, nodeKey)).catch((failure: unknown) => {
       failures.push(failure);
@@ -83,8 +84,8 @@ async function settle(
   );
   await Promise.allSettled([...seats, ...seeds.map((address) => follow(at(address)))]);
   const heard = seats.length - failures.length;
-  if (ended() || heard >= limits.quorum) return;
-  const lack = `only ${heard} of its validators have answered, and it takes ${limits.quorum} to know that epoch ${epoch} has not ended`;
+  if (ended() || heard >= quorum) return;
+  const lack = `only ${heard} of its validators have answered, and it takes ${quorum} to know that epoch ${epoch} has not ended`;
   throw new Error(`${lack}: ${describe(failures[0])}`);
 }
 

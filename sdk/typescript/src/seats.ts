@@ -11,12 +11,12 @@ const proofBytes = 48;
 
 /**
  * Refuses a new set unless its validators are sound and distinct. A BLS key with no proof of possession could cancel out the
- * others', so that its holder alone could certify. Proofs take a pairing each, so those who keep their seats are spared.
+ * others', so that its holder alone could certify. Proofs take a pairing each, so those who stay are spared.
  */
 export function checkSeats({ ledger, validators }: ValidatorSet, sound: ValidatorSet): void {
   for (const [seat, validator] of validators.entries()) {
     try {
-      if (!isDeepStrictEqual(validator, sound.validators[seat])) checkValidator(validator);
+      if (!sound.validators.some((known) => isDeepStrictEqual(validator, known))) checkValidator(validator);
     } catch (cause) {
       throw new ProofError(`ledger ${quote(ledger)}, seat ${seat}: ${describe(cause)}`, { cause });
     }

@@ -7,10 +7,10 @@ import { hex } from "./format.js";
 import type { SignedPermit } from "./gen/calltree/v1/api_pb.js";
 import type { Header } from "./gen/calltree/v1/block_pb.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
-import * as limits from "./limits.js";
 import { signPermit } from "./permit.js";
 import type { Asker } from "./query.js";
 import { CalltreeError } from "./results.js";
+import { sizeOf } from "./size.js";
 import { beginWait, lastWoke, patience, staleness } from "./wait.js";
 
 /** How long one validator is waited for before another is asked as well. */
@@ -18,7 +18,7 @@ export const hedgeMs = 1000;
 /** A reply is arriving while each such wait brings so much. For a time nobody else is then asked, lest copies fill the link. */
 const arrivingBytes = 2 << 10;
 const arrivalMs = 10_000;
-/** How long the last validators are waited for once five have pruned. The one that has kept it must read it from its disk. */
+/** How long the last validators are waited for once a quorum has pruned. The one that has kept it must read it from its disk. */
 const archiveMs = 10_000;
 const replyMs = 30_000;
 const pauseMs = 200;
@@ -112,6 +112,7 @@ export class Sources {
     const { trust, ledger } = this.asker.courier;
     const stale = staleness();
     const permit = await signPermit(this.asker, source.method);
+    const { quorum, witnesses } = sizeOf(trust.validators(ledger));
     const unasked = trust
       .validators(ledger)
       .validators.map((validator) => ({ validator, rank: this.#failed.indexOf(validator.name) + Math.random() }))
@@ -123,12 +124,12 @@ export class Sources {
     const [pruned, denials]: [Claim[], string[]] = [[], []];
     let trouble = "the ledger has not answered";
     let askedAt = performance.now();
-    const gone = () => pruned.length >= limits.quorum && performance.now() - askedAt >= archiveMs;
+    const gone = () => pruned.length >= quorum && performance.now() - askedAt >= archiveMs;
     const received = () => [...this.#connections.values()].reduce((bytes, connection) => bytes + connection.received, 0);
     const began = askedAt;
     let arriving = false;
     try {
-      while (unasked.length > 0 || (asked.size > 0 && denials.length < limits.quorum && !gone())) {
+      while (unasked.length > 0 || (asked.size > 0 && denials.length < quorum && !gone())) {
         const next: Validator | undefined = arriving ? undefined : unasked.pop();
         if (next) {
           askedAt = performance.now();
@@ -159,20 +160,20 @@ export class Sources {
     } finally {
       end();
     }
-    const denial = denials.at(limits.witnesses - 1);
+    const denial = denials.at(witnesses - 1);
     if (denial !== undefined && !stale()) throw new CalltreeError("rejected", "unauthorized", denial, { ledger });
     // A standstill may have cost it the answer of one that has kept the history.
-    const oldest = lastWoke() > began ? undefined : this.#keptFrom(pruned);
+    const oldest = lastWoke() > began ? undefined : this.#keptFrom(pruned, quorum);
     if (oldest !== undefined && !this.asker.signal.aborted) throw new Pruned(oldest, ledger);
     throw new CalltreeError("refused", "unavailable", trouble, { ledger });
   }
 
-  /** Once five have pruned, returns the lowest height from which one says that it keeps history, since any one will do. */
-  #keptFrom(claims: Claim[]): bigint | undefined {
+  /** Once a quorum has pruned, returns the lowest height from which one says that it keeps history, since any one will do. */
+  #keptFrom(claims: Claim[], quorum: number): bigint | undefined {
     const times = ({ name }: Claim) => this.#followed.get(name) ?? 0;
     claims.sort((a, b) => ascending(a.oldest, b.oldest));
-    const fifth = claims.at(-limits.quorum);
-    const lowest = fifth && claims.find((claim) => claim === fifth || times(claim) < timesFollowed);
+    const agreed = claims.at(-quorum);
+    const lowest = agreed && claims.find((claim) => claim === agreed || times(claim) < timesFollowed);
     if (lowest) this.#followed.set(lowest.name, times(lowest) + 1);
     return lowest?.oldest;
   }

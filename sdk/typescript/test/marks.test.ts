@@ -1,13 +1,15 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { placeOf } from "../src/cursor.js";
-import { agree } from "../src/marks.js";
+import { agree as agreeOf, type Ending } from "../src/marks.js";
 
 /** A page that ends before a height, with a byte for the mark of each of its last blocks. */
 const page = (height: bigint, ...marks: number[]) => ({
   next: placeOf({ height, index: 0 }),
   marks: marks.map((mark) => Uint8Array.of(mark)),
 });
+
+const agree = <Page extends Ending>(pages: Page[]) => agreeOf(pages, 3);
 
 test("a stretch ends where three pages give one mark", () => {
   const honest = [page(6n, 3, 4, 5), page(5n, 3, 4), page(7n, 4, 5, 6)];

@@ -9,7 +9,7 @@ import (
 
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 )
 
 // All times here are simulated, and so exact.
@@ -41,7 +41,7 @@ func TestBlockCostsOneSyncAndThirtyMessages(t *testing.T) {
 		if got := n.checks - checks; got != 8*blocks {
 			t.Errorf("%d blocks took %d signature checks", blocks, got)
 		}
-		if got, want := w.sent-sent, blocks*5*(limits.Seats-1); got != want {
+		if got, want := w.sent-sent, blocks*5*(seven.Seats-1); got != want {
 			t.Errorf("%d blocks took %d messages, want %d", blocks, got, want)
 		}
 	})
@@ -184,7 +184,7 @@ func TestLiarGetsFewSignaturesChecked(t *testing.T) {
 		checks := mark.checks
 		w.every(time.Millisecond, func() { w.tell(liar, mark, &simplexpb.Message{Finalized: forged}) })
 		w.run(5 * time.Second)
-		if got := mark.checks - checks; got != 5*limits.Quorum {
+		if got := mark.checks - checks; got != 5*seven.Quorum {
 			t.Errorf("5,000 forged certificates cost %d checks", got)
 		}
 	})

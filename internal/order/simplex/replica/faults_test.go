@@ -7,7 +7,7 @@ import (
 
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 )
 
 // storm is a world's random faults.
@@ -194,7 +194,7 @@ func (s *storm) blackOut() {
 // loseDisk wipes, rewinds or damages a disk, unless that would make a third validator faulty.
 func (s *storm) loseDisk() {
 	n := s.victim()
-	if _, again := s.forgot[n]; !again && !n.liar && s.liars+len(s.forgot) >= limits.Faulty {
+	if _, again := s.forgot[n]; !again && !n.liar && s.liars+len(s.forgot) >= seven.Faulty {
 		return
 	}
 	if !n.liar {
@@ -274,7 +274,7 @@ func (s *storm) rotate() {
 	if int(s.snapshot.epoch) < len(s.sets)-1 && s.checkpointEvery > 0 || len(s.sets) > 3 {
 		return
 	}
-	seat := s.random.IntN(limits.Seats)
+	seat := s.random.IntN(seven.Seats)
 	leaver, epoch := s.seats[seat], uint64(len(s.sets))
 	s.seats[seat] = s.newNode(s.newKey())
 	s.seats[seat].checkpoint = s.snapshot
@@ -288,7 +288,7 @@ func (s *storm) rotate() {
 				passed++
 			}
 		}
-		if !leaver.liar && passed >= limits.Quorum {
+		if !leaver.liar && passed >= seven.Quorum {
 			leaver.retire()
 		}
 	})

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 )
 
 // Five honest validators that are in touch must make progress, whatever has happened before and whatever the other two do.
@@ -32,16 +32,16 @@ func (w *world) age(terms uint64) {
 
 // leaveFive crashes some validators, of which two stay down unless they lie. It gives the other five uneven disks and distances.
 func (w *world) leaveFive() (five []*node, slowest time.Duration) {
-	for _, seat := range w.random.Perm(limits.Seats) {
+	for _, seat := range w.random.Perm(seven.Seats) {
 		switch n := w.seats[seat]; {
 		case n.liar:
-		case len(five) == limits.Quorum:
+		case len(five) == seven.Quorum:
 			n.retire()
 		default:
 			five = append(five, n)
 		}
 	}
-	for _, n := range five[:w.random.IntN(limits.Quorum+1)] {
+	for _, n := range five[:w.random.IntN(seven.Quorum+1)] {
 		if n.kill(); w.chance(2) {
 			n.disk.losePower(w.random)
 		}
@@ -74,7 +74,7 @@ func TestAnyFiveMakeProgress(t *testing.T) {
 
 // restartThree leaves seats 5 and 6 as they are, in a high term that seat 0 leads. Seats 2 to 4 restart.
 func restartThree(w *world, meanwhile func(*node)) {
-	w.age(100 * limits.Seats)
+	w.age(100 * seven.Seats)
 	for _, n := range w.seats[:5] {
 		n.kill()
 	}

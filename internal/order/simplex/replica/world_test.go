@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/order"
-	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/wire"
 )
 
@@ -30,7 +30,7 @@ type world struct {
 
 	nodes []*node
 	// seats are the validators of the latest set, and sets are all the sets by epoch.
-	seats [limits.Seats]*node
+	seats [seven.Seats]*node
 	sets  []*wire.ValidatorSet
 	// input is the number of the latest input, which a block has done once its payload names that number or a later one.
 	input uint64
