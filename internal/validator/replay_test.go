@@ -74,7 +74,8 @@ func TestALedgerThatIsSplitFourToThreeGoesOnAtItsOperatorsWord(t *testing.T) {
 			answered <- err
 		}()
 		for _, v := range odd {
-			c.until(v.Name+" warns of the split", func() bool { return strings.Contains(fmt.Sprint(v.health().Warnings), "no five") })
+			c.until(v.Name+" warns of the split",
+				func() bool { return strings.Contains(fmt.Sprint(v.health().Warnings), "no 5 validators") })
 		}
 		c.stop(odd...)
 		for _, v := range odd {

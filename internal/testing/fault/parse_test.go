@@ -15,7 +15,7 @@ func TestParse(t *testing.T) {
 		"heal":                  "",
 		"melt":                  `unknown fault "melt"`,
 		"kill cash":             `needs "validator"`,
-		"kill cash 7":           `validator is "7"`,
+		"kill cash 31":          `validator is "31"`,
 		"wipe cash all":         `validator is "all"`,
 		"split title":           `ledger is "title"`,
 		"cut cash cash":         "two ledgers",

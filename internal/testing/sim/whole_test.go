@@ -81,5 +81,5 @@ func TestWholeSeedRepeatsEveryMessage(t *testing.T) {
 // Seeds shift when the validators change. If this one passes, that does not yet show that the bug has been fixed.
 func TestAnHonestLeaderStaysThroughTwoQuickRotations(t *testing.T) {
 	_, verdict := runCheap(7372)
-	knownbug.Expect(t, verdict, "l0-3 no longer follows l0-2")
+	knownbug.Expect(t, verdict, "no longer follows l0-2")
 }
