@@ -24,7 +24,7 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// releasedLog is one ledger's life under 93253d6 or e5075f8, as testdata/released/record.sh wrote it down.
+// releasedLog is one ledger's life under a release, as testdata/released/record.sh wrote it down.
 type releasedLog struct {
 	Genesis, Ledger []byte
 	State           testbed.Store
@@ -32,12 +32,15 @@ type releasedLog struct {
 	Payloads        [][]byte
 	// Headers has the checksum of each block's header.
 	Headers []uint32
+	// Saved has the checksum of each checkpoint, by height. Only the logs of format 4 have it.
+	Saved map[int]uint32
 }
 
 // A failure means that a rule has changed for a format that is released. The logs are never recorded again: the change
-// belongs behind l.format().
+// belongs behind a name in package rule.
 func TestFormat2LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "format2") }
 func TestFormat3LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "format3") }
+func TestFormat4LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "format4") }
 
 func replayReleased(t *testing.T, format string) {
 	t.Parallel()
@@ -85,6 +88,10 @@ func (log *releasedLog) replay(t *testing.T, restartEvery int) {
 			}
 			t.Fatalf("with a restart every %d blocks, block %d has another header than it had. Its leaves are now:\n%.3000s",
 				restartEvery, i+1, strings.Join(leaves, "\n"))
+		}
+		// Validators of both releases vouch for one snapshot, and either must be able to open the other's.
+		if sum, due := log.Saved[i+1]; log.Saved != nil && (due != result.Checkpoint || due && crc32.ChecksumIEEE(l.Save()) != sum) {
+			t.Fatalf("with a restart every %d blocks, block %d has another checkpoint than it had", restartEvery, i+1)
 		}
 		if (i+1)%restartEvery == 0 {
 			l = must(ledger.Restore(config, l.Save()))

@@ -4,7 +4,8 @@
 #   record.sh COMMIT FOLDER
 #
 # format2.tar.zst holds some of the files of 93253d6, and format3.tar.zst some of e5075f8: the fewest bytes that reach every
-# statement that any of them reaches, and then a sample of the rest. A log of a contract that released_test.go does not have is of no use.
+# statement that any of them reaches, and then a sample of the rest. format4.tar.zst was chosen so among the files of
+# 397c831 that have under 400 KB. A log of a contract that released_test.go does not have is of no use.
 set -euo pipefail
 export LOGS=$(realpath "$2")
 here=$(dirname "$(realpath "$0")") work=$(mktemp -d)
@@ -13,6 +14,10 @@ git -C "$here/../../../.." archive "$1" | tar -x -C "$work"
 cd "$work"
 cp "$here/record.go.txt" internal/testing/testbed/record.go
 sed -i 's|^\tbegan := time.Now()|\tl.begin()\n&|; s|^\tl.Executing = .*|&\n\tl.record(Encode(payload), result)|' internal/testing/testbed/ledger.go
+
+cp "$here/later_test.go.txt" internal/ledger/later_test.go
+go test ./internal/ledger -run TestRecordLaterFields -count 1 || true
+rm internal/ledger/later_test.go
 
 for package in internal/ledger contract/script contracttest harbourline internal/scenario/workload examples/booking examples/bridge; do
   cat >"$package/record_test.go" <<END
