@@ -10,6 +10,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/thread"
 	"harbourline.example/calltree/internal/validator/blockpath"
@@ -76,6 +77,7 @@ func (m *machine) newReplica(ctx context.Context, stop context.CancelCauseFunc) 
 			Consortium: testbed.Consortium, Self: m.key, Keys: m.keys, Verifier: keys, Gather: keys.Gather,
 			Archived: r.archived, Validators: m.process.directory.Validators, RoundTrip: m.RoundTrip, Clock: m.clock,
 			LeastGap: m.leastGap, RestoredMs: m.disk.restoredMs, Log: log, Starts: r.ledger.Starts,
+			Speaks: func([]byte) uint32 { return limits.Format },
 		},
 		FixFirstNew: m.disk.fixFirstNew, CautiousUntil: m.process.cautiousUntil,
 		NewEngine: r.newEngine, Order: order.Config{Network: orderNetwork{r}, Log: log},

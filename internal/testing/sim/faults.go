@@ -115,6 +115,7 @@ func (w *world) upgrade() {
 }
 
 func (n *node) decree(proposal *wire.Proposal) {
+	n.switchBefore(proposal)
 	if n.decrees = append(n.decrees, proposal); n.world.fleet != nil {
 		n.submitDecree()
 	} else {

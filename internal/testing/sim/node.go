@@ -51,6 +51,7 @@ type node struct {
 	decrees              []*wire.Proposal
 	submitted, enacted   uint64
 	upgraded, dismissing bool
+	switching            bool
 	// dismissedMs is the real time at which it enacted the dismissal, or zero.
 	dismissedMs int64
 	// expelledAt is the stream from the rogue as it stood when this ledger expelled it, and doubts are the rogue's trees
@@ -98,6 +99,7 @@ func (w *world) startNodes() {
 			Name: fmt.Sprintf("l%d", i), State: map[string][]byte{}, Limits: &wire.Limits{BlockSteps: w.blockSteps},
 		}
 		proto.Merge(described.Limits, w.limits)
+		described.Format = w.firstFormat()
 		for key, value := range n.first {
 			described.State[contractName+"/"+key] = []byte(value)
 		}
@@ -224,6 +226,7 @@ func (n *node) endBlock(payload *wire.Payload, result *ledger.Result) {
 	}
 	if n.healthy() {
 		n.checkBlock(payload, result)
+		n.checkFormats(result)
 	}
 	if set := result.View.Validators; set.Epoch == uint64(len(n.epochs)) {
 		n.epochs = append(n.epochs, set)

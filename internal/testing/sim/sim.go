@@ -57,6 +57,8 @@ type world struct {
 	keys  fleet.Keys
 	fleet *fleet.Fleet
 	story io.Writer
+	// mixed asks for ledgers of two formats.
+	mixed bool
 	// sharpBurst asks for a world with no fault, whose clients send megabytes all at once. Few seeds draw one by themselves.
 	sharpBurst bool
 	// slowest puts that burst, or one of many smaller calls, on the slowest machines, where nothing fails and nobody lies.
@@ -100,11 +102,13 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 		w.startFleet()
 		defer w.fleet.Close()
 	}
+	w.scheduleSwitches()
 	w.scheduleCalls()
 	w.scheduleFaults()
 	w.scheduleAudit()
 	w.runUntilIdle()
 	w.checkEnd()
+	w.checkFormatsKnown()
 	w.probe()
 	if w.keys == nil {
 		w.replayForgottenCalls()

@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/format4"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+// In a mixed world, most ledgers begin in the format of the release before, and most of those switch at a moment of their own.
+
+// Compatible says that a ledger of the older format states nothing, and is sent nothing, that the older release cannot read.
+const Compatible Promise = "compatible"
+
+// firstFormat is that of the program which makes a ledger's genesis.
+func (w *world) firstFormat() uint32 {
+	if w.mixed && w.chance(80) {
+		return limits.SharedFormat
+	}
+	return limits.Format
+}
+
+func (w *world) scheduleSwitches() {
+	for _, n := range w.ledgers {
+		if n.Format = limits.Format; n.isOld() && n.healthy() && w.chance(85) {
+			w.after(w.Int64N(pick(w, w.loadMs, w.loadMs, w.loadMs+w.longestMs)), n.switchFormat)
+		}
+	}
+}
+
+func (n *node) isOld() bool { return n.View().Format < limits.Format }
+
+func (n *node) switchFormat() {
+	if n.isOld() && !n.switching {
+		n.switching = true
+		n.decree(testbed.UpgradeProposal())
+	}
+}
+
+// switchBefore queues the switch ahead of a proposal that needs it.
+func (n *node) switchBefore(proposal *wire.Proposal) {
+	if format4.Check(testbed.Encode(proposal), proposal) != nil {
+		n.switchFormat()
+	}
+}
+
+func (n *node) checkFormats(result *ledger.Result) {
+	w := n.world
+	if !w.mixed {
+		return
+	}
+	if n.before.Format < limits.Format && !n.isOld() {
+		if w.tally["switches"]++; len(result.View.Undecided) > 0 {
+			w.tally["switches with trees in flight"]++
+		}
+		if !result.Checkpoint && result.View.Unsealed == nil {
+			w.violate(Durable, "%s has switched in a block that is no checkpoint", n.Name)
+		}
+	}
+	readable := func(what string, encoded []byte, message proto.Message) {
+		if later := format4.Later(encoded, message); len(later) > 0 {
+			w.violate(Compatible, "%s, in format %d, has put %v into %s", n.Name, result.View.Format, later, what)
+		}
+	}
+	for _, leaf := range result.Leaves {
+		if n.isOld() || leaf.GetStreamHead() != nil {
+			readable("a leaf", leaf.Bytes, leaf.Leaf)
+		}
+	}
+	for _, batch := range result.Batches {
+		if to := w.nodeNamed(batch.Destination); to.healthy() && (n.isOld() || to.isOld()) {
+			readable("a batch for "+to.Name, batch.Bytes, (*ledgerpb.Batch)(nil))
+			w.tally["batches between formats"]++
+		}
+	}
+	for _, peer := range w.nodes {
+		if peer != n && peer.isOld() {
+			readable("a header", result.HeaderBytes, result.Header)
+			if known := result.View.Peers[peer.Name].Format; known > limits.SharedFormat {
+				w.violate(Compatible, "%s takes %s to be in format %d", n.Name, peer.Name, known)
+			}
+		}
+	}
+}
+
+// checkFormatsKnown demands that ledgers which have switched have found that out of each other, even if they were idle.
+func (w *world) checkFormatsKnown() {
+	for _, n := range w.nodes {
+		for _, peer := range w.nodes {
+			if peer != n && !n.isOld() && !peer.isOld() && n.View().Peers[peer.Name].Format != limits.Format {
+				w.violate(Liveness, "%s has not learnt that %s has switched", n.Name, peer.Name)
+			}
+		}
+	}
+}
