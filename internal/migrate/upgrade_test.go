@@ -1,6 +1,7 @@
 package migrate_test
 
 import (
+	"slices"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"harbourline.example/calltree/internal/testing/devnet"
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -150,10 +152,17 @@ func (n *network) repeat(c *client.Client, kept map[string]*wire.Outcome, paid m
 	}
 }
 
-// eachRelease tests the folders of some kinds, as 84d74fa, 93253d6 and e5075f8 left them.
+func (n *network) enactFormat(c *client.Client, ledger string) {
+	approvers, err := devnet.Approvers(n.dir, ledger)
+	must(n.t, err)
+	upgrade := &wire.Proposal_Upgrade{Upgrade: &wire.Upgrade{Format: limits.Format}}
+	must(n.t, govern.EnactAlone(n.ctx, c, &wire.Proposal{Ledger: ledger, Change: upgrade}, approvers))
+}
+
+// eachRelease tests the folders of some kinds, as 84d74fa, 93253d6, e5075f8 and 397c831 left them.
 func eachRelease(t *testing.T, kinds []string, test func(*network)) {
 	for _, kind := range kinds {
-		for _, name := range []string{kind, kind + "-2", kind + "-3"} {
+		for _, name := range []string{kind, kind + "-2", kind + "-3", kind + "-4"} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				test(open(t, name))
@@ -173,13 +182,17 @@ func TestFoldersWithTreesInFlightAreUpgradedWhole(t *testing.T) {
 		if len(paid) < 10 || len(paid) > len(payments())-10 {
 			n.t.Errorf("%d payments had committed, so the folders do not have trees at every stage", len(paid))
 		}
+		n.enactFormat(c, "a") // Its payments are then with a ledger of format 4.
 		n.repeat(c, kept, paid)
 
 		n.stop(n.of("")...)
-		if _, err := os.Stat(filepath.Join(n.nodes["a-v1"].Dir, "format-4")); err != nil {
-			n.t.Error("the old binary would open the folder:", err)
+		for name, want := range map[string]string{"a-v1": "format-5", "b-v1": "format-4"} {
+			marks, _ := filepath.Glob(filepath.Join(n.nodes[name].Dir, "format-*"))
+			if newest := filepath.Base(slices.Max(marks)); newest != want {
+				n.t.Errorf("the folder of %s is marked %s", name, newest)
+			}
 		}
-		// A founder replays both formats from the genesis.
+		// A founder replays every format from the genesis.
 		n.wipe(n.nodes["a-v1"])
 		n.start(n.of("")...)
 		n.signing(n.of("")...)
