@@ -14,16 +14,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/devnet"
 	"harbourline.example/calltree/internal/testing/fault"
 	"harbourline.example/calltree/wire"
 )
 
 type devnetOptions struct {
-	dir, host, scheme         string
-	engines, ledgers, members []string
-	seats                     fault.Seats
-	direct                    bool
+	dir, host, scheme, earlier string
+	engines, ledgers, members  []string
+	seats                      fault.Seats
+	format                     uint32
+	direct                     bool
 }
 
 func (app App) devnetCommand() *cobra.Command {
@@ -58,6 +60,9 @@ Other commands find the devnet by themselves. Its subcommands apply faults to it
 	flags.StringVar(&o.scheme, "scheme", genesis.SchemeName(genesis.DefaultScheme), "certificate scheme: bls or ed25519")
 	flags.StringSliceVar(&o.ledgers, "ledgers", nil, "start these empty ledgers instead of the usual ones")
 	flags.StringSliceVar(&o.members, "members", nil, "admit these members, and one named auditor, instead of the usual ones")
+	flags.Uint32Var(&o.format, "format", limits.Format, "found the ledgers in this `format`")
+	flags.StringVar(&o.earlier, "from", "", "start the validators on this `binary` of the release before, in its format")
+	command.MarkFlagsMutuallyExclusive("format", "from")
 	flags.BoolVar(&o.direct, "direct", false, "link validators directly, which is faster but rules out faults of the network")
 	flags.AddFlagSet(app.DevnetFlags)
 	command.AddCommand(append(app.faultCommands(), app.devnetApproveCommand(), app.deployCommand())...)
@@ -91,7 +96,7 @@ func (app App) devnetConfig(o devnetOptions) (devnet.Config, error) {
 	scheme, schemeErr := genesis.ParseScheme(o.scheme)
 	cfg := devnet.Config{
 		Dir: o.dir, Host: o.host, Members: layout.Members, Auditors: layout.Auditors,
-		NetworkFaults: !o.direct, Rewinds: true,
+		NetworkFaults: !o.direct, Rewinds: true, Earlier: o.earlier,
 	}
 	if len(o.engines) == 0 {
 		return cfg, usageError("--engine names no engine")
@@ -109,6 +114,7 @@ func (app App) devnetConfig(o devnetOptions) (devnet.Config, error) {
 		cfg.Ledgers = append(cfg.Ledgers, devnet.Ledger{
 			Name: ledger.Name, Engine: o.engines[i%len(o.engines)], Scheme: scheme, Seats: o.seats.Of(i),
 			Contracts: contracts, State: ledger.State,
+			Format: o.format,
 		})
 	}
 	return cfg, errors.Join(layoutErr, schemeErr)

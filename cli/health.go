@@ -63,6 +63,7 @@ but that of a disk which is filling.`,
 			if err := problems(report); err == nil || ctx.Err() != nil || time.Now().After(until) {
 				headings := []any{
 					"LEDGER", "READY", "LEADER", "EPOCH", "HEIGHT", "TREES", "HOLDS", "OLDEST", "BACKLOG", "QUEUED", "EXPELLED", "VERSION",
+					"FORMAT",
 				}
 				defer printWarnings(command.ErrOrStderr(), report)
 				return errors.Join(printRows(s.out, *asJSON, report, headings, healthCells), err)
@@ -120,9 +121,13 @@ func problems(report []watch.Health) error {
 func healthCells(h watch.Health) []any {
 	cells := []any{h.Ledger, fmt.Sprintf("%d/%d", h.Ready, len(h.Seats)), cmp.Or(h.Leader, "-"), h.Epoch, h.Height}
 	version := cmp.Or(plain(strings.Join(slices.Sorted(maps.Keys(h.Versions)), ",")), "-")
+	format := "-"
+	if h.Format != 0 {
+		format = fmt.Sprint(h.Format)
+	}
 	if f := h.Flight; f != nil {
 		return append(cells, f.Trees, f.Holds, milliseconds(f.OldestMs), fmt.Sprint(f.BacklogBytes, " B"),
-			f.Queued, cmp.Or(strings.Join(f.Expelled, ","), "-"), version)
+			f.Queued, cmp.Or(strings.Join(f.Expelled, ","), "-"), version, format)
 	}
-	return append(cells, "-", "-", "-", "-", "-", "-", version)
+	return append(cells, "-", "-", "-", "-", "-", "-", version, format)
 }

@@ -1,7 +1,6 @@
 package migrate_test
 
 import (
-	"slices"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -9,14 +8,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"harbourline.example/calltree/internal/testing/devnet"
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/devnet"
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/internal/validator/blockpath"

@@ -37,6 +37,10 @@ type Health struct {
 	TimeMs int64 `json:"time_ms"`
 	// Versions has the names of the validators that run each release.
 	Versions map[string][]string `json:"versions,omitempty"`
+	// Format is the one that the ledger is in, where 4 stands for the earlier ones too. It is zero if no validator has caught up.
+	Format uint32 `json:"format,omitempty"`
+	// NotUpgraded names the validators that have not shown that they know the newest format.
+	NotUpgraded []string `json:"not_upgraded,omitempty"`
 	// Ready counts the validators that answer and are keeping up with new blocks.
 	Ready    int      `json:"ready"`
 	Leader   string   `json:"leader,omitempty"`
@@ -161,6 +165,7 @@ func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthRespo
 	}
 	h.addWarnings(replies)
 	h.addVersions(replies)
+	h.addFormat(set, replies)
 	h.addUnreachable(replies)
 	if h.Ready < set.Quorum() {
 		h.problem("no quorum: %d validators are ready, and it takes %d", h.Ready, set.Quorum())

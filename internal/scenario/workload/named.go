@@ -54,6 +54,9 @@ var Catalogue = []Named{
 	{"rotating", "every ledger replaces a validator every 15 s", func(m *Mix, _ []string) {
 		m.Rate, m.Duration, m.script = 3400, 2*time.Minute, rotating
 	}},
+	{"upgrade", "every validator leaves the release that --from names, and the ledgers switch format", func(m *Mix, _ []string) {
+		m.Duration, m.script = 8*time.Minute, rollingUpgrade
+	}},
 	{"rotate-dead", "f validators of each ledger die, and are replaced", scripted(rotateDead)},
 	{"rotate-unseen:LEDGER:PEER", "the peer replaces every validator while the ledger is cut off", withArgs(rotateUnseen)},
 

@@ -28,6 +28,9 @@ func (n *Network) apply(ctx context.Context, f fault.Fault) error {
 	if f.Ledger == "" || fault.Kinds[f.Kind].Network {
 		return n.applyToNetwork(f)
 	}
+	if f.Kind == "switch" {
+		return n.switchFormat(ctx, f.Ledger)
+	}
 	targets, err := n.targets(ctx, f)
 	if err != nil {
 		return err
@@ -44,6 +47,8 @@ func (n *Network) apply(ctx context.Context, f fault.Fault) error {
 			return v.rewind()
 		case "lie":
 			return v.restart(f.How)
+		case "upgrade", "downgrade":
+			return v.reinstall(ctx, f.Kind == "downgrade")
 		case "skew":
 			return v.skew(f.Duration())
 		case "rotate":

@@ -43,6 +43,8 @@ type Config struct {
 	NetworkFaults bool
 	// Rewinds copies a validator's data at the start and at each kill, which the rewind fault needs.
 	Rewinds bool
+	// Earlier is the binary of the release before. If it is set, the ledgers begin in its format, and the validators run it.
+	Earlier string
 	// Env is added to the validators' environment.
 	Env []string
 	// Crashed is told when a validator stops without having been asked to.

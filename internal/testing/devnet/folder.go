@@ -124,6 +124,9 @@ func (n *Network) foundLedger(ledger Ledger) (founding *wire.LedgerGenesis, err 
 		Engine:     cmp.Or(ledger.Engine, genesis.DefaultEngine), Contracts: ledger.Contracts,
 		Format: genesis.Founding(ledger.Format),
 	}
+	if n.config.Earlier != "" {
+		founding.Format = genesis.Founding(limits.SharedFormat)
+	}
 	if ledger.State != nil {
 		if founding.StateHash, err = writeState(filepath.Join(n.Dir, stateFile(ledger.Name)), ledger.State); err != nil {
 			return nil, fmt.Errorf("the first state of %s: %w", ledger.Name, err)
@@ -178,7 +181,7 @@ func (n *Network) create(name, ledger, host string, hasState bool) (*wire.Valida
 
 // load takes charge of a validator's folder.
 func (n *Network) load(name string, place faultproxy.Place) (v *seated, err error) {
-	v = &seated{network: n, place: place, dir: filepath.Join(n.Dir, validatorsFolder, name)}
+	v = &seated{network: n, place: place, earlier: n.config.Earlier != "", dir: filepath.Join(n.Dir, validatorsFolder, name)}
 	if v.settings, err = config.LoadValidator(v.dir); err != nil {
 		return nil, err
 	}

@@ -65,6 +65,7 @@ func (n *Network) rotate(ctx context.Context, place faultproxy.Place) error {
 	if err != nil {
 		return err
 	}
+	newcomer.earlier = leaver.earlier
 	rotation := &wire.Rotation{Seat: uint32(place.Seat), Newcomer: newcomer.public}
 	if err := n.Enact(ctx, &wire.Proposal{Ledger: place.Ledger, Change: &wire.Proposal_Rotation{Rotation: rotation}}); err != nil {
 		return err

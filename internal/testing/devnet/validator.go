@@ -40,6 +40,7 @@ type seated struct {
 	mu      sync.Mutex // held for the whole of a fault
 	offset  time.Duration
 	retired bool
+	earlier bool // it runs Config.Earlier
 	copying sync.WaitGroup
 	copyErr error // valid after copying.Wait
 }
@@ -58,7 +59,7 @@ func (v *seated) describe() Validator {
 
 func (v *seated) command(lie string) *exec.Cmd {
 	n, settings := v.network, filepath.Join(v.dir, config.ValidatorFile)
-	command := exec.Command(n.binary, ChildCommand, settings)
+	command := exec.Command(v.program(), ChildCommand, settings)
 	if lie != "" {
 		command = exec.Command(filepath.Join(filepath.Dir(n.binary), liarBinary), "--how", lie, settings)
 	}
