@@ -1198,9 +1198,15 @@ func (x *Fence) GetSerial() uint64 {
 
 // Rotation gives a seat to a newcomer, as soon as the newcomer reports that it has caught up.
 type Rotation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seat          uint32                 `protobuf:"varint,1,opt,name=seat,proto3" json:"seat,omitempty"`
-	Newcomer      *Validator             `protobuf:"bytes,2,opt,name=newcomer,proto3" json:"newcomer,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Seat     uint32                 `protobuf:"varint,1,opt,name=seat,proto3" json:"seat,omitempty"`
+	Newcomer *Validator             `protobuf:"bytes,2,opt,name=newcomer,proto3" json:"newcomer,omitempty"`
+	// How many seats the ledger has afterwards, if this is a change of size, which also waits until a quorum of those is ready.
+	// One more adds the seat after the last, for the newcomer. One fewer removes the leaver's, and the last validator moves into
+	// it. As many as the ledger has calls off what is waiting for the seat. From format 5.
+	Seats uint32 `protobuf:"varint,16,opt,name=seats,proto3" json:"seats,omitempty"`
+	// The node key of the validator whose seat is removed.
+	Leaver        []byte `protobuf:"bytes,17,opt,name=leaver,proto3" json:"leaver,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1245,6 +1251,20 @@ func (x *Rotation) GetSeat() uint32 {
 func (x *Rotation) GetNewcomer() *Validator {
 	if x != nil {
 		return x.Newcomer
+	}
+	return nil
+}
+
+func (x *Rotation) GetSeats() uint32 {
+	if x != nil {
+		return x.Seats
+	}
+	return 0
+}
+
+func (x *Rotation) GetLeaver() []byte {
+	if x != nil {
+		return x.Leaver
 	}
 	return nil
 }
@@ -1521,10 +1541,12 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\achecked\x18\x03 \x01(\bR\achecked\"3\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x06R\x06serial\"R\n" +
+	"\x06serial\x18\x02 \x01(\x06R\x06serial\"\x80\x01\n" +
 	"\bRotation\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x122\n" +
-	"\bnewcomer\x18\x02 \x01(\v2\x16.calltree.v1.ValidatorR\bnewcomer\"v\n" +
+	"\bnewcomer\x18\x02 \x01(\v2\x16.calltree.v1.ValidatorR\bnewcomer\x12\x14\n" +
+	"\x05seats\x18\x10 \x01(\rR\x05seats\x12\x16\n" +
+	"\x06leaver\x18\x11 \x01(\fR\x06leaver\"v\n" +
 	"\n" +
 	"Activation\x128\n" +
 	"\bcontract\x18\x01 \x01(\v2\x1c.calltree.v1.ContractVersionR\bcontract\x12\x16\n" +

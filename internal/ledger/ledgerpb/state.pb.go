@@ -449,7 +449,9 @@ type Charter struct {
 	Cuts uint32         `protobuf:"varint,40,opt,name=cuts,proto3" json:"cuts,omitempty"`
 	Cut  *wire.CutState `protobuf:"bytes,41,opt,name=cut,proto3" json:"cut,omitempty"`
 	// The members' keys that proposals have last retired, oldest first. From format 5.
-	RetiredKeys   [][]byte `protobuf:"bytes,42,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
+	RetiredKeys [][]byte `protobuf:"bytes,42,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
+	// The height of the block that enacted the change of size that is waiting, if one is.
+	ResizingFrom  uint64 `protobuf:"varint,36,opt,name=resizing_from,json=resizingFrom,proto3" json:"resizing_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,6 +610,13 @@ func (x *Charter) GetRetiredKeys() [][]byte {
 		return x.RetiredKeys
 	}
 	return nil
+}
+
+func (x *Charter) GetResizingFrom() uint64 {
+	if x != nil {
+		return x.ResizingFrom
+	}
+	return 0
 }
 
 // Stream is both directions between this ledger and one peer.
@@ -2750,7 +2759,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\ahorizon\x18\b \x01(\x03R\ahorizon\x12\x1a\n" +
 	"\bsetbacks\x18\t \x01(\x04R\bsetbacks\x12\x1e\n" +
 	"\vset_back_ms\x18\n" +
-	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xac\x06\n" +
+	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xd1\x06\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2773,7 +2782,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\tobservers\x18\x14 \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\x12\x12\n" +
 	"\x04cuts\x18( \x01(\rR\x04cuts\x12'\n" +
 	"\x03cut\x18) \x01(\v2\x15.calltree.v1.CutStateR\x03cut\x12!\n" +
-	"\fretired_keys\x18* \x03(\fR\vretiredKeys\"\xb1\n" +
+	"\fretired_keys\x18* \x03(\fR\vretiredKeys\x12#\n" +
+	"\rresizing_from\x18$ \x01(\x04R\fresizingFrom\"\xb1\n" +
 	"\n" +
 	"\x06Stream\x129\n" +
 	"\n" +

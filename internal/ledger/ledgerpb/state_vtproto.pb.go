@@ -406,6 +406,13 @@ func (m *Charter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.ResizingFrom != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResizingFrom))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Barred) > 0 {
 		for iNdEx := len(m.Barred) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Barred[iNdEx])
@@ -2782,6 +2789,9 @@ func (m *Charter) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ResizingFrom != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResizingFrom))
+	}
 	if m.Cuts != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cuts))
 	}
@@ -5100,6 +5110,25 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Barred = append(m.Barred, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResizingFrom", wireType)
+			}
+			m.ResizingFrom = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResizingFrom |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cuts", wireType)
