@@ -51,7 +51,7 @@ func (l *Ledger) emitAwaited() {
 // batch no longer means applying all of it, and only the root can say what became of each commit.
 func (l *Ledger) head(p *peer) *wire.StreamHead {
 	head := p.Head()
-	if l.has(rule.AppliedInHeads) && p.fates.Clashes == 0 {
+	if l.has(rule.AppliedInHeads) && p.fates.Clashes == 0 && p.Restart == nil {
 		head.Applied = p.Received
 	}
 	return head

@@ -153,6 +153,8 @@ func (l *Ledger) sendCommits(p *presence, outcome *wire.Outcome) {
 		}
 		batch.Commits, batch.Counted = append(batch.Commits, t.Serial), append(batch.Counted, p.counted(i))
 		c.Sequences = append(c.Sequences, holder.Filling())
+		holder.sentLog.turnTo(holder.Filling())
+		holder.sentLog.add(t.Serial, p.counted(i), t.Signers, t.Id)
 	}
 	l.awaitHolders(c)
 	l.rooted.sent = append(l.rooted.sent, sentCommit{outcome, c.Holders})
@@ -183,7 +185,7 @@ func (l *Ledger) onAcknowledged(holder *peer, dropped []uint64) {
 		c.Sequences[c.holder] = 0
 		if _, found := slices.BinarySearch(dropped, c.Serial); found && l.has(rule.DroppedCommits) {
 			c.DroppedBy = append(c.DroppedBy, holder.Peer())
-			l.announceSplit(c.committed, holder)
+			l.announceSplit(c.Committed, holder)
 		}
 		if c.waiting--; c.waiting == 0 {
 			l.finishCommit(c.committed)

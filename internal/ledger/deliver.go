@@ -7,7 +7,6 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/rule"
-	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
 
@@ -16,7 +15,10 @@ func (l *Ledger) deliver(block *Block) {
 	l.followHandovers(block.Deliveries)
 	for _, parcel := range stream.Certify(deliveryChecker{l.config.Verifier, block, &l.passed}, block.parcels, l.validatorsOf) {
 		from := l.streams[parcel.Source()]
-		fits := func(batch *stream.Inbound) bool { return l.roomFor(from, batch) }
+		fits := func(batch *stream.Inbound) bool {
+			from.takenLog.turnTo(from.Received + 1)
+			return !levelling{l, from}.waits() && l.roomFor(from, batch)
+		}
 		before := from.Received
 		decoded := from.Consume(parcel, l.latestStamp(), fits, func(batch *stream.Inbound) { l.receive(from, parcel, batch) })
 		if from.trees.fences > 0 {
@@ -75,7 +77,7 @@ func (l *Ledger) followHandovers(deliveries []*wire.Delivery) {
 	followed := map[*peer]int{}
 	for _, delivery := range deliveries {
 		first := &wire.Header{}
-		if len(delivery.Handovers) == 0 || untrusted.Unmarshal(delivery.Handovers[0].Header, first) != nil {
+		if len(delivery.Handovers) == 0 || stream.ReadHeader(l.format(), delivery.Handovers[0].Header, first) != nil {
 			continue
 		}
 		if from := l.streams[first.Ledger]; from != nil {

@@ -112,10 +112,16 @@ func (l *Ledger) executeInputs(block *Block) (started, repeatedBytes int) {
 	l.meter.disksFull = l.has(rule.FullDisks) && l.disksFull(block.Readings)
 	l.activateContracts()
 	l.makeRoom()
+	l.restartStreams()
 	l.concludePostponed()
 	l.deliver(block)
-	l.sweep()
-	for _, call := range block.Calls {
+	calls, queries := block.Calls, block.Queries
+	if l.closed() {
+		calls, queries = nil, nil
+	} else {
+		l.sweep()
+	}
+	for _, call := range calls {
 		if l.admit(call) {
 			started++
 		} else {
@@ -123,12 +129,13 @@ func (l *Ledger) executeInputs(block *Block) (started, repeatedBytes int) {
 		}
 		l.settle()
 	}
-	for _, query := range block.Queries {
+	for _, query := range queries {
 		l.takeQuery(query)
 	}
 	for _, decree := range block.Decrees {
 		l.govern(decree)
 	}
+	l.level()
 	l.seekWitnesses()
 	l.settle()
 	l.runQueued()
@@ -142,6 +149,8 @@ func (l *Ledger) executeInputs(block *Block) (started, repeatedBytes int) {
 func (l *Ledger) closeBlock(result *Result) {
 	l.emitAwaited()
 	for _, p := range l.peers {
+		p.sentLog.flush()
+		p.takenLog.flush()
 		p.makeUpForJam()
 		p.tellFates()
 		result.Batches = p.Seal(result.Batches, l.format(), l.takeStamp(p), l.clock.TimeMs, l.clock.ActiveMs)

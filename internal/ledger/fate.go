@@ -101,6 +101,7 @@ func (l *Ledger) onDecision(root *peer, serial uint64, counted uint32, proof []b
 	}
 	if counted = min(counted, p.Votes); counted > 0 && l.has(rule.FatesRecorded) {
 		root.fates.remember(p.Tree, proof)
+		root.takenLog.add(serial, counted, p.Tree.Signers, p.Tree.Id)
 	}
 	l.leave(p, counted)
 }
@@ -181,7 +182,7 @@ func (l *Ledger) finishCommit(c *committed) {
 }
 
 // announceSplit puts a split in the history of the call's signers, which otherwise says only that the call committed.
-func (l *Ledger) announceSplit(c *committed, dropper *peer) {
+func (l *Ledger) announceSplit(c *ledgerpb.Committed, dropper *peer) {
 	if l.has(rule.SplitsAnnounced) {
 		t := &ledgerpb.Tree{Root: l.name, Id: c.Id, Signers: l.lookUp(c.Submitter, c.Id).outcome.Signers}
 		l.emitEvent(t, &ledgerpb.Emitted{Name: request.SplitEvent, Data: fmt.Appendf(nil, `{"dropped_by":%q}`, dropper.Peer())})

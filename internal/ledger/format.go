@@ -36,19 +36,24 @@ func (l *Ledger) PeersWithout(r rule.Rule) (names []string) {
 // any other format than the ledger's is foreign, and runs as an empty one.
 func (l *Ledger) followFormat(block *Block) (_ *Block, foreign bool) {
 	if block.Format > l.version && block.Vouched(l.charter.Validators) {
-		if !l.has(rule.Postings) && l.clock.TimeMs > 0 {
-			l.chain.PostingsFrom = l.chain.Height + 1
-		}
-		if !l.has(rule.OldContractsNoted) && rule.OldContractsNoted.In(block.Format) {
-			l.noteOldContracts()
-		}
-		l.version = block.Format
+		l.raiseFormat(block.Format)
 		l.askAgain()
 	}
 	if block.Format == l.version {
 		return block, false
 	}
 	return &Block{Hash: block.Hash}, block.Format != 0
+}
+
+// raiseFormat comes between two blocks.
+func (l *Ledger) raiseFormat(format uint32) {
+	if !l.has(rule.Postings) && l.clock.TimeMs > 0 {
+		l.chain.PostingsFrom = l.chain.Height + 1
+	}
+	if !l.has(rule.OldContractsNoted) && rule.OldContractsNoted.In(format) {
+		l.noteOldContracts()
+	}
+	l.version = format
 }
 
 // askAgain asks for every acknowledgement that is owed. A batch of format 1 is consumed unread, so the one that it carried

@@ -70,6 +70,8 @@ func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
 	case *wire.Proposal_Upgrade:
 		l.nextFormat = change.Upgrade.Format
 		return nil
+	case *wire.Proposal_Cut:
+		return l.acceptCut(change.Cut)
 	case *wire.Proposal_Fence:
 		return l.fence(change.Fence)
 	case *wire.Proposal_Observer:

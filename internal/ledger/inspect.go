@@ -22,6 +22,7 @@ func (l *Ledger) Inspect() *wire.Inspection {
 		Undecided: uint32(l.undecided()), Unacknowledged: uint32(len(l.unapplied)), Queued: uint32(l.meter.queued), Members: c.Members,
 		Observers: c.Observers,
 	}
+	inspection.Cut = l.inspectCut()
 	highest := map[string]uint32{}
 	for _, known := range c.Known {
 		highest[known.Name] = max(highest[known.Name], known.Version)
@@ -34,6 +35,7 @@ func (l *Ledger) Inspect() *wire.Inspection {
 			Ledger: p.Peer(), Epoch: p.Validators.Epoch, Suspected: p.Suspected && !l.excused(p), RoundTripMs: p.RoundTripMs,
 			Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received, BacklogBytes: uint64(p.Backlog()),
 			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p), LastRoundTripMs: p.LastRoundTripMs, Format: p.Format,
+			Cuts: p.Cuts, Levelling: p.Restart != nil,
 		})
 	}
 	if l.has(rule.EnactedFormats) { // Validators of both releases must give the same charter.

@@ -17,6 +17,7 @@
 //	decide.go    the root commits or aborts; participants apply that, and the root hears that they have
 //	fate.go      participants remember a commit until then, in case the root goes for good
 //	settle.go    governance then ends its trees
+//	cut.go       a ledger that has lost blocks or its quorum goes on from what is left
 //	sweep.go     deadlines, leases, wounds and suspicion end the trees that do not end by themselves
 //
 // memory.go says who owns the bytes and the records along the way. docs/protocol.md gives the rules and the reasons for them.
@@ -131,9 +132,11 @@ type peer struct {
 	// trees are those that are rooted there.
 	trees *forest
 	// The commits that it has not acknowledged, in the order in which they were sent.
-	owed    []owedCommit
-	fates   fates
-	founder bool
+	owed  []owedCommit
+	fates fates
+	// The records of the commits that have been sent to it, and of those that have been taken from it.
+	sentLog, takenLog *commitLog
+	founder           bool
 	// saidWithheld is set from when a batch says that the peer has withheld messages until the block has acted on that.
 	saidWithheld bool
 	// stamp is the horizon as of the block's last message for the peer that may depend on a lapse.
@@ -182,6 +185,7 @@ func (l *Ledger) addPeer(s *stream.Stream) {
 	s.Window = int(l.charter.Limits.StreamWindowBytes)
 	added := &peer{Stream: s, fates: restoreFates(s.Fates)}
 	added.trees = newForest(added)
+	l.openCommitLogs(added)
 	added.founder = slices.ContainsFunc(l.config.Genesis.Ledgers, func(g *wire.LedgerGenesis) bool {
 		return g.Validators.Ledger == s.Peer()
 	})

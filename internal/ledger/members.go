@@ -37,6 +37,7 @@ func (l *Ledger) changeMember(member *wire.Member) *wire.Fault {
 		return l.fault(contract.Invalid, reason.NoMember, member.Name)
 	}
 	l.setMembers(others)
+	l.noteKeyChange(known, member)
 	return nil
 }
 

@@ -16,7 +16,7 @@ import (
 // root, then by the time that the root reads it, it is the root that has been away.
 
 // absent reports whether trees cannot count on a peer.
-func (p *peer) absent() bool { return p.Suspected || p.Expelled || p.Jammed() }
+func (p *peer) absent() bool { return p.Suspected || p.Expelled || p.Jammed() || p.Restart != nil }
 
 // outOfReach reports whether a root's decision could not be counted on to come.
 func (l *Ledger) outOfReach(root *peer) bool { return root.absent() || l.unheard(root) }

@@ -25,6 +25,9 @@ func (l *Ledger) receive(from *peer, parcel stream.Certified, batch *stream.Inbo
 		from.NoteTime(parcel, l.clock.TimeMs) // Before this batch's votes decide anything.
 	}
 	l.takeCommits(from, batch)
+	for _, step := range batch.Levelling {
+		levelling{l, from}.hear(step)
+	}
 	from.fates.forget(batch.Finished)
 	for _, serial := range batch.Notices {
 		l.onNotice(from, serial)
@@ -52,7 +55,7 @@ func (l *Ledger) receive(from *peer, parcel stream.Certified, batch *stream.Inbo
 		l.onDecision(from, serial, 0, nil)
 	}
 	from.saidWithheld = from.saidWithheld || batch.Withheld
-	if acknowledged {
+	if acknowledged && from.Restart == nil {
 		l.onAcknowledged(from, batch.Dropped)
 	}
 	l.settle()
@@ -88,6 +91,8 @@ func (l *Ledger) checkCall(from *peer, p *presence, t *ledgerpb.Tree) *wire.Faul
 	switch {
 	case from.Expelled:
 		return l.unavailable(from)
+	case l.closed():
+		return l.retryLater(reason.Closed)
 	case p != nil && !sameTree(p.Tree, t):
 		return l.fault(contract.Failed, reason.FalseCall, from.Peer())
 	case t.Root == l.name:

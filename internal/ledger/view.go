@@ -44,6 +44,9 @@ type View struct {
 	Undecided map[string]int
 	// Doubting says that a peer may be about to go missing, so that the ledger may probe all of them even if it has no call.
 	Doubting bool
+	// Cut is the state of the latest cut, or nil. Cuts is its number.
+	Cut  *wire.CutState
+	Cuts uint32
 }
 
 // Changes counts what others may have seen of the ledger even if it has had no call: its proposals, its handovers, and the
@@ -95,6 +98,7 @@ func (l *Ledger) View() *View {
 	}
 	copy(view.ReadAt[:], l.clock.Heights)
 	view.Observers = c.Observers
+	view.Cut, view.Cuts = c.Cut, c.Cuts
 	peers := make([]Peer, len(l.peers))
 	for i, p := range l.peers {
 		view.Doubting = view.Doubting || !p.Expelled && p.Doubtful(l.clock.ActiveMs)

@@ -81,6 +81,9 @@ func (p *presence) notify() {
 // concerns already, so any other participant is told to abort.
 func (l *Ledger) onNotice(from *peer, serial uint64) *presence {
 	p := l.rooted.bySerial.Get(serial)
+	if l.closed() || p == nil && !(levelling{l, from}).presumesAbort(serial) {
+		return nil
+	}
 	if p == nil {
 		l.stampLateAbort(from, serial)
 		l.sendAbort(from, serial)

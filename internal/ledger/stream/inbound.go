@@ -97,6 +97,14 @@ func (p *Parcel) inFormat(encoded []byte, message proto.Message) []byte {
 	return encoded
 }
 
+// ReadHeader decodes another ledger's header as a ledger in some format does.
+func ReadHeader(format uint32, encoded []byte, header *wire.Header) error {
+	if !rule.FieldsOfFormat5.In(format) {
+		encoded = format4.Hide(encoded, header)
+	}
+	return untrusted.Unmarshal(encoded, header)
+}
+
 // Prove does only the checks, which is all that a carrier needs. They bound every part of a delivery, so that whatever
 // a carrier has accepted fits in a block.
 func Prove(delivery *wire.Delivery, consortium []byte, destination string) (*Parcel, error) {
@@ -106,11 +114,7 @@ func Prove(delivery *wire.Delivery, consortium []byte, destination string) (*Par
 func prove(format uint32, delivery *wire.Delivery, consortium []byte, destination string) (*Parcel, error) {
 	p := &Parcel{Delivery: delivery, Header: &wire.Header{}, format: format}
 	leaf := &wire.Leaf{}
-	header := delivery.GetCertificate().GetHeader()
-	if !rule.FieldsOfFormat5.In(format) {
-		header = format4.Hide(header, p.Header)
-	}
-	if untrusted.Unmarshal(header, p.Header) != nil ||
+	if ReadHeader(format, delivery.GetCertificate().GetHeader(), p.Header) != nil ||
 		untrusted.Unmarshal(p.inFormat(delivery.GetHead().GetLeaf(), leaf), leaf) != nil {
 		return nil, errors.New("malformed header or head")
 	}

@@ -41,6 +41,9 @@ func Decode(encoded []byte) (Header, error) {
 // Format 1 committed to nothing, so its headers pass on their certificates alone. Only the handover can say that its
 // epoch had any such headers.
 func Check(handover, header Header, anchor []byte) error {
+	if Beyond(handover, header) {
+		return &BeyondCutError{handover, header}
+	}
 	if header.Height > handover.Height {
 		return fmt.Errorf("block %d is signed by validators that retired at block %d, so %w",
 			header.Height, handover.Height, ErrFalse)

@@ -29,9 +29,12 @@ func (p *Prover) Anchor(encoded []byte) ([]byte, error) {
 	if err != nil || header.Epoch >= uint64(len(p.handovers)) {
 		return nil, err
 	}
-	handover, err := remembered(p.ends, header.Epoch, func(epoch uint64) ([]byte, error) { return p.handovers[epoch].Header, nil })
+	handover, err := remembered(p.ends, header.Epoch, p.end)
 	if err != nil {
 		return nil, err
+	}
+	if Beyond(handover, header) {
+		return nil, &BeyondCutError{handover, header}
 	}
 	index, depth, covered := place(handover, header.Height)
 	var path []byte
@@ -60,6 +63,19 @@ func (p *Prover) Anchor(encoded []byte) ([]byte, error) {
 		p.headers[header.Height] = header
 	}
 	return path, nil
+}
+
+// end returns the encoded handover that vouches for an epoch.
+func (p *Prover) end(epoch uint64) ([]byte, error) {
+	var ends []Header
+	for _, handover := range p.handovers[epoch:] {
+		end, err := Decode(handover.Header)
+		if err != nil {
+			return nil, err
+		}
+		ends = append(ends, end)
+	}
+	return End(ends, 0).Encoded, nil
 }
 
 func remembered(known map[uint64]Header, key uint64, read func(uint64) ([]byte, error)) (Header, error) {

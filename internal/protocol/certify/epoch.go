@@ -49,6 +49,9 @@ func Open(c Checker, consortium []byte, set *wire.ValidatorSet, certificate *wir
 	if err != nil {
 		return nil, err
 	}
+	if header.Cut != nil {
+		return nil, &CutError{header}
+	}
 	if header.Epoch != set.Epoch {
 		return nil, fmt.Errorf("the header is from epoch %d of %s, not epoch %d", header.Epoch, set.Ledger, set.Epoch)
 	}
@@ -72,6 +75,9 @@ func FollowIn(
 		header, err := ParseHeader(consortium, set.Ledger, handover.GetHeader())
 		if err != nil {
 			return set, err
+		}
+		if header.Cut != nil && (header.Epoch >= set.Epoch || !rule.Cuts.In(format)) {
+			return set, &CutError{header}
 		}
 		if header.Epoch < set.Epoch {
 			continue

@@ -86,6 +86,8 @@ const (
 
 // The rules of format 5.
 
+const Cuts Rule = 5 // a ledger keeps records of its commits, and can go on by a cut or accept a peer's
+
 // AnySize lets a ledger and its peers have 4 to 31 validators, where they had to have seven.
 const AnySize Rule = 5
 const Observers Rule = 5      // governance admits those who follow the ledger without a seat

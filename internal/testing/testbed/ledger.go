@@ -39,8 +39,9 @@ type Ledger struct {
 	sent    map[string]*sent
 }
 
-// sent is the whole of one outgoing stream.
+// sent is the whole of one outgoing stream, since it last started. Batches are counted from there, throughout this package.
 type sent struct {
+	start   uint64
 	batches []ledger.Batch
 	// chains[n] is the chain hash after n batches.
 	chains [][]byte
@@ -65,6 +66,9 @@ func (l *Ledger) Execute(payload *wire.Payload) (*ledger.Result, error) {
 	}
 	for _, batch := range result.Batches {
 		s := l.stream(batch.Destination)
+		if start := stream.StartOf(batch.Sequence); start != s.start {
+			s.start, s.batches, s.chains = start, nil, s.chains[:1:1]
+		}
 		s.chains = append(s.chains, stream.Link(s.chains[len(s.batches)], batch.Digest[:]))
 		s.batches = append(s.batches, batch)
 	}
@@ -101,7 +105,7 @@ func (l *Ledger) Chain(destination string, sequence uint64) []byte {
 // Received is how many batches the ledger has consumed from a source.
 func (l *Ledger) Received(source string) uint64 {
 	if peer := l.View().Peers[source]; peer != nil {
-		return peer.Received
+		return peer.Received - stream.StartOf(peer.Received)
 	}
 	return 0
 }
@@ -109,6 +113,9 @@ func (l *Ledger) Received(source string) uint64 {
 // Undelivered returns all that other ledgers have sent to this one and it has not received.
 func (l *Ledger) Undelivered(sources []*Ledger) (deliveries []*wire.Delivery) {
 	for _, source := range sources {
+		if peer := l.View().Peers[source.Name]; peer != nil && stream.StartOf(peer.Received) != source.stream(l.Name).start {
+			continue
+		}
 		if first, last := l.Received(source.Name)+1, uint64(len(source.Sent(l.Name))); first <= last {
 			deliveries = append(deliveries, source.Delivery(l, first, last))
 		}
@@ -126,14 +133,15 @@ func (l *Ledger) Delivery(destination *Ledger, first, last uint64) *wire.Deliver
 	head := slices.IndexFunc(l.latest.Leaves, func(leaf ledger.Leaf) bool {
 		return leaf.GetStreamHead().GetDestination() == destination.Name
 	})
+	start := l.stream(destination.Name).start
 	delivery := &wire.Delivery{
 		Handovers:   l.View().Handovers[known:l.signers.Epoch],
 		Certificate: Certify(l.signers, QuorumOf(l.signers), l.latest.HeaderBytes),
 		Head:        l.latest.Proof(head),
-		First:       first,
+		First:       start + first,
 	}
 	for _, batch := range l.Sent(destination.Name)[first-1:] {
-		if batch.Sequence <= last {
+		if batch.Sequence <= start+last {
 			delivery.Batches = append(delivery.Batches, batch.Bytes)
 		} else {
 			delivery.Later = append(delivery.Later, batch.Digest[:])

@@ -1,0 +1,151 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/anchor"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/cut"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/untrusted"
+	"harbourline.example/calltree/wire"
+)
+
+// After a cut, the old validators may still be a quorum somewhere, and lost blocks may have committed any undecided tree. So the
+// ledger is closed until every peer has fenced those validators, and has said what it saw. A closed ledger takes no call or
+// query, decides no tree, and presumes no abort. It does enact proposals, so ledgers that are cut together can accept each other.
+//
+// Having the peers fence first, and starting only then, would be simpler. But a peer that is down cannot.
+
+func (l *Ledger) closed() bool { return l.charter.Cut.GetClosed() }
+
+// changeCut returns the state of the cut, to be changed. Views share the old one.
+func (l *Ledger) changeCut() *wire.CutState {
+	l.charter.Cut = proto.CloneOf(l.charter.Cut)
+	return l.charter.Cut
+}
+
+// acceptCut fences a peer's old validators, and takes their successors. Its streams restart in the next block.
+func (l *Ledger) acceptCut(encoded []byte) *wire.Fault {
+	s := new(wire.Succession)
+	if untrusted.Unmarshal(encoded, s) != nil || cut.Of(s) == nil {
+		return l.fault(contract.Invalid, reason.BadCut)
+	}
+	header := cut.Of(s)
+	p := l.streams[header.Ledger]
+	if p == nil {
+		return l.fault(contract.Invalid, reason.Unregistered, l.name, header.Ledger)
+	}
+	follows := p.Cut == nil || slices.ContainsFunc(header.Cut.Earlier, func(d []byte) bool { return bytes.Equal(d, p.Cut) })
+	leads := func(from *wire.ValidatorSet) bool {
+		if from == nil {
+			return false
+		}
+		reached, err := certify.FollowCuts(l.config.Verifier, l.config.Consortium, from, s.Handovers)
+		return err == nil && proto.Equal(reached, header.Next) && header.Cut.Number <= limits.Cuts
+	}
+	switch {
+	case p.trees.fences > 0:
+		return l.fault(contract.Invalid, reason.StillFenced, p.Peer())
+	case header.Cut.Number <= p.Cuts || !follows:
+		return l.fault(contract.Invalid, reason.OtherSuccessor, p.Peer())
+	case header.Epoch < p.Validators.Epoch && !proto.Equal(header.Next, p.Validators):
+		return l.fault(contract.Invalid, reason.CutIsBehind, p.Peer(), p.Validators.Epoch)
+	case leads(p.Validators):
+		p.BeforeCut = p.Validators
+	case !leads(p.BeforeCut): // It would have superseded the last cut.
+		return l.fault(contract.Invalid, reason.BadCut)
+	}
+	if last := certify.Later(p.Latest, p.Settled); last != nil {
+		p.Fenced = last.Header
+	}
+	digest := certify.CutDigest(cut.Certificate(s).Header)
+	p.Validators, p.Cuts, p.Cut, p.Handovers, p.Latest, p.Settled = header.Next, header.Cut.Number, digest[:], nil, nil, nil
+	p.noteFormat(header)
+	if p.Expelled {
+		p.Expelled, p.fates.AdmittedMs = false, max(p.fates.AdmittedMs, l.clock.TimeMs)
+	}
+	return nil
+}
+
+// freeze stops every tree of a closed ledger for good. A lost block may have run one further, and sent its results and its votes.
+// If it ran again it could answer differently, and yet its vote would tally.
+func (l *Ledger) freeze() {
+	l.eachPresence(func(p *presence) {
+		switch {
+		case p.Failed:
+		case p.isRoot():
+			l.halt(p)
+			if p.Attempt.Postponed {
+				l.rooted.postponed--
+			}
+			p.Attempt.Returned, p.Attempt.Postponed = false, false
+		default:
+			l.failTree(p, l.retryLater(reason.CutOff), nil)
+		}
+	})
+}
+
+func (l *Ledger) retryLater(cause reason.Cause) *wire.Fault {
+	fault := l.fault(contract.Unavailable, cause, l.name)
+	fault.RetryAfterMs = limits.RetryAfterMs
+	return fault
+}
+
+// awaited names the peers that keep the ledger closed.
+func (l *Ledger) awaited() (names []string) {
+	for _, p := range l.peers {
+		if !p.Expelled && (p.Outdated(l.charter.Cuts) || p.Restart != nil && !p.Restart.HeardAll) {
+			names = append(names, p.Peer())
+		}
+	}
+	return names
+}
+
+// openIfLevel refuses the trees that were undecided at the cut, once it is known that no peer has applied them.
+func (l *Ledger) openIfLevel() {
+	if !l.closed() || len(l.awaited()) > 0 {
+		return
+	}
+	l.changeCut().Closed = false
+	l.rooted.each(func(p *presence) { l.abort(p, l.retryLater(reason.CutOff), nil) })
+	for _, p := range l.peers {
+		p.Withheld = true // Its questions have gone unanswered, and this has it ask again.
+	}
+}
+
+// checkFenced notes a peer whose last block from the old validators is one that a whole cut lacks.
+func (l *Ledger) checkFenced(p *peer, fenced []byte) {
+	header, err := anchor.Decode(fenced)
+	handovers := l.charter.Handovers
+	if !l.closed() || l.charter.Cut.Loss || len(fenced) == 0 || err != nil || header.Epoch >= uint64(len(handovers)) {
+		return
+	}
+	var ends []anchor.Header
+	for _, handover := range handovers[header.Epoch:] {
+		ends = append(ends, anchor.Header{Header: decodeStored(handover.Header, &wire.Header{}), Encoded: handover.Header})
+	}
+	if anchor.Beyond(anchor.End(ends, 0), header) && !l.objects(p) {
+		state := l.changeCut()
+		state.Later = append(state.Later, &wire.LaterBlock{Peer: p.Peer(), Height: header.Height})
+	}
+}
+
+// objects reports whether a peer keeps the ledger closed with such a block.
+func (l *Ledger) objects(p *peer) bool {
+	return l.closed() && slices.ContainsFunc(l.charter.Cut.Later, func(b *wire.LaterBlock) bool { return b.Peer == p.Peer() })
+}
+
+// inspectCut is nil for a ledger that has had none.
+func (l *Ledger) inspectCut() *wire.CutState {
+	state := proto.CloneOf(l.charter.Cut)
+	if l.closed() {
+		state.Awaited = l.awaited()
+	}
+	return state
+}

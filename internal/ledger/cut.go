@@ -1,0 +1,170 @@
+package ledger
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/anchor"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/cut"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/merkle"
+	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/wire"
+)
+
+// A ledger that has lost blocks, or its quorum, goes on by a cut. That is a block which nobody orders: operators draft its header
+// from the last state that they have, a majority of the validators sign it, and each validator that has that state enters it. It
+// ends the epoch as a handover does, and leaves the ledger closed.
+//
+//	cut.go        the cut is drafted and entered
+//	closed.go     each peer accepts it by a proposal, and the ledger opens when it is level with them all
+//	level.go      two ledgers tell each other of the commits that the other lacks
+//	commitlog.go  from records that they have always kept
+//	lost.go       those are made good, or named as split
+
+// CutTerms is what operators choose about a cut.
+type CutTerms struct {
+	// Next are the validators of the new epoch, by seat. If it is nil, they are those of the epoch that ends.
+	Next []*wire.Validator
+	// Handovers is the longest chain from epoch 0 that anyone can show. It may lead past the state, and may be nil if it does not.
+	Handovers []*wire.Certificate
+	// Supersedes are cuts outside that chain that some peer may have accepted.
+	Supersedes []*wire.Certificate
+	// Whole says that nothing follows the state. Uncertified are then the encoded headers of its last blocks that lack certificates.
+	Whole       bool
+	Uncertified [][]byte
+	// StateHash and Barred are as in wire.Cut.
+	StateHash []byte
+	Barred    [][]byte
+}
+
+// DraftCut returns the unsigned file of a cut after the ledger's last block. It changes nothing.
+func (l *Ledger) DraftCut(terms CutTerms) (*wire.Succession, error) {
+	handovers := terms.Handovers
+	if len(handovers) < len(l.charter.Handovers) {
+		handovers = l.charter.Handovers
+	}
+	ending, err := l.followOwn(handovers)
+	if err != nil {
+		return nil, err
+	}
+	header := l.cutHeader()
+	header.Epoch, header.Next = ending.Epoch, ending.Successors(ending.Scheme)
+	if terms.Next != nil {
+		header.Next.Validators = terms.Next
+	}
+	c := header.Cut
+	c.Whole, c.StateHash, c.Barred = terms.Whole, terms.StateHash, terms.Barred
+	for _, encoded := range terms.Uncertified {
+		digest := certify.HeaderDigest(encoded)
+		c.Uncertified = append(c.Uncertified, digest[:])
+	}
+	for _, handover := range slices.Concat(handovers, terms.Supersedes) {
+		earlier, err := certify.ParseHeader(l.config.Consortium, l.name, handover.Header)
+		if err != nil {
+			return nil, err
+		}
+		if earlier.Epoch >= ending.Epoch {
+			return nil, fmt.Errorf("a cut of epoch %d cannot be superseded in that epoch: make it the last handover", earlier.Epoch)
+		}
+		if digest := certify.CutDigest(handover.Header); earlier.Cut != nil {
+			c.Number, c.Earlier = max(c.Number, earlier.Cut.Number+1), append(c.Earlier, digest[:])
+		}
+	}
+	if c.Whole && (ending.Epoch > c.KeptEpoch || len(terms.Supersedes) > 0) {
+		return nil, fmt.Errorf("the cut cannot be whole, since epoch %d has ended in a block that the state lacks", c.KeptEpoch)
+	}
+	if err := certify.CheckCut(l.config.Verifier, ending, header); err != nil {
+		return nil, err
+	}
+	return &wire.Succession{
+		Version: limits.Version, Handovers: append(slices.Clip(handovers), &wire.Certificate{Header: encode(header)}),
+	}, nil
+}
+
+// cutHeader returns the part of a cut's header that the state decides.
+func (l *Ledger) cutHeader() *wire.Header {
+	l.sealAll()
+	digest, root := identity.Hash("calltree cut", l.chain.StateDigest), merkle.New(nil).Root()
+	header := &wire.Header{
+		Version: limits.Version, Consortium: l.config.Consortium, Ledger: l.name, Height: l.chain.Height + 1, TimeMs: l.clock.TimeMs,
+		Setbacks: l.clock.Setbacks, LeafRoot: root[:], Listed: new(uint32(0)),
+		StateDigest: append(digest[:], byte(max(l.version, uint32(rule.Cuts)))),
+		Cut:         &wire.Cut{Number: 1, KeptEpoch: l.charter.Validators.Epoch},
+	}
+	last := l.charter.Unsealed
+	if n := len(l.charter.Handovers); last == nil && n > 0 {
+		last = l.charter.Handovers[n-1].Header
+	}
+	began := decodeStored(last, &wire.Header{}).Height
+	header.Earlier = anchor.Peaks(l.chain.EpochPeaks).Commitment(l.chain.Height - began)
+	return header
+}
+
+// followOwn returns the set to which a chain of this ledger's handovers leads, if the state is on it.
+func (l *Ledger) followOwn(handovers []*wire.Certificate) (*wire.ValidatorSet, error) {
+	c := l.charter
+	from, known := c.Validators, c.Handovers
+	if c.Unsealed != nil {
+		from, known = c.Previous, append(slices.Clip(known), &wire.Certificate{Header: c.Unsealed})
+	}
+	if len(handovers) < len(known) {
+		return nil, fmt.Errorf("the state is past the end of epoch %d, and no certificate of that handover was given", len(handovers))
+	}
+	for epoch, handover := range known {
+		if !bytes.Equal(handover.Header, handovers[epoch].GetHeader()) {
+			return nil, fmt.Errorf("the state has another end of epoch %d than the handovers", epoch)
+		}
+	}
+	set, err := certify.FollowCuts(l.config.Verifier, l.config.Consortium, from, handovers[len(c.Handovers):])
+	if err == nil && set.Epoch != uint64(len(handovers)) {
+		err = errors.New("the handovers are not one for each epoch")
+	}
+	return set, err
+}
+
+// EnterCut executes the block of a signed cut that was drafted from this very state. The result is sealed, and is a checkpoint.
+// Its certificate is the file's last.
+func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
+	header, own := cut.Of(s), l.cutHeader()
+	switch {
+	case header == nil:
+		return nil, cut.ErrNotACut
+	case header.Height != own.Height:
+		return nil, fmt.Errorf("the cut keeps the blocks up to %d, and the state is at block %d", header.Height-1, l.chain.Height)
+	case !bytes.Equal(header.StateDigest, own.StateDigest) || header.Cut.KeptEpoch != own.Cut.KeptEpoch ||
+		!proto.Equal(header.Earlier, own.Earlier):
+		return nil, fmt.Errorf("the cut was drafted from another block %d than the state's", l.chain.Height)
+	}
+	next, err := l.followOwn(s.Handovers)
+	if err != nil {
+		return nil, err
+	}
+	previous, _ := l.followOwn(s.Handovers[:len(s.Handovers)-1]) // It is a part of the same chain.
+	c, encoded := l.charter, cut.Certificate(s).Header
+	added := &wire.Succession{Handovers: s.Handovers[len(c.Handovers):]}
+	seed := identity.Hash("calltree seed", l.chain.Seed, encode(added))
+	l.chain.Height, l.chain.Seed, l.chain.EpochPeaks = header.Height, seed[:], nil
+	l.chain.StateDigest = header.StateDigest[:sha256.Size]
+	l.clock.Readings, l.clock.Heights = make([]int64, next.Seats()), make([]uint64, next.Seats())
+	c.Handovers = slices.Concat(c.Handovers, added.Handovers)
+	c.Previous, c.Validators, c.Unsealed, c.Rotation = previous, next, nil, nil
+	c.Observers = unseated(c.Observers, next)
+	state := &wire.CutState{Header: encoded, Closed: true, Loss: !header.Cut.Whole, Barred: c.Cut.GetBarred()}
+	if c.Cut.GetClosed() { // Nobody may have been told yet of what the earlier cut lost.
+		state.Loss, state.Splits, state.Unlisted = state.Loss || c.Cut.Loss, c.Cut.Splits, c.Cut.Unlisted
+	}
+	c.Cuts, c.Cut = header.Cut.Number, state
+	l.barKeys(header.Cut.Barred, "")
+	l.raiseFormat(header.Format())
+	result := &Result{Header: header, HeaderBytes: encoded, Tree: merkle.New(nil), Checkpoint: l.checkpoint(true)}
+	result.View = l.View()
+	return result, nil
+}

@@ -1,0 +1,49 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/wire"
+)
+
+// A cut can undo the proposal that replaced a stolen key. Members change their keys on every ledger, so each remembers those that
+// it has retired, and a ledger that may have lost blocks stops accepting any that a peer has. It never takes a peer's word for a
+// new key, so the member is then without one until a proposal of this ledger's own names it again.
+
+// noteKeyChange follows a proposal that has changed a member, who was nil if it is new.
+func (l *Ledger) noteKeyChange(was, is *wire.Member) {
+	if !l.has(rule.Cuts) {
+		return
+	}
+	keys := slices.DeleteFunc(append(l.charter.RetiredKeys, was.GetPublicKey(), was.GetOldKey()), func(key []byte) bool {
+		return len(key) == 0 || is.HasKey(key)
+	})
+	l.charter.RetiredKeys = keys[max(len(keys)-limits.RetiredKeys, 0):]
+	if len(l.charter.Cut.GetBarred()) > 0 {
+		state := l.changeCut()
+		state.Barred = slices.DeleteFunc(state.Barred, func(barred *wire.BarredKey) bool { return barred.Member == is.Name })
+	}
+}
+
+// barKeys stops accepting some keys, on the word of a peer or of the cut itself.
+func (l *Ledger) barKeys(keys [][]byte, peer string) {
+	listed := func(key []byte) bool {
+		return len(key) > 0 && slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(key, other) })
+	}
+	var members []*wire.Member
+	for _, member := range l.charter.Members {
+		switch {
+		case listed(member.PublicKey):
+			state := l.changeCut()
+			state.Barred = append(state.Barred, &wire.BarredKey{Member: member.Name, Key: member.PublicKey, Peer: peer})
+		case listed(member.OldKey): // Its new key is here already.
+			members = append(members, &wire.Member{Name: member.Name, PublicKey: member.PublicKey, Auditor: member.Auditor})
+		default:
+			members = append(members, member)
+		}
+	}
+	l.setMembers(members)
+}

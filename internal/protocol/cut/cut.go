@@ -1,0 +1,160 @@
+// Package cut reads, writes and signs the file by which operators start a ledger again after a loss. The ledger drafts it, and
+// package certify follows it.
+package cut
+
+import (
+	"bytes"
+	"crypto"
+	"errors"
+	"fmt"
+	"math/bits"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/durable"
+	"harbourline.example/calltree/internal/protocol/anchor"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// ErrNotACut is for a file of another kind.
+var ErrNotACut = errors.New("it is not the file of a cut")
+
+// ErrEnough refuses a further signature, since every validator must start from the very same file.
+var ErrEnough = errors.New("the cut has all the signatures that it needs")
+
+// Read checks only that a file holds a cut.
+func Read(path string) (*wire.Succession, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	s := new(wire.Succession)
+	if protojson.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), s) != nil || s.Version != limits.Version || Of(s) == nil {
+		return nil, fmt.Errorf("%s: %w", path, ErrNotACut)
+	}
+	return s, nil
+}
+
+// Write replaces a file.
+func Write(path string, s *wire.Succession) error {
+	text, err := protojson.MarshalOptions{Multiline: true}.Marshal(s)
+	if err != nil {
+		return err
+	}
+	return durable.Replace(path, append(text, '\n'), 0o644)
+}
+
+// Certificate returns the last handover, which is the cut, or nil.
+func Certificate(s *wire.Succession) *wire.Certificate {
+	if n := len(s.GetHandovers()); n > 0 {
+		return s.Handovers[n-1]
+	}
+	return nil
+}
+
+// Of returns the cut's header, unchecked, or nil if the last handover is none. The last block that it keeps is one below it.
+func Of(s *wire.Succession) *wire.Header {
+	header, err := anchor.Decode(Certificate(s).GetHeader())
+	if err != nil || header.Cut == nil {
+		return nil
+	}
+	return header.Header
+}
+
+// Name is short enough to compare by voice. It does not depend on the signatures.
+func Name(header []byte) string {
+	digest := certify.CutDigest(header)
+	return fmt.Sprintf("%x", digest[:8])
+}
+
+// Draft is a cut that is sound, but that may lack signatures.
+type Draft struct {
+	*wire.Header
+	File *wire.Succession
+	// Ending are the validators of the epoch that it ends, and Signed the seats of those that have signed.
+	Ending *wire.ValidatorSet
+	Signed []int
+}
+
+// Open follows a file from a trusted set of its ledger, such as the first.
+func Open(c certify.CutChecker, consortium []byte, trusted *wire.ValidatorSet, s *wire.Succession) (*Draft, error) {
+	if Of(s) == nil {
+		return nil, ErrNotACut
+	}
+	header, err := certify.ParseHeader(consortium, trusted.GetLedger(), Certificate(s).Header)
+	if err != nil {
+		return nil, err
+	}
+	d := &Draft{Header: header, File: s}
+	if d.Ending, err = certify.FollowCuts(c, consortium, trusted, s.Handovers[:len(s.Handovers)-1]); err != nil {
+		return nil, err
+	}
+	if err := certify.CheckCut(c, d.Ending, header); err != nil {
+		return nil, err
+	}
+	d.Signed, err = certify.CutSigners(c, d.Ending, Certificate(s))
+	return d, err
+}
+
+// Missing is how many more must sign.
+func (d *Draft) Missing() int { return max(certify.Majority(d.Ending)-len(d.Signed), 0) }
+
+// Sign adds a node key's signature to the file, unless it is there already.
+func (d *Draft) Sign(key crypto.Signer) error {
+	signed := Certificate(d.File)
+	signature, err := identity.Sign(key, certify.CutDigest(signed.Header))
+	if err != nil {
+		return err
+	}
+	seat := d.Ending.Seat(signature.PublicKey)
+	switch {
+	case seat < 0:
+		return fmt.Errorf("this key has no seat in epoch %d of %s, which the cut ends", d.Epoch, d.Ledger)
+	case slices.Contains(d.Signed, seat):
+		return nil
+	case d.Missing() == 0:
+		return ErrEnough
+	}
+	before := bits.OnesCount32(signed.Signers & (1<<seat - 1))
+	signed.Signature = slices.Insert(signed.Signature, before*len(signature.Signature), signature.Signature...)
+	signed.Signers |= 1 << seat
+	d.Signed = slices.Insert(d.Signed, before, seat)
+	return nil
+}
+
+// Describe says what its signers agree to, a sentence on each line.
+func (d *Draft) Describe() string {
+	kept := time.UnixMilli(d.TimeMs).UTC().Format(time.RFC3339)
+	lines := []string{
+		fmt.Sprintf("Cut %s ends epoch %d of %s, and keeps its blocks up to %d, of %s.",
+			Name(Certificate(d.File).Header), d.Epoch, d.Ledger, d.Height-1, kept),
+		"BLOCKS MAY BE MISSING: whatever the ledger confirmed after that is undone, including any change of key.",
+	}
+	if d.Cut.Whole {
+		lines[1] = "Nothing is missing, if none of its signers has signed a later block."
+	}
+	for seat, v := range d.Next.Validators {
+		if d.Ending.Seat(v.NodeKey) != seat {
+			lines = append(lines, fmt.Sprintf("Seat %d goes to %s at %s, with node key %x.", seat, v.Name, v.PeerAddress, v.NodeKey))
+		}
+	}
+	if d.Next.Seats() != d.Ending.Seats() {
+		lines = append(lines, fmt.Sprintf("The ledger goes from %d seats to %d.", d.Ending.Seats(), d.Next.Seats()))
+	}
+	for _, key := range d.Cut.Barred {
+		lines = append(lines, fmt.Sprintf("The member's key %x is barred.", key))
+	}
+	names := make([]string, len(d.Signed))
+	for i, seat := range d.Signed {
+		names[i] = d.Ending.Validators[seat].Name
+	}
+	return strings.Join(append(lines, fmt.Sprintf("It has %d of the %d signatures that it needs: %v.",
+		len(names), certify.Majority(d.Ending), names)), "\n")
+}

@@ -1,0 +1,16 @@
+package limits
+
+// Cuts is how many cuts one ledger can have. Its count takes CutBits of a batch's number.
+const (
+	CutBits = 12
+	Cuts    = 1<<CutBits - 1
+)
+
+// RecordBytes is the size past which a batch's commits go on in another record.
+const RecordBytes = 32 << 10
+
+// LevelledBytes is how much of its records a block sends to one peer after a cut.
+const LevelledBytes = 512 << 10
+
+// RetiredKeys is how many of its members' retired keys a ledger remembers, for a peer that may lose its own change of them.
+const RetiredKeys = 1024

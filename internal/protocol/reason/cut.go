@@ -1,0 +1,14 @@
+package reason
+
+// Why a tree was refused around a cut.
+var (
+	Closed = define("closed", "ledger %s has been recovered, and takes no calls until its peers have accepted that")
+	CutOff = define("cut", "ledger %s was recovered while the call was undecided")
+)
+
+// Why a cut was not accepted.
+var (
+	BadCut         = define("bad_cut", "the cut is malformed, or is not signed by a majority of the validators known here")
+	OtherSuccessor = define("other_successor", "this cut of ledger %s has been accepted already, or another that it does not follow")
+	CutIsBehind    = define("cut_is_behind", "ledger %s is known here at epoch %s, so its cut needs the handovers up to that")
+)

@@ -1,0 +1,287 @@
+// Package cuts simulates, from one seed, ledgers that lose blocks or their quorums while they trade.
+//
+// Package sim checks each block against one history, which a cut takes back. So this one runs the same ledger code under the
+// same kind of links, and judges only what is left in the end: every deal is whole, or absent, or named as split.
+//
+// A ledger is cut back by any number of blocks, alone or with all the others, even while an earlier cut is being levelled. Its
+// old validators may run on, and be heard by whoever has not fenced them. Operators accept cuts late and in any order.
+package cuts
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	tickMs = 50
+	// Deals begin and faults happen in the first stormTicks. All must have ended after lastTick.
+	stormTicks = 160
+	lastTick   = 3000
+)
+
+// Tally counts what happened in a run, so that a test can tell that the seeds reach every case.
+type Tally map[string]int
+
+type world struct {
+	*rand.Rand
+	tick  int
+	nodes []*node
+	deals []*deal
+	tally Tally
+	// The percentages of ticks in which a ledger makes a block, and in which a link carries anything.
+	busy, linked int
+	// tamper, if it is set, lets a test plant a bug in what a block says.
+	tamper func(*ledger.Result)
+}
+
+// node is one ledger.
+type node struct {
+	name string
+	*replica
+	// zombie is what its old validators run, if they were only cut off.
+	zombie *replica
+	// handovers is the longest chain that anyone has seen, and file its latest cut.
+	handovers []*wire.Certificate
+	file      *wire.Succession
+	// lossy says that it has had a cut which admits a loss, and expels that it has expelled a peer in order to open.
+	lossy, expels bool
+	// deaf has the tick until which it hears nothing from a peer.
+	deaf map[*node]int
+}
+
+// replica is one line of a ledger's history.
+type replica struct {
+	*testbed.Ledger
+	history []block
+}
+
+type block struct {
+	leaves []ledger.Leaf
+	after  testbed.Checkpoint
+	// handsOver is set while a handover lacks its certificate, when no state can be cut.
+	handsOver bool
+}
+
+// Run simulates one seed.
+func Run(seed uint64) (Tally, error) { return run(seed, &world{}) }
+
+func run(seed uint64, w *world) (tally Tally, err error) {
+	w.Rand, w.tally = rand.New(rand.NewPCG(seed, 0)), Tally{}
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("a ledger stopped: %v\n%s", cause, debug.Stack())
+		}
+		if tally = w.tally; err != nil {
+			err = fmt.Errorf("seed %d, tick %d: %w", seed, w.tick, err)
+		}
+	}()
+	w.found()
+	faults := map[int]func(){}
+	for range 1 + w.IntN(4) {
+		faults[10+w.IntN(stormTicks-10)] = pick(w, w.cutOne, w.cutOne, w.cutOne, w.cutAll)
+	}
+	for ; w.tick < stormTicks; w.tick++ {
+		if fault := faults[w.tick]; fault != nil {
+			fault()
+		}
+		if w.chance(30) {
+			w.addDeal()
+		}
+		w.step()
+	}
+	for _, n := range w.nodes {
+		n.zombie = nil
+	}
+	if err := w.finish(); err != nil {
+		return nil, err
+	}
+	for range w.nodes {
+		w.addDeal()
+	}
+	if err := w.finish(); err != nil {
+		return nil, err
+	}
+	return nil, w.judge()
+}
+
+func (w *world) found() {
+	w.busy, w.linked = pick(w, 40, 70, 100), pick(w, 30, 60, 95)
+	config := testbed.Config{Members: []string{submitter}}
+	window := pick[uint32](w, 0, 0, 4000)
+	for i := range pick(w, 2, 3, 3, 4, 6) {
+		config.Ledgers = append(config.Ledgers, testbed.LedgerConfig{
+			Name: fmt.Sprintf("l%d", i), Contracts: []contract.Definition{{Name: contractName, Version: 1, Program: program{w}}},
+			Limits: &wire.Limits{StreamWindowBytes: window},
+		})
+	}
+	for _, l := range must(testbed.New(config)) {
+		n := &node{name: l.Name, replica: &replica{Ledger: l}, deaf: map[*node]int{}}
+		w.nodes = append(w.nodes, n)
+		w.execute(n, n.replica, &wire.Payload{})
+	}
+}
+
+func (w *world) finish() error {
+	for ; w.unfinished() != nil && w.tick < lastTick; w.tick++ {
+		w.step()
+	}
+	return w.unfinished()
+}
+
+func (w *world) stormy() bool { return w.tick < stormTicks }
+
+func (w *world) nowMs() int64 { return testbed.StartMs + int64(w.tick)*tickMs }
+
+func (w *world) step() {
+	for _, n := range w.nodes {
+		if w.stormy() && w.chance(2) {
+			n.deaf[pick(w, w.nodes...)] = w.tick + w.IntN(30)
+		}
+		for _, r := range []*replica{n.replica, n.zombie} {
+			if r != nil && (w.chance(w.busy) || !w.stormy()) {
+				payload := &wire.Payload{Deliveries: w.deliveries(n, r), Calls: w.calls(n)}
+				if r == n.replica {
+					w.govern(n, payload)
+				}
+				w.execute(n, r, payload)
+			}
+		}
+	}
+}
+
+func (w *world) deliveries(n *node, r *replica) (deliveries []*wire.Delivery) {
+	for _, from := range w.nodes {
+		for _, source := range []*replica{from.replica, from.zombie} {
+			if from != n && source != nil && w.tick >= n.deaf[from] && (w.chance(w.linked) || !w.stormy()) {
+				deliveries = append(deliveries, r.Undelivered([]*testbed.Ledger{source.Ledger})...)
+			}
+		}
+	}
+	return deliveries
+}
+
+// execute also has the block run by a replica that has just restarted, now and then, which must agree.
+func (w *world) execute(n *node, r *replica, payload *wire.Payload) {
+	payload.Readings = append(payload.Readings, r.Readings(w.nowMs())...)
+	var twin *testbed.Ledger
+	if w.chance(10) {
+		twin = must(r.Twin())
+	}
+	result := must(r.Execute(payload))
+	if twin != nil {
+		again := must(twin.Replay(payload))
+		if !bytes.Equal(again.HeaderBytes, result.HeaderBytes) || !bytes.Equal(twin.Save(), r.Save()) {
+			panic(fmt.Sprintf("%s has another block %d after a restart", n.name, result.Header.Height))
+		}
+	}
+	if w.tamper != nil {
+		w.tamper(result)
+	}
+	b := block{leaves: result.Leaves, handsOver: result.View.Unsealed != nil}
+	if w.stormy() || result.View.Cut.GetClosed() {
+		b.after = r.Checkpoint()
+	}
+	r.history = append(r.history, b)
+	if r == n.replica && len(result.View.Handovers) > len(n.handovers) {
+		n.handovers = result.View.Handovers
+	}
+	w.hear(result)
+}
+
+// govern is the ledger's operators, who notice things late.
+func (w *world) govern(n *node, payload *wire.Payload) {
+	propose := func(p *wire.Proposal) { payload.Decrees = [][]byte{n.Decree(p)} }
+	view, state := n.View(), n.Inspect()
+	if view.Rotation != nil && w.chance(30) {
+		payload.Readings = append(payload.Readings, n.Reading(view.Rotation.Newcomer, w.nowMs()))
+	}
+	other := pick(w, w.nodes...)
+	peer := slices.IndexFunc(state.Peers, func(p *wire.PeerState) bool { return p.Ledger == other.name })
+	switch {
+	case peer < 0 || !w.chance(40):
+	case len(state.Cut.GetLater()) > 0 && state.Cut.Closed:
+		w.tally["whole cuts that a peer had gone past"]++
+		w.cut(n, 0, false)
+		*payload = wire.Payload{}
+	case state.Peers[peer].Cuts < other.View().Cuts:
+		propose(testbed.Acceptance(other.file))
+	case state.Peers[peer].Expelled && !state.Cut.GetClosed():
+		propose(&wire.Proposal{Change: &wire.Proposal_Peer{Peer: view.Peers[other.name].Validators}})
+	case w.stormy() && slices.Contains(state.Cut.GetAwaited(), other.name) && w.IntN(150) == 0:
+		n.expels = true
+		w.tally["peers expelled in order to open"]++
+		propose(&wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: other.name}})
+	case w.stormy() && view.Rotation == nil && w.chance(2):
+		w.tally["rotations"]++
+		newcomer := testbed.Validator(fmt.Sprintf("newcomer-%d", w.tally["rotations"]))
+		propose(&wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: &wire.Rotation{Seat: w.Uint32N(7), Newcomer: newcomer}}})
+	}
+}
+
+func (w *world) cutOne() {
+	if n := pick(w, w.nodes...); w.chance(30) {
+		w.cut(n, 0, true)
+	} else {
+		w.cut(n, w.IntN(pick(w, 3, 8, 60)), false)
+	}
+}
+
+func (w *world) cutAll() {
+	whole := w.chance(30)
+	w.tally["cuts of every ledger at once"]++
+	for _, n := range w.nodes {
+		if whole {
+			w.cut(n, 0, true)
+		} else {
+			w.cut(n, w.IntN(8), false)
+		}
+	}
+}
+
+// cut loses some blocks, and three seats.
+func (w *world) cut(n *node, lost int, whole bool) {
+	if n.View().Unsealed != nil { // Peers may be about to see the handover, so operators would find it.
+		w.execute(n, n.replica, &wire.Payload{})
+	}
+	if n.zombie = nil; w.stormy() && n.View().Rotation == nil && w.chance(30) {
+		n.zombie = &replica{Ledger: must(n.Twin())}
+		w.tally["old sets that ran on"]++
+	}
+	kept := max(len(n.history)-lost, 1)
+	for n.history[kept-1].handsOver || n.history[kept-1].after.Saved == nil {
+		kept, whole = kept-1, false
+	}
+	next := slices.Clone(n.View().Validators.Validators)
+	for seat := 4; seat < len(next) && w.chance(70); seat++ {
+		w.tally["seats that a cut gave away"]++
+		next[seat] = testbed.Validator(fmt.Sprintf("successor-%d", w.tally["seats that a cut gave away"]))
+	}
+	before := len(n.handovers)
+	n.history, n.lossy = n.history[:kept:kept], n.lossy || !whole
+	must(0, n.Restart(n.history[kept-1].after))
+	if len(n.View().Handovers) < before {
+		w.tally["cuts that lost a handover or a cut"]++
+	}
+	n.file = must(n.Cut(n.history[kept-1].after, ledger.CutTerms{Next: next, Handovers: n.handovers, Whole: whole}))
+	n.handovers, n.history = n.file.Handovers, append(n.history, block{after: n.Checkpoint()})
+	w.tally["cuts"]++
+}
+
+func (w *world) chance(percent int) bool { return w.IntN(100) < percent }
+
+func pick[T any](w *world, choices ...T) T { return choices[w.IntN(len(choices))] }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}

@@ -1,0 +1,110 @@
+package cuts
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	contractName = "deal"
+	submitter    = "alice"
+)
+
+// deal is one call, which its client sends until it has a final answer. Some clients send it again after that.
+type deal struct {
+	id       string
+	parts    []*part
+	attempt  uint32
+	sendAt   int
+	answered bool
+}
+
+// part is one segment of a deal. The first is the root's.
+type part struct {
+	name     string
+	at       *node
+	children []*part
+	// parallel starts all its children before it waits for any, and hot takes a lock that other deals want.
+	parallel, hot bool
+}
+
+// trace is what a part stores: a word that differs each time that it is run, and the words that its children answered with.
+type trace struct {
+	Word  string
+	Heard []string
+}
+
+func (w *world) addDeal() {
+	d := &deal{id: strconv.Itoa(len(w.deals)), attempt: 1}
+	var grow func(depth int) *part
+	grow = func(depth int) *part {
+		p := &part{name: fmt.Sprintf("%s-%d", d.id, len(d.parts)), at: pick(w, w.nodes...), parallel: w.chance(50)}
+		d.parts, p.hot = append(d.parts, p), depth == 0 && w.chance(20)
+		for range pick(w, 0, 1, 1, 2) * min(2-depth, 1) {
+			p.children = append(p.children, grow(depth+1))
+		}
+		return p
+	}
+	grow(0)
+	w.deals = append(w.deals, d)
+}
+
+func (p *part) method() string { return p.at.name + "/" + contractName + ".run" }
+func (p *part) args() []byte   { return strconv.AppendQuote(nil, p.name) }
+
+func (w *world) calls(n *node) (calls [][]byte) {
+	for _, d := range w.deals {
+		if root := d.parts[0]; root.at == n && (!d.answered && w.tick >= d.sendAt || d.answered && w.chance(1)) {
+			d.attempt, d.sendAt = d.attempt+1, w.tick+20
+			calls = append(calls, testbed.SignCall(&wire.Call{
+				Method: root.method(), Args: root.args(), Signers: []string{submitter}, Id: d.id, ExpiresMs: testbed.StartMs + 3_600_000,
+			}, d.attempt))
+		}
+	}
+	return calls
+}
+
+// hear is the clients, who also hear blocks that are then lost.
+func (w *world) hear(result *ledger.Result) {
+	for _, leaf := range result.Leaves {
+		if o := leaf.GetOutcome(); o != nil && o.Status != wire.Status_STATUS_REFUSED {
+			w.deals[must(strconv.Atoi(o.Id))].answered = true
+		}
+	}
+}
+
+type program struct{ *world }
+
+func (p program) Method(string) contract.Handler { return p }
+func (program) MayRead(_, _ string) bool         { return true }
+func (program) Allows(contract.Host) bool        { return true }
+
+func (p program) Run(host contract.Host, args []byte) []byte {
+	var deal, place int
+	must(fmt.Sscanf(string(args), `"%d-%d"`, &deal, &place))
+	own := p.deals[deal].parts[place]
+	if own.hot {
+		host.Put("hot", args)
+	}
+	host.Open("runs/" + own.name)
+	host.Add("runs/"+own.name, 1)
+	var t trace
+	hear := func(child int) { t.Heard = append(t.Heard, must(strconv.Unquote(string(host.Wait(child))))) }
+	for i, child := range own.children {
+		if host.Start(child.method(), child.args()); !own.parallel {
+			hear(i)
+		}
+	}
+	for i := len(t.Heard); i < len(own.children); i++ {
+		hear(i)
+	}
+	t.Word = fmt.Sprintf("%s at tick %d", own.name, p.tick)
+	host.Put("trace/"+own.name, must(json.Marshal(t)))
+	return strconv.AppendQuote(nil, t.Word)
+}
