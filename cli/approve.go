@@ -37,7 +37,7 @@ func (s *session) loadMotions(paths []string) (copies []motionCopy, err error) {
 		if entries, err := os.ReadDir(path); err == nil {
 			files = nil
 			for _, entry := range entries {
-				if filepath.Ext(entry.Name()) == proposalSuffix {
+				if filepath.Ext(entry.Name()) == proposalSuffix && entry.Name()[0] != '.' {
 					files = append(files, filepath.Join(path, entry.Name()))
 				}
 			}
@@ -183,7 +183,7 @@ func (s *session) approve(ctx context.Context, c motionCopy, asJSON bool, approv
 			return err
 		}
 	}
-	err := whileLocked(ctx, c.path, func() error {
+	err := durable.WhileLocked(ctx, c.path, func() error {
 		// Other operators may have approved since the file was read.
 		saved, err := load(s, c.path, govern.Parse)
 		if err != nil {

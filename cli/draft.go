@@ -116,7 +116,7 @@ func (app App) signCommand() *cobra.Command {
 	asJSON, target := jsonFlag(command), app.signerFlags(command, "the `members` who sign")
 	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
 		var draft *client.Draft
-		err := whileLocked(ctx, args[0], func() (err error) {
+		err := durable.WhileLocked(ctx, args[0], func() (err error) {
 			if draft, err = load(s, args[0], client.ParseDraft); err != nil {
 				return err
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/receipt"
@@ -95,7 +96,7 @@ func (s *session) printEntry(entry client.Entry, asJSON, asReceipt bool) error {
 	if asReceipt {
 		line, err := receipt.Marshal(entry.Receipt())
 		if err == nil {
-			_, err = s.out.Write(append(line, '\n'))
+			err = durable.WriteLine(s.out, append(line, '\n'))
 		}
 		return err
 	}

@@ -11,9 +11,11 @@ import (
 	"log"
 	"net"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -100,14 +102,15 @@ func (g *gatewayFlags) open() (listener net.Listener, scheme string, err error) 
 		listener, err = gateway.Listen(address.String())
 		return listener, "http", err
 	}
-	pair, err := tls.LoadX509KeyPair(g.certificate, g.key)
-	if err != nil {
+	certificate := &renewable{certificateFile: g.certificate, keyFile: g.key}
+	if _, err := certificate.get(nil); err != nil {
 		return nil, "", err
 	}
+	signal.Ignore(syscall.SIGHUP) // Tools that renew a certificate send it.
 	if listener, err = gateway.Listen(address.String()); err != nil {
 		return nil, "", err
 	}
-	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{pair}}), "https", nil
+	return tls.NewListener(listener, &tls.Config{GetCertificate: certificate.get}), "https", nil
 }
 
 var tokenPattern = regexp.MustCompile(`^[!-~]{16,}$`)

@@ -38,7 +38,7 @@ from that cursor, miss nothing and count nothing twice.`,
 			return err
 		}
 		listing.Prefix = args[0]
-		next, listed := "", 0
+		next, listed, pages := "", 0, 0
 		defer func() {
 			if next != "" {
 				fmt.Fprintf(s.notes, "Go on with --cursor=%s\n", next)
@@ -51,9 +51,16 @@ from that cursor, miss nothing and count nothing twice.`,
 			if err != nil {
 				return err
 			}
-			if next, listed = page.Next, listed+len(page.Values); listed == 0 && next == "" && !*asJSON {
+			next, listed = page.Next, listed+len(page.Values)
+			if listed == 0 && next == "" && !*asJSON {
 				fmt.Fprintf(s.notes, "No keys at height %d.\n", page.At.Height)
 			}
+			if len(page.Values) > 0 {
+				pages++
+			}
+		}
+		if pages > 1 && !*asJSON {
+			fmt.Fprintf(s.notes, "%d keys in all, in %d pages.\n", listed, pages)
 		}
 		return nil
 	})

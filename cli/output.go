@@ -14,6 +14,8 @@ import (
 	"unicode/utf16"
 
 	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/internal/durable"
 )
 
 type table struct{ *tabwriter.Writer }
@@ -72,9 +74,13 @@ func plainLines(text string) string {
 
 // printJSON writes one line.
 func printJSON(out io.Writer, value any) error {
-	encoder := json.NewEncoder(out)
+	var line bytes.Buffer
+	encoder := json.NewEncoder(&line)
 	encoder.SetEscapeHTML(false)
-	return encoder.Encode(value)
+	if err := encoder.Encode(value); err != nil {
+		return err
+	}
+	return durable.WriteLine(out, line.Bytes())
 }
 
 func milliseconds(ms int64) time.Duration { return time.Duration(ms) * time.Millisecond }

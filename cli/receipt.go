@@ -125,6 +125,8 @@ receipt needs a connection. The genesis accepts any receipt as it is, on the wor
 	return command
 }
 
+var errTorn = errors.New("each line that is not JSON has been passed over, and the others have been read")
+
 func readReceipts(path string, each func(*wire.Receipt) error) error {
 	file, err := os.Open(path)
 	if err != nil {
@@ -132,14 +134,21 @@ func readReceipts(path string, each func(*wire.Receipt) error) error {
 	}
 	defer file.Close()
 	lines := jsonl.NewLongReader(path, file, limits.ReceiptBytes)
+	// A line that a crash has cut short must not hide those after it.
+	var torn error
 	for count := 0; ; count++ {
 		var line jsontext.Value
 		err := lines.Read(&line)
 		switch {
+		case errors.Is(err, io.EOF) && torn != nil:
+			return fmt.Errorf("%w\n%w", torn, errTorn)
 		case errors.Is(err, io.EOF) && count > 0:
 			return nil
 		case errors.Is(err, io.EOF):
 			return fmt.Errorf("%s holds no receipt", path)
+		case errors.Is(err, jsonl.ErrSyntax):
+			torn = cmp.Or(torn, err)
+			continue
 		case err != nil:
 			return err
 		}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -25,12 +26,12 @@ NEW must not exist yet. It gets every receipt of FILE in the same order, even th
 	}
 	command.RunE = app.targetFlags(command).run(func(ctx context.Context, s *session, args []string) error {
 		var receipts []*wire.Receipt
-		err := readReceipts(args[0], func(saved *wire.Receipt) error {
+		torn := readReceipts(args[0], func(saved *wire.Receipt) error {
 			receipts = append(receipts, saved)
 			return nil
 		})
-		if err != nil {
-			return err
+		if torn != nil && (len(receipts) == 0 || !errors.Is(torn, errTorn)) {
+			return torn
 		}
 		if _, err := os.Lstat(args[1]); err == nil {
 			return usageError("%s exists already; name a new file", args[1])
@@ -41,7 +42,7 @@ NEW must not exist yet. It gets every receipt of FILE in the same order, even th
 			return err
 		}
 		fmt.Fprintf(s.out, "Wrote %s: %d of %d receipts gained an anchor.\n", args[1], countAnchored(receipts)-before, len(receipts))
-		return failure
+		return errors.Join(failure, torn)
 	})
 	return command
 }

@@ -48,6 +48,11 @@ func testVerifyExitsByTheOutcome(u user) {
 	u.try(`call east/wallet.pay {"ledger":"west","amount":5,"memo":"reject:no"} --as alice --id no --receipt %s`, file).exits(3)
 	u.try("verify %s", file).exits(3).says("no commit of call no", "--any-outcome")
 	u.run("verify %s --any-outcome", file)
+
+	whole := read(u.T, file)
+	write(u.T, file, whole[:50]+"\n"+whole)
+	u.try("verify %s --any-outcome", file).exits(1).says("line 1", "call no of alice")
+	u.try("renew %s %[1]s.new", file).exits(1).says("line 1", "of 3 receipts")
 }
 
 // testSilenceIsNoVerdict needs the ledger east to be down.

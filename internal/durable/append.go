@@ -2,6 +2,7 @@ package durable
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -23,7 +24,7 @@ func AppendLine(path string, line []byte, mode fs.FileMode) (err error) {
 	if info.Mode().IsRegular() && info.Size() > 0 && !endsLine(path, info.Size()) {
 		text = []byte{'\n'}
 	}
-	if _, err := file.Write(append(append(text, line...), '\n')); err != nil || !info.Mode().IsRegular() {
+	if err := WriteLine(file, append(append(text, line...), '\n')); err != nil || !info.Mode().IsRegular() {
 		return err
 	}
 	if path, err = filepath.EvalSymlinks(path); err != nil {
@@ -42,4 +43,16 @@ func endsLine(path string, size int64) bool {
 	var last [1]byte
 	_, err = file.ReadAt(last[:], size-1)
 	return err == nil && last[0] == '\n'
+}
+
+// WriteLine writes a line to an output. If that is a file which takes only a part of it, as on a full disk, that is taken back.
+// It would otherwise be joined to the next line that is added there, and both would be lost.
+func WriteLine(out io.Writer, line []byte) error {
+	written, err := out.Write(line)
+	if file, ok := out.(*os.File); ok && err != nil && written > 0 {
+		if info, _ := file.Stat(); info != nil && info.Mode().IsRegular() {
+			return errors.Join(err, file.Truncate(info.Size()-int64(written)))
+		}
+	}
+	return err
 }

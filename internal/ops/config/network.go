@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"context"
 	"crypto"
 	"errors"
 	"fmt"
@@ -9,8 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-
-	"github.com/gofrs/flock"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/durable"
@@ -49,10 +48,13 @@ func OpenNetwork(dir string) (*Network, error) {
 	return surround(file, dir)
 }
 
+// visible matches the names that are not hidden. macOS puts a hidden twin beside each file that it copies to a share.
+const visible = "[^.]*"
+
 // surround reads what lies beside a genesis.
 func surround(file *genesis.File, dir string) (*Network, error) {
 	network := &Network{Dir: dir, Genesis: file}
-	names, _ := fs.Glob(os.DirFS(dir), LedgersFolder+"/*.pb")
+	names, _ := fs.Glob(os.DirFS(dir), LedgersFolder+"/"+visible+".pb")
 	for _, name := range names {
 		ledger, err := genesis.LoadLedger(filepath.Join(dir, name))
 		if err != nil {
@@ -78,7 +80,7 @@ func (n *Network) Key(member string) (crypto.Signer, error) {
 
 // Signers names the members whose keys are in the folder.
 func (n *Network) Signers() []string {
-	names, _ := fs.Glob(os.DirFS(filepath.Join(n.Dir, MembersFolder)), "*.key")
+	names, _ := fs.Glob(os.DirFS(filepath.Join(n.Dir, MembersFolder)), visible+".key")
 	for i, name := range names {
 		names[i] = name[:len(name)-len(".key")]
 	}
@@ -150,13 +152,12 @@ func (n *Network) Trust() (*receipt.Trust, error) {
 }
 
 // Remember adds the handovers that have been seen to the folder's checkpoint, so that retired keys stay retired. Other commands
-// may have saved more since this one read it, or be saving now, so the file is read again under a lock on the folder.
+// may have saved more since this one read it, or be saving now, so the file is read again under a lock.
 func (n *Network) Remember(trust *receipt.Trust) error {
-	lock := flock.New(n.Dir, flock.SetFlag(os.O_RDONLY))
-	if err := lock.Lock(); err != nil {
-		return err
-	}
-	defer lock.Close()
+	return durable.WhileLocked(context.Background(), filepath.Join(n.Dir, CheckpointFile), func() error { return n.merge(trust) })
+}
+
+func (n *Network) merge(trust *receipt.Trust) error {
 	saved, err := n.Trust()
 	if err != nil {
 		return err

@@ -163,7 +163,20 @@ func (g *gateway) follow(r *request) (any, error) {
 		return nil, err
 	}
 	sent, reached, failure := span.From, span.From, error(nil)
-	span.Reached = func(cursor client.Cursor) { reached = cursor }
+	spoke := time.Now()
+	mark := func() {
+		if place, moved := g.bookmark(r, ledger, sent, reached); moved {
+			_ = r.lines.send(place) // If the program has hung up, the request's context ends.
+			sent = reached
+		}
+		spoke = time.Now()
+	}
+	span.Reached = func(cursor client.Cursor) {
+		reached = cursor
+		if time.Since(spoke) > longestQuiet {
+			mark()
+		}
+	}
 	for entry, err := range g.Client.History(r.ctx, g.Member, ledger, span) {
 		if failure = err; err != nil {
 			break
@@ -171,16 +184,17 @@ func (g *gateway) follow(r *request) (any, error) {
 		if slices.ContainsFunc(view.OfEntry(entry), func(shown view.Entry) bool { return r.lines.send(shown) != nil }) {
 			return r.lines, nil // The program has hung up.
 		}
-		sent = entry.Next()
+		sent, spoke = entry.Next(), time.Now()
 	}
-	if place, moved := g.bookmark(r, ledger, sent, reached); moved {
-		_ = r.lines.send(place) // Nobody is left to tell.
-	}
+	mark()
 	if !r.lines.begun {
 		return nil, failure
 	}
 	return r.lines, nil
 }
+
+// longestQuiet is well short of the minute after which proxies end a stream that says nothing.
+const longestQuiet = 20 * time.Second
 
 // bookmark returns the place that a search has reached, if that is past the last cursor that the program has. Without it, a
 // member with no entries would search an ever longer stretch in each request, and in the end never reach the present.

@@ -76,6 +76,7 @@ type lines struct {
 func (l *lines) begin() {
 	l.begun = true
 	l.Header().Set("Content-Type", "application/x-ndjson")
+	l.Header().Set("X-Accel-Buffering", "no") // Or nginx holds the lines back until the stream ends.
 }
 
 func (l *lines) send(value any) error {

@@ -15,6 +15,9 @@ import (
 // LineBytes is the longest line that a Reader takes by default.
 const LineBytes = 1 << 20
 
+// ErrSyntax is for a line that is not JSON. The next line can still be read.
+var ErrSyntax = errors.New("bad JSON")
+
 // ErrTooLong ends a file, since no more of it can be read.
 var ErrTooLong = errors.New("the line is longer")
 
@@ -97,7 +100,7 @@ func Normalize(args jsontext.Value) (jsontext.Value, error) {
 // explain leaves Go's types out of a decoding error, since they mean nothing to the author of the file.
 func explain(whole string, err error) error {
 	if syntactic, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-		return fmt.Errorf("bad JSON at column %d: %w", syntactic.ByteOffset+1, syntactic.Err)
+		return fmt.Errorf("%w at column %d: %w", ErrSyntax, syntactic.ByteOffset+1, syntactic.Err)
 	}
 	semantic, ok := errors.AsType[*json.SemanticError](err)
 	switch {

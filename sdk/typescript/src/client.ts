@@ -18,7 +18,7 @@ import { renew } from "./renew.js";
 import { CalltreeError, type Json, type Outcome, type Statement } from "./results.js";
 import type { Signer } from "./signer.js";
 import type { Trust } from "./trust.js";
-import { beginWait, type Wait } from "./wait.js";
+import { beginWait, following, type Wait } from "./wait.js";
 
 const defaultPatienceMs = 10_000;
 const defaultTimeoutMs = 30_000;
@@ -307,10 +307,14 @@ export class Client {
 
   /** Is `#within` for a generator. It has no timer, so one that its reader has left does not keep the process alive. */
   #begin(outer?: AbortSignal) {
-    const own = new AbortController();
-    const wait = { outer, end: (reason?: Error) => own.abort(reason) };
+    const own = following(outer);
+    const wait = { end: (reason?: Error) => own.abort(reason) };
     this.#waits.add(wait);
-    return { signal: outer ? AbortSignal.any([outer, own.signal]) : own.signal, end: () => this.#waits.delete(wait) };
+    const end = () => {
+      wait.end();
+      this.#waits.delete(wait);
+    };
+    return { signal: own.signal, end };
   }
 }
 

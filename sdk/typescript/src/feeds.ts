@@ -3,6 +3,7 @@ import type { Connection } from "./connection.js";
 import { ascending, placeOf } from "./cursor.js";
 import type { Excerpt, HistoryRequest, HistoryResponse } from "./gen/calltree/v1/api_pb.js";
 import { agreeAt } from "./marks.js";
+import { following } from "./wait.js";
 
 /** How long the other feeds have to cover what one has, and how long all may be silent. */
 const lateMs = 900;
@@ -64,10 +65,11 @@ class Feed {
  */
 export class Feeds {
   readonly #feeds: Feed[];
-  readonly #over = new AbortController();
+  readonly #over: AbortController;
 
   constructor(panel: Connection[], request: HistoryRequest, signal: AbortSignal) {
-    const options = { signal: AbortSignal.any([signal, this.#over.signal]) };
+    this.#over = following(signal);
+    const options = { signal: this.#over.signal };
     this.#feeds = panel.map(({ service }, n) => new Feed(service.follow({ ...request, countBlocks: n > 0 }, options)));
   }
 

@@ -30,27 +30,43 @@ export interface Wait {
   end: (reason?: Error) => void;
 }
 
+const followers = new WeakMap<AbortSignal, Set<AbortController>>();
+
 /**
- * Returns a signal that ends with another, or after a time. Until then its timer keeps the process alive, which sockets do not.
+ * Returns a controller that is also aborted when another signal is. Abort it when its work is over.
  *
- * `AbortSignal.timeout` would not do. `AbortSignal.any` holds its sources weakly, so on Node 20 a timeout that nothing else
- * holds is collected as garbage, and never fires. That goes for a caller's too, so this one is held through the timer.
+ * `AbortSignal.any` would not do. On Node 20 a signal that lives long keeps an entry for each one that was ever joined to it, and
+ * a timeout that nothing else holds is collected as garbage. A listener for each would be slow among thousands, so they share one.
+ */
+export function following(outer: AbortSignal | undefined): AbortController {
+  const own = new AbortController();
+  if (outer?.aborted) own.abort(outer.reason);
+  if (!outer || outer.aborted) return own;
+  const all = followers.get(outer) ?? new Set();
+  if (!followers.has(outer)) outer.addEventListener("abort", () => all.forEach((each) => each.abort(outer.reason)));
+  followers.set(outer, all.add(own));
+  own.signal.addEventListener("abort", () => followers.get(outer)?.delete(own));
+  return own;
+}
+
+/**
+ * Returns a signal that ends with another, or after a time. Until then its timer keeps the process alive, which sockets do not,
+ * and nor does `AbortSignal.timeout`.
  *
  * @param restarts Has the time begin again after a standstill, which suits one that the caller did not choose.
  */
 export function beginWait(outer: AbortSignal | undefined, timeoutMs: number, restarts = false): Wait {
-  const own = new AbortController();
-  const sources = outer ? [outer, own.signal] : [own.signal];
+  const own = following(outer);
   const exhausted = restarts ? patience(timeoutMs) : () => timeoutMs <= longestTimerMs;
   const expire = () => {
-    if (exhausted() && !sources.some(({ aborted }) => aborted)) own.abort(new Error(`${timeoutMs} ms have passed`));
+    if (exhausted()) own.abort(new Error(`${timeoutMs} ms have passed`));
   };
   const timer = setInterval(expire, Math.min(timeoutMs, restarts ? pulseMs : longestTimerMs));
   const end = (reason?: Error) => {
     clearInterval(timer);
     own.abort(reason ?? over);
   };
-  return { signal: outer ? AbortSignal.any(sources) : own.signal, end };
+  return { signal: own.signal, end };
 }
 
 const over = new Error("the wait is over");

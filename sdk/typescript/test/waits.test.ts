@@ -1,11 +1,12 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { once } from "node:events";
+import { getEventListeners, once } from "node:events";
 import { type AddressInfo, createServer } from "node:net";
 import { test, type TestContext } from "node:test";
 import { promisify } from "node:util";
 import type { Courier } from "../src/courier.js";
 import { ask } from "../src/query.js";
+import { beginWait } from "../src/wait.js";
 import { foundingTrust, seededSigner, vectors } from "./vectors.js";
 
 /** Runs a program whose `client` knows only validators that say nothing, and that collects its garbage often. */
@@ -50,4 +51,14 @@ test("a query that expired while it waited is signed again, and one that expired
   };
   assert.deepEqual(await askAfter(11 * 60_000), {});
   await assert.rejects(askAfter(0), { code: "expired" });
+});
+
+test("waits that share a signal leave one listener on it, and end with it", () => {
+  const shutdown = new AbortController();
+  for (let n = 0; n < 100; n++) beginWait(shutdown.signal, 60_000).end();
+  const open = beginWait(shutdown.signal, 60_000);
+  assert.equal(getEventListeners(shutdown.signal, "abort").length, 1);
+  shutdown.abort(new Error("stopping"));
+  assert.equal(open.signal.reason, shutdown.signal.reason);
+  open.end();
 });

@@ -23,3 +23,17 @@ func TestReadOnlyKeysAreErased(t *testing.T) {
 		t.Errorf("the key was not made writable: %v", err)
 	}
 }
+
+func TestHiddenTwinsAreNoFilesOfTheNetwork(t *testing.T) {
+	dir := t.TempDir()
+	for _, name := range []string{LedgersFolder + "/._freight.pb", MembersFolder + "/._alice.key", MembersFolder + "/alice.key"} {
+		path := filepath.Join(dir, name)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte{0, 5}, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	network, err := surround(nil, dir)
+	if err != nil || len(network.Signers()) != 1 {
+		t.Errorf("got %v, %v", network, err)
+	}
+}
