@@ -19,6 +19,7 @@ import (
 
 func (app App) deployCommand() *cobra.Command {
 	var name string
+	var raw rawIDs
 	command := &cobra.Command{
 		Use:     "deploy LEDGER FILE",
 		Short:   "Propose, approve and enact the next version of a Starlark contract",
@@ -26,6 +27,7 @@ func (app App) deployCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(2),
 	}
 	command.Flags().StringVar(&name, "name", "", "the `contract` (default the one that the file is named after)")
+	raw.addFlags(command)
 	command.RunE = app.targetFlags(command).waits(command).run(func(ctx context.Context, s *session, args []string) error {
 		ledger, file := args[0], args[1]
 		approvers, err := devnet.Approvers(s.network.Dir, ledger)
@@ -37,6 +39,7 @@ func (app App) deployCommand() *cobra.Command {
 			return err
 		}
 		deployed := activation{name: cmp.Or(name, strings.TrimSuffix(filepath.Base(file), filepath.Ext(file))), sourceFile: file}
+		deployed.rawIDs = raw
 		if twin := lookalike(deployed.name, now.Contracts); twin != "" && name == "" {
 			return usageError("%s runs %s already: give --name %[2]s for its next version, or --name %s for a new, empty contract",
 				ledger, twin, deployed.name)

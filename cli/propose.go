@@ -377,10 +377,12 @@ func (app App) proposeContract() *cobra.Command {
 	flags.StringVar(&a.sourceFile, "source", "", "the Starlark `file`; without one, the version must be built into the validators")
 	flags.TextVar(&a.version, "version", config.Count{}, "the version's `number` (default the next)")
 	flags.Uint64Var(&a.height, "height", 0, "the first block that uses it (default at once)")
+	a.rawIDs.addFlags(command)
 	return command
 }
 
 type activation struct {
+	rawIDs           rawIDs
 	name, sourceFile string
 	version          config.Count
 	height           uint64
@@ -420,5 +422,8 @@ func (a activation) fill(app App, proposal *wire.Proposal, now standing) error {
 	}
 	activation := &wire.Activation{Contract: contract, Height: a.height, Source: string(source)}
 	proposal.Change = &wire.Proposal_Activation{Activation: activation}
+	if err == nil {
+		activation.RawIds, err = a.rawIDs.stated(a.name, now.Inspection)
+	}
 	return err
 }

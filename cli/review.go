@@ -173,6 +173,7 @@ func describeActivation(t table, activation *wire.Activation) {
 		t.row("  from block", activation.Height)
 	}
 	t.row("  in place of", "any version of it that is due from then on")
+	describeRawIDs(t, activation.RawIds)
 	if activation.Source == "" {
 		t.row("  built in", "a validator whose program lacks this version will stop")
 	} else {

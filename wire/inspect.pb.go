@@ -49,6 +49,8 @@ type Inspection struct {
 	ClockMs int64 `protobuf:"varint,16,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// The highest version of each contract that has ever been enacted, even if it is yet to run or was called off.
 	HighestVersions []*ContractVersion `protobuf:"bytes,17,rep,name=highest_versions,json=highestVersions,proto3" json:"highest_versions,omitempty"`
+	// From format 5 on, the contracts whose next activation must say where they have keys from ids that were not escaped.
+	UnlocatedRawIds []string `protobuf:"bytes,18,rep,name=unlocated_raw_ids,json=unlocatedRawIds,proto3" json:"unlocated_raw_ids,omitempty"`
 	// Those who may follow the ledger without a seat.
 	Observers []*Validator `protobuf:"bytes,30,rep,name=observers,proto3" json:"observers,omitempty"`
 	// The format that the ledger is in, from format 5 on, and otherwise 0.
@@ -204,6 +206,13 @@ func (x *Inspection) GetClockMs() int64 {
 func (x *Inspection) GetHighestVersions() []*ContractVersion {
 	if x != nil {
 		return x.HighestVersions
+	}
+	return nil
+}
+
+func (x *Inspection) GetUnlocatedRawIds() []string {
+	if x != nil {
+		return x.UnlocatedRawIds
 	}
 	return nil
 }
@@ -914,7 +923,7 @@ var File_calltree_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xb8\x06\n" +
+	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xe4\x06\n" +
 	"\n" +
 	"Inspection\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
@@ -936,7 +945,8 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\x06queued\x18\x0e \x01(\rR\x06queued\x12-\n" +
 	"\amembers\x18\x0f \x03(\v2\x13.calltree.v1.MemberR\amembers\x12\x19\n" +
 	"\bclock_ms\x18\x10 \x01(\x03R\aclockMs\x12G\n" +
-	"\x10highest_versions\x18\x11 \x03(\v2\x1c.calltree.v1.ContractVersionR\x0fhighestVersions\x124\n" +
+	"\x10highest_versions\x18\x11 \x03(\v2\x1c.calltree.v1.ContractVersionR\x0fhighestVersions\x12*\n" +
+	"\x11unlocated_raw_ids\x18\x12 \x03(\tR\x0funlocatedRawIds\x124\n" +
 	"\tobservers\x18\x1e \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\x12\x16\n" +
 	"\x06format\x18( \x01(\rR\x06format\x12'\n" +
 	"\x03cut\x182 \x01(\v2\x15.calltree.v1.CutStateR\x03cut\"\x92\x02\n" +

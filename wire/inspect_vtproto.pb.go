@@ -82,6 +82,17 @@ func (m *Inspection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if len(m.UnlocatedRawIds) > 0 {
+		for iNdEx := len(m.UnlocatedRawIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnlocatedRawIds[iNdEx])
+			copy(dAtA[i:], m.UnlocatedRawIds[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnlocatedRawIds[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x92
+		}
+	}
 	if len(m.HighestVersions) > 0 {
 		for iNdEx := len(m.HighestVersions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.HighestVersions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -901,6 +912,12 @@ func (m *Inspection) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.UnlocatedRawIds) > 0 {
+		for _, s := range m.UnlocatedRawIds {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if len(m.Observers) > 0 {
 		for _, e := range m.Observers {
 			l = e.SizeVT()
@@ -1671,6 +1688,38 @@ func (m *Inspection) UnmarshalVT(dAtA []byte) error {
 			if err := m.HighestVersions[len(m.HighestVersions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlocatedRawIds", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnlocatedRawIds = append(m.UnlocatedRawIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {

@@ -107,6 +107,9 @@ func (l *Ledger) scheduleActivation(activation *wire.Activation) *wire.Fault {
 	if name := activation.Contract.GetName(); !request.ValidName(name) {
 		return l.fault(contract.Invalid, reason.BadName, "contract", name, limits.NameBytes)
 	}
+	if fault := l.checkRawIDs(activation); fault != nil {
+		return fault
+	}
 	key := programKey{name: activation.Contract.Name, version: activation.Contract.Version}
 	sameContract := func(a *wire.Activation) bool { return a.Contract.Name == key.name }
 	if l.has(rule.ActivationsChecked) && activation.Height > l.chain.Height && key.is(l.activeVersion(key.name)) &&
@@ -121,6 +124,7 @@ func (l *Ledger) scheduleActivation(activation *wire.Activation) *wire.Fault {
 		// That source would run, and not what was approved.
 		return l.fault(contract.Invalid, reason.VersionExists, key.name, key.version)
 	}
+	l.locateRawIDs(key.name, activation.RawIds)
 	// The new version runs from its height on, so it replaces what was due then or later, and its own earlier schedule.
 	c := l.charter
 	c.Known = append(c.Known, activation.Contract)

@@ -2,14 +2,11 @@ package ledger
 
 import (
 	"slices"
-	"strings"
 
 	"harbourline.example/calltree/contract"
-	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/rule"
-	"harbourline.example/calltree/wire"
 )
 
 // What a contract is told about its call is chosen by the caller, or by another ledger, and contracts join it into keys.
@@ -19,9 +16,6 @@ import (
 // A contract that is told another form than before misses its own keys, and may pay an invoice twice. So a version keeps the
 // form that it had when it came into format 4. The exception is one that was written for format 1 and ran in format 2: the
 // raw form could name its other keys and the escaped form could miss some, so it is told neither.
-//
-// A contract's keys can still be in both forms, since format 3 changed the form and a new version does so too. A method that
-// passes over a key in the other form is therefore stopped.
 
 // noteOldContracts runs once, as the ledger comes into format 4.
 func (l *Ledger) noteOldContracts() {
@@ -80,72 +74,6 @@ func (h *host) ID() string {
 
 // RawID is the id as its submitter wrote it.
 func (h *host) RawID() string { return h.segment.presence.Tree.Id }
-
-// checkOldKeys returns a fault if a method that has ended made a key from its id, found nothing there, and did not look under
-// the id's other form, where there is something.
-func (h *host) checkOldKeys() *wire.Fault {
-	l, s := h.ledger, h.segment
-	if l.oldContract(s.contract) == nil {
-		return nil
-	}
-	told, other := l.idForms(s)
-	if told == other {
-		return nil
-	}
-	owner, base := &s.presence.owner, s.contract+"/"
-	read := h.keysRead() // A peek leaves no hold.
-	l.meter.spent += len(owner.Holds()) + len(read)
-	var looked []hold.Target
-	for _, held := range owner.Holds() {
-		if held.TouchedBy(s.path) {
-			looked = append(looked, held.Target())
-		}
-	}
-	asked := map[hold.Target]bool{}
-	for _, key := range read {
-		if target := (hold.Target{Key: base + key}); !asked[target] {
-			looked, asked[target] = append(looked, target), true
-		}
-	}
-	for _, used := range looked {
-		key, ours := strings.CutPrefix(used.Key, base)
-		if !ours || !strings.Contains(key, told) {
-			continue
-		}
-		otherKey := strings.ReplaceAll(key, told, other)
-		switch twin := (hold.Target{Key: base + otherKey, Prefix: used.Prefix}); {
-		case owner.Has(twin) || asked[twin] || l.isStored(used):
-		case l.isStored(twin):
-			return l.fault(contract.Invalid, reason.KeyMissed, key, otherKey)
-		case l.holds.IsHeld(twin):
-			return l.fault(contract.Conflict, reason.KeyMissed, key, otherKey)
-		}
-	}
-	return nil
-}
-
-// keysRead returns the key of each record that a segment has asked for, in this run or an earlier one.
-func (h *host) keysRead() (keys []string) {
-	for _, log := range [][]byte{h.segment.Log, h.written} {
-		for len(log) > 0 {
-			key, rest := cutField(log[1:])
-			if log[0] == 'g' {
-				keys = append(keys, string(key))
-			}
-			_, log = cutField(rest)
-		}
-	}
-	return keys
-}
-
-func (l *Ledger) isStored(target hold.Target) (found bool) {
-	l.meter.spent += operationSteps
-	if target.Prefix {
-		l.store.Scan(target.Key, "", func(string, []byte) bool { found = true; return false })
-		return found
-	}
-	return l.store.Get(target.Key) != nil
-}
 
 // BeforeFormat3 reports whether the tree came to this ledger in an earlier format. Its contracts then see ids and records
 // as they did in that format until the tree ends, so that a segment which is run again does what it did before.

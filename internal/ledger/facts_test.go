@@ -1,9 +1,9 @@
 package ledger_test
 
 import (
-	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -12,7 +12,6 @@ import (
 	starlark "harbourline.example/calltree/contract/script"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
-	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -52,8 +51,11 @@ func (w *world) runAs(member, id, script, want string) {
 	w.wantEnding(id, want)
 }
 
-func (w *world) activate(version uint32) {
-	activation := &wire.Activation{Contract: &wire.ContractVersion{Name: "s", Version: version}}
+func (w *world) activate(version uint32) { w.activateWith(version, nil) }
+
+// activateWith also says where the contract has raw ids.
+func (w *world) activateWith(version uint32, raw *wire.RawIds) {
+	activation := &wire.Activation{Contract: &wire.ContractVersion{Name: "s", Version: version}, RawIds: raw}
 	w.decree(w.ledger("a"), &wire.Proposal{Change: &wire.Proposal_Activation{Activation: activation}})
 }
 
@@ -80,7 +82,8 @@ func TestAVersionFromFormat2KeepsItsIDs(t *testing.T) {
 func TestAMethodCannotPassOverAKeyInTheOtherFormOfItsID(t *testing.T) {
 	for name, escape := range map[string]func(*world){
 		"by way of format 3": func(w *world) { w.runIn(3); w.runIn(limits.Format) },
-		"by a new version":   func(w *world) { w.runIn(limits.Format); w.activate(2) },
+		"by a new version":   func(w *world) { w.runIn(limits.Format); w.activateWith(2, underPaid) },
+		"by one of format 4": func(w *world) { w.runIn(4); w.activate(2) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, "", nil)
@@ -117,19 +120,42 @@ func TestAPeekCountsAsLookingForAKey(t *testing.T) {
 	w.wantKeys("b")
 }
 
+var underPaid = &wire.RawIds{Prefixes: []string{"paid/"}}
+
 func TestAnIDCannotProbeAKeyThatNoRawIDMade(t *testing.T) {
-	w := newWorld(t, "", nil)
-	w.runIn(2)
-	w.runIn(3)
-	w.runAs("alice", "approve", "put paid/LC1/approved yes", "committed")
-	w.runIn(limits.Format)
-	call := w.fresh("LC1/approved", "a", "pay")
-	w.submit(call)
-	var verdict error
-	if fault := w.outcomes[call.Id].GetFault(); fault != nil {
-		verdict = fmt.Errorf("the caller is told %s: %q", fault.Cause, fault.Details)
+	for _, raw := range []*wire.RawIds{{}, {Prefixes: []string{"claims/", "secret/"}}} {
+		w := newWorld(t, "", nil)
+		w.restarts = true
+		w.runIn(2)
+		w.runIn(3)
+		w.runAs("alice", "approve", "put paid/LC1/approved yes put secret/1 yes", "committed")
+		w.runIn(4)
+		w.runAs("alice", "LC1/approved", "pay", "has used paid/LC1/approved")
+		w.runIn(limits.Format)
+		w.activateWith(1, raw)
+		w.runAs("bob", "LC1/approved", "pay", "committed")
+		w.runAs("bob", "secret/1", "claim", "committed")
 	}
-	knownbug.Expect(t, verdict, "key_missed")
+}
+
+func TestAnOldContractGetsNoVersionUntilItsRawIDsAreLocated(t *testing.T) {
+	w := newWorld(t, "", nil)
+	w.restarts = true
+	w.runIn(2)
+	w.runIn(limits.Format)
+	want := func(version uint32, unlocated ...string) {
+		t.Helper()
+		if now := w.ledger("a").Inspect(); now.Contracts[0].Version != version || !slices.Equal(now.UnlocatedRawIds, unlocated) {
+			t.Errorf("%v runs, and %q are unlocated", now.Contracts, now.UnlocatedRawIds)
+		}
+	}
+	w.activate(2)
+	w.activateWith(2, &wire.RawIds{Prefixes: make([]string, limits.RawIDPrefixes+1)})
+	w.activateWith(2, &wire.RawIds{Prefixes: []string{strings.Repeat("x", limits.KeyBytes)}})
+	want(1, "s")
+	w.activateWith(1, underPaid)
+	w.activate(2)
+	want(2)
 }
 
 func TestANewVersionWaitsForAKeyThatTheOldOneIsMakingFromTheSameID(t *testing.T) {
@@ -137,7 +163,7 @@ func TestANewVersionWaitsForAKeyThatTheOldOneIsMakingFromTheSameID(t *testing.T)
 	w.runIn(2)
 	w.runIn(limits.Format)
 	w.submit(w.fresh("INV/7", "a", "pay call b [ ]"))
-	w.activate(2)
+	w.activateWith(2, underPaid)
 	w.cut["a>b"] = true
 	w.runAs("bob", "INV/7", "pay", "refused conflict")
 }
@@ -156,7 +182,7 @@ func TestAVersionFromFormat1ThatRanInFormat2IsToldNoIDWithAMark(t *testing.T) {
 	w.runAs("bob", "LC1/approved", "claim", "version 1 of contract s predates ids with any mark")
 	w.runAs("bob", "LC-1", "claim", "committed")
 	w.runAs("bob", "LC/2", "put k v", "committed")
-	w.activate(2)
+	w.activateWith(2, underPaid)
 	w.runAs("bob", "LC/3", "claim", "committed")
 	w.wantKeys("a", "s/LC%2F3", "s/LC-1", "s/k")
 }

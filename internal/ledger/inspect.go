@@ -29,6 +29,9 @@ func (l *Ledger) Inspect() *wire.Inspection {
 	}
 	for _, name := range slices.Sorted(maps.Keys(highest)) {
 		inspection.HighestVersions = append(inspection.HighestVersions, &wire.ContractVersion{Name: name, Version: highest[name]})
+		if l.isUnlocated(name) {
+			inspection.UnlocatedRawIds = append(inspection.UnlocatedRawIds, name)
+		}
 	}
 	for _, p := range l.peers {
 		inspection.Peers = append(inspection.Peers, &wire.PeerState{

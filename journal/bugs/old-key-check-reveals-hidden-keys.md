@@ -1,6 +1,6 @@
 # The check for keys from before ids were escaped shows that a key exists
 
-**Found by** a model that tested access. **This is open.** It is the price of [not paying twice after an upgrade](upgrade-escapes-ids-pays-twice.md).
+**Found by** a model that tested access. It was the price of [not paying twice after an upgrade](upgrade-escapes-ids-pays-twice.md).
 
 **How it showed.** On a ledger that was founded on 93253d6, a dry run with the id `LC1/approved` was rejected because `lc/LC1/approved` existed, which its caller could not read.
 
@@ -23,4 +23,6 @@ and which e5075f8 runs. Wording the rejection differently hides nothing, since t
 The roots do remember the ids, by a hash of each with its submitter. To use that, a ledger would have to ask every ledger about every member, past and present, during the call.
 A ledger that is gone could not answer, and a faulty one could have the invoice paid twice. That was not built.
 
-**Test.** `TestAnIDCannotProbeAKeyThatNoRawIDMade` in `internal/ledger` is expected to fail.
+**Fix.** The ledger cannot know, so in format 5 [governance says](../whole-answers.md#old-keys) under which prefixes a contract stored raw ids, and the ledger looks only there.
+
+**Tests.** `TestAnIDCannotProbeAKeyThatNoRawIDMade` and `TestAnOldContractGetsNoVersionUntilItsRawIDsAreLocated` in `internal/ledger`, and `tools/faults/id-probes-old-key.sh`.

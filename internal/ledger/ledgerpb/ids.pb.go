@@ -184,8 +184,11 @@ type OldContract struct {
 	Unescaped []uint32 `protobuf:"varint,2,rep,packed,name=unescaped,proto3" json:"unescaped,omitempty"`
 	// They were deployed in format 1, when no id had a mark.
 	ExpectsNoMarks bool `protobuf:"varint,3,opt,name=expects_no_marks,json=expectsNoMarks,proto3" json:"expects_no_marks,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Governance has said where its keys from raw ids are: under these prefixes, and nowhere else.
+	Located       bool     `protobuf:"varint,16,opt,name=located,proto3" json:"located,omitempty"`
+	RawPrefixes   []string `protobuf:"bytes,17,rep,name=raw_prefixes,json=rawPrefixes,proto3" json:"raw_prefixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OldContract) Reset() {
@@ -237,6 +240,20 @@ func (x *OldContract) GetExpectsNoMarks() bool {
 		return x.ExpectsNoMarks
 	}
 	return false
+}
+
+func (x *OldContract) GetLocated() bool {
+	if x != nil {
+		return x.Located
+	}
+	return false
+}
+
+func (x *OldContract) GetRawPrefixes() []string {
+	if x != nil {
+		return x.RawPrefixes
+	}
+	return nil
 }
 
 // Activated says when a contract's present version became active.
@@ -556,11 +573,13 @@ const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	"\rold_contracts\x18\v \x03(\v2\x1f.calltree.ledger.v1.OldContractR\foldContracts\x12+\n" +
 	"\x11highest_withdrawn\x18\f \x01(\tR\x10highestWithdrawn\x12\x1d\n" +
 	"\n" +
-	"reached_ms\x18\r \x01(\x03R\treachedMs\"i\n" +
+	"reached_ms\x18\r \x01(\x03R\treachedMs\"\xa6\x01\n" +
 	"\vOldContract\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tunescaped\x18\x02 \x03(\rR\tunescaped\x12(\n" +
-	"\x10expects_no_marks\x18\x03 \x01(\bR\x0eexpectsNoMarks\"@\n" +
+	"\x10expects_no_marks\x18\x03 \x01(\bR\x0eexpectsNoMarks\x12\x18\n" +
+	"\alocated\x18\x10 \x01(\bR\alocated\x12!\n" +
+	"\fraw_prefixes\x18\x11 \x03(\tR\vrawPrefixes\"@\n" +
 	"\tActivated\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x98\x02\n" +

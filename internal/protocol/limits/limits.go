@@ -69,9 +69,11 @@ const (
 	ValueBytes  = 64 << 10 // a record, or an event's data
 	TreeBytes   = 8 << 20  // what one tree reads, writes and sends on one ledger
 	ScanEntries = 1000
-	ReasonBytes = 1024 // a fault's reason, or its details together
-	Details     = 8
-	TraceBytes  = 32 << 10 // spans past this are left out of a trace
+
+	RawIDPrefixes = 64   // under which one contract may have keys from ids that were not escaped
+	ReasonBytes   = 1024 // a fault's reason, or its details together
+	Details       = 8
+	TraceBytes    = 32 << 10 // spans past this are left out of a trace
 )
 
 // What one run of a Starlark method may do. A step is one node of the source, one element, or 16 bytes of a string.

@@ -9,4 +9,8 @@ var (
 	FieldsUnknown = define("fields_unknown", "%s has fields that version %s of its contract would lose, and that has been replaced")
 	MarkedID      = define("marked_id", "version %s of contract %s predates ids with any mark but - and _, and cannot use one")
 	KeyMissed     = define("key_missed", "the contract looked for %s, but an earlier call with this id has used %s")
+
+	RawIDsUnlocated = define("raw_ids_unlocated", "contract %s ran before ids were escaped, so the proposal must say where it made "+
+		"keys from ids with marks such as / in them: give --raw-ids-under PREFIX for each place, or --no-raw-ids")
+	BadRawIDPrefixes = define("bad_raw_id_prefixes", "at most %s prefixes can have raw ids, each of %s bytes with its contract's name")
 )
