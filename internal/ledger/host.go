@@ -261,6 +261,10 @@ func (h *host) Forward(method string, args, fields []byte) {
 
 func (h *host) Reject(code, words string) {
 	h.checkCode(code, words)
+	if len(words) > limits.ReasonBytes && h.Follows(rule.CutReasonsMarked) {
+		const mark = "..."
+		words = clip(words, limits.ReasonBytes-len(mark)) + mark
+	}
 	h.fail(&wire.Fault{Code: code, Ledger: h.ledger.name, Reason: clip(words, limits.ReasonBytes)})
 }
 

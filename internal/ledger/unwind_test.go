@@ -41,6 +41,12 @@ func TestNothingThatAForwardWouldSkipIsCommittedWithout(t *testing.T) {
 		if outcome, k := runIn(t, 4, "put k 1 "+script); !strings.Contains(outcome, want) || k != "" {
 			t.Errorf("%s: %s, and k is %s", script, outcome, k)
 		}
+		if strings.Contains(script, "reject no") && !strings.Contains(script, "get j") { // It now keeps its own words.
+			want = "rejected no"
+		}
+		if outcome, k := runIn(t, 5, "put k 1 "+script); !strings.Contains(outcome, want) || k != "" {
+			t.Errorf("%s in format 5: %s, and k is %s", script, outcome, k)
+		}
 		if outcome, k := runIn(t, 3, "put k 1 "+script); !strings.Contains(outcome, "committed") || k != `"1"` {
 			t.Errorf("%s in format 3: %s, and k is %s", script, outcome, k)
 		}
@@ -67,7 +73,7 @@ func TestDeferredWorkThatIsNotSkippedStillCounts(t *testing.T) {
 		"finally [ put k 1 ] add funds -6":                       "rejected insufficient",
 		"start c [ reject no ] finally [ wait 0 ] forward b [ ]": "rejected no",
 	} {
-		for _, format := range []uint32{3, 4} {
+		for _, format := range []uint32{3, 4, 5} {
 			if outcome, k := runIn(t, format, script); !strings.Contains(outcome, want) || (k != "") != (want == "committed") {
 				t.Errorf("%s in format %d: %s, and k is %s", script, format, outcome, k)
 			}

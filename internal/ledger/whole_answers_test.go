@@ -104,6 +104,7 @@ var goCases = []struct {
 		defer func() { _, _ = idle.Forward(ctx, blank{}) }()
 		panic(lost)
 	}, "the contract panicked", "the contract panicked: " + lost},
+	{"long-reason", func(contract.Context) (int, error) { return 0, errors.New(strings.Repeat("x", 5000)) }, "xxx", "xxx..."},
 
 	{"scan", sumOf(func(contract.Context, string) {}), "1500", "1500"},
 	{"scan-puts-next", sumOf(at("000", func(ctx contract.Context) { tens.Put(ctx, "001", 11) })), "1500", "1501"},
@@ -287,7 +288,7 @@ func TestAContractGetsAWholeAnswerOrAFailure(t *testing.T) {
 }
 
 func TestFormat4GivesContractsWhatItsReleaseDid(t *testing.T) {
-	const by397c831 = "f8359a56ceddb4285348d96e616dedc8087ec38a9c9458766ae2382a7f72afb7"
+	const by397c831 = "a7f18eb5b8bd1aa1cfd71557fbc225a8a720793b8b6dc33ffe9609387df48fea"
 	if digest := tryCases(t, 4, func(format4, _ string) string { return format4 }); digest != by397c831 {
 		t.Errorf("the headers have the digest %s", digest)
 	}

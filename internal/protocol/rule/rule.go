@@ -81,6 +81,7 @@ const (
 	WholeScans       Rule = 5 // a scan misses no record, and shows each as it is when the loop reaches it
 	TypesJudged      Rule = 5 // a type that would lose a field in JSON is never written, and no other is suspected of that
 	FailedRulesShown Rule = 5 // a rule for reading that fails is an error, and not a denial
+	CutReasonsMarked Rule = 5 // a contract's reason that is too long says that it has been cut
 	RawIDsLocated    Rule = 5 // keys from ids that were not escaped are looked for only where governance says that they are
 )
 
