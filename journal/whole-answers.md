@@ -17,7 +17,13 @@ The old rules are in the files that end in `_format4.go`. `TestFormat4GivesContr
 
 The host itself stops unwinding, so a handler that is written straight on `Host` is covered too. Starlark still ends the method at `forward`, inside its own machine.
 
-BENCH
+**What it gains.** There is no walk of the stack, and no panic. Each row is the median of five alternating runs on four cores, with its range. The machine had about twice as many runnable
+threads as cores, so these show the direction and the rough size, and are no headline figures.
+
+| | unwinding | returning |
+| --- | --- | --- |
+| `BenchmarkExecuteDeal`, executing one deal of the standard mix, with only `rule.ForwardReturns` switched | 79 µs (69 to 80) | 63 µs (61 to 76) |
+| `BenchmarkForward`, a whole call that only forwards, in format 4 and in format 5 | 16.4 µs (14.2 to 18.0) | 10.7 µs (9.6 to 11.3) |
 
 ## Scans
 
@@ -80,5 +86,5 @@ Until that proposal, the contract keeps format 4's check, since paying twice is 
 
 ## What else was read
 
-Every other limit of the host already fails the tree: operations, bytes, calls, depth, values, keys, parties and results. A rejection's reason was cut at its limit with no sign,
-and now ends in `...`. `Peek`, and `Put` keeping only the fields of its own version, do what their names and the manual say, and were left.
+Every other limit of the host already fails the tree: operations, bytes, calls, depth, values, keys, parties and results. The words of `Reject` were cut at their limit with no sign,
+and now end in `...`. The details of a cause, such as a panic's words, are still cut without one; the call has failed either way. `Peek`, and `Put` keeping only the fields of its own version, do what their names and the manual say, and were left.

@@ -1276,7 +1276,9 @@ type Activation struct {
 	// The first height that uses it. A height that has passed means at once.
 	Height uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	// Starlark source. Without it, the version must be compiled into the validator.
-	Source        string `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	Source string `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	// Needed once, for a contract that ran before ids were escaped.
+	RawIds        *RawIds `protobuf:"bytes,16,opt,name=raw_ids,json=rawIds,proto3" json:"raw_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1332,6 +1334,59 @@ func (x *Activation) GetSource() string {
 	return ""
 }
 
+func (x *Activation) GetRawIds() *RawIds {
+	if x != nil {
+		return x.RawIds
+	}
+	return nil
+}
+
+// RawIds says where a contract may have keys that it made from ids which were not escaped.
+type RawIds struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// They are relative to the contract. With none, it has no such keys.
+	Prefixes      []string `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RawIds) Reset() {
+	*x = RawIds{}
+	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RawIds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RawIds) ProtoMessage() {}
+
+func (x *RawIds) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RawIds.ProtoReflect.Descriptor instead.
+func (*RawIds) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RawIds) GetPrefixes() []string {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
 // Decree is a proposal with its approvals, which are signatures by node keys.
 type Decree struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1343,7 +1398,7 @@ type Decree struct {
 
 func (x *Decree) Reset() {
 	*x = Decree{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1410,7 @@ func (x *Decree) String() string {
 func (*Decree) ProtoMessage() {}
 
 func (x *Decree) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1423,7 @@ func (x *Decree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decree.ProtoReflect.Descriptor instead.
 func (*Decree) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{14}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Decree) GetProposal() []byte {
@@ -1396,7 +1451,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[15]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1463,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[15]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1476,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{15}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Signature) GetPublicKey() []byte {
@@ -1546,12 +1601,15 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x122\n" +
 	"\bnewcomer\x18\x02 \x01(\v2\x16.calltree.v1.ValidatorR\bnewcomer\x12\x14\n" +
 	"\x05seats\x18\x10 \x01(\rR\x05seats\x12\x16\n" +
-	"\x06leaver\x18\x11 \x01(\fR\x06leaver\"v\n" +
+	"\x06leaver\x18\x11 \x01(\fR\x06leaver\"\xa4\x01\n" +
 	"\n" +
 	"Activation\x128\n" +
 	"\bcontract\x18\x01 \x01(\v2\x1c.calltree.v1.ContractVersionR\bcontract\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x16\n" +
-	"\x06source\x18\x03 \x01(\tR\x06source\"Z\n" +
+	"\x06source\x18\x03 \x01(\tR\x06source\x12,\n" +
+	"\araw_ids\x18\x10 \x01(\v2\x13.calltree.v1.RawIdsR\x06rawIds\"$\n" +
+	"\x06RawIds\x12\x1a\n" +
+	"\bprefixes\x18\x01 \x03(\tR\bprefixes\"Z\n" +
 	"\x06Decree\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\fR\bproposal\x124\n" +
 	"\tapprovals\x18\x02 \x03(\v2\x16.calltree.v1.SignatureR\tapprovals\"H\n" +
@@ -1578,7 +1636,7 @@ func file_calltree_v1_consortium_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_v1_consortium_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_calltree_v1_consortium_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_calltree_v1_consortium_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_calltree_v1_consortium_proto_goTypes = []any{
 	(Scheme)(0),                // 0: calltree.v1.Scheme
 	(*Genesis)(nil),            // 1: calltree.v1.Genesis
@@ -1595,8 +1653,9 @@ var file_calltree_v1_consortium_proto_goTypes = []any{
 	(*Fence)(nil),              // 12: calltree.v1.Fence
 	(*Rotation)(nil),           // 13: calltree.v1.Rotation
 	(*Activation)(nil),         // 14: calltree.v1.Activation
-	(*Decree)(nil),             // 15: calltree.v1.Decree
-	(*Signature)(nil),          // 16: calltree.v1.Signature
+	(*RawIds)(nil),             // 15: calltree.v1.RawIds
+	(*Decree)(nil),             // 16: calltree.v1.Decree
+	(*Signature)(nil),          // 17: calltree.v1.Signature
 }
 var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	3,  // 0: calltree.v1.Genesis.members:type_name -> calltree.v1.Member
@@ -1620,12 +1679,13 @@ var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	11, // 18: calltree.v1.Settlement.evidence:type_name -> calltree.v1.SettlementEvidence
 	4,  // 19: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
 	6,  // 20: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
-	16, // 21: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	15, // 21: calltree.v1.Activation.raw_ids:type_name -> calltree.v1.RawIds
+	17, // 22: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_consortium_proto_init() }
@@ -1653,7 +1713,7 @@ func file_calltree_v1_consortium_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_consortium_proto_rawDesc), len(file_calltree_v1_consortium_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

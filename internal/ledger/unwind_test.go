@@ -74,6 +74,9 @@ func TestDeferredWorkThatIsNotSkippedStillCounts(t *testing.T) {
 		"start c [ reject no ] finally [ wait 0 ] forward b [ ]": "rejected no",
 	} {
 		for _, format := range []uint32{3, 4, 5} {
+			if format == 5 && strings.HasPrefix(script, "finally [ put k 1 forward") { // The script's own result would be lost.
+				want = "returned a result of its own"
+			}
 			if outcome, k := runIn(t, format, script); !strings.Contains(outcome, want) || (k != "") != (want == "committed") {
 				t.Errorf("%s in format %d: %s, and k is %s", script, format, outcome, k)
 			}

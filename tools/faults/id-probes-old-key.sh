@@ -25,9 +25,7 @@ kill $! && wait $!
 rm "$work/log"
 
 up
-must "$calltree" propose format bank --as ann --out "$work/format.proposal"
-must "$calltree" devnet approve "$work/format.proposal"
-must "$calltree" enact "$work/format.proposal"
+must "$calltree" devnet switch bank
 echo "# version 2" >>"$work/lc.star"
 "$calltree" devnet deploy bank "$work/lc.star" 2>&1 | grep -q -e --raw-ids-under ||
   { echo "FAULT: a version was activated with no word of raw ids" && exit 1; }

@@ -12,5 +12,6 @@ var (
 
 	RawIDsUnlocated = define("raw_ids_unlocated", "contract %s ran before ids were escaped, so the proposal must say where it made "+
 		"keys from ids with marks such as / in them: give --raw-ids-under PREFIX for each place, or --no-raw-ids")
-	BadRawIDPrefixes = define("bad_raw_id_prefixes", "at most %s prefixes can have raw ids, each of %s bytes with its contract's name")
+	BadRawIDPrefixes = define("bad_raw_id_prefixes",
+		"raw ids can be under %s prefixes at most, each no longer than a key of %s bytes")
 )

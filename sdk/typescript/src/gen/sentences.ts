@@ -12,7 +12,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "bad_name": "%s \"%s\" must be 1 to %s letters, digits, - or _",
   "bad_observer": "the observer's name, keys or addresses are malformed",
   "bad_old_key": "the old key of member %s must be one that it has now, and go with a new one",
-  "bad_raw_id_prefixes": "at most %s prefixes can have raw ids, each of %s bytes with its contract's name",
+  "bad_raw_id_prefixes": "raw ids can be under %s prefixes at most, each no longer than a key of %s bytes",
   "bad_scan_limit": "a scan's limit must be from 1 to %s",
   "bad_scheme": "the scheme is unknown, or a validator has no sound key for it",
   "bad_validators": "the validators would not be seven with distinct, sound names and keys, and addresses of the form host:port",
