@@ -42,3 +42,23 @@ fault for every kind that `check.py` has, at three sizes of round.
 On the baseline run, on a machine with a load average near 90: `check.py` 23 s of CPU and 1,529 MB, the audit 12 s and
 255 MB. Going from rounds of 20,000 answers to 4,000 changed neither figure, which was a wrong guess: the profile is
 flat, over JSON, maps and the collector.
+
+## A ring of empty accounts
+
+The first audit bounded each balance by itself: when a debit was saved, the credits that might have been decided by then had to cover it. Three empty
+accounts that each pay the next 10 at the same time pass that test, though no serial order has them. So did the judge of `tools/promises`, and so does `check.py`.
+An executor that runs calls in parallel could make just this mistake.
+
+| option | verdict |
+| --- | --- |
+| Search for a serial order | It is NP-hard, since it contains subset sum, and thousands of commits are in flight at once |
+| Look for cycles among the payments | Sound runs are full of them. A cycle is wrong only if nothing outside it pays for its first step |
+| Count a credit only once its own commit's debits are covered, with no regard to time | A deposit that came after the ring would excuse it |
+| Sweep through time, and give each commit the first place that it could have had | Chosen |
+
+The sweep counts credits as early and debits as late as they can have been, so it raises no false alarm. It replaces the old test, which it includes.
+It is not complete: two rings that overlap in time and each rely on the same seed money can still pass, and any check short of the search has some such gap.
+It costs two sorts in each round. The judge has a sweep of its own, since it shares no code with the audit, and that one replaces a quadratic loop.
+
+`TestARingOfEmptyAccountsCannotPayEachOther` and the judge's planted ring both fail on the old checks. `TestScarceMoneyThatGoesRoundRaisesNoAlarm` passes five units
+round three accounts in 50 random histories, with about a dozen commits in flight.

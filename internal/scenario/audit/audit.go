@@ -43,6 +43,7 @@ type Auditor struct {
 	workload *workload.Workload
 	slackMs  float64
 	books    *books
+	solvency solvency
 
 	commits      []*commit // not yet folded
 	observations []observation
@@ -67,6 +68,7 @@ type observation struct {
 func New(w *workload.Workload, slackMs float64) *Auditor {
 	return &Auditor{
 		workload: w, slackMs: slackMs, books: newBooks(w.Genesis), repeats: map[string]*repeat{}, roundAnswers: roundAnswers,
+		solvency: solvency{waiting: map[*balance][]*commit{}},
 	}
 }
 
@@ -105,7 +107,7 @@ func (a *Auditor) round(arrivedMs float64) {
 	for _, c := range narrow(a.commits) {
 		a.wrong("no serial order", "%s", c.id)
 	}
-	a.checkOverdrafts(narrowedMs)
+	a.solvency.sweep(a.commits, narrowedMs, func(c *commit, key string) { a.wrong("overdraft", "%s took %s below zero", c.id, key) })
 	foldMs := narrowedMs
 	a.observations = slices.DeleteFunc(a.observations, func(o observation) bool {
 		if o.endMs >= narrowedMs {

@@ -11,6 +11,7 @@ const exactSearchLimit = 12
 // balance is a balance's last folded value, and the change that each commit since has made to it.
 type balance struct {
 	first   amount
+	most    amount // the most that it can have at the moment that the solvency sweep has reached
 	changes []change
 	orders  [clocks]*ordering // worked out when first needed in a round
 }
@@ -78,27 +79,6 @@ func (b *balance) couldBe(value amount, during span) bool {
 		}
 	}
 	return slices.Contains(sums, value)
-}
-
-// overdrawnBy finds a commit, saved before this moment, that spent what no commit begun so far could have supplied.
-func (b *balance) overdrawnBy(ms float64) *commit {
-	worst := b.first
-	for _, change := range b.changes {
-		if change.delta.negative() {
-			worst = worst.plus(change.delta)
-		}
-	}
-	if !worst.negative() {
-		return nil
-	}
-	for _, change := range b.changes {
-		if change.delta.negative() && !change.covered && change.savedMs < ms {
-			if _, high := b.bounds(span{change.savedMs + 1e-6, change.savedMs, bySaved}); high.negative() {
-				return change.commit
-			}
-		}
-	}
-	return nil
 }
 
 func (b *balance) fold() {

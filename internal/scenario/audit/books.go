@@ -49,7 +49,8 @@ func newBooks(genesis workload.Genesis) *books {
 
 func (b *books) balance(key string) *balance {
 	if b.balances[key] == nil {
-		b.balances[key] = &balance{first: b.settledBalance(key)}
+		settled := b.settledBalance(key)
+		b.balances[key] = &balance{first: settled, most: settled}
 	}
 	return b.balances[key]
 }

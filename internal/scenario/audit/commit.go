@@ -14,7 +14,10 @@ type commit struct {
 	later    []*commit // those that must follow it in the serial order
 	blockers int       // scratch for narrow
 
-	replayed, misplaced, covered, folded bool
+	movements []movement
+	stage     stage
+
+	replayed, misplaced, folded bool
 }
 
 // claims are the fields of a result that depend on when the call ran. A missing one is -1.
@@ -53,8 +56,9 @@ func (c *commit) precedes(other *commit) { c.later = append(c.later, other) }
 
 // fold reports whether the commit was over by this moment, and if so takes it out of the serial order.
 func (c *commit) fold(ms float64) bool {
-	if c.folded = c.replayed && max(c.savedMs, c.appliedMs) < ms; c.folded {
-		c.later = nil
+	c.folded = c.stage == spent && max(c.savedMs, c.appliedMs) < ms
+	if c.folded {
+		c.later, c.movements = nil, nil
 	}
 	return c.folded
 }

@@ -122,9 +122,11 @@ func (a *Auditor) replay(c *commit) {
 	if expected := a.expectedResult(c, e); c.result != expected {
 		a.wrong("wrong result", "%s: %s, not %s", c.id, c.result, expected)
 	}
+	c.movements = make([]movement, 0, len(e.changes))
 	for _, changed := range e.changes {
 		balance := a.books.balance(changed.key)
 		balance.changes = append(balance.changes, change{c, changed.delta})
+		c.movements = append(c.movements, movement{changed.key, balance, changed.delta})
 	}
 	if c.clears() {
 		a.insert(c, workload.DeclarationKey, fmt.Sprintf(`{"country":"%s","duty":%s,"value":%d}`, c.country, e.duty, c.amount))
@@ -171,15 +173,4 @@ func (a *Auditor) expectedResult(c *commit, e *effects) string {
 		return fmt.Sprintf(`{"edition":%d}`, edition)
 	}
 	return "{}"
-}
-
-func (a *Auditor) checkOverdrafts(narrowedMs float64) {
-	for key, balance := range a.books.balances {
-		if spender := balance.overdrawnBy(narrowedMs); spender != nil {
-			a.wrong("overdraft", "%s took %s below zero", spender.id, key)
-		}
-	}
-	for _, c := range a.commits {
-		c.covered = c.savedMs < narrowedMs
-	}
 }

@@ -31,20 +31,6 @@ func (j *judge) bounds(key string, included func(*commit) bool, end time.Time) (
 	return least, most
 }
 
-// checkOverdrafts checks that every debit was covered by the time that it was saved.
-func (j *judge) checkOverdrafts() {
-	for key, movers := range j.movers {
-		for _, debit := range movers {
-			if debit.change >= 0 {
-				continue
-			}
-			if _, most := j.bounds(key, func(c *commit) bool { return !c.saved.After(debit.saved) }, debit.saved); most < 0 {
-				j.fail(record.Solvent, "%s was at most %d once %s was saved", key, most, debit.Name())
-			}
-		}
-	}
-}
-
 func (j *judge) mayHaveBeenShort(call *record.Call, rejected *record.Send) bool {
 	for key, change := range call.Plan.Moves {
 		least, _ := j.bounds(key, func(c *commit) bool { return c.saved.Before(call.Sends[0].Sent) }, rejected.Saved)

@@ -36,10 +36,15 @@ type commit struct {
 
 func (c *commit) appliedBefore(t time.Time) bool { return !c.applied.IsZero() && c.applied.Before(t) }
 
-// undecidedAt reports whether the call was certainly not decided yet.
-func (c *commit) undecidedAt(t time.Time) bool {
-	return t.Before(c.sent) || t.Before(c.decided)
+// earliest is the moment before which the call was certainly not decided.
+func (c *commit) earliest() time.Time {
+	if c.sent.After(c.decided) {
+		return c.sent
+	}
+	return c.decided
 }
+
+func (c *commit) undecidedAt(t time.Time) bool { return t.Before(c.earliest()) }
 
 // move is a commit's change to one balance. It holds a copy, since a hot balance's moves are gone through many times.
 type move struct {

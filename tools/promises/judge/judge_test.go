@@ -102,6 +102,12 @@ var misdeeds = []plant{
 	{"a torn sum", record.Serializable, func(w *world) { w.third.Plan.Total = 1000 }},
 	{"a double sale", record.Serializable, func(w *world) { w.second.Plan.Writes = w.first.Plan.Writes }},
 	{"an overdraft", record.Solvent, func(w *world) { w.second.Plan.Moves = w.first.Plan.Moves }},
+	{"a ring of empty balances that pay each other", record.Solvent, func(w *world) {
+		for n := range 3 {
+			payer, payee := fmt.Sprint("a/c/ring", n), fmt.Sprint("a/c/ring", (n+1)%3)
+			w.commit(payer, 40).Plan.Moves = map[string]int64{payer: -10, payee: 10}
+		}
+	}},
 
 	{"a groundless insufficient", record.Grounded, func(w *world) { w.rejected.Plan.Moves[east] = -40 }},
 	{"a rejection out of the blue", record.Grounded, func(w *world) { w.rejected.Sends[0].Code = "not_owner" }},
