@@ -258,6 +258,14 @@ type lineOutcome struct {
 	view.Outcome
 }
 
+// caveat says what is still open about a line that has not failed.
+func (line lineOutcome) caveat() string {
+	if line.Unjudged != nil {
+		return "not judged: " + view.DescribeUnjudged(line.Unjudged)
+	}
+	return line.Unapplied
+}
+
 func (b *batchFlags) printer(out io.Writer) func(lineOutcome) error {
 	if b.asJSON {
 		return func(line lineOutcome) error { return printJSON(out, line) }
@@ -271,7 +279,7 @@ func (b *batchFlags) printer(out io.Writer) func(lineOutcome) error {
 			if line.Repeat {
 				line.Outcome.Outcome += " (repeat)"
 			}
-			text := fmt.Sprintf("%d  %s  %s  %s  %s", line.Line, line.ID, line.Outcome.Outcome, what, line.Unapplied)
+			text := fmt.Sprintf("%d  %s  %s  %s  %s", line.Line, line.ID, line.Outcome.Outcome, what, line.caveat())
 			_, err := fmt.Fprintln(out, plain(strings.TrimSpace(text)))
 			return err
 		}
@@ -287,7 +295,7 @@ func (b *batchFlags) printer(out io.Writer) func(lineOutcome) error {
 		defer func() { rows = rows[:0] }()
 		return writer.WriteAll(append(rows, []string{
 			strconv.Itoa(line.Line), inert(line.ID), line.Outcome.Outcome, strconv.FormatBool(line.Repeat),
-			strconv.FormatBool(line.Applied), height, inert(line.Code), inert(cmp.Or(line.Reason, line.Unapplied)),
+			strconv.FormatBool(line.Applied), height, inert(line.Code), inert(cmp.Or(line.Reason, line.caveat())),
 			inert(string(line.Result)),
 		}))
 	}

@@ -25,6 +25,9 @@ import (
 func showOutcome(out io.Writer, v view.Outcome) error {
 	table := newTable(out)
 	switch {
+	case v.Unjudged != nil:
+		table.row("Outcome", "would commit, as far as it was judged; this was a dry run, and nothing changed")
+		table.row("Not judged", view.DescribeUnjudged(v.Unjudged))
 	case v.Outcome == view.Rehearsed:
 		table.row("Outcome", "would commit; this was a dry run, and nothing changed")
 	case v.Outcome == view.Split:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -29,6 +30,7 @@ type Outcome struct {
 func (o *Outcome) Spans() ([]*wire.Span, error) {
 	trace := new(wire.Trace)
 	err := proto.Unmarshal(o.Trace, trace)
+	trace.Spans = slices.DeleteFunc(trace.Spans, listsUnjudged)
 	for _, span := range trace.Spans {
 		o.unseal(span)
 	}

@@ -24,6 +24,9 @@ type Submission struct {
 	network *Network
 	method  string
 	intent  identity.Digest
+	// retry is the call, until it has been sent again. That is due once the branches of the first have competed.
+	retry    *wire.Call
+	competed bool
 }
 
 // Call submits a call to ledger/contract.method, signed by the given members, and runs it as far as it can go. That is
@@ -43,7 +46,7 @@ func (n *Network) CallWithID(id, method string, args any, signers ...string) *Su
 	for _, signer := range signers {
 		n.requireMember(signer)
 	}
-	s := &Submission{ID: id, network: n, method: method, intent: request.Intent(call)}
+	s := &Submission{ID: id, network: n, method: method, intent: request.Intent(call), retry: call}
 	n.calls = append(n.calls, s)
 	n.execute(n.ledgerOf(method), &wire.Payload{Calls: [][]byte{testbed.SignCall(call, 1)}})
 	n.settle()
@@ -54,10 +57,25 @@ func (n *Network) record(outcome *wire.Outcome) {
 	for _, s := range n.calls {
 		if !s.Decided && s.ID == outcome.Id && s.intent == identity.Digest(outcome.Intent) {
 			fault := outcome.Fault
+			s.competed = s.retry != nil && fault.GetCause() == string(reason.BranchesCompete)
+			if s.competed {
+				continue
+			}
 			s.Decided, s.Result = true, outcome.Result
 			s.Code, s.Ledger, s.Method, s.Reason = fault.GetCode(), fault.GetLedger(), fault.GetMethod(), reason.Text(fault)
 		}
 	}
+}
+
+// retries returns the calls that must be sent again, as any client would, for their branches to take turns.
+func (n *Network) retries(root *testbed.Ledger) (calls [][]byte) {
+	for _, s := range n.calls {
+		if s.competed && n.ledgerOf(s.method) == root {
+			calls = append(calls, testbed.SignCall(s.retry, 2))
+			s.retry, s.competed = nil, false
+		}
+	}
+	return calls
 }
 
 // Committed reports whether the tree has committed.

@@ -123,13 +123,13 @@ func (n *Network) settle() {
 	for moved := true; moved; {
 		moved = false
 		for _, to := range n.ledgers {
-			var payload wire.Payload
+			payload := wire.Payload{Calls: n.retries(to)}
 			for _, from := range n.ledgers {
 				if first, last := n.deliverable(from, to); first <= last {
 					payload.Deliveries = append(payload.Deliveries, from.Delivery(to, first, last))
 				}
 			}
-			if len(payload.Deliveries) > 0 || n.due(to) {
+			if len(payload.Deliveries)+len(payload.Calls) > 0 || n.due(to) {
 				n.execute(to, &payload)
 				moved = true
 			}

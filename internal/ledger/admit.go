@@ -30,6 +30,8 @@ func (l *Ledger) admit(call *request.Call) (started bool) {
 	p := l.startTree(call, memo.Priority, memo.ExpiresMs)
 	rerun := call.DryRun && l.has(rule.DryRunsNoted) && l.noteDryRun(call)
 	p.Attempt.Rerun = rerun
+	// A dry run leaves no memo. One with no sealing key may be a draft's, which was signed for only one attempt.
+	p.Attempt.InTurn = memo.InTurn || call.DryRun && l.has(rule.BranchesTakeTurns) && (call.Attempt > 1 || len(call.SealingKey) == 0)
 	fault := l.turnAway(call, stranger)
 	if fault == nil && rerun {
 		fault = l.rationRerun(call.Signers[0])
@@ -38,6 +40,8 @@ func (l *Ledger) admit(call *request.Call) (started bool) {
 		first := l.records.calls.New()
 		l.records.calls.Retire(first)
 		first.Tree, first.Method, first.Args, first.ReplyTo, first.Token = p.Tree, call.Method, call.Args, l.name, p.Attempt.Token
+		first.Format, first.InTurn = l.format(), p.Attempt.InTurn
+		limitFormat(&first.Call, l.format())
 		fault = l.startSegment(p, &first.Call, l.name)
 	}
 	if fault != nil {

@@ -67,7 +67,7 @@ func (l *Ledger) conclude(p *presence) {
 	case l.postpone(p):
 	case p.Tree.DryRun:
 		l.sendAborts(p, wire.Status_STATUS_REHEARSED)
-		l.decide(p, &wire.Outcome{Status: wire.Status_STATUS_REHEARSED, Result: p.Attempt.Value, Trace: p.Trace})
+		l.decide(p, &wire.Outcome{Status: wire.Status_STATUS_REHEARSED, Result: p.Attempt.Value, Trace: l.rehearsalTrace(p)})
 	default:
 		outcome := &wire.Outcome{
 			Status: wire.Status_STATUS_COMMITTED, Result: p.Attempt.Value, Trace: p.Trace, Applied: len(p.peers) == 0,
@@ -118,7 +118,8 @@ func (l *Ledger) decide(p *presence, outcome *wire.Outcome) {
 		if l.has(rule.DependentsRetryLast) && outcome.Fault.GetCause() == string(reason.FundsDepend) {
 			priority = l.nextPriority()
 		}
-		l.remember(p.key, &ledgerpb.Memo{Leaf: leaf, Priority: priority, ExpiresMs: attempt.ExpiresMs})
+		inTurn := attempt.InTurn || l.has(rule.BranchesTakeTurns) && outcome.Fault.GetCause() == string(reason.BranchesCompete)
+		l.remember(p.key, &ledgerpb.Memo{Leaf: leaf, Priority: priority, ExpiresMs: attempt.ExpiresMs, InTurn: inTurn})
 	}
 	var counted uint32
 	if outcome.Status == wire.Status_STATUS_COMMITTED {

@@ -8,7 +8,6 @@ import (
 
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
-	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -33,22 +32,28 @@ type fundsQueue struct {
 	waiters              int
 	spend, fund          string
 	spendersMs, funderMs uint32
+	// funder is the root of the younger call, if that is not the ledger with the lock.
+	funder string
 }
 
 // run also sends the other changes, which have long deadlines and then need the same lock.
-func (c fundsQueue) run(t *testing.T, others ...string) (w *world, fund *wire.Call, spends []*wire.Call) {
+func (c fundsQueue) run(t *testing.T, others ...string) (w *world, spends []*wire.Call) {
 	w = newWorld(t, fmt.Sprintf("a f 0\nb f 0\nb full %d", math.MaxInt64), nil)
 	w.restarts = c.waiters < 10
 	for n := range c.waiters {
 		spends = append(spends, w.fresh(fmt.Sprint("spend", n), "a", "update order call c [ ] "+c.spend))
 		spends[n].DeadlineMs = c.spendersMs
 	}
-	fund = w.fresh("fund", "a", c.fund+" update order")
+	fund := w.fresh("fund", "a", c.fund+" update order")
+	if c.funder != "" {
+		fund = w.fresh("fund", c.funder, c.fund+" call c [ call a [ update order ] ]")
+	}
 	fund.DeadlineMs = c.funderMs
 	w.cut["a>c"] = true
 	w.submit(spends[0])
 	w.pass(700) // The waiters must not all reach their deadlines together.
 	w.submit(spends[1:]...)
+	w.pass(50)
 	w.submit(fund)
 	for n, other := range others {
 		w.submit(w.patient(fmt.Sprint("other", n), "a", other+" update order"))
@@ -56,21 +61,21 @@ func (c fundsQueue) run(t *testing.T, others ...string) (w *world, fund *wire.Ca
 	w.settle()
 	clear(w.cut)
 	w.passRetrying(12_000, spends)
-	return w, fund, spends
+	return w, spends
 }
 
 func TestDebitsThatWaitForACreditDoNotStarveIt(t *testing.T) {
 	for name, c := range map[string]fundsQueue{
-		"two":                      {2, "call b [ add f -10 ]", "call b [ add f 1000 ]", limits.DeadlineMs, 0},
-		"six":                      {6, "call b [ add f -10 ]", "call b [ add f 1000 ]", limits.DeadlineMs, 0},
-		"twenty":                   {20, "call b [ add f -10 ]", "call b [ add f 1000 ]", 0, 0},
-		"short deadlines":          {2, "call b [ add f -10 ]", "call b [ add f 1000 ]", 1500, 0},
-		"a short one for a credit": {2, "call b [ add f -10 ]", "call b [ add f 1000 ]", 0, 1500},
-		"on the root":              {6, "add f -10", "add f 1000", 0, 0},
-		"credits that need room":   {6, "call b [ add full 10 ]", "call b [ add full -1000 ]", 0, 0},
+		"two":                      {2, "call b [ add f -10 ]", "call b [ add f 1000 ]", limits.DeadlineMs, 0, ""},
+		"six":                      {6, "call b [ add f -10 ]", "call b [ add f 1000 ]", limits.DeadlineMs, 0, ""},
+		"twenty":                   {20, "call b [ add f -10 ]", "call b [ add f 1000 ]", 0, 0, ""},
+		"short deadlines":          {2, "call b [ add f -10 ]", "call b [ add f 1000 ]", 1500, 0, ""},
+		"a short one for a credit": {2, "call b [ add f -10 ]", "call b [ add f 1000 ]", 0, 1500, ""},
+		"on the root":              {6, "add f -10", "add f 1000", 0, 0, ""},
+		"credits that need room":   {6, "call b [ add full 10 ]", "call b [ add full -1000 ]", 0, 0, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w, _, spends := c.run(t)
+			w, spends := c.run(t)
 			w.wantCommitted("fund")
 			for _, spend := range spends {
 				w.wantCommitted(spend.Id)
@@ -90,7 +95,7 @@ func TestASecondCreditDoesNotLetDebitsStarveTheFirst(t *testing.T) {
 		"credits that need room": {"call b [ add full 10 ]", "call b [ add full -1000 ]", "call b [ add full -10 ]"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w, _, spends := fundsQueue{waiters: 8, spend: c.spend, fund: c.fund, spendersMs: limits.DeadlineMs}.run(t, c.second)
+			w, spends := fundsQueue{waiters: 8, spend: c.spend, fund: c.fund, spendersMs: limits.DeadlineMs}.run(t, c.second)
 			w.wantCommitted("fund")
 			for _, spend := range spends {
 				w.wantCommitted(spend.Id)
@@ -99,15 +104,27 @@ func TestASecondCreditDoesNotLetDebitsStarveTheFirst(t *testing.T) {
 	}
 }
 
-func TestFortyDebitsThatWaitForACreditDoNotUseUpItsDeadline(t *testing.T) {
-	w, fund, spends := fundsQueue{waiters: 40, spend: "call b [ add f -10 ]", fund: "call b [ add f 1000 ]"}.run(t)
-	var verdict error
-	if !w.committed("fund") {
-		verdict = fmt.Errorf("the credit ended as %s", w.outcomes["fund"].GetFault().GetCode())
+// The lock is on the root of the debits. The credit's root, the balance and the lock may be on three ledgers.
+func TestNoQueueOfDebitsUsesUpTheDeadlineOfTheirCredit(t *testing.T) {
+	for name, c := range map[string]fundsQueue{
+		"forty":                  {waiters: 40, spend: "call b [ add f -10 ]", fund: "call b [ add f 1000 ]"},
+		"a hundred":              {waiters: 100, spend: "call b [ add f -10 ]", fund: "call b [ add f 1000 ]", funderMs: 2500},
+		"on the root":            {waiters: 60, spend: "add f -10", fund: "add f 1000"},
+		"credits that need room": {waiters: 60, spend: "call b [ add full 10 ]", fund: "call b [ add full -1000 ]"},
+		"from another root":      {waiters: 60, spend: "call b [ add f -10 ]", fund: "call b [ add f 1000 ]", funder: "d"},
+		"with restarts":          {waiters: 9, spend: "call b [ add f -10 ]", fund: "call b [ add f 1000 ]", funder: "d"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, spends := c.run(t)
+			w.wantCommitted("fund")
+			if fund := w.outcomes["fund"]; fund.GetDecidedMs()-fund.GetStartedMs() > limits.FundsWaitMs {
+				t.Errorf("the credit has waited out a debit: %v", fund)
+			}
+			for _, spend := range spends {
+				w.wantCommitted(spend.Id)
+			}
+		})
 	}
-	knownbug.Expect(t, verdict, "the credit ended as deadline")
-	w.passRetrying(12_000, append(spends, fund))
-	w.wantCommitted("fund")
 }
 
 // Two credits of 10 stay undecided, since each of their calls to c takes a second. The later one begins just before the debit.

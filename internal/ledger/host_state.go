@@ -89,7 +89,7 @@ func (h *host) Open(key string) bool {
 
 func (h *host) Add(key string, amount int64) {
 	if _, replayed := h.begin('a', key); !replayed {
-		verdict := h.ledger.holds.Add(h.owner(), h.at, h.fullKey(key), amount)
+		verdict := h.add(key, amount)
 		h.awaitOtherBranches(verdict, key, amount)
 		h.obey(verdict, key)
 		h.ledger.revive(h.segment, key)
@@ -161,6 +161,8 @@ func (h *host) obey(verdict hold.Verdict, key string) {
 		h.reject(contract.Failed, reason.Unordered, key)
 	case hold.Undecided:
 		h.reject(contract.Conflict, reason.DryUndecided, key)
+	case hold.Competing:
+		h.reject(contract.Conflict, reason.BranchesCompete, key)
 	case hold.Capped:
 		h.fail(h.ledger.overloaded(reason.HoldsCapped, h.owner().Root))
 	case hold.TooLarge:

@@ -47,8 +47,7 @@ func TestFailureAtEachNodeRestoresEverything(t *testing.T) {
 			fills[place] = failure
 			w := newWorld(t, state, nil)
 			before := w.state()
-			w.submit(w.call("t", "a", fmt.Sprintf(shape, fills...)))
-			w.settle()
+			w.insistIn(0, w.call("t", "a", fmt.Sprintf(shape, fills...)))
 			if w.outcomes["t"].GetStatus() != wire.Status_STATUS_REJECTED || !slices.EqualFunc(before, w.state(), maps.Equal) ||
 				slices.Contains(w.log, "a: event e of t") {
 				t.Errorf("%q at place %d:\n%s\n%v", failure, place, strings.Join(w.log, "\n"), w.state())

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"harbourline.example/calltree/internal/ledger/hold"
@@ -56,6 +57,11 @@ func (l *Ledger) newPresence(payer string) *presence {
 
 func (p *presence) isRoot() bool { return p.Attempt != nil }
 
+// ownAge never changes. The holds go by any that has been lent to the tree.
+func (p *presence) ownAge() tree.Age {
+	return tree.Age{Priority: p.Tree.Priority, ID: tree.ID{Root: p.Tree.Root, Serial: p.Tree.Serial}}
+}
+
 func (p *presence) segmentAt(path []byte) *segment {
 	for _, s := range p.segments {
 		if s.path == string(path) {
@@ -69,7 +75,8 @@ func (p *presence) segmentAt(path []byte) *segment {
 func (l *Ledger) join(p *presence) {
 	t := p.Tree
 	p.segments, p.peers, p.events = p.room.segments[:0], p.room.peers[:0], p.room.events[:0]
-	p.owner.Age = tree.Age{Priority: t.Priority, ID: tree.ID{Root: t.Root, Serial: t.Serial}}
+	p.owner.Age = p.ownAge()
+	p.owner.Priority = cmp.Or(p.LentPriority, t.Priority)
 	p.owner.Private, p.owner.Votes, p.owner.JoinedMs = t.DryRun, p.Votes, p.JoinedMs
 	l.forestOf(t.Root).add(p)
 	l.setAlarm(p)

@@ -36,6 +36,9 @@ func (l *Ledger) receive(from *peer, parcel stream.Certified, batch *stream.Inbo
 		l.onCall(from, call)
 		l.settle()
 	}
+	for _, loan := range batch.Loans {
+		l.onLoan(from, loan)
+	}
 	answered := func(r *ledgerpb.Result) (*forest, uint64) { return l.forestOf(r.Root), r.Serial }
 	for _, result := range warmed(l, batch.Results, answered) {
 		if !from.Expelled {
@@ -64,6 +67,7 @@ func (l *Ledger) receive(from *peer, parcel stream.Certified, batch *stream.Inbo
 // onCall starts a segment, or refuses the call. A refusal leaves nothing behind, and goes back to the sender, which passes
 // it on. A faulty ledger therefore cannot use this one to flood a third.
 func (l *Ledger) onCall(from *peer, call *ledgerpb.Call) {
+	limitFormat(call, l.format())
 	t := call.Tree
 	if root := l.streams[t.Root]; root != nil {
 		root.fates.applied.Warm(t.Serial)
@@ -154,7 +158,7 @@ func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fa
 func (l *Ledger) onResult(from string, result *ledgerpb.Result) {
 	switch p := l.presenceOf(result.Root, result.Serial); {
 	case p == nil || p.Failed:
-	case result.GiveUp || result.Check:
+	case result.GiveUp || result.Check || result.Turn:
 		l.onCallersWord(from, p, result)
 	case len(result.Path) > 0:
 		l.takeResult(from, p, result)

@@ -160,7 +160,7 @@ func (l *Ledger) queueSegment(ln *lane, s *segment) {
 	if !s.Queued { // One that is being restored keeps the size that it had.
 		s.Queued, s.BytesSinceQueued = true, 0
 	}
-	s.job = &job{age: s.presence.owner.Age, path: s.path, segment: s, bytes: int(s.BytesKept - s.BytesSinceQueued)}
+	s.job = &job{age: s.presence.ownAge(), path: s.path, segment: s, bytes: int(s.BytesKept - s.BytesSinceQueued)}
 	l.meter.push(ln, s.job)
 }
 
@@ -200,6 +200,9 @@ func (l *Ledger) runSegment(ln *lane, s *segment) {
 		if s.Needed = s.Outstanding; s.Needed == 0 {
 			l.reply(ln, s)
 		}
+	}
+	if s.Call.InTurn {
+		l.endTurn(s)
 	}
 	if !s.ended {
 		l.reportIfStuck(s)

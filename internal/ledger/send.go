@@ -72,12 +72,22 @@ func (l *Ledger) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
 		return
 	}
 	p.need(to)
+	limitFormat(call, to.Format)
 	call.Share = l.random.Uint64()
 	p.Tally ^= call.Share
 	if l.has(rule.ElapsedTimeSent) {
 		call.ElapsedMs = l.elapsedMs(p)
 	}
 	l.send(to, &ledgerpb.Batch{Calls: []*ledgerpb.Call{call}}, len(call.Hops))
+}
+
+// limitFormat takes out of a call what a ledger on its way does not know. Nothing beneath that ledger then needs to pass
+// through it.
+func limitFormat(call *ledgerpb.Call, format uint32) {
+	call.Format = min(call.Format, format)
+	if !rule.CallsCarryFormat.In(call.Format) {
+		call.Format, call.InTurn = 0, false
+	}
 }
 
 // sendResult ends a segment with its result. One for the caller's ledger had room when its job began. One for a third ledger

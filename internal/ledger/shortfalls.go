@@ -32,7 +32,7 @@ func newShortfalls() shortfalls {
 			return b.segment != nil
 		}
 		x, y := a.segment, b.segment
-		return cmp.Or(x.presence.owner.Compare(y.presence.owner.Age), strings.Compare(x.path, y.path)) < 0
+		return cmp.Or(x.presence.ownAge().Compare(y.presence.ownAge()), strings.Compare(x.path, y.path)) < 0
 	})}
 }
 

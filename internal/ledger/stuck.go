@@ -52,12 +52,19 @@ func (h *host) awaitOtherBranches(verdict hold.Verdict, key string, amount int64
 func (l *Ledger) revive(by *segment, key string) {
 	for _, s := range by.presence.segments {
 		if s.Short != nil && s.contract == by.contract && s.Short.Details[0] == key {
-			revival := l.random.Uint64()
+			l.noteRevival(by, s)
 			l.shortfalls.remove(s)
-			s.Short, s.ShortOf, s.Revivals, by.Revivals = nil, 0, s.Revivals^revival, by.Revivals^revival
+			s.Short, s.ShortOf = nil, 0
 			l.wake(s)
 		}
 	}
+}
+
+// noteRevival has no effect on a segment that revives itself.
+func (l *Ledger) noteRevival(by, revived *segment) {
+	revival := l.random.Uint64()
+	by.Revivals ^= revival
+	revived.Revivals ^= revival
 }
 
 // runsAlone reports whether a segment that has just run can do nothing until its one call has answered.
@@ -72,7 +79,7 @@ func (s *segment) stuck() bool {
 			return false
 		}
 	}
-	return s.Short != nil || s.Needed != 0
+	return s.Short != nil || s.Needed != 0 || s.Turn == ledgerpb.Turn_TURN_WANTED
 }
 
 // reportIfStuck follows each run of a segment that goes on waiting, and each word from one of its calls.
@@ -81,9 +88,11 @@ func (l *Ledger) reportIfStuck(s *segment) {
 	case !s.stuck():
 	case s.Call.Beside:
 		report := s.result()
-		report.Stuck, report.Checked, report.Value = true, s.Checked, nil
+		report.Stuck, report.Checked, report.WantsTurn, report.Value = true, s.Checked, s.wantsTurn(), nil
 		l.sendReport(s, s.Call.ReplyTo, report)
 	case s.Revivals != 0:
+	case s.wantsTurn():
+		l.giveTurn(s)
 	case s.Checked:
 		l.giveUp(s)
 	default:
@@ -98,7 +107,7 @@ func (l *Ledger) takeReport(from string, s *segment, child *ledgerpb.Child, repo
 	}
 	s.Revivals ^= child.StuckRevivals ^ report.Revivals
 	child.StuckAt, child.StuckToken, child.StuckHops, child.StuckRevivals = from, slices.Clone(report.Token), hops, report.Revivals
-	child.StuckChecked = report.Checked
+	child.StuckChecked, child.WantsTurn = report.Checked, report.WantsTurn && s.Call.InTurn
 	l.reportIfStuck(s)
 }
 
@@ -128,7 +137,11 @@ func (l *Ledger) giveUp(s *segment) {
 func (l *Ledger) tellStuck(s *segment, call int, word *ledgerpb.Result) {
 	child, t := s.Children[call], s.presence.Tree
 	word.Root, word.Serial, word.Token = t.Root, t.Serial, child.StuckToken
-	l.sendReport(s, child.StuckAt, word)
+	at := child.StuckAt
+	if word.Turn {
+		child.StuckAt = "" // It will report again, or answer.
+	}
+	l.sendReport(s, at, word)
 }
 
 // onCallersWord needs the token, which only the segment's caller and those who forwarded to it know.
@@ -138,6 +151,9 @@ func (l *Ledger) onCallersWord(from string, p *presence, word *ledgerpb.Result) 
 	}
 	switch i := slices.IndexFunc(p.segments, named); {
 	case i < 0 || !p.segments[i].stuck():
+	case p.segments[i].wantsTurn():
+		l.giveTurn(p.segments[i])
+	case word.Turn:
 	case word.GiveUp:
 		l.giveUp(p.segments[i])
 	case !p.segments[i].Checked:

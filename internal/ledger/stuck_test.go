@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"harbourline.example/calltree/internal/protocol/limits"
-	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/wire"
 )
 
@@ -52,8 +51,7 @@ func TestBranchesAddUpWhicheverComesFirst(t *testing.T) {
 		for seed := range uint64(8) {
 			w := newWorld(t, fmt.Sprintf("a f 0\nb f 0\nb g 0\nc f 0\nb full %d", math.MaxInt64), nil)
 			w.restarts = seed%2 == 0
-			w.submit(w.fresh("t", "a", c.script))
-			w.settleIn(seed)
+			w.insistIn(seed, w.fresh("t", "a", c.script))
 			if w.wantEnding("t", c.want); t.Failed() {
 				t.Fatalf("%s, with seed %d", c.script, seed)
 			}
@@ -94,22 +92,6 @@ func TestAReportThatFindsNoRoomEndsItsTreeLongBeforeTheDeadline(t *testing.T) {
 		w.wantEnding("t", "refused overloaded")
 		w.wantNoHolds()
 	}
-}
-
-// Both debits fit if the branch that pays its money back goes first.
-func TestCompetingDebitsOfOneTreeFitInAnyOrder(t *testing.T) {
-	var verdict error
-	for _, slow := range []string{"a>c", "a>d"} {
-		w := newWorld(t, "b f 10", nil)
-		w.cut[slow] = true
-		w.submit(w.fresh("t", "a", "start c [ call b [ add f -10 add f 10 ] ] start d [ call b [ add f -10 ] ]"))
-		w.settle()
-		w.heal()
-		if w.settle(); !w.committed("t") {
-			verdict = fmt.Errorf("with %s slow, the tree ended as %s", slow, w.outcomes["t"].GetFault().GetCode())
-		}
-	}
-	knownbug.Expect(t, verdict, "with a>c slow, the tree ended as insufficient")
 }
 
 func TestADebitWaitsForASlowBranchAsLongAsItsTreeMay(t *testing.T) {

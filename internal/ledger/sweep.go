@@ -49,6 +49,9 @@ func (l *Ledger) setAlarm(p *presence) {
 	a, t := &p.forest.alarm, p.Tree
 	if p.isRoot() {
 		a.timeMs = min(a.timeMs, p.Attempt.DeadlineMs, t.LeaseEnd)
+		if p.LentPriority != 0 {
+			a.activeMs = 0
+		}
 		return
 	}
 	switch {
@@ -68,6 +71,7 @@ func (l *Ledger) checkTimers(p *presence) {
 	case l.timedOut(p):
 		l.timeOut(p)
 	case p.isRoot():
+		l.spreadAge(p)
 	case l.clock.ActiveMs >= p.AskAtMs && !p.forest.root.Suspected: // The root is in touch, and the tree is long overdue.
 		p.AskAtMs = l.clock.ActiveMs + limits.AskEveryMs
 		l.sendNotice(p)
@@ -191,6 +195,7 @@ func (l *Ledger) reviewWait(waiter *hold.Waiter, pressed *hold.Group) *wire.Faul
 		return nil
 	}
 	if waiter.ForFunds {
+		l.lendAge(waiter)
 		if l.fundsWaitIsOver(waiter, pressed) {
 			return l.fault(contract.Conflict, reason.FundsDepend, waiter.Key())
 		}

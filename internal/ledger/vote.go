@@ -50,6 +50,7 @@ func (l *Ledger) report() {
 			l.halt(p)
 		default:
 			vote := &ledgerpb.Vote{Serial: p.Tree.Serial, Tally: p.Tally, Trace: p.Trace}
+			vote.UnjudgedDebit, vote.UnjudgedCredit = p.UnjudgedDebit, p.UnjudgedCredit
 			if l.has(rule.ProvableCommits) {
 				vote.Secret = l.random.Uint64()
 				p.Secrets = append(p.Secrets, vote.Secret)
@@ -110,6 +111,9 @@ func (l *Ledger) onVote(from *peer, vote *ledgerpb.Vote) {
 		attempt.Secrets[voter] = vote.Secret
 	}
 	p.Tally ^= vote.Tally
+	if p.Tree.DryRun && l.has(rule.HiddenNotJudged) {
+		p.noteUnjudged(from.Peer(), vote.UnjudgedDebit, vote.UnjudgedCredit)
+	}
 	if longer := extendTrace(p.Trace, vote.Trace); l.keep(p, len(longer)-len(p.Trace)) {
 		p.Trace = longer
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/base64"
 	"strings"
 
@@ -87,17 +88,22 @@ func (l *Ledger) withdraw(member string, draft sharedDraft) *wire.Answer {
 		if l.has(rule.WithdrawalsStand) && l.meter.disksFull && before.running == nil && l.store.Get(draftPrefix+draft.digest) == nil {
 			return &wire.Answer{Fault: l.overloaded(reason.DisksFull, l.name)}
 		}
-		if fault := l.noteWithdrawal(member, call, stranger); open && before.running != nil {
+		if fault := l.noteWithdrawal(member, call, before.outcome, stranger); open && before.running != nil {
 			l.abort(before.running, fault, nil)
 		}
 	}
 	return &wire.Answer{Outcomes: []*wire.Outcome{l.wholeOutcome(l.standing(call))}}
 }
 
-func (l *Ledger) noteWithdrawal(member string, call *request.Call, stranger bool) *wire.Fault {
+// noteWithdrawal keeps an earlier rejection in the note, which outlasts the id's memo.
+func (l *Ledger) noteWithdrawal(member string, call *request.Call, before *wire.Outcome, stranger bool) *wire.Fault {
 	fault := l.fault(request.Withdrawn, reason.Withdrawn, member)
 	fault.Method = call.Method
-	l.store.Set(withdrawnKey(call), encode(&wire.Outcome{Fault: fault, Height: l.chain.Height, DecidedMs: l.clock.TimeMs}))
+	note := &wire.Outcome{Fault: fault, Height: l.chain.Height, DecidedMs: l.clock.TimeMs}
+	if before.Status == wire.Status_STATUS_REJECTED && l.has(rule.RejectionsKept) {
+		note.Standing = &wire.Outcome{Fault: before.Fault, Height: before.Height, DecidedMs: before.DecidedMs, Brief: before.Brief}
+	}
+	l.store.Set(withdrawnKey(call), encode(note))
 	highest := &l.retention.HighestWithdrawn // Made-up names must not each take a party, which is kept in memory.
 	if !stranger {
 		highest = &l.enrolParty(strings.Clone(call.Signers[0])).HighestWithdrawn
@@ -121,8 +127,8 @@ func (l *Ledger) standing(call *request.Call) *usedID {
 	case used != nil && (withdrawal == nil || request.Over(used.outcome)):
 		return used
 	case withdrawal != nil:
-		outcome := unstarted(call, wire.Status_STATUS_REJECTED)
-		outcome.Fault, outcome.Height, outcome.DecidedMs = withdrawal.Fault, withdrawal.Height, withdrawal.DecidedMs
+		outcome, first := unstarted(call, wire.Status_STATUS_REJECTED), cmp.Or(withdrawal.Standing, withdrawal)
+		outcome.Fault, outcome.Height, outcome.DecidedMs, outcome.Brief = first.Fault, first.Height, first.DecidedMs, first.Brief
 		return &usedID{outcome: outcome}
 	case l.has(rule.WithdrawalsStand) && l.isStranger(call.Signers[0]):
 		// Declaring the id too old would take a party. Without one, the horizon has made the ledger forget none of its ids.

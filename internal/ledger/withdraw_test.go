@@ -152,3 +152,19 @@ func TestACallWithACoSignerWhoIsNoMemberGetsNoOutcome(t *testing.T) {
 		}
 	}
 }
+
+func TestARejectionThatIsWithdrawnStaysAsItWasOnceItsIDIsForgotten(t *testing.T) {
+	w := newIDWorld(t)
+	call := w.joint(w.ripeID(1), "reject declined")
+	w.send(call, 1, wire.Status_STATUS_REJECTED)
+	first := w.outcomes[call.Id]
+	w.answerTo(w.inboxQuery("bob", withdrawing(call)))
+	w.idle(200_000)
+	w.send(w.joint(call.Id, "say other"), 1, wire.Status_STATUS_TOO_OLD)
+	w.send(call, 2, wire.Status_STATUS_REJECTED)
+	for _, got := range []*wire.Outcome{w.outcomes[call.Id], w.answerTo(w.inboxQuery("alice", withdrawing(call))).Outcomes[0]} {
+		if !proto.Equal(got.Fault, first.Fault) || got.Height != first.Height || got.DecidedMs != first.DecidedMs {
+			t.Errorf("it was %v, and is now %v", first, got)
+		}
+	}
+}

@@ -20,6 +20,5 @@ that balance, and the tree is rejected only once every branch has finished or is
 **Tests.** `stuck_test.go` in `internal/ledger`, which delivers each tree's messages in several orders.
 
 **Costs and limits.** A true rejection in a parallel branch now waits for the other branches, and then for a round trip to the top of the parallel work. If one of those
-needs a missing ledger, the tree is refused instead. Sequential trees pay nothing. When several parallel debits compete for money that is enough only if one of them
-goes first and pays it back, their order still decides. Only running the stuck branch on money that it lacks could tell that from a true shortage, and refusing
-all such trees as retryable would leave a true one with no verdict. `TestCompetingDebitsOfOneTreeFitInAnyOrder` is expected to fail.
+needs a missing ledger, the tree is refused instead. Sequential trees pay nothing. When several parallel debits competed for money that was enough only if one of them
+went first and paid it back, their order still decided in format 4. From format 5, [they take turns](../branches-take-turns.md).

@@ -26,5 +26,5 @@ The simulator passed 12,000 seeds with its checks unchanged.
 **Costs and limits.** The ledger that has the balance cannot see the waiter's locks elsewhere. So a debit can be refused early for a slow, younger tree that needs none of them. Its retry
 is younger than that tree, unless the tree's root has its clock ahead, and then waits as usual. The walk over a balance's holders is the one that was already made.
 
-The known issue of a credit behind many older debits stays open. There the time goes on the debits' own turns at the lock, and no rule about waits for funds can save that.
+A credit behind many older debits still starved, until [format 5](../lending-age.md). There the time goes on the debits' own turns at the lock, and no rule about waits for funds can save that.
 The credit would have to overtake older trees, which wound-wait forbids.

@@ -41,4 +41,4 @@ The wait cannot always be 2 s either. Five such waits in turn are a whole defaul
 of that credit's time. Each look at the timers walks once over the holders of each balance that has waiters. The credit still waits up to half of its deadline, and then
 for each older debit's own round trip and up to 200 ms more. A queue of over twenty debits can thus outlast a deadline of 10 s, as any long queue for a lock can. The credit's
 retry then keeps its age, and is ahead of every debit that has had its turn. But a debit that runs between the refusal and the retry finds no money on its way, and is rejected.
-That stays open, and `TestFortyDebitsThatWaitForACreditDoNotUseUpItsDeadline` is expected to fail.
+Format 5 ends that, by [lending the debit's age](../lending-age.md) as well.

@@ -23,16 +23,25 @@ import (
 // Add reserves a change to a balance.
 func (t *Table) Add(owner *Owner, at tree.Position, key string, amount int64) Verdict {
 	e, own := t.find(owner, Target{Key: key})
+	return t.add(owner, at, e, own, amount)
+}
+
+func (t *Table) add(owner *Owner, at tree.Position, e *entry, own *Hold, amount int64) Verdict {
 	if !e.base(own).IsBalance() {
-		_, verdict := t.Amount(owner, at, key)
+		_, verdict := t.Amount(owner, at, e.Key)
 		return verdict
 	}
 	h, verdict := t.acquire(owner, at, e, own, Reserved, amount)
 	if verdict == Granted {
-		h.begin()
-		h.reserve(h.net+amount, min(h.low, h.net+amount), max(h.high, h.net+amount))
+		h.move(amount, amount)
 	}
 	return verdict
+}
+
+// move adds to the running sum, and reserves room for a change that is at least as large.
+func (h *Hold) move(amount, room int64) {
+	h.begin()
+	h.reserve(h.net+amount, min(h.low, h.net+room), max(h.high, h.net+room))
 }
 
 // Room returns the most that a balance may have for debits, or else for credits, however the undecided trees end. Only a change

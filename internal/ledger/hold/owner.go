@@ -92,7 +92,8 @@ type Hold struct {
 	// earlier is the change as it stood at the votes that were followed by another.
 	earlier []change
 	// The lowest and highest that the running sum has been.
-	low, high int64
+	low, high       int64
+	debits, credits flow
 
 	touches    []touch
 	firstTouch [1]touch
@@ -151,7 +152,7 @@ func (h *Hold) TouchedBy(path string) bool {
 // value is the key as its holder sees it.
 func (h *Hold) value() Value {
 	if h.net != 0 {
-		return Balance(h.entry.base(h).Amount() + h.net)
+		return Balance(max(0, clampedSum(h.entry.base(h).Amount(), h.net))) // Only what a dry run has assumed can be out of range.
 	}
 	return h.entry.base(h)
 }

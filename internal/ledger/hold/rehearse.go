@@ -1,8 +1,10 @@
 package hold
 
 import (
+	"math"
 	"slices"
 
+	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/rule"
 )
@@ -68,4 +70,30 @@ func (t *Table) heldBefore(dry *Owner, e *entry, modes Mode) bool {
 	}
 	t.Work += len(e.holders)
 	return slices.ContainsFunc(e.holders, func(h *Hold) bool { return h.modes&modes != 0 && h.owner.JoinedMs <= dry.JoinedMs })
+}
+
+// IsCommittedBalance reports whether a key is a balance that a dry run has not opened itself.
+func (t *Table) IsCommittedBalance(dry *Owner, key string) bool {
+	e, _ := t.find(dry, Target{Key: key})
+	return e.committed.IsBalance()
+}
+
+// Assume is Add for a dry run that must learn nothing of a balance's amount. It reserves no room, so no later check finds any
+// lacking.
+func (t *Table) Assume(dry *Owner, at tree.Position, key string, amount int64) Verdict {
+	e, own := t.find(dry, Target{Key: key})
+	if !t.ordered(dry, at, e.Target, own, Reserved) {
+		return Unordered
+	}
+	h := t.grant(dry, at, e, own, Reserved)
+	h.begin()
+	h.net = clampedSum(h.net, amount)
+	return Granted
+}
+
+func clampedSum(a, b int64) int64 {
+	if b < 0 {
+		return max(a, math.MinInt64-b) + b
+	}
+	return min(a, math.MaxInt64-b) + b
 }

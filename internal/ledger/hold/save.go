@@ -11,6 +11,7 @@ func (o *Owner) Save() (holds []*ledgerpb.Hold, waits []*ledgerpb.Wait) {
 		saved := &ledgerpb.Hold{
 			Key: h.entry.Key, Prefix: h.entry.Prefix, Modes: uint32(h.modes), SinceMs: h.SinceMs,
 			Written: h.written, Value: h.provisional, Net: h.net, Low: h.low, High: h.high, Votes: h.votes,
+			Debits: h.debits.saved(), Credits: h.credits.saved(),
 		}
 		for _, c := range h.earlier {
 			saved.Earlier = append(saved.Earlier, &ledgerpb.Change{Votes: c.votes, Written: c.written, Value: c.provisional, Net: c.net})
@@ -46,6 +47,7 @@ func (t *Table) Restore(owner *Owner, holds []*ledgerpb.Hold, waits []*ledgerpb.
 		}
 		t.setModes(h, Mode(saved.Modes))
 		h.reserve(saved.Net, saved.Low, saved.High)
+		h.debits, h.credits = restoreFlow(saved.Debits), restoreFlow(saved.Credits)
 		for _, touched := range saved.Touches {
 			h.touch(tree.Step{Path: string(touched.Path), Started: int(touched.Started)}, Mode(touched.Mode))
 		}

@@ -79,6 +79,7 @@ const (
 	Undecided            // the answer to a dry run has long depended on how other trees end
 	Capped               // the tree's root holds too much here
 	TooLarge             // a scan found more than the tree has room for
+	Competing            // the order in which the tree's branches reach the balance might decide how it ends
 )
 
 // entry is a target that some tree holds or waits for.
@@ -215,13 +216,17 @@ func (t *Table) acquire(owner *Owner, at tree.Position, e *entry, own *Hold, mod
 	case t.capped(owner, e, own, mode):
 		return nil, Capped
 	}
+	return t.grant(owner, at, e, own, mode), Granted
+}
+
+func (t *Table) grant(owner *Owner, at tree.Position, e *entry, own *Hold, mode Mode) *Hold {
 	if own == nil {
 		own = t.attach(owner, e, t.TimeMs)
 	}
 	t.setModes(own, own.modes|mode)
 	own.touch(at.Step, mode)
 	t.count(len(own.touches) / touchesPerWork)
-	return own, Granted
+	return own
 }
 
 // touchesPerWork is how many touches of a hold can be looked over for one step.

@@ -84,6 +84,9 @@ func describe(outcome *client.Outcome) deal {
 	if len(outcome.DroppedBy) > 0 {
 		d.Status = split
 	}
+	if outcome.Unjudged() != nil {
+		d.Status += ", in part"
+	}
 	if outcome.DryRun && outcome.Fault != nil {
 		d.Status = "rehearsed, " + d.Status
 	}

@@ -43,6 +43,8 @@ type Outcome struct {
 	Result   json.RawMessage `json:"result,omitempty"`
 	// DryRun is set if the call was only rehearsed. That uses up no id, whatever the outcome.
 	DryRun bool `json:"dry_run,omitempty"`
+	// Unjudged is set if a dry run has taken changes to hidden balances for granted.
+	Unjudged *client.Unjudged `json:"unjudged,omitempty"`
 	// Brief is set if the ledger gave only the status and the height.
 	Brief           bool   `json:"brief,omitempty"`
 	ContractVersion uint32 `json:"contract_version,omitempty"`
@@ -109,6 +111,18 @@ type Hold struct {
 // IsTooOld reports whether the ledger can never tell if the call ran. A contract may reject with the same code.
 func (o Outcome) IsTooOld() bool { return o.Outcome == Unknown && o.Code == client.CodeTooOld }
 
+// DescribeUnjudged says what a dry run has taken for granted.
+func DescribeUnjudged(unjudged *client.Unjudged) string {
+	var parts []string
+	if len(unjudged.Debits) > 0 {
+		parts = append(parts, "debits on "+strings.Join(unjudged.Debits, ", "))
+	}
+	if len(unjudged.Credits) > 0 {
+		parts = append(parts, "credits on "+strings.Join(unjudged.Credits, ", "))
+	}
+	return strings.Join(parts, " and ") + " to balances that no signer may read"
+}
+
 // OfOutcome describes what the client returned for a call. The outcome is nil if none was certified.
 func OfOutcome(id string, outcome *client.Outcome, err error) Outcome {
 	view := Outcome{ID: id, Outcome: Committed}
@@ -136,7 +150,7 @@ func OfOutcome(id string, outcome *client.Outcome, err error) Outcome {
 	}
 	view.SignedBy, view.Certified = outcome.Statement.SignedBy(), outcome
 	if outcome.Status == wire.Status_STATUS_REHEARSED {
-		view.Outcome, view.Applied = Rehearsed, false
+		view.Outcome, view.Applied, view.Unjudged = Rehearsed, false, outcome.Unjudged()
 	}
 	if spans, _ := outcome.Spans(); len(spans) > 0 {
 		trace.Tree(outcome.Outcome, spans).Draw(func(label string, segment *trace.Segment) {

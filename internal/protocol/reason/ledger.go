@@ -35,14 +35,15 @@ var (
 
 // A tree met the state, or another tree.
 var (
-	TooLow       = define("too_low", "%s is too low")
-	TooHigh      = define("too_high", "%s would pass 2^63-1")
-	NoBalance    = define("no_balance", "there is no %s")
-	WrongKind    = define("wrong_kind", "%s is used both as a record and as a balance")
-	Unordered    = define("unordered", "two branches of the tree touch %s, and no call or awaited result orders them")
-	DryUndecided = define("dry_undecided", "what a dry run finds in %s depends on an undecided tree")
-	FundsDepend  = define("funds_depend", "whether %s suffices depends on other trees")
-	Wounded      = define("wounded", "an older tree needs %s")
+	TooLow          = define("too_low", "%s is too low")
+	TooHigh         = define("too_high", "%s would pass 2^63-1")
+	NoBalance       = define("no_balance", "there is no %s")
+	WrongKind       = define("wrong_kind", "%s is used both as a record and as a balance")
+	Unordered       = define("unordered", "two branches of the tree touch %s, and no call or awaited result orders them")
+	DryUndecided    = define("dry_undecided", "what a dry run finds in %s depends on an undecided tree")
+	FundsDepend     = define("funds_depend", "whether %s suffices depends on other trees")
+	BranchesCompete = define("branches_compete", "parallel branches compete for %s, and will take turns when the call is sent again")
+	Wounded         = define("wounded", "an older tree needs %s")
 )
 
 // A method broke a rule or a limit.

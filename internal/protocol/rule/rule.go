@@ -95,3 +95,13 @@ const Observers Rule = 5      // governance admits those who follow the ledger w
 const EnactedFormats Rule = 5 // a proposal raises the format, and headers state it; readings no longer do either
 
 const FieldsOfFormat5 Rule = 5 // messages are read with the fields that format 5 added
+
+const AgesLent Rule = 5 // a tree that waits for funds lends its age to those that it waits for
+
+const BranchesTakeTurns Rule = 5 // parallel branches that compete for a balance take turns at it in a retry
+
+const CallsCarryFormat Rule = 5 // a call says which format all the ledgers on its way from the root have
+
+const HiddenNotJudged Rule = 5 // a dry run does not judge a balance that none of its signers may read
+
+const RejectionsKept Rule = 5 // the withdrawal of a rejected call keeps that rejection

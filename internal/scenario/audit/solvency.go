@@ -5,11 +5,13 @@ import (
 	"slices"
 )
 
-// Each commit has one place in the serial order, between its earliest time and the time at which it was saved, and its debits must
-// all be covered there. A sweep through time gives each the first place that it could have had. It counts the credits of the commits
-// that it has placed, and the debits of those that have been saved, so it never finds less in a balance than was truly there.
+// Each commit has one place in the serial order, between its earliest time and the time at which it was saved, and its debits
+// must all be covered there. A sweep through time gives each the first place that it could have had. It counts the credits of
+// the commits that it has placed, and the debits of those that have been saved, so it never finds less in a balance than was
+// truly there.
 //
-// Bounding each balance by itself is simpler, but then a ring of empty accounts can pay each other, each with the money of the last.
+// Bounding each balance by itself is simpler, but then a ring of empty accounts can pay each other, each with the money of
+// the last.
 
 // solvency is that sweep.
 type solvency struct {

@@ -50,7 +50,12 @@ func (w *world) scheduleCalls() {
 			c.datedMs = w.nowMs - limits.IDGraceMs + w.between(0, 20_000)
 			c.id = fmt.Sprintf("%08x-%04x-7abc-9def-%012x", c.datedMs>>16, c.datedMs&0xffff, n)
 		}
-		scripts := w.drawTree(c.id)
+		var scripts []*script
+		if w.twinSeed != 0 {
+			scripts = w.drawTwin(c.id, n)
+		} else {
+			scripts = w.drawTree(c.id)
+		}
 		for _, s := range scripts {
 			w.scripts[s.path], s.call = s, c
 		}

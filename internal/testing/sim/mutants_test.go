@@ -19,7 +19,7 @@ type mutant struct {
 var commonMutants = []mutant{
 	{
 		"escrow counts net changes, and not lowest running sums", Escrow,
-		"hold/escrow.go", "min(h.low, h.net+amount)", "min(0, h.net+amount)",
+		"hold/escrow.go", "min(h.low, h.net+room)", "min(0, h.net+room)",
 	},
 	{"the chain of a result's token is not checked", Trust, "forward.go", " && bytes.Equal(token, result.Token)", ""},
 	{"a root commits without every vote", Atomic, "decide.go", "Returned || p.Tally != 0", "Returned"},
@@ -46,6 +46,12 @@ var rareMutants = []mutant{
 	{"a lapse does not move the horizon", Serializable, "sweep.go", "l.clock.Horizon = max(l.clock.Horizon, p.Tree.LeaseEnd)", ""},
 }
 
+// The seeds of twins must catch these.
+var twinMutants = []mutant{
+	{"competing branches are not noticed", Arrival, "turns.go", "holds.AddInAnyOrder(", "holds.Add("},
+	{"a retry takes no turns", Arrival, "turns.go", "\t\th.awaitTurn()\n", ""},
+}
+
 // The seeds of settlements must catch these, within rareSeeds.
 var settlementMutants = []mutant{
 	{"a fence holds up no commit", Settled, "settle.go", "p != nil && p.Fenced && batch", "p != nil && false && batch"},
@@ -61,6 +67,9 @@ func TestBugsInTheLedgersSourceAreCaught(t *testing.T) {
 	}
 	search(commonMutants, *seedCount)
 	search(uncommonMutants, max(*seedCount, uncommonSeeds))
+	plant(t, twinMutants, "ledger", func(breaks string) []string {
+		return []string{"-run", "^TestTwinSeeds$", "-until", breaks, "-seeds", strconv.Itoa(uncommonSeeds)}
+	})
 	if *seedCount >= rareSeeds {
 		search(rareMutants, *seedCount)
 		plant(t, settlementMutants, "ledger", func(breaks string) []string {

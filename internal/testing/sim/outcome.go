@@ -112,20 +112,56 @@ func (w *world) checkInTime(a *attempt, outcome *wire.Outcome) {
 	}
 }
 
-// checkWound demands an older call that could have wounded a tree. One that has ended still waits, on the ledgers that
-// have not heard.
+// checkWound demands a call that could have wounded a tree: an older one, or one that has borrowed such an age. One that has
+// ended still waits, on the ledgers that have not heard.
 func (w *world) checkWound(a *attempt) {
-	couldWound := func(c *call) bool {
+	older := func(c *call) bool {
 		since := c.priority
 		if w.nowMs-c.renewedAtMs >= 2*w.worstDelayMs() {
 			since = max(since, c.renewedMs)
 		}
-		older := c.priority != 0 && since <= max(a.priority, a.renewedMs)
-		return c != a.call && older && (!c.final || w.nowMs-c.decidedMs < 2*w.worstDelayMs())
+		return c.priority != 0 && since <= max(a.priority, a.renewedMs)
+	}
+	borrowers := w.borrowersOf(func(c *call) bool { return c.priority <= max(a.priority, a.renewedMs) })
+	couldWound := func(c *call) bool {
+		return c != a.call && (older(c) || borrowers[c]) && (!c.final || w.nowMs-c.decidedMs < 2*w.worstDelayMs())
 	}
 	if a.priority != 0 && !slices.ContainsFunc(w.calls, couldWound) {
 		w.violate(Seniority, "%v was wounded, though its call is the oldest", a)
 	}
+}
+
+// borrowersOf returns the calls that have changed a balance that a lender, or another borrower, has waited for.
+func (w *world) borrowersOf(lends func(*call) bool) map[*call]bool {
+	borrowers := map[*call]bool{}
+	for found := true; found; {
+		found = false
+		for _, lender := range w.calls {
+			for _, c := range w.calls {
+				if c != lender && !borrowers[c] && (lends(lender) || borrowers[lender]) && lender.hasWaitedFor(c) {
+					borrowers[c], found = true, true
+				}
+			}
+		}
+	}
+	return borrowers
+}
+
+// hasWaitedFor looks at the other's last two attempts, since an aborted one can still wound for a moment.
+func (c *call) hasWaitedFor(other *call) bool {
+	for _, waiter := range c.attempts {
+		for _, balked := range waiter.balked {
+			changes := func(done answered) bool {
+				return done.operation == add && done.node == balked.node && done.key == balked.key
+			}
+			for _, holder := range other.attempts[max(0, len(other.attempts)-2):] {
+				if slices.ContainsFunc(holder.history, changes) {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 func (a *attempt) crashes() bool {

@@ -113,5 +113,8 @@ func (w *world) firstState() state {
 	for n := range w.balances {
 		first.setAmount(balanceKey(n), pick[int64](w, largestAmount, 2*largestAmount, 1e6, math.MaxInt64-largestAmount))
 	}
+	if w.twinSeed != 0 {
+		w.equalizeTwins(first)
+	}
 	return first
 }

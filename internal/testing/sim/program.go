@@ -57,6 +57,8 @@ type attempt struct {
 	shown   map[*node]bool
 	// horizonMs is the root's horizon at the commit.
 	horizonMs int64
+	// balked has the changes to balances that have had to wait.
+	balked []answered
 }
 
 // segment is what a script's first runs were told.
@@ -173,7 +175,7 @@ func (r *execution) perform(s step) (answer string) {
 			return strconv.FormatInt(amount, 10)
 		}
 	case add:
-		r.Add(s.key, s.amount)
+		r.add(s)
 	case emit:
 		r.Emit("ran", r.operand(fmt.Appendf(nil, `"%d %s"`, r.TimeMs(), r.script.path)))
 	case start:
@@ -188,6 +190,17 @@ func (r *execution) perform(s step) (answer string) {
 		panic("the script says so")
 	}
 	return answer
+}
+
+func (r *execution) add(s step) {
+	done := false
+	defer func() {
+		if !done && r.attempt != nil {
+			r.attempt.balked = append(r.attempt.balked, answered{node: r.node, step: s})
+		}
+	}()
+	r.Add(s.key, s.amount)
+	done = true
 }
 
 func (r *execution) operand(value []byte) []byte {

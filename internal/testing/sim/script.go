@@ -117,6 +117,9 @@ func (w *world) drawStep() step {
 
 // drawBalance now and then names the balance that may not be open yet.
 func (w *world) drawBalance() string {
+	if w.twinSeed != 0 {
+		return balanceKey(w.twinsFirstBalance + w.IntN(twinBalances))
+	}
 	if w.chance(4) {
 		return balanceKey(w.balances)
 	}

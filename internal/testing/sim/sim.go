@@ -63,6 +63,9 @@ type world struct {
 	sharpBurst bool
 	// slowest puts that burst, or one of many smaller calls, on the slowest machines, where nothing fails and nobody lies.
 	slowest bool
+	// twinSeed is set if the calls are twins. The one that is being drawn has the balances from twinsFirstBalance on.
+	twinSeed          uint64
+	twinsFirstBalance int
 
 	// nodes are the healthy ledgers. ledgers adds the rogue's, if there is a rogue.
 	nodes, ledgers []*node
@@ -94,6 +97,9 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 	}()
 	if w.keys == nil {
 		w.plan = w.drawPlan()
+		if w.twinSeed != 0 {
+			w.planTwins()
+		}
 		w.drawReplicaPlan(seed)
 		w.startNodes()
 	} else {
@@ -109,6 +115,9 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 	w.runUntilIdle()
 	w.checkEnd()
 	w.checkFormatsKnown()
+	if w.twinSeed != 0 {
+		w.checkTwins()
+	}
 	w.probe()
 	if w.keys == nil {
 		w.replayForgottenCalls()

@@ -50,6 +50,10 @@ func TestSeeds(t *testing.T) {
 	runSeeds(t, *seedCount, 500, Run, slices.Concat(cases, mutations((&ledgerpb.Batch{}).ProtoReflect().Descriptor())))
 }
 
+func TestTwinSeeds(t *testing.T) {
+	runSeeds(t, *seedCount/2, 250, RunTwins, []string{"twins that committed in turn", "twins that were rejected in turn"})
+}
+
 func TestSettlementSeeds(t *testing.T) {
 	runSeeds(t, *seedCount, 500, RunSettlement, []string{
 		"fences", "guesses", "commits by a proof", "commits behind a fence", "steps that a ledger refused",

@@ -111,8 +111,16 @@ export class CertifiedOutcome implements Outcome {
     return new CalltreeError("unknown", code, reason, details);
   }
 
+  get unjudged(): Outcome["unjudged"] {
+    const [first] = this.status === "rehearsed" ? this.#spans() : [];
+    if (!first || !listsUnjudged(first)) return undefined;
+    const ledgers = (mode: string) => first.holds.flatMap((mark) => (mark.mode === mode ? [mark.key] : [])).sort();
+    return { debits: ledgers("unjudged debit"), credits: ledgers("unjudged credit") };
+  }
+
   get segments(): Segment[] {
-    const fullest = new Map(decode("trace", TraceSchema, this.#certified.trace).spans.map((span) => [hex(span.path), span]));
+    const spans = this.#spans().filter((span) => !listsUnjudged(span));
+    const fullest = new Map(spans.map((span) => [hex(span.path), span]));
     return [...fullest.values()]
       .sort((a, b) => Buffer.compare(a.path, b.path))
       .map((span) => this.#unsealed(span))
@@ -127,12 +135,21 @@ export class CertifiedOutcome implements Outcome {
       }));
   }
 
+  #spans(): Span[] {
+    return decode("trace", TraceSchema, this.#certified.trace).spans;
+  }
+
   #unsealed(span: Span): Span {
     const opened = this.#openingKey && span.sealedHolds.length > 0 && unseal(this.#openingKey, span.sealedHolds);
     if (!opened) return span;
     const { holds, hiddenHolds } = decode("sealed span", SpanSchema, opened);
     return { ...span, holds, hiddenHolds };
   }
+}
+
+/** Tells the span that says what was not judged from those of segments. */
+function listsUnjudged({ holds: [first] }: Span): boolean {
+  return first?.mode.startsWith("unjudged ") ?? false;
 }
 
 function droppedOn({ droppedBy, unheard }: Outcome): string {

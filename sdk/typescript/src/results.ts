@@ -51,6 +51,11 @@ export interface Outcome {
   readonly attempt: number;
   /** The call was a dry run, so a rejection or a refusal says nothing of its id. */
   readonly dryRun: boolean;
+  /**
+   * For a dry run that would commit: the ledgers on which it changes balances that none of its signers may read, if there are any.
+   * It has taken those changes for granted, so the real call may still be rejected.
+   */
+  readonly unjudged: { debits: string[]; credits: string[] } | undefined;
   /** Every ledger in the tree is known to have applied the commit, so that reads there show it. */
   readonly applied: boolean;
   /** The ledgers that will never apply the commit, because they have expelled its root and settled it as an abort. */

@@ -17,6 +17,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "bad_scheme": "the scheme is unknown, or a validator has no sound key for it",
   "bad_validators": "the validators would not be seven with distinct, sound names and keys, and addresses of the form host:port",
   "bad_value": "a value must be from 1 to %s bytes",
+  "branches_compete": "parallel branches compete for %s, and will take turns when the call is sent again",
   "call_expired": "the call expired %s ms ago",
   "call_too_late": "the call came after the tree's deadline",
   "caller_barred": "%s may not call this method",

@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"math/bits"
+
+	"harbourline.example/calltree/internal/ledger/hold"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/rule"
+)
+
+// A tree ends as it would if its branches took turns at changing balances, in the order in which they were started.
+//
+// Nearly every tree would end the same in any order, so its first attempt takes no turns. The holds notice when the order might
+// matter (hold/flow.go), and the tree is then refused as a conflict. Its root notes that with the id, and every retry is in turn.
+//
+// In such a tree, a segment that has another beside it asks for a turn before it changes a balance, and is stuck until it has
+// one. Once the whole of the parallel work is stuck, as stuck.go finds, its top sends word down to the first segment that has
+// asked. That segment's ledger promises a turn to all that have asked there, and they run one at a time, in the order of
+// their paths. A turn lasts until its segment starts a call, awaits one, or is short. Nothing else in the tree changes a
+// balance meanwhile, so no race between messages has any part in the order.
+//
+// Judging a tree by its net changes would need no second attempt, but parallel debits could then each spend the same money.
+
+// add changes a balance in the way that the segment's tree must.
+func (h *host) add(key string, amount int64) hold.Verdict {
+	holds, call, full := h.ledger.holds, h.segment.Call, h.fullKey(key)
+	if call.InTurn {
+		h.awaitTurn()
+	}
+	switch {
+	case h.mayNotJudge(full):
+		return h.assume(full, amount)
+	case call.InTurn || !rule.BranchesTakeTurns.In(call.Format):
+		return holds.Add(h.owner(), h.at, full, amount)
+	}
+	return holds.AddInAnyOrder(h.owner(), h.at, full, amount)
+}
+
+// awaitTurn returns only if the segment runs alone, or has its turn.
+func (h *host) awaitTurn() {
+	s, started := h.segment, uint32(h.at.Started)
+	alone := !s.Call.Beside && s.Outstanding == 0
+	if alone || s.Turn == ledgerpb.Turn_TURN_HELD && s.TurnStarted == started && s.TurnAwaited == h.at.Awaited {
+		return
+	}
+	s.Turn, s.TurnStarted, s.TurnAwaited = ledgerpb.Turn_TURN_WANTED, started, h.at.Awaited
+	h.unwind()
+}
+
+// firstToWantTurn returns the first of a stuck segment's calls that has asked for a turn, or -1.
+func (s *segment) firstToWantTurn() int {
+	for calls := s.Outstanding; calls != 0; calls &= calls - 1 {
+		if call := bits.TrailingZeros64(calls); s.Children[call].WantsTurn {
+			return call
+		}
+	}
+	return -1
+}
+
+// wantsTurn reports whether a stuck segment, or any beneath it, has asked for a turn.
+func (s *segment) wantsTurn() bool {
+	return s.Call.InTurn && (s.Turn == ledgerpb.Turn_TURN_WANTED || s.firstToWantTurn() >= 0)
+}
+
+// giveTurn is for a stuck segment that wants one.
+func (l *Ledger) giveTurn(s *segment) {
+	if s.Turn != ledgerpb.Turn_TURN_WANTED {
+		l.tellStuck(s, s.firstToWantTurn(), &ledgerpb.Result{Turn: true})
+		return
+	}
+	for _, other := range s.presence.segments {
+		if other.Turn == ledgerpb.Turn_TURN_WANTED {
+			other.Turn = ledgerpb.Turn_TURN_PROMISED
+			l.noteRevival(s, other)
+		}
+	}
+	l.passTurn(s.presence)
+}
+
+// endTurn follows each run of a segment. One that waits for another tree, or for room in a block, keeps its turn.
+func (l *Ledger) endTurn(s *segment) {
+	if s.Turn == ledgerpb.Turn_TURN_HELD && (s.ended || s.Needed != 0 || s.Short != nil) {
+		s.Turn = ledgerpb.Turn_TURN_UNSPECIFIED
+	}
+	l.passTurn(s.presence)
+}
+
+// passTurn wakes the first segment that has been promised a turn, unless one has it.
+func (l *Ledger) passTurn(p *presence) {
+	l.meter.spent += len(p.segments)
+	var next *segment
+	for _, s := range p.segments {
+		switch {
+		case s.Turn == ledgerpb.Turn_TURN_HELD:
+			return
+		case s.Turn == ledgerpb.Turn_TURN_PROMISED && (next == nil || s.path < next.path):
+			next = s
+		}
+	}
+	if next != nil {
+		next.Turn = ledgerpb.Turn_TURN_HELD
+		l.wake(next)
+	}
+}
