@@ -46,7 +46,7 @@ soak:
 
 # Also plants the bugs that the simulator needs thousands of seeds to catch.
 mutants:
-	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run 'LedgersSource|BlockPath|StopALedger' -seeds $(SEEDS) -whole $(WHOLE)
+	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run 'LedgersSource|CheckOfASettlement|BlockPath|StopALedger' -seeds $(SEEDS) -whole $(WHOLE)
 	go test ./internal/scenario/cost -count 1 -timeout 0 -v -run TakenOut -seed $(FIRST) -for $(SEARCH)
 
 # Renews the profile by which the compiler optimises cmd/calltree. A stale one only gains less.

@@ -71,7 +71,7 @@ func (s *session) loadToApprove(path string) (map[string]motionCopy, error) {
 
 func (app App) approveCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "approve FILE|FOLDER", Short: "Add a validator's approval to its ledger's proposal, with no connection",
+		Use: "approve FILE|FOLDER", Short: "Add a validator's approval to its ledger's proposal",
 		Example: app.examples("approve admit.proposal --validator /srv/calltree/cash"), Args: cobra.ExactArgs(1),
 	}
 	target := app.targetFlags(command).orValidator(command)
@@ -91,7 +91,7 @@ func (app App) approveCommand() *cobra.Command {
 			others := abridge(slices.Sorted(maps.Keys(copies)))
 			return fmt.Errorf("the proposal is for %s, and %s validates %s", others, operator.Name, ledger)
 		}
-		if err := consent(ours); err != nil {
+		if err := consent(ctx, s, ours); err != nil {
 			return err
 		}
 		if activation := ours.GetActivation(); activation != nil && activation.Source == "" {
@@ -114,14 +114,16 @@ func (app App) approveCommand() *cobra.Command {
 	return command
 }
 
-// consentFlag returns a check that refuses a guess unless the approver has said that it knows it for one.
-func consentFlag(command *cobra.Command) func(motionCopy) error {
+// consentFlag returns a check that refuses a guess unless the approver has said that it knows it for one, and any settlement
+// that the other ledgers do not bear out.
+func consentFlag(command *cobra.Command) func(context.Context, *session, motionCopy) error {
 	given := command.Flags().Bool("guess", false, "approve a settlement, or a fence for one, that may split a deal")
-	return func(c motionCopy) error {
+	recheck := recheckFlag(command)
+	return func(ctx context.Context, s *session, c motionCopy) error {
 		if c.IsGuess() && !*given {
 			return fmt.Errorf("%s is part of a guess: %s. See it with review, and give --guess to approve it", c.path, guessRisk)
 		}
-		return nil
+		return recheck(ctx, s, c)
 	}
 }
 
@@ -165,7 +167,7 @@ func (app App) devnetApproveCommand() *cobra.Command {
 					ledger, copies[ledger].path)
 				continue
 			}
-			if err := cmp.Or(err, consent(copies[ledger])); err != nil {
+			if err := cmp.Or(err, consent(ctx, s, copies[ledger])); err != nil {
 				return err
 			}
 			if err := s.approve(ctx, copies[ledger], false, approvers...); err != nil {

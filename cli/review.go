@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"harbourline.example/calltree/internal/ops/govern"
+	"harbourline.example/calltree/internal/protocol/fate"
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/wire"
 )
@@ -199,11 +200,48 @@ func describeSettlement(t table, ledger string, settlement *wire.Settlement) {
 	if settlement.Guess {
 		t.row("  A GUESS", guessRisk)
 	}
-	t.row("  only if", map[bool]string{true: "the tree is fenced there", false: "the tree is not fenced there"}[settlement.Fenced])
+	if settlement.Evidence == nil {
+		t.row("  only if", map[bool]string{true: "the tree is fenced there", false: "the tree is not fenced there"}[settlement.Fenced])
+		t.row("  evidence", "none: only a ledger of format 4 takes that, and approve then asks the other ledgers")
+	}
+	describeEvidence(t, settlement)
 	if len(settlement.Without) > 0 {
 		t.row("  not asked", fmt.Sprintf("%q, which may have ended it otherwise", settlement.Without))
 	}
 	t.row("  elsewhere", "nothing changes; each other ledger that holds for the tree needs a settlement of its own")
+}
+
+func describeEvidence(t table, settlement *wire.Settlement) {
+	if receipt := settlement.GetEvidence().GetReceipt(); len(receipt) > 0 {
+		t.row("  receipt", fmt.Sprintf("the root's, with the hash %x, which the ledger checks", sha256.Sum256(receipt)))
+	}
+	for _, statement := range govern.Statements(settlement) {
+		backing := fmt.Sprintf("%d signatures, which the ledger checks", len(statement.Signatures))
+		if len(statement.Signatures) == 0 {
+			backing = "NOT SIGNED, so approve asks that ledger itself"
+		}
+		word, _ := fate.Answer(statement)
+		t.row("  statement", fmt.Sprintf("%.80q says that %s; %s", statement.Ledger, describeWord(word), backing))
+	}
+	if settlement.GetEvidence().GetChecked() {
+		t.row("  on trust", "any ledger that kept no record has checked this decision against its books")
+	}
+}
+
+func describeWord(word *wire.FateResponse) string {
+	switch {
+	case word.Fate == wire.Fate_FATE_COMMITTED:
+		return "it has committed the tree"
+	case word.Fate == wire.Fate_FATE_ABORTED:
+		return "it has settled the tree as an abort"
+	case word.CommitHeld:
+		return "the root's commit waits there behind a fence"
+	case word.Fenced:
+		return "it has fenced the tree"
+	case word.Closed && !word.Voted:
+		return "it holds no vote for the tree, and never will"
+	}
+	return "the tree may yet commit there"
 }
 
 const guessRisk = "the root may have decided otherwise, and the deal is then split for good"

@@ -1,28 +1,28 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/untrusted"
+	"harbourline.example/calltree/internal/protocol/fate"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
 
-const settleHelp = `It shows what the tree holds, and asks every other ledger what became of the tree there. It refuses a
-decision that could differ from theirs, and enact asks them again.
+const settleHelp = `It shows what the tree holds, asks every other ledger what became of the tree there, and puts their
+signed statements in the proposal. The ledger checks those itself, and refuses a decision that could differ from theirs.
 
-A tree can be committed if the root's proof of its commit is found: on the root, on a ledger that has applied it, or in a receipt.
+A tree can be committed if the root, a ledger that has applied it, or a receipt shows that the root committed it.
 Otherwise nobody knows what the root decided, and the tree stays in doubt until the root returns. To abort it is a guess, which
 splits the deal if the root had committed. That takes --guess, here and from each who approves.
 
@@ -31,7 +31,7 @@ again after each round of approvals, and it writes the next step.`
 
 // settler is what an operator brings to a settlement.
 type settler struct {
-	govern.Choice
+	fate.Choice
 	receiptFile string
 	without     []string
 }
@@ -47,7 +47,7 @@ func (app App) proposeSettlement() *cobra.Command {
 	flags.BoolVar(&s.Guess, "guess", false, "accept that the root may have decided otherwise, which would split the deal")
 	flags.BoolVar(&s.Checked, "checked", false,
 		"where a ledger has kept no record: its operators have checked this decision against their books")
-	flags.StringSliceVar(&s.without, "without", nil, "do not ask these `ledgers`, which are gone and were never registered here")
+	flags.StringSliceVar(&s.without, "without", nil, "first expel these `ledgers`, which are gone and were never registered here")
 	return command
 }
 
@@ -72,92 +72,113 @@ func (s *settler) fill(proposal *wire.Proposal, args []string, now standing) err
 		return err
 	}
 	switch err := found.Step(s.Choice, proposal); {
-	case errors.Is(err, govern.ErrUnrecorded):
+	case govern.Refused(err, reason.Unrecorded):
 		return fmt.Errorf("%w: have its operators look for it in their books, and then give --checked", err)
-	case errors.Is(err, govern.ErrGuess):
-		return fmt.Errorf("%w. To take the risk of splitting the deal, give --guess", err)
-	case errors.Is(err, govern.ErrNotYet):
+	case govern.Refused(err, reason.NoConsent):
+		return fmt.Errorf("this is a guess: %s. To take the risk of splitting the deal, give --guess", s.whyAGuess(found))
+	case govern.Refused(err, reason.NotItsTurn, reason.FenceFirst):
 		return fmt.Errorf("%w, so for now %w", err, errNoChange)
 	default:
 		return err
 	}
 }
 
+func (s *settler) whyAGuess(found *govern.Findings) string {
+	if s.Commit {
+		return "the tree is from before format 4, so nothing proves how much of it the root committed"
+	}
+	if aborted := found.With(wire.Fate_FATE_ABORTED); len(aborted) > 0 {
+		return strings.Join(aborted, ", ") + " has made the same one, and the root may have committed the tree"
+	}
+	return "the root may have committed the tree and told nobody, so it is safe only to wait"
+}
+
 func (s *settler) investigate(tree watch.Tree, now standing) (*govern.Findings, error) {
 	inquiry := govern.NewInquiry(now.ctx, now.session.Client, now.Ledger, tree)
-	inquiry.Without = s.without
+	inquiry.Without, inquiry.Epochs = s.without, map[string]uint64{}
+	for _, peer := range now.Peers {
+		inquiry.Epochs[peer.Ledger] = peer.Epoch
+	}
 	found, err := inquiry.Investigate()
-	if errors.Is(err, govern.ErrNotInDoubt) {
-		return nil, fmt.Errorf("no tree of %s with the serial %s is in doubt, so %w", tree.Root, serialText(tree.Serial), errNoChange)
+	var holds []*wire.HoldDetail
+	if err == nil {
+		holds, err = now.session.treeHolds(now.ctx, found)
 	}
-	if err != nil {
-		return nil, err
-	}
-	asker, err := now.session.asker()
-	if err != nil {
-		return nil, err
-	}
-	holds, err := watch.TreeHolds(now.ctx, now.session.Client, asker, now.Ledger, tree)
 	if err == nil {
 		err = showDoubt(now, holds, found)
 	}
-	if err == nil && s.receiptFile != "" && len(holds) > 0 {
-		err = s.takeReceipt(now, holds[0], found)
+	if err == nil && s.receiptFile != "" {
+		err = now.session.takeReceipt(now.ctx, s.receiptFile, holds, found)
+	}
+	if errors.Is(err, govern.ErrNotInDoubt) {
+		return nil, fmt.Errorf("no tree of %s with the serial %s is in doubt, so %w", tree.Root, serialText(tree.Serial), errNoChange)
 	}
 	return found, err
 }
 
-// takeReceipt demands a receipt of this very attempt. An earlier attempt of an id that committed was aborted.
+func (s *session) treeHolds(ctx context.Context, found *govern.Findings) ([]*wire.HoldDetail, error) {
+	asker, err := s.asker()
+	if err != nil {
+		return nil, err
+	}
+	return watch.TreeHolds(ctx, s.Client, asker, found.Ledger, watch.Tree{Root: found.Root, Serial: found.Serial})
+}
+
+// takeReceipt demands a certified receipt of the commit of this very attempt, and keeps the earliest that a file has.
 //
-// The root's proof in it is judged by the ledger that holds for the tree, so only a receipt without one has to be verified whole.
-// That may take an anchor, which a root that is gone cannot give.
-func (s *settler) takeReceipt(now standing, tree *wire.HoldDetail, found *govern.Findings) error {
-	commitsTree := func(ledger string, o *wire.Outcome) bool {
-		return ledger == tree.Root && o.GetStatus() == wire.Status_STATUS_COMMITTED &&
-			o.Id == tree.Id && slices.Equal(o.Signers, tree.Signers) && o.StartedMs == found.Here.StartedMs
+// A root that is gone can give no anchor. So a receipt may lack one if the settling ledger finds its own tag in it.
+func (s *session) takeReceipt(ctx context.Context, file string, holds []*wire.HoldDetail, found *govern.Findings) error {
+	if len(holds) == 0 {
+		return govern.ErrNotInDoubt
 	}
-	var matched bool
-	var earliest *wire.Certificate
-	err := readReceipts(s.receiptFile, func(evidence *wire.Receipt) (err error) {
-		var leaf wire.Leaf
-		parsed := untrusted.Unmarshal(evidence.GetProof().GetLeaf(), &leaf) == nil
-		for _, outcome := range append(leaf.GetAnswer().GetOutcomes(), leaf.GetOutcome()) { // A status has an answer.
-			if parsed && commitsTree(evidence.Ledger, outcome) {
-				matched, err = true, errors.Join(err, found.Consider(outcome.Nonce)) // That of a commit is the root's proof.
-				err = errors.Join(err, checkCertificate(now.session.Trust(), evidence))
-				if earliest == nil || certify.Later(evidence.Certificate, earliest) == earliest {
-					earliest = evidence.Certificate
-				}
-			}
-		}
-		return err
-	})
-	if err == nil {
-		found.Certificate, err = proto.Marshal(earliest)
-	}
-	if err == nil && matched && found.Proof == nil {
-		matched = false
-		_, err = verifyFile(now.ctx, now.session.Client, s.receiptFile, func(entry view.Entry) error {
-			matched = matched || entry.Call != nil && commitsTree(entry.Ledger, entry.Call.Certified.Outcome)
+	attempt := fate.Attempt{ID: holds[0].Id, Signers: holds[0].Signers, StartedMs: found.Here.StartedMs}
+	var unanchored bool
+	err := readReceipts(file, func(evidence *wire.Receipt) error {
+		outcome := attempt.CommitIn(evidence.GetProof().GetLeaf())
+		if outcome == nil || evidence.Ledger != found.Root {
 			return nil
-		})
-	}
-	if err == nil && !matched {
+		}
+		_, err := s.Trust().Clone().Verify(evidence)
+		if unanchored = unanchored || errors.Is(err, receipt.ErrUnanchored); err != nil && !errors.Is(err, receipt.ErrUnanchored) {
+			return err
+		}
+		if earliest := found.Receipt.GetCertificate(); earliest == nil || certify.Later(evidence.Certificate, earliest) == earliest {
+			found.Receipt = evidence
+		}
+		return found.Consider(outcome.Nonce)
+	})
+	if err == nil && found.Receipt == nil {
 		err = fmt.Errorf("%s has no receipt that %s committed the attempt of %s that began at %s",
-			s.receiptFile, tree.Root, tree.Id, timestamp(found.Here.StartedMs))
+			file, found.Root, attempt.ID, timestamp(attempt.StartedMs))
+	}
+	if err == nil && unanchored && found.Proof == nil {
+		_, err = verifyFile(ctx, s.Client, file, func(view.Entry) error { return nil })
 	}
 	found.RootCommitted = found.RootCommitted || err == nil
 	return err
 }
 
-// checkCertificate refuses one that the ledger would drop as damaged, since a settlement is final. It needs no anchor.
-func checkCertificate(trust *receipt.Trust, evidence *wire.Receipt) error {
-	block := &wire.Excerpt{Handovers: evidence.Handovers, Certificate: evidence.Certificate}
-	_, err := trust.Clone().OpenHeader(evidence.Ledger, block)
-	if errors.Is(err, receipt.ErrUnanchored) {
+// recheckFlag returns a check of whatever a settlement's ledger would take on its approvers' word.
+func recheckFlag(command *cobra.Command) func(context.Context, *session, motionCopy) error {
+	file := command.Flags().String("receipt", "", "on a ledger of format 4: the `file` of the receipt that a settlement rests on")
+	return func(ctx context.Context, s *session, c motionCopy) error {
+		err := c.Recheck(ctx, s.Client, func(found *govern.Findings) error {
+			if *file == "" {
+				return nil
+			}
+			holds, err := s.treeHolds(ctx, found)
+			if err != nil {
+				return err
+			}
+			return s.takeReceipt(ctx, *file, holds, found)
+		})
+		if govern.Refused(err, reason.CommitUnshown) {
+			return fmt.Errorf("%s is not approved: %w. If it rests on a receipt, give that with --receipt", c.path, err)
+		} else if err != nil {
+			return fmt.Errorf("%s is not approved: %w", c.path, err)
+		}
 		return nil
 	}
-	return err
 }
 
 func showDoubt(now standing, holds []*wire.HoldDetail, found *govern.Findings) error {

@@ -71,6 +71,8 @@ func TestASettlementAsksALaterLedgerThatOnlyTheRootHasRegistered(t *testing.T) {
 	must(t, os.Rename(known, c.path("away")))
 	u.try("%s", abort).exits(1).says("bank")
 	must(t, os.Rename(c.path("away"), known))
+	u.try("propose settle tax shop %s commit --out %s", tree.Serial, c.path("commit")).exits(1).says("until it has registered it")
+	u.decree("ledger tax %s", bank)
 	u.decree("settle tax shop %s commit", tree.Serial)
 	u.run("read tax/leg/paid/%s", tree.ID).says("{}")
 }

@@ -99,13 +99,14 @@ func TestSettlingTheTreesOfARootThatIsGone(t *testing.T) {
 	// Nobody brings the receipt of the other tree. It is not aborted while a ledger that may have applied it is away.
 	propose(lone, "abort").exits(1).says("safe only to wait", "--guess")
 	abort := filepath.Join(files, "abort")
-	u.await("A GUESS", fmt.Sprintf("propose settle tax shop %s abort --guess --out %s", lone.Serial, abort))
+	u.run("devnet kill bank all")
+	propose(lone, "abort --guess").exits(4).says("may have ended the tree")
+	u.run("devnet recover bank")
+	u.await("A GUESS", fmt.Sprintf("propose settle tax shop %s abort --guess --out %s", lone.Serial, abort)).
+		says(`"bank" says that it holds no vote for the tree, and never will; 5 signatures`)
 	u.try("devnet approve %s", abort).exits(1).says("give --guess")
 	u.try("approve %s --validator %s", abort, filepath.Join(dir, "validators", "tax-v0")).exits(1).says("give --guess")
 	u.run("devnet approve %s --guess", abort)
-	u.run("devnet kill bank all")
-	u.try("enact %s", abort).exits(4).says("may have ended the tree")
-	u.run("devnet recover bank")
 	u.await("has enacted", "enact "+abort)
 	u.run("enact %s", abort)
 

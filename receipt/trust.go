@@ -176,6 +176,12 @@ func (t *Trust) Epochs(ledger string) (sets []*wire.ValidatorSet, ends []uint64)
 	return slices.Clip(known.sets), ends
 }
 
+// Handovers returns the certificates that ended a ledger's known epochs, oldest first. They must not be changed.
+func (t *Trust) Handovers(ledger string) []*wire.Certificate {
+	known, _ := t.lineage(ledger)
+	return slices.Clip(known.handovers)
+}
+
 func (t *Trust) lineage(ledger string) (lineage, error) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()

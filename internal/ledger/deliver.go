@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -65,7 +67,7 @@ func keptHandoverBytes(seats int) int {
 }
 
 func (p *peer) keepHandover(handover *wire.Certificate) {
-	kept, room := append(slices.Clip(p.Handovers), handover), keptHandoverBytes(p.Validators.Seats())
+	kept, room := append(slices.Clip(p.Handovers), proto.CloneOf(handover)), keptHandoverBytes(p.Validators.Seats())
 	first := len(kept)
 	for ; first > 0 && kept[first-1].SizeVT() <= room; first-- {
 		room -= kept[first-1].SizeVT()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"harbourline.example/calltree/internal/ledger/flat"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
@@ -35,6 +36,8 @@ type fates struct {
 	weight int
 	// dropped are the peer's commits that the present block has not applied, because they had been settled as aborts.
 	dropped []uint64
+	// spent has the keys of the ids of the settled commits.
+	spent map[string]bool
 }
 
 // appliedCommit is the zero value for a tree that is not remembered.
@@ -48,6 +51,9 @@ func restoreFates(saved *ledgerpb.Fates) fates {
 	f.Proofs = append(f.Proofs, make([][]byte, len(f.Applied)-len(f.Proofs))...)
 	for i, serial := range f.Applied {
 		f.keep(serial, f.Proofs[i])
+	}
+	for _, settled := range f.Settled {
+		f.spend(settled)
 	}
 	f.Applied, f.Proofs = nil, nil
 	return f
@@ -64,6 +70,7 @@ func (f *fates) saved() *ledgerpb.Fates {
 	saved := &ledgerpb.Fates{
 		Applied: slices.Sorted(f.applied.Keys()), Settled: f.Settled, Finished: f.Finished,
 		Clashes: f.Clashes, ClashSerial: f.ClashSerial, ClashMs: f.ClashMs, ForgotMs: f.ForgotMs, AdmittedMs: f.AdmittedMs,
+		Admitted: f.Admitted,
 	}
 	for i, serial := range saved.Applied {
 		if proof := f.applied.Get(serial).proof; proof != "" {
@@ -125,12 +132,32 @@ func (l *Ledger) compareWithSettlement(root *peer, serial uint64, commit bool) {
 }
 
 // rememberSettlement passes over a tree that has not voted here, since no commit can count on this ledger then.
-func (l *Ledger) rememberSettlement(p *presence, s *wire.Settlement, height uint64) {
+func (l *Ledger) rememberSettlement(p *presence, commit bool, proof []byte, height uint64) {
 	f := &p.forest.root.fates
 	if place, found := f.findSettled(p.Tree.Serial); !found && p.Votes > 0 && l.has(rule.FatesRecorded) {
-		settled := &ledgerpb.Settled{Serial: p.Tree.Serial, Commit: s.Commit, Proof: slices.Clone(s.Proof), Height: height}
+		settled := &ledgerpb.Settled{Serial: p.Tree.Serial, Commit: commit, Proof: slices.Clone(proof), Height: height}
+		if commit && l.has(rule.SettlementsChecked) {
+			settled.Submitter, settled.Id = strings.Clone(p.Tree.Signers[0]), strings.Clone(p.Tree.Id)
+			f.spend(settled)
+		}
 		f.Settled = slices.Insert(f.Settled, place, settled)
 	}
+}
+
+// spend keeps a settled commit from being paid again, by a root that has been restored without it.
+func (f *fates) spend(settled *ledgerpb.Settled) {
+	if settled.Id == "" {
+		return
+	}
+	if f.spent == nil {
+		f.spent = map[string]bool{}
+	}
+	f.spent[idKey(settled.Submitter, settled.Id)] = true
+}
+
+// repeatsSettled reports whether a tree has the id of one that was settled as a commit.
+func (f *fates) repeatsSettled(t *ledgerpb.Tree) bool {
+	return f.spent != nil && !t.DryRun && f.spent[idKey(t.Signers[0], t.Id)]
 }
 
 func (f *fates) forget(finished []uint64) {

@@ -9,6 +9,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/fate"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/testbed"
@@ -54,16 +55,26 @@ func (w *world) wantFates(serial uint64, want string) {
 	}
 }
 
-// expelAndSettle waits for the tree's lease to lapse. A commit brings the root's proof, if it has one.
+// expelAndSettle waits for the tree's lease to lapse. A commit brings the root's statement. A guess may go against the other
+// ledgers, so those are expelled for as long as it takes.
 func (w *world) expelAndSettle(at, root string, serial uint64, commit bool) {
 	w.t.Helper()
 	w.wantAnswer(at, expulsion(root), "")
 	w.pass(limits.DefaultDeadlineMs + 2*limits.LeaseGraceMs)
+	here := fateOn(w.ledger(at), root, serial)
+	for _, other := range here.Peers {
+		w.wantAnswer(at, expulsion(other), "")
+	}
 	guess := &wire.Settlement{Root: root, Serial: serial, Commit: commit, Guess: true}
-	if commit {
-		guess.Proof = fateOn(w.ledger(root), root, serial).CommitProof
+	if commit { // The root may be a rogue, which says what it likes.
+		word := &wire.FateResponse{Fate: wire.Fate_FATE_COMMITTED, CommitProof: fateOn(w.ledger(root), root, serial).CommitProof}
+		w.block(w.ledger(root), &wire.Payload{})
+		guess.Evidence = evidence(w.ledger(root).SignFate(fate.Question(root, root, serial, here.LeaseEnd), word, testbed.Quorum))
 	}
 	w.wantAnswer(at, settlement(guess), "")
+	for _, other := range here.Peers {
+		w.wantAnswer(at, registration(w.ledger(other).View().Validators), "")
+	}
 }
 
 func TestACommitIsRememberedForJustAsLongAsItIsInDoubtElsewhere(t *testing.T) {

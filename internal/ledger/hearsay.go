@@ -6,6 +6,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -23,7 +24,7 @@ var passable = map[reason.Cause]string{
 	reason.Unregistered: contract.Unauthorized, reason.OtherKey: contract.Unauthorized, reason.NoContract: contract.NotFound,
 	reason.CallTooLate: contract.Deadline, reason.ClocksDiffer: contract.Deadline,
 	reason.QueueFull: contract.Overloaded, reason.HoldsCapped: contract.Overloaded, reason.StreamFull: contract.Overloaded,
-	reason.DisksFull: contract.Overloaded,
+	reason.DisksFull: contract.Overloaded, reason.SettledBefore: contract.Conflict,
 	reason.FalseCall: contract.Failed, reason.TooManySegments: contract.Failed, reason.Misplaced: contract.Conflict,
 }
 
@@ -33,8 +34,11 @@ var rootsOwn = []reason.Cause{
 	reason.UpgradedSince, reason.NoVersion, reason.Withdrawn, reason.KeyChanging,
 }
 
-func mayBePassedOn(fault *wire.Fault) bool {
+func (l *Ledger) mayBePassedOn(fault *wire.Fault) bool {
 	cause := reason.Cause(fault.Cause)
+	if cause == reason.SettledBefore && !l.has(rule.SettlementsChecked) {
+		return false
+	}
 	return passable[cause] == fault.Code && fault.Reason == "" && len(fault.Details) >= cause.Details()
 }
 
@@ -44,7 +48,7 @@ func (l *Ledger) believe(from string, fault *wire.Fault, atRoot bool) *wire.Faul
 	switch {
 	case own && atRoot && fault.Code != contract.IDReused && !slices.Contains(rootsOwn, reason.Cause(fault.Cause)):
 		return fault
-	case !mayBePassedOn(fault):
+	case !l.mayBePassedOn(fault):
 		denial := l.fault(contract.Unavailable, reason.FalseFailure, from)
 		denial.Ledger, denial.RetryAfterMs = from, limits.RetryAfterMs
 		return denial

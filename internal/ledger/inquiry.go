@@ -11,7 +11,7 @@ import (
 )
 
 // AnswerFate says what became of a tree here. It reads the ledger only through look, which it calls twice, so that blocks
-// can go on while it hashes.
+// can go on while it hashes. The answer is that of the ledger as the last look saw it.
 func AnswerFate(asked *wire.FateRequest, look func(func(*Ledger)) error) (*wire.FateResponse, error) {
 	var name string
 	var serials []uint64
@@ -104,6 +104,10 @@ func (l *Ledger) describeDoubt(p *presence, proof []byte) *wire.FateResponse {
 		} else {
 			doubt.Peers = append(doubt.Peers, other.Peer())
 		}
+		if l.has(rule.SettlementsChecked) && other.mayNotSign() {
+			doubt.Unsigning = append(doubt.Unsigning, other.Peer())
+		}
 	}
+	doubt.Expelled, doubt.ChecksEvidence = append(doubt.Expelled, l.charter.Barred...), l.has(rule.SettlementsChecked)
 	return doubt
 }

@@ -9,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
@@ -46,6 +47,11 @@ func (l *Ledger) registerPeer(validators *wire.ValidatorSet) *wire.Fault {
 	if known != nil && l.has(rule.EnactedFormats) && !known.has(rule.EnactedFormats) && !l.unheard(known) && !known.Jammed() {
 		known.Ask() // It may have switched while it was expelled.
 	}
+	if l.has(rule.SettlementsChecked) {
+		l.streams[validators.Ledger].fates.Admitted = validators
+		isIt := func(name string) bool { return name == validators.Ledger }
+		l.charter.Barred = slices.DeleteFunc(slices.Clone(l.charter.Barred), isIt)
+	}
 	return nil
 }
 
@@ -53,6 +59,11 @@ func (l *Ledger) registerPeer(validators *wire.ValidatorSet) *wire.Fault {
 // elsewhere. Their holds stay until its decision comes, or until a settlement.
 func (l *Ledger) expel(name string) *wire.Fault {
 	other := l.streams[name]
+	if other == nil && l.has(rule.SettlementsChecked) && name != l.name && request.ValidName(name) {
+		// A settlement would wait for the word of a ledger that a tree names, even if that was never registered here.
+		l.charter.Barred = slices.Compact(slices.Sorted(slices.Values(append(slices.Clip(l.charter.Barred), name))))
+		return nil
+	}
 	if other == nil {
 		return l.fault(contract.Invalid, reason.Unregistered, l.name, name)
 	}

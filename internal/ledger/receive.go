@@ -109,6 +109,8 @@ func (l *Ledger) checkCall(from *peer, p *presence, t *ledgerpb.Tree) *wire.Faul
 		return l.fault(contract.Deadline, reason.CallTooLate)
 	case p == nil && root.fates.of(t.Serial) != wire.Fate_FATE_UNSPECIFIED: // A new presence would hide how the tree has ended.
 		return l.fault(contract.Deadline, reason.CallTooLate)
+	case p == nil && root.fates.repeatsSettled(t):
+		return l.fault(contract.Conflict, reason.SettledBefore, l.name)
 	case p == nil && l.mayHaveDisowned(root, t):
 		return l.fault(contract.Deadline, reason.CallTooLate)
 	case t.StartedMs > l.clock.TimeMs+limits.ClockLeadMs:

@@ -157,14 +157,14 @@ func (l *Ledger) failTree(p *presence, fault *wire.Fault, trace []byte) {
 func (l *Ledger) tellRoot(p *presence, fault *wire.Fault, trace []byte) {
 	to := p.forest.root
 	if via := l.streams[p.Via]; l.crowdsRoot(p) {
-		if !mayBePassedOn(fault) {
+		if !l.mayBePassedOn(fault) {
 			full := l.overloaded(reason.StreamFull, to.Peer())
 			full.Method, full.Path = fault.Method, fault.Path
 			fault = full
 		}
 		to = via
 	} else if via != nil && l.outOfReach(to) && !via.absent() {
-		if l.has(rule.FaultsDoubted) && !mayBePassedOn(fault) {
+		if l.has(rule.FaultsDoubted) && !l.mayBePassedOn(fault) {
 			// The tree could not have been decided anyway, and a retry finds the fault again.
 			missing := l.rootUnavailable(to)
 			missing.Method, missing.Path = fault.Method, fault.Path

@@ -1,26 +1,25 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/stream"
-	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
-	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
 
-// A settlement ends one tree of an expelled root on this ledger. A commit needs the root's proof, which also says how many votes
-// were counted. An abort of a tree that has voted is a guess, since the root may have committed and told nobody.
+// A settlement ends one tree of an expelled root on this ledger. A commit needs evidence that the root committed, and its proof,
+// which says how many votes were counted. An abort of a tree that has voted is a guess, since the root may have committed and
+// told nobody.
 //
 // While one ledger guesses, the root's commit could reach another. So the ledgers that hold for a tree guess one at a time, in
 // the order of their names, and all but the first are fenced beforehand: they leave the root's commit unconsumed, and end the
-// tree as the ledgers before them did. Package govern checks that order, since a ledger cannot see the others. This file checks
-// all that a ledger can know by itself.
+// tree as the ledgers before them did. Package fate has that order, and evidence.go checks the other ledgers' statements.
 //
 // Having a fenced ledger consume the commit and put it aside would be simpler, and would free the batches behind it. But the
 // root would take that acknowledgement for the end of the tree, and have the first ledger forget that it had committed.
@@ -102,60 +101,24 @@ func (l *Ledger) settleTree(settlement *wire.Settlement) *wire.Fault {
 	if fault != nil {
 		return fault
 	}
-	counted, cause := l.judgeSettlement(p, settlement)
-	if cause != "" {
-		return l.fault(contract.Invalid, cause)
+	judge := l.judgeEvidence
+	if !l.has(rule.SettlementsChecked) {
+		judge = l.judgeUnchecked
+	}
+	proof, fault := judge(p, settlement)
+	if fault != nil {
+		return fault
+	}
+	var counted uint32
+	if settlement.Commit {
+		counted = cmp.Or(l.provedVotes(p, proof), p.Votes) // A tree from before format 4 has no proof.
 	}
 	if root := p.forest.root; root.isHeldBy(p) {
 		root.FreedMs = l.clock.ActiveMs
 	}
-	l.keepRootsCertificate(p.forest.root, settlement.Certificate)
-	l.rememberSettlement(p, settlement, l.noteSettling())
+	l.rememberSettlement(p, settlement.Commit, proof, l.noteSettling())
 	l.leave(p, counted)
 	return nil
-}
-
-// keepRootsCertificate is for a commit that no batch has brought. A root that was restored without it would run the call again.
-// The settlement rests on its proof, so it stands even if the certificate is of an epoch that is not known here.
-func (l *Ledger) keepRootsCertificate(root *peer, encoded []byte) {
-	certificate := new(wire.Certificate)
-	if len(encoded) == 0 || untrusted.Unmarshal(encoded, certificate) != nil {
-		return
-	}
-	_, err := certify.Open(l.config.Verifier, l.config.Consortium, root.Validators, certificate)
-	if err == nil && certify.Later(root.Latest, certificate) == certificate {
-		root.Settled = certify.Later(root.Settled, certificate)
-	}
-}
-
-// judgeSettlement returns how many votes a settlement commits, or why it is refused.
-func (l *Ledger) judgeSettlement(p *presence, s *wire.Settlement) (counted uint32, refusal reason.Cause) {
-	switch {
-	case s.Commit && p.Votes == 0:
-		return 0, reason.NeverVoted
-	case s.Commit && !l.has(rule.ProvableCommits):
-		return p.Votes, ""
-	case !s.Commit && (!l.has(rule.ProvableCommits) || !p.mayHaveCommitted()):
-		return 0, ""
-	case s.Fenced != p.Fenced:
-		return 0, reason.FencedSince
-	case s.Commit && p.provable():
-		if counted = l.provedVotes(p, s.Proof); counted == 0 {
-			return 0, reason.NoProof
-		}
-		return counted, ""
-	case !s.Guess:
-		return 0, reason.NoConsent
-	case s.Commit:
-		return p.Votes, ""
-	case !p.LeaseOver:
-		return 0, reason.RootMayAct
-	case !p.Fenced && l.provedVotes(p, p.HeldProof) > 0:
-		return 0, reason.CommitHeld
-	case !p.Fenced && l.mayHideCommit(p):
-		return 0, reason.Unread
-	}
-	return 0, ""
 }
 
 func (p *presence) mayHaveCommitted() bool { return p.Votes > 0 && !p.Tree.DryRun }

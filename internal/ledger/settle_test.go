@@ -16,6 +16,13 @@ import (
 
 const leaseMs = limits.DefaultDeadlineMs + 2*limits.LeaseGraceMs
 
+// newWorldOfFormatFour has ledgers that check only their own side of a settlement. evidence_test.go has the later rules.
+func newWorldOfFormatFour(t *testing.T, state string) *world {
+	w := newWorld(t, state, nil)
+	w.upgrade(4)
+	return w
+}
+
 func settlement(s *wire.Settlement) *wire.Proposal {
 	return &wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: s}}
 }
@@ -25,7 +32,7 @@ func fence(root string, serial uint64) *wire.Proposal {
 }
 
 func TestAnAbortNeedsConsentAndWaitsForTheDeadline(t *testing.T) {
-	w := newWorld(t, "b f 0\nc f 0", nil)
+	w := newWorldOfFormatFour(t, "b f 0\nc f 0")
 	serial := w.strand("t")
 	w.wantAnswer("c", expulsion("a"), "")
 	w.wantAnswer("c", settlement(&wire.Settlement{Root: "a", Serial: serial, Guess: true}), "may yet commit it")
@@ -35,7 +42,7 @@ func TestAnAbortNeedsConsentAndWaitsForTheDeadline(t *testing.T) {
 }
 
 func TestAFenceHoldsUpTheRootsCommitUntilTheTreeIsSettled(t *testing.T) {
-	w := newWorld(t, "b f 0\nc f 0", nil)
+	w := newWorldOfFormatFour(t, "b f 0\nc f 0")
 	w.restarts = true
 	serial := w.strand("t")
 	commit := &wire.Settlement{Root: "a", Serial: serial, Commit: true, Proof: w.outcomes["t"].Nonce}
@@ -60,7 +67,7 @@ func TestAFenceHoldsUpTheRootsCommitUntilTheTreeIsSettled(t *testing.T) {
 
 // fenceFirstOfTwo has two trees vote on c before a decides either. Their commits are in two batches that c has yet to get.
 func fenceFirstOfTwo(t *testing.T) (w *world, ids []string, serials []uint64) {
-	w = newWorld(t, "b f 0\nc f 0", nil)
+	w = newWorldOfFormatFour(t, "b f 0\nc f 0")
 	w.restarts = true
 	ids = []string{"t", "u"}
 	for i, id := range ids {
@@ -115,7 +122,7 @@ func TestNoGuessIsMadeWhileAFenceMayHideTheCommit(t *testing.T) {
 }
 
 func TestAGuessMayBeMadeOnceAllBehindAFenceHasBeenRead(t *testing.T) {
-	w := newWorld(t, "", nil)
+	w := newWorldOfFormatFour(t, "")
 	d := newRogue(w)
 	d.start(d.call(d.tree(1), "c/s.run", "put k v", 0))
 	d.start(d.call(d.tree(2), "c/s.run", "put l v", 0))
@@ -148,7 +155,7 @@ func TestAFenceDoesNotHideTheCommitsThatItHoldsUp(t *testing.T) {
 
 // d takes part in a's tree. Once a has committed it, d calls c again, and c votes a second time.
 func TestASettlementCommitsOnlyWhatTheRootsProofCounts(t *testing.T) {
-	w := newWorld(t, "c f 0", nil)
+	w := newWorldOfFormatFour(t, "c f 0")
 	w.restarts = true
 	d := newRogue(w)
 	w.submit(w.fresh("t", "a", "start c [ add f 1 ] start d [ ] join 0 join 1"))
@@ -181,8 +188,10 @@ func TestATreeOfFormatThreeIsCommittedOnlyAsAGuess(t *testing.T) {
 	serial := w.strand("t")
 	w.upgrade(limits.Format)
 	w.wantAnswer("c", expulsion("a"), "")
-	w.wantAnswer("c", settlement(&wire.Settlement{Root: "a", Serial: serial, Commit: true}), "was not approved as one")
-	w.wantAnswer("c", settlement(&wire.Settlement{Root: "a", Serial: serial, Commit: true, Guess: true}), "")
+	commit := &wire.Settlement{Root: "a", Serial: serial, Commit: true, Evidence: evidence(w.statements("c", serial, "b d")...)}
+	w.wantAnswer("c", settlement(commit), "was not approved as one")
+	commit.Guess = true
+	w.wantAnswer("c", settlement(commit), "")
 	if w.balance("c", "f") != 1 {
 		t.Errorf("c has %d", w.balance("c", "f"))
 	}

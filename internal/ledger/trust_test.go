@@ -389,7 +389,7 @@ func TestWhatARootMayKeepIsCapped(t *testing.T) {
 }
 
 func TestExpulsionDecidesNothing(t *testing.T) {
-	w := newWorld(t, "b f 100", nil)
+	w := newWorldOfFormatFour(t, "b f 100")
 	w.restarts = true
 	d, b := newRogue(w), w.ledger("b")
 	propose := func(proposal *wire.Proposal, want string) {

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -9,14 +8,13 @@ import (
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
-	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 
 // A restored ledger learns that its backup lacks a block only from a peer that holds a certificate of it.
 func TestPeersWitnessFencesAndSettlements(t *testing.T) {
-	w := newWorld(t, "b f 0\nc f 0", nil)
+	w := newWorldOfFormatFour(t, "b f 0\nc f 0")
 	serial := w.strand("t")
 	w.wantAnswer("c", expulsion("a"), "")
 	w.cut["d>c"] = true // A peer that c suspects may be back before the restore.
@@ -48,7 +46,7 @@ func (w *world) wantWitnesses(serial uint64, want string) {
 }
 
 func TestAStepIsWitnessedOnlyByThoseWhoHaveAcknowledgedIt(t *testing.T) {
-	w := newWorld(t, "b f 0\nc f 0", nil)
+	w := newWorldOfFormatFour(t, "b f 0\nc f 0")
 	w.restarts = true
 	serial := w.strand("t")
 	w.wantAnswer("c", expulsion("a"), "")
@@ -92,7 +90,7 @@ func TestAPeerThatIsLetBackWitnessesAnEarlierGuess(t *testing.T) {
 }
 
 func TestALedgerKeepsTheCertificateOfACommitThatItHasOnlyRead(t *testing.T) {
-	w := newWorld(t, "", nil)
+	w := newWorldOfFormatFour(t, "")
 	d, c := newRogue(w), w.ledger("c")
 	d.start(d.call(d.tree(1), "c/s.run", "put k v", 0))
 	w.pass(leaseMs)
@@ -137,7 +135,7 @@ func TestALedgerKeepsTheCertificateOfABatchThatItHasAppliedInPart(t *testing.T) 
 
 // settleWithCertificate commits a stranded tree of a on c by its proof, and returns what c then shows to a.
 func settleWithCertificate(t *testing.T, certificate func(*wire.ValidatorSet) *wire.Certificate) (sent, kept *wire.Certificate) {
-	w := newWorld(t, "c f 0", nil)
+	w := newWorldOfFormatFour(t, "c f 0")
 	w.restarts = true
 	d, c := newRogue(w), w.ledger("c")
 	w.submit(w.fresh("t", "a", "start c [ add f 1 ] start d [ ] join 0 join 1"))
@@ -172,18 +170,5 @@ func TestASettlementKeepsTheCertificateOfItsReceiptOnlyIfTheRootSignedIt(t *test
 	_, kept = settleWithCertificate(t, func(set *wire.ValidatorSet) *wire.Certificate { return certificateOfA(set, 0b1111, 0) })
 	if kept != nil {
 		t.Errorf("c has kept a certificate of four seats")
-	}
-}
-
-func TestEverySettledCommitLeavesSomethingToShowARestoredRoot(t *testing.T) {
-	for name, certificate := range map[string]func(*wire.ValidatorSet) *wire.Certificate{
-		"the root's own answer": func(*wire.ValidatorSet) *wire.Certificate { return nil },
-		"an unknown epoch":      func(set *wire.ValidatorSet) *wire.Certificate { return certificateOfA(set, testbed.Quorum, 1) },
-	} {
-		var verdict error
-		if _, kept := settleWithCertificate(t, certificate); kept == nil {
-			verdict = errors.New(name + " leaves nothing to show")
-		}
-		knownbug.Expect(t, verdict, "leaves nothing to show")
 	}
 }

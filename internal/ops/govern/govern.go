@@ -150,7 +150,7 @@ func (m *Motion) submit(ctx context.Context, c *client.Client, set *wire.Validat
 	if err != nil {
 		return err
 	}
-	if err := m.recheckSettlement(ctx, c); err != nil {
+	if err := m.recheckToEnact(ctx, c); err != nil {
 		return err
 	}
 	return c.Enact(ctx, encoded)

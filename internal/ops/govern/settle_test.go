@@ -10,6 +10,7 @@ import (
 
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/ops/watch"
+	"harbourline.example/calltree/internal/protocol/fate"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
@@ -29,24 +30,24 @@ var (
 	old    = changed(holder, func(f *wire.FateResponse) { f.Provable = false })
 )
 
-func changed(fate *wire.FateResponse, change func(*wire.FateResponse)) *wire.FateResponse {
-	fate = proto.CloneOf(fate)
-	change(fate)
-	return fate
+func changed(word *wire.FateResponse, change func(*wire.FateResponse)) *wire.FateResponse {
+	word = proto.CloneOf(word)
+	change(word)
+	return word
 }
 
-func holdingUp(fate *wire.FateResponse, proof []byte) *wire.FateResponse {
-	return changed(fate, func(f *wire.FateResponse) { f.CommitHeld, f.CommitProof = true, proof })
+func holdingUp(word *wire.FateResponse, proof []byte) *wire.FateResponse {
+	return changed(word, func(f *wire.FateResponse) { f.CommitHeld, f.CommitProof = true, proof })
 }
 
-func seenBy(fate *wire.FateResponse, witnesses, awaited string) *wire.FateResponse {
-	return changed(fate, func(f *wire.FateResponse) {
+func seenBy(word *wire.FateResponse, witnesses, awaited string) *wire.FateResponse {
+	return changed(word, func(f *wire.FateResponse) {
 		f.Witnesses, f.Awaited = strings.Fields(witnesses), strings.Fields(awaited)
 	})
 }
 
-func hiding(fate *wire.FateResponse) *wire.FateResponse {
-	return changed(fate, func(f *wire.FateResponse) { f.Unread = true })
+func hiding(word *wire.FateResponse) *wire.FateResponse {
+	return changed(word, func(f *wire.FateResponse) { f.Unread = true })
 }
 
 func committed(proof []byte) *wire.FateResponse {
@@ -55,16 +56,16 @@ func committed(proof []byte) *wire.FateResponse {
 
 // step returns what fx may do next about a tree of shop's: commit, guess, abort, fence or nothing. Unless the fates say
 // otherwise, fx holds for the tree, bank and tax have no part in it, and nobody else answers.
-func step(said fates, choice govern.Choice) string {
+func step(said fates, choice fate.Choice) string {
 	ask := func(ledger string, question *wire.FateRequest) (*wire.FateResponse, error) {
-		fate, given := said[ledger]
+		word, given := said[ledger]
 		if !given {
-			fate = fates{"bank": absent, "fx": holder, "tax": absent}[ledger]
+			word = fates{"bank": absent, "fx": holder, "tax": absent}[ledger]
 		}
-		if fate == nil {
+		if word == nil {
 			return nil, errors.New("no answer")
 		}
-		return changed(fate, func(f *wire.FateResponse) { f.Proved = f.Provable && slices.Equal(question.CommitProof, proof) }), nil
+		return changed(word, func(f *wire.FateResponse) { f.Proved = f.Provable && slices.Equal(question.CommitProof, proof) }), nil
 	}
 	inquiry := govern.Inquiry{Tree: watch.Tree{Root: "shop"}, Ledger: "fx", Known: []string{"bank", "tax"}, Ask: ask}
 	found, err := inquiry.Investigate()
@@ -139,7 +140,7 @@ func TestASettlementMustAgreeWithWhatIsKnown(t *testing.T) {
 		"it may hide it after a guess":     {fates{"bank": aborted, "fx": hiding(fenced)}, "- - - guess"},
 	} {
 		var got []string
-		for _, choice := range []govern.Choice{{Commit: true}, {}, {Commit: true, Guess: true}, {Guess: true}} {
+		for _, choice := range []fate.Choice{{Commit: true}, {}, {Commit: true, Guess: true}, {Guess: true}} {
 			got = append(got, step(c.said, choice))
 		}
 		if strings.Join(got, " ") != c.want {
@@ -153,12 +154,12 @@ func TestAStepWithNoWitnessNamesWhoCouldBeOne(t *testing.T) {
 	for awaited, want := range map[string]string{
 		"fx tax": "bank and fx must be in touch", "old tax": "bank and tax must be in touch", "old": nobody, "": nobody,
 	} {
-		found := govern.Findings{
+		found := govern.Findings{Facts: fate.Facts{
 			Here:   changed(fenced, func(f *wire.FateResponse) { f.Expelled = []string{"old"} }),
 			Others: fates{"bank": seenBy(aborted, "", awaited), "tax": absent},
-		}
+		}}
 		found.Ledger = "fx"
-		if err := found.Step(govern.Choice{Guess: true}, &wire.Proposal{}); err == nil || !strings.Contains(err.Error(), want) {
+		if err := found.Step(fate.Choice{Guess: true}, &wire.Proposal{}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("when bank awaits %q: %v", awaited, err)
 		}
 	}

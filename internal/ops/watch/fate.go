@@ -18,14 +18,30 @@ type Tree struct {
 
 // Fate returns what became of a tree on a ledger. f + 1 validators are enough to show that it has ended there, since one of
 // them is honest. It takes a quorum to show anything else: one executed any certified block, and an honest validator is in both.
+//
+// If the question asks for signatures and a quorum signs one answer, that is returned with its statement.
 func Fate(
 	ctx context.Context, c *client.Client, ledger string, question *wire.FateRequest, serial uint64,
 ) (*wire.FateResponse, error) {
-	set, replies, err := askAll(ctx, c, ledger, everyone,
-		func(v *client.Validator, ctx context.Context) (*wire.FateResponse, error) {
-			return v.Fate(ctx, question, serial)
-		})
-	reports, err := answers(replies, err)
+	ask := func(v *client.Validator, ctx context.Context) (*wire.FateResponse, error) {
+		return v.Fate(ctx, question, serial)
+	}
+	var set *wire.ValidatorSet
+	var reports []*wire.FateResponse
+	var err error
+	for range signingTries {
+		var replies []reply[*wire.FateResponse]
+		set, replies, err = askAll(ctx, c, ledger, everyone, ask)
+		reports, err = answers(replies, err)
+		own := takeStatements(reports)
+		if len(own) == 0 || len(own) < set.Quorum() {
+			break
+		}
+		if certified := certifiedFate(c.Trust(), set, question, own); certified != nil {
+			return certified, nil
+		}
+		c.RefreshLedgers(ctx, ledger) // The answer, or the epoch, has changed meanwhile.
+	}
 	if fate := agreedFate(set, reports); fate != nil {
 		return fate, nil
 	}

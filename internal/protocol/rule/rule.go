@@ -89,6 +89,8 @@ const (
 
 const Cuts Rule = 5 // a ledger keeps records of its commits, and can go on by a cut or accept a peer's
 
+const SettlementsChecked Rule = 5 // a settlement carries other ledgers' statements, and a settled commit keeps its id
+
 // AnySize lets a ledger and its peers have 4 to 31 validators, where they had to have seven.
 const AnySize Rule = 5
 const Observers Rule = 5      // governance admits those who follow the ledger without a seat

@@ -58,6 +58,36 @@ var settlementMutants = []mutant{
 	{"a split is not told", Settled, "decide.go", "l.announceSplit(c.committed, holder)", ""},
 }
 
+// These are in what a ledger checks of a settlement's evidence. Only `make mutants` plants more than the first two.
+var evidenceMutants = []mutant{
+	{"a made-up proof is evidence", Atomic, "ledger/evidence.go", "nil)))\n", "nil)))\n\th.consider(s.Proof)\n"},
+	{"a statement may go unsigned", Atomic, "ledger/evidence.go", " || !from.mayNotSign()", ""},
+	{"a receipt's leaf need not be in its block", Atomic, "ledger/evidence.go", "!merkle.Verify(", "false && !merkle.Verify("},
+	{
+		"a receipt's certificate is not checked", Atomic,
+		"ledger/evidence.go", "receipt.Certificate); err != nil", "receipt.Certificate); err != nil && false",
+	},
+	{"f signatures make a statement", Atomic, "protocol/fate/statement.go", "< set.Quorum()", "< set.Faulty()"},
+	{"a seat may sign twice", Atomic, "protocol/fate/statement.go", " && !signed[s.Seat]", ""},
+	{"the answer is not signed", Atomic, "protocol/fate/statement.go", "numbers, statement.Answer)", "numbers)"},
+	{"the answer may be about another tree", Settled, "protocol/fate/statement.go", " e.Question.Clue,", ""},
+	{"the answer may be about another root", Settled, "protocol/fate/statement.go", "[]byte(e.Question.Root), ", ""},
+	{"the answer may be about another lease", Settled, "protocol/fate/statement.go", "uint64(e.Question.LeaseEnd)", "0"},
+	{"a ledger may be left out", Settled, "protocol/fate/rules.go", "f.Others[ledger] != nil ||", "true ||"},
+	{"a later holder need not be fenced", Settled, "protocol/fate/rules.go", "len(unfenced) > 0", "len(unfenced) < 0"},
+	{"a fenced ledger need not wait", Settled, "protocol/fate/rules.go", "f.Proof != nil && !f.Here.Fenced", "f.Proof != nil"},
+}
+
+func TestBugsInTheCheckOfASettlementAreCaught(t *testing.T) {
+	mutants := evidenceMutants
+	if *seedCount < rareSeeds {
+		mutants = mutants[:2]
+	}
+	plant(t, mutants, "", func(breaks string) []string {
+		return []string{"-run", "^TestSettlementSeeds$", "-until", breaks, "-seeds", strconv.Itoa(uncommonSeeds)}
+	})
+}
+
 // TestBugsInTheLedgersSourceAreCaught compiles each mutant in through an overlay, and runs seeds until one catches it.
 func TestBugsInTheLedgersSourceAreCaught(t *testing.T) {
 	search := func(mutants []mutant, seeds uint64) {

@@ -233,7 +233,7 @@ func (n *node) endBlock(payload *wire.Payload, result *ledger.Result) {
 		w.tally["handovers"]++
 	}
 	if len(payload.Decrees) > 0 && n.Inspect().NextProposal > n.enacted {
-		if expelled := n.decrees[0].GetExpulsion(); expelled != "" {
+		if expelled := n.decrees[0].GetExpulsion(); result.View.Peers[expelled] != nil {
 			n.expelledAt = result.View.Peers[expelled]
 		}
 		if n.decrees[0].GetMember() != nil {

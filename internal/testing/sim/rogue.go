@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/fate"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/mutator"
@@ -175,7 +176,8 @@ func (r *rogue) scheduleExpulsion() {
 	w.after(firstMs+2*spreadMs, func() { r.silent = true })
 }
 
-// settle decides, either way, one of the trees that an expelled root has left in doubt.
+// settle decides, either way, one of the trees that an expelled root has left in doubt. Other ledgers' statements are invented
+// to allow that, since a faulty root can split its own trees anyway. RunSettlement is about what justifies a settlement.
 func (n *node) settle(holds []*wire.HoldDetail) {
 	w := n.world
 	i := slices.IndexFunc(holds, func(h *wire.HoldDetail) bool { return h.Root == w.rogue.Name })
@@ -183,6 +185,23 @@ func (n *node) settle(holds []*wire.HoldDetail) {
 		return
 	}
 	settlement := &wire.Settlement{Root: holds[i].Root, Serial: holds[i].Serial, Commit: w.chance(50), Guess: true}
+	clue, _ := request.FateTokens(n.Name, settlement.Serial)
+	facts := fate.Facts{Ledger: n.Name, Root: settlement.Root, Here: n.Fate(&wire.FateRequest{Root: settlement.Root, Clue: clue})}
+	if facts.Here.ChecksEvidence {
+		settlement.Evidence = new(wire.SettlementEvidence)
+		for _, name := range append(facts.Unheard(), facts.Root) {
+			peer, word := n.View().Peers[name], &wire.FateResponse{Closed: true}
+			if peer == nil { // The rogue has made the name up.
+				n.decree(&wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: name}})
+				continue
+			}
+			if name == facts.Root && settlement.Commit {
+				word.Fate = wire.Fate_FATE_COMMITTED
+			}
+			statement := testbed.InventFate(peer.Validators, fate.Question(name, facts.Root, settlement.Serial, facts.Here.LeaseEnd), word)
+			settlement.Evidence.Statements = append(settlement.Evidence.Statements, testbed.Encode(statement))
+		}
+	}
 	w.tally["settlements"]++
 	w.treeNamed(settlement.Root, settlement.Serial).show(n, settlement.Commit)
 	n.decree(&wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: settlement}})

@@ -10,9 +10,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/contract"
-	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/ops/watch"
+	"harbourline.example/calltree/internal/protocol/fate"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/testbed"
@@ -21,7 +22,7 @@ import (
 
 // RunSettlement simulates one tree of a healthy root that goes away, and may come back at any moment. Meanwhile each ledger's
 // operators expel it, let it back, and propose whatever package govern allows them, on answers that may be long out of date.
-// Their proposals are enacted in any order, under any number, and with no second look.
+// Their proposals are enacted in any order, under any number, and with no second look. Half of the seeds have forgers too.
 func RunSettlement(seed uint64) (Tally, error) {
 	s := newSettling(seed)
 	s.begin()
@@ -35,7 +36,7 @@ func RunSettlement(seed uint64) (Tally, error) {
 	return s.tally, nil
 }
 
-// Only the root has registered the latecomer, and no operator's folder knows it.
+// The root has registered the latecomer, which others may never do, and no operator's folder knows it.
 const settlingRoot, settlingLatecomer = "root", "b"
 
 const settlingDeadlineMs = 20_000
@@ -58,6 +59,11 @@ type settling struct {
 	// answers are what the ledgers last told an operator, and proposals have been approved and not enacted.
 	answers   map[string]*wire.FateResponse
 	proposals []*wire.Proposal
+	// overheard has every statement that forgers have kept, and askedEarly the first "closed" that each ledger gave them.
+	forgers    bool
+	overheard  map[string][]*wire.FateStatement
+	askedEarly map[string]*wire.FateStatement
+	receipt    *wire.Receipt
 	// commit is the root's, and late is set if that came after a guess. dropped is set once the root has told of a split.
 	commit                 *wire.Outcome
 	guessed, late, dropped bool
@@ -93,6 +99,7 @@ func newSettling(seed uint64) *settling {
 	return &settling{
 		Rand: rand.New(rand.NewPCG(seed, 1)), nowMs: testbed.StartMs, root: ledgers[0], others: ledgers[1:],
 		segments: map[string]int{}, cut: map[*testbed.Ledger]bool{}, answers: map[string]*wire.FateResponse{}, tally: Tally{},
+		forgers: seed%2 == 0, overheard: map[string][]*wire.FateStatement{}, askedEarly: map[string]*wire.FateStatement{},
 	}
 }
 
@@ -102,7 +109,12 @@ func (s *settling) other() *testbed.Ledger { return s.others[s.IntN(len(s.others
 
 // begin runs the tree up to some point around the root's decision, and takes the root away.
 func (s *settling) begin() {
-	s.decree(s.root, &wire.Proposal{Change: &wire.Proposal_Peer{Peer: s.others[0].View().Validators}})
+	for _, l := range s.all()[1:] {
+		if l == s.root || s.IntN(4) > 0 {
+			s.register(l, s.others[0])
+		}
+	}
+	s.pass(limits.StallMs)
 	s.deliverAll()
 	var routes []string
 	for range 1 + s.IntN(4) {
@@ -120,13 +132,23 @@ func (s *settling) begin() {
 		ExpiresMs: s.nowMs + dayMs, DeadlineMs: uint32(1000 + s.IntN(settlingDeadlineMs-1000)),
 	}, 1)}})
 	s.serial = s.root.Holds("", settlingRoot)[0].Serial
+	s.leaseEnd = s.leaseOfTree()
 	for steps := s.IntN(300); steps > 0 && (s.commit == nil || s.IntN(4) > 0); steps-- {
+		if s.forgers && s.IntN(10) == 0 {
+			s.overhear(s.other())
+		}
 		s.deliverAny()
 	}
 	s.away = true
 	for _, l := range s.others {
 		s.cut[l] = true
 	}
+}
+
+func (s *settling) leaseOfTree() int64 {
+	var saved ledgerpb.Saved
+	must(proto.Unmarshal(s.root.Save(), &saved))
+	return saved.Presences[0].Tree.LeaseEnd
 }
 
 func (s *settling) act() {
@@ -136,7 +158,7 @@ func (s *settling) act() {
 	case roll < 2:
 		s.cut[l] = !s.cut[l]
 	case roll < 3:
-		s.decree(l, &wire.Proposal{Change: &wire.Proposal_Peer{Peer: s.root.View().Validators}})
+		s.register(l, s.root)
 	case roll < 20:
 		s.expel(l)
 	case roll < 23:
@@ -146,9 +168,14 @@ func (s *settling) act() {
 	case roll < 40:
 		delete(s.answers, s.all()[s.IntN(len(s.others)+1)].Name)
 	case roll < 60:
-		s.propose(l, govern.Choice{Commit: s.IntN(3) == 0, Guess: s.IntN(8) > 0}, s.IntN(40) == 0)
+		s.propose(l, fate.Choice{Commit: s.IntN(3) == 0, Guess: s.IntN(8) > 0}, s.IntN(40) == 0)
 	case roll < 70 && len(s.proposals) > 0:
 		s.enact(s.IntN(len(s.proposals)))
+	case roll < 74 && s.forgers:
+		s.overhear(l)
+		s.askEarly(l)
+	case roll < 82 && s.forgers:
+		s.forge(l)
 	default:
 		s.deliverAny()
 	}
@@ -161,14 +188,14 @@ func (s *settling) finish() {
 		s.expel(l)
 	}
 	s.pass(settlingDeadlineMs + 2*limits.LeaseGraceMs)
-	if s.segments[settlingLatecomer] > 0 { // The latecomer's steps have no witness until a founder has registered it.
-		s.decree(s.others[1], &wire.Proposal{Change: &wire.Proposal_Peer{Peer: s.others[0].View().Validators}})
+	for _, l := range s.others[1:] { // A ledger can check the latecomer's statements only once it has registered it.
+		s.register(l, s.others[0])
 	}
 	for range 2 * len(s.others) {
 		for _, l := range s.others {
 			s.exchange()
 			clear(s.answers)
-			if s.propose(l, govern.Choice{Commit: true}, false) || s.propose(l, govern.Choice{Guess: true}, false) {
+			if s.propose(l, fate.Choice{Commit: true}, false) || s.propose(l, fate.Choice{Guess: true}, false) {
 				s.enact(len(s.proposals) - 1)
 			}
 		}
@@ -219,9 +246,9 @@ func (s *settling) block(l *testbed.Ledger, payload *wire.Payload) (enacted bool
 	payload.Readings = l.Readings(s.nowMs)
 	result, err := l.Execute(payload)
 	must(err)
-	for _, leaf := range result.Leaves {
+	for i, leaf := range result.Leaves {
 		if outcome := leaf.GetOutcome(); outcome.GetStatus() == wire.Status_STATUS_COMMITTED {
-			s.commit, s.late = proto.CloneOf(outcome), s.guessed
+			s.commit, s.late, s.receipt = proto.CloneOf(outcome), s.guessed, l.Receipt(i)
 		}
 		s.dropped = s.dropped || isSplit(leaf)
 		enacted = enacted || leaf.GetAnswer() != nil && leaf.GetAnswer().Fault == nil
@@ -234,6 +261,10 @@ func (s *settling) block(l *testbed.Ledger, payload *wire.Payload) (enacted bool
 
 func (s *settling) decree(l *testbed.Ledger, proposal *wire.Proposal) (enacted bool) {
 	return s.block(l, &wire.Payload{Decrees: [][]byte{l.Decree(proposal)}})
+}
+
+func (s *settling) register(l, peer *testbed.Ledger) {
+	s.decree(l, &wire.Proposal{Change: &wire.Proposal_Peer{Peer: peer.View().Validators}})
 }
 
 func (s *settling) expel(l *testbed.Ledger) {
@@ -297,17 +328,14 @@ func (s *settling) exchange() {
 func (s *settling) ask(l *testbed.Ledger, question *wire.FateRequest) *wire.FateResponse {
 	question = proto.CloneOf(question)
 	question.Clue, _ = request.FateTokens(l.Name, s.serial)
-	answer, err := ledger.AnswerFate(question, func(look func(*ledger.Ledger)) error { look(l.Ledger); return nil })
-	must(err)
-	return proto.CloneOf(answer)
+	return l.Fate(question)
 }
 
 // propose reports whether a ledger's operators have approved a step.
-func (s *settling) propose(l *testbed.Ledger, choice govern.Choice, withReceipt bool) bool {
-	s.leaseEnd = max(s.leaseEnd, s.ask(l, &wire.FateRequest{Root: settlingRoot}).LeaseEnd)
+func (s *settling) propose(l *testbed.Ledger, choice fate.Choice, withReceipt bool) bool {
 	for _, each := range s.all() {
 		if s.answers[each.Name] == nil && (each != s.root || !s.away) {
-			s.answers[each.Name] = s.ask(each, &wire.FateRequest{Root: settlingRoot, LeaseEnd: s.leaseEnd})
+			s.answers[each.Name] = each.Fate(s.question(each))
 		}
 	}
 	answers := maps.Clone(s.answers)
@@ -323,7 +351,8 @@ func (s *settling) propose(l *testbed.Ledger, choice govern.Choice, withReceipt 
 			return answers[name], nil
 		},
 	}.Investigate()
-	if err == nil && withReceipt {
+	if err == nil && withReceipt && s.receipt != nil {
+		found.Receipt, found.RootCommitted = s.receipt, true
 		err = found.Consider(s.commit.GetNonce())
 	}
 	proposal := &wire.Proposal{Ledger: l.Name}
@@ -338,18 +367,26 @@ func (s *settling) enact(i int) {
 	proposal := s.proposals[i]
 	s.proposals = slices.Delete(s.proposals, i, i+1)
 	at := slices.IndexFunc(s.others, func(l *testbed.Ledger) bool { return l.Name == proposal.Ledger })
-	switch settlement := proposal.GetSettlement(); {
-	case !s.decree(s.others[at], proposal):
+	if !s.enactOn(s.others[at], proposal) {
 		s.tally["steps that a ledger refused"]++
+	}
+}
+
+func (s *settling) enactOn(l *testbed.Ledger, proposal *wire.Proposal) (enacted bool) {
+	before := l.Fate(s.question(l))
+	switch settlement := proposal.GetSettlement(); {
+	case !s.decree(l, proposal):
+		return false
 	case settlement == nil:
 		s.tally["fences"]++
-		s.cut[s.others[at]] = s.IntN(2) == 0
-	case settlement.Commit && settlement.Fenced:
+		s.cut[l] = s.IntN(2) == 0
+	case settlement.Commit && before.Fenced:
 		s.tally["commits behind a fence"]++
 	case settlement.Commit:
 		s.tally["commits by a proof"]++
-	case settlement.Guess:
+	case before.Voted:
 		s.tally["guesses"]++
 		s.guessed = true
 	}
+	return true
 }

@@ -7,6 +7,7 @@ package api
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -62,10 +63,11 @@ type Config struct {
 
 // Server implements wireconnect.ValidatorServiceHandler.
 type Server struct {
-	config   Config
-	watchers *watchers
-	recent   recent
-	begun    begun
+	config    Config
+	watchers  *watchers
+	recent    recent
+	begun     begun
+	published atomic.Pointer[published]
 	// Old history and new each take at most one core from the ledger, and a block waits for at most one inspection.
 	reading, following, inspecting *turns
 	// A key has one list of holds, or one export, at a time, since each pins a copy of the past.
@@ -79,6 +81,7 @@ func New(config Config) *Server {
 
 // Publish shows a certified block's leaves to those who wait for them. Blocks come in order of height.
 func (s *Server) Publish(result *ledger.Result, certificate *wire.Certificate) {
+	s.published.Store(&published{result.Header.Height, certificate})
 	s.recent.add(time.Now(), result, certificate)
 	s.watchers.publish(result, certificate)
 }

@@ -1,0 +1,162 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/anchor"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/fate"
+	"harbourline.example/calltree/internal/protocol/merkle"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/internal/protocol/untrusted"
+	"harbourline.example/calltree/wire"
+)
+
+// hearing checks the evidence of one settlement, so that package fate is given only facts that other ledgers have certified.
+// The tag in the root's proof is no such fact, since every validator here can compute it. It only says how many votes count.
+type hearing struct {
+	fate.Facts
+	ledger *Ledger
+	tree   *presence
+	// shown is what the ledger keeps if the settlement is enacted.
+	shown []shownBlock
+}
+
+// shownBlock is a peer's certificate that has been checked, with the handovers that lead to it.
+type shownBlock struct {
+	peer        *peer
+	handovers   []*wire.Certificate
+	certificate *wire.Certificate
+}
+
+// judgeEvidence returns the root's proof of a commit that a settlement's evidence justifies, or why the settlement is refused.
+func (l *Ledger) judgeEvidence(p *presence, s *wire.Settlement) (proof []byte, _ *wire.Fault) {
+	h := &hearing{Facts: fate.Facts{Ledger: l.name, Root: s.Root}, ledger: l, tree: p}
+	h.consider(h.Hear(l.name, l.describeDoubt(p, nil)))
+	for _, encoded := range s.GetEvidence().GetStatements() {
+		statement := new(wire.FateStatement)
+		if untrusted.Unmarshal(encoded, statement) != nil || !h.takeStatement(statement) {
+			return nil, l.fault(contract.Invalid, reason.BadStatement, statement.Ledger)
+		}
+	}
+	if receipt := s.GetEvidence().GetReceipt(); len(receipt) > 0 && !h.takeReceipt(receipt) {
+		return nil, l.fault(contract.Invalid, reason.BadReceipt)
+	}
+	if refusal := h.Judge(fate.Choice{Commit: s.Commit, Guess: s.Guess, Checked: s.GetEvidence().GetChecked()}); refusal != nil {
+		return nil, l.faultOf(contract.Invalid, refusal.Cause, refusal.Details)
+	}
+	for _, block := range h.shown {
+		h.keep(block)
+	}
+	if !s.Commit {
+		return nil, nil
+	}
+	return h.Proof, nil
+}
+
+func (h *hearing) consider(proof []byte) {
+	if h.Proof == nil && h.ledger.provedVotes(h.tree, proof) > 0 {
+		h.Proof = proof
+	}
+}
+
+// takeStatement reports whether a statement is sound. It passes over that of any expelled ledger but the root.
+func (h *hearing) takeStatement(statement *wire.FateStatement) bool {
+	config, t := h.ledger.config, h.tree.Tree
+	from := h.ledger.streams[statement.Ledger]
+	word, err := fate.Answer(statement)
+	switch {
+	case from == nil || err != nil:
+		return false
+	case from.Expelled && statement.Ledger != t.Root:
+		return true
+	case len(statement.Signatures) > 0 || !from.mayNotSign():
+		question := fate.Question(statement.Ledger, t.Root, t.Serial, t.LeaseEnd)
+		exchange := fate.Exchange{Consortium: config.Consortium, Question: question}
+		if exchange.Check(config.Verifier, statement, from.Validators) != nil {
+			return false
+		}
+		h.Kept = append(h.Kept, statement.Ledger)
+		h.shown = append(h.shown, shownBlock{from, statement.Handovers, statement.Certificate})
+	}
+	h.consider(h.Hear(statement.Ledger, word))
+	return true
+}
+
+// mayNotSign reports whether a peer is known to be in a format whose validators may be unable to sign a statement.
+func (p *peer) mayNotSign() bool {
+	return !p.Expelled && p.Format != 0 && !p.has(rule.SettlementsChecked)
+}
+
+// takeReceipt reports whether a receipt shows that the root committed the tree.
+func (h *hearing) takeReceipt(encoded []byte) bool {
+	config, t, root := h.ledger.config, h.tree.Tree, h.tree.forest.root
+	receipt := new(wire.Receipt)
+	if untrusted.Unmarshal(encoded, receipt) != nil || receipt.Proof == nil {
+		return false
+	}
+	header, err := certify.ParseHeader(config.Consortium, t.Root, receipt.Certificate.GetHeader())
+	if err != nil || !merkle.Verify(header.LeafRoot, receipt.Proof) {
+		return false
+	}
+	outcome := fate.Attempt{ID: t.Id, Signers: t.Signers, StartedMs: t.StartedMs}.CommitIn(receipt.Proof.Leaf)
+	set := h.signersOf(anchor.Header{Header: header, Encoded: receipt.Certificate.Header}, receipt)
+	if outcome == nil || set == nil {
+		return false
+	}
+	if _, err := certify.Open(config.Verifier, config.Consortium, set, receipt.Certificate); err != nil {
+		return false
+	}
+	h.RootCommitted, h.shown = true, append(h.shown, shownBlock{root, receipt.Handovers, receipt.Certificate})
+	h.consider(outcome.Nonce)
+	return true
+}
+
+// signersOf returns the root's validators that may vouch for a receipt, or nil.
+//
+// A root that is gone can give no anchor. So validators that have retired count without one, but only if they were in office
+// after the tree began, and only for a block from before they left.
+func (h *hearing) signersOf(header anchor.Header, receipt *wire.Receipt) *wire.ValidatorSet {
+	config, root := h.ledger.config, h.tree.forest.root
+	if header.Epoch >= root.Validators.Epoch {
+		set, _ := certify.Follow(config.Verifier, config.Consortium, root.Validators, receipt.Handovers)
+		return set
+	}
+	sets := []*wire.ValidatorSet{root.fates.Admitted}
+	for _, founder := range config.Genesis.Ledgers {
+		sets = append(sets, founder.Validators)
+	}
+	vouched := false
+	for _, handover := range root.Handovers {
+		end, _ := anchor.Decode(handover.Header) // This ledger has followed it.
+		if sets = append(sets, end.GetNext()); end.GetEpoch() == header.Epoch && end.GetTimeMs() >= h.tree.Tree.StartedMs {
+			err := anchor.Check(end, header, receipt.Anchor)
+			vouched = err == nil || errors.Is(err, anchor.ErrMissing)
+		}
+	}
+	i := slices.IndexFunc(sets, func(set *wire.ValidatorSet) bool {
+		return set.GetLedger() == root.Peer() && set.Epoch == header.Epoch
+	})
+	if !vouched || i < 0 {
+		return nil
+	}
+	return sets[i]
+}
+
+// keep makes this ledger a witness of a peer's block, which a restore of that peer must then have.
+func (h *hearing) keep(block shownBlock) {
+	config, from := h.ledger.config, block.peer
+	for _, handover := range block.handovers {
+		next, _ := certify.Follow(config.Verifier, config.Consortium, from.Validators, []*wire.Certificate{handover})
+		if next != from.Validators {
+			from.keepHandover(handover)
+			from.Validators = next
+		}
+	}
+	if certify.Later(from.Latest, block.certificate) == block.certificate {
+		from.Settled = certify.Later(from.Settled, block.certificate)
+	}
+}
