@@ -82,7 +82,7 @@ The commands review, approve and enact take that folder.`
 func (app App) proposeCommand() *cobra.Command {
 	command := group("propose", "Write a change to a ledger as a file, for a quorum of its validators to approve",
 		app.proposeRotation(), app.proposeScheme(), app.proposeMember(), app.proposeKey(), app.proposeRetirement(),
-		app.proposeRemoval(), app.proposeLedger(), app.proposeExpulsion(), app.proposeSettlement(),
+		app.proposeRemoval(), app.proposeLedger(), app.proposeExpulsion(), app.proposeCut(), app.proposeSettlement(),
 		app.proposeObserver(), app.proposeDismissal(),
 		app.proposeLimits(), app.proposeFormat(), app.proposeContract())
 	command.Long = command.Short + ".\n\n" + severalLedgersHelp

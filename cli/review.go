@@ -123,6 +123,8 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 		t.row("  holds", "its trees keep their holds until it shows its certified decision, or a settlement decides them")
 	case *wire.Proposal_Settlement:
 		describeSettlement(t, proposal.Ledger, change.Settlement)
+	case *wire.Proposal_Cut:
+		describeCuts(t, change.Cut)
 	case *wire.Proposal_Upgrade:
 		describeUpgrade(t, change.Upgrade)
 	case *wire.Proposal_Fence:

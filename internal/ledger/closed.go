@@ -30,16 +30,35 @@ func (l *Ledger) changeCut() *wire.CutState {
 	return l.charter.Cut
 }
 
-// acceptCut fences a peer's old validators, and takes their successors. Its streams restart in the next block.
-func (l *Ledger) acceptCut(encoded []byte) *wire.Fault {
-	s := new(wire.Succession)
-	if untrusted.Unmarshal(encoded, s) != nil || cut.Of(s) == nil {
+// acceptCuts takes the cuts of one or more peers, or none of them.
+func (l *Ledger) acceptCuts(encoded []byte) *wire.Fault {
+	all := new(wire.Succession)
+	if untrusted.Unmarshal(encoded, all) != nil || len(all.Handovers) == 0 {
 		return l.fault(contract.Invalid, reason.BadCut)
 	}
-	header := cut.Of(s)
+	files, signers := cut.ByLedger(all), map[string]*wire.ValidatorSet{}
+	for _, file := range files {
+		header := cut.Of(file)
+		if header == nil || signers[header.Ledger] != nil {
+			return l.fault(contract.Invalid, reason.BadCut)
+		}
+		var fault *wire.Fault
+		if signers[header.Ledger], fault = l.judgeCut(header, file); fault != nil {
+			return fault
+		}
+	}
+	for _, file := range files {
+		header := cut.Of(file)
+		l.acceptCut(header, cut.Certificate(file).Header, signers[header.Ledger])
+	}
+	return nil
+}
+
+// judgeCut returns the set from which a peer's cut can be followed, or why it is refused.
+func (l *Ledger) judgeCut(header *wire.Header, s *wire.Succession) (*wire.ValidatorSet, *wire.Fault) {
 	p := l.streams[header.Ledger]
 	if p == nil {
-		return l.fault(contract.Invalid, reason.Unregistered, l.name, header.Ledger)
+		return nil, l.fault(contract.Invalid, reason.Unregistered, l.name, header.Ledger)
 	}
 	follows := p.Cut == nil || slices.ContainsFunc(header.Cut.Earlier, func(d []byte) bool { return bytes.Equal(d, p.Cut) })
 	leads := func(from *wire.ValidatorSet) bool {
@@ -51,44 +70,43 @@ func (l *Ledger) acceptCut(encoded []byte) *wire.Fault {
 	}
 	switch {
 	case p.trees.fences > 0:
-		return l.fault(contract.Invalid, reason.StillFenced, p.Peer())
+		return nil, l.fault(contract.Invalid, reason.StillFenced, p.Peer())
 	case header.Cut.Number <= p.Cuts || !follows:
-		return l.fault(contract.Invalid, reason.OtherSuccessor, p.Peer())
+		return nil, l.fault(contract.Invalid, reason.OtherSuccessor, p.Peer())
 	case header.Epoch < p.Validators.Epoch && !proto.Equal(header.Next, p.Validators):
-		return l.fault(contract.Invalid, reason.CutIsBehind, p.Peer(), p.Validators.Epoch)
+		return nil, l.fault(contract.Invalid, reason.CutIsBehind, p.Peer(), p.Validators.Epoch)
 	case leads(p.Validators):
-		p.BeforeCut = p.Validators
-	case !leads(p.BeforeCut): // It would have superseded the last cut.
-		return l.fault(contract.Invalid, reason.BadCut)
+		return p.Validators, nil
+	case leads(p.BeforeCut): // It supersedes the last cut.
+		return p.BeforeCut, nil
 	}
+	return nil, l.fault(contract.Invalid, reason.BadCut)
+}
+
+// acceptCut fences a peer's old validators, and takes their successors. Its streams restart in the next block.
+func (l *Ledger) acceptCut(header *wire.Header, encoded []byte, from *wire.ValidatorSet) {
+	p := l.streams[header.Ledger]
+	p.BeforeCut = from
 	if last := certify.Later(p.Latest, p.Settled); last != nil {
 		p.Fenced = last.Header
 	}
-	digest := certify.CutDigest(cut.Certificate(s).Header)
+	digest := certify.CutDigest(encoded)
 	p.Validators, p.Cuts, p.Cut, p.Handovers, p.Latest, p.Settled = header.Next, header.Cut.Number, digest[:], nil, nil, nil
 	p.noteFormat(header)
 	if p.Expelled {
 		p.Expelled, p.fates.AdmittedMs = false, max(p.fates.AdmittedMs, l.clock.TimeMs)
 	}
-	return nil
 }
 
-// freeze stops every tree of a closed ledger for good. A lost block may have run one further, and sent its results and its votes.
-// If it ran again it could answer differently, and yet its vote would tally.
+// freeze stops the trees that are rooted here, without deciding them. The others fail when the stream to their root restarts.
+// No tree may go on after a cut. A lost block may have run it further, and sent its results. If it ran again it could answer
+// differently, and yet its vote would tally.
 func (l *Ledger) freeze() {
-	l.eachPresence(func(p *presence) {
-		switch {
-		case p.Failed:
-		case p.isRoot():
-			l.halt(p)
-			if p.Attempt.Postponed {
-				l.rooted.postponed--
-			}
-			p.Attempt.Returned, p.Attempt.Postponed = false, false
-		default:
-			l.failTree(p, l.retryLater(reason.CutOff), nil)
-		}
+	l.rooted.each(func(p *presence) {
+		l.halt(p)
+		p.Attempt.Returned, p.Attempt.Postponed = false, false
 	})
+	l.rooted.postponed = 0
 }
 
 func (l *Ledger) retryLater(cause reason.Cause) *wire.Fault {

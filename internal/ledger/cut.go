@@ -161,7 +161,7 @@ func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 	if c.Cut.GetClosed() { // Nobody may have been told yet of what the earlier cut lost.
 		state.Loss, state.Splits, state.Unlisted = state.Loss || c.Cut.Loss, c.Cut.Splits, c.Cut.Unlisted
 	}
-	c.Cuts, c.Cut = header.Cut.Number, state
+	c.Cuts, c.Cut, c.CutEpoch = header.Cut.Number, state, next.Epoch
 	l.barKeys(header.Cut.Barred, "")
 	l.raiseFormat(header.Format())
 	result := &Result{Header: header, HeaderBytes: encoded, Tree: merkle.New(nil), Checkpoint: l.checkpoint(true)}

@@ -71,7 +71,7 @@ func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
 		l.nextFormat = change.Upgrade.Format
 		return nil
 	case *wire.Proposal_Cut:
-		return l.acceptCut(change.Cut)
+		return l.acceptCuts(change.Cut)
 	case *wire.Proposal_Fence:
 		return l.fence(change.Fence)
 	case *wire.Proposal_Observer:

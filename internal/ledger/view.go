@@ -44,9 +44,10 @@ type View struct {
 	Undecided map[string]int
 	// Doubting says that a peer may be about to go missing, so that the ledger may probe all of them even if it has no call.
 	Doubting bool
-	// Cut is the state of the latest cut, or nil. Cuts is its number.
-	Cut  *wire.CutState
-	Cuts uint32
+	// Cut is the state of the latest cut, or nil. Cuts is its number, and CutEpoch the epoch that it began.
+	CutEpoch uint64
+	Cut      *wire.CutState
+	Cuts     uint32
 }
 
 // Changes counts what others may have seen of the ledger even if it has had no call: its proposals, its handovers, and the
@@ -98,7 +99,7 @@ func (l *Ledger) View() *View {
 	}
 	copy(view.ReadAt[:], l.clock.Heights)
 	view.Observers = c.Observers
-	view.Cut, view.Cuts = c.Cut, c.Cuts
+	view.Cut, view.Cuts, view.CutEpoch = c.Cut, c.Cuts, c.CutEpoch
 	peers := make([]Peer, len(l.peers))
 	for i, p := range l.peers {
 		view.Doubting = view.Doubting || !p.Expelled && p.Doubtful(l.clock.ActiveMs)

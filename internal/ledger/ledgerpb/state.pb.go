@@ -445,9 +445,10 @@ type Charter struct {
 	Barred []string `protobuf:"bytes,25,rep,name=barred,proto3" json:"barred,omitempty"`
 	// Those who may follow the ledger without a seat, in the order of their names. From format 5.
 	Observers []*wire.Validator `protobuf:"bytes,20,rep,name=observers,proto3" json:"observers,omitempty"`
-	// How many cuts the ledger has had, and the latest.
-	Cuts uint32         `protobuf:"varint,40,opt,name=cuts,proto3" json:"cuts,omitempty"`
-	Cut  *wire.CutState `protobuf:"bytes,41,opt,name=cut,proto3" json:"cut,omitempty"`
+	// How many cuts the ledger has had, the epoch that the latest began, and that one's state.
+	Cuts     uint32         `protobuf:"varint,40,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	CutEpoch uint64         `protobuf:"varint,43,opt,name=cut_epoch,json=cutEpoch,proto3" json:"cut_epoch,omitempty"`
+	Cut      *wire.CutState `protobuf:"bytes,41,opt,name=cut,proto3" json:"cut,omitempty"`
 	// The members' keys that proposals have last retired, oldest first. From format 5.
 	RetiredKeys [][]byte `protobuf:"bytes,42,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
 	// The height of the block that enacted the change of size that is waiting, if one is.
@@ -594,6 +595,13 @@ func (x *Charter) GetObservers() []*wire.Validator {
 func (x *Charter) GetCuts() uint32 {
 	if x != nil {
 		return x.Cuts
+	}
+	return 0
+}
+
+func (x *Charter) GetCutEpoch() uint64 {
+	if x != nil {
+		return x.CutEpoch
 	}
 	return 0
 }
@@ -2759,7 +2767,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\ahorizon\x18\b \x01(\x03R\ahorizon\x12\x1a\n" +
 	"\bsetbacks\x18\t \x01(\x04R\bsetbacks\x12\x1e\n" +
 	"\vset_back_ms\x18\n" +
-	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xd1\x06\n" +
+	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xee\x06\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2780,7 +2788,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"settled_at\x18\r \x01(\x04R\tsettledAt\x12\x16\n" +
 	"\x06barred\x18\x19 \x03(\tR\x06barred\x124\n" +
 	"\tobservers\x18\x14 \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\x12\x12\n" +
-	"\x04cuts\x18( \x01(\rR\x04cuts\x12'\n" +
+	"\x04cuts\x18( \x01(\rR\x04cuts\x12\x1b\n" +
+	"\tcut_epoch\x18+ \x01(\x04R\bcutEpoch\x12'\n" +
 	"\x03cut\x18) \x01(\v2\x15.calltree.v1.CutStateR\x03cut\x12!\n" +
 	"\fretired_keys\x18* \x03(\fR\vretiredKeys\x12#\n" +
 	"\rresizing_from\x18$ \x01(\x04R\fresizingFrom\"\xb1\n" +

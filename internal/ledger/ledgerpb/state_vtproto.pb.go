@@ -376,6 +376,13 @@ func (m *Charter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CutEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CutEpoch))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if len(m.RetiredKeys) > 0 {
 		for iNdEx := len(m.RetiredKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RetiredKeys[iNdEx])
@@ -2805,6 +2812,9 @@ func (m *Charter) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.CutEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CutEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5216,6 +5226,25 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 			m.RetiredKeys = append(m.RetiredKeys, make([]byte, postIndex-iNdEx))
 			copy(m.RetiredKeys[len(m.RetiredKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutEpoch", wireType)
+			}
+			m.CutEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CutEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

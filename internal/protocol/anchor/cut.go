@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/wire"
 )
 
 // BeyondCutError refuses a header that its ledger has lost, if it was ever genuine.
@@ -41,4 +42,17 @@ func Beyond(end, header Header) bool {
 		return true
 	}
 	return end.Height-header.Height <= uint64(len(end.Cut.Uncertified)) && !certify.Covers(end.Header, header.Encoded)
+}
+
+// ByCut returns a header that needs no certificate, or nil. That is a cut's own, or one that a whole cut lists.
+func (p *Prover) ByCut(encoded []byte) *wire.Header {
+	header, err := Decode(encoded)
+	if err != nil || header.Epoch >= uint64(len(p.handovers)) {
+		return nil
+	}
+	end, err := remembered(p.ends, header.Epoch, p.end)
+	if err != nil || end.Cut == nil || !bytes.Equal(end.Encoded, encoded) && !certify.Covers(end.Header, encoded) {
+		return nil
+	}
+	return header.Header
 }

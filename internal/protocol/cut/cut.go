@@ -68,6 +68,19 @@ func Of(s *wire.Succession) *wire.Header {
 	return header.Header
 }
 
+// ByLedger divides the handovers of several ledgers, which lie end to end in a proposal.
+func ByLedger(s *wire.Succession) (parts []*wire.Succession) {
+	var last string
+	for _, handover := range s.GetHandovers() {
+		header, _ := anchor.Decode(handover.GetHeader()) // Whoever follows a malformed one refuses it.
+		if ledger := header.GetLedger(); len(parts) == 0 || ledger != last {
+			parts, last = append(parts, &wire.Succession{Version: s.Version}), ledger
+		}
+		parts[len(parts)-1].Handovers = append(parts[len(parts)-1].Handovers, handover)
+	}
+	return parts
+}
+
 // Name is short enough to compare by voice. It does not depend on the signatures.
 func Name(header []byte) string {
 	digest := certify.CutDigest(header)
@@ -129,17 +142,19 @@ func (d *Draft) Sign(key crypto.Signer) error {
 	return nil
 }
 
-// Describe says what its signers agree to, a sentence on each line.
+// Summary says what a cut keeps and what it admits, a sentence on each line.
+func Summary(encoded []byte, h *wire.Header) string {
+	admits := "BLOCKS MAY BE MISSING: whatever the ledger confirmed after that is undone, including any change of key."
+	if h.Cut.Whole {
+		admits = "Nothing is missing, by the word of its signers."
+	}
+	return fmt.Sprintf("Cut %s ends epoch %d of %s, and keeps its blocks up to %d, of %s.\n%s",
+		Name(encoded), h.Epoch, h.Ledger, h.Height-1, time.UnixMilli(h.TimeMs).UTC().Format(time.RFC3339), admits)
+}
+
+// Describe says all that its signers agree to.
 func (d *Draft) Describe() string {
-	kept := time.UnixMilli(d.TimeMs).UTC().Format(time.RFC3339)
-	lines := []string{
-		fmt.Sprintf("Cut %s ends epoch %d of %s, and keeps its blocks up to %d, of %s.",
-			Name(Certificate(d.File).Header), d.Epoch, d.Ledger, d.Height-1, kept),
-		"BLOCKS MAY BE MISSING: whatever the ledger confirmed after that is undone, including any change of key.",
-	}
-	if d.Cut.Whole {
-		lines[1] = "Nothing is missing, if none of its signers has signed a later block."
-	}
+	lines := []string{Summary(Certificate(d.File).Header, d.Header)}
 	for seat, v := range d.Next.Validators {
 		if d.Ending.Seat(v.NodeKey) != seat {
 			lines = append(lines, fmt.Sprintf("Seat %d goes to %s at %s, with node key %x.", seat, v.Name, v.PeerAddress, v.NodeKey))

@@ -10,6 +10,7 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
@@ -48,6 +49,13 @@ func (s *Server) admit(sn *session, items []*wire.Item) error {
 	entrants := make([]*entrant, 0, len(items))
 	now := time.Now()
 	for _, item := range items {
+		if view.Cut.GetClosed() && item.GetDecree() == nil {
+			declines = append(declines, &wire.Decline{
+				Tag: item.GetTag(), Code: request.Busy, RetryAfterMs: limits.RetryAfterMs,
+				Reason: reason.Text(&wire.Fault{Cause: string(reason.Closed), Details: []string{s.config.Ledger}}),
+			})
+			continue
+		}
 		e, err := s.screen(view, now, item)
 		if err != nil {
 			declines = append(declines, decline(item.GetTag(), err))

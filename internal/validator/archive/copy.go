@@ -105,7 +105,10 @@ func (c copier) open(block *nodepb.Archived, height uint64) *wire.Header {
 		return nil
 	}
 	header, err := certify.Open(c.Verifier, c.Consortium, set, block.GetCertificate())
-	if err != nil || header.GetHeight() != height {
+	if err != nil {
+		header = c.anchors.ByCut(block.GetCertificate().GetHeader())
+	}
+	if header == nil || header.GetHeight() != height {
 		return nil
 	}
 	if _, err := c.anchors.Anchor(block.Certificate.Header); err != nil {

@@ -151,6 +151,9 @@ func (c *certified) head(destination string) progress {
 func (c *certified) delivery(destination string, o *outbox, to *seat) *wire.Delivery {
 	head := c.head(destination)
 	d := &wire.Delivery{}
+	if to.heard && to.received.epoch < c.View.CutEpoch { // Its ledger has yet to accept the cut.
+		return nil
+	}
 	if to.heard && to.received.epoch < head.epoch {
 		d.Handovers = c.View.Handovers[to.received.epoch:head.epoch]
 	}

@@ -125,7 +125,7 @@ func Run(ctx context.Context, config Config) error {
 func (k *keeper) follow(handovers []*wire.Certificate) *wire.ValidatorSet {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.seats, _ = certify.Follow(k.verifier, k.Consortium, k.seats, handovers) // It goes as far as they are genuine.
+	k.seats, _ = certify.FollowCuts(k.verifier, k.Consortium, k.seats, handovers) // It goes as far as they are genuine.
 	return k.seats
 }
 

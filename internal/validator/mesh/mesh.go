@@ -130,10 +130,12 @@ type Config struct {
 	// Proxy is the address of a SOCKS5 proxy to dial through, with Name as the user, or empty.
 	Proxy string
 	// Verifier checks the handovers that other validators show.
-	Verifier certify.Checker
+	Verifier certify.CutChecker
 	Roster   Roster
 	// Lost, if it is set, is told as soon as a link to a validator of this ledger has broken. It must not block.
 	Lost func(peer Key)
+	// Cut, if it is set, is shown each cut of this ledger that the mesh has followed. It must not block.
+	Cut func(*wire.Header)
 	// Witness, if it is set, is what the validator knows of other ledgers' histories.
 	Witness Witness
 	Log     *slog.Logger

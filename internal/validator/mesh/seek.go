@@ -33,13 +33,23 @@ func (m *Mesh) Followed(ledger string, epoch uint64) *wire.Certificate {
 	return m.directory.handoverOf(ledger, epoch)
 }
 
+// noteCut is given a handover that has been checked.
+func (m *Mesh) noteCut(handover *wire.Certificate) {
+	header, err := certify.ParseHeader(m.config.Consortium, m.ledger, handover.Header)
+	if err == nil && header.Cut != nil && m.config.Cut != nil {
+		m.config.Cut(header)
+	}
+}
+
+// follow takes cuts too. That decides only whom to link to: a ledger hears nothing of a cut that it has not accepted.
 func (m *Mesh) follow(from *wire.ValidatorSet, handovers []*wire.Certificate) (*wire.ValidatorSet, error) {
 	reached := from
 	err := m.inTurn(func() (err error) {
 		for i := 0; i < len(handovers) && err == nil; i++ {
 			before := reached
-			if reached, err = certify.Follow(m.config.Verifier, m.config.Consortium, before, handovers[i:i+1]); reached != before {
+			if reached, err = certify.FollowCuts(m.config.Verifier, m.config.Consortium, before, handovers[i:i+1]); reached != before {
 				m.directory.keep(before, handovers[i])
+				m.noteCut(handovers[i])
 			}
 		}
 		if m.directory.learn(reached) {
