@@ -46,6 +46,10 @@ func TestOnlyAProposalTakesALedgerOutOfFormatFour(t *testing.T) {
 	a := w.ledger("a")
 	w.block(a, &wire.Payload{})
 	must(a.Replay(&wire.Payload{Version: limits.Format, Readings: a.Readings(w.nowMs + 1)}))
+	early := &wire.Proposal{Change: &wire.Proposal_Upgrade{Upgrade: &wire.Upgrade{}}}
+	if must(a.Execute(&wire.Payload{Decrees: [][]byte{a.Decree(early)}})).Skipped {
+		t.Error("a block with no readings, which 397c831 runs as an empty one, is skipped")
+	}
 	for _, format := range []uint32{0, limits.SharedFormat, limits.Format + 1, limits.Format} {
 		if view := a.View(); view.Format != limits.SharedFormat || view.Enacted != 0 {
 			t.Fatalf("before the proposal of format %d, the ledger is in format %d and has enacted %d", format, view.Format, view.Enacted)

@@ -5,7 +5,7 @@
 **How it showed.** A newcomer took its seat during an upgrade, and the consortium then went back to its copies. The leaver had erased its keys, and could not start.
 A network folder had learnt a handover that no longer existed, and refused that epoch's history and receipts.
 
-**Cause.** The changelog's steps overlooked a waiting rotation, whose effects lie outside the `data` folders that are copied.
+**Cause.** The upgrade's steps overlooked a waiting rotation, whose effects lie outside the `data` folders that are copied.
 
 **Fix.** The first step now finishes or calls off any rotation, and the way back says when to delete `checkpoint.json`. The earlier release is the one that runs
 until the stop, so this release cannot enforce that step.

@@ -118,12 +118,16 @@ func (script) Run(host contract.Host, args []byte) []byte {
 	return []byte("{}")
 }
 
-func newWorld(t *testing.T) *world {
+func newWorld(t *testing.T) *world { return newWorldIn(t, limits.Format) }
+
+func newWorldIn(t *testing.T, format uint32) *world {
 	w := &world{t: t, now: time.UnixMilli(testbed.StartMs), byKey: map[mesh.Key]*validator{}, delay: ms / 4}
 	w.forget()
 	contracts := []contract.Definition{{Name: "s", Version: 1, Program: script{}}}
 	ledgers, err := testbed.New(testbed.Config{
-		Members: members, Ledgers: []testbed.LedgerConfig{{Name: "cash", Contracts: contracts}, {Name: "fx", Contracts: contracts}},
+		Members: members, Ledgers: []testbed.LedgerConfig{
+			{Name: "cash", Format: format, Contracts: contracts}, {Name: "fx", Format: format, Contracts: contracts},
+		},
 	})
 	w.must(err)
 	create := func(l *testbed.Ledger) *toy {

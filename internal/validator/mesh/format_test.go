@@ -10,6 +10,7 @@ import (
 
 	"harbourline.example/calltree/internal/protocol/pin"
 	"harbourline.example/calltree/internal/validator/mesh/meshpb"
+	"harbourline.example/calltree/wire"
 )
 
 // A validator of format 1 tells a caller nothing, so only its own calls show what it runs.
@@ -36,4 +37,25 @@ func TestAValidatorOfAnotherFormatIsNamedInAWarning(t *testing.T) {
 			}
 		}
 	})
+}
+
+// 397c831 takes only a hello of version 4, and sends no newest format.
+func TestTheReleaseBeforeIsGreetedUntilItsOwnLedgerHasSwitched(t *testing.T) {
+	for _, c := range []struct {
+		ours    uint32
+		theirs  string
+		version uint32
+	}{{4, "cash", 4}, {4, "fx", 4}, {5, "fx", 4}, {5, "cash", 5}} {
+		config := newHistory("cash", 0).seat(0, 0)
+		config.Roster.Format, config.Roster.Peers = c.ours, []*wire.ValidatorSet{newHistory("fx", 0).set(0)}
+		m, err := New(config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		hello, _ := proto.Marshal(&meshpb.Hello{Version: 4, Consortium: consortium, Ledger: c.theirs})
+		g := greeting{mesh: m, conn: &conn{}}
+		if err := g.take(hello); (err == nil) != (c.version == 4) || g.conn.speaks != 4 || m.neededOf(c.theirs) != c.version {
+			t.Errorf("%+v: it speaks %d, and is answered in version %d: %v", c, g.conn.speaks, m.neededOf(c.theirs), err)
+		}
+	}
 }
