@@ -112,9 +112,13 @@ func (b *bank) found(kept int64, accounts ...string) {
 			t.Fatal(err)
 		}
 	}
+	founding := &wire.LedgerGenesis{Validators: b.committee.Set, Contracts: []*wire.ContractVersion{{Name: "bank", Version: 1}}}
+	if b.format == limits.Format {
+		founding.Format = b.format
+	}
 	b.ledger = must(ledger.New(ledger.Config{
 		Consortium: b.genesis.ID, Genesis: b.genesis.Genesis, Store: store, Verifier: credulous{},
-		Ledger:    &wire.LedgerGenesis{Validators: b.committee.Set, Contracts: []*wire.ContractVersion{{Name: "bank", Version: 1}}},
+		Ledger:    founding,
 		Contracts: []contract.Definition{{Name: "bank", Version: 1, Program: bankProgram()}},
 	}))
 }

@@ -185,10 +185,11 @@ func TestAStatementReadsItsOwnBlocksAndFewOthers(t *testing.T) {
 func TestAnUpgradedLedgerSaysWhenItsStatementsBegin(t *testing.T) {
 	b := newBank(t, 0)
 	b.format = 2
+	b.found(0)
 	b.credit("bob", 10)
 	b.credit("bob", 20)
 	earlier := client.Bound{Time: time.UnixMilli(b.nowMs)}
-	b.format = limits.Format
+	b.format = limits.SharedFormat
 	b.credit("bob", 30)
 	c := b.client()
 	if got, _ := b.expect(c, client.Period{}, 2, present); got.From.Height != 2 {

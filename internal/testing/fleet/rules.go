@@ -152,7 +152,8 @@ func (g *group) checkBlock(block *ledger.Block, result *ledger.Result) {
 		return
 	}
 	// A new leader does not know the readings in the blocks that a liar, or a leader that has failed, has left under way.
-	if g.wastedInARow++; g.calmAt == 0 && !g.rotates() {
+	// Nor can a leader know that a block which it has given up for lost will switch the format.
+	if g.wastedInARow++; g.calmAt == 0 && !g.rotates() && block.Format >= result.View.Format {
 		g.wasted++
 	}
 	if g.wastedInARow > g.present().Seats() || g.wasted > g.present().Faulty() || g.wasted > 0 && !g.lied {
