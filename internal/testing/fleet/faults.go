@@ -155,18 +155,22 @@ func (g *group) restore(lasts time.Duration) {
 
 func (g *group) pause(lasts time.Duration) {
 	for _, m := range g.some() {
-		g.Tally["pauses"]++
-		g.tell("%s is paused", m.member.Name)
-		m.pauses++
-		g.After(g.upTo(lasts), func() {
-			m.pauses--
-			stalled := m.stalled
-			m.stalled = nil
-			for _, do := range stalled {
-				do()
-			}
-		})
+		m.pause(lasts)
 	}
+}
+
+func (m *machine) pause(lasts time.Duration) {
+	m.Tally["pauses"]++
+	m.tell("%s is paused", m.member.Name)
+	m.pauses++
+	m.After(m.upTo(lasts), func() {
+		m.pauses--
+		stalled := m.stalled
+		m.stalled = nil
+		for _, do := range stalled {
+			do()
+		}
+	})
 }
 
 func (g *group) starve(lasts time.Duration) {

@@ -44,6 +44,8 @@ type Config struct {
 	// Burst is how many bytes of large calls the clients will send at once. Siege has f liars flood each ledger.
 	Burst int
 	Siege bool
+	// Heirs names the observers that are to be given seats. They are honest and near, and suffer only what their ledgers do.
+	Heirs []string
 	// Slowest makes every machine as slow as any can be.
 	Slowest bool
 	// Execute runs each block on the user's own copy of its ledger, just before the first validator does.
@@ -234,6 +236,7 @@ func (g *group) record(height uint64, payload []byte, decoded *ledger.Block) {
 	if next := result.Header.Next; next != nil {
 		g.sets = append(g.sets, next)
 	}
+	g.startObservers(result.View.Observers)
 	if newcomer := result.View.Rotation.GetNewcomer(); newcomer != nil && g.find(newcomer) == nil {
 		g.After(g.upTo(time.Second), g.add(newcomer).boot)
 	}
@@ -286,6 +289,7 @@ func (f *Fleet) watch() {
 	for _, g := range f.groups {
 		g.resubmit()
 		g.checkProgress()
+		g.checkObservers()
 	}
 	f.After(tick, f.watch)
 }

@@ -18,6 +18,8 @@ type machine struct {
 	keys   certify.Keys
 	// liar is nil for an honest machine.
 	liar *liar
+	// watcher is nil unless it began as an observer.
+	watcher *watcher
 	// offset is the error of its clock, and starved is added to the unit of its work.
 	offset, starved time.Duration
 	// distance is added to the delay of its messages, both ways, and slowSync to each sync of its log.

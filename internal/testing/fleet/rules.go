@@ -313,7 +313,8 @@ func (f *Fleet) Settled() bool {
 			return m.honest() && (m.replica == nil || g.chain[m.replica.certified].at < f.calmAt)
 		}
 		view := g.tip().View
-		return len(g.requests) > 0 || view.Rotation != nil || view.Unsealed != nil || slices.ContainsFunc(g.seated(), behind)
+		return len(g.requests) > 0 || view.Rotation != nil || view.Unsealed != nil || slices.ContainsFunc(g.seated(), behind) ||
+			!g.observersSettled()
 	})
 }
 

@@ -66,6 +66,8 @@ type world struct {
 	// twinSeed is set if the calls are twins. The one that is being drawn has the balances from twinsFirstBalance on.
 	twinSeed          uint64
 	twinsFirstBalance int
+	// observed gives each ledger observers.
+	observed bool
 
 	// nodes are the healthy ledgers. ledgers adds the rogue's, if there is a rogue.
 	nodes, ledgers []*node

@@ -78,7 +78,8 @@ func runSeeds(t *testing.T, count uint64, enough int, run func(seed uint64) (Tal
 					if failures.Add(1); *until != "" {
 						failures.Add(reportLimit)
 					}
-					t.Errorf("%v\nrepeat it with: -run %s$ -first %d -seeds 1 -whole 1 -bls 1 -bursts 1", err, t.Name(), seed)
+					t.Errorf("%v\nrepeat it with: -run %s$ -first %d -seeds 1 -whole 1 -bls 1 -bursts 1 -observed 1",
+						err, t.Name(), seed)
 				}
 				mutex.Lock()
 				for name, count := range tally {

@@ -154,7 +154,7 @@ func (w *world) startFleet() {
 	w.aheadMs = honestSkewMs
 	w.fleet = fleet.New(fleet.Config{
 		Rand: w.Rand, Agenda: &w.agenda, Keys: w.keys, Ledgers: configs, Lies: w.lies, Trial: w.trial,
-		Burst: w.callCount * w.padding, Siege: w.siege, Slowest: w.slowest,
+		Burst: w.callCount * w.padding, Siege: w.siege, Slowest: w.slowest, Heirs: w.heirs(),
 		Tally: w.tally, Story: w.story,
 		Execute: func(name string, payload []byte, block *ledger.Block) *ledger.Result {
 			return w.nodeNamed(name).follow(payload, block)
@@ -162,6 +162,9 @@ func (w *world) startFleet() {
 		Violate: func(rule fleet.Rule, format string, args ...any) { w.violate(Promise(rule), format, args...) },
 	})
 	w.scheduleBystanders()
+	if w.observed {
+		w.admitObservers()
+	}
 }
 
 // follow executes a block that the validators have ordered.

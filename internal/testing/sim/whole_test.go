@@ -14,10 +14,11 @@ import (
 )
 
 var (
-	wholeCount = flag.Uint64("whole", 60, "how many seeds to simulate with whole validators")
-	blsCount   = flag.Uint64("bls", 4, "how many seeds to simulate with whole validators that sign with BLS")
-	burstCount = flag.Uint64("bursts", 6, "how many seeds to simulate with whole validators and a sharp burst")
-	tellStory  = flag.Bool("story", false, "print the blocks, faults and changes of leader of whole validators")
+	wholeCount    = flag.Uint64("whole", 60, "how many seeds to simulate with whole validators")
+	blsCount      = flag.Uint64("bls", 4, "how many seeds to simulate with whole validators that sign with BLS")
+	burstCount    = flag.Uint64("bursts", 6, "how many seeds to simulate with whole validators and a sharp burst")
+	observedCount = flag.Uint64("observed", 12, "how many seeds to simulate with whole validators and observers")
+	tellStory     = flag.Bool("story", false, "print the blocks, faults and changes of leader of whole validators")
 )
 
 // A large run of whole validators must reach each of these cases.
@@ -59,6 +60,12 @@ func TestWholeValidatorsOnTheSlowestMachines(t *testing.T) {
 	runSeeds(t, 2**burstCount, 0, func(seed uint64) (Tally, error) {
 		return run(seed, &world{keys: fleet.Cheap(), story: story(), sharpBurst: true, slowest: true})
 	}, nil)
+}
+
+func TestWholeValidatorsWithObservers(t *testing.T) {
+	runSeeds(t, *observedCount, 200, func(seed uint64) (Tally, error) {
+		return run(seed, &world{keys: fleet.Cheap(), story: story(), observed: true})
+	}, []string{"lying observers", "faults of observers", "observers that took a seat", "observers that were removed"})
 }
 
 func TestWholeValidatorsWithBLS(t *testing.T) { runSeeds(t, *blsCount, 1000, runBLS, wholeCases) }
