@@ -17,6 +17,9 @@ const encryptedPrefix = "age-encryption.org/"
 // ErrKey means that an object is encrypted, and that the key at hand, if there is one, does not open it.
 var ErrKey = errors.New("it is encrypted, and needs the secret key that it was written for")
 
+// ErrDamaged means that an encrypted object is not as it was written.
+var ErrDamaged = errors.New("it is damaged or cut short")
+
 // key encrypts nothing if it is the zero value.
 type key struct {
 	public []age.Recipient
@@ -88,7 +91,7 @@ func (k key) decrypt(stored []byte) ([]byte, error) {
 		data, err = io.ReadAll(plain)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("it is damaged or cut short: %w", err)
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return data, nil
 }

@@ -112,7 +112,7 @@ func (r *replica) SyncPublished() func() error {
 
 func (r *replica) archivedCertificates(from uint64, count int) (certificates []*wire.Certificate, read int) {
 	// Whatever is missing, another validator may have.
-	_ = r.archive.Read(from, func(block *nodepb.Archived) bool {
+	_ = r.archive.ReadLocal(from, func(block *nodepb.Archived) bool {
 		certificates, read = append(certificates, block.GetCertificate()), read+proto.Size(block)
 		return len(certificates) < count
 	})

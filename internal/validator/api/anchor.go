@@ -14,7 +14,8 @@ import (
 func (s *Server) Anchor(
 	ctx context.Context, req *connect.Request[wire.AnchorRequest],
 ) (*connect.Response[wire.AnchorResponse], error) {
-	if _, err := anchor.Decode(req.Msg.Header); err != nil {
+	header, err := anchor.Decode(req.Msg.Header)
+	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	view, past := s.config.Backend.View(), s.config.Backend.Archive()
@@ -22,7 +23,7 @@ func (s *Server) Anchor(
 		return nil, errNotReady()
 	}
 	var reply wire.AnchorResponse
-	err := s.reading.take(ctx, nil, func() (err error) {
+	err = s.turnsFrom(past, header.Height).take(ctx, nil, func() (err error) {
 		reply.Anchor, err = anchor.NewProver(view.Handovers, past.Header).Anchor(req.Msg.Header)
 		return err
 	})

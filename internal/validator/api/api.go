@@ -70,13 +70,26 @@ type Server struct {
 	published atomic.Pointer[published]
 	// Old history and new each take at most one core from the ledger, and a block waits for at most one inspection.
 	reading, following, inspecting *turns
+	// thawing is for history that is in storage, so that those who wait for that hold up nobody else.
+	thawing *turns
 	// A key has one list of holds, or one export, at a time, since each pins a copy of the past.
 	listing places
 }
 
 // New returns a server that has published nothing.
 func New(config Config) *Server {
-	return &Server{config: config, watchers: newWatchers(), reading: newTurns(), following: newTurns(), inspecting: newTurns()}
+	return &Server{
+		config: config, watchers: newWatchers(), reading: newTurns(), following: newTurns(), inspecting: newTurns(),
+		thawing: newTurns(),
+	}
+}
+
+// turnsFrom returns the line in which to wait for the archive, for a request that may read from a height on.
+func (s *Server) turnsFrom(past *archive.Archive, height uint64) *turns {
+	if oldest, _ := past.Span(); max(height, oldest) < past.LocalFrom() {
+		return s.thawing
+	}
+	return s.reading
 }
 
 // Publish shows a certified block's leaves to those who wait for them. Blocks come in order of height.

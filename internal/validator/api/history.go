@@ -26,6 +26,8 @@ import (
 const (
 	pageBytes    = 2 << 20
 	scannedBytes = 32 << 20
+	// coldBlockBytes is what a block from storage counts for besides, since its certificate must be checked.
+	coldBlockBytes = 32 << 10
 )
 
 // lastMarks is how many marks a page ends with. Validators end their pages at different heights, and a reader needs one block
@@ -144,7 +146,8 @@ func (s *Server) fill(ctx context.Context, p *page, who viewer, past *archive.Ar
 	if _, next := past.Span(); from >= next {
 		return nil
 	}
-	return s.reading.take(ctx, who.key, func() error {
+	local := past.LocalFrom()
+	return s.turnsFrom(past, from).take(ctx, who.key, func() error {
 		if l := s.begun.find(from); l != nil {
 			if !s.addTo(p, l) {
 				return nil
@@ -156,7 +159,9 @@ func (s *Server) fill(ctx context.Context, p *page, who viewer, past *archive.Ar
 			if l, p.err = listArchived(block); p.err != nil {
 				return false
 			}
-			p.scanned += l.bytes
+			if p.scanned += l.bytes; block.Height < local {
+				p.scanned += coldBlockBytes
+			}
 			return s.addTo(p, l)
 		})
 	})

@@ -25,6 +25,8 @@ const (
 	headWait = 2 * time.Second
 	// pageBlocks bounds the certificates that a client must check before it can use a page.
 	pageBlocks = 512
+	// pageTime ends a page whose blocks are far apart in storage.
+	pageTime = 500 * time.Millisecond
 )
 
 // reader is one request's way into the archive.
@@ -34,9 +36,11 @@ type reader struct {
 	oldest uint64
 }
 
-// readArchive checks a permit, waits for a block, and does some work in the signer's turn at the disk.
+// readArchive checks a permit, waits for a block, and does some work in the signer's turn at the disk. The work reads no block
+// below the one that lowest returns.
 func (s *Server) readArchive(
-	ctx context.Context, permit *wire.SignedPermit, method string, height, epoch uint64, work func(viewer, *reader) error,
+	ctx context.Context, permit *wire.SignedPermit, method string, height, epoch uint64,
+	lowest func(*reader) uint64, work func(viewer, *reader) error,
 ) error {
 	who, err := s.authorize(ctx, permit, method, false)
 	if err != nil {
@@ -53,7 +57,7 @@ func (s *Server) readArchive(
 		return errNotReady()
 	}
 	r := &reader{newExcerpter(view, past, epoch), past, oldest}
-	err = s.reading.take(ctx, who.key, func() error { return work(who, r) })
+	err = s.turnsFrom(past, lowest(r)).take(ctx, who.key, func() error { return work(who, r) })
 	if err := s.recheck(who, false); err != nil {
 		return err
 	}
@@ -99,12 +103,13 @@ func (s *Server) Postings(
 	ctx context.Context, req *connect.Request[wire.PostingsRequest],
 ) (*connect.Response[wire.PostingsResponse], error) {
 	asked, reply := req.Msg, new(wire.PostingsResponse)
-	err := s.readArchive(ctx, asked.Permit, "Postings", asked.HeadHeight, asked.Epoch, func(who viewer, r *reader) error {
+	lowest := func(*reader) uint64 { return min(asked.From.GetHeight(), asked.HeadHeight) }
+	err := s.readArchive(ctx, asked.Permit, "Postings", asked.HeadHeight, asked.Epoch, lowest, func(who viewer, r *reader) error {
 		head, err := r.openHead(who, asked)
 		if err != nil {
 			return err
 		}
-		w := &walk{reader: r, key: head.Key, asked: asked, from: asked.From.GetHeight()}
+		w := &walk{reader: r, key: head.Key, asked: asked, from: asked.From.GetHeight(), began: time.Now()}
 		_, err = w.follow(head.Earlier)
 		reply.Excerpts, reply.Oldest = w.excerpts, r.oldest
 		return err
@@ -142,6 +147,7 @@ type walk struct {
 	from           uint64
 	excerpts       []*wire.Excerpt
 	shown, scanned int
+	began          time.Time
 }
 
 // follow shows, oldest first, every wanted posting that some links lead to, until the page is full.
@@ -204,7 +210,8 @@ func (w *walk) show(block *nodepb.Archived, proofs []*wire.Proof) (more bool, er
 	prove(excerpt, tree, proofs[:n], w.asked.SharedPaths)
 	w.excerpts = append(w.excerpts, excerpt)
 	w.shown += block.Certificate.SizeVT() + len(excerpt.Anchor)
-	return more && w.scanned < 2*scannedBytes && len(w.excerpts) < pageBlocks, nil
+	late := block.Height < w.past.LocalFrom() && time.Since(w.began) > pageTime
+	return more && w.scanned < 2*scannedBytes && len(w.excerpts) < pageBlocks && !late, nil
 }
 
 // Locate implements the service.
@@ -212,13 +219,20 @@ func (s *Server) Locate(
 	ctx context.Context, req *connect.Request[wire.LocateRequest],
 ) (*connect.Response[wire.LocateResponse], error) {
 	asked, reply := req.Msg, new(wire.LocateResponse)
-	err := s.readArchive(ctx, asked.Permit, "Locate", asked.Height, asked.Epoch, func(_ viewer, r *reader) (err error) {
+	var from uint64
+	lowest := func(r *reader) uint64 {
+		if from = asked.Height; asked.TimeMs != nil {
+			from = min(r.lowestFor(*asked.TimeMs), asked.Height)
+		}
+		return from
+	}
+	err := s.readArchive(ctx, asked.Permit, "Locate", asked.Height, asked.Epoch, lowest, func(_ viewer, r *reader) (err error) {
 		if reply.Oldest = r.oldest; asked.Height < r.oldest {
 			return errPruned
 		}
 		first, last := asked.Height, asked.Height
 		if asked.TimeMs != nil {
-			if last, err = r.firstAt(*asked.TimeMs, asked.Height); err != nil {
+			if last, err = r.firstAt(*asked.TimeMs, from, asked.Height); err != nil {
 				return err
 			}
 			if first = max(last-1, 1); first < r.oldest {
@@ -240,12 +254,25 @@ func (s *Server) Locate(
 	return connect.NewResponse(reply), nil
 }
 
-// firstAt returns the first block that has reached a time, given one that has.
-func (r *reader) firstAt(timeMs int64, reached uint64) (height uint64, err error) {
-	n := sort.Search(int(reached-r.oldest), func(n int) bool {
-		header, _, missing := r.header(r.oldest + uint64(n))
-		err = cmp.Or(err, missing)
+// lowestFor returns the height from which to search for a time. That is in storage only if the disk has nothing so old.
+func (r *reader) lowestFor(timeMs int64) uint64 {
+	if local := r.past.LocalFrom(); local > r.oldest {
+		if header, _, err := r.header(local); err == nil && header.TimeMs < timeMs {
+			return local
+		}
+	}
+	return r.oldest
+}
+
+// firstAt returns the first block from a height on that has reached a time, given one that has.
+func (r *reader) firstAt(timeMs int64, from, reached uint64) (height uint64, err error) {
+	n := sort.Search(int(reached-from), func(n int) bool {
+		if err != nil {
+			return true
+		}
+		var header *wire.Header
+		header, _, err = r.header(from + uint64(n))
 		return header.GetTimeMs() >= timeMs
 	})
-	return r.oldest + uint64(n), err
+	return from + uint64(n), err
 }

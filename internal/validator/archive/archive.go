@@ -7,7 +7,8 @@
 // one. An empty segment marks a gap, which a snapshot has left.
 //
 // Nothing that can be read is deleted unless the archive is opened with a limit, and never what a restart may need
-// (replayed.go). That goes too for blocks that lie above a gap, when the state is below it (ahead.go).
+// (replayed.go). That goes too for blocks that lie above a gap, when the state is below it (ahead.go). An archive with storage
+// moves its old segments there instead, and reads them from there (cold.go).
 package archive
 
 import (
@@ -63,10 +64,16 @@ type Archive struct {
 	// ahead are the segments above the next height, and aheadTo is the last block that they had when it was opened.
 	ahead   []segment
 	aheadTo uint64
+	// cold is nil without storage.
+	cold *cold
+	// reaching is held, as well as mu, to change reach.
+	reaching sync.Mutex
 
 	mu       sync.Mutex
 	segments []segment
 	next     uint64
+	// reach is the lowest height that it has had in storage, or zero.
+	reach uint64
 	// tip is the index of the last segment.
 	tip index
 	// checkpoints is nil in an archive that has never been told of one.
@@ -123,6 +130,7 @@ func (a *Archive) list() error {
 		first, err := strconv.ParseUint(name, 10, 64)
 		if err != nil {
 			a.noteName(name)
+			a.noteReach(name)
 			continue
 		}
 		info, err := a.files.Stat(a.path(first))
@@ -198,11 +206,26 @@ func (a *Archive) trim() (err error) {
 
 // fills reports whether there is a limit, and some segments reach it.
 func (a *Archive) fills(segments []segment) bool {
-	var total int64
+	return a.limit > 0 && totalBytes(segments) >= a.limit
+}
+
+func totalBytes(segments []segment) (total int64) {
 	for _, s := range segments {
 		total += s.bytes
 	}
-	return a.limit > 0 && total >= a.limit
+	return total
+}
+
+// closesAt is the size at which a segment ends. It is small beside what the disk is to keep.
+func (a *Archive) closesAt() int64 {
+	kept := a.limit
+	if a.cold != nil {
+		kept = a.cold.LocalBytes
+	}
+	if kept == 0 {
+		return segmentBytes
+	}
+	return min(kept/4, segmentBytes)
 }
 
 // Append adds the next block. One that the archive has already, since it is being replayed, is only compared.
@@ -215,7 +238,7 @@ func (a *Archive) AppendExecuted(result *ledger.Result, certificate *wire.Certif
 
 func (a *Archive) append(block *nodepb.Archived, saltSeed *[seedBytes]byte) error {
 	if block.GetHeight() < a.next {
-		if held, err := a.Header(block.GetHeight()); err == nil && !bytes.Equal(held, block.GetCertificate().GetHeader()) {
+		if held, err := a.localHeader(block.GetHeight()); err == nil && !bytes.Equal(held, block.GetCertificate().GetHeader()) {
 			return fmt.Errorf("%s has another block %d than the ledger has certified: move that folder away", a.dir, block.GetHeight())
 		}
 		return nil
@@ -229,7 +252,7 @@ func (a *Archive) append(block *nodepb.Archived, saltSeed *[seedBytes]byte) erro
 	a.next, a.last().bytes = block.GetHeight()+1, size
 	damaged := a.last().damaged // Only a closed segment can be copied again.
 	a.mu.Unlock()
-	if !damaged && !a.meetsAhead() && size < segmentBytes && (a.limit == 0 || size < a.limit/4) {
+	if !damaged && !a.meetsAhead() && size < a.closesAt() {
 		return nil
 	}
 	a.unsynced = append(a.unsynced, a.file)
@@ -273,6 +296,15 @@ func (a *Archive) replace(path string, contents []byte) error {
 	return errors.Join(a.files.Rename(staged, path), a.syncDir())
 }
 
+// touch makes an empty file.
+func (a *Archive) touch(path string) error {
+	file, err := a.files.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
 func (a *Archive) syncDir() error {
 	dir, err := a.files.OpenDir(a.dir)
 	if err != nil {
@@ -294,5 +326,5 @@ func (a *Archive) Close() error {
 func (a *Archive) Span() (first, next uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.segments[0].first, a.next
+	return a.oldest(), a.next
 }

@@ -63,7 +63,10 @@ type BackfillConfig struct {
 // certificate. Nor can they stall the copy, since the next turn is always of the source that has taken the least time.
 type Backfill struct {
 	BackfillConfig
-	lender  Lender
+	judge  *judge
+	lender Lender
+	// thawing is held while a peer's question waits for storage.
+	thawing atomic.Bool
 	scrub   scrub
 	holding atomic.Pointer[Holding]
 	spent   map[order.NodeKey]time.Duration
@@ -100,6 +103,10 @@ func NewBackfill(config BackfillConfig) *Backfill {
 		BackfillConfig: config, lender: Lender{Archive: config.Archive},
 		spent: map[order.NodeKey]time.Duration{}, lacks: map[order.NodeKey]uint64{}, givenUp: map[order.NodeKey]uint64{},
 	}
+	b.judge = &judge{&b.BackfillConfig}
+	if c := config.Archive.cold; c != nil {
+		c.judge = b.judge
+	}
 	b.survey(false)
 	return b
 }
@@ -131,9 +138,12 @@ func (b *Backfill) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	scrubs.Go(func() { b.runScrubs(ctx) })
+	if b.Archive.cold != nil {
+		scrubs.Go(func() { b.Archive.runCooling(ctx) })
+	}
 	for pause := firstPatience; ctx.Err() == nil; {
 		missing, more := b.survey(pause > firstPatience)
-		if !more || b.Full() {
+		if !more || b.Full() || missing.end <= b.Archive.LocalFrom() && b.Archive.awaitsStorage() {
 			pause = firstPatience
 			sleep(ctx, pause)
 			continue
@@ -170,7 +180,7 @@ func sleep(ctx context.Context, length time.Duration) {
 
 // gather returns a segment's worth of the last blocks of a gap, or as many as can be had.
 func (b *Backfill) gather(ctx context.Context, missing gap) (blocks []*nodepb.Archived) {
-	anchors := anchor.NewProver(b.Handovers(), b.Archive.Header)
+	anchors := b.judge.anchors(b.Archive)
 	for size := 0; size < segmentBytes && missing.first < missing.end; {
 		older := b.find(ctx, anchors, missing)
 		if len(older) == 0 {
@@ -255,10 +265,11 @@ func (b *Backfill) Receive(from order.NodeKey, message []byte) (read int) {
 		b.Filled(from)
 		return 0
 	}
+	if past.Run == nil && b.Archive.isCold(past.GetBefore()-1) {
+		return b.lendCold(from, &past)
+	}
 	if past.Run == nil {
-		run, read := b.lender.Answer(&past)
-		b.Network.Send(from, encode(&nodepb.Past{Before: past.GetBefore(), Skip: past.GetSkip(), Run: run}))
-		return read
+		return b.lend(from, &past)
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -267,4 +278,25 @@ func (b *Backfill) Receive(from order.NodeKey, message []byte) (read int) {
 		b.answer = nil
 	}
 	return 0
+}
+
+func (b *Backfill) lend(to order.NodeKey, asked *nodepb.Past) (read int) {
+	run, read := b.lender.Answer(asked)
+	if run != nil {
+		b.Network.Send(to, encode(&nodepb.Past{Before: asked.GetBefore(), Skip: asked.GetSkip(), Run: run}))
+	}
+	return read
+}
+
+// lendCold answers later, since the asker's votes come on the same link and must not wait for storage. It takes one question at
+// a time, and whoever gets no answer asks again.
+func (b *Backfill) lendCold(to order.NodeKey, asked *nodepb.Past) (read int) {
+	if b.thawing.Swap(true) {
+		return 0
+	}
+	go func() {
+		defer b.thawing.Store(false)
+		b.lend(to, asked)
+	}()
+	return segmentBytes
 }

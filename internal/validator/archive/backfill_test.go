@@ -192,29 +192,31 @@ func only(b *nodepb.Archived, indexes ...uint32) {
 	}
 }
 
+var forgeries = map[string]func(*nodepb.Archived){
+	"changed leaf":              func(b *nodepb.Archived) { b.Leaves[0][100]++ },
+	"no leaves":                 func(b *nodepb.Archived) { only(b) },
+	"event passed off as read":  func(b *nodepb.Archived) { only(b, 0) },
+	"read in place of an event": func(b *nodepb.Archived) { only(b, 0, 1) },
+	"no salt":                   func(b *nodepb.Archived) { b.Salts = nil },
+	"no indexes":                func(b *nodepb.Archived) { b.Indexes, b.Siblings = nil, nil },
+	"shifted salt": func(b *nodepb.Archived) {
+		b.Salts[0], b.Leaves[0] = append(b.Salts[0], b.Leaves[0][0]), b.Leaves[0][1:]
+	},
+	"four signers": func(b *nodepb.Archived) { b.Certificate = founders.Certify(b.Certificate.Header, 0, 1, 2, 3) },
+	"other height": func(b *nodepb.Archived) {
+		height := b.Height
+		become(b, block(7))
+		b.Height = height
+	},
+	"signed after the epoch's end": func(b *nodepb.Archived) {
+		forged := executed(true, event([]byte("backdated")))
+		forged.Header.Height = b.Height
+		become(b, archive.Block(forged, founders.Seal(consortium, forged.Header)))
+	},
+}
+
 func TestNewcomerGetsEveryOlderBlockAndNoForgery(t *testing.T) {
-	for name, spoil := range map[string]func(*nodepb.Archived){
-		"changed leaf":              func(b *nodepb.Archived) { b.Leaves[0][100]++ },
-		"no leaves":                 func(b *nodepb.Archived) { only(b) },
-		"event passed off as read":  func(b *nodepb.Archived) { only(b, 0) },
-		"read in place of an event": func(b *nodepb.Archived) { only(b, 0, 1) },
-		"no salt":                   func(b *nodepb.Archived) { b.Salts = nil },
-		"no indexes":                func(b *nodepb.Archived) { b.Indexes, b.Siblings = nil, nil },
-		"shifted salt": func(b *nodepb.Archived) {
-			b.Salts[0], b.Leaves[0] = append(b.Salts[0], b.Leaves[0][0]), b.Leaves[0][1:]
-		},
-		"four signers": func(b *nodepb.Archived) { b.Certificate = founders.Certify(b.Certificate.Header, 0, 1, 2, 3) },
-		"other height": func(b *nodepb.Archived) {
-			height := b.Height
-			become(b, block(7))
-			b.Height = height
-		},
-		"signed after the epoch's end": func(b *nodepb.Archived) {
-			forged := executed(true, event([]byte("backdated")))
-			forged.Header.Height = b.Height
-			become(b, archive.Block(forged, founders.Seal(consortium, forged.Header)))
-		},
-	} {
+	for name, spoil := range forgeries {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				n := newNetwork(t)

@@ -78,6 +78,11 @@ func salted(block *nodepb.Archived) bool {
 		!slices.ContainsFunc(block.GetSalts(), func(salt []byte) bool { return len(salt) > math.MaxUint8 })
 }
 
+// hasTree reports whether Tree can be given a block that has not been checked.
+func hasTree(block *nodepb.Archived) bool {
+	return salted(block) && (len(block.GetIndexes()) == 0 || part(block) != nil)
+}
+
 // provenPart returns what places a salted block's leaves under a header, or nil if they are not there.
 func provenPart(block *nodepb.Archived, header *wire.Header) *merkle.Part {
 	if p := part(block); p != nil && isRoot(p.Root(), header) {

@@ -87,7 +87,7 @@ func errOvertaken(height uint64) error {
 
 func (a *Archive) exportSegment(first, end uint64, needed bool, yield func(string, int64, io.Reader) error) error {
 	file, err := a.files.Open(a.path(first))
-	if oldest, _ := a.Span(); err != nil && oldest > first {
+	if err != nil && a.LocalFrom() > first {
 		if !needed {
 			return nil
 		}

@@ -68,7 +68,7 @@ func (a *Archive) givenUpBelow() uint64 {
 	if a.inheriting {
 		return 0
 	}
-	return a.segments[0].first
+	return a.oldest()
 }
 
 // awaitsKeepers reports whether the end of a gap may yet come from a keeper that has not answered.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -29,15 +30,27 @@ type sliced struct {
 }
 
 // Answer returns the blocks that end just below a height, or the next slice of one that is too large for a message. It
-// also returns how many bytes it had to read.
+// also returns how many bytes it had to read. There is no answer while the storage that has them is down.
 func (l *Lender) Answer(asked *nodepb.Past) (run *nodepb.Run, read int) {
-	defer func() { run.GivenUpBelow = l.Archive.givenUpBelow() }()
+	if run, read = l.run(asked); run != nil {
+		run.GivenUpBelow = l.Archive.givenUpBelow()
+	}
+	return run, read
+}
+
+func (l *Lender) run(asked *nodepb.Past) (run *nodepb.Run, read int) {
 	large := l.large.Load()
 	if large == nil || large.block.GetHeight()+1 != asked.GetBefore() {
 		var blocks []*nodepb.Archived
-		blocks, read = l.Archive.before(asked.GetBefore(), runBytes)
+		var err error
+		if blocks, read, err = l.Archive.before(asked.GetBefore(), runBytes); errors.Is(err, errUnreachable) {
+			return nil, read
+		}
 		if len(blocks) != 1 || proto.Size(blocks[0]) <= runBytes {
 			return &nodepb.Run{Blocks: blocks}, read
+		}
+		if !hasTree(blocks[0]) { // Storage has made it up.
+			return new(nodepb.Run), read
 		}
 		large = &sliced{blocks[0], Tree(blocks[0])}
 		l.large.Store(large)

@@ -11,29 +11,33 @@ import (
 )
 
 // before returns blocks that end just below a height: about limit bytes of them, or one larger block, or none. It also returns
-// the size of all that it has decoded.
-func (a *Archive) before(height uint64, limit int64) (blocks []*nodepb.Archived, read int) {
-	in, ok := a.locate(height - 1)
-	if !ok || height-1 >= in.end {
-		return nil, 0
-	}
-	marks := in.marks.upTo(height - 1)
-	from := slices.IndexFunc(marks, func(m mark) bool { return marks[len(marks)-1].offset-m.offset <= limit })
-	in.end = height
-	var size int64
-	whole, _ := a.readSegment(in, marks[from].height, func(block *nodepb.Archived) bool {
-		bytes := proto.Size(block)
-		read += bytes
-		// The marks go by the size on disk, and blocks are larger than that.
-		for blocks, size = append(blocks, block), size+int64(bytes); size > limit && len(blocks) > 1; blocks = blocks[1:] {
-			size, blocks[0] = size-int64(proto.Size(blocks[0])), nil
+// the size of all that it has decoded. Blocks from storage have not been checked, and only storage gives an error.
+func (a *Archive) before(height uint64, limit int64) (blocks []*nodepb.Archived, read int, err error) {
+	gather := func(in extent, scan func(in extent, from uint64, yield func(*nodepb.Archived) bool) (bool, error)) error {
+		marks := in.marks.upTo(height - 1)
+		from := slices.IndexFunc(marks, func(m mark) bool { return marks[len(marks)-1].offset-m.offset <= limit })
+		in.end = height
+		var size int64
+		_, err := scan(in, marks[from].height, func(block *nodepb.Archived) bool {
+			bytes := proto.Size(block)
+			read += bytes
+			// The marks go by the size on disk, and blocks are larger than that.
+			for blocks, size = append(blocks, block), size+int64(bytes); size > limit && len(blocks) > 1; blocks = blocks[1:] {
+				size, blocks[0] = size-int64(proto.Size(blocks[0])), nil
+			}
+			return true
+		})
+		if err != nil {
+			blocks = nil
 		}
-		return true
-	})
-	if !whole {
-		return nil, read
+		return err
 	}
-	return blocks, read
+	if a.cold != nil && a.isCold(height-1) {
+		err = a.cold.use(height-1, func(in extent) error { return gather(in, extent.scanContents) })
+	} else if in, ok := a.locate(height - 1); ok && height-1 < in.end {
+		_ = gather(in, a.readSegment) // The damage has been noted, and the asker is told that there is nothing.
+	}
+	return blocks, read, err
 }
 
 // gap is the heights from first up to end, which an archive lacks.
@@ -50,6 +54,12 @@ func (a *Archive) wanted() (missing gap, ok bool) {
 	missing = gap{first: 1, end: a.segments[after].first}
 	if after > 0 {
 		missing.first = a.segments[after-1].first
+	} else if c := a.cold; c != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		// It claims nothing that it has yet to find readable.
+		missing = c.lacking(missing)
+		missing.end = max(missing.end, a.oldest())
 	}
 	return missing, missing.first < missing.end && !a.fills(a.segments[after:])
 }
@@ -65,7 +75,8 @@ func (a *Archive) Holding() Holding {
 	return Holding{From: missing.end, Whole: !more}
 }
 
-// prepend adds a segment of blocks from the end of a gap, unless what follows them has been dropped meanwhile.
+// prepend adds a segment of blocks from the end of a gap, unless what follows them has been dropped meanwhile. Blocks for which
+// the disk is not meant go straight to storage, and are not kept if that fails.
 func (a *Archive) prepend(blocks []*nodepb.Archived) error {
 	var file bytes.Buffer
 	records := record.NewWriter(&file)
@@ -79,6 +90,13 @@ func (a *Archive) prepend(blocks []*nodepb.Archived) error {
 	if err := records.Close(); err != nil {
 		return err
 	}
+	if end := first + uint64(len(blocks)); a.belongsInStorage(end, file.Len()) {
+		if err := a.store(first, end, file.Bytes()); err != nil {
+			a.cold.noteUnmoved(err)
+			sleep(a.cold.ctx, lastPatience)
+		}
+		return nil
+	}
 	if err := a.write(first, file.Bytes()); err != nil {
 		return err
 	}
@@ -91,6 +109,13 @@ func (a *Archive) prepend(blocks []*nodepb.Archived) error {
 	a.segments = slices.DeleteFunc(a.segments, func(s segment) bool { return s.first == first })
 	a.segments = slices.Insert(a.segments, a.after(first), segment{first: first, bytes: int64(file.Len())})
 	return nil
+}
+
+func (a *Archive) belongsInStorage(end uint64, size int) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	local := a.segments[0].first
+	return a.cold != nil && (end < local || end == local && totalBytes(a.segments)+int64(size) > a.cold.LocalBytes)
 }
 
 func encode(message proto.Message) []byte {

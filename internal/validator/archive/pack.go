@@ -3,6 +3,7 @@ package archive
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/golang/snappy"
 	"google.golang.org/protobuf/proto"
@@ -22,6 +23,9 @@ const (
 	packedMark = 0
 	seededMark = 1
 	seedBytes  = 32
+	// A record from storage may be false, and must not take all memory before it is checked. Snappy makes at most 64 bytes of 3.
+	mostExpansion = 22
+	mostLeaves    = 1 << 24
 )
 
 // packer makes records, each of which is good until the next.
@@ -59,21 +63,30 @@ func unpack(record []byte, from uint64) (_ *nodepb.Archived, err error) {
 			}
 			seed, rest = rest[:seedBytes], rest[seedBytes:]
 		}
+		if size, err := snappy.DecodedLen(rest); err != nil || size > mostExpansion*len(rest) {
+			return nil, errors.New("a record has a false length")
+		}
 		if record, err = snappy.Decode(nil, rest); err != nil {
 			return nil, err
 		}
 	}
 	block := new(nodepb.Archived)
 	if err = proto.Unmarshal(record, block); err == nil && seed != nil {
-		addSalts(block, [seedBytes]byte(seed))
+		err = addSalts(block, [seedBytes]byte(seed))
 	}
 	return block, err
 }
 
-func addSalts(block *nodepb.Archived, seed [seedBytes]byte) {
+func addSalts(block *nodepb.Archived, seed [seedBytes]byte) error {
+	indexes := block.GetIndexes()
+	if len(block.Leaves) == 0 || len(indexes) > 0 &&
+		(len(indexes) != len(block.Leaves) || !slices.IsSorted(indexes) || indexes[len(indexes)-1] >= mostLeaves) {
+		return errors.New("a record has false indexes")
+	}
 	block.Salts = make([][]byte, len(block.Leaves))
 	salt := ledger.Salts(seed, int(Index(block, len(block.Leaves)-1))+1)
 	for n := range block.Salts {
 		block.Salts[n] = salt(int(Index(block, n)))
 	}
+	return nil
 }

@@ -79,6 +79,8 @@ func (a *Archive) walk(first uint64) (readable, error) {
 type extent struct {
 	first, end uint64
 	marks      index
+	// contents are set for a segment from storage.
+	contents []byte
 }
 
 // locate returns the segment that should hold a height.
@@ -86,7 +88,7 @@ func (a *Archive) locate(height uint64) (found extent, ok bool) {
 	a.mu.Lock()
 	after := a.after(height)
 	if after == len(a.segments) {
-		found = extent{a.last().first, a.next, a.tip}
+		found = extent{first: a.last().first, end: a.next, marks: a.tip}
 	} else if after > 0 {
 		found = extent{first: a.segments[after-1].first, end: a.segments[after].first}
 		found.marks, _ = a.indexes.Get(found.first)
@@ -106,8 +108,27 @@ func (a *Archive) after(height uint64) int {
 	return sort.Search(len(a.segments), func(i int) bool { return a.segments[i].first > height })
 }
 
-// Read yields consecutive blocks from a height on, until it has caught up with Append or yield returns false.
-func (a *Archive) Read(from uint64, yield func(*nodepb.Archived) bool) error {
+// Read yields consecutive blocks from a height on, until it has caught up with Append or yield returns false. Below LocalFrom it
+// waits for storage.
+func (a *Archive) Read(from uint64, yield func(*nodepb.Archived) bool) (err error) {
+	for more := true; more && err == nil; {
+		if a.isCold(from) {
+			from, more, err = a.readCold(from, yield)
+			continue
+		}
+		err = a.ReadLocal(from, func(block *nodepb.Archived) bool {
+			from++
+			return yield(block)
+		})
+		if more = err != nil && a.isCold(from); more { // It has just been moved.
+			err = nil
+		}
+	}
+	return err
+}
+
+// ReadLocal is Read for the blocks on the validator's own disk.
+func (a *Archive) ReadLocal(from uint64, yield func(*nodepb.Archived) bool) error {
 	for {
 		in, ok := a.locate(from)
 		if !ok {
@@ -124,8 +145,16 @@ func (a *Archive) Read(from uint64, yield func(*nodepb.Archived) bool) error {
 }
 
 // Header returns the encoded header of a block.
-func (a *Archive) Header(height uint64) (header []byte, err error) {
-	err = a.Read(height, func(block *nodepb.Archived) bool {
+func (a *Archive) Header(height uint64) ([]byte, error) {
+	header, err := a.localHeader(height)
+	if err != nil && a.isCold(height) {
+		return a.coldHeader(height)
+	}
+	return header, err
+}
+
+func (a *Archive) localHeader(height uint64) (header []byte, err error) {
+	err = a.ReadLocal(height, func(block *nodepb.Archived) bool {
 		header = block.GetCertificate().GetHeader()
 		return false
 	})
@@ -144,14 +173,22 @@ func (a *Archive) readSegment(in extent, from uint64, yield func(*nodepb.Archive
 		return false, fmt.Errorf("%w: height %d: %w", ErrMissing, from, err)
 	}
 	defer file.Close()
+	if more, err = in.scan(file, from, yield); err != nil {
+		a.noteDamage(in.first)
+		return false, fmt.Errorf("%w: %w", ErrMissing, err)
+	}
+	return more, nil
+}
+
+// scan yields a segment's blocks from a height on, and reports whether yield wants more.
+func (in extent) scan(file io.ReaderAt, from uint64, yield func(*nodepb.Archived) bool) (more bool, err error) {
 	marks := in.marks.upTo(from)
 	offset := marks[len(marks)-1].offset
 	records := record.NewReader(io.NewSectionReader(file, offset, math.MaxInt64-offset), 0)
 	for ; from < in.end; from++ {
 		block, err := seek(records, from)
 		if err != nil {
-			a.noteDamage(in.first)
-			return false, fmt.Errorf("%w: height %d: %w", ErrMissing, from, err)
+			return false, fmt.Errorf("height %d: %w", from, err)
 		}
 		if !yield(block) {
 			return false, nil

@@ -1,10 +1,6 @@
 package archive
 
-import (
-	"fmt"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-)
+import "fmt"
 
 // A validator that restarts needs the certificates of the blocks after its checkpoint, and nobody whose own checkpoint is past
 // those blocks can sign them again. So a limit never drops the blocks that others may have to replay.
@@ -36,11 +32,7 @@ func (a *Archive) Checkpointed(height uint64) error {
 	old, next := a.checkpoints, checkpoints{height, height, height}
 	switch {
 	case old == nil:
-		file, err := a.files.Create(a.files.PathJoin(a.dir, next.name()), vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		if err := file.Close(); err != nil {
+		if err := a.touch(a.files.PathJoin(a.dir, next.name())); err != nil {
 			return err
 		}
 	case height == old[2]:

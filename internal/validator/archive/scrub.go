@@ -18,6 +18,7 @@ type scrub struct {
 }
 
 // ReadThrough reports whether every block that Holding claims has been read since some time ago. If not, that is put in hand.
+// Of cold history it is enough that storage has listed it all, and that some segments have passed.
 func (b *Backfill) ReadThrough(within time.Duration) bool {
 	s, from := &b.scrub, time.Now().Add(-within)
 	s.mu.Lock()
@@ -38,7 +39,11 @@ func (b *Backfill) runScrubs(ctx context.Context) {
 			continue
 		}
 		began := time.Now()
-		height, next := b.Archive.Span()
+		if b.Archive.cold != nil && b.Archive.audit() != nil {
+			continue
+		}
+		_, next := b.Archive.Span()
+		height := b.Archive.LocalFrom()
 		for height < next && ctx.Err() == nil {
 			at := time.Now()
 			height = b.Archive.check(height)

@@ -160,6 +160,10 @@ func (k *keeper) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	}
 	run, read := k.lender.Answer(&asked)
 	k.accounts.Charge(seat, budget.Read(read))
+	if run == nil {
+		http.Error(w, "its storage does not answer", http.StatusServiceUnavailable)
+		return
+	}
 	answer, _ := proto.Marshal(run) // It has no strings, which alone can make this fail.
 	_, _ = w.Write(answer)          // The asker will try again.
 }

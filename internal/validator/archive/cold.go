@@ -1,0 +1,209 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"harbourline.example/calltree/internal/storage"
+)
+
+// Cold history is the part of an archive that is in storage, and no longer on the validator's disk. It is the same segments,
+// byte for byte, under the names that a backup gives them, so history that is shipped is stored once.
+//
+// Storage is one more source that may lie. Each block that a client is served from there has been checked as a copied one is
+// (copy.go). So it does not matter who wrote a segment, and a newcomer takes over what its leaver has stored without copying it.
+// A segment that is gone or fails a check leaves a gap, which the backfill fills from the other validators.
+//
+// What storage lists cannot show that something has been lost. So the archive keeps on its own disk the lowest height that it has
+// ever had there (reach.go), and from that height on it answers with blocks or with an error, and never that they are pruned.
+
+const (
+	// storageWait bounds one request for a segment, and listWait one for all their names.
+	storageWait = time.Minute
+	listWait    = 10 * time.Minute
+	// heldSegments are kept in memory, since a reader takes several pages from each.
+	heldSegments = 4
+	// heldHeaders are too, since anchors lead to the same few from anywhere in an epoch.
+	heldHeaders = 4096
+)
+
+// Clients are told these, and the log says more.
+var (
+	errUnreachable = errors.New("its storage does not answer")
+	errNotStored   = errors.New("it is missing from its storage, or damaged there")
+	errNoStorage   = errors.New("it was moved to storage, and local_history_mib is no longer set")
+)
+
+// Storage is where cold history is. *storage.Storage is one.
+type Storage interface {
+	Put(ctx context.Context, name string, data []byte) error
+	Get(ctx context.Context, name string) ([]byte, error)
+	List(ctx context.Context, dir string) ([]storage.Object, error)
+}
+
+// ColdConfig says where an archive's old segments go.
+type ColdConfig struct {
+	Storage Storage
+	// Dir is the ledger's folder there. It has a folder for each validator, and Own is this one's.
+	Dir, Own string
+	// LocalBytes is how much of the newest history stays on the disk.
+	LocalBytes int64
+	Log        *slog.Logger
+}
+
+type cold struct {
+	ColdConfig
+	// ctx ends every request.
+	ctx context.Context
+	// judge is nil in a keeper's archive, which is read only by those who check it for themselves.
+	judge    *judge
+	segments *lru.Cache[stored, *fetched]
+	headers  *lru.Cache[uint64, []byte]
+
+	// auditing keeps a segment from being stored while a list is on its way, which might lack it.
+	auditing sync.Mutex
+
+	mu sync.Mutex
+	shelf
+	// current says that the shelf has been listed, and that nothing on it has been missed since.
+	current bool
+	// failing is set while the last request has failed for a reason that may pass.
+	failing bool
+	// unwritable is set from when a segment could not be stored until one has been.
+	unwritable bool
+}
+
+// fetched is a segment from storage whose records are whole. They may still be false.
+type fetched struct {
+	contents []byte
+	marks    index
+}
+
+// UseStorage gives an archive cold history, until a context ends. It is called before the archive is shared.
+func (a *Archive) UseStorage(ctx context.Context, config ColdConfig) {
+	a.cold = &cold{ColdConfig: config, ctx: ctx, shelf: shelf{bad: map[stored]bool{}}}
+	a.cold.segments, _ = lru.New[stored, *fetched](heldSegments) // The sizes are valid.
+	a.cold.headers, _ = lru.New[uint64, []byte](heldHeaders)
+}
+
+// use lets a reader have the segment that holds a height. If that turns out to be damaged or false, it tries any other copy.
+func (c *cold) use(height uint64, read func(in extent) error) error {
+	if c == nil {
+		return fmt.Errorf("%w: height %d: %w", ErrMissing, height, errNoStorage)
+	}
+	for {
+		s, err := c.holder(height)
+		if err == nil {
+			err = c.useSegment(s, read)
+		}
+		switch {
+		case err == nil:
+			return nil
+		case !errors.Is(err, errSpoilt):
+			return fmt.Errorf("%w: height %d: %w", ErrMissing, height, err)
+		}
+	}
+}
+
+// errSpoilt means that a segment in storage is of no use, and has been taken off the shelf.
+var errSpoilt = errors.New("a stored segment is spoilt")
+
+func (c *cold) useSegment(s stored, read func(in extent) error) error {
+	f, err := c.fetch(s)
+	if err == nil {
+		err = read(extent{first: s.first, end: s.end, marks: f.marks, contents: f.contents})
+	}
+	if errors.Is(err, errUnreachable) || err == nil || errors.Is(err, errUnjudged) {
+		return err
+	}
+	c.Log.Warn("a segment of history in storage is of no use", "name", s.name(c.Dir), "error", err)
+	c.segments.Remove(s)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if errors.Is(err, fs.ErrNotExist) { // It may have been replaced by a longer one, or its disk may not be mounted.
+		c.current = false
+		c.forget(s)
+	} else {
+		c.reject(s)
+	}
+	return errSpoilt
+}
+
+func (c *cold) holder(height uint64) (stored, error) {
+	c.mu.Lock()
+	listed := c.listed
+	c.mu.Unlock()
+	if !listed && (c.judge != nil || c.list() != nil) { // Only a keeper has nothing else that lists it.
+		return stored{}, errUnreachable
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s, ok := c.find(height); ok {
+		return s, nil
+	}
+	if c.failing {
+		return stored{}, errUnreachable
+	}
+	return stored{}, errNotStored
+}
+
+func (c *cold) fetch(s stored) (*fetched, error) {
+	if f, ok := c.segments.Get(s); ok {
+		return f, nil
+	}
+	contents, err := c.get(s)
+	if err != nil {
+		return nil, err
+	}
+	read, _ := readRecords(bytes.NewReader(contents), s.first, s.end) // Memory does not fail.
+	if read.end < s.end {
+		return nil, fmt.Errorf("it is damaged or cut short at block %d", read.end)
+	}
+	f := &fetched{contents, read.marks}
+	c.segments.Add(s, f)
+	return f, nil
+}
+
+func (c *cold) get(s stored) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, storageWait)
+	defer cancel()
+	contents, err := c.Storage.Get(ctx, s.name(c.Dir))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, storage.ErrKey) || errors.Is(err, storage.ErrDamaged) {
+		return nil, err
+	}
+	return contents, c.note(err)
+}
+
+// note returns errUnreachable in the place of any error of a request, and logs the first of several in a row.
+func (c *cold) note(err error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err != nil && !c.failing && c.ctx.Err() == nil {
+		c.Log.Warn("cannot use the storage for old history", "error", err)
+	}
+	if c.failing = err != nil; c.failing {
+		return errUnreachable
+	}
+	return nil
+}
+
+func (c *cold) list() error {
+	ctx, cancel := context.WithTimeout(c.ctx, listWait)
+	defer cancel()
+	objects, err := c.Storage.List(ctx, c.Dir)
+	if err := c.note(err); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stock(c.Dir, objects)
+	return nil
+}

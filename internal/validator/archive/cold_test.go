@@ -1,0 +1,300 @@
+package archive_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harbourline.example/calltree/internal/storage"
+	"harbourline.example/calltree/internal/validator/archive"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/store"
+)
+
+// bucket is storage in memory, with the faults that a test gives it.
+type bucket struct {
+	sync.Mutex
+	objects map[string][]byte
+	// down fails every request, and swallows says that it has stored what it then forgets.
+	down, swallows bool
+	// sealed is the folder whose objects are for another key.
+	sealed string
+	read   int
+}
+
+var errDown = errors.New("the storage is down")
+
+func newBucket() *bucket { return &bucket{objects: map[string][]byte{}} }
+
+func (b *bucket) change(change func()) {
+	b.Lock()
+	defer b.Unlock()
+	change()
+}
+
+func (b *bucket) Put(_ context.Context, name string, data []byte) error {
+	b.Lock()
+	defer b.Unlock()
+	if b.down {
+		return errDown
+	}
+	if !b.swallows {
+		b.objects[name] = bytes.Clone(data)
+	}
+	return nil
+}
+
+func (b *bucket) Get(_ context.Context, name string) ([]byte, error) {
+	b.Lock()
+	defer b.Unlock()
+	switch data, ok := b.objects[name]; {
+	case b.down:
+		return nil, errDown
+	case !ok:
+		return nil, fs.ErrNotExist
+	case b.sealed != "" && strings.Contains(name, b.sealed):
+		return nil, storage.ErrKey
+	default:
+		b.read++
+		return bytes.Clone(data), nil
+	}
+}
+
+func (b *bucket) List(context.Context, string) (objects []storage.Object, err error) {
+	b.Lock()
+	defer b.Unlock()
+	if b.down {
+		return nil, errDown
+	}
+	for _, name := range b.names() {
+		objects = append(objects, storage.Object{Name: name})
+	}
+	return objects, nil
+}
+
+func (b *bucket) names() []string { return slices.Sorted(maps.Keys(b.objects)) }
+
+// cooled opens an archive with storage after a height, and appends the blocks from there on.
+func cooled(t *testing.T, dir string, after uint64, b *bucket, owner string, spoil func(*nodepb.Archived)) *archive.Archive {
+	a, err := archive.Open(dir, after, 0)
+	must(t, err)
+	t.Cleanup(func() { must(t, a.Close()) })
+	a.UseStorage(t.Context(), archive.ColdConfig{
+		Storage: b, Dir: "cash", Own: owner, LocalBytes: limit / 2, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	})
+	for height := after + 1; height <= blocks; height++ {
+		next := block(height)
+		if spoil != nil {
+			spoil(next)
+		}
+		must(t, a.Append(next))
+	}
+	return a
+}
+
+// moved returns a folder and a bucket, to which all but the newest blocks have gone.
+func moved(t *testing.T, spoil func(*nodepb.Archived)) (dir string, b *bucket) {
+	dir, b = t.TempDir(), newBucket()
+	runFor(t, time.Minute, newNetwork(t).add(cooled(t, dir, 0, b, "first", spoil), 0))
+	return dir, b
+}
+
+func wantLevel(t *testing.T, dir string) {
+	t.Helper()
+	if size := store.FolderBytes(vfs.Default, dir); size > limit {
+		t.Fatalf("its disk has %d bytes", size)
+	}
+}
+
+// wantError demands that the archive still answers for the first block, and that reading from there ends in an error.
+func wantError(t *testing.T, a *archive.Archive, words string) {
+	t.Helper()
+	first, _ := a.Span()
+	if next, err := read(t, a, 1); first != 1 || !errors.Is(err, archive.ErrMissing) || !strings.Contains(err.Error(), words) {
+		t.Fatalf("it begins at %d, and stopped at %d with %v", first, next, err)
+	}
+	if a.Warning() == "" {
+		t.Fatal("it gives no warning")
+	}
+}
+
+func TestOldHistoryLeavesTheDiskAndIsStillServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, b := moved(t, nil)
+		wantLevel(t, dir)
+		restarted := newNetwork(t).add(cooled(t, dir, blocks, b, "first", nil), 0)
+		wantHistory(t, restarted, 1)
+		if header, err := restarted.Archive.Header(7); err != nil || !bytes.Equal(header, chain.Certificates[6].Header) {
+			t.Fatal("it lacks header 7:", err)
+		}
+		if warning := restarted.Archive.Warning(); warning != "" {
+			t.Fatal(warning)
+		}
+	})
+}
+
+func TestNothingLeavesTheDiskUntilStorageHasGivenItBack(t *testing.T) {
+	for name, fault := range map[string]func(*bucket, bool){
+		"down":      func(b *bucket, on bool) { b.down = on },
+		"forgetful": func(b *bucket, on bool) { b.swallows = on },
+		"write-only key": func(b *bucket, on bool) {
+			b.sealed = map[bool]string{true: "first"}[on]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				dir, b := t.TempDir(), newBucket()
+				fault(b, true)
+				backfill := newNetwork(t).add(cooled(t, dir, 0, b, "first", nil), 0)
+				wantHistory(t, backfill, 1)
+				if a := backfill.Archive; a.LocalFrom() != 1 || a.Warning() == "" {
+					t.Fatalf("its disk begins at %d, and it warns %q", a.LocalFrom(), a.Warning())
+				}
+				b.change(func() { fault(b, false) })
+				wantHistory(t, backfill, 1)
+				if wantLevel(t, dir); backfill.Archive.Warning() != "" {
+					t.Fatal(backfill.Archive.Warning())
+				}
+			})
+		})
+	}
+}
+
+func TestWhatARestartMayNeedStaysOnTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := cooled(t, t.TempDir(), 0, newBucket(), "first", nil)
+		must(t, a.Checkpointed(40))
+		if runFor(t, time.Minute, newNetwork(t).add(a, 0)); a.LocalFrom() > 41 || a.LocalFrom() == 1 {
+			t.Fatalf("its disk begins at %d", a.LocalFrom())
+		}
+	})
+}
+
+func TestStorageThatIsDownGivesAnErrorAndIsNotCopiedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, b := moved(t, nil)
+		b.down = true
+		n := newNetwork(t)
+		n.add(holding(t, 0), 1)
+		restarted := n.add(cooled(t, dir, blocks, b, "first", nil), 0)
+		if got := runFor(t, time.Minute, restarted); got.Whole || !got.Copying {
+			t.Fatalf("it claims %+v", got)
+		}
+		wantError(t, restarted.Archive, "does not answer")
+		wantLevel(t, dir)
+		b.change(func() { b.down = false })
+		wantHistory(t, restarted, 1)
+	})
+}
+
+func TestLossInStorageGivesAnErrorUntilItHasBeenCopiedAgain(t *testing.T) {
+	for name, spoil := range map[string]func(b *bucket, names []string){
+		"oldest deleted": func(b *bucket, names []string) { delete(b.objects, names[0]) },
+		"one deleted":    func(b *bucket, names []string) { delete(b.objects, names[len(names)-3]) },
+		"emptied":        func(b *bucket, _ []string) { clear(b.objects) },
+		"cut short":      func(b *bucket, names []string) { b.objects[names[3]] = b.objects[names[3]][:3*leafBytes] },
+		"a wrong bit":    func(b *bucket, names []string) { b.objects[names[3]][3*leafBytes] ^= 1 },
+		"swapped":        func(b *bucket, names []string) { b.objects[names[3]] = b.objects[names[4]] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				dir, b := moved(t, nil)
+				spoil(b, b.names())
+				n := newNetwork(t)
+				restarted := n.add(cooled(t, dir, blocks, b, "first", nil), 0)
+				runFor(t, time.Minute, restarted)
+				wantError(t, restarted.Archive, "missing from its storage")
+				n.add(holding(t, 0), 1)
+				runFor(t, time.Minute, restarted)
+				wantHistory(t, restarted, 1)
+				wantLevel(t, dir)
+			})
+		})
+	}
+}
+
+func TestNoForgeryInStorageIsServed(t *testing.T) {
+	for name, spoil := range forgeries {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				_, b := moved(t, func(block *nodepb.Archived) {
+					if block.Height == 50 {
+						spoil(block)
+					}
+				})
+				newcomer := newNetwork(t).add(cooled(t, t.TempDir(), blocks-10, b, "second", nil), 0)
+				runFor(t, time.Minute, newcomer)
+				err := newcomer.Archive.Read(50, func(*nodepb.Archived) bool {
+					t.Fatal("it has served a forgery")
+					return false
+				})
+				if next, again := read(t, newcomer.Archive, 70); err == nil || next < 250 {
+					t.Fatalf("the forgery gave %v, and later blocks stopped at %d with %v", err, next, again)
+				}
+			})
+		})
+	}
+}
+
+func TestANewcomerTakesOverStoredHistoryWithoutCopyingIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, b := moved(t, nil)
+		stored, dir, n := len(b.objects), t.TempDir(), newNetwork(t)
+		n.add(holding(t, 0), 1)
+		b.read = 0
+		newcomer := n.add(cooled(t, dir, blocks-10, b, "second", nil), 0)
+		if got := runFor(t, time.Minute, newcomer); !got.Whole || len(b.objects) > stored+1 {
+			t.Fatalf("it has %+v, and has stored %d segments", got, len(b.objects)-stored)
+		}
+		wantHistory(t, newcomer, 1)
+	})
+}
+
+func TestANewcomerThatCannotReadThatHistoryCopiesItStraightToStorage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		theirs, b := moved(t, nil)
+		n, dir := newNetwork(t), t.TempDir()
+		runFor(t, time.Minute, n.add(cooled(t, theirs, blocks, b, "first", nil), 1))
+		own := &bucket{objects: maps.Clone(b.objects), sealed: "first"}
+		wantHistory(t, n.add(cooled(t, dir, blocks-10, own, "second", nil), 0), 1)
+		wantLevel(t, dir)
+	})
+}
+
+func TestAKeeperLendsFromItsStorage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, b := moved(t, nil)
+		lender := archive.Lender{Archive: cooled(t, dir, blocks, b, "first", nil)}
+		b.down = true
+		if run, _ := lender.Answer(&nodepb.Past{Before: 20}); run != nil {
+			t.Fatalf("with its storage down, it has answered with %d blocks", len(run.Blocks))
+		}
+		b.down = false
+		if run, _ := lender.Answer(&nodepb.Past{Before: 20}); len(run.Blocks) == 0 || run.Blocks[len(run.Blocks)-1].Height != 19 {
+			t.Fatalf("it has answered with %d blocks", len(run.Blocks))
+		}
+	})
+}
+
+func TestHistoryInStorageIsNotTakenForPrunedWhenTheSettingIsRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, _ := moved(t, nil)
+		n := newNetwork(t)
+		plain := n.add(filled(t, dir, blocks, blocks, 0, nil), 0)
+		runFor(t, time.Minute, plain)
+		wantError(t, plain.Archive, "no longer set")
+		n.add(holding(t, 0), 1)
+		wantHistory(t, plain, 1)
+	})
+}

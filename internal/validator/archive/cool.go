@@ -1,0 +1,219 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+	"unique"
+
+	"harbourline.example/calltree/internal/storage"
+	"harbourline.example/calltree/internal/validator/nodepb"
+)
+
+const (
+	coolEvery = time.Second
+	// At each audit the storage is listed, and a few segments are read, so that a loss is found before a reader needs them.
+	auditEvery      = time.Hour
+	auditedSegments = 4
+)
+
+// runCooling moves old segments to storage, and audits that, until the context ends. No failure of storage stops a validator.
+func (a *Archive) runCooling(ctx context.Context) {
+	for auditedAt, pause := time.Now(), firstPatience; ctx.Err() == nil; {
+		var moved bool
+		var err error
+		if a.awaitsStorage() || time.Since(auditedAt) >= auditEvery {
+			auditedAt, err = time.Now(), a.audit()
+		} else {
+			moved, err = a.coolOldest()
+		}
+		switch {
+		case err != nil:
+			a.cold.noteUnmoved(err)
+			sleep(ctx, pause)
+			pause = min(2*pause, lastPatience)
+		case moved:
+			pause = firstPatience
+		default:
+			sleep(ctx, coolEvery)
+		}
+	}
+}
+
+// noteUnmoved logs why history stays on the disk, unless that is the same as before or has been logged.
+func (c *cold) noteUnmoved(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !errors.Is(err, errUnreachable) && c.ctx.Err() == nil {
+		if !c.unwritable {
+			c.Log.Warn("cannot move old history to storage", "error", err)
+		}
+		c.unwritable = true
+	}
+}
+
+// awaitsStorage reports whether the archive has yet to learn what its storage has, and so what it lacks.
+func (a *Archive) awaitsStorage() bool {
+	if a.cold == nil {
+		return false
+	}
+	a.cold.mu.Lock()
+	defer a.cold.mu.Unlock()
+	return !a.cold.current || a.cold.failing
+}
+
+// audit lists the storage, and takes over the history that is there.
+func (a *Archive) audit() error {
+	c := a.cold
+	c.auditing.Lock()
+	defer c.auditing.Unlock()
+	c.setCurrent(false)
+	if err := c.list(); err != nil {
+		return err
+	}
+	if err := errors.Join(a.auditOwners(), a.auditSamples()); err != nil {
+		return err
+	}
+	c.setCurrent(true)
+	return nil
+}
+
+func (c *cold) setCurrent(current bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.current = current
+}
+
+// auditOwners passes over the validators whose segments are encrypted with a key that this one lacks.
+func (a *Archive) auditOwners() error {
+	c := a.cold
+	byOwner := map[unique.Handle[string]][]stored{}
+	c.mu.Lock()
+	for _, s := range c.all {
+		if s.owner.Value() != c.Own && !c.bad[s] {
+			byOwner[s.owner] = append(byOwner[s.owner], s)
+		}
+	}
+	c.mu.Unlock()
+	for owner, segments := range byOwner {
+		switch _, err := c.get(segments[0]); {
+		case errors.Is(err, errUnreachable):
+			return err
+		case errors.Is(err, storage.ErrKey):
+			c.Log.Info("passing over the history of another validator, whose key it lacks", "folder", owner.Value())
+			c.mu.Lock()
+			c.reject(segments...)
+			c.mu.Unlock()
+		}
+	}
+	return nil
+}
+
+// auditSamples checks the oldest block on the shelf, from which the archive then answers, and a few others.
+func (a *Archive) auditSamples() error {
+	c, local := a.cold, a.LocalFrom()
+	check := func(choose func(count int) int) (height uint64, err error) {
+		for {
+			c.mu.Lock()
+			count, _ := slices.BinarySearchFunc(c.chosen, local, byFirst)
+			if count == 0 {
+				c.mu.Unlock()
+				return 0, nil
+			}
+			height = c.chosen[choose(count)].first
+			c.mu.Unlock()
+			switch _, _, err = a.readCold(height, func(*nodepb.Archived) bool { return false }); {
+			case errors.Is(err, errUnreachable):
+				return 0, errUnreachable
+			case err == nil || errors.Is(err, errUnjudged):
+				return height, nil
+			}
+		}
+	}
+	oldest, err := check(func(int) int { return 0 })
+	if oldest == 0 {
+		return err
+	}
+	err = a.extendReach(oldest)
+	for n := 0; n < auditedSegments && err == nil; n++ {
+		_, err = check(rand.IntN)
+	}
+	return err
+}
+
+// coolOldest drops the oldest segment from the disk, if there is no room for it and storage has given it back whole.
+func (a *Archive) coolOldest() (moved bool, err error) {
+	if err := a.trim(); err != nil {
+		return false, err
+	}
+	a.mu.Lock()
+	oldest, end := a.segments[0], uint64(0)
+	if totalBytes(a.segments[1:]) >= a.cold.LocalBytes && !oldest.damaged && !a.mayBeReplayed(a.segments[1].first) {
+		end = a.segments[1].first
+	}
+	a.mu.Unlock()
+	if end == 0 {
+		return false, nil
+	}
+	contents, whole := a.readWhole(oldest.first, end)
+	if !whole {
+		a.noteDamage(oldest.first)
+		return false, nil
+	}
+	if err := a.store(oldest.first, end, contents); err != nil {
+		return false, err
+	}
+	a.mu.Lock()
+	if moved = a.segments[0] == oldest && a.segments[1].first == end; moved {
+		a.segments = a.segments[1:]
+	}
+	a.mu.Unlock()
+	if !moved { // The backfill has put something in front of it.
+		return false, nil
+	}
+	return true, a.files.RemoveAll(a.path(oldest.first))
+}
+
+func (a *Archive) readWhole(first, end uint64) (contents []byte, whole bool) {
+	file, err := a.files.Open(a.path(first))
+	if err != nil {
+		return nil, false
+	}
+	defer file.Close()
+	contents, _ = io.ReadAll(file) // An error leaves it short.
+	read, _ := readRecords(bytes.NewReader(contents), first, end)
+	return contents[:read.bytes], read.end == end
+}
+
+// store returns once storage has given a segment back as it is. A backup has usually put it there already.
+func (a *Archive) store(first, end uint64, contents []byte) error {
+	c := a.cold
+	c.auditing.Lock()
+	defer c.auditing.Unlock()
+	s := stored{unique.Make(c.Own), first, end}
+	there, err := c.get(s)
+	if !errors.Is(err, errUnreachable) && !bytes.Equal(there, contents) {
+		ctx, cancel := context.WithTimeout(c.ctx, storageWait)
+		defer cancel()
+		if err = c.Storage.Put(ctx, s.name(c.Dir), contents); err == nil {
+			there, err = c.get(s)
+		}
+	}
+	if err == nil && !bytes.Equal(there, contents) {
+		err = errors.New("it has given back something else than was written")
+	}
+	if err != nil {
+		return fmt.Errorf("storing blocks %d to %d: %w", first, end-1, err)
+	}
+	c.segments.Remove(s)
+	c.mu.Lock()
+	c.add(s)
+	c.unwritable = false
+	c.mu.Unlock()
+	return a.extendReach(first)
+}
