@@ -25,6 +25,7 @@ type devnetOptions struct {
 	engines, ledgers, members  []string
 	seats                      fault.Seats
 	format                     uint32
+	observers                  int
 	direct                     bool
 }
 
@@ -63,6 +64,7 @@ Other commands find the devnet by themselves. Its subcommands apply faults to it
 	flags.Uint32Var(&o.format, "format", limits.Format, "found the ledgers in this `format`")
 	flags.StringVar(&o.earlier, "from", "", "start the validators on this `binary` of the release before, in its format")
 	command.MarkFlagsMutuallyExclusive("format", "from")
+	flags.IntVar(&o.observers, "observers", 0, "how many observers each ledger has, named LEDGER-o0 and so on")
 	flags.BoolVar(&o.direct, "direct", false, "link validators directly, which is faster but rules out faults of the network")
 	flags.AddFlagSet(app.DevnetFlags)
 	command.AddCommand(append(app.faultCommands(), app.devnetApproveCommand(), app.deployCommand())...)
@@ -96,7 +98,7 @@ func (app App) devnetConfig(o devnetOptions) (devnet.Config, error) {
 	scheme, schemeErr := genesis.ParseScheme(o.scheme)
 	cfg := devnet.Config{
 		Dir: o.dir, Host: o.host, Members: layout.Members, Auditors: layout.Auditors,
-		NetworkFaults: !o.direct, Rewinds: true, Earlier: o.earlier,
+		NetworkFaults: !o.direct, Rewinds: true, Observers: o.observers, Earlier: o.earlier,
 	}
 	if len(o.engines) == 0 {
 		return cfg, usageError("--engine names no engine")

@@ -42,14 +42,19 @@ If a call that committed is split later, its root's history says so in a further
 	flags.StringVar(&from, "from", "", "the `cursor` to resume from (default the oldest that is kept)")
 	flags.BoolVarP(&span.Follow, "follow", "f", false, "wait for more, until Ctrl-C")
 	flags.BoolVar(&span.Everyone, "everyone", false, "for an auditor: every member's calls")
+	flags.BoolVar(&span.ObserverAlone, "observer-alone", false,
+		"take the observer's word that nothing is left out, and ask no validator to count")
 	flags.BoolVar(&receipts, "receipts", false, "print each one's receipt, for the verify command")
-	asJSON, target := jsonFlag(command), app.signerFlags(command, askerUsage)
+	asJSON, target := jsonFlag(command), app.signerFlags(command, askerUsage).observerFlag(command)
 	command.MarkFlagsMutuallyExclusive("json", "receipts")
 	command.ValidArgsFunction = completeWith(target.ledgerNames)
 	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
 		ledger, err := s.ledgerOf(args[0])
 		if err != nil {
 			return err
+		}
+		if span.ObserverAlone && target.observer == "" {
+			return usageError("--observer-alone needs --observer")
 		}
 		if from != "" {
 			if span.From, err = client.ParseCursor(from); err != nil {

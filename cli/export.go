@@ -27,7 +27,7 @@ again, compare the exports of three operators' own backups instead: see 'validat
 		Example: app.examples("export cash > cash.jsonl"),
 		Args:    cobra.ExactArgs(1),
 	}
-	target := app.operatorFlags(command)
+	target := app.operatorFlags(command).observerFlag(command)
 	command.ValidArgsFunction = completeWith(target.ledgerNames)
 	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
 		witness, asker, err := s.inspect(ctx, args[0])
@@ -35,6 +35,14 @@ again, compare the exports of three operators' own backups instead: see 'validat
 			return err
 		}
 		ledger, _, _ := strings.Cut(args[0], "/")
+		if target.observer != "" {
+			if witness.Validator, err = s.Observer(ctx, ledger, target.observer); err != nil {
+				return err
+			}
+			if witness.Inspection, err = witness.Validator.Inspect(ctx, asker); err != nil {
+				return err
+			}
+		}
 		if at := time.UnixMilli(witness.TimeMs); time.Since(at) > staleAfter {
 			fmt.Fprintf(s.notes, "This is the state of %s at block %d, of %s. It has no later block, and other validators may.\n",
 				plain(witness.Validator.Name), witness.Height, at.UTC().Format(time.RFC3339))

@@ -51,7 +51,10 @@ Every request must show the token, which lets it do all that the member can. /op
 	flags.StringVar(&g.certificate, "tls-cert", "", "a certificate `file` in PEM, to serve HTTPS")
 	flags.StringVar(&g.key, "tls-key", "", "that certificate's key `file`")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
-	command.RunE = app.signerFlags(command, "the `member` whose key it holds").run(g.serve)
+	target := app.signerFlags(command, "the `member` whose key it holds")
+	command.Flags().StringToStringVar(&target.observers, "observer", nil,
+		"read a ledger's history and statements from an observer, given as `LEDGER=NAME`")
+	command.RunE = target.run(g.serve)
 	return command
 }
 

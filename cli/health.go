@@ -29,7 +29,7 @@ func (app App) healthCommand() *cobra.Command {
 With no key it shows the validators. A member's or an operator's key adds what is in flight, and the links between ledgers.
 A member's also has each ledger make a block, to prove that it can.
 Validators' warnings are always shown, and count as problems once three validators of a ledger have any
-but that of a disk which is filling.`,
+but that of a disk which is filling. Observers are listed too, and what is wrong with them is only ever a warning.`,
 		Example: app.examples("health", "health cash --validator /srv/calltree/cash --wait 5m --json"),
 	}
 	command.Flags().DurationVar(&wait, "wait", 0, "wait this long for the problems to end")
@@ -66,7 +66,7 @@ but that of a disk which is filling.`,
 					"FORMAT",
 				}
 				defer printWarnings(command.ErrOrStderr(), report)
-				return errors.Join(printRows(s.out, *asJSON, report, headings, healthCells), err)
+				return errors.Join(printRows(s.out, *asJSON, report, headings, healthCells), printObservers(s.out, *asJSON, report), err)
 			}
 			time.Sleep(min(pause, time.Until(until)))
 		}

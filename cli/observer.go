@@ -1,13 +1,20 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/config"
+	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/wire"
 )
@@ -63,4 +70,54 @@ func describeObserver(t table, observer *wire.Validator) {
 	t.row("Change", "admit observer "+observer.Name+", in place of any of that name")
 	t.row("  role", "OBSERVER: it will see every call and every key, and has no vote")
 	describeValidator(t, observer)
+}
+
+// printObservers adds a table of them to that of the ledgers, if there are any. In JSON they are part of their ledgers.
+func printObservers(out io.Writer, asJSON bool, report []watch.Health) error {
+	var rows [][]any
+	for _, health := range report {
+		for _, o := range health.Observers {
+			row := []any{o.Name, health.Ledger, "silent", "-", "-", "-", "-"}
+			if o.Answers {
+				behind := fmt.Sprintf("%d blocks, %v", o.BehindBlocks, milliseconds(o.BehindMs))
+				row = append(row[:2], map[bool]string{true: "yes", false: "no"}[o.Ready], o.Height, behind, o.HistoryFrom, plain(o.Version))
+			}
+			rows = append(rows, row)
+		}
+	}
+	if asJSON || rows == nil {
+		return nil
+	}
+	fmt.Fprintln(out)
+	headings := []any{"OBSERVER", "LEDGER", "READY", "HEIGHT", "BEHIND", "HISTORY FROM", "VERSION"}
+	return printRows(out, false, rows, headings, func(row []any) []any { return row })
+}
+
+// observerFlag lets a command read the ledger that its first argument begins with from an observer.
+func (t *target) observerFlag(command *cobra.Command) *target {
+	command.Flags().StringVar(&t.observer, "observer", "", "read from the ledger's observer of this `name`, to spare its validators")
+	return t
+}
+
+// observersFor returns the client's Observers for a command's arguments.
+func (t *target) observersFor(args []string) map[string]string {
+	if t.observer == "" {
+		return t.observers
+	}
+	ledger, _, _ := strings.Cut(args[0], "/")
+	return map[string]string{ledger: t.observer}
+}
+
+// checkObservers refuses a name that is mistaken, for which the client would silently ask the validators.
+func (s *session) checkObservers(ctx context.Context, observers map[string]string) error {
+	for _, ledger := range slices.Sorted(maps.Keys(observers)) {
+		if _, err := s.ledgerOf(ledger); err != nil {
+			return err
+		}
+		s.RefreshLedgers(ctx, ledger)
+		if _, err := s.Observer(ctx, ledger, observers[ledger]); errors.Is(err, client.ErrRejected) {
+			return usageError("%w", err)
+		}
+	}
+	return nil
 }

@@ -46,7 +46,7 @@ func (t *target) run(body func(context.Context, *session, []string) error) func(
 			return err
 		}
 		s := &session{
-			Client: client.New(client.Config{Trust: trust, Seeds: t.seeds}),
+			Client: client.New(client.Config{Trust: trust, Seeds: t.seeds, Observers: t.observersFor(args)}),
 			target: t, network: network, out: command.OutOrStdout(), notes: command.ErrOrStderr(), remembered: handovers(trust),
 		}
 		defer s.remember()
@@ -56,6 +56,9 @@ func (t *target) run(body func(context.Context, *session, []string) error) func(
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, orNever(t.timeout))
 			defer cancel()
+		}
+		if err := s.checkObservers(ctx, t.observersFor(args)); err != nil {
+			return err
 		}
 		return body(ctx, s, args)
 	}

@@ -43,7 +43,7 @@ nothing and repeats nothing.`,
 	flags.StringVar(&from, "from", "", "the `place` of the opening balance (default the oldest that is kept)")
 	flags.StringVar(&to, "to", "", "the `place` of the closing balance (default the present)")
 	flags.StringVar(&csvFile, "csv", "", "write a `file` for a spreadsheet, or - for standard output")
-	asJSON, target := jsonFlag(command), app.signerFlags(command, askerUsage)
+	asJSON, target := jsonFlag(command), app.signerFlags(command, askerUsage).observerFlag(command)
 	command.MarkFlagsMutuallyExclusive("json", "csv")
 	command.RunE = target.run(func(ctx context.Context, s *session, args []string) (err error) {
 		var period client.Period

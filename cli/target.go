@@ -24,6 +24,9 @@ type target struct {
 	// validator is the folder of the validator whose operator signs, if no member does.
 	validator string
 	seeds     map[string][]string
+	// observer is for a command that reads one ledger, and observers, by ledger, for one that reads any.
+	observer  string
+	observers map[string]string
 	timeout   time.Duration
 	// mayWait is set if a timeout of zero means never.
 	mayWait bool

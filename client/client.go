@@ -33,6 +33,9 @@ type Config struct {
 	// Seeds are the API addresses of more validators, by ledger. They are not trusted, and are needed only when every
 	// validator that Trust knows has retired and its address is gone.
 	Seeds map[string][]string
+	// Observers names an observer for some ledgers, from which statements and history are fetched in the place of the validators.
+	// It is not trusted. The validators still count the entries of history, and are asked whenever the observer fails or lags.
+	Observers map[string]string
 }
 
 // Client is safe for concurrent use.
@@ -43,6 +46,8 @@ type Client struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	loops  sync.WaitGroup
+	// observers has an entry for each of Config's.
+	observers map[string]*chosen
 
 	mu     sync.RWMutex
 	routes map[string]*route
@@ -52,8 +57,13 @@ type Client struct {
 // New returns a client, which connects to each ledger when it is first needed.
 func New(config Config) *Client {
 	ctx, cancel := context.WithCancel(context.Background())
+	observers := map[string]*chosen{}
+	for ledger := range config.Observers {
+		observers[ledger] = new(chosen)
+	}
 	return &Client{
-		config: config, now: systemClock, ctx: ctx, cancel: cancel, routes: map[string]*route{}, conns: map[string]*dial.Conn{},
+		observers: observers,
+		config:    config, now: systemClock, ctx: ctx, cancel: cancel, routes: map[string]*route{}, conns: map[string]*dial.Conn{},
 	}
 }
 

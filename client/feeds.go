@@ -33,9 +33,10 @@ const earlyPages = 2
 
 func (h *history) subscribe(ctx context.Context) *feeds {
 	ctx, cancel := context.WithCancel(ctx)
-	members := len(h.panel.members)
+	line := h.panel.lineUp()
+	members := len(line)
 	f := &feeds{arriving: make([]chan arrival, members), latest: make([]arrival, members), epoch: h.panel.epoch, close: cancel}
-	for n, validator := range h.panel.members {
+	for n, validator := range line {
 		asked := h.request(pageWait)
 		asked.CountBlocks, f.arriving[n] = n > 0, make(chan arrival, earlyPages)
 		go h.receive(ctx, validator, asked, f.arriving[n])
@@ -74,6 +75,7 @@ func (h *history) listen(ctx context.Context) (entries []Entry, ok bool) {
 	}
 	defer func() {
 		if !ok {
+			h.blameSender()
 			h.unsubscribe()
 		}
 	}()

@@ -40,6 +40,9 @@ type Range struct {
 	Follow bool
 	// Everyone is for auditors: every call, and not only those that the signer signed.
 	Everyone bool
+	// ObserverAlone asks only the observer that Config names for the ledger. Every entry is still proved, but that none is left out
+	// is then that observer's word. It is for an observer of one's own, which may keep history that the validators have pruned.
+	ObserverAlone bool
 	// Pace is a pause after each stretch. It makes following a busy ledger cheaper, and later. Without one, a follower
 	// that has caught up is sent a stretch at most every 400 ms.
 	Pace time.Duration
@@ -237,11 +240,10 @@ type tally struct {
 
 // advance moves From as far as it safely can. It asks every validator, unless the panel can vouch for a stretch.
 func (h *history) advance(ctx context.Context, present uint64) ([]Entry, error) {
-	validators, err := h.client.Validators(h.ledger)
+	validators, epoch, err := h.vouchers(ctx)
 	if err != nil {
 		return nil, err
 	}
-	epoch := validators[0].set.Epoch
 	if h.client.now.stale(h.signedAt) {
 		signedAt := h.client.now()
 		if h.permit, err = validators[0].permit(ctx, h.signer, "History"); err != nil {
@@ -252,6 +254,12 @@ func (h *history) advance(ctx context.Context, present uint64) ([]Entry, error) 
 	if h.panel.members == nil || h.panel.epoch != epoch {
 		h.panel.choose(validators, epoch)
 	}
+	if !h.ObserverAlone {
+		if observer := h.client.readyObserver(ctx, h.ledger); !observer.is(h.panel.sender) {
+			h.panel.sender = observer
+			h.unsubscribe()
+		}
+	}
 	vouch := h.consult
 	if h.feeds != nil || h.caughtUp(present) {
 		vouch = h.listen
@@ -260,6 +268,23 @@ func (h *history) advance(ctx context.Context, present uint64) ([]Entry, error) 
 		return entries, nil
 	}
 	return h.askAll(ctx, validators, epoch)
+}
+
+// vouchers returns those on whose word a stretch is whole, and the epoch in which they are that.
+func (h *history) vouchers(ctx context.Context) (_ []*Validator, epoch uint64, _ error) {
+	if h.ObserverAlone {
+		observer, _, err := h.client.observer(ctx, h.ledger)
+		if err == nil && len(h.panel.members) > 0 && !observer.is(h.panel.members[0]) {
+			h.panel.members = nil
+			h.unsubscribe()
+		}
+		return []*Validator{observer}, h.epoch(), err
+	}
+	validators, err := h.client.Validators(h.ledger)
+	if err != nil {
+		return nil, 0, err
+	}
+	return validators, validators[0].set.Epoch, nil
 }
 
 func (h *history) askAll(ctx context.Context, validators []*Validator, epoch uint64) ([]Entry, error) {
@@ -288,6 +313,8 @@ func (h *history) askAll(ctx context.Context, validators []*Validator, epoch uin
 		return nil, errAskAgain
 	case t.unlike >= witnesses:
 		return nil, h.goBack("the ledger has another block at that height")
+	case t.behind >= quorum && h.ObserverAlone:
+		return nil, refused(contract.Unavailable, h.ledger, fmt.Errorf("observer %s has yet to reach %v", validators[0].Name, h.From))
 	case t.behind >= quorum:
 		return nil, h.goBack("it is ahead of the ledger")
 	case len(t.pruned) >= quorum:

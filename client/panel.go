@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"harbourline.example/calltree/wire"
@@ -16,6 +17,8 @@ const panelTime = 500 * time.Millisecond
 // send, so a liar's short page costs one turn. If anything else is amiss, all the validators are asked again.
 type panel struct {
 	members []*Validator
+	// sender, if it is set, is an observer that sends every stretch. It vouches for nothing, so all the members then count.
+	sender *Validator
 	// epoch is the one in which they were drawn. A validator that has since retired vouches for nothing.
 	epoch uint64
 	turn  int
@@ -29,6 +32,22 @@ func (p *panel) choose(candidates []*Validator, epoch uint64) {
 	p.members, p.epoch = nil, epoch
 	for _, i := range rand.Perm(len(candidates))[:candidates[0].set.Witnesses()] {
 		p.members = append(p.members, candidates[i])
+	}
+}
+
+// lineUp returns who sends the next stretch, and then those who count it.
+func (p *panel) lineUp() []*Validator {
+	if p.sender != nil {
+		return append([]*Validator{p.sender}, p.members...)
+	}
+	p.turn = (p.turn + 1) % len(p.members)
+	return slices.Concat(p.members[p.turn:], p.members[:p.turn])
+}
+
+// blameSender has the validators send for a while, if an observer was to.
+func (h *history) blameSender() {
+	if h.panel.sender != nil {
+		h.client.restObserver(h.ledger)
 	}
 }
 
@@ -56,26 +75,32 @@ func (h *history) consult(ctx context.Context) (entries []Entry, ok bool) {
 			p.adapt(false)
 		}
 	}()
-	witnesses := len(p.members)
-	p.turn = (p.turn + 1) % witnesses
+	line := p.lineUp()
 	asked := h.request(panelTime / 2)
 	asked.PageBytes = uint32(p.size)
-	sent := h.fetch(ctx, p.members[p.turn], asked)
+	sent := h.fetch(ctx, line[0], asked)
 	if sent.err != nil || sent.next.Compare(h.From) <= 0 {
+		if sent.err != nil && ctx.Err() == nil || p.extra == pageWait {
+			h.blameSender()
+		}
 		return nil, false
 	}
 	entries = union([]page{sent}, h.From, sent.next)
-	counts := make(chan page, witnesses-1)
-	for n := 1; n < witnesses; n++ {
-		counter, asked := p.members[(p.turn+n)%witnesses], h.request(pageWait)
+	counts := make(chan page, len(line)-1)
+	for _, counter := range line[1:] {
+		asked := h.request(pageWait)
 		asked.CountUntil = &wire.Position{Height: sent.next.Height, Index: sent.next.Index}
 		go func() { counts <- h.fetch(ctx, counter, asked) }()
 	}
 	mark, _ := sent.markAt(sent.next)
-	for range witnesses - 1 {
+	for range line[1:] {
 		counted := <-counts
 		its, _ := counted.markAt(sent.next)
-		if counted.err != nil || counted.next != sent.next || its != mark || counted.count > uint64(len(entries)) {
+		if counted.err != nil || counted.next != sent.next {
+			return nil, false
+		}
+		if its != mark || counted.count > uint64(len(entries)) {
+			h.blameSender()
 			return nil, false
 		}
 	}

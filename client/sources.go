@@ -63,8 +63,8 @@ func prunedBelow(claims []uint64, quorum int) uint64 {
 const timesFollowed = 2
 
 // keptFrom returns the lowest height from which some validator says that it keeps history, since any one of them will do.
-func (s *sources) keptFrom(claims map[string]uint64, quorum int) uint64 {
-	oldest := prunedBelow(slices.Collect(maps.Values(claims)), quorum)
+// It is given the height below which a quorum keeps none.
+func (s *sources) keptFrom(oldest uint64, claims map[string]uint64) uint64 {
 	for name, claim := range claims {
 		if s.followed[name] < timesFollowed {
 			oldest = min(oldest, claim)
@@ -117,7 +117,11 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 	if err != nil {
 		return none, err
 	}
+	set, observer := validators[0].set, s.client.readyObserver(ctx, s.ledger)
 	rand.Shuffle(len(validators), func(i, j int) { validators[i], validators[j] = validators[j], validators[i] })
+	if observer != nil {
+		validators = slices.Insert(validators, 0, observer)
+	}
 	slices.SortStableFunc(validators, func(a, b *Validator) int {
 		return slices.Index(s.failed, a.Name) - slices.Index(s.failed, b.Name)
 	})
@@ -125,12 +129,14 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 	ctx, cancel := context.WithTimeout(ctx, limits.APIWait)
 	defer cancel()
 	type reply struct {
-		from   string
+		from   *Validator
 		answer T
 		err    error
 	}
 	replies, asked := make(chan reply, len(validators)), 0
-	pruned, quorum := map[string]uint64{}, validators[0].set.Quorum()
+	pruned, quorum := map[string]uint64{}, set.Quorum()
+	// kept also has the observer's word, which may lead to older history but counts toward nothing.
+	kept := map[string]uint64{}
 	var denied []error
 	trouble := error(refused(contract.Unavailable, s.ledger, errNoAnswer))
 	began, askedAt, arriving := s.client.watchFromNow(), time.Now(), false
@@ -138,7 +144,7 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 		if asked < len(validators) && !arriving {
 			go func(v *Validator) {
 				answer, err := ask(ctx, v, permit)
-				replies <- reply{v.Name, answer, err}
+				replies <- reply{v, answer, err}
 			}(validators[asked])
 			asked, askedAt = asked+1, time.Now()
 		}
@@ -150,7 +156,11 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 			case r.err == nil:
 				return r.answer, nil
 			case isGone:
-				pruned[r.from] = gone.oldest
+				kept[r.from.Name] = gone.oldest
+				if r.from != observer {
+					pruned[r.from.Name] = gone.oldest
+				}
+			case errors.Is(r.err, ErrRejected) && r.from == observer:
 			case errors.Is(r.err, ErrRejected):
 				denied = append(denied, r.err)
 			case errors.Is(r.err, ErrOmitted):
@@ -170,11 +180,12 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 		s.failed = append(slices.DeleteFunc(s.failed, func(other string) bool { return other == name }), name)
 	}
 	switch {
-	case len(denied) >= validators[0].set.Witnesses() && !s.client.now.stale(signedAt):
+	case len(denied) >= set.Witnesses() && !s.client.now.stale(signedAt):
 		return none, denied[0]
 	case len(pruned) >= quorum && ctx.Err() == nil && !s.client.vigil.stoodStillSince(began):
 		// A standstill may have cost it the answer of one that has kept the history.
-		return none, rejected(CodePruned, s.ledger, prunedError{s.keptFrom(pruned, quorum)})
+		oldest := prunedBelow(slices.Collect(maps.Values(pruned)), quorum)
+		return none, rejected(CodePruned, s.ledger, prunedError{s.keptFrom(oldest, kept)})
 	}
 	return none, trouble
 }

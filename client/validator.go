@@ -29,6 +29,11 @@ type Validator struct {
 // Set returns the set in which the validator has its seat. That says how many of those who were asked with it may lie.
 func (v *Validator) Set() *wire.ValidatorSet { return v.set }
 
+// is reports whether two are the same validator at the same address, or are both nil.
+func (v *Validator) is(other *Validator) bool {
+	return v == other || v != nil && other != nil && v.conn == other.conn
+}
+
 func (c *Client) validators(ledger string) (*wire.ValidatorSet, *Error) {
 	set := c.Trust().Validators(ledger)
 	if set == nil {

@@ -47,7 +47,8 @@ type Health struct {
 	Flight   *Flight  `json:"in_flight,omitempty"`
 	Problems []string `json:"problems"`
 	// Unreachable names the other ledgers of which f + 1 of its validators have lately heard nothing.
-	Unreachable []string `json:"unreachable,omitempty"`
+	Unreachable []string   `json:"unreachable,omitempty"`
+	Observers   []Observer `json:"observers,omitempty"`
 	// Warnings come from so few validators that the ledger is healthy all the same.
 	Warnings []string `json:"warnings,omitempty"`
 
@@ -144,6 +145,7 @@ func (h *Health) addValidators(ctx context.Context, c *client.Client) {
 		h.problem("%v", err)
 	}
 	h.judge(set, replies)
+	h.addObservers(ctx, c, replies)
 }
 
 func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthResponse]) {

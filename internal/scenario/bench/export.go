@@ -20,8 +20,9 @@ import (
 // connection missed its ping.
 const exportsAtOnce = 6
 
-// Export writes the state of a network that is at rest to a file. It reads every key from every validator, and fails
-// unless all those of a ledger hold the same. It begins again if one cannot be read, since its seat may be changing hands.
+// Export writes the state of a network that is at rest to a file. It reads every key from every validator and observer, and
+// fails unless all those of a ledger hold the same. It begins again if one cannot be read, since its seat may be
+// changing hands.
 func (n *Network) Export(ctx context.Context, path string) error {
 	retrying, cancel := context.WithTimeout(ctx, recoveryTime)
 	defer cancel()
@@ -70,6 +71,11 @@ func (n *Network) exportLedger(ctx context.Context, ledger string, yield func(ke
 	if err != nil {
 		return err
 	}
+	observers, err := n.levelObservers(ctx, ledger, validators[0])
+	if err != nil {
+		return err
+	}
+	validators = append(validators, observers...)
 	seed := maphash.MakeSeed()
 	summaries, err := each(validators, func(seat int, v *client.Validator) (s summary, err error) {
 		err = v.Export(ctx, n.Signer(workload.Auditor), func(key string, value []byte) error {
@@ -86,9 +92,31 @@ func (n *Network) exportLedger(ctx context.Context, ledger string, yield func(ke
 	}
 	for seat, s := range summaries {
 		if s != summaries[0] {
-			return fmt.Errorf("the validators of %s differ: seat 0 holds %d keys, and seat %d holds %d that are not the same",
-				ledger, summaries[0].keys, seat, s.keys)
+			return fmt.Errorf("the validators of %s differ: seat 0 holds %d keys, and %s holds %d that are not the same",
+				ledger, summaries[0].keys, validators[seat].Name, s.keys)
 		}
 	}
 	return nil
+}
+
+// levelObservers returns a ledger's observers, once each has every block that a validator has now.
+func (n *Network) levelObservers(ctx context.Context, ledger string, seat *client.Validator) ([]*client.Validator, error) {
+	wanted, err := seat.Health(ctx)
+	if err != nil || len(wanted.Observers) == 0 {
+		return nil, err
+	}
+	observers, err := n.Client.Observers(ctx, ledger)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, recoveryTime)
+	defer cancel()
+	for _, observer := range observers {
+		for health, _ := observer.Health(ctx); health.GetHeight() < wanted.Height; health, _ = observer.Health(ctx) {
+			if !sleep(ctx, sampleEvery) {
+				return nil, fmt.Errorf("observer %s has not reached block %d", observer.Name, wanted.Height)
+			}
+		}
+	}
+	return observers, nil
 }

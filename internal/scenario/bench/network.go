@@ -42,6 +42,8 @@ type Devnet struct {
 	Seats   fault.Seats
 	Scheme  wire.Scheme
 	Env     []string
+	// Observers is how many each ledger has.
+	Observers int
 	// Earlier is as in devnet.Config.
 	Earlier string
 	// Limits, such as locks_per_root:20000, are enacted on every ledger before the run.
@@ -59,6 +61,7 @@ func Start(ctx context.Context, w *workload.Workload, options Devnet) (*Network,
 	}
 	cfg := devnet.Config{Dir: options.Dir, Env: options.Env, Members: workload.Members, Auditors: []string{workload.Auditor}}
 	cfg.Earlier = options.Earlier
+	cfg.Observers = options.Observers
 	for _, line := range w.Faults {
 		if line.Kind == "downgrade" && cfg.Earlier == "" {
 			return nil, errors.New("the workload needs the binary of the release before: give it with --from")

@@ -65,6 +65,12 @@ func (n *Network) targets(ctx context.Context, f fault.Fault) ([]*seated, error)
 		seat, ok = n.leader(ctx, f.Ledger), true
 	}
 	switch seats := n.seats(f.Ledger); {
+	case f.Validator == fault.Observers && len(n.observers(f.Ledger)) == 0:
+		return nil, fmt.Errorf("%s has no observers", f.Ledger)
+	case f.Validator == fault.Observers:
+		return n.observers(f.Ledger), nil
+	case f.Kind == "recover":
+		return append(seats, n.observers(f.Ledger)...), nil
 	case !ok:
 		return seats, nil
 	case seat >= len(seats):
@@ -89,6 +95,8 @@ func (n *Network) applyToNetwork(f fault.Fault) error {
 		n.proxy.Cut(faultproxy.Between(f.Ledger, f.Peer))
 	case f.Kind == "split":
 		n.proxy.Cut(faultproxy.Within(f.Ledger, len(n.seats(f.Ledger))/2))
+	case f.Kind == "detach":
+		n.proxy.Cut(faultproxy.Within(f.Ledger, firstObserverPlace))
 	case f.Direction == "in":
 		n.proxy.Cut(faultproxy.Inbound(f.Ledger))
 	case f.Direction == "out":
@@ -111,7 +119,7 @@ func (n *Network) Undo() error {
 		n.proxy.Heal()
 		n.proxy.Delay(0, 0)
 	}
-	return each(n.seated(), func(v *seated) error {
+	return each(append(n.seated(), n.allObservers()...), func(v *seated) error {
 		if err := v.skew(0); err != nil {
 			return err
 		}

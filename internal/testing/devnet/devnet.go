@@ -21,6 +21,7 @@ import (
 
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/devnet/faultproxy"
 	"harbourline.example/calltree/internal/testing/devnet/ports"
 	"harbourline.example/calltree/receipt"
@@ -39,6 +40,8 @@ type Config struct {
 	// Members get new keys. Auditors are those of them who see everything.
 	Members, Auditors []string
 	Ledgers           []Ledger
+	// Observers is how many each ledger has at least. A devnet that is resumed also runs those that it had.
+	Observers int
 	// NetworkFaults sends the validators' traffic through a proxy, which the faults of the network need.
 	NetworkFaults bool
 	// Rewinds copies a validator's data at the start and at each kill, which the rewind fault needs.
@@ -97,9 +100,10 @@ type Network struct {
 }
 
 type ledger struct {
-	rotating sync.Mutex
-	seats    []*seated    // guarded by Network.mu
-	leader   atomic.Int32 // the latest known
+	rotating  sync.Mutex
+	seats     []*seated    // guarded by Network.mu
+	observers []*seated    // too
+	leader    atomic.Int32 // the latest known
 }
 
 // Start returns once every validator is ready. The context bounds only the start.
@@ -133,6 +137,9 @@ func (n *Network) claimFolder() (err error) {
 }
 
 func (n *Network) start(ctx context.Context) (err error) {
+	if n.config.Observers < 0 || n.config.Observers > limits.Observers {
+		return fmt.Errorf("a ledger has 0 to %d observers, not %d", limits.Observers, n.config.Observers)
+	}
 	if n.binary, err = os.Executable(); err != nil {
 		return err
 	}
@@ -156,7 +163,10 @@ func (n *Network) start(ctx context.Context) (err error) {
 	if n.config.Warned != nil {
 		n.chores.Go(n.watchDisk)
 	}
-	if err := n.Ready(ctx); err != nil || !n.config.Rewinds {
+	if err := n.Ready(ctx); err != nil {
+		return err
+	}
+	if err := n.startObservers(ctx); err != nil || !n.config.Rewinds {
 		return err
 	}
 	return each(validators, (*seated).keepRunningCopy)

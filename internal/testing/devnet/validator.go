@@ -33,6 +33,8 @@ type seated struct {
 	dir      string
 	settings *config.Validator
 	public   *wire.Validator
+	// fresh is set for an observer that this run of the devnet has admitted.
+	fresh bool
 
 	process  atomic.Pointer[process] // the latest, replaced under mu
 	endedCPU atomic.Int64            // of those before it

@@ -26,13 +26,15 @@ type Fault struct {
 	Between   string   `json:"between,omitzero"`
 }
 
-// Target is the validator that a fault hits: a seat's number, Leader or All.
+// Target is the validator that a fault hits: a seat's number, Leader, All or Observers.
 type Target string
 
 // The targets that are not seats.
 const (
 	Leader Target = "leader"
 	All    Target = "all"
+	// Observers is all of a ledger's observers. All is only its seats.
+	Observers Target = "observers"
 )
 
 // Seat is the target for one seat.
@@ -75,6 +77,8 @@ type Kind struct {
 	Network bool
 	// WholeLedger is set if its target may be All.
 	WholeLedger bool
+	// SeatsOnly is set if its target may not be Observers.
+	SeatsOnly bool
 }
 
 var oneValidator = []string{"ledger", "validator"}
@@ -88,7 +92,7 @@ var Kinds = map[string]Kind{
 	"lie":       {Effect: "Restart a validator as a liar", Needs: []string{"ledger", "validator", "how"}},
 	"recover":   {Effect: "Restart or wake a ledger's killed, paused and lying validators", Needs: []string{"ledger"}},
 	"skew":      {Effect: "Set a validator's clock ahead, or behind", Needs: []string{"ledger", "validator", "ms"}},
-	"rotate":    {Effect: "Give a seat to a new validator, with new keys and an empty disk", Needs: oneValidator},
+	"rotate":    {Effect: "Give a seat to a new validator, with new keys and an empty disk", Needs: oneValidator, SeatsOnly: true},
 	"upgrade":   {Effect: "Restart a validator on this release", Needs: oneValidator},
 	"downgrade": {Effect: "Restart a validator on the release that --from names", Needs: oneValidator},
 	"switch":    {Effect: "Have a ledger enact the newest format", Needs: []string{"ledger"}},
@@ -96,9 +100,10 @@ var Kinds = map[string]Kind{
 		Effect: "Silently drop a ledger's traffic with the other ledgers",
 		Needs:  []string{"ledger"}, Allows: []string{"direction"}, Network: true,
 	},
-	"cut":   {Effect: "Silently drop the traffic between two ledgers", Needs: []string{"ledger", "peer"}, Network: true},
-	"split": {Effect: "Cut the lower half of a ledger's seats off from the rest", Needs: []string{"ledger"}, Network: true},
-	"heal":  {Effect: "End every isolate, cut and split"},
+	"cut":    {Effect: "Silently drop the traffic between two ledgers", Needs: []string{"ledger", "peer"}, Network: true},
+	"split":  {Effect: "Cut the lower half of a ledger's seats off from the rest", Needs: []string{"ledger"}, Network: true},
+	"detach": {Effect: "Cut a ledger's observers off from its seats", Needs: []string{"ledger"}, Network: true},
+	"heal":   {Effect: "End every isolate, cut, split and detach"},
 	"delay": {
 		Effect: "Delay the traffic between validators, each way",
 		Needs:  []string{"ms"}, Allows: []string{"between"}, Network: true,
@@ -129,6 +134,9 @@ func (k Kind) Choices(field string, ledgers []string) []string {
 		var targets []string
 		for seat := range limits.DefaultSeats {
 			targets = append(targets, string(Seat(seat)))
+		}
+		if !k.SeatsOnly {
+			targets = append(targets, string(Observers))
 		}
 		if k.WholeLedger {
 			return append(targets, string(Leader), string(All))

@@ -1,0 +1,154 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// An observer is sent a member's permits, which it could show to a validator. That gains it nothing while it is sent every block
+// anyway, but it would once it has been removed. So a client asks the validators who the observers are, and asks again every minute.
+
+const (
+	// observersWait is how long the validators have to name the observers, and then an observer has to say that it is ready.
+	observersWait = 2 * time.Second
+	// observerRest is how long an observer is left alone after it has failed, or has been found missing.
+	observerRest = 10 * time.Second
+)
+
+// Observers returns a ledger's observers, in the order of their names. Each has been named by enough validators that an honest one
+// is among them. An observer answers as a validator does, but takes no calls or queries. It is alone in its Set.
+func (c *Client) Observers(ctx context.Context, ledger string) ([]*Validator, error) {
+	validators, err := c.Validators(ledger)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, observersWait)
+	defer cancel()
+	replies := make(chan *wire.HealthResponse, len(validators))
+	for _, v := range validators {
+		go func() {
+			health, _ := v.Health(ctx) // It is nil for one that is silent.
+			replies <- health
+		}()
+	}
+	set, heard := validators[0].set, []*wire.HealthResponse(nil)
+	for range validators {
+		if health := <-replies; health.Answers() {
+			heard = append(heard, health)
+		}
+		if len(heard) == set.Quorum() {
+			break
+		}
+	}
+	if len(heard) < set.Witnesses() {
+		return nil, refused(contract.Unavailable, ledger, errors.New("too few validators have said who its observers are"))
+	}
+	return c.ObserversIn(set, heard), nil
+}
+
+// ObserversIn is Observers for one who has asked a set's validators for their health already. A reply may be nil.
+func (c *Client) ObserversIn(set *wire.ValidatorSet, replies []*wire.HealthResponse) (observers []*Validator) {
+	sayers := map[string]int{}
+	for _, health := range replies {
+		named := map[string]*wire.Validator{}
+		for _, o := range health.GetObservers()[:min(len(health.GetObservers()), limits.Observers)] {
+			named[fmt.Sprintf("%q %q %x", o.GetName(), o.GetApiAddress(), o.GetNodeKey())] = o
+		}
+		for _, key := range slices.Sorted(maps.Keys(named)) {
+			if sayers[key]++; sayers[key] != set.Witnesses() {
+				continue
+			}
+			alone := &wire.ValidatorSet{Ledger: set.Ledger, Epoch: set.Epoch, Validators: []*wire.Validator{named[key]}}
+			observers = append(observers, &Validator{
+				Validator: named[key], consortium: c.Trust().Consortium(), ledger: set.Ledger, set: alone, conn: c.conn(named[key]),
+			})
+		}
+	}
+	slices.SortFunc(observers, func(a, b *Validator) int { return strings.Compare(a.Name, b.Name) })
+	return observers
+}
+
+// Observer is Observers for the one of a name. If the ledger has none, the error is rejected as not found.
+func (c *Client) Observer(ctx context.Context, ledger, name string) (*Validator, error) {
+	observers, err := c.Observers(ctx, ledger)
+	if err != nil {
+		return nil, err
+	}
+	names := []string{}
+	for _, observer := range observers {
+		if names = append(names, observer.Name); observer.Name == name {
+			return observer, nil
+		}
+	}
+	return nil, rejected(contract.NotFound, ledger, fmt.Errorf("it has no observer %.80q, only %q", name, names))
+}
+
+// chosen is what a client has last found of the observer that Config names for a ledger.
+type chosen struct {
+	mu       sync.Mutex
+	observer *Validator
+	// err is why there is none. ready says that it was keeping up with its ledger.
+	err   error
+	ready bool
+	// until is when to look again, by the wall clock.
+	until time.Time
+}
+
+var errNoObserver = errors.New("the client's Config names no observer of this ledger")
+
+// observer returns the observer that Config names for a ledger, and whether it is worth asking before the validators.
+func (c *Client) observer(ctx context.Context, ledger string) (_ *Validator, ready bool, _ error) {
+	found := c.observers[ledger]
+	if found == nil {
+		return nil, false, rejected(contract.Invalid, ledger, errNoObserver)
+	}
+	found.mu.Lock()
+	defer found.mu.Unlock()
+	if left := found.until.Sub(c.now()); left <= 0 || left > freshLife {
+		found.observer, found.err = c.Observer(ctx, ledger, c.config.Observers[ledger])
+		found.ready = found.err == nil && found.observer.isReady(ctx)
+		switch {
+		case found.ready:
+			found.until = c.now().Add(freshLife)
+		case ctx.Err() == nil:
+			found.until = c.now().Add(observerRest)
+		}
+	}
+	return found.observer, found.ready, found.err
+}
+
+// readyObserver returns the observer to ask before the validators, or nil.
+func (c *Client) readyObserver(ctx context.Context, ledger string) *Validator {
+	if observer, ready, _ := c.observer(ctx, ledger); ready {
+		return observer
+	}
+	return nil
+}
+
+// restObserver has the validators asked in the place of a ledger's observer for a while.
+func (c *Client) restObserver(ledger string) {
+	found := c.observers[ledger]
+	found.mu.Lock()
+	defer found.mu.Unlock()
+	if rested := c.now().Add(observerRest); rested.Before(found.until) {
+		found.until = rested
+	}
+	found.ready = false
+}
+
+func (v *Validator) isReady(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, observersWait)
+	defer cancel()
+	health, _ := v.Health(ctx) // It is nil for one that is silent.
+	return health.GetReady()
+}
