@@ -42,18 +42,26 @@ var (
 	errNoStorage   = errors.New("it was moved to storage, and local_history_mib is no longer set")
 )
 
-// Storage is where cold history is. *storage.Storage is one.
+// Stored is a segment in storage, with the blocks from First to just below End.
+type Stored struct {
+	// Name is its whole name, and Owner is the validator that wrote it.
+	Name, Owner string
+	First, End  uint64
+}
+
+// Storage is where cold history is. Its errors are those of package storage.
 type Storage interface {
-	Put(ctx context.Context, name string, data []byte) error
+	// List returns the segments of all the ledger's validators, without the blocks that the ledger has given up.
+	List(ctx context.Context) ([]Stored, error)
+	// Own returns the names that this validator's backup may have given to a segment. The first is the one to give it now.
+	Own(first, end uint64) []Stored
 	Get(ctx context.Context, name string) ([]byte, error)
-	List(ctx context.Context, dir string) ([]storage.Object, error)
+	Put(ctx context.Context, name string, data []byte) error
 }
 
 // ColdConfig says where an archive's old segments go.
 type ColdConfig struct {
 	Storage Storage
-	// Dir is the ledger's folder there. It has a folder for each validator, and Own is this one's.
-	Dir, Own string
 	// LocalBytes is how much of the newest history stays on the disk.
 	LocalBytes int64
 	Log        *slog.Logger
@@ -65,7 +73,7 @@ type cold struct {
 	ctx context.Context
 	// judge is nil in a keeper's archive, which is read only by those who check it for themselves.
 	judge    *judge
-	segments *lru.Cache[stored, *fetched]
+	segments *lru.Cache[Stored, *fetched]
 	headers  *lru.Cache[uint64, []byte]
 
 	// auditing keeps a segment from being stored while a list is on its way, which might lack it.
@@ -89,8 +97,8 @@ type fetched struct {
 
 // UseStorage gives an archive cold history, until a context ends. It is called before the archive is shared.
 func (a *Archive) UseStorage(ctx context.Context, config ColdConfig) {
-	a.cold = &cold{ColdConfig: config, ctx: ctx, shelf: shelf{bad: map[stored]bool{}}}
-	a.cold.segments, _ = lru.New[stored, *fetched](heldSegments) // The sizes are valid.
+	a.cold = &cold{ColdConfig: config, ctx: ctx, shelf: shelf{bad: map[Stored]bool{}}}
+	a.cold.segments, _ = lru.New[Stored, *fetched](heldSegments) // The sizes are valid.
 	a.cold.headers, _ = lru.New[uint64, []byte](heldHeaders)
 }
 
@@ -116,15 +124,15 @@ func (c *cold) use(height uint64, read func(in extent) error) error {
 // errSpoilt means that a segment in storage is of no use, and has been taken off the shelf.
 var errSpoilt = errors.New("a stored segment is spoilt")
 
-func (c *cold) useSegment(s stored, read func(in extent) error) error {
+func (c *cold) useSegment(s Stored, read func(in extent) error) error {
 	f, err := c.fetch(s)
 	if err == nil {
-		err = read(extent{first: s.first, end: s.end, marks: f.marks, contents: f.contents})
+		err = read(extent{first: s.First, end: s.End, marks: f.marks, contents: f.contents})
 	}
 	if errors.Is(err, errUnreachable) || err == nil || errors.Is(err, errUnjudged) {
 		return err
 	}
-	c.Log.Warn("a segment of history in storage is of no use", "name", s.name(c.Dir), "error", err)
+	c.Log.Warn("a segment of history in storage is of no use", "name", s.Name, "error", err)
 	c.segments.Remove(s)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -137,12 +145,12 @@ func (c *cold) useSegment(s stored, read func(in extent) error) error {
 	return errSpoilt
 }
 
-func (c *cold) holder(height uint64) (stored, error) {
+func (c *cold) holder(height uint64) (Stored, error) {
 	c.mu.Lock()
 	listed := c.listed
 	c.mu.Unlock()
 	if !listed && (c.judge != nil || c.list() != nil) { // Only a keeper has nothing else that lists it.
-		return stored{}, errUnreachable
+		return Stored{}, errUnreachable
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -150,12 +158,12 @@ func (c *cold) holder(height uint64) (stored, error) {
 		return s, nil
 	}
 	if c.failing {
-		return stored{}, errUnreachable
+		return Stored{}, errUnreachable
 	}
-	return stored{}, errNotStored
+	return Stored{}, errNotStored
 }
 
-func (c *cold) fetch(s stored) (*fetched, error) {
+func (c *cold) fetch(s Stored) (*fetched, error) {
 	if f, ok := c.segments.Get(s); ok {
 		return f, nil
 	}
@@ -163,8 +171,8 @@ func (c *cold) fetch(s stored) (*fetched, error) {
 	if err != nil {
 		return nil, err
 	}
-	read, _ := readRecords(bytes.NewReader(contents), s.first, s.end) // Memory does not fail.
-	if read.end < s.end {
+	read, _ := readRecords(bytes.NewReader(contents), s.First, s.End) // Memory does not fail.
+	if read.end < s.End {
 		return nil, fmt.Errorf("it is damaged or cut short at block %d", read.end)
 	}
 	f := &fetched{contents, read.marks}
@@ -172,10 +180,10 @@ func (c *cold) fetch(s stored) (*fetched, error) {
 	return f, nil
 }
 
-func (c *cold) get(s stored) ([]byte, error) {
+func (c *cold) get(s Stored) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, storageWait)
 	defer cancel()
-	contents, err := c.Storage.Get(ctx, s.name(c.Dir))
+	contents, err := c.Storage.Get(ctx, s.Name)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, storage.ErrKey) || errors.Is(err, storage.ErrDamaged) {
 		return nil, err
 	}
@@ -198,12 +206,12 @@ func (c *cold) note(err error) error {
 func (c *cold) list() error {
 	ctx, cancel := context.WithTimeout(c.ctx, listWait)
 	defer cancel()
-	objects, err := c.Storage.List(ctx, c.Dir)
+	all, err := c.Storage.List(ctx)
 	if err := c.note(err); err != nil {
 		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.stock(c.Dir, objects)
+	c.stock(all)
 	return nil
 }

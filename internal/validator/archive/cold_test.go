@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -30,7 +31,6 @@ type bucket struct {
 	down, swallows bool
 	// sealed is the folder whose objects are for another key.
 	sealed string
-	read   int
 }
 
 var errDown = errors.New("the storage is down")
@@ -66,21 +66,36 @@ func (b *bucket) Get(_ context.Context, name string) ([]byte, error) {
 	case b.sealed != "" && strings.Contains(name, b.sealed):
 		return nil, storage.ErrKey
 	default:
-		b.read++
 		return bytes.Clone(data), nil
 	}
 }
 
-func (b *bucket) List(context.Context, string) (objects []storage.Object, err error) {
+const storedName = "%s %06d-%06d"
+
+func (b *bucket) List(context.Context) (all []archive.Stored, err error) {
 	b.Lock()
 	defer b.Unlock()
 	if b.down {
 		return nil, errDown
 	}
 	for _, name := range b.names() {
-		objects = append(objects, storage.Object{Name: name})
+		s := archive.Stored{Name: name}
+		if _, err := fmt.Sscanf(name, storedName, &s.Owner, &s.First, &s.End); err != nil {
+			return nil, err
+		}
+		all = append(all, s)
 	}
-	return objects, nil
+	return all, nil
+}
+
+// owned is a bucket as one validator uses it.
+type owned struct {
+	*bucket
+	owner string
+}
+
+func (o owned) Own(first, end uint64) []archive.Stored {
+	return []archive.Stored{{Name: fmt.Sprintf(storedName, o.owner, first, end), Owner: o.owner, First: first, End: end}}
 }
 
 func (b *bucket) names() []string { return slices.Sorted(maps.Keys(b.objects)) }
@@ -91,7 +106,7 @@ func cooled(t *testing.T, dir string, after uint64, b *bucket, owner string, spo
 	must(t, err)
 	t.Cleanup(func() { must(t, a.Close()) })
 	a.UseStorage(t.Context(), archive.ColdConfig{
-		Storage: b, Dir: "cash", Own: owner, LocalBytes: limit / 2, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Storage: owned{b, owner}, LocalBytes: limit / 2, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
 	for height := after + 1; height <= blocks; height++ {
 		next := block(height)
@@ -252,7 +267,6 @@ func TestANewcomerTakesOverStoredHistoryWithoutCopyingIt(t *testing.T) {
 		_, b := moved(t, nil)
 		stored, dir, n := len(b.objects), t.TempDir(), newNetwork(t)
 		n.add(holding(t, 0), 1)
-		b.read = 0
 		newcomer := n.add(cooled(t, dir, blocks-10, b, "second", nil), 0)
 		if got := runFor(t, time.Minute, newcomer); !got.Whole || len(b.objects) > stored+1 {
 			t.Fatalf("it has %+v, and has stored %d segments", got, len(b.objects)-stored)

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
-	"unique"
 
 	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -92,11 +91,12 @@ func (c *cold) setCurrent(current bool) {
 // auditOwners passes over the validators whose segments are encrypted with a key that this one lacks.
 func (a *Archive) auditOwners() error {
 	c := a.cold
-	byOwner := map[unique.Handle[string]][]stored{}
+	own := c.Storage.Own(1, 2)[0].Owner
+	byOwner := map[string][]Stored{}
 	c.mu.Lock()
 	for _, s := range c.all {
-		if s.owner.Value() != c.Own && !c.bad[s] {
-			byOwner[s.owner] = append(byOwner[s.owner], s)
+		if s.Owner != own && !c.bad[s] {
+			byOwner[s.Owner] = append(byOwner[s.Owner], s)
 		}
 	}
 	c.mu.Unlock()
@@ -105,7 +105,7 @@ func (a *Archive) auditOwners() error {
 		case errors.Is(err, errUnreachable):
 			return err
 		case errors.Is(err, storage.ErrKey):
-			c.Log.Info("passing over the history of another validator, whose key it lacks", "folder", owner.Value())
+			c.Log.Info("passing over the history of another validator, whose key it lacks", "validator", owner)
 			c.mu.Lock()
 			c.reject(segments...)
 			c.mu.Unlock()
@@ -125,7 +125,7 @@ func (a *Archive) auditSamples() error {
 				c.mu.Unlock()
 				return 0, nil
 			}
-			height = c.chosen[choose(count)].first
+			height = c.chosen[choose(count)].First
 			c.mu.Unlock()
 			switch _, _, err = a.readCold(height, func(*nodepb.Archived) bool { return false }); {
 			case errors.Is(err, errUnreachable):
@@ -190,23 +190,12 @@ func (a *Archive) readWhole(first, end uint64) (contents []byte, whole bool) {
 	return contents[:read.bytes], read.end == end
 }
 
-// store returns once storage has given a segment back as it is. A backup has usually put it there already.
+// store returns once storage has given a segment back as it is.
 func (a *Archive) store(first, end uint64, contents []byte) error {
 	c := a.cold
 	c.auditing.Lock()
 	defer c.auditing.Unlock()
-	s := stored{unique.Make(c.Own), first, end}
-	there, err := c.get(s)
-	if !errors.Is(err, errUnreachable) && !bytes.Equal(there, contents) {
-		ctx, cancel := context.WithTimeout(c.ctx, storageWait)
-		defer cancel()
-		if err = c.Storage.Put(ctx, s.name(c.Dir), contents); err == nil {
-			there, err = c.get(s)
-		}
-	}
-	if err == nil && !bytes.Equal(there, contents) {
-		err = errors.New("it has given back something else than was written")
-	}
+	s, err := c.place(c.Storage.Own(first, end), contents)
 	if err != nil {
 		return fmt.Errorf("storing blocks %d to %d: %w", first, end-1, err)
 	}
@@ -216,4 +205,23 @@ func (a *Archive) store(first, end uint64, contents []byte) error {
 	c.unwritable = false
 	c.mu.Unlock()
 	return a.extendReach(first)
+}
+
+// place writes a segment unless a backup has put it under one of its names already, as it usually has.
+func (c *cold) place(names []Stored, contents []byte) (Stored, error) {
+	for _, s := range names {
+		if there, err := c.get(s); errors.Is(err, errUnreachable) || err == nil && bytes.Equal(there, contents) {
+			return s, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, storageWait)
+	defer cancel()
+	if err := c.Storage.Put(ctx, names[0].Name, contents); err != nil {
+		return Stored{}, err
+	}
+	there, err := c.get(names[0])
+	if err == nil && !bytes.Equal(there, contents) {
+		err = errors.New("it has given back something else than was written")
+	}
+	return names[0], err
 }

@@ -2,70 +2,39 @@ package archive
 
 import (
 	"cmp"
-	"fmt"
-	"path"
 	"slices"
 	"sort"
-	"strings"
-	"unique"
-
-	"harbourline.example/calltree/internal/storage"
 )
-
-// storedName is what follows a validator's folder in the name of a segment in storage: its first height, and that after its last.
-const storedName = "history/%020d-%020d"
-
-// stored is a segment in storage, in the folder of some validator.
-type stored struct {
-	owner      unique.Handle[string]
-	first, end uint64
-}
-
-func (s stored) name(dir string) string {
-	return path.Join(dir, s.owner.Value(), fmt.Sprintf(storedName, s.first, s.end))
-}
-
-func parseStored(dir, name string) (s stored, ok bool) {
-	owner, rest, _ := strings.Cut(strings.TrimPrefix(name, dir+"/"), "/")
-	s.owner = unique.Make(owner)
-	_, err := fmt.Sscanf(rest, storedName, &s.first, &s.end)
-	return s, err == nil && 0 < s.first && s.first < s.end && s.name(dir) == name
-}
 
 // shelf is the segments that storage is believed to have. Those of different validators begin and end at different heights.
 type shelf struct {
 	listed bool
 	// all are sorted by their first heights, and then longest first.
-	all []stored
+	all []Stored
 	// bad are those that have failed a check.
-	bad map[stored]bool
+	bad map[Stored]bool
 	// chosen are the good ones that lie within no other, so their ends ascend too. covered is the runs of heights that they make.
-	chosen  []stored
+	chosen  []Stored
 	covered []gap
 }
 
-func (s *shelf) stock(dir string, objects []storage.Object) {
-	s.listed, s.all = true, nil
-	for _, object := range objects {
-		if found, ok := parseStored(dir, object.Name); ok {
-			s.all = append(s.all, found)
-		}
-	}
+func (s *shelf) stock(all []Stored) {
+	s.listed, s.all = true, all
 	s.arrange()
 }
 
-func (s *shelf) add(segment stored) {
+func (s *shelf) add(segment Stored) {
 	delete(s.bad, segment)
 	s.all = append(s.all, segment)
 	s.arrange()
 }
 
-func (s *shelf) forget(segment stored) {
-	s.all = slices.DeleteFunc(s.all, func(other stored) bool { return other == segment })
+func (s *shelf) forget(segment Stored) {
+	s.all = slices.DeleteFunc(s.all, func(other Stored) bool { return other == segment })
 	s.arrange()
 }
 
-func (s *shelf) reject(segments ...stored) {
+func (s *shelf) reject(segments ...Stored) {
 	for _, segment := range segments {
 		s.bad[segment] = true
 	}
@@ -73,25 +42,25 @@ func (s *shelf) reject(segments ...stored) {
 }
 
 func (s *shelf) arrange() {
-	slices.SortFunc(s.all, func(a, b stored) int { return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(b.end, a.end)) })
+	slices.SortFunc(s.all, func(a, b Stored) int { return cmp.Or(cmp.Compare(a.First, b.First), cmp.Compare(b.End, a.End)) })
 	s.chosen, s.covered = s.chosen[:0], s.covered[:0]
 	var end uint64
 	for _, segment := range s.all {
-		if segment.end <= end || s.bad[segment] {
+		if segment.End <= end || s.bad[segment] {
 			continue
 		}
-		if segment.first > end {
-			s.covered = append(s.covered, gap{first: segment.first})
+		if segment.First > end {
+			s.covered = append(s.covered, gap{first: segment.First})
 		}
-		end = segment.end
+		end = segment.End
 		s.chosen, s.covered[len(s.covered)-1].end = append(s.chosen, segment), end
 	}
 }
 
-func (s *shelf) find(height uint64) (stored, bool) {
-	n := sort.Search(len(s.chosen), func(n int) bool { return s.chosen[n].end > height })
-	if n == len(s.chosen) || s.chosen[n].first > height {
-		return stored{}, false
+func (s *shelf) find(height uint64) (Stored, bool) {
+	n := sort.Search(len(s.chosen), func(n int) bool { return s.chosen[n].End > height })
+	if n == len(s.chosen) || s.chosen[n].First > height {
+		return Stored{}, false
 	}
 	return s.chosen[n], true
 }
@@ -110,4 +79,4 @@ func (s *shelf) lacking(heights gap) gap {
 	return heights
 }
 
-func byFirst(s stored, height uint64) int { return cmp.Compare(s.first, height) }
+func byFirst(s Stored, height uint64) int { return cmp.Compare(s.First, height) }
