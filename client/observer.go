@@ -16,7 +16,7 @@ import (
 )
 
 // An observer is sent a member's permits, which it could show to a validator. That gains it nothing while it is sent every block
-// anyway, but it would once it has been removed. So a client asks the validators who the observers are, and asks again every minute.
+// anyway, but it would once it has been removed. So a client asks the validators every minute who the observers are.
 
 const (
 	// observersWait is how long the validators have to name the observers, and then an observer has to say that it is ready.
@@ -25,8 +25,8 @@ const (
 	observerRest = 10 * time.Second
 )
 
-// Observers returns a ledger's observers, in the order of their names. Each has been named by enough validators that an honest one
-// is among them. An observer answers as a validator does, but takes no calls or queries. It is alone in its Set.
+// Observers returns a ledger's observers, in the order of their names. An honest validator is among those who have
+// named each. An observer answers as a validator does, but takes no calls or queries. It is alone in its Set.
 func (c *Client) Observers(ctx context.Context, ledger string) ([]*Validator, error) {
 	validators, err := c.Validators(ledger)
 	if err != nil {
