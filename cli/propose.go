@@ -81,7 +81,8 @@ The commands review, approve and enact take that folder.`
 
 func (app App) proposeCommand() *cobra.Command {
 	command := group("propose", "Write a change to a ledger as a file, for a quorum of its validators to approve",
-		app.proposeRotation(), app.proposeScheme(), app.proposeMember(), app.proposeKey(), app.proposeRetirement(),
+		app.proposeRotation(), app.proposeNewSeat(), app.proposeLostSeat(), app.proposeSameSeats(),
+		app.proposeScheme(), app.proposeMember(), app.proposeKey(), app.proposeRetirement(),
 		app.proposeRemoval(), app.proposeLedger(), app.proposeExpulsion(), app.proposeCut(), app.proposeSettlement(),
 		app.proposeObserver(), app.proposeDismissal(),
 		app.proposeLimits(), app.proposeFormat(), app.proposeContract())
@@ -174,20 +175,15 @@ func (app App) proposeRotation() *cobra.Command {
 		"rotation cash 3 newcomer.json --out rotate.proposal", 2,
 		func(proposal *wire.Proposal, args []string, now standing) error {
 			seat, err := strconv.ParseUint(args[0], 10, 32)
-			if seats := now.session.Trust().Validators(now.Ledger).Seats(); err != nil || seat >= uint64(seats) {
+			if seats := now.validators().Seats(); err != nil || seat >= uint64(seats) {
 				return usageError("the seat is %.80q, not a number from 0 to %d", args[0], seats-1)
 			}
 			newcomer, err := config.ReadPublicValidator(args[1])
 			if err != nil {
 				return err
 			}
-			switch waiting := now.Rotation; {
-			case waiting == nil:
-			case waiting.Seat != uint32(seat):
-				return fmt.Errorf("seat %d still waits for %s to take it: start that validator, and then propose again",
-					waiting.Seat, waiting.Newcomer.GetName())
-			default:
-				now.note("%s is waiting for this seat, and will not get it", waiting.Newcomer.GetName())
+			if err := now.checkWaiting(uint32(seat)); err != nil {
+				return err
 			}
 			proposal.Change = &wire.Proposal_Rotation{Rotation: &wire.Rotation{Seat: uint32(seat), Newcomer: newcomer}}
 			return certify.NewVerifier().Validator(newcomer)

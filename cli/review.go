@@ -16,6 +16,7 @@ import (
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/protocol/fate"
 	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 
@@ -91,6 +92,10 @@ func (s *session) showMotion(ctx context.Context, motion *govern.Motion, asJSON 
 func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 	switch change := proposal.Change.(type) {
 	case *wire.Proposal_Rotation:
+		if change.Rotation.Resizes() {
+			describeResize(t, change.Rotation, set)
+			return
+		}
 		seat, newcomer := int(change.Rotation.Seat), change.Rotation.Newcomer
 		t.row("Change", fmt.Sprintf("give seat %d to %s", seat, newcomer.GetName()))
 		if seat < len(set.GetValidators()) {
@@ -107,6 +112,10 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 		t.row("Change", fmt.Sprintf("trust these validators as ledger %s, from epoch %d", peer.Ledger, peer.Epoch))
 		t.row("  and its word", "for which of this ledger's members have signed its calls")
 		t.row("  if expelled", "this lets it back")
+		if peer.Seats() != limits.FixedSeats {
+			t.row("  it has", describeSize(peer))
+			t.row("  older clients", olderClients)
+		}
 		describeSet(t, peer)
 	case *wire.Proposal_Successors:
 		next := change.Successors

@@ -86,7 +86,7 @@ func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier)
 // mostReadings is how many of a block's readings are looked at.
 func mostReadings(format uint32) int {
 	if rule.AnySize.In(format) {
-		return limits.MostSeats + 1 // One may be a newcomer's.
+		return 2 * limits.MostSeats // A seat may have one for the time, and one for a change of size.
 	}
 	return 2 * limits.FixedSeats
 }

@@ -22,26 +22,52 @@ import (
 // check, because the old set left without signing the handover that leads to it.
 //
 // A change of scheme has nobody to wait for, so the block that enacts it ends the epoch. A rotation that is waiting
-// for its newcomer goes on waiting in the next.
+// for its newcomer goes on waiting in the next. resize.go has the rotations that add or remove a seat.
 
 func (l *Ledger) approveRotation(rotation *wire.Rotation) *wire.Fault {
-	if rotation.Seat >= uint32(l.charter.Validators.Seats()) {
-		return l.fault(contract.Invalid, reason.NoSeat, rotation.Seat)
+	c := l.charter
+	if callsOff(c.Validators, rotation, c.Rotation) {
+		c.Rotation, c.ResizingFrom = nil, 0
+		return nil
 	}
-	if waiting := l.charter.Rotation; waiting != nil && waiting.Seat != rotation.Seat && l.has(rule.RotationsChecked) {
-		return l.fault(contract.Invalid, reason.RotationWaits, waiting.Seat, waiting.Newcomer.GetName())
+	if fault := l.checkRotation(rotation); fault != nil {
+		return fault
 	}
-	if certify.CheckSet(l.config.Verifier, l.rotated(rotation)) != nil || certify.CheckAddresses(rotation.Newcomer) != nil {
-		return l.fault(contract.Invalid, reason.BadValidators)
-	}
-	if l.has(rule.RotationsChecked) && l.hasLeft(rotation.Newcomer.NodeKey) {
-		return l.fault(contract.Invalid, reason.HasLeft, rotation.Newcomer.Name)
-	}
-	holder := l.charter.Validators.Validators[rotation.Seat]
-	if l.charter.Rotation != nil && l.has(rule.RotationsChecked) && proto.Equal(rotation.Newcomer, holder) {
+	if c.Rotation != nil && l.has(rule.RotationsChecked) && !rotation.Resizes() &&
+		proto.Equal(rotation.Newcomer, c.Validators.Validators[rotation.Seat]) {
 		rotation = nil // It is called off, which must not wait for a holder that may be dead.
 	}
-	l.charter.Rotation = rotation
+	c.Rotation, c.ResizingFrom = rotation, 0
+	if rotation.Resizes() {
+		c.ResizingFrom = l.chain.Height
+	}
+	return nil
+}
+
+func (l *Ledger) checkRotation(rotation *wire.Rotation) *wire.Fault {
+	set, waiting := l.charter.Validators, l.charter.Rotation
+	if rotation.Resizes() {
+		if fault := l.checkResize(rotation); fault != nil {
+			return fault
+		}
+	} else if rotation.Seat >= uint32(set.Seats()) {
+		return l.fault(contract.Invalid, reason.NoSeat, rotation.Seat)
+	}
+	another := waiting != nil && waiting.Seat != rotation.Seat && l.has(rule.RotationsChecked)
+	switch {
+	case another && waiting.Resizes():
+		return l.fault(contract.Invalid, reason.ResizeWaits, waiting.Seats)
+	case another:
+		return l.fault(contract.Invalid, reason.RotationWaits, waiting.Seat, waiting.Newcomer.GetName())
+	case certify.CheckSet(l.config.Verifier, set.After(rotation)) != nil:
+		return l.unsoundSet()
+	case rotation.Newcomer == nil: // It removes a seat.
+		return nil
+	case certify.CheckAddresses(rotation.Newcomer) != nil:
+		return l.unsoundSet()
+	case l.has(rule.RotationsChecked) && l.hasLeft(rotation.Newcomer.NodeKey):
+		return l.fault(contract.Invalid, reason.HasLeft, rotation.Newcomer.Name)
+	}
 	return nil
 }
 
@@ -70,24 +96,22 @@ func (l *Ledger) changeScheme(successors *wire.ValidatorSet) *wire.Fault {
 	return nil
 }
 
-func (l *Ledger) rotated(rotation *wire.Rotation) *wire.ValidatorSet {
-	next := l.charter.Validators.Successors(l.charter.Validators.Scheme)
-	next.Validators[rotation.Seat] = rotation.Newcomer
-	return next
-}
-
 // nextValidators returns the next epoch's set if the scheme has changed or the newcomer has reported, or nil. A newcomer
 // that format 1 approved with a bad address is never seated, since nobody would follow that handover.
 func (l *Ledger) nextValidators(readings []*wire.Reading) *wire.ValidatorSet {
 	if l.successors != nil {
 		return l.successors
 	}
-	rotation := l.charter.Rotation
-	reports := func(r *wire.Reading) bool { return bytes.Equal(r.Signature.GetPublicKey(), rotation.Newcomer.NodeKey) }
-	if rotation == nil || !slices.ContainsFunc(readings, reports) || certify.CheckAddresses(rotation.Newcomer) != nil {
+	c, newcomer := l.charter, l.charter.Rotation.GetNewcomer()
+	reports := func(r *wire.Reading) bool { return bytes.Equal(r.Signature.GetPublicKey(), newcomer.NodeKey) }
+	if c.Rotation == nil || newcomer != nil && (!slices.ContainsFunc(readings, reports) || certify.CheckAddresses(newcomer) != nil) {
 		return nil
 	}
-	return l.rotated(rotation)
+	next := c.Validators.After(c.Rotation)
+	if c.Rotation.Resizes() && !isReady(c.Validators, next, readings, c.ResizingFrom) {
+		return nil
+	}
+	return next
 }
 
 // anchor ties a header that is about to be encoded to the earlier ones of its epoch.
@@ -113,7 +137,12 @@ func (l *Ledger) accumulate(header []byte) {
 func (l *Ledger) beginEpoch(next *wire.ValidatorSet, lastHeader []byte) {
 	c := l.charter
 	l.chain.EpochPeaks = nil
-	if l.successors == nil {
+	switch {
+	case l.successors != nil:
+	case c.Rotation.Resizes():
+		l.reseatClocks(next)
+		c.Rotation, c.ResizingFrom = nil, 0
+	default:
 		l.clock.Readings[c.Rotation.Seat], c.Rotation = 0, nil
 	}
 	c.Observers = unseated(c.Observers, next)

@@ -19,7 +19,10 @@ func (l *Ledger) registerPeer(validators *wire.ValidatorSet) *wire.Fault {
 	misaddressed := func(v *wire.Validator) bool { return certify.CheckAddresses(v) != nil }
 	if certify.CheckSetIn(l.format(), l.config.Verifier, validators) != nil ||
 		slices.ContainsFunc(validators.Validators, misaddressed) {
-		return l.fault(contract.Invalid, reason.BadValidators)
+		return l.unsoundSet()
+	}
+	if fault := l.checkPeersSize(validators); fault != nil {
+		return fault
 	}
 	known := l.streams[validators.Ledger]
 	switch {

@@ -27,6 +27,8 @@ type View struct {
 	Validators *wire.ValidatorSet
 	// Rotation has been approved, and waits for the newcomer's reading.
 	Rotation *wire.Rotation
+	// ResizingFrom is the height at which it was approved, if it changes the size.
+	ResizingFrom uint64
 	// Observers follow the ledger without a seat.
 	Observers []*wire.Validator
 	// Unsealed is the header of the last epoch's last block, until its certificate is in the log.
@@ -93,7 +95,8 @@ func (l *Ledger) View() *View {
 	view := &View{
 		Format: l.format(), Height: l.chain.Height, WakeAtMs: l.wakeAt(),
 		TimeMs: l.clock.TimeMs, Setbacks: l.clock.Setbacks, HorizonMs: l.clock.Horizon,
-		Validators: c.Validators, Rotation: c.Rotation, Unsealed: c.Unsealed, Previous: c.Previous, Handovers: c.Handovers,
+		Validators: c.Validators, Rotation: c.Rotation, ResizingFrom: c.ResizingFrom,
+		Unsealed: c.Unsealed, Previous: c.Previous, Handovers: c.Handovers,
 		Members: l.members, Sources: l.activeSources(), Limits: c.Limits, Peers: make(map[string]*Peer, len(l.peers)),
 		Undecided: maps.Clone(l.bySubmitter), Enacted: c.Enacted,
 	}

@@ -286,7 +286,11 @@ func (h *Health) judgeFlight(inspection *wire.Inspection) {
 			h.problem("has waited %v for a decision from %s", age.Round(time.Second), root.Root)
 		}
 	}
-	if rotation := inspection.Rotation; rotation != nil {
+	switch rotation := inspection.Rotation; {
+	case rotation == nil:
+	case rotation.Newcomer == nil:
+		h.problem("seat %d is to be removed, once a quorum of the other %d is ready", rotation.Seat, rotation.Seats)
+	default:
 		h.problem("seat %d waits for %s to catch up and take it", rotation.Seat, rotation.Newcomer.GetName())
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -34,7 +35,8 @@ func check(founding *wire.Genesis) error {
 		return errors.New("a consortium needs at least one ledger")
 	}
 	taken := owners{}
-	errs := []error{request.CheckName("consortium name", founding.Name), taken.checkMembers(founding.Members)}
+	errs := []error{checkSizes(founding.Ledgers...), request.CheckName("consortium name", founding.Name),
+		taken.checkMembers(founding.Members)}
 	for _, ledger := range founding.Ledgers {
 		if len(ledger.Members) > 0 {
 			return errors.New("a founding ledger has members other than the consortium's")
@@ -44,10 +46,22 @@ func check(founding *wire.Genesis) error {
 	return errors.Join(errs...)
 }
 
+// checkSizes refuses a ledger that is not seven among ledgers of which one begins in a format that knows no other size.
+func checkSizes(ledgers ...*wire.LedgerGenesis) error {
+	old := slices.IndexFunc(ledgers, func(l *wire.LedgerGenesis) bool { return !rule.AnySize.In(l.Format) })
+	for _, ledger := range ledgers {
+		if set := ledger.GetValidators(); old >= 0 && set.Seats() != limits.FixedSeats {
+			return fmt.Errorf("ledger %q has %d validators, and needs %d, since %q begins in format %d", set.GetLedger(),
+				set.Seats(), limits.FixedSeats, ledgers[old].GetValidators().GetLedger(), limits.SharedFormat)
+		}
+	}
+	return nil
+}
+
 // CheckJoining checks the genesis of a ledger that joins later, but for its proofs of possession.
 func CheckJoining(ledger *wire.LedgerGenesis) error {
 	taken := owners{}
-	return errors.Join(taken.checkMembers(ledger.Members), taken.checkLedger(ledger))
+	return errors.Join(checkSizes(ledger), taken.checkMembers(ledger.Members), taken.checkLedger(ledger))
 }
 
 // CheckNames refuses a joining ledger that gives a founding member's name to another key. The other ledgers would

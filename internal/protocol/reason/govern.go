@@ -30,3 +30,13 @@ var (
 
 // RegisteredSince refuses a tree that reaches a ledger which its root had not registered when the tree began.
 var RegisteredSince = define("registered_since", "ledger %s registered ledger %s after the tree had begun")
+
+// Why a ledger's size was not changed, or a ledger of another size not registered.
+var (
+	UnsoundSet = define("unsound_set",
+		"the validators would not be 4 to 31 with distinct, sound names and keys, and addresses of the form host:port")
+	NotOneSeat = define("not_one_seat",
+		"this does not add or remove one of the %s seats that the ledger now has: propose it again")
+	PeersNeedSeven = define("peers_need_seven", "a ledger must have seven validators until %s has switched to format 5")
+	ResizeWaits    = define("resize_waits", "the ledger is waiting to change to %s seats, which must end or be called off first")
+)

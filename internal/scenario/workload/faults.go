@@ -166,6 +166,24 @@ func rotating(g *generator) {
 	}
 }
 
+// resize removes the leader, the last seat and one between them by turns.
+func resize(g *generator, ledger string) {
+	const most = 13
+	var steps []fault.Fault
+	seats := g.size(ledger).Seats()
+	for ; seats < most; seats++ {
+		steps = append(steps, fault.Fault{Kind: "grow", Ledger: ledger})
+	}
+	for ; seats > limits.FewestSeats; seats-- {
+		leavers := []fault.Target{fault.Leader, fault.Seat(seats - 1), fault.Seat(seats / 2)}
+		steps = append(steps, fault.Fault{Kind: "shrink", Ledger: ledger, Validator: leavers[seats%len(leavers)]})
+	}
+	fromMs, untilMs := g.window()
+	for n, step := range steps {
+		g.fault(fromMs+(untilMs-fromMs)*float64(n)/float64(len(steps)), step)
+	}
+}
+
 // killTwoLeaders kills every ledger's leader at once, and later every successor that can be spared. None comes back.
 func killTwoLeaders(g *generator) {
 	for _, ledger := range g.ledgers() {

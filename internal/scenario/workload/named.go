@@ -57,6 +57,9 @@ var Catalogue = []Named{
 	{"upgrade", "every validator leaves the release that --from names, and the ledgers switch format", func(m *Mix, _ []string) {
 		m.Duration, m.script = 8*time.Minute, rollingUpgrade
 	}},
+	{"resize:LEDGER", "a ledger grows to 13 seats, one at a time, and then shrinks to 4", func(m *Mix, args []string) {
+		m.Duration, m.script = 2*time.Minute, func(g *generator) { resize(g, args[0]) }
+	}},
 	{"rotate-dead", "f validators of each ledger die, and are replaced", scripted(rotateDead)},
 	{"rotate-unseen:LEDGER:PEER", "the peer replaces every validator while the ledger is cut off", withArgs(rotateUnseen)},
 

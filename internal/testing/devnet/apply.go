@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/devnet/faultproxy"
@@ -31,6 +32,9 @@ func (n *Network) apply(ctx context.Context, f fault.Fault) error {
 	if f.Kind == "switch" {
 		return n.switchFormat(ctx, f.Ledger)
 	}
+	if f.Kind == "grow" {
+		return n.grow(ctx, f.Ledger)
+	}
 	targets, err := n.targets(ctx, f)
 	if err != nil {
 		return err
@@ -52,7 +56,9 @@ func (n *Network) apply(ctx context.Context, f fault.Fault) error {
 		case "skew":
 			return v.skew(f.Duration())
 		case "rotate":
-			return n.rotate(ctx, v.place)
+			return n.rotate(ctx, faultproxy.Place{Ledger: f.Ledger, Seat: slices.Index(n.seats(f.Ledger), v)})
+		case "shrink":
+			return n.shrink(ctx, v)
 		default:
 			return v.revive()
 		}
@@ -62,7 +68,7 @@ func (n *Network) apply(ctx context.Context, f fault.Fault) error {
 func (n *Network) targets(ctx context.Context, f fault.Fault) ([]*seated, error) {
 	seat, ok := f.Validator.Seat()
 	if f.Validator == fault.Leader {
-		seat, ok = n.leader(ctx, f.Ledger), true
+		seat, ok = n.leader(ctx, f.Ledger)%len(n.seats(f.Ledger)), true
 	}
 	switch seats := n.seats(f.Ledger); {
 	case f.Validator == fault.Observers && len(n.observers(f.Ledger)) == 0:

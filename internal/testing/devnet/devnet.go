@@ -198,8 +198,11 @@ type Validator struct {
 // Validators returns those that hold the seats, by ledger and seat.
 func (n *Network) Validators() []Validator {
 	var described []Validator
-	for _, v := range n.seated() {
-		described = append(described, v.describe())
+	for _, ledger := range n.Ledgers() {
+		for seat, v := range n.seats(ledger) {
+			described = append(described, v.describe())
+			described[len(described)-1].Seat = seat
+		}
 	}
 	return described
 }

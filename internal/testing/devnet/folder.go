@@ -193,10 +193,7 @@ func (n *Network) load(name string, place faultproxy.Place) (v *seated, err erro
 			return nil, err
 		}
 	}
-	if n.proxy != nil {
-		n.proxy.Admit(name, v.public.PeerAddress, place)
-		n.proxy.Admit(name, v.public.ApiAddress, place)
-	}
+	n.admit(v, place)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.stopped {
@@ -204,6 +201,14 @@ func (n *Network) load(name string, place faultproxy.Place) (v *seated, err erro
 	}
 	n.all = append(n.all, v)
 	return v, nil
+}
+
+// admit tells the proxy, if there is one, where a validator sits.
+func (n *Network) admit(v *seated, place faultproxy.Place) {
+	if n.proxy != nil {
+		n.proxy.Admit(v.public.Name, v.public.PeerAddress, place)
+		n.proxy.Admit(v.public.Name, v.public.ApiAddress, place)
+	}
 }
 
 func readJSON(path string, value any) error {

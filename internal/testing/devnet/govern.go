@@ -55,53 +55,80 @@ func (n *Network) Enact(ctx context.Context, proposal *wire.Proposal) error {
 	return govern.EnactAlone(ctx, c, proposal, approvers)
 }
 
-// rotate replaces a validator as its operators would, and returns once the newcomer signs blocks.
+var errLeft = errors.New("that validator has left meanwhile")
+
+// lockSeats lets one of a ledger's seats change at a time.
+func (n *Network) lockSeats(ledger string) (unlock func()) {
+	n.ledgers[ledger].rotating.Lock()
+	return n.ledgers[ledger].rotating.Unlock
+}
+
+// rotate replaces the validator in a seat as its operators would, and returns once the newcomer signs blocks.
 func (n *Network) rotate(ctx context.Context, place faultproxy.Place) error {
-	ledger := n.ledgers[place.Ledger]
-	ledger.rotating.Lock()
-	defer ledger.rotating.Unlock()
-	leaver := n.seats(place.Ledger)[place.Seat]
-	newcomer, err := n.recruit(leaver)
+	defer n.lockSeats(place.Ledger)()
+	seats := n.seats(place.Ledger)
+	if place.Seat < 0 || place.Seat >= len(seats) {
+		return errLeft
+	}
+	leaver := seats[place.Seat]
+	newcomer, err := n.recruit(place, leaver)
 	if err != nil {
 		return err
 	}
-	newcomer.earlier = leaver.earlier
-	rotation := &wire.Rotation{Seat: uint32(place.Seat), Newcomer: newcomer.public}
-	if err := n.Enact(ctx, &wire.Proposal{Ledger: place.Ledger, Change: &wire.Proposal_Rotation{Rotation: rotation}}); err != nil {
-		return err
-	}
-	if err := newcomer.restart(""); err != nil {
-		return err
-	}
-	if err := newcomer.await(ctx, func(h validator.Health) bool { return h.Signing }); err != nil {
+	if err := n.bringIn(ctx, newcomer, &wire.Rotation{Seat: uint32(place.Seat), Newcomer: newcomer.public}); err != nil {
 		return err
 	}
 	if err := n.release(leaver); err != nil {
 		return err
 	}
 	newcomer.endedCPU.Add(int64(leaver.describe().EndedCPU))
-	return errors.Join(n.seat(newcomer), n.checkpoint(ctx, place.Ledger))
+	seats[place.Seat] = newcomer
+	return errors.Join(n.reseat(place.Ledger, seats), n.checkpoint(ctx, place.Ledger))
 }
 
-// recruit makes a validator to succeed another.
-func (n *Network) recruit(leaver *seated) (*seated, error) {
-	host, _, _ := net.SplitHostPort(leaver.public.ApiAddress)
-	for generation := 1; ; generation++ {
-		name := fmt.Sprintf("%s-%d", validatorName(leaver.place.Ledger, leaver.place.Seat), generation)
-		if _, err := os.Stat(filepath.Join(n.Dir, validatorsFolder, name)); err == nil {
-			continue
-		}
-		if _, err := n.create(name, leaver.place.Ledger, host, leaver.settings.State != ""); err != nil {
-			return nil, err
-		}
-		return n.load(name, leaver.place)
+func (n *Network) enactRotation(ctx context.Context, ledger string, rotation *wire.Rotation) error {
+	return n.Enact(ctx, &wire.Proposal{Ledger: ledger, Change: &wire.Proposal_Rotation{Rotation: rotation}})
+}
+
+// bringIn enacts a newcomer's rotation, starts it, and returns once it signs blocks.
+func (n *Network) bringIn(ctx context.Context, newcomer *seated, rotation *wire.Rotation) error {
+	if err := n.enactRotation(ctx, newcomer.place.Ledger, rotation); err != nil {
+		return err
 	}
+	if err := newcomer.restart(""); err != nil {
+		return err
+	}
+	return newcomer.await(ctx, func(h validator.Health) bool { return h.Signing })
 }
 
-func (n *Network) seat(v *seated) error {
+// recruit makes a validator for a place, which is set up like another.
+func (n *Network) recruit(place faultproxy.Place, like *seated) (*seated, error) {
+	host, _, _ := net.SplitHostPort(like.public.ApiAddress)
+	name := validatorName(place.Ledger, place.Seat)
+	for generation := 1; ; generation++ {
+		if _, err := os.Stat(filepath.Join(n.Dir, validatorsFolder, name)); err != nil {
+			break
+		}
+		name = fmt.Sprintf("%s-%d", validatorName(place.Ledger, place.Seat), generation)
+	}
+	if _, err := n.create(name, place.Ledger, host, like.settings.State != ""); err != nil {
+		return nil, err
+	}
+	newcomer, err := n.load(name, place)
+	if err == nil {
+		newcomer.earlier = like.earlier
+	}
+	return newcomer, err
+}
+
+// reseat records who has a ledger's seats.
+func (n *Network) reseat(ledger string, holders []*seated) error {
+	for seat, v := range holders {
+		n.admit(v, faultproxy.Place{Ledger: ledger, Seat: seat})
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.ledgers[v.place.Ledger].seats[v.place.Seat] = v
+	n.ledgers[ledger].seats = holders
 	seats := seating{}
 	for name, ledger := range n.ledgers {
 		for _, holder := range ledger.seats {

@@ -4,20 +4,18 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"harbourline.example/calltree/internal/ops/config"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/devnet/faultproxy"
 )
 
 // release does for a leaver what its operator would. One that works is left to lend its history until it ends by itself.
 // Any other is discarded at once, and has had no chance to erase its keys.
 func (n *Network) release(leaver *seated) error {
-	p := leaver.process.Load()
-	if !p.running() || p.paused.Load() || p.lie != "" {
+	if !leaver.works() {
 		return leaver.discard()
 	}
+	p := leaver.process.Load()
 	n.chores.Go(func() {
 		if <-p.ended; !p.dismissed.Load() && p.command.ProcessState.Success() {
 			if err := leaver.discard(); err != nil {
@@ -35,11 +33,15 @@ func (v *seated) discard() error {
 
 // resumeKeepers starts the leavers that still had their data when the devnet was stopped.
 func (n *Network) resumeKeepers() error {
+	left, err := n.leavers()
+	if err != nil {
+		return err
+	}
 	folders, _ := filepath.Glob(filepath.Join(n.Dir, validatorsFolder, "*", config.DefaultValidator().Data))
 	for _, data := range folders {
 		name := filepath.Base(filepath.Dir(data))
-		place, ok := n.placeOf(name)
-		if !ok || !n.hasLeft(name, place) {
+		place, ok := left[name]
+		if !ok {
 			continue
 		}
 		leaver, err := n.load(name, place)
@@ -53,21 +55,23 @@ func (n *Network) resumeKeepers() error {
 	return nil
 }
 
-func (n *Network) hasLeft(name string, place faultproxy.Place) bool {
-	seats := n.seats(place.Ledger)
-	return place.Seat >= len(seats) || precedes(name, seats[place.Seat].public.Name)
-}
-
-// precedes orders the names of one seat's validators by generation.
-func precedes(a, b string) bool { return len(a) < len(b) || len(a) == len(b) && a < b }
-
-func (n *Network) placeOf(name string) (faultproxy.Place, bool) {
+// leavers returns the last place of each validator that has had a seat, and has none now.
+func (n *Network) leavers() (map[string]faultproxy.Place, error) {
+	trust, err := n.Trust()
+	if err != nil {
+		return nil, err
+	}
+	left := map[string]faultproxy.Place{}
 	for _, ledger := range n.Ledgers() {
-		for seat := range limits.MostSeats {
-			if strings.HasPrefix(name+"-", validatorName(ledger, seat)+"-") {
-				return faultproxy.Place{Ledger: ledger, Seat: seat}, true
+		sets, _ := trust.Epochs(ledger)
+		for _, set := range sets {
+			for seat, v := range set.Validators {
+				left[v.Name] = faultproxy.Place{Ledger: ledger, Seat: seat}
 			}
 		}
 	}
-	return faultproxy.Place{}, false
+	for _, v := range n.seated() {
+		delete(left, v.public.Name)
+	}
+	return left, nil
 }

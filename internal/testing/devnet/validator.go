@@ -29,7 +29,7 @@ const (
 // seated is one identity with its folder, across the processes that run it.
 type seated struct {
 	network  *Network
-	place    faultproxy.Place
+	place    faultproxy.Place // where it began: it moves if an earlier seat is removed
 	dir      string
 	settings *config.Validator
 	public   *wire.Validator
@@ -45,6 +45,12 @@ type seated struct {
 	earlier bool // it runs Config.Earlier
 	copying sync.WaitGroup
 	copyErr error // valid after copying.Wait
+}
+
+// works reports whether it is running, and is honest.
+func (v *seated) works() bool {
+	p := v.process.Load()
+	return p.running() && !p.paused.Load() && p.lie == ""
 }
 
 func (v *seated) describe() Validator {

@@ -96,6 +96,8 @@ var Kinds = map[string]Kind{
 	"upgrade":   {Effect: "Restart a validator on this release", Needs: oneValidator},
 	"downgrade": {Effect: "Restart a validator on the release that --from names", Needs: oneValidator},
 	"switch":    {Effect: "Have a ledger enact the newest format", Needs: []string{"ledger"}},
+	"grow":      {Effect: "Add a seat to a ledger, for a new validator", Needs: []string{"ledger"}},
+	"shrink":    {Effect: "Remove a validator with its seat, into which the last one moves", Needs: oneValidator},
 	"isolate": {
 		Effect: "Silently drop a ledger's traffic with the other ledgers",
 		Needs:  []string{"ledger"}, Allows: []string{"direction"}, Network: true,

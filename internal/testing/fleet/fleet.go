@@ -8,6 +8,7 @@ package fleet
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"hash/crc32"
@@ -46,6 +47,8 @@ type Config struct {
 	Siege bool
 	// Heirs names the observers that are to be given seats. They are honest and near, and suffer only what their ledgers do.
 	Heirs []string
+	// Fewest has the fewest seats that a ledger will have, if it is going to shrink. That bounds its liars.
+	Fewest map[string]int
 	// Slowest makes every machine as slow as any can be.
 	Slowest bool
 	// Execute runs each block on the user's own copy of its ledger, just before the first validator does.
@@ -185,8 +188,8 @@ func New(config Config) *Fleet {
 			Fleet: f, name: config.Ledger.Validators.Ledger, config: config, sets: []*wire.ValidatorSet{config.Ledger.Validators},
 			checkpoints: map[uint64]testbed.Checkpoint{0: {Store: maps.Clone(config.Store.(testbed.Store))}},
 			honest:      map[[sha256.Size]byte]bool{}, ordered: map[string]bool{}, places: map[string]int{},
-			tolerated: config.Ledger.Validators.Faulty(),
 		}
+		g.tolerated = (cmp.Or(f.Fewest[g.name], g.sets[0].Seats()) - 1) / 3
 		first, _ := g.open(0)
 		g.chain = []*block{{Result: &ledger.Result{View: first.View()}}}
 		f.groups = append(f.groups, g)

@@ -127,7 +127,7 @@ func (m *machine) noteLeader() {
 	if r == nil || r.driver.Seat() < 0 {
 		return
 	}
-	leader := m.find(r.driver.View().Validators.Validators[r.leader])
+	leader := r.holder(r.leader)
 	if m.honest() && !leader.honest() {
 		m.misledAt = m.Now()
 	} else if m.liar != nil && m.liar.waitsToLead && leader.key == m.key && m.chance(30) {

@@ -181,7 +181,10 @@ func (r *replica) checkDeposed(seat int) {
 	if r.driver.Seat() == r.driver.Leader() {
 		r.upsets++
 	}
-	leader := r.find(view.Validators.Validators[seat])
+	if r.resized(r.ledFrom) { // The lead then goes to the first seat, and others may have got there first.
+		return
+	}
+	leader := r.holder(seat)
 	led := slices.ContainsFunc(r.chain[min(r.ledFrom, view.Height)+1:view.Height+1], func(b *block) bool { return !b.byLiar })
 	// A newcomer gives up the lead as it executes its handover, which may be after its term has begun.
 	replaced := r.changedHands(seat, min(r.ledFrom, max(leader.published, 1)-1))
@@ -223,13 +226,25 @@ func (r *replica) followFirstSeat(former, leader int) {
 
 // changedHands reports whether a seat has gone to a newcomer since a height.
 func (g *group) changedHands(seat int, since uint64) bool {
-	return g.chain[since].View.Validators.Validators[seat].Name != g.tip().View.Validators.Validators[seat].Name
+	return g.resized(since) || g.chain[since].View.Validators.Validators[seat].Name != g.present().Validators[seat].Name
+}
+
+// resized reports whether the number of seats has changed at or after a height.
+func (g *group) resized(since uint64) bool {
+	sets := g.sets[g.chain[max(since, 1)-1].View.Validators.Epoch:]
+	return slices.ContainsFunc(sets, func(set *wire.ValidatorSet) bool { return set.Seats() != sets[0].Seats() })
+}
+
+// holder returns who has a seat, as far as this validator has executed. Its engine may name one that has just been removed.
+func (r *replica) holder(seat int) *machine {
+	set := r.driver.View().Validators
+	return r.find(set.Validators[seat%set.Seats()])
 }
 
 // checkOffence allows a new leader the blocks that may be its predecessor's, and then the second liar's doubled debt.
 func (r *replica) checkOffence(block *ledger.Block) {
 	const blocks, lasting = 20, 2500 * time.Millisecond
-	if leader := r.find(r.driver.View().Validators.Validators[r.leader]); r.honest() && r.calmAt == 0 && leader.liar.offends(block) {
+	if leader := r.holder(r.leader); r.honest() && r.calmAt == 0 && leader.liar.offends(block) {
 		if r.offences++; r.offences == 1 {
 			r.offendedAt = r.Now()
 		} else if r.offences > blocks && (block.Forged || r.Now() > r.offendedAt+lasting) {

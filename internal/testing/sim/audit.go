@@ -200,8 +200,9 @@ func (w *world) checkEnd() {
 		n.checkLean()
 		rotations += len(n.epochs) - 1
 	}
-	if rotations != w.tally["newcomers"] {
-		w.violate(Handover, "%d of %d newcomers have a seat", rotations, w.tally["newcomers"])
+	if rotations != w.tally["newcomers"]+w.tally["seats removed"] {
+		w.violate(Handover, "%d handovers for %d newcomers and %d seats that were removed",
+			rotations, w.tally["newcomers"], w.tally["seats removed"])
 	}
 	w.checkTrust()
 	w.checkConserved()

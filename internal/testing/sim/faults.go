@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
@@ -81,14 +80,9 @@ func (w *world) restart() {
 // rotate replaces one of a ledger's validators, or up to all of them in a row.
 func (w *world) rotate() {
 	n := pick(w, w.nodes...)
-	seats := n.View().Validators.Seats()
-	for _, seat := range w.Perm(seats)[:pick(w, 1, 1, 3, seats)] {
-		w.tally["newcomers"]++
-		newcomer := testbed.Validator(fmt.Sprintf("newcomer-%d", w.tally["newcomers"]))
-		if w.fleet != nil {
-			newcomer, _ = w.keys.Member(newcomer.Name)
-		}
-		n.decree(&wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: &wire.Rotation{Seat: uint32(seat), Newcomer: newcomer}}})
+	for _, seat := range w.Perm(n.seats)[:pick(w, 1, 1, 3, n.seats)] {
+		rotation := &wire.Rotation{Seat: uint32(seat), Newcomer: w.newcomer()}
+		n.decree(&wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: rotation}})
 	}
 }
 

@@ -24,6 +24,7 @@ const staleMs = 200
 // has asked to be woken, and the first two seats lie.
 type node struct {
 	*testbed.Ledger
+	size
 	world  *world
 	skewMs int64
 	jumped bool
@@ -99,7 +100,8 @@ func (w *world) startNodes() {
 			Name: fmt.Sprintf("l%d", i), State: map[string][]byte{}, Limits: &wire.Limits{BlockSteps: w.blockSteps},
 		}
 		proto.Merge(described.Limits, w.limits)
-		described.Format = w.firstFormat()
+		n.size = w.drawSize()
+		described.Format, described.Seats = w.firstFormat(), n.seats
 		for key, value := range n.first {
 			described.State[contractName+"/"+key] = []byte(value)
 		}
@@ -229,8 +231,7 @@ func (n *node) endBlock(payload *wire.Payload, result *ledger.Result) {
 		n.checkFormats(result)
 	}
 	if set := result.View.Validators; set.Epoch == uint64(len(n.epochs)) {
-		n.epochs = append(n.epochs, set)
-		w.tally["handovers"]++
+		n.noteEpoch(set)
 	}
 	if len(payload.Decrees) > 0 && n.Inspect().NextProposal > n.enacted {
 		if expelled := n.decrees[0].GetExpulsion(); result.View.Peers[expelled] != nil {
@@ -291,9 +292,9 @@ func (n *node) propose() *wire.Payload {
 	case view.Unsealed != nil && w.chance(20):
 		payload.Handover = testbed.Certify(view.Previous, oneShort(view.Previous), view.Unsealed)
 	case view.Rotation != nil && w.chance(40):
-		payload.Readings = append(payload.Readings, n.Reading(view.Rotation.Newcomer, n.clockMs()))
+		payload.Readings = append(payload.Readings, n.readiness(view.Rotation)...)
 	case view.Rotation == nil && len(n.decrees) > 0:
-		payload.Decrees = [][]byte{n.Decree(proto.CloneOf(n.decrees[0]))}
+		payload.Decrees = [][]byte{n.nextDecree()}
 	}
 	return payload
 }

@@ -59,6 +59,8 @@ type world struct {
 	story io.Writer
 	// mixed asks for ledgers of two formats.
 	mixed bool
+	// sized asks for ledgers of any size.
+	sized bool
 	// sharpBurst asks for a world with no fault, whose clients send megabytes all at once. Few seeds draw one by themselves.
 	sharpBurst bool
 	// slowest puts that burst, or one of many smaller calls, on the slowest machines, where nothing fails and nobody lies.
@@ -112,6 +114,7 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 	}
 	w.scheduleSwitches()
 	w.scheduleCalls()
+	w.addResizes()
 	w.scheduleFaults()
 	w.scheduleAudit()
 	w.runUntilIdle()
@@ -120,6 +123,7 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 	if w.twinSeed != 0 {
 		w.checkTwins()
 	}
+	w.checkSizes()
 	w.probe()
 	if w.keys == nil {
 		w.replayForgottenCalls()

@@ -142,11 +142,12 @@ func (w *world) startFleet() {
 		}
 	}
 	var configs []ledger.Config
+	fewest := map[string]int{}
 	for i, n := range w.nodes {
 		n.skewMs, n.Config.Ledger, n.Config.Verifier = 0, n.Config.Genesis.Ledgers[i], w.keys
 		config := n.Config
 		config.Store, config.Contracts = maps.Clone(n.Store), n.contracts(true)
-		configs = append(configs, config)
+		configs, fewest[n.Name] = append(configs, config), n.fewest
 		var err error
 		n.Ledger.Ledger, err = ledger.New(n.Config)
 		must(err)
@@ -154,7 +155,7 @@ func (w *world) startFleet() {
 	w.aheadMs = honestSkewMs
 	w.fleet = fleet.New(fleet.Config{
 		Rand: w.Rand, Agenda: &w.agenda, Keys: w.keys, Ledgers: configs, Lies: w.lies, Trial: w.trial,
-		Burst: w.callCount * w.padding, Siege: w.siege, Slowest: w.slowest, Heirs: w.heirs(),
+		Burst: w.callCount * w.padding, Siege: w.siege, Slowest: w.slowest, Heirs: w.heirs(), Fewest: fewest,
 		Tally: w.tally, Story: w.story,
 		Execute: func(name string, payload []byte, block *ledger.Block) *ledger.Result {
 			return w.nodeNamed(name).follow(payload, block)
@@ -183,7 +184,7 @@ func (n *node) follow(encoded []byte, block *ledger.Block) *ledger.Result {
 func (n *node) submitDecree() {
 	if view := n.View(); len(n.decrees) > 0 && n.submitted == n.enacted && view.Rotation == nil && view.Unsealed == nil {
 		n.submitted++
-		n.offer(&wire.Payload{Decrees: [][]byte{n.Decree(proto.CloneOf(n.decrees[0]))}})
+		n.offer(&wire.Payload{Decrees: [][]byte{n.nextDecree()}})
 	}
 }
 

@@ -176,6 +176,9 @@ func (s *Server) screenDecree(view *ledger.View, raw []byte) (*entrant, error) {
 	if err := view.CheckUpgrade(decree.Proposal, s.config.Speaks); err != nil {
 		return nil, err
 	}
+	if err := view.CheckResize(decree.Proposal, func(nodeKey []byte) bool { return s.config.Speaks(nodeKey) > 0 }); err != nil {
+		return nil, err
+	}
 	return &entrant{
 		request: pool.Request{Kind: pool.Decree, Raw: raw},
 		claims:  decree.Claims,

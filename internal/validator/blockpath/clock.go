@@ -55,10 +55,12 @@ type heard struct {
 	verified bool
 }
 
-// rotation has the two inputs of a rotation: the newcomer's reading, and the old epoch's last certificate.
+// rotation has the inputs of a rotation: the newcomer's reading, those for a change of size, and the old epoch's last
+// certificate.
 type rotation struct {
 	newcomer *wire.Reading
 	handover *wire.Certificate
+	resize   resize
 	wait     pool.Wait
 }
 
@@ -196,10 +198,13 @@ func (m *Machine) claimOf(reading *wire.Reading) identity.Claim {
 // hear keeps a seat's reading. Its signature is checked only if it is chosen for a block.
 func (m *Machine) hear(from mesh.Peer, reading *wire.Reading) {
 	seat := m.view.Validators.Seat(from.Key[:])
-	if seat >= 0 && bytes.Equal(reading.GetSignature().GetPublicKey(), from.Key[:]) &&
-		(!m.fresh(m.clock.heard[seat]) || reading.GetHeight() >= m.clock.heard[seat].GetHeight()) {
+	if seat < 0 || !bytes.Equal(reading.GetSignature().GetPublicKey(), from.Key[:]) {
+		return
+	}
+	if !m.fresh(m.clock.heard[seat]) || reading.GetHeight() >= m.clock.heard[seat].GetHeight() {
 		m.clock.heard[seat] = &heard{reading, from, m.now, from.Key == m.Self}
 	}
+	m.hearReadiness(seat, from, reading)
 }
 
 func (m *Machine) takePulse(from mesh.Peer, pulse *nodepb.Pulse) {
@@ -243,6 +248,7 @@ func (m *Machine) followRotation() {
 	if !bytes.Equal(r.handover.GetHeader(), m.view.Unsealed) {
 		r.handover = nil
 	}
+	m.followResize()
 	if !r.pending() {
 		r.wait = pool.Wait{}
 	} else if r.wait.Since.IsZero() {
@@ -250,7 +256,9 @@ func (m *Machine) followRotation() {
 	}
 }
 
-func (r *rotation) pending() bool { return r.newcomer != nil || r.handover != nil }
+func (r *rotation) pending() bool {
+	return r.newcomer != nil && r.resize.from == 0 || r.resize.quorum != nil || r.handover != nil
+}
 
 // couldSign reports whether a newcomer's shares would count. Its first reading takes the seat from a leaver whose shares do.
 func (m *Machine) couldSign() bool {

@@ -196,7 +196,8 @@ func (m *Machine) review(b Block, in inputs) {
 		slow = max(slow, lull-m.lull())
 	}
 	switch {
-	case b.Result.Header.GetNext() != nil && keyOf(m.view.Previous, m.leader) != keyOf(m.view.Validators, m.leader):
+	case b.Result.Header.GetNext() != nil && m.view.Previous.Seats() == m.view.Validators.Seats() &&
+		keyOf(m.view.Previous, m.leader) != keyOf(m.view.Validators, m.leader):
 		// Other ledgers link to a newcomer only once they have heard of it, so its streams would all take the slow path.
 		m.complain(replaced)
 	case m.leads() && j.own <= settledBlocks/2:

@@ -278,16 +278,6 @@ func (m *Machine) adopt(view *ledger.View, batches []ledger.Batch) {
 	m.adoptStreams(batches)
 }
 
-// reseat moves what is known of each validator to its seat in a set of another size.
-func (m *Machine) reseat(before, after *wire.ValidatorSet) {
-	order.Reseat(m.clock.heard[:], before, after)
-	order.Reseat(m.clock.proposed[:], before, after)
-	order.Reseat(m.pace.stretches[:], before, after)
-	order.Reseat(m.certifier.answeredAt[:], before, after)
-	order.Reseat(m.certifier.unreached[:], before, after)
-	clear(m.roll.changes)
-}
-
 // Finished takes back a Task that has run.
 func (m *Machine) Finished(now time.Time, task Task) {
 	m.now, m.payer = now, task.payer
@@ -305,6 +295,7 @@ func (m *Machine) Advance(now time.Time) Output {
 	m.checkReplay()
 	m.certify()
 	m.pulse()
+	m.showReadiness()
 	m.sift()
 	for _, p := range m.peers {
 		m.followShortcuts(p)

@@ -176,9 +176,7 @@ func (m *Machine) Propose(now time.Time) []byte {
 			m.clock.proposed[seat] = h.GetHeight()
 		}
 	}
-	if m.rotation.newcomer != nil {
-		payload.Readings = append(payload.Readings, m.rotation.newcomer)
-	}
+	payload.Readings = m.rotation.withReadiness(payload.Readings)
 	made := proposal{at: now}
 	if m.view.Unsealed == nil {
 		requests := m.pool.Propose(limits.Requests, min(m.links.room, requestBytes))

@@ -106,7 +106,10 @@ func (m *Machine) takeShortcut(p *peer, share *relaypb.Share, a *arrival) {
 	s := p.shortcuts[i]
 	s.keep(a.from.Key, &nodepb.Share{Digest: s.digest[:], Signature: bytes.Clone(share.GetSignature())}, m.now)
 	if header := a.GetCertificate().GetHeader(); s.header == nil && header != nil && certify.HeaderDigest(header) == s.digest {
-		s.delivery, s.header = a, header
+		// Shares of a later epoch would join under the set that is known, and fail under their own if that has another size.
+		if parsed, _ := certify.ParseHeader(m.Consortium, p.name, header); parsed.GetEpoch() == s.set.GetEpoch() {
+			s.delivery, s.header = a, header
+		}
 	}
 	m.joinShortcut(p, s)
 }

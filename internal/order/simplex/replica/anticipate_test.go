@@ -9,7 +9,6 @@ import (
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
-	"harbourline.example/calltree/internal/testing/seven"
 )
 
 // anticipation is all that an application's signature says of a block. It does not name the slot.
@@ -33,7 +32,7 @@ func (n *node) Anticipate(epoch uint64, shown order.Anticipation) {
 			violate("order: block %d was anticipated after block %d", block.Height, n.state.height)
 		}
 		signed := anticipation{block.Height, string(shown.Payload)}
-		if n.anticipators[signed] |= 1 << seat; bits.OnesCount32(n.anticipators[signed]|n.liarSeats(epoch)) >= seven.Quorum {
+		if n.anticipators[signed] |= 1 << seat; bits.OnesCount32(n.anticipators[signed]|n.liarSeats(epoch)) >= n.sets[epoch].Quorum() {
 			n.promised[block.Height] = shown.Payload
 			n.checkPromise(block.Height)
 		}

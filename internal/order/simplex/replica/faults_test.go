@@ -7,7 +7,7 @@ import (
 
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
-	"harbourline.example/calltree/internal/testing/seven"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // storm is a world's random faults.
@@ -25,7 +25,7 @@ type backup struct {
 
 // simulate runs the world that a seed chooses: faults under load, then a calm in which it demands progress and silence.
 func simulate(w *world) {
-	s := &storm{world: w, liars: pick(w, []int{0, 1, 2, 2}), backups: map[*node]backup{}}
+	s := &storm{world: w, liars: pick(w, []int{0, 1, w.tolerated(), w.tolerated()}), backups: map[*node]backup{}}
 	w.delay, w.jitter = w.upTo(100*time.Millisecond), w.upTo(50*time.Millisecond)
 	if w.latePings = w.chance(2); w.chance(2) {
 		w.delay = w.upTo(order.FarTrip/2 - 1)
@@ -38,7 +38,7 @@ func simulate(w *world) {
 	stormy := true
 	w.every(10*time.Millisecond+w.upTo(400*time.Millisecond), func() {
 		if stormy {
-			w.submit(pick(w, w.nodes), pick(w, w.nodes), w.seats[pick(w, w.nodes).leader()])
+			w.submit(pick(w, w.nodes), pick(w, w.nodes), w.someLeader())
 		}
 	})
 	// Each seed leaves out some kinds of fault, so that the others strike more often.
@@ -47,6 +47,9 @@ func simulate(w *world) {
 		s.slowDown, s.complain, s.partition, s.partition, s.loseVotes, s.loseVotes, s.loseVotes, w.heal, s.rotate,
 	}, func(func()) bool { return w.chance(3) })
 	faults = append(faults, w.heal)
+	if w.fewest > 0 {
+		faults = append(faults, s.grow, s.shrink)
+	}
 	for range 5 + w.random.IntN(30) {
 		w.run(w.upTo(time.Second))
 		pick(w, faults)()
@@ -87,7 +90,7 @@ func (s *storm) calm() {
 	}
 	s.heal()
 	s.await("every validator to catch up", func() bool {
-		return !slices.ContainsFunc(s.seats[:], func(n *node) bool { return !n.liar && (!n.running() || !n.replica.CaughtUp()) })
+		return !slices.ContainsFunc(s.seats, func(n *node) bool { return !n.liar && (!n.running() || !n.replica.CaughtUp()) })
 	})
 }
 
@@ -97,10 +100,10 @@ func (s *storm) settle() {
 		s.order()
 	}
 	s.await("every validator to enter the last epoch", func() bool {
-		return !slices.ContainsFunc(s.seats[:], func(n *node) bool { return !n.liar && int(n.state.epoch) < len(s.sets)-1 })
+		return !slices.ContainsFunc(s.seats, func(n *node) bool { return !n.liar && int(n.state.epoch) < len(s.sets)-1 })
 	})
 	for _, n := range s.nodes {
-		if !n.liar && !slices.Contains(s.seats[:], n) {
+		if !n.liar && !slices.Contains(s.seats, n) {
 			n.retire()
 		}
 	}
@@ -133,10 +136,12 @@ func (n *node) leader() int {
 	return n.replica.Leader()
 }
 
+func (w *world) someLeader() *node { return w.seats[pick(w, w.nodes).leader()%len(w.seats)] }
+
 // victim is a validator, and often the leader.
 func (s *storm) victim() *node {
 	if s.chance(3) {
-		return s.seats[pick(s.world, s.nodes).leader()]
+		return s.someLeader()
 	}
 	return pick(s.world, s.nodes)
 }
@@ -191,10 +196,10 @@ func (s *storm) blackOut() {
 	}
 }
 
-// loseDisk wipes, rewinds or damages a disk, unless that would make a third validator faulty.
+// loseDisk wipes, rewinds or damages a disk, unless that would make too many validators faulty.
 func (s *storm) loseDisk() {
 	n := s.victim()
-	if _, again := s.forgot[n]; !again && !n.liar && s.liars+len(s.forgot) >= seven.Faulty {
+	if _, again := s.forgot[n]; !again && !n.liar && s.liars+len(s.forgot) >= s.tolerated() {
 		return
 	}
 	if !n.liar {
@@ -269,17 +274,48 @@ func (s *storm) some() map[*node]bool {
 	return set
 }
 
-// rotate starts a newcomer, and gives it a seat at the next block. The leaver stops a while after.
+func (s *storm) mayEndEpoch() bool {
+	return (int(s.snapshot.epoch) >= len(s.sets)-1 || s.checkpointEvery == 0) && len(s.sets) <= 3
+}
+
+// rotate starts a newcomer, and gives it a seat at the next block.
 func (s *storm) rotate() {
-	if int(s.snapshot.epoch) < len(s.sets)-1 && s.checkpointEvery > 0 || len(s.sets) > 3 {
-		return
+	if s.mayEndEpoch() {
+		seat := s.random.IntN(len(s.seats))
+		leaver := s.seats[seat]
+		s.bringIn(seat)
+		s.release(leaver)
 	}
-	seat := s.random.IntN(seven.Seats)
-	leaver, epoch := s.seats[seat], uint64(len(s.sets))
+}
+
+func (s *storm) grow() {
+	if s.mayEndEpoch() && len(s.seats) < limits.MostSeats {
+		s.seats = append(s.seats, nil)
+		s.bringIn(len(s.seats) - 1)
+	}
+}
+
+func (s *storm) shrink() {
+	if last := len(s.seats) - 1; s.mayEndEpoch() && last >= s.fewest {
+		seat := s.random.IntN(len(s.seats))
+		leaver := s.seats[seat]
+		s.seats[seat] = s.seats[last]
+		s.seats = s.seats[:last]
+		s.nameEpoch()
+		s.release(leaver)
+	}
+}
+
+func (s *storm) bringIn(seat int) {
 	s.seats[seat] = s.newNode(s.newKey())
 	s.seats[seat].checkpoint = s.snapshot
 	s.nameEpoch()
 	s.seats[seat].start()
+}
+
+// release stops the leaver of the epoch that has just been named, a while after.
+func (s *storm) release(leaver *node) {
+	epoch := uint64(len(s.sets) - 1)
 	s.every(time.Second, func() {
 		// It stays until a quorum of its own set has executed the handover, since they must certify it.
 		passed := 0
@@ -288,7 +324,7 @@ func (s *storm) rotate() {
 				passed++
 			}
 		}
-		if !leaver.liar && passed >= seven.Quorum {
+		if !leaver.liar && passed >= s.sets[epoch-1].Quorum() {
 			leaver.retire()
 		}
 	})

@@ -8,7 +8,6 @@ import (
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
-	"harbourline.example/calltree/internal/testing/seven"
 )
 
 // judge checks a world. It does not wait for a fork to be delivered: it takes a statement as certified as soon as the
@@ -78,7 +77,7 @@ func (w *world) noteVote(from *node, vote *simplexpb.Statement) {
 		return
 	}
 	w.checkVote(from, s)
-	if bits.OnesCount32(after) == seven.Quorum {
+	if bits.OnesCount32(after) == w.sets[s.epoch].Quorum() {
 		w.checkCertified(s)
 	}
 }

@@ -25,6 +25,20 @@ import (
 type election struct {
 	term, wish uint64
 	firm       bool
+	// least is the term that began with the last change of size, if the replica has seen one. No wish counts for less.
+	least uint64
+}
+
+// renumberTerms gives the lead to the preferred seat when the number of seats changes. The old term would name another seat, and
+// often the newcomer, to which no other ledger has a link yet. The new one is later than any before it, and follows from the
+// epoch, so all agree on it without a message.
+func (r *Replica) renumberTerms() {
+	const termsOfEpoch = 1 << 32
+	first := r.number * termsOfEpoch
+	r.least = first - first%uint64(len(r.keys)) + preferredSeat
+	if r.term < r.least {
+		r.term, r.wish, r.firm = r.least, max(r.wish, r.least), false
+	}
 }
 
 // resumeTerm takes everyone to be where they were before a restart, until they say otherwise.
@@ -171,5 +185,5 @@ func (r *Replica) wishOf(seats int) uint64 {
 		}
 	}
 	slices.Sort(wishes)
-	return wishes[len(wishes)-seats]
+	return max(wishes[len(wishes)-seats], r.least)
 }

@@ -246,8 +246,11 @@ func (r *Replica) Delivered(next *wire.ValidatorSet) {
 	}
 	// Validators still in the old epoch may need its last finalization, and nobody in the new one will make another.
 	r.fail(r.log.Sync())
-	proved := r.clearOfPastVotes()
+	proved, seats := r.clearOfPastVotes(), r.set.Seats()
 	r.enter(next)
+	if next.Seats() != seats {
+		r.renumberTerms()
+	}
 	r.rejoin.proved = proved
 }
 

@@ -195,7 +195,7 @@ func TestMessagesLostAcrossTwoLeaderChanges(t *testing.T) {
 				secret := finalizeInSecret(w, w.seats[1], w.seats[2])
 				cutOff := w.filter
 				w.filter = func(from, to *node, m *Message) *Message {
-					missed := reached<<1&(1<<slices.Index(w.seats[:], to)) == 0
+					missed := reached<<1&(1<<slices.Index(w.seats, to)) == 0
 					lost := withheld{proposals: missed, finalizations: true}
 					lost.notarizations = m.Notarize.GetStatement().GetSlot() > secret.slot && m.Skip == nil && (missed || !votesArrive)
 					return cutOff(from, to, without(m, lost))

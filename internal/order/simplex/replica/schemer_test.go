@@ -8,7 +8,6 @@ import (
 
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 	"harbourline.example/calltree/internal/protocol/limits"
-	"harbourline.example/calltree/internal/testing/seven"
 )
 
 // schemer speaks for the liars, beside whatever their own replicas say. It hears every message, reads the honest
@@ -140,7 +139,7 @@ func (s *schemer) recent(epoch uint64, kind simplexpb.Kind) *simplexpb.Certifica
 func (w *world) certify(s said) *simplexpb.Certificate {
 	proof := &simplexpb.Certificate{Statement: wireOf(s)}
 	willing := w.signers[s] | w.liarSeats(s.epoch)
-	padding := seven.Quorum - bits.OnesCount32(willing)
+	padding := w.sets[s.epoch].Quorum() - bits.OnesCount32(willing)
 	for seat, validator := range w.sets[s.epoch].Validators {
 		digest := Digest(consortium, "ledger", proof.Statement)
 		if willing&(1<<seat) == 0 {
@@ -149,7 +148,7 @@ func (w *world) certify(s said) *simplexpb.Certificate {
 			}
 			digest[0]++
 		}
-		if bits.OnesCount32(proof.Signers) < seven.Quorum {
+		if bits.OnesCount32(proof.Signers) < w.sets[s.epoch].Quorum() {
 			proof.Signers |= 1 << seat
 			proof.Signatures = append(proof.Signatures, signature(validator.NodeKey, digest)...)
 		}

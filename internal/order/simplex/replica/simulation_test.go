@@ -32,13 +32,17 @@ func attempt(w *world, script func(*world)) (failed violation) {
 	return ""
 }
 
-func TestSimulation(t *testing.T) {
+func TestSimulation(t *testing.T) { simulateSeeds(t, *seeds, newWorld) }
+
+func TestSimulationOfAnySize(t *testing.T) { simulateSeeds(t, (*seeds+1)/2, newSizedWorld) }
+
+func simulateSeeds(t *testing.T, seeds uint64, newWorld func(seed uint64) *world) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
 	var next, blocks atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for n := next.Add(1); n <= *seeds && !t.Failed(); n = next.Add(1) {
+			for n := next.Add(1); n <= seeds && !t.Failed(); n = next.Add(1) {
 				seed := *firstSeed + n - 1
 				w := newWorld(seed)
 				if failed := attempt(w, simulate); failed != "" {
@@ -49,7 +53,7 @@ func TestSimulation(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	t.Logf("%d worlds, %d blocks", min(next.Load(), *seeds), blocks.Load())
+	t.Logf("%d worlds, %d blocks", min(next.Load(), seeds), blocks.Load())
 }
 
 func play(t *testing.T, w *world, script func(*world)) {

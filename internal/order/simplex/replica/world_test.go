@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"container/heap"
 	"fmt"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/wire"
 )
@@ -30,8 +32,10 @@ type world struct {
 
 	nodes []*node
 	// seats are the validators of the latest set, and sets are all the sets by epoch.
-	seats [seven.Seats]*node
+	seats []*node
 	sets  []*wire.ValidatorSet
+	// fewest, if it is set, lets the ledger grow, and shrink to so many seats.
+	fewest int
 	// input is the number of the latest input, which a block has done once its payload names that number or a later one.
 	input uint64
 	// padding is added to each payload.
@@ -66,13 +70,30 @@ type violation string
 func violate(format string, args ...any) { panic(violation(fmt.Sprintf(format, args...))) }
 
 // newWorld returns seven validators that have not started.
-func newWorld(seed uint64) *world {
+func newWorld(seed uint64) *world { return newWorldOf(seed, seven.Seats) }
+
+// newSizedWorld returns a ledger of any size, which may change.
+func newSizedWorld(seed uint64) *world {
+	sizes := []int{4, 4, 4, 5, 5, 6, 6, 7, 7, 8, 9, 10, 11, 13}
+	seats := sizes[seed%uint64(len(sizes))]
+	if seed%101 == 0 {
+		seats = limits.MostSeats
+	}
+	w := newWorldOf(seed, seats)
+	w.fewest = max(seats-w.random.IntN(3), limits.FewestSeats)
+	return w
+}
+
+// tolerated is how many validators may be faulty, whatever size the ledger comes to have.
+func (w *world) tolerated() int { return (cmp.Or(w.fewest, seven.Seats) - 1) / 3 }
+
+func newWorldOf(seed uint64, seats int) *world {
 	w := &world{
 		random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, delay: time.Millisecond, fileBytes: 8 << 10,
 		arrivals: map[[2]*node]time.Duration{}, judge: newJudge(),
 	}
-	for seat := range w.seats {
-		w.seats[seat] = w.newNode(w.newKey())
+	for range seats {
+		w.seats = append(w.seats, w.newNode(w.newKey()))
 	}
 	w.nameEpoch()
 	w.every(offerAgain, func() {
