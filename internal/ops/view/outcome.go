@@ -120,7 +120,7 @@ func DescribeUnjudged(unjudged *client.Unjudged) string {
 	if len(unjudged.Credits) > 0 {
 		parts = append(parts, "credits on "+strings.Join(unjudged.Credits, ", "))
 	}
-	return strings.Join(parts, " and ") + " to balances that no signer may read"
+	return strings.Join(parts, "; ") + " (no signer may read those balances)"
 }
 
 // OfOutcome describes what the client returned for a call. The outcome is nil if none was certified.
