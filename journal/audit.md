@@ -60,5 +60,8 @@ The sweep counts credits as early and debits as late as they can have been, so i
 It is not complete: two rings that overlap in time and each rely on the same seed money can still pass, and any check short of the search has some such gap.
 It costs two sorts in each round. The judge has a sweep of its own, since it shares no code with the audit, and that one replaces a quadratic loop.
 
+On a made-up sound history of a million transfers among 2,000 nearly empty accounts, at 3,000 a second, it found no overdraft. In two runs each on four cores of a busy machine, the audit
+took 16.6 and 17.0 s of CPU and about 160 MB, where 397c831's took 16.3 and 17.2 s and about 135 MB.
+
 `TestARingOfEmptyAccountsCannotPayEachOther` and the judge's planted ring both fail on the old checks. `TestScarceMoneyThatGoesRoundRaisesNoAlarm` passes five units
 round three accounts in 50 random histories, with about a dozen commits in flight.

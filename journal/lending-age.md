@@ -19,6 +19,7 @@ Only a balance's oldest waiter lends, and only to trees that have been there for
 The root passes a loan on with its timers, so a faulty participant can cause one message for each ledger and look. It gains no power, since its own trees can claim any age.
 
 A credit behind 100 debits now commits within 2 s, in `TestNoQueueOfDebitsUsesUpTheDeadlineOfTheirCredit`.
+On real processes, a credit behind 60 debits commits with no refusal, and so in the end do all 60.
 
 ## What is not restored
 
