@@ -37,7 +37,7 @@ func (app App) proposeObserver() *cobra.Command {
 			switch known := now.observer(observer.Name); {
 			case proto.Equal(known, observer):
 				return fmt.Errorf("%s is an observer already, so %w", observer.Name, errNoChange)
-			case now.Validators.Seat(observer.NodeKey) >= 0:
+			case now.session.Trust().Validators(now.Ledger).Seat(observer.NodeKey) >= 0:
 				return fmt.Errorf("%s has a seat, and an observer needs keys of its own", observer.Name)
 			case known != nil:
 				now.note("%s is an observer already, and this replaces its keys and addresses", observer.Name)

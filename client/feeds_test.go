@@ -45,7 +45,7 @@ func (s streamer) Follow(
 		if err != nil {
 			return err
 		}
-		req.Msg.From = proto.CloneOf(reply.Msg.Next)
+		req.Msg.From, req.Msg.Mark = proto.CloneOf(reply.Msg.Next), nil
 		s.lie(ctx, reply.Msg)
 		if err := stream.Send(reply.Msg); err != nil {
 			return err

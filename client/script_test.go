@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"crypto"
 	"fmt"
 	"net"
 	"slices"
@@ -55,6 +56,8 @@ type script struct {
 	replacing sync.RWMutex
 	inbox     chan []pool.Request
 	view      atomic.Pointer[ledger.View]
+	// listed is the ledger's observer, if it has one.
+	listed atomic.Pointer[wire.Validator]
 
 	mu        sync.Mutex
 	committee *certifytest.Committee
@@ -68,6 +71,9 @@ type script struct {
 	seed []byte
 	// decide gives an attempt's fault, or nil to commit it.
 	decide func(*request.Call) *wire.Fault
+	// observers is what its clients are configured with.
+	observers map[string]string
+	observing []*door
 	// slowApply leaves commits unapplied until apply is called.
 	slowApply bool
 	// overloadedQueries is how many queries are refused before one is answered.
@@ -180,12 +186,16 @@ func listen(validator *wire.Validator) net.Listener {
 }
 
 func (s *script) open(seat int, listener net.Listener) {
+	s.doors[seat] = s.serve(s.committee.Keys[seat].Node, listener)
+}
+
+func (s *script) serve(key crypto.Signer, listener net.Listener) *door {
 	d := &door{script: s, take: s.order, room: func(pool.Request) bool { return true }}
 	d.server = api.New(api.Config{Consortium: s.genesis.ID, Ledger: "cash", Verifier: certify.NewVerifier(), Backend: backend{d}})
 	d.ValidatorServiceHandler = d.server
 	d.become(d.server)
 	ctx, cancel := context.WithCancel(s.t.Context())
-	done, key := make(chan struct{}), s.committee.Keys[seat].Node
+	done := make(chan struct{})
 	d.stop = func() { cancel(); <-done }
 	go func() {
 		defer close(done)
@@ -194,11 +204,11 @@ func (s *script) open(seat int, listener net.Listener) {
 		}
 	}()
 	s.t.Cleanup(d.stop)
-	s.doors[seat] = d
+	return d
 }
 
 func (s *script) client() *client.Client {
-	c := client.New(client.Config{Trust: must(receipt.FromGenesis(s.genesis.Bytes))})
+	c := client.New(client.Config{Trust: must(receipt.FromGenesis(s.genesis.Bytes)), Observers: s.observers})
 	s.t.Cleanup(c.Close)
 	return c
 }
@@ -339,7 +349,7 @@ func (s *script) seal(next *wire.ValidatorSet, leaves ...*wire.Leaf) *wire.Certi
 	if err := s.archive.Append(archived); err != nil {
 		s.t.Error(err)
 	}
-	for _, d := range s.doors {
+	for _, d := range append(s.doors[:], s.observing...) {
 		d.server.Publish(result, archived.Certificate)
 	}
 	return archived.Certificate
@@ -368,7 +378,14 @@ func (s *script) seat(seat int, listen func(*wire.Validator) net.Listener) {
 // backend names seat 0 as the leader, so that a client is drawn to it.
 type backend struct{ *door }
 
-func (backend) Health() *wire.HealthResponse   { return &wire.HealthResponse{Ready: true} }
+func (b backend) Health() *wire.HealthResponse {
+	health := &wire.HealthResponse{Ready: true}
+	if observer := b.listed.Load(); observer != nil {
+		health.Observers = []*wire.Validator{observer}
+	}
+	return health
+}
+
 func (backend) HistoryRead(time.Duration) bool { return false }
 func (b backend) View() *ledger.View           { return b.view.Load() }
 

@@ -13,6 +13,7 @@ import { History } from "./history.js";
 import { readInbox, share, type SharedDraft, withdraw } from "./inbox.js";
 import * as limits from "./limits.js";
 import { type Page, readPage } from "./listing.js";
+import { Observer } from "./observer.js";
 import { ask, type Asker, checkKey, readStatus, readValues, type Value, withinLedger } from "./query.js";
 import { renew } from "./renew.js";
 import { CalltreeError, type Json, type Outcome, type Statement } from "./results.js";
@@ -31,6 +32,11 @@ export interface ClientOptions {
   trust: Trust;
   /** More addresses by ledger, which are not trusted. One is needed only if every known validator has gone. */
   seeds?: Record<string, readonly string[]>;
+  /**
+   * Names an observer for some ledgers, from which statements and history are fetched in the place of the validators. It is not
+   * trusted. The validators still count the entries of history, and are asked whenever the observer fails or lags.
+   */
+  observers?: Record<string, string>;
 }
 
 export interface WaitOptions {
@@ -82,6 +88,11 @@ export interface HistoryOptions {
   follow?: boolean;
   /** For auditors: every call, and not only those that the signer signed. */
   everyone?: boolean;
+  /**
+   * Ask only the ledger's observer. Every entry is still proved, but that none is left out is then that observer's word. It is for
+   * an observer of one's own, which may keep history that the validators have pruned.
+   */
+  observerAlone?: boolean;
   signal?: AbortSignal;
 }
 
@@ -92,11 +103,13 @@ export interface HistoryOptions {
 export class Client {
   readonly trust: Trust;
   readonly #seeds: Map<string, readonly string[]>;
+  readonly #observers: Map<string, string>;
   readonly #routes = new Map<string, { courier: Courier; windows: Map<string, LimitFunction>; sign: Sign }>();
   readonly #waits = new Set<Pick<Wait, "end">>();
   #closed = false;
 
-  constructor({ trust, seeds = {} }: ClientOptions) {
+  constructor({ trust, seeds = {}, observers = {} }: ClientOptions) {
+    this.#observers = new Map(Object.entries(observers));
     this.trust = trust;
     this.#seeds = new Map(Object.entries(seeds));
   }
@@ -241,7 +254,7 @@ export class Client {
     const { courier } = this.#route(ledger);
     const { signal, end } = this.#begin(options.signal);
     try {
-      const history = new History({ courier, signer, signal }, options.everyone ?? false, options.from);
+      const history = new History({ courier, signer, signal }, options.everyone ?? false, options.from, options.observerAlone);
       // Any answer shows, with a certificate, how far the ledger has come and who its validators are.
       const present = options.follow ? undefined : await this.#asking(signer, ledger, { signal }, (asker) => ask(asker, {}));
       yield* history.read(present?.statement.height);
@@ -273,7 +286,9 @@ export class Client {
       if (!ledgers.includes(ledger)) {
         throw new CalltreeError("rejected", "not_found", `there is no ledger ${quote(ledger)}, only ${ledgers.join(", ")}`);
       }
-      const courier = new Courier(this.trust, ledger, this.#seeds.get(ledger) ?? []);
+      const name = this.#observers.get(ledger);
+      const observer = name === undefined ? undefined : new Observer(this.trust, ledger, name);
+      const courier = new Courier(this.trust, ledger, this.#seeds.get(ledger) ?? [], observer);
       route = { courier, windows: new Map(), sign: signTogether() };
       this.#routes.set(ledger, route);
     }

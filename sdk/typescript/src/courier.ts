@@ -3,6 +3,7 @@ import { describe } from "./errors.js";
 import { hex } from "./format.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
 import { type Item, Line, type Setback } from "./line.js";
+import type { Observer } from "./observer.js";
 import { CalltreeError, type Statement } from "./results.js";
 import { sizeOf } from "./size.js";
 import type { Trust } from "./trust.js";
@@ -66,6 +67,7 @@ export class Courier {
     readonly trust: Trust,
     readonly ledger: string,
     seeds: readonly string[],
+    readonly observer?: Observer,
   ) {
     this.discovery = new Discovery(trust, ledger, seeds);
   }

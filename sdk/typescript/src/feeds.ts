@@ -85,7 +85,9 @@ export class Feeds {
       marks: latest.page?.marks ?? [],
     }));
     const agreed = agreeAt(endings, endings.length, placeOf({ height: next, index: 0 }));
-    return agreed && { excerpts, next, count: Math.max(...counters.map((feed) => feed.count(height, next))), mark: agreed.mark };
+    return (
+      agreed && { excerpts, next, count: Math.max(0, ...counters.map((feed) => feed.count(height, next))), mark: agreed.mark }
+    );
   }
 
   close(): void {

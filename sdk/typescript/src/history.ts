@@ -3,13 +3,13 @@ import { create } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 import { Connection } from "./connection.js";
 import { ascending, foreignCursor, heightOf, inLastBlock, parseCursor, type Place, placeOf, positionOf } from "./cursor.js";
-import { describe } from "./errors.js";
+import { describe, invalid, quote } from "./errors.js";
 import { Feeds } from "./feeds.js";
 import { decode, hex, same } from "./format.js";
-import { type Excerpt, type HistoryRequest, HistoryRequestSchema } from "./gen/calltree/v1/api_pb.js";
+import { type Excerpt, type HistoryRequest, HistoryRequestSchema, PositionSchema } from "./gen/calltree/v1/api_pb.js";
 import { HeaderSchema } from "./gen/calltree/v1/block_pb.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
-import { agree, type Ending } from "./marks.js";
+import { agree, agreeAt, type Ending } from "./marks.js";
 import { signPermit } from "./permit.js";
 import { ask, type Asker } from "./query.js";
 import { CalltreeError, type Statement } from "./results.js";
@@ -29,6 +29,8 @@ const patienceMs = 10_000;
 const pollMs = 2 * pageWaitMs;
 /** How long small pages are waited for while they arrive. One large entry from every validator may take that. */
 const slowPollMs = 9 * pollMs;
+/** How long validators have to count what an observer has sent, before they are all asked for it. */
+const countMs = 2000;
 const pageBytes = { least: 4 << 10, first: 64 << 10, most: 2 << 20 };
 const firstPlace = placeOf({ height: 1n, index: 0 });
 
@@ -61,6 +63,17 @@ interface Round {
   again?: boolean;
 }
 
+const newRound = (size: Size): Round => ({ size, pages: [], proved: new Map(), pruned: [], denials: [], unlike: 0, behind: 0 });
+
+/** Returns some validators, drawn at random, so that readers spread over them all. */
+function draw(validators: Validator[], count: number): Validator[] {
+  return validators
+    .map((validator) => ({ validator, rank: Math.random() }))
+    .sort((a, b) => a.rank - b.rank)
+    .slice(0, count)
+    .map(({ validator }) => validator);
+}
+
 /**
  * Reads a member's history. A certificate cannot show that nothing was left out, so every stretch is the union of what at
  * least f + 1 validators say that it holds.
@@ -82,6 +95,7 @@ export class History {
     private readonly asker: Asker,
     private readonly everyone: boolean,
     cursor = "0",
+    private readonly observerAlone = false,
   ) {
     this.#marked = this.#foothold = parseCursor(cursor);
     [this.#place] = this.#marked;
@@ -101,7 +115,7 @@ export class History {
         if (signal.aborted) throw unavailable(describe(signal.reason));
         const from = this.#marked;
         const began = performance.now();
-        const round = await this.#poll();
+        const round = (await this.#relay()) ?? (await this.#poll());
         yield* this.#advance(round);
         if (this.#marked !== from) {
           if (height === undefined && !round.more && heightOf(this.#place) >= present) {
@@ -153,17 +167,18 @@ export class History {
     const { trust, ledger } = this.asker.courier;
     if (positionOf(this.#place).index > 0) return;
     const request = await this.#request();
-    const present = trust.validators(ledger).validators;
-    const { witnesses } = sizeOf(trust.validators(ledger));
-    const panel = candidates
-      .filter((validator) => present.some(({ nodeKey }) => same(nodeKey, validator.nodeKey)))
-      .map((validator) => ({ connection: this.#connection(validator), rank: Math.random() }))
-      .sort((a, b) => a.rank - b.rank)
-      .slice(0, witnesses)
-      .map(({ connection }) => connection);
-    if (panel.length < witnesses) return;
-    const feeds = new Feeds(panel, request, this.asker.signal);
+    const { validators, size } = await this.#vouchers();
+    const present = candidates.filter((validator) => validators.some(({ nodeKey }) => same(nodeKey, validator.nodeKey)));
+    if (present.length < size.witnesses) return;
+    const sender = await this.#sender();
+    const panel = [...(sender ? [sender] : []), ...draw(present, size.witnesses)];
+    const feeds = new Feeds(
+      panel.map((validator) => this.#connection(validator)),
+      request,
+      this.asker.signal,
+    );
     const sent = new Map<Place, Statement>();
+    let failed = true;
     try {
       for (let stretch; (stretch = await feeds.next(heightOf(this.#place)));) {
         if (stretch.excerpts.length > 0) sent.clear();
@@ -177,9 +192,13 @@ export class History {
         const entries = this.#upTo(next, sent);
         if (entries.length < stretch.count || trust.validators(ledger).epoch !== request.epoch) return;
         this.#pass(entries, next, stretch.mark);
+        failed = false; // The reader may stop here.
         yield* entries;
+        failed = true;
+        if (!sender && (await this.#sender())) return; // The observer is back.
       }
     } finally {
+      if (sender && failed) this.asker.courier.observer?.rest();
       feeds.close();
     }
   }
@@ -234,7 +253,7 @@ export class History {
     const oldest = pruned.sort(ascending).at(-quorum);
     if (unlike >= witnesses) {
       this.#goBack("the ledger has another block at that height");
-    } else if (behind >= quorum) {
+    } else if (behind >= quorum && !this.observerAlone) {
       this.#goBack("it is ahead of the ledger");
     } else if (oldest !== undefined && this.#anywhere) {
       this.#foothold = [placeOf({ height: oldest, index: 0 }), new Uint8Array()];
@@ -246,17 +265,67 @@ export class History {
     return [];
   }
 
+  /** Returns those on whose word a stretch is whole. */
+  async #vouchers(): Promise<{ validators: Validator[]; size: Size }> {
+    const { trust, ledger, observer } = this.asker.courier;
+    if (!this.observerAlone) return { validators: trust.validators(ledger).validators, size: sizeOf(trust.validators(ledger)) };
+    if (!observer) throw invalid(`the client names no observer of ${quote(ledger)}`);
+    return { validators: [await observer.listed()], size: { seats: 1, quorum: 1, witnesses: 1 } };
+  }
+
+  /** Returns an observer that is to send the entries, though it vouches for nothing. */
+  async #sender(): Promise<Validator | undefined> {
+    return this.observerAlone ? undefined : this.asker.courier.observer?.ready();
+  }
+
+  /**
+   * Has the observer send a stretch, and f + 1 validators count it. Every entry is proved, so a stretch with as many as an honest
+   * validator counts is whole. It then returns the round in which those validators would have sent it, and otherwise nothing.
+   */
+  async #relay(): Promise<Round | undefined> {
+    const sender = await this.#sender();
+    if (!sender) return undefined;
+    const [{ validators, size }, request] = [await this.#vouchers(), await this.#request()];
+    const [round, began] = [newRound(size), performance.now()];
+    const sending = { ...request, pageBytes: this.#pageBytes };
+    await within(this.asker.signal, pollMs, (signal) => this.#fetch(sender, sending, round, signal));
+    const [page] = round.pages;
+    if (!page) {
+      if (round.trouble) this.asker.courier.observer?.rest();
+      return undefined;
+    }
+    const sent = BigInt(this.#upTo(page.next, page.entries).length);
+    const counting = { ...request, countUntil: create(PositionSchema, positionOf(page.next)) };
+    let refuted = false as boolean;
+    const counters = await within(this.asker.signal, countMs, (signal) =>
+      Promise.all(
+        draw(validators, size.witnesses).map(async (validator): Promise<Page[]> => {
+          const reply = await this.#connection(validator)
+            .service.history(counting, { signal })
+            .catch(() => this.#hangUp(validator));
+          if (!reply?.next || placeOf(reply.next) !== page.next) return [];
+          refuted ||= reply.count > sent;
+          return [{ ...page, validator, marks: reply.marks }];
+        }),
+      ),
+    );
+    if (refuted) this.asker.courier.observer?.rest();
+    if (refuted || !agreeAt([page, ...counters.flat()], size.witnesses + 1, page.next)) return undefined;
+    round.pages = counters.flat();
+    this.#fitPages(round, performance.now() - began);
+    return round;
+  }
+
   async #poll(): Promise<Round> {
-    const { trust, ledger } = this.asker.courier;
     const stale = staleness();
     const request = { ...(await this.#request()), pageBytes: this.#pageBytes, lastHeight: this.#lastHeight };
     const began = performance.now();
-    const size = sizeOf(trust.validators(ledger));
+    const { validators, size } = await this.#vouchers();
     const { quorum, witnesses } = size;
-    const round: Round = { size, pages: [], proved: new Map(), pruned: [], denials: [], unlike: 0, behind: 0 };
+    const round = newRound(size);
     const over = new AbortController();
     const end = () => over.abort();
-    const connections = trust.validators(ledger).validators.map((validator) => this.#connection(validator));
+    const connections = validators.map((validator) => this.#connection(validator));
     const received = () => connections.reduce((bytes, connection) => bytes + connection.received, 0);
     let before = received();
     // f + 1 honest pages end a poll, so one who sends slowly gains nothing by this. Large pages are better asked for again.
@@ -268,7 +337,7 @@ export class History {
     const timers = [setInterval(endUnlessArriving, pollMs)];
     this.asker.signal.addEventListener("abort", end);
     await Promise.all(
-      trust.validators(ledger).validators.map(async (validator) => {
+      validators.map(async (validator) => {
         await this.#fetch(validator, request, round, over.signal);
         // Once the pages have disagreed, any f + 1 are not enough. A quick liar could make them disagree every time.
         const enough = this.#lastHeight > 0n ? (agree(round.pages, witnesses)?.pages ?? []) : round.pages;
@@ -329,9 +398,13 @@ export class History {
       if (code === Code.Unauthenticated || code === Code.PermissionDenied) round.denials.push(round.trouble);
       if (code === Code.FailedPrecondition) round.unlike++;
       if (code === Code.OutOfRange) round.behind++;
-      connection.close();
-      this.#connections.delete(hex(validator.nodeKey));
+      this.#hangUp(validator);
     }
+  }
+
+  #hangUp(validator: Validator): undefined {
+    this.#connection(validator).close();
+    this.#connections.delete(hex(validator.nodeKey));
   }
 
   #connection({ nodeKey, apiAddress }: Validator): Connection {

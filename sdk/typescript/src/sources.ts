@@ -113,15 +113,20 @@ export class Sources {
     const stale = staleness();
     const permit = await signPermit(this.asker, source.method);
     const { quorum, witnesses } = sizeOf(trust.validators(ledger));
-    const unasked = trust
-      .validators(ledger)
-      .validators.map((validator) => ({ validator, rank: this.#failed.indexOf(validator.name) + Math.random() }))
+    const observer = await this.asker.courier.observer?.ready();
+    const unasked = [...trust.validators(ledger).validators, ...(observer ? [observer] : [])]
+      .map((validator) => ({
+        validator,
+        rank: this.#failed.indexOf(validator.name) + (validator === observer ? 0 : Math.random()),
+      }))
       .sort((a, b) => b.rank - a.rank)
       .map(({ validator }) => validator);
     const { signal, end } = beginWait(this.asker.signal, replyMs);
     const asked = new Map<Validator, Promise<Validator>>();
     const replies = new Map<Validator, Promise<Reply>>();
     const [pruned, denials]: [Claim[], string[]] = [[], []];
+    // The observer's word may lead to older history, but it counts toward nothing.
+    const hints: Claim[] = [];
     let trouble = "the ledger has not answered";
     let askedAt = performance.now();
     const gone = () => pruned.length >= quorum && performance.now() - askedAt >= archiveMs;
@@ -151,7 +156,9 @@ export class Sources {
         } catch (error) {
           trouble = `validator ${heard?.name} at ${heard?.apiAddress}: ${describe(error)}`;
           if (error instanceof Omitted) this.refuted.push(trouble);
-          else if (heard && error instanceof Pruned) pruned.push({ name: heard.name, oldest: error.oldest });
+          else if (heard && error instanceof Pruned)
+            (heard === observer ? hints : pruned).push({ name: heard.name, oldest: error.oldest });
+          else if (heard && heard === observer) this.#hangUp(heard);
           else if ([Code.Unauthenticated, Code.PermissionDenied].includes(ConnectError.from(error).code)) denials.push(trouble);
           else if (heard) this.#hangUp(heard);
         }
@@ -163,17 +170,18 @@ export class Sources {
     const denial = denials.at(witnesses - 1);
     if (denial !== undefined && !stale()) throw new CalltreeError("rejected", "unauthorized", denial, { ledger });
     // A standstill may have cost it the answer of one that has kept the history.
-    const oldest = lastWoke() > began ? undefined : this.#keptFrom(pruned, quorum);
+    const oldest = lastWoke() > began ? undefined : this.#keptFrom(pruned, hints, quorum);
     if (oldest !== undefined && !this.asker.signal.aborted) throw new Pruned(oldest, ledger);
     throw new CalltreeError("refused", "unavailable", trouble, { ledger });
   }
 
   /** Once a quorum has pruned, returns the lowest height from which one says that it keeps history, since any one will do. */
-  #keptFrom(claims: Claim[], quorum: number): bigint | undefined {
+  #keptFrom(claims: Claim[], hints: Claim[], quorum: number): bigint | undefined {
     const times = ({ name }: Claim) => this.#followed.get(name) ?? 0;
-    claims.sort((a, b) => ascending(a.oldest, b.oldest));
-    const agreed = claims.at(-quorum);
-    const lowest = agreed && claims.find((claim) => claim === agreed || times(claim) < timesFollowed);
+    const byHeight = (a: Claim, b: Claim) => ascending(a.oldest, b.oldest);
+    const agreed = claims.sort(byHeight).at(-quorum);
+    const lowest =
+      agreed && [...claims, ...hints].sort(byHeight).find((claim) => claim === agreed || times(claim) < timesFollowed);
     if (lowest) this.#followed.set(lowest.name, times(lowest) + 1);
     return lowest?.oldest;
   }
