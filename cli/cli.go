@@ -163,7 +163,7 @@ func (app App) rootCommand() *cobra.Command {
 			app.sendCommand(), app.inboxCommand(), app.withdrawCommand(),
 			app.traceCommand(), app.explorerCommand(), app.gatewayCommand(),
 			app.listCommand(), app.statementCommand(), app.eventsCommand(),
-			app.verifyCommand(), app.renewCommand(), app.checkpointCommand(), app.profileCommand(),
+			app.verifyCommand(), app.renewCommand(), app.checkpointCommand(), app.acceptCommand(), app.profileCommand(),
 		}},
 		{"For operators:", []*cobra.Command{
 			app.validatorCommand(), app.childCommand(), app.memberCommand(), app.genesisCommand(),

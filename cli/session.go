@@ -79,9 +79,10 @@ func orNever(timeout time.Duration) time.Duration {
 	return timeout
 }
 
+// handovers changes with every handover, and with a cut that takes the place of one.
 func handovers(trust *receipt.Trust) (count uint64) {
 	for _, ledger := range trust.Ledgers() {
-		count += trust.Validators(ledger).Epoch
+		count += trust.Validators(ledger).Epoch + uint64(trust.LatestCut(ledger))<<32
 	}
 	return count
 }
@@ -250,6 +251,9 @@ func (s *session) standing(ctx context.Context, ledger string) (standing, error)
 		return standing{}, err
 	}
 	s.RefreshLedgers(ctx, ledger)
+	if unaccepted := s.Trust().Unaccepted(ledger); unaccepted != nil {
+		return standing{}, unaccepted
+	}
 	charter, err := watch.Charter(ctx, s.Client, asker, ledger)
 	return standing{Inspection: charter, session: s, ctx: ctx}, err
 }

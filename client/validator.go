@@ -49,13 +49,25 @@ func (c *Client) Validators(ledger string) ([]*Validator, error) {
 	if err != nil {
 		return nil, err
 	}
+	return c.connect(ledger, set), nil
+}
+
+// LatestValidators is Validators, except that it looks past a cut that has not been accepted, so that the ledger can be watched.
+func (c *Client) LatestValidators(ledger string) ([]*Validator, error) {
+	if unaccepted := c.Trust().Unaccepted(ledger); unaccepted != nil {
+		return c.connect(ledger, unaccepted.Cut.Next), nil
+	}
+	return c.Validators(ledger)
+}
+
+func (c *Client) connect(ledger string, set *wire.ValidatorSet) []*Validator {
 	validators := make([]*Validator, len(set.Validators))
 	for seat, validator := range set.Validators {
 		validators[seat] = &Validator{
 			Validator: validator, consortium: c.Trust().Consortium(), ledger: ledger, set: set, conn: c.conn(validator),
 		}
 	}
-	return validators, nil
+	return validators
 }
 
 func (c *Client) conn(validator *wire.Validator) *dial.Conn {

@@ -15,7 +15,8 @@ func TestWhatReleasedClientsVerifyHasNoNewField(t *testing.T) {
 		message protoreflect.ProtoMessage
 		fields  int
 	}{
-		{&wire.Header{}, 13}, {&wire.Leaf{}, 7}, {&wire.Outcome{}, 21}, {&wire.Fault{}, 8}, {&wire.Trace{}, 1}, {&wire.Span{}, 8},
+		{&wire.Header{}, 13 + 2}, // These two are set only from a cut on, which those SDKs could not follow anyway.
+		{&wire.Leaf{}, 7}, {&wire.Outcome{}, 21}, {&wire.Fault{}, 8}, {&wire.Trace{}, 1}, {&wire.Span{}, 8},
 		{&wire.Applied{}, 3}, {&wire.Event{}, 7}, {&wire.Answer{}, 7}, {&wire.Value{}, 2}, {&wire.StreamHead{}, 4},
 	} {
 		if described := c.message.ProtoReflect().Descriptor(); described.Fields().Len() != c.fields {

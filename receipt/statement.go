@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -79,9 +80,16 @@ func (t *Trust) Verify(receipt *wire.Receipt) (Statement, error) {
 	if err := checkVersion("receipt", receipt); err != nil {
 		return Statement{}, err
 	}
-	statements, err := t.Open(receipt.Ledger, &wire.Excerpt{
+	excerpt := &wire.Excerpt{
 		Handovers: receipt.Handovers, Certificate: receipt.Certificate, Proofs: []*wire.Proof{receipt.Proof}, Anchor: receipt.Anchor,
-	})
+	}
+	statements, err := t.Open(receipt.Ledger, excerpt)
+	if unaccepted, ok := errors.AsType[*UnacceptedError](err); ok {
+		// A receipt that was renewed after a cut carries it, and may be good without it.
+		if statements, err = t.openStatements(receipt.Ledger, excerpt); err != nil && !errors.Is(err, anchor.ErrFalse) {
+			err = unaccepted
+		}
+	}
 	if errors.Is(err, ErrUnanchored) {
 		return Statement{}, fmt.Errorf("%w, so validators that have retired could have signed it since: "+
 			"fetch its anchor with `calltree renew` or the client's Renew, or else trust the genesis alone", err)
@@ -129,6 +137,10 @@ func (t *Trust) Open(ledger string, excerpt *wire.Excerpt) ([]Statement, error) 
 	if err := t.Follow(ledger, excerpt.GetHandovers()); err != nil {
 		return nil, err
 	}
+	return t.openStatements(ledger, excerpt)
+}
+
+func (t *Trust) openStatements(ledger string, excerpt *wire.Excerpt) ([]Statement, error) {
 	certified, err := t.openBlock(ledger, excerpt)
 	if err != nil {
 		return nil, err
@@ -167,15 +179,28 @@ func (t *Trust) openBlock(ledger string, excerpt *wire.Excerpt) (*block, error) 
 	if err != nil {
 		return nil, err
 	}
+	shown := anchor.Header{Header: header, Encoded: certificate.Header}
+	if known.offer != nil {
+		if err := known.offer.lost(shown); err != nil {
+			return nil, err
+		}
+	}
 	first, last := known.sets[0].Epoch, known.newest().Epoch
-	if header.Epoch < first || header.Epoch > last {
+	if header.Epoch < first || header.Epoch > last && known.lost(shown) == nil {
 		return nil, fmt.Errorf("the block is from epoch %d of %s, and only %d to %d are known", header.Epoch, ledger, first, last)
 	}
-	n := header.Epoch - first
-	if _, err := certify.Open(t.verifier, t.consortium, known.sets[n], certificate); err != nil {
+	if err := known.checkCuts(shown); err != nil {
 		return nil, err
 	}
+	n := int(header.Epoch - first)
 	opened := &block{header: header, certificate: certificate, validators: known.sets[n], handovers: known.handovers[:n:n]}
+	end, through := known.end(n)
+	byCut := end.GetCut() != nil && (bytes.Equal(end.Encoded, shown.Encoded) || certify.Covers(end.Header, shown.Encoded))
+	if byCut {
+		opened.certificate, opened.handovers = &wire.Certificate{Header: certificate.Header}, through
+	} else if _, err := certify.Open(t.verifier, t.consortium, known.sets[n], certificate); err != nil {
+		return nil, err
+	}
 	var proved bool
 	if excerpt.Shared != nil {
 		opened.path, proved = merkle.VerifyShared(header.LeafRoot, excerpt.Proofs, excerpt.Shared)
@@ -185,14 +210,18 @@ func (t *Trust) openBlock(ledger string, excerpt *wire.Excerpt) (*block, error) 
 	if !proved {
 		return nil, errors.New("the statement is not in the certified block")
 	}
-	if header.Epoch == last {
+	if byCut || header.Epoch == last {
 		return opened, nil
 	}
-	if err := anchor.Check(known.ends[n], anchor.Header{Header: header, Encoded: certificate.Header}, path); err != nil {
+	if known.offer != nil && len(path) > 0 && anchor.Check(end, shown, path) != nil {
+		// The handover was lost, so only the cut vouches for this epoch.
+		return nil, t.unaccepted(ledger, anchor.ErrFalse)
+	}
+	if err := anchor.Check(end, shown, path); err != nil {
 		return nil, err
 	}
 	if len(path) > 0 {
-		opened.handovers, opened.anchor = known.handovers[:n+1:n+1], path
+		opened.handovers, opened.anchor = through, path
 	}
 	return opened, nil
 }

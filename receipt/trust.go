@@ -29,15 +29,6 @@ type Trust struct {
 	ledgers map[string]lineage
 }
 
-// lineage is a ledger's epochs, oldest first. handovers[n] ended sets[n], and ends[n] is its header. The slices only grow.
-type lineage struct {
-	sets      []*wire.ValidatorSet
-	handovers []*wire.Certificate
-	ends      []anchor.Header
-}
-
-func (l lineage) newest() *wire.ValidatorSet { return l.sets[len(l.sets)-1] }
-
 func newTrust(consortium []byte) *Trust {
 	return &Trust{consortium: consortium, verifier: certify.NewVerifier(), ledgers: map[string]lineage{}}
 }
@@ -55,7 +46,7 @@ func FromGenesis(file []byte) (*Trust, error) {
 	return trust, nil
 }
 
-// FromCheckpoint trusts a file that Checkpoint wrote.
+// FromCheckpoint trusts a file that Checkpoint wrote, and accepts the cuts in it.
 func FromCheckpoint(file []byte) (*Trust, error) {
 	checkpoint := new(wire.Checkpoint)
 	if err := decode("checkpoint", file, checkpoint); err != nil {
@@ -69,9 +60,11 @@ func FromCheckpoint(file []byte) (*Trust, error) {
 		if err := trust.AddLedger(ledger.GetFirst()); err != nil {
 			return nil, err
 		}
-		if err := trust.Follow(ledger.First.Ledger, ledger.Handovers); err != nil {
+		line, err := trust.branch(trust.ledgers[ledger.First.Ledger], ledger.Handovers)
+		if err != nil {
 			return nil, err
 		}
+		trust.ledgers[ledger.First.Ledger] = line
 	}
 	return trust, nil
 }
@@ -108,15 +101,11 @@ func (t *Trust) Checkpoint() ([]byte, error) {
 func (t *Trust) Clone() *Trust {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	clone := &Trust{consortium: t.consortium, verifier: t.verifier, ledgers: make(map[string]lineage, len(t.ledgers))}
-	for name, known := range t.ledgers {
-		clone.ledgers[name] = lineage{slices.Clip(known.sets), slices.Clip(known.handovers), slices.Clip(known.ends)}
-	}
-	return clone
+	return &Trust{consortium: t.consortium, verifier: t.verifier, ledgers: maps.Clone(t.ledgers)}
 }
 
-// Merge learns the ledgers and the handovers that another Trust of the same consortium knows. It never forgets or replaces any,
-// and fails if the other's further handovers do not follow from its own.
+// Merge learns the ledgers and the handovers that another Trust of the same consortium knows, and accepts the cuts that it has.
+// It forgets only what those cuts have lost, and fails if the other's further handovers do not follow from its own.
 func (t *Trust) Merge(other *Trust) error {
 	for _, name := range other.Ledgers() {
 		theirs, _ := other.lineage(name)
@@ -126,6 +115,15 @@ func (t *Trust) Merge(other *Trust) error {
 			}
 		}
 		ours, _ := t.lineage(name)
+		if theirs.cuts() < ours.cuts() {
+			continue // Any that it has beyond ours are lost.
+		}
+		if n := theirs.lastCut(); n >= 0 {
+			if err := t.Accept(&wire.Succession{Handovers: theirs.handovers[:n+1]}); err != nil {
+				return err
+			}
+			ours, _ = t.lineage(name)
+		}
 		if err := t.Follow(name, theirs.handovers[min(len(ours.handovers), len(theirs.handovers)):]); err != nil {
 			return err
 		}
@@ -170,8 +168,8 @@ func (t *Trust) Validators(ledger string) *wire.ValidatorSet {
 // not be changed.
 func (t *Trust) Epochs(ledger string) (sets []*wire.ValidatorSet, ends []uint64) {
 	known, _ := t.lineage(ledger)
-	for _, end := range known.ends {
-		ends = append(ends, end.Height)
+	for n := range known.ends {
+		ends = append(ends, anchor.End(known.ends, n).Height)
 	}
 	return slices.Clip(known.sets), ends
 }
@@ -192,30 +190,40 @@ func (t *Trust) lineage(ledger string) (lineage, error) {
 	return known, nil
 }
 
-// Follow checks a ledger's handovers in order, passing over those of epochs that are known to have ended.
+// Follow checks a ledger's handovers in order, passing over those of epochs that are known to have ended. It stops at a cut that
+// has not been accepted, with an *UnacceptedError if that is well signed.
 func (t *Trust) Follow(ledger string, handovers []*wire.Certificate) error {
-	for _, handover := range handovers {
+	for i, handover := range handovers {
 		known, err := t.lineage(ledger)
 		if err != nil {
 			return err
 		}
-		next, err := certify.Follow(t.verifier, t.consortium, known.newest(), []*wire.Certificate{handover})
+		header, err := certify.ParseHeader(t.consortium, ledger, handover.GetHeader())
+		switch {
+		case err != nil:
+			return err
+		case header.Cut != nil && !known.has(header, handover) && header.Cut.Number >= known.cuts():
+			return t.offer(known, handovers)
+		case header.Epoch < known.newest().Epoch:
+			continue
+		}
+		if err := known.checkCuts(anchor.Header{Header: header, Encoded: handover.Header}); err != nil {
+			return err
+		}
+		next, err := certify.Follow(t.verifier, t.consortium, known.newest(), handovers[i:i+1])
 		if err != nil {
 			return err
 		}
-		header, err := certify.ParseHeader(t.consortium, ledger, handover.Header)
-		if err != nil {
-			return err
-		}
-		t.extend(next, handover, anchor.Header{Header: header, Encoded: handover.Header})
+		t.extend(known.newest(), next, handover, header)
 	}
 	return nil
 }
 
-func (t *Trust) extend(next *wire.ValidatorSet, handover *wire.Certificate, end anchor.Header) {
+// extend does nothing if another has been there first.
+func (t *Trust) extend(from, next *wire.ValidatorSet, handover *wire.Certificate, header *wire.Header) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if known := t.ledgers[next.Ledger]; next.Epoch == known.newest().Epoch+1 {
-		t.ledgers[next.Ledger] = lineage{append(known.sets, next), append(known.handovers, handover), append(known.ends, end)}
+	if known := t.ledgers[next.Ledger]; known.newest() == from {
+		t.ledgers[next.Ledger] = known.with(next, handover, header)
 	}
 }

@@ -112,8 +112,10 @@ type HealthResponse struct {
 	// How long ago the ledger was last known to be no further than that height.
 	BehindMs int64 `protobuf:"varint,32,opt,name=behind_ms,json=behindMs,proto3" json:"behind_ms,omitempty"`
 	// The format that its ledger is in, and the newest that its binary knows. A binary of format 4 or earlier says neither.
-	Format        uint32 `protobuf:"varint,40,opt,name=format,proto3" json:"format,omitempty"`
-	NewestFormat  uint32 `protobuf:"varint,41,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	Format       uint32 `protobuf:"varint,40,opt,name=format,proto3" json:"format,omitempty"`
+	NewestFormat uint32 `protobuf:"varint,41,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	// Its ledger has been recovered by a cut, and takes no calls yet.
+	Closed        bool `protobuf:"varint,50,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,10 +318,19 @@ func (x *HealthResponse) GetNewestFormat() uint32 {
 	return 0
 }
 
+func (x *HealthResponse) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
 type HandoversRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest epoch that the client knows.
-	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The number of the latest cut that it knows. If there is a later one, the reply goes back as far as that cut did.
+	Cuts          *uint32 `protobuf:"varint,2,opt,name=cuts,proto3,oneof" json:"cuts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +368,13 @@ func (*HandoversRequest) Descriptor() ([]byte, []int) {
 func (x *HandoversRequest) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *HandoversRequest) GetCuts() uint32 {
+	if x != nil && x.Cuts != nil {
+		return *x.Cuts
 	}
 	return 0
 }
@@ -2064,7 +2082,7 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"D\n" +
 	"\rHealthRequest\x123\n" +
-	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\"\xe4\x05\n" +
+	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\"\xfc\x05\n" +
 	"\x0eHealthResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x14\n" +
@@ -2091,9 +2109,12 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\tobservers\x18\x1f \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\x12\x1b\n" +
 	"\tbehind_ms\x18  \x01(\x03R\bbehindMs\x12\x16\n" +
 	"\x06format\x18( \x01(\rR\x06format\x12#\n" +
-	"\rnewest_format\x18) \x01(\rR\fnewestFormat\"(\n" +
+	"\rnewest_format\x18) \x01(\rR\fnewestFormat\x12\x16\n" +
+	"\x06closed\x182 \x01(\bR\x06closed\"J\n" +
 	"\x10HandoversRequest\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"K\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
+	"\x04cuts\x18\x02 \x01(\rH\x00R\x04cuts\x88\x01\x01B\a\n" +
+	"\x05_cuts\"K\n" +
 	"\x11HandoversResponse\x126\n" +
 	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"\xdb\x01\n" +
 	"\rSubmitRequest\x12'\n" +
@@ -2372,6 +2393,7 @@ func file_calltree_v1_api_proto_init() {
 	file_calltree_v1_fate_proto_init()
 	file_calltree_v1_inspect_proto_init()
 	file_calltree_v1_receipt_proto_init()
+	file_calltree_v1_api_proto_msgTypes[2].OneofWrappers = []any{}
 	file_calltree_v1_api_proto_msgTypes[5].OneofWrappers = []any{
 		(*Item_Call)(nil),
 		(*Item_Query)(nil),

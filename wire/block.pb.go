@@ -217,7 +217,9 @@ type Header struct {
 	// How many of the block's leaves are kept, for history and for statements. With it, a copy of only those leaves can be shown to be whole.
 	Listed *uint32 `protobuf:"varint,15,opt,name=listed,proto3,oneof" json:"listed,omitempty"`
 	// Only in a block that operators have made, to end an epoch that could not end itself. From format 5.
-	Cut           *Cut `protobuf:"bytes,30,opt,name=cut,proto3" json:"cut,omitempty"`
+	Cut *Cut `protobuf:"bytes,30,opt,name=cut,proto3" json:"cut,omitempty"`
+	// The number of the ledger's latest cut before this block. It tells the block from a lost one, even of the same epoch and height.
+	Cuts          uint32 `protobuf:"varint,31,opt,name=cuts,proto3" json:"cuts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,6 +350,13 @@ func (x *Header) GetCut() *Cut {
 		return x.Cut
 	}
 	return nil
+}
+
+func (x *Header) GetCuts() uint32 {
+	if x != nil {
+		return x.Cuts
+	}
+	return 0
 }
 
 // Cut makes a handover one that nobody follows without being told to. Its block has no leaves, and is one above the last that
@@ -990,7 +999,7 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
 	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x1b\n" +
-	"\tdisk_full\x18\x04 \x01(\bR\bdiskFull\"\xc3\x03\n" +
+	"\tdisk_full\x18\x04 \x01(\bR\bdiskFull\"\xd7\x03\n" +
 	"\x06Header\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1008,7 +1017,8 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	"\aearlier\x18\v \x01(\v2\x19.calltree.v1.EpochHeadersR\aearlier\x12\x1a\n" +
 	"\bsetbacks\x18\f \x01(\x04R\bsetbacks\x12\x1b\n" +
 	"\x06listed\x18\x0f \x01(\rH\x00R\x06listed\x88\x01\x01\x12\"\n" +
-	"\x03cut\x18\x1e \x01(\v2\x10.calltree.v1.CutR\x03cutB\t\n" +
+	"\x03cut\x18\x1e \x01(\v2\x10.calltree.v1.CutR\x03cut\x12\x12\n" +
+	"\x04cuts\x18\x1f \x01(\rR\x04cutsB\t\n" +
 	"\a_listed\"\xc5\x01\n" +
 	"\x03Cut\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1d\n" +

@@ -534,7 +534,9 @@ type PeerState struct {
 	// How many cuts of the peer's this ledger has accepted.
 	Cuts uint32 `protobuf:"varint,50,opt,name=cuts,proto3" json:"cuts,omitempty"`
 	// The streams have restarted after a cut, and the two ledgers have yet to tell each other all their commits.
-	Levelling     bool `protobuf:"varint,51,opt,name=levelling,proto3" json:"levelling,omitempty"`
+	Levelling bool `protobuf:"varint,51,opt,name=levelling,proto3" json:"levelling,omitempty"`
+	// The digest of the last of those cuts.
+	Cut           []byte `protobuf:"bytes,52,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +667,13 @@ func (x *PeerState) GetLevelling() bool {
 		return x.Levelling
 	}
 	return false
+}
+
+func (x *PeerState) GetCut() []byte {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
 }
 
 // RootHolds counts what this ledger holds for the trees of one root, one for each tree and key.
@@ -969,7 +978,7 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\tBarredKey\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
-	"\x04peer\x18\x03 \x01(\tR\x04peer\"\xad\x03\n" +
+	"\x04peer\x18\x03 \x01(\tR\x04peer\"\xbf\x03\n" +
 	"\tPeerState\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
@@ -985,7 +994,8 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\x12last_round_trip_ms\x18\v \x01(\x03R\x0flastRoundTripMs\x12\x16\n" +
 	"\x06format\x18\x10 \x01(\rR\x06format\x12\x12\n" +
 	"\x04cuts\x182 \x01(\rR\x04cuts\x12\x1c\n" +
-	"\tlevelling\x183 \x01(\bR\tlevelling\"\x92\x01\n" +
+	"\tlevelling\x183 \x01(\bR\tlevelling\x12\x10\n" +
+	"\x03cut\x184 \x01(\fR\x03cut\"\x92\x01\n" +
 	"\tRootHolds\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12)\n" +
 	"\x03all\x18\x02 \x01(\v2\x17.calltree.v1.HoldCountsR\x03all\x12)\n" +

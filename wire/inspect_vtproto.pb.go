@@ -523,6 +523,15 @@ func (m *PeerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Cut) > 0 {
+		i -= len(m.Cut)
+		copy(dAtA[i:], m.Cut)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Cut)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.Levelling {
 		i--
 		if m.Levelling {
@@ -1086,6 +1095,10 @@ func (m *PeerState) SizeVT() (n int) {
 	}
 	if m.Levelling {
 		n += 3
+	}
+	l = len(m.Cut)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2774,6 +2787,40 @@ func (m *PeerState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Levelling = bool(v != 0)
+		case 52:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cut", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Cut = append(m.Cut[:0], dAtA[iNdEx:postIndex]...)
+			if m.Cut == nil {
+				m.Cut = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

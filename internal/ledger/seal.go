@@ -35,7 +35,7 @@ type seal struct {
 func (l *Ledger) beginSeal(result *Result, next *wire.ValidatorSet) {
 	result.Header = &wire.Header{
 		Version: limits.Version, Consortium: l.config.Consortium, Ledger: l.name, Epoch: l.charter.Validators.Epoch,
-		Height: l.chain.Height, TimeMs: l.clock.TimeMs, Next: next, Setbacks: l.clock.Setbacks,
+		Height: l.chain.Height, TimeMs: l.clock.TimeMs, Next: next, Setbacks: l.clock.Setbacks, Cuts: l.charter.Cuts,
 	}
 	writes := l.store.writes
 	result.seal = &seal{ledger: l, previous: l.store.last, random: l.random, seed: l.chain.Seed, writes: writes}

@@ -120,7 +120,7 @@ func (s *socket) Close() error {
 }
 
 // Discover asks a ledger's known validators, and the seeds, for handovers that the trust lacks, and follows them. It
-// returns when a newer set is known or nobody has one.
+// returns when a newer set or a cut is known, or nobody has one.
 func Discover(ctx context.Context, trust *receipt.Trust, ledger string, seeds []string) {
 	addresses := slices.Clone(seeds)
 	for _, validator := range trust.Validators(ledger).GetValidators() {
@@ -147,8 +147,9 @@ func DiscoverOn(ctx context.Context, trust *receipt.Trust, ledger string, conns 
 	advanced := make(chan bool, len(conns))
 	for _, conn := range conns {
 		go func() {
-			moved, _ := Follow(ctx, trust, ledger, conn) // Another may have what this one could not give.
-			advanced <- moved
+			moved, err := Follow(ctx, trust, ledger, conn) // Another may have what this one could not give.
+			_, cut := errors.AsType[*receipt.UnacceptedError](err)
+			advanced <- moved || cut
 		}()
 	}
 	for range conns {
@@ -162,7 +163,8 @@ func DiscoverOn(ctx context.Context, trust *receipt.Trust, ledger string, conns 
 func Follow(ctx context.Context, trust *receipt.Trust, ledger string, conn *Conn) (advanced bool, _ error) {
 	for {
 		epoch := trust.Validators(ledger).Epoch
-		reply, err := conn.Wary.Handovers(ctx, connect.NewRequest(&wire.HandoversRequest{Epoch: epoch}))
+		asked := &wire.HandoversRequest{Epoch: epoch, Cuts: new(trust.LatestCut(ledger))}
+		reply, err := conn.Wary.Handovers(ctx, connect.NewRequest(asked))
 		if err == nil {
 			err = trust.Follow(ledger, reply.Msg.Handovers)
 		}

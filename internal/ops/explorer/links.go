@@ -87,7 +87,7 @@ func judge(surveyed []ledger) []ledger {
 			times[i].TimeMs = time.Now().UnixMilli() + *l.aheadMs
 		}
 	}
-	watch.CompareTimes(times)
+	watch.Compare(times)
 	judged := slices.Clone(surveyed)
 	for i := range judged {
 		l, running, lost := &judged[i], 0, 0

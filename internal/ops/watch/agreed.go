@@ -61,7 +61,7 @@ func agreedCharter(set *wire.ValidatorSet, reports []*wire.Inspection) *wire.Ins
 		}
 		for _, peer := range r.Peers {
 			charters[i].Peers = append(charters[i].Peers, &wire.PeerState{
-				Ledger: peer.Ledger, Epoch: peer.Epoch, Expelled: peer.Expelled, Format: peer.Format,
+				Ledger: peer.Ledger, Epoch: peer.Epoch, Expelled: peer.Expelled, Format: peer.Format, Cuts: peer.Cuts, Cut: peer.Cut,
 			})
 		}
 	}

@@ -41,6 +41,7 @@ type Health struct {
 	Format uint32 `json:"format,omitempty"`
 	// NotUpgraded names the validators that have not shown that they know the newest format.
 	NotUpgraded []string `json:"not_upgraded,omitempty"`
+	Cut         *Cut     `json:"cut,omitempty"`
 	// Ready counts the validators that answer and are keeping up with new blocks.
 	Ready    int      `json:"ready"`
 	Leader   string   `json:"leader,omitempty"`
@@ -59,7 +60,7 @@ type Health struct {
 	// TurnedAway is set if the ledger does not accept the asker's key. That is no problem of the ledger's.
 	TurnedAway error `json:"-"`
 
-	answers bool
+	answers, closed bool
 }
 
 // Flight is what a ledger has in flight.
@@ -92,18 +93,24 @@ func Ledgers(ctx context.Context, c *client.Client, asker Asker, ledgers []strin
 			if *health = Ledger(ctx, c, asker, ledger); health.TurnedAway != nil {
 				health.problem("%v", health.TurnedAway)
 			}
-			if asker.Key != nil && asker.Validates == "" && health.Ready >= health.Validators.Quorum() {
+			if asker.Key != nil && asker.Validates == "" && health.Ready >= health.Validators.Quorum() && health.Cut.open() {
 				health.probe(ctx, c, asker.Signer)
 			}
 		})
 	}
 	asking.Wait()
-	CompareTimes(report)
+	Compare(report)
 	return report
 }
 
-// CompareTimes names the ledgers whose time is far from that of the middle one.
-func CompareTimes(report []Health) {
+// Compare adds the problems that show only when ledgers are seen together.
+func Compare(report []Health) {
+	compareTimes(report)
+	compareCuts(report)
+}
+
+// compareTimes names the ledgers whose time is far from that of the middle one.
+func compareTimes(report []Health) {
 	timed := slices.DeleteFunc(slices.Clone(report), func(h Health) bool { return h.TimeMs == 0 })
 	if len(timed) == 0 {
 		return
@@ -127,11 +134,12 @@ func between(fromMs, toMs int64) time.Duration {
 
 // Ledger reports on one ledger. Unlike Ledgers it makes no block, so it may be asked often.
 func Ledger(ctx context.Context, c *client.Client, asker Asker, ledger string) Health {
-	health := Health{Ledger: ledger, Epoch: c.Trust().Validators(ledger).Epoch, Problems: []string{}}
+	health := Health{Ledger: ledger, Problems: []string{}}
 	health.addValidators(ctx, c)
 	if asker.Key != nil && cmp.Or(asker.Validates, ledger) == ledger && health.answers {
 		health.addFlight(ctx, c, asker.Signer)
 	}
+	health.addCut(c.Trust())
 	return health
 }
 
@@ -149,7 +157,7 @@ func (h *Health) addValidators(ctx context.Context, c *client.Client) {
 }
 
 func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthResponse]) {
-	h.Validators, h.Seats = set, make([]bool, set.Seats())
+	h.Validators, h.Epoch, h.Seats = set, set.GetEpoch(), make([]bool, set.Seats())
 	var answering []*wire.HealthResponse
 	for seat, reply := range replies {
 		switch {
@@ -176,7 +184,7 @@ func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthRespo
 		return
 	}
 	typical := highestHonest(set, answering, func(a, b *wire.HealthResponse) int { return cmp.Compare(a.Height, b.Height) })
-	h.Height = typical.Height
+	h.Height, h.closed = typical.Height, closed(set, answering)
 	h.TimeMs = highestHonest(set, answering, func(a, b *wire.HealthResponse) int { return cmp.Compare(a.TimeMs, b.TimeMs) }).TimeMs
 	if seat := int(typical.Leader); seat >= 0 && seat < len(replies) {
 		h.Leader = replies[seat].from.Name

@@ -32,7 +32,7 @@ func askAll[T any](
 	ctx context.Context, c *client.Client, ledger string, enough func(*wire.ValidatorSet) int,
 	ask func(*client.Validator, context.Context) (T, error),
 ) (*wire.ValidatorSet, []reply[T], error) {
-	validators, err := c.Validators(ledger)
+	validators, err := c.LatestValidators(ledger)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -84,7 +84,7 @@ func TestALedgerWhoseTimeIsFarFromTheOthersIsNamed(t *testing.T) {
 	report := []Health{
 		{Ledger: "a", TimeMs: 1e6}, {Ledger: "b", TimeMs: 1e6 + 600e3}, {Ledger: "c", TimeMs: 1e6 + 2e3}, {Ledger: "down"},
 	}
-	CompareTimes(report)
+	compareTimes(report)
 	got := fmt.Sprint(report[0].Problems, report[1].Problems, report[2].Problems, report[3].Problems)
 	if want := "[] [its time is 9m58s ahead of c's; check their clocks] [] []"; got != want {
 		t.Errorf("got %s, want %s", got, want)

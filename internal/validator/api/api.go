@@ -14,6 +14,7 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/pool"
@@ -107,6 +108,9 @@ func (s *Server) Health(
 	read := within > 0 && s.config.Backend.HistoryRead(within) // This comes first, so that the health allows for what was found.
 	health := s.config.Backend.Health()
 	health.HistoryRead = read
+	if view := s.config.Backend.View(); view != nil {
+		health.Closed = view.Cut.GetClosed()
+	}
 	return connect.NewResponse(health), nil
 }
 
@@ -119,6 +123,13 @@ func (s *Server) Handovers(
 		return nil, errNotReady()
 	}
 	from := req.Msg.Epoch
+	if known := req.Msg.Cuts; known != nil && *known < view.Cuts { // The client's epoch may have begun in a lost block.
+		for _, handover := range view.Handovers {
+			if header, _ := anchor.Decode(handover.Header); header.GetCut().GetNumber() > *known {
+				from = min(from, header.Cut.KeptEpoch)
+			}
+		}
+	}
 	return connect.NewResponse(&wire.HandoversResponse{Handovers: handovers(view, from, from+limits.APIHandovers)}), nil
 }
 

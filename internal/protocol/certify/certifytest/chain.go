@@ -21,6 +21,7 @@ type Chain struct {
 	consortium []byte
 	peaks      anchor.Peaks
 	blocks     uint64 // in this epoch
+	cuts       uint32
 }
 
 // NewChain returns a chain with no blocks.
@@ -53,7 +54,7 @@ func (c *Chain) HandOver(header *wire.Header, next *Committee) *wire.Certificate
 func (c *Chain) certify(header *wire.Header) *wire.Certificate {
 	committee := c.Committees[len(c.Committees)-1]
 	header.Version, header.Consortium, header.Height = c.Version, c.consortium, uint64(len(c.Certificates))+1
-	header.Ledger, header.Epoch = committee.Set.Ledger, committee.Set.Epoch
+	header.Ledger, header.Epoch, header.Cuts = committee.Set.Ledger, committee.Set.Epoch, c.cuts
 	certificate := committee.Certify(must(proto.Marshal(header)))
 	c.Certificates = append(c.Certificates, certificate)
 	return certificate

@@ -1,0 +1,155 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/cut"
+	"harbourline.example/calltree/wire"
+)
+
+func (app App) acceptCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "accept LEDGER|FILE...",
+		Short: "Follow a ledger that has been recovered by a cut",
+		Long: `Follow a ledger that has been recovered by a cut, and save that in the network folder. Until then, nothing that uses the
+folder deals with that ledger.
+
+Name the ledger to fetch the cut from its validators. Give the file that its operators signed if they are down, or all new.
+A majority of the old validators must have signed it. The other ledgers are asked too, and the cut is refused if one of them
+has accepted a rival.`,
+		Example: app.examples("accept cash", "accept cash.cut fx.cut --validator /srv/calltree/title"),
+		Args:    cobra.MinimumNArgs(1),
+	}
+	command.RunE = app.operatorFlags(command).waits(command).run(func(ctx context.Context, s *session, args []string) error {
+		var files []*wire.Succession
+		trial := s.Trust().Clone()
+		for _, arg := range args {
+			file, err := s.findCut(ctx, arg)
+			if err != nil {
+				return err
+			}
+			if err := trial.Accept(file); err != nil {
+				return fmt.Errorf("%s: %w", arg, err)
+			}
+			files = append(files, file)
+		}
+		// The peers may have been cut at the same time, so they are asked as if every cut had been accepted.
+		asking := *s
+		asking.Client = client.New(client.Config{Trust: trial})
+		defer asking.Close()
+		peers := charters{}
+		asking.askCharters(ctx, peers, trial.Ledgers(), true)
+		var report bytes.Buffer
+		for _, file := range files {
+			text, err := s.judgeCut(file, peers)
+			if err != nil {
+				return err
+			}
+			report.WriteString(text)
+		}
+		for _, file := range files {
+			if err := s.Trust().Accept(file); err != nil {
+				return err
+			}
+		}
+		if err := s.network.Remember(s.Trust()); err != nil {
+			return err
+		}
+		_, err := report.WriteTo(s.out)
+		return err
+	})
+	return command
+}
+
+// findCut takes the name of a ledger, or else of a file.
+func (s *session) findCut(ctx context.Context, name string) (*wire.Succession, error) {
+	if s.Trust().Validators(name) == nil {
+		file, err := cut.Read(name)
+		if err != nil {
+			return nil, usageError("%w; the ledgers are %s", err, abridge(s.Trust().Ledgers()))
+		}
+		return file, nil
+	}
+	s.RefreshLedgers(ctx, name)
+	if unaccepted := s.Trust().Unaccepted(name); unaccepted != nil {
+		return unaccepted.File, nil
+	}
+	for file := (&wire.Succession{Handovers: s.Trust().Handovers(name)}); len(file.Handovers) > 0; {
+		if cut.Of(file) != nil {
+			return file, nil
+		}
+		file.Handovers = file.Handovers[:len(file.Handovers)-1]
+	}
+	const why = "none of its validators has shown a cut; if it has had one, name the file that its operators signed"
+	return nil, &client.Error{Kind: client.ErrRefused, Code: contract.Unavailable, Ledger: name, Reason: why}
+}
+
+var errRivalCut = errors.New("nothing has been accepted")
+
+// judgeCut refuses a well signed cut that another ledger has ruled out, and otherwise returns what to tell the member.
+func (s *session) judgeCut(file *wire.Succession, peers charters) (string, error) {
+	header, encoded := cut.Of(file), cut.Certificate(file).Header
+	digest := certify.CutDigest(encoded)
+	var agreed, waiting []string
+	for _, name := range slices.Sorted(maps.Keys(peers)) {
+		switch peer, _ := (standing{Inspection: peers[name]}).peer(header.Ledger); {
+		case peer == nil:
+		case peer.Cuts < header.Cut.Number:
+			waiting = append(waiting, name)
+		case bytes.Equal(peer.Cut, digest[:]):
+			agreed = append(agreed, name)
+		case peer.Cuts == header.Cut.Number:
+			return "", fmt.Errorf("%s has accepted cut %.8x of %s, a rival of cut %s, so %w",
+				name, peer.Cut, header.Ledger, cut.Name(encoded), errRivalCut)
+		case s.Trust().LatestCut(header.Ledger) < peer.Cuts:
+			fmt.Fprintf(s.notes, "%s has accepted a later cut of %s, so accept that one too.\n", name, header.Ledger)
+		}
+	}
+	unasked := slices.DeleteFunc(s.Trust().Ledgers(), func(name string) bool { return name == header.Ledger || peers[name] != nil })
+	lines := []string{cut.Summary(encoded, header)}
+	for _, some := range []struct {
+		format string
+		names  []string
+	}{
+		{"It has been accepted by %s.", agreed},
+		{"The ledger stays closed until it has been accepted by %s.", waiting},
+		{"No answer came from %s, so compare the cut's name with what the operators have announced.", unasked},
+	} {
+		if len(some.names) > 0 {
+			lines = append(lines, fmt.Sprintf(some.format, strings.Join(some.names, ", ")))
+		}
+	}
+	if s.Trust().LatestCut(header.Ledger) >= header.Cut.Number {
+		return strings.Join(append(lines, "This folder had accepted it already, or a later one.\n"), "\n"), nil
+	}
+	lines = append(lines, "This folder now follows it.")
+	if since, lost := lossSince(file, s.Trust().LatestCut(header.Ledger)); lost {
+		lines = append(lines, fmt.Sprintf(`What you did on %s since %s may have been undone:
+  - Repeat any change of key, and any withdrawal of a draft. Send again any draft that you sent.
+  - Run `+"`verify`"+` on the receipts that you saved. It names those from beyond the cut.
+  - Look in `+"`events`"+` for deals that are SPLIT, which other ledgers have kept.`, header.Ledger, timestamp(since)))
+	}
+	return strings.Join(lines, "\n") + "\n", nil
+}
+
+// lossSince returns the earliest time from which some cut after a numbered one admits a loss.
+func lossSince(file *wire.Succession, after uint32) (ms int64, lost bool) {
+	for n := range file.Handovers {
+		header := cut.Of(&wire.Succession{Handovers: file.Handovers[:n+1]})
+		if header.GetCut().GetNumber() > after && !header.Cut.Whole && (!lost || header.TimeMs < ms) {
+			ms, lost = header.TimeMs, true
+		}
+	}
+	return ms, lost
+}

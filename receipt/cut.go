@@ -1,0 +1,212 @@
+package receipt
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/internal/protocol/anchor"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/cut"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
+
+// A cut is a handover that operators sign after a ledger has lost blocks, or its quorum. A Trust follows one only when it is
+// told to, so that its user cannot miss the loss. One that it is merely shown is kept aside as an offer. An offer never makes
+// the Trust believe a block, but it does make it refuse those that the cut has lost.
+
+// BeyondCutError is the cause when a receipt is of a block that its ledger has lost.
+type BeyondCutError = anchor.BeyondCutError
+
+// UnacceptedError is the cause when a ledger has gone on by a cut that the Trust has not accepted. Its signatures are good.
+type UnacceptedError struct {
+	// Cut is its header. The last block that it keeps is one below that.
+	Cut *wire.Header
+	// File is what Accept takes.
+	File *wire.Succession
+}
+
+func (e *UnacceptedError) Error() string {
+	loss := "and what it confirmed after that may be lost, including any change of key or withdrawal"
+	if e.Cut.Cut.Whole {
+		loss = "with nothing missing by the word of its operators"
+	}
+	return fmt.Sprintf("ledger %s was recovered by cut %s from its block %d of %s, %s: to go on, run `calltree accept %[1]s`",
+		e.Cut.Ledger, cut.Name(cut.Certificate(e.File).Header), e.Cut.Height-1,
+		time.UnixMilli(e.Cut.TimeMs).UTC().Format(time.RFC3339), loss)
+}
+
+// Unaccepted returns the latest cut of a ledger that the Trust has been shown and has not accepted, or nil.
+func (t *Trust) Unaccepted(ledger string) *UnacceptedError {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	offer := t.ledgers[ledger].offer
+	if offer == nil {
+		return nil
+	}
+	n := offer.lastCut()
+	return &UnacceptedError{offer.ends[n].Header, &wire.Succession{Version: limits.Version, Handovers: offer.handovers[: n+1 : n+1]}}
+}
+
+// Cuts returns the headers of a ledger's accepted cuts, oldest first. They must not be changed.
+func (t *Trust) Cuts(ledger string) (cuts []*wire.Header) {
+	known, _ := t.lineage(ledger)
+	for _, end := range known.ends {
+		if end.Cut != nil {
+			cuts = append(cuts, end.Header)
+		}
+	}
+	return cuts
+}
+
+// LatestCut returns the number of a ledger's latest accepted cut, or 0. The headers of its new blocks have that as their Cuts.
+func (t *Trust) LatestCut(ledger string) uint32 {
+	known, _ := t.lineage(ledger)
+	return known.cuts()
+}
+
+// Accept follows a ledger's handovers up to a cut, which must be signed by a majority of the validators that it retires. They
+// take the place of any others that are known, which were lost. Accepting a cut again, or one that has been superseded,
+// changes nothing.
+func (t *Trust) Accept(file *wire.Succession) error {
+	header := cut.Of(file)
+	if header == nil {
+		return cut.ErrNotACut
+	}
+	known, err := t.lineage(header.Ledger)
+	if err != nil {
+		return err
+	}
+	line, err := t.branch(known, file.Handovers)
+	if err != nil {
+		return err
+	}
+	return t.adopt(line)
+}
+
+// branch follows handovers, and the cuts among them, from the point at which they leave a lineage.
+func (t *Trust) branch(line lineage, handovers []*wire.Certificate) (lineage, error) {
+	for _, handover := range handovers {
+		header, err := certify.ParseHeader(t.consortium, line.newest().Ledger, handover.GetHeader())
+		if err != nil {
+			return line, err
+		}
+		if line.has(header, handover) {
+			continue
+		}
+		from := line.upTo(header.Epoch)
+		next, err := certify.FollowCuts(t.verifier, t.consortium, from.newest(), []*wire.Certificate{handover})
+		if err != nil {
+			return line, err
+		}
+		line = from.with(next, handover, header)
+	}
+	return line, nil
+}
+
+// adopt puts a lineage in the place of the known one, if it has a later cut.
+func (t *Trust) adopt(line lineage) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	name := line.newest().Ledger
+	known := t.ledgers[name]
+	switch theirs, ours := line.lastCut(), known.lastCut(); {
+	case line.cuts() > known.cuts():
+		if line.offer = known.offer; line.offer != nil && line.offer.cuts() <= line.cuts() {
+			line.offer = nil
+		}
+		t.ledgers[name] = line
+	case theirs >= 0 && line.cuts() == known.cuts() && !bytes.Equal(line.ends[theirs].Encoded, known.ends[ours].Encoded):
+		return fmt.Errorf("cut %s of %s is a rival of cut %s, which has been accepted",
+			cut.Name(line.ends[theirs].Encoded), name, cut.Name(known.ends[ours].Encoded))
+	}
+	return nil
+}
+
+// offer keeps aside the cut that some handovers lead to. It returns why they cannot be followed.
+func (t *Trust) offer(known lineage, handovers []*wire.Certificate) error {
+	line, err := t.branch(known, handovers)
+	name, n := known.newest().Ledger, line.lastCut()
+	switch {
+	case line.cuts() <= known.cuts() && err != nil:
+		return err
+	case line.cuts() <= known.cuts():
+		return errors.Join(t.adopt(line), errors.New("the handovers lead through a cut that has been superseded"))
+	case !line.signedFrom(known):
+		return fmt.Errorf("cut %s of %s is signed by validators that have retired", cut.Name(line.ends[n].Encoded), name)
+	}
+	t.mu.Lock()
+	if now := t.ledgers[name]; line.cuts() > now.cuts() && (now.offer == nil || line.cuts() > now.offer.cuts()) {
+		now.offer = &line
+		t.ledgers[name] = now
+	}
+	t.mu.Unlock()
+	return t.unaccepted(name, nil) // It may have been accepted meanwhile.
+}
+
+func (t *Trust) unaccepted(ledger string, otherwise error) error {
+	if unaccepted := t.Unaccepted(ledger); unaccepted != nil {
+		return unaccepted
+	}
+	return otherwise
+}
+
+// signedFrom reports whether an honest one of the known validators is behind a lineage with a later cut. Otherwise keys that
+// retired long ago could stop every client, by signing a cut of their epoch.
+func (l lineage) signedFrom(known lineage) bool {
+	current := known.newest()
+	if n := len(known.ends); n == 0 || n <= len(l.ends) && bytes.Equal(l.ends[n-1].Encoded, known.ends[n-1].Encoded) {
+		return true
+	}
+	n := slices.IndexFunc(l.ends, func(end anchor.Header) bool { return end.Cut.GetNumber() > known.cuts() })
+	seated := slices.DeleteFunc(certify.Seats(l.handovers[n].Signers), func(seat int) bool {
+		return current.Seat(l.sets[n].Validators[seat].NodeKey) < 0
+	})
+	return len(seated) >= current.Witnesses()
+}
+
+// lastCut returns the index of the latest cut among the handovers, or -1.
+func (l lineage) lastCut() int {
+	for n, end := range slices.Backward(l.ends) {
+		if end.Cut != nil {
+			return n
+		}
+	}
+	return -1
+}
+
+func (l lineage) cuts() uint32 {
+	if n := l.lastCut(); n >= 0 {
+		return l.ends[n].Cut.Number
+	}
+	return 0
+}
+
+// lost refuses a header that a later cut has left behind. That needs no signature, since it believes nothing.
+func (l lineage) lost(header anchor.Header) error {
+	n := slices.IndexFunc(l.ends, func(end anchor.Header) bool { return end.Cut.GetNumber() > header.Cuts })
+	if n < 0 || header.Epoch < l.sets[0].Epoch {
+		return nil
+	}
+	epoch := int(min(header.Epoch-l.sets[0].Epoch, uint64(n)))
+	if end := anchor.End(l.ends, epoch); header.Cut == nil && anchor.Beyond(end, header) {
+		return &BeyondCutError{Cut: end, Header: header}
+	}
+	return nil
+}
+
+// checkCuts refuses a header that is of another history than the lineage's, whatever its signatures. An epoch that began in a
+// lost block may have been used again, with much the same validators.
+func (l lineage) checkCuts(header anchor.Header) error {
+	if err := l.lost(header); err != nil {
+		return err
+	}
+	if header.Cut == nil && header.Epoch >= l.sets[0].Epoch && header.Cuts != l.upTo(header.Epoch).cuts() {
+		return fmt.Errorf("block %d of %s follows its cut number %d, which has not been accepted",
+			header.Height, header.Ledger, header.Cuts)
+	}
+	return nil
+}
