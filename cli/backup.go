@@ -10,8 +10,10 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/ops/jsonl"
 	"harbourline.example/calltree/internal/protocol/firststate"
+	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/internal/validator/store"
 )
@@ -22,12 +24,11 @@ func (app App) backupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup FOLDER FILE",
 		Short: "Write a validator's data to a file",
-		Long: `Write a validator's data to a file, and say up to which block it goes. The folder is not changed.
+		Long: `Write a validator's data to a file, a link or a pipe, and say up to which block it goes. The folder is not changed.
+This passes a survivor's data to other operators for 'recover'. For a backup that keeps up, set backup in validator.toml.
 
-A running validator gives its last checkpoint, which is a few seconds old, and the history up to there. If it is not keeping
-up, cannot reach another ledger, or has any of that history missing or damaged, the command fails and leaves FILE as it was. A
-stopped validator's data is copied as it is, with the blocks after the checkpoint, so its backup has everything that it has
-signed. Check every backup with verify-backup.
+A stopped validator's data is copied as it is. A running one gives its last checkpoint, which is a few seconds old, and the
+history up to there. If it is not keeping up, or that history is missing or damaged, the command fails and leaves FILE as it was.
 
 The file holds all of the ledger's business, and none of the validator's keys.`,
 		Example: app.examples("validator backup /srv/calltree/cash /backups/cash.tar.gz"),
@@ -45,8 +46,12 @@ The file holds all of the ledger's business, and none of the validator's keys.`,
 			if err != nil {
 				return err
 			}
+			out := command.OutOrStdout()
+			if isStandardOutput(args[1]) {
+				out = command.ErrOrStderr()
+			}
 			if *asJSON {
-				return printJSON(command.OutOrStdout(), map[string]any{
+				return printJSON(out, map[string]any{
 					"validator": cfg.Name, "height": taken.Height, "running": taken.Running,
 				})
 			}
@@ -54,7 +59,7 @@ The file holds all of the ledger's business, and none of the validator's keys.`,
 			if taken.Running {
 				later = ""
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Backed up %s to %s: the checkpoint of block %d%s.\n",
+			fmt.Fprintf(out, "Backed up %s to %s: the checkpoint of block %d%s.\n",
 				cfg.Name, args[1], taken.Height, later)
 			return nil
 		},
@@ -64,14 +69,37 @@ The file holds all of the ledger's business, and none of the validator's keys.`,
 	return command
 }
 
+func isStandardOutput(path string) bool {
+	named, namedErr := os.Stat(path)
+	output, outputErr := os.Stdout.Stat()
+	return namedErr == nil && outputErr == nil && os.SameFile(named, output)
+}
+
 func historyFromFlag(command *cobra.Command, height *uint64) {
 	command.Flags().Uint64Var(height, "history-from", 0, "accept a backup that lacks the history below this `height`")
 }
 
-// writePrivate replaces a private file with what a function writes, unless that fails.
+// writePrivate replaces a private file with what a function writes, unless that fails. It follows a link, and writes straight
+// into a pipe or a device.
 func writePrivate(path string, write func(io.Writer) error) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		stream, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(write(stream), stream.Close())
+	}
+	path = durable.Target(path)
+	if target, err := os.Readlink(path); err == nil {
+		return fmt.Errorf("%s is a link to %s, which does not exist: mount that, or make the file", path, target)
+	}
 	dir := filepath.Dir(path)
-	file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(dir))
+	scratch, release, err := takeScratch(dir)
+	if err != nil {
+		return err
+	}
+	defer release()
+	file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(scratch))
 	if err != nil {
 		return err
 	}
@@ -88,9 +116,8 @@ func (app App) verifyBackupCommand() *cobra.Command {
 	var exportTo string
 	command := &cobra.Command{
 		Use:   "verify-backup FOLDER FILE",
-		Short: "Check that a ledger can be restored from a backup, and show what it holds",
-		Long: `Check that a ledger can be restored from a backup, and show what it holds. The validator may be running, and its data is
-not touched.
+		Short: "Check a file that backup has written, and show what it holds",
+		Long: `Check a file that backup has written, and show what it holds. The validator may be running, and its data is not touched.
 
 The backup is unpacked beside FILE, which takes as much space as the validator's data. Its state and its history are read
 back whole, and its last blocks are executed again.`,
@@ -126,10 +153,12 @@ func verifyBackup(
 		return found, err
 	}
 	defer file.Close()
-	if trial.Scratch, err = os.MkdirTemp(filepath.Dir(path), ".verifying-"); err != nil {
+	scratch, release, err := takeScratch(filepath.Dir(path))
+	if err != nil {
 		return found, err
 	}
-	defer os.RemoveAll(trial.Scratch)
+	defer release()
+	trial.Scratch = scratch
 	if exportTo == "" {
 		return validator.Verify(cfg, file, trial)
 	}
@@ -147,39 +176,23 @@ func verifyBackup(
 	return found, err
 }
 
-func (app App) restoreCommand() *cobra.Command {
-	var salvage bool
-	command := &cobra.Command{
-		Use:   "restore FOLDER FILE",
-		Short: "Give a validator that has lost its data a backup of the same ledger",
-		Long: `Give a validator that has lost its data a backup of the same ledger. It replaces nothing, so first move away whatever is
-left of the validator's state, block log and archive.
-
-One or two validators need no backup: they catch up by themselves. If a ledger has lost three disks or more, follow the
-runbook in docs/operating.md before you start anything.`,
-		Example: app.examples("validator restore /srv/calltree/cash /backups/cash.tar.gz"),
-		Args:    cobra.ExactArgs(2),
-		RunE: app.onFolder(func(out io.Writer, cfg validator.Config, args []string) error {
-			file, err := os.Open(args[0])
-			if err != nil {
-				return err
+func (app App) backupKeyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "backup-key FILE",
+		Short: "Make a key that encrypts shipped backups",
+		Long: `Make a key that encrypts shipped backups, in a new file, and print its public half. Name the file as backup_key in
+validator.toml, and keep a copy away from the machine. A file with only the public half does for shipping, but not for reading.`,
+		Example: app.examples("validator backup-key /srv/calltree/cash/backup.key"),
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			secret, public, err := storage.NewKey()
+			if err == nil {
+				err = durable.WriteNew(args[0], []byte(secret), 0o600)
 			}
-			defer file.Close()
-			var source, extent string
-			if salvage {
-				var last uint64
-				source, last, err = validator.Salvage(cfg, file)
-				extent = fmt.Sprint(", up to block ", last)
-			} else {
-				source, err = validator.Restore(cfg, file)
+			if err == nil {
+				_, err = fmt.Fprint(command.OutOrStdout(), public)
 			}
-			if err != nil {
-				return fmt.Errorf("restoring %s: %w", args[0], err)
-			}
-			fmt.Fprintf(out, "Restored %s from the backup of %s%s.\n", cfg.Name, plain(source), extent)
-			return nil
-		}),
+			return err
+		},
 	}
-	command.Flags().BoolVar(&salvage, "salvage", false, "give up every block from the first that the backup's block log lacks")
-	return command
 }

@@ -166,7 +166,7 @@ func (app App) rootCommand() *cobra.Command {
 			app.verifyCommand(), app.renewCommand(), app.checkpointCommand(), app.acceptCommand(), app.profileCommand(),
 		}},
 		{"For operators:", []*cobra.Command{
-			app.validatorCommand(), app.childCommand(), app.memberCommand(), app.genesisCommand(),
+			app.validatorCommand(), app.childCommand(), app.recoverCommand(), app.memberCommand(), app.genesisCommand(),
 			app.proposeCommand(), app.reviewCommand(), app.approveCommand(), app.enactCommand(),
 			app.describeCommand(), app.healthCommand(), app.holdsCommand(), app.inDoubtCommand(), app.exportCommand(),
 		}},

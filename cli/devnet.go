@@ -15,12 +15,14 @@ import (
 
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/testing/devnet"
 	"harbourline.example/calltree/internal/testing/fault"
 	"harbourline.example/calltree/wire"
 )
 
 type devnetOptions struct {
+	backup                     storage.Config
 	dir, host, scheme, earlier string
 	engines, ledgers, members  []string
 	seats                      fault.Seats
@@ -66,6 +68,7 @@ Other commands find the devnet by themselves. Its subcommands apply faults to it
 	command.MarkFlagsMutuallyExclusive("format", "from")
 	flags.IntVar(&o.observers, "observers", 0, "how many observers each ledger has, named LEDGER-o0 and so on")
 	flags.BoolVar(&o.direct, "direct", false, "link validators directly, which is faster but rules out faults of the network")
+	devnet.BackupFlags(flags, &o.backup)
 	flags.AddFlagSet(app.DevnetFlags)
 	command.AddCommand(append(app.faultCommands(), app.devnetApproveCommand(), app.deployCommand())...)
 	return command
@@ -98,7 +101,7 @@ func (app App) devnetConfig(o devnetOptions) (devnet.Config, error) {
 	scheme, schemeErr := genesis.ParseScheme(o.scheme)
 	cfg := devnet.Config{
 		Dir: o.dir, Host: o.host, Members: layout.Members, Auditors: layout.Auditors,
-		NetworkFaults: !o.direct, Rewinds: true, Observers: o.observers, Earlier: o.earlier,
+		NetworkFaults: !o.direct, Rewinds: true, Observers: o.observers, Earlier: o.earlier, Backup: o.backup,
 	}
 	if len(o.engines) == 0 {
 		return cfg, usageError("--engine names no engine")

@@ -57,7 +57,7 @@ func refuseOctal(text string) error {
 // proposes a contract that is built in, or serves without TLS.
 var neverEmpty = []string{
 	"id", "id-prefix", "receipt", "csv", "network", "profile", "validator", "trust", "as", "submitter",
-	"source", "tls-cert", "tls-key", "token-file",
+	"cut", "source", "tls-cert", "tls-key", "token-file",
 }
 
 func refuseEmpty(text string) error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -235,7 +236,7 @@ func (c *consortium) testProposalsSeeEveryLedger() {
 	c.auditor.try("propose ledger east %s --out %s", other+".pb", c.path("p")).exits(1).says("a new ledger needs a new name")
 }
 
-// TestLostDisksRunbook kills a ledger in mid-block, and follows the runbook for three disks lost and for six.
+// TestLostDisksRunbook kills a ledger in mid-block and loses three disks, and then stops it and loses all.
 func TestLostDisksRunbook(t *testing.T) {
 	for _, engine := range genesis.Engines {
 		t.Run(engine, func(t *testing.T) {
@@ -259,25 +260,26 @@ func TestLostDisksRunbook(t *testing.T) {
 			c.loseDisks(all[4:]...)
 			restart()
 
-			// A lone survivor has the last saved blocks only if they needed its vote.
-			c.kill(all[seven.Quorum:]...)
-			load.await(1)
-			c.kill(all[:seven.Quorum]...)
-			c.loseDisks(all[1:]...)
-			c.run("validator backup %s %s", c.path("east0"), backup)
-			c.try("validator restore %s %s", c.path("east0"), backup).exits(1).says("holds a state")
-			whole := read(t, backup)
-			c.try("validator restore %s %s", c.path("east1"), write(t, backup+"-cut", whole[:len(whole)-4])).exits(1).says("damaged")
-			for _, name := range all[1:seven.Quorum] {
-				c.run("validator restore %s %s", c.path(name), backup)
+			for _, name := range all {
+				c.running[name].stop(syscall.SIGTERM)
 			}
+			c.run("validator backup %s %s", c.path("east6"), backup)
+			c.loseDisks(all...)
+			whole := read(t, backup)
+			cutShort := write(t, backup+"-cut", whole[:len(whole)-4])
+			c.try("recover %s --from %s", c.path("east1"), cutShort).exits(1).says("damaged or cut short")
+			for _, name := range all[len(all)-seven.Quorum:] {
+				c.run("recover %s --from %s", c.path(name), backup).says("go on from its last votes")
+			}
+			slices.Reverse(all)
 			restart()
 			load.audit(c.auditor, "east")
 		})
 	}
 }
 
-func TestALedgerRestoredFromAnOldBackupStaysStopped(t *testing.T) {
+// Even the marks are put back here, so only the other ledger can tell.
+func TestALedgerWhoseMachinesArePutBackWholeStaysStopped(t *testing.T) {
 	c, east := found(t, genesis.DefaultEngine), seats("east")
 	c.foundWest()
 	c.start(slices.Concat(east, seats("west"))...)
@@ -292,13 +294,18 @@ func TestALedgerRestoredFromAnOldBackupStaysStopped(t *testing.T) {
 	c.auditor.await(kept, "export east --validator "+c.path("east0"))
 	backup := c.path("backup.tar.gz")
 	c.running["east0"].stop(syscall.SIGTERM)
+	c.kill(east[1:]...)
 	c.run("validator backup %s %s", c.path("east0"), backup)
+	for _, name := range east {
+		must(t, exec.CommandContext(t.Context(), "cp", "-a", c.path(name), c.path(name+".image")).Run())
+	}
+	c.start(east...)
+	c.auditor.awaitHealth()
 	c.alice.run("call %s", payWest)
 
-	c.kill(east[1:]...)
-	c.loseDisks(east...)
+	c.kill(east...)
 	for _, name := range east {
-		c.run("validator restore %s %s", c.path(name), backup)
+		must(t, errors.Join(os.RemoveAll(c.path(name)), os.Rename(c.path(name+".image"), c.path(name))))
 	}
 	c.start(east...)
 	stopped := -1

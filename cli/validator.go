@@ -46,7 +46,7 @@ only when the others have its history.`,
 	command.Flags().Uint64Var(&splitAt, "split-at", 0,
 		"let it sign another header than before at a `height` at which the operators have confirmed that no quorum agreed")
 	command.AddCommand(app.validatorInitCommand(), app.validatorCheckCommand(), app.backupCommand(), app.verifyBackupCommand(),
-		app.restoreCommand())
+		app.backupKeyCommand())
 	return command
 }
 
@@ -74,6 +74,10 @@ func (app App) loadNode(path string, log io.Writer) (validator.Config, error) {
 	if err := settings.CheckPorts(); err != nil {
 		return validator.Config{}, err
 	}
+	return app.nodeOf(settings, log)
+}
+
+func (app App) nodeOf(settings *config.Validator, log io.Writer) (validator.Config, error) {
 	cfg, err := settings.Node(app.Contracts, log)
 	if err != nil {
 		return cfg, err
@@ -136,6 +140,7 @@ func (app App) validatorInitCommand() *cobra.Command {
 	flags.StringVar(&settings.AdminListen, "admin-listen", "", "the private `host:port` for metrics and health (default none)")
 	flags.StringVar(&settings.State, "state", "", "the `file` with the ledger's first state, relative to FOLDER")
 	flags.StringVar(&settings.LedgerGenesis, "ledger-genesis", "", "for a ledger that joins later: its `file`, relative to FOLDER")
+	flags.StringVar(&settings.Backup, "backup", "", "the folder or S3 `address` to which it ships its backup (default none)")
 	app.keyFlag(command, &reference)
 	require(command, "name", "ledger", "peer-address", "api-address")
 	return command

@@ -13,6 +13,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/scenario/bench"
 	"harbourline.example/calltree/internal/scenario/workload"
+	"harbourline.example/calltree/internal/testing/devnet"
 )
 
 type benchFlags struct {
@@ -47,13 +48,14 @@ It starts six ledgers of its own, unless --network names a running one.`,
 	flags.StringVar(&f.devnet.Limits, "limits", "", "first have every ledger enact these `limits`, such as locks_per_root:20000")
 	flags.StringVar(&f.devnet.Earlier, "from", "", "start the validators on this `binary` of the release before, in its format")
 	flags.IntVar(&f.devnet.Observers, "observers", 0, "how many observers each ledger has; the audit checks their states too")
+	devnet.BackupFlags(flags, &f.devnet.Backup)
 	flags.IntVar(&f.Followers, "followers", 0,
 		"how many programs of each institution follow its history; they take the ledgers in turn")
 	flags.StringVarP(&f.network, "network", "n", "", "drive the running network whose genesis and member keys are in this `folder`")
 	flags.StringVar(&f.share, "share", "", "send only part `I/N` of the workload, as one of N drivers")
 	flags.TimeVar(&f.Start, "start", time.Time{}, []string{time.RFC3339}, "the `time` at which all the drivers begin")
 	flags.Float64Var(&f.SlackMs, "clock-slack-ms", 0, "how far any machine's clock may be off")
-	for _, own := range []string{"engine", "seats", "scheme", "dir", "env", "from", "limits", "observers"} {
+	for _, own := range []string{"engine", "seats", "scheme", "dir", "env", "from", "limits", "observers", "backup"} {
 		command.MarkFlagsMutuallyExclusive("network", own)
 	}
 	command.MarkFlagsMutuallyExclusive("share", "state")

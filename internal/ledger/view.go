@@ -44,22 +44,10 @@ type View struct {
 	Peers   map[string]*Peer
 	// Undecided counts the trees rooted here that have no decision, by submitter.
 	Undecided map[string]int
-	// Doubting says that a peer may be about to go missing, so that the ledger may probe all of them even if it has no call.
-	Doubting bool
 	// Cut is the state of the latest cut, or nil. Cuts is its number, and CutEpoch the epoch that it began.
 	CutEpoch uint64
 	Cut      *wire.CutState
 	Cuts     uint32
-}
-
-// Changes counts what others may have seen of the ledger even if it has had no call: its proposals, its handovers, and the
-// batches that it has sealed. No block lowers the count, so a state with as many lacks none of those.
-func (v *View) Changes() uint64 {
-	changes := v.Enacted + v.Validators.GetEpoch()
-	for _, p := range v.Peers {
-		changes += p.Sent
-	}
-	return changes
 }
 
 // Peer is the state of the two streams with another ledger.
@@ -105,7 +93,6 @@ func (l *Ledger) View() *View {
 	view.Cut, view.Cuts, view.CutEpoch = c.Cut, c.Cuts, c.CutEpoch
 	peers := make([]Peer, len(l.peers))
 	for i, p := range l.peers {
-		view.Doubting = view.Doubting || !p.Expelled && p.Doubtful(l.clock.ActiveMs)
 		view.Peers[p.Peer()] = &peers[i]
 		peers[i] = Peer{
 			Validators: p.Validators, Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received,

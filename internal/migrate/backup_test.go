@@ -2,6 +2,8 @@ package migrate_test
 
 import (
 	"bytes"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"harbourline.example/calltree/internal/validator"
@@ -27,16 +29,16 @@ func TestOldBackupsAndBackupsOfOldFoldersVerify(t *testing.T) {
 				n.t.Errorf("the backup of %s holds %+v: %v", v.Name, found, err)
 			}
 
-			// A sound log loses nothing by being salvaged, even if an epoch ends in it.
+			file := filepath.Join(n.t.TempDir(), "backup.tar.gz")
+			must(n.t, os.WriteFile(file, backup, 0o600))
 			v.Dir = n.t.TempDir()
-			_, _, err = validator.Salvage(v.Config, bytes.NewReader(backup))
-			must(n.t, err)
-			var salvaged bytes.Buffer
-			_, err = validator.Backup(n.ctx, v.Config, &salvaged, 0)
-			must(n.t, err)
-			if again, err := validator.Verify(v.Config, &salvaged, validator.Trial{Scratch: n.t.TempDir()}); err != nil || again != found {
-				n.t.Errorf("the backup of %s holds %+v, and once salvaged %+v: %v", v.Name, found, again, err)
-			}
+			request := validator.Recovery{Validators: []validator.Config{v.Config}, Files: []string{file}}
+			must(n.t, validator.Recover(n.ctx, request, func(rebuilt *validator.Findings) {
+				// Its last few blocks may have had no certificates yet.
+				if rebuilt.Height < found.Height || rebuilt.Height > found.Last || rebuilt.HistoryFrom != 1 || len(rebuilt.Faults) > 0 {
+					n.t.Errorf("the backup of %s holds %+v, and a recovery finds %+v", v.Name, found, rebuilt)
+				}
+			}))
 		}
 	})
 }

@@ -2,7 +2,6 @@ package migrate_test
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,8 +17,6 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/devnet"
 	"harbourline.example/calltree/internal/testing/seven"
-	"harbourline.example/calltree/internal/validator"
-	"harbourline.example/calltree/internal/validator/blockpath"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -215,12 +212,10 @@ func TestOneLedgerIsUpgradedLongBeforeTheOther(t *testing.T) {
 	})
 }
 
-func TestOldSnapshotAndOldBackupGiveAValidatorItsState(t *testing.T) {
+func TestAnOldSnapshotGivesAValidatorItsState(t *testing.T) {
 	eachRelease(t, engines, func(n *network) {
-		newcomer, restored := n.nodes["a-v0-1"], n.nodes["b-v6"]
-		n.wipe(newcomer, restored)
-		_, err := validator.Restore(restored.Config, bytes.NewReader(read(n.t, n.dir, "papers", "b-v6.tar.gz")))
-		must(n.t, err)
+		newcomer := n.nodes["a-v0-1"]
+		n.wipe(newcomer, n.nodes["b-v6"])
 		// Without a fifth validator the ledger cannot switch, so the snapshot is of the old format.
 		n.start(n.of("a")[:5]...)
 		n.until("the newcomer has a snapshot", func() bool { return newcomer.health().Height > 0 })
@@ -228,9 +223,6 @@ func TestOldSnapshotAndOldBackupGiveAValidatorItsState(t *testing.T) {
 		n.start(n.of("b")...)
 		n.signing(n.of("")...)
 		n.audit(n.connect(), payments())
-		if _, err := os.Stat(filepath.Join(restored.Dir, "restored")); err == nil {
-			n.t.Error("the restored validator would wait for the other ledger again at its next start")
-		}
 	})
 }
 
@@ -309,32 +301,5 @@ func TestOldGenesisFoundsALedgerThatNeverRan(t *testing.T) {
 	outcome, err := n.connect().Do(n.ctx, n.call(payment{"b", "a", "first", 1}))
 	if !errors.As(err, &failure) || failure.Code != "not_found" || outcome.Statement.Header().Version != limits.Version {
 		t.Errorf("a call of a contract that is not deployed got %v: %v", outcome, err)
-	}
-}
-
-// All of b's disks are lost, and its backup is older than payments that a has seen.
-func TestRestoredLedgerCertifiesNothingUntilItsPeersHaveAnswered(t *testing.T) {
-	t.Parallel()
-	n := open(t, "simplex")
-	restored := n.of("b")[:seven.Quorum]
-	n.wipe(restored...)
-	for _, v := range restored {
-		_, err := validator.Restore(v.Config, bytes.NewReader(read(t, n.dir, "papers", "b-v6.tar.gz")))
-		must(t, err)
-	}
-	n.start(restored...)
-	ctx, cancel := context.WithTimeout(n.ctx, 5*time.Second)
-	defer cancel()
-	outcome, err := n.connect().Do(ctx, client.Call{
-		Method: "b/bank.deposit", Args: []byte(`{"amount": 1}`), Signers: []client.Signer{n.signer("alice")},
-	})
-	if outcome != nil {
-		t.Fatalf("the ledger has certified %v: %v", outcome.Outcome, err)
-	}
-	n.start(n.of("a")...)
-	for _, v := range restored {
-		if <-v.ended; !errors.Is(v.err, blockpath.ErrRolledBack) {
-			t.Errorf("%s ended with %v", v.Name, v.err)
-		}
 	}
 }

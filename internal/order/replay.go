@@ -14,8 +14,5 @@ var ErrUnsound = errors.New("the block log is not whole")
 type Replayer interface {
 	// Replay is called in place of Run. It executes the final blocks that the folder holds without a gap, and returns the
 	// highest height whose block a ledger that started from this folder would keep.
-	//
-	// If salvage names an empty folder, Replay also writes there a sound log of the blocks that it has executed. It does
-	// so even if it then returns ErrUnsound.
-	Replay(execute func(Block) (next *wire.ValidatorSet, err error), salvage string) (kept uint64, err error)
+	Replay(execute func(Block) (next *wire.ValidatorSet, err error)) (kept uint64, err error)
 }

@@ -40,11 +40,6 @@ const (
 	backupRunBytes = 4 << 20
 	// staleAfter is how long a validator may have gone without a new block, and still give a backup.
 	staleAfter = time.Minute
-	// quietWithin is how long a backup allows for what no answer tells it of: the last batch of an expelled ledger, which it cannot
-	// rely on to answer, and the probes that begin if a peer turns out to be late with an acknowledgement.
-	quietWithin = (limits.SuspectAfterMs + 2*limits.UnknownRoundTrip) * time.Millisecond
-	// savedPoll is how often a backup looks for what it awaits.
-	savedPoll = 50 * time.Millisecond
 )
 
 var errNotKeepingUp = errors.New("it is not keeping up with its ledger, so this backup could be older than your last: " +
@@ -73,54 +68,15 @@ func (n *node) serveBackups(ctx context.Context) error {
 			http.Error(w, "it runs a later release: use that binary", http.StatusBadRequest)
 			return
 		}
-		n.sendBackup(request.Context(), w, historyFrom)
+		n.sendBackup(w, historyFrom)
 	}))
 }
 
-// awaitChanges waits until a checkpoint holds every proposal, handover and batch that the ledger has certified so far, and the
-// acknowledgement of every batch that its peers have. Others see those blocks, so even a ledger that takes no calls could not
-// come back from an earlier one. Each count that it waits for is fixed beforehand, so new calls do not prolong the wait.
-func (r *replica) awaitChanges(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, staleAfter)
-	defer cancel()
-	if len(r.driver.View().Peers) > 0 {
-		until := time.Now().Add(quietWithin)
-		r.poll(ctx, func() bool { return time.Now().After(until) })
-	}
-	level, unread := r.driver.CallRoll()
-	if !r.poll(ctx, func() bool { return level() && !r.driver.View().Doubting }) {
-		return errNotKeepingUp
-	}
-	var peers []string
-	if !r.poll(ctx, func() bool { peers = unread(); return len(peers) == 0 }) {
-		return fmt.Errorf("it cannot make sure that it has every batch from %s, and a backup that lacks one could not be restored: "+
-			"try again once `calltree health` passes, or stop it if you need its data as it is", strings.Join(peers, ", "))
-	}
-	changes := r.driver.View().Changes()
-	if !r.poll(ctx, func() bool { return r.savedChanges.Load() >= changes }) {
-		return errNotKeepingUp
-	}
-	return nil
-}
-
-func (r *replica) poll(ctx context.Context, holds func() bool) bool {
-	for !holds() {
-		select {
-		case <-ctx.Done():
-			return false
-		case <-r.ctx.Done():
-			return false
-		case <-time.After(savedPoll):
-		}
-	}
-	return true
-}
-
-func (n *node) sendBackup(ctx context.Context, w http.ResponseWriter, historyFrom uint64) {
+func (n *node) sendBackup(w http.ResponseWriter, historyFrom uint64) {
 	// This is asked before the state is read, since a validator that is catching up passes many checkpoints in a moment.
 	r, stale := n.current.Load(), errNotKeepingUp
 	if r != nil && r.driver.KeptUpWithin(staleAfter) {
-		stale = r.awaitChanges(ctx)
+		stale = nil
 	}
 	// A checkpoint is of a certified block, so it does not matter whether the last one is final.
 	source, state, release, err := readState(n.peek, (*store.Store).Snapshot)

@@ -13,6 +13,7 @@ import (
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/store"
 	"harbourline.example/calltree/wire"
 )
 
@@ -41,7 +42,7 @@ type Trial struct {
 // and executes the blocks after that. It also reads every key and every archived block against its checksum.
 func Verify(config Config, in io.Reader, trial Trial) (found Verified, err error) {
 	config.Dir = trial.Scratch
-	about, err := restoreBackup(config, in, nil)
+	about, err := unpackBackup(config, in)
 	if err != nil {
 		return found, err
 	}
@@ -128,7 +129,7 @@ func replayFolder(config Config, dir string, use func(*replica) error) (err erro
 		return err
 	}
 	r := &replica{node: n}
-	if r.store, err = openQuietly(dir); err != nil {
+	if r.store, err = store.OpenQuietly(dir, quietCacheBytes); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.store.Close()) }()
@@ -142,7 +143,7 @@ func replayFolder(config Config, dir string, use func(*replica) error) (err erro
 // same headers.
 func (r *replica) replayAgainst(dir string, past *archive.Archive) error {
 	_, next := past.Span()
-	kept, err := r.replayLog(dir, "", func(result *ledger.Result) error {
+	kept, err := r.replayLog(dir, func(result *ledger.Result) error {
 		if result.View.Height >= next {
 			return nil
 		}
@@ -156,14 +157,13 @@ func (r *replica) replayAgainst(dir string, past *archive.Archive) error {
 		err = fmt.Errorf("%w: it ends at block %d, and block %d was certified", order.ErrUnsound, kept, certified)
 	}
 	if errors.Is(err, order.ErrUnsound) {
-		return fmt.Errorf("%w. A ledger cannot be restored from it as it is: use another backup, "+
-			"or see \"No backup is sound\" in docs/operating.md", err)
+		return fmt.Errorf("%w. A recovery could use it only up to there", err)
 	}
 	return err
 }
 
 // replayLog is order.Replayer's Replay, and shows each result to a function. It commits nothing to the store.
-func (r *replica) replayLog(dir, salvage string, check func(*ledger.Result) error) (kept uint64, err error) {
+func (r *replica) replayLog(dir string, check func(*ledger.Result) error) (kept uint64, err error) {
 	view := r.ledger.View()
 	engine, err := r.newEngine(order.Config{
 		Dir: dir, Consortium: r.consortium, Height: view.Height, Validators: view.Validators, Key: r.Keys.Node,
@@ -183,5 +183,5 @@ func (r *replica) replayLog(dir, salvage string, check func(*ledger.Result) erro
 			return nil, fmt.Errorf("executing block %d: %w", block.Height, err)
 		}
 		return result.Header.GetNext(), check(result)
-	}, salvage)
+	})
 }

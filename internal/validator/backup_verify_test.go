@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 
@@ -105,12 +104,11 @@ func TestABackupVerifiesOnlyIfALedgerCanRunOnItsLog(t *testing.T) {
 	eachEngine(t, func(c *cluster) {
 		up := c.stoppedWithCalls()
 		v := up[0]
-		wantUnsound := func(what string) []byte {
+		wantUnsound := func(what string) {
 			_, backup := c.backUp(v)
 			if _, err := c.verify(backup, 0); !errors.Is(err, order.ErrUnsound) {
 				c.t.Fatalf("with %s: %v", what, err)
 			}
-			return backup
 		}
 		_, sound := c.backUp(v)
 		found, err := c.verify(sound, 0)
@@ -129,41 +127,11 @@ func TestABackupVerifiesOnlyIfALedgerCanRunOnItsLog(t *testing.T) {
 		wantUnsound("a log that has been lost")
 		wholeLog()
 		c.rot(v, "order", everyLostID)
-		damaged := wantUnsound("a damaged block")
-
-		for _, v := range up {
-			v.Dir = c.t.TempDir()
-			_, _, err = validator.Salvage(v.Config, bytes.NewReader(damaged))
-			c.must(err)
-		}
-		// CometBFT's store may give up the whole of a damaged file, and so the call before the damaged one too.
-		if c.count = c.countIn(v); c.count != firstCount+2 && (v.Ledger.Engine == "simplex" || c.count != firstCount+1) {
-			c.t.Fatalf("it kept the count at %d", c.count)
-		}
-		c.start(up...)
-		c.add(0)
-		c.wantHistory(client.Range{})
+		wantUnsound("a damaged block")
 	})
 }
 
-// countIn returns the count that the backup of a stopped validator exports.
-func (c *cluster) countIn(v *seated) (count int64) {
-	_, backup := c.backUp(v)
-	_, err := validator.Verify(v.Config, bytes.NewReader(backup), validator.Trial{
-		Scratch: c.t.TempDir(),
-		Export: func(key string, value []byte) bool {
-			if key != "counter/count/main" {
-				return true
-			}
-			_, err := fmt.Sscan(string(value), &count)
-			return err == nil
-		},
-	})
-	c.must(err)
-	return count
-}
-
-func TestTheBackupOfAValidatorThatWasCatchingUpIsRefusedAndCanBeSalvaged(t *testing.T) {
+func TestTheBackupOfAValidatorThatWasCatchingUpIsRefused(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "simplex")
 	up := c.seats[:seven.Quorum]
@@ -196,14 +164,6 @@ func TestTheBackupOfAValidatorThatWasCatchingUpIsRefusedAndCanBeSalvaged(t *test
 	if _, err := c.verify(backup, 0); !errors.Is(err, order.ErrUnsound) {
 		t.Errorf("with a final block that it has yet to fetch: %v", err)
 	}
-	for _, v := range up {
-		v.Dir = t.TempDir()
-		_, _, err := validator.Salvage(v.Config, bytes.NewReader(backup))
-		c.must(err)
-	}
-	c.start(up...)
-	c.add(0)
-	c.wantHistory(client.Range{})
 }
 
 func TestNoBackupPassesWithHistoryThatIsDamagedOrYetToBeCopied(t *testing.T) {
@@ -252,63 +212,4 @@ func TestNoBackupPassesWithHistoryThatIsDamagedOrYetToBeCopied(t *testing.T) {
 	if found, err := c.verify(partial.Bytes(), 0); err != nil || found.HistoryFrom <= 1 {
 		t.Errorf("a backup that was taken without the old history holds %+v: %v", found, err)
 	}
-}
-
-func TestARestoreReplacesNoPartThatHasSurvived(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, "simplex")
-	v := c.seats[0]
-	c.start(v)
-	c.until("it has a state", func() bool { return v.health().Name != "" && v.health().Seat == 0 })
-	c.stop(v)
-	_, backup := c.backUp(v)
-	for _, part := range []string{"archive", "order", "state"} {
-		v.Dir = t.TempDir()
-		c.linkParts(v)
-		survivor := filepath.Join(v.Dir, part, "00000000000000000001")
-		c.must(os.WriteFile(survivor, []byte("the only copy"), 0o600))
-		_, err := validator.Restore(v.Config, bytes.NewReader(backup))
-		if kept, _ := os.ReadFile(survivor); err == nil || string(kept) != "the only copy" {
-			t.Errorf("a restore over %s left %q: %v", part, kept, err)
-		}
-	}
-}
-
-// This follows "A ledger has lost three disks or more" in docs/operating.md.
-func TestTheLostDisksRunbookAllowsForASurvivorThatHadFallenBehind(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, "comet")
-	stale := c.seats[2]
-	c.start(c.seats...)
-	c.ready(c.seats...)
-	c.stop(stale)
-	c.add(0)
-	c.awaitCheckpoint(c.seats[0])
-	c.awaitCheckpoint(c.seats[1])
-	c.stop(slices.Concat(c.seats[:2], c.seats[3:])...)
-	for _, v := range c.seats[:2] { // A salvaged log begins at its checkpoint, so this prunes the blocks that the third lacks.
-		_, backup := c.backUp(v)
-		v.Dir = t.TempDir()
-		_, _, err := validator.Salvage(v.Config, bytes.NewReader(backup))
-		c.must(err)
-	}
-
-	var newest validator.Verified
-	var newestBackup []byte
-	var lasts []uint64
-	for _, v := range c.seats[:3] {
-		_, backup := c.backUp(v)
-		found, err := c.verify(backup, 0)
-		if c.must(err); found.Last > newest.Last {
-			newest, newestBackup = found, backup
-		}
-		lasts = append(lasts, found.Last)
-	}
-	if current := slices.DeleteFunc(lasts, func(last uint64) bool { return last < newest.Height }); len(current) > seven.Faulty {
-		c.t.Fatalf("step 2 counts %d survivors", len(current))
-	}
-	c.restore(newestBackup, c.seats[3:seven.Quorum]...)
-	c.start(c.seats[:seven.Quorum]...)
-	c.add(0)
-	c.wantInstalls(stale, 1)
 }

@@ -82,11 +82,16 @@ func (p peeked) Get(key string) []byte { return p.get(key) }
 func (peeked) Scan(_, _ string, _ func(string, []byte) bool) {}
 
 // checkContracts opens the ledger as a start would, and tries the versions that are scheduled too.
-func (cfg Config) checkContracts(f *folder, last *nodepb.Checkpoint) (err error) {
+func (cfg Config) checkContracts(f *folder, last *nodepb.Checkpoint) error {
+	return cfg.peekLedger(f, last, (*replicated).CheckScheduled)
+}
+
+// peekLedger shows a function the ledger of a folder's last checkpoint, which cannot run a block.
+func (cfg Config) peekLedger(f *folder, last *nodepb.Checkpoint, look func(*replicated) error) (err error) {
 	unread := store.Peek(f.path(stateDir), func(_ []byte, get func(string) []byte) {
 		var l *replicated
 		if l, err = migrate.Open(cfg.ledgerConfig(peeked{get: get}), last.GetSaved()); err == nil {
-			err = l.CheckScheduled()
+			err = look(l)
 		}
 	})
 	if unread == nil && err != nil {

@@ -35,6 +35,7 @@ import (
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/internal/validator/keeper"
+	"harbourline.example/calltree/internal/validator/mark"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -120,6 +121,7 @@ func newCluster(t *testing.T, engine string) *cluster {
 	c.must(err)
 	ledger := &wire.LedgerGenesis{
 		Validators: &wire.ValidatorSet{Ledger: "main", Scheme: wire.Scheme_SCHEME_ED25519},
+		Format:     limits.Format,
 		Engine:     engine, Contracts: []*wire.ContractVersion{{Name: "counter", Version: 1}}, StateHash: stateHash,
 	}
 	for seat := range seven.Seats {
@@ -174,6 +176,8 @@ func (c *cluster) newValidator(name string) *seated {
 		Log:       slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("name", name),
 		EraseKeys: func() error { v.erased.Store(true); return nil },
 	}
+	v.MarkFile = filepath.Join(c.t.TempDir(), "node.key.mark")
+	c.must(mark.Unused(v.MarkFile))
 	return v
 }
 

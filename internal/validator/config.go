@@ -11,6 +11,7 @@ import (
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/process"
 	"harbourline.example/calltree/wire"
@@ -36,6 +37,8 @@ type Config struct {
 	Keys      certify.Keys
 	// EpochFile, if it is set, is where the latest epoch is noted. It is beside the keys, so that it outlasts Dir.
 	EpochFile string
+	// MarkFile, if it is set, is beside the keys too. It shows whether Dir has been emptied or put back.
+	MarkFile string
 	// EraseKeys is called when the validator has been replaced, and at each start after that.
 	EraseKeys func() error
 	// Relaunch, if it is set, is called once Keys have been erased. It starts the process afresh, and returns only if it cannot.
@@ -60,6 +63,8 @@ type Config struct {
 	MemoryBytes int64
 	// ArchiveBytes is how much of the newest outcomes and events is kept. Zero keeps them all.
 	ArchiveBytes int64
+	// Backup, if it is set, is where the validator ships its checkpoints, its blocks and its history.
+	Backup *storage.Storage
 	// Files holds the archive, and says how full the disk is. It is the machine's own file system if nil.
 	Files vfs.FS
 	// BlockInterval is the least gap between the blocks that this validator proposes. A busy ledger's may open sooner.
@@ -78,3 +83,5 @@ type Config struct {
 	WrapNetwork  func(mesh.Sender) mesh.Sender
 	Interceptors []connect.Interceptor
 }
+
+func (cfg Config) nameOfLedger() string { return cfg.Ledger.GetValidators().GetLedger() }

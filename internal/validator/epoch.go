@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"harbourline.example/calltree/internal/durable"
+	"harbourline.example/calltree/internal/validator/mark"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/store"
 )
@@ -18,37 +19,40 @@ import (
 // own seat does not count among the five that confirm a set. Five others still do, as after a restore from an older backup.
 
 // epochPrefix comes before the number in the note. Keys may serve again in a consortium that is founded anew.
-func (n *node) epochPrefix() string { return fmt.Sprintf("%x %s ", n.consortium, n.ledgerName) }
+func (cfg Config) epochPrefix() string {
+	return fmt.Sprintf("%x %s ", cfg.Genesis.ID, cfg.nameOfLedger())
+}
 
 // notedEpoch is 0 without a note of this ledger.
-func (n *node) notedEpoch() (uint64, error) {
-	note, err := os.ReadFile(n.EpochFile)
+func (cfg Config) notedEpoch() (uint64, error) {
+	note, err := os.ReadFile(cfg.EpochFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
 	}
-	number, ours := strings.CutPrefix(strings.TrimSpace(string(note)), n.epochPrefix())
+	number, ours := strings.CutPrefix(strings.TrimSpace(string(note)), cfg.epochPrefix())
 	if !ours {
 		return 0, nil
 	}
 	epoch, err := strconv.ParseUint(number, 10, 64)
 	if err != nil {
-		return 0, fmt.Errorf("%s does not end with an epoch: %w", n.EpochFile, err)
+		return 0, fmt.Errorf("%s does not end with an epoch: %w", cfg.EpochFile, err)
 	}
 	return epoch, nil
 }
 
 // noteEpoch does not stop the validator if it fails, since keys may be on a disk that cannot be written.
 func (n *node) noteEpoch(epoch uint64) {
-	if n.EpochFile == "" {
-		return
-	}
-	noted, err := n.notedEpoch()
-	if noted < epoch {
-		err = durable.Replace(n.EpochFile, fmt.Appendln(nil, n.epochPrefix()+strconv.FormatUint(epoch, 10)), 0o600)
-	}
-	if err != nil {
+	if err := n.writeEpoch(epoch); err != nil {
 		n.Log.Warn("cannot note the epoch beside the keys, so it would be lost with the data folder", "error", err)
 	}
+}
+
+func (cfg Config) writeEpoch(epoch uint64) error {
+	noted, err := cfg.notedEpoch()
+	if cfg.EpochFile == "" || noted >= epoch {
+		return err
+	}
+	return durable.Replace(cfg.EpochFile, fmt.Appendln(nil, cfg.epochPrefix()+strconv.FormatUint(epoch, 10)), 0o600)
 }
 
 // hasForgotten reports whether this validator has been in a later epoch than any that it now knows.
@@ -56,12 +60,12 @@ func (n *node) hasForgotten() bool { return n.newestValidators().GetEpoch() < n.
 
 // agrees implements the snapshots' Agrees.
 func (n *node) agrees(asker mesh.Key) bool {
-	return !n.hasForgotten() && (asker == n.self || n.mesh.Knows(asker, n.forgottenEpoch.Load()))
+	return !n.hasForgotten() && (asker == n.self || !n.muster.mark.Stale() && n.mesh.Knows(asker, n.forgottenEpoch.Load()))
 }
 
 // mayStartOver reports whether a founder with no state may replay from the genesis. It may if the engine's log is there, which
 // leads through the same handovers.
 func (n *node) mayStartOver() bool {
-	logged, _ := store.Contents(n.folder.path(orderDir))
+	logged, _ := store.Contents(n.folder.path(orderDir), mark.Stamp)
 	return len(logged) > 0 || !n.hasForgotten()
 }

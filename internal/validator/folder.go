@@ -107,11 +107,22 @@ func openFolder(dir string) (*folder, error) {
 
 // prepare makes the parts, and says which format they are about to hold.
 func (f *folder) prepare(format int) error {
-	err := os.WriteFile(f.path(formatPrefix+strconv.Itoa(format)), nil, 0o600)
+	err := errors.Join(f.markFormat(format), f.makeParts(), os.RemoveAll(f.path(scratchDir)))
 	for _, part := range parts {
-		err = errors.Join(err, os.MkdirAll(f.path(part), 0o700), os.RemoveAll(f.path(part, stagingDir)))
+		err = errors.Join(err, os.RemoveAll(f.path(part, stagingDir)))
+	}
+	return err
+}
+
+func (f *folder) makeParts() (err error) {
+	for _, part := range parts {
+		err = errors.Join(err, os.MkdirAll(f.path(part), 0o700))
 	}
 	return errors.Join(err, f.sync(), store.SyncDir(filepath.Dir(f.dir)))
+}
+
+func (f *folder) markFormat(format int) error {
+	return errors.Join(os.WriteFile(f.path(formatPrefix+strconv.Itoa(format)), nil, 0o600), f.sync())
 }
 
 // noteFormat keeps older binaries out of the folder of a ledger that has left their format.
@@ -119,7 +130,7 @@ func (f *folder) noteFormat(format uint32) error {
 	if int(format) <= max(f.format, limits.SharedFormat) {
 		return nil
 	}
-	err := errors.Join(os.WriteFile(f.path(formatPrefix+strconv.Itoa(int(format))), nil, 0o600), f.sync())
+	err := f.markFormat(int(format))
 	if err == nil {
 		f.format = int(format)
 	}
@@ -149,10 +160,14 @@ func (f *folder) stage(part string) (string, error) {
 
 // void deletes a part's contents, in such a way that a crash cannot leave half of them in use.
 func (f *folder) void(part string) error {
-	if err := errors.Join(os.WriteFile(f.path(part, voidFile), nil, 0o600), store.SyncDir(f.path(part))); err != nil {
+	if err := f.markVoid(part); err != nil {
 		return err
 	}
 	return store.Empty(f.path(part), stagingDir, voidFile)
+}
+
+func (f *folder) markVoid(part string) error {
+	return errors.Join(os.WriteFile(f.path(part, voidFile), nil, 0o600), store.SyncDir(f.path(part)))
 }
 
 // adopt replaces a part's contents with those that were staged.

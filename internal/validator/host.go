@@ -57,7 +57,7 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, delivered time.Ti
 	r.store.Crowded(r.driver.Crowding())
 	if result.Checkpoint {
 		done.State = &checkpoint{
-			replica: r, writes: r.store.Freeze(), handovers: len(result.View.Handovers), changes: result.View.Changes(),
+			replica: r, writes: r.store.Freeze(), handovers: len(result.View.Handovers),
 			record: &nodepb.Checkpoint{Consortium: r.consortium, Ledger: r.ledgerName, Height: result.View.Height},
 		}
 	}
@@ -87,6 +87,7 @@ func (r *replica) Publish(block *driver.Executed, certificate *wire.Certificate)
 		return fmt.Errorf("writing the archive: %w", err)
 	}
 	r.api.Publish(block.Result, certificate)
+	r.shipping.add(block, certificate)
 	r.metrics.count(block)
 	r.space.noteWork(block.Steps)
 	if state, due := block.State.(*checkpoint); due {
@@ -126,7 +127,6 @@ type checkpoint struct {
 	writes      *store.Frozen
 	syncArchive func() error
 	handovers   int
-	changes     uint64
 }
 
 // Capture implements driver.State.
@@ -151,11 +151,13 @@ func (c *checkpoint) Save() (keep driver.Retention, err error) {
 	}
 	c.record.Saved = nil // The block may be referred to for some time yet.
 	c.savedEpoch.Store(uint64(c.handovers))
-	c.savedChanges.Store(c.changes)
 	if c.handovers > c.epochNoted {
 		c.epochNoted = c.handovers
 		c.noteEpoch(uint64(c.handovers))
 	}
+	c.saved.note(c.record.GetHeight())
+	c.shipping.saved(c.handovers, c.record.GetHeight())
+	c.warnUnmarked(c.muster.mark.Advance())
 	c.metrics.observe(phaseCheckpoint, began)
 	return driver.Retention{
 		Offered: c.snapshots.Add(c.record.GetHeight(), c.store.Snapshot()), Bytes: max(c.LogBytes, int64(c.store.DiskBytes())),

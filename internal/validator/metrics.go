@@ -37,6 +37,8 @@ type metrics struct {
 	declined prometheus.Counter
 	installs prometheus.Counter
 	outcomes *prometheus.CounterVec
+
+	backupFailures prometheus.Counter
 	// counters saves looking up an outcome's labels. Only the publishing goroutine uses it.
 	counters map[outcomeKind]prometheus.Counter
 }
@@ -70,6 +72,7 @@ func newMetrics(n *node) *metrics {
 	m.payloads = counter("block_bytes_total", "Bytes ordered.")
 	m.declined = counter("busy_total", "Requests that this validator was too busy to take.")
 	m.installs = counter("state_installs_total", "States imported from the genesis or fetched from other validators.")
+	m.backupFailures = counter("backup_failures_total", "Attempts to ship the backup that have failed.")
 	return m
 }
 
@@ -80,7 +83,7 @@ func (m *metrics) record(phase string, took time.Duration) {
 }
 
 func (m *metrics) count(block *driver.Executed) {
-	m.payloads.Add(float64(block.PayloadBytes))
+	m.payloads.Add(float64(len(block.Payload)))
 	for _, leaf := range block.Leaves {
 		if outcome := leaf.GetOutcome(); outcome != nil && !outcome.GetRepeated() {
 			m.counter(outcomeKind{outcome.GetStatus(), outcome.GetFault().GetCode()}).Inc()
@@ -138,6 +141,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		holding := r.backfill.Holding()
 		s.put("history_from_height", "The validator has every outcome and event from this height on.", float64(holding.From))
 		s.put("history_copying", "1 while it copies older history from the other validators.", flag(holding.Copying))
+		r.shipping.report(s)
 		s.ledger(r.ledger.Inspect())
 	})
 	for _, part := range parts {

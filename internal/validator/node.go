@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,6 +53,10 @@ type node struct {
 	api        *api.Server
 	fetcher    *snapshot.Fetcher
 	stop       context.CancelCauseFunc
+	// stopping is closed once the validator has been told to stop.
+	stopping <-chan struct{}
+	muster   *muster
+	unmarked sync.Once
 
 	// cautiousUntil is the driver's. It changes only between two replicas.
 	cautiousUntil time.Time
@@ -90,6 +95,11 @@ func validate(ctx context.Context, config Config) error {
 	if err := errors.Join(n.folder.refuseRollback(), n.folder.noteFounding(config.founding())); err != nil {
 		return err
 	}
+	marked, err := config.readMark(n.folder)
+	if err != nil {
+		return err
+	}
+	n.muster, n.stopping = newMuster(marked), ctx.Done()
 	if err := archive.Trim(n.Files, n.folder.path(archiveDir), n.ArchiveBytes); err != nil {
 		return fmt.Errorf("applying archive_mib: %w", err)
 	}
@@ -168,6 +178,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return n.watchReach(ctx) })
 	group.Go(func() error { return n.seekUnreachable(ctx) })
 	group.Go(func() error { return n.replicate(ctx) })
+	group.Go(func() error { return n.runMuster(ctx) })
 	group.Go(func() error { return n.serveBackups(ctx) })
 	ended := make(chan error, 1)
 	go func() { ended <- group.Wait() }()
@@ -230,6 +241,9 @@ func (n *node) snapshotConfig() snapshot.Config {
 
 // Receive implements mesh.Handler. Without a replica, only a snapshot is of interest.
 func (n *node) Receive(from mesh.Peer, channel mesh.Channel, message []byte) {
+	if !n.muster.admits(from.Key, channel, message) {
+		return
+	}
 	if r := n.current.Load(); r != nil {
 		r.receive(from, channel, message)
 	} else if n.door.Admit(context.Background(), from, channel, len(message)) && channel == mesh.Snapshot {

@@ -32,13 +32,13 @@ type replica struct {
 	backfill  *archive.Backfill
 	driver    *driver.Driver
 	snapshots *snapshot.Server
+	shipping  shipping
 	space     space
 	ahead     *prefetch.Reader
 
 	// savedEpoch counts the handovers in the last checkpoint that is on disk.
 	savedEpoch atomic.Uint64
-	// savedChanges is the View.Changes of that checkpoint.
-	savedChanges atomic.Uint64
+	saved      lastSaved
 	// epochNoted is the last epoch that was noted beside the keys. Only Save uses it.
 	epochNoted int
 	// newcomer is the last one whose approval has been published. Only Publish uses it.
@@ -85,6 +85,10 @@ func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
 	if err != nil {
 		return 0, fmt.Errorf("writing the archive: %w", err)
 	}
+	if err := n.muster.mark.Begin(); err != nil {
+		return 0, err
+	}
+	r.saved.note(last.GetHeight())
 	if err := r.assemble(stop); err != nil {
 		return 0, err
 	}
@@ -95,7 +99,6 @@ func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
 func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 	view := r.ledger.View()
 	r.savedEpoch.Store(uint64(len(view.Handovers)))
-	r.savedChanges.Store(view.Changes())
 	r.newcomer = view.Rotation.GetNewcomer().GetNodeKey()
 	r.space.fullAt, r.space.due = map[mesh.Key]time.Time{}, thread.NewSignal()
 	r.driver, err = driver.New(r.ctx, stop, driver.Config{
@@ -122,7 +125,7 @@ func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 		Crowding:   r.driver.Crowding,
 		Validators: r.validatorsOf, Handovers: func() []*wire.Certificate { return r.driver.View().Handovers }, Log: r.Log,
 	})
-	r.snapshots = snapshot.NewServer(r.servingConfig())
+	r.snapshots, r.shipping = snapshot.NewServer(r.servingConfig()), r.newShipping(view)
 	if view.Height > 0 {
 		r.forgottenEpoch.Store(0)
 		r.snapshots.Add(view.Height, r.store.Snapshot())
@@ -147,12 +150,20 @@ func (r *replica) run() {
 	view := r.driver.View()
 	r.Log.Info("starting", "height", view.Height, "epoch", view.Validators.GetEpoch(), "seat", view.Validators.Seat(r.self[:]))
 	r.current.Store(r)
-	r.driver.Run(r.watchSpace, r.backfill.Run, r.showHandovers, r.visitKeepers, func(ctx context.Context) error {
+	r.driver.Run(r.watchSpace, r.backfill.Run, r.showHandovers, r.visitKeepers, r.shipping.run, func(ctx context.Context) error {
 		<-ctx.Done()
 		r.current.Store(nil)
 		return nil
 	})
 
+	select {
+	case <-r.stopping:
+		var last sync.WaitGroup
+		last.Go(r.leaveFarewell)
+		last.Go(r.shipping.finish)
+		last.Wait()
+	default:
+	}
 	r.executing.Lock()
 	r.ledger = nil
 	r.executing.Unlock()

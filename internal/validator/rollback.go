@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"time"
 
 	"github.com/google/renameio/v2"
 
@@ -39,13 +38,6 @@ func (f *folder) refuseRollback() error {
 // backup did not hold. The ledger may be behind what it has told the others, so the validator signs no block from there on
 // until they have all confirmed that it is not.
 const restoredFile = "restored"
-
-func (f *folder) noteRestored(clock func() time.Time) error {
-	if clock == nil {
-		clock = time.Now
-	}
-	return errors.Join(renameio.WriteFile(f.path(restoredFile), fmt.Append(nil, clock().UnixMilli()), 0o600), f.sync())
-}
 
 func (f *folder) readRestored() error {
 	text, err := os.ReadFile(f.path(restoredFile))

@@ -21,6 +21,9 @@ const (
 // warnings returns what this validator finds wrong, in sentences for an operator.
 func (n *node) warnings() []string {
 	warnings := n.mesh.Warnings()
+	if stale := n.muster.warning(n.self, n.newestValidators()); stale != "" {
+		warnings = append(warnings, stale)
+	}
 	r := n.current.Load()
 	if r == nil {
 		return warnings
@@ -37,6 +40,7 @@ func (n *node) warnings() []string {
 		}
 		ahead = m.Ahead(now)
 	})
+	warnings = append(warnings, r.shipping.warnings()...)
 	if cramped := r.space.warning(); cramped != "" {
 		warnings = append(warnings, cramped)
 	}

@@ -68,11 +68,6 @@ func (s *Stream) Late(activeMs int64) bool {
 	return s.Silence(activeMs) > limits.StallMs+2*s.RoundTripMs
 }
 
-// Doubtful reports whether the peer is late, or owes its first acknowledgement, and is not yet suspected.
-func (s *Stream) Doubtful(activeMs int64) bool {
-	return !s.Suspected && (s.Late(activeMs) || s.RoundTripMs == 0 && s.Silence(activeMs) >= 0)
-}
-
 // Watch reports whether the peer has just become suspected. One whose round trip is not known may well be slow or distant.
 func (s *Stream) Watch(format uint32, activeMs int64) bool {
 	trip := s.RoundTripMs

@@ -12,7 +12,9 @@ import (
 	"harbourline.example/calltree/internal/order/simplex"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/certify/blskey"
+	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator"
+	"harbourline.example/calltree/internal/validator/mark"
 )
 
 var engines = map[string]order.Factory{"comet": comet.New, "simplex": simplex.New}
@@ -21,14 +23,27 @@ var engines = map[string]order.Factory{"comet": comet.New, "simplex": simplex.Ne
 func (v *Validator) Node(contracts []contract.Definition, log io.Writer) (validator.Config, error) {
 	file, ledger, foundingErr := v.Founding()
 	keys, keysErr := v.keysLeft()
+	backup, backupErr := v.openBackup()
 	return validator.Config{
 		Name: v.Name, Dir: v.Data, Genesis: file, Ledger: ledger, StateFile: v.State,
-		Keys: keys, EraseKeys: v.EraseKeys, EpochFile: v.NodeKey + ".epoch",
+		Keys: keys, EraseKeys: v.EraseKeys, EpochFile: v.NodeKey + ".epoch", MarkFile: mark.Beside(v.NodeKey),
 		PeerListen: v.PeerListen, APIListen: v.APIListen, AdminListen: v.AdminListen, Proxy: v.Proxy, Lineages: v.lineages,
-		Contracts: contracts, Compile: script.Compile, Engines: engines,
+		Contracts: contracts, Compile: script.Compile, Engines: engines, Backup: backup,
 		CacheBytes: int64(v.CacheMiB) << 20, LogBytes: int64(v.BlockLogMiB) << 20, ArchiveBytes: int64(v.ArchiveMiB) << 20,
 		Log: slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: v.LogLevel})),
-	}, errors.Join(foundingErr, keysErr)
+	}, errors.Join(foundingErr, keysErr, blame("backup", backupErr))
+}
+
+// Storage says where the validator's backup is.
+func (v *Validator) Storage() storage.Config {
+	return storage.Config{Location: v.Backup, CredentialsFile: v.BackupCredentials, KeyFile: v.BackupKey}
+}
+
+func (v *Validator) openBackup() (none *storage.Storage, err error) {
+	if v.Backup == "" {
+		return none, nil
+	}
+	return storage.Open(v.Storage())
 }
 
 // keysLeft is Keys, but for those that a leaver has erased. It will erase whatever else is in their files, so it must be able

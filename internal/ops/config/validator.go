@@ -13,6 +13,8 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify/blskey"
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/storage"
+	"harbourline.example/calltree/internal/validator/mark"
 	"harbourline.example/calltree/wire"
 )
 
@@ -43,6 +45,10 @@ type Validator struct {
 	BlockLogMiB uint32 `toml:"block_log_mib" comment:"Disk for old blocks, from which other validators catch up."`
 	ArchiveMiB  uint32 `toml:"archive_mib" comment:"Outcomes and events past this are deleted, oldest first. 0 keeps all."`
 
+	Backup            string `toml:"backup,omitempty" comment:"A folder or an S3 address, to which it ships its backup."`
+	BackupCredentials string `toml:"backup_credentials,omitempty" comment:"A file with the S3 access key and secret key."`
+	BackupKey         string `toml:"backup_key,omitempty" comment:"A file with the age key that encrypts the backup."`
+
 	LogLevel slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
 
 	Vault Vault `toml:"-"`
@@ -65,7 +71,10 @@ func LoadValidator(path string) (*Validator, error) {
 	if err := v.check(); err != nil {
 		return nil, blame(path, err)
 	}
-	Resolve(path, &v.Genesis, &v.LedgerGenesis, &v.State, &v.Data, &v.NodeKey, &v.BLSKey)
+	Resolve(path, &v.Genesis, &v.LedgerGenesis, &v.State, &v.Data, &v.NodeKey, &v.BLSKey, &v.BackupCredentials, &v.BackupKey)
+	if !storage.IsAddress(v.Backup) {
+		Resolve(path, &v.Backup)
+	}
 	return v, nil
 }
 
@@ -124,6 +133,9 @@ func (v *Validator) Create(dir string, node Key, peerAddress, apiAddress string)
 		return nil, err
 	}
 	if err := errors.Join(node.write(filepath.Join(dir, v.NodeKey)), bls.Write(filepath.Join(dir, v.BLSKey))); err != nil {
+		return nil, err
+	}
+	if err := mark.Unused(mark.Beside(filepath.Join(dir, v.NodeKey))); err != nil {
 		return nil, err
 	}
 	return public, errors.Join(WriteTOML(filepath.Join(dir, ValidatorFile), v), writeMessage(filepath.Join(dir, PublicFile), public))

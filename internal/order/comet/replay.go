@@ -14,7 +14,7 @@ import (
 )
 
 // Replay implements order.Replayer.
-func (e *engine) Replay(execute func(order.Block) (*wire.ValidatorSet, error), salvage string) (kept uint64, err error) {
+func (e *engine) Replay(execute func(order.Block) (*wire.ValidatorSet, error)) (kept uint64, err error) {
 	log, err := openExisting(e.Dir, e.Log)
 	if isDamage(err) {
 		return e.Height, fmt.Errorf("%w: %w", order.ErrUnsound, err)
@@ -26,25 +26,12 @@ func (e *engine) Replay(execute func(order.Block) (*wire.ValidatorSet, error), s
 			err = cmp.Or(closing, err)
 		}
 	}()
-	var salvaged *blockLog
-	if salvage != "" {
-		if salvaged, err = openExisting(salvage, e.Log); err != nil {
-			return 0, err
-		}
-		defer func() { err = cmp.Or(salvaged.close(), err) }()
-	}
 	for height, set := e.Height+1, e.Validators; ; height++ {
 		decision := log.decision(height)
 		if decision == nil || !newChain(e.Consortium, set, height, 0).proves(decision) {
 			return height - 1, log.endsAt(height - 1)
 		}
 		next, err := execute(order.Block{Height: height, Payload: decision.Payload})
-		if err == nil && salvaged != nil {
-			if digest := log.signedAt(height); digest != nil {
-				err = salvaged.saveSigned([]order.Signed{{Height: height, Digest: digest}})
-			}
-			err = cmp.Or(err, salvaged.saveDecision(decision))
-		}
 		if err != nil {
 			return 0, err
 		}

@@ -107,3 +107,5 @@ const CallsCarryFormat Rule = 5 // a call says which format all the ledgers on i
 const HiddenNotJudged Rule = 5 // a dry run does not judge a balance that none of its signers may read
 
 const RejectionsKept Rule = 5 // the withdrawal of a rejected call keeps that rejection
+// Farewells lets a validator leave its last votes beside its key. An earlier binary would vote again without withdrawing them.
+const Farewells Rule = 5

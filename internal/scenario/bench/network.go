@@ -18,6 +18,7 @@ import (
 	"harbourline.example/calltree/harbourline"
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/scenario/workload"
+	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/testing/devnet"
 	"harbourline.example/calltree/internal/testing/fault"
 	"harbourline.example/calltree/wire"
@@ -44,8 +45,9 @@ type Devnet struct {
 	Env     []string
 	// Observers is how many each ledger has.
 	Observers int
-	// Earlier is as in devnet.Config.
+	// Earlier and Backup are as in devnet.Config.
 	Earlier string
+	Backup  storage.Config
 	// Limits, such as locks_per_root:20000, are enacted on every ledger before the run.
 	Limits string
 }
@@ -60,7 +62,7 @@ func Start(ctx context.Context, w *workload.Workload, options Devnet) (*Network,
 		return nil, err
 	}
 	cfg := devnet.Config{Dir: options.Dir, Env: options.Env, Members: workload.Members, Auditors: []string{workload.Auditor}}
-	cfg.Earlier = options.Earlier
+	cfg.Earlier, cfg.Backup = options.Earlier, options.Backup
 	cfg.Observers = options.Observers
 	for _, line := range w.Faults {
 		if line.Kind == "downgrade" && cfg.Earlier == "" {

@@ -43,6 +43,8 @@ func (n *Network) apply(ctx context.Context, f fault.Fault) error {
 		switch f.Kind {
 		case "kill":
 			return v.kill()
+		case "stop":
+			return v.stop()
 		case "pause":
 			return v.pause()
 		case "wipe":

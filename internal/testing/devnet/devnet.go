@@ -22,6 +22,7 @@ import (
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/testing/devnet/faultproxy"
 	"harbourline.example/calltree/internal/testing/devnet/ports"
 	"harbourline.example/calltree/receipt"
@@ -48,6 +49,8 @@ type Config struct {
 	Rewinds bool
 	// Earlier is the binary of the release before. If it is set, the ledgers begin in its format, and the validators run it.
 	Earlier string
+	// Backup, if it has a location, is where each ledger's first observer, or else its last seat, ships its backup.
+	Backup storage.Config
 	// Env is added to the validators' environment.
 	Env []string
 	// Crashed is told when a validator stops without having been asked to.

@@ -21,6 +21,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/testing/devnet/faultproxy"
 	"harbourline.example/calltree/wire"
 )
@@ -132,8 +133,14 @@ func (n *Network) foundLedger(ledger Ledger) (founding *wire.LedgerGenesis, err 
 			return nil, fmt.Errorf("the first state of %s: %w", ledger.Name, err)
 		}
 	}
-	for seat := range cmp.Or(ledger.Seats, limits.DefaultSeats) {
-		public, err := n.create(validatorName(ledger.Name, seat), ledger.Name, cmp.Or(n.config.Host, loopback), ledger.State != nil)
+	seats := cmp.Or(ledger.Seats, limits.DefaultSeats)
+	for seat := range seats {
+		backup, err := n.backupIf(seat == seats-1 && n.config.Observers == 0)
+		if err != nil {
+			return nil, err
+		}
+		host := cmp.Or(n.config.Host, loopback)
+		public, err := n.create(validatorName(ledger.Name, seat), ledger.Name, host, ledger.State != nil, backup)
 		if err != nil {
 			return nil, err
 		}
@@ -161,10 +168,11 @@ func writeState(path string, write func(io.Writer) error) ([]byte, error) {
 func validatorName(ledger string, seat int) string { return fmt.Sprintf("%s-v%d", ledger, seat) }
 
 // create makes a validator's folder, with new keys and ports.
-func (n *Network) create(name, ledger, host string, hasState bool) (*wire.Validator, error) {
+func (n *Network) create(name, ledger, host string, hasState bool, backup storage.Config) (*wire.Validator, error) {
 	settings := config.DefaultValidator()
 	settings.Name, settings.Ledger = name, ledger
 	settings.Genesis = filepath.Join("..", "..", config.GenesisFile)
+	settings.Backup, settings.BackupCredentials, settings.BackupKey = backup.Location, backup.CredentialsFile, backup.KeyFile
 	if hasState {
 		settings.State = filepath.Join("..", "..", stateFile(ledger))
 	}

@@ -111,7 +111,7 @@ func (n *Network) recruit(place faultproxy.Place, like *seated) (*seated, error)
 		}
 		name = fmt.Sprintf("%s-%d", validatorName(place.Ledger, place.Seat), generation)
 	}
-	if _, err := n.create(name, place.Ledger, host, like.settings.State != ""); err != nil {
+	if _, err := n.create(name, place.Ledger, host, like.settings.State != "", like.settings.Storage()); err != nil {
 		return nil, err
 	}
 	newcomer, err := n.load(name, place)

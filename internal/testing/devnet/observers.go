@@ -39,7 +39,11 @@ func (n *Network) startObserver(ctx context.Context, name string, place faultpro
 	dir := filepath.Join(n.Dir, validatorsFolder, name)
 	if _, err := os.Stat(dir); err != nil {
 		host, _, _ := net.SplitHostPort(n.seats(place.Ledger)[0].public.ApiAddress)
-		if _, err := n.create(name, place.Ledger, host, false); err != nil {
+		backup, err := n.backupIf(place.Seat == firstObserverPlace)
+		if err != nil {
+			return err
+		}
+		if _, err := n.create(name, place.Ledger, host, false, backup); err != nil {
 			return err
 		}
 	}

@@ -125,6 +125,13 @@ func (v *seated) kill() error {
 	return nil
 }
 
+func (v *seated) stop() error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.process.Load().end(syscall.SIGTERM)
+	return v.halt()
+}
+
 // keepRunningCopy copies the data as a crash would leave it.
 func (v *seated) keepRunningCopy() error {
 	v.mu.Lock()

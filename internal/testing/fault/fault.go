@@ -86,11 +86,12 @@ var oneValidator = []string{"ledger", "validator"}
 // Kinds holds every kind of fault, by name.
 var Kinds = map[string]Kind{
 	"kill":      {Effect: "Kill a validator with SIGKILL", Needs: oneValidator, WholeLedger: true},
+	"stop":      {Effect: "Stop a validator cleanly, with SIGTERM", Needs: oneValidator, WholeLedger: true},
 	"pause":     {Effect: "Freeze a validator with SIGSTOP", Needs: oneValidator, WholeLedger: true},
 	"wipe":      {Effect: "Kill a validator and delete its data, but not its keys", Needs: oneValidator},
 	"rewind":    {Effect: "Kill a validator and put back the data of its last kill, or of the start", Needs: oneValidator},
 	"lie":       {Effect: "Restart a validator as a liar", Needs: []string{"ledger", "validator", "how"}},
-	"recover":   {Effect: "Restart or wake a ledger's killed, paused and lying validators", Needs: []string{"ledger"}},
+	"recover":   {Effect: "Restart or wake a ledger's killed, stopped, paused and lying validators", Needs: []string{"ledger"}},
 	"skew":      {Effect: "Set a validator's clock ahead, or behind", Needs: []string{"ledger", "validator", "ms"}},
 	"rotate":    {Effect: "Give a seat to a new validator, with new keys and an empty disk", Needs: oneValidator, SeatsOnly: true},
 	"upgrade":   {Effect: "Restart a validator on this release", Needs: oneValidator},

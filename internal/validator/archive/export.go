@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,31 +32,6 @@ func Survey(dir string, limit int64) (Holding, error) {
 		return Holding{}, err
 	}
 	return a.Holding(), nil
-}
-
-// Cut drops the blocks above a height from a closed archive.
-func Cut(dir string, height uint64) error {
-	a, err := closed(vfs.Default, dir, 0)
-	if err != nil {
-		return err
-	}
-	kept := a.after(height)
-	for _, s := range a.segments[kept:] {
-		err = errors.Join(err, os.Remove(a.path(s.first)))
-	}
-	if err != nil || kept == 0 {
-		return errors.Join(err, a.syncDir())
-	}
-	last := a.segments[kept-1].first
-	file, err := os.OpenFile(a.path(last), os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	read, err := readRecords(file, last, height+1)
-	if err == nil && read.end > height {
-		err = errors.Join(file.Truncate(read.bytes), file.Sync())
-	}
-	return errors.Join(err, file.Close(), a.syncDir())
 }
 
 // Export yields the files of an archive that ends at a height, while this one goes on growing. It fails unless they have

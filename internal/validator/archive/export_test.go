@@ -71,17 +71,6 @@ func TestAnExportThatTheLimitOvertakesFails(t *testing.T) {
 	}
 }
 
-func TestACutArchiveEndsExactlyAtItsHeight(t *testing.T) {
-	for height := uint64(1); height <= 30; height++ {
-		dir := t.TempDir()
-		grow(t, dir, 0, 30)
-		must(t, archive.Cut(dir, height))
-		if next, err := read(t, grow(t, dir, 1, 1), 1); next != height+1 || err != nil {
-			t.Fatalf("cut at %d, it ends before %d: %v", height, next, err)
-		}
-	}
-}
-
 func TestTrimMakesRoomWithoutWriting(t *testing.T) {
 	dir := t.TempDir()
 	grow(t, dir, 0, 50)

@@ -186,7 +186,6 @@ func (m *Machine) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
 			}
 		}
 	}
-	m.takeRoll(from.Key, notice)
 	m.replay.noteAnswer(from.Key, min(notice.GetAnswered(), c.height+Window+1))
 	if seat := m.view.Validators.Seat(from.Key[:]); seat >= 0 && notice.GetAnswered() > 0 {
 		c.answeredAt[seat], c.unreached[seat] = m.now, notice.GetUnreached()

@@ -153,7 +153,6 @@ type Machine struct {
 	judge     judge
 	certifier certifier
 	replay    replay
-	roll      roll
 
 	peers []*peer // turned at each proposal, so that no source always comes last
 	// tip is the newest certified block that other ledgers may be shown, or nil.

@@ -39,8 +39,6 @@ func (m *Machine) takeRelayed(from mesh.Peer, message *relaypb.Message, size int
 	case p == nil:
 	case position != nil:
 		m.checkRollback(from, cmp.Or(position.GetHandover(), position.GetLatest()), func() { m.takePosition(from, p, position) })
-	case message.GetRoll() != nil:
-		m.takePeersRoll(from, message.GetRoll())
 	case message.GetShare() != nil:
 		m.takeShortcut(p, message.GetShare(), a)
 	case a.Delivery != nil:

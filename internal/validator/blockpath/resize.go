@@ -98,7 +98,6 @@ func (m *Machine) reseat(before, after *wire.ValidatorSet) {
 	order.Reseat(m.pace.stretches[:], before, after)
 	order.Reseat(m.certifier.answeredAt[:], before, after)
 	order.Reseat(m.certifier.unreached[:], before, after)
-	clear(m.roll.changes)
 }
 
 // withReadiness adds to a block's readings those that a rotation waits for. The ledger takes the last of a seat's readings for

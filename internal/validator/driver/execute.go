@@ -24,8 +24,8 @@ type Executed struct {
 	State State
 
 	// The driver sets these.
-	PayloadBytes int
-	signed       bool
+	Payload []byte
+	signed  bool
 	// current says that the ledger was not far past this block when it was executed.
 	current bool
 	// levelAt is when the ledger was last seen to be no further than this block.
@@ -64,7 +64,7 @@ func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	done, decoded := e.Executed, e.decoded
 	d.host.Final(done)
 	d.progress.executedAt.Store(new(d.runtime.Now()))
-	done.PayloadBytes, done.signed = len(ordered.Payload), d.Seat() >= 0
+	done.Payload, done.signed = ordered.Payload, d.Seat() >= 0
 	done.current = ordered.Behind <= behindBlocks && d.engine.CaughtUp()
 	done.levelAt = began.Add(-d.lag.after(ordered, began))
 	if done.Header.GetNext() != nil {

@@ -106,7 +106,7 @@ func (d *Driver) publish(ctx context.Context) error {
 			d.keepHandover(certificate)
 		}
 		d.progress.note(block)
-		logged += int64(block.PayloadBytes) + blockOverhead
+		logged += int64(len(block.Payload)) + blockOverhead
 		if block.State != nil {
 			overtaken.Raise()
 			overtaken = thread.NewSignal()

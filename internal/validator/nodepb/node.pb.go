@@ -191,7 +191,7 @@ type Notice struct {
 	Answered uint64 `protobuf:"varint,15,opt,name=answered,proto3" json:"answered,omitempty"`
 	// Beside that: the first height that the sender has neither executed nor found in its log, so that it cannot have signed it.
 	Unreached uint64 `protobuf:"varint,16,opt,name=unreached,proto3" json:"unreached,omitempty"`
-	// A random number that asks how many proposals, handovers and batches the receiver has executed. The answer repeats it.
+	// These three are sent only by the release of format 4, for its backups, and are ignored.
 	RollCall      uint64 `protobuf:"fixed64,17,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`
 	RollAnswer    uint64 `protobuf:"fixed64,18,opt,name=roll_answer,json=rollAnswer,proto3" json:"roll_answer,omitempty"`
 	Changes       uint64 `protobuf:"varint,19,opt,name=changes,proto3" json:"changes,omitempty"`

@@ -26,10 +26,14 @@ func FolderBytes(files vfs.FS, path string) (total int64) {
 // LostAndFound is in the top folder of many file systems, and belongs to root.
 const LostAndFound = "lost+found"
 
+// Replaced holds what a recovery has moved out of the way.
+const Replaced = "replaced"
+
 // Contents lists a folder that may be a mount point, but for some names.
 func Contents(dir string, except ...string) ([]string, error) {
 	names, err := vfs.Default.List(dir)
-	return slices.DeleteFunc(names, func(name string) bool { return name == LostAndFound || slices.Contains(except, name) }), err
+	except = slices.Concat(except, []string{LostAndFound, Replaced})
+	return slices.DeleteFunc(names, func(name string) bool { return slices.Contains(except, name) }), err
 }
 
 // Empty deletes the Contents of a folder. The folder stays, since it may be a link or a mount point.

@@ -4,14 +4,11 @@ import (
 	"fmt"
 
 	"harbourline.example/calltree/internal/order"
-	"harbourline.example/calltree/internal/order/simplex/blocklog"
 	"harbourline.example/calltree/wire"
 )
 
-// Replay is as in order.Replayer, for a new replica that is of no more use afterwards. The salvaged log may be nil.
-func (r *Replica) Replay(
-	execute func(order.Block) (*wire.ValidatorSet, error), salvaged *blocklog.Log,
-) (kept uint64, err error) {
+// Replay is as in order.Replayer, for a new replica that is of no more use afterwards.
+func (r *Replica) Replay(execute func(order.Block) (*wire.ValidatorSet, error)) (kept uint64, err error) {
 	for r.err == nil {
 		final, _ := r.log.Final(r.at(r.delivered + 1))
 		block := r.log.Block(final.Hash)
@@ -22,34 +19,12 @@ func (r *Replica) Replay(
 		if err != nil {
 			return 0, err
 		}
-		if r.delivered++; salvaged != nil {
-			r.salvage(salvaged, r.delivered)
-		}
+		r.delivered++
 		if next != nil {
 			r.enter(next)
 		}
 	}
 	return 0, r.err
-}
-
-// salvage copies a final block, with its descendants as far as the first that has a finalization of its own.
-func (r *Replica) salvage(to *blocklog.Log, height uint64) {
-	final, known := r.log.Final(r.at(height))
-	if digest := r.log.Signed(height, final.Hash); digest != nil {
-		to.AddSigned([]order.Signed{{Height: height, Digest: digest}})
-	}
-	for ; known && !to.Has(final.Hash); final, known = r.log.Final(r.at(height)) {
-		block := r.log.Block(final.Hash)
-		if block == nil {
-			return
-		}
-		to.Add(final.Hash, block)
-		if finalization := r.log.Finalization(final); finalization != nil {
-			to.Finalize(finalization)
-			return
-		}
-		height++
-	}
 }
 
 // judgeLog says whether replicas that all had this log could go on from the last block that was delivered. Their next block

@@ -150,7 +150,7 @@ func (*Message_Position) isMessage_Body() {}
 
 func (*Message_Roll) isMessage_Body() {}
 
-// Roll asks, or says, how many batches a ledger has sealed for another. A backup of that other ledger waits for them.
+// Roll is sent only by the release of format 4, for its backups, and is ignored.
 type Roll struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A random number that asks. The answer repeats it.

@@ -1,0 +1,212 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/internal/ops/config"
+	"harbourline.example/calltree/internal/storage"
+	"harbourline.example/calltree/internal/validator"
+	"harbourline.example/calltree/wire"
+)
+
+// recoverFlags are the sources of a recovery, as its operator names them.
+type recoverFlags struct {
+	from, receipts, trusted []string
+	credentials, key        string
+	acceptDamage, dryRun    bool
+	cut                     validator.CutRequest
+	seats, barred           []string
+}
+
+func (app App) recoverCommand() *cobra.Command {
+	var given recoverFlags
+	var asJSON *bool
+	command := &cobra.Command{
+		Use:   "recover FOLDER...",
+		Short: "Bring a ledger's validators back from whatever is left of it",
+		Long: `Bring back the stopped validators in the FOLDERs, which are of one ledger. It rebuilds the ledger from what their folders
+still hold, from the backups that they ship, and from each source given with --from. It checks those from the genesis, and says
+what it found and what it will do. It deletes nothing that a folder held, and never writes to a source.
+
+A source is a folder or an S3 address to which backups were shipped, the folder of a stopped validator or observer, or a file that
+'validator backup' wrote. The folder of another ledger's validator gives the last certificate that it has of this ledger.
+
+A validator that stopped cleanly has left its last votes beside its key. If the sources reach those, it goes on as if it had only
+been restarted. Otherwise it may have signed blocks that are lost, and the command fails.
+
+The ledger can then go on only by a cut, which a majority of its operators sign. They pass one file round, and each runs this
+command with --cut FILE and the same sources. The first drafts it. Each checks it against the sources, and SIGNS it. Once it has
+enough signatures, the command fills the folder, so those who signed earlier run it again.`,
+		Example: app.examples(
+			"recover /srv/calltree/cash",
+			"recover /srv/calltree/cash --from https://s3.example/backups --credentials s3.keys --key backup.key",
+			"recover /srv/calltree/cash --from inst02.tar.gz --cut cash.cut --seat 6=inst41-cash.json",
+			"recover /srv/calltree/cash --dry-run                  # try the backup while the validator runs"),
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, folders []string) error {
+			request, err := app.planRecovery(folders, given)
+			if err != nil {
+				return err
+			}
+			if given.dryRun {
+				scratch, release, err := takeScratch(os.TempDir())
+				if err != nil {
+					return err
+				}
+				defer release()
+				request.Scratch = scratch
+			}
+			report := recoveryReport{out: command.OutOrStdout(), asJSON: *asJSON, dryRun: given.dryRun}
+			err = validator.Recover(command.Context(), request, report.show)
+			if errors.Is(err, validator.ErrDamagedSource) {
+				return fmt.Errorf("%w, so nothing has been changed: add a source, or go on without that part with --accept-damage", err)
+			} else if err != nil {
+				return err
+			}
+			return report.conclude()
+		},
+	}
+	flags := command.Flags()
+	flags.StringArrayVar(&given.from, "from", nil, "one more `source`; may be repeated")
+	flags.StringVar(&given.credentials, "credentials", "", "a `file` with the two S3 keys (default backup_credentials)")
+	flags.StringVar(&given.key, "key", "", "a `file` with the secret key of encrypted backups (default backup_key)")
+	flags.StringArrayVar(&given.trusted, "trust", nil, "the public `file` of an observer whose shipped checkpoints are believed")
+	flags.StringArrayVar(&given.receipts, "receipts", nil, "a `file` of members' receipts, which may show that blocks are missing")
+	flags.BoolVar(&given.acceptDamage, "accept-damage", false, "do without what a damaged source should have had")
+	flags.BoolVar(&given.dryRun, "dry-run", false, "rebuild the ledger in $TMPDIR, say what would be done, and change nothing")
+	flags.StringVar(&given.cut.File, "cut", "", "draft, sign or enter the cut in this `file`")
+	flags.StringArrayVar(&given.seats, "seat", nil, "in a new cut, give a lost validator's seat to a newcomer: `SEAT=FILE`")
+	flags.StringArrayVar(&given.barred, "bar", nil, "in a new cut, bar the key in a member's public `file`, since it was replaced")
+	flags.BoolVar(&given.cut.AdmitLoss, "admit-loss", false, "in a new cut, say that blocks may be missing even if none seems to be")
+	asJSON = jsonFlag(command)
+	return command
+}
+
+func (app App) planRecovery(folders []string, given recoverFlags) (request validator.Recovery, err error) {
+	request = validator.Recovery{AcceptDamage: given.acceptDamage, DryRun: given.dryRun}
+	if request.Cut, err = given.cutRequest(); err != nil {
+		return request, err
+	}
+	var access storage.Config
+	for _, folder := range folders {
+		settings, err := app.loadSettings(folder)
+		if err != nil {
+			return request, err
+		}
+		settings.BackupKey = cmp.Or(given.key, settings.BackupKey)
+		if access.Location == "" {
+			access = settings.Storage()
+		}
+		cfg, err := app.nodeOf(settings, io.Discard)
+		if err != nil {
+			return request, err
+		}
+		request.Validators = append(request.Validators, cfg)
+	}
+	access.CredentialsFile = cmp.Or(given.credentials, access.CredentialsFile)
+	for _, source := range given.from {
+		access.Location = source
+		if err := app.addSource(&request, access); err != nil {
+			return request, fmt.Errorf("--from: %w", err)
+		}
+	}
+	for _, path := range given.trusted {
+		public, err := config.ReadPublicValidator(path)
+		if err != nil {
+			return request, err
+		}
+		request.Trusted = append(request.Trusted, public.GetNodeKey())
+	}
+	for _, path := range given.receipts {
+		err = errors.Join(err, readReceipts(path, func(receipt *wire.Receipt) error {
+			for _, certificate := range append(receipt.Handovers, receipt.Certificate) {
+				request.Evidence = append(request.Evidence, validator.Evidence{Holder: "a receipt in " + path, Certificate: certificate})
+			}
+			return nil
+		}))
+	}
+	return request, err
+}
+
+func (given recoverFlags) cutRequest() (request *validator.CutRequest, err error) {
+	if given.cut.File == "" {
+		if len(given.seats)+len(given.barred) > 0 || given.cut.AdmitLoss {
+			err = usageError("--seat, --bar and --admit-loss need --cut")
+		}
+		return request, err
+	}
+	request = &given.cut
+	request.Seats = map[int]*wire.Validator{}
+	for _, pair := range given.seats {
+		number, path, _ := strings.Cut(pair, "=")
+		seat, err := strconv.Atoi(number)
+		if err != nil || path == "" || request.Seats[seat] != nil {
+			return nil, usageError("--seat %.80q is not a seat that is named once, an equals sign and a public file", pair)
+		}
+		if request.Seats[seat], err = config.ReadPublicValidator(path); err != nil {
+			return nil, err
+		}
+	}
+	for _, path := range given.barred {
+		member, err := config.ReadPublicMember(path, false)
+		if err != nil {
+			return nil, err
+		}
+		request.Barred = append(request.Barred, member.GetPublicKey())
+	}
+	return request, nil
+}
+
+// addSource tells the kinds of source apart by what they hold.
+func (app App) addSource(request *validator.Recovery, source storage.Config) error {
+	path := source.Location
+	if !storage.IsAddress(path) {
+		info, err := os.Stat(path)
+		_, noSettings := os.Stat(filepath.Join(path, config.ValidatorFile))
+		switch {
+		case err != nil:
+			return err
+		case !info.IsDir():
+			request.Files = append(request.Files, path)
+			return nil
+		case noSettings == nil:
+			return app.addValidatorFolder(request, path)
+		case validator.IsDataFolder(path):
+			request.Folders = append(request.Folders, path)
+			return nil
+		}
+	}
+	opened, err := storage.Open(source)
+	request.Storages = append(request.Storages, opened)
+	return err
+}
+
+// addValidatorFolder reads none of its keys, which may be lost or somebody else's.
+func (app App) addValidatorFolder(request *validator.Recovery, path string) error {
+	settings, err := config.LoadValidator(path)
+	if err != nil {
+		return err
+	}
+	ours := request.Validators[0]
+	if settings.Ledger == ours.Ledger.GetValidators().GetLedger() {
+		request.Folders = append(request.Folders, settings.Data)
+		return nil
+	}
+	peer := ours
+	peer.Name, peer.Dir = settings.Name, settings.Data
+	if peer.Genesis, peer.Ledger, err = settings.Founding(); err != nil {
+		return err
+	}
+	evidence, err := validator.EvidenceIn(peer, ours.Ledger.GetValidators().GetLedger())
+	request.Evidence = append(request.Evidence, evidence...)
+	return err
+}

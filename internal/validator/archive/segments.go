@@ -1,0 +1,90 @@
+package archive
+
+import (
+	"bytes"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/wire"
+)
+
+// Segment is a file of an archive, which should have the blocks from First to just below End.
+type Segment struct {
+	First, End uint64
+	// Open says that it is the last, and may grow.
+	Open bool
+	Path string
+}
+
+// Segments lists those that have any blocks, oldest first.
+func (a *Archive) Segments() (listed []Segment) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for i, s := range a.segments {
+		next := Segment{First: s.first, End: a.next, Open: i+1 == len(a.segments), Path: a.path(s.first)}
+		if !next.Open {
+			next.End = a.segments[i+1].first
+		}
+		if s.bytes > 0 {
+			listed = append(listed, next)
+		}
+	}
+	return listed
+}
+
+// List is Segments for an archive that is not open. It changes nothing.
+func List(dir string) ([]Segment, error) {
+	a, err := closed(vfs.Default, dir, 0)
+	if err != nil || len(a.segments) == 0 {
+		return nil, err
+	}
+	last, err := a.walk(a.last().first)
+	a.next = last.end
+	return a.Segments(), err
+}
+
+// CopyOf returns the start of a segment's file, as far as it can be read, and the height after its last block.
+func (a *Archive) CopyOf(s Segment) (contents []byte, end uint64) {
+	file, err := a.files.Open(s.Path)
+	if err != nil {
+		return nil, s.First
+	}
+	defer file.Close()
+	contents, _ = io.ReadAll(file) // What has been read is checked.
+	contents, end = Prefix(contents, s.First, s.End)
+	if end < s.End {
+		a.noteDamage(s.First)
+	}
+	return contents, end
+}
+
+// Prefix cuts a segment that begins at one height just below another, or where it is damaged, and returns that height.
+func Prefix(contents []byte, first, stop uint64) (_ []byte, end uint64) {
+	read, _ := readRecords(bytes.NewReader(contents), first, stop) // Memory gives no other error than damage.
+	return contents[:read.bytes], read.end
+}
+
+// Unpack returns the blocks of a segment that begins at a height, up to the first that is damaged or out of place.
+func Unpack(contents []byte, first uint64) (blocks []*nodepb.Archived) {
+	records := record.NewReader(bytes.NewReader(contents), 0)
+	for height := first; ; height++ {
+		block, err := seek(records, height)
+		if err != nil {
+			return blocks
+		}
+		blocks = append(blocks, block)
+	}
+}
+
+// Matches reports whether a stranger's block has exactly the leaves that an archive keeps for a header.
+func Matches(block *nodepb.Archived, header *wire.Header) bool {
+	return block.GetHeight() == header.GetHeight() && salted(block) && complete(block, header)
+}
+
+// PathOf returns where an archive keeps the segment that begins at a height. An empty file there marks a gap.
+func PathOf(dir string, first uint64) string {
+	return (&Archive{files: vfs.Default, dir: dir}).path(first)
+}

@@ -1,0 +1,296 @@
+package validator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/cut"
+	"harbourline.example/calltree/internal/storage"
+	"harbourline.example/calltree/internal/validator/mark"
+	"harbourline.example/calltree/internal/validator/recovery"
+	"harbourline.example/calltree/internal/validator/store"
+	"harbourline.example/calltree/wire"
+)
+
+// Recovery says which validators of one ledger are to be brought back, and from what.
+type Recovery struct {
+	// Validators are stopped. Their own folders and the storage to which they ship are always among the sources.
+	Validators []Config
+	// Folders are other validators' or observers' data, and Files are what Backup has written.
+	Folders, Files []string
+	Storages       []*storage.Storage
+	// Trusted and Evidence are as in package recovery.
+	Trusted  [][]byte
+	Evidence []Evidence
+	// Cut is nil unless the operators ask for one.
+	Cut *CutRequest
+	// AcceptDamage goes on without what a damaged source would have given.
+	AcceptDamage bool
+	// DryRun changes nothing, and allows the validators to be running. Scratch is then an empty folder for all its work.
+	DryRun  bool
+	Scratch string
+}
+
+// Evidence is a certificate of the ledger that somebody else holds.
+type Evidence struct {
+	Holder      string
+	Certificate *wire.Certificate
+}
+
+// Findings is what a recovery has found, and what follows for each validator.
+type Findings struct {
+	Sources []*recovery.Source
+	Faults  []recovery.Fault
+	// Base names the source of the checkpoint of block Began.
+	Base  string
+	Began uint64
+	// Height and TimeMs are those of the last block. StateHash is that of the checkpoint of block Checkpoint.
+	Height, Checkpoint uint64
+	TimeMs             int64
+	StateHash          []byte
+	HistoryFrom        uint64
+	// Quorum is how many of the ledger's validators it takes to go on.
+	Quorum int
+	// Missing says why blocks are known to be missing.
+	Missing  []string
+	Verdicts []Verdict
+	// Draft is the cut, if there is one, with the signatures that these validators add.
+	Draft *cut.Draft
+}
+
+// Verdict is what becomes of one validator.
+type Verdict struct {
+	Validator string
+	Fate      Fate
+	// Why explains a validator that is Forgetful, or that does not sign a cut. Signs says that it does.
+	Why   string
+	Signs bool
+	// Aside is set if what its folder held has been moved, to a folder of this name within each part.
+	Aside string
+}
+
+// Fate says whether a validator can go on as if it had only been restarted.
+type Fate string
+
+// The fates.
+const (
+	Running   Fate = "running"
+	Intact    Fate = "intact"    // Its folder is as it left it, and is not touched.
+	Restored  Fate = "restored"  // It gets the rebuilt state, and it still has its last votes.
+	Forgetful Fate = "forgetful" // It may have signed blocks that the sources lack.
+	Awaiting  Fate = "awaiting"  // The cut lacks signatures.
+	Entering  Fate = "entering"  // It gets the state with which the cut's epoch begins.
+)
+
+// ErrDamagedSource means that something is lost which a source should have had.
+var ErrDamagedSource = errors.New("a source is damaged, and no other makes up for it")
+
+// patient is a validator that is being recovered.
+type patient struct {
+	Config
+	// folder is nil if the validator is running.
+	folder   *folder
+	mark     *mark.Mark
+	farewell *mark.Farewell
+	// hasState says that its own state can be opened.
+	hasState bool
+}
+
+// remembers reports whether it still has its last votes.
+func (p *patient) remembers() bool { return p.folder != nil && (!p.mark.Stale() || p.farewell != nil) }
+
+// recoverer is one run of Recover.
+type recoverer struct {
+	Recovery
+	Findings
+	config   recovery.Config
+	patients []*patient
+	rebuilt  *recovery.Rebuilt
+	// unread are the faults of sources that could not be read at all.
+	unread []recovery.Fault
+	// remembering names the validators whose last votes seem to be among the sources.
+	remembering map[string]bool
+	// handovers are all that the sources' checkpoints have, and newest is the latest of their sets.
+	handovers []*wire.Certificate
+	newest    *wire.ValidatorSet
+	// unwritten says that the cut's file lacks something.
+	unwritten bool
+	// locked are the folders that must be closed.
+	locked []*folder
+}
+
+// Recover rebuilds a ledger, and gives it to each validator that can go on from there without contradicting itself. It shows its
+// findings before it changes anything, and also if it fails. It deletes nothing that a folder held.
+func Recover(ctx context.Context, request Recovery, show func(*Findings)) (err error) {
+	r := &recoverer{Recovery: request, remembering: map[string]bool{}}
+	defer func() { err = errors.Join(err, r.close()) }()
+	if err := r.admit(); err != nil {
+		return err
+	}
+	r.findSources(ctx)
+	if r.Cut != nil {
+		return r.recoverByCut(ctx, show)
+	}
+	err = r.rebuild(ctx)
+	if err == nil {
+		r.judge()
+	}
+	show(&r.Findings)
+	if err != nil || r.DryRun {
+		return err
+	}
+	return r.installAll(Restored, (*patient).votes, func(p *patient) error { return p.mark.Restamp() })
+}
+
+// admit takes the validators' folders, and makes room for the work in that of the first.
+func (r *recoverer) admit() (err error) {
+	first := r.Validators[0]
+	r.config = recovery.Config{
+		Ledger: first.ledgerConfig(nil), Engine: first.Engines[first.Ledger.GetEngine()], Trusted: r.Trusted,
+		ArchiveBytes: first.ArchiveBytes,
+	}
+	for _, config := range r.Validators {
+		if !slices.Equal(config.Genesis.ID, first.Genesis.ID) || config.nameOfLedger() != first.nameOfLedger() {
+			return fmt.Errorf("%s and %s are not of one ledger", first.Name, config.Name)
+		}
+		p, err := r.admitOne(config)
+		if err != nil {
+			return err
+		}
+		key, _ := identity.PublicKey(config.Keys.Node) // It was checked when it was read.
+		r.patients, r.config.Trusted = append(r.patients, p), append(r.config.Trusted, key)
+		if config.ArchiveBytes == 0 || r.config.ArchiveBytes != 0 && config.ArchiveBytes > r.config.ArchiveBytes {
+			r.config.ArchiveBytes = config.ArchiveBytes
+		}
+	}
+	for _, evidence := range r.Evidence {
+		r.config.Evidence = append(r.config.Evidence, evidence.Certificate)
+	}
+	return r.makeRoom()
+}
+
+func (r *recoverer) admitOne(config Config) (p *patient, err error) {
+	if Retired(config.Dir) {
+		return nil, fmt.Errorf("%s has been replaced: give its folder with --from", config.Name)
+	}
+	p = &patient{Config: config}
+	p.folder, err = lockFolder(config.Dir)
+	if errors.Is(err, errInUse) && r.DryRun {
+		return p, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("%w. Stop it first", err)
+	}
+	r.locked = append(r.locked, p.folder)
+	if p.mark, err = config.readMark(p.folder); err != nil {
+		return nil, err
+	}
+	if p.mark.Stale() {
+		p.farewell, err = p.mark.Farewell()
+	}
+	return p, err
+}
+
+func (r *recoverer) makeRoom() (err error) {
+	room := &folder{dir: r.Scratch}
+	if !r.DryRun {
+		room = r.patients[0].folder
+	}
+	r.config.Scratch = room.path(scratchDir)
+	err = errors.Join(os.RemoveAll(r.config.Scratch), os.Mkdir(r.config.Scratch, 0o700), room.makeParts())
+	if err == nil {
+		r.config.State, err = room.stage(stateDir)
+	}
+	if err == nil {
+		r.config.Archive, err = room.stage(archiveDir)
+	}
+	return err
+}
+
+func (r *recoverer) close() (err error) {
+	if r.rebuilt != nil {
+		err = r.rebuilt.Close()
+	}
+	err = errors.Join(err, os.RemoveAll(r.config.Scratch), os.RemoveAll(r.config.State), os.RemoveAll(r.config.Archive))
+	for _, f := range r.locked {
+		f.close()
+	}
+	return err
+}
+
+func (r *recoverer) rebuild(ctx context.Context) (err error) {
+	if r.rebuilt != nil {
+		if err := errors.Join(r.rebuilt.Close(), store.Empty(r.config.State), store.Empty(r.config.Archive)); err != nil {
+			return err
+		}
+	}
+	r.rebuilt, err = recovery.Rebuild(ctx, r.config, r.Sources)
+	r.Faults = slices.Concat(r.unread, r.rebuilt.Faults)
+	if err != nil {
+		return err
+	}
+	view := r.rebuilt.Machine.View()
+	if r.rebuilt.Checkpoint == 0 {
+		return errors.New("no source has a block of this ledger")
+	}
+	r.Base, r.Began, r.Checkpoint, r.HistoryFrom = r.rebuilt.Base, r.rebuilt.Began, r.rebuilt.Checkpoint, r.rebuilt.HistoryFrom
+	r.Height, r.TimeMs, r.Quorum = view.Height, view.TimeMs, view.Validators.Quorum()
+	if r.StateHash, err = r.rebuilt.StateHash(); err != nil {
+		return err
+	}
+	if !r.AcceptDamage && slices.ContainsFunc(r.Faults, func(f recovery.Fault) bool { return f.Costly }) {
+		return ErrDamagedSource
+	}
+	r.weighEvidence()
+	return nil
+}
+
+func (r *recoverer) weighEvidence() {
+	r.Missing = nil
+	shown := slices.Clone(r.Evidence)
+	for _, source := range r.Sources {
+		shown = append(shown, Evidence{source.Name, source.Latest})
+	}
+	for _, evidence := range shown {
+		if err := r.rebuilt.Lacks(evidence.Certificate); err != nil {
+			r.Missing = append(r.Missing, fmt.Sprintf("%s shows that %v", evidence.Holder, err))
+		}
+	}
+}
+
+func (r *recoverer) judge() {
+	for _, p := range r.patients {
+		verdict := Verdict{Validator: p.Name, Fate: Restored}
+		switch {
+		case p.folder == nil:
+			verdict.Fate = Running
+		case !p.mark.Stale() && p.hasState:
+			verdict.Fate = Intact
+		case p.mark.Stale():
+			verdict.Why = r.whyForgetful(p)
+			if verdict.Why != "" {
+				verdict.Fate = Forgetful
+			}
+		}
+		if verdict.Fate == Restored {
+			verdict.Aside = p.aside()
+		}
+		r.Verdicts = append(r.Verdicts, verdict)
+	}
+}
+
+// whyForgetful returns "" if the rebuilt ledger has every block that a validator's farewell does. A cut may have given those up.
+func (r *recoverer) whyForgetful(p *patient) string {
+	switch {
+	case p.farewell == nil:
+		return "it did not stop cleanly, or has lost the mark beside its key"
+	case len(r.Missing) > 0:
+		return "blocks are missing"
+	case !r.rebuilt.Has(p.farewell.Certificates[len(p.farewell.Certificates)-1]):
+		return "its last block is not among these"
+	}
+	return ""
+}

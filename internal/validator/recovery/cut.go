@@ -1,0 +1,88 @@
+package recovery
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/cut"
+	"harbourline.example/calltree/wire"
+)
+
+// DraftCut returns the unsigned file of a cut after the last block. The terms' handovers are any that somebody has shown, in any
+// order. It fills in the rest from what has been rebuilt.
+func (r *Rebuilt) DraftCut(terms ledger.CutTerms, seats map[int]*wire.Validator) (file *wire.Succession, err error) {
+	var ending *wire.ValidatorSet
+	terms.Handovers, ending = r.lineage.longest(terms.Handovers)
+	terms.Next = slices.Clone(ending.Validators)
+	for seat, newcomer := range seats {
+		if seat < 0 || seat >= ending.Seats() {
+			return nil, fmt.Errorf("%s has the seats 0 to %d, and not %d", r.name(), ending.Seats()-1, seat)
+		}
+		terms.Next[seat] = newcomer
+	}
+	terms.Uncertified = r.Headers
+	if terms.StateHash, err = r.hashPresent(); err != nil {
+		return nil, err
+	}
+	return r.Machine.DraftCut(terms)
+}
+
+// longest returns the chain of handovers that leads furthest, with those that it can follow of some others.
+func (l *lineage) longest(shown []*wire.Certificate) (chain []*wire.Certificate, last *wire.ValidatorSet) {
+	chain, last = slices.Clone(l.handovers), l.sets[len(l.sets)-1]
+	for grown := true; grown; {
+		grown = slices.ContainsFunc(shown, func(handover *wire.Certificate) bool {
+			next, err := certify.FollowCuts(l.verifier, l.consortium, last, []*wire.Certificate{handover})
+			if err != nil || next.GetEpoch() == last.GetEpoch() {
+				return false
+			}
+			chain, last = append(chain, handover), next
+			return true
+		})
+	}
+	return chain, last
+}
+
+func (r *Rebuilt) hashPresent() ([]byte, error) {
+	if r.Checkpoint != r.Reached().Height {
+		if err := r.Commit(); err != nil {
+			return nil, err
+		}
+	}
+	return r.StateHash()
+}
+
+// MatchCut fails unless a cut keeps exactly what has been rebuilt.
+func (r *Rebuilt) MatchCut(header *wire.Header) error {
+	switch reached := r.Reached().Height; {
+	case reached+1 < header.GetHeight():
+		return fmt.Errorf("the cut keeps the blocks up to %d, and these sources end at block %d: add those of whoever drafted it",
+			header.GetHeight()-1, reached)
+	case reached >= header.GetHeight():
+		return fmt.Errorf("the cut keeps the blocks only up to %d, and these sources go on to block %d: draft another, in a new file",
+			header.GetHeight()-1, reached)
+	case slices.ContainsFunc(r.Headers, func(bare []byte) bool { return !certify.Covers(header, bare) }):
+		return errors.New("these sources lack certificates that the cut relies on: add those of whoever drafted it")
+	}
+	hash, err := r.hashPresent()
+	if err == nil && !bytes.Equal(hash, header.GetCut().GetStateHash()) {
+		err = fmt.Errorf("the cut was drafted from another state than %s gives, so one of the two is forged", r.Base)
+	}
+	return err
+}
+
+// EnterCut executes and commits a cut that matches, and that has all its signatures.
+func (r *Rebuilt) EnterCut(file *wire.Succession) error {
+	result, err := r.Machine.EnterCut(file)
+	if err == nil {
+		err = r.Archived.AppendExecuted(result, cut.Certificate(file))
+	}
+	if err != nil {
+		return err
+	}
+	return r.Commit()
+}

@@ -1,0 +1,114 @@
+package recovery
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/validator/shipment"
+	"harbourline.example/calltree/wire"
+)
+
+// lineage is a ledger's sets from the genesis on. It says which of them must have certified a height.
+type lineage struct {
+	consortium []byte
+	verifier   *certify.Verifier
+	sets       []*wire.ValidatorSet
+	handovers  []*wire.Certificate
+	// ends are the headers of the handovers.
+	ends   []*wire.Header
+	epochs shipment.Epochs
+}
+
+func (r *Rebuilt) follow(view *ledger.View) (l lineage, err error) {
+	founders := r.Ledger.Ledger.GetValidators()
+	last, err := certify.FollowCuts(r.verifier, r.Ledger.Consortium, founders, view.Handovers)
+	if err != nil {
+		return l, err
+	}
+	if !proto.Equal(last, view.Validators) || uint64(len(view.Handovers)) != last.GetEpoch() {
+		return l, errors.New("its handovers do not lead from the genesis to its validators")
+	}
+	l = lineage{consortium: r.Ledger.Consortium, verifier: r.verifier, sets: []*wire.ValidatorSet{founders}}
+	for _, handover := range view.Handovers {
+		l.extend(handover)
+	}
+	return l, nil
+}
+
+// extend takes a handover that has been checked.
+func (l *lineage) extend(handover *wire.Certificate) {
+	var header wire.Header
+	_ = proto.Unmarshal(handover.GetHeader(), &header)
+	l.sets, l.handovers = append(l.sets, header.GetNext()), append(l.handovers, handover)
+	l.ends, l.epochs = append(l.ends, &header), shipment.EpochsOf(l.handovers)
+}
+
+// check shows the verifier some consecutive blocks' certificates together, which is cheaper. It remembers its verdicts.
+func (l *lineage) check(first uint64, certificates []*wire.Certificate) {
+	var claims []certify.Claim
+	for n, certificate := range certificates {
+		if len(certificate.GetSignature()) > 0 {
+			claims = append(claims, certify.Claim{Set: l.sets[l.epochs.At(first+uint64(n))], Certificate: certificate})
+		}
+	}
+	l.verifier.Certificates(claims)
+}
+
+// open returns the header of a certificate of this history's block at a height.
+func (l *lineage) open(certificate *wire.Certificate, height uint64) (header *wire.Header, err error) {
+	set := l.sets[l.epochs.At(height)]
+	if l.vouchesFor(certificate, height) {
+		header, err = certify.ParseHeader(l.consortium, set.Ledger, certificate.GetHeader())
+	} else {
+		header, err = certify.Open(l.verifier, l.consortium, set, certificate)
+	}
+	if err == nil && header.GetHeight() != height {
+		err = fmt.Errorf("its certificate is of block %d", header.GetHeight())
+	}
+	return header, err
+}
+
+// vouchesFor reports whether a block ends its epoch, or is one whose certificate the cut after it stands in for.
+func (l *lineage) vouchesFor(certificate *wire.Certificate, height uint64) bool {
+	for epoch := l.epochs.At(height); epoch < uint64(len(l.ends)); epoch++ {
+		if l.epochs[epoch] == height && l.ends[epoch].GetHeight() == height && proto.Equal(l.handovers[epoch], certificate) ||
+			certify.Covers(l.ends[epoch], certificate.GetHeader()) {
+			return true
+		}
+	}
+	return false
+}
+
+// Lacks returns why a certificate from elsewhere shows that the ledger went beyond what has been rebuilt, or went another way. It
+// returns nil if it does not. One of a later epoch cannot be checked, and is believed.
+func (r *Rebuilt) Lacks(certificate *wire.Certificate) error {
+	header, err := certify.ParseHeader(r.Ledger.Consortium, r.name(), certificate.GetHeader())
+	if err != nil {
+		return nil //nolint:nilerr // It shows nothing of this ledger.
+	}
+	height, epoch := header.GetHeight(), header.GetEpoch()
+	if epoch >= uint64(len(r.lineage.sets)) {
+		return fmt.Errorf("block %d is of epoch %d, which the sources do not reach", height, epoch)
+	}
+	if _, err := r.lineage.open(certificate, height); err != nil {
+		return nil //nolint:nilerr // It is forged, or a cut has given it up already.
+	}
+	if height > r.Reached().Height {
+		return fmt.Errorf("block %d was certified, and the sources end at block %d", height, r.Reached().Height)
+	}
+	if held, err := r.Archived.Header(height); err == nil && !bytes.Equal(held, certificate.GetHeader()) {
+		return fmt.Errorf("another block %d was certified than the sources have", height)
+	}
+	return nil
+}
+
+// Has reports whether a certificate is of one of the rebuilt ledger's blocks.
+func (r *Rebuilt) Has(certificate *wire.Certificate) bool {
+	_, err := r.lineage.open(certificate, pointOf(certificate).Height)
+	return err == nil && r.Lacks(certificate) == nil
+}

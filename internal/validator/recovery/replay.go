@@ -1,0 +1,171 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/validator/archive"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/shipment"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	// The signatures of a run of blocks are checked on all cores, in batches, while its first blocks are executed.
+	runBlocks, runBytes = 2048, 64 << 20
+	batchBlocks         = 16
+)
+
+// replay takes blocks from each source in turn, until none has the next.
+func (r *Rebuilt) replay(ctx context.Context) (err error) {
+	if r.Archived, err = archive.Open(r.Archive, r.Began, 0); err != nil {
+		return err
+	}
+	failed := map[*Source]bool{}
+	for before := (shipment.Point{Epoch: r.Reached().Epoch + 1}); before != r.Reached(); {
+		before = r.Reached()
+		for _, source := range r.sources {
+			flaw, err := r.replayFrom(ctx, source)
+			if err = errors.Join(err, context.Cause(ctx)); err != nil {
+				return err
+			}
+			if flaw != nil && !failed[source] {
+				failed[source] = true
+				r.fault(source, source.reach, flaw)
+			}
+		}
+	}
+	return nil
+}
+
+// replayFrom goes as far as a source's blocks of the present epoch do. A flaw leaves the ledger as it was before the bad block.
+// After an error it is of no use.
+func (r *Rebuilt) replayFrom(ctx context.Context, source *Source) (flaw, err error) {
+	view := r.Machine.View()
+	var run []*nodepb.CertifiedBlock
+	var bytes int
+	var unread error
+	for block, failure := range source.blocks(ctx, view.Height, view.Validators) {
+		if failure != nil {
+			unread = failure
+			break
+		}
+		run, bytes = append(run, block), bytes+len(block.Payload)
+		if len(run) < runBlocks && bytes < runBytes {
+			continue
+		}
+		if more, flaw, err := r.execute(ctx, source, run); !more {
+			return flaw, err
+		}
+		run, bytes = nil, 0
+	}
+	_, flaw, err = r.execute(ctx, source, run)
+	return errors.Join(flaw, unread), err
+}
+
+// prepared is a block whose checks that need no state have been made.
+type prepared struct {
+	*nodepb.CertifiedBlock
+	decoded *ledger.Block
+}
+
+// execute reports whether the source's next blocks are wanted.
+func (r *Rebuilt) execute(ctx context.Context, source *Source, run []*nodepb.CertifiedBlock) (more bool, flaw, err error) {
+	first, known := r.Reached().Height+1, r.lineage
+	batches := slices.Collect(slices.Chunk(run, batchBlocks))
+	prepare := func(_ context.Context, n int) ([]prepared, error) {
+		return r.prepare(known, first+uint64(n*batchBlocks), batches[n]), nil
+	}
+	for batch, err := range shipment.Ahead(ctx, len(batches), runtime.GOMAXPROCS(0), prepare) {
+		if err != nil {
+			return false, nil, err
+		}
+		for _, block := range batch {
+			height := r.Reached().Height + 1
+			if r.UpTo != 0 && height > r.UpTo || ctx.Err() != nil {
+				return false, nil, nil
+			}
+			certificate, flaw := r.certificateOf(block.CertifiedBlock, height)
+			if flaw != nil || certificate == nil && !r.Uncertified {
+				return false, flaw, nil
+			}
+			ended, err := r.executeOne(block, certificate)
+			if err != nil {
+				return false, nil, fmt.Errorf("executing block %d of %s on the checkpoint of %s: %w", height, source.Name, r.Base, err)
+			}
+			if ended {
+				return false, nil, nil
+			}
+		}
+	}
+	return true, nil, nil
+}
+
+func (r *Rebuilt) prepare(known lineage, first uint64, blocks []*nodepb.CertifiedBlock) (batch []prepared) {
+	var certificates []*wire.Certificate
+	for n, block := range blocks {
+		batch = append(batch, prepared{block, ledger.Decode(r.Ledger.Consortium, r.name(), block.Payload, r.verifier)})
+		certificate := block.Certificate
+		if loose := r.loose[first+uint64(n)]; certificate == nil && len(loose) > 0 {
+			certificate = loose[0]
+		}
+		certificates = append(certificates, certificate)
+	}
+	known.check(first, certificates)
+	return batch
+}
+
+// certificateOf returns nil for a block from a folder if no source has its certificate.
+func (r *Rebuilt) certificateOf(block *nodepb.CertifiedBlock, height uint64) (*wire.Certificate, error) {
+	if block.Certificate != nil {
+		if _, err := r.lineage.open(block.Certificate, height); err != nil {
+			return nil, fmt.Errorf("its block %d is forged: %w", height, err)
+		}
+		return block.Certificate, nil
+	}
+	var found *wire.Certificate
+	for _, certificate := range r.loose[height] {
+		if _, err := r.lineage.open(certificate, height); err == nil {
+			found = certificate
+			break
+		}
+	}
+	return found, nil
+}
+
+var errOtherHeader = errors.New("it does not give the header that was certified, so one of the two is forged, or this binary " +
+	"has other contracts: leave one of them out")
+
+// executeOne reports whether the block has ended its epoch.
+func (r *Rebuilt) executeOne(block prepared, certificate *wire.Certificate) (ended bool, err error) {
+	defer r.survive(&err)
+	result, err := r.Machine.Execute(block.Payload, block.decoded)
+	if err != nil {
+		return false, err
+	}
+	switch {
+	case certificate == nil:
+		certificate = &wire.Certificate{Header: result.HeaderBytes}
+	case !bytes.Equal(result.HeaderBytes, certificate.GetHeader()):
+		return false, errOtherHeader
+	}
+	if len(certificate.Signature) == 0 || len(r.Headers) > 0 {
+		r.Headers = append(r.Headers, result.HeaderBytes)
+	}
+	if err := r.Archived.AppendExecuted(result, certificate); err != nil {
+		return false, err
+	}
+	ended = result.Header.GetNext() != nil
+	if ended {
+		r.lineage.extend(certificate)
+	}
+	if result.Checkpoint && len(r.Headers) == 0 {
+		return ended, errors.Join(r.Archived.Seal()(), r.Commit())
+	}
+	return ended, nil
+}

@@ -1,0 +1,72 @@
+// Package recovery rebuilds a ledger from whatever is left of it: shipped backups, and the folders of validators and observers.
+//
+// It loads the newest checkpoint that is sound, and executes blocks from any source for as long as one has the next. Each block
+// must give the header that was certified, by a set to which the handovers lead from the genesis. History is checked against its
+// certificates in the same way. No certificate covers a whole state, so the checkpoint is the word of whoever saved it.
+//
+// Nothing here writes to a source, or says whether the ledger went on beyond them.
+package recovery
+
+import (
+	"context"
+	"iter"
+
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/shipment"
+	"harbourline.example/calltree/wire"
+)
+
+// Source is one thing that is left of a ledger.
+type Source struct {
+	// Name says where it is.
+	Name string
+	// Claimed is the last block that it seems to have, before anything has been checked.
+	Claimed uint64
+	// Latest is the last certificate in a folder, if that is past its checkpoint.
+	Latest *wire.Certificate
+
+	checkpoints []checkpoint
+	history     []segment
+	// certificates are those of the blocks after its checkpoint, if it keeps them apart from the blocks.
+	certificates []*wire.Certificate
+	// blocks yields those that follow a height in a set's epoch, as far as it has them without a gap. A block's certificate may be
+	// nil. It may stop at the end of the epoch.
+	blocks func(ctx context.Context, after uint64, set *wire.ValidatorSet) iter.Seq2[*nodepb.CertifiedBlock, error]
+	// reach is where its blocks seem to end.
+	reach shipment.Point
+}
+
+// Epoch is the latest that it seems to reach.
+func (s *Source) Epoch() uint64 { return s.reach.Epoch }
+
+type checkpoint struct {
+	shipment.Point
+	source *Source
+	// load fills an empty folder with the store.
+	load func(ctx context.Context, dir string) (vouched, error)
+}
+
+// vouched is what a checkpoint's source says of it.
+type vouched struct {
+	// signer is nil for a folder, which the operator has chosen to trust.
+	signer      []byte
+	certificate *wire.Certificate
+}
+
+type segment struct {
+	shipment.Span
+	source *Source
+	read   func(context.Context) ([]byte, error)
+	// ownPath is set if it is in the folder of a validator that is being recovered.
+	ownPath string
+}
+
+// Fault is something wrong with a source.
+type Fault struct {
+	Source string
+	Err    error
+	// Costly says that no other source makes up for it.
+	Costly bool
+	// needed is how far the others must reach in order to do so.
+	needed shipment.Point
+}

@@ -1,0 +1,165 @@
+package validator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/cut"
+	"harbourline.example/calltree/wire"
+)
+
+// CutRequest is the operators' word that the ledger is to go on from what is left, in a new epoch.
+type CutRequest struct {
+	// File is drafted if it does not exist, is signed while it lacks signatures, and is entered once it has them all.
+	File string
+	// The rest is only for a draft. Seats are the newcomers that take the places of lost validators.
+	Seats map[int]*wire.Validator
+	// AdmitLoss says that blocks may be missing, even if the sources suggest that none is.
+	AdmitLoss bool
+	// Barred are as in wire.Cut.
+	Barred [][]byte
+}
+
+// recoverByCut takes a cut as far as these validators' keys allow.
+func (r *recoverer) recoverByCut(ctx context.Context, show func(*Findings)) error {
+	file, err := cut.Read(r.Cut.File)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = r.draftCut(ctx)
+	} else if err == nil {
+		err = r.takeUpCut(ctx, file)
+	}
+	if err == nil {
+		err = r.signCut()
+	}
+	show(&r.Findings)
+	if err != nil || r.DryRun {
+		return err
+	}
+	if r.unwritten {
+		if err := cut.Write(r.Cut.File, r.Draft.File); err != nil {
+			return err
+		}
+	}
+	if !slices.ContainsFunc(r.Verdicts, func(v Verdict) bool { return v.Fate == Entering }) {
+		return nil
+	}
+	if err := r.rebuilt.EnterCut(r.Draft.File); err != nil {
+		return err
+	}
+	return r.installAll(Entering, func(*patient) string { return noVotes }, r.noteEntered)
+}
+
+// draftCut claims that nothing is missing if the sources have the last votes of a majority, and nothing shows a later block.
+func (r *recoverer) draftCut(ctx context.Context) error {
+	r.config.Uncertified = !r.Cut.AdmitLoss && r.majorityRemembers()
+	err := r.rebuild(ctx)
+	if err == nil && r.config.Uncertified && len(r.Missing) > 0 {
+		r.config.Uncertified = false
+		err = r.rebuild(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	terms := ledger.CutTerms{Whole: r.config.Uncertified, Handovers: r.handovers, Barred: r.Cut.Barred}
+	for _, evidence := range r.Evidence {
+		terms.Handovers = append(terms.Handovers, evidence.Certificate)
+	}
+	file, err := r.rebuilt.DraftCut(terms, r.Cut.Seats)
+	if err != nil {
+		return err
+	}
+	r.unwritten = true
+	return r.openCut(file)
+}
+
+func (r *recoverer) majorityRemembers() bool {
+	return len(r.remembering) >= certify.Majority(cmp.Or(r.newest, r.Validators[0].Ledger.GetValidators()))
+}
+
+func (r *recoverer) openCut(file *wire.Succession) (err error) {
+	first := r.Validators[0]
+	if r.Draft, err = cut.Open(certify.NewVerifier(), first.Genesis.ID, first.Ledger.GetValidators(), file); err != nil {
+		return fmt.Errorf("%s: %w", r.Cut.File, err)
+	}
+	return nil
+}
+
+func (r *recoverer) takeUpCut(ctx context.Context, file *wire.Succession) error {
+	if len(r.Cut.Seats)+len(r.Cut.Barred) > 0 || r.Cut.AdmitLoss && cut.Of(file).GetCut().GetWhole() {
+		return fmt.Errorf("%s is drafted already, so its terms cannot change: leave them out, or name a new file", r.Cut.File)
+	}
+	if err := r.openCut(file); err != nil {
+		return err
+	}
+	for _, p := range r.patients {
+		if p.hasEntered(r.Draft) {
+			return fmt.Errorf("%s has been in a later epoch than the cut ends. If it has entered this cut, start it. Otherwise draft "+
+				"another, with --receipts of that epoch", p.Name)
+		}
+	}
+	for _, source := range r.Sources {
+		if source.Epoch() > r.Draft.Epoch && (r.Draft.Missing() > 0 || source.Claimed > r.Draft.Height) {
+			return fmt.Errorf("%s goes past the epoch that the cut ends. If the ledger runs, start this validator with an empty folder. "+
+				"Otherwise draft another cut, in a new file", source.Name)
+		}
+	}
+	r.config.Uncertified = r.Draft.Cut.GetWhole()
+	if r.Draft.Missing() == 0 { // The others have decided, so whatever these sources have beyond it is given up.
+		r.config.UpTo = r.Draft.Height - 1
+	}
+	if err := r.rebuild(ctx); err != nil {
+		return err
+	}
+	return r.rebuilt.MatchCut(r.Draft.Header)
+}
+
+// hasEntered goes by the note beside the keys. To enter a cut twice would forget all that was signed in its epoch.
+func (p *patient) hasEntered(draft *cut.Draft) bool {
+	noted, _ := p.notedEpoch() // A note that cannot be read stops the validator itself.
+	return noted > draft.Epoch
+}
+
+// signCut signs with each key that has a seat and may, until there are enough.
+func (r *recoverer) signCut() error {
+	for _, p := range r.patients {
+		verdict := Verdict{Validator: p.Name, Fate: Awaiting}
+		key, _ := identity.PublicKey(p.Keys.Node) // It was checked when it was read.
+		seat := r.Draft.Ending.Seat(key)
+		switch {
+		case r.Draft.Missing() == 0 || seat < 0 || slices.Contains(r.Draft.Signed, seat):
+		case r.Draft.Cut.GetWhole() && (len(r.Missing) > 0 || !p.remembers()):
+			verdict.Why = "it cannot vouch that it has signed no later block"
+		default:
+			if err := r.Draft.Sign(p.Keys.Node); err != nil {
+				return err
+			}
+			verdict.Signs, r.unwritten = true, true
+		}
+		r.Verdicts = append(r.Verdicts, verdict)
+	}
+	for i, p := range r.patients {
+		if r.Draft.Missing() == 0 {
+			r.Verdicts[i].Fate, r.Verdicts[i].Why, r.Verdicts[i].Aside = Entering, "", p.aside()
+		}
+	}
+	return nil
+}
+
+// noteEntered makes a folder count as sound, since its validator has cast no vote in the new epoch.
+func (r *recoverer) noteEntered(p *patient) error {
+	if err := os.RemoveAll(p.folder.path(rolledBackFile)); err != nil {
+		return err
+	}
+	if err := p.mark.Renew(); err != nil {
+		return err
+	}
+	return p.writeEpoch(r.Draft.Epoch + 1)
+}

@@ -1,0 +1,121 @@
+package validator
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/store"
+)
+
+// scratchDir holds a recovery's copies of its sources. The next recovery removes any that a kill has left.
+const scratchDir = "recovering"
+
+func asideName() string {
+	return filepath.Join(store.Replaced, time.Now().UTC().Format("20060102-150405.000"))
+}
+
+// aside returns where the folder's contents are to be moved, or "" if it has none.
+func (p *patient) aside() string {
+	for _, part := range parts {
+		if held, _ := p.folder.holds(part); held {
+			return asideName()
+		}
+	}
+	return ""
+}
+
+func (p *patient) votes() string {
+	if p.farewell != nil {
+		return p.farewell.Votes
+	}
+	return keepVotes
+}
+
+// installAll fills the folder of each validator that has a fate. It ends with the first, in which the ledger has been rebuilt.
+func (r *recoverer) installAll(fate Fate, votes func(*patient) string, conclude func(*patient) error) error {
+	format := r.rebuilt.Machine.View().Format
+	if err := r.rebuilt.Close(); err != nil {
+		return err
+	}
+	for i, p := range slices.Backward(r.patients) {
+		if r.Verdicts[i].Fate != fate {
+			continue
+		}
+		err := r.install(p, votes(p), format, r.Verdicts[i].Aside)
+		if err == nil {
+			err = conclude(p)
+		}
+		if err != nil {
+			return fmt.Errorf("filling %s: %w", p.Dir, err)
+		}
+	}
+	return nil
+}
+
+// What install may be given in the place of a folder of votes.
+const (
+	keepVotes = "keep"
+	noVotes   = ""
+)
+
+// install gives a validator the rebuilt state and history, once that has been closed. A crash leaves each part as it was, or
+// empty, or new, and the recovery can then be run again.
+func (r *recoverer) install(p *patient, votes string, format uint32, aside string) error {
+	f, contents := p.folder, map[string]string{archiveDir: r.config.Archive, stateDir: r.config.State, orderDir: votes}
+	if votes == keepVotes {
+		delete(contents, orderDir)
+	}
+	if err := f.makeParts(); err != nil {
+		return err
+	}
+	for part, from := range contents {
+		if from == f.path(part, stagingDir) {
+			continue
+		}
+		staged, err := f.stage(part)
+		if err == nil && from != noVotes {
+			err = store.Clone(staged, from)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(f.markFormat(limits.SharedFormat), f.noteFormat(format)); err != nil {
+		return err
+	}
+	for _, part := range parts {
+		if _, replaced := contents[part]; !replaced {
+			continue
+		}
+		if err := f.setAside(part, aside); err != nil {
+			return err
+		}
+		if err := f.adopt(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// setAside moves a part's contents to a folder within it, where nothing takes them for its contents.
+func (f *folder) setAside(part, aside string) error {
+	names, err := store.Contents(f.path(part), stagingDir, voidFile)
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	if aside == "" { // It is what a crash has left of the last attempt.
+		aside = asideName()
+	}
+	err = errors.Join(os.MkdirAll(f.path(part, aside), 0o700), f.markVoid(part))
+	for _, name := range names {
+		if err == nil {
+			err = os.Rename(f.path(part, name), f.path(part, aside, name))
+		}
+	}
+	return errors.Join(err, store.SyncDir(f.path(part, aside)), store.SyncDir(f.path(part, store.Replaced)))
+}

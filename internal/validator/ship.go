@@ -1,0 +1,86 @@
+package validator
+
+import (
+	"context"
+	"time"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/validator/driver"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/shipment"
+	"harbourline.example/calltree/wire"
+)
+
+// finishWithin leaves a validator that is stopping time to close its files.
+const finishWithin = stopPatience - 2*time.Second
+
+// shipping is a replica's part in its backup. Its methods do nothing if the validator has no storage.
+type shipping struct{ *shipment.Shipper }
+
+func (r *replica) newShipping(view *ledger.View) shipping {
+	if r.Backup == nil {
+		return shipping{}
+	}
+	return shipping{shipment.New(shipment.Config{
+		Shelf: shipment.ShelfOf(r.Backup, r.consortium, r.ledgerName, r.Name), Key: r.Keys.Node, Store: r.store, Archive: r.archive,
+		Handovers: func() []*wire.Certificate { return r.driver.View().Handovers },
+		Entitled:  func() bool { return r.driver.Seat() >= 0 || r.driver.View().IsObserver(r.self[:]) },
+		Crowding:  r.driver.Crowding, Failed: r.metrics.backupFailures.Inc, Log: r.Log,
+	}, shipment.Point{Epoch: view.Validators.GetEpoch(), Height: view.Height})}
+}
+
+func (s shipping) add(block *driver.Executed, certificate *wire.Certificate) {
+	if s.Shipper != nil {
+		s.Add(shipment.Block{
+			CertifiedBlock: &nodepb.CertifiedBlock{Payload: block.Payload, Certificate: certificate},
+			Epoch:          block.Header.GetEpoch(), Height: block.Header.GetHeight(),
+		})
+	}
+}
+
+func (s shipping) saved(epoch int, height uint64) {
+	if s.Shipper != nil {
+		s.Saved(shipment.Point{Epoch: uint64(epoch), Height: height})
+	}
+}
+
+func (s shipping) run(ctx context.Context) error {
+	if s.Shipper == nil {
+		<-ctx.Done() // A part that returns would stop the others.
+		return nil
+	}
+	return s.Run(ctx)
+}
+
+// finish ships what is left at a clean stop.
+func (s shipping) finish() {
+	if s.Shipper == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), finishWithin)
+	defer cancel()
+	if err := s.Finish(ctx); err != nil {
+		s.Log.Error("its backup lacks its last blocks, so keep its data folder", "backup_height", s.Status().Height, "error", err)
+		return
+	}
+	s.Log.Info("its backup has all its blocks", "backup_height", s.Status().Height)
+}
+
+func (s shipping) warnings() []string {
+	if s.Shipper == nil {
+		return nil
+	}
+	if warning := s.Status().Warning; warning != "" {
+		return []string{warning}
+	}
+	return nil
+}
+
+func (s shipping) report(to scrape) {
+	if s.Shipper == nil {
+		return
+	}
+	status := s.Status()
+	to.put("backup_height", "The last block that the backup can bring back.", float64(status.Height))
+	to.put("backup_behind_seconds", "For how long the backup has lacked a certified block.", status.Behind.Seconds())
+}

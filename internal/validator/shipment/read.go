@@ -1,0 +1,81 @@
+package shipment
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/store"
+	"harbourline.example/calltree/wire"
+)
+
+// partsAhead is how many parts of a checkpoint are fetched while one is being loaded.
+const partsAhead = 8
+
+func manifestDigest(manifest []byte) identity.Digest {
+	return identity.Hash("calltree/shipped checkpoint", manifest)
+}
+
+// Blocks returns those of one object of the log. Their certificates have not been checked.
+func (s Shelf) Blocks(ctx context.Context, span Span) ([]*nodepb.CertifiedBlock, error) {
+	encoded, err := s.getCompressed(ctx, span.name(logDir))
+	if err != nil {
+		return nil, err
+	}
+	var shipment nodepb.Shipment
+	if proto.Unmarshal(encoded, &shipment) != nil || uint64(len(shipment.Blocks)) != span.End-span.First {
+		return nil, s.damaged(span.name(logDir))
+	}
+	return shipment.Blocks, nil
+}
+
+// Manifest returns that of a checkpoint, if it is signed by the key that it names. The caller judges that key.
+func (s Shelf) Manifest(ctx context.Context, at Point) (*nodepb.ShippedCheckpoint, error) {
+	encoded, err := s.getCompressed(ctx, at.name(manifestName))
+	if err != nil {
+		return nil, err
+	}
+	vouch, manifest := &nodepb.Vouch{}, &nodepb.ShippedCheckpoint{}
+	if proto.Unmarshal(encoded, vouch) != nil || proto.Unmarshal(vouch.Manifest, manifest) != nil {
+		return nil, s.damaged(at.name(manifestName))
+	}
+	signature := &wire.Signature{PublicKey: manifest.Shipper, Signature: vouch.Signature}
+	if !(identity.Claim{Digest: manifestDigest(vouch.Manifest), Signature: signature}).Valid() {
+		return nil, errors.New("its manifest is forged: the signature is wrong")
+	}
+	return manifest, nil
+}
+
+// Load fills an empty store with a checkpoint's keys, and returns the record to commit with them.
+func (s Shelf) Load(
+	ctx context.Context, at Point, manifest *nodepb.ShippedCheckpoint, into *store.Store,
+) (record []byte, err error) {
+	loader := into.Load()
+	defer func() { err = errors.Join(err, loader.Flush()) }()
+	number := uint32(0)
+	fetch := func(ctx context.Context, n int) ([]byte, error) {
+		part, err := s.getCompressed(ctx, at.name(n))
+		if hash := sha256.Sum256(part); err == nil && !bytes.Equal(hash[:], manifest.Parts[n]) {
+			err = fmt.Errorf("part %d is forged: it is not the one that was signed", n)
+		}
+		return part, err
+	}
+	for part, err := range Ahead(ctx, len(manifest.Parts), partsAhead, fetch) {
+		if err == nil && number >= manifest.RecordParts {
+			err = loader.AddRun(part)
+		} else {
+			record = append(record, part...)
+		}
+		if err != nil {
+			return nil, err
+		}
+		number++
+	}
+	return record, nil
+}

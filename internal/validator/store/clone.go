@@ -1,0 +1,35 @@
+package store
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// OpenQuietly opens a store for a command, which learns of a failure from the call that meets it.
+func OpenQuietly(dir string, cacheBytes int64) (*Store, error) {
+	return Open(Options{Dir: dir, CacheBytes: cacheBytes, Log: slog.New(slog.DiscardHandler), Failed: func(error) {}})
+}
+
+// Clone durably copies the files of a closed store, log or archive into an empty folder. Pebble's tables never change, so they
+// are shared if both folders are on one disk.
+func Clone(to, from string) error {
+	entries, err := os.ReadDir(from)
+	for _, entry := range entries {
+		target, source := filepath.Join(to, entry.Name()), filepath.Join(from, entry.Name())
+		switch {
+		case err != nil || entry.IsDir():
+		case filepath.Ext(source) == ".sst":
+			err = Share(target, source)
+		default:
+			err = vfs.Copy(vfs.Default, source, target)
+		}
+	}
+	return errors.Join(err, SyncDir(to))
+}
+
+// Share gives a file that will not change a second name, or copies it if that is on another disk.
+func Share(to, from string) error { return vfs.LinkOrCopy(vfs.Default, from, to) }
