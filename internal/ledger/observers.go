@@ -65,9 +65,10 @@ func unseated(observers []*wire.Validator, set *wire.ValidatorSet) []*wire.Valid
 	return slices.DeleteFunc(slices.Clone(observers), func(o *wire.Validator) bool { return set.Seat(o.NodeKey) >= 0 })
 }
 
-// IsObserver reports whether a node key is on the list of observers.
+// IsObserver reports whether a node key is on the list of observers, and has no seat.
 func (v *View) IsObserver(key []byte) bool {
-	return slices.ContainsFunc(v.Observers, func(o *wire.Validator) bool { return bytes.Equal(o.NodeKey, key) })
+	listed := slices.ContainsFunc(v.Observers, func(o *wire.Validator) bool { return bytes.Equal(o.NodeKey, key) })
+	return listed && v.Validators.Seat(key) < 0
 }
 
 // OnlyObserves reports whether a node key is that of an observer which no rotation waits for. Such a one may ask for blocks,
