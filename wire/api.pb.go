@@ -111,6 +111,8 @@ type HealthResponse struct {
 	Observers []*Validator `protobuf:"bytes,31,rep,name=observers,proto3" json:"observers,omitempty"`
 	// How long ago the ledger was last known to be no further than that height.
 	BehindMs int64 `protobuf:"varint,32,opt,name=behind_ms,json=behindMs,proto3" json:"behind_ms,omitempty"`
+	// Where the ledger's validators are, as of that height.
+	Sites []*Placement `protobuf:"bytes,60,rep,name=sites,proto3" json:"sites,omitempty"`
 	// The format that its ledger is in, and the newest that its binary knows. A binary of format 4 or earlier says neither.
 	Format       uint32 `protobuf:"varint,40,opt,name=format,proto3" json:"format,omitempty"`
 	NewestFormat uint32 `protobuf:"varint,41,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
@@ -302,6 +304,13 @@ func (x *HealthResponse) GetBehindMs() int64 {
 		return x.BehindMs
 	}
 	return 0
+}
+
+func (x *HealthResponse) GetSites() []*Placement {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
 }
 
 func (x *HealthResponse) GetFormat() uint32 {
@@ -2082,7 +2091,7 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"D\n" +
 	"\rHealthRequest\x123\n" +
-	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\"\xfc\x05\n" +
+	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\"\xaa\x06\n" +
 	"\x0eHealthResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x14\n" +
@@ -2107,7 +2116,8 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\fhistory_read\x18\x13 \x01(\bR\vhistoryRead\x12\x1a\n" +
 	"\bobserver\x18\x1e \x01(\bR\bobserver\x124\n" +
 	"\tobservers\x18\x1f \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\x12\x1b\n" +
-	"\tbehind_ms\x18  \x01(\x03R\bbehindMs\x12\x16\n" +
+	"\tbehind_ms\x18  \x01(\x03R\bbehindMs\x12,\n" +
+	"\x05sites\x18< \x03(\v2\x16.calltree.v1.PlacementR\x05sites\x12\x16\n" +
 	"\x06format\x18( \x01(\rR\x06format\x12#\n" +
 	"\rnewest_format\x18) \x01(\rR\fnewestFormat\x12\x16\n" +
 	"\x06closed\x182 \x01(\bR\x06closed\"J\n" +
@@ -2304,82 +2314,84 @@ var file_calltree_v1_api_proto_goTypes = []any{
 	(*ExportRequest)(nil),     // 25: calltree.v1.ExportRequest
 	(*ExportResponse)(nil),    // 26: calltree.v1.ExportResponse
 	(*Validator)(nil),         // 27: calltree.v1.Validator
-	(*Certificate)(nil),       // 28: calltree.v1.Certificate
-	(*Proof)(nil),             // 29: calltree.v1.Proof
-	(*Signature)(nil),         // 30: calltree.v1.Signature
-	(*HoldDetail)(nil),        // 31: calltree.v1.HoldDetail
-	(*StateEntry)(nil),        // 32: calltree.v1.StateEntry
-	(*AnchorRequest)(nil),     // 33: calltree.v1.AnchorRequest
-	(*FateRequest)(nil),       // 34: calltree.v1.FateRequest
-	(*AnchorResponse)(nil),    // 35: calltree.v1.AnchorResponse
-	(*FateResponse)(nil),      // 36: calltree.v1.FateResponse
-	(*Inspection)(nil),        // 37: calltree.v1.Inspection
+	(*Placement)(nil),         // 28: calltree.v1.Placement
+	(*Certificate)(nil),       // 29: calltree.v1.Certificate
+	(*Proof)(nil),             // 30: calltree.v1.Proof
+	(*Signature)(nil),         // 31: calltree.v1.Signature
+	(*HoldDetail)(nil),        // 32: calltree.v1.HoldDetail
+	(*StateEntry)(nil),        // 33: calltree.v1.StateEntry
+	(*AnchorRequest)(nil),     // 34: calltree.v1.AnchorRequest
+	(*FateRequest)(nil),       // 35: calltree.v1.FateRequest
+	(*AnchorResponse)(nil),    // 36: calltree.v1.AnchorResponse
+	(*FateResponse)(nil),      // 37: calltree.v1.FateResponse
+	(*Inspection)(nil),        // 38: calltree.v1.Inspection
 }
 var file_calltree_v1_api_proto_depIdxs = []int32{
 	27, // 0: calltree.v1.HealthResponse.observers:type_name -> calltree.v1.Validator
-	28, // 1: calltree.v1.HandoversResponse.handovers:type_name -> calltree.v1.Certificate
-	5,  // 2: calltree.v1.SubmitRequest.items:type_name -> calltree.v1.Item
-	8,  // 3: calltree.v1.Update.excerpts:type_name -> calltree.v1.Excerpt
-	10, // 4: calltree.v1.Update.declines:type_name -> calltree.v1.Decline
-	7,  // 5: calltree.v1.Update.acknowledgements:type_name -> calltree.v1.Acknowledgement
-	28, // 6: calltree.v1.Acknowledgement.certificate:type_name -> calltree.v1.Certificate
-	29, // 7: calltree.v1.Acknowledgement.head:type_name -> calltree.v1.Proof
-	28, // 8: calltree.v1.Excerpt.handovers:type_name -> calltree.v1.Certificate
-	28, // 9: calltree.v1.Excerpt.certificate:type_name -> calltree.v1.Certificate
-	29, // 10: calltree.v1.Excerpt.proofs:type_name -> calltree.v1.Proof
-	9,  // 11: calltree.v1.Excerpt.shared:type_name -> calltree.v1.SharedPath
-	30, // 12: calltree.v1.SignedPermit.signature:type_name -> calltree.v1.Signature
-	12, // 13: calltree.v1.HistoryRequest.permit:type_name -> calltree.v1.SignedPermit
-	14, // 14: calltree.v1.HistoryRequest.from:type_name -> calltree.v1.Position
-	14, // 15: calltree.v1.HistoryRequest.count_until:type_name -> calltree.v1.Position
-	8,  // 16: calltree.v1.HistoryResponse.excerpts:type_name -> calltree.v1.Excerpt
-	14, // 17: calltree.v1.HistoryResponse.next:type_name -> calltree.v1.Position
-	12, // 18: calltree.v1.PostingsRequest.permit:type_name -> calltree.v1.SignedPermit
-	29, // 19: calltree.v1.PostingsRequest.head:type_name -> calltree.v1.Proof
-	14, // 20: calltree.v1.PostingsRequest.from:type_name -> calltree.v1.Position
-	14, // 21: calltree.v1.PostingsRequest.until:type_name -> calltree.v1.Position
-	8,  // 22: calltree.v1.PostingsResponse.excerpts:type_name -> calltree.v1.Excerpt
-	12, // 23: calltree.v1.LocateRequest.permit:type_name -> calltree.v1.SignedPermit
-	8,  // 24: calltree.v1.LocateResponse.excerpts:type_name -> calltree.v1.Excerpt
-	12, // 25: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
-	12, // 26: calltree.v1.SourceRequest.permit:type_name -> calltree.v1.SignedPermit
-	12, // 27: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
-	31, // 28: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
-	12, // 29: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
-	32, // 30: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
-	0,  // 31: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
-	2,  // 32: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
-	33, // 33: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
-	34, // 34: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
-	4,  // 35: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
-	4,  // 36: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
-	13, // 37: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
-	13, // 38: calltree.v1.ValidatorService.Follow:input_type -> calltree.v1.HistoryRequest
-	16, // 39: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
-	18, // 40: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
-	20, // 41: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
-	21, // 42: calltree.v1.ValidatorService.Source:input_type -> calltree.v1.SourceRequest
-	23, // 43: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
-	25, // 44: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
-	1,  // 45: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
-	3,  // 46: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
-	35, // 47: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
-	36, // 48: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
-	6,  // 49: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
-	6,  // 50: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
-	15, // 51: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
-	15, // 52: calltree.v1.ValidatorService.Follow:output_type -> calltree.v1.HistoryResponse
-	17, // 53: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
-	19, // 54: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
-	37, // 55: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
-	22, // 56: calltree.v1.ValidatorService.Source:output_type -> calltree.v1.SourceResponse
-	24, // 57: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
-	26, // 58: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
-	45, // [45:59] is the sub-list for method output_type
-	31, // [31:45] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	28, // 1: calltree.v1.HealthResponse.sites:type_name -> calltree.v1.Placement
+	29, // 2: calltree.v1.HandoversResponse.handovers:type_name -> calltree.v1.Certificate
+	5,  // 3: calltree.v1.SubmitRequest.items:type_name -> calltree.v1.Item
+	8,  // 4: calltree.v1.Update.excerpts:type_name -> calltree.v1.Excerpt
+	10, // 5: calltree.v1.Update.declines:type_name -> calltree.v1.Decline
+	7,  // 6: calltree.v1.Update.acknowledgements:type_name -> calltree.v1.Acknowledgement
+	29, // 7: calltree.v1.Acknowledgement.certificate:type_name -> calltree.v1.Certificate
+	30, // 8: calltree.v1.Acknowledgement.head:type_name -> calltree.v1.Proof
+	29, // 9: calltree.v1.Excerpt.handovers:type_name -> calltree.v1.Certificate
+	29, // 10: calltree.v1.Excerpt.certificate:type_name -> calltree.v1.Certificate
+	30, // 11: calltree.v1.Excerpt.proofs:type_name -> calltree.v1.Proof
+	9,  // 12: calltree.v1.Excerpt.shared:type_name -> calltree.v1.SharedPath
+	31, // 13: calltree.v1.SignedPermit.signature:type_name -> calltree.v1.Signature
+	12, // 14: calltree.v1.HistoryRequest.permit:type_name -> calltree.v1.SignedPermit
+	14, // 15: calltree.v1.HistoryRequest.from:type_name -> calltree.v1.Position
+	14, // 16: calltree.v1.HistoryRequest.count_until:type_name -> calltree.v1.Position
+	8,  // 17: calltree.v1.HistoryResponse.excerpts:type_name -> calltree.v1.Excerpt
+	14, // 18: calltree.v1.HistoryResponse.next:type_name -> calltree.v1.Position
+	12, // 19: calltree.v1.PostingsRequest.permit:type_name -> calltree.v1.SignedPermit
+	30, // 20: calltree.v1.PostingsRequest.head:type_name -> calltree.v1.Proof
+	14, // 21: calltree.v1.PostingsRequest.from:type_name -> calltree.v1.Position
+	14, // 22: calltree.v1.PostingsRequest.until:type_name -> calltree.v1.Position
+	8,  // 23: calltree.v1.PostingsResponse.excerpts:type_name -> calltree.v1.Excerpt
+	12, // 24: calltree.v1.LocateRequest.permit:type_name -> calltree.v1.SignedPermit
+	8,  // 25: calltree.v1.LocateResponse.excerpts:type_name -> calltree.v1.Excerpt
+	12, // 26: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
+	12, // 27: calltree.v1.SourceRequest.permit:type_name -> calltree.v1.SignedPermit
+	12, // 28: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
+	32, // 29: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
+	12, // 30: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
+	33, // 31: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
+	0,  // 32: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
+	2,  // 33: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
+	34, // 34: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
+	35, // 35: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
+	4,  // 36: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
+	4,  // 37: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
+	13, // 38: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
+	13, // 39: calltree.v1.ValidatorService.Follow:input_type -> calltree.v1.HistoryRequest
+	16, // 40: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
+	18, // 41: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
+	20, // 42: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
+	21, // 43: calltree.v1.ValidatorService.Source:input_type -> calltree.v1.SourceRequest
+	23, // 44: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
+	25, // 45: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
+	1,  // 46: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
+	3,  // 47: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
+	36, // 48: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
+	37, // 49: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
+	6,  // 50: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
+	6,  // 51: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
+	15, // 52: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
+	15, // 53: calltree.v1.ValidatorService.Follow:output_type -> calltree.v1.HistoryResponse
+	17, // 54: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
+	19, // 55: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
+	38, // 56: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
+	22, // 57: calltree.v1.ValidatorService.Source:output_type -> calltree.v1.SourceResponse
+	24, // 58: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
+	26, // 59: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
+	46, // [46:60] is the sub-list for method output_type
+	32, // [32:46] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_api_proto_init() }

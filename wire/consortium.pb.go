@@ -157,7 +157,9 @@ type LedgerGenesis struct {
 	// Only for a ledger that joins later, in place of the Genesis's, some of whom may have been removed or re-keyed.
 	Members []*Member `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	// The format in which the ledger begins, from format 5 on. Without it, the ledger is in format 4 until it enacts another.
-	Format        uint32 `protobuf:"varint,16,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,16,opt,name=format,proto3" json:"format,omitempty"`
+	// Where its validators are, from format 5 on.
+	Sites         []*Placement `protobuf:"bytes,17,rep,name=sites,proto3" json:"sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,67 @@ func (x *LedgerGenesis) GetFormat() uint32 {
 	return 0
 }
 
+func (x *LedgerGenesis) GetSites() []*Placement {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+// Placement names a validator's site, which is whatever may fail as a whole, such as a data centre.
+type Placement struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Validator string                 `protobuf:"bytes,1,opt,name=validator,proto3" json:"validator,omitempty"`
+	// In a proposal, an empty one forgets the validator's site.
+	Site          string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Placement) Reset() {
+	*x = Placement{}
+	mi := &file_calltree_v1_consortium_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Placement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Placement) ProtoMessage() {}
+
+func (x *Placement) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_consortium_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Placement.ProtoReflect.Descriptor instead.
+func (*Placement) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Placement) GetValidator() string {
+	if x != nil {
+		return x.Validator
+	}
+	return ""
+}
+
+func (x *Placement) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
 // Member is an institution, or another party that signs calls.
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -257,7 +320,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[2]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +332,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[2]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +345,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{2}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Member) GetName() string {
@@ -332,7 +395,7 @@ type Validator struct {
 
 func (x *Validator) Reset() {
 	*x = Validator{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[3]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +407,7 @@ func (x *Validator) String() string {
 func (*Validator) ProtoMessage() {}
 
 func (x *Validator) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[3]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +420,7 @@ func (x *Validator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Validator.ProtoReflect.Descriptor instead.
 func (*Validator) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{3}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Validator) GetName() string {
@@ -415,7 +478,7 @@ type ValidatorSet struct {
 
 func (x *ValidatorSet) Reset() {
 	*x = ValidatorSet{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[4]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +490,7 @@ func (x *ValidatorSet) String() string {
 func (*ValidatorSet) ProtoMessage() {}
 
 func (x *ValidatorSet) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[4]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +503,7 @@ func (x *ValidatorSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidatorSet.ProtoReflect.Descriptor instead.
 func (*ValidatorSet) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{4}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ValidatorSet) GetLedger() string {
@@ -482,7 +545,7 @@ type ContractVersion struct {
 
 func (x *ContractVersion) Reset() {
 	*x = ContractVersion{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[5]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +557,7 @@ func (x *ContractVersion) String() string {
 func (*ContractVersion) ProtoMessage() {}
 
 func (x *ContractVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[5]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +570,7 @@ func (x *ContractVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContractVersion.ProtoReflect.Descriptor instead.
 func (*ContractVersion) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{5}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ContractVersion) GetName() string {
@@ -547,7 +610,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[6]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +622,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[6]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +635,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{6}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Limits) GetIdRetentionMs() int64 {
@@ -624,14 +687,19 @@ func (x *Limits) GetBytesPerRoot() uint32 {
 	return 0
 }
 
-// Proposal is one change to a ledger that five of its validators must approve.
+// Proposal is a change to a ledger that a quorum of its validators must approve.
 type Proposal struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Version    uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Consortium []byte                 `protobuf:"bytes,2,opt,name=consortium,proto3" json:"consortium,omitempty"`
 	Ledger     string                 `protobuf:"bytes,3,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	// How many proposals the ledger has enacted before this one, so that it is enacted at most once.
+	// How many proposals the ledger had enacted or refused when this one was made.
 	Number uint64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	// From format 5, a proposal may stay open until this time, unless something that it changes is changed first. Without it, the
+	// proposal must be the ledger's very next.
+	ExpiresMs int64 `protobuf:"varint,16,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	// Only with expires_ms: the ledger's epoch when this was made.
+	Epoch uint64 `protobuf:"varint,17,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
 	//	*Proposal_Rotation
@@ -646,6 +714,8 @@ type Proposal struct {
 	//	*Proposal_Cut
 	//	*Proposal_Upgrade
 	//	*Proposal_Observer
+	//	*Proposal_Site
+	//	*Proposal_Changes
 	Change        isProposal_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -653,7 +723,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[7]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +735,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[7]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +748,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{7}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Proposal) GetVersion() uint32 {
@@ -705,6 +775,20 @@ func (x *Proposal) GetLedger() string {
 func (x *Proposal) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
+	}
+	return 0
+}
+
+func (x *Proposal) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
+}
+
+func (x *Proposal) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -824,6 +908,24 @@ func (x *Proposal) GetObserver() *Validator {
 	return nil
 }
 
+func (x *Proposal) GetSite() *Placement {
+	if x != nil {
+		if x, ok := x.Change.(*Proposal_Site); ok {
+			return x.Site
+		}
+	}
+	return nil
+}
+
+func (x *Proposal) GetChanges() *Changes {
+	if x != nil {
+		if x, ok := x.Change.(*Proposal_Changes); ok {
+			return x.Changes
+		}
+	}
+	return nil
+}
+
 type isProposal_Change interface {
 	isProposal_Change()
 }
@@ -884,6 +986,16 @@ type Proposal_Observer struct {
 	Observer *Validator `protobuf:"bytes,20,opt,name=observer,proto3,oneof"`
 }
 
+type Proposal_Site struct {
+	// From format 5.
+	Site *Placement `protobuf:"bytes,18,opt,name=site,proto3,oneof"`
+}
+
+type Proposal_Changes struct {
+	// From format 5.
+	Changes *Changes `protobuf:"bytes,19,opt,name=changes,proto3,oneof"`
+}
+
 func (*Proposal_Rotation) isProposal_Change() {}
 
 func (*Proposal_Member) isProposal_Change() {}
@@ -908,6 +1020,56 @@ func (*Proposal_Upgrade) isProposal_Change() {}
 
 func (*Proposal_Observer) isProposal_Change() {}
 
+func (*Proposal_Site) isProposal_Change() {}
+
+func (*Proposal_Changes) isProposal_Change() {}
+
+// Changes take effect together or not at all. No two may change the same thing.
+type Changes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each has only its change. That cannot be a settlement, a fence, a cut, a change of scheme or format, or more changes.
+	Parts         []*Proposal `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Changes) Reset() {
+	*x = Changes{}
+	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Changes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Changes) ProtoMessage() {}
+
+func (x *Changes) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Changes.ProtoReflect.Descriptor instead.
+func (*Changes) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Changes) GetParts() []*Proposal {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
 // Upgrade puts a ledger into a later format, at the end of the block that enacts it.
 type Upgrade struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -920,7 +1082,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[8]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1094,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[8]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1107,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{8}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Upgrade) GetFormat() uint32 {
@@ -988,7 +1150,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1162,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1175,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{9}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Settlement) GetRoot() string {
@@ -1094,7 +1256,7 @@ type SettlementEvidence struct {
 
 func (x *SettlementEvidence) Reset() {
 	*x = SettlementEvidence{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1268,7 @@ func (x *SettlementEvidence) String() string {
 func (*SettlementEvidence) ProtoMessage() {}
 
 func (x *SettlementEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1281,7 @@ func (x *SettlementEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlementEvidence.ProtoReflect.Descriptor instead.
 func (*SettlementEvidence) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{10}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SettlementEvidence) GetStatements() [][]byte {
@@ -1154,7 +1316,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1328,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1341,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{11}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fence) GetRoot() string {
@@ -1213,7 +1375,7 @@ type Rotation struct {
 
 func (x *Rotation) Reset() {
 	*x = Rotation{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1387,7 @@ func (x *Rotation) String() string {
 func (*Rotation) ProtoMessage() {}
 
 func (x *Rotation) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1400,7 @@ func (x *Rotation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rotation.ProtoReflect.Descriptor instead.
 func (*Rotation) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{12}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Rotation) GetSeat() uint32 {
@@ -1285,7 +1447,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1459,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1472,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{13}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Activation) GetContract() *ContractVersion {
@@ -1352,7 +1514,7 @@ type RawIds struct {
 
 func (x *RawIds) Reset() {
 	*x = RawIds{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1526,7 @@ func (x *RawIds) String() string {
 func (*RawIds) ProtoMessage() {}
 
 func (x *RawIds) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1539,7 @@ func (x *RawIds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawIds.ProtoReflect.Descriptor instead.
 func (*RawIds) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{14}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RawIds) GetPrefixes() []string {
@@ -1398,7 +1560,7 @@ type Decree struct {
 
 func (x *Decree) Reset() {
 	*x = Decree{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[15]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1572,7 @@ func (x *Decree) String() string {
 func (*Decree) ProtoMessage() {}
 
 func (x *Decree) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[15]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1585,7 @@ func (x *Decree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decree.ProtoReflect.Descriptor instead.
 func (*Decree) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{15}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Decree) GetProposal() []byte {
@@ -1451,7 +1613,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[16]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1625,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[16]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1638,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{16}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Signature) GetPublicKey() []byte {
@@ -1502,7 +1664,7 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12-\n" +
 	"\amembers\x18\x03 \x03(\v2\x13.calltree.v1.MemberR\amembers\x124\n" +
-	"\aledgers\x18\x04 \x03(\v2\x1a.calltree.v1.LedgerGenesisR\aledgers\"\xb1\x02\n" +
+	"\aledgers\x18\x04 \x03(\v2\x1a.calltree.v1.LedgerGenesisR\aledgers\"\xdf\x02\n" +
 	"\rLedgerGenesis\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -1513,7 +1675,11 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"state_hash\x18\x04 \x01(\fR\tstateHash\x12+\n" +
 	"\x06limits\x18\x05 \x01(\v2\x13.calltree.v1.LimitsR\x06limits\x12-\n" +
 	"\amembers\x18\x06 \x03(\v2\x13.calltree.v1.MemberR\amembers\x12\x16\n" +
-	"\x06format\x18\x10 \x01(\rR\x06format\"n\n" +
+	"\x06format\x18\x10 \x01(\rR\x06format\x12,\n" +
+	"\x05sites\x18\x11 \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"=\n" +
+	"\tPlacement\x12\x1c\n" +
+	"\tvalidator\x18\x01 \x01(\tR\tvalidator\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\"n\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1546,14 +1712,17 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x13stream_window_bytes\x18\x05 \x01(\rR\x11streamWindowBytes\x12\x1f\n" +
 	"\vblock_steps\x18\x06 \x01(\rR\n" +
 	"blockSteps\x12$\n" +
-	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xbd\x05\n" +
+	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xd2\x06\n" +
 	"\bProposal\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
 	"consortium\x18\x02 \x01(\fR\n" +
 	"consortium\x12\x16\n" +
 	"\x06ledger\x18\x03 \x01(\tR\x06ledger\x12\x16\n" +
-	"\x06number\x18\x04 \x01(\x04R\x06number\x123\n" +
+	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\x10 \x01(\x03R\texpiresMs\x12\x14\n" +
+	"\x05epoch\x18\x11 \x01(\x04R\x05epoch\x123\n" +
 	"\brotation\x18\x05 \x01(\v2\x15.calltree.v1.RotationH\x00R\brotation\x12-\n" +
 	"\x06member\x18\x06 \x01(\v2\x13.calltree.v1.MemberH\x00R\x06member\x12/\n" +
 	"\x04peer\x18\a \x01(\v2\x19.calltree.v1.ValidatorSetH\x00R\x04peer\x12-\n" +
@@ -1572,8 +1741,12 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x05fence\x18\r \x01(\v2\x12.calltree.v1.FenceH\x00R\x05fence\x12\x12\n" +
 	"\x03cut\x182 \x01(\fH\x00R\x03cut\x120\n" +
 	"\aupgrade\x18\x1e \x01(\v2\x14.calltree.v1.UpgradeH\x00R\aupgrade\x124\n" +
-	"\bobserver\x18\x14 \x01(\v2\x16.calltree.v1.ValidatorH\x00R\bobserverB\b\n" +
-	"\x06change\";\n" +
+	"\bobserver\x18\x14 \x01(\v2\x16.calltree.v1.ValidatorH\x00R\bobserver\x12,\n" +
+	"\x04site\x18\x12 \x01(\v2\x16.calltree.v1.PlacementH\x00R\x04site\x120\n" +
+	"\achanges\x18\x13 \x01(\v2\x14.calltree.v1.ChangesH\x00R\achangesB\b\n" +
+	"\x06change\"6\n" +
+	"\aChanges\x12+\n" +
+	"\x05parts\x18\x01 \x03(\v2\x15.calltree.v1.ProposalR\x05parts\";\n" +
 	"\aUpgrade\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
 	"\awithout\x18\x02 \x03(\tR\awithout\"\x8d\x02\n" +
@@ -1636,56 +1809,62 @@ func file_calltree_v1_consortium_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_v1_consortium_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_calltree_v1_consortium_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_calltree_v1_consortium_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_calltree_v1_consortium_proto_goTypes = []any{
 	(Scheme)(0),                // 0: calltree.v1.Scheme
 	(*Genesis)(nil),            // 1: calltree.v1.Genesis
 	(*LedgerGenesis)(nil),      // 2: calltree.v1.LedgerGenesis
-	(*Member)(nil),             // 3: calltree.v1.Member
-	(*Validator)(nil),          // 4: calltree.v1.Validator
-	(*ValidatorSet)(nil),       // 5: calltree.v1.ValidatorSet
-	(*ContractVersion)(nil),    // 6: calltree.v1.ContractVersion
-	(*Limits)(nil),             // 7: calltree.v1.Limits
-	(*Proposal)(nil),           // 8: calltree.v1.Proposal
-	(*Upgrade)(nil),            // 9: calltree.v1.Upgrade
-	(*Settlement)(nil),         // 10: calltree.v1.Settlement
-	(*SettlementEvidence)(nil), // 11: calltree.v1.SettlementEvidence
-	(*Fence)(nil),              // 12: calltree.v1.Fence
-	(*Rotation)(nil),           // 13: calltree.v1.Rotation
-	(*Activation)(nil),         // 14: calltree.v1.Activation
-	(*RawIds)(nil),             // 15: calltree.v1.RawIds
-	(*Decree)(nil),             // 16: calltree.v1.Decree
-	(*Signature)(nil),          // 17: calltree.v1.Signature
+	(*Placement)(nil),          // 3: calltree.v1.Placement
+	(*Member)(nil),             // 4: calltree.v1.Member
+	(*Validator)(nil),          // 5: calltree.v1.Validator
+	(*ValidatorSet)(nil),       // 6: calltree.v1.ValidatorSet
+	(*ContractVersion)(nil),    // 7: calltree.v1.ContractVersion
+	(*Limits)(nil),             // 8: calltree.v1.Limits
+	(*Proposal)(nil),           // 9: calltree.v1.Proposal
+	(*Changes)(nil),            // 10: calltree.v1.Changes
+	(*Upgrade)(nil),            // 11: calltree.v1.Upgrade
+	(*Settlement)(nil),         // 12: calltree.v1.Settlement
+	(*SettlementEvidence)(nil), // 13: calltree.v1.SettlementEvidence
+	(*Fence)(nil),              // 14: calltree.v1.Fence
+	(*Rotation)(nil),           // 15: calltree.v1.Rotation
+	(*Activation)(nil),         // 16: calltree.v1.Activation
+	(*RawIds)(nil),             // 17: calltree.v1.RawIds
+	(*Decree)(nil),             // 18: calltree.v1.Decree
+	(*Signature)(nil),          // 19: calltree.v1.Signature
 }
 var file_calltree_v1_consortium_proto_depIdxs = []int32{
-	3,  // 0: calltree.v1.Genesis.members:type_name -> calltree.v1.Member
+	4,  // 0: calltree.v1.Genesis.members:type_name -> calltree.v1.Member
 	2,  // 1: calltree.v1.Genesis.ledgers:type_name -> calltree.v1.LedgerGenesis
-	5,  // 2: calltree.v1.LedgerGenesis.validators:type_name -> calltree.v1.ValidatorSet
-	6,  // 3: calltree.v1.LedgerGenesis.contracts:type_name -> calltree.v1.ContractVersion
-	7,  // 4: calltree.v1.LedgerGenesis.limits:type_name -> calltree.v1.Limits
-	3,  // 5: calltree.v1.LedgerGenesis.members:type_name -> calltree.v1.Member
-	0,  // 6: calltree.v1.ValidatorSet.scheme:type_name -> calltree.v1.Scheme
-	4,  // 7: calltree.v1.ValidatorSet.validators:type_name -> calltree.v1.Validator
-	13, // 8: calltree.v1.Proposal.rotation:type_name -> calltree.v1.Rotation
-	3,  // 9: calltree.v1.Proposal.member:type_name -> calltree.v1.Member
-	5,  // 10: calltree.v1.Proposal.peer:type_name -> calltree.v1.ValidatorSet
-	7,  // 11: calltree.v1.Proposal.limits:type_name -> calltree.v1.Limits
-	14, // 12: calltree.v1.Proposal.activation:type_name -> calltree.v1.Activation
-	10, // 13: calltree.v1.Proposal.settlement:type_name -> calltree.v1.Settlement
-	5,  // 14: calltree.v1.Proposal.successors:type_name -> calltree.v1.ValidatorSet
-	12, // 15: calltree.v1.Proposal.fence:type_name -> calltree.v1.Fence
-	9,  // 16: calltree.v1.Proposal.upgrade:type_name -> calltree.v1.Upgrade
-	4,  // 17: calltree.v1.Proposal.observer:type_name -> calltree.v1.Validator
-	11, // 18: calltree.v1.Settlement.evidence:type_name -> calltree.v1.SettlementEvidence
-	4,  // 19: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
-	6,  // 20: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
-	15, // 21: calltree.v1.Activation.raw_ids:type_name -> calltree.v1.RawIds
-	17, // 22: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	6,  // 2: calltree.v1.LedgerGenesis.validators:type_name -> calltree.v1.ValidatorSet
+	7,  // 3: calltree.v1.LedgerGenesis.contracts:type_name -> calltree.v1.ContractVersion
+	8,  // 4: calltree.v1.LedgerGenesis.limits:type_name -> calltree.v1.Limits
+	4,  // 5: calltree.v1.LedgerGenesis.members:type_name -> calltree.v1.Member
+	3,  // 6: calltree.v1.LedgerGenesis.sites:type_name -> calltree.v1.Placement
+	0,  // 7: calltree.v1.ValidatorSet.scheme:type_name -> calltree.v1.Scheme
+	5,  // 8: calltree.v1.ValidatorSet.validators:type_name -> calltree.v1.Validator
+	15, // 9: calltree.v1.Proposal.rotation:type_name -> calltree.v1.Rotation
+	4,  // 10: calltree.v1.Proposal.member:type_name -> calltree.v1.Member
+	6,  // 11: calltree.v1.Proposal.peer:type_name -> calltree.v1.ValidatorSet
+	8,  // 12: calltree.v1.Proposal.limits:type_name -> calltree.v1.Limits
+	16, // 13: calltree.v1.Proposal.activation:type_name -> calltree.v1.Activation
+	12, // 14: calltree.v1.Proposal.settlement:type_name -> calltree.v1.Settlement
+	6,  // 15: calltree.v1.Proposal.successors:type_name -> calltree.v1.ValidatorSet
+	14, // 16: calltree.v1.Proposal.fence:type_name -> calltree.v1.Fence
+	11, // 17: calltree.v1.Proposal.upgrade:type_name -> calltree.v1.Upgrade
+	5,  // 18: calltree.v1.Proposal.observer:type_name -> calltree.v1.Validator
+	3,  // 19: calltree.v1.Proposal.site:type_name -> calltree.v1.Placement
+	10, // 20: calltree.v1.Proposal.changes:type_name -> calltree.v1.Changes
+	9,  // 21: calltree.v1.Changes.parts:type_name -> calltree.v1.Proposal
+	13, // 22: calltree.v1.Settlement.evidence:type_name -> calltree.v1.SettlementEvidence
+	5,  // 23: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
+	7,  // 24: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
+	17, // 25: calltree.v1.Activation.raw_ids:type_name -> calltree.v1.RawIds
+	19, // 26: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_consortium_proto_init() }
@@ -1693,7 +1872,7 @@ func file_calltree_v1_consortium_proto_init() {
 	if File_calltree_v1_consortium_proto != nil {
 		return
 	}
-	file_calltree_v1_consortium_proto_msgTypes[7].OneofWrappers = []any{
+	file_calltree_v1_consortium_proto_msgTypes[8].OneofWrappers = []any{
 		(*Proposal_Rotation)(nil),
 		(*Proposal_Member)(nil),
 		(*Proposal_Peer)(nil),
@@ -1706,6 +1885,8 @@ func file_calltree_v1_consortium_proto_init() {
 		(*Proposal_Cut)(nil),
 		(*Proposal_Upgrade)(nil),
 		(*Proposal_Observer)(nil),
+		(*Proposal_Site)(nil),
+		(*Proposal_Changes)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1713,7 +1894,7 @@ func file_calltree_v1_consortium_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_consortium_proto_rawDesc), len(file_calltree_v1_consortium_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -56,7 +56,9 @@ type Inspection struct {
 	// The format that the ledger is in, from format 5 on, and otherwise 0.
 	Format uint32 `protobuf:"varint,40,opt,name=format,proto3" json:"format,omitempty"`
 	// The ledger's latest cut, if it has had one.
-	Cut           *CutState `protobuf:"bytes,50,opt,name=cut,proto3" json:"cut,omitempty"`
+	Cut *CutState `protobuf:"bytes,50,opt,name=cut,proto3" json:"cut,omitempty"`
+	// Where its validators are, as far as they have said.
+	Sites         []*Placement `protobuf:"bytes,60,rep,name=sites,proto3" json:"sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +236,13 @@ func (x *Inspection) GetFormat() uint32 {
 func (x *Inspection) GetCut() *CutState {
 	if x != nil {
 		return x.Cut
+	}
+	return nil
+}
+
+func (x *Inspection) GetSites() []*Placement {
+	if x != nil {
+		return x.Sites
 	}
 	return nil
 }
@@ -932,7 +941,7 @@ var File_calltree_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xe4\x06\n" +
+	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\x92\a\n" +
 	"\n" +
 	"Inspection\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
@@ -958,7 +967,8 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\x11unlocated_raw_ids\x18\x12 \x03(\tR\x0funlocatedRawIds\x124\n" +
 	"\tobservers\x18\x1e \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\x12\x16\n" +
 	"\x06format\x18( \x01(\rR\x06format\x12'\n" +
-	"\x03cut\x182 \x01(\v2\x15.calltree.v1.CutStateR\x03cut\"\x92\x02\n" +
+	"\x03cut\x182 \x01(\v2\x15.calltree.v1.CutStateR\x03cut\x12,\n" +
+	"\x05sites\x18< \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\x92\x02\n" +
 	"\bCutState\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x12\n" +
@@ -1050,6 +1060,7 @@ var file_calltree_v1_inspect_proto_goTypes = []any{
 	(*ContractVersion)(nil), // 12: calltree.v1.ContractVersion
 	(*Member)(nil),          // 13: calltree.v1.Member
 	(*Validator)(nil),       // 14: calltree.v1.Validator
+	(*Placement)(nil),       // 15: calltree.v1.Placement
 }
 var file_calltree_v1_inspect_proto_depIdxs = []int32{
 	9,  // 0: calltree.v1.Inspection.validators:type_name -> calltree.v1.ValidatorSet
@@ -1062,16 +1073,17 @@ var file_calltree_v1_inspect_proto_depIdxs = []int32{
 	12, // 7: calltree.v1.Inspection.highest_versions:type_name -> calltree.v1.ContractVersion
 	14, // 8: calltree.v1.Inspection.observers:type_name -> calltree.v1.Validator
 	1,  // 9: calltree.v1.Inspection.cut:type_name -> calltree.v1.CutState
-	2,  // 10: calltree.v1.CutState.later:type_name -> calltree.v1.LaterBlock
-	3,  // 11: calltree.v1.CutState.unlisted:type_name -> calltree.v1.Unlisted
-	4,  // 12: calltree.v1.CutState.barred:type_name -> calltree.v1.BarredKey
-	7,  // 13: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
-	7,  // 14: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 10: calltree.v1.Inspection.sites:type_name -> calltree.v1.Placement
+	2,  // 11: calltree.v1.CutState.later:type_name -> calltree.v1.LaterBlock
+	3,  // 12: calltree.v1.CutState.unlisted:type_name -> calltree.v1.Unlisted
+	4,  // 13: calltree.v1.CutState.barred:type_name -> calltree.v1.BarredKey
+	7,  // 14: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
+	7,  // 15: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_inspect_proto_init() }

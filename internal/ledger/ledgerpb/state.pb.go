@@ -452,7 +452,11 @@ type Charter struct {
 	// The members' keys that proposals have last retired, oldest first. From format 5.
 	RetiredKeys [][]byte `protobuf:"bytes,42,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
 	// The height of the block that enacted the change of size that is waiting, if one is.
-	ResizingFrom  uint64 `protobuf:"varint,36,opt,name=resizing_from,json=resizingFrom,proto3" json:"resizing_from,omitempty"`
+	ResizingFrom uint64 `protobuf:"varint,36,opt,name=resizing_from,json=resizingFrom,proto3" json:"resizing_from,omitempty"`
+	// The members are in the store, and a saved ledger leaves them out. From format 5.
+	MembersStored bool `protobuf:"varint,60,opt,name=members_stored,json=membersStored,proto3" json:"members_stored,omitempty"`
+	// In the order of the validators' names. From format 5.
+	Sites         []*wire.Placement `protobuf:"bytes,61,rep,name=sites,proto3" json:"sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +629,20 @@ func (x *Charter) GetResizingFrom() uint64 {
 		return x.ResizingFrom
 	}
 	return 0
+}
+
+func (x *Charter) GetMembersStored() bool {
+	if x != nil {
+		return x.MembersStored
+	}
+	return false
+}
+
+func (x *Charter) GetSites() []*wire.Placement {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
 }
 
 // Stream is both directions between this ledger and one peer.
@@ -2767,7 +2785,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\ahorizon\x18\b \x01(\x03R\ahorizon\x12\x1a\n" +
 	"\bsetbacks\x18\t \x01(\x04R\bsetbacks\x12\x1e\n" +
 	"\vset_back_ms\x18\n" +
-	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xee\x06\n" +
+	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xc3\a\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2792,7 +2810,9 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\tcut_epoch\x18+ \x01(\x04R\bcutEpoch\x12'\n" +
 	"\x03cut\x18) \x01(\v2\x15.calltree.v1.CutStateR\x03cut\x12!\n" +
 	"\fretired_keys\x18* \x03(\fR\vretiredKeys\x12#\n" +
-	"\rresizing_from\x18$ \x01(\x04R\fresizingFrom\"\xb1\n" +
+	"\rresizing_from\x18$ \x01(\x04R\fresizingFrom\x12%\n" +
+	"\x0emembers_stored\x18< \x01(\bR\rmembersStored\x12,\n" +
+	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\xb1\n" +
 	"\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
@@ -3072,13 +3092,14 @@ var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*wire.Activation)(nil),      // 27: calltree.v1.Activation
 	(*wire.Validator)(nil),       // 28: calltree.v1.Validator
 	(*wire.CutState)(nil),        // 29: calltree.v1.CutState
-	(*Fates)(nil),                // 30: calltree.ledger.v1.Fates
-	(*Records)(nil),              // 31: calltree.ledger.v1.Records
-	(*Restart)(nil),              // 32: calltree.ledger.v1.Restart
-	(*Tree)(nil),                 // 33: calltree.ledger.v1.Tree
-	(*wire.PlannedHold)(nil),     // 34: calltree.v1.PlannedHold
-	(*Call)(nil),                 // 35: calltree.ledger.v1.Call
-	(*wire.Fault)(nil),           // 36: calltree.v1.Fault
+	(*wire.Placement)(nil),       // 30: calltree.v1.Placement
+	(*Fates)(nil),                // 31: calltree.ledger.v1.Fates
+	(*Records)(nil),              // 32: calltree.ledger.v1.Records
+	(*Restart)(nil),              // 33: calltree.ledger.v1.Restart
+	(*Tree)(nil),                 // 34: calltree.ledger.v1.Tree
+	(*wire.PlannedHold)(nil),     // 35: calltree.v1.PlannedHold
+	(*Call)(nil),                 // 36: calltree.ledger.v1.Call
+	(*wire.Fault)(nil),           // 37: calltree.v1.Fault
 }
 var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	2,  // 0: calltree.ledger.v1.Saved.chain:type_name -> calltree.ledger.v1.Chain
@@ -3101,37 +3122,38 @@ var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	26, // 17: calltree.ledger.v1.Charter.cancelled:type_name -> calltree.v1.ContractVersion
 	28, // 18: calltree.ledger.v1.Charter.observers:type_name -> calltree.v1.Validator
 	29, // 19: calltree.ledger.v1.Charter.cut:type_name -> calltree.v1.CutState
-	21, // 20: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
-	23, // 21: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
-	6,  // 22: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
-	30, // 23: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
-	23, // 24: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
-	23, // 25: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
-	31, // 26: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
-	31, // 27: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
-	32, // 28: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
-	21, // 29: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
-	33, // 30: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	9,  // 31: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	12, // 32: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	16, // 33: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	11, // 34: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	8,  // 35: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	34, // 36: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
-	35, // 37: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	10, // 38: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	36, // 39: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
-	0,  // 40: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
-	15, // 41: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	14, // 42: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	13, // 43: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
-	13, // 44: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
-	19, // 45: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	30, // 20: calltree.ledger.v1.Charter.sites:type_name -> calltree.v1.Placement
+	21, // 21: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
+	23, // 22: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
+	6,  // 23: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
+	31, // 24: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
+	23, // 25: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
+	23, // 26: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
+	32, // 27: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
+	32, // 28: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
+	33, // 29: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
+	21, // 30: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
+	34, // 31: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	9,  // 32: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	12, // 33: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	16, // 34: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	11, // 35: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	8,  // 36: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	35, // 37: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
+	36, // 38: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	10, // 39: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	37, // 40: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
+	0,  // 41: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
+	15, // 42: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	14, // 43: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	13, // 44: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
+	13, // 45: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
+	19, // 46: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/consortium.proto.
  */
 export const file_calltree_v1_consortium: GenFile = /*@__PURE__*/
-  fileDesc("ChxjYWxsdHJlZS92MS9jb25zb3J0aXVtLnByb3RvEgtjYWxsdHJlZS52MSJ7CgdHZW5lc2lzEg8KB3ZlcnNpb24YASABKA0SDAoEbmFtZRgCIAEoCRIkCgdtZW1iZXJzGAMgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEisKB2xlZGdlcnMYBCADKAsyGi5jYWxsdHJlZS52MS5MZWRnZXJHZW5lc2lzIu4BCg1MZWRnZXJHZW5lc2lzEi0KCnZhbGlkYXRvcnMYASABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDgoGZW5naW5lGAIgASgJEi8KCWNvbnRyYWN0cxgDIAMoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhISCgpzdGF0ZV9oYXNoGAQgASgMEiMKBmxpbWl0cxgFIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIkCgdtZW1iZXJzGAYgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEg4KBmZvcm1hdBgQIAEoDSJMCgZNZW1iZXISDAoEbmFtZRgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEg8KB2F1ZGl0b3IYAyABKAgSDwoHb2xkX2tleRgEIAEoDCJ/CglWYWxpZGF0b3ISDAoEbmFtZRgBIAEoCRIQCghub2RlX2tleRgCIAEoDBIPCgdibHNfa2V5GAMgASgMEhYKDmJsc19wb3NzZXNzaW9uGAQgASgMEhQKDHBlZXJfYWRkcmVzcxgFIAEoCRITCgthcGlfYWRkcmVzcxgGIAEoCSJ+CgxWYWxpZGF0b3JTZXQSDgoGbGVkZ2VyGAEgASgJEg0KBWVwb2NoGAIgASgEEiMKBnNjaGVtZRgDIAEoDjITLmNhbGx0cmVlLnYxLlNjaGVtZRIqCgp2YWxpZGF0b3JzGAQgAygLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yIjAKD0NvbnRyYWN0VmVyc2lvbhIMCgRuYW1lGAEgASgJEg8KB3ZlcnNpb24YAiABKA0iqgEKBkxpbWl0cxIXCg9pZF9yZXRlbnRpb25fbXMYASABKAMSDQoFdHJlZXMYAiABKA0SFgoObG9ja3NfcGVyX3Jvb3QYAyABKA0SFgoOaG9sZHNfcGVyX3Jvb3QYBCABKA0SGwoTc3RyZWFtX3dpbmRvd19ieXRlcxgFIAEoDRITCgtibG9ja19zdGVwcxgGIAEoDRIWCg5ieXRlc19wZXJfcm9vdBgHIAEoDSKqBAoIUHJvcG9zYWwSDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRIOCgZudW1iZXIYBCABKAQSKQoIcm90YXRpb24YBSABKAsyFS5jYWxsdHJlZS52MS5Sb3RhdGlvbkgAEiUKBm1lbWJlchgGIAEoCzITLmNhbGx0cmVlLnYxLk1lbWJlckgAEikKBHBlZXIYByABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXRIABIlCgZsaW1pdHMYCCABKAsyEy5jYWxsdHJlZS52MS5MaW1pdHNIABItCgphY3RpdmF0aW9uGAkgASgLMhcuY2FsbHRyZWUudjEuQWN0aXZhdGlvbkgAEhMKCWV4cHVsc2lvbhgKIAEoCUgAEi0KCnNldHRsZW1lbnQYCyABKAsyFy5jYWxsdHJlZS52MS5TZXR0bGVtZW50SAASLwoKc3VjY2Vzc29ycxgMIAEoCzIZLmNhbGx0cmVlLnYxLlZhbGlkYXRvclNldEgAEiMKBWZlbmNlGA0gASgLMhIuY2FsbHRyZWUudjEuRmVuY2VIABINCgNjdXQYMiABKAxIABInCgd1cGdyYWRlGB4gASgLMhQuY2FsbHRyZWUudjEuVXBncmFkZUgAEioKCG9ic2VydmVyGBQgASgLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9ySABCCAoGY2hhbmdlIioKB1VwZ3JhZGUSDgoGZm9ybWF0GAEgASgNEg8KB3dpdGhvdXQYAiADKAkiwQEKClNldHRsZW1lbnQSDAoEcm9vdBgBIAEoCRIOCgZzZXJpYWwYAiABKAYSDgoGY29tbWl0GAMgASgIEg0KBXByb29mGAQgASgMEg0KBWd1ZXNzGAUgASgIEg4KBmZlbmNlZBgGIAEoCBIPCgd3aXRob3V0GAcgAygJEhMKC2NlcnRpZmljYXRlGAggASgMEjEKCGV2aWRlbmNlGAkgASgLMh8uY2FsbHRyZWUudjEuU2V0dGxlbWVudEV2aWRlbmNlIkoKElNldHRsZW1lbnRFdmlkZW5jZRISCgpzdGF0ZW1lbnRzGAEgAygMEg8KB3JlY2VpcHQYAiABKAwSDwoHY2hlY2tlZBgDIAEoCCIlCgVGZW5jZRIMCgRyb290GAEgASgJEg4KBnNlcmlhbBgCIAEoBiJhCghSb3RhdGlvbhIMCgRzZWF0GAEgASgNEigKCG5ld2NvbWVyGAIgASgLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yEg0KBXNlYXRzGBAgASgNEg4KBmxlYXZlchgRIAEoDCKCAQoKQWN0aXZhdGlvbhIuCghjb250cmFjdBgBIAEoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhIOCgZoZWlnaHQYAiABKAQSDgoGc291cmNlGAMgASgJEiQKB3Jhd19pZHMYECABKAsyEy5jYWxsdHJlZS52MS5SYXdJZHMiGgoGUmF3SWRzEhAKCHByZWZpeGVzGAEgAygJIkUKBkRlY3JlZRIQCghwcm9wb3NhbBgBIAEoDBIpCglhcHByb3ZhbHMYAiADKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUiMgoJU2lnbmF0dXJlEhIKCnB1YmxpY19rZXkYASABKAwSEQoJc2lnbmF0dXJlGAIgASgMKkQKBlNjaGVtZRIWChJTQ0hFTUVfVU5TUEVDSUZJRUQQABIOCgpTQ0hFTUVfQkxTEAESEgoOU0NIRU1FX0VEMjU1MTkQAkIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
+  fileDesc("ChxjYWxsdHJlZS92MS9jb25zb3J0aXVtLnByb3RvEgtjYWxsdHJlZS52MSJ7CgdHZW5lc2lzEg8KB3ZlcnNpb24YASABKA0SDAoEbmFtZRgCIAEoCRIkCgdtZW1iZXJzGAMgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEisKB2xlZGdlcnMYBCADKAsyGi5jYWxsdHJlZS52MS5MZWRnZXJHZW5lc2lzIpUCCg1MZWRnZXJHZW5lc2lzEi0KCnZhbGlkYXRvcnMYASABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDgoGZW5naW5lGAIgASgJEi8KCWNvbnRyYWN0cxgDIAMoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhISCgpzdGF0ZV9oYXNoGAQgASgMEiMKBmxpbWl0cxgFIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIkCgdtZW1iZXJzGAYgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEg4KBmZvcm1hdBgQIAEoDRIlCgVzaXRlcxgRIAMoCzIWLmNhbGx0cmVlLnYxLlBsYWNlbWVudCIsCglQbGFjZW1lbnQSEQoJdmFsaWRhdG9yGAEgASgJEgwKBHNpdGUYAiABKAkiTAoGTWVtYmVyEgwKBG5hbWUYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIPCgdhdWRpdG9yGAMgASgIEg8KB29sZF9rZXkYBCABKAwifwoJVmFsaWRhdG9yEgwKBG5hbWUYASABKAkSEAoIbm9kZV9rZXkYAiABKAwSDwoHYmxzX2tleRgDIAEoDBIWCg5ibHNfcG9zc2Vzc2lvbhgEIAEoDBIUCgxwZWVyX2FkZHJlc3MYBSABKAkSEwoLYXBpX2FkZHJlc3MYBiABKAkifgoMVmFsaWRhdG9yU2V0Eg4KBmxlZGdlchgBIAEoCRINCgVlcG9jaBgCIAEoBBIjCgZzY2hlbWUYAyABKA4yEy5jYWxsdHJlZS52MS5TY2hlbWUSKgoKdmFsaWRhdG9ycxgEIAMoCzIWLmNhbGx0cmVlLnYxLlZhbGlkYXRvciIwCg9Db250cmFjdFZlcnNpb24SDAoEbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgNIqoBCgZMaW1pdHMSFwoPaWRfcmV0ZW50aW9uX21zGAEgASgDEg0KBXRyZWVzGAIgASgNEhYKDmxvY2tzX3Blcl9yb290GAMgASgNEhYKDmhvbGRzX3Blcl9yb290GAQgASgNEhsKE3N0cmVhbV93aW5kb3dfYnl0ZXMYBSABKA0SEwoLYmxvY2tfc3RlcHMYBiABKA0SFgoOYnl0ZXNfcGVyX3Jvb3QYByABKA0ingUKCFByb3Bvc2FsEg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIOCgZsZWRnZXIYAyABKAkSDgoGbnVtYmVyGAQgASgEEhIKCmV4cGlyZXNfbXMYECABKAMSDQoFZXBvY2gYESABKAQSKQoIcm90YXRpb24YBSABKAsyFS5jYWxsdHJlZS52MS5Sb3RhdGlvbkgAEiUKBm1lbWJlchgGIAEoCzITLmNhbGx0cmVlLnYxLk1lbWJlckgAEikKBHBlZXIYByABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXRIABIlCgZsaW1pdHMYCCABKAsyEy5jYWxsdHJlZS52MS5MaW1pdHNIABItCgphY3RpdmF0aW9uGAkgASgLMhcuY2FsbHRyZWUudjEuQWN0aXZhdGlvbkgAEhMKCWV4cHVsc2lvbhgKIAEoCUgAEi0KCnNldHRsZW1lbnQYCyABKAsyFy5jYWxsdHJlZS52MS5TZXR0bGVtZW50SAASLwoKc3VjY2Vzc29ycxgMIAEoCzIZLmNhbGx0cmVlLnYxLlZhbGlkYXRvclNldEgAEiMKBWZlbmNlGA0gASgLMhIuY2FsbHRyZWUudjEuRmVuY2VIABINCgNjdXQYMiABKAxIABInCgd1cGdyYWRlGB4gASgLMhQuY2FsbHRyZWUudjEuVXBncmFkZUgAEioKCG9ic2VydmVyGBQgASgLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9ySAASJgoEc2l0ZRgSIAEoCzIWLmNhbGx0cmVlLnYxLlBsYWNlbWVudEgAEicKB2NoYW5nZXMYEyABKAsyFC5jYWxsdHJlZS52MS5DaGFuZ2VzSABCCAoGY2hhbmdlIi8KB0NoYW5nZXMSJAoFcGFydHMYASADKAsyFS5jYWxsdHJlZS52MS5Qcm9wb3NhbCIqCgdVcGdyYWRlEg4KBmZvcm1hdBgBIAEoDRIPCgd3aXRob3V0GAIgAygJIsEBCgpTZXR0bGVtZW50EgwKBHJvb3QYASABKAkSDgoGc2VyaWFsGAIgASgGEg4KBmNvbW1pdBgDIAEoCBINCgVwcm9vZhgEIAEoDBINCgVndWVzcxgFIAEoCBIOCgZmZW5jZWQYBiABKAgSDwoHd2l0aG91dBgHIAMoCRITCgtjZXJ0aWZpY2F0ZRgIIAEoDBIxCghldmlkZW5jZRgJIAEoCzIfLmNhbGx0cmVlLnYxLlNldHRsZW1lbnRFdmlkZW5jZSJKChJTZXR0bGVtZW50RXZpZGVuY2USEgoKc3RhdGVtZW50cxgBIAMoDBIPCgdyZWNlaXB0GAIgASgMEg8KB2NoZWNrZWQYAyABKAgiJQoFRmVuY2USDAoEcm9vdBgBIAEoCRIOCgZzZXJpYWwYAiABKAYiYQoIUm90YXRpb24SDAoEc2VhdBgBIAEoDRIoCghuZXdjb21lchgCIAEoCzIWLmNhbGx0cmVlLnYxLlZhbGlkYXRvchINCgVzZWF0cxgQIAEoDRIOCgZsZWF2ZXIYESABKAwiggEKCkFjdGl2YXRpb24SLgoIY29udHJhY3QYASABKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SDgoGaGVpZ2h0GAIgASgEEg4KBnNvdXJjZRgDIAEoCRIkCgdyYXdfaWRzGBAgASgLMhMuY2FsbHRyZWUudjEuUmF3SWRzIhoKBlJhd0lkcxIQCghwcmVmaXhlcxgBIAMoCSJFCgZEZWNyZWUSEAoIcHJvcG9zYWwYASABKAwSKQoJYXBwcm92YWxzGAIgAygLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlIjIKCVNpZ25hdHVyZRISCgpwdWJsaWNfa2V5GAEgASgMEhEKCXNpZ25hdHVyZRgCIAEoDCpECgZTY2hlbWUSFgoSU0NIRU1FX1VOU1BFQ0lGSUVEEAASDgoKU0NIRU1FX0JMUxABEhIKDlNDSEVNRV9FRDI1NTE5EAJCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM");
 
 /**
  * Genesis founds a consortium. The consortium's id is the SHA-256 of these bytes as distributed.
@@ -100,6 +100,13 @@ export type LedgerGenesis = Message<"calltree.v1.LedgerGenesis"> & {
    * @generated from field: uint32 format = 16;
    */
   format: number;
+
+  /**
+   * Where its validators are, from format 5 on.
+   *
+   * @generated from field: repeated calltree.v1.Placement sites = 17;
+   */
+  sites: Placement[];
 };
 
 /**
@@ -108,6 +115,32 @@ export type LedgerGenesis = Message<"calltree.v1.LedgerGenesis"> & {
  */
 export const LedgerGenesisSchema: GenMessage<LedgerGenesis> = /*@__PURE__*/
   messageDesc(file_calltree_v1_consortium, 1);
+
+/**
+ * Placement names a validator's site, which is whatever may fail as a whole, such as a data centre.
+ *
+ * @generated from message calltree.v1.Placement
+ */
+export type Placement = Message<"calltree.v1.Placement"> & {
+  /**
+   * @generated from field: string validator = 1;
+   */
+  validator: string;
+
+  /**
+   * In a proposal, an empty one forgets the validator's site.
+   *
+   * @generated from field: string site = 2;
+   */
+  site: string;
+};
+
+/**
+ * Describes the message calltree.v1.Placement.
+ * Use `create(PlacementSchema)` to create a new message.
+ */
+export const PlacementSchema: GenMessage<Placement> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_consortium, 2);
 
 /**
  * Member is an institution, or another party that signs calls.
@@ -147,7 +180,7 @@ export type Member = Message<"calltree.v1.Member"> & {
  * Use `create(MemberSchema)` to create a new message.
  */
 export const MemberSchema: GenMessage<Member> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 2);
+  messageDesc(file_calltree_v1_consortium, 3);
 
 /**
  * Validator is the public half of one validator.
@@ -199,7 +232,7 @@ export type Validator = Message<"calltree.v1.Validator"> & {
  * Use `create(ValidatorSchema)` to create a new message.
  */
 export const ValidatorSchema: GenMessage<Validator> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 3);
+  messageDesc(file_calltree_v1_consortium, 4);
 
 /**
  * ValidatorSet is a ledger's validators for one epoch, by seat.
@@ -233,7 +266,7 @@ export type ValidatorSet = Message<"calltree.v1.ValidatorSet"> & {
  * Use `create(ValidatorSetSchema)` to create a new message.
  */
 export const ValidatorSetSchema: GenMessage<ValidatorSet> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 4);
+  messageDesc(file_calltree_v1_consortium, 5);
 
 /**
  * ContractVersion names one version of a contract.
@@ -257,7 +290,7 @@ export type ContractVersion = Message<"calltree.v1.ContractVersion"> & {
  * Use `create(ContractVersionSchema)` to create a new message.
  */
 export const ContractVersionSchema: GenMessage<ContractVersion> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 5);
+  messageDesc(file_calltree_v1_consortium, 6);
 
 /**
  * Limits are the limits that a ledger's governance may change. Zero means the default.
@@ -320,10 +353,10 @@ export type Limits = Message<"calltree.v1.Limits"> & {
  * Use `create(LimitsSchema)` to create a new message.
  */
 export const LimitsSchema: GenMessage<Limits> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 6);
+  messageDesc(file_calltree_v1_consortium, 7);
 
 /**
- * Proposal is one change to a ledger that five of its validators must approve.
+ * Proposal is a change to a ledger that a quorum of its validators must approve.
  *
  * @generated from message calltree.v1.Proposal
  */
@@ -344,11 +377,26 @@ export type Proposal = Message<"calltree.v1.Proposal"> & {
   ledger: string;
 
   /**
-   * How many proposals the ledger has enacted before this one, so that it is enacted at most once.
+   * How many proposals the ledger had enacted or refused when this one was made.
    *
    * @generated from field: uint64 number = 4;
    */
   number: bigint;
+
+  /**
+   * From format 5, a proposal may stay open until this time, unless something that it changes is changed first. Without it, the
+   * proposal must be the ledger's very next.
+   *
+   * @generated from field: int64 expires_ms = 16;
+   */
+  expiresMs: bigint;
+
+  /**
+   * Only with expires_ms: the ledger's epoch when this was made.
+   *
+   * @generated from field: uint64 epoch = 17;
+   */
+  epoch: bigint;
 
   /**
    * @generated from oneof calltree.v1.Proposal.change
@@ -439,6 +487,22 @@ export type Proposal = Message<"calltree.v1.Proposal"> & {
      */
     value: Validator;
     case: "observer";
+  } | {
+    /**
+     * From format 5.
+     *
+     * @generated from field: calltree.v1.Placement site = 18;
+     */
+    value: Placement;
+    case: "site";
+  } | {
+    /**
+     * From format 5.
+     *
+     * @generated from field: calltree.v1.Changes changes = 19;
+     */
+    value: Changes;
+    case: "changes";
   } | { case: undefined; value?: undefined };
 };
 
@@ -447,7 +511,28 @@ export type Proposal = Message<"calltree.v1.Proposal"> & {
  * Use `create(ProposalSchema)` to create a new message.
  */
 export const ProposalSchema: GenMessage<Proposal> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 7);
+  messageDesc(file_calltree_v1_consortium, 8);
+
+/**
+ * Changes take effect together or not at all. No two may change the same thing.
+ *
+ * @generated from message calltree.v1.Changes
+ */
+export type Changes = Message<"calltree.v1.Changes"> & {
+  /**
+   * Each has only its change. That cannot be a settlement, a fence, a cut, a change of scheme or format, or more changes.
+   *
+   * @generated from field: repeated calltree.v1.Proposal parts = 1;
+   */
+  parts: Proposal[];
+};
+
+/**
+ * Describes the message calltree.v1.Changes.
+ * Use `create(ChangesSchema)` to create a new message.
+ */
+export const ChangesSchema: GenMessage<Changes> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_consortium, 9);
 
 /**
  * Upgrade puts a ledger into a later format, at the end of the block that enacts it.
@@ -473,7 +558,7 @@ export type Upgrade = Message<"calltree.v1.Upgrade"> & {
  * Use `create(UpgradeSchema)` to create a new message.
  */
 export const UpgradeSchema: GenMessage<Upgrade> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 8);
+  messageDesc(file_calltree_v1_consortium, 10);
 
 /**
  * Settlement decides, on this ledger alone, one tree whose root has been expelled.
@@ -547,7 +632,7 @@ export type Settlement = Message<"calltree.v1.Settlement"> & {
  * Use `create(SettlementSchema)` to create a new message.
  */
 export const SettlementSchema: GenMessage<Settlement> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 9);
+  messageDesc(file_calltree_v1_consortium, 11);
 
 /**
  * SettlementEvidence is what justifies a settlement. Every validator of the ledger checks it.
@@ -582,7 +667,7 @@ export type SettlementEvidence = Message<"calltree.v1.SettlementEvidence"> & {
  * Use `create(SettlementEvidenceSchema)` to create a new message.
  */
 export const SettlementEvidenceSchema: GenMessage<SettlementEvidence> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 10);
+  messageDesc(file_calltree_v1_consortium, 12);
 
 /**
  * Fence keeps this ledger from applying an expelled root's commit of one tree, so that another ledger can guess how it ended.
@@ -606,7 +691,7 @@ export type Fence = Message<"calltree.v1.Fence"> & {
  * Use `create(FenceSchema)` to create a new message.
  */
 export const FenceSchema: GenMessage<Fence> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 11);
+  messageDesc(file_calltree_v1_consortium, 13);
 
 /**
  * Rotation gives a seat to a newcomer, as soon as the newcomer reports that it has caught up.
@@ -646,7 +731,7 @@ export type Rotation = Message<"calltree.v1.Rotation"> & {
  * Use `create(RotationSchema)` to create a new message.
  */
 export const RotationSchema: GenMessage<Rotation> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 12);
+  messageDesc(file_calltree_v1_consortium, 14);
 
 /**
  * Activation makes a contract version the one that new segments run.
@@ -686,7 +771,7 @@ export type Activation = Message<"calltree.v1.Activation"> & {
  * Use `create(ActivationSchema)` to create a new message.
  */
 export const ActivationSchema: GenMessage<Activation> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 13);
+  messageDesc(file_calltree_v1_consortium, 15);
 
 /**
  * RawIds says where a contract may have keys that it made from ids which were not escaped.
@@ -707,7 +792,7 @@ export type RawIds = Message<"calltree.v1.RawIds"> & {
  * Use `create(RawIdsSchema)` to create a new message.
  */
 export const RawIdsSchema: GenMessage<RawIds> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 14);
+  messageDesc(file_calltree_v1_consortium, 16);
 
 /**
  * Decree is a proposal with its approvals, which are signatures by node keys.
@@ -731,7 +816,7 @@ export type Decree = Message<"calltree.v1.Decree"> & {
  * Use `create(DecreeSchema)` to create a new message.
  */
 export const DecreeSchema: GenMessage<Decree> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 15);
+  messageDesc(file_calltree_v1_consortium, 17);
 
 /**
  * Signature is a signature with the key that made it.
@@ -755,7 +840,7 @@ export type Signature = Message<"calltree.v1.Signature"> & {
  * Use `create(SignatureSchema)` to create a new message.
  */
 export const SignatureSchema: GenMessage<Signature> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 16);
+  messageDesc(file_calltree_v1_consortium, 18);
 
 /**
  * Scheme is how a validator set signs headers.
