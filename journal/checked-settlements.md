@@ -17,21 +17,21 @@ ledger that may hold for the tree, which says that it cannot commit first.**
 - **Guess.** It needs the approvers' consent and a lapsed lease, as before, and a statement from every ledger that may have taken part and is not expelled here. Each says that it is
   closed with no vote in doubt, or has settled an abort, or comes later by name and is fenced. No statement may show the root's commit, unless a counted ledger has aborted already.
 - **Who may have taken part:** this ledger's peers, and the latecomers that the tree names, here or in any statement. Each must be registered here, or expelled. A name can now be
-  expelled without having been registered, which replaces `without`.
+  expelled without having been registered, and `--without` writes that proposal first.
 - A fence needs no statement, since it only holds a commit up. An abort of a tree that never voted needs none either.
 
 One pure function has these rules. The ledger calls it in format 5, and the command line calls the same one to choose the next step.
 
 ## A statement
 
-A statement is today's answer to `Fate`, with the question (root, clue, lease end) inside, signed by a **quorum of that ledger's node keys**. Each signature also covers the consortium, the
+A statement is today's answer to `Fate`, signed by a **quorum of that ledger's node keys**. The checking ledger makes the question (root, clue, lease end) itself, and each signature covers that, the consortium, the
 ledger and the height of the final state that its signer read. With it come a certificate of that ledger at or above all those heights, whose epoch says whose keys count, and the handovers that lead there.
 The epoch must be the one that the checking ledger knows, or a later one. The checking ledger follows those handovers and **keeps the certificate**, so it is itself the witness
 that stops a restore from before the statement. The statements are inside the approved proposal, so nobody can strip them, and `review` shows them.
 
 A receipt may be of an epoch that has ended, since a root that is gone can give no anchor. It counts if the ledger has the handover that ended that epoch, and that came after the tree began.
 
-A settled commit keeps its submitter and id for good. A call of another tree of that root with them is rejected as `id_reused`, even if the root has forgotten everything.
+A settled commit keeps its submitter and id for good. A call of another tree of that root with them is refused as `conflict`, with a cause of its own, even if the root has forgotten everything.
 
 ## Why it is safe
 
@@ -61,6 +61,24 @@ Where a ledger says that it kept no record (before format 3, or past 262,144 unf
 - A *wholly* faulty ledger that is not yet expelled can hold a settlement up. With one liar in the root or in the settling ledger, who computes the tag, it can have a rejected tree committed there.
   As a caller it can also describe a tree without a latecomer's name, and that latecomer is then asked only if the settling ledger has registered it or another holder names it.
 - While a peer is in format 4, a quorum of approvers who bypass `approve` can make up its answer.
+
+## The review
+
+A second model read the design before it was built.
+
+- The first draft *rejected* a rerun of a settled commit as `id_reused`. A rejection promises that the id changed nothing, and invites a new id, which pays twice. It is now a refusal that says so.
+- The checker must bind the question, or a forger asks about an early lease or another serial. Both are planted bugs now.
+- An unsigned answer counts only from a peer that is positively known to be in format 4. One that has never been heard from must sign.
+- `approve` and `enact` still look for the root's commit before a guess, since the ledger cannot demand the root's statement. Their failure to reach anyone does not stop a guess whose evidence is signed.
+- Signatures name a seat and not a key, so that a statement of 31 seats under Ed25519 is about 4 KB by our count, and 47 of them fit a proposal. Only the handovers that the ledger lacks are carried.
+- It asked that a commit on a participant's word also need a statement from each ledger that the proof counts. That was not taken. Whoever can compute the tag also chooses the names, so a faulty
+  ledger would name only itself and its victim, and the rule would only let a silent third ledger hold up a true commit.
+
+## What building it showed
+
+- The witnesses of format 4 could not go. A ledger in format 4 still relies on them, and so does one that the stating ledger has not registered.
+- A ledger kept its peers' handovers as pointers into a block's payload. Nothing had read them inside a test before, so the testbed's wiping of payloads had not shown it.
+- The main simulator settles a faulty root's trees on invented statements. Such a root can send one ledger a commit with a false proof, and the honest way out is then to expel that ledger.
 
 ## Options
 

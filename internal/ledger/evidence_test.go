@@ -286,3 +286,25 @@ func TestOnlyAPeerThatIsKnownToBeInFormatFourMayGoUnsigned(t *testing.T) {
 		w.wantAnswer("b", guessOn(serial, stated[1:]...), want)
 	}
 }
+
+// d stands in for the part of a's past that a has lost.
+func TestARootThatRunsASettledCallAgainRefusesItAndSaysWhy(t *testing.T) {
+	for _, script := range []string{"call c [ add f 1 ]", "call b [ call c [ add f 1 ] ]"} {
+		w := newWorld(t, "c f 0", nil)
+		d, call := newRogue(w), w.fresh("t", "a", script)
+		lost := d.tree(1)
+		lost.Root, lost.Id = "a", call.Id
+		w.cut["c>a"] = true
+		d.start(d.call(lost, "c/s.run", "add f 1", 0))
+		w.expelAndSettle("c", "a", 1, true)
+		w.wantAnswer("c", registration(w.ledger("a").View().Validators), "")
+		w.cut["c>a"] = false
+		w.pass(5000)
+		w.submit(call)
+		w.pass(1000)
+		got := w.outcomes["t"]
+		if got.Status != wire.Status_STATUS_REFUSED || got.Fault.Cause != "settled_before" || w.balance("c", "f") != 1 {
+			t.Errorf("%s: c has %d, and a says %v", script, w.balance("c", "f"), got)
+		}
+	}
+}

@@ -14,6 +14,11 @@ Its validators show it to the root, which stops as rolled back.
 
 **Cost.** Format 4 has one more field in a settlement and in a stream. The receipt of a later `status` is of a later block, which a restore must then have too.
 
-**Still open.** The root's own answer about a tree is not certified, and a receipt of an epoch that the ledger has not followed cannot be checked. Neither leaves a certificate.
-Refusing such settlements would leave a tree that is known to have committed in doubt for good. Carrying the handovers, and certifying that answer, were not tried.
-`TestEverySettledCommitLeavesSomethingToShowARestoredRoot` is expected to fail.
+## When it was settled on the root's own answer
+
+That answer was not certified, and a receipt of an epoch that the ledger had not followed could not be checked, so neither left a certificate. The seller got 400 for three sales of 100.
+
+**Fix.** From format 5 the root's answer is [a signed statement](../checked-settlements.md) with a certificate, and evidence carries its handovers. A settled commit also keeps its submitter
+and id, and the ledger refuses another tree of that root with them. A commit that was settled in format 4 has no such record.
+
+**Tests.** `TestEverySettledCommitLeavesSomethingToShowARestoredRoot` and `TestTheIDOfASettledCommitNeverRunsAgain` in `internal/ledger`.

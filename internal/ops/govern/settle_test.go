@@ -54,9 +54,9 @@ func committed(proof []byte) *wire.FateResponse {
 	return &wire.FateResponse{Fate: wire.Fate_FATE_COMMITTED, CommitProof: proof}
 }
 
-// step returns what fx may do next about a tree of shop's: commit, guess, abort, fence or nothing. Unless the fates say
-// otherwise, fx holds for the tree, bank and tax have no part in it, and nobody else answers.
-func step(said fates, choice fate.Choice) string {
+// inquiryOf is about a tree of shop's. Unless the fates say otherwise, fx holds for it, bank and tax have no part in it, and
+// nobody else answers.
+func inquiryOf(said fates) govern.Inquiry {
 	ask := func(ledger string, question *wire.FateRequest) (*wire.FateResponse, error) {
 		word, given := said[ledger]
 		if !given {
@@ -67,8 +67,12 @@ func step(said fates, choice fate.Choice) string {
 		}
 		return changed(word, func(f *wire.FateResponse) { f.Proved = f.Provable && slices.Equal(question.CommitProof, proof) }), nil
 	}
-	inquiry := govern.Inquiry{Tree: watch.Tree{Root: "shop"}, Ledger: "fx", Known: []string{"bank", "tax"}, Ask: ask}
-	found, err := inquiry.Investigate()
+	return govern.Inquiry{Tree: watch.Tree{Root: "shop"}, Ledger: "fx", Known: []string{"bank", "tax"}, Ask: ask}
+}
+
+// step returns what fx may do next: commit, guess, abort, fence or nothing.
+func step(said fates, choice fate.Choice) string {
+	found, err := inquiryOf(said).Investigate()
 	var next wire.Proposal
 	switch {
 	case err != nil || found.Step(choice, &next) != nil:
@@ -161,6 +165,50 @@ func TestAStepWithNoWitnessNamesWhoCouldBeOne(t *testing.T) {
 		found.Ledger = "fx"
 		if err := found.Step(fate.Choice{Guess: true}, &wire.Proposal{}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("when bank awaits %q: %v", awaited, err)
+		}
+	}
+}
+
+func TestATreeThatEndsDuringAnInquiryBlamesNobody(t *testing.T) {
+	ask := func(ledger string, question *wire.FateRequest) (*wire.FateResponse, error) {
+		if ledger == "fx" && question.CommitProof == nil {
+			return holder, nil
+		}
+		return committed(proof), nil
+	}
+	inquiry := govern.Inquiry{Tree: watch.Tree{Root: "shop"}, Ledger: "fx", Known: []string{"tax"}, Ask: ask}
+	if _, err := inquiry.Investigate(); !errors.Is(err, govern.ErrNotInDoubt) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnApproverRefusesWhatTheLedgerWouldWronglyTakeOnTrust(t *testing.T) {
+	checking := changed(holder, func(f *wire.FateResponse) { f.ChecksEvidence = true })
+	unsigned := func(word *wire.FateResponse) *wire.Settlement {
+		statement, _ := fate.Draft("bank", word)
+		encoded, _ := proto.Marshal(statement)
+		return &wire.Settlement{Commit: true, Evidence: &wire.SettlementEvidence{Statements: [][]byte{encoded}}}
+	}
+	applied := fates{"tax": committed(proof)}
+	for name, c := range map[string]struct {
+		said       fates
+		settlement *wire.Settlement
+		approved   bool
+	}{
+		"a sound commit":           {applied, &wire.Settlement{Commit: true, Proof: proof}, true},
+		"a proof from nowhere":     {nil, &wire.Settlement{Commit: true, Proof: proof}, false},
+		"a proof of other votes":   {applied, &wire.Settlement{Commit: true, Proof: forged}, false},
+		"a commit for a later day": {applied, &wire.Settlement{Commit: true, Proof: proof, Fenced: true}, false},
+		"a sound guess":            {nil, &wire.Settlement{Guess: true}, true},
+		"a guess against a commit": {applied, &wire.Settlement{Guess: true}, false},
+		"a guess out of turn":      {fates{"bank": holder}, &wire.Settlement{Guess: true}, false},
+		"a guess at no such tree":  {fates{"fx": absent}, &wire.Settlement{Guess: true}, false},
+		"a true unsigned word":     {fates{"fx": checking, "bank": committed(proof)}, unsigned(committed(proof)), true},
+		"a false unsigned word":    {fates{"fx": checking, "bank": holder, "tax": committed(proof)}, unsigned(committed(proof)), false},
+	} {
+		err := inquiryOf(c.said).Recheck(c.settlement, func(*govern.Findings) error { return nil })
+		if (err == nil) != c.approved {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }
