@@ -78,6 +78,8 @@ A second model read the design before it was built.
 
 - The witnesses of format 4 could not go. A ledger in format 4 still relies on them, and so does one that the stating ledger has not registered.
 - A ledger kept its peers' handovers as pointers into a block's payload. Nothing had read them inside a test before, so the testbed's wiping of payloads had not shown it.
+- Of 13 planted bugs, the simulator's forgers at first caught 11. An answer about another serial or an earlier lease was believed, but split no tree in 3,000 seeds, since careful operators
+  nearly always ended it first. The simulator now fails on any false statement that a ledger believes, harmful or not.
 - The main simulator settles a faulty root's trees on invented statements. Such a root can send one ledger a commit with a false proof, and the honest way out is then to expel that ledger.
 
 ## Options

@@ -16,7 +16,7 @@
 //	vote.go      each participant tells the root when it has finished
 //	decide.go    the root commits or aborts; participants apply that, and the root hears that they have
 //	fate.go      participants remember a commit until then, in case the root goes for good
-//	settle.go    governance then ends its trees
+//	settle.go    governance then ends its trees, on what evidence.go has checked
 //	cut.go       a ledger that has lost blocks or its quorum goes on from what is left
 //	sweep.go     deadlines, leases, wounds and suspicion end the trees that do not end by themselves
 //

@@ -35,12 +35,15 @@ func (s *settling) forge(l *testbed.Ledger) {
 	}
 	commit, proof := s.IntN(2) == 0, s.madeUpProof(l)
 	evidence, target := &wire.SettlementEvidence{Checked: s.IntN(2) == 0}, s.all()[s.IntN(len(s.others)+1)]
+	var isFalse bool
 	for _, other := range s.all() {
 		var statement *wire.FateStatement
 		switch past := s.overheard[other.Name]; {
 		case other == l || l.View().Peers[other.Name] == nil:
 		case other == target:
 			statement = s.forgeStatement(other, commit, proof)
+			isIt := func(genuine *wire.FateStatement) bool { return proto.Equal(genuine, statement) }
+			isFalse = statement != nil && !slices.ContainsFunc(past, isIt) && !isIt(other.Fate(s.question(other)).Statement)
 		case len(past) > 0 && s.IntN(4) == 0:
 			statement = past[s.IntN(len(past))]
 		case other != s.root || !s.away:
@@ -59,6 +62,8 @@ func (s *settling) forge(l *testbed.Ledger) {
 	}
 	if !s.enactOn(l, &wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: settlement}}) {
 		s.tally["forged settlements that were refused"]++
+	} else if isFalse {
+		s.believed = l.Name + " has believed a false statement of " + target.Name
 	}
 }
 

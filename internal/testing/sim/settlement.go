@@ -16,6 +16,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/fate"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -23,6 +24,7 @@ import (
 // RunSettlement simulates one tree of a healthy root that goes away, and may come back at any moment. Meanwhile each ledger's
 // operators expel it, let it back, and propose whatever package govern allows them, on answers that may be long out of date.
 // Their proposals are enacted in any order, under any number, and with no second look. Half of the seeds have forgers too.
+// A quarter begin in format 4, on validators that cannot sign a statement, and switch one ledger at a time.
 func RunSettlement(seed uint64) (Tally, error) {
 	s := newSettling(seed)
 	s.begin()
@@ -64,6 +66,8 @@ type settling struct {
 	overheard  map[string][]*wire.FateStatement
 	askedEarly map[string]*wire.FateStatement
 	receipt    *wire.Receipt
+	// believed tells of a forgery that was enacted, even if that did no harm.
+	believed string
 	// commit is the root's, and late is set if that came after a guess. dropped is set once the root has told of a split.
 	commit                 *wire.Outcome
 	guessed, late, dropped bool
@@ -87,10 +91,14 @@ func (relay) Run(host contract.Host, args []byte) []byte {
 }
 
 func newSettling(seed uint64) *settling {
-	config := testbed.Config{Members: members}
+	config, format := testbed.Config{Members: members}, uint32(limits.Format)
+	if seed%4 == 1 {
+		format = limits.SharedFormat
+	}
 	for _, name := range slices.Concat([]string{settlingRoot, settlingLatecomer}, settlingFounders) {
 		config.Ledgers = append(config.Ledgers, testbed.LedgerConfig{
-			Name: name, Latecomer: name == settlingLatecomer, State: map[string][]byte{"relay/runs": []byte("0")},
+			Name: name, Latecomer: name == settlingLatecomer, Format: format,
+			State:     map[string][]byte{"relay/runs": []byte("0")},
 			Contracts: []contract.Definition{{Name: "relay", Version: 1, Program: relay{}}},
 		})
 	}
@@ -102,6 +110,8 @@ func newSettling(seed uint64) *settling {
 		forgers: seed%2 == 0, overheard: map[string][]*wire.FateStatement{}, askedEarly: map[string]*wire.FateStatement{},
 	}
 }
+
+func isUnchecked(l *testbed.Ledger) bool { return !rule.SettlementsChecked.In(l.View().Format) }
 
 func (s *settling) all() []*testbed.Ledger { return append(slices.Clone(s.others), s.root) }
 
@@ -171,6 +181,8 @@ func (s *settling) act() {
 		s.propose(l, fate.Choice{Commit: s.IntN(3) == 0, Guess: s.IntN(8) > 0}, s.IntN(40) == 0)
 	case roll < 70 && len(s.proposals) > 0:
 		s.enact(s.IntN(len(s.proposals)))
+	case roll < 71 && isUnchecked(l) && s.IntN(2) == 0:
+		must(l.Upgrade(s.nowMs))
 	case roll < 74 && s.forgers:
 		s.overhear(l)
 		s.askEarly(l)
@@ -232,6 +244,8 @@ func (s *settling) judge() (Promise, string) {
 		return Settled, fmt.Sprintf("%v have applied the tree, and %v have aborted it", applied, aborted)
 	case len(applied) > 0 && s.commit == nil, split && !s.guessed:
 		return Atomic, fmt.Sprintf("%v have applied the tree with no guess, and the root's commit is %v", applied, s.commit)
+	case s.believed != "":
+		return Settled, s.believed
 	case s.late:
 		return Settled, "the root committed the tree after it had been settled"
 	case split != s.dropped:
@@ -335,7 +349,9 @@ func (s *settling) ask(l *testbed.Ledger, question *wire.FateRequest) *wire.Fate
 func (s *settling) propose(l *testbed.Ledger, choice fate.Choice, withReceipt bool) bool {
 	for _, each := range s.all() {
 		if s.answers[each.Name] == nil && (each != s.root || !s.away) {
-			s.answers[each.Name] = each.Fate(s.question(each))
+			question := s.question(each)
+			question.Signed = !isUnchecked(each)
+			s.answers[each.Name] = each.Fate(question)
 		}
 	}
 	answers := maps.Clone(s.answers)
@@ -374,6 +390,10 @@ func (s *settling) enact(i int) {
 
 func (s *settling) enactOn(l *testbed.Ledger, proposal *wire.Proposal) (enacted bool) {
 	before := l.Fate(s.question(l))
+	unsigned := func(statement *wire.FateStatement) bool { return statement.Signatures == nil }
+	if !s.forgers && slices.ContainsFunc(govern.Statements(proposal.GetSettlement()), unsigned) {
+		s.tally["settlements with an unsigned statement"]++
+	}
 	switch settlement := proposal.GetSettlement(); {
 	case !s.decree(l, proposal):
 		return false

@@ -57,7 +57,8 @@ func TestTwinSeeds(t *testing.T) {
 func TestSettlementSeeds(t *testing.T) {
 	runSeeds(t, *seedCount, 500, RunSettlement, []string{
 		"fences", "guesses", "commits by a proof", "commits behind a fence", "steps that a ledger refused",
-		"blocks in which a fence held up a commit", "guesses that split a tree from its root", "forged settlements that were refused",
+		"blocks in which a fence held up a commit", "guesses that split a tree from its root",
+		"forged settlements that were refused", "settlements with an unsigned statement",
 	})
 }
 
