@@ -31,7 +31,7 @@ END
   bin/calltree events cash --network "$net" --as auditor --everyone --receipts |
     node sdk/typescript/dist/test/epochs.js "$net/genesis.pb" >"$scratch/receipts.jsonl"
   bin/calltree verify "$scratch/receipts.jsonl" --any-outcome --trust "$net/genesis.pb" >/dev/null
-  bin/calltree verify "$scratch/receipts.jsonl" --any-outcome --trust "$net/checkpoint.json" --network "$net" >/dev/null
+  bin/calltree verify "$scratch/receipts.jsonl" --any-outcome --network "$net" >/dev/null
   epochs=$(wc -l <"$scratch/receipts.jsonl")
   echo "$engine: a receipt from each of $epochs epochs verifies in TypeScript and in Go."
   [ "$epochs" -ge 16 ]
