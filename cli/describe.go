@@ -68,7 +68,7 @@ func (app App) describeCommand() *cobra.Command {
 		Use:   "describe LEDGER",
 		Short: "Show a ledger's validators, members, limits, peers and contracts",
 		Long: `Show a ledger's validators, its members and their keys, its limits, its peers, and its contracts with their versions
-and source. Three validators must report the same, so two liars cannot change it.`,
+and source. More validators than may lie must report the same.`,
 		Example: app.examples("describe cash", "describe cash --json", "describe trade --contract credits > credits.star"),
 		Args:    cobra.ExactArgs(1),
 	}

@@ -23,7 +23,7 @@ func (app App) exportCommand() *cobra.Command {
 		Long: `Print a ledger's committed state, in the format of a first state. It is for auditors and operators.
 
 The state is one validator's, as of one block, and is not certified. It does not say which ids have been used. To found a ledger
-again, compare the exports of three operators' own backups instead: see 'validator verify-backup --export'.`,
+again, compare the exports of more operators than may lie instead: see 'validator verify-backup --export'.`,
 		Example: app.examples("export cash > cash.jsonl"),
 		Args:    cobra.ExactArgs(1),
 	}

@@ -28,7 +28,7 @@ func (app App) healthCommand() *cobra.Command {
 
 With no key it shows the validators. A member's or an operator's key adds what is in flight, and the links between ledgers.
 A member's also has each ledger make a block, to prove that it can.
-Validators' warnings are always shown, and count as problems once three validators of a ledger have any
+Validators' warnings are always shown, and count as problems once more validators of a ledger than may lie have any
 but that of a disk which is filling. Observers are listed too, and what is wrong with them is only ever a warning.`,
 		Example: app.examples("health", "health cash --validator /srv/calltree/cash --wait 5m --json"),
 	}

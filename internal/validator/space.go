@@ -28,11 +28,11 @@ const (
 )
 
 // space is how much room the disk has. History is never deleted to make room, so a validator warns while its disk is
-// filling, and takes no new calls once only the reserve is left. Nor does it while three other seats are that full: the
+// filling, and takes no new calls once only the reserve is left. Nor does it while f + 1 other seats are that full: the
 // ledger cannot do without them all, and two liars are not enough to claim it.
 type space struct {
 	filling, full, refusing atomic.Bool
-	// othersFull is set while three other seats are full.
+	// othersFull is set while f + 1 other seats are full.
 	othersFull atomic.Bool
 	// steps is the work published since the last measurement, and due is raised when the next should not wait.
 	steps atomic.Int64
@@ -48,7 +48,7 @@ func (s *space) warning() string {
 	case s.full.Load():
 		return "its disk is nearly full, so it answers new calls with busy: add space, or choose a retention with archive_mib"
 	case s.refusing.Load():
-		return "the disks of three other seats are nearly full, so it answers new calls with busy"
+		return "the disks of more seats than the ledger can spare are nearly full, so it answers new calls with busy"
 	case s.filling.Load():
 		return reason.DiskFilling
 	}

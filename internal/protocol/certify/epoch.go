@@ -100,6 +100,18 @@ func FollowIn(
 	return set, nil
 }
 
+// Fitting returns the first handovers that fit in a message with room for so many bytes. Each names every seat, so the largest
+// of 31 seats take five times the room of those of seven.
+func Fitting(handovers []*wire.Certificate, bytes int) []*wire.Certificate {
+	const framing = 8
+	for n, handover := range handovers {
+		if bytes -= handover.SizeVT() + framing; bytes < 0 {
+			return handovers[:n:n]
+		}
+	}
+	return handovers
+}
+
 // checkNewcomers spares the addresses that were seated under format 1, which had no rule for them.
 func checkNewcomers(handover *wire.Header, old *wire.ValidatorSet) error {
 	for seat, validator := range handover.Next.Validators {

@@ -34,3 +34,21 @@ func TestNoQuorumOfEightRegionsIsPreparedTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeSetPushesOutNoQuorumOfASmallOne(t *testing.T) {
+	_, _, _, generator := curve.Generators()
+	compressed := generator.Bytes()
+	v, small, large := NewVerifier(), &roster{seats: seven.Seats}, &roster{digest: identity.Digest{1}, seats: 31}
+	key := bls.ParseKey(compressed[:])
+	for seat := range large.bls {
+		small.bls[seat], large.bls[seat] = key, key
+	}
+	usual := attestation{roster: small, signers: 0b11111}
+	first := v.prepared(usual)
+	for signers := range uint32(rememberedQuorums) {
+		v.prepared(attestation{roster: large, signers: signers + 1})
+	}
+	if v.prepared(usual) != first {
+		t.Error("the small set's quorum was prepared again")
+	}
+}

@@ -78,15 +78,18 @@ type quorum struct {
 
 // prepared returns the sum of the keys of an attestation's signers, or nil if they can sign nothing.
 func (v *Verifier) prepared(a attestation) *bls.Signers {
-	q := quorum{a.roster.digest, a.signers}
-	signers, known := v.quorums.Get(q)
+	q, remembered := quorum{a.roster.digest, a.signers}, v.quorums
+	if a.roster.seats > fewSeats {
+		remembered = v.largeQuorums
+	}
+	signers, known := remembered.Get(q)
 	if !known {
 		var keys []*bls.Key
 		for _, seat := range Seats(a.signers) {
 			keys = append(keys, a.roster.bls[seat])
 		}
 		signers = bls.Prepare(keys...)
-		v.quorums.Add(q, signers)
+		remembered.Add(q, signers)
 	}
 	return signers
 }

@@ -17,8 +17,12 @@ import (
 
 // How much a Verifier remembers.
 const (
-	rememberedRosters      = 512
-	rememberedQuorums      = 1024 // of 17 KiB each. A set has 21 quorums of five, so this serves 48 ledgers.
+	rememberedRosters = 512
+	rememberedQuorums = 1024 // of 17 KiB each. A set has 21 quorums of five, so this serves 48 ledgers.
+	// A set of more than fewSeats has too many quorums to remember: 715 at 13 seats, and 44 million at 31. The latest of those
+	// are kept apart, so that they do not push out the quorums of small sets, which all come again.
+	fewSeats               = 9
+	rememberedLargeQuorums = 512
 	rememberedCertificates = 4096
 	rememberedSignatures   = 28_000
 )
@@ -32,10 +36,10 @@ type Claim struct {
 // Verifier checks certificates and signatures, and remembers its verdicts, so that one process checks nothing twice.
 // What it remembers never changes a verdict. It is safe for concurrent use.
 type Verifier struct {
-	rosters      *lru.Cache[identity.Digest, *roster]
-	quorums      *lru.Cache[quorum, *bls.Signers]
-	attestations *memo[attestation]
-	signatures   *memo[identity.Claim]
+	rosters               *lru.Cache[identity.Digest, *roster]
+	quorums, largeQuorums *lru.Cache[quorum, *bls.Signers]
+	attestations          *memo[attestation]
+	signatures            *memo[identity.Claim]
 
 	certificateWork, signatureWork meter
 }
@@ -45,6 +49,7 @@ func NewVerifier() *Verifier {
 	v := new(Verifier)
 	v.rosters, _ = lru.New[identity.Digest, *roster](rememberedRosters) // fails only for a size below 1
 	v.quorums, _ = lru.New[quorum, *bls.Signers](rememberedQuorums)
+	v.largeQuorums, _ = lru.New[quorum, *bls.Signers](rememberedLargeQuorums)
 	v.attestations = newMemo(rememberedCertificates, attestation.key, metered(&v.certificateWork, v.verifyAttestations))
 	v.signatures = newMemo(rememberedSignatures, claimKey, metered(&v.signatureWork, identity.Verify))
 	return v

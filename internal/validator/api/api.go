@@ -15,6 +15,7 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/anchor"
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/pool"
@@ -130,7 +131,8 @@ func (s *Server) Handovers(
 			}
 		}
 	}
-	return connect.NewResponse(&wire.HandoversResponse{Handovers: handovers(view, from, from+limits.APIHandovers)}), nil
+	page := certify.Fitting(handovers(view, from, from+limits.APIHandovers), limits.APIReplyBytes/2)
+	return connect.NewResponse(&wire.HandoversResponse{Handovers: page}), nil
 }
 
 // handovers returns those that lead from one epoch towards another, as far as the view has them.

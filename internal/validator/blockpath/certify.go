@@ -41,8 +41,8 @@ const (
 	replayBacklog = 12
 	// stuckAfter is when a missing certificate is warned of, or given up if the others have dropped it.
 	stuckAfter = 2 * time.Second
-	// shareBytes bounds what is kept of one peer's word on one height.
-	shareBytes = 16 << 10
+	// shareBytes bounds what is kept of one peer's word on one height. The largest is a handover to 31 long addresses.
+	shareBytes = 32 << 10
 	// clientsStay is how long after a request its client is assumed to wait.
 	clientsStay = 5 * time.Second
 )
@@ -229,7 +229,7 @@ func (m *Machine) answer(to mesh.Key, from uint64) {
 		}
 	}, func() {
 		m.bill(budget.Read(read))
-		each := mesh.Shares.Limit()/shareBytes - 1
+		each := 2*mesh.Shares.Limit()/shareBytes - 1 // No two blocks in a row are handovers, and any other is small.
 		for ; len(shares) > each; shares = shares[each:] {
 			m.send([]mesh.Key{to}, mesh.Shares, &nodepb.Notice{Shares: shares[:each]})
 		}

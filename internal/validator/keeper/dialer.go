@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/pin"
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/internal/validator/mesh"
@@ -46,7 +47,7 @@ func (d Dialer) Ask(
 	if err != nil {
 		return nil
 	}
-	asked.Handovers = handovers[:min(len(handovers), shownHandovers)]
+	asked.Handovers = certify.Fitting(handovers[:min(len(handovers), shownHandovers)], questionBytes-1<<10)
 	question, _ := proto.Marshal(asked) // It has no strings, which alone can make this fail.
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address, bytes.NewReader(question))
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/untrusted"
@@ -157,7 +158,7 @@ func (g *greeting) say(admitted bool) error {
 			g.said.YourEpoch = g.heard.GetEpoch()
 		}
 		missed := handovers[min(g.heard.GetYourEpoch(), g.said.GetEpoch()):]
-		g.said.Handovers = missed[:min(len(missed), helloHandovers)]
+		g.said.Handovers = certify.Fitting(missed[:min(len(missed), helloHandovers)], helloBytes/2)
 	}
 	return g.conn.sendHello(g.said)
 }

@@ -105,5 +105,6 @@ func (m *Mesh) answerSeeker(c *conn, asked *meshpb.Hello) error {
 		}
 		answer.Handovers = append(answer.Handovers, handover)
 	}
+	answer.Handovers = certify.Fitting(answer.Handovers, helloBytes/2)
 	return errors.Join(errOnlyAsked, c.sendHello(answer))
 }

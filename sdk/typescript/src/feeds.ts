@@ -3,7 +3,7 @@ import type { Connection } from "./connection.js";
 import { ascending, placeOf } from "./cursor.js";
 import type { Excerpt, HistoryRequest, HistoryResponse } from "./gen/calltree/v1/api_pb.js";
 import { agreeAt } from "./marks.js";
-import { following } from "./wait.js";
+import { following, forAllSeats } from "./wait.js";
 
 /** How long the other feeds have to cover what one has, and how long all may be silent. */
 const lateMs = 900;
@@ -97,7 +97,7 @@ export class Feeds {
   /** Waits until every feed has a page that covers a height. Once one has, the others have only a short time. */
   async #refill(height: bigint): Promise<boolean> {
     const pages = this.#feeds.map(async (feed) => (feed.latest.next > height ? feed.latest : feed.turn()));
-    const done = new AbortController();
+    const done = forAllSeats();
     const after = (ms: number) => sleep(Math.max(ms, graceMs), false, { signal: done.signal }).catch(() => false);
     const whole = Promise.all(pages).then((arrivals) => arrivals.every(({ next }) => next > height));
     const late = pages.map(async (page) => {

@@ -14,7 +14,7 @@ import { signPermit } from "./permit.js";
 import { ask, type Asker } from "./query.js";
 import { CalltreeError, type Statement } from "./results.js";
 import { type Size, sizeOf } from "./size.js";
-import { patience, staleness, within } from "./wait.js";
+import { forAllSeats, patience, staleness, within } from "./wait.js";
 
 const pageWaitMs = 5000;
 /** How long more pages are awaited once there are enough, in case a liar's is short. */
@@ -323,7 +323,7 @@ export class History {
     const { validators, size } = await this.#vouchers();
     const { quorum, witnesses } = size;
     const round = newRound(size);
-    const over = new AbortController();
+    const over = forAllSeats();
     const end = () => over.abort();
     const connections = validators.map((validator) => this.#connection(validator));
     const received = () => connections.reduce((bytes, connection) => bytes + connection.received, 0);

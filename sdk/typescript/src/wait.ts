@@ -1,3 +1,6 @@
+import { setMaxListeners } from "node:events";
+import { mostSeats } from "./limits.js";
+
 const longestTimerMs = 2 ** 31 - 1;
 /** A permit or a query counts as just made for so long. Each expires some minutes later. */
 const freshMs = 60_000;
@@ -30,6 +33,13 @@ export interface Wait {
   end: (reason?: Error) => void;
 }
 
+/** Returns a controller whose signal may end a request to every seat of a ledger, with no warning of a leak from Node. */
+export function forAllSeats(): AbortController {
+  const controller = new AbortController();
+  setMaxListeners(4 * mostSeats, controller.signal);
+  return controller;
+}
+
 const followers = new WeakMap<AbortSignal, Set<AbortController>>();
 
 /**
@@ -39,7 +49,7 @@ const followers = new WeakMap<AbortSignal, Set<AbortController>>();
  * a timeout that nothing else holds is collected as garbage. A listener for each would be slow among thousands, so they share one.
  */
 export function following(outer: AbortSignal | undefined): AbortController {
-  const own = new AbortController();
+  const own = forAllSeats();
   if (outer?.aborted) own.abort(outer.reason);
   if (!outer || outer.aborted) return own;
   const all = followers.get(outer) ?? new Set();

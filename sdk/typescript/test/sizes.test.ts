@@ -5,6 +5,7 @@ import { sizeOf } from "../src/size.js";
 import { collect, Devnet } from "./devnet.js";
 
 test("a client follows a ledger that grows and shrinks, and the receipts of every epoch verify", async (t) => {
+  process.on("warning", (warning) => assert.fail(warning));
   const devnet = new Devnet();
   t.after(() => devnet.stop());
   await devnet.startBridge("--seats", "4,10");
@@ -38,4 +39,5 @@ test("a client follows a ledger that grows and shrinks, and the receipts of ever
   for (const seat of ["0", "4", "9"]) await devnet.cli("devnet", "kill", "away", seat);
   assert.deepEqual(sizeOf((await Trust.load(devnet.genesis)).validators("away")), { seats: 10, quorum: 7, witnesses: 4 });
   assert.ok((await client.describe(issuer, "away")).contracts.length > 0);
+  assert.deepEqual(await collect(client.history(issuer, "away")), []);
 });
