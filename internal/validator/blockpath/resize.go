@@ -9,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/relay/relaypb"
 	"harbourline.example/calltree/wire"
 )
 
@@ -98,6 +99,18 @@ func (m *Machine) reseat(before, after *wire.ValidatorSet) {
 	order.Reseat(m.pace.stretches[:], before, after)
 	order.Reseat(m.certifier.answeredAt[:], before, after)
 	order.Reseat(m.certifier.unreached[:], before, after)
+}
+
+// announceResize shows a peer the latest handovers at once, if the size has just changed. The seat that led may have gone to
+// the last validator. Its number would then be no news, and the peer would go on sending to the leaver until that was overdue.
+func (m *Machine) announceResize(p *peer) {
+	view := m.tip.View
+	if !m.leads() || view.Previous.Seats() == view.Validators.Seats() {
+		return
+	}
+	delivery := &wire.Delivery{Handovers: view.Handovers[max(len(view.Handovers)-deliveryHandovers, 0):]}
+	to := m.others(m.Validators(p.name).GetValidators())
+	m.send(to, mesh.Relay, &relaypb.Message{Body: &relaypb.Message_Delivery{Delivery: delivery}})
 }
 
 // withReadiness adds to a block's readings those that a rotation waits for. The ledger takes the last of a seat's readings for

@@ -96,6 +96,7 @@ func (m *Machine) carryFrom(tip *certified) {
 			for n := range p.out.seats {
 				p.out.seats[n].pushed = 0
 			}
+			m.announceResize(p)
 		}
 		m.carry(p)
 	}
