@@ -72,7 +72,10 @@ history has every kind of outcome, so check that with --any-outcome.
 
 A checkpoint knows which validators have retired, and a network folder keeps one. It accepts a receipt that was saved
 before they did only with its anchor. That is fetched from the ledger, unless the receipt has been renewed. No other
-receipt needs a connection. The genesis accepts any receipt as it is, on the word of the validators that signed it.`,
+receipt needs a connection. The genesis accepts any receipt as it is, on the word of the validators that signed it.
+
+A ledger that has been recovered may have lost its last blocks. Each receipt from beyond that cut is named, and the exit code
+is 1. With a network folder, the ledger is asked whether it has had a cut. A file given with --trust knows only its own.`,
 		Example: app.examples(
 			"verify sale-17.json", "verify history.jsonl --any-outcome --trust genesis.pb",
 			"verify sale.receipt --draft sale.call",
@@ -101,12 +104,9 @@ receipt needs a connection. The genesis accepts any receipt as it is, on the wor
 			if err := deal.read(command, c, args[1:]); err != nil {
 				return err
 			}
-			unanchored, err := verifyFile(ctx, c, args[0], show)
-			if unanchored > 0 {
-				fmt.Fprintf(command.ErrOrStderr(), "%d of these receipts rest on keys that others in the file show to have retired. "+
-					"To rule out that they were signed since, use `%s renew`.\n", unanchored, app.Name)
-			}
-			if err != nil {
+			checker := newChecker(c, trustFile, command.ErrOrStderr())
+			err := checker.verifyFile(ctx, args[0], show)
+			if err := errors.Join(err, checker.conclude(app.Name)); err != nil {
 				return err
 			}
 			return errors.Join(cmp.Or(split, calls.firstFailure()), deal.verdict(command))
@@ -160,41 +160,4 @@ func readReceipts(path string, each func(*wire.Receipt) error) error {
 			return lines.Blame(err)
 		}
 	}
-}
-
-// verifyFile shows what the receipts of a file prove. It learns handovers from them, but demands an anchor only where the
-// trust that it began with does, so that genuine receipts pass in any order. It counts those that pass only for that reason.
-func verifyFile(ctx context.Context, c *client.Client, path string, show func(view.Entry) error) (unanchored int, _ error) {
-	given, renewer := c.Trust().Clone(), c.NewRenewer()
-	verify := func(evidence *wire.Receipt) (receipt.Statement, error) {
-		statement, err := c.Trust().Verify(evidence)
-		if !errors.Is(err, receipt.ErrUnanchored) {
-			return statement, err
-		}
-		if statement, err = given.Clone().Verify(evidence); err == nil {
-			unanchored++
-			return statement, nil
-		}
-		if failure := renewer.Renew(ctx, evidence); failure != nil {
-			return statement, fmt.Errorf("%w\nThe anchor could not be fetched: %s", err, failure.Error())
-		}
-		return c.Trust().Verify(evidence)
-	}
-	err := readReceipts(path, func(evidence *wire.Receipt) error {
-		statement, err := verify(evidence)
-		if err != nil {
-			return err
-		}
-		views := view.OfStatement(statement)
-		if len(views) == 0 {
-			return errors.New("the receipt is genuine, but is of no outcome or event")
-		}
-		for _, entry := range views {
-			if err := show(entry); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	return unanchored, err
 }

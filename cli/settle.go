@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -152,7 +153,8 @@ func (s *session) takeReceipt(ctx context.Context, file string, holds []*wire.Ho
 			file, found.Root, attempt.ID, timestamp(attempt.StartedMs))
 	}
 	if err == nil && unanchored && found.Proof == nil {
-		_, err = verifyFile(ctx, s.Client, file, func(view.Entry) error { return nil })
+		check := newChecker(s.Client, "", s.notes)
+		err = cmp.Or(check.verifyFile(ctx, file, func(view.Entry) error { return nil }), check.conclude(s.target.app.Name))
 	}
 	found.RootCommitted = found.RootCommitted || err == nil
 	return err

@@ -225,7 +225,7 @@ func (p *Pending) Saved(ctx context.Context) (*Outcome, error) {
 }
 
 // Applied is Saved, and then waits until every ledger in the tree has applied a commit. If it returns both a commit
-// and an error other than ErrSplit, the commit stands: only the wait was cut short.
+// and an error other than ErrSplit, the commit stands, unless the error is Lost: only the wait was cut short.
 func (p *Pending) Applied(ctx context.Context) (*Outcome, error) {
 	outcome, err := p.Saved(ctx)
 	if err != nil {

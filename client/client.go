@@ -91,6 +91,9 @@ type route struct {
 	calls      calls
 	queries    queries
 	sweepAt    time.Time
+	trust      *receipt.Trust
+	// cuts is the latest accepted cut that it has allowed for.
+	cuts uint32
 }
 
 // post runs a task on a ledger's loop.
@@ -128,6 +131,7 @@ func (c *Client) route(ledger string) (*route, *Error) {
 
 func (c *Client) startRoute(ledger string) *route {
 	r := &route{ledger: ledger, consortium: c.Trust().Consortium(), now: c.now, patientFor: c.patientFor, loop: loop.New()}
+	r.trust, r.cuts = c.Trust(), c.Trust().LatestCut(ledger)
 	r.calls, r.queries = newCalls(r), newQueries(r)
 	r.courier = courier.New(c.ctx, courier.Config{
 		Trust: c.Trust(), Ledger: ledger, Seeds: c.config.Seeds, Loop: r.loop, Deliver: r.deliver,
@@ -135,12 +139,15 @@ func (c *Client) startRoute(ledger string) *route {
 	c.loops.Go(func() {
 		r.loop.Run(c.ctx, r.endPass)
 		r.calls.close()
-		r.queries.close()
+		r.queries.abandon(contract.Unavailable, errClosed)
 	})
 	return r
 }
 
 func (r *route) deliver(now time.Time, statement receipt.Statement) {
+	if statement.Header().Cuts != r.cuts {
+		r.watchCuts()
+	}
 	switch {
 	case statement.GetOutcome() != nil:
 		r.calls.decided(now, statement)
@@ -152,6 +159,7 @@ func (r *route) deliver(now time.Time, statement receipt.Statement) {
 }
 
 func (r *route) endPass(now time.Time) {
+	r.watchCuts()
 	if !now.Before(r.sweepAt) {
 		r.sweepAt = now.Add(courier.Tick)
 		r.calls.sweep(now)

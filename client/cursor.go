@@ -11,17 +11,21 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// CodeForeignCursor rejects a cursor that is ahead of its ledger, from another ledger, or from before a restore.
+// CodeForeignCursor rejects a cursor that is ahead of its ledger, from another ledger, or beyond a cut. For the last, the
+// cause is a *LostCursorError.
 const CodeForeignCursor = "foreign_cursor"
 
-var cursorPattern = regexp.MustCompile(`^(\d+)(?:\.(\d+)(?:\.([0-9a-f]{16}))?)?$`)
+var cursorPattern = regexp.MustCompile(`^(\d+)(?:\.(\d+)(?:\.([0-9a-f]{16}))?)?(?:@(\d+))?$`)
 
 // Cursor is a place in one ledger's history. It means the same on every validator, and is written HEIGHT.INDEX.MARK.
+// Once the ledger has had a cut, @CUTS follows.
 type Cursor struct {
 	Height uint64
 	Index  uint32
 	// Mark is the start of a digest of the block, in hex. It ties the cursor to one history, and may be empty.
 	Mark string
+	// Cuts is the number of the ledger's latest cut when the cursor was made, as in a block's header.
+	Cuts uint32
 }
 
 // ParseCursor reads what String wrote, or a height alone.
@@ -29,18 +33,23 @@ func ParseCursor(text string) (Cursor, error) {
 	if parts := cursorPattern.FindStringSubmatch(text); parts != nil {
 		height, heightErr := strconv.ParseUint(parts[1], 10, 64)
 		index, indexErr := strconv.ParseUint(cmp.Or(parts[2], "0"), 10, 32)
-		if heightErr == nil && indexErr == nil {
-			return Cursor{Height: height, Index: uint32(index), Mark: parts[3]}, nil
+		cuts, cutsErr := strconv.ParseUint(cmp.Or(parts[4], "0"), 10, 32)
+		if cmp.Or(heightErr, indexErr, cutsErr) == nil {
+			return Cursor{Height: height, Index: uint32(index), Mark: parts[3], Cuts: uint32(cuts)}, nil
 		}
 	}
 	return Cursor{}, fmt.Errorf("cursor %.80q is not HEIGHT.INDEX.MARK or HEIGHT.INDEX", text)
 }
 
 func (c Cursor) String() string {
-	if c.Mark == "" {
-		return fmt.Sprintf("%d.%d", c.Height, c.Index)
+	text := fmt.Sprintf("%d.%d", c.Height, c.Index)
+	if c.Mark != "" {
+		text += "." + c.Mark
 	}
-	return fmt.Sprintf("%d.%d.%s", c.Height, c.Index, c.Mark)
+	if c.Cuts > 0 {
+		text += fmt.Sprint("@", c.Cuts)
+	}
+	return text
 }
 
 func markOf(header *wire.Header) string { return hex.EncodeToString(request.Mark(header)) }
@@ -48,7 +57,7 @@ func markOf(header *wire.Header) string { return hex.EncodeToString(request.Mark
 // inLastBlock returns the same place, as one in the last block that it has passed any of. The next may not have been made yet.
 func (c Cursor) inLastBlock() Cursor {
 	if c.Index == 0 && c.Height > 1 {
-		return Cursor{Height: c.Height - 1, Index: request.EndOfBlock}
+		return Cursor{Height: c.Height - 1, Index: request.EndOfBlock, Cuts: c.Cuts}
 	}
 	return c
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,7 +25,8 @@ var (
 	// which may have committed before or may commit later: put the call right, and keep the id.
 	ErrInvalid = errors.New("not taken")
 	// ErrSplit means that the call has committed on some of its ledgers, and that others will never apply it, because they have
-	// expelled its root and settled it as an abort. Sending it again changes nothing: its parties must put it right.
+	// lost it in a cut, or have expelled its root and settled it as an abort. Sending it again changes nothing: its parties must
+	// put it right.
 	ErrSplit = errors.New("done only in part")
 )
 
@@ -115,12 +117,17 @@ func unknown(code, ledger string, cause error) *Error {
 	return newError(ErrUnknown, code, ledger, cause)
 }
 
-func splitError(droppedBy, unheard []string) *Error {
-	return newError(ErrSplit, CodeSplit, droppedBy[0], errors.New("the call committed, but "+droppedOn(droppedBy, unheard)))
+func splitError(root string, droppedBy, unheard []string) *Error {
+	why := "the call committed, but " + droppedOn(droppedBy, unheard)
+	if slices.Contains(droppedBy, root) {
+		why = "a call with this id committed, and other ledgers have kept it, but it was lost in a cut on " +
+			strings.Join(droppedBy, ", ") + "; it will not run again"
+	}
+	return newError(ErrSplit, CodeSplit, droppedBy[0], errors.New(why))
 }
 
 func droppedOn(droppedBy, unheard []string) string {
-	where := "was settled as an abort on " + strings.Join(droppedBy, ", ")
+	where := "was settled as an abort, or lost in a cut, on " + strings.Join(droppedBy, ", ")
 	if len(unheard) > 0 {
 		where += fmt.Sprintf(", and perhaps on %s, from which the root has not heard", strings.Join(unheard, ", "))
 	}

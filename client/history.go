@@ -47,7 +47,7 @@ type Range struct {
 	// that has caught up is sent a stretch at most every 400 ms.
 	Pace time.Duration
 	// Reached, if set, is told each cursor up to which every entry has been yielded. It moves on where there are no entries,
-	// so a reader that resumes from it does not search that stretch again, and goes back if a restore has undone that.
+	// so a reader that resumes from it does not search that stretch again, and goes back if a cut has undone that.
 	Reached func(Cursor)
 }
 
@@ -60,7 +60,7 @@ func (e Entry) cursor() Cursor { return Cursor{Height: e.Header().Height, Index:
 
 // Next is the cursor that resumes after this entry.
 func (e Entry) Next() Cursor {
-	return Cursor{Height: e.Header().Height, Index: e.Index() + 1, Mark: markOf(e.Header())}
+	return Cursor{Height: e.Header().Height, Index: e.Index() + 1, Mark: markOf(e.Header()), Cuts: e.Header().Cuts}
 }
 
 // History yields, in order and each once, the outcomes and events of the calls that a member signed, and the events that
@@ -100,6 +100,8 @@ type history struct {
 	// place is the same as From, with the mark that ties it to the history so far. foothold is just after the last entry, or
 	// else where the reader began.
 	place, foothold Cursor
+	// cuts is the latest that had been accepted when the present stretch was asked for.
+	cuts uint32
 	// lastHeight, if set, is where pages are to end, because the last ones ended too far apart to be compared.
 	lastHeight uint64
 
@@ -115,8 +117,11 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 	if err != nil {
 		return err
 	}
+	if err := h.client.checkUnmarked(h.ledger, h.From); err != nil {
+		return err
+	}
 	if h.From.Height > present {
-		return h.foreign(fmt.Sprintf("it is ahead of the ledger, which is at height %d", present))
+		return h.foreign(ctx, fmt.Sprintf("it is ahead of the ledger, which is at height %d", present))
 	}
 	var trouble error
 	for furthest, wait := h.From, h.client.patience(ctx); h.Follow || h.From.Height < present || h.From.Mark != ""; {
@@ -140,7 +145,7 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 			if h.From.Compare(furthest) > 0 {
 				furthest, wait, trouble = h.From, h.client.patience(ctx), nil
 			}
-		case errors.Is(err, ErrRejected):
+		case errors.Is(err, ErrRejected), hasCode(err, CodeUnacceptedCut):
 			return err
 		case h.client.ctx.Err() != nil:
 			return refused(contract.Unavailable, h.ledger, errClosed)
@@ -179,17 +184,15 @@ func (h *history) present(ctx context.Context) (height uint64, err error) {
 		if err == nil {
 			return fresh.Statement.Header().Height, nil
 		}
-		if !h.Follow || errors.Is(err, ErrRejected) || h.client.ctx.Err() != nil || h.pause(ctx, pagePause, err) != nil {
+		final := errors.Is(err, ErrRejected) || hasCode(err, CodeUnacceptedCut)
+		if !h.Follow || final || h.client.ctx.Err() != nil || h.pause(ctx, pagePause, err) != nil {
 			return 0, err
 		}
 	}
 }
 
-func (h *history) foreign(why string) error { return foreign(h.ledger, h.place, why) }
-
-func foreign(ledger string, cursor Cursor, why string) error {
-	err := fmt.Errorf("cursor %v is from another ledger, or from before a restore: %s", cursor, why)
-	return rejected(CodeForeignCursor, ledger, err)
+func (h *history) foreign(ctx context.Context, why string) error {
+	return h.client.foreign(ctx, h.ledger, h.place, why)
 }
 
 func (h *history) pause(ctx context.Context, length time.Duration, trouble error) error {
@@ -240,6 +243,13 @@ type tally struct {
 
 // advance moves From as far as it safely can. It asks every validator, unless the panel can vouch for a stretch.
 func (h *history) advance(ctx context.Context, present uint64) ([]Entry, error) {
+	if err := h.client.unaccepted(h.ledger); err != nil {
+		return nil, err
+	}
+	h.cuts = h.client.Trust().LatestCut(h.ledger)
+	if err := h.client.checkUnmarked(h.ledger, h.place); err != nil {
+		return nil, err
+	}
 	validators, epoch, err := h.vouchers(ctx)
 	if err != nil {
 		return nil, err
@@ -312,11 +322,11 @@ func (h *history) askAll(ctx context.Context, validators []*Validator, epoch uin
 	case len(t.denied) >= witnesses:
 		return nil, errAskAgain
 	case t.unlike >= witnesses:
-		return nil, h.goBack("the ledger has another block at that height")
+		return nil, h.goBack(ctx, "the ledger has another block at that height")
 	case t.behind >= quorum && h.ObserverAlone:
 		return nil, refused(contract.Unavailable, h.ledger, fmt.Errorf("observer %s has yet to reach %v", validators[0].Name, h.From))
 	case t.behind >= quorum:
-		return nil, h.goBack("it is ahead of the ledger")
+		return nil, h.goBack(ctx, "it is ahead of the ledger")
 	case len(t.pruned) >= quorum:
 		return nil, h.skipPruned(prunedBelow(t.pruned, quorum))
 	case time.Since(began) >= pollTime && h.pollSize.shrink():
@@ -342,7 +352,7 @@ func (h *history) narrow(end Cursor) bool {
 // skipPruned is for when a quorum lacks a stretch. Only then can f + 1 never vouch for it: a silent one may have it.
 func (h *history) skipPruned(oldest uint64) error {
 	if h.anywhere {
-		h.foothold = Cursor{Height: oldest}
+		h.foothold = Cursor{Height: oldest, Cuts: h.cuts}
 		h.moveTo(h.foothold)
 		return nil
 	}

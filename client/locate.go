@@ -14,6 +14,9 @@ func (c *Client) Bookmark(ctx context.Context, signer Signer, ledger string, rea
 }
 
 func (s *sources) bookmark(ctx context.Context, reached Cursor) (Cursor, *wire.Header, error) {
+	if err := s.client.checkUnmarked(s.ledger, reached); err != nil {
+		return Cursor{}, nil, err
+	}
 	if reached.Mark == "" {
 		reached = reached.inLastBlock()
 	}
@@ -22,9 +25,9 @@ func (s *sources) bookmark(ctx context.Context, reached Cursor) (Cursor, *wire.H
 		return Cursor{}, nil, err
 	}
 	if !request.HasMark(header, reached.markBytes()) {
-		return Cursor{}, nil, foreign(s.ledger, reached, "the ledger has another block at that height")
+		return Cursor{}, nil, s.client.foreign(ctx, s.ledger, reached, "the ledger has another block at that height")
 	}
-	reached.Mark = markOf(header)
+	reached.Mark, reached.Cuts = markOf(header), header.Cuts
 	return reached, header, nil
 }
 

@@ -72,7 +72,7 @@ func (o *Outcome) failure() *Error {
 		if len(o.DroppedBy) == 0 {
 			return nil
 		}
-		failure = splitError(o.DroppedBy, o.Unheard())
+		failure = splitError(ledger, o.DroppedBy, o.Unheard())
 	case wire.Status_STATUS_REJECTED, wire.Status_STATUS_REFUSED:
 		failure = o.faultError()
 	case wire.Status_STATUS_TOO_OLD:
@@ -103,6 +103,10 @@ func (o *Outcome) faultError() *Error {
 	if o.Fault.GetCause() == string(reason.IDReused) {
 		failure.Kind = ErrInvalid
 		failure.Reason += "; " + describeStanding(o.Standing)
+		// A root that has lost a commit knows only its id, and so takes even the same call for another.
+		if root := o.Statement.Header().Ledger; slices.Contains(o.Standing.GetDroppedBy(), root) {
+			return splitError(root, o.Standing.DroppedBy, nil)
+		}
 	}
 	return failure
 }

@@ -257,17 +257,24 @@ func awaited(questions []*question, now time.Time) bool {
 	return slices.ContainsFunc(questions, func(q *question) bool { return q.wait.lasts(now) })
 }
 
-func (qs *queries) close() {
-	closed := refused(contract.Unavailable, qs.route.ledger, errClosed)
-	failAll(qs.resting, closed)
+// abandon fails every question.
+func (qs *queries) abandon(code string, cause error) {
+	refusal := refused(code, qs.route.ledger, cause)
+	failAll(qs.resting, refusal)
 	for _, b := range qs.toSign {
-		failAll(b.questions, closed)
+		failAll(b.questions, refusal)
 	}
 	for b := range qs.signing {
-		failAll(b.questions, closed)
+		failAll(b.questions, refusal)
 	}
+	qs.resting, qs.toSign = nil, nil
+	clear(qs.signing)
 	for _, in := range qs.inquiries {
-		in.abandon(errClosed)
+		if code == CodeUnacceptedCut && (!in.isDecree() || !in.errand.Sent()) {
+			in.fail(refusal)
+		} else {
+			in.abandon(cause)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,7 +72,11 @@ func (r *Renewer) Renew(ctx context.Context, saved *wire.Receipt) error {
 
 func (r *Renewer) renew(ctx context.Context, saved *wire.Receipt) *Error {
 	ledger, header, trust := saved.GetLedger(), saved.GetCertificate().GetHeader(), r.client.Trust()
-	if err := r.reach(ctx, ledger); err != nil {
+	unreached := r.reach(ctx, ledger)
+	if err := r.lost(saved); err != nil {
+		return err
+	}
+	if err := cmp.Or(r.client.unaccepted(ledger), unreached); err != nil {
 		return err
 	}
 	// Slower answers are still being checked when the receipt is changed, so they must not read it.
@@ -119,6 +124,19 @@ func (r *Renewer) renew(ctx context.Context, saved *wire.Receipt) *Error {
 	}
 	if renewed := statement.Receipt(); len(renewed.Anchor) > 0 && len(saved.Anchor) == 0 {
 		saved.Version, saved.Handovers, saved.Anchor = renewed.Version, renewed.Handovers, renewed.Anchor
+	}
+	return nil
+}
+
+// lost refuses a receipt from beyond a cut. Only a ledger that has had one is worth the check.
+func (r *Renewer) lost(saved *wire.Receipt) *Error {
+	trust, ledger := r.client.Trust(), saved.GetLedger()
+	if trust.LatestCut(ledger) == 0 && trust.Unaccepted(ledger) == nil {
+		return nil
+	}
+	_, err := trust.Verify(saved)
+	if beyond, ok := errors.AsType[*receipt.BeyondCutError](err); ok {
+		return rejected(CodeBeyondCut, ledger, beyond)
 	}
 	return nil
 }

@@ -1,11 +1,12 @@
 package client
 
 import (
+	"context"
 	"encoding/hex"
 	"slices"
 )
 
-// A restore may put other blocks under a reader at any moment. So a reader accepts a stretch only if three validators give the
+// A cut may put other blocks under a reader at any moment. So a reader accepts a stretch only if three validators give the
 // same mark for the block in which it ends, and its next request has that mark, which each validator checks as it reads. One of
 // the three is honest, so every stretch is of the same history as the one before it, however long the reader has stood still.
 //
@@ -52,6 +53,7 @@ func (h *history) pass(entries []Entry, next Cursor, mark string) {
 	if len(entries) > 0 {
 		h.foothold = entries[len(entries)-1].Next()
 	}
+	next.Cuts = h.cuts
 	h.moveTo(next)
 	if h.anywhere = false; mark != "" {
 		h.place = next.inLastBlock()
@@ -62,10 +64,16 @@ func (h *history) pass(entries []Entry, next Cursor, mark string) {
 func (h *history) moveTo(cursor Cursor) { h.From, h.place, h.lastHeight = cursor, cursor, 0 }
 
 // goBack is for when the reader's place is no longer in the ledger. It has yielded nothing since its foothold, so if that has
-// survived, it goes on from there and nothing comes twice. A foothold with no mark might itself lie past what was lost.
-func (h *history) goBack(why string) error {
-	if h.place == h.foothold || h.foothold.Mark == "" && h.foothold != (Cursor{Height: 1}) {
-		return h.foreign(why)
+// survived, it goes on from there and nothing comes twice.
+func (h *history) goBack(ctx context.Context, why string) error {
+	if h.place == h.foothold {
+		return h.foreign(ctx, why)
+	}
+	// A foothold with no mark might itself lie past what was lost. Only the cut can show that it does not.
+	if h.foothold.Mark == "" && h.foothold != (Cursor{Height: 1}) {
+		if err := h.foreign(ctx, why); h.client.lostCursor(h.ledger, h.place) == nil {
+			return err
+		}
 	}
 	h.moveTo(h.foothold)
 	return nil

@@ -338,7 +338,7 @@ func (s *script) seal(next *wire.ValidatorSet, leaves ...*wire.Leaf) *wire.Certi
 	result.Tree = merkle.New(hashes)
 	root := result.Tree.Root()
 	s.seed = root[:4]
-	result.Header = &wire.Header{Height: s.height, LeafRoot: root[:], Next: next}
+	result.Header = &wire.Header{Height: s.height, LeafRoot: root[:], Next: next, Cuts: result.View.Cuts}
 	if result.Header.Joins = s.peaks.Joins(); next != nil {
 		result.Header.Earlier = s.peaks.Commitment(0)
 	}

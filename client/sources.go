@@ -85,8 +85,11 @@ func (s *sources) keptFrom(oldest uint64, claims map[string]uint64) uint64 {
 type source[T any] func(context.Context, *Validator, *wire.SignedPermit) (T, error)
 
 // consult returns the first good answer. It goes on through outages, for as long as a read would.
-func consult[T any](ctx context.Context, s *sources, method string, ask source[T]) (_ T, err error) {
+func consult[T any](ctx context.Context, s *sources, method string, ask source[T]) (none T, err error) {
 	for wait := s.client.patience(ctx); ; {
+		if err := s.client.unaccepted(s.ledger); err != nil {
+			return none, err
+		}
 		answer, failure := consultEach(ctx, s, method, ask)
 		if failure == nil || ctx.Err() == nil || err == nil { // Being stopped says less than the round before did.
 			err = failure

@@ -24,6 +24,7 @@ type Bound struct {
 }
 
 // AfterHeight is the cursor at the end of a block. The values that a read or a listing gives are those of that place.
+// Above a cut that admits a loss, a statement can begin there only if Cuts is set, since heights have been used twice.
 func AfterHeight(height uint64) Cursor { return Cursor{Height: height + 1} }
 
 // ParseBound reads a time in RFC 3339, a date (which begins at midnight UTC), a cursor, or a height, which means the end of that
@@ -39,7 +40,7 @@ func ParseBound(text string) (Bound, error) {
 	}
 	cursor, err := ParseCursor(text)
 	if !strings.Contains(text, ".") {
-		cursor = AfterHeight(cursor.Height)
+		cursor.Height++
 	}
 	if err != nil || cursor.Height == 0 {
 		const forms = "a cursor, a height, a date such as 2027-03-01, or a time such as 2027-03-01T09:00:00Z"
@@ -130,10 +131,10 @@ func (s *statement) renewHead(ctx context.Context) (err error) {
 	if s.headAt = s.client.now(); err != nil || old.Leaf == nil {
 		return err
 	}
-	// The sheets so far, and the period's bounds, are of the old head's history, which a restore may have replaced.
+	// The sheets so far, and the period's bounds, are of the old head's history, which a cut may have replaced.
 	before := Entry{old}.Next()
 	if before.Height > s.answer.Header().Height {
-		return foreign(s.ledger, before, "it is ahead of the ledger")
+		return s.client.foreign(ctx, s.ledger, before, "it is ahead of the ledger")
 	}
 	_, _, err = s.bookmark(ctx, before)
 	return err
@@ -145,7 +146,10 @@ func (s *statement) begin(ctx context.Context, period Period) (err error) {
 	}
 	kept := max(s.head().GetKeptFrom(), 1)
 	s.anywhere = period.From.Cursor == Cursor{} && period.From.Time.IsZero()
-	if s.from, err = s.locate(ctx, period.From, momentBefore(kept)); err != nil {
+	if err := s.client.checkUnmarked(s.ledger, period.From.Cursor); err != nil {
+		return err
+	}
+	if s.from, err = s.locate(ctx, period.From, s.momentBefore(kept)); err != nil {
 		return err
 	}
 	if s.to, err = s.locate(ctx, period.To, momentAfter(s.answer)); err != nil {
@@ -165,8 +169,8 @@ func (s *statement) begin(ctx context.Context, period Period) (err error) {
 	return nil
 }
 
-func momentBefore(height uint64) Moment {
-	return Moment{Height: height - 1, Cursor: Cursor{Height: height}}
+func (s *statement) momentBefore(height uint64) Moment {
+	return Moment{Height: height - 1, Cursor: Cursor{Height: height, Cuts: s.answer.Header().Cuts}}
 }
 
 // next fetches postings until it has a sheet.
@@ -177,7 +181,7 @@ func (s *statement) next(ctx context.Context) (*Sheet, error) {
 		}
 		postings, err := s.fetch(ctx)
 		if gone, ok := errors.AsType[prunedError](err); ok && s.anywhere && gone.oldest <= s.to.Height {
-			s.from = momentBefore(gone.oldest)
+			s.from = s.momentBefore(gone.oldest)
 			continue
 		}
 		if errors.Is(err, ErrRefused) && ctx.Err() == nil && s.headIsStale() {
@@ -193,7 +197,7 @@ func (s *statement) next(ctx context.Context) (*Sheet, error) {
 	}
 }
 
-// explain returns the error with which to end. If a restore has lost the head, validators deny it, or say that they are catching
+// explain returns the error with which to end. If a cut has lost the head, validators deny it, or say that they are catching
 // up while the ledger is lower than it. Only a new head can show that.
 func (s *statement) explain(ctx context.Context, err error) error {
 	failure, ok := errors.AsType[*Error](err)
@@ -201,7 +205,7 @@ func (s *statement) explain(ctx context.Context, err error) error {
 		return err
 	}
 	s.headAt = time.Time{}
-	if renewal := s.renewHead(ctx); errors.Is(renewal, ErrRejected) {
+	if renewal := s.renewHead(ctx); errors.Is(renewal, ErrRejected) || hasCode(renewal, CodeUnacceptedCut) {
 		return renewal
 	}
 	return err
@@ -313,11 +317,13 @@ func (s *statement) locate(ctx context.Context, bound Bound, byDefault Moment) (
 	case cursor == Cursor{}:
 		return byDefault, nil
 	case cursor.Height == 0:
-		return momentBefore(1), nil
+		return s.momentBefore(1), nil
 	case cursor.Compare(AfterHeight(present.Height)) > 0 || cursor.Mark != "" && cursor.Height > present.Height:
-		return Moment{}, foreign(s.ledger, cursor, fmt.Sprintf("it is ahead of the ledger, which is at height %d", present.Height))
+		why := fmt.Sprintf("it is ahead of the ledger, which is at height %d", present.Height)
+		return Moment{}, s.client.foreign(ctx, s.ledger, cursor, why)
 	}
 	moment := Moment{Height: cursor.Height, Cursor: cursor}
+	moment.Cursor.Cuts = present.Cursor.Cuts
 	if cursor.Index == 0 {
 		moment.Height--
 	}
@@ -329,7 +335,7 @@ func (s *statement) locate(ctx context.Context, bound Bound, byDefault Moment) (
 	case err != nil:
 		return Moment{}, err
 	case !request.HasMark(header, cursor.markBytes()):
-		return Moment{}, foreign(s.ledger, cursor, "the ledger has another block at that height")
+		return Moment{}, s.client.foreign(ctx, s.ledger, cursor, "the ledger has another block at that height")
 	case cursor.Index > 0:
 		moment.Time = timeOf(header)
 	}
@@ -346,8 +352,9 @@ func (s *statement) locateTime(ctx context.Context, at time.Time) (Moment, error
 		return Moment{}, err
 	}
 	first := headers[len(headers)-1]
-	moment := momentBefore(first.Height)
-	if moment.Cursor.Mark = markOf(first); len(headers) == 2 {
+	moment := s.momentBefore(first.Height)
+	moment.Cursor.Mark, moment.Cursor.Cuts = markOf(first), first.Cuts
+	if len(headers) == 2 {
 		moment.Time = timeOf(headers[0])
 	}
 	return moment, nil

@@ -68,6 +68,16 @@ func (t *Trust) LatestCut(ledger string) uint32 {
 	return known.cuts()
 }
 
+// Stands returns a *BeyondCutError if a statement's block has been lost in a cut that the Trust has seen since, or else nil.
+func (t *Trust) Stands(statement Statement) error {
+	known, _ := t.lineage(statement.Header().Ledger)
+	shown := anchor.Header{Header: statement.Header(), Encoded: statement.block.certificate.Header}
+	if known.offer != nil {
+		return known.offer.lost(shown)
+	}
+	return known.lost(shown)
+}
+
 // Accept follows a ledger's handovers up to a cut, which must be signed by a majority of the validators that it retires. They
 // take the place of any others that are known, which were lost. Accepting a cut again, or one that has been superseded,
 // changes nothing.

@@ -64,6 +64,9 @@ type Errand struct {
 	sent, denied, slow, passed uint32
 }
 
+// Sent reports whether any validator has been given the request.
+func (e *Errand) Sent() bool { return e.sent != 0 }
+
 // Resent reports whether more than one block may have seen the request.
 func (e *Errand) Resent() bool { return e.sends-e.bounces > 1 }
 

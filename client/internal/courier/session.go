@@ -61,14 +61,14 @@ func (s *session) clogged() bool {
 func (c *Courier) open(seat int) *session {
 	ctx, hangUp := context.WithCancel(c.ctx)
 	s := &session{seat: seat, validator: c.seats.set.Validators[seat], hangUp: hangUp, wake: make(chan struct{}, 1)}
-	epoch := c.seats.set.Epoch
+	first := &wire.SubmitRequest{Epoch: c.seats.set.Epoch, Cuts: c.Trust.LatestCut(c.Ledger), SharedPaths: true}
 	conn := dial.Validator(s.validator)
 	s.conn, s.received = conn, conn.Received
 	go func() {
 		defer conn.Close()
 		stream := conn.Wary.Session(ctx)
 		var writer sync.WaitGroup
-		writer.Go(func() { s.write(ctx, stream, epoch) })
+		writer.Go(func() { s.write(ctx, stream, first) })
 		err := c.read(ctx, s, stream)
 		hangUp()
 		writer.Wait()
@@ -114,9 +114,9 @@ func (s *session) rouse() {
 }
 
 // write leaves errors to the reader, which gets the better account of them. Its first request is empty.
-func (s *session) write(ctx context.Context, stream *stream, epoch uint64) {
+func (s *session) write(ctx context.Context, stream *stream, next *wire.SubmitRequest) {
 	defer func() { _ = stream.CloseRequest() }()
-	for next := (&wire.SubmitRequest{Epoch: epoch, SharedPaths: true}); stream.Send(next) == nil; {
+	for stream.Send(next) == nil {
 		var due bool
 		for next.Items, due = s.take(); !due; next.Items, due = s.take() {
 			select {

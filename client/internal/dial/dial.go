@@ -120,43 +120,49 @@ func (s *socket) Close() error {
 }
 
 // Discover asks a ledger's known validators, and the seeds, for handovers that the trust lacks, and follows them. It
-// returns when a newer set or a cut is known, or nobody has one.
-func Discover(ctx context.Context, trust *receipt.Trust, ledger string, seeds []string) {
+// returns when a newer set or a cut is known, or nobody has one, and says how many have answered by then.
+func Discover(ctx context.Context, trust *receipt.Trust, ledger string, seeds []string) (heard int) {
 	addresses := slices.Clone(seeds)
 	for _, validator := range trust.Validators(ledger).GetValidators() {
 		addresses = append(addresses, validator.ApiAddress)
 	}
-	DiscoverAt(ctx, trust, ledger, addresses)
+	return DiscoverAt(ctx, trust, ledger, addresses)
 }
 
 // DiscoverAt is Discover for some addresses alone.
-func DiscoverAt(ctx context.Context, trust *receipt.Trust, ledger string, addresses []string) {
+func DiscoverAt(ctx context.Context, trust *receipt.Trust, ledger string, addresses []string) (heard int) {
 	conns := make([]*Conn, len(addresses))
 	for i, address := range addresses {
 		// No key is pinned: handovers are public and prove themselves, and a newcomer may have taken over the address.
 		conns[i] = open(address, &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true})
 		defer conns[i].Close()
 	}
-	DiscoverOn(ctx, trust, ledger, conns)
+	return DiscoverOn(ctx, trust, ledger, conns)
 }
 
 // DiscoverOn is Discover over some connections, which it leaves open.
-func DiscoverOn(ctx context.Context, trust *receipt.Trust, ledger string, conns []*Conn) {
+func DiscoverOn(ctx context.Context, trust *receipt.Trust, ledger string, conns []*Conn) (heard int) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
-	advanced := make(chan bool, len(conns))
+	type answer struct{ heard, news bool }
+	answers := make(chan answer, len(conns))
 	for _, conn := range conns {
 		go func() {
 			moved, err := Follow(ctx, trust, ledger, conn) // Another may have what this one could not give.
 			_, cut := errors.AsType[*receipt.UnacceptedError](err)
-			advanced <- moved || cut
+			answers <- answer{err == nil, moved || cut}
 		}()
 	}
 	for range conns {
-		if <-advanced {
-			return
+		a := <-answers
+		if a.heard {
+			heard++
+		}
+		if a.news {
+			break
 		}
 	}
+	return heard
 }
 
 // Follow follows every handover that one server has, and reports whether a newer set is then known.

@@ -142,7 +142,7 @@ func (g *gateway) events(r *request) (any, error) {
 		ctx, cancel := context.WithTimeout(r.ctx, wait)
 		defer cancel()
 		span.Follow = true
-		if found, err = g.read(ctx, ledger, &span, 1); errors.Is(err, client.ErrRejected) {
+		if found, err = g.read(ctx, ledger, &span, 1); err != nil && ctx.Err() == nil {
 			return nil, err
 		}
 		more = len(found) > 0

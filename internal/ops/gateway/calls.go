@@ -244,6 +244,7 @@ func (g *gateway) openReceipt(r *request, text []byte) ([]view.Entry, error) {
 	if err != nil {
 		return nil, invalid("%v", err)
 	}
+	g.lookForCut(r.ctx, given.Ledger)
 	statement, err := g.Client.Trust().Verify(given)
 	if errors.Is(err, receipt.ErrUnanchored) {
 		if err := g.Client.Renew(r.ctx, given); err != nil {
@@ -252,7 +253,7 @@ func (g *gateway) openReceipt(r *request, text []byte) ([]view.Entry, error) {
 		statement, err = g.Client.Trust().Verify(given)
 	}
 	if err != nil {
-		return nil, invalid("%v", err)
+		return nil, unproved(given.Ledger, err)
 	}
 	shown := view.OfStatement(statement)
 	if len(shown) == 0 {

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"harbourline.example/calltree/client"
@@ -44,7 +45,11 @@ type Config struct {
 	Token string
 }
 
-type gateway struct{ Config }
+type gateway struct {
+	Config
+	// lookedAt is when each ledger was last asked about its cuts.
+	lookedAt sync.Map
+}
 
 // route answers one kind of request. It returns a body with an error if that says more than the error does.
 type route struct {

@@ -21,6 +21,8 @@ type problem struct {
 	Code   string `json:"code"`
 	Ledger string `json:"ledger,omitempty"`
 	Reason string `json:"reason"`
+	// Resume is for a cursor from beyond a cut: where the lost blocks began.
+	Resume string `json:"resume,omitempty"`
 }
 
 func invalid(format string, args ...any) error {
@@ -30,6 +32,7 @@ func invalid(format string, args ...any) error {
 // questionStatuses are for a question that was rejected, by its code.
 var questionStatuses = map[string]int{
 	contract.Unauthorized: http.StatusForbidden, contract.NotFound: http.StatusNotFound, client.CodePruned: http.StatusGone,
+	client.CodeBeyondCut: http.StatusGone,
 }
 
 // answer never gives a status of success for a call that has not committed, even if it may yet.
@@ -62,7 +65,11 @@ func answer(w http.ResponseWriter, body any, err error) {
 		status = cmp.Or(questionStatuses[failure.Code], status)
 	}
 	if body == nil {
-		body = problem{view.KindOf(failure), failure.Code, failure.Ledger, failure.Reason}
+		shown := problem{Error: view.KindOf(failure), Code: failure.Code, Ledger: failure.Ledger, Reason: failure.Reason}
+		if lost, ok := errors.AsType[*client.LostCursorError](err); ok {
+			shown.Resume = lost.Resume().String()
+		}
+		body = shown
 	}
 	reply(w, status, body)
 }

@@ -38,7 +38,7 @@ func Listen(address string) (net.Listener, error) {
 // NewServer returns the service, for a listener from Listen, which may be under TLS.
 func NewServer(config Config, errorLog *log.Logger) *http.Server {
 	return &http.Server{
-		Handler: &gateway{config}, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Minute, ErrorLog: errorLog,
+		Handler: &gateway{Config: config}, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 10 * time.Minute, ErrorLog: errorLog,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			if secured, ok := conn.(*tls.Conn); ok {
 				conn = secured.NetConn()

@@ -50,7 +50,7 @@ type Outcome struct {
 	ContractVersion uint32 `json:"contract_version,omitempty"`
 	// Unapplied is why the wait for a commit to be applied ended first. For a split, it is set while DroppedBy may still grow.
 	Unapplied string `json:"unapplied,omitempty"`
-	// DroppedBy names the ledgers that will never apply this commit, because they have settled it as an abort.
+	// DroppedBy names the ledgers that will never apply this commit, because they have settled it as an abort, or lost it.
 	DroppedBy []string `json:"dropped_by,omitempty"`
 	// Standing is the other call that has the id, with the code id_reused.
 	Standing *Standing `json:"standing,omitempty"`
@@ -148,6 +148,9 @@ func OfOutcome(id string, outcome *client.Outcome, err error) Outcome {
 			view.Standing.Outcome, view.Standing.Unapplied = Split, unheardOf(&client.Outcome{Outcome: standing})
 		}
 	}
+	if view.Outcome == Split && view.Standing != nil { // The root has lost the commit, and knows only its id.
+		view.DroppedBy, view.Standing = view.Standing.DroppedBy, nil
+	}
 	view.SignedBy, view.Certified = outcome.Statement.SignedBy(), outcome
 	if outcome.Status == wire.Status_STATUS_REHEARSED {
 		view.Outcome, view.Applied, view.Unjudged = Rehearsed, false, outcome.Unjudged()
@@ -173,8 +176,11 @@ func statusName(status wire.Status) string {
 
 // OfCall is OfOutcome for a call that was then awaited until it was applied, or until that wait failed.
 func OfCall(id string, outcome *client.Outcome, err, unapplied error) Outcome {
-	if errors.Is(unapplied, client.ErrSplit) {
+	if errors.Is(unapplied, client.ErrSplit) || client.Lost(unapplied) {
 		err = unapplied
+	}
+	if client.Lost(err) {
+		outcome = nil
 	}
 	view := OfOutcome(id, outcome, err)
 	if view.Outcome == Committed {
@@ -185,8 +191,8 @@ func OfCall(id string, outcome *client.Outcome, err, unapplied error) Outcome {
 	return view
 }
 
-// Follow submits a call and waits until it is saved, and perhaps until it is applied. After a commit, only a split is an error.
-// It also returns the certified outcome, for its receipt.
+// Follow submits a call and waits until it is saved, and perhaps until it is applied. After a commit, only a split, or its
+// loss in a cut, is an error. It also returns the certified outcome, for its receipt.
 func Follow(ctx context.Context, c *client.Client, call client.Call, untilApplied bool) (Outcome, *client.Outcome, error) {
 	pending := c.Submit(call)
 	outcome, err := pending.Saved(ctx)
@@ -195,6 +201,9 @@ func Follow(ctx context.Context, c *client.Client, call client.Call, untilApplie
 	}
 	outcome, unapplied := pending.Applied(ctx)
 	shown, err := OfCall(pending.ID(), outcome, nil, unapplied), outcome.Err()
+	if client.Lost(unapplied) {
+		return shown, nil, unapplied
+	}
 	if shown.Outcome == Split && len(outcome.Statement.GetOutcome().GetDroppedBy()) == 0 {
 		// The deciding block's receipt says only that the call committed. That of a repeat shows the split.
 		if call.Draft == nil {

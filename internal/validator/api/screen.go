@@ -33,8 +33,9 @@ type signerError struct{ error }
 func unauthorized(format string, args ...any) error { return signerError{fmt.Errorf(format, args...)} }
 
 // admit passes a batch's good items on to the ledger, and declines the others.
-func (s *Server) admit(sn *session, items []*wire.Item) error {
-	view, err := s.ready()
+func (s *Server) admit(sn *session, asked *wire.SubmitRequest) error {
+	items := asked.Items
+	view, err := s.readyFor(asked)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"sync/atomic"
 	"time"
@@ -115,7 +116,7 @@ func (sn *session) show(result *ledger.Result, certificate *wire.Certificate, le
 func (s *Server) Submit(ctx context.Context, req *connect.Request[wire.SubmitRequest]) (*connect.Response[wire.Update], error) {
 	sn := s.watchers.open(visitorOf(ctx), req.Msg)
 	defer s.watchers.close(sn, errEnded)
-	if err := s.admit(sn, req.Msg.Items); err != nil {
+	if err := s.admit(sn, req.Msg); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(waitFor(req.Msg.WaitMs), limits.APIWait))
@@ -188,12 +189,12 @@ func (s *Server) read(sn *session, stream *stream) error {
 			return err
 		}
 		if first || len(batch.Items) == 0 {
-			if _, err := s.ready(); err != nil {
+			if _, err := s.readyFor(batch); err != nil {
 				return err
 			}
 			s.watchers.greet(sn, batch, first)
 		}
-		if err := s.admit(sn, batch.Items); err != nil {
+		if err := s.admit(sn, batch); err != nil {
 			return err
 		}
 		if n := len(batch.Items); n > 0 {
@@ -256,4 +257,16 @@ func (sn *session) tellTimes(update *wire.Update, nextBlock time.Time, gap time.
 	if last := sn.taken.Swap(nil); last != nil {
 		update.TakenTag, update.TakenUsAgo = last.tag, uint32(time.Since(last.at).Microseconds())
 	}
+}
+
+// readyFor is ready for a client that has accepted the ledger's cuts. Another could not check what became of its calls, and may
+// be making them in the belief that lost ones stand.
+func (s *Server) readyFor(asked *wire.SubmitRequest) (*ledger.View, error) {
+	view, err := s.ready()
+	if err == nil && asked.Cuts < view.Cuts {
+		err = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
+			"ledger %s has been recovered by its cut number %d, which this client has not accepted: see `calltree accept`",
+			s.config.Ledger, view.Cuts))
+	}
+	return view, err
 }
