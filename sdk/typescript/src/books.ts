@@ -1,16 +1,7 @@
 import { setImmediate } from "node:timers/promises";
-import {
-  foreignCursor,
-  hasMark,
-  heightOf,
-  markOf,
-  type Moment,
-  momentAfter,
-  parseCursor,
-  placeOf,
-  positionOf,
-} from "./cursor.js";
+import { hasMark, heightOf, markOf, type Moment, momentAfter, parseCursor, placeOf, positionOf, withCuts } from "./cursor.js";
 import { invalid, ProofError } from "./errors.js";
+import { checkUnmarked, foreignCursor } from "./foreign.js";
 import type { BalanceHead, Posting } from "./gen/calltree/v1/books_pb.js";
 import * as limits from "./limits.js";
 import { ask, type Asker } from "./query.js";
@@ -67,7 +58,13 @@ interface Head extends BalanceHead {
   stale: () => boolean;
 }
 
-const momentBefore = (height: bigint): Moment => ({ height: height - 1n, cursor: `${height}.0` });
+const cutsAt = (present: Statement) => parseCursor(present.next)[2];
+const momentBefore = (height: bigint, present: Statement): Moment => ({
+  height: height - 1n,
+  cursor: withCuts(`${height}.0`, cutsAt(present)),
+});
+/** A height alone means the end of its block. */
+const cursorOf = (bound: string | bigint) => String(bound).replace(/^\d+(?=@|$)/, (height) => `${BigInt(height) + 1n}.0`);
 const placeAt = ({ cursor }: Moment) => parseCursor(cursor)[0];
 const latest = (heights: bigint[]) => heights.at(-1) ?? 0n;
 
@@ -100,7 +97,7 @@ export class Books {
         if (head.stale()) head = await this.#renew(head);
         const postings = await this.#fetch(head, from, to).catch(async (error: unknown) => {
           if (!(error instanceof Pruned) || !anywhere || error.oldest > to.height) throw await this.#explain(head, error);
-          from = momentBefore(error.oldest);
+          from = momentBefore(error.oldest, head.leaf);
         });
         const sheet = postings && this.#sheet(head, postings, from, to);
         if (!sheet || (sheet.more && sheet.changes.length === 0)) continue;
@@ -122,25 +119,29 @@ export class Books {
 
   async #renew(old: Head): Promise<Head> {
     const head = await this.#head();
-    // The sheets so far, and the period's bounds, are of the old head's history, which a restore may have replaced.
+    // The sheets so far, and the period's bounds, are of the old head's history, which a cut may have replaced.
     await this.#locate(head, old.leaf.next);
     return head;
   }
 
   /**
-   * Returns the error with which to end. If a restore has lost the head, validators deny it, or say that they are catching up
+   * Returns the error with which to end. If a cut has lost the head, validators deny it, or say that they are catching up
    * while the ledger is lower than it. Only a new head can show that.
    */
   async #explain(head: Head, error: unknown): Promise<unknown> {
     const maybeLost = error instanceof CalltreeError && ["unauthorized", "unavailable"].includes(error.code);
     if (!maybeLost || this.asker.signal.aborted) return error;
     const renewal = await this.#renew(head).catch((failure: unknown) => failure);
-    return renewal instanceof CalltreeError && renewal.kind === "rejected" ? renewal : error;
+    return renewal instanceof CalltreeError && (renewal.kind === "rejected" || renewal.code === "unaccepted_cut")
+      ? renewal
+      : error;
   }
 
   async #resolve(head: Head, period: { from?: Bound; to?: Bound }): Promise<[Moment, Moment]> {
     const kept = head.keptFrom || 1n;
-    const from = period.from === undefined ? momentBefore(kept) : await this.#locate(head, period.from);
+    if (period.from !== undefined && !(period.from instanceof Date))
+      checkUnmarked(this.asker.courier, parseCursor(cursorOf(period.from)));
+    const from = period.from === undefined ? momentBefore(kept, head.leaf) : await this.#locate(head, period.from);
     const to = period.to === undefined ? momentAfter(head.leaf) : await this.#locate(head, period.to);
     if (heightOf(placeAt(from)) < kept || heightOf(placeAt(to)) < kept) {
       const reason = `the ledger has kept statements only since it was upgraded, so none can begin before height ${kept - 1n}`;
@@ -156,17 +157,19 @@ export class Books {
   /** Turns a bound into a moment that is no later than the present. A time or a mark is checked against certified headers. */
   async #locate({ leaf: present }: Head, bound: Bound): Promise<Moment> {
     if (bound instanceof Date) return this.#locateTime(present, bound);
-    const cursor = /^\d+$/.test(String(bound)) ? momentBefore(BigInt(bound) + 1n).cursor : String(bound);
-    const [place, mark] = parseCursor(cursor);
+    const cursor = cursorOf(bound);
+    const parsed = parseCursor(cursor);
+    const [place, mark] = parsed;
     const { height, index } = positionOf(place);
-    if (height === 0n) return momentBefore(1n);
+    if (height === 0n) return momentBefore(1n, present);
     if (height > present.height && (mark.length > 0 || place > placeOf({ height: present.height + 1n, index: 0 }))) {
-      throw foreignCursor(this.#ledger, `it is ahead of the ledger, which is at height ${present.height}`);
+      throw await foreignCursor(this.asker.courier, parsed, `it is ahead of the ledger, which is at height ${present.height}`);
     }
-    const moment = { height: index > 0 ? height : height - 1n, cursor };
+    const moment = { height: index > 0 ? height : height - 1n, cursor: withCuts(cursor.replace(/@.*/, ""), cutsAt(present)) };
     if (mark.length === 0) return moment;
     const header = await this.#sources.headers({ height }, ([only]) => (only?.height === height ? only : undefined));
-    if (!hasMark(header, mark)) throw foreignCursor(this.#ledger, "the ledger has another block at that height");
+    if (!hasMark(header, mark))
+      throw await foreignCursor(this.asker.courier, parsed, "the ledger has another block at that height");
     return index > 0 ? { ...moment, time: new Date(Number(header.timeMs)) } : moment;
   }
 
@@ -181,7 +184,7 @@ export class Books {
       return {
         height: first.height - 1n,
         time: before && new Date(Number(before.timeMs)),
-        cursor: `${first.height}.0.${markOf(first)}`,
+        cursor: withCuts(`${first.height}.0.${markOf(first)}`, first.cuts),
       };
     });
   }

@@ -236,7 +236,7 @@ export class Client {
         try {
           outcome = await readStatus(asker, call.submitter ?? signer.name, call.id);
         } catch (cause) {
-          if (outcome?.status === "committed") return outcome;
+          if (outcome?.status === "committed" && !this.trust.lost(outcome.statement)) return outcome;
           if (!asker.signal.aborted) throw cause;
           const reason = `${describe(asker.signal.reason)}; the call's status was ${outcome?.status ?? "not given"}`;
           throw new CalltreeError("unknown", "pending", reason, { ledger: call.ledger, outcome, cause });

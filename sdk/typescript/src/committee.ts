@@ -46,20 +46,40 @@ export class Committee {
     return signers && this.set.scheme === Scheme.BLS && verifiesBls(signers, signed) ? signers : undefined;
   }
 
+  /** Refuses a cut unless a majority has signed it. They use their node keys, under either scheme. */
+  checkCut({ header, signers: seats, signature }: Certificate): void {
+    const signers = this.seated(seats) ?? [];
+    const majority = (this.set.validators.length >> 1) + 1;
+    if (signers.length < majority || !verifiesShares(signers, digest("cut", header), signature)) {
+      throw new ProofError(`the cut is not signed by ${majority} validators of ${this.set.ledger} in epoch ${this.set.epoch}`);
+    }
+  }
+
+  /** Returns the validators of a bitmap, unless it has a seat too many. */
+  seated(seats: number): Validator[] | undefined {
+    return seats >>> this.set.validators.length ? undefined : this.set.validators.filter((_, seat) => seats & (1 << seat));
+  }
+
   #quorum(seats: number): Validator[] | undefined {
-    const signers = this.set.validators.filter((_, seat) => seats & (1 << seat));
-    return signers.length < sizeOf(this.set).quorum || seats >>> this.set.validators.length ? undefined : signers;
+    const signers = this.seated(seats);
+    return signers && signers.length >= sizeOf(this.set).quorum ? signers : undefined;
   }
 
   #signed({ header, signature }: Certificate, signers: Validator[]): boolean {
     const message = digest("header", header);
-    if (this.set.scheme === Scheme.BLS) return verifiesBls(signers, [{ message, signature }]);
-    const share = (n: number) => signature.subarray(n * signatureBytes, (n + 1) * signatureBytes);
-    return (
-      signature.length === signers.length * signatureBytes &&
-      signers.every((signer, n) => verifies({ publicKey: signer.nodeKey, signature: share(n) }, message))
-    );
+    return this.set.scheme === Scheme.BLS
+      ? verifiesBls(signers, [{ message, signature }])
+      : verifiesShares(signers, message, signature);
   }
+}
+
+/** Checks the signatures of node keys, which lie end to end. */
+function verifiesShares(signers: Validator[], message: Uint8Array, signature: Uint8Array): boolean {
+  const share = (n: number) => signature.subarray(n * signatureBytes, (n + 1) * signatureBytes);
+  return (
+    signature.length === signers.length * signatureBytes &&
+    signers.every((signer, n) => verifies({ publicKey: signer.nodeKey, signature: share(n) }, message))
+  );
 }
 
 /** Checks one sum of the signatures. Each but the first has a random weight, so that two false ones cannot cancel out. */

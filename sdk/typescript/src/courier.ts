@@ -1,7 +1,7 @@
 import { Discovery } from "./discovery.js";
 import { describe } from "./errors.js";
 import { hex } from "./format.js";
-import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
+import type { Validator, ValidatorSet } from "./gen/calltree/v1/consortium_pb.js";
 import { type Item, Line, type Setback } from "./line.js";
 import type { Observer } from "./observer.js";
 import { CalltreeError, type Statement } from "./results.js";
@@ -40,6 +40,8 @@ export interface Errand<T> {
   subject: string;
   /** Is shown each certified statement about the subject, until it returns something. */
   settle: (statement: Statement) => T | undefined;
+  /** Returns an error if a cut has lost what has been heard so far. */
+  overtaken?: () => CalltreeError | undefined;
 }
 
 /** What the courier has learnt of one validator. */
@@ -59,7 +61,8 @@ export class Courier {
   readonly discovery: Discovery;
   readonly #seats = new Map<string, Seat>();
   readonly #listeners = new Map<string, Set<(statement: Statement) => void>>();
-  #epoch?: bigint;
+  readonly #cutWatchers = new Set<() => boolean>();
+  #set?: ValidatorSet;
   #lastRank = 0;
   #lastTag = 0n;
 
@@ -69,11 +72,22 @@ export class Courier {
     seeds: readonly string[],
     readonly observer?: Observer,
   ) {
-    this.discovery = new Discovery(trust, ledger, seeds);
+    this.discovery = new Discovery(trust, ledger, seeds, () => this.#cutWatchers.forEach((stop) => stop()));
   }
 
-  /** Fails only if so many validators decline the request that an honest one does, or the signal ends the wait. */
-  deliver<T>({ signed, paged, subject, settle }: Errand<T>, signal: AbortSignal): Promise<T> {
+  /** The number of the ledger's latest accepted cut, or 0. */
+  get cuts(): number {
+    return this.trust.latestCut(this.ledger)?.number ?? 0;
+  }
+
+  /** Throws if the ledger has had a cut that has not been accepted. */
+  checkAccepted(): void {
+    const unaccepted = this.trust.unaccepted(this.ledger);
+    if (unaccepted) throw unaccepted.failure();
+  }
+
+  /** Fails only if so many validators decline the request that an honest one does, a cut has not been accepted, or the signal ends the wait. */
+  deliver<T>({ signed, paged, subject, settle, overtaken }: Errand<T>, signal: AbortSignal): Promise<T> {
     const item = { tag: ++this.#lastTag, signed, paged };
     const isCall = signed.case === "call";
     const lines = new Set<Line>();
@@ -88,6 +102,7 @@ export class Courier {
       const end = () => {
         clearTimeout(timer);
         stopListening();
+        this.#cutWatchers.delete(stopAtCut);
         signal.removeEventListener("abort", abandon);
         for (const line of lines) line.forget(item);
       };
@@ -100,6 +115,11 @@ export class Courier {
         fail(
           new CalltreeError(kind, code, `${describe(signal.reason)}; ${trouble}`, { ledger: this.ledger, cause: signal.reason }),
         );
+      };
+      const stopAtCut = () => {
+        const error = overtaken?.() ?? this.trust.unaccepted(this.ledger)?.failure(isCall && sends > 0 ? "unknown" : "refused");
+        if (error) fail(error);
+        return !!error;
       };
       const moveOn = (from: Seat, pauseMs: number) => {
         this.#demote(from);
@@ -123,6 +143,7 @@ export class Courier {
         fail(new CalltreeError("unknown", code, `${trouble}; ${advice}`, { ledger: this.ledger }));
       };
       const send = () => {
+        if (stopAtCut()) return;
         const seat = this.#choose(deniers);
         const line = (seat.line ??= this.#connect(seat));
         sends++;
@@ -140,6 +161,7 @@ export class Courier {
         }, overdueMs);
       };
       const stopListening = this.#listen(subject, (statement) => {
+        if (overtaken?.() && stopAtCut()) return;
         const answer = settle(statement);
         if (answer === undefined) return;
         for (const line of lines) line.settle(item);
@@ -147,6 +169,7 @@ export class Courier {
         resolve(answer);
       });
       signal.addEventListener("abort", abandon);
+      this.#cutWatchers.add(stopAtCut);
       if (signal.aborted) abandon();
       else send();
     });
@@ -173,10 +196,10 @@ export class Courier {
 
   /** Follows a rotation. Newcomers are ranked at random, so that clients spread over the validators. */
   #reseat(): void {
-    const { epoch, validators } = this.trust.validators(this.ledger);
-    if (epoch === this.#epoch) return;
-    this.#epoch = epoch;
-    const seated = new Map(validators.map((validator) => [hex(validator.nodeKey), validator]));
+    const set = this.trust.validators(this.ledger);
+    if (set === this.#set) return;
+    this.#set = set;
+    const seated = new Map(set.validators.map((validator) => [hex(validator.nodeKey), validator]));
     for (const [key, seat] of this.#seats) {
       if (seated.delete(key)) continue;
       seat.line?.break("it has retired");

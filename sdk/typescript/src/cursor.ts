@@ -1,3 +1,4 @@
+import { type Cut, recoveredFrom } from "./cut.js";
 import { invalid, quote } from "./errors.js";
 import { hex } from "./format.js";
 import type { Header } from "./gen/calltree/v1/block_pb.js";
@@ -27,17 +28,36 @@ export const markOf = ({ leafRoot, stateDigest }: Header) =>
 export const hasMark = (header: Header, mark: Uint8Array) =>
   [markOf(header), hex(header.leafRoot.subarray(0, markBytes))].includes(hex(mark));
 
-/** A cursor's mark is the start of a digest of its block. It ties the cursor to one history, and may be left out. */
-export function parseCursor(cursor: string): [Place, mark: Uint8Array] {
-  const [, height, index = "0", mark = ""] = /^(\d{1,19})(?:\.(\d{1,10})(?:\.([0-9a-f]{16}))?)?$/.exec(cursor) ?? [];
+/** A place, with the mark that ties it to one history or else an empty one, and the number of the latest cut when it was made. */
+export type Cursor = [Place, mark: Uint8Array, cuts: number];
+
+export const withCuts = (cursor: string, cuts: number) => (cuts > 0 ? `${cursor}@${cuts}` : cursor);
+
+export function parseCursor(cursor: string): Cursor {
+  const pattern = /^(\d{1,19})(?:\.(\d{1,10})(?:\.([0-9a-f]{16}))?)?(?:@(\d{1,9}))?$/;
+  const [, height, index = "0", mark = "", cuts = "0"] = pattern.exec(cursor) ?? [];
   if (height === undefined || Number(index) >= 2 ** 32)
     throw invalid(`cursor ${quote(cursor)} is not HEIGHT.INDEX.MARK or HEIGHT.INDEX`);
-  return [placeOf({ height: BigInt(height), index: Number(index) }), Buffer.from(mark, "hex")];
+  return [placeOf({ height: BigInt(height), index: Number(index) }), Buffer.from(mark, "hex"), Number(cuts)];
 }
 
-export function foreignCursor(ledger: string, why: string): CalltreeError {
-  const reason = `the cursor is from another ledger, or from before a restore: ${why}`;
-  return new CalltreeError("rejected", "foreign_cursor", reason, { ledger });
+/** A cut has lost a cursor's place. Its code is `foreign_cursor`. */
+export class LostCursorError extends CalltreeError {
+  /** Where the lost blocks began. A reader that undoes what it took from there on, and resumes there, misses nothing. */
+  readonly resume: string;
+
+  constructor(
+    ledger: string,
+    readonly cut: Cut,
+    marked: boolean,
+  ) {
+    const resume = withCuts(`${cut.kept + 1n}.0`, cut.number);
+    const remedy = `Undo what you took from later blocks, and resume from ${resume}`;
+    const hint = marked ? "" : `. For a height or a cursor from after the cut, add @${cut.number}`;
+    const reason = `the cursor is beyond the cut: ${ledger} was recovered ${recoveredFrom(cut)}. ${remedy}${hint}`;
+    super("rejected", "foreign_cursor", reason, { ledger });
+    this.resume = resume;
+  }
 }
 
 /** A certified place in a ledger's history. */

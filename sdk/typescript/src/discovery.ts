@@ -1,4 +1,5 @@
 import { Connection } from "./connection.js";
+import { UnacceptedError } from "./cut.js";
 import type { Trust } from "./trust.js";
 
 const timeoutMs = 3000;
@@ -12,16 +13,26 @@ export class Discovery {
     private readonly trust: Trust,
     private readonly ledger: string,
     private readonly seeds: readonly string[],
+    private readonly onCut: () => void,
   ) {}
 
   /** Asks every known address in the background, unless that has just been done. */
   prompt(): void {
     if (performance.now() < this.#notBefore) return;
     this.#notBefore = Infinity;
-    const addresses = [...this.seeds, ...this.trust.validators(this.ledger).validators.map((v) => v.apiAddress)];
-    void Promise.allSettled(addresses.map((address) => this.#follow(address))).then(() => {
+    void this.search().then(() => {
       this.#notBefore = performance.now() + gapMs;
     });
+  }
+
+  /** Asks every known address, until they have answered or one has shown a cut. */
+  async search(): Promise<void> {
+    const addresses = [...this.seeds, ...this.trust.validators(this.ledger).validators.map((v) => v.apiAddress)];
+    const follow = (address: string) =>
+      this.#follow(address).catch((error: unknown) => {
+        if (error instanceof UnacceptedError) throw error;
+      });
+    await Promise.all(addresses.map(follow)).catch(this.onCut);
   }
 
   /** It pins no key, since a newcomer may have taken over the address. */
@@ -39,7 +50,10 @@ export class Discovery {
 export async function followAt(trust: Trust, ledger: string, connection: Connection, signal: AbortSignal): Promise<void> {
   for (let asked; asked !== trust.validators(ledger).epoch;) {
     asked = trust.validators(ledger).epoch;
-    const { handovers } = await connection.service.handovers({ epoch: asked }, { signal });
+    const { handovers } = await connection.service.handovers(
+      { epoch: asked, cuts: trust.latestCut(ledger)?.number ?? 0 },
+      { signal },
+    );
     trust.follow(ledger, handovers);
   }
 }

@@ -63,6 +63,8 @@ async function follow(flight: Flight): Promise<Outcome> {
   let nonce: Uint8Array | undefined;
   const dryNonce = draft.dryRun ? randomBytes(limits.nonceBytes) : undefined;
   for (let attempt = 1, signed = draft.firstAttempt(); ;) {
+    const unaccepted = attempt > 1 || nonce ? flight.courier.trust.unaccepted(flight.courier.ledger) : undefined;
+    if (unaccepted) throw unaccepted.failure(current ? "refused" : "unknown");
     const { certified, statement, applied } = await decide(flight, attempt, signed, nonce ?? dryNonce);
     const outcome = new CertifiedOutcome(certified, statement, applied, draft.openingKey);
     const { error } = outcome;
@@ -96,7 +98,7 @@ async function follow(flight: Flight): Promise<Outcome> {
   }
 }
 
-/** Waits for one attempt's decision. Nothing turns a commit into a failure: trouble after it only cuts the wait short. */
+/** Waits for one attempt's decision. Only its loss in a cut turns a commit into a failure. Other trouble just ends the wait. */
 async function decide(
   { courier, draft, until, signal }: Flight,
   attempt: number,
@@ -126,13 +128,17 @@ async function decide(
     saved = decision;
     return undefined;
   };
+  const overtaken = () => {
+    const cause = saved && courier.trust.lost(saved.statement);
+    return cause && new CalltreeError("unknown", "beyond_cut", cause.message, { ledger: courier.ledger, cause });
+  };
   try {
     const subject = aboutCall(draft.signers[0] ?? "", draft.id);
     const value = nonce ? toBinary(SignedCallSchema, { ...decode("call", SignedCallSchema, signed), nonce }) : signed;
-    return await courier.deliver({ signed: { case: "call", value }, subject, settle }, signal);
+    return await courier.deliver({ signed: { case: "call", value }, subject, settle, overtaken }, signal);
   } catch (error) {
-    if (saved) return saved;
-    throw error;
+    if (saved && !overtaken()) return saved;
+    throw overtaken() ?? error;
   }
 }
 

@@ -2,9 +2,10 @@ import { setImmediate, setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 import { Connection } from "./connection.js";
-import { ascending, foreignCursor, heightOf, inLastBlock, parseCursor, type Place, placeOf, positionOf } from "./cursor.js";
+import { ascending, type Cursor, heightOf, inLastBlock, parseCursor, type Place, placeOf, positionOf } from "./cursor.js";
 import { describe, invalid, quote } from "./errors.js";
 import { Feeds } from "./feeds.js";
+import { checkUnmarked, foreignCursor, lostCursor } from "./foreign.js";
 import { decode, hex, same } from "./format.js";
 import { type Excerpt, type HistoryRequest, HistoryRequestSchema, PositionSchema } from "./gen/calltree/v1/api_pb.js";
 import { HeaderSchema } from "./gen/calltree/v1/block_pb.js";
@@ -33,9 +34,6 @@ const slowPollMs = 9 * pollMs;
 const countMs = 2000;
 const pageBytes = { least: 4 << 10, first: 64 << 10, most: 2 << 20 };
 const firstPlace = placeOf({ height: 1n, index: 0 });
-
-/** A place, with the mark that ties it to one history, or an empty one. */
-type Marked = [Place, mark: Uint8Array];
 
 /** One validator's account of a stretch. */
 interface Page extends Ending {
@@ -82,14 +80,16 @@ export class History {
   readonly #connections = new Map<string, Connection>();
   #place: Place;
   /** The same place as validators are told it, with the mark that ties it to the history so far. */
-  #marked: Marked;
+  #marked: Cursor;
   /** The place just after the last entry, or else where the reader began. */
-  #foothold: Marked;
+  #foothold: Cursor;
   /** Set while the place may still move up to what the validators keep. */
   #anywhere: boolean;
   /** If set, it is where pages are to end, because the last ones ended too far apart to be compared. */
   #lastHeight = 0n;
   #pageBytes = pageBytes.first;
+  /** The latest cut that had been accepted when the present stretch was asked for. */
+  #cuts = 0;
 
   constructor(
     private readonly asker: Asker,
@@ -108,15 +108,19 @@ export class History {
     const unavailable = (reason: string) => new CalltreeError("refused", "unavailable", reason, { ledger: courier.ledger });
     try {
       const present = height ?? (await this.#present());
-      if (heightOf(this.#place) > present) throw this.#foreign(`it is ahead of the ledger, which is at height ${present}`);
+      checkUnmarked(courier, this.#marked);
+      if (heightOf(this.#place) > present) throw await this.#foreign(`it is ahead of the ledger, which is at height ${present}`);
       const unchecked = () => this.#marked === this.#foothold && this.#marked[1].length > 0;
       const goesOn = () => height === undefined || heightOf(this.#place) < height || unchecked();
       for (let furthest = this.#place, exhausted = patience(patienceMs); goesOn();) {
         if (signal.aborted) throw unavailable(describe(signal.reason));
+        courier.checkAccepted();
+        checkUnmarked(courier, this.#marked);
+        this.#cuts = courier.cuts;
         const from = this.#marked;
         const began = performance.now();
         const round = (await this.#relay()) ?? (await this.#poll());
-        yield* this.#advance(round);
+        yield* await this.#advance(round);
         if (this.#marked !== from) {
           if (height === undefined && !round.more && heightOf(this.#place) >= present) {
             yield* this.#listen(round.pages.map(({ validator }) => validator));
@@ -141,21 +145,26 @@ export class History {
   #pass(entries: Statement[], next: Place, mark: string): void {
     const last = entries.at(-1);
     if (last) this.#foothold = parseCursor(last.next);
-    this.#moveTo([mark ? placeOf(inLastBlock(next)) : next, Buffer.from(mark, "hex")]);
+    this.#moveTo([mark ? placeOf(inLastBlock(next)) : next, Buffer.from(mark, "hex"), this.#cuts]);
     [this.#place, this.#anywhere] = [next, false];
   }
 
-  #moveTo(marked: Marked): void {
+  #moveTo(marked: Cursor): void {
     [this.#marked, [this.#place], this.#lastHeight] = [marked, marked, 0n];
   }
 
   /**
    * Is for when the reader's place is no longer in the ledger. It has yielded nothing since its foothold, so if that has survived,
-   * it goes on from there and nothing comes twice. A foothold with no mark might itself lie past what was lost.
+   * it goes on from there and nothing comes twice. A foothold with no mark might itself lie past what was lost. Only the
+   * cut can show that it does not.
    */
-  #goBack(why: string): void {
+  async #goBack(why: string): Promise<void> {
     const [place, mark] = this.#foothold;
-    if (this.#marked === this.#foothold || (mark.length === 0 && place > firstPlace)) throw this.#foreign(why);
+    if (this.#marked === this.#foothold) throw await this.#foreign(why);
+    if (mark.length === 0 && place > firstPlace) {
+      const error = await this.#foreign(why);
+      if (!lostCursor(this.asker.courier, this.#marked)) throw error;
+    }
     this.#moveTo(this.#foothold);
   }
 
@@ -218,16 +227,17 @@ export class History {
         return (await within(this.asker.signal, patienceMs, (signal) => ask({ ...this.asker, signal }, {}))).statement.height;
       } catch (error) {
         if (this.asker.signal.aborted || !(error instanceof CalltreeError) || error.kind === "rejected") throw error;
+        this.asker.courier.checkAccepted();
         await sleep(pauseMs);
       }
     }
   }
 
-  #foreign(why: string): CalltreeError {
-    return foreignCursor(this.asker.courier.ledger, why);
+  #foreign(why: string): Promise<CalltreeError> {
+    return foreignCursor(this.asker.courier, this.#marked, why);
   }
 
-  #advance(round: Round): Statement[] {
+  async #advance(round: Round): Promise<Statement[]> {
     const { pages, pruned, denials, unlike, behind } = round;
     const { quorum, witnesses } = round.size;
     const { ledger } = this.asker.courier;
@@ -252,11 +262,11 @@ export class History {
     // Only what a quorum lacks can never have f + 1 witnesses. A silent one may have it.
     const oldest = pruned.sort(ascending).at(-quorum);
     if (unlike >= witnesses) {
-      this.#goBack("the ledger has another block at that height");
+      await this.#goBack("the ledger has another block at that height");
     } else if (behind >= quorum && !this.observerAlone) {
-      this.#goBack("it is ahead of the ledger");
+      await this.#goBack("it is ahead of the ledger");
     } else if (oldest !== undefined && this.#anywhere) {
-      this.#foothold = [placeOf({ height: oldest, index: 0 }), new Uint8Array()];
+      this.#foothold = [placeOf({ height: oldest, index: 0 }), new Uint8Array(), this.#cuts];
       this.#moveTo(this.#foothold);
     } else if (oldest !== undefined) {
       const reason = `history at height ${heightOf(from)} is gone; it now begins at height ${oldest}`;

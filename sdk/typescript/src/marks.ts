@@ -1,7 +1,7 @@
 import { ascending, inLastBlock, type Place } from "./cursor.js";
 import { hex } from "./format.js";
 
-// A restore may put other blocks under a reader at any moment. So a reader accepts a stretch only if f + 1 validators give the
+// A cut may put other blocks under a reader at any moment. So a reader accepts a stretch only if f + 1 validators give the
 // same mark for the block in which it ends, and its next request has that mark, which each validator checks as it reads. One of
 // them is honest, so every stretch is of the same history as the one before it, however long the reader has stood still.
 //

@@ -90,6 +90,13 @@ export class CertifiedOutcome implements Outcome {
       retryAfterMs: Number(fault?.retryAfterMs ?? 0),
       outcome: this,
     };
+    // A root that has lost a commit knows only its id, and so takes even the same call for another.
+    const { droppedBy } = fault?.cause === "id_reused" ? (this.standing ?? this) : this;
+    if (droppedBy.includes(this.#statement.ledger)) {
+      const lost = `it was lost in a cut on ${droppedBy.join(", ")}; it will not run again`;
+      const reason = `a call with this id committed, and other ledgers have kept it, but ${lost}`;
+      return new CalltreeError("split", "split", reason, { ...details, ledger: droppedBy[0] });
+    }
     if (this.status === "split") {
       const reason = `the call committed, but ${droppedOn(this)}`;
       return new CalltreeError("split", "split", reason, { ...details, ledger: this.droppedBy[0] });
@@ -154,7 +161,7 @@ function listsUnjudged({ holds: [first] }: Span): boolean {
 
 function droppedOn({ droppedBy, unheard }: Outcome): string {
   const more = unheard.length > 0 ? `, and perhaps on ${unheard.join(", ")}, from which the root has not heard` : "";
-  return `was settled as an abort on ${droppedBy.join(", ")}${more}`;
+  return `was settled as an abort, or lost in a cut, on ${droppedBy.join(", ")}${more}`;
 }
 
 function describeStanding(standing?: Outcome): string {

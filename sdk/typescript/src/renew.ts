@@ -2,6 +2,7 @@ import { toJsonString } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 import { UnanchoredError } from "./anchor.js";
 import { Connection } from "./connection.js";
+import { BeyondCutError, UnacceptedError } from "./cut.js";
 import { followAt } from "./discovery.js";
 import { describe, invalid } from "./errors.js";
 import { decodeText, hex } from "./format.js";
@@ -25,7 +26,7 @@ export async function renew(
     receipt = decodeText("receipt", ReceiptSchema, text);
     if (verifies(trust, text) && receipt.anchor.length > 0) return text;
   } catch (error) {
-    throw invalid(describe(error));
+    throw ofCut(error) ?? invalid(describe(error));
   }
   const { ledger, certificate } = receipt;
   const known = () => trust.validators(ledger).validators.map((validator) => validator.apiAddress);
@@ -50,6 +51,8 @@ export async function renew(
     };
     return await Promise.any([...new Set([...addresses, ...known()])].map(ask));
   } catch (failure) {
+    const cut = overtaken(trust, text, ledger);
+    if (cut) throw cut;
     const errors: unknown[] = failure instanceof AggregateError ? failure.errors : [failure];
     const denials = errors.filter((error) => error instanceof ConnectError && error.code === Code.InvalidArgument);
     if (denials.length >= sizeOf(trust.validators(ledger)).witnesses) throw invalid(describe(denials[0]).slice(0, 1024));
@@ -98,4 +101,19 @@ function verifies(trust: Trust, text: string): boolean {
     if (error instanceof UnanchoredError) return false;
     throw error;
   }
+}
+
+function ofCut(cause: unknown): CalltreeError | undefined {
+  if (cause instanceof BeyondCutError) return new CalltreeError("rejected", "beyond_cut", cause.message, { cause });
+  return cause instanceof UnacceptedError ? cause.failure() : undefined;
+}
+
+/** Returns why a receipt could not be renewed, if that is a cut which the search has found. */
+function overtaken(trust: Trust, text: string, ledger: string): CalltreeError | undefined {
+  try {
+    trust.verify(text);
+  } catch (error) {
+    if (error instanceof BeyondCutError) return ofCut(error);
+  }
+  return ofCut(trust.unaccepted(ledger));
 }

@@ -58,7 +58,7 @@ export interface Outcome {
   readonly unjudged: { debits: string[]; credits: string[] } | undefined;
   /** Every ledger in the tree is known to have applied the commit, so that reads there show it. */
   readonly applied: boolean;
-  /** The ledgers that will never apply the commit, because they have expelled its root and settled it as an abort. */
+  /** The ledgers that will never apply the commit, because they have lost it in a cut, or settled it as an abort. */
   readonly droppedBy: readonly string[];
   /** For a split, the ledgers from which the root has had no answer. They may have dropped it too. */
   readonly unheard: readonly string[];

@@ -73,6 +73,7 @@ export class Sources {
   /** Returns the first good answer. It goes on through outages, for as long as a call's refusals are retried. */
   async consult<Reply, T>(source: Source<Reply, T>): Promise<T> {
     for (const exhausted = patience(patienceMs); ;) {
+      this.asker.courier.checkAccepted();
       try {
         return await this.#consultEach(source);
       } catch (error) {

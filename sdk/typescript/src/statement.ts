@@ -1,5 +1,5 @@
 import { create, toJsonString } from "@bufbuild/protobuf";
-import { markOf } from "./cursor.js";
+import { markOf, withCuts } from "./cursor.js";
 import { decode } from "./format.js";
 import { type Certificate, type Header, type Leaf, LeafSchema, type Proof } from "./gen/calltree/v1/block_pb.js";
 import { ReceiptSchema } from "./gen/calltree/v1/receipt_pb.js";
@@ -41,6 +41,10 @@ export class CertifiedStatement implements Statement {
     this.signedBy = block.signedBy;
   }
 
+  get block(): Block {
+    return this.#block;
+  }
+
   get outcome(): Outcome | undefined {
     return this.leaf.case === "outcome" ? new CertifiedOutcome(this.leaf.value, this) : undefined;
   }
@@ -52,7 +56,8 @@ export class CertifiedStatement implements Statement {
   }
 
   get next(): string {
-    return `${this.height}.${this.index + 1}.${markOf(this.#block.header)}`;
+    const { header } = this.#block;
+    return withCuts(`${this.height}.${this.index + 1}.${markOf(header)}`, header.cuts);
   }
 
   receipt(): string {

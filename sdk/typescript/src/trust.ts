@@ -2,32 +2,28 @@ import { readFile } from "node:fs/promises";
 import { create, toJsonString } from "@bufbuild/protobuf";
 import { LRUCache } from "lru-cache";
 import { type Certified, checkAnchor } from "./anchor.js";
-import { Committee } from "./committee.js";
+import type { Committee } from "./committee.js";
+import { BeyondCutError, covers, type Cut, cutOf, UnacceptedError } from "./cut.js";
 import { proves, sha256 } from "./digest.js";
 import { describe, ProofError, quote } from "./errors.js";
-import { checkAddressed, checkVersion, decode, decodeText, hex } from "./format.js";
+import { checkAddressed, checkVersion, decode, decodeText, hex, same } from "./format.js";
 import type { Excerpt } from "./gen/calltree/v1/api_pb.js";
 import { type Certificate, type Header, HeaderSchema, ProofSchema } from "./gen/calltree/v1/block_pb.js";
 import { GenesisSchema, type ValidatorSet } from "./gen/calltree/v1/consortium_pb.js";
-import { CheckpointSchema, ReceiptSchema } from "./gen/calltree/v1/receipt_pb.js";
+import { CheckpointSchema, ReceiptSchema, SuccessionSchema } from "./gen/calltree/v1/receipt_pb.js";
 import * as limits from "./limits.js";
+import { Lineage } from "./lineage.js";
 import type { Statement } from "./results.js";
-import { checkSeats } from "./seats.js";
 import { type Block, CertifiedStatement } from "./statement.js";
 
 const rememberedCertificates = 4096;
 const keyOf = ({ signers, header, signature }: Certificate) => `${signers} ${hex(sha256(sha256(header), signature))}`;
 
-/** A ledger's epochs, oldest first. Each that has ended has its handover. */
-interface Lineage {
-  first: ValidatorSet;
-  ended: ({ committee: Committee } & Certified)[];
-  present: Committee;
-}
-
 /** What is known about each ledger's validators. It needs no network, and grows with every handover that it is shown. */
 export class Trust {
   readonly #lineages = new Map<string, Lineage>();
+  /** What a lineage would become by a cut that has not been accepted. That makes no block believed, but refuses the lost ones. */
+  readonly #offers = new Map<string, Lineage>();
   readonly #signedBy = new LRUCache<string, string[]>({ max: rememberedCertificates });
 
   /** @param consortium The SHA-256 of the genesis file. */
@@ -53,7 +49,7 @@ export class Trust {
     return trust;
   }
 
-  /** Trusts what `checkpoint()` or `calltree checkpoint` wrote. */
+  /** Trusts what `checkpoint()` or `calltree checkpoint` wrote, and accepts the cuts in it. */
   static fromCheckpoint(text: string): Trust {
     const checkpoint = decodeText("checkpoint", CheckpointSchema, text);
     checkVersion("checkpoint", checkpoint);
@@ -66,16 +62,12 @@ export class Trust {
   #add(first: ValidatorSet | undefined, handovers: Certificate[]): void {
     if (!first) throw new ProofError("a ledger has no validators");
     if (this.#lineages.has(first.ledger)) throw new ProofError(`two ledgers are named ${quote(first.ledger)}`);
-    this.#lineages.set(first.ledger, { first, ended: [], present: new Committee(first) });
-    this.follow(first.ledger, handovers);
+    this.#lineages.set(first.ledger, this.#branch(new Lineage(first), handovers));
   }
 
   /** Returns everything that is trusted so far, as JSON. */
   checkpoint(): string {
-    const ledgers = [...this.#lineages.values()].map(({ first, ended }) => ({
-      first,
-      handovers: ended.map((e) => e.certificate),
-    }));
+    const ledgers = [...this.#lineages.values()].map((lineage) => ({ first: lineage.first, handovers: lineage.handovers() }));
     const checkpoint = create(CheckpointSchema, { version: limits.version, consortium: this.consortium, ledgers });
     return toJsonString(CheckpointSchema, checkpoint);
   }
@@ -89,13 +81,69 @@ export class Trust {
     return this.#lineage(ledger).present.set;
   }
 
-  /** Returns what a receipt proves, or throws a ProofError. That is an UnanchoredError if it only needs renewing. */
+  /** Returns a ledger's accepted cuts, oldest first, as they were signed. */
+  cuts(ledger: string): Certified[] {
+    return this.#lineage(ledger).ended.filter(({ header }) => header.cut);
+  }
+
+  /** Returns a ledger's latest accepted cut. */
+  latestCut(ledger: string): Cut | undefined {
+    const { lastCut } = this.#lineage(ledger);
+    return lastCut && cutOf(lastCut);
+  }
+
+  /** Returns the latest cut of a ledger that has been shown, and not accepted. */
+  unaccepted(ledger: string): UnacceptedError | undefined {
+    const offer = this.#offers.get(ledger);
+    return offer?.lastCut && new UnacceptedError(ledger, offer.lastCut, offer.handovers(offer.lastCut.header.epoch + 1n));
+  }
+
+  /**
+   * Follows the file of a cut, which must be signed by a majority of the validators that it retires. Its handovers take the place
+   * of any others that are known, which were lost. Accepting a cut again, or one that has been superseded, changes nothing.
+   */
+  accept(file: string): void {
+    const succession = decodeText("cut", SuccessionSchema, file);
+    checkVersion("cut", succession);
+    const { ledger, cut } = decode("header", HeaderSchema, succession.handovers.at(-1)?.header ?? new Uint8Array());
+    if (!cut) throw new ProofError("not a cut: its last handover is none");
+    const known = this.#lineage(ledger);
+    const line = this.#branch(known, succession.handovers);
+    checkRival(line, known);
+    if (line.cuts <= known.cuts) return;
+    this.#lineages.set(ledger, line);
+    this.#signedBy.clear();
+    if ((this.#offers.get(ledger)?.cuts ?? 0) <= line.cuts) this.#offers.delete(ledger);
+  }
+
+  /** Returns an error if a statement's block has been lost in a cut that has been seen since. */
+  lost(statement: Statement): BeyondCutError | undefined {
+    const { ledger } = statement;
+    if (!(statement instanceof CertifiedStatement)) return undefined;
+    return (this.#offers.get(ledger) ?? this.#lineage(ledger)).lost(statement.block);
+  }
+
+  /**
+   * Returns what a receipt proves, or throws a ProofError. That is an UnanchoredError if it only needs renewing, a
+   * BeyondCutError if its block has been lost, and an UnacceptedError if it rests on a cut that has not been accepted.
+   */
   verify(text: string): Statement {
     const receipt = decodeText("receipt", ReceiptSchema, text);
     checkVersion("receipt", receipt);
-    this.follow(receipt.ledger, receipt.handovers);
-    const { proof = create(ProofSchema) } = receipt;
-    return new CertifiedStatement(this.#open(receipt.ledger, { ...receipt, proofs: [proof] }), proof);
+    const { ledger, proof = create(ProofSchema) } = receipt;
+    const open = () => new CertifiedStatement(this.#open(ledger, { ...receipt, proofs: [proof] }), proof);
+    try {
+      this.follow(ledger, receipt.handovers);
+    } catch (unaccepted) {
+      if (!(unaccepted instanceof UnacceptedError)) throw unaccepted;
+      // A receipt that was renewed after a cut carries it, and may be good without it.
+      try {
+        return open();
+      } catch (error) {
+        throw error instanceof BeyondCutError ? error : unaccepted;
+      }
+    }
+    return open();
   }
 
   /** Checks an excerpt of one of a ledger's blocks, and returns a statement for each proof. */
@@ -107,12 +155,12 @@ export class Trust {
 
   /** Checks the certificates of excerpts that are about to be opened, together, which makes opening them much quicker. */
   prepare(ledger: string, excerpts: Excerpt[]): void {
-    const { ended, present } = this.#lineage(ledger);
+    const lineage = this.#lineage(ledger);
     const groups = new Map<string, { committee: Committee; seats: number; certificates: Certificate[] }>();
     for (const { certificate } of excerpts) {
       if (!certificate || this.#signedBy.has(keyOf(certificate))) continue;
       const { epoch } = this.#header(ledger, certificate);
-      const committee = [present, ...ended.map((e) => e.committee)].find(({ set }) => set.epoch === epoch);
+      const committee = lineage.committee(epoch);
       if (!committee) continue;
       const name = `${epoch} ${certificate.signers}`;
       const group = groups.get(name) ?? { committee, seats: certificate.signers, certificates: [] };
@@ -140,22 +188,42 @@ export class Trust {
     return statements;
   }
 
-  /** Checks a ledger's handovers in order, passing over those of epochs that are known to have ended. */
+  /**
+   * Checks a ledger's handovers in order, passing over those of epochs that are known to have ended. It stops at a cut that
+   * has not been accepted, with an UnacceptedError if that is well signed.
+   */
   follow(ledger: string, handovers: Certificate[]): void {
-    const lineage = this.#lineage(ledger);
-    for (const handover of handovers) {
-      const header = this.#header(ledger, handover);
-      const { epoch, next } = header;
-      if (epoch < lineage.present.set.epoch) continue;
-      if (next?.ledger !== ledger || next.epoch !== epoch + 1n) {
-        throw new ProofError("the handover does not name the next epoch's validators");
-      }
-      this.#block(ledger, handover);
-      const successors = new Committee(next);
-      checkSeats(next, lineage.present.set);
-      lineage.ended.push({ committee: lineage.present, certificate: handover, header });
-      lineage.present = successors;
+    for (const certificate of handovers) {
+      const [known, header] = [this.#lineage(ledger), this.#header(ledger, certificate)];
+      const handover = { header, certificate };
+      if (header.cut && !known.has(handover) && header.cut.number >= known.cuts) throw this.#offer(known, handovers);
+      if (header.epoch < known.present.set.epoch) continue;
+      if (header.cut) throw superseded();
+      known.checkCuts(handover);
+      this.#lineages.set(ledger, known.after(handover));
     }
+  }
+
+  /** Follows handovers, and the cuts among them, from the point at which they leave a lineage. */
+  #branch(line: Lineage, handovers: Certificate[]): Lineage {
+    for (const certificate of handovers) {
+      const handover = { header: this.#header(line.first.ledger, certificate), certificate };
+      if (!line.has(handover)) line = line.upTo(handover.header.epoch).after(handover);
+    }
+    return line;
+  }
+
+  /** Keeps aside the cut that some handovers lead to, and returns why they cannot be followed. */
+  #offer(known: Lineage, handovers: Certificate[]): Error {
+    const { ledger } = known.first;
+    const offered = this.#offers.get(ledger);
+    const line = this.#branch(offered ?? known, handovers); // What was offered before need not be checked again.
+    checkRival(line, known);
+    if (line.cuts > known.cuts && !line.signedFrom(known)) {
+      return new ProofError(`a cut of ${ledger} is signed by validators that have retired`);
+    }
+    if (line.cuts > (offered ?? known).cuts) this.#offers.set(ledger, line);
+    return this.unaccepted(ledger) ?? superseded();
   }
 
   #lineage(ledger: string): Lineage {
@@ -171,31 +239,38 @@ export class Trust {
     return header;
   }
 
-  #block(ledger: string, certificate: Certificate | undefined): Block {
-    if (!certificate) throw new ProofError("the certificate is missing");
-    const { first, ended, present } = this.#lineage(ledger);
-    const header = this.#header(ledger, certificate);
-    if (header.epoch < first.epoch || header.epoch > present.set.epoch) {
-      const known = `only ${first.epoch} to ${present.set.epoch} are known`;
-      throw new ProofError(`the block is from epoch ${header.epoch} of ${ledger}, and ${known}`);
-    }
-    const age = Number(header.epoch - first.epoch);
-    const past = ended[age];
-    const key = keyOf(certificate);
-    const signedBy = this.#signedBy.get(key) ?? (past?.committee ?? present).signersOf(certificate).map((v) => v.name);
-    this.#signedBy.set(key, signedBy);
-    return { header, certificate, signedBy, handovers: ended.slice(0, age).map((e) => e.certificate) };
-  }
-
   /** Checks the anchor last, so that an UnanchoredError means that nothing else is wrong. */
   #open(ledger: string, { certificate, proofs, anchor }: Pick<Excerpt, "certificate" | "proofs" | "anchor">): Block {
-    const block = this.#block(ledger, certificate);
-    if (!proofs.every((proof) => proves(proof, block.header.leafRoot))) {
+    if (!certificate) throw new ProofError("the certificate is missing");
+    const [known, header] = [this.#lineage(ledger), this.#header(ledger, certificate)];
+    const lost = this.#offers.get(ledger)?.lost({ header, certificate });
+    if (lost) throw lost;
+    known.checkCuts({ header, certificate });
+    const end = known.end(header.epoch);
+    const byCut = !!end && covers(end, certificate);
+    const signedBy = byCut ? [] : this.#signers(known.upTo(header.epoch).present, certificate);
+    if (!proofs.every((proof) => proves(proof, header.leafRoot)))
       throw new ProofError("the statement is not in the certified block");
-    }
-    const end = this.#lineage(ledger).ended[block.handovers.length];
+    const block = { header, certificate, signedBy, handovers: known.handovers(header.epoch) };
     if (!end) return block;
-    checkAnchor(end, block, anchor);
-    return anchor.length > 0 ? { ...block, anchor, handovers: [...block.handovers, end.certificate] } : block;
+    if (!byCut) checkAnchor(end, block, anchor);
+    if (!byCut && anchor.length === 0) return block;
+    return { ...block, ...(!byCut && { anchor }), handovers: known.handovers(end.header.epoch + 1n) };
+  }
+
+  #signers(committee: Committee, certificate: Certificate): string[] {
+    const key = keyOf(certificate);
+    const signedBy = this.#signedBy.get(key) ?? committee.signersOf(certificate).map((v) => v.name);
+    this.#signedBy.set(key, signedBy);
+    return signedBy;
+  }
+}
+
+const superseded = () => new ProofError("the handovers lead through a cut that has been superseded");
+
+function checkRival({ lastCut: theirs, cuts }: Lineage, { lastCut: ours, cuts: accepted }: Lineage): void {
+  if (theirs && ours && cuts === accepted && !same(theirs.certificate.header, ours.certificate.header)) {
+    const rival = `cut ${cutOf(theirs).name} of ${theirs.header.ledger} is a rival of cut ${cutOf(ours).name}`;
+    throw new ProofError(`${rival}, which has been accepted`);
   }
 }

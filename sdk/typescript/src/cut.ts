@@ -1,0 +1,86 @@
+// A cut is a handover that operators sign after a ledger has lost blocks, or its quorum. Nobody follows one without being told
+// to, so that no loss is missed.
+import { create, toJsonString } from "@bufbuild/protobuf";
+import type { Certified } from "./anchor.js";
+import { digest } from "./digest.js";
+import { ProofError } from "./errors.js";
+import { hex, same } from "./format.js";
+import type { Certificate, Header } from "./gen/calltree/v1/block_pb.js";
+import { SuccessionSchema } from "./gen/calltree/v1/receipt_pb.js";
+import * as limits from "./limits.js";
+import { CalltreeError } from "./results.js";
+
+/** Where a ledger's history was cut. */
+export interface Cut {
+  /** It is short enough to compare by voice. */
+  name: string;
+  number: number;
+  /** The last block that was kept, and its time. */
+  kept: bigint;
+  time: Date;
+  /** Its signers say that nothing is missing. */
+  whole: boolean;
+}
+
+export function cutOf({ header, certificate }: Certified): Cut {
+  const { number = 0, whole = false } = header.cut ?? {};
+  const name = hex(digest("cut", certificate.header).subarray(0, 8));
+  return { name, number, whole, kept: header.height - 1n, time: new Date(Number(header.timeMs)) };
+}
+
+export const recoveredFrom = ({ kept, time }: Cut) => `from its block ${kept} of ${time.toISOString().replace(/\.\d+/, "")}`;
+
+/** A ledger has gone on by a cut that the Trust has not accepted. Its signatures are good. */
+export class UnacceptedError extends ProofError {
+  readonly cut: Cut;
+  /** What `Trust.accept` takes. */
+  readonly file: string;
+
+  constructor(
+    readonly ledger: string,
+    end: Certified,
+    handovers: Certificate[],
+  ) {
+    const cut = cutOf(end);
+    const loss = cut.whole
+      ? "with nothing missing by the word of its operators"
+      : "and what it confirmed after that may be lost, including any change of key or withdrawal";
+    const remedy = `to go on, run \`calltree accept ${ledger}\` and load the checkpoint, or give this error's file to trust.accept`;
+    super(`ledger ${ledger} was recovered by cut ${cut.name} ${recoveredFrom(cut)}, ${loss}: ${remedy}`);
+    this.cut = cut;
+    this.file = toJsonString(SuccessionSchema, create(SuccessionSchema, { version: limits.version, handovers }));
+  }
+
+  /** Returns the failure of whatever needed that ledger. */
+  failure(kind: "refused" | "unknown" = "refused"): CalltreeError {
+    return new CalltreeError(kind, "unaccepted_cut", this.message, { ledger: this.ledger, cause: this });
+  }
+}
+
+/** A receipt is of a block that its ledger has lost. */
+export class BeyondCutError extends ProofError {
+  readonly cut: Cut;
+
+  constructor({ height, ledger, epoch }: Header, end: Certified) {
+    const cut = cutOf(end);
+    const lost = `the ledger was recovered ${recoveredFrom(cut)}, and what later blocks of that history said no longer stands`;
+    super(`block ${height} of ${ledger}, in epoch ${epoch}, is beyond the cut: ${lost}`);
+    this.cut = cut;
+  }
+}
+
+/** Reports whether a trusted cut stands in for a block's certificate. It does for its own, and for those that it lists. */
+export function covers(end: Certified, { header }: Certificate): boolean {
+  const { cut } = end.header;
+  return (
+    !!cut && (same(end.certificate.header, header) || cut.uncertified.some((listed) => same(listed, digest("header", header))))
+  );
+}
+
+/** Reports whether a handover is a cut that has lost a block of an epoch that it vouches for. */
+export function isBeyond(end: Certified, { header, certificate }: Certified): boolean {
+  const { cut, height } = end.header;
+  if (!cut || same(end.certificate.header, certificate.header)) return false;
+  if (header.epoch !== cut.keptEpoch || header.height >= height) return true;
+  return height - header.height <= cut.uncertified.length && !covers(end, certificate);
+}

@@ -1,0 +1,41 @@
+// Heights are used again after a cut. A cursor's mark shows whether its block is still there, and its number of cuts says at
+// which cut it was lost. One with no mark has only that number to go by.
+import type { Certified } from "./anchor.js";
+import type { Courier } from "./courier.js";
+import { type Cursor, LostCursorError, placeOf } from "./cursor.js";
+import { cutOf } from "./cut.js";
+import { CalltreeError } from "./results.js";
+
+/** Returns an error if a place lies above where an accepted cut has ended the cursor's history. */
+export function lostCursor(courier: Courier, [place, mark, cuts]: Cursor): LostCursorError | undefined {
+  let end: Certified | undefined;
+  for (const later of courier.trust.cuts(courier.ledger)) {
+    const { number = 0, keptEpoch = 0n } = later.header.cut ?? {};
+    // A cut that goes back to before an earlier one takes its place.
+    if (number > cuts && (!end || keptEpoch <= end.header.epoch)) end = later;
+  }
+  if (!end) return undefined;
+  const [cut, start, marked] = [cutOf(end), placeOf({ height: end.header.height, index: 0 }), mark.length > 0];
+  if (place < start) return undefined;
+  // A whole cut has used no height twice, but a later one may have.
+  if (!marked && cut.whole) return lostCursor(courier, [place, mark, cut.number]);
+  return marked || place > start ? new LostCursorError(courier.ledger, cut, marked) : undefined;
+}
+
+/** Refuses a cursor with no mark, if its height may have been used twice. */
+export function checkUnmarked(courier: Courier, cursor: Cursor): void {
+  const [, mark, cuts] = cursor;
+  if (cuts > courier.cuts) throw foreign(courier, `it is from after a cut that ${courier.ledger} has not had`);
+  const lost = mark.length === 0 && lostCursor(courier, cursor);
+  if (lost) throw lost;
+}
+
+/** Says why a ledger does not have a cursor's place. That may be a cut which the client has yet to see. */
+export async function foreignCursor(courier: Courier, cursor: Cursor, why: string): Promise<CalltreeError> {
+  await courier.discovery.search();
+  return courier.trust.unaccepted(courier.ledger)?.failure() ?? lostCursor(courier, cursor) ?? foreign(courier, why);
+}
+
+function foreign({ ledger }: Courier, why: string): CalltreeError {
+  return new CalltreeError("rejected", "foreign_cursor", `the cursor is not of this ledger's history: ${why}`, { ledger });
+}
