@@ -446,8 +446,10 @@ type SubmitRequest struct {
 	SharedPaths bool `protobuf:"varint,5,opt,name=shared_paths,json=sharedPaths,proto3" json:"shared_paths,omitempty"`
 	// Only in the first request of a session: the client wants Awaited leaves and Acknowledgements.
 	Acknowledgements bool `protobuf:"varint,6,opt,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The number of the ledger's latest cut that the client has accepted. The request fails if there is a later one.
+	Cuts          uint32 `protobuf:"varint,7,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitRequest) Reset() {
@@ -520,6 +522,13 @@ func (x *SubmitRequest) GetAcknowledgements() bool {
 		return x.Acknowledgements
 	}
 	return false
+}
+
+func (x *SubmitRequest) GetCuts() uint32 {
+	if x != nil {
+		return x.Cuts
+	}
+	return 0
 }
 
 // Item is one signed request. Sending it again, to any validator, is always safe.
@@ -2126,14 +2135,15 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x04cuts\x18\x02 \x01(\rH\x00R\x04cuts\x88\x01\x01B\a\n" +
 	"\x05_cuts\"K\n" +
 	"\x11HandoversResponse\x126\n" +
-	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"\xdb\x01\n" +
+	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"\xef\x01\n" +
 	"\rSubmitRequest\x12'\n" +
 	"\x05items\x18\x01 \x03(\v2\x11.calltree.v1.ItemR\x05items\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
 	"\runtil_applied\x18\x03 \x01(\bR\funtilApplied\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12!\n" +
 	"\fshared_paths\x18\x05 \x01(\bR\vsharedPaths\x12*\n" +
-	"\x10acknowledgements\x18\x06 \x01(\bR\x10acknowledgements\"j\n" +
+	"\x10acknowledgements\x18\x06 \x01(\bR\x10acknowledgements\x12\x12\n" +
+	"\x04cuts\x18\a \x01(\rR\x04cuts\"j\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x04call\x18\x02 \x01(\fH\x00R\x04call\x12\x16\n" +

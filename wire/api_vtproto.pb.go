@@ -424,6 +424,11 @@ func (m *SubmitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Cuts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cuts))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Acknowledgements {
 		i--
 		if m.Acknowledgements {
@@ -2070,6 +2075,9 @@ func (m *SubmitRequest) SizeVT() (n int) {
 	if m.Acknowledgements {
 		n += 2
 	}
+	if m.Cuts != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cuts))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3705,6 +3713,25 @@ func (m *SubmitRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Acknowledgements = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cuts", wireType)
+			}
+			m.Cuts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cuts |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,7 +36,9 @@ type feed struct {
 	aheadMs atomic.Int64
 	// busyUntilMs is when the ledger will have been followed for long enough to show that it is no longer busy.
 	busyUntilMs atomic.Int64
-	stride      uint64
+	// cuts is the number of the cut that the lists are from after.
+	cuts   atomic.Uint32
+	stride uint64
 }
 
 func newFeed(config Config, ledger string) *feed {
@@ -47,6 +49,8 @@ func newFeed(config Config, ledger string) *feed {
 
 // follow reads history from the present until that fails or has to rest.
 func (f *feed) follow(ctx context.Context) {
+	ctx, stop := f.untilNextCut(ctx)
+	defer stop()
 	witness, err := watch.Inspect(ctx, f.client, f.viewer, f.ledger)
 	if err != nil {
 		return
@@ -68,11 +72,36 @@ func (f *feed) follow(ctx context.Context) {
 	}
 }
 
+// untilNextCut has the lists forget the history before the latest cut, whose heights may be used again.
+func (f *feed) untilNextCut(ctx context.Context) (context.Context, context.CancelFunc) {
+	latest := func() uint32 {
+		if cut := watch.LatestCut(f.client.Trust(), f.ledger); cut != nil {
+			return cut.Number
+		}
+		return 0
+	}
+	cuts := latest()
+	if f.cuts.Swap(cuts) != cuts {
+		f.lists.forget()
+	}
+	ctx, stop := context.WithCancel(ctx)
+	go everyBeat(ctx, func() {
+		if latest() != cuts {
+			stop()
+		}
+	})
+	return ctx, stop
+}
+
+func (f *feed) cursor(height uint64) client.Cursor {
+	return client.Cursor{Height: height, Cuts: f.cuts.Load()}
+}
+
 // read follows the blocks after one. It returns the last from which it read anything, and whether it used up its allowance.
 func (f *feed) read(ctx context.Context, block *wire.Header) (last *wire.Header, busy bool) {
 	var count int
 	var since time.Time
-	span := client.Range{From: client.Cursor{Height: block.Height + 1}, Follow: true, Pace: pace, Everyone: f.seesAll.Load()}
+	span := client.Range{From: f.cursor(block.Height + 1), Follow: true, Pace: pace, Everyone: f.seesAll.Load()}
 	for entry, err := range f.client.History(ctx, f.viewer, f.ledger, span) {
 		if err != nil {
 			break
@@ -122,7 +151,7 @@ func (f *feed) reread(ctx context.Context, from, to uint64) (entries []client.En
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	whole := false
-	span := client.Range{From: client.Cursor{Height: from}, Everyone: f.seesAll.Load(), Reached: func(reached client.Cursor) {
+	span := client.Range{From: f.cursor(from), Everyone: f.seesAll.Load(), Reached: func(reached client.Cursor) {
 		if whole = reached.Height >= to; whole {
 			cancel()
 		}

@@ -38,9 +38,11 @@ type ledger struct {
 	Name      string   `json:"name"`
 	Condition string   `json:"condition"`
 	Problems  []string `json:"problems,omitempty"`
-	Height    uint64   `json:"height"`
-	Trees     uint32   `json:"trees"`
-	Seats     []seat   `json:"seats,omitempty"`
+	// Cut has what is to be said of its latest cut, besides its problems.
+	Cut    []string `json:"cut,omitempty"`
+	Height uint64   `json:"height"`
+	Trees  uint32   `json:"trees"`
+	Seats  []seat   `json:"seats,omitempty"`
 	// Epochs are newest first.
 	Epochs []epoch         `json:"epochs,omitempty"`
 	Links  map[string]link `json:"links,omitempty"`
@@ -82,6 +84,8 @@ type epoch struct {
 	FromMs int64    `json:"fromMs"`
 	Joined []string `json:"joined,omitempty"`
 	Left   []string `json:"left,omitempty"`
+	// ByCut is set if it began with a cut.
+	ByCut bool `json:"byCut,omitempty"`
 }
 
 type rootHolds struct {
@@ -107,7 +111,7 @@ func survey(ctx context.Context, config Config, name string, auditor bool) ledge
 	defer cancel()
 	asked := time.Now()
 	health := watch.Ledger(ctx, config.Client, watch.Asker{Signer: config.Viewer}, name)
-	if health.Ready == 0 || health.Inspection.GetValidators().GetEpoch() > health.Epoch {
+	if health.Ready == 0 || health.Behind() {
 		config.Client.Refresh(ctx)
 	}
 	trust, inspection := config.Client.Trust(), health.Inspection
@@ -124,7 +128,10 @@ func survey(ctx context.Context, config Config, name string, auditor bool) ledge
 	for n, validator := range health.Validators.GetValidators() {
 		l.Seats = append(l.Seats, seat{validator.Name, health.Seats[n], validator.Name == health.Leader})
 	}
-	if health.Ready < health.Validators.Quorum() {
+	if health.Cut != nil {
+		l.Cut = health.Cut.Notes
+	}
+	if health.Ready < health.Validators.Quorum() || health.Cut != nil && health.Cut.Closed {
 		l.Condition = stopped
 	}
 	if config.Severed != nil {
@@ -165,6 +172,7 @@ func epochs(trust *receipt.Trust, name string) (listed []epoch) {
 			e.FromMs = trust.EndTime(name, sets[n-1].Epoch).UnixMilli()
 			e.From, e.Joined, e.Left = ends[n-1]+1, strangers(sets[n], sets[n-1]), strangers(sets[n-1], sets[n])
 		}
+		e.ByCut = slices.ContainsFunc(trust.Cuts(name), func(cut *wire.Header) bool { return cut.Next.Epoch == e.Number })
 		listed = append(listed, e)
 	}
 	return listed

@@ -56,6 +56,12 @@ func (l *lists) pause(height uint64) {
 	l.following, l.next = false, height
 }
 
+func (l *lists) forget() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.deals, l.failures, l.splits, l.unread, l.next, l.floor = nil, nil, nil, nil, 0, 0
+}
+
 func (l *lists) giveUpBefore(height uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

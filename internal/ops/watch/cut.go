@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
@@ -25,6 +26,8 @@ type Cut struct {
 	Closed   bool `json:"closed"`
 	// Splits counts the deals that the ledger has named as split since. It takes a key to see it.
 	Splits *uint64 `json:"splits,omitempty"`
+	// Notes say this in words, with what else the cut has left to be done. They are among the warnings too.
+	Notes []string `json:"-"`
 }
 
 func (c *Cut) String() string {
@@ -82,15 +85,23 @@ func (h *Health) addCut(trust *receipt.Trust) {
 	if h.Cut.Closed {
 		h.Problems = append(h.Problems, whyClosed(h.Cut.Name, h.Inspection)...)
 	}
-	h.Warnings = append(h.Warnings, h.Cut.String())
+	h.Cut.Notes = append(h.Cut.Notes, h.Cut.String())
 	for _, unlisted := range state.GetUnlisted() {
-		h.Warnings = append(h.Warnings, fmt.Sprintf("deals with %s from the cut until %s may be split without having been named",
+		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf("deals with %s from the cut until %s may be split without having been named",
 			unlisted.Peer, moment(unlisted.UntilMs)))
 	}
 	for _, barred := range state.GetBarred() {
-		h.Warnings = append(h.Warnings, fmt.Sprintf(
+		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf(
 			"the key %x of %s is barred, since a lost block may have retired it: see `propose key`", barred.Key, barred.Member))
 	}
+	h.Warnings = append(h.Warnings, h.Cut.Notes...)
+}
+
+// Behind reports whether the ledger seems to have had a handover or a cut that the asker has not been shown.
+func (h *Health) Behind() bool {
+	latest, _ := anchor.Decode(h.Inspection.GetCut().GetHeader()) // If it is malformed, it shows nothing.
+	unseen := latest.GetCut() != nil && (h.Cut == nil || latest.Cut.Number > h.Cut.Number)
+	return unseen || h.Inspection.GetValidators().GetEpoch() > h.Epoch
 }
 
 func whyClosed(name string, inspection *wire.Inspection) (problems []string) {

@@ -44,7 +44,7 @@ function judge(ledgers, every) {
   return ["good", `${every} is healthy.`];
 }
 
-function card({ name, condition, height, trees, inspected, turnedAway, seats = [], problems = [] }) {
+function card({ name, condition, height, trees, inspected, turnedAway, seats = [], problems = [], cut = [] }) {
   const dot = ({ name, ready, leader }) =>
     html("i", { class: ready ? (leader ? "leader" : "") : "missing", title: name + (leader ? ", the leader" : "") });
   const ready = `${seats.filter((seat) => seat.ready).length} of ${seats.length} ready`;
@@ -62,6 +62,7 @@ function card({ name, condition, height, trees, inspected, turnedAway, seats = [
     turnedAway &&
       html("p", { class: "note", title: turnedAway }, "It turns your key away, so its deals, links and holds are not shown."),
     problems.length > 0 && html("p", { class: "problems" }, problems.join("; ")),
+    cut.length > 0 && html("p", { class: "note" }, `It has been recovered: ${cut.join("; ")}.`),
   );
 }
 
@@ -137,8 +138,16 @@ function keyTable(ledgers, auditor) {
 }
 
 function epochTable(ledgers) {
-  const change = ({ joined, left, from }) =>
-    joined ? `${list(joined)} replaced ${list(left)} at block ${count(from)}` : "the founders";
+  const change = ({ number, joined, left, from, byCut }) => {
+    const seats =
+      joined && left
+        ? `${list(joined)} replaced ${list(left)}`
+        : joined
+          ? `${list(joined)} joined`
+          : left && `${list(left)} left`;
+    const what = [byCut && "a cut", seats].filter(Boolean).join(", in which ") || "the same validators";
+    return number > 0 ? `${what} at block ${count(from)}` : "the founders";
+  };
   const epochs = gather(ledgers, "epochs").toSorted((a, b) => b.fromMs - a.fromMs || b.number - a.number);
   return table(
     [
