@@ -80,6 +80,13 @@ groups:
         annotations:
           summary: "{{ $labels.validator }} refuses new calls for want of disk space"
 
+      - alert: HistoryStorageFailing
+        expr: calltree_history_storage_failing == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.validator }} cannot move old history to its storage, or read it from there"
+
       - alert: HistoryShort
         expr: >-
           calltree_history_from_height > 1 and calltree_history_copying == 0

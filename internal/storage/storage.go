@@ -74,6 +74,9 @@ func Open(config Config) (s *Storage, err error) {
 // String returns the location.
 func (s *Storage) String() string { return s.location }
 
+// WriteOnly reports whether its key is only the public half, so that it cannot read what it writes.
+func (s *Storage) WriteOnly() bool { return s.key.public != nil && s.key.secret == nil }
+
 // Put stores an object durably, in the place of any that has its name. No reader ever sees a part of it.
 func (s *Storage) Put(ctx context.Context, name string, data []byte) error {
 	stored, err := s.key.encrypt(data)

@@ -90,7 +90,7 @@ func (n *node) sendBackup(w http.ResponseWriter, historyFrom uint64) {
 
 	var last nodepb.Checkpoint
 	record, err := state.Record()
-	holding := source.archive.Holding()
+	holding := source.archive.OnDisk()
 	err = errors.Join(err, proto.Unmarshal(record, &last))
 	about := label{n.Name, int(limits.Written(ledger.FormatOf(last.GetSaved()))), wantedHistory(holding, historyFrom)}
 	if err == nil && about.historyFrom < holding.From {

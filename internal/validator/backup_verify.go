@@ -98,12 +98,12 @@ func (r *replica) exportUsed(yield func(key string, json []byte) bool) (err erro
 // readHistory reads an archive through, and returns the height from which it is whole.
 func readHistory(past *archive.Archive) (from uint64, err error) {
 	for {
-		from = past.Holding().From
+		from = past.OnDisk().From
 		err := past.Read(from, func(*nodepb.Archived) bool { return true })
 		if err == nil {
 			return from, nil
 		}
-		if past.Holding().From == from { // It has not found a damaged segment, above which there could be more.
+		if past.OnDisk().From == from { // It has not found a damaged segment, above which there could be more.
 			return 0, err
 		}
 	}

@@ -65,6 +65,8 @@ type Config struct {
 	ArchiveBytes int64
 	// Backup, if it is set, is where the validator ships its checkpoints, its blocks and its history.
 	Backup *storage.Storage
+	// LocalHistoryBytes, if it is not zero, is how much of them stays on the disk. Older ones are served from Backup.
+	LocalHistoryBytes int64
 	// Files holds the archive, and says how full the disk is. It is the machine's own file system if nil.
 	Files vfs.FS
 	// BlockInterval is the least gap between the blocks that this validator proposes. A busy ledger's may open sooner.

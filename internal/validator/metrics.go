@@ -140,6 +140,9 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		s.put("disk_refusing", "1 if new calls are refused for want of disk space.", flag(r.space.refusing.Load()))
 		holding := r.backfill.Holding()
 		s.put("history_from_height", "The validator has every outcome and event from this height on.", float64(holding.From))
+		s.put("history_local_from_height", "Older history is not on its own disk.", float64(r.archive.LocalFrom()))
+		s.put("history_storage_failing", "1 while old history cannot be moved to storage or read from there.",
+			flag(r.archive.Warning() != ""))
 		s.put("history_copying", "1 while it copies older history from the other validators.", flag(holding.Copying))
 		r.shipping.report(s)
 		s.ledger(r.ledger.Inspect())

@@ -151,7 +151,7 @@ func (r *recoverer) admit() (err error) {
 	first := r.Validators[0]
 	r.config = recovery.Config{
 		Ledger: first.ledgerConfig(nil), Engine: first.Engines[first.Ledger.GetEngine()], Trusted: r.Trusted,
-		ArchiveBytes: first.ArchiveBytes,
+		ArchiveBytes: first.historyOnDisk(),
 	}
 	for _, config := range r.Validators {
 		if !slices.Equal(config.Genesis.ID, first.Genesis.ID) || config.nameOfLedger() != first.nameOfLedger() {
@@ -163,9 +163,10 @@ func (r *recoverer) admit() (err error) {
 		}
 		key, _ := identity.PublicKey(config.Keys.Node) // It was checked when it was read.
 		r.patients, r.config.Trusted = append(r.patients, p), append(r.config.Trusted, key)
-		if config.ArchiveBytes == 0 || r.config.ArchiveBytes != 0 && config.ArchiveBytes > r.config.ArchiveBytes {
-			r.config.ArchiveBytes = config.ArchiveBytes
+		if wanted := config.historyOnDisk(); wanted == 0 || r.config.ArchiveBytes != 0 && wanted > r.config.ArchiveBytes {
+			r.config.ArchiveBytes = wanted
 		}
+		r.config.Cold = r.config.Cold || config.LocalHistoryBytes > 0
 	}
 	for _, evidence := range r.Evidence {
 		r.config.Evidence = append(r.config.Evidence, evidence.Certificate)

@@ -147,6 +147,7 @@ func keep(ctx context.Context, config Config) error {
 		return fmt.Errorf("opening the archive: %w", err)
 	}
 	defer past.Close()
+	config.cool(ctx, past, func() []*wire.Certificate { return nil })
 	listener, err := listen(ctx, "other validators", config.PeerListen)
 	if err != nil {
 		return err

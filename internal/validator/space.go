@@ -46,7 +46,7 @@ type space struct {
 func (s *space) warning() string {
 	switch {
 	case s.full.Load():
-		return "its disk is nearly full, so it answers new calls with busy: add space, or choose a retention with archive_mib"
+		return "its disk is nearly full, so it answers new calls with busy: add space, or set local_history_mib or archive_mib"
 	case s.refusing.Load():
 		return "the disks of more seats than the ledger can spare are nearly full, so it answers new calls with busy"
 	case s.filling.Load():

@@ -41,6 +41,9 @@ func (n *node) warnings() []string {
 		ahead = m.Ahead(now)
 	})
 	warnings = append(warnings, r.shipping.warnings()...)
+	if cold := r.archive.Warning(); cold != "" {
+		warnings = append(warnings, cold)
+	}
 	if cramped := r.space.warning(); cramped != "" {
 		warnings = append(warnings, cramped)
 	}

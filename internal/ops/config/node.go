@@ -30,7 +30,8 @@ func (v *Validator) Node(contracts []contract.Definition, log io.Writer) (valida
 		PeerListen: v.PeerListen, APIListen: v.APIListen, AdminListen: v.AdminListen, Proxy: v.Proxy, Lineages: v.lineages,
 		Contracts: contracts, Compile: script.Compile, Engines: engines, Backup: backup,
 		CacheBytes: int64(v.CacheMiB) << 20, LogBytes: int64(v.BlockLogMiB) << 20, ArchiveBytes: int64(v.ArchiveMiB) << 20,
-		Log: slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: v.LogLevel})),
+		LocalHistoryBytes: int64(v.LocalHistoryMiB) << 20,
+		Log:               slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: v.LogLevel})),
 	}, errors.Join(foundingErr, keysErr, blame("backup", backupErr))
 }
 
@@ -43,7 +44,11 @@ func (v *Validator) openBackup() (none *storage.Storage, err error) {
 	if v.Backup == "" {
 		return none, nil
 	}
-	return storage.Open(v.Storage())
+	backup, err := storage.Open(v.Storage())
+	if err == nil && v.LocalHistoryMiB != 0 && backup.WriteOnly() {
+		return none, errors.New("local_history_mib needs the secret key in backup_key, since history is read from the backup")
+	}
+	return backup, err
 }
 
 // keysLeft is Keys, but for those that a leaver has erased. It will erase whatever else is in their files, so it must be able

@@ -48,6 +48,7 @@ type Validator struct {
 	Backup            string `toml:"backup,omitempty" comment:"A folder or an S3 address, to which it ships its backup."`
 	BackupCredentials string `toml:"backup_credentials,omitempty" comment:"A file with the S3 access key and secret key."`
 	BackupKey         string `toml:"backup_key,omitempty" comment:"A file with the age key that encrypts the backup."`
+	LocalHistoryMiB   uint32 `toml:"local_history_mib,omitempty" comment:"History past this is kept only in the backup."`
 
 	LogLevel slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
 
@@ -90,7 +91,19 @@ func (v *Validator) check() error {
 		blame("api_listen", errors.Join(present(v.APIListen), optionalAddress(v.APIListen))),
 		blame("admin_listen", optionalAddress(v.AdminListen)),
 		blame("proxy", optionalAddress(v.Proxy)),
+		blame("local_history_mib", v.checkLocalHistory()),
 	)
+}
+
+func (v *Validator) checkLocalHistory() error {
+	switch {
+	case v.LocalHistoryMiB == 0:
+	case v.Backup == "":
+		return errors.New("needs backup, which is where older history goes")
+	case v.ArchiveMiB != 0:
+		return errors.New("keeps older history in the backup, and archive_mib deletes it: set only one of them")
+	}
+	return nil
 }
 
 func present(value string) error {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -160,8 +159,8 @@ func (a *Archive) coolOldest() (moved bool, err error) {
 	if end == 0 {
 		return false, nil
 	}
-	contents, whole := a.readWhole(oldest.first, end)
-	if !whole {
+	contents, read := a.CopyOf(Segment{First: oldest.first, End: end, Path: a.path(oldest.first)})
+	if read < end {
 		a.noteDamage(oldest.first)
 		return false, nil
 	}
@@ -177,17 +176,6 @@ func (a *Archive) coolOldest() (moved bool, err error) {
 		return false, nil
 	}
 	return true, a.files.RemoveAll(a.path(oldest.first))
-}
-
-func (a *Archive) readWhole(first, end uint64) (contents []byte, whole bool) {
-	file, err := a.files.Open(a.path(first))
-	if err != nil {
-		return nil, false
-	}
-	defer file.Close()
-	contents, _ = io.ReadAll(file) // An error leaves it short.
-	read, _ := readRecords(bytes.NewReader(contents), first, end)
-	return contents[:read.bytes], read.end == end
 }
 
 // store returns once storage has given a segment back as it is.

@@ -31,7 +31,7 @@ func Survey(dir string, limit int64) (Holding, error) {
 	if err != nil || len(a.segments) == 0 {
 		return Holding{}, err
 	}
-	return a.Holding(), nil
+	return a.OnDisk(), nil
 }
 
 // Export yields the files of an archive that ends at a height, while this one goes on growing. It fails unless they have
@@ -56,7 +56,8 @@ func (a *Archive) Export(from, height uint64, yield func(name string, size int64
 }
 
 func errOvertaken(height uint64) error {
-	return fmt.Errorf("archive_mib has dropped block %d before it was copied: use a faster disk, or stop the validator", height)
+	return fmt.Errorf("local_history_mib or archive_mib has dropped block %d before it was copied: "+
+		"use a faster disk, or stop the validator", height)
 }
 
 func (a *Archive) exportSegment(first, end uint64, needed bool, yield func(string, int64, io.Reader) error) error {

@@ -1,6 +1,10 @@
 package archive
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // reachName is the name of an empty file. It has the lowest height that the archive has had in storage, and is synced before the
 // disk's own copy of that height is dropped.
@@ -12,6 +16,11 @@ func (a *Archive) noteReach(name string) {
 		(a.reach == 0 || height < a.reach) {
 		a.reach = height
 	}
+}
+
+// NoteStored tells a new archive, which is not open, that it answers for the blocks from a height on, though it may lack some.
+func NoteStored(dir string, from uint64) error {
+	return (&Archive{files: vfs.Default, dir: dir}).extendReach(from)
 }
 
 // extendReach says that storage has a height.
@@ -49,6 +58,15 @@ func (a *Archive) LocalFrom() uint64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.segments[0].first
+}
+
+// OnDisk is Holding for a copy of the validator's own disk, which is whole without the history that is in storage.
+func (a *Archive) OnDisk() Holding {
+	holding, local := a.Holding(), a.LocalFrom()
+	if holding.From <= local && a.isCold(local-1) {
+		return Holding{From: local, Whole: true}
+	}
+	return holding
 }
 
 // isCold reports whether a height is one that the archive has only in storage.

@@ -34,6 +34,12 @@ func (r *Rebuilt) gatherHistory(ctx context.Context) error {
 	// The search goes from the back, so that it can drop what it has passed.
 	slices.SortStableFunc(offered, func(a, b segment) int { return cmp.Compare(a.First, b.First) })
 	r.HistoryFrom = r.Began + 1
+	if r.Cold && r.ArchiveBytes > 0 && len(offered) > 0 {
+		// If a validator's own storage lacks what is left out here, it must say so, and not that it has been pruned.
+		if err := archive.NoteStored(r.Archive, offered[0].First); err != nil {
+			return err
+		}
+	}
 	var bytes int64
 	for need, taken := r.Began+1, 0; ; taken++ {
 		for len(offered) > 0 && offered[len(offered)-1].First >= need {

@@ -35,6 +35,8 @@ type Config struct {
 	State, Archive, Scratch string
 	// ArchiveBytes is how much history is wanted, or zero for all.
 	ArchiveBytes int64
+	// Cold says that the rest is to be served from storage, and is not given up.
+	Cold bool
 	// Trusted are node keys whose checkpoints are believed although they have no seat, such as observers'.
 	Trusted [][]byte
 	// Evidence are certificates from elsewhere, such as receipts.

@@ -89,13 +89,14 @@ func (s Shelf) List(ctx context.Context) (*Contents, error) {
 	c := &Contents{parts: map[Point][]string{}}
 	for _, object := range objects {
 		name := strings.TrimPrefix(object.Name, s.Dir+"/")
-		var span Span
+		log, isLog := parseSpan(logDir, name)
+		history, isHistory := parseSpan(historyDir, name)
 		var point Point
 		switch {
-		case scans(name, logDir+"/%d-%d-%d", &span.Epoch, &span.First, &span.End) && name == span.name(logDir):
-			c.Log = append(c.Log, span)
-		case scans(name, historyDir+"/%d-%d-%d", &span.Epoch, &span.First, &span.End) && name == span.name(historyDir):
-			c.History = append(c.History, span)
+		case isLog:
+			c.Log = append(c.Log, log)
+		case isHistory:
+			c.History = append(c.History, history)
 		case !scans(name, stateDir+"/%d-%d/", &point.Epoch, &point.Height):
 		case name == point.name(manifestName):
 			c.Checkpoints, c.parts[point] = append(c.Checkpoints, point), slices.Insert(c.parts[point], 0, name)
@@ -104,6 +105,11 @@ func (s Shelf) List(ctx context.Context) (*Contents, error) {
 		}
 	}
 	return c, err
+}
+
+func parseSpan(dir, name string) (span Span, ok bool) {
+	ok = scans(name, dir+"/%d-%d-%d", &span.Epoch, &span.First, &span.End) && name == span.name(dir)
+	return span, ok
 }
 
 func scans(name, format string, numbers ...any) bool {

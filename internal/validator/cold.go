@@ -1,0 +1,23 @@
+package validator
+
+import (
+	"context"
+
+	"harbourline.example/calltree/internal/validator/archive"
+	"harbourline.example/calltree/internal/validator/shipment"
+	"harbourline.example/calltree/wire"
+)
+
+// cool has an archive keep its old history in the backup's storage, if the settings ask for that.
+func (c Config) cool(ctx context.Context, past *archive.Archive, handovers func() []*wire.Certificate) {
+	if c.LocalHistoryBytes == 0 || c.Backup == nil {
+		return
+	}
+	shelf := shipment.ShelfOf(c.Backup, c.Genesis.ID, c.nameOfLedger(), c.Name)
+	past.UseStorage(ctx, archive.ColdConfig{
+		Storage: shipment.Cold{Shelf: shelf, Handovers: handovers}, LocalBytes: c.LocalHistoryBytes, Log: c.Log,
+	})
+}
+
+// historyOnDisk is how much history the validator's own disk is to have, or zero for all.
+func (c Config) historyOnDisk() int64 { return max(c.ArchiveBytes, c.LocalHistoryBytes) }
