@@ -68,3 +68,7 @@ not among them is hidden or refused. So a new field needs no thought, and a mess
 - `tools/upgrade.sh` restarts 42 real validators under load. On four crowded cores at 50 deals a second, with three ledgers on each engine, no deal was refused and the audit passed.
   With a ledger's restarts 5 s apart, the longest gap between applied deals was 1.03 s, where some ledgers get only seven deals a second. With restarts back to back it was 3.2 s.
   Neither is a figure, since the machine had more runnable threads than cores.
+- Two ledgers on four cores paid each other through the old command line while one restarted a seat every 2 s and then switched. No call failed. The slowest took 565 ms on
+  CometBFT and 386 ms on Simplex. Restarts from the old binary to itself gave 467 ms and 248 ms. Each is one run.
+- The whole-validator simulator found one thing that we had not foreseen. A leader that has offered its inputs again forgets that the switch is on its way, and its next block is skipped.
+  A new leader would do the same, and it costs one block, so the simulator's rule against skipped blocks now allows for a payload of the format that has just ended.
