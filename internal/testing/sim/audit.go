@@ -47,7 +47,7 @@ func (w *world) audit() {
 		busy = busy || len(holds) > 0 || n.View().WakeAtMs != 0 || w.faulty && (!w.rogue.silent || n.expelledAt == nil)
 	}
 	if w.fleet != nil {
-		busy = busy || w.nowMs < w.calmMs || !w.fleet.Settled() ||
+		busy = busy || w.nowMs < w.calmMs || !w.fleet.Settled() || w.unlearntSwitch() != "" ||
 			slices.ContainsFunc(w.committed, func(a *attempt) bool { return !a.applied })
 	}
 	if busy && w.nowMs > w.calmMs+w.recoveryMs {

@@ -89,11 +89,18 @@ func (n *node) checkFormats(result *ledger.Result) {
 
 // checkFormatsKnown demands that ledgers which have switched have found that out of each other, even if they were idle.
 func (w *world) checkFormatsKnown() {
+	if unlearnt := w.unlearntSwitch(); unlearnt != "" {
+		w.violate(Liveness, "%s", unlearnt)
+	}
+}
+
+func (w *world) unlearntSwitch() string {
 	for _, n := range w.nodes {
 		for _, peer := range w.nodes {
 			if peer != n && !n.isOld() && !peer.isOld() && n.View().Peers[peer.Name].Format != limits.Format {
-				w.violate(Liveness, "%s has not learnt that %s has switched", n.Name, peer.Name)
+				return n.Name + " has not learnt that " + peer.Name + " has switched"
 			}
 		}
 	}
+	return ""
 }
