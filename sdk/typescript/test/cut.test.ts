@@ -1,0 +1,129 @@
+import assert from "node:assert/strict";
+import { readFile, rm } from "node:fs/promises";
+import { join } from "node:path";
+import { test, type TestContext } from "node:test";
+import { BeyondCutError, CalltreeError, LostCursorError, Trust, UnacceptedError } from "../src/index.js";
+import { collect, Devnet, inRepository, run } from "./devnet.js";
+
+const patient = { patienceMs: 120_000, timeoutMs: 120_000 };
+const program = inRepository("bin/calltree");
+const balance = "home/accounts/of/alice";
+
+/** One ledger, which can lose all that it has done since a backup. */
+async function start(t: TestContext) {
+  const devnet = new Devnet();
+  t.after(() => devnet.stop());
+  await devnet.start("--ledgers", "home", "--members", "alice", "--seats", "4");
+  await devnet.cli("devnet", "deploy", "home", inRepository("sdk/typescript/test/contracts/accounts.star"));
+  const [client, alice] = await Promise.all([devnet.client(), devnet.signer("alice")]);
+  const folders = [0, 1, 2, 3].map((seat) => join(devnet.dir, "validators", `home-v${seat}`));
+  const [backup, file] = [join(devnet.scratch, "backup.tar.gz"), join(devnet.scratch, "home.cut")];
+  const pay = (id: string, by = client) =>
+    by.call({ id, method: "home/accounts.pay", args: { to: "alice", amount: 1 }, signers: [alice] }, patient);
+  const backUp = async () => {
+    await devnet.cli("health", "--wait", "1m");
+    await devnet.cli("devnet", "stop", "home", "0");
+    await run(program, ["validator", "backup", folders[0] ?? "", backup]);
+    await devnet.cli("devnet", "recover", "home");
+  };
+  /** Returns the cut's file, once the ledger is open again. */
+  const lose = async () => {
+    await devnet.cli("devnet", "kill", "home", "all");
+    await Promise.all(folders.map((folder) => rm(join(folder, "data"), { recursive: true })));
+    await run(program, ["recover", ...folders, "--from", backup, "--cut", file]);
+    await devnet.cli("accept", file);
+    await devnet.cli("devnet", "recover", "home");
+    await devnet.cli("health", "--wait", "1m");
+    return readFile(file, "utf8");
+  };
+  return { devnet, client, alice, pay, backUp, lose };
+}
+
+test("a member learns what a cut has lost, and no reader skips or repeats an entry", async (t) => {
+  const { devnet, client, alice, pay, backUp, lose } = await start(t);
+  const ids = async (from?: string) => (await collect(client.history(alice, "home", { from }))).flatMap((e) => e.event?.id ?? []);
+  const kept = (await pay("kept")).statement;
+  await backUp();
+  /** Returns a follower that stands after an event, within its first stretch. */
+  const followTo = async (id: string, by = client) => {
+    const follower = by.history(alice, "home", { follow: true, signal: AbortSignal.timeout(300_000) });
+    while ((await follower.next()).value?.event?.id !== id);
+    return follower;
+  };
+  const unharmed = await followTo("kept");
+  let lost = kept;
+  for (let n = 0; n < 5; n++) lost = (await pay(`lost-${n}`)).statement;
+  const [harmed, unaware] = [await followTo("lost-4"), await followTo("lost-4", await devnet.client())];
+  const stoppedAt = Date.now();
+  await lose();
+
+  const refusal: unknown = await pay("early").catch((error: unknown) => error);
+  assert.ok(refusal instanceof CalltreeError && refusal.code === "unaccepted_cut" && refusal.cause instanceof UnacceptedError);
+  await assert.rejects(client.read(alice, [balance]), { kind: "refused", code: "unaccepted_cut" });
+  await assert.rejects(unaware.next(), { code: "unaccepted_cut" });
+  await assert.rejects((await devnet.client()).renew(lost.receipt()), { kind: "rejected", code: "beyond_cut" });
+  assert.throws(() => client.trust.verify(lost.receipt()), BeyondCutError);
+
+  client.trust.accept(refusal.cause.file);
+  assert.equal((await client.status(alice, { ledger: "home", id: "early" })).status, "unknown");
+  const news: string[] = [];
+  let latest = kept;
+  for (let n = 0; latest.height < lost.height + 10n; n++) {
+    news.push(`new-${n}`);
+    latest = (await pay(`new-${n}`)).statement;
+  }
+  const renewed = await client.renew(kept.receipt());
+  const checkpoints = [client.trust.checkpoint(), await readFile(join(devnet.dir, "checkpoint.json"), "utf8")];
+  for (const trust of checkpoints.map((text) => Trust.fromCheckpoint(text))) {
+    assert.equal(trust.verify(renewed).outcome?.id, "kept");
+    assert.equal(trust.verify(latest.receipt()).next, latest.next);
+    assert.throws(() => trust.verify(lost.receipt()), BeyondCutError);
+  }
+  const stranger = await Trust.load(devnet.genesis);
+  assert.throws(() => stranger.verify(latest.receipt()), UnacceptedError);
+  assert.equal(stranger.verify(renewed).outcome?.id, "kept");
+
+  const { file } = refusal.cause;
+  const forged = JSON.parse(file) as { handovers: { signers: number }[] };
+  for (const handover of forged.handovers) handover.signers ^= 0b1001;
+  assert.throws(() => stranger.accept(JSON.stringify(forged)), /the cut is not signed by 3/);
+
+  assert.deepEqual(await ids(), ["kept", ...news]);
+  const gone: unknown = await ids(lost.next).catch((error: unknown) => error);
+  assert.ok(gone instanceof LostCursorError && gone.code === "foreign_cursor");
+  assert.deepEqual(await ids(gone.resume), news);
+  for (const from of [lost.next, lost.height])
+    await assert.rejects(client.statement(alice, balance, { from }).next(), LostCursorError);
+  const [sheet] = await collect(client.statement(alice, balance, { from: gone.resume, to: latest.height }));
+  assert.deepEqual([sheet?.opening, sheet?.changes.map(({ id }) => id)], [1n, news]);
+  assert.deepEqual((await collect(client.statement(alice, balance, { from: sheet?.to.cursor })))[0]?.changes, []);
+
+  t.mock.method(Date, "now", () => stoppedAt);
+  await assert.rejects(harmed.next(), LostCursorError);
+  assert.equal((await unharmed.next()).value?.outcome?.id, "new-0");
+  await unharmed.return();
+});
+
+async function loseHead(t: TestContext, passed: boolean) {
+  const { client, alice, pay, backUp, lose } = await start(t);
+  let paid = 0;
+  const payNext = async () => (await pay(`${paid++}-`.padEnd(64, "x"))).statement.height;
+  await backUp();
+  // The recovered ledger makes a few blocks of its own, which must not take it to the head.
+  for (let n = 0; !passed && n < 100; n++) await payNext();
+  let statement;
+  do {
+    await Promise.all(Array.from({ length: 500 }, payNext));
+    statement = client.statement(alice, balance);
+  } while (!(await statement.next()).value?.more);
+  const [stoppedAt, lost] = [Date.now(), await payNext()];
+
+  client.trust.accept(await lose());
+  for (let height = await payNext(); passed && height < lost;) height = await payNext();
+  t.mock.method(Date, "now", () => stoppedAt);
+  await assert.rejects(statement.next(), LostCursorError);
+}
+
+test("a statement whose head a cut has lost ends as foreign, though the head is fresh", (t) => loseHead(t, true));
+
+test("a statement ends as foreign while the recovered ledger is still lower than its head", (t) => loseHead(t, false));
