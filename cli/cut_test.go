@@ -25,7 +25,9 @@ func TestAMemberLearnsWhatACutHasLost(t *testing.T) {
 	pay := func(id, ledger string) result {
 		return alice.try(`call east/wallet.pay {"ledger":%q,"amount":10} --id %s --receipt %s/%[2]s.json`, ledger, id, files)
 	}
-	cursor := func() string { return gateway.send("GET", "/v1/events?ledger=east", "", http.StatusOK)["cursor"].(string) }
+	cursor := func() string {
+		return gateway.send("GET", "/v1/events?ledger=east", "", http.StatusOK)["cursor"].(string)
+	}
 	operator.awaitHealth()
 	alice.try("accept east").exits(4).says("none of its validators has shown a cut")
 	alice.try("accept %s", genesis).exits(2).says("not the file of a cut")
@@ -82,7 +84,8 @@ func TestAMemberLearnsWhatACutHasLost(t *testing.T) {
 	alice.try("events east --from %s", lostCursor).exits(3).says("beyond the cut", "resume from")
 	u.try("statement east/wallet/of/alice --from %s", lostCursor).exits(3).says("beyond the cut")
 	u.try("statement east/wallet/of/alice --from %s", strings.Split(lostCursor, ".")[0]).exits(3).says("add @1")
-	alice.try("events east --from %s", keptCursor).exits(8).says("call split of alice: SPLIT", "call undone", "@1").omits("call kept")
+	alice.try("events east --from %s", keptCursor).exits(8).says("call split of alice: SPLIT", "call undone", "@1").
+		omits("call kept")
 
 	// The gateway finds her acceptance in the folder.
 	for until := time.Now().Add(patience); gateway.status("/v1/values?key=east/wallet/of/alice") != http.StatusOK; {
