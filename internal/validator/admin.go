@@ -80,8 +80,6 @@ func (n *node) whyNotStarted() string {
 		return "it is opening its data, or fetching a snapshot"
 	case r.driver.Seat() < 0 && !r.driver.View().IsObserver(n.self[:]):
 		return "it has no seat, and is not an observer"
-	case n.folder.restoredMs.Load() != 0:
-		return "it has not caught up since it started, and is waiting for the other ledgers to confirm its restore"
 	}
 	return "it has not caught up since it started: it is replaying or fetching blocks, or the ledger is certifying none"
 }

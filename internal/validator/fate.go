@@ -26,7 +26,7 @@ func (n *node) fate(asked *wire.FateRequest) (*wire.FateResponse, error) {
 			})
 		})
 	})
-	if err != nil || !asked.Signed || n.Keys.Node == nil {
+	if err != nil || !asked.Signed || n.Keys.Node == nil || view.Cut.GetClosed() {
 		return answer, err
 	}
 	public, err := identity.PublicKey(n.Keys.Node)

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -49,10 +48,6 @@ type folder struct {
 	lock io.Closer
 	// format is that of the data, or zero if there is none.
 	format int
-	// restoredMs is when a backup was restored here, until the other ledgers have confirmed it. Otherwise it is zero.
-	restoredMs atomic.Int64
-	// firstNew is then the first height that the backup did not hold, or zero before the first start.
-	firstNew uint64
 }
 
 // lockFolder takes a folder for reading, and leaves it so that the binary that wrote it can still open it.
@@ -98,7 +93,7 @@ func openFolder(dir string) (*folder, error) {
 	}
 	// Earlier releases staged a state under these names.
 	err = errors.Join(os.RemoveAll(f.path("state.incoming")), os.RemoveAll(f.path("state.discarded")))
-	if err = errors.Join(err, f.prepare(limits.SharedFormat), f.readRestored()); err != nil {
+	if err = errors.Join(err, f.prepare(limits.SharedFormat)); err != nil {
 		f.close()
 		return nil, err
 	}

@@ -25,9 +25,6 @@ func (r *replica) Follow(roster mesh.Roster) {
 	r.noteSeat(roster.Validators)
 }
 
-// Confirmed implements driver.Host.
-func (r *replica) Confirmed() error { return r.folder.noteConfirmed() }
-
 // Decode implements driver.Host.
 func (r *replica) Decode(payload []byte, verifier ledger.Verifier) *ledger.Block {
 	return ledger.Decode(r.consortium, r.ledgerName, payload, verifier)

@@ -85,7 +85,10 @@ func (n *node) advance(ctx context.Context) (uint64, error) {
 		return 0, n.begin(ctx)
 	}
 	height, err := n.runReplica(ctx)
+	var lacked *lacksCutError
 	switch {
+	case errors.As(err, &lacked):
+		err = n.leaveEpoch(lacked)
 	case errors.Is(err, store.ErrDamaged):
 		n.Log.Error("discarding the state, to rebuild it", "error", err)
 		err = n.folder.void(stateDir)
@@ -102,6 +105,10 @@ func (n *node) advance(ctx context.Context) (uint64, error) {
 // begin gets a first state. A founder can import the genesis and replay from there, but asks for a snapshot first if the
 // file is large or gone.
 func (n *node) begin(ctx context.Context) error {
+	if n.awaitsCut() {
+		n.Log.Info("waiting for a snapshot from after the ledger's cut")
+		return n.fetch(ctx, n.cut.Load().GetHeight())
+	}
 	if !n.mayStartOver() {
 		n.Log.Info("waiting to hear from the validators of an epoch that it has been in", "epoch", n.forgottenEpoch.Load(),
 			"noted_in", n.EpochFile)

@@ -138,6 +138,11 @@ func (r *recoverer) signCut() error {
 		case r.Draft.Cut.GetWhole() && (len(r.Missing) > 0 || !p.remembers()):
 			verdict.Why = "it cannot vouch that it has signed no later block"
 		default:
+			if !r.DryRun {
+				if err := p.noteSignedCut(r.Draft.Epoch); err != nil {
+					return err
+				}
+			}
 			if err := r.Draft.Sign(p.Keys.Node); err != nil {
 				return err
 			}
@@ -155,7 +160,7 @@ func (r *recoverer) signCut() error {
 
 // noteEntered makes a folder count as sound, since its validator has cast no vote in the new epoch.
 func (r *recoverer) noteEntered(p *patient) error {
-	if err := os.RemoveAll(p.folder.path(rolledBackFile)); err != nil {
+	if err := errors.Join(os.RemoveAll(p.folder.path(rolledBackFile)), os.RemoveAll(p.folder.path(restoredFile))); err != nil {
 		return err
 	}
 	if err := p.mark.Renew(); err != nil {

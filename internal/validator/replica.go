@@ -69,6 +69,9 @@ func (n *node) runReplica(ctx context.Context) (height uint64, err error) {
 	}
 	defer func() { err = errors.Join(err, r.store.Close()) }()
 	last, err := r.restore()
+	if err == nil {
+		err = n.refuseEndedEpoch(r.ledger.View())
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -107,11 +110,11 @@ func (r *replica) assemble(stop context.CancelCauseFunc) (err error) {
 			Consortium: r.consortium, Self: r.self, Keys: r.Keys, Verifier: r.verifier,
 			Gather:   func(set *wire.ValidatorSet, header []byte) blockpath.Gathering { return r.verifier.Gather(set, header) },
 			Archived: r.archivedCertificates, Validators: r.mesh.Validators, RoundTrip: r.mesh.RoundTrip, Clock: r.Clock,
-			LeastGap: r.BlockInterval, RestoredMs: r.folder.restoredMs.Load(), DiskFull: r.space.refusing.Load, Log: r.Log,
-			SplitAt: r.SplitAt, Observe: r.metrics.record, Starts: r.starts, Unregistered: r.mesh.Unregistered,
+			LeastGap: r.BlockInterval, DiskFull: r.space.refusing.Load, Log: r.Log,
+			SplitAt: r.SplitAt, Observe: r.metrics.record, Starts: r.starts,
 			Followed: r.mesh.Followed, Speaks: r.speaks,
 		},
-		FixFirstNew: r.folder.fixFirstNew, Role: r.noteRole, Overhear: r.api.Overhear, CautiousUntil: r.cautiousUntil,
+		Role: r.noteRole, Overhear: r.api.Overhear, CautiousUntil: r.cautiousUntil,
 		NewEngine: r.newEngine, Order: order.Config{
 			Dir: r.folder.path(orderDir), KeepBytes: r.LogBytes, Network: r.channel(mesh.Order), Log: r.Log,
 		},
@@ -151,7 +154,7 @@ func (r *replica) run() {
 	view := r.driver.View()
 	r.Log.Info("starting", "height", view.Height, "epoch", view.Validators.GetEpoch(), "seat", view.Validators.Seat(r.self[:]))
 	r.current.Store(r)
-	r.driver.Run(r.watchSpace, r.backfill.Run, r.showHandovers, r.visitKeepers, r.shipping.run, func(ctx context.Context) error {
+	r.driver.Run(r.watchSpace, r.backfill.Run, r.showHandovers, r.visitKeepers, r.watchCuts, r.shipping.run, func(ctx context.Context) error {
 		<-ctx.Done()
 		r.current.Store(nil)
 		return nil

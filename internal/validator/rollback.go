@@ -8,7 +8,6 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/validator/blockpath"
 )
 
@@ -34,36 +33,13 @@ func (f *folder) refuseRollback() error {
 	return fmt.Errorf("%s cannot be used again: %s", f.dir, cause)
 }
 
-// restoredFile holds the time at which a backup was restored, and from the first start on also the first height that the
-// backup did not hold. The ledger may be behind what it has told the others, so the validator signs no block from there on
-// until they have all confirmed that it is not.
+// restoredFile is in a folder that an earlier release has restored from a backup, until its peers confirm that nothing is missing.
 const restoredFile = "restored"
 
-func (f *folder) readRestored() error {
-	text, err := os.ReadFile(f.path(restoredFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+func (f *folder) refuseUnconfirmed() error {
+	if _, err := os.Stat(f.path(restoredFile)); err != nil {
+		return nil //nolint:nilerr // Whatever else is wrong with the folder shows when it is opened.
 	}
-	if err == nil {
-		var restoredMs int64
-		_, err = fmt.Sscan(string(text)+" 0", &restoredMs, &f.firstNew)
-		f.restoredMs.Store(restoredMs)
-	}
-	if err != nil {
-		return fmt.Errorf("reading %s: %w", f.path(restoredFile), err)
-	}
-	return nil
-}
-
-func (f *folder) fixFirstNew(height uint64) (uint64, error) {
-	if f.firstNew != 0 {
-		return f.firstNew, nil
-	}
-	f.firstNew = height
-	return height, durable.Replace(f.path(restoredFile), fmt.Append(nil, f.restoredMs.Load(), height), 0o600)
-}
-
-func (f *folder) noteConfirmed() error {
-	f.restoredMs.Store(0)
-	return errors.Join(os.RemoveAll(f.path(restoredFile)), f.sync())
+	return fmt.Errorf("%s was restored by an earlier release, and may lack blocks: run that release until its peers have confirmed "+
+		"the restore, or else `calltree recover --cut`", f.dir)
 }

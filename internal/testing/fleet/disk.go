@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,18 +19,9 @@ type disk struct {
 	archivedAfter, archivedThrough, archiveSynced uint64
 	// slowArchive is added to each of those syncs.
 	slowArchive time.Duration
-	// restoredMs is when it was restored from a backup, until the other ledgers confirm that. firstNew is the first height
-	// that the backup lacked, or zero before the first start.
-	restoredMs int64
-	firstNew   uint64
 }
 
 func newDisk() *disk { return &disk{files: vfs.NewCrashableMem()} }
-
-func (d *disk) fixFirstNew(height uint64) (uint64, error) {
-	d.firstNew = cmp.Or(d.firstNew, height)
-	return d.firstNew, nil
-}
 
 // synced returns what a power cut would leave.
 func (d *disk) synced() *disk {

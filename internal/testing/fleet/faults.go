@@ -15,7 +15,7 @@ type Fault func(f *Fleet, name string, lasts time.Duration)
 
 // Faults are all that machines and their links can suffer.
 var Faults = []Fault{
-	within((*group).crash), within((*group).cutPowerAtSync), within((*group).loseDisk), within((*group).restore),
+	within((*group).crash), within((*group).cutPowerAtSync), within((*group).loseDisk), within((*group).cutAllPower),
 	within((*group).pause), within((*group).starve), within((*group).split), within((*group).resetLinks),
 	within((*group).cutLinks), within((*group).holdUpLinks), within((*group).restart),
 }
@@ -145,11 +145,9 @@ func (g *group) mayFail(member *wire.Validator) bool {
 	return slices.Contains(g.faulty, member)
 }
 
-// restore starts a whole ledger from backups that have lost nothing, which the other ledgers must confirm.
-func (g *group) restore(lasts time.Duration) {
+func (g *group) cutAllPower(lasts time.Duration) {
 	for _, m := range g.seated() {
 		m.cutPower(lasts)
-		m.disk.restoredMs, m.disk.firstNew = m.clock().UnixMilli(), 0
 	}
 }
 

@@ -28,10 +28,6 @@ type machine struct {
 	// published is the last height that its latest replica had the certificate of, or a snapshot for.
 	published uint64
 	retired   bool
-	// confirmedMs is when the last restore was made that it has had confirmed. A rewound disk may forget that.
-	confirmedMs int64
-	// signed is the highest block that it has executed, and so signed, while no restore held it back.
-	signed uint64
 	// While it is paused, what falls due waits in stalled.
 	pauses  int
 	stalled []func()

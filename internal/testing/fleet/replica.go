@@ -76,11 +76,11 @@ func (m *machine) newReplica(ctx context.Context, stop context.CancelCauseFunc) 
 		Path: blockpath.Config{
 			Consortium: testbed.Consortium, Self: m.key, Keys: m.keys, Verifier: keys, Gather: keys.Gather,
 			Archived: r.archived, Validators: m.process.directory.Validators, RoundTrip: m.RoundTrip, Clock: m.clock,
-			LeastGap: m.leastGap, RestoredMs: m.disk.restoredMs, Log: log, Starts: r.ledger.Starts,
+			LeastGap: m.leastGap, Log: log, Starts: r.ledger.Starts,
 			Speaks: func([]byte) uint32 { return limits.Format },
 		},
-		FixFirstNew: m.disk.fixFirstNew, CautiousUntil: m.process.cautiousUntil,
-		NewEngine: r.newEngine, Order: order.Config{Network: orderNetwork{r}, Log: log},
+		CautiousUntil: m.process.cautiousUntil,
+		NewEngine:     r.newEngine, Order: order.Config{Network: orderNetwork{r}, Log: log},
 	}))
 	return r
 }
@@ -155,13 +155,6 @@ func (r *replica) Follow(roster mesh.Roster) {
 	}
 }
 
-// Confirmed implements driver.Host.
-func (r *replica) Confirmed() error {
-	r.Tally["confirmed restores"]++
-	r.confirmedMs, r.disk.restoredMs = r.disk.restoredMs, 0
-	return nil
-}
-
 // Decode implements driver.Host.
 func (r *replica) Decode(payload []byte, verifier ledger.Verifier) *ledger.Block {
 	r.threads.work(decodeUnits)
@@ -191,9 +184,6 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, _ time.Time) (*dr
 		r.Tally["blocks that others had checked"]++
 	}
 	result := must(r.ledger.Run(block))
-	if r.disk.restoredMs == 0 {
-		r.signed = max(r.signed, result.View.Height)
-	}
 	if r.payload, r.block = payload, block; r.honest() && result.View.Height == uint64(len(r.chain)) {
 		r.noteAhead(payload, result)
 	}

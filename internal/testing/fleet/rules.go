@@ -29,7 +29,6 @@ const (
 	TrueTime  Rule = "a ledger's time follows its honest clocks"
 	Tenure    Rule = "an honest leader stays unless a machine or a link fails"
 	Ousted    Rule = "a leader that forges, replays, dawdles, crawls or withholds certificates is replaced"
-	Restored  Rule = "a restored ledger certifies nothing new until the others have confirmed it"
 	Ordered   Rule = "a request is in a block in time"
 	Carried   Rule = "a batch or a handover reaches its destination in time"
 	InStep    Rule = "every honest validator has each block's certificate in time"
@@ -101,16 +100,6 @@ func (r *replica) checkCertificate(height uint64, certificate *wire.Certificate)
 		return
 	}
 	b.certificate = certificate
-	for _, seat := range certify.Seats(certificate.Signers) {
-		signer := r.find(claim.Set.Validators[seat])
-		// A twin that was not restored may have kept shares from before, and other clocks may have dated their block past the restore.
-		d, executedMs := signer.disk, testbed.StartMs+(b.at+signer.offset).Milliseconds()
-		isNew := b.View.TimeMs >= d.restoredMs && height > signer.signed ||
-			d.firstNew != 0 && height >= d.firstNew && executedMs > d.restoredMs
-		if signer.honest() && d.restoredMs != 0 && d.restoredMs != signer.confirmedMs && isNew {
-			r.Violate(Restored, "%s has signed block %d", signer.member.Name, height)
-		}
-	}
 }
 
 func (m *machine) checkForm(message mesh.Message) {

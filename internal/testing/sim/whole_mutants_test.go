@@ -78,9 +78,6 @@ var rarePathMutants = []mutant{
 
 	breaking(fleet.Running, "a rollback is believed unchecked", "rollback.go",
 		"if err != nil {\n\t\t\tif from.Key", "if false {\n\t\t\tif from.Key"),
-	breaking(fleet.Restored, "a restored validator signs at once", "certify.go", "m.holdIfRestored(r, before)", ""),
-	breaking(fleet.InStep, "a restore waits for every seat", "restoration.go",
-		"unheard > destination.Faulty()", "unheard > 0"),
 
 	breaking(fleet.Tenure, "anyone may resign for the leader", "certify.go",
 		"notice.GetResigns() && m.isLeader(from.Key)", "notice.GetResigns()"),

@@ -24,7 +24,7 @@ var (
 // A large run of whole validators must reach each of these cases.
 var wholeCases = []string{
 	"STATUS_COMMITTED ", "STATUS_REFUSED conflict", "STATUS_REFUSED deadline", "STATUS_REFUSED unavailable", "handovers",
-	"power cuts", "power cuts at a sync", "wiped disks", "rewound disks", "snapshots", "confirmed restores", "pauses",
+	"power cuts", "power cuts at a sync", "wiped disks", "rewound disks", "snapshots", "pauses",
 	"partitions", "changes of leader", "shunnings", "forged blocks", "skipped blocks", "a liar has a twin",
 	"blocks run while the last was being sealed", "restarts of a whole ledger", "crashes around a handover",
 	"a liar behaves until it leads", "a liar floods", "a liar pads messages", "a liar replays messages",

@@ -12,7 +12,6 @@ import (
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
@@ -61,11 +60,7 @@ type certifier struct {
 	// executed are the rounds that have a header, oldest first.
 	executed []*round
 	recent   [recentCertificates]*wire.Certificate
-	// answeredAt is when each seat last answered a question about certificates.
-	answeredAt [limits.MostSeats]time.Time
-	// unreached is the first height that each seat then said it could not have signed, or zero.
-	unreached [limits.MostSeats]uint64
-	checking  bool
+	checking bool
 	// anticipated is the last height whose share took the shortcut before its block was final.
 	anticipated uint64
 
@@ -125,7 +120,6 @@ func (m *Machine) beginRound(b Block, before *ledger.View) {
 		}
 	}
 	if b.Signed.share != nil {
-		m.holdIfRestored(r, before)
 		m.clock.readAt = m.now
 		m.hear(mesh.Peer{Key: m.Self}, b.Signed.reading)
 		share := &nodepb.Share{Height: r.height, Digest: r.digest[:], Signature: b.Signed.share}
@@ -136,7 +130,7 @@ func (m *Machine) beginRound(b Block, before *ledger.View) {
 }
 
 func (m *Machine) share(r *round, reading *wire.Reading) {
-	if r.own == nil || m.holdsBack(r.height) {
+	if r.own == nil {
 		return
 	}
 	if r.keep(m.Self, r.own, m.now); !m.mayShowReadings() {
@@ -187,9 +181,6 @@ func (m *Machine) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
 		}
 	}
 	m.replay.noteAnswer(from.Key, min(notice.GetAnswered(), c.height+Window+1))
-	if seat := m.view.Validators.Seat(from.Key[:]); seat >= 0 && notice.GetAnswered() > 0 {
-		c.answeredAt[seat], c.unreached[seat] = m.now, notice.GetUnreached()
-	}
 	if notice.GetWanted() > 0 {
 		m.bill(2 * budget.Lookup)
 		m.answer(from.Key, notice.GetWanted())
@@ -207,7 +198,7 @@ func (m *Machine) answer(to mesh.Key, from uint64) {
 	for height := max(from, inMemory); height <= m.view.Height && height-from < Window; height++ {
 		if height <= c.height {
 			shares = append(shares, &nodepb.Share{Height: height, Certificate: c.recent[height%recentCertificates]})
-		} else if own := c.rounds[height].own; own != nil && !m.holdsBack(height) {
+		} else if own := c.rounds[height].own; own != nil {
 			shares = append(shares, own)
 		}
 	}
@@ -233,7 +224,7 @@ func (m *Machine) answer(to mesh.Key, from uint64) {
 		for ; len(shares) > each; shares = shares[each:] {
 			m.send([]mesh.Key{to}, mesh.Shares, &nodepb.Notice{Shares: shares[:each]})
 		}
-		m.send([]mesh.Key{to}, mesh.Shares, &nodepb.Notice{Shares: shares, Answered: from + Window, Unreached: m.unreached()})
+		m.send([]mesh.Key{to}, mesh.Shares, &nodepb.Notice{Shares: shares, Answered: from + Window})
 	})
 }
 
@@ -315,7 +306,7 @@ func (m *Machine) ask(oldest *round) {
 // showShares sends everyone a notice, with this validator's shares of all the blocks that lack a certificate.
 func (m *Machine) showShares(notice *nodepb.Notice) {
 	for _, r := range m.certifier.executed {
-		if r.own != nil && !m.holdsBack(r.height) {
+		if r.own != nil {
 			notice.Shares = append(notice.Shares, r.own)
 		}
 	}

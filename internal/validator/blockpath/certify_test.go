@@ -143,7 +143,7 @@ func (l *toy) fallBehind(seat int) *validator {
 	l.w.run(crossing)
 	for other := range seven.Seats {
 		if other != seat {
-			l.start(l.seat(other).peer.Name, 0)
+			l.start(l.seat(other).peer.Name)
 		}
 	}
 	clear(v.certifier.rounds)

@@ -263,7 +263,7 @@ func (r *rotation) pending() bool {
 // couldSign reports whether a newcomer's shares would count. Its first reading takes the seat from a leaver whose shares do.
 func (m *Machine) couldSign() bool {
 	needsBLS := m.view.Validators.GetScheme() == wire.Scheme_SCHEME_BLS
-	return m.RestoredMs == 0 && (!needsBLS || m.Keys.HasBLS(m.view.Rotation.GetNewcomer()))
+	return !needsBLS || m.Keys.HasBLS(m.view.Rotation.GetNewcomer())
 }
 
 func (m *Machine) isNewcomer() bool {

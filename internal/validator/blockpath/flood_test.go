@@ -80,7 +80,7 @@ func TestEveryCostlyMessageIsChargedToItsSender(t *testing.T) {
 func TestCertificatesFromTheArchiveCostWhatTheirBlocksTakeToRead(t *testing.T) {
 	const blockBytes = 200 << 10
 	w := newWorld(t)
-	w.cash.start(w.cash.seat(3).peer.Name, 0) // It has none in memory.
+	w.cash.start(w.cash.seat(3).peer.Name) // It has none in memory.
 	mark, read := w.cash.seat(3), 0
 	mark.Archived = func(uint64, int) ([]*wire.Certificate, int) {
 		read += Window * blockBytes

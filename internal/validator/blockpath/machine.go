@@ -65,9 +65,6 @@ type Config struct {
 	// Speaks returns the newest format that a validator of this ledger knows, or 0 if there is no link to it. It is called on
 	// any goroutine.
 	Speaks func(nodeKey []byte) uint32
-	// Unregistered reports whether a validator of another ledger has lately said that its ledger never registered this one,
-	// and was asked no earlier than some time. It may be nil.
-	Unregistered func(ledger string, validator mesh.Key, since time.Time) bool
 	// Clock is the time that this validator reports. Waits are measured by the time that the inputs carry.
 	Clock func() time.Time
 	// Budget is charged for the work that peers' messages cause. If it is nil, the machine keeps accounts of its own.
@@ -76,12 +73,6 @@ type Config struct {
 	DiskFull func() bool
 	// LeastGap is the shortest that Gap can be.
 	LeastGap time.Duration
-	// RestoredMs is when this validator was restored from a backup, if other ledgers have yet to confirm that.
-	// FirstNew is then the first height that the backup did not hold.
-	RestoredMs int64
-	FirstNew   uint64
-	// FirstUnlogged is the first height that the engine's log lacked at this start. It is zero until that log has been opened.
-	FirstUnlogged uint64
 	// SplitAt, if it is not zero, is the operator's word that the validators disagreed at that height and certified nothing.
 	SplitAt uint64
 	Log     *slog.Logger
@@ -103,8 +94,6 @@ type Output struct {
 	Wake, Complain bool
 	// Distrust says that the complaint is of a forgery.
 	Distrust bool
-	// Confirmed says that no other ledger has seen more of this one than its backup held.
-	Confirmed bool
 	// Next is when to call Advance again, if no input comes first. It is zero if there is no need.
 	Next time.Time
 	// Err is why the validator must stop.
@@ -156,12 +145,9 @@ type Machine struct {
 
 	peers []*peer // turned at each proposal, so that no source always comes last
 	// tip is the newest certified block that other ledgers may be shown, or nil.
-	tip         *certified
-	timeline    timeline
-	restoration restoration
-	// ahead is the highest certificate that a restored validator has been shown, until it is known to be in this history.
-	ahead *sighting
-	skews map[string]skew
+	tip      *certified
+	timeline timeline
+	skews    map[string]skew
 }
 
 // New returns a Machine for a ledger that has just been created or restored, with its unacknowledged batches.
@@ -290,7 +276,6 @@ func (m *Machine) Advance(now time.Time) Output {
 	if !m.caughtUp {
 		m.after(retryEvery) // An engine can catch up without a block, and then no input would bring the news.
 	}
-	m.confirmRestore()
 	m.checkReplay()
 	m.certify()
 	m.pulse()

@@ -50,8 +50,6 @@ type seat struct {
 	received progress
 	// informed says that it has shown all that it can of this ledger's history.
 	informed bool
-	// confirms says that it has seen nothing of this ledger that a restore has lost.
-	confirms bool
 	// backs is the leader that it names, if that is news.
 	backs   int
 	backing bool

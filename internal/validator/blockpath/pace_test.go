@@ -35,7 +35,7 @@ func TestOnlyALeaderWithCoresToSpareChecksDeliveriesBeforeItsBlockOpens(t *testi
 
 func TestWaitsDoNotShrinkBeforeTheOtherSeatsHaveReported(t *testing.T) {
 	w := newWorld(t)
-	w.cash.restart(0)
+	w.cash.restart()
 	v := w.cash.seat(3)
 	for seat := range 5 {
 		if v.Stretch() < greatestGap {

@@ -212,4 +212,4 @@ func (p *replay) noteAnswer(from mesh.Key, below uint64) {
 }
 
 // Withholds reports whether the validator is keeping its shares back, after a restart or a restore.
-func (m *Machine) Withholds() bool { return len(m.replay.withheld) > 0 || m.restoration.holding }
+func (m *Machine) Withholds() bool { return len(m.replay.withheld) > 0 }

@@ -32,7 +32,7 @@ func restartForReplay(w *world) *replayed {
 	l := w.cash
 	l.each(func(v *validator) { v.dead = true })
 	w.run(crossing)
-	l.restart(0)
+	l.restart()
 	l.pause = time.Hour
 	l.order(nil)
 	r := &replayed{toy: l, block: *l.blocks[len(l.blocks)-1], shared: map[int]bool{}}

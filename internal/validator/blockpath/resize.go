@@ -97,8 +97,6 @@ func (m *Machine) reseat(before, after *wire.ValidatorSet) {
 	order.Reseat(m.clock.heard[:], before, after)
 	order.Reseat(m.clock.proposed[:], before, after)
 	order.Reseat(m.pace.stretches[:], before, after)
-	order.Reseat(m.certifier.answeredAt[:], before, after)
-	order.Reseat(m.certifier.unreached[:], before, after)
 }
 
 // announceResize shows a peer the latest handovers at once, if the size has just changed. The seat that led may have gone to

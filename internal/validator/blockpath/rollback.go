@@ -14,7 +14,7 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// ErrRolledBack means that the whole ledger was restored to a point behind what another ledger has seen from it.
+// ErrRolledBack means that the whole ledger was put back to a point behind what another ledger has seen from it.
 var ErrRolledBack = errors.New("this ledger has been rolled back")
 
 const timelineMoments = 1024
@@ -63,20 +63,12 @@ func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn f
 		goOn()
 		return
 	}
-	shown := &sighting{ledger: from.Ledger, certificate: latest, header: header}
-	prove := func() { m.verifyShown(from, validators, latest, func() { m.fail(shown.rolledBack()) }, goOn) }
+	prove := func() {
+		m.verifyShown(from, validators, latest, func() { m.fail(rolledBack(from.Ledger, header)) }, goOn)
+	}
 	switch p := m.peer(from.Ledger); {
 	case m.timeline.excludes(header):
 		prove()
-	case m.liesAhead(header):
-		m.verifyShown(from, validators, latest, func() {
-			if m.liesAhead(header) {
-				shown.at, m.ahead = m.now, shown
-				goOn()
-			} else { // It has been executed meanwhile, or a later one has been shown.
-				m.checkRollback(from, latest, goOn)
-			}
-		}, goOn)
 	case p == nil || header.GetHeight() > m.certifier.first || p.compared == certify.HeaderDigest(latest.GetHeader()):
 		goOn()
 	default: // The timeline begins at this validator's start, and a lost batch may have reached the peer since then.
@@ -108,51 +100,16 @@ func (m *Machine) verifyShown(from mesh.Peer, validators *wire.ValidatorSet, lat
 	})
 }
 
-// sighting is a certificate of this ledger that another has shown.
-type sighting struct {
-	ledger      string
-	certificate *wire.Certificate
-	header      *wire.Header
-	at          time.Time
-}
-
-func (s *sighting) rolledBack() error {
+func rolledBack(peer string, seen *wire.Header) error {
 	return fmt.Errorf("%w: %s has seen its block %d of %s, which is not in this history", ErrRolledBack,
-		s.ledger, s.header.GetHeight(), time.UnixMilli(s.header.GetTimeMs()).UTC().Format(time.RFC3339))
+		peer, seen.GetHeight(), time.UnixMilli(seen.GetTimeMs()).UTC().Format(time.RFC3339))
 }
 
-// liesAhead reports whether a restored validator has yet to execute a header's height, and has been shown none as high.
-func (m *Machine) liesAhead(header *wire.Header) bool {
-	return m.RestoredMs != 0 && header.GetHeight() > m.view.Height &&
-		(m.ahead == nil || header.GetHeight() > m.ahead.header.GetHeight())
-}
-
-// compareAhead forgets the certificate that lay ahead once it is known to be in this history, and stops the machine if it is not.
-func (m *Machine) compareAhead() {
-	switch s := m.ahead; {
-	case s == nil:
-	case m.timeline.excludes(s.header) || m.neverReaches(s):
-		m.fail(s.rolledBack())
-	case s.header.GetHeight() <= m.view.Height && m.inHistory(s.certificate):
-		if m.ahead = nil; s.header.GetNext() != nil {
-			m.restoration.shortAt = m.now // Whoever showed it may have a certificate of the next epoch, which can only now be checked.
-		}
-	case m.holdsBack(m.view.Height) && bytes.Equal(m.restoration.handover, s.certificate.GetHeader()):
-		m.FirstNew = s.header.GetHeight() // It commits to every block before it, so none of those is new.
-		m.shareAgain()
-	}
-}
-
-// neverReaches is for a ledger that can order no new block to compare. Its log ends before the sighting, and so does that of
-// every seat that is in touch. Only answers that are newer than the sighting count.
-func (m *Machine) neverReaches(s *sighting) bool {
-	c, height := &m.certifier, s.header.GetHeight()
-	for seat, at := range c.answeredAt {
-		if m.now.Sub(at) < standsStillAfter && (c.unreached[seat] == 0 || c.unreached[seat] > height) {
-			return false
-		}
-	}
-	return height > m.view.Height && m.now.Sub(s.at) >= standsStillAfter && m.waitsAtEndOfLog()
+// Current reports whether this validator has executed again all that it had executed before it started, and its ledger
+// is making blocks. One that stands still may have a block under way with batches that this validator has never seen.
+func (m *Machine) Current() bool {
+	const standsStillAfter = 2*heartbeatEvery + time.Second
+	return m.caughtUp && !m.replay.behind && m.now.Sub(m.judge.executedAt) < standsStillAfter
 }
 
 // askAboutRollback asks a peer's seats in turn, from this validator's start until an honest one that has caught up has

@@ -192,8 +192,7 @@ func (m *Machine) tell(to mesh.Key, position *relaypb.Position) {
 func (m *Machine) takePosition(from mesh.Peer, p *peer, position *relaypb.Position) {
 	destination := m.Validators(p.name)
 	n := destination.Seat(from.Key[:])
-	// A restored leaver has to be confirmed before it signs its handover.
-	if n < 0 || m.seat < 0 && !m.restoration.holding || position.GetLeader() >= uint32(destination.Seats()) {
+	if n < 0 || m.seat < 0 || position.GetLeader() >= uint32(destination.Seats()) {
 		return
 	}
 	if offer := position.GetOffer(); offer != nil {
@@ -207,7 +206,7 @@ func (m *Machine) takePosition(from mesh.Peer, p *peer, position *relaypb.Positi
 	s.heard, s.received = true, progress{position.GetReceived().GetSequence(), position.GetReceived().GetEpoch()}
 	// A seat that knows of a later epoch is asked until it shows the handover, or this validator gets there.
 	s.informed = s.informed || position.GetCurrent() && s.received.epoch <= m.view.Validators.GetEpoch()
-	o.unanswered, s.confirms = 0, m.confirms(position)
+	o.unanswered = 0
 	if position.WantsAfter != nil {
 		if n == o.leader && n == int(position.GetLeader()) && position.GetWantsAfter() < o.awaited.sequence {
 			o.neglectedAt = m.now

@@ -45,7 +45,7 @@ type shortcut struct {
 // Anticipates reports whether the next block is worth executing before it is final. It is not while the share might have
 // to be held back, after a restart, a restore or a handover.
 func (m *Machine) Anticipates() bool {
-	return m.far() && m.caughtUp && m.seat >= 0 && !m.replay.underWay() && m.RestoredMs == 0 && m.view.Unsealed == nil
+	return m.far() && m.caughtUp && m.seat >= 0 && !m.replay.underWay() && m.view.Unsealed == nil
 }
 
 // Anticipated sends the share of the next block by the shortcut, and changes nothing else. The block may yet be abandoned.

@@ -34,7 +34,6 @@ func TestShareOfAnAnticipatedBlockIsRecordedAndGoesOnlyToTheOtherLedger(t *testi
 		shares  int
 	}{
 		"usually":               {func(*validator) {}, 1},
-		"after a restore":       {func(v *validator) { v.RestoredMs = 1 }, 0},
 		"while shares may wait": {func(v *validator) { v.replay.behind = true }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -312,44 +312,25 @@ func (l *toy) rollBack() func() {
 }
 
 func TestALedgerThatWasRolledBackStops(t *testing.T) {
-	for name, restored := range map[string]bool{"by hand": false, "from a backup": true} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
-			rollBack := w.cash.rollBack()
-			for range 3 {
-				w.cross(crossing)
-			}
-			w.settle()
-			w.cash.restart(0)
-			w.settle()
-			w.cash.each(func(v *validator) { w.must(v.err) })
-			w.cross(crossing)
-
-			rollBack()
-			height := w.cash.View().Height
-			w.cash.restart(map[bool]int64{true: w.now.UnixMilli()}[restored])
-			w.run(2 * time.Second)
-			for seat := range seven.Seats {
-				if v := w.cash.seat(seat); !errors.Is(v.err, ErrRolledBack) || restored && v.certified > height {
-					t.Errorf("%s has certified block %d, and ended with %v", v.peer.Name, v.certified, v.err)
-				}
-			}
-		})
-	}
-}
-
-func TestARestoredLedgerSignsNothingUntilItsPeersConfirmIt(t *testing.T) {
 	w := newWorld(t)
-	w.cash.rollBack()()
-	height := w.cash.View().Height
-	w.tamper = partition
-	w.cash.restart(w.now.UnixMilli())
-	if w.run(3 * time.Second); w.cash.seat(0).certified != height || w.cash.seat(0).confirmed {
-		t.Fatal("it has certified a block")
+	rollBack := w.cash.rollBack()
+	for range 3 {
+		w.cross(crossing)
 	}
-	w.tamper = nil
-	w.until("it is confirmed", time.Second, func() bool { return w.cash.seat(0).confirmed && w.cash.seat(0).certified > height })
-	w.cross(slowCrossing)
+	w.settle()
+	w.cash.restart()
+	w.settle()
+	w.cash.each(func(v *validator) { w.must(v.err) })
+	w.cross(crossing)
+
+	rollBack()
+	w.cash.restart()
+	w.run(2 * time.Second)
+	for seat := range seven.Seats {
+		if v := w.cash.seat(seat); !errors.Is(v.err, ErrRolledBack) {
+			t.Errorf("%s has certified block %d, and ended with %v", v.peer.Name, v.certified, v.err)
+		}
+	}
 }
 
 func TestOnlyACertificateCanStopALedger(t *testing.T) {
@@ -396,7 +377,7 @@ func TestEverythingArrivesThroughRandomFaults(t *testing.T) {
 				l.rotate(seat)
 			case 2:
 				if l.certificates[l.View().Height] != nil {
-					l.start(l.seat(seat).peer.Name, 0)
+					l.start(l.seat(seat).peer.Name)
 				}
 			}
 			l.seat(seat).submit("alice", map[*toy]string{w.cash: "fx put", w.fx: "cash put"}[l])

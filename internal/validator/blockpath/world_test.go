@@ -85,7 +85,6 @@ type validator struct {
 	peer       mesh.Peer
 	dead       bool
 	err        error
-	confirmed  bool
 	behind     bool
 	skew, slow time.Duration
 	contention time.Duration
@@ -137,8 +136,8 @@ func newWorldIn(t *testing.T, format uint32) *world {
 		}
 	}
 	w.cash, w.fx = create(ledgers[0]), create(ledgers[1])
-	w.cash.restart(0)
-	w.fx.restart(0)
+	w.cash.restart()
+	w.fx.restart()
 	w.run(100 * ms)
 	w.cross(time.Second) // Each side finds the other's leader.
 	w.settle()
@@ -237,14 +236,14 @@ func (w *world) wantNoComplaint() {
 
 func (l *toy) seat(n int) *validator { return l.w.byKey[keyOf(l.View().Validators, n)] }
 
-func (l *toy) restart(restoredMs int64) {
+func (l *toy) restart() {
 	for _, v := range l.View().Validators.GetValidators() {
-		l.start(v.GetName(), restoredMs)
+		l.start(v.GetName())
 	}
 }
 
 // start gives a validator a new machine, at the ledger's last block.
-func (l *toy) start(name string, restoredMs int64) {
+func (l *toy) start(name string) {
 	w, key := l.w, testbed.KeyOf(name)
 	v := &validator{l: l, peer: mesh.Peer{Key: mesh.Key(key), Ledger: l.Name, Name: name}, next: len(l.blocks)}
 	v.certified = l.View().Height
@@ -265,8 +264,8 @@ func (l *toy) start(name string, restoredMs int64) {
 		Starts:    l.Starts,
 		RoundTrip: func(mesh.Key) time.Duration { return 2 * w.delay },
 		Clock:     func() time.Time { return w.now.Add(v.skew) },
-		LeastGap:  leastGap, RestoredMs: restoredMs, FirstNew: l.View().Height + 1, FirstUnlogged: l.View().Height + 1,
-		Log: slog.New(slog.NewTextHandler(&w.log, nil)).With("name", name),
+		LeastGap:  leastGap,
+		Log:       slog.New(slog.NewTextHandler(&w.log, nil)).With("name", name),
 	}, l.View(), l.Outbox())
 	if old := w.byKey[v.peer.Key]; old != nil {
 		old.dead = true
@@ -302,7 +301,7 @@ func (v *validator) step(input func()) {
 		}
 		l.certificates[v.certified] = certificate
 	}
-	if v.confirmed = v.confirmed || out.Confirmed; out.Err != nil {
+	if out.Err != nil {
 		v.err, v.dead = out.Err, true
 	}
 	if out.Wake {
@@ -461,7 +460,7 @@ func (l *toy) rotate(seat int) {
 	newcomer, leaver := testbed.Validator(fmt.Sprint("newcomer", l.w.calls)), l.seat(seat)
 	rotation := &wire.Rotation{Seat: uint32(seat), Newcomer: newcomer}
 	decree := l.Decree(&wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: rotation}})
-	l.start(newcomer.GetName(), 0)
+	l.start(newcomer.GetName())
 	v := l.seat((seat + 1) % seven.Seats)
 	v.step(func() { v.Submit(l.w.now, []pool.Request{{Kind: pool.Decree, Raw: decree}}) })
 	l.w.until("the handover is sealed", 5*time.Second, func() bool { return l.seat(seat) != leaver && l.View().Unsealed == nil })

@@ -56,8 +56,6 @@ type Host interface {
 	Publish(*Executed, *wire.Certificate) error
 	// SyncPublished returns a function that makes the certificates so far durable. Only that function may run beside Publish.
 	SyncPublished() func() error
-	// Confirmed is called when a restored ledger may sign again.
-	Confirmed() error
 }
 
 // Config sets up a Driver.
@@ -71,9 +69,6 @@ type Config struct {
 	// NewEngine is given Order, once the driver has filled in what it knows itself.
 	NewEngine order.Factory
 	Order     order.Config
-	// FixFirstNew is called after a restore with the first height that the engine's log lacks. It saves that durably if no
-	// earlier start has saved one, and returns the saved one, which becomes Path.FirstNew.
-	FixFirstNew func(uint64) (uint64, error)
 	// CautiousUntil is CautiousFor after the host's last driver stopped with ErrAbandoned, if one has.
 	CautiousUntil time.Time
 	// Role, if it is set, is told at every step whether the validator has a seat and has caught up, whether its ledger has
@@ -157,14 +152,10 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 	engine.Kept = func(height uint64, bytes int64) {
 		d.marks = append(d.marks, mark{height, -bytes - int64(engine.Height-height)*blockOverhead})
 	}
-	engine.Opened = func(final uint64) (err error) {
-		first := final + 1
-		if d.logged = final; config.Path.RestoredMs != 0 && config.FixFirstNew != nil {
-			first, err = config.FixFirstNew(first)
-		}
+	engine.Opened = func(final uint64) error {
+		d.logged = final
 		d.progress.executedAt.Store(new(d.runtime.Now()))
-		d.Look(func(m *blockpath.Machine) { m.FirstNew, m.FirstUnlogged = first, final+1 })
-		return err
+		return nil
 	}
 	if d.engine, err = config.NewEngine(engine); err != nil {
 		d.path.timer.Stop()

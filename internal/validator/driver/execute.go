@@ -32,8 +32,6 @@ type Executed struct {
 	levelAt time.Time
 	// heavy says that its State is at least heavyState, and rotating that it was saved for a step of a rotation.
 	heavy, rotating bool
-	// extra says that its State does not count among the UnwrittenCheckpoints.
-	extra bool
 }
 
 // Propose implements order.Application.
@@ -68,11 +66,6 @@ func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	done.current = ordered.Behind <= behindBlocks && d.engine.CaughtUp()
 	done.levelAt = began.Add(-d.lag.after(ordered, began))
 	if done.Header.GetNext() != nil {
-		if d.config.RestoredMs != 0 {
-			d.sealing.Wait()
-			done.Seal()
-			d.step(func(now time.Time) { d.path.machine.HandsOver(now, done.HeaderBytes) })
-		}
 		if err := d.secure(done.View.Height - 1); err != nil {
 			return nil, err
 		}
@@ -107,14 +100,12 @@ func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 }
 
 // awaitRoom holds the engine at a block while too many lack their certificates. A validator that is catching up goes on to
-// the last final block, if that is near. A ledger that waits after a restore gets no certificates, and its validators must still
-// be able to compare that block with what their peers have seen. The engine is held there, so this makes it order no more.
-// Its own log may end before the others', and an engine that is held cannot learn that, so the block path's word counts too.
+// the last final block, if that is near.
 func (d *Driver) awaitRoom(height, behind uint64) error {
 	last := max(height+behind, d.logged)
 	return d.awaitPublished(func(published uint64) bool {
-		inReach := func(end uint64) bool { return height < end && end <= published+blockpath.MostUncertified }
-		return height < published+uncertifiedBlocks || inReach(last) && !d.engine.CaughtUp() || inReach(d.path.reached.Load())
+		inReach := height < last && last <= published+blockpath.MostUncertified
+		return height < published+uncertifiedBlocks || inReach && !d.engine.CaughtUp()
 	})
 }
 

@@ -18,7 +18,6 @@ import (
 type path struct {
 	// These are the machine's, as of its last step.
 	gap, stretch, crowding, nextBlock atomic.Int64
-	reached                           atomic.Uint64
 
 	overhear func(string, *wire.Delivery)
 
@@ -155,9 +154,6 @@ func (d *Driver) advance(input func(now time.Time)) []blockpath.Task {
 	p.stretch.Store(int64(p.machine.Interval()))
 	p.crowding.Store(int64(p.machine.Crowding()))
 	p.nextBlock.Store(max(p.machine.NextBlock().UnixMicro(), 0))
-	if reached := p.machine.Reached(); p.reached.Swap(reached) != reached {
-		d.progress.moved.Raise()
-	}
 	p.tasks.Add(len(out.Tasks))
 	p.mu.Unlock()
 
@@ -175,9 +171,6 @@ func (d *Driver) advance(input func(now time.Time)) []blockpath.Task {
 	}
 	if out.Complain {
 		d.engine.Complain()
-	}
-	if out.Confirmed && out.Err == nil {
-		out.Err = d.host.Confirmed()
 	}
 	if out.Err != nil {
 		d.stop(out.Err)

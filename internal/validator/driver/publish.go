@@ -6,7 +6,6 @@ import (
 
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/thread"
-	"harbourline.example/calltree/internal/validator/blockpath"
 )
 
 // blockOverhead is what a block counts for besides its payload. An engine indexes its blocks in memory, so this is high
@@ -30,10 +29,6 @@ const heavyState = 16 << 20
 
 // capture waits until the disk has caught up far enough, and captures the state of the block that has just been executed.
 func (d *Driver) capture(done *Executed) error {
-	if done.extra = !d.heavy && d.endsBackup(done); done.extra {
-		d.heavy = done.State.Capture() >= heavyState
-		return nil
-	}
 	tokens := 1
 	if d.heavy {
 		tokens = UnwrittenCheckpoints
@@ -49,12 +44,6 @@ func (d *Driver) capture(done *Executed) error {
 	d.heavy = done.State.Capture() >= heavyState
 	done.heavy = d.heavy
 	return nil
-}
-
-// endsBackup reports whether a block is among the last of a restored log. Those may get no certificate until all have been
-// executed, so none may wait for the checkpoint of another.
-func (d *Driver) endsBackup(done *Executed) bool {
-	return d.config.RestoredMs != 0 && done.View.Height <= d.logged && d.logged < done.View.Height+blockpath.MostUncertified
 }
 
 // Retention says which blocks the engine must keep.
@@ -80,7 +69,6 @@ type checkpoint struct {
 	// A rotation calls for a checkpoint when it is approved and when it is sealed, and the next rotation may follow at once. So
 	// these are written without delay, or blocks would wait for them. They prune nothing, since the newcomer may still need it.
 	rotating bool
-	extra    bool
 }
 
 // publish waits for each block's certificate, and hands the block to those who may now be told of it.
@@ -110,7 +98,7 @@ func (d *Driver) publish(ctx context.Context) error {
 		if block.State != nil {
 			overtaken.Raise()
 			overtaken = thread.NewSignal()
-			next := checkpoint{block.State, mark{block.View.Height, logged}, overtaken, block.rotating, block.extra}
+			next := checkpoint{block.State, mark{block.View.Height, logged}, overtaken, block.rotating}
 			// The next cannot overtake a heavy one, since it is not captured until that has been written.
 			if block.heavy || block.rotating {
 				overtaken.Raise()
@@ -137,9 +125,7 @@ func (d *Driver) persist(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if !next.extra {
-			<-d.unwritten
-		}
+		<-d.unwritten
 		if d.marks = append(d.marks, next.mark); next.rotating {
 			continue
 		}

@@ -6,15 +6,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/blockpath"
 	"harbourline.example/calltree/internal/validator/driver"
-	"harbourline.example/calltree/internal/validator/mesh"
-	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
 )
 
@@ -38,8 +35,6 @@ func (h *emptyHost) Execute([]byte, *ledger.Block, time.Time) (*driver.Executed,
 	return done, err
 }
 
-func (*emptyHost) Confirmed() error { return nil }
-
 type startingEngine struct {
 	idleEngine
 	caughtUp bool
@@ -51,23 +46,17 @@ func (e startingEngine) CaughtUp() bool { return e.caughtUp }
 func TestHowFarAValidatorExecutesWithNoCertificate(t *testing.T) {
 	const usual, most = 66, blockpath.MostUncertified
 	for name, c := range map[string]struct {
-		logged, final, theirs, want     uint64
-		others                          int
-		caughtUp, restored, checkpoints bool
+		logged, final, want   uint64
+		caughtUp, checkpoints bool
 	}{
-		"new blocks":                          {want: usual},
-		"a short log":                         {logged: 10, restored: true, want: usual},
-		"a log that is one longer":            {logged: usual + 1, restored: true, want: usual + 1},
-		"the longest log in reach":            {logged: most, restored: true, want: most},
-		"a log that is out of reach":          {logged: most + 1, want: usual},
-		"blocks that it has to fetch":         {final: usual + 2, want: usual + 2},
-		"those, once it has caught up":        {final: usual + 2, caughtUp: true, want: usual},
-		"a log that ends before three others": {logged: usual + 1, theirs: usual + 5, others: 3, want: usual + 5},
-		"that, once it has caught up":         {theirs: usual + 5, others: 3, caughtUp: true, want: usual + 5},
-		"two others, who may lie":             {logged: usual + 1, theirs: usual + 5, others: 2, want: usual + 1},
-		"others that are out of reach":        {theirs: most + 1, others: 3, want: usual},
-		"a backup with many checkpoints":      {logged: most, restored: true, checkpoints: true, want: most},
-		"its own log with as many of them":    {logged: most, checkpoints: true, want: driver.UnwrittenCheckpoints + 1},
+		"new blocks":                        {want: usual},
+		"a short log":                       {logged: 10, want: usual},
+		"a log that is one longer":          {logged: usual + 1, want: usual + 1},
+		"the longest log in reach":          {logged: most, want: most},
+		"a log that is out of reach":        {logged: most + 1, want: usual},
+		"blocks that it has to fetch":       {final: usual + 2, want: usual + 2},
+		"those, once it has caught up":      {final: usual + 2, caughtUp: true, want: usual},
+		"its own log with many checkpoints": {logged: most, checkpoints: true, want: driver.UnwrittenCheckpoints + 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ledgers, err := testbed.New(testbed.Config{Ledgers: []testbed.LedgerConfig{{Name: "cash"}}})
@@ -76,9 +65,6 @@ func TestHowFarAValidatorExecutesWithNoCertificate(t *testing.T) {
 			}
 			first := ledgers[0].View()
 			config := configOf(&emptyHost{ledger: ledgers[0], checkpoints: c.checkpoints}, first)
-			if c.restored {
-				config.Path.RestoredMs = 1
-			}
 			config.NewEngine = func(engine order.Config) (order.Engine, error) {
 				return startingEngine{caughtUp: c.caughtUp}, engine.Opened(first.Height + c.logged)
 			}
@@ -94,14 +80,6 @@ func TestHowFarAValidatorExecutesWithNoCertificate(t *testing.T) {
 					_, err = d.Deliver(order.Block{Height: first.Height + n, Behind: max(c.final, n) - n})
 				}
 			}()
-			synctest.Wait() // It hears from the others only once it is held.
-			for _, v := range first.Validators.GetValidators()[1 : 1+c.others] {
-				answer, err := proto.Marshal(&nodepb.Notice{Answered: 1, Unreached: first.Height + c.theirs + 1})
-				if err != nil {
-					t.Fatal(err)
-				}
-				d.Receive(mesh.Peer{Key: mesh.Key(v.GetNodeKey()), Ledger: "cash"}, mesh.Shares, answer)
-			}
 			if synctest.Wait(); d.View().Height-first.Height != c.want {
 				t.Errorf("%s: it is held at block %d, want %d", name, d.View().Height-first.Height, c.want)
 			}

@@ -147,8 +147,10 @@ func (m *Mesh) dial(ctx context.Context, l *link, connectWithin time.Duration) e
 	if err = c.Handshake(); err == nil {
 		err = m.introduce(c, l.Ledger)
 	}
-	if errors.Is(err, errUnregistered) {
-		l.noteUnregistered(began)
+	if errors.Is(err, errUnregistered) { // That is a sign of life.
+		l.mu.Lock()
+		l.heard = time.Now()
+		l.mu.Unlock()
 	}
 	var chosen token
 	if err == nil && !m.chooses(l) {

@@ -38,9 +38,6 @@ type link struct {
 	heard   time.Time
 	sounded bool // it is to be dialled at once, although nothing is queued
 	trips   trips
-	// unregisteredAt is when it last said that its ledger has not registered this one, and unregisteredAskedAt is when
-	// that connection was begun.
-	unregisteredAt, unregisteredAskedAt time.Time
 }
 
 // session is a connection that both ends have chosen for a link. The link's lock guards what changes in it.

@@ -33,34 +33,19 @@ func (n *network) startWith(config Config, w Witness) *validator {
 	return n.start(config)
 }
 
-func TestOnlyAValidatorThatHasCaughtUpSaysThatALedgerIsUnregistered(t *testing.T) {
+func TestALedgerThatSaysItHasNotRegisteredThisOneIsNotSilent(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		cash, later, founder := newHistory("cash", 3), newHistory("later", 2), &fixedWitness{}
+		founder.current.Store(true)
 		b, a := n.startWith(cash.seat(3, 6), founder), n.start(later.seat(2, 0, cash.set(0)))
-		ask := func() bool {
-			a.Send(b.self, Relay, []byte("offer"))
-			time.Sleep(time.Second)
-			expect(t, b)
-			return a.Unregistered("cash", b.self, time.Time{})
-		}
-		if ask() {
-			t.Error("it has believed a validator that may yet replay the registration")
-		}
-		if founder.current.Store(true); !ask() {
-			t.Error("it has not heard that it is unregistered")
-		}
-		if a.Unregistered("cash", b.self, time.Now().Add(time.Nanosecond)) {
-			t.Error("it has taken an earlier answer for a later one")
-		}
+		a.Send(b.self, Relay, []byte("offer"))
+		time.Sleep(time.Second)
+		expect(t, b)
 		if heard := a.Sound("cash", 6, time.Now().Add(-5*time.Second)); time.Since(heard) > 5*time.Second {
 			t.Error("a ledger that answers counts as silent")
 		}
 		if !proto.Equal(a.Validators("cash"), cash.set(3)) {
 			t.Error("it has not learnt whom else to ask")
-		}
-		b.Update(cash.seat(3, 6, later.set(0)).Roster)
-		if time.Sleep(5 * time.Second); a.Unregistered("cash", b.self, time.Time{}) {
-			t.Error("it still counts as unregistered")
 		}
 	})
 }

@@ -1,0 +1,103 @@
+package blockpath
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"harbourline.example/calltree/internal/testing/seven"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/wire"
+)
+
+// wantRolledBack checks that every seat has stopped, with no certificate past a height.
+func (l *toy) wantRolledBack() {
+	l.w.t.Helper()
+	for seat := range seven.Seats {
+		if v := l.seat(seat); !errors.Is(v.err, ErrRolledBack) {
+			l.w.t.Errorf("%s has certified block %d, and ended with %v", v.peer.Name, v.certified, v.err)
+		}
+	}
+}
+
+func (l *toy) enact(proposal *wire.Proposal) {
+	l.w.t.Helper()
+	v, before := l.seat(l.leader), l.View().Enacted
+	v.step(func() { v.Submit(l.w.now, []pool.Request{{Kind: pool.Decree, Raw: l.Decree(proposal)}}) })
+	l.w.until("the proposal is enacted", time.Second, func() bool { return l.View().Enacted > before })
+	l.w.run(300 * ms)
+}
+
+// registerLater has cash register a ledger that never runs.
+func (w *world) registerLater(t *testing.T) {
+	later := &wire.ValidatorSet{Ledger: "later", Scheme: w.fx.View().Validators.GetScheme()}
+	for seat := range seven.Seats {
+		later.Validators = append(later.Validators, testbed.Validator(fmt.Sprint("later", seat)))
+	}
+	w.cash.each(func(v *validator) {
+		known := v.Validators
+		v.Validators = func(name string) *wire.ValidatorSet {
+			if name == "later" {
+				return later
+			}
+			return known(name)
+		}
+	})
+	w.cash.enact(&wire.Proposal{Change: &wire.Proposal_Peer{Peer: later}})
+	if w.cash.View().Peers["later"] == nil {
+		t.Fatal("the ledger was not registered")
+	}
+}
+
+func TestABackupFromBeforeARegistrationDoesNotRunOn(t *testing.T) {
+	w := newWorld(t)
+	rollBack := w.cash.rollBack()
+	w.registerLater(t)
+	rollBack()
+	w.cash.restart()
+	w.run(2 * time.Second)
+	w.cash.wantRolledBack()
+}
+
+func TestALedgerThatWasPutBackToBeforeARotationStops(t *testing.T) {
+	w := newWorld(t)
+	rollBack := w.cash.rollBack()
+	w.cash.rotate(6)
+	w.cross(slowCrossing)
+	w.settle()
+	rollBack()
+	w.cash.restart()
+	w.run(2 * time.Second)
+	w.cash.wantRolledBack()
+}
+
+// The peer was cut off during the rotation, and its validators have the handover only from their operators' checkpoint.
+func TestAHandoverThatNoBlockOfAPeerHasStopsALedgerThatWasPutBack(t *testing.T) {
+	w := newWorld(t)
+	rollBack := w.cash.rollBack()
+	w.tamper = partition
+	w.cash.rotate(6)
+	lost := w.cash.View().Handovers[0]
+	w.fx.each(func(v *validator) {
+		v.Followed = func(_ string, epoch uint64) *wire.Certificate { return map[uint64]*wire.Certificate{0: lost}[epoch] }
+	})
+	rollBack()
+	w.run(3 * time.Second)
+	w.tamper = nil
+	w.cash.restart()
+	w.run(5 * time.Second)
+	w.cash.wantRolledBack()
+}
+
+func TestALedgerThatWasPutBackToBeforeItsFirstBatchStops(t *testing.T) {
+	w := newWorld(t)
+	first, err := testbed.New(testbed.Config{Members: members, Ledgers: []testbed.LedgerConfig{{Name: "cash"}, {Name: "fx"}}})
+	w.must(err)
+	w.cash.rollBack()()
+	w.cash.Ledger, w.cash.blocks = first[0], nil
+	w.cash.restart()
+	w.run(2 * time.Second)
+	w.cash.wantRolledBack()
+}
