@@ -1,0 +1,136 @@
+# What the scripts about cuts share: validators that are started by hand, and the steps of the runbook.
+# ENGINE and SEATS choose the ledgers' kind, and CALLTREE names a program that has been built already.
+source "$(dirname "${BASH_SOURCE[0]}")/devnet.inc"
+if [ -n "${CALLTREE:-}" ]; then cp "$CALLTREE" "$calltree"; else must go build -o "$calltree" ./cmd/calltree; fi
+cd "$work" || exit 2
+export CALLTREE_NETWORK=$work/net XDG_CACHE_HOME=$work/cache XDG_CONFIG_HOME=$work/config
+seats=${SEATS:-7} host=127.$((RANDOM % 200 + 20)).$((RANDOM % 250)).1 port=28000
+declare -A pid
+
+run() { must "$calltree" "$@"; }
+# says COMMAND... leaves the output in out, and returns the exit code.
+says() { "$calltree" "$@" >out 2>&1; }
+fault() {
+  echo "FAULT: $*"
+  [ -z "${KEEP:-}" ] || cp -a "$work" "$KEEP"
+  exit 1
+}
+# step COMMAND... is one of the runbook's, so its failure is a fault.
+step() { says "$@" || fault "$* said: $(tail -n 4 out)"; }
+
+folders() { seq -f "$1%g" 0 $((seats - 1)); }
+new_validator() { # NAME LEDGER [FLAGS...]
+  port=$((port + 2))
+  run validator init "$1" --name "$1" --ledger "$2" --peer-address $host:$port --api-address $host:$((port + 1)) "${@:3}"
+  sed -i -E "s/^(peer|api)_listen = '[^']*:/\1_listen = '$host:/" "$1/validator.toml"
+  [ ! -f net/genesis.pb ] || cp net/genesis.pb "$1"
+}
+start() { for v; do "$calltree" validator "$v" 2>>"$v.log" & pid[$v]=$!; done; }
+crash() {
+  for v; do kill -KILL "${pid[$v]}"; done
+  for v; do wait "${pid[$v]}"; unset "pid[$v]"; done
+} 2>/dev/null
+wipe() { for v; do rm -rf "$v/data"; done; }
+
+# approve FOLDER has every running validator approve its ledger's proposal there.
+approve() {
+  for v in "${!pid[@]}"; do
+    local proposal=$1/$(sed -n "s/^ledger = '\(.*\)'/\1/p" "$v/validator.toml").proposal
+    [ ! -f "$proposal" ] || step approve "$proposal" --validator "$v"
+  done
+}
+decree() { # KIND ARGUMENTS..., on every ledger
+  rm -rf proposals
+  step propose "$1" @all "${@:2}" --as auditor --out proposals
+  approve proposals
+  step enact proposals
+}
+
+# found LEDGER... starts the ledgers. Seat 0 of each ships its backup to storage/. A call of LEDGER/t.go leaves a record under its
+# id on each ledger of its path.
+found() {
+  for member in auditor bob; do run member init $member net; done
+  mkdir storage
+  printf 'name = "t"\nmembers = ["net/members/bob.json"]\nauditors = ["net/members/auditor.json"]\n' >plan.toml
+  for l; do
+    new_validator "${l}0" "$l" --backup "$work/storage"
+    for v in $(folders "$l" | tail -n +2); do new_validator "$v" "$l"; done
+    printf '[[ledger]]\nname = "%s"\nengine = "%s"\nvalidators = [%s]\n' "$l" "${ENGINE:-simplex}" \
+      "$(printf '"%s/public.json",' $(folders "$l"))" >>plan.toml
+  done
+  run genesis assemble plan.toml net/genesis.pb
+  for l; do for v in $(folders "$l"); do cp net/genesis.pb "$v" && start "$v"; done; done
+  run health --as auditor --wait 90s
+  cat >t.star <<END
+def go(ctx, path):
+    ctx.insert("k/" + ctx.id, {})
+    if path:
+        ctx.call(path[0] + "/t.go", {"path": path[1:]})
+def fund(ctx):
+    ctx.open(ctx.submitter)
+    ctx.credit(ctx.submitter, 100)
+def spend(ctx):
+    ctx.debit(ctx.submitter, 100)
+method(go, takes = {"path": list}, any_member = True, called_by = [$(printf '"%s/t",' "$@")])
+method(fund, takes = {}, any_member = True)
+method(spend, takes = {}, any_member = True)
+END
+  decree contract t --source t.star
+  ledgers=("$@")
+}
+
+# await_shipment LEDGER returns once the ledger could be rebuilt from its backup, with its contract.
+await_shipment() {
+  run call "$1/t.go" '{"path": []}' --as bob --json
+  local height=$(grep -o '"height":[0-9]*' out | head -n 1 | cut -d: -f2) until=$((SECONDS + 60))
+  until says recover "${1}0" --dry-run --json; (($(grep -o '"last_block":[0-9]*' out | cut -d: -f2) + 0 >= height)); do
+    ((SECONDS < until)) || give_up "nothing was shipped: $(tail -n 3 out)"
+    sleep 1
+  done
+}
+storage_fails() { mv storage storage.away && touch storage; }
+storage_returns() { rm storage && mv storage.away storage; }
+
+# trade NAME COUNT sends deals between random ledgers, in the background. An id ends with the ledgers that its deal is on.
+trade() {
+  awk -v name="$1" -v count="$2" -v names="${ledgers[*]}" 'BEGIN {
+    n = split(names, all)
+    for (i = 0; i < count; i++) {
+      first = int(rand() * n); id = name i "-" all[first + 1]; path = ""
+      for (hop = 1; hop < n && hop < 3 && (hop == 1 || rand() < 0.5); hop++) {
+        next_ = all[(first + hop) % n + 1]; id = id "-" next_; path = path (hop > 1 ? "," : "") "\"" next_ "\""
+      }
+      printf "{\"id\":\"%s\",\"method\":\"%s/t.go\",\"args\":{\"path\":[%s]}}\n", id, all[first + 1], path
+    }
+  }' >"$1.jsonl"
+  "$calltree" batch "$1.jsonl" --as bob --parallel 32 --json --patience 2s >"$1.outcomes" 2>"$1.log" &
+  trader=$!
+}
+stop_trade() { kill -INT $trader; sleep 1; kill $trader; wait $trader; } 2>/dev/null
+
+# reopen FILE... is the runbook from where the recovered validators have been started.
+reopen() {
+  step accept "$@"
+  decree cut "$@"
+  step health --as auditor --wait 120s
+}
+
+# judge fails unless every deal is on all its ledgers, or on none, or is named as split. It counts those in $splits.
+judge() {
+  local until=$((SECONDS + 60))
+  until says in-doubt --as auditor --json && ! grep -q '"root"' out; do
+    ((SECONDS < until)) || fault "trees are still in doubt: $(head -n 3 out)"
+    sleep 1
+  done
+  : >records
+  for l in "${ledgers[@]}"; do
+    step list "$l/t/k/" --as auditor --json
+    grep -o '/t/k/[a-z]*[0-9]*-[a-z-]*"' out | cut -d/ -f4 | tr -d '"' >>records
+    "$calltree" events "$l" --as auditor --everyone --json 2>events.log
+    (($? % 8 == 0)) || fault "the history of $l cannot be read: $(tail -n 2 events.log)" >&2
+  done >history
+  grep '"split"' history | grep -o '"id":"[^"]*"' | cut -d'"' -f4 | sort -u >named
+  sort records | uniq -c | awk '$1 != gsub("-", "-", $2) {print $2}' >partial
+  splits=$(wc -l <named) deals=$(sort -u records | wc -l)
+  cmp -s partial named || fault "the deals that are split, and those that are named, differ: $(diff partial named | head -n 5)"
+}
