@@ -95,6 +95,13 @@ func (app App) proposeCommand() *cobra.Command {
 }
 
 func (app App) proposal(use, short, example string, arguments int, fill change) *cobra.Command {
+	return app.proposalFor(nil, use, short, example, arguments, fill)
+}
+
+// concern returns those of the named ledgers that a change is for, given the arguments after them.
+type concern func(ctx context.Context, s *session, ledgers, args []string) []string
+
+func (app App) proposalFor(concerns concern, use, short, example string, arguments int, fill change) *cobra.Command {
 	var out string
 	command := &cobra.Command{
 		Use: use, Short: short, Long: short + ".\n\n" + severalLedgersHelp,
@@ -110,19 +117,23 @@ func (app App) proposal(use, short, example string, arguments int, fill change) 
 			all = s.withoutGone(ctx, s.Trust().Ledgers())
 			ledgers = all
 		}
+		several, inFolder := len(ledgers) > 1, args[0] != ledgers[0]
+		if concerns != nil {
+			ledgers = concerns(ctx, s, slices.Clone(ledgers), args[1:])
+		}
 		var motions []*govern.Motion
 		for _, ledger := range ledgers {
 			motion, err := s.propose(ctx, ledger, all, args[1:], fill)
 			switch {
 			case err == nil:
 				motions = append(motions, motion)
-			case errors.Is(err, errNoChange) && len(ledgers) > 1:
+			case errors.Is(err, errNoChange) && several:
 				fmt.Fprintf(s.notes, "On %s, %v.\n", ledger, err)
 			default:
 				return err
 			}
 		}
-		return s.writeMotions(ctx, motions, out, args[0] != ledgers[0], *asJSON)
+		return s.writeMotions(ctx, motions, out, inFolder, *asJSON)
 	})
 	return command
 }

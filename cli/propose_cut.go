@@ -1,13 +1,18 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -15,7 +20,7 @@ import (
 )
 
 func (app App) proposeCut() *cobra.Command {
-	command := app.proposal("cut LEDGER FILE...", "Accept the cuts of other ledgers, and hear their old validators no more",
+	command := app.proposalFor(peersOfCuts, "cut LEDGER FILE...", "Accept other ledgers' cuts, and hear their old validators no more",
 		"cut @all cash.cut --out accept-cash", 1,
 		func(proposal *wire.Proposal, files []string, now standing) error {
 			accepted := &wire.Succession{Version: limits.Version}
@@ -38,6 +43,30 @@ func (app App) proposeCut() *cobra.Command {
 		})
 	command.Args = cobra.MinimumNArgs(2)
 	return command
+}
+
+// peersOfCuts leaves out a ledger that has only its own cut to accept, since that one need not be up yet. It waits for those that
+// have been cut together, and may just have been started.
+func peersOfCuts(ctx context.Context, s *session, ledgers, files []string) []string {
+	var cutLedgers []string
+	for _, path := range files {
+		if file, err := cut.Read(path); err == nil { // Any error is reported for the first ledger.
+			cutLedgers = append(cutLedgers, cut.Of(file).Ledger)
+		}
+	}
+	if len(files) == 1 {
+		return slices.DeleteFunc(ledgers, func(ledger string) bool { return slices.Contains(cutLedgers, ledger) })
+	}
+	for _, ledger := range ledgers {
+		for slices.Contains(cutLedgers, ledger) && ctx.Err() == nil {
+			_, err := s.standing(ctx, ledger)
+			if failure, ok := errors.AsType[*client.Error](err); !ok || failure.Code != contract.Unavailable {
+				break
+			}
+			time.Sleep(limits.RetryAfterMs * time.Millisecond)
+		}
+	}
+	return ledgers
 }
 
 // handoversToCut returns what a ledger needs of a cut's file, which is nothing if the cut is its own or has been accepted.
