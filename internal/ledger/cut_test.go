@@ -368,3 +368,19 @@ func TestARootPresumesNoAbortBeforeItHasSentItsRecords(t *testing.T) {
 		t.Errorf("b has applied %d of %d commits", len(b.State()), deals)
 	}
 }
+
+func TestASettledCommitIsNamedByARootThatHasLostIt(t *testing.T) {
+	w := cutWorld{newWorld(t, "b f 0\nc f 0", nil)}
+	w.ledgers = w.ledgers[:4]
+	w.block(w.ledger("a"), &wire.Payload{})
+	kept := w.ledger("a").Checkpoint()
+	serial, receipt := w.strandBoth()
+	w.expelRootEverywhere()
+	w.wantAnswer("b", commitBy(serial, receipt), "")
+	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
+	w.submit(w.fresh("t", "a", bothLegs))
+	w.run()
+	if b, c := w.ledger("b").State()["s/f"], w.ledger("c").State()["s/f"]; b != "1" || c != "1" || len(w.splits()) != 1 {
+		t.Errorf("b has %s and c has %s, after %v", b, c, w.splits())
+	}
+}

@@ -41,7 +41,11 @@ So only the choice of what to break is left. Dropping the batch would split a de
 Nor can the second run be ruled out beforehand. Five seats of the peer could be made to store each block before it counts as saved, which would cost every deal a round trip between
 ledgers and stop a ledger whenever one peer is away. That is a promise to survive the loss of five disks, which calltree does not make.
 
-**Cost.** A restore waits for a peer that has no quorum.
+**What ended it.** The argument holds only while nobody may admit a loss. A [cut](../cuts.md) is the fourth option above: the peer orders a notice, after which it refuses the old
+certificates, and the ledger overlooks them because they are of an epoch that has ended. It breaks the second promise aloud, since `verify` names the cut for that receipt. The wait for
+peers is gone, with the tests below. `tools/faults/confirmed-restore-stops-later.sh` wakes the holder after the cut, and nothing stops.
+
+**Cost.** A restore waited for a peer that has no quorum.
 
 **Tests.** `TestAPeerThatHoldsALostBatchForABlockConfirmsNoRestore`, `TestAPeerThatMakesNoBlocksConfirmsNoRestore` and
 `TestARestoreWaitsAMomentForTheLastTwoSeatsOfAPeer`. `TestARestartDoesNotHideThatAPeerHasConsumedALostBatch` shows the stop, and

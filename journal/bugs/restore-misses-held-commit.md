@@ -18,3 +18,5 @@ On validator processes the restored root then stopped as rolled back.
 **Cost.** The chain of a delivery that has to wait is hashed once more.
 
 A proof that no batch has brought is [another case](restore-after-settlement-by-receipt.md).
+
+That script went with the restore that it tested. A root now comes back by a [cut](../cuts.md), and `TestASettledCommitIsNamedByARootThatHasLostIt` covers the case.
