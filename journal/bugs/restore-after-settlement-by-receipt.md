@@ -10,7 +10,7 @@ disks, and was restored from a backup from just before the commit. It was confir
 **Fix.** The settlement also carries the receipt's certificate. The ledger checks it against the root's validators, and keeps it until the root's batches have caught up with it.
 Its validators show it to the root, which stops as rolled back.
 
-**Tests.** `TestASettlementKeepsTheCertificateOfItsReceiptOnlyIfTheRootSignedIt` in `internal/ledger`, and `tools/faults/restore-misses-held-commit.sh` with `RECEIPT=1`.
+**Tests.** `TestASettlementKeepsTheCertificateOfItsReceiptOnlyIfTheRootSignedIt` in `internal/ledger`, and `tools/faults/restored-root-pays-twice.sh` with `RECEIPT=1`.
 
 **Cost.** Format 4 has one more field in a settlement and in a stream. The receipt of a later `status` is of a later block, which a restore must then have too.
 

@@ -19,4 +19,4 @@ On validator processes the restored root then stopped as rolled back.
 
 A proof that no batch has brought is [another case](restore-after-settlement-by-receipt.md).
 
-That script went with the restore that it tested. A root now comes back by a [cut](../cuts.md), and `TestASettledCommitIsNamedByARootThatHasLostIt` covers the case.
+That script went with the restore that it tested. A root now comes back by a [cut](../cuts.md), which `tools/faults/restored-root-pays-twice.sh` shows after a settlement.
