@@ -20,7 +20,7 @@ import (
 )
 
 func (app App) proposeCut() *cobra.Command {
-	command := app.proposalFor(peersOfCuts, "cut LEDGER FILE...", "Accept other ledgers' cuts, and hear their old validators no more",
+	command := app.proposalFor(peersOfCuts, "cut LEDGER FILE...", "Accept other ledgers' cuts, and fence their old validators",
 		"cut @all cash.cut --out accept-cash", 1,
 		func(proposal *wire.Proposal, files []string, now standing) error {
 			accepted := &wire.Succession{Version: limits.Version}

@@ -95,6 +95,9 @@ a lost root's proof, were not, so each has a transcript in `internal/ledger/cut_
 A wrong guess: the ledger was to believe a peer's word of lost commits only in the first levelling after its own cut. But the peer may later be cut again from a *higher* block that has turned up,
 and then has more to tell. So any ledger that has had a cut listens.
 
+A validator that had missed a cut once kept its lost blocks, in one run of a test. It set them aside only when a running replica saw the cut, and the other way to a snapshot, by being too far
+behind, did not look. The check now goes by the last block of the history itself, and also comes before any snapshot is taken into use.
+
 On real processes, `propose cut @all` failed because it asked the recovered ledger too, which was still starting. It now leaves that one out.
 
 ## Options

@@ -1,69 +1,116 @@
 package validator
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/anchor"
+	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/wire"
 )
 
-// A cut ends an epoch for good, and no block leads into it. So a validator whose state is from before one must not go on from there.
+// No block leads into a cut, so a validator whose state is from before one must not go on from there.
 //
 // One that has signed the cut has said that it signs no more in that epoch, and has noted so beside its key. It waits for its
-// operator, who may be one of the few that can enter the cut. Any other learns of the cut from its peers. It sets aside all that the
-// cut may have lost, which is evidence, and begins again from a snapshot.
+// operator, who may be one of the few that can enter the cut. Any other learns of the cut from its peers. It sets aside all that
+// the cut may have lost, which is evidence, and begins again from a snapshot.
 
 const cutCheckEvery = 100 * time.Millisecond
 
-// lacksCutError stops a replica that has been shown a cut which its state lacks.
-type lacksCutError struct {
-	cut *wire.Header
-	// beyond says that its history may have blocks that the cut has lost.
-	beyond bool
+var errLacksCut = errors.New("the ledger has gone on by a cut that this validator's state lacks")
+
+// shownCuts are those of the validator's own ledger that its peers have shown it.
+type shownCuts struct {
+	mu   sync.Mutex
+	cuts []anchor.Header
 }
 
-func (e *lacksCutError) Error() string {
-	return fmt.Sprintf("the ledger has gone on by a cut at block %d, which ended epoch %d", e.cut.Height, e.cut.Epoch)
-}
-
-// noteCut is the mesh's. It shows one at a time.
-func (n *node) noteCut(header *wire.Header) {
-	if header.Cut.Number > n.cut.Load().GetCut().GetNumber() {
-		n.cut.Store(header)
+func (s *shownCuts) add(cut anchor.Header) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.cuts) == 0 || cut.Cut.Number > s.cuts[len(s.cuts)-1].Cut.Number {
+		s.cuts = append(s.cuts, cut)
 	}
 }
 
+func (s *shownCuts) all() []anchor.Header {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.cuts
+}
+
+// latest is nil if there is none.
+func (s *shownCuts) latest() *wire.Header {
+	if cuts := s.all(); len(cuts) > 0 {
+		return cuts[len(cuts)-1].Header
+	}
+	return nil
+}
+
+func (r *replica) lacksCut() bool { return r.cuts.latest().GetCut().GetNumber() > r.driver.View().Cuts }
+
 func (r *replica) watchCuts(ctx context.Context) error {
-	for ticks := time.Tick(cutCheckEvery); ; {
-		if shown, view := r.cut.Load(), r.driver.View(); shown.GetCut().GetNumber() > view.Cuts {
-			sure := shown.Height - uint64(len(shown.Cut.Uncertified))
-			return &lacksCutError{shown, view.Validators.Epoch > shown.Cut.KeptEpoch || max(view.Height, r.archive.Highest()) >= sure}
-		}
+	for ticks := time.Tick(cutCheckEvery); !r.lacksCut(); {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticks:
 		}
 	}
+	return errLacksCut
+}
+
+// setAsideLost moves the votes and the history that a cut has left behind, going by the last block of that history. It must come
+// before a snapshot is taken into use, since the validator may have learnt of the cut only while it was fetching that.
+func (n *node) setAsideLost(aside string) error {
+	cuts := n.cuts.all()
+	if len(cuts) == 0 {
+		return nil
+	}
+	encoded, err := archive.LastHeader(n.folder.path(archiveDir))
+	last, malformed := anchor.Decode(encoded)
+	if err = errors.Join(err, malformed); err != nil || encoded == nil {
+		return err
+	}
+	if latest := cuts[len(cuts)-1]; last.Epoch > latest.Epoch || bytes.Equal(encoded, latest.Encoded) {
+		return nil
+	}
+	lost := slices.ContainsFunc(cuts, func(cut anchor.Header) bool {
+		return cut.Cut.KeptEpoch <= last.Epoch && last.Epoch <= cut.Epoch && anchor.Beyond(cut, last)
+	})
+	if lost {
+		return n.clear(aside, orderDir, archiveDir)
+	}
+	return n.clear(aside, orderDir)
 }
 
 // leaveEpoch moves the state last, so that it begins again after a crash.
-func (n *node) leaveEpoch(lacked *lacksCutError) error {
-	aside, left := asideName(), []string{orderDir, stateDir}
-	if lacked.beyond {
-		left = []string{archiveDir, orderDir, stateDir}
+func (n *node) leaveEpoch() error {
+	aside := asideName()
+	if err := n.setAsideLost(aside); err != nil {
+		return err
 	}
-	n.Log.Warn("setting its data aside, to begin again from a snapshot", "reason", lacked, "parts", left, "moved_to", aside)
-	for _, part := range left {
-		_, err := n.folder.stage(part)
-		if err == nil {
+	return n.clear(aside, orderDir, stateDir)
+}
+
+func (n *node) clear(aside string, parts ...string) error {
+	for _, part := range parts {
+		held, err := n.folder.holds(part)
+		if err == nil && !held {
+			continue
+		}
+		n.Log.Warn("setting aside what is from before the ledger's cut", "moved_to", n.folder.path(part, aside))
+		if _, err = n.folder.stage(part); err == nil {
 			err = n.folder.setAside(part, aside)
 		}
 		if err == nil {
@@ -105,8 +152,9 @@ func (cfg Config) signedCut() (ended uint64, signed bool, err error) {
 func (n *node) refuseEndedEpoch(view *ledger.View) error {
 	ended, signed, err := n.signedCut()
 	if signed && view.Validators.Epoch <= ended {
-		return fmt.Errorf("this validator has signed a cut that ends epoch %d, and its folder is from before that: run `calltree recover "+
-			"--cut` once the cut has all its signatures. If that cut has been given up, and every copy destroyed, delete %s",
+		return fmt.Errorf("this validator has signed a cut that ends epoch %d, and its folder is from before that: "+
+			"run `calltree recover --cut` once the cut has all its signatures. "+
+			"If that cut has been given up, and every copy destroyed, delete %s",
 			ended, n.signedCutFile())
 	}
 	return err
@@ -115,5 +163,5 @@ func (n *node) refuseEndedEpoch(view *ledger.View) error {
 // awaitsCut reports whether a first state would be of an epoch that a cut has ended.
 func (n *node) awaitsCut() bool {
 	_, signed, _ := n.signedCut() // A note that cannot be read stops the replica.
-	return signed || n.cut.Load() != nil
+	return signed || n.cuts.latest() != nil
 }

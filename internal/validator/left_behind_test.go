@@ -9,10 +9,11 @@ import (
 	"harbourline.example/calltree/internal/validator"
 )
 
-func TestAValidatorThatMissedACutSetsItsLaterBlocksAside(t *testing.T) {
+// The last two seats miss the cut. One has its state. The other has only its history, and so goes straight to a snapshot.
+func TestValidatorsThatMissedACutSetTheirLaterBlocksAside(t *testing.T) {
 	eachEngine(t, func(c *cluster) {
 		c.noteEpochs()
-		images, absent, others := t.TempDir(), c.seats[6], c.seats[:6]
+		images, absent, others := t.TempDir(), c.seats[5:], c.seats[:5]
 		c.start(c.seats...)
 		c.add(0)
 		c.checkpointed(c.seats...)
@@ -21,8 +22,10 @@ func TestAValidatorThatMissedACutSetsItsLaterBlocksAside(t *testing.T) {
 		c.replaceFolder(images, c.seats[0].Dir)
 		c.start(c.seats...)
 		c.add(0)
-		c.awaitCheckpoint(absent)
+		c.awaitCheckpoint(absent[0])
+		c.ready(absent...)
 		c.stopTogether(c.seats...)
+		c.must(os.RemoveAll(filepath.Join(absent[1].Dir, "state")))
 		c.empty(others...)
 		for _, v := range others {
 			c.must(os.RemoveAll(strings.TrimSuffix(v.MarkFile, ".mark") + ".farewell"))
@@ -37,14 +40,17 @@ func TestAValidatorThatMissedACutSetsItsLaterBlocksAside(t *testing.T) {
 		}
 		c.wantCut(false, 0, validator.Entering, request, others...)
 
-		c.start(c.seats...)
-		c.until("the absent one has the new history", func() bool {
-			return absent.health().Epoch == 1 && absent.reports("history_from_height")
-		})
-		c.stopTogether(c.seats...)
-		aside, _ := filepath.Glob(filepath.Join(absent.Dir, "archive", "replaced", "*", "*"))
-		if count := c.countOf(absent); count != kept || len(aside) == 0 {
-			c.t.Errorf("its count is %d, not %d, and it has set aside %v", count, kept, aside)
+		c.start(others...)
+		c.ready(others...)
+		c.start(absent...)
+		for i, v := range absent {
+			c.until(v.Name+" has the new history, and the count of the cut", func() bool {
+				count, err := c.exportedCount(len(others) + i)
+				return err == nil && count == kept && v.health().Epoch == 1 && v.reports("history_from_height")
+			})
+			if aside, _ := filepath.Glob(filepath.Join(v.Dir, "archive", "replaced", "*", "*")); len(aside) == 0 {
+				c.t.Errorf("%s has kept the lost blocks in its history", v.Name)
+			}
 		}
 	})
 }

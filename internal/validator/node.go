@@ -67,8 +67,7 @@ type node struct {
 	forgottenEpoch atomic.Uint64
 	// unreachable names the other ledgers that do not answer.
 	unreachable atomic.Pointer[[]string]
-	// cut is the latest of its own ledger that peers have shown, or nil.
-	cut atomic.Pointer[wire.Header]
+	cuts        shownCuts
 	// seatedIn is the last set in which this validator is known to have had a seat, or nil.
 	seatedIn atomic.Pointer[wire.ValidatorSet]
 }
@@ -94,7 +93,8 @@ func validate(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.folder.close()
-	if err := errors.Join(n.folder.refuseRollback(), n.folder.refuseUnconfirmed(), n.folder.noteFounding(config.founding())); err != nil {
+	err = errors.Join(n.folder.refuseRollback(), n.folder.refuseUnconfirmed(), n.folder.noteFounding(config.founding()))
+	if err != nil {
 		return err
 	}
 	marked, err := config.readMark(n.folder)
@@ -215,7 +215,7 @@ func (n *node) link(listener net.Listener) (err error) {
 		Verifier:   n.verifier,
 		Roster:     mesh.Roster{Validators: founders},
 		Lost:       n.lost,
-		Cut:        n.noteCut,
+		Cut:        n.cuts.add,
 		Witness:    witness{n},
 		Log:        n.Log,
 	})

@@ -85,10 +85,9 @@ func (n *node) advance(ctx context.Context) (uint64, error) {
 		return 0, n.begin(ctx)
 	}
 	height, err := n.runReplica(ctx)
-	var lacked *lacksCutError
 	switch {
-	case errors.As(err, &lacked):
-		err = n.leaveEpoch(lacked)
+	case errors.Is(err, errLacksCut):
+		err = n.leaveEpoch()
 	case errors.Is(err, store.ErrDamaged):
 		n.Log.Error("discarding the state, to rebuild it", "error", err)
 		err = n.folder.void(stateDir)
@@ -107,7 +106,7 @@ func (n *node) advance(ctx context.Context) (uint64, error) {
 func (n *node) begin(ctx context.Context) error {
 	if n.awaitsCut() {
 		n.Log.Info("waiting for a snapshot from after the ledger's cut")
-		return n.fetch(ctx, n.cut.Load().GetHeight())
+		return n.fetch(ctx, n.cuts.latest().GetHeight())
 	}
 	if !n.mayStartOver() {
 		n.Log.Info("waiting to hear from the validators of an epoch that it has been in", "epoch", n.forgottenEpoch.Load(),
@@ -148,6 +147,9 @@ func (n *node) install(fill func(*store.Store) (*nodepb.Checkpoint, error)) erro
 		err = commit(state, state.Freeze(), checkpoint)
 	}
 	if err = errors.Join(err, state.Close()); err != nil {
+		return err
+	}
+	if err := n.setAsideLost(asideName()); err != nil {
 		return err
 	}
 	n.metrics.installs.Inc()

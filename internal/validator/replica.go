@@ -154,11 +154,12 @@ func (r *replica) run() {
 	view := r.driver.View()
 	r.Log.Info("starting", "height", view.Height, "epoch", view.Validators.GetEpoch(), "seat", view.Validators.Seat(r.self[:]))
 	r.current.Store(r)
-	r.driver.Run(r.watchSpace, r.backfill.Run, r.showHandovers, r.visitKeepers, r.watchCuts, r.shipping.run, func(ctx context.Context) error {
+	withdraw := func(ctx context.Context) error {
 		<-ctx.Done()
 		r.current.Store(nil)
 		return nil
-	})
+	}
+	r.driver.Run(r.watchSpace, r.backfill.Run, r.showHandovers, r.visitKeepers, r.watchCuts, r.shipping.run, withdraw)
 
 	select {
 	case <-r.stopping:

@@ -60,7 +60,7 @@ func (n *node) awaitRetirement(ctx context.Context) error {
 		if seated == nil || newest.GetEpoch() <= seated.GetEpoch() || newest.Seat(n.self[:]) >= 0 || !poller.Sealed(ctx, newest) {
 			continue
 		}
-		if r := n.current.Load(); r != nil && r.driver.View().Cuts < n.cut.Load().GetCut().GetNumber() {
+		if r := n.current.Load(); r != nil && r.lacksCut() {
 			continue // It must lend nothing that the cut has lost.
 		}
 		retirement := &nodepb.Retirement{Validators: newest, Seat: uint32(seated.Seat(n.self[:]))}

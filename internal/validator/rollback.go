@@ -33,7 +33,7 @@ func (f *folder) refuseRollback() error {
 	return fmt.Errorf("%s cannot be used again: %s", f.dir, cause)
 }
 
-// restoredFile is in a folder that an earlier release has restored from a backup, until its peers confirm that nothing is missing.
+// restoredFile is in a folder that an earlier release has restored from a backup, until its peers confirm that.
 const restoredFile = "restored"
 
 func (f *folder) refuseUnconfirmed() error {

@@ -3,6 +3,8 @@ package archive
 import (
 	"bytes"
 	"io"
+	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -87,4 +89,19 @@ func Matches(block *nodepb.Archived, header *wire.Header) bool {
 // PathOf returns where an archive keeps the segment that begins at a height. An empty file there marks a gap.
 func PathOf(dir string, first uint64) string {
 	return (&Archive{files: vfs.Default, dir: dir}).path(first)
+}
+
+// LastHeader returns the encoded header of the last block in a folder that no archive has open, or nil if there is none.
+func LastHeader(dir string) ([]byte, error) {
+	segments, err := List(dir)
+	for _, s := range slices.Backward(segments) {
+		contents, err := os.ReadFile(PathOf(dir, s.First))
+		if err != nil {
+			return nil, err
+		}
+		if blocks := Unpack(contents, s.First); len(blocks) > 0 {
+			return blocks[len(blocks)-1].GetCertificate().GetHeader(), nil
+		}
+	}
+	return nil, err
 }

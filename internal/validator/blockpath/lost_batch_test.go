@@ -9,7 +9,8 @@ import (
 	"harbourline.example/calltree/internal/validator/mesh"
 )
 
-// restoreOverALostBatch puts a ledger back, to a point that its peer has not passed. It returns a function that brings a batch of a lost block to
+// restoreOverALostBatch puts a ledger back, to a point that its peer has not passed. It returns a function that
+// brings a batch of a lost block to
 // the peer's leader, as a validator would that had been alone in holding it.
 func restoreOverALostBatch(w *world) (handIn func()) {
 	rollBack := w.cash.rollBack()

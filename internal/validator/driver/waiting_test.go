@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/testing/testbed"

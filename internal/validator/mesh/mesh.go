@@ -27,6 +27,7 @@ import (
 
 	"golang.org/x/net/proxy"
 
+	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/pin"
@@ -135,7 +136,7 @@ type Config struct {
 	// Lost, if it is set, is told as soon as a link to a validator of this ledger has broken. It must not block.
 	Lost func(peer Key)
 	// Cut, if it is set, is shown each cut of this ledger that the mesh has followed. It must not block.
-	Cut func(*wire.Header)
+	Cut func(anchor.Header)
 	// Witness, if it is set, is what the validator knows of other ledgers' histories.
 	Witness Witness
 	Log     *slog.Logger

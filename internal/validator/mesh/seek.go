@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/untrusted"
@@ -37,7 +38,7 @@ func (m *Mesh) Followed(ledger string, epoch uint64) *wire.Certificate {
 func (m *Mesh) noteCut(handover *wire.Certificate) {
 	header, err := certify.ParseHeader(m.config.Consortium, m.ledger, handover.Header)
 	if err == nil && header.Cut != nil && m.config.Cut != nil {
-		m.config.Cut(header)
+		m.config.Cut(anchor.Header{Header: header, Encoded: handover.Header})
 	}
 }
 
