@@ -87,6 +87,20 @@ groups:
         annotations:
           summary: "{{ $labels.validator }} cannot move old history to its storage, or read it from there"
 
+      - alert: BackupBehind
+        expr: calltree_backup_behind_seconds > 60 or rate(calltree_backup_failures_total[2m]) > 0.1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The backup of {{ $labels.validator }} is behind, or its storage fails"
+
+      - alert: NoBackup
+        expr: max by (ledger) (calltree_backup_height) == 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "No validator or observer of {{ $labels.ledger }} ships a backup"
+
       - alert: HistoryShort
         expr: >-
           calltree_history_from_height > 1 and calltree_history_copying == 0

@@ -77,10 +77,10 @@ func (s shipping) warnings() []string {
 }
 
 func (s shipping) report(to scrape) {
-	if s.Shipper == nil {
-		return
+	var status shipment.Status
+	if s.Shipper != nil {
+		status = s.Status()
 	}
-	status := s.Status()
 	to.put("backup_height", "The last block that the backup can bring back.", float64(status.Height))
 	to.put("backup_behind_seconds", "For how long the backup has lacked a certified block.", status.Behind.Seconds())
 }

@@ -122,23 +122,21 @@ full_disks() {
   sleep 3; rm "$MACHINES"/*/filler; sleep 2; everywhere start "${m[@]::3}"
 }
 
-# One machine loses its disk, and another gets back a backup that is some seconds old.
+# One machine loses its disk, and another gets back a copy that is some seconds old.
 lost_disks() {
   local folder
   stop TERM "${m[1]}"
-  for folder in "$MACHINES/${m[1]}"/host/*/; do machines.sh on "${m[1]}" calltree validator backup "$folder" "$folder/old.tar.gz"; done
+  for folder in "$MACHINES/${m[1]}"/host/*/; do cp -a "$folder/data" "$folder/old"; done
   start "${m[1]}"; healthy; sleep 3
   fault wipe "${m[0]}"; fault restore "${m[1]}"
   machines.sh power-off "${m[@]::2}"; everywhere wipe "${m[@]::2}"
-  for folder in "$MACHINES/${m[1]}"/host/*/; do
-    machines.sh on "${m[1]}" calltree validator restore "$folder" "$folder/old.tar.gz"; rm "$folder/old.tar.gz"
-  done
+  for folder in "$MACHINES/${m[1]}"/host/*/; do mv "$folder/old" "$folder/data"; done
   power_on "${m[@]::2}"
 }
 
-# This follows "A ledger has lost three disks or more" in docs/operating.md, which promises that nothing is lost.
-four_lost_disks() {
-  fault runbook "${m[@]:3}"; machines.sh power-off "${all[@]}"; everywhere wipe "${m[@]:3}"
+# docs/recovery.md promises that this needs no operator, and loses nothing.
+three_lost_disks() {
+  fault runbook "${m[@]:4}"; machines.sh power-off "${all[@]}"; everywhere wipe "${m[@]:4}"
   five_first
 }
 
@@ -210,7 +208,7 @@ shuffle() {
 trouble() {
   RANDOM=$1
   local episode m=("${all[@]}") rogues=("${all[@]}")
-  local episodes=(kills pauses restarts power_loss blackout double_blackout partitions split one_way lost_disks four_lost_disks
+  local episodes=(kills pauses restarts power_loss blackout double_blackout partitions split one_way lost_disks three_lost_disks
     full_disks liars liars skew rotations)
   shuffle episodes; shuffle rogues
   for episode in "${episodes[@]}"; do
