@@ -43,11 +43,12 @@ done
 func TestRecovery(t *testing.T) {
 	const firstOfTheCut = 4
 	runbook, steps := newRunbook(t), shellBlocks(t, "recovery.md")
+	loseSix := []string{"# At inst02 to inst07\nrm -r cash/data\n"}
 	runbook.script += "export BACKUP=$SHARED/backups\n"
 	for _, block := range slices.Concat(
 		twoLedgers, openAccount("first"),
-		steps[:1], []string{"# At inst02 to inst07\nrm -r cash/data\n"}, steps[1:firstOfTheCut], openAccount("second"),
-		[]string{"# At inst01 to inst07\nkill -KILL $(cat cash.pid)\n"}, steps[:1], []string{"# At inst02 to inst07\nrm -r cash/data\n"},
+		steps[:1], loseSix, steps[1:firstOfTheCut], openAccount("second"),
+		[]string{"# At inst01 to inst07\nkill -KILL $(cat cash.pid)\n"}, steps[:1], loseSix,
 		steps[1:2], []string{"# At inst02\n! (\n" + steps[2] + ") || exit 1\n"}, steps[firstOfTheCut:], openAccount("third"),
 		[]string{"# At inst41\nfor id in first second third; do calltree status cash $id --network network; done\n"},
 	) {

@@ -14,5 +14,7 @@ var ErrUnsound = errors.New("the block log is not whole")
 type Replayer interface {
 	// Replay is called in place of Run. It executes the final blocks that the folder holds without a gap, and returns the
 	// highest height whose block a ledger that started from this folder would keep.
+	//
+	// If the validator has signed the next block in anticipation, that is shown last. It alone has Signed set.
 	Replay(execute func(Block) (next *wire.ValidatorSet, err error)) (kept uint64, err error)
 }

@@ -8,6 +8,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/order/simplex/blocklog"
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator"
@@ -98,6 +103,25 @@ func TestABackupThatMayLackBlocksStartsOnlyByACut(t *testing.T) {
 	})
 }
 
+// anticipateOneMore has one of some stopped validators sign a block that none knows to be final, and returns its height.
+// It returns zero for the engine that never does so.
+func (c *cluster) anticipateOneMore(validators []*seated) (height uint64) {
+	if validators[0].Ledger.Engine != "simplex" {
+		return 0
+	}
+	for i, v := range slices.Backward(validators) {
+		log, err := blocklog.Open(blocklog.Config{FS: vfs.Default, Dir: filepath.Join(v.Dir, "order"), FileBytes: 1 << 20})
+		c.must(err)
+		height = max(height, log.Top()+1)
+		if hash := (blocklog.Hash{1}); i == 0 {
+			log.Add(hash, &simplexpb.Block{Height: height})
+			log.AddSigned([]order.Signed{{Height: height, Digest: hash[:], Anticipated: hash[:]}})
+		}
+		c.must(log.Close())
+	}
+	return height
+}
+
 func TestFourSurvivorsSeatThreeNewcomersAndLoseNothing(t *testing.T) {
 	eachEngine(t, func(c *cluster) {
 		survivors := c.seats[:4]
@@ -109,6 +133,7 @@ func TestFourSurvivorsSeatThreeNewcomersAndLoseNothing(t *testing.T) {
 		for _, v := range survivors {
 			c.must(os.RemoveAll(strings.TrimSuffix(v.MarkFile, ".mark") + ".farewell"))
 		}
+		signed := c.anticipateOneMore(survivors)
 		terms := &validator.CutRequest{File: filepath.Join(c.t.TempDir(), "main.cut"), Seats: map[int]*wire.Validator{}}
 		for seat := 4; seat < 7; seat++ {
 			newcomer := c.newValidator(fmt.Sprint("newcomer", seat))
@@ -118,8 +143,9 @@ func TestFourSurvivorsSeatThreeNewcomersAndLoseNothing(t *testing.T) {
 		c.wantCut(true, 0, validator.Entering, validator.Recovery{Cut: terms}, survivors...)
 		file, err := cut.Read(terms.File)
 		c.must(err)
-		if count := c.countOf(survivors[0]); count != c.count || len(cut.Of(file).Cut.Uncertified) == 0 {
-			c.t.Errorf("the count is %d, not %d, after the cut %v", count, c.count, cut.Of(file).Cut)
+		header := cut.Of(file)
+		if count := c.countOf(survivors[0]); count != c.count || len(header.Cut.Uncertified) == 0 || header.Height <= signed {
+			c.t.Errorf("the count is %d, not %d, after the cut %v", count, c.count, header)
 		}
 		c.start(c.seats...)
 		c.ready(c.seats...)

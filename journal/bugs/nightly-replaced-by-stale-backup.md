@@ -13,6 +13,8 @@ block 6. A ledger that was restored from it lacked a confirmed sale.
 
 **Cost and limits.** A validator whose ledger has had no quorum for a minute must be stopped to be backed up. A stopped validator's folder is still copied however old it is.
 
+[Shipped backups](../shipping.md) have since replaced the nightly job.
+
 ## When the validator had stopped
 
 A model that tested backups noted that the job still accepted a validator that had stopped half way through a rebuild. That folder must be copied, since it may be

@@ -9,4 +9,6 @@ those with its short one.
 
 **Fix.** `restore` refuses if any part holds anything. The runbook says how to put an old archive's files back beneath the restored ones.
 
-**Test.** `TestARestoreReplacesNoPartThatHasSurvived`.
+`recover` has since replaced `restore`. It keeps a validator's own history, and moves aside whatever else the folder held.
+
+**Test.** `TestAFaultyBackupIsNamedAndChangesNothing`, `tools/faults/restore-deletes-intact-archive.sh`.

@@ -15,7 +15,7 @@ decree contract s --source s.star
 head -c 9000000 /dev/urandom | base64 -w 40000 | awk '{printf "{\"id\":\"c%d\",\"args\":{\"v\":\"%s\"}}\n", NR, $0}' >calls.jsonl
 run batch calls.jsonl --method a/s.say --as bob --parallel 2
 sleep 13
-outcomes() { timeout 60 "$calltree" events a --as bob --json | grep -c '"committed"'; }
+outcomes() { timeout 60 "$calltree" events a --as bob --json 2>events.log | grep -c '"committed"'; }
 (($(outcomes) == 300)) || give_up "the history is not whole to begin with"
 
 kill "${pid[@]}" && wait

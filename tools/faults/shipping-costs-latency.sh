@@ -6,7 +6,7 @@ source "$(dirname "$0")/load.inc"
 # p99 [FLAGS...]
 p99() {
   "$calltree" bench --workload workload.jsonl "${shape[@]}" --json "$@" >report 2>said || fault "a run failed: $(tail -n 5 said)" >&2
-  python3 -c 'import json; print(json.load(open("report"))["figures"]["latency"]["p99_ms"])'
+  python3 -c 'import json; print(json.load(open("report"))["p99_ms"])'
 }
 for ((round = 0; round < ${ROUNDS:-3}; round++)); do
   make_workload

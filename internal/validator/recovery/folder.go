@@ -61,8 +61,12 @@ func (c Config) FromFolder(f Folder) (*Source, error) {
 			if f.Order == "" {
 				return
 			}
-			err := c.readLog(f.Order, after, set, func(payload []byte) bool {
-				return yield(&nodepb.CertifiedBlock{Payload: payload}, nil)
+			err := c.readLog(f.Order, after, set, func(block order.Block) bool {
+				if block.Signed != nil {
+					s.anticipated = &block
+					return false
+				}
+				return yield(&nodepb.CertifiedBlock{Payload: block.Payload}, nil)
 			})
 			if err != nil {
 				yield(nil, err)
@@ -107,9 +111,9 @@ func pointOf(certificate *wire.Certificate) shipment.Point {
 
 var errEnough = errors.New("no more blocks are wanted")
 
-// readLog reads a copy of an engine's folder, since opening one changes it. It does not go past the end of the set's epoch
-// unless that epoch has ordered further blocks, so the caller stops there.
-func (c Config) readLog(dir string, after uint64, set *wire.ValidatorSet, yield func(payload []byte) bool) error {
+// readLog reads a copy of an engine's folder, since opening one changes it. An epoch may have ordered blocks
+// past its end, so the caller must stop there.
+func (c Config) readLog(dir string, after uint64, set *wire.ValidatorSet, yield func(order.Block) bool) error {
 	copied, err := os.MkdirTemp(c.Scratch, "order-")
 	if err != nil {
 		return err
@@ -130,7 +134,7 @@ func (c Config) readLog(dir string, after uint64, set *wire.ValidatorSet, yield 
 		return errors.New("its engine cannot read its log by itself")
 	}
 	_, err = replayer.Replay(func(block order.Block) (sameSet *wire.ValidatorSet, err error) {
-		if !yield(block.Payload) {
+		if !yield(block) {
 			err = errEnough
 		}
 		return sameSet, err

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/shipment"
@@ -39,6 +40,26 @@ func (r *Rebuilt) replay(ctx context.Context) (err error) {
 				r.fault(source, source.reach, flaw)
 			}
 		}
+	}
+	return r.replayAnticipated(ctx)
+}
+
+// replayAnticipated takes a block that no source knows to be final, but that may have been certified since a validator signed it.
+// A height has at most one such block. If another was certified there, a source's log would have had that one.
+func (r *Rebuilt) replayAnticipated(ctx context.Context) error {
+	height := r.Reached().Height + 1
+	for _, source := range r.sources {
+		early := source.anticipated
+		if early == nil || early.Height != height {
+			continue
+		}
+		block := &nodepb.CertifiedBlock{Payload: early.Payload}
+		certificate, _ := r.certificateOf(block, height)
+		if digest := certify.HeaderDigest(certificate.GetHeader()); certificate != nil && !bytes.Equal(digest[:], early.Signed) {
+			return nil
+		}
+		_, _, err := r.execute(ctx, source, []*nodepb.CertifiedBlock{block})
+		return err
 	}
 	return nil
 }

@@ -139,6 +139,11 @@ func (l *Log) Signed(height uint64, block Hash) []byte {
 	return nil
 }
 
+// Anticipated returns the block that had been signed at a height before it was final, if any, and the digest of its header.
+func (l *Log) Anticipated(height uint64) (Hash, []byte) {
+	return toHash(l.signed[height].GetBlock()), l.signed[height].GetDigest()
+}
+
 // Add stores a block, unless it is there already or has been pruned.
 func (l *Log) Add(hash Hash, block *simplexpb.Block) {
 	if l.Has(hash) || block.Height < l.floor {

@@ -13,6 +13,9 @@ func (r *Replica) Replay(execute func(order.Block) (*wire.ValidatorSet, error)) 
 		final, _ := r.log.Final(r.at(r.delivered + 1))
 		block := r.log.Block(final.Hash)
 		if block == nil {
+			if err := r.showAnticipated(execute); err != nil {
+				return 0, err
+			}
 			return r.judgeLog()
 		}
 		next, err := execute(order.Block{Height: block.Height, Payload: r.payloadOf(final.Hash, block)})
@@ -25,6 +28,14 @@ func (r *Replica) Replay(execute func(order.Block) (*wire.ValidatorSet, error)) 
 		}
 	}
 	return 0, r.err
+}
+
+func (r *Replica) showAnticipated(execute func(order.Block) (*wire.ValidatorSet, error)) (err error) {
+	hash, digest := r.log.Anticipated(r.delivered + 1)
+	if block := r.log.Block(hash); block != nil && block.Epoch == r.number {
+		_, err = execute(order.Block{Height: block.Height, Payload: r.payloadOf(hash, block), Signed: digest})
+	}
+	return err
 }
 
 // judgeLog says whether replicas that all had this log could go on from the last block that was delivered. Their next block

@@ -1,0 +1,43 @@
+package cli_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"harbourline.example/calltree/internal/protocol/genesis"
+)
+
+func TestABackupIsWrittenThroughALinkOrAPipe(t *testing.T) {
+	c, east := found(t, genesis.DefaultEngine), seats("east")
+	c.start(east...)
+	c.auditor.awaitHealth()
+	c.kill(east...)
+	far, link, pipe := c.path("far/east.tar.gz"), c.path("link"), c.path("pipe")
+	leftByAKill := c.path("far/.calltree-scratch-1")
+	must(t, os.MkdirAll(leftByAKill, 0o700))
+	must(t, os.Symlink(far, link))
+	c.try("validator backup %s %s", c.path("east0"), link).exits(1).says("does not exist")
+
+	write(t, far, "old")
+	c.run("validator backup %s %s", c.path("east0"), link)
+	if names, _ := filepath.Glob(c.path("far/*")); !strings.HasPrefix(read(t, far), "\x1f\x8b") || len(names) != 1 {
+		t.Errorf("the far copy is old, or has others beside it: %v", names)
+	}
+
+	must(t, syscall.Mkfifo(pipe, 0o600))
+	piped := make(chan []byte)
+	go func() {
+		contents, _ := os.ReadFile(pipe)
+		piped <- contents
+	}()
+	c.run("validator backup %s %s", c.path("east0"), pipe)
+	if info, err := os.Stat(pipe); err != nil || info.Mode().IsRegular() {
+		t.Fatal("the pipe has been replaced", err)
+	}
+	if contents := <-piped; !strings.HasPrefix(string(contents), "\x1f\x8b") {
+		t.Errorf("the pipe gave %d bytes", len(contents))
+	}
+}

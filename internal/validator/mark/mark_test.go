@@ -1,0 +1,102 @@
+package mark_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"harbourline.example/calltree/internal/validator/mark"
+	"harbourline.example/calltree/wire"
+)
+
+// machine has a key's mark and a folder of votes.
+type machine struct {
+	*testing.T
+	file, votes string
+}
+
+func (m machine) must(err error) {
+	m.Helper()
+	if err != nil {
+		m.Fatal(err)
+	}
+}
+
+func (m machine) read() *mark.Mark {
+	found, err := mark.Read(m.file, m.votes, "consortium/cash")
+	m.must(err)
+	return found
+}
+
+// run starts a validator, which votes and saves a checkpoint.
+func (m machine) run() *mark.Mark {
+	running := m.read()
+	m.must(running.Begin())
+	m.must(os.WriteFile(filepath.Join(m.votes, "log"), []byte("votes"), 0o600))
+	m.must(running.Advance())
+	return running
+}
+
+func (m machine) stop() {
+	m.must(m.run().Leave([]*wire.Certificate{{Signers: 1}}, func(string) error { return nil }))
+}
+
+// keep returns a function that puts a file back as it is now.
+func (m machine) keep(path string) func() {
+	contents, err := os.ReadFile(path)
+	m.must(err)
+	return func() { m.must(os.WriteFile(path, contents, 0o600)) }
+}
+
+func (m machine) stamp() string { return filepath.Join(m.votes, mark.Stamp) }
+
+func (m machine) empty() {
+	m.must(os.RemoveAll(m.votes))
+	m.must(os.Mkdir(m.votes, 0o700))
+}
+
+func TestWhichFoldersAreStale(t *testing.T) {
+	for name, test := range map[string]struct {
+		story           func(machine)
+		stale, farewell bool
+	}{
+		"a new key":                {story: func(machine) {}},
+		"a founding tried again":   {story: func(m machine) { m.must(m.read().Begin()); m.empty() }},
+		"a kill":                   {story: func(m machine) { m.run() }},
+		"a clean stop":             {story: machine.stop, farewell: true},
+		"a kill after a stop":      {story: func(m machine) { m.stop(); m.must(m.read().Begin()); m.empty() }, stale: true},
+		"emptied after a stop":     {story: func(m machine) { m.stop(); m.empty() }, stale: true, farewell: true},
+		"then started":             {story: func(m machine) { m.stop(); m.empty(); m.run() }, stale: true, farewell: true},
+		"then allowed to vote":     {story: func(m machine) { m.stop(); m.empty(); m.must(m.read().Withdraw()) }, stale: true},
+		"then healed":              {story: func(m machine) { m.stop(); m.empty(); m.must(m.read().Renew()) }},
+		"then recovered":           {story: func(m machine) { m.stop(); m.empty(); m.must(m.read().Restamp()) }, farewell: true},
+		"a folder put back":        {story: func(m machine) { m.run(); back := m.keep(m.stamp()); m.run(); back() }, stale: true},
+		"a mark put back":          {story: func(m machine) { m.run(); back := m.keep(m.file); m.run(); back() }, stale: true},
+		"a copied key":             {story: func(m machine) { m.run(); m.must(os.Remove(m.file)) }, stale: true},
+		"and an empty folder":      {story: func(m machine) { m.must(os.Remove(m.file)); m.run() }, stale: true},
+		"another consortium's key": {story: func(m machine) { m.must(os.WriteFile(m.file, []byte("other/cash 9"), 0o600)) }},
+		"a power cut between the two writes": {story: func(m machine) {
+			running := m.run()
+			back := m.keep(m.file)
+			m.must(running.Advance())
+			back()
+		}},
+		"an earlier release's folder": {story: func(m machine) {
+			m.run()
+			m.must(os.Remove(m.file))
+			m.must(os.Remove(m.stamp()))
+			m.run()
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := machine{t, mark.Beside(filepath.Join(t.TempDir(), "node.key")), t.TempDir()}
+			m.must(mark.Unused(m.file))
+			test.story(m)
+			farewell, err := m.read().Farewell()
+			m.must(err)
+			if stale := m.read().Stale(); stale != test.stale || (farewell != nil) != test.farewell {
+				t.Errorf("stale is %v, and the farewell is %v", stale, farewell)
+			}
+		})
+	}
+}
