@@ -29,8 +29,9 @@ sleep 5
 mv mounted unmounted
 must mount -o "remount,size=$(($(df -k --output=used small | tail -n 1) + 64))k" small
 warns() { "$calltree" health "$1" --as auditor 2>&1 | grep "warning from $1-$shipper" | grep -q "$2"; }
-await 60 warns cash 'its backup fails.*mount it' || fault "health does not say that storage is down"
-await 60 warns title 'its backup fails.*no space' || fault "health does not say that storage is full"
+logs() { grep 'cannot ship' "net/validators/$1-$shipper/validator.log" | grep -q "$2"; }
+await 60 warns cash 'its backup fails' && logs cash 'mount it' || fault "health does not say that storage is down"
+await 60 warns title 'its backup fails' && logs title 'no space' || fault "health does not say that storage is full"
 await 60 warns fx 'its backup' || fault "health does not say that storage is slow"
 for ledger in cash title fx; do
   (($(metric "$ledger-$shipper" backup_behind_seconds) > 3)) || fault "the metrics of $ledger show nothing"

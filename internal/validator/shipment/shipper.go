@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/validator/archive"
@@ -121,6 +122,7 @@ func (s *Shipper) Finish(ctx context.Context) error {
 }
 
 func (s *Shipper) repeat(ctx context.Context, every time.Duration, failed *failure, step func(context.Context) error) {
+	logged := rate.Sometimes{Interval: time.Minute}
 	for pause := every; ; {
 		select {
 		case <-ctx.Done():
@@ -136,6 +138,7 @@ func (s *Shipper) repeat(ctx context.Context, every time.Duration, failed *failu
 			pause = every
 		} else {
 			s.Failed()
+			logged.Do(func() { s.Log.Warn("cannot ship its backup", "error", err) })
 		}
 		s.mu.Lock()
 		if failed.err == nil {
@@ -252,7 +255,7 @@ type Status struct {
 	// Height is the last block that it can bring back, and Behind is for how long it has lacked a later one.
 	Height uint64
 	Behind time.Duration
-	// Warning is empty while all is well.
+	// Warning is empty while all is well. Anyone may read it, so it does not say where the storage is.
 	Warning string
 }
 
@@ -267,13 +270,13 @@ func (s *Shipper) Status() Status {
 	}
 	for _, failed := range s.failures {
 		if failed.err != nil && time.Since(failed.since) > lateAfter/2 {
-			status.Warning = fmt.Sprintf("its backup fails, and ends at block %d: %v", status.Height, failed.err)
+			status.Warning = fmt.Sprintf("its backup fails, and ends at block %d: its log says why", status.Height)
 			return status
 		}
 	}
 	if status.Behind > lateAfter {
-		status.Warning = fmt.Sprintf("its backup is %v behind, at block %d: %s is slow, or is being sent a large checkpoint",
-			status.Behind.Round(time.Second), status.Height, s.Shelf.Storage)
+		status.Warning = fmt.Sprintf("its backup is %v behind, at block %d: its storage is slow, or is being sent a large checkpoint",
+			status.Behind.Round(time.Second), status.Height)
 	}
 	return status
 }
