@@ -112,7 +112,7 @@ func whyClosed(name string, inspection *wire.Inspection) (problems []string) {
 		awaited = slices.DeleteFunc(awaited, func(peer string) bool { return peer == later.Peer })
 	}
 	if len(awaited) > 0 {
-		problems = append(problems, fmt.Sprintf("is closed after cut %s, and waits for %s, which must each enact `propose cut`",
+		problems = append(problems, fmt.Sprintf("is closed after cut %s, and waits for %s to enact `propose cut`",
 			name, strings.Join(awaited, ", ")))
 	}
 	if problems == nil {

@@ -1,6 +1,7 @@
 import { Connection } from "./connection.js";
 import { UnacceptedError } from "./cut.js";
 import type { Trust } from "./trust.js";
+import { beginWait } from "./wait.js";
 
 const timeoutMs = 3000;
 const gapMs = 500;
@@ -20,13 +21,18 @@ export class Discovery {
   prompt(): void {
     if (performance.now() < this.#notBefore) return;
     this.#notBefore = Infinity;
-    void this.search().then(() => {
+    void this.#search().then(() => {
       this.#notBefore = performance.now() + gapMs;
     });
   }
 
-  /** Asks every known address, until they have answered or one has shown a cut. */
+  /** Is `prompt` for one who waits. The wait keeps the process alive, which the sockets would not. */
   async search(): Promise<void> {
+    await this.#search().finally(beginWait(undefined, timeoutMs).end);
+  }
+
+  /** Asks every known address, until they have answered or one has shown a cut. */
+  async #search(): Promise<void> {
     const addresses = [...this.seeds, ...this.trust.validators(this.ledger).validators.map((v) => v.apiAddress)];
     const follow = (address: string) =>
       this.#follow(address).catch((error: unknown) => {

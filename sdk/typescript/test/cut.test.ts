@@ -92,6 +92,14 @@ test("a member learns what a cut has lost, and no reader skips or repeats an ent
   const gone: unknown = await ids(lost.next).catch((error: unknown) => error);
   assert.ok(gone instanceof LostCursorError && gone.code === "foreign_cursor");
   assert.deepEqual(await ids(gone.resume), news);
+  // A program with nothing else to do must live to be told.
+  const lone = `import { Client, loadSigner, Trust } from ${JSON.stringify(import.meta.resolve("../src/index.js"))};
+    const [checkpoint, key, from] = process.argv.slice(1);
+    const reader = new Client({ trust: await Trust.load(checkpoint) }).history(await loadSigner("alice", key), "home", { from });
+    await reader.next().catch((error) => console.log(error.resume));`;
+  const files = ["checkpoint.json", "members/alice.key"].map((name) => join(devnet.dir, name));
+  const { stdout } = await run(process.execPath, ["--input-type=module", "--eval", lone, ...files, lost.next]);
+  assert.equal(stdout.trim(), gone.resume);
   for (const from of [lost.next, lost.height])
     await assert.rejects(client.statement(alice, balance, { from }).next(), LostCursorError);
   const [sheet] = await collect(client.statement(alice, balance, { from: gone.resume, to: latest.height }));
