@@ -72,6 +72,14 @@ has accepted a rival.`,
 	return command
 }
 
+// checkAccepted is for commands that only watch validators, which the client would not stop.
+func (s *session) checkAccepted(ledger string) error {
+	if unaccepted := s.Trust().Unaccepted(ledger); unaccepted != nil {
+		return &client.Error{Kind: client.ErrRefused, Code: client.CodeUnacceptedCut, Ledger: ledger, Reason: unaccepted.Error()}
+	}
+	return nil
+}
+
 // findCut takes the name of a ledger, or else of a file.
 func (s *session) findCut(ctx context.Context, name string) (*wire.Succession, error) {
 	if s.Trust().Validators(name) == nil {

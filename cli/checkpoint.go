@@ -64,6 +64,10 @@ func (s *session) catchUp(ctx context.Context) error {
 	for i, ledger := range ledgers {
 		group.Go(func() {
 			for s.RefreshLedgers(ctx, ledger); !s.isCurrent(ctx, ledger); s.RefreshLedgers(ctx, ledger) {
+				failures[i] = s.checkAccepted(ledger)
+				if failures[i] != nil {
+					return
+				}
 				select {
 				case <-time.After(time.Second):
 				case <-ctx.Done():
@@ -72,6 +76,7 @@ func (s *session) catchUp(ctx context.Context) error {
 					return
 				}
 			}
+			failures[i] = s.checkAccepted(ledger)
 		})
 	}
 	group.Wait()

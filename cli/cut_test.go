@@ -65,6 +65,9 @@ func TestAMemberLearnsWhatACutHasLost(t *testing.T) {
 
 	// It is open, and still runs nothing of hers.
 	pay("early", "east").exits(4).says("unaccepted_cut")
+	for _, command := range []string{"checkpoint", "export east", "describe east"} {
+		u.try("%s", command).exits(4).says("unaccepted_cut")
+	}
 	alice.try("events east --follow").exits(4).says("unaccepted_cut")
 	if answer := gateway.send("GET", "/v1/events?ledger=east&from="+lostCursor, "", 503); answer["code"] != "unaccepted_cut" {
 		t.Errorf("the gateway says %v", answer)

@@ -251,8 +251,8 @@ func (s *session) standing(ctx context.Context, ledger string) (standing, error)
 		return standing{}, err
 	}
 	s.RefreshLedgers(ctx, ledger)
-	if unaccepted := s.Trust().Unaccepted(ledger); unaccepted != nil {
-		return standing{}, unaccepted
+	if err := s.checkAccepted(ledger); err != nil {
+		return standing{}, err
 	}
 	charter, err := watch.Charter(ctx, s.Client, asker, ledger)
 	return standing{Inspection: charter, session: s, ctx: ctx}, err
@@ -268,6 +268,9 @@ func (s *session) inspect(ctx context.Context, name string) (witness watch.Witne
 		return witness, asker, err
 	}
 	s.Refresh(ctx)
+	if err := s.checkAccepted(ledger); err != nil {
+		return witness, asker, err
+	}
 	witness, err = watch.Inspect(ctx, s.Client, asker, ledger)
 	return witness, asker, err
 }

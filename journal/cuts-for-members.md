@@ -22,6 +22,7 @@ held a marked cursor. Two rules had to hold in Go, TypeScript, the commands and 
 | Marks are enough for cursors | They show that a place is gone, but after two cuts not which one lost it. Resuming at the earlier repeats entries, and at the later skips some. And a height has no mark |
 | Any well signed cut may stop a client | Keys that retired years ago could then stop every client through one lying validator. A cut that leaves the known line of handovers is an offer only if f + 1 of its signers still have seats. Its file can be accepted all the same |
 | A commit that is saved stands, whatever ends the wait for it to be applied | The client sent it again to the new validators, and would have reported the lost block's outcome as applied |
+| A TypeScript reader can wait for a search for handovers | Sockets do not keep a Node process alive, so a lone follower exited without a word when its place was lost. Tests missed it, since their devnet kept the process alive |
 
 ## Options
 

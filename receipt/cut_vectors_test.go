@@ -1,0 +1,90 @@
+package receipt_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"os"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+)
+
+const cutVectorsFile = "testdata/cuts.json"
+
+// cutVector is a cut, and some receipts, each with its verdict before the cut is accepted and after.
+type cutVector struct {
+	Name       string          `json:"name"`
+	Checkpoint json.RawMessage `json:"checkpoint"`
+	Cut        json.RawMessage `json:"cut"`
+	Receipts   []judgedReceipt `json:"receipts"`
+}
+
+type judgedReceipt struct {
+	Receipt json.RawMessage `json:"receipt"`
+	Before  string          `json:"before"`
+	After   string          `json:"after"`
+}
+
+func verdictOf(trust *receipt.Trust, r *wire.Receipt) string {
+	_, err := trust.Verify(r)
+	_, beyond := errors.AsType[*receipt.BeyondCutError](err)
+	_, unaccepted := errors.AsType[*receipt.UnacceptedError](err)
+	switch {
+	case err == nil:
+		return "good"
+	case beyond:
+		return "beyond"
+	case unaccepted:
+		return "unaccepted"
+	}
+	return "false"
+}
+
+// The TypeScript SDK must give the same verdicts, for the cuts that real validators seldom make.
+func TestCutVectors(t *testing.T) {
+	w := newWorld()
+	old := w.chains["cash"]
+	var vectors []cutVector
+	add := func(name string, known int, file *wire.Succession, receipts ...*wire.Receipt) {
+		vector := cutVector{name, must(w.trusting(old.Handovers[:known]).Checkpoint()), must(protojson.Marshal(file)), nil}
+		for _, r := range receipts {
+			before, after := w.trusting(old.Handovers[:known]), w.trusting(old.Handovers[:known])
+			_ = before.Follow("cash", file.Handovers) // It stops at the cut.
+			must(0, after.Accept(file))
+			vector.Receipts = append(vector.Receipts, judgedReceipt{must(receipt.Marshal(r)), verdictOf(before, r), verdictOf(after, r)})
+		}
+		vectors = append(vectors, vector)
+	}
+
+	digest := certify.HeaderDigest(old.Certificates[4].Header)
+	chain, file := w.cut(5, 0, &wire.Cut{Whole: true, Uncertified: [][]byte{digest[:]}})
+	covered, bare := w.receiptOf(chain, 5, 1), w.receiptOf(chain, 4, 0)
+	covered.Certificate = &wire.Certificate{Header: covered.Certificate.Header}
+	bare.Certificate = &wire.Certificate{Header: bare.Certificate.Header}
+	add("a whole cut lists a block", 0, file, covered, bare, w.receiptOf(old, 6, 0))
+
+	chain, file = w.cut(5, 1, &wire.Cut{})
+	kept := w.receiptOf(chain, 2, 2)
+	kept.Anchor = chain.Anchor(2)
+	add("a handover was lost", 0, file, kept, w.receiptOf(old, 7, 0), w.receiptOf(old, 12, 0), w.receiptOf(chain, 8, 0))
+
+	chain, file = w.cut(15, 1, &wire.Cut{})
+	later, lost := w.receiptOf(chain, 18, 0), w.receiptOf(old, 22, 0)
+	for _, r := range []*wire.Receipt{later, lost} {
+		r.Certificate = chain.Committees[2].Certify(r.Certificate.Header, 0, 1, 2, 4, 5)
+	}
+	add("only the member saw a handover", 2, file, later, lost)
+
+	got := append(must(json.Marshal(vectors)), '\n')
+	if *update {
+		must(0, os.WriteFile(cutVectorsFile, got, 0o644))
+	}
+	if !bytes.Equal(got, must(os.ReadFile(cutVectorsFile))) {
+		t.Errorf("%s has changed", cutVectorsFile)
+	}
+}
