@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/tools/promises/record"
+	"harbourline.example/calltree/wire"
 )
 
 const auditor = record.Auditor
@@ -24,6 +26,8 @@ type clients struct {
 	signers map[string]client.Signer
 	// main and spare share nothing, as if they ran on two machines.
 	main, spare *client.Client
+	// observers names each ledger's observer, if they have any. The spare client reads history and statements from them.
+	observers map[string]string
 
 	mu     sync.Mutex
 	calls  []*record.Call
@@ -31,7 +35,7 @@ type clients struct {
 	trials []record.Trial
 }
 
-func newClients(network string, genesis []byte) (c *clients, err error) {
+func newClients(network string, genesis []byte, observed bool) (c *clients, err error) {
 	c = &clients{genesis: genesis, signers: map[string]client.Signer{}}
 	names := []string{auditor}
 	for n := range institutions {
@@ -44,26 +48,45 @@ func newClients(network string, genesis []byte) (c *clients, err error) {
 		}
 		c.signers[name] = client.Signer{Name: name, Key: key}
 	}
-	if c.main, err = c.connect(); err != nil {
+	if c.main, err = c.connect(nil); err != nil {
 		return nil, err
 	}
-	c.spare, err = c.connect()
+	if observed {
+		c.observers = map[string]string{}
+		for _, ledger := range c.main.Trust().Ledgers() {
+			c.observers[ledger] = ledger + "-o0"
+		}
+	}
+	c.spare, err = c.connect(c.observers)
 	return c, err
 }
 
-// connect returns a client that knows only the genesis, and one address of each ledger that has no founder left.
-func (c *clients) connect() (*client.Client, error) {
+// connect returns a client that knows only the genesis, and one address of each ledger that has at most one founder left.
+func (c *clients) connect(observers map[string]string) (*client.Client, error) {
 	trust, err := receipt.FromGenesis(c.genesis)
 	if err != nil {
 		return nil, err
 	}
 	seeds := map[string][]string{}
 	for _, ledger := range trust.Ledgers() {
-		if c.main != nil && c.main.Trust().Validators(ledger).Epoch >= seats-1 {
+		if c.main != nil && inBoth(trust.Validators(ledger), c.main.Trust().Validators(ledger)) <= 1 {
 			seeds[ledger] = []string{c.main.Trust().Validators(ledger).Validators[0].ApiAddress}
 		}
 	}
-	return client.New(client.Config{Trust: trust, Seeds: seeds}), nil
+	return client.New(client.Config{Trust: trust, Seeds: seeds, Observers: observers}), nil
+}
+
+func inBoth(a, b *wire.ValidatorSet) (n int) {
+	for _, validator := range a.Validators {
+		if seated(b, validator.Name) {
+			n++
+		}
+	}
+	return n
+}
+
+func seated(set *wire.ValidatorSet, name string) bool {
+	return slices.ContainsFunc(set.Validators, func(v *wire.Validator) bool { return v.Name == name })
 }
 
 func (c *clients) close() {
@@ -137,7 +160,7 @@ func must[T any](value T, err error) T {
 
 // abandon submits a call from a client that then vanishes.
 func (c *clients) abandon(ctx context.Context, call *record.Call, after time.Duration) error {
-	via, err := c.connect()
+	via, err := c.connect(nil)
 	if err != nil {
 		return err
 	}

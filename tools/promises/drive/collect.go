@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"harbourline.example/calltree/client"
@@ -33,17 +34,22 @@ func (r *run) collect(ctx context.Context) error {
 		return err
 	}
 	r.record.Held += held
-	for seat := range seats {
+	for seat := range r.copies() {
 		state, err := r.export(ctx, seat)
 		if err != nil {
 			return err
 		}
 		r.record.Last = append(r.record.Last, state)
 	}
-	if r.record.History, err = r.history(ctx, auditor); err != nil {
+	if r.record.History, err = r.history(ctx, auditor, false); err != nil {
 		return err
 	}
-	if r.record.MemberHistory, err = r.history(ctx, r.record.Member); err != nil {
+	if r.observed {
+		if r.record.Observed, err = r.history(ctx, auditor, true); err != nil {
+			return err
+		}
+	}
+	if r.record.MemberHistory, err = r.history(ctx, r.record.Member, false); err != nil {
 		return err
 	}
 	r.verifyOffline()
@@ -95,7 +101,11 @@ func (r *run) awaitQuiet(ctx context.Context) (held int, err error) {
 func (r *run) countHolds(ctx context.Context, inspector *client.Client) (held int, err error) {
 	for _, ledger := range r.main.Trust().Ledgers() {
 		heights := map[uint64]bool{}
-		for _, validator := range must(inspector.Validators(ledger)) {
+		validators, err := r.keepersOf(ctx, inspector, ledger)
+		if err != nil {
+			return 0, err
+		}
+		for _, validator := range validators {
 			inspection, err := validator.Inspect(ctx, r.signers[auditor])
 			if err != nil {
 				return 0, fmt.Errorf("inspecting %s: %w", validator.Name, err)
@@ -146,25 +156,48 @@ func total(holds *wire.HoldCounts) int {
 	return int(holds.GetLocks() + holds.GetInserts() + holds.GetReservations())
 }
 
+// copies is the most validators and observers that any ledger has.
+func (r *run) copies() (most int) {
+	for _, ledger := range r.main.Trust().Ledgers() {
+		most = max(most, len(r.main.Trust().Validators(ledger).Validators))
+	}
+	return most + min(len(r.observers), 1)
+}
+
+// keepersOf returns a ledger's validators, and then its observers.
+func (r *run) keepersOf(ctx context.Context, inspector *client.Client, ledger string) ([]*client.Validator, error) {
+	validators := must(inspector.Validators(ledger))
+	if !r.observed {
+		return validators, nil
+	}
+	observer, err := inspector.Observer(ctx, ledger, r.observers[ledger])
+	return append(slices.Clone(validators), observer), err
+}
+
 func (r *run) export(ctx context.Context, seat int) (record.State, error) {
 	state, inspector := record.State{}, r.inspector()
 	defer inspector.Close()
 	for _, ledger := range r.main.Trust().Ledgers() {
-		validators := must(inspector.Validators(ledger))
-		err := validators[seat].Export(ctx, r.signers[auditor], func(key string, value []byte) error {
+		validators, err := r.keepersOf(ctx, inspector, ledger)
+		if err != nil {
+			return nil, err
+		}
+		validator := validators[seat%len(validators)]
+		err = validator.Export(ctx, r.signers[auditor], func(key string, value []byte) error {
 			state[ledger+"/"+key] = string(value)
 			return nil
 		})
 		if err != nil {
-			return nil, fmt.Errorf("exporting from %s: %w", validators[seat].Name, err)
+			return nil, fmt.Errorf("exporting from %s: %w", validator.Name, err)
 		}
 	}
 	return state, nil
 }
 
-func (r *run) history(ctx context.Context, asker string) (entries []record.Entry, err error) {
+func (r *run) history(ctx context.Context, asker string, observerAlone bool) (entries []record.Entry, err error) {
 	for _, ledger := range ledgers {
-		for entry, err := range r.spare.History(ctx, r.signers[asker], ledger, client.Range{Everyone: asker == auditor}) {
+		span := client.Range{Everyone: asker == auditor, ObserverAlone: observerAlone}
+		for entry, err := range r.spare.History(ctx, r.signers[asker], ledger, span) {
 			if err != nil {
 				return nil, fmt.Errorf("the history of %s, for %s: %w", ledger, asker, err)
 			}

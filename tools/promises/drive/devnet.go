@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -19,12 +20,16 @@ import (
 // Trouble is what a devnet goes through.
 type Trouble string
 
-// Changes are rotations and other governance. Brief is a little of the other three.
+// Changes are rotations and other governance. Brief is a little of the first three. Sizes has ledgers that differ in size, grow and
+// shrink, and have observers. Switch begins in the format before. Losses are of all of a ledger's folders.
 const (
 	Crashes Trouble = "crashes"
 	Liars   Trouble = "liars"
 	Changes Trouble = "changes"
 	Brief   Trouble = "brief"
+	Sizes   Trouble = "sizes"
+	Switch  Trouble = "switch"
+	Losses  Trouble = "losses"
 )
 
 // Devnet is a consortium that the driver starts and troubles itself, through the command line.
@@ -36,15 +41,36 @@ type Devnet struct {
 // longestTrouble is how long the faults may take, with the recovery from each. It also sizes the stock of cargoes.
 func (d Devnet) longestTrouble() time.Duration {
 	const lyingRound = 17 * time.Second
-	if d.Trouble == Liars {
+	switch d.Trouble {
+	case Liars:
 		return time.Duration(len(lyingKinds)) * lyingRound
+	case Sizes, Switch, Losses:
+		return 4 * time.Minute
+	default:
+		return 2 * time.Minute
 	}
-	return 2 * time.Minute
+}
+
+// shape is the devnet's flags for its trouble.
+func (d Devnet) shape(s Setting) []string {
+	switch {
+	case d.Trouble == Sizes:
+		return []string{"--seats", mixedSizes, "--observers", "1"}
+	case d.Trouble == Losses:
+		return []string{"--seats", mixedSizes, "--observers", "1", "--backup", s.storage()}
+	case d.Trouble == Switch && s.Earlier != "":
+		return []string{"--from", s.Earlier}
+	case d.Trouble == Switch:
+		return []string{"--format", "4"}
+	default:
+		return nil
+	}
 }
 
 // Run starts the devnet in the setting's Network, which must be empty, and records it.
 func (d Devnet) Run(ctx context.Context, s Setting) (*record.Record, error) {
 	s.Validators = filepath.Join(s.Network, "validators", "*")
+	s.observed = slices.Contains(d.shape(s), "--observers")
 	stop, err := d.start(ctx, s)
 	if err != nil {
 		return &record.Record{}, err
@@ -57,7 +83,12 @@ func (d Devnet) Run(ctx context.Context, s Setting) (*record.Record, error) {
 		ctx, cancel := context.WithTimeout(ctx, d.longestTrouble())
 		defer cancel()
 		a := newAuthor(s.Seed, "faults")
-		beats := map[Trouble]func() []beat{Crashes: a.crashes, Liars: a.lies, Changes: a.changes, Brief: a.brief}[d.Trouble]()
+		beats := map[Trouble]func() []beat{
+			Crashes: a.crashes, Liars: a.lies, Changes: a.changes, Brief: a.brief, Sizes: a.sizes, Switch: a.switches, Losses: a.losses,
+		}[d.Trouble]()
+		if d.Trouble == Switch && s.Earlier != "" {
+			beats = append(a.restarts(), beats...)
+		}
 		if d.Engine == "simplex" && d.Trouble == Crashes {
 			beats = append(a.homecoming(), beats...)
 		}
@@ -66,8 +97,10 @@ func (d Devnet) Run(ctx context.Context, s Setting) (*record.Record, error) {
 }
 
 func (d Devnet) start(ctx context.Context, s Setting) (stop func(), err error) {
-	process := program(ctx, s.Binary, "devnet", "--dir", s.Network, "--engine", d.Engine, "--scheme", d.Scheme,
-		"--accounts", strconv.Itoa(accounts), "--cargoes", strconv.Itoa(s.Rate*int(d.longestTrouble().Seconds())/5))
+	process := program(ctx, s.Binary, append([]string{
+		"devnet", "--dir", s.Network, "--engine", d.Engine, "--scheme", d.Scheme,
+		"--accounts", strconv.Itoa(accounts), "--cargoes", strconv.Itoa(s.Rate * int(d.longestTrouble().Seconds()) / 5),
+	}, d.shape(s)...)...)
 	output, err := process.StdoutPipe()
 	if err != nil {
 		return nil, err

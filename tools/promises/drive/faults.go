@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	seats = 7
+	// seats is the size of a devnet's ledgers, unless it is told otherwise.
+	seats, mostSeats = 7, 31
 	// slowLinks lets a read reach a participant well before a decision does, so a false "applied" would show.
 	slowLinks = "delay 200 ledgers"
 )
@@ -171,7 +172,7 @@ func (r *run) inflict(ctx context.Context, beats []beat) error {
 			group.Go(func() error {
 				words, began := strings.Fields(command), time.Now()
 				if len(words) > 2 && words[2][0] == '+' {
-					words[2] = fmt.Sprint((r.leader(ctx, words[1]) + int(words[2][1]-'0')) % seats)
+					words[2] = fmt.Sprint((r.leader(ctx, words[1]) + int(words[2][1]-'0')) % len(must(r.main.Validators(words[1]))))
 				}
 				err := r.apply(ctx, words)
 				faults[i] = record.Fault{Command: strings.Join(words, " "), Began: began, Done: time.Now()}
@@ -192,21 +193,26 @@ func (r *run) inflict(ctx context.Context, beats []beat) error {
 }
 
 func (r *run) apply(ctx context.Context, words []string) error {
-	if words[0] != "damage" {
+	switch words[0] {
+	case "damage":
+		return damage(filepath.Join(r.folders(words[1])[must(strconv.Atoi(words[2]))], "data", words[3]))
+	case "lose":
+		return r.loseFolders(words[1])
+	case "rebuild":
+		return r.rebuild(ctx, words[1])
+	default:
 		return r.command(ctx, append([]string{"devnet"}, words...)...)
 	}
-	validator := r.main.Trust().Validators(words[1]).Validators[must(strconv.Atoi(words[2]))]
-	return damage(filepath.Join(r.Network, "validators", validator.Name, "data", words[3]))
 }
 
 // leader is the seat that most of a ledger's validators name.
 func (r *run) leader(ctx context.Context, ledger string) int {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	var votes [seats]int
+	var votes [mostSeats]int
 	validators, _ := r.main.Validators(ledger)
 	for _, validator := range validators {
-		if health, err := validator.Health(ctx); err == nil && health.Leader >= 0 && health.Leader < seats {
+		if health, err := validator.Health(ctx); err == nil && health.Leader >= 0 && health.Leader < mostSeats {
 			votes[health.Leader]++
 		}
 	}

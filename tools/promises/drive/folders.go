@@ -11,11 +11,9 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 
 	"harbourline.example/calltree/tools/promises/record"
-	"harbourline.example/calltree/wire"
 )
 
 // bystander is a ledger that runs no part of any call that commits.
@@ -50,7 +48,7 @@ func (r *run) inspectFolder(ctx context.Context, folder string) error {
 	if err := r.noteStops(name, folder); err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(r.main.Trust().Validators(ledger).Validators, func(v *wire.Validator) bool { return v.Name == name }) {
+	if !seated(r.main.Trust().Validators(ledger), name) && name != r.observers[ledger] {
 		r.record.KeptKeys = append(r.record.KeptKeys, must(filepath.Glob(filepath.Join(folder, "*.key")))...)
 		return nil
 	}

@@ -18,6 +18,8 @@ import (
 // Setting is a consortium, and the load that it gets.
 type Setting struct {
 	Binary string
+	// Earlier is the binary of the release before, or empty.
+	Earlier string
 	// Network is a network folder with the keys of the auditor and of every institution.
 	Network string
 	// Validators matches those of the validators' folders that the driver can see. Each has one file named like *log.
@@ -27,6 +29,8 @@ type Setting struct {
 	Seed  uint64
 	// Rate is calls a second. About as many reads go with them.
 	Rate int
+	// observed says that each ledger has an observer.
+	observed bool
 }
 
 // answerWithin is how long after the last fault every call must have ended.
@@ -64,7 +68,7 @@ func (s Setting) record(ctx context.Context, trouble func(context.Context, *run)
 	if r.record.Genesis, err = os.ReadFile(filepath.Join(s.Network, "genesis.pb")); err != nil {
 		return r.record, err
 	}
-	clients, err := newClients(s.Network, r.record.Genesis)
+	clients, err := newClients(s.Network, r.record.Genesis, s.observed)
 	if err != nil {
 		return r.record, err
 	}

@@ -46,7 +46,7 @@ func (r *run) watch(ctx context.Context) (stop func()) {
 		watchers.Go(func() { r.keepBooks(ctx, shelf) })
 	}
 	for _, ledger := range ledgers {
-		for seat := range seats {
+		for seat := range mostSeats {
 			watchers.Go(func() {
 				for ; ctx.Err() == nil; time.Sleep(sampleEvery) {
 					r.sampleHolds(ctx, ledger, seat)
@@ -61,10 +61,14 @@ func (r *run) watch(ctx context.Context) (stop func()) {
 }
 
 func (r *run) follow(ctx context.Context, f *follower, forever bool) error {
+	via := r.main
+	if r.observed && f.asker != auditor {
+		via = r.spare
+	}
 	for more := true; more; {
 		more = false
 		span := client.Range{From: f.cursor, Follow: forever, Everyone: f.asker == auditor, Pace: 50 * time.Millisecond}
-		for entry, err := range r.main.History(ctx, r.signers[f.asker], f.ledger, span) {
+		for entry, err := range via.History(ctx, r.signers[f.asker], f.ledger, span) {
 			if err != nil {
 				return fmt.Errorf("the history of %s from %v: %w", f.ledger, f.cursor, err)
 			}
@@ -95,7 +99,11 @@ func (r *run) catchUp(ctx context.Context) error {
 func (r *run) sampleHolds(ctx context.Context, ledger string, seat int) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	validator := must(r.main.Validators(ledger))[seat]
+	validators := must(r.main.Validators(ledger))
+	if seat >= len(validators) {
+		return
+	}
+	validator := validators[seat]
 	inspection, _ := validator.Inspect(ctx, r.signers[auditor])
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -103,6 +111,7 @@ func (r *run) sampleHolds(ctx context.Context, ledger string, seat int) {
 		if age := time.Duration(root.GetOldestMs()) * time.Millisecond; age > longDeadline {
 			r.record.Overdue = append(r.record.Overdue, record.Overdue{
 				Ledger: ledger, Validator: validator.Name, Root: root.Root, At: time.UnixMilli(inspection.TimeMs), Age: age,
+				Seats: len(validators),
 			})
 		}
 	}

@@ -21,16 +21,24 @@ import (
 
 const (
 	format   = 2
-	seats    = 7
-	quorum   = 5
 	blsSuite = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 )
+
+// faulty is how many validators of a set may lie.
+func faulty(seats int) int { return (seats - 1) / 3 }
 
 type verifier struct {
 	consortium [sha256.Size]byte
 	founders   map[string]*wire.ValidatorSet
 	// checked holds a func() error for each certificate, and points a func() (*bls12381.G2, error) for each key.
 	checked, points sync.Map
+	// sizes holds the number of seats of each epoch that has been met.
+	sizes sync.Map
+}
+
+type epoch struct {
+	ledger string
+	number uint64
 }
 
 func newVerifier(file []byte) (*verifier, error) {
@@ -41,6 +49,7 @@ func newVerifier(file []byte) (*verifier, error) {
 	v := &verifier{consortium: sha256.Sum256(file), founders: map[string]*wire.ValidatorSet{}}
 	for _, ledger := range genesis.Ledgers {
 		v.founders[ledger.Validators.Ledger] = ledger.Validators
+		v.sizes.Store(epoch{ledger.Validators.Ledger, 0}, len(ledger.Validators.Validators))
 	}
 	return v, nil
 }
@@ -73,7 +82,11 @@ func (v *verifier) open(receipt *wire.Receipt) (*wire.Header, *wire.Leaf, error)
 		if header.Next.GetLedger() != set.Ledger || header.Next.GetEpoch() != set.Epoch+1 {
 			return nil, nil, errors.New("a handover does not name the next epoch")
 		}
+		if grown := len(header.Next.Validators) - len(set.Validators); grown < -1 || grown > 1 {
+			return nil, nil, errors.New("a handover adds or removes several seats")
+		}
 		set = header.Next
+		v.sizes.Store(epoch{set.Ledger, set.Epoch}, len(set.Validators))
 	}
 	header, err := v.certified(set, receipt.Certificate)
 	if err != nil {
@@ -100,7 +113,8 @@ func (v *verifier) certified(set *wire.ValidatorSet, certificate *wire.Certifica
 		header.Ledger != set.Ledger || header.Epoch != set.Epoch {
 		return nil, fmt.Errorf("the header is not of %s in epoch %d", set.Ledger, set.Epoch)
 	}
-	if bits.OnesCount32(certificate.Signers) < quorum || certificate.Signers>>seats != 0 || len(set.Validators) != seats {
+	seats := len(set.Validators)
+	if bits.OnesCount32(certificate.Signers) < seats-faulty(seats) || certificate.Signers>>seats != 0 || seats < 4 || seats > 31 {
 		return nil, fmt.Errorf("seats %b are no quorum", certificate.Signers)
 	}
 	var signers []*wire.Validator

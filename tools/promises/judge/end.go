@@ -19,7 +19,7 @@ func (j *judge) checkEnd() {
 	for _, file := range j.KeptKeys {
 		j.fail(record.Certified, "a retired validator kept %s", file)
 	}
-	if len(j.Last) != seats {
+	if len(j.Last) < max(j.mostSeats, 1) {
 		j.fail(record.Durable, "%d seats exported their state", len(j.Last))
 		return
 	}

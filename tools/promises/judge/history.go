@@ -48,6 +48,9 @@ func (j *judge) checkHistory() {
 	j.checkEvents()
 	j.checkFollowed(j.History, j.Followed)
 	j.checkFollowed(j.MemberHistory, j.MemberFollowed)
+	if j.Observed != nil {
+		j.checkFollowed(j.History, j.Observed)
+	}
 }
 
 // checkFollowed checks that following a history gave what reading it afterwards did, in that order and each once.

@@ -59,6 +59,8 @@ type judge struct {
 	registers map[string]*register
 	movers    map[string][]move
 	writers   map[string]*commit
+	// mostSeats is the size of the largest ledger at the end.
+	mostSeats int
 }
 
 // Check returns every violation in a record.

@@ -243,6 +243,9 @@ var forgeries = []plant{
 	{"a read with no certificate", record.Certified, func(w *world) { w.Answers = []*wire.Receipt{{Ledger: "a"}} }},
 	{"a commit that nobody heard of", record.Once, func(w *world) { w.first.Sends = nil }},
 	{"validators that differ", record.Durable, func(w *world) { w.Last[6] = w.First }},
+	{"an observer that differs", record.Durable, func(w *world) { w.Last = append(w.Last, w.First) }},
+	{"a seat that exports nothing", record.Durable, func(w *world) { w.Last = w.Last[1:] }},
+	{"a gap in an observer's history", record.Durable, func(w *world) { w.Observed = w.History[1:] }},
 }
 
 func TestPlantedForgeriesAreCaught(t *testing.T) {
@@ -252,6 +255,27 @@ func TestPlantedForgeriesAreCaught(t *testing.T) {
 			w.sealed()
 			p.plant(w)
 			p.mustBeCaughtIn(t, &w.Record)
+		}
+	}
+}
+
+func TestEachEpochCountsByItsOwnSize(t *testing.T) {
+	for _, c := range []struct {
+		sizes, signers [2]int
+		sound          bool
+	}{
+		{[2]int{4, 5}, [2]int{3, 4}, true},
+		{[2]int{10, 9}, [2]int{7, 7}, true},
+		{[2]int{4, 5}, [2]int{3, 3}, false},
+		{[2]int{7, 6}, [2]int{5, 4}, false},
+		{[2]int{8, 7}, [2]int{5, 5}, false},
+		{[2]int{4, 3}, [2]int{3, 3}, false},
+		{[2]int{7, 4}, [2]int{5, 3}, false},
+	} {
+		w := newWorld(t, wire.Scheme_SCHEME_ED25519)
+		w.sizes, w.signers = c.sizes, c.signers
+		if violations := Check(w.sealed()).Violations; len(violations) == 0 != c.sound {
+			t.Errorf("%+v gave %.300v", c, fmt.Sprint(violations))
 		}
 	}
 }

@@ -8,12 +8,8 @@ import (
 	"harbourline.example/calltree/tools/promises/record"
 )
 
-const (
-	// suspectedWithin is from docs/limits.md.
-	suspectedWithin = 6 * time.Second
-	// witnesses include an honest validator.
-	witnesses = 3
-)
+// suspectedWithin is from docs/limits.md.
+const suspectedWithin = 6 * time.Second
 
 func ledgerOf(name string) string {
 	ledger, _, _ := strings.Cut(name, "/")
@@ -45,7 +41,8 @@ func (j *judge) checkOverdue() {
 		if slices.Contains(late[link], hold.Validator) || !j.roundTrip(link, j.roundTrip(link, due)).Before(seen) {
 			continue
 		}
-		if late[link] = append(late[link], hold.Validator); len(late[link]) == witnesses {
+		late[link] = append(late[link], hold.Validator)
+		if len(late[link]) > faulty(hold.Seats) {
 			j.fail(record.Released, "a hold outlasted two round trips to its root: %+v", hold)
 		}
 	}

@@ -23,7 +23,7 @@ func (j *judge) checkReceipts() {
 		j.fail(record.Certified, "the genesis: %v", err)
 		return
 	}
-	entries := slices.Concat(j.History, j.MemberHistory, j.Followed)
+	entries := slices.Concat(j.History, j.MemberHistory, j.Followed, j.Observed)
 	for _, answer := range j.Answers {
 		entries = append(entries, record.Entry{Receipt: answer})
 	}
@@ -60,8 +60,10 @@ func (j *judge) checkReceipts() {
 		}
 		chains[header.Ledger][header.Height] = header
 	}
-	for _, chain := range chains {
-		j.checkChain(chain)
+	for ledger, chain := range chains {
+		if seats, known := v.sizes.Load(epoch{ledger, j.checkChain(chain)}); known {
+			j.mostSeats = max(j.mostSeats, seats.(int))
+		}
 	}
 }
 
@@ -87,7 +89,8 @@ func sameOutcome(certified, shown *wire.Outcome) bool {
 	return proto.Equal(certified, shown)
 }
 
-func (j *judge) checkChain(chain map[uint64]*wire.Header) {
+// checkChain returns the last epoch.
+func (j *judge) checkChain(chain map[uint64]*wire.Header) uint64 {
 	last := &wire.Header{}
 	for _, height := range slices.Sorted(maps.Keys(chain)) {
 		header := chain[height]
@@ -101,6 +104,7 @@ func (j *judge) checkChain(chain map[uint64]*wire.Header) {
 	}
 	j.Blocks += len(chain)
 	j.Handovers += int(last.Epoch)
+	return last.Epoch
 }
 
 func intent(call *record.Call) []byte {

@@ -18,11 +18,15 @@ import (
 
 const x, y, mark, east, west = "a/c/register/x", "a/c/register/y", "a/c/mark/1", "a/c/east", "a/c/west"
 
+const seats, quorum, witnesses = 7, 5, 3
+
 // world is a small correct run on one ledger, whose validators have been replaced once. Times are in seconds.
 type world struct {
 	record.Record
 	t                                       *testing.T
 	scheme                                  wire.Scheme
+	sizes                                   [2]int // of the two epochs
+	signers                                 [2]int
 	first, second, third, refused, rejected *record.Call
 	seen                                    map[*record.Call]map[string]record.Version
 	events                                  []*wire.Event
@@ -35,6 +39,7 @@ func at(seconds float64) time.Time { return time.UnixMilli(1_800_000_000_000 + i
 
 func newWorld(t *testing.T, scheme wire.Scheme) *world {
 	w := &world{t: t, scheme: scheme, seen: map[*record.Call]map[string]record.Version{}, edit: func(*wire.Header) {}}
+	w.sizes, w.signers = [2]int{seats, seats}, [2]int{quorum, quorum}
 	w.salt = func(n int) []byte { return hash("salt", []byte{byte(n)}) }
 	w.Member, w.First = "alice", record.State{east: "100", west: "100"}
 	access := func(mode record.Mode, key, label string) record.Access {
@@ -126,7 +131,7 @@ func (w *world) statement(n int) *record.Statement { return &w.Books[0].Statemen
 // overdue has some validators report a hold from before the run. Only the first two commits can be round trips.
 func (w *world) overdue(validators int, seen float64) {
 	for n := range validators {
-		hold := record.Overdue{Ledger: "a", Root: "a", Validator: strconv.Itoa(n), At: at(seen), Age: time.Minute}
+		hold := record.Overdue{Ledger: "a", Root: "a", Validator: strconv.Itoa(n), At: at(seen), Age: time.Minute, Seats: seats}
 		w.Overdue = append(w.Overdue, hold)
 	}
 	w.second.Plan.Writes = record.State{"a/c/mark/2": "{}"}
@@ -151,7 +156,7 @@ func (w *world) receipt() *wire.Receipt { return w.first.Sends[0].Receipt }
 func (w *world) sealed() *record.Record {
 	w.Genesis = w.encode(&wire.Genesis{Ledgers: []*wire.LedgerGenesis{{Validators: w.set(0)}}})
 	consortium := sha256.Sum256(w.Genesis)
-	handover := w.sign(w.encode(&wire.Header{Version: format, Consortium: consortium[:], Ledger: "a", Next: w.set(1)}), 0, quorum)
+	handover := w.sign(w.encode(&wire.Header{Version: format, Consortium: consortium[:], Ledger: "a", Next: w.set(1)}), 0, w.signers[0])
 	list := func(leaf *wire.Leaf) *wire.Receipt {
 		salt := w.salt(len(w.History))
 		proof := &wire.Proof{Leaf: w.encode(leaf), Salt: salt, Index: 1, Path: make([]byte, sha256.Size)}
@@ -162,7 +167,7 @@ func (w *world) sealed() *record.Record {
 		}
 		w.edit(header)
 		receipt := &wire.Receipt{
-			Ledger: "a", Handovers: []*wire.Certificate{handover}, Certificate: w.sign(w.encode(header), 1, quorum), Proof: proof,
+			Ledger: "a", Handovers: []*wire.Certificate{handover}, Certificate: w.sign(w.encode(header), 1, w.signers[1]), Proof: proof,
 		}
 		w.History = append(w.History, record.Entry{Outcome: leaf.GetOutcome(), Event: leaf.GetEvent(), Receipt: receipt})
 		return receipt
@@ -180,7 +185,7 @@ func (w *world) sealed() *record.Record {
 		list(&wire.Leaf{Statement: &wire.Leaf_Event{Event: event}})
 	}
 	w.MemberHistory, w.MemberFollowed, w.Followed, w.Served = w.History, w.History, slices.Clone(w.History), w.History
-	w.Last = slices.Repeat([]record.State{w.last}, seats)
+	w.Last = slices.Repeat([]record.State{w.last}, w.sizes[1])
 	return &w.Record
 }
 
@@ -200,7 +205,7 @@ func secrets(epoch, seat int) (ed25519.PrivateKey, *bls12381.Scalar) {
 
 func (w *world) set(epoch int) *wire.ValidatorSet {
 	set := &wire.ValidatorSet{Ledger: "a", Epoch: uint64(epoch), Scheme: w.scheme}
-	for seat := range seats {
+	for seat := range w.sizes[epoch] {
 		node, scalar := secrets(epoch, seat)
 		validator := &wire.Validator{NodeKey: node.Public().(ed25519.PublicKey)}
 		if w.scheme == wire.Scheme_SCHEME_BLS {

@@ -25,7 +25,8 @@ type Record struct {
 	// Stranded is how many holds had outlived their deadline at the end of a long partition. Held is how many holds and
 	// trees were left when they should have been released: soon after that partition, and after the last call.
 	Stranded, Held int
-	// Last is the final state, as the validators in each seat export it.
+	// Last is the final state, as the validators in each seat export it, and then the observers. A ledger with fewer of
+	// those than another begins again from its first.
 	Last []State
 	// History is what an auditor is shown. MemberHistory is what Member is shown.
 	History, MemberHistory []Entry
@@ -34,6 +35,8 @@ type Record struct {
 	// Followed and MemberFollowed are those histories as they were followed during the run, in many sittings, each from
 	// the cursor of the last.
 	Followed, MemberFollowed []Entry
+	// Observed is the auditor's history on the word of the observers alone. It is nil if there are none.
+	Observed []Entry
 	// Served is Member's history as validators send it, before any SDK has sifted it.
 	Served []Entry
 	// Answers are the receipts of some reads.
@@ -199,6 +202,8 @@ type Overdue struct {
 	Ledger, Validator, Root string
 	At                      time.Time
 	Age                     time.Duration
+	// Seats is the size of the ledger at that time.
+	Seats int
 }
 
 // Fault is one thing that was done to the network.
