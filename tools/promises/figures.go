@@ -59,6 +59,9 @@ func printFigures(r *record.Record) {
 
 func printReport(report judge.Report, took time.Duration) {
 	fmt.Printf("  %d receipts verified, from %d blocks, through %d handovers\n", report.Receipts, report.Blocks, report.Handovers)
+	if report.Split+report.Undone > 0 {
+		fmt.Printf("  the cuts split %d calls, and undid %d whole\n", report.Split, report.Undone)
+	}
 	broken := tally{}
 	for _, violation := range report.Violations {
 		if broken[string(violation.Promise)]++; broken[string(violation.Promise)] <= examplesShown {

@@ -34,6 +34,9 @@ type bookkeeper struct {
 }
 
 func (r *run) shelves() []shelf {
+	if r.lossy {
+		return nil
+	}
 	all := []shelf{{r.record.Member, balances, true}, {auditor, "fx/desk/position/", true}, {auditor, "customs/office/duty/", true}}
 	for _, ledger := range ledgers {
 		probe := ledger + "/probe/"

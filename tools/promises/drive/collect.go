@@ -25,15 +25,35 @@ const (
 func (r *run) collect(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, collectWithin)
 	defer cancel()
+	if r.lossy {
+		return r.collectLosses(ctx)
+	}
 	if err := r.finish(ctx); err != nil {
 		return err
 	}
 	r.tryDoors(ctx)
+	if err := r.takeStock(ctx); err != nil {
+		return err
+	}
+	r.verifyOffline()
+	r.renew(ctx)
+	r.tryCursors(ctx)
+	r.pry(ctx)
+	return errors.Join(r.closeBooks(ctx), r.catchUp(ctx), r.askStatuses(ctx), r.inspectFolders(ctx))
+}
+
+// takeStock records the last state and the histories.
+func (r *run) takeStock(ctx context.Context) error {
 	held, err := r.awaitQuiet(ctx)
 	if err != nil {
 		return err
 	}
 	r.record.Held += held
+	for ledger := range r.observers {
+		if err := r.awaitObserver(ctx, ledger); err != nil {
+			return err
+		}
+	}
 	for seat := range r.copies() {
 		state, err := r.export(ctx, seat)
 		if err != nil {
@@ -49,14 +69,8 @@ func (r *run) collect(ctx context.Context) error {
 			return err
 		}
 	}
-	if r.record.MemberHistory, err = r.history(ctx, r.record.Member, false); err != nil {
-		return err
-	}
-	r.verifyOffline()
-	r.renew(ctx)
-	r.tryCursors(ctx)
-	r.pry(ctx)
-	return errors.Join(r.closeBooks(ctx), r.catchUp(ctx), r.askStatuses(ctx), r.inspectFolders(ctx))
+	r.record.MemberHistory, err = r.history(ctx, r.record.Member, false)
+	return err
 }
 
 // verifyOffline gives some receipts of every age to the public verifier, starting from the genesis and from a checkpoint.
@@ -98,14 +112,31 @@ func (r *run) awaitQuiet(ctx context.Context) (held int, err error) {
 	}
 }
 
+// awaitObserver waits until a ledger's observer has reached the height that a validator has now.
+func (r *run) awaitObserver(ctx context.Context, ledger string) error {
+	inspector := r.inspector()
+	defer inspector.Close()
+	keepers, err := r.keepersOf(ctx, inspector, ledger)
+	if err != nil {
+		return err
+	}
+	goal, err := keepers[0].Inspect(ctx, r.signers[auditor])
+	for deadline := time.Now().Add(staleAfter); err == nil; time.Sleep(100 * time.Millisecond) {
+		reached, err := keepers[len(keepers)-1].Inspect(ctx, r.signers[auditor])
+		if err != nil || reached.Height >= goal.Height {
+			return err
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("the observer of %s stays at height %d, and not %d", ledger, reached.Height, goal.Height)
+		}
+	}
+	return err
+}
+
 func (r *run) countHolds(ctx context.Context, inspector *client.Client) (held int, err error) {
 	for _, ledger := range r.main.Trust().Ledgers() {
 		heights := map[uint64]bool{}
-		validators, err := r.keepersOf(ctx, inspector, ledger)
-		if err != nil {
-			return 0, err
-		}
-		for _, validator := range validators {
+		for _, validator := range must(inspector.Validators(ledger)) {
 			inspection, err := validator.Inspect(ctx, r.signers[auditor])
 			if err != nil {
 				return 0, fmt.Errorf("inspecting %s: %w", validator.Name, err)

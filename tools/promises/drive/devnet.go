@@ -21,7 +21,8 @@ import (
 type Trouble string
 
 // Changes are rotations and other governance. Brief is a little of the first three. Sizes has ledgers that differ in size, grow and
-// shrink, and have observers. Switch begins in the format before. Losses are of all of a ledger's folders.
+// shrink, and have observers. Switch begins in the format before. Losses are of all of a ledger's folders,
+// and Cuts are of blocks too.
 const (
 	Crashes Trouble = "crashes"
 	Liars   Trouble = "liars"
@@ -30,6 +31,7 @@ const (
 	Sizes   Trouble = "sizes"
 	Switch  Trouble = "switch"
 	Losses  Trouble = "losses"
+	Cuts    Trouble = "cuts"
 )
 
 // Devnet is a consortium that the driver starts and troubles itself, through the command line.
@@ -44,7 +46,7 @@ func (d Devnet) longestTrouble() time.Duration {
 	switch d.Trouble {
 	case Liars:
 		return time.Duration(len(lyingKinds)) * lyingRound
-	case Sizes, Switch, Losses:
+	case Sizes, Switch, Losses, Cuts:
 		return 4 * time.Minute
 	default:
 		return 2 * time.Minute
@@ -56,7 +58,7 @@ func (d Devnet) shape(s Setting) []string {
 	switch {
 	case d.Trouble == Sizes:
 		return []string{"--seats", mixedSizes, "--observers", "1"}
-	case d.Trouble == Losses:
+	case d.Trouble == Losses || d.Trouble == Cuts:
 		return []string{"--seats", mixedSizes, "--observers", "1", "--backup", s.storage()}
 	case d.Trouble == Switch && s.Earlier != "":
 		return []string{"--from", s.Earlier}
@@ -70,7 +72,7 @@ func (d Devnet) shape(s Setting) []string {
 // Run starts the devnet in the setting's Network, which must be empty, and records it.
 func (d Devnet) Run(ctx context.Context, s Setting) (*record.Record, error) {
 	s.Validators = filepath.Join(s.Network, "validators", "*")
-	s.observed = slices.Contains(d.shape(s), "--observers")
+	s.observed, s.lossy = slices.Contains(d.shape(s), "--observers"), d.Trouble == Cuts
 	stop, err := d.start(ctx, s)
 	if err != nil {
 		return &record.Record{}, err
@@ -84,7 +86,8 @@ func (d Devnet) Run(ctx context.Context, s Setting) (*record.Record, error) {
 		defer cancel()
 		a := newAuthor(s.Seed, "faults")
 		beats := map[Trouble]func() []beat{
-			Crashes: a.crashes, Liars: a.lies, Changes: a.changes, Brief: a.brief, Sizes: a.sizes, Switch: a.switches, Losses: a.losses,
+			Crashes: a.crashes, Liars: a.lies, Changes: a.changes, Brief: a.brief,
+			Sizes: a.sizes, Switch: a.switches, Losses: a.losses, Cuts: a.cuts,
 		}[d.Trouble]()
 		if d.Trouble == Switch && s.Earlier != "" {
 			beats = append(a.restarts(), beats...)

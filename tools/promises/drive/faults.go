@@ -197,7 +197,9 @@ func (r *run) apply(ctx context.Context, words []string) error {
 	case "damage":
 		return damage(filepath.Join(r.folders(words[1])[must(strconv.Atoi(words[2]))], "data", words[3]))
 	case "lose":
-		return r.loseFolders(words[1])
+		return r.loseFolders(words[1], words[2:])
+	case "resume":
+		return r.resume(ctx, words[1:])
 	case "rebuild":
 		return r.rebuild(ctx, words[1])
 	default:

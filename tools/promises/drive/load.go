@@ -24,6 +24,7 @@ type load struct {
 	*author
 	users     errgroup.Group
 	abandoned []*record.Call
+	probeOnly bool
 }
 
 // offer sends calls at a rate, until stop is closed or the context ends.
@@ -45,6 +46,8 @@ func (l *load) offer(ctx context.Context, rate int, stop <-chan struct{}) {
 
 func (l *load) draw() []*record.Call {
 	switch n := l.IntN(100); {
+	case l.probeOnly:
+		return []*record.Call{l.tree()}
 	case n < 15:
 		return l.offers()
 	case n < 30:

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -43,9 +44,12 @@ func (r *run) folders(ledger string) (folders []string) {
 	return folders
 }
 
-func (r *run) loseFolders(ledger string) (err error) {
-	for _, folder := range append(r.folders(ledger), r.folder(r.observers[ledger])) {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(folder, "data")))
+// loseFolders deletes the data of a ledger's observer, and of all its validators but those in some seats.
+func (r *run) loseFolders(ledger string, spared []string) (err error) {
+	for seat, folder := range append(r.folders(ledger), r.folder(r.observers[ledger])) {
+		if !slices.Contains(spared, strconv.Itoa(seat)) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(folder, "data")))
+		}
 	}
 	return err
 }

@@ -31,6 +31,8 @@ type Setting struct {
 	Rate int
 	// observed says that each ledger has an observer.
 	observed bool
+	// lossy says that blocks will be lost. Only the probe's calls are then sent, whose marks show where each has been applied.
+	lossy bool
 }
 
 // answerWithin is how long after the last fault every call must have ended.
@@ -73,7 +75,7 @@ func (s Setting) record(ctx context.Context, trouble func(context.Context, *run)
 		return r.record, err
 	}
 	defer clients.close()
-	r.load = &load{clients: clients, author: newAuthor(s.Seed, "")}
+	r.load = &load{clients: clients, author: newAuthor(s.Seed, ""), probeOnly: s.lossy}
 
 	play := func(ctx context.Context) error { return r.play(ctx, trouble) }
 	for _, phase := range []func(context.Context) error{r.prepare, play, r.collect} {
@@ -108,8 +110,10 @@ func (r *run) play(ctx context.Context, trouble func(context.Context, *run) erro
 		defer close(faultsOver)
 		faultErr = trouble(ctx, r)
 	}()
-	r.users.Go(func() error { return r.useGateway(waiting, faultsOver) })
-	r.users.Go(func() error { return r.sendBatches(waiting, faultsOver) })
+	if !r.lossy {
+		r.users.Go(func() error { return r.useGateway(waiting, faultsOver) })
+		r.users.Go(func() error { return r.sendBatches(waiting, faultsOver) })
+	}
 	r.offer(waiting, r.Rate, faultsOver)
 	<-faultsOver
 	defer time.AfterFunc(answerWithin, giveUp).Stop()

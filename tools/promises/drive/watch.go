@@ -69,6 +69,10 @@ func (r *run) follow(ctx context.Context, f *follower, forever bool) error {
 		more = false
 		span := client.Range{From: f.cursor, Follow: forever, Everyone: f.asker == auditor, Pace: 50 * time.Millisecond}
 		for entry, err := range via.History(ctx, r.signers[f.asker], f.ledger, span) {
+			if r.lossy && answer(err) == "foreign_cursor" && f.entries != nil {
+				f.entries, f.cursor, more = nil, client.Cursor{}, true // It has been told of a loss, and begins again.
+				break
+			}
 			if err != nil {
 				return fmt.Errorf("the history of %s from %v: %w", f.ledger, f.cursor, err)
 			}

@@ -30,6 +30,8 @@ func faulty(seats int) int { return (seats - 1) / 3 }
 type verifier struct {
 	consortium [sha256.Size]byte
 	founders   map[string]*wire.ValidatorSet
+	// cuts are those that have been accepted.
+	cuts []*wire.Header
 	// checked holds a func() error for each certificate, and points a func() (*bls12381.G2, error) for each key.
 	checked, points sync.Map
 	// sizes holds the number of seats of each epoch that has been met.
@@ -41,12 +43,12 @@ type epoch struct {
 	number uint64
 }
 
-func newVerifier(file []byte) (*verifier, error) {
+func newVerifier(file []byte, cuts []*wire.Header) (*verifier, error) {
 	var genesis wire.Genesis
 	if err := proto.Unmarshal(file, &genesis); err != nil {
 		return nil, err
 	}
-	v := &verifier{consortium: sha256.Sum256(file), founders: map[string]*wire.ValidatorSet{}}
+	v := &verifier{consortium: sha256.Sum256(file), cuts: cuts, founders: map[string]*wire.ValidatorSet{}}
 	for _, ledger := range genesis.Ledgers {
 		v.founders[ledger.Validators.Ledger] = ledger.Validators
 		v.sizes.Store(epoch{ledger.Validators.Ledger, 0}, len(ledger.Validators.Validators))
@@ -113,12 +115,20 @@ func (v *verifier) certified(set *wire.ValidatorSet, certificate *wire.Certifica
 		header.Ledger != set.Ledger || header.Epoch != set.Epoch {
 		return nil, fmt.Errorf("the header is not of %s in epoch %d", set.Ledger, set.Epoch)
 	}
-	seats := len(set.Validators)
-	if bits.OnesCount32(certificate.Signers) < seats-faulty(seats) || certificate.Signers>>seats != 0 || seats < 4 || seats > 31 {
+	seats, digest := len(set.Validators), hash("calltree/v1/header", certificate.Header)
+	needed, scheme := seats-faulty(seats), set.Scheme
+	for _, cut := range v.cuts {
+		if cut.Cut.Whole && slices.ContainsFunc(cut.Cut.Uncertified, func(kept []byte) bool { return bytes.Equal(kept, digest) }) {
+			return &header, nil
+		}
+		if proto.Equal(cut, &header) {
+			needed, scheme, digest = seats/2+1, wire.Scheme_SCHEME_ED25519, hash("calltree/v1/cut", certificate.Header)
+		}
+	}
+	if bits.OnesCount32(certificate.Signers) < needed || certificate.Signers>>seats != 0 || seats < 4 || seats > 31 {
 		return nil, fmt.Errorf("seats %b are no quorum", certificate.Signers)
 	}
 	var signers []*wire.Validator
-	digest := hash("calltree/v1/header", certificate.Header)
 	claim := [][]byte{digest, certificate.Signature}
 	for seat, validator := range set.Validators {
 		if certificate.Signers>>seat&1 == 1 {
@@ -126,8 +136,8 @@ func (v *verifier) certified(set *wire.ValidatorSet, certificate *wire.Certifica
 			claim = append(claim, validator.NodeKey, validator.BlsKey)
 		}
 	}
-	check, _ := v.checked.LoadOrStore(string(hash(set.Scheme.String(), claim...)), sync.OnceValue(func() error {
-		if set.Scheme == wire.Scheme_SCHEME_BLS {
+	check, _ := v.checked.LoadOrStore(string(hash(scheme.String(), claim...)), sync.OnceValue(func() error {
+		if scheme == wire.Scheme_SCHEME_BLS {
 			return v.verifyBLS(signers, digest, certificate.Signature)
 		}
 		return verifyEd25519(signers, digest, certificate.Signature)

@@ -8,8 +8,8 @@ import (
 	"harbourline.example/calltree/tools/promises/record"
 )
 
-// checkEnd checks that every validator holds exactly what the commits did, and nothing else.
-func (j *judge) checkEnd() {
+// checkAgreement checks that the validators end at rest, and in one state.
+func (j *judge) checkAgreement() {
 	if j.Held != 0 {
 		j.fail(record.Released, "%d holds and trees were not released in time", j.Held)
 	}
@@ -27,6 +27,13 @@ func (j *judge) checkEnd() {
 		if !maps.Equal(state, j.Last[0]) {
 			j.fail(record.Durable, "seats 0 and %d end in different states", seat)
 		}
+	}
+}
+
+// checkEnd checks that every validator holds exactly what the commits did, and nothing else.
+func (j *judge) checkEnd() {
+	if j.checkAgreement(); len(j.Last) == 0 {
+		return
 	}
 	want := j.replayed()
 	for key, value := range want {

@@ -23,6 +23,8 @@ type Report struct {
 	Violations []Violation
 	// Receipts, Blocks and Handovers count what was verified.
 	Receipts, Blocks, Handovers int
+	// Split and Undone count the commits that cuts have taken from some of their ledgers, and from all.
+	Split, Undone int
 }
 
 // commit is a call that committed, with the tightest times that any of its submissions gives.
@@ -66,6 +68,15 @@ type judge struct {
 // Check returns every violation in a record.
 func Check(r *record.Record) Report {
 	j := &judge{Record: r, registers: map[string]*register{}, movers: map[string][]move{}, writers: map[string]*commit{}}
+	if len(r.Cuts) > 0 {
+		j.checkReceipts()
+		j.checkLosses()
+		j.checkFollowed(j.History, j.Followed)
+		j.checkFollowed(j.History, j.Observed)
+		j.checkTrials()
+		j.checkAgreement()
+		return j.Report
+	}
 	j.findCommits()
 	j.checkReceipts()
 	j.checkOutcomes()

@@ -18,7 +18,7 @@ import (
 
 // checkReceipts verifies all that the SDK presented as certified, and that each ledger's headers form one line.
 func (j *judge) checkReceipts() {
-	v, err := newVerifier(j.Genesis)
+	v, err := newVerifier(j.Genesis, j.Cuts)
 	if err != nil {
 		j.fail(record.Certified, "the genesis: %v", err)
 		return
@@ -45,23 +45,29 @@ func (j *judge) checkReceipts() {
 	}
 	_ = group.Wait()
 
-	chains := map[string]map[uint64]*wire.Header{}
-	for ledger := range v.founders {
-		chains[ledger] = map[uint64]*wire.Header{}
+	// Heights are used again after a cut.
+	type line struct {
+		ledger string
+		cuts   uint32
 	}
+	chains := map[line]map[uint64]*wire.Header{}
 	for i, header := range headers {
 		if errs[i] != nil {
 			j.fail(record.Certified, "%v: %v%v", errs[i], entries[i].Outcome, entries[i].Event)
 			continue
 		}
 		j.Receipts++
-		if other := chains[header.Ledger][header.Height]; other != nil && !proto.Equal(other, header) {
+		on := line{header.Ledger, header.Cuts}
+		if chains[on] == nil {
+			chains[on] = map[uint64]*wire.Header{}
+		}
+		if other := chains[on][header.Height]; other != nil && !proto.Equal(other, header) {
 			j.fail(record.Durable, "%s certified two blocks at height %d", header.Ledger, header.Height)
 		}
-		chains[header.Ledger][header.Height] = header
+		chains[on][header.Height] = header
 	}
-	for ledger, chain := range chains {
-		if seats, known := v.sizes.Load(epoch{ledger, j.checkChain(chain)}); known {
+	for on, chain := range chains {
+		if seats, known := v.sizes.Load(epoch{on.ledger, j.checkChain(chain)}); known {
 			j.mostSeats = max(j.mostSeats, seats.(int))
 		}
 	}

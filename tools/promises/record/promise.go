@@ -25,4 +25,5 @@ const (
 	Withdrawn    Promise = "withdrawn"
 	Relayed      Promise = "relayed"
 	Ready        Promise = "ready"
+	Named        Promise = "named"
 )

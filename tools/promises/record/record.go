@@ -19,6 +19,8 @@ type Record struct {
 	Books    []*Book
 	Faults   []Fault
 	Trials   []Trial
+	// Cuts are the headers of the cuts that were made. With any, every call marks each ledger that it runs on.
+	Cuts []*wire.Header
 	// Overdue are the sightings of holds that were older than any call's deadline.
 	Overdue []Overdue
 

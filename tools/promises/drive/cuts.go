@@ -1,0 +1,125 @@
+package drive
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/tools/promises/record"
+	"harbourline.example/calltree/wire"
+)
+
+// cuts kills a ledger whose backup has fallen behind, deletes its folders, and has it go on by a cut. That happens to one ledger,
+// to one that keeps a folder, and to two at once, of which one has been cut before. The fourth ledger never loses anything.
+func (a *author) cuts() []beat {
+	const lasts = 2 * time.Second
+	l := shuffled(a, ledgers...)
+	loss := func(spared string, among ...string) []beat {
+		return []beat{
+			a.beat(lasts, each("kill %s observers", among...)...), a.beat(0, each("kill %s all", among...)...),
+			a.beat(0, each("lose %s "+spared, among...)...), a.beat(3*lasts, "resume "+strings.Join(among, " ")),
+		}
+	}
+	return slices.Concat([]beat{a.beat(2*lasts, slowLinks)}, loss("", l[0]), loss("1", l[1]), loss("", l[0], l[2]), []beat{
+		a.beat(lasts, each("kill %s leader", ledgers...)...), a.beat(lasts, append(each("recover %s", ledgers...), "delay 0")...),
+	})
+}
+
+// resume follows docs/recovery.md for ledgers that have lost blocks.
+func (r *run) resume(ctx context.Context, lost []string) error {
+	folder, err := os.MkdirTemp(r.Network, "cut")
+	if err != nil {
+		return err
+	}
+	var files []string
+	for _, ledger := range lost {
+		file := filepath.Join(folder, ledger+".cut")
+		if err := r.command(ctx, append(r.recovery(ledger), "--cut", file)...); err != nil {
+			return err
+		}
+		if err := r.accept(file); err != nil {
+			return err
+		}
+		files = append(files, file)
+	}
+	proposals := filepath.Join(folder, "proposals")
+	steps := [][]string{append([]string{"accept"}, files...)}
+	for _, ledger := range lost {
+		steps = append(steps, []string{"devnet", "recover", ledger})
+	}
+	steps = append(steps, append([]string{"propose", "cut", "@all", "--out", proposals}, files...))
+	if err := r.commands(ctx, steps); err != nil {
+		return err
+	}
+	steps = nil
+	for _, proposal := range must(filepath.Glob(filepath.Join(proposals, "*.proposal"))) {
+		steps = append(steps, []string{"devnet", "approve", proposal})
+	}
+	return r.commands(ctx, append(steps, []string{"enact", proposals}))
+}
+
+func (r *run) commands(ctx context.Context, steps [][]string) error {
+	for _, step := range steps {
+		if err := r.command(ctx, step...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// accept has the clients follow the cut in a file, and records it.
+func (r *run) accept(file string) error {
+	encoded, err := os.ReadFile(file)
+	succession, cut := &wire.Succession{}, &wire.Header{}
+	if err := errors.Join(err, protojson.Unmarshal(encoded, succession)); err != nil {
+		return err
+	}
+	if err := errors.Join(r.main.Trust().Accept(succession), r.spare.Trust().Accept(succession)); err != nil {
+		return err
+	}
+	r.record.Cuts = append(r.record.Cuts, cut)
+	return proto.Unmarshal(succession.Handovers[len(succession.Handovers)-1].Header, cut)
+}
+
+func (r *run) collectLosses(ctx context.Context) error {
+	calm := r.everywhere(func() []step { return nil })
+	r.expect(record.Answered, "a call on every ledger after the cuts", string(r.send(ctx, r.main, calm, client.DefaultPatience).Verdict),
+		string(record.Accepted))
+	if err := r.takeStock(ctx); err != nil {
+		return err
+	}
+	r.askAfterLosses(ctx)
+	err := r.catchUp(ctx)
+	for _, folder := range must(filepath.Glob(r.Validators)) {
+		err = errors.Join(err, r.noteStops(filepath.Base(folder), folder))
+	}
+	return err
+}
+
+// askAfterLosses gives each lost receipt to the public verifier, and sends each split call again.
+func (r *run) askAfterLosses(ctx context.Context) {
+	split := record.Splits(r.record.History)
+	for _, call := range r.calls {
+		for _, send := range call.Sends {
+			if r.record.Lost(send.Receipt) {
+				_, err := r.main.Trust().Verify(send.Receipt)
+				if _, named := errors.AsType[*receipt.BeyondCutError](err); !named {
+					r.expect(record.Named, "verifying a lost receipt of "+call.Name(), answer(err), "beyond the cut")
+				}
+			}
+		}
+		if split[call.Name()] != nil && !call.Plan.Impostor {
+			_, err := r.spare.Do(ctx, r.request(call, client.DefaultPatience))
+			r.expect(record.Named, "sending "+call.Name()+" again, which is split", answer(err), "split", "id_reused")
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package judge
+
+import (
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/tools/promises/record"
+	"harbourline.example/calltree/wire"
+)
+
+// lossy is a run in which b was cut at height 10. It has lost its part of one call, and the whole of another.
+type lossy struct {
+	record.Record
+	split, undone *record.Call
+	last          record.State
+}
+
+func newLossy() *lossy {
+	l := &lossy{last: record.State{"a/c/mark/1": "{}", "a/c/pot": "90", "b/c/pot": "100", "a/c/register/x": `{"n":1}`}}
+	l.First, l.Last = record.State{"a/c/pot": "100", "b/c/pot": "100"}, []record.State{l.last}
+	l.Cuts = []*wire.Header{{Ledger: "b", Height: 10, Cut: &wire.Cut{Number: 1}}}
+	l.split, l.undone = l.commit("1", "a", 12, "a/c/mark/1", "b/c/mark/1"), l.commit("2", "b", 10, "b/c/mark/2")
+	l.split.Plan.Moves = map[string]int64{"a/c/pot": -10, "b/c/pot": 10}
+	l.split.Plan.Accesses = []record.Access{{Mode: record.Bump, Key: "a/c/register/x"}}
+	l.History = []record.Entry{{Event: &wire.Event{Name: "split", Signers: []string{"alice"}, Id: "1"}, Receipt: &wire.Receipt{Ledger: "a"}}}
+	return l
+}
+
+func (l *lossy) commit(id, root string, height uint64, marks ...string) *record.Call {
+	header, _ := proto.Marshal(&wire.Header{Ledger: root, Height: height})
+	call := &record.Call{ID: id, Method: root + "/c.m", Signers: []string{"alice"}, Plan: record.Plan{Writes: record.State{}}}
+	call.Sends = []*record.Send{{
+		Verdict: record.Accepted, Outcome: &wire.Outcome{Status: wire.Status_STATUS_COMMITTED},
+		Receipt: &wire.Receipt{Certificate: &wire.Certificate{Header: header}},
+	}}
+	for _, mark := range marks {
+		call.Plan.Writes[mark] = "{}"
+	}
+	l.Calls = append(l.Calls, call)
+	return call
+}
+
+func (l *lossy) judged() Report {
+	j := &judge{Record: &l.Record}
+	j.checkLosses()
+	return j.Report
+}
+
+func TestLossesThatAreNamedPass(t *testing.T) {
+	if report := newLossy().judged(); len(report.Violations) > 0 || report.Split != 1 || report.Undone != 1 {
+		t.Errorf("%+v", report)
+	}
+}
+
+func TestPlantedLossesAreCaught(t *testing.T) {
+	for _, p := range []struct {
+		name    string
+		promise record.Promise
+		plant   func(*lossy)
+	}{
+		{"a split that is not named", record.Named, func(l *lossy) { l.History = nil }},
+		{"a split that only the participant names", record.Named, func(l *lossy) { l.History[0].Receipt.Ledger = "b" }},
+		{"a whole call that is named", record.Named, func(l *lossy) { l.last["b/c/mark/1"], l.last["b/c/pot"] = "{}", "110" }},
+		{"a loss from a block that was kept", record.Durable, func(l *lossy) { l.Cuts[0].Height = 11 }},
+		{"a loss on a ledger that was not cut", record.Atomic, func(l *lossy) { l.split.Plan.Writes["c/c/mark/1"] = "{}" }},
+		{"a part of a call on one ledger", record.Atomic, func(l *lossy) { l.split.Plan.Writes["a/c/mark/3"] = "{}" }},
+		{"a debit that ran again", record.Atomic, func(l *lossy) { l.last["a/c/pot"] = "80" }},
+		{"a bump that ran again", record.Atomic, func(l *lossy) { l.last["a/c/register/x"] = `{"n":2}` }},
+		{"a lost event", record.Atomic, func(l *lossy) { l.split.Plan.Events = map[string]string{`"1"`: "a"} }},
+		{"a rejection that ran", record.Atomic, func(l *lossy) { l.split.Sends[0].Outcome.Status = wire.Status_STATUS_REJECTED }},
+		{"a read of what never was", record.Isolated, func(l *lossy) { l.Reads = []*record.Read{{Key: "a/c/mark/9", Value: "{}"}} }},
+	} {
+		l := newLossy()
+		p.plant(l)
+		if got := l.judged().Violations; !slices.ContainsFunc(got, func(v Violation) bool { return v.Promise == p.promise }) {
+			t.Errorf("%s is not caught as %s, but only %v", p.name, p.promise, got)
+		}
+	}
+}
