@@ -111,9 +111,9 @@ func (j *judge) checkFate(call *record.Call, has map[string]bool, namedBy []stri
 			undone = undone || status == wire.Status_STATUS_COMMITTED
 		case status == wire.Status_STATUS_COMMITTED && !has[root] && namedBy == nil:
 			j.fail(record.Durable, "%s was committed in a block that was kept, and %s lacks it", call.Name(), root)
-		case status == wire.Status_STATUS_REJECTED && on != nil && send.Code != "id_reused":
+		case status == wire.Status_STATUS_REJECTED && on != nil && send.Outcome.GetStanding().GetDroppedBy() == nil:
 			j.fail(record.Atomic, "%s was rejected in a block that was kept, and is on %v", call.Name(), on)
-		case send.Verdict == record.Unknown && !send.Abandoned && send.Code != "split":
+		case send.Verdict == record.Unknown && !send.Abandoned && send.Code != "split" && !j.Lost(send.Receipt):
 			j.fail(record.Answered, "%s got no outcome: %s", call.Name(), send.Reason)
 		}
 	}

@@ -80,6 +80,8 @@ func (v *verifier) proven(entry record.Entry) (*wire.Header, error) {
 		return nil, err
 	case !sameOutcome(leaf.GetOutcome(), entry.Outcome) || !proto.Equal(leaf.GetEvent(), entry.Event):
 		return nil, errors.New("the receipt proves something else")
+	case header.Cuts > 0 && entry.Outcome.GetMethod() == "" && slices.Contains(entry.Outcome.GetDroppedBy(), header.Ledger):
+		// A root that has lost a commit learns only its id from its peers.
 	case entry.Outcome != nil && !strings.HasPrefix(entry.Outcome.Method, header.Ledger+"/"):
 		return nil, errors.New("the outcome is not from its root")
 	}
