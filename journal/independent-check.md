@@ -3,12 +3,12 @@
 `tools/promises` checks calltree from the outside. Its authors read the starting design, the scenario, the manual, the `.proto`
 files and the public packages' documentation, and none of the system's code. It imports only public packages, and reaches
 validators only through the SDK, the API and the command line. The trials of [format 2](#format-2) were added by a checker
-that had read the code, and had written none of it. Those of [format 3](#format-3), the newest, were added by one that had done
-neither. All of these checkers were models.
+that had read the code, and had written none of it. Those of [format 3](#format-3) were added by one that had done
+neither, and those of [format 5](check-of-format-5.md) by one that had read some and written none. All of these checkers were models.
 
 ```sh
 make build && go build -o bin/ ./tools/promises
-bin/promises --seed 2                  # six devnets; --only N runs one
+bin/promises --seed 2                  # fourteen devnets; --only N runs one
 bin/promises --brief --rate 10         # one short devnet, as in CI
 sudo ENGINE=comet SCHEME=bls tools/machines.sh with /tmp/machines 7 2 2G tools/promises/hosts.sh /tmp/results 2
 go test ./tools/promises/...                 # plants violations in a record, and expects each to be caught
@@ -33,7 +33,7 @@ A register holds the number and the label of its last write, and every write ret
 results therefore give the exact order of writes, and serializability is a search for a cycle. The contract is in Starlark
 so that the released binary and the liar can both run it.
 
-**On a devnet**, each engine meets each of three troubles. Odd seeds swap the certificate schemes.
+**On a devnet**, each engine meets each of these troubles, and those of [format 5](check-of-format-5.md). Odd seeds swap the certificate schemes.
 
 | | |
 | --- | --- |
@@ -112,11 +112,11 @@ Certificates are checked with the standard library's Ed25519 and CIRCL's pairing
 - Physical power cuts. The virtual machines' power loss kills their programs and drops what was not synced.
 - That a returning validator does not *vote* before it has caught up. Only the consequences would show.
 - Freedom from starvation, fair shares under overload, and how soon a bad leader goes.
-- Whole ledgers whose clocks disagree, pruned history, five or more lost disks, and a ledger that is rolled back.
+- Whole ledgers whose clocks disagree, and pruned history.
 - A wholly faulty ledger, which only the simulator has, and settlements, which `TestExpulsionRunbook` makes on real processes.
 - Ids past their retention. A retention that is shortened takes a quarter of an hour to catch up, which outlasts a run, so
   `TestAnInvoiceIsPaidOnceLongAfterItsRetention` founds a ledger with a short one.
-- Ledgers that join later; upgrades of the binary and of Go contracts; HSMs; most limits of the API; other SDKs; speed.
+- Ledgers that join later; upgrades of Go contracts; HSMs; most limits of the API; other SDKs; speed.
 
 ## The record
 
