@@ -12,8 +12,8 @@ bin/promises --only 9 --earlier "$(tools/earlier.sh /tmp)"    # without --earlie
 | --- | --- | --- |
 | 7, 8 | sizes | Ledgers of 4, 5, 7 and 10 seats, each with an observer. Leaders are killed and wiped, and as many lie as each size allows. Observers are killed, wiped, paused and detached, and lie. Then twelve changes of size take ledgers across the sizes at which they tolerate another fault, beside a dead seat, a liar, a partition or slow links |
 | 9, 10 | switch | Every seat restarts from 397c831's binary in turn, and one goes back for a while. The ledgers then switch one by one: over slow links, while cut off, just before all seats are killed, and after a rotation. Disks are wiped and rewound across the switch |
-| 11, 12 | losses | A ledger is stopped, every folder is deleted, and `recover` rebuilds it from what its observer has shipped. That happens with deals in doubt, after a change of size, to two ledgers at once, and twice to one |
-| 13, 14 | cuts | A ledger whose backup is two seconds behind is killed and loses its folders, and goes on by a cut. That happens to one ledger, to one that keeps a folder, and to two at once |
+| 11, 12 | losses | A ledger is stopped, every folder is deleted, and `recover` rebuilds it from what its observer has shipped. That happens with deals in doubt, after a change of size, to two ledgers at once, and twice to one. Three of seven folders, and four of ten, are deleted and must heal by themselves |
+| 13, 14 | cuts | A ledger whose backup is two seconds behind is killed and loses its folders, and goes on by a cut. Its empty validators are started too early; one folder is left; two ledgers go at once; and while a ledger compares its records with a peer, both are killed, or the peer is lost too |
 
 The first three get the whole judge, since they may lose nothing. It now counts each epoch by its own size. An observer must end with the validators' state, and must give
 their history on its word alone. One of the two clients reads all its history and statements through observers.

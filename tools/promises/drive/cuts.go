@@ -18,20 +18,37 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// cuts kills a ledger whose backup has fallen behind, deletes its folders, and has it go on by a cut. That happens to one ledger,
-// to one that keeps a folder, and to two at once, of which one has been cut before. The fourth ledger never loses anything.
+// cuts kills a ledger whose backup has fallen behind, deletes its folders, and has it go on by a cut. The fourth ledger never
+// loses anything.
 func (a *author) cuts() []beat {
 	const lasts = 2 * time.Second
 	l := shuffled(a, ledgers...)
-	loss := func(spared string, among ...string) []beat {
+	loss := func(unshipped time.Duration, spared string, among ...string) []beat {
 		return []beat{
-			a.beat(lasts, each("kill %s observers", among...)...), a.beat(0, each("kill %s all", among...)...),
-			a.beat(0, each("lose %s "+spared, among...)...), a.beat(3*lasts, "resume "+strings.Join(among, " ")),
+			a.beat(unshipped, each("kill %s observers", among...)...), a.beat(0, each("kill %s all", among...)...),
+			a.beat(0, each("lose %s "+spared, among...)...),
 		}
 	}
-	return slices.Concat([]beat{a.beat(2*lasts, slowLinks)}, loss("", l[0]), loss("1", l[1]), loss("", l[0], l[2]), []beat{
-		a.beat(lasts, each("kill %s leader", ledgers...)...), a.beat(lasts, append(each("recover %s", ledgers...), "delay 0")...),
-	})
+	resume := func(rest time.Duration, among ...string) []beat {
+		return []beat{a.beat(rest, "resume "+strings.Join(among, " "))}
+	}
+	outage := func(among ...string) []beat {
+		return []beat{a.beat(lasts/2, each("kill %s all", among...)...), a.beat(3*lasts, each("recover %s", among...)...)}
+	}
+	return slices.Concat(
+		[]beat{a.beat(2*lasts, slowLinks)},
+		// The empty validators are started too early.
+		loss(lasts, "", l[0]), []beat{a.beat(lasts, "recover "+l[0]), a.beat(0, "kill "+l[0]+" all", "kill "+l[0]+" observers")},
+		resume(3*lasts, l[0]),
+		// One folder is left. Both ends of a stream are killed while they compare their records.
+		loss(lasts, "1", l[1]), resume(lasts/10, l[1]), outage(l[1], l[3]),
+		// Two go at once, and one of them has been cut before.
+		loss(lasts, "", l[0], l[2]), resume(3*lasts, l[0], l[2]),
+		// A peer is lost while the two compare their records.
+		loss(lasts, "", l[1]), resume(0, l[1]), loss(lasts/10, "", l[2]), resume(3*lasts, l[2]),
+		[]beat{a.beat(lasts, each("kill %s leader", ledgers...)...), a.beat(lasts, each("recover %s", ledgers...)...)},
+		[]beat{a.beat(0, "delay 0")},
+	)
 }
 
 // resume follows docs/recovery.md for ledgers that have lost blocks.
@@ -92,8 +109,8 @@ func (r *run) accept(file string) error {
 
 func (r *run) collectLosses(ctx context.Context) error {
 	calm := r.everywhere(func() []step { return nil })
-	r.expect(record.Answered, "a call on every ledger after the cuts", string(r.send(ctx, r.main, calm, client.DefaultPatience).Verdict),
-		string(record.Accepted))
+	verdict := r.send(ctx, r.main, calm, client.DefaultPatience).Verdict
+	r.expect(record.Answered, "a call on every ledger after the cuts", string(verdict), string(record.Accepted))
 	if err := r.takeStock(ctx); err != nil {
 		return err
 	}

@@ -20,8 +20,8 @@ import (
 // Trouble is what a devnet goes through.
 type Trouble string
 
-// Changes are rotations and other governance. Brief is a little of the first three. Sizes has ledgers that differ in size, grow and
-// shrink, and have observers. Switch begins in the format before. Losses are of all of a ledger's folders,
+// Changes are rotations and other governance. Brief is a little of the first three. Sizes has ledgers that differ in size,
+// grow and shrink, and have observers. Switch begins in the format before. Losses are of all of a ledger's folders,
 // and Cuts are of blocks too.
 const (
 	Crashes Trouble = "crashes"

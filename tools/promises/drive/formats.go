@@ -35,7 +35,7 @@ func (a *author) switches() []beat {
 		a.beat(lasts/4, "switch "+l[2]),
 		a.beat(lasts, "heal"),
 		a.beat(0, "switch "+l[1]),
-		a.beat(lasts, "kill "+l[1]+" all", "lie "+l[0]+" leader "+pick(a, lyingKinds...), "lie "+l[3]+" leader "+pick(a, lyingKinds...)),
+		a.beat(lasts, append(each("lie %s leader "+pick(a, lyingKinds...), l[0], l[3]), "kill "+l[1]+" all")...),
 		a.beat(lasts, each("recover %s", ledgers...)...),
 		a.beat(lasts, "rotate "+l[3]+" leader"),
 		a.beat(0, each("switch %s", l[3], "insurance", bystander)...),

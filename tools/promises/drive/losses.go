@@ -11,7 +11,8 @@ import (
 )
 
 // losses deletes every folder of a stopped ledger, and brings it back from what its observer has shipped. That happens to a
-// ledger with deals in doubt, to one that has changed its size, and to two at once. Nothing may be lost.
+// ledger with deals in doubt, to one that has changed its size, and to two at once. First, two ledgers lose one folder more
+// than they have liars, and must heal by themselves. Nothing may be lost.
 func (a *author) losses() []beat {
 	const lasts = 2 * time.Second
 	l := shuffled(a, ledgers...)
@@ -23,6 +24,8 @@ func (a *author) losses() []beat {
 		}
 	}
 	return slices.Concat(
+		[]beat{a.beat(0, "wipe title 0", "wipe title 1", "wipe title 4"), a.beat(3*lasts, "recover title")},
+		[]beat{a.beat(0, "kill fx all"), a.beat(0, "lose fx 2 3 5 6 8 9 10"), a.beat(4*lasts, "recover fx")},
 		[]beat{a.beat(lasts, slowLinks)}, loss(l[0]),
 		[]beat{{commands: []string{"delay 0", "grow " + l[1], "kill " + l[2] + " observers"}, rest: lasts, then: (*run).refresh}},
 		[]beat{a.beat(2*lasts, "recover "+l[2])}, loss(l[1], l[2]),

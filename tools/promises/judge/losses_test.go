@@ -24,7 +24,8 @@ func newLossy() *lossy {
 	l.split, l.undone = l.commit("1", "a", 12, "a/c/mark/1", "b/c/mark/1"), l.commit("2", "b", 10, "b/c/mark/2")
 	l.split.Plan.Moves = map[string]int64{"a/c/pot": -10, "b/c/pot": 10}
 	l.split.Plan.Accesses = []record.Access{{Mode: record.Bump, Key: "a/c/register/x"}}
-	l.History = []record.Entry{{Event: &wire.Event{Name: "split", Signers: []string{"alice"}, Id: "1"}, Receipt: &wire.Receipt{Ledger: "a"}}}
+	named := &wire.Event{Name: "split", Signers: []string{"alice"}, Id: "1"}
+	l.History = []record.Entry{{Event: named, Receipt: &wire.Receipt{Ledger: "a"}}}
 	return l
 }
 

@@ -156,7 +156,8 @@ func (w *world) receipt() *wire.Receipt { return w.first.Sends[0].Receipt }
 func (w *world) sealed() *record.Record {
 	w.Genesis = w.encode(&wire.Genesis{Ledgers: []*wire.LedgerGenesis{{Validators: w.set(0)}}})
 	consortium := sha256.Sum256(w.Genesis)
-	handover := w.sign(w.encode(&wire.Header{Version: format, Consortium: consortium[:], Ledger: "a", Next: w.set(1)}), 0, w.signers[0])
+	end := &wire.Header{Version: format, Consortium: consortium[:], Ledger: "a", Next: w.set(1)}
+	handover := w.sign(w.encode(end), 0, w.signers[0])
 	list := func(leaf *wire.Leaf) *wire.Receipt {
 		salt := w.salt(len(w.History))
 		proof := &wire.Proof{Leaf: w.encode(leaf), Salt: salt, Index: 1, Path: make([]byte, sha256.Size)}

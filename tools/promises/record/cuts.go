@@ -11,7 +11,8 @@ import (
 // Lost reports whether a receipt is of a block that a later cut did not keep.
 func (r *Record) Lost(receipt *wire.Receipt) bool {
 	var header wire.Header
-	return proto.Unmarshal(receipt.GetCertificate().GetHeader(), &header) == nil && slices.ContainsFunc(r.Cuts, func(cut *wire.Header) bool {
+	err := proto.Unmarshal(receipt.GetCertificate().GetHeader(), &header)
+	return err == nil && slices.ContainsFunc(r.Cuts, func(cut *wire.Header) bool {
 		return cut.Ledger == header.Ledger && cut.Cut.Number > header.Cuts && cut.Height <= header.Height
 	})
 }
