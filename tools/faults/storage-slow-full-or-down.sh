@@ -38,7 +38,7 @@ for ledger in cash title fx; do
 done
 
 audit
-! grep -qE '^Refused +[1-9]' report || fault "deals were refused"
+grep -q ', 0 of [0-9]* refused' report || fault "deals were refused"
 mv unmounted mounted
 must mount -o remount,size=8g small
 for ledger in cash title; do
