@@ -49,6 +49,9 @@ func TestEveryFieldOfAChangeIsShown(t *testing.T) {
 	changes := proposal.ProtoReflect().Descriptor().Oneofs().ByName("change").Fields()
 	var before string
 	for i := range changes.Len() {
+		if changes.Get(i).Name() == "changes" { // Each of its parts is one of the others, and may have nothing else.
+			continue
+		}
 		vary(proposal.ProtoReflect(), changes.Get(i), func(name protoreflect.FullName, again bool) {
 			var shown strings.Builder
 			table := newTable(&shown)
