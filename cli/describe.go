@@ -26,6 +26,7 @@ type description struct {
 	Proposals  uint64               `json:"proposals"`
 	Limits     *wire.Limits         `json:"limits"`
 	Validators []describedValidator `json:"validators"`
+	Observers  []describedValidator `json:"observers,omitempty"`
 	Members    []describedMember    `json:"members"`
 	Peers      []describedPeer      `json:"peers"`
 	Contracts  []describedContract  `json:"contracts"`
@@ -36,6 +37,14 @@ type describedValidator struct {
 	NodeKey     string `json:"node_key"`
 	PeerAddress string `json:"peer_address"`
 	APIAddress  string `json:"api_address"`
+}
+
+func validatorOf(v *wire.Validator) describedValidator {
+	return describedValidator{v.Name, hex.EncodeToString(v.NodeKey), v.PeerAddress, v.ApiAddress}
+}
+
+func (v describedValidator) cells(role string) []any {
+	return []any{role, v.Name, v.NodeKey, fmt.Sprintf("%s for peers, %s for clients", v.PeerAddress, v.APIAddress)}
 }
 
 type describedMember struct {
@@ -111,7 +120,10 @@ func (s *session) describe(ctx context.Context, now *wire.Inspection) (*descript
 		Limits: now.Limits, Peers: []describedPeer{}, Contracts: []describedContract{},
 	}
 	for _, v := range set.GetValidators() {
-		d.Validators = append(d.Validators, describedValidator{v.Name, hex.EncodeToString(v.NodeKey), v.PeerAddress, v.ApiAddress})
+		d.Validators = append(d.Validators, validatorOf(v))
+	}
+	for _, observer := range now.Observers {
+		d.Observers = append(d.Observers, validatorOf(observer))
 	}
 	for _, member := range now.Members {
 		d.Members = append(d.Members, memberOf(member))
@@ -139,7 +151,10 @@ func (s *session) printDescription(d *description) error {
 	t.row("Proposals", fmt.Sprint(d.Proposals, " enacted"))
 	t.row("Limits", describeLimits(d.Limits))
 	for seat, v := range d.Validators {
-		t.row(fmt.Sprint("Seat ", seat), v.Name, v.NodeKey, fmt.Sprintf("%s for peers, %s for clients", v.PeerAddress, v.APIAddress))
+		t.row(v.cells(fmt.Sprint("Seat ", seat))...)
+	}
+	for _, observer := range d.Observers {
+		t.row(observer.cells("Observer")...)
 	}
 	for _, member := range d.Members {
 		t.row(map[bool]string{false: "Member", true: "Auditor"}[member.Auditor], member.Name, member.Key)

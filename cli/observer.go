@@ -16,6 +16,7 @@ import (
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -35,6 +36,8 @@ func (app App) proposeObserver() *cobra.Command {
 				return err
 			}
 			switch known := now.observer(observer.Name); {
+			case !rule.Observers.In(now.Format):
+				return fmt.Errorf("%s must first switch its format, with `propose format`, to have observers", now.Ledger)
 			case proto.Equal(known, observer):
 				return fmt.Errorf("%s is an observer already, so %w", observer.Name, errNoChange)
 			case now.session.Trust().Validators(now.Ledger).Seat(observer.NodeKey) >= 0:
@@ -77,10 +80,10 @@ func printObservers(out io.Writer, asJSON bool, report []watch.Health) error {
 	var rows [][]any
 	for _, health := range report {
 		for _, o := range health.Observers {
-			row := []any{o.Name, health.Ledger, "silent", "-", "-", "-", "-"}
+			row := []any{o.Name, health.Ledger, "silent", "-", "-", "-", "-", "-"}
 			if o.Answers {
-				behind := fmt.Sprintf("%d blocks, %v", o.BehindBlocks, milliseconds(o.BehindMs))
-				row = append(row[:2], map[bool]string{true: "yes", false: "no"}[o.Ready], o.Height, behind, o.HistoryFrom, plain(o.Version))
+				ready := map[bool]string{true: "yes", false: "no"}[o.Ready]
+				row = append(row[:2], ready, o.Height, o.BehindBlocks, milliseconds(o.BehindMs), o.HistoryFrom, plain(o.Version))
 			}
 			rows = append(rows, row)
 		}
@@ -89,7 +92,7 @@ func printObservers(out io.Writer, asJSON bool, report []watch.Health) error {
 		return nil
 	}
 	fmt.Fprintln(out)
-	headings := []any{"OBSERVER", "LEDGER", "READY", "HEIGHT", "BEHIND", "HISTORY FROM", "VERSION"}
+	headings := []any{"OBSERVER", "LEDGER", "READY", "HEIGHT", "BLOCKS BEHIND", "TIME BEHIND", "HISTORY FROM", "VERSION"}
 	return printRows(out, false, rows, headings, func(row []any) []any { return row })
 }
 

@@ -11,6 +11,7 @@ func TestAnObserverServesMembersAndItsFaultsOnlyWarn(t *testing.T) {
 	u := user{t, "-n " + dir}
 	u.awaitHealth()
 	u.run("health").lineWith("east-o0").says("yes")
+	u.run("describe east").lineWith("east-o0").says("Observer")
 	pay := func() { u.run(`call east/wallet.pay {"ledger":"west","amount":7} --as alice`) }
 	pay()
 	for _, line := range []string{"events east --as alice --json", "events west --everyone --json", "export west"} {

@@ -52,3 +52,10 @@ the validators every minute who has it.
 
 The simulator gives each ledger up to four observers, which lie, sit 150 ms away, lose power or their disks, take seats and are removed. None of that
 counts as a fault, so the ledger is still held to the times of a calm one.
+Of 860 seeds, 859 passed. In the other, a ledger with two lying seats passed over an honest leader for 30 ms at a handover, which is like
+[a bug that needs no observer](bugs/two-rotations-depose-honest-leader.md).
+
+On real processes, six ledgers of four seats took 150 deals a second on four shared cores, on both engines. Four of their observers were killed, paused through a
+rotation, cut off, wiped, and restarted as liars, and each ended with the validators' state. In one run deals slowed to a p50 of 6 s just after the
+wiped observers came back. That did not happen again in three more such wipes, at 314 to 359 ms, or under five kinds of lie, at 292 to 317 ms. The machine was shared
+and overloaded, which is the likely cause, but that was not shown.

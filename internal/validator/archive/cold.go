@@ -29,6 +29,8 @@ const (
 	// storageWait bounds one request for a segment, and listWait one for all their names.
 	storageWait = time.Minute
 	listWait    = 10 * time.Minute
+	// readerWait is shorter than a client waits, so that it is told why it gets nothing.
+	readerWait = 4 * time.Second
 	// heldSegments are kept in memory, since a reader takes several pages from each.
 	heldSegments = 4
 	// heldHeaders are too, since anchors lead to the same few from anywhere in an epoch.
@@ -37,7 +39,7 @@ const (
 
 // Clients are told these, and the log says more.
 var (
-	errUnreachable = errors.New("its storage does not answer")
+	errUnreachable = errors.New("its storage does not answer, or is slow")
 	errNotStored   = errors.New("it is missing from its storage, or damaged there")
 	errNoStorage   = errors.New("it was moved to storage, and local_history_mib is no longer set")
 )
@@ -73,7 +75,7 @@ type cold struct {
 	ctx context.Context
 	// judge is nil in a keeper's archive, which is read only by those who check it for themselves.
 	judge    *judge
-	segments *lru.Cache[Stored, *fetched]
+	segments *lru.Cache[Stored, *download]
 	headers  *lru.Cache[uint64, []byte]
 
 	// auditing keeps a segment from being stored while a list is on its way, which might lack it.
@@ -89,6 +91,14 @@ type cold struct {
 	unwritable bool
 }
 
+// download is a segment on its way from storage. Its result may be read once it is done.
+type download struct {
+	began   time.Time
+	done    chan struct{}
+	fetched *fetched
+	err     error
+}
+
 // fetched is a segment from storage whose records are whole. They may still be false.
 type fetched struct {
 	contents []byte
@@ -98,7 +108,7 @@ type fetched struct {
 // UseStorage gives an archive cold history, until a context ends. It is called before the archive is shared.
 func (a *Archive) UseStorage(ctx context.Context, config ColdConfig) {
 	a.cold = &cold{ColdConfig: config, ctx: ctx, shelf: shelf{bad: map[Stored]bool{}}}
-	a.cold.segments, _ = lru.New[Stored, *fetched](heldSegments) // The sizes are valid.
+	a.cold.segments, _ = lru.New[Stored, *download](heldSegments) // The sizes are valid.
 	a.cold.headers, _ = lru.New[uint64, []byte](heldHeaders)
 }
 
@@ -125,7 +135,7 @@ func (c *cold) use(height uint64, read func(in extent) error) error {
 var errSpoilt = errors.New("a stored segment is spoilt")
 
 func (c *cold) useSegment(s Stored, read func(in extent) error) error {
-	f, err := c.fetch(s)
+	f, err := c.fetch(s, readerWait)
 	if err == nil {
 		err = read(extent{first: s.First, end: s.End, marks: f.marks, contents: f.contents})
 	}
@@ -163,21 +173,43 @@ func (c *cold) holder(height uint64) (Stored, error) {
 	return Stored{}, errNotStored
 }
 
-func (c *cold) fetch(s Stored) (*fetched, error) {
-	if f, ok := c.segments.Get(s); ok {
-		return f, nil
+// fetch returns a segment, unless that takes longer than some time from when it was first asked for. The download then goes on, so
+// that a reader who tries again finds it.
+func (c *cold) fetch(s Stored, within time.Duration) (*fetched, error) {
+	c.mu.Lock()
+	d, ok := c.segments.Get(s)
+	if !ok {
+		d = &download{began: time.Now(), done: make(chan struct{})}
+		c.segments.Add(s, d)
+		go c.download(s, d)
 	}
+	c.mu.Unlock()
+	select {
+	case <-d.done:
+		return d.fetched, d.err
+	default:
+	}
+	select {
+	case <-d.done:
+		return d.fetched, d.err
+	case <-time.After(within - time.Since(d.began)):
+		return nil, c.note(fmt.Errorf("%s has not arrived within %v", s.Name, within))
+	}
+}
+
+func (c *cold) download(s Stored, d *download) {
+	defer close(d.done)
 	contents, err := c.get(s)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		read, _ := readRecords(bytes.NewReader(contents), s.First, s.End) // Memory does not fail.
+		if read.end == s.End {
+			d.fetched = &fetched{contents, read.marks}
+			return
+		}
+		err = fmt.Errorf("it is damaged or cut short at block %d", read.end)
 	}
-	read, _ := readRecords(bytes.NewReader(contents), s.First, s.End) // Memory does not fail.
-	if read.end < s.End {
-		return nil, fmt.Errorf("it is damaged or cut short at block %d", read.end)
-	}
-	f := &fetched{contents, read.marks}
-	c.segments.Add(s, f)
-	return f, nil
+	d.err = err
+	c.segments.Remove(s)
 }
 
 func (c *cold) get(s Stored) ([]byte, error) {

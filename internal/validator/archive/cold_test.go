@@ -31,6 +31,8 @@ type bucket struct {
 	down, swallows bool
 	// sealed is the folder whose objects are for another key.
 	sealed string
+	// delay is how long a read takes.
+	delay time.Duration
 }
 
 var errDown = errors.New("the storage is down")
@@ -55,7 +57,12 @@ func (b *bucket) Put(_ context.Context, name string, data []byte) error {
 	return nil
 }
 
-func (b *bucket) Get(_ context.Context, name string) ([]byte, error) {
+func (b *bucket) Get(ctx context.Context, name string) ([]byte, error) {
+	select {
+	case <-time.After(b.delay):
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 	b.Lock()
 	defer b.Unlock()
 	switch data, ok := b.objects[name]; {
@@ -210,6 +217,32 @@ func TestStorageThatIsDownGivesAnErrorAndIsNotCopiedAgain(t *testing.T) {
 		wantLevel(t, dir)
 		b.change(func() { b.down = false })
 		wantHistory(t, restarted, 1)
+	})
+}
+
+func TestAReaderOfSlowStorageIsToldSoAndGetsItsBlocksLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, b := moved(t, nil)
+		b.delay = 20 * time.Second
+		restarted := newNetwork(t).add(cooled(t, dir, blocks, b, "first", nil), 0)
+		if got := runFor(t, 10*time.Minute, restarted); !got.Whole {
+			t.Fatalf("it has %+v", got)
+		}
+		next, refusals := uint64(1), 0
+		for ; next <= blocks; refusals++ {
+			began := time.Now()
+			var err error
+			if next, err = read(t, restarted.Archive, next); err != nil && !strings.Contains(err.Error(), "is slow") {
+				t.Fatal(err)
+			}
+			if time.Since(began) > 10*time.Second || refusals > 2*blocks {
+				t.Fatalf("it has waited %v for block %d, after %d refusals", time.Since(began), next, refusals)
+			}
+			time.Sleep(b.delay)
+		}
+		if refusals < 2 {
+			t.Fatal("it was never refused")
+		}
 	})
 }
 

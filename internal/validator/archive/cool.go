@@ -124,13 +124,16 @@ func (a *Archive) auditSamples() error {
 				c.mu.Unlock()
 				return 0, nil
 			}
-			height = c.chosen[choose(count)].First
+			s := c.chosen[choose(count)]
 			c.mu.Unlock()
-			switch _, _, err = a.readCold(height, func(*nodepb.Archived) bool { return false }); {
+			if _, err := c.fetch(s, storageWait); errors.Is(err, errUnreachable) {
+				return 0, err
+			}
+			switch _, _, err = a.readCold(s.First, func(*nodepb.Archived) bool { return false }); {
+			case err == nil || errors.Is(err, errUnjudged):
+				return s.First, nil
 			case errors.Is(err, errUnreachable):
 				return 0, errUnreachable
-			case err == nil || errors.Is(err, errUnjudged):
-				return height, nil
 			}
 		}
 	}
