@@ -205,7 +205,7 @@ func TestALedgerJoinsAndValidatorsChangeUnderLoad(t *testing.T) {
 
 	c.initValidator("heir", "east", "")
 	c.pass("shared/genesis.pb", "heir/genesis.pb")
-	c.run("validator check %s", c.path("heir")).says("only take a seat by rotation")
+	c.run("validator check %s", c.path("heir")).says("or take a seat by rotation")
 	c.govern("rotation east 0 %s", c.path("shared/heir.json"))
 	c.auditor.try("propose rotation east 1 %s --out %s", c.path("shared/heir.json"), c.path("p")).
 		exits(1).says("still waits for heir")
