@@ -173,8 +173,8 @@ func (c *cold) holder(height uint64) (Stored, error) {
 	return Stored{}, errNotStored
 }
 
-// fetch returns a segment, unless that takes longer than some time from when it was first asked for. The download then goes on, so
-// that a reader who tries again finds it.
+// fetch returns a segment, unless that takes longer than some time from when it was first asked for. The download then goes on,
+// so that a reader who tries again finds it.
 func (c *cold) fetch(s Stored, within time.Duration) (*fetched, error) {
 	c.mu.Lock()
 	d, ok := c.segments.Get(s)
