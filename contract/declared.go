@@ -9,16 +9,21 @@ import (
 const (
 	marshalJSON = "MarshalJSON"
 	marshalText = "MarshalText"
+
+	unmarshalJSON = "UnmarshalJSON"
 )
 
-// declares reports whether one of those two methods is a struct's own, and not inherited from a field that it embeds.
+// declares reports whether one of those methods is a struct's own, and not inherited from a field that it embeds.
 // Reflection does not say. But an inherited method is a wrapper that the compiler has made, and so has no source file.
 func declares(t reflect.Type, name string) bool {
 	for _, receiver := range []reflect.Type{t, reflect.PointerTo(t)} {
 		// With a name that is not a constant, the linker would have to keep every method of the program.
 		method, found := receiver.MethodByName(marshalJSON)
-		if name == marshalText {
+		switch name {
+		case marshalText:
 			method, found = receiver.MethodByName(marshalText)
+		case unmarshalJSON:
+			method, found = receiver.MethodByName(unmarshalJSON)
 		}
 		if found {
 			entry := method.Func.Pointer()

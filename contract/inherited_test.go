@@ -5,8 +5,11 @@ import (
 	"encoding/json"
 	"math/big"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
+
+	"harbourline.example/calltree/contract"
 )
 
 type (
@@ -231,4 +234,53 @@ func TestALossyTypeIsRefusedWhateverItHolds(t *testing.T) {
 		Set  map[string]struct{}
 		Kept int `json:"-"`
 	}{}, "")
+}
+
+// Checked has a method for reading, and none for writing.
+type Checked struct{ Cents int64 }
+
+func (c *Checked) UnmarshalJSON(text []byte) error {
+	type fields Checked
+	return json.Unmarshal(text, (*fields)(c))
+}
+
+type (
+	checkedBill struct {
+		Checked
+		Payee string
+		Next  *checkedBill
+	}
+	// ownBill declares the method, and so may read what it likes.
+	ownBill checkedBill
+)
+
+func (*ownBill) UnmarshalJSON([]byte) error { return nil }
+
+func wantRead[T any](t *testing.T, lostField string) {
+	t.Helper()
+	put := waysOut(*new(T))["put"]
+	take := contract.Func(func(contract.Context, struct{ Bills []T }) (none, error) { return none{}, nil })
+	for format, lost := range map[uint32]bool{4: false, 5: lostField != ""} {
+		if got := failureOf(format, put); lost != strings.Contains(got, unreadable) || !lost && got != "" {
+			t.Errorf("a put of a %T in format %d: got %q", *new(T), format, got)
+		}
+		got := failureOf(format, func(contract.Context) any { return take.Run(&takingHost{format: format}, []byte(`{"Bills":[]}`)) })
+		if lost != strings.HasSuffix(got, "would lose its field "+lostField) || !lost && got != "" {
+			t.Errorf("arguments with a %T in format %d: got %q", *new(T), format, got)
+		}
+	}
+}
+
+func TestAFieldThatAnInheritedReaderPassesOverIsNotLost(t *testing.T) {
+	wantRead[checkedBill](t, "Payee")
+	wantRead[struct{ checkedBill }](t, "Payee")
+	wantRead[struct {
+		Checked `json:"sum"`
+	}](t, "Checked")
+	wantRead[ownBill](t, "")
+	wantRead[struct{ Sum Checked }](t, "")
+	wantRead[struct {
+		Checked
+		Skipped int `json:"-"`
+	}](t, "")
 }

@@ -12,6 +12,7 @@ import (
 	"harbourline.example/calltree/contract/internal/fault"
 	"harbourline.example/calltree/contract/internal/verbatim"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // usualBytes holds most values, so that encoding one allocates once.
@@ -31,6 +32,10 @@ func decode[T any](host Host, encoded []byte, from source) (value T, err *fault.
 		if value, ok := decodePlain[T](layout.plain, encoded); ok {
 			return value, nil
 		}
+	}
+	// A read rule has no host, and so cannot tell whether its ledger has switched.
+	if layout.unread != nil && host != nil && fault.Follows(host, rule.TypesJudged) {
+		return value, fault.New(reason.JSONUnreadField, layout.unread.of, layout.unread.field)
 	}
 	if layout.rivals && fault.BeforeFormat3(host) {
 		layout = layout.format2

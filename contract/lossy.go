@@ -112,6 +112,29 @@ func unwritten(t reflect.Type, outer []reflect.Type) *loss {
 	return nil
 }
 
+// unreadIn judges a type that has UnmarshalJSON. If that is inherited, it fills one embedded field and nothing else, although a
+// struct with no method for writing is written field by field.
+func unreadIn(t reflect.Type) *loss {
+	if t.Kind() != reflect.Struct || writerOf(t, false) != "" || declares(t, unmarshalJSON) {
+		return nil
+	}
+	var giver reflect.Type
+	for f := range t.Fields() {
+		inner := indirect(f.Type)
+		embeds := f.Anonymous && inner.Kind() == reflect.Struct
+		switch reads := reflect.PointerTo(inner).Implements(reflect.TypeFor[json.Unmarshaler]()); {
+		case giver == nil && embeds && reads && f.Tag.Get("json") == "":
+			giver = inner
+		case holdsData(f) && (f.IsExported() || embeds):
+			return &loss{t, f.Name}
+		}
+	}
+	if giver == nil || giver == t {
+		return nil
+	}
+	return unreadIn(giver)
+}
+
 func holdsData(f reflect.StructField) bool {
 	return f.Name != "_" && f.Tag.Get("json") != "-" && f.Type.Size() > 0
 }

@@ -65,6 +65,8 @@ type layout struct {
 	endless bool
 	// loss is set if the type is lossy.
 	loss *loss
+	// unread is set if a struct in it has a field that its method for reading would pass over.
+	unread *loss
 	// plain is nil for a type that is not.
 	plain *plain
 	// rivals is set if some struct in it has two fields of one name. Such a type is written by encoding/json, because the
@@ -163,7 +165,7 @@ func (b *shaper) of(t reflect.Type) *shape {
 	case t.Kind() == reflect.Interface:
 		s.kind = anyKind
 	case pointer.Implements(reflect.TypeFor[json.Unmarshaler]()):
-		s.kind = customKind
+		s.kind, b.unread = customKind, cmp.Or(b.unread, unreadIn(t))
 	case pointer.Implements(reflect.TypeFor[encoding.TextUnmarshaler]()):
 		s.kind = textKind
 	case t.Kind() == reflect.String:

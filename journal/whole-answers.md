@@ -35,6 +35,7 @@ It returns a list, which plainly is of one moment.
 A Go scan drops what it has fetched ahead when the method writes there, or gets a call's result. Failing on such a write was the other choice, but a sweep is a reasonable thing to write.
 The first proposal dropped it when a call *started*. That would have broken a loop that starts a call for each record, which comes back and deletes it: the next fetch is
 not ordered with that write, and fails the tree. So `Start` still fetches a page first. A loop that inserts ahead of itself for ever now fails at the limit of operations.
+One cost was found later. A loop fails if it waits for one call while a later one comes back and writes in the prefix: its next fetch is not ordered with that write. Format 4 committed it within a page.
 
 Reading the code for more of the kind found two: the record with the empty key was never shown, and a negative limit gave nothing.
 
@@ -52,6 +53,8 @@ The hard part is to tell a struct that declares `MarshalJSON` from one that inhe
 | **Ask the runtime whether the method has a source file** | Chosen. It is exact. The compiler keeps a function's first instruction out of inlined code for just this use (Go issue 58300) |
 
 The language does not promise that mark, and validators must agree on it. So the package checks three known types when it starts, and a binary that sees them otherwise does not run.
+
+A later test found the mirror image, [an inherited method for reading](bugs/inherited-reader-drops-fields.md).
 
 The same rule refuses `type Date time.Time`, which was stored as `{}`, and two fields with an equal claim to a name, of which neither was stored. An unexported field beside exported ones is
 still left out: every Go programmer expects that. The checks of strings, times and numbers stay with the value, since they are exact.

@@ -42,6 +42,7 @@ var (
 	JSONUnknownField = placed("json_unknown_field", "%s is not a known field")
 	JSONMissingField = placed("json_missing_field", "%s is missing")
 	JSONFieldCase    = placed("json_field_case", "%s differs from the field %s only in letter case")
+	JSONUnreadField  = placed("json_unread_field", "a %s cannot be read, since the method that it inherits would lose its field %s")
 )
 
 // The faults for which a Starlark source is refused.

@@ -73,6 +73,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "json_null": "%s: must not be null",
   "json_repeated": "%s: %s appears twice",
   "json_unknown_field": "%s: %s is not a known field",
+  "json_unread_field": "%s: a %s cannot be read, since the method that it inherits would lose its field %s",
   "key_changing": "signer %s is changing its key, and ledger %s does not accept the one that signed",
   "key_missed": "the contract looked for %s, but an earlier call with this id has used %s",
   "key_taken": "%s exists already",
