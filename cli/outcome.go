@@ -32,7 +32,7 @@ func showOutcome(out io.Writer, v view.Outcome) error {
 		table.row("Outcome", "would commit; this was a dry run, and nothing changed")
 	case v.Outcome == view.Split:
 		rest := cmp.Or(v.Unapplied, "it committed elsewhere")
-		table.row("Outcome", "SPLIT: it was settled as an abort, or lost in a cut, on "+strings.Join(v.DroppedBy, ", ")+", and "+rest)
+		table.row("Outcome", "SPLIT: it was lost in a cut or settled as an abort on "+strings.Join(v.DroppedBy, ", ")+", and "+rest)
 	case v.Outcome == view.Committed && v.Applied:
 		table.row("Outcome", "committed, and applied on every ledger")
 	case v.Outcome == view.Committed:

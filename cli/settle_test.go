@@ -112,7 +112,7 @@ func TestSettlingTheTreesOfARootThatIsGone(t *testing.T) {
 
 	u.run("devnet heal")
 	u.run("devnet recover shop")
-	u.await("SPLIT: it was settled as an abort, or lost in a cut, on tax", "status shop "+lone.ID+" --as bob").exits(8).
+	u.await("SPLIT: it was lost in a cut or settled as an abort on tax", "status shop "+lone.ID+" --as bob").exits(8).
 		omits("applied on every ledger")
 	u.try(`call shop/shop.sell {"ledgers":["tax"]} --as bob --id %s --saved --receipt %s/split`, lone.ID, files).
 		exits(8).says("SPLIT")

@@ -127,7 +127,7 @@ func splitError(root string, droppedBy, unheard []string) *Error {
 }
 
 func droppedOn(droppedBy, unheard []string) string {
-	where := "was settled as an abort, or lost in a cut, on " + strings.Join(droppedBy, ", ")
+	where := "was lost in a cut or settled as an abort on " + strings.Join(droppedBy, ", ")
 	if len(unheard) > 0 {
 		where += fmt.Sprintf(", and perhaps on %s, from which the root has not heard", strings.Join(unheard, ", "))
 	}

@@ -3,6 +3,7 @@ import { setTimeout } from "node:timers/promises";
 import { toBinary } from "@bufbuild/protobuf";
 import { type Sign, signAlone } from "./batch.js";
 import { aboutCall, type Courier } from "./courier.js";
+import { UnacceptedError } from "./cut.js";
 import type { Draft } from "./draft.js";
 import { describe } from "./errors.js";
 import { decode, hex, same } from "./format.js";
@@ -63,9 +64,11 @@ async function follow(flight: Flight): Promise<Outcome> {
   let nonce: Uint8Array | undefined;
   const dryNonce = draft.dryRun ? randomBytes(limits.nonceBytes) : undefined;
   for (let attempt = 1, signed = draft.firstAttempt(); ;) {
-    const unaccepted = attempt > 1 || nonce ? flight.courier.trust.unaccepted(flight.courier.ledger) : undefined;
-    if (unaccepted) throw unaccepted.failure(current ? "refused" : "unknown");
-    const { certified, statement, applied } = await decide(flight, attempt, signed, nonce ?? dryNonce);
+    const doubted = !current && (attempt > 1 || nonce !== undefined);
+    const { certified, statement, applied } = await decide(flight, attempt, signed, nonce ?? dryNonce).catch((error: unknown) => {
+      const cause = error instanceof CalltreeError && error.code === "unaccepted_cut" && error.cause;
+      throw doubted && cause instanceof UnacceptedError ? cause.failure("unknown") : error;
+    });
     const outcome = new CertifiedOutcome(certified, statement, applied, draft.openingKey);
     const { error } = outcome;
     if (!error) return outcome;

@@ -161,7 +161,7 @@ function listsUnjudged({ holds: [first] }: Span): boolean {
 
 function droppedOn({ droppedBy, unheard }: Outcome): string {
   const more = unheard.length > 0 ? `, and perhaps on ${unheard.join(", ")}, from which the root has not heard` : "";
-  return `was settled as an abort, or lost in a cut, on ${droppedBy.join(", ")}${more}`;
+  return `was lost in a cut or settled as an abort on ${droppedBy.join(", ")}${more}`;
 }
 
 function describeStanding(standing?: Outcome): string {
