@@ -155,7 +155,7 @@ func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 	l.chain.StateDigest = header.StateDigest[:sha256.Size]
 	l.clock.Readings, l.clock.Heights = make([]int64, next.Seats()), make([]uint64, next.Seats())
 	c.Handovers = slices.Concat(c.Handovers, added.Handovers)
-	c.Previous, c.Validators, c.Unsealed, c.Rotation = previous, next, nil, nil
+	c.Previous, c.Validators, c.Unsealed, c.Rotation, c.ResizingFrom = previous, next, nil, nil, 0
 	c.Observers = unseated(c.Observers, next)
 	state := &wire.CutState{Header: encoded, Closed: true, Loss: !header.Cut.Whole, Barred: c.Cut.GetBarred()}
 	if c.Cut.GetClosed() { // Nobody may have been told yet of what the earlier cut lost.
