@@ -72,3 +72,9 @@ no handover to another size, takes no decree with eight approvals, and reads 14 
   3 of the first 200 seeds met it. A shortcut now takes only a header of its set's epoch.
 - When seat 0 is removed and the last validator moves in, "seat 0 leads" is no news to a peer, which went on sending to the leaver for half a
   second. 1 seed in 2,000 was late by that. The leader now shows each peer a change of size at once.
+
+## Many dead proposers in a row
+
+On real processes, a `comet` ledger of 31 whose first ten seats were killed made no block for about 25 s, and 278 of 472 deals were refused. Each dead
+seat cost a round, and each round waited longer than the last, so the cost grew with the square of f. The waits now grow more slowly in a large
+set, and a round whose proposer's link has broken does not wait for its proposal. Simplex already passed over such seats.

@@ -58,6 +58,8 @@ type engine struct {
 	complaints signal
 	signed     order.SignedQueue
 	unrecorded signal
+	// unlinked has the peers whose links have broken since they last spoke.
+	unlinked sync.Map
 
 	next       atomic.Uint64 // the first height not yet delivered
 	pruneBelow atomic.Uint64
@@ -137,6 +139,7 @@ func (e *engine) Record(signed []order.Signed) {
 }
 
 func (e *engine) Receive(from order.NodeKey, data []byte) {
+	e.unlinked.Delete(from)
 	message, err := decode(data)
 	if message.GetStatus().GetQuestion() != 0 && message.Height < e.next.Load() {
 		e.laggards.put(from, struct{}{})
@@ -151,14 +154,16 @@ func (e *engine) Receive(from order.NodeKey, data []byte) {
 	}
 }
 
-func (e *engine) Connected(peer order.NodeKey) { e.strangers.put(peer, struct{}{}) }
+func (e *engine) Connected(peer order.NodeKey) {
+	e.unlinked.Delete(peer)
+	e.strangers.put(peer, struct{}{})
+}
 
 func (e *engine) Wake() { e.wakes.raise() }
 
 func (e *engine) Complain() { e.complaints.raise() }
 
-// Lost has nothing to do, since this engine passes over no seat.
-func (e *engine) Lost(order.NodeKey) {}
+func (e *engine) Lost(peer order.NodeKey) { e.unlinked.Store(peer, true) }
 
 // Distrust has nothing to do, since this engine prefers no seat.
 func (e *engine) Distrust(int) {}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
@@ -32,6 +33,8 @@ type instance struct {
 	broadcast func(*cometpb.Message)
 	deposed   func() bool // whether to prevote against the leader's block
 
+	unlinked *sync.Map // the engine's
+
 	machine  *consensus.State
 	payloads sync.Map // by transaction; every block that the state machine knows has its payload here
 	round    atomic.Int32
@@ -41,6 +44,7 @@ type instance struct {
 
 	// Only the state machine's goroutine uses these.
 	prepared, lastCast []byte
+	timeouts           *config.ConsensusConfig
 	// Only the caller's goroutine uses these.
 	offeredRound int32
 	offers       int
@@ -52,7 +56,8 @@ func (in *instance) start() error {
 	in.offeredRound = -1
 	pool, evidence, blocks := &mempool.NopMempool{}, state.EmptyEvidencePool{}, decisionSink{instance: in}
 	executor := state.NewBlockExecutor(noStore{}, cmtlog.NewNopLogger(), application{instance: in}, pool, evidence, blocks)
-	in.machine = consensus.NewState(tuning(in.slack), in.genesis(), executor, blocks, pool, evidence)
+	in.timeouts = tuning(in.slack, in.set.Faulty())
+	in.machine = consensus.NewState(in.timeouts, in.genesis(), executor, blocks, pool, evidence)
 	in.machine.StartTime = time.Now()
 	in.machine.SetEventBus(closedBus())
 	in.machine.SetPrivValidator(signer{in})

@@ -2,6 +2,7 @@ package comet
 
 import (
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/cometbft/cometbft/p2p"
@@ -30,7 +31,7 @@ func newVoter(t *testing.T) *voter {
 func (v *voter) boot() {
 	c := chainAt(1)
 	v.instance = &instance{
-		chain: c, seat: ourSeat, nodeKey: keys[ourSeat], log: openTestLog(v.t, v.dir),
+		chain: c, seat: ourSeat, nodeKey: keys[ourSeat], log: openTestLog(v.t, v.dir), unlinked: new(sync.Map),
 		propose: func() []byte { return nil },
 		deposed: func() bool { return false },
 		broadcast: func(message *cometpb.Message) {

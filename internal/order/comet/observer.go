@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/types"
 )
@@ -35,7 +36,11 @@ func privateField(machine *consensus.State, name string) reflect.Value {
 // Write precedes every input, each of which queues at most one statistic.
 func (o observer) Write(message consensus.WALMessage) error {
 	o.statistics.TryRecv()
-	if step, ok := message.(types.EventDataRoundState); ok && step.Round > o.round.Load() {
+	step, stepped := message.(types.EventDataRoundState)
+	if stepped && step.Step != cstypes.RoundStepNewHeight.String() {
+		o.tuneRound(step.Round + 1)
+	}
+	if stepped && step.Round > o.round.Load() {
 		o.round.Store(step.Round)
 		o.newRound.raise()
 	}

@@ -18,14 +18,28 @@ func (r *replica) slack() time.Duration {
 }
 
 // tuning gives one height its timeouts. A follower may begin a height two steps before its leader does.
-func tuning(slack time.Duration) *config.ConsensusConfig {
+//
+// Up to f proposers in a row may be dead, and each costs a round. So the waits of a large set grow more slowly: f rounds add what
+// two do with seven seats.
+func tuning(slack time.Duration, faulty int) *config.ConsensusConfig {
+	slower := time.Duration(max(faulty, 2))
 	return &config.ConsensusConfig{
 		TimeoutPropose:        proposeTimeout + 4*slack,
-		TimeoutProposeDelta:   proposeIncrement + slack,
+		TimeoutProposeDelta:   (proposeIncrement + slack) * 2 / slower,
 		TimeoutPrevote:        voteTimeout + slack,
-		TimeoutPrevoteDelta:   voteIncrement,
+		TimeoutPrevoteDelta:   voteIncrement * 2 / slower,
 		TimeoutPrecommit:      voteTimeout + slack,
-		TimeoutPrecommitDelta: voteIncrement,
+		TimeoutPrecommitDelta: voteIncrement * 2 / slower,
 		TimeoutCommit:         365 * 24 * time.Hour, // The chain never begins its second block.
+	}
+}
+
+// tuneRound spares a later round the wait for its proposal, if the link to its proposer has broken. The state machine reads that
+// timeout as it enters a round, so this is called on its goroutine during the round before.
+func (in *instance) tuneRound(round int32) {
+	usual := tuning(in.slack, in.set.Faulty())
+	in.timeouts.TimeoutPropose, in.timeouts.TimeoutProposeDelta = usual.TimeoutPropose, usual.TimeoutProposeDelta
+	if _, broken := in.unlinked.Load(order.NodeKey(in.key(in.proposer(round)))); broken {
+		in.timeouts.TimeoutPropose, in.timeouts.TimeoutProposeDelta = 0, 0
 	}
 }

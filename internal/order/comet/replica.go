@@ -213,6 +213,7 @@ func (r *replica) openInstance(payload []byte) error {
 		abstains: r.abstains(),
 		log:      r.log,
 		slack:    r.slack(),
+		unlinked: &r.unlinked,
 		propose: func() []byte {
 			if payload == nil {
 				payload = r.Application.Propose()
