@@ -106,12 +106,15 @@ func describeResize(t table, rotation *wire.Rotation, set *wire.ValidatorSet) {
 		t.row("Change", fmt.Sprintf("keep %d seats, and call off the change of size that is waiting", rotation.Seats))
 		return
 	case leaver < 0:
-		t.row("Change", fmt.Sprintf("remove seat %d, with the validator whose node key is %x", rotation.Seat, rotation.Leaver))
+		t.row("Change", fmt.Sprintf("remove seat %d, with a validator that is not seated now", rotation.Seat))
 	default:
 		t.row("Change", fmt.Sprintf("remove %s, with seat %d", set.Validators[leaver].Name, rotation.Seat))
 		if last := set.Seats() - 1; leaver != last {
 			t.row("  which moves", fmt.Sprintf("%s from seat %d to seat %d", set.Validators[last].Name, last, leaver))
 		}
+	}
+	if len(rotation.Leaver) > 0 {
+		t.row("  leaver's key", fmt.Sprintf("%x", rotation.Leaver))
 	}
 	t.row("  from", describeSize(set))
 	t.row("  to", describeSize(&wire.ValidatorSet{Validators: make([]*wire.Validator, min(rotation.Seats, limits.MostSeats+1))}))

@@ -59,6 +59,8 @@ type world struct {
 	story io.Writer
 	// mixed asks for ledgers of two formats.
 	mixed bool
+	// rotating asks for liars and rotations, and no other fault.
+	rotating bool
 	// sized asks for ledgers of any size.
 	sized bool
 	// sharpBurst asks for a world with no fault, whose clients send megabytes all at once. Few seeds draw one by themselves.

@@ -57,6 +57,10 @@ func (w *world) drawWholePlan() plan {
 	}
 	p.calmMs = testbed.StartMs + p.loadMs + p.longestMs
 	p.lies, p.recoveryMs = p.trial || p.siege || w.chance(55), 3*60_000
+	if w.rotating && !p.trial && !p.siege {
+		p.lies, p.faults = true, []func(){w.rotate}
+		return p
+	}
 	if w.slowest {
 		if p.lies = false; w.chance(50) {
 			p.callCount, p.padding = 1000, 2000
