@@ -8,6 +8,9 @@ and no machine or link had failed. No block was certified for the next 0.6 s on 
 **Cause.** It is not known. It resembles [a newcomer that waits for a withheld certificate](newcomer-waits-for-withheld-certificate.md), but no liar had led for over a second.
 With the check on leaders left out, the seed passes every other check, so the ledger recovers and loses nothing.
 
+It showed again in 1 of 1,000 seeds that have only liars and rotations. There no validator had complained of the leader: the engines timed out
+together, 0.28 s after the block that ended an epoch, with no block in between.
+
 **Why it is open.** No fix was tried.
 
-**Test.** `TestAnHonestLeaderStaysThroughTwoQuickRotations` pins the seed, and is expected to fail.
+**Test.** `TestAnHonestLeaderStaysThroughTwoQuickRotations` pins that seed, and is expected to fail.
