@@ -77,4 +77,5 @@ no handover to another size, takes no decree with eight approvals, and reads 14 
 
 On real processes, a `comet` ledger of 31 whose first ten seats were killed made no block for about 25 s, and 278 of 472 deals were refused. Each dead
 seat cost a round, and each round waited longer than the last, so the cost grew with the square of f. The waits now grow more slowly in a large
-set, and a round whose proposer's link has broken does not wait for its proposal. Simplex already passed over such seats.
+set, and a round whose proposer's link has broken does not wait for its proposal. The same run then refused none, and its slowest deal took 10 s, with 51 validators on four cores.
+Simplex already passed over such seats, and its slowest took 3.8 s.
