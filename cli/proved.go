@@ -1,11 +1,10 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 
-	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/view"
+	"harbourline.example/calltree/wire"
 )
 
 // verdicts is what a file of receipts proves of each call in it. One call may have several, such as a refusal and then a commit.
@@ -13,6 +12,8 @@ type verdicts struct {
 	order []callName
 	// failures has nil for a call that has committed.
 	failures map[callName]error
+	// rejected has the ids under which a call has ended for good. A commit under one of those is of another call.
+	rejected map[callName]bool
 }
 
 type callName struct{ root, submitter, id string }
@@ -30,14 +31,15 @@ func (v *verdicts) consider(entry view.Entry) {
 		failure = view.ErrDryRun
 	}
 	if v.failures == nil {
-		v.failures = map[callName]error{}
+		v.failures, v.rejected = map[callName]error{}, map[callName]bool{}
 	}
-	known, seen := v.failures[name]
+	_, seen := v.failures[name]
 	if !seen {
 		v.order = append(v.order, name)
 	}
-	if !seen || failure == nil || known != nil && errors.Is(failure, client.ErrRejected) {
-		v.failures[name] = failure
+	rejected := outcome.Status == wire.Status_STATUS_REJECTED && !entry.Call.DryRun
+	if !v.rejected[name] && (!seen || failure == nil || rejected) {
+		v.failures[name], v.rejected[name] = failure, rejected
 	}
 }
 

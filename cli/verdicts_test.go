@@ -53,6 +53,12 @@ func testVerifyExitsByTheOutcome(u user) {
 	write(u.T, file, whole[:50]+"\n"+whole)
 	u.try("verify %s --any-outcome", file).exits(1).says("line 1", "call no of alice")
 	u.try("renew %s %[1]s.new", file).exits(1).says("line 1", "of 3 receipts")
+
+	reuse := filepath.Join(u.TempDir(), "reuse")
+	u.try(`call east/wallet.pay {"ledger":"west","amount":900} --as alice --id judged --receipt %s`, reuse).exits(6)
+	for _, both := range []string{whole + read(u.T, reuse), read(u.T, reuse) + whole} {
+		u.try("verify %s", write(u.T, file, both)).exits(6).says("no commit of call judged")
+	}
 }
 
 // testSilenceIsNoVerdict needs the ledger east to be down.
