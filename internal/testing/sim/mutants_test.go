@@ -26,6 +26,7 @@ var commonMutants = []mutant{
 	{"work that no vote counted is applied", Trust, "fate.go", "min(counted, p.Votes)", "min(counted, 1)*(p.Votes+1)"},
 	{"a dry run can be committed", Trust, "presence.go", "if t.DryRun {\n\t\tcounted = 0", "if false {\n\t\tcounted = 0"},
 	{"a signer is only a name", Trust, "receive.go", "!l.acceptsSigner(", "false && !l.acceptsSigner("},
+	{"a younger tree can wound", Seniority, "sweep.go", "blocker.Compare(waiter.Owner.Age) > 0 && ", ""},
 	{"any stamp is believed", Lease, "stream/inbound.go", "batch.Stamp > latest", "false"},
 	{"time is never set back", Unforgeable, "clock.go", "l.seatsFarBehind() >= set.Quorum()", "false"},
 }
