@@ -37,11 +37,14 @@ func describeEntry(v view.Entry) string {
 		const format = "%s: %s, with the id %s, to %s. This says nothing of any other call with that id"
 		return where + plain(fmt.Sprintf(format, cmp.Or(c.Reason, c.Outcome), unsignedDraft(c.Named), c.ID, c.Call))
 	}
-	kind := "call"
+	kind, detail := "call", c.Code+string(c.Result)
 	if c.DryRun {
 		kind = "dry run"
 	}
-	return where + plain(fmt.Sprintf("%s %s of %s to %s: %s %s", kind, c.ID, signers, c.Call, c.Outcome, c.Code+string(c.Result)))
+	if c.Unjudged != nil {
+		detail += "  not judged: " + view.DescribeUnjudged(c.Unjudged)
+	}
+	return where + plain(fmt.Sprintf("%s %s of %s to %s: %s %s", kind, c.ID, signers, c.Call, c.Outcome, detail))
 }
 
 func unsignedDraft(parties []string) string {

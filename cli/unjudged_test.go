@@ -20,7 +20,7 @@ func TestEveryReportOfADryRunSaysWhatWasNotJudged(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for _, text := range []string{call.String(), lines.String(), csv.String()} {
+	for _, text := range []string{call.String(), lines.String(), csv.String(), describeEntry(view.Entry{Call: &shown})} {
 		if !strings.Contains(text, "ot judged") || !strings.Contains(text, "debits on fx; credits on cash") {
 			t.Errorf("got %q", text)
 		}

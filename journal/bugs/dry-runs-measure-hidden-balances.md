@@ -9,7 +9,7 @@
 The outcome names the ledgers, for debits and credits apart, because nearly every payment credits a hidden balance and only a debit is likely to fail.
 
 The word travels in votes, since a long trace loses spans. It reaches the client as a first span of the trace, in fields that already existed: earlier SDKs refuse an outcome or a trace with a new field.
-They do not show it, though.
+They do not show it, though, so upgrading them is a step before the switch. The text of `events` and `verify` at first left it out too.
 
 **Tests.** `TestADryRunJudgesOnlyTheBalancesThatASignerMayRead` in `internal/ledger`.
 
