@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -101,7 +102,7 @@ func describeCuts(t table, encoded []byte) {
 	err := proto.Unmarshal(encoded, accepted)
 	files := cut.ByLedger(accepted)
 	if err != nil || len(files) == 0 || slices.ContainsFunc(files, func(file *wire.Succession) bool { return cut.Of(file) == nil }) {
-		t.row("Change", "nothing, since its cuts are malformed")
+		t.row("Change", fmt.Sprintf("nothing, since its cuts, with the SHA-256 %x, are malformed", sha256.Sum256(encoded)))
 		return
 	}
 	for _, file := range files {

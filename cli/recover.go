@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/internal/ops/config"
+	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/wire"
@@ -24,7 +25,7 @@ type recoverFlags struct {
 	credentials, key        string
 	acceptDamage, dryRun    bool
 	cut                     validator.CutRequest
-	seats, barred           []string
+	seats, barred, rivals   []string
 }
 
 func (app App) recoverCommand() *cobra.Command {
@@ -86,6 +87,7 @@ enough signatures, the command fills the folder, so those who signed earlier run
 	flags.StringVar(&given.cut.File, "cut", "", "draft, sign or enter the cut in this `file`")
 	flags.StringArrayVar(&given.seats, "seat", nil, "in a new cut, give a lost validator's seat to a newcomer: `SEAT=FILE`")
 	flags.StringArrayVar(&given.barred, "bar", nil, "in a new cut, bar the key in a member's public `file`, since it was replaced")
+	flags.StringArrayVar(&given.rivals, "supersede", nil, "in a new cut, supersede a rival `file` that a peer has accepted")
 	flags.BoolVar(&given.cut.AdmitLoss, "admit-loss", false, "in a new cut, say that blocks may be missing even if none seems to be")
 	asJSON = jsonFlag(command)
 	return command
@@ -139,8 +141,8 @@ func (app App) planRecovery(folders []string, given recoverFlags) (request valid
 
 func (given recoverFlags) cutRequest() (request *validator.CutRequest, err error) {
 	if given.cut.File == "" {
-		if len(given.seats)+len(given.barred) > 0 || given.cut.AdmitLoss {
-			err = usageError("--seat, --bar and --admit-loss need --cut")
+		if len(given.seats)+len(given.barred)+len(given.rivals) > 0 || given.cut.AdmitLoss {
+			err = usageError("--seat, --bar, --supersede and --admit-loss need --cut")
 		}
 		return request, err
 	}
@@ -155,6 +157,13 @@ func (given recoverFlags) cutRequest() (request *validator.CutRequest, err error
 		if request.Seats[seat], err = config.ReadPublicValidator(path); err != nil {
 			return nil, err
 		}
+	}
+	for _, path := range given.rivals {
+		rival, err := cut.Read(path)
+		if err != nil {
+			return nil, err
+		}
+		request.Supersedes, request.AdmitLoss = append(request.Supersedes, cut.Certificate(rival)), true
 	}
 	for _, path := range given.barred {
 		member, err := config.ReadPublicMember(path, false)

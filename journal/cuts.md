@@ -89,7 +89,10 @@ two runs shows. The protocol passed its first 2,400 seeds apart from two faults 
 - A participant had named a deal as split, and the root then lost that commit in a cut of its own. The call ran again, and was whole. The naming was true of a tree that no longer exists anywhere.
 - The model's operators did not cut again if they had once expelled a peer.
 
-Planted bugs showed where it is weak. Committing half a method, opening early and forgetting the peer's ends were each caught within 60 seeds. Presuming an abort too early, and not passing on
+With ledgers of four to ten seats and small budgets for blocks, 2,400 fresh seeds passed. They had 10,219 cuts, and 4,524 deals that were named as split.
+
+Planted bugs showed where it is weak. Committing half a method, opening early and forgetting the peer's ends were each caught within 60 seeds. Letting a tree run on after the cut was caught
+only once some segments waited for a lock or for a block with room. Presuming an abort too early, and not passing on
 a lost root's proof, were not, so each has a transcript in `internal/ledger/cut_test.go`.
 
 A wrong guess: the ledger was to believe a peer's word of lost commits only in the first levelling after its own cut. But the peer may later be cut again from a *higher* block that has turned up,

@@ -72,7 +72,7 @@ func (l *Ledger) DraftCut(terms CutTerms) (*wire.Succession, error) {
 			return nil, err
 		}
 		if earlier.Epoch >= ending.Epoch {
-			return nil, fmt.Errorf("a cut of epoch %d cannot be superseded in that epoch: make it the last handover", earlier.Epoch)
+			return nil, fmt.Errorf("a cut of epoch %d can be superseded only from a later one: enter a cut first", earlier.Epoch)
 		}
 		if digest := certify.CutDigest(handover.Header); earlier.Cut != nil {
 			c.Number, c.Earlier = max(c.Number, earlier.Cut.Number+1), append(c.Earlier, digest[:])

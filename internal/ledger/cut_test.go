@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"math"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -382,5 +384,42 @@ func TestASettledCommitIsNamedByARootThatHasLostIt(t *testing.T) {
 	w.run()
 	if b, c := w.ledger("b").State()["s/f"], w.ledger("c").State()["s/f"]; b != "1" || c != "1" || len(w.splits()) != 1 {
 		t.Errorf("b has %s and c has %s, after %v", b, c, w.splits())
+	}
+}
+
+func TestNoStepOfAFaultyPeerStopsALedgerThatIsLevelling(t *testing.T) {
+	for seed := range uint64(200) {
+		w, random := newCutWorld(t, nil), rand.New(rand.NewPCG(seed, 0))
+		w.submit(w.call("t", "a", "call b [ put k 1 ]"))
+		w.submit(w.call("u", "b", "call a [ put j 1 ]"))
+		w.flow("b", "a")
+		a := w.ledger("a")
+		must(a.Cut(a.Checkpoint(), ledger.CutTerms{Whole: seed%2 == 0}))
+		w.block(a, &wire.Payload{})
+		number := func() uint64 {
+			return []uint64{0, 1, 2, 1 << 40, 1 << 52, math.MaxUint64, a.Holds("", "b")[0].Serial}[random.IntN(7)]
+		}
+		commits := func() []*ledgerpb.Commit {
+			signers := [][]string{nil, {"alice"}, {"alice", "alice"}, {"nobody", "bob"}, {"a/b"}}[random.IntN(5)]
+			id := []string{"", "t", "u", "x"}[random.IntN(4)]
+			return []*ledgerpb.Commit{{Serial: number(), Counted: uint32(number()), Signers: signers, Id: id, Proof: []byte("a/")}}
+		}
+		lie := &ledgerpb.Batch{Version: limits.Version, Acknowledged: a.View().Peers["b"].Sent}
+		for range 12 {
+			record := &ledgerpb.Record{Sequence: number(), Commits: commits(), Dropped: commits()}
+			fenced := testbed.Encode(&wire.Header{Epoch: number(), Height: number()})
+			lie.Levelling = append(lie.Levelling, testbed.Encode([]*ledgerpb.Levelling{
+				{Standing: &ledgerpb.Standing{SentEnds: []uint64{number()}, TakenEnds: []uint64{number(), number()}, Fenced: fenced}},
+				{Sent: record}, {Taken: record}, {Done: &ledgerpb.Done{UnlistedMs: int64(number())}},
+				{Followed: &ledgerpb.Followed{Serial: number(), Proofs: [][]byte{nil, []byte("a/12345678")}}},
+			}[random.IntN(5)]))
+		}
+		w.block(a, &wire.Payload{Deliveries: []*wire.Delivery{a.Forged("b", [][]byte{testbed.Encode(lie)})}})
+		for range 3 {
+			w.block(a, &wire.Payload{})
+		}
+		if !a.View().Cut.Closed || a.Received("b") != 1 {
+			t.Fatalf("seed %d: one peer has opened the ledger, or was not heard: %v", seed, a.View().Cut)
+		}
 	}
 }

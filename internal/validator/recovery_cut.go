@@ -26,6 +26,8 @@ type CutRequest struct {
 	AdmitLoss bool
 	// Barred are as in wire.Cut.
 	Barred [][]byte
+	// Supersedes are as in ledger.CutTerms.
+	Supersedes []*wire.Certificate
 }
 
 // recoverByCut takes a cut as far as these validators' keys allow.
@@ -68,7 +70,7 @@ func (r *recoverer) draftCut(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	terms := ledger.CutTerms{Whole: r.config.Uncertified, Handovers: r.handovers, Barred: r.Cut.Barred}
+	terms := ledger.CutTerms{Whole: r.config.Uncertified, Handovers: r.handovers, Barred: r.Cut.Barred, Supersedes: r.Cut.Supersedes}
 	for _, evidence := range r.Evidence {
 		terms.Handovers = append(terms.Handovers, evidence.Certificate)
 	}
@@ -93,7 +95,7 @@ func (r *recoverer) openCut(file *wire.Succession) (err error) {
 }
 
 func (r *recoverer) takeUpCut(ctx context.Context, file *wire.Succession) error {
-	if len(r.Cut.Seats)+len(r.Cut.Barred) > 0 || r.Cut.AdmitLoss && cut.Of(file).GetCut().GetWhole() {
+	if len(r.Cut.Seats)+len(r.Cut.Barred)+len(r.Cut.Supersedes) > 0 || r.Cut.AdmitLoss && cut.Of(file).GetCut().GetWhole() {
 		return fmt.Errorf("%s is drafted already, so its terms cannot change: leave them out, or name a new file", r.Cut.File)
 	}
 	if err := r.openCut(file); err != nil {

@@ -1,5 +1,5 @@
 # What the scripts about cuts share: validators that are started by hand, and the steps of the runbook.
-# ENGINE and SEATS choose the ledgers' kind, and CALLTREE names a program that has been built already.
+# ENGINE, SEATS and FORMAT choose the ledgers' kind, and CALLTREE names a program that has been built already.
 source "$(dirname "${BASH_SOURCE[0]}")/devnet.inc"
 if [ -n "${CALLTREE:-}" ]; then cp "$CALLTREE" "$calltree"; else must go build -o "$calltree" ./cmd/calltree; fi
 cd "$work" || exit 2
@@ -57,6 +57,7 @@ found() {
     for v in $(folders "$l" | tail -n +2); do new_validator "$v" "$l"; done
     printf '[[ledger]]\nname = "%s"\nengine = "%s"\nvalidators = [%s]\n' "$l" "${ENGINE:-simplex}" \
       "$(printf '"%s/public.json",' $(folders "$l"))" >>plan.toml
+    [ -z "${FORMAT:-}" ] || echo "format = $FORMAT" >>plan.toml
   done
   run genesis assemble plan.toml net/genesis.pb
   for l; do for v in $(folders "$l"); do cp net/genesis.pb "$v" && start "$v"; done; done

@@ -3,11 +3,11 @@ package limits
 // Cuts is how many cuts one ledger can have. Its count takes CutBits of a batch's number.
 const (
 	CutBits = 12
-	Cuts    = 1<<CutBits - 1
+	Cuts    = 255
 )
 
-// RecordBytes is the size past which a batch's commits go on in another record.
-const RecordBytes = 32 << 10
+// RecordBytes is the size past which a batch's commits go on in another record. One must fit in a batch with all its proofs.
+const RecordBytes = 8 << 10
 
 // LevelledBytes is how much of its records a block sends to one peer after a cut.
 const LevelledBytes = 512 << 10

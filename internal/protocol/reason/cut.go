@@ -9,6 +9,6 @@ var (
 // Why a cut was not accepted.
 var (
 	BadCut         = define("bad_cut", "the cut is malformed, or is not signed by a majority of the validators known here")
-	OtherSuccessor = define("other_successor", "this cut of ledger %s has been accepted already, or another that it does not follow")
-	CutIsBehind    = define("cut_is_behind", "ledger %s is known here at epoch %s, so its cut needs the handovers up to that")
+	OtherSuccessor = define("other_successor", "this cut of ledger %s has been accepted already, or a rival that it must supersede")
+	CutIsBehind    = define("cut_is_behind", "ledger %s is known here at epoch %s, so it must sign another cut, which ends that one")
 )

@@ -115,11 +115,11 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 func (w *world) found() {
 	w.busy, w.linked = pick(w, 40, 70, 100), pick(w, 30, 60, 95)
 	config := testbed.Config{Members: []string{submitter}}
-	window := pick[uint32](w, 0, 0, 4000)
+	window, steps := pick[uint32](w, 0, 0, 4000), pick[uint32](w, 0, 100) // A small budget leaves segments waiting at a cut.
 	for i := range pick(w, 2, 3, 3, 4, 6) {
 		config.Ledgers = append(config.Ledgers, testbed.LedgerConfig{
 			Name: fmt.Sprintf("l%d", i), Contracts: []contract.Definition{{Name: contractName, Version: 1, Program: program{w}}},
-			Limits: &wire.Limits{StreamWindowBytes: window},
+			Limits: &wire.Limits{StreamWindowBytes: window, BlockSteps: steps}, Seats: pick(w, 4, 7, 7, 10),
 		})
 	}
 	for _, l := range must(testbed.New(config)) {
@@ -222,7 +222,7 @@ func (w *world) govern(n *node, payload *wire.Payload) {
 	case w.stormy() && view.Rotation == nil && w.chance(2):
 		w.tally["rotations"]++
 		newcomer := testbed.Validator(fmt.Sprintf("newcomer-%d", w.tally["rotations"]))
-		propose(&wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: &wire.Rotation{Seat: w.Uint32N(7), Newcomer: newcomer}}})
+		propose(&wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: &wire.Rotation{Seat: w.Uint32N(4), Newcomer: newcomer}}})
 	}
 }
 
@@ -246,7 +246,7 @@ func (w *world) cutAll() {
 	}
 }
 
-// cut loses some blocks, and three seats.
+// cut loses some blocks, and up to all but a majority of the seats.
 func (w *world) cut(n *node, lost int, whole bool) {
 	if n.View().Unsealed != nil { // Peers may be about to see the handover, so operators would find it.
 		w.execute(n, n.replica, &wire.Payload{})
@@ -260,7 +260,7 @@ func (w *world) cut(n *node, lost int, whole bool) {
 		kept, whole = kept-1, false
 	}
 	next := slices.Clone(n.View().Validators.Validators)
-	for seat := 4; seat < len(next) && w.chance(70); seat++ {
+	for seat := len(next)/2 + 1; seat < len(next) && w.chance(70); seat++ {
 		w.tally["seats that a cut gave away"]++
 		next[seat] = testbed.Validator(fmt.Sprintf("successor-%d", w.tally["seats that a cut gave away"]))
 	}

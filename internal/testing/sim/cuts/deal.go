@@ -3,6 +3,7 @@ package cuts
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"harbourline.example/calltree/contract"
@@ -45,8 +46,8 @@ func (w *world) addDeal() {
 	var grow func(depth int) *part
 	grow = func(depth int) *part {
 		p := &part{name: fmt.Sprintf("%s-%d", d.id, len(d.parts)), at: pick(w, w.nodes...), parallel: w.chance(50)}
-		d.parts, p.hot = append(d.parts, p), depth == 0 && w.chance(20)
-		for range pick(w, 0, 1, 1, 2) * min(2-depth, 1) {
+		d.parts, p.hot = append(d.parts, p), w.chance(15) && !slices.ContainsFunc(d.parts, func(other *part) bool { return other.hot })
+		for range pick(w, 0, 1, 1, 2, 3) * min(2-depth, 1) {
 			p.children = append(p.children, grow(depth+1))
 		}
 		return p
