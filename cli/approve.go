@@ -10,13 +10,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/durable"
+	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/testing/devnet"
 	"harbourline.example/calltree/wire"
@@ -56,62 +56,94 @@ func (s *session) loadMotions(paths []string) (copies []motionCopy, err error) {
 	return copies, nil
 }
 
-// loadToApprove reads the proposals of a file or folder. It refuses two for one ledger, so that none is approved unawares.
-func (s *session) loadToApprove(path string) (map[string]motionCopy, error) {
-	copies, err := s.loadMotions([]string{path})
-	byLedger := map[string]motionCopy{}
-	for _, c := range copies {
-		if other, twice := byLedger[c.Ledger]; twice {
-			return nil, usageError("%s and %s are both for %s: name the one to approve", other.path, c.path, c.Ledger)
-		}
-		byLedger[c.Ledger] = c
+// byLedger sorts proposals by their ledgers, and those of one by their numbers.
+func byLedger(copies []motionCopy) map[string][]motionCopy {
+	sorted := map[string][]motionCopy{}
+	byNumber := func(a, b motionCopy) int { return cmp.Compare(a.Number, b.Number) }
+	for _, c := range slices.SortedStableFunc(slices.Values(copies), byNumber) {
+		sorted[c.Ledger] = append(sorted[c.Ledger], c)
 	}
-	return byLedger, err
+	return sorted
+}
+
+// checkOne refuses two proposals for one ledger, so that none is approved unawares, unless they are a series of format 4.
+func checkOne(copies []motionCopy) error {
+	var motions []*govern.Motion
+	for _, c := range copies {
+		motions = append(motions, c.Motion)
+	}
+	if len(copies) > 1 && !govern.IsSeries(motions) {
+		return usageError("%s and %s are both for %s: name the one to approve", copies[0].path, copies[1].path, copies[0].Ledger)
+	}
+	return nil
+}
+
+// concerning returns the proposals for the ledger of the session's validator.
+func (s *session) concerning(copies []motionCopy) ([]motionCopy, error) {
+	settings, err := config.LoadValidator(s.target.validator)
+	if err != nil {
+		return nil, err
+	}
+	sorted := byLedger(copies)
+	if sorted[settings.Ledger] == nil {
+		return nil, fmt.Errorf("the proposal is for %s, and %s validates %s, so %w",
+			abridge(slices.Sorted(maps.Keys(sorted))), settings.Name, settings.Ledger, errNotConcerned)
+	}
+	return sorted[settings.Ledger], nil
 }
 
 func (app App) approveCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "approve FILE|FOLDER", Short: "Add a validator's approval to its ledger's proposal",
-		Example: app.examples("approve admit.proposal --validator /srv/calltree/cash"), Args: cobra.ExactArgs(1),
+		Use: "approve FILE|FOLDER", Short: "Add the approvals of an operator's validators to their ledgers' proposals",
+		Example: app.examples("approve admit.proposal --validator /srv/calltree/cash", "approve admit --validator /srv/calltree"),
+		Args:    cobra.ExactArgs(1),
 	}
-	target := app.targetFlags(command).orValidator(command)
+	operator := app.validatorsFlags(command)
 	require(command, "validator")
 	asJSON, consent := jsonFlag(command), consentFlag(command)
-	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
-		copies, err := s.loadToApprove(args[0])
+	shown := new(display)
+	command.RunE = operator.run(func(ctx context.Context, s *session, args []string) error {
+		copies, err := s.loadMotions(args)
 		if err != nil {
 			return err
 		}
-		operator, ledger, err := target.operator()
+		ours, err := s.concerning(copies)
+		if err := cmp.Or(err, checkOne(ours)); err != nil {
+			return err
+		}
+		signer, _, err := s.target.operator()
 		if err != nil {
 			return err
 		}
-		ours, found := copies[ledger]
-		if !found {
-			others := abridge(slices.Sorted(maps.Keys(copies)))
-			return fmt.Errorf("the proposal is for %s, and %s validates %s", others, operator.Name, ledger)
-		}
-		if err := consent(ctx, s, ours); err != nil {
-			return err
-		}
-		if activation := ours.GetActivation(); activation != nil && activation.Source == "" {
-			if err := app.checkContracts([]*wire.ContractVersion{activation.Contract}); err != nil {
+		for _, c := range ours {
+			if err := consent(ctx, s, c); err != nil {
 				return err
 			}
-		}
-		if successors := ours.GetSuccessors(); successors != nil {
-			if err := app.checkSeat(target.validator, successors); err != nil {
-				return err
+			for _, part := range c.Parts() {
+				if err := app.checkAble(ctx, s, signer.Name, c.Ledger, part); err != nil {
+					return err
+				}
 			}
 		}
-		if upgrade := ours.GetUpgrade(); upgrade != nil {
-			if err := s.checkRelease(ctx, ledger, operator.Name, upgrade); err != nil {
-				return err
-			}
-		}
-		return s.approve(ctx, ours, *asJSON, operator)
+		shown.asJSON = *asJSON
+		return s.approve(ctx, ours, shown, signer)
 	})
 	return command
+}
+
+// checkAble refuses a change after which the approver's own validator could not go on.
+func (app App) checkAble(ctx context.Context, s *session, validator, ledger string, part *wire.Proposal) error {
+	switch change := part.Change.(type) {
+	case *wire.Proposal_Activation:
+		if change.Activation.Source == "" {
+			return app.checkContracts([]*wire.ContractVersion{change.Activation.Contract})
+		}
+	case *wire.Proposal_Successors:
+		return app.checkSeat(s.target.validator, change.Successors)
+	case *wire.Proposal_Upgrade:
+		return s.checkRelease(ctx, ledger, validator, change.Upgrade)
+	}
+	return nil
 }
 
 // consentFlag returns a check that refuses a guess unless the approver has said that it knows it for one, and any settlement
@@ -159,18 +191,23 @@ func (app App) devnetApproveCommand() *cobra.Command {
 	}
 	consent := consentFlag(command)
 	command.RunE = app.targetFlags(command).run(func(ctx context.Context, s *session, args []string) error {
-		copies, err := s.loadToApprove(args[0])
-		for _, ledger := range slices.Sorted(maps.Keys(copies)) {
+		copies, err := s.loadMotions(args)
+		sorted, shown := byLedger(copies), new(display)
+		for _, ledger := range slices.Sorted(maps.Keys(sorted)) {
 			approvers, err := devnet.Approvers(s.network.Dir, ledger)
-			if errors.Is(err, devnet.ErrNoLedger) && len(copies) > 1 {
+			if errors.Is(err, devnet.ErrNoLedger) && len(sorted) > 1 {
 				fmt.Fprintf(s.notes, "The devnet does not run %s, so its validators must approve %s themselves.\n",
-					ledger, copies[ledger].path)
+					ledger, sorted[ledger][0].path)
 				continue
 			}
-			if err := cmp.Or(err, consent(ctx, s, copies[ledger])); err != nil {
+			err = cmp.Or(err, checkOne(sorted[ledger]))
+			for _, c := range sorted[ledger] {
+				err = cmp.Or(err, consent(ctx, s, c))
+			}
+			if err != nil {
 				return err
 			}
-			if err := s.approve(ctx, copies[ledger], false, approvers...); err != nil {
+			if err := s.approve(ctx, sorted[ledger], shown, approvers...); err != nil {
 				return err
 			}
 		}
@@ -179,13 +216,25 @@ func (app App) devnetApproveCommand() *cobra.Command {
 	return command
 }
 
-func (s *session) approve(ctx context.Context, c motionCopy, asJSON bool, approvers ...client.Signer) error {
+func (s *session) approve(ctx context.Context, copies []motionCopy, shown *display, approvers ...client.Signer) error {
+	for _, c := range copies {
+		if err := s.addApprovals(ctx, c, approvers); err != nil {
+			return err
+		}
+		if err := shown.show(ctx, s, c.Motion); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) addApprovals(ctx context.Context, c motionCopy, approvers []client.Signer) error {
 	for _, approver := range approvers {
 		if err := c.Approve(approver.Key); err != nil {
 			return err
 		}
 	}
-	err := durable.WhileLocked(ctx, c.path, func() error {
+	return durable.WhileLocked(ctx, c.path, func() error {
 		// Other operators may have approved since the file was read.
 		saved, err := load(s, c.path, govern.Parse)
 		if err != nil {
@@ -200,68 +249,4 @@ func (s *session) approve(ctx context.Context, c motionCopy, asJSON bool, approv
 		}
 		return durable.Replace(c.path, data, 0o644)
 	})
-	if err != nil {
-		return err
-	}
-	return s.showMotion(ctx, c.Motion, asJSON)
-}
-
-// enactment is what one ledger is known to have done with a proposal. After an error it may have enacted it, or may yet.
-type enactment struct {
-	Ledger  string `json:"ledger"`
-	Number  uint64 `json:"number"`
-	Enacted bool   `json:"enacted"`
-	Error   string `json:"error,omitempty"`
-}
-
-func (app App) enactCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "enact FILE|FOLDER...",
-		Short: "Submit approved proposals, one for each ledger, joining the approvals of several copies",
-		Long: `Submit approved proposals, one for each ledger, joining the approvals of several copies.
-
-Each ledger enacts its own, whatever the others do. It is safe to run the same command again.
-
-A ledger answers only if a quorum of its present validators has approved. If an approver has been replaced since, and too few
-remain, the exit code is 5, since the proposal may have been enacted. Add approvals and run it again for the ledger's answer.`,
-		Example: app.examples("enact admit.proposal", "enact approvals/*.proposal"),
-		Args:    cobra.MinimumNArgs(1),
-	}
-	asJSON, target := jsonFlag(command), app.targetFlags(command).orValidator(command).waits(command)
-	command.RunE = target.run(func(ctx context.Context, s *session, paths []string) error {
-		copies, err := s.loadMotions(paths)
-		if err != nil {
-			return err
-		}
-		var joined []motionCopy
-		for _, c := range copies {
-			if _, err := s.ledgerOf(c.Ledger); err != nil {
-				return err
-			}
-			if i := slices.IndexFunc(joined, func(first motionCopy) bool { return first.Ledger == c.Ledger }); i < 0 {
-				joined = append(joined, c)
-			} else if err := joined[i].Merge(c.Motion); err != nil {
-				return fmt.Errorf("%s and %s: %w", joined[i].path, c.path, err)
-			}
-		}
-		errs := make([]error, len(joined))
-		var enacting sync.WaitGroup
-		for i, c := range joined {
-			enacting.Go(func() { errs[i] = c.Enact(ctx, s.Client) })
-		}
-		enacting.Wait()
-		for i, c := range joined {
-			result := enactment{Ledger: c.Ledger, Number: c.Number, Enacted: errs[i] == nil}
-			if !result.Enacted {
-				result.Error, errs[i] = errs[i].Error(), fmt.Errorf("%s: %w", c.path, errs[i])
-			}
-			if *asJSON {
-				errs[i] = errors.Join(errs[i], printJSON(s.out, result))
-			} else if result.Enacted {
-				fmt.Fprintf(s.out, "Ledger %s has enacted proposal %d.\n", c.Ledger, c.Number)
-			}
-		}
-		return errors.Join(errs...)
-	})
-	return command
 }

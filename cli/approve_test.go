@@ -25,8 +25,9 @@ func TestTheApprovalOfAValidatorThatWasRotatedInIsCounted(t *testing.T) {
 	c.run("approve %s --validator %s", file, c.path("east2")).says("2 of the 5", "1 by keys with no seat in epoch 0")
 }
 
+// From format 5 the ledger says what became of the proposal, as TestGoverningInBulk shows.
 func TestEnactingAgainAfterAnApproverHasLeftDeniesNothing(t *testing.T) {
-	c := found(t, genesis.DefaultEngine)
+	c := found(t, genesis.DefaultEngine, "format = 4")
 	c.start(seats("east")...)
 	c.auditor.awaitHealth()
 	file, short := c.path("limits.proposal"), c.path("short.proposal")

@@ -15,6 +15,7 @@ import (
 
 	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/protocol/sites"
 	"harbourline.example/calltree/wire"
 )
 
@@ -37,14 +38,19 @@ type describedValidator struct {
 	NodeKey     string `json:"node_key"`
 	PeerAddress string `json:"peer_address"`
 	APIAddress  string `json:"api_address"`
+	Site        string `json:"site,omitempty"`
 }
 
-func validatorOf(v *wire.Validator) describedValidator {
-	return describedValidator{v.Name, hex.EncodeToString(v.NodeKey), v.PeerAddress, v.ApiAddress}
+func validatorOf(v *wire.Validator, placements []*wire.Placement) describedValidator {
+	return describedValidator{v.Name, hex.EncodeToString(v.NodeKey), v.PeerAddress, v.ApiAddress, sites.Of(placements, v.Name)}
 }
 
 func (v describedValidator) cells(role string) []any {
-	return []any{role, v.Name, v.NodeKey, fmt.Sprintf("%s for peers, %s for clients", v.PeerAddress, v.APIAddress)}
+	where := fmt.Sprintf("%s for peers, %s for clients", v.PeerAddress, v.APIAddress)
+	if v.Site != "" {
+		where += ", in " + v.Site
+	}
+	return []any{role, v.Name, v.NodeKey, where}
 }
 
 type describedMember struct {
@@ -120,10 +126,10 @@ func (s *session) describe(ctx context.Context, now *wire.Inspection) (*descript
 		Limits: now.Limits, Peers: []describedPeer{}, Contracts: []describedContract{},
 	}
 	for _, v := range set.GetValidators() {
-		d.Validators = append(d.Validators, validatorOf(v))
+		d.Validators = append(d.Validators, validatorOf(v, now.Sites))
 	}
 	for _, observer := range now.Observers {
-		d.Observers = append(d.Observers, validatorOf(observer))
+		d.Observers = append(d.Observers, validatorOf(observer, now.Sites))
 	}
 	for _, member := range now.Members {
 		d.Members = append(d.Members, memberOf(member))

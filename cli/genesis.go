@@ -36,12 +36,15 @@ func (app App) assembleCommand() *cobra.Command {
 			"genesis assemble --joining freight.toml freight.pb"),
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, args []string) error {
-			data, err := assemble(args[0], joining)
+			data, ledgers, err := assemble(args[0], joining)
 			if err != nil {
 				return err
 			}
 			if err := config.WriteNew(args[1], data); err != nil {
 				return err
+			}
+			for _, ledger := range ledgers {
+				printSites(command.ErrOrStderr(), ledger)
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Wrote %s. Every operator should see this id:\n%x\n", args[1], sha256.Sum256(data))
 			return nil
@@ -51,19 +54,20 @@ func (app App) assembleCommand() *cobra.Command {
 	return command
 }
 
-func assemble(plan string, joining bool) ([]byte, error) {
+func assemble(plan string, joining bool) ([]byte, []*wire.LedgerGenesis, error) {
 	if joining {
 		ledger, err := config.AssembleLedger(plan)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		return ledger.MarshalVT()
+		data, err := ledger.MarshalVT()
+		return data, []*wire.LedgerGenesis{ledger}, err
 	}
 	file, err := config.AssembleGenesis(plan)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return file.Bytes, nil
+	return file.Bytes, file.Ledgers, nil
 }
 
 func (app App) genesisShowCommand() *cobra.Command {
@@ -153,6 +157,7 @@ func showLedger(out io.Writer, ledger *wire.LedgerGenesis) error {
 	fmt.Fprintf(out, "\nLedger %s: %s ordering, %s certificates\nContracts: %s\nFirst state: %s\nLimits: %s\n",
 		ledger.Validators.Ledger, ledger.Engine, genesis.SchemeName(ledger.Validators.Scheme),
 		describeContracts(ledger.Contracts...), state, describeLimits(ledger.Limits))
+	printSites(out, ledger)
 	if len(ledger.Members) > 0 {
 		table := newTable(out, "MEMBER", "KEY", "AUDITOR")
 		for _, member := range ledger.Members {

@@ -28,10 +28,10 @@ func (now standing) observer(name string) *wire.Validator {
 }
 
 func (app App) proposeObserver() *cobra.Command {
-	return app.proposal("observer LEDGER PUBLIC-FILE", "Admit an observer, which follows the ledger without a seat",
-		"observer cash standby.json --out observer.proposal", 1,
+	return app.proposalOfMany("observer LEDGER PUBLIC-FILE...", "Admit an observer, which follows the ledger without a seat",
+		"observer cash standby.json --out observer.proposal",
 		func(proposal *wire.Proposal, args []string, now standing) error {
-			observer, err := config.ReadPublicValidator(args[0])
+			observer, site, err := config.ReadPlacedValidator(args[0])
 			if err != nil {
 				return err
 			}
@@ -46,12 +46,14 @@ func (app App) proposeObserver() *cobra.Command {
 				now.note("%s is an observer already, and this replaces its keys and addresses", observer.Name)
 			}
 			proposal.Change = &wire.Proposal_Observer{Observer: observer}
+			now.addSite(proposal, observer.Name, site)
 			return certify.NewVerifier().Validator(observer)
 		})
 }
 
 func (app App) proposeDismissal() *cobra.Command {
-	return app.proposal("dismissal LEDGER OBSERVER", "Remove an observer", "dismissal cash inst07-standby --out dismiss.proposal", 1,
+	return app.proposalOfMany("dismissal LEDGER OBSERVER...", "Remove an observer",
+		"dismissal cash inst07-standby --out dismiss.proposal",
 		func(proposal *wire.Proposal, args []string, now standing) error {
 			if now.observer(args[0]) == nil {
 				return fmt.Errorf("%.80q is not an observer, so %w", args[0], errNoChange)

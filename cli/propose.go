@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
@@ -37,8 +38,9 @@ type standing struct {
 	*wire.Inspection
 	session *session
 	ctx     context.Context
-	// all is the ledgers that a proposal for every ledger goes to, and is otherwise nil.
-	all []string
+	// named are all the ledgers that the proposal is for, and all says that they were named as every ledger.
+	named []standing
+	all   bool
 }
 
 func (now standing) member(name string) *wire.Member {
@@ -69,7 +71,7 @@ func (s *session) checkFolder(charters ...*wire.Inspection) error {
 }
 
 func (now standing) note(format string, args ...any) {
-	fmt.Fprintf(now.session.notes, "On %s, %s.\n", now.Ledger, fmt.Sprintf(format, args...))
+	now.session.remarks.add(now.Ledger, fmt.Sprintf(format, args...))
 }
 
 // everyLedger is no valid name, so no ledger has it.
@@ -84,7 +86,7 @@ func (app App) proposeCommand() *cobra.Command {
 		app.proposeRotation(), app.proposeNewSeat(), app.proposeLostSeat(), app.proposeSameSeats(),
 		app.proposeScheme(), app.proposeMember(), app.proposeKey(), app.proposeRetirement(),
 		app.proposeRemoval(), app.proposeLedger(), app.proposeExpulsion(), app.proposeCut(), app.proposeSettlement(),
-		app.proposeObserver(), app.proposeDismissal(),
+		app.proposeObserver(), app.proposeDismissal(), app.proposeSites(), app.proposeTogether(),
 		app.proposeLimits(), app.proposeFormat(), app.proposeContract())
 	command.Long = command.Short + ".\n\n" + severalLedgersHelp
 	command.Example = app.examples(
@@ -109,76 +111,107 @@ func (app App) proposalFor(concerns concern, use, short, example string, argumen
 	}
 	command.Flags().StringVarP(&out, "out", "o", "", "the `file` to write, or the folder for several ledgers")
 	require(command, "out")
+	lifetime := command.Flags().Duration("open-for", govern.DefaultLifetime, "how long the proposal can be enacted, from format 5")
 	asJSON := jsonFlag(command)
 	command.RunE = app.operatorFlags(command).waits(command).run(func(ctx context.Context, s *session, args []string) error {
-		ledgers := slices.Compact(slices.Sorted(strings.SplitSeq(args[0], ",")))
-		var all []string
-		if args[0] == everyLedger {
-			all = s.withoutGone(ctx, s.Trust().Ledgers())
-			ledgers = all
+		if most := limits.ProposalLifetimeMs*time.Millisecond - 24*time.Hour; *lifetime <= 0 || *lifetime > most {
+			return usageError("--open-for is %v, and must be more than 0 and at most %v", *lifetime, most)
+		}
+		ledgers, all := slices.Compact(slices.Sorted(strings.SplitSeq(args[0], ","))), args[0] == everyLedger
+		if all {
+			ledgers = s.withoutGone(ctx, s.Trust().Ledgers())
 		}
 		several, inFolder := len(ledgers) > 1, args[0] != ledgers[0]
 		if concerns != nil {
-			ledgers = concerns(ctx, s, slices.Clone(ledgers), args[1:])
+			ledgers = concerns(ctx, s, ledgers, args[1:])
+		}
+		named, err := s.standings(ctx, ledgers, all)
+		if err != nil {
+			return err
 		}
 		var motions []*govern.Motion
-		for _, ledger := range ledgers {
-			motion, err := s.propose(ctx, ledger, all, args[1:], fill)
-			switch {
-			case err == nil:
-				motions = append(motions, motion)
-			case errors.Is(err, errNoChange) && several:
-				fmt.Fprintf(s.notes, "On %s, %v.\n", ledger, err)
-			default:
+		expires := time.Now().Add(*lifetime)
+		for _, now := range named {
+			now.named, now.all = named, all
+			proposal := &wire.Proposal{Ledger: now.Ledger}
+			err := fill(proposal, args[1:], now)
+			if errors.Is(err, errNoChange) && several {
+				now.note("%v", err)
+				continue
+			} else if err != nil {
 				return err
 			}
+			drafted, err := govern.Draft(s.network.Genesis.ID, now.Inspection, proposal, expires)
+			if err != nil {
+				return err
+			}
+			motions = append(motions, drafted...)
 		}
-		return s.writeMotions(ctx, motions, out, inFolder, *asJSON)
+		return s.writeMotions(ctx, motions, out, inFolder || len(motions) > 1, *asJSON)
 	})
 	return command
 }
 
-func (s *session) propose(ctx context.Context, ledger string, all, args []string, fill change) (*govern.Motion, error) {
-	now, err := s.standing(ctx, ledger)
-	if now.all = all; err == nil && all != nil {
-		err = s.checkFolder(now.Inspection)
+func (s *session) standings(ctx context.Context, ledgers []string, all bool) ([]standing, error) {
+	var named []standing
+	for _, ledger := range ledgers {
+		now, err := s.standing(ctx, ledger)
+		if err == nil && all {
+			err = s.checkFolder(now.Inspection)
+		}
+		if err != nil {
+			return nil, err
+		}
+		named = append(named, now)
 	}
-	if err != nil {
-		return nil, err
-	}
-	proposal := &wire.Proposal{Ledger: ledger, Number: now.NextProposal}
-	if err := fill(proposal, args, now); err != nil {
-		return nil, err
-	}
-	return govern.Propose(s.network.Genesis.ID, proposal)
+	return named, nil
 }
 
 func (s *session) writeMotions(ctx context.Context, motions []*govern.Motion, out string, inFolder, asJSON bool) error {
 	if len(motions) == 0 {
 		return errNoChange
 	}
+	paths := map[*govern.Motion]string{motions[0]: out}
 	if inFolder {
 		if err := os.Mkdir(out, 0o777); err != nil {
 			return err
 		}
+		paths = s.pathsIn(out, motions)
 	}
+	s.remarks.flush(s.notes)
+	shown := &display{asJSON: asJSON}
 	for _, motion := range motions {
-		path := out
-		if inFolder {
-			path = filepath.Join(out, motion.Ledger+proposalSuffix)
-		}
 		data, err := motion.Marshal()
 		if err != nil {
 			return err
 		}
-		if err := config.WriteNew(path, data); err != nil {
+		if err := config.WriteNew(paths[motion], data); err != nil {
 			return err
 		}
-		if err := s.showMotion(ctx, motion, asJSON); err != nil {
+		if err := shown.show(ctx, s, motion); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// pathsIn names each file after its ledger, and those of a series after their numbers too.
+func (s *session) pathsIn(folder string, motions []*govern.Motion) map[*govern.Motion]string {
+	paths, counts := map[*govern.Motion]string{}, map[string]int{}
+	for _, motion := range motions {
+		counts[motion.Ledger]++
+	}
+	for i, motion := range motions {
+		name := motion.Ledger
+		if count := counts[name]; count > 1 {
+			name = fmt.Sprintf("%s+%06d", name, motion.Number)
+			if i == 0 || motions[i-1].Ledger != motion.Ledger {
+				s.remarks.add(motion.Ledger, fmt.Sprintf("format 4 takes the %d changes as a proposal each, and may enact only some", count))
+			}
+		}
+		paths[motion] = filepath.Join(folder, name+proposalSuffix)
+	}
+	return paths
 }
 
 func (app App) proposeRotation() *cobra.Command {
@@ -189,7 +222,7 @@ func (app App) proposeRotation() *cobra.Command {
 			if seats := now.validators().Seats(); err != nil || seat >= uint64(seats) {
 				return usageError("the seat is %.80q, not a number from 0 to %d", args[0], seats-1)
 			}
-			newcomer, err := config.ReadPublicValidator(args[1])
+			newcomer, site, err := config.ReadPlacedValidator(args[1])
 			if err != nil {
 				return err
 			}
@@ -197,6 +230,7 @@ func (app App) proposeRotation() *cobra.Command {
 				return err
 			}
 			proposal.Change = &wire.Proposal_Rotation{Rotation: &wire.Rotation{Seat: uint32(seat), Newcomer: newcomer}}
+			now.addSite(proposal, newcomer.Name, site)
 			return certify.NewVerifier().Validator(newcomer)
 		})
 }
@@ -221,18 +255,16 @@ func (app App) proposeScheme() *cobra.Command {
 func (app App) proposeMember() *cobra.Command {
 	var auditor bool
 	var command *cobra.Command
-	command = app.proposal("member LEDGER PUBLIC-FILE", "Admit a member, change its role, or replace its keys at once",
-		"member @all inst41.json --out admit", 1,
+	command = app.proposalOfMany("member LEDGER PUBLIC-FILE...", "Admit a member, change its role, or replace its keys at once",
+		"member @all newcomers/*.json --out admit",
 		func(proposal *wire.Proposal, args []string, now standing) error {
 			member, err := config.ReadPublicMember(args[0], auditor)
 			if err != nil {
 				return err
 			}
 			known := now.member(member.Name)
-			if known == nil && now.all != nil {
-				if rekeying, err := now.hasOtherKey(member); rekeying || err != nil {
-					return cmp.Or(err, fmt.Errorf("%s is not a member, and a new key does not make it one, so %w", member.Name, errNoChange))
-				}
+			if known == nil && now.all && now.hasOtherKey(member) {
+				return fmt.Errorf("%s is not a member, and a new key does not make it one, so %w", member.Name, errNoChange)
 			}
 			if known == nil {
 				now.note("%s is not a member, and this admits it", member.Name)
@@ -256,21 +288,15 @@ func (app App) proposeMember() *cobra.Command {
 
 // hasOtherKey reports whether any ledger knows a member without this key. A proposal for every ledger then replaces a key, and
 // must not also admit the member where it has been removed.
-func (now standing) hasOtherKey(member *wire.Member) (bool, error) {
-	for _, ledger := range now.all {
-		there, err := now.session.standing(now.ctx, ledger)
-		if err != nil {
-			return false, err
-		}
-		if known := there.member(member.Name); known != nil && !known.HasKey(member.PublicKey) {
-			return true, nil
-		}
-	}
-	return false, nil
+func (now standing) hasOtherKey(member *wire.Member) bool {
+	return slices.ContainsFunc(now.named, func(there standing) bool {
+		known := there.member(member.Name)
+		return known != nil && !known.HasKey(member.PublicKey)
+	})
 }
 
 func (app App) proposeRemoval() *cobra.Command {
-	return app.proposal("removal LEDGER MEMBER", "Remove a member", "removal @all inst41 --out remove", 1,
+	return app.proposalOfMany("removal LEDGER MEMBER...", "Remove a member", "removal @all inst41 --out remove",
 		func(proposal *wire.Proposal, args []string, now standing) error {
 			if now.member(args[0]) == nil {
 				return fmt.Errorf("%.80q is not a member, so %w", args[0], errNoChange)
@@ -281,9 +307,9 @@ func (app App) proposeRemoval() *cobra.Command {
 }
 
 func (app App) proposeLedger() *cobra.Command {
-	return app.proposal("ledger LEDGER LEDGER-GENESIS|PEER",
+	return app.proposalOfMany("ledger LEDGER LEDGER-GENESIS|PEER...",
 		"Register another ledger so that the two can call each other, let an expelled one back, or tell of its new validators",
-		"ledger cash freight.pb --out freight.proposal", 1,
+		"ledger cash freight.pb --out freight.proposal",
 		func(proposal *wire.Proposal, args []string, now standing) error {
 			if peer, _ := now.peer(args[0]); peer != nil {
 				return renewPeer(proposal, peer, now)
@@ -297,7 +323,7 @@ func (app App) proposeLedger() *cobra.Command {
 			}
 			name := joining.Validators.Ledger
 			if name == now.Ledger {
-				return errOwnPeer
+				return now.registerOthers(proposal)
 			}
 			if peer, _ := now.peer(name); peer != nil {
 				if known, _ := now.session.Trust().Epochs(name); len(known) > 0 && proto.Equal(known[0], joining.Validators) {
@@ -312,6 +338,21 @@ func (app App) proposeLedger() *cobra.Command {
 }
 
 var errOwnPeer = fmt.Errorf("a ledger does not register itself, so %w", errNoChange)
+
+// registerOthers has a new ledger register those that the proposal is also for. It begins by knowing only the founding ones.
+func (now standing) registerOthers(proposal *wire.Proposal) error {
+	var parts []*wire.Proposal
+	for _, other := range now.named {
+		if peer, _ := now.peer(other.Ledger); peer == nil && other.Ledger != now.Ledger {
+			parts = append(parts, &wire.Proposal{Change: &wire.Proposal_Peer{Peer: other.validators()}})
+		}
+	}
+	if len(parts) == 0 {
+		return errOwnPeer
+	}
+	proposal.Change = govern.Join(parts...).Change
+	return nil
+}
 
 // renewPeer proposes the newest validators of a registered ledger, if it is expelled or is known there by older ones.
 func renewPeer(proposal *wire.Proposal, peer *wire.PeerState, now standing) error {
@@ -331,8 +372,8 @@ func renewPeer(proposal *wire.Proposal, peer *wire.PeerState, now standing) erro
 }
 
 func (app App) proposeExpulsion() *cobra.Command {
-	return app.proposal("expel LEDGER PEER", "Refuse another ledger's calls, and call it no more",
-		"expel cash freight --out expel.proposal", 1,
+	return app.proposalOfMany("expel LEDGER PEER...", "Refuse another ledger's calls, and call it no more",
+		"expel cash freight --out expel.proposal",
 		func(proposal *wire.Proposal, args []string, now standing) error {
 			peer, err := now.peer(args[0])
 			if args[0] == now.Ledger || peer.GetExpelled() {

@@ -18,11 +18,15 @@ func (app App) proposeNewSeat() *cobra.Command {
 	return app.proposal("add-seat LEDGER PUBLIC-FILE", "Add a seat for a new validator, once it has caught up",
 		"add-seat cash newcomer.json --out add.proposal", 1,
 		func(proposal *wire.Proposal, args []string, now standing) error {
-			newcomer, err := config.ReadPublicValidator(args[0])
+			newcomer, site, err := config.ReadPlacedValidator(args[0])
 			if err != nil {
 				return err
 			}
-			return now.resize(proposal, now.validators().Growth(newcomer))
+			if err := now.resize(proposal, now.validators().Growth(newcomer)); err != nil {
+				return err
+			}
+			now.addSite(proposal, newcomer.Name, site)
+			return nil
 		})
 }
 
@@ -102,6 +106,9 @@ func describeResize(t table, rotation *wire.Rotation, set *wire.ValidatorSet) {
 	case rotation.Newcomer != nil:
 		t.row("Change", fmt.Sprintf("add seat %d, for %s", rotation.Seat, rotation.Newcomer.Name))
 		describeValidator(t, rotation.Newcomer)
+		if len(rotation.Leaver) > 0 {
+			t.row("  leaver", fmt.Sprintf("%x, for which the ledger will refuse this", rotation.Leaver))
+		}
 	case len(rotation.Leaver) == 0:
 		t.row("Change", fmt.Sprintf("keep %d seats, and call off the change of size that is waiting", rotation.Seats))
 		return

@@ -11,8 +11,9 @@ import (
 )
 
 func (app App) proposeKey() *cobra.Command {
-	return app.proposal("key LEDGER PUBLIC-FILE", "Give a member a new key, and accept its old one too until that is retired",
-		"key @all inst41.json --out rekey", 1,
+	return app.proposalOfMany("key LEDGER PUBLIC-FILE...",
+		"Give a member a new key, and accept its old one too until that is retired",
+		"key @all inst41.json --out rekey",
 		func(proposal *wire.Proposal, args []string, now standing) error {
 			member, err := config.ReadPublicMember(args[0], false)
 			if err != nil {
@@ -35,20 +36,18 @@ func (app App) proposeKey() *cobra.Command {
 
 // proposeRetirement refuses ledgers that would be left with different keys, since no call could then reach them all.
 func (app App) proposeRetirement() *cobra.Command {
-	var first standing
-	return app.proposal("retirement LEDGER MEMBER", "Stop accepting the old key of a member that has moved to its new one",
-		"retirement @all inst41 --out retire", 1,
+	return app.proposalOfMany("retirement LEDGER MEMBER...", "Stop accepting the old key of a member that has moved to its new one",
+		"retirement @all inst41 --out retire",
 		func(proposal *wire.Proposal, args []string, now standing) error {
 			known := now.member(args[0])
 			if known == nil {
 				return fmt.Errorf("%.80q is not a member, so %w", args[0], errNoChange)
 			}
-			if first.Inspection == nil {
-				first = now
-			}
-			if !bytes.Equal(first.member(known.Name).PublicKey, known.PublicKey) {
-				return fmt.Errorf("%s and %s do not have the same newest key for %s: enact the new key on every ledger first",
-					first.Ledger, now.Ledger, known.Name)
+			for _, there := range now.named {
+				if other := there.member(known.Name); other != nil && !bytes.Equal(other.PublicKey, known.PublicKey) {
+					return fmt.Errorf("%s and %s do not have the same newest key for %s: enact the new key on every ledger first",
+						now.Ledger, there.Ledger, known.Name)
+				}
 			}
 			if len(known.OldKey) == 0 {
 				return fmt.Errorf("%s has no old key, so %w", known.Name, errNoChange)

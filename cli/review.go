@@ -7,31 +7,42 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/protocol/fate"
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
 func (app App) reviewCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "review FILE|FOLDER", Short: "Show a proposal in plain words, and who has approved it",
-		Example: app.examples("review admit.proposal --validator /srv/calltree/cash"), Args: cobra.ExactArgs(1),
+		Example: app.examples("review admit.proposal --validator /srv/calltree/cash", "review admit --validator /srv/calltree"),
+		Args:    cobra.ExactArgs(1),
 	}
-	asJSON := jsonFlag(command)
-	command.RunE = app.targetFlags(command).orValidator(command).run(func(ctx context.Context, s *session, args []string) error {
+	asJSON, operator := jsonFlag(command), app.validatorsFlags(command)
+	shown := new(display)
+	command.RunE = operator.run(func(ctx context.Context, s *session, args []string) error {
 		copies, err := s.loadMotions(args)
+		if err == nil && operator.several {
+			copies, err = s.concerning(copies)
+		}
+		shown.asJSON = *asJSON
 		for _, c := range copies {
-			err = errors.Join(err, s.showMotion(ctx, c.Motion, *asJSON))
-			if proposed := c.GetActivation(); proposed.GetSource() != "" {
-				s.showChanges(ctx, map[bool]io.Writer{false: s.out, true: s.notes}[*asJSON], c.Ledger, proposed)
+			err = errors.Join(err, shown.show(ctx, s, c.Motion))
+			for _, part := range c.Parts() {
+				if proposed := part.GetActivation(); proposed.GetSource() != "" {
+					s.showChanges(ctx, map[bool]io.Writer{false: s.out, true: s.notes}[*asJSON], c.Ledger, proposed)
+				}
 			}
 		}
 		return err
@@ -52,10 +63,29 @@ type shownMotion struct {
 	Proposal json.RawMessage `json:"proposal"`
 }
 
-// showMotion shows every field of a proposal, since whoever approves it signs them all.
-func (s *session) showMotion(ctx context.Context, motion *govern.Motion, asJSON bool) error {
+// display shows a command's proposals. It spells out changes only for the first ledger that has them.
+type display struct {
+	asJSON bool
+	shown  []*govern.Motion
+}
+
+// alike returns a proposal of another ledger that has been shown with the same changes, if they mean the same on any ledger.
+func (d *display) alike(motion *govern.Motion) *govern.Motion {
+	if slices.ContainsFunc(motion.Parts(), func(p *wire.Proposal) bool { return !request.Joinable(p) || p.GetRotation() != nil }) {
+		return nil
+	}
+	for _, other := range d.shown {
+		if other.Ledger != motion.Ledger && proto.Equal(&wire.Proposal{Change: other.Change}, &wire.Proposal{Change: motion.Change}) {
+			return other
+		}
+	}
+	return nil
+}
+
+// show shows every field of a proposal, since whoever approves it signs them all.
+func (d *display) show(ctx context.Context, s *session, motion *govern.Motion) error {
 	// An approval by an unknown key is most likely that of a validator who has been seated since the folder last looked.
-	if motion.Strangers(s.Trust().Validators(motion.Ledger)) > 0 {
+	if known := s.Trust().Validators(motion.Ledger); motion.Strangers(known) > 0 || motion.Epoch > known.GetEpoch() {
 		ctx, cancel := context.WithTimeout(ctx, handoverPatience)
 		defer cancel()
 		s.RefreshLedgers(ctx, motion.Ledger)
@@ -65,7 +95,7 @@ func (s *session) showMotion(ctx context.Context, motion *govern.Motion, asJSON 
 	for _, approver := range motion.Approvers(set) {
 		approvers = append(approvers, approver.Name)
 	}
-	if asJSON {
+	if d.asJSON {
 		proposal, err := protojson.Marshal(motion.Proposal)
 		if err != nil {
 			return err
@@ -73,8 +103,18 @@ func (s *session) showMotion(ctx context.Context, motion *govern.Motion, asJSON 
 		return printJSON(s.out, shownMotion{motion.Ledger, motion.Number, fmt.Sprintf("%x", motion.Digest()), approvers, proposal})
 	}
 	table := newTable(s.out)
-	table.row("Proposal", fmt.Sprintf("number %d of ledger %s, in %s", motion.Number, motion.Ledger, s.network.Genesis.Name))
-	describeChange(table, motion.Proposal, set)
+	describeTerms(table, motion, s.network.Genesis.Name)
+	parts := motion.Parts()
+	if alike := d.alike(motion); alike != nil {
+		table.row("Change", fmt.Sprintf("exactly as in proposal %s of %s, above", alike.Name(), alike.Ledger))
+		parts = nil
+	} else {
+		d.shown = append(d.shown, motion)
+	}
+	for _, part := range parts {
+		describeChange(table, part, set)
+	}
+	s.describeLayout(ctx, table, motion.Proposal, set)
 	table.row("Approvals", fmt.Sprintf("%d of the %d needed  %s", len(approvers), set.Quorum(), strings.Join(approvers, ", ")))
 	if strangers := motion.Strangers(set); strangers > 0 {
 		table.row("  not counted", fmt.Sprintf("%d by keys with no seat in epoch %d, the latest that could be found; "+
@@ -83,10 +123,30 @@ func (s *session) showMotion(ctx context.Context, motion *govern.Motion, asJSON 
 	table.row("Fingerprint", fmt.Sprintf("%x", motion.Digest()))
 	table.row()
 	err := table.Flush()
-	if source := motion.GetActivation().GetSource(); source != "" {
-		fmt.Fprintln(s.out, plainLines(source))
+	for _, part := range parts {
+		if activation := part.GetActivation(); activation.GetSource() != "" {
+			if len(parts) > 1 {
+				fmt.Fprintln(s.out, "==>", plain(describeContracts(activation.Contract)))
+			}
+			fmt.Fprintln(s.out, plainLines(activation.Source))
+		}
 	}
 	return err
+}
+
+func describeTerms(t table, motion *govern.Motion, consortium string) {
+	if !motion.StaysOpen() {
+		t.row("Proposal", fmt.Sprintf("number %d of ledger %s, in %s", motion.Number, motion.Ledger, consortium))
+		return
+	}
+	t.row("Proposal", fmt.Sprintf("%s of ledger %s, in %s", motion.Name(), motion.Ledger, consortium))
+	t.row("  made", fmt.Sprintf("in epoch %d, after %d proposals; it is refused if what it changes has changed since",
+		motion.Epoch, motion.Number))
+	expired := time.Now().UnixMilli() > motion.ExpiresMs
+	t.row(map[bool]string{false: "  expires", true: "  EXPIRED"}[expired], timestamp(motion.ExpiresMs))
+	if count := len(motion.Parts()); count > 1 {
+		t.row("  it has", fmt.Sprintf("%d changes, which take effect together or not at all", count))
+	}
 }
 
 func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
@@ -103,6 +163,8 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 		}
 		t.row("  and of", "any newcomer that is still waiting for this seat")
 		describeValidator(t, newcomer)
+	case *wire.Proposal_Site:
+		describeSite(t, change.Site)
 	case *wire.Proposal_Observer:
 		describeObserver(t, change.Observer)
 	case *wire.Proposal_Member:
@@ -226,13 +288,14 @@ func describeEvidence(t table, settlement *wire.Settlement) {
 	if receipt := settlement.GetEvidence().GetReceipt(); len(receipt) > 0 {
 		t.row("  receipt", fmt.Sprintf("the root's, with the hash %x, which the ledger checks", sha256.Sum256(receipt)))
 	}
-	for _, statement := range govern.Statements(settlement) {
+	for i, statement := range govern.Statements(settlement) {
 		backing := fmt.Sprintf("%d signatures, which the ledger checks", len(statement.Signatures))
 		if len(statement.Signatures) == 0 {
 			backing = "NOT SIGNED, so approve asks that ledger itself"
 		}
 		word, _ := fate.Answer(statement)
 		t.row("  statement", fmt.Sprintf("%.80q says that %s; %s", statement.Ledger, describeWord(word), backing))
+		t.row("    its hash", fmt.Sprintf("%x", sha256.Sum256(settlement.Evidence.Statements[i])))
 	}
 	if settlement.GetEvidence().GetChecked() {
 		t.row("  on trust", "any ledger that kept no record has checked this decision against its books")

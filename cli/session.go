@@ -28,6 +28,8 @@ type session struct {
 	network *config.Network
 	// out takes the command's result, and notes whatever else it has to say.
 	out, notes io.Writer
+	// remarks go to notes before a proposal is shown, or else when the command ends.
+	remarks remarks
 	// remembered counts the handovers that the folder is known to have.
 	remembered uint64
 	// recalled is the checkpoint and the later ledgers as recall last found them. Checking them again would be costly.
@@ -49,6 +51,7 @@ func (t *target) run(body func(context.Context, *session, []string) error) func(
 			Client: client.New(client.Config{Trust: trust, Seeds: t.seeds, Observers: t.observersFor(args)}),
 			target: t, network: network, out: command.OutOrStdout(), notes: command.ErrOrStderr(), remembered: handovers(trust),
 		}
+		defer s.remarks.flush(s.notes)
 		defer s.remember()
 		defer s.Close()
 		ctx := command.Context()

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"encoding/json"
 	"path/filepath"
 	"regexp"
 	"testing"
@@ -29,8 +30,12 @@ func TestAReceiptSettlesATreeWhoseRootRotatedBeforeItDied(t *testing.T) {
 	both := filepath.Join(files, "both")
 	write(t, both, read(t, filepath.Join(files, lone.ID))+read(t, status))
 	proposal := func(receipts, out string) string {
+		var shown struct {
+			Proposal struct{ Settlement json.RawMessage }
+		}
 		u.run("propose "+settle+" --out %s", lone.Serial, receipts, filepath.Join(files, out))
-		return read(t, filepath.Join(files, out))
+		u.run("review %s --json", filepath.Join(files, out)).says("settlement").decode(&shown)
+		return string(shown.Proposal.Settlement) // The files differ in when they expire.
 	}
 	if proposal(both, "by-both") != proposal(filepath.Join(files, lone.ID), "by-own") {
 		t.Error("the settlement does not carry the certificate of the earliest receipt")

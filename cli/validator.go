@@ -137,6 +137,7 @@ func (app App) validatorInitCommand() *cobra.Command {
 	flags.StringVar(&settings.Ledger, "ledger", "", "the ledger that it validates")
 	flags.StringVar(&peerAddress, "peer-address", "", "the `host:port` at which other validators reach it")
 	flags.StringVar(&apiAddress, "api-address", "", "the `host:port` at which clients reach it")
+	flags.StringVar(&settings.Site, "site", "", "the `name` of its data centre, or of whatever else may fail as a whole")
 	flags.StringVar(&settings.AdminListen, "admin-listen", "", "the private `host:port` for metrics and health (default none)")
 	flags.StringVar(&settings.State, "state", "", "the `file` with the ledger's first state, relative to FOLDER")
 	flags.StringVar(&settings.LedgerGenesis, "ledger-genesis", "", "for a ledger that joins later: its `file`, relative to FOLDER")

@@ -18,7 +18,7 @@ func TestOperating(t *testing.T) {
 
 	output := runbook.run()
 	for _, want := range []string{
-		"inst07-cash has seat 6", "has enacted proposal 1", "Rebuilt the ledger", "Backed up", "cash/bank.transfer: committed",
+		"inst07-cash has seat 6", "cash has enacted proposal", "Rebuilt the ledger", "Backed up", "cash/bank.transfer: committed",
 	} {
 		if !strings.Contains(output, want) {
 			t.Errorf("nothing printed %q:\n%s", want, output)

@@ -89,7 +89,7 @@ func TestPostingsAreLinkedWithoutAKeyOfTheirOwn(t *testing.T) {
 		t.Errorf("the head is %v", head)
 	}
 	for key := range w.ledger("a").Store {
-		if !slices.Contains([]string{"#i/", "#p/", "#x/", "s/x"}, key[:3]) {
+		if !slices.Contains([]string{"#i/", "#m/", "#p/", "#x/", "s/x"}, key[:3]) {
 			t.Errorf("the store has %s", key)
 		}
 	}

@@ -103,7 +103,7 @@ func (k programKey) is(v *wire.ContractVersion) bool {
 	return v != nil && v.Name == k.name && v.Version == k.version
 }
 
-func (l *Ledger) scheduleActivation(activation *wire.Activation) *wire.Fault {
+func (l *Ledger) checkActivation(activation *wire.Activation) *wire.Fault {
 	if name := activation.Contract.GetName(); !request.ValidName(name) {
 		return l.fault(contract.Invalid, reason.BadName, "contract", name, limits.NameBytes)
 	}
@@ -117,12 +117,19 @@ func (l *Ledger) scheduleActivation(activation *wire.Activation) *wire.Fault {
 		return l.fault(contract.Invalid, reason.RunsAlready, key.version, key.name)
 	}
 	if activation.Source != "" {
-		if fault := l.deploy(key, activation.Source); fault != nil {
-			return fault
-		}
-	} else if l.has(rule.ActivationsChecked) && l.store.Get(key.sourceKey()) != nil {
+		return l.checkSource(key, activation.Source)
+	}
+	if l.has(rule.ActivationsChecked) && l.store.Get(key.sourceKey()) != nil {
 		// That source would run, and not what was approved.
 		return l.fault(contract.Invalid, reason.VersionExists, key.name, key.version)
+	}
+	return nil
+}
+
+func (l *Ledger) scheduleActivation(activation *wire.Activation) {
+	key := programKey{name: activation.Contract.Name, version: activation.Contract.Version}
+	if activation.Source != "" && !slices.ContainsFunc(l.charter.Known, key.is) {
+		l.store.Set(key.sourceKey(), []byte(activation.Source))
 	}
 	l.locateRawIDs(key.name, activation.RawIds)
 	// The new version runs from its height on, so it replaces what was due then or later, and its own earlier schedule.
@@ -138,12 +145,11 @@ func (l *Ledger) scheduleActivation(activation *wire.Activation) *wire.Fault {
 	})
 	c.Activations = append(c.Activations, &wire.Activation{Contract: activation.Contract, Height: activation.Height})
 	l.activateContracts()
-	return nil
 }
 
-// deploy stores a new version's source. A version's meaning never changes, since segments in flight depend on it.
+// checkSource looks at a new version's source. A version's meaning never changes, since segments in flight depend on it.
 // One that is running or due may be named again with the same source, to call another off or to put itself off.
-func (l *Ledger) deploy(key programKey, source string) *wire.Fault {
+func (l *Ledger) checkSource(key programKey, source string) *wire.Fault {
 	due := slices.ContainsFunc(l.charter.Activations, func(a *wire.Activation) bool { return key.is(a.Contract) })
 	if l.has(rule.ActivationsChecked) && (due || key.is(l.activeVersion(key.name))) &&
 		string(l.store.Get(key.sourceKey())) == source {
@@ -161,7 +167,6 @@ func (l *Ledger) deploy(key programKey, source string) *wire.Fault {
 	} else if err != nil {
 		return l.fault(contract.Invalid, reason.DoesNotCompile, key.name)
 	}
-	l.store.Set(key.sourceKey(), []byte(source))
 	return nil
 }
 

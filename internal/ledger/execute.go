@@ -85,6 +85,7 @@ func (l *Ledger) Run(block *Block) (*Result, error) {
 		return nil, l.broken
 	}
 	switched := l.switchFormat()
+	l.storeMembers()
 	l.closeBlock(result)
 	if l.beginSeal(result, next); l.passed {
 		result.seal.mark = block.Mark()

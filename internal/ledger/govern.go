@@ -2,21 +2,43 @@ package ledger
 
 import (
 	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"maps"
+	"slices"
 	"strconv"
+	"time"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/anchor"
+	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
 
-// govern enacts a decree, or says why not. One without a quorum of approvals gets no answer, since anyone can strip
-// them from a good one. A decree that fails uses up its number, so that its answer holds for good.
+// The ledger counts the proposals that it has answered, and each proposal carries the count at which it was made. One that has no
+// expiry must be the very next. One that has may come later, unless a subject that it changes has been changed since. The ledger
+// keeps the count at which each subject last changed, even for a member who has been removed. Comparing values would be simpler,
+// but a forgotten proposal could then admit again a member who had been admitted by another and removed for cause.
+//
+// A change of format or a cut conflicts with everything. A handover changes the set of validators without a proposal, and a cut
+// may put the count back, so those two are told by the epoch.
+//
+// Every answer but "too early" is stored and repeated, so a proposal is judged once, and a refusal holds for good.
+
+// govern enacts a decree, or says why not. One without a quorum of approvals gets no first answer, since anyone can strip them
+// from a good one.
 func (l *Ledger) govern(decree *request.Decree) {
 	key := decreePrefix + strconv.FormatUint(decree.Number, 10)
-	past := l.store.Get(key)
-	if past != nil {
+	if decree.StaysOpen() {
+		key = decreePrefix + hex.EncodeToString(decree.Digest[:])
+	}
+	if past := l.store.Get(key); past != nil {
 		if answer := decodeStored(past, &wire.Answer{}); bytes.Equal(answer.Digest, decree.Digest[:]) {
 			l.emitAnswer(answer)
 			return
@@ -30,52 +52,105 @@ func (l *Ledger) govern(decree *request.Decree) {
 	}
 	answer := &wire.Answer{Digest: decree.Digest[:]}
 	switch {
-	case past != nil:
+	case decree.Number < l.charter.Enacted && !decree.StaysOpen():
 		answer.Fault = l.fault(contract.Invalid, reason.ProposalUsed, decree.Number, l.charter.Enacted)
-	case decree.Number != l.charter.Enacted:
+	case decree.Number > l.charter.Enacted && !l.isCutSince(decree.Proposal):
 		answer.Fault = l.fault(contract.Conflict, reason.ProposalEarly, decree.Number, l.charter.Enacted)
 	default:
-		answer.Fault = l.enact(decree.Proposal)
-		l.charter.Enacted++
+		answer.Fault = l.judgeProposal(decree.Proposal)
 		l.store.Set(key, encode(answer))
+		l.judged = maps.Clone(l.judged) // Views share it.
+		l.judged[decree.Digest] = true
 	}
 	l.emitAnswer(answer)
 }
 
-func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
-	switch change := proposal.Change.(type) {
-	case *wire.Proposal_Rotation:
-		return l.approveRotation(change.Rotation)
-	case *wire.Proposal_Successors:
-		return l.changeScheme(change.Successors)
-	case *wire.Proposal_Member:
-		return l.changeMember(change.Member)
-	case *wire.Proposal_Peer:
-		return l.registerPeer(change.Peer)
-	case *wire.Proposal_Limits:
-		if change.Limits.IdRetentionMs < 0 {
-			return l.fault(contract.Invalid, reason.NegativeRetention)
-		}
-		l.charter.Limits = limits.WithDefaults(change.Limits)
-		for _, p := range l.peers {
-			p.Window = int(l.charter.Limits.StreamWindowBytes)
-		}
-		return nil
-	case *wire.Proposal_Activation:
-		return l.scheduleActivation(change.Activation)
-	case *wire.Proposal_Expulsion:
-		return l.expel(change.Expulsion)
-	case *wire.Proposal_Settlement:
-		return l.settleTree(change.Settlement)
-	case *wire.Proposal_Upgrade:
-		l.nextFormat = change.Upgrade.Format
-		return nil
-	case *wire.Proposal_Cut:
-		return l.acceptCuts(change.Cut)
-	case *wire.Proposal_Fence:
-		return l.fence(change.Fence)
-	case *wire.Proposal_Observer:
-		return l.changeObserver(change.Observer)
+// judgeProposal counts a proposal, and enacts it if it can.
+func (l *Ledger) judgeProposal(proposal *wire.Proposal) *wire.Fault {
+	subjects := subjectsOf(proposal)
+	fault := l.checkOpen(proposal, subjects)
+	if fault == nil {
+		fault = l.enact(proposal)
 	}
-	return l.fault(contract.Invalid, reason.NoChange)
+	l.charter.Enacted++
+	if fault == nil {
+		l.noteChanged(subjects...)
+	}
+	return fault
+}
+
+func subjectsOf(proposal *wire.Proposal) (subjects []string) {
+	if cuts := new(wire.Succession); len(proposal.GetCut()) > 0 && untrusted.Unmarshal(proposal.GetCut(), cuts) == nil {
+		for _, file := range cut.ByLedger(cuts) {
+			subjects = append(subjects, request.LedgerSubject(cut.Of(file).GetLedger()))
+		}
+		return subjects
+	}
+	for _, part := range proposal.Parts() {
+		subjects = append(subjects, request.Subject(part))
+	}
+	return subjects
+}
+
+func (l *Ledger) isCutSince(proposal *wire.Proposal) bool {
+	return proposal.StaysOpen() && proposal.Epoch < l.charter.CutEpoch
+}
+
+// checkOpen refuses a proposal that has expired, or whose approvers may have reviewed it against another state.
+func (l *Ledger) checkOpen(proposal *wire.Proposal, subjects []string) *wire.Fault {
+	switch {
+	case !proposal.StaysOpen():
+		return nil
+	case l.clock.TimeMs > proposal.ExpiresMs:
+		return l.fault(contract.Invalid, reason.ProposalExpired, time.UnixMilli(proposal.ExpiresMs).UTC().Format(time.RFC3339))
+	case proposal.ExpiresMs-l.clock.TimeMs > limits.ProposalLifetimeMs:
+		return l.fault(contract.Invalid, reason.ProposalLasts, limits.ProposalLifetimeDays)
+	case l.isCutSince(proposal):
+		return l.fault(contract.Invalid, reason.CutSince)
+	}
+	for _, subject := range append(slices.Clip(subjects), request.FormatSubject) {
+		changed, _ := binary.Uvarint(l.store.Get(subjectPrefix + subject))
+		if changed > proposal.Number || subject == request.ValidatorsSubject && proposal.Epoch != l.charter.Validators.Epoch {
+			return l.fault(contract.Invalid, reason.ChangedSince, subject)
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) noteChanged(subjects ...string) {
+	if !l.has(rule.OpenProposals) {
+		return
+	}
+	for _, subject := range subjects {
+		l.store.Set(subjectPrefix+subject, binary.AppendUvarint(nil, l.charter.Enacted))
+	}
+}
+
+// loadJudged returns the digests of the proposals whose answers are stored.
+func loadJudged(store Scanner) map[identity.Digest]bool {
+	judged := map[identity.Digest]bool{}
+	store.Scan(decreePrefix, "", func(_ string, stored []byte) bool {
+		judged[identity.Digest(decodeStored(stored, &wire.Answer{}).Digest)] = true
+		return true
+	})
+	return judged
+}
+
+// Answers reports whether a decree belongs in a block. It needs a quorum of the present validators. To be told again what became
+// of it, a quorum of any earlier epoch's will do.
+func (v *View) Answers(decree *request.Decree) bool {
+	if decree.Approved(v.Validators) {
+		return true
+	}
+	approvedAfter := func(handover *wire.Certificate) bool {
+		header, _ := anchor.Decode(handover.Header) // The ledger has checked it.
+		return decree.Approved(header.GetNext())
+	}
+	return rule.OpenProposals.In(v.Format) && v.judged[decree.Digest] &&
+		(decree.Approved(v.founders) || slices.ContainsFunc(v.Handovers, approvedAfter))
+}
+
+// Awaits reports whether the next block would judge a decree for the first time.
+func (v *View) Awaits(decree *request.Decree) bool {
+	return decree.Number == v.Enacted || decree.StaysOpen() && decree.Number < v.Enacted && !v.judged[decree.Digest]
 }

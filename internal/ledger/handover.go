@@ -147,6 +147,7 @@ func (l *Ledger) beginEpoch(next *wire.ValidatorSet, lastHeader []byte) {
 	}
 	c.Observers = unseated(c.Observers, next)
 	c.Previous, c.Validators, c.Unsealed, l.successors = c.Validators, next, lastHeader, nil
+	l.forgetSites()
 }
 
 // sealHandover reports whether a certificate is the one that the epoch was waiting for.

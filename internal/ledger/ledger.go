@@ -104,6 +104,9 @@ type Ledger struct {
 	unapplied   map[string]*committed
 	shortfalls  shortfalls
 
+	// judged has the digests of the proposals whose answers are stored.
+	judged map[identity.Digest]bool
+
 	// The rest lasts for one block.
 	random      *rand.ChaCha8
 	ready       []*segment
@@ -165,6 +168,7 @@ func New(config Config) (*Ledger, error) {
 			Members:    slices.Clone(config.firstMembers()),
 			Limits:     limits.WithDefaults(config.Ledger.Limits),
 			Contracts:  slices.Clone(config.Ledger.Contracts),
+			Sites:      config.Ledger.Sites,
 			Known:      slices.Clone(config.Ledger.Contracts),
 		},
 		Retention: &ledgerpb.Retention{},

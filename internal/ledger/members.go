@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/identity"
@@ -10,6 +11,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -19,36 +21,91 @@ import (
 // Ledgers change one by one, so a member that changes its key has two for a while. Every ledger first adds the new one, the
 // member then moves its programs over, and every ledger finally retires the old one. At each step, all accept the key in use.
 
-func (l *Ledger) changeMember(member *wire.Member) *wire.Fault {
-	known, old := l.members[member.Name], member.OldKey
-	if len(old) > 0 && (!known.HasKey(old) || len(member.PublicKey) == 0 || bytes.Equal(old, member.PublicKey)) {
+func (l *Ledger) checkMember(member *wire.Member) *wire.Fault {
+	known, old, stays := l.members[member.Name], member.OldKey, len(member.PublicKey) > 0
+	switch {
+	case len(old) > 0 && (!known.HasKey(old) || !stays || bytes.Equal(old, member.PublicKey)):
 		return l.fault(contract.Invalid, reason.BadOldKey, member.Name)
-	}
-	others := slices.DeleteFunc(slices.Clone(l.charter.Members), func(m *wire.Member) bool { return m.Name == member.Name })
-	if len(member.PublicKey) > 0 {
-		if !request.ValidName(member.Name) {
-			return l.fault(contract.Invalid, reason.BadName, "member", member.Name, limits.NameBytes)
-		}
-		if identity.CheckKey(member.PublicKey) != nil {
-			return l.fault(contract.Invalid, reason.BadMemberKey, member.Name)
-		}
-		others = append(others, member)
-	} else if known == nil {
+	case stays && !request.ValidName(member.Name):
+		return l.fault(contract.Invalid, reason.BadName, "member", member.Name, limits.NameBytes)
+	case stays && identity.CheckKey(member.PublicKey) != nil:
+		return l.fault(contract.Invalid, reason.BadMemberKey, member.Name)
+	case !stays && known == nil:
 		return l.fault(contract.Invalid, reason.NoMember, member.Name)
 	}
-	l.setMembers(others)
-	l.noteKeyChange(known, member)
 	return nil
 }
 
-// setMembers makes a new map, since views share the old one.
+// changeMembers admits or replaces each member that has a key, and removes the others.
+func (l *Ledger) changeMembers(changed []*wire.Member) {
+	if len(changed) == 0 {
+		return
+	}
+	names := map[string]bool{}
+	for _, member := range changed {
+		names[member.Name] = true
+		l.noteKeyChange(l.members[member.Name], member)
+	}
+	members := slices.DeleteFunc(slices.Clone(l.charter.Members), func(m *wire.Member) bool { return names[m.Name] })
+	for _, member := range changed {
+		if len(member.PublicKey) > 0 {
+			members = append(members, member)
+		}
+	}
+	l.setMembers(members)
+}
+
+// setMembers takes a new list. Once the members are in the store, it writes those that differ.
 func (l *Ledger) setMembers(members []*wire.Member) {
+	former, known := l.charter.Members, l.members
+	l.indexMembers(members)
+	if !l.charter.MembersStored {
+		return
+	}
+	for _, member := range former {
+		if l.members[member.Name] == nil {
+			l.store.Delete(memberPrefix + member.Name)
+		}
+	}
+	slices.SortFunc(members, func(a, b *wire.Member) int { return strings.Compare(a.Name, b.Name) }) // So the store has them.
+	for _, member := range members {
+		if known[member.Name] != member {
+			l.store.Set(memberPrefix+member.Name, encode(member))
+		}
+	}
+}
+
+// storeMembers moves the members into the store, at the end of the first block whose format keeps them there.
+func (l *Ledger) storeMembers() {
+	if l.has(rule.MembersStored) && !l.charter.MembersStored {
+		l.charter.MembersStored, l.members = true, nil
+		l.setMembers(slices.Clone(l.charter.Members))
+	}
+}
+
+func (l *Ledger) loadMembers() {
+	members := l.charter.Members
+	if l.charter.MembersStored {
+		l.store.Scan(memberPrefix, "", func(_ string, stored []byte) bool {
+			members = append(members, decodeStored(bytes.Clone(stored), &wire.Member{}))
+			return true
+		})
+	}
+	l.indexMembers(members)
+}
+
+// indexMembers makes a new map, since views share the old one.
+func (l *Ledger) indexMembers(members []*wire.Member) {
+	known, knownPrints := l.members, l.fingerprints
 	l.charter.Members, l.members = members, make(map[string]*wire.Member, len(members))
 	l.fingerprints = make(map[string]fingerprints, len(members))
 	for _, member := range members {
-		prints := fingerprints{key: Fingerprint(member.PublicKey)}
-		if len(member.OldKey) > 0 {
-			prints.oldKey = Fingerprint(member.OldKey)
+		prints := knownPrints[member.Name]
+		if known[member.Name] != member {
+			prints = fingerprints{key: Fingerprint(member.PublicKey)}
+			if len(member.OldKey) > 0 {
+				prints.oldKey = Fingerprint(member.OldKey)
+			}
 		}
 		l.members[member.Name], l.fingerprints[member.Name] = member, prints
 	}

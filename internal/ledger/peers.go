@@ -14,8 +14,7 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// registerPeer admits another ledger, brings its validators up to date, or lets it back after an expulsion.
-func (l *Ledger) registerPeer(validators *wire.ValidatorSet) *wire.Fault {
+func (l *Ledger) checkPeer(validators *wire.ValidatorSet) *wire.Fault {
 	misaddressed := func(v *wire.Validator) bool { return certify.CheckAddresses(v) != nil }
 	if certify.CheckSetIn(l.format(), l.config.Verifier, validators) != nil ||
 		slices.ContainsFunc(validators.Validators, misaddressed) {
@@ -29,20 +28,30 @@ func (l *Ledger) registerPeer(validators *wire.ValidatorSet) *wire.Fault {
 	case validators.Ledger == l.name:
 		return l.fault(contract.Invalid, reason.OwnPeer)
 	case known == nil:
+	case known.trees.fences > 0:
+		return l.fault(contract.Invalid, reason.StillFenced, validators.Ledger)
+	case validators.Epoch > known.Validators.Epoch:
+	case !known.Expelled:
+		return l.fault(contract.Invalid, reason.Registered, validators.Ledger, known.Validators.Epoch)
+	case l.has(rule.ReadmissionsChecked) && !proto.Equal(validators, known.Validators):
+		return l.fault(contract.Invalid, reason.OtherPeer, validators.Ledger, known.Validators.Epoch)
+	}
+	return nil
+}
+
+// registerPeer admits another ledger, brings its validators up to date, or lets it back after an expulsion.
+func (l *Ledger) registerPeer(validators *wire.ValidatorSet) {
+	known := l.streams[validators.Ledger]
+	switch {
+	case known == nil:
 		fresh := stream.New(validators)
 		fresh.Ask() // The greeting that outOfReach waits for.
 		l.announceRegistration()
 		l.addPeer(fresh)
-	case known.trees.fences > 0:
-		return l.fault(contract.Invalid, reason.StillFenced, validators.Ledger)
 	case validators.Epoch > known.Validators.Epoch:
 		known.Validators, known.Handovers, known.Expelled = validators, nil, false
-	case known.Expelled && l.has(rule.ReadmissionsChecked) && !proto.Equal(validators, known.Validators):
-		return l.fault(contract.Invalid, reason.OtherPeer, validators.Ledger, known.Validators.Epoch)
-	case known.Expelled:
-		known.Expelled = false
 	default:
-		return l.fault(contract.Invalid, reason.Registered, validators.Ledger, known.Validators.Epoch)
+		known.Expelled = false
 	}
 	if f := &l.streams[validators.Ledger].fates; l.has(rule.ReadmissionsChecked) {
 		f.AdmittedMs = max(f.AdmittedMs, l.clock.TimeMs)
@@ -55,22 +64,24 @@ func (l *Ledger) registerPeer(validators *wire.ValidatorSet) *wire.Fault {
 		isIt := func(name string) bool { return name == validators.Ledger }
 		l.charter.Barred = slices.DeleteFunc(slices.Clone(l.charter.Barred), isIt)
 	}
+}
+
+func (l *Ledger) checkExpulsion(name string) *wire.Fault {
+	if l.streams[name] == nil && (!l.has(rule.SettlementsChecked) || name == l.name || !request.ValidName(name)) {
+		return l.fault(contract.Invalid, reason.Unregistered, l.name, name)
+	}
 	return nil
 }
 
 // expel stops all business with a ledger. It decides none of that ledger's trees, since it may have committed them
 // elsewhere. Their holds stay until its decision comes, or until a settlement.
-func (l *Ledger) expel(name string) *wire.Fault {
+func (l *Ledger) expel(name string) {
 	other := l.streams[name]
-	if other == nil && l.has(rule.SettlementsChecked) && name != l.name && request.ValidName(name) {
+	if other == nil {
 		// A settlement would wait for the word of a ledger that a tree names, even if that was never registered here.
 		l.charter.Barred = slices.Compact(slices.Sorted(slices.Values(append(slices.Clip(l.charter.Barred), name))))
-		return nil
-	}
-	if other == nil {
-		return l.fault(contract.Invalid, reason.Unregistered, l.name, name)
+		return
 	}
 	other.Expelled = true
 	l.lose(other)
-	return nil
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
@@ -96,9 +98,12 @@ func (l *Ledger) reseatClocks(next *wire.ValidatorSet) {
 
 // CheckResize says why a proposal that changes the size should not be put into a block now, where it would only wait. It is told
 // which validators can be reached. A newcomer need not be, since it cannot follow the ledger before it is approved.
-func (v *View) CheckResize(proposal *wire.Proposal, reached func(nodeKey []byte) bool) error {
-	rotation := proposal.GetRotation()
-	if !rotation.Resizes() || proposal.Number != v.Enacted || !isOneStep(v.Validators, rotation) {
+func (v *View) CheckResize(decree *request.Decree, reached func(nodeKey []byte) bool) error {
+	var rotation *wire.Rotation
+	for _, part := range decree.Parts() {
+		rotation = cmp.Or(rotation, part.GetRotation())
+	}
+	if !rotation.Resizes() || !v.Awaits(decree) || !isOneStep(v.Validators, rotation) {
 		return nil // The ledger has an answer.
 	}
 	next := v.Validators.After(rotation)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -152,11 +153,12 @@ func TestAChangeOfSizeThatWouldWaitIsRefusedAtTheDoor(t *testing.T) {
 	view := newWorld(t, "", nil).ledger("a").View()
 	set := view.Validators
 	twoDown := func(key []byte) bool { return set.Seat(key) > 1 }
-	if err := view.CheckResize(resizing(set.Shrinkage(6)), twoDown); err == nil || !strings.Contains(err.Error(), "a-0, a-1") {
+	third := &request.Decree{Proposal: resizing(set.Shrinkage(6))}
+	if err := view.CheckResize(third, twoDown); err == nil || !strings.Contains(err.Error(), "a-0, a-1") {
 		t.Errorf("removing a third validator gave %v", err)
 	}
 	for _, rotation := range []*wire.Rotation{set.Shrinkage(0), set.Growth(testbed.Validator("newcomer"))} {
-		if err := view.CheckResize(resizing(rotation), twoDown); err != nil {
+		if err := view.CheckResize(&request.Decree{Proposal: resizing(rotation)}, twoDown); err != nil {
 			t.Error(err)
 		}
 	}

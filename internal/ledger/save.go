@@ -46,7 +46,12 @@ func (l *Ledger) Save() []byte {
 			Source: ln.Source, Member: ln.Member, Served: ln.Served, OutlastedMs: ln.OutlastedMs, Requests: ln.savedRequests(),
 		})
 	}
+	members := l.charter.Members
+	if l.charter.MembersStored {
+		l.charter.Members = nil
+	}
 	encoded := encode(saved)
+	l.charter.Members = members
 	for _, p := range saved.Presences {
 		unfill(p)
 	}
@@ -96,7 +101,8 @@ func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
 	if store, warms := config.Store.(warmer); warms {
 		l.holds.WarmRead, l.holds.WarmWrite = store.WarmRead, store.WarmWrite
 	}
-	l.setMembers(l.charter.Members)
+	l.loadMembers()
+	l.judged = loadJudged(config.Store)
 	for _, active := range l.charter.Contracts {
 		l.program(active.Name, active.Version)
 	}

@@ -15,12 +15,14 @@ import (
 
 // The store holds contracts' keys as contract/rest. The ledger's own keys begin with #, which sorts before any name.
 const (
-	memoPrefix   = "#i/"
-	expiryPrefix = "#x/"
-	decreePrefix = "#d/"
-	sourcePrefix = "#s/"
-	parkedPrefix = "#h/"
-	afterOwnKeys = "$"
+	memoPrefix    = "#i/"
+	expiryPrefix  = "#x/"
+	decreePrefix  = "#d/"
+	subjectPrefix = "#t/"
+	memberPrefix  = "#m/"
+	sourcePrefix  = "#s/"
+	parkedPrefix  = "#h/"
+	afterOwnKeys  = "$"
 )
 
 // A value of a first state is JSON. An integer is a balance and anything else is a record, but for these two endings.

@@ -75,6 +75,7 @@ func (l *Ledger) switchFormat() (switched bool) {
 		return false
 	}
 	l.version, l.nextFormat = l.nextFormat, 0
+	l.noteChanged(request.FormatSubject)
 	for _, p := range l.peers {
 		if latest := new(wire.Header); p.Latest != nil && untrusted.Unmarshal(p.Latest.Header, latest) == nil {
 			p.noteFormat(latest)

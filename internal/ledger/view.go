@@ -3,6 +3,7 @@ package ledger
 import (
 	"maps"
 
+	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
@@ -48,6 +49,11 @@ type View struct {
 	CutEpoch uint64
 	Cut      *wire.CutState
 	Cuts     uint32
+	// Sites says where the validators, the newcomer and the observers are, as far as they have said.
+	Sites []*wire.Placement
+
+	founders *wire.ValidatorSet
+	judged   map[identity.Digest]bool
 }
 
 // Peer is the state of the two streams with another ledger.
@@ -89,7 +95,7 @@ func (l *Ledger) View() *View {
 		Undecided: maps.Clone(l.bySubmitter), Enacted: c.Enacted,
 	}
 	copy(view.ReadAt[:], l.clock.Heights)
-	view.Observers = c.Observers
+	view.Observers, view.Sites, view.founders, view.judged = c.Observers, c.Sites, l.config.Ledger.Validators, l.judged
 	view.Cut, view.Cuts, view.CutEpoch = c.Cut, c.Cuts, c.CutEpoch
 	peers := make([]Peer, len(l.peers))
 	for i, p := range l.peers {

@@ -33,7 +33,7 @@ func (b backend) Health() *wire.HealthResponse {
 	}
 	reply.NewestFormat = limits.Format
 	if r := b.current.Load(); r != nil {
-		reply.Observers = r.driver.View().Observers
+		reply.Observers, reply.Sites = r.driver.View().Observers, r.driver.View().Sites
 		reply.Format = r.driver.View().Format
 		holding := r.backfill.Holding()
 		reply.HistoryFrom, reply.HistoryWhole, reply.HistoryCopying = holding.From, holding.Whole, holding.Copying

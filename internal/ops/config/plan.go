@@ -10,6 +10,8 @@ import (
 
 	"harbourline.example/calltree/internal/protocol/firststate"
 	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/internal/protocol/sites"
 	"harbourline.example/calltree/wire"
 )
 
@@ -126,11 +128,17 @@ func (p ledgerPlan) read(planFile string) (*wire.LedgerGenesis, error) {
 	}
 	for _, path := range p.Validators {
 		Resolve(planFile, &path)
-		validator, err := ReadPublicValidator(path)
+		validator, site, err := ReadPlacedValidator(path)
 		if err != nil {
 			return nil, err
 		}
 		ledger.Validators.Validators = append(ledger.Validators.Validators, validator)
+		if rule.Sites.In(ledger.Format) {
+			ledger.Sites = sites.With(ledger.Sites, &wire.Placement{Validator: validator.Name, Site: site})
+		} else if site != "" {
+			return nil, fmt.Errorf("%s names a site, which a ledger keeps only from format %d: take it out, "+
+				"and use `propose site` after the switch", path, rule.Sites)
+		}
 	}
 	ledger.StateHash, err = p.stateHash(planFile)
 	return ledger, err

@@ -7,9 +7,11 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/structpb"
 
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
@@ -38,13 +40,56 @@ func readMessage(path, what string, message proto.Message) error {
 	return nil
 }
 
+// siteField is the one field of a validator's public file that is not in a wire.Validator.
+const siteField = "site"
+
 // ReadPublicValidator reads the public file of a validator.
 func ReadPublicValidator(path string) (*wire.Validator, error) {
-	validator := new(wire.Validator)
-	if err := readMessage(path, "a validator's public file", validator); err != nil {
-		return nil, err
+	validator, _, err := ReadPlacedValidator(path)
+	return validator, err
+}
+
+// ReadPlacedValidator also returns the site that the file names, if any.
+func ReadPlacedValidator(path string) (validator *wire.Validator, site string, err error) {
+	const what = "a validator's public file"
+	var fields structpb.Struct
+	if err := readMessage(path, what, &fields); err != nil {
+		return nil, "", err
 	}
-	return validator, blame(path, genesis.CheckValidator(validator))
+	if named := fields.Fields[siteField]; named != nil {
+		site = named.GetStringValue()
+		if err := request.CheckName(siteField, site); err != nil {
+			return nil, "", blame(path, err)
+		}
+		delete(fields.Fields, siteField)
+	}
+	validator = new(wire.Validator)
+	if err := convert(&fields, validator); err != nil {
+		return nil, "", fmt.Errorf("%s is not %s: %w", path, what, err)
+	}
+	return validator, site, blame(path, genesis.CheckValidator(validator))
+}
+
+// writePublicValidator leaves out a site that is not named, so that programs before format 5 can read the file.
+func writePublicValidator(path string, validator *wire.Validator, site string) error {
+	if site == "" {
+		return writeMessage(path, validator)
+	}
+	var fields structpb.Struct
+	if err := convert(validator, &fields); err != nil {
+		return err
+	}
+	fields.Fields[siteField] = structpb.NewStringValue(site)
+	return writeMessage(path, &fields)
+}
+
+// convert reads one message's JSON as another's.
+func convert(from, to proto.Message) error {
+	text, err := protojson.Marshal(from)
+	if err != nil {
+		return err
+	}
+	return protojson.Unmarshal(text, to)
 }
 
 // ReadPublicMember reads the public file of a member. Whether it audits is for the consortium to say, not the file.

@@ -26,6 +26,9 @@ const (
 
 // Validator is one validator's settings. In the file, paths are relative to the file.
 type Validator struct {
+	// Site is only for Create, which puts it in the public file. From then on the ledger has it.
+	Site string `toml:"-"`
+
 	Name   string `toml:"name"`
 	Ledger string `toml:"ledger"`
 
@@ -124,6 +127,9 @@ func optionalAddress(address string) error {
 // Create fills a folder with a node key, a new BLS key, these settings, and the public file of a validator that
 // others reach at the given addresses. Unless the settings say otherwise, it listens on their ports.
 func (v *Validator) Create(dir string, node Key, peerAddress, apiAddress string) (*wire.Validator, error) {
+	if v.Site != "" && !request.ValidName(v.Site) {
+		return nil, request.CheckName(siteField, v.Site)
+	}
 	bls := blskey.Generate()
 	public, err := bls.Validator(v.Name, node.Signer)
 	if err != nil {
@@ -151,7 +157,8 @@ func (v *Validator) Create(dir string, node Key, peerAddress, apiAddress string)
 	if err := mark.Unused(mark.Beside(filepath.Join(dir, v.NodeKey))); err != nil {
 		return nil, err
 	}
-	return public, errors.Join(WriteTOML(filepath.Join(dir, ValidatorFile), v), writeMessage(filepath.Join(dir, PublicFile), public))
+	return public, errors.Join(WriteTOML(filepath.Join(dir, ValidatorFile), v),
+		writePublicValidator(filepath.Join(dir, PublicFile), public, v.Site))
 }
 
 // listenFor takes every interface, since a public address is often not one of the machine's own. Loopback stays private.

@@ -27,6 +27,9 @@ type Motion struct {
 	decree *wire.Decree
 }
 
+// approvalsBytes is more than the approvals of the largest ledger take.
+const approvalsBytes = 8 << 10
+
 // Propose makes a motion of a proposal, in which it fills in the version and the consortium.
 func Propose(consortium []byte, proposal *wire.Proposal) (*Motion, error) {
 	proposal.Version, proposal.Consortium = limits.Version, consortium
@@ -34,7 +37,11 @@ func Propose(consortium []byte, proposal *wire.Proposal) (*Motion, error) {
 	if err != nil {
 		return nil, err
 	}
-	return open(consortium, &wire.Decree{Proposal: encoded})
+	motion, err := open(consortium, &wire.Decree{Proposal: encoded})
+	if most := limits.DecreeBytes - approvalsBytes; err == nil && len(encoded) > most {
+		return nil, fmt.Errorf("the proposal for %s has %d bytes, and the limit is %d", proposal.Ledger, len(encoded), most)
+	}
+	return motion, err
 }
 
 // Parse reads what Marshal wrote.
@@ -139,36 +146,49 @@ func (m *Motion) Enact(ctx context.Context, c *client.Client) error {
 }
 
 func (m *Motion) submit(ctx context.Context, c *client.Client, set *wire.ValidatorSet) error {
+	if !m.approvedBy(set) {
+		return m.askAfter(ctx, c, set)
+	}
+	if err := m.recheckToEnact(ctx, c); err != nil {
+		return err
+	}
+	return m.send(ctx, c, set)
+}
+
+// send submits the approvals of one epoch's validators.
+func (m *Motion) send(ctx context.Context, c *client.Client, set *wire.ValidatorSet) error {
 	decree := &wire.Decree{Proposal: m.decree.Proposal}
 	for _, approver := range m.Approvers(set) {
 		decree.Approvals = append(decree.Approvals, m.approvalBy(approver.NodeKey))
-	}
-	if !m.approvedBy(set) {
-		return m.tooFew(c, set)
 	}
 	encoded, err := proto.Marshal(decree)
 	if err != nil {
 		return err
 	}
-	if err := m.recheckToEnact(ctx, c); err != nil {
-		return err
-	}
 	return c.Enact(ctx, encoded)
 }
 
-// tooFew explains why the ledger cannot be asked. If the approvals were enough in an earlier epoch, the proposal may be in force.
-func (m *Motion) tooFew(c *client.Client, set *wire.ValidatorSet) error {
+// askAfter finds out what became of a proposal that too few of the present validators have approved. If they were enough in an
+// earlier epoch, it may be in force. From format 5, a ledger repeats its answer for those, and turns them down if it has none.
+func (m *Motion) askAfter(ctx context.Context, c *client.Client, set *wire.ValidatorSet) error {
 	approvals := len(m.Approvers(set))
+	tooFew := fmt.Errorf("%d of the validators of %s have approved, and it takes %d", approvals, m.Ledger, set.Quorum())
 	sets, _ := c.Trust().Epochs(m.Ledger)
-	sufficed := func(past *wire.ValidatorSet) bool {
-		return past.Epoch < set.Epoch && m.approvedBy(past)
+	sufficed := slices.IndexFunc(sets, m.approvedBy)
+	if sufficed < 0 {
+		return tooFew
 	}
-	if !slices.ContainsFunc(sets, sufficed) {
-		return fmt.Errorf("%d of the validators of %s have approved, and it takes %d", approvals, m.Ledger, set.Quorum())
+	err := m.send(ctx, c, sets[sufficed])
+	failure, ok := errors.AsType[*client.Error](err)
+	switch {
+	case !ok || failure.Code != contract.Unauthorized:
+		return err
+	case m.StaysOpen() && errors.Is(err, client.ErrRejected):
+		return fmt.Errorf("it was not enacted before one of its approvers was replaced. Now %w", tooFew)
 	}
-	reason := fmt.Sprintf("proposal %d may have been enacted before one of its approvers was replaced. "+
+	reason := fmt.Sprintf("proposal %s may have been enacted before one of its approvers was replaced. "+
 		"%d of the present validators have approved, and the ledger answers only if %d have: add approvals, and enact it again",
-		m.Number, approvals, set.Quorum())
+		m.Name(), approvals, set.Quorum())
 	return &client.Error{Kind: client.ErrUnknown, Code: contract.Unauthorized, Ledger: m.Ledger, Reason: reason}
 }
 
@@ -185,15 +205,16 @@ func EnactAlone(ctx context.Context, c *client.Client, proposal *wire.Proposal, 
 	if err != nil {
 		return err
 	}
-	proposal.Number = inspection.NextProposal
-	m, err := Propose(c.Trust().Consortium(), proposal)
-	if err != nil {
-		return err
-	}
-	for _, approver := range approvers {
-		if err := m.Approve(approver.Key); err != nil {
+	motions, err := Draft(c.Trust().Consortium(), inspection.Inspection, proposal, time.Now().Add(DefaultLifetime))
+	for _, m := range motions {
+		for _, approver := range approvers {
+			if err := m.Approve(approver.Key); err != nil {
+				return err
+			}
+		}
+		if err := m.Enact(ctx, c); err != nil {
 			return err
 		}
 	}
-	return m.Enact(ctx, c)
+	return err
 }

@@ -50,6 +50,8 @@ type Health struct {
 	// Unreachable names the other ledgers of which f + 1 of its validators have lately heard nothing.
 	Unreachable []string   `json:"unreachable,omitempty"`
 	Observers   []Observer `json:"observers,omitempty"`
+	// Sites has the names of the validators in each site, if any have named one.
+	Sites map[string][]string `json:"sites,omitempty"`
 	// Warnings come from so few validators that the ledger is healthy all the same.
 	Warnings []string `json:"warnings,omitempty"`
 
@@ -177,6 +179,7 @@ func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthRespo
 	h.addVersions(replies)
 	h.addFormat(set, replies)
 	h.addUnreachable(replies)
+	h.addSites(answering)
 	if h.Ready < set.Quorum() {
 		h.problem("no quorum: %d validators are ready, and it takes %d", h.Ready, set.Quorum())
 	}

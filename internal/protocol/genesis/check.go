@@ -117,6 +117,13 @@ func (o owners) checkLedger(ledger *wire.LedgerGenesis) error {
 		who := fmt.Sprintf("contract %q of %s", contract.Name, who)
 		errs = append(errs, request.CheckName("contract name", contract.Name), o.claim(who, "name", who))
 	}
+	for _, placement := range ledger.Sites {
+		named := func(v *wire.Validator) bool { return v.Name == placement.Validator }
+		if !rule.Sites.In(ledger.Format) || !slices.ContainsFunc(set.Validators, named) {
+			return fmt.Errorf("%s cannot have a site for validator %.80q", who, placement.Validator)
+		}
+		errs = append(errs, request.CheckName("site", placement.Site), o.claim(who, "site for "+placement.Validator, who))
+	}
 	for seat, validator := range set.Validators {
 		who := fmt.Sprintf("seat %d of %s", seat, who)
 		errs = append(errs, checkReachable(validator),

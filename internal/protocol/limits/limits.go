@@ -42,6 +42,13 @@ const (
 // Observers is how many may follow one ledger without a seat.
 const Observers = 8
 
+// What a proposal may be.
+const (
+	Changes              = 500 // to one ledger
+	ProposalLifetimeDays = 90  // how far ahead it may expire
+	ProposalLifetimeMs   = ProposalLifetimeDays * 24 * 3600_000
+)
+
 // What a client may send.
 const (
 	NameBytes         = 64 // an id, or the name of a ledger, contract, method, member, event or code

@@ -82,6 +82,11 @@ var (
 var (
 	ProposalUsed      = define("proposal_used", "proposal number %s has been used; the next is %s")
 	ProposalEarly     = define("proposal_early", "proposal number %s must wait for number %s")
+	ProposalExpired   = define("proposal_expired", "the proposal expired at %s")
+	ProposalLasts     = define("proposal_lasts", "the proposal would stay open for more than %s days")
+	ChangedSince      = define("changed_since", "%s has changed since this was proposed, so propose it again")
+	CutSince          = define("cut_since", "the ledger has had a cut since this was proposed, so propose it again")
+	NoValidator       = define("no_validator", "there is no validator, newcomer or observer %s")
 	NoChange          = define("no_change", "the proposal changes nothing")
 	NegativeRetention = define("negative_retention", "the retention of ids is negative")
 	BadMemberKey      = define("bad_member_key", "the key of member %s is neither a sound Ed25519 key nor a compressed P-256 one")

@@ -2,7 +2,6 @@ package request
 
 import (
 	"crypto"
-	"errors"
 	"fmt"
 
 	"harbourline.example/calltree/identity"
@@ -80,11 +79,8 @@ func OpenProposal(consortium, encoded []byte) (*wire.Proposal, error) {
 	if err := CheckName("ledger", proposal.Ledger); err != nil {
 		return nil, err
 	}
-	if proposal.Change == nil {
-		return nil, errors.New("the proposal changes nothing")
-	}
-	if size := len(proposal.GetActivation().GetSource()); size > limits.SourceBytes {
-		return nil, fmt.Errorf("the contract's source has %d bytes, and the limit is %d", size, limits.SourceBytes)
+	if err := checkChanges(proposal); err != nil {
+		return nil, err
 	}
 	return proposal, nil
 }

@@ -98,6 +98,12 @@ const EnactedFormats Rule = 5 // a proposal raises the format, and headers state
 
 const FieldsOfFormat5 Rule = 5 // messages are read with the fields that format 5 added
 
+const OpenProposals Rule = 5 // a proposal may have many changes, and stays open until it expires or its subjects change
+
+const Sites Rule = 5 // a ledger keeps its validators' sites
+
+const MembersStored Rule = 5 // members are keys of the store, so that a checkpoint writes only those that have changed
+
 const AgesLent Rule = 5 // a tree that waits for funds lends its age to those that it waits for
 
 const BranchesTakeTurns Rule = 5 // parallel branches that compete for a balance take turns at it in a retry

@@ -234,6 +234,7 @@ func (n *node) endBlock(payload *wire.Payload, result *ledger.Result) {
 		n.noteEpoch(set)
 	}
 	if len(payload.Decrees) > 0 && n.Inspect().NextProposal > n.enacted {
+		n.checkWhole(payload, result)
 		if expelled := n.decrees[0].GetExpulsion(); result.View.Peers[expelled] != nil {
 			n.expelledAt = result.View.Peers[expelled]
 		}

@@ -75,7 +75,7 @@ func (n *node) nextDecree() []byte {
 	if rotation := proposal.GetRotation(); rotation.Resizes() && rotation.Newcomer == nil {
 		rotation.Leaver = n.View().Validators.Validators[rotation.Seat].NodeKey
 	}
-	return n.Decree(proposal)
+	return n.Decree(n.withBystander(proposal))
 }
 
 // readiness returns the readings that a rotation waits for. Those for a change of size are sometimes one too few.

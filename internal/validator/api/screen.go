@@ -171,13 +171,13 @@ func (s *Server) screenDecree(view *ledger.View, raw []byte) (*entrant, error) {
 		return nil, unauthorized("the decree has %d approvals, and the ledger has %d validators",
 			len(decree.Claims), view.Validators.Seats())
 	}
-	if approvals := decree.Approvals(view.Validators); approvals < view.Validators.Quorum() {
-		return nil, unauthorized("%d of the present validators have approved, and %d must", approvals, view.Validators.Quorum())
+	if set := view.Validators; !view.Answers(decree) {
+		return nil, unauthorized("%d of the present validators have approved, and %d must", decree.Approvals(set), set.Quorum())
 	}
 	if err := view.CheckUpgrade(decree.Proposal, s.config.Speaks); err != nil {
 		return nil, err
 	}
-	if err := view.CheckResize(decree.Proposal, func(nodeKey []byte) bool { return s.config.Speaks(nodeKey) > 0 }); err != nil {
+	if err := view.CheckResize(decree, func(nodeKey []byte) bool { return s.config.Speaks(nodeKey) > 0 }); err != nil {
 		return nil, err
 	}
 	return &entrant{

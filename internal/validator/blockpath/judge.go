@@ -220,7 +220,7 @@ func (m *Machine) review(b Block, in inputs) {
 // just before a handover.
 func (m *Machine) isForged(block *ledger.Block) bool {
 	return block.Forged || block.Format > m.view.Format || slices.ContainsFunc(block.Decrees, func(decree *request.Decree) bool {
-		return !decree.Approved(m.view.Validators) && !decree.Approved(m.view.Previous)
+		return !m.view.Answers(decree) && !decree.Approved(m.view.Previous)
 	})
 }
 

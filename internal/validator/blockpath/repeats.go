@@ -116,10 +116,10 @@ func (m *Machine) sift() {
 		return
 	}
 	s.sifting = true
-	soonMs, enacted := max(m.view.TimeMs, m.Clock().UnixMilli())+expiringSoon.Milliseconds(), m.view.Enacted
+	soonMs, view := max(m.view.TimeMs, m.Clock().UnixMilli())+expiringSoon.Milliseconds(), m.view
 	m.start(func() {
 		for i, v := range verdicts {
-			verdicts[i].Subject = m.subjectOf(v.Request, soonMs, enacted)
+			verdicts[i].Subject = m.subjectOf(v.Request, soonMs, view)
 		}
 	}, func() {
 		s.sifting = false
@@ -139,7 +139,7 @@ func (m *Machine) sift() {
 }
 
 // subjectOf names what a request would use up, or returns "" if a block would count it as old.
-func (m *Machine) subjectOf(r pool.Request, soonMs int64, enacted uint64) string {
+func (m *Machine) subjectOf(r pool.Request, soonMs int64, view *ledger.View) string {
 	switch r.Kind {
 	case pool.Call:
 		call, err := request.ParseCall(m.Consortium, r.Raw)
@@ -151,8 +151,11 @@ func (m *Machine) subjectOf(r pool.Request, soonMs int64, enacted uint64) string
 			return string(query.Claim.Digest[:])
 		}
 	case pool.Decree:
-		if decree, err := request.ParseDecree(m.Consortium, r.Raw); err == nil && decree.Number == enacted {
-			return strconv.FormatUint(enacted, 10)
+		if decree, err := request.ParseDecree(m.Consortium, r.Raw); err == nil && view.Awaits(decree) {
+			if decree.StaysOpen() {
+				return string(decree.Digest[:])
+			}
+			return strconv.FormatUint(decree.Number, 10)
 		}
 	}
 	return ""

@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/spf13/cobra"
+)
+
+// enactment is what one ledger is known to have done with a proposal. After an error it may have enacted it, or may yet.
+type enactment struct {
+	Ledger      string `json:"ledger"`
+	Number      uint64 `json:"number"`
+	Fingerprint string `json:"fingerprint"`
+	Enacted     bool   `json:"enacted"`
+	Error       string `json:"error,omitempty"`
+}
+
+func (app App) enactCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "enact FILE|FOLDER...",
+		Short: "Submit approved proposals, joining the approvals of several copies",
+		Long: `Submit approved proposals, joining the approvals of several copies.
+
+Each ledger enacts its own, whatever the others do. It is safe to run the same command again, and the answers are then repeated.
+
+A ledger of format 4 answers only if a quorum of its present validators has approved. If an approver has been replaced since, and
+too few remain, the exit code is 5, since the proposal may have been enacted. Add approvals and run it again for the answer.`,
+		Example: app.examples("enact admit.proposal", "enact approvals/*.proposal"),
+		Args:    cobra.MinimumNArgs(1),
+	}
+	asJSON, target := jsonFlag(command), app.targetFlags(command).orValidator(command).waits(command)
+	command.RunE = target.run(func(ctx context.Context, s *session, paths []string) error {
+		joined, err := s.loadToEnact(paths)
+		if err != nil {
+			return err
+		}
+		sorted, outcomes := byLedger(joined), map[string][]error{}
+		var enacting sync.WaitGroup
+		for ledger, copies := range sorted {
+			errs := make([]error, len(copies))
+			outcomes[ledger] = errs
+			enacting.Go(func() {
+				for i, c := range copies {
+					errs[i] = c.Enact(ctx, s.Client)
+				}
+			})
+		}
+		enacting.Wait()
+		var errs []error
+		for _, ledger := range slices.Sorted(maps.Keys(sorted)) {
+			for i, c := range sorted[ledger] {
+				errs = append(errs, s.reportEnactment(c, outcomes[ledger][i], *asJSON))
+			}
+		}
+		return errors.Join(errs...)
+	})
+	return command
+}
+
+// loadToEnact joins the copies of each proposal. It refuses two of which only one could have their ledger's next number.
+func (s *session) loadToEnact(paths []string) (joined []motionCopy, err error) {
+	copies, err := s.loadMotions(paths)
+	for _, c := range copies {
+		if _, err := s.ledgerOf(c.Ledger); err != nil {
+			return nil, err
+		}
+		i := slices.IndexFunc(joined, func(first motionCopy) bool {
+			return first.Ledger == c.Ledger && first.Number == c.Number &&
+				(!c.StaysOpen() || !first.StaysOpen() || first.Digest() == c.Digest())
+		})
+		if i < 0 {
+			joined = append(joined, c)
+		} else if err := joined[i].Merge(c.Motion); err != nil {
+			return nil, fmt.Errorf("%s and %s: %w", joined[i].path, c.path, err)
+		}
+	}
+	return joined, err
+}
+
+func (s *session) reportEnactment(c motionCopy, err error, asJSON bool) error {
+	result := enactment{Ledger: c.Ledger, Number: c.Number, Fingerprint: fmt.Sprintf("%x", c.Digest()), Enacted: err == nil}
+	if err != nil {
+		result.Error, err = err.Error(), fmt.Errorf("%s: %w", c.path, err)
+	}
+	if asJSON {
+		return errors.Join(err, printJSON(s.out, result))
+	}
+	if result.Enacted {
+		fmt.Fprintf(s.out, "Ledger %s has enacted proposal %s.\n", c.Ledger, c.Name())
+	}
+	return err
+}
