@@ -1,11 +1,14 @@
 package batch
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+
+	"harbourline.example/calltree/internal/testing/knownbug"
 )
 
 func agree(text string, rows int, sums ...string) error {
@@ -111,4 +114,16 @@ func TestAnIDMustSurviveEditing(t *testing.T) {
 			t.Errorf("%q: got %v, want %s", text, err, want)
 		}
 	}
+}
+
+func TestAFileThatIsCutInItsLastCellIsNotSent(t *testing.T) {
+	const whole = "amount,payee\n100,inst02:7\n200,inst02:12\n"
+	if err := agree(whole, 2, "amount=300"); err != nil {
+		t.Fatal(err)
+	}
+	var verdict error
+	if agree(strings.TrimSuffix(whole, "2\n"), 2, "amount=300") == nil {
+		verdict = errors.New("another account would be paid")
+	}
+	knownbug.Expect(t, verdict, "another account")
 }
