@@ -17,6 +17,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/devnet"
 	"harbourline.example/calltree/internal/testing/seven"
+	"harbourline.example/calltree/internal/validator/mark"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -295,6 +296,9 @@ func TestOldGenesisFoundsALedgerThatNeverRan(t *testing.T) {
 	t.Parallel()
 	n := open(t, "comet")
 	n.wipe(n.of("b")...)
+	for _, v := range n.of("b") {
+		must(t, mark.Unused(v.MarkFile))
+	}
 	n.start(n.of("b")...)
 	n.signing(n.of("b")...)
 	var failure *client.Error
