@@ -37,7 +37,9 @@ func validatorFolders(folders []string) (found []string) {
 		entries, _ := os.ReadDir(folder) // Whoever opens it says what is wrong.
 		before := len(found)
 		for _, entry := range entries {
-			if inner := filepath.Join(folder, entry.Name()); !isValidator(folder) && isValidator(inner) {
+			// A link is followed, since a validator's settings may name files above its real folder.
+			inner, err := filepath.EvalSymlinks(filepath.Join(folder, entry.Name()))
+			if err == nil && !isValidator(folder) && isValidator(inner) {
 				found = append(found, inner)
 			}
 		}

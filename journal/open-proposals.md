@@ -57,3 +57,9 @@ which serves a genesis, a switch and a cut alike. A test shows that the saved le
 | **beside the set, in the charter, by name** | Chosen. The public file carries it into the genesis or the rotation |
 
 A dangerous layout is a warning and not a refusal, since a pilot in one building is a fair choice. Validators that name no sites get no warning at all.
+
+## Evidence
+
+`tools/govern.sh` plays five operators against real validators. On six ledgers, admitting 100 members and adding a ledger each took seven commands. With two ledgers on 397c831's
+binary, the same seven commands enacted 200 numbered proposals. Adding a ledger to 48 has been tested only in memory. A seeded test compares the ledger with a model that keeps
+the whole history, and the simulator sends two of every three changes that can be joined together with an admission.
