@@ -5,7 +5,7 @@ import { Pruned, Sources } from "../src/sources.js";
 import { foundingTrust, seededSigner } from "./vectors.js";
 
 test("a statement is sent to the longest history that any validator keeps, and a liar is followed only twice", async (t) => {
-  const courier = { trust: foundingTrust(), ledger: "cash" } as unknown as Courier;
+  const courier = { trust: foundingTrust(), ledger: "cash", checkAccepted: () => undefined } as unknown as Courier;
   const sources = new Sources({ courier, signer: seededSigner("alice"), signal: t.signal });
   t.after(() => sources.close());
   const seen: unknown[] = [];
@@ -30,7 +30,12 @@ test("a statement is sent to the longest history that any validator keeps, and a
 });
 
 test("history is not called pruned because a standstill cost the answer of the one validator that keeps it", async (t) => {
-  const courier = { trust: foundingTrust(), ledger: "cash", discovery: { prompt: () => undefined } } as unknown as Courier;
+  const courier = {
+    trust: foundingTrust(),
+    ledger: "cash",
+    discovery: { prompt: () => undefined },
+    checkAccepted: () => undefined,
+  } as unknown as Courier;
   const sources = new Sources({ courier, signer: seededSigner("alice"), signal: t.signal });
   t.after(() => sources.close());
   let asked = 0;
