@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
@@ -256,4 +257,19 @@ func TestACheckpointWritesOnlyTheMembersThatHaveChanged(t *testing.T) {
 		parts = append(parts, removing(fmt.Sprint("m", n+8)))
 	}
 	w.wantVerdict(a, w.open(a, parts...), reason.NoMember) // The smallest changes are still read, up to the limit.
+}
+
+func TestACutVoidsOpenProposalsAndItsAcceptanceThoseAboutThatLedger(t *testing.T) {
+	w := newCutWorld(t, nil)
+	a, b := w.ledger("a"), w.ledger("b")
+	kept, before := a.Checkpoint(), w.open(a, admitting("erin"))
+	w.wantVerdict(a, w.open(a, admitting("fred")), "") // The cut loses this one.
+	ahead, expel, unrelated := w.open(a, admitting("gina")), w.open(b, expulsion("a")), w.open(b, admitting("erin"))
+	w.accept(must(a.Cut(kept, ledger.CutTerms{})), "b", "c", "d")
+
+	w.wantVerdict(a, ahead, reason.CutSince)
+	w.wantVerdict(a, before, reason.CutSince)
+	w.wantVerdict(a, w.open(a, admitting("erin")), "")
+	w.wantVerdict(b, expel, reason.ChangedSince)
+	w.wantVerdict(b, unrelated, "")
 }
