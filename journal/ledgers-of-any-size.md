@@ -79,3 +79,9 @@ On real processes, a `comet` ledger of 31 whose first ten seats were killed made
 seat cost a round, and each round waited longer than the last, so the cost grew with the square of f. The waits now grow more slowly in a large
 set, and a round whose proposer's link has broken does not wait for its proposal. The same run then refused none, and its slowest deal took 10 s, with 51 validators on four cores.
 Simplex already passed over such seats, and its slowest took 3.8 s.
+
+## Many liars in a row
+
+2 of 1,000 seeds with whole validators had a large ledger whose first seats all censored a rotation. In the one that was traced, seven liars led for
+about 3 s each, and the lead went back to seat 0 after 2, 4 and 8 s, so no honest seat had led after 30 s. With more than two liars to pass, seat 0's wait
+now starts afresh with each new leader. Both seeds then pass. A censor still costs its ledger some seconds, and f of them in a row cost f times that.

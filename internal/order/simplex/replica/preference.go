@@ -49,6 +49,11 @@ func (r *Replica) Distrust(seat int) {
 // notePreferred follows a change of term.
 func (r *Replica) notePreferred(former int) {
 	p := &r.preference
+	// Many liars in a row take longer to pass than the first waits, and each return would begin with them again. So in a large set
+	// the wait starts afresh with each leader.
+	if former != preferredSeat && r.set.Faulty() > 2 {
+		p.movedAt = r.now
+	}
 	if (former == preferredSeat) == (r.Leader() == preferredSeat) {
 		return
 	}
