@@ -145,7 +145,9 @@ func (s *session) judgeCut(file *wire.Succession, peers charters) (string, error
 	if since, lost := lossSince(file, s.Trust().LatestCut(header.Ledger)); lost {
 		lines = append(lines, fmt.Sprintf(`What you did on %s since %s may have been undone:
   - Repeat any change of key, and any withdrawal of a draft. Send again any draft that you sent.
-  - Run each batch again, with --reuse-prefix if it had a prefix. Lines that still stand are not paid twice.
+  - Once it is open, run `+"`health`"+`. If that names a period whose deals may be split without having been named, SEND
+    NOTHING OF THAT PERIOD AGAIN until you have looked for it on the other ledgers, or it may be paid twice.
+  - Otherwise run each batch again, with --reuse-prefix if it had a prefix. Lines that still stand are not paid twice.
   - Run `+"`verify`"+` on the receipts that you saved. It names those from beyond the cut.
   - Look in `+"`events`"+` for deals that are SPLIT, which other ledgers have kept.`, header.Ledger, timestamp(since)))
 	}

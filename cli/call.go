@@ -171,6 +171,10 @@ func (app App) statusCommand() *cobra.Command {
 		if err != nil {
 			return notAsked(err)
 		}
+		failure, _ := errors.AsType[*client.Error](outcome.Err())
+		if failure != nil && failure.Code == client.CodeNoRecord && s.Trust().LatestCut(ledger) > 0 {
+			fmt.Fprintf(s.notes, "Ledger %s has had a cut. %s.\n", ledger, unlistedRisk)
+		}
 		return errors.Join(outcome.Err(), report.write(s, view.OfOutcome(args[1], outcome, outcome.Err()), outcome))
 	})
 	return command

@@ -100,6 +100,10 @@ func claimOf(evidence *wire.Receipt) string {
 	return fmt.Sprintf("The receipt of call %.200s", id)
 }
 
+// unlistedRisk is for a call that a ledger has no record of after a cut.
+const unlistedRisk = "If `health` names a period whose deals may be split without having been named, " +
+	"a call of that period may have committed on other ledgers, and would be paid twice if it were sent again"
+
 // conclude says what the check has left open, and fails if any receipt was from beyond a cut.
 func (c *checker) conclude(program string) error {
 	if c.unanchored > 0 {
@@ -112,8 +116,8 @@ func (c *checker) conclude(program string) error {
 			cmp.Or(c.trustFile, "the network folder"), plain(strings.Join(unheard, " or ")))
 	}
 	if c.lost > 0 {
-		return fmt.Errorf("receipts from beyond the cut: %d. `%s status` says whether each call is split, has run again, or "+
-			"can be sent again under its id", c.lost, program)
+		return fmt.Errorf("receipts from beyond the cut: %d. `%s status` says whether each call is known to be split, or has run "+
+			"again. %s", c.lost, program, unlistedRisk)
 	}
 	return nil
 }

@@ -16,7 +16,8 @@ const (
 	// *receipt.UnacceptedError, whose File can be given to the Trust's Accept.
 	CodeUnacceptedCut = "unaccepted_cut"
 	// CodeBeyondCut is for a commit or a receipt whose block has been lost. Its call has not run, or is split, or has run again:
-	// Status tells which. The cause is a *receipt.BeyondCutError.
+	// Status tells which, unless the ledger's health names a period whose deals could not be listed.
+	// The cause is a *receipt.BeyondCutError.
 	CodeBeyondCut = "beyond_cut"
 )
 

@@ -158,8 +158,9 @@ func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 	c.Previous, c.Validators, c.Unsealed, c.Rotation, c.ResizingFrom = previous, next, nil, nil, 0
 	c.Observers = unseated(c.Observers, next)
 	state := &wire.CutState{Header: encoded, Closed: true, Loss: !header.Cut.Whole, Barred: c.Cut.GetBarred()}
+	state.Unlisted = c.Cut.GetUnlisted()
 	if c.Cut.GetClosed() { // Nobody may have been told yet of what the earlier cut lost.
-		state.Loss, state.Splits, state.Unlisted = state.Loss || c.Cut.Loss, c.Cut.Splits, c.Cut.Unlisted
+		state.Loss, state.Splits = state.Loss || c.Cut.Loss, c.Cut.Splits
 	}
 	c.Cuts, c.Cut, c.CutEpoch = header.Cut.Number, state, next.Epoch
 	l.barKeys(header.Cut.Barred, "")

@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -15,6 +17,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -422,4 +425,35 @@ func TestNoStepOfAFaultyPeerStopsALedgerThatIsLevelling(t *testing.T) {
 			t.Fatalf("seed %d: one peer has opened the ledger, or was not heard: %v", seed, a.View().Cut)
 		}
 	}
+}
+
+func TestAnIDFromBeforeThePeersRecordsDoesNotRunAgain(t *testing.T) {
+	resend := func(id string) error {
+		w := cutWorld{newWorld(t, "b f 0", nil)}
+		w.ledgers = w.ledgers[:4]
+		w.upgrade(4)
+		w.run()
+		kept, call := w.ledger("a").Checkpoint(), w.call(id, "a", "call b [ add f 1 ]")
+		w.submit(call)
+		w.run()
+		file := must(w.ledger("a").Cut(kept, ledger.CutTerms{}))
+		for _, peer := range w.ledgers[1:] {
+			must(0, peer.Upgrade(w.nowMs))
+		}
+		w.accept(file, "b", "c", "d")
+		w.submit(call, w.call(datedID(w.nowMs), "a", "put k 1"))
+		w.run()
+		if w.expect(map[string]bool{"a": true}, "k"); w.ledger("b").State()["s/f"] != "1" {
+			return errors.New("it has run again")
+		}
+		return nil
+	}
+	if err := resend(datedID(testbed.StartMs + 1000)); err != nil {
+		t.Errorf("with a UUIDv7, %v", err)
+	}
+	knownbug.Expect(t, resend("INV-7"), "it has run again")
+}
+
+func datedID(ms int64) string {
+	return fmt.Sprintf("%08x-%04x-7000-8000-000000000000", ms>>16, ms&0xffff)
 }

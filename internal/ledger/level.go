@@ -208,7 +208,10 @@ func (v levelling) hearDone(done *ledgerpb.Done) {
 	}
 	if done.UnlistedMs > 0 && r.OwnCut {
 		state := v.l.changeCut()
-		state.Unlisted = slices.DeleteFunc(state.Unlisted, func(u *wire.Unlisted) bool { return u.Peer == v.Peer() })
-		state.Unlisted = append(state.Unlisted, &wire.Unlisted{Peer: v.Peer(), UntilMs: done.UnlistedMs})
+		untilMs := min(done.UnlistedMs, v.l.clock.TimeMs) // A later time would bar new ids.
+		state.Unlisted = slices.DeleteFunc(state.Unlisted, func(u *wire.Unlisted) bool {
+			return u.Peer == v.Peer() && u.UntilMs <= untilMs
+		})
+		state.Unlisted = append(state.Unlisted, &wire.Unlisted{Peer: v.Peer(), UntilMs: untilMs})
 	}
 }

@@ -177,3 +177,12 @@ func (v levelling) follow(followed *ledgerpb.Followed) {
 	}
 	v.l.onDecision(v.peer, followed.Serial, counted, proof)
 }
+
+// mayBeUnlisted reports whether an id is dated in or before a period whose lost commits some peer could not list. An id with no
+// date cannot be told from a new one.
+func (l *Ledger) mayBeUnlisted(id string) bool {
+	return slices.ContainsFunc(l.charter.Cut.GetUnlisted(), func(period *wire.Unlisted) bool {
+		dateMs, dated := request.IDDate(id)
+		return dated && dateMs <= period.UntilMs
+	})
+}

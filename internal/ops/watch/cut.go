@@ -87,7 +87,8 @@ func (h *Health) addCut(trust *receipt.Trust) {
 	}
 	h.Cut.Notes = append(h.Cut.Notes, h.Cut.String())
 	for _, unlisted := range state.GetUnlisted() {
-		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf("deals with %s from the cut until %s may be split without having been named",
+		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf("deals with %s from the cut until %s may be split without having been named, "+
+			"so look there before you send one again",
 			unlisted.Peer, moment(unlisted.UntilMs)))
 	}
 	for _, barred := range state.GetBarred() {

@@ -155,6 +155,10 @@ func Summary(encoded []byte, h *wire.Header) string {
 // Describe says all that its signers agree to.
 func (d *Draft) Describe() string {
 	lines := []string{Summary(Certificate(d.File).Header, d.Header)}
+	if !d.Cut.Whole {
+		lines = append(lines, "Peers name the lost deals that they have applied, but none from before they switched to format 5, "+
+			"or older than their retention of ids. Such a deal stays split unnamed, and may be paid twice if it is sent again.")
+	}
 	for seat, v := range d.Next.Validators {
 		if d.Ending.Seat(v.NodeKey) != seat {
 			lines = append(lines, fmt.Sprintf("Seat %d goes to %s at %s, with node key %x.", seat, v.Name, v.PeerAddress, v.NodeKey))
