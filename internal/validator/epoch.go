@@ -8,10 +8,13 @@ import (
 	"strconv"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/validator/mark"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/store"
+	"harbourline.example/calltree/wire"
 )
 
 // A validator that has lost its data folder has forgotten every handover, and four kept keys of a past epoch look to it just like
@@ -41,18 +44,36 @@ func (cfg Config) notedEpoch() (uint64, error) {
 }
 
 // noteEpoch does not stop the validator if it fails, since keys may be on a disk that cannot be written.
-func (n *node) noteEpoch(epoch uint64) {
-	if err := n.writeEpoch(epoch); err != nil {
+func (n *node) noteEpoch(handovers []*wire.Certificate) {
+	if err := n.writeEpoch(handovers); err != nil {
 		n.Log.Warn("cannot note the epoch beside the keys, so it would be lost with the data folder", "error", err)
 	}
 }
 
-func (cfg Config) writeEpoch(epoch uint64) error {
+// writeEpoch keeps the handovers that lead to the epoch too, since a cut must end that epoch even if no backup reaches it.
+func (cfg Config) writeEpoch(handovers []*wire.Certificate) error {
+	epoch := uint64(len(handovers))
 	noted, err := cfg.notedEpoch()
 	if cfg.EpochFile == "" || noted >= epoch {
 		return err
 	}
-	return durable.Replace(cfg.EpochFile, fmt.Appendln(nil, cfg.epochPrefix()+strconv.FormatUint(epoch, 10)), 0o600)
+	encoded, err := proto.Marshal(&wire.Lineage{Handovers: handovers})
+	return errors.Join(err, durable.Replace(cfg.handoversFile(), encoded, 0o600),
+		durable.Replace(cfg.EpochFile, fmt.Appendln(nil, cfg.epochPrefix()+strconv.FormatUint(epoch, 10)), 0o600))
+}
+
+func (cfg Config) handoversFile() string {
+	return strings.TrimSuffix(cfg.EpochFile, ".epoch") + ".handovers"
+}
+
+// notedHandovers are unchecked. If they cannot be read, the noted epoch still refuses a cut that lacks them.
+func (cfg Config) notedHandovers() []*wire.Certificate {
+	var noted wire.Lineage
+	encoded, err := os.ReadFile(cfg.handoversFile())
+	if cfg.EpochFile == "" || err != nil || proto.Unmarshal(encoded, &noted) != nil {
+		return nil
+	}
+	return noted.Handovers
 }
 
 // hasForgotten reports whether this validator has been in a later epoch than any that it now knows.

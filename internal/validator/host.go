@@ -54,7 +54,7 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, delivered time.Ti
 	r.store.Crowded(r.driver.Crowding())
 	if result.Checkpoint {
 		done.State = &checkpoint{
-			replica: r, writes: r.store.Freeze(), handovers: len(result.View.Handovers),
+			replica: r, writes: r.store.Freeze(), handovers: result.View.Handovers,
 			record: &nodepb.Checkpoint{Consortium: r.consortium, Ledger: r.ledgerName, Height: result.View.Height},
 		}
 	}
@@ -123,7 +123,7 @@ type checkpoint struct {
 	record      *nodepb.Checkpoint
 	writes      *store.Frozen
 	syncArchive func() error
-	handovers   int
+	handovers   []*wire.Certificate
 }
 
 // Capture implements driver.State.
@@ -147,13 +147,13 @@ func (c *checkpoint) Save() (keep driver.Retention, err error) {
 		return keep, fmt.Errorf("writing the archive: %w", err)
 	}
 	c.record.Saved = nil // The block may be referred to for some time yet.
-	c.savedEpoch.Store(uint64(c.handovers))
-	if c.handovers > c.epochNoted {
-		c.epochNoted = c.handovers
-		c.noteEpoch(uint64(c.handovers))
+	c.savedEpoch.Store(uint64(len(c.handovers)))
+	if len(c.handovers) > c.epochNoted {
+		c.epochNoted = len(c.handovers)
+		c.noteEpoch(c.handovers)
 	}
 	c.saved.note(c.record.GetHeight())
-	c.shipping.saved(c.handovers, c.record.GetHeight())
+	c.shipping.saved(len(c.handovers), c.record.GetHeight())
 	c.warnUnmarked(c.muster.mark.Advance())
 	c.metrics.observe(phaseCheckpoint, began)
 	return driver.Retention{

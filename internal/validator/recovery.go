@@ -98,6 +98,8 @@ type patient struct {
 	farewell *mark.Farewell
 	// hasState says that its own state can be opened.
 	hasState bool
+	// handovers are those in that state.
+	handovers []*wire.Certificate
 }
 
 // remembers reports whether it still has its last votes.

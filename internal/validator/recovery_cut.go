@@ -9,7 +9,6 @@ import (
 	"os"
 	"slices"
 
-	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/cut"
@@ -91,7 +90,7 @@ func (r *recoverer) openCut(file *wire.Succession) (err error) {
 	if r.Draft, err = cut.Open(certify.NewVerifier(), first.Genesis.ID, first.Ledger.GetValidators(), file); err != nil {
 		return fmt.Errorf("%s: %w", r.Cut.File, err)
 	}
-	return nil
+	return r.refuseOldCut()
 }
 
 func (r *recoverer) takeUpCut(ctx context.Context, file *wire.Succession) error {
@@ -100,18 +99,6 @@ func (r *recoverer) takeUpCut(ctx context.Context, file *wire.Succession) error 
 	}
 	if err := r.openCut(file); err != nil {
 		return err
-	}
-	for _, p := range r.patients {
-		if p.hasEntered(r.Draft) {
-			return fmt.Errorf("%s has been in a later epoch than the cut ends. If it has entered this cut, start it. Otherwise draft "+
-				"another, with --receipts of that epoch", p.Name)
-		}
-	}
-	for _, source := range r.Sources {
-		if source.Epoch() > r.Draft.Epoch && (r.Draft.Missing() > 0 || source.Claimed > r.Draft.Height) {
-			return fmt.Errorf("%s goes past the epoch that the cut ends. If the ledger runs, start this validator with an empty folder. "+
-				"Otherwise draft another cut, in a new file", source.Name)
-		}
 	}
 	r.config.Uncertified = r.Draft.Cut.GetWhole()
 	if r.Draft.Missing() == 0 { // The others have decided, so whatever these sources have beyond it is given up.
@@ -123,18 +110,11 @@ func (r *recoverer) takeUpCut(ctx context.Context, file *wire.Succession) error 
 	return r.rebuilt.MatchCut(r.Draft.Header)
 }
 
-// hasEntered goes by the note beside the keys. To enter a cut twice would forget all that was signed in its epoch.
-func (p *patient) hasEntered(draft *cut.Draft) bool {
-	noted, _ := p.notedEpoch() // A note that cannot be read stops the validator itself.
-	return noted > draft.Epoch
-}
-
 // signCut signs with each key that has a seat and may, until there are enough.
 func (r *recoverer) signCut() error {
 	for _, p := range r.patients {
 		verdict := Verdict{Validator: p.Name, Fate: Awaiting}
-		key, _ := identity.PublicKey(p.Keys.Node) // It was checked when it was read.
-		seat := r.Draft.Ending.Seat(key)
+		seat := p.seatIn(r.Draft.Ending)
 		switch {
 		case r.Draft.Missing() == 0 || seat < 0 || slices.Contains(r.Draft.Signed, seat):
 		case r.Draft.Cut.GetWhole() && (len(r.Missing) > 0 || !p.remembers()):
@@ -153,7 +133,9 @@ func (r *recoverer) signCut() error {
 		r.Verdicts = append(r.Verdicts, verdict)
 	}
 	for i, p := range r.patients {
-		if r.Draft.Missing() == 0 {
+		if p.hasEntered(r.Draft) {
+			r.Verdicts[i].Fate = Intact
+		} else if r.Draft.Missing() == 0 {
 			r.Verdicts[i].Fate, r.Verdicts[i].Why, r.Verdicts[i].Aside = Entering, "", p.aside()
 		}
 	}
@@ -168,5 +150,5 @@ func (r *recoverer) noteEntered(p *patient) error {
 	if err := p.mark.Renew(); err != nil {
 		return err
 	}
-	return p.writeEpoch(r.Draft.Epoch + 1)
+	return p.writeEpoch(r.Draft.File.Handovers)
 }

@@ -41,8 +41,9 @@ func (r *recoverer) findSources(ctx context.Context) {
 	}
 }
 
-// addLineage takes the handovers that a validator's operator has seen as a client.
+// addLineage takes the handovers that a validator has noted, and those that its operator has seen as a client.
 func (r *recoverer) addLineage(p *patient) {
+	r.handovers = append(r.handovers, p.notedHandovers()...)
 	if p.Lineages == nil {
 		return
 	}
@@ -65,6 +66,9 @@ func (r *recoverer) note(source string, err error) {
 func (r *recoverer) addOwn(p *patient) {
 	found, err := p.survey(p.folder, "the folder of "+p.Name)
 	found.Own, p.hasState = true, found.State != ""
+	if p.hasState {
+		p.handovers = found.View.Handovers
+	}
 	if err = errors.Join(err, r.add(found)); err != nil {
 		r.unread = append(r.unread, recovery.Fault{Source: found.Name, Err: err})
 	}

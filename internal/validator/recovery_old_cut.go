@@ -1,0 +1,70 @@
+package validator
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/cut"
+	"harbourline.example/calltree/wire"
+)
+
+// draftAnother says where the handovers that the sources lack can be had.
+const draftAnother = "If the ledger runs, start this validator with an empty folder. Otherwise draft another cut, in a new file, with " +
+	"--receipts of the ledger's last epoch"
+
+// refuseOldCut fails if the epoch after the cut has begun already. To begin it again would forget all that was signed in it, and no
+// cut would say so. That holds for a new draft too, since the same sources give the very same cut.
+func (r *recoverer) refuseOldCut() error {
+	for _, p := range r.patients {
+		if err := p.refuseOldCut(r.Draft); err != nil {
+			return err
+		}
+	}
+	isPast := func(epoch, height uint64) bool {
+		return epoch > r.Draft.Epoch && (r.Draft.Missing() > 0 || height > r.Draft.Height)
+	}
+	for _, source := range r.Sources {
+		if isPast(source.Epoch(), source.Claimed) {
+			return fmt.Errorf("%s goes past the epoch that the cut ends. %s", source.Name, draftAnother)
+		}
+	}
+	for _, evidence := range r.Evidence {
+		header, err := certify.ParseHeader(r.Draft.Consortium, r.Draft.Ledger, evidence.Certificate.GetHeader())
+		if err == nil && isPast(header.GetEpoch(), header.GetHeight()) {
+			return fmt.Errorf("%s goes past the epoch that the cut ends. %s", evidence.Holder, draftAnother)
+		}
+	}
+	return nil
+}
+
+// refuseOldCut goes by the notes beside the keys. One that cannot be read stops the validator itself.
+func (p *patient) refuseOldCut(draft *cut.Draft) error {
+	if p.hasEntered(draft) || p.EpochFile == "" {
+		return nil
+	}
+	if noted, _ := p.notedEpoch(); noted > draft.Epoch {
+		return fmt.Errorf("%s has been in a later epoch than the cut ends, as %s says. %s", p.Name, p.EpochFile, draftAnother)
+	}
+	ended, signed, _ := p.signedCut()
+	if slices.Contains(draft.Signed, p.seatIn(draft.Ending)) && (!signed || ended < draft.Epoch) {
+		return fmt.Errorf("%s has signed this cut, and has no note of that. So its key is from a copy, and may have been in a later epoch. %s",
+			p.Name, draftAnother)
+	}
+	return nil
+}
+
+// hasEntered reports whether its folder is as it left it, and has the cut. The epoch is the last thing that a recovery writes.
+func (p *patient) hasEntered(draft *cut.Draft) bool {
+	noted, _ := p.notedEpoch()
+	return noted > draft.Epoch && !p.mark.Stale() && slices.ContainsFunc(p.handovers, func(handover *wire.Certificate) bool {
+		return bytes.Equal(handover.GetHeader(), cut.Certificate(draft.File).GetHeader())
+	})
+}
+
+func (p *patient) seatIn(set *wire.ValidatorSet) int {
+	key, _ := identity.PublicKey(p.Keys.Node) // It was checked when it was read.
+	return set.Seat(key)
+}
