@@ -12,7 +12,6 @@ for v in $(folders bank); do cp -a "$v/data" "$v.image"; done
 storage_fails
 start $(folders bank)
 run call bank/t.spend {} --as bob --id first --receipt first.receipt --timeout 60s
-[ -z "${IMAGES:-}" ] || sleep 12
 crash $(folders bank)
 wipe $(folders bank)
 storage_returns
