@@ -12,11 +12,11 @@ import (
 )
 
 // draftAnother says where the handovers that the sources lack can be had.
-const draftAnother = "If the ledger runs, start this validator with an empty folder. Otherwise draft another cut, in a new file, with " +
-	"--receipts of the ledger's last epoch"
+const draftAnother = "If the ledger runs, start this validator with an empty folder. " +
+	"Otherwise draft another cut, in a new file, with --receipts of the ledger's last epoch"
 
-// refuseOldCut fails if the epoch after the cut has begun already. To begin it again would forget all that was signed in it, and no
-// cut would say so. That holds for a new draft too, since the same sources give the very same cut.
+// refuseOldCut fails if the epoch after the cut has begun already. To begin it again would forget all that was signed in it,
+// and no cut would say so. That holds for a new draft too, since the same sources give the very same cut.
 func (r *recoverer) refuseOldCut() error {
 	for _, p := range r.patients {
 		if err := p.refuseOldCut(r.Draft); err != nil {
@@ -50,8 +50,8 @@ func (p *patient) refuseOldCut(draft *cut.Draft) error {
 	}
 	ended, signed, _ := p.signedCut()
 	if slices.Contains(draft.Signed, p.seatIn(draft.Ending)) && (!signed || ended < draft.Epoch) {
-		return fmt.Errorf("%s has signed this cut, and has no note of that. So its key is from a copy, and may have been in a later epoch. %s",
-			p.Name, draftAnother)
+		return fmt.Errorf("%s has signed this cut, and has no note of that. "+
+			"So its key is from a copy, and may have been in a later epoch. %s", p.Name, draftAnother)
 	}
 	return nil
 }

@@ -18,8 +18,8 @@ func TestACutsEpochBeginsOnlyOnce(t *testing.T) {
 		shipper := c.seats[6]
 		c.ship(shipper)
 		byCut := func() validator.Recovery {
-			file := filepath.Join(c.t.TempDir(), "main.cut")
-			return validator.Recovery{Storages: []*storage.Storage{shipper.Backup}, Cut: &validator.CutRequest{File: file, AdmitLoss: true}}
+			terms := &validator.CutRequest{File: filepath.Join(c.t.TempDir(), "main.cut"), AdmitLoss: true}
+			return validator.Recovery{Storages: []*storage.Storage{shipper.Backup}, Cut: terms}
 		}
 		c.start(c.seats...)
 		c.add(0)

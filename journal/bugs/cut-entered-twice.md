@@ -16,4 +16,4 @@ it bears a signature that its signer has no note of. A folder that has the cut a
 **Not fixed.** Keys from a copy that is older than a cut, with no receipt or source of its epoch, still draft that same cut. Nothing that `recover` is given can tell.
 A time in the draft would change the cut's name, but not the epoch or the keys that sign its blocks.
 
-**Tests.** `TestACutsEpochBeginsOnlyOnce`, and `tools/faults/second-loss-before-shipment.sh`.
+**Tests.** `TestACutsEpochBeginsOnlyOnce`, and `tools/faults/second-loss-before-shipment.sh`, whose `CASE=sealed` shows what is not fixed.

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Ledger a goes on by a cut, confirms a payment, and loses every folder again before any of the new epoch has been shipped.
 # The old cut must be refused, and a new one must name the payment's receipt. With CASE=rotation, a seat has changed hands too.
+# With CASE=sealed, the keys come from a copy that is older than the first cut. That is a known issue, and shows the fault.
 source "$(dirname "$0")/cuts.inc"
 
 found a b
@@ -31,6 +32,7 @@ run call a/t.spend --as bob --id first --receipt first.receipt
 crash "${all[@]}"
 wipe "${all[@]}"
 storage_returns
+[[ ${CASE:-} != sealed ]] || for v in "${all[@]}"; do rm -r "$v"/node.key.*; done
 
 says recover "${all[@]}" --cut first.cut && fault "the old cut has been entered again"
 step recover "${all[@]}" --cut second.cut
