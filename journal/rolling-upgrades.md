@@ -72,3 +72,37 @@ not among them is hidden or refused. So a new field needs no thought, and a mess
   CometBFT and 386 ms on Simplex. Restarts from the old binary to itself gave 467 ms and 248 ms. Each is one run.
 - The whole-validator simulator found one thing that we had not foreseen. A leader that has offered its inputs again forgets that the switch is on its way, and its next block is skipped.
   A new leader would do the same, and it costs one block, so the simulator's rule against skipped blocks now allows for a payload of the format that has just ended.
+
+## Pauses on CometBFT
+
+At 83e0fe2f, on a quiet machine of 32 cores, three runs of `tools/upgrade.sh 3000 80s` gave these. Nothing was refused, and every audit passed.
+
+| engine | the longest pause, in ms | p99 |
+| --- | --- | --- |
+| Simplex | 96, 131, 114 | 246, 260, 281 ms |
+| CometBFT | 3,669 (after `upgrade title 0`), 2,799 (`upgrade insurance 2`), 2,499 (`upgrade pool 4`) | 6.5, 6.1, 5.4 s |
+
+With no restarts, CometBFT at 397c831 had a p99 of 0.37 to 0.44 s there.
+
+Our first guess was that the workload did not wait. It does: a ledger's next restart waits until the last validator is ready and signs. The cause has three parts.
+
+1. **Followers waited for a leader whose link had broken.** They complained, but a complaint only made them vote against its next proposal. So the ledger stood until the
+   leader had started, replayed its log and proposed, or for the timeout of 600 ms and four slacks. Replay grows with the load.
+2. **The restarts chase the leader.** The lead passes to the next seat, which is the next to be restarted. The logs of `cash` show eight changes of leader in nine restarts.
+   Operators who go in order would do the same. Simplex gives the lead back to seat 0.
+3. **The pauses add up.** A deal needs three to five ledgers, and in a run of 80 s some ledger restarts a validator every third of a second. In the workload's usual eight minutes it is every 2 s.
+
+| option | |
+| --- | --- |
+| **no wait for a leader whose link has broken** | Chosen. It was so already for later rounds. A timer that is running cannot be shortened, so the instance is replaced, once. By itself it does little for this upgrade: a round ends with five votes, so two old followers hold it up |
+| **a restarted leader proposes an empty block before it replays** | Chosen. Old followers have complained, so they vote against it at once. The pause is then the time to start and link, whatever the load |
+| a leader hands over when it is told to stop | The one that stops is the old binary |
+| a shorter timeout | The ones that wait are the old binary too |
+| the runbook restarts the leader last | It would leave one change of leader, among new followers. But operators restart when they like, and it would make the workload easier and not the product better |
+
+One ledger on four cores took eight callers' slow calls, about 25 a second, while its seats were restarted in the workload's order about 2 s apart. Over three alternating runs, the longest
+gap between answers after each of the 24 restarts of a leader had a median of 428 ms and a worst of 589 ms before, and 313 and 405 ms with both changes. A follower's restart gave 72 to 88 ms.
+The machine was crowded, so these are no figures, and replay was too short there to reach the timeout. We did not time the two changes apart. One run each of all 42 validators on those
+cores, at 100 deals a second, gave 1.1 s before and 1.9 s after. The second shared its cores with a compiler, and its worst pause came after the last restart.
+
+While two followers run 397c831, a leader that stays down for longer than the timeout still costs that timeout.

@@ -54,8 +54,10 @@ type engine struct {
 	fetches    *mailbox[uint64]   // the height that each peer last asked for
 	laggards   *mailbox[struct{}] // peers that have asked where this validator is, from behind it
 	strangers  *mailbox[struct{}] // peers whose messages may have been lost
+	waiters    *mailbox[uint64]   // the height at which each peer waits for this validator to lead, while it catches up
 	wakes      signal
 	complaints signal
+	losses     signal
 	signed     order.SignedQueue
 	unrecorded signal
 	// unlinked has the peers whose links have broken since they last spoke.
@@ -79,8 +81,10 @@ func New(config order.Config) (order.Engine, error) {
 		fetches:    newMailbox[uint64](),
 		laggards:   newMailbox[struct{}](),
 		strangers:  newMailbox[struct{}](),
+		waiters:    newMailbox[uint64](),
 		wakes:      newSignal(),
 		complaints: newSignal(),
+		losses:     newSignal(),
 		unrecorded: newSignal(),
 	}
 	e.next.Store(config.Height + 1)
@@ -106,6 +110,7 @@ func (e *engine) Run(ctx context.Context) (err error) {
 	var recording error
 	ctx, cancel := context.WithCancel(ctx)
 	helpers.Go(func() { e.serveFetches(ctx, log) })
+	helpers.Go(func() { e.stepAside(ctx) })
 	helpers.Go(func() {
 		defer cancel()
 		recording = e.record(ctx, log)
@@ -144,6 +149,9 @@ func (e *engine) Receive(from order.NodeKey, data []byte) {
 	if message.GetStatus().GetQuestion() != 0 && message.Height < e.next.Load() {
 		e.laggards.put(from, struct{}{})
 	}
+	if e.isAwaited(message) {
+		e.waiters.put(from, message.Height)
+	}
 	switch {
 	case err != nil:
 		e.Log.Debug("bad ordering message", "error", err)
@@ -163,7 +171,10 @@ func (e *engine) Wake() { e.wakes.raise() }
 
 func (e *engine) Complain() { e.complaints.raise() }
 
-func (e *engine) Lost(peer order.NodeKey) { e.unlinked.Store(peer, true) }
+func (e *engine) Lost(peer order.NodeKey) {
+	e.unlinked.Store(peer, true)
+	e.losses.raise()
+}
 
 // Distrust has nothing to do, since this engine prefers no seat.
 func (e *engine) Distrust(int) {}

@@ -48,6 +48,7 @@ type instance struct {
 	// Only the caller's goroutine uses these.
 	offeredRound int32
 	offers       int
+	hurried      bool // it took over from one that was waiting for a lost proposer
 }
 
 // start runs the state machine from the height's vote record, if there is one.
@@ -57,6 +58,7 @@ func (in *instance) start() error {
 	pool, evidence, blocks := &mempool.NopMempool{}, state.EmptyEvidencePool{}, decisionSink{instance: in}
 	executor := state.NewBlockExecutor(noStore{}, cmtlog.NewNopLogger(), application{instance: in}, pool, evidence, blocks)
 	in.timeouts = tuning(in.slack, in.set.Faulty())
+	in.tuneRound(0)
 	in.machine = consensus.NewState(in.timeouts, in.genesis(), executor, blocks, pool, evidence)
 	in.machine.StartTime = time.Now()
 	in.machine.SetEventBus(closedBus())
@@ -91,6 +93,7 @@ func (in *instance) resume(record *cometpb.Record, locked []byte) {
 	}
 	m.Votes.SetRound(record.Round + 1)
 	in.round.Store(record.Round)
+	in.tuneRound(record.Round + 1)
 	if record.LockedRound >= 0 {
 		b := in.hold(record.LockedAuthor, locked)
 		m.LockedRound, m.LockedBlock, m.LockedBlockParts = record.LockedRound, b.Block, b.parts

@@ -54,6 +54,7 @@ func newReplica(e *engine, log *blockLog) *replica {
 
 func (r *replica) run(ctx context.Context) error {
 	defer r.closeInstance()
+	r.askWhoWaits()
 	if err := r.replay(ctx); err != nil {
 		return err
 	}
@@ -91,6 +92,8 @@ func (r *replica) step(ctx context.Context) error {
 	case <-r.complaints:
 		r.deposedTill.Store(new(time.Now().Add(complaintLasts + 4*r.slack())))
 		return r.openInstance(nil)
+	case <-r.losses:
+		return r.stopWaitingForLost()
 	case <-r.stall:
 		return r.stalled()
 	case <-r.fetch.timeout:
