@@ -149,11 +149,9 @@ func (n *node) onAnswer(answer *wire.Answer) {
 	if delete(n.unanswered, string(answer.Digest)); repeated && answer.Fault != nil && n.world.fleet != nil {
 		return // Validators may order a decree twice.
 	}
-	// A settlement may come after the decision, before the deadline, or commit what never voted or has no proof. A handover, or a
-	// switch of format, may have outdated its evidence.
-	unsettled := []reason.Cause{
-		reason.NoTree, reason.RootMayAct, reason.NeverVoted, reason.NoProof, reason.CommitUnshown, reason.BadStatement, reason.Unheard,
-	}
+	// A settlement may come after the decision, before the deadline, or commit what never voted or has no proof.
+	// A switch of format may have left a commit without its evidence.
+	unsettled := []reason.Cause{reason.NoTree, reason.RootMayAct, reason.NeverVoted, reason.NoProof, reason.CommitUnshown}
 	if slices.Contains(unsettled, reason.Cause(answer.Fault.GetCause())) {
 		return
 	}
