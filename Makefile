@@ -16,14 +16,16 @@ CONCURRENT_COMMANDS = TestCoSigningThroughTheInbox|TestGoverningSeveralLedgers|T
 
 RACE = go test -race -count 1 -timeout 30m
 # The timers of package synctest share one context of the detector, which can crash if two threads use it at once
-# (golang/go#78156). These tests fire very many, so they get one thread.
+# (golang/go#78156). These tests fire very many, so they get one thread, as do the client's that use that package.
 MANY_TIMERS = TestAnHonestLeaderStaysWhenThePaceIsSlow|TestLiarIsServedFewBlocks|TestAnUndisturbedLeaderStays
+CLIENT_TIMERS = $(shell grep -l synctest client/*_test.go | xargs sed -n 's/^func \(Test[[:alnum:]]*\).*/^\1$$/p' | paste -sd'|' -)
 
 # Runs the packages that have goroutines under the race detector. A test that fails there fails it, and so does any
 # report, even one from a child process.
 race:
 	dir=$$(mktemp -d) && trap 'rm -r $$dir' EXIT && export GORACE="log_path=$$dir/race atexit_sleep_ms=0" && \
-		$(RACE) -skip '$(MANY_TIMERS)' $(CONCURRENT) && $(RACE) -cpu 1 -run '$(MANY_TIMERS)' $(ENGINES) && \
+		$(RACE) -skip '$(MANY_TIMERS)|$(CLIENT_TIMERS)' $(CONCURRENT) && \
+		$(RACE) -cpu 1 -run '$(MANY_TIMERS)|$(CLIENT_TIMERS)' $(ENGINES) ./client && \
 		$(RACE) ./cli -run '$(CONCURRENT_COMMANDS)'; \
 		status=$$?; ! grep -rh '' $$dir && exit $$status
 

@@ -41,7 +41,10 @@ describe("deals across two ledgers", () => {
     for (const ledger of ["away", "home"]) await dealWhile(old, enact("key", ledger, join(folder, "members", "alice.json")));
     const { members, contracts, peers } = await client.describe(renewed, "home");
     const [key, oldKey] = [renewed, old].map(({ publicKey }) => Buffer.from(publicKey).toString("hex"));
-    assert.deepEqual(members.at(-1), { name: "alice", key, oldKey, auditor: false });
+    assert.deepEqual(
+      members.find(({ name }) => name === "alice"),
+      { name: "alice", key, oldKey, auditor: false },
+    );
     assert.match(contracts.find(({ name }) => name === "notes")?.source ?? "", /def copy/);
     assert.deepEqual(peers, [{ ledger: "away", expelled: false }]);
     const first = await copy(old, "once");
