@@ -18,7 +18,7 @@ RACE = go test -race -count 1 -timeout 30m
 # The timers of package synctest share one context of the detector, which can crash if two threads use it at once
 # (golang/go#78156). These tests fire very many, so they get one thread, as do the client's that use that package.
 MANY_TIMERS = TestAnHonestLeaderStaysWhenThePaceIsSlow|TestLiarIsServedFewBlocks|TestAnUndisturbedLeaderStays
-CLIENT_TIMERS = $(shell awk -F'[ (]' '/^func / {name = $$2} /synctest\.Test/ {print "^" name "$$"}' client/*_test.go | paste -sd'|' -)
+CLIENT_TIMERS = $(shell awk -F'[ ()]' '/^func / {name = $$2} /synctest\.Test/ {print "^" name "$$"}' client/*_test.go | paste -sd'|' -)
 
 # Runs the packages that have goroutines under the race detector. A test that fails there fails it, and so does any
 # report, even one from a child process.
