@@ -292,6 +292,7 @@ func TestLedgerThatStoppedInsideAHandoverFinishesIt(t *testing.T) {
 	})
 }
 
+// Only keys that are marked as unused found a ledger, so these stand for ones that `validator init` has just made.
 func TestOldGenesisFoundsALedgerThatNeverRan(t *testing.T) {
 	t.Parallel()
 	n := open(t, "comet")

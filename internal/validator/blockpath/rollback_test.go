@@ -12,7 +12,7 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// wantRolledBack checks that every seat has stopped, with no certificate past a height.
+// wantRolledBack checks that every seat has stopped.
 func (l *toy) wantRolledBack() {
 	l.w.t.Helper()
 	for seat := range seven.Seats {
