@@ -106,3 +106,6 @@ The machine was crowded, so these are no figures, and replay was too short there
 cores, at 100 deals a second, gave 1.1 s before and 1.9 s after. The second shared its cores with a compiler, and its worst pause came after the last restart.
 
 While two followers run 397c831, a leader that stays down for longer than the timeout still costs that timeout.
+
+After the change to CometBFT's leader, three runs of `tools/upgrade.sh 3000 100s` at 5ae7ed1d had longest pauses of 678, 689 and 669 ms, and a p99 of 950, 870 and 938 ms.
+Those runs were a quarter longer than the 80 s ones that missed, so their restarts were that much further apart. We did not separate the two effects.
