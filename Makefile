@@ -10,23 +10,23 @@ test:
 	go test -timeout 30m ./...
 
 ENGINES = ./internal/order/comet ./internal/order/simplex
-CONCURRENT = ./client/... ./internal/budget ./internal/thread ./internal/ops/... $(ENGINES) \
+CONCURRENT = ./client/... ./internal/budget ./internal/thread ./internal/ops/... \
 	$(filter-out %/blockpath,$(shell go list ./internal/validator/...))
 CONCURRENT_COMMANDS = TestCoSigningThroughTheInbox|TestGoverningSeveralLedgers|TestAPayeeKeepsItsBooks
 
 RACE = go test -race -count 1 -timeout 30m
 # The timers of package synctest share one context of the detector, which can crash if two threads use it at once
-# (golang/go#78156). These tests fire very many, so they get one thread, as do the client's that use that package.
-MANY_TIMERS = TestAnHonestLeaderStaysWhenThePaceIsSlow|TestLiarIsServedFewBlocks|TestAnUndisturbedLeaderStays
+# (golang/go#78156). So the engines' tests get one thread, and so do those of the client that use that package.
 CLIENT_TIMERS = $(shell awk -F'[ ()]' '/^func / {name = $$2} /synctest\.Test/ {print "^" name "$$"}' client/*_test.go | paste -sd'|' -)
 
 # Runs the packages that have goroutines under the race detector. A test that fails there fails it, and so does any
 # report, even one from a child process.
 race:
 	dir=$$(mktemp -d) && trap 'rm -r $$dir' EXIT && export GORACE="log_path=$$dir/race atexit_sleep_ms=0" && \
-		$(RACE) -skip '$(MANY_TIMERS)|$(CLIENT_TIMERS)' $(CONCURRENT) && \
-		$(RACE) -cpu 1 -run '$(MANY_TIMERS)|$(CLIENT_TIMERS)' $(ENGINES) ./client && \
-		$(RACE) ./cli -run '$(CONCURRENT_COMMANDS)'; \
+		{ $(RACE) -cpu 1 $(ENGINES) & engines=$$!; \
+		  $(RACE) -skip '$(CLIENT_TIMERS)' $(CONCURRENT) && $(RACE) -cpu 1 -run '$(CLIENT_TIMERS)' ./client && \
+		  $(RACE) ./cli -run '$(CONCURRENT_COMMANDS)'; \
+		  others=$$?; wait $$engines && [ $$others = 0 ]; }; \
 		status=$$?; ! grep -rh '' $$dir && exit $$status
 
 FIRST = 1
