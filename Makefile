@@ -1,4 +1,4 @@
-.PHONY: build test race soak mutants profile lint generate release sdk test-web
+.PHONY: build test race soak mutants profile lint generate release sdk test-web test-outside solidity example-ports
 
 VERSION = $(shell git describe --tags --always --dirty --match 'v[0-9]*')
 RELEASE = calltree-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
@@ -8,6 +8,29 @@ build:
 
 test:
 	go test -timeout 30m ./...
+	@echo 'Tests that need other programs are run by make test-outside and make test-web.'
+
+OUTSIDE = $(sort $(dir $(shell grep -rlx --include='*_test.go' --exclude-dir=node_modules '//go:build outside' .)))
+
+SOLIDITY = port/evm/solidity
+
+# Installs solc and anvil. npm's own link to anvil is a script, which would leave the program running when it is killed.
+$(SOLIDITY)/node_modules: $(SOLIDITY)/package-lock.json
+	cd $(SOLIDITY) && npm ci --ignore-scripts && cd node_modules/.bin && ln -sf ../@foundry-rs/anvil-*/bin/anvil anvil
+	touch $@
+
+solidity: $(SOLIDITY)/node_modules
+	cd $(SOLIDITY) && node compile.js
+
+# Runs the tests that need a real outside system. They have the build tag outside, and their names begin with TestOutside.
+# PostgreSQL's initdb and postgres must be on the PATH.
+test-outside: $(SOLIDITY)/node_modules
+	cd $(SOLIDITY) && node compile.js --check
+	PATH="$(CURDIR)/$(SOLIDITY)/node_modules/.bin:$$PATH" go test -tags outside -timeout 30m -run '^TestOutside' $(OUTSIDE)
+
+# Moves a title against a token on a chain and a row in PostgreSQL. It needs what test-outside needs, and psql and curl.
+example-ports: build $(SOLIDITY)/node_modules
+	@PATH="$(CURDIR)/bin:$(CURDIR)/$(SOLIDITY)/node_modules/.bin:$$PATH" go run ./tools/ports sandbox examples/ports/deal.sh
 
 ENGINES = ./internal/order/comet ./internal/order/simplex
 CONCURRENT = ./client/... ./internal/budget ./internal/thread ./internal/ops/... \
@@ -20,14 +43,15 @@ RACE = go test -race -count 1 -timeout 30m
 CLIENT_TIMERS = $(shell awk -F'[ ()]' '/^func / {name = $$2} /synctest\.Test/ {print "^" name "$$"}' client/*_test.go | paste -sd'|' -)
 
 # Runs the packages that have goroutines under the race detector. A test that fails there fails it, and so does any
-# report, even one from a child process.
+# report, even one from a child process. Reports are long, so the two accesses of each are shown again at the end.
 race:
 	dir=$$(mktemp -d) && trap 'rm -r $$dir' EXIT && export GORACE="log_path=$$dir/race atexit_sleep_ms=0" && \
 		{ $(RACE) -cpu 1 $(ENGINES) & engines=$$!; \
-		  $(RACE) -skip '$(CLIENT_TIMERS)' $(CONCURRENT) && $(RACE) -cpu 1 -run '$(CLIENT_TIMERS)' ./client && \
+		  $(RACE) -parallel 16 -skip '$(CLIENT_TIMERS)' $(CONCURRENT) && $(RACE) -cpu 1 -run '$(CLIENT_TIMERS)' ./client && \
+		  $(RACE) -run ThreadsChange ./internal/ledger ./internal/scenario/inmemory && $(RACE) ./internal/scenario/replay && \
 		  $(RACE) ./cli -run '$(CONCURRENT_COMMANDS)'; \
 		  others=$$?; wait $$engines && [ $$others = 0 ]; }; \
-		status=$$?; ! grep -rh '' $$dir && exit $$status
+		status=$$?; grep -rh '' $$dir || exit $$status; grep -rhE -A8 ' at 0x[0-9a-f]+ by ' $$dir; exit 1
 
 FIRST = 1
 SEEDS = 100000
@@ -35,13 +59,14 @@ SEEDS = 100000
 WHOLE = 10000
 BLS = 200
 BURSTS = 200
+ROTATING = 2000
 FIVE = 1000
 # How long each of the six searches for costly inputs runs.
 SEARCH = 10m
 
 soak:
 	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run 'TestSeeds|TestSettlementSeeds' -first $(FIRST) -seeds $(SEEDS)
-	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run TestWholeValidators -first $(FIRST) -whole $(WHOLE) -bls $(BLS) -bursts $(BURSTS)
+	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run TestWholeValidators -first $(FIRST) -whole $(WHOLE) -bls $(BLS) -bursts $(BURSTS) -rotating $(ROTATING)
 	GOGC=400 go test ./internal/testing/fleet -count 1 -timeout 0 -run TestAnyFive -first $(FIRST) -seeds $(FIVE)
 	GOGC=400 go test ./internal/testing/sim/cuts -count 1 -timeout 0 -v -run EveryDeal -seed $(FIRST) -seeds $(WHOLE)
 	go test ./internal/order/simplex/replica -count 1 -timeout 0 -v -run TestSimulation -seed $(FIRST) -seeds $(SEEDS)
@@ -49,6 +74,7 @@ soak:
 
 # Also plants the bugs that the simulator needs thousands of seeds to catch.
 mutants:
+	go test ./internal/ledger -count 1 -timeout 0 -run ChecksOfATrial -throngs 1000
 	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run 'LedgersSource|CheckOfASettlement|BlockPath|StopALedger' -seeds $(SEEDS) -whole $(WHOLE)
 	go test ./internal/scenario/cost -count 1 -timeout 0 -v -run TakenOut -seed $(FIRST) -for $(SEARCH)
 

@@ -20,6 +20,7 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/ops/batch"
+	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/internal/protocol/request"
 )
@@ -74,11 +75,13 @@ func (app App) batchCommand() *cobra.Command {
 	flags.IntVar(&b.sender.Parallel, "parallel", 4096, "how many calls may be under way; 1 runs them in the file's order")
 	flags.DurationVar(&b.sender.Terms.Patience, "patience", 30*time.Second, "retry each refusal for this long; 0 is one attempt")
 	flags.DurationVar(&b.sender.Silence, "timeout", time.Minute, "give up if no call gets through for this long; 0 is never")
+	flags.BoolVar(&b.sender.Booked, "booked", false, "wait also until outside systems have booked each line, or else exit with 5")
 	flags.BoolVar(&b.asJSON, "json", false, "print lines of JSON")
 	flags.StringVar(&b.csvFile, "csv", "", "write the outcomes to a `file` for a spreadsheet, or - for standard output")
 	command.MarkFlagsMutuallyExclusive("json", "csv")
 	command.MarkFlagsMutuallyExclusive("check", "csv")
 	command.MarkFlagsMutuallyExclusive("check", "dry-run")
+	command.MarkFlagsMutuallyExclusive("booked", "dry-run")
 	target := app.signerFlags(command, "the `members` who sign lines that name none, the submitter first")
 	run := target.run(func(ctx context.Context, s *session, args []string) error {
 		file, err := b.read(s, args[0], command.InOrStdin())
@@ -167,15 +170,18 @@ func (b *batchFlags) read(s *session, path string, stdin io.Reader) (*batch.File
 	if b.IDPrefix != "" && (len(b.IDPrefix) > batch.PrefixBytes || !request.ValidID(b.IDPrefix)) {
 		return nil, fmt.Errorf("--id-prefix must be an id of at most %d characters", batch.PrefixBytes)
 	}
-	if b.Signers = s.target.as; len(b.Signers) == 0 {
-		b.Signers = strings.Fields(s.defaultSigner())
+	signsFor := map[string]string{} // A delegate also signs the lines that name its member.
+	for _, signer := range s.signerNames() {
+		if member := config.MemberOf(signer); signer != "" {
+			b.Signers, signsFor[member] = append(b.Signers, member), signer
+		}
 	}
 	b.sender.Keys = map[string]client.Signer{}
 	roots := map[string]bool{}
 	b.Check = func(line *batch.Line) (err error) {
 		for _, name := range line.Signers {
 			if signer := b.sender.Keys[name]; signer.Key == nil {
-				if signer.Key, err = s.network.Key(name); err != nil {
+				if signer.Key, err = s.network.Key(cmp.Or(signsFor[name], name)); err != nil {
 					return err
 				}
 				b.sender.Keys[name] = client.Signer{Name: name, Key: signer.Key}
@@ -187,7 +193,8 @@ func (b *batchFlags) read(s *session, path string, stdin io.Reader) (*batch.File
 		}
 		return err
 	}
-	if b.subject = path; path == "-" {
+	b.subject = path
+	if path == "-" {
 		b.subject = "standard input"
 		return batch.Read(b.subject, stdin, b.Defaults)
 	}
@@ -234,6 +241,8 @@ func (b *batchFlags) send(
 		line.Call = r.Method
 		if line.Outcome.Outcome == view.Split {
 			r.Err = cmp.Or(r.Err, r.Unapplied)
+		} else if line.Outcome.Outcome == view.Committed && b.sender.Booked {
+			r.Err = line.ShowBooking(r.Unbooked)
 		}
 		count.add(line, r.Err)
 		return printer(line)
@@ -262,6 +271,9 @@ type lineOutcome struct {
 func (line lineOutcome) caveat() string {
 	if line.Unjudged != nil {
 		return "not judged: " + view.DescribeUnjudged(line.Unjudged)
+	}
+	if line.Unbooked != "" {
+		return "not known to be booked: " + line.Unbooked
 	}
 	return line.Unapplied
 }
@@ -306,8 +318,8 @@ type noFlush struct{ io.Writer }
 
 // batchCount sums up the lines that have been reported.
 type batchCount struct {
-	// tooOld counts the lines whose outcomes are unknown for good.
-	tooOld               int
+	// tooOld counts the lines whose outcomes are unknown for good, and unbooked the commits that were awaited in vain.
+	tooOld, unbooked     int
 	began                time.Time
 	lines, done, repeats int
 	byOutcome            map[string]int
@@ -327,10 +339,15 @@ func (c *batchCount) add(line lineOutcome, err error) {
 	if line.Repeat {
 		c.repeats++
 	}
+	if line.Unbooked != "" {
+		c.unbooked++
+		c.firsts[view.Unknown] = cmp.Or(c.firsts[view.Unknown], fmt.Errorf("line %d: %w", line.Line, errUnbooked))
+	}
 	if line.IsTooOld() {
 		c.tooOld++
 	}
-	if c.byOutcome[line.Outcome.Outcome]++; err != nil && c.firsts[line.Outcome.Outcome] == nil {
+	c.byOutcome[line.Outcome.Outcome]++
+	if err != nil && c.firsts[line.Outcome.Outcome] == nil {
 		c.firsts[line.Outcome.Outcome] = fmt.Errorf("line %d: %w", line.Line, err)
 	}
 }
@@ -342,6 +359,9 @@ func (c *batchCount) String() string {
 			parts = append(parts, fmt.Sprint(c.byOutcome[outcome], " ", outcome))
 		}
 	}
+	if c.unbooked > 0 {
+		parts = append(parts, fmt.Sprintf("with %d of the commits not known to be booked", c.unbooked))
+	}
 	if c.repeats > 0 {
 		parts = append(parts, fmt.Sprintf("and %d of those are repeats", c.repeats))
 	}
@@ -350,13 +370,15 @@ func (c *batchCount) String() string {
 
 // isFinal reports whether running the file again could change no outcome.
 func (c *batchCount) isFinal() bool {
-	return c.byOutcome[view.Unknown]+c.byOutcome[view.Refused] == c.tooOld
+	return c.byOutcome[view.Unknown]+c.byOutcome[view.Refused]+c.unbooked == c.tooOld
 }
 
 func (c *batchCount) verdict() error {
 	for _, outcome := range worstFirst {
 		switch first := c.firsts[outcome]; {
 		case first == nil:
+		case view.OfOutcome("", nil, first).IsDoubted():
+			return first
 		case outcome == view.Unknown && c.isFinal():
 			return fmt.Errorf("%w\nAnother run would change nothing. Look in your own records for each line that is too_old", first)
 		case outcome == view.Unknown || outcome == view.Refused:

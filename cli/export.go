@@ -22,7 +22,7 @@ func (app App) exportCommand() *cobra.Command {
 		Short: "Print a ledger's committed state, in the format of a first state",
 		Long: `Print a ledger's committed state, in the format of a first state. It is for auditors and operators.
 
-The state is one validator's, as of one block, and is not certified. It does not say which ids have been used. To found a ledger
+The state is one validator's, as of one block, and is not certified. It has no used ids, timers or ports. To found a ledger
 again, compare the exports of more operators than may lie instead: see 'validator verify-backup --export'.`,
 		Example: app.examples("export cash > cash.jsonl"),
 		Args:    cobra.ExactArgs(1),
@@ -47,6 +47,8 @@ again, compare the exports of more operators than may lie instead: see 'validato
 			fmt.Fprintf(s.notes, "This is the state of %s at block %d, of %s. It has no later block, and other validators may.\n",
 				plain(witness.Validator.Name), witness.Height, at.UTC().Format(time.RFC3339))
 		}
+		fmt.Fprintln(s.notes, "These are only the contracts' keys. To found the ledger again, with its used ids, timers and ports, "+
+			"use `validator verify-backup --export`.")
 		out := jsonl.NewWriter(s.out)
 		err = witness.Validator.Export(ctx, asker, func(key string, value []byte) error {
 			if !out.Write(firststate.Exported(ledger+"/"+key, value)) {

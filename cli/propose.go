@@ -24,6 +24,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -87,7 +88,8 @@ func (app App) proposeCommand() *cobra.Command {
 		app.proposeScheme(), app.proposeMember(), app.proposeKey(), app.proposeRetirement(),
 		app.proposeRemoval(), app.proposeLedger(), app.proposeExpulsion(), app.proposeCut(), app.proposeSettlement(),
 		app.proposeObserver(), app.proposeDismissal(), app.proposeSites(), app.proposeTogether(),
-		app.proposeLimits(), app.proposeFormat(), app.proposeContract())
+		app.proposeLimits(), app.proposeFormat(), app.proposeContract(), app.proposePort(), app.proposePortRepair(),
+		app.proposeTimers())
 	command.Long = command.Short + ".\n\n" + severalLedgersHelp
 	command.Example = app.examples(
 		"propose member cash inst41.json --out admit.proposal",
@@ -179,7 +181,6 @@ func (s *session) writeMotions(ctx context.Context, motions []*govern.Motion, ou
 		paths = s.pathsIn(out, motions)
 	}
 	s.remarks.flush(s.notes)
-	shown := &display{asJSON: asJSON}
 	for _, motion := range motions {
 		data, err := motion.Marshal()
 		if err != nil {
@@ -188,7 +189,10 @@ func (s *session) writeMotions(ctx context.Context, motions []*govern.Motion, ou
 		if err := config.WriteNew(paths[motion], data); err != nil {
 			return err
 		}
-		if err := shown.show(ctx, s, motion); err != nil {
+	}
+	shown := &display{asJSON: asJSON, impacts: s.checkImpacts(ctx, motions)}
+	for _, motion := range motions {
+		if err := errors.Join(shown.show(ctx, s, motion), shown.showImpacts(s, motion)); err != nil {
 			return err
 		}
 	}
@@ -462,7 +466,7 @@ func (a activation) fill(app App, proposal *wire.Proposal, now standing) error {
 		err = app.checkContracts([]*wire.ContractVersion{contract})
 	default:
 		if source, err = config.ReadText(a.sourceFile); err == nil {
-			_, err = script.Compile(a.name, string(source))
+			err = checkSource(a.name, string(source), now)
 		}
 	}
 	if err == nil && present == 0 {
@@ -474,4 +478,15 @@ func (a activation) fill(app App, proposal *wire.Proposal, now standing) error {
 		activation.RawIds, err = a.rawIDs.stated(a.name, now.Inspection)
 	}
 	return err
+}
+
+// checkSource compiles a contract as its ledger will.
+func checkSource(name, source string, now standing) error {
+	if _, err := script.Compile(name, source); err != nil || rule.ScriptReckoning.In(now.Format) {
+		return err
+	}
+	if _, err := script.CompileFormat4(name, source); err != nil {
+		return fmt.Errorf("%w, until %s has switched to format %d: see `propose format`", err, now.Ledger, limits.Format)
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -46,8 +47,8 @@ func (app App) proposeCut() *cobra.Command {
 	return command
 }
 
-// peersOfCuts leaves out a ledger that has only its own cut to accept, since that one need not be up yet. It waits for those that
-// have been cut together, and may just have been started.
+// peersOfCuts leaves out a ledger that has only its own cut to accept, since that one need not be up yet. It waits for the
+// others, which may just have been started too.
 func peersOfCuts(ctx context.Context, s *session, ledgers, files []string) []string {
 	var cutLedgers []string
 	for _, path := range files {
@@ -56,10 +57,10 @@ func peersOfCuts(ctx context.Context, s *session, ledgers, files []string) []str
 		}
 	}
 	if len(files) == 1 {
-		return slices.DeleteFunc(ledgers, func(ledger string) bool { return slices.Contains(cutLedgers, ledger) })
+		ledgers = slices.DeleteFunc(ledgers, func(ledger string) bool { return slices.Contains(cutLedgers, ledger) })
 	}
 	for _, ledger := range ledgers {
-		for slices.Contains(cutLedgers, ledger) && ctx.Err() == nil {
+		for ctx.Err() == nil {
 			_, err := s.standing(ctx, ledger)
 			if failure, ok := errors.AsType[*client.Error](err); !ok || failure.Code != contract.Unavailable {
 				break
@@ -89,11 +90,21 @@ func (now standing) handoversToCut(path string) ([]*wire.Certificate, error) {
 		return nil, fmt.Errorf("%s needs %d more signatures", path, draft.Missing())
 	}
 	peer, _ := now.peer(header.Ledger)
-	if peer == nil || peer.Cuts >= header.Cut.Number {
+	digest := certify.CutDigest(cut.Certificate(file).Header)
+	switch {
+	case peer == nil || peer.Cuts > header.Cut.Number || bytes.Equal(peer.Cut, digest[:]):
 		return nil, nil
+	case peer.Cut != nil && !certify.Succeeds(header.Cut, peer.Cut):
+		return nil, fmt.Errorf("%s has accepted cut %.8x of %s, a rival of %s. %s",
+			now.Ledger, peer.Cut, peer.Ledger, path, cut.Supersede)
 	}
-	// A cut that supersedes another is followed from the validators that signed that one.
-	from := min(peer.Epoch-min(peer.Epoch, uint64(peer.Cuts)), header.Epoch)
+	from := min(peer.Epoch, header.Epoch)
+	accepted := func(handover *wire.Certificate) bool {
+		return cut.Name(handover.Header) == fmt.Sprintf("%.8x", peer.Cut)
+	}
+	if peer.Cut != nil && !slices.ContainsFunc(file.Handovers, accepted) {
+		from = 0 // A cut that supersedes another is followed from the validators that the peer knew before that one.
+	}
 	return file.Handovers[min(from, uint64(len(file.Handovers)-1)):], nil
 }
 

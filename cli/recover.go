@@ -16,6 +16,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator"
+	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
 
@@ -87,7 +88,7 @@ enough signatures, the command fills the folder, so those who signed earlier run
 	flags.StringVar(&given.cut.File, "cut", "", "draft, sign or enter the cut in this `file`")
 	flags.StringArrayVar(&given.seats, "seat", nil, "in a new cut, give a lost validator's seat to a newcomer: `SEAT=FILE`")
 	flags.StringArrayVar(&given.barred, "bar", nil, "in a new cut, bar the key in a member's public `file`, since it was replaced")
-	flags.StringArrayVar(&given.rivals, "supersede", nil, "in a new cut, supersede a rival `file` that a peer has accepted")
+	flags.StringArrayVar(&given.rivals, "supersede", nil, "in a new cut, supersede the rival in a `file`, which may be a checkpoint")
 	flags.BoolVar(&given.cut.AdmitLoss, "admit-loss", false, "in a new cut, say that blocks may be missing even if none seems to be")
 	asJSON = jsonFlag(command)
 	return command
@@ -159,11 +160,11 @@ func (given recoverFlags) cutRequest() (request *validator.CutRequest, err error
 		}
 	}
 	for _, path := range given.rivals {
-		rival, err := cut.Read(path)
+		rivals, err := readRivals(path)
 		if err != nil {
 			return nil, err
 		}
-		request.Supersedes, request.AdmitLoss = append(request.Supersedes, cut.Certificate(rival)), true
+		request.Supersedes, request.AdmitLoss = append(request.Supersedes, rivals...), true
 	}
 	for _, path := range given.barred {
 		member, err := config.ReadPublicMember(path, false)
@@ -218,4 +219,20 @@ func (app App) addValidatorFolder(request *validator.Recovery, path string) erro
 	evidence, err := validator.EvidenceIn(peer, ours.Ledger.GetValidators().GetLedger())
 	request.Evidence = append(request.Evidence, evidence...)
 	return err
+}
+
+// readRivals returns the cut in a file. Operators may have lost that, so it also takes the handovers in anybody's checkpoint.
+func readRivals(path string) (handovers []*wire.Certificate, _ error) {
+	file, err := cut.Read(path)
+	if err == nil {
+		return []*wire.Certificate{cut.Certificate(file)}, nil
+	}
+	trust, notOne := receipt.Load(path)
+	if notOne != nil {
+		return nil, err
+	}
+	for _, ledger := range trust.Ledgers() {
+		handovers = append(handovers, trust.Handovers(ledger)...)
+	}
+	return handovers, nil
 }

@@ -60,6 +60,8 @@ func TestALedgerKeepsSevenSeatsUntilItAndItsPeersHaveSwitched(t *testing.T) {
 	_, dir := startDevnet(t, "--format", "4")
 	u, file := user{t, "-n " + dir}, filepath.Join(t.TempDir(), "remove")
 	u.try("propose remove-seat east east-v6 --out %s", file).exits(1).says("'propose format' for east")
+	sums := write(t, filepath.Join(t.TempDir(), "sums.star"), "def add(ctx):\n    return sum([1])\nmethod(add)\n")
+	u.try("propose contract east sums --source %s --out %s", sums, file).exits(1).says("sum", "`propose format`")
 	u.run("devnet switch east")
 	u.await("'propose format' for west", "propose remove-seat east east-v6 --out "+file)
 }

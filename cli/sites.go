@@ -84,7 +84,7 @@ func (s *session) describeLayout(ctx context.Context, t table, proposal *wire.Pr
 	if set == nil || !slices.ContainsFunc(parts, moves) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, handoverPatience)
+	ctx, cancel := s.Within(ctx, proposal.Ledger, handoverPatience)
 	defer cancel()
 	placements, err := watch.Sites(ctx, s.Client, proposal.Ledger)
 	if err != nil {

@@ -29,9 +29,9 @@ func (c *Client) unaccepted(ledger string) *Error {
 	return nil
 }
 
-func hasCode(err error, code string) bool {
+func stoppedAtCut(err error) bool {
 	failure, ok := errors.AsType[*Error](err)
-	return ok && failure.Code == code
+	return ok && failure.Code == CodeUnacceptedCut
 }
 
 // Lost reports whether the error of a wait for a commit to be applied says that the commit's own block has been lost.
@@ -41,20 +41,24 @@ func Lost(unapplied error) bool {
 }
 
 // LookForCut asks a ledger's validators whether it has had a cut that the Trust has not been shown. It learns handovers only if
-// there is one. It returns false if so few have answered that they may all be lying.
-func (c *Client) LookForCut(ctx context.Context, ledger string) (answered bool) {
+// there is one. It returns false if so few have answered that they may all be lying. It fails, with a *receipt.RivalError, if the
+// ledger has gone on by a rival of a cut that the Trust has accepted. No receipt can then be relied on.
+func (c *Client) LookForCut(ctx context.Context, ledger string) (answered bool, _ error) {
 	scout := c.Trust().Clone()
 	for set := scout.Validators(ledger); set != nil; set = scout.Validators(ledger) {
 		heard := dial.Discover(ctx, scout, ledger, c.config.Seeds[ledger])
 		if cut := scout.Unaccepted(ledger); cut != nil {
 			_ = c.Trust().Follow(ledger, cut.File.Handovers) // It stops at the cut, and keeps that aside.
-			return true
+			return true, nil
+		}
+		if len(heard.Rivals) >= set.Witnesses() {
+			return true, heard.Rivals[0]
 		}
 		if scout.Validators(ledger) == set {
-			return heard >= set.Witnesses()
+			return heard.Agreed >= set.Witnesses(), nil
 		}
 	}
-	return false
+	return false, nil
 }
 
 // watchCuts ends whatever a cut has overtaken. It comes before anything is signed or delivered.
@@ -85,7 +89,7 @@ func (r *route) watchCuts() {
 // stop ends a flight at a cut that has not been accepted.
 func (f *flight) stop(cut error) {
 	ledger := f.calls.route.ledger
-	if unsent := f.stage == deciding && f.outcome == nil && !f.errand.Sent(); f.mayHaveCommitted() && !unsent {
+	if f.mayHaveCommitted() && !f.neverSent() {
 		f.end(nil, unknown(CodeUnacceptedCut, ledger, cut))
 	} else {
 		f.end(nil, refused(CodeUnacceptedCut, ledger, cut))

@@ -113,10 +113,11 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 	if _, err := ParseCursor(h.From.String()); err != nil {
 		return rejected(contract.Invalid, h.ledger, err)
 	}
-	present, err := h.present(ctx)
+	now, err := h.present(ctx)
 	if err != nil {
 		return err
 	}
+	present := now.Height
 	if err := h.client.checkUnmarked(h.ledger, h.From); err != nil {
 		return err
 	}
@@ -145,7 +146,7 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 			if h.From.Compare(furthest) > 0 {
 				furthest, wait, trouble = h.From, h.client.patience(ctx), nil
 			}
-		case errors.Is(err, ErrRejected), hasCode(err, CodeUnacceptedCut):
+		case errors.Is(err, ErrRejected), stoppedAtCut(err):
 			return err
 		case h.client.ctx.Err() != nil:
 			return refused(contract.Unavailable, h.ledger, errClosed)
@@ -178,15 +179,15 @@ func (h *history) caughtUp(present uint64) bool {
 }
 
 // present asks for an ordered answer. Any shows, with a certificate, how far the ledger has come and who its validators are.
-func (h *history) present(ctx context.Context) (height uint64, err error) {
+func (h *history) present(ctx context.Context) (*wire.Header, error) {
 	for {
 		fresh, err := h.client.Status(ctx, h.signer, h.ledger, h.signer.Name, "-")
 		if err == nil {
-			return fresh.Statement.Header().Height, nil
+			return fresh.Statement.Header(), nil
 		}
-		final := errors.Is(err, ErrRejected) || hasCode(err, CodeUnacceptedCut)
+		final := errors.Is(err, ErrRejected) || stoppedAtCut(err)
 		if !h.Follow || final || h.client.ctx.Err() != nil || h.pause(ctx, pagePause, err) != nil {
-			return 0, err
+			return nil, err
 		}
 	}
 }
@@ -309,7 +310,8 @@ func (h *history) askAll(ctx context.Context, validators []*Validator, epoch uin
 		h.panel.choose(senders, epoch)
 		entries := union(agreed, h.From, next)
 		h.pass(entries, next, mark)
-		if h.more = agreed[witnesses-1].more; time.Since(began) >= pollTime {
+		h.more = agreed[witnesses-1].more
+		if time.Since(began) >= pollTime {
 			h.pollSize.shrink()
 		} else if h.more {
 			h.pollSize.fit(time.Since(began), pageWait)
@@ -356,6 +358,11 @@ func (h *history) skipPruned(oldest uint64) error {
 		h.moveTo(h.foothold)
 		return nil
 	}
+	if next := h.place.inNextBlock(); next.Height == oldest { // Only its mark is gone.
+		h.foothold = next
+		h.moveTo(next)
+		return h.client.checkUnmarked(h.ledger, next)
+	}
 	return rejected(CodePruned, h.ledger, fmt.Errorf("history at %v is gone; it now begins at height %d", h.place, oldest))
 }
 
@@ -381,7 +388,8 @@ func (h *history) poll(ctx context.Context, validators []*Validator) (t tally) {
 		case <-late.C:
 			// f + 1 honest pages end a poll, so one who sends slowly gains nothing by this. Large pages are better asked for again.
 			arrived := received(validators) - before
-			if before += arrived; arrived < firstPageBytes || h.pollSize > firstPageBytes || time.Since(began) >= slowPollTime {
+			before += arrived
+			if arrived < firstPageBytes || h.pollSize > firstPageBytes || time.Since(began) >= slowPollTime {
 				cancel(context.DeadlineExceeded)
 			}
 		case <-grace:
@@ -440,6 +448,7 @@ func (h *history) request(wait time.Duration) *wire.HistoryRequest {
 		Mark:        h.place.markBytes(),
 		SharedPaths: true,
 		AsParty:     true,
+		Firings:     true,
 	}
 }
 

@@ -32,7 +32,7 @@ func (c *Client) Observers(ctx context.Context, ledger string) ([]*Validator, er
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, observersWait)
+	ctx, cancel := c.Within(ctx, ledger, observersWait)
 	defer cancel()
 	replies := make(chan *wire.HealthResponse, len(validators))
 	for _, v := range validators {
@@ -65,7 +65,8 @@ func (c *Client) ObserversIn(set *wire.ValidatorSet, replies []*wire.HealthRespo
 			named[fmt.Sprintf("%q %q %x", o.GetName(), o.GetApiAddress(), o.GetNodeKey())] = o
 		}
 		for _, key := range slices.Sorted(maps.Keys(named)) {
-			if sayers[key]++; sayers[key] != set.Witnesses() {
+			sayers[key]++
+			if sayers[key] != set.Witnesses() {
 				continue
 			}
 			alone := &wire.ValidatorSet{Ledger: set.Ledger, Epoch: set.Epoch, Validators: []*wire.Validator{named[key]}}
@@ -86,7 +87,8 @@ func (c *Client) Observer(ctx context.Context, ledger, name string) (*Validator,
 	}
 	names := []string{}
 	for _, observer := range observers {
-		if names = append(names, observer.Name); observer.Name == name {
+		names = append(names, observer.Name)
+		if observer.Name == name {
 			return observer, nil
 		}
 	}
@@ -147,7 +149,7 @@ func (c *Client) restObserver(ledger string) {
 }
 
 func (v *Validator) isReady(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, observersWait)
+	ctx, cancel := v.Within(ctx, observersWait)
 	defer cancel()
 	health, _ := v.Health(ctx) // It is nil for one that is silent.
 	return health.GetReady()

@@ -19,6 +19,7 @@ var (
 
 func init() {
 	socket := dial.Connect
+	dial.LookUp = func(context.Context, []string) {}
 	dial.Connect = func(ctx context.Context, network, address string) (net.Conn, error) {
 		if l, piped := pipes.Load(address); piped {
 			return l.(*pipeListener).connect()

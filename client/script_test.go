@@ -133,13 +133,19 @@ func (d *door) Postings(
 	return (*d.role.Load()).Postings(ctx, req)
 }
 
+func (d *door) Changes(
+	ctx context.Context, req *connect.Request[wire.ChangesRequest],
+) (*connect.Response[wire.ChangesResponse], error) {
+	return (*d.role.Load()).Changes(ctx, req)
+}
+
 func (d *door) Locate(
 	ctx context.Context, req *connect.Request[wire.LocateRequest],
 ) (*connect.Response[wire.LocateResponse], error) {
 	return (*d.role.Load()).Locate(ctx, req)
 }
 
-func newScript(t testing.TB) *script { return newScriptOn(t, listen) }
+func newScript(t testing.TB) *script { return newScriptOn(t, listenFor(t)) }
 
 func newScriptOn(t testing.TB, listen func(*wire.Validator) net.Listener) *script {
 	t.Helper()
@@ -179,10 +185,23 @@ func newScriptOn(t testing.TB, listen func(*wire.Validator) net.Listener) *scrip
 	return s
 }
 
-func listen(validator *wire.Validator) net.Listener {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	validator.ApiAddress, validator.PeerAddress = listener.Addr().String(), validator.Name+".invalid:1"
-	return listener
+// addresses has those that running tests have listened on. All scripts have the same keys, so a door that took the address of
+// another test's stopped one would pass for it.
+var addresses sync.Map
+
+func listenFor(t testing.TB) func(*wire.Validator) net.Listener {
+	return func(validator *wire.Validator) net.Listener {
+		for {
+			listener := must(net.Listen("tcp", "127.0.0.1:0"))
+			address := listener.Addr().String()
+			if _, used := addresses.LoadOrStore(address, true); !used {
+				t.Cleanup(func() { addresses.Delete(address) })
+				validator.ApiAddress, validator.PeerAddress = address, validator.Name+".invalid:1"
+				return listener
+			}
+			_ = listener.Close()
+		}
+	}
 }
 
 func (s *script) open(seat int, listener net.Listener) {
@@ -305,6 +324,9 @@ func (s *script) answer(query *request.Query) *wire.Answer {
 			value = &wire.Value{}
 		}
 		answer.Values = append(answer.Values, value)
+	}
+	if query.Port != nil {
+		answer.Port = bookingsOf(query.Port)
 	}
 	for _, call := range query.Calls {
 		outcome := s.outcomes[call.Submitter+"/"+call.Id]

@@ -128,7 +128,8 @@ func (s *statement) renewHead(ctx context.Context) (err error) {
 	}
 	old := s.answer
 	s.answer, err = s.client.query(ctx, s.ledger, s.signer, &wire.Query{Head: s.key})
-	if s.headAt = s.client.now(); err != nil || old.Leaf == nil {
+	s.headAt = s.client.now()
+	if err != nil || old.Leaf == nil {
 		return err
 	}
 	// The sheets so far, and the period's bounds, are of the old head's history, which a cut may have replaced.
@@ -155,7 +156,7 @@ func (s *statement) begin(ctx context.Context, period Period) (err error) {
 	if s.to, err = s.locate(ctx, period.To, momentAfter(s.answer)); err != nil {
 		return err
 	}
-	if min(s.from.Cursor.Height, s.to.Cursor.Height) < kept {
+	if min(s.from.Cursor.inNextBlock().Height, s.to.Cursor.inNextBlock().Height) < kept {
 		const early = "the ledger has kept statements only since it was upgraded, so none can begin before height %d"
 		return rejected(CodePruned, s.ledger, fmt.Errorf(early, kept-1))
 	}
@@ -205,7 +206,7 @@ func (s *statement) explain(ctx context.Context, err error) error {
 		return err
 	}
 	s.headAt = time.Time{}
-	if renewal := s.renewHead(ctx); errors.Is(renewal, ErrRejected) || hasCode(renewal, CodeUnacceptedCut) {
+	if renewal := s.renewHead(ctx); errors.Is(renewal, ErrRejected) || stoppedAtCut(renewal) {
 		return renewal
 	}
 	return err
@@ -213,7 +214,7 @@ func (s *statement) explain(ctx context.Context, err error) error {
 
 // fetch returns the next postings, or none if the head shows that the balance has not changed since the period began.
 func (s *statement) fetch(ctx context.Context) ([]receipt.Statement, error) {
-	from := Cursor{Height: s.from.Cursor.Height}
+	from := Cursor{Height: s.from.Cursor.inNextBlock().Height}
 	if s.last.Leaf != nil {
 		from = Entry{s.last}.Next()
 	} else if latest(s.head().GetEarlier()) < from.Height {
@@ -283,11 +284,13 @@ func (s *statement) sheet(postings []receipt.Statement) *Sheet {
 	sheet := &Sheet{From: s.from, To: s.to, Opening: balance}
 	for _, leaf := range postings {
 		posting, at := leaf.GetPosting(), Entry{leaf}.cursor()
-		if sheet.More = at.Compare(s.to.Cursor) < 0; !sheet.More {
+		sheet.More = at.Compare(s.to.Cursor) < 0
+		if !sheet.More {
 			break
 		}
 		for _, m := range posting.Movements {
-			if balance += m.Amount; at.Compare(s.from.Cursor) < 0 {
+			balance += m.Amount
+			if at.Compare(s.from.Cursor) < 0 {
 				sheet.Opening = balance
 				continue
 			}
@@ -295,7 +298,8 @@ func (s *statement) sheet(postings []receipt.Statement) *Sheet {
 		}
 		s.last, sheet.More = leaf, posting.Number+1 < s.head().GetPostings()
 	}
-	if sheet.Closing = balance; sheet.More {
+	sheet.Closing = balance
+	if sheet.More {
 		sheet.To = momentAfter(s.last)
 	}
 	return sheet
@@ -331,7 +335,10 @@ func (s *statement) locate(ctx context.Context, bound Bound, byDefault Moment) (
 		return moment, nil
 	}
 	header, err := s.header(ctx, cursor.Height)
-	switch {
+	switch gone, isGone := errors.AsType[prunedError](err); {
+	case isGone && gone.oldest <= cursor.Height+1: // The postings' links will show whether any of that block's are needed.
+		cursor.Mark, moment.Cursor.Mark = "", ""
+		return moment, s.client.checkUnmarked(s.ledger, cursor)
 	case err != nil:
 		return Moment{}, err
 	case !request.HasMark(header, cursor.markBytes()):

@@ -60,6 +60,22 @@ func (c *Client) LatestValidators(ledger string) ([]*Validator, error) {
 	return c.Validators(ledger)
 }
 
+// Within is context.WithTimeout for a question to a ledger's validators. Its time begins when their names have been looked up, so
+// that a slow name server is not taken for their silence.
+func (c *Client) Within(ctx context.Context, ledger string, patience time.Duration) (context.Context, context.CancelFunc) {
+	validators, _ := c.LatestValidators(ledger) // The question itself fails if there are none.
+	addresses := make([]string, len(validators))
+	for seat, v := range validators {
+		addresses[seat] = v.ApiAddress
+	}
+	return dial.Within(ctx, patience, addresses...)
+}
+
+// Within is Client.Within for one validator or observer.
+func (v *Validator) Within(ctx context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
+	return dial.Within(ctx, patience, v.ApiAddress)
+}
+
 func (c *Client) connect(ledger string, set *wire.ValidatorSet) []*Validator {
 	validators := make([]*Validator, len(set.Validators))
 	for seat, validator := range set.Validators {

@@ -2,6 +2,7 @@ package docs
 
 import (
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -37,7 +38,7 @@ func TestUpgrading(t *testing.T) {
 			t.Errorf("nothing printed %q:\n%s", words, output)
 		}
 	}
-	if !strings.HasSuffix(output, " 5\n") {
+	if !regexp.MustCompile(`FORMAT +LEADS BECAUSE\ncash .* 5 +\S+\n$`).MatchString(output) {
 		t.Errorf("health does not show format 5:\n%s", output)
 	}
 }

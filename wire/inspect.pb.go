@@ -58,7 +58,9 @@ type Inspection struct {
 	// The ledger's latest cut, if it has had one.
 	Cut *CutState `protobuf:"bytes,50,opt,name=cut,proto3" json:"cut,omitempty"`
 	// Where its validators are, as far as they have said.
-	Sites         []*Placement `protobuf:"bytes,60,rep,name=sites,proto3" json:"sites,omitempty"`
+	Sites         []*Placement  `protobuf:"bytes,60,rep,name=sites,proto3" json:"sites,omitempty"`
+	Ports         []*PortStatus `protobuf:"bytes,70,rep,name=ports,proto3" json:"ports,omitempty"`
+	HeldTimers    *HeldTimers   `protobuf:"bytes,80,opt,name=held_timers,json=heldTimers,proto3" json:"held_timers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,6 +249,20 @@ func (x *Inspection) GetSites() []*Placement {
 	return nil
 }
 
+func (x *Inspection) GetPorts() []*PortStatus {
+	if x != nil {
+		return x.Ports
+	}
+	return nil
+}
+
+func (x *Inspection) GetHeldTimers() *HeldTimers {
+	if x != nil {
+		return x.HeldTimers
+	}
+	return nil
+}
+
 // CutState is how far a ledger has come since its latest cut.
 type CutState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -412,7 +428,11 @@ type Unlisted struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Peer  string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
 	// Deals with the peer from the cut until this time may be split without having been named.
-	UntilMs       int64 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	UntilMs int64 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	// Some of those were rooted here, so any id may have run without this ledger's knowledge.
+	RootedHere bool `protobuf:"varint,3,opt,name=rooted_here,json=rootedHere,proto3" json:"rooted_here,omitempty"`
+	// The block that learnt of this.
+	Height        uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +477,20 @@ func (x *Unlisted) GetPeer() string {
 func (x *Unlisted) GetUntilMs() int64 {
 	if x != nil {
 		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *Unlisted) GetRootedHere() bool {
+	if x != nil {
+		return x.RootedHere
+	}
+	return false
+}
+
+func (x *Unlisted) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
 	}
 	return 0
 }
@@ -822,7 +856,7 @@ type HoldDetail struct {
 	Root    string                 `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
 	Signers []string               `protobuf:"bytes,3,rep,name=signers,proto3" json:"signers,omitempty"`
 	Id      string                 `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
-	// shared, exclusive, insert or reservation.
+	// shared, exclusive, insert or reservation; or outside, for a hold through a port, whose key is the port's name and the order's id.
 	Mode string `protobuf:"bytes,5,opt,name=mode,proto3" json:"mode,omitempty"`
 	// A reservation's net change.
 	Amount int64 `protobuf:"zigzag64,6,opt,name=amount,proto3" json:"amount,omitempty"`
@@ -941,7 +975,7 @@ var File_calltree_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\x92\a\n" +
+	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/port.proto\x1a\x17calltree/v1/timer.proto\"\xfb\a\n" +
 	"\n" +
 	"Inspection\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
@@ -968,7 +1002,10 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\tobservers\x18\x1e \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\x12\x16\n" +
 	"\x06format\x18( \x01(\rR\x06format\x12'\n" +
 	"\x03cut\x182 \x01(\v2\x15.calltree.v1.CutStateR\x03cut\x12,\n" +
-	"\x05sites\x18< \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\x92\x02\n" +
+	"\x05sites\x18< \x03(\v2\x16.calltree.v1.PlacementR\x05sites\x12-\n" +
+	"\x05ports\x18F \x03(\v2\x17.calltree.v1.PortStatusR\x05ports\x128\n" +
+	"\vheld_timers\x18P \x01(\v2\x17.calltree.v1.HeldTimersR\n" +
+	"heldTimers\"\x92\x02\n" +
 	"\bCutState\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x12\n" +
@@ -981,10 +1018,13 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\n" +
 	"LaterBlock\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\"9\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"r\n" +
 	"\bUnlisted\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x19\n" +
-	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"I\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12\x1f\n" +
+	"\vrooted_here\x18\x03 \x01(\bR\n" +
+	"rootedHere\x12\x16\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\"I\n" +
 	"\tBarredKey\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
@@ -1061,6 +1101,8 @@ var file_calltree_v1_inspect_proto_goTypes = []any{
 	(*Member)(nil),          // 13: calltree.v1.Member
 	(*Validator)(nil),       // 14: calltree.v1.Validator
 	(*Placement)(nil),       // 15: calltree.v1.Placement
+	(*PortStatus)(nil),      // 16: calltree.v1.PortStatus
+	(*HeldTimers)(nil),      // 17: calltree.v1.HeldTimers
 }
 var file_calltree_v1_inspect_proto_depIdxs = []int32{
 	9,  // 0: calltree.v1.Inspection.validators:type_name -> calltree.v1.ValidatorSet
@@ -1074,16 +1116,18 @@ var file_calltree_v1_inspect_proto_depIdxs = []int32{
 	14, // 8: calltree.v1.Inspection.observers:type_name -> calltree.v1.Validator
 	1,  // 9: calltree.v1.Inspection.cut:type_name -> calltree.v1.CutState
 	15, // 10: calltree.v1.Inspection.sites:type_name -> calltree.v1.Placement
-	2,  // 11: calltree.v1.CutState.later:type_name -> calltree.v1.LaterBlock
-	3,  // 12: calltree.v1.CutState.unlisted:type_name -> calltree.v1.Unlisted
-	4,  // 13: calltree.v1.CutState.barred:type_name -> calltree.v1.BarredKey
-	7,  // 14: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
-	7,  // 15: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 11: calltree.v1.Inspection.ports:type_name -> calltree.v1.PortStatus
+	17, // 12: calltree.v1.Inspection.held_timers:type_name -> calltree.v1.HeldTimers
+	2,  // 13: calltree.v1.CutState.later:type_name -> calltree.v1.LaterBlock
+	3,  // 14: calltree.v1.CutState.unlisted:type_name -> calltree.v1.Unlisted
+	4,  // 15: calltree.v1.CutState.barred:type_name -> calltree.v1.BarredKey
+	7,  // 16: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
+	7,  // 17: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_inspect_proto_init() }
@@ -1092,6 +1136,8 @@ func file_calltree_v1_inspect_proto_init() {
 		return
 	}
 	file_calltree_v1_consortium_proto_init()
+	file_calltree_v1_port_proto_init()
+	file_calltree_v1_timer_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

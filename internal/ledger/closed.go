@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -22,16 +21,16 @@ import (
 //
 // Having the peers fence first, and starting only then, would be simpler. But a peer that is down cannot.
 
-func (l *Ledger) closed() bool { return l.charter.Cut.GetClosed() }
+func (l *shared) closed() bool { return l.charter.Cut.GetClosed() }
 
 // changeCut returns the state of the cut, to be changed. Views share the old one.
-func (l *Ledger) changeCut() *wire.CutState {
+func (l *state) changeCut() *wire.CutState {
 	l.charter.Cut = proto.CloneOf(l.charter.Cut)
 	return l.charter.Cut
 }
 
 // acceptCuts takes the cuts of one or more peers, or none of them.
-func (l *Ledger) acceptCuts(encoded []byte) *wire.Fault {
+func (l *cuts) acceptCuts(encoded []byte) *wire.Fault {
 	all := new(wire.Succession)
 	if untrusted.Unmarshal(encoded, all) != nil || len(all.Handovers) == 0 {
 		return l.fault(contract.Invalid, reason.BadCut)
@@ -43,7 +42,8 @@ func (l *Ledger) acceptCuts(encoded []byte) *wire.Fault {
 			return l.fault(contract.Invalid, reason.BadCut)
 		}
 		var fault *wire.Fault
-		if signers[header.Ledger], fault = l.judgeCut(header, file); fault != nil {
+		signers[header.Ledger], fault = l.judgeCut(header, file)
+		if fault != nil {
 			return fault
 		}
 	}
@@ -55,12 +55,12 @@ func (l *Ledger) acceptCuts(encoded []byte) *wire.Fault {
 }
 
 // judgeCut returns the set from which a peer's cut can be followed, or why it is refused.
-func (l *Ledger) judgeCut(header *wire.Header, s *wire.Succession) (*wire.ValidatorSet, *wire.Fault) {
+func (l *cuts) judgeCut(header *wire.Header, s *wire.Succession) (*wire.ValidatorSet, *wire.Fault) {
 	p := l.streams[header.Ledger]
 	if p == nil {
 		return nil, l.fault(contract.Invalid, reason.Unregistered, l.name, header.Ledger)
 	}
-	follows := p.Cut == nil || slices.ContainsFunc(header.Cut.Earlier, func(d []byte) bool { return bytes.Equal(d, p.Cut) })
+	follows := p.Cut == nil || certify.Succeeds(header.Cut, p.Cut)
 	leads := func(from *wire.ValidatorSet) bool {
 		if from == nil {
 			return false
@@ -84,7 +84,7 @@ func (l *Ledger) judgeCut(header *wire.Header, s *wire.Succession) (*wire.Valida
 }
 
 // acceptCut fences a peer's old validators, and takes their successors. Its streams restart in the next block.
-func (l *Ledger) acceptCut(header *wire.Header, encoded []byte, from *wire.ValidatorSet) {
+func (l *cuts) acceptCut(header *wire.Header, encoded []byte, from *wire.ValidatorSet) {
 	p := l.streams[header.Ledger]
 	p.BeforeCut = from
 	if last := certify.Later(p.Latest, p.Settled); last != nil {
@@ -93,6 +93,7 @@ func (l *Ledger) acceptCut(header *wire.Header, encoded []byte, from *wire.Valid
 	digest := certify.CutDigest(encoded)
 	p.Validators, p.Cuts, p.Cut, p.Handovers, p.Latest, p.Settled = header.Next, header.Cut.Number, digest[:], nil, nil, nil
 	p.noteFormat(header)
+	p.trees.each(agenda{l.state}.holdLockedBy)
 	if p.Expelled {
 		p.Expelled, p.fates.AdmittedMs = false, max(p.fates.AdmittedMs, l.clock.TimeMs)
 	}
@@ -101,22 +102,23 @@ func (l *Ledger) acceptCut(header *wire.Header, encoded []byte, from *wire.Valid
 // freeze stops the trees that are rooted here, without deciding them. The others fail when the stream to their root restarts.
 // No tree may go on after a cut. A lost block may have run it further, and sent its results. If it ran again it could answer
 // differently, and yet its vote would tally.
-func (l *Ledger) freeze() {
+func (l *cuts) freeze() {
 	l.rooted.each(func(p *presence) {
 		l.halt(p)
 		p.Attempt.Returned, p.Attempt.Postponed = false, false
 	})
 	l.rooted.postponed = 0
+	porting{l.state}.stopForCut()
 }
 
-func (l *Ledger) retryLater(cause reason.Cause) *wire.Fault {
+func (l *trees) retryLater(cause reason.Cause) *wire.Fault {
 	fault := l.fault(contract.Unavailable, cause, l.name)
 	fault.RetryAfterMs = limits.RetryAfterMs
 	return fault
 }
 
 // awaited names the peers that keep the ledger closed.
-func (l *Ledger) awaited() (names []string) {
+func (l *cuts) awaited() (names []string) {
 	for _, p := range l.peers {
 		if !p.Expelled && (p.Outdated(l.charter.Cuts) || p.Restart != nil && !p.Restart.HeardAll) {
 			names = append(names, p.Peer())
@@ -126,19 +128,25 @@ func (l *Ledger) awaited() (names []string) {
 }
 
 // openIfLevel refuses the trees that were undecided at the cut, once it is known that no peer has applied them.
-func (l *Ledger) openIfLevel() {
+func (l *cuts) openIfLevel() {
 	if !l.closed() || len(l.awaited()) > 0 {
 		return
 	}
 	l.changeCut().Closed = false
-	l.rooted.each(func(p *presence) { l.abort(p, l.retryLater(reason.CutOff), nil) })
+	l.rooted.each(func(p *presence) {
+		if (unlisted{l.ids}).bars(p.Tree.Signers[0]) {
+			l.abandon(p)
+		} else {
+			l.abort(p, l.retryLater(reason.CutOff), nil)
+		}
+	})
 	for _, p := range l.peers {
 		p.Withheld = true // Its questions have gone unanswered, and this has it ask again.
 	}
 }
 
 // checkFenced notes a peer whose last block from the old validators is one that a whole cut lacks.
-func (l *Ledger) checkFenced(p *peer, fenced []byte) {
+func (l *cuts) checkFenced(p *peer, fenced []byte) {
 	header, err := anchor.Decode(fenced)
 	handovers := l.charter.Handovers
 	if !l.closed() || l.charter.Cut.Loss || len(fenced) == 0 || err != nil || header.Epoch >= uint64(len(handovers)) {
@@ -155,12 +163,12 @@ func (l *Ledger) checkFenced(p *peer, fenced []byte) {
 }
 
 // objects reports whether a peer keeps the ledger closed with such a block.
-func (l *Ledger) objects(p *peer) bool {
+func (l *cuts) objects(p *peer) bool {
 	return l.closed() && slices.ContainsFunc(l.charter.Cut.Later, func(b *wire.LaterBlock) bool { return b.Peer == p.Peer() })
 }
 
 // inspectCut is nil for a ledger that has had none.
-func (l *Ledger) inspectCut() *wire.CutState {
+func (l *cuts) inspectCut() *wire.CutState {
 	state := proto.CloneOf(l.charter.Cut)
 	if l.closed() {
 		state.Awaited = l.awaited()

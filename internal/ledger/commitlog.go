@@ -35,7 +35,7 @@ var commitsField = (*ledgerpb.Record)(nil).ProtoReflect().Descriptor().Fields().
 // commitLog is the records of one direction. It does nothing before format 5.
 type commitLog struct {
 	*ledgerpb.Records
-	ledger *Ledger
+	ledger *peering
 	peer   *peer
 	prefix string
 	// The record that is being filled: its batch, its first serial, and its commits, encoded.
@@ -44,14 +44,14 @@ type commitLog struct {
 	commit          ledgerpb.Commit
 }
 
-func (l *Ledger) openCommitLogs(p *peer) {
+func (l *peering) openCommitLogs(p *peer) {
 	prefix := commitLogPrefix + p.Peer() + "/"
 	p.sentLog = &commitLog{Records: p.SentRecords, ledger: l, peer: p, prefix: prefix + sentMark}
 	p.takenLog = &commitLog{Records: p.TakenRecords, ledger: l, peer: p, prefix: prefix + takenMark}
 }
 
 // beginCommitLogs starts the records with a peer, unless there are some. The commits that are on their way get theirs now.
-func (l *Ledger) beginCommitLogs(p *peer) {
+func (l *peering) beginCommitLogs(p *peer) {
 	if p.SentRecords != nil || !l.has(rule.Cuts) {
 		return
 	}
@@ -68,7 +68,7 @@ func (l *Ledger) beginCommitLogs(p *peer) {
 	}
 	for _, owed := range p.owed {
 		p.sentLog.turnTo(owed.sequence)
-		p.sentLog.add(owed.Serial, counted[owed.Serial], []string{owed.Submitter}, owed.Id)
+		p.sentLog.add(counted[owed.Serial], &ledgerpb.Tree{Serial: owed.Serial, Signers: []string{owed.Submitter}, Id: owed.Id})
 	}
 }
 
@@ -87,17 +87,19 @@ func (c *commitLog) turnTo(sequence uint64) {
 	}
 }
 
-func (c *commitLog) add(serial uint64, counted uint32, signers []string, id string) {
+func (c *commitLog) add(counted uint32, t *ledgerpb.Tree) {
 	if c.Records == nil || counted == 0 {
 		return
 	}
 	if len(c.pending) == 0 {
-		c.first = serial
+		c.first = t.Serial
 	}
-	c.commit.Serial, c.commit.Counted, c.commit.Signers, c.commit.Id = serial, counted, signers, id
+	c.commit.Serial, c.commit.Counted, c.commit.Signers, c.commit.Id = t.Serial, counted, t.Signers, t.Id
+	c.commit.Parties = t.Firing.GetParties()
 	c.pending = protowire.AppendVarint(protowire.AppendTag(c.pending, commitsField, protowire.BytesType), uint64(c.commit.SizeVT()))
 	c.pending = appendEncoded(c.pending, &c.commit)
-	if c.commit.Signers, c.commit.Id = nil, ""; len(c.pending) > limits.RecordBytes {
+	c.commit.Signers, c.commit.Id, c.commit.Parties = nil, "", nil
+	if len(c.pending) > limits.RecordBytes {
 		c.flush()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/internal/warm"
 )
 
 // A tree pays for its writes and events in the blocks that run it, but they reach the store and the leaves all at once, when
@@ -20,7 +21,7 @@ import (
 const lightBytes = 4 << 10
 
 // makeRoom gives each root its room in a new block.
-func (l *Ledger) makeRoom() {
+func (l *trees) makeRoom() {
 	room := limits.CommittedBytes
 	if !l.has(rule.RoomForCommits) {
 		room = math.MaxInt
@@ -44,7 +45,12 @@ func (l *Ledger) roomFor(root *peer, batch *stream.Inbound) bool {
 	}
 	next, total := int(root.EarlyCommits), 0
 	for i := next; i < len(batch.Commits); i++ {
-		root.trees.bySerial.Warm(batch.Commits[min(i+slotLead, len(batch.Commits)-1)])
+		ahead := func(lead int) uint64 { return batch.Commits[min(i+lead, len(batch.Commits)-1)] }
+		root.trees.bySerial.Warm(ahead(4 * slotLead))
+		if p := root.trees.bySerial.Get(ahead(2 * slotLead)); p != nil {
+			warm.Record(&p.Presence)
+			warm.Record(&p.room.state.BytesUsed)
+		}
 		total += size(i)
 	}
 	if total <= root.Room {
@@ -53,7 +59,8 @@ func (l *Ledger) roomFor(root *peer, batch *stream.Inbound) bool {
 	}
 	l.clock.Horizon = max(l.clock.Horizon, batch.Stamp)
 	for ; next < len(batch.Commits) && root.Room > 0; next++ {
-		if root.Room -= size(next); root.trees.bySerial.Get(batch.Commits[next]) != nil {
+		root.Room -= size(next)
+		if root.trees.bySerial.Get(batch.Commits[next]) != nil {
 			l.onDecision(root, batch.Commits[next], batch.Counted[next], batch.Proof(next))
 		}
 	}
@@ -64,22 +71,27 @@ func (l *Ledger) roomFor(root *peer, batch *stream.Inbound) bool {
 // takeCommits applies the commits of a batch that is being consumed. It must not apply an early one again, since a faulty
 // ledger may have brought that tree back here in the meantime.
 func (l *Ledger) takeCommits(root *peer, batch *stream.Inbound) {
-	for i, serial := range warmed(l, batch.Commits, func(serial uint64) (*forest, uint64) { return root.trees, serial }) {
-		if i < int(root.EarlyCommits) {
-			l.compareWithSettlement(root, serial, batch.Counted[i] > 0)
-		} else {
-			l.onDecision(root, serial, batch.Counted[i], batch.Proof(i))
-		}
-	}
+	l.takeAll(inputs{
+		kind: &l.strides.commits, count: len(batch.Commits),
+		treeOf: func(i int) (*forest, uint64) { return root.trees, batch.Commits[i] },
+		take: func(on *strand, i int) {
+			if i < int(root.EarlyCommits) {
+				on.compareWithSettlement(root, batch.Commits[i], batch.Counted[i] > 0)
+			} else {
+				on.onDecision(root, batch.Commits[i], batch.Counted[i], batch.Proof(i))
+			}
+		},
+	})
 	root.EarlyCommits = 0
 }
 
 // postpone reports whether a tree rooted here, which is ready to commit, must wait for a block with room.
-func (l *Ledger) postpone(p *presence) bool {
+func (l *trees) postpone(p *presence) bool {
 	size := int(p.BytesUsed) + len(p.Attempt.Value) + len(p.Trace)
 	if size <= lightBytes {
 		return false
 	}
+	l.inTurn()
 	if l.rooted.room > 0 {
 		l.rooted.room -= size
 		return false
@@ -107,7 +119,7 @@ func (l *Ledger) concludePostponed() {
 }
 
 // chargeCommit counts the work of applying what a tree has held.
-func (l *Ledger) chargeCommit(p *presence) {
+func (l *trees) chargeCommit(p *presence) {
 	if p.BytesUsed > lightBytes && l.has(rule.WorkIsMetered) {
 		l.meter.spent += int(p.BytesUsed) / bytesPerStep
 	}

@@ -31,6 +31,8 @@ import (
 
 // CutTerms is what operators choose about a cut.
 type CutTerms struct {
+	// Branch must be drawn at random, so that no two drafts are the same cut.
+	Branch uint64
 	// Next are the validators of the new epoch, by seat. If it is nil, they are those of the epoch that ends.
 	Next []*wire.Validator
 	// Handovers is the longest chain from epoch 0 that anyone can show. It may lead past the state, and may be nil if it does not.
@@ -57,6 +59,7 @@ func (l *Ledger) DraftCut(terms CutTerms) (*wire.Succession, error) {
 	}
 	header := l.cutHeader()
 	header.Epoch, header.Next = ending.Epoch, ending.Successors(ending.Scheme)
+	header.Branch, header.Next.Branch = ending.Branch, terms.Branch
 	if terms.Next != nil {
 		header.Next.Validators = terms.Next
 	}
@@ -74,8 +77,15 @@ func (l *Ledger) DraftCut(terms CutTerms) (*wire.Succession, error) {
 		if earlier.Epoch >= ending.Epoch {
 			return nil, fmt.Errorf("a cut of epoch %d can be superseded only from a later one: enter a cut first", earlier.Epoch)
 		}
-		if digest := certify.CutDigest(handover.Header); earlier.Cut != nil {
-			c.Number, c.Earlier = max(c.Number, earlier.Cut.Number+1), append(c.Earlier, digest[:])
+		if earlier.Cut == nil {
+			continue
+		}
+		c.Number = max(c.Number, earlier.Cut.Number+1)
+		own := certify.CutDigest(handover.Header)
+		for _, digest := range append(earlier.Cut.Earlier, own[:]) {
+			if !certify.Succeeds(c, digest) {
+				c.Earlier = append(c.Earlier, digest)
+			}
 		}
 	}
 	if c.Whole && (ending.Epoch > c.KeptEpoch || len(terms.Supersedes) > 0) {
@@ -164,6 +174,8 @@ func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 	}
 	c.Cuts, c.Cut, c.CutEpoch = header.Cut.Number, state, next.Epoch
 	l.barKeys(header.Cut.Barred, "")
+	agenda{l.state}.holdCommitted()
+	l.eachPresence(agenda{l.state}.holdLockedBy)
 	l.raiseFormat(header.Format())
 	result := &Result{Header: header, HeaderBytes: encoded, Tree: merkle.New(nil), Checkpoint: l.checkpoint(true)}
 	result.View = l.View()

@@ -7,7 +7,6 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/rule"
-	"harbourline.example/calltree/internal/warm"
 	"harbourline.example/calltree/wire"
 )
 
@@ -32,14 +31,14 @@ type owedCommit struct {
 }
 
 // takeOwnResult takes the result of the call that began a tree.
-func (l *Ledger) takeOwnResult(p *presence, result *ledgerpb.Result) {
+func (l *trees) takeOwnResult(p *presence, result *ledgerpb.Result) {
 	value, fault := l.resultValue(result)
 	if fault == nil && p.Tally != 0 && !l.keep(p, len(value)) {
 		fault = l.overloaded(reason.HoldsCapped, l.name)
 	}
 	if fault != nil {
 		fault.Method = p.Attempt.Method
-		l.abort(p, fault, nil)
+		l.failTree(p, fault, nil)
 		return
 	}
 	p.Attempt.Returned, p.Attempt.Value = true, value
@@ -47,8 +46,8 @@ func (l *Ledger) takeOwnResult(p *presence, result *ledgerpb.Result) {
 }
 
 // conclude decides a tree once its method has returned and every participant has voted.
-func (l *Ledger) conclude(p *presence) {
-	if !p.Attempt.Returned || p.Tally != 0 || len(p.segments) > 0 {
+func (l *trees) conclude(p *presence) {
+	if !p.Attempt.Returned || p.Tally != 0 || p.unfinished() {
 		return
 	}
 	absent, behind := slices.IndexFunc(p.peers, (*peer).absent), slices.IndexFunc(p.peers, l.behind)
@@ -64,13 +63,15 @@ func (l *Ledger) conclude(p *presence) {
 		l.abort(p, l.deadlinePassed(), nil)
 	case behind >= 0:
 		l.abort(p, l.leftBehind(p.peers[behind]), nil)
+	case len(p.Tree.Actors) > 0 && l.checkActors(p.Tree) != nil:
+		l.abort(p, l.checkActors(p.Tree), nil)
 	case l.postpone(p):
 	case p.Tree.DryRun:
 		l.sendAborts(p, wire.Status_STATUS_REHEARSED)
-		l.decide(p, &wire.Outcome{Status: wire.Status_STATUS_REHEARSED, Result: p.Attempt.Value, Trace: l.rehearsalTrace(p)})
+		l.decide(p, l.rehearsal(p))
 	default:
 		outcome := &wire.Outcome{
-			Status: wire.Status_STATUS_COMMITTED, Result: p.Attempt.Value, Trace: p.Trace, Applied: len(p.peers) == 0,
+			Status: wire.Status_STATUS_COMMITTED, Result: p.Attempt.Value, Trace: p.committedTrace(), Applied: len(p.peers) == 0,
 		}
 		l.sendCommits(p, outcome)
 		l.decide(p, outcome)
@@ -79,17 +80,18 @@ func (l *Ledger) conclude(p *presence) {
 
 // overdue reports whether it is too late to commit a tree or to reject it for good. Once the horizon has reached its lease,
 // what it read on other ledgers may have changed.
-func (l *Ledger) overdue(p *presence) bool {
+func (l *trees) overdue(p *presence) bool {
 	return l.clock.TimeMs > p.Attempt.DeadlineMs || len(p.peers) > 0 && l.clock.Horizon >= p.Tree.LeaseEnd
 }
 
-func (l *Ledger) deadlinePassed() *wire.Fault {
+func (l *trees) deadlinePassed() *wire.Fault {
 	return l.fault(contract.Deadline, reason.DeadlinePassed)
 }
 
 // abort ends a tree rooted here. The root forgets it at once: streams lose nothing, and a participant that it did not
 // know of will send a notice or a vote.
-func (l *Ledger) abort(p *presence, fault *wire.Fault, trace []byte) {
+func (l *trees) abort(p *presence, fault *wire.Fault, trace []byte) {
+	l.inTurn()
 	if !contract.Retryable(fault.Code) && l.overdue(p) {
 		fault = l.deadlinePassed()
 	}
@@ -97,20 +99,28 @@ func (l *Ledger) abort(p *presence, fault *wire.Fault, trace []byte) {
 		fault = l.leftBehind(p.peers[behind])
 	}
 	outcome := &wire.Outcome{Status: wire.Status_STATUS_REJECTED, Fault: ownFault(fault), Trace: extendTrace(l.traceSoFar(p), trace)}
+	outcome.Trace = p.abortedTrace(outcome.Trace)
 	if contract.Retryable(fault.Code) {
 		outcome.Status = wire.Status_STATUS_REFUSED
+	}
+	if p.Attempt.Firing != nil {
+		l.failFiring(p, outcome.Fault)
 	}
 	l.sendAborts(p, outcome.Status)
 	l.decide(p, outcome)
 }
 
 // decide applies a decision here, states it, and remembers it. A dry run leaves no memo.
-func (l *Ledger) decide(p *presence, outcome *wire.Outcome) {
+func (l *trees) decide(p *presence, outcome *wire.Outcome) {
 	t, attempt := p.Tree, p.Attempt
 	outcome.Signers, outcome.Id, outcome.Intent, outcome.Method = t.Signers, t.Id, attempt.Intent, attempt.Method
 	outcome.Attempt, outcome.StartedMs, outcome.ExpiresMs = attempt.Number, t.StartedMs, attempt.ExpiresMs
 	outcome.DecidedMs, outcome.Height, outcome.ContractVersion = l.clock.TimeMs, l.chain.Height, attempt.ContractVersion
 	outcome.Nonce, outcome.Repeated, outcome.DryRun = attempt.Nonce, attempt.Rerun, t.DryRun && l.has(rule.DryRunsNoted)
+	outcome.Trace, outcome.Firing = wire.WithActors(outcome.Trace, t.Actors), attempt.Firing
+	if isCrowded(outcome.Fault, l.format()) {
+		outcome.Fault.RetryAfterMs = crowdedPauseMs(t)
+	}
 	leaf := l.emitOutcome(outcome)
 	if !t.DryRun {
 		priority := t.Priority
@@ -128,24 +138,36 @@ func (l *Ledger) decide(p *presence, outcome *wire.Outcome) {
 	l.leave(p, counted)
 }
 
-func (l *Ledger) sendAborts(p *presence, status wire.Status) {
+func (l *trees) sendAborts(p *presence, status wire.Status) {
 	for _, other := range p.peers {
 		l.stampAbort(other, p.Tree.Serial, status)
 		l.sendAbort(other, p.Tree.Serial)
 	}
 }
 
-func (l *Ledger) sendCommits(p *presence, outcome *wire.Outcome) {
+func (l *trees) sendCommits(p *presence, outcome *wire.Outcome) {
 	if len(p.peers) == 0 {
 		return
 	}
 	t := p.Tree
 	c := l.records.commits.New()
 	c.Committed, c.key = &c.room.state, p.key
-	c.Serial, c.Submitter, c.Id, c.Number = t.Serial, t.Signers[0], t.Id, l.chain.Commits
+	c.Serial, c.Submitter, c.Id = t.Serial, t.Signers[0], t.Id
 	c.Holders, c.Sequences = appendNames(c.room.holders[:0], p.peers), c.room.sequences[:0]
 	c.Proof = p.commitProof()
 	p.Attempt.Nonce = c.Proof // Only a dry run has one, and the outcome has no other room for the proof.
+	l.announceCommit(p, c, outcome)
+}
+
+// announceCommit puts a commit into its holders' streams, and waits for them.
+func (l *trees) announceCommit(p *presence, c *committed, outcome *wire.Outcome) {
+	if l.trial != nil {
+		l.trial.commit = c
+		l.trial.later(func(l *strand) { l.announceCommit(p, c, outcome) })
+		return
+	}
+	t := p.Tree
+	c.Number = l.chain.Commits
 	for i, holder := range p.peers {
 		l.mayDepend(holder)
 		batch := holder.Open(serialBytes + len(c.Proof))
@@ -153,17 +175,17 @@ func (l *Ledger) sendCommits(p *presence, outcome *wire.Outcome) {
 			batch.Proofs = append(batch.Proofs, c.Proof)
 		}
 		batch.Commits, batch.Counted = append(batch.Commits, t.Serial), append(batch.Counted, p.counted(i))
-		c.Sequences = append(c.Sequences, holder.Filling())
+		c.Sequences, holder.lastCommits = append(c.Sequences, holder.Filling()), holder.Filling()
 		holder.sentLog.turnTo(holder.Filling())
-		holder.sentLog.add(t.Serial, p.counted(i), t.Signers, t.Id)
+		holder.sentLog.add(p.counted(i), t)
 	}
 	l.awaitHolders(c)
 	l.rooted.sent = append(l.rooted.sent, sentCommit{outcome, c.Holders})
 	l.chain.Commits++
 }
 
-func (l *Ledger) awaitHolders(c *committed) {
-	l.unapplied[c.key] = c
+func (l *trees) awaitHolders(c *committed) {
+	l.unapplied.Set(c.key, c)
 	for i, name := range c.Holders {
 		if c.Sequences[i] != 0 {
 			holder := l.streams[name]
@@ -175,20 +197,21 @@ func (l *Ledger) awaitHolders(c *committed) {
 
 // onAcknowledged reports the commits that every holder has now applied. A holder applies a commit in the block that
 // consumes it, so the stream's acknowledgement is the only one needed.
-func (l *Ledger) onAcknowledged(holder *peer, dropped []uint64) {
+func (l *trees) onAcknowledged(holder *peer, dropped []uint64) {
 	dropped = slices.Sorted(slices.Values(dropped))
 	done := slices.IndexFunc(holder.owed, func(o owedCommit) bool { return o.sequence > holder.Acknowledged() })
 	if done < 0 {
 		done = len(holder.owed)
 	}
 	for i, c := range holder.owed[:done] {
-		warm.Record(holder.owed[min(i+partsLead, done-1)].committed)
+		l.warmOwed(holder.owed[i:done])
 		c.Sequences[c.holder] = 0
 		if _, found := slices.BinarySearch(dropped, c.Serial); found && l.has(rule.DroppedCommits) {
 			c.DroppedBy = append(c.DroppedBy, holder.Peer())
 			l.announceSplit(c.Committed, holder)
 		}
-		if c.waiting--; c.waiting == 0 {
+		c.waiting--
+		if c.waiting == 0 {
 			l.finishCommit(c.committed)
 		}
 	}

@@ -18,8 +18,9 @@ func (l *Ledger) deliver(block *Block) {
 	for _, parcel := range stream.Certify(deliveryChecker{l.config.Verifier, block, &l.passed}, block.parcels, l.validatorsOf) {
 		from := l.streams[parcel.Source()]
 		fits := func(batch *stream.Inbound) bool {
-			from.takenLog.turnTo(from.Received + 1)
-			return !levelling{l, from}.waits() && l.roomFor(from, batch)
+			from.consuming = from.Received + 1
+			from.takenLog.turnTo(from.consuming)
+			return !levelling{l.cuts, from}.waits() && l.roomFor(from, batch)
 		}
 		before := from.Received
 		decoded := from.Consume(parcel, l.latestStamp(), fits, func(batch *stream.Inbound) { l.receive(from, parcel, batch) })
@@ -41,7 +42,7 @@ func (l *Ledger) deliver(block *Block) {
 	l.recoverFromJams()
 }
 
-func (l *Ledger) validatorsOf(ledger string) *wire.ValidatorSet {
+func (l *peering) validatorsOf(ledger string) *wire.ValidatorSet {
 	if from := l.streams[ledger]; from != nil {
 		return from.Validators
 	}
@@ -61,21 +62,21 @@ func (b *Block) Claims(view *View) []certify.Claim {
 
 // keptHandoverBytes bounds what is kept of a peer's handovers. It is enough for every seat to change hands twice. Each handover
 // names every seat, so that takes the square of their number.
-func keptHandoverBytes(seats int) int {
-	const ofSeven = 48 << 10
-	return max(ofSeven, ofSeven*seats*seats/(7*7))
-}
+func keptHandoverBytes(seats int) int { return max(keptOfSeven, keptOfSeven*seats*seats/(7*7)) }
+
+// keptOfSeven is also more than any one sound handover has.
+const keptOfSeven = 48 << 10
 
 func (p *peer) keepHandover(handover *wire.Certificate) {
 	kept, room := append(slices.Clip(p.Handovers), proto.CloneOf(handover)), keptHandoverBytes(p.Validators.Seats())
 	first := len(kept)
-	for ; first > 0 && kept[first-1].SizeVT() <= room; first-- {
+	for ; first > 0 && kept[first-1].SizeVT() <= min(room, keptOfSeven); first-- {
 		room -= kept[first-1].SizeVT()
 	}
 	p.Handovers = slices.Clone(kept[first:])
 }
 
-func (l *Ledger) followHandovers(deliveries []*wire.Delivery) {
+func (l *peering) followHandovers(deliveries []*wire.Delivery) {
 	followed := map[*peer]int{}
 	for _, delivery := range deliveries {
 		first := &wire.Header{}

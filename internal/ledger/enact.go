@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
@@ -12,10 +14,16 @@ import (
 // depends on the seats. They only replace a field of the charter, so they are made at once, and are put back after a refusal.
 
 // enact makes all of a proposal's changes, or says why it makes none.
-func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
+func (l *governance) enact(proposal *wire.Proposal) *wire.Fault {
 	switch change := proposal.Change.(type) {
 	case *wire.Proposal_Successors:
 		return l.changeScheme(change.Successors)
+	case *wire.Proposal_Port:
+		return porting{l.state}.change(change.Port, cmp.Or(l.successors, l.charter.Validators).Scheme)
+	case *wire.Proposal_PortRepair:
+		return porting{l.state}.repair(change.PortRepair)
+	case *wire.Proposal_HeldTimers:
+		return agenda{l.state}.release(change.HeldTimers)
 	case *wire.Proposal_Settlement:
 		return l.settleTree(change.Settlement)
 	case *wire.Proposal_Fence:
@@ -56,7 +64,7 @@ func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
 	return nil
 }
 
-func (l *Ledger) changeSeating(part *wire.Proposal) *wire.Fault {
+func (l *governance) changeSeating(part *wire.Proposal) *wire.Fault {
 	switch change := part.Change.(type) {
 	case *wire.Proposal_Rotation:
 		return l.approveRotation(change.Rotation)
@@ -66,7 +74,7 @@ func (l *Ledger) changeSeating(part *wire.Proposal) *wire.Fault {
 	return nil
 }
 
-func (l *Ledger) checkChange(part *wire.Proposal) *wire.Fault {
+func (l *governance) checkChange(part *wire.Proposal) *wire.Fault {
 	switch change := part.Change.(type) {
 	case *wire.Proposal_Site:
 		return l.place(change.Site)
@@ -86,7 +94,7 @@ func (l *Ledger) checkChange(part *wire.Proposal) *wire.Fault {
 	return nil
 }
 
-func (l *Ledger) setLimits(set *wire.Limits) {
+func (l *governance) setLimits(set *wire.Limits) {
 	l.charter.Limits = limits.WithDefaults(set)
 	for _, p := range l.peers {
 		p.Window = int(l.charter.Limits.StreamWindowBytes)

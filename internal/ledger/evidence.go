@@ -19,7 +19,7 @@ import (
 // The tag in the root's proof is no such fact, since every validator here can compute it. It only says how many votes count.
 type hearing struct {
 	fate.Facts
-	ledger *Ledger
+	ledger *settlements
 	tree   *presence
 	// shown is what the ledger keeps if the settlement is enacted.
 	shown []shownBlock
@@ -33,7 +33,7 @@ type shownBlock struct {
 }
 
 // judgeEvidence returns the root's proof of a commit that a settlement's evidence justifies, or why the settlement is refused.
-func (l *Ledger) judgeEvidence(p *presence, s *wire.Settlement) (proof []byte, _ *wire.Fault) {
+func (l *settlements) judgeEvidence(p *presence, s *wire.Settlement) (proof []byte, _ *wire.Fault) {
 	h := &hearing{Facts: fate.Facts{Ledger: l.name, Root: s.Root}, ledger: l, tree: p}
 	h.consider(h.Hear(l.name, l.describeDoubt(p, nil)))
 	for _, encoded := range s.GetEvidence().GetStatements() {
@@ -132,7 +132,8 @@ func (h *hearing) signersOf(header anchor.Header, receipt *wire.Receipt) *wire.V
 	vouched := false
 	for _, handover := range root.Handovers {
 		end, _ := anchor.Decode(handover.Header) // This ledger has followed it.
-		if sets = append(sets, end.GetNext()); end.GetEpoch() == header.Epoch && end.GetTimeMs() >= h.tree.Tree.StartedMs {
+		sets = append(sets, end.GetNext())
+		if end.GetEpoch() == header.Epoch && end.GetTimeMs() >= h.tree.Tree.StartedMs {
 			err := anchor.Check(end, header, receipt.Anchor)
 			vouched = err == nil || errors.Is(err, anchor.ErrMissing)
 		}

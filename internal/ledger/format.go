@@ -14,16 +14,16 @@ import (
 // oldestFormat is the first whose rules this package has. Package migrate has those of format 1.
 const oldestFormat = 2
 
-func (l *Ledger) format() uint32 { return l.version }
+func (l *shared) format() uint32 { return l.version }
 
 // has reports whether the ledger follows a rule.
-func (l *Ledger) has(r rule.Rule) bool { return r.In(l.version) }
+func (l *shared) has(r rule.Rule) bool { return r.In(l.version) }
 
 // has reports whether the peer has certified that it follows a rule. Only a ledger of format 5 or later takes note of that.
 func (p *peer) has(r rule.Rule) bool { return r.In(p.Format) }
 
 // PeersWithout names the registered ledgers that have not certified that they follow a rule, but for those that are expelled.
-func (l *Ledger) PeersWithout(r rule.Rule) (names []string) {
+func (l *peering) PeersWithout(r rule.Rule) (names []string) {
 	for _, p := range l.peers {
 		if !p.Expelled && !p.has(r) {
 			names = append(names, p.Peer())
@@ -58,7 +58,7 @@ func (l *Ledger) raiseFormat(format uint32) {
 
 // askAgain asks for every acknowledgement that is owed. A batch of format 1 is consumed unread, so the one that it carried
 // may have been lost. Its sender would not give another, and would be taken for missing for ever.
-func (l *Ledger) askAgain() {
+func (l *peering) askAgain() {
 	for _, p := range l.peers {
 		if p.Silence(l.clock.ActiveMs) >= 0 {
 			p.Ask()

@@ -33,7 +33,7 @@ import (
 
 // govern enacts a decree, or says why not. One without a quorum of approvals gets no first answer, since anyone can strip them
 // from a good one.
-func (l *Ledger) govern(decree *request.Decree) {
+func (l *governance) govern(decree *request.Decree) {
 	key := decreePrefix + strconv.FormatUint(decree.Number, 10)
 	if decree.StaysOpen() {
 		key = decreePrefix + hex.EncodeToString(decree.Digest[:])
@@ -66,7 +66,7 @@ func (l *Ledger) govern(decree *request.Decree) {
 }
 
 // judgeProposal counts a proposal, and enacts it if it can.
-func (l *Ledger) judgeProposal(proposal *wire.Proposal) *wire.Fault {
+func (l *governance) judgeProposal(proposal *wire.Proposal) *wire.Fault {
 	subjects := subjectsOf(proposal)
 	fault := l.checkOpen(proposal, subjects)
 	if fault == nil {
@@ -92,12 +92,12 @@ func subjectsOf(proposal *wire.Proposal) (subjects []string) {
 	return subjects
 }
 
-func (l *Ledger) isCutSince(proposal *wire.Proposal) bool {
+func (l *governance) isCutSince(proposal *wire.Proposal) bool {
 	return proposal.StaysOpen() && proposal.Epoch < l.charter.CutEpoch
 }
 
 // checkOpen refuses a proposal that has expired, or whose approvers may have reviewed it against another state.
-func (l *Ledger) checkOpen(proposal *wire.Proposal, subjects []string) *wire.Fault {
+func (l *governance) checkOpen(proposal *wire.Proposal, subjects []string) *wire.Fault {
 	switch {
 	case !proposal.StaysOpen():
 		return nil
@@ -117,7 +117,7 @@ func (l *Ledger) checkOpen(proposal *wire.Proposal, subjects []string) *wire.Fau
 	return nil
 }
 
-func (l *Ledger) noteChanged(subjects ...string) {
+func (l *governance) noteChanged(subjects ...string) {
 	if !l.has(rule.OpenProposals) {
 		return
 	}

@@ -26,6 +26,7 @@ var passable = map[reason.Cause]string{
 	reason.QueueFull: contract.Overloaded, reason.HoldsCapped: contract.Overloaded, reason.StreamFull: contract.Overloaded,
 	reason.DisksFull: contract.Overloaded, reason.SettledBefore: contract.Conflict,
 	reason.FalseCall: contract.Failed, reason.TooManySegments: contract.Failed, reason.Misplaced: contract.Conflict,
+	reason.DelegateUnknown: contract.Conflict,
 }
 
 // rootsOwn are the causes for which a root turns a call away.
@@ -34,16 +35,17 @@ var rootsOwn = []reason.Cause{
 	reason.UpgradedSince, reason.NoVersion, reason.Withdrawn, reason.KeyChanging,
 }
 
-func (l *Ledger) mayBePassedOn(fault *wire.Fault) bool {
+func (l *peering) mayBePassedOn(fault *wire.Fault) bool {
 	cause := reason.Cause(fault.Cause)
-	if cause == reason.SettledBefore && !l.has(rule.SettlementsChecked) {
+	if cause == reason.SettledBefore && !l.has(rule.SettlementsChecked) ||
+		cause == reason.DelegateUnknown && !l.has(rule.Delegates) {
 		return false
 	}
 	return passable[cause] == fault.Code && fault.Reason == "" && len(fault.Details) >= cause.Details()
 }
 
 // believe returns what this ledger may say of a fault that another has sent it.
-func (l *Ledger) believe(from string, fault *wire.Fault, atRoot bool) *wire.Fault {
+func (l *peering) believe(from string, fault *wire.Fault, atRoot bool) *wire.Fault {
 	own := fault.Ledger == from && (fault.Method == "" || ledgerOf(fault.Method) == from)
 	switch {
 	case own && atRoot && fault.Code != contract.IDReused && !slices.Contains(rootsOwn, reason.Cause(fault.Cause)):

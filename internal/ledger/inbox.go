@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"harbourline.example/calltree/contract"
-	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -17,8 +16,8 @@ import (
 // Running a call never looks at the inbox, so an ordinary deal pays nothing for it. Instead, whoever reads an inbox looks up what
 // has become of each draft. A draft is dropped when a reader finds it expired, or has ended when its sender needs the room.
 //
-// A leader may order a query again for as long as that is valid. Signatures are only ever added, or replaced by those of a newer
-// key, and a draft that has ended is never stored again, so doing that changes nothing.
+// A leader may order a query again for as long as that is valid. Signatures are only ever added, or replaced by those of a
+// weightier key, and a draft that has ended is never stored again, so doing that changes nothing.
 
 const (
 	// draftPrefix is followed by a digest, and inboxPrefix by member/sender/digest.
@@ -35,7 +34,7 @@ type sharedDraft struct {
 	digest string
 }
 
-func (l *Ledger) openDraft(shared *wire.SharedDraft) sharedDraft {
+func (l *inbox) openDraft(shared *wire.SharedDraft) sharedDraft {
 	l.meter.spent += operationSteps + len(shared.Call)/bytesPerStep
 	call, digest := decodeStored(shared.Call, &wire.Call{}), request.CallDigest(shared.Call)
 	return sharedDraft{shared, &request.Call{Call: call, Intent: request.Intent(call)}, hex.EncodeToString(digest[:])}
@@ -46,29 +45,42 @@ func (d sharedDraft) place(member string) string {
 }
 
 // draftAt returns the draft that has a place in an inbox.
-func (l *Ledger) draftAt(place string) sharedDraft {
+func (l *inbox) draftAt(place string) sharedDraft {
 	digest := place[strings.LastIndexByte(place, '/')+1:]
 	return l.openDraft(decodeStored(l.store.Get(draftPrefix+digest), &wire.SharedDraft{}))
 }
 
 // useInbox answers a query that request.CheckInbox has passed.
-func (l *Ledger) useInbox(query *request.Query) (answer *wire.Answer) {
-	switch inbox := query.Inbox; {
-	case inbox.GetSend() != nil:
-		answer = l.sendDraft(query.Signer, l.openDraft(inbox.GetSend()))
-	case inbox.GetList() != nil:
-		answer = l.listDrafts(query.Signer, inbox.GetList())
-	case inbox.GetLookUp() != nil:
-		call := l.openDraft(&wire.SharedDraft{Call: inbox.GetLookUp()}).call
-		answer = &wire.Answer{Outcomes: []*wire.Outcome{l.wholeOutcome(l.standing(call))}}
-	default:
-		answer = l.withdraw(query.Signer, l.openDraft(&wire.SharedDraft{Call: inbox.GetWithdraw()}))
+func (l *inbox) useInbox(who asker, query *request.Query) (answer *wire.Answer) {
+	if listing := query.Inbox.GetList(); listing != nil {
+		answer = l.listDrafts(who, listing)
+	} else {
+		answer = l.useDraft(who, query.Inbox)
 	}
-	answer.Digest = query.Claim.Digest[:]
+	answer.Digest = query.AnswerName(who.Delegate() != nil)
 	return answer
 }
 
-func (l *Ledger) sendDraft(member string, sent sharedDraft) *wire.Answer {
+func (l *inbox) useDraft(who asker, asked *wire.InboxQuery) *wire.Answer {
+	shared, looks := asked.GetSend(), asked.GetLookUp() != nil
+	if looks {
+		shared = &wire.SharedDraft{Call: asked.GetLookUp()}
+	} else if shared == nil {
+		shared = &wire.SharedDraft{Call: asked.GetWithdraw()}
+	}
+	d := l.openDraft(shared)
+	switch {
+	case looks && who.SeesCall(d.call.Method):
+		return &wire.Answer{Outcomes: []*wire.Outcome{l.wholeOutcome(l.standing(d.call))}}
+	case !who.Calls(d.call.Method):
+		return &wire.Answer{Fault: l.outOfScope(who, d.call.Method)}
+	case asked.GetSend() != nil:
+		return l.sendDraft(who.member, d)
+	}
+	return l.withdraw(who.String(), d)
+}
+
+func (l *inbox) sendDraft(member string, sent sharedDraft) *wire.Answer {
 	if fault := l.checkDraft(sent.call); fault != nil {
 		return &wire.Answer{Fault: fault}
 	}
@@ -96,7 +108,7 @@ func (l *Ledger) sendDraft(member string, sent sharedDraft) *wire.Answer {
 	return &wire.Answer{Inbox: page, Outcomes: []*wire.Outcome{outcome}}
 }
 
-func (l *Ledger) checkDraft(call *request.Call) *wire.Fault {
+func (l *inbox) checkDraft(call *request.Call) *wire.Fault {
 	for _, signer := range call.Signers {
 		if l.members[signer] == nil {
 			return l.fault(contract.Unauthorized, reason.NotAMember, signer)
@@ -113,42 +125,8 @@ func (l *Ledger) checkDraft(call *request.Call) *wire.Fault {
 	return nil
 }
 
-// addSignatures takes the given signatures of an encoded call where there are none yet, or only those of an earlier key.
-func (l *Ledger) addSignatures(call *request.Call, encoded []byte, kept, given []*wire.Signature) *wire.Fault {
-	digest := request.CallDigest(encoded)
-	for i, signer := range call.Signers {
-		renewed := l.signedByOldKey(signer, kept[i]) && l.signedBy(signer, given[i]) && !l.signedByOldKey(signer, given[i])
-		stands := l.signedBy(signer, kept[i]) && !renewed
-		if len(given[i].Signature) == 0 || stands || bytes.Equal(given[i].Signature, kept[i].Signature) {
-			continue
-		}
-		l.meter.spent += signatureSteps
-		claim := identity.Claim{Digest: request.SignerDigest(digest, i, 1), Signature: given[i]}
-		if !l.signedBy(signer, given[i]) || !l.config.Verifier.Signatures([]identity.Claim{claim})[0] {
-			return l.fault(contract.Unauthorized, reason.DraftSignature, signer)
-		}
-		kept[i] = given[i]
-	}
-	return nil
-}
-
-// shown takes from an open draft the signatures of retired keys, so that its signers can see who must sign it again.
-func (l *Ledger) shown(d sharedDraft, outcome *wire.Outcome) *wire.SharedDraft {
-	if request.Over(outcome) {
-		return d.SharedDraft
-	}
-	for _, signatures := range [][]*wire.Signature{d.Signatures, d.Rehearsal} {
-		for i, signer := range d.call.Signers {
-			if !l.signedBy(signer, signatures[i]) {
-				signatures[i] = &wire.Signature{}
-			}
-		}
-	}
-	return d.SharedDraft
-}
-
 // keepDraft stores a draft in place of what was stored for it. A new one counts against its sender's quota.
-func (l *Ledger) keepDraft(d sharedDraft, stored []byte) *wire.Fault {
+func (l *inbox) keepDraft(d sharedDraft, stored []byte) *wire.Fault {
 	if stored == nil {
 		sender := l.enrolParty(strings.Clone(d.Sender))
 		fits := func() bool {
@@ -173,7 +151,7 @@ func (l *Ledger) keepDraft(d sharedDraft, stored []byte) *wire.Fault {
 	return nil
 }
 
-func (l *Ledger) dropEnded(sender string) {
+func (l *inbox) dropEnded(sender string) {
 	for _, place := range l.places(inboxPrefix+sender+"/"+sender+"/", "", limits.SentDrafts) {
 		if d := l.draftAt(place); d.call.ExpiresMs < l.clock.TimeMs || request.Over(l.standing(d.call).outcome) {
 			l.dropDraft(d)
@@ -181,7 +159,7 @@ func (l *Ledger) dropEnded(sender string) {
 	}
 }
 
-func (l *Ledger) dropDraft(d sharedDraft) {
+func (l *inbox) dropDraft(d sharedDraft) {
 	sender := l.party(d.Sender)
 	sender.Drafts, sender.DraftBytes = sender.Drafts-1, sender.DraftBytes-uint64(len(d.Call))
 	l.store.Delete(draftPrefix + d.digest)
@@ -191,7 +169,7 @@ func (l *Ledger) dropDraft(d sharedDraft) {
 	}
 }
 
-func (l *Ledger) places(prefix, after string, most int) (places []string) {
+func (l *inbox) places(prefix, after string, most int) (places []string) {
 	l.store.Scan(prefix, after, func(place string, _ []byte) bool {
 		places = append(places, strings.Clone(place))
 		return len(places) < most
@@ -200,17 +178,18 @@ func (l *Ledger) places(prefix, after string, most int) (places []string) {
 	return places
 }
 
-func (l *Ledger) listDrafts(member string, asked *wire.InboxListing) *wire.Answer {
-	prefix, answer, room := inboxPrefix+member+"/", &wire.Answer{Inbox: &wire.InboxPage{}}, limits.InboxPageBytes
+func (l *inbox) listDrafts(who asker, asked *wire.InboxListing) *wire.Answer {
+	prefix, answer, room := inboxPrefix+who.member+"/", &wire.Answer{Inbox: &wire.InboxPage{}}, limits.InboxPageBytes
 	for n, place := range l.places(prefix, prefix+asked.Cursor, limits.InboxPageDrafts) {
 		d := l.draftAt(place)
 		outcome := l.summary(d.call)
 		if d.call.ExpiresMs < l.clock.TimeMs {
 			l.dropDraft(d)
-		} else if asked.Ended || !request.Over(outcome) {
+		} else if (asked.Ended || !request.Over(outcome)) && who.SeesCall(d.call.Method) {
 			answer.Inbox.Drafts, answer.Outcomes = append(answer.Inbox.Drafts, l.shown(d, outcome)), append(answer.Outcomes, outcome)
 		}
-		if room -= d.SizeVT() + outcome.SizeVT(); room < 0 || n+1 == limits.InboxPageDrafts {
+		room -= d.SizeVT() + outcome.SizeVT()
+		if room < 0 || n+1 == limits.InboxPageDrafts {
 			answer.Inbox.Cursor = place[len(prefix):]
 			break
 		}
@@ -219,7 +198,7 @@ func (l *Ledger) listDrafts(member string, asked *wire.InboxListing) *wire.Answe
 }
 
 // summary is a call's standing outcome, in brief if that is large.
-func (l *Ledger) summary(call *request.Call) *wire.Outcome {
+func (l *inbox) summary(call *request.Call) *wire.Outcome {
 	used := l.standing(call)
 	if used.bulky() || used.outcome.SizeVT() > smallOutcome {
 		return brief(used.outcome)

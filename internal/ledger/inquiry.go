@@ -31,7 +31,7 @@ func AnswerFate(asked *wire.FateRequest, look func(func(*Ledger)) error) (*wire.
 }
 
 // describeRoot adds what holds for any tree of the root.
-func (l *Ledger) describeRoot(asked *wire.FateRequest, answer *wire.FateResponse) {
+func (l *settlements) describeRoot(asked *wire.FateRequest, answer *wire.FateResponse) {
 	root := l.streams[asked.Root]
 	answer.Closed = asked.LeaseEnd > 0 && l.clock.TimeMs >= asked.LeaseEnd && l.has(rule.ClosedTrees) &&
 		(root == nil || root.Expelled)
@@ -42,13 +42,13 @@ func (l *Ledger) describeRoot(asked *wire.FateRequest, answer *wire.FateResponse
 
 // mayHaveDisowned reports whether this ledger may have told a settlement that it has no part in a tree, before it let the root
 // in. Clocks that were ahead made every lease look over, so that goes for any tree from before they were put right.
-func (l *Ledger) mayHaveDisowned(root *peer, t *ledgerpb.Tree) bool {
+func (l *peering) mayHaveDisowned(root *peer, t *ledgerpb.Tree) bool {
 	admitted, setBack := root.fates.AdmittedMs, l.clock.SetBackMs
 	return t.LeaseEnd <= min(admitted, l.clock.TimeMs) ||
 		0 < setBack && setBack <= admitted && t.StartedMs <= setBack+limits.ClockLeadMs
 }
 
-func (l *Ledger) fateOf(asked *wire.FateRequest, serial uint64) *wire.FateResponse {
+func (l *settlements) fateOf(asked *wire.FateRequest, serial uint64) *wire.FateResponse {
 	if p := l.presenceOf(asked.Root, serial); p != nil {
 		return l.describeDoubt(p, asked.CommitProof)
 	}
@@ -62,7 +62,7 @@ func (l *Ledger) fateOf(asked *wire.FateRequest, serial uint64) *wire.FateRespon
 		}
 		return fate
 	}
-	for _, c := range l.unapplied {
+	for c := range l.unapplied.Values() {
 		if c.Serial == serial {
 			return &wire.FateResponse{Fate: wire.Fate_FATE_COMMITTED, CommitProof: c.Proof}
 		}
@@ -71,7 +71,7 @@ func (l *Ledger) fateOf(asked *wire.FateRequest, serial uint64) *wire.FateRespon
 }
 
 // knownSerials returns those of a root's trees that are here or are remembered, in no order.
-func (l *Ledger) knownSerials(root string) (serials []uint64) {
+func (l *settlements) knownSerials(root string) (serials []uint64) {
 	if other := l.streams[root]; other != nil {
 		serials = slices.AppendSeq(slices.Collect(other.trees.bySerial.Keys()), other.fates.applied.Keys())
 		for _, settled := range other.fates.Settled {
@@ -79,14 +79,14 @@ func (l *Ledger) knownSerials(root string) (serials []uint64) {
 		}
 	} else if root == l.name {
 		serials = slices.Collect(l.rooted.bySerial.Keys())
-		for _, c := range l.unapplied {
+		for c := range l.unapplied.Values() {
 			serials = append(serials, c.Serial)
 		}
 	}
 	return serials
 }
 
-func (l *Ledger) describeDoubt(p *presence, proof []byte) *wire.FateResponse {
+func (l *settlements) describeDoubt(p *presence, proof []byte) *wire.FateResponse {
 	doubt := &wire.FateResponse{Fate: wire.Fate_FATE_IN_DOUBT}
 	if p.isRoot() || !p.forest.root.Expelled {
 		return doubt

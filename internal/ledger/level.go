@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -28,15 +26,16 @@ import (
 
 // levelling is the ledger's end of that, with one peer.
 type levelling struct {
-	l *Ledger
+	l *cuts
 	*peer
 }
 
 // restartStreams comes first in a block.
-func (l *Ledger) restartStreams() {
+func (l *cuts) restartStreams() {
 	var restarted []*peer
 	for _, p := range l.peers {
-		if l.beginCommitLogs(p); p.Outdated(l.charter.Cuts) {
+		l.beginCommitLogs(p)
+		if p.Outdated(l.charter.Cuts) {
 			levelling{l, p}.restart()
 			restarted = append(restarted, p)
 		}
@@ -50,7 +49,7 @@ func (l *Ledger) restartStreams() {
 }
 
 // level comes after a block's deliveries and proposals.
-func (l *Ledger) level() {
+func (l *cuts) level() {
 	for _, p := range l.peers {
 		if p.Restart != nil {
 			levelling{l, p}.advance()
@@ -62,19 +61,28 @@ func (l *Ledger) level() {
 func (v levelling) restart() {
 	c := v.l.charter
 	v.sentLog.flush()
-	v.sentLog.reach(v.Sent)
+	// A peer that has said nothing may have had other batches under these numbers, from a rival cut. These ones had no commits.
+	if v.Restart == nil || v.Restart.Theirs != nil {
+		v.sentLog.reach(v.Sent)
+	}
 	v.takenLog.reach(v.Received)
-	v.Restart = &ledgerpb.Restart{OwnCut: v.Restart.GetOwnCut() || v.OwnCuts() < c.Cuts}
-	v.StartAgain(c.Cuts, v.l.clock.ActiveMs)
+	heard := decodeStored(v.Latest.GetHeader(), &wire.Header{}).Height
+	if v.Restart != nil { // What it has heard since then was only levelling.
+		heard = min(heard, v.Restart.HeardHeight)
+	}
+	v.Restart = &ledgerpb.Restart{OwnCut: v.Restart.GetOwnCut() || v.OwnCuts() < c.Cuts, HeardHeight: heard}
+	v.StartAgain(c.Cuts, c.Validators.Branch, v.l.clock.ActiveMs)
 	v.say(&ledgerpb.Levelling{Standing: &ledgerpb.Standing{
-		SentEnds: v.sentLog.Ends, TakenEnds: v.takenLog.Ends, Fenced: v.Fenced, RetiredKeys: c.RetiredKeys,
+		SentEnds: v.sentLog.Ends, TakenEnds: v.takenLog.Ends, Fenced: v.Fenced, RetiredKeys: c.RetiredKeys, HeardHeight: heard,
 	}})
 }
 
-func (v levelling) say(step *ledgerpb.Levelling) (bytes int) {
-	v.l.mayDepend(v.peer)
-	v.Ask()
-	return v.Send(&ledgerpb.Batch{Levelling: [][]byte{encode(step)}}, messageBytes)
+func (v levelling) say(step *ledgerpb.Levelling) (bytes int) { return v.l.sayOfCut(v.peer, step) }
+
+func (l *peering) sayOfCut(to *peer, step *ledgerpb.Levelling) (bytes int) {
+	l.mayDepend(to)
+	to.Ask()
+	return to.Send(&ledgerpb.Batch{Levelling: [][]byte{encode(step)}}, messageBytes)
 }
 
 // waits reports whether the peer's batches must be left unconsumed. What an expelled ledger says of a cut is not believed, and
@@ -110,8 +118,12 @@ func (v levelling) sendRecords() {
 		step := v.nextRecord()
 		if step == nil {
 			v.reportSettled()
-			unlistedMs := max(v.sentLog.unlistedMs(r.Theirs.TakenEnds), v.takenLog.unlistedMs(r.Theirs.SentEnds))
-			v.say(&ledgerpb.Levelling{Done: &ledgerpb.Done{UnlistedMs: unlistedMs}})
+			done := &ledgerpb.Done{RootsMs: v.takenLog.unlistedMs(r.Theirs.SentEnds), PartsMs: v.sentLog.unlistedMs(r.Theirs.TakenEnds)}
+			if done.PartsMs > 0 {
+				gap := &ledgerpb.Gap{AfterHeight: r.Theirs.HeardHeight, UntilHeight: v.l.chain.Height, UntilMs: done.PartsMs}
+				v.sentLog.Gaps = append(v.sentLog.Gaps, gap)
+			}
+			v.say(&ledgerpb.Levelling{Done: done})
 			r.DoneIn = v.Filling()
 			return
 		}
@@ -124,7 +136,7 @@ func (v levelling) nextRecord() *ledgerpb.Levelling {
 	r := v.Restart
 	if key, record := v.sentLog.next(r.Cursor, r.Theirs.TakenEnds, stream.StartOf(v.Sent)); record != nil {
 		for _, commit := range record.Commits {
-			if c := v.l.unapplied[idKey(commit.Signers[0], commit.Id)]; c != nil && len(c.Proof) <= usualProofBytes {
+			if c := v.l.unapplied.Get(idKey(commit.Signers[0], commit.Id)); c != nil && len(c.Proof) <= usualProofBytes {
 				commit.Proof = c.Proof
 			}
 		}
@@ -158,6 +170,7 @@ func (v levelling) reportSettled() {
 
 // hear takes one of the peer's steps. One that is malformed or out of turn is passed over.
 func (v levelling) hear(encoded []byte) {
+	v.l.meter.spent += operationSteps + len(encoded)/bytesPerStep
 	step, r := new(ledgerpb.Levelling), v.Restart
 	if (untrusted.Options{DiscardUnknown: true, SmallParts: limits.RecordBytes}).Unmarshal(encoded, step) != nil {
 		return
@@ -165,6 +178,8 @@ func (v levelling) hear(encoded []byte) {
 	switch {
 	case step.Followed != nil:
 		v.follow(step.Followed)
+	case step.Doubted != nil && len(v.sentLog.GetGaps()) > 0:
+		unlisted{v.l.ids}.noteDoubted(v.Peer(), step.Doubted.Commits)
 	case r == nil:
 	case r.Theirs == nil:
 		v.hearStanding(step.Standing)
@@ -184,7 +199,7 @@ func (v levelling) hearStanding(theirs *ledgerpb.Standing) {
 	if theirs == nil || len(theirs.SentEnds)+len(theirs.TakenEnds) > 4*limits.Cuts || len(theirs.RetiredKeys) > limits.RetiredKeys {
 		return
 	}
-	v.Restart.Theirs = &ledgerpb.Standing{SentEnds: theirs.SentEnds, TakenEnds: theirs.TakenEnds}
+	v.Restart.Theirs = &ledgerpb.Standing{SentEnds: theirs.SentEnds, TakenEnds: theirs.TakenEnds, HeardHeight: theirs.HeardHeight}
 	if v.Restart.OwnCut {
 		v.l.checkFenced(v.peer, theirs.Fenced)
 	}
@@ -206,12 +221,7 @@ func (v levelling) hearDone(done *ledgerpb.Done) {
 			v.sentLog.reach(end)
 		}
 	}
-	if done.UnlistedMs > 0 && r.OwnCut {
-		state := v.l.changeCut()
-		untilMs := min(done.UnlistedMs, v.l.clock.TimeMs) // A later time would bar new ids.
-		state.Unlisted = slices.DeleteFunc(state.Unlisted, func(u *wire.Unlisted) bool {
-			return u.Peer == v.Peer() && u.UntilMs <= untilMs
-		})
-		state.Unlisted = append(state.Unlisted, &wire.Unlisted{Peer: v.Peer(), UntilMs: untilMs})
+	if r.OwnCut {
+		unlisted{v.l.ids}.note(v, done)
 	}
 }

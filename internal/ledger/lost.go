@@ -28,8 +28,17 @@ func lostKey(serial uint64) string { return fmt.Sprintf("%s%016x/", lostPrefix, 
 func sound(commits []*ledgerpb.Commit) []*ledgerpb.Commit {
 	return slices.DeleteFunc(commits, func(c *ledgerpb.Commit) bool {
 		return len(c.Signers) == 0 || len(c.Signers) > limits.Signers || !request.ValidID(c.Id) || len(c.Proof) > limits.ProofBytes ||
-			slices.ContainsFunc(c.Signers, func(signer string) bool { return !request.ValidName(signer) })
+			slices.ContainsFunc(c.Signers, func(signer string) bool { return !request.ValidSubmitter(signer) }) ||
+			len(c.Parties) > limits.Parties || slices.ContainsFunc(c.Parties, func(party string) bool { return !request.ValidName(party) })
 	})
+}
+
+// firingOf returns nil unless a commit is that of a timer with parties.
+func firingOf(commit *ledgerpb.Commit) *wire.Firing {
+	if _, _, ofContract := request.SplitContractSigner(commit.Signers[0]); !ofContract || len(commit.Parties) == 0 {
+		return nil
+	}
+	return ownFiring(&wire.Firing{Parties: commit.Parties})
 }
 
 // takeSent takes a record of the peer's own stream.
@@ -78,7 +87,7 @@ func (v levelling) announceLoss(root string, commit *ledgerpb.Commit) {
 	state.Splits++
 	height := decodeStored(state.Header, &wire.Header{}).Height
 	data := fmt.Appendf(nil, `{"dropped_by":%q,"cut":%d,"says":%q}`, v.l.name, height, v.Peer())
-	v.l.emitEvent(&ledgerpb.Tree{Root: root, Id: commit.Id, Signers: commit.Signers},
+	v.l.emitEvent(&ledgerpb.Tree{Root: root, Id: commit.Id, Signers: commit.Signers, Firing: firingOf(commit)},
 		&ledgerpb.Emitted{Name: request.SplitEvent, Data: data})
 }
 
@@ -92,7 +101,7 @@ func (v levelling) noteDropped(commit *ledgerpb.Commit) {
 	if proof := used.outcome.Nonce; len(proof) > 0 && !slices.Contains(request.LedgersOfProof(proof), v.Peer()) {
 		return
 	}
-	c := l.unapplied[key]
+	c := l.unapplied.Get(key)
 	if c != nil {
 		c.DroppedBy = append(c.DroppedBy, v.Peer())
 	} else {
@@ -109,7 +118,7 @@ func (v levelling) nameLostAtRoot(commit *ledgerpb.Commit) {
 		return
 	}
 	l.store.Set(told, encode(&ledgerpb.Commit{Serial: commit.Serial, Proof: commit.Proof}))
-	used := l.lookUp(commit.Signers[0], commit.Id)
+	used := l.recollect(commit.Signers[0], commit.Id)
 	switch {
 	case used == nil || used.running != nil || used.outcome.Status == wire.Status_STATUS_REFUSED:
 		l.keepAsSplit(commit, used)
@@ -121,15 +130,16 @@ func (v levelling) nameLostAtRoot(commit *ledgerpb.Commit) {
 }
 
 // keepAsSplit decides an id as committed everywhere but here. Nobody but its signers knows what the call was.
-func (l *Ledger) keepAsSplit(commit *ledgerpb.Commit, used *usedID) {
+func (l *trees) keepAsSplit(commit *ledgerpb.Commit, used *usedID) {
 	key := idKey(commit.Signers[0], commit.Id)
 	outcome := &wire.Outcome{
 		Signers: commit.Signers, Id: commit.Id, Status: wire.Status_STATUS_COMMITTED, DroppedBy: []string{l.name}, Brief: true,
-		DecidedMs: l.clock.TimeMs, Height: l.chain.Height,
+		DecidedMs: l.clock.TimeMs, Height: l.chain.Height, Firing: firingOf(commit),
 	}
 	if used != nil && used.running != nil {
+		agenda{l.state}.rewind(used.running)
 		l.leave(used.running, 0)
-		used = l.lookUp(commit.Signers[0], commit.Id)
+		used = l.recollect(commit.Signers[0], commit.Id)
 	}
 	if used != nil && used.memo != nil {
 		l.dropBulk(key, used.memo.Memo)
@@ -142,22 +152,22 @@ func (l *Ledger) keepAsSplit(commit *ledgerpb.Commit, used *usedID) {
 
 // presumesAbort reports whether a tree that is not here has aborted, as far as the peer's part goes. Otherwise it has given
 // another answer, or the peer must ask again.
-func (v levelling) presumesAbort(serial uint64) bool {
-	if v.Restart != nil && v.Restart.DoneIn == 0 {
+func (l *trees) presumesAbort(asker *peer, serial uint64) bool {
+	if asker.Restart != nil && asker.Restart.DoneIn == 0 {
 		return false
 	}
-	if v.l.charter.Cuts == 0 {
+	if l.charter.Cuts == 0 {
 		return true
 	}
 	followed := &ledgerpb.Followed{Serial: serial}
-	v.l.store.Scan(lostKey(serial), "", func(_ string, value []byte) bool {
+	l.store.Scan(lostKey(serial), "", func(_ string, value []byte) bool {
 		if proof := decodeStored(value, &ledgerpb.Commit{}).Proof; len(proof) <= usualProofBytes {
 			followed.Proofs = append(followed.Proofs, proof)
 		}
 		return true
 	})
-	if len(followed.Proofs) > 0 && !v.l.withholds(v.peer) {
-		v.say(&ledgerpb.Levelling{Followed: followed})
+	if len(followed.Proofs) > 0 && !l.withholds(asker) {
+		l.sayOfCut(asker, &ledgerpb.Levelling{Followed: followed})
 	}
 	return len(followed.Proofs) == 0
 }
@@ -176,13 +186,4 @@ func (v levelling) follow(followed *ledgerpb.Followed) {
 		}
 	}
 	v.l.onDecision(v.peer, followed.Serial, counted, proof)
-}
-
-// mayBeUnlisted reports whether an id is dated in or before a period whose lost commits some peer could not list. An id with no
-// date cannot be told from a new one.
-func (l *Ledger) mayBeUnlisted(id string) bool {
-	return slices.ContainsFunc(l.charter.Cut.GetUnlisted(), func(period *wire.Unlisted) bool {
-		dateMs, dated := request.IDDate(id)
-		return dated && dateMs <= period.UntilMs
-	})
 }

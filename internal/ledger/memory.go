@@ -57,7 +57,7 @@ func (r *records) newCall(at *ledgerpb.Call) *callRecord {
 
 // tidy has the segments that must wait copy what they have borrowed, and frees the records that have ended. It is called
 // whenever nothing is left to run, so that the next segment gets records which are still in the processor's cache.
-func (l *Ledger) tidy() {
+func (l *trees) tidy() {
 	r := &l.records
 	for _, s := range r.borrowing {
 		if !s.ended {
@@ -70,7 +70,17 @@ func (l *Ledger) tidy() {
 	r.segments.Recycle()
 	r.calls.Recycle()
 	r.commits.Recycle()
-	l.holds.Recycle()
+	if l.trial == nil {
+		l.holds.Recycle()
+	}
+}
+
+// retire gives back a segment, and the call that it has kept, if any.
+func (r *records) retire(s *segment, kept *callRecord) {
+	r.segments.Retire(s)
+	if kept != nil {
+		r.calls.Retire(kept)
+	}
 }
 
 // own needs to be called only once, since all that the segment gets later is a copy or comes from one.
@@ -118,15 +128,21 @@ func copyTogether(texts []*string, runs []*[]byte) {
 }
 
 // ownTree copies into a presence a tree whose root and signers this ledger knows.
-func (l *Ledger) ownTree(p *presence, lent *ledgerpb.Tree) {
+func (l *trees) ownTree(p *presence, lent *ledgerpb.Tree) {
 	t := &p.room.tree
 	t.Root, t.Serial, t.Id, t.Priority = l.streams[lent.Root].Peer(), lent.Serial, strings.Clone(lent.Id), lent.Priority
 	t.StartedMs, t.LeaseEnd, t.DryRun = lent.StartedMs, lent.LeaseEnd, lent.DryRun
 	t.Signers, t.Keys, t.SealingKey = p.room.signers[:0], append(p.room.keys[:0], lent.Keys...), slices.Clone(lent.SealingKey)
 	for _, signer := range lent.Signers {
-		t.Signers = append(t.Signers, l.members[signer].Name)
+		if lent.Firing != nil {
+			t.Signers, t.Firing = append(t.Signers, strings.Clone(signer)), ownFiring(lent.Firing)
+			p.BytesKept += uint32(serialBytes*len(t.Firing.Parties) + t.Firing.SizeVT())
+		} else {
+			t.Signers = append(t.Signers, l.members[signer].Name)
+		}
 	}
 	t.Provable = lent.Provable
+	p.ownActors(lent.Actors)
 	for _, ledger := range lent.Latecomers {
 		t.Latecomers = append(t.Latecomers, strings.Clone(ledger))
 		p.BytesKept += uint32(serialBytes + len(ledger))
@@ -144,9 +160,9 @@ type attemptRecord struct {
 	trace   [usualTraceBytes]byte
 }
 
-// ownRequest gives a root its attempt, and copies what it needs of a signed call, whose arguments would otherwise stay as long
+// ownRequest gives a root its attempt, and copies what it needs of a signed call, whose payload would otherwise stay as long
 // as the tree.
-func (l *Ledger) ownRequest(p *presence, call *request.Call) {
+func (l *trees) ownRequest(p *presence, call *request.Call) {
 	t, a := p.Tree, &attemptRecord{intent: call.Intent}
 	a.Method, a.Intent, a.Token, a.Votes = call.Method, a.intent[:], a.token[:0], a.votes[:0]
 	t.Id, t.Signers, t.SealingKey = call.Id, append(a.signers[:0], call.Signers...), call.SealingKey
@@ -162,7 +178,10 @@ func (l *Ledger) ownRequest(p *presence, call *request.Call) {
 			texts = append(texts, &t.Signers[i])
 		}
 	}
-	copyTogether(texts, []*[]byte{&t.SealingKey})
+	if l.has(rule.ChangeLogs) && !call.DryRun {
+		a.Args = call.Args
+	}
+	copyTogether(texts, []*[]byte{&t.SealingKey, &a.Args})
 }
 
 // newLeaf returns a leaf and room for its statement, in one allocation.

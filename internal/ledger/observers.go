@@ -19,7 +19,7 @@ import (
 // the list.
 
 // changeObserver admits an observer, replaces the one of its name, or removes that one if there is no node key.
-func (l *Ledger) changeObserver(observer *wire.Validator) *wire.Fault {
+func (l *seating) changeObserver(observer *wire.Validator) *wire.Fault {
 	if !l.has(rule.Observers) {
 		return l.fault(contract.Invalid, reason.NoChange)
 	}
@@ -41,7 +41,7 @@ func (l *Ledger) changeObserver(observer *wire.Validator) *wire.Fault {
 	return nil
 }
 
-func (l *Ledger) checkObserver(observer *wire.Validator, others []*wire.Validator) *wire.Fault {
+func (l *seating) checkObserver(observer *wire.Validator, others []*wire.Validator) *wire.Fault {
 	if request.CheckName("name", observer.Name) != nil || certify.CheckAddresses(observer) != nil ||
 		l.config.Verifier.Validator(observer) != nil {
 		return l.fault(contract.Invalid, reason.BadObserver)

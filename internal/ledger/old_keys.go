@@ -21,12 +21,12 @@ import (
 // and no version of the contract can be activated.
 
 // isUnlocated reports whether governance has yet to say where a contract has keys from raw ids.
-func (l *Ledger) isUnlocated(name string) bool {
+func (l *catalogue) isUnlocated(name string) bool {
 	old := l.oldContract(name)
 	return l.has(rule.RawIDsLocated) && old != nil && !old.Located
 }
 
-func (l *Ledger) checkRawIDs(activation *wire.Activation) *wire.Fault {
+func (l *catalogue) checkRawIDs(activation *wire.Activation) *wire.Fault {
 	name, prefixes := activation.Contract.Name, activation.RawIds.GetPrefixes()
 	tooLong := func(prefix string) bool { return len(name)+len("/")+len(prefix) > limits.KeyBytes }
 	switch {
@@ -39,7 +39,7 @@ func (l *Ledger) checkRawIDs(activation *wire.Activation) *wire.Fault {
 }
 
 // locateRawIDs takes effect at once, for every version, since it is about the keys that are there already.
-func (l *Ledger) locateRawIDs(name string, located *wire.RawIds) {
+func (l *catalogue) locateRawIDs(name string, located *wire.RawIds) {
 	if located == nil {
 		return
 	}
@@ -71,6 +71,7 @@ func (h *host) checkOldKeys() *wire.Fault {
 	if told == other {
 		return nil
 	}
+	l.inTurn()
 	owner, base := &s.presence.owner, s.contract+"/"
 	read := h.keysRead() // A peek leaves no hold.
 	l.meter.spent += len(owner.Holds()) + len(read)
@@ -117,7 +118,7 @@ func (h *host) keysRead() (keys []string) {
 	return keys
 }
 
-func (l *Ledger) isStored(target hold.Target) (found bool) {
+func (l *catalogue) isStored(target hold.Target) (found bool) {
 	l.meter.spent += operationSteps
 	if target.Prefix {
 		l.store.Scan(target.Key, "", func(string, []byte) bool { found = true; return false })

@@ -26,31 +26,32 @@ func (l *Ledger) receive(from *peer, parcel stream.Certified, batch *stream.Inbo
 	}
 	l.takeCommits(from, batch)
 	for _, step := range batch.Levelling {
-		levelling{l, from}.hear(step)
+		levelling{l.cuts, from}.hear(step)
 	}
 	from.fates.forget(batch.Finished)
 	for _, serial := range batch.Notices {
 		l.onNotice(from, serial)
 	}
-	for call := range batch.EachCall() {
-		l.onCall(from, call)
-		l.settle()
-	}
+	l.takeAll(inputs{kind: &l.strides.calls, count: batch.CallCount(), warm: batch.WarmCalls, take: func(on *strand, i int) {
+		call := on.calls.Read(batch, i)
+		if call != nil {
+			on.onCall(from, call)
+			on.settle()
+		}
+	}})
 	for _, loan := range batch.Loans {
 		l.onLoan(from, loan)
 	}
-	answered := func(r *ledgerpb.Result) (*forest, uint64) { return l.forestOf(r.Root), r.Serial }
-	for _, result := range warmed(l, batch.Results, answered) {
-		if !from.Expelled {
-			l.onResult(from.Peer(), result)
-			l.settle()
-		} else if p := l.presenceOf(result.Root, result.Serial); p != nil && !p.Failed && l.has(rule.ForwardedCallsFail) {
-			l.failTree(p, l.unavailable(from), nil) // A third ledger has forwarded the call, and no other answer will come.
-		}
-	}
-	for _, vote := range warmed(l, batch.Votes, func(v *ledgerpb.Vote) (*forest, uint64) { return l.rooted, v.Serial }) {
-		l.onVote(from, vote)
-	}
+	l.takeAll(inputs{
+		kind: &l.strides.results, count: len(batch.Results), warm: batch.WarmResults,
+		treeOf: func(i int) (*forest, uint64) { return l.forestOf(batch.Results[i].Root), batch.Results[i].Serial },
+		take:   func(on *strand, i int) { on.receiveResult(from, batch.Results[i]) },
+	})
+	l.takeAll(inputs{
+		kind: &l.strides.votes, count: len(batch.Votes), warm: batch.WarmVotes,
+		treeOf: func(i int) (*forest, uint64) { return l.rooted, batch.Votes[i].Serial },
+		take:   func(on *strand, i int) { on.onVote(from, batch.Votes[i]) },
+	})
 	for _, failure := range batch.Failures {
 		l.onFailure(from, failure)
 	}
@@ -66,7 +67,7 @@ func (l *Ledger) receive(from *peer, parcel stream.Certified, batch *stream.Inbo
 
 // onCall starts a segment, or refuses the call. A refusal leaves nothing behind, and goes back to the sender, which passes
 // it on. A faulty ledger therefore cannot use this one to flood a third.
-func (l *Ledger) onCall(from *peer, call *ledgerpb.Call) {
+func (l *strand) onCall(from *peer, call *ledgerpb.Call) {
 	limitFormat(call, l.format())
 	t := call.Tree
 	if root := l.streams[t.Root]; root != nil {
@@ -90,7 +91,7 @@ func (l *Ledger) onCall(from *peer, call *ledgerpb.Call) {
 }
 
 // checkCall returns why a call may not run for its tree, which is present here or nil.
-func (l *Ledger) checkCall(from *peer, p *presence, t *ledgerpb.Tree) *wire.Fault {
+func (l *strand) checkCall(from *peer, p *presence, t *ledgerpb.Tree) *wire.Fault {
 	root := l.streams[t.Root]
 	switch {
 	case from.Expelled:
@@ -115,22 +116,25 @@ func (l *Ledger) checkCall(from *peer, p *presence, t *ledgerpb.Tree) *wire.Faul
 		return l.fault(contract.Deadline, reason.CallTooLate)
 	case t.StartedMs > l.clock.TimeMs+limits.ClockLeadMs:
 		return l.fault(contract.Deadline, reason.ClocksDiffer, t.Root, l.name)
+	case t.Firing != nil: // Its signer is a contract of the root's.
+		return nil
 	}
 	for i, signer := range t.Signers {
 		if !l.acceptsSigner(t, i) {
 			return l.fault(contract.Unauthorized, reason.OtherKey, signer, l.name)
 		}
 	}
-	return nil
+	return l.checkActors(t)
 }
 
 func sameTree(a, b *ledgerpb.Tree) bool {
 	return a.Id == b.Id && a.Priority == b.Priority && a.StartedMs == b.StartedMs && a.LeaseEnd == b.LeaseEnd &&
 		a.DryRun == b.DryRun && slices.Equal(a.Signers, b.Signers) && bytes.Equal(a.Keys, b.Keys) &&
-		bytes.Equal(a.SealingKey, b.SealingKey)
+		bytes.Equal(a.SealingKey, b.SealingKey) && slices.EqualFunc(a.Actors, b.Actors, sameActor) &&
+		slices.Equal(a.Firing.GetParties(), b.Firing.GetParties())
 }
 
-func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fault {
+func (l *strand) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fault {
 	t := call.Tree
 	if p == nil {
 		p = l.newPresence(from.Peer())
@@ -142,6 +146,8 @@ func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fa
 		l.join(p)
 		p.need(p.forest.root)
 	}
+	l.noteGuess(p, call.Guessed)
+	p.noteUnasked(call.Unasked)
 	if fault := l.startSegment(p, call, from.Peer()); fault != nil {
 		if p.SegmentsRun == 0 {
 			l.leave(p, 0)
@@ -149,7 +155,8 @@ func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fa
 		return fault
 	}
 	p.Tally ^= call.Share
-	if l.touch(p); from.Peer() == t.Root {
+	l.touch(p)
+	if from.Peer() == t.Root {
 		p.Known = true
 	} else {
 		p.Via = from.Peer()
@@ -157,9 +164,23 @@ func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fa
 	return nil
 }
 
-func (l *Ledger) onResult(from string, result *ledgerpb.Result) {
-	switch p := l.presenceOf(result.Root, result.Serial); {
-	case p == nil || p.Failed:
+func (l *strand) receiveResult(from *peer, result *ledgerpb.Result) {
+	if !from.Expelled {
+		l.onResult(from.Peer(), result)
+		l.settle()
+	} else if p := l.presenceOf(result.Root, result.Serial); p != nil && !p.Failed && l.has(rule.ForwardedCallsFail) {
+		l.failTree(p, l.unavailable(from), nil) // A third ledger has forwarded the call, and no other answer will come.
+	}
+}
+
+func (l *strand) onResult(from string, result *ledgerpb.Result) {
+	p := l.presenceOf(result.Root, result.Serial)
+	if p == nil || p.Failed {
+		return
+	}
+	l.noteGuess(p, result.Guessed)
+	p.noteUnasked(result.Unasked)
+	switch {
 	case result.GiveUp || result.Check || result.Turn:
 		l.onCallersWord(from, p, result)
 	case len(result.Path) > 0:
@@ -170,12 +191,13 @@ func (l *Ledger) onResult(from string, result *ledgerpb.Result) {
 }
 
 // onFailure fails a tree in which this ledger takes part. Only those that take part know a tree's serial.
-func (l *Ledger) onFailure(from *peer, failure *ledgerpb.Failure) {
+func (l *strand) onFailure(from *peer, failure *ledgerpb.Failure) {
 	if p := l.presenceOf(failure.Root, failure.Serial); p != nil && !p.Failed {
 		if l.has(rule.FaultsDoubted) {
 			failure.Fault = l.allowForKeyChange(p, l.believe(from.Peer(), failure.Fault, p.isRoot()))
 		}
 		l.blameIfSilent(l.streams[failure.Root], failure.Fault)
+		p.noteUnasked(failure.Unasked)
 		l.failTree(p, failure.Fault, failure.Trace)
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 // Starts reports whether a call would count in Result.Started if the next block had it. It changes nothing, so a validator may
 // ask at any time between two blocks.
-func (l *Ledger) Starts(call *request.Call) bool {
+func (l *queries) Starts(call *request.Call) bool {
 	if _, genuine := l.checkSigners(call); !genuine {
 		return false
 	}
@@ -19,8 +19,9 @@ func (l *Ledger) Starts(call *request.Call) bool {
 	}
 	spent := l.meter.spent
 	used, withdrawn := l.lookUp(call.Signers[0], call.Id), l.isWithdrawn(call)
-	if l.meter.spent = spent; used == nil || withdrawn {
-		return !withdrawn && !l.tooOld(call)
+	l.meter.spent = spent
+	if used == nil || withdrawn {
+		return !withdrawn && !l.tooOld(call) && !unlisted{l.ids}.stops(call)
 	}
 	return used.isOf(call) && used.isRetriedBy(call)
 }
@@ -29,6 +30,6 @@ func (u *usedID) isRetriedBy(call *request.Call) bool {
 	return u.outcome.Status == wire.Status_STATUS_REFUSED && call.Attempt > u.outcome.Attempt
 }
 
-func (l *Ledger) isInLifetime(call *request.Call) bool {
+func (l *ids) isInLifetime(call *request.Call) bool {
 	return l.clock.TimeMs <= call.ExpiresMs && call.ExpiresMs <= l.clock.TimeMs+limits.LifetimeMs
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/testbed"
@@ -22,6 +23,7 @@ func TestRerunsOfADryRunAreMarkedAndRationed(t *testing.T) {
 	run := func(attempt uint32, copies, wantRun, wantNew int) {
 		t.Helper()
 		result := w.block(a, &wire.Payload{Calls: slices.Repeat([][]byte{testbed.SignCall(call, attempt)}, copies)})
+		result.Leaves = slices.DeleteFunc(result.Leaves, func(leaf ledger.Leaf) bool { return leaf.GetOutcome() == nil })
 		var ran, listed int
 		for _, leaf := range result.Leaves {
 			if leaf.GetOutcome().GetStatus() == wire.Status_STATUS_REHEARSED {

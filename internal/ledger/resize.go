@@ -34,7 +34,7 @@ func callsOff(set *wire.ValidatorSet, rotation, waiting *wire.Rotation) bool {
 }
 
 // checkResize is what approveRotation asks of a change of size, in place of a seat that exists.
-func (l *Ledger) checkResize(rotation *wire.Rotation) *wire.Fault {
+func (l *seating) checkResize(rotation *wire.Rotation) *wire.Fault {
 	if set := l.charter.Validators; !isOneStep(set, rotation) {
 		return l.fault(contract.Invalid, reason.NotOneSeat, set.Seats())
 	}
@@ -42,7 +42,7 @@ func (l *Ledger) checkResize(rotation *wire.Rotation) *wire.Fault {
 }
 
 // checkPeersTakeAnySize refuses unless every peer but one can follow a set of any size. A peer that is not seven itself can.
-func (l *Ledger) checkPeersTakeAnySize(except string) *wire.Fault {
+func (l *seating) checkPeersTakeAnySize(except string) *wire.Fault {
 	old := slices.DeleteFunc(l.PeersWithout(rule.AnySize), func(name string) bool {
 		return name == except || l.streams[name].Validators.Seats() != limits.FixedSeats
 	})
@@ -53,7 +53,7 @@ func (l *Ledger) checkPeersTakeAnySize(except string) *wire.Fault {
 }
 
 // checkPeersSize also keeps a peer of an old format from arriving between the approval of a change of size and its handover.
-func (l *Ledger) checkPeersSize(peer *wire.ValidatorSet) *wire.Fault {
+func (l *seating) checkPeersSize(peer *wire.ValidatorSet) *wire.Fault {
 	switch waiting := l.charter.Rotation; {
 	case waiting.Resizes():
 		return l.fault(contract.Invalid, reason.ResizeWaits, waiting.Seats)
@@ -64,7 +64,7 @@ func (l *Ledger) checkPeersSize(peer *wire.ValidatorSet) *wire.Fault {
 }
 
 // unsoundSet words the refusal of a set as the ledger's format does.
-func (l *Ledger) unsoundSet() *wire.Fault {
+func (l *seating) unsoundSet() *wire.Fault {
 	if l.has(rule.AnySize) {
 		return l.fault(contract.Invalid, reason.UnsoundSet)
 	}
@@ -85,7 +85,7 @@ func isReady(present, next *wire.ValidatorSet, readings []*wire.Reading, from ui
 }
 
 // reseatClocks gives each validator of a set of another size its own last reading.
-func (l *Ledger) reseatClocks(next *wire.ValidatorSet) {
+func (l *seating) reseatClocks(next *wire.ValidatorSet) {
 	c := l.clock
 	readings, heights := make([]int64, next.Seats()), make([]uint64, next.Seats())
 	for seat, validator := range next.Validators {

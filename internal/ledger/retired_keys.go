@@ -14,7 +14,7 @@ import (
 // new key, so the member is then without one until a proposal of this ledger's own names it again.
 
 // noteKeyChange follows a proposal that has changed a member, who was nil if it is new.
-func (l *Ledger) noteKeyChange(was, is *wire.Member) {
+func (l *roster) noteKeyChange(was, is *wire.Member) {
 	if !l.has(rule.Cuts) {
 		return
 	}
@@ -29,7 +29,7 @@ func (l *Ledger) noteKeyChange(was, is *wire.Member) {
 }
 
 // barKeys stops accepting some keys, on the word of a peer or of the cut itself.
-func (l *Ledger) barKeys(keys [][]byte, peer string) {
+func (l *roster) barKeys(keys [][]byte, peer string) {
 	listed := func(key []byte) bool {
 		return len(key) > 0 && slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(key, other) })
 	}

@@ -53,6 +53,7 @@ func (s *segment) addChild() *childRecord {
 	var child *childRecord
 	if n := len(s.Children); n < len(s.room.child) {
 		child = &s.room.child[n]
+		*child = childRecord{} // A trial may have used it.
 	} else {
 		child = new(childRecord)
 	}
@@ -62,9 +63,9 @@ func (s *segment) addChild() *childRecord {
 
 // startSegment takes a well-formed call for a tree that is present, or returns why it cannot. Its work is charged to the
 // source.
-func (l *Ledger) startSegment(p *presence, call *ledgerpb.Call, source string) *wire.Fault {
+func (l *strand) startSegment(p *presence, call *ledgerpb.Call, source string) *wire.Fault {
 	name, _ := partsOf(call.Method)
-	active, size, ln := l.activeVersion(name), segmentBytes+callBytes(call), l.meter.lane(source, p.Tree.Signers[0])
+	active, size, ln := l.activeVersion(name), segmentBytes+callBytes(call), l.laneFor(source, p.Tree.Signers[0])
 	switch misplaced := l.checkPlace(p, call, source); {
 	case active == nil:
 		return l.fault(contract.NotFound, reason.NoContract, l.name, name)
@@ -90,19 +91,21 @@ func (l *Ledger) startSegment(p *presence, call *ledgerpb.Call, source string) *
 }
 
 // endSegment frees what a segment has taken.
-func (l *Ledger) endSegment(s *segment) {
+func (l *trees) endSegment(s *segment) {
 	s.ended = true
 	l.shortfalls.remove(s)
 	s.presence.charge(-int(s.BytesKept))
-	if l.records.segments.Retire(s); s.kept != nil {
-		l.records.calls.Retire(s.kept)
+	if kept := s.kept; l.trial != nil && l.trial.mayRestore(s) {
+		l.trial.later(func(*strand) { l.records.retire(s, kept) })
+	} else {
+		l.records.retire(s, kept)
 	}
 }
 
 // segmentBytes is about what a segment takes in memory, besides its call.
 const segmentBytes = 512
 
-func (l *Ledger) wake(s *segment) {
+func (l *strand) wake(s *segment) {
 	if !s.ready {
 		s.ready = true
 		l.ready = append(l.ready, s)
@@ -110,10 +113,13 @@ func (l *Ledger) wake(s *segment) {
 }
 
 // settle runs segments until every one is waiting for another ledger, another tree or its turn.
-func (l *Ledger) settle() {
+func (l *strand) settle() {
 	for next := 0; ; {
-		if waiter := l.holds.Next(); waiter != nil {
-			if !l.runOrQueue(l.segmentOf(waiter)) {
+		waiter := l.nextWaiter()
+		if waiter != nil {
+			if waiter.IsGuess() {
+				l.confirm(waiter)
+			} else if !l.runOrQueue(l.segmentOf(waiter)) {
 				l.holds.Keep(waiter)
 			}
 			continue
@@ -123,32 +129,46 @@ func (l *Ledger) settle() {
 		}
 		s := l.ready[next]
 		next++
-		if s.ready = false; !s.presence.Failed {
+		s.ready = false
+		if !s.presence.Failed {
 			l.runOrQueue(s)
 		}
 	}
 	clear(l.ready)
 	l.ready = l.ready[:0]
 	l.tidy()
+	if l.trial != nil {
+		l.trial.settles = true
+		l.trial.later((*strand).settle)
+	}
 }
 
-func (l *Ledger) segmentOf(waiter *hold.Waiter) *segment {
+// nextWaiter finds none for a trial. That is right until its tree ends, and then it has nothing more to run.
+func (l *strand) nextWaiter() *hold.Waiter {
+	if l.trial != nil {
+		return nil
+	}
+	return l.holds.Next()
+}
+
+func (l *strand) segmentOf(waiter *hold.Waiter) *segment {
 	return l.presenceOf(waiter.Owner.Root, waiter.Owner.Serial).segmentAt([]byte(waiter.Path))
 }
 
-func (l *Ledger) laneOf(s *segment) *lane {
+func (l *strand) laneOf(s *segment) *lane {
 	if s.lane == nil || s.lane.ended {
-		s.lane = l.meter.lane(s.Source, s.presence.Tree.Signers[0])
+		s.lane = l.laneFor(s.Source, s.presence.Tree.Signers[0])
 	}
 	return s.lane
 }
 
-func (l *Ledger) runOrQueue(s *segment) (ran bool) {
+func (l *strand) runOrQueue(s *segment) (ran bool) {
 	if s.WaitingSinceMs != 0 {
 		s.WaitedMs, s.WaitingSinceMs = l.waited(s), 0
 	}
 	ln := l.laneOf(s)
-	if ran = l.prompt(ln); ran {
+	ran = l.prompt(ln)
+	if ran {
 		l.runSegment(ln, s)
 	} else {
 		l.queueSegment(ln, s)
@@ -156,7 +176,13 @@ func (l *Ledger) runOrQueue(s *segment) (ran bool) {
 	return ran
 }
 
-func (l *Ledger) queueSegment(ln *lane, s *segment) {
+func (l *strand) queueSegment(ln *lane, s *segment) {
+	if l.trial != nil && l.trial.queues {
+		l.trial.queued = s
+		l.trial.later(func(l *strand) { l.queueSegment(ln, s) })
+		return
+	}
+	l.inTurn()
 	if !s.Queued { // One that is being restored keeps the size that it had.
 		s.Queued, s.BytesSinceQueued = true, 0
 	}
@@ -165,11 +191,16 @@ func (l *Ledger) queueSegment(ln *lane, s *segment) {
 }
 
 // runSegment runs a segment as far as it goes, and sends what that produces.
-func (l *Ledger) runSegment(ln *lane, s *segment) {
-	defer l.charge(ln, l.spent())
+func (l *strand) runSegment(ln *lane, s *segment) {
+	defer l.charge(ln, l.beginJob())
 	p := s.presence
-	if s.Needed = 0; l.crowdsRoot(p) {
+	s.Needed = 0
+	if l.crowdsRoot(p) {
 		l.failSegment(s, l.overloaded(reason.StreamFull, p.Tree.Root))
+		return
+	}
+	if fault := l.checkActors(p.Tree); fault != nil {
+		l.failSegment(s, fault)
 		return
 	}
 	if !s.Returned && l.meter.disksFull {
@@ -184,20 +215,24 @@ func (l *Ledger) runSegment(ln *lane, s *segment) {
 		}
 		for _, call := range ended.calls {
 			call.Beside = call.Beside || p.Tree.Provable && !s.runsAlone()
-			if l.sendCall(ln, s, &call.Call); p.Failed {
+			l.sendCall(ln, s, &call.Call)
+			if p.Failed {
 				return
 			}
 		}
 		switch {
 		case ended.forward != nil:
 			l.forward(ln, s, ended.forward, ended.fields)
+		case ended.wait != nil:
+			l.forecast(s, ended.wait)
 		case ended.suspended:
 			l.queueSegment(ln, s)
 		}
 	}
 	if s.Returned {
 		// A call that nobody waited for can still fail, so the result waits for them all.
-		if s.Needed = s.Outstanding; s.Needed == 0 {
+		s.Needed = s.Outstanding
+		if s.Needed == 0 {
 			l.reply(ln, s)
 		}
 	}
@@ -210,7 +245,7 @@ func (l *Ledger) runSegment(ln *lane, s *segment) {
 }
 
 // takeResult gives a segment the result of one of its calls.
-func (l *Ledger) takeResult(from string, p *presence, result *ledgerpb.Result) {
+func (l *strand) takeResult(from string, p *presence, result *ledgerpb.Result) {
 	last := len(result.Path) - 1
 	s, child := p.segmentAt(result.Path[:last]), int(result.Path[last])
 	if s == nil || s.Outstanding>>child&1 == 0 || !answers(from, result, s.Children[child].Method, s.Children[child].Token) {
@@ -234,7 +269,8 @@ func (l *Ledger) takeResult(from string, p *presence, result *ledgerpb.Result) {
 		return
 	}
 	s.Children[child].Value = value
-	if s.BytesKept += uint32(len(value)); s.Queued {
+	s.BytesKept += uint32(len(value))
+	if s.Queued {
 		s.BytesSinceQueued += uint32(len(value))
 	}
 	s.Outstanding &^= 1 << child
@@ -246,7 +282,7 @@ func (l *Ledger) takeResult(from string, p *presence, result *ledgerpb.Result) {
 }
 
 // finish ends a segment that has nothing outstanding, or only the call that it forwards to.
-func (l *Ledger) finish(s *segment, forward *ledgerpb.Call) {
+func (l *strand) finish(s *segment, forward *ledgerpb.Call) {
 	p := s.presence
 	if l.has(rule.ProvenLineage) {
 		p.noteFinished(s, forward)
@@ -259,7 +295,7 @@ func (l *Ledger) finish(s *segment, forward *ledgerpb.Call) {
 	l.touch(p)
 }
 
-func (l *Ledger) reply(ln *lane, s *segment) { l.sendResult(ln, s, s.result()) }
+func (l *strand) reply(ln *lane, s *segment) { l.sendResult(ln, s, s.result()) }
 
 // result addresses a segment's value to its caller.
 func (s *segment) result() *ledgerpb.Result {

@@ -36,7 +36,7 @@ func partsOf(full string) (contract, method string) {
 
 // full reports whether a lane may add no more to a stream. A heavy one may fill only half of the window, so that the
 // others' calls still get through.
-func (l *Ledger) full(ln *lane, to *peer) bool {
+func (l *scheduler) full(ln *lane, to *peer) bool {
 	if l.meter.heavy(ln) {
 		return to.Backlog() > to.Window/2
 	}
@@ -45,7 +45,7 @@ func (l *Ledger) full(ln *lane, to *peer) bool {
 
 // crowdsRoot is full for the votes and failures of a tree that a third ledger has called. That ledger named the root, and
 // may have made the tree up only to fill the stream to it.
-func (l *Ledger) crowdsRoot(p *presence) bool {
+func (l *scheduler) crowdsRoot(p *presence) bool {
 	if root := p.forest.root; root == nil || root.Backlog() <= root.Window/2 || !l.has(rule.RootsUncrowded) {
 		return false
 	}
@@ -54,7 +54,7 @@ func (l *Ledger) crowdsRoot(p *presence) bool {
 }
 
 // sendCall starts a call of a segment's, or fails the segment.
-func (l *Ledger) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
+func (l *strand) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
 	p, destination := from.presence, ledgerOf(call.Method)
 	if destination == l.name {
 		if fault := l.startSegment(p, call, from.Source); fault != nil {
@@ -71,10 +71,16 @@ func (l *Ledger) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
 		l.failSegment(from, l.overloaded(reason.StreamFull, destination))
 		return
 	}
+	if p.Tree.Firing != nil && !to.has(rule.Timers) {
+		l.inTurn()
+		to.Probe(l.clock.ActiveMs) // It may have switched since it last spoke.
+		l.failSegment(from, l.fault(contract.Unavailable, reason.NoTimers, destination))
+		return
+	}
 	p.need(to)
 	limitFormat(call, to.Format)
-	call.Share = l.random.Uint64()
-	p.Tally ^= call.Share
+	call.Share, call.Guessed = l.random.Uint64(), p.restsOnGuess()
+	p.Tally, call.Unasked = p.Tally^call.Share, p.unaskedFor(to)
 	if l.has(rule.ElapsedTimeSent) {
 		call.ElapsedMs = l.elapsedMs(p)
 	}
@@ -92,7 +98,7 @@ func limitFormat(call *ledgerpb.Call, format uint32) {
 
 // sendResult ends a segment with its result. One for the caller's ledger had room when its job began. One for a third ledger
 // is refused if that stream is full: the caller chose that ledger, and may have done so only to fill the stream.
-func (l *Ledger) sendResult(ln *lane, from *segment, result *ledgerpb.Result) {
+func (l *strand) sendResult(ln *lane, from *segment, result *ledgerpb.Result) {
 	destination := from.Call.ReplyTo
 	if destination == l.name {
 		l.finish(from, nil)
@@ -106,20 +112,32 @@ func (l *Ledger) sendResult(ln *lane, from *segment, result *ledgerpb.Result) {
 	default:
 		l.finish(from, nil)
 		from.presence.need(to)
+		result.Guessed, result.Unasked = from.presence.restsOnGuess(), from.presence.unaskedFor(to)
 		l.send(to, &ledgerpb.Batch{Results: []*ledgerpb.Result{result}}, len(result.Hops))
 	}
 }
 
 // send sends a job's message, and charges for it.
-func (l *Ledger) send(to *peer, message *ledgerpb.Batch, hops int) {
+func (l *trees) send(to *peer, message *ledgerpb.Batch, hops int) {
+	overhead := messageBytes + hopBytes*hops
+	if t := l.trial; t != nil { // It sends no refusals.
+		encoded := t.helper.encode(message)
+		t.sentBytes += len(encoded) + overhead
+		t.later(func(l *strand) {
+			l.mayDepend(to)
+			copy(to.Reserve(len(encoded), overhead), encoded)
+		})
+		l.meter.spent += (len(encoded) + overhead) / bytesPerStep
+		return
+	}
 	if refusal := len(message.Failures) > 0 && contract.Retryable(message.Failures[0].Fault.Code); !refusal {
 		l.mayDepend(to)
 	}
-	l.meter.spent += to.Send(message, messageBytes+hopBytes*hops) / bytesPerStep
+	l.meter.spent += to.Send(message, overhead) / bytesPerStep
 }
 
 // reach returns a ledger that a segment must send to. If that is unknown, absent or behind, the segment fails instead.
-func (l *Ledger) reach(from *segment, ledger string) *peer {
+func (l *strand) reach(from *segment, ledger string) *peer {
 	switch to := l.streams[ledger]; {
 	case to == nil:
 		l.failSegment(from, l.fault(contract.NotFound, reason.Unregistered, l.name, ledger))
@@ -127,20 +145,26 @@ func (l *Ledger) reach(from *segment, ledger string) *peer {
 		l.failSegment(from, l.unavailable(to))
 	case l.behind(to):
 		l.failSegment(from, l.leftBehind(to))
+	case len(from.presence.Tree.Actors) > 0 && !to.has(rule.Delegates):
+		l.failSegment(from, l.refuseActors(reason.NoDelegates, ledger))
+	case from.presence.restsOnGuess() && !to.has(rule.Forecasts):
+		l.failSegment(from, l.fault(contract.Conflict, reason.Guessed))
 	default:
 		return to
 	}
 	return nil
 }
 
-func (l *Ledger) failSegment(s *segment, fault *wire.Fault) {
+func (l *trees) failSegment(s *segment, fault *wire.Fault) {
 	fault.Method, fault.Path = s.Call.Method, s.Call.Path
 	l.failTree(s.presence, fault, l.appendSpan(extendTrace(nil, s.Call.Trail), s, true))
 }
 
 // failTree stops a tree here, and has its root abort it. If the tree has nothing here that a commit could apply or an abort
 // could free, it is forgotten at once, unless a jam has kept the root from hearing of it.
-func (l *Ledger) failTree(p *presence, fault *wire.Fault, trace []byte) {
+func (l *trees) failTree(p *presence, fault *wire.Fault, trace []byte) {
+	l.inTurn()
+	fault = l.doubtGuess(p, fault)
 	if p.isRoot() {
 		l.abort(p, fault, trace)
 		return
@@ -154,7 +178,7 @@ func (l *Ledger) failTree(p *presence, fault *wire.Fault, trace []byte) {
 
 // tellRoot sends a failure to a foreign root, or through the ledger that called this one if the root is out of reach
 // or crowded.
-func (l *Ledger) tellRoot(p *presence, fault *wire.Fault, trace []byte) {
+func (l *trees) tellRoot(p *presence, fault *wire.Fault, trace []byte) {
 	to := p.forest.root
 	if via := l.streams[p.Via]; l.crowdsRoot(p) {
 		if !l.mayBePassedOn(fault) {
@@ -174,11 +198,14 @@ func (l *Ledger) tellRoot(p *presence, fault *wire.Fault, trace []byte) {
 	} else if fault.Ledger == l.name {
 		l.blameIfSilent(to, fault)
 	}
-	l.sendFailure(to, &ledgerpb.Failure{Root: p.Tree.Root, Serial: p.Tree.Serial, Fault: fault, Trace: trace})
+	l.sendFailure(to, &ledgerpb.Failure{
+		Root: p.Tree.Root, Serial: p.Tree.Serial, Fault: fault, Trace: trace, Unasked: p.unaskedFor(to),
+	})
 }
 
 // sendFailure may leave out the trace, or on a jammed stream the whole failure.
-func (l *Ledger) sendFailure(to *peer, failure *ledgerpb.Failure) {
+func (l *trees) sendFailure(to *peer, failure *ledgerpb.Failure) {
+	l.inTurn()
 	if to.Backlog() > to.Window/4 {
 		failure.Trace = nil
 	}
@@ -191,7 +218,8 @@ func (l *Ledger) sendFailure(to *peer, failure *ledgerpb.Failure) {
 	}
 }
 
-func (l *Ledger) sendAbort(to *peer, serial uint64) {
+func (l *trees) sendAbort(to *peer, serial uint64) {
+	l.inTurn()
 	if !l.withholds(to) {
 		batch := to.Open(serialBytes)
 		batch.Aborts = append(batch.Aborts, serial)

@@ -32,7 +32,7 @@ const fenceRetryMs = 1000
 const drainMs = 60_000
 
 // orphan returns a tree whose root has been expelled, or why governance may not touch it.
-func (l *Ledger) orphan(root string, serial uint64) (*presence, *wire.Fault) {
+func (l *settlements) orphan(root string, serial uint64) (*presence, *wire.Fault) {
 	if other := l.streams[root]; other == nil || !other.Expelled {
 		return nil, l.fault(contract.Invalid, reason.NotExpelled, root)
 	}
@@ -42,7 +42,7 @@ func (l *Ledger) orphan(root string, serial uint64) (*presence, *wire.Fault) {
 	return nil, l.fault(contract.Invalid, reason.NoTree, root, fmt.Sprintf("%016x", serial))
 }
 
-func (l *Ledger) fence(fence *wire.Fence) *wire.Fault {
+func (l *settlements) fence(fence *wire.Fence) *wire.Fault {
 	p, fault := l.orphan(fence.Root, fence.Serial)
 	if fault == nil && !p.Fenced {
 		p.Fenced, p.FencedAt = true, l.noteSettling()
@@ -52,7 +52,7 @@ func (l *Ledger) fence(fence *wire.Fence) *wire.Fault {
 }
 
 // heldByFence reports whether a batch must wait, because it would commit a fenced tree.
-func (l *Ledger) heldByFence(root *peer, batch *stream.Inbound) bool {
+func (l *settlements) heldByFence(root *peer, batch *stream.Inbound) bool {
 	for i := 0; i < len(batch.Commits) && root.trees.fences > 0; i++ {
 		if p := root.trees.bySerial.Get(batch.Commits[i]); p != nil && p.Fenced && batch.Counted[i] > 0 {
 			root.WaitsUntilMs, root.HeldBy = l.latestStamp()+fenceRetryMs, p.Tree.Serial
@@ -89,14 +89,14 @@ func (p *peer) isHeldUp() bool { return p.isHeldBy(p.trees.bySerial.Get(p.HeldBy
 
 // mayHideCommit reports whether a tree's commit may lie further behind a fence than the blocks so far could show. That never goes
 // for the tree that holds up the rest, so settling that one is always a way out.
-func (l *Ledger) mayHideCommit(p *presence) bool {
+func (l *settlements) mayHideCommit(p *presence) bool {
 	root := p.forest.root
 	return !p.CommitHeld && root.HeldThrough > max(root.Received, root.Previewed) &&
 		(root.isHeldUp() || l.clock.ActiveMs < root.FreedMs+drainMs)
 }
 
 // settleTree stands in for the decision of an expelled root.
-func (l *Ledger) settleTree(settlement *wire.Settlement) *wire.Fault {
+func (l *settlements) settleTree(settlement *wire.Settlement) *wire.Fault {
 	p, fault := l.orphan(settlement.Root, settlement.Serial)
 	if fault != nil {
 		return fault
@@ -127,7 +127,7 @@ func (p *presence) mayHaveCommitted() bool { return p.Votes > 0 && !p.Tree.DryRu
 func (p *presence) provable() bool { return p.Tree.Provable && len(p.Secrets) == int(p.Votes) }
 
 // provedVotes returns how many of this ledger's votes a proof shows that the root has committed.
-func (l *Ledger) provedVotes(p *presence, proof []byte) uint32 {
+func (l *settlements) provedVotes(p *presence, proof []byte) uint32 {
 	if !p.provable() {
 		return 0
 	}

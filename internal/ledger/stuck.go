@@ -49,7 +49,7 @@ func (h *host) awaitOtherBranches(verdict hold.Verdict, key string, amount int64
 }
 
 // revive wakes the segments that are short on a balance which another of their tree has just changed.
-func (l *Ledger) revive(by *segment, key string) {
+func (l *strand) revive(by *segment, key string) {
 	for _, s := range by.presence.segments {
 		if s.Short != nil && s.contract == by.contract && s.Short.Details[0] == key {
 			l.noteRevival(by, s)
@@ -61,7 +61,7 @@ func (l *Ledger) revive(by *segment, key string) {
 }
 
 // noteRevival has no effect on a segment that revives itself.
-func (l *Ledger) noteRevival(by, revived *segment) {
+func (l *strand) noteRevival(by, revived *segment) {
 	revival := l.random.Uint64()
 	by.Revivals ^= revival
 	revived.Revivals ^= revival
@@ -83,9 +83,12 @@ func (s *segment) stuck() bool {
 }
 
 // reportIfStuck follows each run of a segment that goes on waiting, and each word from one of its calls.
-func (l *Ledger) reportIfStuck(s *segment) {
+func (l *strand) reportIfStuck(s *segment) {
+	if !s.stuck() {
+		return
+	}
+	l.inTurn()
 	switch {
-	case !s.stuck():
 	case s.Call.Beside:
 		report := s.result()
 		report.Stuck, report.Checked, report.WantsTurn, report.Value = true, s.Checked, s.wantsTurn(), nil
@@ -100,7 +103,8 @@ func (l *Ledger) reportIfStuck(s *segment) {
 	}
 }
 
-func (l *Ledger) takeReport(from string, s *segment, child *ledgerpb.Child, report *ledgerpb.Result) {
+func (l *strand) takeReport(from string, s *segment, child *ledgerpb.Child, report *ledgerpb.Result) {
+	l.inTurn()
 	hops := uint32(len(report.Hops))
 	if hops < child.StuckHops {
 		return
@@ -111,13 +115,14 @@ func (l *Ledger) takeReport(from string, s *segment, child *ledgerpb.Child, repo
 	l.reportIfStuck(s)
 }
 
-func (l *Ledger) check(s *segment) {
+func (l *strand) check(s *segment) {
 	p := s.presence
 	if s.Short != nil && s.ShortOf == 0 {
 		l.failSegment(s, l.fault(contract.Conflict, reason.FundsDepend, s.shortKey()))
 		return
 	}
-	if s.Checked = true; s.Outstanding == 0 {
+	s.Checked = true
+	if s.Outstanding == 0 {
 		l.reportIfStuck(s)
 		return
 	}
@@ -126,7 +131,7 @@ func (l *Ledger) check(s *segment) {
 	}
 }
 
-func (l *Ledger) giveUp(s *segment) {
+func (l *strand) giveUp(s *segment) {
 	if s.Short != nil {
 		l.failSegment(s, s.Short)
 		return
@@ -134,7 +139,7 @@ func (l *Ledger) giveUp(s *segment) {
 	l.tellStuck(s, bits.TrailingZeros64(s.Outstanding), &ledgerpb.Result{GiveUp: true})
 }
 
-func (l *Ledger) tellStuck(s *segment, call int, word *ledgerpb.Result) {
+func (l *strand) tellStuck(s *segment, call int, word *ledgerpb.Result) {
 	child, t := s.Children[call], s.presence.Tree
 	word.Root, word.Serial, word.Token = t.Root, t.Serial, child.StuckToken
 	at := child.StuckAt
@@ -145,7 +150,8 @@ func (l *Ledger) tellStuck(s *segment, call int, word *ledgerpb.Result) {
 }
 
 // onCallersWord needs the token, which only the segment's caller and those who forwarded to it know.
-func (l *Ledger) onCallersWord(from string, p *presence, word *ledgerpb.Result) {
+func (l *strand) onCallersWord(from string, p *presence, word *ledgerpb.Result) {
+	l.inTurn()
 	named := func(s *segment) bool {
 		return s.Call.Beside && s.Call.ReplyTo == from && bytes.Equal(s.Call.Token, word.Token)
 	}
@@ -164,7 +170,7 @@ func (l *Ledger) onCallersWord(from string, p *presence, word *ledgerpb.Result) 
 // sendReport leaves a quarter of a stream's window for calls, since a faulty ledger can cause any number of reports. It goes past
 // the half that heavy members fill, or they would fail the others' trees. A report that finds no room is never just dropped: its
 // tree is refused.
-func (l *Ledger) sendReport(from *segment, destination string, report *ledgerpb.Result) {
+func (l *strand) sendReport(from *segment, destination string, report *ledgerpb.Result) {
 	if destination == l.name {
 		l.onResult(l.name, report)
 		return
@@ -175,6 +181,7 @@ func (l *Ledger) sendReport(from *segment, destination string, report *ledgerpb.
 		l.failSegment(from, l.overloaded(reason.StreamFull, destination))
 	default:
 		from.presence.need(to)
+		report.Guessed = from.presence.restsOnGuess()
 		l.send(to, &ledgerpb.Batch{Results: []*ledgerpb.Result{report}}, len(report.Hops))
 	}
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -13,7 +14,7 @@ import (
 )
 
 // sweep is every timer of the protocol.
-func (l *Ledger) sweep() {
+func (l *timers) sweep() {
 	if l.clock.TimeMs-l.chain.SweepMs < limits.SweepMs {
 		return
 	}
@@ -25,6 +26,7 @@ func (l *Ledger) sweep() {
 			f.each(l.checkTimers)
 		}
 	})
+	witnessing{l.strand}.endPatience()
 	l.reviewSome(l.holds.Waiting())
 	l.settle()
 	l.forget()
@@ -38,14 +40,14 @@ type alarm struct {
 	timeMs, activeMs, askMs int64
 }
 
-func (l *Ledger) rings(f *forest) bool {
+func (l *timers) rings(f *forest) bool {
 	c := l.clock
 	return max(c.TimeMs, c.Horizon) >= f.alarm.timeMs || c.ActiveMs >= f.alarm.activeMs ||
 		f.root != nil && !f.root.Suspected && c.ActiveMs >= f.alarm.askMs
 }
 
 // setAlarm makes sure that checkTimers is called by the time that it has something to do for a tree.
-func (l *Ledger) setAlarm(p *presence) {
+func (l *trees) setAlarm(p *presence) {
 	a, t := &p.forest.alarm, p.Tree
 	if p.isRoot() {
 		a.timeMs = min(a.timeMs, p.Attempt.DeadlineMs, t.LeaseEnd)
@@ -61,12 +63,13 @@ func (l *Ledger) setAlarm(p *presence) {
 	default:
 		a.activeMs = min(a.activeMs, p.shortestLease())
 	}
-	if a.askMs = min(a.askMs, p.AskAtMs); !p.Parked {
+	a.askMs = min(a.askMs, p.AskAtMs)
+	if !p.Parked {
 		a.activeMs = min(a.activeMs, p.ParkAtMs)
 	}
 }
 
-func (l *Ledger) checkTimers(p *presence) {
+func (l *timers) checkTimers(p *presence) {
 	switch {
 	case l.timedOut(p):
 		l.timeOut(p)
@@ -85,7 +88,7 @@ func (l *Ledger) checkTimers(p *presence) {
 
 // reviewSome reviews as many waiting trees as a budget covers. The oldest come first for half of it, and the rest goes to a
 // run that begins at random, so that none is passed over for good.
-func (l *Ledger) reviewSome(waiting []*hold.Owner) {
+func (l *timers) reviewSome(waiting []*hold.Owner) {
 	pressed := &hold.Group{Has: l.pressedForTime}
 	review := func(trees []*hold.Owner) (left []*hold.Owner) {
 		for end := l.spent() + l.meter.budget/2; len(trees) > 0 && l.spent() <= end; trees = trees[1:] {
@@ -99,7 +102,7 @@ func (l *Ledger) reviewSome(waiting []*hold.Owner) {
 }
 
 // wakeAt returns when the next block is wanted, or 0 if there is nothing to run or to watch.
-func (l *Ledger) wakeAt() int64 {
+func (l *timers) wakeAt() int64 {
 	if l.meter.queued > 0 && l.neediest() != nil || l.rooted.postponed > 0 {
 		return l.clock.TimeMs
 	}
@@ -107,14 +110,15 @@ func (l *Ledger) wakeAt() int64 {
 		soon := l.waitsUntil(p) != 0 && p.WaitsUntilMs < l.clock.TimeMs+limits.ClockLeadMs
 		return soon || p.trees.first != nil || !p.Suspected && p.Silence(l.clock.ActiveMs) >= 0
 	}
+	forTimers := agenda{l.state}.wakeAt()
 	if l.undecided() == 0 && !slices.ContainsFunc(l.peers, awaited) {
-		return 0
+		return forTimers
 	}
-	return l.clock.TimeMs + limits.TickMs
+	return min(l.clock.TimeMs+limits.TickMs, cmp.Or(forTimers, never))
 }
 
 // waitsUntil returns the stamp of a peer's next batch, if that could not be consumed now.
-func (l *Ledger) waitsUntil(p *peer) int64 {
+func (l *peering) waitsUntil(p *peer) int64 {
 	if p.WaitsUntilMs <= l.latestStamp() {
 		return 0
 	}
@@ -123,7 +127,7 @@ func (l *Ledger) waitsUntil(p *peer) int64 {
 
 // watchPeers probes the ledgers that trees need, and fails those trees when one goes missing. While one is late it
 // probes them all, to learn whether this ledger is the one that is cut off.
-func (l *Ledger) watchPeers() {
+func (l *timers) watchPeers() {
 	now := l.clock.ActiveMs
 	doubt := slices.ContainsFunc(l.peers, func(p *peer) bool { return !p.Suspected && p.Late(now) })
 	for _, other := range l.peers {
@@ -136,9 +140,23 @@ func (l *Ledger) watchPeers() {
 	}
 }
 
+// meetPeers measures the round trips that no tree has needed yet. A peer that is cut off before its first use would otherwise be
+// given as long as a very distant one. It waits for a block that has nothing else to do, which even a busy ledger starts with.
+func (l *timers) meetPeers(block *Block) {
+	work := len(block.Calls) + len(block.Queries) + len(block.Decrees) + l.undecided() + l.meter.queued
+	if !l.has(rule.PeersGreeted) || work > 0 {
+		return
+	}
+	for _, other := range l.peers {
+		if !other.absent() && !l.unheard(other) && (other.Received > 0 || len(block.Deliveries) == 0) {
+			other.Meet(l.clock.ActiveMs)
+		}
+	}
+}
+
 // timedOut reports whether a root must abort a tree, or a participant may let its lease lapse. A participant asks its active
 // time as well, so that a leap of its clocks ends no lease early.
-func (l *Ledger) timedOut(p *presence) bool {
+func (l *timers) timedOut(p *presence) bool {
 	if p.isRoot() {
 		return l.overdue(p)
 	}
@@ -151,7 +169,7 @@ func (p *presence) shortestLease() int64 {
 }
 
 // elapsedMs is how much of a tree's time has surely passed. Only the root may read that off its clock.
-func (l *Ledger) elapsedMs(p *presence) uint32 {
+func (l *trees) elapsedMs(p *presence) uint32 {
 	elapsed := int64(p.ElapsedMs) + l.clock.ActiveMs - p.JoinedMs
 	if p.isRoot() {
 		elapsed = l.clock.TimeMs - p.Tree.StartedMs
@@ -159,8 +177,8 @@ func (l *Ledger) elapsedMs(p *presence) uint32 {
 	return uint32(min(max(elapsed, 0), allowedMs(p.Tree)))
 }
 
-func (l *Ledger) timeOut(p *presence) {
-	if p.isRoot() || len(p.segments) > 0 {
+func (l *timers) timeOut(p *presence) {
+	if p.isRoot() || p.unfinished() {
 		l.failTree(p, l.deadlinePassed(), nil)
 	}
 	if !p.isRoot() && !p.left {
@@ -173,7 +191,7 @@ func (l *Ledger) timeOut(p *presence) {
 }
 
 // reviewWaits also has a dry run look again, since nothing else wakes it.
-func (l *Ledger) reviewWaits(owner *hold.Owner, pressed *hold.Group) {
+func (l *timers) reviewWaits(owner *hold.Owner, pressed *hold.Group) {
 	if owner.Private {
 		for _, waiter := range owner.Waiters() {
 			l.wake(l.segmentOf(waiter))
@@ -181,16 +199,21 @@ func (l *Ledger) reviewWaits(owner *hold.Owner, pressed *hold.Group) {
 		l.holds.Cancel(owner)
 	}
 	for _, waiter := range slices.Clone(owner.Waiters()) {
-		if fault := l.reviewWait(waiter, pressed); fault != nil {
+		switch fault := l.reviewWait(waiter, pressed); {
+		case fault == nil:
+			continue
+		case waiter.IsGuess():
+			l.failTree(l.presenceOf(owner.Root, owner.Serial), fault, nil)
+		default:
 			l.failSegment(l.segmentOf(waiter), fault)
-			return
 		}
+		return
 	}
 }
 
 // reviewWait wounds the younger trees that have kept a waiter too long, or returns why it should wait no longer.
 // Nothing waits behind a tree whose root is suspected, since one waiting writer would then block every reader.
-func (l *Ledger) reviewWait(waiter *hold.Waiter, pressed *hold.Group) *wire.Fault {
+func (l *timers) reviewWait(waiter *hold.Waiter, pressed *hold.Group) *wire.Fault {
 	if l.holds.Recheck(waiter) {
 		return nil
 	}
@@ -200,6 +223,9 @@ func (l *Ledger) reviewWait(waiter *hold.Waiter, pressed *hold.Group) *wire.Faul
 			return l.fault(contract.Conflict, reason.FundsDepend, waiter.Key())
 		}
 		return nil
+	}
+	if l.holds.IsTooFarBack(waiter, l.leftMs(l.presenceOf(waiter.Owner.Root, waiter.Owner.Serial))) {
+		return crowded(l.fault(contract.Conflict, reason.Crowded, waiter.Key()))
 	}
 	waited := l.clock.ActiveMs - waiter.SinceMs
 	for _, blocker := range l.holds.Blockers(waiter) {
@@ -218,7 +244,7 @@ func (l *Ledger) reviewWait(waiter *hold.Waiter, pressed *hold.Group) *wire.Faul
 
 // patience is how long a younger holder is given to finish by itself. A deadlock lasts that long, and the calls that queue up
 // meanwhile make the next one likelier, so it is no more than one round trip.
-func (l *Ledger) patience(holder *presence) int64 {
+func (l *timers) patience(holder *presence) int64 {
 	var slowest int64
 	for _, other := range holder.peers {
 		slowest = max(slowest, other.RoundTripMs)
@@ -231,7 +257,7 @@ func (l *Ledger) patience(holder *presence) int64 {
 
 // wound asks a tree's root to abort it. The root may have committed it already, so it goes on running here.
 // The reason names the tree's own hold. Where either is a prefix, the waiter's key is the other tree's business.
-func (l *Ledger) wound(p *presence, waiter *hold.Waiter) {
+func (l *timers) wound(p *presence, waiter *hold.Waiter) {
 	if !p.isRoot() && (p.Wounded || p.Failed) {
 		return
 	}

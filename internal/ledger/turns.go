@@ -23,7 +23,7 @@ import (
 
 // add changes a balance in the way that the segment's tree must.
 func (h *host) add(key string, amount int64) hold.Verdict {
-	holds, call, full := h.ledger.holds, h.segment.Call, h.fullKey(key)
+	call, full := h.segment.Call, h.fullKey(key)
 	if call.InTurn {
 		h.awaitTurn()
 	}
@@ -31,9 +31,9 @@ func (h *host) add(key string, amount int64) hold.Verdict {
 	case h.mayNotJudge(full):
 		return h.assume(full, amount)
 	case call.InTurn || !rule.BranchesTakeTurns.In(call.Format):
-		return holds.Add(h.owner(), h.at, full, amount)
+		return h.table().Add(h.owner(), h.at, full, amount)
 	}
-	return holds.AddInAnyOrder(h.owner(), h.at, full, amount)
+	return h.ledger.taker.AddInAnyOrder(h.owner(), h.at, full, amount)
 }
 
 // awaitTurn returns only if the segment runs alone, or has its turn.
@@ -63,7 +63,7 @@ func (s *segment) wantsTurn() bool {
 }
 
 // giveTurn is for a stuck segment that wants one.
-func (l *Ledger) giveTurn(s *segment) {
+func (l *strand) giveTurn(s *segment) {
 	if s.Turn != ledgerpb.Turn_TURN_WANTED {
 		l.tellStuck(s, s.firstToWantTurn(), &ledgerpb.Result{Turn: true})
 		return
@@ -78,7 +78,7 @@ func (l *Ledger) giveTurn(s *segment) {
 }
 
 // endTurn follows each run of a segment. One that waits for another tree, or for room in a block, keeps its turn.
-func (l *Ledger) endTurn(s *segment) {
+func (l *strand) endTurn(s *segment) {
 	if s.Turn == ledgerpb.Turn_TURN_HELD && (s.ended || s.Needed != 0 || s.Short != nil) {
 		s.Turn = ledgerpb.Turn_TURN_UNSPECIFIED
 	}
@@ -86,7 +86,7 @@ func (l *Ledger) endTurn(s *segment) {
 }
 
 // passTurn wakes the first segment that has been promised a turn, unless one has it.
-func (l *Ledger) passTurn(p *presence) {
+func (l *strand) passTurn(p *presence) {
 	l.meter.spent += len(p.segments)
 	var next *segment
 	for _, s := range p.segments {

@@ -3,7 +3,9 @@ package ledger
 import (
 	"slices"
 
+	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/hold"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
@@ -19,13 +21,17 @@ func (h *host) mayNotJudge(key string) bool {
 	if !t.DryRun || !rule.HiddenNotJudged.In(h.segment.Call.Format) {
 		return false
 	}
-	reads := func(signer string) bool { return l.members[signer] != nil && l.mayRead(signer, key) }
+	reads := func(signer string) bool { return l.signerMayRead(t, signer, key) }
 	return l.holds.IsCommittedBalance(h.owner(), key) && !slices.ContainsFunc(t.Signers, reads)
 }
+
+// hugeCredit is half of a balance's range. A credit up to it fits any balance below it. A larger one is as doubtful as a debit.
+const hugeCredit = 1 << 62
 
 func (h *host) assume(key string, amount int64) hold.Verdict {
 	p := h.segment.presence
 	p.UnjudgedDebit, p.UnjudgedCredit = p.UnjudgedDebit || amount < 0, p.UnjudgedCredit || amount > 0
+	p.UnjudgedHuge = p.UnjudgedHuge || amount > 0 && h.owner().Assumed(key) > hugeCredit-amount
 	return h.ledger.holds.Assume(h.owner(), h.at, key, amount)
 }
 
@@ -45,11 +51,29 @@ func (p *presence) noteUnjudged(ledger string, debit, credit bool) {
 	}
 }
 
-// rehearsalTrace is the trace of a dry run that would commit, after a span that says what was not judged, if anything.
-func (l *Ledger) rehearsalTrace(p *presence) []byte {
-	p.noteUnjudged(l.name, p.UnjudgedDebit, p.UnjudgedCredit)
-	if len(p.Attempt.Unjudged) == 0 {
-		return p.Trace
+// rehearsal is the outcome of a dry run that has met no fault. Earlier clients take the status "rehearsed" as proof of funds, so
+// one with an unjudged debit, huge credit or port is stated as a refusal, which [request.ReadUnjudged] undoes. The code is the
+// one that they know for a debit that cannot be judged yet, and the pause keeps them from retrying.
+func (l *trees) rehearsal(p *presence) *wire.Outcome {
+	outcome := &wire.Outcome{Status: wire.Status_STATUS_REHEARSED, Result: p.Attempt.Value, Trace: l.rehearsalTrace(p)}
+	isDebit := func(mark *wire.PlannedHold) bool { return mark.Mode == request.UnjudgedDebit }
+	if slices.ContainsFunc(p.Attempt.Unjudged, isDebit) || p.UnjudgedHuge || len(p.orderMarks()) > 0 {
+		outcome.Status, outcome.Fault = wire.Status_STATUS_REFUSED, l.fault(contract.Conflict, reason.NotJudged)
+		outcome.Fault.RetryAfterMs = max(p.Attempt.ExpiresMs-l.clock.TimeMs, 0)
 	}
-	return append(encode(&wire.Trace{Spans: []*wire.Span{{Method: p.Attempt.Method, Holds: p.Attempt.Unjudged}}}), p.Trace...)
+	return outcome
+}
+
+// rehearsalTrace is the trace of a dry run that would commit, after a span that says what was not judged, if anything.
+func (l *tracer) rehearsalTrace(p *presence) []byte {
+	p.noteUnjudged(l.name, p.UnjudgedDebit, p.UnjudgedCredit)
+	return p.markTrace(slices.Concat(p.Attempt.Unjudged, p.orderMarks()), p.Trace)
+}
+
+// markTrace puts before a root's trace a span that has only some marks, if there are any.
+func (p *presence) markTrace(marks []*wire.PlannedHold, trace []byte) []byte {
+	if len(marks) == 0 {
+		return trace
+	}
+	return append(encode(&wire.Trace{Spans: []*wire.Span{{Method: p.Attempt.Method, Holds: marks}}}), trace...)
 }

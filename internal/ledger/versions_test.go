@@ -6,6 +6,7 @@ import (
 
 	starlark "harbourline.example/calltree/contract/script"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 
@@ -141,4 +142,24 @@ func TestAVersionThatIsScheduledForLaterLeavesAnEarlierOneStanding(t *testing.T)
 	schedule(2, 30)
 	schedule(1, 0) // It is called off.
 	wantAt(30, "v1")
+}
+
+func TestAnOutdatedDraftShowsAsSuchAndKeepsItsID(t *testing.T) {
+	w := newWorld(t, "", nil)
+	w.runIn(limits.Format)
+	draft := w.joint("d", "version")
+	draft.ContractVersion = 1
+	outdated := func() bool { return w.answerTo(w.inboxQuery("bob", sending(draft, "bob"))).Inbox.Drafts[0].Outdated }
+	if outdated() {
+		t.Error("it is outdated before the upgrade")
+	}
+	w.activate(2)
+	if !outdated() {
+		t.Error("it is not outdated after the upgrade")
+	}
+	w.submit(draft)
+	w.wantEnding("d", "signed for version 1")
+	draft.ContractVersion = 2
+	w.block(w.ledger("a"), &wire.Payload{Calls: [][]byte{testbed.SignCall(draft, 2)}})
+	w.wantEnding("d", "committed {v2}")
 }

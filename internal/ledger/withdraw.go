@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"encoding/base64"
+	"slices"
 	"strings"
 
 	"harbourline.example/calltree/contract"
@@ -32,7 +33,7 @@ func withdrawnKey(call *request.Call) string {
 
 // withdrawal returns who withdrew a call and at which height, as an outcome, or nil. An id that is higher than all of its
 // submitter's withdrawn ones needs no search.
-func (l *Ledger) withdrawal(call *request.Call) *wire.Outcome {
+func (l *ids) withdrawal(call *request.Call) *wire.Outcome {
 	if higherID(call.Id, l.party(call.Signers[0]).GetHighestWithdrawn()) && higherID(call.Id, l.retention.HighestWithdrawn) {
 		return nil
 	}
@@ -55,13 +56,13 @@ func realCall(dry *request.Call) *request.Call {
 
 // outlivesDraft reports whether a call rehearses a joint draft that has ended. A dry run with a sealing key was signed as such,
 // and not along with a draft, so it runs whatever has become of its id.
-func (l *Ledger) outlivesDraft(call *request.Call) bool {
+func (l *ids) outlivesDraft(call *request.Call) bool {
 	ofDraft := call.DryRun && len(call.Signers) > 1 && len(call.SealingKey) == 0
 	return ofDraft && l.has(rule.WithdrawalsStand) && request.Over(l.standing(realCall(call)).outcome)
 }
 
 // isWithdrawn reports whether an attempt is of a withdrawn call that has no final outcome of its own.
-func (l *Ledger) isWithdrawn(call *request.Call) bool {
+func (l *ids) isWithdrawn(call *request.Call) bool {
 	if call.DryRun || !l.has(rule.WithdrawalsStand) || l.withdrawal(call) == nil {
 		return false
 	}
@@ -70,10 +71,10 @@ func (l *Ledger) isWithdrawn(call *request.Call) bool {
 }
 
 // isStranger reports whether a name may be made up.
-func (l *Ledger) isStranger(name string) bool { return l.members[name] == nil && l.party(name) == nil }
+func (l *ids) isStranger(name string) bool { return l.members[name] == nil && l.party(name) == nil }
 
 // withdraw answers with the outcome that stands afterwards, which no later one can replace.
-func (l *Ledger) withdraw(member string, draft sharedDraft) *wire.Answer {
+func (l *inbox) withdraw(member string, draft sharedDraft) *wire.Answer {
 	call, submitter := draft.call, draft.call.Signers[0]
 	stranger := l.isStranger(submitter)
 	if stranger && !l.has(rule.WithdrawalsStand) {
@@ -96,7 +97,7 @@ func (l *Ledger) withdraw(member string, draft sharedDraft) *wire.Answer {
 }
 
 // noteWithdrawal keeps an earlier rejection in the note, which outlasts the id's memo.
-func (l *Ledger) noteWithdrawal(member string, call *request.Call, before *wire.Outcome, stranger bool) *wire.Fault {
+func (l *ids) noteWithdrawal(member string, call *request.Call, before *wire.Outcome, stranger bool) *wire.Fault {
 	fault := l.fault(request.Withdrawn, reason.Withdrawn, member)
 	fault.Method = call.Method
 	note := &wire.Outcome{Fault: fault, Height: l.chain.Height, DecidedMs: l.clock.TimeMs}
@@ -115,9 +116,12 @@ func (l *Ledger) noteWithdrawal(member string, call *request.Call, before *wire.
 }
 
 // standing returns what is known of one call. Another call with its id counts for nothing, so that nobody learns of that.
-func (l *Ledger) standing(call *request.Call) *usedID {
+func (l *ids) standing(call *request.Call) *usedID {
 	l.meter.spent += 2 * operationSteps
 	used := l.lookUp(call.Signers[0], call.Id)
+	if l.mayBeLost(call, used) {
+		return &usedID{outcome: l.declareLost(call)}
+	}
 	if used != nil && used.isOf(call) {
 		used.outcome.Signers, used.outcome.Intent, used.outcome.Method = call.Signers, call.Intent[:], call.Method
 	} else {
@@ -126,6 +130,8 @@ func (l *Ledger) standing(call *request.Call) *usedID {
 	switch withdrawal := l.withdrawal(call); {
 	case used != nil && (withdrawal == nil || request.Over(used.outcome)):
 		return used
+	case unlisted{l}.stops(call) && !l.tooOld(call):
+		return &usedID{outcome: unlisted{l}.explain(unstarted(call, wire.Status_STATUS_UNKNOWN))}
 	case withdrawal != nil:
 		outcome, first := unstarted(call, wire.Status_STATUS_REJECTED), cmp.Or(withdrawal.Standing, withdrawal)
 		outcome.Fault, outcome.Height, outcome.DecidedMs, outcome.Brief = first.Fault, first.Height, first.DecidedMs, first.Brief
@@ -139,4 +145,21 @@ func (l *Ledger) standing(call *request.Call) *usedID {
 		return &usedID{outcome: l.declareTooOld(call)}
 	}
 	return &usedID{outcome: unstarted(call, wire.Status_STATUS_UNKNOWN)}
+}
+
+// mayBeLost reports whether a call may be the commit that this root has lost under its id, whose terms it no longer knows.
+// Peers name the signers of such a commit, but a reconciliation names only its submitter.
+func (l *ids) mayBeLost(call *request.Call, used *usedID) bool {
+	if used == nil || used.isOf(call) || !slices.Contains(used.outcome.DroppedBy, l.name) {
+		return false
+	}
+	return l.allMaySee(call.Signers, used) || len(used.outcome.Signers) == 1 && len(l.charter.Cut.GetUnlisted()) > 0
+}
+
+// declareLost ends such a call without a verdict. Its parties would take a withdrawal as leave to pay again, and a commit would
+// certify terms that anyone may have made up.
+func (l *ids) declareLost(call *request.Call) *wire.Outcome {
+	outcome := unstarted(call, wire.Status_STATUS_TOO_OLD)
+	outcome.Fault = l.fault(request.MaybeSplit, reason.LostUnderID, l.name)
+	return outcome
 }

@@ -114,7 +114,7 @@ func addPart(files *tar.Writer, part, dir string) error {
 		switch {
 		case err != nil:
 			return fmt.Errorf("reading %s: %w", dir, err)
-		case name == stagingDir || name == store.LostAndFound || name == store.Replaced:
+		case name == stagingDir || name == store.LostAndFound || name == store.Replaced || name == store.ChangesDir:
 			return fs.SkipDir
 		case entry.IsDir():
 			return files.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: path.Join(part, name) + "/", Mode: 0o700})

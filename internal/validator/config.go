@@ -2,6 +2,8 @@ package validator
 
 import (
 	"log/slog"
+	"net"
+	"net/netip"
 	"time"
 
 	"connectrpc.com/connect"
@@ -49,6 +51,8 @@ type Config struct {
 	AdminListen string
 	// Proxy is a SOCKS5 proxy through which to dial other validators, or empty.
 	Proxy string
+	// PrivateLines are as in mesh.Config.
+	PrivateLines []netip.Prefix
 	// Lineages, if it is set, returns the handovers that the validator's operator has seen by now. They are checked before use.
 	Lineages func() ([]*wire.Lineage, error)
 
@@ -59,6 +63,8 @@ type Config struct {
 	// CacheBytes is the memory for stored state. LogBytes is how much of the blocks is kept for others to catch up from, or
 	// as much as the state takes if that is more.
 	CacheBytes, LogBytes int64
+	// Threads is how many execute every block. If it is zero, the validator chooses by its load.
+	Threads int
 	// MemoryBytes is the limit on the process's memory, or zero.
 	MemoryBytes int64
 	// ArchiveBytes is how much of the newest outcomes and events is kept. Zero keeps them all.
@@ -84,6 +90,8 @@ type Config struct {
 	// WrapNetwork and Interceptors, if set, stand between the validator and everything that it says.
 	WrapNetwork  func(mesh.Sender) mesh.Sender
 	Interceptors []connect.Interceptor
+	// WrapClients, if set, stands between the validator and its clients' connections.
+	WrapClients func(net.Listener) net.Listener
 }
 
 func (cfg Config) nameOfLedger() string { return cfg.Ledger.GetValidators().GetLedger() }

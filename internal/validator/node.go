@@ -28,6 +28,7 @@ import (
 	"harbourline.example/calltree/internal/validator/api"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/driver"
+	"harbourline.example/calltree/internal/validator/keyindex"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/snapshot"
 	"harbourline.example/calltree/internal/validator/store"
@@ -57,17 +58,20 @@ type node struct {
 	stopping <-chan struct{}
 	muster   *muster
 	unmarked sync.Once
+	aside    aside
 
-	// cautiousUntil is the driver's. It changes only between two replicas.
-	cautiousUntil time.Time
+	// cautiousUntil is the driver's, and no leap is begun before replaysUntil. They change only between two replicas.
+	cautiousUntil, replaysUntil time.Time
+	// base names the last replica's checkpoint, or is nil if no leap can begin there.
+	base atomic.Pointer[[]byte]
 	// door stands in for the replica's while there is none.
 	door    driver.Door
 	current atomic.Pointer[replica]
 	// forgottenEpoch is the noted epoch while this validator has no checkpoint from which to show handovers, and otherwise 0.
 	forgottenEpoch atomic.Uint64
-	// unreachable names the other ledgers that do not answer.
-	unreachable atomic.Pointer[[]string]
-	cuts        shownCuts
+	// unreachable names the other ledgers that do not answer, and cutOff those whose batches arrive through other seats meanwhile.
+	unreachable, cutOff atomic.Pointer[[]string]
+	cuts                shownCuts
 	// seatedIn is the last set in which this validator is known to have had a seat, or nil.
 	seatedIn atomic.Pointer[wire.ValidatorSet]
 }
@@ -110,8 +114,14 @@ func validate(ctx context.Context, config Config) error {
 		n.Log.Warn("cache_mib is more than the memory limit has room for, so the process may be killed", "fits_mib", most>>20)
 	}
 
-	running, stop := context.WithCancelCause(ctx)
+	n.recallAside()
+
+	running, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
+	defer context.AfterFunc(ctx, func() {
+		n.handOver()
+		stop(context.Cause(ctx))
+	})()
 	n.stop = stop
 	err = n.folder.noteRollback(n.run(running))
 	switch cause := context.Cause(running); {
@@ -161,12 +171,17 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	defer clients.Close()
+	if n.WrapClients != nil {
+		clients = n.WrapClients(clients)
+	}
 	if err := n.link(peers); err != nil {
 		return err
 	}
+	keys := &keyindex.Index{Dir: n.folder.path(keysDir)}
 	n.api = api.New(api.Config{
 		Consortium: n.consortium, Ledger: n.ledgerName, Verifier: n.verifier, Backend: backend{n}, NextBlock: n.nextBlock,
-		Fate: n.fate, Stranded: n.stranded, OwnDiskFull: n.ownDiskFull, Speaks: n.speaks,
+		Fate: n.fate, Stranded: n.stranded, Warnings: n.warnings, OwnDiskFull: n.ownDiskFull, Speaks: n.speaks, Keys: keys,
+		Survey: n.survey,
 	})
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -177,11 +192,12 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return api.Serve(ctx, clients, n.Keys.Node, n.api, n.Interceptors...) })
 	group.Go(func() error { return n.awaitRetirement(ctx) })
 	group.Go(func() error { return n.logWarnings(ctx) })
+	group.Go(func() error { return n.indexKeys(ctx, keys) })
 	group.Go(func() error { return n.watchReach(ctx) })
 	group.Go(func() error { return n.seekUnreachable(ctx) })
 	group.Go(func() error { return n.replicate(ctx) })
 	group.Go(func() error { return n.runMuster(ctx) })
-	group.Go(func() error { return n.serveBackups(ctx) })
+	group.Go(func() error { return n.serveOperator(ctx) })
 	ended := make(chan error, 1)
 	go func() { ended <- group.Wait() }()
 	<-ctx.Done()
@@ -218,6 +234,8 @@ func (n *node) link(listener net.Listener) (err error) {
 		Cut:        n.cuts.add,
 		Witness:    witness{n},
 		Log:        n.Log,
+
+		PrivateLines: n.PrivateLines, Founders: n.Genesis.Ledgers,
 	})
 	if err != nil {
 		return err

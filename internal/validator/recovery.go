@@ -181,13 +181,21 @@ func (r *recoverer) admitOne(config Config) (p *patient, err error) {
 		return nil, fmt.Errorf("%s has been replaced: give its folder with --from", config.Name)
 	}
 	p = &patient{Config: config}
-	p.folder, err = lockFolder(config.Dir)
+	p.folder, err = lockAnyFolder(config.Dir)
 	if errors.Is(err, errInUse) && r.DryRun {
 		return p, nil
 	} else if err != nil {
 		return nil, fmt.Errorf("%w. Stop it first", err)
 	}
 	r.locked = append(r.locked, p.folder)
+	if r.DryRun {
+		err = p.folder.refuseHalfFilled()
+	} else {
+		err = p.folder.undoFilling()
+	}
+	if err != nil {
+		return nil, err
+	}
 	if p.mark, err = config.readMark(p.folder); err != nil {
 		return nil, err
 	}

@@ -25,7 +25,7 @@ type CutRequest struct {
 	AdmitLoss bool
 	// Barred are as in wire.Cut.
 	Barred [][]byte
-	// Supersedes are as in ledger.CutTerms.
+	// Supersedes are as in ledger.CutTerms. Any that is not a cut of this ledger is passed over.
 	Supersedes []*wire.Certificate
 }
 
@@ -69,7 +69,14 @@ func (r *recoverer) draftCut(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	terms := ledger.CutTerms{Whole: r.config.Uncertified, Handovers: r.handovers, Barred: r.Cut.Barred, Supersedes: r.Cut.Supersedes}
+	terms := ledger.CutTerms{Whole: r.config.Uncertified, Handovers: r.handovers, Barred: r.Cut.Barred}
+	terms.Supersedes = slices.DeleteFunc(slices.Clone(r.Cut.Supersedes), func(handover *wire.Certificate) bool {
+		header, err := certify.ParseHeader(r.Validators[0].Genesis.ID, r.Validators[0].nameOfLedger(), handover.GetHeader())
+		return err != nil || header.Cut == nil
+	})
+	if len(terms.Supersedes) == 0 && len(r.Cut.Supersedes) > 0 {
+		return errors.New("what is to be superseded holds no cut of this ledger")
+	}
 	for _, evidence := range r.Evidence {
 		terms.Handovers = append(terms.Handovers, evidence.Certificate)
 	}

@@ -103,17 +103,19 @@ func TestABackupThatMayLackBlocksStartsOnlyByACut(t *testing.T) {
 	})
 }
 
-// anticipateOneMore has one of some stopped validators sign a block that none knows to be final, and returns its height.
+// anticipateMore has one of some stopped validators sign three blocks that none knows to be final, and returns the last height.
 // It returns zero for the engine that never does so.
-func (c *cluster) anticipateOneMore(validators []*seated) (height uint64) {
+func (c *cluster) anticipateMore(validators []*seated) (height uint64) {
 	if validators[0].Ledger.Engine != "simplex" {
 		return 0
 	}
 	for i, v := range slices.Backward(validators) {
 		log, err := blocklog.Open(blocklog.Config{FS: vfs.Default, Dir: filepath.Join(v.Dir, "order"), FileBytes: 1 << 20})
 		c.must(err)
-		height = max(height, log.Top()+1)
-		if hash := (blocklog.Hash{1}); i == 0 {
+		height = max(height, log.Top())
+		for n := byte(1); i == 0 && n <= 3; n++ {
+			hash := blocklog.Hash{n}
+			height++
 			log.Add(hash, &simplexpb.Block{Height: height})
 			log.AddSigned([]order.Signed{{Height: height, Digest: hash[:], Anticipated: hash[:]}})
 		}
@@ -133,7 +135,7 @@ func TestFourSurvivorsSeatThreeNewcomersAndLoseNothing(t *testing.T) {
 		for _, v := range survivors {
 			c.must(os.RemoveAll(strings.TrimSuffix(v.MarkFile, ".mark") + ".farewell"))
 		}
-		signed := c.anticipateOneMore(survivors)
+		signed := c.anticipateMore(survivors)
 		terms := &validator.CutRequest{File: filepath.Join(c.t.TempDir(), "main.cut"), Seats: map[int]*wire.Validator{}}
 		for seat := 4; seat < 7; seat++ {
 			newcomer := c.newValidator(fmt.Sprint("newcomer", seat))

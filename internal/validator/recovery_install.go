@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -63,8 +64,7 @@ const (
 	noVotes   = ""
 )
 
-// install gives a validator the rebuilt state and history, once that has been closed. A crash leaves each part as it was, or
-// empty, or new, and the recovery can then be run again.
+// install gives a validator the rebuilt state and history, once that has been closed. After a crash it can be run again.
 func (r *recoverer) install(p *patient, votes string, format uint32, aside string) error {
 	f, contents := p.folder, map[string]string{archiveDir: r.config.Archive, stateDir: r.config.State, orderDir: votes}
 	if votes == keepVotes {
@@ -88,10 +88,12 @@ func (r *recoverer) install(p *patient, votes string, format uint32, aside strin
 	if err := errors.Join(f.markFormat(limits.SharedFormat), f.noteFormat(format)); err != nil {
 		return err
 	}
-	for _, part := range parts {
-		if _, replaced := contents[part]; !replaced {
-			continue
-		}
+	replaced := slices.DeleteFunc(slices.Clone(parts), func(part string) bool { return part == orderDir && votes == keepVotes })
+	aside = cmp.Or(aside, asideName())
+	if err := f.beginFilling(replaced, aside); err != nil {
+		return err
+	}
+	for _, part := range replaced {
 		if err := f.setAside(part, aside); err != nil {
 			return err
 		}
@@ -99,7 +101,7 @@ func (r *recoverer) install(p *patient, votes string, format uint32, aside strin
 			return err
 		}
 	}
-	return nil
+	return f.endFilling()
 }
 
 // setAside moves a part's contents to a folder within it, where nothing takes them for its contents.
@@ -107,9 +109,6 @@ func (f *folder) setAside(part, aside string) error {
 	names, err := store.Contents(f.path(part), stagingDir, voidFile)
 	if err != nil || len(names) == 0 {
 		return err
-	}
-	if aside == "" { // It is what a crash has left of the last attempt.
-		aside = asideName()
 	}
 	err = errors.Join(os.MkdirAll(f.path(part, aside), 0o700), f.markVoid(part))
 	for _, name := range names {

@@ -46,6 +46,7 @@ sleep 1.5
 run devnet kill shop all
 run devnet delay 0
 applied=$(serial_of applied) && lost=$(serial_of lost) || give_up "the trees are not in doubt on tax"
+"$calltree" holds bank --json | grep -q "$lost" || give_up "the second tree was decided before its root was killed"
 
 for seat in 0 1 2 3 4 5 6; do run devnet upgrade tax "$seat"; done
 run devnet switch tax

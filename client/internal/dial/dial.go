@@ -79,8 +79,11 @@ func open(address string, config *tls.Config) *Conn {
 
 func noRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 
-// Connect opens a socket. Tests that count requests on a clock of their own put pipes in its place.
-var Connect = (&net.Dialer{Timeout: handshakeTimeout}).DialContext
+// Tests that count requests on a clock of their own put pipes in the place of these.
+var (
+	Connect = hosts.connect
+	LookUp  = hosts.await
+)
 
 // dial ties a socket to a context. The transport by itself closes only those that it knows to be idle.
 func dial(life context.Context, network, address string, received *atomic.Int64) (net.Conn, error) {
@@ -121,7 +124,7 @@ func (s *socket) Close() error {
 
 // Discover asks a ledger's known validators, and the seeds, for handovers that the trust lacks, and follows them. It
 // returns when a newer set or a cut is known, or nobody has one, and says how many have answered by then.
-func Discover(ctx context.Context, trust *receipt.Trust, ledger string, seeds []string) (heard int) {
+func Discover(ctx context.Context, trust *receipt.Trust, ledger string, seeds []string) (heard Heard) {
 	addresses := slices.Clone(seeds)
 	for _, validator := range trust.Validators(ledger).GetValidators() {
 		addresses = append(addresses, validator.ApiAddress)
@@ -129,8 +132,15 @@ func Discover(ctx context.Context, trust *receipt.Trust, ledger string, seeds []
 	return DiscoverAt(ctx, trust, ledger, addresses)
 }
 
+// Heard counts the servers whose handovers could be followed, and lists those that showed a rival of an accepted cut.
+type Heard struct {
+	Agreed int
+	Rivals []*receipt.RivalError
+}
+
 // DiscoverAt is Discover for some addresses alone.
-func DiscoverAt(ctx context.Context, trust *receipt.Trust, ledger string, addresses []string) (heard int) {
+func DiscoverAt(ctx context.Context, trust *receipt.Trust, ledger string, addresses []string) (heard Heard) {
+	LookUp(ctx, addresses)
 	conns := make([]*Conn, len(addresses))
 	for i, address := range addresses {
 		// No key is pinned: handovers are public and prove themselves, and a newcomer may have taken over the address.
@@ -141,22 +151,27 @@ func DiscoverAt(ctx context.Context, trust *receipt.Trust, ledger string, addres
 }
 
 // DiscoverOn is Discover over some connections, which it leaves open.
-func DiscoverOn(ctx context.Context, trust *receipt.Trust, ledger string, conns []*Conn) (heard int) {
+func DiscoverOn(ctx context.Context, trust *receipt.Trust, ledger string, conns []*Conn) (heard Heard) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
-	type answer struct{ heard, news bool }
+	type answer struct {
+		err  error
+		news bool
+	}
 	answers := make(chan answer, len(conns))
 	for _, conn := range conns {
 		go func() {
 			moved, err := Follow(ctx, trust, ledger, conn) // Another may have what this one could not give.
 			_, cut := errors.AsType[*receipt.UnacceptedError](err)
-			answers <- answer{err == nil, moved || cut}
+			answers <- answer{err, moved || cut}
 		}()
 	}
 	for range conns {
 		a := <-answers
-		if a.heard {
-			heard++
+		if rival, ok := errors.AsType[*receipt.RivalError](a.err); ok {
+			heard.Rivals = append(heard.Rivals, rival)
+		} else if a.err == nil {
+			heard.Agreed++
 		}
 		if a.news {
 			break
@@ -168,13 +183,13 @@ func DiscoverOn(ctx context.Context, trust *receipt.Trust, ledger string, conns 
 // Follow follows every handover that one server has, and reports whether a newer set is then known.
 func Follow(ctx context.Context, trust *receipt.Trust, ledger string, conn *Conn) (advanced bool, _ error) {
 	for {
-		epoch := trust.Validators(ledger).Epoch
-		asked := &wire.HandoversRequest{Epoch: epoch, Cuts: new(trust.LatestCut(ledger))}
+		known := trust.Validators(ledger)
+		asked := &wire.HandoversRequest{Epoch: known.Epoch, Branch: known.Branch, Cuts: new(trust.LatestCut(ledger))}
 		reply, err := conn.Wary.Handovers(ctx, connect.NewRequest(asked))
 		if err == nil {
 			err = trust.Follow(ledger, reply.Msg.Handovers)
 		}
-		if err != nil || trust.Validators(ledger).Epoch == epoch {
+		if err != nil || trust.Validators(ledger).Epoch == known.Epoch {
 			return advanced, err
 		}
 		advanced = true

@@ -32,7 +32,9 @@ type Commit struct {
 	Signers []string `protobuf:"bytes,3,rep,name=signers,proto3" json:"signers,omitempty"`
 	Id      string   `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
 	// Only on its way, and only if some participant may still be in doubt.
-	Proof         []byte `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof []byte `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Of a firing, the parties of its timer.
+	Parties       []string `protobuf:"bytes,6,rep,name=parties,proto3" json:"parties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +100,13 @@ func (x *Commit) GetId() string {
 func (x *Commit) GetProof() []byte {
 	if x != nil {
 		return x.Proof
+	}
+	return nil
+}
+
+func (x *Commit) GetParties() []string {
+	if x != nil {
+		return x.Parties
 	}
 	return nil
 }
@@ -191,7 +200,9 @@ type Records struct {
 	Gone   uint64 `protobuf:"varint,2,opt,name=gone,proto3" json:"gone,omitempty"`
 	GoneMs int64  `protobuf:"varint,3,opt,name=gone_ms,json=goneMs,proto3" json:"gone_ms,omitempty"`
 	// When the oldest that is left was stored, by the active clock.
-	OldestMs      int64 `protobuf:"varint,4,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
+	OldestMs int64 `protobuf:"varint,4,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
+	// Only for what was sent.
+	Gaps          []*Gap `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +265,75 @@ func (x *Records) GetOldestMs() int64 {
 	return 0
 }
 
+func (x *Records) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+// Gap is a run of this ledger's blocks whose commits a peer has lost in a cut, and of which there were no records left.
+type Gap struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	AfterHeight uint64                 `protobuf:"varint,1,opt,name=after_height,json=afterHeight,proto3" json:"after_height,omitempty"`
+	// It ended by this height, and by this time.
+	UntilHeight   uint64 `protobuf:"varint,2,opt,name=until_height,json=untilHeight,proto3" json:"until_height,omitempty"`
+	UntilMs       int64  `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Gap) GetAfterHeight() uint64 {
+	if x != nil {
+		return x.AfterHeight
+	}
+	return 0
+}
+
+func (x *Gap) GetUntilHeight() uint64 {
+	if x != nil {
+		return x.UntilHeight
+	}
+	return 0
+}
+
+func (x *Gap) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 // Levelling is one step. Only one field is set.
 type Levelling struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -266,14 +346,16 @@ type Levelling struct {
 	// The last.
 	Done *Done `protobuf:"bytes,4,opt,name=done,proto3" json:"done,omitempty"`
 	// At any later time, in answer to a notice: the root has lost this commit, which another participant had applied.
-	Followed      *Followed `protobuf:"bytes,5,opt,name=followed,proto3" json:"followed,omitempty"`
+	Followed *Followed `protobuf:"bytes,5,opt,name=followed,proto3" json:"followed,omitempty"`
+	// In answer to a Done that has parts_ms: trees that the sender still holds, and whose commits it may therefore never hear of.
+	Doubted       *Record `protobuf:"bytes,6,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Levelling) Reset() {
 	*x = Levelling{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[3]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +367,7 @@ func (x *Levelling) String() string {
 func (*Levelling) ProtoMessage() {}
 
 func (x *Levelling) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[3]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +380,7 @@ func (x *Levelling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Levelling.ProtoReflect.Descriptor instead.
 func (*Levelling) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{3}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Levelling) GetStanding() *Standing {
@@ -336,6 +418,13 @@ func (x *Levelling) GetFollowed() *Followed {
 	return nil
 }
 
+func (x *Levelling) GetDoubted() *Record {
+	if x != nil {
+		return x.Doubted
+	}
+	return nil
+}
+
 type Followed struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Serial uint64                 `protobuf:"fixed64,1,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -347,7 +436,7 @@ type Followed struct {
 
 func (x *Followed) Reset() {
 	*x = Followed{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[4]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +448,7 @@ func (x *Followed) String() string {
 func (*Followed) ProtoMessage() {}
 
 func (x *Followed) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[4]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +461,7 @@ func (x *Followed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Followed.ProtoReflect.Descriptor instead.
 func (*Followed) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{4}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Followed) GetSerial() uint64 {
@@ -395,15 +484,17 @@ type Standing struct {
 	SentEnds  []uint64               `protobuf:"varint,1,rep,packed,name=sent_ends,json=sentEnds,proto3" json:"sent_ends,omitempty"`
 	TakenEnds []uint64               `protobuf:"varint,2,rep,packed,name=taken_ends,json=takenEnds,proto3" json:"taken_ends,omitempty"`
 	// The last header that the sender had from the receiver, before it accepted the receiver's latest cut.
-	Fenced        []byte   `protobuf:"bytes,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
-	RetiredKeys   [][]byte `protobuf:"bytes,4,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
+	Fenced      []byte   `protobuf:"bytes,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	RetiredKeys [][]byte `protobuf:"bytes,4,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
+	// The receiver's last block from which the sender had a batch, in the state that its own cut kept.
+	HeardHeight   uint64 `protobuf:"varint,5,opt,name=heard_height,json=heardHeight,proto3" json:"heard_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +506,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +519,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{5}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Standing) GetSentEnds() []uint64 {
@@ -459,17 +550,26 @@ func (x *Standing) GetRetiredKeys() [][]byte {
 	return nil
 }
 
+func (x *Standing) GetHeardHeight() uint64 {
+	if x != nil {
+		return x.HeardHeight
+	}
+	return 0
+}
+
 type Done struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If not zero: the sender no longer has all the records that the receiver lacks, up to this time.
-	UnlistedMs    int64 `protobuf:"varint,1,opt,name=unlisted_ms,json=unlistedMs,proto3" json:"unlisted_ms,omitempty"`
+	// If not zero: the sender no longer has all the records that the receiver lacks, up to this time. The first is for trees that
+	// are rooted at the receiver, and the second for its parts in the sender's.
+	RootsMs       int64 `protobuf:"varint,1,opt,name=roots_ms,json=rootsMs,proto3" json:"roots_ms,omitempty"`
+	PartsMs       int64 `protobuf:"varint,2,opt,name=parts_ms,json=partsMs,proto3" json:"parts_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Done) Reset() {
 	*x = Done{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +581,7 @@ func (x *Done) String() string {
 func (*Done) ProtoMessage() {}
 
 func (x *Done) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,12 +594,19 @@ func (x *Done) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Done.ProtoReflect.Descriptor instead.
 func (*Done) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{6}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *Done) GetUnlistedMs() int64 {
+func (x *Done) GetRootsMs() int64 {
 	if x != nil {
-		return x.UnlistedMs
+		return x.RootsMs
+	}
+	return 0
+}
+
+func (x *Done) GetPartsMs() int64 {
+	if x != nil {
+		return x.PartsMs
 	}
 	return 0
 }
@@ -516,14 +623,16 @@ type Restart struct {
 	// The batch that carries this ledger's Done.
 	DoneIn uint64 `protobuf:"varint,4,opt,name=done_in,json=doneIn,proto3" json:"done_in,omitempty"`
 	// The peer's Done has come.
-	HeardAll      bool `protobuf:"varint,5,opt,name=heard_all,json=heardAll,proto3" json:"heard_all,omitempty"`
+	HeardAll bool `protobuf:"varint,5,opt,name=heard_all,json=heardAll,proto3" json:"heard_all,omitempty"`
+	// As in this ledger's Standing.
+	HeardHeight   uint64 `protobuf:"varint,6,opt,name=heard_height,json=heardHeight,proto3" json:"heard_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +644,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +657,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{7}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Restart) GetOwnCut() bool {
@@ -586,52 +695,68 @@ func (x *Restart) GetHeardAll() bool {
 	return false
 }
 
+func (x *Restart) GetHeardHeight() uint64 {
+	if x != nil {
+		return x.HeardHeight
+	}
+	return 0
+}
+
 var File_calltree_ledger_v1_cut_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccalltree/ledger/v1/cut.proto\x12\x12calltree.ledger.v1\"z\n" +
+	"\x1ccalltree/ledger/v1/cut.proto\x12\x12calltree.ledger.v1\"\x94\x01\n" +
 	"\x06Commit\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x18\n" +
 	"\acounted\x18\x02 \x01(\rR\acounted\x12\x18\n" +
 	"\asigners\x18\x03 \x03(\tR\asigners\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x14\n" +
-	"\x05proof\x18\x05 \x01(\fR\x05proof\"\xc6\x01\n" +
+	"\x05proof\x18\x05 \x01(\fR\x05proof\x12\x18\n" +
+	"\aparties\x18\x06 \x03(\tR\aparties\"\xc6\x01\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
 	"\tactive_ms\x18\x03 \x01(\x03R\bactiveMs\x124\n" +
 	"\acommits\x18\x04 \x03(\v2\x1a.calltree.ledger.v1.CommitR\acommits\x124\n" +
-	"\adropped\x18\x05 \x03(\v2\x1a.calltree.ledger.v1.CommitR\adropped\"g\n" +
+	"\adropped\x18\x05 \x03(\v2\x1a.calltree.ledger.v1.CommitR\adropped\"\x94\x01\n" +
 	"\aRecords\x12\x12\n" +
 	"\x04ends\x18\x01 \x03(\x04R\x04ends\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\x04R\x04gone\x12\x17\n" +
 	"\agone_ms\x18\x03 \x01(\x03R\x06goneMs\x12\x1b\n" +
-	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\"\x8f\x02\n" +
+	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\x12+\n" +
+	"\x04gaps\x18\x05 \x03(\v2\x17.calltree.ledger.v1.GapR\x04gaps\"f\n" +
+	"\x03Gap\x12!\n" +
+	"\fafter_height\x18\x01 \x01(\x04R\vafterHeight\x12!\n" +
+	"\funtil_height\x18\x02 \x01(\x04R\vuntilHeight\x12\x19\n" +
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\"\xc5\x02\n" +
 	"\tLevelling\x128\n" +
 	"\bstanding\x18\x01 \x01(\v2\x1c.calltree.ledger.v1.StandingR\bstanding\x12.\n" +
 	"\x04sent\x18\x02 \x01(\v2\x1a.calltree.ledger.v1.RecordR\x04sent\x120\n" +
 	"\x05taken\x18\x03 \x01(\v2\x1a.calltree.ledger.v1.RecordR\x05taken\x12,\n" +
 	"\x04done\x18\x04 \x01(\v2\x18.calltree.ledger.v1.DoneR\x04done\x128\n" +
-	"\bfollowed\x18\x05 \x01(\v2\x1c.calltree.ledger.v1.FollowedR\bfollowed\":\n" +
+	"\bfollowed\x18\x05 \x01(\v2\x1c.calltree.ledger.v1.FollowedR\bfollowed\x124\n" +
+	"\adoubted\x18\x06 \x01(\v2\x1a.calltree.ledger.v1.RecordR\adoubted\":\n" +
 	"\bFollowed\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
-	"\x06proofs\x18\x02 \x03(\fR\x06proofs\"\x81\x01\n" +
+	"\x06proofs\x18\x02 \x03(\fR\x06proofs\"\xa4\x01\n" +
 	"\bStanding\x12\x1b\n" +
 	"\tsent_ends\x18\x01 \x03(\x04R\bsentEnds\x12\x1d\n" +
 	"\n" +
 	"taken_ends\x18\x02 \x03(\x04R\ttakenEnds\x12\x16\n" +
 	"\x06fenced\x18\x03 \x01(\fR\x06fenced\x12!\n" +
-	"\fretired_keys\x18\x04 \x03(\fR\vretiredKeys\"'\n" +
-	"\x04Done\x12\x1f\n" +
-	"\vunlisted_ms\x18\x01 \x01(\x03R\n" +
-	"unlistedMs\"\xa6\x01\n" +
+	"\fretired_keys\x18\x04 \x03(\fR\vretiredKeys\x12!\n" +
+	"\fheard_height\x18\x05 \x01(\x04R\vheardHeight\"<\n" +
+	"\x04Done\x12\x19\n" +
+	"\broots_ms\x18\x01 \x01(\x03R\arootsMs\x12\x19\n" +
+	"\bparts_ms\x18\x02 \x01(\x03R\apartsMs\"\xc9\x01\n" +
 	"\aRestart\x12\x17\n" +
 	"\aown_cut\x18\x01 \x01(\bR\x06ownCut\x124\n" +
 	"\x06theirs\x18\x02 \x01(\v2\x1c.calltree.ledger.v1.StandingR\x06theirs\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x17\n" +
 	"\adone_in\x18\x04 \x01(\x04R\x06doneIn\x12\x1b\n" +
-	"\theard_all\x18\x05 \x01(\bR\bheardAllB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
+	"\theard_all\x18\x05 \x01(\bR\bheardAll\x12!\n" +
+	"\fheard_height\x18\x06 \x01(\x04R\vheardHeightB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_calltree_ledger_v1_cut_proto_rawDescOnce sync.Once
@@ -645,31 +770,34 @@ func file_calltree_ledger_v1_cut_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_cut_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_calltree_ledger_v1_cut_proto_goTypes = []any{
 	(*Commit)(nil),    // 0: calltree.ledger.v1.Commit
 	(*Record)(nil),    // 1: calltree.ledger.v1.Record
 	(*Records)(nil),   // 2: calltree.ledger.v1.Records
-	(*Levelling)(nil), // 3: calltree.ledger.v1.Levelling
-	(*Followed)(nil),  // 4: calltree.ledger.v1.Followed
-	(*Standing)(nil),  // 5: calltree.ledger.v1.Standing
-	(*Done)(nil),      // 6: calltree.ledger.v1.Done
-	(*Restart)(nil),   // 7: calltree.ledger.v1.Restart
+	(*Gap)(nil),       // 3: calltree.ledger.v1.Gap
+	(*Levelling)(nil), // 4: calltree.ledger.v1.Levelling
+	(*Followed)(nil),  // 5: calltree.ledger.v1.Followed
+	(*Standing)(nil),  // 6: calltree.ledger.v1.Standing
+	(*Done)(nil),      // 7: calltree.ledger.v1.Done
+	(*Restart)(nil),   // 8: calltree.ledger.v1.Restart
 }
 var file_calltree_ledger_v1_cut_proto_depIdxs = []int32{
-	0, // 0: calltree.ledger.v1.Record.commits:type_name -> calltree.ledger.v1.Commit
-	0, // 1: calltree.ledger.v1.Record.dropped:type_name -> calltree.ledger.v1.Commit
-	5, // 2: calltree.ledger.v1.Levelling.standing:type_name -> calltree.ledger.v1.Standing
-	1, // 3: calltree.ledger.v1.Levelling.sent:type_name -> calltree.ledger.v1.Record
-	1, // 4: calltree.ledger.v1.Levelling.taken:type_name -> calltree.ledger.v1.Record
-	6, // 5: calltree.ledger.v1.Levelling.done:type_name -> calltree.ledger.v1.Done
-	4, // 6: calltree.ledger.v1.Levelling.followed:type_name -> calltree.ledger.v1.Followed
-	5, // 7: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: calltree.ledger.v1.Record.commits:type_name -> calltree.ledger.v1.Commit
+	0,  // 1: calltree.ledger.v1.Record.dropped:type_name -> calltree.ledger.v1.Commit
+	3,  // 2: calltree.ledger.v1.Records.gaps:type_name -> calltree.ledger.v1.Gap
+	6,  // 3: calltree.ledger.v1.Levelling.standing:type_name -> calltree.ledger.v1.Standing
+	1,  // 4: calltree.ledger.v1.Levelling.sent:type_name -> calltree.ledger.v1.Record
+	1,  // 5: calltree.ledger.v1.Levelling.taken:type_name -> calltree.ledger.v1.Record
+	7,  // 6: calltree.ledger.v1.Levelling.done:type_name -> calltree.ledger.v1.Done
+	5,  // 7: calltree.ledger.v1.Levelling.followed:type_name -> calltree.ledger.v1.Followed
+	1,  // 8: calltree.ledger.v1.Levelling.doubted:type_name -> calltree.ledger.v1.Record
+	6,  // 9: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_cut_proto_init() }
@@ -683,7 +811,7 @@ func file_calltree_ledger_v1_cut_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_cut_proto_rawDesc), len(file_calltree_ledger_v1_cut_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,11 +21,12 @@ type Inbound struct {
 }
 
 var (
-	batchFields  = (&ledgerpb.Batch{}).ProtoReflect().Descriptor().Fields()
-	callsField   = batchFields.ByName("calls").Number()
-	resultsField = batchFields.ByName("results").Number()
-	votesField   = batchFields.ByName("votes").Number()
-	proofsField  = batchFields.ByName("proofs").Number()
+	batchFields    = (&ledgerpb.Batch{}).ProtoReflect().Descriptor().Fields()
+	callsField     = batchFields.ByName("calls").Number()
+	resultsField   = batchFields.ByName("results").Number()
+	votesField     = batchFields.ByName("votes").Number()
+	proofsField    = batchFields.ByName("proofs").Number()
+	levellingField = batchFields.ByName("levelling").Number()
 )
 
 // Proof returns the proof of one of the commits, or nil if it came with none.
@@ -38,7 +39,7 @@ func (in *Inbound) Proof(commit int) []byte {
 
 // split decodes all of a regular encoding but its calls. Results, votes and proofs are many, so each kind is allocated together.
 func (in *Inbound) split(encoded []byte) (err error) {
-	var calls, results, votes, proofs int
+	var calls, results, votes, proofs, steps int
 	for number := range fieldsOf(encoded) {
 		switch number {
 		case callsField:
@@ -49,10 +50,12 @@ func (in *Inbound) split(encoded []byte) (err error) {
 			votes++
 		case proofsField:
 			proofs++
+		case levellingField:
+			steps++
 		}
 	}
 	in.calls, in.Results, in.Votes = make([][]byte, 0, calls), listOf[ledgerpb.Result](results), listOf[ledgerpb.Vote](votes)
-	in.Proofs = slices.Grow(in.Proofs, proofs)
+	in.Proofs, in.Levelling = slices.Grow(in.Proofs, proofs), slices.Grow(in.Levelling, steps)
 	results, votes = 0, 0
 	for number, field := range fieldsOf(encoded) {
 		switch number {
@@ -99,34 +102,35 @@ func listOf[M any](count int) []*M {
 	return list
 }
 
-// EachCall yields the calls that are sound. Each lasts only until the next.
-func (in *Inbound) EachCall() iter.Seq[*ledgerpb.Call] {
-	return func(yield func(*ledgerpb.Call) bool) {
-		if len(in.calls) == 0 {
-			return
-		}
-		call, tree := new(ledgerpb.Call), new(ledgerpb.Tree)
-		for _, encoded := range in.calls {
-			call.ResetVT()
-			*tree = ledgerpb.Tree{Signers: tree.Signers[:0]}
-			call.Tree, call.Args, call.Trail = tree, nil, nil
-			if call.UnmarshalVTUnsafe(encoded) != nil || !soundCall(call, in.source, in.destination) {
-				continue
-			}
-			// Whoever appends to these must not write on the next message.
-			call.Args, call.Trail = slices.Clip(call.Args), slices.Clip(call.Trail)
-			if !yield(call) {
-				return
-			}
-		}
+// CallCount counts the calls, sound or not.
+func (in *Inbound) CallCount() int { return len(in.calls) }
+
+// CallReader decodes calls. The zero value is ready for use.
+type CallReader struct {
+	call ledgerpb.Call
+	tree ledgerpb.Tree
+}
+
+// Read returns one of a batch's calls, which lasts only until the next, or nil if that is not sound.
+func (r *CallReader) Read(in *Inbound, n int) *ledgerpb.Call {
+	call := &r.call
+	call.ResetVT()
+	r.tree = ledgerpb.Tree{Signers: r.tree.Signers[:0]}
+	call.Tree, call.Args, call.Trail = &r.tree, nil, nil
+	if call.UnmarshalVTUnsafe(in.calls[n]) != nil || !soundCall(call, in.source, in.destination) {
+		return nil
 	}
+	// Whoever appends to these must not write on the next message.
+	call.Args, call.Trail = slices.Clip(call.Args), slices.Clip(call.Trail)
+	return call
 }
 
 // EachCall yields the calls of the batches that have been decoded, whether or not they will be consumed.
 func (p *Parcel) EachCall(yield func(*ledgerpb.Call)) {
+	var reader CallReader
 	for _, batch := range p.decoded {
-		if batch != nil {
-			for call := range batch.EachCall() {
+		for n := 0; batch != nil && n < len(batch.calls); n++ {
+			if call := reader.Read(batch, n); call != nil {
 				yield(call)
 			}
 		}

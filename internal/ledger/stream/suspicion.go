@@ -88,13 +88,26 @@ func (s *Stream) quiet(activeMs int64) bool {
 
 // asks reports whether the block's messages should be acknowledged at once. They must be well before the window is full.
 func (s *Stream) asks(activeMs int64) bool {
-	return s.probing || s.quiet(activeMs) || s.backlog > s.Window/8
+	onlyGreets := s.greeting && s.estimated == 0
+	return s.probing || s.quiet(activeMs) && !onlyGreets || s.backlog > s.Window/8
 }
 
 // Ask sends a batch that wants an acknowledgement, even if there is nothing to put in it.
 func (s *Stream) Ask() {
 	s.Open(0)
 	s.probing = true
+}
+
+// Meet takes a step towards knowing the round trip. The peer may not have started yet, and that must neither make it suspected
+// nor count as distance. So it is first only greeted, and is probed once it has spoken.
+func (s *Stream) Meet(activeMs int64) {
+	switch {
+	case s.Received > 0 && s.Sent <= 1 && s.RoundTripMs == 0:
+		s.ProbeAgain(activeMs)
+	case !s.Used():
+		s.Open(0)
+		s.greeting = true
+	}
 }
 
 // Probe asks for an acknowledgement, unless one is owed or has just come.

@@ -131,6 +131,10 @@ func (f *File) Agree(stated Figures) error {
 	case len(differences) > 0:
 		return fmt.Errorf("%s differs from your figures: %s.\n%s", f.name, strings.Join(differences, "; "), f.explain(excess))
 	case !f.isCSV || stated.Rows != 0 && (len(stated.Sums) > 0 || len(names) == 0):
+		if cell, unended := f.Unended(stated); unended {
+			return blame(f.name, f.Lines[len(f.Lines)-1].Number, fmt.Errorf(
+				"the file ends in %.80q with no line break, so that cell may have been cut short: if it is whole, add the line break", cell))
+		}
 		return nil
 	case len(names) == 0:
 		return fmt.Errorf("%w: give the number of calls with --rows N", ErrUnstated)
@@ -138,6 +142,14 @@ func (f *File) Agree(stated Figures) error {
 		return fmt.Errorf("%w: give the number of calls with --rows N, and their total with --sum NAME=X, where NAME is %.200s",
 			ErrUnstated, strings.Join(names, " or "))
 	}
+}
+
+// Unended returns the last cell if the file may have been cut within it. No count shows that, and no sum of another column.
+func (f *File) Unended(summed Figures) (cell string, unended bool) {
+	if f.unended == nil || summed.Sums[f.unended.argument] != nil {
+		return "", false
+	}
+	return f.unended.text, true
 }
 
 // explain says where to look in a file that has too much or too little. It decides nothing.

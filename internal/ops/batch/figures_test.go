@@ -1,14 +1,11 @@
 package batch
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
-
-	"harbourline.example/calltree/internal/testing/knownbug"
 )
 
 func agree(text string, rows int, sums ...string) error {
@@ -117,13 +114,30 @@ func TestAnIDMustSurviveEditing(t *testing.T) {
 }
 
 func TestAFileThatIsCutInItsLastCellIsNotSent(t *testing.T) {
-	const whole = "amount,payee\n100,inst02:7\n200,inst02:12\n"
-	if err := agree(whole, 2, "amount=300"); err != nil {
-		t.Fatal(err)
+	for _, whole := range []string{
+		"amount,payee\n100,inst02:7\n200,inst02:12\n",
+		"amount,payee\n100,inst02:7\n200,\"inst02:12\"",
+		"amount,id\n100,INV-7\n200,INV-12\n",
+		"amount,fee\n100,7\n200,12\n",
+		"payee,amount\nann,100\nben,200",
+	} {
+		if err := agree(whole, 2, "amount=300"); err != nil {
+			t.Errorf("%q is refused: %v", whole, err)
+		}
+		for end := range len(whole) {
+			if agree(whole[:end], 2, "amount=300") == nil {
+				t.Errorf("%q is sent", whole[:end])
+			}
+		}
 	}
-	var verdict error
-	if agree(strings.TrimSuffix(whole, "2\n"), 2, "amount=300") == nil {
-		verdict = errors.New("another account would be paid")
+	for text, want := range map[string]string{
+		"amount,payee\n300,bo":      `line 2: the file ends in "bo" with no line break`,
+		"amount,note:skip\n300,bo":  "<nil>",
+		"amount,payee,\n300,bob,":   "<nil>",
+		"amount,payee\r\n300,bob\r": "<nil>",
+	} {
+		if got := fmt.Sprint(agree(text, 1, "amount=300")); !strings.Contains(got, want) {
+			t.Errorf("%q: got %s, want %s", text, got, want)
+		}
 	}
-	knownbug.Expect(t, verdict, "another account")
 }

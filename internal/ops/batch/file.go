@@ -69,6 +69,8 @@ type File struct {
 	isCSV bool
 	// title is the last line that was passed over as one, or zero.
 	title int
+	// unended is the cell in which a CSV file ends with no line break or closing quote, if that cell is sent.
+	unended *lastCell
 }
 
 // Read reads and checks a whole file of JSON Lines or CSV. Its error names the first few bad lines.
@@ -129,7 +131,8 @@ func (f *file) hopeless() bool { return len(f.faults) >= mostFaults }
 func (f *file) isText(text []byte) bool {
 	number := 0
 	for line := range bytes.Lines(text) {
-		if number++; !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0 {
+		number++
+		if !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0 {
 			f.fail(number, errors.New("this is not text in UTF-8: save the file as JSON Lines or CSV, in UTF-8"))
 			return false
 		}
@@ -154,7 +157,8 @@ func (f *file) readJSON(text []byte) {
 		case errors.Is(err, io.EOF):
 			return
 		case err != nil:
-			if f.faults = append(f.faults, err); errors.Is(err, jsonl.ErrTooLong) {
+			f.faults = append(f.faults, err)
+			if errors.Is(err, jsonl.ErrTooLong) {
 				return
 			}
 		default:
@@ -179,7 +183,8 @@ func (f *file) add(line *Line) {
 }
 
 func (f *file) complete(line *Line) (err error) {
-	if line.Method = cmp.Or(line.Method, f.Method); line.Method == "" {
+	line.Method = cmp.Or(line.Method, f.Method)
+	if line.Method == "" {
 		return errors.New("the call has no method: give it one, or use --method")
 	}
 	if len(line.Signers) == 0 {

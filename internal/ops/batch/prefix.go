@@ -5,12 +5,12 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
@@ -20,7 +20,7 @@ import (
 // and whose only effect is to use up an id. The arguments of a mark are a digest of the file's made ids.
 
 const (
-	markMethod = "/batch-prefix.mark"
+	markMethod = "/" + request.MarkMethod
 	markBegun  = "-batch-begun"
 	markEnded  = "-batch-ended"
 	// askedAtOnce is how many questions about a prefix may be under way.
@@ -128,8 +128,7 @@ func (s Sender) leave(ctx context.Context, p Prefix, which string) (taken error)
 		marks = append(marks, p.mark(owner, which))
 		marks[len(marks)-1].Number = len(marks)
 	}
-	// With this version, a mark does not run even if somebody has deployed a contract of that name.
-	s.Terms.ContractVersion, s.Progress = math.MaxUint32, nil
+	s.Terms.ContractVersion, s.Progress = request.MarkVersion, nil
 	err := s.send(ctx, marks, func(r Result) error {
 		if failure, ok := errors.AsType[*client.Error](r.Err); ok && failure.Code == client.CodeIDReused {
 			taken = p.used(forAnotherFile)

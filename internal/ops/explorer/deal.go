@@ -1,12 +1,14 @@
 package explorer
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/trace"
+	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/wire"
 )
 
@@ -27,6 +29,9 @@ type deal struct {
 	Fault   *fault   `json:"fault,omitempty"`
 	// Applied is set if a commit is known to have reached every ledger, so that it can no longer be split.
 	Applied bool `json:"applied"`
+	// Orders are a commit's holds in outside systems. Booked is set if it has been looked up, and they have all been carried out.
+	Orders []client.Order `json:"orders,omitempty"`
+	Booked bool           `json:"booked"`
 	// Unheard is set for a split until the root has been asked which ledgers dropped it, and all of them have answered.
 	Unheard bool `json:"unheard"`
 	// Brief is set if the ledger gave no times or tree, and perhaps only the first of the signers.
@@ -62,10 +67,16 @@ type segment struct {
 
 func took(outcome *wire.Outcome) int64 { return max(0, outcome.DecidedMs-outcome.StartedMs) }
 
-func describeAll(outcomes []*client.Outcome) []deal {
+// describeAll also asks ports whether the commits are booked.
+func describeAll(ctx context.Context, config Config, outcomes []*client.Outcome) []deal {
 	deals := make([]deal, len(outcomes))
 	for i, outcome := range outcomes {
-		deals[i] = describe(outcome)
+		d, shown := &deals[i], view.OfOutcome(outcome.Id, outcome, outcome.Err())
+		*d = describe(outcome)
+		if shown.CheckBooking(ctx, config.Client, config.Viewer) != nil {
+			d.Status, d.Fault = split, &fault{Code: shown.Code, Ledger: shown.Ledger, Reason: shown.Reason}
+		}
+		d.Booked = shown.Booked
 	}
 	return deals
 }
@@ -76,7 +87,7 @@ func describe(outcome *client.Outcome) deal {
 	d := deal{
 		ID: outcome.Id, Root: header.Ledger, Method: outcome.Method, Signers: outcome.Signers, Status: statusName(outcome.Status),
 		Attempt: outcome.Attempt, AtMs: outcome.DecidedMs, TookMs: took(outcome.Outcome), Applied: outcome.Applied,
-		Unheard: len(outcome.Unheard()) > 0, Brief: outcome.Brief,
+		Unheard: len(outcome.Unheard()) > 0, Brief: outcome.Brief, Orders: outcome.Orders(),
 		Result:    fmt.Sprintf("%.*s", resultRunes, outcome.Result),
 		DecidedIn: outcome.Height, Height: header.Height, Epoch: header.Epoch, CertifiedBy: outcome.Statement.SignedBy(),
 		blockMs: header.TimeMs, dryRun: outcome.DryRun || outcome.Status == wire.Status_STATUS_REHEARSED,
@@ -84,7 +95,7 @@ func describe(outcome *client.Outcome) deal {
 	if len(outcome.DroppedBy) > 0 {
 		d.Status = split
 	}
-	if outcome.Unjudged() != nil {
+	if outcome.Unjudged() != nil && outcome.Fault == nil {
 		d.Status += ", in part"
 	}
 	if outcome.DryRun && outcome.Fault != nil {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"harbourline.example/calltree/wire"
 )
 
 const (
@@ -92,8 +94,9 @@ func (m *monitor) takePulse() {
 func (m *monitor) state() state {
 	s := state{Viewer: m.Viewer.Name}
 	var unreadMs int64
+	splits := m.splits()
 	for _, f := range m.watched() {
-		deals, failures, untilMs := f.lists.recent()
+		deals, failures, untilMs := f.lists.recent(splits)
 		s.Deals, s.Failures, unreadMs = append(s.Deals, deals...), append(s.Failures, failures...), max(unreadMs, untilMs)
 		s.Auditor = s.Auditor || f.seesAll.Load()
 	}
@@ -105,10 +108,19 @@ func (m *monitor) state() state {
 	return s
 }
 
+// splits gathers the notices of all ledgers, since a port's comes from its own ledger and not from the root.
+func (m *monitor) splits() (events []*wire.Event) {
+	for _, f := range m.watched() {
+		events = append(events, f.lists.splitEvents()...)
+	}
+	return events
+}
+
 // listed returns what the feeds have read of the calls with an id, newest first.
 func (m *monitor) listed(id string) (found []deal) {
+	splits := m.splits()
 	for _, f := range m.watched() {
-		deals, failures, _ := f.lists.recent()
+		deals, failures, _ := f.lists.recent(splits)
 		found = append(found, slices.DeleteFunc(append(failures, deals...), func(d deal) bool { return d.ID != id })...)
 	}
 	found, _ = latest(found, 0)

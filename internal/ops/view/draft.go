@@ -102,11 +102,13 @@ func OfSharedDraft(shared *client.SharedDraft) (SharedDraft, error) {
 	return view, err
 }
 
-// StateOf returns waiting, signed, running, refused, committed, split, rejected, withdrawn or too_old.
+// StateOf returns waiting, signed, outdated, running, refused, committed, split, rejected, withdrawn or too_old.
 func StateOf(shared *client.SharedDraft) string {
 	switch outcome := shared.Outcome; {
 	case outcome.Fault.GetCause() == string(reason.Withdrawn):
 		return client.CodeWithdrawn
+	case shared.Outdated:
+		return "outdated"
 	case len(outcome.DroppedBy) > 0:
 		return Split
 	case outcome.Status != wire.Status_STATUS_UNKNOWN:

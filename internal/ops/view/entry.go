@@ -40,7 +40,8 @@ func (e Entry) Split() error {
 	case e.Call != nil && e.Call.Outcome == Split:
 		return fmt.Errorf("call %s: %w", e.Call.ID, e.Call.Certified.Err())
 	case e.Event != nil && e.Event.Contract == "" && e.Event.Name == request.SplitEvent:
-		reason := fmt.Sprintf("a ledger has settled it as an abort, or lost it in a cut: %s", e.Event.Data)
+		reason := fmt.Sprintf("a ledger has settled it as an abort or lost it in a cut, or a port has not ended it alike: %s",
+			e.Event.Data)
 		return fmt.Errorf("call %s: %w", e.Event.ID, &client.Error{Kind: client.ErrSplit, Code: client.CodeSplit, Reason: reason})
 	}
 	return nil

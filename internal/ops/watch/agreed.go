@@ -56,8 +56,11 @@ func agreedCharter(set *wire.ValidatorSet, reports []*wire.Inspection) *wire.Ins
 	for i, r := range reports {
 		charters[i] = &wire.Inspection{
 			Ledger: r.Ledger, NextProposal: r.NextProposal, Limits: r.Limits, Contracts: r.Contracts, Members: r.Members,
-			Rotation: r.Rotation, Format: r.Format, HighestVersions: r.HighestVersions,
+			Rotation: r.Rotation, Format: r.Format, HighestVersions: r.HighestVersions, HeldTimers: r.HeldTimers,
 			UnlocatedRawIds: r.UnlocatedRawIds, Observers: r.Observers, Validators: r.Validators, Sites: r.Sites,
+		}
+		for _, status := range r.Ports {
+			charters[i].Ports = append(charters[i].Ports, &wire.PortStatus{Port: status.Port})
 		}
 		for _, peer := range r.Peers {
 			charters[i].Peers = append(charters[i].Peers, &wire.PeerState{

@@ -75,7 +75,8 @@ func (h *Health) addCut(trust *receipt.Trust) {
 		h.problem("%v", unaccepted)
 	}
 	state := h.Inspection.GetCut()
-	if h.Cut = LatestCut(trust, h.Ledger); h.Cut == nil {
+	h.Cut = LatestCut(trust, h.Ledger)
+	if h.Cut == nil {
 		return
 	}
 	h.Cut.Closed = h.closed
@@ -87,9 +88,12 @@ func (h *Health) addCut(trust *receipt.Trust) {
 	}
 	h.Cut.Notes = append(h.Cut.Notes, h.Cut.String())
 	for _, unlisted := range state.GetUnlisted() {
-		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf("deals with %s from the cut until %s may be split without having been named, "+
-			"so look there before you send one again",
-			unlisted.Peer, moment(unlisted.UntilMs)))
+		note := fmt.Sprintf("deals with %s from the cut until %s may be split without having been named",
+			unlisted.Peer, moment(unlisted.UntilMs))
+		if unlisted.RootedHere {
+			note += ", so a member's calls run only once it has used `reconcile`"
+		}
+		h.Cut.Notes = append(h.Cut.Notes, note)
 	}
 	for _, barred := range state.GetBarred() {
 		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf(
@@ -127,8 +131,13 @@ func compareCuts(report []Health) {
 	for i, health := range report {
 		for _, peer := range health.Inspection.GetPeers() {
 			n := slices.IndexFunc(report, func(other Health) bool { return other.Ledger == peer.Ledger })
-			if n >= 0 && report[n].Cut != nil && !peer.Expelled && peer.Cuts < report[n].Cut.Number {
+			switch accepted := fmt.Sprintf("%.8x", peer.Cut); {
+			case n < 0 || report[n].Cut == nil || peer.Expelled:
+			case peer.Cuts < report[n].Cut.Number:
 				report[i].problem("has not accepted cut %s of %s: see `propose cut`", report[n].Cut.Name, peer.Ledger)
+			case peer.Cuts == report[n].Cut.Number && accepted != report[n].Cut.Name:
+				report[i].problem("has accepted cut %s of %s, a rival of cut %s. %s",
+					accepted, peer.Ledger, report[n].Cut.Name, cut.Supersede)
 			}
 		}
 	}

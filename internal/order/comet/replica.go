@@ -196,7 +196,7 @@ func (r *replica) wake() error {
 	case !r.leads():
 		return r.openInstance(nil)
 	case r.takesPart():
-		if payload := r.Application.Propose(); payload != nil {
+		if payload := r.Application.Propose(r.chain.height); payload != nil {
 			return r.openInstance(payload)
 		}
 	}
@@ -219,7 +219,7 @@ func (r *replica) openInstance(payload []byte) error {
 		unlinked: &r.unlinked,
 		propose: func() []byte {
 			if payload == nil {
-				payload = r.Application.Propose()
+				payload = r.Application.Propose(chain.height)
 			}
 			r.preview(payload)
 			return payload
@@ -338,7 +338,8 @@ func (r *replica) receiveConsensus(from *peer, message *cometpb.Message) error {
 	if err := r.openInstance(nil); err != nil {
 		return err
 	}
-	if from.allowance -= len(data) / ballotBytes; from.allowance >= 0 {
+	from.allowance -= len(data) / ballotBytes
+	if from.allowance >= 0 {
 		r.instance.addVotes(p2p.ID(from.key[:]), r.chain.decodeVotes(data))
 	}
 	return r.offerProposal()

@@ -69,7 +69,7 @@ func (v *validator) Send(to order.NodeKey, message []byte) { v.send(v, to, messa
 
 func (v *validator) Preview([]byte) {}
 
-func (v *validator) Propose() []byte {
+func (v *validator) Propose(uint64) []byte {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	wanted := v.wanted.Load()
@@ -160,7 +160,8 @@ func (v *validator) restart() { v.start(v.current().Height) }
 func (v *validator) stop() {
 	if p := v.process.Swap(nil); p != nil {
 		p.cancel()
-		if <-p.ended; p.err != nil && !errors.Is(p.err, context.Canceled) {
+		<-p.ended
+		if p.err != nil && !errors.Is(p.err, context.Canceled) {
 			v.t.Errorf("the engine failed: %v", p.err)
 		}
 	}

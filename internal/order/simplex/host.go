@@ -31,7 +31,7 @@ func newHost(config order.Config, verify func([]identity.Claim) []bool) *host {
 		verify:  verify,
 		origin:  config.Runtime.Now().Add(-time.Nanosecond),
 		// The blocks that an epoch ordered past its end may still be queued when the next one's arrive, each after its anticipation.
-		finals: make(chan final, 4*(replica.Deliveries+1)),
+		finals: make(chan final, 4*(replica.Deliveries+replica.Anticipations)),
 	}
 }
 
@@ -44,7 +44,7 @@ func (h *host) Sign(digest identity.Digest) ([]byte, error) {
 
 func (h *host) Verify(claims []identity.Claim) []bool { return h.verify(claims) }
 
-func (h *host) Propose() []byte { return h.config.Application.Propose() }
+func (h *host) Propose(height uint64) []byte { return h.config.Application.Propose(height) }
 
 func (h *host) Preview(payload []byte) { h.config.Application.Preview(payload) }
 

@@ -11,9 +11,17 @@ import (
 )
 
 // BeyondCutError refuses a header that its ledger has lost, if it was ever genuine.
-type BeyondCutError struct{ Cut, Header Header }
+type BeyondCutError struct {
+	Cut, Header Header
+	// Rival says that the header follows a cut which is not in the ledger's history at all.
+	Rival bool
+}
 
 func (e *BeyondCutError) Error() string {
+	if e.Rival {
+		return fmt.Sprintf("block %d of %s, in epoch %d, is beyond the cut: it follows a cut that has been superseded, "+
+			"and what blocks of that history said no longer stands", e.Header.Height, e.Header.Ledger, e.Header.Epoch)
+	}
 	return fmt.Sprintf("block %d of %s, in epoch %d, is beyond the cut: the ledger was recovered from its block %d of %s, "+
 		"and what later blocks of that history said no longer stands", e.Header.Height, e.Header.Ledger, e.Header.Epoch,
 		e.Cut.Height-1, time.UnixMilli(e.Cut.TimeMs).UTC().Format(time.RFC3339))
@@ -39,6 +47,8 @@ func Beyond(end, header Header) bool {
 	case end.Cut == nil || bytes.Equal(end.Encoded, header.Encoded):
 		return false
 	case header.Epoch != end.Cut.KeptEpoch || header.Height >= end.Height:
+		return true
+	case header.Epoch == end.Epoch && header.Branch != end.Branch:
 		return true
 	}
 	return end.Height-header.Height <= uint64(len(end.Cut.Uncertified)) && !certify.Covers(end.Header, header.Encoded)

@@ -32,7 +32,8 @@ func (v *seated) reinstall(ctx context.Context, earlier bool) error {
 	v.process.Load().end(syscall.SIGTERM)
 	v.earlier = earlier
 	err := v.replaceProcess("")
-	if v.mu.Unlock(); err != nil {
+	v.mu.Unlock()
+	if err != nil {
 		return err
 	}
 	return v.await(ctx, func(h validator.Health) bool { return h.Ready && h.Signing })

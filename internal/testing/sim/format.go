@@ -26,7 +26,8 @@ func (w *world) firstFormat() uint32 {
 
 func (w *world) scheduleSwitches() {
 	for _, n := range w.ledgers {
-		if n.Format = limits.Format; n.isOld() && n.healthy() && w.chance(85) {
+		n.Format = limits.Format
+		if n.isOld() && n.healthy() && w.chance(85) {
 			w.after(w.Int64N(pick(w, w.loadMs, w.loadMs, w.loadMs+w.longestMs)), n.switchFormat)
 		}
 	}
@@ -54,7 +55,8 @@ func (n *node) checkFormats(result *ledger.Result) {
 		return
 	}
 	if n.before.Format < limits.Format && !n.isOld() {
-		if w.tally["switches"]++; len(result.View.Undecided) > 0 {
+		w.tally["switches"]++
+		if len(result.View.Undecided) > 0 {
 			w.tally["switches with trees in flight"]++
 		}
 		if !result.Checkpoint && result.View.Unsealed == nil {

@@ -54,6 +54,14 @@ func TestTwinSeeds(t *testing.T) {
 	runSeeds(t, *seedCount/2, 250, RunTwins, []string{"twins that committed in turn", "twins that were rejected in turn"})
 }
 
+func TestLogSeeds(t *testing.T) {
+	runSeeds(t, *seedCount/4, 125, RunLogs, []string{"numbered entries"})
+}
+
+func TestTariffSeeds(t *testing.T) {
+	runSeeds(t, *seedCount/4, 125, RunTariffs, []string{"forecasts", "refusals after a guess"})
+}
+
 func TestSettlementSeeds(t *testing.T) {
 	runSeeds(t, *seedCount, 500, RunSettlement, []string{
 		"fences", "guesses", "commits by a proof", "commits behind a fence", "steps that a ledger refused",
@@ -79,7 +87,7 @@ func runSeeds(t *testing.T, count uint64, enough int, run func(seed uint64) (Tal
 					if failures.Add(1); *until != "" {
 						failures.Add(reportLimit)
 					}
-					t.Errorf("%v\nrepeat it with: -run %s$ -first %d -seeds 1 -whole 1 -bls 1 -bursts 1 -observed 1",
+					t.Errorf("%v\nrepeat it with: -run %s$ -first %d -seeds 1 -whole 1 -bls 1 -bursts 1 -observed 1 -sited 1",
 						err, t.Name(), seed)
 				}
 				mutex.Lock()

@@ -23,7 +23,8 @@ func (l *Ledger) written() uint32 {
 
 // founding is what the genesis of a program of some format says.
 func founding(format uint32) uint32 {
-	if format = cmp.Or(format, limits.Format); rule.EnactedFormats.In(format) {
+	format = cmp.Or(format, limits.Format)
+	if rule.EnactedFormats.In(format) {
 		return format
 	}
 	return 0
@@ -48,7 +49,8 @@ func (l *Ledger) Refound() (err error) {
 // Upgrade gives the validators the newest program, and switches the ledger to its format in blocks of their own.
 func (l *Ledger) Upgrade(timeMs int64) error {
 	err := l.Refound()
-	if l.Format = limits.Format; err != nil || l.View().Format == limits.Format {
+	l.Format = limits.Format
+	if err != nil || l.View().Format == limits.Format {
 		return err
 	}
 	if l.View().Format < limits.SharedFormat {

@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
 )
@@ -21,6 +22,12 @@ type subject struct {
 	rehearsal string
 }
 
+// answerNamed has a delegate's key in the place of the submitter.
+func answerNamed(name []byte) subject {
+	key, digest := request.SplitAnswerName(name)
+	return subject{submitter: string(key), digest: digest}
+}
+
 func subjectOf(leaf *wire.Leaf) (about subject, ok bool) {
 	switch statement := leaf.GetStatement().(type) {
 	case *wire.Leaf_Outcome:
@@ -29,7 +36,7 @@ func subjectOf(leaf *wire.Leaf) (about subject, ok bool) {
 	case *wire.Leaf_Applied:
 		about = subject{submitter: statement.Applied.Submitter, id: statement.Applied.Id}
 	case *wire.Leaf_Answer:
-		copy(about.digest[:], statement.Answer.Digest)
+		about = answerNamed(statement.Answer.Digest)
 	default:
 		return about, false
 	}
@@ -41,6 +48,7 @@ type watch struct {
 	subject
 	session *session
 	member  string
+	tag     uint64
 	attempt uint32
 	// expiresMs is the call's. An outcome from before the ledger saw that does not answer it.
 	expiresMs int64
@@ -107,7 +115,7 @@ func (ws *watchers) watch(sn *session, entrants []*entrant, submit func([]pool.R
 	idle := len(sn.watches) == 0
 	for i, taken := range submit(requests) {
 		if w := offered[i].watch; taken {
-			w.session, w.member = sn, requests[i].Submitter
+			w.session, w.member, w.tag = sn, requests[i].Submitter, offered[i].tag
 			ws.add(&w)
 		} else {
 			busy = append(busy, offered[i])
@@ -125,7 +133,7 @@ func (ws *watchers) add(w *watch) {
 	}
 	for _, same := range ws.bySubject[w.subject] {
 		if same.session == w.session {
-			same.attempt, same.expiresMs, same.nonce = w.attempt, w.expiresMs, w.nonce
+			same.tag, same.attempt, same.expiresMs, same.nonce = w.tag, w.attempt, w.expiresMs, w.nonce
 			return
 		}
 	}
@@ -188,7 +196,8 @@ func (ws *watchers) publish(result *ledger.Result, certificate *wire.Certificate
 			return true
 		}
 		ws.sift(about, show)
-		if about.rehearsal = string(outcome.GetNonce()); about.rehearsal != "" {
+		about.rehearsal = string(outcome.GetNonce())
+		if about.rehearsal != "" {
 			ws.sift(about, show)
 		}
 	}
@@ -204,9 +213,12 @@ func (ws *watchers) decline(sn *session, declines []*wire.Decline) {
 	}
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	if sn.err != nil {
-		return
+	if sn.err == nil {
+		sn.decline(declines...)
 	}
+}
+
+func (sn *session) decline(declines ...*wire.Decline) {
 	for _, decline := range declines {
 		update := sn.room(len(decline.Reason) + declineOverhead)
 		update.Declines = append(update.Declines, decline)

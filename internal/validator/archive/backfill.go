@@ -53,7 +53,9 @@ type BackfillConfig struct {
 	Filled func(order.NodeKey)
 	// Crowding, which may be nil, is long while the machines are short of CPU.
 	Crowding func() time.Duration
-	Log      *slog.Logger
+	// Replaying, which may be nil, reports whether the validator is still working through blocks that it has missed.
+	Replaying func() bool
+	Log       *slog.Logger
 }
 
 // Backfill copies the blocks that a snapshot passed over or that have been damaged, newest first, while the validator works.
@@ -143,7 +145,8 @@ func (b *Backfill) Run(ctx context.Context) error {
 	}
 	for pause := firstPatience; ctx.Err() == nil; {
 		missing, more := b.survey(pause > firstPatience)
-		if !more || b.Full() || missing.end <= b.Archive.LocalFrom() && b.Archive.awaitsStorage() {
+		yields := b.Replaying != nil && b.Replaying()
+		if !more || yields || b.Full() || missing.end <= b.Archive.LocalFrom() && b.Archive.awaitsStorage() {
 			pause = firstPatience
 			sleep(ctx, pause)
 			continue
@@ -222,7 +225,8 @@ func (b *Backfill) find(ctx context.Context, anchors *anchor.Prover, missing gap
 			b.hear(source, asked, run)
 			return run
 		}}.fetch(ctx, missing)
-		if b.spent[source] += time.Since(began); len(blocks) > 0 {
+		b.spent[source] += time.Since(began)
+		if len(blocks) > 0 {
 			return blocks
 		}
 		tried[source] = true
@@ -249,7 +253,8 @@ func (b *Backfill) hear(source order.NodeKey, asked *nodepb.Past, run *nodepb.Ru
 	if run == nil {
 		return
 	}
-	if delete(b.lacks, source); len(run.GetBlocks()) == 0 {
+	delete(b.lacks, source)
+	if len(run.GetBlocks()) == 0 {
 		b.lacks[source] = asked.GetBefore()
 	}
 	b.givenUp[source] = run.GetGivenUpBelow()

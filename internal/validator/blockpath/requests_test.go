@@ -90,8 +90,8 @@ func TestACallWhoseKeyIsReplacedOnItsWayIsNotMissed(t *testing.T) {
 	w.run(crossing)
 	v.submit("alice", "put")
 	v.submit("alice", "put")
-	if w.run(3 * time.Second); v.Load().Waiting > 0 {
-		t.Fatalf("%d calls wait for ever", v.Load().Waiting)
+	if w.run(3 * time.Second); v.Load().Waiting > 0 || len(v.dropped) != 2 {
+		t.Fatalf("%d calls wait for ever, and the senders of %d were told", v.Load().Waiting, len(v.dropped))
 	}
 	w.wantNoComplaint()
 }

@@ -96,6 +96,7 @@ type validator struct {
 	busy      bool
 	certified uint64
 	wakes     int
+	dropped   []pool.Request
 }
 
 // script's one method calls the ledger that its argument begins with, or spends the steps of half a block.
@@ -282,6 +283,7 @@ func (v *validator) step(input func()) {
 	v.Follow(w.now, l.leader, !v.behind)
 	input()
 	out := v.Advance(w.now)
+	v.dropped = append(v.dropped, out.Dropped...)
 	for _, message := range out.Sends {
 		v.transmit(message)
 	}
@@ -397,7 +399,7 @@ func (l *toy) propose(v *validator, forced bool) {
 		l.wake(v)
 		return
 	}
-	if v.step(func() { payload = v.Propose(l.w.now) }); payload == nil && !forced {
+	if v.step(func() { payload = v.Propose(l.w.now, l.View().Height+1) }); payload == nil && !forced {
 		return
 	}
 	if l.censor != nil && payload != nil {

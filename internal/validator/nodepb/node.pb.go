@@ -105,7 +105,11 @@ type Pulse struct {
 	// How many microseconds the sender's threads usually wait for a core.
 	Contention *uint32 `protobuf:"varint,4,opt,name=contention,proto3,oneof" json:"contention,omitempty"`
 	// The sender leads, and its next proposal has an input of this many bytes, which its links may be slow to carry.
-	Large         uint32 `protobuf:"varint,5,opt,name=large,proto3" json:"large,omitempty"`
+	Large uint32 `protobuf:"varint,5,opt,name=large,proto3" json:"large,omitempty"`
+	// How long the sender would hold each block up if it led. It is sent from format 5 on.
+	HandicapMs *uint32 `protobuf:"varint,20,opt,name=handicap_ms,json=handicapMs,proto3,oneof" json:"handicap_ms,omitempty"`
+	// The sender has just refused calls because the ledger is overloaded.
+	Sheds         bool `protobuf:"varint,21,opt,name=sheds,proto3" json:"sheds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +177,20 @@ func (x *Pulse) GetLarge() uint32 {
 		return x.Large
 	}
 	return 0
+}
+
+func (x *Pulse) GetHandicapMs() uint32 {
+	if x != nil && x.HandicapMs != nil {
+		return *x.HandicapMs
+	}
+	return 0
+}
+
+func (x *Pulse) GetSheds() bool {
+	if x != nil {
+		return x.Sheds
+	}
+	return false
 }
 
 // Notice is a step towards certifying headers.
@@ -309,7 +327,9 @@ type Share struct {
 	// Instead of those, in an answer.
 	Certificate *wire.Certificate `protobuf:"bytes,4,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// The sender is past this height, and has kept nothing of it.
-	Gone          bool `protobuf:"varint,5,opt,name=gone,proto3" json:"gone,omitempty"`
+	Gone bool `protobuf:"varint,5,opt,name=gone,proto3" json:"gone,omitempty"`
+	// The block is not final yet, so the sender may go on to sign another header at this height.
+	Anticipated   bool `protobuf:"varint,16,opt,name=anticipated,proto3" json:"anticipated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +399,13 @@ func (x *Share) GetGone() bool {
 	return false
 }
 
+func (x *Share) GetAnticipated() bool {
+	if x != nil {
+		return x.Anticipated
+	}
+	return false
+}
+
 // Transfer is a step in copying a checkpoint to a validator that is too far behind.
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -390,7 +417,11 @@ type Transfer struct {
 	//	*Transfer_Vouch
 	//	*Transfer_Fetch
 	//	*Transfer_Part
-	Step          isTransfer_Step `protobuf_oneof:"step"`
+	Step isTransfer_Step `protobuf_oneof:"step"`
+	// With list or pin, from format 5: the asker wants only the changes since the checkpoint whose `saved` has this SHA-256.
+	Since []byte `protobuf:"bytes,16,opt,name=since,proto3" json:"since,omitempty"`
+	// With list and since: the last block that the asker has.
+	Reached       uint64 `protobuf:"varint,17,opt,name=reached,proto3" json:"reached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +517,20 @@ func (x *Transfer) GetPart() *Part {
 	return nil
 }
 
+func (x *Transfer) GetSince() []byte {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *Transfer) GetReached() uint64 {
+	if x != nil {
+		return x.Reached
+	}
+	return 0
+}
+
 type isTransfer_Step interface {
 	isTransfer_Step()
 }
@@ -529,8 +574,10 @@ func (*Transfer_Fetch) isTransfer_Step() {}
 func (*Transfer_Part) isTransfer_Step() {}
 
 type Held struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Heights       []uint64               `protobuf:"varint,1,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Heights []uint64               `protobuf:"varint,1,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	// If changes were asked for: the size of those that are wholly after the asker's last block.
+	ChangedBytes  uint64 `protobuf:"varint,16,opt,name=changed_bytes,json=changedBytes,proto3" json:"changed_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -570,6 +617,13 @@ func (x *Held) GetHeights() []uint64 {
 		return x.Heights
 	}
 	return nil
+}
+
+func (x *Held) GetChangedBytes() uint64 {
+	if x != nil {
+		return x.ChangedBytes
+	}
+	return 0
 }
 
 // Vouch is a signed Manifest.
@@ -631,8 +685,11 @@ type Manifest struct {
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Height  uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	// The SHA-256 of each part, end to end. The first record_parts hold Checkpoint.saved, and the rest are runs of keys.
-	Parts         []byte `protobuf:"bytes,3,opt,name=parts,proto3" json:"parts,omitempty"`
-	RecordParts   uint32 `protobuf:"varint,4,opt,name=record_parts,json=recordParts,proto3" json:"record_parts,omitempty"`
+	Parts       []byte `protobuf:"bytes,3,opt,name=parts,proto3" json:"parts,omitempty"`
+	RecordParts uint32 `protobuf:"varint,4,opt,name=record_parts,json=recordParts,proto3" json:"record_parts,omitempty"`
+	// If this is set, as in Transfer, the rest are pieces of the tables that each later checkpoint wrote.
+	Since         []byte    `protobuf:"bytes,16,opt,name=since,proto3" json:"since,omitempty"`
+	Steps         []*Tables `protobuf:"bytes,17,rep,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,6 +752,65 @@ func (x *Manifest) GetRecordParts() uint32 {
 	return 0
 }
 
+func (x *Manifest) GetSince() []byte {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *Manifest) GetSteps() []*Tables {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+// Tables has the size of each of one checkpoint's tables.
+type Tables struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sizes         []int64                `protobuf:"varint,1,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tables) Reset() {
+	*x = Tables{}
+	mi := &file_calltree_node_v1_node_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tables) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tables) ProtoMessage() {}
+
+func (x *Tables) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_node_v1_node_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tables.ProtoReflect.Descriptor instead.
+func (*Tables) Descriptor() ([]byte, []int) {
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Tables) GetSizes() []int64 {
+	if x != nil {
+		return x.Sizes
+	}
+	return nil
+}
+
 type Part struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
@@ -706,7 +822,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[8]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +834,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[8]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +847,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Part) GetHeight() uint64 {
@@ -769,7 +885,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[9]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +897,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[9]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +910,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Checkpoint) GetConsortium() []byte {
@@ -843,7 +959,7 @@ type Archived struct {
 
 func (x *Archived) Reset() {
 	*x = Archived{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[10]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +971,7 @@ func (x *Archived) String() string {
 func (*Archived) ProtoMessage() {}
 
 func (x *Archived) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[10]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +984,7 @@ func (x *Archived) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archived.ProtoReflect.Descriptor instead.
 func (*Archived) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Archived) GetHeight() uint64 {
@@ -937,7 +1053,7 @@ type Past struct {
 
 func (x *Past) Reset() {
 	*x = Past{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[11]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1065,7 @@ func (x *Past) String() string {
 func (*Past) ProtoMessage() {}
 
 func (x *Past) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[11]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1078,7 @@ func (x *Past) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Past.ProtoReflect.Descriptor instead.
 func (*Past) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Past) GetBefore() uint64 {
@@ -1014,7 +1130,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[12]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1142,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[12]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1155,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Run) GetBlocks() []*Archived {
@@ -1078,7 +1194,7 @@ type Retirement struct {
 
 func (x *Retirement) Reset() {
 	*x = Retirement{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1206,7 @@ func (x *Retirement) String() string {
 func (*Retirement) ProtoMessage() {}
 
 func (x *Retirement) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1219,7 @@ func (x *Retirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
 func (*Retirement) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Retirement) GetValidators() *wire.ValidatorSet {
@@ -1143,7 +1259,7 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05calls\x18\x02 \x03(\fR\x05calls\x12\x18\n" +
 	"\aqueries\x18\x03 \x03(\fR\aqueries\x12\x18\n" +
-	"\adecrees\x18\x04 \x03(\fR\adecrees\"\xc9\x01\n" +
+	"\adecrees\x18\x04 \x03(\fR\adecrees\"\x95\x02\n" +
 	"\x05Pulse\x12.\n" +
 	"\areading\x18\x01 \x01(\v2\x14.calltree.v1.ReadingR\areading\x12%\n" +
 	"\x0ewants_readings\x18\x02 \x01(\bR\rwantsReadings\x12\x1f\n" +
@@ -1152,8 +1268,12 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"contention\x18\x04 \x01(\rH\x00R\n" +
 	"contention\x88\x01\x01\x12\x14\n" +
-	"\x05large\x18\x05 \x01(\rR\x05largeB\r\n" +
-	"\v_contention\"\xc5\x02\n" +
+	"\x05large\x18\x05 \x01(\rR\x05large\x12$\n" +
+	"\vhandicap_ms\x18\x14 \x01(\rH\x01R\n" +
+	"handicapMs\x88\x01\x01\x12\x14\n" +
+	"\x05sheds\x18\x15 \x01(\bR\x05shedsB\r\n" +
+	"\v_contentionB\x0e\n" +
+	"\f_handicap_ms\"\xc5\x02\n" +
 	"\x06Notice\x12/\n" +
 	"\x06shares\x18\x01 \x03(\v2\x17.calltree.node.v1.ShareR\x06shares\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\x04R\x06wanted\x12.\n" +
@@ -1165,31 +1285,39 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\troll_call\x18\x11 \x01(\x06R\brollCall\x12\x1f\n" +
 	"\vroll_answer\x18\x12 \x01(\x06R\n" +
 	"rollAnswer\x12\x18\n" +
-	"\achanges\x18\x13 \x01(\x04R\achanges\"\xa5\x01\n" +
+	"\achanges\x18\x13 \x01(\x04R\achanges\"\xc7\x01\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12:\n" +
 	"\vcertificate\x18\x04 \x01(\v2\x18.calltree.v1.CertificateR\vcertificate\x12\x12\n" +
-	"\x04gone\x18\x05 \x01(\bR\x04gone\"\xf9\x01\n" +
+	"\x04gone\x18\x05 \x01(\bR\x04gone\x12 \n" +
+	"\vanticipated\x18\x10 \x01(\bR\vanticipated\"\xa9\x02\n" +
 	"\bTransfer\x12\x14\n" +
 	"\x04list\x18\x01 \x01(\bH\x00R\x04list\x12,\n" +
 	"\x04held\x18\x02 \x01(\v2\x16.calltree.node.v1.HeldH\x00R\x04held\x12\x12\n" +
 	"\x03pin\x18\x03 \x01(\x04H\x00R\x03pin\x12/\n" +
 	"\x05vouch\x18\x04 \x01(\v2\x17.calltree.node.v1.VouchH\x00R\x05vouch\x12.\n" +
 	"\x05fetch\x18\x05 \x01(\v2\x16.calltree.node.v1.PartH\x00R\x05fetch\x12,\n" +
-	"\x04part\x18\x06 \x01(\v2\x16.calltree.node.v1.PartH\x00R\x04partB\x06\n" +
-	"\x04step\" \n" +
+	"\x04part\x18\x06 \x01(\v2\x16.calltree.node.v1.PartH\x00R\x04part\x12\x14\n" +
+	"\x05since\x18\x10 \x01(\fR\x05since\x12\x18\n" +
+	"\areached\x18\x11 \x01(\x04R\areachedB\x06\n" +
+	"\x04step\"E\n" +
 	"\x04Held\x12\x18\n" +
-	"\aheights\x18\x01 \x03(\x04R\aheights\"A\n" +
+	"\aheights\x18\x01 \x03(\x04R\aheights\x12#\n" +
+	"\rchanged_bytes\x18\x10 \x01(\x04R\fchangedBytes\"A\n" +
 	"\x05Vouch\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"u\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xbb\x01\n" +
 	"\bManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05parts\x18\x03 \x01(\fR\x05parts\x12!\n" +
-	"\frecord_parts\x18\x04 \x01(\rR\vrecordParts\"H\n" +
+	"\frecord_parts\x18\x04 \x01(\rR\vrecordParts\x12\x14\n" +
+	"\x05since\x18\x10 \x01(\fR\x05since\x12.\n" +
+	"\x05steps\x18\x11 \x03(\v2\x18.calltree.node.v1.TablesR\x05steps\"\x1e\n" +
+	"\x06Tables\x12\x14\n" +
+	"\x05sizes\x18\x01 \x03(\x03R\x05sizes\"H\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -1241,7 +1369,7 @@ func file_calltree_node_v1_node_proto_rawDescGZIP() []byte {
 	return file_calltree_node_v1_node_proto_rawDescData
 }
 
-var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_calltree_node_v1_node_proto_goTypes = []any{
 	(*Offer)(nil),             // 0: calltree.node.v1.Offer
 	(*Pulse)(nil),             // 1: calltree.node.v1.Pulse
@@ -1251,35 +1379,37 @@ var file_calltree_node_v1_node_proto_goTypes = []any{
 	(*Held)(nil),              // 5: calltree.node.v1.Held
 	(*Vouch)(nil),             // 6: calltree.node.v1.Vouch
 	(*Manifest)(nil),          // 7: calltree.node.v1.Manifest
-	(*Part)(nil),              // 8: calltree.node.v1.Part
-	(*Checkpoint)(nil),        // 9: calltree.node.v1.Checkpoint
-	(*Archived)(nil),          // 10: calltree.node.v1.Archived
-	(*Past)(nil),              // 11: calltree.node.v1.Past
-	(*Run)(nil),               // 12: calltree.node.v1.Run
-	(*Retirement)(nil),        // 13: calltree.node.v1.Retirement
-	(*wire.Reading)(nil),      // 14: calltree.v1.Reading
-	(*wire.Certificate)(nil),  // 15: calltree.v1.Certificate
-	(*wire.ValidatorSet)(nil), // 16: calltree.v1.ValidatorSet
+	(*Tables)(nil),            // 8: calltree.node.v1.Tables
+	(*Part)(nil),              // 9: calltree.node.v1.Part
+	(*Checkpoint)(nil),        // 10: calltree.node.v1.Checkpoint
+	(*Archived)(nil),          // 11: calltree.node.v1.Archived
+	(*Past)(nil),              // 12: calltree.node.v1.Past
+	(*Run)(nil),               // 13: calltree.node.v1.Run
+	(*Retirement)(nil),        // 14: calltree.node.v1.Retirement
+	(*wire.Reading)(nil),      // 15: calltree.v1.Reading
+	(*wire.Certificate)(nil),  // 16: calltree.v1.Certificate
+	(*wire.ValidatorSet)(nil), // 17: calltree.v1.ValidatorSet
 }
 var file_calltree_node_v1_node_proto_depIdxs = []int32{
-	14, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
+	15, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
 	3,  // 1: calltree.node.v1.Notice.shares:type_name -> calltree.node.v1.Share
-	14, // 2: calltree.node.v1.Notice.reading:type_name -> calltree.v1.Reading
-	15, // 3: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
+	15, // 2: calltree.node.v1.Notice.reading:type_name -> calltree.v1.Reading
+	16, // 3: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
 	5,  // 4: calltree.node.v1.Transfer.held:type_name -> calltree.node.v1.Held
 	6,  // 5: calltree.node.v1.Transfer.vouch:type_name -> calltree.node.v1.Vouch
-	8,  // 6: calltree.node.v1.Transfer.fetch:type_name -> calltree.node.v1.Part
-	8,  // 7: calltree.node.v1.Transfer.part:type_name -> calltree.node.v1.Part
-	15, // 8: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
-	12, // 9: calltree.node.v1.Past.run:type_name -> calltree.node.v1.Run
-	15, // 10: calltree.node.v1.Past.handovers:type_name -> calltree.v1.Certificate
-	10, // 11: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
-	16, // 12: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 6: calltree.node.v1.Transfer.fetch:type_name -> calltree.node.v1.Part
+	9,  // 7: calltree.node.v1.Transfer.part:type_name -> calltree.node.v1.Part
+	8,  // 8: calltree.node.v1.Manifest.steps:type_name -> calltree.node.v1.Tables
+	16, // 9: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
+	13, // 10: calltree.node.v1.Past.run:type_name -> calltree.node.v1.Run
+	16, // 11: calltree.node.v1.Past.handovers:type_name -> calltree.v1.Certificate
+	11, // 12: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
+	17, // 13: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_calltree_node_v1_node_proto_init() }
@@ -1302,7 +1432,7 @@ func file_calltree_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_node_v1_node_proto_rawDesc), len(file_calltree_node_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"harbourline.example/calltree/internal/ledger"
@@ -24,7 +25,7 @@ func (r *Rebuilt) DraftCut(terms ledger.CutTerms, seats map[int]*wire.Validator)
 		}
 		terms.Next[seat] = newcomer
 	}
-	terms.Uncertified = r.Headers
+	terms.Uncertified, terms.Branch = r.Headers, rand.Uint64()
 	if terms.StateHash, err = r.hashPresent(); err != nil {
 		return nil, err
 	}

@@ -61,10 +61,11 @@ func (c Config) FromFolder(f Folder) (*Source, error) {
 			if f.Order == "" {
 				return
 			}
+			s.anticipated = nil
 			err := c.readLog(f.Order, after, set, func(block order.Block) bool {
 				if block.Signed != nil {
-					s.anticipated = &block
-					return false
+					s.anticipated = append(s.anticipated, block)
+					return true
 				}
 				return yield(&nodepb.CertifiedBlock{Payload: block.Payload}, nil)
 			})

@@ -40,6 +40,7 @@ func (r *Rebuilt) gatherHistory(ctx context.Context) error {
 			return err
 		}
 	}
+	listed := slices.Clone(offered)
 	var bytes int64
 	for need, taken := r.Began+1, 0; ; taken++ {
 		for len(offered) > 0 && offered[len(offered)-1].First >= need {
@@ -49,6 +50,9 @@ func (r *Rebuilt) gatherHistory(ctx context.Context) error {
 			offered = slices.DeleteFunc(offered, func(s segment) bool { return s.ownPath == "" })
 		}
 		if len(offered) == 0 || ctx.Err() != nil {
+			if r.ArchiveBytes == 0 || r.Cold {
+				r.Faults = append(r.Faults, lostBelow(listed, need)...)
+			}
 			return errors.Join(context.Cause(ctx), store.SyncDir(r.Archive))
 		}
 		first, size, err := r.takeSegment(ctx, offered, need, taken >= rereadSegments)
@@ -64,6 +68,26 @@ func (r *Rebuilt) gatherHistory(ctx context.Context) error {
 		}
 		need, bytes = first, bytes+size
 	}
+}
+
+// lostBelow names the blocks below a height that are in no segment of a sorted list. Unless a retention has been chosen, history
+// begins at block 1, so a list that begins later has lost something.
+func lostBelow(listed []segment, height uint64) (faults []Fault) {
+	next := uint64(1)
+	reach := func(first uint64) {
+		if end := min(first, height); next < end {
+			lost := fmt.Errorf("none has the history of blocks %d to %d", next, end-1)
+			faults = append(faults, Fault{Source: "all sources", Costly: true, Err: lost})
+		}
+	}
+	for _, s := range listed {
+		if s.First < s.End {
+			reach(s.First)
+			next = max(next, s.End)
+		}
+	}
+	reach(height)
+	return faults
 }
 
 // takeSegment stores one that ends just below a height, and returns its first. It returns that same height if none is sound.

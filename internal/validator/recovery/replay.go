@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -44,24 +45,35 @@ func (r *Rebuilt) replay(ctx context.Context) (err error) {
 	return r.replayAnticipated(ctx)
 }
 
-// replayAnticipated takes a block that no source knows to be final, but that may have been certified since a validator signed it.
-// A height has at most one such block. If another was certified there, a source's log would have had that one.
+// replayAnticipated takes the blocks that no source knows to be final, but that may have been certified since a validator signed
+// them. A height has at most one such block. If another was certified there, a source's log would have had that one.
 func (r *Rebuilt) replayAnticipated(ctx context.Context) error {
-	height := r.Reached().Height + 1
-	for _, source := range r.sources {
-		early := source.anticipated
-		if early == nil || early.Height != height {
-			continue
+	for {
+		source, early := r.anticipatedAt(r.Reached().Height + 1)
+		if source == nil {
+			return nil
 		}
 		block := &nodepb.CertifiedBlock{Payload: early.Payload}
-		certificate, _ := r.certificateOf(block, height)
+		certificate, _ := r.certificateOf(block, early.Height)
 		if digest := certify.HeaderDigest(certificate.GetHeader()); certificate != nil && !bytes.Equal(digest[:], early.Signed) {
 			return nil
 		}
-		_, _, err := r.execute(ctx, source, []*nodepb.CertifiedBlock{block})
-		return err
+		more, _, err := r.execute(ctx, source, []*nodepb.CertifiedBlock{block})
+		if !more {
+			return err
+		}
 	}
-	return nil
+}
+
+func (r *Rebuilt) anticipatedAt(height uint64) (*Source, order.Block) {
+	for _, source := range r.sources {
+		for _, block := range source.anticipated {
+			if block.Height == height {
+				return source, block
+			}
+		}
+	}
+	return nil, order.Block{}
 }
 
 // replayFrom goes as far as a source's blocks of the present epoch do. A flaw leaves the ledger as it was before the bad block.

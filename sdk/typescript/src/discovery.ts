@@ -1,5 +1,6 @@
 import { Connection } from "./connection.js";
 import { UnacceptedError } from "./cut.js";
+import { lookedUp } from "./names.js";
 import type { Trust } from "./trust.js";
 import { beginWait } from "./wait.js";
 
@@ -45,6 +46,7 @@ export class Discovery {
   async #follow(address: string): Promise<void> {
     const connection = new Connection(address, null);
     try {
+      await lookedUp([address]);
       await followAt(this.trust, this.ledger, connection, AbortSignal.timeout(timeoutMs));
     } finally {
       connection.close();
@@ -57,7 +59,7 @@ export async function followAt(trust: Trust, ledger: string, connection: Connect
   for (let asked; asked !== trust.validators(ledger).epoch;) {
     asked = trust.validators(ledger).epoch;
     const { handovers } = await connection.service.handovers(
-      { epoch: asked, cuts: trust.latestCut(ledger)?.number ?? 0 },
+      { epoch: asked, branch: trust.validators(ledger).branch, cuts: trust.latestCut(ledger)?.number ?? 0 },
       { signal },
     );
     trust.follow(ledger, handovers);

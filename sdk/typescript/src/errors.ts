@@ -22,6 +22,7 @@ const retryable = new Set(["conflict", "deadline", "unavailable", "overloaded"])
 export function faultError(fault: Fault, outcome?: Outcome): CalltreeError {
   return new CalltreeError(retryable.has(fault.code) ? "refused" : "rejected", fault.code, reasonOf(fault), {
     ledger: fault.ledger || undefined,
+    port: retryable.has(fault.code) && fault.cause.startsWith("port_") ? fault.details[0] : undefined,
     method: fault.method || undefined,
     retryAfterMs: Number(fault.retryAfterMs),
     outcome,

@@ -1,7 +1,7 @@
 import { Draft } from "./draft.js";
 import { invalid, noVerdict, ProofError, quote } from "./errors.js";
 import { CertifiedOutcome } from "./outcome.js";
-import { ask, type Asker, type Questions } from "./query.js";
+import { ask, type Asker, confirmed, type Questions } from "./query.js";
 import { CalltreeError, type Outcome } from "./results.js";
 
 /** A draft as its root ledger keeps it for its signers. */
@@ -15,6 +15,8 @@ export interface SharedDraft {
   sent: Date;
   /** What has become of it. Its status is unknown until it has been submitted or withdrawn. */
   outcome: Outcome;
+  /** Whether it binds another version of its contract than the active one. Prepare it again, under the same id. */
+  outdated: boolean;
 }
 
 type Answer = Awaited<ReturnType<typeof ask>>;
@@ -28,11 +30,20 @@ function sharedDrafts({ inbox, outcomes, statement }: Answer): SharedDraft[] {
       sender: shared.sender,
       sent: new Date(Number(shared.sentMs)),
       outcome: new CertifiedOutcome(outcomes[n], statement),
+      outdated: shared.outdated,
     };
   });
 }
 
-/** Never fails as rejected, which would be a verdict on the call. With no answer, the query may yet be ordered. */
+/** A query that may change something never fails as rejected, which is a verdict on a call. With no answer, it may yet be ordered. */
+export function asChange(error: unknown): unknown {
+  if (!(error instanceof CalltreeError)) return error;
+  const details = { ledger: error.ledger, cause: error };
+  if (error.code === "over_quota") return new CalltreeError("refused", error.code, error.reason, details);
+  if (error.code === "unavailable") return new CalltreeError("unknown", "pending", error.reason, details);
+  return noVerdict(error);
+}
+
 async function change(asker: Asker, draft: Draft, questions: () => Promise<Questions>): Promise<Answer> {
   try {
     const { name } = asker.signer;
@@ -41,11 +52,7 @@ async function change(asker: Asker, draft: Draft, questions: () => Promise<Quest
     if (draft.dryRun) throw invalid("a dry run cannot be sent or withdrawn: send the real call, which its signers can rehearse");
     return await ask(asker, await questions());
   } catch (error) {
-    if (!(error instanceof CalltreeError)) throw error;
-    const details = { ledger: error.ledger, cause: error };
-    if (error.code === "over_quota") throw new CalltreeError("refused", error.code, error.reason, details);
-    if (error.code === "unavailable") throw new CalltreeError("unknown", "pending", error.reason, details);
-    throw noVerdict(error);
+    throw asChange(error);
   }
 }
 
@@ -65,11 +72,8 @@ export const withdraw = (asker: Asker, draft: Draft): Promise<Outcome> => standi
 
 /** Returns the outcome that stands for a draft after a withdrawal or a look-up. */
 export async function standing(asker: Asker, draft: Draft, action: "withdraw" | "lookUp"): Promise<CertifiedOutcome> {
-  const { outcomes, statement } = await change(asker, draft, () =>
-    Promise.resolve({ inbox: { action: { case: action, value: draft.parts.call } } }),
-  );
-  if (!outcomes[0]) throw new ProofError("the ledger's answer holds no outcome");
-  return new CertifiedOutcome(outcomes[0], statement);
+  const questions = () => Promise.resolve({ inbox: { action: { case: action, value: draft.parts.call } } });
+  return confirmed(asker, (asker) => change(asker, draft, questions));
 }
 
 export async function readInbox(asker: Asker, ended: boolean): Promise<SharedDraft[]> {

@@ -1,9 +1,10 @@
 import type { Certified } from "./anchor.js";
 import { Committee } from "./committee.js";
 import { BeyondCutError, isBeyond } from "./cut.js";
+import { digest } from "./digest.js";
 import { ProofError } from "./errors.js";
 import { same } from "./format.js";
-import type { Certificate } from "./gen/calltree/v1/block_pb.js";
+import type { Certificate, Header } from "./gen/calltree/v1/block_pb.js";
 import type { ValidatorSet } from "./gen/calltree/v1/consortium_pb.js";
 import { checkSeats } from "./seats.js";
 import { sizeOf } from "./size.js";
@@ -46,6 +47,12 @@ export class Lineage {
     return header.epoch < this.first.epoch || (!!own && same(own.certificate.header, certificate.header));
   }
 
+  /** Reports whether a cut is one of its own, or has been superseded by one. */
+  knowsOf(cut: Certified): boolean {
+    const sought = digest("cut", cut.certificate.header);
+    return this.has(cut) || !!this.lastCut?.header.cut?.earlier.some((listed) => same(listed, sought));
+  }
+
   /** Leaves out the end of an epoch, and all that follows. */
   upTo(epoch: bigint): Lineage {
     const end = this.ended[this.#age(epoch)];
@@ -60,6 +67,7 @@ export class Lineage {
       throw new ProofError("the handover does not name the next epoch's validators");
     }
     if (epoch !== present) throw this.unknownEpoch(epoch);
+    if (header.branch !== this.present.set.branch) throw otherBranch(header);
     if (
       cut &&
       (cut.number === 0 || cut.keptEpoch > epoch || header.height === 0n || (!cut.whole && cut.uncertified.length > 0))
@@ -86,8 +94,11 @@ export class Lineage {
 
   /** Returns the error for a block that a later cut has left behind. That needs no signature, since it believes nothing. */
   lost(block: Certified): BeyondCutError | undefined {
-    const { epoch, cuts, cut } = block.header;
+    const { epoch, branch, cuts, cut } = block.header;
     const next = this.cuts > cuts && !cut && this.ended.find(({ header }) => (header.cut?.number ?? 0) > cuts);
+    if (next && ![this.first, ...this.ended.map(({ header }) => header.next)].some((set) => set?.branch === branch)) {
+      return new BeyondCutError(block.header, next, true);
+    }
     const end = next && this.end(epoch < next.header.epoch ? epoch : next.header.epoch);
     return end && isBeyond(end, block) ? new BeyondCutError(block.header, end) : undefined;
   }
@@ -104,6 +115,7 @@ export class Lineage {
     if (!cut && cuts !== this.upTo(epoch).cuts) {
       throw new ProofError(`block ${height} of ${ledger} follows its cut number ${cuts}, which has not been accepted`);
     }
+    if (block.header.branch !== this.committee(epoch)?.set.branch) throw otherBranch(block.header);
   }
 
   /**
@@ -123,3 +135,6 @@ export class Lineage {
     return Number(epoch - this.first.epoch);
   }
 }
+
+const otherBranch = ({ height, ledger }: Header) =>
+  new ProofError(`block ${height} of ${ledger} follows a cut that has not been accepted`);

@@ -6,7 +6,7 @@ import type { Committee } from "./committee.js";
 import { BeyondCutError, covers, type Cut, cutOf, UnacceptedError } from "./cut.js";
 import { proves, sha256 } from "./digest.js";
 import { describe, ProofError, quote } from "./errors.js";
-import { checkAddressed, checkVersion, decode, decodeText, hex, same } from "./format.js";
+import { checkAddressed, checkVersion, decode, decodeText, hex } from "./format.js";
 import type { Excerpt } from "./gen/calltree/v1/api_pb.js";
 import { type Certificate, type Header, HeaderSchema, ProofSchema } from "./gen/calltree/v1/block_pb.js";
 import { GenesisSchema, type ValidatorSet } from "./gen/calltree/v1/consortium_pb.js";
@@ -196,7 +196,7 @@ export class Trust {
     for (const certificate of handovers) {
       const [known, header] = [this.#lineage(ledger), this.#header(ledger, certificate)];
       const handover = { header, certificate };
-      if (header.cut && !known.has(handover) && header.cut.number >= known.cuts) throw this.#offer(known, handovers);
+      if (header.cut && !known.knowsOf(handover)) throw this.#offer(known, handovers);
       if (header.epoch < known.present.set.epoch) continue;
       if (header.cut) throw superseded();
       known.checkCuts(handover);
@@ -268,8 +268,9 @@ export class Trust {
 
 const superseded = () => new ProofError("the handovers lead through a cut that has been superseded");
 
-function checkRival({ lastCut: theirs, cuts }: Lineage, { lastCut: ours, cuts: accepted }: Lineage): void {
-  if (theirs && ours && cuts === accepted && !same(theirs.certificate.header, ours.certificate.header)) {
+function checkRival({ lastCut: theirs, cuts }: Lineage, known: Lineage): void {
+  const ours = known.lastCut;
+  if (theirs && ours && cuts <= known.cuts && !known.knowsOf(theirs)) {
     const rival = `cut ${cutOf(theirs).name} of ${theirs.header.ledger} is a rival of cut ${cutOf(ours).name}`;
     throw new ProofError(`${rival}, which has been accepted`);
   }

@@ -7,6 +7,8 @@ const status = (deal) => badge(tones[deal.status] ?? "quiet", deal.status.replac
 /** The list has a commit as it was decided. Only a deal that has been looked up can be known to be applied. */
 const standing = (deal) => {
   if (deal.status !== "committed") return status(deal);
+  if (deal.applied && deal.booked) return badge("good", "committed, applied and booked");
+  if (deal.applied && deal.orders) return badge(deal.lookedUp ? "warning" : "quiet", "committed, not known to be booked");
   if (deal.applied) return badge("good", "committed, and applied");
   return deal.lookedUp ? badge("warning", "committed, not yet applied") : badge("quiet", "committed, perhaps not yet applied");
 };
@@ -78,6 +80,7 @@ function account(deal, ledgers) {
       deal.certifiedBy.join(", "),
       html("small", {}, `${again} in block ${count(deal.height)}, epoch ${deal.epoch}`),
     ),
+    ...(deal.orders ?? []).map(({ port, id }) => fact("Order", html("code", {}, id), ` of port ${port}`)),
     deal.result ? fact("Result", html("code", {}, html("bdi", {}, deal.result))) : [],
   ];
   const heading = html("h2", {}, deal.overtaken ? "Earlier attempt of " : "Deal ", html("code", {}, deal.id), standing(deal));

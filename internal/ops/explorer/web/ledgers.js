@@ -44,7 +44,13 @@ function judge(ledgers, every) {
   return ["good", `${every} is healthy.`];
 }
 
-function card({ name, condition, height, trees, inspected, turnedAway, seats = [], problems = [], cut = [] }) {
+function portLine({ name, state, tries, held, endings, splits, booked }) {
+  const open = Object.entries({ unanswered: tries, held, ending: endings, split: splits }).filter(([, orders]) => orders > 0);
+  const counts = [["booked", booked], ...open].map(([stage, orders]) => ` · ${count(orders)} ${stage}`);
+  return html("p", {}, `port ${name} is ${state}${counts.join("")}`);
+}
+
+function card({ name, condition, height, trees, inspected, turnedAway, seats = [], problems = [], cut = [], ports = [] }) {
   const dot = ({ name, ready, leader }) =>
     html("i", { class: ready ? (leader ? "leader" : "") : "missing", title: name + (leader ? ", the leader" : "") });
   const ready = `${seats.filter((seat) => seat.ready).length} of ${seats.length} ready`;
@@ -61,6 +67,7 @@ function card({ name, condition, height, trees, inspected, turnedAway, seats = [
     ),
     turnedAway &&
       html("p", { class: "note", title: turnedAway }, "It turns your key away, so its deals, links and holds are not shown."),
+    ...ports.map(portLine),
     problems.length > 0 && html("p", { class: "problems" }, problems.join("; ")),
     cut.length > 0 && html("p", { class: "note" }, `It has been recovered: ${cut.join("; ")}.`),
   );
@@ -112,6 +119,7 @@ function rootTable(ledgers) {
 }
 
 function describeHold({ mode, debits, credits }) {
+  if (mode === "outside") return "hold in an outside system";
   if (mode !== "reservation") return mode === "insert" ? mode : `${mode} lock`;
   const amounts = [-BigInt(debits), BigInt(credits)].filter(Boolean);
   return `reserved ${amounts.map((amount) => amount.toLocaleString("en", { signDisplay: "always" })).join(" and ") || 0}`;

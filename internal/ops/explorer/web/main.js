@@ -93,7 +93,8 @@ async function refresh() {
 }
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
-const maySplit = (deal) => (deal.status === "committed" && !deal.applied) || deal.unheard;
+const isDone = (deal) => deal.applied && (deal.booked || !deal.orders);
+const maySplit = (deal) => (deal.status === "committed" && !isDone(deal)) || deal.unheard;
 const mayChange = (deal) => !deal.overtaken && (deal.status === "refused" || deal.status === "running" || maySplit(deal));
 
 /** Returns how a picked attempt's deal stands now, and then that attempt if a later one has overtaken it. */
@@ -102,8 +103,8 @@ function sequel(picked, found) {
   const now = found.find((deal) => same(deal) && !deal.status.startsWith("rehearsed"));
   if (now?.status === "split" && picked.attempt === 0) return [now]; // What was picked is only the notice of that split.
   if (now?.attempt === picked.attempt && maySplit(picked)) {
-    const { status, applied, unheard, fault } = now;
-    return [{ ...picked, status, applied, unheard, fault, lookedUp: true }];
+    const { status, applied, booked, unheard, fault } = now;
+    return [{ ...picked, status, applied, booked, unheard, fault, lookedUp: true }];
   }
   const later = now && (now.attempt !== picked.attempt || now.status !== picked.status);
   return later ? [now, { ...picked, overtaken: true }] : [picked];

@@ -30,12 +30,18 @@ func (r *Replica) Replay(execute func(order.Block) (*wire.ValidatorSet, error)) 
 	return 0, r.err
 }
 
-func (r *Replica) showAnticipated(execute func(order.Block) (*wire.ValidatorSet, error)) (err error) {
-	hash, digest := r.log.Anticipated(r.delivered + 1)
-	if block := r.log.Block(hash); block != nil && block.Epoch == r.number {
-		_, err = execute(order.Block{Height: block.Height, Payload: r.payloadOf(hash, block), Signed: digest})
+// showAnticipated goes through the blocks that had been signed before they were final.
+func (r *Replica) showAnticipated(execute func(order.Block) (*wire.ValidatorSet, error)) error {
+	for height := r.delivered + 1; ; height++ {
+		hash, digest := r.log.Anticipated(height)
+		block := r.log.Block(hash)
+		if block == nil || block.Epoch != r.number {
+			return nil
+		}
+		if _, err := execute(order.Block{Height: height, Payload: r.payloadOf(hash, block), Signed: digest}); err != nil {
+			return err
+		}
 	}
-	return err
 }
 
 // judgeLog says whether replicas that all had this log could go on from the last block that was delivered. Their next block

@@ -35,7 +35,8 @@ func (c *Chain) Append(header *wire.Header) *wire.Certificate {
 		header.Joins = c.peaks.Joins()
 	}
 	certificate := c.certify(header)
-	if c.blocks++; c.Version > limits.FirstVersion {
+	c.blocks++
+	if c.Version > limits.FirstVersion {
 		c.peaks = c.peaks.Add(certificate.Header)
 	}
 	return certificate
@@ -43,7 +44,8 @@ func (c *Chain) Append(header *wire.Header) *wire.Certificate {
 
 // HandOver appends the last header of an epoch.
 func (c *Chain) HandOver(header *wire.Header, next *Committee) *wire.Certificate {
-	if header.Next = next.Set; c.Version > limits.FirstVersion {
+	header.Next = next.Set
+	if c.Version > limits.FirstVersion {
 		header.Earlier = c.peaks.Commitment(c.blocks)
 	}
 	certificate := c.certify(header)
@@ -55,6 +57,7 @@ func (c *Chain) certify(header *wire.Header) *wire.Certificate {
 	committee := c.Committees[len(c.Committees)-1]
 	header.Version, header.Consortium, header.Height = c.Version, c.consortium, uint64(len(c.Certificates))+1
 	header.Ledger, header.Epoch, header.Cuts = committee.Set.Ledger, committee.Set.Epoch, c.cuts
+	header.Branch = committee.Set.Branch
 	certificate := committee.Certify(must(proto.Marshal(header)))
 	c.Certificates = append(c.Certificates, certificate)
 	return certificate

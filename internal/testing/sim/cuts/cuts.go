@@ -16,6 +16,7 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/testing/outside"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -38,8 +39,16 @@ type world struct {
 	tally Tally
 	// The percentages of ticks in which a ledger makes a block, and in which a link carries anything.
 	busy, linked int
+	// ports gives each ledger an outside system.
+	ports bool
 	// tamper, if it is set, lets a test plant a bug in what a block says.
 	tamper func(*ledger.Result)
+
+	// timed gives the world timers. firings then has the deal of each of their ids, and the clocks leap at the tick leapAt, unless
+	// it is 0.
+	timed   bool
+	firings map[string]string
+	leapAt  int
 }
 
 // node is one ledger.
@@ -55,6 +64,8 @@ type node struct {
 	lossy, expels bool
 	// deaf has the tick until which it hears nothing from a peer.
 	deaf map[*node]int
+	// outside is nil if it has no port.
+	outside *outsideSystem
 }
 
 // replica is one line of a ledger's history.
@@ -70,19 +81,21 @@ type block struct {
 	handsOver bool
 }
 
-// Run simulates one seed.
-func Run(seed uint64) (Tally, error) { return run(seed, &world{}) }
-
+// run simulates one seed.
 func run(seed uint64, w *world) (tally Tally, err error) {
 	w.Rand, w.tally = rand.New(rand.NewPCG(seed, 0)), Tally{}
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("a ledger stopped: %v\n%s", cause, debug.Stack())
 		}
-		if tally = w.tally; err != nil {
+		tally = w.tally
+		if err != nil {
 			err = fmt.Errorf("seed %d, tick %d: %w", seed, w.tick, err)
 		}
 	}()
+	if w.timed {
+		w.firings, w.leapAt = map[string]string{}, pick(w, 0, 1+w.IntN(stormTicks))
+	}
 	w.found()
 	faults := map[int]func(){}
 	for range 1 + w.IntN(4) {
@@ -115,6 +128,9 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 func (w *world) found() {
 	w.busy, w.linked = pick(w, 40, 70, 100), pick(w, 30, 60, 95)
 	config := testbed.Config{Members: []string{submitter}}
+	if w.ports {
+		config.Members = append(config.Members, outside.Witnesses...)
+	}
 	window, steps := pick[uint32](w, 0, 0, 4000), pick[uint32](w, 0, 100) // A small budget leaves segments waiting at a cut.
 	for i := range pick(w, 2, 3, 3, 4, 6) {
 		config.Ledgers = append(config.Ledgers, testbed.LedgerConfig{
@@ -126,6 +142,9 @@ func (w *world) found() {
 		n := &node{name: l.Name, replica: &replica{Ledger: l}, deaf: map[*node]int{}}
 		w.nodes = append(w.nodes, n)
 		w.execute(n, n.replica, &wire.Payload{})
+		if w.ports {
+			w.openPort(n)
+		}
 	}
 }
 
@@ -138,7 +157,12 @@ func (w *world) finish() error {
 
 func (w *world) stormy() bool { return w.tick < stormTicks }
 
-func (w *world) nowMs() int64 { return testbed.StartMs + int64(w.tick)*tickMs }
+func (w *world) nowMs() int64 {
+	if w.leapAt != 0 && w.tick >= w.leapAt {
+		return testbed.StartMs + int64(w.tick)*tickMs + leapMs
+	}
+	return testbed.StartMs + int64(w.tick)*tickMs
+}
 
 func (w *world) step() {
 	for _, n := range w.nodes {
@@ -147,9 +171,12 @@ func (w *world) step() {
 		}
 		for _, r := range []*replica{n.replica, n.zombie} {
 			if r != nil && (w.chance(w.busy) || !w.stormy()) {
-				payload := &wire.Payload{Deliveries: w.deliveries(n, r), Calls: w.calls(n)}
+				payload := &wire.Payload{Deliveries: w.deliveries(n, r), Calls: append(w.calls(n), w.removals(n)...)}
 				if r == n.replica {
 					w.govern(n, payload)
+				}
+				if r == n.replica && w.ports {
+					w.connect(n, payload)
 				}
 				w.execute(n, r, payload)
 			}
@@ -174,6 +201,7 @@ func (w *world) execute(n *node, r *replica, payload *wire.Payload) {
 	var twin *testbed.Ledger
 	if w.chance(10) {
 		twin = must(r.Twin())
+		must(0, r.CheckRestored())
 	}
 	result := must(r.Execute(payload))
 	if twin != nil {
@@ -194,6 +222,9 @@ func (w *world) execute(n *node, r *replica, payload *wire.Payload) {
 		n.handovers = result.View.Handovers
 	}
 	w.hear(result)
+	if n.outside != nil {
+		w.hearOfPorts(n, r, result)
+	}
 }
 
 // govern is the ledger's operators, who notice things late.
@@ -215,6 +246,8 @@ func (w *world) govern(n *node, payload *wire.Payload) {
 		propose(testbed.Acceptance(other.file))
 	case state.Peers[peer].Expelled && !state.Cut.GetClosed():
 		propose(&wire.Proposal{Change: &wire.Proposal_Peer{Peer: view.Peers[other.name].Validators}})
+	case state.HeldTimers != nil && !state.Cut.GetClosed() && w.chance(20):
+		propose(w.release(n, state.HeldTimers))
 	case w.stormy() && slices.Contains(state.Cut.GetAwaited(), other.name) && w.IntN(150) == 0:
 		n.expels = true
 		w.tally["peers expelled in order to open"]++
@@ -251,7 +284,8 @@ func (w *world) cut(n *node, lost int, whole bool) {
 	if n.View().Unsealed != nil { // Peers may be about to see the handover, so operators would find it.
 		w.execute(n, n.replica, &wire.Payload{})
 	}
-	if n.zombie = nil; w.stormy() && n.View().Rotation == nil && w.chance(30) {
+	n.zombie = nil
+	if w.stormy() && n.View().Rotation == nil && w.chance(30) {
 		n.zombie = &replica{Ledger: must(n.Twin())}
 		w.tally["old sets that ran on"]++
 	}
@@ -270,7 +304,8 @@ func (w *world) cut(n *node, lost int, whole bool) {
 	if len(n.View().Handovers) < before {
 		w.tally["cuts that lost a handover or a cut"]++
 	}
-	n.file = must(n.Cut(n.history[kept-1].after, ledger.CutTerms{Next: next, Handovers: n.handovers, Whole: whole}))
+	terms := ledger.CutTerms{Branch: uint64(w.tally["cuts"] + 1), Next: next, Handovers: n.handovers, Whole: whole}
+	n.file = must(n.Cut(n.history[kept-1].after, terms))
 	n.handovers, n.history = n.file.Handovers, append(n.history, block{after: n.Checkpoint()})
 	w.tally["cuts"]++
 }

@@ -14,11 +14,10 @@ var (
 	seeds = flag.Uint64("seeds", 60, "how many seeds to run")
 )
 
-func TestEveryDealIsWholeOrNamedAsSplit(t *testing.T) {
-	t.Parallel()
+func runSeeds(t *testing.T, count uint64, timed bool, cases ...string) {
 	total := Tally{}
-	for seed := *first; seed < *first+*seeds; seed++ {
-		tally, err := Run(seed)
+	for seed := *first; seed < *first+count; seed++ {
+		tally, err := run(seed, &world{timed: timed})
 		if err != nil {
 			t.Error(err)
 		}
@@ -27,15 +26,25 @@ func TestEveryDealIsWholeOrNamedAsSplit(t *testing.T) {
 		}
 	}
 	t.Log(total)
-	for _, what := range []string{
-		"whole deals", "lost deals", "splits at the root", "splits at a participant", "split deals with several parts that stand",
-		"cuts of every ledger at once", "cuts that lost a handover or a cut", "old sets that ran on",
-		"whole cuts that a peer had gone past", "peers expelled in order to open",
-	} {
+	for _, what := range cases {
 		if total[what] == 0 && *seeds >= 60 {
 			t.Errorf("no seed had %s", what)
 		}
 	}
+}
+
+func TestEveryDealIsWholeOrNamedAsSplit(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, *seeds, false,
+		"whole deals", "lost deals", "splits at the root", "splits at a participant", "split deals with several parts that stand",
+		"cuts of every ledger at once", "cuts that lost a handover or a cut", "old sets that ran on",
+		"whole cuts that a peer had gone past", "peers expelled in order to open")
+}
+
+func TestEveryTimerFiresOnceOrIsRemoved(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, (*seeds+1)/2, true,
+		"firings STATUS_COMMITTED", "firings STATUS_REFUSED", "firings STATUS_REJECTED", "removed timers", "rotations")
 }
 
 func TestASilentSplitIsCaught(t *testing.T) {

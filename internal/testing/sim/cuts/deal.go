@@ -24,6 +24,8 @@ type deal struct {
 	attempt  uint32
 	sendAt   int
 	answered bool
+	// timer is nil if the call is the deal itself.
+	timer *timer
 }
 
 // part is one segment of a deal. The first is the root's.
@@ -53,19 +55,26 @@ func (w *world) addDeal() {
 		return p
 	}
 	grow(0)
+	if w.timed && w.chance(70) {
+		d.timer = w.newTimer()
+	}
 	w.deals = append(w.deals, d)
 }
 
 func (p *part) method() string { return p.at.name + "/" + contractName + ".run" }
 func (p *part) args() []byte   { return strconv.AppendQuote(nil, p.name) }
 
+func (p *part) call(id string) *wire.Call {
+	return &wire.Call{
+		Method: p.method(), Args: p.args(), Signers: []string{submitter}, Id: id, ExpiresMs: testbed.StartMs + 3_600_000,
+	}
+}
+
 func (w *world) calls(n *node) (calls [][]byte) {
 	for _, d := range w.deals {
 		if root := d.parts[0]; root.at == n && (!d.answered && w.tick >= d.sendAt || d.answered && w.chance(1)) {
 			d.attempt, d.sendAt = d.attempt+1, w.tick+20
-			calls = append(calls, testbed.SignCall(&wire.Call{
-				Method: root.method(), Args: root.args(), Signers: []string{submitter}, Id: d.id, ExpiresMs: testbed.StartMs + 3_600_000,
-			}, d.attempt))
+			calls = append(calls, testbed.SignCall(root.call(d.id), d.attempt))
 		}
 	}
 	return calls
@@ -74,8 +83,9 @@ func (w *world) calls(n *node) (calls [][]byte) {
 // hear is the clients, who also hear blocks that are then lost.
 func (w *world) hear(result *ledger.Result) {
 	for _, leaf := range result.Leaves {
-		if o := leaf.GetOutcome(); o != nil && o.Status != wire.Status_STATUS_REFUSED {
-			w.deals[must(strconv.Atoi(o.Id))].answered = true
+		ofTimer := w.hearOfTimer(leaf.Leaf)
+		if o := leaf.GetOutcome(); !ofTimer && o != nil && o.Status != wire.Status_STATUS_REFUSED {
+			w.deal(o.Id).answered = true
 		}
 	}
 }
@@ -90,20 +100,31 @@ func (p program) Run(host contract.Host, args []byte) []byte {
 	var deal, place int
 	must(fmt.Sscanf(string(args), `"%d-%d"`, &deal, &place))
 	own := p.deals[deal].parts[place]
+	timed := place == 0 && p.deals[deal].timer != nil
+	if timed && !p.deals[deal].runTimer(host, args) {
+		return []byte("{}")
+	}
 	if own.hot {
 		host.Put("hot", args)
 	}
 	host.Open("runs/" + own.name)
 	host.Add("runs/"+own.name, 1)
+	if p.ports && (deal+place)%2 == 0 {
+		host.(contract.Asker).Ask([]byte(own.name))
+	}
 	var t trace
 	hear := func(child int) { t.Heard = append(t.Heard, must(strconv.Unquote(string(host.Wait(child))))) }
 	for i, child := range own.children {
-		if host.Start(child.method(), child.args()); !own.parallel {
+		host.Start(child.method(), child.args())
+		if !own.parallel {
 			hear(i)
 		}
 	}
 	for i := len(t.Heard); i < len(own.children); i++ {
 		hear(i)
+	}
+	if timed {
+		p.deals[deal].rejectIfDefaults(host)
 	}
 	t.Word = fmt.Sprintf("%s at tick %d", own.name, p.tick)
 	host.Put("trace/"+own.name, must(json.Marshal(t)))

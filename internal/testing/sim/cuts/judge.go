@@ -16,11 +16,17 @@ func (w *world) unfinished() error {
 		if state.Cut.GetClosed() {
 			return fmt.Errorf("%s is still closed: %v", n.name, state.Cut)
 		}
+		if err := n.unfinishedPort(); err != nil {
+			return err
+		}
 		for i, p := range state.Peers {
 			other := w.nodes[slices.IndexFunc(w.nodes, func(other *node) bool { return other.name == p.Ledger })]
 			if p.Levelling || p.Expelled || p.Cuts < other.View().Cuts {
 				return fmt.Errorf("%s is not level with its peer: %v", n.name, state.Peers[i])
 			}
+		}
+		if left := n.View().Timers.Count; left > 0 {
+			return fmt.Errorf("%s has %d timers left", n.name, left)
 		}
 		if holds := n.Holds("", ""); len(holds) > 0 || state.Undecided+state.Unacknowledged > 0 {
 			return fmt.Errorf("%s holds %v, and has %d trees and %d commits left", n.name, holds, state.Undecided, state.Unacknowledged)
@@ -36,20 +42,31 @@ func (w *world) unfinished() error {
 func (w *world) judge() error {
 	states, split, committed := map[*node]map[string]string{}, map[string][]*node{}, map[string]bool{}
 	for _, n := range w.nodes {
+		if n.outside != nil {
+			if err := w.judgePort(n); err != nil {
+				return err
+			}
+		}
 		states[n] = n.State()
 		for _, b := range n.history {
 			for _, leaf := range b.leaves {
-				if e := leaf.GetEvent(); e.GetName() == request.SplitEvent {
-					split[e.Id] = append(split[e.Id], n)
+				if e := leaf.GetEvent(); e.GetName() == request.SplitEvent && !isOfAPort(e) {
+					split[w.dealOf(e.Id)] = append(split[w.dealOf(e.Id)], n)
+				} else if e.GetName() == request.SplitEvent && !n.lossy {
+					return fmt.Errorf("%s has lost nothing, yet its port names a split: %v", n.name, e)
 				}
 				if o := leaf.GetOutcome(); o.GetStatus() == wire.Status_STATUS_COMMITTED {
-					committed[o.Id] = true
+					committed[w.dealOf(o.Id)] = true
 				}
 			}
 		}
 	}
 	for _, d := range w.deals {
-		if err := w.judgeDeal(d, states, split[d.id], committed[d.id]); err != nil {
+		err := w.judgeDeal(d, states, split[d.id], committed[d.id])
+		if err == nil && d.timer != nil {
+			err = w.judgeTimer(d, states, committed[d.id])
+		}
+		if err != nil {
 			return fmt.Errorf("deal %s: %w", d.id, err)
 		}
 	}
@@ -66,7 +83,8 @@ func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []
 	again := false
 	for _, p := range d.parts {
 		runs := states[p.at][contractName+"/runs/"+p.name]
-		if where, again = append(where, p.at.name+":"+runs), again || runs != "" && runs != "1"; runs != "" {
+		where, again = append(where, p.at.name+":"+runs), again || runs != "" && runs != "1"
+		if runs != "" {
 			var t trace
 			must(0, json.Unmarshal([]byte(states[p.at][contractName+"/trace/"+p.name]), &t))
 			traces[p] = t

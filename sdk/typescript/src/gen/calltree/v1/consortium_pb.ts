@@ -6,13 +6,17 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { Port, PortRepair } from "./port_pb.js";
+import { file_calltree_v1_port } from "./port_pb.js";
+import type { HeldTimers } from "./timer_pb.js";
+import { file_calltree_v1_timer } from "./timer_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file calltree/v1/consortium.proto.
  */
 export const file_calltree_v1_consortium: GenFile = /*@__PURE__*/
-  fileDesc("ChxjYWxsdHJlZS92MS9jb25zb3J0aXVtLnByb3RvEgtjYWxsdHJlZS52MSJ7CgdHZW5lc2lzEg8KB3ZlcnNpb24YASABKA0SDAoEbmFtZRgCIAEoCRIkCgdtZW1iZXJzGAMgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEisKB2xlZGdlcnMYBCADKAsyGi5jYWxsdHJlZS52MS5MZWRnZXJHZW5lc2lzIpUCCg1MZWRnZXJHZW5lc2lzEi0KCnZhbGlkYXRvcnMYASABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDgoGZW5naW5lGAIgASgJEi8KCWNvbnRyYWN0cxgDIAMoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhISCgpzdGF0ZV9oYXNoGAQgASgMEiMKBmxpbWl0cxgFIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIkCgdtZW1iZXJzGAYgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEg4KBmZvcm1hdBgQIAEoDRIlCgVzaXRlcxgRIAMoCzIWLmNhbGx0cmVlLnYxLlBsYWNlbWVudCIsCglQbGFjZW1lbnQSEQoJdmFsaWRhdG9yGAEgASgJEgwKBHNpdGUYAiABKAkiTAoGTWVtYmVyEgwKBG5hbWUYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIPCgdhdWRpdG9yGAMgASgIEg8KB29sZF9rZXkYBCABKAwifwoJVmFsaWRhdG9yEgwKBG5hbWUYASABKAkSEAoIbm9kZV9rZXkYAiABKAwSDwoHYmxzX2tleRgDIAEoDBIWCg5ibHNfcG9zc2Vzc2lvbhgEIAEoDBIUCgxwZWVyX2FkZHJlc3MYBSABKAkSEwoLYXBpX2FkZHJlc3MYBiABKAkifgoMVmFsaWRhdG9yU2V0Eg4KBmxlZGdlchgBIAEoCRINCgVlcG9jaBgCIAEoBBIjCgZzY2hlbWUYAyABKA4yEy5jYWxsdHJlZS52MS5TY2hlbWUSKgoKdmFsaWRhdG9ycxgEIAMoCzIWLmNhbGx0cmVlLnYxLlZhbGlkYXRvciIwCg9Db250cmFjdFZlcnNpb24SDAoEbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgNIqoBCgZMaW1pdHMSFwoPaWRfcmV0ZW50aW9uX21zGAEgASgDEg0KBXRyZWVzGAIgASgNEhYKDmxvY2tzX3Blcl9yb290GAMgASgNEhYKDmhvbGRzX3Blcl9yb290GAQgASgNEhsKE3N0cmVhbV93aW5kb3dfYnl0ZXMYBSABKA0SEwoLYmxvY2tfc3RlcHMYBiABKA0SFgoOYnl0ZXNfcGVyX3Jvb3QYByABKA0ingUKCFByb3Bvc2FsEg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIOCgZsZWRnZXIYAyABKAkSDgoGbnVtYmVyGAQgASgEEhIKCmV4cGlyZXNfbXMYECABKAMSDQoFZXBvY2gYESABKAQSKQoIcm90YXRpb24YBSABKAsyFS5jYWxsdHJlZS52MS5Sb3RhdGlvbkgAEiUKBm1lbWJlchgGIAEoCzITLmNhbGx0cmVlLnYxLk1lbWJlckgAEikKBHBlZXIYByABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXRIABIlCgZsaW1pdHMYCCABKAsyEy5jYWxsdHJlZS52MS5MaW1pdHNIABItCgphY3RpdmF0aW9uGAkgASgLMhcuY2FsbHRyZWUudjEuQWN0aXZhdGlvbkgAEhMKCWV4cHVsc2lvbhgKIAEoCUgAEi0KCnNldHRsZW1lbnQYCyABKAsyFy5jYWxsdHJlZS52MS5TZXR0bGVtZW50SAASLwoKc3VjY2Vzc29ycxgMIAEoCzIZLmNhbGx0cmVlLnYxLlZhbGlkYXRvclNldEgAEiMKBWZlbmNlGA0gASgLMhIuY2FsbHRyZWUudjEuRmVuY2VIABINCgNjdXQYMiABKAxIABInCgd1cGdyYWRlGB4gASgLMhQuY2FsbHRyZWUudjEuVXBncmFkZUgAEioKCG9ic2VydmVyGBQgASgLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9ySAASJgoEc2l0ZRgSIAEoCzIWLmNhbGx0cmVlLnYxLlBsYWNlbWVudEgAEicKB2NoYW5nZXMYEyABKAsyFC5jYWxsdHJlZS52MS5DaGFuZ2VzSABCCAoGY2hhbmdlIi8KB0NoYW5nZXMSJAoFcGFydHMYASADKAsyFS5jYWxsdHJlZS52MS5Qcm9wb3NhbCIqCgdVcGdyYWRlEg4KBmZvcm1hdBgBIAEoDRIPCgd3aXRob3V0GAIgAygJIsEBCgpTZXR0bGVtZW50EgwKBHJvb3QYASABKAkSDgoGc2VyaWFsGAIgASgGEg4KBmNvbW1pdBgDIAEoCBINCgVwcm9vZhgEIAEoDBINCgVndWVzcxgFIAEoCBIOCgZmZW5jZWQYBiABKAgSDwoHd2l0aG91dBgHIAMoCRITCgtjZXJ0aWZpY2F0ZRgIIAEoDBIxCghldmlkZW5jZRgJIAEoCzIfLmNhbGx0cmVlLnYxLlNldHRsZW1lbnRFdmlkZW5jZSJKChJTZXR0bGVtZW50RXZpZGVuY2USEgoKc3RhdGVtZW50cxgBIAMoDBIPCgdyZWNlaXB0GAIgASgMEg8KB2NoZWNrZWQYAyABKAgiJQoFRmVuY2USDAoEcm9vdBgBIAEoCRIOCgZzZXJpYWwYAiABKAYiYQoIUm90YXRpb24SDAoEc2VhdBgBIAEoDRIoCghuZXdjb21lchgCIAEoCzIWLmNhbGx0cmVlLnYxLlZhbGlkYXRvchINCgVzZWF0cxgQIAEoDRIOCgZsZWF2ZXIYESABKAwiggEKCkFjdGl2YXRpb24SLgoIY29udHJhY3QYASABKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SDgoGaGVpZ2h0GAIgASgEEg4KBnNvdXJjZRgDIAEoCRIkCgdyYXdfaWRzGBAgASgLMhMuY2FsbHRyZWUudjEuUmF3SWRzIhoKBlJhd0lkcxIQCghwcmVmaXhlcxgBIAMoCSJFCgZEZWNyZWUSEAoIcHJvcG9zYWwYASABKAwSKQoJYXBwcm92YWxzGAIgAygLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlIjIKCVNpZ25hdHVyZRISCgpwdWJsaWNfa2V5GAEgASgMEhEKCXNpZ25hdHVyZRgCIAEoDCpECgZTY2hlbWUSFgoSU0NIRU1FX1VOU1BFQ0lGSUVEEAASDgoKU0NIRU1FX0JMUxABEhIKDlNDSEVNRV9FRDI1NTE5EAJCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM");
+  fileDesc("ChxjYWxsdHJlZS92MS9jb25zb3J0aXVtLnByb3RvEgtjYWxsdHJlZS52MSJ7CgdHZW5lc2lzEg8KB3ZlcnNpb24YASABKA0SDAoEbmFtZRgCIAEoCRIkCgdtZW1iZXJzGAMgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEisKB2xlZGdlcnMYBCADKAsyGi5jYWxsdHJlZS52MS5MZWRnZXJHZW5lc2lzIpUCCg1MZWRnZXJHZW5lc2lzEi0KCnZhbGlkYXRvcnMYASABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDgoGZW5naW5lGAIgASgJEi8KCWNvbnRyYWN0cxgDIAMoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhISCgpzdGF0ZV9oYXNoGAQgASgMEiMKBmxpbWl0cxgFIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIkCgdtZW1iZXJzGAYgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEg4KBmZvcm1hdBgQIAEoDRIlCgVzaXRlcxgRIAMoCzIWLmNhbGx0cmVlLnYxLlBsYWNlbWVudCIsCglQbGFjZW1lbnQSEQoJdmFsaWRhdG9yGAEgASgJEgwKBHNpdGUYAiABKAkiTAoGTWVtYmVyEgwKBG5hbWUYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIPCgdhdWRpdG9yGAMgASgIEg8KB29sZF9rZXkYBCABKAwifwoJVmFsaWRhdG9yEgwKBG5hbWUYASABKAkSEAoIbm9kZV9rZXkYAiABKAwSDwoHYmxzX2tleRgDIAEoDBIWCg5ibHNfcG9zc2Vzc2lvbhgEIAEoDBIUCgxwZWVyX2FkZHJlc3MYBSABKAkSEwoLYXBpX2FkZHJlc3MYBiABKAkijgEKDFZhbGlkYXRvclNldBIOCgZsZWRnZXIYASABKAkSDQoFZXBvY2gYAiABKAQSIwoGc2NoZW1lGAMgASgOMhMuY2FsbHRyZWUudjEuU2NoZW1lEioKCnZhbGlkYXRvcnMYBCADKAsyFi5jYWxsdHJlZS52MS5WYWxpZGF0b3ISDgoGYnJhbmNoGBAgASgGIjAKD0NvbnRyYWN0VmVyc2lvbhIMCgRuYW1lGAEgASgJEg8KB3ZlcnNpb24YAiABKA0iqgEKBkxpbWl0cxIXCg9pZF9yZXRlbnRpb25fbXMYASABKAMSDQoFdHJlZXMYAiABKA0SFgoObG9ja3NfcGVyX3Jvb3QYAyABKA0SFgoOaG9sZHNfcGVyX3Jvb3QYBCABKA0SGwoTc3RyZWFtX3dpbmRvd19ieXRlcxgFIAEoDRITCgtibG9ja19zdGVwcxgGIAEoDRIWCg5ieXRlc19wZXJfcm9vdBgHIAEoDSKhBgoIUHJvcG9zYWwSDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRIOCgZudW1iZXIYBCABKAQSEgoKZXhwaXJlc19tcxgQIAEoAxINCgVlcG9jaBgRIAEoBBIpCghyb3RhdGlvbhgFIAEoCzIVLmNhbGx0cmVlLnYxLlJvdGF0aW9uSAASJQoGbWVtYmVyGAYgASgLMhMuY2FsbHRyZWUudjEuTWVtYmVySAASKQoEcGVlchgHIAEoCzIZLmNhbGx0cmVlLnYxLlZhbGlkYXRvclNldEgAEiUKBmxpbWl0cxgIIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0c0gAEi0KCmFjdGl2YXRpb24YCSABKAsyFy5jYWxsdHJlZS52MS5BY3RpdmF0aW9uSAASEwoJZXhwdWxzaW9uGAogASgJSAASLQoKc2V0dGxlbWVudBgLIAEoCzIXLmNhbGx0cmVlLnYxLlNldHRsZW1lbnRIABIvCgpzdWNjZXNzb3JzGAwgASgLMhkuY2FsbHRyZWUudjEuVmFsaWRhdG9yU2V0SAASIwoFZmVuY2UYDSABKAsyEi5jYWxsdHJlZS52MS5GZW5jZUgAEg0KA2N1dBgyIAEoDEgAEicKB3VwZ3JhZGUYHiABKAsyFC5jYWxsdHJlZS52MS5VcGdyYWRlSAASKgoIb2JzZXJ2ZXIYFCABKAsyFi5jYWxsdHJlZS52MS5WYWxpZGF0b3JIABImCgRzaXRlGBIgASgLMhYuY2FsbHRyZWUudjEuUGxhY2VtZW50SAASJwoHY2hhbmdlcxgTIAEoCzIULmNhbGx0cmVlLnYxLkNoYW5nZXNIABIhCgRwb3J0GDwgASgLMhEuY2FsbHRyZWUudjEuUG9ydEgAEi4KC3BvcnRfcmVwYWlyGD0gASgLMhcuY2FsbHRyZWUudjEuUG9ydFJlcGFpckgAEi4KC2hlbGRfdGltZXJzGEYgASgLMhcuY2FsbHRyZWUudjEuSGVsZFRpbWVyc0gAQggKBmNoYW5nZSIvCgdDaGFuZ2VzEiQKBXBhcnRzGAEgAygLMhUuY2FsbHRyZWUudjEuUHJvcG9zYWwiKgoHVXBncmFkZRIOCgZmb3JtYXQYASABKA0SDwoHd2l0aG91dBgCIAMoCSLBAQoKU2V0dGxlbWVudBIMCgRyb290GAEgASgJEg4KBnNlcmlhbBgCIAEoBhIOCgZjb21taXQYAyABKAgSDQoFcHJvb2YYBCABKAwSDQoFZ3Vlc3MYBSABKAgSDgoGZmVuY2VkGAYgASgIEg8KB3dpdGhvdXQYByADKAkSEwoLY2VydGlmaWNhdGUYCCABKAwSMQoIZXZpZGVuY2UYCSABKAsyHy5jYWxsdHJlZS52MS5TZXR0bGVtZW50RXZpZGVuY2UiSgoSU2V0dGxlbWVudEV2aWRlbmNlEhIKCnN0YXRlbWVudHMYASADKAwSDwoHcmVjZWlwdBgCIAEoDBIPCgdjaGVja2VkGAMgASgIIiUKBUZlbmNlEgwKBHJvb3QYASABKAkSDgoGc2VyaWFsGAIgASgGImEKCFJvdGF0aW9uEgwKBHNlYXQYASABKA0SKAoIbmV3Y29tZXIYAiABKAsyFi5jYWxsdHJlZS52MS5WYWxpZGF0b3ISDQoFc2VhdHMYECABKA0SDgoGbGVhdmVyGBEgASgMIoIBCgpBY3RpdmF0aW9uEi4KCGNvbnRyYWN0GAEgASgLMhwuY2FsbHRyZWUudjEuQ29udHJhY3RWZXJzaW9uEg4KBmhlaWdodBgCIAEoBBIOCgZzb3VyY2UYAyABKAkSJAoHcmF3X2lkcxgQIAEoCzITLmNhbGx0cmVlLnYxLlJhd0lkcyIaCgZSYXdJZHMSEAoIcHJlZml4ZXMYASADKAkiRQoGRGVjcmVlEhAKCHByb3Bvc2FsGAEgASgMEikKCWFwcHJvdmFscxgCIAMoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZSJhCglTaWduYXR1cmUSEgoKcHVibGljX2tleRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwSLQoGc2Vjb25kGBAgASgLMh0uY2FsbHRyZWUudjEuQ291bnRlcnNpZ25hdHVyZSI5ChBDb3VudGVyc2lnbmF0dXJlEhIKCnB1YmxpY19rZXkYASABKAwSEQoJc2lnbmF0dXJlGAIgASgMKkQKBlNjaGVtZRIWChJTQ0hFTUVfVU5TUEVDSUZJRUQQABIOCgpTQ0hFTUVfQkxTEAESEgoOU0NIRU1FX0VEMjU1MTkQAkIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_port, file_calltree_v1_timer]);
 
 /**
  * Genesis founds a consortium. The consortium's id is the SHA-256 of these bytes as distributed.
@@ -259,6 +263,13 @@ export type ValidatorSet = Message<"calltree.v1.ValidatorSet"> & {
    * @generated from field: repeated calltree.v1.Validator validators = 4;
    */
   validators: Validator[];
+
+  /**
+   * Each cut draws this at random, and later epochs keep it. It tells apart the epochs of two cuts that do not know of each other.
+   *
+   * @generated from field: fixed64 branch = 16;
+   */
+  branch: bigint;
 };
 
 /**
@@ -503,6 +514,28 @@ export type Proposal = Message<"calltree.v1.Proposal"> & {
      */
     value: Changes;
     case: "changes";
+  } | {
+    /**
+     * From format 5.
+     *
+     * @generated from field: calltree.v1.Port port = 60;
+     */
+    value: Port;
+    case: "port";
+  } | {
+    /**
+     * @generated from field: calltree.v1.PortRepair port_repair = 61;
+     */
+    value: PortRepair;
+    case: "portRepair";
+  } | {
+    /**
+     * Releases the held timers, except for these. The height must be that of the hold. From format 5.
+     *
+     * @generated from field: calltree.v1.HeldTimers held_timers = 70;
+     */
+    value: HeldTimers;
+    case: "heldTimers";
   } | { case: undefined; value?: undefined };
 };
 
@@ -833,6 +866,13 @@ export type Signature = Message<"calltree.v1.Signature"> & {
    * @generated from field: bytes signature = 2;
    */
   signature: Uint8Array;
+
+  /**
+   * Only on a call, from format 5: a second key of the same signer. In a draft, an empty one says that it is still wanted.
+   *
+   * @generated from field: calltree.v1.Countersignature second = 16;
+   */
+  second?: Countersignature | undefined;
 };
 
 /**
@@ -841,6 +881,30 @@ export type Signature = Message<"calltree.v1.Signature"> & {
  */
 export const SignatureSchema: GenMessage<Signature> = /*@__PURE__*/
   messageDesc(file_calltree_v1_consortium, 18);
+
+/**
+ * Countersignature is what its key would have signed in a draft: the call, or for the submitter, the first attempt.
+ *
+ * @generated from message calltree.v1.Countersignature
+ */
+export type Countersignature = Message<"calltree.v1.Countersignature"> & {
+  /**
+   * @generated from field: bytes public_key = 1;
+   */
+  publicKey: Uint8Array;
+
+  /**
+   * @generated from field: bytes signature = 2;
+   */
+  signature: Uint8Array;
+};
+
+/**
+ * Describes the message calltree.v1.Countersignature.
+ * Use `create(CountersignatureSchema)` to create a new message.
+ */
+export const CountersignatureSchema: GenMessage<Countersignature> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_consortium, 19);
 
 /**
  * Scheme is how a validator set signs headers.

@@ -8,13 +8,17 @@ import type { GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
 import type { ContractVersion, Limits, Member, Placement, Rotation, Validator, ValidatorSet } from "./consortium_pb.js";
 import { file_calltree_v1_consortium } from "./consortium_pb.js";
+import type { PortStatus } from "./port_pb.js";
+import { file_calltree_v1_port } from "./port_pb.js";
+import type { HeldTimers } from "./timer_pb.js";
+import { file_calltree_v1_timer } from "./timer_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file calltree/v1/inspect.proto.
  */
 export const file_calltree_v1_inspect: GenFile = /*@__PURE__*/
-  fileDesc("ChljYWxsdHJlZS92MS9pbnNwZWN0LnByb3RvEgtjYWxsdHJlZS52MSKyBQoKSW5zcGVjdGlvbhIOCgZsZWRnZXIYASABKAkSDgoGaGVpZ2h0GAIgASgEEg8KB3RpbWVfbXMYAyABKAMSFAoMc3RhdGVfZGlnZXN0GAQgASgMEi0KCnZhbGlkYXRvcnMYBSABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSJwoIcm90YXRpb24YBiABKAsyFS5jYWxsdHJlZS52MS5Sb3RhdGlvbhIVCg1uZXh0X3Byb3Bvc2FsGAcgASgEEiMKBmxpbWl0cxgIIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIvCgljb250cmFjdHMYCSADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SEQoJdW5kZWNpZGVkGAogASgNEhYKDnVuYWNrbm93bGVkZ2VkGAsgASgNEiUKBXBlZXJzGAwgAygLMhYuY2FsbHRyZWUudjEuUGVlclN0YXRlEiUKBXJvb3RzGA0gAygLMhYuY2FsbHRyZWUudjEuUm9vdEhvbGRzEg4KBnF1ZXVlZBgOIAEoDRIkCgdtZW1iZXJzGA8gAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEhAKCGNsb2NrX21zGBAgASgDEjYKEGhpZ2hlc3RfdmVyc2lvbnMYESADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SGQoRdW5sb2NhdGVkX3Jhd19pZHMYEiADKAkSKQoJb2JzZXJ2ZXJzGB4gAygLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yEg4KBmZvcm1hdBgoIAEoDRIiCgNjdXQYMiABKAsyFS5jYWxsdHJlZS52MS5DdXRTdGF0ZRIlCgVzaXRlcxg8IAMoCzIWLmNhbGx0cmVlLnYxLlBsYWNlbWVudCLSAQoIQ3V0U3RhdGUSDgoGaGVhZGVyGAEgASgMEg4KBmNsb3NlZBgCIAEoCBIMCgRsb3NzGAMgASgIEg8KB2F3YWl0ZWQYBCADKAkSJgoFbGF0ZXIYBSADKAsyFy5jYWxsdHJlZS52MS5MYXRlckJsb2NrEg4KBnNwbGl0cxgGIAEoBBInCgh1bmxpc3RlZBgHIAMoCzIVLmNhbGx0cmVlLnYxLlVubGlzdGVkEiYKBmJhcnJlZBgIIAMoCzIWLmNhbGx0cmVlLnYxLkJhcnJlZEtleSIqCgpMYXRlckJsb2NrEgwKBHBlZXIYASABKAkSDgoGaGVpZ2h0GAIgASgEIioKCFVubGlzdGVkEgwKBHBlZXIYASABKAkSEAoIdW50aWxfbXMYAiABKAMiNgoJQmFycmVkS2V5Eg4KBm1lbWJlchgBIAEoCRILCgNrZXkYAiABKAwSDAoEcGVlchgDIAEoCSKlAgoJUGVlclN0YXRlEg4KBmxlZGdlchgBIAEoCRINCgVlcG9jaBgCIAEoBBIRCglzdXNwZWN0ZWQYAyABKAgSFQoNcm91bmRfdHJpcF9tcxgEIAEoAxIMCgRzZW50GAUgASgEEhQKDGFja25vd2xlZGdlZBgGIAEoBBIQCghyZWNlaXZlZBgHIAEoBBIVCg1iYWNrbG9nX2J5dGVzGAggASgEEhAKCGV4cGVsbGVkGAkgASgIEhYKDndhaXRzX3VudGlsX21zGAogASgDEhoKEmxhc3Rfcm91bmRfdHJpcF9tcxgLIAEoAxIOCgZmb3JtYXQYECABKA0SDAoEY3V0cxgyIAEoDRIRCglsZXZlbGxpbmcYMyABKAgSCwoDY3V0GDQgASgMIngKCVJvb3RIb2xkcxIMCgRyb290GAEgASgJEiQKA2FsbBgCIAEoCzIXLmNhbGx0cmVlLnYxLkhvbGRDb3VudHMSJAoDb2xkGAMgASgLMhcuY2FsbHRyZWUudjEuSG9sZENvdW50cxIRCglvbGRlc3RfbXMYBCABKAMiQgoKSG9sZENvdW50cxINCgVsb2NrcxgBIAEoDRIPCgdpbnNlcnRzGAIgASgNEhQKDHJlc2VydmF0aW9ucxgDIAEoDSKnAQoKSG9sZERldGFpbBILCgNrZXkYASABKAkSDAoEcm9vdBgCIAEoCRIPCgdzaWduZXJzGAMgAygJEgoKAmlkGAQgASgJEgwKBG1vZGUYBSABKAkSDgoGYW1vdW50GAYgASgSEg4KBmFnZV9tcxgHIAEoAxIOCgZxdWV1ZWQYCCABKAgSEwoLd2FpdGluZ19mb3IYCSABKAkSDgoGc2VyaWFsGAogASgGQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_consortium]);
+  fileDesc("ChljYWxsdHJlZS92MS9pbnNwZWN0LnByb3RvEgtjYWxsdHJlZS52MSKIBgoKSW5zcGVjdGlvbhIOCgZsZWRnZXIYASABKAkSDgoGaGVpZ2h0GAIgASgEEg8KB3RpbWVfbXMYAyABKAMSFAoMc3RhdGVfZGlnZXN0GAQgASgMEi0KCnZhbGlkYXRvcnMYBSABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSJwoIcm90YXRpb24YBiABKAsyFS5jYWxsdHJlZS52MS5Sb3RhdGlvbhIVCg1uZXh0X3Byb3Bvc2FsGAcgASgEEiMKBmxpbWl0cxgIIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIvCgljb250cmFjdHMYCSADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SEQoJdW5kZWNpZGVkGAogASgNEhYKDnVuYWNrbm93bGVkZ2VkGAsgASgNEiUKBXBlZXJzGAwgAygLMhYuY2FsbHRyZWUudjEuUGVlclN0YXRlEiUKBXJvb3RzGA0gAygLMhYuY2FsbHRyZWUudjEuUm9vdEhvbGRzEg4KBnF1ZXVlZBgOIAEoDRIkCgdtZW1iZXJzGA8gAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEhAKCGNsb2NrX21zGBAgASgDEjYKEGhpZ2hlc3RfdmVyc2lvbnMYESADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SGQoRdW5sb2NhdGVkX3Jhd19pZHMYEiADKAkSKQoJb2JzZXJ2ZXJzGB4gAygLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yEg4KBmZvcm1hdBgoIAEoDRIiCgNjdXQYMiABKAsyFS5jYWxsdHJlZS52MS5DdXRTdGF0ZRIlCgVzaXRlcxg8IAMoCzIWLmNhbGx0cmVlLnYxLlBsYWNlbWVudBImCgVwb3J0cxhGIAMoCzIXLmNhbGx0cmVlLnYxLlBvcnRTdGF0dXMSLAoLaGVsZF90aW1lcnMYUCABKAsyFy5jYWxsdHJlZS52MS5IZWxkVGltZXJzItIBCghDdXRTdGF0ZRIOCgZoZWFkZXIYASABKAwSDgoGY2xvc2VkGAIgASgIEgwKBGxvc3MYAyABKAgSDwoHYXdhaXRlZBgEIAMoCRImCgVsYXRlchgFIAMoCzIXLmNhbGx0cmVlLnYxLkxhdGVyQmxvY2sSDgoGc3BsaXRzGAYgASgEEicKCHVubGlzdGVkGAcgAygLMhUuY2FsbHRyZWUudjEuVW5saXN0ZWQSJgoGYmFycmVkGAggAygLMhYuY2FsbHRyZWUudjEuQmFycmVkS2V5IioKCkxhdGVyQmxvY2sSDAoEcGVlchgBIAEoCRIOCgZoZWlnaHQYAiABKAQiTwoIVW5saXN0ZWQSDAoEcGVlchgBIAEoCRIQCgh1bnRpbF9tcxgCIAEoAxITCgtyb290ZWRfaGVyZRgDIAEoCBIOCgZoZWlnaHQYBCABKAQiNgoJQmFycmVkS2V5Eg4KBm1lbWJlchgBIAEoCRILCgNrZXkYAiABKAwSDAoEcGVlchgDIAEoCSKlAgoJUGVlclN0YXRlEg4KBmxlZGdlchgBIAEoCRINCgVlcG9jaBgCIAEoBBIRCglzdXNwZWN0ZWQYAyABKAgSFQoNcm91bmRfdHJpcF9tcxgEIAEoAxIMCgRzZW50GAUgASgEEhQKDGFja25vd2xlZGdlZBgGIAEoBBIQCghyZWNlaXZlZBgHIAEoBBIVCg1iYWNrbG9nX2J5dGVzGAggASgEEhAKCGV4cGVsbGVkGAkgASgIEhYKDndhaXRzX3VudGlsX21zGAogASgDEhoKEmxhc3Rfcm91bmRfdHJpcF9tcxgLIAEoAxIOCgZmb3JtYXQYECABKA0SDAoEY3V0cxgyIAEoDRIRCglsZXZlbGxpbmcYMyABKAgSCwoDY3V0GDQgASgMIngKCVJvb3RIb2xkcxIMCgRyb290GAEgASgJEiQKA2FsbBgCIAEoCzIXLmNhbGx0cmVlLnYxLkhvbGRDb3VudHMSJAoDb2xkGAMgASgLMhcuY2FsbHRyZWUudjEuSG9sZENvdW50cxIRCglvbGRlc3RfbXMYBCABKAMiQgoKSG9sZENvdW50cxINCgVsb2NrcxgBIAEoDRIPCgdpbnNlcnRzGAIgASgNEhQKDHJlc2VydmF0aW9ucxgDIAEoDSKnAQoKSG9sZERldGFpbBILCgNrZXkYASABKAkSDAoEcm9vdBgCIAEoCRIPCgdzaWduZXJzGAMgAygJEgoKAmlkGAQgASgJEgwKBG1vZGUYBSABKAkSDgoGYW1vdW50GAYgASgSEg4KBmFnZV9tcxgHIAEoAxIOCgZxdWV1ZWQYCCABKAgSEwoLd2FpdGluZ19mb3IYCSABKAkSDgoGc2VyaWFsGAogASgGQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_consortium, file_calltree_v1_port, file_calltree_v1_timer]);
 
 /**
  * @generated from message calltree.v1.Inspection
@@ -153,6 +157,16 @@ export type Inspection = Message<"calltree.v1.Inspection"> & {
    * @generated from field: repeated calltree.v1.Placement sites = 60;
    */
   sites: Placement[];
+
+  /**
+   * @generated from field: repeated calltree.v1.PortStatus ports = 70;
+   */
+  ports: PortStatus[];
+
+  /**
+   * @generated from field: calltree.v1.HeldTimers held_timers = 80;
+   */
+  heldTimers?: HeldTimers | undefined;
 };
 
 /**
@@ -269,6 +283,20 @@ export type Unlisted = Message<"calltree.v1.Unlisted"> & {
    * @generated from field: int64 until_ms = 2;
    */
   untilMs: bigint;
+
+  /**
+   * Some of those were rooted here, so any id may have run without this ledger's knowledge.
+   *
+   * @generated from field: bool rooted_here = 3;
+   */
+  rootedHere: boolean;
+
+  /**
+   * The block that learnt of this.
+   *
+   * @generated from field: uint64 height = 4;
+   */
+  height: bigint;
 };
 
 /**
@@ -498,7 +526,7 @@ export type HoldDetail = Message<"calltree.v1.HoldDetail"> & {
   id: string;
 
   /**
-   * shared, exclusive, insert or reservation.
+   * shared, exclusive, insert or reservation; or outside, for a hold through a port, whose key is the port's name and the order's id.
    *
    * @generated from field: string mode = 5;
    */

@@ -1,0 +1,10 @@
+# A liar could choose the code of a decline
+
+**Found by** scenario 17 of `tools/promises`, seed 51907, on df8b5163. A revoked delegate's call ended as `invalid`, not `unauthorized`.
+
+**Cause.** Both SDKs counted declines of any code, and reported the third. So if two honest validators had declined a request, a liar that was asked next chose the code. In Go that could be any text.
+A call's kind was still "not known", so nothing ran twice.
+
+**Fix.** Three must give the same code. Honest validators have two codes, so five of them always settle it. The sentence beside the code is still one validator's.
+
+**Test:** `TestLiarsDoNotChooseTheCodeOfADenial`.

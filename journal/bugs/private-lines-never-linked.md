@@ -1,0 +1,11 @@
+# Ledgers joined by a private line never linked
+
+**How it showed.** Each side's hosts file gave the other's public names private addresses. No deal crossed, and no setting helped.
+
+**Cause.** [The guard on dialling](faulty-ledger-chooses-what-is-dialled.md) took it that of two validators one is at least as private as the other. With names that resolve differently, each found itself public and the other private.
+
+**Fix.** A validator also dials where its own operator has put the other ledger: on a network in `private_lines`, or at the private address that the hosts file gives to one of that ledger's names in the genesis.
+
+**What was not done.** Trusting the whole hosts file would let a faulty ledger name the operator's own database. Trusting a name server's answer for a founder's name would let that founder point it anywhere later.
+
+**Test.** `TestAPrivateLineIsWhereTheOperatorHasPutALedger`.
