@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/internal/protocol/genesis"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/testing/devnet"
 	"harbourline.example/calltree/internal/testing/fault"
@@ -63,9 +62,8 @@ Other commands find the devnet by themselves. Its subcommands apply faults to it
 	flags.StringVar(&o.scheme, "scheme", genesis.SchemeName(genesis.DefaultScheme), "certificate scheme: bls or ed25519")
 	flags.StringSliceVar(&o.ledgers, "ledgers", nil, "start these empty ledgers instead of the usual ones")
 	flags.StringSliceVar(&o.members, "members", nil, "admit these members, and one named auditor, instead of the usual ones")
-	flags.Uint32Var(&o.format, "format", limits.Format, "found the ledgers in this `format`")
-	flags.StringVar(&o.earlier, "from", "", "start the validators on this `binary` of the release before, in its format")
-	command.MarkFlagsMutuallyExclusive("format", "from")
+	flags.Uint32Var(&o.format, "format", 0, "found the ledgers in this `format` (default the newest, or 4 with --from)")
+	flags.StringVar(&o.earlier, "from", "", "start the validators on this `binary` of an earlier release")
 	flags.IntVar(&o.observers, "observers", 0, "how many observers each ledger has, named LEDGER-o0 and so on")
 	flags.BoolVar(&o.direct, "direct", false, "link validators directly, which is faster but rules out faults of the network")
 	devnet.BackupFlags(flags, &o.backup)

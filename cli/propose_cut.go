@@ -17,6 +17,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -35,7 +36,7 @@ func (app App) proposeCut() *cobra.Command {
 			switch {
 			case len(accepted.Handovers) == 0:
 				return fmt.Errorf("no cut of a peer is left to accept, so %w", errNoChange)
-			case now.Format < limits.Format:
+			case !rule.Cuts.In(now.Format):
 				return fmt.Errorf("%s must switch to format %d before it can accept a cut: see `propose format`", now.Ledger, limits.Format)
 			}
 			encoded, err := proto.Marshal(accepted)

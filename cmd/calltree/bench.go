@@ -46,7 +46,8 @@ It starts six ledgers of its own, unless --network names a running one.`,
 	flags.StringVar(&f.devnet.Dir, "dir", "", "keep the validators' data and logs in this new `folder`")
 	flags.StringArrayVar(&f.devnet.Env, "env", nil, "give the validators this `NAME=VALUE`, such as GOMAXPROCS=2")
 	flags.StringVar(&f.devnet.Limits, "limits", "", "first have every ledger enact these `limits`, such as locks_per_root:20000")
-	flags.StringVar(&f.devnet.Earlier, "from", "", "start the validators on this `binary` of the release before, in its format")
+	flags.StringVar(&f.devnet.Earlier, "from", "", "start the validators on this `binary` of an earlier release")
+	flags.Uint32Var(&f.devnet.Format, "format", 0, "found the ledgers in this `format` (default the newest, or 4 with --from)")
 	flags.IntVar(&f.devnet.Observers, "observers", 0, "how many observers each ledger has; the audit checks their states too")
 	devnet.BackupFlags(flags, &f.devnet.Backup)
 	flags.IntVar(&f.Followers, "followers", 0,
@@ -55,7 +56,7 @@ It starts six ledgers of its own, unless --network names a running one.`,
 	flags.StringVar(&f.share, "share", "", "send only part `I/N` of the workload, as one of N drivers")
 	flags.TimeVar(&f.Start, "start", time.Time{}, []string{time.RFC3339}, "the `time` at which all the drivers begin")
 	flags.Float64Var(&f.SlackMs, "clock-slack-ms", 0, "how far any machine's clock may be off")
-	for _, own := range []string{"engine", "seats", "scheme", "dir", "env", "from", "limits", "observers", "backup"} {
+	for _, own := range []string{"engine", "seats", "scheme", "dir", "env", "from", "format", "limits", "observers", "backup"} {
 		command.MarkFlagsMutuallyExclusive("network", own)
 	}
 	command.MarkFlagsMutuallyExclusive("share", "state")

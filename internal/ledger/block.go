@@ -9,8 +9,8 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger/stream"
-	"harbourline.example/calltree/internal/protocol/format4"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/released"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/protocol/untrusted"
@@ -94,10 +94,10 @@ func mostReadings(format uint32) int {
 // readPayload decodes a payload with the fields of its own format.
 func readPayload(payload []byte) (*wire.Payload, error) {
 	in, options := &wire.Payload{}, untrusted.Options{DiscardUnknown: true, Borrow: true}
-	shared := format4.Hide(payload, in)
+	shared := released.Hide(limits.SharedFormat, payload, in)
 	err := options.Unmarshal(shared, in)
 	if err == nil && rule.FieldsOfFormat5.In(in.Version) && &shared[0] != &payload[0] {
-		err = options.Unmarshal(payload, in)
+		err = options.Unmarshal(released.Hide(in.Version, payload, in), in)
 	}
 	return in, err
 }

@@ -313,7 +313,7 @@ func TestALedgerOfFormatFourIsCutWithItsCommitsInFlight(t *testing.T) {
 		}
 	}
 	w.accept(file, "b", "c", "d")
-	if w.expect(map[string]bool{"a": true, "b": true}, "k"); a.View().Format != limits.Format || !w.statusOf("t").GetApplied() {
+	if w.expect(map[string]bool{"a": true, "b": true}, "k"); a.View().Format != 5 || !w.statusOf("t").GetApplied() {
 		t.Errorf("a is in format %d, and says %v", a.View().Format, w.statusOf("t"))
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -12,8 +13,8 @@ import (
 // upgrade gives every validator a program of a format, and switches the ledgers if that takes a proposal.
 func (w *world) upgrade(format uint32) {
 	for _, l := range w.ledgers {
-		if format == limits.Format {
-			must(0, l.Upgrade(w.nowMs))
+		if rule.EnactedFormats.In(format) {
+			must(0, l.UpgradeTo(format, w.nowMs))
 		}
 		l.Format = format
 	}

@@ -3,8 +3,8 @@ package ledger
 import (
 	"harbourline.example/calltree/internal/protocol/format2"
 	"harbourline.example/calltree/internal/protocol/format3"
-	"harbourline.example/calltree/internal/protocol/format4"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/released"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 )
@@ -20,10 +20,11 @@ type Parsers struct {
 func (v *View) Parsers() Parsers { return parsersOf(limits.Written(v.Format)) }
 
 var (
-	parsersOf2 = Parsers{request.ParseLoggedCall, format2.ParseQuery, format2.ParseDecree}.beforeFormat5()
-	parsersOf3 = Parsers{request.ParseCall, format3.Fields.ParseQuery, format3.Fields.ParseDecree}.beforeFormat5()
-	parsersOf4 = parsersOf5.beforeFormat5()
-	parsersOf5 = Parsers{request.ParseCall, request.ParseQuery, request.ParseDecree}
+	parsersOf2 = Parsers{request.ParseLoggedCall, format2.ParseQuery, format2.ParseDecree}.withFieldsOf(4)
+	parsersOf3 = Parsers{request.ParseCall, format3.Fields.ParseQuery, format3.Fields.ParseDecree}.withFieldsOf(4)
+	parsersOf4 = parsersOf6.withFieldsOf(4)
+	parsersOf5 = parsersOf6.withFieldsOf(5)
+	parsersOf6 = Parsers{request.ParseCall, request.ParseQuery, request.ParseDecree}
 )
 
 func parsersOf(format uint32) Parsers {
@@ -34,21 +35,24 @@ func parsersOf(format uint32) Parsers {
 		return parsersOf3
 	case !rule.FieldsOfFormat5.In(format):
 		return parsersOf4
+	case !rule.FieldsOfFormat6.In(format):
+		return parsersOf5
 	}
-	return parsersOf5
+	return parsersOf6
 }
 
-func (p Parsers) beforeFormat5() Parsers {
+func (p Parsers) withFieldsOf(format uint32) Parsers {
 	return Parsers{
-		checking(p.Call, format4.CheckCall), checking(p.Query, format4.CheckQuery), checking(p.Decree, format4.CheckDecree),
+		checking(format, p.Call, released.CheckCall), checking(format, p.Query, released.CheckQuery),
+		checking(format, p.Decree, released.CheckDecree),
 	}
 }
 
-func checking[T any](parse func(_, _ []byte) (*T, error), check func(*T) error) func(_, _ []byte) (*T, error) {
+func checking[T any](format uint32, parse func(_, _ []byte) (*T, error), check func(uint32, *T) error) func(_, _ []byte) (*T, error) {
 	return func(consortium, raw []byte) (*T, error) {
 		parsed, err := parse(consortium, raw)
 		if err == nil {
-			err = check(parsed)
+			err = check(format, parsed)
 		}
 		if err != nil {
 			return nil, err

@@ -13,9 +13,9 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/format2"
 	"harbourline.example/calltree/internal/protocol/format3"
-	"harbourline.example/calltree/internal/protocol/format4"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
+	"harbourline.example/calltree/internal/protocol/released"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
@@ -85,9 +85,7 @@ func (p *Parcel) decode(encoded []byte, certified bool) *Inbound {
 
 // inFormat returns a message without the fields that are newer than the payload.
 func (p *Parcel) inFormat(encoded []byte, message proto.Message) []byte {
-	if !rule.FieldsOfFormat5.In(p.format) {
-		encoded = format4.Hide(encoded, message)
-	}
+	encoded = released.Hide(p.format, encoded, message)
 	switch {
 	case !rule.FieldsOfFormat3.In(p.format):
 		return format2.Hide(encoded, message)
@@ -99,10 +97,7 @@ func (p *Parcel) inFormat(encoded []byte, message proto.Message) []byte {
 
 // ReadHeader decodes another ledger's header as a ledger in some format does.
 func ReadHeader(format uint32, encoded []byte, header *wire.Header) error {
-	if !rule.FieldsOfFormat5.In(format) {
-		encoded = format4.Hide(encoded, header)
-	}
-	return untrusted.Unmarshal(encoded, header)
+	return untrusted.Unmarshal(released.Hide(format, encoded, header), header)
 }
 
 // Prove does only the checks, which is all that a carrier needs. They bound every part of a delivery, so that whatever

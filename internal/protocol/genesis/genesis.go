@@ -22,7 +22,7 @@ const (
 )
 
 // Founding returns what a ledger's genesis says if the ledger is to begin in a format, which is the newest unless one is given.
-// That of the release before is not stated, so that its programs can read the file.
+// Format 4 is not stated, so that programs of 397c831 can read the file.
 func Founding(format uint32) uint32 {
 	if format == limits.SharedFormat {
 		return 0

@@ -9,9 +9,9 @@ import (
 
 // Format is the newest edition of a ledger's rules, and the version of what only validators read: payloads, saved
 // ledgers, snapshots and links. A ledger follows the rules of the format that it is in until its validators raise that.
-const Format = 5
+const Format = 6
 
-// SharedFormat is that of the release before this one, whose validators can run beside this one's. A ledger of an earlier
+// SharedFormat is that of the oldest release whose validators can run beside this one's. A ledger of an earlier
 // format comes into it as soon as its validators have been restarted, and stays in it until it enacts a later one.
 const SharedFormat = 4
 

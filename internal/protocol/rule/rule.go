@@ -115,3 +115,6 @@ const HiddenNotJudged Rule = 5 // a dry run does not judge a balance that none o
 const RejectionsKept Rule = 5 // the withdrawal of a rejected call keeps that rejection
 // Farewells lets a validator leave its last votes beside its key. An earlier binary would vote again without withdrawing them.
 const Farewells Rule = 5
+
+// FieldsOfFormat6 has messages read with the fields that format 6 added. That format's other rules are in the files beside this one.
+const FieldsOfFormat6 Rule = 6

@@ -45,6 +45,8 @@ type Devnet struct {
 	Env     []string
 	// Observers is how many each ledger has.
 	Observers int
+	// Format is as in devnet.Ledger.
+	Format uint32
 	// Earlier and Backup are as in devnet.Config.
 	Earlier string
 	Backup  storage.Config
@@ -73,7 +75,7 @@ func Start(ctx context.Context, w *workload.Workload, options Devnet) (*Network,
 	}
 	for i, name := range w.Genesis.Ledgers() {
 		ledger := devnet.Ledger{
-			Name: name, Scheme: options.Scheme, Seats: options.Seats.Of(i),
+			Name: name, Scheme: options.Scheme, Seats: options.Seats.Of(i), Format: options.Format,
 			Contracts: []*wire.ContractVersion{{Name: harbourline.ContractOf(name), Version: harbourline.Version}},
 			State:     func(to io.Writer) error { return w.Genesis.WriteState(name, to) },
 		}

@@ -125,7 +125,7 @@ func (n *Network) foundLedger(ledger Ledger) (founding *wire.LedgerGenesis, err 
 		Engine:     cmp.Or(ledger.Engine, genesis.DefaultEngine), Contracts: ledger.Contracts,
 		Format: genesis.Founding(ledger.Format),
 	}
-	if n.config.Earlier != "" {
+	if n.config.Earlier != "" && ledger.Format == 0 {
 		founding.Format = genesis.Founding(limits.SharedFormat)
 	}
 	if ledger.State != nil {

@@ -1,17 +1,19 @@
 package sim
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
-	"harbourline.example/calltree/internal/protocol/format4"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/released"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 
-// In a mixed world, most ledgers begin in the format of the release before, and most of those switch at a moment of their own.
+// In a mixed world, most ledgers begin in the older format, and most of those switch at a moment of their own.
 
 // Compatible says that a ledger of the older format states nothing, and is sent nothing, that the older release cannot read.
 const Compatible Promise = "compatible"
@@ -19,31 +21,33 @@ const Compatible Promise = "compatible"
 // firstFormat is that of the program which makes a ledger's genesis.
 func (w *world) firstFormat() uint32 {
 	if w.mixed && w.chance(80) {
-		return limits.SharedFormat
+		return cmp.Or(w.older, limits.SharedFormat)
 	}
-	return limits.Format
+	return w.lastFormat()
 }
+
+func (w *world) lastFormat() uint32 { return cmp.Or(w.newer, limits.Format) }
 
 func (w *world) scheduleSwitches() {
 	for _, n := range w.ledgers {
-		if n.Format = limits.Format; n.isOld() && n.healthy() && w.chance(85) {
+		if n.Format = w.lastFormat(); n.isOld() && n.healthy() && w.chance(85) {
 			w.after(w.Int64N(pick(w, w.loadMs, w.loadMs, w.loadMs+w.longestMs)), n.switchFormat)
 		}
 	}
 }
 
-func (n *node) isOld() bool { return n.View().Format < limits.Format }
+func (n *node) isOld() bool { return n.View().Format < n.world.lastFormat() }
 
 func (n *node) switchFormat() {
 	if n.isOld() && !n.switching {
 		n.switching = true
-		n.decree(testbed.UpgradeProposal())
+		n.decree(testbed.SwitchTo(n.world.lastFormat()))
 	}
 }
 
 // switchBefore queues the switch ahead of a proposal that needs it.
 func (n *node) switchBefore(proposal *wire.Proposal) {
-	if format4.Check(testbed.Encode(proposal), proposal) != nil {
+	if released.Check(n.View().Format, testbed.Encode(proposal), proposal) != nil {
 		n.switchFormat()
 	}
 }
@@ -53,7 +57,7 @@ func (n *node) checkFormats(result *ledger.Result) {
 	if !w.mixed {
 		return
 	}
-	if n.before.Format < limits.Format && !n.isOld() {
+	if n.before.Format < w.lastFormat() && !n.isOld() {
 		if w.tally["switches"]++; len(result.View.Undecided) > 0 {
 			w.tally["switches with trees in flight"]++
 		}
@@ -61,26 +65,28 @@ func (n *node) checkFormats(result *ledger.Result) {
 			w.violate(Durable, "%s has switched in a block that is no checkpoint", n.Name)
 		}
 	}
-	readable := func(what string, encoded []byte, message proto.Message) {
-		if later := format4.Later(encoded, message); len(later) > 0 {
+	readable := func(format uint32, what string, encoded []byte, message proto.Message) {
+		if later := released.Later(format, encoded, message); len(later) > 0 {
 			w.violate(Compatible, "%s, in format %d, has put %v into %s", n.Name, result.View.Format, later, what)
 		}
 	}
 	for _, leaf := range result.Leaves {
-		if n.isOld() || leaf.GetStreamHead() != nil {
-			readable("a leaf", leaf.Bytes, leaf.Leaf)
+		format := n.View().Format
+		if leaf.GetStreamHead() != nil {
+			format = limits.SharedFormat
 		}
+		readable(format, "a leaf", leaf.Bytes, leaf.Leaf)
 	}
 	for _, batch := range result.Batches {
 		if to := w.nodeNamed(batch.Destination); to.healthy() && (n.isOld() || to.isOld()) {
-			readable("a batch for "+to.Name, batch.Bytes, (*ledgerpb.Batch)(nil))
+			readable(min(n.View().Format, to.View().Format), "a batch for "+to.Name, batch.Bytes, (*ledgerpb.Batch)(nil))
 			w.tally["batches between formats"]++
 		}
 	}
 	for _, peer := range w.nodes {
 		if peer != n && peer.isOld() {
-			readable("a header", result.HeaderBytes, result.Header)
-			if known := result.View.Peers[peer.Name].Format; known > limits.SharedFormat {
+			readable(peer.View().Format, "a header", result.HeaderBytes, result.Header)
+			if known := result.View.Peers[peer.Name].Format; known > limits.Written(peer.View().Format) {
 				w.violate(Compatible, "%s takes %s to be in format %d", n.Name, peer.Name, known)
 			}
 		}
@@ -97,7 +103,7 @@ func (w *world) checkFormatsKnown() {
 func (w *world) unlearntSwitch() string {
 	for _, n := range w.nodes {
 		for _, peer := range w.nodes {
-			if peer != n && !n.isOld() && !peer.isOld() && n.View().Peers[peer.Name].Format != limits.Format {
+			if peer != n && !n.isOld() && !peer.isOld() && n.View().Peers[peer.Name].Format != w.lastFormat() {
 				return n.Name + " has not learnt that " + peer.Name + " has switched"
 			}
 		}

@@ -19,10 +19,20 @@ func TestWholeValidatorsAcrossASwitch(t *testing.T) {
 	}, switchCases)
 }
 
+func TestSeedsAcrossASwitchFromFormat5(t *testing.T) {
+	runSeeds(t, (*seedCount+1)/2, 250, func(seed uint64) (Tally, error) { return run(seed, &world{mixed: true, older: 5}) }, switchCases)
+}
+
+func TestWholeValidatorsAcrossASwitchFromFormat5(t *testing.T) {
+	runSeeds(t, (*wholeCount+1)/2, 1000, func(seed uint64) (Tally, error) {
+		return run(seed, &world{keys: fleet.Cheap(), story: story(), mixed: true, older: 5})
+	}, switchCases)
+}
+
 // Seeds shift when the validators change. If these pass, that does not yet show that the bug has been fixed.
 func TestAProposalBesideASwitchIsOrdered(t *testing.T) {
 	for _, seed := range []uint64{700367, 705881} {
-		_, verdict := run(seed, &world{keys: fleet.Cheap(), story: story(), mixed: true})
+		_, verdict := run(seed, &world{keys: fleet.Cheap(), story: story(), mixed: true, newer: 5})
 		knownbug.Expect(t, verdict, "a request has waited for a block")
 	}
 }

@@ -59,6 +59,8 @@ type world struct {
 	story io.Writer
 	// mixed asks for ledgers of two formats.
 	mixed bool
+	// older and newer are those two, if they are not format 4 and the newest. A world that is not mixed has only the newer.
+	older, newer uint32
 	// rotating asks for liars and rotations, and no other fault.
 	rotating bool
 	// sized asks for ledgers of any size.

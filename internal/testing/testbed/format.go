@@ -15,7 +15,7 @@ func (l *Ledger) format() uint32 { return cmp.Or(l.Format, limits.Format) }
 
 // written is the format of the next payload.
 func (l *Ledger) written() uint32 {
-	if l.format() == limits.Format {
+	if rule.EnactedFormats.In(l.format()) && l.format() <= limits.Format {
 		return limits.Written(l.View().Format)
 	}
 	return l.Format
@@ -33,8 +33,8 @@ func founding(format uint32) uint32 {
 func (l *Ledger) Refound() (err error) {
 	changed := false
 	for _, each := range l.consortium {
-		if each.Config.Ledger.Format != 0 && founding(each.Format) == 0 && each.View().Height == 0 {
-			each.Config.Ledger.Format, changed = 0, true
+		if each.Config.Ledger.Format > founding(each.Format) && each.View().Height == 0 {
+			each.Config.Ledger.Format, changed = founding(each.Format), true
 		}
 	}
 	for _, each := range l.consortium {
@@ -46,22 +46,28 @@ func (l *Ledger) Refound() (err error) {
 }
 
 // Upgrade gives the validators the newest program, and switches the ledger to its format in blocks of their own.
-func (l *Ledger) Upgrade(timeMs int64) error {
+func (l *Ledger) Upgrade(timeMs int64) error { return l.UpgradeTo(limits.Format, timeMs) }
+
+// UpgradeTo does the same with the program of any format that is enacted.
+func (l *Ledger) UpgradeTo(format uint32, timeMs int64) error {
 	err := l.Refound()
-	if l.Format = limits.Format; err != nil || l.View().Format == limits.Format {
+	if l.Format = format; err != nil || l.View().Format >= format {
 		return err
 	}
 	if l.View().Format < limits.SharedFormat {
 		_, err = l.Execute(&wire.Payload{Readings: l.Readings(timeMs)})
 	}
-	_, failure := l.Execute(&wire.Payload{Readings: l.Readings(timeMs), Decrees: [][]byte{l.Decree(UpgradeProposal())}})
-	if failure == nil && l.View().Format != limits.Format {
+	_, failure := l.Execute(&wire.Payload{Readings: l.Readings(timeMs), Decrees: [][]byte{l.Decree(SwitchTo(format))}})
+	if failure == nil && l.View().Format != format {
 		failure = fmt.Errorf("%s is still in format %d", l.Name, l.View().Format)
 	}
 	return errors.Join(err, failure)
 }
 
 // UpgradeProposal is the change that puts a ledger into the newest format.
-func UpgradeProposal() *wire.Proposal {
-	return &wire.Proposal{Change: &wire.Proposal_Upgrade{Upgrade: &wire.Upgrade{Format: limits.Format}}}
+func UpgradeProposal() *wire.Proposal { return SwitchTo(limits.Format) }
+
+// SwitchTo is the change that puts a ledger into some format.
+func SwitchTo(format uint32) *wire.Proposal {
+	return &wire.Proposal{Change: &wire.Proposal_Upgrade{Upgrade: &wire.Upgrade{Format: format}}}
 }

@@ -1,4 +1,4 @@
-package format4
+package released
 
 import (
 	"slices"
@@ -14,7 +14,12 @@ import (
 
 // A later field is hidden under a number that is not in use, and its tag cannot grow.
 func TestAMessageThatGrowsKeepsAOneByteNumberFree(t *testing.T) {
-	for name, known := range released {
+	wantNumbersFree(t, format4)
+	wantNumbersFree(t, format5)
+}
+
+func wantNumbersFree(t *testing.T, e *edition) {
+	for name, known := range e.fields {
 		found, err := protoregistry.GlobalFiles.FindDescriptorByName(name)
 		if err != nil {
 			t.Fatal(err)
@@ -36,11 +41,11 @@ func TestALaterFieldIsRefusedOrHidden(t *testing.T) {
 		true:  {Ledger: "a", Change: &wire.Proposal_Upgrade{Upgrade: &wire.Upgrade{}}},
 	} {
 		encoded, _ := proto.Marshal(proposal)
-		hidden, read := Hide(encoded, proposal), &wire.Proposal{}
+		hidden, read := Hide(4, encoded, proposal), &wire.Proposal{}
 		if err := proto.Unmarshal(hidden, read); err != nil || len(hidden) != len(encoded) || (read.Change == nil) != later {
 			t.Errorf("%v is read as %v: %v", proposal, read, err)
 		}
-		if err := Check(encoded, proposal); (err != nil) != later {
+		if err := Check(4, encoded, proposal); (err != nil) != later || Check(5, encoded, proposal) != nil {
 			t.Errorf("%v gets %v", proposal, err)
 		}
 	}

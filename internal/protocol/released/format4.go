@@ -1,9 +1,7 @@
-package format4
+package released
 
-import "google.golang.org/protobuf/reflect/protoreflect"
-
-// released has the fields that 397c831 knows of every message that can be in a block. It never changes.
-var released = map[protoreflect.FullName][]protoreflect.FieldNumber{
+// format4 has the fields that 397c831 knows of every message that can be in a block. It never changes.
+var format4 = &edition{fields: fields{
 	"calltree.ledger.v1.Batch":    {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 15, 20, 21, 22},
 	"calltree.ledger.v1.Call":     {1, 2, 3, 4, 5, 6, 7, 10, 14, 15, 16, 17, 18, 19, 25, 26},
 	"calltree.ledger.v1.Failure":  {1, 2, 3, 4},
@@ -55,4 +53,4 @@ var released = map[protoreflect.FullName][]protoreflect.FieldNumber{
 	"calltree.v1.Validator":       {1, 2, 3, 4, 5, 6},
 	"calltree.v1.ValidatorSet":    {1, 2, 3, 4},
 	"calltree.v1.Value":           {1, 2},
-}
+}}

@@ -1,6 +1,7 @@
-// Package format4 reads messages as 397c831 does, since a ledger of format 4 has validators of that release beside those of
-// this one. A field that has been added since is found by comparing descriptors, so adding one needs no change here.
-package format4
+// Package released reads messages as the release of some format does, since a ledger of that format may have validators of that
+// release beside those of this one. Earlier formats are read as format 4 is, and their own packages do the rest.
+// A field that has been added since is found by comparing descriptors, so adding one needs no change here.
+package released
 
 import (
 	"bytes"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"harbourline.example/calltree/internal/protocol/format2"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // growth says where a message has gained fields. It is nil if there are none at any depth, and then nothing need be read.
@@ -22,19 +24,36 @@ type growth struct {
 	fields map[protowire.Number]*growth
 }
 
-var growths sync.Map // protoreflect.MessageDescriptor to *growth
+type fields map[protoreflect.FullName][]protoreflect.FieldNumber
 
-func growthOf(message protoreflect.MessageDescriptor) *growth {
-	if known, ok := growths.Load(message); ok {
+// edition is the messages of one release.
+type edition struct {
+	fields  fields
+	growths sync.Map // protoreflect.MessageDescriptor to *growth
+}
+
+// growthOf says what a message has gained since a format.
+func growthOf(format uint32, message proto.Message) *growth {
+	switch {
+	case rule.FieldsOfFormat6.In(format):
+		return nil
+	case rule.FieldsOfFormat5.In(format):
+		return format5.growthOf(message.ProtoReflect().Descriptor())
+	}
+	return format4.growthOf(message.ProtoReflect().Descriptor())
+}
+
+func (e *edition) growthOf(message protoreflect.MessageDescriptor) *growth {
+	if known, ok := e.growths.Load(message); ok {
 		return known.(*growth)
 	}
-	found := newGrowth(message, map[protoreflect.FullName]*growth{})
-	growths.Store(message, found)
+	found := e.newGrowth(message, map[protoreflect.FullName]*growth{})
+	e.growths.Store(message, found)
 	return found
 }
 
 // newGrowth takes a message that contains itself for one that has grown, which costs only a needless reading.
-func newGrowth(message protoreflect.MessageDescriptor, begun map[protoreflect.FullName]*growth) *growth {
+func (e *edition) newGrowth(message protoreflect.MessageDescriptor, begun map[protoreflect.FullName]*growth) *growth {
 	if known, ok := begun[message.FullName()]; ok {
 		return known
 	}
@@ -42,9 +61,9 @@ func newGrowth(message protoreflect.MessageDescriptor, begun map[protoreflect.Fu
 	begun[message.FullName()] = found
 	for i := range message.Fields().Len() {
 		field := message.Fields().Get(i)
-		if !slices.Contains(released[message.FullName()], field.Number()) {
+		if !slices.Contains(e.fields[message.FullName()], field.Number()) {
 			found.fields[field.Number()] = nil
-		} else if field.Message() != nil && newGrowth(field.Message(), begun) != nil {
+		} else if field.Message() != nil && e.newGrowth(field.Message(), begun) != nil {
 			found.fields[field.Number()] = begun[field.Message().FullName()]
 		}
 	}
@@ -77,9 +96,9 @@ func (g *growth) eachLater(encoded []byte, depth int, show func(tag []byte, fiel
 	}
 }
 
-// Later returns the fields in an encoding that format 4 does not know, each once. Only the message's type is used.
-func Later(encoded []byte, message proto.Message) (names []protoreflect.FullName) {
-	growthOf(message.ProtoReflect().Descriptor()).eachLater(encoded, depth, func(_ []byte, field protoreflect.FieldDescriptor) {
+// Later returns the fields in an encoding that a format does not know, each once. Only the message's type is used.
+func Later(format uint32, encoded []byte, message proto.Message) (names []protoreflect.FullName) {
+	growthOf(format, message).eachLater(encoded, depth, func(_ []byte, field protoreflect.FieldDescriptor) {
 		if !slices.Contains(names, field.FullName()) {
 			names = append(names, field.FullName())
 		}
@@ -88,20 +107,24 @@ func Later(encoded []byte, message proto.Message) (names []protoreflect.FullName
 }
 
 // Check refuses an encoding that has a later field, even an empty one.
-func Check(encoded []byte, message proto.Message) error {
-	if later := Later(encoded, message); len(later) > 0 {
-		return fmt.Errorf("the field %s needs a ledger in format 5: see `propose format`", later[0])
+func Check(format uint32, encoded []byte, message proto.Message) error {
+	later := Later(format, encoded, message)
+	if len(later) == 0 {
+		return nil
 	}
-	return nil
+	for slices.Contains(Later(format, encoded, message), later[0]) {
+		format++
+	}
+	return fmt.Errorf("the field %s needs a ledger in format %d: see `propose format`", later[0], format)
 }
 
 // Hide returns an encoding in which the later fields are unknown ones, as format2.Hide does. It copies only if there are any.
-func Hide(encoded []byte, message proto.Message) []byte {
-	if len(Later(encoded, message)) == 0 {
+func Hide(format uint32, encoded []byte, message proto.Message) []byte {
+	if len(Later(format, encoded, message)) == 0 {
 		return encoded
 	}
 	hidden := bytes.Clone(encoded)
-	growthOf(message.ProtoReflect().Descriptor()).eachLater(hidden, depth, func(tag []byte, field protoreflect.FieldDescriptor) {
+	growthOf(format, message).eachLater(hidden, depth, func(tag []byte, field protoreflect.FieldDescriptor) {
 		format2.HideTag(tag, field.ContainingMessage())
 	})
 	return hidden
