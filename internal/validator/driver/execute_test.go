@@ -1,6 +1,7 @@
 package driver_test
 
 import (
+	"bytes"
 	"context"
 	"sync/atomic"
 	"testing"
@@ -169,5 +170,27 @@ func TestAValidatorAsFarBehindAsItMayVoteDecodesEachBlockOnce(t *testing.T) {
 	}
 	if got := host.decoded.Load(); got != behind {
 		t.Errorf("%d blocks were decoded %d times", behind, got)
+	}
+}
+
+// The race detector checks this test too.
+func TestABlockMayBeSealedByAnInspectionWhileItIsDelivered(t *testing.T) {
+	ledgers, err := testbed.New(testbed.Config{Ledgers: []testbed.LedgerConfig{{Name: "cash"}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	l, host := ledgers[0], &slowHost{}
+	d := newDriver(t, host, l.View())
+	payload := testbed.Encode(&wire.Payload{Version: limits.Format, Readings: l.Readings(testbed.StartMs)})
+	if host.result, err = l.Run(ledger.Decode(testbed.Consortium, "cash", payload, testbed.Verifier{})); err != nil {
+		t.Fatal(err)
+	}
+	inspected := make(chan *wire.Inspection)
+	go func() { inspected <- l.Inspect() }()
+	if _, err := d.Deliver(order.Block{Height: 1}); err != nil {
+		t.Fatal(err)
+	}
+	if shown := (<-inspected).StateDigest; len(shown) == 0 || !bytes.HasPrefix(host.result.Header.StateDigest, shown) {
+		t.Errorf("the inspection shows the state %x, and the header has %x", shown, host.result.Header.StateDigest)
 	}
 }
