@@ -1,4 +1,4 @@
-.PHONY: build test race soak mutants profile lint generate release sdk test-web
+.PHONY: build test race faults soak mutants profile lint generate release sdk test-web
 
 VERSION = $(shell git describe --tags --always --dirty --match 'v[0-9]*')
 RELEASE = calltree-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
@@ -10,24 +10,29 @@ test:
 	go test -timeout 30m ./...
 
 ENGINES = ./internal/order/comet ./internal/order/simplex
-CONCURRENT = ./client/... ./internal/budget ./internal/thread ./internal/ops/... \
+CONCURRENT = ./client/... ./internal/budget ./internal/thread ./internal/ops/... $(ENGINES) \
 	$(filter-out %/blockpath,$(shell go list ./internal/validator/...))
 CONCURRENT_COMMANDS = TestCoSigningThroughTheInbox|TestGoverningSeveralLedgers|TestAPayeeKeepsItsBooks
 
 RACE = go test -race -count 1 -timeout 30m
 # The timers of package synctest share one context of the detector, which can crash if two threads use it at once
-# (golang/go#78156). So the engines' tests get one thread, and so do those of the client that use that package.
-CLIENT_TIMERS = $(shell awk -F'[ ()]' '/^func / {name = $$2} /synctest\.Test/ {print "^" name "$$"}' client/*_test.go | paste -sd'|' -)
+# (golang/go#78156). So those tests of the engines and the client that use that package get one thread, and all others get many.
+TIMED = $(ENGINES) ./client
+TIMERS = $(shell awk -F'[ ()]' '/^func / {name = $$2} /synctest\.Test|RunUndisturbed/ {print "^" name "$$"}' $(TIMED:=/*_test.go) | paste -sd'|' -)
 
 # Runs the packages that have goroutines under the race detector. A test that fails there fails it, and so does any
-# report, even one from a child process.
+# report, even one from a child process. Reports are long, so the two accesses of each are shown again at the end.
 race:
 	dir=$$(mktemp -d) && trap 'rm -r $$dir' EXIT && export GORACE="log_path=$$dir/race atexit_sleep_ms=0" && \
-		{ $(RACE) -cpu 1 $(ENGINES) & engines=$$!; \
-		  $(RACE) -skip '$(CLIENT_TIMERS)' $(CONCURRENT) && $(RACE) -cpu 1 -run '$(CLIENT_TIMERS)' ./client && \
-		  $(RACE) ./cli -run '$(CONCURRENT_COMMANDS)'; \
-		  others=$$?; wait $$engines && [ $$others = 0 ]; }; \
-		status=$$?; ! grep -rh '' $$dir && exit $$status
+		{ $(RACE) -cpu 1 -run '$(TIMERS)' $(TIMED) & timers=$$!; \
+		  $(RACE) -skip '$(TIMERS)' $(CONCURRENT) && $(RACE) ./cli -run '$(CONCURRENT_COMMANDS)'; \
+		  others=$$?; wait $$timers && [ $$others = 0 ]; }; \
+		status=$$?; grep -rh '' $$dir || exit $$status; grep -rhE -A8 ' at 0x[0-9a-f]+ by ' $$dir; exit 1
+
+# Runs the scripts that kill, wipe and recover real validators. tools/faults/run says what it needs.
+faults: sdk/typescript/node_modules
+	cd $(SDK) && npm run build
+	tools/faults/run
 
 FIRST = 1
 SEEDS = 100000

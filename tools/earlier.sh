@@ -1,8 +1,13 @@
 #!/usr/bin/env bash
-# Builds the release before this one from the git history, in a folder, and prints the path of its binary.
+# Builds an earlier release from the git history, in a folder, and prints the path of its binary.
+#
+#   tools/earlier.sh FOLDER [COMMIT]
+#
+# The default is the release before this one.
 set -euo pipefail
-folder=$(realpath "$1")/e06120f6
+commit=${2:-e06120f6}
+folder=$(realpath "$1")/$commit
 mkdir -p "$folder"
-git -C "$(dirname "$0")/.." archive e06120f6 | tar -x -C "$folder"
+git -C "$(dirname "$0")/.." archive "$commit" | tar -x -C "$folder"
 go build -C "$folder" -o calltree ./cmd/calltree
 echo "$folder/calltree"

@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # On a ledger that 93253d6 founded, an id that spells a hidden key must get the answer that any other id gets. An invoice that
-# was paid under its raw id must still not be paid again. The argument is the binary of 93253d6.
+# was paid under its raw id must still not be paid again. The second argument is the binary of 93253d6.
 source "$(dirname "$0")/devnet.inc"
 
-[[ -x ${1:-} ]] || give_up "give the binary of 93253d6"
+[[ -x ${2:-} ]] || give_up "give the binary of 93253d6"
 must go build -o "$calltree" ./cmd/calltree
 cat >"$work/lc.star" <<'END'
 def issue(ctx):
@@ -17,10 +17,10 @@ method(approve, takes = {"name": str}, signed_by = ["ann"])
 method(pay, any_member = True)
 END
 
-calltree=$1 up --ledgers bank --members ann,bob
-must "$1" devnet deploy bank "$work/lc.star"
-must "$1" call bank/lc.issue {} --as ann --id LC1
-must "$1" call bank/lc.pay {} --as ann --id INV/7
+calltree=$2 up --ledgers bank --members ann,bob
+must "$2" devnet deploy bank "$work/lc.star"
+must "$2" call bank/lc.issue {} --as ann --id LC1
+must "$2" call bank/lc.pay {} --as ann --id INV/7
 kill $! && wait $!
 rm "$work/log"
 

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Two trees are stranded on a network of the release before, whose binary is the argument. Then tax switches to the newest format,
+# Two trees are stranded on a network of 397c831, whose binary is the second argument. Then tax switches to the newest format,
 # while bank stays on that binary and can sign no statement. One tree is committed on bank's word, and the other is guessed at by both.
 source "$(dirname "$0")/devnet.inc"
 
-[[ -x ${1:-} ]] || give_up "give the binary of the release before"
-start_devnet ./cmd/calltree --ledgers shop,bank,tax --members bob --from "$(realpath "$1")"
+[[ -x ${2:-} ]] || give_up "give the binary of 397c831"
+start_devnet ./cmd/calltree --ledgers shop,bank,tax --members bob --from "$(realpath "$2")"
 run() { must "$calltree" "$@"; }
 # decree TEXT PROPOSAL... proposes until the command says the text, and enacts what it has proposed.
 decree() {
