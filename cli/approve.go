@@ -66,13 +66,9 @@ func byLedger(copies []motionCopy) map[string][]motionCopy {
 	return sorted
 }
 
-// checkOne refuses two proposals for one ledger, so that none is approved unawares, unless they are a series of format 4.
+// checkOne refuses two proposals for one ledger, so that none is approved unawares.
 func checkOne(copies []motionCopy) error {
-	var motions []*govern.Motion
-	for _, c := range copies {
-		motions = append(motions, c.Motion)
-	}
-	if len(copies) > 1 && !govern.IsSeries(motions) {
+	if len(copies) > 1 {
 		return usageError("%s and %s are both for %s: name the one to approve", copies[0].path, copies[1].path, copies[0].Ledger)
 	}
 	return nil

@@ -46,11 +46,18 @@ func TestGoverningInBulk(t *testing.T) {
 	o := operators{user{t, "-n " + dir}, dir}
 	o.run("devnet switch east")
 
-	mixed := o.propose("member @all %s", o.newcomers("early", 3))
-	o.approve(mixed, 0, 1, 2, 3, 4)
-	if said := o.run("enact %s", mixed).stdout; strings.Count(said, "east has") != 1 || strings.Count(said, "west has") != 3 {
-		t.Errorf("a mixed consortium said:\n%s", said)
+	// West takes one change in each round, and no proposal of it waits for a later number.
+	early := o.newcomers("early", 3)
+	for _, remaining := range []string{"member early1, member early2", "proposed: member early2"} {
+		mixed := o.propose("member @all %s", early)
+		o.run("devnet approve %s", mixed)
+		said := o.try("enact %s", mixed).exits(1).says(remaining).stdout
+		if files, _ := filepath.Glob(mixed + "/west*.proposal"); strings.Count(said, "west has") != 1 || len(files) != 1 {
+			t.Errorf("a mixed consortium has %v, and said:\n%s", files, said)
+		}
+		o.run("member list early2").says("east").omits("west")
 	}
+	o.decree("member @all %s", early)
 	o.run("member list early2").says("east,west")
 	o.run("devnet switch west")
 

@@ -20,6 +20,10 @@ type enactment struct {
 	Error       string `json:"error,omitempty"`
 }
 
+// errFollowsFailure is for a numbered proposal. Another may have taken the number before it, and changed what it was approved
+// for.
+var errFollowsFailure = errors.New("it was not sent, since the proposal before it is not known to have been enacted")
+
 func (app App) enactCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "enact FILE|FOLDER...",
@@ -46,7 +50,11 @@ too few remain, the exit code is 5, since the proposal may have been enacted. Ad
 			outcomes[ledger] = errs
 			enacting.Go(func() {
 				for i, c := range copies {
-					errs[i] = c.Enact(ctx, s.Client)
+					if i > 0 && errs[i-1] != nil && !c.StaysOpen() {
+						errs[i] = errFollowsFailure
+					} else {
+						errs[i] = c.Enact(ctx, s.Client)
+					}
 				}
 			})
 		}
@@ -54,7 +62,7 @@ too few remain, the exit code is 5, since the proposal may have been enacted. Ad
 		var errs []error
 		for _, ledger := range slices.Sorted(maps.Keys(sorted)) {
 			for i, c := range sorted[ledger] {
-				errs = append(errs, s.reportEnactment(c, outcomes[ledger][i], *asJSON))
+				errs = append(errs, s.reportEnactment(c, outcomes[ledger][i], *asJSON), c.checkNoneRemain())
 			}
 		}
 		return errors.Join(errs...)

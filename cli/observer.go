@@ -52,16 +52,21 @@ func (app App) proposeObserver() *cobra.Command {
 }
 
 func (app App) proposeDismissal() *cobra.Command {
-	return app.proposalOfMany("dismissal LEDGER OBSERVER...", "Remove an observer",
+	return app.revocation("dismissal LEDGER OBSERVER...", "Remove an observer",
 		"dismissal cash inst07-standby --out dismiss.proposal",
 		func(proposal *wire.Proposal, args []string, now standing) error {
-			if now.observer(args[0]) == nil {
-				return fmt.Errorf("%.80q is not an observer, so %w", args[0], errNoChange)
-			}
-			if waiting := now.Rotation; waiting.GetNewcomer().GetName() == args[0] {
+			proposal.Change = &wire.Proposal_Observer{Observer: &wire.Validator{Name: args[0]}}
+			if waiting := now.Rotation; waiting.GetNewcomer() != nil && waiting.Newcomer.Name == args[0] {
+				if rule.RevocationsCount.In(now.Format) {
+					now.note("seat %d waits for %s, and this calls that off", waiting.Seat, args[0])
+					return nil
+				}
 				now.note("seat %d waits for %s, which may follow the ledger until that rotation is called off", waiting.Seat, args[0])
 			}
-			proposal.Change = &wire.Proposal_Observer{Observer: &wire.Validator{Name: args[0]}}
+			has := func(there standing) bool { return there.observer(args[0]) != nil }
+			if !has(now) {
+				return now.restate(fmt.Sprintf("%.80q is not an observer", args[0]), rule.RevocationsCount, has)
+			}
 			return nil
 		})
 }

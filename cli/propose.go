@@ -24,6 +24,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -41,6 +42,8 @@ type standing struct {
 	// named are all the ledgers that the proposal is for, and all says that they were named as every ledger.
 	named []standing
 	all   bool
+	// void asks for a revocation even where there is nothing to revoke.
+	void bool
 }
 
 func (now standing) member(name string) *wire.Member {
@@ -129,7 +132,7 @@ func (app App) proposalFor(concerns concern, use, short, example string, argumen
 		if err != nil {
 			return err
 		}
-		var motions []*govern.Motion
+		var rounds []govern.Round
 		expires := time.Now().Add(*lifetime)
 		for _, now := range named {
 			now.named, now.all = named, all
@@ -145,9 +148,9 @@ func (app App) proposalFor(concerns concern, use, short, example string, argumen
 			if err != nil {
 				return err
 			}
-			motions = append(motions, drafted...)
+			rounds = append(rounds, drafted)
 		}
-		return s.writeMotions(ctx, motions, out, inFolder || len(motions) > 1, *asJSON)
+		return s.writeRounds(ctx, rounds, out, inFolder, *asJSON)
 	})
 	return command
 }
@@ -167,51 +170,40 @@ func (s *session) standings(ctx context.Context, ledgers []string, all bool) ([]
 	return named, nil
 }
 
-func (s *session) writeMotions(ctx context.Context, motions []*govern.Motion, out string, inFolder, asJSON bool) error {
-	if len(motions) == 0 {
+func (s *session) writeRounds(ctx context.Context, rounds []govern.Round, out string, inFolder, asJSON bool) error {
+	if len(rounds) == 0 {
+		s.remarks.flush(s.notes)
 		return errNoChange
 	}
-	paths := map[*govern.Motion]string{motions[0]: out}
-	if inFolder {
+	if inFolder = inFolder || len(rounds) > 1 || len(rounds[0].Remaining) > 0; inFolder {
 		if err := os.Mkdir(out, 0o777); err != nil {
 			return err
 		}
-		paths = s.pathsIn(out, motions)
+	}
+	for _, round := range rounds {
+		if err := s.writeRemaining(out, round); err != nil {
+			return err
+		}
 	}
 	s.remarks.flush(s.notes)
 	shown := &display{asJSON: asJSON}
-	for _, motion := range motions {
-		data, err := motion.Marshal()
+	for _, round := range rounds {
+		data, err := round.Marshal()
 		if err != nil {
 			return err
 		}
-		if err := config.WriteNew(paths[motion], data); err != nil {
+		path := out
+		if inFolder {
+			path = filepath.Join(out, round.Ledger+proposalSuffix)
+		}
+		if err := config.WriteNew(path, data); err != nil {
 			return err
 		}
-		if err := shown.show(ctx, s, motion); err != nil {
+		if err := shown.show(ctx, s, round.Motion); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// pathsIn names each file after its ledger, and those of a series after their numbers too.
-func (s *session) pathsIn(folder string, motions []*govern.Motion) map[*govern.Motion]string {
-	paths, counts := map[*govern.Motion]string{}, map[string]int{}
-	for _, motion := range motions {
-		counts[motion.Ledger]++
-	}
-	for i, motion := range motions {
-		name := motion.Ledger
-		if count := counts[name]; count > 1 {
-			name = fmt.Sprintf("%s+%06d", name, motion.Number)
-			if i == 0 || motions[i-1].Ledger != motion.Ledger {
-				s.remarks.add(motion.Ledger, fmt.Sprintf("format 4 takes the %d changes as a proposal each, and may enact only some", count))
-			}
-		}
-		paths[motion] = filepath.Join(folder, name+proposalSuffix)
-	}
-	return paths
 }
 
 func (app App) proposeRotation() *cobra.Command {
@@ -255,7 +247,7 @@ func (app App) proposeScheme() *cobra.Command {
 func (app App) proposeMember() *cobra.Command {
 	var auditor bool
 	var command *cobra.Command
-	command = app.proposalOfMany("member LEDGER PUBLIC-FILE...", "Admit a member, change its role, or replace its keys at once",
+	command = app.revocation("member LEDGER PUBLIC-FILE...", "Admit a member, change its role, or replace its keys at once",
 		"member @all newcomers/*.json --out admit",
 		func(proposal *wire.Proposal, args []string, now standing) error {
 			member, err := config.ReadPublicMember(args[0], auditor)
@@ -264,7 +256,8 @@ func (app App) proposeMember() *cobra.Command {
 			}
 			known := now.member(member.Name)
 			if known == nil && now.all && now.hasOtherKey(member) {
-				return fmt.Errorf("%s is not a member, and a new key does not make it one, so %w", member.Name, errNoChange)
+				now.note("%s is not a member, and a new key does not make it one", member.Name)
+				return now.remove(proposal, member.Name)
 			}
 			if known == nil {
 				now.note("%s is not a member, and this admits it", member.Name)
@@ -276,10 +269,11 @@ func (app App) proposeMember() *cobra.Command {
 			if known != nil && (len(known.OldKey) > 0 || !known.HasKey(member.PublicKey)) {
 				now.note("every other key of %s will stop working at once; `propose key` would allow an overlap", member.Name)
 			}
-			if proto.Equal(known, member) {
-				return fmt.Errorf("%s has that key and role already, so %w", member.Name, errNoChange)
-			}
 			proposal.Change = &wire.Proposal_Member{Member: member}
+			if proto.Equal(known, member) {
+				return now.restate(member.Name+" has that key and role already", rule.OpenProposals,
+					func(there standing) bool { return there.losesAccess(member) })
+			}
 			return nil
 		})
 	command.Flags().BoolVar(&auditor, "auditor", false, "let the member see every call and every key (default its present role)")
@@ -296,13 +290,9 @@ func (now standing) hasOtherKey(member *wire.Member) bool {
 }
 
 func (app App) proposeRemoval() *cobra.Command {
-	return app.proposalOfMany("removal LEDGER MEMBER...", "Remove a member", "removal @all inst41 --out remove",
+	return app.revocation("removal LEDGER MEMBER...", "Remove a member", "removal @all inst41 --out remove",
 		func(proposal *wire.Proposal, args []string, now standing) error {
-			if now.member(args[0]) == nil {
-				return fmt.Errorf("%.80q is not a member, so %w", args[0], errNoChange)
-			}
-			proposal.Change = &wire.Proposal_Member{Member: &wire.Member{Name: args[0]}}
-			return nil
+			return now.remove(proposal, args[0])
 		})
 }
 
@@ -372,15 +362,25 @@ func renewPeer(proposal *wire.Proposal, peer *wire.PeerState, now standing) erro
 }
 
 func (app App) proposeExpulsion() *cobra.Command {
-	return app.proposalOfMany("expel LEDGER PEER...", "Refuse another ledger's calls, and call it no more",
+	return app.revocation("expel LEDGER PEER...", "Refuse another ledger's calls, and call it no more",
 		"expel cash freight --out expel.proposal",
 		func(proposal *wire.Proposal, args []string, now standing) error {
-			peer, err := now.peer(args[0])
-			if args[0] == now.Ledger || peer.GetExpelled() {
-				return fmt.Errorf("%s is this ledger, or is expelled already, so %w", args[0], errNoChange)
+			if args[0] == now.Ledger {
+				return fmt.Errorf("%s is this ledger, so %w", args[0], errNoChange)
 			}
 			proposal.Change = &wire.Proposal_Expulsion{Expulsion: args[0]}
-			return err
+			trusts := func(there standing) bool {
+				peer, _ := there.peer(args[0])
+				return peer != nil && !peer.Expelled
+			}
+			switch peer, err := now.peer(args[0]); {
+			case peer.GetExpelled():
+				return now.restate(args[0]+" is expelled already", rule.OpenProposals, trusts)
+			case peer == nil && (now.void || slices.ContainsFunc(now.named, trusts)):
+				return now.restate(fmt.Sprintf("%.80q is not a peer", args[0]), rule.SettlementsChecked, trusts)
+			default:
+				return err
+			}
 		})
 }
 

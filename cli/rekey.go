@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/internal/ops/config"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -36,12 +37,14 @@ func (app App) proposeKey() *cobra.Command {
 
 // proposeRetirement refuses ledgers that would be left with different keys, since no call could then reach them all.
 func (app App) proposeRetirement() *cobra.Command {
-	return app.proposalOfMany("retirement LEDGER MEMBER...", "Stop accepting the old key of a member that has moved to its new one",
+	return app.revocation("retirement LEDGER MEMBER...", "Stop accepting the old key of a member that has moved to its new one",
 		"retirement @all inst41 --out retire",
 		func(proposal *wire.Proposal, args []string, now standing) error {
 			known := now.member(args[0])
-			if known == nil {
-				return fmt.Errorf("%.80q is not a member, so %w", args[0], errNoChange)
+			retires := func(there standing) bool { return len(there.member(args[0]).GetOldKey()) > 0 }
+			if known == nil { // An admission may be waiting here with the old key.
+				proposal.Change = &wire.Proposal_Member{Member: &wire.Member{Name: args[0]}}
+				return now.restate(fmt.Sprintf("%.80q is not a member", args[0]), rule.RevocationsCount, retires)
 			}
 			for _, there := range now.named {
 				if other := there.member(known.Name); other != nil && !bytes.Equal(other.PublicKey, known.PublicKey) {
@@ -49,7 +52,7 @@ func (app App) proposeRetirement() *cobra.Command {
 						now.Ledger, there.Ledger, known.Name)
 				}
 			}
-			if len(known.OldKey) == 0 {
+			if !retires(now) {
 				return fmt.Errorf("%s has no old key, so %w", known.Name, errNoChange)
 			}
 			member := &wire.Member{Name: known.Name, PublicKey: known.PublicKey, Auditor: known.Auditor}

@@ -700,6 +700,8 @@ type Proposal struct {
 	ExpiresMs int64 `protobuf:"varint,16,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	// Only with expires_ms: the ledger's epoch when this was made.
 	Epoch uint64 `protobuf:"varint,17,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// From format 6: the ledger's era when this was made, as in Inspection. In any other era the proposal is void.
+	Era []byte `protobuf:"bytes,66,opt,name=era,proto3" json:"era,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
 	//	*Proposal_Rotation
@@ -791,6 +793,13 @@ func (x *Proposal) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Proposal) GetEra() []byte {
+	if x != nil {
+		return x.Era
+	}
+	return nil
 }
 
 func (x *Proposal) GetChange() isProposal_Change {
@@ -1712,7 +1721,7 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x13stream_window_bytes\x18\x05 \x01(\rR\x11streamWindowBytes\x12\x1f\n" +
 	"\vblock_steps\x18\x06 \x01(\rR\n" +
 	"blockSteps\x12$\n" +
-	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xd2\x06\n" +
+	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xe4\x06\n" +
 	"\bProposal\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1722,7 +1731,8 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x10 \x01(\x03R\texpiresMs\x12\x14\n" +
-	"\x05epoch\x18\x11 \x01(\x04R\x05epoch\x123\n" +
+	"\x05epoch\x18\x11 \x01(\x04R\x05epoch\x12\x10\n" +
+	"\x03era\x18B \x01(\fR\x03era\x123\n" +
 	"\brotation\x18\x05 \x01(\v2\x15.calltree.v1.RotationH\x00R\brotation\x12-\n" +
 	"\x06member\x18\x06 \x01(\v2\x13.calltree.v1.MemberH\x00R\x06member\x12/\n" +
 	"\x04peer\x18\a \x01(\v2\x19.calltree.v1.ValidatorSetH\x00R\x04peer\x12-\n" +

@@ -58,7 +58,9 @@ type Inspection struct {
 	// The ledger's latest cut, if it has had one.
 	Cut *CutState `protobuf:"bytes,50,opt,name=cut,proto3" json:"cut,omitempty"`
 	// Where its validators are, as far as they have said.
-	Sites         []*Placement `protobuf:"bytes,60,rep,name=sites,proto3" json:"sites,omitempty"`
+	Sites []*Placement `protobuf:"bytes,60,rep,name=sites,proto3" json:"sites,omitempty"`
+	// From format 6: a digest of the ledger's format and its latest cut. It is empty until the first cut or switch of format.
+	Era           []byte `protobuf:"bytes,66,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +245,13 @@ func (x *Inspection) GetCut() *CutState {
 func (x *Inspection) GetSites() []*Placement {
 	if x != nil {
 		return x.Sites
+	}
+	return nil
+}
+
+func (x *Inspection) GetEra() []byte {
+	if x != nil {
+		return x.Era
 	}
 	return nil
 }
@@ -941,7 +950,7 @@ var File_calltree_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\x92\a\n" +
+	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xa4\a\n" +
 	"\n" +
 	"Inspection\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
@@ -968,7 +977,8 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\tobservers\x18\x1e \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\x12\x16\n" +
 	"\x06format\x18( \x01(\rR\x06format\x12'\n" +
 	"\x03cut\x182 \x01(\v2\x15.calltree.v1.CutStateR\x03cut\x12,\n" +
-	"\x05sites\x18< \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\x92\x02\n" +
+	"\x05sites\x18< \x03(\v2\x16.calltree.v1.PlacementR\x05sites\x12\x10\n" +
+	"\x03era\x18B \x01(\fR\x03era\"\x92\x02\n" +
 	"\bCutState\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x12\n" +

@@ -26,10 +26,12 @@ import (
 // keeps the count at which each subject last changed, even for a member who has been removed. Comparing values would be simpler,
 // but a forgotten proposal could then admit again a member who had been admitted by another and removed for cause.
 //
-// A change of format or a cut conflicts with everything. A handover changes the set of validators without a proposal, and a cut
-// may put the count back, so those two are told by the epoch.
+// A removal or a dismissal changes its subject even if that is absent, so it voids an admission that has yet to be enacted.
 //
-// Every answer but "too early" is stored and repeated, so a proposal is judged once, and a refusal holds for good.
+// A change of format or a cut conflicts with everything: see era.go. A handover changes the set of validators without a proposal,
+// so it is told by the epoch. Format 5 tells a cut by the epoch too.
+//
+// The answer to a proposal that is judged is stored and repeated. Every refusal but "too early" holds for good.
 
 // govern enacts a decree, or says why not. One without a quorum of approvals gets no first answer, since anyone can strip them
 // from a good one.
@@ -54,6 +56,8 @@ func (l *Ledger) govern(decree *request.Decree) {
 	switch {
 	case decree.Number < l.charter.Enacted && !decree.StaysOpen():
 		answer.Fault = l.fault(contract.Invalid, reason.ProposalUsed, decree.Number, l.charter.Enacted)
+	case l.era().voids(decree.Proposal) && !l.isCutSince(decree.Proposal):
+		answer.Fault = l.fault(contract.Invalid, reason.OtherEra)
 	case decree.Number > l.charter.Enacted && !l.isCutSince(decree.Proposal):
 		answer.Fault = l.fault(contract.Conflict, reason.ProposalEarly, decree.Number, l.charter.Enacted)
 	default:
@@ -67,7 +71,7 @@ func (l *Ledger) govern(decree *request.Decree) {
 
 // judgeProposal counts a proposal, and enacts it if it can.
 func (l *Ledger) judgeProposal(proposal *wire.Proposal) *wire.Fault {
-	subjects := subjectsOf(proposal)
+	subjects := l.subjectsOf(proposal)
 	fault := l.checkOpen(proposal, subjects)
 	if fault == nil {
 		fault = l.enact(proposal)
@@ -79,7 +83,7 @@ func (l *Ledger) judgeProposal(proposal *wire.Proposal) *wire.Fault {
 	return fault
 }
 
-func subjectsOf(proposal *wire.Proposal) (subjects []string) {
+func (l *Ledger) subjectsOf(proposal *wire.Proposal) (subjects []string) {
 	if cuts := new(wire.Succession); len(proposal.GetCut()) > 0 && untrusted.Unmarshal(proposal.GetCut(), cuts) == nil {
 		for _, file := range cut.ByLedger(cuts) {
 			subjects = append(subjects, request.LedgerSubject(cut.Of(file).GetLedger()))
@@ -88,8 +92,16 @@ func subjectsOf(proposal *wire.Proposal) (subjects []string) {
 	}
 	for _, part := range proposal.Parts() {
 		subjects = append(subjects, request.Subject(part))
+		if l.has(rule.RevocationsCount) {
+			subjects = append(subjects, l.nodeSubjects(part)...)
+		}
 	}
 	return subjects
+}
+
+// revokesAbsent reports whether a removal or dismissal counts although nobody has the name.
+func (l *Ledger) revokesAbsent(name string) bool {
+	return l.has(rule.RevocationsCount) && request.ValidName(name)
 }
 
 func (l *Ledger) isCutSince(proposal *wire.Proposal) bool {
@@ -152,5 +164,8 @@ func (v *View) Answers(decree *request.Decree) bool {
 
 // Awaits reports whether the next block would judge a decree for the first time.
 func (v *View) Awaits(decree *request.Decree) bool {
+	if v.era.voids(decree.Proposal) {
+		return false
+	}
 	return decree.Number == v.Enacted || decree.StaysOpen() && decree.Number < v.Enacted && !v.judged[decree.Digest]
 }

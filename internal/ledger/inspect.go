@@ -20,7 +20,7 @@ func (l *Ledger) Inspect() *wire.Inspection {
 		Ledger: l.name, Height: l.chain.Height, TimeMs: l.clock.TimeMs, StateDigest: l.chain.StateDigest,
 		Validators: c.Validators, Rotation: c.Rotation, NextProposal: c.Enacted, Limits: c.Limits, Contracts: c.Contracts,
 		Undecided: uint32(l.undecided()), Unacknowledged: uint32(len(l.unapplied)), Queued: uint32(l.meter.queued), Members: c.Members,
-		Observers: c.Observers, Sites: c.Sites,
+		Observers: c.Observers, Sites: c.Sites, Era: l.era().name(),
 	}
 	inspection.Cut = l.inspectCut()
 	highest := map[string]uint32{}

@@ -30,7 +30,7 @@ func (l *Ledger) checkMember(member *wire.Member) *wire.Fault {
 		return l.fault(contract.Invalid, reason.BadName, "member", member.Name, limits.NameBytes)
 	case stays && identity.CheckKey(member.PublicKey) != nil:
 		return l.fault(contract.Invalid, reason.BadMemberKey, member.Name)
-	case !stays && known == nil:
+	case !stays && known == nil && !l.revokesAbsent(member.Name):
 		return l.fault(contract.Invalid, reason.NoMember, member.Name)
 	}
 	return nil

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 
@@ -26,19 +27,64 @@ func (l *Ledger) changeObserver(observer *wire.Validator) *wire.Fault {
 	c := l.charter
 	others := slices.DeleteFunc(slices.Clone(c.Observers), func(o *wire.Validator) bool { return o.Name == observer.GetName() })
 	if len(observer.GetNodeKey()) == 0 {
-		if len(others) == len(c.Observers) {
-			return l.fault(contract.NotFound, reason.NoObserver, observer.GetName())
-		}
-		c.Observers = others
-		return nil
+		return l.dismiss(observer.GetName(), others)
 	}
 	if fault := l.checkObserver(observer, others); fault != nil {
 		return fault
+	}
+	if known := nodeNamed(c.Observers, observer.Name); !bytes.Equal(known.GetNodeKey(), observer.NodeKey) {
+		l.callOffSeatFor(known)
 	}
 	others = append(others, observer)
 	slices.SortFunc(others, func(a, b *wire.Validator) int { return strings.Compare(a.Name, b.Name) })
 	c.Observers = others
 	return nil
+}
+
+// dismiss leaves only the other observers, and calls off a rotation that waits for this one. A dismissal never takes a seat away,
+// so one that names a validator is refused.
+func (l *Ledger) dismiss(name string, others []*wire.Validator) *wire.Fault {
+	c := l.charter
+	known := nodeNamed(c.Observers, name)
+	if known == nil && (!l.revokesAbsent(name) || nodeNamed(c.Validators.Validators, name) != nil) {
+		return l.fault(contract.NotFound, reason.NoObserver, name)
+	}
+	if newcomer := c.Rotation.GetNewcomer(); newcomer.GetName() == name {
+		l.callOffSeatFor(newcomer)
+	}
+	l.callOffSeatFor(known)
+	c.Observers = others
+	return nil
+}
+
+// callOffSeatFor calls off a rotation that waits for a node's key. The node may be nil.
+func (l *Ledger) callOffSeatFor(node *wire.Validator) {
+	c := l.charter
+	if l.has(rule.RevocationsCount) && node != nil && bytes.Equal(c.Rotation.GetNewcomer().GetNodeKey(), node.NodeKey) {
+		c.Rotation, c.ResizingFrom = nil, 0
+	}
+}
+
+func nodeNamed(nodes []*wire.Validator, name string) *wire.Validator {
+	if i := slices.IndexFunc(nodes, func(node *wire.Validator) bool { return node.Name == name }); i >= 0 {
+		return nodes[i]
+	}
+	return nil
+}
+
+// nodeSubjects names whoever a change of seats or observers lets in or shuts out. A seat and a place as an observer give the same
+// access, so the two kinds of change conflict if they have a name or a key in common.
+func (l *Ledger) nodeSubjects(part *wire.Proposal) (subjects []string) {
+	node := cmp.Or(part.GetObserver(), part.GetRotation().GetNewcomer())
+	if node == nil {
+		return nil
+	}
+	for _, each := range append([]*wire.Validator{node, l.charter.Rotation.GetNewcomer()}, l.charter.Observers...) {
+		if each.GetName() == node.Name && len(each.GetNodeKey()) > 0 {
+			subjects = append(subjects, request.NodeKeySubject(each.NodeKey))
+		}
+	}
+	return slices.Insert(subjects, 0, request.ObserverSubject(node.Name))
 }
 
 func (l *Ledger) checkObserver(observer *wire.Validator, others []*wire.Validator) *wire.Fault {

@@ -53,7 +53,7 @@ func TestObserversAreBoundedReplacedAndRemovedByName(t *testing.T) {
 		t.Fatalf("after one was replaced, the observers are %v", view.Observers)
 	}
 	w.wantAnswer("a", observation(&wire.Validator{Name: "observer0"}), "")
-	w.wantAnswer("a", observation(&wire.Validator{Name: "observer0"}), "no observer observer0")
+	w.wantAnswer("a", observation(&wire.Validator{Name: "a-0"}), "no observer a-0") // It has a seat.
 	if view := a.View(); view.IsObserver(extra.NodeKey) || len(view.Observers) != limits.Observers-1 {
 		t.Fatalf("after one was removed, the observers are %v", view.Observers)
 	}

@@ -30,6 +30,12 @@ func removing(name string) *wire.Proposal {
 	return &wire.Proposal{Change: &wire.Proposal_Member{Member: &wire.Member{Name: name}}}
 }
 
+// rekeying is possible only for a member.
+func rekeying(name string) *wire.Proposal {
+	member := &wire.Member{Name: name, PublicKey: testbed.KeyOf(name + "-new"), OldKey: testbed.KeyOf(name)}
+	return &wire.Proposal{Change: &wire.Proposal_Member{Member: member}}
+}
+
 func placing(validator, site string) *wire.Proposal {
 	return &wire.Proposal{Change: &wire.Proposal_Site{Site: &wire.Placement{Validator: validator, Site: site}}}
 }
@@ -84,7 +90,7 @@ func TestOpenProposalsFollowTheirModel(t *testing.T) {
 			if w.nowMs += random.Int64N(openMs / 10); len(proposals) == 0 || random.IntN(3) == 0 {
 				p := &pending{seen: len(history), expiresMs: w.nowMs + openMs}
 				for _, n := range random.Perm(8)[:1+random.IntN(3)] {
-					change := []func(string) *wire.Proposal{admitting, admitting, removing}[random.IntN(3)]
+					change := []func(string) *wire.Proposal{admitting, admitting, removing, rekeying}[random.IntN(4)]
 					p.parts = append(p.parts, change(fmt.Sprint("m", n)))
 				}
 				p.decree, proposals = w.open(a, p.parts...), append(proposals, p)
@@ -100,8 +106,8 @@ func TestOpenProposalsFollowTheirModel(t *testing.T) {
 				p.verdict = &reason.ProposalExpired
 			case anyPart(func(m *wire.Member) bool { return slices.Contains(history[p.seen:], m.Name) }):
 				p.verdict = &reason.ChangedSince
-			case anyPart(func(m *wire.Member) bool { return m.PublicKey == nil && !members[m.Name] }):
-				p.verdict = &reason.NoMember
+			case anyPart(func(m *wire.Member) bool { return m.OldKey != nil && !members[m.Name] }):
+				p.verdict = &reason.BadOldKey
 			default:
 				p.verdict = new(reason.Cause)
 				for _, part := range p.parts {
@@ -141,7 +147,7 @@ func TestOneImpossibleChangeStopsThoseOfEveryKind(t *testing.T) {
 	}
 	before := charter()
 	for at := range len(parts) + 1 {
-		w.wantVerdict(a, w.open(a, slices.Insert(slices.Clone(parts), at, removing("nobody"))...), reason.NoMember)
+		w.wantVerdict(a, w.open(a, slices.Insert(slices.Clone(parts), at, rekeying("nobody"))...), reason.BadOldKey)
 		if after := charter(); !proto.Equal(before, after) {
 			t.Fatalf("a refused proposal changed\n%v\nto\n%v", before, after)
 		}
@@ -256,7 +262,7 @@ func TestACheckpointWritesOnlyTheMembersThatHaveChanged(t *testing.T) {
 	for n := range limits.Changes {
 		parts = append(parts, removing(fmt.Sprint("m", n+8)))
 	}
-	w.wantVerdict(a, w.open(a, parts...), reason.NoMember) // The smallest changes are still read, up to the limit.
+	w.wantVerdict(a, w.open(a, parts...), "") // The smallest changes are still read, up to the limit.
 }
 
 func TestACutVoidsOpenProposalsAndItsAcceptanceThoseAboutThatLedger(t *testing.T) {

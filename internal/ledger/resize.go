@@ -38,14 +38,13 @@ func (l *Ledger) checkResize(rotation *wire.Rotation) *wire.Fault {
 	if set := l.charter.Validators; !isOneStep(set, rotation) {
 		return l.fault(contract.Invalid, reason.NotOneSeat, set.Seats())
 	}
-	return l.checkPeersTakeAnySize("")
+	return l.checkPeersTakeAnySize(l.PeersWithout(rule.AnySize))
 }
 
-// checkPeersTakeAnySize refuses unless every peer but one can follow a set of any size. A peer that is not seven itself can.
-func (l *Ledger) checkPeersTakeAnySize(except string) *wire.Fault {
-	old := slices.DeleteFunc(l.PeersWithout(rule.AnySize), func(name string) bool {
-		return name == except || l.streams[name].Validators.Seats() != limits.FixedSeats
-	})
+// checkPeersTakeAnySize is given peers that have not certified that they can follow a set of any size. One that is not seven
+// itself can.
+func (l *Ledger) checkPeersTakeAnySize(names []string) *wire.Fault {
+	old := slices.DeleteFunc(names, func(name string) bool { return l.streams[name].Validators.Seats() != limits.FixedSeats })
 	if len(old) > 0 {
 		return l.fault(contract.Invalid, reason.PeersNeedSeven, strings.Join(old, ", "))
 	}
@@ -58,7 +57,10 @@ func (l *Ledger) checkPeersSize(peer *wire.ValidatorSet) *wire.Fault {
 	case waiting.Resizes():
 		return l.fault(contract.Invalid, reason.ResizeWaits, waiting.Seats)
 	case peer.Seats() != limits.FixedSeats:
-		return l.checkPeersTakeAnySize(peer.Ledger)
+		// The genesis has the format in which a founder began, which says nothing of the one that it is in now.
+		return l.checkPeersTakeAnySize(slices.DeleteFunc(l.PeersWithout(rule.AnySize), func(name string) bool {
+			return name == peer.Ledger || l.has(rule.UnheardIsNotOld) && l.unheard(l.streams[name])
+		}))
 	}
 	return nil
 }

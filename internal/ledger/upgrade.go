@@ -35,9 +35,6 @@ func checkUpgrade(proposal *wire.Proposal, format uint32, enacted uint64) error 
 // each validator is known to speak, which is 0 for one that is out of touch.
 func (v *View) CheckUpgrade(proposal *wire.Proposal, speaks func(nodeKey []byte) uint32) error {
 	upgrade := proposal.GetUpgrade()
-	if upgrade == nil || proposal.Number < v.Enacted && upgrade.Format == v.Format { // The ledger may have an answer to repeat.
-		return nil
-	}
 	if err := checkUpgrade(proposal, v.Format, v.Enacted); err != nil {
 		return err
 	}

@@ -205,16 +205,19 @@ func EnactAlone(ctx context.Context, c *client.Client, proposal *wire.Proposal, 
 	if err != nil {
 		return err
 	}
-	motions, err := Draft(c.Trust().Consortium(), inspection.Inspection, proposal, time.Now().Add(DefaultLifetime))
-	for _, m := range motions {
+	for now := inspection.Inspection; ; now.NextProposal++ {
+		round, err := Draft(c.Trust().Consortium(), now, proposal, time.Now().Add(DefaultLifetime))
+		if err != nil {
+			return err
+		}
 		for _, approver := range approvers {
-			if err := m.Approve(approver.Key); err != nil {
+			if err := round.Approve(approver.Key); err != nil {
 				return err
 			}
 		}
-		if err := m.Enact(ctx, c); err != nil {
+		if err := round.Enact(ctx, c); err != nil || len(round.Remaining) == 0 {
 			return err
 		}
+		proposal = Join(round.Remaining...)
 	}
-	return err
 }

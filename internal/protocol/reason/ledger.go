@@ -80,12 +80,14 @@ var (
 
 // Why a proposal was not enacted.
 var (
-	ProposalUsed      = define("proposal_used", "proposal number %s has been used; the next is %s")
-	ProposalEarly     = define("proposal_early", "proposal number %s must wait for number %s")
-	ProposalExpired   = define("proposal_expired", "the proposal expired at %s")
-	ProposalLasts     = define("proposal_lasts", "the proposal would stay open for more than %s days")
-	ChangedSince      = define("changed_since", "%s has changed since this was proposed, so propose it again")
-	CutSince          = define("cut_since", "the ledger has had a cut since this was proposed, so propose it again")
+	ProposalUsed    = define("proposal_used", "proposal number %s has been used; the next is %s")
+	ProposalEarly   = define("proposal_early", "proposal number %s must wait for number %s")
+	ProposalExpired = define("proposal_expired", "the proposal expired at %s")
+	ProposalLasts   = define("proposal_lasts", "the proposal would stay open for more than %s days")
+	ChangedSince    = define("changed_since", "%s has changed since this was proposed, so propose it again")
+	CutSince        = define("cut_since", "the ledger has had a cut since this was proposed, so propose it again")
+	OtherEra        = define("other_era", "it was proposed before the ledger's latest cut or switch of format, "+
+		"or by an earlier release, so propose it again")
 	NoValidator       = define("no_validator", "there is no validator, newcomer or observer %s")
 	NoChange          = define("no_change", "the proposal changes nothing")
 	NegativeRetention = define("negative_retention", "the retention of ids is negative")

@@ -18,6 +18,12 @@ const (
 // LedgerSubject is what this ledger knows of another.
 func LedgerSubject(name string) string { return subject("ledger", name) }
 
+// ObserverSubject is whoever follows the ledger under a name, or is to take a seat under it.
+func ObserverSubject(name string) string { return subject("observer", name) }
+
+// NodeKeySubject is the access of one node key, under any name.
+func NodeKeySubject(key []byte) string { return fmt.Sprintf("node key %.16x", key) }
+
 // subject cuts a name that is too long to be valid, since a change is checked for conflicts first.
 func subject(kind, name string) string { return fmt.Sprintf("%s %.*s", kind, limits.NameBytes+1, name) }
 
@@ -33,7 +39,7 @@ func Subject(part *wire.Proposal) string {
 	case *wire.Proposal_Member:
 		return subject("member", change.Member.GetName())
 	case *wire.Proposal_Observer:
-		return subject("observer", change.Observer.GetName())
+		return ObserverSubject(change.Observer.GetName())
 	case *wire.Proposal_Site:
 		return subject("the site of", change.Site.GetValidator())
 	case *wire.Proposal_Peer:

@@ -175,7 +175,8 @@ func (l *Ledger) Readings(timeMs int64) []*wire.Reading {
 // Decree fills in all of a proposal but its change, and has a quorum approve it.
 func (l *Ledger) Decree(proposal *wire.Proposal) []byte {
 	proposal.Version, proposal.Consortium, proposal.Ledger = limits.Version, Consortium, l.Name
-	proposal.Number = l.Inspect().NextProposal
+	now := l.Inspect()
+	proposal.Number, proposal.Era = now.NextProposal, now.Era
 	var keys []crypto.Signer
 	set := l.View().Validators
 	for _, validator := range set.Validators[:set.Quorum()] {

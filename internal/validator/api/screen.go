@@ -174,7 +174,7 @@ func (s *Server) screenDecree(view *ledger.View, raw []byte) (*entrant, error) {
 	if set := view.Validators; !view.Answers(decree) {
 		return nil, unauthorized("%d of the present validators have approved, and %d must", decree.Approvals(set), set.Quorum())
 	}
-	if err := view.CheckUpgrade(decree.Proposal, s.config.Speaks); err != nil {
+	if err := view.CheckDecree(decree, s.config.Speaks); err != nil {
 		return nil, err
 	}
 	if err := view.CheckResize(decree, func(nodeKey []byte) bool { return s.config.Speaks(nodeKey) > 0 }); err != nil {

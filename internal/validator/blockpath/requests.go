@@ -164,7 +164,7 @@ func (m *Machine) parse(kind pool.Kind, raw []byte, view *ledger.View) (claimed,
 	case pool.Decree:
 		decree, err := view.Parsers().Decree(m.Consortium, raw)
 		if err == nil && view.Answers(decree) && decree.FitsFormat(view.Format) &&
-			view.CheckUpgrade(decree.Proposal, m.Speaks) == nil {
+			view.CheckDecree(decree, m.Speaks) == nil {
 			name, c.claims = decree.Ledger, decree.Claims
 		}
 	}

@@ -113,6 +113,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "not_one_seat": "this does not add or remove one of the %s seats that the ledger now has: propose it again",
   "not_started": "the method waits for a call that it has not started",
   "observer_clashes": "%s has that name or that node key already",
+  "other_era": "it was proposed before the ledger's latest cut or switch of format, or by an earlier release, so propose it again",
   "other_key": "signer %s is not a member of ledger %s under the key that signed",
   "other_peer": "ledger %s is known here under other validators, at epoch %s: name those or later ones, or give a new ledger a new name",
   "other_successor": "this cut of ledger %s has been accepted already, or a rival that it must supersede",
