@@ -38,10 +38,13 @@ The file holds all of the ledger's business, and none of the validator's keys.`,
 			if err != nil {
 				return err
 			}
-			var taken validator.Taken
-			err = writePrivate(args[1], func(file io.Writer) (err error) {
-				taken, err = validator.Backup(command.Context(), cfg, file, historyFrom)
-				return err
+			ctx := command.Context()
+			taken, err := untilStopped(ctx, func() (taken validator.Taken, err error) {
+				err = writePrivate(args[1], func(file io.Writer) (err error) {
+					taken, err = validator.Backup(ctx, cfg, stoppableWriter{ctx, file}, historyFrom)
+					return err
+				})
+				return taken, err
 			})
 			if err != nil {
 				return err
@@ -119,14 +122,21 @@ func (app App) verifyBackupCommand() *cobra.Command {
 		Short: "Check a file that backup has written, and show what it holds",
 		Long: `Check a file that backup has written, and show what it holds. The validator may be running, and its data is not touched.
 
-The backup is unpacked beside FILE, which takes as much space as the validator's data. Its state and its history are read
-back whole, and its last blocks are executed again.`,
+The backup is unpacked beside FILE, or in $TMPDIR if that is a pipe or a device. That takes as much space as the validator's data.
+Its state and its history are read back whole, and its last blocks are executed again.`,
 		Example: app.examples("validator verify-backup /srv/calltree/cash /backups/cash.tar.gz"),
 		Args:    cobra.ExactArgs(2),
-		RunE: app.onFolder(func(out io.Writer, cfg validator.Config, args []string) error {
-			found, err := verifyBackup(cfg, args[0], trial, exportTo)
+		RunE: func(command *cobra.Command, args []string) error {
+			cfg, err := app.loadNode(args[0], io.Discard)
 			if err != nil {
-				return fmt.Errorf("verifying %s: %w", args[0], err)
+				return err
+			}
+			out, path := command.OutOrStdout(), args[1]
+			found, err := untilStopped(command.Context(), func() (validator.Verified, error) {
+				return verifyBackup(cfg, path, trial, exportTo)
+			})
+			if err != nil {
+				return fmt.Errorf("verifying %s: %w", path, err)
 			}
 			if *asJSON {
 				return printJSON(out, map[string]any{
@@ -135,9 +145,9 @@ back whole, and its last blocks are executed again.`,
 				})
 			}
 			fmt.Fprintf(out, "%s is a sound backup of %s: the checkpoint of block %d, with %d keys, and the history from block %d. "+
-				"Its last block is %d.\n", args[0], plain(found.Source), found.Height, found.Keys, found.HistoryFrom, found.Last)
+				"Its last block is %d.\n", path, plain(found.Source), found.Height, found.Keys, found.HistoryFrom, found.Last)
 			return nil
-		}),
+		},
 	}
 	asJSON = jsonFlag(command)
 	historyFromFlag(command, &trial.HistoryFrom)
@@ -153,7 +163,11 @@ func verifyBackup(
 		return found, err
 	}
 	defer file.Close()
-	scratch, release, err := takeScratch(filepath.Dir(path))
+	beside := filepath.Dir(path)
+	if info, err := file.Stat(); err == nil && !info.Mode().IsRegular() {
+		beside = os.TempDir()
+	}
+	scratch, release, err := takeScratch(beside)
 	if err != nil {
 		return found, err
 	}

@@ -1,12 +1,14 @@
 package cli_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
+	"harbourline.example/calltree/cli"
 	"harbourline.example/calltree/internal/protocol/genesis"
 )
 
@@ -39,5 +41,20 @@ func TestABackupIsWrittenThroughALinkOrAPipe(t *testing.T) {
 	}
 	if contents := <-piped; !strings.HasPrefix(string(contents), "\x1f\x8b") {
 		t.Errorf("the pipe gave %d bytes", len(contents))
+	}
+	testAStalledBackupCanBeStopped(t, c.path("east0"), pipe)
+}
+
+// The pipe has no reader until the command has ended.
+func testAStalledBackupCanBeStopped(t *testing.T, folder, pipe string) {
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	var said strings.Builder
+	code := cli.Run(stopped, wallets, []string{"validator", "backup", folder, pipe}, &said, &said)
+	if code == 0 || !strings.Contains(said.String(), context.Canceled.Error()) {
+		t.Fatalf("it exits with %d: %s", code, &said)
+	}
+	if contents := read(t, pipe); contents != "" {
+		t.Errorf("it has gone on to write %d bytes", len(contents))
 	}
 }

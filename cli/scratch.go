@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -16,20 +17,27 @@ func takeScratch(parent string) (dir string, release func(), err error) {
 	entries, _ := os.ReadDir(parent) // If it cannot be read, it may still be written.
 	for _, entry := range entries {
 		if ours, _ := filepath.Match(scratchPattern, entry.Name()); ours && entry.IsDir() {
-			if release, taken := lockScratch(filepath.Join(parent, entry.Name())); taken {
+			if release, taken, _ := lockScratch(filepath.Join(parent, entry.Name())); taken {
 				release()
 			}
 		}
 	}
-	if dir, err = os.MkdirTemp(parent, scratchPattern); err != nil {
-		return "", nil, err
+	for { // Until the new folder is locked, another command may take it for one that was left.
+		if dir, err = os.MkdirTemp(parent, scratchPattern); err != nil {
+			return "", nil, err
+		}
+		release, taken, lockErr := lockScratch(dir)
+		_, err := os.Stat(dir)
+		// On a file system without locks, no other command takes it either.
+		if (taken || lockErr != nil) && !errors.Is(err, fs.ErrNotExist) {
+			return dir, release, nil
+		}
+		release()
 	}
-	release, _ = lockScratch(dir) // On a file system without locks, no other command takes it either.
-	return dir, release, nil
 }
 
-func lockScratch(dir string) (release func(), taken bool) {
+func lockScratch(dir string) (release func(), taken bool, err error) {
 	lock := flock.New(dir, flock.SetFlag(os.O_RDONLY))
-	taken, _ = lock.TryLock()
-	return func() { _ = errors.Join(os.RemoveAll(dir), lock.Close()) }, taken
+	taken, err = lock.TryLock()
+	return func() { _ = errors.Join(os.RemoveAll(dir), lock.Close()) }, taken, err
 }
