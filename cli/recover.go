@@ -105,6 +105,7 @@ func (app App) planRecovery(folders []string, given recoverFlags) (request valid
 			return request, err
 		}
 		settings.BackupKey = cmp.Or(given.key, settings.BackupKey)
+		settings.BackupCredentials = cmp.Or(given.credentials, settings.BackupCredentials)
 		if access.Location == "" {
 			access = settings.Storage()
 		}
@@ -114,7 +115,6 @@ func (app App) planRecovery(folders []string, given recoverFlags) (request valid
 		}
 		request.Validators = append(request.Validators, cfg)
 	}
-	access.CredentialsFile = cmp.Or(given.credentials, access.CredentialsFile)
 	for _, source := range given.from {
 		access.Location = source
 		if err := app.addSource(&request, access); err != nil {

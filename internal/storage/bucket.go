@@ -6,22 +6,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"net/url"
-	"os"
 	"path"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 const (
 	// usualRegion is what servers without regions expect in a signature.
 	usualRegion = "us-east-1"
-	// requestTries is low, since callers try again by themselves, and should hear of trouble soon.
+	// requestTries is low, since a request that fails is made again from the start (request.go).
 	requestTries = 3
 )
 
@@ -52,14 +51,12 @@ func openBucket(location, credentialsFile string) (*bucket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s needs a file of credentials: %w", location, err)
 	}
-	secure := address.Scheme == "https"
-	transport, err := minio.DefaultTransport(secure)
+	transport, err := newTransport(address)
 	if err != nil {
 		return nil, err
 	}
-	transport.Proxy = onlyTo(address.Hostname())
 	client, err := minio.New(address.Host, &minio.Options{
-		Creds: keys, Secure: secure, Transport: transport, Region: region, BucketLookup: minio.BucketLookupPath,
+		Creds: keys, Secure: address.Scheme == "https", Transport: transport, Region: region, BucketLookup: minio.BucketLookupPath,
 		MaxRetries: requestTries,
 	})
 	if err != nil {
@@ -69,62 +66,52 @@ func openBucket(location, credentialsFile string) (*bucket, error) {
 	return &bucket{client, name, prefix}, nil
 }
 
-// onlyTo chooses no proxy, and refuses any other host. The library would exchange one of Amazon's for that of the region.
-func onlyTo(host string) func(*http.Request) (*url.URL, error) {
-	return func(request *http.Request) (direct *url.URL, err error) {
-		if wanted := request.URL.Hostname(); wanted != host {
-			err = fmt.Errorf("that region is served by %s, so give that in the place of %s", wanted, host)
-		}
-		return direct, err
-	}
-}
-
-func readCredentials(file string) (*credentials.Credentials, error) {
-	if file == "" {
-		return nil, errors.New("none is given")
-	}
-	text, err := os.ReadFile(file)
-	if err != nil {
-		return nil, err
-	}
-	words := strings.Fields(withoutByteOrderMark(text))
-	if len(words) != 2 {
-		return nil, fmt.Errorf("%s must hold two words, the access key and the secret key", file)
-	}
-	return credentials.NewStaticV4(words[0], words[1], ""), nil
-}
-
-func withoutByteOrderMark(text []byte) string { return strings.TrimPrefix(string(text), "\ufeff") }
-
+// put does not sign an empty body, which the library would then send in chunks, with no length.
 func (b *bucket) put(ctx context.Context, name string, data []byte) error {
 	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)),
-		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true})
+		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: len(data) == 0})
 	return err
 }
 
-func (b *bucket) get(ctx context.Context, name string) ([]byte, error) {
+func (b *bucket) get(ctx context.Context, name string, most int64) ([]byte, error) {
 	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, fs.ErrNotExist
 	} else if err != nil {
-		return nil, err
+		return nil, weigh(err)
 	}
 	defer body.Close()
-	return readObject(body)
+	data, err := io.ReadAll(io.LimitReader(body, most))
+	if err != nil {
+		return data, passingError{err, true}
+	}
+	return data, nil
 }
 
-func (b *bucket) list(ctx context.Context, dir string) (objects []Object, err error) {
+// weigh takes any failure for a passing one, unless the server has refused the request itself.
+func weigh(err error) error {
+	status := minio.ToErrorResponse(err).StatusCode
+	if status >= http.StatusMultipleChoices && status < http.StatusInternalServerError &&
+		status != http.StatusRequestTimeout && status != http.StatusTooManyRequests {
+		return err
+	}
+	return passingError{err, status == http.StatusInternalServerError}
+}
+
+func (b *bucket) list(ctx context.Context, dir string, deep bool) (objects []Object, err error) {
 	below := strings.TrimPrefix(path.Join(b.prefix, dir)+"/", "./")
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: below, Recursive: true}) {
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: below, Recursive: deep}) {
 		if object.Err != nil {
-			return nil, object.Err
+			return nil, weigh(object.Err)
 		}
-		if !strings.HasSuffix(object.Key, "/") {
+		if isFolder := strings.HasSuffix(object.Key, "/"); isFolder != deep && object.Key != below {
 			objects = append(objects, Object{path.Join(dir, strings.TrimPrefix(object.Key, below)), object.Size})
 		}
 	}
 	return objects, context.Cause(ctx) // A list that is cancelled ends with no error of its own.
 }
+
+func (b *bucket) identity(context.Context) (string, error) { return b.name, nil }
 
 func (b *bucket) remove(ctx context.Context, name string) error {
 	return b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{})

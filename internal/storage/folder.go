@@ -1,13 +1,17 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"harbourline.example/calltree/internal/durable"
 )
@@ -63,31 +67,78 @@ func (f *folder) put(ctx context.Context, name string, data []byte) error {
 	return err
 }
 
-func (f *folder) get(ctx context.Context, name string) ([]byte, error) {
-	return inFolder(ctx, f, func() ([]byte, error) {
+func (f *folder) get(ctx context.Context, name string, most int64) ([]byte, error) {
+	data, err := inFolder(ctx, f, func() ([]byte, error) {
 		file, err := os.Open(f.path(name))
 		if err != nil {
 			return nil, err
 		}
 		defer file.Close()
-		return readObject(file)
+		return io.ReadAll(io.LimitReader(progressing{file, ctx}, most))
 	})
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
+		err = passingError{err, true}
+	}
+	return data, err
 }
 
-// list leaves out hidden files, which are writes that have not ended.
-func (f *folder) list(ctx context.Context, dir string) ([]Object, error) {
-	return inFolder(ctx, f, func() (objects []Object, err error) {
-		err = fs.WalkDir(os.DirFS(f.root), dir, func(name string, entry fs.DirEntry, err error) error {
-			var info fs.FileInfo
-			if err == nil && !entry.IsDir() && !strings.HasPrefix(entry.Name(), ".") {
-				info, err = entry.Info()
-			}
-			if info != nil {
-				objects = append(objects, Object{name, info.Size()})
-			}
-			return unlessMissing(err)
-		})
-		return objects, err
+func (f *folder) list(ctx context.Context, dir string, deep bool) ([]Object, error) {
+	return inFolder(ctx, f, func() ([]Object, error) { return f.walk(ctx, dir, deep) })
+}
+
+// walk follows links, and leaves out hidden files, which are writes that have not ended. A file that is deleted meanwhile is
+// listed, since the one that has replaced it may not be.
+func (f *folder) walk(ctx context.Context, dir string, deep bool) (objects []Object, err error) {
+	entries, err := os.ReadDir(f.path(dir))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return nil, f.refuseBrokenLink(dir)
+	} else if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), ".") {
+			continue
+		}
+		found := []Object{{Name: path.Join(dir, entry.Name())}}
+		info, err := os.Stat(f.path(found[0].Name))
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			err = f.refuseBrokenLink(found[0].Name)
+		case err != nil:
+		case deep && info.IsDir():
+			found, err = f.walk(ctx, found[0].Name, deep)
+		case deep:
+			found[0].Bytes = info.Size()
+		case !info.IsDir():
+			found = nil
+		}
+		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+			return nil, err
+		}
+		noteProgress(ctx)
+		objects = append(objects, found...)
+	}
+	return objects, nil
+}
+
+// refuseBrokenLink fails if a name is missing only because a link on its path leads nowhere, as to a disk that is not mounted.
+func (f *folder) refuseBrokenLink(name string) error {
+	for ; name != "."; name = path.Dir(name) {
+		if _, err := os.Stat(f.path(name)); err == nil {
+			break
+		}
+		if target, err := os.Readlink(f.path(name)); err == nil {
+			return fmt.Errorf("%s is a link to %s, which does not exist: mount it", f.path(name), target)
+		}
+	}
+	return nil
+}
+
+func (f *folder) identity(ctx context.Context) (string, error) {
+	return inFolder(ctx, f, func() (string, error) {
+		var root syscall.Stat_t
+		err := syscall.Stat(f.root, &root)
+		return fmt.Sprintf("%d:%d", root.Dev, root.Ino), err
 	})
 }
 

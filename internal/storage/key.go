@@ -2,6 +2,9 @@ package storage
 
 import (
 	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -17,13 +20,67 @@ const encryptedPrefix = "age-encryption.org/"
 // ErrKey means that an object is encrypted, and that the key at hand, if there is one, does not open it.
 var ErrKey = errors.New("it is encrypted, and needs the secret key that it was written for")
 
-// ErrDamaged means that an encrypted object is not as it was written.
+// ErrDamaged means that an object is not as it was written.
 var ErrDamaged = errors.New("it is damaged or cut short")
 
 // key encrypts nothing if it is the zero value.
 type key struct {
 	public []age.Recipient
 	secret []age.Identity
+	// reads says that the first secret one opens what the public ones encrypt.
+	reads bool
+}
+
+// headerBytes has room for the header of an object that is encrypted for a few keys of the largest kind.
+const headerBytes = 16 << 10
+
+// WriteOnly reports whether its key is only the public half, so that it cannot read what it writes.
+func (s *Storage) WriteOnly() bool {
+	k := s.key.Load()
+	return k.public != nil && !k.reads
+}
+
+// KeyID tells the key with which objects are now written from any other. It is zero if they are plain.
+func (s *Storage) KeyID() uint64 { return s.key.Load().id() }
+
+func (k key) id() uint64 {
+	if k.public == nil {
+		return 0
+	}
+	hash := sha256.Sum256(fmt.Append(nil, k.public))
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+// ReadKey takes the key that its file has now, and keeps the earlier ones for reading. If it fails, it changes nothing.
+func (s *Storage) ReadKey(mustRead bool) error {
+	if s.config.KeyFile == "" {
+		return nil
+	}
+	k, err := readKey(s.config.KeyFile)
+	switch old := s.key.Load(); {
+	case err != nil:
+	case mustRead && !k.reads:
+		err = fmt.Errorf("%s has only the public half of a key, and the secret one is needed", s.config.KeyFile)
+	case k.id() != old.id():
+		k.secret = append(k.secret, old.secret...)
+		s.key.Store(&k)
+	}
+	return err
+}
+
+// HasPresentKey reports whether an object is known to be encrypted as Put would now do it, or to be plain if there is no key.
+// It reads only the object's start.
+func (s *Storage) HasPresentKey(ctx context.Context, name string) (bool, error) {
+	k := s.key.Load()
+	start, err := s.getStored(ctx, name, headerBytes)
+	switch {
+	case err != nil:
+		return false, s.explain("reading", name, err)
+	case !k.reads:
+		return k.public == nil && !bytes.HasPrefix(start, []byte(encryptedPrefix)), nil
+	}
+	_, refusal := age.Decrypt(bytes.NewReader(start), k.secret[0])
+	return refusal == nil, nil
 }
 
 // NewKey returns the contents of a new key file, and of one that has only its public half.
@@ -41,11 +98,16 @@ func readKey(file string) (k key, err error) {
 	if err != nil {
 		return k, err
 	}
-	text := withoutByteOrderMark(contents)
+	lines := strings.Split(withoutByteOrderMark(contents), "\n")
+	for i := range lines {
+		lines[i] = strings.TrimSpace(lines[i])
+	}
+	text := strings.Join(lines, "\n")
 	if k.public, err = age.ParseRecipients(strings.NewReader(text)); err == nil {
 		return k, nil
 	}
 	if k.secret, err = age.ParseIdentities(strings.NewReader(text)); err == nil {
+		k.reads = true
 		switch first := k.secret[0].(type) {
 		case *age.X25519Identity:
 			k.public = []age.Recipient{first.Recipient()}

@@ -2,16 +2,21 @@
 //
 // An object is written and read whole, so those who have much to store cut it into objects of a few MiB. Storage is not trusted.
 // Encryption hides what an object holds, but not its name or its size, and it does not say who wrote it.
+//
+// A read fails in one of four ways: the object is absent (fs.ErrNotExist), is for another key (ErrKey) or is damaged
+// (ErrDamaged), or nothing is known of it (ErrUnreachable).
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"time"
 )
 
 // MostBytes is the size of the largest object.
@@ -36,24 +41,30 @@ type Object struct {
 	Bytes int64
 }
 
-// Storage is safe for concurrent use. Names are paths as in package io/fs. Each method returns when its context ends.
+// Storage is safe for concurrent use. Names are paths as in package io/fs. Each method returns when its context ends, or
+// when the storage has stalled.
 type Storage struct {
-	location string
-	place    place
-	key      key
+	config Config
+	place  place
+	key    atomic.Pointer[key]
+	patience
 }
 
 // place is a folder or a bucket.
 type place interface {
 	put(ctx context.Context, name string, data []byte) error
-	get(ctx context.Context, name string) ([]byte, error)
-	list(ctx context.Context, dir string) ([]Object, error)
+	// get returns the first bytes of an object. If it fails, it returns those that have arrived.
+	get(ctx context.Context, name string, most int64) ([]byte, error)
+	// list returns the objects at any depth below a path, or else only the folders that are in it.
+	list(ctx context.Context, dir string, deep bool) ([]Object, error)
 	remove(ctx context.Context, name string) error
+	identity(ctx context.Context) (string, error)
 }
 
 // Open reads the credentials and the key. It does not touch the storage, which may be down.
 func Open(config Config) (s *Storage, err error) {
-	s = &Storage{location: config.Location}
+	s = &Storage{config: config, patience: usualPatience}
+	s.key.Store(&key{})
 	switch {
 	case config.Location == "":
 		err = errors.New("no folder or address is given")
@@ -62,8 +73,8 @@ func Open(config Config) (s *Storage, err error) {
 	default:
 		s.place = newFolder(config.Location)
 	}
-	if err == nil && config.KeyFile != "" {
-		s.key, err = readKey(config.KeyFile)
+	if err == nil {
+		err = s.ReadKey(false)
 	}
 	if err != nil {
 		return nil, err
@@ -72,14 +83,28 @@ func Open(config Config) (s *Storage, err error) {
 }
 
 // String returns the location.
-func (s *Storage) String() string { return s.location }
+func (s *Storage) String() string { return s.config.Location }
 
-// WriteOnly reports whether its key is only the public half, so that it cannot read what it writes.
-func (s *Storage) WriteOnly() bool { return s.key.public != nil && s.key.secret == nil }
+// Identity changes when the location comes to lead somewhere else, as a mount point does when its disk is unmounted. It may also
+// change when the machine is restarted.
+func (s *Storage) Identity(ctx context.Context) (identity string, err error) {
+	err = watched(ctx, s.silence, func(ctx context.Context) (err error) {
+		identity, err = s.place.identity(ctx)
+		return err
+	})
+	return identity, s.explain("finding", ".", unreachable(err))
+}
+
+// slowestMount is the bytes a second that a folder must take. A write there shows no progress until it is synced.
+const slowestMount = 8 << 10
 
 // Put stores an object durably, in the place of any that has its name. No reader ever sees a part of it.
 func (s *Storage) Put(ctx context.Context, name string, data []byte) error {
-	stored, err := s.key.encrypt(data)
+	stored, err := s.key.Load().encrypt(data)
+	silence := 2 * s.silence
+	if !IsAddress(s.config.Location) {
+		silence += time.Duration(len(stored)/slowestMount) * time.Second
+	}
 	switch {
 	case err != nil:
 	case !fs.ValidPath(name):
@@ -87,31 +112,53 @@ func (s *Storage) Put(ctx context.Context, name string, data []byte) error {
 	case len(stored) > MostBytes:
 		err = errTooLarge
 	default:
-		err = s.place.put(ctx, name, stored)
+		err = unreachable(watched(ctx, silence, func(ctx context.Context) error { return s.place.put(ctx, name, stored) }))
 	}
 	return s.explain("writing", name, err)
 }
 
 // Get returns an object. If there is none, its error is fs.ErrNotExist.
 func (s *Storage) Get(ctx context.Context, name string) ([]byte, error) {
-	if !fs.ValidPath(name) {
-		return nil, s.explain("reading", name, fs.ErrInvalid)
-	}
-	data, err := s.place.get(ctx, name)
-	if err == nil {
-		data, err = s.key.decrypt(data)
+	data, err := s.getStored(ctx, name, MostBytes+1)
+	if len(data) > MostBytes {
+		data, err = nil, fmt.Errorf("%w: %w", ErrDamaged, errTooLarge)
+	} else if err == nil {
+		data, err = s.key.Load().decrypt(data)
 	}
 	return data, s.explain("reading", name, err)
 }
 
+func (s *Storage) getStored(ctx context.Context, name string, most int64) ([]byte, error) {
+	if !fs.ValidPath(name) {
+		return nil, fs.ErrInvalid
+	}
+	stored, err := s.read(ctx, name, most)
+	if err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
+		return stored, err
+	}
+	return nil, unreachable(err)
+}
+
 // List returns the objects at any depth below a path, such as "a/b", in the order of their names. Those are whole names.
 func (s *Storage) List(ctx context.Context, dir string) ([]Object, error) {
+	return s.list(ctx, dir, true)
+}
+
+// Folders is List for the folders that are in a path, without what they hold. Some may be empty.
+func (s *Storage) Folders(ctx context.Context, dir string) ([]Object, error) {
+	return s.list(ctx, dir, false)
+}
+
+func (s *Storage) list(ctx context.Context, dir string, deep bool) (objects []Object, err error) {
 	if !fs.ValidPath(dir) {
 		return nil, s.explain("listing", dir, fs.ErrInvalid)
 	}
-	objects, err := s.place.list(ctx, dir)
-	slices.SortFunc(objects, func(a, b Object) int { return strings.Compare(a.Name, b.Name) })
-	return objects, s.explain("listing", dir, err)
+	err = s.persist(ctx, func(ctx context.Context) (err error) {
+		objects, err = s.place.list(ctx, dir, deep)
+		return err
+	})
+	slices.SortFunc(objects, func(a, b Object) int { return cmp.Compare(a.Name, b.Name) })
+	return objects, s.explain("listing", dir, unreachable(err))
 }
 
 // Delete removes an object, if it is there.
@@ -119,22 +166,22 @@ func (s *Storage) Delete(ctx context.Context, name string) error {
 	if !fs.ValidPath(name) {
 		return s.explain("deleting", name, fs.ErrInvalid)
 	}
-	return s.explain("deleting", name, s.place.remove(ctx, name))
+	err := watched(ctx, s.silence, func(ctx context.Context) error { return s.place.remove(ctx, name) })
+	return s.explain("deleting", name, unreachable(err))
+}
+
+func unreachable(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrUnreachable, err)
 }
 
 func (s *Storage) explain(action, name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%s %s in %s: %w", action, name, s.location, err)
+	return fmt.Errorf("%s %s in %s: %w", action, name, s, err)
 }
 
 var errTooLarge = fmt.Errorf("it is larger than %d MiB", MostBytes>>20)
-
-func readObject(from io.Reader) ([]byte, error) {
-	data, err := io.ReadAll(io.LimitReader(from, MostBytes+1))
-	if len(data) > MostBytes {
-		return nil, errTooLarge
-	}
-	return data, err
-}

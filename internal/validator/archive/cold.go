@@ -26,9 +26,6 @@ import (
 // ever had there (reach.go), and from that height on it answers with blocks or with an error, and never that they are pruned.
 
 const (
-	// storageWait bounds one request for a segment, and listWait one for all their names.
-	storageWait = time.Minute
-	listWait    = 10 * time.Minute
 	// readerWait is shorter than a client waits, so that it is told why it gets nothing.
 	readerWait = 4 * time.Second
 	// heldSegments are kept in memory, since a reader takes several pages from each.
@@ -135,10 +132,15 @@ func (c *cold) use(height uint64, read func(in extent) error) error {
 var errSpoilt = errors.New("a stored segment is spoilt")
 
 func (c *cold) useSegment(s Stored, read func(in extent) error) error {
-	f, err := c.fetch(s, readerWait)
-	if err == nil {
-		err = read(extent{first: s.First, end: s.End, marks: f.marks, contents: f.contents})
+	f, err := c.fetch(s)
+	if err != nil {
+		return err
 	}
+	return c.weigh(s, read(extent{first: s.First, end: s.End, marks: f.marks, contents: f.contents}))
+}
+
+// weigh takes a segment off the shelf, and returns errSpoilt, if an error is that segment's own fault.
+func (c *cold) weigh(s Stored, err error) error {
 	if errors.Is(err, errUnreachable) || err == nil || errors.Is(err, errUnjudged) {
 		return err
 	}
@@ -173,17 +175,23 @@ func (c *cold) holder(height uint64) (Stored, error) {
 	return Stored{}, errNotStored
 }
 
-// fetch returns a segment, unless that takes longer than some time from when it was first asked for. The download then goes on,
-// so that a reader who tries again finds it.
-func (c *cold) fetch(s Stored, within time.Duration) (*fetched, error) {
+// begin returns the download of a segment, which may have begun or ended already.
+func (c *cold) begin(s Stored) *download {
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	d, ok := c.segments.Get(s)
 	if !ok {
 		d = &download{began: time.Now(), done: make(chan struct{})}
 		c.segments.Add(s, d)
 		go c.download(s, d)
 	}
-	c.mu.Unlock()
+	return d
+}
+
+// fetch returns a segment, unless that takes longer than readerWait from when it was first asked for. The download then goes on,
+// so that a reader who tries again finds it.
+func (c *cold) fetch(s Stored) (*fetched, error) {
+	d := c.begin(s)
 	select {
 	case <-d.done:
 		return d.fetched, d.err
@@ -192,8 +200,8 @@ func (c *cold) fetch(s Stored, within time.Duration) (*fetched, error) {
 	select {
 	case <-d.done:
 		return d.fetched, d.err
-	case <-time.After(within - time.Since(d.began)):
-		return nil, c.note(fmt.Errorf("%s has not arrived within %v", s.Name, within))
+	case <-time.After(readerWait - time.Since(d.began)):
+		return nil, c.note(fmt.Errorf("%s has not arrived within %v", s.Name, readerWait))
 	}
 }
 
@@ -208,14 +216,12 @@ func (c *cold) download(s Stored, d *download) {
 		}
 		err = fmt.Errorf("it is damaged or cut short at block %d", read.end)
 	}
-	d.err = err
+	d.err = c.weigh(s, err)
 	c.segments.Remove(s)
 }
 
 func (c *cold) get(s Stored) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, storageWait)
-	defer cancel()
-	contents, err := c.Storage.Get(ctx, s.Name)
+	contents, err := c.Storage.Get(c.ctx, s.Name)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, storage.ErrKey) || errors.Is(err, storage.ErrDamaged) {
 		return nil, err
 	}
@@ -236,9 +242,7 @@ func (c *cold) note(err error) error {
 }
 
 func (c *cold) list() error {
-	ctx, cancel := context.WithTimeout(c.ctx, listWait)
-	defer cancel()
-	all, err := c.Storage.List(ctx)
+	all, err := c.Storage.List(c.ctx)
 	if err := c.note(err); err != nil {
 		return err
 	}
