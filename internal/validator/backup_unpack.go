@@ -2,6 +2,7 @@ package validator
 
 import (
 	"archive/tar"
+	"bufio"
 	"cmp"
 	"compress/gzip"
 	"encoding/hex"
@@ -15,6 +16,7 @@ import (
 	"strings"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/recovery"
 	"harbourline.example/calltree/internal/validator/store"
 )
 
@@ -24,22 +26,47 @@ var errNoBackup = errors.New("not a validator's backup")
 
 // unpackBackup fills an empty folder, which is no validator's, with the parts that a backup holds.
 func unpackBackup(config Config, in io.Reader) (about label, err error) {
-	zipped, err := gzip.NewReader(in)
+	buffered := bufio.NewReader(in)
+	zipped, err := gzip.NewReader(buffered)
 	if err != nil {
 		return about, errNoBackup
 	}
-	files := tar.NewReader(zipped)
+	files := tar.NewReader(gzipStreams{zipped, buffered})
 	if about, err = checkBackup(config, files); err != nil {
 		return about, err
 	}
 	f := &folder{dir: config.Dir}
-	if err := errors.Join(f.makeParts(), f.unpack(files)); err != nil {
-		return about, fmt.Errorf("the backup is damaged or cut short: %w", err)
+	if err := f.makeParts(); err != nil {
+		return about, err
 	}
-	if _, err := io.Copy(io.Discard, zipped); err != nil { // The checksum comes last.
+	if err = f.unpack(files); err == nil {
+		_, err = io.Copy(io.Discard, zipped) // The checksum comes last.
+	}
+	switch {
+	case recovery.IsOutage(err):
+		return about, fmt.Errorf("unpacking the backup: %w", err)
+	case err != nil:
 		return about, fmt.Errorf("the backup is damaged or cut short: %w", err)
 	}
 	return about, nil
+}
+
+// gzipStreams looks for another stream only when more is wanted, since a tape or a disk has padding after the last.
+type gzipStreams struct {
+	zipped *gzip.Reader
+	from   *bufio.Reader
+}
+
+func (s gzipStreams) Read(into []byte) (int, error) {
+	s.zipped.Multistream(false)
+	n, err := s.zipped.Read(into)
+	switch {
+	case !errors.Is(err, io.EOF):
+		return n, err
+	case n > 0:
+		return n, nil
+	}
+	return 0, s.zipped.Reset(s.from)
 }
 
 func checkBackup(config Config, files *tar.Reader) (about label, err error) {
