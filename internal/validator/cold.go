@@ -13,9 +13,8 @@ func (c Config) cool(ctx context.Context, past *archive.Archive, handovers func(
 	if c.LocalHistoryBytes == 0 || c.Backup == nil {
 		return
 	}
-	shelf := shipment.ShelfOf(c.Backup, c.Genesis.ID, c.nameOfLedger(), c.Name)
 	past.UseStorage(ctx, archive.ColdConfig{
-		Storage: shipment.Cold{Shelf: shelf, Handovers: handovers}, LocalBytes: c.LocalHistoryBytes, Log: c.Log,
+		Storage: shipment.Cold{Shelf: c.shelf(), Handovers: handovers}, LocalBytes: c.LocalHistoryBytes, Log: c.Log,
 	})
 }
 

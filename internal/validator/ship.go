@@ -2,6 +2,7 @@ package validator
 
 import (
 	"context"
+	"path/filepath"
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
@@ -17,12 +18,19 @@ const finishWithin = stopPatience - 2*time.Second
 // shipping is a replica's part in its backup. Its methods do nothing if the validator has no storage.
 type shipping struct{ *shipment.Shipper }
 
+// shelf is the validator's own place in its storage.
+func (cfg Config) shelf() shipment.Shelf {
+	shelf := shipment.ShelfOf(cfg.Backup, cfg.Genesis.ID, cfg.nameOfLedger(), cfg.Name)
+	shelf.NoteFile = filepath.Join(cfg.Dir, shipment.NoteName)
+	return shelf
+}
+
 func (r *replica) newShipping(view *ledger.View) shipping {
 	if r.Backup == nil {
 		return shipping{}
 	}
 	return shipping{shipment.New(shipment.Config{
-		Shelf: shipment.ShelfOf(r.Backup, r.consortium, r.ledgerName, r.Name), Key: r.Keys.Node, Store: r.store, Archive: r.archive,
+		Shelf: r.shelf(), Key: r.Keys.Node, Store: r.store, Archive: r.archive, Cold: r.LocalHistoryBytes > 0,
 		Handovers: func() []*wire.Certificate { return r.driver.View().Handovers },
 		Entitled:  func() bool { return r.driver.Seat() >= 0 || r.driver.View().IsObserver(r.self[:]) },
 		Crowding:  r.driver.Crowding, Failed: r.metrics.backupFailures.Inc, Log: r.Log,

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 
 	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -23,7 +22,7 @@ func (c Config) Shipped(ctx context.Context, from *storage.Storage) (sources []*
 	switch {
 	case err != nil:
 		return nil, err
-	case len(shelves) == 0 && foreign > 0:
+	case len(shelves) == 0 && foreign:
 		return nil, fmt.Errorf("%s holds the backup of another consortium's ledger %s", from, c.name())
 	case len(shelves) == 0:
 		return nil, fmt.Errorf("%s holds no backup of ledger %s", from, c.name())
@@ -40,7 +39,6 @@ func (c Config) Shipped(ctx context.Context, from *storage.Storage) (sources []*
 
 func shelfSource(shelf shipment.Shelf, contents *shipment.Contents) *Source {
 	s := &Source{Name: fmt.Sprintf("the backup that %.80s shipped to %s", shelf.Validator(), shelf.Storage)}
-	ends := slices.Clone(contents.Checkpoints)
 	for _, at := range contents.Checkpoints {
 		s.checkpoints = append(s.checkpoints, checkpoint{at, s, func(ctx context.Context, dir string) (vouched, error) {
 			return loadShipped(ctx, shelf, at, dir)
@@ -50,13 +48,11 @@ func shelfSource(shelf shipment.Shelf, contents *shipment.Contents) *Source {
 		read := func(ctx context.Context) ([]byte, error) { return shelf.Segment(ctx, span) }
 		s.history = append(s.history, segment{Span: span, source: s, read: read})
 	}
-	for _, span := range contents.Log {
-		ends = append(ends, shipment.Point{Epoch: span.Epoch, Height: span.End - 1})
-	}
-	s.reach = slices.MaxFunc(append(ends, shipment.Point{}), shipment.Point.Compare)
+	s.reach = contents.End()
 	s.Claimed = s.reach.Height
 	s.blocks = func(ctx context.Context, after uint64, set *wire.ValidatorSet) iter.Seq2[*nodepb.CertifiedBlock, error] {
-		return shippedBlocks(ctx, shelf, following(contents.Log, set.GetEpoch(), after+1), after+1)
+		run := shipment.Following(contents.Log, shipment.Point{Epoch: set.GetEpoch(), Height: after})
+		return shippedBlocks(ctx, shelf, run, after+1)
 	}
 	return s
 }
@@ -76,16 +72,6 @@ func loadShipped(ctx context.Context, shelf shipment.Shelf, at shipment.Point, d
 		return vouched{}, err
 	}
 	return vouched{manifest.Shipper, manifest.Certificate}, state.Commit(state.Freeze(), record)
-}
-
-// following returns the objects of a sorted log that lead on from a height in an epoch.
-func following(log []shipment.Span, epoch, next uint64) (run []shipment.Span) {
-	for _, span := range log {
-		if span.Epoch == epoch && span.First <= next && next < span.End {
-			run, next = append(run, span), span.End
-		}
-	}
-	return run
 }
 
 func shippedBlocks(

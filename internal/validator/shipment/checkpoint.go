@@ -1,10 +1,11 @@
 package shipment
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
-	"maps"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,44 +21,37 @@ const (
 	// A new checkpoint is due when the log since the last weighs half as much as the state, and at least leastLogBytes. That bounds
 	// both the replay of a recovery and the share of checkpoints in what is shipped.
 	leastLogBytes = 64 << 20
-	// keptCheckpoints leaves one to fall back on, with its log, if the newest is damaged.
-	keptCheckpoints = 2
 	// partsPerRest is as for snapshots: on a crowded machine the shipper rests between parts.
 	partsPerRest = 4
 )
 
 // shipTheRest ships the history that is missing, and a checkpoint if one is due.
 func (s *Shipper) shipTheRest(ctx context.Context) error {
-	if !s.isListed() || !s.Entitled() {
+	label := s.label()
+	if label.shelf == 0 || !s.Entitled() {
 		return nil
 	}
+	if err := s.listHistory(ctx, label); err != nil {
+		return err
+	}
+	s.renewHistory(ctx, label)
+	defer s.tidyIfDue(ctx)
 	if !s.checkpointIsDue() {
-		return s.shipHistory(ctx, 0)
+		return s.shipHistory(ctx, label, label.checkpoint.Height)
 	}
-	// Storage that is full may only be so because of the last attempt.
-	if err := s.thin(ctx); err != nil {
-		return err
-	}
-	if err := s.shipCheckpoint(ctx); err != nil {
-		return err
-	}
-	return s.thin(ctx)
-}
-
-func (s *Shipper) isListed() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.contents != nil
+	return s.shipCheckpoint(ctx, label)
 }
 
 func (s *Shipper) checkpointIsDue() bool {
 	enough := max(leastLogBytes, int64(s.Store.DiskBytes())/2)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.saved.Compare(s.newest()) > 0 && s.leadsOn(s.saved) && (!s.brokenAt.IsZero() || s.logged >= enough)
+	c := s.contents
+	return c != nil && (!s.brokenAt.IsZero() || s.logged >= enough) &&
+		s.saved.Compare(later(c.checkpoint(), c.Label.since)) > 0 && followed(c.Log, s.saved).Compare(s.sent) >= 0
 }
 
-func (s *Shipper) shipCheckpoint(ctx context.Context) error {
+func (s *Shipper) shipCheckpoint(ctx context.Context, label Label) error {
 	state := s.Store.Snapshot()
 	defer state.Close()
 	record, err := state.Record()
@@ -80,21 +74,57 @@ func (s *Shipper) shipCheckpoint(ctx context.Context) error {
 	s.mu.Lock()
 	logged := s.logged
 	s.mu.Unlock()
-	if err := s.shipHistory(ctx, at.Height); err != nil {
+	if err := s.shipHistory(ctx, label, at.Height); err != nil {
 		return err
 	}
-	if err := s.shipParts(ctx, at, manifest, record, state); err != nil {
+	if err = s.shipParts(ctx, at, manifest, record, state); err == nil {
+		err = s.shipManifest(ctx, at, manifest)
+	}
+	if err := cmp.Or(err, s.surveyAttempt(ctx)); err != nil {
 		return err
 	}
-	if err := s.shipManifest(ctx, at, manifest); err != nil {
+	bytes, err := s.storedBytes(at, len(manifest.Parts)+1)
+	if err == nil {
+		err = s.relabel(ctx, label, func(l *Label) { l.checkpoint, l.checkpointBytes = at, bytes })
+	}
+	if err != nil {
 		return err
 	}
 	s.Log.Info("shipped a checkpoint", "height", at.Height, "parts", len(manifest.Parts))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.contents.Checkpoints, s.logged = append(s.contents.Checkpoints, at), s.logged-logged
+	if s.logged -= logged; s.contents != nil {
+		s.reach = s.contents.reach()
+	}
 	s.judge()
 	return nil
+}
+
+// surveyAttempt follows each attempt at a checkpoint, so that the parts of one that has failed are deleted. Storage that is full
+// may only be so because of them.
+func (s *Shipper) surveyAttempt(ctx context.Context) error {
+	err := s.survey(ctx)
+	if err != nil { // A survey from the middle of the attempt would have a whole checkpoint deleted as an unfinished one.
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.tidied = s.contents
+	}
+	return err
+}
+
+// storedBytes returns the size of a new checkpoint in the last survey, if that has all its objects. It notes whether the one
+// before is worth keeping.
+func (s *Shipper) storedBytes(at Point, objects int) (uint64, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.contents
+	if c == nil || len(c.parts[at]) != objects {
+		return 0, fmt.Errorf("%s does not list the checkpoint of block %d as it was written", s.Shelf.Storage, at.Height)
+	}
+	if c.checkpoint().Height == 0 && c.Label.checkpoint != at {
+		s.spoilt = c.Label.checkpoint
+	}
+	return totalBytes(c.parts[at]), nil
 }
 
 func (s *Shipper) shipParts(
@@ -102,7 +132,7 @@ func (s *Shipper) shipParts(
 ) error {
 	ship := func(part []byte) error {
 		name, hash := at.name(len(manifest.Parts)), sha256.Sum256(part)
-		manifest.Parts, s.contents.parts[at] = append(manifest.Parts, hash[:]), append(s.contents.parts[at], name)
+		manifest.Parts = append(manifest.Parts, hash[:])
 		time.Sleep(s.Crowding() / partsPerRest)
 		return s.Shelf.putCompressed(ctx, name, part)
 	}
@@ -137,46 +167,5 @@ func (s *Shipper) shipManifest(ctx context.Context, at Point, manifest *nodepb.S
 	if err != nil {
 		return err
 	}
-	s.contents.parts[at] = slices.Insert(s.contents.parts[at], 0, at.name(manifestName))
 	return s.Shelf.putCompressed(ctx, at.name(manifestName), vouch)
-}
-
-// thin deletes the older checkpoints with their logs, and the parts of any that were never finished. History stays.
-func (s *Shipper) thin(ctx context.Context) error {
-	s.mu.Lock()
-	c := s.contents
-	c.Checkpoints = c.Checkpoints[max(len(c.Checkpoints)-keptCheckpoints, 0):]
-	kept, log := slices.Clone(c.Checkpoints), slices.Clone(c.Log)
-	s.mu.Unlock()
-	if err := s.dropPartsExcept(ctx, kept); err != nil || len(kept) < keptCheckpoints {
-		return err
-	}
-	isSpent := func(span Span) bool { return Point{span.Epoch, span.End - 1}.Compare(kept[0]) <= 0 }
-	for _, span := range log {
-		if !isSpent(span) {
-			continue
-		}
-		if err := s.Shelf.remove(ctx, span.name(logDir)); err != nil {
-			return err
-		}
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	c.Log = slices.DeleteFunc(c.Log, isSpent)
-	return nil
-}
-
-func (s *Shipper) dropPartsExcept(ctx context.Context, kept []Point) error {
-	for _, at := range slices.Collect(maps.Keys(s.contents.parts)) {
-		if slices.Contains(kept, at) {
-			continue
-		}
-		for _, name := range s.contents.parts[at] {
-			if err := s.Shelf.remove(ctx, name); err != nil {
-				return err
-			}
-		}
-		delete(s.contents.parts, at)
-	}
-	return nil
 }

@@ -49,5 +49,5 @@ func (c Cold) Get(ctx context.Context, name string) ([]byte, error) { return c.S
 
 // Put implements archive.Storage.
 func (c Cold) Put(ctx context.Context, name string, data []byte) error {
-	return c.Storage.Put(ctx, name, data)
+	return c.whileMounted(ctx, func() error { return c.Storage.Put(ctx, name, data) })
 }

@@ -3,8 +3,10 @@ package shipment
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sort"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -62,6 +64,43 @@ func (c coverage) covers(first, end uint64) bool {
 	return slices.ContainsFunc(c, func(span Span) bool { return span.First <= first && end <= span.End })
 }
 
+// lacking returns the lowest of the blocks from one height to just below another that are not covered, or an empty span.
+func (c coverage) lacking(first, end uint64) Span {
+	for _, span := range c {
+		if span.First > first && span.First < span.End {
+			return Span{First: first, End: min(end, span.First)}
+		} else if span.First <= first {
+			first = max(first, span.End)
+		}
+	}
+	return Span{First: first, End: end}
+}
+
+// history is what the shelf had when that part of it was last listed, with what has been shipped since. It is listed apart from
+// the rest, since years of it take minutes.
+type history struct {
+	of     Label
+	listAt time.Time
+	spans  []Span
+}
+
+func (s *Shipper) listHistory(ctx context.Context, label Label) error {
+	began := time.Now()
+	if s.history.of.isOf(label) && began.Before(s.history.listAt) {
+		return nil
+	}
+	var found *Contents
+	err := s.Shelf.whileMounted(ctx, func() (err error) {
+		found, err = s.listWritten(ctx, historyDir)
+		return err
+	})
+	if err == nil {
+		s.history = history{label, nextList(began), found.History}
+		s.covered.Store(new(EpochsOf(s.Handovers()).coverage(found.History)))
+	}
+	return err
+}
+
 // Covers reports whether the shipped history has every block from one height to just below another.
 func (s *Shipper) Covers(first, end uint64) bool {
 	covered := s.covered.Load()
@@ -69,12 +108,12 @@ func (s *Shipper) Covers(first, end uint64) bool {
 }
 
 // shipHistory ships the archive's closed segments, and the open one too if it has blocks up to a height.
-func (s *Shipper) shipHistory(ctx context.Context, through uint64) error {
+func (s *Shipper) shipHistory(ctx context.Context, label Label, through uint64) error {
 	segments := s.Archive.Segments()
 	handovers := s.Handovers() // These are read second, so that no block of the segments is of a later epoch.
 	epochs := EpochsOf(handovers)
-	defer func() { s.covered.Store(new(epochs.coverage(s.contents.History))) }()
-	covered := epochs.coverage(s.contents.History)
+	defer func() { s.covered.Store(new(epochs.coverage(s.history.spans))) }()
+	covered := epochs.coverage(s.history.spans)
 	for _, segment := range segments {
 		if segment.Open {
 			segment.End = min(segment.End, through+1)
@@ -91,24 +130,31 @@ func (s *Shipper) shipHistory(ctx context.Context, through uint64) error {
 			return err
 		}
 	}
-	return nil
+	return s.weighHistory(ctx, label, epochs.coverage(s.history.spans))
 }
 
-// shipSegment deletes the shorter copies that were shipped while the segment was open.
 func (s *Shipper) shipSegment(ctx context.Context, span Span, contents []byte) error {
 	if err := s.Shelf.put(ctx, span.name(historyDir), contents); err != nil {
 		return err
 	}
-	isShorter := func(old Span) bool { return old.Epoch == span.Epoch && old.First == span.First && old.End < span.End }
-	earlier := s.contents.History
-	s.contents.History = append(slices.DeleteFunc(slices.Clone(earlier), isShorter), span)
-	for _, old := range earlier {
-		if !isShorter(old) {
-			continue
-		}
-		if err := s.Shelf.remove(ctx, old.name(historyDir)); err != nil {
-			return err
-		}
-	}
+	s.history.spans = withSpan(s.history.spans, span)
 	return nil
+}
+
+// weighHistory is called once all that the archive has is shipped. It reports what a recovery would still lack, and labels the
+// shelf with where its history begins, so that a loss of the oldest files shows too.
+func (s *Shipper) weighHistory(ctx context.Context, label Label, covered coverage) error {
+	from := label.HistoryFrom
+	if len(covered) > 0 && covered[0].First < covered[0].End && (from == 0 || covered[0].First < from) {
+		from = covered[0].First
+	}
+	var hole error
+	if lost := covered.lacking(from, label.checkpoint.Height+1); from > 0 && lost.First < lost.End && !s.Cold {
+		hole = fmt.Errorf("its backup lacks the history of blocks %d to %d, and so does its disk", lost.First, lost.End-1)
+	}
+	s.note(&s.holed, hole)
+	if from == label.HistoryFrom {
+		return nil
+	}
+	return s.relabel(ctx, label, func(l *Label) { l.HistoryFrom = from })
 }

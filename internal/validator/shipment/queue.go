@@ -26,6 +26,8 @@ type Block struct {
 
 func (b Block) bytes() int { return len(b.Payload) + blockBytes }
 
+func (b Block) point() Point { return Point{b.Epoch, b.Height} }
+
 // queue has consecutive blocks that are not known to be in storage. It is safe for concurrent use.
 type queue struct {
 	mu     sync.Mutex
@@ -33,12 +35,15 @@ type queue struct {
 	bytes  int
 	// since is when the oldest of them came, or one that has been dropped since the last shipment.
 	since time.Time
+	// latest is the last that has come, without its contents.
+	latest Block
 }
 
 func (q *queue) add(block Block) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	block.at = time.Now()
+	q.latest = Block{Epoch: block.Epoch, Height: block.Height, at: block.at}
 	if len(q.blocks) == 0 {
 		q.since = block.at
 	}
@@ -46,6 +51,12 @@ func (q *queue) add(block Block) {
 	for q.bytes > queueBytes {
 		q.dropFirst()
 	}
+}
+
+func (q *queue) last() Block {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.latest
 }
 
 func (q *queue) dropFirst() {

@@ -2,10 +2,13 @@ package shipment
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -33,6 +36,22 @@ func (s Shelf) Blocks(ctx context.Context, span Span) ([]*nodepb.CertifiedBlock,
 		return nil, s.damaged(span.name(logDir))
 	}
 	return shipment.Blocks, nil
+}
+
+// Segment returns a part of the history, as package archive wrote it. Nothing in it has been checked. If its shipper has replaced
+// it since it was listed, the longer copy is returned.
+func (s Shelf) Segment(ctx context.Context, span Span) ([]byte, error) {
+	contents, absence := s.get(ctx, span.name(historyDir))
+	if !errors.Is(absence, fs.ErrNotExist) {
+		return contents, absence
+	}
+	objects, err := s.list(ctx, historyDir)
+	for _, other := range slices.Backward(contentsOf(objects).History) {
+		if other.Epoch == span.Epoch && other.First == span.First && other.End > span.End {
+			return s.Segment(ctx, other)
+		}
+	}
+	return nil, cmp.Or(err, absence)
 }
 
 // Manifest returns that of a checkpoint, if it is signed by the key that it names. The caller judges that key.

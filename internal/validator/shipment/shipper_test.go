@@ -31,20 +31,24 @@ func must[T any](value T, err error) T {
 type bench struct {
 	*testing.T
 	*Shipper
-	root          string
-	height, saved uint64
+	root, archiveDir string
+	// keyFile is the validator's, and secretFile is its operator's copy.
+	keyFile, secretFile string
+	payloadBytes        int
+	height, saved       uint64
 }
 
 func newBench(t *testing.T) *bench {
-	b := &bench{T: t, root: t.TempDir()}
+	b := &bench{T: t, root: t.TempDir(), archiveDir: t.TempDir(), payloadBytes: 1 << 20}
 	config := Config{
 		Shelf: ShelfOf(must(storage.Open(storage.Config{Location: b.root})), make([]byte, 32), "cash", "v0"),
 		Key:   identity.GenerateKey(),
-		Store: must(store.OpenQuietly(t.TempDir(), 1<<20)), Archive: must(archive.Open(t.TempDir(), 0, 0)),
+		Store: must(store.OpenQuietly(t.TempDir(), 1<<20)), Archive: must(archive.Open(b.archiveDir, 0, 0)),
 		Handovers: func() []*wire.Certificate { return nil }, Entitled: func() bool { return true },
 		Crowding: func() time.Duration { return 0 }, Log: slog.New(slog.DiscardHandler),
 	}
-	t.Cleanup(func() { _, _ = config.Store.Close(), config.Archive.Close() })
+	config.Shelf.NoteFile = filepath.Join(t.TempDir(), NoteName)
+	t.Cleanup(func() { _, _ = config.Store.Close(), b.Archive.Close() })
 	b.Shipper = New(config, Point{})
 	return b
 }
@@ -56,9 +60,9 @@ func (b *bench) check(err error) {
 	}
 }
 
-// grow makes some blocks of a MiB each, and saves a checkpoint after them.
+// grow makes some blocks, and saves a checkpoint after them.
 func (b *bench) grow(blocks int) {
-	payload, certificate := make([]byte, 1<<20), &wire.Certificate{Header: []byte("header")}
+	payload, certificate := make([]byte, b.payloadBytes), &wire.Certificate{Header: []byte("header")}
 	for range blocks {
 		b.height++
 		b.check(b.Archive.Append(&nodepb.Archived{Height: b.height, Certificate: certificate}))

@@ -1,0 +1,77 @@
+package shipment
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"harbourline.example/calltree/internal/durable"
+	"harbourline.example/calltree/internal/storage"
+)
+
+// A disk that is not mounted leaves its mount point behind, which is a folder on the validator's own disk. To fill that would
+// make no backup, and would hide the lack of one. So the owner of a shelf notes where it last found that, and writes to another
+// folder of the same name only if the same shelf is in it. A folder or a bucket that has merely been emptied is filled again.
+
+// NoteName is the name of that note in a validator's data folder.
+const NoteName = "shipped-to"
+
+var errUnmounted = errors.New("its folder is not the one that it has been shipping to. Mount that disk, or delete " + NoteName +
+	" in its data folder to begin a new backup there")
+
+type note struct {
+	Location string `json:"location"`
+	Identity string `json:"identity"`
+	Shelf    uint64 `json:"shelf"`
+}
+
+func (s Shelf) readNote() (last note) {
+	text, _ := os.ReadFile(s.NoteFile) // Without one, any storage is a new one.
+	_ = json.Unmarshal(text, &last)
+	return last
+}
+
+// location does not depend on the folder in which the validator was started.
+func (s Shelf) location() string {
+	location := s.Storage.String()
+	if whole, err := filepath.Abs(location); err == nil && !storage.IsAddress(location) {
+		return whole
+	}
+	return location
+}
+
+// locate returns the storage's identity, unless its location has come to lead somewhere else.
+func (s Shelf) locate(ctx context.Context) (identity string, err error) {
+	last := s.readNote()
+	if identity, err = s.Storage.Identity(ctx); err != nil || last.Location != s.location() || last.Identity == identity {
+		return identity, err
+	}
+	objects, err := s.list(ctx, labelDir)
+	if err == nil && contentsOf(objects).Label.shelf != last.Shelf {
+		err = fmt.Errorf("%s: %w", s.Storage, errUnmounted)
+	}
+	return identity, err
+}
+
+func (s Shelf) noteFound(identity string, label Label) error {
+	found := note{s.location(), identity, label.shelf}
+	if s.readNote() == found {
+		return nil
+	}
+	text, _ := json.Marshal(found) // It has only strings and a number.
+	return durable.Replace(s.NoteFile, text, 0o600)
+}
+
+// whileMounted makes a request, and fails unless the storage was the right one both before and after.
+func (s Shelf) whileMounted(ctx context.Context, request func() error) (err error) {
+	if _, err = s.locate(ctx); err == nil {
+		err = request()
+	}
+	if err == nil {
+		_, err = s.locate(ctx)
+	}
+	return err
+}
