@@ -48,7 +48,9 @@ func (p Parsers) withFieldsOf(format uint32) Parsers {
 	}
 }
 
-func checking[T any](format uint32, parse func(_, _ []byte) (*T, error), check func(uint32, *T) error) func(_, _ []byte) (*T, error) {
+func checking[T any](
+	format uint32, parse func(_, _ []byte) (*T, error), check func(uint32, *T) error,
+) func(_, _ []byte) (*T, error) {
 	return func(consortium, raw []byte) (*T, error) {
 		parsed, err := parse(consortium, raw)
 		if err == nil {

@@ -38,7 +38,8 @@ func CheckQuery(format uint32, query *request.Query) error {
 
 // CheckDecree does the same for a decree, but lets through one that does nothing except take the ledger out of format 4.
 func CheckDecree(format uint32, decree *request.Decree) error {
-	if slices.Equal(Later(format, signedPart(decree.Raw), decree.Proposal), []protoreflect.FullName{"calltree.v1.Proposal.upgrade"}) {
+	later := Later(format, signedPart(decree.Raw), decree.Proposal)
+	if slices.Equal(later, []protoreflect.FullName{"calltree.v1.Proposal.upgrade"}) {
 		return Check(format, decree.Raw, (*wire.Decree)(nil))
 	}
 	return checkRequest(format, decree.Raw, (*wire.Decree)(nil), decree.Proposal)

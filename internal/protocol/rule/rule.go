@@ -116,5 +116,5 @@ const RejectionsKept Rule = 5 // the withdrawal of a rejected call keeps that re
 // Farewells lets a validator leave its last votes beside its key. An earlier binary would vote again without withdrawing them.
 const Farewells Rule = 5
 
-// FieldsOfFormat6 has messages read with the fields that format 6 added. That format's other rules are in the files beside this one.
+// FieldsOfFormat6 has messages read with the fields that format 6 added. Its other rules are in the files beside this one.
 const FieldsOfFormat6 Rule = 6

@@ -20,7 +20,9 @@ func TestWholeValidatorsAcrossASwitch(t *testing.T) {
 }
 
 func TestSeedsAcrossASwitchFromFormat5(t *testing.T) {
-	runSeeds(t, (*seedCount+1)/2, 250, func(seed uint64) (Tally, error) { return run(seed, &world{mixed: true, older: 5}) }, switchCases)
+	runSeeds(t, (*seedCount+1)/2, 250, func(seed uint64) (Tally, error) {
+		return run(seed, &world{mixed: true, older: 5})
+	}, switchCases)
 }
 
 func TestWholeValidatorsAcrossASwitchFromFormat5(t *testing.T) {
