@@ -11,6 +11,7 @@ const (
 	marshalText = "MarshalText"
 
 	unmarshalJSON = "UnmarshalJSON"
+	unmarshalText = "UnmarshalText"
 )
 
 // declares reports whether one of those methods is a struct's own, and not inherited from a field that it embeds.
@@ -24,6 +25,8 @@ func declares(t reflect.Type, name string) bool {
 			method, found = receiver.MethodByName(marshalText)
 		case unmarshalJSON:
 			method, found = receiver.MethodByName(unmarshalJSON)
+		case unmarshalText:
+			method, found = receiver.MethodByName(unmarshalText)
 		}
 		if found {
 			entry := method.Func.Pointer()

@@ -57,11 +57,16 @@ func readable[T any](ctx Context, key string, record T) []byte {
 	if layout := layoutOf(t); encoded == nil || !layout.delicate && !layout.rivals || fault.BeforeFormat4(ctx.host) {
 		return encoded
 	}
-	if _, err := decode[T](ctx.host, encoded, fromStore); err != nil {
+	switch read, err := decode[T](ctx.host, encoded, fromStore); {
+	case err != nil:
 		fault.Tell(ctx.host, fault.At(key, err).Error())
-		ctx.fail(Failed, reason.UnreadableRecord, key, t)
+	case fault.Follows(ctx.host, rule.ValuesReadBack) && layoutOf(t).delicate && !readsBack(&read, encoded):
+		fault.Tell(ctx.host, key+": its type's methods read it back without something that was written, or with another value")
+	default:
+		return encoded
 	}
-	return encoded
+	ctx.fail(Failed, reason.UnreadableRecord, key, t)
+	return nil
 }
 
 // writing is a text that has been written from a value.

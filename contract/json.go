@@ -34,19 +34,30 @@ func decode[T any](host Host, encoded []byte, from source) (value T, err *fault.
 		}
 	}
 	// A read rule has no host, and so cannot tell whether its ledger has switched.
-	if layout.unread != nil && host != nil && fault.Follows(host, rule.TypesJudged) {
-		return value, fault.New(reason.JSONUnreadField, layout.unread.of, layout.unread.field)
+	follows := func(r rule.Rule) bool { return host != nil && fault.Follows(host, r) }
+	switch {
+	case layout.unread != nil && follows(rule.ValuesReadBack):
+		return value, layout.unread.unreadable()
+	case layout.unreadIn5 != nil && follows(rule.TypesJudged):
+		return value, layout.unreadIn5.unreadable()
 	}
 	if layout.rivals && fault.BeforeFormat3(host) {
 		layout = layout.format2
 	}
-	r := reader{tokens: tokens{text: encoded}, from: from}
+	r := reader{tokens: tokens{text: encoded}, from: from, listsEnums: layout.delicate && follows(rule.EnumsListed)}
 	value, err = readAs[T](&r, layout)
 	if meter, ok := host.(Meter); ok && r.steps > 0 && !fault.BeforeFormat3(host) {
 		meter.Spend(r.steps)
 	}
+	if err == nil && layout.heirs && follows(rule.ValuesReadBack) {
+		if lost := passedOver(reflect.ValueOf(value), untyped(encoded)); lost != nil {
+			return value, lost.unreadable()
+		}
+	}
 	return value, err
 }
+
+func (l *loss) unreadable() *fault.Fault { return fault.New(reason.JSONUnreadField, l.of, l.field) }
 
 func decodePlain[T any](p *plain, encoded []byte) (value T, ok bool) {
 	size := p.read(view(encoded), unsafe.Pointer(&value))

@@ -112,18 +112,31 @@ func unwritten(t reflect.Type, outer []reflect.Type) *loss {
 	return nil
 }
 
-// unreadIn judges a type that has UnmarshalJSON. If that is inherited, it fills one embedded field and nothing else, although a
-// struct with no method for writing is written field by field.
-func unreadIn(t reflect.Type) *loss {
-	if t.Kind() != reflect.Struct || writerOf(t, false) != "" || declares(t, unmarshalJSON) {
+// readerOf names the method by which a type reads itself, if it does.
+func readerOf(t reflect.Type, asKey bool) string {
+	switch pointer := reflect.PointerTo(t); {
+	case !asKey && pointer.Implements(reflect.TypeFor[json.Unmarshaler]()):
+		return unmarshalJSON
+	case pointer.Implements(reflect.TypeFor[encoding.TextUnmarshaler]()):
+		return unmarshalText
+	}
+	return ""
+}
+
+// unreadIn judges a type that reads itself. If that method is inherited, it fills one embedded field and nothing else, however
+// the struct is written. Format 5 spares a struct that writes itself.
+func unreadIn(t reflect.Type, asKey, sparesWriters bool) *loss {
+	method, writes := readerOf(t, asKey), writerOf(t, asKey) != ""
+	if t.Kind() != reflect.Struct || method == "" || writes && sparesWriters || declares(t, method) {
 		return nil
 	}
 	var giver reflect.Type
 	for f := range t.Fields() {
 		inner := indirect(f.Type)
 		embeds := f.Anonymous && inner.Kind() == reflect.Struct
-		switch reads := reflect.PointerTo(inner).Implements(reflect.TypeFor[json.Unmarshaler]()); {
-		case giver == nil && embeds && reads && f.Tag.Get("json") == "":
+		// A struct that is written field by field gives this one a name, unless it is an embedded struct with no tag.
+		switch unnamed := writes && f.Anonymous || embeds && f.Tag.Get("json") == ""; {
+		case giver == nil && unnamed && readerOf(inner, method == unmarshalText) == method:
 			giver = inner
 		case holdsData(f) && (f.IsExported() || embeds):
 			return &loss{t, f.Name}
@@ -132,7 +145,7 @@ func unreadIn(t reflect.Type) *loss {
 	if giver == nil || giver == t {
 		return nil
 	}
-	return unreadIn(giver)
+	return unreadIn(giver, asKey, sparesWriters)
 }
 
 func holdsData(f reflect.StructField) bool {

@@ -43,6 +43,8 @@ type reader struct {
 	depth int
 	// lax lets a value pass that has the right form but does not mean exactly one thing.
 	lax bool
+	// listsEnums has a list of bytes read by their own methods, if they have any.
+	listsEnums bool
 	// steps is what a block is charged for the lists and maps that have been read, besides the bytes of their text. Each
 	// element is one step, since it may take far more memory than its two bytes.
 	steps int
@@ -118,6 +120,8 @@ func (r *reader) value(s *shape, v reflect.Value) *fault.Fault {
 	case s.kind == booleanKind && (r.token.True() || r.token.False()):
 		v.SetBool(r.token.True())
 		return nil
+	case s.kind == bytesKind && r.listsEnums && r.from != fromStore && isDelicate(v.Type().Elem(), s.element.kind):
+		return r.enums(s, v)
 	case (s.kind == stringKind || s.kind == textKind || s.kind == bytesKind || s.kind == quotedKind) && r.token.String():
 		text, err := r.unquote()
 		if err == nil {
@@ -272,6 +276,27 @@ func (r *reader) list(s *shape, v reflect.Value) *fault.Fault {
 	})
 	if err == nil && n != v.Len() {
 		return fault.New(reason.JSONLength, v.Len())
+	}
+	return err
+}
+
+// enums reads a list of bytes that have methods. Those with none for writing come in base64, and are checked all the same.
+func (r *reader) enums(s *shape, v reflect.Value) *fault.Fault {
+	if r.token[0] == '[' {
+		return r.list(s, v)
+	}
+	if !r.token.String() || s.element.kind != customKind || writesItself(v.Type().Elem()) {
+		return fault.New(reason.JSONNotArray)
+	}
+	text, err := r.unquote()
+	if err == nil {
+		err = setText(s, v, text)
+	}
+	for i := 0; err == nil && i < v.Len(); i++ {
+		each := reader{tokens: tokens{text: strconv.AppendUint(nil, v.Index(i).Uint(), 10)}, from: r.from}
+		r.steps++
+		v.Index(i).SetZero()
+		err = each.read(s.element, v.Index(i))
 	}
 	return err
 }

@@ -65,8 +65,10 @@ type layout struct {
 	endless bool
 	// loss is set if the type is lossy.
 	loss *loss
-	// unread is set if a struct in it has a field that its method for reading would pass over.
-	unread *loss
+	// unread is set if a struct in it has a field that its method for reading would pass over. Format 5 finds fewer.
+	unread, unreadIn5 *loss
+	// heirs is set if only a value can show that: see readback.go.
+	heirs bool
 	// plain is nil for a type that is not.
 	plain *plain
 	// rivals is set if some struct in it has two fields of one name. Such a type is written by encoding/json, because the
@@ -109,7 +111,7 @@ func findLayout(t reflect.Type) *layout {
 		if s.rivals {
 			s.format2 = &layout{shape: (&shaper{begun: map[reflect.Type]*shape{}, takesFirst: true}).of(t)}
 		}
-		s.goType, s.loss = t, lossIn(t)
+		s.goType, s.loss, s.heirs = t, lossIn(t), holdsHeir(t, map[reflect.Type]bool{})
 		known, _ = layouts.LoadOrStore(t, &s.layout)
 	}
 	return known.(*layout)
@@ -165,9 +167,10 @@ func (b *shaper) of(t reflect.Type) *shape {
 	case t.Kind() == reflect.Interface:
 		s.kind = anyKind
 	case pointer.Implements(reflect.TypeFor[json.Unmarshaler]()):
-		s.kind, b.unread = customKind, cmp.Or(b.unread, unreadIn(t))
+		s.kind, b.unread = customKind, cmp.Or(b.unread, unreadIn(t, false, false))
+		b.unreadIn5 = cmp.Or(b.unreadIn5, unreadIn(t, false, true))
 	case pointer.Implements(reflect.TypeFor[encoding.TextUnmarshaler]()):
-		s.kind = textKind
+		s.kind, b.unread = textKind, cmp.Or(b.unread, unreadIn(t, false, false))
 	case t.Kind() == reflect.String:
 		s.kind = stringKind
 	case t.Kind() == reflect.Slice && t.Elem().Kind() == reflect.Uint8:
@@ -208,6 +211,7 @@ func isOwnElement(t reflect.Type) bool {
 
 // inString is the shape of a type that is written within a string, where every JSON library carries it unchanged.
 func (b *shaper) inString(t reflect.Type) *shape {
+	b.unread = cmp.Or(b.unread, unreadIn(indirect(t), true, false))
 	return (&shaper{begun: map[reflect.Type]*shape{}}).of(t)
 }
 

@@ -11,5 +11,5 @@ no error, so the next `Put` erased it. Arguments and results lost it in the same
 
 **Test.** `TestAFieldThatAnInheritedReaderPassesOverIsNotLost` in `contract`.
 
-**Limits.** A struct that declares `MarshalJSON` and inherits `UnmarshalJSON` is not judged, since its other fields may only steer the writing, as a precision does.
+**Limits.** Format 5 spares a struct that declares `MarshalJSON`, and [others beneath a type that reads itself](reader-passes-over-field.md).
 A read rule is still given such a record from format 4 without those fields.

@@ -1,0 +1,7 @@
+package rule
+
+// The rules of format 6 for the values of Go contracts.
+const (
+	ValuesReadBack Rule = 6 // no method for reading passes over a field unnoticed, and a record reads back as it was written
+	EnumsListed    Rule = 6 // a list of bytes that have methods for JSON or text is read by those methods
+)
