@@ -16,12 +16,15 @@ import (
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator"
+	"harbourline.example/calltree/internal/validator/recovery"
 	"harbourline.example/calltree/wire"
 )
 
 // recoverFlags are the sources of a recovery, as its operator names them.
 type recoverFlags struct {
 	from, receipts, trusted []string
+	without                 []string
+	state                   []byte
 	credentials, key        string
 	acceptDamage, dryRun    bool
 	cut                     validator.CutRequest
@@ -40,6 +43,9 @@ what it found and what it will do. It deletes nothing that a folder held, and ne
 
 A source is a folder or an S3 address to which backups were shipped, the folder of a stopped validator or observer, or a file that
 'validator backup' wrote. The folder of another ledger's validator gives the last certificate that it has of this ledger.
+
+No certificate covers a state, so the sources' states are compared. If they differ, it takes the one that more operators give than
+may lie. If there is no such state, the command fails. Give at most one file from each operator.
 
 A validator that stopped cleanly has left its last votes beside its key. If the sources reach those, it goes on as if it had only
 been restarted. Otherwise it may have signed blocks that are lost, and the command fails.
@@ -67,10 +73,12 @@ enough signatures, the command fills the folder, so those who signed earlier run
 				request.Scratch = scratch
 			}
 			report := recoveryReport{out: command.OutOrStdout(), asJSON: *asJSON, dryRun: given.dryRun}
-			err = validator.Recover(command.Context(), request, report.show)
-			if errors.Is(err, validator.ErrDamagedSource) {
+			switch err := validator.Recover(command.Context(), request, report.show); {
+			case errors.Is(err, validator.ErrDamagedSource):
 				return fmt.Errorf("%w, so nothing has been changed: add a source, or go on without that part with --accept-damage", err)
-			} else if err != nil {
+			case errors.Is(err, recovery.ErrDisputed):
+				return fmt.Errorf("%w. Add other operators' sources, or give the hash that you believe with --state", err)
+			case err != nil:
 				return err
 			}
 			return report.conclude()
@@ -82,6 +90,8 @@ enough signatures, the command fills the folder, so those who signed earlier run
 	flags.StringVar(&given.key, "key", "", "a `file` with the secret key of encrypted backups (default backup_key)")
 	flags.StringArrayVar(&given.trusted, "trust", nil, "the public `file` of an observer whose shipped checkpoints are believed")
 	flags.StringArrayVar(&given.receipts, "receipts", nil, "a `file` of members' receipts, which may show that blocks are missing")
+	flags.StringArrayVar(&given.without, "without", nil, "leave out what the validator or observer of this `name` has shipped")
+	flags.BytesHexVar(&given.state, "state", nil, "believe the checkpoint with this `hash`, if the sources do not settle on one")
 	flags.BoolVar(&given.acceptDamage, "accept-damage", false, "do without what a damaged source should have had")
 	flags.BoolVar(&given.dryRun, "dry-run", false, "rebuild the ledger in $TMPDIR, say what would be done, and change nothing")
 	flags.StringVar(&given.cut.File, "cut", "", "draft, sign or enter the cut in this `file`")
@@ -94,7 +104,7 @@ enough signatures, the command fills the folder, so those who signed earlier run
 }
 
 func (app App) planRecovery(folders []string, given recoverFlags) (request validator.Recovery, err error) {
-	request = validator.Recovery{AcceptDamage: given.acceptDamage, DryRun: given.dryRun}
+	request = validator.Recovery{AcceptDamage: given.acceptDamage, DryRun: given.dryRun, Without: given.without, Chosen: given.state}
 	if request.Cut, err = given.cutRequest(); err != nil {
 		return request, err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"harbourline.example/calltree/internal/protocol/cut"
@@ -36,6 +37,14 @@ func (r *recoveryReport) show(found *validator.Findings) {
 			kind = "DAMAGED"
 		}
 		r.say("%s: %s: %v", kind, fault.Source, fault.Err)
+	}
+	for _, state := range found.States {
+		kind := "Not taken"
+		if state.Taken {
+			kind = "Taken"
+		}
+		r.say("%s: the checkpoint of block %d with the hash %x. Operators who give it: at least %d, in %s.",
+			kind, state.Height, state.Hash, state.Operators, strings.Join(state.Sources(), "; "))
 	}
 	if found.Height == 0 {
 		return
@@ -104,10 +113,17 @@ func (r *recoveryReport) fields() map[string]any {
 	for _, verdict := range found.Verdicts {
 		fates[verdict.Validator] = verdict.Fate
 	}
+	states := []map[string]any{}
+	for _, state := range found.States {
+		states = append(states, map[string]any{
+			"checkpoint": state.Height, "hash": hex.EncodeToString(state.Hash), "operators": state.Operators,
+			"sources": state.Sources(), "taken": state.Taken,
+		})
+	}
 	fields := map[string]any{
 		"sources": sources, "faults": faults, "last_block": found.Height, "checkpoint": found.Checkpoint,
 		"state_hash": hex.EncodeToString(found.StateHash), "history_from": found.HistoryFrom, "missing": found.Missing,
-		"validators": fates,
+		"validators": fates, "states": states,
 	}
 	if draft := found.Draft; draft != nil {
 		fields["cut"] = map[string]any{"whole": draft.Cut.GetWhole(), "lacks_signatures": draft.Missing()}
@@ -118,8 +134,7 @@ func (r *recoveryReport) fields() map[string]any {
 // conclude fails if a validator cannot go on, and says what to do next.
 func (r *recoveryReport) conclude() error {
 	if draft := r.found.Draft; draft != nil {
-		r.concludeCut(draft)
-		return nil
+		return r.concludeCut(draft)
 	}
 	var forgetful []string
 	for _, verdict := range r.found.Verdicts {
@@ -139,13 +154,18 @@ func (r *recoveryReport) conclude() error {
 	return nil
 }
 
-func (r *recoveryReport) concludeCut(draft *cut.Draft) {
+func (r *recoveryReport) concludeCut(draft *cut.Draft) error {
+	if !slices.ContainsFunc(r.found.Verdicts, func(verdict validator.Verdict) bool { return verdict.Why == "" }) {
+		return fmt.Errorf("the cut says that nothing is missing, so only validators that have their last votes can sign it, and it "+
+			"needs %d more. If too few can, draft another in a new file, with --admit-loss", draft.Missing())
+	}
 	if draft.Missing() > 0 {
 		r.advise("The cut needs %d more signatures. Pass its file on, and run this again when it has them.", draft.Missing())
-		return
+		return nil
 	}
 	r.advise("Done. Start %d validators that have entered the cut. The ledger takes calls once every other ledger has accepted it, "+
 		"with `propose cut`.", draft.Next.Quorum())
+	return nil
 }
 
 func (r *recoveryReport) advise(format string, args ...any) {

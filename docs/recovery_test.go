@@ -2,8 +2,8 @@ package docs
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
-	"strings"
 	"testing"
 )
 
@@ -56,10 +56,11 @@ func TestRecovery(t *testing.T) {
 	}
 	output := runbook.run()
 	for words, times := range map[string]int{
-		"inst01 has all its data": 1, "go on from its last votes": 6, "did not stop cleanly": 1,
+		"inst01 (has all its data|will get this state)":                 1, // The others may have passed a checkpoint after it had stopped.
+		"inst0[2-7] will get this state, and go on from its last votes": 6, "did not stop cleanly": 1,
 		"will sign the cut": 4, "will begin the cut's epoch": 7, "committed, and applied": 3,
 	} {
-		if found := strings.Count(output, words); found != times {
+		if found := len(regexp.MustCompile(words).FindAllString(output, -1)); found != times {
 			t.Errorf("%q was printed %d times, and not %d:\n%s", words, found, times, output)
 		}
 	}

@@ -2,6 +2,7 @@ package order
 
 import (
 	"errors"
+	"fmt"
 
 	"harbourline.example/calltree/wire"
 )
@@ -9,6 +10,12 @@ import (
 // ErrUnsound means that a log is damaged, or lacks blocks that it knows of. Peers can mend that, but validators that all
 // have a copy of such a log would wait for each other for ever, or order other blocks in the place of the lost ones.
 var ErrUnsound = errors.New("the block log is not whole")
+
+// These two kinds of ErrUnsound mean that the validator may have signed later blocks than Replay has shown.
+var (
+	ErrGap     = fmt.Errorf("%w: it has a gap", ErrUnsound)
+	ErrDamaged = fmt.Errorf("%w: it is damaged", ErrUnsound)
+)
 
 // Replayer is an Engine that can read its folder with no peers, as the check of a backup does.
 type Replayer interface {

@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 
-	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator/mark"
@@ -23,7 +22,10 @@ type Recovery struct {
 	// Folders are other validators' or observers' data, and Files are what Backup has written.
 	Folders, Files []string
 	Storages       []*storage.Storage
-	// Trusted and Evidence are as in package recovery.
+	// Without names validators and observers whose shipped backups are left out.
+	Without []string
+	// Chosen, Trusted and Evidence are as in package recovery.
+	Chosen   []byte
 	Trusted  [][]byte
 	Evidence []Evidence
 	// Cut is nil unless the operators ask for one.
@@ -45,6 +47,7 @@ type Evidence struct {
 type Findings struct {
 	Sources []*recovery.Source
 	Faults  []recovery.Fault
+	States  []*recovery.State
 	// Base names the source of the checkpoint of block Began.
 	Base  string
 	Began uint64
@@ -79,7 +82,7 @@ type Fate string
 // The fates.
 const (
 	Running   Fate = "running"
-	Intact    Fate = "intact"    // Its folder is as it left it, and is not touched.
+	Intact    Fate = "intact"    // Its folder is as it left it, reaches the rebuilt state, and is not touched.
 	Restored  Fate = "restored"  // It gets the rebuilt state, and it still has its last votes.
 	Forgetful Fate = "forgetful" // It may have signed blocks that the sources lack.
 	Awaiting  Fate = "awaiting"  // The cut lacks signatures.
@@ -96,14 +99,11 @@ type patient struct {
 	folder   *folder
 	mark     *mark.Mark
 	farewell *mark.Farewell
-	// hasState says that its own state can be opened.
-	hasState bool
-	// handovers are those in that state.
+	// own is its folder as a source, and lastVotes is the source that has its last votes. Either may be nil.
+	own, lastVotes *recovery.Source
+	// handovers are those in its own state.
 	handovers []*wire.Certificate
 }
-
-// remembers reports whether it still has its last votes.
-func (p *patient) remembers() bool { return p.folder != nil && (!p.mark.Stale() || p.farewell != nil) }
 
 // recoverer is one run of Recover.
 type recoverer struct {
@@ -114,8 +114,10 @@ type recoverer struct {
 	rebuilt  *recovery.Rebuilt
 	// unread are the faults of sources that could not be read at all.
 	unread []recovery.Fault
-	// remembering names the validators whose last votes seem to be among the sources.
-	remembering map[string]bool
+	// voters are the sources that seem to have a validator's last votes, by its name.
+	voters map[string]*recovery.Source
+	// logs says how each source's log stands to the rebuilt ledger.
+	logs map[*recovery.Source]recovery.LogEnd
 	// handovers are all that the sources' checkpoints have, and newest is the latest of their sets.
 	handovers []*wire.Certificate
 	newest    *wire.ValidatorSet
@@ -128,12 +130,13 @@ type recoverer struct {
 // Recover rebuilds a ledger, and gives it to each validator that can go on from there without contradicting itself. It shows its
 // findings before it changes anything, and also if it fails. It deletes nothing that a folder held.
 func Recover(ctx context.Context, request Recovery, show func(*Findings)) (err error) {
-	r := &recoverer{Recovery: request, remembering: map[string]bool{}}
+	r := &recoverer{Recovery: request, voters: map[string]*recovery.Source{}}
 	defer func() { err = errors.Join(err, r.close()) }()
 	if err := r.admit(); err != nil {
 		return err
 	}
 	r.findSources(ctx)
+	r.config.Evidence = append(r.config.Evidence, r.handovers...)
 	if r.Cut != nil {
 		return r.recoverByCut(ctx, show)
 	}
@@ -145,7 +148,7 @@ func Recover(ctx context.Context, request Recovery, show func(*Findings)) (err e
 	if err != nil || r.DryRun {
 		return err
 	}
-	return r.installAll(Restored, (*patient).votes, func(p *patient) error { return p.mark.Restamp() })
+	return r.installAll(Restored, r.votesOf, r.noteRestored)
 }
 
 // admit takes the validators' folders, and makes room for the work in that of the first.
@@ -153,7 +156,7 @@ func (r *recoverer) admit() (err error) {
 	first := r.Validators[0]
 	r.config = recovery.Config{
 		Ledger: first.ledgerConfig(nil), Engine: first.Engines[first.Ledger.GetEngine()], Trusted: r.Trusted,
-		ArchiveBytes: first.historyOnDisk(),
+		ArchiveBytes: first.historyOnDisk(), Chosen: r.Chosen,
 	}
 	for _, config := range r.Validators {
 		if !slices.Equal(config.Genesis.ID, first.Genesis.ID) || config.nameOfLedger() != first.nameOfLedger() {
@@ -163,8 +166,7 @@ func (r *recoverer) admit() (err error) {
 		if err != nil {
 			return err
 		}
-		key, _ := identity.PublicKey(config.Keys.Node) // It was checked when it was read.
-		r.patients, r.config.Trusted = append(r.patients, p), append(r.config.Trusted, key)
+		r.patients, r.config.Own = append(r.patients, p), append(r.config.Own, p.key())
 		if wanted := config.historyOnDisk(); wanted == 0 || r.config.ArchiveBytes != 0 && wanted > r.config.ArchiveBytes {
 			r.config.ArchiveBytes = wanted
 		}
@@ -231,7 +233,7 @@ func (r *recoverer) rebuild(ctx context.Context) (err error) {
 		}
 	}
 	r.rebuilt, err = recovery.Rebuild(ctx, r.config, r.Sources)
-	r.Faults = slices.Concat(r.unread, r.rebuilt.Faults)
+	r.Faults, r.States = slices.Concat(r.unread, r.rebuilt.Faults), r.rebuilt.States
 	if err != nil {
 		return err
 	}
@@ -251,8 +253,9 @@ func (r *recoverer) rebuild(ctx context.Context) (err error) {
 	return nil
 }
 
+// weighEvidence collects all that shows a later block than the last: certificates, handovers, and logs that go on past a gap.
 func (r *recoverer) weighEvidence() {
-	r.Missing = nil
+	r.Missing, r.logs = nil, map[*recovery.Source]recovery.LogEnd{}
 	shown := slices.Clone(r.Evidence)
 	for _, source := range r.Sources {
 		shown = append(shown, Evidence{source.Name, source.Latest})
@@ -262,37 +265,55 @@ func (r *recoverer) weighEvidence() {
 			r.Missing = append(r.Missing, fmt.Sprintf("%s shows that %v", evidence.Holder, err))
 		}
 	}
+	if r.config.Settled != nil { // The rest matters only to those who sign.
+		return
+	}
+	if err := r.rebuilt.Outlived(r.handovers); err != nil {
+		r.Missing = append(r.Missing, fmt.Sprintf("a handover shows that %v", err))
+	}
+	for _, source := range r.Sources {
+		if r.logs[source] = r.rebuilt.EndOf(source); r.logs[source] == recovery.LogBeyond {
+			r.Missing = append(r.Missing, fmt.Sprintf("%s has later blocks, but none has block %d", source.Name, r.Height+1))
+		}
+	}
 }
 
+// judge gives nothing to anybody while blocks are missing, since a folder that has been filled no longer shows that.
 func (r *recoverer) judge() {
 	for _, p := range r.patients {
-		verdict := Verdict{Validator: p.Name, Fate: Restored}
+		verdict := Verdict{Validator: p.Name}
+		if p.folder != nil {
+			verdict.Why = r.whyForgetful(p)
+		}
 		switch {
 		case p.folder == nil:
 			verdict.Fate = Running
-		case !p.mark.Stale() && p.hasState:
+		case verdict.Why != "":
+			verdict.Fate = Forgetful
+		case !p.mark.Stale() && r.rebuilt.Suffices(p.own):
 			verdict.Fate = Intact
-		case p.mark.Stale():
-			verdict.Why = r.whyForgetful(p)
-			if verdict.Why != "" {
-				verdict.Fate = Forgetful
-			}
-		}
-		if verdict.Fate == Restored {
-			verdict.Aside = p.aside()
+		default:
+			verdict.Fate, verdict.Aside = Restored, p.aside()
 		}
 		r.Verdicts = append(r.Verdicts, verdict)
 	}
 }
 
-// whyForgetful returns "" if the rebuilt ledger has every block that a validator's farewell does. A cut may have given those up.
+// whyForgetful returns "" if a validator can start on the rebuilt ledger with its last votes.
 func (r *recoverer) whyForgetful(p *patient) string {
+	ended, signed, _ := p.signedCut() // A note that cannot be read stops the validator itself.
 	switch {
-	case p.farewell == nil:
+	case p.mark.Stale() && p.farewell == nil:
 		return "it did not stop cleanly, or has lost the mark beside its key"
 	case len(r.Missing) > 0:
 		return "blocks are missing"
-	case !r.rebuilt.Has(p.farewell.Certificates[len(p.farewell.Certificates)-1]):
+	case signed && ended >= r.rebuilt.Reached().Epoch:
+		return "it has signed a cut that ends this epoch"
+	case p.folder.refuseRollback() != nil:
+		return "another ledger has shown it a block that it lacks"
+	case p.folder.refuseUnconfirmed() != nil:
+		return "an earlier release has restored it from a backup that may lack blocks"
+	case p.farewell != nil && !r.rebuilt.Has(p.farewell.Certificates[len(p.farewell.Certificates)-1]): // A cut has given it up.
 		return "its last block is not among these"
 	}
 	return ""

@@ -12,6 +12,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/cut"
+	"harbourline.example/calltree/internal/validator/recovery"
 	"harbourline.example/calltree/wire"
 )
 
@@ -58,11 +59,12 @@ func (r *recoverer) recoverByCut(ctx context.Context, show func(*Findings)) erro
 	return r.installAll(Entering, func(*patient) string { return noVotes }, r.noteEntered)
 }
 
-// draftCut claims that nothing is missing if the sources have the last votes of a majority, and nothing shows a later block.
+// draftCut claims that nothing is missing only if it can expect a majority to sign that.
 func (r *recoverer) draftCut(ctx context.Context) error {
-	r.config.Uncertified = !r.Cut.AdmitLoss && r.majorityRemembers()
+	set := cmp.Or(r.newest, r.Validators[0].Ledger.GetValidators())
+	r.config.Uncertified = !r.Cut.AdmitLoss && len(r.voters) >= certify.Majority(set)
 	err := r.rebuild(ctx)
-	if err == nil && r.config.Uncertified && len(r.Missing) > 0 {
+	if err == nil && r.config.Uncertified && !r.seemsWhole() {
 		r.config.Uncertified = false
 		err = r.rebuild(ctx)
 	}
@@ -81,8 +83,22 @@ func (r *recoverer) draftCut(ctx context.Context) error {
 	return r.openCut(file)
 }
 
-func (r *recoverer) majorityRemembers() bool {
-	return len(r.remembering) >= certify.Majority(cmp.Or(r.newest, r.Validators[0].Ledger.GetValidators()))
+// seemsWhole reports whether nothing shows a later block, and the logs of a majority end within the rebuilt ledger. An old copy
+// of a log does so too, and only its validator can tell. So one of the drafters must be able to vouch, unless none has a seat.
+func (r *recoverer) seemsWhole() bool {
+	set, within := r.rebuilt.Machine.View().Validators, 0
+	for _, source := range r.voters {
+		if r.logs[source] == recovery.LogWithin {
+			within++
+		}
+	}
+	seated := slices.DeleteFunc(slices.Clone(r.patients), func(p *patient) bool { return p.seatIn(set) < 0 })
+	return len(r.Missing) == 0 && within >= certify.Majority(set) && (len(seated) == 0 || slices.ContainsFunc(seated, r.vouches))
+}
+
+// vouches reports whether a validator's last votes show that it has signed no block after the rebuilt ones.
+func (r *recoverer) vouches(p *patient) bool {
+	return len(r.Missing) == 0 && r.logs[p.lastVotes] == recovery.LogWithin
 }
 
 func (r *recoverer) openCut(file *wire.Succession) (err error) {
@@ -102,7 +118,7 @@ func (r *recoverer) takeUpCut(ctx context.Context, file *wire.Succession) error 
 	}
 	r.config.Uncertified = r.Draft.Cut.GetWhole()
 	if r.Draft.Missing() == 0 { // The others have decided, so whatever these sources have beyond it is given up.
-		r.config.UpTo = r.Draft.Height - 1
+		r.config.UpTo, r.config.Settled = r.Draft.Height-1, r.Draft.Cut.GetStateHash()
 	}
 	if err := r.rebuild(ctx); err != nil {
 		return err
@@ -117,7 +133,7 @@ func (r *recoverer) signCut() error {
 		seat := p.seatIn(r.Draft.Ending)
 		switch {
 		case r.Draft.Missing() == 0 || seat < 0 || slices.Contains(r.Draft.Signed, seat):
-		case r.Draft.Cut.GetWhole() && (len(r.Missing) > 0 || !p.remembers()):
+		case r.Draft.Cut.GetWhole() && !r.vouches(p):
 			verdict.Why = "it cannot vouch that it has signed no later block"
 		default:
 			if !r.DryRun {

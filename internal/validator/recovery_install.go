@@ -29,11 +29,21 @@ func (p *patient) aside() string {
 	return ""
 }
 
-func (p *patient) votes() string {
-	if p.farewell != nil {
+func (r *recoverer) votesOf(p *patient) string {
+	switch {
+	case r.rebuilt.CutOff(p.lastVotes):
+		return noVotes
+	case p.farewell != nil:
 		return p.farewell.Votes
 	}
 	return keepVotes
+}
+
+func (r *recoverer) noteRestored(p *patient) error {
+	if r.votesOf(p) == noVotes {
+		return p.mark.Renew()
+	}
+	return p.mark.Restamp()
 }
 
 // installAll fills the folder of each validator that has a fate. It ends with the first, in which the ledger has been rebuilt.

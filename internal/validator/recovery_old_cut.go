@@ -64,7 +64,9 @@ func (p *patient) hasEntered(draft *cut.Draft) bool {
 	})
 }
 
-func (p *patient) seatIn(set *wire.ValidatorSet) int {
+func (p *patient) seatIn(set *wire.ValidatorSet) int { return set.Seat(p.key()) }
+
+func (p *patient) key() []byte {
 	key, _ := identity.PublicKey(p.Keys.Node) // It was checked when it was read.
-	return set.Seat(key)
+	return key
 }

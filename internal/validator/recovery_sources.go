@@ -36,6 +36,7 @@ func (r *recoverer) findSources(ctx context.Context) {
 			continue
 		}
 		shipped, err := r.config.Shipped(ctx, s)
+		shipped = slices.DeleteFunc(shipped, func(s *recovery.Source) bool { return slices.Contains(r.Without, s.Owner) })
 		r.Sources = append(r.Sources, shipped...)
 		r.note(s.String(), err)
 	}
@@ -65,19 +66,22 @@ func (r *recoverer) note(source string, err error) {
 // addOwn does without what is damaged, since that may be why the validator is being recovered.
 func (r *recoverer) addOwn(p *patient) {
 	found, err := p.survey(p.folder, "the folder of "+p.Name)
-	found.Own, p.hasState = true, found.State != ""
-	if p.hasState {
+	found.Owner, found.OwnKey = p.Name, p.key()
+	if found.State != "" {
 		p.handovers = found.View.Handovers
 	}
-	if err = errors.Join(err, r.add(found)); err != nil {
+	own, unlisted := r.add(found)
+	if err = errors.Join(err, unlisted); err != nil {
 		r.unread = append(r.unread, recovery.Fault{Source: found.Name, Err: err})
 	}
-	if p.farewell != nil || p.remembers() && found.Order != "" {
-		r.remembering[p.Name] = true
+	if p.own = own; p.farewell != nil {
+		votes := recovery.Folder{Name: "the last votes of " + p.Name, Order: p.farewell.Votes, Certificates: p.farewell.Certificates}
+		p.lastVotes, _ = r.add(votes) // It has no history to list.
+	} else if !p.mark.Stale() {
+		p.lastVotes = own
 	}
-	if p.farewell != nil {
-		name := "the last votes of " + p.Name
-		r.note(name, r.add(recovery.Folder{Name: name, Order: p.farewell.Votes, Certificates: p.farewell.Certificates}))
+	if p.lastVotes != nil {
+		r.voters[p.Name] = p.lastVotes
 	}
 }
 
@@ -94,10 +98,7 @@ func (r *recoverer) addOther(dir string) error {
 	}
 	r.locked = append(r.locked, f)
 	found, err := r.Validators[0].survey(f, "the folder "+dir)
-	if err != nil {
-		return err
-	}
-	return r.addSurvivor(dir, found)
+	return errors.Join(err, r.addSurvivor(dir, found))
 }
 
 func sameFolder(a, b string) bool {
@@ -106,12 +107,14 @@ func sameFolder(a, b string) bool {
 	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
-// addSurvivor takes a folder's votes for its validator's last. Only that validator can tell, when it is asked to sign.
+// addSurvivor takes whichever parts of a folder are sound. It takes the votes for their validator's last, unless that validator
+// is here to tell. Any other does so when it is asked to sign.
 func (r *recoverer) addSurvivor(name string, found recovery.Folder) error {
-	if found.Order != "" && found.State != "" && found.View.Height > 0 {
-		r.remembering[name] = true
+	source, err := r.add(found)
+	if found.Order != "" && source.Claimed > 0 && !slices.ContainsFunc(r.patients, func(p *patient) bool { return p.Name == name }) {
+		r.voters[name] = source
 	}
-	return r.add(found)
+	return err
 }
 
 func (r *recoverer) addFile(path string) error {
@@ -129,13 +132,11 @@ func (r *recoverer) addFile(path string) error {
 		return err
 	}
 	found, err := config.survey(&folder{dir: config.Dir}, fmt.Sprintf("the backup of %.80s in %s", about.source, path))
-	if err != nil {
-		return err
-	}
-	return r.addSurvivor(about.source, found)
+	found.Owner = about.source
+	return errors.Join(err, r.addSurvivor(about.source, found))
 }
 
-func (r *recoverer) add(found recovery.Folder) error {
+func (r *recoverer) add(found recovery.Folder) (*recovery.Source, error) {
 	if found.State != "" {
 		r.handovers = append(r.handovers, found.View.Handovers...)
 		if r.newest == nil || r.newest.GetEpoch() < found.View.Validators.GetEpoch() {
@@ -143,10 +144,10 @@ func (r *recoverer) add(found recovery.Folder) error {
 		}
 	}
 	source, err := r.config.FromFolder(found)
-	if err == nil && source.Claimed > 0 {
+	if found.State != "" || found.Order != "" || found.Archive != "" {
 		r.Sources = append(r.Sources, source)
 	}
-	return err
+	return source, err
 }
 
 // survey says which parts a folder still has. It passes over a damaged state, and all of another ledger's folder.

@@ -17,7 +17,7 @@ import (
 func (e *engine) Replay(execute func(order.Block) (*wire.ValidatorSet, error)) (kept uint64, err error) {
 	log, err := openExisting(e.Dir, e.Log)
 	if isDamage(err) {
-		return e.Height, fmt.Errorf("%w: %w", order.ErrUnsound, err)
+		return e.Height, fmt.Errorf("%w: %w", order.ErrDamaged, err)
 	} else if err != nil {
 		return 0, err
 	}
@@ -39,7 +39,7 @@ func (e *engine) Replay(execute func(order.Block) (*wire.ValidatorSet, error)) (
 	}
 }
 
-// endsAt reads the whole log, and fails if that is damaged or has a decision above a height.
+// endsAt reads the whole log, and fails if that is damaged or has a decision or a signature above a height.
 func (l *blockLog) endsAt(height uint64) error {
 	entries, err := l.db.NewIter(nil)
 	if err != nil {
@@ -47,15 +47,15 @@ func (l *blockLog) endsAt(height uint64) error {
 	}
 	var known uint64
 	for more := entries.First(); more; more = entries.Next() {
-		if key := entries.Key(); len(key) > len(headerKey) && key[len(key)-1] == decisionEntry {
+		if key := entries.Key(); len(key) > len(headerKey) && key[len(key)-1] >= decisionEntry {
 			known = binary.BigEndian.Uint64(key)
 		}
 	}
 	switch err := errors.Join(entries.Error(), entries.Close()); {
 	case isDamage(err):
-		return fmt.Errorf("%w: %w", order.ErrUnsound, err)
+		return fmt.Errorf("%w: %w", order.ErrDamaged, err)
 	case err == nil && known > height:
-		return fmt.Errorf("%w: it knows of block %d, but lacks some after block %d", order.ErrUnsound, known, height)
+		return fmt.Errorf("%w: it knows of block %d, but lacks some after block %d", order.ErrGap, known, height)
 	default:
 		return err
 	}

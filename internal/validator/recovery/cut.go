@@ -86,3 +86,11 @@ func (r *Rebuilt) EnterCut(file *wire.Succession) error {
 	}
 	return r.Commit()
 }
+
+// Outlived returns an error if some handovers prove that the epoch of the last block has ended.
+func (r *Rebuilt) Outlived(handovers []*wire.Certificate) error {
+	if _, last := r.lineage.longest(handovers); last.GetEpoch() > r.Reached().Epoch {
+		return fmt.Errorf("the ledger went on to epoch %d, and the sources end in epoch %d", last.GetEpoch(), r.Reached().Epoch)
+	}
+	return nil
+}

@@ -21,24 +21,22 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// certificateSegments bounds how much of a folder's history is searched for the certificates after its checkpoint.
-const certificateSegments = 64
-
 // Folder is the data of a validator or an observer that is not running. A part that it has lost is empty here.
 type Folder struct {
-	Name                  string
+	// Name and Owner are as in Source.
+	Name, Owner           string
 	State, Order, Archive string
 	// View is the ledger at the state's checkpoint.
 	View *ledger.View
-	// Own says that it belongs to a validator that is being recovered.
-	Own bool
+	// OwnKey is the node key of its validator, if that is being recovered.
+	OwnKey []byte
 	// Certificates are those of its blocks, if it has no archive.
 	Certificates []*wire.Certificate
 }
 
-// FromFolder returns a folder as a source.
-func (c Config) FromFolder(f Folder) (*Source, error) {
-	s := &Source{Name: f.Name, certificates: f.Certificates}
+// FromFolder returns a folder as a source. After an error, that lacks only the history.
+func (c Config) FromFolder(f Folder) (s *Source, err error) {
+	s = &Source{Name: f.Name, Owner: f.Owner, ownKey: f.OwnKey, log: f.Order, certificates: f.Certificates}
 	if f.State != "" {
 		s.reach = shipment.Point{Epoch: f.View.Validators.GetEpoch(), Height: f.View.Height}
 		s.checkpoints = []checkpoint{{s.reach, s, func(_ context.Context, dir string) (vouched, error) {
@@ -46,14 +44,10 @@ func (c Config) FromFolder(f Folder) (*Source, error) {
 		}}}
 	}
 	if f.Archive != "" {
-		if err := s.addArchive(f); err != nil {
-			return nil, err
-		}
+		err = s.addArchive(f.Archive)
 	}
 	for _, certificate := range s.certificates {
-		if at := pointOf(certificate); at.Compare(s.reach) > 0 {
-			s.reach, s.Latest = at, certificate
-		}
+		s.noteLatest(certificate)
 	}
 	s.Claimed = s.reach.Height
 	s.blocks = func(_ context.Context, after uint64, set *wire.ValidatorSet) iter.Seq2[*nodepb.CertifiedBlock, error] {
@@ -68,38 +62,100 @@ func (c Config) FromFolder(f Folder) (*Source, error) {
 				}
 				return yield(&nodepb.CertifiedBlock{Payload: block.Payload}, nil)
 			})
-			if err != nil {
+			if err != nil && !errors.Is(err, errEnough) && !errors.Is(err, order.ErrUnsound) { // EndOf shows any loss.
 				yield(nil, err)
 			}
 		}
 	}
-	return s, nil
+	return s, err
 }
 
-func (s *Source) addArchive(f Folder) error {
-	segments, err := archive.List(f.Archive)
+func (s *Source) noteLatest(certificate *wire.Certificate) {
+	at := pointOf(certificate)
+	if at.Compare(pointOf(s.Latest)) > 0 {
+		s.Latest = certificate
+	}
+	if at.Compare(s.reach) > 0 {
+		s.reach = at
+	}
+}
+
+func (s *Source) addArchive(dir string) error {
+	segments, err := archive.List(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	checkpoint, epoch := s.reach.Height, s.reach.Epoch
-	for _, file := range slices.Backward(segments[max(len(segments)-certificateSegments, 0):]) {
+	for _, file := range slices.Backward(segments) {
 		contents, _ := os.ReadFile(file.Path) // Another source may have what cannot be read.
-		for _, block := range archive.Unpack(contents, file.First) {
-			s.certificates, epoch = append(s.certificates, block.Certificate), max(epoch, pointOf(block.Certificate).Epoch)
-		}
-		if file.First <= checkpoint {
+		if blocks := archive.Unpack(contents, file.First); len(blocks) > 0 {
+			s.noteLatest(blocks[len(blocks)-1].Certificate)
 			break
 		}
 	}
 	for _, file := range segments {
-		kept := segment{Span: shipment.Span{Epoch: epoch, First: file.First, End: file.End}, source: s}
+		kept := segment{Span: shipment.Span{Epoch: s.reach.Epoch, First: file.First, End: file.End}, source: s}
 		kept.read = func(context.Context) ([]byte, error) { return os.ReadFile(file.Path) }
-		if f.Own {
+		if s.ownKey != nil {
 			kept.ownPath = file.Path
 		}
 		s.history = append(s.history, kept)
 	}
 	return nil
+}
+
+// LogEnd says how an engine's log stands to the last block that has been rebuilt.
+type LogEnd int
+
+// The ends of a log.
+const (
+	LogUnknown LogEnd = iota // It is lost or damaged.
+	LogWithin                // It shows that its validator has signed no later block.
+	LogLeadsOn               // It has the next block.
+	LogBeyond                // It has later blocks, but not the next.
+)
+
+// EndOf reads a source's log, and says where it ends.
+func (r *Rebuilt) EndOf(s *Source) LogEnd {
+	if s == nil || s.log == "" {
+		return LogUnknown
+	}
+	if r.CutOff(s) {
+		return LogWithin
+	}
+	view := r.Machine.View()
+	switch err := r.readLog(s.log, view.Height, view.Validators, func(order.Block) bool { return false }); {
+	case errors.Is(err, errEnough):
+		return LogLeadsOn
+	case errors.Is(err, order.ErrGap):
+		return LogBeyond
+	case err == nil || errors.Is(err, order.ErrUnsound) && !errors.Is(err, order.ErrDamaged):
+		return LogWithin
+	}
+	return LogUnknown
+}
+
+// CutOff reports whether a source is from before the last cut, which has given up any later blocks and votes that it has.
+func (r *Rebuilt) CutOff(s *Source) bool {
+	return s.Claimed > 0 && s.Epoch() < r.lineage.cutEpoch() && !r.isLastCut(s.Latest)
+}
+
+func (r *Rebuilt) isLastCut(certificate *wire.Certificate) bool {
+	return proto.Equal(certificate, r.lineage.handovers[r.lineage.cutEpoch()-1])
+}
+
+// Suffices reports whether a folder has the state that was taken, and reaches the last checkpoint by its own log.
+func (r *Rebuilt) Suffices(s *Source) bool {
+	if !slices.ContainsFunc(r.agreeing, func(c examined) bool { return c.source == s }) {
+		return false
+	}
+	at := s.checkpoints[0].Point
+	if at.Height < r.Checkpoint && at.Epoch == r.lineage.epochs.At(r.Checkpoint) && s.log != "" {
+		_ = r.readLog(s.log, at.Height, r.lineage.sets[at.Epoch], func(block order.Block) bool { // The height shows any fault.
+			at.Height = block.Height
+			return at.Height < r.Checkpoint
+		})
+	}
+	return at.Height >= r.Checkpoint
 }
 
 // pointOf returns what a certificate's header claims.
@@ -139,8 +195,5 @@ func (c Config) readLog(dir string, after uint64, set *wire.ValidatorSet, yield 
 		}
 		return sameSet, err
 	})
-	if errors.Is(err, errEnough) || errors.Is(err, order.ErrUnsound) { // Its latest certificate shows any loss.
-		return nil
-	}
 	return err
 }

@@ -48,6 +48,16 @@ func (l *lineage) extend(handover *wire.Certificate) {
 	l.ends, l.epochs = append(l.ends, &header), shipment.EpochsOf(l.handovers)
 }
 
+// cutEpoch returns the epoch that began with the last cut, or zero.
+func (l *lineage) cutEpoch() (epoch uint64) {
+	for _, end := range l.ends {
+		if end.GetCut() != nil {
+			epoch = end.GetEpoch() + 1
+		}
+	}
+	return epoch
+}
+
 // check shows the verifier some consecutive blocks' certificates together, which is cheaper. It remembers its verdicts.
 func (l *lineage) check(first uint64, certificates []*wire.Certificate) {
 	var claims []certify.Claim

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -39,12 +40,18 @@ type Config struct {
 	Cold bool
 	// Trusted are node keys whose checkpoints are believed although they have no seat, such as observers'.
 	Trusted [][]byte
+	// Own are the node keys of the validators that are being recovered. They are trusted too.
+	Own [][]byte
+	// Chosen, if it is not nil, is the hash of the checkpoint that the operator believes, whatever the other sources say.
+	Chosen []byte
 	// Evidence are certificates from elsewhere, such as receipts.
 	Evidence []*wire.Certificate
 	// Uncertified lets the rebuilding go on through final blocks whose certificates are lost.
 	Uncertified bool
 	// UpTo, if it is not zero, is the last block that is wanted.
 	UpTo uint64
+	// Settled is the hash of the state at that block, if a cut's signers have agreed on it.
+	Settled []byte
 }
 
 func (c Config) name() string { return c.Ledger.Ledger.GetValidators().GetLedger() }
@@ -65,32 +72,66 @@ type Rebuilt struct {
 	// HistoryFrom is the height from which the history has no gap.
 	HistoryFrom uint64
 	Faults      []Fault
+	// States are all that the sources give, with the newest first.
+	States []*State
 
 	sources  []*Source
 	verifier *certify.Verifier
 	lineage  lineage
-	// loose are the certificates that come apart from blocks, by height.
-	loose map[uint64][]*wire.Certificate
+	// base is the checkpoint that is open, and agreeing are all of the state that was taken.
+	base     examined
+	agreeing []examined
+	// loose are the certificates that come apart from blocks, by height. They include those of the searched segments.
+	loose    map[uint64][]*wire.Certificate
+	searched map[*segment]bool
+	// misfits are the blocks that have not given their certified headers, when they were executed on the base.
+	misfits map[misfit]bool
 }
 
-// Rebuild returns the faults that it has found even if it fails. Otherwise the result must be closed.
-func Rebuild(ctx context.Context, config Config, sources []*Source) (r *Rebuilt, err error) {
-	r = &Rebuilt{Config: config, sources: sources, verifier: certify.NewVerifier(), loose: map[uint64][]*wire.Certificate{}}
-	loose := slices.Clone(config.Evidence)
+// Rebuild returns the faults and the states that it has found even if it fails. Otherwise the result must be closed.
+func Rebuild(ctx context.Context, config Config, sources []*Source) (*Rebuilt, error) {
+	r := &Rebuilt{
+		Config: config, sources: sources, verifier: certify.NewVerifier(),
+		loose: map[uint64][]*wire.Certificate{}, searched: map[*segment]bool{},
+	}
+	r.addLoose(config.Evidence...)
 	for _, source := range sources {
-		loose = append(loose, source.certificates...)
+		r.addLoose(source.certificates...)
 	}
-	for _, certificate := range loose {
-		height := pointOf(certificate).Height
-		r.loose[height] = append(r.loose[height], certificate)
-	}
-	for _, step := range []func(context.Context) error{r.begin, r.gatherHistory, r.replay} {
-		if err := step(ctx); err != nil {
-			return r, errors.Join(err, r.Close())
-		}
+	if err := r.rebuild(ctx); err != nil {
+		return r, errors.Join(err, r.Close())
 	}
 	r.weighFaults()
 	return r, nil
+}
+
+func (r *Rebuilt) rebuild(ctx context.Context) error {
+	if err := r.compare(ctx, r.candidates()); err != nil {
+		return err
+	}
+	if r.Settled != nil {
+		return r.takeSettled(ctx)
+	}
+	state, err := r.choose()
+	if err != nil {
+		return err
+	}
+	return r.take(ctx, state)
+}
+
+// rebuildFrom opens a checkpoint, unless it is open and unused, and gathers all that comes before and after it.
+func (r *Rebuilt) rebuildFrom(ctx context.Context, from checkpoint) error {
+	if r.Store == nil || r.Archived != nil || r.base.source != from.source {
+		if err := r.begin(ctx, from); err != nil {
+			return err
+		}
+	}
+	return r.replayAround(ctx, func(ctx context.Context) error {
+		if err := r.gatherHistory(ctx); err != nil {
+			return err
+		}
+		return r.replay(ctx)
+	})
 }
 
 // Close leaves the folders as they are, and syncs the history. It may be called twice.
@@ -122,7 +163,7 @@ func (r *Rebuilt) weighFaults() {
 	}
 	for _, source := range r.sources {
 		blamed := slices.ContainsFunc(r.Faults, func(f Fault) bool { return f.Source == source.Name && f.needed.Compare(reached) > 0 })
-		if source.reach.Compare(reached) > 0 && source.Latest == nil && !blamed {
+		if source.reach.Compare(reached) > 0 && pointOf(source.Latest).Height < source.reach.Height && !blamed {
 			r.fault(source, source.reach, fmt.Errorf("it goes up to block %d, but lacks block %d", source.reach.Height, reached.Height+1))
 		}
 	}
@@ -131,28 +172,39 @@ func (r *Rebuilt) weighFaults() {
 	}
 }
 
-// begin opens the newest checkpoint that is sound. Of several at one height, it takes that of the earliest source.
-func (r *Rebuilt) begin(ctx context.Context) error {
-	var candidates []checkpoint
+// candidates puts the newest checkpoints first. Of several at one height, that of the earliest source leads.
+func (r *Rebuilt) candidates() (all []checkpoint) {
 	for _, source := range r.sources {
-		candidates = append(candidates, source.checkpoints...)
+		all = append(all, source.checkpoints...)
 	}
-	slices.SortStableFunc(candidates, func(a, b checkpoint) int { return b.Compare(a.Point) })
-	for _, candidate := range candidates {
-		if r.UpTo != 0 && candidate.Height > r.UpTo {
-			continue
-		}
-		err := r.open(ctx, candidate)
-		if err == nil {
-			r.Base, r.Began, r.Checkpoint = candidate.source.Name, candidate.Height, candidate.Height
-			return nil
-		}
-		r.fault(candidate.source, candidate.Point, fmt.Errorf("its checkpoint of block %d: %w", candidate.Height, err))
-		if err := errors.Join(context.Cause(ctx), r.Close(), store.Empty(r.State)); err != nil {
-			return err
-		}
+	slices.SortStableFunc(all, func(a, b checkpoint) int { return b.Compare(a.Point) })
+	return slices.DeleteFunc(all, func(c checkpoint) bool { return r.UpTo != 0 && c.Height > r.UpTo })
+}
+
+var errNoCheckpoint = errors.New("no source has a sound checkpoint")
+
+// begin discards what has been rebuilt, and opens a checkpoint. If that is not sound, it notes why and returns errNoCheckpoint.
+func (r *Rebuilt) begin(ctx context.Context, from checkpoint) error {
+	if err := errors.Join(r.Close(), store.Empty(r.State), store.Empty(r.Archive)); err != nil {
+		return err
 	}
-	return errors.New("no source has a sound checkpoint")
+	r.Base, r.Began, r.Checkpoint, r.Headers, r.misfits = from.source.Name, from.Height, from.Height, nil, map[misfit]bool{}
+	err := r.open(ctx, from)
+	if err == nil {
+		return nil
+	}
+	r.fault(from.source, from.Point, fmt.Errorf("its checkpoint of block %d: %w", from.Height, err))
+	_ = r.Close() // A damaged store fails in this too.
+	return cmp.Or(context.Cause(ctx), errNoCheckpoint)
+}
+
+// believes reports whether a key's shipped checkpoints count.
+func (r *Rebuilt) believes(signer []byte, set *wire.ValidatorSet) bool {
+	return set.Seat(signer) >= 0 || hasKey(r.Trusted, signer) || hasKey(r.Own, signer)
+}
+
+func hasKey(keys [][]byte, key []byte) bool {
+	return slices.ContainsFunc(keys, func(listed []byte) bool { return bytes.Equal(listed, key) })
 }
 
 func (r *Rebuilt) open(ctx context.Context, from checkpoint) error {
@@ -163,10 +215,9 @@ func (r *Rebuilt) open(ctx context.Context, from checkpoint) error {
 	if r.Store, err = store.OpenQuietly(r.State, cacheBytes); err != nil {
 		return err
 	}
-	if claim.signer == nil { // Nothing has read a folder's state through yet.
-		if _, err := r.StateHash(); err != nil {
-			return err
-		}
+	r.base = examined{checkpoint: from, signer: claim.signer}
+	if r.base.hash, err = r.StateHash(); err != nil {
+		return err
 	}
 	if err := r.openLedger(); err != nil {
 		return err
@@ -178,10 +229,14 @@ func (r *Rebuilt) open(ctx context.Context, from checkpoint) error {
 	if r.lineage, err = r.follow(view); err != nil {
 		return fmt.Errorf("it is forged, or of another ledger: %w", err)
 	}
-	isSigner := func(key []byte) bool { return bytes.Equal(key, claim.signer) }
-	if claim.signer != nil && view.Validators.Seat(claim.signer) < 0 && !slices.ContainsFunc(r.Trusted, isSigner) {
+	if claim.signer != nil && !r.believes(claim.signer, view.Validators) {
 		return fmt.Errorf("it is signed by %x, which has no seat: if that is an observer's key, give its public file with --trust",
 			claim.signer)
+	}
+	if claim.certificate == nil {
+		r.searchHistory(ctx, from.Height, from.Height+1)
+	} else {
+		r.addLoose(claim.certificate)
 	}
 	return r.matchCertificate(view, claim.certificate)
 }
@@ -204,7 +259,7 @@ func (r *Rebuilt) openLedger() (err error) {
 
 // matchCertificate finds the certificate of a checkpoint's block. A folder that has just taken a snapshot may have none.
 func (r *Rebuilt) matchCertificate(view *ledger.View, claimed *wire.Certificate) error {
-	for _, certificate := range append(r.loose[view.Height], claimed) {
+	for _, certificate := range r.loose[view.Height] {
 		header, err := r.lineage.open(certificate, view.Height)
 		if err != nil {
 			continue

@@ -3,6 +3,7 @@ package recovery
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"runtime"
@@ -22,22 +23,50 @@ const (
 	batchBlocks         = 16
 )
 
+// misfit names a payload at a height.
+type misfit struct {
+	height  uint64
+	payload [sha256.Size]byte
+}
+
+// replayAround runs some work that replays blocks on the base. A false payload shows only once it has changed the state, so the
+// work then begins again, and passes over that one.
+func (r *Rebuilt) replayAround(ctx context.Context, work func(context.Context) error) error {
+	for faults, misfits := slices.Clip(r.Faults), r.misfits; ; r.Faults, r.misfits = faults, misfits {
+		if err := work(ctx); !errors.Is(err, errOtherHeader) {
+			return err
+		}
+		if err := r.begin(ctx, r.base.checkpoint); err != nil {
+			return err
+		}
+	}
+}
+
 // replay takes blocks from each source in turn, until none has the next.
 func (r *Rebuilt) replay(ctx context.Context) (err error) {
-	if r.Archived, err = archive.Open(r.Archive, r.Began, 0); err != nil {
-		return err
+	if r.Archived == nil {
+		if r.Archived, err = archive.Open(r.Archive, r.Began, 0); err != nil {
+			return err
+		}
 	}
 	failed := map[*Source]bool{}
 	for before := (shipment.Point{Epoch: r.Reached().Epoch + 1}); before != r.Reached(); {
 		before = r.Reached()
 		for _, source := range r.sources {
+			if r.UpTo != 0 && r.Reached().Height >= r.UpTo {
+				return nil
+			}
 			flaw, err := r.replayFrom(ctx, source)
 			if err = errors.Join(err, context.Cause(ctx)); err != nil {
 				return err
 			}
 			if flaw != nil && !failed[source] {
 				failed[source] = true
-				r.fault(source, source.reach, flaw)
+				needed := source.reach
+				if errors.Is(flaw, errOtherHeader) && needed.Compare(r.Reached()) <= 0 {
+					needed = shipment.Point{Epoch: r.Reached().Epoch, Height: r.Reached().Height + 1}
+				}
+				r.fault(source, needed, flaw)
 			}
 		}
 	}
@@ -56,7 +85,7 @@ func (r *Rebuilt) replayAnticipated(ctx context.Context) error {
 		block := &nodepb.CertifiedBlock{Payload: early.Payload}
 		certificate, _ := r.certificateOf(block, height)
 		if digest := certify.HeaderDigest(certificate.GetHeader()); certificate != nil && !bytes.Equal(digest[:], early.Signed) {
-			return nil
+			continue
 		}
 		_, _, err := r.execute(ctx, source, []*nodepb.CertifiedBlock{block})
 		return err
@@ -98,6 +127,9 @@ type prepared struct {
 // execute reports whether the source's next blocks are wanted.
 func (r *Rebuilt) execute(ctx context.Context, source *Source, run []*nodepb.CertifiedBlock) (more bool, flaw, err error) {
 	first, known := r.Reached().Height+1, r.lineage
+	if len(run) > 0 && run[0].Certificate == nil {
+		r.searchHistory(ctx, first, first+uint64(len(run)))
+	}
 	batches := slices.Collect(slices.Chunk(run, batchBlocks))
 	prepare := func(_ context.Context, n int) ([]prepared, error) {
 		return r.prepare(known, first+uint64(n*batchBlocks), batches[n]), nil
@@ -115,7 +147,13 @@ func (r *Rebuilt) execute(ctx context.Context, source *Source, run []*nodepb.Cer
 			if flaw != nil || certificate == nil && !r.Uncertified {
 				return false, flaw, nil
 			}
+			if len(r.misfits) > 0 && r.misfits[misfit{height, sha256.Sum256(block.Payload)}] {
+				return false, fmt.Errorf("its block %d, on the checkpoint of %s: %w", height, r.Base, errOtherHeader), nil
+			}
 			ended, err := r.executeOne(block, certificate)
+			if errors.Is(err, errOtherHeader) {
+				r.misfits[misfit{height, sha256.Sum256(block.Payload)}] = true
+			}
 			if err != nil {
 				return false, nil, fmt.Errorf("executing block %d of %s on the checkpoint of %s: %w", height, source.Name, r.Base, err)
 			}
@@ -149,25 +187,21 @@ func (r *Rebuilt) certificateOf(block *nodepb.CertifiedBlock, height uint64) (*w
 		}
 		return block.Certificate, nil
 	}
-	var found *wire.Certificate
-	for _, certificate := range r.loose[height] {
-		if _, err := r.lineage.open(certificate, height); err == nil {
-			found = certificate
-			break
-		}
-	}
-	return found, nil
+	return r.looseCertificate(height), nil
 }
 
-var errOtherHeader = errors.New("it does not give the header that was certified, so one of the two is forged, or this binary " +
-	"has other contracts: leave one of them out")
+var (
+	errOtherHeader = errors.New("it does not give the header that was certified, so one of the two is forged, or this binary has " +
+		"other contracts")
+	errCannotExecute = errors.New("this binary cannot execute it")
+)
 
 // executeOne reports whether the block has ended its epoch.
 func (r *Rebuilt) executeOne(block prepared, certificate *wire.Certificate) (ended bool, err error) {
 	defer r.survive(&err)
 	result, err := r.Machine.Execute(block.Payload, block.decoded)
 	if err != nil {
-		return false, err
+		return false, fmt.Errorf("%w: %w", errCannotExecute, err)
 	}
 	switch {
 	case certificate == nil:

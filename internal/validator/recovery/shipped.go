@@ -39,6 +39,7 @@ func (c Config) Shipped(ctx context.Context, from *storage.Storage) (sources []*
 
 func shelfSource(shelf shipment.Shelf, contents *shipment.Contents) *Source {
 	s := &Source{Name: fmt.Sprintf("the backup that %.80s shipped to %s", shelf.Validator(), shelf.Storage)}
+	s.Owner = shelf.Validator()
 	for _, at := range contents.Checkpoints {
 		s.checkpoints = append(s.checkpoints, checkpoint{at, s, func(ctx context.Context, dir string) (vouched, error) {
 			return loadShipped(ctx, shelf, at, dir)

@@ -1,8 +1,8 @@
 // Package recovery rebuilds a ledger from whatever is left of it: shipped backups, and the folders of validators and observers.
 //
-// It loads the newest checkpoint that is sound, and executes blocks from any source for as long as one has the next. Each block
-// must give the header that was certified, by a set to which the handovers lead from the genesis. History is checked against its
-// certificates in the same way. No certificate covers a whole state, so the checkpoint is the word of whoever saved it.
+// It begins from a checkpoint, and executes blocks from any source for as long as one has the next. Each block must give the
+// header that was certified, by a set to which the handovers lead from the genesis. History is checked against its certificates
+// in the same way. No certificate covers a whole state, so the sources' checkpoints are checked against each other (states.go).
 //
 // Nothing here writes to a source, or says whether the ledger went on beyond them.
 package recovery
@@ -21,14 +21,20 @@ import (
 type Source struct {
 	// Name says where it is.
 	Name string
+	// Owner is the name of the validator or observer whose it is said to be, if it says.
+	Owner string
 	// Claimed is the last block that it seems to have, before anything has been checked.
 	Claimed uint64
-	// Latest is the last certificate in a folder, if that is past its checkpoint.
+	// Latest is the last certificate in a folder.
 	Latest *wire.Certificate
 
+	// ownKey is set for the folder of a validator that is being recovered.
+	ownKey []byte
+	// log is the folder of its engine's log, if it has one.
+	log         string
 	checkpoints []checkpoint
 	history     []segment
-	// certificates are those of the blocks after its checkpoint, if it keeps them apart from the blocks.
+	// certificates are those that it has apart from its blocks and its history.
 	certificates []*wire.Certificate
 	// blocks yields those that follow a height in a set's epoch, as far as it has them without a gap. A block's certificate may be
 	// nil. It may stop at the end of the epoch.

@@ -244,6 +244,21 @@ func (l *Log) Top() (height uint64) {
 	return height
 }
 
+// GoesPast reports whether it holds a final block above a position in that epoch, or was opened with a signature above it.
+func (l *Log) GoesPast(end Position) bool {
+	for height := range l.signed {
+		if height > end.Height {
+			return true
+		}
+	}
+	for at, final := range l.finals {
+		if at.Epoch == end.Epoch && at.Height > end.Height && l.Has(final.Hash) {
+			return true
+		}
+	}
+	return false
+}
+
 // Gap returns the top of the lowest run of heights, from a position upwards, whose final blocks are known only by their
 // hashes, or else 0.
 func (l *Log) Gap(from Position) (height uint64, hash Hash) {

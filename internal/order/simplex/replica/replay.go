@@ -45,13 +45,15 @@ func (r *Replica) judgeLog() (kept uint64, err error) {
 	known := max(r.finalized.height, r.notarized.height)
 	switch {
 	case r.log.Pledge().GetEpoch() > r.number || r.log.Latest(r.number+1) != nil:
-		err = fmt.Errorf("%w: it knows of a later epoch, but lacks block %d", order.ErrUnsound, r.delivered+1)
+		err = fmt.Errorf("%w: it knows of a later epoch, but lacks block %d", order.ErrGap, r.delivered+1)
+	case r.log.GoesPast(r.at(r.delivered)):
+		err = fmt.Errorf("%w: it knows of block %d, but lacks some after block %d", order.ErrGap, known, r.delivered)
+	case r.log.Damaged() > 0:
+		err = order.ErrDamaged
 	case r.finalized.height > r.delivered || !r.holds(r.notarized):
 		err = fmt.Errorf("%w: it knows of block %d, but lacks some after block %d", order.ErrUnsound, known, r.delivered)
 	case 0 < known && known < r.delivered:
 		err = fmt.Errorf("%w: it ends at block %d, which is before the checkpoint", order.ErrUnsound, known)
-	case r.log.Damaged() > 0:
-		err = fmt.Errorf("%w: it is damaged", order.ErrUnsound)
 	}
 	return max(known, r.delivered), err
 }

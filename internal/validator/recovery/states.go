@@ -1,0 +1,211 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"harbourline.example/calltree/internal/validator/shipment"
+	"harbourline.example/calltree/wire"
+)
+
+// No certificate covers a state, so the sources' checkpoints are checked against each other. Each is carried forward by certified
+// blocks to the heights of the newer ones, and stops at the first whose hash it then has. So if all agree, each block is executed
+// once.
+//
+// The newest state is taken unless another source speaks against it. It then needs more operators than may lie, as a snapshot
+// does. A liar could avoid the comparison by withholding the blocks that lead to its checkpoint. So older states speak against it
+// too, unless it has more operators than they.
+
+// ErrDisputed means that the sources leave it open which state is the ledger's.
+var ErrDisputed = errors.New("the sources do not settle which state is the ledger's")
+
+// State is one account of the ledger, on which some sources agree.
+type State struct {
+	// Height and Hash are those of its newest checkpoint.
+	Height uint64
+	Hash   []byte
+	// Operators is how many, at least, are behind its sources.
+	Operators int
+	// Taken says that the ledger is rebuilt from it.
+	Taken bool
+
+	// checkpoints has one for each source, with the newest first.
+	checkpoints []examined
+	// contradicted are the states that have another hash at some height.
+	contradicted []*State
+	// set is as of the newest checkpoint.
+	set *wire.ValidatorSet
+	// cutEpoch is the one that began with its last cut, or zero.
+	cutEpoch uint64
+}
+
+// examined is a checkpoint that has been read through.
+type examined struct {
+	checkpoint
+	hash, signer []byte
+	state        *State
+}
+
+// Sources names those that give it.
+func (s *State) Sources() (names []string) {
+	for _, c := range s.checkpoints {
+		names = append(names, c.source.Name)
+	}
+	return names
+}
+
+// compare divides the sources among States, by the newest sound checkpoint of each.
+func (r *Rebuilt) compare(ctx context.Context, candidates []checkpoint) error {
+	var newer []examined
+	for len(candidates) > 0 {
+		err := r.begin(ctx, candidates[0])
+		if candidates = candidates[1:]; errors.Is(err, errNoCheckpoint) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		found := r.base
+		candidates = slices.DeleteFunc(candidates, func(c checkpoint) bool { return c.source == found.source })
+		if found.state, err = r.carry(ctx, newer); err != nil {
+			return err
+		}
+		found.state.checkpoints, newer = append(found.state.checkpoints, found), append(newer, found)
+	}
+	if len(r.States) == 0 {
+		return errNoCheckpoint
+	}
+	for _, state := range r.States {
+		state.Operators = r.countOperators(state)
+	}
+	return nil
+}
+
+// carry returns the state to which the checkpoint that has just been opened leads, which may be a new one. It leaves the faults
+// of the sources' blocks to the rebuilding itself, which may not need those.
+func (r *Rebuilt) carry(ctx context.Context, newer []examined) (*State, error) {
+	config, faults := r.Config, r.Faults
+	defer func() { r.Config, r.Faults = config, faults }()
+	r.Uncertified = false
+	own := &State{Height: r.Began, Hash: r.base.hash, set: r.Machine.View().Validators, cutEpoch: r.lineage.cutEpoch()}
+	hash, joined := own.Hash, own
+	for _, next := range slices.Backward(newer) {
+		if r.UpTo = next.Height; r.Reached() != next.Point {
+			err := r.replayAround(ctx, r.replay)
+			if errors.Is(err, errCannotExecute) || err == nil && r.Reached().Height < next.Height {
+				break
+			}
+			if err == nil {
+				hash, err = r.hashPresent()
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		if bytes.Equal(hash, next.hash) {
+			joined = next.state
+			break
+		} else if r.Reached() == next.Point {
+			own.contradicted = append(own.contradicted, next.state)
+		}
+	}
+	for _, other := range own.contradicted {
+		joined.contradicted, other.contradicted = append(joined.contradicted, other), append(other.contradicted, joined)
+	}
+	if joined == own {
+		r.States = append(r.States, own)
+	}
+	return joined, nil
+}
+
+// countOperators never counts one operator twice, provided that each has handed in at most one file and one folder. Those do not
+// prove whose they are, so they are not added to each other, or to the keys that have signed shipped checkpoints.
+func (r *Rebuilt) countOperators(states ...*State) int {
+	keys, files, folders := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for _, state := range states {
+		for _, c := range state.checkpoints {
+			switch source := c.source; {
+			case source.ownKey != nil:
+				keys[string(source.ownKey)], files[source.Owner], folders[source.Name] = true, true, true
+			case c.signer != nil:
+				if r.believes(c.signer, r.States[0].set) { // An operator may have kept the keys of its earlier seats.
+					keys[string(c.signer)] = true
+				}
+			case source.Owner != "":
+				files[source.Owner] = true
+			default:
+				folders[source.Name] = true
+			}
+		}
+	}
+	return max(len(keys), len(files), len(folders))
+}
+
+// choose returns the state that the operator has named, or else the one that the sources settle on.
+func (r *Rebuilt) choose() (*State, error) {
+	if r.Chosen != nil {
+		for _, state := range r.States {
+			if slices.ContainsFunc(state.checkpoints, func(c examined) bool { return bytes.Equal(c.hash, r.Chosen) }) {
+				return state, nil
+			}
+		}
+		return nil, fmt.Errorf("%w: none has a checkpoint with the hash %x", ErrDisputed, r.Chosen)
+	}
+	chosen := r.States[0]
+	enough := chosen.set.Witnesses()
+	if len(chosen.contradicted) > 0 {
+		backed := slices.DeleteFunc(slices.Clone(r.States), func(s *State) bool {
+			return s.Operators < enough || s != chosen && !slices.Contains(chosen.contradicted, s)
+		})
+		if len(backed) != 1 {
+			return nil, fmt.Errorf("%w: they contradict each other, so one is forged or damaged, and it takes %d operators on "+
+				"one side alone to tell which", ErrDisputed, enough)
+		}
+		return backed[0], nil
+	}
+	// Every ledger was once at block 0, and no block leads into a cut, so such states speak against nothing.
+	older := slices.DeleteFunc(slices.Clone(r.States[1:]), func(s *State) bool {
+		return s.Height == 0 || s.cutEpoch < chosen.cutEpoch
+	})
+	isOwn := slices.ContainsFunc(chosen.checkpoints, func(c examined) bool {
+		return c.source.ownKey != nil || hasKey(r.Own, c.signer)
+	})
+	if chosen.Operators < enough && !isOwn && r.countOperators(older...) >= max(chosen.Operators, 1) {
+		return nil, fmt.Errorf("%w: fewer than %d operators give the newest, and no certified blocks lead to it from the others",
+			ErrDisputed, enough)
+	}
+	return chosen, nil
+}
+
+// take rebuilds the ledger from a state, and names the sources that contradict it.
+func (r *Rebuilt) take(ctx context.Context, state *State) error {
+	for _, other := range r.States {
+		if other.Taken = other == state; !slices.Contains(state.contradicted, other) {
+			continue
+		}
+		for _, c := range other.checkpoints {
+			r.fault(c.source, shipment.Point{}, fmt.Errorf("its checkpoint of block %d contradicts the state that is taken", c.Height))
+		}
+	}
+	r.agreeing = state.checkpoints
+	return r.rebuildFrom(ctx, state.checkpoints[0].checkpoint)
+}
+
+// takeSettled looks for the state on which a cut's signers have agreed. Failing that, it takes the newest.
+func (r *Rebuilt) takeSettled(ctx context.Context) error {
+	faults := slices.Clip(r.Faults)
+	for _, state := range r.States {
+		err := r.take(ctx, state)
+		var hash []byte
+		if err == nil {
+			hash, err = r.hashPresent()
+		}
+		if err != nil && !errors.Is(err, errCannotExecute) || len(r.States) == 1 || bytes.Equal(hash, r.Settled) {
+			return err
+		}
+		r.Faults = faults
+	}
+	return r.take(ctx, r.States[0])
+}

@@ -1,0 +1,113 @@
+package validator_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"harbourline.example/calltree/internal/storage"
+	"harbourline.example/calltree/internal/validator"
+	"harbourline.example/calltree/internal/validator/recovery"
+	"harbourline.example/calltree/internal/validator/store"
+)
+
+const forgedKey = "counter/forged"
+
+// forge adds a key to a stopped validator's state, and leaves its checkpoint as it is.
+func (c *cluster) forge(v *seated) {
+	state, err := store.OpenQuietly(filepath.Join(v.Dir, "state"), 1<<20)
+	c.must(err)
+	record, err := state.Record()
+	c.must(err)
+	state.Set(forgedKey, []byte("rtrue"))
+	c.must(errors.Join(state.Commit(state.Freeze(), record), state.Close()))
+}
+
+func (c *cluster) isForged(v *seated) (forged bool) {
+	c.must(store.Peek(filepath.Join(v.Dir, "state"), func(_ []byte, get func(string) []byte) { forged = get(forgedKey) != nil }))
+	return forged
+}
+
+// handIn returns a file from each of some stopped validators.
+func (c *cluster) handIn(validators ...*seated) (files []string) {
+	for _, v := range validators {
+		_, backup := c.backUp(v)
+		files = append(files, filepath.Join(c.t.TempDir(), "backup.tar.gz"))
+		c.must(os.WriteFile(files[len(files)-1], backup, 0o600))
+	}
+	return files
+}
+
+func (c *cluster) loseParts(v *seated, parts ...string) {
+	for _, part := range parts {
+		c.must(os.RemoveAll(filepath.Join(v.Dir, part)))
+	}
+}
+
+// loseFarewells leaves stopped validators as a kill would have.
+func (c *cluster) loseFarewells(validators ...*seated) {
+	for _, v := range validators {
+		c.must(os.RemoveAll(strings.TrimSuffix(v.MarkFile, ".mark") + ".farewell"))
+	}
+}
+
+func TestNoOperatorIsBelievedAgainstTheOthers(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up, v, liar := c.seats[:5], c.seats[3], c.seats[4]
+	var shipped []*storage.Storage
+	for _, shipper := range up[:3] {
+		c.ship(shipper)
+		shipped = append(shipped, shipper.Backup)
+	}
+	liar.LogBytes = 0
+	c.start(up...)
+	c.add(0)
+	c.checkpointed(up...)
+	c.awaitCheckpoint(liar)
+	c.stopTogether(up...)
+	c.forge(liar)
+	forgery := c.handIn(liar)
+	wantDispute := func(request validator.Recovery) []*recovery.State {
+		t.Helper()
+		c.empty(v)
+		found, err := c.recover(request, v)
+		if !errors.Is(err, recovery.ErrDisputed) || len(c.filesOf(v.Dir)) > 0 {
+			t.Fatalf("want a dispute that changes nothing, and found %+v: %v", found, err)
+		}
+		return found.States
+	}
+	wantTruth := func(request validator.Recovery) {
+		t.Helper()
+		c.empty(v)
+		found := c.wantFate(validator.Restored, request, v)
+		if c.isForged(v) || !strings.Contains(fmt.Sprint(found.Faults), forgery[0]) {
+			t.Fatalf("the forgery was taken, or was not named: %+v", found)
+		}
+	}
+
+	wantTruth(validator.Recovery{Storages: shipped, Files: forgery})
+	// The liar gains nothing by handing its state in three times.
+	few := validator.Recovery{Storages: shipped[:2], Files: append(c.handIn(liar), forgery...), Folders: []string{liar.Dir}}
+	for _, state := range wantDispute(few) {
+		if strings.Contains(state.Sources()[0], "shipped") {
+			few.Chosen = state.Hash
+		}
+	}
+	wantTruth(few)
+
+	// The ledger goes on unshipped, and the liar withholds the blocks by which the others could reach its checkpoint.
+	for _, shipper := range up {
+		shipper.Backup = nil
+	}
+	c.start(up...)
+	c.add(0)
+	c.awaitCheckpoint(liar)
+	c.stopTogether(up...)
+	c.loseParts(liar, "order")
+	c.loseFarewells(v)
+	wantDispute(validator.Recovery{Storages: shipped[:1], Folders: []string{liar.Dir}})
+}
