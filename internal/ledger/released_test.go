@@ -32,7 +32,7 @@ type releasedLog struct {
 	Payloads        [][]byte
 	// Headers has the checksum of each block's header.
 	Headers []uint32
-	// Saved has the checksum of each checkpoint, by height. Only the logs of format 4 have it.
+	// Saved has the checksum of each checkpoint, by height. The logs before format 4 lack it.
 	Saved map[int]uint32
 }
 
@@ -41,6 +41,7 @@ type releasedLog struct {
 func TestFormat2LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "format2") }
 func TestFormat3LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "format3") }
 func TestFormat4LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "format4") }
+func TestFormat5LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "format5") }
 
 func replayReleased(t *testing.T, format string) {
 	t.Parallel()

@@ -5,7 +5,8 @@
 #
 # format2.tar.zst holds some of the files of 93253d6, and format3.tar.zst some of e5075f8: the fewest bytes that reach every
 # statement that any of them reaches, and then a sample of the rest. format4.tar.zst was chosen so among the files of
-# 397c831 that have under 400 KB. A log of a contract that released_test.go does not have is of no use.
+# 397c831 that have under 400 KB, and format5.tar.zst is a random sample of the smaller files of e06120f6.
+# A log of a contract that released_test.go does not have is of no use.
 set -euo pipefail
 export LOGS=$(realpath "$2")
 here=$(dirname "$(realpath "$0")") work=$(mktemp -d)
