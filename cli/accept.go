@@ -93,14 +93,22 @@ func (s *session) findCut(ctx context.Context, name string) (*wire.Succession, e
 	if unaccepted := s.Trust().Unaccepted(name); unaccepted != nil {
 		return unaccepted.File, nil
 	}
-	for file := (&wire.Succession{Handovers: s.Trust().Handovers(name)}); len(file.Handovers) > 0; {
-		if cut.Of(file) != nil {
-			return file, nil
-		}
-		file.Handovers = file.Handovers[:len(file.Handovers)-1]
+	if file := s.acceptedCut(name); file != nil {
+		return file, nil
 	}
 	const why = "none of its validators has shown a cut; if it has had one, name the file that its operators signed"
 	return nil, &client.Error{Kind: client.ErrRefused, Code: contract.Unavailable, Ledger: name, Reason: why}
+}
+
+// acceptedCut returns the file of a ledger's latest accepted cut, or nil.
+func (s *session) acceptedCut(ledger string) *wire.Succession {
+	for file := (&wire.Succession{Handovers: s.Trust().Handovers(ledger)}); len(file.Handovers) > 0; {
+		if cut.Of(file) != nil {
+			return file
+		}
+		file.Handovers = file.Handovers[:len(file.Handovers)-1]
+	}
+	return nil
 }
 
 var errRivalCut = errors.New("nothing has been accepted")
@@ -147,7 +155,9 @@ func (s *session) judgeCut(file *wire.Succession, peers charters) (string, error
   - Repeat any change of key, and any withdrawal of a draft. Send again any draft that you sent.
   - Once it is open, run `+"`health`"+`. If that names a period whose deals may be split without having been named, SEND
     NOTHING OF THAT PERIOD AGAIN until you have looked for it on the other ledgers, or it may be paid twice.
-  - Otherwise run each batch again, with --reuse-prefix if it had a prefix. Lines that still stand are not paid twice.
+  - A REJECTION may have been undone too, and that call would now run. Send none again that was rejected, since you may have
+    paid it under another id. Take such lines out of your batches, and withdraw such drafts.
+  - Then run each batch again, with --reuse-prefix if it had a prefix. Lines that still stand are not paid twice.
   - Run `+"`verify`"+` on the receipts that you saved. It names those from beyond the cut.
   - Look in `+"`events`"+` for deals that are SPLIT, which other ledgers have kept.`, header.Ledger, timestamp(since)))
 	}

@@ -72,7 +72,7 @@ func TestAMemberLearnsWhatACutHasLost(t *testing.T) {
 	if answer := gateway.send("GET", "/v1/events?ledger=east&from="+lostCursor, "", 503); answer["code"] != "unaccepted_cut" {
 		t.Errorf("the gateway says %v", answer)
 	}
-	alice.run("accept east").says("BLOCKS MAY BE MISSING", "accepted by west", "Repeat any change of key")
+	alice.run("accept east").says("BLOCKS MAY BE MISSING", "accepted by west", "Repeat any change of key", "REJECTION")
 	alice.run("accept east").says("accepted it already").omits("Repeat")
 	alice.try("status east early").exits(5).says("no_record")
 

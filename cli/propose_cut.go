@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -14,6 +15,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -25,13 +27,17 @@ func (app App) proposeCut() *cobra.Command {
 	command := app.proposalFor(peersOfCuts, "cut LEDGER FILE...", "Accept other ledgers' cuts, and fence their old validators",
 		"cut @all cash.cut --out accept-cash", 1,
 		func(proposal *wire.Proposal, files []string, now standing) error {
+			cuts, err := now.cutsToAccept(files)
+			if err != nil {
+				return err
+			}
+			if lost := now.lostRegistrations(); len(lost) > 0 { // A cut is a proposal's only change, so any must wait for the next.
+				proposal.Change = govern.Join(lost...).Change
+				return nil
+			}
 			accepted := &wire.Succession{Version: limits.Version}
-			for _, file := range files {
-				handovers, err := now.handoversToCut(file)
-				if err != nil {
-					return err
-				}
-				accepted.Handovers = append(accepted.Handovers, handovers...)
+			for _, file := range cuts {
+				accepted.Handovers = append(accepted.Handovers, now.handoversToCut(file)...)
 			}
 			switch {
 			case len(accepted.Handovers) == 0:
@@ -56,7 +62,12 @@ func peersOfCuts(ctx context.Context, s *session, ledgers, files []string) []str
 			cutLedgers = append(cutLedgers, cut.Of(file).Ledger)
 		}
 	}
-	if len(files) == 1 {
+	mayBeForgotten := func(ledger string) bool {
+		isIt := func(founder *wire.LedgerGenesis) bool { return founder.Validators.Ledger == ledger }
+		latecomer := !slices.ContainsFunc(s.network.Genesis.Ledgers, isIt)
+		return !slices.Contains(cutLedgers, ledger) && (latecomer || s.Trust().LatestCut(ledger) > 0)
+	}
+	if len(files) == 1 && !slices.ContainsFunc(s.Trust().Ledgers(), mayBeForgotten) {
 		return slices.DeleteFunc(ledgers, func(ledger string) bool { return slices.Contains(cutLedgers, ledger) })
 	}
 	for _, ledger := range ledgers {
@@ -71,8 +82,46 @@ func peersOfCuts(ctx context.Context, s *session, ledgers, files []string) []str
 	return ledgers
 }
 
-// handoversToCut returns what a ledger needs of a cut's file, which is nothing if the cut is its own or has been accepted.
-func (now standing) handoversToCut(path string) ([]*wire.Certificate, error) {
+// cutsToAccept reads some files. If one is the ledger's own, it adds the cuts of its peers that this folder has accepted, since
+// the ledger may have lost the block in which it accepted those.
+func (now standing) cutsToAccept(paths []string) (files []*wire.Succession, _ error) {
+	named := map[string]bool{}
+	for _, path := range paths {
+		file, err := now.readCut(path)
+		if err != nil {
+			return nil, err
+		}
+		files, named[cut.Of(file).Ledger] = append(files, file), true
+	}
+	for _, peer := range now.Peers {
+		if file := now.session.acceptedCut(peer.Ledger); file != nil && named[now.Ledger] && !named[peer.Ledger] && !peer.Expelled {
+			files = append(files, file)
+		}
+	}
+	return files, nil
+}
+
+// lostRegistrations repeats those that a cut has lost. A ledger hears from another only once that has registered it.
+func (now standing) lostRegistrations() (parts []*wire.Proposal) {
+	for _, other := range now.named {
+		here, _ := now.peer(other.Ledger)
+		if there, _ := other.peer(now.Ledger); here == nil && there.GetReceived() > 0 && !now.expelledElsewhere(other.Ledger) {
+			parts = append(parts, &wire.Proposal{Change: &wire.Proposal_Peer{Peer: other.validators()}})
+		}
+	}
+	return parts
+}
+
+// expelledElsewhere reports whether any ledger that the proposal is also for has expelled one.
+func (now standing) expelledElsewhere(ledger string) bool {
+	return slices.ContainsFunc(now.named, func(other standing) bool {
+		peer, _ := other.peer(ledger)
+		return peer.GetExpelled()
+	})
+}
+
+// readCut refuses a file that lacks signatures, or that is a rival of the cut which the ledger has accepted.
+func (now standing) readCut(path string) (*wire.Succession, error) {
 	file, err := cut.Read(path)
 	if err != nil {
 		return nil, err
@@ -89,13 +138,24 @@ func (now standing) handoversToCut(path string) ([]*wire.Certificate, error) {
 	if draft.Missing() > 0 {
 		return nil, fmt.Errorf("%s needs %d more signatures", path, draft.Missing())
 	}
+	digest := certify.CutDigest(cut.Certificate(file).Header)
+	if peer, _ := now.peer(header.Ledger); peer.GetCuts() == header.Cut.Number && !bytes.Equal(peer.GetCut(), digest[:]) {
+		return nil, fmt.Errorf("%s has accepted cut %.8x of %s, a rival of %s: %s", now.Ledger, peer.GetCut(), header.Ledger, path,
+			cut.Supersede)
+	}
+	return file, nil
+}
+
+// handoversToCut returns what a ledger needs of a cut's file, which is nothing if the cut is its own or has been accepted.
+func (now standing) handoversToCut(file *wire.Succession) []*wire.Certificate {
+	header := cut.Of(file)
 	peer, _ := now.peer(header.Ledger)
 	if peer == nil || peer.Cuts >= header.Cut.Number {
-		return nil, nil
+		return nil
 	}
 	// A cut that supersedes another is followed from the validators that signed that one.
 	from := min(peer.Epoch-min(peer.Epoch, uint64(peer.Cuts)), header.Epoch)
-	return file.Handovers[min(from, uint64(len(file.Handovers)-1)):], nil
+	return file.Handovers[min(from, uint64(len(file.Handovers)-1)):]
 }
 
 func describeCuts(t table, encoded []byte) {

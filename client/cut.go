@@ -47,7 +47,10 @@ func (c *Client) LookForCut(ctx context.Context, ledger string) (answered bool) 
 	for set := scout.Validators(ledger); set != nil; set = scout.Validators(ledger) {
 		heard := dial.Discover(ctx, scout, ledger, c.config.Seeds[ledger])
 		if cut := scout.Unaccepted(ledger); cut != nil {
-			_ = c.Trust().Follow(ledger, cut.File.Handovers) // It stops at the cut, and keeps that aside.
+			// It stops at the cut, and keeps that aside.
+			if rival, ok := errors.AsType[*receipt.RivalError](c.Trust().Follow(ledger, cut.File.Handovers)); ok {
+				c.Trust().Contest(rival)
+			}
 			return true
 		}
 		if scout.Validators(ledger) == set {

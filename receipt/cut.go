@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,9 +28,36 @@ type UnacceptedError struct {
 	Cut *wire.Header
 	// File is what Accept takes.
 	File *wire.Succession
+	// RivalOf names the accepted cut, if that has the same number. The two exclude each other, so only a third can be accepted.
+	RivalOf string
+}
+
+// RivalError refuses a well signed cut that has the number of the accepted one. That it was signed does not show that it was
+// entered, so it stops nothing until it is given to Contest.
+type RivalError struct{ line, known lineage }
+
+func (e *RivalError) Error() string {
+	return fmt.Sprintf("cut %s of %s is a rival of cut %s, which has been accepted: %s",
+		e.line.cutName(), e.line.newest().Ledger, e.known.cutName(), cut.Supersede)
+}
+
+// Contest keeps a rival aside as an offer. It is for one who has had it from so many validators that an honest one has entered
+// it.
+func (t *Trust) Contest(rival *RivalError) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	name := rival.line.newest().Ledger
+	if now := t.ledgers[name]; now.offer == nil && now.cutName() == rival.known.cutName() {
+		now.offer = &rival.line
+		t.ledgers[name] = now
+	}
 }
 
 func (e *UnacceptedError) Error() string {
+	if e.RivalOf != "" {
+		return fmt.Sprintf("ledger %s has entered cut %s, a rival of the accepted cut %s, and what it confirmed after its "+
+			"block %d may be lost: %s", e.Cut.Ledger, cut.Name(cut.Certificate(e.File).Header), e.RivalOf, e.Cut.Height-1, cut.Supersede)
+	}
 	loss := "and what it confirmed after that may be lost, including any change of key or withdrawal"
 	if e.Cut.Cut.Whole {
 		loss = "with nothing missing by the word of its operators"
@@ -43,12 +71,19 @@ func (e *UnacceptedError) Error() string {
 func (t *Trust) Unaccepted(ledger string) *UnacceptedError {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	offer := t.ledgers[ledger].offer
+	known := t.ledgers[ledger]
+	offer := known.offer
 	if offer == nil {
 		return nil
 	}
 	n := offer.lastCut()
-	return &UnacceptedError{offer.ends[n].Header, &wire.Succession{Version: limits.Version, Handovers: offer.handovers[: n+1 : n+1]}}
+	unaccepted := &UnacceptedError{
+		Cut: offer.ends[n].Header, File: &wire.Succession{Version: limits.Version, Handovers: offer.handovers[: n+1 : n+1]},
+	}
+	if offer.cuts() == known.cuts() {
+		unaccepted.RivalOf = known.cutName()
+	}
+	return unaccepted
 }
 
 // Cuts returns the headers of a ledger's accepted cuts, oldest first. They must not be changed.
@@ -66,6 +101,16 @@ func (t *Trust) Cuts(ledger string) (cuts []*wire.Header) {
 func (t *Trust) LatestCut(ledger string) uint32 {
 	known, _ := t.lineage(ledger)
 	return known.cuts()
+}
+
+// CutDigest returns the digest of a ledger's latest accepted cut, or nil. From format 6, its new blocks have that as AfterCut.
+func (t *Trust) CutDigest(ledger string) []byte {
+	known, _ := t.lineage(ledger)
+	if n := known.lastCut(); n >= 0 {
+		digest := certify.CutDigest(known.ends[n].Encoded)
+		return digest[:]
+	}
+	return nil
 }
 
 // Stands returns a *BeyondCutError if a statement's block has been lost in a cut that the Trust has seen since, or else nil.
@@ -108,6 +153,9 @@ func (t *Trust) branch(line lineage, handovers []*wire.Certificate) (lineage, er
 			continue
 		}
 		from := line.upTo(header.Epoch)
+		if from.rivalOf(anchor.Header{Header: header}) >= 0 {
+			return line, errors.New("the handovers leave out the rival cut that they follow")
+		}
 		next, err := certify.FollowCuts(t.verifier, t.consortium, from.newest(), []*wire.Certificate{handover})
 		if err != nil {
 			return line, err
@@ -123,15 +171,14 @@ func (t *Trust) adopt(line lineage) error {
 	defer t.mu.Unlock()
 	name := line.newest().Ledger
 	known := t.ledgers[name]
-	switch theirs, ours := line.lastCut(), known.lastCut(); {
+	switch {
 	case line.cuts() > known.cuts():
 		if line.offer = known.offer; line.offer != nil && line.offer.cuts() <= line.cuts() {
 			line.offer = nil
 		}
 		t.ledgers[name] = line
-	case theirs >= 0 && line.cuts() == known.cuts() && !bytes.Equal(line.ends[theirs].Encoded, known.ends[ours].Encoded):
-		return fmt.Errorf("cut %s of %s is a rival of cut %s, which has been accepted",
-			cut.Name(line.ends[theirs].Encoded), name, cut.Name(known.ends[ours].Encoded))
+	case line.cuts() == known.cuts() && line.cutName() != known.cutName():
+		return &RivalError{line, known}
 	}
 	return nil
 }
@@ -144,7 +191,7 @@ func (t *Trust) offer(known lineage, handovers []*wire.Certificate) error {
 	case line.cuts() <= known.cuts() && err != nil:
 		return err
 	case line.cuts() <= known.cuts():
-		return errors.Join(t.adopt(line), errors.New("the handovers lead through a cut that has been superseded"))
+		return cmp.Or(t.adopt(line), errors.New("the handovers lead through a cut that has been superseded"))
 	case !line.signedFrom(known):
 		return fmt.Errorf("cut %s of %s is signed by validators that have retired", cut.Name(line.ends[n].Encoded), name)
 	}
@@ -195,8 +242,28 @@ func (l lineage) cuts() uint32 {
 	return 0
 }
 
+func (l lineage) cutName() string {
+	if n := l.lastCut(); n >= 0 {
+		return cut.Name(l.ends[n].Encoded)
+	}
+	return ""
+}
+
+// rivalOf returns the index of the cut that has taken the place of the one that a header follows, or -1.
+func (l lineage) rivalOf(header anchor.Header) int {
+	if header.Cuts == 0 {
+		return -1
+	}
+	return slices.IndexFunc(l.ends, func(end anchor.Header) bool {
+		return end.Cut.GetNumber() == header.Cuts && !anchor.Follows(end, header.Header)
+	})
+}
+
 // lost refuses a header that a later cut has left behind. That needs no signature, since it believes nothing.
 func (l lineage) lost(header anchor.Header) error {
+	if n := l.rivalOf(header); n >= 0 {
+		return &BeyondCutError{Cut: l.ends[n], Header: header}
+	}
 	n := slices.IndexFunc(l.ends, func(end anchor.Header) bool { return end.Cut.GetNumber() > header.Cuts })
 	if n < 0 || header.Epoch < l.sets[0].Epoch {
 		return nil

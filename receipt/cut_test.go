@@ -163,3 +163,21 @@ func TestCutsThatAreRefused(t *testing.T) {
 		t.Errorf("a rival: %v", err)
 	}
 }
+
+func TestABlockAfterARivalCutIsNotBelieved(t *testing.T) {
+	w := newWorld()
+	w.chains["cash"].NamesCuts = true
+	chain, file := w.cut(25, 2, &wire.Cut{})
+	other, rival := w.cut(26, 2, &wire.Cut{})
+	own, foreign := w.receiptOf(chain, 29, 0), w.receiptOf(other, 29, 0)
+	trust := w.trusting(nil)
+	must(0, trust.Accept(file))
+	wantError[*receipt.BeyondCutError](t, "a block after the rival", trust, foreign)
+	shown, _ := errors.AsType[*receipt.RivalError](trust.Follow("cash", rival.Handovers))
+	wantGood(t, "once the rival has only been shown", trust, own)
+	trust.Contest(shown)
+	wantError[*receipt.BeyondCutError](t, "once the rival has been entered", trust, own)
+	if unaccepted := trust.Unaccepted("cash"); unaccepted == nil || trust.Accept(unaccepted.File) == nil {
+		t.Errorf("the rival is %v, or has been accepted", unaccepted)
+	}
+}

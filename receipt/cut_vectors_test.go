@@ -80,6 +80,11 @@ func TestCutVectors(t *testing.T) {
 	}
 	add("only the member saw a handover", 2, file, later, lost)
 
+	old.NamesCuts = true
+	chain, file = w.cut(5, 0, &wire.Cut{})
+	rival, _ := w.cut(6, 0, &wire.Cut{})
+	add("a rival has the same validators", 0, file, w.receiptOf(chain, 9, 0), w.receiptOf(rival, 9, 0))
+
 	got := append(must(json.Marshal(vectors)), '\n')
 	if *update {
 		must(0, os.WriteFile(cutVectorsFile, got, 0o644))

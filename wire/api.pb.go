@@ -117,7 +117,9 @@ type HealthResponse struct {
 	Format       uint32 `protobuf:"varint,40,opt,name=format,proto3" json:"format,omitempty"`
 	NewestFormat uint32 `protobuf:"varint,41,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
 	// Its ledger has been recovered by a cut, and takes no calls yet.
-	Closed        bool `protobuf:"varint,50,opt,name=closed,proto3" json:"closed,omitempty"`
+	Closed bool `protobuf:"varint,50,opt,name=closed,proto3" json:"closed,omitempty"`
+	// The digest of the latest cut that it has entered.
+	Cut           []byte `protobuf:"bytes,51,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,12 +336,21 @@ func (x *HealthResponse) GetClosed() bool {
 	return false
 }
 
+func (x *HealthResponse) GetCut() []byte {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
+}
+
 type HandoversRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest epoch that the client knows.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The number of the latest cut that it knows. If there is a later one, the reply goes back as far as that cut did.
-	Cuts          *uint32 `protobuf:"varint,2,opt,name=cuts,proto3,oneof" json:"cuts,omitempty"`
+	Cuts *uint32 `protobuf:"varint,2,opt,name=cuts,proto3,oneof" json:"cuts,omitempty"`
+	// That cut's digest. If the ledger has entered a rival, the reply goes back as far as that one did.
+	Cut           []byte `protobuf:"bytes,3,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +397,13 @@ func (x *HandoversRequest) GetCuts() uint32 {
 		return *x.Cuts
 	}
 	return 0
+}
+
+func (x *HandoversRequest) GetCut() []byte {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
 }
 
 type HandoversResponse struct {
@@ -446,8 +464,10 @@ type SubmitRequest struct {
 	SharedPaths bool `protobuf:"varint,5,opt,name=shared_paths,json=sharedPaths,proto3" json:"shared_paths,omitempty"`
 	// Only in the first request of a session: the client wants Awaited leaves and Acknowledgements.
 	Acknowledgements bool `protobuf:"varint,6,opt,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
-	// The number of the ledger's latest cut that the client has accepted. The request fails if there is a later one.
-	Cuts          uint32 `protobuf:"varint,7,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	// The number of the ledger's latest cut that the client has accepted. The request fails if the ledger's latest is another.
+	Cuts uint32 `protobuf:"varint,7,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	// That cut's digest, which tells it from a rival.
+	Cut           []byte `protobuf:"bytes,8,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +549,13 @@ func (x *SubmitRequest) GetCuts() uint32 {
 		return x.Cuts
 	}
 	return 0
+}
+
+func (x *SubmitRequest) GetCut() []byte {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
 }
 
 // Item is one signed request. Sending it again, to any validator, is always safe.
@@ -2100,7 +2127,7 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"D\n" +
 	"\rHealthRequest\x123\n" +
-	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\"\xaa\x06\n" +
+	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\"\xbc\x06\n" +
 	"\x0eHealthResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x14\n" +
@@ -2129,13 +2156,15 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x05sites\x18< \x03(\v2\x16.calltree.v1.PlacementR\x05sites\x12\x16\n" +
 	"\x06format\x18( \x01(\rR\x06format\x12#\n" +
 	"\rnewest_format\x18) \x01(\rR\fnewestFormat\x12\x16\n" +
-	"\x06closed\x182 \x01(\bR\x06closed\"J\n" +
+	"\x06closed\x182 \x01(\bR\x06closed\x12\x10\n" +
+	"\x03cut\x183 \x01(\fR\x03cut\"\\\n" +
 	"\x10HandoversRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
-	"\x04cuts\x18\x02 \x01(\rH\x00R\x04cuts\x88\x01\x01B\a\n" +
+	"\x04cuts\x18\x02 \x01(\rH\x00R\x04cuts\x88\x01\x01\x12\x10\n" +
+	"\x03cut\x18\x03 \x01(\fR\x03cutB\a\n" +
 	"\x05_cuts\"K\n" +
 	"\x11HandoversResponse\x126\n" +
-	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"\xef\x01\n" +
+	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"\x81\x02\n" +
 	"\rSubmitRequest\x12'\n" +
 	"\x05items\x18\x01 \x03(\v2\x11.calltree.v1.ItemR\x05items\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -2143,7 +2172,8 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12!\n" +
 	"\fshared_paths\x18\x05 \x01(\bR\vsharedPaths\x12*\n" +
 	"\x10acknowledgements\x18\x06 \x01(\bR\x10acknowledgements\x12\x12\n" +
-	"\x04cuts\x18\a \x01(\rR\x04cuts\"j\n" +
+	"\x04cuts\x18\a \x01(\rR\x04cuts\x12\x10\n" +
+	"\x03cut\x18\b \x01(\fR\x03cut\"j\n" +
 	"\x04Item\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x04call\x18\x02 \x01(\fH\x00R\x04call\x12\x16\n" +

@@ -200,6 +200,7 @@ type Header struct {
 	TimeMs     int64                  `protobuf:"varint,6,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// A salted, running digest of every block and every write so far. From format 3, a hash of the block's payload follows it
 	// if every signature and certificate there was genuine. From format 5, one more byte ends it: the ledger's format.
+	// From format 6, a cut has a nonce in the place of that hash, and if `cuts` is not zero, that cut's digest precedes the format.
 	StateDigest []byte `protobuf:"bytes,7,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"`
 	// The Merkle root of the block's leaves.
 	LeafRoot []byte `protobuf:"bytes,8,opt,name=leaf_root,json=leafRoot,proto3" json:"leaf_root,omitempty"`

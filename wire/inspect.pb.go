@@ -265,7 +265,7 @@ type CutState struct {
 	Closed bool `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
 	// This cut admits that blocks may be missing, or one did that the ledger had not opened after.
 	Loss bool `protobuf:"varint,3,opt,name=loss,proto3" json:"loss,omitempty"`
-	// The peers that it is not yet level with. Only an Inspection has this.
+	// The ledgers that it is not yet level with. Only an Inspection has this.
 	Awaited []string `protobuf:"bytes,4,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	// The peers that have a block which a whole cut lacks, and so keep the ledger closed.
 	Later []*LaterBlock `protobuf:"bytes,5,rep,name=later,proto3" json:"later,omitempty"`
@@ -274,7 +274,11 @@ type CutState struct {
 	// The peers that could not list all the deals that were lost.
 	Unlisted []*Unlisted `protobuf:"bytes,7,rep,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// The keys that peers have retired, and that are refused until a proposal names their member again.
-	Barred        []*BarredKey `protobuf:"bytes,8,rep,name=barred,proto3" json:"barred,omitempty"`
+	Barred []*BarredKey `protobuf:"bytes,8,rep,name=barred,proto3" json:"barred,omitempty"`
+	// From format 6: the ledgers that proposals have registered or expelled while it was closed.
+	Named []string `protobuf:"bytes,9,rep,name=named,proto3" json:"named,omitempty"`
+	// From format 6: the ledgers that it has expelled because a peer had, until a proposal names them.
+	Adopted       []*AdoptedExpulsion `protobuf:"bytes,10,rep,name=adopted,proto3" json:"adopted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +369,72 @@ func (x *CutState) GetBarred() []*BarredKey {
 	return nil
 }
 
+func (x *CutState) GetNamed() []string {
+	if x != nil {
+		return x.Named
+	}
+	return nil
+}
+
+func (x *CutState) GetAdopted() []*AdoptedExpulsion {
+	if x != nil {
+		return x.Adopted
+	}
+	return nil
+}
+
+type AdoptedExpulsion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ledger        string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Peer          string                 `protobuf:"bytes,2,opt,name=peer,proto3" json:"peer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdoptedExpulsion) Reset() {
+	*x = AdoptedExpulsion{}
+	mi := &file_calltree_v1_inspect_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdoptedExpulsion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdoptedExpulsion) ProtoMessage() {}
+
+func (x *AdoptedExpulsion) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_inspect_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdoptedExpulsion.ProtoReflect.Descriptor instead.
+func (*AdoptedExpulsion) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *AdoptedExpulsion) GetLedger() string {
+	if x != nil {
+		return x.Ledger
+	}
+	return ""
+}
+
+func (x *AdoptedExpulsion) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
 type LaterBlock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Peer          string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
@@ -375,7 +445,7 @@ type LaterBlock struct {
 
 func (x *LaterBlock) Reset() {
 	*x = LaterBlock{}
-	mi := &file_calltree_v1_inspect_proto_msgTypes[2]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +457,7 @@ func (x *LaterBlock) String() string {
 func (*LaterBlock) ProtoMessage() {}
 
 func (x *LaterBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_inspect_proto_msgTypes[2]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +470,7 @@ func (x *LaterBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaterBlock.ProtoReflect.Descriptor instead.
 func (*LaterBlock) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{2}
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LaterBlock) GetPeer() string {
@@ -428,7 +498,7 @@ type Unlisted struct {
 
 func (x *Unlisted) Reset() {
 	*x = Unlisted{}
-	mi := &file_calltree_v1_inspect_proto_msgTypes[3]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +510,7 @@ func (x *Unlisted) String() string {
 func (*Unlisted) ProtoMessage() {}
 
 func (x *Unlisted) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_inspect_proto_msgTypes[3]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +523,7 @@ func (x *Unlisted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlisted.ProtoReflect.Descriptor instead.
 func (*Unlisted) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{3}
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Unlisted) GetPeer() string {
@@ -482,7 +552,7 @@ type BarredKey struct {
 
 func (x *BarredKey) Reset() {
 	*x = BarredKey{}
-	mi := &file_calltree_v1_inspect_proto_msgTypes[4]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +564,7 @@ func (x *BarredKey) String() string {
 func (*BarredKey) ProtoMessage() {}
 
 func (x *BarredKey) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_inspect_proto_msgTypes[4]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +577,7 @@ func (x *BarredKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarredKey.ProtoReflect.Descriptor instead.
 func (*BarredKey) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{4}
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BarredKey) GetMember() string {
@@ -554,14 +624,17 @@ type PeerState struct {
 	// The streams have restarted after a cut, and the two ledgers have yet to tell each other all their commits.
 	Levelling bool `protobuf:"varint,51,opt,name=levelling,proto3" json:"levelling,omitempty"`
 	// The digest of the last of those cuts.
-	Cut           []byte `protobuf:"bytes,52,opt,name=cut,proto3" json:"cut,omitempty"`
+	Cut []byte `protobuf:"bytes,52,opt,name=cut,proto3" json:"cut,omitempty"`
+	// How many of the peer's trees from before that cut are in doubt here, and the ledgers that it has yet to hear about them.
+	Doubted       uint32   `protobuf:"varint,53,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Unheard       []string `protobuf:"bytes,54,rep,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerState) Reset() {
 	*x = PeerState{}
-	mi := &file_calltree_v1_inspect_proto_msgTypes[5]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +646,7 @@ func (x *PeerState) String() string {
 func (*PeerState) ProtoMessage() {}
 
 func (x *PeerState) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_inspect_proto_msgTypes[5]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +659,7 @@ func (x *PeerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerState.ProtoReflect.Descriptor instead.
 func (*PeerState) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{5}
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PeerState) GetLedger() string {
@@ -694,6 +767,20 @@ func (x *PeerState) GetCut() []byte {
 	return nil
 }
 
+func (x *PeerState) GetDoubted() uint32 {
+	if x != nil {
+		return x.Doubted
+	}
+	return 0
+}
+
+func (x *PeerState) GetUnheard() []string {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
 // RootHolds counts what this ledger holds for the trees of one root, one for each tree and key.
 type RootHolds struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -708,7 +795,7 @@ type RootHolds struct {
 
 func (x *RootHolds) Reset() {
 	*x = RootHolds{}
-	mi := &file_calltree_v1_inspect_proto_msgTypes[6]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +807,7 @@ func (x *RootHolds) String() string {
 func (*RootHolds) ProtoMessage() {}
 
 func (x *RootHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_inspect_proto_msgTypes[6]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +820,7 @@ func (x *RootHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootHolds.ProtoReflect.Descriptor instead.
 func (*RootHolds) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{6}
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RootHolds) GetRoot() string {
@@ -775,7 +862,7 @@ type HoldCounts struct {
 
 func (x *HoldCounts) Reset() {
 	*x = HoldCounts{}
-	mi := &file_calltree_v1_inspect_proto_msgTypes[7]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +874,7 @@ func (x *HoldCounts) String() string {
 func (*HoldCounts) ProtoMessage() {}
 
 func (x *HoldCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_inspect_proto_msgTypes[7]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +887,7 @@ func (x *HoldCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldCounts.ProtoReflect.Descriptor instead.
 func (*HoldCounts) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{7}
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HoldCounts) GetLocks() uint32 {
@@ -848,7 +935,7 @@ type HoldDetail struct {
 
 func (x *HoldDetail) Reset() {
 	*x = HoldDetail{}
-	mi := &file_calltree_v1_inspect_proto_msgTypes[8]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +947,7 @@ func (x *HoldDetail) String() string {
 func (*HoldDetail) ProtoMessage() {}
 
 func (x *HoldDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_inspect_proto_msgTypes[8]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +960,7 @@ func (x *HoldDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldDetail.ProtoReflect.Descriptor instead.
 func (*HoldDetail) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{8}
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HoldDetail) GetKey() string {
@@ -978,7 +1065,7 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\x06format\x18( \x01(\rR\x06format\x12'\n" +
 	"\x03cut\x182 \x01(\v2\x15.calltree.v1.CutStateR\x03cut\x12,\n" +
 	"\x05sites\x18< \x03(\v2\x16.calltree.v1.PlacementR\x05sites\x12\x10\n" +
-	"\x03era\x18B \x01(\fR\x03era\"\x92\x02\n" +
+	"\x03era\x18B \x01(\fR\x03era\"\xe1\x02\n" +
 	"\bCutState\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x12\n" +
@@ -987,7 +1074,13 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\x05later\x18\x05 \x03(\v2\x17.calltree.v1.LaterBlockR\x05later\x12\x16\n" +
 	"\x06splits\x18\x06 \x01(\x04R\x06splits\x121\n" +
 	"\bunlisted\x18\a \x03(\v2\x15.calltree.v1.UnlistedR\bunlisted\x12.\n" +
-	"\x06barred\x18\b \x03(\v2\x16.calltree.v1.BarredKeyR\x06barred\"8\n" +
+	"\x06barred\x18\b \x03(\v2\x16.calltree.v1.BarredKeyR\x06barred\x12\x14\n" +
+	"\x05named\x18\t \x03(\tR\x05named\x127\n" +
+	"\aadopted\x18\n" +
+	" \x03(\v2\x1d.calltree.v1.AdoptedExpulsionR\aadopted\">\n" +
+	"\x10AdoptedExpulsion\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x12\n" +
+	"\x04peer\x18\x02 \x01(\tR\x04peer\"8\n" +
 	"\n" +
 	"LaterBlock\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x16\n" +
@@ -998,7 +1091,7 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\tBarredKey\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
-	"\x04peer\x18\x03 \x01(\tR\x04peer\"\xbf\x03\n" +
+	"\x04peer\x18\x03 \x01(\tR\x04peer\"\xf3\x03\n" +
 	"\tPeerState\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
@@ -1015,7 +1108,9 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\x06format\x18\x10 \x01(\rR\x06format\x12\x12\n" +
 	"\x04cuts\x182 \x01(\rR\x04cuts\x12\x1c\n" +
 	"\tlevelling\x183 \x01(\bR\tlevelling\x12\x10\n" +
-	"\x03cut\x184 \x01(\fR\x03cut\"\x92\x01\n" +
+	"\x03cut\x184 \x01(\fR\x03cut\x12\x18\n" +
+	"\adoubted\x185 \x01(\rR\adoubted\x12\x18\n" +
+	"\aunheard\x186 \x03(\tR\aunheard\"\x92\x01\n" +
 	"\tRootHolds\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12)\n" +
 	"\x03all\x18\x02 \x01(\v2\x17.calltree.v1.HoldCountsR\x03all\x12)\n" +
@@ -1053,47 +1148,49 @@ func file_calltree_v1_inspect_proto_rawDescGZIP() []byte {
 	return file_calltree_v1_inspect_proto_rawDescData
 }
 
-var file_calltree_v1_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_calltree_v1_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_calltree_v1_inspect_proto_goTypes = []any{
-	(*Inspection)(nil),      // 0: calltree.v1.Inspection
-	(*CutState)(nil),        // 1: calltree.v1.CutState
-	(*LaterBlock)(nil),      // 2: calltree.v1.LaterBlock
-	(*Unlisted)(nil),        // 3: calltree.v1.Unlisted
-	(*BarredKey)(nil),       // 4: calltree.v1.BarredKey
-	(*PeerState)(nil),       // 5: calltree.v1.PeerState
-	(*RootHolds)(nil),       // 6: calltree.v1.RootHolds
-	(*HoldCounts)(nil),      // 7: calltree.v1.HoldCounts
-	(*HoldDetail)(nil),      // 8: calltree.v1.HoldDetail
-	(*ValidatorSet)(nil),    // 9: calltree.v1.ValidatorSet
-	(*Rotation)(nil),        // 10: calltree.v1.Rotation
-	(*Limits)(nil),          // 11: calltree.v1.Limits
-	(*ContractVersion)(nil), // 12: calltree.v1.ContractVersion
-	(*Member)(nil),          // 13: calltree.v1.Member
-	(*Validator)(nil),       // 14: calltree.v1.Validator
-	(*Placement)(nil),       // 15: calltree.v1.Placement
+	(*Inspection)(nil),       // 0: calltree.v1.Inspection
+	(*CutState)(nil),         // 1: calltree.v1.CutState
+	(*AdoptedExpulsion)(nil), // 2: calltree.v1.AdoptedExpulsion
+	(*LaterBlock)(nil),       // 3: calltree.v1.LaterBlock
+	(*Unlisted)(nil),         // 4: calltree.v1.Unlisted
+	(*BarredKey)(nil),        // 5: calltree.v1.BarredKey
+	(*PeerState)(nil),        // 6: calltree.v1.PeerState
+	(*RootHolds)(nil),        // 7: calltree.v1.RootHolds
+	(*HoldCounts)(nil),       // 8: calltree.v1.HoldCounts
+	(*HoldDetail)(nil),       // 9: calltree.v1.HoldDetail
+	(*ValidatorSet)(nil),     // 10: calltree.v1.ValidatorSet
+	(*Rotation)(nil),         // 11: calltree.v1.Rotation
+	(*Limits)(nil),           // 12: calltree.v1.Limits
+	(*ContractVersion)(nil),  // 13: calltree.v1.ContractVersion
+	(*Member)(nil),           // 14: calltree.v1.Member
+	(*Validator)(nil),        // 15: calltree.v1.Validator
+	(*Placement)(nil),        // 16: calltree.v1.Placement
 }
 var file_calltree_v1_inspect_proto_depIdxs = []int32{
-	9,  // 0: calltree.v1.Inspection.validators:type_name -> calltree.v1.ValidatorSet
-	10, // 1: calltree.v1.Inspection.rotation:type_name -> calltree.v1.Rotation
-	11, // 2: calltree.v1.Inspection.limits:type_name -> calltree.v1.Limits
-	12, // 3: calltree.v1.Inspection.contracts:type_name -> calltree.v1.ContractVersion
-	5,  // 4: calltree.v1.Inspection.peers:type_name -> calltree.v1.PeerState
-	6,  // 5: calltree.v1.Inspection.roots:type_name -> calltree.v1.RootHolds
-	13, // 6: calltree.v1.Inspection.members:type_name -> calltree.v1.Member
-	12, // 7: calltree.v1.Inspection.highest_versions:type_name -> calltree.v1.ContractVersion
-	14, // 8: calltree.v1.Inspection.observers:type_name -> calltree.v1.Validator
+	10, // 0: calltree.v1.Inspection.validators:type_name -> calltree.v1.ValidatorSet
+	11, // 1: calltree.v1.Inspection.rotation:type_name -> calltree.v1.Rotation
+	12, // 2: calltree.v1.Inspection.limits:type_name -> calltree.v1.Limits
+	13, // 3: calltree.v1.Inspection.contracts:type_name -> calltree.v1.ContractVersion
+	6,  // 4: calltree.v1.Inspection.peers:type_name -> calltree.v1.PeerState
+	7,  // 5: calltree.v1.Inspection.roots:type_name -> calltree.v1.RootHolds
+	14, // 6: calltree.v1.Inspection.members:type_name -> calltree.v1.Member
+	13, // 7: calltree.v1.Inspection.highest_versions:type_name -> calltree.v1.ContractVersion
+	15, // 8: calltree.v1.Inspection.observers:type_name -> calltree.v1.Validator
 	1,  // 9: calltree.v1.Inspection.cut:type_name -> calltree.v1.CutState
-	15, // 10: calltree.v1.Inspection.sites:type_name -> calltree.v1.Placement
-	2,  // 11: calltree.v1.CutState.later:type_name -> calltree.v1.LaterBlock
-	3,  // 12: calltree.v1.CutState.unlisted:type_name -> calltree.v1.Unlisted
-	4,  // 13: calltree.v1.CutState.barred:type_name -> calltree.v1.BarredKey
-	7,  // 14: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
-	7,  // 15: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 10: calltree.v1.Inspection.sites:type_name -> calltree.v1.Placement
+	3,  // 11: calltree.v1.CutState.later:type_name -> calltree.v1.LaterBlock
+	4,  // 12: calltree.v1.CutState.unlisted:type_name -> calltree.v1.Unlisted
+	5,  // 13: calltree.v1.CutState.barred:type_name -> calltree.v1.BarredKey
+	2,  // 14: calltree.v1.CutState.adopted:type_name -> calltree.v1.AdoptedExpulsion
+	8,  // 15: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
+	8,  // 16: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_inspect_proto_init() }
@@ -1108,7 +1205,7 @@ func file_calltree_v1_inspect_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_inspect_proto_rawDesc), len(file_calltree_v1_inspect_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,6 +12,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
@@ -92,10 +93,28 @@ func (l *Ledger) acceptCut(header *wire.Header, encoded []byte, from *wire.Valid
 	}
 	digest := certify.CutDigest(encoded)
 	p.Validators, p.Cuts, p.Cut, p.Handovers, p.Latest, p.Settled = header.Next, header.Cut.Number, digest[:], nil, nil, nil
+	if l.has(rule.CutsNamed) {
+		p.Format = 0 // The cut may have lost a switch.
+	}
 	p.noteFormat(header)
 	if p.Expelled {
+		l.notePeerChange(p.Peer())
 		p.Expelled, p.fates.AdmittedMs = false, max(p.fates.AdmittedMs, l.clock.TimeMs)
 	}
+}
+
+// isOfRival reports whether a peer's header follows another cut than the latest that has been accepted here, though of its
+// number.
+func (l *Ledger) isOfRival(p *peer, header *wire.Header) bool {
+	named := header.AfterCut() != nil || p.has(rule.CutsNamed)
+	return l.has(rule.CutsNamed) && header.Cuts == p.Cuts && named && !bytes.Equal(header.AfterCut(), p.Cut)
+}
+
+// certifiesRival is isOfRival for a certificate. It passes over those of epochs that have ended.
+func (l *Ledger) certifiesRival(p *peer, certificate *wire.Certificate) bool {
+	header := new(wire.Header)
+	return p.Cuts > 0 && untrusted.Unmarshal(certificate.GetHeader(), header) == nil && header.Epoch >= p.Validators.Epoch &&
+		l.isOfRival(p, header)
 }
 
 // freeze stops the trees that are rooted here, without deciding them. The others fail when the stream to their root restarts.
@@ -115,14 +134,15 @@ func (l *Ledger) retryLater(cause reason.Cause) *wire.Fault {
 	return fault
 }
 
-// awaited names the peers that keep the ledger closed.
+// awaited names the ledgers that keep the ledger closed.
 func (l *Ledger) awaited() (names []string) {
 	for _, p := range l.peers {
-		if !p.Expelled && (p.Outdated(l.charter.Cuts) || p.Restart != nil && !p.Restart.HeardAll) {
+		untold := levelling{l, p}.owedLostCommits() || p.Acknowledged() < p.ToldIn
+		if !p.Expelled && (untold || p.Outdated(l.charter.Cuts) || p.Restart != nil && !p.Restart.HeardAll) {
 			names = append(names, p.Peer())
 		}
 	}
-	return names
+	return append(names, l.forgottenPeers()...)
 }
 
 // openIfLevel refuses the trees that were undecided at the cut, once it is known that no peer has applied them.
@@ -130,6 +150,7 @@ func (l *Ledger) openIfLevel() {
 	if !l.closed() || len(l.awaited()) > 0 {
 		return
 	}
+	l.adoptExpulsions()
 	l.changeCut().Closed = false
 	l.rooted.each(func(p *presence) { l.abort(p, l.retryLater(reason.CutOff), nil) })
 	for _, p := range l.peers {

@@ -68,7 +68,7 @@ func (l *Ledger) beginCommitLogs(p *peer) {
 	}
 	for _, owed := range p.owed {
 		p.sentLog.turnTo(owed.sequence)
-		p.sentLog.add(owed.Serial, counted[owed.Serial], []string{owed.Submitter}, owed.Id)
+		p.sentLog.add(owed.Serial, counted[owed.Serial], []string{owed.Submitter}, owed.Id, owed.Proof)
 	}
 }
 
@@ -87,7 +87,7 @@ func (c *commitLog) turnTo(sequence uint64) {
 	}
 }
 
-func (c *commitLog) add(serial uint64, counted uint32, signers []string, id string) {
+func (c *commitLog) add(serial uint64, counted uint32, signers []string, id string, proof []byte) {
 	if c.Records == nil || counted == 0 {
 		return
 	}
@@ -95,9 +95,12 @@ func (c *commitLog) add(serial uint64, counted uint32, signers []string, id stri
 		c.first = serial
 	}
 	c.commit.Serial, c.commit.Counted, c.commit.Signers, c.commit.Id = serial, counted, signers, id
+	if c.ledger.has(rule.LostCommitsSent) {
+		c.commit.Proof = proof
+	}
 	c.pending = protowire.AppendVarint(protowire.AppendTag(c.pending, commitsField, protowire.BytesType), uint64(c.commit.SizeVT()))
 	c.pending = appendEncoded(c.pending, &c.commit)
-	if c.commit.Signers, c.commit.Id = nil, ""; len(c.pending) > limits.RecordBytes {
+	if c.commit.Signers, c.commit.Id, c.commit.Proof = nil, "", nil; len(c.pending) > limits.RecordBytes {
 		c.flush()
 	}
 }

@@ -37,15 +37,19 @@ type CutTerms struct {
 	Handovers []*wire.Certificate
 	// Supersedes are cuts outside that chain that some peer may have accepted.
 	Supersedes []*wire.Certificate
-	// Whole says that nothing follows the state. Uncertified are then the encoded headers of its last blocks that lack certificates.
+	// Whole says that nothing follows the state. Uncertified are then the encoded headers of its last blocks that lack
+	// certificates.
 	Whole       bool
 	Uncertified [][]byte
+	// Nonce is random. Without it the same state would give the same cut twice, and everyone would have accepted the second.
+	Nonce [sha256.Size]byte
 	// StateHash and Barred are as in wire.Cut.
 	StateHash []byte
 	Barred    [][]byte
 }
 
-// DraftCut returns the unsigned file of a cut after the ledger's last block. It changes nothing.
+// DraftCut returns the unsigned file of a cut after the ledger's last block. It changes nothing. The cut takes the ledger to the
+// newest format, since that is what keeps the ledger and its peers together afterwards.
 func (l *Ledger) DraftCut(terms CutTerms) (*wire.Succession, error) {
 	handovers := terms.Handovers
 	if len(handovers) < len(l.charter.Handovers) {
@@ -55,7 +59,7 @@ func (l *Ledger) DraftCut(terms CutTerms) (*wire.Succession, error) {
 	if err != nil {
 		return nil, err
 	}
-	header := l.cutHeader()
+	header := l.cutHeader(limits.Format, terms.Nonce)
 	header.Epoch, header.Next = ending.Epoch, ending.Successors(ending.Scheme)
 	if terms.Next != nil {
 		header.Next.Validators = terms.Next
@@ -90,15 +94,19 @@ func (l *Ledger) DraftCut(terms CutTerms) (*wire.Succession, error) {
 }
 
 // cutHeader returns the part of a cut's header that the state decides.
-func (l *Ledger) cutHeader() *wire.Header {
+func (l *Ledger) cutHeader(format uint32, nonce [sha256.Size]byte) *wire.Header {
 	l.sealAll()
 	digest, root := identity.Hash("calltree cut", l.chain.StateDigest), merkle.New(nil).Root()
 	header := &wire.Header{
 		Version: limits.Version, Consortium: l.config.Consortium, Ledger: l.name, Height: l.chain.Height + 1, TimeMs: l.clock.TimeMs,
 		Setbacks: l.clock.Setbacks, LeafRoot: root[:], Listed: new(uint32(0)),
-		StateDigest: append(digest[:], byte(max(l.version, uint32(rule.Cuts)))),
+		StateDigest: digest[:],
 		Cut:         &wire.Cut{Number: 1, KeptEpoch: l.charter.Validators.Epoch},
 	}
+	if rule.CutsNamed.In(format) {
+		header.Cuts, header.StateDigest = l.charter.Cuts, slices.Concat(digest[:], nonce[:], l.cutDigest)
+	}
+	header.StateDigest = append(header.StateDigest, byte(format))
 	last := l.charter.Unsealed
 	if n := len(l.charter.Handovers); last == nil && n > 0 {
 		last = l.charter.Handovers[n-1].Header
@@ -106,6 +114,21 @@ func (l *Ledger) cutHeader() *wire.Header {
 	began := decodeStored(last, &wire.Header{}).Height
 	header.Earlier = anchor.Peaks(l.chain.EpochPeaks).Commitment(l.chain.Height - began)
 	return header
+}
+
+func nonceOf(cut *wire.Header) (nonce [sha256.Size]byte) {
+	digest := cut.GetStateDigest()
+	copy(nonce[:], digest[min(len(digest), sha256.Size):])
+	return nonce
+}
+
+// digestOfCut is nil for a ledger that has had none.
+func digestOfCut(state *wire.CutState) []byte {
+	if state == nil {
+		return nil
+	}
+	digest := certify.CutDigest(state.Header)
+	return digest[:]
 }
 
 // followOwn returns the set to which a chain of this ledger's handovers leads, if the state is on it.
@@ -133,7 +156,8 @@ func (l *Ledger) followOwn(handovers []*wire.Certificate) (*wire.ValidatorSet, e
 // EnterCut executes the block of a signed cut that was drafted from this very state. The result is sealed, and is a checkpoint.
 // Its certificate is the file's last.
 func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
-	header, own := cut.Of(s), l.cutHeader()
+	header := cut.Of(s)
+	own := l.cutHeader(min(max(header.Format(), l.version, uint32(rule.Cuts)), limits.Format), nonceOf(header))
 	switch {
 	case header == nil:
 		return nil, cut.ErrNotACut
@@ -158,11 +182,12 @@ func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 	c.Previous, c.Validators, c.Unsealed, c.Rotation, c.ResizingFrom = previous, next, nil, nil, 0
 	c.Observers = unseated(c.Observers, next)
 	state := &wire.CutState{Header: encoded, Closed: true, Loss: !header.Cut.Whole, Barred: c.Cut.GetBarred()}
-	state.Unlisted = c.Cut.GetUnlisted()
+	state.Unlisted, state.Adopted = c.Cut.GetUnlisted(), c.Cut.GetAdopted()
 	if c.Cut.GetClosed() { // Nobody may have been told yet of what the earlier cut lost.
 		state.Loss, state.Splits = state.Loss || c.Cut.Loss, c.Cut.Splits
 	}
 	c.Cuts, c.Cut, c.CutEpoch = header.Cut.Number, state, next.Epoch
+	l.cutDigest = digestOfCut(state)
 	l.barKeys(header.Cut.Barred, "")
 	l.raiseFormat(header.Format())
 	result := &Result{Header: header, HeaderBytes: encoded, Tree: merkle.New(nil), Checkpoint: l.checkpoint(true)}

@@ -136,7 +136,8 @@ func TestHoldersFollowACommitThatItsRootHasLost(t *testing.T) {
 	if o := w.statusOf("sale"); o.Status != wire.Status_STATUS_COMMITTED || !slices.Equal(o.DroppedBy, []string{"a"}) {
 		t.Errorf("the root says %v", o)
 	}
-	if w.submit(call); w.outcomes["sale"].Fault.GetCause() != string(reason.IDReused) || len(w.splits()) != 1 {
+	if w.submit(call); !slices.Equal(w.outcomes["sale"].DroppedBy, []string{"a"}) || !w.outcomes["sale"].Repeated ||
+		len(w.splits()) != 1 {
 		t.Errorf("sent again, it got %v, after %v", w.outcomes["sale"], w.splits())
 	}
 }
@@ -313,7 +314,7 @@ func TestALedgerOfFormatFourIsCutWithItsCommitsInFlight(t *testing.T) {
 		}
 	}
 	w.accept(file, "b", "c", "d")
-	if w.expect(map[string]bool{"a": true, "b": true}, "k"); a.View().Format != 5 || !w.statusOf("t").GetApplied() {
+	if w.expect(map[string]bool{"a": true, "b": true}, "k"); a.View().Format != limits.Format || !w.statusOf("t").GetApplied() {
 		t.Errorf("a is in format %d, and says %v", a.View().Format, w.statusOf("t"))
 	}
 }

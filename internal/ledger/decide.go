@@ -155,7 +155,7 @@ func (l *Ledger) sendCommits(p *presence, outcome *wire.Outcome) {
 		batch.Commits, batch.Counted = append(batch.Commits, t.Serial), append(batch.Counted, p.counted(i))
 		c.Sequences = append(c.Sequences, holder.Filling())
 		holder.sentLog.turnTo(holder.Filling())
-		holder.sentLog.add(t.Serial, p.counted(i), t.Signers, t.Id)
+		holder.sentLog.add(t.Serial, p.counted(i), t.Signers, t.Id, c.Proof)
 	}
 	l.awaitHolders(c)
 	l.rooted.sent = append(l.rooted.sent, sentCommit{outcome, c.Holders})

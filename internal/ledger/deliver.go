@@ -17,6 +17,9 @@ func (l *Ledger) deliver(block *Block) {
 	l.followHandovers(block.Deliveries)
 	for _, parcel := range stream.Certify(deliveryChecker{l.config.Verifier, block, &l.passed}, block.parcels, l.validatorsOf) {
 		from := l.streams[parcel.Source()]
+		if l.isOfRival(from, parcel.Header()) {
+			continue
+		}
 		fits := func(batch *stream.Inbound) bool {
 			from.takenLog.turnTo(from.Received + 1)
 			return !levelling{l, from}.waits() && l.roomFor(from, batch)
@@ -85,7 +88,7 @@ func (l *Ledger) followHandovers(deliveries []*wire.Delivery) {
 		if from := l.streams[first.Ledger]; from != nil {
 			// A bad handover leaves the stream with the last good set, whose epoch the delivery's header then lacks.
 			for _, handover := range delivery.Handovers {
-				if followed[from] == limits.Handovers {
+				if followed[from] == limits.Handovers || l.certifiesRival(from, handover) {
 					break
 				}
 				next, err := certify.FollowIn(l.format(), l.config.Verifier, l.config.Consortium, from.Validators,

@@ -69,7 +69,7 @@ func (h *hearing) takeStatement(statement *wire.FateStatement) bool {
 	from := h.ledger.streams[statement.Ledger]
 	word, err := fate.Answer(statement)
 	switch {
-	case from == nil || err != nil:
+	case from == nil || err != nil || h.ledger.certifiesRival(from, statement.Certificate):
 		return false
 	case from.Expelled && statement.Ledger != t.Root:
 		return true
@@ -95,7 +95,7 @@ func (p *peer) mayNotSign() bool {
 func (h *hearing) takeReceipt(encoded []byte) bool {
 	config, t, root := h.ledger.config, h.tree.Tree, h.tree.forest.root
 	receipt := new(wire.Receipt)
-	if untrusted.Unmarshal(encoded, receipt) != nil || receipt.Proof == nil {
+	if untrusted.Unmarshal(encoded, receipt) != nil || receipt.Proof == nil || h.ledger.certifiesRival(root, receipt.Certificate) {
 		return false
 	}
 	header, err := certify.ParseHeader(config.Consortium, t.Root, receipt.Certificate.GetHeader())

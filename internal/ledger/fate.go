@@ -108,7 +108,7 @@ func (l *Ledger) onDecision(root *peer, serial uint64, counted uint32, proof []b
 	}
 	if counted = min(counted, p.Votes); counted > 0 && l.has(rule.FatesRecorded) {
 		root.fates.remember(p.Tree, proof)
-		root.takenLog.add(serial, counted, p.Tree.Signers, p.Tree.Id)
+		root.takenLog.add(serial, counted, p.Tree.Signers, p.Tree.Id, proof)
 	}
 	l.leave(p, counted)
 }

@@ -34,11 +34,12 @@ func (l *Ledger) Inspect() *wire.Inspection {
 		}
 	}
 	for _, p := range l.peers {
+		doubted, unheard := l.inspectDoubts(p)
 		inspection.Peers = append(inspection.Peers, &wire.PeerState{
 			Ledger: p.Peer(), Epoch: p.Validators.Epoch, Suspected: p.Suspected && !l.excused(p), RoundTripMs: p.RoundTripMs,
 			Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received, BacklogBytes: uint64(p.Backlog()),
 			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p), LastRoundTripMs: p.LastRoundTripMs, Format: p.Format,
-			Cuts: p.Cuts, Cut: p.Cut, Levelling: p.Restart != nil,
+			Cuts: p.Cuts, Cut: p.Cut, Levelling: p.Restart != nil, Doubted: doubted, Unheard: unheard,
 		})
 	}
 	if l.has(rule.EnactedFormats) { // Validators of both releases must give the same charter.

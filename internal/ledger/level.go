@@ -6,6 +6,8 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/released"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
@@ -56,19 +58,28 @@ func (l *Ledger) level() {
 			levelling{l, p}.advance()
 		}
 	}
+	for _, p := range l.peers {
+		levelling{l, p}.sendLostCommits()
+	}
 	l.openIfLevel()
 }
 
 func (v levelling) restart() {
 	c := v.l.charter
 	v.sentLog.flush()
-	v.sentLog.reach(v.Sent)
+	// What the peer never acknowledged had no commit, and the peer may have had those numbers from a rival cut.
+	if v.Restart == nil || v.Acknowledged() > stream.StartOf(v.Sent) || !v.l.has(rule.CutsNamed) {
+		v.sentLog.reach(v.Sent)
+	}
 	v.takenLog.reach(v.Received)
 	v.Restart = &ledgerpb.Restart{OwnCut: v.Restart.GetOwnCut() || v.OwnCuts() < c.Cuts}
 	v.StartAgain(c.Cuts, v.l.clock.ActiveMs)
-	v.say(&ledgerpb.Levelling{Standing: &ledgerpb.Standing{
+	standing := &ledgerpb.Standing{
 		SentEnds: v.sentLog.Ends, TakenEnds: v.takenLog.Ends, Fenced: v.Fenced, RetiredKeys: c.RetiredKeys,
-	}})
+	}
+	standing.OwnCut = v.Restart.OwnCut && v.l.has(rule.CommitsDenied)
+	v.namePeers(standing)
+	v.say(&ledgerpb.Levelling{Standing: standing})
 }
 
 func (v levelling) say(step *ledgerpb.Levelling) (bytes int) {
@@ -105,13 +116,20 @@ func (v levelling) advance() {
 }
 
 func (v levelling) sendRecords() {
-	r := v.Restart
+	r, unfinished := v.Restart, v.unfinished()
 	for room := limits.LevelledBytes; room > 0 && v.Backlog() <= v.Window/2; {
 		step := v.nextRecord()
 		if step == nil {
+			step, unfinished = v.nextUnfinished(unfinished)
+		}
+		if step == nil {
 			v.reportSettled()
 			unlistedMs := max(v.sentLog.unlistedMs(r.Theirs.TakenEnds), v.takenLog.unlistedMs(r.Theirs.SentEnds))
-			v.say(&ledgerpb.Levelling{Done: &ledgerpb.Done{UnlistedMs: unlistedMs}})
+			done := &ledgerpb.Done{UnlistedMs: unlistedMs}
+			if r.Theirs.OwnCut {
+				done.SentUnfinished, done.ForgotMs = true, v.fates.ForgotMs
+			}
+			v.say(&ledgerpb.Levelling{Done: done})
 			r.DoneIn = v.Filling()
 			return
 		}
@@ -119,7 +137,7 @@ func (v levelling) sendRecords() {
 	}
 }
 
-// nextRecord adds the proofs, which are kept elsewhere for as long as any participant may be in doubt.
+// nextRecord adds the proofs to a record of format 5. They are kept elsewhere for as long as any participant may be in doubt.
 func (v levelling) nextRecord() *ledgerpb.Levelling {
 	r := v.Restart
 	if key, record := v.sentLog.next(r.Cursor, r.Theirs.TakenEnds, stream.StartOf(v.Sent)); record != nil {
@@ -133,7 +151,7 @@ func (v levelling) nextRecord() *ledgerpb.Levelling {
 	}
 	if key, record := v.takenLog.next(r.Cursor, r.Theirs.SentEnds, stream.StartOf(v.Received)); record != nil {
 		for _, commit := range record.Commits {
-			if proof := v.fates.applied.Get(commit.Serial).proof; len(proof) <= usualProofBytes {
+			if proof := v.fates.applied.Get(commit.Serial).proof; proof != "" && len(proof) <= usualProofBytes {
 				commit.Proof = []byte(proof)
 			}
 		}
@@ -159,12 +177,17 @@ func (v levelling) reportSettled() {
 // hear takes one of the peer's steps. One that is malformed or out of turn is passed over.
 func (v levelling) hear(encoded []byte) {
 	step, r := new(ledgerpb.Levelling), v.Restart
+	encoded = released.Hide(v.l.format(), encoded, step)
 	if (untrusted.Options{DiscardUnknown: true, SmallParts: limits.RecordBytes}).Unmarshal(encoded, step) != nil {
 		return
 	}
 	switch {
 	case step.Followed != nil:
 		v.follow(step.Followed)
+	case step.Doubt != nil:
+		v.answerDoubt(step.Doubt)
+	case r == nil && step.Sent != nil && v.l.has(rule.LostCommitsSent):
+		v.takeLate(step.Sent)
 	case r == nil:
 	case r.Theirs == nil:
 		v.hearStanding(step.Standing)
@@ -172,9 +195,9 @@ func (v levelling) hear(encoded []byte) {
 		v.takeSent(step.Sent)
 	case r.HeardAll:
 	case step.Taken != nil && v.l.charter.Cuts > 0:
-		for _, commit := range sound(step.Taken.Commits) {
-			v.nameLostAtRoot(commit)
-		}
+		v.takeTaken(step.Taken)
+	case step.Unfinished != nil && r.OwnCut:
+		v.takeUnfinished(step.Unfinished)
 	case step.Done != nil:
 		v.hearDone(step.Done)
 	}
@@ -184,18 +207,21 @@ func (v levelling) hearStanding(theirs *ledgerpb.Standing) {
 	if theirs == nil || len(theirs.SentEnds)+len(theirs.TakenEnds) > 4*limits.Cuts || len(theirs.RetiredKeys) > limits.RetiredKeys {
 		return
 	}
-	v.Restart.Theirs = &ledgerpb.Standing{SentEnds: theirs.SentEnds, TakenEnds: theirs.TakenEnds}
+	v.Restart.Theirs = &ledgerpb.Standing{SentEnds: theirs.SentEnds, TakenEnds: theirs.TakenEnds, OwnCut: theirs.OwnCut}
 	if v.Restart.OwnCut {
 		v.l.checkFenced(v.peer, theirs.Fenced)
 	}
 	if v.Restart.OwnCut && v.l.charter.Cut.Loss {
 		v.l.barKeys(theirs.RetiredKeys, v.Peer())
+		v.notePeers(theirs)
 	}
 }
 
 func (v levelling) hearDone(done *ledgerpb.Done) {
 	r := v.Restart
-	r.HeardAll = true
+	if r.HeardAll = true; r.OwnCut && v.l.has(rule.CommitsDenied) {
+		v.Done = done
+	}
 	for _, end := range r.Theirs.SentEnds {
 		if end < stream.StartOf(v.Received) {
 			v.takenLog.reach(end)

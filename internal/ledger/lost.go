@@ -1,12 +1,15 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -17,10 +20,15 @@ import (
 //
 // A root's own part cannot be made again, so a deal whose decision it has lost is always split. The root keeps the id as
 // committed, so that the call never runs twice. Other participants may still be in doubt, and healthy ledgers must not differ. So
-// the root answers their questions with the proofs that it has been shown, and each commits if one of those counts its vote.
+// the root answers their questions with the proofs that it has been shown, and each commits if one of those counts its vote. When
+// they may abort is in denial.go, and lost_commits.go finds those that have lost the deal too.
 
-// lostPrefix is followed by a serial and a peer. The value is a Commit, with the proof that the peer showed.
+// lostPrefix is followed by a serial and a peer. The value is a Commit, with the proof that the peer showed. From format 6 it has
+// the id too, if that is known.
 const lostPrefix = "#l/"
+
+// announcedPrefix is followed by the root and the serial of a deal whose part this ledger has named as lost. From format 6.
+const announcedPrefix = "#la/"
 
 func lostKey(serial uint64) string { return fmt.Sprintf("%s%016x/", lostPrefix, serial) }
 
@@ -38,24 +46,49 @@ func (v levelling) takeSent(record *ledgerpb.Record) {
 	v.takenLog.turnTo(min(record.Sequence, v.Received))
 	for _, commit := range sound(record.Commits) {
 		if !v.makeGood(commit) {
-			commit.Proof, dropped = nil, append(dropped, commit)
+			dropped = append(dropped, commit)
 		}
 	}
 	v.takenLog.turnTo(v.Received)
-	if len(dropped) > 0 {
-		// The root may lose this news in a cut of its own.
-		v.say(&ledgerpb.Levelling{Sent: &ledgerpb.Record{Dropped: dropped}})
-		v.sentLog.write(&ledgerpb.Record{Sequence: v.Filling(), Dropped: dropped}, dropped[0].Serial, nil)
-	}
+	v.tellDropped(dropped...)
 	for _, commit := range sound(record.Dropped) {
+		// Only an old record has a number. This ledger had the commit when that was made, but may have lost it since.
+		if record.Sequence > 0 && v.l.has(rule.LostCommitsSent) && v.l.lacks(commit) {
+			v.nameLostAtRoot(commit)
+		}
 		v.noteDropped(commit)
+	}
+}
+
+// tellDropped keeps a record too, since the root may lose this news in a cut of its own.
+func (v levelling) tellDropped(dropped ...*ledgerpb.Commit) {
+	if len(dropped) == 0 {
+		return
+	}
+	if !v.l.has(rule.LostCommitsSent) {
+		for _, commit := range dropped {
+			commit.Proof = nil
+		}
+	}
+	v.tell(&ledgerpb.Record{Dropped: dropped})
+	v.sentLog.write(&ledgerpb.Record{Sequence: v.Filling(), Dropped: dropped}, dropped[0].Serial, nil)
+}
+
+// tell sends news of a split. A closed ledger opens only once the peer has acted on it.
+func (v levelling) tell(record *ledgerpb.Record) {
+	if v.say(&ledgerpb.Levelling{Sent: record}); v.l.has(rule.LostCommitsSent) {
+		v.ToldIn = v.Filling()
 	}
 }
 
 // makeGood applies a commit of one of the peer's trees, and returns false if it never will be.
 func (v levelling) makeGood(commit *ledgerpb.Commit) bool {
 	p, fate := v.trees.bySerial.Get(commit.Serial), v.fates.of(commit.Serial)
+	byProof := commit.Counted == 0 && v.l.has(rule.LostCommitsSent)
 	switch {
+	case p != nil && byProof: // The proof is a third ledger's word, so a false one ends nothing.
+		v.follow(&ledgerpb.Followed{Serial: commit.Serial, Proofs: [][]byte{commit.Proof}})
+		return true
 	case p != nil && p.Votes >= commit.Counted:
 		v.l.onDecision(v.peer, commit.Serial, commit.Counted, commit.Proof)
 		return true
@@ -66,10 +99,23 @@ func (v levelling) makeGood(commit *ledgerpb.Commit) bool {
 		v.fates.dropped = nil // An acknowledgement says nothing to the root while it is levelling.
 		return fate == wire.Fate_FATE_COMMITTED
 	}
-	if v.l.charter.Cuts > 0 {
-		v.announceLoss(v.Peer(), commit)
-	}
+	v.announceLostPart(commit)
 	return false
+}
+
+// announceLostPart is announceLoss for one of the peer's trees, of which a root that is cut again may tell twice.
+func (v levelling) announceLostPart(commit *ledgerpb.Commit) {
+	key := fmt.Sprintf("%s%s/%016x", announcedPrefix, v.Peer(), commit.Serial)
+	if v.l.charter.Cuts == 0 {
+		return
+	}
+	if v.l.has(rule.LostCommitsSent) {
+		if v.l.store.Get(key) != nil {
+			return
+		}
+		v.l.store.Set(key, []byte{1})
+	}
+	v.announceLoss(v.Peer(), commit)
 }
 
 // announceLoss says in the history of a deal's signers that this ledger has lost its part.
@@ -92,6 +138,9 @@ func (v levelling) noteDropped(commit *ledgerpb.Commit) {
 	if proof := used.outcome.Nonce; len(proof) > 0 && !slices.Contains(request.LedgersOfProof(proof), v.Peer()) {
 		return
 	}
+	if l.isAnotherRun(used, commit) {
+		return
+	}
 	c := l.unapplied[key]
 	if c != nil {
 		c.DroppedBy = append(c.DroppedBy, v.Peer())
@@ -102,22 +151,80 @@ func (v levelling) noteDropped(commit *ledgerpb.Commit) {
 	l.announceSplit(c.Committed, v.peer)
 }
 
-// nameLostAtRoot takes the peer's word that it has applied a commit of this ledger's which the cut has lost.
+// takeTaken takes a record of this ledger's own stream. It keeps a copy, since the peer may lose those commits in a later cut.
+func (v levelling) takeTaken(record *ledgerpb.Record) {
+	commits := sound(record.Commits)
+	for _, commit := range commits {
+		v.nameLostAtRoot(commit)
+	}
+	if len(commits) > 0 && record.Sequence < v.Sent && v.l.has(rule.LostCommitsSent) {
+		v.sentLog.write(&ledgerpb.Record{Sequence: record.Sequence, Commits: commits}, commits[0].Serial, nil)
+	}
+}
+
+// nameLostAtRoot takes the peer's word that it has had a commit of this ledger's which the cut has lost.
 func (v levelling) nameLostAtRoot(commit *ledgerpb.Commit) {
 	l, told := v.l, lostKey(commit.Serial)+v.Peer()
-	if l.store.Get(told) != nil {
+	shown := &ledgerpb.Commit{Serial: commit.Serial, Proof: commit.Proof}
+	if l.has(rule.LostCommitsSent) {
+		shown.Id = commit.Id
+	}
+	if before := l.store.Get(told); before != nil && (shown.Id == "" || decodeStored(before, &ledgerpb.Commit{}).Id != "") {
 		return
 	}
-	l.store.Set(told, encode(&ledgerpb.Commit{Serial: commit.Serial, Proof: commit.Proof}))
-	used := l.lookUp(commit.Signers[0], commit.Id)
-	switch {
-	case used == nil || used.running != nil || used.outcome.Status == wire.Status_STATUS_REFUSED:
+	listed := slices.ContainsFunc(l.shownCommits(commit.Serial), func(other shownCommit) bool {
+		return other.Id == commit.Id && bytes.Equal(other.Proof, commit.Proof)
+	})
+	l.store.Set(told, encode(shown))
+	switch used := l.lookUp(commit.Signers[0], commit.Id); {
+	case used.undecided():
 		l.keepAsSplit(commit, used)
 		v.announceLoss(l.name, commit)
-	case used.outcome.Height > decodeStored(l.charter.Cut.Header, &wire.Header{}).Height &&
-		!slices.Contains(used.outcome.DroppedBy, l.name):
+	case slices.Contains(used.outcome.DroppedBy, l.name):
+	case used.outcome.Height > decodeStored(l.charter.Cut.Header, &wire.Header{}).Height || l.isAnotherRun(used, commit):
 		v.announceLoss(l.name, commit) // The ledger opened without this peer, and the call has run again since.
+	default:
+		return
 	}
+	if !listed && l.has(rule.LostCommitsSent) {
+		l.listLost(commit)
+	}
+}
+
+// undecided reports whether a call with the id could still run. The id may be unknown.
+func (u *usedID) undecided() bool {
+	return u == nil || u.running != nil || u.outcome.Status == wire.Status_STATUS_REFUSED
+}
+
+// lacks reports whether a cut has surely lost a commit of this ledger's.
+func (l *Ledger) lacks(commit *ledgerpb.Commit) bool {
+	used := l.lookUp(commit.Signers[0], commit.Id)
+	if l.charter.Cuts == 0 || used == nil && l.mayBeForgotten(commit.Signers[0], commit.Id) {
+		return false
+	}
+	return used.undecided() || slices.Contains(used.outcome.DroppedBy, l.name)
+}
+
+// isAnotherRun reports whether an id has been decided for another tree than a commit's.
+func (l *Ledger) isAnotherRun(used *usedID, commit *ledgerpb.Commit) bool {
+	proof := used.outcome.Nonce
+	return l.has(rule.LostCommitsSent) && (used.outcome.Status == wire.Status_STATUS_REJECTED ||
+		len(proof) > 0 && len(commit.Proof) > 0 && !bytes.Equal(proof, commit.Proof))
+}
+
+// shownCommit is what one peer has said of a commit that this ledger may have lost.
+type shownCommit struct {
+	*ledgerpb.Commit
+	by string
+}
+
+func (l *Ledger) shownCommits(serial uint64) (shown []shownCommit) {
+	prefix := lostKey(serial)
+	l.store.Scan(prefix, "", func(key string, value []byte) bool {
+		shown = append(shown, shownCommit{decodeStored(value, &ledgerpb.Commit{}), strings.Clone(key[len(prefix):])})
+		return true
+	})
+	return shown
 }
 
 // keepAsSplit decides an id as committed everywhere but here. Nobody but its signers knows what the call was.
@@ -149,33 +256,53 @@ func (v levelling) presumesAbort(serial uint64) bool {
 	if v.l.charter.Cuts == 0 {
 		return true
 	}
-	followed := &ledgerpb.Followed{Serial: serial}
-	v.l.store.Scan(lostKey(serial), "", func(_ string, value []byte) bool {
-		if proof := decodeStored(value, &ledgerpb.Commit{}).Proof; len(proof) <= usualProofBytes {
-			followed.Proofs = append(followed.Proofs, proof)
+	followed, shown := &ledgerpb.Followed{Serial: serial}, v.l.shownCommits(serial)
+	for _, commit := range shown {
+		// A holder in format 5 would take a missing proof for an abort.
+		misleads := len(commit.Proof) == 0 && v.l.has(rule.CommitsDenied) && !v.has(rule.CommitsDenied)
+		if len(commit.Proof) <= usualProofBytes && !misleads {
+			followed.Proofs = append(followed.Proofs, commit.Proof)
 		}
-		return true
-	})
+	}
 	if len(followed.Proofs) > 0 && !v.l.withholds(v.peer) {
 		v.say(&ledgerpb.Levelling{Followed: followed})
 	}
-	return len(followed.Proofs) == 0
+	return len(shown) == 0
 }
 
 // follow ends one of the peer's trees as the participants did that had its commit.
 func (v levelling) follow(followed *ledgerpb.Followed) {
-	p := v.trees.bySerial.Get(followed.Serial)
+	l, p := v.l, v.trees.bySerial.Get(followed.Serial)
 	if p == nil || p.Fenced {
 		return
 	}
-	var counted uint32
-	var proof []byte
-	for _, shown := range followed.Proofs {
-		if counted == 0 && len(shown) <= usualProofBytes {
-			counted, proof = v.l.provedVotes(p, shown), shown
+	for _, proof := range followed.Proofs {
+		fits := len(proof) <= usualProofBytes || len(proof) <= limits.ProofBytes && l.has(rule.CommitsDenied)
+		if !fits {
+			continue
+		}
+		if counted := l.provedVotes(p, proof); counted > 0 {
+			l.onDecision(v.peer, followed.Serial, counted, proof)
+			return
 		}
 	}
-	v.l.onDecision(v.peer, followed.Serial, counted, proof)
+	if v.staysInDoubt(p, followed) {
+		return
+	}
+	// A ledger that has lost its last vote cannot check the proof, and no method is committed half run.
+	counts := func(proof []byte) bool {
+		return len(proof) == 0 && p.Votes > 0 || slices.Contains(request.LedgersOfProof(proof), l.name)
+	}
+	if l.has(rule.LostCommitsSent) && l.charter.Cuts > 0 && slices.ContainsFunc(followed.Proofs, counts) {
+		v.announceLostPart(commitOf(p.Tree))
+		v.tellDropped(commitOf(p.Tree))
+	}
+	l.onDecision(v.peer, followed.Serial, 0, nil)
+}
+
+// commitOf names a tree. It shares no memory with it.
+func commitOf(t *ledgerpb.Tree) *ledgerpb.Commit {
+	return decodeStored(encode(&ledgerpb.Commit{Serial: t.Serial, Signers: t.Signers, Id: t.Id}), &ledgerpb.Commit{})
 }
 
 // mayBeUnlisted reports whether an id is dated in or before a period whose lost commits some peer could not list. An id with no

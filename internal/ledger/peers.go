@@ -41,6 +41,7 @@ func (l *Ledger) checkPeer(validators *wire.ValidatorSet) *wire.Fault {
 
 // registerPeer admits another ledger, brings its validators up to date, or lets it back after an expulsion.
 func (l *Ledger) registerPeer(validators *wire.ValidatorSet) {
+	l.notePeerChange(validators.Ledger)
 	known := l.streams[validators.Ledger]
 	switch {
 	case known == nil:
@@ -76,6 +77,7 @@ func (l *Ledger) checkExpulsion(name string) *wire.Fault {
 // expel stops all business with a ledger. It decides none of that ledger's trees, since it may have committed them
 // elsewhere. Their holds stay until its decision comes, or until a settlement.
 func (l *Ledger) expel(name string) {
+	l.notePeerChange(name)
 	other := l.streams[name]
 	if other == nil {
 		// A settlement would wait for the word of a ledger that a tree names, even if that was never registered here.

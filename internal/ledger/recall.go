@@ -52,15 +52,31 @@ func (l *Ledger) lookUp(submitter, id string) *usedID {
 	return used
 }
 
-func (u *usedID) isOf(call *request.Call) bool {
+// isOf reports whether a call is the one that has used an id.
+func (l *Ledger) isOf(used *usedID, call *request.Call) bool {
+	return used.hasIntent(call.Intent[:]) || l.mayBeLostCall(used, call)
+}
+
+func (u *usedID) hasIntent(intent []byte) bool {
 	if u.stub != nil {
-		return u.stub.isOf(call.Intent[:])
+		return u.stub.isOf(intent)
 	}
-	return bytes.Equal(u.outcome.Intent, call.Intent[:])
+	return bytes.Equal(u.outcome.Intent, intent)
+}
+
+// mayBeLostCall reports whether an id is that of a commit which this ledger has lost, and a call's signers are among that one's.
+// Nothing else is known of it, and calling it another call would let it be withdrawn, and paid again.
+func (l *Ledger) mayBeLostCall(used *usedID, call *request.Call) bool {
+	return l.has(rule.LostIDsMatch) && slices.Contains(used.outcome.DroppedBy, l.name) && used.hasIntent(nil) &&
+		!slices.ContainsFunc(call.Signers, func(signer string) bool { return !l.hasSigned(signer, used) })
 }
 
 func (l *Ledger) maySee(member string, used *usedID) bool {
-	return l.members[member].GetAuditor() || slices.Contains(used.outcome.Signers, member) ||
+	return l.members[member].GetAuditor() || l.hasSigned(member, used)
+}
+
+func (l *Ledger) hasSigned(member string, used *usedID) bool {
+	return slices.Contains(used.outcome.Signers, member) ||
 		used.stub != nil && slices.Contains(used.stub.cosigners, l.party(member).GetNumber())
 }
 
@@ -74,7 +90,7 @@ func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 		return false
 	case used == nil:
 		return true
-	case !used.isOf(call):
+	case !l.isOf(used, call):
 		l.emitClash(call, used)
 		return false
 	case used.running != nil:
@@ -84,7 +100,7 @@ func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 	key, outcome, last := idKey(call.Signers[0], call.Id), used.outcome, used.memo
 	retry := used.isRetriedBy(call)
 	outcome.ExpiresMs = max(outcome.ExpiresMs, call.ExpiresMs)
-	if used.stub != nil {
+	if used.stub != nil || l.mayBeLostCall(used, call) {
 		outcome.Signers, outcome.Intent, outcome.Method = call.Signers, call.Intent[:], call.Method
 		if retry {
 			// The stub becomes a memo again, so that it cannot outlive the outcome of the retry.

@@ -55,7 +55,7 @@ func (l *Ledger) receive(from *peer, parcel stream.Certified, batch *stream.Inbo
 		l.onFailure(from, failure)
 	}
 	for _, serial := range batch.Aborts {
-		l.onDecision(from, serial, 0, nil)
+		l.onAbort(from, serial)
 	}
 	from.saidWithheld = from.saidWithheld || batch.Withheld
 	if acknowledged && from.Restart == nil {
@@ -141,6 +141,9 @@ func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fa
 		l.ownTree(p, t)
 		l.join(p)
 		p.need(p.forest.root)
+		if l.has(rule.CommitsDenied) {
+			p.RootCuts = p.forest.root.Cuts
+		}
 	}
 	if fault := l.startSegment(p, call, from.Peer()); fault != nil {
 		if p.SegmentsRun == 0 {

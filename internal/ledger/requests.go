@@ -94,7 +94,7 @@ func (l *Ledger) restoreLane(state *ledgerpb.Lane) (err error) {
 func (l *Ledger) repeat(call *request.Call, used *usedID) {
 	outcome := used.outcome
 	switch submitter := call.Signers[0]; {
-	case outcome.SizeVT() <= smallOutcome && !used.bulky():
+	case outcome.SizeVT() <= smallOutcome && !used.bulky(), slices.Contains(outcome.DroppedBy, l.name):
 		l.emitOutcome(outcome)
 	case outcome.Status == wire.Status_STATUS_REFUSED:
 		outcome.Trace = nil

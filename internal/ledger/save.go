@@ -101,6 +101,7 @@ func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
 	if store, warms := config.Store.(warmer); warms {
 		l.holds.WarmRead, l.holds.WarmWrite = store.WarmRead, store.WarmWrite
 	}
+	l.cutDigest = digestOfCut(l.charter.Cut)
 	l.loadMembers()
 	l.judged = loadJudged(config.Store)
 	for _, active := range l.charter.Contracts {

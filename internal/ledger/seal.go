@@ -28,8 +28,8 @@ type seal struct {
 	previous     *Result
 	random       *rand.ChaCha8
 	seed, writes []byte
-	// mark is set if all of the block's checks passed, and format from format 5 on.
-	mark, format []byte
+	// mark is set if all of the block's checks passed, format from format 5 on, and cut from format 6 on.
+	mark, cut, format []byte
 }
 
 func (l *Ledger) beginSeal(result *Result, next *wire.ValidatorSet) {
@@ -45,6 +45,9 @@ func (l *Ledger) beginSeal(result *Result, next *wire.ValidatorSet) {
 	}
 	if l.has(rule.EnactedFormats) {
 		result.seal.format = []byte{byte(l.version)}
+	}
+	if l.has(rule.CutsNamed) {
+		result.seal.cut = l.cutDigest
 	}
 	l.chain.BytesSinceCheckpoint += uint64(len(writes))
 	l.store.last, l.store.writes = result, nil
@@ -66,7 +69,7 @@ func (r *Result) Seal() {
 		s.commitToLeaves(r)
 		l, header := s.ledger, r.Header
 		digest := identity.Hash("calltree state", l.chain.StateDigest, s.seed, s.writes, header.LeafRoot)
-		l.chain.StateDigest, header.StateDigest = digest[:], slices.Concat(digest[:], s.mark, s.format)
+		l.chain.StateDigest, header.StateDigest = digest[:], slices.Concat(digest[:], s.mark, s.cut, s.format)
 		l.anchor(header)
 		r.HeaderBytes = encode(header)
 		l.accumulate(r.HeaderBytes)

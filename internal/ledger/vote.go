@@ -68,7 +68,11 @@ func (l *Ledger) report() {
 }
 
 func (l *Ledger) sendNotice(p *presence) {
-	if !l.withholds(p.forest.root) {
+	switch root := p.forest.root; {
+	case l.withholds(root):
+	case l.awaitsDenial(p):
+		levelling{l, root}.sayDoubt(p)
+	default:
 		p.notify()
 	}
 }

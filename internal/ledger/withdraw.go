@@ -66,7 +66,7 @@ func (l *Ledger) isWithdrawn(call *request.Call) bool {
 		return false
 	}
 	used := l.lookUp(call.Signers[0], call.Id)
-	return used == nil || !used.isOf(call) || !request.Over(used.outcome)
+	return used == nil || !l.isOf(used, call) || !request.Over(used.outcome)
 }
 
 // isStranger reports whether a name may be made up.
@@ -118,7 +118,7 @@ func (l *Ledger) noteWithdrawal(member string, call *request.Call, before *wire.
 func (l *Ledger) standing(call *request.Call) *usedID {
 	l.meter.spent += 2 * operationSteps
 	used := l.lookUp(call.Signers[0], call.Id)
-	if used != nil && used.isOf(call) {
+	if used != nil && l.isOf(used, call) {
 		used.outcome.Signers, used.outcome.Intent, used.outcome.Method = call.Signers, call.Intent[:], call.Method
 	} else {
 		used = nil

@@ -86,7 +86,9 @@ func (n *node) setAsideLost(aside string) error {
 		return nil
 	}
 	lost := slices.ContainsFunc(cuts, func(cut anchor.Header) bool {
-		return cut.Cut.KeptEpoch <= last.Epoch && last.Epoch <= cut.Epoch && anchor.Beyond(cut, last)
+		enteredRival := last.Cut != nil && last.Epoch+1 == cut.Cut.KeptEpoch &&
+			cut.AfterCut() != nil && !anchor.Follows(last, cut.Header)
+		return enteredRival || cut.Cut.KeptEpoch <= last.Epoch && last.Epoch <= cut.Epoch && anchor.Beyond(cut, last)
 	})
 	if lost {
 		return n.clear(aside, orderDir, archiveDir)

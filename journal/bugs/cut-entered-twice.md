@@ -13,7 +13,6 @@ so a draft could not have ended it.
 **Fix.** A validator keeps its handovers beside its key, and a draft ends the last epoch of those. Every cut is refused if a note, a source or a receipt is of a later epoch, or if
 it bears a signature that its signer has no note of. A folder that has the cut already is left as it is.
 
-**Not fixed.** Keys from a copy that is older than a cut, with no receipt or source of its epoch, still draft that same cut. Nothing that `recover` is given can tell.
-A time in the draft would change the cut's name, but not the epoch or the keys that sign its blocks.
+Keys from a copy that is older than a cut, with no receipt or source of its epoch, now draft a [rival](rival-cut-opens-unaccepted.md), which nobody takes for the first.
 
-**Tests.** `TestACutsEpochBeginsOnlyOnce`, and `tools/faults/second-loss-before-shipment.sh`, whose `CASE=sealed` shows what is not fixed.
+**Tests.** `TestACutsEpochBeginsOnlyOnce`, and `tools/faults/second-loss-before-shipment.sh`.

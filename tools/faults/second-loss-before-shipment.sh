@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Ledger a goes on by a cut, confirms a payment, and loses every folder again before any of the new epoch has been shipped.
 # The old cut must be refused, and a new one must name the payment's receipt. With CASE=rotation, a seat has changed hands too.
-# With CASE=sealed, the keys come from a copy that is older than the first cut. That is a known issue, and shows the fault.
+# With CASE=sealed, the keys come from a copy that is older than the first cut. The second is then its rival, and a third
+# must supersede it.
 source "$(dirname "$0")/cuts.inc"
 
 found a b
@@ -37,6 +38,11 @@ storage_returns
 says recover "${all[@]}" --cut first.cut && fault "the old cut has been entered again"
 step recover "${all[@]}" --cut second.cut
 cmp -s first.cut second.cut && fault "the new cut is the old one"
+if [[ ${CASE:-} == sealed ]]; then
+  says accept second.cut && fault "a rival of the first cut has been accepted"
+  rm second.cut
+  step recover "${all[@]}" --cut second.cut --supersede first.cut
+fi
 start "${all[@]}"
 reopen second.cut
 says verify first.receipt && fault "the receipt of the lost payment verifies"

@@ -61,7 +61,9 @@ func (s *session) clogged() bool {
 func (c *Courier) open(seat int) *session {
 	ctx, hangUp := context.WithCancel(c.ctx)
 	s := &session{seat: seat, validator: c.seats.set.Validators[seat], hangUp: hangUp, wake: make(chan struct{}, 1)}
-	first := &wire.SubmitRequest{Epoch: c.seats.set.Epoch, Cuts: c.Trust.LatestCut(c.Ledger), SharedPaths: true}
+	first := &wire.SubmitRequest{
+		Epoch: c.seats.set.Epoch, Cuts: c.Trust.LatestCut(c.Ledger), Cut: c.Trust.CutDigest(c.Ledger), SharedPaths: true,
+	}
 	conn := dial.Validator(s.validator)
 	s.conn, s.received = conn, conn.Received
 	go func() {

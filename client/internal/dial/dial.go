@@ -131,6 +131,7 @@ func Discover(ctx context.Context, trust *receipt.Trust, ledger string, seeds []
 
 // DiscoverAt is Discover for some addresses alone.
 func DiscoverAt(ctx context.Context, trust *receipt.Trust, ledger string, addresses []string) (heard int) {
+	addresses = slices.Compact(slices.Sorted(slices.Values(addresses))) // A seed that has a seat counts once.
 	conns := make([]*Conn, len(addresses))
 	for i, address := range addresses {
 		// No key is pinned: handovers are public and prove themselves, and a newcomer may have taken over the address.
@@ -144,17 +145,28 @@ func DiscoverAt(ctx context.Context, trust *receipt.Trust, ledger string, addres
 func DiscoverOn(ctx context.Context, trust *receipt.Trust, ledger string, conns []*Conn) (heard int) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
-	type answer struct{ heard, news bool }
+	type answer struct {
+		heard, news bool
+		rival       *receipt.RivalError
+	}
 	answers := make(chan answer, len(conns))
 	for _, conn := range conns {
 		go func() {
 			moved, err := Follow(ctx, trust, ledger, conn) // Another may have what this one could not give.
 			_, cut := errors.AsType[*receipt.UnacceptedError](err)
-			answers <- answer{err == nil, moved || cut}
+			rival, _ := errors.AsType[*receipt.RivalError](err)
+			answers <- answer{err == nil, moved || cut, rival}
 		}()
 	}
+	rivals := 0
 	for range conns {
 		a := <-answers
+		if a.rival != nil {
+			if rivals++; rivals == trust.Validators(ledger).Witnesses() {
+				trust.Contest(a.rival)
+				break
+			}
+		}
 		if a.heard {
 			heard++
 		}
@@ -169,7 +181,7 @@ func DiscoverOn(ctx context.Context, trust *receipt.Trust, ledger string, conns 
 func Follow(ctx context.Context, trust *receipt.Trust, ledger string, conn *Conn) (advanced bool, _ error) {
 	for {
 		epoch := trust.Validators(ledger).Epoch
-		asked := &wire.HandoversRequest{Epoch: epoch, Cuts: new(trust.LatestCut(ledger))}
+		asked := &wire.HandoversRequest{Epoch: epoch, Cuts: new(trust.LatestCut(ledger)), Cut: trust.CutDigest(ledger)}
 		reply, err := conn.Wary.Handovers(ctx, connect.NewRequest(asked))
 		if err == nil {
 			err = trust.Follow(ledger, reply.Msg.Handovers)

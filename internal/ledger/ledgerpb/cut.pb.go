@@ -27,11 +27,11 @@ const (
 type Commit struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Serial uint64                 `protobuf:"fixed64,1,opt,name=serial,proto3" json:"serial,omitempty"`
-	// How many of the participant's votes count.
+	// How many of the participant's votes count. A root that has lost the commit says zero, and leaves that to the proof.
 	Counted uint32   `protobuf:"varint,2,opt,name=counted,proto3" json:"counted,omitempty"`
 	Signers []string `protobuf:"bytes,3,rep,name=signers,proto3" json:"signers,omitempty"`
 	Id      string   `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
-	// Only on its way, and only if some participant may still be in doubt.
+	// Before format 6 it is not stored, and is sent only if some participant may still be in doubt.
 	Proof         []byte `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -259,14 +259,19 @@ type Levelling struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first.
 	Standing *Standing `protobuf:"bytes,1,opt,name=standing,proto3" json:"standing,omitempty"`
-	// A record of the sender's stream that the receiver lacks.
+	// A record of the sender's stream that the receiver lacks. From format 6, one about a commit that its root has lost may come
+	// at any later time too.
 	Sent *Record `protobuf:"bytes,2,opt,name=sent,proto3" json:"sent,omitempty"`
 	// A record of the receiver's own stream, which it has lost.
 	Taken *Record `protobuf:"bytes,3,opt,name=taken,proto3" json:"taken,omitempty"`
 	// The last.
 	Done *Done `protobuf:"bytes,4,opt,name=done,proto3" json:"done,omitempty"`
 	// At any later time, in answer to a notice: the root has lost this commit, which another participant had applied.
-	Followed      *Followed `protobuf:"bytes,5,opt,name=followed,proto3" json:"followed,omitempty"`
+	Followed *Followed `protobuf:"bytes,5,opt,name=followed,proto3" json:"followed,omitempty"`
+	// From format 6, before the last: the serials and proofs of the receiver's commits that another participant may still hold.
+	Unfinished *Record `protobuf:"bytes,6,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
+	// From format 6, at any later time, in the place of a notice. The answer is a Followed.
+	Doubt         *Doubt `protobuf:"bytes,7,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,18 +341,98 @@ func (x *Levelling) GetFollowed() *Followed {
 	return nil
 }
 
+func (x *Levelling) GetUnfinished() *Record {
+	if x != nil {
+		return x.Unfinished
+	}
+	return nil
+}
+
+func (x *Levelling) GetDoubt() *Doubt {
+	if x != nil {
+		return x.Doubt
+	}
+	return nil
+}
+
+// Doubt asks about a tree that had voted before its root's latest cut.
+type Doubt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its serial, signers and id.
+	Tree      *Commit `protobuf:"bytes,1,opt,name=tree,proto3" json:"tree,omitempty"`
+	StartedMs int64   `protobuf:"varint,2,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
+	// Every other ledger that may have taken part, but for those that the sender has expelled.
+	Ledgers       []string `protobuf:"bytes,3,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Doubt) Reset() {
+	*x = Doubt{}
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doubt) ProtoMessage() {}
+
+func (x *Doubt) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
+func (*Doubt) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Doubt) GetTree() *Commit {
+	if x != nil {
+		return x.Tree
+	}
+	return nil
+}
+
+func (x *Doubt) GetStartedMs() int64 {
+	if x != nil {
+		return x.StartedMs
+	}
+	return 0
+}
+
+func (x *Doubt) GetLedgers() []string {
+	if x != nil {
+		return x.Ledgers
+	}
+	return nil
+}
+
 type Followed struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Serial uint64                 `protobuf:"fixed64,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	// As each of those participants has shown it.
-	Proofs        [][]byte `protobuf:"bytes,2,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	Proofs [][]byte `protobuf:"bytes,2,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	// Only in answer to a Doubt: those of its ledgers that may have a commit which the root has not been shown, or else that none has.
+	Unheard       []string `protobuf:"bytes,3,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	AllHeard      bool     `protobuf:"varint,4,opt,name=all_heard,json=allHeard,proto3" json:"all_heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Followed) Reset() {
 	*x = Followed{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[4]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +444,7 @@ func (x *Followed) String() string {
 func (*Followed) ProtoMessage() {}
 
 func (x *Followed) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[4]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +457,7 @@ func (x *Followed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Followed.ProtoReflect.Descriptor instead.
 func (*Followed) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{4}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Followed) GetSerial() uint64 {
@@ -389,21 +474,39 @@ func (x *Followed) GetProofs() [][]byte {
 	return nil
 }
 
+func (x *Followed) GetUnheard() []string {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
+func (x *Followed) GetAllHeard() bool {
+	if x != nil {
+		return x.AllHeard
+	}
+	return false
+}
+
 // Standing is how far the sender had come when its streams restarted.
 type Standing struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	SentEnds  []uint64               `protobuf:"varint,1,rep,packed,name=sent_ends,json=sentEnds,proto3" json:"sent_ends,omitempty"`
 	TakenEnds []uint64               `protobuf:"varint,2,rep,packed,name=taken_ends,json=takenEnds,proto3" json:"taken_ends,omitempty"`
 	// The last header that the sender had from the receiver, before it accepted the receiver's latest cut.
-	Fenced        []byte   `protobuf:"bytes,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
-	RetiredKeys   [][]byte `protobuf:"bytes,4,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
+	Fenced      []byte   `protobuf:"bytes,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	RetiredKeys [][]byte `protobuf:"bytes,4,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
+	// From format 6: as in the sender's Restart, and the other ledgers that it deals with and has expelled.
+	OwnCut        bool     `protobuf:"varint,5,opt,name=own_cut,json=ownCut,proto3" json:"own_cut,omitempty"`
+	Trusted       []string `protobuf:"bytes,6,rep,name=trusted,proto3" json:"trusted,omitempty"`
+	Expelled      []string `protobuf:"bytes,7,rep,name=expelled,proto3" json:"expelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +518,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +531,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{5}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Standing) GetSentEnds() []uint64 {
@@ -459,17 +562,41 @@ func (x *Standing) GetRetiredKeys() [][]byte {
 	return nil
 }
 
+func (x *Standing) GetOwnCut() bool {
+	if x != nil {
+		return x.OwnCut
+	}
+	return false
+}
+
+func (x *Standing) GetTrusted() []string {
+	if x != nil {
+		return x.Trusted
+	}
+	return nil
+}
+
+func (x *Standing) GetExpelled() []string {
+	if x != nil {
+		return x.Expelled
+	}
+	return nil
+}
+
 type Done struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If not zero: the sender no longer has all the records that the receiver lacks, up to this time.
-	UnlistedMs    int64 `protobuf:"varint,1,opt,name=unlisted_ms,json=unlistedMs,proto3" json:"unlisted_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnlistedMs int64 `protobuf:"varint,1,opt,name=unlisted_ms,json=unlistedMs,proto3" json:"unlisted_ms,omitempty"`
+	// It has sent its unfinished commits, but had no room for some of trees that began up to this time.
+	SentUnfinished bool  `protobuf:"varint,2,opt,name=sent_unfinished,json=sentUnfinished,proto3" json:"sent_unfinished,omitempty"`
+	ForgotMs       int64 `protobuf:"varint,3,opt,name=forgot_ms,json=forgotMs,proto3" json:"forgot_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Done) Reset() {
 	*x = Done{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +608,7 @@ func (x *Done) String() string {
 func (*Done) ProtoMessage() {}
 
 func (x *Done) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,12 +621,26 @@ func (x *Done) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Done.ProtoReflect.Descriptor instead.
 func (*Done) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{6}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Done) GetUnlistedMs() int64 {
 	if x != nil {
 		return x.UnlistedMs
+	}
+	return 0
+}
+
+func (x *Done) GetSentUnfinished() bool {
+	if x != nil {
+		return x.SentUnfinished
+	}
+	return false
+}
+
+func (x *Done) GetForgotMs() int64 {
+	if x != nil {
+		return x.ForgotMs
 	}
 	return 0
 }
@@ -516,14 +657,16 @@ type Restart struct {
 	// The batch that carries this ledger's Done.
 	DoneIn uint64 `protobuf:"varint,4,opt,name=done_in,json=doneIn,proto3" json:"done_in,omitempty"`
 	// The peer's Done has come.
-	HeardAll      bool `protobuf:"varint,5,opt,name=heard_all,json=heardAll,proto3" json:"heard_all,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HeardAll bool `protobuf:"varint,5,opt,name=heard_all,json=heardAll,proto3" json:"heard_all,omitempty"`
+	// The last serial among the unfinished commits that have been sent.
+	LastUnfinished *uint64 `protobuf:"fixed64,6,opt,name=last_unfinished,json=lastUnfinished,proto3,oneof" json:"last_unfinished,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +678,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +691,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{7}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Restart) GetOwnCut() bool {
@@ -586,6 +729,13 @@ func (x *Restart) GetHeardAll() bool {
 	return false
 }
 
+func (x *Restart) GetLastUnfinished() uint64 {
+	if x != nil && x.LastUnfinished != nil {
+		return *x.LastUnfinished
+	}
+	return 0
+}
+
 var File_calltree_ledger_v1_cut_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
@@ -607,31 +757,49 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x04ends\x18\x01 \x03(\x04R\x04ends\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\x04R\x04gone\x12\x17\n" +
 	"\agone_ms\x18\x03 \x01(\x03R\x06goneMs\x12\x1b\n" +
-	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\"\x8f\x02\n" +
+	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\"\xfc\x02\n" +
 	"\tLevelling\x128\n" +
 	"\bstanding\x18\x01 \x01(\v2\x1c.calltree.ledger.v1.StandingR\bstanding\x12.\n" +
 	"\x04sent\x18\x02 \x01(\v2\x1a.calltree.ledger.v1.RecordR\x04sent\x120\n" +
 	"\x05taken\x18\x03 \x01(\v2\x1a.calltree.ledger.v1.RecordR\x05taken\x12,\n" +
 	"\x04done\x18\x04 \x01(\v2\x18.calltree.ledger.v1.DoneR\x04done\x128\n" +
-	"\bfollowed\x18\x05 \x01(\v2\x1c.calltree.ledger.v1.FollowedR\bfollowed\":\n" +
+	"\bfollowed\x18\x05 \x01(\v2\x1c.calltree.ledger.v1.FollowedR\bfollowed\x12:\n" +
+	"\n" +
+	"unfinished\x18\x06 \x01(\v2\x1a.calltree.ledger.v1.RecordR\n" +
+	"unfinished\x12/\n" +
+	"\x05doubt\x18\a \x01(\v2\x19.calltree.ledger.v1.DoubtR\x05doubt\"p\n" +
+	"\x05Doubt\x12.\n" +
+	"\x04tree\x18\x01 \x01(\v2\x1a.calltree.ledger.v1.CommitR\x04tree\x12\x1d\n" +
+	"\n" +
+	"started_ms\x18\x02 \x01(\x03R\tstartedMs\x12\x18\n" +
+	"\aledgers\x18\x03 \x03(\tR\aledgers\"q\n" +
 	"\bFollowed\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
-	"\x06proofs\x18\x02 \x03(\fR\x06proofs\"\x81\x01\n" +
+	"\x06proofs\x18\x02 \x03(\fR\x06proofs\x12\x18\n" +
+	"\aunheard\x18\x03 \x03(\tR\aunheard\x12\x1b\n" +
+	"\tall_heard\x18\x04 \x01(\bR\ballHeard\"\xd0\x01\n" +
 	"\bStanding\x12\x1b\n" +
 	"\tsent_ends\x18\x01 \x03(\x04R\bsentEnds\x12\x1d\n" +
 	"\n" +
 	"taken_ends\x18\x02 \x03(\x04R\ttakenEnds\x12\x16\n" +
 	"\x06fenced\x18\x03 \x01(\fR\x06fenced\x12!\n" +
-	"\fretired_keys\x18\x04 \x03(\fR\vretiredKeys\"'\n" +
+	"\fretired_keys\x18\x04 \x03(\fR\vretiredKeys\x12\x17\n" +
+	"\aown_cut\x18\x05 \x01(\bR\x06ownCut\x12\x18\n" +
+	"\atrusted\x18\x06 \x03(\tR\atrusted\x12\x1a\n" +
+	"\bexpelled\x18\a \x03(\tR\bexpelled\"m\n" +
 	"\x04Done\x12\x1f\n" +
 	"\vunlisted_ms\x18\x01 \x01(\x03R\n" +
-	"unlistedMs\"\xa6\x01\n" +
+	"unlistedMs\x12'\n" +
+	"\x0fsent_unfinished\x18\x02 \x01(\bR\x0esentUnfinished\x12\x1b\n" +
+	"\tforgot_ms\x18\x03 \x01(\x03R\bforgotMs\"\xe8\x01\n" +
 	"\aRestart\x12\x17\n" +
 	"\aown_cut\x18\x01 \x01(\bR\x06ownCut\x124\n" +
 	"\x06theirs\x18\x02 \x01(\v2\x1c.calltree.ledger.v1.StandingR\x06theirs\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x17\n" +
 	"\adone_in\x18\x04 \x01(\x04R\x06doneIn\x12\x1b\n" +
-	"\theard_all\x18\x05 \x01(\bR\bheardAllB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
+	"\theard_all\x18\x05 \x01(\bR\bheardAll\x12,\n" +
+	"\x0flast_unfinished\x18\x06 \x01(\x06H\x00R\x0elastUnfinished\x88\x01\x01B\x12\n" +
+	"\x10_last_unfinishedB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_calltree_ledger_v1_cut_proto_rawDescOnce sync.Once
@@ -645,31 +813,35 @@ func file_calltree_ledger_v1_cut_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_cut_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_calltree_ledger_v1_cut_proto_goTypes = []any{
 	(*Commit)(nil),    // 0: calltree.ledger.v1.Commit
 	(*Record)(nil),    // 1: calltree.ledger.v1.Record
 	(*Records)(nil),   // 2: calltree.ledger.v1.Records
 	(*Levelling)(nil), // 3: calltree.ledger.v1.Levelling
-	(*Followed)(nil),  // 4: calltree.ledger.v1.Followed
-	(*Standing)(nil),  // 5: calltree.ledger.v1.Standing
-	(*Done)(nil),      // 6: calltree.ledger.v1.Done
-	(*Restart)(nil),   // 7: calltree.ledger.v1.Restart
+	(*Doubt)(nil),     // 4: calltree.ledger.v1.Doubt
+	(*Followed)(nil),  // 5: calltree.ledger.v1.Followed
+	(*Standing)(nil),  // 6: calltree.ledger.v1.Standing
+	(*Done)(nil),      // 7: calltree.ledger.v1.Done
+	(*Restart)(nil),   // 8: calltree.ledger.v1.Restart
 }
 var file_calltree_ledger_v1_cut_proto_depIdxs = []int32{
-	0, // 0: calltree.ledger.v1.Record.commits:type_name -> calltree.ledger.v1.Commit
-	0, // 1: calltree.ledger.v1.Record.dropped:type_name -> calltree.ledger.v1.Commit
-	5, // 2: calltree.ledger.v1.Levelling.standing:type_name -> calltree.ledger.v1.Standing
-	1, // 3: calltree.ledger.v1.Levelling.sent:type_name -> calltree.ledger.v1.Record
-	1, // 4: calltree.ledger.v1.Levelling.taken:type_name -> calltree.ledger.v1.Record
-	6, // 5: calltree.ledger.v1.Levelling.done:type_name -> calltree.ledger.v1.Done
-	4, // 6: calltree.ledger.v1.Levelling.followed:type_name -> calltree.ledger.v1.Followed
-	5, // 7: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: calltree.ledger.v1.Record.commits:type_name -> calltree.ledger.v1.Commit
+	0,  // 1: calltree.ledger.v1.Record.dropped:type_name -> calltree.ledger.v1.Commit
+	6,  // 2: calltree.ledger.v1.Levelling.standing:type_name -> calltree.ledger.v1.Standing
+	1,  // 3: calltree.ledger.v1.Levelling.sent:type_name -> calltree.ledger.v1.Record
+	1,  // 4: calltree.ledger.v1.Levelling.taken:type_name -> calltree.ledger.v1.Record
+	7,  // 5: calltree.ledger.v1.Levelling.done:type_name -> calltree.ledger.v1.Done
+	5,  // 6: calltree.ledger.v1.Levelling.followed:type_name -> calltree.ledger.v1.Followed
+	1,  // 7: calltree.ledger.v1.Levelling.unfinished:type_name -> calltree.ledger.v1.Record
+	4,  // 8: calltree.ledger.v1.Levelling.doubt:type_name -> calltree.ledger.v1.Doubt
+	0,  // 9: calltree.ledger.v1.Doubt.tree:type_name -> calltree.ledger.v1.Commit
+	6,  // 10: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_cut_proto_init() }
@@ -677,13 +849,14 @@ func file_calltree_ledger_v1_cut_proto_init() {
 	if File_calltree_ledger_v1_cut_proto != nil {
 		return
 	}
+	file_calltree_ledger_v1_cut_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_cut_proto_rawDesc), len(file_calltree_ledger_v1_cut_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

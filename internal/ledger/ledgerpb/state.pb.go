@@ -449,6 +449,8 @@ type Charter struct {
 	Cuts     uint32         `protobuf:"varint,40,opt,name=cuts,proto3" json:"cuts,omitempty"`
 	CutEpoch uint64         `protobuf:"varint,43,opt,name=cut_epoch,json=cutEpoch,proto3" json:"cut_epoch,omitempty"`
 	Cut      *wire.CutState `protobuf:"bytes,41,opt,name=cut,proto3" json:"cut,omitempty"`
+	// How many commits of its own it has listed as lost. From format 6.
+	LostCommits uint64 `protobuf:"varint,44,opt,name=lost_commits,json=lostCommits,proto3" json:"lost_commits,omitempty"`
 	// The members' keys that proposals have last retired, oldest first. From format 5.
 	RetiredKeys [][]byte `protobuf:"bytes,42,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
 	// The height of the block that enacted the change of size that is waiting, if one is.
@@ -617,6 +619,13 @@ func (x *Charter) GetCut() *wire.CutState {
 	return nil
 }
 
+func (x *Charter) GetLostCommits() uint64 {
+	if x != nil {
+		return x.LostCommits
+	}
+	return 0
+}
+
 func (x *Charter) GetRetiredKeys() [][]byte {
 	if x != nil {
 		return x.RetiredKeys
@@ -699,8 +708,16 @@ type Stream struct {
 	// Set from a restart until the two ledgers are level.
 	Restart *Restart `protobuf:"bytes,74,opt,name=restart,proto3" json:"restart,omitempty"`
 	// The digest of that latest cut, and the validators that signed it.
-	Cut           []byte             `protobuf:"bytes,75,opt,name=cut,proto3" json:"cut,omitempty"`
-	BeforeCut     *wire.ValidatorSet `protobuf:"bytes,76,opt,name=before_cut,json=beforeCut,proto3" json:"before_cut,omitempty"`
+	Cut       []byte             `protobuf:"bytes,75,opt,name=cut,proto3" json:"cut,omitempty"`
+	BeforeCut *wire.ValidatorSet `protobuf:"bytes,76,opt,name=before_cut,json=beforeCut,proto3" json:"before_cut,omitempty"`
+	// From format 6 on: the ledgers that the peer's Standing named, until this ledger opens, and its Done after this ledger's cut.
+	Standing *Standing `protobuf:"bytes,77,opt,name=standing,proto3" json:"standing,omitempty"`
+	Done     *Done     `protobuf:"bytes,78,opt,name=done,proto3" json:"done,omitempty"`
+	// How many of this ledger's lost commits have been looked at for the peer, and the last batch with news of a split.
+	Told   uint64 `protobuf:"varint,79,opt,name=told,proto3" json:"told,omitempty"`
+	ToldIn uint64 `protobuf:"varint,80,opt,name=told_in,json=toldIn,proto3" json:"told_in,omitempty"`
+	// The ledgers that the peer last said it has yet to hear, about a tree from before its cut.
+	Unheard       []string `protobuf:"bytes,81,rep,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -980,6 +997,41 @@ func (x *Stream) GetBeforeCut() *wire.ValidatorSet {
 	return nil
 }
 
+func (x *Stream) GetStanding() *Standing {
+	if x != nil {
+		return x.Standing
+	}
+	return nil
+}
+
+func (x *Stream) GetDone() *Done {
+	if x != nil {
+		return x.Done
+	}
+	return nil
+}
+
+func (x *Stream) GetTold() uint64 {
+	if x != nil {
+		return x.Told
+	}
+	return 0
+}
+
+func (x *Stream) GetToldIn() uint64 {
+	if x != nil {
+		return x.ToldIn
+	}
+	return 0
+}
+
+func (x *Stream) GetUnheard() []string {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
 type SentBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch []byte                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -1117,8 +1169,10 @@ type Presence struct {
 	// As in a vote.
 	UnjudgedDebit  bool `protobuf:"varint,52,opt,name=unjudged_debit,json=unjudgedDebit,proto3" json:"unjudged_debit,omitempty"`
 	UnjudgedCredit bool `protobuf:"varint,53,opt,name=unjudged_credit,json=unjudgedCredit,proto3" json:"unjudged_credit,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From format 6 on: how many of the root's cuts had been accepted when the presence began.
+	RootCuts      uint32 `protobuf:"varint,70,opt,name=root_cuts,json=rootCuts,proto3" json:"root_cuts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Presence) Reset() {
@@ -1401,6 +1455,13 @@ func (x *Presence) GetUnjudgedCredit() bool {
 		return x.UnjudgedCredit
 	}
 	return false
+}
+
+func (x *Presence) GetRootCuts() uint32 {
+	if x != nil {
+		return x.RootCuts
+	}
+	return 0
 }
 
 type Attempt struct {
@@ -2785,7 +2846,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\ahorizon\x18\b \x01(\x03R\ahorizon\x12\x1a\n" +
 	"\bsetbacks\x18\t \x01(\x04R\bsetbacks\x12\x1e\n" +
 	"\vset_back_ms\x18\n" +
-	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xc3\a\n" +
+	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xe6\a\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2809,11 +2870,11 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x04cuts\x18( \x01(\rR\x04cuts\x12\x1b\n" +
 	"\tcut_epoch\x18+ \x01(\x04R\bcutEpoch\x12'\n" +
 	"\x03cut\x18) \x01(\v2\x15.calltree.v1.CutStateR\x03cut\x12!\n" +
+	"\flost_commits\x18, \x01(\x04R\vlostCommits\x12!\n" +
 	"\fretired_keys\x18* \x03(\fR\vretiredKeys\x12#\n" +
 	"\rresizing_from\x18$ \x01(\x04R\fresizingFrom\x12%\n" +
 	"\x0emembers_stored\x18< \x01(\bR\rmembersStored\x12,\n" +
-	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\xb1\n" +
-	"\n" +
+	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\xe0\v\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -2855,13 +2916,18 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\arestart\x18J \x01(\v2\x1b.calltree.ledger.v1.RestartR\arestart\x12\x10\n" +
 	"\x03cut\x18K \x01(\fR\x03cut\x128\n" +
 	"\n" +
-	"before_cut\x18L \x01(\v2\x19.calltree.v1.ValidatorSetR\tbeforeCut\"\xa2\x01\n" +
+	"before_cut\x18L \x01(\v2\x19.calltree.v1.ValidatorSetR\tbeforeCut\x128\n" +
+	"\bstanding\x18M \x01(\v2\x1c.calltree.ledger.v1.StandingR\bstanding\x12,\n" +
+	"\x04done\x18N \x01(\v2\x18.calltree.ledger.v1.DoneR\x04done\x12\x12\n" +
+	"\x04told\x18O \x01(\x04R\x04told\x12\x17\n" +
+	"\atold_in\x18P \x01(\x04R\x06toldIn\x12\x18\n" +
+	"\aunheard\x18Q \x03(\tR\aunheard\"\xa2\x01\n" +
 	"\tSentBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
 	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\x12\x18\n" +
 	"\apatient\x18\x04 \x01(\bR\apatient\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\x8e\t\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xab\t\n" +
 	"\bPresence\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x127\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SegmentR\bsegments\x12.\n" +
@@ -2906,7 +2972,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\rlent_priority\x182 \x01(\x03R\flentPriority\x12%\n" +
 	"\x0easked_priority\x183 \x01(\x03R\raskedPriority\x12%\n" +
 	"\x0eunjudged_debit\x184 \x01(\bR\runjudgedDebit\x12'\n" +
-	"\x0funjudged_credit\x185 \x01(\bR\x0eunjudgedCredit\"\xec\x03\n" +
+	"\x0funjudged_credit\x185 \x01(\bR\x0eunjudgedCredit\x12\x1b\n" +
+	"\troot_cuts\x18F \x01(\rR\brootCuts\"\xec\x03\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +
@@ -3096,10 +3163,12 @@ var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*Fates)(nil),                // 31: calltree.ledger.v1.Fates
 	(*Records)(nil),              // 32: calltree.ledger.v1.Records
 	(*Restart)(nil),              // 33: calltree.ledger.v1.Restart
-	(*Tree)(nil),                 // 34: calltree.ledger.v1.Tree
-	(*wire.PlannedHold)(nil),     // 35: calltree.v1.PlannedHold
-	(*Call)(nil),                 // 36: calltree.ledger.v1.Call
-	(*wire.Fault)(nil),           // 37: calltree.v1.Fault
+	(*Standing)(nil),             // 34: calltree.ledger.v1.Standing
+	(*Done)(nil),                 // 35: calltree.ledger.v1.Done
+	(*Tree)(nil),                 // 36: calltree.ledger.v1.Tree
+	(*wire.PlannedHold)(nil),     // 37: calltree.v1.PlannedHold
+	(*Call)(nil),                 // 38: calltree.ledger.v1.Call
+	(*wire.Fault)(nil),           // 39: calltree.v1.Fault
 }
 var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	2,  // 0: calltree.ledger.v1.Saved.chain:type_name -> calltree.ledger.v1.Chain
@@ -3133,27 +3202,29 @@ var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	32, // 28: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
 	33, // 29: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
 	21, // 30: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
-	34, // 31: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	9,  // 32: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	12, // 33: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	16, // 34: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	11, // 35: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	8,  // 36: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	35, // 37: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
-	36, // 38: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	10, // 39: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	37, // 40: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
-	0,  // 41: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
-	15, // 42: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	14, // 43: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	13, // 44: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
-	13, // 45: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
-	19, // 46: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	34, // 31: calltree.ledger.v1.Stream.standing:type_name -> calltree.ledger.v1.Standing
+	35, // 32: calltree.ledger.v1.Stream.done:type_name -> calltree.ledger.v1.Done
+	36, // 33: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	9,  // 34: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	12, // 35: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	16, // 36: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	11, // 37: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	8,  // 38: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	37, // 39: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
+	38, // 40: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	10, // 41: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	39, // 42: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
+	0,  // 43: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
+	15, // 44: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	14, // 45: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	13, // 46: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
+	13, // 47: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
+	19, // 48: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/wire"
 )
@@ -62,6 +63,7 @@ func agreedCharter(set *wire.ValidatorSet, reports []*wire.Inspection) *wire.Ins
 		for _, peer := range r.Peers {
 			charters[i].Peers = append(charters[i].Peers, &wire.PeerState{
 				Ledger: peer.Ledger, Epoch: peer.Epoch, Expelled: peer.Expelled, Format: peer.Format, Cuts: peer.Cuts, Cut: peer.Cut,
+				Received: min(peer.Received-stream.StartOf(peer.Received), 1), // Whether it has been heard from.
 			})
 		}
 	}

@@ -1,7 +1,9 @@
 package watch
 
 import (
+	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -50,6 +52,16 @@ func closed(set *wire.ValidatorSet, answers []*wire.HealthResponse) bool {
 	return len(slices.DeleteFunc(slices.Clone(answers), func(h *wire.HealthResponse) bool { return !h.Closed })) > set.Faulty()
 }
 
+func enteredCuts(replies []reply[*wire.HealthResponse]) map[string][]byte {
+	entered := map[string][]byte{}
+	for _, reply := range replies {
+		if digest := reply.value.GetCut(); len(digest) > 0 {
+			entered[reply.from.Name] = digest
+		}
+	}
+	return entered
+}
+
 func moment(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
 
 // LatestCut returns the latest cut of a ledger that a Trust has been shown, or nil. The ledger is not asked.
@@ -73,6 +85,19 @@ func LatestCut(trust *receipt.Trust, ledger string) *Cut {
 func (h *Health) addCut(trust *receipt.Trust) {
 	if unaccepted := trust.Unaccepted(h.Ledger); unaccepted != nil {
 		h.problem("%v", unaccepted)
+	} else {
+		for _, name := range slices.Sorted(maps.Keys(h.entered)) {
+			if !bytes.Equal(h.entered[name], trust.CutDigest(h.Ledger)) {
+				h.problem("the latest cut of %s is %.8x, which is not the accepted one", name, h.entered[name])
+			}
+		}
+	}
+	for _, peer := range h.Inspection.GetPeers() {
+		if peer.Doubted > 0 && len(peer.Unheard) > 0 {
+			h.problem("keeps %d trees of %s in doubt, since %s may have committed them before its cut: "+
+				"`propose ledger` on %[2]s lets it hear a ledger, and `propose expel` here does without one that is gone for good",
+				peer.Doubted, peer.Ledger, strings.Join(peer.Unheard, " or "))
+		}
 	}
 	state := h.Inspection.GetCut()
 	if h.Cut = LatestCut(trust, h.Ledger); h.Cut == nil {
@@ -95,13 +120,17 @@ func (h *Health) addCut(trust *receipt.Trust) {
 		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf(
 			"the key %x of %s is barred, since a lost block may have retired it: see `propose key`", barred.Key, barred.Member))
 	}
+	for _, adopted := range state.GetAdopted() {
+		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf(
+			"%s is expelled, since %s has expelled it and a lost block may have too: see `propose ledger`", adopted.Ledger, adopted.Peer))
+	}
 	h.Warnings = append(h.Warnings, h.Cut.Notes...)
 }
 
 // Behind reports whether the ledger seems to have had a handover or a cut that the asker has not been shown.
 func (h *Health) Behind() bool {
 	latest, _ := anchor.Decode(h.Inspection.GetCut().GetHeader()) // If it is malformed, it shows nothing.
-	unseen := latest.GetCut() != nil && (h.Cut == nil || latest.Cut.Number > h.Cut.Number)
+	unseen := latest.GetCut() != nil && (h.Cut == nil || latest.Cut.Number >= h.Cut.Number && cut.Name(latest.Encoded) != h.Cut.Name)
 	return unseen || h.Inspection.GetValidators().GetEpoch() > h.Epoch
 }
 
@@ -112,6 +141,15 @@ func whyClosed(name string, inspection *wire.Inspection) (problems []string) {
 			"recover it again, from that block or with a stated loss", name, later.Peer, later.Height))
 		awaited = slices.DeleteFunc(awaited, func(peer string) bool { return peer == later.Peer })
 	}
+	awaited = slices.DeleteFunc(awaited, func(ledger string) bool {
+		peer := peerOf(inspection, ledger)
+		forgotten := peer == nil || peer.Expelled
+		if forgotten {
+			problems = append(problems, fmt.Sprintf("is closed after cut %s, since its peers deal with %s, as its lost blocks may have: "+
+				"let that ledger in with `propose ledger`, or do without it with `propose expel`", name, ledger))
+		}
+		return forgotten
+	})
 	if len(awaited) > 0 {
 		problems = append(problems, fmt.Sprintf("is closed after cut %s, and waits for %s to enact `propose cut`",
 			name, strings.Join(awaited, ", ")))
@@ -122,14 +160,47 @@ func whyClosed(name string, inspection *wire.Inspection) (problems []string) {
 	return problems
 }
 
-// compareCuts names the ledgers that have yet to accept another's cut.
+// peerOf is nil for a ledger that is not registered.
+func peerOf(inspection *wire.Inspection, ledger string) *wire.PeerState {
+	for _, peer := range inspection.GetPeers() {
+		if peer.Ledger == ledger {
+			return peer
+		}
+	}
+	return nil
+}
+
+// compareCuts names the ledgers that have yet to accept another's cut, or to learn what either of the two has lost.
 func compareCuts(report []Health) {
 	for i, health := range report {
 		for _, peer := range health.Inspection.GetPeers() {
-			n := slices.IndexFunc(report, func(other Health) bool { return other.Ledger == peer.Ledger })
-			if n >= 0 && report[n].Cut != nil && !peer.Expelled && peer.Cuts < report[n].Cut.Number {
-				report[i].problem("has not accepted cut %s of %s: see `propose cut`", report[n].Cut.Name, peer.Ledger)
+			var other Health
+			if n := slices.IndexFunc(report, func(other Health) bool { return other.Ledger == peer.Ledger }); n >= 0 {
+				other = report[n]
+			}
+			if !peer.Expelled {
+				report[i].compareCut(peer, other)
 			}
 		}
+	}
+}
+
+// compareCut is given the peer's own health, which is empty if that has not been asked for.
+func (h *Health) compareCut(peer *wire.PeerState, other Health) {
+	const risk = "so deals between the two may be split without having been named"
+	switch back := peerOf(other.Inspection, h.Ledger); {
+	case other.Cut != nil && peer.Cuts < other.Cut.Number:
+		h.problem("has not accepted cut %s of %s: see `propose cut`", other.Cut.Name, peer.Ledger)
+	case other.Cut != nil && peer.Cuts == other.Cut.Number && fmt.Sprintf("%.8x", peer.Cut) != other.Cut.Name:
+		h.problem("has accepted cut %.8x of %s, a rival of cut %s: %s", peer.Cut, peer.Ledger, other.Cut.Name, cut.Supersede)
+	case !peer.Levelling:
+	case other.Inspection != nil && back == nil:
+		h.problem("cannot get level with %s after a cut, since that ledger has not registered it, %s: "+
+			"use `propose ledger` there, or `propose expel` here if they have never dealt", peer.Ledger, risk)
+	case back.GetExpelled():
+		h.Warnings = append(h.Warnings,
+			fmt.Sprintf("cannot get level with %s after a cut while it is expelled there, %s", peer.Ledger, risk))
+	case h.Cut.open() && other.Cut.open():
+		h.problem("is not yet level with %s after a cut, %s", peer.Ledger, risk)
 	}
 }

@@ -63,6 +63,8 @@ type Health struct {
 	TurnedAway error `json:"-"`
 
 	answers, closed bool
+	// entered has the digest of the latest cut of each validator that has named one.
+	entered map[string][]byte
 }
 
 // Flight is what a ledger has in flight.
@@ -109,6 +111,7 @@ func Ledgers(ctx context.Context, c *client.Client, asker Asker, ledgers []strin
 func Compare(report []Health) {
 	compareTimes(report)
 	compareCuts(report)
+	compareExpulsions(report)
 }
 
 // compareTimes names the ledgers whose time is far from that of the middle one.
@@ -187,7 +190,7 @@ func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthRespo
 		return
 	}
 	typical := highestHonest(set, answering, func(a, b *wire.HealthResponse) int { return cmp.Compare(a.Height, b.Height) })
-	h.Height, h.closed = typical.Height, closed(set, answering)
+	h.Height, h.closed, h.entered = typical.Height, closed(set, answering), enteredCuts(replies)
 	h.TimeMs = highestHonest(set, answering, func(a, b *wire.HealthResponse) int { return cmp.Compare(a.TimeMs, b.TimeMs) }).TimeMs
 	if seat := int(typical.Leader); seat >= 0 && seat < len(replies) {
 		h.Leader = replies[seat].from.Name

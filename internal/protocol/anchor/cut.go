@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -40,8 +41,20 @@ func Beyond(end, header Header) bool {
 		return false
 	case header.Epoch != end.Cut.KeptEpoch || header.Height >= end.Height:
 		return true
+	case header.Cut == nil && header.AfterCut() != nil && end.AfterCut() != nil && !bytes.Equal(header.AfterCut(), end.AfterCut()):
+		return true // It follows a rival of the cut that began the epoch.
 	}
 	return end.Height-header.Height <= uint64(len(end.Cut.Uncertified)) && !certify.Covers(end.Header, header.Encoded)
+}
+
+// Follows reports whether a cut is the latest before a header. One from before format 6 is known only by its number, until its
+// ledger switches.
+func Follows(cut Header, header *wire.Header) bool {
+	if header.AfterCut() == nil {
+		return header.Cuts == cut.Cut.GetNumber() && !rule.CutsNamed.In(cut.Format())
+	}
+	digest := certify.CutDigest(cut.Encoded)
+	return header.Cuts == cut.Cut.GetNumber() && bytes.Equal(header.AfterCut(), digest[:])
 }
 
 // ByCut returns a header that needs no certificate, or nil. That is a cut's own, or one that a whole cut lists.

@@ -29,6 +29,9 @@ var ErrNotACut = errors.New("it is not the file of a cut")
 // ErrEnough refuses a further signature, since every validator must start from the very same file.
 var ErrEnough = errors.New("the cut has all the signatures that it needs")
 
+// Supersede is the way out when rival cuts have been entered or accepted.
+const Supersede = "its operators must draft another cut, with `recover --supersede FILE` for each that it has not entered"
+
 // Read checks only that a file holds a cut.
 func Read(path string) (*wire.Succession, error) {
 	text, err := os.ReadFile(path)

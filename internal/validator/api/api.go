@@ -5,6 +5,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -110,7 +111,7 @@ func (s *Server) Health(
 	health := s.config.Backend.Health()
 	health.HistoryRead = read
 	if view := s.config.Backend.View(); view != nil {
-		health.Closed = view.Cut.GetClosed()
+		health.Closed, health.Cut = view.Cut.GetClosed(), view.CutDigest
 	}
 	return connect.NewResponse(health), nil
 }
@@ -124,9 +125,11 @@ func (s *Server) Handovers(
 		return nil, errNotReady()
 	}
 	from := req.Msg.Epoch
-	if known := req.Msg.Cuts; known != nil && *known < view.Cuts { // The client's epoch may have begun in a lost block.
-		for _, handover := range view.Handovers {
-			if header, _ := anchor.Decode(handover.Header); header.GetCut().GetNumber() > *known {
+	if known := req.Msg.Cuts; known != nil && (*known < view.Cuts || isRival(view, *known, req.Msg.Cut)) {
+		for _, handover := range view.Handovers { // The client's epoch may have begun in a lost block.
+			header, _ := anchor.Decode(handover.Header)
+			number, digest := header.GetCut().GetNumber(), certify.CutDigest(handover.Header)
+			if number > *known || number > 0 && number == *known && len(req.Msg.Cut) > 0 && !bytes.Equal(req.Msg.Cut, digest[:]) {
 				from = min(from, header.Cut.KeptEpoch)
 			}
 		}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -267,6 +268,14 @@ func (s *Server) readyFor(asked *wire.SubmitRequest) (*ledger.View, error) {
 		err = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
 			"ledger %s has been recovered by its cut number %d, which this client has not accepted: see `calltree accept`",
 			s.config.Ledger, view.Cuts))
+	} else if err == nil && (asked.Cuts > view.Cuts || isRival(view, asked.Cuts, asked.Cut)) {
+		err = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
+			"this validator of %s has not entered the cut that this client has accepted", s.config.Ledger))
 	}
 	return view, err
+}
+
+// isRival reports whether a client's cut has the number of the ledger's latest, and is another.
+func isRival(view *ledger.View, number uint32, digest []byte) bool {
+	return number > 0 && number == view.Cuts && len(digest) > 0 && !bytes.Equal(digest, view.CutDigest)
 }

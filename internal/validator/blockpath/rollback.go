@@ -10,6 +10,7 @@ import (
 
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/wire"
 )
@@ -59,7 +60,7 @@ func (t timeline) excludes(header *wire.Header) bool {
 func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn func()) {
 	validators := m.view.Validators
 	header, err := certify.ParseHeader(m.Consortium, m.name, latest.GetHeader())
-	if err != nil || header.GetEpoch() != validators.GetEpoch() {
+	if err != nil || header.GetEpoch() != validators.GetEpoch() || m.keepsClosed(from.Ledger, header) {
 		goOn()
 		return
 	}
@@ -83,6 +84,14 @@ func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn f
 			goOn()
 		})
 	}
+}
+
+// keepsClosed reports whether a peer's header follows a rival of this ledger's cut, so that the peer will not let the ledger
+// open. It need not stop then, and its members can learn from it what they have lost.
+func (m *Machine) keepsClosed(peer string, seen *wire.Header) bool {
+	known := m.view.Peers[peer]
+	return m.view.Cut.GetClosed() && known != nil && rule.CutsNamed.In(known.Format) && !known.Expelled &&
+		seen.AfterCut() != nil && !bytes.Equal(seen.AfterCut(), m.view.CutDigest)
 }
 
 // verifyShown checks a certificate that a peer has shown, and goes on with one of two functions.

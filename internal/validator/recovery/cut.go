@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,6 +26,7 @@ func (r *Rebuilt) DraftCut(terms ledger.CutTerms, seats map[int]*wire.Validator)
 		terms.Next[seat] = newcomer
 	}
 	terms.Uncertified = r.Headers
+	rand.Read(terms.Nonce[:])
 	if terms.StateHash, err = r.hashPresent(); err != nil {
 		return nil, err
 	}

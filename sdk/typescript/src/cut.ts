@@ -28,6 +28,20 @@ export function cutOf({ header, certificate }: Certified): Cut {
   return { name, number, whole, kept: header.height - 1n, time: new Date(Number(header.timeMs)) };
 }
 
+const hashBytes = 32;
+
+/** Reports whether a header is of format 6 or later, in which the last hash of its state's digest names the latest cut. */
+const namesCuts = ({ stateDigest }: Header) => stateDigest.length % hashBytes === 1 && (stateDigest.at(-1) ?? 0) >= 6;
+
+/** Reports whether a header follows another cut than this one, though of the same number. */
+export function followsRival(end: Certified, header: Header): boolean {
+  if (header.cuts !== end.header.cut?.number) return false;
+  if (!namesCuts(header)) return namesCuts(end.header);
+  return !same(header.stateDigest.subarray(-1 - hashBytes, -1), digest("cut", end.certificate.header));
+}
+
+export const supersede = "its operators must draft another cut, with `recover --supersede FILE` for each that it has not entered";
+
 export const recoveredFrom = ({ kept, time }: Cut) => `from its block ${kept} of ${time.toISOString().replace(/\.\d+/, "")}`;
 
 /** A ledger has gone on by a cut that the Trust has not accepted. Its signatures are good. */
@@ -40,12 +54,16 @@ export class UnacceptedError extends ProofError {
     readonly ledger: string,
     end: Certified,
     handovers: Certificate[],
+    /** The name of the accepted cut, if that has the same number. The two exclude each other, so only a third can be accepted. */
+    readonly rivalOf?: string,
   ) {
     const cut = cutOf(end);
     const loss = cut.whole
       ? "with nothing missing by the word of its operators"
       : "and what it confirmed after that may be lost, including any change of key or withdrawal";
-    const remedy = `to go on, run \`calltree accept ${ledger}\` and load the checkpoint, or give this error's file to trust.accept`;
+    const remedy = rivalOf
+      ? `that is a rival of the accepted cut ${rivalOf}, so ${supersede}`
+      : `to go on, run \`calltree accept ${ledger}\` and load the checkpoint, or give this error's file to trust.accept`;
     super(`ledger ${ledger} was recovered by cut ${cut.name} ${recoveredFrom(cut)}, ${loss}: ${remedy}`);
     this.cut = cut;
     this.file = toJsonString(SuccessionSchema, create(SuccessionSchema, { version: limits.version, handovers }));

@@ -1,5 +1,7 @@
 import { Connection } from "./connection.js";
 import { UnacceptedError } from "./cut.js";
+import { RivalError } from "./lineage.js";
+import { sizeOf } from "./size.js";
 import type { Trust } from "./trust.js";
 import { beginWait } from "./wait.js";
 
@@ -34,11 +36,16 @@ export class Discovery {
   /** Asks every known address, until they have answered or one has shown a cut. */
   async #search(): Promise<void> {
     const addresses = [...this.seeds, ...this.trust.validators(this.ledger).validators.map((v) => v.apiAddress)];
+    let rivals = 0;
     const follow = (address: string) =>
       this.#follow(address).catch((error: unknown) => {
         if (error instanceof UnacceptedError) throw error;
+        if (error instanceof RivalError && ++rivals === sizeOf(this.trust.validators(this.ledger)).witnesses) {
+          this.trust.contest(error);
+          throw error;
+        }
       });
-    await Promise.all(addresses.map(follow)).catch(this.onCut);
+    await Promise.all([...new Set(addresses)].map(follow)).catch(this.onCut);
   }
 
   /** It pins no key, since a newcomer may have taken over the address. */
@@ -57,7 +64,7 @@ export async function followAt(trust: Trust, ledger: string, connection: Connect
   for (let asked; asked !== trust.validators(ledger).epoch;) {
     asked = trust.validators(ledger).epoch;
     const { handovers } = await connection.service.handovers(
-      { epoch: asked, cuts: trust.latestCut(ledger)?.number ?? 0 },
+      { epoch: asked, cuts: trust.latestCut(ledger)?.number ?? 0, cut: trust.cutDigest(ledger) },
       { signal },
     );
     trust.follow(ledger, handovers);

@@ -130,7 +130,13 @@ export class Line {
         bytes += item.signed.value.length;
         if (items.push(item) === limits.requestItems || bytes >= limits.requestBytes) break;
       }
-      if (items.length > 0) yield { items, epoch: trust.validators(ledger).epoch, cuts: trust.latestCut(ledger)?.number };
+      if (items.length > 0)
+        yield {
+          items,
+          epoch: trust.validators(ledger).epoch,
+          cuts: trust.latestCut(ledger)?.number,
+          cut: trust.cutDigest(ledger),
+        };
     }
   }
 

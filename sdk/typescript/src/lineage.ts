@@ -1,6 +1,6 @@
 import type { Certified } from "./anchor.js";
 import { Committee } from "./committee.js";
-import { BeyondCutError, isBeyond } from "./cut.js";
+import { BeyondCutError, cutOf, followsRival, isBeyond, supersede } from "./cut.js";
 import { ProofError } from "./errors.js";
 import { same } from "./format.js";
 import type { Certificate } from "./gen/calltree/v1/block_pb.js";
@@ -29,6 +29,11 @@ export class Lineage {
   /** The number of its latest cut, or 0. */
   get cuts(): number {
     return this.lastCut?.header.cut?.number ?? 0;
+  }
+
+  /** The name of its latest cut. */
+  get cutName(): string | undefined {
+    return this.lastCut && cutOf(this.lastCut).name;
   }
 
   /** Returns the handovers that lead from its first epoch to another. */
@@ -66,6 +71,9 @@ export class Lineage {
     ) {
       throw new ProofError("the cut is malformed");
     }
+    if (this.ended.some((end) => followsRival(end, header))) {
+      throw new ProofError("the handovers leave out the rival cut that they follow");
+    }
     if (cut) this.present.checkCut(certificate);
     else this.present.signersOf(certificate);
     const successors = new Committee(next);
@@ -87,6 +95,8 @@ export class Lineage {
   /** Returns the error for a block that a later cut has left behind. That needs no signature, since it believes nothing. */
   lost(block: Certified): BeyondCutError | undefined {
     const { epoch, cuts, cut } = block.header;
+    const rival = cuts > 0 && this.ended.find((end) => followsRival(end, block.header));
+    if (rival) return new BeyondCutError(block.header, rival);
     const next = this.cuts > cuts && !cut && this.ended.find(({ header }) => (header.cut?.number ?? 0) > cuts);
     const end = next && this.end(epoch < next.header.epoch ? epoch : next.header.epoch);
     return end && isBeyond(end, block) ? new BeyondCutError(block.header, end) : undefined;
@@ -121,5 +131,20 @@ export class Lineage {
 
   #age(epoch: bigint): number {
     return Number(epoch - this.first.epoch);
+  }
+}
+
+/**
+ * A well signed cut has the number of the accepted one. That it was signed does not show that it was entered, so it stops nothing
+ * until it is given to `Trust.contest`.
+ */
+export class RivalError extends ProofError {
+  constructor(
+    readonly line: Lineage,
+    readonly known: Lineage,
+  ) {
+    super(
+      `cut ${line.cutName} of ${line.first.ledger} is a rival of cut ${known.cutName}, which has been accepted: ${supersede}`,
+    );
   }
 }

@@ -4,15 +4,15 @@ import { LRUCache } from "lru-cache";
 import { type Certified, checkAnchor } from "./anchor.js";
 import type { Committee } from "./committee.js";
 import { BeyondCutError, covers, type Cut, cutOf, UnacceptedError } from "./cut.js";
-import { proves, sha256 } from "./digest.js";
+import { digest, proves, sha256 } from "./digest.js";
 import { describe, ProofError, quote } from "./errors.js";
-import { checkAddressed, checkVersion, decode, decodeText, hex, same } from "./format.js";
+import { checkAddressed, checkVersion, decode, decodeText, hex } from "./format.js";
 import type { Excerpt } from "./gen/calltree/v1/api_pb.js";
 import { type Certificate, type Header, HeaderSchema, ProofSchema } from "./gen/calltree/v1/block_pb.js";
 import { GenesisSchema, type ValidatorSet } from "./gen/calltree/v1/consortium_pb.js";
 import { CheckpointSchema, ReceiptSchema, SuccessionSchema } from "./gen/calltree/v1/receipt_pb.js";
 import * as limits from "./limits.js";
-import { Lineage } from "./lineage.js";
+import { Lineage, RivalError } from "./lineage.js";
 import type { Statement } from "./results.js";
 import { type Block, CertifiedStatement } from "./statement.js";
 
@@ -92,10 +92,25 @@ export class Trust {
     return lastCut && cutOf(lastCut);
   }
 
+  /** Returns the digest of a ledger's latest accepted cut. */
+  cutDigest(ledger: string): Uint8Array | undefined {
+    const { lastCut } = this.#lineage(ledger);
+    return lastCut && digest("cut", lastCut.certificate.header);
+  }
+
+  /** Keeps a rival aside as an offer. It is for one who has had it from so many validators that an honest one has entered it. */
+  contest({ line, known }: RivalError): void {
+    const { ledger } = line.first;
+    if (!this.#offers.has(ledger) && this.#lineage(ledger).cutName === known.cutName) this.#offers.set(ledger, line);
+  }
+
   /** Returns the latest cut of a ledger that has been shown, and not accepted. */
   unaccepted(ledger: string): UnacceptedError | undefined {
     const offer = this.#offers.get(ledger);
-    return offer?.lastCut && new UnacceptedError(ledger, offer.lastCut, offer.handovers(offer.lastCut.header.epoch + 1n));
+    if (!offer?.lastCut) return undefined;
+    const known = this.#lineage(ledger);
+    const rivalOf = offer.cuts === known.cuts ? known.cutName : undefined;
+    return new UnacceptedError(ledger, offer.lastCut, offer.handovers(offer.lastCut.header.epoch + 1n), rivalOf);
   }
 
   /**
@@ -268,9 +283,6 @@ export class Trust {
 
 const superseded = () => new ProofError("the handovers lead through a cut that has been superseded");
 
-function checkRival({ lastCut: theirs, cuts }: Lineage, { lastCut: ours, cuts: accepted }: Lineage): void {
-  if (theirs && ours && cuts === accepted && !same(theirs.certificate.header, ours.certificate.header)) {
-    const rival = `cut ${cutOf(theirs).name} of ${theirs.header.ledger} is a rival of cut ${cutOf(ours).name}`;
-    throw new ProofError(`${rival}, which has been accepted`);
-  }
+function checkRival(line: Lineage, known: Lineage): void {
+  if (line.cuts === known.cuts && line.cutName !== known.cutName) throw new RivalError(line, known);
 }

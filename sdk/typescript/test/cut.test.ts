@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { readFile, rm } from "node:fs/promises";
+import { cp, readFile, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { BeyondCutError, CalltreeError, LostCursorError, Trust, UnacceptedError } from "../src/index.js";
@@ -36,7 +36,17 @@ async function start(t: TestContext) {
     await devnet.cli("health", "--wait", "1m");
     return readFile(file, "utf8");
   };
-  return { devnet, client, alice, pay, backUp, lose };
+  /** Returns another cut from the same backup, which copies of the keys sign. */
+  const signRival = async () => {
+    await devnet.cli("devnet", "kill", "home", "all");
+    const copies = folders.map((_, seat) => join(devnet.dir, "validators", `copy-${seat}`));
+    const filter = (path: string) => !path.endsWith("/data");
+    await Promise.all(folders.map((folder, seat) => cp(folder, copies[seat] ?? "", { recursive: true, filter })));
+    await run(program, ["recover", ...copies, "--from", backup, "--cut", `${file}.rival`]);
+    await Promise.all(copies.map((copy) => rm(copy, { recursive: true })));
+    return readFile(`${file}.rival`, "utf8");
+  };
+  return { devnet, client, alice, pay, backUp, lose, signRival };
 }
 
 test("a member learns what a cut has lost, and no reader skips or repeats an entry", async (t) => {
@@ -110,6 +120,18 @@ test("a member learns what a cut has lost, and no reader skips or repeats an ent
   await assert.rejects(harmed.next(), LostCursorError);
   assert.equal((await unharmed.next()).value?.outcome?.id, "new-0");
   await unharmed.return();
+});
+
+test("nothing runs for a client that has accepted a rival of the ledger's cut", async (t) => {
+  const { devnet, client, alice, pay, backUp, lose, signRival } = await start(t);
+  await backUp();
+  const [rival, entered] = [await signRival(), await lose()];
+  const misled = await devnet.client();
+  misled.trust.accept(rival);
+  await assert.rejects(pay("misled", misled), { code: "unaccepted_cut", message: /rival/ });
+  assert.throws(() => misled.trust.accept(entered), /--supersede/);
+  client.trust.accept(entered);
+  assert.equal((await client.status(alice, { ledger: "home", id: "misled" })).status, "unknown");
 });
 
 async function loseHead(t: TestContext, passed: boolean) {

@@ -3,7 +3,6 @@ package drive
 import (
 	"context"
 	"errors"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -58,6 +57,7 @@ func (r *run) resume(ctx context.Context, lost []string) error {
 	if err != nil {
 		return err
 	}
+	var files []string
 	for _, ledger := range lost {
 		file := filepath.Join(folder, ledger+".cut")
 		if err := r.command(ctx, append(r.recovery(ledger), "--cut", file)...); err != nil {
@@ -66,10 +66,8 @@ func (r *run) resume(ctx context.Context, lost []string) error {
 		if err := r.accept(file); err != nil {
 			return err
 		}
-		r.cutFiles[ledger] = file
+		files = append(files, file)
 	}
-	// A ledger may have lost the block in which it accepted an earlier cut of another.
-	files := slices.Sorted(maps.Values(r.cutFiles))
 	proposals := filepath.Join(folder, "proposals")
 	steps := [][]string{append([]string{"accept"}, files...)}
 	for _, ledger := range lost {

@@ -44,8 +44,6 @@ type run struct {
 	followers []*follower
 	keepers   []*bookkeeper
 	record    *record.Record
-	// cutFiles has the latest cut of each ledger.
-	cutFiles map[string]string
 }
 
 // During records a consortium that others run, for as long as a shell command lasts. Each line that the command prints is
@@ -67,7 +65,7 @@ func (s Setting) During(ctx context.Context, command string) (*record.Record, er
 
 // record returns what it has recorded even on an error.
 func (s Setting) record(ctx context.Context, trouble func(context.Context, *run) error) (*record.Record, error) {
-	r := &run{Setting: s, record: &record.Record{Member: member(0), Slack: s.Slack}, cutFiles: map[string]string{}}
+	r := &run{Setting: s, record: &record.Record{Member: member(0), Slack: s.Slack}}
 	var err error
 	if r.record.Genesis, err = os.ReadFile(filepath.Join(s.Network, "genesis.pb")); err != nil {
 		return r.record, err

@@ -1,6 +1,7 @@
 package certifytest
 
 import (
+	"crypto/sha256"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -14,6 +15,8 @@ import (
 type Chain struct {
 	// Version is the format of the next header. It begins as the present one.
 	Version uint32
+	// NamesCuts makes its cuts those of format 6, whose digests later headers have.
+	NamesCuts bool
 	// Committees are by epoch, and Handovers[n] ended epoch n. Certificates[n] is of height n+1.
 	Committees              []*Committee
 	Handovers, Certificates []*wire.Certificate
@@ -22,6 +25,8 @@ type Chain struct {
 	peaks      anchor.Peaks
 	blocks     uint64 // in this epoch
 	cuts       uint32
+	// afterCut ends the state digest of each header after a cut.
+	afterCut []byte
 }
 
 // NewChain returns a chain with no blocks.
@@ -55,6 +60,9 @@ func (c *Chain) certify(header *wire.Header) *wire.Certificate {
 	committee := c.Committees[len(c.Committees)-1]
 	header.Version, header.Consortium, header.Height = c.Version, c.consortium, uint64(len(c.Certificates))+1
 	header.Ledger, header.Epoch, header.Cuts = committee.Set.Ledger, committee.Set.Epoch, c.cuts
+	if c.afterCut != nil {
+		header.StateDigest = append(make([]byte, sha256.Size), c.afterCut...)
+	}
 	certificate := committee.Certify(must(proto.Marshal(header)))
 	c.Certificates = append(c.Certificates, certificate)
 	return certificate

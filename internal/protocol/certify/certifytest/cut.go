@@ -1,6 +1,7 @@
 package certifytest
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -9,6 +10,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -34,7 +36,13 @@ func (c *Chain) Cut(kept uint64, terms *wire.Cut, next *Committee) (*Chain, *wir
 		Version: c.Version, Consortium: c.consortium, Ledger: next.Set.Ledger, Epoch: epoch, Height: kept + 1, TimeMs: last.GetTimeMs(),
 		Next: next.Set, Earlier: peaks.Commitment(blocks), Cut: terms,
 	}
+	if after.NamesCuts = c.NamesCuts; c.NamesCuts {
+		header.StateDigest = append(make([]byte, 2*sha256.Size), byte(rule.CutsNamed))
+	}
 	signed := c.Committees[epoch].SignCut(must(proto.Marshal(header)), certify.Majority(c.Committees[epoch].Set))
+	if digest := certify.CutDigest(signed.Header); c.NamesCuts {
+		after.afterCut = slices.Concat(digest[:], []byte{byte(rule.CutsNamed)})
+	}
 	after.Certificates = append(slices.Clip(c.Certificates[:kept]), signed)
 	after.Handovers = append(slices.Clip(c.Handovers[:epoch]), signed)
 	return after, &wire.Succession{Version: limits.Version, Handovers: after.Handovers}

@@ -4,7 +4,8 @@
 // same kind of links, and judges only what is left in the end: every deal is whole, or absent, or named as split.
 //
 // A ledger is cut back by any number of blocks, alone or with all the others, even while an earlier cut is being levelled. Its
-// old validators may run on, and be heard by whoever has not fenced them. Operators accept cuts late and in any order.
+// old validators may run on, and be heard by whoever has not fenced them. Operators accept cuts late and in any order. They
+// also expel ledgers, let them back and register one that has joined later, in blocks that may then be lost.
 package cuts
 
 import (
@@ -51,8 +52,12 @@ type node struct {
 	// handovers is the longest chain that anyone has seen, and file its latest cut.
 	handovers []*wire.Certificate
 	file      *wire.Succession
-	// lossy says that it has had a cut which admits a loss, and expels that it has expelled a peer in order to open.
-	lossy, expels bool
+	// lossy says that it has had a cut which admits a loss.
+	lossy bool
+	// expelled has the ledgers that its operators have ever expelled, and the tick from which they let each back.
+	expelled map[*node]int
+	// slowUntil is the tick before which its operators accept no cut.
+	slowUntil int
 	// deaf has the tick until which it hears nothing from a peer.
 	deaf map[*node]int
 }
@@ -120,10 +125,11 @@ func (w *world) found() {
 		config.Ledgers = append(config.Ledgers, testbed.LedgerConfig{
 			Name: fmt.Sprintf("l%d", i), Contracts: []contract.Definition{{Name: contractName, Version: 1, Program: program{w}}},
 			Limits: &wire.Limits{StreamWindowBytes: window, BlockSteps: steps}, Seats: pick(w, 4, 7, 7, 10),
+			Latecomer: i == 2 && w.chance(40),
 		})
 	}
 	for _, l := range must(testbed.New(config)) {
-		n := &node{name: l.Name, replica: &replica{Ledger: l}, deaf: map[*node]int{}}
+		n := &node{name: l.Name, replica: &replica{Ledger: l}, deaf: map[*node]int{}, expelled: map[*node]int{}}
 		w.nodes = append(w.nodes, n)
 		w.execute(n, n.replica, &wire.Payload{})
 	}
@@ -206,18 +212,26 @@ func (w *world) govern(n *node, payload *wire.Payload) {
 	other := pick(w, w.nodes...)
 	peer := slices.IndexFunc(state.Peers, func(p *wire.PeerState) bool { return p.Ledger == other.name })
 	switch {
-	case peer < 0 || !w.chance(40):
+	case other == n || !w.chance(40):
+	case peer < 0:
+		if w.tick > 20 && (w.chance(30) || !w.stormy()) {
+			w.tally["registrations after a cut"] += min(int(view.Cuts), 1)
+			propose(&wire.Proposal{Change: &wire.Proposal_Peer{Peer: other.Config.Ledger.Validators}})
+		}
 	case len(state.Cut.GetLater()) > 0 && state.Cut.Closed:
 		w.tally["whole cuts that a peer had gone past"]++
 		w.cut(n, 0, false)
 		*payload = wire.Payload{}
-	case state.Peers[peer].Cuts < other.View().Cuts:
+	case state.Peers[peer].Cuts < other.View().Cuts && w.tick >= n.slowUntil:
 		propose(testbed.Acceptance(other.file))
-	case state.Peers[peer].Expelled && !state.Cut.GetClosed():
+	case state.Peers[peer].Expelled && w.tick >= n.expelled[other]:
 		propose(&wire.Proposal{Change: &wire.Proposal_Peer{Peer: view.Peers[other.name].Validators}})
-	case w.stormy() && slices.Contains(state.Cut.GetAwaited(), other.name) && w.IntN(150) == 0:
-		n.expels = true
+	case w.stormy() && slices.Contains(state.Cut.GetAwaited(), other.name) && (w.tick < other.slowUntil || w.IntN(150) == 0):
+		n.expelled[other] = w.tick + w.IntN(100)
 		w.tally["peers expelled in order to open"]++
+		propose(&wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: other.name}})
+	case w.stormy() && w.IntN(200) == 0:
+		n.expelled[other] = w.tick + w.IntN(20)
 		propose(&wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: other.name}})
 	case w.stormy() && view.Rotation == nil && w.chance(2):
 		w.tally["rotations"]++
@@ -227,6 +241,9 @@ func (w *world) govern(n *node, payload *wire.Payload) {
 }
 
 func (w *world) cutOne() {
+	if w.chance(50) {
+		pick(w, w.nodes...).slowUntil = w.tick + 60
+	}
 	if n := pick(w, w.nodes...); w.chance(30) {
 		w.cut(n, 0, true)
 	} else {

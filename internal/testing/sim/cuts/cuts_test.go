@@ -30,7 +30,7 @@ func TestEveryDealIsWholeOrNamedAsSplit(t *testing.T) {
 	for _, what := range []string{
 		"whole deals", "lost deals", "splits at the root", "splits at a participant", "split deals with several parts that stand",
 		"cuts of every ledger at once", "cuts that lost a handover or a cut", "old sets that ran on",
-		"whole cuts that a peer had gone past", "peers expelled in order to open",
+		"whole cuts that a peer had gone past", "peers expelled in order to open", "registrations after a cut",
 	} {
 		if total[what] == 0 && *seeds >= 60 {
 			t.Errorf("no seed had %s", what)

@@ -16,6 +16,9 @@ func (w *world) unfinished() error {
 		if state.Cut.GetClosed() {
 			return fmt.Errorf("%s is still closed: %v", n.name, state.Cut)
 		}
+		if len(state.Peers) < len(w.nodes)-1 {
+			return fmt.Errorf("%s has not registered every ledger", n.name)
+		}
 		for i, p := range state.Peers {
 			other := w.nodes[slices.IndexFunc(w.nodes, func(other *node) bool { return other.name == p.Ledger })]
 			if p.Levelling || p.Expelled || p.Cuts < other.View().Cuts {
@@ -35,12 +38,17 @@ func (w *world) unfinished() error {
 // judge goes by the ledgers' states, and by the blocks that they have kept.
 func (w *world) judge() error {
 	states, split, committed := map[*node]map[string]string{}, map[string][]*node{}, map[string]bool{}
+	droppers := map[string][]string{}
 	for _, n := range w.nodes {
 		states[n] = n.State()
 		for _, b := range n.history {
 			for _, leaf := range b.leaves {
 				if e := leaf.GetEvent(); e.GetName() == request.SplitEvent {
-					split[e.Id] = append(split[e.Id], n)
+					var named struct {
+						Dropper string `json:"dropped_by"`
+					}
+					must(0, json.Unmarshal(e.Data, &named))
+					split[e.Id], droppers[e.Id] = append(split[e.Id], n), append(droppers[e.Id], named.Dropper)
 				}
 				if o := leaf.GetOutcome(); o.GetStatus() == wire.Status_STATUS_COMMITTED {
 					committed[o.Id] = true
@@ -49,20 +57,22 @@ func (w *world) judge() error {
 		}
 	}
 	for _, d := range w.deals {
-		if err := w.judgeDeal(d, states, split[d.id], committed[d.id]); err != nil {
+		if err := w.judgeDeal(d, states, split[d.id], droppers[d.id], committed[d.id]); err != nil {
 			return fmt.Errorf("deal %s: %w", d.id, err)
 		}
 	}
 	return nil
 }
 
-func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []*node, committed bool) error {
+func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []*node, droppers []string, committed bool) error {
 	// A participant's naming outlasts the root's own loss of that commit, after which the call may run again.
 	named, outdated := len(namers) > 0, d.parts[0].at.lossy && !slices.Contains(namers, d.parts[0].at)
-	// A peer that was expelled could not be asked in time, so then the naming is all that is promised.
-	expelled := slices.ContainsFunc(d.parts, func(p *part) bool { return p.at.expels })
+	// A holder does not wait for the word of a participant that its own operators have expelled.
+	disowns := func(holder *node) bool {
+		return slices.ContainsFunc(d.parts[1:], func(p *part) bool { return holder.expelled[p.at] > 0 && p.at != d.parts[0].at })
+	}
 	traces, onHealthy := map[*part]trace{}, map[bool]bool{}
-	var where []string
+	var where, unnamed []string
 	again := false
 	for _, p := range d.parts {
 		runs := states[p.at][contractName+"/runs/"+p.name]
@@ -71,7 +81,10 @@ func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []
 			must(0, json.Unmarshal([]byte(states[p.at][contractName+"/trace/"+p.name]), &t))
 			traces[p] = t
 		}
-		if p.at.file == nil {
+		if runs == "" && !slices.Contains(droppers, p.at.name) {
+			unnamed = append(unnamed, p.at.name)
+		}
+		if !p.at.lossy && (runs != "" || !disowns(p.at)) {
 			onHealthy[runs != ""] = true
 		}
 	}
@@ -84,13 +97,15 @@ func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []
 		return false
 	})
 	whole := len(traces) == len(d.parts) && !again && !mixed
-	switch lossy := slices.ContainsFunc(d.parts, func(p *part) bool { return p.at.lossy || p.at.expels }); {
-	case (again || mixed) && (!expelled || !named):
+	switch lossy := slices.ContainsFunc(d.parts, func(p *part) bool { return p.at.lossy }); {
+	case again || mixed:
 		return fmt.Errorf("its parts are of different runs: %v", where)
-	case len(onHealthy) > 1 && !expelled:
-		return fmt.Errorf("ledgers that were never cut differ: %v", where)
+	case len(onHealthy) > 1:
+		return fmt.Errorf("ledgers that have lost nothing differ: %v", where)
 	case !whole && (len(traces) > 0 || committed) && !named:
 		return fmt.Errorf("it is split, and nobody has said so: %v", where)
+	case len(traces) > 0 && len(unnamed) > 0:
+		return fmt.Errorf("nobody has said that %v lack it: %v", unnamed, where)
 	case named && (whole && !outdated || !lossy):
 		return fmt.Errorf("it is named as split, though nothing of it was lost: %v", where)
 	case whole && !committed:

@@ -152,6 +152,7 @@ export type Header = Message<"calltree.v1.Header"> & {
   /**
    * A salted, running digest of every block and every write so far. From format 3, a hash of the block's payload follows it
    * if every signature and certificate there was genuine. From format 5, one more byte ends it: the ledger's format.
+   * From format 6, a cut has a nonce in the place of that hash, and if `cuts` is not zero, that cut's digest precedes the format.
    *
    * @generated from field: bytes state_digest = 7;
    */

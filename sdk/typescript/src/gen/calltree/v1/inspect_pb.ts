@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/inspect.proto.
  */
 export const file_calltree_v1_inspect: GenFile = /*@__PURE__*/
-  fileDesc("ChljYWxsdHJlZS92MS9pbnNwZWN0LnByb3RvEgtjYWxsdHJlZS52MSK/BQoKSW5zcGVjdGlvbhIOCgZsZWRnZXIYASABKAkSDgoGaGVpZ2h0GAIgASgEEg8KB3RpbWVfbXMYAyABKAMSFAoMc3RhdGVfZGlnZXN0GAQgASgMEi0KCnZhbGlkYXRvcnMYBSABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSJwoIcm90YXRpb24YBiABKAsyFS5jYWxsdHJlZS52MS5Sb3RhdGlvbhIVCg1uZXh0X3Byb3Bvc2FsGAcgASgEEiMKBmxpbWl0cxgIIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIvCgljb250cmFjdHMYCSADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SEQoJdW5kZWNpZGVkGAogASgNEhYKDnVuYWNrbm93bGVkZ2VkGAsgASgNEiUKBXBlZXJzGAwgAygLMhYuY2FsbHRyZWUudjEuUGVlclN0YXRlEiUKBXJvb3RzGA0gAygLMhYuY2FsbHRyZWUudjEuUm9vdEhvbGRzEg4KBnF1ZXVlZBgOIAEoDRIkCgdtZW1iZXJzGA8gAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEhAKCGNsb2NrX21zGBAgASgDEjYKEGhpZ2hlc3RfdmVyc2lvbnMYESADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SGQoRdW5sb2NhdGVkX3Jhd19pZHMYEiADKAkSKQoJb2JzZXJ2ZXJzGB4gAygLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yEg4KBmZvcm1hdBgoIAEoDRIiCgNjdXQYMiABKAsyFS5jYWxsdHJlZS52MS5DdXRTdGF0ZRIlCgVzaXRlcxg8IAMoCzIWLmNhbGx0cmVlLnYxLlBsYWNlbWVudBILCgNlcmEYQiABKAwi0gEKCEN1dFN0YXRlEg4KBmhlYWRlchgBIAEoDBIOCgZjbG9zZWQYAiABKAgSDAoEbG9zcxgDIAEoCBIPCgdhd2FpdGVkGAQgAygJEiYKBWxhdGVyGAUgAygLMhcuY2FsbHRyZWUudjEuTGF0ZXJCbG9jaxIOCgZzcGxpdHMYBiABKAQSJwoIdW5saXN0ZWQYByADKAsyFS5jYWxsdHJlZS52MS5Vbmxpc3RlZBImCgZiYXJyZWQYCCADKAsyFi5jYWxsdHJlZS52MS5CYXJyZWRLZXkiKgoKTGF0ZXJCbG9jaxIMCgRwZWVyGAEgASgJEg4KBmhlaWdodBgCIAEoBCIqCghVbmxpc3RlZBIMCgRwZWVyGAEgASgJEhAKCHVudGlsX21zGAIgASgDIjYKCUJhcnJlZEtleRIOCgZtZW1iZXIYASABKAkSCwoDa2V5GAIgASgMEgwKBHBlZXIYAyABKAkipQIKCVBlZXJTdGF0ZRIOCgZsZWRnZXIYASABKAkSDQoFZXBvY2gYAiABKAQSEQoJc3VzcGVjdGVkGAMgASgIEhUKDXJvdW5kX3RyaXBfbXMYBCABKAMSDAoEc2VudBgFIAEoBBIUCgxhY2tub3dsZWRnZWQYBiABKAQSEAoIcmVjZWl2ZWQYByABKAQSFQoNYmFja2xvZ19ieXRlcxgIIAEoBBIQCghleHBlbGxlZBgJIAEoCBIWCg53YWl0c191bnRpbF9tcxgKIAEoAxIaChJsYXN0X3JvdW5kX3RyaXBfbXMYCyABKAMSDgoGZm9ybWF0GBAgASgNEgwKBGN1dHMYMiABKA0SEQoJbGV2ZWxsaW5nGDMgASgIEgsKA2N1dBg0IAEoDCJ4CglSb290SG9sZHMSDAoEcm9vdBgBIAEoCRIkCgNhbGwYAiABKAsyFy5jYWxsdHJlZS52MS5Ib2xkQ291bnRzEiQKA29sZBgDIAEoCzIXLmNhbGx0cmVlLnYxLkhvbGRDb3VudHMSEQoJb2xkZXN0X21zGAQgASgDIkIKCkhvbGRDb3VudHMSDQoFbG9ja3MYASABKA0SDwoHaW5zZXJ0cxgCIAEoDRIUCgxyZXNlcnZhdGlvbnMYAyABKA0ipwEKCkhvbGREZXRhaWwSCwoDa2V5GAEgASgJEgwKBHJvb3QYAiABKAkSDwoHc2lnbmVycxgDIAMoCRIKCgJpZBgEIAEoCRIMCgRtb2RlGAUgASgJEg4KBmFtb3VudBgGIAEoEhIOCgZhZ2VfbXMYByABKAMSDgoGcXVldWVkGAggASgIEhMKC3dhaXRpbmdfZm9yGAkgASgJEg4KBnNlcmlhbBgKIAEoBkIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_consortium]);
+  fileDesc("ChljYWxsdHJlZS92MS9pbnNwZWN0LnByb3RvEgtjYWxsdHJlZS52MSK/BQoKSW5zcGVjdGlvbhIOCgZsZWRnZXIYASABKAkSDgoGaGVpZ2h0GAIgASgEEg8KB3RpbWVfbXMYAyABKAMSFAoMc3RhdGVfZGlnZXN0GAQgASgMEi0KCnZhbGlkYXRvcnMYBSABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSJwoIcm90YXRpb24YBiABKAsyFS5jYWxsdHJlZS52MS5Sb3RhdGlvbhIVCg1uZXh0X3Byb3Bvc2FsGAcgASgEEiMKBmxpbWl0cxgIIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIvCgljb250cmFjdHMYCSADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SEQoJdW5kZWNpZGVkGAogASgNEhYKDnVuYWNrbm93bGVkZ2VkGAsgASgNEiUKBXBlZXJzGAwgAygLMhYuY2FsbHRyZWUudjEuUGVlclN0YXRlEiUKBXJvb3RzGA0gAygLMhYuY2FsbHRyZWUudjEuUm9vdEhvbGRzEg4KBnF1ZXVlZBgOIAEoDRIkCgdtZW1iZXJzGA8gAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEhAKCGNsb2NrX21zGBAgASgDEjYKEGhpZ2hlc3RfdmVyc2lvbnMYESADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SGQoRdW5sb2NhdGVkX3Jhd19pZHMYEiADKAkSKQoJb2JzZXJ2ZXJzGB4gAygLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yEg4KBmZvcm1hdBgoIAEoDRIiCgNjdXQYMiABKAsyFS5jYWxsdHJlZS52MS5DdXRTdGF0ZRIlCgVzaXRlcxg8IAMoCzIWLmNhbGx0cmVlLnYxLlBsYWNlbWVudBILCgNlcmEYQiABKAwikQIKCEN1dFN0YXRlEg4KBmhlYWRlchgBIAEoDBIOCgZjbG9zZWQYAiABKAgSDAoEbG9zcxgDIAEoCBIPCgdhd2FpdGVkGAQgAygJEiYKBWxhdGVyGAUgAygLMhcuY2FsbHRyZWUudjEuTGF0ZXJCbG9jaxIOCgZzcGxpdHMYBiABKAQSJwoIdW5saXN0ZWQYByADKAsyFS5jYWxsdHJlZS52MS5Vbmxpc3RlZBImCgZiYXJyZWQYCCADKAsyFi5jYWxsdHJlZS52MS5CYXJyZWRLZXkSDQoFbmFtZWQYCSADKAkSLgoHYWRvcHRlZBgKIAMoCzIdLmNhbGx0cmVlLnYxLkFkb3B0ZWRFeHB1bHNpb24iMAoQQWRvcHRlZEV4cHVsc2lvbhIOCgZsZWRnZXIYASABKAkSDAoEcGVlchgCIAEoCSIqCgpMYXRlckJsb2NrEgwKBHBlZXIYASABKAkSDgoGaGVpZ2h0GAIgASgEIioKCFVubGlzdGVkEgwKBHBlZXIYASABKAkSEAoIdW50aWxfbXMYAiABKAMiNgoJQmFycmVkS2V5Eg4KBm1lbWJlchgBIAEoCRILCgNrZXkYAiABKAwSDAoEcGVlchgDIAEoCSLHAgoJUGVlclN0YXRlEg4KBmxlZGdlchgBIAEoCRINCgVlcG9jaBgCIAEoBBIRCglzdXNwZWN0ZWQYAyABKAgSFQoNcm91bmRfdHJpcF9tcxgEIAEoAxIMCgRzZW50GAUgASgEEhQKDGFja25vd2xlZGdlZBgGIAEoBBIQCghyZWNlaXZlZBgHIAEoBBIVCg1iYWNrbG9nX2J5dGVzGAggASgEEhAKCGV4cGVsbGVkGAkgASgIEhYKDndhaXRzX3VudGlsX21zGAogASgDEhoKEmxhc3Rfcm91bmRfdHJpcF9tcxgLIAEoAxIOCgZmb3JtYXQYECABKA0SDAoEY3V0cxgyIAEoDRIRCglsZXZlbGxpbmcYMyABKAgSCwoDY3V0GDQgASgMEg8KB2RvdWJ0ZWQYNSABKA0SDwoHdW5oZWFyZBg2IAMoCSJ4CglSb290SG9sZHMSDAoEcm9vdBgBIAEoCRIkCgNhbGwYAiABKAsyFy5jYWxsdHJlZS52MS5Ib2xkQ291bnRzEiQKA29sZBgDIAEoCzIXLmNhbGx0cmVlLnYxLkhvbGRDb3VudHMSEQoJb2xkZXN0X21zGAQgASgDIkIKCkhvbGRDb3VudHMSDQoFbG9ja3MYASABKA0SDwoHaW5zZXJ0cxgCIAEoDRIUCgxyZXNlcnZhdGlvbnMYAyABKA0ipwEKCkhvbGREZXRhaWwSCwoDa2V5GAEgASgJEgwKBHJvb3QYAiABKAkSDwoHc2lnbmVycxgDIAMoCRIKCgJpZBgEIAEoCRIMCgRtb2RlGAUgASgJEg4KBmFtb3VudBgGIAEoEhIOCgZhZ2VfbXMYByABKAMSDgoGcXVldWVkGAggASgIEhMKC3dhaXRpbmdfZm9yGAkgASgJEg4KBnNlcmlhbBgKIAEoBkIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_consortium]);
 
 /**
  * @generated from message calltree.v1.Inspection
@@ -197,7 +197,7 @@ export type CutState = Message<"calltree.v1.CutState"> & {
   loss: boolean;
 
   /**
-   * The peers that it is not yet level with. Only an Inspection has this.
+   * The ledgers that it is not yet level with. Only an Inspection has this.
    *
    * @generated from field: repeated string awaited = 4;
    */
@@ -230,6 +230,20 @@ export type CutState = Message<"calltree.v1.CutState"> & {
    * @generated from field: repeated calltree.v1.BarredKey barred = 8;
    */
   barred: BarredKey[];
+
+  /**
+   * From format 6: the ledgers that proposals have registered or expelled while it was closed.
+   *
+   * @generated from field: repeated string named = 9;
+   */
+  named: string[];
+
+  /**
+   * From format 6: the ledgers that it has expelled because a peer had, until a proposal names them.
+   *
+   * @generated from field: repeated calltree.v1.AdoptedExpulsion adopted = 10;
+   */
+  adopted: AdoptedExpulsion[];
 };
 
 /**
@@ -238,6 +252,28 @@ export type CutState = Message<"calltree.v1.CutState"> & {
  */
 export const CutStateSchema: GenMessage<CutState> = /*@__PURE__*/
   messageDesc(file_calltree_v1_inspect, 1);
+
+/**
+ * @generated from message calltree.v1.AdoptedExpulsion
+ */
+export type AdoptedExpulsion = Message<"calltree.v1.AdoptedExpulsion"> & {
+  /**
+   * @generated from field: string ledger = 1;
+   */
+  ledger: string;
+
+  /**
+   * @generated from field: string peer = 2;
+   */
+  peer: string;
+};
+
+/**
+ * Describes the message calltree.v1.AdoptedExpulsion.
+ * Use `create(AdoptedExpulsionSchema)` to create a new message.
+ */
+export const AdoptedExpulsionSchema: GenMessage<AdoptedExpulsion> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_inspect, 2);
 
 /**
  * @generated from message calltree.v1.LaterBlock
@@ -259,7 +295,7 @@ export type LaterBlock = Message<"calltree.v1.LaterBlock"> & {
  * Use `create(LaterBlockSchema)` to create a new message.
  */
 export const LaterBlockSchema: GenMessage<LaterBlock> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_inspect, 2);
+  messageDesc(file_calltree_v1_inspect, 3);
 
 /**
  * @generated from message calltree.v1.Unlisted
@@ -283,7 +319,7 @@ export type Unlisted = Message<"calltree.v1.Unlisted"> & {
  * Use `create(UnlistedSchema)` to create a new message.
  */
 export const UnlistedSchema: GenMessage<Unlisted> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_inspect, 3);
+  messageDesc(file_calltree_v1_inspect, 4);
 
 /**
  * @generated from message calltree.v1.BarredKey
@@ -312,7 +348,7 @@ export type BarredKey = Message<"calltree.v1.BarredKey"> & {
  * Use `create(BarredKeySchema)` to create a new message.
  */
 export const BarredKeySchema: GenMessage<BarredKey> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_inspect, 4);
+  messageDesc(file_calltree_v1_inspect, 5);
 
 /**
  * @generated from message calltree.v1.PeerState
@@ -406,6 +442,18 @@ export type PeerState = Message<"calltree.v1.PeerState"> & {
    * @generated from field: bytes cut = 52;
    */
   cut: Uint8Array;
+
+  /**
+   * How many of the peer's trees from before that cut are in doubt here, and the ledgers that it has yet to hear about them.
+   *
+   * @generated from field: uint32 doubted = 53;
+   */
+  doubted: number;
+
+  /**
+   * @generated from field: repeated string unheard = 54;
+   */
+  unheard: string[];
 };
 
 /**
@@ -413,7 +461,7 @@ export type PeerState = Message<"calltree.v1.PeerState"> & {
  * Use `create(PeerStateSchema)` to create a new message.
  */
 export const PeerStateSchema: GenMessage<PeerState> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_inspect, 5);
+  messageDesc(file_calltree_v1_inspect, 6);
 
 /**
  * RootHolds counts what this ledger holds for the trees of one root, one for each tree and key.
@@ -449,7 +497,7 @@ export type RootHolds = Message<"calltree.v1.RootHolds"> & {
  * Use `create(RootHoldsSchema)` to create a new message.
  */
 export const RootHoldsSchema: GenMessage<RootHolds> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_inspect, 6);
+  messageDesc(file_calltree_v1_inspect, 7);
 
 /**
  * @generated from message calltree.v1.HoldCounts
@@ -476,7 +524,7 @@ export type HoldCounts = Message<"calltree.v1.HoldCounts"> & {
  * Use `create(HoldCountsSchema)` to create a new message.
  */
 export const HoldCountsSchema: GenMessage<HoldCounts> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_inspect, 7);
+  messageDesc(file_calltree_v1_inspect, 8);
 
 /**
  * HoldDetail is one tree's hold on one key, or its wait for one.
@@ -550,5 +598,5 @@ export type HoldDetail = Message<"calltree.v1.HoldDetail"> & {
  * Use `create(HoldDetailSchema)` to create a new message.
  */
 export const HoldDetailSchema: GenMessage<HoldDetail> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_inspect, 8);
+  messageDesc(file_calltree_v1_inspect, 9);
 

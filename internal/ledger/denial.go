@@ -1,0 +1,167 @@
+package ledger
+
+import (
+	"slices"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/wire"
+)
+
+// A root presumes that a tree which it does not have has aborted. After a cut it cannot: a lost block may have committed the
+// tree, and may have registered, or let back, the only participant that was told.
+//
+// So a tree that has voted before its root's cut aborts only once every ledger that may have taken part has denied the commit.
+// The holder says who those are, since it has lost nothing: the founders and the tree's latecomers, but for those that its own
+// operators have expelled. The root says whether it has heard them all since its cut. Each has fenced the old validators by then,
+// and has sent the proof of every commit that some participant may still hold. Unlike records, those never expire.
+//
+// Having the root choose whom to hear would be simpler, but it would choose from the state that it has gone back to.
+
+// predatesCut reports whether a block that a foreign root has lost may have committed a tree.
+func (l *Ledger) predatesCut(p *presence) bool {
+	return p.RootCuts < p.forest.root.Cuts && l.has(rule.CommitsDenied) && p.mayHaveCommitted()
+}
+
+// awaitsDenial is predatesCut for a root that can say whom it has heard.
+func (l *Ledger) awaitsDenial(p *presence) bool {
+	return l.predatesCut(p) && p.forest.root.has(rule.CommitsDenied)
+}
+
+func (l *Ledger) onAbort(root *peer, serial uint64) {
+	if p := root.trees.bySerial.Get(serial); p != nil && l.awaitsDenial(p) {
+		p.AskAtMs = l.clock.ActiveMs
+		l.setAlarm(p)
+		return
+	}
+	l.onDecision(root, serial, 0, nil)
+}
+
+func (v levelling) sayDoubt(p *presence) {
+	ledgers := slices.Clone(p.Tree.Latecomers)
+	for _, founder := range v.l.config.Genesis.Ledgers {
+		ledgers = append(ledgers, founder.Validators.Ledger)
+	}
+	ledgers = slices.DeleteFunc(ledgers, func(name string) bool { return name == v.l.name || name == v.Peer() || v.l.disowns(name) })
+	v.say(&ledgerpb.Levelling{Doubt: &ledgerpb.Doubt{Tree: commitOf(p.Tree), StartedMs: p.Tree.StartedMs, Ledgers: ledgers}})
+}
+
+// disowns reports whether this ledger's own operators have expelled another.
+func (l *Ledger) disowns(name string) bool {
+	if other := l.streams[name]; other != nil {
+		return other.Expelled && !slices.ContainsFunc(l.charter.Cut.GetAdopted(), isExpulsionOf(name))
+	}
+	return slices.Contains(l.charter.Barred, name)
+}
+
+// staysInDoubt reports whether an answer that proves no commit falls short of a denial.
+func (v levelling) staysInDoubt(p *presence, answer *ledgerpb.Followed) bool {
+	unproved := slices.ContainsFunc(answer.Proofs, func(proof []byte) bool { return len(proof) == 0 })
+	if !v.l.awaitsDenial(p) {
+		return unproved && v.l.predatesCut(p)
+	}
+	if len(answer.Unheard) > 0 {
+		v.Unheard = soundNames(answer.Unheard)
+	}
+	return !answer.AllHeard || unproved && !p.provable()
+}
+
+// soundNames keeps of some ledgers' names what a sound peer could have sent.
+func soundNames(names []string) []string {
+	names = slices.DeleteFunc(names, func(name string) bool { return !request.ValidName(name) })
+	return slices.Clone(names[:min(len(names), limits.Latecomers)])
+}
+
+// answerDoubt says nothing until the holder has been sent all the records that it lacks. It asks again.
+func (v levelling) answerDoubt(doubt *ledgerpb.Doubt) {
+	l, tree := v.l, doubt.Tree
+	if tree == nil || len(sound([]*ledgerpb.Commit{tree})) == 0 || l.charter.Cuts == 0 || l.closed() ||
+		v.Restart != nil && v.Restart.DoneIn == 0 || l.rooted.bySerial.Get(tree.Serial) != nil || l.withholds(v.peer) {
+		return
+	}
+	answer, shown := &ledgerpb.Followed{Serial: tree.Serial}, l.shownCommits(tree.Serial)
+	for _, commit := range shown {
+		answer.Proofs = append(answer.Proofs, commit.Proof)
+		if commit.Id == "" && !v.Expelled && l.lacks(tree) { // Its record has expired, so only the holder knows the id.
+			tree.Proof = commit.Proof
+			levelling{l, l.streams[commit.by]}.nameLostAtRoot(tree)
+		}
+	}
+	slices.SortFunc(answer.Proofs, slices.Compare)
+	answer.Proofs = slices.CompactFunc(answer.Proofs, slices.Equal)
+	answer.Unheard = slices.DeleteFunc(doubt.Ledgers, func(name string) bool {
+		other := l.streams[name]
+		return other != nil && levelling{l, other}.hasShownAll(doubt.StartedMs, shown)
+	})
+	for _, other := range l.peers { // The holder may have expelled one that this ledger is about to hear.
+		if !other.Expelled && !(levelling{l, other}).heard() && !slices.Contains(answer.Unheard, other.Peer()) {
+			answer.Unheard = append(answer.Unheard, other.Peer())
+		}
+	}
+	answer.AllHeard, answer.Unheard = len(answer.Unheard) == 0, soundNames(answer.Unheard)
+	v.say(&ledgerpb.Levelling{Followed: answer})
+}
+
+// heard reports whether the peer has sent all that it has since this ledger's latest cut.
+func (v levelling) heard() bool {
+	return !v.Outdated(v.l.charter.Cuts) && (!v.Restart.GetOwnCut() || v.Restart.HeardAll)
+}
+
+// hasShownAll reports whether the peer would have shown the proof, had it committed a tree that began at some time.
+func (v levelling) hasShownAll(startedMs int64, shown []shownCommit) bool {
+	if !v.heard() || v.Done.GetSentUnfinished() && v.Done.ForgotMs < startedMs {
+		return v.heard()
+	}
+	unlisted := func(u *wire.Unlisted) bool { return u.Peer == v.Peer() && startedMs <= u.UntilMs+limits.ClockLeadMs }
+	unproved := func(commit shownCommit) bool { return commit.by == v.Peer() && len(commit.Proof) == 0 }
+	return !slices.ContainsFunc(v.l.charter.Cut.Unlisted, unlisted) && !slices.ContainsFunc(shown, unproved)
+}
+
+// unfinished returns, in order, the serials of the commits that a peer which has been cut has yet to be shown.
+func (v levelling) unfinished() []uint64 {
+	r := v.Restart
+	if !r.Theirs.OwnCut {
+		return nil
+	}
+	sent := func(serial uint64) bool { return r.LastUnfinished != nil && serial <= *r.LastUnfinished }
+	return slices.DeleteFunc(slices.Sorted(v.fates.applied.Keys()), sent)
+}
+
+// nextUnfinished returns a step with the first few of those, or nil if there are none.
+func (v levelling) nextUnfinished(serials []uint64) (_ *ledgerpb.Levelling, rest []uint64) {
+	if len(serials) == 0 {
+		return nil, nil
+	}
+	record := new(ledgerpb.Record)
+	for size := 0; len(serials) > 0 && size < limits.RecordBytes; serials = serials[1:] {
+		commit := &ledgerpb.Commit{Serial: serials[0], Proof: []byte(v.fates.applied.Get(serials[0]).proof)}
+		record.Commits, size = append(record.Commits, commit), size+commit.SizeVT()
+		v.Restart.LastUnfinished = &commit.Serial
+	}
+	return &ledgerpb.Levelling{Unfinished: record}, serials
+}
+
+// takeUnfinished keeps the proofs for those who will ask. Some may be of commits that the cut has kept.
+func (v levelling) takeUnfinished(record *ledgerpb.Record) {
+	for _, commit := range record.Commits {
+		if key := lostKey(commit.Serial) + v.Peer(); len(commit.Proof) <= limits.ProofBytes {
+			shown := decodeStored(v.l.store.Get(key), &ledgerpb.Commit{})
+			shown.Serial, shown.Proof = commit.Serial, commit.Proof
+			v.l.store.Set(key, encode(shown))
+		}
+	}
+}
+
+// inspectDoubts says what a peer's cut has left in doubt.
+func (l *Ledger) inspectDoubts(root *peer) (trees uint32, unheard []string) {
+	if root.Cuts > 0 {
+		root.trees.each(func(p *presence) {
+			if l.predatesCut(p) {
+				trees, unheard = trees+1, root.Unheard
+			}
+		})
+	}
+	return trees, unheard
+}

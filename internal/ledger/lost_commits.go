@@ -1,0 +1,68 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
+)
+
+// A participant that has lost a deal along with its root has nothing to ask about. But the proof names it. So the root lists each
+// commit that it learns it has lost, and sends it to every participant that has been heard and has not shown it. That is a record
+// like any other: the participant applies it, or names the deal as split and tells the root.
+
+// lostListPrefix is followed by a number that counts from 0. The value is a Commit.
+const lostListPrefix = "#ll/"
+
+func lostListKey(number uint64) string { return fmt.Sprintf("%s%016x", lostListPrefix, number) }
+
+func (l *Ledger) listLost(commit *ledgerpb.Commit) {
+	listed := &ledgerpb.Commit{Serial: commit.Serial, Signers: commit.Signers, Id: commit.Id, Proof: commit.Proof}
+	l.store.Set(lostListKey(l.charter.LostCommits), encode(listed))
+	l.charter.LostCommits++
+}
+
+func (v levelling) owedLostCommits() bool {
+	return v.Told < v.l.charter.LostCommits && v.has(rule.LostCommitsSent)
+}
+
+func (v levelling) sendLostCommits() {
+	if !v.owedLostCommits() || v.Expelled || !v.heard() || v.l.objects(v.peer) || v.Acknowledged() < v.ToldIn {
+		return
+	}
+	for room := limits.LevelledBytes; room > 0 && v.owedLostCommits(); v.Told++ {
+		commit := decodeStored(v.l.store.Get(lostListKey(v.Told)), &ledgerpb.Commit{})
+		if room -= messageBytes + commit.SizeVT(); v.lacksLost(commit) {
+			v.Open(0)
+			record := &ledgerpb.Record{Sequence: v.Filling(), Commits: []*ledgerpb.Commit{commit}}
+			v.tell(record)
+			v.sentLog.write(record, v.Told, nil)
+		}
+	}
+	if v.owedLostCommits() { // The acknowledgement brings the block that goes on.
+		v.Ask()
+		v.ToldIn = v.Filling()
+	}
+}
+
+// lacksLost reports whether the peer had a part in a lost commit, and has not applied it. One that could not list all its commits
+// may have applied it and forgotten that.
+func (v levelling) lacksLost(commit *ledgerpb.Commit) bool {
+	return slices.Contains(request.LedgersOfProof(commit.Proof), v.Peer()) && v.Done.GetUnlistedMs() == 0 &&
+		v.l.store.Get(lostKey(commit.Serial)+v.Peer()) == nil
+}
+
+// takeLate takes a record that comes once the two are level, as far as it can be about commits that their root has lost.
+func (v levelling) takeLate(record *ledgerpb.Record) {
+	if v.Cuts == 0 || v.Jammed() { // A sound root sends no more before it has had the answers.
+		record.Commits = nil
+	}
+	record.Dropped = slices.DeleteFunc(record.Dropped, func(c *ledgerpb.Commit) bool { return len(v.l.shownCommits(c.Serial)) == 0 })
+	if len(record.Dropped) > 0 {
+		record.Sequence = 0
+	}
+	v.takeSent(record)
+}

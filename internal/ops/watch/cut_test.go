@@ -1,0 +1,34 @@
+package watch
+
+import (
+	"strings"
+	"testing"
+
+	"harbourline.example/calltree/wire"
+)
+
+func TestLedgersThatDisagreeAboutEachOtherAreNamed(t *testing.T) {
+	entered := []byte{1, 2, 3, 4, 5, 6, 7, 8}
+	for _, c := range []struct {
+		ofA, ofB         []*wire.PeerState
+		problem, warning string
+	}{
+		{nil, []*wire.PeerState{{Ledger: "a", Cuts: 1, Cut: entered}}, "", ""},
+		{nil, []*wire.PeerState{{Ledger: "a", Cuts: 1, Cut: []byte("another")}}, "a rival", ""},
+		{nil, []*wire.PeerState{{Ledger: "a", Cuts: 1, Cut: entered, Levelling: true}}, "has not registered it", ""},
+		{[]*wire.PeerState{{Ledger: "b"}}, []*wire.PeerState{{Ledger: "a", Cuts: 1, Cut: entered, Levelling: true}}, "yet level", ""},
+		{[]*wire.PeerState{{Ledger: "c", Expelled: true}}, []*wire.PeerState{{Ledger: "c"}}, "", "c, which is expelled on a"},
+	} {
+		report := []Health{
+			{Ledger: "a", Cut: &Cut{Name: "0102030405060708", Number: 1, Accepted: true}, Inspection: &wire.Inspection{Peers: c.ofA}},
+			{Ledger: "b", Inspection: &wire.Inspection{Peers: c.ofB}},
+		}
+		Compare(report)
+		says := func(lines []string, want string) bool {
+			return (len(lines) == 0) == (want == "") && strings.Contains(strings.Join(lines, "\n"), want)
+		}
+		if b := report[1]; !says(b.Problems, c.problem) || !says(b.Warnings, c.warning) {
+			t.Errorf("want %q and %q, and got %q and %q", c.problem, c.warning, b.Problems, b.Warnings)
+		}
+	}
+}
