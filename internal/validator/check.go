@@ -25,7 +25,8 @@ import (
 func CheckData(cfg Config) error {
 	f, err := readFolder(cfg.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		return cfg.checkFirstContracts()
+		_, err := cfg.openMark(&folder{dir: cfg.Dir})
+		return errors.Join(err, cfg.checkFirstContracts())
 	} else if err != nil {
 		return err
 	}
@@ -34,6 +35,9 @@ func CheckData(cfg Config) error {
 		return err
 	}
 	if err := f.refuseRollback(); err != nil {
+		return err
+	}
+	if _, err := cfg.openMark(f); err != nil {
 		return err
 	}
 	last, err := f.peek()

@@ -43,7 +43,7 @@ func (cfg Config) notedEpoch() (uint64, error) {
 	return epoch, nil
 }
 
-// noteEpoch does not stop the validator if it fails, since keys may be on a disk that cannot be written.
+// noteEpoch does not stop the validator if it fails, since the disk may be full.
 func (n *node) noteEpoch(handovers []*wire.Certificate) {
 	if err := n.writeEpoch(handovers); err != nil {
 		n.Log.Warn("cannot note the epoch beside the keys, so it would be lost with the data folder", "error", err)
@@ -81,7 +81,7 @@ func (n *node) hasForgotten() bool { return n.newestValidators().GetEpoch() < n.
 
 // agrees implements the snapshots' Agrees.
 func (n *node) agrees(asker mesh.Key) bool {
-	return !n.hasForgotten() && (asker == n.self || !n.muster.mark.Stale() && n.mesh.Knows(asker, n.forgottenEpoch.Load()))
+	return !n.hasForgotten() && (asker == n.self || n.mesh.Knows(asker, n.forgottenEpoch.Load()))
 }
 
 // mayStartOver reports whether a founder with no state may replay from the genesis. It may if the engine's log is there, which

@@ -25,6 +25,12 @@ func (s *lastSaved) note(height uint64) {
 	}
 }
 
+func (s *lastSaved) last() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.latest
+}
+
 // safelyBefore returns a checkpoint that a backup reaches even if it ends a little before a height.
 func (s *lastSaved) safelyBefore(height uint64) uint64 {
 	s.mu.Lock()
@@ -46,7 +52,9 @@ func (r *replica) leaveFarewell() {
 		certificates, _ = r.archivedCertificates(from, 1)
 	}
 	if !rule.Farewells.In(r.driver.View().Format) || len(certificates) == 0 {
-		r.warnUnmarked(r.muster.mark.Advance())
+		if err := r.muster.mark.Advance(); err != nil {
+			r.Log.Warn("could not raise its mark, so this stop counts as a crash", "error", err)
+		}
 		return
 	}
 	err := r.muster.mark.Leave(certificates, func(dir string) error { return r.driver.CopyTail(from, dir) })

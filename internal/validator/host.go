@@ -154,7 +154,9 @@ func (c *checkpoint) Save() (keep driver.Retention, err error) {
 	}
 	c.saved.note(c.record.GetHeight())
 	c.shipping.saved(len(c.handovers), c.record.GetHeight())
-	c.warnUnmarked(c.muster.mark.Advance())
+	if err := c.muster.mark.Advance(); err != nil {
+		return keep, err
+	}
 	c.metrics.observe(phaseCheckpoint, began)
 	return driver.Retention{
 		Offered: c.snapshots.Add(c.record.GetHeight(), c.store.Snapshot()), Bytes: max(c.LogBytes, int64(c.store.DiskBytes())),

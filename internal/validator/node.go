@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -56,7 +55,9 @@ type node struct {
 	// stopping is closed once the validator has been told to stop.
 	stopping <-chan struct{}
 	muster   *muster
-	unmarked sync.Once
+	impasse  impasse
+	// stoppedAt is the height that the last replica reached.
+	stoppedAt atomic.Uint64
 
 	// cautiousUntil is the driver's. It changes only between two replicas.
 	cautiousUntil time.Time
@@ -97,7 +98,7 @@ func validate(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	marked, err := config.readMark(n.folder)
+	marked, err := config.openMark(n.folder)
 	if err != nil {
 		return err
 	}
@@ -181,6 +182,7 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return n.seekUnreachable(ctx) })
 	group.Go(func() error { return n.replicate(ctx) })
 	group.Go(func() error { return n.runMuster(ctx) })
+	group.Go(func() error { return n.watchForImpasse(ctx) })
 	group.Go(func() error { return n.serveBackups(ctx) })
 	ended := make(chan error, 1)
 	go func() { ended <- group.Wait() }()
@@ -238,12 +240,15 @@ func (n *node) link(listener net.Listener) (err error) {
 func (n *node) snapshotConfig() snapshot.Config {
 	return snapshot.Config{
 		Consortium: n.consortium, Ledger: n.ledgerName, Key: n.Keys.Node, Network: n.channel(mesh.Snapshot), Log: n.Log,
-		Agrees: n.agrees,
+		Agrees: n.agrees, Stale: n.staleAnswer,
 	}
 }
 
 // Receive implements mesh.Handler. Without a replica, only a snapshot is of interest.
 func (n *node) Receive(from mesh.Peer, channel mesh.Channel, message []byte) {
+	if channel == mesh.Snapshot {
+		n.impasse.hear(from.Key, message)
+	}
 	if !n.muster.admits(from.Key, channel, message) {
 		return
 	}
@@ -276,7 +281,7 @@ func (n *node) nextBlock() (at time.Time, gap time.Duration) {
 
 func (n *node) stranded() bool {
 	r := n.current.Load()
-	return r != nil && r.driver.Stranded(r.archive.Highest())
+	return r != nil && !n.muster.mark.Stale() && r.driver.Stranded(r.archive.Highest())
 }
 
 // channel is the mesh as one of its users sees it.

@@ -3,12 +3,15 @@ package validator
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/mark"
 	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/snapshot"
 	"harbourline.example/calltree/wire"
 )
@@ -22,28 +25,27 @@ const (
 // muster keeps validators with stale folders from vouching for each other.
 //
 // At every start an engine asks the others how far the ledger has come, and votes only once they make a quorum with it. Their
-// answers are worth nothing if they have forgotten too. So a stale validator does not answer a request for its snapshots, and its
+// answers are worth nothing if they have forgotten too. So a stale validator lists no snapshots when it is asked, and its
 // engine hears only the seats that do, and only once those are enough. A ledger in which too many are stale therefore stands
 // still, however often they are restarted. A folder stops being stale when it has a new block.
+//
+// A folder that an earlier release left unstamped has the same bytes as an old copy of itself, and if a whole ledger is upgraded
+// at once no seat is sound. Only the absent seats could show that the others are copies. So such a folder also stops being
+// stale once every other seat has shown its checkpoint, and none of those is beyond the folder's own blocks.
 type muster struct {
 	mark  *mark.Mark
 	began time.Time
 
 	mu    sync.Mutex
 	sound map[mesh.Key]bool
+	// checkpoints has the latest of each seat that is sound or unstamped.
+	checkpoints map[mesh.Key]uint64
 	// enough is set once the engine may hear the sound seats.
 	enough bool
 }
 
-func (cfg Config) readMark(f *folder) (*mark.Mark, error) {
-	if cfg.MarkFile == "" {
-		return nil, nil //nolint:nilnil // A nil mark keeps nothing.
-	}
-	return mark.Read(cfg.MarkFile, f.path(orderDir), fmt.Sprintf("%x/%s", cfg.Genesis.ID, cfg.nameOfLedger()))
-}
-
 func newMuster(m *mark.Mark) *muster {
-	return &muster{mark: m, began: time.Now(), sound: map[mesh.Key]bool{}}
+	return &muster{mark: m, began: time.Now(), sound: map[mesh.Key]bool{}, checkpoints: map[mesh.Key]uint64{}}
 }
 
 // admits reports whether a message may be passed on.
@@ -51,13 +53,23 @@ func (m *muster) admits(from mesh.Key, channel mesh.Channel, message []byte) boo
 	if !m.mark.Stale() {
 		return true
 	}
-	answered := channel == mesh.Snapshot && snapshot.IsList(message)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if answered {
-		m.sound[from] = true
+	if channel == mesh.Snapshot {
+		held, stale := snapshot.ParseAnswer(message)
+		m.sound[from] = held != nil || m.sound[from] && stale == nil
+		m.checkpoints[from] = slices.Max(append(held.GetHeights(), stale.GetUnstamped(), m.checkpoints[from]))
 	}
 	return channel != mesh.Order || m.enough && m.sound[from]
+}
+
+// noneIsBeyond reports whether every other seat has shown a checkpoint, and none is above a height.
+func (m *muster) noneIsBeyond(height uint64, self mesh.Key, set *wire.ValidatorSet) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return !slices.ContainsFunc(driver.Others(self, set.GetValidators()), func(seat mesh.Key) bool {
+		return m.checkpoints[seat] == 0 || m.checkpoints[seat] > height
+	})
 }
 
 // count divides a set's other seats into those that have answered and those that have not.
@@ -80,7 +92,7 @@ func (m *muster) open() error {
 		return nil
 	}
 	if err := m.mark.Withdraw(); err != nil {
-		return fmt.Errorf("withdrawing the farewell of its last stop: %w", err)
+		return err
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -94,58 +106,111 @@ func (m *muster) isOpen() bool {
 	return m.enough
 }
 
-// warning says what a stale validator is waiting for, if it has waited long.
-func (m *muster) warning(self mesh.Key, set *wire.ValidatorSet) string {
-	if !m.mark.Stale() || m.isOpen() || time.Since(m.began) < musterWarnsAfter {
-		return ""
+// renew makes the folder sound.
+func (m *muster) renew() error {
+	if err := m.mark.Renew(); err != nil {
+		return err
 	}
-	sound, _ := m.count(self, set)
-	return fmt.Sprintf("its data folder is empty or out of date, so it signs nothing until %d validators that have their data "+
-		"answer, and %d have: start those, mount the right disk, or run `calltree recover`", set.Quorum()-1, len(sound))
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.enough = false
+	clear(m.sound)
+	return nil
 }
 
-// runMuster returns once the folder is not stale.
+// staleAnswer implements the snapshots' Stale.
+func (n *node) staleAnswer() *nodepb.Stale {
+	if !n.muster.mark.Stale() {
+		return nil
+	}
+	answer := &nodepb.Stale{Mustered: n.muster.isOpen()}
+	if r := n.unstamped(); r != nil {
+		answer.Unstamped = r.saved.last()
+	}
+	return answer
+}
+
+// unstamped returns the replica if all that speaks against its folder is the lack of a stamp, and otherwise nil. If the key has a
+// mark, the folder must have blocks from after that was written, as when a ledger has gone back to an earlier release and run on.
+func (n *node) unstamped() *replica {
+	r, m := n.current.Load(), n.muster.mark
+	if r == nil || m.Found() != mark.Unstamped || m.ServedAfter(time.UnixMilli(r.driver.View().TimeMs)) {
+		return nil
+	}
+	return r
+}
+
+// folderWarnings say what a validator that lacks data has waited long for, and what would make it wait after the next power cut.
+func (n *node) folderWarnings() (warnings []string) {
+	m, set := n.muster, n.newestValidators()
+	if m.mark.Found() == mark.Unmarked {
+		warnings = append(warnings, "its mark was gone when it started. If its keys are put in place at each boot, a power cut "+
+			"would stop the ledger: "+moveNotes+". A restart that finds the mark ends this warning")
+	}
+	if m.mark.Stale() && !m.isOpen() && time.Since(m.began) >= musterWarnsAfter {
+		sound, _ := m.count(n.self, set)
+		cause, remedy := "is empty or out of date", "start those, mount the right disk, or run `calltree recover`"
+		if m.mark.Found() != mark.Old {
+			cause = "has no mark to show that it is not out of date"
+			remedy = "start every validator. If that is not enough, stop it and run `calltree validator mark-latest` if it last ran " +
+				"on this very folder, or `calltree recover` if the folder is a copy"
+		}
+		warnings = append(warnings, fmt.Sprintf("its data folder %s, so it signs nothing until %d validators that have their data "+
+			"answer, and %d have: %s", cause, set.Quorum()-1, len(sound), remedy))
+	}
+	if n.impasse.reached.Load() {
+		warnings = append(warnings, fmt.Sprintf("it needs a snapshot, and fewer than %d of the validators that answer have one: "+
+			"start any others that have their data, or else stop the ledger and run `calltree recover`", set.Witnesses()))
+	}
+	return warnings
+}
+
+func (n *node) keepsUp() bool {
+	r := n.current.Load()
+	return r != nil && r.driver.KeepsUp()
+}
+
+// runMuster heals the folder whenever it is stale.
 func (n *node) runMuster(ctx context.Context) error {
 	ticker := time.NewTicker(musterEvery)
 	defer ticker.Stop()
 	heard := map[mesh.Key]bool{}
-	for n.muster.mark.Stale() {
+	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
 		}
-		set := n.newestValidators()
-		sound, silent := n.muster.count(n.self, set)
-		for _, seat := range silent {
-			snapshot.AskForList(n.channel(mesh.Snapshot), seat)
-		}
-		if len(sound) < set.Quorum()-1 {
+		if !n.muster.mark.Stale() {
+			clear(heard)
 			continue
 		}
-		if err := n.muster.open(); err != nil {
+		audible, err := n.callRoll()
+		if err != nil {
 			return err
 		}
-		if r := n.current.Load(); r != nil && r.driver.KeepsUp() {
-			n.warnUnmarked(n.muster.mark.Renew())
-			sound = append(sound, silent...)
-		}
-		for _, seat := range sound {
+		maps.DeleteFunc(heard, func(seat mesh.Key, _ bool) bool { return !slices.Contains(audible, seat) })
+		for _, seat := range audible {
 			if !heard[seat] {
 				heard[seat] = true
 				n.Connected(seat) // Its earlier messages were dropped.
 			}
 		}
 	}
-	return nil
 }
 
-// warnUnmarked does not stop the validator, since keys may be on a disk that cannot be written.
-func (n *node) warnUnmarked(err error) {
-	if err != nil {
-		n.unmarked.Do(func() {
-			n.Log.Warn("cannot keep its mark beside the keys, so it could not tell if its data folder were emptied or put back",
-				"error", err)
-		})
+// callRoll asks the seats that are not known to be sound, and returns those that the engine may hear by now.
+func (n *node) callRoll() (audible []mesh.Key, err error) {
+	m, set := n.muster, n.newestValidators()
+	sound, silent := m.count(n.self, set)
+	for _, seat := range silent {
+		snapshot.AskForList(n.channel(mesh.Snapshot), seat)
 	}
+	switch r := n.unstamped(); {
+	case m.isOpen() && n.keepsUp(), r != nil && m.noneIsBeyond(r.driver.View().Height, n.self, set):
+		return append(sound, silent...), m.renew()
+	case m.isOpen() || len(sound) >= set.Quorum()-1:
+		return sound, m.open()
+	}
+	return nil, nil
 }

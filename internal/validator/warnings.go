@@ -20,10 +20,7 @@ const (
 
 // warnings returns what this validator finds wrong, in sentences for an operator.
 func (n *node) warnings() []string {
-	warnings := n.mesh.Warnings()
-	if stale := n.muster.warning(n.self, n.newestValidators()); stale != "" {
-		warnings = append(warnings, stale)
-	}
+	warnings := append(n.mesh.Warnings(), n.folderWarnings()...)
 	r := n.current.Load()
 	if r == nil {
 		return warnings

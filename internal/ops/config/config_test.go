@@ -45,6 +45,7 @@ api_listen = ":7001"
 func TestSettingsErrorsNameTheField(t *testing.T) {
 	for text, want := range map[string]string{
 		shortest + `colour = "red"`:              `line 5: unknown field "colour"`,
+		shortest + `notes = "data/notes"`:        `notes: must be outside data`,
 		shortest + `data = 3`:                    `line 5: data = 3`,
 		shortest + `data = ""`:                   `data: must be given`,
 		shortest + `log_level = "loud"`:          `line 5: log_level`,

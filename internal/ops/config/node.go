@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"path/filepath"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/contract/script"
@@ -26,13 +27,21 @@ func (v *Validator) Node(contracts []contract.Definition, log io.Writer) (valida
 	backup, backupErr := v.openBackup()
 	return validator.Config{
 		Name: v.Name, Dir: v.Data, Genesis: file, Ledger: ledger, StateFile: v.State,
-		Keys: keys, EraseKeys: v.EraseKeys, EpochFile: v.NodeKey + ".epoch", MarkFile: mark.Beside(v.NodeKey),
+		Keys: keys, EraseKeys: v.EraseKeys, EpochFile: v.notesStem() + ".epoch", MarkFile: mark.Beside(v.notesStem()),
 		PeerListen: v.PeerListen, APIListen: v.APIListen, AdminListen: v.AdminListen, Proxy: v.Proxy, Lineages: v.lineages,
 		Contracts: contracts, Compile: script.Compile, Engines: engines, Backup: backup,
 		CacheBytes: int64(v.CacheMiB) << 20, LogBytes: int64(v.BlockLogMiB) << 20, ArchiveBytes: int64(v.ArchiveMiB) << 20,
 		LocalHistoryBytes: int64(v.LocalHistoryMiB) << 20,
 		Log:               slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: v.LogLevel})),
 	}, errors.Join(foundingErr, keysErr, blame("backup", backupErr))
+}
+
+// notesStem begins the path of each file that the validator writes about its key.
+func (v *Validator) notesStem() string {
+	if v.Notes == "" {
+		return v.NodeKey
+	}
+	return filepath.Join(v.Notes, filepath.Base(v.NodeKey))
 }
 
 // Storage says where the validator's backup is.

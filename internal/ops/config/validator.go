@@ -38,6 +38,7 @@ type Validator struct {
 	Data          string `toml:"data" comment:"The validator's own folder, on a disk that honours syncs."`
 	NodeKey       string `toml:"node_key"`
 	BLSKey        string `toml:"bls_key"`
+	Notes         string `toml:"notes,omitempty" comment:"The folder for the key's mark and other notes, if not the key's own."`
 
 	PeerListen  string `toml:"peer_listen" comment:"For other validators."`
 	APIListen   string `toml:"api_listen" comment:"For clients."`
@@ -75,7 +76,11 @@ func LoadValidator(path string) (*Validator, error) {
 	if err := v.check(); err != nil {
 		return nil, blame(path, err)
 	}
-	Resolve(path, &v.Genesis, &v.LedgerGenesis, &v.State, &v.Data, &v.NodeKey, &v.BLSKey, &v.BackupCredentials, &v.BackupKey)
+	Resolve(path, &v.Genesis, &v.LedgerGenesis, &v.State, &v.Data, &v.NodeKey, &v.BLSKey, &v.Notes,
+		&v.BackupCredentials, &v.BackupKey)
+	if inside, err := filepath.Rel(v.Data, v.Notes); v.Notes != "" && err == nil && filepath.IsLocal(inside) {
+		return nil, blame(path, errors.New("notes: must be outside data, or the mark would be lost and put back with that"))
+	}
 	if !storage.IsAddress(v.Backup) {
 		Resolve(path, &v.Backup)
 	}

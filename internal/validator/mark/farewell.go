@@ -11,12 +11,14 @@ import (
 
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/store"
 	"harbourline.example/calltree/wire"
 )
 
 // A farewell is a folder that is named for the count. It gets that name once it is whole.
 const (
 	votesDir         = "votes"
+	othersDir        = "others"
 	certificatesFile = "certificates"
 )
 
@@ -28,7 +30,21 @@ type Farewell struct {
 	Certificates []*wire.Certificate
 }
 
-func (m *Mark) farewells() string { return strings.TrimSuffix(m.file, ".mark") + ".farewell" }
+// farewells returns the owner's folder. That of the mark's first owner holds the others'.
+func (m *Mark) farewells() string {
+	dir := strings.TrimSuffix(m.file, ".mark") + ".farewell"
+	if place := m.kept.place(m.owner); place > 0 {
+		return filepath.Join(dir, othersDir, fmt.Sprint(place))
+	}
+	return dir
+}
+
+func (m *Mark) dropFarewells() error {
+	if _, err := os.Stat(filepath.Join(m.farewells(), othersDir)); err == nil {
+		return store.Empty(m.farewells(), othersDir)
+	}
+	return os.RemoveAll(m.farewells())
+}
 
 // Leave writes a farewell, once the engine has stopped. A stale folder has none to give, and any earlier one stands.
 func (m *Mark) Leave(certificates []*wire.Certificate, copyVotes func(dir string) error) error {
@@ -86,5 +102,5 @@ func (m *Mark) farewell() string { return filepath.Join(m.farewells(), fmt.Sprin
 
 func (m *Mark) hasFarewell() bool {
 	_, err := os.Stat(m.farewell())
-	return err == nil && !m.missing
+	return err == nil && m.kept.place(m.owner) >= 0
 }

@@ -2,7 +2,9 @@
 //
 // A folder that has been emptied or put back looks sound from inside, so the evidence must be elsewhere. A count is kept twice:
 // as a stamp among the votes, and as a mark beside the key. It rises at each start, checkpoint and clean stop, the stamp first.
-// A power cut can therefore leave the stamp one ahead, and any other difference means that the folder is stale.
+// A power cut can therefore leave the stamp one ahead. A folder is sound only if the two agree that far, or if the mark shows
+// that the key has never served this ledger. Any other folder is stale, also if the evidence is only missing. A validator that
+// cannot write either count does not run.
 //
 // A clean stop also leaves a farewell beside the key, which is a copy of the last votes and blocks. It holds for as long as the
 // count stays the same, and the count rises before the validator votes again.
@@ -11,82 +13,129 @@ package mark
 import (
 	"errors"
 	"fmt"
-	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
-	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/validator/store"
 )
 
 // Stamp is the name of the file that is kept among the votes.
 const Stamp = "stamp"
 
-// recordBytes is less than a sector, so that a count is written in place, all at once, and even on a full disk.
-const recordBytes = 256
-
 // Beside returns the path of a key's mark.
 func Beside(keyFile string) string { return keyFile + ".mark" }
 
 // Unused marks a key that has just been made. Only such a key helps to found a ledger.
-func Unused(file string) error { return write(file, "nobody", 0) }
+func Unused(file string) error { return records{{owner: nobody}}.write(file) }
+
+// Finding is what a mark and a stamp show of a folder. All but Sound leave it stale.
+type Finding int
+
+// The findings.
+const (
+	Sound     Finding = iota // The folder holds the key's latest votes.
+	Old                      // It has been emptied or put back.
+	Unmarked                 // It was sound once, and the mark that would show whether it still is has been lost.
+	Unstamped                // The validator that last ran on it kept no count.
+)
 
 // Mark is safe for concurrent use. A nil one is never stale, and keeps nothing.
 type Mark struct {
 	file, votes, owner string
-	stale              atomic.Bool
+	// writtenAt is when an earlier run last wrote the mark, or zero if the owner has no record.
+	writtenAt time.Time
+	stale     atomic.Bool
 
 	mu    sync.Mutex
-	count uint64
-	// missing says that there is no mark beside the key, and stamped is the count among the votes.
-	missing bool
-	stamped uint64
+	found Finding
+	kept  records
+	// count is the owner's in the mark, and stamped is the one among the votes.
+	count, stamped uint64
 }
 
 // Read compares a mark with the folder that holds the votes, and changes neither. The owner names the consortium and the
-// ledger, since a key may serve again in a consortium that is founded anew.
+// ledger. Each has a count of its own, since a key may serve in a consortium that is founded anew, and then in the old one again.
 func Read(file, votes, owner string) (*Mark, error) {
-	m := &Mark{file: file, votes: votes, owner: owner}
-	count, marked, markErr := read(file, owner)
-	stamped, hasStamp, stampErr := read(filepath.Join(votes, Stamp), owner)
+	kept, markErr := read(file)
+	stamp, stampErr := read(filepath.Join(votes, Stamp))
 	if err := errors.Join(markErr, stampErr); err != nil {
 		return nil, err
 	}
-	m.count, m.stamped, m.missing = count, stamped, !marked
-	if marked {
-		m.stale.Store(stamped != count && stamped != count+1)
-		return m, nil
+	count, marked := kept.count(owner)
+	stamped, hasStamp := stamp.count(owner)
+	m := &Mark{file: file, votes: votes, owner: owner, kept: kept, count: count, stamped: stamped}
+	if info, err := os.Stat(file); err == nil && marked {
+		m.writtenAt = info.ModTime()
 	}
-	// Earlier releases kept neither. Otherwise the key has come from a copy, which says nothing of its past.
-	logged, _ := store.Contents(votes)
-	m.stale.Store(hasStamp || len(logged) == 0)
+	unused := !marked && kept.place(anybody) < 0
+	logged, _ := store.Contents(votes, Stamp)
+	switch {
+	case marked && (stamped == count || stamped == count+1), unused && stamped == 0:
+		m.found = Sound
+	case len(logged) == 0, hasStamp && (marked || stamped == 0):
+		m.found = Old
+	case !hasStamp, unused && stamped == 1: // The release before this one stayed at 1 if it could not write the mark.
+		m.found = Unstamped
+	default:
+		m.found = Unmarked
+	}
+	m.stale.Store(m.found != Sound)
 	return m, nil
+}
+
+// Found returns what was found of the folder when it was opened.
+func (m *Mark) Found() Finding {
+	if m == nil {
+		return Sound
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.found
 }
 
 // Stale reports whether the validator may have cast votes that its folder lacks.
 func (m *Mark) Stale() bool { return m != nil && m.stale.Load() }
 
-// Begin is called before the engine opens its folder. It fails only if the folder could later pass for what it is not.
+// ServedAfter reports whether Read found that the key had served its owner after a time.
+func (m *Mark) ServedAfter(at time.Time) bool { return m.writtenAt.After(at) }
+
+// Begin is called before the engine opens its folder.
 func (m *Mark) Begin() error {
 	if m == nil {
 		return nil
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	switch {
-	case m.stale.Load() && m.missing:
-		return write(filepath.Join(m.votes, Stamp), m.owner, m.stamped)
-	case m.stale.Load() || m.count == 0: // Until its first checkpoint, a ledger's founding can be tried again.
+	if m.stale.Load() {
+		if m.found == Old { // The log that it is about to get must not pass for that of an earlier release.
+			return m.stamp(m.stamped)
+		}
 		return nil
 	}
-	left := m.hasFarewell()
-	if err := m.advance(); err != nil && left {
-		return fmt.Errorf("withdrawing the farewell of its last stop: %w", err)
+	if err := m.raise(m.stamped); err != nil || m.count == 0 { // Until its first checkpoint, a founding can be tried again.
+		return err
 	}
-	return nil
+	return m.advance()
+}
+
+// Opened is called once the engine has opened its folder. One that has thrown a damaged log away has taken the stamp with it.
+func (m *Mark) Opened() error {
+	if m == nil {
+		return nil
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	stamp, err := read(filepath.Join(m.votes, Stamp))
+	if stamped, _ := stamp.count(m.owner); err != nil || stamped == m.stamped {
+		return err
+	}
+	m.found = Old
+	m.stale.Store(true)
+	return m.stamp(0)
 }
 
 // Advance makes every earlier copy of the folder stale. It does nothing for a folder that is stale itself.
@@ -102,14 +151,15 @@ func (m *Mark) Advance() error {
 	return m.advance()
 }
 
-// Withdraw is called before a validator whose folder is stale may vote. It ends the farewell, and the folder stays stale.
+// Withdraw is called before a validator whose folder is stale may vote. The folder stays stale. The farewell ends, and a folder
+// that was sound until now becomes stale too, since neither will have those votes.
 func (m *Mark) Withdraw() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if !m.hasFarewell() {
+	if _, marked := m.kept.count(m.owner); !marked {
 		return nil
 	}
-	return m.raise(max(m.count, m.stamped) + 1)
+	return m.raise(m.unusedCount())
 }
 
 // Restamp says that the folder has been given the votes of the farewell, which goes on holding until the next start.
@@ -119,7 +169,7 @@ func (m *Mark) Restamp() error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return write(filepath.Join(m.votes, Stamp), m.owner, m.count)
+	return m.stamp(m.count)
 }
 
 // Renew says that the folder now holds all that the validator must remember.
@@ -129,58 +179,44 @@ func (m *Mark) Renew() error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.stale.Store(false)
-	return m.advance()
-}
-
-func (m *Mark) advance() error {
-	if m.missing { // A stamp with no mark would be stale at the next start.
-		if err := m.raise(m.stamped); err != nil {
-			return err
-		}
-	}
-	if err := write(filepath.Join(m.votes, Stamp), m.owner, m.count+1); err != nil {
+	if err := m.set(m.unusedCount()); err != nil {
 		return err
 	}
-	m.stamped = m.count + 1
-	return m.raise(m.count + 1)
+	m.stale.Store(false)
+	return nil
+}
+
+// unusedCount returns a count that no copy of the folder has. Beside a stale folder the mark may be lost or old too, and to count
+// on from there would one day match a copy from before.
+func (m *Mark) unusedCount() uint64 {
+	if !m.stale.Load() {
+		return m.count + 1
+	}
+	return 1<<62 + rand.Uint64N(1<<62)
+}
+
+func (m *Mark) advance() error { return m.set(m.count + 1) }
+
+func (m *Mark) set(count uint64) error {
+	if err := m.stamp(count); err != nil {
+		return err
+	}
+	return m.raise(count)
+}
+
+func (m *Mark) stamp(count uint64) error {
+	if err := (records{{m.owner, count}}).write(filepath.Join(m.votes, Stamp)); err != nil {
+		return fmt.Errorf("stamping its data folder: %w", err)
+	}
+	m.stamped = count
+	return nil
 }
 
 func (m *Mark) raise(count uint64) error {
-	if err := write(m.file, m.owner, count); err != nil {
-		return err
+	kept := m.kept.with(m.owner, count)
+	if err := kept.write(m.file); err != nil {
+		return fmt.Errorf("writing its mark: %w", err)
 	}
-	m.count, m.missing = count, false
-	return os.RemoveAll(m.farewells())
-}
-
-// read gives zero for a record of another owner, and takes a damaged one for none.
-func read(path, owner string) (count uint64, found bool, err error) {
-	record, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, false, nil
-	} else if err != nil {
-		return 0, false, err
-	}
-	var whose string
-	if fields, _ := fmt.Sscan(string(record), &whose, &count); fields < 2 {
-		return 0, false, nil
-	}
-	if whose != owner {
-		return 0, true, nil
-	}
-	return count, true, nil
-}
-
-func write(path, owner string, count uint64) error {
-	record := fmt.Sprint(owner, " ", count)
-	record += strings.Repeat(" ", max(recordBytes-1-len(record), 0)) + "\n"
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		return durable.Replace(path, []byte(record), 0o600)
-	} else if err != nil {
-		return err
-	}
-	_, err = file.WriteString(record)
-	return errors.Join(err, file.Sync(), file.Close())
+	m.kept, m.count = kept, count
+	return m.dropFarewells()
 }

@@ -81,12 +81,18 @@ func TestWhichFoldersAreStale(t *testing.T) {
 			m.must(running.Advance())
 			back()
 		}},
+		"a log that its engine has thrown away": {story: func(m machine) {
+			running := m.run()
+			m.empty()
+			m.must(running.Opened())
+			m.must(running.Advance())
+		}, stale: true},
 		"an earlier release's folder": {story: func(m machine) {
 			m.run()
 			m.must(os.Remove(m.file))
 			m.must(os.Remove(m.stamp()))
 			m.run()
-		}},
+		}, stale: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := machine{t, mark.Beside(filepath.Join(t.TempDir(), "node.key")), t.TempDir()}

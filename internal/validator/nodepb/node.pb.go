@@ -390,6 +390,7 @@ type Transfer struct {
 	//	*Transfer_Vouch
 	//	*Transfer_Fetch
 	//	*Transfer_Part
+	//	*Transfer_Stale
 	Step          isTransfer_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -486,6 +487,15 @@ func (x *Transfer) GetPart() *Part {
 	return nil
 }
 
+func (x *Transfer) GetStale() *Stale {
+	if x != nil {
+		if x, ok := x.Step.(*Transfer_Stale); ok {
+			return x.Stale
+		}
+	}
+	return nil
+}
+
 type isTransfer_Step interface {
 	isTransfer_Step()
 }
@@ -516,6 +526,11 @@ type Transfer_Part struct {
 	Part *Part `protobuf:"bytes,6,opt,name=part,proto3,oneof"`
 }
 
+type Transfer_Stale struct {
+	// Stands for Held, from a validator whose folder is stale.
+	Stale *Stale `protobuf:"bytes,7,opt,name=stale,proto3,oneof"`
+}
+
 func (*Transfer_List) isTransfer_Step() {}
 
 func (*Transfer_Held) isTransfer_Step() {}
@@ -528,6 +543,62 @@ func (*Transfer_Fetch) isTransfer_Step() {}
 
 func (*Transfer_Part) isTransfer_Step() {}
 
+func (*Transfer_Stale) isTransfer_Step() {}
+
+type Stale struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Enough sound seats have answered it to show that its set is the present one.
+	Mustered bool `protobuf:"varint,1,opt,name=mustered,proto3" json:"mustered,omitempty"`
+	// The height of its checkpoint, if its folder is stale only because an earlier release kept no count in it.
+	Unstamped     uint64 `protobuf:"varint,2,opt,name=unstamped,proto3" json:"unstamped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stale) Reset() {
+	*x = Stale{}
+	mi := &file_calltree_node_v1_node_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stale) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stale) ProtoMessage() {}
+
+func (x *Stale) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_node_v1_node_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stale.ProtoReflect.Descriptor instead.
+func (*Stale) Descriptor() ([]byte, []int) {
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Stale) GetMustered() bool {
+	if x != nil {
+		return x.Mustered
+	}
+	return false
+}
+
+func (x *Stale) GetUnstamped() uint64 {
+	if x != nil {
+		return x.Unstamped
+	}
+	return 0
+}
+
 type Held struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Heights       []uint64               `protobuf:"varint,1,rep,packed,name=heights,proto3" json:"heights,omitempty"`
@@ -537,7 +608,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[5]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +620,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[5]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +633,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Held) GetHeights() []uint64 {
@@ -583,7 +654,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[6]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +666,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[6]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +679,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Vouch) GetManifest() []byte {
@@ -639,7 +710,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[7]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +722,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[7]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +735,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Manifest) GetVersion() uint32 {
@@ -706,7 +777,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[8]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +789,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[8]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +802,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Part) GetHeight() uint64 {
@@ -769,7 +840,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[9]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +852,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[9]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +865,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Checkpoint) GetConsortium() []byte {
@@ -843,7 +914,7 @@ type Archived struct {
 
 func (x *Archived) Reset() {
 	*x = Archived{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[10]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +926,7 @@ func (x *Archived) String() string {
 func (*Archived) ProtoMessage() {}
 
 func (x *Archived) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[10]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +939,7 @@ func (x *Archived) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archived.ProtoReflect.Descriptor instead.
 func (*Archived) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Archived) GetHeight() uint64 {
@@ -937,7 +1008,7 @@ type Past struct {
 
 func (x *Past) Reset() {
 	*x = Past{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[11]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1020,7 @@ func (x *Past) String() string {
 func (*Past) ProtoMessage() {}
 
 func (x *Past) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[11]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1033,7 @@ func (x *Past) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Past.ProtoReflect.Descriptor instead.
 func (*Past) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Past) GetBefore() uint64 {
@@ -1014,7 +1085,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[12]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1097,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[12]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1110,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Run) GetBlocks() []*Archived {
@@ -1078,7 +1149,7 @@ type Retirement struct {
 
 func (x *Retirement) Reset() {
 	*x = Retirement{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1161,7 @@ func (x *Retirement) String() string {
 func (*Retirement) ProtoMessage() {}
 
 func (x *Retirement) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1174,7 @@ func (x *Retirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
 func (*Retirement) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Retirement) GetValidators() *wire.ValidatorSet {
@@ -1171,15 +1242,19 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12:\n" +
 	"\vcertificate\x18\x04 \x01(\v2\x18.calltree.v1.CertificateR\vcertificate\x12\x12\n" +
-	"\x04gone\x18\x05 \x01(\bR\x04gone\"\xf9\x01\n" +
+	"\x04gone\x18\x05 \x01(\bR\x04gone\"\xaa\x02\n" +
 	"\bTransfer\x12\x14\n" +
 	"\x04list\x18\x01 \x01(\bH\x00R\x04list\x12,\n" +
 	"\x04held\x18\x02 \x01(\v2\x16.calltree.node.v1.HeldH\x00R\x04held\x12\x12\n" +
 	"\x03pin\x18\x03 \x01(\x04H\x00R\x03pin\x12/\n" +
 	"\x05vouch\x18\x04 \x01(\v2\x17.calltree.node.v1.VouchH\x00R\x05vouch\x12.\n" +
 	"\x05fetch\x18\x05 \x01(\v2\x16.calltree.node.v1.PartH\x00R\x05fetch\x12,\n" +
-	"\x04part\x18\x06 \x01(\v2\x16.calltree.node.v1.PartH\x00R\x04partB\x06\n" +
-	"\x04step\" \n" +
+	"\x04part\x18\x06 \x01(\v2\x16.calltree.node.v1.PartH\x00R\x04part\x12/\n" +
+	"\x05stale\x18\a \x01(\v2\x17.calltree.node.v1.StaleH\x00R\x05staleB\x06\n" +
+	"\x04step\"A\n" +
+	"\x05Stale\x12\x1a\n" +
+	"\bmustered\x18\x01 \x01(\bR\bmustered\x12\x1c\n" +
+	"\tunstamped\x18\x02 \x01(\x04R\tunstamped\" \n" +
 	"\x04Held\x12\x18\n" +
 	"\aheights\x18\x01 \x03(\x04R\aheights\"A\n" +
 	"\x05Vouch\x12\x1a\n" +
@@ -1241,45 +1316,47 @@ func file_calltree_node_v1_node_proto_rawDescGZIP() []byte {
 	return file_calltree_node_v1_node_proto_rawDescData
 }
 
-var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_calltree_node_v1_node_proto_goTypes = []any{
 	(*Offer)(nil),             // 0: calltree.node.v1.Offer
 	(*Pulse)(nil),             // 1: calltree.node.v1.Pulse
 	(*Notice)(nil),            // 2: calltree.node.v1.Notice
 	(*Share)(nil),             // 3: calltree.node.v1.Share
 	(*Transfer)(nil),          // 4: calltree.node.v1.Transfer
-	(*Held)(nil),              // 5: calltree.node.v1.Held
-	(*Vouch)(nil),             // 6: calltree.node.v1.Vouch
-	(*Manifest)(nil),          // 7: calltree.node.v1.Manifest
-	(*Part)(nil),              // 8: calltree.node.v1.Part
-	(*Checkpoint)(nil),        // 9: calltree.node.v1.Checkpoint
-	(*Archived)(nil),          // 10: calltree.node.v1.Archived
-	(*Past)(nil),              // 11: calltree.node.v1.Past
-	(*Run)(nil),               // 12: calltree.node.v1.Run
-	(*Retirement)(nil),        // 13: calltree.node.v1.Retirement
-	(*wire.Reading)(nil),      // 14: calltree.v1.Reading
-	(*wire.Certificate)(nil),  // 15: calltree.v1.Certificate
-	(*wire.ValidatorSet)(nil), // 16: calltree.v1.ValidatorSet
+	(*Stale)(nil),             // 5: calltree.node.v1.Stale
+	(*Held)(nil),              // 6: calltree.node.v1.Held
+	(*Vouch)(nil),             // 7: calltree.node.v1.Vouch
+	(*Manifest)(nil),          // 8: calltree.node.v1.Manifest
+	(*Part)(nil),              // 9: calltree.node.v1.Part
+	(*Checkpoint)(nil),        // 10: calltree.node.v1.Checkpoint
+	(*Archived)(nil),          // 11: calltree.node.v1.Archived
+	(*Past)(nil),              // 12: calltree.node.v1.Past
+	(*Run)(nil),               // 13: calltree.node.v1.Run
+	(*Retirement)(nil),        // 14: calltree.node.v1.Retirement
+	(*wire.Reading)(nil),      // 15: calltree.v1.Reading
+	(*wire.Certificate)(nil),  // 16: calltree.v1.Certificate
+	(*wire.ValidatorSet)(nil), // 17: calltree.v1.ValidatorSet
 }
 var file_calltree_node_v1_node_proto_depIdxs = []int32{
-	14, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
+	15, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
 	3,  // 1: calltree.node.v1.Notice.shares:type_name -> calltree.node.v1.Share
-	14, // 2: calltree.node.v1.Notice.reading:type_name -> calltree.v1.Reading
-	15, // 3: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
-	5,  // 4: calltree.node.v1.Transfer.held:type_name -> calltree.node.v1.Held
-	6,  // 5: calltree.node.v1.Transfer.vouch:type_name -> calltree.node.v1.Vouch
-	8,  // 6: calltree.node.v1.Transfer.fetch:type_name -> calltree.node.v1.Part
-	8,  // 7: calltree.node.v1.Transfer.part:type_name -> calltree.node.v1.Part
-	15, // 8: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
-	12, // 9: calltree.node.v1.Past.run:type_name -> calltree.node.v1.Run
-	15, // 10: calltree.node.v1.Past.handovers:type_name -> calltree.v1.Certificate
-	10, // 11: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
-	16, // 12: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 2: calltree.node.v1.Notice.reading:type_name -> calltree.v1.Reading
+	16, // 3: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
+	6,  // 4: calltree.node.v1.Transfer.held:type_name -> calltree.node.v1.Held
+	7,  // 5: calltree.node.v1.Transfer.vouch:type_name -> calltree.node.v1.Vouch
+	9,  // 6: calltree.node.v1.Transfer.fetch:type_name -> calltree.node.v1.Part
+	9,  // 7: calltree.node.v1.Transfer.part:type_name -> calltree.node.v1.Part
+	5,  // 8: calltree.node.v1.Transfer.stale:type_name -> calltree.node.v1.Stale
+	16, // 9: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
+	13, // 10: calltree.node.v1.Past.run:type_name -> calltree.node.v1.Run
+	16, // 11: calltree.node.v1.Past.handovers:type_name -> calltree.v1.Certificate
+	11, // 12: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
+	17, // 13: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_calltree_node_v1_node_proto_init() }
@@ -1295,6 +1372,7 @@ func file_calltree_node_v1_node_proto_init() {
 		(*Transfer_Vouch)(nil),
 		(*Transfer_Fetch)(nil),
 		(*Transfer_Part)(nil),
+		(*Transfer_Stale)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1302,7 +1380,7 @@ func file_calltree_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_node_v1_node_proto_rawDesc), len(file_calltree_node_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

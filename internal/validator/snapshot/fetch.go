@@ -126,6 +126,8 @@ func (f *Fetcher) agree(ctx context.Context, atLeast uint64) (*offer, error) {
 			unanswered[m.from] = 0
 			if heights := m.GetHeld().GetHeights(); m.GetHeld() != nil && len(heights) <= listedHeights {
 				held[m.from] = heights
+			} else if m.GetStale().GetMustered() { // It vouches for nothing, but it knows that this set is the present one.
+				held[m.from] = nil
 			}
 			if o := f.open(m.from, m.GetVouch()); o != nil && o.GetHeight() == height && height > 0 {
 				if vouches[m.from] = o.encoded; f.match(vouches, o) {

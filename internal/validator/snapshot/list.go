@@ -14,8 +14,11 @@ func AskForList(network order.Network, whom order.NodeKey) {
 	(&Config{Network: network}).send(whom, listing)
 }
 
-// IsList reports whether a message is such an answer.
-func IsList(message []byte) bool {
+// ParseAnswer returns such an answer, which is of one of two kinds. Both are nil for any other message.
+func ParseAnswer(message []byte) (*nodepb.Held, *nodepb.Stale) {
 	var transfer nodepb.Transfer
-	return len(message) <= listBytes && untrusted.UnmarshalPeer(message, &transfer) == nil && transfer.GetHeld() != nil
+	if len(message) > listBytes || untrusted.UnmarshalPeer(message, &transfer) != nil {
+		return nil, nil
+	}
+	return transfer.GetHeld(), transfer.GetStale()
 }

@@ -40,6 +40,8 @@ type Config struct {
 	Network    order.Network
 	// Agrees reports whether an asker, which may be this validator, knows of the latest epoch that this one has been in.
 	Agrees func(asker order.NodeKey) bool
+	// Stale returns what the validator answers in place of its checkpoints, or nil if its folder is sound. It may be nil.
+	Stale func() *nodepb.Stale
 	// Cramped reports whether the disk is down to its reserve. It is only for a Server, and may be nil.
 	Cramped func() bool
 	// Crowding is long while the machines are short of CPU. It is only for a Server, and may be nil.
@@ -57,9 +59,16 @@ var listing = &nodepb.Transfer{Step: &nodepb.Transfer_List{List: true}}
 
 // answer says which checkpoints this validator holds, unless that would confirm a set which has been replaced.
 func (c *Config) answer(asker order.NodeKey, held *nodepb.Held) {
-	if c.Agrees(asker) {
-		c.send(asker, &nodepb.Transfer{Step: &nodepb.Transfer_Held{Held: held}})
+	if !c.Agrees(asker) {
+		return
 	}
+	reply := &nodepb.Transfer{Step: &nodepb.Transfer_Held{Held: held}}
+	if c.Stale != nil {
+		if stale := c.Stale(); stale != nil {
+			reply.Step = &nodepb.Transfer_Stale{Stale: stale}
+		}
+	}
+	c.send(asker, reply)
 }
 
 func pinOf(height uint64) *nodepb.Transfer {

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package mark
+
+func inMemory(string) bool { return false }

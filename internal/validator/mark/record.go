@@ -1,0 +1,87 @@
+package mark
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+
+	"harbourline.example/calltree/internal/durable"
+)
+
+// recordBytes divides a sector, so that a count is written in place, all at once, and even on a full disk.
+const recordBytes = 256
+
+// These stand where a record would name its owner.
+const (
+	// nobody is the only record of a key that has just been made.
+	nobody = "nobody"
+	// anybody says that records have been lost, so that the key may have voted for an owner that has none.
+	anybody = "anybody"
+)
+
+// record is the count of one ledger of one consortium.
+type record struct {
+	owner string
+	count uint64
+}
+
+// records are the contents of a mark or a stamp. An owner keeps its place among them for good.
+type records []record
+
+// place is -1 for an owner that has no record.
+func (r records) place(owner string) int {
+	return slices.IndexFunc(r, func(each record) bool { return each.owner == owner })
+}
+
+func (r records) count(owner string) (count uint64, found bool) {
+	if place := r.place(owner); place >= 0 {
+		return r[place].count, true
+	}
+	return 0, false
+}
+
+func (r records) with(owner string, count uint64) records {
+	next := slices.Clone(r)
+	if place := max(r.place(owner), r.place(nobody)); place >= 0 {
+		next[place] = record{owner, count}
+		return next
+	}
+	if len(r) == 1 && r[0].owner == anybody { // The release before this one reads only the first record.
+		return records{{owner, count}, r[0]}
+	}
+	return append(next, record{owner, count})
+}
+
+// read takes a record that is damaged, or a file that is empty or absent, for a lost record.
+func read(path string) (found records, err error) {
+	contents, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for line := range strings.SplitSeq(strings.TrimSpace(string(contents)), "\n") {
+		var next record
+		if fields, _ := fmt.Sscan(line, &next.owner, &next.count); fields < 2 {
+			next = record{owner: anybody}
+		}
+		found = append(found, next)
+	}
+	return found, nil
+}
+
+func (r records) write(path string) error {
+	var contents []byte
+	for _, each := range r {
+		contents = fmt.Appendf(contents, "%-*s\n", recordBytes-1, fmt.Sprint(each.owner, " ", each.count))
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return durable.Replace(path, contents, 0o600)
+	} else if err != nil {
+		return err
+	}
+	_, err = file.Write(contents)
+	return errors.Join(err, file.Sync(), file.Close())
+}

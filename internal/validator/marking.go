@@ -1,0 +1,61 @@
+package validator
+
+import (
+	"errors"
+	"fmt"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/validator/mark"
+)
+
+const moveNotes = "set `notes` in validator.toml to a folder that it can write and that outlasts a reboot"
+
+func (cfg Config) readMark(f *folder) (*mark.Mark, error) {
+	if cfg.MarkFile == "" {
+		return nil, nil //nolint:nilnil // A nil mark keeps nothing.
+	}
+	return mark.Read(cfg.MarkFile, f.path(orderDir), fmt.Sprintf("%x/%s", cfg.Genesis.ID, cfg.nameOfLedger()))
+}
+
+// openMark refuses a mark that would not show it if the folder were emptied or put back. It changes nothing.
+func (cfg Config) openMark(f *folder) (*mark.Mark, error) {
+	m, err := cfg.readMark(f)
+	if m == nil {
+		return nil, err
+	}
+	if err := m.CheckPlace(); err != nil {
+		return nil, fmt.Errorf("%w. It could not tell an old data folder from the latest: %s, and move the mark there", err, moveNotes)
+	}
+	// Any other key may be new, and have been given a copy of a peer's folder.
+	if key, _ := identity.PublicKey(cfg.Keys.Node); m.PassesForUnused() && cfg.Ledger.GetValidators().Seat(key) >= 0 {
+		return nil, fmt.Errorf("%s is a copy from before the key was used, with which an emptied folder would found the ledger "+
+			"again: delete that mark here, and from every copy of the keys", cfg.MarkFile)
+	}
+	return m, nil
+}
+
+// MarkLatest takes an operator's word that the folder of a stopped validator is the one on which its key last ran. It refuses
+// one that is known to have been emptied or put back, and reports whether the word was needed.
+func MarkLatest(cfg Config) (needed bool, err error) {
+	f, err := lockFolder(cfg.Dir)
+	if errors.Is(err, errInUse) {
+		return false, fmt.Errorf("%w. Stop it first", err)
+	} else if err != nil {
+		return false, err
+	}
+	defer f.close()
+	m, err := cfg.openMark(f)
+	if err != nil || !m.Stale() {
+		return false, err
+	}
+	if m.Found() == mark.Old {
+		return false, fmt.Errorf("%s has been emptied or put back, and lacks the latest votes of %s: mount the right disk, "+
+			"or run `calltree recover`", cfg.Dir, cfg.Name)
+	}
+	if last, _ := f.peek(); last != nil { // A state that is lost or damaged can be fetched again. The word is about the votes.
+		if err := cfg.checkOwner(last); err != nil {
+			return false, err
+		}
+	}
+	return true, m.Renew()
+}
