@@ -2,6 +2,7 @@ package validator
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"time"
 
@@ -29,11 +30,15 @@ func (r *replica) newShipping(view *ledger.View) shipping {
 	if r.Backup == nil {
 		return shipping{}
 	}
+	var contracts []string
+	for _, definition := range r.Contracts {
+		contracts = append(contracts, fmt.Sprint(definition.Name, " ", definition.Version))
+	}
 	return shipping{shipment.New(shipment.Config{
 		Shelf: r.shelf(), Key: r.Keys.Node, Store: r.store, Archive: r.archive, Cold: r.LocalHistoryBytes > 0,
 		Handovers: func() []*wire.Certificate { return r.driver.View().Handovers },
 		Entitled:  func() bool { return r.driver.Seat() >= 0 || r.driver.View().IsObserver(r.self[:]) },
-		Crowding:  r.driver.Crowding, Failed: r.metrics.backupFailures.Inc, Log: r.Log,
+		Crowding:  r.driver.Crowding, Failed: r.metrics.backupFailures.Inc, Log: r.Log, Contracts: contracts,
 	}, shipment.Point{Epoch: view.Validators.GetEpoch(), Height: view.Height})}
 }
 

@@ -220,6 +220,17 @@ func TestHistoryThatNeitherPlaceHasIsReported(t *testing.T) {
 	}
 }
 
+func TestABinaryWithOtherContractsShipsACheckpointAfterAllTheLog(t *testing.T) {
+	b := newLightBench(t)
+	b.Contracts = []string{"counter 2"}
+	executedByOthers := b.height
+	b.restart()
+	b.settle()
+	if at := must(b.Shelf.List(t.Context())).checkpoint(); at.Height < executedByOthers {
+		t.Errorf("a recovery would execute blocks %d to %d again", at.Height+1, executedByOthers)
+	}
+}
+
 func TestAShipperThatGetsNoBlocksIsBehind(t *testing.T) {
 	b := newLightBench(t)
 	b.queue.latest.at = b.queue.latest.at.Add(-time.Hour)

@@ -22,8 +22,8 @@ type Label struct {
 	checkpointBytes uint64
 }
 
-// keys has short hashes of the key that encrypts a backup, and of the node key that signs its checkpoints.
-type keys struct{ backup, node uint64 }
+// keys has short hashes of what it takes to restore a backup: the key that encrypts it, and its shipper's node key and contracts.
+type keys struct{ backup, shipper uint64 }
 
 const (
 	labelName = labelDir + "/%012d-%016x-%016x-%016x-%d-%d-%d-%d-%d-%d-%d"
@@ -32,7 +32,7 @@ const (
 
 func (l *Label) fields() []any {
 	return []any{
-		&l.serial, &l.shelf, &l.backup, &l.node, &l.since.Epoch, &l.since.Height, &l.renewBelow,
+		&l.serial, &l.shelf, &l.backup, &l.shipper, &l.since.Epoch, &l.since.Height, &l.renewBelow,
 		&l.checkpoint.Epoch, &l.checkpoint.Height, &l.checkpointBytes, &l.HistoryFrom,
 	}
 }

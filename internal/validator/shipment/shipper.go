@@ -37,6 +37,8 @@ type Config struct {
 	// believed, which one of a newcomer would not.
 	Handovers func() []*wire.Certificate
 	Entitled  func() bool
+	// Contracts names the versions that this binary has. It may be unable to execute the log that a binary with others has shipped.
+	Contracts []string
 	// Cold says that the archive reads its old history from the storage, where other shelves may have a part of it.
 	Cold bool
 	// Crowding is long while the machine is short of CPU.

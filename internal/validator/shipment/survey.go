@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"path"
@@ -116,7 +117,7 @@ func (s *Shipper) readKeys() (keys, error) {
 		s.mu.Unlock()
 	}
 	node, err := identity.PublicKey(s.Key)
-	hash := identity.Hash("calltree/shipper", node)
+	hash := identity.Hash("calltree/shipper", fmt.Append(nil, node, slices.Sorted(slices.Values(s.Contracts))))
 	return keys{backup, binary.BigEndian.Uint64(hash[:])}, err
 }
 
