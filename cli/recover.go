@@ -52,7 +52,10 @@ been restarted. Otherwise it may have signed blocks that are lost, and the comma
 
 The ledger can then go on only by a cut, which a majority of its operators sign. They pass one file round, and each runs this
 command with --cut FILE and the same sources. The first drafts it. Each checks it against the sources, and SIGNS it. Once it has
-enough signatures, the command fills the folder, so those who signed earlier run it again.`,
+enough signatures, the command fills the folder, so those who signed earlier run it again.
+
+With --dry-run and no --from or --cut, it also rebuilds the ledger from each validator's own backup alone, and reads all the
+history there. It fails if any of that is damaged or missing.`,
 		Example: app.examples(
 			"recover /srv/calltree/cash",
 			"recover /srv/calltree/cash --from https://s3.example/backups --credentials s3.keys --key backup.key",
@@ -76,6 +79,12 @@ enough signatures, the command fills the folder, so those who signed earlier run
 			switch err := validator.Recover(command.Context(), request, report.show); {
 			case errors.Is(err, validator.ErrDamagedSource):
 				return fmt.Errorf("%w, so nothing has been changed: add a source, or go on without that part with --accept-damage", err)
+			case errors.Is(err, validator.ErrLockedSource):
+				return fmt.Errorf("%w, so nothing has been changed: give --key a file with all the secret keys, use a binary with that "+
+					"contract, or leave that backup out with --without", err)
+			case errors.Is(err, validator.ErrOutage):
+				return fmt.Errorf("%w\nNothing has been changed: put that right, and run this again. If the source is gone for good, "+
+					"take it out of --from, or of backup in the validator's settings", err)
 			case errors.Is(err, recovery.ErrDisputed):
 				return fmt.Errorf("%w. Add other operators' sources, or give the hash that you believe with --state", err)
 			case err != nil:

@@ -33,7 +33,9 @@ func (r *recoveryReport) show(found *validator.Findings) {
 	}
 	for _, fault := range found.Faults {
 		kind := "Passed over"
-		if fault.Costly {
+		if fault.Costly && fault.IsLocked() {
+			kind = "NOT OPENED"
+		} else if fault.Costly {
 			kind = "DAMAGED"
 		}
 		r.say("%s: %s: %v", kind, fault.Source, fault.Err)
@@ -53,6 +55,9 @@ func (r *recoveryReport) show(found *validator.Findings) {
 		found.Height, timestamp(found.TimeMs), found.HistoryFrom)
 	r.say("It began from the checkpoint of block %d in %s. The state at block %d has the hash %x.",
 		found.Began, found.Base, found.Checkpoint, found.StateHash)
+	for _, tried := range found.Tried {
+		r.say("By itself, %s reaches block %d.", tried.Source, tried.Height)
+	}
 	for _, proof := range found.Missing[:min(len(found.Missing), mostMissing)] {
 		r.say("BLOCKS ARE MISSING: %s.", proof)
 	}

@@ -41,8 +41,8 @@ func inFolder[T any](ctx context.Context, f *folder, work func() (T, error)) (no
 	done := make(chan error, 1)
 	go func() {
 		defer func() { <-f.calls }()
-		_, err := os.Stat(f.root)
-		if errors.Is(err, fs.ErrNotExist) {
+		root, err := os.Stat(f.root)
+		if errors.Is(err, fs.ErrNotExist) || err == nil && !root.IsDir() {
 			err = fmt.Errorf("there is no folder %s: make it, or mount it", f.root)
 		} else if err == nil {
 			result, err = work()

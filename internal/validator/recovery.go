@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,6 +49,7 @@ type Findings struct {
 	Sources []*recovery.Source
 	Faults  []recovery.Fault
 	States  []*recovery.State
+	Tried   []Tried
 	// Base names the source of the checkpoint of block Began.
 	Base  string
 	Began uint64
@@ -88,9 +90,6 @@ const (
 	Awaiting  Fate = "awaiting"  // The cut lacks signatures.
 	Entering  Fate = "entering"  // It gets the state with which the cut's epoch begins.
 )
-
-// ErrDamagedSource means that something is lost which a source should have had.
-var ErrDamagedSource = errors.New("a source is damaged, and no other makes up for it")
 
 // patient is a validator that is being recovered.
 type patient struct {
@@ -135,6 +134,8 @@ func Recover(ctx context.Context, request Recovery, show func(*Findings)) (err e
 	if err := r.admit(); err != nil {
 		return err
 	}
+	ctx, cancel := r.haltOnOutage(ctx)
+	defer cancel(nil)
 	r.findSources(ctx)
 	r.config.Evidence = append(r.config.Evidence, r.handovers...)
 	if r.Cut != nil {
@@ -143,6 +144,7 @@ func Recover(ctx context.Context, request Recovery, show func(*Findings)) (err e
 	err = r.rebuild(ctx)
 	if err == nil {
 		r.judge()
+		err = r.tryBackups(ctx)
 	}
 	show(&r.Findings)
 	if err != nil || r.DryRun {
@@ -233,8 +235,8 @@ func (r *recoverer) rebuild(ctx context.Context) (err error) {
 		}
 	}
 	r.rebuilt, err = recovery.Rebuild(ctx, r.config, r.Sources)
-	r.Faults, r.States = slices.Concat(r.unread, r.rebuilt.Faults), r.rebuilt.States
-	if err != nil {
+	r.States = r.rebuilt.States
+	if err = cmp.Or(r.takeFaults(ctx, slices.Concat(r.unread, r.rebuilt.Faults)), err); err != nil {
 		return err
 	}
 	view := r.rebuilt.Machine.View()
@@ -246,8 +248,8 @@ func (r *recoverer) rebuild(ctx context.Context) (err error) {
 	if r.StateHash, err = r.rebuilt.StateHash(); err != nil {
 		return err
 	}
-	if !r.AcceptDamage && slices.ContainsFunc(r.Faults, func(f recovery.Fault) bool { return f.Costly }) {
-		return ErrDamagedSource
+	if err := r.refuseLoss(); err != nil {
+		return err
 	}
 	r.weighEvidence()
 	return nil

@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 
-	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator/recovery"
 	"harbourline.example/calltree/wire"
 )
@@ -31,15 +30,7 @@ func (r *recoverer) findSources(ctx context.Context) {
 	for _, file := range r.Files {
 		r.note(file, r.addFile(file))
 	}
-	for i, s := range storages {
-		if slices.ContainsFunc(storages[:i], func(earlier *storage.Storage) bool { return earlier.String() == s.String() }) {
-			continue
-		}
-		shipped, err := r.config.Shipped(ctx, s)
-		shipped = slices.DeleteFunc(shipped, func(s *recovery.Source) bool { return slices.Contains(r.Without, s.Owner) })
-		r.Sources = append(r.Sources, shipped...)
-		r.note(s.String(), err)
-	}
+	r.addStorages(ctx, storages)
 }
 
 // addLineage takes the handovers that a validator has noted, and those that its operator has seen as a client.

@@ -34,19 +34,24 @@ func (r *Rebuilt) gatherHistory(ctx context.Context) error {
 	// The search goes from the back, so that it can drop what it has passed.
 	slices.SortStableFunc(offered, func(a, b segment) int { return cmp.Compare(a.First, b.First) })
 	r.HistoryFrom = r.Began + 1
+	oldest, from := r.oldestShipped()
 	if r.Cold && r.ArchiveBytes > 0 && len(offered) > 0 {
 		// If a validator's own storage lacks what is left out here, it must say so, and not that it has been pruned.
-		if err := archive.NoteStored(r.Archive, offered[0].First); err != nil {
+		if err := archive.NoteStored(r.Archive, min(from, offered[0].First)); err != nil {
 			return err
 		}
 	}
-	var bytes int64
+	all, bytes := slices.Clone(offered), int64(0)
 	for need, taken := r.Began+1, 0; ; taken++ {
 		for len(offered) > 0 && offered[len(offered)-1].First >= need {
 			offered = offered[:len(offered)-1]
 		}
-		if r.ArchiveBytes > 0 && bytes >= r.ArchiveBytes {
+		isFull := r.ArchiveBytes > 0 && bytes >= r.ArchiveBytes
+		if isFull {
 			offered = slices.DeleteFunc(offered, func(s segment) bool { return s.ownPath == "" })
+		}
+		if len(offered) == 0 && !isFull && from < need {
+			r.Faults = append(r.Faults, lacksHistory(oldest, from, need))
 		}
 		if len(offered) == 0 || ctx.Err() != nil {
 			return errors.Join(context.Cause(ctx), store.SyncDir(r.Archive))
@@ -56,7 +61,8 @@ func (r *Rebuilt) gatherHistory(ctx context.Context) error {
 			return err
 		}
 		if first == need {
-			if first, err = r.passGap(offered, need); err != nil {
+			spared := isFull && slices.ContainsFunc(all, func(s segment) bool { return s.First < need && need <= s.End })
+			if first, err = r.passGap(offered, need, spared); err != nil {
 				return err
 			}
 		} else if r.HistoryFrom == need {
@@ -64,6 +70,18 @@ func (r *Rebuilt) gatherHistory(ctx context.Context) error {
 		}
 		need, bytes = first, bytes+size
 	}
+}
+
+// oldestShipped returns the lowest height of history that a shelf's label says it has had. Its files cannot show that the oldest
+// of them have gone.
+func (r *Rebuilt) oldestShipped() (oldest *Source, from uint64) {
+	from = r.Began + 1
+	for _, source := range r.sources {
+		if 0 < source.historyFrom && source.historyFrom < from {
+			oldest, from = source, source.historyFrom
+		}
+	}
+	return oldest, from
 }
 
 // takeSegment stores one that ends just below a height, and returns its first. It returns that same height if none is sound.
@@ -81,7 +99,7 @@ func (r *Rebuilt) takeSegment(
 			r.Faults = append(r.Faults, faults...)
 			return s.First, int64(len(contents)), durable.WriteNew(path, contents, 0o600)
 		}
-		faults = append(faults, Fault{Source: s.source.Name, Err: fmt.Errorf("its history from block %d: %w", s.First, flaw)})
+		faults = append(faults, Fault{Source: s.source.Name, Err: s.explain(flaw)})
 	}
 	for _, fault := range faults {
 		fault.Costly = true
@@ -103,8 +121,9 @@ func reaching(offered []segment, need uint64) (found []segment) {
 	return found
 }
 
-// passGap marks the blocks below a height that no source has, and returns the first of them.
-func (r *Rebuilt) passGap(offered []segment, need uint64) (first uint64, err error) {
+// passGap marks the blocks below a height that are not offered, and returns the first of them. That is a fault, unless it is the
+// limit that has spared them.
+func (r *Rebuilt) passGap(offered []segment, need uint64, spared bool) (first uint64, err error) {
 	var below *segment
 	for i, s := range offered {
 		end := s.End
@@ -115,10 +134,8 @@ func (r *Rebuilt) passGap(offered []segment, need uint64) (first uint64, err err
 			first, below = end, &offered[i]
 		}
 	}
-	if len(reaching(offered, need)) == 0 {
-		r.Faults = append(r.Faults, Fault{
-			Source: below.source.Name, Costly: true, Err: fmt.Errorf("its history lacks blocks %d to %d", first, need-1),
-		})
+	if len(reaching(offered, need)) == 0 && !spared {
+		r.Faults = append(r.Faults, lacksHistory(below.source, first, need))
 	}
 	return first, os.WriteFile(archive.PathOf(r.Archive, first), nil, 0o600)
 }

@@ -46,6 +46,8 @@ type Config struct {
 	Chosen []byte
 	// Evidence are certificates from elsewhere, such as receipts.
 	Evidence []*wire.Certificate
+	// Halt is told of an outage of storage, and must end the context.
+	Halt func(outage error)
 	// Uncertified lets the rebuilding go on through final blocks whose certificates are lost.
 	Uncertified bool
 	// UpTo, if it is not zero, is the last block that is wanted.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
+	"slices"
 
 	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -16,44 +18,91 @@ import (
 // shipmentsAhead is how many objects of a log are fetched at once.
 const shipmentsAhead = 16
 
-// Shipped returns a source for each validator that has shipped its backup to some storage.
-func (c Config) Shipped(ctx context.Context, from *storage.Storage) (sources []*Source, err error) {
+// ErrNoBackup means that a storage has nothing of the ledger.
+var ErrNoBackup = errors.New("no backup of this ledger is there")
+
+// Shipped returns a source for each validator that has shipped its backup to some storage, but for those that are named.
+func (c Config) Shipped(ctx context.Context, from *storage.Storage, without []string) (sources []*Source, err error) {
 	shelves, foreign, err := shipment.Shelves(ctx, from, c.Ledger.Consortium, c.name())
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, c.halting(err)
 	case len(shelves) == 0 && foreign:
-		return nil, fmt.Errorf("%s holds the backup of another consortium's ledger %s", from, c.name())
+		return nil, fmt.Errorf("%w, only that of another consortium's ledger %s", ErrNoBackup, c.name())
 	case len(shelves) == 0:
-		return nil, fmt.Errorf("%s holds no backup of ledger %s", from, c.name())
+		return nil, ErrNoBackup
 	}
 	for _, shelf := range shelves {
+		if slices.Contains(without, shelf.Validator()) {
+			continue
+		}
 		contents, err := shelf.List(ctx)
 		if err != nil {
-			return nil, err
+			return nil, c.halting(err)
 		}
-		sources = append(sources, shelfSource(shelf, contents))
+		source := c.shelfSource(shelf, contents)
+		if source.Locked, err = shelf.IsLocked(ctx, contents); IsOutage(err) {
+			return nil, c.halting(err)
+		}
+		sources = append(sources, source)
 	}
 	return sources, nil
 }
 
-func shelfSource(shelf shipment.Shelf, contents *shipment.Contents) *Source {
-	s := &Source{Name: fmt.Sprintf("the backup that %.80s shipped to %s", shelf.Validator(), shelf.Storage)}
-	s.Owner = shelf.Validator()
+// halting returns an error as it is, and ends the recovery if it is an outage.
+func (c Config) halting(err error) error {
+	if IsOutage(err) {
+		c.Halt(err)
+	}
+	return err
+}
+
+// NameOf returns the name that a shelf has as a source.
+func NameOf(shelf shipment.Shelf) string {
+	return fmt.Sprintf("the backup that %.80s shipped to %s", shelf.Validator(), shelf.Storage)
+}
+
+// IsBeside reports whether it is another backup in the same storage as a shipped one.
+func (s *Source) IsBeside(shipped *Source) bool { return s != shipped && s.storage == shipped.storage }
+
+func (c Config) shelfSource(shelf shipment.Shelf, contents *shipment.Contents) *Source {
+	s := &Source{
+		Name: NameOf(shelf), Owner: shelf.Validator(), Claimed: contents.End().Height, reach: contents.End(),
+		storage: shelf.Storage.String(), historyFrom: contents.Label.HistoryFrom,
+	}
+	// A shipper deletes a checkpoint and its log only after it has shipped a newer one.
+	weigh := func(ctx context.Context, err error) error {
+		if errors.Is(err, fs.ErrNotExist) {
+			isNew := func(at shipment.Point) bool { return !slices.Contains(contents.Checkpoints, at) }
+			if now, unlisted := shelf.List(ctx); unlisted != nil {
+				err = unlisted
+			} else if slices.ContainsFunc(now.Checkpoints, isNew) {
+				err = fmt.Errorf("%s: %w", s.Name, errOvertaken)
+			}
+		}
+		return c.halting(err)
+	}
 	for _, at := range contents.Checkpoints {
 		s.checkpoints = append(s.checkpoints, checkpoint{at, s, func(ctx context.Context, dir string) (vouched, error) {
-			return loadShipped(ctx, shelf, at, dir)
+			claim, err := loadShipped(ctx, shelf, at, dir)
+			return claim, weigh(ctx, err)
 		}})
 	}
 	for _, span := range contents.History {
-		read := func(ctx context.Context) ([]byte, error) { return shelf.Segment(ctx, span) }
-		s.history = append(s.history, segment{Span: span, source: s, read: read})
+		s.history = append(s.history, segment{Span: span, source: s, read: func(ctx context.Context) ([]byte, error) {
+			stored, err := shelf.Segment(ctx, span)
+			return stored, c.halting(err)
+		}})
 	}
-	s.reach = contents.End()
-	s.Claimed = s.reach.Height
 	s.blocks = func(ctx context.Context, after uint64, set *wire.ValidatorSet) iter.Seq2[*nodepb.CertifiedBlock, error] {
 		run := shipment.Following(contents.Log, shipment.Point{Epoch: set.GetEpoch(), Height: after})
-		return shippedBlocks(ctx, shelf, run, after+1)
+		return func(yield func(*nodepb.CertifiedBlock, error) bool) {
+			for block, err := range shippedBlocks(ctx, shelf, run, after+1) {
+				if !yield(block, weigh(ctx, err)) {
+					return
+				}
+			}
+		}
 	}
 	return s
 }

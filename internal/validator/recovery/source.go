@@ -27,7 +27,12 @@ type Source struct {
 	Claimed uint64
 	// Latest is the last certificate in a folder.
 	Latest *wire.Certificate
+	// Locked says that it is a shipped backup which the key at hand does not open.
+	Locked bool
 
+	// storage and historyFrom are those of a shipped backup. The second is zero if its shelf does not say.
+	storage     string
+	historyFrom uint64
 	// ownKey is set for the folder of a validator that is being recovered.
 	ownKey []byte
 	// log is the folder of its engine's log, if it has one.

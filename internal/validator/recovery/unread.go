@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/storage"
 )
 
@@ -22,4 +23,10 @@ func IsOutage(err error) bool {
 		storage.ErrUnreachable, errOvertaken, fs.ErrPermission,
 		syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM,
 	}, func(outage error) bool { return errors.Is(err, outage) })
+}
+
+// IsLocked reports whether what could not be read needs another key or another binary, and is not known to be damaged.
+func (f Fault) IsLocked() bool {
+	_, lacksContract := errors.AsType[ledger.MissingContract](f.Err)
+	return lacksContract || errors.Is(f.Err, storage.ErrKey)
 }

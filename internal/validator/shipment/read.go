@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/store"
 	"harbourline.example/calltree/wire"
@@ -23,6 +24,29 @@ const partsAhead = 8
 
 func manifestDigest(manifest []byte) identity.Digest {
 	return identity.Hash("calltree/shipped checkpoint", manifest)
+}
+
+// IsLocked reports whether the key at hand opens none of the shelf's checkpoints, nor the end of its log or of its history.
+func (s Shelf) IsLocked(ctx context.Context, listed *Contents) (bool, error) {
+	var names []string
+	for _, at := range slices.Backward(listed.Checkpoints) {
+		names = append(names, at.name(manifestName))
+	}
+	if n := len(listed.Log); n > 0 {
+		names = append(names, listed.Log[n-1].name(logDir))
+	}
+	if n := len(listed.History); n > 0 {
+		names = append(names, listed.History[n-1].name(historyDir))
+	}
+	locked := false
+	for _, name := range names {
+		if _, err := s.get(ctx, name); errors.Is(err, storage.ErrKey) {
+			locked = true
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return false, err
+		}
+	}
+	return locked, nil
 }
 
 // Blocks returns those of one object of the log. Their certificates have not been checked.
