@@ -160,6 +160,8 @@ func (s *session) judgeCut(file *wire.Succession, peers charters) (string, error
   - Then run each batch again, with --reuse-prefix if it had a prefix. Lines that still stand are not paid twice.
   - Run `+"`verify`"+` on the receipts that you saved. It names those from beyond the cut.
   - Look in `+"`events`"+` for deals that are SPLIT, which other ledgers have kept.`, header.Ledger, timestamp(since)))
+	} else {
+		lines = append(lines, "Its signers are too few to prove that it has every block, so run `verify` on your latest receipts.")
 	}
 	return strings.Join(lines, "\n") + "\n", nil
 }

@@ -85,6 +85,11 @@ func TestCutVectors(t *testing.T) {
 	rival, _ := w.cut(6, 0, &wire.Cut{})
 	add("a rival has the same validators", 0, file, w.receiptOf(chain, 9, 0), w.receiptOf(rival, 9, 0))
 
+	chain, file = w.cut(5, 0, &wire.Cut{Uncertified: [][]byte{digest[:]}})
+	covered = w.receiptOf(chain, 5, 1)
+	covered.Certificate = &wire.Certificate{Header: covered.Certificate.Header}
+	add("a cut that admits a loss lists a block", 0, file, covered, w.receiptOf(old, 5, 0), w.receiptOf(old, 6, 0))
+
 	got := append(must(json.Marshal(vectors)), '\n')
 	if *update {
 		must(0, os.WriteFile(cutVectorsFile, got, 0o644))

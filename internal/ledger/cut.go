@@ -37,8 +37,7 @@ type CutTerms struct {
 	Handovers []*wire.Certificate
 	// Supersedes are cuts outside that chain that some peer may have accepted.
 	Supersedes []*wire.Certificate
-	// Whole says that nothing follows the state. Uncertified are then the encoded headers of its last blocks that lack
-	// certificates.
+	// Whole says that nothing follows the state. Uncertified are the encoded headers of its last blocks that lack certificates.
 	Whole       bool
 	Uncertified [][]byte
 	// Nonce is random. Without it the same state would give the same cut twice, and everyone would have accepted the second.
@@ -86,6 +85,9 @@ func (l *Ledger) DraftCut(terms CutTerms) (*wire.Succession, error) {
 		return nil, fmt.Errorf("the cut cannot be whole, since epoch %d has ended in a block that the state lacks", c.KeptEpoch)
 	}
 	if err := certify.CheckCut(l.config.Verifier, ending, header); err != nil {
+		return nil, err
+	}
+	if _, err := l.rotationAfter(header); err != nil {
 		return nil, err
 	}
 	return &wire.Succession{
@@ -157,7 +159,7 @@ func (l *Ledger) followOwn(handovers []*wire.Certificate) (*wire.ValidatorSet, e
 // Its certificate is the file's last.
 func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 	header := cut.Of(s)
-	own := l.cutHeader(min(max(header.Format(), l.version, uint32(rule.Cuts)), limits.Format), nonceOf(header))
+	own := l.ownPartOf(header)
 	switch {
 	case header == nil:
 		return nil, cut.ErrNotACut
@@ -179,7 +181,11 @@ func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 	l.chain.StateDigest = header.StateDigest[:sha256.Size]
 	l.clock.Readings, l.clock.Heights = make([]int64, next.Seats()), make([]uint64, next.Seats())
 	c.Handovers = slices.Concat(c.Handovers, added.Handovers)
-	c.Previous, c.Validators, c.Unsealed, c.Rotation, c.ResizingFrom = previous, next, nil, nil, 0
+	rotation, _ := l.rotationAfter(header) // Its signers have checked that.
+	c.Previous, c.Validators, c.Unsealed, c.Rotation, c.ResizingFrom = previous, next, nil, rotation, 0
+	if rotation.Resizes() {
+		c.ResizingFrom = header.Height
+	}
 	c.Observers = unseated(c.Observers, next)
 	state := &wire.CutState{Header: encoded, Closed: true, Loss: !header.Cut.Whole, Barred: c.Cut.GetBarred()}
 	state.Unlisted, state.Adopted = c.Cut.GetUnlisted(), c.Cut.GetAdopted()

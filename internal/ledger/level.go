@@ -211,7 +211,8 @@ func (v levelling) hearStanding(theirs *ledgerpb.Standing) {
 	if v.Restart.OwnCut {
 		v.l.checkFenced(v.peer, theirs.Fenced)
 	}
-	if v.Restart.OwnCut && v.l.charter.Cut.Loss {
+	// Liars among its signers can hide blocks from a whole cut.
+	if v.Restart.OwnCut && (v.l.charter.Cut.Loss || v.l.has(rule.WholeCutsDoubted)) {
 		v.l.barKeys(theirs.RetiredKeys, v.Peer())
 		v.notePeers(theirs)
 	}

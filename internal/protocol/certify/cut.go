@@ -8,6 +8,7 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -70,7 +71,7 @@ func CheckCut(c Checker, set *wire.ValidatorSet, header *wire.Header) error {
 		return fmt.Errorf("the cut does not lead from epoch %d of %s to the next", set.Epoch, set.Ledger)
 	case cut.GetNumber() == 0 || cut.GetNumber() > limits.Cuts || cut.GetKeptEpoch() > header.Epoch || header.Height == 0:
 		return errors.New("the cut is malformed")
-	case len(cut.Uncertified) > 0 && !cut.Whole:
+	case len(cut.Uncertified) > 0 && !cut.Whole && !rule.FinalBlocksKept.In(header.Format()):
 		return errors.New("the cut admits a loss, and yet keeps blocks that have no certificates")
 	}
 	if err := checkSet(limits.Format, c, header.Next, set); err != nil {

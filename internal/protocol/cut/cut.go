@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/durable"
@@ -122,8 +123,26 @@ func Open(c certify.CutChecker, consortium []byte, trusted *wire.ValidatorSet, s
 // Missing is how many more must sign.
 func (d *Draft) Missing() int { return max(certify.Majority(d.Ending)-len(d.Signed), 0) }
 
+// CheckSuccessors refuses a next set that no operator should sign. Anyone can make a BLS key for another's node key, and the
+// drafter would then hold the share of a validator that seems to stay.
+func (d *Draft) CheckSuccessors() error {
+	if d.Next.Scheme != d.Ending.Scheme {
+		return errors.New("the cut changes the scheme of the ledger's certificates")
+	}
+	for _, v := range d.Next.Validators {
+		if seat := d.Ending.Seat(v.NodeKey); seat >= 0 && !bytes.Equal(v.BlsKey, d.Ending.Validators[seat].BlsKey) {
+			return fmt.Errorf("the cut keeps the node key of %s with another BLS key: a validator that has lost either needs two new keys",
+				d.Ending.Validators[seat].Name)
+		}
+	}
+	return nil
+}
+
 // Sign adds a node key's signature to the file, unless it is there already.
 func (d *Draft) Sign(key crypto.Signer) error {
+	if err := d.CheckSuccessors(); err != nil {
+		return err
+	}
 	signed := Certificate(d.File)
 	signature, err := identity.Sign(key, certify.CutDigest(signed.Header))
 	if err != nil {
@@ -163,8 +182,9 @@ func (d *Draft) Describe() string {
 			"or older than their retention of ids. Such a deal stays split unnamed, and may be paid twice if it is sent again.")
 	}
 	for seat, v := range d.Next.Validators {
-		if d.Ending.Seat(v.NodeKey) != seat {
-			lines = append(lines, fmt.Sprintf("Seat %d goes to %s at %s, with node key %x.", seat, v.Name, v.PeerAddress, v.NodeKey))
+		if d.Ending.Seat(v.NodeKey) != seat || !proto.Equal(v, d.Ending.Validators[seat]) {
+			lines = append(lines, fmt.Sprintf("Seat %d goes to %s at %s, with node key %x. Clients reach it at %s.",
+				seat, v.Name, v.PeerAddress, v.NodeKey, v.ApiAddress))
 		}
 	}
 	if d.Next.Seats() != d.Ending.Seats() {

@@ -83,3 +83,16 @@ func TestAnotherFileIsNoCut(t *testing.T) {
 		}
 	}
 }
+
+func TestSignersAreShownEveryChangeOfASeatAndKeepTheirBLSKeys(t *testing.T) {
+	old := certifytest.New("cash", wire.Scheme_SCHEME_BLS)
+	d := draft(t, old)
+	d.Next.Validators[2].ApiAddress = "elsewhere.example:1"
+	if shown := d.Describe(); !strings.Contains(shown, "elsewhere.example:1") || strings.Contains(shown, "Seat 3") {
+		t.Errorf("the signers are shown:\n%s", shown)
+	}
+	d.Next.Validators[3].BlsKey = old.Set.Validators[0].BlsKey
+	if err := d.Sign(old.Keys[1].Node); err == nil || len(d.Signed) > 0 {
+		t.Errorf("a cut that replaces only a BLS key got %v", err)
+	}
+}

@@ -33,6 +33,14 @@ const hashBytes = 32;
 /** Reports whether a header is of format 6 or later, in which the last hash of its state's digest names the latest cut. */
 const namesCuts = ({ stateDigest }: Header) => stateDigest.length % hashBytes === 1 && (stateDigest.at(-1) ?? 0) >= 6;
 
+/** Reports whether a header is a cut that no ledger makes. Before format 6, only a whole one kept uncertified blocks. */
+export function isMalformedCut(header: Header): boolean {
+  const { cut, epoch, height } = header;
+  if (!cut) return false;
+  if (!cut.whole && cut.uncertified.length > 0 && !namesCuts(header)) return true;
+  return cut.number === 0 || cut.keptEpoch > epoch || height === 0n;
+}
+
 /** Reports whether a header follows another cut than this one, though of the same number. */
 export function followsRival(end: Certified, header: Header): boolean {
   if (header.cuts !== end.header.cut?.number) return false;

@@ -1,6 +1,6 @@
 import type { Certified } from "./anchor.js";
 import { Committee } from "./committee.js";
-import { BeyondCutError, cutOf, followsRival, isBeyond, supersede } from "./cut.js";
+import { BeyondCutError, cutOf, followsRival, isMalformedCut, isBeyond, supersede } from "./cut.js";
 import { ProofError } from "./errors.js";
 import { same } from "./format.js";
 import type { Certificate } from "./gen/calltree/v1/block_pb.js";
@@ -65,12 +65,7 @@ export class Lineage {
       throw new ProofError("the handover does not name the next epoch's validators");
     }
     if (epoch !== present) throw this.unknownEpoch(epoch);
-    if (
-      cut &&
-      (cut.number === 0 || cut.keptEpoch > epoch || header.height === 0n || (!cut.whole && cut.uncertified.length > 0))
-    ) {
-      throw new ProofError("the cut is malformed");
-    }
+    if (isMalformedCut(header)) throw new ProofError("the cut is malformed");
     if (this.ended.some((end) => followsRival(end, header))) {
       throw new ProofError("the handovers leave out the rival cut that they follow");
     }

@@ -118,7 +118,7 @@ func (v *verifier) certified(set *wire.ValidatorSet, certificate *wire.Certifica
 	seats, digest := len(set.Validators), hash("calltree/v1/header", certificate.Header)
 	needed, scheme := seats-faulty(seats), set.Scheme
 	for _, cut := range v.cuts {
-		if cut.Cut.Whole && slices.ContainsFunc(cut.Cut.Uncertified, func(kept []byte) bool { return bytes.Equal(kept, digest) }) {
+		if slices.ContainsFunc(cut.Cut.Uncertified, func(kept []byte) bool { return bytes.Equal(kept, digest) }) {
 			return &header, nil
 		}
 		if proto.Equal(cut, &header) {

@@ -1,0 +1,8 @@
+package rule
+
+// The rules of format 6 for what a cut keeps.
+const (
+	RotationsOutliveCuts Rule = 6 // a rotation that has been enacted goes on waiting after a cut
+	FinalBlocksKept      Rule = 6 // a cut that admits a loss may keep final blocks that have no certificates
+	WholeCutsDoubted     Rule = 6 // after a whole cut too, a ledger takes its peers' word for what has been revoked
+)
