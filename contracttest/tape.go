@@ -17,6 +17,8 @@ type tape struct {
 	// log shows words that a ledger leaves out of a reason.
 	log   func(words string)
 	steps []step
+	// asking is set within an operation, so that a panic is then the host's and not the method's.
+	asking bool
 }
 
 type step struct {
@@ -36,14 +38,15 @@ func (t *tape) operation(i int) string {
 func ask[T any](t *tape, live func() T, format string, args ...any) T {
 	i := len(t.steps)
 	t.steps = append(t.steps, step{operation: fmt.Sprintf(format, args...)})
-	if t.original == nil {
+	if t.asking = true; t.original == nil {
 		answer := live()
-		t.steps[i].answered, t.steps[i].answer = true, answer
+		t.steps[i].answered, t.steps[i].answer, t.asking = true, answer, false
 		return answer
 	}
 	if t.original.operation(i) != t.operation(i) || !t.original.steps[i].answered {
 		panic("contracttest: end of tape")
 	}
+	t.asking = false
 	return t.original.steps[i].answer.(T)
 }
 
@@ -52,9 +55,28 @@ func (t *tape) do(live func(), format string, args ...any) {
 }
 
 func (t *tape) run(handler contract.Handler, args []byte) []byte {
+	defer t.notePanic()
 	result := handler.Run(t, args)
 	t.do(t.failIfAsked, "return %s", result)
 	return result
+}
+
+func (t *tape) allows(handler contract.Handler) bool {
+	defer t.notePanic()
+	allowed := handler.Allows(t)
+	t.do(func() {}, "allow the call: %t", allowed)
+	return allowed
+}
+
+// notePanic makes a step of a method's own panic, since a ledger certifies its words.
+func (t *tape) notePanic() {
+	cause := recover()
+	if words, own := cause.(string); own && !t.asking {
+		t.steps = append(t.steps, step{operation: "panic with " + words})
+	}
+	if cause != nil {
+		panic(cause)
+	}
 }
 
 func (t *tape) failIfAsked() {

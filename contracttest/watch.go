@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+	"sync"
 
 	"harbourline.example/calltree/contract"
 )
@@ -39,12 +40,24 @@ func (w watched) Method(name string) contract.Handler {
 
 func (w watched) JudgeRead(member, key string, value func() []byte) (allowed bool, steps int, err error) {
 	defer w.showFailure(key, &err)
-	return contract.JudgeOf(w.Program).JudgeRead(member, key, value)
+	value = sync.OnceValue(value) // The ledger charges for each look.
+	return w.judge(key, func() (bool, int, error) { return contract.JudgeOf(w.Program).JudgeRead(member, key, value) })
 }
 
 func (w watched) JudgeStatement(member, key string) (allowed bool, steps int, err error) {
 	defer w.showFailure(key, &err)
-	return contract.JudgeOf(w.Program).JudgeStatement(member, key)
+	return w.judge(key, func() (bool, int, error) { return contract.JudgeOf(w.Program).JudgeStatement(member, key) })
+}
+
+// judge asks a read rule repeatedly.
+func (w watched) judge(key string, rule func() (bool, int, error)) (allowed bool, steps int, err error) {
+	allowed, steps, err = rule()
+	for range reruns {
+		if again, _, failure := rule(); again != allowed || (failure == nil) != (err == nil) {
+			w.network.divergence = cmp.Or(w.network.divergence, fmt.Sprintf("a read rule of %s is not deterministic on %s", w.name, key))
+		}
+	}
+	return allowed, steps, err
 }
 
 // showFailure logs why a rule has failed, since a ledger tells a reader only where.
@@ -65,8 +78,7 @@ type watchedHandler struct {
 }
 
 func (w watchedHandler) Allows(host contract.Host) bool {
-	defer w.showPanic(host)
-	return w.Handler.Allows(host)
+	return repeatedly(w, host, func(t *tape) bool { return t.allows(w.Handler) })
 }
 
 // showPanic logs a panic of Go's runtime, whose text a ledger does not certify, with the place where it happened.
@@ -81,20 +93,25 @@ func (w watchedHandler) showPanic(host contract.Host) {
 }
 
 func (w watchedHandler) Run(host contract.Host, args []byte) []byte {
+	return repeatedly(w, host, func(t *tape) []byte { return t.run(w.Handler, args) })
+}
+
+// repeatedly runs a method or its rule on a host, and then again on the answers that it got.
+func repeatedly[T any](w watchedHandler, host contract.Host, run func(*tape) T) T {
 	defer w.showPanic(host)
 	method := host.Ledger() + "/" + w.name
 	first := &tape{Host: host, failing: w.network.failing[method]}
 	first.log = func(words string) { w.network.t.Logf("contracttest: %s: %s", method, words) }
 	defer func() { // A run that waits or fails unwinds through here.
 		for range reruns {
-			w.network.divergence = cmp.Or(w.network.divergence, w.rerun(method, first, args))
+			w.network.divergence = cmp.Or(w.network.divergence, rerun(method, first, run))
 		}
 	}()
-	return first.run(w.Handler, args)
+	return run(first)
 }
 
 // rerun runs the method on the answers of the first run, and says how it differed.
-func (w watchedHandler) rerun(method string, first *tape, args []byte) (divergence string) {
+func rerun[T any](method string, first *tape, run func(*tape) T) (divergence string) {
 	again := &tape{Host: first.Host, original: first}
 	defer func() {
 		_ = recover() // Running off the end of the tape, or the method's own panic.
@@ -106,6 +123,6 @@ func (w watchedHandler) rerun(method string, first *tape, args []byte) (divergen
 			}
 		}
 	}()
-	again.run(w.Handler, args)
+	run(again)
 	return ""
 }

@@ -43,3 +43,30 @@ func TestWordsThatAreNotCertifiedAreLogged(t *testing.T) {
 		}
 	}
 }
+
+func TestPanicsAndRulesThatDifferBetweenRunsFailTheTest(t *testing.T) {
+	runs := 0
+	odd := func() bool { runs++; return runs%2 == 1 }
+	idle := func(contract.Context, int) (int, error) { return 0, nil }
+	panics := func(contract.Context, int) (int, error) { panic(fmt.Sprint("odd: ", odd())) }
+	for name, c := range map[string]struct {
+		method   contract.Handler
+		readable func(_, _ string) bool
+	}{
+		"a panic":         {method: contract.Func(panics, contract.AnyMember)},
+		"a method's rule": {method: contract.Func(idle, func(contract.Context) bool { return odd() })},
+		"a read rule":     {contract.Func(idle, contract.AnyMember), func(_, _ string) bool { return odd() }},
+	} {
+		complaint := fatalOf(t, func(t testing.TB) {
+			program := contract.Native{Methods: map[string]contract.Handler{"m": c.method}, Readable: c.readable}
+			network := contracttest.New(t, contracttest.Config{Members: []string{"alice"}, Ledgers: []contracttest.Ledger{{
+				Name: "l", Contracts: []contract.Definition{{Name: "c", Version: 1, Program: program}},
+			}}})
+			network.Call("l/c.m", 0, "alice")
+			network.MayRead("alice", "l/c/k")
+		})
+		if !strings.Contains(complaint, "is not deterministic") {
+			t.Errorf("%s: got %q", name, complaint)
+		}
+	}
+}
