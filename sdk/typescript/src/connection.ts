@@ -12,6 +12,10 @@ import * as limits from "./limits.js";
 import { screened } from "./screen.js";
 import { wireKey } from "./signer.js";
 
+/** Names what a connection is good for. A validator may keep its key, and move to another address. */
+export const endpointOf = ({ nodeKey, apiAddress }: { nodeKey: Uint8Array; apiAddress: string }): string =>
+  `${hex(nodeKey)} ${apiAddress}`;
+
 /** One HTTP/2 connection to a validator. It never keeps the process alive. */
 export class Connection {
   readonly service: Client<typeof ValidatorService>;

@@ -1,5 +1,6 @@
 import { Discovery } from "./discovery.js";
 import { describe } from "./errors.js";
+import { endpointOf } from "./connection.js";
 import { hex } from "./format.js";
 import type { Validator, ValidatorSet } from "./gen/calltree/v1/consortium_pb.js";
 import { type Item, Line, type Setback } from "./line.js";
@@ -199,7 +200,7 @@ export class Courier {
     const set = this.trust.validators(this.ledger);
     if (set === this.#set) return;
     this.#set = set;
-    const seated = new Map(set.validators.map((validator) => [hex(validator.nodeKey), validator]));
+    const seated = new Map(set.validators.map((validator) => [endpointOf(validator), validator]));
     for (const [key, seat] of this.#seats) {
       if (seated.delete(key)) continue;
       seat.line?.break("it has retired");

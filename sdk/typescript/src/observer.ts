@@ -1,6 +1,5 @@
-import { Connection } from "./connection.js";
+import { Connection, endpointOf } from "./connection.js";
 import { quote } from "./errors.js";
-import { hex } from "./format.js";
 import type { HealthResponse } from "./gen/calltree/v1/api_pb.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
 import { CalltreeError } from "./results.js";
@@ -77,8 +76,7 @@ export class Observer {
       return new CalltreeError("refused", "unavailable", "too few validators have said who its observers are", { ledger });
     }
     const named = heard.flatMap(({ observers }) => observers.find(({ name }) => name === this.name) ?? []);
-    const place = ({ nodeKey, apiAddress }: Validator) => `${hex(nodeKey)} ${apiAddress}`;
-    const agreed = named.find((one) => named.filter((other) => place(other) === place(one)).length >= witnesses);
+    const agreed = named.find((one) => named.filter((other) => endpointOf(other) === endpointOf(one)).length >= witnesses);
     return agreed ?? new CalltreeError("rejected", "not_found", `it has no observer ${quote(this.name)}`, { ledger });
   }
 }

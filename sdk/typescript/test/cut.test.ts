@@ -157,3 +157,14 @@ async function loseHead(t: TestContext, passed: boolean) {
 test("a statement whose head a cut has lost ends as foreign, though the head is fresh", (t) => loseHead(t, true));
 
 test("a statement ends as foreign while the recovered ledger is still lower than its head", (t) => loseHead(t, false));
+
+test("a client follows validators that keep their keys to new addresses", async (t) => {
+  const { client, alice, pay } = await start(t);
+  const set = client.trust.validators("home");
+  const validators = set.validators.map((one, n) => ({ ...one, apiAddress: set.validators.at(n - 1)?.apiAddress ?? "" }));
+  const former = { ...set, validators };
+  const { mock } = t.mock.method(client.trust, "validators", () => former);
+  await assert.rejects(client.read(alice, [balance], { timeoutMs: 500 }), CalltreeError);
+  mock.restore();
+  assert.equal((await pay("moved")).statement.outcome?.id, "moved");
+});
