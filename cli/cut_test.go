@@ -46,6 +46,9 @@ func TestAMemberLearnsWhatACutHasLost(t *testing.T) {
 	lostCursor := cursor()
 	all := write(t, filepath.Join(files, "all.jsonl"), alice.run("events east --receipts").stdout)
 	operator.run("devnet kill east all")
+	for range 2 { // A look for cuts that has failed counts for nothing.
+		gateway.send("POST", "/v1/verify?timeout_ms=200", read(t, files+"/undone.json"), http.StatusServiceUnavailable)
+	}
 	for _, folder := range folders {
 		must(t, os.RemoveAll(filepath.Join(folder, "data")))
 	}

@@ -244,8 +244,13 @@ func (g *gateway) openReceipt(r *request, text []byte) ([]view.Entry, error) {
 	if err != nil {
 		return nil, invalid("%v", err)
 	}
-	g.lookForCut(r.ctx, given.Ledger)
 	statement, err := g.Client.Trust().Verify(given)
+	if err == nil || errors.Is(err, receipt.ErrUnanchored) {
+		if err := g.lookForCut(r.ctx, given.Ledger); err != nil {
+			return nil, err
+		}
+		statement, err = g.Client.Trust().Verify(given)
+	}
 	if errors.Is(err, receipt.ErrUnanchored) {
 		if err := g.Client.Renew(r.ctx, given); err != nil {
 			return nil, err
