@@ -123,6 +123,9 @@ func (n *Network) settle() {
 	for moved := true; moved; {
 		moved = false
 		for _, to := range n.ledgers {
+			if view := to.View(); view.WakeAtMs == view.TimeMs+1 { // A tree is to run again, and needs a time of its own.
+				n.nowMs = max(n.nowMs, view.WakeAtMs)
+			}
 			payload := wire.Payload{Calls: n.retries(to)}
 			for _, from := range n.ledgers {
 				if first, last := n.deliverable(from, to); first <= last {

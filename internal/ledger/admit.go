@@ -29,28 +29,34 @@ func (l *Ledger) admit(call *request.Call) (started bool) {
 	}
 	p := l.startTree(call, memo.Priority, memo.ExpiresMs)
 	rerun := call.DryRun && l.has(rule.DryRunsNoted) && l.noteDryRun(call)
-	p.Attempt.Rerun = rerun
+	p.Attempt.Rerun, p.Attempt.OneByOne = rerun, memo.OneByOne
 	// A dry run leaves no memo. One with no sealing key may be a draft's, which was signed for only one attempt.
 	p.Attempt.InTurn = memo.InTurn || call.DryRun && l.has(rule.BranchesTakeTurns) && (call.Attempt > 1 || len(call.SealingKey) == 0)
 	fault := l.turnAway(call, stranger)
 	if fault == nil && rerun {
 		fault = l.rationRerun(call.Signers[0])
 	}
+	p.keepArgs(call.Args)
+	l.startMethod(p, call.Method, call.Args, fault)
+	return !rerun
+}
+
+// startMethod starts the first segment of a tree, or aborts the tree if that fails or there is a fault already.
+func (l *Ledger) startMethod(p *presence, method string, args []byte, fault *wire.Fault) {
 	if fault == nil {
 		first := l.records.calls.New()
 		l.records.calls.Retire(first)
-		first.Tree, first.Method, first.Args, first.ReplyTo, first.Token = p.Tree, call.Method, call.Args, l.name, p.Attempt.Token
-		first.Format, first.InTurn = l.format(), p.Attempt.InTurn
+		first.Tree, first.Method, first.Args, first.ReplyTo, first.Token = p.Tree, method, args, l.name, p.Attempt.Token
+		first.Format, first.InTurn, first.OneByOne = l.format(), p.Attempt.InTurn, p.Attempt.OneByOne
 		limitFormat(&first.Call, l.format())
 		fault = l.startSegment(p, &first.Call, l.name)
 	}
 	if fault != nil {
-		fault.Method = call.Method
+		fault.Method = method
 		l.abort(p, fault, nil)
 	} else {
 		p.Attempt.ContractVersion = p.segments[0].ContractVersion
 	}
-	return !rerun
 }
 
 // nextPriority makes each call younger than the last, though many start within one tick of the clock. Otherwise a call
@@ -87,9 +93,7 @@ func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *prese
 	t := p.Tree
 	t.Root, t.Priority, t.DryRun = l.name, priority, call.DryRun
 	t.StartedMs, t.LeaseEnd, t.Keys = l.clock.TimeMs, deadline+limits.LeaseGraceMs, p.room.keys[:0]
-	for t.Serial = l.random.Uint64(); l.rooted.bySerial.Get(t.Serial) != nil; {
-		t.Serial = l.random.Uint64()
-	}
+	t.Serial = l.newSerial()
 	for i, signer := range call.Signers {
 		t.Keys = append(t.Keys, l.fingerprintOf(signer, call.Claims[i].Signature)...)
 	}
@@ -102,6 +106,14 @@ func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *prese
 	}
 	l.join(p)
 	return p
+}
+
+func (l *Ledger) newSerial() uint64 {
+	for {
+		if serial := l.random.Uint64(); l.rooted.bySerial.Get(serial) == nil {
+			return serial
+		}
+	}
 }
 
 // turnAway returns the reason why a tree that has just been started may not run, if there is one. Once half of the

@@ -115,11 +115,13 @@ func (l *Ledger) decide(p *presence, outcome *wire.Outcome) {
 	if !t.DryRun {
 		priority := t.Priority
 		// It has waited for a tree that may be younger, and may need its locks. Retries that stayed ahead could starve that tree.
-		if l.has(rule.DependentsRetryLast) && outcome.Fault.GetCause() == string(reason.FundsDepend) {
+		if l.has(rule.DependentsRetryLast) && l.dependsOnOthers(outcome.Fault) {
 			priority = l.nextPriority()
 		}
 		inTurn := attempt.InTurn || l.has(rule.BranchesTakeTurns) && outcome.Fault.GetCause() == string(reason.BranchesCompete)
-		l.remember(p.key, &ledgerpb.Memo{Leaf: leaf, Priority: priority, ExpiresMs: attempt.ExpiresMs, InTurn: inTurn})
+		l.remember(p.key, &ledgerpb.Memo{
+			Leaf: leaf, Priority: priority, ExpiresMs: attempt.ExpiresMs, InTurn: inTurn, OneByOne: attempt.OneByOne,
+		})
 	}
 	var counted uint32
 	if outcome.Status == wire.Status_STATUS_COMMITTED {

@@ -16,6 +16,8 @@ type forest struct {
 	alarm       alarm
 	// At the root, room is the bytes that the block may still commit, and postponed counts the trees that found none.
 	room, postponed int
+	// due counts the trees that are to run again in the next millisecond.
+	due int
 	// fences counts the trees that are fenced. Their root stays expelled for as long as there are any.
 	fences int
 	// sent has the commits that the block has sent, in the order of their outcomes.
@@ -27,6 +29,9 @@ func newForest(root *peer) *forest { return &forest{root: root} }
 func (f *forest) add(p *presence) {
 	if p.Attempt.GetPostponed() {
 		f.postponed++
+	}
+	if p.Attempt.GetDue() {
+		f.due++
 	}
 	if p.Fenced {
 		f.fences++
@@ -44,6 +49,9 @@ func (f *forest) add(p *presence) {
 func (f *forest) remove(p *presence) {
 	if p.Attempt.GetPostponed() {
 		f.postponed--
+	}
+	if p.Attempt.GetDue() {
+		f.due--
 	}
 	if p.Fenced {
 		f.fences--

@@ -51,7 +51,7 @@ func (r *records) newCall(at *ledgerpb.Call) *callRecord {
 	c.Path = append(c.path[:0], at.Path...)
 	c.Awaited, c.Lineage = append(c.awaited[:0], at.Awaited...), append(c.lineage[:0], at.Lineage...)
 	c.Marks, c.Beside = append(c.marks[:0], at.Marks...), at.Beside
-	c.Format, c.InTurn = at.Format, at.InTurn
+	c.Format, c.InTurn, c.OneByOne = at.Format, at.InTurn, at.OneByOne
 	return c
 }
 

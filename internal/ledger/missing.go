@@ -52,6 +52,7 @@ func (l *Ledger) rootUnavailable(root *peer) *wire.Fault {
 
 // lose fails the trees that need a ledger which has just become absent.
 func (l *Ledger) lose(missing *peer) {
+	missing.trees.each(l.returnSpare)
 	l.eachPresence(func(p *presence) {
 		switch {
 		case p.Failed || !slices.Contains(p.peers, missing):
@@ -61,6 +62,13 @@ func (l *Ledger) lose(missing *peer) {
 			l.failTree(p, l.unavailable(missing), nil)
 		}
 	})
+}
+
+// returnSpare is for a tree whose decision may be long in coming.
+func (l *Ledger) returnSpare(p *presence) {
+	if l.holds.ReturnSpare(&p.owner) {
+		l.unpark(p)
+	}
 }
 
 // blameIfSilent is for a fault that a holder has given in its own name, and that now goes to the root.

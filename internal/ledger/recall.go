@@ -120,7 +120,7 @@ func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 		return false
 	}
 	l.dropBulk(key, last.Memo)
-	next.ExpiresMs, next.InTurn = last.ExpiresMs, last.InTurn
+	next.ExpiresMs, next.InTurn, next.OneByOne = last.ExpiresMs, last.InTurn, last.OneByOne
 	// An outage's backlog would otherwise overtake a waiting writer for as long as it drains, and new readers wait for both.
 	if outcome.Fault.GetCode() != contract.Unavailable {
 		next.Priority = last.Priority

@@ -117,6 +117,8 @@ func (r *scriptRun) step(verb string) {
 		for _, entry := range r.Scan(r.word(), "", 100) {
 			r.see("%s=%s", entry.Key, entry.Value)
 		}
+	case "resume":
+		r.see("%d", len(r.Scan(r.word(), r.word(), 100)))
 	case "open":
 		r.see("opened=%t", r.Open(r.word()))
 	case "add":

@@ -85,6 +85,7 @@ func (l *Ledger) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
 // through it.
 func limitFormat(call *ledgerpb.Call, format uint32) {
 	call.Format = min(call.Format, format)
+	call.OneByOne = call.OneByOne && rule.RootsRunAgain.In(call.Format)
 	if !rule.CallsCarryFormat.In(call.Format) {
 		call.Format, call.InTurn = 0, false
 	}
@@ -142,7 +143,9 @@ func (l *Ledger) failSegment(s *segment, fault *wire.Fault) {
 // could free, it is forgotten at once, unless a jam has kept the root from hearing of it.
 func (l *Ledger) failTree(p *presence, fault *wire.Fault, trace []byte) {
 	if p.isRoot() {
-		l.abort(p, fault, trace)
+		if !l.runAgain(p, fault) {
+			l.abort(p, fault, trace)
+		}
 		return
 	}
 	l.halt(p)

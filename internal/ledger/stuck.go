@@ -9,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // A tree's credits and debits add up across its branches, and the network decides which branch reaches a balance first. So a
@@ -33,29 +34,42 @@ import (
 // awaitOtherBranches does not return if another branch might yet make a change to a balance fit.
 func (h *host) awaitOtherBranches(verdict hold.Verdict, key string, amount int64) {
 	s := h.segment
-	switch {
-	case !s.presence.Tree.Provable || !s.Call.Beside && s.Outstanding == 0: // Only a tree of format 4 is provable.
-		return
-	case verdict == hold.Insufficient:
-		s.Short = h.ledger.fault(contract.Insufficient, reason.TooLow, key)
-	case verdict == hold.Overflow:
-		s.Short = h.ledger.fault(contract.Invalid, reason.TooHigh, key)
-	default:
+	if !s.presence.Tree.Provable || s.isAlone() { // Only a tree of format 4 is provable.
 		return
 	}
-	s.ShortOf = h.owner().RoomNeeded(h.fullKey(key), amount)
+	switch {
+	case verdict == hold.Insufficient || verdict == hold.Overflow:
+		s.ShortOf = h.owner().RoomNeeded(h.fullKey(key), amount)
+	case !h.givesWay(verdict):
+		return
+	}
+	if amount < 0 {
+		s.Short = h.ledger.fault(contract.Insufficient, reason.TooLow, key)
+	} else {
+		s.Short = h.ledger.fault(contract.Invalid, reason.TooHigh, key)
+	}
 	h.ledger.shortfalls.add(s)
 	h.unwind()
 }
 
-// revive wakes the segments that are short on a balance which another of their tree has just changed.
-func (l *Ledger) revive(by *segment, key string) {
+// revive wakes the segments that are short on a balance which another of their tree has just changed. Those that wait for other
+// trees' funds ask again too, since they may now be covered, or have a rival.
+func (h *host) revive(key string, amount int64) {
+	l, by := h.ledger, h.segment
 	for _, s := range by.presence.segments {
-		if s.Short != nil && s.contract == by.contract && s.Short.Details[0] == key {
+		if s.Short == nil || s.contract != by.contract || s.Short.Details[0] != key {
+			continue
+		}
+		if helped := (s.Short.Code == contract.Insufficient) == (amount > 0); helped || !s.Call.OneByOne { // Each try takes a round.
 			l.noteRevival(by, s)
 			l.shortfalls.remove(s)
 			s.Short, s.ShortOf = nil, 0
 			l.wake(s)
+		}
+	}
+	for _, waiter := range slices.Clone(h.owner().Waiters()) {
+		if h.Follows(rule.RivalsWeighed) && waiter.ForFunds && waiter.Key() == h.fullKey(key) {
+			l.askAgainFor(waiter)
 		}
 	}
 }
@@ -89,10 +103,13 @@ func (l *Ledger) reportIfStuck(s *segment) {
 	case s.Call.Beside:
 		report := s.result()
 		report.Stuck, report.Checked, report.WantsTurn, report.Value = true, s.Checked, s.wantsTurn(), nil
+		report.Overtaken = s.Overtaken
 		l.sendReport(s, s.Call.ReplyTo, report)
 	case s.Revivals != 0:
 	case s.wantsTurn():
 		l.giveTurn(s)
+	case s.Checked && s.Overtaken:
+		l.failSegment(s, l.fault(contract.Conflict, reason.OrderDepends))
 	case s.Checked:
 		l.giveUp(s)
 	default:
@@ -108,6 +125,7 @@ func (l *Ledger) takeReport(from string, s *segment, child *ledgerpb.Child, repo
 	s.Revivals ^= child.StuckRevivals ^ report.Revivals
 	child.StuckAt, child.StuckToken, child.StuckHops, child.StuckRevivals = from, slices.Clone(report.Token), hops, report.Revivals
 	child.StuckChecked, child.WantsTurn = report.Checked, report.WantsTurn && s.Call.InTurn
+	s.Overtaken = s.Overtaken || report.Overtaken && s.mayBeOvertaken()
 	l.reportIfStuck(s)
 }
 

@@ -14,6 +14,7 @@ import (
 
 // sweep is every timer of the protocol.
 func (l *Ledger) sweep() {
+	l.startDue()
 	if l.clock.TimeMs-l.chain.SweepMs < limits.SweepMs {
 		return
 	}
@@ -103,6 +104,9 @@ func (l *Ledger) wakeAt() int64 {
 	if l.meter.queued > 0 && l.neediest() != nil || l.rooted.postponed > 0 {
 		return l.clock.TimeMs
 	}
+	if l.rooted.due > 0 && !l.closed() {
+		return l.clock.TimeMs + 1
+	}
 	awaited := func(p *peer) bool {
 		soon := l.waitsUntil(p) != 0 && p.WaitsUntilMs < l.clock.TimeMs+limits.ClockLeadMs
 		return soon || p.trees.first != nil || !p.Suspected && p.Silence(l.clock.ActiveMs) >= 0
@@ -165,6 +169,7 @@ func (l *Ledger) timeOut(p *presence) {
 	}
 	if !p.isRoot() && !p.left {
 		p.LeaseOver = true
+		l.returnSpare(p)
 		if l.holds.EndLease(&p.owner) {
 			l.unpark(p)
 			l.clock.Horizon = max(l.clock.Horizon, p.Tree.LeaseEnd)
@@ -196,7 +201,7 @@ func (l *Ledger) reviewWait(waiter *hold.Waiter, pressed *hold.Group) *wire.Faul
 	}
 	if waiter.ForFunds {
 		l.lendAge(waiter)
-		if l.fundsWaitIsOver(waiter, pressed) {
+		if l.fundsWaitIsOver(waiter, pressed) && !l.overtake(waiter) {
 			return l.fault(contract.Conflict, reason.FundsDepend, waiter.Key())
 		}
 		return nil

@@ -3,21 +3,27 @@ package ledger
 import (
 	"math/bits"
 
+	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // A tree ends as it would if its branches took turns at changing balances, in the order in which they were started.
 //
 // Nearly every tree would end the same in any order, so its first attempt takes no turns. The holds notice when the order might
-// matter (hold/flow.go), and the tree is then refused as a conflict. Its root notes that with the id, and every retry is in turn.
+// matter (hold/rivals.go), and the tree is then refused as a conflict. Its root notes that with the id, and every retry is in
+// turn.
 //
 // In such a tree, a segment that has another beside it asks for a turn before it changes a balance, and is stuck until it has
 // one. Once the whole of the parallel work is stuck, as stuck.go finds, its top sends word down to the first segment that has
 // asked. That segment's ledger promises a turn to all that have asked there, and they run one at a time, in the order of
 // their paths. A turn lasts until its segment starts a call, awaits one, or is short. Nothing else in the tree changes a
 // balance meanwhile, so no race between messages has any part in the order.
+//
+// Serving all of a ledger's segments in one round lets a later branch go before an earlier one that has yet to reach the balance.
+// The holds notice when that might matter too. The root then runs the tree again (again.go), with a round for every turn.
 //
 // Judging a tree by its net changes would need no second attempt, but parallel debits could then each spend the same money.
 
@@ -30,17 +36,42 @@ func (h *host) add(key string, amount int64) hold.Verdict {
 	switch {
 	case h.mayNotJudge(full):
 		return h.assume(full, amount)
+	case h.Follows(rule.RivalsWeighed) && h.segment.rootGivesTurns():
+		return h.addBesideRivals(key, amount)
 	case call.InTurn || !rule.BranchesTakeTurns.In(call.Format):
 		return holds.Add(h.owner(), h.at, full, amount)
 	}
 	return holds.AddInAnyOrder(h.owner(), h.at, full, amount)
 }
 
+func (s *segment) rootGivesTurns() bool {
+	p := s.presence
+	return rule.BranchesTakeTurns.In(s.Call.Format) || p.isRoot() || p.forest.root.has(rule.BranchesTakeTurns)
+}
+
+// addBesideRivals also weighs the changes of a call that has come by a ledger of format 4, and so can never be given a turn.
+func (h *host) addBesideRivals(key string, amount int64) hold.Verdict {
+	call, order := h.segment.Call, hold.Appointed
+	switch {
+	case !call.InTurn:
+		order = hold.Free
+	case !call.OneByOne && rule.RootsRunAgain.In(call.Format):
+		order = hold.Hopeful
+	}
+	verdict := h.ledger.holds.AddBesideRivals(h.owner(), h.at, h.fullKey(key), amount, order)
+	if verdict == hold.Competing && (order == hold.Appointed || !rule.BranchesTakeTurns.In(call.Format)) {
+		h.reject(contract.Conflict, reason.CannotTakeTurns, key)
+	}
+	return verdict
+}
+
+// isAlone reports whether nothing else in a running segment's tree can run.
+func (s *segment) isAlone() bool { return !s.Call.Beside && s.Outstanding == 0 }
+
 // awaitTurn returns only if the segment runs alone, or has its turn.
 func (h *host) awaitTurn() {
 	s, started := h.segment, uint32(h.at.Started)
-	alone := !s.Call.Beside && s.Outstanding == 0
-	if alone || s.Turn == ledgerpb.Turn_TURN_HELD && s.TurnStarted == started && s.TurnAwaited == h.at.Awaited {
+	if s.isAlone() || s.Turn == ledgerpb.Turn_TURN_HELD && s.TurnStarted == started && s.TurnAwaited == h.at.Awaited {
 		return
 	}
 	s.Turn, s.TurnStarted, s.TurnAwaited = ledgerpb.Turn_TURN_WANTED, started, h.at.Awaited
@@ -69,7 +100,7 @@ func (l *Ledger) giveTurn(s *segment) {
 		return
 	}
 	for _, other := range s.presence.segments {
-		if other.Turn == ledgerpb.Turn_TURN_WANTED {
+		if other.Turn == ledgerpb.Turn_TURN_WANTED && (other == s || !s.Call.OneByOne && !other.Call.OneByOne) {
 			other.Turn = ledgerpb.Turn_TURN_PROMISED
 			l.noteRevival(s, other)
 		}

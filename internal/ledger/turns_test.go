@@ -21,9 +21,22 @@ func (w *world) insistIn(seed uint64, call *wire.Call) (attempts int) {
 	if w.outcomes[call.Id].GetFault().GetCause() != string(reason.BranchesCompete) {
 		return 1
 	}
+	delete(w.outcomes, call.Id)
 	w.block(w.ledger(call.Method), &wire.Payload{Calls: [][]byte{testbed.SignCall(call, 2)}})
-	w.settleIn(seed + 1<<32)
+	w.awaitOutcome(seed+1<<32, call.Id)
 	return 2
+}
+
+// awaitOutcome lets time pass only if it must, as for a tree that its root runs again.
+func (w *world) awaitOutcome(seed uint64, id string) {
+	w.settleIn(seed)
+	for range 2 {
+		if w.outcomes[id] == nil {
+			w.nowMs++
+			w.block(w.ledger("a"), &wire.Payload{})
+			w.settleIn(seed)
+		}
+	}
 }
 
 func TestBranchesThatCompeteEndAsIfTheyHadTakenTurns(t *testing.T) {

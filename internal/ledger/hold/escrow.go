@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"harbourline.example/calltree/internal/ledger/tree"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // Balances take reservations instead of locks, by O'Neil's escrow method. For every balance,
@@ -93,6 +94,12 @@ func (t *Table) Amount(owner *Owner, at tree.Position, key string) (int64, Verdi
 func (t *Table) Open(owner *Owner, at tree.Position, key string) (created bool, _ Verdict) {
 	e, own := t.find(owner, Target{Key: key})
 	if e.committed.IsBalance() {
+		return false, Granted
+	}
+	if e.base(own).IsBalance() && rule.TouchesAreExact.In(t.Format) { // The tree has opened it, which must have come first.
+		if !own.precedes(at, key, Shared|Reserved) {
+			return false, Unordered
+		}
 		return false, Granted
 	}
 	h, verdict := t.acquire(owner, at, e, own, Exclusive, 0)

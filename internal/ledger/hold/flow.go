@@ -10,7 +10,7 @@ import (
 // The order in which a tree's branches reach a balance can matter only if two of them debit it side by side, so that one may
 // take what the other needs. It still cannot matter if the balance covers all of the tree's debits with the help of none of
 // its credits. The same holds for credits and the top of the range. AddInAnyOrder grants a change only while it can tell that
-// much.
+// much. This is the rule of format 5, and rivals.go has the present one.
 
 // flow is all of a tree's changes to a balance in one direction.
 type flow struct {

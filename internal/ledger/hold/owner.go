@@ -70,12 +70,14 @@ func (o *Owner) add(h *Hold) {
 }
 
 // ordered reports whether every conflicting touch of the target by this same tree is certain to come before this one.
-func (t *Table) ordered(o *Owner, at tree.Position, target Target, own *Hold, mode Mode) bool {
+func (t *Table) ordered(o *Owner, at tree.Position, target Target, own *Hold, u use) bool {
 	if !o.scanned && !target.Prefix {
-		return own == nil || own.precedes(at, mode)
+		return own == nil || own.precedes(at, target.Key, u.mode)
 	}
 	t.Work += len(o.holds)
-	return !slices.ContainsFunc(o.holds, func(h *Hold) bool { return h.entry.overlaps(target) && !h.precedes(at, mode) })
+	return !slices.ContainsFunc(o.holds, func(h *Hold) bool {
+		return h.entry.overlaps(target) && h.Key() > u.after && !h.precedes(at, target.Key, u.mode)
+	})
 }
 
 // Hold is one tree's hold on one target.
@@ -94,15 +96,27 @@ type Hold struct {
 	// The lowest and highest that the running sum has been.
 	low, high       int64
 	debits, credits flow
+	// The rest of a balance's state is explained in rivals.go.
+	spareLow, spareHigh int64
+	raced               bool
+	stretches           []stretch
+	firstStretch        [1]stretch
 
 	touches    []touch
 	firstTouch [1]touch
 }
 
-// touch is the latest use of a hold, in one mode, by one segment.
+// use is what a segment does with a target, which may be less than its lock allows.
+type use struct {
+	mode Mode
+	// after is set by a scan that reads only the keys after it.
+	after string
+}
+
+// touch is the latest use of a hold, in one mode, by one segment. A scan that goes on after a call leaves one for each step.
 type touch struct {
 	tree.Step
-	mode Mode
+	use
 }
 
 // Kind is what a hold counts as.
@@ -178,19 +192,22 @@ func (t *Table) setModes(h *Hold, modes Mode) {
 	}
 }
 
-func (h *Hold) touch(step tree.Step, mode Mode) {
-	for i := range h.touches {
-		if old := &h.touches[i]; old.mode == mode && old.Path == step.Path {
-			old.Step = step
+func (h *Hold) touch(step tree.Step, u use) {
+	for i := len(h.touches) - 1; i >= 0; i-- {
+		if old := &h.touches[i]; old.mode == u.mode && old.Path == step.Path {
+			if old.Step != step && old.after < u.after {
+				break
+			}
+			old.Step, old.after = step, min(old.after, u.after)
 			return
 		}
 	}
-	h.touches = append(h.touches, touch{step, mode})
+	h.touches = append(h.touches, touch{step, u})
 }
 
-func (h *Hold) precedes(at tree.Position, mode Mode) bool {
+func (h *Hold) precedes(at tree.Position, key string, mode Mode) bool {
 	for _, earlier := range h.touches {
-		if earlier.mode&mode.conflicts() != 0 && !at.Follows(earlier.Step) {
+		if earlier.mode&mode.conflicts() != 0 && key > earlier.after && !at.Follows(earlier.Step) {
 			return false
 		}
 	}

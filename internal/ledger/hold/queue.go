@@ -68,6 +68,9 @@ func (t *Table) Cancel(owner *Owner) {
 	}
 }
 
+// EndWait ends one of a tree's waits.
+func (t *Table) EndWait(w *Waiter) { t.dequeue(w) }
+
 // Keep gives a waiter its lock ahead of its request, so that it keeps its turn though its segment cannot run yet.
 func (t *Table) Keep(w *Waiter) {
 	e, own := t.find(w.Owner, w.target)

@@ -11,7 +11,7 @@ import (
 // Read returns a record as the tree sees it, under a shared or exclusive lock.
 func (t *Table) Read(owner *Owner, at tree.Position, key string, mode Mode) (Value, Verdict) {
 	e, own := t.findWhole(owner, Target{Key: key})
-	h, verdict := t.lockRecord(owner, at, e, own, mode)
+	h, verdict := t.lockRecord(use{mode: Shared}, owner, at, e, own, mode)
 	if verdict != Granted {
 		t.shed(owner, e)
 		return nil, verdict
@@ -48,7 +48,7 @@ func (t *Table) shed(owner *Owner, e *entry) {
 // Write changes a record provisionally. A nil value deletes it.
 func (t *Table) Write(owner *Owner, at tree.Position, key string, value Value) Verdict {
 	e, own := t.find(owner, Target{Key: key})
-	h, verdict := t.lockRecord(owner, at, e, own, Exclusive)
+	h, verdict := t.lockRecord(use{mode: Exclusive}, owner, at, e, own, Exclusive)
 	if verdict == Granted {
 		h.write(value)
 	} else {
@@ -57,11 +57,11 @@ func (t *Table) Write(owner *Owner, at tree.Position, key string, value Value) V
 	return verdict
 }
 
-func (t *Table) lockRecord(owner *Owner, at tree.Position, e *entry, own *Hold, mode Mode) (*Hold, Verdict) {
+func (t *Table) lockRecord(u use, owner *Owner, at tree.Position, e *entry, own *Hold, mode Mode) (*Hold, Verdict) {
 	if e.base(own).IsBalance() {
 		return nil, WrongKind
 	}
-	return t.acquire(owner, at, e, own, mode, 0)
+	return t.acquireFor(u, owner, at, e, own, mode, 0)
 }
 
 // Reading an entry of the store counts as this many holds walked over, and as one more for each so many bytes.
@@ -80,7 +80,7 @@ type Found struct {
 // once it has read more than room bytes.
 func (t *Table) Scan(owner *Owner, at tree.Position, prefix, after string, limit, room int) ([]Found, Verdict) {
 	e, own := t.find(owner, Target{Key: prefix, Prefix: true})
-	if _, verdict := t.acquire(owner, at, e, own, Shared, 0); verdict != Granted {
+	if _, verdict := t.acquireFor(use{Shared, after}, owner, at, e, own, Shared, 0); verdict != Granted {
 		return nil, verdict
 	}
 	seen := map[string]Value{}

@@ -82,10 +82,10 @@ func (t *Table) IsCommittedBalance(dry *Owner, key string) bool {
 // lacking.
 func (t *Table) Assume(dry *Owner, at tree.Position, key string, amount int64) Verdict {
 	e, own := t.find(dry, Target{Key: key})
-	if !t.ordered(dry, at, e.Target, own, Reserved) {
+	if !t.ordered(dry, at, e.Target, own, use{mode: Reserved}) {
 		return Unordered
 	}
-	h := t.grant(dry, at, e, own, Reserved)
+	h := t.grant(dry, at, e, own, Reserved, use{mode: Reserved})
 	h.begin()
 	h.net = clampedSum(h.net, amount)
 	return Granted

@@ -11,7 +11,10 @@ func (o *Owner) Save() (holds []*ledgerpb.Hold, waits []*ledgerpb.Wait) {
 		saved := &ledgerpb.Hold{
 			Key: h.entry.Key, Prefix: h.entry.Prefix, Modes: uint32(h.modes), SinceMs: h.SinceMs,
 			Written: h.written, Value: h.provisional, Net: h.net, Low: h.low, High: h.high, Votes: h.votes,
-			Debits: h.debits.saved(), Credits: h.credits.saved(),
+			Debits: h.debits.saved(), Credits: h.credits.saved(), Raced: h.raced, SpareLow: h.spareLow, SpareHigh: h.spareHigh,
+		}
+		for i := range h.stretches {
+			saved.Stretches = append(saved.Stretches, h.stretches[i].saved())
 		}
 		for _, c := range h.earlier {
 			saved.Earlier = append(saved.Earlier, &ledgerpb.Change{Votes: c.votes, Written: c.written, Value: c.provisional, Net: c.net})
@@ -20,7 +23,9 @@ func (o *Owner) Save() (holds []*ledgerpb.Hold, waits []*ledgerpb.Wait) {
 			saved.Seen = h.entry.committed
 		}
 		for _, t := range h.touches {
-			saved.Touches = append(saved.Touches, &ledgerpb.Touch{Path: []byte(t.Path), Started: uint32(t.Started), Mode: uint32(t.mode)})
+			saved.Touches = append(saved.Touches, &ledgerpb.Touch{
+				Path: []byte(t.Path), Started: uint32(t.Started), Mode: uint32(t.mode), After: []byte(t.after),
+			})
 		}
 		holds = append(holds, saved)
 	}
@@ -48,8 +53,13 @@ func (t *Table) Restore(owner *Owner, holds []*ledgerpb.Hold, waits []*ledgerpb.
 		t.setModes(h, Mode(saved.Modes))
 		h.reserve(saved.Net, saved.Low, saved.High)
 		h.debits, h.credits = restoreFlow(saved.Debits), restoreFlow(saved.Credits)
+		h.raced, h.spareLow, h.spareHigh = saved.Raced, saved.SpareLow, saved.SpareHigh
+		for _, s := range saved.Stretches {
+			h.stretches = append(h.stretches, restoreStretch(s))
+		}
 		for _, touched := range saved.Touches {
-			h.touch(tree.Step{Path: string(touched.Path), Started: int(touched.Started)}, Mode(touched.Mode))
+			step := tree.Step{Path: string(touched.Path), Started: int(touched.Started)}
+			h.touches = append(h.touches, touch{step, use{Mode(touched.Mode), string(touched.After)}})
 		}
 	}
 	for _, saved := range waits {

@@ -22,6 +22,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/reuse"
 	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // Store is committed state.
@@ -202,6 +203,14 @@ func (e *entry) unused() bool { return len(e.holders) == 0 && e.lines == nil }
 
 // acquire grants a mode, or queues the request.
 func (t *Table) acquire(owner *Owner, at tree.Position, e *entry, own *Hold, mode Mode, amount int64) (*Hold, Verdict) {
+	return t.acquireFor(use{mode: mode}, owner, at, e, own, mode, amount)
+}
+
+// acquireFor is acquire for a use that may clash with fewer of the tree's other branches than the mode would.
+func (t *Table) acquireFor(u use, owner *Owner, at tree.Position, e *entry, own *Hold, mode Mode, amount int64) (*Hold, Verdict) {
+	if !rule.TouchesAreExact.In(t.Format) {
+		u = use{mode: mode}
+	}
 	verdict := t.judge(owner, e, own, mode, amount)
 	switch {
 	case verdict == Queued || verdict == Uncertain:
@@ -211,20 +220,20 @@ func (t *Table) acquire(owner *Owner, at tree.Position, e *entry, own *Hold, mod
 		return nil, verdict
 	case verdict != Granted:
 		return nil, verdict
-	case !t.ordered(owner, at, e.Target, own, mode):
+	case !t.ordered(owner, at, e.Target, own, u):
 		return nil, Unordered
 	case t.capped(owner, e, own, mode):
 		return nil, Capped
 	}
-	return t.grant(owner, at, e, own, mode), Granted
+	return t.grant(owner, at, e, own, mode, u), Granted
 }
 
-func (t *Table) grant(owner *Owner, at tree.Position, e *entry, own *Hold, mode Mode) *Hold {
+func (t *Table) grant(owner *Owner, at tree.Position, e *entry, own *Hold, mode Mode, u use) *Hold {
 	if own == nil {
 		own = t.attach(owner, e, t.TimeMs)
 	}
 	t.setModes(own, own.modes|mode)
-	own.touch(at.Step, mode)
+	own.touch(at.Step, u)
 	t.count(len(own.touches) / touchesPerWork)
 	return own
 }
@@ -297,6 +306,7 @@ func (t *Table) attach(owner *Owner, e *entry, sinceMs int64) *Hold {
 	}
 	h := t.spareHolds.New()
 	h.owner, h.entry, h.slot, h.SinceMs, h.touches = owner, e, len(e.holders), sinceMs, h.firstTouch[:0]
+	h.stretches = h.firstStretch[:0]
 	e.holders = append(e.holders, h)
 	owner.add(h)
 	return h

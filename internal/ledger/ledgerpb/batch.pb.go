@@ -400,7 +400,9 @@ type Call struct {
 	// The lowest format of the ledgers on the way from the root to here, or 0 if that is below 5.
 	Format uint32 `protobuf:"varint,40,opt,name=format,proto3" json:"format,omitempty"`
 	// The tree's branches take turns at changing balances.
-	InTurn        bool `protobuf:"varint,41,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
+	InTurn bool `protobuf:"varint,41,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
+	// From format 6, and only with in_turn: each turn is for one segment, and not for all that wait on its ledger.
+	OneByOne      bool `protobuf:"varint,66,opt,name=one_by_one,json=oneByOne,proto3" json:"one_by_one,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +563,13 @@ func (x *Call) GetInTurn() bool {
 	return false
 }
 
+func (x *Call) GetOneByOne() bool {
+	if x != nil {
+		return x.OneByOne
+	}
+	return false
+}
+
 // Hop is one forward: the ledger that was to answer instead, and the fields that were added to its answer.
 type Hop struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -635,8 +644,10 @@ type Result struct {
 	// With stuck: it has.
 	Checked bool `protobuf:"varint,17,opt,name=checked,proto3" json:"checked,omitempty"`
 	// With stuck: some part of the branch waits only for its turn. The caller may then send turn, in the same way as give_up.
-	WantsTurn     bool `protobuf:"varint,30,opt,name=wants_turn,json=wantsTurn,proto3" json:"wants_turn,omitempty"`
-	Turn          bool `protobuf:"varint,31,opt,name=turn,proto3" json:"turn,omitempty"`
+	WantsTurn bool `protobuf:"varint,30,opt,name=wants_turn,json=wantsTurn,proto3" json:"wants_turn,omitempty"`
+	Turn      bool `protobuf:"varint,31,opt,name=turn,proto3" json:"turn,omitempty"`
+	// From format 6, in a report: as in Segment.
+	Overtaken     bool `protobuf:"varint,66,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -758,6 +769,13 @@ func (x *Result) GetWantsTurn() bool {
 func (x *Result) GetTurn() bool {
 	if x != nil {
 		return x.Turn
+	}
+	return false
+}
+
+func (x *Result) GetOvertaken() bool {
+	if x != nil {
+		return x.Overtaken
 	}
 	return false
 }
@@ -1024,7 +1042,7 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\bprovable\x18\v \x01(\bR\bprovable\x12\x1e\n" +
 	"\n" +
 	"latecomers\x18\f \x03(\tR\n" +
-	"latecomers\"\xf6\x03\n" +
+	"latecomers\"\x94\x04\n" +
 	"\x04Call\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +
@@ -1045,11 +1063,13 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\x06beside\x18\x19 \x01(\bR\x06beside\x12\x1a\n" +
 	"\brevivals\x18\x1a \x01(\x06R\brevivals\x12\x16\n" +
 	"\x06format\x18( \x01(\rR\x06format\x12\x17\n" +
-	"\ain_turn\x18) \x01(\bR\x06inTurnJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\ain_turn\x18) \x01(\bR\x06inTurn\x12\x1c\n" +
+	"\n" +
+	"one_by_one\x18B \x01(\bR\boneByOneJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\v\x10\x0e\"5\n" +
 	"\x03Hop\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
-	"\x06fields\x18\x02 \x01(\fR\x06fields\"\xe1\x02\n" +
+	"\x06fields\x18\x02 \x01(\fR\x06fields\"\xff\x02\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x12\n" +
@@ -1064,7 +1084,8 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\achecked\x18\x11 \x01(\bR\achecked\x12\x1d\n" +
 	"\n" +
 	"wants_turn\x18\x1e \x01(\bR\twantsTurn\x12\x12\n" +
-	"\x04turn\x18\x1f \x01(\bR\x04turnJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xb2\x01\n" +
+	"\x04turn\x18\x1f \x01(\bR\x04turn\x12\x1c\n" +
+	"\tovertaken\x18B \x01(\bR\tovertakenJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xb2\x01\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x14\n" +
 	"\x05tally\x18\x02 \x01(\x06R\x05tally\x12\x14\n" +

@@ -436,6 +436,7 @@ type Memo struct {
 	Bulky bool `protobuf:"varint,4,opt,name=bulky,proto3" json:"bulky,omitempty"`
 	// The branches of a retry are to take turns at changing balances.
 	InTurn        bool `protobuf:"varint,10,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
+	OneByOne      bool `protobuf:"varint,66,opt,name=one_by_one,json=oneByOne,proto3" json:"one_by_one,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,6 +502,13 @@ func (x *Memo) GetBulky() bool {
 func (x *Memo) GetInTurn() bool {
 	if x != nil {
 		return x.InTurn
+	}
+	return false
+}
+
+func (x *Memo) GetOneByOne() bool {
+	if x != nil {
+		return x.OneByOne
 	}
 	return false
 }
@@ -593,7 +601,7 @@ const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	"\x11highest_withdrawn\x18\a \x01(\tR\x10highestWithdrawn\x12\x16\n" +
 	"\x06drafts\x18\b \x01(\rR\x06drafts\x12\x1f\n" +
 	"\vdraft_bytes\x18\t \x01(\x04R\n" +
-	"draftBytes\"\x84\x01\n" +
+	"draftBytes\"\xa2\x01\n" +
 	"\x04Memo\x12\x12\n" +
 	"\x04leaf\x18\x01 \x01(\fR\x04leaf\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x1d\n" +
@@ -601,7 +609,9 @@ const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	"expires_ms\x18\x03 \x01(\x03R\texpiresMs\x12\x14\n" +
 	"\x05bulky\x18\x04 \x01(\bR\x05bulky\x12\x17\n" +
 	"\ain_turn\x18\n" +
-	" \x01(\bR\x06inTurn\" \n" +
+	" \x01(\bR\x06inTurn\x12\x1c\n" +
+	"\n" +
+	"one_by_one\x18B \x01(\bR\boneByOne\" \n" +
 	"\n" +
 	"ExpiryList\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keysB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"

@@ -395,6 +395,18 @@ func (m *Memo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OneByOne {
+		i--
+		if m.OneByOne {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.InTurn {
 		i--
 		if m.InTurn {
@@ -649,6 +661,9 @@ func (m *Memo) SizeVT() (n int) {
 	}
 	if m.InTurn {
 		n += 2
+	}
+	if m.OneByOne {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1787,6 +1802,26 @@ func (m *Memo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InTurn = bool(v != 0)
+		case 66:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OneByOne", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OneByOne = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1488,7 +1488,12 @@ type Attempt struct {
 	// The secret of each peer's last vote, from format 4 on. It may be shorter than they are.
 	Secrets []uint64 `protobuf:"fixed64,25,rep,packed,name=secrets,proto3" json:"secrets,omitempty"`
 	// Its branches take turns at changing balances.
-	InTurn bool `protobuf:"varint,40,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
+	InTurn   bool `protobuf:"varint,40,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
+	OneByOne bool `protobuf:"varint,66,opt,name=one_by_one,json=oneByOne,proto3" json:"one_by_one,omitempty"`
+	// The call's arguments, if the root may have to run the tree again.
+	Args []byte `protobuf:"bytes,67,opt,name=args,proto3" json:"args,omitempty"`
+	// The tree is to run again, and waits for the ledger's time to reach its start.
+	Due bool `protobuf:"varint,68,opt,name=due,proto3" json:"due,omitempty"`
 	// How many of the peers have been told of the lent priority.
 	LentTo uint32 `protobuf:"varint,41,opt,name=lent_to,json=lentTo,proto3" json:"lent_to,omitempty"`
 	// What the votes of a dry run have said was not judged, as it goes into the trace.
@@ -1632,6 +1637,27 @@ func (x *Attempt) GetInTurn() bool {
 	return false
 }
 
+func (x *Attempt) GetOneByOne() bool {
+	if x != nil {
+		return x.OneByOne
+	}
+	return false
+}
+
+func (x *Attempt) GetArgs() []byte {
+	if x != nil {
+		return x.Args
+	}
+	return nil
+}
+
+func (x *Attempt) GetDue() bool {
+	if x != nil {
+		return x.Due
+	}
+	return false
+}
+
 func (x *Attempt) GetLentTo() uint32 {
 	if x != nil {
 		return x.LentTo
@@ -1681,9 +1707,11 @@ type Segment struct {
 	// It has been short all along, and has asked its calls whether they have.
 	Checked bool `protobuf:"varint,28,opt,name=checked,proto3" json:"checked,omitempty"`
 	// Its turn at changing balances, which is good until it has started or awaited more calls than these.
-	Turn          Turn   `protobuf:"varint,40,opt,name=turn,proto3,enum=calltree.ledger.v1.Turn" json:"turn,omitempty"`
-	TurnStarted   uint32 `protobuf:"varint,41,opt,name=turn_started,json=turnStarted,proto3" json:"turn_started,omitempty"`
-	TurnAwaited   uint64 `protobuf:"varint,42,opt,name=turn_awaited,json=turnAwaited,proto3" json:"turn_awaited,omitempty"`
+	Turn        Turn   `protobuf:"varint,40,opt,name=turn,proto3,enum=calltree.ledger.v1.Turn" json:"turn,omitempty"`
+	TurnStarted uint32 `protobuf:"varint,41,opt,name=turn_started,json=turnStarted,proto3" json:"turn_started,omitempty"`
+	TurnAwaited uint64 `protobuf:"varint,42,opt,name=turn_awaited,json=turnAwaited,proto3" json:"turn_awaited,omitempty"`
+	// It, or one beneath it, has given up its turn because its funds depended on other trees.
+	Overtaken     bool `protobuf:"varint,66,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1870,6 +1898,13 @@ func (x *Segment) GetTurnAwaited() uint64 {
 		return x.TurnAwaited
 	}
 	return 0
+}
+
+func (x *Segment) GetOvertaken() bool {
+	if x != nil {
+		return x.Overtaken
+	}
+	return false
 }
 
 type Child struct {
@@ -2103,8 +2138,14 @@ type Hold struct {
 	Votes   uint32    `protobuf:"varint,12,opt,name=votes,proto3" json:"votes,omitempty"`
 	Earlier []*Change `protobuf:"bytes,13,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// From format 5 on.
-	Debits        *Flow `protobuf:"bytes,20,opt,name=debits,proto3" json:"debits,omitempty"`
-	Credits       *Flow `protobuf:"bytes,21,opt,name=credits,proto3" json:"credits,omitempty"`
+	Debits  *Flow `protobuf:"bytes,20,opt,name=debits,proto3" json:"debits,omitempty"`
+	Credits *Flow `protobuf:"bytes,21,opt,name=credits,proto3" json:"credits,omitempty"`
+	// Format 6 has these in place of the flows.
+	Stretches []*Stretch `protobuf:"bytes,66,rep,name=stretches,proto3" json:"stretches,omitempty"`
+	Raced     bool       `protobuf:"varint,67,opt,name=raced,proto3" json:"raced,omitempty"`
+	// How far low and high go beyond the sums that the tree has reached.
+	SpareLow      int64 `protobuf:"zigzag64,68,opt,name=spare_low,json=spareLow,proto3" json:"spare_low,omitempty"`
+	SpareHigh     int64 `protobuf:"zigzag64,69,opt,name=spare_high,json=spareHigh,proto3" json:"spare_high,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2244,6 +2285,180 @@ func (x *Hold) GetCredits() *Flow {
 	return nil
 }
 
+func (x *Hold) GetStretches() []*Stretch {
+	if x != nil {
+		return x.Stretches
+	}
+	return nil
+}
+
+func (x *Hold) GetRaced() bool {
+	if x != nil {
+		return x.Raced
+	}
+	return false
+}
+
+func (x *Hold) GetSpareLow() int64 {
+	if x != nil {
+		return x.SpareLow
+	}
+	return 0
+}
+
+func (x *Hold) GetSpareHigh() int64 {
+	if x != nil {
+		return x.SpareHigh
+	}
+	return 0
+}
+
+// Stretch is what one segment has done to a balance between two of its calls.
+type Stretch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Started       uint32                 `protobuf:"varint,2,opt,name=started,proto3" json:"started,omitempty"`
+	Free          bool                   `protobuf:"varint,3,opt,name=free,proto3" json:"free,omitempty"`
+	Debits        *Side                  `protobuf:"bytes,4,opt,name=debits,proto3" json:"debits,omitempty"`
+	Credits       *Side                  `protobuf:"bytes,5,opt,name=credits,proto3" json:"credits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stretch) Reset() {
+	*x = Stretch{}
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stretch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stretch) ProtoMessage() {}
+
+func (x *Stretch) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
+func (*Stretch) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Stretch) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Stretch) GetStarted() uint32 {
+	if x != nil {
+		return x.Started
+	}
+	return 0
+}
+
+func (x *Stretch) GetFree() bool {
+	if x != nil {
+		return x.Free
+	}
+	return false
+}
+
+func (x *Stretch) GetDebits() *Side {
+	if x != nil {
+		return x.Debits
+	}
+	return nil
+}
+
+func (x *Stretch) GetCredits() *Side {
+	if x != nil {
+		return x.Credits
+	}
+	return nil
+}
+
+// Side measures a stretch towards one end of the balance's range.
+type Side struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Moved         bool                   `protobuf:"varint,1,opt,name=moved,proto3" json:"moved,omitempty"`
+	Net           int64                  `protobuf:"zigzag64,2,opt,name=net,proto3" json:"net,omitempty"`
+	Peak          int64                  `protobuf:"zigzag64,3,opt,name=peak,proto3" json:"peak,omitempty"`
+	Need          int64                  `protobuf:"zigzag64,4,opt,name=need,proto3" json:"need,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Side) Reset() {
+	*x = Side{}
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Side) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Side) ProtoMessage() {}
+
+func (x *Side) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Side.ProtoReflect.Descriptor instead.
+func (*Side) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Side) GetMoved() bool {
+	if x != nil {
+		return x.Moved
+	}
+	return false
+}
+
+func (x *Side) GetNet() int64 {
+	if x != nil {
+		return x.Net
+	}
+	return 0
+}
+
+func (x *Side) GetPeak() int64 {
+	if x != nil {
+		return x.Peak
+	}
+	return 0
+}
+
+func (x *Side) GetNeed() int64 {
+	if x != nil {
+		return x.Need
+	}
+	return 0
+}
+
 // Flow is all of a tree's changes to a balance in one direction.
 type Flow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2258,7 +2473,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[12]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2485,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[12]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2498,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Flow) GetTotal() uint64 {
@@ -2327,7 +2542,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[13]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2554,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[13]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2567,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Change) GetVotes() uint32 {
@@ -2384,17 +2599,19 @@ func (x *Change) GetNet() int64 {
 }
 
 type Touch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Started       uint32                 `protobuf:"varint,2,opt,name=started,proto3" json:"started,omitempty"`
-	Mode          uint32                 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Path    []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Started uint32                 `protobuf:"varint,2,opt,name=started,proto3" json:"started,omitempty"`
+	Mode    uint32                 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"`
+	// From format 6: a scan has read only the keys after this one.
+	After         []byte `protobuf:"bytes,66,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Touch) Reset() {
 	*x = Touch{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[14]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2623,7 @@ func (x *Touch) String() string {
 func (*Touch) ProtoMessage() {}
 
 func (x *Touch) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[14]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2636,7 @@ func (x *Touch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Touch.ProtoReflect.Descriptor instead.
 func (*Touch) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Touch) GetPath() []byte {
@@ -2443,6 +2660,13 @@ func (x *Touch) GetMode() uint32 {
 	return 0
 }
 
+func (x *Touch) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
 type Wait struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2458,7 +2682,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[15]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2694,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[15]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2707,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Wait) GetKey() string {
@@ -2555,7 +2779,7 @@ type Committed struct {
 
 func (x *Committed) Reset() {
 	*x = Committed{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2567,7 +2791,7 @@ func (x *Committed) String() string {
 func (*Committed) ProtoMessage() {}
 
 func (x *Committed) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2580,7 +2804,7 @@ func (x *Committed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committed.ProtoReflect.Descriptor instead.
 func (*Committed) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Committed) GetSerial() uint64 {
@@ -2655,7 +2879,7 @@ type Lane struct {
 
 func (x *Lane) Reset() {
 	*x = Lane{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2891,7 @@ func (x *Lane) String() string {
 func (*Lane) ProtoMessage() {}
 
 func (x *Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2904,7 @@ func (x *Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lane.ProtoReflect.Descriptor instead.
 func (*Lane) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Lane) GetSource() string {
@@ -2737,7 +2961,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[18]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2973,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[18]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2986,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{18}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Request) GetPriority() int64 {
@@ -2973,7 +3197,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x0easked_priority\x183 \x01(\x03R\raskedPriority\x12%\n" +
 	"\x0eunjudged_debit\x184 \x01(\bR\runjudgedDebit\x12'\n" +
 	"\x0funjudged_credit\x185 \x01(\bR\x0eunjudgedCredit\x12\x1b\n" +
-	"\troot_cuts\x18F \x01(\rR\brootCuts\"\xec\x03\n" +
+	"\troot_cuts\x18F \x01(\rR\brootCuts\"\xb0\x04\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +
@@ -2992,9 +3216,13 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05rerun\x18\x10 \x01(\bR\x05rerun\x12\x1c\n" +
 	"\tpostponed\x18\x11 \x01(\bR\tpostponed\x12\x18\n" +
 	"\asecrets\x18\x19 \x03(\x06R\asecrets\x12\x17\n" +
-	"\ain_turn\x18( \x01(\bR\x06inTurn\x12\x17\n" +
+	"\ain_turn\x18( \x01(\bR\x06inTurn\x12\x1c\n" +
+	"\n" +
+	"one_by_one\x18B \x01(\bR\boneByOne\x12\x12\n" +
+	"\x04args\x18C \x01(\fR\x04args\x12\x10\n" +
+	"\x03due\x18D \x01(\bR\x03due\x12\x17\n" +
 	"\alent_to\x18) \x01(\rR\x06lentTo\x124\n" +
-	"\bunjudged\x18* \x03(\v2\x18.calltree.v1.PlannedHoldR\bunjudgedJ\x04\b\x06\x10\a\"\xf5\x05\n" +
+	"\bunjudged\x18* \x03(\v2\x18.calltree.v1.PlannedHoldR\bunjudgedJ\x04\b\x06\x10\a\"\x93\x06\n" +
 	"\aSegment\x12,\n" +
 	"\x04call\x18\x01 \x01(\v2\x18.calltree.ledger.v1.CallR\x04call\x12)\n" +
 	"\x10contract_version\x18\x02 \x01(\rR\x0fcontractVersion\x12\x1d\n" +
@@ -3019,7 +3247,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\achecked\x18\x1c \x01(\bR\achecked\x12,\n" +
 	"\x04turn\x18( \x01(\x0e2\x18.calltree.ledger.v1.TurnR\x04turn\x12!\n" +
 	"\fturn_started\x18) \x01(\rR\vturnStarted\x12!\n" +
-	"\fturn_awaited\x18* \x01(\x04R\vturnAwaitedJ\x04\b\n" +
+	"\fturn_awaited\x18* \x01(\x04R\vturnAwaited\x12\x1c\n" +
+	"\tovertaken\x18B \x01(\bR\tovertakenJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"\xea\x02\n" +
 	"\x05Child\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x14\n" +
@@ -3044,7 +3273,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x14\n" +
 	"\x05votes\x18\x04 \x01(\rR\x05votes\x12\x18\n" +
-	"\aparties\x18\x05 \x03(\tR\aparties\"\xc4\x03\n" +
+	"\aparties\x18\x05 \x03(\tR\aparties\"\xd1\x04\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\bR\x06prefix\x12\x14\n" +
@@ -3061,7 +3290,23 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05votes\x18\f \x01(\rR\x05votes\x124\n" +
 	"\aearlier\x18\r \x03(\v2\x1a.calltree.ledger.v1.ChangeR\aearlier\x120\n" +
 	"\x06debits\x18\x14 \x01(\v2\x18.calltree.ledger.v1.FlowR\x06debits\x122\n" +
-	"\acredits\x18\x15 \x01(\v2\x18.calltree.ledger.v1.FlowR\acredits\"f\n" +
+	"\acredits\x18\x15 \x01(\v2\x18.calltree.ledger.v1.FlowR\acredits\x129\n" +
+	"\tstretches\x18B \x03(\v2\x1b.calltree.ledger.v1.StretchR\tstretches\x12\x14\n" +
+	"\x05raced\x18C \x01(\bR\x05raced\x12\x1b\n" +
+	"\tspare_low\x18D \x01(\x12R\bspareLow\x12\x1d\n" +
+	"\n" +
+	"spare_high\x18E \x01(\x12R\tspareHigh\"\xb1\x01\n" +
+	"\aStretch\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
+	"\astarted\x18\x02 \x01(\rR\astarted\x12\x12\n" +
+	"\x04free\x18\x03 \x01(\bR\x04free\x120\n" +
+	"\x06debits\x18\x04 \x01(\v2\x18.calltree.ledger.v1.SideR\x06debits\x122\n" +
+	"\acredits\x18\x05 \x01(\v2\x18.calltree.ledger.v1.SideR\acredits\"V\n" +
+	"\x04Side\x12\x14\n" +
+	"\x05moved\x18\x01 \x01(\bR\x05moved\x12\x10\n" +
+	"\x03net\x18\x02 \x01(\x12R\x03net\x12\x12\n" +
+	"\x04peak\x18\x03 \x01(\x12R\x04peak\x12\x12\n" +
+	"\x04need\x18\x04 \x01(\x12R\x04need\"f\n" +
 	"\x04Flow\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +
@@ -3071,11 +3316,12 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05votes\x18\x01 \x01(\rR\x05votes\x12\x18\n" +
 	"\awritten\x18\x02 \x01(\bR\awritten\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x10\n" +
-	"\x03net\x18\x04 \x01(\x12R\x03net\"I\n" +
+	"\x03net\x18\x04 \x01(\x12R\x03net\"_\n" +
 	"\x05Touch\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\rR\astarted\x12\x12\n" +
-	"\x04mode\x18\x03 \x01(\rR\x04mode\"\xa8\x01\n" +
+	"\x04mode\x18\x03 \x01(\rR\x04mode\x12\x14\n" +
+	"\x05after\x18B \x01(\fR\x05after\"\xa8\x01\n" +
 	"\x04Wait\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\bR\x06prefix\x12\x12\n" +
@@ -3127,7 +3373,7 @@ func file_calltree_ledger_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_ledger_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_calltree_ledger_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_calltree_ledger_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(Turn)(0),                    // 0: calltree.ledger.v1.Turn
 	(*Saved)(nil),                // 1: calltree.ledger.v1.Saved
@@ -3142,89 +3388,94 @@ var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*Child)(nil),                // 10: calltree.ledger.v1.Child
 	(*Emitted)(nil),              // 11: calltree.ledger.v1.Emitted
 	(*Hold)(nil),                 // 12: calltree.ledger.v1.Hold
-	(*Flow)(nil),                 // 13: calltree.ledger.v1.Flow
-	(*Change)(nil),               // 14: calltree.ledger.v1.Change
-	(*Touch)(nil),                // 15: calltree.ledger.v1.Touch
-	(*Wait)(nil),                 // 16: calltree.ledger.v1.Wait
-	(*Committed)(nil),            // 17: calltree.ledger.v1.Committed
-	(*Lane)(nil),                 // 18: calltree.ledger.v1.Lane
-	(*Request)(nil),              // 19: calltree.ledger.v1.Request
-	(*Retention)(nil),            // 20: calltree.ledger.v1.Retention
-	(*wire.ValidatorSet)(nil),    // 21: calltree.v1.ValidatorSet
-	(*wire.Rotation)(nil),        // 22: calltree.v1.Rotation
-	(*wire.Certificate)(nil),     // 23: calltree.v1.Certificate
-	(*wire.Member)(nil),          // 24: calltree.v1.Member
-	(*wire.Limits)(nil),          // 25: calltree.v1.Limits
-	(*wire.ContractVersion)(nil), // 26: calltree.v1.ContractVersion
-	(*wire.Activation)(nil),      // 27: calltree.v1.Activation
-	(*wire.Validator)(nil),       // 28: calltree.v1.Validator
-	(*wire.CutState)(nil),        // 29: calltree.v1.CutState
-	(*wire.Placement)(nil),       // 30: calltree.v1.Placement
-	(*Fates)(nil),                // 31: calltree.ledger.v1.Fates
-	(*Records)(nil),              // 32: calltree.ledger.v1.Records
-	(*Restart)(nil),              // 33: calltree.ledger.v1.Restart
-	(*Standing)(nil),             // 34: calltree.ledger.v1.Standing
-	(*Done)(nil),                 // 35: calltree.ledger.v1.Done
-	(*Tree)(nil),                 // 36: calltree.ledger.v1.Tree
-	(*wire.PlannedHold)(nil),     // 37: calltree.v1.PlannedHold
-	(*Call)(nil),                 // 38: calltree.ledger.v1.Call
-	(*wire.Fault)(nil),           // 39: calltree.v1.Fault
+	(*Stretch)(nil),              // 13: calltree.ledger.v1.Stretch
+	(*Side)(nil),                 // 14: calltree.ledger.v1.Side
+	(*Flow)(nil),                 // 15: calltree.ledger.v1.Flow
+	(*Change)(nil),               // 16: calltree.ledger.v1.Change
+	(*Touch)(nil),                // 17: calltree.ledger.v1.Touch
+	(*Wait)(nil),                 // 18: calltree.ledger.v1.Wait
+	(*Committed)(nil),            // 19: calltree.ledger.v1.Committed
+	(*Lane)(nil),                 // 20: calltree.ledger.v1.Lane
+	(*Request)(nil),              // 21: calltree.ledger.v1.Request
+	(*Retention)(nil),            // 22: calltree.ledger.v1.Retention
+	(*wire.ValidatorSet)(nil),    // 23: calltree.v1.ValidatorSet
+	(*wire.Rotation)(nil),        // 24: calltree.v1.Rotation
+	(*wire.Certificate)(nil),     // 25: calltree.v1.Certificate
+	(*wire.Member)(nil),          // 26: calltree.v1.Member
+	(*wire.Limits)(nil),          // 27: calltree.v1.Limits
+	(*wire.ContractVersion)(nil), // 28: calltree.v1.ContractVersion
+	(*wire.Activation)(nil),      // 29: calltree.v1.Activation
+	(*wire.Validator)(nil),       // 30: calltree.v1.Validator
+	(*wire.CutState)(nil),        // 31: calltree.v1.CutState
+	(*wire.Placement)(nil),       // 32: calltree.v1.Placement
+	(*Fates)(nil),                // 33: calltree.ledger.v1.Fates
+	(*Records)(nil),              // 34: calltree.ledger.v1.Records
+	(*Restart)(nil),              // 35: calltree.ledger.v1.Restart
+	(*Standing)(nil),             // 36: calltree.ledger.v1.Standing
+	(*Done)(nil),                 // 37: calltree.ledger.v1.Done
+	(*Tree)(nil),                 // 38: calltree.ledger.v1.Tree
+	(*wire.PlannedHold)(nil),     // 39: calltree.v1.PlannedHold
+	(*Call)(nil),                 // 40: calltree.ledger.v1.Call
+	(*wire.Fault)(nil),           // 41: calltree.v1.Fault
 }
 var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	2,  // 0: calltree.ledger.v1.Saved.chain:type_name -> calltree.ledger.v1.Chain
 	3,  // 1: calltree.ledger.v1.Saved.clock:type_name -> calltree.ledger.v1.Clock
 	4,  // 2: calltree.ledger.v1.Saved.charter:type_name -> calltree.ledger.v1.Charter
-	20, // 3: calltree.ledger.v1.Saved.retention:type_name -> calltree.ledger.v1.Retention
+	22, // 3: calltree.ledger.v1.Saved.retention:type_name -> calltree.ledger.v1.Retention
 	5,  // 4: calltree.ledger.v1.Saved.streams:type_name -> calltree.ledger.v1.Stream
 	7,  // 5: calltree.ledger.v1.Saved.presences:type_name -> calltree.ledger.v1.Presence
-	17, // 6: calltree.ledger.v1.Saved.committed:type_name -> calltree.ledger.v1.Committed
-	18, // 7: calltree.ledger.v1.Saved.lanes:type_name -> calltree.ledger.v1.Lane
-	21, // 8: calltree.ledger.v1.Charter.validators:type_name -> calltree.v1.ValidatorSet
-	22, // 9: calltree.ledger.v1.Charter.rotation:type_name -> calltree.v1.Rotation
-	21, // 10: calltree.ledger.v1.Charter.previous:type_name -> calltree.v1.ValidatorSet
-	23, // 11: calltree.ledger.v1.Charter.handovers:type_name -> calltree.v1.Certificate
-	24, // 12: calltree.ledger.v1.Charter.members:type_name -> calltree.v1.Member
-	25, // 13: calltree.ledger.v1.Charter.limits:type_name -> calltree.v1.Limits
-	26, // 14: calltree.ledger.v1.Charter.contracts:type_name -> calltree.v1.ContractVersion
-	27, // 15: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
-	26, // 16: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
-	26, // 17: calltree.ledger.v1.Charter.cancelled:type_name -> calltree.v1.ContractVersion
-	28, // 18: calltree.ledger.v1.Charter.observers:type_name -> calltree.v1.Validator
-	29, // 19: calltree.ledger.v1.Charter.cut:type_name -> calltree.v1.CutState
-	30, // 20: calltree.ledger.v1.Charter.sites:type_name -> calltree.v1.Placement
-	21, // 21: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
-	23, // 22: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
+	19, // 6: calltree.ledger.v1.Saved.committed:type_name -> calltree.ledger.v1.Committed
+	20, // 7: calltree.ledger.v1.Saved.lanes:type_name -> calltree.ledger.v1.Lane
+	23, // 8: calltree.ledger.v1.Charter.validators:type_name -> calltree.v1.ValidatorSet
+	24, // 9: calltree.ledger.v1.Charter.rotation:type_name -> calltree.v1.Rotation
+	23, // 10: calltree.ledger.v1.Charter.previous:type_name -> calltree.v1.ValidatorSet
+	25, // 11: calltree.ledger.v1.Charter.handovers:type_name -> calltree.v1.Certificate
+	26, // 12: calltree.ledger.v1.Charter.members:type_name -> calltree.v1.Member
+	27, // 13: calltree.ledger.v1.Charter.limits:type_name -> calltree.v1.Limits
+	28, // 14: calltree.ledger.v1.Charter.contracts:type_name -> calltree.v1.ContractVersion
+	29, // 15: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
+	28, // 16: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
+	28, // 17: calltree.ledger.v1.Charter.cancelled:type_name -> calltree.v1.ContractVersion
+	30, // 18: calltree.ledger.v1.Charter.observers:type_name -> calltree.v1.Validator
+	31, // 19: calltree.ledger.v1.Charter.cut:type_name -> calltree.v1.CutState
+	32, // 20: calltree.ledger.v1.Charter.sites:type_name -> calltree.v1.Placement
+	23, // 21: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
+	25, // 22: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
 	6,  // 23: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
-	31, // 24: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
-	23, // 25: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
-	23, // 26: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
-	32, // 27: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
-	32, // 28: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
-	33, // 29: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
-	21, // 30: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
-	34, // 31: calltree.ledger.v1.Stream.standing:type_name -> calltree.ledger.v1.Standing
-	35, // 32: calltree.ledger.v1.Stream.done:type_name -> calltree.ledger.v1.Done
-	36, // 33: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	33, // 24: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
+	25, // 25: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
+	25, // 26: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
+	34, // 27: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
+	34, // 28: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
+	35, // 29: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
+	23, // 30: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
+	36, // 31: calltree.ledger.v1.Stream.standing:type_name -> calltree.ledger.v1.Standing
+	37, // 32: calltree.ledger.v1.Stream.done:type_name -> calltree.ledger.v1.Done
+	38, // 33: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
 	9,  // 34: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
 	12, // 35: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	16, // 36: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	18, // 36: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
 	11, // 37: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
 	8,  // 38: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	37, // 39: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
-	38, // 40: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	39, // 39: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
+	40, // 40: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
 	10, // 41: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	39, // 42: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
+	41, // 42: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
 	0,  // 43: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
-	15, // 44: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	14, // 45: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	13, // 46: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
-	13, // 47: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
-	19, // 48: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	17, // 44: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	16, // 45: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	15, // 46: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
+	15, // 47: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
+	13, // 48: calltree.ledger.v1.Hold.stretches:type_name -> calltree.ledger.v1.Stretch
+	14, // 49: calltree.ledger.v1.Stretch.debits:type_name -> calltree.ledger.v1.Side
+	14, // 50: calltree.ledger.v1.Stretch.credits:type_name -> calltree.ledger.v1.Side
+	21, // 51: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }
@@ -3242,7 +3493,7 @@ func file_calltree_ledger_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_state_proto_rawDesc), len(file_calltree_ledger_v1_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

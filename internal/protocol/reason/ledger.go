@@ -42,6 +42,9 @@ var (
 	Unordered       = define("unordered", "two branches of the tree touch %s, and no call or awaited result orders them")
 	DryUndecided    = define("dry_undecided", "what a dry run finds in %s depends on an undecided tree")
 	FundsDepend     = define("funds_depend", "whether %s suffices depends on other trees")
+	CannotTakeTurns = define("cannot_take_turns", "parallel branches compete for %s, and one has come by a ledger of format 4, "+
+		"so they cannot take turns until that has switched")
+	OrderDepends    = define("order_depends", "whether the funds suffice for the parallel branches depends on other trees")
 	BranchesCompete = define("branches_compete", "parallel branches compete for %s, and will take turns when the call is sent again")
 	Wounded         = define("wounded", "an older tree needs %s")
 )

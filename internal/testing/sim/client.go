@@ -33,6 +33,8 @@ type call struct {
 	sent     [][]byte
 	outcomes []*wire.Outcome
 	attempts []*attempt
+	// ranAgain has the number of a signed attempt for each time that its root has run it again.
+	ranAgain []int
 
 	// priority is the root's time at the first attempt, and renewedMs at the last refusal after a wait for funds.
 	priority       int64
@@ -178,14 +180,21 @@ func (w *world) attemptOf(s *script, startedMs int64) *attempt {
 	if a := c.attemptAt(startedMs); a != nil && (s != c.top || !a.decided || !w.jumps || len(c.sent) <= len(c.outcomes)) {
 		return a
 	}
-	if c.final || slices.ContainsFunc(c.attempts, func(a *attempt) bool { return !a.decided }) || len(c.attempts) == len(c.sent) {
+	deadlineMs := startedMs + int64(c.signed.DeadlineMs)
+	if first := c.mayRunAgain(); first != nil && s == c.top && startedMs > first.startedMs {
+		w.end(first)
+		w.tally["trees that ran again"]++
+		c.ranAgain, deadlineMs = append(c.ranAgain, len(c.sent)), first.deadlineMs
+	}
+	undecided := slices.ContainsFunc(c.attempts, func(a *attempt) bool { return !a.decided })
+	if c.final || undecided || len(c.attempts) == len(c.sent)+len(c.ranAgain) {
 		w.violate(OneOutcome, "%s started again, though its client has not retried", c.id)
 	}
 	if startedMs > c.signed.ExpiresMs {
 		w.violate(OneOutcome, "%s started after it had expired", c.id)
 	}
 	a := &attempt{
-		call: c, begunMs: w.nowMs, startedMs: startedMs, deadlineMs: startedMs + int64(c.signed.DeadlineMs),
+		call: c, begunMs: w.nowMs, startedMs: startedMs, deadlineMs: deadlineMs,
 		segments: map[string]*segment{}, commitsBefore: len(w.committed),
 	}
 	c.priority = cmp.Or(c.priority, startedMs)

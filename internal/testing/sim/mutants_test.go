@@ -49,7 +49,7 @@ var rareMutants = []mutant{
 
 // The seeds of twins must catch these.
 var twinMutants = []mutant{
-	{"competing branches are not noticed", Arrival, "turns.go", "holds.AddInAnyOrder(", "holds.Add("},
+	{"competing branches are not noticed", Arrival, "turns.go", "order = hold.Free", "order = hold.Appointed"},
 	{"a retry takes no turns", Arrival, "turns.go", "\t\th.awaitTurn()\n", ""},
 }
 

@@ -41,7 +41,7 @@ func (w *world) mayBeTooOld(c *call) bool {
 func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 	code := outcome.Fault.GetCode()
 	c.priority = cmp.Or(c.priority, outcome.StartedMs)
-	if outcome.Fault.GetCause() == string(reason.FundsDepend) {
+	if cause := reason.Cause(outcome.Fault.GetCause()); cause == reason.FundsDepend || cause == reason.OrderDepends {
 		c.renewedMs, c.renewedAtMs = outcome.DecidedMs, w.nowMs
 	}
 	w.tally[outcome.Status.String()+" "+code]++
@@ -49,6 +49,8 @@ func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 	if a != nil {
 		w.end(a)
 		w.checkInTime(a, outcome)
+	} else if first := c.mayRunAgain(); first != nil && outcome.Status == wire.Status_STATUS_REFUSED {
+		w.end(first) // The tree that replaced it was refused before its method ran.
 	}
 	switch {
 	case outcome.Status == wire.Status_STATUS_COMMITTED:

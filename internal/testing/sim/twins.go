@@ -8,6 +8,7 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -80,4 +81,40 @@ func (w *world) checkTwins() {
 func (c *call) hasCompeted() bool {
 	competed := func(o *wire.Outcome) bool { return o.Fault.GetCause() == string(reason.BranchesCompete) }
 	return slices.ContainsFunc(c.outcomes, competed)
+}
+
+// mayRunAgain returns the undecided tree that the call's root may replace by another, or nil. Two of its segments must change one
+// balance, unless a faulty ledger has a part in it. That happens once if it is in turn, and once before that if it is co-signed.
+func (c *call) mayRunAgain() *attempt {
+	allowed := 0
+	if len(c.signed.Signers) > 1 {
+		allowed = 2
+	} else if c.hasCompeted() || c.signed.DryRun {
+		allowed = 1
+	}
+	if first := slices.Index(c.ranAgain, len(c.sent)); first >= 0 {
+		allowed -= len(c.ranAgain) - first
+	}
+	if allowed <= 0 || len(c.attempts) == 0 || !rule.RootsRunAgain.In(c.root.before.Format) {
+		return nil
+	}
+	if a := c.attempts[len(c.attempts)-1]; !a.decided && (c.exposed || a.sharesABalance()) {
+		return a
+	}
+	return nil
+}
+
+func (a *attempt) sharesABalance() bool {
+	changers := map[string]*segment{}
+	for _, s := range a.segments {
+		for _, each := range s.steps {
+			if key := s.node.Name + "/" + each.key; each.operation == add {
+				if other := changers[key]; other != nil && other != s {
+					return true
+				}
+				changers[key] = s
+			}
+		}
+	}
+	return false
 }

@@ -1,0 +1,200 @@
+package hold
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/ledger/tree"
+)
+
+// Two debits of one tree are rivals if neither follows the other, since either may take what the other needs. A debit with no
+// rival can only be helped by the other branches, so it may as well wait for them. The order of arrival therefore cannot matter
+// as long as this holds:
+//
+//	A debit that has a rival fits after the changes that it follows, even while every branch beside it is at its lowest.
+//
+// The same goes for credits and the top of the range. If it does not hold however other trees end, the branches must take turns.
+//
+// The room that the worst order needs is reserved, so that it is still there at the tree's place in the serial order. What the
+// tree has not in fact used of that is spare, and is given back if its root goes missing.
+//
+// Demanding room for the sum of all the debits is simpler, as in flow.go. But then a tree that pays 100 into an account and pays
+// it out in parallel waits for, and reserves, 100 that it could never take.
+
+// Order is how a change comes to be made before or after its rivals.
+type Order uint8
+
+// The orders.
+const (
+	Free      Order = iota // as it arrives
+	Hopeful                // in a turn that may have come before that of an earlier branch
+	Appointed              // in a turn that stands
+)
+
+// stretch is what one step of a segment has done to a balance.
+type stretch struct {
+	tree.Step
+	free            bool
+	debits, credits side
+}
+
+// side measures a stretch towards one end of the range. For debits, its numbers are what has been taken.
+type side struct {
+	// moved is set once there has been a change in this direction.
+	moved bool
+	// net is the sum of the stretch's changes, and peak the most that it has been.
+	net, peak int64
+	// need is the most that the whole tree can have taken at any of the stretch's changes in this direction, in any order.
+	need int64
+}
+
+// unbounded stands for any sum that is too large to count.
+const unbounded = math.MaxInt64
+
+func plus(a, b int64) int64 {
+	if a == unbounded || b == unbounded {
+		return unbounded
+	}
+	return clampedSum(a, b)
+}
+
+func (s *stretch) sides(amount int64) (towards, away *side) {
+	if amount < 0 {
+		return &s.debits, &s.credits
+	}
+	return &s.credits, &s.debits
+}
+
+// weighing is what a change would do to the stretches of a hold.
+type weighing struct {
+	// own is the change's stretch with the change made, and rise is by how much that raises its peak.
+	own  stretch
+	rise int64
+	// need is the most that the change or any of its rivals needs.
+	need int64
+	// raced is set if the change and a rival have not been served in the order of their starts.
+	rivalled, raced bool
+}
+
+func weigh(stretches []stretch, at tree.Position, amount int64, order Order) weighing {
+	w := weighing{own: stretch{Step: at.Step, free: order == Free}}
+	if i := stretchAt(stretches, at.Step); i >= 0 {
+		w.own = stretches[i]
+	}
+	size := int64(min(magnitude(amount), unbounded))
+	own, away := w.own.sides(amount)
+	if own.net, away.net = plus(own.net, size), plus(away.net, -size); own.net > own.peak {
+		w.rise, own.peak = plus(own.net, -own.peak), own.net
+	}
+	need := own.net
+	for i := range stretches {
+		other := &stretches[i]
+		switch theirs, _ := other.sides(amount); {
+		case other.Step == at.Step:
+		case at.Follows(other.Step):
+			need = plus(need, theirs.net)
+		case theirs.moved:
+			need, w.need, w.rivalled = plus(need, theirs.peak), max(w.need, plus(theirs.need, w.rise)), true
+			w.raced = w.raced || order == Free || other.free || order == Hopeful && startedLater(other.Path, at.Path)
+		}
+	}
+	if !own.moved || need > own.need {
+		own.moved, own.need = true, need
+	}
+	w.need = max(w.need, need)
+	return w
+}
+
+func stretchAt(stretches []stretch, step tree.Step) int {
+	return slices.IndexFunc(stretches, func(s stretch) bool { return s.Step == step })
+}
+
+// startedLater reports whether a path is in a later branch than another.
+func startedLater(path, other string) bool { return path > other && !strings.HasPrefix(path, other) }
+
+// record follows the grant of a change that has been weighed.
+func (h *Hold) record(w weighing, at tree.Position, amount int64) {
+	for i := range h.stretches {
+		if theirs, _ := h.stretches[i].sides(amount); theirs.moved && !at.Follows(h.stretches[i].Step) {
+			theirs.need = plus(theirs.need, w.rise)
+		}
+	}
+	if i := stretchAt(h.stretches, at.Step); i >= 0 {
+		h.stretches[i] = w.own
+	} else {
+		h.stretches = append(h.stretches, w.own)
+	}
+	h.raced = h.raced || w.raced
+}
+
+// AddBesideRivals is Add, but answers Competing if the tree might not have come as far in the order of its starts.
+func (t *Table) AddBesideRivals(owner *Owner, at tree.Position, key string, amount int64, order Order) Verdict {
+	e, own := t.find(owner, Target{Key: key})
+	if amount == 0 || !e.base(own).IsBalance() {
+		return t.add(owner, at, e, own, amount)
+	}
+	var stretches []stretch
+	if own != nil {
+		stretches = own.stretches
+	}
+	t.count(len(stretches) / stretchesPerWork)
+	w, room, possible := weigh(stretches, at, amount, order), amount, true
+	contested := w.rivalled && (w.raced || own.raced)
+	if contested {
+		room, possible = own.roomFor(amount, uint64(w.need))
+	}
+	if contested && (!possible || w.need == unbounded) {
+		return Competing
+	}
+	h, verdict := t.acquire(owner, at, e, own, Reserved, room)
+	switch {
+	case verdict == Granted:
+		h.record(w, at, amount)
+		h.moveWithSpare(amount, room)
+	case contested && (verdict == Insufficient || verdict == Overflow || verdict == Uncertain):
+		return Competing
+	}
+	return verdict
+}
+
+// stretchesPerWork is how many stretches can be weighed for one step.
+const stretchesPerWork = 2
+
+// moveWithSpare is move, and notes how much of the room has not been used. A dry run keeps none, since it is in nobody's way.
+func (h *Hold) moveWithSpare(amount, room int64) {
+	if h.owner.Private {
+		room = amount
+	}
+	lowest, highest := min(h.low-h.spareLow, h.net+amount), max(h.high-h.spareHigh, h.net+amount)
+	h.move(amount, room)
+	h.spareLow, h.spareHigh = h.low-lowest, h.high-highest
+}
+
+// ReturnSpare leaves a tree only the room that it has used, and reports whether it had more.
+func (t *Table) ReturnSpare(owner *Owner) (returned bool) {
+	for _, h := range owner.holds {
+		if h.spareLow != 0 || h.spareHigh != 0 {
+			h.reserve(h.net, h.low-h.spareLow, h.high-h.spareHigh)
+			h.spareLow, h.spareHigh, returned = 0, 0, true
+			t.changed(h.entry)
+		}
+	}
+	return returned
+}
+
+func (s *stretch) saved() *ledgerpb.Stretch {
+	save := func(s side) *ledgerpb.Side {
+		return &ledgerpb.Side{Moved: s.moved, Net: s.net, Peak: s.peak, Need: s.need}
+	}
+	return &ledgerpb.Stretch{
+		Path: []byte(s.Path), Started: uint32(s.Started), Free: s.free, Debits: save(s.debits), Credits: save(s.credits),
+	}
+}
+
+func restoreStretch(saved *ledgerpb.Stretch) stretch {
+	restore := func(s *ledgerpb.Side) side { return side{s.GetMoved(), s.GetNet(), s.GetPeak(), s.GetNeed()} }
+	step := tree.Step{Path: string(saved.Path), Started: int(saved.Started)}
+	return stretch{step, saved.Free, restore(saved.Debits), restore(saved.Credits)}
+}
