@@ -62,7 +62,7 @@ func (f *folder) put(ctx context.Context, name string, data []byte) error {
 		if err := durable.MkdirAll(filepath.Dir(f.path(name))); err != nil {
 			return done, err
 		}
-		return done, durable.Replace(f.path(name), data, 0o600)
+		return done, writeWhole(f.path(name), data)
 	})
 	return err
 }

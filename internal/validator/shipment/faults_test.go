@@ -231,6 +231,16 @@ func TestABinaryWithOtherContractsShipsACheckpointAfterAllTheLog(t *testing.T) {
 	}
 }
 
+func TestWhatAKilledWriteHasLeftIsDeleted(t *testing.T) {
+	b := newLightBench(t)
+	left, earlier := filepath.Join(b.files(historyDir)[0], ".000000-000000000001-0000000000091234"), time.Now().Add(-time.Minute)
+	b.check(errors.Join(os.WriteFile(left, []byte("business"), 0o600), os.Chtimes(left, earlier, earlier)))
+	b.restart()
+	if b.settle(); len(b.files("history/.*")) > 0 {
+		t.Error("it is still there")
+	}
+}
+
 func TestAShipperThatGetsNoBlocksIsBehind(t *testing.T) {
 	b := newLightBench(t)
 	b.queue.latest.at = b.queue.latest.at.Add(-time.Hour)

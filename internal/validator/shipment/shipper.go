@@ -57,6 +57,7 @@ type Config struct {
 // One thread ships the log. The second ships history and checkpoints, which may take minutes. The third lists the shelf.
 type Shipper struct {
 	Config
+	began   time.Time
 	queue   queue
 	covered atomic.Pointer[coverage]
 
@@ -97,7 +98,7 @@ type Shipper struct {
 func New(config Config, saved Point) *Shipper {
 	now := time.Now()
 	return &Shipper{
-		Config: config, saved: saved, sent: saved, brokenAt: now, surveyAt: now.Add(surveyEvery),
+		Config: config, began: now, saved: saved, sent: saved, brokenAt: now, surveyAt: now.Add(surveyEvery),
 		queue: queue{latest: Block{at: now}}, renewalLogged: rate.Sometimes{Interval: time.Minute},
 	}
 }

@@ -17,6 +17,9 @@ func (s *Shipper) tidy(ctx context.Context) {
 	}
 	s.mu.Unlock()
 	err := s.dropShorterSegments(ctx)
+	if s.tidied == nil {
+		err = cmp.Or(s.Shelf.Storage.Sweep(ctx, s.Shelf.Dir, s.began), err)
+	}
 	for _, names := range spent {
 		err = cmp.Or(s.Shelf.remove(ctx, names...), err)
 	}
