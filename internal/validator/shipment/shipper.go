@@ -77,8 +77,9 @@ type Shipper struct {
 
 	mu sync.Mutex
 	// contents is the last survey, with the log and the labels since. It has no history, and is nil while the shelf is unknown.
-	contents *Contents
-	surveyAt time.Time
+	contents   *Contents
+	surveyAt   time.Time
+	surveyTook time.Duration
 	// lately is the log that was shipped since the last survey began, which may therefore lack it.
 	lately []Span
 	// saved is the last checkpoint on the validator's own disk. sent is the last block that will not be shipped again, and reach
@@ -125,14 +126,17 @@ func (s *Shipper) Run(ctx context.Context) error {
 }
 
 // Finish is called after Run, once the last block has been added. It fails unless the backup then reaches that block.
+// It lists the shelf once more, if it has the time.
 func (s *Shipper) Finish(ctx context.Context) error {
 	for more := true; more; more = s.queue.waited() > 0 {
 		if err := s.shipLog(ctx); err != nil {
 			return err
 		}
 	}
-	if err := s.survey(ctx); err != nil {
-		return err
+	if deadline, ok := ctx.Deadline(); !ok || time.Until(deadline) > 2*s.surveyTook {
+		if err := s.survey(ctx); err != nil {
+			return err
+		}
 	}
 	if !s.isWhole() {
 		if err := s.shipTheRest(ctx); err != nil {

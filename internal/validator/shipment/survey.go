@@ -71,7 +71,7 @@ func (s *Shipper) survey(ctx context.Context) error {
 	if at := found.Label.checkpoint; s.contents == nil {
 		s.logged = int64(len(Following(found.Log, at))) * objectBytes
 	}
-	s.contents, s.reach, s.surveyAt = found, found.reach(), nextList(began)
+	s.contents, s.reach, s.surveyAt, s.surveyTook = found, found.reach(), nextList(began), time.Since(began)
 	return nil
 }
 
