@@ -72,7 +72,7 @@ func open(t *testing.T, name string) *network {
 			must(t, err)
 			*address = n.moved[*address]
 		}
-		v.Proxy, v.CacheBytes = proxy.Addr().String(), 1<<20
+		v.Proxy, v.CacheBytes, v.StopPatience = proxy.Addr().String(), 1<<20, time.Hour
 		v.Log = slog.New(slog.NewTextHandler(t.Output(), nil)).With("name", v.Name)
 		n.nodes[v.Name] = v
 	}

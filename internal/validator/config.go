@@ -78,6 +78,8 @@ type Config struct {
 	// Prioritise, if it is set, is told often how much the ledger waits for this validator. It must not block.
 	Prioritise func(process.Urgency)
 
+	// StopPatience is how long it waits for its disk when it stops. It is 10 s if zero.
+	StopPatience time.Duration
 	// Clock is the time that the validator reports. It is time.Now if nil.
 	Clock func() time.Time
 	Log   *slog.Logger

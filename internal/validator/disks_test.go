@@ -124,12 +124,15 @@ func TestAValidatorWhoseDiskHangsStillStops(t *testing.T) {
 		}
 		return nil
 	}))
-	up[0].Log = slog.New(slog.DiscardHandler)
+	up[0].Log, up[0].StopPatience = slog.New(slog.DiscardHandler), 0
 	c.start(up...)
 	<-hanging
 	up[0].cancel()
 	select {
 	case <-up[0].ended:
+		if up[0].err == nil {
+			t.Error("it calls that a clean stop")
+		}
 	case <-c.ctx.Done():
 		t.Fatal("it is still running")
 	}

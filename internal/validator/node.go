@@ -37,6 +37,8 @@ import (
 // may never return, and to exit without it is as safe as a crash.
 const stopPatience = 10 * time.Second
 
+var errUnfinished = errors.New("it has stopped without waiting any longer for its disk, as if it had crashed")
+
 type node struct {
 	Config
 	consortium []byte
@@ -116,7 +118,7 @@ func validate(ctx context.Context, config Config) error {
 	n.stop = stop
 	err = n.folder.noteRollback(n.run(running))
 	switch cause := context.Cause(running); {
-	case errors.Is(err, errRetired):
+	case errors.Is(err, errRetired), ctx.Err() != nil && errors.Is(err, errUnfinished):
 		return err
 	case ctx.Err() != nil:
 		return nil
@@ -129,6 +131,7 @@ func validate(ctx context.Context, config Config) error {
 func newNode(config Config) (*node, error) {
 	config.LogBytes = cmp.Or(config.LogBytes, DefaultLogBytes)
 	config.BlockInterval = cmp.Or(config.BlockInterval, DefaultBlockInterval)
+	config.StopPatience = cmp.Or(config.StopPatience, stopPatience)
 	if config.Clock == nil {
 		config.Clock = time.Now
 	}
@@ -190,9 +193,9 @@ func (n *node) run(ctx context.Context) error {
 	select {
 	case err := <-ended:
 		return err
-	case <-time.After(stopPatience):
-		n.Log.Error("exiting without waiting any longer for the disk", "waited", stopPatience)
-		return context.Cause(ctx)
+	case <-time.After(n.StopPatience):
+		n.Log.Error("exiting without waiting any longer for the disk", "waited", n.StopPatience)
+		return fmt.Errorf("%w; %w", context.Cause(ctx), errUnfinished)
 	}
 }
 

@@ -1,0 +1,13 @@
+# Tests that failed now and then through their own fault
+
+**Found by** CI, and by a tester of e06120f6 who ran the tests on crowded cores and slow disks. Three more were bugs in the product:
+[a slow stop](slow-stop-leaves-no-farewell.md), [history under a backup](history-moves-under-backup.md) and [the inbox](inbox-searches-at-its-deadline.md).
+
+| test | cause | fix |
+| --- | --- | --- |
+| `TestAFaultyBackupIsNamedAndChangesNothing` | It assumed that the shipped checkpoint was of block 1 | It reads the height from the storage, and demands exactly that |
+| any of `internal/validator`, with "race detected" | A validator gave up waiting for a slow disk, and its goroutines logged after their test had ended | Validators of tests wait until they have stopped, and late lines are dropped |
+| `TestPollsShareConnectionsOnlyWhileASeatKeepsItsKey` | `net/http` drops a connection whose writer waits 50 ms for a core | It runs on the clock of `synctest`, which stands still meanwhile. It still demands exactly seven connections. Accepting up to ten was proposed, and is weaker |
+| `TestPagesOfAStatementFitTheLink` | Its query ran out of the client's usual 10 s, once in 12 crowded runs. Why it took so long was not shown | It counts bytes, so it runs in memory on that clock |
+
+`make race` had given every test of the engines one thread. Now only those that use `synctest` have one.
