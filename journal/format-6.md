@@ -1,0 +1,17 @@
+# Format 6
+
+**The problem.** Several fixes change what validators compute, and format 5 is released. A running e06120f6 must take them one validator at a time.
+
+**The choice.** Format 6 is enacted by the same proposal as format 5, from either 4 or 5. Until then a ledger computes, stores and sends what its release did. Package `released` has the fields
+that each release knows, and hides or refuses any other, so a new field needs no code of its own there.
+
+| option | why not |
+| --- | --- |
+| bring ledgers of format 4 into 5 at a restart, and keep one old format | validators of e06120f6 still run format 4 beside the new ones, and would disagree |
+| make a ledger of format 4 pass through 5 | it would take two proposals, and gain nothing |
+| a copy of the package for format 4 | the logic would stand twice |
+
+**What we did not expect.** Seeds of the simulator that were pinned to show known issues stopped showing them, with no rule changed. They now name format 5.
+
+**Checks.** A sample of e06120f6's logs replays to the same headers and checkpoints in `TestFormat5LogsReplayToTheirHeaders`. Of all 5,682 that we could replay, one differs: it proposes
+format 6, which that release passed over. Folders that it left in the middle of deals and of a handover open in `internal/migrate`, and CI upgrades it under load on both engines.
