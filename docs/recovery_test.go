@@ -56,7 +56,7 @@ func TestRecovery(t *testing.T) {
 	}
 	output := runbook.run()
 	for words, times := range map[string]int{
-		"inst01 (has all its data|will get this state)":                 1, // The others may have passed a checkpoint after it had stopped.
+		"inst01 (has all its data|will get this state)":                 1, // The others may have passed a later checkpoint.
 		"inst0[2-7] will get this state, and go on from its last votes": 6, "did not stop cleanly": 1,
 		"will sign the cut": 4, "will begin the cut's epoch": 7, "committed, and applied": 3,
 	} {
