@@ -6,11 +6,14 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/durable"
+	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/jsonl"
 	"harbourline.example/calltree/internal/protocol/firststate"
 	"harbourline.example/calltree/internal/storage"
@@ -27,14 +30,15 @@ func (app App) backupCommand() *cobra.Command {
 		Long: `Write a validator's data to a file, a link or a pipe, and say up to which block it goes. The folder is not changed.
 This passes a survivor's data to other operators for 'recover'. For a backup that keeps up, set backup in validator.toml.
 
-A stopped validator's data is copied as it is. A running one gives its last checkpoint, which is a few seconds old, and the
+Whatever is left of a stopped validator's data is copied as it is, even from a read-only disk, and without its keys.
+A running one gives its last checkpoint, which is a few seconds old, and the
 history up to there. If it is not keeping up, or that history is missing or damaged, the command fails and leaves FILE as it was.
 
 The file holds all of the ledger's business, and none of the validator's keys.`,
 		Example: app.examples("validator backup /srv/calltree/cash /backups/cash.tar.gz"),
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, args []string) error {
-			cfg, err := app.loadNode(args[0], io.Discard)
+			cfg, err := app.loadWithoutKeys(args[0])
 			if err != nil {
 				return err
 			}
@@ -55,8 +59,13 @@ The file holds all of the ledger's business, and none of the validator's keys.`,
 			}
 			if *asJSON {
 				return printJSON(out, map[string]any{
-					"validator": cfg.Name, "height": taken.Height, "running": taken.Running,
+					"validator": cfg.Name, "height": taken.Height, "running": taken.Running, "lacks": taken.Lacks,
 				})
+			}
+			if len(taken.Lacks) > 0 {
+				fmt.Fprintf(out, "Backed up what is left of %s to %s. IT LACKS %s.\n",
+					cfg.Name, args[1], plain(strings.Join(taken.Lacks, ", ")))
+				return nil
 			}
 			later := ", and the blocks after it"
 			if taken.Running {
@@ -70,6 +79,21 @@ The file holds all of the ledger's business, and none of the validator's keys.`,
 	asJSON = jsonFlag(command)
 	historyFromFlag(command, &historyFrom)
 	return command
+}
+
+func (app App) loadWithoutKeys(folder string) (validator.Config, error) {
+	settings, err := app.loadSettings(folder)
+	if err != nil {
+		return validator.Config{}, err
+	}
+	return app.nodeWithoutKeys(settings, io.Discard)
+}
+
+// nodeWithoutKeys is nodeOf for a command that signs nothing. It makes up a node key, which has no seat.
+func (app App) nodeWithoutKeys(settings *config.Validator, log io.Writer) (validator.Config, error) {
+	cfg, err := settings.NodeWithoutKeys(app.Contracts, log)
+	cfg.Keys.Node = identity.GenerateKey()
+	return cfg, err
 }
 
 func isStandardOutput(path string) bool {
@@ -127,7 +151,7 @@ Its state and its history are read back whole, and its last blocks are executed 
 		Example: app.examples("validator verify-backup /srv/calltree/cash /backups/cash.tar.gz"),
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, args []string) error {
-			cfg, err := app.loadNode(args[0], io.Discard)
+			cfg, err := app.loadWithoutKeys(args[0])
 			if err != nil {
 				return err
 			}
@@ -176,18 +200,26 @@ func verifyBackup(
 	if exportTo == "" {
 		return validator.Verify(cfg, file, trial)
 	}
-	if _, err := os.Lstat(exportTo); err == nil {
-		return found, fmt.Errorf("%s exists already", exportTo)
-	}
-	err = writePrivate(exportTo, func(w io.Writer) (err error) {
-		lines := jsonl.NewWriter(w)
-		trial.Export = func(key string, value []byte) bool {
-			return lines.Write(firststate.Exported(cfg.Ledger.GetValidators().GetLedger()+"/"+key, value))
-		}
+	err = writeFirstState(cfg, exportTo, func(yield func(string, []byte) bool) (err error) {
+		trial.Export = yield
 		found, err = validator.Verify(cfg, file, trial)
-		return errors.Join(err, lines.Flush())
+		return err
 	})
 	return found, err
+}
+
+// writeFirstState fills a new file with the keys of a ledger that a function yields, unless that fails.
+func writeFirstState(cfg validator.Config, path string, export func(yield func(key string, json []byte) bool) error) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s exists already", path)
+	}
+	return writePrivate(path, func(w io.Writer) error {
+		lines := jsonl.NewWriter(w)
+		err := export(func(key string, value []byte) bool {
+			return lines.Write(firststate.Exported(cfg.Ledger.GetValidators().GetLedger()+"/"+key, value))
+		})
+		return errors.Join(err, lines.Flush())
+	})
 }
 
 func (app App) backupKeyCommand() *cobra.Command {

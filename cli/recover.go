@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -22,13 +23,13 @@ import (
 
 // recoverFlags are the sources of a recovery, as its operator names them.
 type recoverFlags struct {
-	from, receipts, trusted []string
-	without                 []string
-	state                   []byte
-	credentials, key        string
-	acceptDamage, dryRun    bool
-	cut                     validator.CutRequest
-	seats, barred, rivals   []string
+	from, receipts, trusted  []string
+	without                  []string
+	state                    []byte
+	credentials, key, export string
+	acceptDamage, dryRun     bool
+	cut                      validator.CutRequest
+	seats, barred, rivals    []string
 }
 
 func (app App) recoverCommand() *cobra.Command {
@@ -63,6 +64,7 @@ history there. It fails if any of that is damaged or missing.`,
 			"recover /srv/calltree/cash --dry-run                  # try the backup while the validator runs"),
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, folders []string) error {
+			given.dryRun = given.dryRun || given.export != ""
 			request, err := app.planRecovery(folders, given)
 			if err != nil {
 				return err
@@ -76,7 +78,7 @@ history there. It fails if any of that is damaged or missing.`,
 				request.Scratch = scratch
 			}
 			report := recoveryReport{out: command.OutOrStdout(), asJSON: *asJSON, dryRun: given.dryRun}
-			switch err := validator.Recover(command.Context(), request, report.show); {
+			switch err := given.run(command.Context(), request, report.show); {
 			case errors.Is(err, validator.ErrDamagedSource):
 				return fmt.Errorf("%w, so nothing has been changed: add a source, or go on without that part with --accept-damage", err)
 			case errors.Is(err, validator.ErrLockedSource):
@@ -87,7 +89,7 @@ history there. It fails if any of that is damaged or missing.`,
 					"take it out of --from, or of backup in the validator's settings", err)
 			case errors.Is(err, recovery.ErrDisputed):
 				return fmt.Errorf("%w. Add other operators' sources, or give the hash that you believe with --state", err)
-			case err != nil:
+			case err != nil || given.export != "":
 				return err
 			}
 			return report.conclude()
@@ -108,14 +110,30 @@ history there. It fails if any of that is damaged or missing.`,
 	flags.StringArrayVar(&given.barred, "bar", nil, "in a new cut, bar the key in a member's public `file`, since it was replaced")
 	flags.StringArrayVar(&given.rivals, "supersede", nil, "in a new cut, supersede a rival `file` that a peer has accepted")
 	flags.BoolVar(&given.cut.AdmitLoss, "admit-loss", false, "in a new cut, say that blocks may be missing even if none seems to be")
+	flags.StringVar(&given.export, "export", "", "only write the state and the used ids to a new `file`, as a first state")
+	command.MarkFlagsMutuallyExclusive("cut", "export")
 	asJSON = jsonFlag(command)
 	return command
+}
+
+func (given recoverFlags) run(ctx context.Context, request validator.Recovery, show func(*validator.Findings)) error {
+	if given.export == "" {
+		return validator.Recover(ctx, request, show)
+	}
+	return writeFirstState(request.Validators[0], given.export, func(yield func(string, []byte) bool) error {
+		request.Export = yield
+		return validator.Recover(ctx, request, show)
+	})
 }
 
 func (app App) planRecovery(folders []string, given recoverFlags) (request validator.Recovery, err error) {
 	request = validator.Recovery{AcceptDamage: given.acceptDamage, DryRun: given.dryRun, Without: given.without, Chosen: given.state}
 	if request.Cut, err = given.cutRequest(); err != nil {
 		return request, err
+	}
+	nodeOf := app.nodeOf
+	if given.export != "" {
+		nodeOf = app.nodeWithoutKeys
 	}
 	var access storage.Config
 	for _, folder := range folders {
@@ -128,7 +146,7 @@ func (app App) planRecovery(folders []string, given recoverFlags) (request valid
 		if access.Location == "" {
 			access = settings.Storage()
 		}
-		cfg, err := app.nodeOf(settings, io.Discard)
+		cfg, err := nodeOf(settings, io.Discard)
 		if err != nil {
 			return request, err
 		}

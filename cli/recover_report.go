@@ -48,13 +48,12 @@ func (r *recoveryReport) show(found *validator.Findings) {
 		r.say("%s: the checkpoint of block %d with the hash %x. Operators who give it: at least %d, in %s.",
 			kind, state.Height, state.Hash, state.Operators, strings.Join(state.Sources(), "; "))
 	}
-	if found.Height == 0 {
-		return
+	if found.Height > 0 {
+		r.say("Rebuilt the ledger up to block %d, of %s, with the history from block %d.",
+			found.Height, timestamp(found.TimeMs), found.HistoryFrom)
+		r.say("It began from the checkpoint of block %d in %s. The state at block %d has the hash %x.",
+			found.Began, found.Base, found.Checkpoint, found.StateHash)
 	}
-	r.say("Rebuilt the ledger up to block %d, of %s, with the history from block %d.",
-		found.Height, timestamp(found.TimeMs), found.HistoryFrom)
-	r.say("It began from the checkpoint of block %d in %s. The state at block %d has the hash %x.",
-		found.Began, found.Base, found.Checkpoint, found.StateHash)
 	for _, tried := range found.Tried {
 		r.say("By itself, %s reaches block %d.", tried.Source, tried.Height)
 	}

@@ -3,7 +3,7 @@
 A header's digest is a running hash of writes, so it cannot check a copy of the state. A snapshot therefore takes f + 1 vouchers, while `recover` took one
 operator's word.
 
-**The rule: a state that another source speaks against needs f + 1 operators.** Each source's checkpoint is carried forward by certified blocks until it has the hash
+**The rule: a state that another source speaks against needs f + 1 operators.** Each source's checkpoint is carried forward by final blocks until it has the hash
 of a newer one. Sources that agree thus cost one pass over the blocks between them.
 
 | option | why not |

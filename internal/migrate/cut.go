@@ -17,6 +17,14 @@ func (l *Ledger) DraftCut(terms ledger.CutTerms) (*wire.Succession, error) {
 	return l.core.DraftCut(terms)
 }
 
+// CheckDraft is as in ledger.Ledger.
+func (l *Ledger) CheckDraft(cut *wire.Header) error {
+	if l.old != nil {
+		return errCutOfFormat1
+	}
+	return l.core.CheckDraft(cut)
+}
+
 // EnterCut is as in ledger.Ledger.
 func (l *Ledger) EnterCut(file *wire.Succession) (*ledger.Result, error) {
 	if l.old != nil {

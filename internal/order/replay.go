@@ -19,7 +19,7 @@ var (
 
 // Replayer is an Engine that can read its folder with no peers, as the check of a backup does.
 type Replayer interface {
-	// Replay is called in place of Run. It executes the final blocks that the folder holds without a gap, and returns the
+	// Replay is called in place of Run. It executes the blocks that the folder proves final, up to any gap, and returns the
 	// highest height whose block a ledger that started from this folder would keep.
 	//
 	// If the validator has signed the next block in anticipation, that is shown last. It alone has Signed set.

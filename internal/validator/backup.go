@@ -3,21 +3,15 @@ package validator
 import (
 	"archive/tar"
 	"bufio"
-	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
-	"os"
-	"path"
 	"strconv"
 
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/archive"
-	"harbourline.example/calltree/internal/validator/store"
 )
 
 // A backup is a gzipped tar file, after a global header that says whose it is. That of a stopped validator has the parts
@@ -29,6 +23,8 @@ const (
 	backupValidator  = "CALLTREE.validator"
 	backupHistory    = "CALLTREE.history"
 
+	// farewellDir has the last votes of a validator whose folder is stale.
+	farewellDir   = "farewell"
 	checkpointDir = "checkpoint"
 	recordEntry   = checkpointDir + "/record"
 )
@@ -48,6 +44,8 @@ type Taken struct {
 	Height uint64
 	// Running says that the validator was running, so that the backup has no blocks past its checkpoint.
 	Running bool
+	// Lacks names the parts of a stopped validator's folder that are gone, and the files that could not be read in full.
+	Lacks []string
 }
 
 // Backup writes a validator's data, and changes nothing in its folder. The backup holds all of the ledger's business, and
@@ -56,7 +54,10 @@ type Taken struct {
 // A running validator gives all the history that it is meant to keep, but for what it lacks below historyFrom, or it fails.
 // A stopped one's folder is copied as it is, since even a damaged one may be all that is left. Verify then finds its faults.
 func Backup(ctx context.Context, config Config, out io.Writer, historyFrom uint64) (Taken, error) {
-	f, err := lockFolder(config.Dir)
+	f, err := lockToRead(config.Dir)
+	if errors.Is(err, fs.ErrNotExist) { // Its farewell may be left.
+		return config.backUpStopped(&folder{dir: config.Dir}, out, historyFrom)
+	}
 	if errors.Is(err, errInUse) {
 		return askForBackup(ctx, config.Dir, out, historyFrom)
 	}
@@ -64,23 +65,7 @@ func Backup(ctx context.Context, config Config, out io.Writer, historyFrom uint6
 		return Taken{}, err
 	}
 	defer f.close()
-	if present, err := f.hasState(); err != nil || !present {
-		return Taken{}, errors.Join(err, fmt.Errorf("%s holds no state to back up", config.Dir))
-	}
-	last, _ := f.peek() // The blocks and the archive are worth saving even if the state is damaged.
-	holding, err := archive.Survey(f.path(archiveDir), config.ArchiveBytes)
-	if err != nil {
-		return Taken{}, err
-	}
-	about := label{config.Name, cmp.Or(f.format, limits.SharedFormat), wantedHistory(holding, historyFrom)}
-	return Taken{Height: last.GetHeight()}, config.writeBackup(out, about, func(files *tar.Writer) error {
-		for _, part := range parts {
-			if err := addPart(files, part, f.path(part)); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	return config.backUpStopped(f, out, historyFrom)
 }
 
 // wantedHistory returns the height from which a backup should have every block, if the operator accepts a loss below another.
@@ -107,29 +92,6 @@ func (cfg Config) writeBackup(out io.Writer, about label, fill func(*tar.Writer)
 		return err
 	}
 	return errors.Join(files.Close(), zipped.Close(), buffered.Flush())
-}
-
-func addPart(files *tar.Writer, part, dir string) error {
-	return fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil:
-			return fmt.Errorf("reading %s: %w", dir, err)
-		case name == stagingDir || name == store.LostAndFound || name == store.Replaced:
-			return fs.SkipDir
-		case entry.IsDir():
-			return files.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: path.Join(part, name) + "/", Mode: 0o700})
-		}
-		file, err := os.Open(path.Join(dir, name))
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		info, err := file.Stat()
-		if err != nil {
-			return err
-		}
-		return addFile(files, path.Join(part, name), info.Size(), file)
-	})
 }
 
 func addFile(files *tar.Writer, name string, size int64, contents io.Reader) error {

@@ -78,13 +78,7 @@ func Verify(config Config, in io.Reader, trial Trial) (found Verified, err error
 		if found.Last = r.ledger.View().Height; trial.Export == nil {
 			return nil
 		}
-		if err := r.exportUsed(trial.Export); err != nil {
-			return err
-		}
-		present := exported{snapshot: r.store.Present()}
-		defer present.snapshot.Close()
-		ledger.Export(&present, trial.Export)
-		return present.err
+		return exportPresent(r.ledger, r.store, trial.Export)
 	})
 	return found, err
 }

@@ -11,8 +11,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/store"
@@ -50,17 +48,36 @@ type folder struct {
 	format int
 }
 
-// lockFolder takes a folder for reading, and leaves it so that the binary that wrote it can still open it.
+// lockFolder takes a folder, and leaves it so that the binary that wrote it can still open it.
 func lockFolder(dir string) (*folder, error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
+	return takeFolder(dir, store.Lock)
+}
+
+// lockToRead takes a folder that need not be writable, and that is not half replaced.
+func lockToRead(dir string) (*folder, error) {
+	f, err := takeFolder(dir, store.LockToRead)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.refuseSwap(clearingNote, fillingNote); err != nil {
+		f.close()
+		return nil, err
+	}
+	return f, nil
+}
+
+func takeFolder(dir string, lock func(path string) (io.Closer, error)) (*folder, error) {
 	f, err := readFolder(dir)
 	if err != nil {
 		return nil, err
 	}
-	if f.lock, err = vfs.Default.Lock(f.path(lockFile)); err != nil {
-		return nil, fmt.Errorf("%s is %w: %w", dir, errInUse, err)
+	if f.lock, err = lock(f.path(lockFile)); errors.Is(err, store.ErrInUse) {
+		return nil, fmt.Errorf("%s is %w", dir, errInUse)
+	} else if err != nil {
+		return nil, err
 	}
 	return f, nil
 }
@@ -89,6 +106,10 @@ func readFolder(dir string) (*folder, error) {
 func openFolder(dir string) (*folder, error) {
 	f, err := lockFolder(dir)
 	if err != nil {
+		return nil, err
+	}
+	if err := f.refuseSwap(clearingNote, fillingNote, filledNote); err != nil {
+		f.close()
 		return nil, err
 	}
 	// Earlier releases staged a state under these names.

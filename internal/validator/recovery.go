@@ -33,6 +33,8 @@ type Recovery struct {
 	Cut *CutRequest
 	// AcceptDamage goes on without what a damaged source would have given.
 	AcceptDamage bool
+	// Export, in a dry run, is shown the used ids and the committed state as of the last block. No validator is then judged.
+	Export func(key string, json []byte) bool
 	// DryRun changes nothing, and allows the validators to be running. Scratch is then an empty folder for all its work.
 	DryRun  bool
 	Scratch string
@@ -100,6 +102,8 @@ type patient struct {
 	farewell *mark.Farewell
 	// own is its folder as a source, and lastVotes is the source that has its last votes. Either may be nil.
 	own, lastVotes *recovery.Source
+	// cutOff says that its last votes are of an epoch that a cut has ended.
+	cutOff bool
 	// handovers are those in its own state.
 	handovers []*wire.Certificate
 }
@@ -138,6 +142,9 @@ func Recover(ctx context.Context, request Recovery, show func(*Findings)) (err e
 	defer cancel(nil)
 	r.findSources(ctx)
 	r.config.Evidence = append(r.config.Evidence, r.handovers...)
+	if r.Export != nil {
+		return r.export(ctx, show)
+	}
 	if r.Cut != nil {
 		return r.recoverByCut(ctx, show)
 	}
@@ -150,7 +157,7 @@ func Recover(ctx context.Context, request Recovery, show func(*Findings)) (err e
 	if err != nil || r.DryRun {
 		return err
 	}
-	return r.installAll(Restored, r.votesOf, r.noteRestored)
+	return r.installAll(Restored, (*patient).votes)
 }
 
 // admit takes the validators' folders, and makes room for the work in that of the first.
@@ -186,12 +193,21 @@ func (r *recoverer) admitOne(config Config) (p *patient, err error) {
 	}
 	p = &patient{Config: config}
 	p.folder, err = lockFolder(config.Dir)
-	if errors.Is(err, errInUse) && r.DryRun {
+	switch {
+	case errors.Is(err, errInUse) && r.DryRun:
 		return p, nil
-	} else if err != nil {
+	case errors.Is(err, errInUse):
 		return nil, fmt.Errorf("%w. Stop it first", err)
+	case err != nil:
+		return nil, fmt.Errorf("%w. If the folder cannot be written, give the validator a new one, and this one with --from", err)
 	}
 	r.locked = append(r.locked, p.folder)
+	if !r.DryRun {
+		err = p.folder.finishSwap()
+	}
+	if err = cmp.Or(err, p.folder.refuseSwap(clearingNote, fillingNote)); err != nil {
+		return nil, err
+	}
 	if p.mark, err = config.readMark(p.folder); err != nil {
 		return nil, err
 	}
@@ -221,7 +237,10 @@ func (r *recoverer) close() (err error) {
 	if r.rebuilt != nil {
 		err = r.rebuilt.Close()
 	}
-	err = errors.Join(err, os.RemoveAll(r.config.Scratch), os.RemoveAll(r.config.State), os.RemoveAll(r.config.Archive))
+	err = errors.Join(err, os.RemoveAll(r.config.Scratch))
+	if len(r.locked) == 0 || r.locked[0].refuseSwap(clearingNote, fillingNote) == nil { // Or the next run needs them.
+		err = errors.Join(err, os.RemoveAll(r.config.State), os.RemoveAll(r.config.Archive))
+	}
 	for _, f := range r.locked {
 		f.close()
 	}
@@ -295,7 +314,7 @@ func (r *recoverer) judge() {
 		case !p.mark.Stale() && r.rebuilt.Suffices(p.own):
 			verdict.Fate = Intact
 		default:
-			verdict.Fate, verdict.Aside = Restored, p.aside()
+			verdict.Fate, verdict.Aside, p.cutOff = Restored, p.aside(), r.rebuilt.CutOff(p.lastVotes)
 		}
 		r.Verdicts = append(r.Verdicts, verdict)
 	}
@@ -305,6 +324,8 @@ func (r *recoverer) judge() {
 func (r *recoverer) whyForgetful(p *patient) string {
 	ended, signed, _ := p.signedCut() // A note that cannot be read stops the validator itself.
 	switch {
+	case p.mark.Stale() && p.farewell == nil && p.mark.Found() != mark.Old:
+		return "no mark shows that its folder is the latest. If it is, say so with `calltree validator mark-latest`"
 	case p.mark.Stale() && p.farewell == nil:
 		return "it did not stop cleanly, or has lost the mark beside its key"
 	case len(r.Missing) > 0:

@@ -12,6 +12,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/cut"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/validator/recovery"
 	"harbourline.example/calltree/wire"
 )
@@ -50,28 +51,28 @@ func (r *recoverer) recoverByCut(ctx context.Context, show func(*Findings)) erro
 			return err
 		}
 	}
-	if !slices.ContainsFunc(r.Verdicts, func(v Verdict) bool { return v.Fate == Entering }) {
-		return nil
+	if !slices.ContainsFunc(r.Verdicts, func(v Verdict) bool { return v.Fate == Entering }) || r.rebuilt == nil {
+		return r.concludeAll()
 	}
 	if err := r.rebuilt.EnterCut(r.Draft.File); err != nil {
 		return err
 	}
-	return r.installAll(Entering, func(*patient) string { return noVotes }, r.noteEntered)
+	return r.installAll(Entering, func(*patient) string { return noVotes })
 }
 
 // draftCut claims that nothing is missing only if it can expect a majority to sign that.
 func (r *recoverer) draftCut(ctx context.Context) error {
 	set := cmp.Or(r.newest, r.Validators[0].Ledger.GetValidators())
-	r.config.Uncertified = !r.Cut.AdmitLoss && len(r.voters) >= certify.Majority(set)
+	r.config.Uncertified, r.config.Anticipated = true, !r.Cut.AdmitLoss && len(r.voters) >= certify.Majority(set)
 	err := r.rebuild(ctx)
-	if err == nil && r.config.Uncertified && !r.seemsWhole() {
-		r.config.Uncertified = false
+	if err == nil && r.config.Anticipated && !r.seemsWhole() {
+		r.config.Anticipated = false
 		err = r.rebuild(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	terms := ledger.CutTerms{Whole: r.config.Uncertified, Handovers: r.handovers, Barred: r.Cut.Barred, Supersedes: r.Cut.Supersedes}
+	terms := ledger.CutTerms{Whole: r.config.Anticipated, Handovers: r.handovers, Barred: r.Cut.Barred, Supersedes: r.Cut.Supersedes}
 	for _, evidence := range r.Evidence {
 		terms.Handovers = append(terms.Handovers, evidence.Certificate)
 	}
@@ -106,6 +107,9 @@ func (r *recoverer) openCut(file *wire.Succession) (err error) {
 	if r.Draft, err = cut.Open(certify.NewVerifier(), first.Genesis.ID, first.Ledger.GetValidators(), file); err != nil {
 		return fmt.Errorf("%s: %w", r.Cut.File, err)
 	}
+	if err := r.Draft.CheckSuccessors(); err != nil && r.Draft.Missing() > 0 {
+		return err
+	}
 	return r.refuseOldCut()
 }
 
@@ -116,14 +120,22 @@ func (r *recoverer) takeUpCut(ctx context.Context, file *wire.Succession) error 
 	if err := r.openCut(file); err != nil {
 		return err
 	}
-	r.config.Uncertified = r.Draft.Cut.GetWhole()
+	r.config.Anticipated = r.Draft.Cut.GetWhole()
+	r.config.Uncertified = r.config.Anticipated || rule.FinalBlocksKept.In(r.Draft.Format())
 	if r.Draft.Missing() == 0 { // The others have decided, so whatever these sources have beyond it is given up.
 		r.config.UpTo, r.config.Settled = r.Draft.Height-1, r.Draft.Cut.GetStateHash()
+		if !slices.ContainsFunc(r.patients, func(p *patient) bool { return !p.hasEntered(r.Draft) && !p.isFilledWith(r.Draft) }) {
+			return nil
+		}
+		r.addSetAside()
 	}
 	if err := r.rebuild(ctx); err != nil {
 		return err
 	}
-	return r.rebuilt.MatchCut(r.Draft.Header)
+	if err := r.rebuilt.MatchCut(r.Draft.Header); err != nil || r.Draft.Missing() == 0 {
+		return err
+	}
+	return r.rebuilt.CheckDraft(r.Draft.Header)
 }
 
 // signCut signs with each key that has a seat and may, until there are enough.

@@ -1,8 +1,10 @@
 package validator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,6 +21,17 @@ func asideName() string {
 	return filepath.Join(store.Replaced, time.Now().UTC().Format("20060102-150405.000"))
 }
 
+// lastAside returns the latest name under which any part's contents were set aside, or "".
+func (f *folder) lastAside() (last string) {
+	for _, part := range parts {
+		names, _ := store.Contents(f.path(part, store.Replaced))
+		for _, name := range names {
+			last = max(last, filepath.Join(store.Replaced, name))
+		}
+	}
+	return last
+}
+
 // aside returns where the folder's contents are to be moved, or "" if it has none.
 func (p *patient) aside() string {
 	for _, part := range parts {
@@ -29,9 +42,9 @@ func (p *patient) aside() string {
 	return ""
 }
 
-func (r *recoverer) votesOf(p *patient) string {
+func (p *patient) votes() string {
 	switch {
-	case r.rebuilt.CutOff(p.lastVotes):
+	case p.cutOff:
 		return noVotes
 	case p.farewell != nil:
 		return p.farewell.Votes
@@ -39,26 +52,44 @@ func (r *recoverer) votesOf(p *patient) string {
 	return keepVotes
 }
 
-func (r *recoverer) noteRestored(p *patient) error {
-	if r.votesOf(p) == noVotes {
+func (p *patient) noteRestored() error {
+	if p.cutOff {
 		return p.mark.Renew()
 	}
 	return p.mark.Restamp()
 }
 
 // installAll fills the folder of each validator that has a fate. It ends with the first, in which the ledger has been rebuilt.
-func (r *recoverer) installAll(fate Fate, votes func(*patient) string, conclude func(*patient) error) error {
+func (r *recoverer) installAll(fate Fate, votes func(*patient) string) error {
 	format := r.rebuilt.Machine.View().Format
 	if err := r.rebuilt.Close(); err != nil {
 		return err
 	}
 	for i, p := range slices.Backward(r.patients) {
-		if r.Verdicts[i].Fate != fate {
+		if r.Verdicts[i].Fate != fate || fate == Entering && p.isFilledWith(r.Draft) {
 			continue
 		}
-		err := r.install(p, votes(p), format, r.Verdicts[i].Aside)
+		if err := r.install(p, votes(p), format, r.Verdicts[i].Aside); err != nil {
+			return fmt.Errorf("filling %s: %w", p.Dir, err)
+		}
+	}
+	return r.concludeAll()
+}
+
+// concludeAll writes the notes beside the keys. It comes last, since that ends the farewells, which may be sources.
+func (r *recoverer) concludeAll() (err error) {
+	for i, p := range r.patients {
+		switch r.Verdicts[i].Fate {
+		case Restored:
+			err = p.noteRestored()
+		case Entering:
+			err = r.noteEntered(p)
+		case Intact, Forgetful:
+		case Running, Awaiting:
+			continue
+		}
 		if err == nil {
-			err = conclude(p)
+			err = p.folder.endSwap()
 		}
 		if err != nil {
 			return fmt.Errorf("filling %s: %w", p.Dir, err)
@@ -73,8 +104,7 @@ const (
 	noVotes   = ""
 )
 
-// install gives a validator the rebuilt state and history, once that has been closed. A crash leaves each part as it was, or
-// empty, or new, and the recovery can then be run again.
+// install gives a validator the rebuilt state and history, once that has been closed.
 func (r *recoverer) install(p *patient, votes string, format uint32, aside string) error {
 	f, contents := p.folder, map[string]string{archiveDir: r.config.Archive, stateDir: r.config.State, orderDir: votes}
 	if votes == keepVotes {
@@ -98,18 +128,7 @@ func (r *recoverer) install(p *patient, votes string, format uint32, aside strin
 	if err := errors.Join(f.markFormat(limits.SharedFormat), f.noteFormat(format)); err != nil {
 		return err
 	}
-	for _, part := range parts {
-		if _, replaced := contents[part]; !replaced {
-			continue
-		}
-		if err := f.setAside(part, aside); err != nil {
-			return err
-		}
-		if err := f.adopt(part); err != nil {
-			return err
-		}
-	}
-	return nil
+	return f.swap(cmp.Or(aside, asideName()), slices.Sorted(maps.Keys(contents)))
 }
 
 // setAside moves a part's contents to a folder within it, where nothing takes them for its contents.
@@ -117,9 +136,6 @@ func (f *folder) setAside(part, aside string) error {
 	names, err := store.Contents(f.path(part), stagingDir, voidFile)
 	if err != nil || len(names) == 0 {
 		return err
-	}
-	if aside == "" { // It is what a crash has left of the last attempt.
-		aside = asideName()
 	}
 	err = errors.Join(os.MkdirAll(f.path(part, aside), 0o700), f.markVoid(part))
 	for _, name := range names {

@@ -27,7 +27,7 @@ func (r *recoverer) refuseOldCut() error {
 		return epoch > r.Draft.Epoch && (r.Draft.Missing() > 0 || height > r.Draft.Height)
 	}
 	for _, source := range r.Sources {
-		if isPast(source.Epoch(), source.Claimed) {
+		if isPast(source.Shown.Epoch, source.Shown.Height) {
 			return fmt.Errorf("%s goes past the epoch that the cut ends. %s", source.Name, draftAnother)
 		}
 	}
@@ -59,7 +59,16 @@ func (p *patient) refuseOldCut(draft *cut.Draft) error {
 // hasEntered reports whether its folder is as it left it, and has the cut. The epoch is the last thing that a recovery writes.
 func (p *patient) hasEntered(draft *cut.Draft) bool {
 	noted, _ := p.notedEpoch()
-	return noted > draft.Epoch && !p.mark.Stale() && slices.ContainsFunc(p.handovers, func(handover *wire.Certificate) bool {
+	return noted > draft.Epoch && !p.mark.Stale() && hasCut(p.handovers, draft)
+}
+
+// isFilledWith reports whether a recovery has given its folder the cut, and was interrupted before it had noted that.
+func (p *patient) isFilledWith(draft *cut.Draft) bool {
+	return hasCut(p.handovers, draft) && p.folder.refuseSwap(filledNote) != nil
+}
+
+func hasCut(handovers []*wire.Certificate, draft *cut.Draft) bool {
+	return slices.ContainsFunc(handovers, func(handover *wire.Certificate) bool {
 		return bytes.Equal(handover.GetHeader(), cut.Certificate(draft.File).GetHeader())
 	})
 }

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
+	"harbourline.example/calltree/internal/validator/mark"
 	"harbourline.example/calltree/internal/validator/recovery"
 	"harbourline.example/calltree/wire"
 )
@@ -66,8 +68,7 @@ func (r *recoverer) addOwn(p *patient) {
 		r.unread = append(r.unread, recovery.Fault{Source: found.Name, Err: err})
 	}
 	if p.own = own; p.farewell != nil {
-		votes := recovery.Folder{Name: "the last votes of " + p.Name, Order: p.farewell.Votes, Certificates: p.farewell.Certificates}
-		p.lastVotes, _ = r.add(votes) // It has no history to list.
+		p.lastVotes = r.addFarewell(p.Name, p.farewell)
 	} else if !p.mark.Stale() {
 		p.lastVotes = own
 	}
@@ -76,20 +77,52 @@ func (r *recoverer) addOwn(p *patient) {
 	}
 }
 
-func (r *recoverer) addOther(dir string) error {
-	if _, err := readFolder(dir); err != nil {
+func (r *recoverer) addFarewell(whose string, farewell *mark.Farewell) *recovery.Source {
+	votes := recovery.Folder{Name: "the last votes of " + whose, Order: farewell.Votes, Certificates: farewell.Certificates}
+	source, _ := r.add(votes) // It has no history to list.
+	return source
+}
+
+// addSetAside takes what each folder that has entered the cut held before, since nothing else in it leads there.
+func (r *recoverer) addSetAside() {
+	for _, f := range r.locked {
+		found, _ := r.Validators[0].survey(f, f.dir) // Its faults have been noted.
+		if aside := f.lastAside(); aside != "" && found.State != "" && hasCut(found.View.Handovers, r.Draft) {
+			name := fmt.Sprintf("%s in %s", aside, f.dir)
+			if err := r.addAside(f, aside, name); err != nil {
+				r.unread = append(r.unread, recovery.Fault{Source: name, Err: err})
+			}
+		}
+	}
+}
+
+func (r *recoverer) addAside(f *folder, aside, name string) error {
+	links, err := os.MkdirTemp(r.config.Scratch, "aside-")
+	for _, part := range parts {
+		if err == nil {
+			target, unknown := filepath.Abs(f.path(part, aside))
+			err = errors.Join(unknown, os.Symlink(target, filepath.Join(links, part)))
+		}
+	}
+	if err != nil {
 		return err
 	}
+	found, damage := r.Validators[0].survey(&folder{dir: links}, name)
+	_, err = r.add(found)
+	return errors.Join(damage, err)
+}
+
+func (r *recoverer) addOther(dir string) error {
 	if slices.ContainsFunc(r.locked, func(f *folder) bool { return sameFolder(f.dir, dir) }) {
 		return nil
 	}
-	f, err := lockFolder(dir)
+	f, err := lockToRead(dir)
 	if err != nil {
 		return err
 	}
 	r.locked = append(r.locked, f)
 	found, err := r.Validators[0].survey(f, "the folder "+dir)
-	return errors.Join(err, r.addSurvivor(dir, found))
+	return r.addSurvivor(dir, found, err)
 }
 
 func sameFolder(a, b string) bool {
@@ -98,14 +131,24 @@ func sameFolder(a, b string) bool {
 	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
-// addSurvivor takes whichever parts of a folder are sound. It takes the votes for their validator's last, unless that validator
-// is here to tell. Any other does so when it is asked to sign.
-func (r *recoverer) addSurvivor(name string, found recovery.Folder) error {
+// addSurvivor takes whichever parts of a folder are sound.
+func (r *recoverer) addSurvivor(name string, found recovery.Folder, damage error) error {
 	source, err := r.add(found)
-	if found.Order != "" && source.Claimed > 0 && !slices.ContainsFunc(r.patients, func(p *patient) bool { return p.Name == name }) {
-		r.voters[name] = source
+	if err = errors.Join(damage, err); err != nil && found.Order != "" { // Its log shows whether the others make up for it.
+		r.unread, err = append(r.unread, recovery.Fault{Source: found.Name, Err: err}), nil
+	}
+	if found.Order != "" {
+		r.addVoter(name, source)
 	}
 	return err
+}
+
+// addVoter takes a source's votes for a validator's last, unless that validator is here to tell. Any other does so when it is
+// asked to sign.
+func (r *recoverer) addVoter(name string, source *recovery.Source) {
+	if source.Claimed > 0 && !slices.ContainsFunc(r.patients, func(p *patient) bool { return p.Name == name }) {
+		r.voters[name] = source
+	}
 }
 
 func (r *recoverer) addFile(path string) error {
@@ -118,13 +161,21 @@ func (r *recoverer) addFile(path string) error {
 	if config.Dir, err = os.MkdirTemp(r.config.Scratch, "backup-"); err != nil {
 		return err
 	}
-	about, err := unpackBackup(config, file)
-	if err != nil {
-		return err
+	f := &folder{dir: config.Dir}
+	about, cutShort := unpackBackup(config, file)
+	if cutShort != nil { // Blocks and history prove themselves, and a state does not.
+		if err := os.RemoveAll(f.path(stateDir)); err != nil {
+			return err
+		}
 	}
-	found, err := config.survey(&folder{dir: config.Dir}, fmt.Sprintf("the backup of %.80s in %s", about.source, path))
+	whose := fmt.Sprintf("%.80s in %s", about.source, path)
+	found, damage := config.survey(f, "the backup of "+whose)
 	found.Owner = about.source
-	return errors.Join(err, r.addSurvivor(about.source, found))
+	err = r.addSurvivor(about.source, found, damage)
+	if farewell, none := mark.ReadFarewell(f.path(farewellDir)); none == nil {
+		r.addVoter(about.source, r.addFarewell(whose, farewell))
+	}
+	return errors.Join(cutShort, err)
 }
 
 func (r *recoverer) add(found recovery.Folder) (*recovery.Source, error) {

@@ -8,6 +8,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harbourline.example/calltree/internal/order/simplex/blocklog"
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/internal/validator/recovery"
@@ -110,4 +114,30 @@ func TestNoOperatorIsBelievedAgainstTheOthers(t *testing.T) {
 	c.loseParts(liar, "order")
 	c.loseFarewells(v)
 	wantDispute(validator.Recovery{Storages: shipped[:1], Folders: []string{liar.Dir}})
+}
+
+func TestALogProvesItsBlocksFinal(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up := c.seats[:5]
+	c.start(up...)
+	c.add(0)
+	c.checkpointed(up...)
+	c.stopTogether(up...)
+	lastKept := func() uint64 {
+		request := validator.Recovery{Folders: []string{up[0].Dir}, Cut: c.byCut(), DryRun: true, Scratch: t.TempDir()}
+		return c.wantFate(validator.Awaiting, request, c.seats[6]).Height
+	}
+	last := lastKept()
+	log, err := blocklog.Open(blocklog.Config{FS: vfs.Default, Dir: filepath.Join(up[0].Dir, "order"), FileBytes: 1 << 20})
+	c.must(err)
+	hash := blocklog.Hash{1}
+	finalization := log.Latest(0)
+	finalization.Statement.Height, finalization.Statement.Hash = last+1, hash[:]
+	log.Add(hash, &simplexpb.Block{Height: last + 1})
+	log.Finalize(finalization)
+	c.must(log.Close())
+	if kept := lastKept(); kept != last {
+		t.Errorf("the cut keeps block %d, and the last true one is %d", kept, last)
+	}
 }

@@ -135,3 +135,13 @@ judge() {
   splits=$(wc -l <named) deals=$(sort -u records | wc -l)
   cmp -s partial named || fault "the deals that are split, and those that are named, differ: $(diff partial named | head -n 5)"
 }
+
+# judge_nothing_lost NAME also fails unless every deal that was confirmed to `trade NAME` is on all its ledgers.
+judge_nothing_lost() {
+  judge
+  grep '"outcome":"committed"' "$1.outcomes" | grep -o '"id":"[^"]*"' | cut -d'"' -f4 | sort >confirmed
+  [ -s confirmed ] || give_up "no deal was confirmed: $(tail -n 2 "$1.log")"
+  lost=$({ sort -u records | comm -13 - confirmed; comm -12 named confirmed; } | wc -l)
+  ((lost == 0)) || fault "$lost confirmed deals are lost or split"
+  echo "ok: $(wc -l <confirmed) confirmed deals are all there, and $splits others are split"
+}

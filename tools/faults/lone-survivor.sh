@@ -19,9 +19,4 @@ step validator backup a0 survivor.tar.gz
 step recover $(folders a) --from survivor.tar.gz --cut a.cut
 start $(folders a)
 reopen a.cut
-judge
-grep '"outcome":"committed"' before.outcomes | grep -o '"id":"[^"]*"' | cut -d'"' -f4 | sort >confirmed
-[ -s confirmed ] || give_up "no deal was confirmed: $(tail -n 2 before.log)"
-lost=$({ sort -u records | comm -13 - confirmed; comm -12 named confirmed; } | wc -l)
-((lost == 0)) || fault "$lost confirmed deals are lost or split"
-echo "ok: $(wc -l <confirmed) confirmed deals are all there, and $splits others are split"
+judge_nothing_lost before

@@ -22,18 +22,25 @@ var engines = map[string]order.Factory{"comet": comet.New, "simplex": simplex.Ne
 
 // Node reads the files that the settings name, and returns all that a validator needs to run. It logs JSON lines.
 func (v *Validator) Node(contracts []contract.Definition, log io.Writer) (validator.Config, error) {
-	file, ledger, foundingErr := v.Founding()
+	config, err := v.NodeWithoutKeys(contracts, log)
 	keys, keysErr := v.keysLeft()
+	config.Keys = keys
+	return config, errors.Join(err, keysErr)
+}
+
+// NodeWithoutKeys is Node for the commands that only read a validator's data, which may have outlived its keys.
+func (v *Validator) NodeWithoutKeys(contracts []contract.Definition, log io.Writer) (validator.Config, error) {
+	file, ledger, foundingErr := v.Founding()
 	backup, backupErr := v.openBackup()
 	return validator.Config{
 		Name: v.Name, Dir: v.Data, Genesis: file, Ledger: ledger, StateFile: v.State,
-		Keys: keys, EraseKeys: v.EraseKeys, EpochFile: v.notesStem() + ".epoch", MarkFile: mark.Beside(v.notesStem()),
+		EraseKeys: v.EraseKeys, EpochFile: v.notesStem() + ".epoch", MarkFile: mark.Beside(v.notesStem()),
 		PeerListen: v.PeerListen, APIListen: v.APIListen, AdminListen: v.AdminListen, Proxy: v.Proxy, Lineages: v.lineages,
 		Contracts: contracts, Compile: script.Compile, Engines: engines, Backup: backup,
 		CacheBytes: int64(v.CacheMiB) << 20, LogBytes: int64(v.BlockLogMiB) << 20, ArchiveBytes: int64(v.ArchiveMiB) << 20,
 		LocalHistoryBytes: int64(v.LocalHistoryMiB) << 20,
 		Log:               slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: v.LogLevel})),
-	}, errors.Join(foundingErr, keysErr, blame("backup", backupErr))
+	}, errors.Join(foundingErr, blame("backup", backupErr))
 }
 
 // notesStem begins the path of each file that the validator writes about its key.

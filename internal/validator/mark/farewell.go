@@ -86,12 +86,17 @@ func (m *Mark) Farewell() (*Farewell, error) {
 	if !m.hasFarewell() {
 		return nil, nil //nolint:nilnil // That is no fault.
 	}
+	return ReadFarewell(m.farewell())
+}
+
+// ReadFarewell reads one from its folder, whether or not it still holds.
+func ReadFarewell(dir string) (*Farewell, error) {
 	var kept nodepb.Shipment
-	encoded, err := os.ReadFile(filepath.Join(m.farewell(), certificatesFile))
+	encoded, err := os.ReadFile(filepath.Join(dir, certificatesFile))
 	if err = errors.Join(err, proto.Unmarshal(encoded, &kept)); err != nil || len(kept.Blocks) == 0 {
-		return nil, errors.Join(fmt.Errorf("%s is damaged: move it away", m.farewell()), err)
+		return nil, errors.Join(fmt.Errorf("%s is damaged: move it away", dir), err)
 	}
-	farewell := &Farewell{Votes: filepath.Join(m.farewell(), votesDir)}
+	farewell := &Farewell{Votes: filepath.Join(dir, votesDir)}
 	for _, block := range kept.Blocks {
 		farewell.Certificates = append(farewell.Certificates, block.Certificate)
 	}

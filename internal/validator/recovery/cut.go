@@ -77,6 +77,19 @@ func (r *Rebuilt) MatchCut(header *wire.Header) error {
 	return err
 }
 
+// CheckDraft fails if a cut that matches says anything else that the sources do not bear out.
+func (r *Rebuilt) CheckDraft(header *wire.Header) error {
+	listed := header.GetCut().GetUncertified()
+	for i, digest := range listed {
+		height := header.GetHeight() - uint64(len(listed)-i)
+		held, _ := r.Archived.Header(height) // None has another digest too.
+		if own := certify.HeaderDigest(held); !bytes.Equal(own[:], digest) {
+			return fmt.Errorf("the cut vouches for a block %d that these sources lack: add those of whoever drafted it", height)
+		}
+	}
+	return r.Machine.CheckDraft(header)
+}
+
 // EnterCut executes and commits a cut that matches, and that has all its signatures.
 func (r *Rebuilt) EnterCut(file *wire.Succession) error {
 	result, err := r.Machine.EnterCut(file)

@@ -49,7 +49,7 @@ func (c Config) FromFolder(f Folder) (s *Source, err error) {
 	for _, certificate := range s.certificates {
 		s.noteLatest(certificate)
 	}
-	s.Claimed = s.reach.Height
+	s.Claimed, s.Shown = s.reach.Height, s.reach
 	s.blocks = func(_ context.Context, after uint64, set *wire.ValidatorSet) iter.Seq2[*nodepb.CertifiedBlock, error] {
 		return func(yield func(*nodepb.CertifiedBlock, error) bool) {
 			if f.Order == "" {
@@ -136,11 +136,13 @@ func (r *Rebuilt) EndOf(s *Source) LogEnd {
 
 // CutOff reports whether a source is from before the last cut, which has given up any later blocks and votes that it has.
 func (r *Rebuilt) CutOff(s *Source) bool {
-	return s.Claimed > 0 && s.Epoch() < r.lineage.cutEpoch() && !r.isLastCut(s.Latest)
-}
-
-func (r *Rebuilt) isLastCut(certificate *wire.Certificate) bool {
-	return proto.Equal(certificate, r.lineage.handovers[r.lineage.cutEpoch()-1])
+	epoch := r.lineage.cutEpoch()
+	if s.Claimed == 0 || s.reach.Epoch >= epoch || proto.Equal(s.Latest, r.lineage.handovers[epoch-1]) {
+		return false
+	}
+	// Its log may be on a disk of its own, and newer than the rest.
+	err := r.readLog(s.log, s.reach.Height, r.lineage.sets[s.reach.Epoch], func(order.Block) bool { return true })
+	return !errors.Is(err, order.ErrGap)
 }
 
 // Suffices reports whether a folder has the state that was taken, and reaches the last checkpoint by its own log.

@@ -50,6 +50,8 @@ type Config struct {
 	Halt func(outage error)
 	// Uncertified lets the rebuilding go on through final blocks whose certificates are lost.
 	Uncertified bool
+	// Anticipated also takes a last block that was signed before it was final. It may have been certified, or given up.
+	Anticipated bool
 	// UpTo, if it is not zero, is the last block that is wanted.
 	UpTo uint64
 	// Settled is the hash of the state at that block, if a cut's signers have agreed on it.
@@ -86,8 +88,8 @@ type Rebuilt struct {
 	// loose are the certificates that come apart from blocks, by height. They include those of the searched segments.
 	loose    map[uint64][]*wire.Certificate
 	searched map[*segment]bool
-	// misfits are the blocks that have not given their certified headers, when they were executed on the base.
-	misfits map[misfit]bool
+	// misfits are the blocks that could not be kept when they were executed on the base, with the reasons.
+	misfits map[misfit]error
 }
 
 // Rebuild returns the faults and the states that it has found even if it fails. Otherwise the result must be closed.
@@ -165,7 +167,9 @@ func (r *Rebuilt) weighFaults() {
 	}
 	for _, source := range r.sources {
 		blamed := slices.ContainsFunc(r.Faults, func(f Fault) bool { return f.Source == source.Name && f.needed.Compare(reached) > 0 })
-		if source.reach.Compare(reached) > 0 && pointOf(source.Latest).Height < source.reach.Height && !blamed {
+		// A sound folder may have certificates of blocks that its log has dropped.
+		mayLack := source.storage == "" && pointOf(source.Latest).Height >= source.reach.Height
+		if source.reach.Compare(reached) > 0 && !mayLack && !blamed {
 			r.fault(source, source.reach, fmt.Errorf("it goes up to block %d, but lacks block %d", source.reach.Height, reached.Height+1))
 		}
 	}
@@ -190,7 +194,7 @@ func (r *Rebuilt) begin(ctx context.Context, from checkpoint) error {
 	if err := errors.Join(r.Close(), store.Empty(r.State), store.Empty(r.Archive)); err != nil {
 		return err
 	}
-	r.Base, r.Began, r.Checkpoint, r.Headers, r.misfits = from.source.Name, from.Height, from.Height, nil, map[misfit]bool{}
+	r.Base, r.Began, r.Checkpoint, r.Headers, r.misfits = from.source.Name, from.Height, from.Height, nil, map[misfit]error{}
 	err := r.open(ctx, from)
 	if err == nil {
 		return nil

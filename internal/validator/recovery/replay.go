@@ -11,6 +11,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/shipment"
@@ -21,6 +22,8 @@ const (
 	// The signatures of a run of blocks are checked on all cores, in batches, while its first blocks are executed.
 	runBlocks, runBytes = 2048, 64 << 20
 	batchBlocks         = 16
+	// mostUncertified is how many headers a cut can list, and still be taken by other ledgers.
+	mostUncertified = limits.HeaderBytes * 2 / 3 / sha256.Size
 )
 
 // misfit names a payload at a height.
@@ -29,11 +32,22 @@ type misfit struct {
 	payload [sha256.Size]byte
 }
 
+func isMisfit(err error) bool {
+	return errors.Is(err, errOtherHeader) || errors.Is(err, errBareHandover)
+}
+
+func (r *Rebuilt) whyMisfit(height uint64, payload []byte) error {
+	if len(r.misfits) == 0 {
+		return nil
+	}
+	return r.misfits[misfit{height, sha256.Sum256(payload)}]
+}
+
 // replayAround runs some work that replays blocks on the base. A false payload shows only once it has changed the state, so the
 // work then begins again, and passes over that one.
 func (r *Rebuilt) replayAround(ctx context.Context, work func(context.Context) error) error {
 	for faults, misfits := slices.Clip(r.Faults), r.misfits; ; r.Faults, r.misfits = faults, misfits {
-		if err := work(ctx); !errors.Is(err, errOtherHeader) {
+		if err := work(ctx); !isMisfit(err) {
 			return err
 		}
 		if err := r.begin(ctx, r.base.checkpoint); err != nil {
@@ -84,7 +98,8 @@ func (r *Rebuilt) replayAnticipated(ctx context.Context) error {
 		}
 		block := &nodepb.CertifiedBlock{Payload: early.Payload}
 		certificate, _ := r.certificateOf(block, height)
-		if digest := certify.HeaderDigest(certificate.GetHeader()); certificate != nil && !bytes.Equal(digest[:], early.Signed) {
+		digest := certify.HeaderDigest(certificate.GetHeader())
+		if certificate == nil && !r.Anticipated || certificate != nil && !bytes.Equal(digest[:], early.Signed) {
 			continue
 		}
 		_, _, err := r.execute(ctx, source, []*nodepb.CertifiedBlock{block})
@@ -144,15 +159,17 @@ func (r *Rebuilt) execute(ctx context.Context, source *Source, run []*nodepb.Cer
 				return false, nil, nil
 			}
 			certificate, flaw := r.certificateOf(block.CertifiedBlock, height)
-			if flaw != nil || certificate == nil && !r.Uncertified {
+			if flaw != nil || certificate == nil && !r.Uncertified || len(r.Headers) == mostUncertified {
 				return false, flaw, nil
 			}
-			if len(r.misfits) > 0 && r.misfits[misfit{height, sha256.Sum256(block.Payload)}] {
-				return false, fmt.Errorf("its block %d, on the checkpoint of %s: %w", height, r.Base, errOtherHeader), nil
+			if why := r.whyMisfit(height, block.Payload); errors.Is(why, errOtherHeader) {
+				return false, fmt.Errorf("its block %d, on the checkpoint of %s: %w", height, r.Base, why), nil
+			} else if why != nil && certificate == nil {
+				return false, nil, nil
 			}
 			ended, err := r.executeOne(block, certificate)
-			if errors.Is(err, errOtherHeader) {
-				r.misfits[misfit{height, sha256.Sum256(block.Payload)}] = true
+			if isMisfit(err) {
+				r.misfits[misfit{height, sha256.Sum256(block.Payload)}] = err
 			}
 			if err != nil {
 				return false, nil, fmt.Errorf("executing block %d of %s on the checkpoint of %s: %w", height, source.Name, r.Base, err)
@@ -193,6 +210,7 @@ func (r *Rebuilt) certificateOf(block *nodepb.CertifiedBlock, height uint64) (*w
 var (
 	errOtherHeader = errors.New("it does not give the header that was certified, so one of the two is forged, or this binary has " +
 		"other contracts")
+	errBareHandover  = errors.New("it is a handover with no certificate, which nobody could follow")
 	errCannotExecute = errors.New("this binary cannot execute it")
 )
 
@@ -204,6 +222,8 @@ func (r *Rebuilt) executeOne(block prepared, certificate *wire.Certificate) (end
 		return false, fmt.Errorf("%w: %w", errCannotExecute, err)
 	}
 	switch {
+	case certificate == nil && result.Header.GetNext() != nil:
+		return false, errBareHandover
 	case certificate == nil:
 		certificate = &wire.Certificate{Header: result.HeaderBytes}
 	case !bytes.Equal(result.HeaderBytes, certificate.GetHeader()):

@@ -44,6 +44,11 @@ func (c Config) Shipped(ctx context.Context, from *storage.Storage, without []st
 		if source.Locked, err = shelf.IsLocked(ctx, contents); IsOutage(err) {
 			return nil, c.halting(err)
 		}
+		if source.Locked {
+			source.Shown = source.reach
+		} else if err := source.readLatest(ctx, shelf, contents); err != nil {
+			return nil, c.halting(err)
+		}
 		sources = append(sources, source)
 	}
 	return sources, nil

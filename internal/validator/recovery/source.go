@@ -25,7 +25,9 @@ type Source struct {
 	Owner string
 	// Claimed is the last block that it seems to have, before anything has been checked.
 	Claimed uint64
-	// Latest is the last certificate in a folder.
+	// Shown is how far it goes by what has been read of it, whatever the names of its objects say.
+	Shown shipment.Point
+	// Latest is its last certificate.
 	Latest *wire.Certificate
 	// Locked says that it is a shipped backup which the key at hand does not open.
 	Locked bool
@@ -49,9 +51,6 @@ type Source struct {
 	// reach is where its blocks seem to end.
 	reach shipment.Point
 }
-
-// Epoch is the latest that it seems to reach.
-func (s *Source) Epoch() uint64 { return s.reach.Epoch }
 
 type checkpoint struct {
 	shipment.Point

@@ -11,7 +11,7 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// No certificate covers a state, so the sources' checkpoints are checked against each other. Each is carried forward by certified
+// No certificate covers a state, so the sources' checkpoints are checked against each other. Each is carried forward by final
 // blocks to the heights of the newer ones, and stops at the first whose hash it then has. So if all agree, each block is executed
 // once.
 //
@@ -88,7 +88,7 @@ func (r *Rebuilt) compare(ctx context.Context, candidates []checkpoint) error {
 func (r *Rebuilt) carry(ctx context.Context, newer []examined) (*State, error) {
 	config, faults := r.Config, r.Faults
 	defer func() { r.Config, r.Faults = config, faults }()
-	r.Uncertified = false
+	r.Uncertified, r.Anticipated = true, false
 	own := &State{Height: r.Began, Hash: r.base.hash, set: r.Machine.View().Validators, cutEpoch: r.lineage.cutEpoch()}
 	hash, joined := own.Hash, own
 	for _, next := range slices.Backward(newer) {
@@ -173,7 +173,7 @@ func (r *Rebuilt) choose() (*State, error) {
 		return c.source.ownKey != nil || hasKey(r.Own, c.signer)
 	})
 	if chosen.Operators < enough && !isOwn && r.countOperators(older...) >= max(chosen.Operators, 1) {
-		return nil, fmt.Errorf("%w: fewer than %d operators give the newest, and no certified blocks lead to it from the others",
+		return nil, fmt.Errorf("%w: fewer than %d operators give the newest, and no blocks lead to it from the others",
 			ErrDisputed, enough)
 	}
 	return chosen, nil

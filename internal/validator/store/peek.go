@@ -20,7 +20,7 @@ func ReadRecord(dir string) (record []byte, err error) {
 
 // Peek is ReadRecord for a function that also reads keys, as Store.Get does. If Peek fails, what it read may have been wrong.
 func Peek(dir string, look func(record []byte, get func(key string) []byte)) error {
-	d := newDisk(vfs.Default, dir, slog.New(slog.DiscardHandler), func(error) {})
+	d := newDisk(reading{vfs.Default}, dir, slog.New(slog.DiscardHandler), func(error) {})
 	db, err := d.fuse.OpenPebble(dir, &pebble.Options{ReadOnly: true, Logger: d, FormatMajorVersion: pebble.FormatWALSyncChunks})
 	if errors.Is(err, syscall.EAGAIN) {
 		return ErrInUse

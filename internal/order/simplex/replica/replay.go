@@ -1,18 +1,27 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 
+	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/order/simplex/blocklog"
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/wire"
 )
 
 // Replay is as in order.Replayer, for a new replica that is of no more use afterwards.
 func (r *Replica) Replay(execute func(order.Block) (*wire.ValidatorSet, error)) (kept uint64, err error) {
-	for r.err == nil {
+	for proved := r.delivered; r.err == nil; {
+		if proved == r.delivered {
+			proved = r.proveNext()
+		}
 		final, _ := r.log.Final(r.at(r.delivered + 1))
 		block := r.log.Block(final.Hash)
-		if block == nil {
+		if block == nil || proved == r.delivered {
 			if err := r.showAnticipated(execute); err != nil {
 				return 0, err
 			}
@@ -25,9 +34,34 @@ func (r *Replica) Replay(execute func(order.Block) (*wire.ValidatorSet, error)) 
 		r.delivered++
 		if next != nil {
 			r.enter(next)
+			proved = r.delivered
 		}
 	}
 	return 0, r.err
+}
+
+// proveNext returns the height of the next finalization in the log, if a quorum has signed it, and the blocks lead to it by their
+// hashes. Otherwise it returns that of the last block delivered. The log may be a liar's.
+func (r *Replica) proveNext() uint64 {
+	var parent blocklog.Hash
+	for height := r.delivered + 1; ; height++ {
+		final, _ := r.log.Final(r.at(height))
+		block := r.log.Block(final.Hash)
+		if block == nil || hashBlock(block) != final.Hash || height > r.delivered+1 && !bytes.Equal(block.Parent, parent[:]) {
+			return r.delivered
+		}
+		if parent = final.Hash; r.isFinalization(r.log.Finalization(final)) {
+			return height
+		}
+	}
+}
+
+func (r *Replica) isFinalization(proof *simplexpb.Certificate) bool {
+	if proof == nil || !isCertificate(proof, finalize) || !r.set.IsQuorum(proof.Signers) {
+		return false
+	}
+	signature := func(i int) []byte { return proof.Signatures[i*identity.SignatureBytes:][:identity.SignatureBytes] }
+	return !slices.Contains(r.verify(proof.Statement, certify.Seats(proof.Signers), signature), false)
 }
 
 func (r *Replica) showAnticipated(execute func(order.Block) (*wire.ValidatorSet, error)) (err error) {
