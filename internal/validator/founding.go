@@ -41,7 +41,8 @@ func (f *folder) checkFounding(founding []byte) error {
 		return nil
 	}
 	if err == nil && !bytes.Equal(noted, founding) {
-		err = fmt.Errorf("%s was begun with another ledger_genesis: put that back, or empty the folder if it was wrong", f.dir)
+		err = fmt.Errorf("%s was begun with another ledger_genesis: put that back, or empty the folder if it was wrong. "+
+			"If the ledger has run on that, it can be founded anew only with new keys", f.dir)
 	}
 	return err
 }

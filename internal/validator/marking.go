@@ -14,7 +14,14 @@ func (cfg Config) readMark(f *folder) (*mark.Mark, error) {
 	if cfg.MarkFile == "" {
 		return nil, nil //nolint:nilnil // A nil mark keeps nothing.
 	}
-	return mark.Read(cfg.MarkFile, f.path(orderDir), fmt.Sprintf("%x/%s", cfg.Genesis.ID, cfg.nameOfLedger()))
+	key, _ := identity.PublicKey(cfg.Keys.Node) // It was checked when it was read.
+	m, err := mark.Read(cfg.MarkFile, f.path(orderDir),
+		mark.Owner{Ledger: fmt.Sprintf("%x/%s", cfg.Genesis.ID, cfg.nameOfLedger()), Key: key, Founding: cfg.founding()})
+	if errors.Is(err, mark.ErrOtherFounding) {
+		err = fmt.Errorf("%w: put that back. To found %s anew, make new keys with `validator init`, since receipts of the two "+
+			"would pass for each other", err, cfg.nameOfLedger())
+	}
+	return m, err
 }
 
 // openMark refuses a mark that would not show it if the folder were emptied or put back. It changes nothing.
@@ -37,10 +44,8 @@ func (cfg Config) openMark(f *folder) (*mark.Mark, error) {
 // MarkLatest takes an operator's word that the folder of a stopped validator is the one on which its key last ran. It refuses
 // one that is known to have been emptied or put back, and reports whether the word was needed.
 func MarkLatest(cfg Config) (needed bool, err error) {
-	f, err := lockFolder(cfg.Dir)
-	if errors.Is(err, errInUse) {
-		return false, fmt.Errorf("%w. Stop it first", err)
-	} else if err != nil {
+	f, err := lockStopped(cfg.Dir)
+	if err != nil {
 		return false, err
 	}
 	defer f.close()
@@ -58,4 +63,13 @@ func MarkLatest(cfg Config) (needed bool, err error) {
 		}
 	}
 	return true, m.Renew()
+}
+
+// lockStopped is lockFolder for an operator's command.
+func lockStopped(dir string) (*folder, error) {
+	f, err := lockFolder(dir)
+	if errors.Is(err, errInUse) {
+		err = fmt.Errorf("%w. Stop it first", err)
+	}
+	return f, err
 }

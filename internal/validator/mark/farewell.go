@@ -33,7 +33,7 @@ type Farewell struct {
 // farewells returns the owner's folder. That of the mark's first owner holds the others'.
 func (m *Mark) farewells() string {
 	dir := strings.TrimSuffix(m.file, ".mark") + ".farewell"
-	if place := m.kept.place(m.owner); place > 0 {
+	if place := m.kept.place(m.owner.Ledger); place > 0 {
 		return filepath.Join(dir, othersDir, fmt.Sprint(place))
 	}
 	return dir
@@ -107,5 +107,5 @@ func (m *Mark) farewell() string { return filepath.Join(m.farewells(), fmt.Sprin
 
 func (m *Mark) hasFarewell() bool {
 	_, err := os.Stat(m.farewell())
-	return err == nil && m.kept.place(m.owner) >= 0
+	return err == nil && m.kept.place(m.owner.Ledger) >= 0
 }

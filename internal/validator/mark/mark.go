@@ -43,9 +43,24 @@ const (
 	Unstamped                // The validator that last ran on it kept no count.
 )
 
+// Owner says whose votes a count is of.
+type Owner struct {
+	// Ledger names the consortium and the ledger. Each has a count of its own, since a key may serve in a consortium that is
+	// founded anew, and then in the old one again.
+	Ledger string
+	// Key is noted in the stamp. The counts of a ledger's seats rise together, so a peer's folder could otherwise pass.
+	Key []byte
+	// Founding is the digest of a later ledger's own genesis, or nil. It is noted in the mark once the ledger has begun.
+	Founding []byte
+}
+
+// ErrOtherFounding means that a key has served a ledger of the same name, which began with another genesis.
+var ErrOtherFounding = errors.New("these keys have run that ledger under another ledger_genesis")
+
 // Mark is safe for concurrent use. A nil one is never stale, and keeps nothing.
 type Mark struct {
-	file, votes, owner string
+	file, votes string
+	owner       Owner
 	// writtenAt is when an earlier run last wrote the mark, or zero if the owner has no record.
 	writtenAt time.Time
 	stale     atomic.Bool
@@ -57,16 +72,22 @@ type Mark struct {
 	count, stamped uint64
 }
 
-// Read compares a mark with the folder that holds the votes, and changes neither. The owner names the consortium and the
-// ledger. Each has a count of its own, since a key may serve in a consortium that is founded anew, and then in the old one again.
-func Read(file, votes, owner string) (*Mark, error) {
+// Read compares a mark with the folder that holds the votes, and changes neither.
+func Read(file, votes string, owner Owner) (*Mark, error) {
 	kept, markErr := read(file)
 	stamp, stampErr := read(filepath.Join(votes, Stamp))
 	if err := errors.Join(markErr, stampErr); err != nil {
 		return nil, err
 	}
-	count, marked := kept.count(owner)
-	stamped, hasStamp := stamp.count(owner)
+	if kept.contradicts(owner.Ledger, owner.Founding) {
+		return nil, ErrOtherFounding
+	}
+	count, marked := kept.count(owner.Ledger)
+	stamped, hasStamp := stamp.count(owner.Ledger)
+	foreign := stamp.contradicts(keyNote, owner.Key)
+	if foreign {
+		stamped = 0
+	}
 	m := &Mark{file: file, votes: votes, owner: owner, kept: kept, count: count, stamped: stamped}
 	if info, err := os.Stat(file); err == nil && marked {
 		m.writtenAt = info.ModTime()
@@ -74,6 +95,8 @@ func Read(file, votes, owner string) (*Mark, error) {
 	unused := !marked && kept.place(anybody) < 0
 	logged, _ := store.Contents(votes, Stamp)
 	switch {
+	case foreign:
+		m.found = Old
 	case marked && (stamped == count || stamped == count+1), unused && stamped == 0:
 		m.found = Sound
 	case len(logged) == 0, hasStamp && (marked || stamped == 0):
@@ -130,7 +153,7 @@ func (m *Mark) Opened() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	stamp, err := read(filepath.Join(m.votes, Stamp))
-	if stamped, _ := stamp.count(m.owner); err != nil || stamped == m.stamped {
+	if stamped, _ := stamp.count(m.owner.Ledger); err != nil || stamped == m.stamped {
 		return err
 	}
 	m.found = Old
@@ -156,7 +179,7 @@ func (m *Mark) Advance() error {
 func (m *Mark) Withdraw() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if _, marked := m.kept.count(m.owner); !marked {
+	if _, marked := m.kept.count(m.owner.Ledger); !marked && m.found != Old { // Its operator may yet vouch for this one.
 		return nil
 	}
 	return m.raise(m.unusedCount())
@@ -205,7 +228,8 @@ func (m *Mark) set(count uint64) error {
 }
 
 func (m *Mark) stamp(count uint64) error {
-	if err := (records{{m.owner, count}}).write(filepath.Join(m.votes, Stamp)); err != nil {
+	stamp := records{{m.owner.Ledger, count}}.noting(keyNote, m.owner.Key)
+	if err := stamp.write(filepath.Join(m.votes, Stamp)); err != nil {
 		return fmt.Errorf("stamping its data folder: %w", err)
 	}
 	m.stamped = count
@@ -213,7 +237,10 @@ func (m *Mark) stamp(count uint64) error {
 }
 
 func (m *Mark) raise(count uint64) error {
-	kept := m.kept.with(m.owner, count)
+	kept := m.kept.with(m.owner.Ledger, count)
+	if count > 0 {
+		kept = kept.noting(m.owner.Ledger, m.owner.Founding)
+	}
 	if err := kept.write(m.file); err != nil {
 		return fmt.Errorf("writing its mark: %w", err)
 	}

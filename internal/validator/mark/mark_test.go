@@ -1,6 +1,7 @@
 package mark_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -23,7 +24,7 @@ func (m machine) must(err error) {
 }
 
 func (m machine) read() *mark.Mark {
-	found, err := mark.Read(m.file, m.votes, "consortium/cash")
+	found, err := mark.Read(m.file, m.votes, mark.Owner{Ledger: "consortium/cash", Key: []byte{1}})
 	m.must(err)
 	return found
 }
@@ -87,6 +88,16 @@ func TestWhichFoldersAreStale(t *testing.T) {
 			m.must(running.Opened())
 			m.must(running.Advance())
 		}, stale: true},
+		"a peer's folder with the same count": {story: func(m machine) {
+			m.run()
+			m.empty()
+			theirs := filepath.Join(m.TempDir(), "mark")
+			m.must(mark.Unused(theirs))
+			peer, err := mark.Read(theirs, m.votes, mark.Owner{Ledger: "consortium/cash", Key: []byte{2}})
+			m.must(err)
+			m.must(peer.Advance())
+			m.run()
+		}, stale: true},
 		"an earlier release's folder": {story: func(m machine) {
 			m.run()
 			m.must(os.Remove(m.file))
@@ -104,5 +115,23 @@ func TestWhichFoldersAreStale(t *testing.T) {
 				t.Errorf("stale is %v, and the farewell is %v", stale, farewell)
 			}
 		})
+	}
+}
+
+func TestAKeyServesALaterLedgerUnderOneGenesis(t *testing.T) {
+	m := machine{t, filepath.Join(t.TempDir(), "mark"), t.TempDir()}
+	m.must(mark.Unused(m.file))
+	under := func(founding byte) (*mark.Mark, error) {
+		m.empty()
+		return mark.Read(m.file, m.votes, mark.Owner{Ledger: "consortium/freight", Founding: []byte{founding}})
+	}
+	mistaken, err := under(1)
+	m.must(err)
+	m.must(mistaken.Begin()) // It finds no peers, and so has no checkpoint.
+	running, err := under(2)
+	m.must(err)
+	m.must(running.Advance())
+	if _, err := under(1); !errors.Is(err, mark.ErrOtherFounding) {
+		t.Error("under another genesis, it got", err)
 	}
 }

@@ -13,7 +13,7 @@ func TestAMarkInMemoryIsRefusedBesideVotesThatLast(t *testing.T) {
 	}
 	defer os.RemoveAll(keys)
 	for votes, refused := range map[string]bool{"/proc/order": true, filepath.Join(keys, "data", "order"): false} {
-		m, err := Read(Beside(filepath.Join(keys, "node.key")), votes, "consortium/cash")
+		m, err := Read(Beside(filepath.Join(keys, "node.key")), votes, Owner{Ledger: "consortium/cash"})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -55,6 +55,26 @@ func (r records) with(owner string, count uint64) records {
 	return append(next, record{owner, count})
 }
 
+// keyNote names the note in a stamp of whose key it is.
+const keyNote = "key"
+
+// noting adds a note, unless its value is nil. A note is a record with no count, and with NAME=VALUE in the place of an owner.
+func (r records) noting(name string, value []byte) records {
+	if value == nil {
+		return r
+	}
+	return r.with(note(name, value), 0)
+}
+
+// contradicts reports whether there is a note of a name with another value. The release before this one made no notes.
+func (r records) contradicts(name string, value []byte) bool {
+	return slices.ContainsFunc(r, func(each record) bool {
+		return strings.HasPrefix(each.owner, note(name, nil)) && each.owner != note(name, value)
+	})
+}
+
+func note(name string, value []byte) string { return fmt.Sprintf("%s=%x", name, value) }
+
 // read takes a record that is damaged, or a file that is empty or absent, for a lost record.
 func read(path string) (found records, err error) {
 	contents, err := os.ReadFile(path)

@@ -39,7 +39,7 @@ func (s *service) vote() {
 
 // open checks the promises of a mark.
 func (s *service) open() *mark.Mark {
-	m, err := mark.Read(s.file, s.votes, s.owner)
+	m, err := mark.Read(s.file, s.votes, mark.Owner{Ledger: s.owner, Key: []byte{1}, Founding: []byte{2}})
 	s.must(err)
 	logged, _ := os.ReadFile(s.log())
 	if !m.Stale() && s.voted > 0 && string(logged) != fmt.Sprint(s.voted) {
