@@ -3,18 +3,21 @@ package validator
 import (
 	"context"
 
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/shipment"
 	"harbourline.example/calltree/wire"
 )
 
 // cool has an archive keep its old history in the backup's storage, if the settings ask for that.
-func (c Config) cool(ctx context.Context, past *archive.Archive, handovers func() []*wire.Certificate) {
+func (c Config) cool(ctx context.Context, past *archive.Archive, view func() *ledger.View) {
 	if c.LocalHistoryBytes == 0 || c.Backup == nil {
 		return
 	}
 	past.UseStorage(ctx, archive.ColdConfig{
-		Storage: shipment.Cold{Shelf: c.shelf(), Handovers: handovers}, LocalBytes: c.LocalHistoryBytes, Log: c.Log,
+		Storage: shipment.Cold{Shelf: c.shelf(), Handovers: func() []*wire.Certificate { return view().Handovers }},
+		Stays:   func() bool { return !rule.HistoryInStorage.In(view().Format) }, LocalBytes: c.LocalHistoryBytes, Log: c.Log,
 	})
 }
 

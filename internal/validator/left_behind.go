@@ -85,15 +85,23 @@ func (n *node) setAsideLost(aside string) error {
 	if latest := cuts[len(cuts)-1]; last.Epoch > latest.Epoch || bytes.Equal(encoded, latest.Encoded) {
 		return nil
 	}
-	lost := slices.ContainsFunc(cuts, func(cut anchor.Header) bool {
-		enteredRival := last.Cut != nil && last.Epoch+1 == cut.Cut.KeptEpoch &&
-			cut.AfterCut() != nil && !anchor.Follows(last, cut.Header)
-		return enteredRival || cut.Cut.KeptEpoch <= last.Epoch && last.Epoch <= cut.Epoch && anchor.Beyond(cut, last)
+	enteredRival := slices.ContainsFunc(cuts, func(cut anchor.Header) bool {
+		return last.Cut != nil && last.Epoch+1 == cut.Cut.KeptEpoch && cut.AfterCut() != nil && !anchor.Follows(last, cut.Header)
 	})
-	if lost {
+	if enteredRival { // Nothing shows where the two histories part.
 		return n.clear(aside, orderDir, archiveDir)
 	}
-	return n.clear(aside, orderDir)
+	lost := func(encoded []byte) bool {
+		header, err := anchor.Decode(encoded)
+		return err != nil || slices.ContainsFunc(cuts, func(cut anchor.Header) bool {
+			return cut.Cut.KeptEpoch <= header.Epoch && header.Epoch <= cut.Epoch && anchor.Beyond(cut, header)
+		})
+	}
+	if err := n.clear(aside, orderDir); err != nil || !lost(encoded) {
+		return err
+	}
+	n.Log.Warn("setting aside the history that the ledger's cut has lost", "moved_to", n.folder.path(archiveDir, aside))
+	return archive.SetAsideLost(n.folder.path(archiveDir), n.folder.path(archiveDir, aside), lost)
 }
 
 // leaveEpoch moves the state last, so that it begins again after a crash.

@@ -51,6 +51,9 @@ func TestValidatorsThatMissedACutSetTheirLaterBlocksAside(t *testing.T) {
 			if aside, _ := filepath.Glob(filepath.Join(v.Dir, "archive", "replaced", "*", "*")); len(aside) == 0 {
 				c.t.Errorf("%s has kept the lost blocks in its history", v.Name)
 			}
+			if floors, _ := filepath.Glob(filepath.Join(v.Dir, "archive", "replaced", "*", "pruned-*")); len(floors) > 0 {
+				c.t.Errorf("%s has set its whole archive aside", v.Name)
+			}
 		}
 	})
 }

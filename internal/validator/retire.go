@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/keeper"
@@ -64,6 +65,8 @@ func (n *node) awaitRetirement(ctx context.Context) error {
 			continue // It must lend nothing that the cut has lost.
 		}
 		retirement := &nodepb.Retirement{Validators: newest, Seat: uint32(seated.Seat(n.self[:]))}
+		heir := newest.Validators[newest.Heir(int(retirement.Seat))]
+		retirement.NoSuccessor = newest.Seats() != seated.Seats() || seated.Seat(heir.NodeKey) >= 0
 		retirement.NodeKey, retirement.BlsKey = n.publicKeys()
 		record, err := proto.Marshal(retirement)
 		if err == nil {
@@ -150,7 +153,7 @@ func keep(ctx context.Context, config Config) error {
 		return fmt.Errorf("opening the archive: %w", err)
 	}
 	defer past.Close()
-	config.cool(ctx, past, func() []*wire.Certificate { return nil })
+	config.cool(ctx, past, func() *ledger.View { return new(ledger.View) })
 	listener, err := listen(ctx, "other validators", config.PeerListen)
 	if err != nil {
 		return err

@@ -41,6 +41,9 @@ func (n *node) warnings() []string {
 	if cold := r.archive.Warning(); cold != "" {
 		warnings = append(warnings, cold)
 	}
+	if missing := r.backfill.Warning(); missing != "" {
+		warnings = append(warnings, missing)
+	}
 	if cramped := r.space.warning(); cramped != "" {
 		warnings = append(warnings, cramped)
 	}

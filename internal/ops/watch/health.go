@@ -179,6 +179,7 @@ func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthRespo
 		}
 	}
 	h.addWarnings(replies)
+	h.addHistory(replies)
 	h.addVersions(replies)
 	h.addFormat(set, replies)
 	h.addUnreachable(replies)

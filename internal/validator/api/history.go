@@ -102,11 +102,11 @@ func (s *Server) historyPage(ctx context.Context, who viewer, asked *wire.Histor
 	p := &page{
 		excerpter: newExcerpter(view, past, asked.Epoch), member: who.name, asked: asked, mark: asked.Mark,
 	}
-	copying := s.config.Backend.Health().GetHistoryCopying()
-	if p.reply.Oldest, _ = past.Span(); from < p.reply.Oldest && copying {
-		return nil, errCopying()
-	}
-	if from >= p.reply.Oldest {
+	if p.reply.Oldest, _ = past.Span(); from < p.reply.Oldest {
+		if err := s.checkPruned(past, p.reply.Oldest); err != nil {
+			return nil, err
+		}
+	} else {
 		p.reply.Next = &wire.Position{Height: from, Index: asked.From.GetIndex()}
 		switch err := errors.Join(s.fill(ctx, p, who, past, needed), p.err); {
 		case errors.Is(err, errForeign):
@@ -121,8 +121,16 @@ func (s *Server) historyPage(ctx context.Context, who viewer, asked *wire.Histor
 	return &p.reply, nil
 }
 
-func errCopying() error {
-	return unavailable(errors.New("this validator is still copying that part of history; ask another"))
+// checkPruned fails unless a reader may be told that all history is pruned below a height, at which the archive began just now.
+func (s *Server) checkPruned(past *archive.Archive, oldest uint64) error {
+	copying, lacking := s.config.Backend.Health().GetHistoryCopying(), past.LacksOldest()
+	switch first, _ := past.Span(); {
+	case copying || first < oldest:
+		return unavailable(errors.New("this validator is still copying that part of history; ask another"))
+	case lacking:
+		return unavailable(fmt.Errorf("history below block %d is missing from this validator, and no retention has deleted it", first))
+	}
+	return nil
 }
 
 func lastBlockBefore(position *wire.Position) uint64 {

@@ -28,7 +28,11 @@ func (n *newcomer) Health() *wire.HealthResponse {
 
 func TestHistoryThatIsStillBeingCopiedIsNotCalledPruned(t *testing.T) {
 	_, b := newServer()
-	n := &newcomer{backend: b, past: must(archive.Open(t.TempDir(), 99, 0)), copying: true}
+	dir := t.TempDir()
+	if err := archive.NoteFloor(dir, 100); err != nil {
+		t.Fatal(err)
+	}
+	n := &newcomer{backend: b, past: must(archive.Open(dir, 99, 0)), copying: true}
 	defer n.past.Close()
 	server := api.New(api.Config{Consortium: consortium, Ledger: "cash", Verifier: certify.NewVerifier(), Backend: n})
 	permit := must(request.SignPermit(&wire.Permit{
@@ -47,5 +51,10 @@ func TestHistoryThatIsStillBeingCopiedIsNotCalledPruned(t *testing.T) {
 	}
 	if _, err := from(101); connect.CodeOf(err) != connect.CodeOutOfRange {
 		t.Errorf("of a height ahead of it, it says %v", err)
+	}
+	n.past = must(archive.Open(t.TempDir(), 99, 0))
+	defer n.past.Close()
+	if _, err := from(1); connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("of history that no retention has deleted, it says %v", err)
 	}
 }

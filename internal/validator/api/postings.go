@@ -62,9 +62,9 @@ func (s *Server) readArchive(
 		return err
 	}
 	switch {
-	case errors.Is(err, errPruned) && s.config.Backend.Health().GetHistoryCopying():
-		return errCopying()
-	case err == nil || errors.Is(err, errPruned):
+	case errors.Is(err, errPruned):
+		return s.checkPruned(past, oldest)
+	case err == nil:
 		return nil
 	case connect.CodeOf(err) == connect.CodeUnknown:
 		return unavailable(err)

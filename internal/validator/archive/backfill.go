@@ -118,7 +118,7 @@ func (b *Backfill) survey(failed bool) (missing gap, more bool) {
 	mayHave := func(seat order.NodeKey) bool { return b.lacks[seat] != missing.end }
 	now.Copying = !now.Whole && (!failed || slices.ContainsFunc(b.Peers(), mayHave) || b.awaitsKeepers(missing))
 	if oldest, _ := b.Archive.Span(); now.Whole || !now.Copying && missing.end == oldest {
-		if err := b.Archive.endInheriting(); err != nil {
+		if err := errors.Join(b.adoptFloor(), b.Archive.endInheriting()); err != nil {
 			b.Log.Warn("could not note that the history has been copied", "error", err)
 		}
 	}

@@ -395,6 +395,7 @@ func pruned(t *testing.T, upTo uint64) *archive.Archive {
 	filled(t, dir, upTo, blocks, 0, nil)
 	paths, _ := filepath.Glob(filepath.Join(dir, "0*"))
 	must(t, os.Remove(paths[0]))
+	must(t, archive.Forget(dir, t.TempDir(), upTo+1))
 	return filled(t, dir, blocks, blocks, 0, nil)
 }
 

@@ -63,7 +63,9 @@ type ColdConfig struct {
 	Storage Storage
 	// LocalBytes is how much of the newest history stays on the disk.
 	LocalBytes int64
-	Log        *slog.Logger
+	// Stays, which may be nil, reports whether all history must stay on the disk for now. It must not wait.
+	Stays func() bool
+	Log   *slog.Logger
 }
 
 type cold struct {

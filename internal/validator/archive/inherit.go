@@ -12,7 +12,7 @@ import (
 // from one that has finished, so the seats must know which it is from their own past.
 //
 // An archive that begins empty above height 0 is inheriting, and has a file to say so. That ends once it has all that it
-// wants, or has learnt that there is no more to be had. From then on, whatever is older than its first block has been given up.
+// wants, or has learnt that there is no more to be had. From then on, it tells others of its floor.
 // A validator that is inheriting waits for a silent keeper, unless a quorum of others has given up those blocks. That is as many
 // as a reader needs in order to believe that they are pruned.
 //
@@ -61,14 +61,15 @@ func (a *Archive) endInheriting() error {
 	return a.files.RemoveAll(a.files.PathJoin(a.dir, inheritingName))
 }
 
-// givenUpBelow returns the oldest height, or zero if the archive is inheriting.
+// givenUpBelow returns the floor, or zero if the archive is inheriting.
 func (a *Archive) givenUpBelow() uint64 {
+	floor := a.Floor()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.inheriting {
 		return 0
 	}
-	return a.oldest()
+	return floor
 }
 
 // awaitsKeepers reports whether the end of a gap may yet come from a keeper that has not answered.

@@ -115,7 +115,8 @@ func (a *Archive) belongsInStorage(end uint64, size int) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	local := a.segments[0].first
-	return a.cold != nil && (end < local || end == local && totalBytes(a.segments)+int64(size) > a.cold.LocalBytes)
+	return a.cold != nil &&
+		(end < local || end == local && !a.cold.stays() && totalBytes(a.segments)+int64(size) > a.cold.LocalBytes)
 }
 
 func encode(message proto.Message) []byte {

@@ -8,7 +8,8 @@
 // A keeper stops once five seats, its own old one among them, have read their archives through, and say that they want
 // nothing that it has. Three of those are honest, and each becomes a keeper in its turn, so history outlasts any number of
 // rotations. A seat with a retention may want less than the keeper has, so all of that must also be with the keeper's
-// successor, which leaves as many copies as before, or with three seats, which is as many as a reader needs.
+// successor, which leaves as many copies as before, or with three seats, which is as many as a reader needs. A validator
+// whose seat has been removed has no successor.
 package keeper
 
 import (

@@ -35,10 +35,11 @@ func (k *keeper) safe(ctx context.Context) bool {
 		return false
 	}
 	heirs := slices.DeleteFunc(content, func(n int) bool { return !inherits[n] })
-	if len(heirs) <= seats.Faulty() && !inherits[successor] {
+	replaced := !k.Retirement.GetNoSuccessor() && seats.Seats() == k.Retirement.GetValidators().Seats()
+	if len(heirs) <= seats.Faulty() && (!replaced || !inherits[successor]) {
 		k.warned.Do(func() {
-			k.Log.Warn("too few seats keep as much history as this validator: it stays until its successor raises archive_mib",
-				"seats", len(heirs), "from_height", first)
+			k.Log.Warn("too few seats keep as much history as this validator: it stays until more raise archive_mib",
+				"seats", len(heirs), "needed", seats.Witnesses(), "successor_will_do", replaced, "from_height", first)
 		})
 		return false
 	}

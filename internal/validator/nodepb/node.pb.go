@@ -1141,8 +1141,10 @@ type Retirement struct {
 	Validators *wire.ValidatorSet `protobuf:"bytes,1,opt,name=validators,proto3" json:"validators,omitempty"`
 	Seat       uint32             `protobuf:"varint,2,opt,name=seat,proto3" json:"seat,omitempty"`
 	// The public halves of the keys that may be erased. Earlier releases did not record them.
-	NodeKey       []byte `protobuf:"bytes,3,opt,name=node_key,json=nodeKey,proto3" json:"node_key,omitempty"`
-	BlsKey        []byte `protobuf:"bytes,4,opt,name=bls_key,json=blsKey,proto3" json:"bls_key,omitempty"`
+	NodeKey []byte `protobuf:"bytes,3,opt,name=node_key,json=nodeKey,proto3" json:"node_key,omitempty"`
+	BlsKey  []byte `protobuf:"bytes,4,opt,name=bls_key,json=blsKey,proto3" json:"bls_key,omitempty"`
+	// Nobody has come in for it: the ledger has changed its size, or its seat has gone to a validator that had one already.
+	NoSuccessor   bool `protobuf:"varint,5,opt,name=no_successor,json=noSuccessor,proto3" json:"no_successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1203,6 +1205,13 @@ func (x *Retirement) GetBlsKey() []byte {
 		return x.BlsKey
 	}
 	return nil
+}
+
+func (x *Retirement) GetNoSuccessor() bool {
+	if x != nil {
+		return x.NoSuccessor
+	}
+	return false
 }
 
 var File_calltree_node_v1_node_proto protoreflect.FileDescriptor
@@ -1294,7 +1303,7 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\x03Run\x122\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x1a.calltree.node.v1.ArchivedR\x06blocks\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12$\n" +
-	"\x0egiven_up_below\x18\x03 \x01(\x04R\fgivenUpBelow\"\x8f\x01\n" +
+	"\x0egiven_up_below\x18\x03 \x01(\x04R\fgivenUpBelow\"\xb2\x01\n" +
 	"\n" +
 	"Retirement\x129\n" +
 	"\n" +
@@ -1302,7 +1311,8 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"validators\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\rR\x04seat\x12\x19\n" +
 	"\bnode_key\x18\x03 \x01(\fR\anodeKey\x12\x17\n" +
-	"\abls_key\x18\x04 \x01(\fR\x06blsKeyB8Z6harbourline.example/calltree/internal/validator/nodepbb\x06proto3"
+	"\abls_key\x18\x04 \x01(\fR\x06blsKey\x12!\n" +
+	"\fno_successor\x18\x05 \x01(\bR\vnoSuccessorB8Z6harbourline.example/calltree/internal/validator/nodepbb\x06proto3"
 
 var (
 	file_calltree_node_v1_node_proto_rawDescOnce sync.Once

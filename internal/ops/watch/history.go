@@ -1,0 +1,34 @@
+package watch
+
+import (
+	"fmt"
+	"slices"
+
+	"harbourline.example/calltree/wire"
+)
+
+// addHistory names the seats that are still copying history. That is a problem unless a quorum has all that any seat has, since
+// the next disk to be replaced might hold the last copy. It is one too if more are copying than may lie, for they may all be
+// waiting for a validator that has left.
+func (h *Health) addHistory(replies []reply[*wire.HealthResponse]) {
+	var copying []string
+	var reaches []uint64
+	for seat, reply := range replies {
+		if from := reply.value.GetHistoryFrom(); from > 0 && reply.value.Answers() {
+			if reaches = append(reaches, from); reply.value.HistoryCopying {
+				copying = append(copying,
+					fmt.Sprintf("%s (seat %d) is still copying the history below block %d", reply.from.Name, seat, from))
+			}
+		}
+	}
+	if len(copying) == 0 {
+		return
+	}
+	slices.Sort(reaches)
+	quorum := h.Validators.Quorum()
+	if len(copying) <= h.Validators.Faulty() && len(reaches) >= quorum && reaches[quorum-1] == reaches[0] {
+		h.Warnings = append(h.Warnings, copying...)
+	} else {
+		h.Problems = append(h.Problems, copying...)
+	}
+}

@@ -1,0 +1,111 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Where an archive's first file begins does not show why: a retention may have deleted the older blocks, or they may be lost. So
+// the archive has a floor, which is the lowest height that nobody has chosen to do without. Blocks below the floor are pruned.
+// Blocks that it lacks above the floor are missing, which is an error to readers and a warning to operators.
+//
+// The floor begins at 1, and only three things raise it: the archive's own limit, the floors of more validators than may lie, and
+// its operator's word. It is the name of an empty file, so that it can change on a full disk.
+const floorName = "pruned-below-%d"
+
+func (a *Archive) noteFloorName(name string) {
+	var height uint64
+	if _, err := fmt.Sscanf(name, floorName, &height); err == nil && name == fmt.Sprintf(floorName, height) {
+		a.floor = height
+	}
+}
+
+// Floor returns the height below which history has been pruned. It is never above the first height of Span.
+func (a *Archive) Floor() uint64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	switch {
+	case a.floor != 0 && len(a.segments) == 0:
+		return a.floor
+	case a.floor != 0:
+		return min(a.floor, a.oldest())
+	case a.inheriting || totalBytes(a.segments) == 0:
+		return 1
+	}
+	return a.oldest() // Earlier releases kept no floor, and have told readers that all before this is pruned.
+}
+
+// LacksOldest reports whether blocks that have not been pruned are missing below the first height of Span.
+func (a *Archive) LacksOldest() bool {
+	a.flooring.Lock() // A limit drops segments before it raises the floor.
+	defer a.flooring.Unlock()
+	first, _ := a.Span()
+	return a.Floor() < first
+}
+
+// FloorOf is Floor for an archive that is not open. It changes nothing.
+func FloorOf(dir string) (uint64, error) {
+	a, err := closed(vfs.Default, dir, 0)
+	if err = errors.Join(err, a.findInheriting()); err != nil {
+		return 0, err
+	}
+	return a.Floor(), nil
+}
+
+// NoteFloor sets the floor of an archive that is not open.
+func NoteFloor(dir string, height uint64) error {
+	a, err := closed(vfs.Default, dir, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(a.setFloor(height), a.syncDir())
+}
+
+// setFloor syncs only the first floor. If a power cut undoes a later one, whatever has raised it does so again. The caller holds
+// flooring, or has the archive to itself.
+func (a *Archive) setFloor(height uint64) (err error) {
+	path := func(height uint64) string { return a.files.PathJoin(a.dir, fmt.Sprintf(floorName, height)) }
+	switch a.floor {
+	case height:
+	case 0:
+		err = errors.Join(a.touch(path(height)), a.syncDir())
+	default:
+		err = a.files.Rename(path(a.floor), path(height))
+	}
+	if err == nil {
+		a.mu.Lock()
+		a.floor = height
+		a.mu.Unlock()
+	}
+	return err
+}
+
+// adoptFloor raises the floor as far as f + 1 others have, once nobody can give this archive older blocks.
+func (b *Backfill) adoptFloor() error {
+	a, floors := b.Archive, slices.Sorted(maps.Values(b.givenUp))
+	if len(floors) == 0 {
+		return nil
+	}
+	witnesses := b.Validators(uint64(len(b.Handovers()))).Witnesses()
+	if len(floors) < witnesses {
+		return nil
+	}
+	a.flooring.Lock()
+	defer a.flooring.Unlock()
+	first, _ := a.Span()
+	return a.setFloor(max(a.Floor(), min(floors[len(floors)-witnesses], first)))
+}
+
+// Warning says, in a sentence for an operator, which history is missing and cannot be copied. It is empty if there is none.
+func (b *Backfill) Warning() string {
+	holding := b.Holding()
+	if holding.Whole || holding.Copying || holding.From <= b.Archive.Floor() {
+		return ""
+	}
+	return fmt.Sprintf("history below block %d is missing, though no retention has deleted it, and no other validator has it: "+
+		"bring it back with `calltree recover`, or accept the loss with `calltree validator forget-history FOLDER %[1]d`", holding.From)
+}
