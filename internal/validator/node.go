@@ -25,7 +25,6 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/thread"
 	"harbourline.example/calltree/internal/validator/api"
-	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/snapshot"
@@ -105,7 +104,7 @@ func validate(ctx context.Context, config Config) error {
 		return err
 	}
 	n.muster, n.stopping = newMuster(marked), ctx.Done()
-	if err := archive.Trim(n.Files, n.folder.path(archiveDir), n.ArchiveBytes); err != nil {
+	if err := n.trimAtStart(); err != nil {
 		return fmt.Errorf("applying archive_mib: %w", err)
 	}
 	n.Log.Info("opened the data folder", "version", n.Version, "dir", n.Dir)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/shipment"
@@ -24,6 +25,23 @@ func (cfg Config) shelf() shipment.Shelf {
 	shelf := shipment.ShelfOf(cfg.Backup, cfg.Genesis.ID, cfg.nameOfLedger(), cfg.Name)
 	shelf.NoteFile = filepath.Join(cfg.Dir, shipment.NoteName)
 	return shelf
+}
+
+// awaitsShipping keeps history that archive_mib has no room for until the backup has it. Storage that is down must cost no deal,
+// so that ends before the disk is full, and the shipper then reports the hole.
+func (r *replica) awaitsShipping(first, end uint64) bool {
+	return r.Backup != nil && !r.space.tight.Load() && (r.shipping.Shipper == nil || !r.shipping.Covers(first, end))
+}
+
+// trimAtStart applies archive_mib before anything is written, since the disk may be full.
+func (n *node) trimAtStart() error {
+	dir := n.folder.path(archiveDir)
+	if n.Backup != nil {
+		if usage, err := n.Files.GetDiskUsage(dir); err != nil || !isTight(usage, reserveBytes) {
+			return err
+		}
+	}
+	return archive.Trim(n.Files, dir, n.ArchiveBytes)
 }
 
 func (r *replica) newShipping(view *ledger.View) shipping {

@@ -32,6 +32,8 @@ const (
 // ledger cannot do without them all, and two liars are not enough to claim it.
 type space struct {
 	filling, full, refusing atomic.Bool
+	// tight is set a little before the disk of the archive is full.
+	tight atomic.Bool
 	// othersFull is set while f + 1 other seats are full.
 	othersFull atomic.Bool
 	// steps is the work published since the last measurement, and due is raised when the next should not wait.
@@ -94,6 +96,12 @@ func (n *node) disks() (disks []vfs.DiskUsage, err error) {
 	return disks, nil
 }
 
+func reserveOf(disk vfs.DiskUsage, wanted uint64) uint64 { return min(wanted, disk.TotalBytes/10) }
+
+func isTight(disk vfs.DiskUsage, wanted uint64) bool {
+	return disk.AvailBytes < 2*reserveOf(disk, wanted)
+}
+
 func (r *replica) measureSpace() error {
 	disks, err := r.disks()
 	if err != nil {
@@ -102,11 +110,12 @@ func (r *replica) measureSpace() error {
 	var full, filling bool
 	wanted := reserveBytes + r.store.DiskBytes()/4
 	for _, usage := range disks {
-		reserve := min(wanted, usage.TotalBytes/10)
+		reserve := reserveOf(usage, wanted)
 		full, filling = full || usage.AvailBytes < reserve, filling || usage.AvailBytes < max(4*reserve, usage.TotalBytes/10)
 	}
 	othersFull := r.space.countFull(r.otherSeats()) > r.driver.View().Validators.Faulty()
 	r.space.othersFull.Store(othersFull)
+	r.space.tight.Store(isTight(disks[slices.Index(parts, archiveDir)], wanted))
 	r.space.filling.Store(filling)
 	r.space.full.Store(full)
 	r.space.refusing.Store(full || othersFull)
