@@ -47,7 +47,12 @@ type node struct {
 	err    error
 }
 
+// running bounds the networks that run at once. Each has about 700 open files, and a process may have as few as 20,000.
+var running = make(chan struct{}, 10)
+
 func open(t *testing.T, name string) *network {
+	running <- struct{}{}
+	t.Cleanup(func() { <-running })
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	n := &network{t: t, ctx: ctx, dir: unpack(t, name), nodes: map[string]*node{}, moved: map[string]string{}}
