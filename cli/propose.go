@@ -323,7 +323,8 @@ func (app App) proposeLedger() *cobra.Command {
 					"a new ledger needs a new name", now.Ledger, name, args[0])
 			}
 			proposal.Change = &wire.Proposal_Peer{Peer: joining.Validators}
-			return cmp.Or(genesis.Verify(joining), now.session.network.Genesis.CheckNames(joining))
+			return cmp.Or(genesis.Verify(joining), now.session.network.Genesis.CheckNames(joining),
+				now.checkFollowedBy(name, joining.Format))
 		})
 }
 
@@ -357,7 +358,7 @@ func renewPeer(proposal *wire.Proposal, peer *wire.PeerState, now standing) erro
 			now.Ledger, peer.Epoch, peer.Ledger, validators.Epoch)
 	default:
 		proposal.Change = &wire.Proposal_Peer{Peer: validators}
-		return nil
+		return now.checkFollowedBy(peer.Ledger, peer.Format)
 	}
 }
 
@@ -449,11 +450,16 @@ func (a activation) fill(app App, proposal *wire.Proposal, now standing) error {
 	if a.sourceFile != "" { // A source needs a number that has never been enacted. A built-in version may be enacted again.
 		last = max(present, versionAmong(now.HighestVersions, a.name))
 	}
+	next := last + 1
+	if skipped := wire.LastSkipped(now.SkippedVersions, a.name); a.sourceFile != "" && skipped > last {
+		next = skipped + 1
+		now.note("a cut may have lost versions of %s, so its numbers go on from %d", a.name, next)
+	}
 	if last > present && a.height > 0 && a.version.Value == 0 { // A new number would not put off a version that is due earlier.
 		return usageError("version %d of %s may still be due: give --version %[1]d with its source to move it, "+
-			"or --version %[3]d for a new one, which cancels none that is due earlier", last, a.name, last+1)
+			"or --version %[3]d for a new one, which cancels none that is due earlier", last, a.name, next)
 	}
-	contract := &wire.ContractVersion{Name: a.name, Version: cmp.Or(a.version.Value, last+1)}
+	contract := &wire.ContractVersion{Name: a.name, Version: cmp.Or(a.version.Value, next)}
 	var source []byte
 	err := request.CheckName("contract name", a.name)
 	switch {

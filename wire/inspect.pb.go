@@ -60,9 +60,11 @@ type Inspection struct {
 	// Where its validators are, as far as they have said.
 	Sites []*Placement `protobuf:"bytes,60,rep,name=sites,proto3" json:"sites,omitempty"`
 	// From format 6: a digest of the ledger's format and its latest cut. It is empty until the first cut or switch of format.
-	Era           []byte `protobuf:"bytes,66,opt,name=era,proto3" json:"era,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Era []byte `protobuf:"bytes,66,opt,name=era,proto3" json:"era,omitempty"`
+	// After a cut that admits a loss, a new source needs a higher number than these. The empty name stands for every contract.
+	SkippedVersions []*ContractVersion `protobuf:"bytes,67,rep,name=skipped_versions,json=skippedVersions,proto3" json:"skipped_versions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Inspection) Reset() {
@@ -252,6 +254,13 @@ func (x *Inspection) GetSites() []*Placement {
 func (x *Inspection) GetEra() []byte {
 	if x != nil {
 		return x.Era
+	}
+	return nil
+}
+
+func (x *Inspection) GetSkippedVersions() []*ContractVersion {
+	if x != nil {
+		return x.SkippedVersions
 	}
 	return nil
 }
@@ -1037,7 +1046,7 @@ var File_calltree_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xa4\a\n" +
+	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xed\a\n" +
 	"\n" +
 	"Inspection\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
@@ -1065,7 +1074,8 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\x06format\x18( \x01(\rR\x06format\x12'\n" +
 	"\x03cut\x182 \x01(\v2\x15.calltree.v1.CutStateR\x03cut\x12,\n" +
 	"\x05sites\x18< \x03(\v2\x16.calltree.v1.PlacementR\x05sites\x12\x10\n" +
-	"\x03era\x18B \x01(\fR\x03era\"\xe1\x02\n" +
+	"\x03era\x18B \x01(\fR\x03era\x12G\n" +
+	"\x10skipped_versions\x18C \x03(\v2\x1c.calltree.v1.ContractVersionR\x0fskippedVersions\"\xe1\x02\n" +
 	"\bCutState\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x12\n" +
@@ -1180,17 +1190,18 @@ var file_calltree_v1_inspect_proto_depIdxs = []int32{
 	15, // 8: calltree.v1.Inspection.observers:type_name -> calltree.v1.Validator
 	1,  // 9: calltree.v1.Inspection.cut:type_name -> calltree.v1.CutState
 	16, // 10: calltree.v1.Inspection.sites:type_name -> calltree.v1.Placement
-	3,  // 11: calltree.v1.CutState.later:type_name -> calltree.v1.LaterBlock
-	4,  // 12: calltree.v1.CutState.unlisted:type_name -> calltree.v1.Unlisted
-	5,  // 13: calltree.v1.CutState.barred:type_name -> calltree.v1.BarredKey
-	2,  // 14: calltree.v1.CutState.adopted:type_name -> calltree.v1.AdoptedExpulsion
-	8,  // 15: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
-	8,  // 16: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 11: calltree.v1.Inspection.skipped_versions:type_name -> calltree.v1.ContractVersion
+	3,  // 12: calltree.v1.CutState.later:type_name -> calltree.v1.LaterBlock
+	4,  // 13: calltree.v1.CutState.unlisted:type_name -> calltree.v1.Unlisted
+	5,  // 14: calltree.v1.CutState.barred:type_name -> calltree.v1.BarredKey
+	2,  // 15: calltree.v1.CutState.adopted:type_name -> calltree.v1.AdoptedExpulsion
+	8,  // 16: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
+	8,  // 17: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_inspect_proto_init() }

@@ -158,6 +158,9 @@ func (l *Ledger) checkSource(key programKey, source string) *wire.Fault {
 	if slices.ContainsFunc(l.charter.Known, key.is) {
 		return l.fault(contract.Invalid, reason.VersionExists, key.name, key.version)
 	}
+	if fault := l.checkNotSkipped(key); fault != nil {
+		return fault
+	}
 	var explained interface {
 		Because() (reason.Cause, []string)
 	}

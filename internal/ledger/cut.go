@@ -196,6 +196,7 @@ func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 	l.cutDigest = digestOfCut(state)
 	l.barKeys(header.Cut.Barred, "")
 	l.raiseFormat(header.Format())
+	l.skipLostVersions(header.Cut)
 	result := &Result{Header: header, HeaderBytes: encoded, Tree: merkle.New(nil), Checkpoint: l.checkpoint(true)}
 	result.View = l.View()
 	return result, nil

@@ -275,6 +275,24 @@ func TestASplitNamesTheLedgersThatHaveYetToAnswer(t *testing.T) {
 	}
 }
 
+func TestASplitOutlivesTheRetentionOfItsID(t *testing.T) {
+	w := newIDWorld(t)
+	call := w.payment(w.ripeID(1))
+	call.Args = []byte("call b [ put k 1 ]")
+	w.submit(call)
+	w.deliver(w.ledger("a"), w.ledger("b"))
+	w.deliver(w.ledger("b"), w.ledger("a"))
+	w.wantCommitted(call.Id)
+	w.cut["a>b"] = true
+	w.expelAndSettle("b", "a", w.ledger("b").Holds("", "a")[0].Serial, false)
+	w.cut["a>b"] = false
+	w.pass(10_000)
+	w.idle(60_000)
+	if got := w.send(call, 1, wire.Status_STATUS_COMMITTED); !slices.Equal(got.DroppedBy, []string{"b"}) {
+		t.Errorf("the root says %v", got)
+	}
+}
+
 func TestAQuestionAboutATreeIsOfNoUseWithAnotherLedger(t *testing.T) {
 	w := newWorld(t, "b f 0\nc f 0", nil)
 	serial := w.strand("t")

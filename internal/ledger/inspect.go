@@ -23,10 +23,8 @@ func (l *Ledger) Inspect() *wire.Inspection {
 		Observers: c.Observers, Sites: c.Sites, Era: l.era().name(),
 	}
 	inspection.Cut = l.inspectCut()
-	highest := map[string]uint32{}
-	for _, known := range c.Known {
-		highest[known.Name] = max(highest[known.Name], known.Version)
-	}
+	highest := l.highestVersions()
+	inspection.SkippedVersions = c.SkippedVersions
 	for _, name := range slices.Sorted(maps.Keys(highest)) {
 		inspection.HighestVersions = append(inspection.HighestVersions, &wire.ContractVersion{Name: name, Version: highest[name]})
 		if l.isUnlocated(name) {

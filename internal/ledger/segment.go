@@ -172,6 +172,10 @@ func (l *Ledger) runSegment(ln *lane, s *segment) {
 		l.failSegment(s, l.overloaded(reason.StreamFull, p.Tree.Root))
 		return
 	}
+	if fault := l.checkRootsVersion(s); fault != nil {
+		l.failSegment(s, fault)
+		return
+	}
 	if !s.Returned && l.meter.disksFull {
 		l.failSegment(s, l.overloaded(reason.DisksFull, l.name))
 		return

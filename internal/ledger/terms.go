@@ -48,6 +48,19 @@ func (l *Ledger) checkTerms(call *request.Call) *wire.Fault {
 	return fault
 }
 
+// checkRootsVersion refuses a tree that has come back to its root's contract after an upgrade. Its outcome names one version, and
+// its signers may have bound that.
+func (l *Ledger) checkRootsVersion(s *segment) *wire.Fault {
+	a := s.presence.Attempt
+	if a == nil || s.ContractVersion == a.ContractVersion || !rule.RootKeepsVersion.In(s.presence.Format) {
+		return nil
+	}
+	if name, _ := partsOf(a.Method); name != s.contract {
+		return nil
+	}
+	return l.fault(contract.Conflict, reason.UpgradedSince, s.contract, s.ContractVersion)
+}
+
 // hasBeenUpgraded reports whether a contract may ever have run another version than its active one.
 func (l *Ledger) hasBeenUpgraded(name string, active uint32) bool {
 	count := func(versions ...*wire.ContractVersion) (others int) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	starlark "harbourline.example/calltree/contract/script"
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
@@ -141,4 +142,32 @@ func TestAVersionThatIsScheduledForLaterLeavesAnEarlierOneStanding(t *testing.T)
 	schedule(2, 30)
 	schedule(1, 0) // It is called off.
 	wantAt(30, "v1")
+}
+
+func TestATreeThatComesBackToItsRootsContractRunsNoOtherVersion(t *testing.T) {
+	for _, script := range []string{"call b [ ] call a [ version ]", "call b [ call a [ version ] ]"} {
+		w := newWorld(t, "", nil)
+		w.restarts = true
+		call := w.fresh("t", "a", script)
+		call.ContractVersion = 1
+		w.submit(call)
+		w.activate(2)
+		w.wantEnding("t", "refused conflict at a: contract s is at version 2")
+	}
+}
+
+func TestANumberThatACutMayHaveLostIsNotGivenToAnotherSource(t *testing.T) {
+	w := newCutWorld(t, nil)
+	a := w.ledger("a")
+	a.Config.Compile = starlark.Compile
+	kept := a.Checkpoint()
+	must(0, a.Restart(kept))
+	deploy := func(version uint32, source string) *wire.Proposal {
+		source += "\ndef ask(ctx):\n    return fee\nmethod(ask, any_member = True)\n"
+		return &wire.Proposal{Change: &wire.Proposal_Activation{Activation: activation(version, 0, source)}}
+	}
+	w.wantAnswer("a", deploy(3, "fee = 2"), "")
+	w.accept(must(a.Cut(kept, ledger.CutTerms{})), "b", "c", "d")
+	w.wantAnswer("a", deploy(3, "fee = 50"), "a cut may have lost versions")
+	w.wantAnswer("a", deploy(1002, "fee = 50"), "")
 }

@@ -446,9 +446,11 @@ type Charter struct {
 	// Those who may follow the ledger without a seat, in the order of their names. From format 5.
 	Observers []*wire.Validator `protobuf:"bytes,20,rep,name=observers,proto3" json:"observers,omitempty"`
 	// How many cuts the ledger has had, the epoch that the latest began, and that one's state.
-	Cuts     uint32         `protobuf:"varint,40,opt,name=cuts,proto3" json:"cuts,omitempty"`
-	CutEpoch uint64         `protobuf:"varint,43,opt,name=cut_epoch,json=cutEpoch,proto3" json:"cut_epoch,omitempty"`
-	Cut      *wire.CutState `protobuf:"bytes,41,opt,name=cut,proto3" json:"cut,omitempty"`
+	Cuts     uint32 `protobuf:"varint,40,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	CutEpoch uint64 `protobuf:"varint,43,opt,name=cut_epoch,json=cutEpoch,proto3" json:"cut_epoch,omitempty"`
+	// As in Inspection.
+	SkippedVersions []*wire.ContractVersion `protobuf:"bytes,67,rep,name=skipped_versions,json=skippedVersions,proto3" json:"skipped_versions,omitempty"`
+	Cut             *wire.CutState          `protobuf:"bytes,41,opt,name=cut,proto3" json:"cut,omitempty"`
 	// How many commits of its own it has listed as lost. From format 6.
 	LostCommits uint64 `protobuf:"varint,44,opt,name=lost_commits,json=lostCommits,proto3" json:"lost_commits,omitempty"`
 	// The members' keys that proposals have last retired, oldest first. From format 5.
@@ -610,6 +612,13 @@ func (x *Charter) GetCutEpoch() uint64 {
 		return x.CutEpoch
 	}
 	return 0
+}
+
+func (x *Charter) GetSkippedVersions() []*wire.ContractVersion {
+	if x != nil {
+		return x.SkippedVersions
+	}
+	return nil
 }
 
 func (x *Charter) GetCut() *wire.CutState {
@@ -3070,7 +3079,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\ahorizon\x18\b \x01(\x03R\ahorizon\x12\x1a\n" +
 	"\bsetbacks\x18\t \x01(\x04R\bsetbacks\x12\x1e\n" +
 	"\vset_back_ms\x18\n" +
-	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xe6\a\n" +
+	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xaf\b\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -3092,7 +3101,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x06barred\x18\x19 \x03(\tR\x06barred\x124\n" +
 	"\tobservers\x18\x14 \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\x12\x12\n" +
 	"\x04cuts\x18( \x01(\rR\x04cuts\x12\x1b\n" +
-	"\tcut_epoch\x18+ \x01(\x04R\bcutEpoch\x12'\n" +
+	"\tcut_epoch\x18+ \x01(\x04R\bcutEpoch\x12G\n" +
+	"\x10skipped_versions\x18C \x03(\v2\x1c.calltree.v1.ContractVersionR\x0fskippedVersions\x12'\n" +
 	"\x03cut\x18) \x01(\v2\x15.calltree.v1.CutStateR\x03cut\x12!\n" +
 	"\flost_commits\x18, \x01(\x04R\vlostCommits\x12!\n" +
 	"\fretired_keys\x18* \x03(\fR\vretiredKeys\x12#\n" +
@@ -3438,44 +3448,45 @@ var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	28, // 16: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
 	28, // 17: calltree.ledger.v1.Charter.cancelled:type_name -> calltree.v1.ContractVersion
 	30, // 18: calltree.ledger.v1.Charter.observers:type_name -> calltree.v1.Validator
-	31, // 19: calltree.ledger.v1.Charter.cut:type_name -> calltree.v1.CutState
-	32, // 20: calltree.ledger.v1.Charter.sites:type_name -> calltree.v1.Placement
-	23, // 21: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
-	25, // 22: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
-	6,  // 23: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
-	33, // 24: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
-	25, // 25: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
-	25, // 26: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
-	34, // 27: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
-	34, // 28: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
-	35, // 29: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
-	23, // 30: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
-	36, // 31: calltree.ledger.v1.Stream.standing:type_name -> calltree.ledger.v1.Standing
-	37, // 32: calltree.ledger.v1.Stream.done:type_name -> calltree.ledger.v1.Done
-	38, // 33: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	9,  // 34: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	12, // 35: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	18, // 36: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	11, // 37: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	8,  // 38: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	39, // 39: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
-	40, // 40: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	10, // 41: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	41, // 42: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
-	0,  // 43: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
-	17, // 44: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	16, // 45: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	15, // 46: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
-	15, // 47: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
-	13, // 48: calltree.ledger.v1.Hold.stretches:type_name -> calltree.ledger.v1.Stretch
-	14, // 49: calltree.ledger.v1.Stretch.debits:type_name -> calltree.ledger.v1.Side
-	14, // 50: calltree.ledger.v1.Stretch.credits:type_name -> calltree.ledger.v1.Side
-	21, // 51: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	28, // 19: calltree.ledger.v1.Charter.skipped_versions:type_name -> calltree.v1.ContractVersion
+	31, // 20: calltree.ledger.v1.Charter.cut:type_name -> calltree.v1.CutState
+	32, // 21: calltree.ledger.v1.Charter.sites:type_name -> calltree.v1.Placement
+	23, // 22: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
+	25, // 23: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
+	6,  // 24: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
+	33, // 25: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
+	25, // 26: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
+	25, // 27: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
+	34, // 28: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
+	34, // 29: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
+	35, // 30: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
+	23, // 31: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
+	36, // 32: calltree.ledger.v1.Stream.standing:type_name -> calltree.ledger.v1.Standing
+	37, // 33: calltree.ledger.v1.Stream.done:type_name -> calltree.ledger.v1.Done
+	38, // 34: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	9,  // 35: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	12, // 36: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	18, // 37: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	11, // 38: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	8,  // 39: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	39, // 40: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
+	40, // 41: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	10, // 42: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	41, // 43: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
+	0,  // 44: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
+	17, // 45: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	16, // 46: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	15, // 47: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
+	15, // 48: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
+	13, // 49: calltree.ledger.v1.Hold.stretches:type_name -> calltree.ledger.v1.Stretch
+	14, // 50: calltree.ledger.v1.Stretch.debits:type_name -> calltree.ledger.v1.Side
+	14, // 51: calltree.ledger.v1.Stretch.credits:type_name -> calltree.ledger.v1.Side
+	21, // 52: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }

@@ -57,7 +57,7 @@ func agreedCharter(set *wire.ValidatorSet, reports []*wire.Inspection) *wire.Ins
 	for i, r := range reports {
 		charters[i] = &wire.Inspection{
 			Ledger: r.Ledger, NextProposal: r.NextProposal, Limits: r.Limits, Contracts: r.Contracts, Members: r.Members,
-			Rotation: r.Rotation, Format: r.Format, Era: r.Era, HighestVersions: r.HighestVersions,
+			Rotation: r.Rotation, Format: r.Format, Era: r.Era, SkippedVersions: r.SkippedVersions, HighestVersions: r.HighestVersions,
 			UnlocatedRawIds: r.UnlocatedRawIds, Observers: r.Observers, Validators: r.Validators, Sites: r.Sites,
 		}
 		for _, peer := range r.Peers {

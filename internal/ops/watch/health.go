@@ -111,6 +111,7 @@ func Ledgers(ctx context.Context, c *client.Client, asker Asker, ledgers []strin
 func Compare(report []Health) {
 	compareTimes(report)
 	compareCuts(report)
+	compareRegistrations(report)
 	compareExpulsions(report)
 }
 

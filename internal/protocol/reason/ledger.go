@@ -91,6 +91,7 @@ var (
 	CutSince        = define("cut_since", "the ledger has had a cut since this was proposed, so propose it again")
 	OtherEra        = define("other_era", "it was proposed before the ledger's latest cut or switch of format, "+
 		"or by an earlier release, so propose it again")
+	VersionSkipped    = define("version_skipped", "a cut may have lost versions of contract %s, so a new one needs a number over %s")
 	NoValidator       = define("no_validator", "there is no validator, newcomer or observer %s")
 	NoChange          = define("no_change", "the proposal changes nothing")
 	NegativeRetention = define("negative_retention", "the retention of ids is negative")
