@@ -51,6 +51,16 @@ func TestLostHistoryIsAnErrorUntilOperatorsAcceptTheLoss(t *testing.T) {
 
 	c.stop(c.seats...)
 	c.watchdog.Reset(patience)
+	rebuilt := c.seats[0]
+	c.must(os.RemoveAll(filepath.Join(rebuilt.Dir, "state")))
+	request := validator.Recovery{Validators: []validator.Config{rebuilt.Config}, AcceptDamage: true}
+	for _, v := range c.seats[1:] {
+		request.Folders = append(request.Folders, v.Dir)
+	}
+	c.must(validator.Recover(c.ctx, request, func(*validator.Findings) {}))
+	if floor, err := archive.FloorOf(filepath.Join(rebuilt.Dir, "archive")); floor != 1 {
+		t.Errorf("after a recovery, history is called pruned below block %d: %v", floor, err)
+	}
 	for _, v := range c.seats {
 		holding, err := archive.Survey(filepath.Join(v.Dir, "archive"), 0)
 		c.must(err)

@@ -85,6 +85,11 @@ func (s *Source) addArchive(dir string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	if len(segments) > 0 {
+		if s.floor, err = archive.FloorOf(dir); err != nil {
+			return err
+		}
+	}
 	for _, file := range slices.Backward(segments) {
 		contents, _ := os.ReadFile(file.Path) // Another source may have what cannot be read.
 		if blocks := archive.Unpack(contents, file.First); len(blocks) > 0 {

@@ -41,6 +41,8 @@ type Source struct {
 	log         string
 	checkpoints []checkpoint
 	history     []segment
+	// floor is that of a folder's archive, or zero if it has none.
+	floor uint64
 	// certificates are those that it has apart from its blocks and its history.
 	certificates []*wire.Certificate
 	// blocks yields those that follow a height in a set's epoch, as far as it has them without a gap. A block's certificate may be
