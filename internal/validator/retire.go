@@ -15,6 +15,7 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/keeper"
@@ -25,6 +26,8 @@ import (
 
 const (
 	retirementCheckEvery = 500 * time.Millisecond
+	// handoversSearched bounds the work of an observer, which never finds a seat of its own.
+	handoversSearched = 16
 	// A seat calls on those who held it long ago ever more rarely, since most of them have finished.
 	firstVisit, lastVisit, visitTimeout = time.Second, 10 * time.Minute, 5 * time.Second
 	// retiredFile holds a nodepb.Retirement. It is written before the keys are erased, so that a restart needs none.
@@ -51,13 +54,15 @@ func (n *node) awaitRetirement(ctx context.Context) error {
 	poller := keeper.Poller{Dialer: n.dialer()}
 	defer poller.Close()
 	_ = overwrite(n.folder.path(reservedFile), make([]byte, reservedBytes)) // There may be room when it is needed.
+	noted := n.lastSeatIn(n.notedHandovers())
 	for warned := false; ; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
 		}
-		seated, newest := n.seatedIn.Load(), n.newestValidators()
+		newest := n.newestValidators()
+		seated := n.lastSeat(noted)
 		if seated == nil || newest.GetEpoch() <= seated.GetEpoch() || newest.Seat(n.self[:]) >= 0 || !poller.Sealed(ctx, newest) {
 			continue
 		}
@@ -80,6 +85,32 @@ func (n *node) awaitRetirement(ctx context.Context) error {
 			warned = true
 		}
 	}
+}
+
+// lastSeat returns the last set in which this validator is known to have had a seat, or nil. One that has entered a cut has only
+// its state's handovers to show that. One whose folder is empty has only those beside its keys, which a cut may have undone.
+func (n *node) lastSeat(noted *wire.ValidatorSet) *wire.ValidatorSet {
+	if seated := n.seatedIn.Load(); seated != nil {
+		return seated
+	}
+	if r := n.current.Load(); r != nil {
+		handovers := r.driver.View().Handovers
+		return n.lastSeatIn(handovers[max(len(handovers)-handoversSearched, 0):])
+	}
+	if n.cuts.latest() == nil {
+		return noted
+	}
+	return nil
+}
+
+func (n *node) lastSeatIn(handovers []*wire.Certificate) *wire.ValidatorSet {
+	for _, handover := range slices.Backward(handovers) {
+		header, err := certify.ParseHeader(n.consortium, n.ledgerName, handover.GetHeader())
+		if err == nil && header.GetNext().Seat(n.self[:]) >= 0 {
+			return header.Next
+		}
+	}
+	return nil
 }
 
 func (f *folder) noteRetired(record []byte) error {

@@ -1,0 +1,13 @@
+# A leaver that was no founder could keep its keys for good
+
+**Found by** testers of e06120f6 and of this release.
+
+**How it showed.** A validator that entered a cut which took its seat never retired. Nor did one that was replaced while its folder was empty.
+
+**Cause.** It knew that it had had a seat only from the genesis, or from a set that it had run in since its start.
+
+**Fix.** It also looks in its state's last handovers. With no state it looks in those beside its keys, unless its ledger has had a cut, which may have undone them.
+
+**Cost.** An emptied leaver of a ledger that has had a cut must still have its keys destroyed by its operator.
+
+**Tests.** `TestALeaverWhoseFolderWasEmptiedErasesItsKeys`, and `tools/faults/self-replaced-signer-keeps-keys.sh`.
