@@ -13,6 +13,10 @@ Any other folder is stale. It becomes sound in one of three ways.
 **What cannot be done.** All seven machines, rebuilt from images older than their first stamp and with no marks, have byte for byte what a first upgrade has.
 No rule inside the ledger can start the one and refuse the other.
 
+The same holds for a quorum's machines that are put back together with their marks, while the other seats are down: they look like a quorum that has been restarted,
+which must go on. Only a witness outside could tell. Asking the backup at each start was considered and not built. It would stop only the validators that ship, a shipper with a
+public key cannot check what it finds, and a name in a list would let untrusted storage stop a ledger.
+
 | other option | why not |
 | --- | --- |
 | demand `mark-latest` for every unstamped folder | It would close that case, by making every upgrade of a whole ledger at once stand still until five operators act. The documented steps would stop working |

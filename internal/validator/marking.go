@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/validator/mark"
 )
 
@@ -72,4 +73,11 @@ func lockStopped(dir string) (*folder, error) {
 		err = fmt.Errorf("%w. Stop it first", err)
 	}
 	return f, err
+}
+
+// newMarkedEngine makes an engine that has its mark looked at again once it has opened its log, and before it votes.
+func (n *node) newMarkedEngine(config order.Config) (order.Engine, error) {
+	opened := config.Opened
+	config.Opened = func(final uint64) error { return errors.Join(n.muster.mark.Opened(), opened(final)) }
+	return n.newEngine(config)
 }

@@ -171,3 +171,33 @@ func TestEmptiedValidatorsAndLaggardsDoNotWaitForEachOtherInSilence(t *testing.T
 		})
 	}
 }
+
+func TestAValidatorThatThrowsADamagedLogAwayIsStale(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "comet")
+	c.runOnce()
+	manifests, _ := filepath.Glob(filepath.Join(c.seats[0].Dir, "order", "MANIFEST-*"))
+	for _, manifest := range manifests {
+		c.must(os.WriteFile(manifest, []byte(strings.Repeat("damage", 1<<13)), 0o600))
+	}
+	c.start(c.seats[0])
+	c.standStill(c.seats[0])
+	c.start(c.seats[1:]...)
+	c.ready(c.seats...)
+}
+
+func TestALeaverWhoseFolderWasEmptiedErasesItsKeys(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	c.start(c.seats...)
+	leaver := c.approve(6)
+	c.seats[6], leaver.EpochFile = leaver, filepath.Join(t.TempDir(), "epoch")
+	c.start(leaver)
+	c.until("it has noted its epoch", func() bool { _, err := os.Stat(leaver.EpochFile); return err == nil })
+	c.stop(leaver)
+	c.empty(leaver)
+	c.watchdog.Reset(patience)
+	c.rotate(6)
+	c.start(leaver)
+	c.until("it has erased its keys", leaver.erased.Load)
+}

@@ -6,8 +6,8 @@
 
 **Cause.** The mark was compared before the engine opened its folder.
 
-**Fix.** The stamp is read again afterwards. If it has gone, the folder is stale.
+**Fix.** The stamp is read again once the engine says that it has opened its log. If it has gone, the folder is stale.
 
 **Cost.** Four damaged logs at once need `recover`.
 
-**Tests.** `TestWhichFoldersAreStale`.
+**Tests.** `TestAValidatorThatThrowsADamagedLogAwayIsStale`.
