@@ -323,6 +323,7 @@ func (r *recoverer) judge() {
 // whyForgetful returns "" if a validator can start on the rebuilt ledger with its last votes.
 func (r *recoverer) whyForgetful(p *patient) string {
 	ended, signed, _ := p.signedCut() // A note that cannot be read stops the validator itself.
+	hasLog, _ := p.folder.holds(orderDir)
 	switch {
 	case p.mark.Stale() && p.farewell == nil && p.mark.Found() != mark.Old:
 		return "no mark shows that its folder is the latest. If it is, say so with `calltree validator mark-latest`"
@@ -330,6 +331,8 @@ func (r *recoverer) whyForgetful(p *patient) string {
 		return "it did not stop cleanly, or has lost the mark beside its key"
 	case len(r.Missing) > 0:
 		return "blocks are missing"
+	case (hasLog || p.farewell != nil) && r.logs[p.lastVotes] == recovery.LogUnknown:
+		return "its log of blocks is damaged"
 	case signed && ended >= r.rebuilt.Reached().Epoch:
 		return "it has signed a cut that ends this epoch"
 	case p.folder.refuseRollback() != nil:

@@ -97,9 +97,13 @@ func (r *recoverer) seemsWhole() bool {
 	return len(r.Missing) == 0 && within >= certify.Majority(set) && (len(seated) == 0 || slices.ContainsFunc(seated, r.vouches))
 }
 
-// vouches reports whether a validator's last votes show that it has signed no block after the rebuilt ones.
+// vouches reports whether a validator's last votes show that it has signed no block after the rebuilt ones. If any folder is
+// known to have been put back, the others may have been too.
 func (r *recoverer) vouches(p *patient) bool {
-	return len(r.Missing) == 0 && r.logs[p.lastVotes] == recovery.LogWithin
+	putBack := slices.ContainsFunc(r.locked, func(f *folder) bool {
+		return cmp.Or(f.refuseRollback(), f.refuseUnconfirmed()) != nil
+	})
+	return len(r.Missing) == 0 && !putBack && r.logs[p.lastVotes] == recovery.LogWithin
 }
 
 func (r *recoverer) openCut(file *wire.Succession) (err error) {

@@ -215,3 +215,20 @@ func TestOldFilesDraftNoWholeCutAndAStrayObjectBarsNone(t *testing.T) {
 	c.wantCut(false, 3, validator.Awaiting, request, up[4])
 	c.wantCut(false, 0, validator.Entering, request, up...)
 }
+
+func TestAFolderInUseIsNoDamageAndOneThatWasRolledBackVouchesForNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up := c.seats[:seven.Quorum]
+	c.start(up...)
+	c.add(0)
+	c.checkpointed(up...)
+	c.stopTogether(up[1:]...)
+	c.wantRefused("in use", validator.Recovery{Folders: []string{up[0].Dir}, AcceptDamage: true}, up[1])
+	c.stop(up[0])
+	for _, v := range up {
+		c.must(os.WriteFile(filepath.Join(v.Dir, "rolled-back"), nil, 0o600))
+	}
+	c.wantFate(validator.Forgetful, validator.Recovery{}, up...)
+	c.wantCut(false, 0, validator.Entering, validator.Recovery{Cut: c.byCut()}, up...)
+}

@@ -51,7 +51,9 @@ func (r *recoverer) addLineage(p *patient) {
 
 // note records a source that cannot be read at all. Nobody can say how far it would have reached.
 func (r *recoverer) note(source string, err error) {
-	if err != nil {
+	if errors.Is(err, errInUse) || errors.Is(err, errInterrupted) {
+		r.config.Halt(err)
+	} else if err != nil {
 		r.unread = append(r.unread, recovery.Fault{Source: source, Err: err, Costly: true})
 	}
 }

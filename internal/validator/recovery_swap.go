@@ -22,6 +22,8 @@ const (
 	filledNote   = "recover-filled" // Only the notes beside the keys remain to be written.
 )
 
+var errInterrupted = errors.New("`calltree recover` was interrupted")
+
 // swap sets some parts' contents aside, and puts the staged ones in their place.
 func (f *folder) swap(aside string, parts []string) error {
 	if err := durable.Replace(f.path(clearingNote), fmt.Appendln(nil, aside, strings.Join(parts, " ")), 0o600); err != nil {
@@ -69,7 +71,7 @@ func (f *folder) endSwap() error { return errors.Join(os.RemoveAll(f.path(filled
 func (f *folder) refuseSwap(notes ...string) error {
 	for _, note := range notes {
 		if _, err := os.Stat(f.path(note)); err == nil {
-			return fmt.Errorf("`calltree recover` was interrupted while it filled %s: run it again for that validator", f.dir)
+			return fmt.Errorf("%w while it filled %s: run it again for that validator", errInterrupted, f.dir)
 		}
 	}
 	return nil

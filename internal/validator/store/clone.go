@@ -32,4 +32,16 @@ func Clone(to, from string) error {
 }
 
 // Share gives a file that will not change a second name, or copies it if that is on another disk.
-func Share(to, from string) error { return vfs.LinkOrCopy(vfs.Default, from, to) }
+// It syncs the contents, since whoever wrote them may not have.
+func Share(to, from string) error { return share(vfs.Default, to, from) }
+
+func share(files vfs.FS, to, from string) error {
+	if err := vfs.LinkOrCopy(files, from, to); err != nil {
+		return err
+	}
+	file, err := files.Open(to)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
