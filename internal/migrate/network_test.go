@@ -103,11 +103,14 @@ func (n *network) redirect(caller net.Conn) {
 	}
 	_, _ = caller.Write([]byte{5, 0, 0, 1, 0, 0, 0, 0, 0, 0})
 	go func() {
-		_, _ = io.Copy(callee, caller)
+		relay(callee, caller)
 		_ = callee.Close()
 	}()
-	_, _ = io.Copy(caller, callee)
+	relay(caller, callee)
 }
+
+// relay hides the sockets from io.Copy, which would open a pipe between them and keep it until some later garbage collection.
+func relay(to, from net.Conn) { _, _ = io.Copy(struct{ io.Writer }{to}, struct{ io.Reader }{from}) }
 
 // of returns the validators whose names begin with a prefix, in order.
 func (n *network) of(prefix string) (nodes []*node) {
