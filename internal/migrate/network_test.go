@@ -47,8 +47,8 @@ type node struct {
 	err    error
 }
 
-// running bounds the networks that run at once. Each has about 700 open files, and a process may have as few as 20,000.
-var running = make(chan struct{}, 10)
+// running bounds the networks that run at once. Each has up to 1,200 open files, and a process may have as few as 20,000.
+var running = make(chan struct{}, 6)
 
 func open(t *testing.T, name string) *network {
 	running <- struct{}{}

@@ -9,6 +9,6 @@
 | any of `internal/validator`, with "race detected" | A validator gave up waiting for a slow disk, and its goroutines logged after their test had ended | Validators of tests wait until they have stopped, and late lines are dropped |
 | `TestPollsShareConnectionsOnlyWhileASeatKeepsItsKey` | `net/http` drops a connection whose writer waits 50 ms for a core | It runs on the clock of `synctest`, which stands still meanwhile. It still demands exactly seven connections. Accepting up to ten was proposed, and is weaker |
 | `TestPagesOfAStatementFitTheLink` | Its query ran out of the client's usual 10 s, once in 12 crowded runs. Why it took so long was not shown | It counts bytes, so it runs in memory on that clock |
-| those of `internal/migrate` | With the folders of a fifth release, 32 networks ran at once and passed the limit of 20,000 open files. Their proxies then stopped accepting | Ten networks run at once, and the proxies open no pipes |
+| those of `internal/migrate` | With the folders of a fifth release, 32 networks ran at once and passed the limit of 20,000 open files. Their proxies then stopped accepting | Six networks run at once, and the proxies open no pipes |
 
 `make race` had given every test of the engines one thread. Now only those that use `synctest` have one.
