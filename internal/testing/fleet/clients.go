@@ -13,8 +13,8 @@ import (
 )
 
 // errand is a client's request that is not in a block yet. A real client would send it again after a while. This one does
-// so only if the validator that took it stops or loses its seat, either of which ends a client's session. So the validators
-// alone must get it past every other fault.
+// so only if the validator that took it says that it has dropped it, or stops or loses its seat, which ends a client's session.
+// So the validators alone must get it past every other fault.
 type errand struct {
 	pool.Request
 	since  time.Duration
@@ -61,6 +61,15 @@ func (g *group) submit(e *errand) {
 func (r *replica) admits(e *errand) bool {
 	return r.pauses == 0 && r.driver.CaughtUp() && r.driver.Seat() >= 0 &&
 		(e.Kind != pool.Decree || r.driver.View().Validators.Epoch == r.tip().View.Validators.Epoch)
+}
+
+// Dropped stands for the API, which tells the sender.
+func (r *replica) Dropped(requests []pool.Request) {
+	for _, e := range r.requests {
+		if e.holder == r && slices.ContainsFunc(requests, func(dropped pool.Request) bool { return bytes.Equal(dropped.Raw, e.Raw) }) {
+			e.holder = nil
+		}
+	}
 }
 
 func (g *group) resubmit() {

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"harbourline.example/calltree/internal/testing/fleet"
-	"harbourline.example/calltree/internal/testing/knownbug"
 )
 
 var switchCases = []string{"switches", "switches with trees in flight", "batches between formats", "handovers"}
@@ -29,12 +28,4 @@ func TestWholeValidatorsAcrossASwitchFromFormat5(t *testing.T) {
 	runSeeds(t, (*wholeCount+1)/2, 1000, func(seed uint64) (Tally, error) {
 		return run(seed, &world{keys: fleet.Cheap(), story: story(), mixed: true, older: 5})
 	}, switchCases)
-}
-
-// Seeds shift when the validators change. If these pass, that does not yet show that the bug has been fixed.
-func TestAProposalBesideASwitchIsOrdered(t *testing.T) {
-	for _, seed := range []uint64{700367, 705881} {
-		_, verdict := run(seed, &world{keys: fleet.Cheap(), story: story(), mixed: true, newer: 5})
-		knownbug.Expect(t, verdict, "a request has waited for a block")
-	}
 }

@@ -41,6 +41,7 @@ type watch struct {
 	subject
 	session *session
 	member  string
+	tag     uint64
 	attempt uint32
 	// expiresMs is the call's. An outcome from before the ledger saw that does not answer it.
 	expiresMs int64
@@ -107,7 +108,7 @@ func (ws *watchers) watch(sn *session, entrants []*entrant, submit func([]pool.R
 	idle := len(sn.watches) == 0
 	for i, taken := range submit(requests) {
 		if w := offered[i].watch; taken {
-			w.session, w.member = sn, requests[i].Submitter
+			w.session, w.member, w.tag = sn, requests[i].Submitter, offered[i].tag
 			ws.add(&w)
 		} else {
 			busy = append(busy, offered[i])
@@ -125,7 +126,7 @@ func (ws *watchers) add(w *watch) {
 	}
 	for _, same := range ws.bySubject[w.subject] {
 		if same.session == w.session {
-			same.attempt, same.expiresMs, same.nonce = w.attempt, w.expiresMs, w.nonce
+			same.attempt, same.expiresMs, same.nonce, same.tag = w.attempt, w.expiresMs, w.nonce, w.tag
 			return
 		}
 	}
@@ -204,6 +205,11 @@ func (ws *watchers) decline(sn *session, declines []*wire.Decline) {
 	}
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
+	sn.decline(declines...)
+}
+
+// decline needs the lock of the watchers.
+func (sn *session) decline(declines ...*wire.Decline) {
 	if sn.err != nil {
 		return
 	}

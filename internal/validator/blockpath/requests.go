@@ -29,7 +29,7 @@ func (m *Machine) Submit(now time.Time, requests []pool.Request) []bool {
 	m.now, m.certifier.clientsAt = now, now
 	taken := make([]bool, len(requests))
 	for i, r := range requests {
-		if r.Kind == pool.Call && !m.admission.throttle.HasRoom(r.Submitter) || !m.pool.Add(now, pool.Client, r) {
+		if !m.admits(r) || !m.pool.Add(now, pool.Client, r) {
 			continue
 		}
 		if taken[i] = true; r.Kind == pool.Call {
@@ -37,6 +37,15 @@ func (m *Machine) Submit(now time.Time, requests []pool.Request) []bool {
 		}
 	}
 	return taken
+}
+
+// admits judges a decree again, since the caller may have done so by another block than this validator's last.
+func (m *Machine) admits(r pool.Request) bool {
+	if r.Kind == pool.Decree {
+		_, ok := m.parse(r.Kind, r.Raw, m.view)
+		return ok
+	}
+	return r.Kind != pool.Call || m.admission.throttle.HasRoom(r.Submitter)
 }
 
 // passRequests gives the leader what a follower holds, once, and as fast as blocks take it. More would only wait there, and
@@ -66,7 +75,7 @@ func (m *Machine) forward(requests []pool.Request, to []mesh.Key) {
 
 // spread shows every validator the front of each queue that is late, since a leader is replaced only if several want that.
 // One request would not do, because the leader could take each as it is shown. No leader takes a request whose keys have been
-// replaced since it came, so those are dropped instead.
+// replaced since it came, so those are dropped instead, and their senders are told.
 //
 // All queues are late together when a leader stalls, and the votes that would end the stall wait behind whatever is shown. So
 // the oldest go first, a little at a time, and take no more than a quarter of a slow uplink.
@@ -100,7 +109,7 @@ func (m *Machine) spread() {
 		return !ok
 	}
 	if slices.ContainsFunc(late, outdated) {
-		m.pool.Drop(outdated)
+		m.out.Dropped = append(m.out.Dropped, m.pool.Drop(outdated)...)
 	}
 	if late = slices.DeleteFunc(late, outdated); len(late) > 0 {
 		m.forward(late, m.otherSeats())
@@ -117,6 +126,9 @@ func (m *Machine) takeOffer(from mesh.Peer, offer *nodepb.Offer) {
 	origin := pool.Origin(m.view.Validators.Seat(from.Key[:]))
 	if origin < 0 || countItems(offer) > offerRequests {
 		return
+	}
+	if len(offer.Decrees) > 0 && offer.GetHeight() > m.view.Height {
+		m.earlyOffers[origin] = earlyOffer{from, &nodepb.Offer{Height: offer.Height, Decrees: slices.Clone(offer.Decrees)}}
 	}
 	known := func(raw []byte) bool { return m.pool.Has(raw) || m.pool.DeliveredAfter(raw, offer.GetHeight()) }
 	kinds := [...][][]byte{
@@ -147,6 +159,25 @@ func (m *Machine) takeOffer(from mesh.Peer, offer *nodepb.Offer) {
 			}
 		}
 	})
+}
+
+// earlyOffer is a seat's last offer of decrees from a block that this validator had yet to execute.
+type earlyOffer struct {
+	from mesh.Peer
+	*nodepb.Offer
+}
+
+// takeEarlyOffers judges decrees again once this validator is level with their sender. The blocks between may have switched the
+// format, or enacted the proposal before.
+func (m *Machine) takeEarlyOffers() {
+	for seat := range m.earlyOffers {
+		if offer := m.earlyOffers[seat].Offer; offer != nil && offer.Height <= m.view.Height {
+			from := m.earlyOffers[seat].from
+			m.earlyOffers[seat], m.payer = earlyOffer{}, from.Key
+			m.takeOffer(from, offer)
+			m.payer = mesh.Key{}
+		}
+	}
 }
 
 // parse accepts a request that is for this ledger, and under its submitter's key or those of a quorum.

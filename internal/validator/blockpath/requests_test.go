@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -90,8 +92,8 @@ func TestACallWhoseKeyIsReplacedOnItsWayIsNotMissed(t *testing.T) {
 	w.run(crossing)
 	v.submit("alice", "put")
 	v.submit("alice", "put")
-	if w.run(3 * time.Second); v.Load().Waiting > 0 {
-		t.Fatalf("%d calls wait for ever", v.Load().Waiting)
+	if w.run(3 * time.Second); v.Load().Waiting > 0 || len(v.dropped) != 2 {
+		t.Fatalf("%d calls wait for ever, and the senders of %d were told", v.Load().Waiting, len(v.dropped))
 	}
 	w.wantNoComplaint()
 }
@@ -130,5 +132,28 @@ func TestCallsThatComeCloseTogetherShareOffers(t *testing.T) {
 	}
 	if w.cash.await(last, crossing); w.messages[mesh.Pool] > 16 {
 		t.Errorf("%d calls went in %d offers", calls, w.messages[mesh.Pool])
+	}
+}
+
+func TestAProposalBesideASwitchIsRefusedOrOrdered(t *testing.T) {
+	w := newWorldIn(t, limits.SharedFormat)
+	l := w.cash
+	l.each(func(v *validator) { v.Speaks = func([]byte) uint32 { return limits.Format } })
+	leader := l.seat(l.leader)
+	upgrade := l.Decree(&wire.Proposal{Change: &wire.Proposal_Upgrade{Upgrade: &wire.Upgrade{Format: uint32(rule.OpenProposals)}}})
+	next := l.Decree(&wire.Proposal{
+		ExpiresMs: w.now.Add(time.Hour).UnixMilli(), Change: &wire.Proposal_Limits{Limits: &wire.Limits{Trees: 900}},
+	})
+	submit := func(decree []byte) (taken bool) {
+		leader.step(func() { taken = leader.Submit(w.now, []pool.Request{{Kind: pool.Decree, Raw: decree}})[0] })
+		return taken
+	}
+	if submit(next) || !submit(upgrade) {
+		t.Fatal("before the switch, the leader must take the switch and not the proposal that needs it")
+	}
+	// A follower executes the switch first, and passes the proposal on.
+	leader.hearFrom(l.seat(3), mesh.Pool, encode(&nodepb.Offer{Height: l.View().Height + 1, Decrees: [][]byte{next}}))
+	if w.run(time.Second); l.View().Enacted != 2 {
+		t.Fatalf("the ledger is in format %d, and has enacted %d proposals", l.View().Format, l.View().Enacted)
 	}
 }

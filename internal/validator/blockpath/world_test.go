@@ -96,6 +96,7 @@ type validator struct {
 	busy      bool
 	certified uint64
 	wakes     int
+	dropped   []pool.Request
 }
 
 // script's one method calls the ledger that its argument begins with, or spends the steps of half a block.
@@ -304,6 +305,7 @@ func (v *validator) step(input func()) {
 	if out.Err != nil {
 		v.err, v.dead = out.Err, true
 	}
+	v.dropped = append(v.dropped, out.Dropped...)
 	if out.Wake {
 		v.wakes++
 		l.wake(v)

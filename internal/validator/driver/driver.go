@@ -19,6 +19,7 @@ import (
 	"harbourline.example/calltree/internal/thread"
 	"harbourline.example/calltree/internal/validator/blockpath"
 	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
 )
 
@@ -56,6 +57,8 @@ type Host interface {
 	Publish(*Executed, *wire.Certificate) error
 	// SyncPublished returns a function that makes the certificates so far durable. Only that function may run beside Publish.
 	SyncPublished() func() error
+	// Dropped is told of requests that Submit has taken, and that no block will have.
+	Dropped(requests []pool.Request)
 }
 
 // Config sets up a Driver.

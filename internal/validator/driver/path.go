@@ -166,6 +166,9 @@ func (d *Driver) advance(input func(now time.Time)) []blockpath.Task {
 			p.overhear(heard.Source, heard.Delivery)
 		}
 	}
+	if dropped := out.Dropped; len(dropped) > 0 {
+		d.runtime.Go(func() { d.host.Dropped(dropped) }) // This thread may be in Submit, and hold its caller's locks.
+	}
 	if out.Distrust {
 		d.engine.Distrust(leader)
 	}

@@ -356,14 +356,16 @@ func (q *Queue) excuse(now time.Time, own, bytes int) {
 	}
 }
 
-// Drop removes the requests that no block will have.
-func (p *Pool) Drop(hopeless func(Request) bool) {
+// Drop removes the requests that no block will have, and returns them.
+func (p *Pool) Drop(hopeless func(Request) bool) (dropped []Request) {
 	for key, waiting := range p.items {
 		if hopeless(waiting.Request) {
+			dropped = append(dropped, waiting.Request)
 			p.remove(key, waiting)
 		}
 	}
 	p.compact()
+	return dropped
 }
 
 func (p *Pool) remove(key uint64, i *item) {
