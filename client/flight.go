@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto"
 	cryptorand "crypto/rand"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -130,6 +132,8 @@ func (f *flight) decided(now time.Time, outcome *Outcome) {
 	if f.stage == applying && f.finishedBy(outcome) {
 		f.calls.route.courier.Progress(now, f.errand, 0)
 		f.finish(outcome.DroppedBy, outcome.Standing)
+	} else if f.stage == applying && f.forgottenBy(outcome) {
+		f.end(nil, unknown(CodeTooOld, f.calls.route.ledger, errForgotten))
 	}
 	stale := outcome.Attempt < f.attempt || f.nonce != nil && !bytes.Equal(outcome.Nonce, f.nonce)
 	if f.stage != deciding || outcome.Status == wire.Status_STATUS_REFUSED && stale {
@@ -172,13 +176,18 @@ func (f *flight) save() {
 	}
 }
 
-// finishedBy reports whether an outcome shows that there is nothing more to wait for after the commit. A ledger forgets an
-// id only once every participant has acknowledged its commit.
+// finishedBy reports whether an outcome shows that there is nothing more to wait for after the commit. From format 6, a ledger
+// forgets an id only once every participant has applied its commit.
 func (f *flight) finishedBy(outcome *Outcome) bool {
-	later := outcome.Statement.Header().Height > f.outcome.Statement.Header().Height
-	forgotten := later && outcome.Status == wire.Status_STATUS_TOO_OLD
-	return outcome.Applied || forgotten || len(outcome.DroppedBy) > 0
+	keepsSplits := rule.SplitsKeepStubs.In(f.outcome.Statement.Header().Format())
+	return outcome.Applied || keepsSplits && f.forgottenBy(outcome) || len(outcome.DroppedBy) > 0
 }
+
+func (f *flight) forgottenBy(outcome *Outcome) bool {
+	return outcome.Status == wire.Status_STATUS_TOO_OLD && outcome.Statement.Header().Height > f.outcome.Statement.Header().Height
+}
+
+var errForgotten = errors.New("the call has committed, but its root no longer knows whether every ledger has applied it")
 
 func (f *flight) finish(droppedBy []string, unheard *wire.Outcome) {
 	if len(droppedBy) > 0 {

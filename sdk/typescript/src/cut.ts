@@ -30,8 +30,12 @@ export function cutOf({ header, certificate }: Certified): Cut {
 
 const hashBytes = 32;
 
+/** Returns the format that a header states, or 0 for one of format 4 or earlier. */
+export const formatOf = ({ stateDigest }: Header): number =>
+  stateDigest.length % hashBytes === 1 ? (stateDigest.at(-1) ?? 0) : 0;
+
 /** Reports whether a header is of format 6 or later, in which the last hash of its state's digest names the latest cut. */
-const namesCuts = ({ stateDigest }: Header) => stateDigest.length % hashBytes === 1 && (stateDigest.at(-1) ?? 0) >= 6;
+const namesCuts = (header: Header) => formatOf(header) >= 6;
 
 /** Reports whether a header is a cut that no ledger makes. Before format 6, only a whole one kept uncertified blocks. */
 export function isMalformedCut(header: Header): boolean {

@@ -3,7 +3,7 @@ import { setTimeout } from "node:timers/promises";
 import { toBinary } from "@bufbuild/protobuf";
 import { type Sign, signAlone } from "./batch.js";
 import { aboutCall, type Courier } from "./courier.js";
-import { UnacceptedError } from "./cut.js";
+import { formatOf, UnacceptedError } from "./cut.js";
 import type { Draft } from "./draft.js";
 import { describe } from "./errors.js";
 import { decode, hex, same } from "./format.js";
@@ -12,6 +12,7 @@ import * as limits from "./limits.js";
 import { CertifiedOutcome } from "./outcome.js";
 import { CalltreeError, type Outcome, type Statement } from "./results.js";
 import { signedInTime, type Signer } from "./signer.js";
+import { CertifiedStatement } from "./statement.js";
 
 const firstBackoffMs = 20;
 const longestBackoffMs = 1000;
@@ -122,8 +123,8 @@ async function decide(
     if (certified.status === Status.REFUSED && (certified.attempt < attempt || !fresh)) return undefined;
     const finished = certified.applied || certified.droppedBy.length > 0;
     if (saved) {
-      // A ledger forgets an id only once every participant has acknowledged its commit.
       const forgotten = certified.status === Status.TOO_OLD && statement.height > saved.statement.height;
+      if (forgotten && !keepsSplits(saved.statement)) return saved;
       return finished || forgotten ? finish(saved, certified.droppedBy, certified.standing) : undefined;
     }
     const decision = { certified, statement, applied: certified.applied };
@@ -144,6 +145,9 @@ async function decide(
     throw overtaken() ?? error;
   }
 }
+
+/** From format 6, a ledger forgets an id only once every participant has applied its commit. */
+const keepsSplits = (commit: Statement) => commit instanceof CertifiedStatement && formatOf(commit.block.header) >= 6;
 
 function finish(saved: Decision, droppedBy: string[], standing?: Certified): Decision {
   return { ...saved, certified: { ...saved.certified, droppedBy, standing }, applied: droppedBy.length === 0 };

@@ -10,6 +10,7 @@ import { ask } from "../src/query.js";
 import { reasonOf } from "../src/reason.js";
 import { foundingTrust, seededSigner } from "./vectors.js";
 import type { CalltreeError, Statement } from "../src/results.js";
+import { CertifiedStatement } from "../src/statement.js";
 
 test("an old outcome does not answer a call that expires later", async (t) => {
   const draft = Draft.prepare(foundingTrust(), { method: "cash/bank.transfer", signers: ["alice"] });
@@ -29,7 +30,7 @@ test("an old outcome does not answer a call that expires later", async (t) => {
 type Shown = MessageInitShape<typeof OutcomeSchema>;
 
 /** Flies a signed draft with no key and no patience, to a ledger that shows some outcomes for each request. */
-async function flyAgainst(show: (nonce: Uint8Array) => Shown[], signal: AbortSignal, dryRun = false) {
+async function flyAgainst(show: (nonce: Uint8Array) => Shown[], signal: AbortSignal, dryRun = false, format = 6) {
   const draft = Draft.prepare(foundingTrust(), { method: "cash/bank.transfer", signers: ["alice"], dryRun });
   await draft.sign(seededSigner("alice"));
   const about: { intent: Uint8Array; expiresMs: bigint } = {
@@ -39,7 +40,9 @@ async function flyAgainst(show: (nonce: Uint8Array) => Shown[], signal: AbortSig
   const deliver: Courier["deliver"] = ({ signed, settle }) => {
     const { nonce } = fromBinary(SignedCallSchema, signed.value);
     const values = show(nonce).map((shown) => ({ ...create(OutcomeSchema, shown), ...about }));
-    const settled = values.map((value, n) => settle({ leaf: { case: "outcome", value }, height: BigInt(n) } as Statement));
+    const block = { header: { stateDigest: new Uint8Array(33).fill(format) } };
+    const statements = values.map((value, n) => ({ leaf: { case: "outcome", value }, height: BigInt(n), block }));
+    const settled = statements.map((s) => settle(Object.setPrototypeOf(s, CertifiedStatement.prototype) as Statement));
     return Promise.resolve(settled.find(Boolean) ?? assert.fail());
   };
   return fly({ courier: { deliver } as Courier, draft, signers: [], until: "applied", retryUntil: 0, signal });
@@ -69,6 +72,11 @@ const commit = { status: Status.COMMITTED, attempt: 1 };
 test("a commit whose id has been forgotten since has been applied", async (t) => {
   const { status, applied } = await flyAgainst(() => [commit, { status: Status.TOO_OLD, attempt: 1 }], t.signal);
   assert.deepEqual({ status, applied }, { status: "committed", applied: true });
+});
+
+test("a commit that a root of format 5 has forgotten is not known to be applied", async (t) => {
+  const { status, applied } = await flyAgainst(() => [commit, { status: Status.TOO_OLD, attempt: 1 }], t.signal, false, 5);
+  assert.deepEqual({ status, applied }, { status: "committed", applied: false });
 });
 
 test("a commit that a ledger has dropped fails as split, whether that is known at once or later", async (t) => {
