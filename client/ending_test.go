@@ -18,25 +18,33 @@ import (
 // The notice that the commit is applied never comes, and the client learns the rest by sending its call again.
 func TestTheWaitAfterACommitEndsWithoutTheNotice(t *testing.T) {
 	t.Parallel()
-	s := newScript(t)
-	s.with(func() { s.slowApply = true })
-	pending := s.client().Submit(pay("d", alice))
-	must(pending.Saved(patient(t)))
-	s.with(func() { s.outcomes["alice/d"].DroppedBy = []string{"tax"} })
-	outcome, err := pending.Applied(patient(t))
-	if outcome.Status != wire.Status_STATUS_COMMITTED {
-		t.Errorf("got %v, %v", outcome, err)
+	for code, change := range map[string]func(*wire.Outcome){
+		"":               func(o *wire.Outcome) { o.Status = wire.Status_STATUS_TOO_OLD },
+		client.CodeSplit: func(o *wire.Outcome) { o.DroppedBy = []string{"tax"} },
+	} {
+		s := newScript(t)
+		s.with(func() { s.slowApply, s.statesFormat = true, 6 })
+		pending := s.client().Submit(pay("d", alice))
+		must(pending.Saved(patient(t)))
+		s.with(func() { change(s.outcomes["alice/d"]) })
+		outcome, err := pending.Applied(patient(t))
+		if outcome.Status != wire.Status_STATUS_COMMITTED || code == "" && err != nil {
+			t.Errorf("got %v, %v", outcome, err)
+		}
+		if code == "" {
+			continue
+		}
+		wantError(t, err, client.ErrSplit, code)
+		wantError(t, outcome.Err(), client.ErrSplit, code)
+		_, err = s.client().Submit(pay("d", alice)).Saved(patient(t))
+		wantError(t, err, client.ErrSplit, code)
 	}
-	wantError(t, err, client.ErrSplit, client.CodeSplit)
-	wantError(t, outcome.Err(), client.ErrSplit, client.CodeSplit)
-	_, err = s.client().Submit(pay("d", alice)).Saved(patient(t))
-	wantError(t, err, client.ErrSplit, client.CodeSplit)
 }
 
 func TestACommitThatAnOlderRootHasForgottenMayBeSplit(t *testing.T) {
 	t.Parallel()
 	s := newScript(t)
-	s.with(func() { s.slowApply = true })
+	s.with(func() { s.slowApply, s.statesFormat = true, 5 })
 	pending := s.client().Submit(pay("d", alice))
 	must(pending.Saved(patient(t)))
 	s.with(func() { s.outcomes["alice/d"].Status = wire.Status_STATUS_TOO_OLD })

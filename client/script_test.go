@@ -78,6 +78,8 @@ type script struct {
 	slowApply bool
 	// overloadedQueries is how many queries are refused before one is answered.
 	overloadedQueries int
+	// statesFormat is the format that its headers state, if any.
+	statesFormat byte
 }
 
 // door is one validator. What it does with requests can be changed before it is used, and what it says at any time.
@@ -339,6 +341,9 @@ func (s *script) seal(next *wire.ValidatorSet, leaves ...*wire.Leaf) *wire.Certi
 	root := result.Tree.Root()
 	s.seed = root[:4]
 	result.Header = &wire.Header{Height: s.height, LeafRoot: root[:], Next: next, Cuts: result.View.Cuts}
+	if s.statesFormat != 0 {
+		result.Header.StateDigest = append(root[:], s.statesFormat)
+	}
 	if result.Header.Joins = s.peaks.Joins(); next != nil {
 		result.Header.Earlier = s.peaks.Commitment(0)
 	}
