@@ -191,9 +191,11 @@ func (given recoverFlags) cutRequest() (request *validator.CutRequest, err error
 		if err != nil || path == "" || request.Seats[seat] != nil {
 			return nil, usageError("--seat %.80q is not a seat that is named once, an equals sign and a public file", pair)
 		}
-		if request.Seats[seat], err = config.ReadPublicValidator(path); err != nil {
+		newcomer, site, err := config.ReadPlacedValidator(path)
+		if err != nil {
 			return nil, err
 		}
+		request.Seats[seat], request.Sites = newcomer, append(request.Sites, &wire.Placement{Validator: newcomer.GetName(), Site: site})
 	}
 	for _, path := range given.rivals {
 		rival, err := cut.Read(path)

@@ -370,14 +370,17 @@ type Cut struct {
 	KeptEpoch uint64 `protobuf:"varint,2,opt,name=kept_epoch,json=keptEpoch,proto3" json:"kept_epoch,omitempty"`
 	// The signers have signed no later block. Otherwise they admit that blocks may be missing.
 	Whole bool `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
-	// The digests of the last headers that are kept, oldest first, if those never got their certificates. Only if it is whole.
+	// The digests of the last headers that are kept, oldest first, if those never got their certificates. Before format 6, only
+	// a whole cut had any.
 	Uncertified [][]byte `protobuf:"bytes,4,rep,name=uncertified,proto3" json:"uncertified,omitempty"`
 	// The SHA-256 of the whole state that is kept, which no certificate covers.
 	StateHash []byte `protobuf:"bytes,5,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
 	// The digests of the cuts before it in its chain, and of any others that it supersedes. Its number is above all of theirs.
 	Earlier [][]byte `protobuf:"bytes,6,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// Members' keys that lost blocks may have retired. They are refused until a proposal names their member again.
-	Barred        [][]byte `protobuf:"bytes,7,rep,name=barred,proto3" json:"barred,omitempty"`
+	Barred [][]byte `protobuf:"bytes,7,rep,name=barred,proto3" json:"barred,omitempty"`
+	// Where its newcomers are. From format 6.
+	Sites         []*Placement `protobuf:"bytes,8,rep,name=sites,proto3" json:"sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +460,13 @@ func (x *Cut) GetEarlier() [][]byte {
 func (x *Cut) GetBarred() [][]byte {
 	if x != nil {
 		return x.Barred
+	}
+	return nil
+}
+
+func (x *Cut) GetSites() []*Placement {
+	if x != nil {
+		return x.Sites
 	}
 	return nil
 }
@@ -1020,7 +1030,7 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	"\x06listed\x18\x0f \x01(\rH\x00R\x06listed\x88\x01\x01\x12\"\n" +
 	"\x03cut\x18\x1e \x01(\v2\x10.calltree.v1.CutR\x03cut\x12\x12\n" +
 	"\x04cuts\x18\x1f \x01(\rR\x04cutsB\t\n" +
-	"\a_listed\"\xc5\x01\n" +
+	"\a_listed\"\xf3\x01\n" +
 	"\x03Cut\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1d\n" +
 	"\n" +
@@ -1030,7 +1040,8 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	"\n" +
 	"state_hash\x18\x05 \x01(\fR\tstateHash\x12\x18\n" +
 	"\aearlier\x18\x06 \x03(\fR\aearlier\x12\x16\n" +
-	"\x06barred\x18\a \x03(\fR\x06barred\"T\n" +
+	"\x06barred\x18\a \x03(\fR\x06barred\x12,\n" +
+	"\x05sites\x18\b \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"T\n" +
 	"\fEpochHeaders\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x14\n" +
 	"\x05peaks\x18\x02 \x01(\fR\x05peaks\x12\x18\n" +
@@ -1094,12 +1105,13 @@ var file_calltree_v1_block_proto_goTypes = []any{
 	(*Delivery)(nil),     // 9: calltree.v1.Delivery
 	(*Signature)(nil),    // 10: calltree.v1.Signature
 	(*ValidatorSet)(nil), // 11: calltree.v1.ValidatorSet
-	(*Outcome)(nil),      // 12: calltree.v1.Outcome
-	(*Applied)(nil),      // 13: calltree.v1.Applied
-	(*Event)(nil),        // 14: calltree.v1.Event
-	(*Answer)(nil),       // 15: calltree.v1.Answer
-	(*Posting)(nil),      // 16: calltree.v1.Posting
-	(*Awaited)(nil),      // 17: calltree.v1.Awaited
+	(*Placement)(nil),    // 12: calltree.v1.Placement
+	(*Outcome)(nil),      // 13: calltree.v1.Outcome
+	(*Applied)(nil),      // 14: calltree.v1.Applied
+	(*Event)(nil),        // 15: calltree.v1.Event
+	(*Answer)(nil),       // 16: calltree.v1.Answer
+	(*Posting)(nil),      // 17: calltree.v1.Posting
+	(*Awaited)(nil),      // 18: calltree.v1.Awaited
 }
 var file_calltree_v1_block_proto_depIdxs = []int32{
 	1,  // 0: calltree.v1.Payload.readings:type_name -> calltree.v1.Reading
@@ -1109,21 +1121,22 @@ var file_calltree_v1_block_proto_depIdxs = []int32{
 	11, // 4: calltree.v1.Header.next:type_name -> calltree.v1.ValidatorSet
 	4,  // 5: calltree.v1.Header.earlier:type_name -> calltree.v1.EpochHeaders
 	3,  // 6: calltree.v1.Header.cut:type_name -> calltree.v1.Cut
-	12, // 7: calltree.v1.Leaf.outcome:type_name -> calltree.v1.Outcome
-	13, // 8: calltree.v1.Leaf.applied:type_name -> calltree.v1.Applied
-	14, // 9: calltree.v1.Leaf.event:type_name -> calltree.v1.Event
-	15, // 10: calltree.v1.Leaf.answer:type_name -> calltree.v1.Answer
-	8,  // 11: calltree.v1.Leaf.stream_head:type_name -> calltree.v1.StreamHead
-	16, // 12: calltree.v1.Leaf.posting:type_name -> calltree.v1.Posting
-	17, // 13: calltree.v1.Leaf.awaited:type_name -> calltree.v1.Awaited
-	5,  // 14: calltree.v1.Delivery.handovers:type_name -> calltree.v1.Certificate
-	5,  // 15: calltree.v1.Delivery.certificate:type_name -> calltree.v1.Certificate
-	7,  // 16: calltree.v1.Delivery.head:type_name -> calltree.v1.Proof
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 7: calltree.v1.Cut.sites:type_name -> calltree.v1.Placement
+	13, // 8: calltree.v1.Leaf.outcome:type_name -> calltree.v1.Outcome
+	14, // 9: calltree.v1.Leaf.applied:type_name -> calltree.v1.Applied
+	15, // 10: calltree.v1.Leaf.event:type_name -> calltree.v1.Event
+	16, // 11: calltree.v1.Leaf.answer:type_name -> calltree.v1.Answer
+	8,  // 12: calltree.v1.Leaf.stream_head:type_name -> calltree.v1.StreamHead
+	17, // 13: calltree.v1.Leaf.posting:type_name -> calltree.v1.Posting
+	18, // 14: calltree.v1.Leaf.awaited:type_name -> calltree.v1.Awaited
+	5,  // 15: calltree.v1.Delivery.handovers:type_name -> calltree.v1.Certificate
+	5,  // 16: calltree.v1.Delivery.certificate:type_name -> calltree.v1.Certificate
+	7,  // 17: calltree.v1.Delivery.head:type_name -> calltree.v1.Proof
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_block_proto_init() }

@@ -42,9 +42,10 @@ type CutTerms struct {
 	Uncertified [][]byte
 	// Nonce is random. Without it the same state would give the same cut twice, and everyone would have accepted the second.
 	Nonce [sha256.Size]byte
-	// StateHash and Barred are as in wire.Cut.
+	// StateHash, Barred and Sites are as in wire.Cut.
 	StateHash []byte
 	Barred    [][]byte
+	Sites     []*wire.Placement
 }
 
 // DraftCut returns the unsigned file of a cut after the ledger's last block. It changes nothing. The cut takes the ledger to the
@@ -64,7 +65,7 @@ func (l *Ledger) DraftCut(terms CutTerms) (*wire.Succession, error) {
 		header.Next.Validators = terms.Next
 	}
 	c := header.Cut
-	c.Whole, c.StateHash, c.Barred = terms.Whole, terms.StateHash, terms.Barred
+	c.Whole, c.StateHash, c.Barred, c.Sites = terms.Whole, terms.StateHash, terms.Barred, terms.Sites
 	for _, encoded := range terms.Uncertified {
 		digest := certify.HeaderDigest(encoded)
 		c.Uncertified = append(c.Uncertified, digest[:])
@@ -187,6 +188,9 @@ func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 		c.ResizingFrom = header.Height
 	}
 	c.Observers = unseated(c.Observers, next)
+	for _, placement := range header.Cut.Sites {
+		_ = l.place(placement) // A malformed one is passed over, since no rule depends on it.
+	}
 	state := &wire.CutState{Header: encoded, Closed: true, Loss: !header.Cut.Whole, Barred: c.Cut.GetBarred()}
 	state.Unlisted, state.Adopted = c.Cut.GetUnlisted(), c.Cut.GetAdopted()
 	if c.Cut.GetClosed() { // Nobody may have been told yet of what the earlier cut lost.

@@ -8,6 +8,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/cut"
+	"harbourline.example/calltree/internal/protocol/sites"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -93,5 +94,15 @@ func TestAWholeCutRevivesNoKeyThatAPeerHasRetired(t *testing.T) {
 	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{Whole: true})), "b", "c", "d")
 	if view := w.ledger("a").View(); view.Cut.Closed || view.Members["alice"] != nil {
 		t.Errorf("the members are %v, with %v", view.Members, view.Cut)
+	}
+}
+
+func TestACutPlacesItsNewcomers(t *testing.T) {
+	a := newCutWorld(t, nil).ledger("a")
+	next := slices.Clone(a.View().Validators.Validators)
+	next[3] = testbed.Validator("newcomer")
+	must(a.Cut(a.Checkpoint(), ledger.CutTerms{Next: next, Sites: []*wire.Placement{{Validator: "newcomer", Site: "north"}}}))
+	if site := sites.Of(a.View().Sites, "newcomer"); site != "north" {
+		t.Errorf("the newcomer's site is %q", site)
 	}
 }

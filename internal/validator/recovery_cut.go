@@ -23,6 +23,8 @@ type CutRequest struct {
 	File string
 	// The rest is only for a draft. Seats are the newcomers that take the places of lost validators.
 	Seats map[int]*wire.Validator
+	// Sites are theirs.
+	Sites []*wire.Placement
 	// AdmitLoss says that blocks may be missing, even if the sources suggest that none is.
 	AdmitLoss bool
 	// Barred are as in wire.Cut.
@@ -73,6 +75,7 @@ func (r *recoverer) draftCut(ctx context.Context) error {
 		return err
 	}
 	terms := ledger.CutTerms{Whole: r.config.Anticipated, Handovers: r.handovers, Barred: r.Cut.Barred, Supersedes: r.Cut.Supersedes}
+	terms.Sites = r.Cut.Sites
 	for _, evidence := range r.Evidence {
 		terms.Handovers = append(terms.Handovers, evidence.Certificate)
 	}
