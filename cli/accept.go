@@ -102,13 +102,8 @@ func (s *session) findCut(ctx context.Context, name string) (*wire.Succession, e
 
 // acceptedCut returns the file of a ledger's latest accepted cut, or nil.
 func (s *session) acceptedCut(ledger string) *wire.Succession {
-	for file := (&wire.Succession{Handovers: s.Trust().Handovers(ledger)}); len(file.Handovers) > 0; {
-		if cut.Of(file) != nil {
-			return file
-		}
-		file.Handovers = file.Handovers[:len(file.Handovers)-1]
-	}
-	return nil
+	file, _ := cut.Latest(s.Trust().Handovers(ledger))
+	return file
 }
 
 var errRivalCut = errors.New("nothing has been accepted")
@@ -153,8 +148,8 @@ func (s *session) judgeCut(file *wire.Succession, peers charters) (string, error
 	if since, lost := lossSince(file, s.Trust().LatestCut(header.Ledger)); lost {
 		lines = append(lines, fmt.Sprintf(`What you did on %s since %s may have been undone:
   - Repeat any change of key, and any withdrawal of a draft. Send again any draft that you sent.
-  - Once it is open, run `+"`health`"+`. If that names a period whose deals may be split without having been named, SEND
-    NOTHING OF THAT PERIOD AGAIN until you have looked for it on the other ledgers, or it may be paid twice.
+  - Once it is open, run `+"`health`"+`. If that names a period whose deals may be split without having been named, its calls
+    are too_old. Look for each on the other ledgers, and NEVER SEND ONE AGAIN that you find there.
   - A REJECTION may have been undone too, and that call would now run. Send none again that was rejected, since you may have
     paid it under another id. Take such lines out of your batches, and withdraw such drafts.
   - Then run each batch again, with --reuse-prefix if it had a prefix. Lines that still stand are not paid twice.

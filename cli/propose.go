@@ -88,7 +88,8 @@ func (app App) proposeCommand() *cobra.Command {
 	command := group("propose", "Write a change to a ledger as a file, for a quorum of its validators to approve",
 		app.proposeRotation(), app.proposeNewSeat(), app.proposeLostSeat(), app.proposeSameSeats(),
 		app.proposeScheme(), app.proposeMember(), app.proposeKey(), app.proposeRetirement(),
-		app.proposeRemoval(), app.proposeLedger(), app.proposeExpulsion(), app.proposeCut(), app.proposeSettlement(),
+		app.proposeRemoval(), app.proposeLedger(), app.proposeExpulsion(), app.proposeCut(), app.proposeReconciled(),
+		app.proposeSettlement(),
 		app.proposeObserver(), app.proposeDismissal(), app.proposeSites(), app.proposeTogether(),
 		app.proposeLimits(), app.proposeFormat(), app.proposeContract())
 	command.Long = command.Short + ".\n\n" + severalLedgersHelp
@@ -330,12 +331,18 @@ func (app App) proposeLedger() *cobra.Command {
 
 var errOwnPeer = fmt.Errorf("a ledger does not register itself, so %w", errNoChange)
 
-// registerOthers has a new ledger register those that the proposal is also for. It begins by knowing only the founding ones.
+// registerOthers has a new ledger register those that the proposal is also for. It begins by trusting the founding ones, so it
+// also expels those that the others have expelled.
 func (now standing) registerOthers(proposal *wire.Proposal) error {
 	var parts []*wire.Proposal
 	for _, other := range now.named {
-		if peer, _ := now.peer(other.Ledger); peer == nil && other.Ledger != now.Ledger {
+		if peer, _ := now.peer(other.Ledger); peer == nil && other.Ledger != now.Ledger && !now.shunned(other.Ledger) {
 			parts = append(parts, &wire.Proposal{Change: &wire.Proposal_Peer{Peer: other.validators()}})
+		}
+	}
+	for _, peer := range now.Peers {
+		if !peer.Expelled && now.shunned(peer.Ledger) {
+			parts = append(parts, &wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: peer.Ledger}})
 		}
 	}
 	if len(parts) == 0 {
@@ -343,6 +350,20 @@ func (now standing) registerOthers(proposal *wire.Proposal) error {
 	}
 	proposal.Change = govern.Join(parts...).Change
 	return nil
+}
+
+// shunned reports whether at least half of the other ledgers that know one have expelled it. It cannot take all, since two that
+// have been expelled may still trust each other.
+func (now standing) shunned(ledger string) bool {
+	known, expelled := 0, 0
+	for _, other := range now.named {
+		if peer, _ := other.peer(ledger); peer != nil && other.Ledger != now.Ledger {
+			if known++; peer.Expelled {
+				expelled++
+			}
+		}
+	}
+	return expelled > 0 && 2*expelled >= known
 }
 
 // renewPeer proposes the newest validators of a registered ledger, if it is expelled or is known there by older ones.

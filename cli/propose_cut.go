@@ -19,12 +19,13 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
 func (app App) proposeCut() *cobra.Command {
-	command := app.proposalFor(peersOfCuts, "cut LEDGER FILE...", "Accept other ledgers' cuts, and fence their old validators",
+	command := app.proposalFor(peersOfCuts, "cut LEDGER FILE|PEER...", "Accept other ledgers' cuts, and fence their old validators",
 		"cut @all cash.cut --out accept-cash", 1,
 		func(proposal *wire.Proposal, files []string, now standing) error {
 			cuts, err := now.cutsToAccept(files)
@@ -123,6 +124,9 @@ func (now standing) expelledElsewhere(ledger string) bool {
 // readCut refuses a file that lacks signatures, or that is a rival of the cut which the ledger has accepted.
 func (now standing) readCut(path string) (*wire.Succession, error) {
 	file, err := cut.Read(path)
+	if accepted := now.session.acceptedCut(path); accepted != nil { // It is a ledger's name.
+		file, err = accepted, nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -153,6 +157,13 @@ func (now standing) handoversToCut(file *wire.Succession) []*wire.Certificate {
 	if peer == nil || peer.Cuts >= header.Cut.Number {
 		return nil
 	}
+	if peer.Epoch > header.Next.Epoch { // It may have been registered as it was after later handovers.
+		now.session.RefreshLedgers(now.ctx, header.Ledger)
+		accepted, later := cut.Latest(now.session.Trust().Handovers(header.Ledger))
+		if proto.Equal(cut.Of(accepted), header) {
+			return append([]*wire.Certificate{cut.Certificate(file)}, later[:min(peer.Epoch-header.Next.Epoch, uint64(len(later)))]...)
+		}
+	}
 	// A cut that supersedes another is followed from the validators that signed that one.
 	from := min(peer.Epoch-min(peer.Epoch, uint64(peer.Cuts)), header.Epoch)
 	return file.Handovers[min(from, uint64(len(file.Handovers)-1)):]
@@ -175,4 +186,14 @@ func describeCuts(t table, encoded []byte) {
 		t.row("  from then on", "nothing that its old validators certify is heard here, and no rival cut is accepted")
 		describeSet(t, header.Next)
 	}
+}
+
+func (app App) proposeReconciled() *cobra.Command {
+	return app.proposalOfMany("reconciled LEDGER PEER...",
+		"Run any id again after a cut, once members have looked for their lost calls on a peer that could not list them",
+		"reconciled cash title --out reconciled.proposal",
+		func(proposal *wire.Proposal, args []string, _ standing) error {
+			proposal.Change = &wire.Proposal_Reconciled{Reconciled: args[0]}
+			return request.CheckName("ledger", args[0])
+		})
 }

@@ -102,7 +102,7 @@ func claimOf(evidence *wire.Receipt) string {
 
 // unlistedRisk is for a call that a ledger has no record of after a cut.
 const unlistedRisk = "If `health` names a period whose deals may be split without having been named, " +
-	"a call of that period may have committed on other ledgers, and would be paid twice if it were sent again"
+	"a call of that period may have committed on other ledgers, so look for it there before you send it again"
 
 // conclude says what the check has left open, and fails if any receipt was from beyond a cut.
 func (c *checker) conclude(program string) error {

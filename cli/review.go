@@ -196,6 +196,9 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 		describeSettlement(t, proposal.Ledger, change.Settlement)
 	case *wire.Proposal_Cut:
 		describeCuts(t, change.Cut)
+	case *wire.Proposal_Reconciled:
+		t.row("Change", fmt.Sprintf("take the deals with %.80q that a cut has lost as RECONCILED", change.Reconciled))
+		t.row("  from then on", "such a call runs a second time if it is sent again, unless its id is a UUIDv7")
 	case *wire.Proposal_Upgrade:
 		describeUpgrade(t, change.Upgrade)
 	case *wire.Proposal_Fence:

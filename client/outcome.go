@@ -76,7 +76,7 @@ func (o *Outcome) failure() *Error {
 	case wire.Status_STATUS_REJECTED, wire.Status_STATUS_REFUSED:
 		failure = o.faultError()
 	case wire.Status_STATUS_TOO_OLD:
-		failure = unknown(CodeTooOld, ledger, errors.New("the id is so old that the ledger cannot tell whether it ran"))
+		failure = unknown(CodeTooOld, ledger, errors.New("the ledger cannot tell whether the id ran, for its age or for a cut"))
 	case wire.Status_STATUS_RUNNING:
 		failure = unknown(CodePending, ledger, errors.New("the call has begun and is not decided"))
 	default:

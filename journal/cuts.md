@@ -1,5 +1,7 @@
 # The cut: one way back from lost blocks and from a lost quorum
 
+This is the design of format 5. [Denials](denials.md) and [digests](bugs/rival-cut-opens-unaccepted.md) amend it in format 6.
+
 ## The problem
 
 Format 4 restored a backup and asked peers whether they had seen anything later. If one had, the ledger stopped for good. If none had, it forgot receipted payments in
@@ -39,7 +41,7 @@ number. The two lists are prefixes of one list. After a restart each end says wh
 
 On opening, the root aborts its other undecided trees. Nobody presumes an abort before it has sent all its records, and a closed root presumes none.
 Records are kept for the id retention (an hour), counted back from the newest record of that stream, so an outage expires none. If a cut goes back further, the peer says
-so, and `health` says that deals with that peer before that time cannot be listed ([an open bug](bugs/cut-past-the-records.md)). Commits that a peer settled by proposal are sent like records.
+so, and `health` says that deals with that peer before that time cannot be listed ([what follows](bugs/cut-past-the-records.md)). Commits that a peer settled by proposal are sent like records.
 
 A peer also sends the members' keys that it has retired. After a cut that admits a loss, the ledger bars those keys until a proposal names that member again.
 

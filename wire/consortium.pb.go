@@ -714,6 +714,7 @@ type Proposal struct {
 	//	*Proposal_Successors
 	//	*Proposal_Fence
 	//	*Proposal_Cut
+	//	*Proposal_Reconciled
 	//	*Proposal_Upgrade
 	//	*Proposal_Observer
 	//	*Proposal_Site
@@ -899,6 +900,15 @@ func (x *Proposal) GetCut() []byte {
 	return nil
 }
 
+func (x *Proposal) GetReconciled() string {
+	if x != nil {
+		if x, ok := x.Change.(*Proposal_Reconciled); ok {
+			return x.Reconciled
+		}
+	}
+	return ""
+}
+
 func (x *Proposal) GetUpgrade() *Upgrade {
 	if x != nil {
 		if x, ok := x.Change.(*Proposal_Upgrade); ok {
@@ -982,8 +992,14 @@ type Proposal_Fence struct {
 
 type Proposal_Cut struct {
 	// Accepts another ledger's cut, and lets that ledger back if it was expelled. An encoded Succession, which may leave out
-	// the handovers that this ledger has followed. From format 5.
+	// the handovers that this ledger has followed. From format 5. From format 6 it may go on past the cut, to the validators that
+	// are registered.
 	Cut []byte `protobuf:"bytes,50,opt,name=cut,proto3,oneof"`
+}
+
+type Proposal_Reconciled struct {
+	// A peer that could not list the deals which this ledger has lost. Members have looked for theirs there. From format 6.
+	Reconciled string `protobuf:"bytes,51,opt,name=reconciled,proto3,oneof"`
 }
 
 type Proposal_Upgrade struct {
@@ -1024,6 +1040,8 @@ func (*Proposal_Successors) isProposal_Change() {}
 func (*Proposal_Fence) isProposal_Change() {}
 
 func (*Proposal_Cut) isProposal_Change() {}
+
+func (*Proposal_Reconciled) isProposal_Change() {}
 
 func (*Proposal_Upgrade) isProposal_Change() {}
 
@@ -1721,7 +1739,7 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x13stream_window_bytes\x18\x05 \x01(\rR\x11streamWindowBytes\x12\x1f\n" +
 	"\vblock_steps\x18\x06 \x01(\rR\n" +
 	"blockSteps\x12$\n" +
-	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xe4\x06\n" +
+	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\x86\a\n" +
 	"\bProposal\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1749,7 +1767,10 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"successors\x18\f \x01(\v2\x19.calltree.v1.ValidatorSetH\x00R\n" +
 	"successors\x12*\n" +
 	"\x05fence\x18\r \x01(\v2\x12.calltree.v1.FenceH\x00R\x05fence\x12\x12\n" +
-	"\x03cut\x182 \x01(\fH\x00R\x03cut\x120\n" +
+	"\x03cut\x182 \x01(\fH\x00R\x03cut\x12 \n" +
+	"\n" +
+	"reconciled\x183 \x01(\tH\x00R\n" +
+	"reconciled\x120\n" +
 	"\aupgrade\x18\x1e \x01(\v2\x14.calltree.v1.UpgradeH\x00R\aupgrade\x124\n" +
 	"\bobserver\x18\x14 \x01(\v2\x16.calltree.v1.ValidatorH\x00R\bobserver\x12,\n" +
 	"\x04site\x18\x12 \x01(\v2\x16.calltree.v1.PlacementH\x00R\x04site\x120\n" +
@@ -1893,6 +1914,7 @@ func file_calltree_v1_consortium_proto_init() {
 		(*Proposal_Successors)(nil),
 		(*Proposal_Fence)(nil),
 		(*Proposal_Cut)(nil),
+		(*Proposal_Reconciled)(nil),
 		(*Proposal_Upgrade)(nil),
 		(*Proposal_Observer)(nil),
 		(*Proposal_Site)(nil),

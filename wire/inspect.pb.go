@@ -500,7 +500,11 @@ type Unlisted struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Peer  string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
 	// Deals with the peer from the cut until this time may be split without having been named.
-	UntilMs       int64 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	UntilMs int64 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	// From format 6: no id without a date runs, until a proposal says that members have looked for their calls on the peer.
+	Unreconciled bool `protobuf:"varint,3,opt,name=unreconciled,proto3" json:"unreconciled,omitempty"`
+	// From format 6: the ledger has opened without the peer. The period ends when it has heard the peer after all.
+	Unheard       bool `protobuf:"varint,4,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,6 +551,20 @@ func (x *Unlisted) GetUntilMs() int64 {
 		return x.UntilMs
 	}
 	return 0
+}
+
+func (x *Unlisted) GetUnreconciled() bool {
+	if x != nil {
+		return x.Unreconciled
+	}
+	return false
+}
+
+func (x *Unlisted) GetUnheard() bool {
+	if x != nil {
+		return x.Unheard
+	}
+	return false
 }
 
 type BarredKey struct {
@@ -1094,10 +1112,12 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\n" +
 	"LaterBlock\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\"9\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"w\n" +
 	"\bUnlisted\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x19\n" +
-	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"I\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12\"\n" +
+	"\funreconciled\x18\x03 \x01(\bR\funreconciled\x12\x18\n" +
+	"\aunheard\x18\x04 \x01(\bR\aunheard\"I\n" +
 	"\tBarredKey\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +

@@ -38,13 +38,18 @@ func (l *Ledger) acceptCuts(encoded []byte) *wire.Fault {
 		return l.fault(contract.Invalid, reason.BadCut)
 	}
 	files, signers := cut.ByLedger(all), map[string]*wire.ValidatorSet{}
-	for _, file := range files {
+	for i, file := range files {
+		var later []*wire.Certificate
+		if l.has(rule.CutsNamed) {
+			file, later = cut.Latest(file.Handovers)
+			files[i] = file
+		}
 		header := cut.Of(file)
 		if header == nil || signers[header.Ledger] != nil {
 			return l.fault(contract.Invalid, reason.BadCut)
 		}
 		var fault *wire.Fault
-		if signers[header.Ledger], fault = l.judgeCut(header, file); fault != nil {
+		if signers[header.Ledger], fault = l.judgeCut(header, file, later); fault != nil {
 			return fault
 		}
 	}
@@ -56,7 +61,7 @@ func (l *Ledger) acceptCuts(encoded []byte) *wire.Fault {
 }
 
 // judgeCut returns the set from which a peer's cut can be followed, or why it is refused.
-func (l *Ledger) judgeCut(header *wire.Header, s *wire.Succession) (*wire.ValidatorSet, *wire.Fault) {
+func (l *Ledger) judgeCut(header *wire.Header, s *wire.Succession, later []*wire.Certificate) (*wire.ValidatorSet, *wire.Fault) {
 	p := l.streams[header.Ledger]
 	if p == nil {
 		return nil, l.fault(contract.Invalid, reason.Unregistered, l.name, header.Ledger)
@@ -74,6 +79,8 @@ func (l *Ledger) judgeCut(header *wire.Header, s *wire.Succession) (*wire.Valida
 		return nil, l.fault(contract.Invalid, reason.StillFenced, p.Peer())
 	case header.Cut.Number <= p.Cuts || !follows:
 		return nil, l.fault(contract.Invalid, reason.OtherSuccessor, p.Peer())
+	case len(later) > 0 && l.leadsOn(header, later, p.Validators): // The peer was registered as it was after those.
+		return p.Validators, nil
 	case header.Epoch < p.Validators.Epoch && !proto.Equal(header.Next, p.Validators):
 		return nil, l.fault(contract.Invalid, reason.CutIsBehind, p.Peer(), p.Validators.Epoch)
 	case leads(p.Validators):
@@ -84,6 +91,16 @@ func (l *Ledger) judgeCut(header *wire.Header, s *wire.Succession) (*wire.Valida
 	return nil, l.fault(contract.Invalid, reason.BadCut)
 }
 
+// leadsOn reports whether some handovers lead from a cut to a set, and are of the history that follows it.
+func (l *Ledger) leadsOn(cut *wire.Header, handovers []*wire.Certificate, to *wire.ValidatorSet) bool {
+	if certify.CheckSet(l.config.Verifier, cut.Next) != nil {
+		return false
+	}
+	reached, err := certify.Follow(l.config.Verifier, l.config.Consortium, cut.Next, handovers)
+	last, _ := anchor.Decode(handovers[len(handovers)-1].GetHeader()) // Follow refuses a malformed one.
+	return err == nil && proto.Equal(reached, to) && last.GetCuts() == cut.Cut.Number && cut.Cut.Number <= limits.Cuts
+}
+
 // acceptCut fences a peer's old validators, and takes their successors. Its streams restart in the next block.
 func (l *Ledger) acceptCut(header *wire.Header, encoded []byte, from *wire.ValidatorSet) {
 	p := l.streams[header.Ledger]
@@ -92,7 +109,10 @@ func (l *Ledger) acceptCut(header *wire.Header, encoded []byte, from *wire.Valid
 		p.Fenced = last.Header
 	}
 	digest := certify.CutDigest(encoded)
-	p.Validators, p.Cuts, p.Cut, p.Handovers, p.Latest, p.Settled = header.Next, header.Cut.Number, digest[:], nil, nil, nil
+	if header.Next.Epoch >= from.Epoch {
+		p.Validators = header.Next
+	}
+	p.Cuts, p.Cut, p.Handovers, p.Latest, p.Settled = header.Cut.Number, digest[:], nil, nil, nil
 	if l.has(rule.CutsNamed) {
 		p.Format = 0 // The cut may have lost a switch.
 	}
@@ -151,6 +171,7 @@ func (l *Ledger) openIfLevel() {
 		return
 	}
 	l.adoptExpulsions()
+	l.noteUnheard()
 	l.changeCut().Closed = false
 	l.rooted.each(func(p *presence) { l.abort(p, l.retryLater(reason.CutOff), nil) })
 	for _, p := range l.peers {

@@ -17,7 +17,6 @@ import (
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
-	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -452,7 +451,9 @@ func TestAnIDFromBeforeThePeersRecordsDoesNotRunAgain(t *testing.T) {
 	if err := resend(datedID(testbed.StartMs + 1000)); err != nil {
 		t.Errorf("with a UUIDv7, %v", err)
 	}
-	knownbug.Expect(t, resend("INV-7"), "it has run again")
+	if err := resend("INV-7"); err != nil {
+		t.Errorf("with an id that has no date, %v", err)
+	}
 }
 
 func datedID(ms int64) string {

@@ -46,6 +46,8 @@ func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
 			l.registerPeer(change.Peer)
 		case *wire.Proposal_Expulsion:
 			l.expel(change.Expulsion)
+		case *wire.Proposal_Reconciled:
+			l.reconcile(change.Reconciled)
 		case *wire.Proposal_Limits:
 			l.setLimits(change.Limits)
 		case *wire.Proposal_Activation:
@@ -76,6 +78,8 @@ func (l *Ledger) checkChange(part *wire.Proposal) *wire.Fault {
 		return l.checkPeer(change.Peer)
 	case *wire.Proposal_Expulsion:
 		return l.checkExpulsion(change.Expulsion)
+	case *wire.Proposal_Reconciled:
+		return l.checkReconciled(change.Reconciled)
 	case *wire.Proposal_Activation:
 		return l.checkActivation(change.Activation)
 	case *wire.Proposal_Limits:

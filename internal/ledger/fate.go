@@ -122,6 +122,9 @@ func (l *Ledger) compareWithSettlement(root *peer, serial uint64, commit bool) {
 		return
 	}
 	settled := f.Settled[place]
+	if commit {
+		l.recordSettled(root, settled)
+	}
 	if settled.Answered = true; settled.Commit == commit {
 		return
 	}
@@ -139,6 +142,11 @@ func (l *Ledger) rememberSettlement(p *presence, commit bool, proof []byte, heig
 		if commit && l.has(rule.SettlementsChecked) {
 			settled.Submitter, settled.Id = strings.Clone(p.Tree.Signers[0]), strings.Clone(p.Tree.Id)
 			f.spend(settled)
+		}
+		if l.has(rule.DropsOutlastCuts) {
+			tree := commitOf(p.Tree)
+			tree.Counted = cmp.Or(l.provedVotes(p, proof), p.Votes)
+			settled.Tree = encode(tree)
 		}
 		f.Settled = slices.Insert(f.Settled, place, settled)
 	}

@@ -9,7 +9,6 @@ import (
 	"harbourline.example/calltree/internal/protocol/released"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/protocol/untrusted"
-	"harbourline.example/calltree/wire"
 )
 
 // When either of two ledgers has had a cut, their streams restart, and all that was in flight is thrown away. Calls, results and
@@ -67,15 +66,20 @@ func (l *Ledger) level() {
 func (v levelling) restart() {
 	c := v.l.charter
 	v.sentLog.flush()
-	// What the peer never acknowledged had no commit, and the peer may have had those numbers from a rival cut.
-	if v.Restart == nil || v.Acknowledged() > stream.StartOf(v.Sent) || !v.l.has(rule.CutsNamed) {
-		v.sentLog.reach(v.Sent)
-	}
+	v.sentLog.reach(v.Sent)
 	v.takenLog.reach(v.Received)
-	v.Restart = &ledgerpb.Restart{OwnCut: v.Restart.GetOwnCut() || v.OwnCuts() < c.Cuts}
+	before := v.Restart
+	v.Restart = &ledgerpb.Restart{OwnCut: before.GetOwnCut() || v.OwnCuts() < c.Cuts}
+	if !before.GetHeardAll() {
+		v.Restart.Acknowledged = before.GetAcknowledged()
+	}
+	if v.l.has(rule.CutsNamed) {
+		v.Restart.Acknowledged = append(v.Restart.Acknowledged, v.Acknowledged())
+	}
 	v.StartAgain(c.Cuts, v.l.clock.ActiveMs)
 	standing := &ledgerpb.Standing{
 		SentEnds: v.sentLog.Ends, TakenEnds: v.takenLog.Ends, Fenced: v.Fenced, RetiredKeys: c.RetiredKeys,
+		HeardHeight: v.heardHeight(), Acknowledged: v.Restart.Acknowledged,
 	}
 	standing.OwnCut = v.Restart.OwnCut && v.l.has(rule.CommitsDenied)
 	v.namePeers(standing)
@@ -124,7 +128,11 @@ func (v levelling) sendRecords() {
 		}
 		if step == nil {
 			v.reportSettled()
-			unlistedMs := max(v.sentLog.unlistedMs(r.Theirs.TakenEnds), v.takenLog.unlistedMs(r.Theirs.SentEnds))
+			v.reportAborted()
+			if missed := v.missed(); missed != nil {
+				v.Missed = append(v.Missed, missed)
+			}
+			unlistedMs := max(v.sentLog.unlistedMs(r.Theirs.TakenEnds), v.takenLog.unlistedMs(sharedEnds(r.Theirs)))
 			done := &ledgerpb.Done{UnlistedMs: unlistedMs}
 			if r.Theirs.OwnCut {
 				done.SentUnfinished, done.ForgotMs = true, v.fates.ForgotMs
@@ -145,11 +153,13 @@ func (v levelling) nextRecord() *ledgerpb.Levelling {
 			if c := v.l.unapplied[idKey(commit.Signers[0], commit.Id)]; c != nil && len(c.Proof) <= usualProofBytes {
 				commit.Proof = c.Proof
 			}
+			commit.Dropped = v.hasDropped(commit)
 		}
+		v.noteListed(record)
 		r.Cursor = key
 		return &ledgerpb.Levelling{Sent: record}
 	}
-	if key, record := v.takenLog.next(r.Cursor, r.Theirs.SentEnds, stream.StartOf(v.Received)); record != nil {
+	if key, record := v.takenLog.next(r.Cursor, sharedEnds(r.Theirs), stream.StartOf(v.Received)); record != nil {
 		for _, commit := range record.Commits {
 			if proof := v.fates.applied.Get(commit.Serial).proof; proof != "" && len(proof) <= usualProofBytes {
 				commit.Proof = []byte(proof)
@@ -159,6 +169,14 @@ func (v levelling) nextRecord() *ledgerpb.Levelling {
 		return &ledgerpb.Levelling{Taken: record}
 	}
 	return nil
+}
+
+// sharedEnds returns how far the peer's batches are surely those that this ledger has taken.
+func sharedEnds(theirs *ledgerpb.Standing) []uint64 {
+	unsure := func(end uint64) bool {
+		return slices.ContainsFunc(theirs.Acknowledged, func(last uint64) bool { return stream.StartOf(last) == stream.StartOf(end) })
+	}
+	return append(slices.DeleteFunc(slices.Clone(theirs.SentEnds), unsure), theirs.Acknowledged...)
 }
 
 // usualProofBytes is enough for a tree on sixteen ledgers with long names, and keeps a record with its proofs inside a batch.
@@ -198,6 +216,8 @@ func (v levelling) hear(encoded []byte) {
 		v.takeTaken(step.Taken)
 	case step.Unfinished != nil && r.OwnCut:
 		v.takeUnfinished(step.Unfinished)
+	case len(step.Aborted) > 0:
+		v.takeAborted(step.Aborted)
 	case step.Done != nil:
 		v.hearDone(step.Done)
 	}
@@ -207,7 +227,10 @@ func (v levelling) hearStanding(theirs *ledgerpb.Standing) {
 	if theirs == nil || len(theirs.SentEnds)+len(theirs.TakenEnds) > 4*limits.Cuts || len(theirs.RetiredKeys) > limits.RetiredKeys {
 		return
 	}
-	v.Restart.Theirs = &ledgerpb.Standing{SentEnds: theirs.SentEnds, TakenEnds: theirs.TakenEnds, OwnCut: theirs.OwnCut}
+	v.Restart.Theirs = &ledgerpb.Standing{
+		SentEnds: theirs.SentEnds, TakenEnds: theirs.TakenEnds, OwnCut: theirs.OwnCut, HeardHeight: theirs.HeardHeight,
+		Acknowledged: theirs.Acknowledged[:min(len(theirs.Acknowledged), 2*limits.Cuts)],
+	}
 	if v.Restart.OwnCut {
 		v.l.checkFenced(v.peer, theirs.Fenced)
 	}
@@ -233,12 +256,7 @@ func (v levelling) hearDone(done *ledgerpb.Done) {
 			v.sentLog.reach(end)
 		}
 	}
-	if done.UnlistedMs > 0 && r.OwnCut {
-		state := v.l.changeCut()
-		untilMs := min(done.UnlistedMs, v.l.clock.TimeMs) // A later time would bar new ids.
-		state.Unlisted = slices.DeleteFunc(state.Unlisted, func(u *wire.Unlisted) bool {
-			return u.Peer == v.Peer() && u.UntilMs <= untilMs
-		})
-		state.Unlisted = append(state.Unlisted, &wire.Unlisted{Peer: v.Peer(), UntilMs: untilMs})
+	if r.OwnCut {
+		v.noteUnlisted(done.UnlistedMs)
 	}
 }

@@ -86,6 +86,8 @@ func (v levelling) makeGood(commit *ledgerpb.Commit) bool {
 	p, fate := v.trees.bySerial.Get(commit.Serial), v.fates.of(commit.Serial)
 	byProof := commit.Counted == 0 && v.l.has(rule.LostCommitsSent)
 	switch {
+	case p != nil && commit.Dropped: // Its parties have been told to put it right.
+		v.l.leave(p, 0)
 	case p != nil && byProof: // The proof is a third ledger's word, so a false one ends nothing.
 		v.follow(&ledgerpb.Followed{Serial: commit.Serial, Proofs: [][]byte{commit.Proof}})
 		return true
@@ -153,7 +155,10 @@ func (v levelling) noteDropped(commit *ledgerpb.Commit) {
 
 // takeTaken takes a record of this ledger's own stream. It keeps a copy, since the peer may lose those commits in a later cut.
 func (v levelling) takeTaken(record *ledgerpb.Record) {
-	commits := sound(record.Commits)
+	commits := slices.DeleteFunc(sound(record.Commits), func(commit *ledgerpb.Commit) bool {
+		own := v.l.unapplied[idKey(commit.Signers[0], commit.Id)] // Only its acknowledgement is lost.
+		return own != nil && own.Serial == commit.Serial && v.l.has(rule.CutsNamed)
+	})
 	for _, commit := range commits {
 		v.nameLostAtRoot(commit)
 	}
@@ -303,13 +308,4 @@ func (v levelling) follow(followed *ledgerpb.Followed) {
 // commitOf names a tree. It shares no memory with it.
 func commitOf(t *ledgerpb.Tree) *ledgerpb.Commit {
 	return decodeStored(encode(&ledgerpb.Commit{Serial: t.Serial, Signers: t.Signers, Id: t.Id}), &ledgerpb.Commit{})
-}
-
-// mayBeUnlisted reports whether an id is dated in or before a period whose lost commits some peer could not list. An id with no
-// date cannot be told from a new one.
-func (l *Ledger) mayBeUnlisted(id string) bool {
-	return slices.ContainsFunc(l.charter.Cut.GetUnlisted(), func(period *wire.Unlisted) bool {
-		dateMs, dated := request.IDDate(id)
-		return dated && dateMs <= period.UntilMs
-	})
 }

@@ -19,6 +19,8 @@ type usedID struct {
 	running *presence
 	memo    *memo
 	stub    *stub
+	// unlisted is set if the outcome only says that the id may have committed in a lost block.
+	unlisted bool
 }
 
 // lookUp returns nil for an id that is new or forgotten.
@@ -48,6 +50,7 @@ func (l *Ledger) lookUp(submitter, id string) *usedID {
 	used.outcome.Repeated = true
 	if used.outcome.Status == wire.Status_STATUS_COMMITTED {
 		l.noteApplied(key, used.outcome)
+		l.noteMissed(key, used.outcome)
 	}
 	return used
 }
@@ -85,7 +88,7 @@ func (l *Ledger) hasSigned(member string, used *usedID) bool {
 func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 	used := l.lookUp(call.Signers[0], call.Id)
 	switch {
-	case used == nil && l.tooOld(call):
+	case used == nil && l.tooOld(call), l.isUnlisted(call.Id, used):
 		l.emitOutcome(l.declareTooOld(call))
 		return false
 	case used == nil:

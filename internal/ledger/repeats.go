@@ -22,7 +22,7 @@ func (l *Ledger) Starts(call *request.Call) bool {
 	if l.meter.spent = spent; used == nil || withdrawn {
 		return !withdrawn && !l.tooOld(call)
 	}
-	return l.isOf(used, call) && used.isRetriedBy(call)
+	return l.isOf(used, call) && used.isRetriedBy(call) && !l.isUnlisted(call.Id, used)
 }
 
 func (u *usedID) isRetriedBy(call *request.Call) bool {

@@ -66,7 +66,7 @@ func (l *Ledger) isWithdrawn(call *request.Call) bool {
 		return false
 	}
 	used := l.lookUp(call.Signers[0], call.Id)
-	return used == nil || !l.isOf(used, call) || !request.Over(used.outcome)
+	return (used == nil || !l.isOf(used, call) || !request.Over(used.outcome)) && !l.isUnlisted(call.Id, used)
 }
 
 // isStranger reports whether a name may be made up.
@@ -80,7 +80,7 @@ func (l *Ledger) withdraw(member string, draft sharedDraft) *wire.Answer {
 		return &wire.Answer{Fault: l.fault(contract.Unauthorized, reason.NotAMember, submitter)}
 	}
 	before := l.standing(call)
-	open := !request.Over(before.outcome)
+	open := !request.Over(before.outcome) || before.unlisted // That one could run once the ledgers have been reconciled.
 	// After a rejection, the note bars dry runs. A call that may have committed gets none, since that would stand once its id is
 	// forgotten.
 	if open || l.has(rule.WithdrawalsStand) && before.outcome.Status == wire.Status_STATUS_REJECTED && l.withdrawal(call) == nil {
@@ -118,6 +118,9 @@ func (l *Ledger) noteWithdrawal(member string, call *request.Call, before *wire.
 func (l *Ledger) standing(call *request.Call) *usedID {
 	l.meter.spent += 2 * operationSteps
 	used := l.lookUp(call.Signers[0], call.Id)
+	if l.isUnlisted(call.Id, used) {
+		return &usedID{outcome: unstarted(call, wire.Status_STATUS_TOO_OLD), unlisted: true}
+	}
 	if used != nil && l.isOf(used, call) {
 		used.outcome.Signers, used.outcome.Intent, used.outcome.Method = call.Signers, call.Intent[:], call.Method
 	} else {

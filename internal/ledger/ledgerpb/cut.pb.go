@@ -32,7 +32,9 @@ type Commit struct {
 	Signers []string `protobuf:"bytes,3,rep,name=signers,proto3" json:"signers,omitempty"`
 	Id      string   `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
 	// Before format 6 it is not stored, and is sent only if some participant may still be in doubt.
-	Proof         []byte `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof []byte `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Only on its way, from format 6: the root has certified that the participant will never apply it.
+	Dropped       bool `protobuf:"varint,6,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *Commit) GetProof() []byte {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *Commit) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
+	}
+	return false
 }
 
 // Record is some of what one batch said that must outlast the batch.
@@ -271,7 +280,9 @@ type Levelling struct {
 	// From format 6, before the last: the serials and proofs of the receiver's commits that another participant may still hold.
 	Unfinished *Record `protobuf:"bytes,6,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	// From format 6, at any later time, in the place of a notice. The answer is a Followed.
-	Doubt         *Doubt `protobuf:"bytes,7,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	Doubt *Doubt `protobuf:"bytes,7,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// From format 6, before the last: some of the receiver's trees that the sender has settled as aborts.
+	Aborted       []uint64 `protobuf:"fixed64,8,rep,packed,name=aborted,proto3" json:"aborted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +362,13 @@ func (x *Levelling) GetUnfinished() *Record {
 func (x *Levelling) GetDoubt() *Doubt {
 	if x != nil {
 		return x.Doubt
+	}
+	return nil
+}
+
+func (x *Levelling) GetAborted() []uint64 {
+	if x != nil {
+		return x.Aborted
 	}
 	return nil
 }
@@ -497,9 +515,13 @@ type Standing struct {
 	Fenced      []byte   `protobuf:"bytes,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	RetiredKeys [][]byte `protobuf:"bytes,4,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
 	// From format 6: as in the sender's Restart, and the other ledgers that it deals with and has expelled.
-	OwnCut        bool     `protobuf:"varint,5,opt,name=own_cut,json=ownCut,proto3" json:"own_cut,omitempty"`
-	Trusted       []string `protobuf:"bytes,6,rep,name=trusted,proto3" json:"trusted,omitempty"`
-	Expelled      []string `protobuf:"bytes,7,rep,name=expelled,proto3" json:"expelled,omitempty"`
+	OwnCut   bool     `protobuf:"varint,5,opt,name=own_cut,json=ownCut,proto3" json:"own_cut,omitempty"`
+	Trusted  []string `protobuf:"bytes,6,rep,name=trusted,proto3" json:"trusted,omitempty"`
+	Expelled []string `protobuf:"bytes,7,rep,name=expelled,proto3" json:"expelled,omitempty"`
+	// From format 6: the height of the last block that the sender has heard of from the receiver.
+	HeardHeight *uint64 `protobuf:"varint,8,opt,name=heard_height,json=heardHeight,proto3,oneof" json:"heard_height,omitempty"`
+	// From format 6: as in the sender's Restart.
+	Acknowledged  []uint64 `protobuf:"varint,9,rep,packed,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +605,20 @@ func (x *Standing) GetExpelled() []string {
 	return nil
 }
 
+func (x *Standing) GetHeardHeight() uint64 {
+	if x != nil && x.HeardHeight != nil {
+		return *x.HeardHeight
+	}
+	return 0
+}
+
+func (x *Standing) GetAcknowledged() []uint64 {
+	if x != nil {
+		return x.Acknowledged
+	}
+	return nil
+}
+
 type Done struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If not zero: the sender no longer has all the records that the receiver lacks, up to this time.
@@ -660,8 +696,11 @@ type Restart struct {
 	HeardAll bool `protobuf:"varint,5,opt,name=heard_all,json=heardAll,proto3" json:"heard_all,omitempty"`
 	// The last serial among the unfinished commits that have been sent.
 	LastUnfinished *uint64 `protobuf:"fixed64,6,opt,name=last_unfinished,json=lastUnfinished,proto3,oneof" json:"last_unfinished,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last batch that the peer had acknowledged at each restart since its last Done. It may have had other batches under the
+	// later numbers, before a rollback or from a rival cut, so it sends its records from there on.
+	Acknowledged  []uint64 `protobuf:"varint,7,rep,packed,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restart) Reset() {
@@ -736,17 +775,86 @@ func (x *Restart) GetLastUnfinished() uint64 {
 	return 0
 }
 
+func (x *Restart) GetAcknowledged() []uint64 {
+	if x != nil {
+		return x.Acknowledged
+	}
+	return nil
+}
+
+// Missed is the blocks whose commits a peer has lost, and that it could not be told of since their records were gone.
+type Missed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterHeight   uint64                 `protobuf:"varint,1,opt,name=after_height,json=afterHeight,proto3" json:"after_height,omitempty"`
+	LastHeight    uint64                 `protobuf:"varint,2,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
+	UntilMs       int64                  `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Missed) Reset() {
+	*x = Missed{}
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Missed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Missed) ProtoMessage() {}
+
+func (x *Missed) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Missed.ProtoReflect.Descriptor instead.
+func (*Missed) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Missed) GetAfterHeight() uint64 {
+	if x != nil {
+		return x.AfterHeight
+	}
+	return 0
+}
+
+func (x *Missed) GetLastHeight() uint64 {
+	if x != nil {
+		return x.LastHeight
+	}
+	return 0
+}
+
+func (x *Missed) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 var File_calltree_ledger_v1_cut_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccalltree/ledger/v1/cut.proto\x12\x12calltree.ledger.v1\"z\n" +
+	"\x1ccalltree/ledger/v1/cut.proto\x12\x12calltree.ledger.v1\"\x94\x01\n" +
 	"\x06Commit\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x18\n" +
 	"\acounted\x18\x02 \x01(\rR\acounted\x12\x18\n" +
 	"\asigners\x18\x03 \x03(\tR\asigners\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x14\n" +
-	"\x05proof\x18\x05 \x01(\fR\x05proof\"\xc6\x01\n" +
+	"\x05proof\x18\x05 \x01(\fR\x05proof\x12\x18\n" +
+	"\adropped\x18\x06 \x01(\bR\adropped\"\xc6\x01\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
@@ -757,7 +865,7 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x04ends\x18\x01 \x03(\x04R\x04ends\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\x04R\x04gone\x12\x17\n" +
 	"\agone_ms\x18\x03 \x01(\x03R\x06goneMs\x12\x1b\n" +
-	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\"\xfc\x02\n" +
+	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\"\x96\x03\n" +
 	"\tLevelling\x128\n" +
 	"\bstanding\x18\x01 \x01(\v2\x1c.calltree.ledger.v1.StandingR\bstanding\x12.\n" +
 	"\x04sent\x18\x02 \x01(\v2\x1a.calltree.ledger.v1.RecordR\x04sent\x120\n" +
@@ -767,7 +875,8 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\n" +
 	"unfinished\x18\x06 \x01(\v2\x1a.calltree.ledger.v1.RecordR\n" +
 	"unfinished\x12/\n" +
-	"\x05doubt\x18\a \x01(\v2\x19.calltree.ledger.v1.DoubtR\x05doubt\"p\n" +
+	"\x05doubt\x18\a \x01(\v2\x19.calltree.ledger.v1.DoubtR\x05doubt\x12\x18\n" +
+	"\aaborted\x18\b \x03(\x06R\aaborted\"p\n" +
 	"\x05Doubt\x12.\n" +
 	"\x04tree\x18\x01 \x01(\v2\x1a.calltree.ledger.v1.CommitR\x04tree\x12\x1d\n" +
 	"\n" +
@@ -777,7 +886,7 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
 	"\x06proofs\x18\x02 \x03(\fR\x06proofs\x12\x18\n" +
 	"\aunheard\x18\x03 \x03(\tR\aunheard\x12\x1b\n" +
-	"\tall_heard\x18\x04 \x01(\bR\ballHeard\"\xd0\x01\n" +
+	"\tall_heard\x18\x04 \x01(\bR\ballHeard\"\xad\x02\n" +
 	"\bStanding\x12\x1b\n" +
 	"\tsent_ends\x18\x01 \x03(\x04R\bsentEnds\x12\x1d\n" +
 	"\n" +
@@ -786,20 +895,29 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\fretired_keys\x18\x04 \x03(\fR\vretiredKeys\x12\x17\n" +
 	"\aown_cut\x18\x05 \x01(\bR\x06ownCut\x12\x18\n" +
 	"\atrusted\x18\x06 \x03(\tR\atrusted\x12\x1a\n" +
-	"\bexpelled\x18\a \x03(\tR\bexpelled\"m\n" +
+	"\bexpelled\x18\a \x03(\tR\bexpelled\x12&\n" +
+	"\fheard_height\x18\b \x01(\x04H\x00R\vheardHeight\x88\x01\x01\x12\"\n" +
+	"\facknowledged\x18\t \x03(\x04R\facknowledgedB\x0f\n" +
+	"\r_heard_height\"m\n" +
 	"\x04Done\x12\x1f\n" +
 	"\vunlisted_ms\x18\x01 \x01(\x03R\n" +
 	"unlistedMs\x12'\n" +
 	"\x0fsent_unfinished\x18\x02 \x01(\bR\x0esentUnfinished\x12\x1b\n" +
-	"\tforgot_ms\x18\x03 \x01(\x03R\bforgotMs\"\xe8\x01\n" +
+	"\tforgot_ms\x18\x03 \x01(\x03R\bforgotMs\"\x8c\x02\n" +
 	"\aRestart\x12\x17\n" +
 	"\aown_cut\x18\x01 \x01(\bR\x06ownCut\x124\n" +
 	"\x06theirs\x18\x02 \x01(\v2\x1c.calltree.ledger.v1.StandingR\x06theirs\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x17\n" +
 	"\adone_in\x18\x04 \x01(\x04R\x06doneIn\x12\x1b\n" +
 	"\theard_all\x18\x05 \x01(\bR\bheardAll\x12,\n" +
-	"\x0flast_unfinished\x18\x06 \x01(\x06H\x00R\x0elastUnfinished\x88\x01\x01B\x12\n" +
-	"\x10_last_unfinishedB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
+	"\x0flast_unfinished\x18\x06 \x01(\x06H\x00R\x0elastUnfinished\x88\x01\x01\x12\"\n" +
+	"\facknowledged\x18\a \x03(\x04R\facknowledgedB\x12\n" +
+	"\x10_last_unfinished\"g\n" +
+	"\x06Missed\x12!\n" +
+	"\fafter_height\x18\x01 \x01(\x04R\vafterHeight\x12\x1f\n" +
+	"\vlast_height\x18\x02 \x01(\x04R\n" +
+	"lastHeight\x12\x19\n" +
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMsB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_calltree_ledger_v1_cut_proto_rawDescOnce sync.Once
@@ -813,7 +931,7 @@ func file_calltree_ledger_v1_cut_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_cut_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_calltree_ledger_v1_cut_proto_goTypes = []any{
 	(*Commit)(nil),    // 0: calltree.ledger.v1.Commit
 	(*Record)(nil),    // 1: calltree.ledger.v1.Record
@@ -824,6 +942,7 @@ var file_calltree_ledger_v1_cut_proto_goTypes = []any{
 	(*Standing)(nil),  // 6: calltree.ledger.v1.Standing
 	(*Done)(nil),      // 7: calltree.ledger.v1.Done
 	(*Restart)(nil),   // 8: calltree.ledger.v1.Restart
+	(*Missed)(nil),    // 9: calltree.ledger.v1.Missed
 }
 var file_calltree_ledger_v1_cut_proto_depIdxs = []int32{
 	0,  // 0: calltree.ledger.v1.Record.commits:type_name -> calltree.ledger.v1.Commit
@@ -849,6 +968,7 @@ func file_calltree_ledger_v1_cut_proto_init() {
 	if File_calltree_ledger_v1_cut_proto != nil {
 		return
 	}
+	file_calltree_ledger_v1_cut_proto_msgTypes[6].OneofWrappers = []any{}
 	file_calltree_ledger_v1_cut_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -856,7 +976,7 @@ func file_calltree_ledger_v1_cut_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_cut_proto_rawDesc), len(file_calltree_ledger_v1_cut_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

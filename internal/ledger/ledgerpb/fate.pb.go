@@ -159,8 +159,10 @@ type Settled struct {
 	// The block that settled it, from format 4 on.
 	Height uint64 `protobuf:"varint,5,opt,name=height,proto3" json:"height,omitempty"`
 	// For a commit, from format 5 on: whose call it was. No other tree of the root may run here under that id.
-	Submitter     string `protobuf:"bytes,6,opt,name=submitter,proto3" json:"submitter,omitempty"`
-	Id            string `protobuf:"bytes,7,opt,name=id,proto3" json:"id,omitempty"`
+	Submitter string `protobuf:"bytes,6,opt,name=submitter,proto3" json:"submitter,omitempty"`
+	Id        string `protobuf:"bytes,7,opt,name=id,proto3" json:"id,omitempty"`
+	// From format 6: an encoded Commit that names the tree, for the record of a commit that the root sends later.
+	Tree          []byte `protobuf:"bytes,16,opt,name=tree,proto3" json:"tree,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +246,13 @@ func (x *Settled) GetId() string {
 	return ""
 }
 
+func (x *Settled) GetTree() []byte {
+	if x != nil {
+		return x.Tree
+	}
+	return nil
+}
+
 var File_calltree_ledger_v1_fate_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
@@ -261,7 +270,7 @@ const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
 	"\vadmitted_ms\x18\t \x01(\x03R\n" +
 	"admittedMs\x125\n" +
 	"\badmitted\x18\n" +
-	" \x01(\v2\x19.calltree.v1.ValidatorSetR\badmitted\"\xb1\x01\n" +
+	" \x01(\v2\x19.calltree.v1.ValidatorSetR\badmitted\"\xc5\x01\n" +
 	"\aSettled\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12\x1a\n" +
@@ -269,7 +278,8 @@ const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
 	"\x05proof\x18\x04 \x01(\fR\x05proof\x12\x16\n" +
 	"\x06height\x18\x05 \x01(\x04R\x06height\x12\x1c\n" +
 	"\tsubmitter\x18\x06 \x01(\tR\tsubmitter\x12\x0e\n" +
-	"\x02id\x18\a \x01(\tR\x02idB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
+	"\x02id\x18\a \x01(\tR\x02id\x12\x12\n" +
+	"\x04tree\x18\x10 \x01(\fR\x04treeB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_calltree_ledger_v1_fate_proto_rawDescOnce sync.Once

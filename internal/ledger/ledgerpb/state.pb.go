@@ -726,7 +726,8 @@ type Stream struct {
 	Told   uint64 `protobuf:"varint,79,opt,name=told,proto3" json:"told,omitempty"`
 	ToldIn uint64 `protobuf:"varint,80,opt,name=told_in,json=toldIn,proto3" json:"told_in,omitempty"`
 	// The ledgers that the peer last said it has yet to hear, about a tree from before its cut.
-	Unheard       []string `protobuf:"bytes,81,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	Unheard       []string  `protobuf:"bytes,81,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	Missed        []*Missed `protobuf:"bytes,82,rep,name=missed,proto3" json:"missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1037,6 +1038,13 @@ func (x *Stream) GetToldIn() uint64 {
 func (x *Stream) GetUnheard() []string {
 	if x != nil {
 		return x.Unheard
+	}
+	return nil
+}
+
+func (x *Stream) GetMissed() []*Missed {
+	if x != nil {
+		return x.Missed
 	}
 	return nil
 }
@@ -3108,7 +3116,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\fretired_keys\x18* \x03(\fR\vretiredKeys\x12#\n" +
 	"\rresizing_from\x18$ \x01(\x04R\fresizingFrom\x12%\n" +
 	"\x0emembers_stored\x18< \x01(\bR\rmembersStored\x12,\n" +
-	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\xe0\v\n" +
+	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\x94\f\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -3155,7 +3163,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x04done\x18N \x01(\v2\x18.calltree.ledger.v1.DoneR\x04done\x12\x12\n" +
 	"\x04told\x18O \x01(\x04R\x04told\x12\x17\n" +
 	"\atold_in\x18P \x01(\x04R\x06toldIn\x12\x18\n" +
-	"\aunheard\x18Q \x03(\tR\aunheard\"\xa2\x01\n" +
+	"\aunheard\x18Q \x03(\tR\aunheard\x122\n" +
+	"\x06missed\x18R \x03(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\"\xa2\x01\n" +
 	"\tSentBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
@@ -3423,10 +3432,11 @@ var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*Restart)(nil),              // 35: calltree.ledger.v1.Restart
 	(*Standing)(nil),             // 36: calltree.ledger.v1.Standing
 	(*Done)(nil),                 // 37: calltree.ledger.v1.Done
-	(*Tree)(nil),                 // 38: calltree.ledger.v1.Tree
-	(*wire.PlannedHold)(nil),     // 39: calltree.v1.PlannedHold
-	(*Call)(nil),                 // 40: calltree.ledger.v1.Call
-	(*wire.Fault)(nil),           // 41: calltree.v1.Fault
+	(*Missed)(nil),               // 38: calltree.ledger.v1.Missed
+	(*Tree)(nil),                 // 39: calltree.ledger.v1.Tree
+	(*wire.PlannedHold)(nil),     // 40: calltree.v1.PlannedHold
+	(*Call)(nil),                 // 41: calltree.ledger.v1.Call
+	(*wire.Fault)(nil),           // 42: calltree.v1.Fault
 }
 var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	2,  // 0: calltree.ledger.v1.Saved.chain:type_name -> calltree.ledger.v1.Chain
@@ -3463,30 +3473,31 @@ var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	23, // 31: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
 	36, // 32: calltree.ledger.v1.Stream.standing:type_name -> calltree.ledger.v1.Standing
 	37, // 33: calltree.ledger.v1.Stream.done:type_name -> calltree.ledger.v1.Done
-	38, // 34: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	9,  // 35: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	12, // 36: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	18, // 37: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	11, // 38: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	8,  // 39: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	39, // 40: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
-	40, // 41: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	10, // 42: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	41, // 43: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
-	0,  // 44: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
-	17, // 45: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	16, // 46: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	15, // 47: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
-	15, // 48: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
-	13, // 49: calltree.ledger.v1.Hold.stretches:type_name -> calltree.ledger.v1.Stretch
-	14, // 50: calltree.ledger.v1.Stretch.debits:type_name -> calltree.ledger.v1.Side
-	14, // 51: calltree.ledger.v1.Stretch.credits:type_name -> calltree.ledger.v1.Side
-	21, // 52: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	38, // 34: calltree.ledger.v1.Stream.missed:type_name -> calltree.ledger.v1.Missed
+	39, // 35: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	9,  // 36: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	12, // 37: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	18, // 38: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	11, // 39: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	8,  // 40: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	40, // 41: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
+	41, // 42: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	10, // 43: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	42, // 44: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
+	0,  // 45: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
+	17, // 46: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	16, // 47: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	15, // 48: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
+	15, // 49: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
+	13, // 50: calltree.ledger.v1.Hold.stretches:type_name -> calltree.ledger.v1.Stretch
+	14, // 51: calltree.ledger.v1.Stretch.debits:type_name -> calltree.ledger.v1.Side
+	14, // 52: calltree.ledger.v1.Stretch.credits:type_name -> calltree.ledger.v1.Side
+	21, // 53: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }

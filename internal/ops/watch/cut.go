@@ -66,19 +66,19 @@ func moment(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC33
 
 // LatestCut returns the latest cut of a ledger that a Trust has been shown, or nil. The ledger is not asked.
 func LatestCut(trust *receipt.Trust, ledger string) *Cut {
-	file, unaccepted := &wire.Succession{Handovers: trust.Handovers(ledger)}, trust.Unaccepted(ledger)
+	file, _ := cut.Latest(trust.Handovers(ledger))
+	unaccepted := trust.Unaccepted(ledger)
 	if unaccepted != nil {
 		file = unaccepted.File
 	}
-	for ; len(file.Handovers) > 0; file.Handovers = file.Handovers[:len(file.Handovers)-1] {
-		if header := cut.Of(file); header != nil {
-			return &Cut{
-				Name: cut.Name(cut.Certificate(file).Header), Number: header.Cut.Number, Kept: header.Height - 1, TimeMs: header.TimeMs,
-				Loss: !header.Cut.Whole, Accepted: unaccepted == nil,
-			}
-		}
+	header := cut.Of(file)
+	if header == nil {
+		return nil
 	}
-	return nil
+	return &Cut{
+		Name: cut.Name(cut.Certificate(file).Header), Number: header.Cut.Number, Kept: header.Height - 1, TimeMs: header.TimeMs,
+		Loss: !header.Cut.Whole, Accepted: unaccepted == nil,
+	}
 }
 
 // addCut comes after the validators and the inspection, if there is one.
@@ -115,6 +115,10 @@ func (h *Health) addCut(trust *receipt.Trust) {
 		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf("deals with %s from the cut until %s may be split without having been named, "+
 			"so look there before you send one again",
 			unlisted.Peer, moment(unlisted.UntilMs)))
+		if unlisted.Unreconciled {
+			h.problem("runs only calls with a new UUIDv7, until members have looked for their lost calls on %s: see `propose reconciled`",
+				unlisted.Peer)
+		}
 	}
 	for _, barred := range state.GetBarred() {
 		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf(

@@ -72,6 +72,16 @@ func Of(s *wire.Succession) *wire.Header {
 	return header.Header
 }
 
+// Latest returns the file of the last cut among some handovers, or nil, and those that come after it.
+func Latest(handovers []*wire.Certificate) (file *wire.Succession, later []*wire.Certificate) {
+	for n := len(handovers); n > 0; n-- {
+		if file := (&wire.Succession{Version: limits.Version, Handovers: handovers[:n:n]}); Of(file) != nil {
+			return file, handovers[n:]
+		}
+	}
+	return nil, handovers
+}
+
 // ByLedger divides the handovers of several ledgers, which lie end to end in a proposal.
 func ByLedger(s *wire.Succession) (parts []*wire.Succession) {
 	var last string
@@ -179,7 +189,7 @@ func (d *Draft) Describe() string {
 	lines := []string{Summary(Certificate(d.File).Header, d.Header)}
 	if !d.Cut.Whole {
 		lines = append(lines, "Peers name the lost deals that they have applied, but none from before they switched to format 5, "+
-			"or older than their retention of ids. Such a deal stays split unnamed, and may be paid twice if it is sent again.")
+			"or older than their retention of ids. Only calls with a new UUIDv7 then run, until `propose reconciled`.")
 	}
 	for seat, v := range d.Next.Validators {
 		if d.Ending.Seat(v.NodeKey) != seat || !proto.Equal(v, d.Ending.Validators[seat]) {

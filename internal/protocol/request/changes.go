@@ -46,6 +46,8 @@ func Subject(part *wire.Proposal) string {
 		return LedgerSubject(change.Peer.GetLedger())
 	case *wire.Proposal_Expulsion:
 		return LedgerSubject(change.Expulsion)
+	case *wire.Proposal_Reconciled:
+		return subject("the lost deals with", change.Reconciled)
 	case *wire.Proposal_Limits:
 		return "the set of limits"
 	case *wire.Proposal_Activation:
@@ -64,7 +66,7 @@ func Subject(part *wire.Proposal) string {
 func Joinable(part *wire.Proposal) bool {
 	switch part.Change.(type) {
 	case *wire.Proposal_Member, *wire.Proposal_Rotation, *wire.Proposal_Observer, *wire.Proposal_Site,
-		*wire.Proposal_Peer, *wire.Proposal_Expulsion, *wire.Proposal_Limits, *wire.Proposal_Activation:
+		*wire.Proposal_Peer, *wire.Proposal_Expulsion, *wire.Proposal_Limits, *wire.Proposal_Activation, *wire.Proposal_Reconciled:
 		return true
 	}
 	return false

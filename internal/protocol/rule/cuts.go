@@ -2,9 +2,11 @@ package rule
 
 // The rules of format 6 for cuts.
 const (
-	CutsNamed       Rule = 6 // a cut has a nonce, each later header has its digest, and a peer hears only the cut that it accepted
-	CommitsDenied   Rule = 6 // a tree from before its root's cut aborts only once every possible participant has denied its commit
-	LostCommitsSent Rule = 6 // records keep their proofs, and a root sends its lost commits to the participants that lack them
-	LostIDsMatch    Rule = 6 // the id of a commit that its root has lost stands for any call of the same signers
-	PeersCompared   Rule = 6 // after a loss, a ledger takes its peers' word for which ledgers it must hear, and which are expelled
+	CutsNamed        Rule = 6 // a cut has a nonce, each later header has its digest, and a peer hears only the cut that it accepted
+	CommitsDenied    Rule = 6 // a tree from before its root's cut aborts only once every possible participant has denied its commit
+	LostCommitsSent  Rule = 6 // records keep their proofs, and a root sends its lost commits to the participants that lack them
+	LostIDsMatch     Rule = 6 // the id of a commit that its root has lost stands for any call of the same signers
+	PeersCompared    Rule = 6 // after a loss, a ledger takes its peers' word for which ledgers it must hear, and which are expelled
+	UnlistedDoubted  Rule = 6 // a deal that no peer could list neither runs again nor counts as applied
+	DropsOutlastCuts Rule = 6 // no cut hides a settled tree from its root, or has a commit applied that was named as dropped
 )

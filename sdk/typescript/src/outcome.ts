@@ -18,7 +18,7 @@ const statuses = {
 } as const;
 
 const doubts = {
-  too_old: ["too_old", "the id is so old that the ledger cannot tell whether it ran"],
+  too_old: ["too_old", "the ledger cannot tell whether the id ran, for its age or for a cut"],
   running: ["pending", "the call has begun and is not decided"],
   unknown: ["no_record", "the ledger remembers no such call that this signer may see"],
 } as const;

@@ -54,6 +54,8 @@ type node struct {
 	file      *wire.Succession
 	// lossy says that it has had a cut which admits a loss.
 	lossy bool
+	// ranOn says that its old validators have run on after a cut. Their blocks are lost too, if it opens without hearing a peer.
+	ranOn bool
 	// expelled has the ledgers that its operators have ever expelled, and the tick from which they let each back.
 	expelled map[*node]int
 	// slowUntil is the tick before which its operators accept no cut.
@@ -92,6 +94,9 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 	faults := map[int]func(){}
 	for range 1 + w.IntN(4) {
 		faults[10+w.IntN(stormTicks-10)] = pick(w, w.cutOne, w.cutOne, w.cutOne, w.cutAll)
+	}
+	if len(w.nodes) > 2 && w.chance(50) {
+		w.strand(faults)
 	}
 	for ; w.tick < stormTicks; w.tick++ {
 		if fault := faults[w.tick]; fault != nil {
@@ -240,10 +245,21 @@ func (w *world) govern(n *node, payload *wire.Payload) {
 	}
 }
 
-func (w *world) cutOne() {
-	if w.chance(50) {
-		pick(w, w.nodes...).slowUntil = w.tick + 60
+// strand has a root lose commits that one peer has not heard of, while another that has is slow to accept the cut.
+func (w *world) strand(faults map[int]func()) {
+	order, at := w.Perm(len(w.nodes)), 20+w.IntN(60)
+	root, holder, told := w.nodes[order[0]], w.nodes[order[1]], w.nodes[order[2]]
+	for before := range 6 {
+		faults[at-before-1] = func() { w.addSale(root, holder, told) }
 	}
+	faults[at] = func() { holder.deaf[root] = at + 10 }
+	faults[at+8] = func() {
+		told.slowUntil = stormTicks
+		w.cut(root, w.IntN(20), false)
+	}
+}
+
+func (w *world) cutOne() {
 	if n := pick(w, w.nodes...); w.chance(30) {
 		w.cut(n, 0, true)
 	} else {
@@ -269,7 +285,7 @@ func (w *world) cut(n *node, lost int, whole bool) {
 		w.execute(n, n.replica, &wire.Payload{})
 	}
 	if n.zombie = nil; w.stormy() && n.View().Rotation == nil && w.chance(30) {
-		n.zombie = &replica{Ledger: must(n.Twin())}
+		n.zombie, n.ranOn = &replica{Ledger: must(n.Twin())}, true
 		w.tally["old sets that ran on"]++
 	}
 	kept := max(len(n.history)-lost, 1)

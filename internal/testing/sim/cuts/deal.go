@@ -56,6 +56,15 @@ func (w *world) addDeal() {
 	w.deals = append(w.deals, d)
 }
 
+// addSale adds a deal whose root calls the others side by side.
+func (w *world) addSale(ledgers ...*node) {
+	d := &deal{id: strconv.Itoa(len(w.deals)), attempt: 1}
+	for place, n := range ledgers {
+		d.parts = append(d.parts, &part{name: fmt.Sprintf("%s-%d", d.id, place), at: n, parallel: true})
+	}
+	d.parts[0].children, w.deals = d.parts[1:], append(w.deals, d)
+}
+
 func (p *part) method() string { return p.at.name + "/" + contractName + ".run" }
 func (p *part) args() []byte   { return strconv.AppendQuote(nil, p.name) }
 
@@ -74,7 +83,7 @@ func (w *world) calls(n *node) (calls [][]byte) {
 // hear is the clients, who also hear blocks that are then lost.
 func (w *world) hear(result *ledger.Result) {
 	for _, leaf := range result.Leaves {
-		if o := leaf.GetOutcome(); o != nil && o.Status != wire.Status_STATUS_REFUSED {
+		if o := leaf.GetOutcome(); o != nil && o.Status != wire.Status_STATUS_REFUSED && o.Status != wire.Status_STATUS_TOO_OLD {
 			w.deals[must(strconv.Atoi(o.Id))].answered = true
 		}
 	}

@@ -35,6 +35,8 @@ func (w *world) unfinished() error {
 	return nil
 }
 
+func (n *node) hasLost() bool { return n.lossy || n.ranOn && len(n.expelled) > 0 }
+
 // judge goes by the ledgers' states, and by the blocks that they have kept.
 func (w *world) judge() error {
 	states, split, committed := map[*node]map[string]string{}, map[string][]*node{}, map[string]bool{}
@@ -84,7 +86,7 @@ func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []
 		if runs == "" && !slices.Contains(droppers, p.at.name) {
 			unnamed = append(unnamed, p.at.name)
 		}
-		if !p.at.lossy && (runs != "" || !disowns(p.at)) {
+		if !p.at.hasLost() && (runs != "" || !disowns(p.at)) {
 			onHealthy[runs != ""] = true
 		}
 	}
@@ -97,7 +99,7 @@ func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []
 		return false
 	})
 	whole := len(traces) == len(d.parts) && !again && !mixed
-	switch lossy := slices.ContainsFunc(d.parts, func(p *part) bool { return p.at.lossy }); {
+	switch lossy := slices.ContainsFunc(d.parts, func(p *part) bool { return p.at.hasLost() }); {
 	case again || mixed:
 		return fmt.Errorf("its parts are of different runs: %v", where)
 	case len(onHealthy) > 1:

@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"crypto/sha256"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/certify/certifytest"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+)
+
+func standingOf(ledger string, peers ...*wire.PeerState) standing {
+	return standing{Inspection: &wire.Inspection{Ledger: ledger, Validators: &wire.ValidatorSet{Ledger: ledger}, Peers: peers}}
+}
+
+func TestANewLedgerExpelsThoseThatTheOthersHave(t *testing.T) {
+	joining := standingOf("new", &wire.PeerState{Ledger: "sound"}, &wire.PeerState{Ledger: "founder"})
+	joining.named = []standing{
+		joining,
+		standingOf("sound", &wire.PeerState{Ledger: "founder", Expelled: true}, &wire.PeerState{Ledger: "later", Expelled: true}),
+		standingOf("later", &wire.PeerState{Ledger: "sound"}, &wire.PeerState{Ledger: "founder"}),
+	}
+	proposal := new(wire.Proposal)
+	if err := joining.registerOthers(proposal); err != nil || proposal.GetExpulsion() != "founder" {
+		t.Errorf("got %v, and %v", proposal, err)
+	}
+}
+
+func TestOnlyARegistrationThatWasMadeIsRepeatedAfterACut(t *testing.T) {
+	file, _ := protojson.Marshal(&wire.Checkpoint{Version: limits.Version, Consortium: make([]byte, sha256.Size)})
+	trust, err := receipt.FromCheckpoint(file)
+	if err != nil || trust.AddLedger(certifytest.New("forgotten", wire.Scheme_SCHEME_ED25519).Set) != nil {
+		t.Fatal("no trust:", err)
+	}
+	s := &session{Client: client.New(client.Config{Trust: trust})}
+	defer s.Close()
+	forgotten := standingOf("forgotten", &wire.PeerState{Ledger: "a", Received: 1})
+	stranger, recovered := standingOf("stranger", &wire.PeerState{Ledger: "a"}), standingOf("a")
+	forgotten.session, stranger.session = s, s
+	recovered.named = []standing{recovered, forgotten, stranger}
+	if lost := recovered.lostRegistrations(); len(lost) != 1 || lost[0].GetPeer().GetLedger() != "forgotten" {
+		t.Errorf("got %v", lost)
+	}
+}

@@ -1,0 +1,127 @@
+package ledger
+
+import (
+	"slices"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/anchor"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/wire"
+)
+
+// A cut may go back further than a peer's records, or the ledger may open without that peer. Their deals of that period cannot be
+// listed, and neither end may take that for there having been none.
+//
+// The ledger that was cut runs no call that may be of the period. A UUIDv7 says when it was made. Any other id could be, so none
+// runs until the ledger's operators say that members have looked for their calls on the peer.
+//
+// The peer knows which of its own blocks the other has never heard of. It calls no commit of those applied there.
+
+// listedPrefix is followed by a peer and an id's key. The commit is from a period that the peer has missed, but it had a record.
+const listedPrefix = "#lr/"
+
+// mayBeUnlisted reports whether an id with no final outcome here may have committed in a period that some peer has not listed.
+func (l *Ledger) mayBeUnlisted(id string) bool {
+	return slices.ContainsFunc(l.charter.Cut.GetUnlisted(), func(period *wire.Unlisted) bool {
+		dateMs, dated := request.IDDate(id)
+		return dated && dateMs <= period.UntilMs || !dated && period.Unreconciled
+	})
+}
+
+// isUnlisted is mayBeUnlisted for an id that may be known. A lost block may have committed a later attempt than a refused one.
+func (l *Ledger) isUnlisted(id string, used *usedID) bool {
+	return l.has(rule.UnlistedDoubted) && l.mayBeUnlisted(id) && (used == nil || used.outcome.Status == wire.Status_STATUS_REFUSED)
+}
+
+// noteUnlisted takes the peer's Done after this ledger's own cut.
+func (v levelling) noteUnlisted(unlistedMs int64) {
+	l, state := v.l, v.l.changeCut()
+	period := &wire.Unlisted{Peer: v.Peer(), Unreconciled: l.has(rule.UnlistedDoubted)}
+	if period.UntilMs = min(unlistedMs, l.clock.TimeMs); period.Unreconciled { // A later time would bar new ids.
+		period.UntilMs = min(period.UntilMs+limits.IDGraceMs, l.clock.TimeMs) // A submitter's clock may have been ahead.
+	}
+	state.Unlisted = slices.DeleteFunc(state.Unlisted, func(u *wire.Unlisted) bool {
+		return u.Peer == v.Peer() && (u.Unheard || unlistedMs > 0 && u.UntilMs <= period.UntilMs)
+	})
+	if unlistedMs > 0 {
+		state.Unlisted = append(state.Unlisted, period)
+	}
+}
+
+// noteUnheard comes as the ledger opens, for the ledgers that it has expelled in order to. That goes for a whole cut too, since
+// only they could have shown that it is not.
+func (l *Ledger) noteUnheard() {
+	state := l.changeCut()
+	for _, name := range state.Named {
+		if other := l.streams[name]; other == nil || !(levelling{l, other}).heard() {
+			state.Unlisted = append(state.Unlisted, &wire.Unlisted{Peer: name, UntilMs: l.clock.TimeMs, Unreconciled: true, Unheard: true})
+		}
+	}
+}
+
+func (l *Ledger) checkReconciled(peer string) *wire.Fault {
+	if !slices.ContainsFunc(l.charter.Cut.GetUnlisted(), func(u *wire.Unlisted) bool { return u.Peer == peer && u.Unreconciled }) {
+		return l.fault(contract.Invalid, reason.NoChange)
+	}
+	return nil
+}
+
+func (l *Ledger) reconcile(peer string) {
+	for _, period := range l.changeCut().Unlisted {
+		period.Unreconciled = period.Unreconciled && period.Peer != peer
+	}
+}
+
+// heardHeight is for a Standing.
+func (v levelling) heardHeight() *uint64 {
+	if !v.l.has(rule.UnlistedDoubted) {
+		return nil
+	}
+	encoded := v.Fenced
+	if v.Latest != nil {
+		encoded = v.Latest.Header
+	}
+	header, _ := anchor.Decode(encoded) // This ledger has checked it.
+	return new(header.GetHeight())
+}
+
+// missed is nil unless the peer has lost commits of this ledger's whose records are gone.
+func (v levelling) missed() *ledgerpb.Missed {
+	theirs := v.Restart.Theirs
+	untilMs := v.sentLog.unlistedMs(theirs.TakenEnds)
+	if untilMs == 0 || !theirs.OwnCut || theirs.HeardHeight == nil || v.Cuts == 0 {
+		return nil
+	}
+	return &ledgerpb.Missed{AfterHeight: *theirs.HeardHeight, LastHeight: v.l.chain.Height, UntilMs: untilMs}
+}
+
+// noteListed follows the sending of a record. The peer answers for its commits itself.
+func (v levelling) noteListed(record *ledgerpb.Record) {
+	missed := v.missed()
+	for _, commit := range record.Commits {
+		if missed != nil && record.TimeMs <= missed.UntilMs {
+			v.l.store.Set(listedPrefix+v.Peer()+"/"+idKey(commit.Signers[0], commit.Id), []byte{1})
+		}
+	}
+}
+
+// noteMissed completes the outcome of a commit. An old id keeps no proof to say who took part, so that is just not called
+// applied.
+func (l *Ledger) noteMissed(key string, outcome *wire.Outcome) {
+	for _, p := range l.peers {
+		within := func(m *ledgerpb.Missed) bool {
+			return m.AfterHeight < outcome.Height && outcome.Height <= m.LastHeight && outcome.DecidedMs <= m.UntilMs
+		}
+		switch {
+		case !slices.ContainsFunc(p.Missed, within) || l.store.Get(listedPrefix+p.Peer()+"/"+key) != nil:
+		case outcome.DecidedMs == 0:
+			outcome.Applied = false
+		case slices.Contains(request.LedgersOfProof(outcome.Nonce), p.Peer()) && !slices.Contains(outcome.DroppedBy, p.Peer()):
+			outcome.Applied, outcome.DroppedBy = false, append(outcome.DroppedBy, p.Peer())
+		}
+	}
+}
