@@ -12,4 +12,4 @@ then copies it from the other validators.
 
 **Test.** `TestOnlyAnObjectThatAloneKeepsFailingIsDamaged`.
 
-**Cost and limits.** It takes about 16 s to tell. An object that the server refuses outright, as one in a cold tier, still counts as an outage.
+**Cost and limits.** It takes about 16 s to tell, for each such object in turn. An object that the server refuses outright, as one in a cold tier, still counts as an outage.

@@ -241,6 +241,14 @@ func TestWhatAKilledWriteHasLeftIsDeleted(t *testing.T) {
 	}
 }
 
+func TestAShorterCopyGoesOnceTheLongerIsShipped(t *testing.T) {
+	b := newLightBench(t)
+	b.check(b.shipHistory(t.Context(), b.label(), b.height))
+	if stored := b.files("history/*"); len(stored) != 1 {
+		t.Errorf("the segment is stored as %v", stored)
+	}
+}
+
 func TestAShipperThatGetsNoBlocksIsBehind(t *testing.T) {
 	b := newLightBench(t)
 	b.queue.latest.at = b.queue.latest.at.Add(-time.Hour)

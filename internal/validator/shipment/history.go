@@ -129,6 +129,7 @@ func (s *Shipper) shipHistory(ctx context.Context, label Label, through uint64) 
 		if err := s.shipSegment(ctx, Span{uint64(len(handovers)), segment.First, end}, contents); err != nil {
 			return err
 		}
+		_ = s.dropShorterSegments(ctx) // The next tidying tries again, and reports a failure.
 	}
 	return s.weighHistory(ctx, label, epochs.coverage(s.history.spans))
 }
