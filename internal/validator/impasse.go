@@ -2,7 +2,6 @@ package validator
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,16 +12,22 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-const impasseCheckEvery = 5 * time.Second
+const (
+	impasseCheckEvery = 5 * time.Second
+	// quietChecks is how many checks ask nothing once a snapshot is on offer. A question keeps this validator's pins at the
+	// others, and the pause is long enough for those to lapse.
+	quietChecks = 12
+)
 
-// impasse is when a quorum is in touch, and so few of it have the ledger's state that they could all be lying. Only operators
+// impasse is when a quorum is in touch, and so few of it share any later checkpoint that they could all be lying. Only operators
 // can choose to believe those. A validator that gets no further finds that out by asking the seats for their checkpoints.
 type impasse struct {
 	reached atomic.Bool
 
 	mu sync.Mutex
-	// checkpoints has the latest of each seat that has answered since this validator's last block, or zero if that seat is stale.
-	checkpoints map[mesh.Key]uint64
+	// checkpoints has the list of each seat that has answered since the last check. A stale seat's is empty.
+	checkpoints map[mesh.Key][]uint64
+	quietFor    int
 }
 
 func (i *impasse) hear(from mesh.Key, message []byte) {
@@ -30,31 +35,39 @@ func (i *impasse) hear(from mesh.Key, message []byte) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	if i.checkpoints != nil && (held != nil || stale != nil) {
-		i.checkpoints[from] = slices.Max(append(held.GetHeights(), 0))
+		i.checkpoints[from] = held.GetHeights()
 	}
 }
 
 func (i *impasse) forget() {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	i.checkpoints = map[mesh.Key]uint64{}
+	i.checkpoints, i.quietFor = map[mesh.Key][]uint64{}, 0
 	i.reached.Store(false)
 }
 
-// judge returns the seats that have yet to answer. The others are not asked again, which would keep this validator's pins there.
-func (i *impasse) judge(height uint64, self mesh.Key, set *wire.ValidatorSet) (silent []mesh.Key) {
+// judge uses up the answers, and returns the seats to ask before the next check.
+func (i *impasse) judge(height uint64, self mesh.Key, set *wire.ValidatorSet) []mesh.Key {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	var ahead int
-	for _, seat := range driver.Others(self, set.GetValidators()) {
-		if checkpoint, answered := i.checkpoints[seat]; !answered {
-			silent = append(silent, seat)
-		} else if checkpoint > height {
-			ahead++
+	defer clear(i.checkpoints)
+	others := driver.Others(self, set.GetValidators())
+	sharedBy := func(seats int) bool { return len(snapshot.CommonHeights(i.checkpoints, others, seats, height+1)) > 0 }
+	inTouch, offered := set.Seats(), sharedBy(set.Witnesses())
+	for _, seat := range others {
+		if _, answered := i.checkpoints[seat]; !answered {
+			inTouch--
 		}
 	}
-	i.reached.Store(set.Seats()-len(silent) >= set.Quorum() && 0 < ahead && ahead < set.Witnesses())
-	return silent
+	i.reached.Store(inTouch >= set.Quorum() && sharedBy(1) && !offered)
+	if offered {
+		i.quietFor = quietChecks
+	}
+	if i.quietFor > 0 {
+		i.quietFor--
+		return nil
+	}
+	return others
 }
 
 func (n *node) watchForImpasse(ctx context.Context) error {

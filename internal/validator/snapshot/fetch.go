@@ -140,7 +140,7 @@ func (f *Fetcher) agree(ctx context.Context, atLeast uint64) (*offer, error) {
 			living := slices.DeleteFunc(slices.Clone(seats), func(seat order.NodeKey) bool {
 				return unanswered[seat] > forgetAfter && vouches[seat] == nil
 			})
-			common := commonHeights(held, living, f.validators().Witnesses(), atLeast)
+			common := CommonHeights(held, living, f.validators().Witnesses(), atLeast)
 			switch waited := time.Since(began); {
 			case len(common) == 0 && waited > listPatience && len(held)+1 >= f.validators().Quorum():
 				return nil, ErrNoneMade
@@ -188,7 +188,8 @@ func (f *Fetcher) seats() (keys []order.NodeKey) {
 	return keys
 }
 
-func commonHeights(held map[order.NodeKey][]uint64, seats []order.NodeKey, vouchers int, atLeast uint64) (common []uint64) {
+// CommonHeights returns the checkpoints, at or above a height, that enough of some seats list.
+func CommonHeights(held map[order.NodeKey][]uint64, seats []order.NodeKey, vouchers int, atLeast uint64) (common []uint64) {
 	holders := map[uint64]int{}
 	for _, seat := range seats {
 		for _, height := range slices.Compact(slices.Sorted(slices.Values(held[seat]))) {
