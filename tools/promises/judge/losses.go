@@ -56,6 +56,11 @@ func (j *judge) checkLosses() {
 			j.fail(record.Atomic, "%s ends as %s, not %q", key, value, want[key])
 		}
 	}
+	for key, value := range want {
+		if last[key] == "" {
+			j.fail(record.Atomic, "%s has vanished, and should be %s", key, value)
+		}
+	}
 	for key, missing := range bumps {
 		if missing != 0 {
 			j.fail(record.Atomic, "%s has %+d bumps too many", key, -missing)
@@ -76,6 +81,10 @@ func (j *judge) checkLosses() {
 			j.fail(record.Isolated, "%s was read as %s, and is not in the last state", read.Key, read.Value)
 		}
 	}
+	j.findSurvivors()
+	j.checkOverdrafts()
+	j.checkOverdue()
+	j.checkLostRoots()
 }
 
 func (j *judge) wasCut(ledger string) bool {
@@ -113,7 +122,7 @@ func (j *judge) checkFate(call *record.Call, has map[string]bool, namedBy []stri
 			j.fail(record.Durable, "%s was committed in a block that was kept, and %s lacks it", call.Name(), root)
 		case status == wire.Status_STATUS_REJECTED && on != nil && send.Outcome.GetStanding().GetDroppedBy() == nil:
 			j.fail(record.Atomic, "%s was rejected in a block that was kept, and is on %v", call.Name(), on)
-		case send.Verdict == record.Unknown && !send.Abandoned && send.Code != "split" && !j.Lost(send.Receipt):
+		case send.Verdict == record.Unknown && !send.Abandoned && send.Code != "split":
 			j.fail(record.Answered, "%s got no outcome: %s", call.Name(), send.Reason)
 		}
 	}

@@ -2,7 +2,9 @@ package judge
 
 import (
 	"slices"
+	"strconv"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -33,14 +35,44 @@ func (l *lossy) commit(id, root string, height uint64, marks ...string) *record.
 	header, _ := proto.Marshal(&wire.Header{Ledger: root, Height: height})
 	call := &record.Call{ID: id, Method: root + "/c.m", Signers: []string{"alice"}, Plan: record.Plan{Writes: record.State{}}}
 	call.Sends = []*record.Send{{
-		Verdict: record.Accepted, Outcome: &wire.Outcome{Status: wire.Status_STATUS_COMMITTED},
-		Receipt: &wire.Receipt{Certificate: &wire.Certificate{Header: header}},
+		Verdict: record.Accepted, Outcome: &wire.Outcome{Id: id, Status: wire.Status_STATUS_COMMITTED},
+		Receipt: &wire.Receipt{Ledger: root, Certificate: &wire.Certificate{Header: header}},
 	}}
 	for _, mark := range marks {
 		call.Plan.Writes[mark] = "{}"
 	}
 	l.Calls = append(l.Calls, call)
 	return call
+}
+
+// pay adds a whole call that moves money from a to b, and takes two seconds.
+func (l *lossy) pay(id string, sent float64, sum int64) {
+	call := l.commit(id, "a", 20, "a/c/mark/"+id, "b/c/mark/"+id)
+	call.Plan.Moves = map[string]int64{"a/c/pot": -sum, "b/c/pot": sum}
+	call.Sends[0].Sent, call.Sends[0].Saved, call.Sends[0].Applied = at(sent), at(sent+1), at(sent+2)
+	l.last["a/c/mark/"+id], l.last["b/c/mark/"+id] = "{}", "{}"
+	for key, change := range call.Plan.Moves {
+		l.last[key] = strconv.FormatInt(amount(l.last[key])+change, 10)
+	}
+}
+
+// linger has b keep an old hold of a's through two round trips, which begin at second 10.
+func (l *lossy) linger(resumed float64) {
+	l.Faults = []record.Fault{{Command: "resume b", Began: at(resumed - 1), Done: at(resumed)}}
+	l.pay("3", 10, 1)
+	l.pay("4", 20, 1)
+	for n := range witnesses {
+		hold := record.Overdue{Ledger: "b", Root: "a", Validator: strconv.Itoa(n), At: at(40), Age: time.Minute, Seats: seats}
+		l.Overdue = append(l.Overdue, hold)
+	}
+}
+
+func TestAHoldThatACutBringsBackIsNotOverdue(t *testing.T) {
+	l := newLossy()
+	l.linger(30)
+	if got := l.judged().Violations; len(got) > 0 {
+		t.Error(got)
+	}
 }
 
 func (l *lossy) judged() Report {
@@ -69,6 +101,11 @@ func TestPlantedLossesAreCaught(t *testing.T) {
 		{"a part of a call on one ledger", record.Atomic, func(l *lossy) { l.split.Plan.Writes["a/c/mark/3"] = "{}" }},
 		{"a debit that ran again", record.Atomic, func(l *lossy) { l.last["a/c/pot"] = "80" }},
 		{"a bump that ran again", record.Atomic, func(l *lossy) { l.last["a/c/register/x"] = `{"n":2}` }},
+		{"a balance that has vanished", record.Atomic, func(l *lossy) { delete(l.last, "b/c/pot") }},
+		{"an overdraft that is made good", record.Solvent, func(l *lossy) { l.pay("3", 10, 95); l.pay("4", 20, -95) }},
+		{"a lost credit that is spent", record.Solvent, func(l *lossy) { l.pay("3", 10, -105) }},
+		{"a hold that stays after the cut", record.Released, func(l *lossy) { l.linger(5) }},
+		{"a lost outcome from another ledger", record.Certified, func(l *lossy) { l.split.Sends[0].Receipt.Ledger = "b" }},
 		{"a lost event", record.Atomic, func(l *lossy) { l.split.Plan.Events = map[string]string{`"1"`: "a"} }},
 		{"a rejection that ran", record.Atomic, func(l *lossy) { l.split.Sends[0].Outcome.Status = wire.Status_STATUS_REJECTED }},
 		{"a read of what never was", record.Isolated, func(l *lossy) { l.Reads = []*record.Read{{Key: "a/c/mark/9", Value: "{}"}} }},

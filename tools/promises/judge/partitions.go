@@ -26,7 +26,7 @@ func writesOn(call *record.Call, ledger string) bool {
 	return false
 }
 
-// checkOverdue needs no knowledge of the faults. Once a hold's deadline has passed, one commit from its root carries the
+// checkOverdue knows of no fault but cuts. Once a hold's deadline has passed, one commit from its root carries the
 // holder's notice there, and a second brings the abort back, since nothing overtakes within a stream.
 func (j *judge) checkOverdue() {
 	var deadline time.Duration
@@ -35,7 +35,7 @@ func (j *judge) checkOverdue() {
 	}
 	late := map[[2]string][]string{}
 	for _, hold := range j.Overdue {
-		due := hold.At.Add(deadline + maxBehind - hold.Age)
+		due := j.afterCuts(hold, hold.At.Add(deadline+maxBehind-hold.Age))
 		link := [2]string{hold.Root, hold.Ledger}
 		seen := hold.At.Add(-maxAhead - j.Slack)
 		if slices.Contains(late[link], hold.Validator) || !j.roundTrip(link, j.roundTrip(link, due)).Before(seen) {

@@ -18,7 +18,7 @@ type funds struct {
 // checkOverdrafts checks that every debit was covered by the time that it was saved.
 func (j *judge) checkOverdrafts() {
 	f := funds{map[string]int64{}, map[*commit]bool{}, map[string][]*commit{}}
-	for key := range j.movers {
+	for key := range j.First {
 		f.most[key] = amount(j.First[key])
 	}
 	undecided := slices.SortedFunc(slices.Values(j.commits), func(a, b *commit) int { return a.earliest().Compare(b.earliest()) })

@@ -1,0 +1,68 @@
+package judge
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"harbourline.example/calltree/tools/promises/record"
+	"harbourline.example/calltree/wire"
+)
+
+// findSurvivors takes for commits the parts of calls that the ledgers have after the cuts. A part counts as saved when a block
+// that was kept said so, or else once the run is over.
+func (j *judge) findSurvivors() {
+	const longestRun = 24 * time.Hour
+	for _, call := range j.Calls {
+		part, has := *call, map[string]bool{}
+		part.Plan.Writes, part.Plan.Moves = maps.Clone(call.Plan.Writes), maps.Clone(call.Plan.Moves)
+		maps.DeleteFunc(part.Plan.Writes, func(key, _ string) bool { return j.Last[0][key] == "" })
+		for key := range part.Plan.Writes {
+			has[ledgerOf(key)] = true
+		}
+		if len(has) == 0 || call.Plan.Impostor {
+			continue
+		}
+		maps.DeleteFunc(part.Plan.Moves, func(key string, _ int64) bool { return !has[ledgerOf(key)] })
+		c := &commit{Call: &part}
+		for _, send := range call.Sends {
+			c.sent = earlier(c.sent, send.Sent)
+			if send.Outcome.GetStatus() == wire.Status_STATUS_COMMITTED && !j.Lost(send.Receipt) {
+				c.saved, c.applied = earlier(c.saved, send.Saved), earlier(c.applied, send.Applied)
+			}
+		}
+		c.saved = earlier(c.saved, c.sent.Add(longestRun))
+		j.commits = append(j.commits, c)
+	}
+}
+
+// afterCuts puts off the time at which a hold is due until its ledger and its root have resumed, since a cut may bring back a
+// hold that a lost block had released.
+func (j *judge) afterCuts(hold record.Overdue, due time.Time) time.Time {
+	for _, fault := range j.Faults {
+		names, resumed := strings.CutPrefix(fault.Command, "resume ")
+		cut := strings.Fields(names)
+		if resumed && (slices.Contains(cut, hold.Ledger) || slices.Contains(cut, hold.Root)) &&
+			fault.Began.Before(hold.At.Add(maxBehind)) && fault.Done.After(due) {
+			due = fault.Done
+		}
+	}
+	return due
+}
+
+// checkLostRoots demands that an outcome with no method, which is learnt from peers after a cut, is from the call's root.
+func (j *judge) checkLostRoots() {
+	entries, rooted := slices.Concat(j.History, j.MemberHistory, j.Followed, j.Observed), map[[2]string]bool{}
+	for _, call := range j.Calls {
+		rooted[[2]string{ledgerOf(call.Method), call.ID}] = true
+		for _, send := range call.Sends {
+			entries = append(entries, record.Entry{Outcome: send.Outcome, Receipt: send.Receipt})
+		}
+	}
+	for _, entry := range entries {
+		if o, by := entry.Outcome, entry.Receipt.GetLedger(); o != nil && o.Method == "" && !rooted[[2]string{by, o.Id}] {
+			j.fail(record.Certified, "%s gives an outcome of %s, and is not its root", by, o.Id)
+		}
+	}
+}
