@@ -199,7 +199,7 @@ func statement(ctx context.Context, c *client.Client, period client.Period) (who
 // expect fetches bob's statement, which must have just the changes of the blocks above one height and up to another.
 func (b *bank) expect(c *client.Client, period client.Period, after, upTo uint64) (client.Sheet, int) {
 	b.t.Helper()
-	got, sheets, err := statement(b.t.Context(), c, period)
+	got, sheets, err := statement(patient(b.t), c, period)
 	want := slices.DeleteFunc(slices.Clone(b.changes), func(c client.Change) bool { return c.Height <= after || c.Height > upTo })
 	if err != nil || !slices.Equal(got.Changes, want) ||
 		got.Opening != b.balanceAfter(after) || got.Closing != b.balanceAfter(upTo) {

@@ -190,9 +190,13 @@ func TestTwoLiarsCannotMakeUpAnObserver(t *testing.T) {
 	}
 }
 
+// On a real clock, a crowded machine could make the client give up on the observer.
 func TestAStatementComesFromTheObserverWhileThatAnswers(t *testing.T) {
-	t.Parallel()
-	b := newBank(t, 0)
+	synctest.Test(t, askObserverAndSeats)
+}
+
+func askObserverAndSeats(t *testing.T) {
+	b := newBankOn(newScriptOn(t, listenInMemory), 0)
 	d := b.admit()
 	observer, seats, c := tally(d), tally(b.doors[:]...), b.client()
 	for range 20 {
