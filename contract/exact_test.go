@@ -25,7 +25,10 @@ const (
 type takingHost struct {
 	oneRecordHost
 	format uint32
+	caller string
 }
+
+func (h *takingHost) Caller() string { return h.caller }
 
 func (h *takingHost) BeforeFormat4() bool                      { return !rule.ExactValues.In(h.format) }
 func (h *takingHost) Follows(r rule.Rule) bool                 { return r.In(h.format) }

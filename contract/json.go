@@ -44,7 +44,7 @@ func decode[T any](host Host, encoded []byte, from source) (value T, err *fault.
 	if layout.rivals && fault.BeforeFormat3(host) {
 		layout = layout.format2
 	}
-	r := reader{tokens: tokens{text: encoded}, from: from, listsEnums: layout.delicate && follows(rule.EnumsListed)}
+	r := reader{tokens: tokens{text: encoded}, from: from, host: host, listsEnums: layout.delicate && follows(rule.EnumsListed)}
 	value, err = readAs[T](&r, layout)
 	if meter, ok := host.(Meter); ok && r.steps > 0 && !fault.BeforeFormat3(host) {
 		meter.Spend(r.steps)

@@ -45,6 +45,8 @@ type reader struct {
 	lax bool
 	// listsEnums has a list of bytes read by their own methods, if they have any.
 	listsEnums bool
+	// host is set with listsEnums.
+	host Host
 	// steps is what a block is charged for the lists and maps that have been read, besides the bytes of their text. Each
 	// element is one step, since it may take far more memory than its two bytes.
 	steps int
@@ -281,18 +283,20 @@ func (r *reader) list(s *shape, v reflect.Value) *fault.Fault {
 }
 
 // enums reads a list of bytes that have methods. Those with none for writing come in base64, and are checked all the same.
+// A method for text cannot check a number, so then only a contract may send that.
 func (r *reader) enums(s *shape, v reflect.Value) *fault.Fault {
 	if r.token[0] == '[' {
 		return r.list(s, v)
 	}
-	if !r.token.String() || s.element.kind != customKind || writesItself(v.Type().Elem()) {
+	checked := s.element.kind == customKind
+	if !r.token.String() || writesItself(v.Type().Elem()) || !checked && r.from == fromCaller && r.host.Caller() == "" {
 		return fault.New(reason.JSONNotArray)
 	}
 	text, err := r.unquote()
 	if err == nil {
 		err = setText(s, v, text)
 	}
-	for i := 0; err == nil && i < v.Len(); i++ {
+	for i := 0; checked && err == nil && i < v.Len(); i++ {
 		each := reader{tokens: tokens{text: strconv.AppendUint(nil, v.Index(i).Uint(), 10)}, from: r.from}
 		r.steps++
 		v.Index(i).SetZero()

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 )
 
 // A type does not show what its own method for reading does. One that decodes into a copy of its struct, as most do, still
@@ -24,6 +25,9 @@ func untyped(text []byte) any {
 
 // includes reports whether two JSON values are the same, but for further members in the objects of the first.
 func includes(whole, part any) bool {
+	if isNothing(whole) && isNothing(part) {
+		return true
+	}
 	switch part := part.(type) {
 	case []any:
 		list, isList := whole.([]any)
@@ -38,6 +42,12 @@ func includes(whole, part any) bool {
 		return isObject
 	}
 	return whole == part
+}
+
+// isNothing is true of null, [] and {}, which Go's own nil and empty values are written as.
+func isNothing(data any) bool {
+	v := reflect.ValueOf(data)
+	return data == nil || (v.Kind() == reflect.Slice || v.Kind() == reflect.Map) && v.Len() == 0
 }
 
 // holdsHeir reports whether some struct in a type, at any depth, embeds a type that reads itself.
@@ -65,7 +75,7 @@ func isHeir(t reflect.Type) bool {
 	return false
 }
 
-// passedOver finds a field of such a struct that is empty, although the data from which it was read has a value for it.
+// passedOver finds a field of such a struct that has not been given the value which the data has for it.
 func passedOver(v reflect.Value, data any) (found *loss) {
 	list, _ := data.([]any)
 	object, _ := data.(map[string]any)
@@ -98,22 +108,35 @@ func passedOver(v reflect.Value, data any) (found *loss) {
 }
 
 func passedOverIn(v reflect.Value, object map[string]any) *loss {
-	t := v.Type()
+	t, names := v.Type(), slices.Sorted(maps.Keys(object))
+	heir := isHeir(t)
 	for _, f := range fieldsOf(t) {
-		data := object[f.name]
-		if data == nil {
+		name := f.name
+		if _, exact := object[name]; !exact { // Package json then takes another case.
+			if i := slices.IndexFunc(names, func(other string) bool { return strings.EqualFold(other, name) }); i >= 0 {
+				name = names[i]
+			}
+		}
+		if object[name] == nil {
 			continue
 		}
-		member, behindNil := v.FieldByIndexErr(f.index)
-		empty := behindNil != nil || member.IsZero()
-		if empty && isHeir(t) && !isReadByGiver(t, f) && fills(data, t.FieldByIndex(f.index).Type, f.shape) {
+		member := memberOf(v, f)
+		if heir && !isReadByGiver(t, f) && lacks(member, object[name], f.shape) && ignores(v, f, object, name) {
 			return &loss{t, f.name}
 		}
-		if found := passedOver(member, data); found != nil {
+		if found := passedOver(member, object[name]); found != nil {
 			return found
 		}
 	}
 	return nil
+}
+
+// memberOf returns zero for a field behind a nil pointer.
+func memberOf(v reflect.Value, f field) reflect.Value {
+	if member, behindNil := v.FieldByIndexErr(f.index); behindNil == nil {
+		return member
+	}
+	return reflect.Zero(v.Type().FieldByIndex(f.index).Type)
 }
 
 // isReadByGiver reports whether a field belongs to an embedded struct that declares its method, and so chooses what to keep.
@@ -125,10 +148,29 @@ func isReadByGiver(t reflect.Type, f field) bool {
 	return readerOf(owner, false) != "" && !isHeir(owner)
 }
 
-// fills reports whether some data, read by itself, gives more than an empty value of a type.
-func fills(data any, t reflect.Type, s *shape) bool {
+// lacks reports whether a field is not what its data gives when that is read by itself.
+func lacks(member reflect.Value, data any, s *shape) bool {
+	alone, ok := readData(data, member.Type(), s)
+	return ok && !isSame(alone, member) && (!isEmpty(alone) || !isEmpty(member))
+}
+
+// ignores reports whether a struct's method gives a field its value whatever the data has there. If not, it has converted the data.
+func ignores(v reflect.Value, f field, object map[string]any, name string) bool {
+	spoiled := maps.Clone(object)
+	spoiled[name] = []any{[]any{true}}
+	other, ok := readData(spoiled, v.Type(), layoutOf(v.Type()).shape)
+	return ok && isSame(memberOf(other, f), memberOf(v, f))
+}
+
+func isSame(a, b reflect.Value) bool {
+	return a.CanInterface() && b.CanInterface() && reflect.DeepEqual(a.Interface(), b.Interface())
+}
+
+// readData takes a panic for a refusal, since a type's method need not expect data that no caller has sent.
+func readData(data any, t reflect.Type, s *shape) (v reflect.Value, ok bool) {
+	defer func() { _ = recover() }()
 	text, err := encodeDelicate(&data)
-	v := reflect.New(t).Elem()
+	v = reflect.New(t).Elem()
 	r := reader{tokens: tokens{text: text}, from: fromStore}
-	return err == nil && r.read(s, v) == nil && !v.IsZero() && !isEmpty(v)
+	return v, err == nil && r.read(s, v) == nil
 }

@@ -31,11 +31,16 @@ type (
 		Tag
 		Owed int64
 	}
+	// preset is copied, with a default.
+	preset stake
+	// converted writes its usual debt of 0 as 500.
+	converted stake
 	// forgetful embeds nothing, and reads only one of its fields.
 	forgetful struct{ Name, Note string }
 	defaulted struct {
 		Currency string `json:",omitempty"`
 		Terms    any
+		Tags     map[string]string
 	}
 )
 
@@ -68,6 +73,20 @@ func (m *mended) UnmarshalJSON(text []byte) error {
 	return errors.Join(json.Unmarshal(text, &m.Debtor), json.Unmarshal(text, &struct{ Owed *int64 }{&m.Owed}))
 }
 
+func (p *preset) UnmarshalJSON(text []byte) error {
+	p.Owed = 1
+	return json.Unmarshal(text, (*stake)(p))
+}
+
+func (c converted) MarshalJSON() ([]byte, error) {
+	return json.Marshal(stake{c.Debtor, c.Owed + 500})
+}
+
+func (c *converted) UnmarshalJSON(text []byte) error {
+	defer func() { c.Owed -= 500 }()
+	return json.Unmarshal(text, (*mended)(c))
+}
+
 func (s taggedSum) MarshalText() ([]byte, error) { return fmt.Append(nil, s.Text, ":", s.Owed), nil }
 
 func (f *forgetful) UnmarshalJSON(text []byte) error {
@@ -77,7 +96,11 @@ func (f *forgetful) UnmarshalJSON(text []byte) error {
 func (d *defaulted) UnmarshalJSON(text []byte) error {
 	type plain defaulted
 	d.Currency = "USD"
-	return json.Unmarshal(text, (*plain)(d))
+	err := json.Unmarshal(text, (*plain)(d))
+	if d.Tags == nil {
+		d.Tags = map[string]string{}
+	}
+	return err
 }
 
 // argumentsFail says why a text is not taken as the one argument of a method.
@@ -118,6 +141,11 @@ func TestNoMethodForReadingLosesAFieldUnnoticed(t *testing.T) {
 	wantLossRefused(t, struct{ copied }{copied(debt)}, true)
 	wantLossRefused(t, taggedSum{Tag{"bob"}, 500}, true)
 	wantLossRefused(t, map[taggedSum]bool{{Tag{"bob"}, 500}: true}, true)
+	wantLossRefused(t, preset(debt), true)
+	if _, failure := argumentsFail[copied](6, `{"Name":"bob","owed":500}`); failure == "" {
+		t.Error("a debt whose name is in lower case is lost")
+	}
+	wantLossRefused(t, converted{}, false)
 	wantLossRefused(t, mended(debt), false)
 	wantLossRefused(t, stakes{{Debtor: debt.Debtor}}, false)
 	wantLossRefused(t, defaulted{Terms: struct{ Z, A string }{"z", "a"}}, false)
@@ -134,6 +162,8 @@ type (
 	permission uint8
 	// digit is written as any byte is.
 	digit uint8
+	// unwritten is a permission that is written so too.
+	unwritten uint8
 )
 
 var permissions = []string{"read", "pay"}
@@ -147,6 +177,8 @@ func (p *permission) UnmarshalText(text []byte) error {
 	}
 	return nil
 }
+
+func (u *unwritten) UnmarshalText(text []byte) error { return (*permission)(u).UnmarshalText(text) }
 
 func (d *digit) UnmarshalJSON(text []byte) error {
 	if len(text) != 1 {
@@ -169,6 +201,12 @@ func TestAListOfByteSizedEnumsIsReadByTheirMethod(t *testing.T) {
 	wantList[digit](t, 6, `[1,2]`, 1, 2)
 	wantList[digit](t, 6, `"AQI="`, 1, 2)
 	wantList[digit](t, 6, `"/w=="`)
+	wantList[unwritten](t, 6, `["pay"]`, 1)
+	wantList[unwritten](t, 6, `"/w=="`)
+	count := contract.Func(func(_ contract.Context, list []unwritten) (int, error) { return len(list), nil })
+	if got := count.Run(&takingHost{format: 6, caller: "a/b"}, []byte(`"AAE="`)); string(got) != "2" {
+		t.Errorf("a contract's own list has %s elements", got)
+	}
 	wantList[byte](t, 6, `"/w=="`, 255)
 	wantList[byte](t, 6, `[1]`)
 	wantList[permission](t, 5, `["read","pay"]`)
