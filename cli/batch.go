@@ -31,7 +31,8 @@ signers and args are the same, and any other is one argument. Whole numbers, tru
 as text. A column named NAME:text, NAME:int, NAME:bool or NAME:json says which it is.
 
 A CSV file is sent only if it has the count and the sum that you state with --rows and --sum, or confirm at a terminal.
-Take them from your own books. They catch a row of totals, a row that is there twice, and a file that was cut short.
+JSON Lines need the count if their arguments hold any number. Take the figures from your own books. They catch a row of
+totals, a row that is there twice, and a file that was cut short. CSV must end in a line break, unless its last cell is summed.
 
 The whole file is checked first, and nothing is sent if a line is bad. Each id commits at most once, so after any failure
 run the same file again. Lines that were decided before are marked as repeats.
@@ -59,7 +60,7 @@ func (app App) batchCommand() *cobra.Command {
 		Example: app.examples(
 			"batch payments.csv --method cash/bank.transfer --as inst02 --rows 2 --sum amount=134950 --csv outcomes.csv",
 			"batch payroll.csv --method cash/bank.transfer --as inst02 --id-prefix payroll-2027-03",
-			"batch deals.jsonl --as inst02 --json > outcomes.jsonl"),
+			"batch deals.jsonl --as inst02 --rows 500 --json > outcomes.jsonl"),
 		Args: cobra.ExactArgs(1),
 	}
 	flags := command.Flags()
@@ -69,7 +70,7 @@ func (app App) batchCommand() *cobra.Command {
 	flags.StringVar(&b.IDPrefix, "id-prefix", "", "make ids for lines that have none, from this `name` and what they say")
 	flags.BoolVar(&b.reusePrefix, "reuse-prefix", false, "count lines that were sent under the prefix before as those payments")
 	flags.BoolVar(&b.check, "check", false, "print each line as it is read, with no connection, and send nothing")
-	flags.BoolVar(&b.sender.Terms.DryRun, "dry-run", false, "rehearse each line by itself, and change nothing")
+	flags.BoolVar(&b.sender.Terms.DryRun, "dry-run", false, "rehearse each line that would run, by itself, and change nothing")
 	flags.Uint32Var(&b.sender.Terms.ContractVersion, "contract-version", 0, "the only `version` of the root's contract that may run")
 	flags.IntVar(&b.sender.Parallel, "parallel", 4096, "how many calls may be under way; 1 runs them in the file's order")
 	flags.DurationVar(&b.sender.Terms.Patience, "patience", 30*time.Second, "retry each refusal for this long; 0 is one attempt")
@@ -96,7 +97,7 @@ func (app App) batchCommand() *cobra.Command {
 		return b.run(ctx, s, file.Lines)
 	})
 	command.RunE = func(command *cobra.Command, args []string) error {
-		if err := removeReport(b.csvFile); err != nil {
+		if err := removeReport(b.csvFile, b.sender.Terms.DryRun); err != nil {
 			return usageError("%w\nNothing was sent", err)
 		}
 		return run(command, args)
@@ -140,11 +141,14 @@ func (b *batchFlags) end(ctx context.Context, prefix batch.Prefix) error {
 		"To record the end, run the same file with --reuse-prefix, which pays nothing twice", err.Error())
 }
 
-var reportColumns = []string{"line", "id", "outcome", "repeat", "applied", "height", "code", "reason", "result"}
+var (
+	reportColumns = []string{"line", "id", "outcome", "repeat", "applied", "height", "code", "reason", "result"}
+	dryRunColumns = append(slices.Clone(reportColumns), "dry_run")
+)
 
 // removeReport removes the outcomes of an earlier run, which would pass for those of this one if it failed or was killed. Any
-// other file is kept, since it may be the file of calls, whichever way that is being read.
-func removeReport(path string) error {
+// other file is kept, since it may be the file of calls, whichever way that is being read. A dry run keeps real outcomes too.
+func removeReport(path string, dryRun bool) error {
 	info, err := os.Lstat(path)
 	if path == "-" || err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
 		return nil //nolint:nilerr // If the path is unusable, that is reported when it is written.
@@ -154,8 +158,12 @@ func removeReport(path string) error {
 		return err
 	}
 	defer file.Close()
-	if header, _ := csv.NewReader(io.LimitReader(file, 1<<10)).Read(); !slices.Equal(header, reportColumns) {
+	switch header, _ := csv.NewReader(io.LimitReader(file, 1<<10)).Read(); {
+	case slices.Equal(header, dryRunColumns):
+	case !slices.Equal(header, reportColumns):
 		return fmt.Errorf("--csv would replace %s, which is not a file of outcomes: name another file", path)
+	case dryRun:
+		return fmt.Errorf("--csv would replace the real outcomes in %s with those of a dry run: name another file", path)
 	}
 	return errors.Join(os.Remove(path), durable.SyncDir(filepath.Dir(path)))
 }
@@ -232,9 +240,6 @@ func (b *batchFlags) send(
 	report := func(r batch.Result) error {
 		line := lineOutcome{r.Number, r.Repeat, view.OfCall(r.ID, r.Outcome, r.Err, r.Unapplied)}
 		line.Call = r.Method
-		if line.Outcome.Outcome == view.Split {
-			r.Err = cmp.Or(r.Err, r.Unapplied)
-		}
 		count.add(line, r.Err)
 		return printer(line)
 	}
@@ -278,6 +283,8 @@ func (b *batchFlags) printer(out io.Writer) func(lineOutcome) error {
 			}
 			if line.Repeat {
 				line.Outcome.Outcome += " (repeat)"
+			} else if line.DryRun && line.Outcome.Outcome != view.Rehearsed {
+				line.Outcome.Outcome += " (dry run)"
 			}
 			text := fmt.Sprintf("%d  %s  %s  %s  %s", line.Line, line.ID, line.Outcome.Outcome, what, line.caveat())
 			_, err := fmt.Fprintln(out, plain(strings.TrimSpace(text)))
@@ -287,6 +294,10 @@ func (b *batchFlags) printer(out io.Writer) func(lineOutcome) error {
 	writer := csv.NewWriter(noFlush{out})
 	writer.UseCRLF = true
 	rows := [][]string{reportColumns}
+	if b.sender.Terms.DryRun {
+		rows[0] = dryRunColumns
+	}
+	width := len(rows[0])
 	return func(line lineOutcome) error {
 		var height string
 		if line.Height != 0 {
@@ -296,8 +307,8 @@ func (b *batchFlags) printer(out io.Writer) func(lineOutcome) error {
 		return writer.WriteAll(append(rows, []string{
 			strconv.Itoa(line.Line), inert(line.ID), line.Outcome.Outcome, strconv.FormatBool(line.Repeat),
 			strconv.FormatBool(line.Applied), height, inert(line.Code), inert(cmp.Or(line.Reason, line.caveat())),
-			inert(string(line.Result)),
-		}))
+			inert(string(line.Result)), strconv.FormatBool(line.DryRun),
+		}[:width]))
 	}
 }
 

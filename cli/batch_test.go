@@ -24,6 +24,7 @@ func TestWaysIn(t *testing.T) {
 	testKillingABatch(u, dir)
 	testABatchWithFailures(u)
 	testGateway(u)
+	testADryRunAnswersAsTheRealRunWould(u)
 	testAPrefixBelongsToOneRun(u)
 	testAContractsCodeIsNotTakenForTheLedgers(u)
 	testAnInterruptedRunEndsItsPrefix(u)
@@ -112,9 +113,9 @@ func testABatchWithFailures(u user) {
 	batch(`{"id":"a"}`, "--rows 0").exits(2).says("--rows says 0")
 	batch("id,ledger,amount\na,west,1\nb,west,1.5", "").exits(2).says("line 3", "Nothing was sent")
 	batch("id,ledger,amuont\na,west,1", "--rows 1 --sum amuont=1").exits(2).says("line 2", "amuont", "Nothing was sent")
-	batch("id,ledger,amount,memo\na,west,1,\nb,west,1,\nc,west,1,\nd,west,,", "--rows 4 --sum amount=3").
+	batch("id,ledger,amount,memo\na,west,1,\nb,west,1,\nc,west,1,\nd,west,,\n", "--rows 4 --sum amount=3").
 		exits(2).says("line 5", "missing")
-	batch("id,method\na,east/wallet.steal", "--rows 1").exits(2).says("line 2", "no method")
+	batch("id,method\na,east/wallet.steal\n", "--rows 1").exits(2).says("line 2", "no method")
 	batch("id,method\na,north/wallet.pay", "").exits(2).says("line 2", "no ledger")
 	batch("id,signers\na,zed", "").exits(2).says("line 2", "no key")
 	batch("id,ledger,amount\na,west,1", "--csv "+file).exits(2).says("would replace")
@@ -130,13 +131,13 @@ func testABatchWithFailures(u user) {
 {"id":"=b","args":{"ledger":"west","amount":2,"memo":"=1+1"}}
 
 {"id":"c","args":{"ledger":"west","amount":4}}`
-	got := fmt.Sprint(batch(mixed, "--json --parallel 1").exits(3).says("line 3", "2 committed, 1 rejected").outcomes())
+	got := fmt.Sprint(batch(mixed, "--rows 3 --json --parallel 1").exits(3).says("line 3", "2 committed, 1 rejected").outcomes())
 	want := "[{1 a committed  false true} {3 =b rejected unwanted false false} {5 c committed  false true}]"
 	if got != want {
 		u.Errorf("got %s", got)
 	}
 	report := filepath.Join(u.TempDir(), "report.csv")
-	batch(strings.Replace(mixed, ":4", ":8", 1), "--csv "+report).exits(6).says("line 5")
+	batch(strings.Replace(mixed, ":4", ":8", 1), "--rows 3 --csv "+report).exits(6).says("line 5")
 	result{T: u.T, stdout: read(u.T, report)}.
 		says("1,a,committed,true,true,", "3,'=b,rejected,true,", "5,c,invalid,false,false,,id_reused")
 	user{T: u.T}.try("batch %s --csv %s --network %s.missing", file, report, file).exits(1)
@@ -151,6 +152,28 @@ func testABatchWithFailures(u user) {
 	batch(mixed, "--csv "+copied).exits(2).says("would replace")
 	if got := u.balance("west", "bob") - before; got != 5 {
 		u.Errorf("bob got %d", got)
+	}
+}
+
+func testADryRunAnswersAsTheRealRunWould(u user) {
+	dir := u.TempDir()
+	outcomes, trial := filepath.Join(dir, "outcomes.csv"), filepath.Join(dir, "trial.csv")
+	batch := func(rows, flags string) result {
+		return u.try("batch %s %s %s", write(u.T, filepath.Join(dir, "f.csv"), "id,ledger,amount,memo\n"+rows), asAlice, flags)
+	}
+	const sent = "paid,west,1,\nbad,west,1,reject:no\n"
+	batch(sent+"mended,west,1,reject:no\n", "--rows 3 --sum amount=3 --csv "+outcomes).exits(3)
+	kept, before := read(u.T, outcomes), u.balance("west", "bob")
+	const edited = sent + "mended,west,1,\nnew,west,1,\nnew-bad,west,1,reject:no\n"
+	batch(edited, "--dry-run --csv "+outcomes).exits(2).says("real outcomes")
+	batch(edited, "--dry-run").exits(6).says("paid  committed (repeat)", "new-bad  rejected (dry run)")
+	for range 2 {
+		batch(edited, "--dry-run --csv "+trial).exits(6)
+	}
+	result{T: u.T, stdout: read(u.T, trial)}.
+		says("result,dry_run", "2,paid,committed,true,", "3,bad,rejected,true,", ",id_reused,", "5,new,rehearsed,", ",true\r\n")
+	if read(u.T, outcomes) != kept || u.balance("west", "bob") != before {
+		u.Error("a dry run has changed something")
 	}
 }
 

@@ -37,6 +37,9 @@ func (b *batchFlags) agree(ctx context.Context, command *cobra.Command, file *ba
 	if err != nil {
 		return err
 	}
+	if err := file.CheckEnd(found); err != nil {
+		return err
+	}
 	question := plain(fmt.Sprintf("%s has %s.", b.subject, found)) + "\nDo your own books say the same? Type yes to send it: "
 	if !confirmed(ctx, keyboard, command.ErrOrStderr(), question) {
 		return errors.New("the figures were not confirmed")

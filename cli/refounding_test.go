@@ -22,7 +22,7 @@ func TestAConsortiumThatIsFoundedAgainPaysNoRetry(t *testing.T) {
 		old.alice.run(pay, id)
 	}
 	file := write(t, old.path("calls.jsonl"), `{"args": {"ledger": "east", "amount": 100}}`+"\n")
-	batch := "batch " + file + " --method east/wallet.pay --id-prefix march"
+	batch := "batch " + file + " --method east/wallet.pay --rows 1 --id-prefix march"
 	old.alice.run("%s", batch)
 	for _, name := range east {
 		old.running[name].stop(syscall.SIGTERM)

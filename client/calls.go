@@ -90,10 +90,13 @@ func (f *flight) join(second *flight) {
 func (c *calls) succeed(f *flight, outcome *Outcome, err error) {
 	// A rejection from before the contract ran, as for a wrong key, may have been about the submission and not the call.
 	final := outcome != nil && errors.Is(err, ErrRejected) && outcome.ContractVersion != 0
+	// With the way to the ledger shut, a successor would be refused as not sent, although this flight may have committed the call.
+	_, atCut := errors.AsType[*receipt.UnacceptedError](err)
+	shut := c.closed || atCut
 	for i, next := range f.successors {
 		// The ledger's refusal may be older than a submission that came after it was asked for, and the call may have committed since.
 		shared := errors.Is(err, ErrRefused) && (outcome == nil || i < f.askedFor)
-		if now := time.Now(); final || c.closed || shared && !next.patientAt(now) {
+		if now := time.Now(); final || shut || shared && !next.patientAt(now) {
 			next.waiters[0].saved(outcome, err)
 		} else {
 			next.rival = false
@@ -111,7 +114,6 @@ func (c *calls) admit(now time.Time, f *flight) {
 		f.giveUp(now, c.overloaded())
 	default:
 		f.enter(held)
-		f.lane.held.ReplaceOrInsert(f)
 	}
 }
 
@@ -188,10 +190,8 @@ func (c *calls) release(now time.Time, l *lane) {
 	for l.held.Len() > 0 {
 		switch f, _ := l.held.Min(); {
 		case !f.patientAt(now):
-			l.held.DeleteMin()
 			f.giveUp(now, c.overloaded())
 		case l.hasRoom(now):
-			l.held.DeleteMin()
 			c.begin(f)
 		default:
 			return

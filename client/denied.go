@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
@@ -50,27 +48,13 @@ func (c *Client) orStatus(callbacks Callbacks, draft *Draft, signers []Signer) C
 	return Callbacks{Saved: saved, Applied: callbacks.Applied}
 }
 
-// lastOutcome returns how a draft has ended, or that another call has ended under its id, or neither. The status of an id is all
-// that a ledger of format 3 will tell. It shows no withdrawal, nor which call had an old id, so the draft is then looked up.
+// lastOutcome returns how a draft has ended, or that another call has ended under its id, or neither.
 func (c *Client) lastOutcome(asker Signer, draft *Draft) *Outcome {
-	ofID, err := c.Status(c.ctx, asker, draft.ledger(), draft.call.Signers[0], draft.call.Id)
-	if err != nil {
+	outcome, err := c.recall(c.ctx, asker, draft)
+	if err != nil || !request.Over(outcome.Outcome) && (outcome.Standing == nil || !request.Over(outcome.Standing)) {
 		return nil
 	}
-	if draft.endedAs(ofID) {
-		return ofID
-	}
-	own, err := c.standing(c.ctx, asker, draft, &wire.InboxQuery{Action: &wire.InboxQuery_LookUp{LookUp: draft.encoded}})
-	switch {
-	case err != nil:
-	case request.Over(own.Outcome):
-		return own
-	case own.Status == wire.Status_STATUS_UNKNOWN && request.Over(ofID.Outcome): // The id was asked about first, so this is no race.
-		clash := proto.CloneOf(own.Outcome)
-		clash.Standing = ofID.Outcome
-		return &Outcome{Outcome: clash, Statement: own.Statement}
-	}
-	return nil
+	return outcome
 }
 
 // endedAs reports whether an outcome is the draft's last. As in a flight, a rejection counts only if the ledger has seen

@@ -257,7 +257,20 @@ func (f *flight) send(now time.Time, signed []byte) {
 	f.errand = f.calls.route.courier.Send(now, &wire.Item{Signed: &wire.Item_Call{Call: signed}}, f)
 }
 
-// enter keeps the lane's count and the courier in step with the stage.
+// backlog returns the queue in which the flight waits at its present stage, or nil.
+func (f *flight) backlog() *backlog {
+	switch f.stage {
+	case resting:
+		return f.calls.resting
+	case held:
+		return f.lane.held
+	default:
+		return nil
+	}
+}
+
+// enter keeps the lane's count, the backlogs and the courier in step with the stage. Nothing else changes them, so a flight
+// that has ended is in no queue from which it could be sent.
 func (f *flight) enter(next stage) {
 	if f.stage == signing || f.stage == deciding {
 		f.lane.open--
@@ -269,14 +282,15 @@ func (f *flight) enter(next stage) {
 		f.calls.route.courier.End(f.errand)
 		f.errand = nil
 	}
-	if f.stage == resting {
-		f.calls.resting.Delete(f)
+	if left := f.backlog(); left != nil {
+		left.Delete(f)
 	}
 	if next != stalled {
 		delete(f.calls.slow, f)
 	}
-	if f.stage = next; next == resting {
-		f.calls.resting.ReplaceOrInsert(f)
+	f.stage = next
+	if joined := f.backlog(); joined != nil {
+		joined.ReplaceOrInsert(f)
 	}
 }
 

@@ -270,10 +270,13 @@ func (qs *queries) abandon(code string, cause error) {
 	qs.resting, qs.toSign = nil, nil
 	clear(qs.signing)
 	for _, in := range qs.inquiries {
-		if code == CodeUnacceptedCut && (!in.isDecree() || !in.errand.Sent()) {
-			in.fail(refusal)
-		} else {
+		switch {
+		case code != CodeUnacceptedCut:
 			in.abandon(cause)
+		case in.mayHaveActed():
+			in.fail(unknown(code, qs.route.ledger, cause))
+		default:
+			in.fail(refusal)
 		}
 	}
 }
@@ -287,6 +290,12 @@ func (in *inquiry) Denied(decline *wire.Decline, taken bool) {
 }
 
 func (in *inquiry) isDecree() bool { return in.questions[0].key == "" && in.questions[0].alone == nil }
+
+// mayHaveActed reports whether a request that changes the ledger has left the client.
+func (in *inquiry) mayHaveActed() bool {
+	inbox := in.questions[0].alone.GetInbox()
+	return in.errand.Sent() && (in.isDecree() || inbox.GetSend() != nil || inbox.GetWithdraw() != nil)
+}
 
 func (in *inquiry) stale() bool {
 	return !in.signedAt.IsZero() && in.queries.route.now.stale(in.signedAt)
@@ -314,6 +323,7 @@ func (in *inquiry) end() {
 
 func failAll(questions []*question, err *Error) {
 	for _, q := range questions {
-		q.fail(err)
+		own := *err // An asker may change the kind.
+		q.fail(&own)
 	}
 }

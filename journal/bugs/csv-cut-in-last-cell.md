@@ -1,11 +1,13 @@
-# A CSV file that is cut inside its last cell is paid
+# A CSV file that was cut inside its last cell was paid
 
-This is open.
+**Found by.** A tester of e06120f6.
 
-**How it showed.** A file with the columns `id,amount,payee` ended in `bo` for `bob`. Its count and sum were right, so `batch` paid `bo`. An account `inst02:12` would become `inst02:1`.
+**How it showed.** A file lost its last two bytes. Its count and sum were right, so `batch` paid `inst02:1` in place of `inst02:12`.
 
-**Cause.** The sender's figures cover every other cut. This one looks like a whole file with no last line break, which some editors and spreadsheets save.
+**Cause.** No figure covers the last cell, unless that is summed.
 
-**Options.** The one exact rule refuses a file with no last line break, unless its last cell is summed, skipped or quoted. That also refuses those honest files, until a line break is added.
+**Fix.** CSV must end in a line break, unless its last cell is summed or skipped. A closing quote is no end, since it may be half of a doubled one.
 
-**Test.** `TestAFileThatIsCutInItsLastCellIsNotSent` in `internal/ops/batch`, which is expected to fail.
+**Cost.** A whole file with no last line break is refused until one is added.
+
+**Test.** `TestAFileThatIsCutAnywhereSendsNoOtherCalls`.

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -96,14 +97,11 @@ func (f *File) Figures(stated Figures) (Figures, error) {
 }
 
 // ErrUnstated means that a file needs figures which its sender has not given.
-var ErrUnstated = errors.New("a CSV file is sent only if it adds up to what you state, from your own books")
+var ErrUnstated = errors.New("this file is sent only if it adds up to what you state, from your own books")
 
-// Agree returns an error if the file differs from a figure that is stated. If it does not, but is CSV, and the count or every
-// sum is left out, the error is ErrUnstated.
+// Agree returns an error if the file differs from a figure that is stated. If it does not, but lacks one that it needs, the error
+// is ErrUnstated. CSV needs the count, and a sum if it has numbers. JSON Lines need the count if they have numbers.
 func (f *File) Agree(stated Figures) error {
-	if !f.isCSV && stated.Rows == 0 && len(stated.Sums) == 0 {
-		return nil
-	}
 	found, err := f.Figures(stated)
 	if err != nil {
 		return err
@@ -130,14 +128,39 @@ func (f *File) Agree(stated Figures) error {
 	switch names := slices.Sorted(maps.Keys(found.Sums)); {
 	case len(differences) > 0:
 		return fmt.Errorf("%s differs from your figures: %s.\n%s", f.name, strings.Join(differences, "; "), f.explain(excess))
-	case !f.isCSV || stated.Rows != 0 && (len(stated.Sums) > 0 || len(names) == 0):
+	case !f.isCSV && (stated.Rows != 0 || !slices.ContainsFunc(f.Lines, hasNumber)):
 		return nil
-	case len(names) == 0:
+	case stated.Rows != 0 && (len(stated.Sums) > 0 || len(names) == 0):
+		return f.CheckEnd(stated)
+	case len(names) == 0 || !f.isCSV:
 		return fmt.Errorf("%w: give the number of calls with --rows N", ErrUnstated)
 	default:
 		return fmt.Errorf("%w: give the number of calls with --rows N, and their total with --sum NAME=X, where NAME is %.200s",
 			ErrUnstated, strings.Join(names, " or "))
 	}
+}
+
+// hasNumber reports whether anything in a line's arguments could be an amount, at any depth, and in quotes or not.
+func hasNumber(line *Line) bool {
+	for decoder := jsontext.NewDecoder(bytes.NewBuffer(line.Args)); ; {
+		token, err := decoder.ReadToken()
+		if err != nil {
+			return false
+		}
+		if token.Kind() == '0' || token.Kind() == '"' && decimal.MatchString(token.String()) {
+			return true
+		}
+	}
+}
+
+// CheckEnd returns an error if a file that has some figures may still have been cut within its last cell. No count shows that,
+// and no sum of another column.
+func (f *File) CheckEnd(agreed Figures) error {
+	if f.unended == nil || f.unended.text != "" && agreed.Sums[f.unended.argument] != nil {
+		return nil
+	}
+	return blame(f.name, f.Lines[len(f.Lines)-1].Number, fmt.Errorf("the file ends in %.80q with no line break, "+
+		"so that cell may have been cut short: if your own books say that it is whole, add the line break", f.unended.text))
 }
 
 // explain says where to look in a file that has too much or too little. It decides nothing.

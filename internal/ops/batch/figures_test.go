@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -37,7 +38,12 @@ func TestAFileMustHaveItsSendersFigures(t *testing.T) {
 		{payments + "Total Energies,300", 3, "amount=600", "<nil>"},
 		{"name\nann\nben\n", 2, "", "<nil>"},
 		{"amount\n9223372036854775807\n9223372036854775807\n", 2, "amount=18446744073709551614", "<nil>"},
-		{lines, 0, "", "<nil>"},
+		{lines, 0, "", "--rows N"},
+		{lines, 0, "n=3.75", "--rows N"},
+		{`{"args":{"legs":[{"n":1}]}}`, 0, "", "--rows N"},
+		{`{"args":{"n":"12.50"}}`, 0, "", "--rows N"},
+		{lines, 2, "", "<nil>"},
+		{"amount,remark:skip\n1,no e", 1, "amount=1", "<nil>"},
 		{lines, 2, "n=3.75", "<nil>"},
 		{lines, 3, "", "it has 2 calls, and --rows says 3"},
 		{lines, 0, "n=3", "n adds up to 3.75, and --sum says 3"},
@@ -116,14 +122,34 @@ func TestAnIDMustSurviveEditing(t *testing.T) {
 	}
 }
 
-func TestAFileThatIsCutInItsLastCellIsNotSent(t *testing.T) {
-	const whole = "amount,payee\n100,inst02:7\n200,inst02:12\n"
-	if err := agree(whole, 2, "amount=300"); err != nil {
-		t.Fatal(err)
+func TestAFileThatIsCutAnywhereSendsNoOtherCalls(t *testing.T) {
+	for _, whole := range []string{
+		"id,amount,payee\na,100,inst02:7\nb,200,inst02:12\n",
+		"amount;payee;id\r\n100;ann;INV-2\r\n200;ben;INV-12\r\n",
+		"id,amount,payee\ra,100,ann\rb,200,benny\r",
+		"id,amount,payee\na,100,ann\nb,200,\"ben \"\"junior\"\"\"\n",
+		"id,amount,account\na,100,7\nb,200,12\n",
+		"id,payee,amount\na,ann,300\nb,ben,0\n",
+		"id,amount,signers\na,100,ann\nb,200,ann ben\n",
+		`{"id":"a","args":{"amount":100}}` + "\n" + `{"id":"b","args":{"amount":200}}` + "\n",
+	} {
+		if err := agree(whole, 2, "amount=300"); err != nil {
+			t.Fatal(err)
+		}
+		meant, _ := read(whole, defaults)
+		for end := range len(whole) {
+			sent, _ := read(whole[:end], defaults)
+			if (agree(whole[:end], 2, "amount=300") == nil || agree(whole[:end], 0) == nil) && !reflect.DeepEqual(sent, meant) {
+				t.Errorf("%q is sent, though it was cut from %q", whole[:end], whole)
+			}
+		}
 	}
+}
+
+func TestJSONLinesWithNoNumbersAreNotSentInPart(t *testing.T) {
 	var verdict error
-	if agree(strings.TrimSuffix(whole, "2\n"), 2, "amount=300") == nil {
-		verdict = errors.New("another account would be paid")
+	if agree(`{"id":"first-of-two","args":{"invoice":"INV-1"}}`+"\n", 0) == nil {
+		verdict = errors.New("the first line would be sent alone")
 	}
-	knownbug.Expect(t, verdict, "another account")
+	knownbug.Expect(t, verdict, "sent alone")
 }

@@ -69,6 +69,8 @@ type File struct {
 	isCSV bool
 	// title is the last line that was passed over as one, or zero.
 	title int
+	// unended is the last cell of a CSV file, if that is sent and no line break follows it.
+	unended *lastCell
 }
 
 // Read reads and checks a whole file of JSON Lines or CSV. Its error names the first few bad lines.

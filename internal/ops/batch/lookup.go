@@ -31,24 +31,66 @@ func (s Sender) lookUp(ctx context.Context, lines []*Line, places []int, arrival
 			// If the question fails, sending the lines finds out what is wrong.
 			outcomes, err := s.statuses(ctx, asker, ids...)
 			for n, place := range places {
-				if err == nil && lines[place].isDone(outcomes[n]) {
-					arrivals <- news{place, outcomes[n], nil, false}
-					arrivals <- news{place, outcomes[n], nil, true}
-				} else if ctx.Err() == nil {
-					s.start(lines[place], place, arrivals)
+				switch line := lines[place]; {
+				case err == nil && line.isDone(outcomes[n]):
+					repeat(outcomes[n], place, arrivals)
+				case ctx.Err() != nil:
+				case s.foresees && err != nil:
+					arrivals <- news{place: place, err: unknown(CodeNotSent, err)}
+				case s.foresees && (isKnown(outcomes[n]) || mayBeForgotten(line.ID)):
+					go s.foresee(ctx, line, place, arrivals)
+				default:
+					s.start(line, place, arrivals)
 				}
 			}
 		}()
 	}
 }
 
+func mayBeForgotten(id string) bool {
+	_, dated := request.IDDate(id)
+	return dated
+}
+
+// foresee rehearses a line only if the real run would run it. A rehearsal takes no notice of ids, so it would reject a line
+// that has been paid, for lack of the very funds that it took.
+func (s Sender) foresee(ctx context.Context, line *Line, place int, arrivals chan<- news) {
+	ctx, cancel := s.untilSilence(ctx)
+	defer cancel()
+	switch outcome, err := s.Client.Recall(ctx, s.callOf(line)); {
+	case err != nil:
+		arrivals <- news{place: place, err: unknown(CodeNotSent, err)}
+	case outcome.Status == wire.Status_STATUS_REFUSED, !isKnown(outcome) && outcome.Standing == nil:
+		s.start(line, place, arrivals)
+	default:
+		repeat(outcome, place, arrivals)
+	}
+}
+
+// repeat reports a line's earlier outcome, as the client would if the line were sent again.
+func repeat(outcome *client.Outcome, place int, arrivals chan<- news) {
+	arrivals <- news{place, outcome, outcome.Err(), false}
+	switch {
+	case outcome.Err() != nil:
+	case outcome.Applied:
+		arrivals <- news{place, outcome, nil, true}
+	default:
+		pending := &client.Error{Kind: client.ErrUnknown, Code: client.CodePending, Reason: "some ledger has yet to apply the commit"}
+		arrivals <- news{place, outcome, pending, true}
+	}
+}
+
+func (s Sender) untilSilence(ctx context.Context) (context.Context, context.CancelFunc) {
+	if s.Silence > 0 {
+		return context.WithTimeout(ctx, s.Silence)
+	}
+	return context.WithCancel(ctx)
+}
+
 // statuses asks about some ids of one submitter on one ledger.
 func (s Sender) statuses(ctx context.Context, owner idKey, ids ...string) ([]*client.Outcome, error) {
-	if s.Silence > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, s.Silence)
-		defer cancel()
-	}
+	ctx, cancel := s.untilSilence(ctx)
+	defer cancel()
 	return s.Client.Statuses(ctx, s.Keys[owner.submitter], owner.ledger, owner.submitter, ids...)
 }
 

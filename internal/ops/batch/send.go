@@ -25,12 +25,15 @@ type Sender struct {
 	Silence time.Duration
 	// Progress, if it is set, is called each second while Send runs. An error stops the run.
 	Progress func() error
+
+	// foresees is set in a dry run that must say what the real run would, even of lines whose ids have been used.
+	foresees bool
 }
 
 // Result is what became of a line.
 type Result struct {
 	*Line
-	// Outcome and Err are as the client gave them when the call was saved, or had failed.
+	// Err is nil only for a commit that stands on every ledger, or a dry run that would commit.
 	Outcome *client.Outcome
 	Err     error
 	// Unapplied is why a commit is not known to have been applied everywhere.
@@ -51,6 +54,7 @@ func (s Sender) Send(ctx context.Context, lines []*Line, report func(Result) err
 	if err != nil {
 		return GiveUp(lines, err, report)
 	}
+	s.foresees = s.Terms.DryRun
 	return s.send(ctx, lines, func(r Result) error {
 		if o := r.Outcome; o != nil && o.Height != 0 && o.Height <= began[r.Ledger()] {
 			r.Repeat = true
@@ -160,7 +164,7 @@ func (s Sender) send(ctx context.Context, lines []*Line, report func(Result) err
 // fill begins as many lines as may be under way.
 func (s Sender) fill(ctx context.Context, r *run, arrivals chan<- news) {
 	for r.started < len(r.lines) && ctx.Err() == nil {
-		together, asking := 1, r.doubted > 0 && !s.Terms.DryRun
+		together, asking := 1, s.foresees || r.doubted > 0 && !s.Terms.DryRun
 		if asking {
 			together = min(askedTogether, (s.Parallel+1)/2)
 		}
@@ -180,13 +184,17 @@ func (s Sender) fill(ctx context.Context, r *run, arrivals chan<- news) {
 	}
 }
 
-func (s Sender) start(line *Line, place int, arrivals chan<- news) {
+func (s Sender) callOf(line *Line) client.Call {
 	call := s.Terms
 	call.ID, call.Method, call.Args, call.Signers = line.ID, line.Method, line.Args, nil
 	for _, name := range line.Signers {
 		call.Signers = append(call.Signers, s.Keys[name])
 	}
-	s.Client.Go(call, client.Callbacks{
+	return call
+}
+
+func (s Sender) start(line *Line, place int, arrivals chan<- news) {
+	s.Client.Go(s.callOf(line), client.Callbacks{
 		Saved:   func(outcome *client.Outcome, err error) { arrivals <- news{place, outcome, err, false} },
 		Applied: func(outcome *client.Outcome, err error) { arrivals <- news{place, outcome, err, true} },
 	})
@@ -196,6 +204,9 @@ func (r *run) take(arrival news) {
 	p := r.results[arrival.place]
 	if arrival.applied {
 		p.Outcome, p.Unapplied = cmp.Or(arrival.outcome, p.Outcome), arrival.err // The later one may show a split.
+		if errors.Is(arrival.err, client.ErrSplit) || client.Lost(arrival.err) {
+			p.Err = arrival.err
+		}
 	} else {
 		p.Outcome, p.Err, p.savedAt = arrival.outcome, arrival.err, time.Now()
 	}

@@ -204,6 +204,9 @@ func Follow(ctx context.Context, c *client.Client, call client.Call, untilApplie
 	if client.Lost(unapplied) {
 		return shown, nil, unapplied
 	}
+	if failure, ok := errors.AsType[*client.Error](unapplied); ok && failure.Code == client.CodeTooOld {
+		return shown, outcome, unapplied // The root has forgotten the commit, which may be split.
+	}
 	if shown.Outcome == Split && len(outcome.Statement.GetOutcome().GetDroppedBy()) == 0 {
 		// The deciding block's receipt says only that the call committed. That of a repeat shows the split.
 		if call.Draft == nil {

@@ -1,3 +1,4 @@
+import { UnacceptedError } from "./cut.js";
 import { Draft } from "./draft.js";
 import { invalid, noVerdict, ProofError, quote } from "./errors.js";
 import { CertifiedOutcome } from "./outcome.js";
@@ -32,8 +33,12 @@ function sharedDrafts({ inbox, outcomes, statement }: Answer): SharedDraft[] {
   });
 }
 
-/** Never fails as rejected, which would be a verdict on the call. With no answer, the query may yet be ordered. */
+/**
+ * Never fails as rejected, which would be a verdict on the call. With no answer, the query may yet be ordered. If a cut ends the
+ * wait, it may have been ordered in a block that the cut has kept.
+ */
 async function change(asker: Asker, draft: Draft, questions: () => Promise<Questions>): Promise<Answer> {
+  asker.courier.checkAccepted();
   try {
     const { name } = asker.signer;
     if (!draft.isFor(asker.courier.trust)) throw invalid("the call was prepared for another consortium");
@@ -45,6 +50,7 @@ async function change(asker: Asker, draft: Draft, questions: () => Promise<Quest
     const details = { ledger: error.ledger, cause: error };
     if (error.code === "over_quota") throw new CalltreeError("refused", error.code, error.reason, details);
     if (error.code === "unavailable") throw new CalltreeError("unknown", "pending", error.reason, details);
+    if (error.cause instanceof UnacceptedError) throw error.cause.failure("unknown");
     throw noVerdict(error);
   }
 }

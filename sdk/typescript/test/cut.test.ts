@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { cp, readFile, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import { BeyondCutError, CalltreeError, LostCursorError, Trust, UnacceptedError } from "../src/index.js";
+import { BeyondCutError, CalltreeError, Draft, LostCursorError, Trust, UnacceptedError } from "../src/index.js";
 import { collect, Devnet, inRepository, run } from "./devnet.js";
 
 const patient = { patienceMs: 120_000, timeoutMs: 120_000 };
@@ -64,8 +64,14 @@ test("a member learns what a cut has lost, and no reader skips or repeats an ent
   let lost = kept;
   for (let n = 0; n < 5; n++) lost = (await pay(`lost-${n}`)).statement;
   const [harmed, unaware] = [await followTo("lost-4"), await followTo("lost-4", await devnet.client())];
+  const sender = await devnet.client();
+  const draft = Draft.prepare(sender.trust, { method: "home/accounts.pay", signers: ["alice"], contractVersion: 1 });
   const stoppedAt = Date.now();
   await lose();
+
+  // The first has left before its client learns of the cut.
+  await assert.rejects(sender.send(alice, draft, patient), { kind: "unknown", code: "unaccepted_cut" });
+  await assert.rejects(sender.send(alice, draft, patient), { kind: "refused", code: "unaccepted_cut" });
 
   const refusal: unknown = await pay("early").catch((error: unknown) => error);
   assert.ok(refusal instanceof CalltreeError && refusal.code === "unaccepted_cut" && refusal.cause instanceof UnacceptedError);

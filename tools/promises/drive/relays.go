@@ -137,14 +137,14 @@ func (r *run) sendBatches(ctx context.Context, stop <-chan struct{}) error {
 		if err := os.WriteFile(file, []byte(text.String()), 0o600); err != nil {
 			return err
 		}
-		first := r.calltree(ctx, "batch", file, "--parallel", "2")
+		first := r.calltree(ctx, "batch", file, "--rows", fmt.Sprint(batchLines), "--parallel", "2")
 		if err := first.Start(); err != nil {
 			return err
 		}
 		time.Sleep(time.Duration(a.Int64N(int64(time.Second))))
 		_, _ = first.Process.Kill(), first.Wait()
 
-		second := r.calltree(ctx, "batch", file, "--json")
+		second := r.calltree(ctx, "batch", file, "--rows", fmt.Sprint(batchLines), "--json")
 		output, _ := second.Output()
 		r.expect(record.Relayed, "the exit code of a batch", fmt.Sprint(second.ProcessState.ExitCode()), "0", "4", "5")
 		lines := json.NewDecoder(bytes.NewReader(output))

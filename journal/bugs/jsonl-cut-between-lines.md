@@ -1,0 +1,13 @@
+# JSON Lines that were cut short were sent in part
+
+**Found by.** A tester of e06120f6.
+
+**How it showed.** 64 of 100 payments were sent, and `batch` exited with 0.
+
+**Cause.** JSON Lines needed no figures.
+
+**Fix.** They need `--rows` if any argument holds a number. A file with no number is still sent in part: demanding the count of every file would stop every program that sends one.
+
+**Cost.** Programs that send amounts must add `--rows`.
+
+**Test.** `TestAFileThatIsCutAnywhereSendsNoOtherCalls`. `TestJSONLinesWithNoNumbersAreNotSentInPart` shows the rest, and is expected to fail.
