@@ -141,7 +141,7 @@ func (d *door) Locate(
 	return (*d.role.Load()).Locate(ctx, req)
 }
 
-func newScript(t testing.TB) *script { return newScriptOn(t, listen) }
+func newScript(t testing.TB) *script { return newScriptOn(t, listenFor(t)) }
 
 func newScriptOn(t testing.TB, listen func(*wire.Validator) net.Listener) *script {
 	t.Helper()
@@ -181,10 +181,23 @@ func newScriptOn(t testing.TB, listen func(*wire.Validator) net.Listener) *scrip
 	return s
 }
 
-func listen(validator *wire.Validator) net.Listener {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	validator.ApiAddress, validator.PeerAddress = listener.Addr().String(), validator.Name+".invalid:1"
-	return listener
+// addresses has those that running tests have listened on. All scripts have the same keys, so a door that took the address of
+// another test's stopped one would pass for it.
+var addresses sync.Map
+
+func listenFor(t testing.TB) func(*wire.Validator) net.Listener {
+	return func(validator *wire.Validator) net.Listener {
+		for {
+			listener := must(net.Listen("tcp", "127.0.0.1:0"))
+			address := listener.Addr().String()
+			if _, used := addresses.LoadOrStore(address, true); !used {
+				t.Cleanup(func() { addresses.Delete(address) })
+				validator.ApiAddress, validator.PeerAddress = address, validator.Name+".invalid:1"
+				return listener
+			}
+			_ = listener.Close()
+		}
+	}
 }
 
 func (s *script) open(seat int, listener net.Listener) {
