@@ -35,7 +35,7 @@ const (
 type Owner interface {
 	// Bounced says that a validator was busy. The errand will be sent again at a time, and newer ones should not go before it.
 	Bounced(now, again time.Time)
-	// Denied says that so many validators have declined the errand that an honest one has. It has ended. If taken is
+	// Denied says that so many validators have given this code that an honest one has. The errand has ended. If taken is
 	// set, another validator had it before, so it may have run.
 	Denied(decline *wire.Decline, taken bool)
 }
@@ -61,7 +61,8 @@ type Errand struct {
 	bouncedAt time.Time
 	// Bitmaps of seats. The slow ones have had it in the present wait, and let it become overdue. Those that it has
 	// passed said to try another.
-	sent, denied, slow, passed uint32
+	sent, slow, passed uint32
+	denied             denials
 }
 
 // Sent reports whether any validator has been given the request.
@@ -136,7 +137,7 @@ func (c *Courier) Send(now time.Time, item *wire.Item, owner Owner) *Errand {
 // Progress says that an errand has had a certified answer, on which the ledger spent ran. That shows whether a
 // validator sat on it, or denied it falsely. Unless it is ended, it waits for another.
 func (c *Courier) Progress(now time.Time, e *Errand, ran time.Duration) {
-	blamed := e.denied
+	blamed := e.denied.seats()
 	if now.Sub(e.since)-ran > blameAfter {
 		blamed |= e.slow
 	}
@@ -144,7 +145,7 @@ func (c *Courier) Progress(now time.Time, e *Errand, ran time.Duration) {
 	for ; blamed != 0 && bits.OnesCount32(blamed) <= c.seats.set.Faulty(); blamed &= blamed - 1 {
 		c.seats.shun(now, bits.TrailingZeros32(blamed))
 	}
-	e.denied, c.progressAt = 0, now
+	e.denied, c.progressAt = denials{}, now
 	c.beginWait(now, e)
 }
 
@@ -196,7 +197,7 @@ func (c *Courier) overdue(rescues int) time.Duration {
 
 // resend avoids the seats that have failed an errand, until that would leave too few.
 func (c *Courier) resend(now time.Time, e *Errand, avoid uint32) {
-	if avoid |= e.denied; bits.OnesCount32(avoid|e.slow) <= 2*c.seats.set.Faulty() {
+	if avoid |= e.denied.seats(); bits.OnesCount32(avoid|e.slow) <= 2*c.seats.set.Faulty() {
 		avoid |= e.slow
 	}
 	c.dispatch(now, e, c.seats.other(now, avoid, e.seat))
@@ -302,12 +303,12 @@ func (c *Courier) decline(now time.Time, s *session, decline *wire.Decline) {
 		e.owner.Bounced(now, e.sendAt)
 		return
 	}
-	if e.denied |= 1 << s.seat; bits.OnesCount32(e.denied) <= c.seats.set.Faulty() {
+	if e.denied.add(s.seat, decline) <= c.seats.set.Faulty() {
 		c.resend(now, e, 0)
 		return
 	}
 	c.End(e)
-	e.owner.Denied(decline, e.sent != e.denied)
+	e.owner.Denied(decline, e.sent != e.denied.seats())
 }
 
 // reassign sends everything that a session owes to another validator.
@@ -324,7 +325,7 @@ func (c *Courier) followRotation(now time.Time) {
 	set := c.Trust.Validators(c.Ledger)
 	if set.Seats() != c.seats.set.Seats() {
 		for _, e := range c.errands {
-			e.denied, e.slow = 0, 0 // They were counted against another number of liars.
+			e.denied, e.slow = denials{}, 0 // They were counted against another number of liars.
 		}
 	}
 	for _, s := range c.seats.update(set) {

@@ -92,7 +92,7 @@ export class Courier {
     const item = { tag: ++this.#lastTag, signed, paged };
     const isCall = signed.case === "call";
     const lines = new Set<Line>();
-    const deniers = new Set<Seat>();
+    const deniers = { invalid: new Set<Seat>(), unauthorized: new Set<Seat>() };
     let timer: NodeJS.Timeout | undefined;
     let overdueMs = firstOverdueMs;
     let sends = 0;
@@ -137,7 +137,7 @@ export class Courier {
         const { code, reason } = setback.decline;
         trouble = `${seat.validator.name} said: ${reason.slice(0, 1024)}`;
         if (code !== "invalid" && code !== "unauthorized") return moveOn(seat, Math.min(sends * busyPauseMs, firstOverdueMs));
-        if (deniers.add(seat).size < witnesses) return moveOn(seat, pauseMs);
+        if (deniers[code].add(seat).size < witnesses) return moveOn(seat, pauseMs);
         if (!isCall) return fail(new CalltreeError("rejected", code, trouble, { ledger: this.ledger }));
         // A denial rests on the members or on the time. Both change, and a liar can keep the attempt until they have.
         const advice = "keep the id, since the call can still run if that changes before it expires";
@@ -145,7 +145,7 @@ export class Courier {
       };
       const send = () => {
         if (stopAtCut()) return;
-        const seat = this.#choose(deniers);
+        const seat = this.#choose(new Set([...deniers.invalid, ...deniers.unauthorized]));
         const line = (seat.line ??= this.#connect(seat));
         sends++;
         lines.add(line);
