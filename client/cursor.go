@@ -62,6 +62,14 @@ func (c Cursor) inLastBlock() Cursor {
 	return c
 }
 
+// inNextBlock returns the same place, as one in the first block that it has not passed all of. That may cost it its mark.
+func (c Cursor) inNextBlock() Cursor {
+	if c.Index >= request.EndOfBlock {
+		return Cursor{Height: c.Height + 1, Cuts: c.Cuts}
+	}
+	return c
+}
+
 // markBytes is for a cursor that is known to be well formed.
 func (c Cursor) markBytes() []byte {
 	mark, _ := hex.DecodeString(c.Mark)

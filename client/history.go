@@ -356,6 +356,11 @@ func (h *history) skipPruned(oldest uint64) error {
 		h.moveTo(h.foothold)
 		return nil
 	}
+	if next := h.place.inNextBlock(); next.Height == oldest { // Only its mark is gone.
+		h.foothold = next
+		h.moveTo(next)
+		return h.client.checkUnmarked(h.ledger, next)
+	}
 	return rejected(CodePruned, h.ledger, fmt.Errorf("history at %v is gone; it now begins at height %d", h.place, oldest))
 }
 

@@ -155,7 +155,7 @@ func (s *statement) begin(ctx context.Context, period Period) (err error) {
 	if s.to, err = s.locate(ctx, period.To, momentAfter(s.answer)); err != nil {
 		return err
 	}
-	if min(s.from.Cursor.Height, s.to.Cursor.Height) < kept {
+	if min(s.from.Cursor.inNextBlock().Height, s.to.Cursor.inNextBlock().Height) < kept {
 		const early = "the ledger has kept statements only since it was upgraded, so none can begin before height %d"
 		return rejected(CodePruned, s.ledger, fmt.Errorf(early, kept-1))
 	}
@@ -213,7 +213,7 @@ func (s *statement) explain(ctx context.Context, err error) error {
 
 // fetch returns the next postings, or none if the head shows that the balance has not changed since the period began.
 func (s *statement) fetch(ctx context.Context) ([]receipt.Statement, error) {
-	from := Cursor{Height: s.from.Cursor.Height}
+	from := Cursor{Height: s.from.Cursor.inNextBlock().Height}
 	if s.last.Leaf != nil {
 		from = Entry{s.last}.Next()
 	} else if latest(s.head().GetEarlier()) < from.Height {
@@ -331,7 +331,10 @@ func (s *statement) locate(ctx context.Context, bound Bound, byDefault Moment) (
 		return moment, nil
 	}
 	header, err := s.header(ctx, cursor.Height)
-	switch {
+	switch gone, isGone := errors.AsType[prunedError](err); {
+	case isGone && gone.oldest <= cursor.Height+1: // The postings' links will show whether any of that block's are needed.
+		cursor.Mark, moment.Cursor.Mark = "", ""
+		return moment, s.client.checkUnmarked(s.ledger, cursor)
 	case err != nil:
 		return Moment{}, err
 	case !request.HasMark(header, cursor.markBytes()):

@@ -20,6 +20,9 @@ export function inLastBlock(place: Place): { height: bigint; index: number } {
   return index === 0 && height > 1n ? { height: height - 1n, index: endOfBlock } : { height, index };
 }
 
+/** Returns the height of the first block that a place has not passed all of. */
+export const nextHeight = (place: Place) => heightOf(place) + (positionOf(place).index >= endOfBlock ? 1n : 0n);
+
 /** Every block with no leaves has a root of zeros, so such a block is marked by its state digest, which covers all before it. */
 export const markOf = ({ leafRoot, stateDigest }: Header) =>
   hex((leafRoot.subarray(0, markBytes).some((byte) => byte > 0) ? leafRoot : stateDigest).subarray(0, markBytes));

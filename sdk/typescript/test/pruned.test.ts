@@ -6,7 +6,7 @@ import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Feeds } from "../src/feeds.js";
 import { CalltreeError, type Signer } from "../src/index.js";
-import { collect, Devnet } from "./devnet.js";
+import { collect, Devnet, inRepository } from "./devnet.js";
 
 const patient = { patienceMs: 120_000, timeoutMs: 120_000 };
 const devnet = new Devnet();
@@ -42,6 +42,31 @@ test("a follower that stood still soon after it began skips nothing that was pru
   await write("later", bob);
   resume();
   await assert.rejects(next, { code: "pruned" });
+});
+
+test("a cursor at the end of the last pruned block misses nothing", async () => {
+  const [client, alice, bob] = await Promise.all([devnet.client(), devnet.signer("alice"), devnet.signer("bob")]);
+  await devnet.cli("devnet", "deploy", "home", inRepository("sdk/typescript/test/contracts/accounts.star"));
+  await client.call({ id: "pay", method: "home/accounts.pay", args: { to: "bob", amount: 5 }, signers: [alice] }, patient);
+  const oldest = () =>
+    collect(client.history(alice, "home", { from: "1.0" })).then(
+      () => assert.fail("nothing has been pruned"),
+      (error: unknown) => Number(/begins at height (\d+)/.exec(String(error))?.[1] ?? assert.fail(String(error))),
+    );
+  const end = (height: number) => `${height}.999999999.0123456789abcdef`;
+  for (const read of [
+    (from: string) => collect(client.history(alice, "home", { from })),
+    (from: string) => collect(client.statement(bob, "home/accounts/of/bob", { from })),
+  ]) {
+    let [edge, failure]: [number, unknown] = [0, undefined];
+    for (let now; (now = await oldest()) !== edge; edge = now) {
+      failure = await read(end(now - 1)).then(
+        () => undefined,
+        (error: unknown) => error,
+      );
+    }
+    assert.ifError(failure);
+  }
 });
 
 test("history that four validators keep is neither skipped nor called pruned while two of them are down", async () => {
