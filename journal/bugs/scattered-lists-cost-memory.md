@@ -14,3 +14,6 @@ replaced, and makes each long list once. The same encodings are accepted with th
 **Test.** `TestNoListOfAnyMessageIsCostlyHoweverItIsCutUp` cuts up each list of numbers or strings of every message in eight ways. The search now also tries the peers' decoder.
 
 **Cost.** A message with a list that is not packed, such as a posting in a statement, is copied once more when a client decodes it.
+
+**Later** the search found a oneof's bytes given 30,000 times, at 21 times the CPU, since the library sets each by reflection. Only messages had been left out when they were replaced.
+Now any single value is. `TestAValueThatIsReplacedIsNotDecoded` shows it.

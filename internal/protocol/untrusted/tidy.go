@@ -30,6 +30,8 @@ func appendTidy(to, encoded []byte, s *shape) []byte {
 	var joined [slots]struct {
 		number protowire.Number
 		value  []byte
+		// last is a value that replaces earlier ones, with its tag.
+		last []byte
 	}
 	for len(encoded) > 0 {
 		number, kind, value, size := nextField(encoded)
@@ -41,15 +43,18 @@ func appendTidy(to, encoded []byte, s *shape) []byte {
 			if whole.number != number {
 				whole.number, whole.value = number, slices.Grow(whole.value[:0], sizes[field.slot])
 			}
-			whole.value = append(whole.value, value...)
+			whole.value, whole.last = append(whole.value, value...), nil
+		case field.single():
+			whole.number, whole.last = 0, encoded[:size]
 		case field.message != nil:
 			to = appendTidyField(to, number, value, field.message)
 		default:
-			to, whole.number = append(to, encoded[:size]...), 0
+			to = append(to, encoded[:size]...)
 		}
 		encoded = encoded[size:]
 	}
 	for i := range joined {
+		to = append(to, joined[i].last...)
 		if whole := &joined[i]; whole.number != 0 {
 			to = appendTidyField(to, whole.number, whole.value, s.field(whole.number).message)
 		}
