@@ -154,7 +154,7 @@ func lacks(member reflect.Value, data any, s *shape) bool {
 	return ok && !isSame(alone, member) && (!isEmpty(alone) || !isEmpty(member))
 }
 
-// ignores reports whether a struct's method gives a field its value whatever the data has there. If not, it has converted the data.
+// ignores reports whether a struct's method gives a field its value whatever the data has there, and so has not converted it.
 func ignores(v reflect.Value, f field, object map[string]any, name string) bool {
 	spoiled := maps.Clone(object)
 	spoiled[name] = []any{[]any{true}}
