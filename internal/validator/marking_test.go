@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/internal/validator/mark"
 )
@@ -155,6 +156,7 @@ func TestEmptiedValidatorsAndLaggardsDoNotWaitForEachOtherInSilence(t *testing.T
 			pass(2, 0)
 			c.checkpointed(c.seats...)
 			c.stop(c.seats[:laggards]...)
+			c.stop(c.seats[laggards+seven.Quorum:]...) // Every block now needs the others, so none of them becomes a laggard too.
 			pass(16, 60<<10)
 			c.watchdog.Reset(patience)
 			c.stop(c.seats[4:]...)

@@ -23,10 +23,12 @@ func TestASurvivorLearnsOfACutFromValidatorsThatWereStillStarting(t *testing.T) 
 	survivor, others := c.seats[6], c.seats[:6]
 	c.start(c.seats...)
 	c.add(0)
+	c.checkpointed(c.seats...) // A call needs only five of them.
 	c.stopTogether(c.seats...)
 	older := t.TempDir()
 	c.replaceFolder(older, others[0].Dir)
 	c.start(c.seats...)
+	c.ready(survivor)
 	for range 30 { // It must not seem to be behind.
 		c.add(0)
 	}
