@@ -12,7 +12,9 @@ for each other, and a stranded one blocked money that it could never take.
 | Check the worst order, and reserve only what is used | Another tree could take the difference and come first in the serial order, where the order of starts no longer fits. So the difference is kept until the root goes missing |
 | Wait when a rival's need depends on other trees | The wait may be for a missing root, while the order of starts would have fitted without it |
 
-The bound is not exact. A branch that credits, makes a call and then debits counts as two stretches, so two such branches take turns although every order fits.
+The worst order has two bounds, and the lower counts. Adding up the peaks of the stretches beside a debit suits branches that borrow and repay. But a call parts a credit from the debit that it funds,
+which [made a clearing run take turns](bugs/clearing-run-never-meets-deadline.md). So debits also claim the credits that they follow, each once, and no order takes more than is left unmatched.
+Weighing each segment as a whole would have missed a credit made by a callee. Neither bound is exact, so some trees take turns although every order fits.
 
 ## Turns
 

@@ -56,6 +56,39 @@ func TestDealsThatFundTheirOwnParallelChangesCommitSideBySideAtOnce(t *testing.T
 	}
 }
 
+func TestBranchesThatBringTheirOwnMoneyTakeNoTurns(t *testing.T) {
+	for _, branch := range []string{
+		"start b [ add f 100 add f -1 call b [ ] add f -99 ] ",
+		"start b [ add f 100 call b [ add f -1 ] add f -99 ] ",
+		"start b [ call b [ add f 100 ] add f -1 call c [ ] add f -99 ] ",
+		"start c [ call b [ add f 100 ] start b [ add f -1 ] start b [ add f -99 ] ] ",
+		"start b [ add g -1 add g 100 call c [ ] add g -100 ] ",
+		"start b [ add full -100 add full 1 call b [ ] add full 99 ] ",
+	} {
+		for seed := range uint64(2) {
+			w := newWorld(t, fmt.Sprint("b f 0\nb g 12\nb full ", math.MaxInt64), nil)
+			w.restarts = seed == 0
+			w.insistIn(seed, w.fresh("t", "a", strings.Repeat(branch, 12)))
+			if w.wantEnding("t", "#1 committed"); t.Failed() {
+				t.Fatal(branch)
+			}
+			w.wantIdle()
+		}
+	}
+}
+
+func TestTwoBranchesCannotBothCountOnOneCredit(t *testing.T) {
+	const borrow, take = "start c [ call b [ add f -10 add f 10 ] ] ", "start d [ call b [ add f -10 ] ] "
+	for branches, want := range map[string]string{borrow + take: "#2 committed", take + borrow: "#2 rejected insufficient"} {
+		for seed := range uint64(6) {
+			w := newWorld(t, "b f 0", nil)
+			w.restarts = seed%2 == 0
+			w.insistIn(seed, w.fresh("t", "a", "call b [ add f 10 ] "+branches))
+			w.wantEnding("t", want)
+		}
+	}
+}
+
 func TestAStrandedTreeKeepsOnlyItsLowestRunningSum(t *testing.T) {
 	for script, free := range map[string]int{
 		"add f 100 start a [ add f -60 ] start a [ add f -40 ]":         100,

@@ -17,6 +17,10 @@ import (
 //
 // The same goes for credits and the top of the range. If it does not hold however other trees end, the branches must take turns.
 //
+// What the worst order takes has two bounds, and the lower counts. One adds up the peaks of the stretches beside a debit,
+// which suits branches that borrow and repay. For the other, debits claim the credits that they follow, each credit only once.
+// No order takes more than the debits that are left unmatched. That suits branches that bring their own money.
+//
 // The room that the worst order needs is reserved, so that it is still there at the tree's place in the serial order. What the
 // tree has not in fact used of that is spare, and is given back if its root goes missing.
 //
@@ -48,6 +52,16 @@ type side struct {
 	net, peak int64
 	// need is the most that the whole tree can have taken at any of the stretch's changes in this direction, in any order.
 	need int64
+	// Of the changes in this direction, unmatched is how much has found no earlier change in the other direction to claim, and
+	// unclaimed is how much no later one has claimed.
+	unmatched, unclaimed int64
+}
+
+// claim matches as much of a change in the other direction as it can, and returns the rest.
+func (s *side) claim(size int64) int64 {
+	matched := min(size, s.unclaimed)
+	s.unclaimed -= matched
+	return plus(size, -matched)
 }
 
 // unbounded stands for any sum that is too large to count.
@@ -72,6 +86,8 @@ type weighing struct {
 	// own is the change's stretch with the change made, and rise is by how much that raises its peak.
 	own  stretch
 	rise int64
+	// claim is how much of the change its own stretch has not matched.
+	claim int64
 	// need is the most that the change or any of its rivals needs.
 	need int64
 	// raced is set if the change and a rival have not been served in the order of their starts.
@@ -88,13 +104,16 @@ func weigh(stretches []stretch, at tree.Position, amount int64, order Order) wei
 	if own.net, away.net = plus(own.net, size), plus(away.net, -size); own.net > own.peak {
 		w.rise, own.peak = plus(own.net, -own.peak), own.net
 	}
-	need := own.net
+	w.claim, own.unclaimed = away.claim(size), clampedSum(own.unclaimed, size)
+	need, rest, unmatched := own.net, w.claim, int64(0)
 	for i := range stretches {
 		other := &stretches[i]
-		switch theirs, _ := other.sides(amount); {
+		theirs, opposite := other.sides(amount)
+		unmatched = plus(unmatched, theirs.unmatched)
+		switch {
 		case other.Step == at.Step:
 		case at.Follows(other.Step):
-			need = plus(need, theirs.net)
+			need, rest = plus(need, theirs.net), plus(rest, -min(rest, opposite.unclaimed))
 		case theirs.moved:
 			need, w.need, w.rivalled = plus(need, theirs.peak), max(w.need, plus(theirs.need, w.rise)), true
 			w.raced = w.raced || order == Free || other.free || order == Hopeful && startedLater(other.Path, at.Path)
@@ -103,7 +122,8 @@ func weigh(stretches []stretch, at tree.Position, amount int64, order Order) wei
 	if !own.moved || need > own.need {
 		own.moved, own.need = true, need
 	}
-	w.need = max(w.need, need)
+	own.unmatched = plus(own.unmatched, rest)
+	w.need = min(max(w.need, need), plus(unmatched, rest))
 	return w
 }
 
@@ -114,10 +134,15 @@ func stretchAt(stretches []stretch, step tree.Step) int {
 // startedLater reports whether a path is in a later branch than another.
 func startedLater(path, other string) bool { return path > other && !strings.HasPrefix(path, other) }
 
-// record follows the grant of a change that has been weighed.
+// record follows the grant of a change that has been weighed. It claims from the latest stretches first, which the fewest follow.
 func (h *Hold) record(w weighing, at tree.Position, amount int64) {
-	for i := range h.stretches {
-		if theirs, _ := h.stretches[i].sides(amount); theirs.moved && !at.Follows(h.stretches[i].Step) {
+	for i := len(h.stretches) - 1; i >= 0; i-- {
+		other := &h.stretches[i]
+		switch theirs, opposite := other.sides(amount); {
+		case other.Step == at.Step:
+		case at.Follows(other.Step):
+			w.claim = opposite.claim(w.claim)
+		case theirs.moved:
 			theirs.need = plus(theirs.need, w.rise)
 		}
 	}
@@ -186,7 +211,7 @@ func (t *Table) ReturnSpare(owner *Owner) (returned bool) {
 
 func (s *stretch) saved() *ledgerpb.Stretch {
 	save := func(s side) *ledgerpb.Side {
-		return &ledgerpb.Side{Moved: s.moved, Net: s.net, Peak: s.peak, Need: s.need}
+		return &ledgerpb.Side{Moved: s.moved, Net: s.net, Peak: s.peak, Need: s.need, Unmatched: s.unmatched, Unclaimed: s.unclaimed}
 	}
 	return &ledgerpb.Stretch{
 		Path: []byte(s.Path), Started: uint32(s.Started), Free: s.free, Debits: save(s.debits), Credits: save(s.credits),
@@ -194,7 +219,9 @@ func (s *stretch) saved() *ledgerpb.Stretch {
 }
 
 func restoreStretch(saved *ledgerpb.Stretch) stretch {
-	restore := func(s *ledgerpb.Side) side { return side{s.GetMoved(), s.GetNet(), s.GetPeak(), s.GetNeed()} }
+	restore := func(s *ledgerpb.Side) side {
+		return side{s.GetMoved(), s.GetNet(), s.GetPeak(), s.GetNeed(), s.GetUnmatched(), s.GetUnclaimed()}
+	}
 	step := tree.Step{Path: string(saved.Path), Started: int(saved.Started)}
 	return stretch{step, saved.Free, restore(saved.Debits), restore(saved.Credits)}
 }

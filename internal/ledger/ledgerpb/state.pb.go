@@ -2414,6 +2414,8 @@ type Side struct {
 	Net           int64                  `protobuf:"zigzag64,2,opt,name=net,proto3" json:"net,omitempty"`
 	Peak          int64                  `protobuf:"zigzag64,3,opt,name=peak,proto3" json:"peak,omitempty"`
 	Need          int64                  `protobuf:"zigzag64,4,opt,name=need,proto3" json:"need,omitempty"`
+	Unmatched     int64                  `protobuf:"zigzag64,5,opt,name=unmatched,proto3" json:"unmatched,omitempty"`
+	Unclaimed     int64                  `protobuf:"zigzag64,6,opt,name=unclaimed,proto3" json:"unclaimed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2472,6 +2474,20 @@ func (x *Side) GetPeak() int64 {
 func (x *Side) GetNeed() int64 {
 	if x != nil {
 		return x.Need
+	}
+	return 0
+}
+
+func (x *Side) GetUnmatched() int64 {
+	if x != nil {
+		return x.Unmatched
+	}
+	return 0
+}
+
+func (x *Side) GetUnclaimed() int64 {
+	if x != nil {
+		return x.Unclaimed
 	}
 	return 0
 }
@@ -3320,12 +3336,14 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\astarted\x18\x02 \x01(\rR\astarted\x12\x12\n" +
 	"\x04free\x18\x03 \x01(\bR\x04free\x120\n" +
 	"\x06debits\x18\x04 \x01(\v2\x18.calltree.ledger.v1.SideR\x06debits\x122\n" +
-	"\acredits\x18\x05 \x01(\v2\x18.calltree.ledger.v1.SideR\acredits\"V\n" +
+	"\acredits\x18\x05 \x01(\v2\x18.calltree.ledger.v1.SideR\acredits\"\x92\x01\n" +
 	"\x04Side\x12\x14\n" +
 	"\x05moved\x18\x01 \x01(\bR\x05moved\x12\x10\n" +
 	"\x03net\x18\x02 \x01(\x12R\x03net\x12\x12\n" +
 	"\x04peak\x18\x03 \x01(\x12R\x04peak\x12\x12\n" +
-	"\x04need\x18\x04 \x01(\x12R\x04need\"f\n" +
+	"\x04need\x18\x04 \x01(\x12R\x04need\x12\x1c\n" +
+	"\tunmatched\x18\x05 \x01(\x12R\tunmatched\x12\x1c\n" +
+	"\tunclaimed\x18\x06 \x01(\x12R\tunclaimed\"f\n" +
 	"\x04Flow\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +

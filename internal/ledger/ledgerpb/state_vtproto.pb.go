@@ -2373,6 +2373,16 @@ func (m *Side) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unclaimed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.Unclaimed)<<1)^uint64((m.Unclaimed>>63))))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.Unmatched != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.Unmatched)<<1)^uint64((m.Unmatched>>63))))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Need != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.Need)<<1)^uint64((m.Need>>63))))
 		i--
@@ -3887,6 +3897,12 @@ func (m *Side) SizeVT() (n int) {
 	}
 	if m.Need != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.Need))
+	}
+	if m.Unmatched != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.Unmatched))
+	}
+	if m.Unclaimed != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.Unclaimed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10696,6 +10712,48 @@ func (m *Side) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.Need = int64(v)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unmatched", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.Unmatched = int64(v)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unclaimed", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.Unclaimed = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,37 @@
+#!/usr/bin/env bash
+# 60 branches each borrow 5 from a pool of 400 on another ledger, call a method that notes it, borrow 5 more, and repay.
+# That fits in the order of their starts, but not in every order. With 50 ms between the ledgers, the run must commit.
+# CONTROL=1: the ledgers are in format 5.
+source "$(dirname "$0")/bank.inc"
+
+cat >t.star <<'END'
+def start(ctx):
+    ctx.open("pool")
+    ctx.credit("pool", 400)
+def run(ctx, payments):
+    for _ in range(payments):
+        ctx.start("b/t.pay")
+def pay(ctx):
+    ctx.debit("pool", 5)
+    ctx.call("b/t.note")
+    ctx.debit("pool", 5)
+    ctx.credit("pool", 10)
+def note(ctx):
+    pass
+method(start, any_member = True)
+method(run, takes = {"payments": int}, any_member = True)
+method(pay, called_by = ["a/t"])
+method(note, called_by = ["b/t"])
+END
+up --ledgers a,b --members x --seats 4 --scheme ed25519 ${CONTROL:+--format 5}
+for ledger in a b; do must "$calltree" devnet deploy $ledger t.star; done
+must "$calltree" call b/t.start --as x
+must "$calltree" devnet delay "${DELAY:-50}" ledgers
+must "$calltree" call a/t.run '{"payments":1}' --as x
+began=$(date +%s%3N)
+"$calltree" call a/t.run "{\"payments\":${PAYMENTS:-60}}" --as x ${DEADLINE:+--deadline $DEADLINE} --patience 20s --timeout 60s >deal 2>&1
+case $? in
+  0) echo "ok: the run committed in $(($(date +%s%3N) - began)) ms" ;;
+  4) fault "a run that fits in the order of its starts is refused on idle ledgers: $(tail -n 1 deal)" ;;
+  *) give_up "$(tail -n 3 deal)" ;;
+esac
