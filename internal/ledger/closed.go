@@ -117,6 +117,7 @@ func (l *Ledger) acceptCut(header *wire.Header, encoded []byte, from *wire.Valid
 		p.Format = 0 // The cut may have lost a switch.
 	}
 	p.noteFormat(header)
+	p.AcceptedWhileClosed = l.closed() && l.has(rule.PeersCompared)
 	if p.Expelled {
 		l.notePeerChange(p.Peer())
 		p.Expelled, p.fates.AdmittedMs = false, max(p.fates.AdmittedMs, l.clock.TimeMs)

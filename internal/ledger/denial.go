@@ -45,7 +45,8 @@ func (v levelling) sayDoubt(p *presence) {
 		ledgers = append(ledgers, founder.Validators.Ledger)
 	}
 	ledgers = slices.DeleteFunc(ledgers, func(name string) bool { return name == v.l.name || name == v.Peer() || v.l.disowns(name) })
-	v.say(&ledgerpb.Levelling{Doubt: &ledgerpb.Doubt{Tree: commitOf(p.Tree), StartedMs: p.Tree.StartedMs, Ledgers: ledgers}})
+	doubt := &ledgerpb.Doubt{Tree: commitOf(p.Tree), StartedMs: p.Tree.StartedMs, Ledgers: ledgers, KeptByCut: p.KeptByCut}
+	v.say(&ledgerpb.Levelling{Doubt: doubt})
 }
 
 // disowns reports whether this ledger's own operators have expelled another.
@@ -93,7 +94,7 @@ func (v levelling) answerDoubt(doubt *ledgerpb.Doubt) {
 	answer.Proofs = slices.CompactFunc(answer.Proofs, slices.Equal)
 	answer.Unheard = slices.DeleteFunc(doubt.Ledgers, func(name string) bool {
 		other := l.streams[name]
-		return other != nil && levelling{l, other}.hasShownAll(doubt.StartedMs, shown)
+		return other != nil && levelling{l, other}.hasShownAll(doubt, shown)
 	})
 	for _, other := range l.peers { // The holder may have expelled one that this ledger is about to hear.
 		if !other.Expelled && !(levelling{l, other}).heard() && !slices.Contains(answer.Unheard, other.Peer()) {
@@ -109,14 +110,18 @@ func (v levelling) heard() bool {
 	return !v.Outdated(v.l.charter.Cuts) && (!v.Restart.GetOwnCut() || v.Restart.HeardAll)
 }
 
-// hasShownAll reports whether the peer would have shown the proof, had it committed a tree that began at some time.
-func (v levelling) hasShownAll(startedMs int64, shown []shownCommit) bool {
-	if !v.heard() || v.Done.GetSentUnfinished() && v.Done.ForgotMs < startedMs {
+// hasShownAll reports whether the peer would have shown the proof, had it committed the tree. One in format 5 has none for a
+// commit that every participant has applied. A holder that may have applied it in lost blocks therefore does without,
+// and names the deal as split.
+func (v levelling) hasShownAll(doubt *ledgerpb.Doubt, shown []shownCommit) bool {
+	if !v.heard() || v.Done.GetSentUnfinished() && v.Done.ForgotMs < doubt.StartedMs {
 		return v.heard()
 	}
-	unlisted := func(u *wire.Unlisted) bool { return u.Peer == v.Peer() && startedMs <= u.UntilMs+limits.ClockLeadMs }
+	unlisted := func(u *wire.Unlisted) bool {
+		return u.Peer == v.Peer() && doubt.StartedMs <= u.UntilMs+limits.ClockLeadMs
+	}
 	unproved := func(commit shownCommit) bool { return commit.by == v.Peer() && len(commit.Proof) == 0 }
-	return !slices.ContainsFunc(v.l.charter.Cut.Unlisted, unlisted) && !slices.ContainsFunc(shown, unproved)
+	return !slices.ContainsFunc(v.l.charter.Cut.Unlisted, unlisted) && (doubt.KeptByCut || !slices.ContainsFunc(shown, unproved))
 }
 
 // unfinished returns, in order, the serials of the commits that a peer which has been cut has yet to be shown.

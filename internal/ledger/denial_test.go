@@ -265,6 +265,57 @@ func TestACutUndoesNoExpulsionThatAPeerHasToo(t *testing.T) {
 	w.expect(map[string]bool{"a": true}, "k")
 }
 
+func TestACutLedgerAdoptsNoExpulsionThatItsAcceptanceHasEnded(t *testing.T) {
+	// Each pair is who accepts, and whose cut.
+	for _, order := range []string{"ba ca ad bd cd da", "ad ba ca da bd cd", "ba bd ca cd da ad"} {
+		w := newCutWorld(t, nil)
+		files := map[string]*wire.Succession{}
+		for _, lost := range []string{"a", "d"} {
+			w.enact("b", expulsion(lost))
+			files[lost] = must(w.ledger(lost).Cut(w.ledger(lost).Checkpoint(), ledger.CutTerms{}))
+		}
+		for pair := range strings.FieldsSeq(order) {
+			w.accept(files[pair[1:]], pair[:1])
+		}
+		w.submit(w.call("x", "d", "call a [ put k 1 ]"))
+		w.run()
+		w.expect(map[string]bool{"a": true}, "k")
+	}
+}
+
+func TestAcceptingALostAcceptanceAgainUndoesNoLaterExpulsion(t *testing.T) {
+	w := newCutWorld(t, nil)
+	kept, file := w.ledger("a").Checkpoint(), must(w.ledger("d").Cut(w.ledger("d").Checkpoint(), ledger.CutTerms{}))
+	w.accept(file, "a", "b", "c")
+	w.enact("a", expulsion("d"))
+	w.enact("b", expulsion("d"))
+	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
+	w.accept(file, "a")
+	if state := w.ledger("a").Inspect().Cut; state.Closed || len(state.Adopted) != 1 {
+		t.Errorf("a has %v", state)
+	}
+}
+
+func TestACutHolderNamesADealWhoseProofAPeerOfFormatFiveHasForgotten(t *testing.T) {
+	w := cutWorld{newWorld(t, "", nil)}
+	w.upgrade(5)
+	w.ledgers, w.restarts = w.ledgers[:4], true
+	w.run()
+	rootKept := w.ledger("a").Checkpoint()
+	w.sell("c")
+	holderKept := w.ledger("b").Checkpoint()
+	for _, id := range []string{"later", "latest"} {
+		w.submit(w.call(id, "a", "call c [ put other 1 ]"))
+		w.run()
+	}
+	root, holder := must(w.ledger("a").Cut(rootKept, ledger.CutTerms{})), must(w.ledger("b").Cut(holderKept, ledger.CutTerms{}))
+	w.accept(root, "b", "c", "d")
+	w.accept(holder, "a", "c", "d")
+	w.linger()
+	w.expect(map[string]bool{"b": false, "c": true}, "k")
+	w.wantSaleDroppedBy("a", "b")
+}
+
 func TestASplitDraftCannotBeWithdrawn(t *testing.T) {
 	w := newCutWorld(t, nil)
 	kept, draft := w.ledger("a").Checkpoint(), w.joint("sale", "call b [ put k 1 ]")

@@ -76,6 +76,9 @@ func (v levelling) restart() {
 	if v.l.has(rule.CutsNamed) {
 		v.Restart.Acknowledged = append(v.Restart.Acknowledged, v.Acknowledged())
 	}
+	if v.OwnCuts() < c.Cuts && c.Cut.Loss && v.l.has(rule.CommitsDenied) {
+		v.trees.each(func(p *presence) { p.KeptByCut = true })
+	}
 	v.StartAgain(c.Cuts, v.l.clock.ActiveMs)
 	standing := &ledgerpb.Standing{
 		SentEnds: v.sentLog.Ends, TakenEnds: v.takenLog.Ends, Fenced: v.Fenced, RetiredKeys: c.RetiredKeys,

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
@@ -23,14 +25,16 @@ func (v levelling) namePeers(standing *ledgerpb.Standing) {
 		case !other.Expelled:
 			standing.Trusted = append(standing.Trusted, other.Peer())
 		case v.l.disowns(other.Peer()):
-			standing.Expelled = append(standing.Expelled, other.Peer())
+			standing.Expelled = append(standing.Expelled, &ledgerpb.ExpelledPeer{Ledger: other.Peer(), Cuts: other.Cuts})
 		}
 	}
 }
 
 func (v levelling) notePeers(theirs *ledgerpb.Standing) {
 	if v.l.closed() && v.l.has(rule.PeersCompared) {
-		v.Standing = &ledgerpb.Standing{Trusted: soundNames(theirs.Trusted), Expelled: soundNames(theirs.Expelled)}
+		expelled := slices.DeleteFunc(theirs.Expelled, func(e *ledgerpb.ExpelledPeer) bool { return !request.ValidName(e.Ledger) })
+		expelled = slices.Clone(expelled[:min(len(expelled), limits.Latecomers)])
+		v.Standing = &ledgerpb.Standing{Trusted: soundNames(theirs.Trusted), Expelled: expelled}
 	}
 }
 
@@ -53,19 +57,30 @@ func (l *Ledger) adoptExpulsions() {
 	state := l.changeCut()
 	before := len(state.Adopted)
 	for _, p := range l.peers {
-		for _, name := range p.Standing.GetExpelled() {
-			other := l.streams[name]
-			if !p.Expelled && other != nil && !other.Expelled && !slices.Contains(state.Named, name) {
-				state.Adopted = append(state.Adopted, &wire.AdoptedExpulsion{Ledger: name, Peer: p.Peer()})
+		for _, expelled := range p.Standing.GetExpelled() {
+			if !p.Expelled && l.mayHaveLost(expelled) {
+				state.Adopted = append(state.Adopted, &wire.AdoptedExpulsion{Ledger: expelled.Ledger, Peer: p.Peer()})
 			}
 		}
-		p.Standing = nil
+	}
+	for _, p := range l.peers {
+		p.Standing, p.AcceptedWhileClosed = nil, false
 	}
 	for _, adopted := range state.Adopted[before:] {
 		other := l.streams[adopted.Ledger]
 		other.Expelled = true
 		l.lose(other)
 	}
+}
+
+// mayHaveLost reports whether a peer's expulsion may be one that the cut has undone. Accepting a cut lets its ledger back, so
+// this ledger has overruled a peer that had yet to accept one which it has just accepted itself.
+func (l *Ledger) mayHaveLost(expelled *ledgerpb.ExpelledPeer) bool {
+	other := l.streams[expelled.Ledger]
+	if other == nil || other.Expelled || slices.Contains(l.charter.Cut.Named, expelled.Ledger) {
+		return false
+	}
+	return !other.AcceptedWhileClosed || other.Cuts <= expelled.Cuts
 }
 
 // notePeerChange follows a proposal that has registered a ledger, let it back or expelled it.

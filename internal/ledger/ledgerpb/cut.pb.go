@@ -380,7 +380,9 @@ type Doubt struct {
 	Tree      *Commit `protobuf:"bytes,1,opt,name=tree,proto3" json:"tree,omitempty"`
 	StartedMs int64   `protobuf:"varint,2,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
 	// Every other ledger that may have taken part, but for those that the sender has expelled.
-	Ledgers       []string `protobuf:"bytes,3,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
+	Ledgers []string `protobuf:"bytes,3,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
+	// As in the sender's Presence.
+	KeptByCut     bool `protobuf:"varint,4,opt,name=kept_by_cut,json=keptByCut,proto3" json:"kept_by_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +436,13 @@ func (x *Doubt) GetLedgers() []string {
 		return x.Ledgers
 	}
 	return nil
+}
+
+func (x *Doubt) GetKeptByCut() bool {
+	if x != nil {
+		return x.KeptByCut
+	}
+	return false
 }
 
 type Followed struct {
@@ -515,9 +524,9 @@ type Standing struct {
 	Fenced      []byte   `protobuf:"bytes,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	RetiredKeys [][]byte `protobuf:"bytes,4,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
 	// From format 6: as in the sender's Restart, and the other ledgers that it deals with and has expelled.
-	OwnCut   bool     `protobuf:"varint,5,opt,name=own_cut,json=ownCut,proto3" json:"own_cut,omitempty"`
-	Trusted  []string `protobuf:"bytes,6,rep,name=trusted,proto3" json:"trusted,omitempty"`
-	Expelled []string `protobuf:"bytes,7,rep,name=expelled,proto3" json:"expelled,omitempty"`
+	OwnCut   bool            `protobuf:"varint,5,opt,name=own_cut,json=ownCut,proto3" json:"own_cut,omitempty"`
+	Trusted  []string        `protobuf:"bytes,6,rep,name=trusted,proto3" json:"trusted,omitempty"`
+	Expelled []*ExpelledPeer `protobuf:"bytes,7,rep,name=expelled,proto3" json:"expelled,omitempty"`
 	// From format 6: the height of the last block that the sender has heard of from the receiver.
 	HeardHeight *uint64 `protobuf:"varint,8,opt,name=heard_height,json=heardHeight,proto3,oneof" json:"heard_height,omitempty"`
 	// From format 6: as in the sender's Restart.
@@ -598,7 +607,7 @@ func (x *Standing) GetTrusted() []string {
 	return nil
 }
 
-func (x *Standing) GetExpelled() []string {
+func (x *Standing) GetExpelled() []*ExpelledPeer {
 	if x != nil {
 		return x.Expelled
 	}
@@ -619,6 +628,59 @@ func (x *Standing) GetAcknowledged() []uint64 {
 	return nil
 }
 
+type ExpelledPeer struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ledger string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	// How many of its cuts the sender has accepted.
+	Cuts          uint32 `protobuf:"varint,2,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpelledPeer) Reset() {
+	*x = ExpelledPeer{}
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpelledPeer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpelledPeer) ProtoMessage() {}
+
+func (x *ExpelledPeer) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpelledPeer.ProtoReflect.Descriptor instead.
+func (*ExpelledPeer) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ExpelledPeer) GetLedger() string {
+	if x != nil {
+		return x.Ledger
+	}
+	return ""
+}
+
+func (x *ExpelledPeer) GetCuts() uint32 {
+	if x != nil {
+		return x.Cuts
+	}
+	return 0
+}
+
 type Done struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If not zero: the sender no longer has all the records that the receiver lacks, up to this time.
@@ -632,7 +694,7 @@ type Done struct {
 
 func (x *Done) Reset() {
 	*x = Done{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +706,7 @@ func (x *Done) String() string {
 func (*Done) ProtoMessage() {}
 
 func (x *Done) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +719,7 @@ func (x *Done) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Done.ProtoReflect.Descriptor instead.
 func (*Done) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{7}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Done) GetUnlistedMs() int64 {
@@ -705,7 +767,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +779,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +792,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{8}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Restart) GetOwnCut() bool {
@@ -794,7 +856,7 @@ type Missed struct {
 
 func (x *Missed) Reset() {
 	*x = Missed{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +868,7 @@ func (x *Missed) String() string {
 func (*Missed) ProtoMessage() {}
 
 func (x *Missed) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +881,7 @@ func (x *Missed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missed.ProtoReflect.Descriptor instead.
 func (*Missed) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{9}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Missed) GetAfterHeight() uint64 {
@@ -876,17 +938,18 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"unfinished\x18\x06 \x01(\v2\x1a.calltree.ledger.v1.RecordR\n" +
 	"unfinished\x12/\n" +
 	"\x05doubt\x18\a \x01(\v2\x19.calltree.ledger.v1.DoubtR\x05doubt\x12\x18\n" +
-	"\aaborted\x18\b \x03(\x06R\aaborted\"p\n" +
+	"\aaborted\x18\b \x03(\x06R\aaborted\"\x90\x01\n" +
 	"\x05Doubt\x12.\n" +
 	"\x04tree\x18\x01 \x01(\v2\x1a.calltree.ledger.v1.CommitR\x04tree\x12\x1d\n" +
 	"\n" +
 	"started_ms\x18\x02 \x01(\x03R\tstartedMs\x12\x18\n" +
-	"\aledgers\x18\x03 \x03(\tR\aledgers\"q\n" +
+	"\aledgers\x18\x03 \x03(\tR\aledgers\x12\x1e\n" +
+	"\vkept_by_cut\x18\x04 \x01(\bR\tkeptByCut\"q\n" +
 	"\bFollowed\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
 	"\x06proofs\x18\x02 \x03(\fR\x06proofs\x12\x18\n" +
 	"\aunheard\x18\x03 \x03(\tR\aunheard\x12\x1b\n" +
-	"\tall_heard\x18\x04 \x01(\bR\ballHeard\"\xad\x02\n" +
+	"\tall_heard\x18\x04 \x01(\bR\ballHeard\"\xcf\x02\n" +
 	"\bStanding\x12\x1b\n" +
 	"\tsent_ends\x18\x01 \x03(\x04R\bsentEnds\x12\x1d\n" +
 	"\n" +
@@ -894,11 +957,14 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x06fenced\x18\x03 \x01(\fR\x06fenced\x12!\n" +
 	"\fretired_keys\x18\x04 \x03(\fR\vretiredKeys\x12\x17\n" +
 	"\aown_cut\x18\x05 \x01(\bR\x06ownCut\x12\x18\n" +
-	"\atrusted\x18\x06 \x03(\tR\atrusted\x12\x1a\n" +
-	"\bexpelled\x18\a \x03(\tR\bexpelled\x12&\n" +
+	"\atrusted\x18\x06 \x03(\tR\atrusted\x12<\n" +
+	"\bexpelled\x18\a \x03(\v2 .calltree.ledger.v1.ExpelledPeerR\bexpelled\x12&\n" +
 	"\fheard_height\x18\b \x01(\x04H\x00R\vheardHeight\x88\x01\x01\x12\"\n" +
 	"\facknowledged\x18\t \x03(\x04R\facknowledgedB\x0f\n" +
-	"\r_heard_height\"m\n" +
+	"\r_heard_height\":\n" +
+	"\fExpelledPeer\x12\x16\n" +
+	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x12\n" +
+	"\x04cuts\x18\x02 \x01(\rR\x04cuts\"m\n" +
 	"\x04Done\x12\x1f\n" +
 	"\vunlisted_ms\x18\x01 \x01(\x03R\n" +
 	"unlistedMs\x12'\n" +
@@ -931,18 +997,19 @@ func file_calltree_ledger_v1_cut_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_cut_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_calltree_ledger_v1_cut_proto_goTypes = []any{
-	(*Commit)(nil),    // 0: calltree.ledger.v1.Commit
-	(*Record)(nil),    // 1: calltree.ledger.v1.Record
-	(*Records)(nil),   // 2: calltree.ledger.v1.Records
-	(*Levelling)(nil), // 3: calltree.ledger.v1.Levelling
-	(*Doubt)(nil),     // 4: calltree.ledger.v1.Doubt
-	(*Followed)(nil),  // 5: calltree.ledger.v1.Followed
-	(*Standing)(nil),  // 6: calltree.ledger.v1.Standing
-	(*Done)(nil),      // 7: calltree.ledger.v1.Done
-	(*Restart)(nil),   // 8: calltree.ledger.v1.Restart
-	(*Missed)(nil),    // 9: calltree.ledger.v1.Missed
+	(*Commit)(nil),       // 0: calltree.ledger.v1.Commit
+	(*Record)(nil),       // 1: calltree.ledger.v1.Record
+	(*Records)(nil),      // 2: calltree.ledger.v1.Records
+	(*Levelling)(nil),    // 3: calltree.ledger.v1.Levelling
+	(*Doubt)(nil),        // 4: calltree.ledger.v1.Doubt
+	(*Followed)(nil),     // 5: calltree.ledger.v1.Followed
+	(*Standing)(nil),     // 6: calltree.ledger.v1.Standing
+	(*ExpelledPeer)(nil), // 7: calltree.ledger.v1.ExpelledPeer
+	(*Done)(nil),         // 8: calltree.ledger.v1.Done
+	(*Restart)(nil),      // 9: calltree.ledger.v1.Restart
+	(*Missed)(nil),       // 10: calltree.ledger.v1.Missed
 }
 var file_calltree_ledger_v1_cut_proto_depIdxs = []int32{
 	0,  // 0: calltree.ledger.v1.Record.commits:type_name -> calltree.ledger.v1.Commit
@@ -950,17 +1017,18 @@ var file_calltree_ledger_v1_cut_proto_depIdxs = []int32{
 	6,  // 2: calltree.ledger.v1.Levelling.standing:type_name -> calltree.ledger.v1.Standing
 	1,  // 3: calltree.ledger.v1.Levelling.sent:type_name -> calltree.ledger.v1.Record
 	1,  // 4: calltree.ledger.v1.Levelling.taken:type_name -> calltree.ledger.v1.Record
-	7,  // 5: calltree.ledger.v1.Levelling.done:type_name -> calltree.ledger.v1.Done
+	8,  // 5: calltree.ledger.v1.Levelling.done:type_name -> calltree.ledger.v1.Done
 	5,  // 6: calltree.ledger.v1.Levelling.followed:type_name -> calltree.ledger.v1.Followed
 	1,  // 7: calltree.ledger.v1.Levelling.unfinished:type_name -> calltree.ledger.v1.Record
 	4,  // 8: calltree.ledger.v1.Levelling.doubt:type_name -> calltree.ledger.v1.Doubt
 	0,  // 9: calltree.ledger.v1.Doubt.tree:type_name -> calltree.ledger.v1.Commit
-	6,  // 10: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 10: calltree.ledger.v1.Standing.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
+	6,  // 11: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_cut_proto_init() }
@@ -969,14 +1037,14 @@ func file_calltree_ledger_v1_cut_proto_init() {
 		return
 	}
 	file_calltree_ledger_v1_cut_proto_msgTypes[6].OneofWrappers = []any{}
-	file_calltree_ledger_v1_cut_proto_msgTypes[8].OneofWrappers = []any{}
+	file_calltree_ledger_v1_cut_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_cut_proto_rawDesc), len(file_calltree_ledger_v1_cut_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -726,10 +726,12 @@ type Stream struct {
 	Told   uint64 `protobuf:"varint,79,opt,name=told,proto3" json:"told,omitempty"`
 	ToldIn uint64 `protobuf:"varint,80,opt,name=told_in,json=toldIn,proto3" json:"told_in,omitempty"`
 	// The ledgers that the peer last said it has yet to hear, about a tree from before its cut.
-	Unheard       []string  `protobuf:"bytes,81,rep,name=unheard,proto3" json:"unheard,omitempty"`
-	Missed        []*Missed `protobuf:"bytes,82,rep,name=missed,proto3" json:"missed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unheard []string  `protobuf:"bytes,81,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	Missed  []*Missed `protobuf:"bytes,82,rep,name=missed,proto3" json:"missed,omitempty"`
+	// This ledger is closed, and has accepted a cut of the peer's since it closed.
+	AcceptedWhileClosed bool `protobuf:"varint,83,opt,name=accepted_while_closed,json=acceptedWhileClosed,proto3" json:"accepted_while_closed,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Stream) Reset() {
@@ -1049,6 +1051,13 @@ func (x *Stream) GetMissed() []*Missed {
 	return nil
 }
 
+func (x *Stream) GetAcceptedWhileClosed() bool {
+	if x != nil {
+		return x.AcceptedWhileClosed
+	}
+	return false
+}
+
 type SentBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch []byte                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
@@ -1187,7 +1196,9 @@ type Presence struct {
 	UnjudgedDebit  bool `protobuf:"varint,52,opt,name=unjudged_debit,json=unjudgedDebit,proto3" json:"unjudged_debit,omitempty"`
 	UnjudgedCredit bool `protobuf:"varint,53,opt,name=unjudged_credit,json=unjudgedCredit,proto3" json:"unjudged_credit,omitempty"`
 	// From format 6 on: how many of the root's cuts had been accepted when the presence began.
-	RootCuts      uint32 `protobuf:"varint,70,opt,name=root_cuts,json=rootCuts,proto3" json:"root_cuts,omitempty"`
+	RootCuts uint32 `protobuf:"varint,70,opt,name=root_cuts,json=rootCuts,proto3" json:"root_cuts,omitempty"`
+	// From format 6 on: a cut of this ledger's has lost blocks since then, in which the tree may have ended.
+	KeptByCut     bool `protobuf:"varint,71,opt,name=kept_by_cut,json=keptByCut,proto3" json:"kept_by_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1479,6 +1490,13 @@ func (x *Presence) GetRootCuts() uint32 {
 		return x.RootCuts
 	}
 	return 0
+}
+
+func (x *Presence) GetKeptByCut() bool {
+	if x != nil {
+		return x.KeptByCut
+	}
+	return false
 }
 
 type Attempt struct {
@@ -3132,7 +3150,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\fretired_keys\x18* \x03(\fR\vretiredKeys\x12#\n" +
 	"\rresizing_from\x18$ \x01(\x04R\fresizingFrom\x12%\n" +
 	"\x0emembers_stored\x18< \x01(\bR\rmembersStored\x12,\n" +
-	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\x94\f\n" +
+	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\xc8\f\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -3180,13 +3198,14 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x04told\x18O \x01(\x04R\x04told\x12\x17\n" +
 	"\atold_in\x18P \x01(\x04R\x06toldIn\x12\x18\n" +
 	"\aunheard\x18Q \x03(\tR\aunheard\x122\n" +
-	"\x06missed\x18R \x03(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\"\xa2\x01\n" +
+	"\x06missed\x18R \x03(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\x122\n" +
+	"\x15accepted_while_closed\x18S \x01(\bR\x13acceptedWhileClosed\"\xa2\x01\n" +
 	"\tSentBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
 	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\x12\x18\n" +
 	"\apatient\x18\x04 \x01(\bR\apatient\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xab\t\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xcb\t\n" +
 	"\bPresence\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x127\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SegmentR\bsegments\x12.\n" +
@@ -3232,7 +3251,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x0easked_priority\x183 \x01(\x03R\raskedPriority\x12%\n" +
 	"\x0eunjudged_debit\x184 \x01(\bR\runjudgedDebit\x12'\n" +
 	"\x0funjudged_credit\x185 \x01(\bR\x0eunjudgedCredit\x12\x1b\n" +
-	"\troot_cuts\x18F \x01(\rR\brootCuts\"\xb0\x04\n" +
+	"\troot_cuts\x18F \x01(\rR\brootCuts\x12\x1e\n" +
+	"\vkept_by_cut\x18G \x01(\bR\tkeptByCut\"\xb0\x04\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +

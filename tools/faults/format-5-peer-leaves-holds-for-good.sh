@@ -1,0 +1,57 @@
+#!/usr/bin/env bash
+# A root and a participant are both cut, and the participant's backup has a vote whose commit the root has lost. The third ledger is
+# healthy, has applied the deal, and is still in format 5. Once all three are level, the participant must release its lock.
+# CONTROL=1 switches the third ledger to format 6 first.
+CALLTREE=${1:+$(realpath "$1")}
+source "$(dirname "$0")/cuts.inc"
+
+enact() { rm -rf step && run propose "$@" --out step && run devnet approve step && run enact step; }
+back_up() { run devnet kill "$1" 3 && run validator backup "net/validators/$1-v3" "$1.tar.gz" && run devnet recover "$1"; }
+cat >t.star <<'END'
+def sell(ctx):
+    ctx.call("bank/t.note")
+    ctx.call("title/t.note")
+def note(ctx):
+    ctx.put("cargo", {"deal": ctx.id})
+method(sell, takes = {}, any_member = True)
+method(note, takes = {}, any_member = True, called_by = ["shop/t"])
+END
+up --ledgers shop,bank,title --members bob --seats 4 --format 5 --engine "${ENGINE:-simplex}"
+for l in shop bank title; do run devnet deploy $l t.star; done
+[ -z "${CONTROL:-}" ] || run devnet switch bank
+run call shop/t.sell {} --as bob --id first
+back_up shop
+
+run devnet delay 900 ledgers
+"$calltree" call shop/t.sell {} --as bob --id sale --deadline 10s >sale.log 2>&1 &
+caller=$! until=$((SECONDS + 30))
+until says holds title --json; grep -q '"sale"' out; do ((SECONDS < until)) || give_up "no hold was seen"; done
+sleep 0.4
+back_up title
+wait $caller || give_up "the sale said: $(cat sale.log)"
+run devnet delay 0
+for id in later latest; do run call shop/t.sell {} --as bob --id $id; done
+
+for l in shop title; do run devnet kill $l all; done
+for l in shop title; do
+  wipe net/validators/$l-v{0..3}
+  run recover net/validators/$l-v{0..3} --from $l.tar.gz --cut $l.cut
+  run devnet recover $l
+done
+run accept shop.cut title.cut
+run holds title --json
+grep -q '"sale"' out || give_up "the backup has no hold"
+enact cut @all shop.cut title.cut
+
+until=$((SECONDS + 45))
+until says holds title --json && ! grep -q '"sale"' out; do
+  ((SECONDS < until)) || {
+    says health; cat out
+    says call title/t.note {} --as bob --patience 3s; cat out
+    eval "${AFTER:-}"
+    fault "every ledger is up and has accepted both cuts, and the cargo is still locked"
+  }
+  sleep 1
+done
+step call title/t.note {} --as bob
+echo "ok: the lock is released"
