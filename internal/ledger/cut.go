@@ -191,6 +191,9 @@ func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 	for _, placement := range header.Cut.Sites {
 		_ = l.place(placement) // A malformed one is passed over, since no rule depends on it.
 	}
+	if l.closed() {
+		l.noteUnheard()
+	}
 	state := &wire.CutState{Header: encoded, Closed: true, Loss: !header.Cut.Whole, Barred: c.Cut.GetBarred()}
 	state.Unlisted, state.Adopted = c.Cut.GetUnlisted(), c.Cut.GetAdopted()
 	if c.Cut.GetClosed() { // Nobody may have been told yet of what the earlier cut lost.

@@ -82,7 +82,7 @@ func (v levelling) restart() {
 	v.StartAgain(c.Cuts, v.l.clock.ActiveMs)
 	standing := &ledgerpb.Standing{
 		SentEnds: v.sentLog.Ends, TakenEnds: v.takenLog.Ends, Fenced: v.Fenced, RetiredKeys: c.RetiredKeys,
-		HeardHeight: v.heardHeight(), Acknowledged: v.Restart.Acknowledged,
+		HeardHeight: v.heardHeight(), Acknowledged: v.Restart.Acknowledged, Missed: v.OwnMissed,
 	}
 	standing.OwnCut = v.Restart.OwnCut && v.l.has(rule.CommitsDenied)
 	v.namePeers(standing)
@@ -132,11 +132,11 @@ func (v levelling) sendRecords() {
 		if step == nil {
 			v.reportSettled()
 			v.reportAborted()
-			if missed := v.missed(); missed != nil {
-				v.Missed = append(v.Missed, missed)
-			}
 			unlistedMs := max(v.sentLog.unlistedMs(r.Theirs.TakenEnds), v.takenLog.unlistedMs(sharedEnds(r.Theirs)))
-			done := &ledgerpb.Done{UnlistedMs: unlistedMs}
+			done := &ledgerpb.Done{UnlistedMs: unlistedMs, Missed: v.missed()}
+			if done.Missed != nil {
+				v.Missed = append(v.Missed, done.Missed)
+			}
 			if r.Theirs.OwnCut {
 				done.SentUnfinished, done.ForgotMs = true, v.fates.ForgotMs
 			}
@@ -236,6 +236,7 @@ func (v levelling) hearStanding(theirs *ledgerpb.Standing) {
 	}
 	if v.Restart.OwnCut {
 		v.l.checkFenced(v.peer, theirs.Fenced)
+		v.regainMissed(theirs.Missed)
 	}
 	// Liars among its signers can hide blocks from a whole cut.
 	if v.Restart.OwnCut && (v.l.charter.Cut.Loss || v.l.has(rule.WholeCutsDoubted)) {
@@ -248,6 +249,9 @@ func (v levelling) hearDone(done *ledgerpb.Done) {
 	r := v.Restart
 	if r.HeardAll = true; r.OwnCut && v.l.has(rule.CommitsDenied) {
 		v.Done = done
+		if done.Missed != nil && len(v.OwnMissed) < limits.Cuts {
+			v.OwnMissed = append(v.OwnMissed, done.Missed)
+		}
 	}
 	for _, end := range r.Theirs.SentEnds {
 		if end < stream.StartOf(v.Received) {

@@ -52,8 +52,8 @@ func (v levelling) noteUnlisted(unlistedMs int64) {
 	}
 }
 
-// noteUnheard comes as the ledger opens, for the ledgers that it has expelled in order to. That goes for a whole cut too, since
-// only they could have shown that it is not.
+// noteUnheard comes as a closed ledger opens or is cut again, for the ledgers that it has expelled in order to open. That goes
+// for a whole cut too, since only they could have shown that it is not.
 func (l *Ledger) noteUnheard() {
 	state := l.changeCut()
 	for _, name := range state.Named {
@@ -97,6 +97,17 @@ func (v levelling) missed() *ledgerpb.Missed {
 		return nil
 	}
 	return &ledgerpb.Missed{AfterHeight: *theirs.HeardHeight, LastHeight: v.l.chain.Height, UntilMs: untilMs}
+}
+
+// regainMissed takes back from the peer what this ledger's cut has lost of that. The heights after the cut are other blocks.
+func (v levelling) regainMissed(all []*ledgerpb.Missed) {
+	for _, m := range all[:min(len(all), limits.Cuts)] {
+		same := func(own *ledgerpb.Missed) bool { return own.AfterHeight == m.AfterHeight && own.UntilMs == m.UntilMs }
+		if !slices.ContainsFunc(v.Missed, same) {
+			last := min(m.LastHeight, decodeStored(v.l.charter.Cut.Header, &wire.Header{}).Height)
+			v.Missed = append(v.Missed, &ledgerpb.Missed{AfterHeight: m.AfterHeight, LastHeight: last, UntilMs: m.UntilMs})
+		}
+	}
 }
 
 // noteListed follows the sending of a record. The peer answers for its commits itself.

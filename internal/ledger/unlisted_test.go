@@ -72,6 +72,44 @@ func TestARootDoesNotCallAppliedWhatAPeerHasLostWithNoRecord(t *testing.T) {
 	}
 }
 
+func TestASecondCutKeepsTheDoubtAboutAnUnheardPeer(t *testing.T) {
+	w := newCutWorld(t, nil)
+	a, sale := w.ledger("a"), w.call("sale", "a", "call c [ put k 1 ]")
+	kept := a.Checkpoint()
+	w.submit(sale)
+	w.run()
+	must(a.Cut(kept, ledger.CutTerms{}))
+	for _, name := range []string{"a", "b", "d"} {
+		w.enact(name, expulsion("c"))
+	}
+	w.accept(must(a.Cut(a.Checkpoint(), ledger.CutTerms{})), "b", "d")
+	w.wantStatus(sale, 2, wire.Status_STATUS_TOO_OLD)
+}
+
+func TestARootThatIsCutLearnsAgainWhatAPeerHasMissed(t *testing.T) {
+	w := newCutWorld(t, &wire.Limits{IdRetentionMs: 1000})
+	w.submit(w.call("kept", "a", "call b [ claim ]"))
+	w.run()
+	kept := w.ledger("b").Checkpoint()
+	w.submit(w.call("sale", "a", "call b [ claim ]"))
+	for id := range 10 {
+		w.submit(w.call(strconv.Itoa(id), "a", "call b [ claim ]"))
+		w.run()
+	}
+	rootKept, file := w.ledger("a").Checkpoint(), must(w.ledger("b").Cut(kept, ledger.CutTerms{}))
+	w.accept(file, "a", "c", "d")
+	w.accept(must(w.ledger("a").Cut(rootKept, ledger.CutTerms{})), "b", "c", "d")
+	w.accept(file, "a")
+	w.submit(w.call("later", "a", "call b [ claim ]"))
+	w.run()
+	w.wantSaleDroppedBy("b")
+	for _, id := range []string{"kept", "later"} {
+		if o := w.statusOf(id); !o.Applied {
+			t.Errorf("the root says %v", o)
+		}
+	}
+}
+
 // guessAbort leaves a commit of a's unheard by b, which settles it as an abort. It returns the two ledgers from before that.
 func (w cutWorld) guessAbort() (root, holder testbed.Checkpoint) {
 	w.submit(w.call("sale", "a", "call b [ put k 1 ]"))

@@ -23,14 +23,13 @@ run call shop/t.sell {} --as bob --id first
 back_up shop
 
 run devnet delay 900 ledgers
-"$calltree" call shop/t.sell {} --as bob --id sale --deadline 10s >sale.log 2>&1 &
-caller=$! until=$((SECONDS + 30))
-until says holds title --json; grep -q '"sale"' out; do ((SECONDS < until)) || give_up "no hold was seen"; done
-sleep 0.4
-back_up title
-wait $caller || give_up "the sale said: $(cat sale.log)"
+sleep 3
+run call shop/t.sell {} --as bob --id sale --saved --patience 30s
+run devnet kill title all # with the commit that was on its way
+run validator backup net/validators/title-v3 title.tar.gz
 run devnet delay 0
-for id in later latest; do run call shop/t.sell {} --as bob --id $id; done
+run devnet recover title
+for id in later latest; do run call shop/t.sell {} --as bob --id $id --patience 30s; done
 
 for l in shop title; do run devnet kill $l all; done
 for l in shop title; do
@@ -48,7 +47,6 @@ until says holds title --json && ! grep -q '"sale"' out; do
   ((SECONDS < until)) || {
     says health; cat out
     says call title/t.note {} --as bob --patience 3s; cat out
-    eval "${AFTER:-}"
     fault "every ledger is up and has accepted both cuts, and the cargo is still locked"
   }
   sleep 1

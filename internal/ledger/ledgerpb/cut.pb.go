@@ -530,7 +530,9 @@ type Standing struct {
 	// From format 6: the height of the last block that the sender has heard of from the receiver.
 	HeardHeight *uint64 `protobuf:"varint,8,opt,name=heard_height,json=heardHeight,proto3,oneof" json:"heard_height,omitempty"`
 	// From format 6: as in the sender's Restart.
-	Acknowledged  []uint64 `protobuf:"varint,9,rep,packed,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	Acknowledged []uint64 `protobuf:"varint,9,rep,packed,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	// From format 6: what the receiver has said that the sender missed.
+	Missed        []*Missed `protobuf:"bytes,10,rep,name=missed,proto3" json:"missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,6 +630,13 @@ func (x *Standing) GetAcknowledged() []uint64 {
 	return nil
 }
 
+func (x *Standing) GetMissed() []*Missed {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
+}
+
 type ExpelledPeer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -688,8 +697,10 @@ type Done struct {
 	// It has sent its unfinished commits, but had no room for some of trees that began up to this time.
 	SentUnfinished bool  `protobuf:"varint,2,opt,name=sent_unfinished,json=sentUnfinished,proto3" json:"sent_unfinished,omitempty"`
 	ForgotMs       int64 `protobuf:"varint,3,opt,name=forgot_ms,json=forgotMs,proto3" json:"forgot_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From format 6: the sender's blocks whose commits it could not list.
+	Missed        *Missed `protobuf:"bytes,4,opt,name=missed,proto3" json:"missed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Done) Reset() {
@@ -741,6 +752,13 @@ func (x *Done) GetForgotMs() int64 {
 		return x.ForgotMs
 	}
 	return 0
+}
+
+func (x *Done) GetMissed() *Missed {
+	if x != nil {
+		return x.Missed
+	}
+	return nil
 }
 
 // Restart is how far the levelling with one peer has come.
@@ -949,7 +967,7 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
 	"\x06proofs\x18\x02 \x03(\fR\x06proofs\x12\x18\n" +
 	"\aunheard\x18\x03 \x03(\tR\aunheard\x12\x1b\n" +
-	"\tall_heard\x18\x04 \x01(\bR\ballHeard\"\xcf\x02\n" +
+	"\tall_heard\x18\x04 \x01(\bR\ballHeard\"\x83\x03\n" +
 	"\bStanding\x12\x1b\n" +
 	"\tsent_ends\x18\x01 \x03(\x04R\bsentEnds\x12\x1d\n" +
 	"\n" +
@@ -960,16 +978,19 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\atrusted\x18\x06 \x03(\tR\atrusted\x12<\n" +
 	"\bexpelled\x18\a \x03(\v2 .calltree.ledger.v1.ExpelledPeerR\bexpelled\x12&\n" +
 	"\fheard_height\x18\b \x01(\x04H\x00R\vheardHeight\x88\x01\x01\x12\"\n" +
-	"\facknowledged\x18\t \x03(\x04R\facknowledgedB\x0f\n" +
+	"\facknowledged\x18\t \x03(\x04R\facknowledged\x122\n" +
+	"\x06missed\x18\n" +
+	" \x03(\v2\x1a.calltree.ledger.v1.MissedR\x06missedB\x0f\n" +
 	"\r_heard_height\":\n" +
 	"\fExpelledPeer\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x12\n" +
-	"\x04cuts\x18\x02 \x01(\rR\x04cuts\"m\n" +
+	"\x04cuts\x18\x02 \x01(\rR\x04cuts\"\xa1\x01\n" +
 	"\x04Done\x12\x1f\n" +
 	"\vunlisted_ms\x18\x01 \x01(\x03R\n" +
 	"unlistedMs\x12'\n" +
 	"\x0fsent_unfinished\x18\x02 \x01(\bR\x0esentUnfinished\x12\x1b\n" +
-	"\tforgot_ms\x18\x03 \x01(\x03R\bforgotMs\"\x8c\x02\n" +
+	"\tforgot_ms\x18\x03 \x01(\x03R\bforgotMs\x122\n" +
+	"\x06missed\x18\x04 \x01(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\"\x8c\x02\n" +
 	"\aRestart\x12\x17\n" +
 	"\aown_cut\x18\x01 \x01(\bR\x06ownCut\x124\n" +
 	"\x06theirs\x18\x02 \x01(\v2\x1c.calltree.ledger.v1.StandingR\x06theirs\x12\x16\n" +
@@ -1023,12 +1044,14 @@ var file_calltree_ledger_v1_cut_proto_depIdxs = []int32{
 	4,  // 8: calltree.ledger.v1.Levelling.doubt:type_name -> calltree.ledger.v1.Doubt
 	0,  // 9: calltree.ledger.v1.Doubt.tree:type_name -> calltree.ledger.v1.Commit
 	7,  // 10: calltree.ledger.v1.Standing.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
-	6,  // 11: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 11: calltree.ledger.v1.Standing.missed:type_name -> calltree.ledger.v1.Missed
+	10, // 12: calltree.ledger.v1.Done.missed:type_name -> calltree.ledger.v1.Missed
+	6,  // 13: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_cut_proto_init() }

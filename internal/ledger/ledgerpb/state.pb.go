@@ -730,8 +730,10 @@ type Stream struct {
 	Missed  []*Missed `protobuf:"bytes,82,rep,name=missed,proto3" json:"missed,omitempty"`
 	// This ledger is closed, and has accepted a cut of the peer's since it closed.
 	AcceptedWhileClosed bool `protobuf:"varint,83,opt,name=accepted_while_closed,json=acceptedWhileClosed,proto3" json:"accepted_while_closed,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// What the peer has said that this ledger missed, in case the peer loses that.
+	OwnMissed     []*Missed `protobuf:"bytes,84,rep,name=own_missed,json=ownMissed,proto3" json:"own_missed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stream) Reset() {
@@ -1056,6 +1058,13 @@ func (x *Stream) GetAcceptedWhileClosed() bool {
 		return x.AcceptedWhileClosed
 	}
 	return false
+}
+
+func (x *Stream) GetOwnMissed() []*Missed {
+	if x != nil {
+		return x.OwnMissed
+	}
+	return nil
 }
 
 type SentBatch struct {
@@ -3150,7 +3159,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\fretired_keys\x18* \x03(\fR\vretiredKeys\x12#\n" +
 	"\rresizing_from\x18$ \x01(\x04R\fresizingFrom\x12%\n" +
 	"\x0emembers_stored\x18< \x01(\bR\rmembersStored\x12,\n" +
-	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\xc8\f\n" +
+	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\x83\r\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -3199,7 +3208,9 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\atold_in\x18P \x01(\x04R\x06toldIn\x12\x18\n" +
 	"\aunheard\x18Q \x03(\tR\aunheard\x122\n" +
 	"\x06missed\x18R \x03(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\x122\n" +
-	"\x15accepted_while_closed\x18S \x01(\bR\x13acceptedWhileClosed\"\xa2\x01\n" +
+	"\x15accepted_while_closed\x18S \x01(\bR\x13acceptedWhileClosed\x129\n" +
+	"\n" +
+	"own_missed\x18T \x03(\v2\x1a.calltree.ledger.v1.MissedR\townMissed\"\xa2\x01\n" +
 	"\tSentBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
@@ -3512,30 +3523,31 @@ var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	36, // 32: calltree.ledger.v1.Stream.standing:type_name -> calltree.ledger.v1.Standing
 	37, // 33: calltree.ledger.v1.Stream.done:type_name -> calltree.ledger.v1.Done
 	38, // 34: calltree.ledger.v1.Stream.missed:type_name -> calltree.ledger.v1.Missed
-	39, // 35: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	9,  // 36: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	12, // 37: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	18, // 38: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	11, // 39: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	8,  // 40: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	40, // 41: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
-	41, // 42: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	10, // 43: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	42, // 44: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
-	0,  // 45: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
-	17, // 46: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	16, // 47: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	15, // 48: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
-	15, // 49: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
-	13, // 50: calltree.ledger.v1.Hold.stretches:type_name -> calltree.ledger.v1.Stretch
-	14, // 51: calltree.ledger.v1.Stretch.debits:type_name -> calltree.ledger.v1.Side
-	14, // 52: calltree.ledger.v1.Stretch.credits:type_name -> calltree.ledger.v1.Side
-	21, // 53: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	38, // 35: calltree.ledger.v1.Stream.own_missed:type_name -> calltree.ledger.v1.Missed
+	39, // 36: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	9,  // 37: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	12, // 38: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	18, // 39: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	11, // 40: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	8,  // 41: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	40, // 42: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
+	41, // 43: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	10, // 44: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	42, // 45: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
+	0,  // 46: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
+	17, // 47: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	16, // 48: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	15, // 49: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
+	15, // 50: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
+	13, // 51: calltree.ledger.v1.Hold.stretches:type_name -> calltree.ledger.v1.Stretch
+	14, // 52: calltree.ledger.v1.Stretch.debits:type_name -> calltree.ledger.v1.Side
+	14, // 53: calltree.ledger.v1.Stretch.credits:type_name -> calltree.ledger.v1.Side
+	21, // 54: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }

@@ -654,6 +654,20 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OwnMissed) > 0 {
+		for iNdEx := len(m.OwnMissed) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.OwnMissed[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.AcceptedWhileClosed {
 		i--
 		if m.AcceptedWhileClosed {
@@ -3372,6 +3386,12 @@ func (m *Stream) SizeVT() (n int) {
 	}
 	if m.AcceptedWhileClosed {
 		n += 3
+	}
+	if len(m.OwnMissed) > 0 {
+		for _, e := range m.OwnMissed {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7004,6 +7024,40 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptedWhileClosed = bool(v != 0)
+		case 84:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnMissed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwnMissed = append(m.OwnMissed, &Missed{})
+			if err := m.OwnMissed[len(m.OwnMissed)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,51 @@
+#!/usr/bin/env bash
+# One root is cut, past the records of a bank that is still in format 5. A healthy ledger in format 6 holds a deal that nobody has
+# applied, and in which the bank had no part. It must release its lock. CONTROL=1 switches the bank to format 6 first.
+CALLTREE=${1:+$(realpath "$1")}
+source "$(dirname "$0")/cuts.inc"
+
+enact() { rm -rf step && run propose "$@" --out step && run devnet approve step && run enact step; }
+deal() { run call shop/t.deal "{\"on\": \"$1\"}" --as bob --patience 30s "${@:2}"; }
+cat >t.star <<'END'
+def deal(ctx, on):
+    ctx.call(on + "/t.note")
+def note(ctx):
+    ctx.put("cargo", {"deal": ctx.id})
+method(deal, takes = {"on": str}, any_member = True)
+method(note, takes = {}, any_member = True, called_by = ["shop/t"])
+END
+up --ledgers shop,bank,title --members bob --seats 4 --format 5 --engine "${ENGINE:-simplex}"
+for l in shop bank title; do run devnet deploy $l t.star; done
+[ -n "${NO_SWITCH:-}" ] || run devnet switch title
+[ -z "${CONTROL:-}" ] || run devnet switch bank
+enact limits bank --id-retention 10s
+deal bank
+run devnet kill shop 3
+run validator backup net/validators/shop-v3 shop.tar.gz
+for ((until = SECONDS + 18; SECONDS < until; )); do deal bank && sleep 0.2; done
+
+run devnet delay 900 ledgers
+sleep 3
+deal title --id sale --saved
+run devnet isolate shop
+run devnet kill title all # with the commit that was on its way
+run devnet kill shop all
+run devnet delay 0
+run devnet heal
+run devnet recover title
+wipe net/validators/shop-v{0..3}
+run recover net/validators/shop-v{0..3} --from shop.tar.gz --cut shop.cut
+run devnet recover shop
+run accept shop.cut
+run holds title --json
+grep -q '"sale"' out || give_up "title has no hold"
+enact cut @all shop.cut
+until says call shop/t.deal '{"on": "bank"}' --as bob; do ((SECONDS < 240)) || give_up "the shop did not open: $(cat out)"; done
+[ -n "${NO_SWITCH:-}" ] || enact reconciled shop bank
+
+until=$((SECONDS + 40))
+until says holds title --json && ! grep -q '"sale"' out; do
+  ((SECONDS < until)) || { says health; fault "the root is open and reconciled, and the cargo is still locked: $(tail -n 2 out)"; }
+  sleep 1
+done
+echo "ok: the lock is released"
