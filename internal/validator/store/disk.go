@@ -129,6 +129,9 @@ func (f *Fuse) OpenPebble(dir string, settings *pebble.Options) (*pebble.DB, err
 	// this is the same one without that timer. A compaction that has to wait starts when a running one ends.
 	settings.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	settings.FS = f
+	if settings.EventListener == nil { // Pebble's own ends the goroutine that reads a rotten block, so the read never returns.
+		settings.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
+	}
 	if err := checkFooters(f.FS, dir, settings.FormatMajorVersion); err != nil {
 		return nil, err
 	}
