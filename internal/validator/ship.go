@@ -2,6 +2,7 @@ package validator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"time"
@@ -90,7 +91,10 @@ func (s shipping) finish() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), finishWithin)
 	defer cancel()
-	if err := s.Finish(ctx); err != nil {
+	if err := s.Finish(ctx); errors.Is(err, shipment.ErrUnlisted) {
+		s.Log.Warn("it has shipped all its blocks, but had no time to check its backup", "backup_height", s.Status().Height)
+		return
+	} else if err != nil {
 		s.Log.Error("its backup lacks its last blocks, so keep its data folder", "backup_height", s.Status().Height, "error", err)
 		return
 	}

@@ -82,6 +82,7 @@ type history struct {
 	of     Label
 	listAt time.Time
 	spans  []Span
+	lists  pace
 }
 
 func (s *Shipper) listHistory(ctx context.Context, label Label) error {
@@ -95,7 +96,8 @@ func (s *Shipper) listHistory(ctx context.Context, label Label) error {
 		return err
 	})
 	if err == nil {
-		s.history = history{label, nextList(began), found.History}
+		pause := s.history.lists.pauseAfter(time.Since(began))
+		s.history.of, s.history.listAt, s.history.spans = label, time.Now().Add(pause), found.History
 		s.covered.Store(new(EpochsOf(s.Handovers()).coverage(found.History)))
 	}
 	return err
@@ -149,6 +151,11 @@ func (s *Shipper) weighHistory(ctx context.Context, label Label, covered coverag
 	if len(covered) > 0 && covered[0].First < covered[0].End && (from == 0 || covered[0].First < from) {
 		from = covered[0].First
 	}
+	cold, isCold := s.coldHeights()
+	inherits := isCold && (from == 0 || cold.First < from)
+	if inherits {
+		from, s.renewal.inherited = cold.First, nil
+	}
 	var hole error
 	if lost := covered.lacking(from, label.checkpoint.Height+1); from > 0 && lost.First < lost.End && !s.Cold {
 		hole = fmt.Errorf("its backup lacks the history of blocks %d to %d, and so does its disk", lost.First, lost.End-1)
@@ -157,5 +164,9 @@ func (s *Shipper) weighHistory(ctx context.Context, label Label, covered coverag
 	if from == label.HistoryFrom {
 		return nil
 	}
-	return s.relabel(ctx, label, func(l *Label) { l.HistoryFrom = from })
+	return s.relabel(ctx, label, func(l *Label) {
+		if l.HistoryFrom = from; inherits {
+			l.renewBelow = max(l.renewBelow, onlyInherited)
+		}
+	})
 }

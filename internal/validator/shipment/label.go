@@ -7,7 +7,7 @@ import "fmt"
 //
 // A shelf that only earlier releases have filled has none, which is the zero Label.
 type Label struct {
-	// HistoryFrom is the lowest height of history that the shelf has had, or zero.
+	// HistoryFrom is the lowest height of history that the shelf has had or has taken over from another, or zero.
 	HistoryFrom uint64
 
 	// serial counts the changes. shelf is drawn with the first label, and tells this shelf from any other of its name.
@@ -15,7 +15,7 @@ type Label struct {
 	keys
 	// since is where the shelf ended when it got those keys. The checkpoints and the log up to there may need others.
 	since Point
-	// renewBelow is zero, unless segments of history that begin below it may need another backup key.
+	// renewBelow is zero, unless segments of history that begin below it may need another backup key, or any that were taken over.
 	renewBelow uint64
 	// checkpoint is the last one that was shipped with those keys, or zero. Its objects took checkpointBytes.
 	checkpoint      Point

@@ -17,6 +17,9 @@ import (
 // renewFor is how long history is renewed before a checkpoint gets its turn.
 const renewFor = 10 * time.Second
 
+// onlyInherited is the renewBelow of a shelf whose own segments all have the present key.
+const onlyInherited = 1
+
 // renewal stores a shelf's history again under a new backup key, newest first. That key alone then restores it, and neither an
 // earlier key nor the lack of one reads it. The label says how far it has come, so a restart does not begin again.
 type renewal struct {
@@ -25,6 +28,7 @@ type renewal struct {
 	pending []Span
 	// lockedBelow is above the segments that it could neither read nor make again.
 	lockedBelow uint64
+	inherited   *inheritance
 }
 
 // renewHistory does a part of that. As with tidying, a failure is reported and holds up nothing.
@@ -49,10 +53,18 @@ func (s *Shipper) renewHistory(ctx context.Context, label Label) {
 			break
 		}
 	}
+	var inherited bool
+	if len(r.pending) == 0 {
+		var failure error
+		inherited, failure = s.renewInherited(ctx, time.Now().Add(renewFor))
+		err = cmp.Or(failure, err)
+	}
 	below := r.lockedBelow
 	switch {
 	case len(r.pending) > 0:
 		below = max(below, r.pending[len(r.pending)-1].First+1)
+	case !inherited:
+		below = max(below, onlyInherited)
 	case below > 0:
 		s.note(&s.unrenewed, fmt.Errorf("its backup has history below block %d that its key does not open: put the earlier key "+
 			"below the present one in backup_key, and restart it", below))

@@ -77,9 +77,9 @@ type Shipper struct {
 
 	mu sync.Mutex
 	// contents is the last survey, with the log and the labels since. It has no history, and is nil while the shelf is unknown.
-	contents   *Contents
-	surveyAt   time.Time
-	surveyTook time.Duration
+	contents *Contents
+	surveyAt time.Time
+	surveys  pace
 	// lately is the log that was shipped since the last survey began, which may therefore lack it.
 	lately []Span
 	// saved is the last checkpoint on the validator's own disk. sent is the last block that will not be shipped again, and reach
@@ -125,6 +125,9 @@ func (s *Shipper) Run(ctx context.Context) error {
 	return nil
 }
 
+// ErrUnlisted means that every block has been shipped, and that there was no time to see whether storage still has them.
+var ErrUnlisted = errors.New("it had no time to list its storage")
+
 // Finish is called after Run, once the last block has been added. It fails unless the backup then reaches that block.
 // It lists the shelf once more, if it has the time.
 func (s *Shipper) Finish(ctx context.Context) error {
@@ -133,8 +136,11 @@ func (s *Shipper) Finish(ctx context.Context) error {
 			return err
 		}
 	}
-	if deadline, ok := ctx.Deadline(); !ok || time.Until(deadline) > 2*s.surveyTook {
-		if err := s.survey(ctx); err != nil {
+	unlisted := ErrUnlisted
+	if deadline, ok := ctx.Deadline(); !ok || time.Until(deadline) > 2*s.surveys.usual() {
+		if err := s.survey(ctx); err == nil {
+			unlisted = nil
+		} else if ctx.Err() == nil {
 			return err
 		}
 	}
@@ -146,7 +152,7 @@ func (s *Shipper) Finish(ctx context.Context) error {
 	if !s.isWhole() {
 		return errors.New("it has no checkpoint from which its log goes on")
 	}
-	return nil
+	return unlisted
 }
 
 func (s *Shipper) repeat(ctx context.Context, every time.Duration, failed *trouble, step func(context.Context) error) {

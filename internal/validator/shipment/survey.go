@@ -15,18 +15,7 @@ import (
 	"harbourline.example/calltree/internal/storage"
 )
 
-const (
-	// The shelf is listed every surveyEvery. If that is slow, it is given one part in listShare of the time.
-	surveyEvery = 15 * time.Second
-	listShare   = 50
-)
-
 var errOtherShelf = errors.New("its storage has been emptied, or its key replaced, meanwhile")
-
-// nextList returns when a list that began at some time, and has just ended, is to be made again.
-func nextList(began time.Time) time.Time {
-	return time.Now().Add(max(surveyEvery, listShare*time.Since(began)))
-}
 
 // listWritten leaves out the objects that have lost their contents.
 func (s *Shipper) listWritten(ctx context.Context, dirs ...string) (*Contents, error) {
@@ -71,7 +60,7 @@ func (s *Shipper) survey(ctx context.Context) error {
 	if at := found.Label.checkpoint; s.contents == nil {
 		s.logged = int64(len(Following(found.Log, at))) * objectBytes
 	}
-	s.contents, s.reach, s.surveyAt, s.surveyTook = found, found.reach(), nextList(began), time.Since(began)
+	s.contents, s.reach, s.surveyAt = found, found.reach(), time.Now().Add(s.surveys.pauseAfter(time.Since(began)))
 	return nil
 }
 
