@@ -65,7 +65,7 @@ the replaced ledgers that do not meet again, and late decisions under slow clock
 
 | bug | what that work has |
 | --- | --- |
-| The abandoned share in `power-cut-two-receipts`, `rollback-compared-too-early`, `paused-leader-stamps-old-time`, `padded-handover-of-a-large-ledger`, `unpaid-levelling-and-old-values`, `newcomer-waits-for-withheld-certificate`, `newcomer-leads-after-two-changes-of-size`, `two-rotations-depose-honest-leader` | small fixes, whose tests fail without them here too |
+| The abandoned share in `power-cut-two-receipts`, `rollback-compared-too-early`, `paused-leader-stamps-old-time`, `padded-handover-of-a-large-ledger`, `unpaid-levelling-and-old-values`, `newcomer-waits-for-withheld-certificate`, `newcomer-leads-after-two-changes-of-size`, `two-rotations-depose-honest-leader` | small fixes, whose tests fail without them here too. [A patch](paths/small-fixes-from-set-aside-work.patch) on b6a985eb has them for `git am -3`. They change the engine, and have not been through CI |
 | `hot-record-commits-fall-to-zero` | a pace for each line of waiters, which needs a rule and a field in checkpoints |
 | `calls-pile-up-for-missing-root` | a fix that rests on its new client lanes, and on a new field in updates |
 | `limping-leader-stays`, and a leader that is cut off from other ledgers | a fix that rests on its planned changes of leader |
