@@ -78,7 +78,8 @@ func (c countedFiles) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 	return c.FS.Open(name, options...)
 }
 
-// newBank keeps so many bytes of history, or all of it.
+// newBank keeps so many bytes of history, or all of it. Its tests do not run in parallel, since their statements have only the
+// client's usual patience, and the package's other tests can starve them for longer.
 func newBank(t *testing.T, kept int64, accounts ...string) *bank {
 	return newBankOn(newScript(t), kept, accounts...)
 }
@@ -199,7 +200,7 @@ func statement(ctx context.Context, c *client.Client, period client.Period) (who
 // expect fetches bob's statement, which must have just the changes of the blocks above one height and up to another.
 func (b *bank) expect(c *client.Client, period client.Period, after, upTo uint64) (client.Sheet, int) {
 	b.t.Helper()
-	got, sheets, err := statement(patient(b.t), c, period)
+	got, sheets, err := statement(b.t.Context(), c, period)
 	want := slices.DeleteFunc(slices.Clone(b.changes), func(c client.Change) bool { return c.Height <= after || c.Height > upTo })
 	if err != nil || !slices.Equal(got.Changes, want) ||
 		got.Opening != b.balanceAfter(after) || got.Closing != b.balanceAfter(upTo) {

@@ -8,7 +8,6 @@ import (
 )
 
 func TestACursorInAnEmptyBlockBelongsToOneHistory(t *testing.T) {
-	t.Parallel()
 	lost, restored := newBank(t, 0), newBank(t, 0)
 	for n, b := range []*bank{lost, restored} {
 		b.credit("bob", int64(100+n))

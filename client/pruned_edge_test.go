@@ -12,7 +12,6 @@ import (
 )
 
 func TestACursorAtTheEndOfTheLastPrunedBlockMissesNothing(t *testing.T) {
-	t.Parallel()
 	b := newBank(t, 64<<10)
 	c, ctx := b.client(), patient(t)
 	ends := map[uint64]client.Cursor{}

@@ -118,7 +118,6 @@ func TestHistoryWaitsForAsLongAsItsContextAllows(t *testing.T) {
 }
 
 func TestAStatementWaitsForTheOneValidatorThatHasKeptIt(t *testing.T) {
-	t.Parallel()
 	b := newBank(t, 0)
 	for range 20 {
 		b.credit("bob", 1)
@@ -153,7 +152,6 @@ func TestAQuietMembersPlaceMovesOnAndKeepsItsMark(t *testing.T) {
 }
 
 func TestAStatementBeginsWithTheLongestHistoryThatAnyValidatorKeeps(t *testing.T) {
-	t.Parallel()
 	b := newBank(t, 0)
 	for range 40 {
 		b.credit("bob", 1)

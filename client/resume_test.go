@@ -55,7 +55,6 @@ func TestAPlaceThatWasReachedBeforeARestoreIsForeignAfterIt(t *testing.T) {
 }
 
 func TestAStatementDoesNotGoOnInAnotherHistory(t *testing.T) {
-	t.Parallel()
 	b := newBank(t, 0)
 	for range 3 {
 		b.credit("bob", 1)
@@ -229,7 +228,6 @@ func (s *script) publish(ids []string) {
 }
 
 func TestABookmarkDoesNotReplaceAnotherHistorysMark(t *testing.T) {
-	t.Parallel()
 	b := newBank(t, 0)
 	b.credit("bob", 1)
 	_, _, err := b.client().Bookmark(patient(t), bob, "cash", client.Cursor{Height: 1, Index: 1, Mark: "0123456789abcdef"})

@@ -122,7 +122,6 @@ func TestAChangeThatIsLeftOutIsNoticed(t *testing.T) {
 		"by a sooner time":   {locate: shift(-1000)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
 			b := newBank(t, 0)
 			b.credit("bob", 1)
 			b.credit("bob", 2)

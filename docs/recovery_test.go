@@ -43,11 +43,13 @@ done
 func TestRecovery(t *testing.T) {
 	const firstOfTheCut = 4
 	runbook, steps := newRunbook(t), shellBlocks(t, "recovery.md")
+	// The others could otherwise pass a checkpoint after inst01 has stopped.
+	stopSix := []string{"# At inst02 to inst07\nsystemctl stop calltree@cash\n"}
 	loseSix := []string{"# At inst02 to inst07\nrm -r cash/data\n"}
 	runbook.script += "export BACKUP=$SHARED/backups\n"
 	for _, block := range slices.Concat(
 		twoLedgers, openAccount("first"),
-		steps[:1], loseSix, steps[1:firstOfTheCut], openAccount("second"),
+		stopSix, steps[:1], loseSix, steps[1:firstOfTheCut], openAccount("second"),
 		[]string{"# At inst01 to inst07\nkill -KILL $(cat cash.pid)\n"}, steps[:1], loseSix,
 		steps[1:2], []string{"# At inst02\n! (\n" + steps[2] + ") || exit 1\n"}, steps[firstOfTheCut:], openAccount("third"),
 		[]string{"# At inst41\nfor id in first second third; do calltree status cash $id --network network; done\n"},
@@ -56,7 +58,7 @@ func TestRecovery(t *testing.T) {
 	}
 	output := runbook.run()
 	for words, times := range map[string]int{
-		"inst01 (has all its data|will get this state)":                 1, // The others may have passed a later checkpoint.
+		"inst01 has all its data": 1,
 		"inst0[2-7] will get this state, and go on from its last votes": 6, "did not stop cleanly": 1,
 		"will sign the cut": 4, "will begin the cut's epoch": 7, "committed, and applied": 3,
 	} {

@@ -9,7 +9,7 @@
 | any of `internal/validator`, with "race detected" | A validator gave up waiting for a slow disk, and its goroutines logged after their test had ended | Validators of tests wait until they have stopped, and late lines are dropped |
 | `TestPollsShareConnectionsOnlyWhileASeatKeepsItsKey` | `net/http` drops a connection whose writer waits 50 ms for a core | It runs on the clock of `synctest`, which stands still meanwhile. It still demands exactly seven connections. Accepting up to ten was proposed, and is weaker |
 | `TestPagesOfAStatementFitTheLink` | Its query ran out of the client's usual 10 s, once in 12 crowded runs | It counts bytes, so it runs in memory on that clock |
-| other tests of statements in `client` | The same. Alone one takes under 0.8 s in 900 runs, but 32 tests at once under the detector starve each other for over 10 s. Their helper set no deadline, and so timed them by accident | It has the deadline of the tests' other steps |
+| other tests of statements in `client` | The same. Alone one takes under 0.8 s in 900 runs, but 32 tests at once under the detector starve each other for over 10 s | They run one at a time, before the others. We first gave them a minute, which a second reader found weaker |
 | `TestAStatementComesFromTheObserverWhileThatAnswers` | A starved client rightly went to the seats | It runs on that clock too |
 | those of `internal/migrate` | With the folders of a fifth release, 32 networks ran at once and passed the limit of 20,000 open files. Their proxies then stopped accepting | Six networks run at once, and the proxies open no pipes |
 

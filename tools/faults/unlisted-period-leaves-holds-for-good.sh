@@ -22,7 +22,7 @@ enact limits bank --id-retention 10s
 deal bank
 run devnet kill shop 3
 run validator backup net/validators/shop-v3 shop.tar.gz
-for ((until = SECONDS + 18; SECONDS < until; )); do deal bank && sleep 0.2; done
+for ((until = SECONDS + 32; SECONDS < until; )); do deal bank && sleep 0.2; done
 
 run devnet delay 900 ledgers
 sleep 3
@@ -41,6 +41,8 @@ run holds title --json
 grep -q '"sale"' out || give_up "title has no hold"
 enact cut @all shop.cut
 until says call shop/t.deal '{"on": "bank"}' --as bob; do ((SECONDS < 240)) || give_up "the shop did not open: $(cat out)"; done
+says health
+grep 'may be split without\|propose reconciled' out || give_up "no period is named: $(cat out)"
 [ -n "${NO_SWITCH:-}" ] || enact reconciled shop bank
 
 until=$((SECONDS + 40))

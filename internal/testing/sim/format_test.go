@@ -29,3 +29,25 @@ func TestWholeValidatorsAcrossASwitchFromFormat5(t *testing.T) {
 		return run(seed, &world{keys: fleet.Cheap(), story: story(), mixed: true, older: 5})
 	}, switchCases)
 }
+
+func TestSeedsAcrossASwitchToFormat5(t *testing.T) {
+	runSeeds(t, (*seedCount+1)/2, 250, func(seed uint64) (Tally, error) {
+		return run(seed, &world{mixed: true, newer: 5})
+	}, switchCases)
+}
+
+func runWholeIntoFormat5(seed uint64) (Tally, error) {
+	return run(seed, &world{keys: fleet.Cheap(), story: story(), mixed: true, newer: 5})
+}
+
+func TestWholeValidatorsAcrossASwitchToFormat5(t *testing.T) {
+	runSeeds(t, (*wholeCount+1)/2, 1000, runWholeIntoFormat5, switchCases)
+}
+
+func TestAProposalBesideASwitchIsOrdered(t *testing.T) {
+	for _, seed := range []uint64{700367, 705881} {
+		if _, err := runWholeIntoFormat5(seed); err != nil {
+			t.Error(err)
+		}
+	}
+}

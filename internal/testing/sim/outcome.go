@@ -41,7 +41,7 @@ func (w *world) mayBeTooOld(c *call) bool {
 func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 	code := outcome.Fault.GetCode()
 	c.priority = cmp.Or(c.priority, outcome.StartedMs)
-	if cause := reason.Cause(outcome.Fault.GetCause()); cause == reason.FundsDepend || cause == reason.OrderDepends {
+	if cause := reason.Cause(outcome.Fault.GetCause()); cause == reason.FundsDepend || cause == reason.OrderDepends && c.root.before.Format >= 6 {
 		c.renewedMs, c.renewedAtMs = outcome.DecidedMs, w.nowMs
 	}
 	w.tally[outcome.Status.String()+" "+code]++

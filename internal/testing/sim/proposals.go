@@ -21,6 +21,9 @@ func (n *node) bystander() string { return fmt.Sprint("bystander-", n.enacted) }
 func (n *node) withBystander(change *wire.Proposal) *wire.Proposal {
 	view := n.View()
 	if !rule.OpenProposals.In(view.Format) || !request.Joinable(change) || n.enacted%3 == 2 {
+		if n.world.fleet != nil && view.Format == 5 && n.switching && !n.isOld() {
+			change.ExpiresMs, change.Epoch = n.clockMs()+30*dayMs, view.Validators.Epoch
+		}
 		return change
 	}
 	admission := &wire.Proposal_Member{Member: &wire.Member{Name: n.bystander(), PublicKey: testbed.KeyOf(n.bystander())}}
@@ -34,7 +37,7 @@ func (n *node) withBystander(change *wire.Proposal) *wire.Proposal {
 func (n *node) checkWhole(payload *wire.Payload, result *ledger.Result) {
 	for _, raw := range payload.Decrees {
 		decree, err := request.ParseDecree(testbed.Consortium, raw)
-		if err != nil || !decree.StaysOpen() || decree.Number != n.enacted {
+		if err != nil || decree.GetChanges() == nil || decree.Number != n.enacted {
 			continue
 		}
 		for _, leaf := range result.Leaves {

@@ -1,0 +1,82 @@
+# Checks that changed with format 6
+
+A test or a fault script may be changed only into one that is as strict. A model that wrote none of these changes read each of them, from e06120f6 to 871eea5b.
+It judged by reading, except where a row says that something was run. Where a fix changed what is right, "as strict" means that the new behaviour is demanded as exactly as the old was.
+
+## Weaker
+
+All but the row of `sim/cuts` have since been mended as their rows say. The reader has not seen those changes.
+
+| change | verdict | why, and what would make it strict again |
+| --- | --- | --- |
+| `TestAProposalBesideASwitchIsOrdered` is deleted | **WEAKER** | Its two seeds should have become a passing test. Seed 700367 still fails from format 4 to 5, because the simulator sends proposals with no expiry, which a ledger that has switched to 5 now declines. Run with an expiry on those, both seeds pass. Restore it so |
+| The seeds across a switch go from 4 to 6, and from 5 to 6 | **WEAKER** | No world has formats 4 and 5 side by side, which is still supported. Run both tests with `newer: 5` too. With that expiry, their default seeds were run, and pass |
+| `sim/cuts` now runs in format 6 | **WEAKER** | No seed has a peer in format 5, whose rules for cuts are still in use. Add worlds with such peers, and judge them by the old rules |
+| CI, `tools/upgrade.sh` and `TestUpgrading` start from e06120f6 | **WEAKER** | CI no longer runs 397c831's binary beside this one, which `docs/upgrading.md` still promises. Add a run of `tools/upgrade.sh` with that binary and `FORMAT=4` |
+| `TestRecovery` lets inst01 keep its data or be given a state | **WEAKER** | It passes if `recover` always replaces the survivor's folder, and no test demands the words "has all its data". Only the validator's own tests demand that verdict. Stop inst01 last, and demand the words again. Counting the other six by name is stricter |
+| The client's `bank.expect` has a deadline of a minute | **WEAKER** | A deadline replaces the client's usual patience of 10 s, so every test of statements that uses it allows six times as long. Take it out. The tests of statements were run once without it, and pass |
+| `TestAnOldSnapshotGivesAValidatorItsState` first marks every folder as the latest | **WEAKER** | Only folders of 397c831 and earlier need that, and they needed nothing before. Leave it out for those of e06120f6. That was run, and passes on both engines |
+| The simulator renews a call's age after `order_depends` | **WEAKER** | It does so in every format, and the ledger only in format 6, so it could excuse a wound. Make it depend on the root's format. The seeds across a switch were run so, and pass |
+| The judge of `tools/promises` takes blocks without certificates from any cut | **WEAKER** | Before format 6, only a whole cut may list them. Demand that the cut is whole or of format 6 |
+| `rejected-line-is-paid-after-cut.sh` is unchanged, but `batch` now refuses its files | **WEAKER** | It sends no payment, and passes on one word from `accept`. Replace it by a copy with `--rows 1`, which gives up unless the first line is rejected and the second commits |
+| `unlisted-period-leaves-holds-for-good.sh` differs from its finder's last version | **WEAKER** | It trades for 18 s in place of 32 s, and does not check that `health` names an unlisted period, so it could pass without its trigger. Take the finder's version |
+
+## The simulators
+
+| change | verdict | why |
+| --- | --- | --- |
+| The judge of `sim/cuts` | stricter | Parts of different runs are never excused. Whole cuts count as healthy, every ledger that lacks a deal must be named, and every peer must be registered. The two new excuses need an expulsion, which excused more before. One is broad: a holder may lack a deal if it has ever expelled a participant |
+| Its worlds and clients | stricter | They add expulsions, a latecomer and slow peers, and `too_old` is no longer an answer. Seeds have shifted, but every case that was demanded still is. By its author's run, the 60 default seeds do not notice when `CommitsDenied` is off |
+| A root may run a tree again within one attempt | as strict | It is a rule of format 6, and allowed only there: at most twice, under the first deadline, and only if two segments change one balance or a faulty ledger takes part. The first tree counts as aborted. Refusals were never checked against the deadline |
+| The fleet's client sends again when it is told of a drop | as strict | That is the fix. The limit still counts from the first sending, and a silent drop still fails |
+| The checks of formats in `sim/format.go` | as strict | Each message is judged by the older of the two formats, and stream heads still by format 4 |
+| The mutant "competing branches are not noticed" | as strict | It is the same fault in the new code |
+| `TestAnHonestLeaderStaysThroughTwoQuickRotations` is pinned to format 5 | as strict | That keeps its seed's world |
+| `testbed`, `devnet`, `certifytest`, and the ledger's `upgrade` | as strict | They take a format, and proposals name their era |
+
+## The ledger and its tools
+
+| change | verdict | why |
+| --- | --- | --- |
+| `TestHoldersFollowACommitThatItsRootHasLost` | as strict | A resend must get the split outcome as a repeat, in place of `id_reused`. There is still one split |
+| `TestAnIDFromBeforeThePeersRecordsDoesNotRunAgain` | stricter | An expected failure must now pass |
+| Open proposals and observers: removing someone absent succeeds | as strict | Other impossible changes take its place. With the old refusal of an absent member taken out, the logs of formats 4 and 5 were run, and fail |
+| The transcript `change` | as strict | It demands the new refusal at the root, and the old behaviour on another ledger |
+| `turns_test.go` lets up to 2 ms pass | as strict | It does so only while there is no outcome, and demands the same endings |
+| `hold/flow_test.go` | stricter | Its 2,000 seeds are unchanged, and 2,000 are added |
+| The replayed logs, the old folders, and package `released` | stricter | Format 5 is added |
+| `govern/draft_test.go` and `cli/bulk_test.go` | as strict | Format 4 takes one change a round. What remains is checked each time, and the end is the same |
+| `cli/govern_test.go` | as strict | East now gets a removal, so the list of members shows that it has not admitted her |
+| `batch/figures_test.go` | stricter | One expected failure became every cut of eight files. A new expected failure shows what is left |
+| `--rows` and last line breaks in the tests of `cli`, and in `tools/promises` | as strict | The files meet the new demands, and the same outcomes are wanted |
+
+## Validators and clients
+
+| change | verdict | why |
+| --- | --- | --- |
+| The keeper's test | stricter | It has two more cases, for a removed seat |
+| The poller's test, and two of the client's, use `synctest` | as strict | They count connections, requests and bytes, and the numbers are the same |
+| `client/ending_test.go` and `flight.test.ts` state format 6 | stricter | The old demands stand there, and format 5 must not say "applied" |
+| The client's mock names its cut, and takes no address twice | as strict | Only the set-up has changed |
+| Three tests of pruned history first note a floor | as strict | They demand the same, and the API's adds that history with no floor is unavailable |
+| `mark_test.go`: an earlier release's folder is stale | stricter | The old answer was the bug. Two cases are added |
+| Tests' validators wait an hour for their disks when they stop | as strict | Giving up after 10 s was no failure, and a hang now is. The test of a hanging disk keeps the default, and also demands an error |
+| Logs end with their test, and six old networks run at once | as strict | No demand has changed |
+| `TestAFaultyBackupIsNamedAndChangesNothing` | as strict | It damages a log that is needed, and demands the checkpoint's exact height |
+| Two tests that counted on a spare seat | as strict | Their set-up now makes sure of the case that they name |
+| The shipper's bench, and the hosts of `contract` and of the ledger's scripts | as strict | They only have more fields and verbs |
+| Other tests of `cli`, `client`, `contracttest`, `receipt`, `cut`, the ledger, the validator and the TypeScript SDK | stricter | They only add checks. The three old vectors of cuts were compared, and are unchanged |
+
+## Scripts and judges
+
+| change | verdict | why |
+| --- | --- | --- |
+| `same-cut-twice-loses-payment.sh` | stricter | A second spending, a receipt that verifies, or an accepted rival now each fail it alone. A refusal by `recover` no longer passes, and the ledger must go on |
+| `second-loss-before-shipment.sh` with `CASE=sealed` | stricter | The rival must be refused, and the old checks follow a third cut |
+| `later-ledger-cannot-be-founded-anew.sh` | as strict | It takes new keys, which is one of the two fixes that its finder named. Three commands must refuse the old keys, and the last checks are the same. A command that names the cause and then hangs would count as refusing |
+| `lone-survivor.sh` | as strict | Its last check moved into `cuts.inc` unchanged |
+| `id-probes-old-key.sh` and `settle-beside-earlier-release.sh` | as strict | The old binary is now the second argument |
+| The testers' other scripts in `tools/faults` | as strict | They were compared, and are unchanged but for one comment. `forgotten-split-called-applied.sh` and `format-5-record-hides-second-loser.sh` are listed as expected to fail |
+| The judge of `tools/promises`, after a cut | stricter | It now looks for overdrafts, overdue holds and vanished balances, and has one excuse fewer. With no cut it judges as before |
+| Its driver no longer offers earlier cuts again | stricter | That had hidden a bug |
+| `make race` | stricter | The same tests run, and most of the engines' now have several threads. Any report still fails it |
