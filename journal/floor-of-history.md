@@ -4,7 +4,11 @@ An archive used to call everything before its first file pruned, and readers ski
 
 **Each archive now stores a floor, and what it lacks above that is missing.** Readers of missing history get an error, and the validator warns, which fails `health`
 once more do than may lie. The floor begins at 1. It rises when the archive reaches its own `archive_mib`, when nobody has older blocks and f + 1 others show
-floors that high, or by `validator forget-history`. It is in every copy of a folder, and `recover` takes the lowest among its sources' folders, or else 1.
+floors that high, or by `validator forget-history`. It is in every copy of a folder, and in a shelf's label.
+
+An archive also notes the **common floor**, which it has seen f + 1 others reach. `recover` gives each validator the highest of its own floor, any source's common floor,
+and the floor that f + 1 sources reach. It first took the lowest among the folders. That made a lone survivor's retention everybody's, and a shelf's pruned past a loss.
+The label is not signed. The manifest is, but the next may be 64 MiB of log away. So whoever can write to a shelf can pass off the loss of its oldest history as pruning.
 
 | other option | why not |
 | --- | --- |

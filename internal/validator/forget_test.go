@@ -58,8 +58,8 @@ func TestLostHistoryIsAnErrorUntilOperatorsAcceptTheLoss(t *testing.T) {
 		request.Folders = append(request.Folders, v.Dir)
 	}
 	c.must(validator.Recover(c.ctx, request, func(*validator.Findings) {}))
-	if floor, err := archive.FloorOf(filepath.Join(rebuilt.Dir, "archive")); floor != 1 {
-		t.Errorf("after a recovery, history is called pruned below block %d: %v", floor, err)
+	if floors, err := archive.FloorsOf(filepath.Join(rebuilt.Dir, "archive")); floors.Own != 1 {
+		t.Errorf("after a recovery, history is called pruned below block %d: %v", floors.Own, err)
 	}
 	for _, v := range c.seats {
 		holding, err := archive.Survey(filepath.Join(v.Dir, "archive"), 0)

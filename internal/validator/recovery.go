@@ -311,7 +311,7 @@ func (r *recoverer) judge() {
 			verdict.Fate = Running
 		case verdict.Why != "":
 			verdict.Fate = Forgetful
-		case !p.mark.Stale() && r.rebuilt.Suffices(p.own):
+		case !p.mark.Stale() && r.rebuilt.Suffices(p.own) && !r.rebuilt.AddsHistory(p.own, p.LocalHistoryBytes > 0):
 			verdict.Fate = Intact
 		default:
 			verdict.Fate, verdict.Aside, p.cutOff = Restored, p.aside(), r.rebuilt.CutOff(p.lastVotes)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/store"
 )
 
@@ -124,6 +125,9 @@ func (r *recoverer) install(p *patient, votes string, format uint32, aside strin
 		if err != nil {
 			return err
 		}
+	}
+	if err := archive.NoteFloor(f.path(archiveDir, stagingDir), r.rebuilt.FloorFor(p.Name)); err != nil {
+		return err
 	}
 	if err := errors.Join(f.markFormat(limits.SharedFormat), f.noteFormat(format)); err != nil {
 		return err

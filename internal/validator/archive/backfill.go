@@ -117,6 +117,9 @@ func (b *Backfill) survey(failed bool) (missing gap, more bool) {
 	now := new(b.Archive.Holding())
 	mayHave := func(seat order.NodeKey) bool { return b.lacks[seat] != missing.end }
 	now.Copying = !now.Whole && (!failed || slices.ContainsFunc(b.Peers(), mayHave) || b.awaitsKeepers(missing))
+	if err := b.noteCommonFloor(); err != nil {
+		b.Log.Warn("could not note what the others have pruned", "error", err)
+	}
 	if oldest, _ := b.Archive.Span(); now.Whole || !now.Copying && missing.end == oldest {
 		if err := errors.Join(b.adoptFloor(), b.Archive.endInheriting()); err != nil {
 			b.Log.Warn("could not note that the history has been copied", "error", err)

@@ -17,11 +17,28 @@ import (
 // its operator's word. It is the name of an empty file, so that it can change on a full disk.
 const floorName = "pruned-below-%d"
 
+// The common floor is the highest that more other validators than may lie have been seen to reach. A recovery may give it to any
+// validator, whereas the floor may be one operator's choice.
+const commonFloorName = "others-pruned-below-%d"
+
 func (a *Archive) noteFloorName(name string) {
-	var height uint64
-	if _, err := fmt.Sscanf(name, floorName, &height); err == nil && name == fmt.Sprintf(floorName, height) {
-		a.floor = height
+	for pattern, floor := range map[string]*uint64{floorName: &a.floor, commonFloorName: &a.commonFloor} {
+		var height uint64
+		if _, err := fmt.Sscanf(name, pattern, &height); err == nil && name == fmt.Sprintf(pattern, height) {
+			*floor = height
+		}
 	}
+}
+
+// Floors are an archive's floor and its common floor. One that is unknown is zero.
+type Floors struct{ Own, Common uint64 }
+
+// Floors returns both.
+func (a *Archive) Floors() Floors {
+	own := a.Floor()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return Floors{own, min(own, a.commonFloor)}
 }
 
 // Floor returns the height below which history has been pruned. It is never above the first height of Span.
@@ -47,13 +64,13 @@ func (a *Archive) LacksOldest() bool {
 	return a.Floor() < first
 }
 
-// FloorOf is Floor for an archive that is not open. It changes nothing.
-func FloorOf(dir string) (uint64, error) {
+// FloorsOf is Floors for an archive that is not open. It changes nothing.
+func FloorsOf(dir string) (Floors, error) {
 	a, err := closed(vfs.Default, dir, 0)
 	if err = errors.Join(err, a.findInheriting()); err != nil {
-		return 0, err
+		return Floors{}, err
 	}
-	return a.Floor(), nil
+	return a.Floors(), nil
 }
 
 // NoteFloor sets the floor of an archive that is not open.
@@ -67,37 +84,59 @@ func NoteFloor(dir string, height uint64) error {
 
 // setFloor syncs only the first floor. If a power cut undoes a later one, whatever has raised it does so again. The caller holds
 // flooring, or has the archive to itself.
-func (a *Archive) setFloor(height uint64) (err error) {
-	path := func(height uint64) string { return a.files.PathJoin(a.dir, fmt.Sprintf(floorName, height)) }
-	switch a.floor {
+func (a *Archive) setFloor(height uint64) error { return a.moveFloor(&a.floor, floorName, height) }
+
+func (a *Archive) moveFloor(floor *uint64, name string, height uint64) (err error) {
+	path := func(height uint64) string { return a.files.PathJoin(a.dir, fmt.Sprintf(name, height)) }
+	switch *floor {
 	case height:
 	case 0:
 		err = errors.Join(a.touch(path(height)), a.syncDir())
 	default:
-		err = a.files.Rename(path(a.floor), path(height))
+		err = a.files.Rename(path(*floor), path(height))
 	}
 	if err == nil {
 		a.mu.Lock()
-		a.floor = height
+		*floor = height
 		a.mu.Unlock()
 	}
 	return err
 }
 
-// adoptFloor raises the floor as far as f + 1 others have, once nobody can give this archive older blocks.
-func (b *Backfill) adoptFloor() error {
-	a, floors := b.Archive, slices.Sorted(maps.Values(b.givenUp))
-	if len(floors) == 0 {
+// noteCommonFloor keeps the highest floor that f + 1 others have told of.
+func (b *Backfill) noteCommonFloor() error {
+	a, common := b.Archive, b.othersFloor()
+	a.flooring.Lock()
+	defer a.flooring.Unlock()
+	if common <= max(a.commonFloor, 1) {
 		return nil
+	}
+	return a.moveFloor(&a.commonFloor, commonFloorName, common)
+}
+
+// othersFloor returns the floor that f + 1 others reach, or zero.
+func (b *Backfill) othersFloor() uint64 {
+	floors := slices.Sorted(maps.Values(b.givenUp))
+	if len(floors) == 0 {
+		return 0
 	}
 	witnesses := b.Validators(uint64(len(b.Handovers()))).Witnesses()
 	if len(floors) < witnesses {
+		return 0
+	}
+	return floors[len(floors)-witnesses]
+}
+
+// adoptFloor raises the floor as far as f + 1 others have, once nobody can give this archive older blocks.
+func (b *Backfill) adoptFloor() error {
+	a, others := b.Archive, b.othersFloor()
+	if others == 0 {
 		return nil
 	}
 	a.flooring.Lock()
 	defer a.flooring.Unlock()
 	first, _ := a.Span()
-	return a.setFloor(max(a.Floor(), min(floors[len(floors)-witnesses], first)))
+	return a.setFloor(max(a.Floor(), min(others, first)))
 }
 
 // Warning says, in a sentence for an operator, which history is missing and cannot be copied. It is empty if there is none.

@@ -86,7 +86,7 @@ func (s *Source) addArchive(dir string) error {
 		return err
 	}
 	if len(segments) > 0 {
-		if s.floor, err = archive.FloorOf(dir); err != nil {
+		if s.floors, err = archive.FloorsOf(dir); err != nil {
 			return err
 		}
 	}

@@ -24,7 +24,7 @@ const rereadSegments = 64
 
 // gatherHistory fills the archive up to the checkpoint, newest first. The limit spares a validator's own history.
 func (r *Rebuilt) gatherHistory(ctx context.Context) error {
-	if err := archive.NoteFloor(r.Archive, r.floor()); err != nil {
+	if err := archive.NoteFloor(r.Archive, 1); err != nil { // Each validator gets its own, from FloorFor.
 		return err
 	}
 	var offered []segment
@@ -85,16 +85,6 @@ func (r *Rebuilt) oldestShipped() (oldest *Source, from uint64) {
 		}
 	}
 	return oldest, from
-}
-
-// floor returns the height below which every folder among the sources has pruned its history. A shelf prunes nothing.
-func (r *Rebuilt) floor() (lowest uint64) {
-	for _, source := range r.sources {
-		if source.floor != 0 && (lowest == 0 || source.floor < lowest) {
-			lowest = source.floor
-		}
-	}
-	return max(lowest, 1)
 }
 
 // takeSegment stores one that ends just below a height, and returns its first. It returns that same height if none is sound.

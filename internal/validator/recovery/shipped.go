@@ -73,7 +73,7 @@ func (s *Source) IsBeside(shipped *Source) bool { return s != shipped && s.stora
 func (c Config) shelfSource(shelf shipment.Shelf, contents *shipment.Contents) *Source {
 	s := &Source{
 		Name: NameOf(shelf), Owner: shelf.Validator(), Claimed: contents.End().Height, reach: contents.End(),
-		storage: shelf.Storage.String(), historyFrom: contents.Label.HistoryFrom,
+		storage: shelf.Storage.String(), historyFrom: contents.Label.HistoryFrom, floors: contents.Label.Floors,
 	}
 	// A shipper deletes a checkpoint and its log only after it has shipped a newer one.
 	weigh := func(ctx context.Context, err error) error {

@@ -12,6 +12,7 @@ import (
 	"iter"
 
 	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/shipment"
 	"harbourline.example/calltree/wire"
@@ -41,8 +42,8 @@ type Source struct {
 	log         string
 	checkpoints []checkpoint
 	history     []segment
-	// floor is that of a folder's archive, or zero if it has none.
-	floor uint64
+	// floors are those of its owner's archive.
+	floors archive.Floors
 	// certificates are those that it has apart from its blocks and its history.
 	certificates []*wire.Certificate
 	// blocks yields those that follow a height in a set's epoch, as far as it has them without a gap. A block's certificate may be

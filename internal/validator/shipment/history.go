@@ -161,11 +161,13 @@ func (s *Shipper) weighHistory(ctx context.Context, label Label, covered coverag
 		hole = fmt.Errorf("its backup lacks the history of blocks %d to %d, and so does its disk", lost.First, lost.End-1)
 	}
 	s.note(&s.holed, hole)
-	if from == label.HistoryFrom {
+	floors := s.Archive.Floors()
+	floors.Own, floors.Common = min(floors.Own, from), min(max(floors.Common, label.Floors.Common), from)
+	if from == label.HistoryFrom && floors == label.Floors {
 		return nil
 	}
 	return s.relabel(ctx, label, func(l *Label) {
-		if l.HistoryFrom = from; inherits {
+		if l.HistoryFrom, l.Floors = from, floors; inherits {
 			l.renewBelow = max(l.renewBelow, onlyInherited)
 		}
 	})

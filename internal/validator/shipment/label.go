@@ -1,6 +1,10 @@
 package shipment
 
-import "fmt"
+import (
+	"fmt"
+
+	"harbourline.example/calltree/internal/validator/archive"
+)
 
 // Label says what the names of a shelf's other objects do not. A shipper may have only the public half of its key, and a bucket
 // may refuse to replace an object, so a label is all in its name, and each change makes a new one.
@@ -9,6 +13,8 @@ import "fmt"
 type Label struct {
 	// HistoryFrom is the lowest height of history that the shelf has had or has taken over from another, or zero.
 	HistoryFrom uint64
+	// Floors are those of its shipper's archive, as far as HistoryFrom. They say whether the history before that was pruned.
+	Floors archive.Floors
 
 	// serial counts the changes. shelf is drawn with the first label, and tells this shelf from any other of its name.
 	serial, shelf uint64
@@ -26,14 +32,14 @@ type Label struct {
 type keys struct{ backup, shipper uint64 }
 
 const (
-	labelName = labelDir + "/%012d-%016x-%016x-%016x-%d-%d-%d-%d-%d-%d-%d"
-	labelScan = labelDir + "/%d-%x-%x-%x-%d-%d-%d-%d-%d-%d-%d"
+	labelName = labelDir + "/%012d-%016x-%016x-%016x-%d-%d-%d-%d-%d-%d-%d-%d-%d"
+	labelScan = labelDir + "/%d-%x-%x-%x-%d-%d-%d-%d-%d-%d-%d-%d-%d"
 )
 
 func (l *Label) fields() []any {
 	return []any{
 		&l.serial, &l.shelf, &l.backup, &l.shipper, &l.since.Epoch, &l.since.Height, &l.renewBelow,
-		&l.checkpoint.Epoch, &l.checkpoint.Height, &l.checkpointBytes, &l.HistoryFrom,
+		&l.checkpoint.Epoch, &l.checkpoint.Height, &l.checkpointBytes, &l.HistoryFrom, &l.Floors.Own, &l.Floors.Common,
 	}
 }
 

@@ -1,0 +1,40 @@
+package recovery
+
+import (
+	"os"
+	"slices"
+	"sort"
+
+	"harbourline.example/calltree/internal/validator/archive"
+)
+
+// AddsHistory reports whether the rebuilt archive has blocks that are missing from a validator's own folder, which Suffices.
+// A cold folder is meant to lack all before its first file.
+func (r *Rebuilt) AddsHistory(own *Source, cold bool) bool {
+	from, last := own.floors.Own, own.checkpoints[0].Height
+	if cold && len(own.history) > 0 {
+		from = own.history[0].First
+	}
+	rebuilt := r.Archived.Segments()
+	return slices.ContainsFunc(rebuilt, func(s archive.Segment) bool {
+		first, end := max(s.First, from), min(s.End, last+1)
+		read := s.First >= rebuilt[max(len(rebuilt)-rereadSegments, 0)].First
+		return first < end && (!own.hasBlock(first, s, read) || !own.hasBlock(end-1, s, read))
+	})
+}
+
+// hasBlock reports whether a folder has a block of a rebuilt segment. It goes by the names,
+// unless it may read a file that has other bounds.
+func (s *Source) hasBlock(height uint64, rebuilt archive.Segment, read bool) bool {
+	above := sort.Search(len(s.history), func(i int) bool { return s.history[i].First > height })
+	if above == 0 {
+		return false
+	}
+	held := s.history[above-1]
+	if !read || held.First == rebuilt.First && held.End == rebuilt.End {
+		return height < held.End
+	}
+	contents, _ := os.ReadFile(held.ownPath) // What cannot be read is missing.
+	_, end := archive.Prefix(contents, held.First, height+1)
+	return end > height
+}

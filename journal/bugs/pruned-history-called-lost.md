@@ -1,0 +1,16 @@
+# History that every validator had pruned was called lost
+
+**Found by** a tester, before floors were released.
+
+**How it showed.** All had pruned, the limit was raised, and a backup began in new storage. After a recovery from that, `events` gave nothing, and `health` failed.
+
+**Cause.** A shelf had no floor, so `recover` gave each archive the floor 1.
+
+**Fix.** A shelf's label has its shipper's floor and the [common floor](../floor-of-history.md).
+
+**Cost.** Two numbers in a label, and an empty file in an archive.
+
+**Left.** A validator whose limit is full learns no common floor. If it is the only source, and the limits are raised during the recovery, the others call the pruned part missing.
+So do validators that pruned after going back to e06120f6, raised the limit, and upgraded all at once (`WAY=back` in the script). `forget-history` ends both.
+
+**Test.** `TestWhatAllHavePrunedStaysPrunedAfterARecoveryFromOneShelf`, and `tools/faults/pruned-history-called-lost.sh`.
