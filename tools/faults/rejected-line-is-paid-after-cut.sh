@@ -12,8 +12,8 @@ def deposit(ctx, n):
 def settle(ctx, n):
     ctx.debit("till", n)
     ctx.call("b/till.deposit", {"n": n})
-method(deposit, any_member = True, called_by = ["a/till"])
-method(settle, any_member = True)
+method(deposit, takes = {"n": int}, any_member = True, called_by = ["a/till"])
+method(settle, takes = {"n": int}, any_member = True)
 END
 decree contract till --source till.star
 deposit() { run call a/till.deposit "{\"n\": $1}" --as bob --id "deposit-$1"; }

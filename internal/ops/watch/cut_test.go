@@ -9,14 +9,15 @@ import (
 
 func TestLedgersThatDisagreeAboutEachOtherAreNamed(t *testing.T) {
 	entered := []byte{1, 2, 3, 4, 5, 6, 7, 8}
+	knowsB := []*wire.PeerState{{Ledger: "b"}}
 	for _, c := range []struct {
 		ofA, ofB         []*wire.PeerState
 		problem, warning string
 	}{
-		{nil, []*wire.PeerState{{Ledger: "a", Cuts: 1, Cut: entered}}, "", ""},
-		{nil, []*wire.PeerState{{Ledger: "a", Cuts: 1, Cut: []byte("another")}}, "a rival", ""},
-		{nil, []*wire.PeerState{{Ledger: "a", Cuts: 1, Cut: entered, Levelling: true}}, "has not registered it", ""},
-		{[]*wire.PeerState{{Ledger: "b"}}, []*wire.PeerState{{Ledger: "a", Cuts: 1, Cut: entered, Levelling: true}}, "yet level", ""},
+		{knowsB, []*wire.PeerState{{Ledger: "a", Cuts: 1, Cut: entered}}, "", ""},
+		{knowsB, []*wire.PeerState{{Ledger: "a", Cuts: 1, Cut: []byte("another")}}, "a rival", ""},
+		{nil, []*wire.PeerState{{Ledger: "a", Cuts: 1, Cut: entered, Levelling: true}}, "has not registered it", "cannot deal"},
+		{knowsB, []*wire.PeerState{{Ledger: "a", Cuts: 1, Cut: entered, Levelling: true}}, "yet level", ""},
 		{[]*wire.PeerState{{Ledger: "c", Expelled: true}}, []*wire.PeerState{{Ledger: "c"}}, "", "c, which is expelled on a"},
 	} {
 		report := []Health{

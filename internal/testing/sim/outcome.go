@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -41,7 +42,8 @@ func (w *world) mayBeTooOld(c *call) bool {
 func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 	code := outcome.Fault.GetCode()
 	c.priority = cmp.Or(c.priority, outcome.StartedMs)
-	if cause := reason.Cause(outcome.Fault.GetCause()); cause == reason.FundsDepend || cause == reason.OrderDepends && c.root.before.Format >= 6 {
+	cause := reason.Cause(outcome.Fault.GetCause())
+	if cause == reason.FundsDepend || cause == reason.OrderDepends && rule.UncertainTurnsEnd.In(c.root.before.Format) {
 		c.renewedMs, c.renewedAtMs = outcome.DecidedMs, w.nowMs
 	}
 	w.tally[outcome.Status.String()+" "+code]++

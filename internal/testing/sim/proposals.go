@@ -21,7 +21,8 @@ func (n *node) bystander() string { return fmt.Sprint("bystander-", n.enacted) }
 func (n *node) withBystander(change *wire.Proposal) *wire.Proposal {
 	view := n.View()
 	if !rule.OpenProposals.In(view.Format) || !request.Joinable(change) || n.enacted%3 == 2 {
-		if n.world.fleet != nil && view.Format == 5 && n.switching && !n.isOld() {
+		needsExpiry := rule.OpenProposals.In(view.Format) && !rule.ProposalsNameEra.In(view.Format)
+		if n.world.fleet != nil && needsExpiry && n.switching && !n.isOld() {
 			change.ExpiresMs, change.Epoch = n.clockMs()+30*dayMs, view.Validators.Epoch
 		}
 		return change

@@ -118,7 +118,8 @@ func (v *verifier) certified(set *wire.ValidatorSet, certificate *wire.Certifica
 	seats, digest := len(set.Validators), hash("calltree/v1/header", certificate.Header)
 	needed, scheme := seats-faulty(seats), set.Scheme
 	for _, cut := range v.cuts {
-		keeps := cut.Cut.Whole || cut.Format() >= 6
+		const keptDespiteLossFrom = 6
+		keeps := cut.Cut.Whole || cut.Format() >= keptDespiteLossFrom
 		if keeps && slices.ContainsFunc(cut.Cut.Uncertified, func(kept []byte) bool { return bytes.Equal(kept, digest) }) {
 			return &header, nil
 		}
