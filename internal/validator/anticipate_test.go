@@ -21,7 +21,7 @@ import (
 )
 
 // distantCluster starts seven validators that are far apart. Every engine that one of them opens is shown to a function first.
-func distantCluster(t *testing.T, meddle func(*order.Config)) (c *cluster, subject *seated) {
+func distantCluster(t *testing.T, meddle func(*order.Config), prepare ...func(*seated)) (c *cluster, subject *seated) {
 	t.Parallel()
 	c = newCluster(t, "simplex")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -34,6 +34,9 @@ func distantCluster(t *testing.T, meddle func(*order.Config)) (c *cluster, subje
 		proxy.Admit(v.Name, v.PeerListen, faultproxy.Place{Ledger: "main", Seat: seat})
 	}
 	subject = c.seats[3]
+	for _, change := range prepare {
+		change(subject)
+	}
 	subject.Engines = map[string]order.Factory{"simplex": func(config order.Config) (order.Engine, error) {
 		meddle(&config)
 		return simplex.New(config)
@@ -66,17 +69,22 @@ func TestValidatorGoesBackOnceFromABlockThatIsAbandoned(t *testing.T) {
 // strandedCluster has a validator that has executed a block, and does not learn that it is final until it is released.
 func strandedCluster(t *testing.T) (c *cluster, subject *seated, release func()) {
 	var held atomic.Bool
+	var calls atomic.Int64
 	released := make(chan struct{})
 	c, subject = distantCluster(t, func(config *order.Config) {
 		anticipate := config.Anticipate
 		config.Anticipate = func(block order.Anticipation) error {
+			if !bytes.Contains(block.Payload, []byte("padding")) {
+				return nil // If this one were abandoned, the validator would execute no other early.
+			}
+			before := calls.Load()
 			err := anticipate(block)
-			if bytes.Contains(block.Payload, []byte("padding")) && !held.Swap(true) {
+			if calls.Load() > before && !held.Swap(true) { // A validator may decline to execute it.
 				<-released
 			}
 			return err
 		}
-	})
+	}, func(v *seated) { v.Contracts = counterThat(1, func() { calls.Add(1) }) })
 	release = sync.OnceFunc(func() { close(released) })
 	t.Cleanup(release)
 	c.until("it follows the ledger", func() bool { return subject.health().Height > 3 })

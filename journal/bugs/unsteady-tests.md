@@ -11,6 +11,7 @@
 | `TestPagesOfAStatementFitTheLink` | Its query ran out of the client's usual 10 s, once in 12 crowded runs | It counts bytes, so it runs in memory on that clock |
 | other tests of statements in `client` | The same. Alone one takes under 0.8 s in 900 runs, but 32 tests at once under the detector starve each other for over 10 s | They run one at a time, before the others. We first gave them a minute, which a second reader found weaker |
 | `TestAStatementComesFromTheObserverWhileThatAnswers` | A starved client rightly went to the seats | It runs on that clock too |
+| `TestStateIsNotExportedFromABlockThatIsNotFinal` | By reading, its set-up took a block that was offered early for one that was executed, although a validator may decline | It holds the validator only once its contract has run |
 | those of `internal/migrate` | With the folders of a fifth release, 32 networks ran at once and passed the limit of 20,000 open files. Their proxies then stopped accepting | Six networks run at once, and the proxies open no pipes |
 
 `make race` had given every test of the engines one thread. Now only those that use `synctest` have one.
