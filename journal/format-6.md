@@ -15,3 +15,10 @@ that each release knows, and hides or refuses any other, so a new field needs no
 
 **Checks.** A sample of e06120f6's logs replays to the same headers and checkpoints in `TestFormat5LogsReplayToTheirHeaders`. Of all 5,682 that we could replay, one differs: it proposes
 format 6, which that release passed over. Folders that it left in the middle of deals and of a handover open in `internal/migrate`, and CI upgrades it under load on both engines.
+
+**Cost.** We ran `calltree bench --rate 3000 --duration 20s` on 32 cores, three times for each commit in turn. All six audits passed. The fixes together cost about 4% of CPU, which is little more than the spread.
+
+| commit | p99, ms | validators' CPU for a deal, ms |
+| --- | --- | --- |
+| e06120f6 | 354, 308, 278 | 5.55, 5.34, 5.37 |
+| e5956395 | 263, 278, 297 | 5.59, 5.58, 5.73 |
