@@ -7,7 +7,8 @@ import "sync"
 type Signed struct {
 	Height uint64
 	Digest []byte
-	// Anticipated is the ID of the block, if it was not final yet. The digest is then given back with no other block.
+	// Anticipated is the ID of the block, if it was not final yet. The digest is then given back only with a block
+	// that has the same payload, after the same payloads.
 	Anticipated []byte
 }
 

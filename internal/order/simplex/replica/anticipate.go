@@ -23,7 +23,7 @@ func (r *Replica) anticipate() {
 	r.anticipated = vote.Height
 	hash := blocklog.Hash(vote.Hash)
 	// A block that was signed before a restart waits until the two results can be compared.
-	if block := r.log.Block(hash); block != nil && r.log.Signed(vote.Height, hash) == nil {
+	if block := r.log.Block(hash); block != nil && r.signedBefore(vote.Height, hash) == nil {
 		r.host.Anticipate(r.number, order.Anticipation{Payload: r.payloadOf(hash, block), ID: vote.Hash})
 	}
 }

@@ -26,7 +26,7 @@ func (r *Replica) deliver() {
 		r.handed++
 		r.host.Deliver(r.number, order.Block{
 			Height: block.Height, Payload: r.payloadOf(final.Hash, block), Sync: r.lag, Packed: len(block.Payload),
-			Signed: r.log.Signed(r.handed, final.Hash), Behind: max(r.finalized.height, r.tip) - r.handed,
+			Signed: r.signedBefore(r.handed, final.Hash), Behind: max(r.finalized.height, r.tip) - r.handed,
 		})
 	}
 }
