@@ -7,6 +7,7 @@ import (
 
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/wire"
 )
 
 // restoreOverALostBatch puts a ledger back, to a point that its peer has not passed. It returns a function that
@@ -45,6 +46,32 @@ func TestARestartDoesNotHideThatAPeerHasConsumedALostBatch(t *testing.T) {
 	w.run(time.Second)
 	handIn()
 	for range 3 {
+		w.cash.seat(0).submit("alice", "fx put")
+		w.run(3 * time.Second)
+	}
+	if seats := w.cash.rolledBack(); seats <= seven.Faulty {
+		t.Errorf("the stream has forked, and %d seats have stopped", seats)
+	}
+}
+
+func TestALostBlockIsComparedAgainIfTheArchiveLackedItsHeight(t *testing.T) {
+	w := newWorld(t)
+	handIn := restoreOverALostBatch(w)
+	w.cash.restart()
+	w.run(time.Second)
+	written := false
+	w.cash.each(func(v *validator) {
+		archived := v.Archived
+		v.Archived = func(from uint64, count int) ([]*wire.Certificate, int) {
+			if !written {
+				return nil, 0
+			}
+			return archived(from, count)
+		}
+	})
+	handIn()
+	for n := range 6 {
+		written = n >= 3
 		w.cash.seat(0).submit("alice", "fx put")
 		w.run(3 * time.Second)
 	}

@@ -20,6 +20,9 @@ var ErrRolledBack = errors.New("this ledger has been rolled back")
 
 const timelineMoments = 1024
 
+// compareEvery is how often one certificate is looked up. Once is not enough, since that height may not have been published yet.
+const compareEvery = 2 * time.Second
+
 // timeline is the newest block, and those on either side of the latest few pauses.
 //
 // A ledger's time goes back only with a setback, and those are counted. So a certified header is not in our history if a
@@ -70,7 +73,8 @@ func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn f
 	switch p := m.peer(from.Ledger); {
 	case m.timeline.excludes(header):
 		prove()
-	case p == nil || header.GetHeight() > m.certifier.first || p.compared == certify.HeaderDigest(latest.GetHeader()):
+	case p == nil || header.GetHeight() > m.certifier.first,
+		p.compared == certify.HeaderDigest(latest.GetHeader()) && m.now.Sub(p.comparedAt) < compareEvery:
 		goOn()
 	default: // The timeline begins at this validator's start, and a lost batch may have reached the peer since then.
 		var ours []*wire.Certificate
@@ -80,7 +84,7 @@ func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn f
 				prove()
 				return
 			}
-			p.compared = certify.HeaderDigest(latest.GetHeader())
+			p.compared, p.comparedAt = certify.HeaderDigest(latest.GetHeader()), m.now
 			goOn()
 		})
 	}

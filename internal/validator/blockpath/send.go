@@ -48,8 +48,9 @@ type peer struct {
 	// usualBytes is a moving average of the size of its batches in this validator's proposals.
 	usualBytes int
 	// compared is the digest of the last header of this ledger that it has shown, and that the archive did not contradict.
-	compared identity.Digest
-	out      outbox
+	compared   identity.Digest
+	comparedAt time.Time
+	out        outbox
 }
 
 func (m *Machine) peer(name string) *peer {
