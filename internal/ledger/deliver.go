@@ -64,15 +64,18 @@ func (b *Block) Claims(view *View) []certify.Claim {
 
 // keptHandoverBytes bounds what is kept of a peer's handovers. It is enough for every seat to change hands twice. Each handover
 // names every seat, so that takes the square of their number.
-func keptHandoverBytes(seats int) int {
-	const ofSeven = 48 << 10
-	return max(ofSeven, ofSeven*seats*seats/(7*7))
-}
+func keptHandoverBytes(seats int) int { return max(keptOfSeven, keptOfSeven*seats*seats/(7*7)) }
 
-func (p *peer) keepHandover(handover *wire.Certificate) {
+// keptOfSeven is also more than any one sound handover has.
+const keptOfSeven = 48 << 10
+
+func (p *peer) keepHandover(handover *wire.Certificate, format uint32) {
 	kept, room := append(slices.Clip(p.Handovers), proto.CloneOf(handover)), keptHandoverBytes(p.Validators.Seats())
-	first := len(kept)
-	for ; first > 0 && kept[first-1].SizeVT() <= room; first-- {
+	first, largest := len(kept), room
+	if rule.HandoversBounded.In(format) {
+		largest = keptOfSeven
+	}
+	for ; first > 0 && kept[first-1].SizeVT() <= min(room, largest); first-- {
 		room -= kept[first-1].SizeVT()
 	}
 	p.Handovers = slices.Clone(kept[first:])
@@ -97,7 +100,7 @@ func (l *Ledger) followHandovers(deliveries []*wire.Delivery) {
 					followed[from]++
 				}
 				if next != from.Validators && l.has(rule.HandoversKept) {
-					from.keepHandover(handover)
+					from.keepHandover(handover, l.format())
 				}
 				from.Validators = next
 			}

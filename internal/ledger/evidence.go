@@ -152,7 +152,7 @@ func (h *hearing) keep(block shownBlock) {
 	for _, handover := range block.handovers {
 		next, _ := certify.Follow(config.Verifier, config.Consortium, from.Validators, []*wire.Certificate{handover})
 		if next != from.Validators {
-			from.keepHandover(handover)
+			from.keepHandover(handover, h.ledger.format())
 			from.Validators = next
 		}
 	}
