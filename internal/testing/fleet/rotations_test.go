@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/testing/seven"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
 )
 
 // Each rotation calls for two checkpoints, and a validator stops executing while it has too many that are unwritten.
@@ -49,5 +51,22 @@ func TestANewcomerFindsTheBlocksOfItsHandoverInTheShortestLogs(t *testing.T) {
 		if snapshots := s.Tally["snapshots"]; snapshots != rotations {
 			t.Fatalf("seed %d: %d newcomers have needed %d snapshots", seed, rotations, snapshots)
 		}
+	}
+}
+
+// The last seat's validator moves to a seat that is removed, and the first seat then leads.
+func TestAChangeOfSizeDoesNotGiveTheLeadToAValidatorThatHasJustJoined(t *testing.T) {
+	s := newSurvivors(t, 1)
+	s.makeQuick()
+	s.commit(time.Minute)
+	resize := func(rotation *wire.Rotation) time.Duration {
+		epoch, proposal := len(s.sets), &wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: rotation}}
+		s.Submit(s.name, &wire.Payload{Decrees: [][]byte{s.ledger.Decree(proposal)}})
+		s.await("the handover is sealed", 5*time.Second, func() bool { return len(s.tip().View.Handovers) >= epoch })
+		return s.Now()
+	}
+	joined := resize(&wire.Rotation{Seat: seven.Seats, Seats: seven.Seats + 1, Newcomer: testbed.Validator("newcomer")})
+	if after := resize(&wire.Rotation{Seats: seven.Seats, Leaver: s.seated()[0].key[:]}) - joined; after < 4*tick {
+		t.Errorf("it leads %v after it has joined", after)
 	}
 }

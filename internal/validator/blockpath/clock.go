@@ -39,6 +39,7 @@ var errFalseReading = errors.New("the signature of its clock reading is false")
 // or f + 1 honest validators complain. One whose own clock is wrong is still content with an honest leader.
 type clock struct {
 	heard [limits.MostSeats]*heard
+	late  [limits.MostSeats]lateness
 	// proposed is the height of each seat's last reading in this validator's proposals, which the view may not show yet.
 	proposed                   [limits.MostSeats]uint64
 	askedAt, readAt, contentAt time.Time
@@ -62,6 +63,8 @@ type rotation struct {
 	handover *wire.Certificate
 	resize   resize
 	wait     pool.Wait
+	// handedOverAt is when this validator executed the last handover.
+	handedOverAt time.Time
 }
 
 func (m *Machine) fresh(h *heard) bool { return h != nil && m.now.Sub(h.at) < m.longestGap()+freshFor }
@@ -201,7 +204,8 @@ func (m *Machine) hear(from mesh.Peer, reading *wire.Reading) {
 	if seat < 0 || !bytes.Equal(reading.GetSignature().GetPublicKey(), from.Key[:]) {
 		return
 	}
-	if !m.fresh(m.clock.heard[seat]) || reading.GetHeight() >= m.clock.heard[seat].GetHeight() {
+	waited := m.clock.late[seat].waited(m.now, m.Clock().Sub(time.UnixMilli(reading.GetTimeMs())))
+	if !waited && (!m.fresh(m.clock.heard[seat]) || reading.GetHeight() >= m.clock.heard[seat].GetHeight()) {
 		m.clock.heard[seat] = &heard{reading, from, m.now, from.Key == m.Self}
 	}
 	m.hearReadiness(seat, from, reading)

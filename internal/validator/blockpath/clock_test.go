@@ -114,6 +114,28 @@ func TestATreeStartsOnFreshReadings(t *testing.T) {
 	}
 }
 
+func TestReadingsThatHaveWaitedForAPausedLeaderDoNotSetTheTime(t *testing.T) {
+	w := newWorld(t)
+	w.cash.awaitHeartbeat()
+	leader, queued := w.cash.seat(0), map[int][]byte{}
+	for seat := 1; seat < seven.Seats; seat++ {
+		follower := w.cash.seat(seat).Machine
+		reading, err := follower.read(follower.view.Height)
+		w.must(err)
+		queued[seat], err = proto.Marshal(&nodepb.Pulse{Reading: reading})
+		w.must(err)
+	}
+	w.run(1500 * ms)
+	for seat := 1; seat < seven.Seats; seat++ {
+		leader.hearFrom(w.cash.seat(seat), mesh.Clock, queued[seat])
+	}
+	submitted, id := w.now.UnixMilli(), leader.submit("alice", "put")
+	w.cash.await(id, crossing)
+	if early := submitted - w.cash.outcomes[id].GetStartedMs(); early > 50 {
+		t.Errorf("a tree started %d ms before it was submitted", early)
+	}
+}
+
 func TestCallAfterIdlingWaitsForFiveFreshAndGenuineReadings(t *testing.T) {
 	w := newWorld(t)
 	w.cash.awaitHeartbeat()

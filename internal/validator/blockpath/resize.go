@@ -20,6 +20,8 @@ const (
 	// A seat shows a reading every showEvery, and it counts for shownFor, since its seat may have died.
 	showEvery = time.Second
 	shownFor  = 3 * showEvery
+	// linkedAfter is how long a newcomer may take to link to the other ledgers.
+	linkedAfter = showEvery / 2
 )
 
 // resize is the readings of the seats that stay, while a change of size is waiting.
@@ -78,6 +80,10 @@ func (m *Machine) followResize() {
 		return
 	}
 	next := m.view.Validators.After(m.view.Rotation)
+	// The first seat is about to lead, and its batches would be lost if it had no links.
+	if m.now.Sub(m.rotation.handedOverAt) < linkedAfter && m.view.Previous.Seat(next.Validators[0].NodeKey) < 0 {
+		return
+	}
 	var ready []*wire.Reading
 	for _, h := range r.bySeat {
 		if h.Reading != nil && m.now.Sub(h.at) < shownFor && next.Seat(h.from.Key[:]) >= 0 {
@@ -95,6 +101,7 @@ func (m *Machine) followResize() {
 // reseat moves what is known of each validator to its seat in a set of another size.
 func (m *Machine) reseat(before, after *wire.ValidatorSet) {
 	order.Reseat(m.clock.heard[:], before, after)
+	order.Reseat(m.clock.late[:], before, after)
 	order.Reseat(m.clock.proposed[:], before, after)
 	order.Reseat(m.pace.stretches[:], before, after)
 }
