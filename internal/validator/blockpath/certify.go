@@ -288,9 +288,16 @@ func (m *Machine) certify() {
 	waited := max(c.askedAt.Sub(since), 0)
 	askAt := since.Add(waited + min(waited, stuckAfter/2) + m.patience() + m.queueing())
 	replaying := (len(c.executed) >= replayBacklog || !m.caughtUp || c.asked == 0) && oldest.height > c.asked
-	if oldest.candidate() == nil && !c.checking && (replaying || m.due(askAt)) {
+	if oldest.candidate() == nil && !c.checking && (replaying || m.passedOver(oldest) || m.due(askAt)) {
 		m.ask(oldest)
 	}
+}
+
+// passedOver reports whether a newcomer has a later certificate than that of a round for which it has not asked yet. It needs
+// them all before it takes its seat, and the new epoch may have no quorum without it. A liar can make it ask once for each block.
+func (m *Machine) passedOver(oldest *round) bool {
+	return m.isNewcomer() && !oldest.asked &&
+		slices.ContainsFunc(m.certifier.executed, func(r *round) bool { return r.certificate != nil || r.candidate() != nil })
 }
 
 func (m *Machine) ask(oldest *round) {

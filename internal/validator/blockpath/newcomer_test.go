@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/protocol/limits"
-	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -49,5 +48,7 @@ func TestANewcomerSoonAsksForACertificateThatWasLeftOut(t *testing.T) {
 	if err := follow(false); err != nil {
 		t.Fatalf("with no certificate left out, %v", err)
 	}
-	knownbug.Expect(t, follow(true), "the newcomer waits before it asks")
+	if err := follow(true); err != nil {
+		t.Fatal(err)
+	}
 }
