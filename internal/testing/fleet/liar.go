@@ -76,6 +76,8 @@ type liar struct {
 	misdate    func(height uint64) uint64
 	// plot, if it is set, changes each proposal in a way that a test has made up.
 	plot func(*wire.Payload)
+	// withholds, if it is set, says which of its messages a test has it keep back.
+	withholds func(to *machine, message proto.Message) bool
 }
 
 // corrupt makes liars of as many validators as the ledger tolerates, or fewer. They are often the first to lead, and often tell
@@ -184,6 +186,9 @@ func (l *liar) rewrite(to *link, message mesh.Message) []byte {
 	encoded := message.Bytes
 	if l.overhear(message); l.forger != nil {
 		l.latest[message.Channel] = encoded
+	}
+	if l.withholds != nil && l.withholds(to.to, decode(message.Channel, encoded)) {
+		return nil
 	}
 	if !l.turned || l.victims>>(to.to.index%64)&1 == 0 {
 		return encoded
