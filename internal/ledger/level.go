@@ -197,6 +197,9 @@ func (v levelling) reportSettled() {
 
 // hear takes one of the peer's steps. One that is malformed or out of turn is passed over.
 func (v levelling) hear(encoded []byte) {
+	if v.l.has(rule.LevellingCharged) {
+		v.l.meter.spent += operationSteps + len(encoded)/bytesPerStep
+	}
 	step, r := new(ledgerpb.Levelling), v.Restart
 	encoded = released.Hide(v.l.format(), encoded, step)
 	if (untrusted.Options{DiscardUnknown: true, SmallParts: limits.RecordBytes}).Unmarshal(encoded, step) != nil {

@@ -21,11 +21,12 @@ type Inbound struct {
 }
 
 var (
-	batchFields  = (&ledgerpb.Batch{}).ProtoReflect().Descriptor().Fields()
-	callsField   = batchFields.ByName("calls").Number()
-	resultsField = batchFields.ByName("results").Number()
-	votesField   = batchFields.ByName("votes").Number()
-	proofsField  = batchFields.ByName("proofs").Number()
+	batchFields    = (&ledgerpb.Batch{}).ProtoReflect().Descriptor().Fields()
+	callsField     = batchFields.ByName("calls").Number()
+	resultsField   = batchFields.ByName("results").Number()
+	votesField     = batchFields.ByName("votes").Number()
+	proofsField    = batchFields.ByName("proofs").Number()
+	levellingField = batchFields.ByName("levelling").Number()
 )
 
 // Proof returns the proof of one of the commits, or nil if it came with none.
@@ -38,7 +39,7 @@ func (in *Inbound) Proof(commit int) []byte {
 
 // split decodes all of a regular encoding but its calls. Results, votes and proofs are many, so each kind is allocated together.
 func (in *Inbound) split(encoded []byte) (err error) {
-	var calls, results, votes, proofs int
+	var calls, results, votes, proofs, steps int
 	for number := range fieldsOf(encoded) {
 		switch number {
 		case callsField:
@@ -49,10 +50,12 @@ func (in *Inbound) split(encoded []byte) (err error) {
 			votes++
 		case proofsField:
 			proofs++
+		case levellingField:
+			steps++
 		}
 	}
 	in.calls, in.Results, in.Votes = make([][]byte, 0, calls), listOf[ledgerpb.Result](results), listOf[ledgerpb.Vote](votes)
-	in.Proofs = slices.Grow(in.Proofs, proofs)
+	in.Proofs, in.Levelling = slices.Grow(in.Proofs, proofs), slices.Grow(in.Levelling, steps)
 	results, votes = 0, 0
 	for number, field := range fieldsOf(encoded) {
 		switch number {

@@ -16,3 +16,13 @@ func TestABatchOfTinyProofsCostsNoMoreThanItIsCharged(t *testing.T) {
 		t.Error(took)
 	}
 }
+
+func TestABatchOfTinyStepsOfLevellingCostsNoMoreThanItIsCharged(t *testing.T) {
+	for _, step := range [][]byte{{}, {1}} {
+		w := newWorld(planned{new(int)})
+		w.forge(&ledgerpb.Batch{Levelling: slices.Repeat([][]byte{step}, 60_000)})
+		if took := w.end("60,000 steps"); took.memory > limit {
+			t.Error(took)
+		}
+	}
+}
