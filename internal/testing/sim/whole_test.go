@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"harbourline.example/calltree/internal/testing/fleet"
-	"harbourline.example/calltree/internal/testing/knownbug"
 )
 
 var (
@@ -88,5 +87,7 @@ func TestWholeSeedRepeatsEveryMessage(t *testing.T) {
 // Seeds shift when the validators change. If this one passes, that does not yet show that the bug has been fixed.
 func TestAnHonestLeaderStaysThroughTwoQuickRotations(t *testing.T) {
 	_, verdict := run(8649, &world{keys: fleet.Cheap(), story: story(), rotating: true, newer: 5})
-	knownbug.Expect(t, verdict, "no longer follows l1-2")
+	if verdict != nil {
+		t.Error(verdict)
+	}
 }
