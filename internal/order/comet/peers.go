@@ -64,7 +64,9 @@ func (r *replica) status(question, echo uint64) []byte {
 		Starting: r.starting(),
 		Waiting:  r.instance != nil,
 		Question: question,
-		Echo:     echo,
+	}
+	if !r.rebuilding() {
+		status.Echo = echo
 	}
 	if r.leaderKnown {
 		status.Leader = new(uint32(r.chain.leader))

@@ -20,7 +20,8 @@ type replica struct {
 	log  *blockLog
 	self ed25519.PublicKey
 
-	chain       chain // of the next height
+	chain       chain  // of the next height
+	soughtAt    uint64 // the last height that it has looked for in its own log
 	leaderKnown bool
 	instance    *instance // nil while no block is wanted
 	proposals   [limits.MostSeats]*cometpb.Proposal
@@ -69,6 +70,12 @@ func (r *replica) run(ctx context.Context) error {
 }
 
 func (r *replica) step(ctx context.Context) error {
+	if decision := r.ownDecision(); decision != nil {
+		if err := r.deliver(decision); err != nil {
+			return err
+		}
+		return r.moveOn()
+	}
 	running := r.instance
 	if running == nil {
 		running = idle
@@ -108,23 +115,35 @@ func (r *replica) step(ctx context.Context) error {
 var idle = new(instance)
 
 // replay delivers the blocks that the log holds beyond the application's height.
-func (r *replica) replay(ctx context.Context) error {
+func (r *replica) replay(ctx context.Context) (err error) {
 	if last := r.log.decision(r.Height); last != nil {
 		r.chain.leader, r.leaderKnown = int(last.Author)%r.chain.set.Seats(), true
 		r.proposer.Store(int32(r.chain.leader))
 	} else if err := r.log.prune(r.Height + 1); err != nil {
 		return err
 	}
-	for ctx.Err() == nil {
-		decision := r.log.decision(r.chain.height)
-		if decision == nil || !r.chain.proves(decision) { // Damage can pair a decision with an earlier lock's payload.
-			break
-		}
+	if r.startup.decided, err = r.log.lastDecided(); err != nil {
+		return err
+	}
+	for decision := r.ownDecision(); decision != nil && ctx.Err() == nil; decision = r.ownDecision() {
 		if err := r.deliver(decision); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// ownDecision returns the next block if the log had it at the start. It looks once for each height.
+func (r *replica) ownDecision() *cometpb.Decision {
+	if !r.rebuilding() || r.soughtAt == r.chain.height {
+		return nil
+	}
+	r.soughtAt = r.chain.height
+	decision := r.log.decision(r.chain.height)
+	if decision == nil || !r.chain.proves(decision) { // Damage can pair a decision with an earlier lock's payload.
+		return nil
+	}
+	return decision
 }
 
 // decide saves the next blocks with one sync, and delivers them. No instance may open in between, since it could write another
@@ -139,6 +158,11 @@ func (r *replica) decide(run ...*cometpb.Decision) error {
 			return err
 		}
 	}
+	return r.moveOn()
+}
+
+// moveOn begins the height after the blocks that have just been delivered.
+func (r *replica) moveOn() error {
 	if err := r.log.prune(min(r.pruneBelow.Load(), r.chain.height-1)); err != nil {
 		return err
 	}

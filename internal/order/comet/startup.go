@@ -15,7 +15,11 @@ import (
 //
 // Those peers must be of the set that decides both heights, so a handover among them calls for the proof again. And a
 // validator with no seat is not one of that set's faults, so it needs a whole quorum.
+//
+// A decision erases its height's vote record. A validator whose state is older than its log comes to such heights again, so
+// until it has passed them all it neither votes nor answers another starter.
 type startup struct {
+	decided  uint64 // the last height that its log had decided, even if that block has been pruned
 	question uint64 // tells answers since the start from older messages
 	proved   bool
 	through  uint64 // the last height at which it may have voted, once that is proved
@@ -25,6 +29,8 @@ type startup struct {
 }
 
 func newStartup() startup { return startup{question: rand.Uint64() | 1} }
+
+func (r *replica) rebuilding() bool { return r.chain.height <= r.startup.decided }
 
 func (r *replica) starting() bool { return !r.startup.proved || r.chain.height <= r.startup.through }
 
@@ -37,7 +43,7 @@ func (r *replica) progressStartup() error {
 		if r.hasSeat() {
 			reached++
 		}
-		if reached < r.chain.set.Quorum() {
+		if reached < r.chain.set.Quorum() || r.rebuilding() {
 			return nil
 		}
 		r.startup.proved, r.startup.through = true, r.chain.height+1
