@@ -52,6 +52,11 @@ Each Go test was seen to fail without its fix. The shared ports have no test of 
 | [pruned-one-block-early](bugs/pruned-one-block-early.md) | both SDKs |
 | [scattered-lists-cost-memory](bugs/scattered-lists-cost-memory.md) | the value that is replaced |
 | [client-tests-shared-ports](bugs/client-tests-shared-ports.md) | told in `unsent-call-stayed-pending` |
+| [power-cut-two-receipts](bugs/power-cut-two-receipts.md) | the share of an abandoned block |
+| [rollback-compared-too-early](bugs/rollback-compared-too-early.md), [paused-leader-stamps-old-time](bugs/paused-leader-stamps-old-time.md) | in every format |
+| [padded-handover-of-a-large-ledger](bugs/padded-handover-of-a-large-ledger.md), [unpaid-levelling](bugs/unpaid-levelling.md) | rules of format 6 |
+| [newcomer-waits-for-withheld-certificate](bugs/newcomer-waits-for-withheld-certificate.md), [newcomer-leads-after-two-changes-of-size](bugs/newcomer-leads-after-two-changes-of-size.md) | in every format |
+| [two-rotations-depose-honest-leader](bugs/two-rotations-depose-honest-leader.md) | it had several causes |
 
 ### In e06120f6, and taken up with others of their kind
 
@@ -65,7 +70,6 @@ the replaced ledgers that do not meet again, and late decisions under slow clock
 
 | bug | what that work has |
 | --- | --- |
-| The abandoned share in `power-cut-two-receipts`, `rollback-compared-too-early`, `paused-leader-stamps-old-time`, `padded-handover-of-a-large-ledger`, `unpaid-levelling-and-old-values`, `newcomer-waits-for-withheld-certificate`, `newcomer-leads-after-two-changes-of-size`, `two-rotations-depose-honest-leader` | small fixes, whose tests fail without them here too. [A patch](paths/small-fixes-from-set-aside-work.patch) on b6a985eb has them for `git am -3`. They change the engine, and have not been through CI |
 | `hot-record-commits-fall-to-zero` | a pace for each line of waiters, which needs a rule and a field in checkpoints |
 | `calls-pile-up-for-missing-root` | a fix that rests on its new client lanes, and on a new field in updates |
 | `limping-leader-stays`, and a leader that is cut off from other ledgers | a fix that rests on its planned changes of leader |
