@@ -20,7 +20,7 @@ Weighing each segment as a whole would have missed a credit made by a callee. Ne
 
 A round serves all the segments that wait on one ledger, so a later branch could get to a balance before an earlier one's call.
 Taking back the promised turns whenever one starts a call would mend that. But a short payroll of 40, where each branch debits and then calls, would need 40 round trips for its rejection.
-So rounds stay as they were, the same weighing notices when a later branch has gone first and that could matter, and only then is the tree run with a round for each turn.
+So a round [takes in only what its own ledger can run](bugs/many-turns-outlast-deadline.md), the same weighing notices when a later branch has gone first and that could matter, and only then is the tree run with a round for each turn.
 
 The root does that within the attempt, as it does the first escalation of a co-signed call. A first version started the new tree at once. The simulator could not tell the two trees apart,
 and nor could a settlement, which matches a receipt to a tree by the time of its start. The new tree therefore starts at least a millisecond later.

@@ -92,6 +92,7 @@ func (h *host) Add(key string, amount int64) {
 		verdict := h.add(key, amount)
 		h.awaitOtherBranches(verdict, key, amount)
 		h.obey(verdict, key)
+		h.segment.Passed = false
 		h.revive(key, amount)
 		h.noteRoom(key, amount)
 		h.end('a', key, nil, 0)

@@ -60,6 +60,8 @@ func (l *Ledger) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
 		if fault := l.startSegment(p, call, from.Source); fault != nil {
 			fault.Method, fault.Path = call.Method, call.Path
 			l.failTree(p, fault, call.Trail)
+		} else {
+			p.segments[len(p.segments)-1].InRound = from.staysInRound(call.Awaited[len(call.Awaited)-1])
 		}
 		return
 	}
@@ -96,6 +98,7 @@ func limitFormat(call *ledgerpb.Call, format uint32) {
 func (l *Ledger) sendResult(ln *lane, from *segment, result *ledgerpb.Result) {
 	destination := from.Call.ReplyTo
 	if destination == l.name {
+		from.answerInRound(result.Path)
 		l.finish(from, nil)
 		l.onResult(l.name, result)
 		return

@@ -48,6 +48,7 @@ func (h *host) awaitOtherBranches(verdict hold.Verdict, key string, amount int64
 	} else {
 		s.Short = h.ledger.fault(contract.Invalid, reason.TooHigh, key)
 	}
+	s.Passed = s.InRound
 	h.ledger.shortfalls.add(s)
 	h.unwind()
 }
@@ -60,7 +61,8 @@ func (h *host) revive(key string, amount int64) {
 		if s.Short == nil || s.contract != by.contract || s.Short.Details[0] != key {
 			continue
 		}
-		if helped := (s.Short.Code == contract.Insufficient) == (amount > 0); helped || !s.Call.OneByOne { // Each try takes a round.
+		helped := (s.Short.Code == contract.Insufficient) == (amount > 0)
+		if helped || !s.Call.InTurn || !by.Call.InTurn || !l.has(rule.RoundsGoOn) { // A rival that took no turn must be noticed.
 			l.noteRevival(by, s)
 			l.shortfalls.remove(s)
 			s.Short, s.ShortOf = nil, 0

@@ -22,7 +22,7 @@ import (
 // their paths. A turn lasts until its segment starts a call, awaits one, or is short. Nothing else in the tree changes a
 // balance meanwhile, so no race between messages has any part in the order.
 //
-// Serving all of a ledger's segments in one round lets a later branch go before an earlier one that has yet to reach the balance.
+// A round (rounds.go) lets a later branch go before an earlier one that is on its way by another ledger.
 // The holds notice when that might matter too. The root then runs the tree again (again.go), with a round for every turn.
 //
 // Judging a tree by its net changes would need no second attempt, but parallel debits could then each spend the same money.
@@ -52,14 +52,15 @@ func (s *segment) rootGivesTurns() bool {
 // addBesideRivals also weighs the changes of a call that has come by a ledger of format 4, and so can never be given a turn.
 func (h *host) addBesideRivals(key string, amount int64) hold.Verdict {
 	call, order := h.segment.Call, hold.Appointed
+	lastRun := call.InTurn && (call.OneByOne || !rule.RootsRunAgain.In(call.Format))
 	switch {
 	case !call.InTurn:
 		order = hold.Free
-	case !call.OneByOne && rule.RootsRunAgain.In(call.Format):
+	case !lastRun && !h.segment.Passed:
 		order = hold.Hopeful
 	}
 	verdict := h.ledger.holds.AddBesideRivals(h.owner(), h.at, h.fullKey(key), amount, order)
-	if verdict == hold.Competing && (order == hold.Appointed || !rule.BranchesTakeTurns.In(call.Format)) {
+	if verdict == hold.Competing && (lastRun || !rule.BranchesTakeTurns.In(call.Format)) {
 		h.reject(contract.Conflict, reason.CannotTakeTurns, key)
 	}
 	return verdict
@@ -75,6 +76,9 @@ func (h *host) awaitTurn() {
 		return
 	}
 	s.Turn, s.TurnStarted, s.TurnAwaited = ledgerpb.Turn_TURN_WANTED, started, h.at.Awaited
+	if s.staysInRound(h.at.Awaited) {
+		s.Turn = ledgerpb.Turn_TURN_PROMISED
+	}
 	h.unwind()
 }
 
@@ -99,6 +103,7 @@ func (l *Ledger) giveTurn(s *segment) {
 		l.tellStuck(s, s.firstToWantTurn(), &ledgerpb.Result{Turn: true})
 		return
 	}
+	l.openRound(s.presence)
 	for _, other := range s.presence.segments {
 		if other.Turn == ledgerpb.Turn_TURN_WANTED && (other == s || !s.Call.OneByOne && !other.Call.OneByOne) {
 			other.Turn = ledgerpb.Turn_TURN_PROMISED
@@ -116,13 +121,13 @@ func (l *Ledger) endTurn(s *segment) {
 	l.passTurn(s.presence)
 }
 
-// passTurn wakes the first segment that has been promised a turn, unless one has it.
+// passTurn wakes the first segment that has been promised a turn, unless one has it or may yet ask for it.
 func (l *Ledger) passTurn(p *presence) {
 	l.meter.spent += len(p.segments)
 	var next *segment
 	for _, s := range p.segments {
 		switch {
-		case s.Turn == ledgerpb.Turn_TURN_HELD:
+		case s.Turn == ledgerpb.Turn_TURN_HELD || s.mayYetJoin():
 			return
 		case s.Turn == ledgerpb.Turn_TURN_PROMISED && (next == nil || s.path < next.path):
 			next = s

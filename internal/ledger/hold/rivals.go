@@ -21,6 +21,8 @@ import (
 // which suits branches that borrow and repay. For the other, debits claim the credits that they follow, each credit only once.
 // No order takes more than the debits that are left unmatched. That suits branches that bring their own money.
 //
+// Branches that take turns are served in one order however they arrive. They need only fit in the order of their starts as well.
+//
 // The room that the worst order needs is reserved, so that it is still there at the tree's place in the serial order. What the
 // tree has not in fact used of that is spare, and is given back if its root goes missing.
 //
@@ -51,7 +53,8 @@ type side struct {
 	// net is the sum of the stretch's changes, and peak the most that it has been.
 	net, peak int64
 	// need is the most that the whole tree can have taken at any of the stretch's changes in this direction, in any order.
-	need int64
+	// due is the same for the order of the starts.
+	need, due int64
 	// Of the changes in this direction, unmatched is how much has found no earlier change in the other direction to claim, and
 	// unclaimed is how much no later one has claimed.
 	unmatched, unclaimed int64
@@ -99,33 +102,66 @@ func weigh(stretches []stretch, at tree.Position, amount int64, order Order) wei
 	if i := stretchAt(stretches, at.Step); i >= 0 {
 		w.own = stretches[i]
 	}
-	size := int64(min(magnitude(amount), unbounded))
+	size := sizeOf(amount)
 	own, away := w.own.sides(amount)
 	if own.net, away.net = plus(own.net, size), plus(away.net, -size); own.net > own.peak {
 		w.rise, own.peak = plus(own.net, -own.peak), own.net
 	}
 	w.claim, own.unclaimed = away.claim(size), clampedSum(own.unclaimed, size)
 	need, rest, unmatched := own.net, w.claim, int64(0)
+	due, rivalsDue, inTurn := own.net, int64(0), order != Free
 	for i := range stretches {
 		other := &stretches[i]
 		theirs, opposite := other.sides(amount)
-		unmatched = plus(unmatched, theirs.unmatched)
+		unmatched, inTurn = plus(unmatched, theirs.unmatched), inTurn && !other.free
+		due = plus(due, theirs.takenBefore(other.Step, at))
 		switch {
 		case other.Step == at.Step:
 		case at.Follows(other.Step):
 			need, rest = plus(need, theirs.net), plus(rest, -min(rest, opposite.unclaimed))
 		case theirs.moved:
 			need, w.need, w.rivalled = plus(need, theirs.peak), max(w.need, plus(theirs.need, w.rise)), true
+			rivalsDue = max(rivalsDue, theirs.dueAfter(other.Step, at, size, w.rise))
 			w.raced = w.raced || order == Free || other.free || order == Hopeful && startedLater(other.Path, at.Path)
 		}
+	}
+	if !own.moved || due > own.due {
+		own.due = due
 	}
 	if !own.moved || need > own.need {
 		own.moved, own.need = true, need
 	}
 	own.unmatched = plus(own.unmatched, rest)
 	w.need = min(max(w.need, need), plus(unmatched, rest))
+	if inTurn {
+		w.need = min(w.need, max(due, rivalsDue, 0))
+	}
 	return w
 }
+
+// takenBefore returns the most that a step has taken by the time of a change elsewhere, in the order of the starts.
+func (s *side) takenBefore(step tree.Step, at tree.Position) int64 {
+	switch {
+	case step == at.Step || startedLater(step.Path, at.Path):
+		return 0
+	case at.Follows(step) || startedLater(at.Path, step.Path):
+		return s.net
+	}
+	return s.peak // One is beneath the other, and either may go first.
+}
+
+// dueAfter returns what is due at a step once a branch beside it has taken more, which has raised that branch's peak.
+func (s *side) dueAfter(step tree.Step, at tree.Position, taken, rise int64) int64 {
+	switch {
+	case startedLater(at.Path, step.Path):
+		return s.due
+	case startedLater(step.Path, at.Path):
+		return plus(s.due, taken)
+	}
+	return plus(s.due, rise)
+}
+
+func sizeOf(amount int64) int64 { return int64(min(magnitude(amount), unbounded)) }
 
 func stretchAt(stretches []stretch, step tree.Step) int {
 	return slices.IndexFunc(stretches, func(s stretch) bool { return s.Step == step })
@@ -142,8 +178,10 @@ func (h *Hold) record(w weighing, at tree.Position, amount int64) {
 		case other.Step == at.Step:
 		case at.Follows(other.Step):
 			w.claim = opposite.claim(w.claim)
-		case theirs.moved:
+		default: // A side that has not moved takes new values when it does.
 			theirs.need = plus(theirs.need, w.rise)
+			theirs.due = theirs.dueAfter(other.Step, at, sizeOf(amount), w.rise)
+			opposite.due = opposite.dueAfter(other.Step, at, -sizeOf(amount), 0)
 		}
 	}
 	if i := stretchAt(h.stretches, at.Step); i >= 0 {
@@ -211,7 +249,9 @@ func (t *Table) ReturnSpare(owner *Owner) (returned bool) {
 
 func (s *stretch) saved() *ledgerpb.Stretch {
 	save := func(s side) *ledgerpb.Side {
-		return &ledgerpb.Side{Moved: s.moved, Net: s.net, Peak: s.peak, Need: s.need, Unmatched: s.unmatched, Unclaimed: s.unclaimed}
+		return &ledgerpb.Side{
+			Moved: s.moved, Net: s.net, Peak: s.peak, Need: s.need, Due: s.due, Unmatched: s.unmatched, Unclaimed: s.unclaimed,
+		}
 	}
 	return &ledgerpb.Stretch{
 		Path: []byte(s.Path), Started: uint32(s.Started), Free: s.free, Debits: save(s.debits), Credits: save(s.credits),
@@ -220,7 +260,7 @@ func (s *stretch) saved() *ledgerpb.Stretch {
 
 func restoreStretch(saved *ledgerpb.Stretch) stretch {
 	restore := func(s *ledgerpb.Side) side {
-		return side{s.GetMoved(), s.GetNet(), s.GetPeak(), s.GetNeed(), s.GetUnmatched(), s.GetUnclaimed()}
+		return side{s.GetMoved(), s.GetNet(), s.GetPeak(), s.GetNeed(), s.GetDue(), s.GetUnmatched(), s.GetUnclaimed()}
 	}
 	step := tree.Step{Path: string(saved.Path), Started: int(saved.Started)}
 	return stretch{step, saved.Free, restore(saved.Debits), restore(saved.Credits)}

@@ -1755,7 +1755,12 @@ type Segment struct {
 	TurnStarted uint32 `protobuf:"varint,41,opt,name=turn_started,json=turnStarted,proto3" json:"turn_started,omitempty"`
 	TurnAwaited uint64 `protobuf:"varint,42,opt,name=turn_awaited,json=turnAwaited,proto3" json:"turn_awaited,omitempty"`
 	// It, or one beneath it, has given up its turn because its funds depended on other trees.
-	Overtaken     bool `protobuf:"varint,66,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	Overtaken bool `protobuf:"varint,66,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	// It may join the present round of turns, as long as it has awaited no calls but these.
+	InRound    bool   `protobuf:"varint,67,opt,name=in_round,json=inRound,proto3" json:"in_round,omitempty"`
+	RoundCalls uint64 `protobuf:"varint,68,opt,name=round_calls,json=roundCalls,proto3" json:"round_calls,omitempty"`
+	// The change that it is at has been short in the present round, so that later branches could go first.
+	Passed        bool `protobuf:"varint,69,opt,name=passed,proto3" json:"passed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1947,6 +1952,27 @@ func (x *Segment) GetTurnAwaited() uint64 {
 func (x *Segment) GetOvertaken() bool {
 	if x != nil {
 		return x.Overtaken
+	}
+	return false
+}
+
+func (x *Segment) GetInRound() bool {
+	if x != nil {
+		return x.InRound
+	}
+	return false
+}
+
+func (x *Segment) GetRoundCalls() uint64 {
+	if x != nil {
+		return x.RoundCalls
+	}
+	return 0
+}
+
+func (x *Segment) GetPassed() bool {
+	if x != nil {
+		return x.Passed
 	}
 	return false
 }
@@ -2443,6 +2469,7 @@ type Side struct {
 	Need          int64                  `protobuf:"zigzag64,4,opt,name=need,proto3" json:"need,omitempty"`
 	Unmatched     int64                  `protobuf:"zigzag64,5,opt,name=unmatched,proto3" json:"unmatched,omitempty"`
 	Unclaimed     int64                  `protobuf:"zigzag64,6,opt,name=unclaimed,proto3" json:"unclaimed,omitempty"`
+	Due           int64                  `protobuf:"zigzag64,7,opt,name=due,proto3" json:"due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2515,6 +2542,13 @@ func (x *Side) GetUnmatched() int64 {
 func (x *Side) GetUnclaimed() int64 {
 	if x != nil {
 		return x.Unclaimed
+	}
+	return 0
+}
+
+func (x *Side) GetDue() int64 {
+	if x != nil {
+		return x.Due
 	}
 	return 0
 }
@@ -3288,7 +3322,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x04args\x18C \x01(\fR\x04args\x12\x10\n" +
 	"\x03due\x18D \x01(\bR\x03due\x12\x17\n" +
 	"\alent_to\x18) \x01(\rR\x06lentTo\x124\n" +
-	"\bunjudged\x18* \x03(\v2\x18.calltree.v1.PlannedHoldR\bunjudgedJ\x04\b\x06\x10\a\"\x93\x06\n" +
+	"\bunjudged\x18* \x03(\v2\x18.calltree.v1.PlannedHoldR\bunjudgedJ\x04\b\x06\x10\a\"\xe7\x06\n" +
 	"\aSegment\x12,\n" +
 	"\x04call\x18\x01 \x01(\v2\x18.calltree.ledger.v1.CallR\x04call\x12)\n" +
 	"\x10contract_version\x18\x02 \x01(\rR\x0fcontractVersion\x12\x1d\n" +
@@ -3314,7 +3348,11 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x04turn\x18( \x01(\x0e2\x18.calltree.ledger.v1.TurnR\x04turn\x12!\n" +
 	"\fturn_started\x18) \x01(\rR\vturnStarted\x12!\n" +
 	"\fturn_awaited\x18* \x01(\x04R\vturnAwaited\x12\x1c\n" +
-	"\tovertaken\x18B \x01(\bR\tovertakenJ\x04\b\n" +
+	"\tovertaken\x18B \x01(\bR\tovertaken\x12\x19\n" +
+	"\bin_round\x18C \x01(\bR\ainRound\x12\x1f\n" +
+	"\vround_calls\x18D \x01(\x04R\n" +
+	"roundCalls\x12\x16\n" +
+	"\x06passed\x18E \x01(\bR\x06passedJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"\xea\x02\n" +
 	"\x05Child\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x14\n" +
@@ -3367,14 +3405,15 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\astarted\x18\x02 \x01(\rR\astarted\x12\x12\n" +
 	"\x04free\x18\x03 \x01(\bR\x04free\x120\n" +
 	"\x06debits\x18\x04 \x01(\v2\x18.calltree.ledger.v1.SideR\x06debits\x122\n" +
-	"\acredits\x18\x05 \x01(\v2\x18.calltree.ledger.v1.SideR\acredits\"\x92\x01\n" +
+	"\acredits\x18\x05 \x01(\v2\x18.calltree.ledger.v1.SideR\acredits\"\xa4\x01\n" +
 	"\x04Side\x12\x14\n" +
 	"\x05moved\x18\x01 \x01(\bR\x05moved\x12\x10\n" +
 	"\x03net\x18\x02 \x01(\x12R\x03net\x12\x12\n" +
 	"\x04peak\x18\x03 \x01(\x12R\x04peak\x12\x12\n" +
 	"\x04need\x18\x04 \x01(\x12R\x04need\x12\x1c\n" +
 	"\tunmatched\x18\x05 \x01(\x12R\tunmatched\x12\x1c\n" +
-	"\tunclaimed\x18\x06 \x01(\x12R\tunclaimed\"f\n" +
+	"\tunclaimed\x18\x06 \x01(\x12R\tunclaimed\x12\x10\n" +
+	"\x03due\x18\a \x01(\x12R\x03due\"f\n" +
 	"\x04Flow\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +

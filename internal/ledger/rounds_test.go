@@ -1,0 +1,76 @@
+package ledger_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+)
+
+func TestManyTurnsTakeFewRounds(t *testing.T) {
+	const short = "rejected insufficient"
+	for _, c := range []struct {
+		branches string
+		pool     int
+		want     string
+	}{
+		{"start b [ add f -5 call b [ ] add f -5 add f 10 ] ", 150, "committed"},
+		{"start b [ add f -5 call b [ ] add f -5 add f 10 ] ", 10, "committed"},
+		{"start b [ add f -5 call b [ ] add f -5 add f 10 ] ", 9, short},
+		{"start b [ start b [ add f -5 ] forward b [ add f -5 add f 10 ] ] ", 10, "committed"},
+		{"start b [ add f -5 call c [ ] add f -5 add f 10 ] ", 150, "committed"},
+		{"start c [ call b [ add f -5 ] call b [ add f -5 add f 10 ] ] ", 150, "committed"},
+		{"start b [ add f -10 ] start b [ add f -1 ] start b [ add f 11 ] ", 1, "committed"},
+	} {
+		for seed := range uint64(2) {
+			w := newWorld(t, fmt.Sprint("b f ", c.pool), nil)
+			w.restarts = seed == 0
+			w.insistIn(seed, w.fresh("t", "a", strings.Repeat(c.branches, 20)))
+			w.wantEnding("t", c.want)
+			if sent := len(w.ledger("a").Sent("b")) + len(w.ledger("a").Sent("c")); sent > 18 {
+				t.Errorf("%s on %d took %d batches", c.branches, c.pool, sent)
+			}
+			w.wantIdle()
+		}
+	}
+}
+
+// Each branch here changes one balance several times, with calls between. The model serves the first branch that can go on.
+// A credit that comes early can only help, so the model's rejections are certain only if every credit repays a loan.
+func TestRandomBranchesOnOneBalanceEndAsInTheOrderOfTheirStarts(t *testing.T) {
+	for seed := range *branchSeeds / 4 {
+		random, onlyLoans := rand.New(rand.NewPCG(seed, 4)), seed%2 == 0
+		pool, branches, script := random.IntN(6), make([][]int, 2+random.IntN(3)), ""
+		for i := range branches {
+			script += "start b [ "
+			owed := 0
+			for range 1 + random.IntN(3) {
+				amount := []int{-3, -2, -1, 1, 2, 3}[random.IntN(6)]
+				if onlyLoans && amount > owed {
+					amount = -amount
+				}
+				owed -= amount
+				shapes := []string{"call b [ ] add f %d ", "call b [ add f %d ] ", "call c [ ] add f %d ", "call c [ call b [ add f %d ] ] "}
+				branches[i], script = append(branches[i], amount), script+fmt.Sprintf(shapes[random.IntN(len(shapes))], amount)
+			}
+			script += "] "
+		}
+		want, left := "committed", pool
+		for i := 0; i < len(branches); i++ {
+			switch changes := branches[i]; {
+			case len(changes) == 0:
+			case left+changes[0] < 0:
+				want = "rejected insufficient"
+			default:
+				left, branches[i] = left+changes[0], changes[1:]
+				want, i = "committed", -1
+			}
+		}
+		w := newWorld(t, fmt.Sprint("b f ", pool), nil)
+		w.restarts = seed%8 == 0
+		w.insistIn(seed, w.fresh("t", "a", script))
+		if got := describe(w.outcomes["t"]); !strings.Contains(got, want) && (onlyLoans || want == "committed") {
+			t.Errorf("seed %d: %s on %d ended as %s", seed, script, pool, got)
+		}
+	}
+}
