@@ -155,6 +155,10 @@ func (s *session) judgeCut(file *wire.Succession, peers charters) (string, error
   - Then run each batch again, with --reuse-prefix if it had a prefix. Lines that still stand are not paid twice.
   - Run `+"`verify`"+` on the receipts that you saved. It names those from beyond the cut.
   - Look in `+"`events`"+` for deals that are SPLIT, which other ledgers have kept.`, header.Ledger, timestamp(since)))
+		if before := cut.Of(&wire.Succession{Handovers: file.Handovers[:len(file.Handovers)-1]}); before.GetCut().GetWhole() {
+			lines = append(lines, fmt.Sprintf("If the ledger never opened after the cut before this one, that holds since %s.",
+				timestamp(min(since, before.TimeMs))))
+		}
 	} else {
 		lines = append(lines, "Its signers are too few to prove that it has every block, so run `verify` on your latest receipts.")
 	}

@@ -9,12 +9,20 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/jsonl"
+	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/internal/protocol/firststate"
 )
 
 // staleAfter is longer than an idle ledger leaves between blocks.
 const staleAfter = 5 * time.Second
+
+// An observer is always a little behind, so it has observerLag to reach a validator's block.
+const (
+	observerLag  = 3 * time.Second
+	observerPoll = 100 * time.Millisecond
+)
 
 func (app App) exportCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -36,11 +44,10 @@ again, compare the exports of more operators than may lie instead: see 'validato
 		}
 		ledger, _, _ := strings.Cut(args[0], "/")
 		if target.observer != "" {
-			if witness.Validator, err = s.Observer(ctx, ledger, target.observer); err != nil {
-				return err
-			}
-			if witness.Inspection, err = witness.Validator.Inspect(ctx, asker); err != nil {
-				return err
+			if observer, err := s.observerAt(ctx, asker, ledger, witness.Height); err != nil {
+				fmt.Fprintf(s.notes, "A validator is asked in the place of the observer: %s\n", plain(err.Error()))
+			} else {
+				witness = observer
 			}
 		}
 		if at := time.UnixMilli(witness.TimeMs); time.Since(at) > staleAfter {
@@ -57,4 +64,25 @@ again, compare the exports of more operators than may lie instead: see 'validato
 		return errors.Join(err, out.Flush())
 	})
 	return command
+}
+
+// observerAt returns the observer that the user has named, once it has reached a height.
+func (s *session) observerAt(ctx context.Context, asker client.Signer, ledger string, height uint64) (watch.Witness, error) {
+	observer, err := s.Observer(ctx, ledger, s.target.observer)
+	if err != nil {
+		return watch.Witness{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, observerLag)
+	defer cancel()
+	for {
+		seen, err := observer.Inspect(ctx, asker)
+		if err != nil || seen.Height >= height {
+			return watch.Witness{Inspection: seen, Validator: observer}, err
+		}
+		select {
+		case <-time.After(observerPoll):
+		case <-ctx.Done():
+			return watch.Witness{}, fmt.Errorf("%s is at block %d, and the ledger at %d", observer.Name, seen.Height, height)
+		}
+	}
 }

@@ -27,6 +27,7 @@ func TestAnObserverServesMembersAndItsFaultsOnlyWarn(t *testing.T) {
 		pay()
 		u.await("observer east-o0 ", "health east").exits(0)
 		u.run("events east --as alice --observer east-o0").says("committed")
+		u.run("export east --observer east-o0").says(u.run("export east").stdout)
 		u.run("devnet heal")
 		u.run("devnet recover east")
 		u.await(`"answers":true,"ready":true`, "health east --json")

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/jsonl"
 	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -75,10 +76,12 @@ history has every kind of outcome, so check that with --any-outcome.
 
 A checkpoint knows which validators have retired, and a network folder keeps one. It accepts a receipt that was saved
 before they did only with its anchor. That is fetched from the ledger, unless the receipt has been renewed. No other
-receipt needs a connection. The genesis accepts any receipt as it is, on the word of the validators that signed it.
+receipt needs a connection. The genesis accepts any receipt from before a cut, on the word of those who signed it.
 
 A ledger that has been recovered may have lost its last blocks. Each receipt from beyond that cut is named, and the exit code
-is 1. With a network folder, the ledger is asked whether it has had a cut. A file given with --trust knows only its own.`,
+is 1. With a network folder, the ledger is asked whether it has had a cut, and one that the folder has seen
+counts while the ledger is down. A file given with --trust knows only its own cuts, so a receipt from after a cut needs the
+checkpoint of a folder that has accepted it.`,
 		Example: app.examples(
 			"verify sale-17.json", "verify history.jsonl --any-outcome --trust genesis.pb",
 			"verify sale.receipt --draft sale.call",
@@ -103,11 +106,11 @@ is 1. With a network folder, the ledger is asked whether it has had a cut. A fil
 			}
 			return printEntry(command.OutOrStdout(), entry, *asJSON)
 		}
-		verify := func(ctx context.Context, c *client.Client) error {
+		verify := func(ctx context.Context, c *client.Client, folder *config.Network) error {
 			if err := deal.read(command, c, args[1:]); err != nil {
 				return err
 			}
-			checker := newChecker(c, trustFile, command.ErrOrStderr())
+			checker := newChecker(c, folder, trustFile, command.ErrOrStderr())
 			err := checker.verifyFile(ctx, args[0], show)
 			if err := errors.Join(err, checker.conclude(app.Name)); err != nil {
 				return err
@@ -115,7 +118,9 @@ is 1. With a network folder, the ledger is asked whether it has had a cut. A fil
 			return errors.Join(cmp.Or(split, calls.firstFailure()), deal.verdict(command))
 		}
 		if trustFile == "" {
-			return target.run(func(ctx context.Context, s *session, _ []string) error { return verify(ctx, s.Client) })(command, args)
+			return target.run(func(ctx context.Context, s *session, _ []string) error {
+				return verify(ctx, s.Client, s.network)
+			})(command, args)
 		}
 		trust, err := receipt.Load(trustFile)
 		if err != nil {
@@ -123,7 +128,7 @@ is 1. With a network folder, the ledger is asked whether it has had a cut. A fil
 		}
 		c := client.New(client.Config{Trust: trust})
 		defer c.Close()
-		return verify(command.Context(), c)
+		return verify(command.Context(), c, nil)
 	}
 	return command
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
@@ -24,7 +25,8 @@ type checker struct {
 	client  *client.Client
 	given   *receipt.Trust
 	renewer *client.Renewer
-	// trustFile is set if the user has named what to trust. No ledger is then asked about its cuts.
+	folder  *config.Network
+	// trustFile is set in its place if the user has named what to trust. No ledger is then asked about its cuts.
 	trustFile string
 	notes     io.Writer
 	// answered says, for each ledger that has been met, whether it has told of its cuts.
@@ -33,9 +35,10 @@ type checker struct {
 	passed, unanchored, lost int
 }
 
-func newChecker(c *client.Client, trustFile string, notes io.Writer) *checker {
+func newChecker(c *client.Client, folder *config.Network, trustFile string, notes io.Writer) *checker {
 	return &checker{
-		client: c, given: c.Trust().Clone(), renewer: c.NewRenewer(), trustFile: trustFile, notes: notes, answered: map[string]bool{},
+		client: c, given: c.Trust().Clone(), renewer: c.NewRenewer(), folder: folder, trustFile: trustFile, notes: notes,
+		answered: map[string]bool{},
 	}
 }
 
@@ -66,10 +69,14 @@ func (c *checker) verifyFile(ctx context.Context, path string, show func(view.En
 }
 
 func (c *checker) verify(ctx context.Context, evidence *wire.Receipt) (receipt.Statement, error) {
-	if _, met := c.answered[evidence.Ledger]; !met {
-		c.answered[evidence.Ledger] = c.trustFile == "" && c.client.LookForCut(ctx, evidence.Ledger)
+	if err := c.meet(ctx, evidence.Ledger); err != nil {
+		return receipt.Statement{}, err
 	}
 	statement, err := c.client.Trust().Verify(evidence)
+	if _, unaccepted := errors.AsType[*receipt.UnacceptedError](err); unaccepted && c.folder == nil {
+		const remedy = "%w\nThat does not change %s. Run it in a network folder, and then trust that folder or its %s"
+		return statement, fmt.Errorf(remedy, err, c.trustFile, config.CheckpointFile)
+	}
 	if !errors.Is(err, receipt.ErrUnanchored) {
 		return statement, err
 	}
@@ -84,6 +91,18 @@ func (c *checker) verify(ctx context.Context, evidence *wire.Receipt) (receipt.S
 		return statement, fmt.Errorf("%w\nThe anchor could not be fetched: %s", err, failure.Error())
 	}
 	return c.client.Trust().Verify(evidence)
+}
+
+// meet learns of a ledger's cuts, before the first of its receipts.
+func (c *checker) meet(ctx context.Context, ledger string) error {
+	if _, met := c.answered[ledger]; met {
+		return nil
+	}
+	c.answered[ledger] = c.folder != nil && c.client.LookForCut(ctx, ledger)
+	if c.folder == nil || c.answered[ledger] {
+		return nil
+	}
+	return c.folder.RecallOffer(c.client.Trust(), ledger)
 }
 
 // claimOf says what a receipt is about, on its own word.

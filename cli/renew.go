@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ func (app App) renewCommand() *cobra.Command {
 		Use:   "renew FILE NEW",
 		Short: "Add to receipts the proof that they were signed before their validators retired",
 		Long: `Add to receipts the proof that they were signed before their validators retired, which is called their anchor.
-Whoever has seen the handover demands it. A receipt needs renewing only once, and no key is needed.
+Whoever has seen the handover demands it. No key is needed. Renew again only after a cut that has lost the handover.
 
 NEW must not exist yet. It gets every receipt of FILE in the same order, even those that could not be renewed.`,
 		Example: app.examples("renew sale-17.json sale-17.renewed.json"),
@@ -36,20 +37,23 @@ NEW must not exist yet. It gets every receipt of FILE in the same order, even th
 		if _, err := os.Lstat(args[1]); err == nil {
 			return usageError("%s exists already; name a new file", args[1])
 		}
-		before := countAnchored(receipts)
+		var before [][]byte
+		for _, saved := range receipts {
+			before = append(before, saved.Anchor)
+		}
 		failure := s.Renew(ctx, receipts...)
 		if err := writeReceipts(args[1], receipts); err != nil {
 			return err
 		}
-		fmt.Fprintf(s.out, "Wrote %s: %d of %d receipts gained an anchor.\n", args[1], countAnchored(receipts)-before, len(receipts))
+		fmt.Fprintf(s.out, "Wrote %s: %d of %d receipts gained an anchor.\n", args[1], countRenewed(receipts, before), len(receipts))
 		return errors.Join(failure, torn)
 	})
 	return command
 }
 
-func countAnchored(receipts []*wire.Receipt) (count int) {
-	for _, r := range receipts {
-		if len(r.Anchor) > 0 {
+func countRenewed(receipts []*wire.Receipt, before [][]byte) (count int) {
+	for n, r := range receipts {
+		if !bytes.Equal(r.Anchor, before[n]) {
 			count++
 		}
 	}

@@ -32,6 +32,8 @@ type session struct {
 	remarks remarks
 	// remembered counts the handovers that the folder is known to have.
 	remembered uint64
+	// offersUnsaved is set once the user has been told that a cut could not be saved.
+	offersUnsaved bool
 	// recalled is the checkpoint and the later ledgers as recall last found them. Checking them again would be costly.
 	recalled []byte
 }
@@ -90,8 +92,12 @@ func handovers(trust *receipt.Trust) (count uint64) {
 	return count
 }
 
-// remember saves the handovers that have been seen, if any are new.
+// remember saves the handovers that have been seen, if any are new, and the cuts that have not been accepted.
 func (s *session) remember() {
+	if err := s.network.RememberOffers(s.Trust()); err != nil && !s.offersUnsaved {
+		s.offersUnsaved = true
+		fmt.Fprintf(s.notes, "A ledger has had a cut, but that could not be noted in the network folder: %v\n", err)
+	}
 	seen := handovers(s.Trust())
 	if seen == s.remembered {
 		return

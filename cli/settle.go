@@ -153,7 +153,7 @@ func (s *session) takeReceipt(ctx context.Context, file string, holds []*wire.Ho
 			file, found.Root, attempt.ID, timestamp(attempt.StartedMs))
 	}
 	if err == nil && unanchored && found.Proof == nil {
-		check := newChecker(s.Client, "", s.notes)
+		check := newChecker(s.Client, s.network, "", s.notes)
 		err = cmp.Or(check.verifyFile(ctx, file, func(view.Entry) error { return nil }), check.conclude(s.target.app.Name))
 	}
 	found.RootCommitted = found.RootCommitted || err == nil

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"harbourline.example/calltree/wire"
@@ -16,17 +18,19 @@ type LostCursorError struct {
 	Cursor Cursor
 	// Cut is the header of that cut. The last block that it kept is one below it.
 	Cut *wire.Header
+	// parted is the first height at which the cursor's history differs. It is the cut's, or that of one which the cut superseded.
+	parted uint64
 }
 
 // Resume is where the lost blocks began. A reader that undoes what it took from there on, and resumes there, misses nothing.
 func (e *LostCursorError) Resume() Cursor {
-	return Cursor{Height: e.Cut.Height, Cuts: e.Cut.Cut.Number}
+	return Cursor{Height: cmp.Or(e.parted, e.Cut.Height), Cuts: e.Cut.Cut.Number}
 }
 
 func (e *LostCursorError) Error() string {
 	text := fmt.Sprintf("cursor %v is beyond the cut: %s was recovered from its block %d of %s. "+
-		"Undo what you took from later blocks, and resume from %v",
-		e.Cursor, e.Cut.Ledger, e.Cut.Height-1, timeOf(e.Cut).Format(time.RFC3339), e.Resume())
+		"Undo what you took from blocks after %d, and resume from %v",
+		e.Cursor, e.Cut.Ledger, e.Cut.Height-1, timeOf(e.Cut).Format(time.RFC3339), e.Resume().Height-1, e.Resume())
 	if e.Cursor.Mark == "" {
 		text += fmt.Sprintf(". For a height or a cursor from after the cut, add @%d", e.Cut.Cut.Number)
 	}
@@ -36,24 +40,41 @@ func (e *LostCursorError) Error() string {
 // lostCursor returns nil unless a place lies above where an accepted cut has ended the cursor's history.
 func (c *Client) lostCursor(ledger string, cursor Cursor) *LostCursorError {
 	var end *wire.Header
-	for _, cut := range c.Trust().Cuts(ledger) {
+	cuts := c.Trust().Cuts(ledger)
+	for _, cut := range cuts {
 		// A cut that goes back to before an earlier one takes its place.
 		if cut.Cut.Number > cursor.Cuts && (end == nil || cut.Cut.KeptEpoch <= end.Epoch) {
 			end = cut
 		}
 	}
-	switch {
-	case end == nil || cursor.Height < end.Height:
-		return nil
-	case cursor.Mark != "":
-		return &LostCursorError{cursor, end}
-	case end.Cut.Whole: // It has used no height twice, but a later one may have.
-		cursor.Cuts = end.Cut.Number
-		return c.lostCursor(ledger, cursor)
-	case cursor.Height == end.Height && cursor.Index == 0:
+	if end == nil {
 		return nil
 	}
-	return &LostCursorError{cursor, end}
+	parted := end.Height
+	for _, cut := range cuts {
+		if cut.Cut.Number <= cursor.Cuts && end.Cut.KeptEpoch <= cut.Epoch {
+			parted = min(parted, cut.Height)
+		}
+	}
+	switch {
+	case cursor.Height < parted:
+		return nil
+	case cursor.Mark != "":
+		return &LostCursorError{cursor, end, parted}
+	case parted == end.Height && staysWhole(end, cuts): // It has used no height twice, but a later one may have.
+		cursor.Cuts = end.Cut.Number
+		return c.lostCursor(ledger, cursor)
+	case cursor.Height == parted && cursor.Index == 0:
+		return nil
+	}
+	return &LostCursorError{cursor, end, parted}
+}
+
+// staysWhole reports whether a cut's word that it has lost nothing still counts. If that turns out to be wrong, its ledger stays
+// closed until the next handover, which is a cut that admits the loss.
+func staysWhole(cut *wire.Header, cuts []*wire.Header) bool {
+	admits := func(next *wire.Header) bool { return next.Epoch == cut.Epoch+1 && !next.Cut.Whole }
+	return cut.Cut.Whole && !slices.ContainsFunc(cuts, admits)
 }
 
 // checkUnmarked refuses a cursor with no mark, if its height may have been used twice.

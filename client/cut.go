@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"harbourline.example/calltree/client/internal/dial"
 	"harbourline.example/calltree/receipt"
@@ -41,20 +42,25 @@ func Lost(unapplied error) bool {
 }
 
 // LookForCut asks a ledger's validators whether it has had a cut that the Trust has not been shown. It learns handovers only if
-// there is one. It returns false if so few have answered that they may all be lying.
+// there is one. It returns false if less than a quorum has answered, since those may be lying, or have been left behind.
 func (c *Client) LookForCut(ctx context.Context, ledger string) (answered bool) {
 	scout := c.Trust().Clone()
 	for set := scout.Validators(ledger); set != nil; set = scout.Validators(ledger) {
-		heard := dial.Discover(ctx, scout, ledger, c.config.Seeds[ledger])
+		var conns []*dial.Conn
+		for _, validator := range set.Validators {
+			conns = append(conns, c.conn(validator))
+		}
+		// Anybody may show a cut, but only the holders of the seats can say that there is none.
+		var search sync.WaitGroup
+		search.Go(func() { dial.Discover(ctx, scout, ledger, c.config.Seeds[ledger]) })
+		heard := dial.DiscoverOn(ctx, scout, ledger, conns)
+		search.Wait()
 		if cut := scout.Unaccepted(ledger); cut != nil {
-			// It stops at the cut, and keeps that aside.
-			if rival, ok := errors.AsType[*receipt.RivalError](c.Trust().Follow(ledger, cut.File.Handovers)); ok {
-				c.Trust().Contest(rival)
-			}
+			c.Trust().Offer(ledger, cut.File)
 			return true
 		}
 		if scout.Validators(ledger) == set {
-			return heard >= set.Witnesses()
+			return heard >= set.Quorum()
 		}
 	}
 	return false

@@ -102,7 +102,7 @@ func (h *history) listen(ctx context.Context) (entries []Entry, ok bool) {
 		}
 	}
 	agreed, mark := agreeAt(pages, len(pages), next)
-	if agreed == nil {
+	if agreed == nil || h.confirm(ctx, f.epoch, next, pages[0]) != nil {
 		return nil, false
 	}
 	h.pass(entries, next, mark)

@@ -64,13 +64,14 @@ func (e Entry) Next() Cursor {
 }
 
 // History yields, in order and each once, the outcomes and events of the calls that a member signed, and the events that
-// name it as a party. It ends at the first error. A certificate cannot show that nothing was left out, so at least three
-// validators vouch that each stretch holds nothing more. Unless it follows, it waits for a stretch until the context's deadline,
-// or else for DefaultPatience.
+// name it as a party. It ends at the first error. A certificate cannot show that nothing was left out, so more validators
+// than may lie vouch that each stretch holds nothing more. Unless it follows, it waits for a stretch until the context's
+// deadline, or else for DefaultPatience.
 func (c *Client) History(ctx context.Context, signer Signer, ledger string, span Range) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		h := &history{client: c, signer: signer, ledger: ledger, Range: span, anywhere: span.From == Cursor{}}
 		h.pollSize, h.panel.size = firstPageBytes, firstPageBytes
+		h.locator = sources{client: c, signer: signer, ledger: ledger}
 		if h.anywhere {
 			h.From.Height = 1 // No ledger has an earlier block.
 		}
@@ -104,6 +105,11 @@ type history struct {
 	cuts uint32
 	// lastHeight, if set, is where pages are to end, because the last ones ended too far apart to be compared.
 	lastHeight uint64
+
+	// head is the newest header whose certificate has been checked, and answeredAt is when the ledger last answered a query.
+	head       *wire.Header
+	answeredAt time.Time
+	locator    sources
 
 	permit   *wire.SignedPermit
 	signedAt time.Time
@@ -182,7 +188,8 @@ func (h *history) present(ctx context.Context) (height uint64, err error) {
 	for {
 		fresh, err := h.client.Status(ctx, h.signer, h.ledger, h.signer.Name, "-")
 		if err == nil {
-			return fresh.Statement.Header().Height, nil
+			h.head, h.answeredAt = fresh.Statement.Header(), h.client.now()
+			return h.head.Height, nil
 		}
 		final := errors.Is(err, ErrRejected) || hasCode(err, CodeUnacceptedCut)
 		if !h.Follow || final || h.client.ctx.Err() != nil || h.pause(ctx, pagePause, err) != nil {
@@ -224,7 +231,9 @@ type page struct {
 	// blockCounts are for the blocks just before next.
 	blockCounts []uint32
 	// marks are for the last blocks that it covers.
-	marks  [][]byte
+	marks [][]byte
+	// last shows the last of those. It has not been checked.
+	last   *wire.Excerpt
 	more   bool
 	next   Cursor
 	oldest uint64
@@ -301,7 +310,12 @@ func (h *history) askAll(ctx context.Context, validators []*Validator, epoch uin
 	began := time.Now()
 	t, witnesses, quorum := h.poll(ctx, validators), validators[0].set.Witnesses(), validators[0].set.Quorum()
 	switch agreed, next, mark := agree(t.covered, witnesses); {
+	case !h.ObserverAlone && h.epoch() != epoch:
+		return nil, errAskAgain
 	case agreed != nil:
+		if err := h.confirm(ctx, epoch, next, agreed...); err != nil {
+			return nil, err
+		}
 		var senders []*Validator
 		for _, p := range agreed {
 			senders = append(senders, p.from)
@@ -436,7 +450,7 @@ func (t *tally) add(p page, from Cursor, firstHeight uint64) {
 func (h *history) epoch() uint64 { return h.client.Trust().Validators(h.ledger).GetEpoch() }
 
 func (h *history) request(wait time.Duration) *wire.HistoryRequest {
-	return &wire.HistoryRequest{
+	asked := &wire.HistoryRequest{
 		Permit:      h.permit,
 		From:        h.place.position(),
 		Epoch:       h.epoch(),
@@ -446,6 +460,10 @@ func (h *history) request(wait time.Duration) *wire.HistoryRequest {
 		SharedPaths: true,
 		AsParty:     true,
 	}
+	if !h.ObserverAlone {
+		asked.CertifiedHeight = h.head.Height
+	}
+	return asked
 }
 
 func (h *history) fetch(ctx context.Context, v *Validator, asked *wire.HistoryRequest) page {
@@ -461,7 +479,7 @@ func (h *history) open(v *Validator, reply *wire.HistoryResponse) page {
 	if err != nil {
 		return page{err: v.failure(err)}
 	}
-	p := page{from: v, count: reply.Count, blockCounts: reply.BlockCounts, more: reply.More, oldest: reply.Oldest}
+	p := page{from: v, count: reply.Count, blockCounts: reply.BlockCounts, more: reply.More, oldest: reply.Oldest, last: reply.Last}
 	p.next, p.marks = Cursor{Height: reply.Next.GetHeight(), Index: reply.Next.GetIndex()}, reply.Marks
 	for _, statement := range statements {
 		if request.InHistory(statement.Leaf, h.signer.Name, h.Everyone) {

@@ -28,10 +28,34 @@ const (
 // Observers returns a ledger's observers, in the order of their names. An honest validator is among those who have
 // named each. An observer answers as a validator does, but takes no calls or queries. It is alone in its Set.
 func (c *Client) Observers(ctx context.Context, ledger string) ([]*Validator, error) {
-	validators, err := c.Validators(ledger)
-	if err != nil {
-		return nil, err
+	observers, _, err := c.askObservers(ctx, ledger)
+	return observers, err
+}
+
+var errFewNamedObservers = errors.New("too few validators have said who its observers are")
+
+// askObservers also says whether there are no others. That takes a quorum, since those who lie may leave one out.
+func (c *Client) askObservers(ctx context.Context, ledger string) (_ []*Validator, all bool, _ error) {
+	for {
+		validators, err := c.Validators(ledger)
+		if err != nil {
+			return nil, false, err
+		}
+		set, heard := validators[0].set, healths(ctx, validators)
+		if slices.ContainsFunc(heard, func(health *wire.HealthResponse) bool { return health.Epoch > set.Epoch }) {
+			if c.discover(ctx, ledger); c.Trust().Validators(ledger) != set {
+				continue
+			}
+		}
+		if len(heard) < set.Witnesses() {
+			return nil, false, refused(contract.Unavailable, ledger, errFewNamedObservers)
+		}
+		return c.ObserversIn(set, heard), len(heard) >= set.Quorum(), nil
 	}
+}
+
+// healths returns what those of a set's validators say who have caught up. It waits for no more than a quorum.
+func healths(ctx context.Context, validators []*Validator) (heard []*wire.HealthResponse) {
 	ctx, cancel := context.WithTimeout(ctx, observersWait)
 	defer cancel()
 	replies := make(chan *wire.HealthResponse, len(validators))
@@ -41,19 +65,15 @@ func (c *Client) Observers(ctx context.Context, ledger string) ([]*Validator, er
 			replies <- health
 		}()
 	}
-	set, heard := validators[0].set, []*wire.HealthResponse(nil)
 	for range validators {
 		if health := <-replies; health.Answers() {
 			heard = append(heard, health)
 		}
-		if len(heard) == set.Quorum() {
+		if len(heard) == validators[0].set.Quorum() {
 			break
 		}
 	}
-	if len(heard) < set.Witnesses() {
-		return nil, refused(contract.Unavailable, ledger, errors.New("too few validators have said who its observers are"))
-	}
-	return c.ObserversIn(set, heard), nil
+	return heard
 }
 
 // ObserversIn is Observers for one who has asked a set's validators for their health already. A reply may be nil.
@@ -80,7 +100,7 @@ func (c *Client) ObserversIn(set *wire.ValidatorSet, replies []*wire.HealthRespo
 
 // Observer is Observers for the one of a name. If the ledger has none, the error is rejected as not found.
 func (c *Client) Observer(ctx context.Context, ledger, name string) (*Validator, error) {
-	observers, err := c.Observers(ctx, ledger)
+	observers, all, err := c.askObservers(ctx, ledger)
 	if err != nil {
 		return nil, err
 	}
@@ -89,6 +109,9 @@ func (c *Client) Observer(ctx context.Context, ledger, name string) (*Validator,
 		if names = append(names, observer.Name); observer.Name == name {
 			return observer, nil
 		}
+	}
+	if !all {
+		return nil, refused(contract.Unavailable, ledger, errFewNamedObservers)
 	}
 	return nil, rejected(contract.NotFound, ledger, fmt.Errorf("it has no observer %.80q, only %q", name, names))
 }

@@ -60,10 +60,10 @@ func (p *panel) adapt(late bool) {
 }
 
 // consult moves From past one stretch, if the panel agrees on it in time.
-func (h *history) consult(ctx context.Context) (entries []Entry, ok bool) {
+func (h *history) consult(outer context.Context) (entries []Entry, ok bool) {
 	p := &h.panel
 	began, allowed := time.Now(), panelTime+p.extra
-	ctx, cancel := context.WithTimeout(ctx, allowed)
+	ctx, cancel := context.WithTimeout(outer, allowed)
 	defer cancel()
 	defer func() {
 		// While there is a backlog, spare time goes to larger pages first.
@@ -103,6 +103,9 @@ func (h *history) consult(ctx context.Context) (entries []Entry, ok bool) {
 			h.blameSender()
 			return nil, false
 		}
+	}
+	if h.confirm(outer, p.epoch, sent.next, sent) != nil {
+		return nil, false
 	}
 	h.pass(entries, sent.next, mark)
 	h.more = sent.more

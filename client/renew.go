@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -17,7 +18,7 @@ import (
 )
 
 // Renew adds to each receipt whose epoch has ended, in place, the anchor that shows that it was signed before then. A
-// Trust that has seen the handover demands that. A renewed receipt never needs renewing again. Renew needs no key, and
+// Trust that has seen the handover demands that. Only a cut that loses the handover calls for another. Renew needs no key, and
 // shows validators only the headers of their own blocks. It waits for each answer until the context's deadline, or else
 // for DefaultPatience. It takes five validators to say that a receipt's epoch has not ended.
 //
@@ -86,9 +87,9 @@ func (r *Renewer) renew(ctx context.Context, saved *wire.Receipt) *Error {
 			Version: version, Ledger: ledger, Handovers: handovers, Certificate: certificate, Proof: proof, Anchor: anchor,
 		})
 	}
-	anchor := saved.Anchor
-	if len(anchor) == 0 {
-		anchor = r.anchors[string(header)]
+	anchor, fetched := r.anchors[string(header)]
+	if !fetched {
+		anchor = saved.Anchor
 	}
 	statement, err := verify(anchor)
 	if err == nil && len(anchor) == 0 {
@@ -122,7 +123,7 @@ func (r *Renewer) renew(ctx context.Context, saved *wire.Receipt) *Error {
 	if err != nil {
 		return rejected(contract.Invalid, ledger, err)
 	}
-	if renewed := statement.Receipt(); len(renewed.Anchor) > 0 && len(saved.Anchor) == 0 {
+	if renewed := statement.Receipt(); len(renewed.Anchor) > 0 && !bytes.Equal(renewed.Anchor, saved.Anchor) {
 		saved.Version, saved.Handovers, saved.Anchor = renewed.Version, renewed.Handovers, renewed.Anchor
 	}
 	return nil

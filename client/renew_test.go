@@ -69,3 +69,17 @@ func TestRenewDoesNotTakeSilenceForAnOpenEpoch(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAReceiptIsRenewedAgainAfterACutHasLostItsHandover(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	c, founders := s.client(), s.committee
+	saved := must(c.Do(patient(t), pay("kept", alice))).Statement.Receipt()
+	s.emit(8)
+	s.shrink()
+	must(0, c.Renew(patient(t), saved))
+	s.with(func() { s.committee = founders })
+	c = s.accepting(s.cut(3))
+	must(0, c.Renew(patient(t), saved))
+	must(c.Trust().Verify(saved))
+}

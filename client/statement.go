@@ -24,7 +24,7 @@ type Bound struct {
 }
 
 // AfterHeight is the cursor at the end of a block. The values that a read or a listing gives are those of that place.
-// Above a cut that admits a loss, a statement can begin there only if Cuts is set, since heights have been used twice.
+// Above a cut that admits a loss, a statement can begin or end there only if Cuts is set, since heights are used twice.
 func AfterHeight(height uint64) Cursor { return Cursor{Height: height + 1} }
 
 // ParseBound reads a time in RFC 3339, a date (which begins at midnight UTC), a cursor, or a height, which means the end of that
@@ -146,9 +146,6 @@ func (s *statement) begin(ctx context.Context, period Period) (err error) {
 	}
 	kept := max(s.head().GetKeptFrom(), 1)
 	s.anywhere = period.From.Cursor == Cursor{} && period.From.Time.IsZero()
-	if err := s.client.checkUnmarked(s.ledger, period.From.Cursor); err != nil {
-		return err
-	}
 	if s.from, err = s.locate(ctx, period.From, s.momentBefore(kept)); err != nil {
 		return err
 	}
@@ -305,11 +302,13 @@ func (s *statement) sheet(postings []receipt.Statement) *Sheet {
 func (s *statement) locate(ctx context.Context, bound Bound, byDefault Moment) (Moment, error) {
 	present, cursor := momentAfter(s.answer), bound.Cursor
 	_, malformed := ParseCursor(cursor.String())
-	switch {
+	switch lost := s.client.checkUnmarked(s.ledger, cursor); {
 	case malformed != nil:
 		return Moment{}, rejected(contract.Invalid, s.ledger, malformed)
 	case cursor != Cursor{} && !bound.Time.IsZero():
 		return Moment{}, rejected(contract.Invalid, s.ledger, errors.New("a bound is a cursor or a time, and not both"))
+	case lost != nil:
+		return Moment{}, lost
 	case bound.Time.After(present.Time):
 		return present, nil
 	case !bound.Time.IsZero():

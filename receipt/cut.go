@@ -53,6 +53,14 @@ func (t *Trust) Contest(rival *RivalError) {
 	}
 }
 
+// Offer keeps aside a cut that a ledger's validators are known to have shown, even if it is a rival. It changes nothing if the
+// cut is badly signed, or has been accepted or superseded.
+func (t *Trust) Offer(ledger string, file *wire.Succession) {
+	if rival, ok := errors.AsType[*RivalError](t.Follow(ledger, file.GetHandovers())); ok {
+		t.Contest(rival)
+	}
+}
+
 func (e *UnacceptedError) Error() string {
 	if e.RivalOf != "" {
 		return fmt.Sprintf("ledger %s has entered cut %s, a rival of the accepted cut %s, and what it confirmed after its "+

@@ -41,6 +41,8 @@ func verdictOf(trust *receipt.Trust, r *wire.Receipt) string {
 		return "beyond"
 	case unaccepted:
 		return "unaccepted"
+	case errors.Is(err, receipt.ErrUnanchored):
+		return "unanchored"
 	}
 	return "false"
 }
@@ -79,6 +81,11 @@ func TestCutVectors(t *testing.T) {
 		r.Certificate = chain.Committees[2].Certify(r.Certificate.Header, 0, 1, 2, 4, 5)
 	}
 	add("only the member saw a handover", 2, file, later, lost)
+
+	chain, file = w.cut(5, 0, &wire.Cut{})
+	outdated, shallow := w.receiptOf(old, 2, 1), w.receiptOf(old, 5, 1)
+	outdated.Anchor, shallow.Anchor = old.Anchor(2), old.Anchor(5)
+	add("anchors lead to a lost handover", 0, file, outdated, shallow, w.receiptOf(chain, 8, 0))
 
 	old.NamesCuts = true
 	chain, file = w.cut(5, 0, &wire.Cut{})

@@ -17,6 +17,7 @@ import (
 
 // ErrUnanchored is the cause when a receipt is well signed, but was saved before a handover that the Trust has seen. The
 // validators that retired then could have signed it since, so it needs its anchor, which client.Client.Renew fetches.
+// One whose anchor a cut has outdated needs a new one.
 var ErrUnanchored = anchor.ErrMissing
 
 // certificatesTogether is how many certificates are checked as one batch.
@@ -217,7 +218,11 @@ func (t *Trust) openBlock(ledger string, excerpt *wire.Excerpt) (*block, error) 
 		// The handover was lost, so only the cut vouches for this epoch.
 		return nil, t.unaccepted(ledger, anchor.ErrFalse)
 	}
-	if err := anchor.Check(end, shown, path); err != nil {
+	if err = anchor.Check(end, shown, path); err != nil && header.Cuts < known.cuts() {
+		// The anchor may lead to an end of the epoch that a cut has replaced, so it is as good as none.
+		path, err = nil, anchor.Check(end, shown, nil)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if len(path) > 0 {

@@ -1211,9 +1211,11 @@ type HistoryRequest struct {
 	// The page ends with the entry that takes it to this size. The default, and the limit, is 2 MiB.
 	PageBytes uint32 `protobuf:"varint,11,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
 	// If set, a page of entries goes no further than this block.
-	LastHeight    uint64 `protobuf:"varint,12,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastHeight uint64 `protobuf:"varint,12,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
+	// If set, the client has a certificate for this height, and a page of entries that goes further shows its last block.
+	CertifiedHeight uint64 `protobuf:"varint,13,opt,name=certified_height,json=certifiedHeight,proto3" json:"certified_height,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HistoryRequest) Reset() {
@@ -1330,6 +1332,13 @@ func (x *HistoryRequest) GetLastHeight() uint64 {
 	return 0
 }
 
+func (x *HistoryRequest) GetCertifiedHeight() uint64 {
+	if x != nil {
+		return x.CertifiedHeight
+	}
+	return 0
+}
+
 // Position is a leaf's place in its ledger, which is the same on every validator. An index of 999,999,999 is the end of a block.
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1397,7 +1406,9 @@ type HistoryResponse struct {
 	// Instead of excerpts, for count_blocks: one count for each block before next.
 	BlockCounts []uint32 `protobuf:"varint,6,rep,name=block_counts,json=blockCounts,proto3" json:"block_counts,omitempty"`
 	// The marks of the last blocks that the reply covers in whole or in part, oldest first, and at most 128.
-	Marks         [][]byte `protobuf:"bytes,7,rep,name=marks,proto3" json:"marks,omitempty"`
+	Marks [][]byte `protobuf:"bytes,7,rep,name=marks,proto3" json:"marks,omitempty"`
+	// The last of those blocks, with no proofs, if it is above certified_height. Its handovers go on from those of the excerpts.
+	Last          *Excerpt `protobuf:"bytes,8,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1477,6 +1488,13 @@ func (x *HistoryResponse) GetBlockCounts() []uint32 {
 func (x *HistoryResponse) GetMarks() [][]byte {
 	if x != nil {
 		return x.Marks
+	}
+	return nil
+}
+
+func (x *HistoryResponse) GetLast() *Excerpt {
+	if x != nil {
+		return x.Last
 	}
 	return nil
 }
@@ -2224,7 +2242,7 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\"\\\n" +
 	"\fSignedPermit\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\fR\x06permit\x124\n" +
-	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\xa6\x03\n" +
+	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\xd1\x03\n" +
 	"\x0eHistoryRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12)\n" +
 	"\x04from\x18\x02 \x01(\v2\x15.calltree.v1.PositionR\x04from\x12\x14\n" +
@@ -2241,10 +2259,11 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"page_bytes\x18\v \x01(\rR\tpageBytes\x12\x1f\n" +
 	"\vlast_height\x18\f \x01(\x04R\n" +
-	"lastHeight\"8\n" +
+	"lastHeight\x12)\n" +
+	"\x10certified_height\x18\r \x01(\x04R\x0fcertifiedHeight\"8\n" +
 	"\bPosition\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\rR\x05index\"\xed\x01\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\x97\x02\n" +
 	"\x0fHistoryResponse\x120\n" +
 	"\bexcerpts\x18\x01 \x03(\v2\x14.calltree.v1.ExcerptR\bexcerpts\x12)\n" +
 	"\x04next\x18\x02 \x01(\v2\x15.calltree.v1.PositionR\x04next\x12\x16\n" +
@@ -2252,7 +2271,8 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x05count\x18\x04 \x01(\x04R\x05count\x12\x12\n" +
 	"\x04more\x18\x05 \x01(\bR\x04more\x12%\n" +
 	"\fblock_counts\x18\x06 \x03(\rB\x02\x10\x00R\vblockCounts\x12\x14\n" +
-	"\x05marks\x18\a \x03(\fR\x05marks\"\xbd\x02\n" +
+	"\x05marks\x18\a \x03(\fR\x05marks\x12(\n" +
+	"\x04last\x18\b \x01(\v2\x14.calltree.v1.ExcerptR\x04last\"\xbd\x02\n" +
 	"\x0fPostingsRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12&\n" +
 	"\x04head\x18\x02 \x01(\v2\x12.calltree.v1.ProofR\x04head\x12\x1f\n" +
@@ -2386,52 +2406,53 @@ var file_calltree_v1_api_proto_depIdxs = []int32{
 	14, // 16: calltree.v1.HistoryRequest.count_until:type_name -> calltree.v1.Position
 	8,  // 17: calltree.v1.HistoryResponse.excerpts:type_name -> calltree.v1.Excerpt
 	14, // 18: calltree.v1.HistoryResponse.next:type_name -> calltree.v1.Position
-	12, // 19: calltree.v1.PostingsRequest.permit:type_name -> calltree.v1.SignedPermit
-	30, // 20: calltree.v1.PostingsRequest.head:type_name -> calltree.v1.Proof
-	14, // 21: calltree.v1.PostingsRequest.from:type_name -> calltree.v1.Position
-	14, // 22: calltree.v1.PostingsRequest.until:type_name -> calltree.v1.Position
-	8,  // 23: calltree.v1.PostingsResponse.excerpts:type_name -> calltree.v1.Excerpt
-	12, // 24: calltree.v1.LocateRequest.permit:type_name -> calltree.v1.SignedPermit
-	8,  // 25: calltree.v1.LocateResponse.excerpts:type_name -> calltree.v1.Excerpt
-	12, // 26: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
-	12, // 27: calltree.v1.SourceRequest.permit:type_name -> calltree.v1.SignedPermit
-	12, // 28: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
-	32, // 29: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
-	12, // 30: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
-	33, // 31: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
-	0,  // 32: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
-	2,  // 33: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
-	34, // 34: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
-	35, // 35: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
-	4,  // 36: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
-	4,  // 37: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
-	13, // 38: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
-	13, // 39: calltree.v1.ValidatorService.Follow:input_type -> calltree.v1.HistoryRequest
-	16, // 40: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
-	18, // 41: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
-	20, // 42: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
-	21, // 43: calltree.v1.ValidatorService.Source:input_type -> calltree.v1.SourceRequest
-	23, // 44: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
-	25, // 45: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
-	1,  // 46: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
-	3,  // 47: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
-	36, // 48: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
-	37, // 49: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
-	6,  // 50: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
-	6,  // 51: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
-	15, // 52: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
-	15, // 53: calltree.v1.ValidatorService.Follow:output_type -> calltree.v1.HistoryResponse
-	17, // 54: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
-	19, // 55: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
-	38, // 56: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
-	22, // 57: calltree.v1.ValidatorService.Source:output_type -> calltree.v1.SourceResponse
-	24, // 58: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
-	26, // 59: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
-	46, // [46:60] is the sub-list for method output_type
-	32, // [32:46] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	8,  // 19: calltree.v1.HistoryResponse.last:type_name -> calltree.v1.Excerpt
+	12, // 20: calltree.v1.PostingsRequest.permit:type_name -> calltree.v1.SignedPermit
+	30, // 21: calltree.v1.PostingsRequest.head:type_name -> calltree.v1.Proof
+	14, // 22: calltree.v1.PostingsRequest.from:type_name -> calltree.v1.Position
+	14, // 23: calltree.v1.PostingsRequest.until:type_name -> calltree.v1.Position
+	8,  // 24: calltree.v1.PostingsResponse.excerpts:type_name -> calltree.v1.Excerpt
+	12, // 25: calltree.v1.LocateRequest.permit:type_name -> calltree.v1.SignedPermit
+	8,  // 26: calltree.v1.LocateResponse.excerpts:type_name -> calltree.v1.Excerpt
+	12, // 27: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
+	12, // 28: calltree.v1.SourceRequest.permit:type_name -> calltree.v1.SignedPermit
+	12, // 29: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
+	32, // 30: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
+	12, // 31: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
+	33, // 32: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
+	0,  // 33: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
+	2,  // 34: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
+	34, // 35: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
+	35, // 36: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
+	4,  // 37: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
+	4,  // 38: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
+	13, // 39: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
+	13, // 40: calltree.v1.ValidatorService.Follow:input_type -> calltree.v1.HistoryRequest
+	16, // 41: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
+	18, // 42: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
+	20, // 43: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
+	21, // 44: calltree.v1.ValidatorService.Source:input_type -> calltree.v1.SourceRequest
+	23, // 45: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
+	25, // 46: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
+	1,  // 47: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
+	3,  // 48: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
+	36, // 49: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
+	37, // 50: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
+	6,  // 51: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
+	6,  // 52: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
+	15, // 53: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
+	15, // 54: calltree.v1.ValidatorService.Follow:output_type -> calltree.v1.HistoryResponse
+	17, // 55: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
+	19, // 56: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
+	38, // 57: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
+	22, // 58: calltree.v1.ValidatorService.Source:output_type -> calltree.v1.SourceResponse
+	24, // 59: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
+	26, // 60: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
+	47, // [47:61] is the sub-list for method output_type
+	33, // [33:47] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_api_proto_init() }

@@ -25,6 +25,7 @@ const (
 	CheckpointFile = "checkpoint.json" // the handovers seen so far, if there have been any
 	MembersFolder  = "members"         // NAME.key and NAME.json for each member whose key is here
 	LedgersFolder  = "ledgers"         // NAME.pb for each ledger that joined after the genesis
+	OfferedFolder  = "offered"         // NAME.cut for each ledger whose cut was seen before it was accepted
 )
 
 // Network is a folder with all that a client knows about a consortium.

@@ -61,6 +61,8 @@ func (h *Health) judgeObserver(listed *wire.Validator, said *wire.HealthResponse
 	switch {
 	case said == nil:
 		warn("(%s) does not answer", listed.ApiAddress)
+	case said.Ledger != h.Ledger:
+		warn("(%s) serves another ledger, %.80q", listed.ApiAddress, said.Ledger)
 	case !said.Answers():
 		warn("is catching up, at block %d", o.Height)
 	case !said.Ready:

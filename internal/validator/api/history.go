@@ -118,6 +118,7 @@ func (s *Server) historyPage(ctx context.Context, who viewer, asked *wire.Histor
 	for _, header := range p.covered {
 		p.reply.Marks = append(p.reply.Marks, request.Mark(header))
 	}
+	p.showLast()
 	return &p.reply, nil
 }
 
@@ -212,7 +213,9 @@ type page struct {
 	shown, scanned int
 	// covered has the headers of the last blocks before the reply's next.
 	covered []*wire.Header
-	err     error
+	// certificate is that of the last of them.
+	certificate *wire.Certificate
+	err         error
 }
 
 func (p *page) add(block *listing) (more bool) {
@@ -223,8 +226,19 @@ func (p *page) add(block *listing) (more bool) {
 	p.mark, more = nil, p.take(block)
 	if lastBlockBefore(p.reply.Next) == block.header.Height {
 		p.covered = append(p.covered[max(0, len(p.covered)+1-lastMarks):], block.header)
+		p.certificate = block.certificate
 	}
 	return more
+}
+
+// showLast proves to a reader who the validators are, even if the page has no entry for it.
+func (p *page) showLast() {
+	if len(p.covered) == 0 || p.asked.CertifiedHeight == 0 || p.asked.CountBlocks || p.asked.CountUntil != nil {
+		return
+	}
+	if last := p.covered[len(p.covered)-1]; last.Height > p.asked.CertifiedHeight {
+		p.reply.Last = p.excerpt(last, p.certificate)
+	}
 }
 
 func (p *page) take(block *listing) (more bool) {

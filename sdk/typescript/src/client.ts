@@ -13,7 +13,6 @@ import { History } from "./history.js";
 import { readInbox, share, type SharedDraft, withdraw } from "./inbox.js";
 import * as limits from "./limits.js";
 import { type Page, readPage } from "./listing.js";
-import { Observer } from "./observer.js";
 import { ask, type Asker, checkKey, readStatus, readValues, type Value, withinLedger } from "./query.js";
 import { renew } from "./renew.js";
 import { CalltreeError, type Json, type Outcome, type Statement } from "./results.js";
@@ -257,7 +256,7 @@ export class Client {
       const history = new History({ courier, signer, signal }, options.everyone ?? false, options.from, options.observerAlone);
       // Any answer shows, with a certificate, how far the ledger has come and who its validators are.
       const present = options.follow ? undefined : await this.#asking(signer, ledger, { signal }, (asker) => ask(asker, {}));
-      yield* history.read(present?.statement.height);
+      yield* history.read(present?.statement);
     } finally {
       end();
     }
@@ -286,9 +285,7 @@ export class Client {
       if (!ledgers.includes(ledger)) {
         throw new CalltreeError("rejected", "not_found", `there is no ledger ${quote(ledger)}, only ${ledgers.join(", ")}`);
       }
-      const name = this.#observers.get(ledger);
-      const observer = name === undefined ? undefined : new Observer(this.trust, ledger, name);
-      const courier = new Courier(this.trust, ledger, this.#seeds.get(ledger) ?? [], observer);
+      const courier = new Courier(this.trust, ledger, this.#seeds.get(ledger) ?? [], this.#observers.get(ledger));
       route = { courier, windows: new Map(), sign: signTogether() };
       this.#routes.set(ledger, route);
     }

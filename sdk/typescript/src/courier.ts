@@ -4,7 +4,7 @@ import { endpointOf } from "./connection.js";
 import { hex } from "./format.js";
 import type { Validator, ValidatorSet } from "./gen/calltree/v1/consortium_pb.js";
 import { type Item, Line, type Setback } from "./line.js";
-import type { Observer } from "./observer.js";
+import { Observer } from "./observer.js";
 import { CalltreeError, type Statement } from "./results.js";
 import { sizeOf } from "./size.js";
 import type { Trust } from "./trust.js";
@@ -60,6 +60,7 @@ interface Seat {
  */
 export class Courier {
   readonly discovery: Discovery;
+  readonly observer?: Observer;
   readonly #seats = new Map<string, Seat>();
   readonly #listeners = new Map<string, Set<(statement: Statement) => void>>();
   readonly #cutWatchers = new Set<() => boolean>();
@@ -71,9 +72,10 @@ export class Courier {
     readonly trust: Trust,
     readonly ledger: string,
     seeds: readonly string[],
-    readonly observer?: Observer,
+    observer?: string,
   ) {
     this.discovery = new Discovery(trust, ledger, seeds, () => this.#cutWatchers.forEach((stop) => stop()));
+    if (observer !== undefined) this.observer = new Observer(trust, ledger, observer, this.discovery);
   }
 
   /** The number of the ledger's latest accepted cut, or 0. */

@@ -53,9 +53,10 @@ export class LostCursorError extends CalltreeError {
     ledger: string,
     readonly cut: Cut,
     marked: boolean,
+    parted = cut.kept + 1n,
   ) {
-    const resume = withCuts(`${cut.kept + 1n}.0`, cut.number);
-    const remedy = `Undo what you took from later blocks, and resume from ${resume}`;
+    const resume = withCuts(`${parted}.0`, cut.number);
+    const remedy = `Undo what you took from blocks after ${parted - 1n}, and resume from ${resume}`;
     const hint = marked ? "" : `. For a height or a cursor from after the cut, add @${cut.number}`;
     const reason = `the cursor is beyond the cut: ${ledger} was recovered ${recoveredFrom(cut)}. ${remedy}${hint}`;
     super("rejected", "foreign_cursor", reason, { ledger });

@@ -35,8 +35,12 @@ export interface Description {
 }
 
 export async function readDescription(asker: Asker): Promise<Description> {
+  const { trust, ledger, discovery } = asker.courier;
+  const { epoch } = trust.validators(ledger);
+  const sets: { epoch: bigint }[] = [];
   const described = await agreed(asker, "Inspect", async (service, permit, signal) => {
     const inspection = await service.inspect({ permit }, { signal });
+    if (inspection.validators) sets.push(inspection.validators);
     if (!inspection.limits) throw new Error("it gave no limits");
     const { idRetentionMs, trees, locksPerRoot, holdsPerRoot, bytesPerRoot, streamWindowBytes, blockSteps } = inspection.limits;
     return {
@@ -51,6 +55,7 @@ export async function readDescription(asker: Asker): Promise<Description> {
       contracts: inspection.contracts.map(({ name }) => name),
     };
   });
+  if (await discovery.hasEnded(epoch, sets)) return readDescription(asker); // More may have to agree by now.
   const contracts: Description["contracts"] = [];
   for (const name of described.contracts) {
     const contract = await agreed(asker, "Source", async (service, permit, signal) => {

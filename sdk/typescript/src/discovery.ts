@@ -33,6 +33,12 @@ export class Discovery {
     await this.#search().finally(beginWait(undefined, timeoutMs).end);
   }
 
+  /** Reports whether an epoch has ended. It searches only if a validator has spoken of a later one. */
+  async hasEnded(epoch: bigint, said: { epoch: bigint }[]): Promise<boolean> {
+    if (said.some((word) => word.epoch > epoch)) await this.search();
+    return this.trust.validators(this.ledger).epoch !== epoch;
+  }
+
   /** Asks every known address, until they have answered or one has shown a cut. */
   async #search(): Promise<void> {
     const addresses = [...this.seeds, ...this.trust.validators(this.ledger).validators.map((v) => v.apiAddress)];

@@ -23,6 +23,8 @@ interface Arrival {
 export interface Stretch {
   /** The sender's excerpts that no earlier stretch had. They may reach past this one. */
   excerpts: Excerpt[];
+  /** Shows the last block of the sender's page. It has not been checked. */
+  last?: Excerpt;
   next: bigint;
   count: number;
   /** The mark that all of them give for its last block. */
@@ -85,9 +87,8 @@ export class Feeds {
       marks: latest.page?.marks ?? [],
     }));
     const agreed = agreeAt(endings, endings.length, placeOf({ height: next, index: 0 }));
-    return (
-      agreed && { excerpts, next, count: Math.max(0, ...counters.map((feed) => feed.count(height, next))), mark: agreed.mark }
-    );
+    const count = Math.max(0, ...counters.map((feed) => feed.count(height, next)));
+    return agreed && { excerpts, last: sender?.latest.page?.last, next, count, mark: agreed.mark };
   }
 
   close(): void {

@@ -9,17 +9,25 @@ import { CalltreeError } from "./results.js";
 /** Returns an error if a place lies above where an accepted cut has ended the cursor's history. */
 export function lostCursor(courier: Courier, [place, mark, cuts]: Cursor): LostCursorError | undefined {
   let end: Certified | undefined;
-  for (const later of courier.trust.cuts(courier.ledger)) {
+  const accepted = courier.trust.cuts(courier.ledger);
+  for (const later of accepted) {
     const { number = 0, keptEpoch = 0n } = later.header.cut ?? {};
     // A cut that goes back to before an earlier one takes its place.
     if (number > cuts && (!end || keptEpoch <= end.header.epoch)) end = later;
   }
   if (!end) return undefined;
-  const [cut, start, marked] = [cutOf(end), placeOf({ height: end.header.height, index: 0 }), mark.length > 0];
+  // The cursor's history parts from the ledger's at that cut, or else at one which that cut has superseded.
+  let parted = end.header.height;
+  for (const { header } of accepted) {
+    const superseded = (header.cut?.number ?? 0) <= cuts && (end.header.cut?.keptEpoch ?? 0n) <= header.epoch;
+    if (superseded && header.height < parted) parted = header.height;
+  }
+  const [cut, start, marked] = [cutOf(end), placeOf({ height: parted, index: 0 }), mark.length > 0];
   if (place < start) return undefined;
-  // A whole cut has used no height twice, but a later one may have.
-  if (!marked && cut.whole) return lostCursor(courier, [place, mark, cut.number]);
-  return marked || place > start ? new LostCursorError(courier.ledger, cut, marked) : undefined;
+  // A whole cut has used no height twice, but a later one may have. If it was wrongly whole, the next handover admits the loss.
+  const admitted = accepted.some(({ header }) => header.epoch === end.header.epoch + 1n && !header.cut?.whole);
+  if (!marked && cut.whole && !admitted && parted === end.header.height) return lostCursor(courier, [place, mark, cut.number]);
+  return marked || place > start ? new LostCursorError(courier.ledger, cut, marked, parted) : undefined;
 }
 
 /** Refuses a cursor with no mark, if its height may have been used twice. */

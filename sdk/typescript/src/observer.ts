@@ -1,4 +1,5 @@
 import { Connection, endpointOf } from "./connection.js";
+import type { Discovery } from "./discovery.js";
 import { quote } from "./errors.js";
 import type { HealthResponse } from "./gen/calltree/v1/api_pb.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
@@ -14,7 +15,8 @@ const listedMs = 60_000;
 const restMs = 10_000;
 
 interface Finding {
-  observer: Validator | CalltreeError;
+  /** It is undefined if too few validators have answered. */
+  observer: Validator | CalltreeError | undefined;
   /** It was keeping up with its ledger. */
   ready: boolean;
 }
@@ -33,6 +35,7 @@ export class Observer {
     private readonly trust: Trust,
     private readonly ledger: string,
     private readonly name: string,
+    private readonly discovery: Discovery,
   ) {}
 
   /** Returns it if it is worth asking before the validators. */
@@ -41,8 +44,8 @@ export class Observer {
     return ready && !(observer instanceof CalltreeError) ? observer : undefined;
   }
 
-  /** Returns it however it is doing, and throws unless the ledger lists it. */
-  async listed(): Promise<Validator> {
+  /** Returns it however it is doing, or nothing during an outage. It throws if the ledger does not list it. */
+  async listed(): Promise<Validator | undefined> {
     const { observer } = await this.#find();
     if (observer instanceof CalltreeError) throw observer;
     return observer;
@@ -59,7 +62,8 @@ export class Observer {
     if (!this.#finding || left <= 0 || left > listedMs) {
       this.#until = Date.now() + listedMs;
       this.#finding = this.#ask().then(async (observer) => {
-        const ready = !(observer instanceof CalltreeError) && (await healths([observer], 1)).some(({ ready }) => ready);
+        const ready =
+          !!observer && !(observer instanceof CalltreeError) && (await healths([observer], 1)).some(({ ready }) => ready);
         if (!ready) this.#until = Date.now() + restMs;
         return { observer, ready };
       });
@@ -67,17 +71,16 @@ export class Observer {
     return this.#finding;
   }
 
-  async #ask(): Promise<Validator | CalltreeError> {
+  async #ask(): Promise<Finding["observer"]> {
     const { ledger } = this;
     const set = this.trust.validators(ledger);
     const { quorum, witnesses } = sizeOf(set);
     const heard = await healths(set.validators, quorum);
-    if (heard.length < witnesses) {
-      return new CalltreeError("refused", "unavailable", "too few validators have said who its observers are", { ledger });
-    }
+    if (await this.discovery.hasEnded(set.epoch, heard)) return this.#ask();
     const named = heard.flatMap(({ observers }) => observers.find(({ name }) => name === this.name) ?? []);
     const agreed = named.find((one) => named.filter((other) => endpointOf(other) === endpointOf(one)).length >= witnesses);
-    return agreed ?? new CalltreeError("rejected", "not_found", `it has no observer ${quote(this.name)}`, { ledger });
+    if (agreed ?? heard.length < quorum) return agreed; // Those who lie may leave it out.
+    return new CalltreeError("rejected", "not_found", `it has no observer ${quote(this.name)}`, { ledger });
   }
 }
 

@@ -268,7 +268,14 @@ export class Trust {
       throw new ProofError("the statement is not in the certified block");
     const block = { header, certificate, signedBy, handovers: known.handovers(header.epoch) };
     if (!end) return block;
-    if (!byCut) checkAnchor(end, block, anchor);
+    try {
+      if (!byCut) checkAnchor(end, block, anchor);
+    } catch (error) {
+      if (header.cuts === known.cuts) throw error;
+      // The anchor may lead to an end of the epoch that a cut has replaced, so it is as good as none.
+      anchor = new Uint8Array();
+      checkAnchor(end, block, anchor);
+    }
     if (!byCut && anchor.length === 0) return block;
     return { ...block, ...(!byCut && { anchor }), handovers: known.handovers(end.header.epoch + 1n) };
   }

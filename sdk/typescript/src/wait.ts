@@ -91,7 +91,6 @@ export async function within<T>(outer: AbortSignal, timeoutMs: number, work: (si
  * Returns a test of whether what is signed now has become stale. A refusal of it is then no verdict on the signer, since it may
  * only have expired during an outage, or while this process stood still. The wall clock runs on while a machine is suspended.
  */
-export function staleness(): () => boolean {
-  const madeAt = Date.now();
+export function staleness(madeAt = Date.now()): () => boolean {
   return () => Math.abs(Date.now() - madeAt) > freshMs;
 }

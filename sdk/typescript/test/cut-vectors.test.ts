@@ -3,7 +3,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { fromJson, type JsonValue } from "@bufbuild/protobuf";
 import { SuccessionSchema } from "../src/gen/calltree/v1/receipt_pb.js";
-import { BeyondCutError, ProofError, Trust, UnacceptedError } from "../src/index.js";
+import { BeyondCutError, ProofError, Trust, UnacceptedError, UnanchoredError } from "../src/index.js";
 import { inRepository } from "./devnet.js";
 
 interface Vector {
@@ -20,6 +20,7 @@ function verdictOf(trust: Trust, receipt: JsonValue): string {
   } catch (error) {
     assert.ok(error instanceof ProofError);
     if (error instanceof BeyondCutError) return "beyond";
+    if (error instanceof UnanchoredError) return "unanchored";
     return error instanceof UnacceptedError ? "unaccepted" : "false";
   }
 }

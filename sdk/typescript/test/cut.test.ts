@@ -118,7 +118,8 @@ test("a member learns what a cut has lost, and no reader skips or repeats an ent
   assert.equal(stdout.trim(), gone.resume);
   for (const from of [lost.next, lost.height])
     await assert.rejects(client.statement(alice, balance, { from }).next(), LostCursorError);
-  const [sheet] = await collect(client.statement(alice, balance, { from: gone.resume, to: latest.height }));
+  await assert.rejects(client.statement(alice, balance, { to: lost.height }).next(), LostCursorError);
+  const [sheet] = await collect(client.statement(alice, balance, { from: gone.resume, to: `${latest.height}@1` }));
   assert.deepEqual([sheet?.opening, sheet?.changes.map(({ id }) => id)], [1n, news]);
   assert.deepEqual((await collect(client.statement(alice, balance, { from: sheet?.to.cursor })))[0]?.changes, []);
 

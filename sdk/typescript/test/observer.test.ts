@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Discovery } from "../src/discovery.js";
 import { Feeds } from "../src/feeds.js";
 import type { Client, HistoryOptions, Signer } from "../src/index.js";
 import { Observer } from "../src/observer.js";
@@ -60,6 +61,27 @@ test("a name that the ledger does not list is passed over, unless it alone is to
   const client = await devnet.client({ observers: { home: "nobody" } });
   assert.deepEqual(await events(client), ids);
   await assert.rejects(events(client, { observerAlone: true }), { kind: "rejected", code: "not_found" });
+});
+
+test("a follower of an observer alone waits while too few validators can say who the observers are", async (t) => {
+  const client = await devnet.client({ observers });
+  const options = { follow: true, observerAlone: true, signal: AbortSignal.timeout(patient.timeoutMs) };
+  const follower = client.history(bob, "home", options);
+  while ((await follower.next()).value?.event?.id !== ids.at(-1));
+  for (const seat of "01") await devnet.cli("devnet", "kill", "home", seat);
+  const unnamed = new Observer(client.trust, "home", "nobody", new Discovery(client.trust, "home", [], () => undefined));
+  assert.equal(await unnamed.listed(), undefined);
+
+  await devnet.cli("devnet", "kill", "home", "2");
+  const [listed, now] = [t.mock.method(Observer.prototype, "listed"), Date.now];
+  t.mock.method(Date, "now", () => now() + 61_000);
+  const next = follower.next();
+  while (listed.mock.callCount() === 0) await sleep(50);
+  assert.equal(await listed.mock.calls[0]?.result, undefined);
+  await devnet.cli("devnet", "recover", "home");
+  await pay();
+  assert.equal((await next).value?.event?.id, ids.at(-1));
+  await follower.return();
 });
 
 test("an observer that leaves blocks out is found out, and one that is down is done without", async (t) => {

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Trust } from "../src/index.js";
 import { sizeOf } from "../src/size.js";
 import { collect, Devnet } from "./devnet.js";
@@ -17,7 +18,20 @@ test("a client follows a ledger that grows and shrinks, and the receipts of ever
     );
 
   const outcomes = [await issue("four")];
+  const [quiet, idle, carol] = await Promise.all([devnet.client(), devnet.client(), devnet.signer("carol")]);
+  const note = { method: "home/notes.write", args: { key: "k", text: "t" }, signers: [carol] };
+  await quiet.call(note, { timeoutMs: 120_000 });
+  const follower = quiet.history(carol, "home", { follow: true, signal: AbortSignal.timeout(120_000) });
+  while (!(await follower.next()).value?.event);
+  const nothing = follower.next();
   await devnet.cli("devnet", "grow", "home");
+  // Neither is sent an entry, and both must learn how many validators there are.
+  while (quiet.trust.validators("home").epoch === 0n) await Promise.race([nothing, sleep(100)]);
+  quiet.close();
+  await assert.rejects(nothing);
+  await devnet.cli("health", "--wait", "1m");
+  await idle.describe(carol, "home");
+  assert.equal(idle.trust.validators("home").epoch, 1n);
   outcomes.push(await issue("five"));
   await devnet.cli("devnet", "shrink", "home", "0");
   await devnet.cli("devnet", "kill", "home", "1");

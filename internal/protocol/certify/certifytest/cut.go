@@ -19,7 +19,8 @@ import (
 func (c *Chain) Cut(kept uint64, terms *wire.Cut, next *Committee) (*Chain, *wire.Succession) {
 	epoch := next.Set.Epoch - 1
 	after := &Chain{
-		Version: c.Version, consortium: c.consortium, cuts: c.cuts + 1, Committees: append(slices.Clip(c.Committees[:epoch+1]), next),
+		Version: c.Version, consortium: c.consortium, cuts: max(c.cuts+1, terms.Number),
+		Committees: append(slices.Clip(c.Committees[:epoch+1]), next),
 	}
 	var peaks anchor.Peaks
 	var blocks uint64

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/wire"
+)
+
+// How many validators may lie depends on how many there are, so a stretch is whole only on the word of those that have the seats
+// now. Liars could be the whole of an outdated panel, and keep quiet about the handovers. But they cannot certify a later block
+// without them. So a reader passes a block only once it has a recent certificate at or above it, of its panel's own epoch.
+
+// confirm fails unless the validators of an epoch may vouch for a stretch that ends at a cursor. Pages may have the certificate.
+func (h *history) confirm(ctx context.Context, epoch uint64, end Cursor, pages ...page) error {
+	if h.ObserverAlone {
+		return nil
+	}
+	if h.head.Cuts != h.cuts || h.client.now.stale(h.answeredAt) && h.client.now.stale(timeOf(h.head)) {
+		if _, err := h.present(ctx); err != nil {
+			return err
+		}
+	}
+	if last := end.inLastBlock().Height; last > h.head.Height {
+		header, err := h.certified(ctx, last, pages)
+		if err != nil {
+			return refused(contract.Unavailable, h.ledger, fmt.Errorf("no validator has shown block %d: %s", last, err.Error()))
+		}
+		h.head = header
+	}
+	if h.epoch() != epoch {
+		return errAskAgain
+	}
+	return nil
+}
+
+// certified returns a header at or above a height. Validators of earlier releases give one only when they are asked for it.
+func (h *history) certified(ctx context.Context, height uint64, pages []page) (*wire.Header, error) {
+	for _, p := range pages {
+		if header, err := h.client.Trust().OpenHeader(h.ledger, p.last); err == nil && header.Height >= height {
+			return header, nil
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, pollTime)
+	defer cancel()
+	return h.locator.header(ctx, height)
+}

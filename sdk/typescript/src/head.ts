@@ -1,0 +1,89 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { describe } from "./errors.js";
+import type { Excerpt } from "./gen/calltree/v1/api_pb.js";
+import type { Header } from "./gen/calltree/v1/block_pb.js";
+import { ask, type Asker } from "./query.js";
+import { CalltreeError, type Statement } from "./results.js";
+import { Sources } from "./sources.js";
+import { staleness, within } from "./wait.js";
+
+const patienceMs = 10_000;
+const pauseMs = 200;
+
+/**
+ * The newest block of which a reader of history has checked the certificate.
+ *
+ * How many validators may lie depends on how many there are, so a stretch is whole only on the word of those that have the seats
+ * now. Liars could be the whole of an outdated panel, and keep quiet about the handovers. But they cannot certify a later block
+ * without them. So a reader passes a block only once it has a recent certificate at or above it, of its panel's own epoch.
+ */
+export class Head {
+  height = 0n;
+  #cuts = 0;
+  #answerIsStale = staleness();
+  #blockIsStale = () => true;
+  #follows = false;
+  readonly #sources: Sources;
+
+  constructor(private readonly asker: Asker) {
+    this.#sources = new Sources(asker);
+  }
+
+  /** Takes a fresh answer, and returns its height. A follower has none yet, and waits out any outage for one. */
+  async begin(answer?: Statement): Promise<bigint> {
+    this.#follows = !answer;
+    this.#take(answer ?? (await this.#ask()));
+    return this.height;
+  }
+
+  /** Says why the validators of an epoch may not vouch for the blocks up to a height, or returns nothing. */
+  async doubt(epoch: bigint, height: bigint, shown: Excerpt[]): Promise<string | undefined> {
+    const { trust, ledger, cuts } = this.asker.courier;
+    if (cuts !== this.#cuts || (this.#answerIsStale() && this.#blockIsStale())) this.#take(await this.#ask());
+    if (height > this.height) {
+      try {
+        const header = await this.#certified(height, shown);
+        [this.height, this.#blockIsStale] = [header.height, staleness(Number(header.timeMs))];
+      } catch (error) {
+        return `no validator has shown block ${height}: ${describe(error)}`;
+      }
+    }
+    return trust.validators(ledger).epoch === epoch ? undefined : "its validators have changed";
+  }
+
+  close(): void {
+    this.#sources.close();
+  }
+
+  #take({ height }: Statement): void {
+    [this.height, this.#cuts, this.#answerIsStale] = [height, this.asker.courier.cuts, staleness()];
+  }
+
+  /** Any answer shows, with a certificate, how far the ledger has come and who its validators are. */
+  async #ask(): Promise<Statement> {
+    for (;;) {
+      try {
+        return (await within(this.asker.signal, patienceMs, (signal) => ask({ ...this.asker, signal }, {}))).statement;
+      } catch (error) {
+        const passing = error instanceof CalltreeError && error.kind !== "rejected";
+        if (!passing || !this.#follows || this.asker.signal.aborted) throw error;
+        this.asker.courier.checkAccepted();
+        await sleep(pauseMs);
+      }
+    }
+  }
+
+  /** Returns a header at or above a height. Validators of earlier releases give one only when they are asked for it. */
+  async #certified(height: bigint, shown: Excerpt[]): Promise<Header> {
+    const { trust, ledger } = this.asker.courier;
+    for (const excerpt of shown) {
+      try {
+        const header = trust.openHeader(ledger, excerpt);
+        if (header.height >= height) return header;
+      } catch {
+        // Another validator will show it.
+      }
+    }
+    return this.#sources.headers({ height }, ([only]) => (only?.height === height ? only : undefined));
+  }
+}
