@@ -150,15 +150,14 @@ var (
 // other file is kept, since it may be the file of calls, whichever way that is being read. A dry run keeps real outcomes too.
 func removeReport(path string, dryRun bool) error {
 	info, err := os.Lstat(path)
-	if path == "-" || err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+	if path == "-" || err != nil || !info.Mode().IsRegular() {
 		return nil //nolint:nilerr // If the path is unusable, that is reported when it is written.
 	}
-	file, err := os.Open(path)
-	if err != nil {
+	begins, err := beginning(path)
+	if len(begins) == 0 {
 		return err
 	}
-	defer file.Close()
-	switch header, _ := csv.NewReader(io.LimitReader(file, 1<<10)).Read(); {
+	switch header := firstRow(begins); {
 	case slices.Equal(header, dryRunColumns):
 	case !slices.Equal(header, reportColumns):
 		return fmt.Errorf("--csv would replace %s, which is not a file of outcomes: name another file", path)

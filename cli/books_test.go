@@ -59,6 +59,16 @@ func TestAPayeeKeepsItsBooks(t *testing.T) {
 		t.Errorf("the file has %q", got)
 	}
 
+	// Only an earlier statement is replaced.
+	u.run("statement %s --as bob --from 2020-01-01 --to %s --csv %s", key, rows[len(rows)-1][9], file)
+	written = []byte(read(t, file))
+	for _, other := range otherFiles {
+		kept := write(t, filepath.Join(t.TempDir(), "kept"), other)
+		if u.try("statement %s --as bob --csv %s", key, kept).exits(2).says("not a statement"); read(t, kept) != other {
+			t.Errorf("%q has been replaced", other)
+		}
+	}
+
 	// A third member learns nothing, not even what exists, and a failure leaves the file as it was.
 	for _, hidden := range []string{key, "home/accounts/of/nobody", "home/accounts/memo/first"} {
 		u.try("statement %s --as carol --csv %s", hidden, file).exits(3).says("carol may not see the statement")

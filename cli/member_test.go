@@ -105,8 +105,17 @@ func testCosigning(u user, dir string) {
 	bob.run("trace joint").says("signed by alice, bob")
 }
 
+// otherFiles are what a slip of the hand may name in place of an output.
+var otherFiles = []string{"-----BEGIN PRIVATE KEY-----\n", "id,amount\n1,5\n", `{"id":"1","args":{}}`, `{"version":2,"ledgers":[]}`}
+
 func testReceipts(u user, dir string) {
 	file, genesis := filepath.Join(u.TempDir(), "receipt"), filepath.Join(dir, "genesis.pb")
+	for _, other := range otherFiles {
+		kept := write(u.T, filepath.Join(u.TempDir(), "kept"), other)
+		if u.try("call %s --as bob --receipt %s", payWest, kept).exits(2).says("not a file of receipts"); read(u.T, kept) != other {
+			u.Errorf("%q has been added to", other)
+		}
+	}
 	u.run("call %s --as bob --id early --receipt %s", payWest, file)
 	u.run("devnet rotate east 2")
 	u.run("call %s --as bob --id late --receipt %s", payWest, file)

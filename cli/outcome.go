@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
@@ -19,6 +21,7 @@ import (
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
 )
 
 // showOutcome puts an outcome in words.
@@ -127,7 +130,29 @@ func checkWritable(path string) error {
 	if err != nil {
 		return usageError("--receipt: %s cannot be written, so nothing was sent: %w", path, err)
 	}
+	// A file that may only be added to is a log, and the standard output may hold anything.
+	if begins, _ := beginning(path); !isStandardOutput(path) && !beginsAsReceipts(begins) {
+		return usageError("--receipt would add to %s, which is not a file of receipts, so nothing was sent: name another file", path)
+	}
 	return nil
+}
+
+// beginsAsReceipts allows for a first line that a crash has cut short, or left as zeros.
+func beginsAsReceipts(text []byte) bool {
+	decoder := jsontext.NewDecoder(bytes.NewReader(bytes.TrimLeft(text, "\x00")))
+	first, err := decoder.ReadToken()
+	if first.Kind() != '{' {
+		return errors.Is(err, io.EOF)
+	}
+	for fields := new(wire.Receipt).ProtoReflect().Descriptor().Fields(); ; {
+		name, _ := decoder.ReadToken()
+		if name.Kind() == '"' && fields.ByJSONName(name.String()) == nil {
+			return false
+		}
+		if name.Kind() != '"' || decoder.SkipValue() != nil {
+			return true
+		}
+	}
 }
 
 // writeOrNote never turns a commit into a failure, lest a script that sees the exit code should send the call afresh.

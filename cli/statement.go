@@ -8,17 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/ops/view"
 )
 
@@ -65,6 +62,11 @@ nothing and repeats nothing.`,
 		}
 		if csvFile == "" || csvFile == "-" {
 			return write(s.out)
+		}
+		if begins, err := beginning(csvFile); err != nil {
+			return usageError("--csv: %w", err)
+		} else if len(begins) > 0 && !slices.Equal(firstRow(begins), statementColumns) {
+			return usageError("--csv would replace %s, which is not a statement: name another file", csvFile)
 		}
 		return writeWhole(csvFile, write)
 	})
@@ -121,6 +123,8 @@ func textStatement(out io.Writer) func(view.Posting) error {
 	}
 }
 
+var statementColumns = []string{"kind", "key", "height", "time", "root", "submitter", "id", "amount", "balance", "cursor"}
+
 func csvStatement(out io.Writer) func(view.Posting) error {
 	writer := csv.NewWriter(out)
 	writer.UseCRLF = true
@@ -132,7 +136,7 @@ func csvStatement(out io.Writer) func(view.Posting) error {
 		}
 		switch line.Kind {
 		case "opening":
-			rows = [][]string{{"kind", "key", "height", "time", "root", "submitter", "id", "amount", "balance", "cursor"}}
+			rows = [][]string{statementColumns}
 		case "change":
 			amount = strconv.FormatInt(line.Amount, 10)
 		}
@@ -150,19 +154,4 @@ func inert(text string) string {
 		return "'" + text
 	}
 	return text
-}
-
-// writeWhole makes a file appear only once all of it has been written, so that part of a statement is never taken for the whole.
-func writeWhole(path string, write func(io.Writer) error) error {
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-		return usageError("--csv: %s is not an ordinary file; use - for standard output", path)
-	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
-	if err != nil {
-		return fmt.Errorf("writing %s: %w", path, err)
-	}
-	if err := write(file); err != nil {
-		return errors.Join(err, file.Cleanup())
-	}
-	return errors.Join(file.CloseAtomicallyReplace(), file.Cleanup(), durable.SyncDir(filepath.Dir(path)))
 }
