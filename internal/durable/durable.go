@@ -8,8 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-
-	"github.com/google/renameio/v2/maybe"
 )
 
 // syncFile is replaced by the tests, which cannot cut the power.
@@ -48,10 +46,10 @@ func Target(path string) string {
 	return path
 }
 
-// Replace writes a file all at once, whether it exists or not. A symbolic link to it stays one.
+// Replace writes a file all at once, whether it exists or not. It keeps its mode and its group, and a link to it stays one.
 func Replace(path string, data []byte, mode fs.FileMode) error {
 	path = Target(path)
-	if err := maybe.WriteFile(path, data, mode); err != nil {
+	if err := replace(path, data, mode); err != nil {
 		return err
 	}
 	return SyncDir(filepath.Dir(path))
