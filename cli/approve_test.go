@@ -50,6 +50,11 @@ func TestEnactingAgainAfterAnApproverHasLeftDeniesNothing(t *testing.T) {
 		return user{t, "-n " + dir}
 	}
 
+	// A proposal of format 4 names no epoch, so nothing in it tells a folder that it is behind.
+	c.initValidator("third", "east", "")
+	c.auditor.run("propose rotation east 0 %s --out %s", c.path("shared/third.json"), c.path("again"))
+	unaware().run("review %s", c.path("again")).says("heir", "epoch 1").omits("east0")
+
 	for _, u := range []user{unaware(), c.auditor} {
 		u.try("enact %s", file).exits(5).says("may have been enacted", "4 of the present")
 	}

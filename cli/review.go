@@ -85,7 +85,9 @@ func (d *display) alike(motion *govern.Motion) *govern.Motion {
 // show shows every field of a proposal, since whoever approves it signs them all.
 func (d *display) show(ctx context.Context, s *session, motion *govern.Motion) error {
 	// An approval by an unknown key is most likely that of a validator who has been seated since the folder last looked.
-	if known := s.Trust().Validators(motion.Ledger); motion.Strangers(known) > 0 || motion.Epoch > known.GetEpoch() {
+	// A change of seats is described by who holds them, and may name no epoch.
+	seats := slices.ContainsFunc(motion.Parts(), func(p *wire.Proposal) bool { return p.GetRotation() != nil || p.GetSite() != nil })
+	if known := s.Trust().Validators(motion.Ledger); seats || motion.Strangers(known) > 0 || motion.Epoch > known.GetEpoch() {
 		ctx, cancel := context.WithTimeout(ctx, handoverPatience)
 		defer cancel()
 		s.RefreshLedgers(ctx, motion.Ledger)
@@ -113,6 +115,9 @@ func (d *display) show(ctx context.Context, s *session, motion *govern.Motion) e
 	}
 	for _, part := range parts {
 		describeChange(table, part, set)
+	}
+	if seats {
+		table.row("  seats as in", fmt.Sprintf("epoch %d, the latest that could be found", set.GetEpoch()))
 	}
 	s.describeLayout(ctx, table, motion.Proposal, set)
 	table.row("Approvals", fmt.Sprintf("%d of the %d needed  %s", len(approvers), set.Quorum(), strings.Join(approvers, ", ")))
