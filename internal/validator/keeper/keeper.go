@@ -18,6 +18,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -32,6 +33,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/pin"
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/internal/validator/archive"
+	"harbourline.example/calltree/internal/validator/lobby"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
 )
@@ -100,8 +102,10 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer server.Close()
 	failed := make(chan error, 1)
+	// The lobby only paces the handshakes. It is never full, so it closes no seat's connection.
+	listener := lobby.Listen(netutil.LimitListener(k.Listener, connections), lobby.Room{Places: connections, Bytes: math.MaxInt})
 	go func() {
-		failed <- server.Serve(tls.NewListener(netutil.LimitListener(k.Listener, connections), &tls.Config{
+		failed <- server.Serve(tls.NewListener(listener, &tls.Config{
 			MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}, ClientAuth: tls.RequireAnyClientCert,
 		}))
 	}()

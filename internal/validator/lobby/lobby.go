@@ -7,10 +7,13 @@ package lobby
 
 import (
 	"cmp"
+	"context"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/time/rate"
 )
 
 // Room is an amount of what a lobby has.
@@ -19,7 +22,9 @@ type Room struct{ Places, Bytes int }
 // Listener accepts connections into a lobby. Each is a *Conn.
 type Listener struct {
 	net.Listener
-	most Room
+	most  Room
+	turns *rate.Limiter
+	hosts line
 
 	mu      sync.Mutex
 	waiting []*Conn // oldest first
@@ -31,13 +36,17 @@ type Conn struct {
 	net.Conn
 	lobby *Listener
 	host  string
-	left  atomic.Bool
-	bytes int // guarded by the lobby's lock
+	line  line // of its host
+	// open ends when it leaves the lobby.
+	open          context.Context
+	leave         context.CancelFunc
+	left, hadTurn atomic.Bool
+	bytes         int // guarded by the lobby's lock
 }
 
 // Listen puts a lobby in front of a listener.
 func Listen(listener net.Listener, most Room) *Listener {
-	return &Listener{Listener: listener, most: most}
+	return &Listener{Listener: listener, most: most, turns: rate.NewLimiter(TurnsPerSecond, Burst), hosts: make(line, 1)}
 }
 
 // Accept implements net.Listener.
@@ -48,7 +57,9 @@ func (l *Listener) Accept() (net.Conn, error) {
 	}
 	c := &Conn{Conn: raw, lobby: l}
 	c.host, _, _ = net.SplitHostPort(raw.RemoteAddr().String())
+	c.open, c.leave = context.WithCancel(context.Background())
 	l.mu.Lock()
+	c.line = l.lineOf(c.host)
 	l.waiting = append(l.waiting, c)
 	l.mu.Unlock()
 	l.makeRoom()
@@ -88,6 +99,7 @@ func (l *Listener) surplus() *Conn {
 
 func (l *Listener) remove(c *Conn) {
 	if !c.left.Swap(true) {
+		c.leave()
 		l.bytes -= c.bytes
 		l.waiting = slices.DeleteFunc(l.waiting, func(other *Conn) bool { return other == c })
 	}
@@ -95,7 +107,10 @@ func (l *Listener) remove(c *Conn) {
 
 func (c *Conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	c.Charge(n)
+	first := n > 0 && !c.left.Load() && !c.hadTurn.Swap(true)
+	if c.Charge(n); first && c.awaitTurn() != nil {
+		return 0, net.ErrClosed
+	}
 	return n, err
 }
 
@@ -125,13 +140,21 @@ func (c *Conn) recount(count func(held int) int) {
 
 // Admit lets the connection out of the lobby, once it has shown a key.
 func (c *Conn) Admit() {
+	if c.exit() && c.hadTurn.Load() {
+		c.lobby.returnTurn()
+	}
+}
+
+// exit reports whether the connection was in the lobby.
+func (c *Conn) exit() bool {
 	c.lobby.mu.Lock()
 	defer c.lobby.mu.Unlock()
-	c.lobby.remove(c)
+	defer c.lobby.remove(c)
+	return !c.left.Load()
 }
 
 // Close implements net.Conn.
 func (c *Conn) Close() error {
-	c.Admit()
+	c.exit()
 	return c.Conn.Close()
 }
