@@ -1,4 +1,4 @@
-# Each rule needs only one validator's metrics, since an operator may see no others.
+# An operator may see only its own validators' metrics, so each rule speaks only of the validators that are scraped.
 # docs/monitoring.md says what to do about each.
 groups:
   - name: calltree
@@ -18,11 +18,11 @@ groups:
           summary: "{{ $labels.validator }} has not caught up, or has no seat"
 
       - alert: LedgerStalled
-        expr: changes(calltree_height[20s]) == 0
+        expr: max by (ledger) (changes(calltree_height[20s])) == 0
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.ledger }} makes no blocks, not even the empty ones of an idle ledger"
+          summary: "No validator of {{ $labels.ledger }} that is watched here gets blocks: they are cut off, or the ledger has stopped"
 
       - alert: PeerSuspected
         expr: max by (ledger, peer) (calltree_peer_suspected) == 1
@@ -99,7 +99,7 @@ groups:
         for: 1h
         labels: {severity: ticket}
         annotations:
-          summary: "No validator or observer of {{ $labels.ledger }} ships a backup"
+          summary: "No validator or observer of {{ $labels.ledger }} that is watched here ships a backup"
 
       - alert: HistoryShort
         expr: >-

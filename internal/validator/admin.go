@@ -10,6 +10,7 @@ import (
 	"net/http/pprof"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"harbourline.example/calltree/internal/validator/lobby"
@@ -85,22 +86,31 @@ func (n *node) whyNotStarted() string {
 }
 
 func (n *node) serveAdmin(ctx context.Context) error {
-	listener, err := listen(ctx, "health and metrics", n.AdminListen)
+	return n.Config.serveAdmin(ctx, func() Health {
+		health := n.health()
+		if !health.Ready {
+			health.Stalled = cmp.Or(health.Stalled, n.whyNotStarted())
+		}
+		return health
+	}, n.metrics.registry)
+}
+
+func (c *Config) serveAdmin(ctx context.Context, check func() Health, metrics prometheus.Gatherer) error {
+	listener, err := listen(ctx, "health and metrics", c.AdminListen)
 	if err != nil {
 		return err
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /health", func(w http.ResponseWriter, _ *http.Request) {
-		health := n.health()
+		health := check()
 		w.Header().Set("Content-Type", "application/json")
 		if !health.Ready {
-			health.Stalled = cmp.Or(health.Stalled, n.whyNotStarted())
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 		_ = json.NewEncoder(w).Encode(health) // Only the asker can make this fail.
 	})
 	mux.HandleFunc("GET /live", func(http.ResponseWriter, *http.Request) {})
-	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{MaxRequestsInFlight: adminScrapes}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{MaxRequestsInFlight: adminScrapes}))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)

@@ -49,8 +49,7 @@ type outcomeKind struct {
 }
 
 func newMetrics(n *node) *metrics {
-	m := &metrics{registry: prometheus.NewRegistry(), counters: map[outcomeKind]prometheus.Counter{}}
-	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m := &metrics{registry: processMetrics(), counters: map[outcomeKind]prometheus.Counter{}}
 	labelled := prometheus.WrapRegistererWith(prometheus.Labels{"ledger": n.ledgerName, "validator": n.Name}, m.registry)
 	registerer := prometheus.WrapRegistererWithPrefix("calltree_", labelled)
 	registerer.MustRegister(gauges{n})
@@ -198,4 +197,10 @@ func flag(set bool) float64 {
 		return 1
 	}
 	return 0
+}
+
+func processMetrics() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
 }

@@ -178,6 +178,9 @@ func keep(ctx context.Context, config Config) error {
 	}
 	defer f.close()
 	config.Log.Info("replaced by another validator; the keys have been erased", "epoch", retirement.GetValidators().GetEpoch())
+	if config.AdminListen != "" {
+		defer config.serveKeepersAdmin(ctx, retirement.GetValidators())()
+	}
 	debug.FreeOSMemory() // A keeper makes too little garbage to be collected soon, and its successor may need the memory.
 	past, err := archive.OpenOn(config.Files, f.path(archiveDir), 0, 0)
 	if err != nil {
