@@ -29,6 +29,9 @@ type SharedDraft struct {
 	Sent   time.Time
 	// Outcome is what has become of it. Its status is unknown until it has been submitted or withdrawn.
 	Outcome *Outcome
+	// Outdated means that it binds a version of its contract which has been replaced. Prepare it again, under the same id if you
+	// like. Submitting this one would use that up. Ledgers say so from format 6.
+	Outdated bool
 
 	rehearsal *Draft
 }
@@ -156,7 +159,8 @@ func (c *Client) sharedDrafts(statement receipt.Statement) (drafts []*SharedDraf
 		draft := &Draft{call: call, encoded: shared.Call, signatures: shared.Signatures}
 		drafts = append(drafts, &SharedDraft{
 			Draft: draft, rehearsal: draft.asDryRun(shared.Rehearsal), Sender: shared.Sender, Sent: time.UnixMilli(shared.SentMs).UTC(),
-			Outcome: &Outcome{Outcome: answer.Outcomes[i], Statement: statement},
+			Outcome:  &Outcome{Outcome: answer.Outcomes[i], Statement: statement},
+			Outdated: slices.Contains(answer.Inbox.Outdated, uint32(i)),
 		})
 	}
 	return drafts, nil

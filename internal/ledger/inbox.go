@@ -10,6 +10,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -87,13 +88,26 @@ func (l *Ledger) sendDraft(member string, sent sharedDraft) *wire.Answer {
 	}
 	outcome := l.summary(sent.call)
 	if fault == nil && !request.Over(outcome) {
-		fault = l.keepDraft(kept, stored)
+		if fault = l.outdatedBy(sent.call, outcome); fault == nil {
+			fault = l.keepDraft(kept, stored)
+		}
 	}
 	if fault != nil {
 		return &wire.Answer{Fault: fault}
 	}
 	page := &wire.InboxPage{Drafts: []*wire.SharedDraft{l.shown(kept, outcome)}}
 	return &wire.Answer{Inbox: page, Outcomes: []*wire.Outcome{outcome}}
+}
+
+// outdatedBy returns why a draft that has yet to run would be rejected for its contract's version. Saying so does not end the draft,
+// so its id stays free for one that binds the new version. A draft may be sent ahead of the version that it binds.
+func (l *Ledger) outdatedBy(call *request.Call, stands *wire.Outcome) *wire.Fault {
+	name, _ := partsOf(call.Method)
+	waits := stands.Status == wire.Status_STATUS_UNKNOWN || stands.Status == wire.Status_STATUS_REFUSED
+	if !l.has(rule.OutdatedDraftsShown) || !waits || call.ContractVersion > l.activeVersion(name).GetVersion() {
+		return nil
+	}
+	return l.checkTerms(call)
 }
 
 func (l *Ledger) checkDraft(call *request.Call) *wire.Fault {
@@ -208,6 +222,9 @@ func (l *Ledger) listDrafts(member string, asked *wire.InboxListing) *wire.Answe
 		if d.call.ExpiresMs < l.clock.TimeMs {
 			l.dropDraft(d)
 		} else if asked.Ended || !request.Over(outcome) {
+			if l.outdatedBy(d.call, outcome) != nil {
+				answer.Inbox.Outdated = append(answer.Inbox.Outdated, uint32(len(answer.Inbox.Drafts)))
+			}
 			answer.Inbox.Drafts, answer.Outcomes = append(answer.Inbox.Drafts, l.shown(d, outcome)), append(answer.Outcomes, outcome)
 		}
 		if room -= d.SizeVT() + outcome.SizeVT(); room < 0 || n+1 == limits.InboxPageDrafts {

@@ -325,3 +325,28 @@ func TestDraftsAndWithdrawalsAddNoWorkToOtherDeals(t *testing.T) {
 		t.Errorf("a deal took %d reads and %d steps, and after 100 drafts %d and %d", reads, steps, moreReads, moreSteps)
 	}
 }
+
+func TestADraftThatAnUpgradeHasOutdatedSaysSoAndLeavesItsIDFree(t *testing.T) {
+	w := newWorld(t, "", nil)
+	draft := func(id string, version uint32) *wire.Call {
+		call := w.joint(id, "version")
+		call.ContractVersion = version
+		w.does("alice", sending(call, "alice"), id+"#0 unknown")
+		return call
+	}
+	done, old, next := draft("done", 1), draft("t", 1), draft("t", 2)
+	draft("ahead", 3)
+	w.submit(done)
+	w.wantEnding("done", "committed")
+	w.activate(2)
+
+	page := w.answerTo(w.inboxQuery("bob", &wire.InboxQuery{Action: &wire.InboxQuery_List{List: &wire.InboxListing{Ended: true}}})).Inbox
+	if len(page.Drafts) != 4 || len(page.Outdated) != 1 || !slices.Equal(page.Drafts[page.Outdated[0]].Call, testbed.Encode(old)) {
+		t.Fatalf("of %d drafts, these are called outdated: %v", len(page.Drafts), page.Outdated)
+	}
+	w.does("bob", sending(old, "bob"), "invalid at a: contract s is at version 2")
+	w.does("bob", sending(done, "bob"), "done#1 committed")
+	w.does("bob", sending(next, "bob"), "t#0 unknown")
+	w.submit(next)
+	w.wantEnding("t", "committed")
+}

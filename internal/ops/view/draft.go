@@ -102,13 +102,15 @@ func OfSharedDraft(shared *client.SharedDraft) (SharedDraft, error) {
 	return view, err
 }
 
-// StateOf returns waiting, signed, running, refused, committed, split, rejected, withdrawn or too_old.
+// StateOf returns waiting, signed, outdated, running, refused, committed, split, rejected, withdrawn or too_old.
 func StateOf(shared *client.SharedDraft) string {
 	switch outcome := shared.Outcome; {
 	case outcome.Fault.GetCause() == string(reason.Withdrawn):
 		return client.CodeWithdrawn
 	case len(outcome.DroppedBy) > 0:
 		return Split
+	case shared.Outdated:
+		return "outdated"
 	case outcome.Status != wire.Status_STATUS_UNKNOWN:
 		return statusName(outcome.Status)
 	case len(shared.Missing()) > 0:

@@ -2,7 +2,8 @@ package rule
 
 // The rules of format 6 that keep an outcome true.
 const (
-	RootKeepsVersion Rule = 6 // a tree that comes back to its root's contract runs no other version of it
-	CutsSkipVersions Rule = 6 // a new source cannot have a number that lost blocks may have given to another
-	SplitsKeepStubs  Rule = 6 // the id of a split deal is never forgotten
+	RootKeepsVersion    Rule = 6 // a tree that comes back to its root's contract runs no other version of it
+	CutsSkipVersions    Rule = 6 // a new source cannot have a number that lost blocks may have given to another
+	SplitsKeepStubs     Rule = 6 // the id of a split deal is never forgotten
+	OutdatedDraftsShown Rule = 6 // an inbox names the drafts whose version has been replaced, and takes no signatures for them
 )

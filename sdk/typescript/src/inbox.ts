@@ -16,6 +16,8 @@ export interface SharedDraft {
   sent: Date;
   /** What has become of it. Its status is unknown until it has been submitted or withdrawn. */
   outcome: Outcome;
+  /** It binds a version of its contract that has been replaced. Prepare it again: submitting this one would use up its id. */
+  outdated: boolean;
 }
 
 type Answer = Awaited<ReturnType<typeof ask>>;
@@ -29,6 +31,7 @@ function sharedDrafts({ inbox, outcomes, statement }: Answer): SharedDraft[] {
       sender: shared.sender,
       sent: new Date(Number(shared.sentMs)),
       outcome: new CertifiedOutcome(outcomes[n], statement),
+      outdated: inbox?.outdated.includes(n) ?? false,
     };
   });
 }

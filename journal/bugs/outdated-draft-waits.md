@@ -1,0 +1,13 @@
+# A draft that an upgrade had doomed showed as waiting
+
+Found by a tester of 397c831.
+
+**How it showed.** Its contract was upgraded. The inbox still asked for signatures, the last of which had it rejected. The same call, prepared for the new version, then got that rejection.
+
+**Cause.** Only a submission checked a draft's version.
+
+**Fix.** From format 6 the inbox calls such a draft `outdated`, and takes no signature or rehearsal for it. That is no outcome, so its id stays free.
+Letting the id run after a rejection was considered, and dropped: a receipt of that rejection would match the draft that then commits.
+A draft may still be sent ahead of its version. One that is submitted as a file is rejected as before.
+
+**Test.** `TestADraftThatAnUpgradeHasOutdatedSaysSoAndLeavesItsIDFree`.
