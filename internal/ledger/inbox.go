@@ -99,8 +99,8 @@ func (l *Ledger) sendDraft(member string, sent sharedDraft) *wire.Answer {
 	return &wire.Answer{Inbox: page, Outcomes: []*wire.Outcome{outcome}}
 }
 
-// outdatedBy returns why a draft that has yet to run would be rejected for its contract's version. Saying so does not end the draft,
-// so its id stays free for one that binds the new version. A draft may be sent ahead of the version that it binds.
+// outdatedBy returns why a draft that has yet to run would be rejected for its contract's version. Saying so does not end
+// it, so its id stays free for one that binds the new version. A draft may be sent ahead of the version that it binds.
 func (l *Ledger) outdatedBy(call *request.Call, stands *wire.Outcome) *wire.Fault {
 	name, _ := partsOf(call.Method)
 	waits := stands.Status == wire.Status_STATUS_UNKNOWN || stands.Status == wire.Status_STATUS_REFUSED

@@ -340,7 +340,8 @@ func TestADraftThatAnUpgradeHasOutdatedSaysSoAndLeavesItsIDFree(t *testing.T) {
 	w.wantEnding("done", "committed")
 	w.activate(2)
 
-	page := w.answerTo(w.inboxQuery("bob", &wire.InboxQuery{Action: &wire.InboxQuery_List{List: &wire.InboxListing{Ended: true}}})).Inbox
+	all := &wire.InboxQuery_List{List: &wire.InboxListing{Ended: true}}
+	page := w.answerTo(w.inboxQuery("bob", &wire.InboxQuery{Action: all})).Inbox
 	if len(page.Drafts) != 4 || len(page.Outdated) != 1 || !slices.Equal(page.Drafts[page.Outdated[0]].Call, testbed.Encode(old)) {
 		t.Fatalf("of %d drafts, these are called outdated: %v", len(page.Drafts), page.Outdated)
 	}

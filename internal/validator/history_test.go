@@ -131,7 +131,8 @@ func TestHistoryOutlastsRotationsThatAreQuickerThanCopying(t *testing.T) {
 		response, err := web.Post("https://"+keeper.PeerListen, "", nil)
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusForbidden
 	})
-	if health, metrics := keeper.health(), string(keeper.get("/metrics")); health.Ready || !strings.Contains(health.Stalled, "replaced") ||
+	health, metrics := keeper.health(), string(keeper.get("/metrics"))
+	if health.Ready || !strings.Contains(health.Stalled, "replaced") ||
 		!strings.Contains(metrics, "go_goroutines") || strings.Contains(metrics, "calltree_") {
 		t.Errorf("the keeper has the health %+v, and the metrics %.200q", health, metrics)
 	}

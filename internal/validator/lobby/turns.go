@@ -7,8 +7,8 @@ import (
 )
 
 // A connection's first bytes begin a TLS handshake, which takes the listener about a third of a millisecond and a stranger
-// nothing. So those bytes are passed on only in turn. Hosts take turns evenly, however many connections each has, and a connection
-// that shows a key gives its turn back.
+// nothing. So those bytes are passed on only in turn. Hosts take turns evenly, however many connections each has, and a
+// connection that shows a key gives its turn back.
 const (
 	// TurnsPerSecond bounds the handshakes that lead to no key, and Burst is how many need not wait after a quiet spell.
 	TurnsPerSecond = 500
