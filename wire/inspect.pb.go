@@ -504,7 +504,9 @@ type Unlisted struct {
 	// From format 6: no id without a date runs, until a proposal says that members have looked for their calls on the peer.
 	Unreconciled bool `protobuf:"varint,3,opt,name=unreconciled,proto3" json:"unreconciled,omitempty"`
 	// From format 6: the ledger has opened without the peer. The period ends when it has heard the peer after all.
-	Unheard       bool `protobuf:"varint,4,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	Unheard bool `protobuf:"varint,4,opt,name=unheard,proto3" json:"unheard,omitempty"`
+	// From format 6: how much of until_ms only allows for ids that were dated ahead.
+	GraceMs       int64 `protobuf:"varint,5,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +567,13 @@ func (x *Unlisted) GetUnheard() bool {
 		return x.Unheard
 	}
 	return false
+}
+
+func (x *Unlisted) GetGraceMs() int64 {
+	if x != nil {
+		return x.GraceMs
+	}
+	return 0
 }
 
 type BarredKey struct {
@@ -1112,12 +1121,13 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\n" +
 	"LaterBlock\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x16\n" +
-	"\x06height\x18\x02 \x01(\x04R\x06height\"w\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"\x92\x01\n" +
 	"\bUnlisted\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x19\n" +
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12\"\n" +
 	"\funreconciled\x18\x03 \x01(\bR\funreconciled\x12\x18\n" +
-	"\aunheard\x18\x04 \x01(\bR\aunheard\"I\n" +
+	"\aunheard\x18\x04 \x01(\bR\aunheard\x12\x19\n" +
+	"\bgrace_ms\x18\x05 \x01(\x03R\agraceMs\"I\n" +
 	"\tBarredKey\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +

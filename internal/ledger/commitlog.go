@@ -10,6 +10,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 )
 
@@ -20,6 +21,9 @@ import (
 //
 // The serial is the record's first, since a large batch has several records. They are kept for the retention of ids. Only a new
 // record makes old ones go, so none is lost while the peer is down.
+//
+// A root that has lost a commit whose record is gone bars the id by its date. So a participant keeps, for good, the commits whose
+// ids have no date or too late a one, as the root keeps their stubs.
 
 const (
 	commitLogPrefix = "#c/"
@@ -131,6 +135,7 @@ func (c *commitLog) write(record *ledgerpb.Record, first uint64, more []byte) {
 // prune deletes the records from before a time, but none of a batch that may not have arrived.
 func (c *commitLog) prune(oldMs int64) {
 	var old []string
+	lasting := map[string][]byte{}
 	c.ledger.store.Scan(c.prefix, c.past(c.Gone), func(key string, value []byte) bool {
 		record := recordHead(value)
 		inFlight := c == c.peer.sentLog && record.Sequence > c.peer.Acknowledged()
@@ -139,11 +144,33 @@ func (c *commitLog) prune(oldMs int64) {
 			return false
 		}
 		old, c.Gone, c.GoneMs = append(old, key), record.Sequence, max(c.GoneMs, record.TimeMs)
+		lasting[key] = c.lastingPart(value)
 		return true
 	})
 	for _, key := range old {
-		c.ledger.store.Store.Delete(key)
+		if part := lasting[key]; part != nil {
+			c.ledger.store.Store.Set(key, part)
+			c.ledger.chain.BytesSinceCheckpoint += uint64(len(part))
+		} else {
+			c.ledger.store.Store.Delete(key)
+		}
 	}
+}
+
+// lastingPart returns what is kept of an old record, or nil.
+func (c *commitLog) lastingPart(value []byte) []byte {
+	if c != c.peer.takenLog || !c.ledger.has(rule.UndatedIDsKept) {
+		return nil
+	}
+	record := decodeStored(value, &ledgerpb.Record{})
+	record.Commits = slices.DeleteFunc(record.Commits, func(commit *ledgerpb.Commit) bool {
+		dateMs, dated := request.IDDate(commit.Id)
+		return dated && dateMs <= min(record.TimeMs+limits.IDGraceMs, c.ledger.clock.TimeMs)
+	})
+	if len(record.Commits) == 0 {
+		return nil
+	}
+	return encode(record)
 }
 
 // recordHead decodes a stored record's number and times, which come before its commits.
@@ -187,7 +214,7 @@ func (c *commitLog) unlistedMs(theirs []uint64) int64 {
 
 // next returns the first record after a key that a peer with these ends lacks, up to the streams' last restart, or nil.
 func (c *commitLog) next(after string, theirs []uint64, start uint64) (key string, record *ledgerpb.Record) {
-	for after = max(after, c.past(c.Gone)); ; {
+	for {
 		record = nil
 		c.ledger.store.Scan(c.prefix, after, func(found string, value []byte) bool {
 			key, record = found, decodeStored(value, &ledgerpb.Record{})

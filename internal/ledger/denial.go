@@ -61,7 +61,11 @@ func (l *Ledger) disowns(name string) bool {
 func (v levelling) staysInDoubt(p *presence, answer *ledgerpb.Followed) bool {
 	unproved := slices.ContainsFunc(answer.Proofs, func(proof []byte) bool { return len(proof) == 0 })
 	if !v.l.awaitsDenial(p) {
-		return unproved && v.l.predatesCut(p)
+		stays := unproved && v.l.predatesCut(p) && !p.KeptByCut
+		if stays { // The proof may be too long for format 5, so the root must switch.
+			v.Unheard = []string{v.Peer()}
+		}
+		return stays
 	}
 	if len(answer.Unheard) > 0 {
 		v.Unheard = soundNames(answer.Unheard)
@@ -96,6 +100,11 @@ func (v levelling) answerDoubt(doubt *ledgerpb.Doubt) {
 		other := l.streams[name]
 		return other != nil && levelling{l, other}.hasShownAll(doubt, shown)
 	})
+	for _, other := range l.peers {
+		if slices.Contains(answer.Unheard, other.Peer()) {
+			levelling{l, other}.inquire(doubt)
+		}
+	}
 	for _, other := range l.peers { // The holder may have expelled one that this ledger is about to hear.
 		if !other.Expelled && !(levelling{l, other}).heard() && !slices.Contains(answer.Unheard, other.Peer()) {
 			answer.Unheard = append(answer.Unheard, other.Peer())
@@ -117,8 +126,11 @@ func (v levelling) hasShownAll(doubt *ledgerpb.Doubt, shown []shownCommit) bool 
 	if !v.heard() || v.Done.GetSentUnfinished() && v.Done.ForgotMs < doubt.StartedMs {
 		return v.heard()
 	}
+	if v.l.store.Get(v.testifiedKey(doubt.Tree.Serial)) != nil {
+		return true
+	}
 	unlisted := func(u *wire.Unlisted) bool {
-		return u.Peer == v.Peer() && doubt.StartedMs <= u.UntilMs+limits.ClockLeadMs
+		return u.Peer == v.Peer() && doubt.StartedMs <= u.UntilMs-u.GraceMs+limits.ClockLeadMs
 	}
 	unproved := func(commit shownCommit) bool { return commit.by == v.Peer() && len(commit.Proof) == 0 }
 	return !slices.ContainsFunc(v.l.charter.Cut.Unlisted, unlisted) && (doubt.KeptByCut || !slices.ContainsFunc(shown, unproved))

@@ -236,7 +236,9 @@ func (l *Ledger) noteApplied(key string, outcome *wire.Outcome) {
 	if l.has(rule.DroppedCommits) {
 		outcome.DroppedBy = decodeStored(l.store.Get(droppedPrefix+key), &wire.Applied{}).DroppedBy
 	}
-	outcome.Applied = len(outcome.DroppedBy) == 0
+	if outcome.Applied = len(outcome.DroppedBy) == 0; !outcome.Applied && l.has(rule.LostCommitsSent) {
+		outcome.Standing = mayHaveDropped(l.mayLackToo(key, outcome.DroppedBy))
+	}
 }
 
 func (f *fates) of(serial uint64) wire.Fate {
@@ -259,8 +261,7 @@ type Clash struct {
 
 func (f *fates) clash() Clash { return Clash{f.Clashes, f.ClashSerial, f.ClashMs} }
 
-// unanswered names the holders that may have dropped a commit too, or is nil. It takes the form of an outcome that is not
-// known, since released clients refuse a new field, and take a fault for a rejection.
+// unanswered names the holders that may have dropped a commit too, or is nil.
 func unanswered(c *committed) *wire.Outcome {
 	var silent []string
 	for i, holder := range c.Holders {
@@ -268,8 +269,14 @@ func unanswered(c *committed) *wire.Outcome {
 			silent = append(silent, holder)
 		}
 	}
-	if silent == nil {
+	return mayHaveDropped(silent)
+}
+
+// mayHaveDropped takes the form of an outcome that is not known, since released clients refuse a new field, and take a fault for
+// a rejection.
+func mayHaveDropped(ledgers []string) *wire.Outcome {
+	if ledgers == nil {
 		return nil
 	}
-	return &wire.Outcome{Status: wire.Status_STATUS_UNKNOWN, DroppedBy: silent}
+	return &wire.Outcome{Status: wire.Status_STATUS_UNKNOWN, DroppedBy: ledgers}
 }

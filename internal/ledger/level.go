@@ -210,6 +210,10 @@ func (v levelling) hear(encoded []byte) {
 		v.follow(step.Followed)
 	case step.Doubt != nil:
 		v.answerDoubt(step.Doubt)
+	case step.Inquiry != nil:
+		v.testify(step.Inquiry)
+	case step.Testimony != nil:
+		v.takeTestimony(step.Testimony)
 	case r == nil && step.Sent != nil && v.l.has(rule.LostCommitsSent):
 		v.takeLate(step.Sent)
 	case r == nil:

@@ -30,6 +30,9 @@ const lostPrefix = "#l/"
 // announcedPrefix is followed by the root and the serial of a deal whose part this ledger has named as lost. From format 6.
 const announcedPrefix = "#la/"
 
+// unprovedPrefix is followed by an id's key. The value is a Commit, with the serial of a lost commit that came without its proof.
+const unprovedPrefix = "#lu/"
+
 func lostKey(serial uint64) string { return fmt.Sprintf("%s%016x/", lostPrefix, serial) }
 
 // sound drops the commits that no sound ledger sends.
@@ -250,6 +253,26 @@ func (l *Ledger) keepAsSplit(commit *ledgerpb.Commit, used *usedID) {
 	}
 	l.remember(key, &ledgerpb.Memo{Leaf: l.emitOutcome(outcome)})
 	l.store.Set(droppedPrefix+key, encode(&wire.Applied{DroppedBy: outcome.DroppedBy}))
+	if len(commit.Proof) == 0 && l.has(rule.LostCommitsSent) {
+		l.store.Set(unprovedPrefix+key, encode(&ledgerpb.Commit{Serial: commit.Serial}))
+	}
+}
+
+// mayLackToo names the other ledgers that may have lost a split deal. Only its proof says who took part. Without one, that is any
+// peer which has had a cut, and has not shown the commit.
+func (l *Ledger) mayLackToo(key string, droppedBy []string) (names []string) {
+	unproved := l.store.Get(unprovedPrefix + key)
+	if unproved == nil {
+		return nil
+	}
+	shown := l.shownCommits(decodeStored(unproved, &ledgerpb.Commit{}).Serial)
+	for _, p := range l.peers {
+		settles := func(commit shownCommit) bool { return commit.by == p.Peer() || len(commit.Proof) > 0 }
+		if p.Cuts > 0 && !slices.Contains(droppedBy, p.Peer()) && !slices.ContainsFunc(shown, settles) {
+			names = append(names, p.Peer())
+		}
+	}
+	return names
 }
 
 // presumesAbort reports whether a tree that is not here has aborted, as far as the peer's part goes. Otherwise it has given

@@ -42,10 +42,12 @@ func (v levelling) noteUnlisted(unlistedMs int64) {
 	l, state := v.l, v.l.changeCut()
 	period := &wire.Unlisted{Peer: v.Peer(), Unreconciled: l.has(rule.UnlistedDoubted)}
 	if period.UntilMs = min(unlistedMs, l.clock.TimeMs); period.Unreconciled { // A later time would bar new ids.
-		period.UntilMs = min(period.UntilMs+limits.IDGraceMs, l.clock.TimeMs) // A submitter's clock may have been ahead.
+		period.GraceMs = min(limits.IDGraceMs, l.clock.TimeMs-period.UntilMs) // A submitter's clock may have been ahead.
+		period.UntilMs += period.GraceMs
 	}
 	state.Unlisted = slices.DeleteFunc(state.Unlisted, func(u *wire.Unlisted) bool {
-		return u.Peer == v.Peer() && (u.Unheard || unlistedMs > 0 && u.UntilMs <= period.UntilMs)
+		covered := u.UntilMs <= period.UntilMs && u.UntilMs-u.GraceMs <= period.UntilMs-period.GraceMs
+		return u.Peer == v.Peer() && (u.Unheard || unlistedMs > 0 && covered)
 	})
 	if unlistedMs > 0 {
 		state.Unlisted = append(state.Unlisted, period)

@@ -1,6 +1,8 @@
 #!/usr/bin/env bash
 # One root is cut, past the records of a bank that is still in format 5. A healthy ledger in format 6 holds a deal that nobody has
-# applied, and in which the bank had no part. It must release its lock. CONTROL=1 switches the bank to format 6 first.
+# applied, and in which the bank had no part. Only the bank can say so, and only in format 6. So `health` must advise its switch, and
+# that must release the lock. CONTROL=1 switches the bank first, and LATER=1 begins the deal well after the last record that is
+# gone. The lock must then go with no further step.
 CALLTREE=${1:+$(realpath "$1")}
 source "$(dirname "$0")/cuts.inc"
 
@@ -24,6 +26,7 @@ run devnet kill shop 3
 run validator backup net/validators/shop-v3 shop.tar.gz
 for ((until = SECONDS + 32; SECONDS < until; )); do deal bank && sleep 0.2; done
 
+[ -z "${LATER:-}" ] || { enact limits bank --id-retention 1h && sleep 25; }
 run devnet delay 900 ledgers
 sleep 3
 deal title --id sale --saved
@@ -45,6 +48,13 @@ says health
 grep 'may be split without\|propose reconciled' out || give_up "no period is named: $(cat out)"
 [ -n "${NO_SWITCH:-}" ] || enact reconciled shop bank
 
+if [ -z "${CONTROL:-}${LATER:-}${NO_SWITCH:-}" ]; then
+  until=$((SECONDS + 40))
+  until says health; grep -q 'since bank may have committed.*propose format' out; do
+    ((SECONDS < until)) || fault "health names no way out: $(tail -n 2 out)"
+  done
+  run devnet switch bank
+fi
 until=$((SECONDS + 40))
 until says holds title --json && ! grep -q '"sale"' out; do
   ((SECONDS < until)) || { says health; fault "the root is open and reconciled, and the cargo is still locked: $(tail -n 2 out)"; }

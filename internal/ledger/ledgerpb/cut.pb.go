@@ -196,7 +196,8 @@ type Records struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last batch before each restart, in ascending order.
 	Ends []uint64 `protobuf:"varint,1,rep,packed,name=ends,proto3" json:"ends,omitempty"`
-	// The records up to this batch, and this time, have been deleted or were never made.
+	// The records up to this batch, and this time, have been deleted or were never made. From format 6, a participant keeps
+	// those of their commits whose ids do not date them.
 	Gone   uint64 `protobuf:"varint,2,opt,name=gone,proto3" json:"gone,omitempty"`
 	GoneMs int64  `protobuf:"varint,3,opt,name=gone_ms,json=goneMs,proto3" json:"gone_ms,omitempty"`
 	// When the oldest that is left was stored, by the active clock.
@@ -282,7 +283,11 @@ type Levelling struct {
 	// From format 6, at any later time, in the place of a notice. The answer is a Followed.
 	Doubt *Doubt `protobuf:"bytes,7,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// From format 6, before the last: some of the receiver's trees that the sender has settled as aborts.
-	Aborted       []uint64 `protobuf:"fixed64,8,rep,packed,name=aborted,proto3" json:"aborted,omitempty"`
+	Aborted []uint64 `protobuf:"fixed64,8,rep,packed,name=aborted,proto3" json:"aborted,omitempty"`
+	// From format 6, at any later time: a root passes a holder's Doubt on to a peer that has sent it no unfinished commits.
+	Inquiry *Doubt `protobuf:"bytes,9,opt,name=inquiry,proto3" json:"inquiry,omitempty"`
+	// The answer: the tree's serial, with its proof if that is among the sender's unfinished commits.
+	Testimony     *Commit `protobuf:"bytes,10,opt,name=testimony,proto3" json:"testimony,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +374,20 @@ func (x *Levelling) GetDoubt() *Doubt {
 func (x *Levelling) GetAborted() []uint64 {
 	if x != nil {
 		return x.Aborted
+	}
+	return nil
+}
+
+func (x *Levelling) GetInquiry() *Doubt {
+	if x != nil {
+		return x.Inquiry
+	}
+	return nil
+}
+
+func (x *Levelling) GetTestimony() *Commit {
+	if x != nil {
+		return x.Testimony
 	}
 	return nil
 }
@@ -945,7 +964,7 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x04ends\x18\x01 \x03(\x04R\x04ends\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\x04R\x04gone\x12\x17\n" +
 	"\agone_ms\x18\x03 \x01(\x03R\x06goneMs\x12\x1b\n" +
-	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\"\x96\x03\n" +
+	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\"\x85\x04\n" +
 	"\tLevelling\x128\n" +
 	"\bstanding\x18\x01 \x01(\v2\x1c.calltree.ledger.v1.StandingR\bstanding\x12.\n" +
 	"\x04sent\x18\x02 \x01(\v2\x1a.calltree.ledger.v1.RecordR\x04sent\x120\n" +
@@ -956,7 +975,10 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"unfinished\x18\x06 \x01(\v2\x1a.calltree.ledger.v1.RecordR\n" +
 	"unfinished\x12/\n" +
 	"\x05doubt\x18\a \x01(\v2\x19.calltree.ledger.v1.DoubtR\x05doubt\x12\x18\n" +
-	"\aaborted\x18\b \x03(\x06R\aaborted\"\x90\x01\n" +
+	"\aaborted\x18\b \x03(\x06R\aaborted\x123\n" +
+	"\ainquiry\x18\t \x01(\v2\x19.calltree.ledger.v1.DoubtR\ainquiry\x128\n" +
+	"\ttestimony\x18\n" +
+	" \x01(\v2\x1a.calltree.ledger.v1.CommitR\ttestimony\"\x90\x01\n" +
 	"\x05Doubt\x12.\n" +
 	"\x04tree\x18\x01 \x01(\v2\x1a.calltree.ledger.v1.CommitR\x04tree\x12\x1d\n" +
 	"\n" +
@@ -1042,16 +1064,18 @@ var file_calltree_ledger_v1_cut_proto_depIdxs = []int32{
 	5,  // 6: calltree.ledger.v1.Levelling.followed:type_name -> calltree.ledger.v1.Followed
 	1,  // 7: calltree.ledger.v1.Levelling.unfinished:type_name -> calltree.ledger.v1.Record
 	4,  // 8: calltree.ledger.v1.Levelling.doubt:type_name -> calltree.ledger.v1.Doubt
-	0,  // 9: calltree.ledger.v1.Doubt.tree:type_name -> calltree.ledger.v1.Commit
-	7,  // 10: calltree.ledger.v1.Standing.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
-	10, // 11: calltree.ledger.v1.Standing.missed:type_name -> calltree.ledger.v1.Missed
-	10, // 12: calltree.ledger.v1.Done.missed:type_name -> calltree.ledger.v1.Missed
-	6,  // 13: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 9: calltree.ledger.v1.Levelling.inquiry:type_name -> calltree.ledger.v1.Doubt
+	0,  // 10: calltree.ledger.v1.Levelling.testimony:type_name -> calltree.ledger.v1.Commit
+	0,  // 11: calltree.ledger.v1.Doubt.tree:type_name -> calltree.ledger.v1.Commit
+	7,  // 12: calltree.ledger.v1.Standing.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
+	10, // 13: calltree.ledger.v1.Standing.missed:type_name -> calltree.ledger.v1.Missed
+	10, // 14: calltree.ledger.v1.Done.missed:type_name -> calltree.ledger.v1.Missed
+	6,  // 15: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_cut_proto_init() }

@@ -95,7 +95,8 @@ func (h *Health) addCut(trust *receipt.Trust) {
 	for _, peer := range h.Inspection.GetPeers() {
 		if peer.Doubted > 0 && len(peer.Unheard) > 0 {
 			h.problem("keeps %d trees of %s in doubt, since %s may have committed them before its cut: "+
-				"`propose ledger` on %[2]s lets it hear a ledger, and `propose expel` here does without one that is gone for good",
+				"`propose format` lets a ledger of format 5 answer, `propose ledger` on %[2]s lets it hear one that it has expelled, "+
+				"and `propose expel` here does without one that is gone for good",
 				peer.Doubted, peer.Ledger, strings.Join(peer.Unheard, " or "))
 		}
 	}

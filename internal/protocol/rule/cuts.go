@@ -9,4 +9,5 @@ const (
 	PeersCompared    Rule = 6 // after a loss, a ledger takes its peers' word for which ledgers it must hear, and which are expelled
 	UnlistedDoubted  Rule = 6 // a deal that no peer could list neither runs again nor counts as applied
 	DropsOutlastCuts Rule = 6 // no cut hides a settled tree from its root, or has a commit applied that was named as dropped
+	UndatedIDsKept   Rule = 6 // a participant keeps its record of a commit for good, unless the id's date would bar it after a cut
 )

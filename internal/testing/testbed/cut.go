@@ -1,15 +1,30 @@
 package testbed
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/cut"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
 // Cut puts the ledger back to a checkpoint, and has a majority sign a cut there. It returns the cut's file.
 func (l *Ledger) Cut(from Checkpoint, terms ledger.CutTerms) (*wire.Succession, error) {
+	return l.cutWith(from, terms, func(*wire.Header) {})
+}
+
+// CutInFormat5 is Cut by the release whose cuts had no nonce, and left a ledger in format 5.
+func (l *Ledger) CutInFormat5(from Checkpoint, terms ledger.CutTerms) (*wire.Succession, error) {
+	file, err := l.cutWith(from, terms, func(header *wire.Header) {
+		header.Cuts, header.StateDigest = 0, append(header.StateDigest[:sha256.Size], byte(rule.Cuts))
+	})
+	l.Format = uint32(rule.Cuts)
+	return file, err
+}
+
+func (l *Ledger) cutWith(from Checkpoint, terms ledger.CutTerms, amend func(*wire.Header)) (*wire.Succession, error) {
 	if err := l.Restart(from); err != nil {
 		return nil, err
 	}
@@ -17,6 +32,9 @@ func (l *Ledger) Cut(from Checkpoint, terms ledger.CutTerms) (*wire.Succession, 
 	if err != nil {
 		return nil, err
 	}
+	header := cut.Of(file)
+	amend(header)
+	cut.Certificate(file).Header = Encode(header)
 	draft, err := cut.Open(l.Config.Verifier, Consortium, l.Config.Ledger.Validators, file)
 	for seat := 0; err == nil && draft.Missing() > 0; seat++ {
 		err = draft.Sign(Key(draft.Ending.Validators[seat].NodeKey))
