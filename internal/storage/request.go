@@ -35,6 +35,9 @@ const (
 	readTries, readStalls = 7, 2
 	// witnesses is how often another object must arrive, with a failure after each, before an object is called rotten.
 	witnesses = 3
+	// A disk that has spoilt one object has often spoilt many. For rotLasts after that, a like failure gets all its tries rotHaste
+	// times as fast, since nothing is mended until each has been told from an outage.
+	rotLasts, rotHaste = time.Minute, 16
 )
 
 // passingError is a failure of a place that may be over in a moment.
@@ -95,8 +98,12 @@ func (s *Storage) persist(ctx context.Context, request func(context.Context) err
 		if _, mayPass := errors.AsType[passingError](err); !mayPass || tries == readTries || stalls == readStalls {
 			return err
 		}
+		wait := pause
+		if mayBeRot(err) && time.Since(time.Unix(0, s.rottenAt.Load())) < rotLasts {
+			wait /= rotHaste
+		}
 		select {
-		case <-time.After(pause):
+		case <-time.After(wait):
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -134,6 +141,7 @@ func (s *Storage) read(ctx context.Context, name string, most int64) (stored []b
 			return stored, err
 		}
 	}
+	s.rottenAt.Store(time.Now().UnixNano())
 	return nil, fmt.Errorf("%w: the storage gives other objects, and never this one: %w", ErrDamaged, err)
 }
 

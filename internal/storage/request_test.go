@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -55,6 +56,32 @@ func TestARequestLastsAsLongAsItMakesProgress(t *testing.T) {
 			_, listing := s.List(t.Context(), ".")
 			if writing := s.Put(t.Context(), "a", make([]byte, 8<<20)); !errors.Is(writing, want) || !errors.Is(listing, want) {
 				t.Errorf("with %v for each step, a write gave %v, and a list %v", time.Duration(link), writing, listing)
+			}
+		}
+	})
+}
+
+// spoilt is a disk that fails to give the objects whose names begin with "rotten".
+type spoilt struct{ place }
+
+func (p spoilt) get(ctx context.Context, name string, most int64) ([]byte, error) {
+	if strings.HasPrefix(name, "rotten") {
+		return nil, passingError{io.ErrUnexpectedEOF, true}
+	}
+	return p.place.get(ctx, name, most)
+}
+
+func TestManyRottenObjectsAreFoundNearlyAsSoonAsOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &Storage{place: spoilt{newFolder(t.TempDir())}, patience: usualPatience}
+		s.key.Store(&key{})
+		if err := s.Put(t.Context(), "sound", []byte("data")); err != nil {
+			t.Fatal(err)
+		}
+		began := time.Now()
+		for n := range 20 {
+			if _, err := s.Get(t.Context(), fmt.Sprint("rotten", n)); !errors.Is(err, ErrDamaged) || time.Since(began) > time.Minute {
+				t.Fatalf("after %v, object %d gave %v", time.Since(began), n, err)
 			}
 		}
 	})

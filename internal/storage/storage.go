@@ -47,6 +47,8 @@ type Storage struct {
 	config Config
 	place  place
 	key    atomic.Pointer[key]
+	// rottenAt is when an object was last found rotten, in Unix nanoseconds.
+	rottenAt atomic.Int64
 	patience
 }
 
