@@ -31,9 +31,11 @@ func (app App) backupCommand() *cobra.Command {
 This passes a survivor's data to other operators for 'recover'. For a backup that keeps up, set backup in validator.toml.
 
 Whatever is left of a stopped validator's data is copied as it is, even from a read-only disk, and without its keys.
+Its state and its history are read through. A copy that lacks anything, or is older, replaces no earlier backup.
 A running one gives its last checkpoint, which is a few seconds old, and the
 history up to there. If it is not keeping up, or that history is missing or damaged, the command fails and leaves FILE as it was.
 
+FILE is replaced only if it is empty, or a backup of the same ledger.
 The file holds all of the ledger's business, and none of the validator's keys.`,
 		Example: app.examples("validator backup /srv/calltree/cash /backups/cash.tar.gz"),
 		Args:    cobra.ExactArgs(2),
@@ -45,8 +47,10 @@ The file holds all of the ledger's business, and none of the validator's keys.`,
 			ctx := command.Context()
 			taken, err := untilStopped(ctx, func() (taken validator.Taken, err error) {
 				err = writePrivate(args[1], func(file io.Writer) (err error) {
-					taken, err = validator.Backup(ctx, cfg, stoppableWriter{ctx, file}, historyFrom)
-					return err
+					if taken, err = validator.Backup(ctx, cfg, stoppableWriter{ctx, file}, historyFrom); err != nil {
+						return err
+					}
+					return keepBetterBackup(cfg, args[1], taken)
 				})
 				return taken, err
 			})
@@ -79,6 +83,21 @@ The file holds all of the ledger's business, and none of the validator's keys.`,
 	asJSON = jsonFlag(command)
 	historyFromFlag(command, &historyFrom)
 	return command
+}
+
+func keepBetterBackup(cfg validator.Config, path string, taken validator.Taken) error {
+	if info, _ := os.Stat(path); info == nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := taken.MayReplace(cfg, file); err != nil {
+		return fmt.Errorf("%s is left as it is: %w", path, err)
+	}
+	return nil
 }
 
 func (app App) loadWithoutKeys(folder string) (validator.Config, error) {

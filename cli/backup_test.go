@@ -23,7 +23,14 @@ func TestABackupIsWrittenThroughALinkOrAPipe(t *testing.T) {
 	must(t, os.Symlink(far, link))
 	c.try("validator backup %s %s", c.path("east0"), link).exits(1).says("does not exist")
 
-	write(t, far, "old")
+	write(t, far, "a key")
+	c.try("validator backup %s %s", c.path("east0"), link).exits(1).says("not a validator's backup")
+	if read(t, far) != "a key" {
+		t.Error("a file of another kind has been replaced")
+	}
+
+	write(t, far, "")
+	c.run("validator backup %s %s", c.path("east0"), link)
 	c.run("validator backup %s %s", c.path("east0"), link)
 	if names, _ := filepath.Glob(c.path("far/*")); !strings.HasPrefix(read(t, far), "\x1f\x8b") || len(names) != 1 {
 		t.Errorf("the far copy is old, or has others beside it: %v", names)

@@ -7,11 +7,16 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"strconv"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/validator/archive"
+	"harbourline.example/calltree/wire"
 )
 
 // A backup is a gzipped tar file, after a global header that says whose it is. That of a stopped validator has the parts
@@ -22,6 +27,7 @@ const (
 	backupLedger     = "CALLTREE.ledger"
 	backupValidator  = "CALLTREE.validator"
 	backupHistory    = "CALLTREE.history"
+	backupTime       = "CALLTREE.time"
 
 	// farewellDir has the last votes of a validator whose folder is stale.
 	farewellDir   = "farewell"
@@ -36,6 +42,14 @@ type label struct {
 	// historyFrom is the height from which it should have all history: 1, unless its operator has chosen to do without
 	// older blocks. It is zero in the backups of earlier releases.
 	historyFrom uint64
+	// timeMs is that of its last certified block, or zero if it does not say.
+	timeMs int64
+}
+
+func timeOf(encoded []byte) int64 {
+	var header wire.Header
+	_ = proto.Unmarshal(encoded, &header) // No header has no time.
+	return header.GetTimeMs()
 }
 
 // Taken describes a backup.
@@ -44,15 +58,40 @@ type Taken struct {
 	Height uint64
 	// Running says that the validator was running, so that the backup has no blocks past its checkpoint.
 	Running bool
-	// Lacks names the parts of a stopped validator's folder that are gone, and the files that could not be read in full.
+	// Lacks names the parts of a stopped validator's folder that are gone or damaged, and the files that could not be read in full.
 	Lacks []string
+
+	timeMs int64
+}
+
+// MayReplace fails unless a file is a backup of the same ledger, and this one is no worse.
+func (t Taken) MayReplace(config Config, file io.Reader) error {
+	const remedy = "name another file"
+	switch earlier, other := readLabel(config, file); {
+	case other != nil:
+		return fmt.Errorf("%w: %s", other, remedy)
+	case t.Running:
+	case len(t.Lacks) > 0:
+		return fmt.Errorf("the new backup lacks %s: %s", strings.Join(t.Lacks, ", "), remedy)
+	case t.timeMs < earlier.timeMs:
+		return errors.New("the new backup ends at an earlier block: " + remedy)
+	}
+	return nil
+}
+
+func readLabel(config Config, file io.Reader) (label, error) {
+	zipped, err := gzip.NewReader(file)
+	if err != nil {
+		return label{}, errNoBackup
+	}
+	return checkBackup(config, tar.NewReader(zipped))
 }
 
 // Backup writes a validator's data, and changes nothing in its folder. The backup holds all of the ledger's business, and
 // none of the validator's keys.
 //
 // A running validator gives all the history that it is meant to keep, but for what it lacks below historyFrom, or it fails.
-// A stopped one's folder is copied as it is, since even a damaged one may be all that is left. Verify then finds its faults.
+// A stopped one's folder is copied as it is, since even a damaged one may be all that is left.
 func Backup(ctx context.Context, config Config, out io.Writer, historyFrom uint64) (Taken, error) {
 	f, err := lockToRead(config.Dir)
 	if errors.Is(err, fs.ErrNotExist) { // Its farewell may be left.
@@ -83,7 +122,7 @@ func (cfg Config) writeBackup(out io.Writer, about label, fill func(*tar.Writer)
 	err := files.WriteHeader(&tar.Header{Typeflag: tar.TypeXGlobalHeader, PAXRecords: map[string]string{
 		backupFormat: strconv.Itoa(about.format), backupConsortium: hex.EncodeToString(cfg.Genesis.ID),
 		backupLedger: cfg.Ledger.GetValidators().GetLedger(), backupValidator: about.source,
-		backupHistory: strconv.FormatUint(about.historyFrom, 10),
+		backupHistory: strconv.FormatUint(about.historyFrom, 10), backupTime: strconv.FormatInt(about.timeMs, 10),
 	}})
 	if err == nil {
 		err = fill(files)

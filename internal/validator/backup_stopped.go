@@ -41,10 +41,14 @@ func (cfg Config) backUpStopped(f *folder, out io.Writer, historyFrom uint64) (t
 	if len(left) == 0 {
 		return taken, fmt.Errorf("%s holds no state to back up, and no blocks", cfg.Dir)
 	}
-	last, _ := f.peek() // Verify finds the faults of the state and of the history.
-	holding, _ := archive.Survey(f.path(archiveDir), cfg.ArchiveBytes)
-	taken.Height = last.GetHeight()
-	about := label{cfg.Name, cmp.Or(f.format, limits.SharedFormat), wantedHistory(holding, historyFrom)}
+	about := label{source: cfg.Name, format: cmp.Or(f.format, limits.SharedFormat), historyFrom: 1}
+	if left[stateDir] != "" {
+		taken.noteLack("a sound state", taken.readState(f))
+	}
+	if left[archiveDir] != "" {
+		taken.noteLack("some history", about.readHistory(left[archiveDir], cfg.ArchiveBytes, historyFrom, taken.Height))
+	}
+	taken.timeMs = about.timeMs
 	err = cfg.writeBackup(out, about, func(files *tar.Writer) error {
 		for _, part := range slices.Sorted(maps.Keys(left)) {
 			if err := taken.addPart(files, part, left[part]); err != nil {
@@ -54,6 +58,36 @@ func (cfg Config) backUpStopped(f *folder, out io.Writer, historyFrom uint64) (t
 		return nil
 	})
 	return taken, err
+}
+
+func (t *Taken) noteLack(what string, why error) {
+	if why != nil {
+		t.Lacks = append(t.Lacks, fmt.Sprintf("%s (%v)", what, why))
+	}
+}
+
+func (t *Taken) readState(f *folder) error {
+	last, err := f.peek()
+	if last == nil {
+		return cmp.Or(err, errors.New("it has no checkpoint"))
+	}
+	t.Height = last.GetHeight()
+	return store.ReadThrough(f.path(stateDir))
+}
+
+// readHistory describes a closed archive, and fails if that lacks more than its operator accepts.
+func (l *label) readHistory(dir string, limit int64, accepted, through uint64) error {
+	holding, err := archive.Survey(dir, limit)
+	if err != nil {
+		return err
+	}
+	last, _ := archive.LastHeader(dir) // What cannot be read is reported below.
+	l.historyFrom, l.timeMs = wantedHistory(holding, accepted), timeOf(last)
+	from, err := archive.SoundFrom(dir, through)
+	if err == nil && from > max(l.historyFrom, accepted) {
+		err = fmt.Errorf("it is missing or damaged below block %d", from)
+	}
+	return err
 }
 
 // addPart goes on past what a failing disk does not give. It stops at what the user may not read, since that can be put right.
@@ -70,9 +104,8 @@ func (t *Taken) addPart(files *tar.Writer, part, dir string) error {
 		}
 		if errors.Is(unread, fs.ErrPermission) {
 			return fmt.Errorf("reading %s: %w", dir, unread)
-		} else if unread != nil {
-			t.Lacks = append(t.Lacks, fmt.Sprintf("%s (%v)", path.Join(part, name), unread))
 		}
+		t.noteLack(path.Join(part, name), unread)
 		return err
 	})
 }

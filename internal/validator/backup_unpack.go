@@ -84,6 +84,7 @@ func checkBackup(config Config, files *tar.Reader) (about label, err error) {
 		return about, fmt.Errorf("the backup is of ledger %.80q, not %s", records[backupLedger], ledger)
 	}
 	about.source = records[backupValidator]
+	about.timeMs, _ = strconv.ParseInt(records[backupTime], 10, 64) // Earlier releases wrote none.
 	if about.historyFrom, err = strconv.ParseUint(cmp.Or(records[backupHistory], "0"), 10, 64); err != nil {
 		return about, errNoBackup
 	}

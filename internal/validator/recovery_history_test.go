@@ -1,6 +1,8 @@
 package validator_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -104,5 +106,51 @@ func TestARecoveryBringsBackHistoryThatASoundFolderLacks(t *testing.T) {
 		if next < lost[i].End {
 			t.Error(v.Name, "still lacks block", next)
 		}
+	}
+}
+
+func TestADryRunPassesOnceALossOfHistoryIsAccepted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	v := c.seats[0]
+	dir := c.ship(v)
+	up := c.withOldSegments(3)
+	lost := c.loseSegment(v, 1)
+	for _, name := range shelved(dir, v, fmt.Sprintf("history/*-%012d-*", lost.First)) {
+		c.must(os.Remove(name))
+	}
+	c.must(validator.ForgetHistory(v.Config, lost.End))
+	c.start(up[0]) // The others would give it that history again.
+	c.until("the label says so", func() bool { return len(shelved(dir, v, fmt.Sprintf("label/*-%d-%[1]d-%[1]d-*", lost.End))) > 0 })
+	request := validator.Recovery{Validators: []validator.Config{v.Config}, DryRun: true, Scratch: t.TempDir()}
+	c.must(validator.Recover(c.ctx, request, func(*validator.Findings) {}))
+}
+
+func TestARecoveryBringsBackAFileFromFarBack(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	pass, up := c.hastened(), c.seats[:seven.Quorum]
+	c.start(up...)
+	for up[0].health().Height < 70 {
+		pass(1, 0)
+		c.watchdog.Reset(patience)
+	}
+	pass(4, 0)
+	c.stopTogether(up...)
+	// Each block gets a file of its own.
+	v, old := up[0], filepath.Join(t.TempDir(), "archive")
+	c.must(errors.Join(os.Rename(v.archiveDir(), old), os.Mkdir(v.archiveDir(), 0o700)))
+	contents, err := os.ReadFile(archive.PathOf(old, 1))
+	c.must(err)
+	for _, block := range archive.Unpack(contents, 1) {
+		a, err := archive.Open(v.archiveDir(), block.Height-1, 0)
+		c.must(err)
+		c.must(errors.Join(a.Append(block), a.Close()))
+	}
+	c.loseSegment(v, 2)
+	c.watchdog.Reset(patience)
+	c.wantFate(validator.Restored, validator.Recovery{Folders: []string{up[1].Dir, up[2].Dir, up[3].Dir, up[4].Dir}}, v)
+	if from, err := archive.SoundFrom(v.archiveDir(), 70); from != 1 {
+		t.Errorf("its history is whole only from block %d: %v", from, err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
@@ -24,7 +25,9 @@ type shipping struct{ *shipment.Shipper }
 // shelf is the validator's own place in its storage.
 func (cfg Config) shelf() shipment.Shelf {
 	shelf := shipment.ShelfOf(cfg.Backup, cfg.Genesis.ID, cfg.nameOfLedger(), cfg.Name)
-	shelf.NoteFile = filepath.Join(cfg.Dir, shipment.NoteName)
+	if shelf.NoteFile = filepath.Join(cfg.Dir, shipment.NoteName); cfg.MarkFile != "" {
+		shelf.NoteFile = strings.TrimSuffix(cfg.MarkFile, filepath.Ext(cfg.MarkFile)) + "." + shipment.NoteName
+	}
 	return shelf
 }
 

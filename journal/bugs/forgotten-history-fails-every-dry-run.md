@@ -4,8 +4,12 @@
 
 **How it shows.** The oldest file is gone from every archive and from the storage, and all operators accept that. `health` still warns, and `recover --dry-run` says `DAMAGED`.
 
-**Cause.** The shipper never raises the height at which its label says that history begins.
+**Cause.** The shipper never raised the height at which its label says that history begins. A running validator's `backup` also asked for all history from block 1.
 
-**Not fixed.** No fix has been tried.
+**Fix.** `forget-history` notes its height apart from the floor, since a limit must excuse no hole in a backup. The label then begins above the last gap below that height,
+and `recover` and the archive's storage pass over what is older. A copy of the disk is whole from the floor on.
 
-**Test.** `tools/faults/forgotten-history-fails-every-dry-run.sh` is expected to fail.
+**Cost.** One more number in a label. A later loss below that height is not reported.
+
+**Test.** `TestALossThatItsOperatorHasAcceptedIsNoLongerReported`, `TestADryRunPassesOnceALossOfHistoryIsAccepted`, `TestACopyOfTheDiskIsWholeWithoutForgottenHistory`,
+and `tools/faults/forgotten-history-fails-every-dry-run.sh`.

@@ -10,7 +10,9 @@
 
 **Cost.** Two numbers in a label, and an empty file in an archive.
 
-**Left.** A validator whose limit is full learns no common floor. If it is the only source, and the limits are raised during the recovery, the others call the pruned part missing.
-So do validators that pruned after going back to e06120f6, raised the limit, and upgraded all at once (`WAY=back` in the script). `forget-history` ends both.
+**Left.** A validator whose limit is full learns no common floor. If it is the only source, and the limits are raised during the recovery, the others call the pruned part missing. `forget-history` ends that.
+
+**After going back.** e06120f6 prunes without raising the floor (`WAY=back` in the script). An archive now notes the last segment that it began itself. If it finds a later one,
+it takes its first block for its floor, as at the first upgrade, unless history was missing before. `TestWhatAnEarlierReleaseHasPrunedIsNotMissing` shows it.
 
 **Test.** `TestWhatAllHavePrunedStaysPrunedAfterARecoveryFromOneShelf`, and `tools/faults/pruned-history-called-lost.sh`.

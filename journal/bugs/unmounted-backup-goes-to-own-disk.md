@@ -11,5 +11,4 @@ that shelf. Old history that moves to storage has the same guard.
 
 **Test.** `TestNothingIsShippedToABareMountPoint`.
 
-**Cost and limits.** An operator who replaces the disk must delete `shipped-to`. A data folder without that note, at its first start on this release
-or after it was lost, takes whatever folder it finds.
+**Cost and limits.** An operator who replaces the disk must delete that note, which is [beside the mark](new-data-folder-ships-to-bare-mount-point.md).

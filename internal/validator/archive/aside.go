@@ -44,11 +44,14 @@ func SetAsideLost(dir, aside string, lost func(header []byte) bool) error {
 }
 
 // Forget takes an operator's word that a closed archive is to do without the history below a height, just below which a block
-// must be missing. Whatever older segments it has are moved to another folder.
+// must be missing or pruned. Whatever older segments it has are moved to another folder.
 func Forget(dir, aside string, below uint64) error {
 	a, err := closed(vfs.Default, dir, 0)
 	if err != nil {
 		return err
+	}
+	if 1 < below && below < a.floor && below < a.Floor() { // Only its backup can have missed that.
+		return errors.Join(a.moveFloor(&a.forgotten, forgottenName, max(a.forgotten, below)), a.syncDir())
 	}
 	older := slices.IndexFunc(a.segments, func(s segment) bool { return s.first == below })
 	var before readable
@@ -72,7 +75,8 @@ func Forget(dir, aside string, below uint64) error {
 	} else {
 		err = os.RemoveAll(reachPath(a.reach))
 	}
-	return errors.Join(err, a.setFloor(below), os.RemoveAll(filepath.Join(dir, inheritingName)), a.syncDir())
+	err = errors.Join(err, a.setFloor(below), a.moveFloor(&a.forgotten, forgottenName, below))
+	return errors.Join(err, os.RemoveAll(filepath.Join(dir, inheritingName)), a.syncDir())
 }
 
 func (a *Archive) moveAside(aside string, segments ...segment) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -74,6 +75,7 @@ type cold struct {
 	ctx context.Context
 	// judge is nil in a keeper's archive, which is read only by those who check it for themselves.
 	judge    *judge
+	floors   func() Floors
 	segments *lru.Cache[Stored, *download]
 	headers  *lru.Cache[uint64, []byte]
 
@@ -106,7 +108,7 @@ type fetched struct {
 
 // UseStorage gives an archive cold history, until a context ends. It is called before the archive is shared.
 func (a *Archive) UseStorage(ctx context.Context, config ColdConfig) {
-	a.cold = &cold{ColdConfig: config, ctx: ctx, shelf: shelf{bad: map[Stored]bool{}}}
+	a.cold = &cold{ColdConfig: config, ctx: ctx, floors: a.Floors, shelf: shelf{bad: map[Stored]bool{}}}
 	a.cold.segments, _ = lru.New[Stored, *download](heldSegments) // The sizes are valid.
 	a.cold.headers, _ = lru.New[uint64, []byte](heldHeaders)
 }
@@ -243,13 +245,15 @@ func (c *cold) note(err error) error {
 	return nil
 }
 
+// list passes over what has been forgotten, since the archive would otherwise answer again for the gap above that.
 func (c *cold) list() error {
+	forgotten := c.floors().Forgotten
 	all, err := c.Storage.List(c.ctx)
 	if err := c.note(err); err != nil {
 		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.stock(all)
+	c.stock(slices.DeleteFunc(all, func(s Stored) bool { return s.End <= forgotten }))
 	return nil
 }

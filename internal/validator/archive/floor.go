@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,8 +22,18 @@ const floorName = "pruned-below-%d"
 // validator, whereas the floor may be one operator's choice.
 const commonFloorName = "others-pruned-below-%d"
 
+// A backup keeps what a limit prunes, so only an operator's word excuses a gap there. That height is therefore noted apart.
+const forgottenName = "forgotten-below-%d"
+
+// An earlier release prunes without raising the floor. So the archive notes the last segment that it has begun itself. A later one
+// shows that its operator has gone back to such a release, and the floor is then found as at the first upgrade. That does not
+// excuse what was missing before: while anything is, the note has the greatest height.
+const floorKeptName = "floor-kept-to-%d"
+
 func (a *Archive) noteFloorName(name string) {
-	for pattern, floor := range map[string]*uint64{floorName: &a.floor, commonFloorName: &a.commonFloor} {
+	for pattern, floor := range map[string]*uint64{
+		floorName: &a.floor, commonFloorName: &a.commonFloor, forgottenName: &a.forgotten, floorKeptName: &a.floorKeptTo,
+	} {
 		var height uint64
 		if _, err := fmt.Sscanf(name, pattern, &height); err == nil && name == fmt.Sprintf(pattern, height) {
 			*floor = height
@@ -30,15 +41,16 @@ func (a *Archive) noteFloorName(name string) {
 	}
 }
 
-// Floors are an archive's floor and its common floor. One that is unknown is zero.
-type Floors struct{ Own, Common uint64 }
+// Floors are an archive's floor, its common floor, and the height below which its operator has accepted a loss. One that is
+// unknown is zero.
+type Floors struct{ Own, Common, Forgotten uint64 }
 
-// Floors returns both.
+// Floors returns them all.
 func (a *Archive) Floors() Floors {
 	own := a.Floor()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return Floors{own, min(own, a.commonFloor)}
+	return Floors{own, min(own, a.commonFloor), a.forgotten}
 }
 
 // Floor returns the height below which history has been pruned. It is never above the first height of Span.
@@ -48,7 +60,7 @@ func (a *Archive) Floor() uint64 {
 	switch {
 	case a.floor != 0 && len(a.segments) == 0:
 		return a.floor
-	case a.floor != 0:
+	case a.floor != 0 && !a.floorOutrun:
 		return min(a.floor, a.oldest())
 	case a.inheriting || totalBytes(a.segments) == 0:
 		return 1
@@ -84,7 +96,23 @@ func NoteFloor(dir string, height uint64) error {
 
 // setFloor syncs only the first floor. If a power cut undoes a later one, whatever has raised it does so again. The caller holds
 // flooring, or has the archive to itself.
-func (a *Archive) setFloor(height uint64) error { return a.moveFloor(&a.floor, floorName, height) }
+func (a *Archive) setFloor(height uint64) error {
+	return errors.Join(a.moveFloor(&a.floor, floorName, height), a.moveFloor(&a.forgotten, forgottenName, min(a.forgotten, height)))
+}
+
+// noteFloorKept does nothing in a closed archive. The caller holds flooring.
+func (a *Archive) noteFloorKept() error {
+	if a.buffer == nil {
+		return nil
+	}
+	a.mu.Lock()
+	height := max(a.last().first, a.aheadTo)
+	if a.floor < a.oldest() {
+		height = math.MaxUint64
+	}
+	a.mu.Unlock()
+	return a.moveFloor(&a.floorKeptTo, floorKeptName, height)
+}
 
 func (a *Archive) moveFloor(floor *uint64, name string, height uint64) (err error) {
 	path := func(height uint64) string { return a.files.PathJoin(a.dir, fmt.Sprintf(name, height)) }

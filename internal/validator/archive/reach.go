@@ -60,10 +60,13 @@ func (a *Archive) LocalFrom() uint64 {
 	return a.segments[0].first
 }
 
-// OnDisk is Holding for a copy of the validator's own disk, which is whole without the history that is in storage.
+// OnDisk is Holding for a copy of the validator's own disk, which is whole without the history that is in storage or pruned.
 func (a *Archive) OnDisk() Holding {
 	holding, local := a.Holding(), a.LocalFrom()
-	if holding.From <= local && a.isCold(local-1) {
+	a.mu.Lock()
+	floor := a.floor
+	a.mu.Unlock()
+	if holding.From <= local && (a.isCold(local-1) || local <= floor) {
 		return Holding{From: local, Whole: true}
 	}
 	return holding

@@ -2,12 +2,18 @@ package archive
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // scrubRests is how many times as long as it has worked a scrub rests. Anyone may ask for one, so it must never cost much.
 const scrubRests = 9
+
+// The ends of the segments are checked at each start, and then every endsEvery, or for one part in endsShare of the time.
+const endsEvery, endsShare = time.Minute, 100
 
 // scrub is the state of reading an archive through. Damage is otherwise found only when someone wants those blocks, which
 // may be after the last good copy has been deleted.
@@ -31,7 +37,12 @@ func (b *Backfill) ReadThrough(within time.Duration) bool {
 
 // runScrubs returns when the context ends.
 func (b *Backfill) runScrubs(ctx context.Context) {
+	var endsDue time.Time
 	for s := &b.scrub; ctx.Err() == nil; sleep(ctx, firstPatience) {
+		if began := time.Now(); began.After(endsDue) {
+			b.checkEnds(ctx)
+			endsDue = time.Now().Add(max(endsEvery, endsShare*time.Since(began)))
+		}
 		s.mu.Lock()
 		due := s.wantedFrom.After(s.began)
 		s.mu.Unlock()
@@ -55,6 +66,33 @@ func (b *Backfill) runScrubs(ctx context.Context) {
 			s.mu.Unlock()
 		}
 	}
+}
+
+// checkEnds notes each closed segment that is gone, or stops short of the next.
+func (b *Backfill) checkEnds(ctx context.Context) {
+	for _, s := range slices.Backward(b.Archive.Segments()) {
+		if ctx.Err() != nil {
+			return
+		}
+		at := time.Now()
+		if !s.Open && !b.Archive.reaches(s) {
+			b.Archive.check(s.First) // It may have been mended since it was listed.
+		}
+		b.rest(ctx, time.Since(at), scrubRests)
+	}
+}
+
+// SoundFrom reads a closed archive through, and returns the height from which its own disk has every block up to another.
+func SoundFrom(dir string, through uint64) (uint64, error) {
+	a, err := closed(vfs.Default, dir, 0)
+	if err != nil || len(a.segments) == 0 {
+		return 0, err
+	}
+	a.next = max(through+1, a.last().first)
+	for _, s := range a.segments {
+		a.check(s.first)
+	}
+	return max(a.Holding().From, a.LocalFrom()), nil
 }
 
 // check reads the segment that has a height, notes any damage, and returns the height after it.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/record"
@@ -46,6 +47,37 @@ func List(dir string) ([]Segment, error) {
 	last, err := a.walk(a.last().first)
 	a.next = last.end
 	return a.Segments(), err
+}
+
+// ReadableEnd returns the End of a closed archive's segment if its last block is there, and otherwise how far it can be read.
+func (s Segment) ReadableEnd() uint64 {
+	a := &Archive{files: vfs.Default, dir: filepath.Dir(s.Path)}
+	if a.reaches(s) {
+		return s.End
+	}
+	read, _ := a.walk(s.First) // An error leaves it short.
+	return min(read.end, s.End)
+}
+
+// reaches reports whether a segment has its last block. The names cannot show that the file after it has been lost. It reads
+// backwards from the end, so a sound one costs a frame or two.
+func (a *Archive) reaches(s Segment) bool {
+	file, err := a.files.Open(s.Path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return false
+	}
+	for back := int64(1); ; back *= 2 {
+		offset := max(info.Size()/frameBytes-back, 0) * frameBytes
+		_, err := seek(record.NewReader(io.NewSectionReader(file, offset, info.Size()-offset), 0), s.End-1)
+		if err == nil || offset == 0 {
+			return err == nil
+		}
+	}
 }
 
 // CopyOf returns the start of a segment's file, as far as it can be read, and the height after its last block.

@@ -99,6 +99,11 @@ func (s *Source) addArchive(dir string) error {
 	}
 	for _, file := range segments {
 		kept := segment{Span: shipment.Span{Epoch: s.reach.Epoch, First: file.First, End: file.End}, source: s}
+		if end := file.ReadableEnd(); end > file.First {
+			kept.End = end
+		} else {
+			kept.unreadable = true
+		}
 		kept.read = func(context.Context) ([]byte, error) { return os.ReadFile(file.Path) }
 		if s.ownKey != nil {
 			kept.ownPath = file.Path

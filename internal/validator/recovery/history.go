@@ -18,8 +18,8 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// rereadSegments is how many of the newest segments are read even if they are a validator's own. Older ones are kept as they
-// are, as at any start, so that years of history cost nothing.
+// rereadSegments is how many of the newest segments are read even if they are a validator's own. Of older ones only the ends
+// are read, as at any start, so that years of history cost little.
 const rereadSegments = 64
 
 // gatherHistory fills the archive up to the checkpoint, newest first. The limit spares a validator's own history.
@@ -38,6 +38,8 @@ func (r *Rebuilt) gatherHistory(ctx context.Context) error {
 	slices.SortStableFunc(offered, func(a, b segment) int { return cmp.Compare(a.First, b.First) })
 	r.HistoryFrom = r.Began + 1
 	oldest, from := r.oldestShipped()
+	forgotten := r.forgotten(offered)
+	offered, from = slices.DeleteFunc(offered, func(s segment) bool { return s.End < forgotten }), max(from, forgotten)
 	if r.Cold && r.ArchiveBytes > 0 && len(offered) > 0 {
 		// If a validator's own storage lacks what is left out here, it must say so, and not that it has been pruned.
 		if err := archive.NoteStored(r.Archive, min(from, offered[0].First)); err != nil {
@@ -87,6 +89,19 @@ func (r *Rebuilt) oldestShipped() (oldest *Source, from uint64) {
 	return oldest, from
 }
 
+// forgotten returns the end of the last gap that a shelf's operator has accepted and that no source fills, or zero. A label is not
+// signed, so it takes nothing from a validator's own folder.
+func (r *Rebuilt) forgotten(offered []segment) (below uint64) {
+	for _, source := range r.sources {
+		end := source.floors.Forgotten
+		fills := func(s segment) bool { return s.First < end && (end <= s.End || s.ownPath != "") }
+		if source.storage != "" && end <= r.Began+1 && !slices.ContainsFunc(offered, fills) {
+			below = max(below, end)
+		}
+	}
+	return below
+}
+
 // takeSegment stores one that ends just below a height, and returns its first. It returns that same height if none is sound.
 func (r *Rebuilt) takeSegment(
 	ctx context.Context, offered []segment, need uint64, unread bool,
@@ -94,7 +109,7 @@ func (r *Rebuilt) takeSegment(
 	var faults []Fault
 	for _, s := range reaching(offered, need) {
 		path := archive.PathOf(r.Archive, s.First)
-		if s.ownPath != "" && unread && s.End == need {
+		if s.ownPath != "" && unread && s.End == need && !s.unreadable {
 			return s.First, 0, store.Share(path, s.ownPath)
 		}
 		contents, flaw := r.readSegment(ctx, s, need)

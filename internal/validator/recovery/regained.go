@@ -32,7 +32,7 @@ func (s *Source) hasBlock(height uint64, rebuilt archive.Segment, read bool) boo
 	}
 	held := s.history[above-1]
 	if !read || held.First == rebuilt.First && held.End == rebuilt.End {
-		return height < held.End
+		return height < held.End && !held.unreadable
 	}
 	contents, _ := os.ReadFile(held.ownPath) // What cannot be read is missing.
 	_, end := archive.Prefix(contents, held.First, height+1)

@@ -75,6 +75,8 @@ type segment struct {
 	read   func(context.Context) ([]byte, error)
 	// ownPath is set if it is in the folder of a validator that is being recovered.
 	ownPath string
+	// unreadable is set if it is in a folder, and has not even its first block.
+	unreadable bool
 }
 
 // Fault is something wrong with a source.

@@ -17,6 +17,7 @@ func (r *Rebuilt) ReadHistory(ctx context.Context, own *Source, lenders []*Sourc
 	for _, s := range slices.Concat(held, lent) {
 		wanted.First = min(wanted.First, s.First)
 	}
+	wanted.First = max(wanted.First, own.floors.Forgotten)
 	gaps, faults := r.readThrough(ctx, held, wanted)
 	for _, gap := range gaps {
 		lost, _ := r.readThrough(ctx, slices.DeleteFunc(slices.Clone(lent), func(s segment) bool { return s.First >= gap.End }), gap)

@@ -76,6 +76,14 @@ func (c coverage) lacking(first, end uint64) Span {
 	return Span{First: first, End: end}
 }
 
+// lastGapEnd returns the height after the last block that is not covered below another height, or zero.
+func (c coverage) lastGapEnd(end uint64) (last uint64) {
+	for gap := c.lacking(1, end); gap.First < gap.End; gap = c.lacking(gap.End, end) {
+		last = gap.End
+	}
+	return last
+}
+
 // history is what the shelf had when that part of it was last listed, with what has been shipped since. It is listed apart from
 // the rest, since years of it take minutes.
 type history struct {
@@ -96,6 +104,7 @@ func (s *Shipper) listHistory(ctx context.Context, label Label) error {
 		return err
 	})
 	if err == nil {
+		found.History = slices.DeleteFunc(found.History, func(span Span) bool { return s.proof.rotten[span] })
 		pause := s.history.lists.pauseAfter(time.Since(began))
 		s.history.of, s.history.listAt, s.history.spans = label, time.Now().Add(pause), found.History
 		s.covered.Store(new(EpochsOf(s.Handovers()).coverage(found.History)))
@@ -140,6 +149,7 @@ func (s *Shipper) shipSegment(ctx context.Context, span Span, contents []byte) e
 	if err := s.Shelf.put(ctx, span.name(historyDir), contents); err != nil {
 		return err
 	}
+	delete(s.proof.rotten, span)
 	s.history.spans = withSpan(s.history.spans, span)
 	return nil
 }
@@ -156,12 +166,15 @@ func (s *Shipper) weighHistory(ctx context.Context, label Label, covered coverag
 	if inherits {
 		from, s.renewal.inherited = cold.First, nil
 	}
+	floors := s.Archive.Floors()
+	floors.Forgotten = covered.lastGapEnd(max(floors.Forgotten, label.Floors.Forgotten))
+	from = max(from, floors.Forgotten)
 	var hole error
 	if lost := covered.lacking(from, label.checkpoint.Height+1); from > 0 && lost.First < lost.End && !s.Cold {
-		hole = fmt.Errorf("its backup lacks the history of blocks %d to %d, and so does its disk", lost.First, lost.End-1)
+		hole = fmt.Errorf("its backup lacks the history of blocks %d to %d, and so does its disk: put that back, or accept the "+
+			"loss with `calltree validator forget-history FOLDER %d`", lost.First, lost.End-1, lost.End)
 	}
 	s.note(&s.holed, hole)
-	floors := s.Archive.Floors()
 	floors.Own, floors.Common = min(floors.Own, from), min(max(floors.Common, label.Floors.Common), from)
 	if from == label.HistoryFrom && floors == label.Floors {
 		return nil

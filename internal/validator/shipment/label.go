@@ -32,14 +32,15 @@ type Label struct {
 type keys struct{ backup, shipper uint64 }
 
 const (
-	labelName = labelDir + "/%012d-%016x-%016x-%016x-%d-%d-%d-%d-%d-%d-%d-%d-%d"
-	labelScan = labelDir + "/%d-%x-%x-%x-%d-%d-%d-%d-%d-%d-%d-%d-%d"
+	labelName = labelDir + "/%012d-%016x-%016x-%016x-%d-%d-%d-%d-%d-%d-%d-%d-%d-%d"
+	labelScan = labelDir + "/%d-%x-%x-%x-%d-%d-%d-%d-%d-%d-%d-%d-%d-%d"
 )
 
 func (l *Label) fields() []any {
 	return []any{
 		&l.serial, &l.shelf, &l.backup, &l.shipper, &l.since.Epoch, &l.since.Height, &l.renewBelow,
-		&l.checkpoint.Epoch, &l.checkpoint.Height, &l.checkpointBytes, &l.HistoryFrom, &l.Floors.Own, &l.Floors.Common,
+		&l.checkpoint.Epoch, &l.checkpoint.Height, &l.checkpointBytes, &l.HistoryFrom,
+		&l.Floors.Forgotten, &l.Floors.Own, &l.Floors.Common,
 	}
 }
 

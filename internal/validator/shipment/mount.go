@@ -16,11 +16,11 @@ import (
 // make no backup, and would hide the lack of one. So the owner of a shelf notes where it last found that, and writes to another
 // folder of the same name only if the same shelf is in it. A folder or a bucket that has merely been emptied is filled again.
 
-// NoteName is the name of that note in a validator's data folder.
+// NoteName ends the name of that note. It is beside the validator's mark, so that it outlasts the data folder.
 const NoteName = "shipped-to"
 
-var errUnmounted = errors.New("its folder is not the one that it has been shipping to. Mount that disk, or delete " + NoteName +
-	" in its data folder to begin a new backup there")
+var errUnmounted = errors.New("its folder is not the one that it has been shipping to. Mount that disk, or delete the file *." +
+	NoteName + " beside its mark to begin a new backup there")
 
 type note struct {
 	Location string `json:"location"`

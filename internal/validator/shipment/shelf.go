@@ -14,6 +14,7 @@ package shipment
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -249,8 +250,10 @@ func (s Shelf) getCompressed(ctx context.Context, name string) ([]byte, error) {
 	return data, nil
 }
 
+var errDamaged = errors.New("damaged or cut short")
+
 func (s Shelf) damaged(name string) error {
-	return fmt.Errorf("%s in %s is damaged or cut short", path.Join(s.Dir, name), s.Storage)
+	return fmt.Errorf("%s in %s is %w", path.Join(s.Dir, name), s.Storage, errDamaged)
 }
 
 // remove stops at the first failure.

@@ -54,7 +54,8 @@ type Config struct {
 // while that has a checkpoint under the present keys, and a log that runs from there to the present without a gap. Whenever it is
 // not whole, for whatever reason, the next checkpoint is shipped.
 //
-// One thread ships the log. The second ships history and checkpoints, which may take minutes. The third lists the shelf.
+// One thread ships the log. The second ships history and checkpoints, which may take minutes, and reads them back.
+// The third lists the shelf.
 type Shipper struct {
 	Config
 	began   time.Time
@@ -65,6 +66,7 @@ type Shipper struct {
 	history       history
 	renewal       renewal
 	renewalLogged rate.Sometimes
+	proof         proof
 	// tidied is the last survey whose spent objects were deleted, and spoilt is a checkpoint that has lost a part.
 	tidied *Contents
 	spoilt Point
@@ -101,6 +103,7 @@ func New(config Config, saved Point) *Shipper {
 	return &Shipper{
 		Config: config, began: now, saved: saved, sent: saved, brokenAt: now, surveyAt: now.Add(surveyEvery),
 		queue: queue{latest: Block{at: now}}, renewalLogged: rate.Sometimes{Interval: time.Minute},
+		proof: proof{readAt: now.Add(roundsApart), rotten: map[Span]bool{}},
 	}
 }
 
@@ -119,7 +122,12 @@ func (s *Shipper) Saved(at Point) {
 func (s *Shipper) Run(ctx context.Context) error {
 	var threads sync.WaitGroup
 	threads.Go(func() { s.repeat(ctx, logEvery, &s.failures[0], s.shipLog) })
-	threads.Go(func() { s.repeat(ctx, checkpointsEvery, &s.failures[1], s.shipTheRest) })
+	threads.Go(func() {
+		s.repeat(ctx, checkpointsEvery, &s.failures[1], func(ctx context.Context) error {
+			s.proofread(ctx, time.Now())
+			return s.shipTheRest(ctx)
+		})
+	})
 	threads.Go(func() { s.repeat(ctx, checkpointsEvery, &s.failures[2], s.surveyIfDue) })
 	threads.Wait()
 	return nil

@@ -20,6 +20,25 @@ func ReadRecord(dir string) (record []byte, err error) {
 
 // Peek is ReadRecord for a function that also reads keys, as Store.Get does. If Peek fails, what it read may have been wrong.
 func Peek(dir string, look func(record []byte, get func(key string) []byte)) error {
+	return readOnly(dir, func(d *disk, db *pebble.DB, record []byte) (err error) {
+		look(record, func(key string) []byte {
+			value, failure := d.read(db, string(diskKey(nil, key)))
+			err = errors.Join(err, failure)
+			return value
+		})
+		return err
+	})
+}
+
+// ReadThrough reads all of a store's last checkpoint against its checksums, without changing the store.
+func ReadThrough(dir string) error {
+	return readOnly(dir, func(d *disk, db *pebble.DB, _ []byte) error {
+		state := &Snapshot{disk: d, stored: db.NewSnapshot()}
+		return errors.Join(state.Walk(nil, func(_, _ []byte) bool { return true }), state.stored.Close())
+	})
+}
+
+func readOnly(dir string, read func(d *disk, db *pebble.DB, record []byte) error) error {
 	d := newDisk(reading{vfs.Default}, dir, slog.New(slog.DiscardHandler), func(error) {})
 	db, err := d.fuse.OpenPebble(dir, &pebble.Options{ReadOnly: true, Logger: d, FormatMajorVersion: pebble.FormatWALSyncChunks})
 	if errors.Is(err, syscall.EAGAIN) {
@@ -30,11 +49,7 @@ func Peek(dir string, look func(record []byte, get func(key string) []byte)) err
 	}
 	record, err := d.record(db)
 	if err == nil {
-		look(record, func(key string) []byte {
-			value, failure := d.read(db, string(diskKey(nil, key)))
-			err = errors.Join(err, failure)
-			return value
-		})
+		err = read(d, db, record)
 	}
 	return errors.Join(err, db.Close())
 }
