@@ -112,9 +112,12 @@ func TestARecoveryBringsBackHistoryThatASoundFolderLacks(t *testing.T) {
 func TestADryRunPassesOnceALossOfHistoryIsAccepted(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "simplex")
-	v := c.seats[0]
+	v, up := c.seats[0], c.withOldSegments(3)
 	dir := c.ship(v)
-	up := c.withOldSegments(3)
+	c.start(up...)
+	c.until("it has shipped", v.hasShipped)
+	c.stopTogether(up...)
+	c.watchdog.Reset(patience)
 	lost := c.loseSegment(v, 1)
 	for _, name := range shelved(dir, v, fmt.Sprintf("history/*-%012d-*", lost.First)) {
 		c.must(os.Remove(name))

@@ -25,8 +25,8 @@ const commonFloorName = "others-pruned-below-%d"
 // A backup keeps what a limit prunes, so only an operator's word excuses a gap there. That height is therefore noted apart.
 const forgottenName = "forgotten-below-%d"
 
-// An earlier release prunes without raising the floor. So the archive notes the last segment that it has begun itself. A later one
-// shows that its operator has gone back to such a release, and the floor is then found as at the first upgrade. That does not
+// An earlier release prunes without raising the floor. So the archive notes the last segment that it has begun itself. A later
+// one shows that such a release has run since, and the floor is then found as at the first upgrade. That does not
 // excuse what was missing before: while anything is, the note has the greatest height.
 const floorKeptName = "floor-kept-to-%d"
 

@@ -47,7 +47,7 @@ func runInBackground(t *testing.T, b *archive.Backfill) (stop func()) {
 }
 
 func TestACopyOfTheDiskIsWholeWithoutForgottenHistory(t *testing.T) {
-	if got := pruned(t, 200).OnDisk(); got != (archive.Holding{From: 201, Whole: true}) {
+	if got := pruned(t, 100).OnDisk(); got != (archive.Holding{From: 101, Whole: true}) {
 		t.Errorf("it holds %+v", got)
 	}
 }

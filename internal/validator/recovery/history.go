@@ -89,8 +89,8 @@ func (r *Rebuilt) oldestShipped() (oldest *Source, from uint64) {
 	return oldest, from
 }
 
-// forgotten returns the end of the last gap that a shelf's operator has accepted and that no source fills, or zero. A label is not
-// signed, so it takes nothing from a validator's own folder.
+// forgotten returns the end of the last gap that a shelf's operator has accepted and that no source fills, or zero.
+// A label is not signed, so it takes nothing from a validator's own folder.
 func (r *Rebuilt) forgotten(offered []segment) (below uint64) {
 	for _, source := range r.sources {
 		end := source.floors.Forgotten
