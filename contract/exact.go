@@ -46,6 +46,7 @@ func encodeExactly[T any](ctx Context, value T) []byte {
 // requireExact is a function of its own so that only a value which is searched moves to the heap.
 func requireExact[T any](ctx Context, value T, encoded []byte) {
 	w := writing{text: encoded, typesJudged: fault.Follows(ctx.host, rule.TypesJudged)}
+	w.copiesJudged = fault.Follows(ctx.host, rule.CopiedWritersJudged)
 	if !fault.BeforeFormat4(ctx.host) && (!utf8.Valid(encoded) || !w.isExact(reflect.ValueOf(&value))) {
 		ctx.fail(Failed, reason.Inexact, fmt.Sprintf("%T", value))
 	}
@@ -73,12 +74,14 @@ func readable[T any](ctx Context, key string, record T) []byte {
 type writing struct {
 	text []byte
 	// typesJudged is set unless values must be tried for lost fields, as in format 4.
-	typesJudged bool
+	typesJudged  bool
+	copiesJudged bool
 }
 
 // keeps reports whether a value that writes itself has been written unchanged.
 func (w writing) keeps(v reflect.Value, as form) bool {
-	return !altersWhatItHolds(v, as, w.text) && (w.typesJudged || !dropsField(v, as))
+	return !altersWhatItHolds(v, as, w.text) && (w.typesJudged || !dropsField(v, as)) &&
+		(!w.copiesJudged || !writesOnlyEmbedded(v))
 }
 
 // isExact reports whether a value was written unchanged. It has been written, so it does not hold itself. The answer is

@@ -102,8 +102,12 @@ func encodeAny[T any](ctx Context, value T) []byte {
 
 // operand encodes the value for the host's next operation, unless that was done in an earlier run.
 func operand[T any](ctx Context, value T) []byte {
-	if ctx.host.Replaying() {
-		return nil
+	if !ctx.host.Replaying() {
+		return encodeExactly(ctx, value)
 	}
-	return encodeExactly(ctx, value)
+	// A type's own method may change its value, as a set that sorts itself does, so every run must call it alike.
+	if layoutOf(reflect.TypeFor[T]()).delicate && fault.Follows(ctx.host, rule.WritersReplayed) {
+		encodeExactly(ctx, value)
+	}
+	return nil
 }

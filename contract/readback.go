@@ -50,22 +50,23 @@ func isNothing(data any) bool {
 	return data == nil || (v.Kind() == reflect.Slice || v.Kind() == reflect.Map) && v.Len() == 0
 }
 
-// holdsHeir reports whether some struct in a type, at any depth, embeds a type that reads itself.
-func holdsHeir(t reflect.Type, seen map[reflect.Type]bool) bool {
+// holdsStruct reports whether some struct in a type, at any depth, is as wanted.
+func holdsStruct(t reflect.Type, wanted func(reflect.Type) bool, seen map[reflect.Type]bool) bool {
 	if seen[t] {
 		return false
 	}
 	if seen[t] = true; t.Kind() != reflect.Struct {
-		return slices.Contains(containerKinds, t.Kind()) && holdsHeir(t.Elem(), seen)
+		return slices.Contains(containerKinds, t.Kind()) && holdsStruct(t.Elem(), wanted, seen)
 	}
 	for f := range t.Fields() {
-		if holdsHeir(f.Type, seen) {
+		if holdsStruct(f.Type, wanted, seen) {
 			return true
 		}
 	}
-	return isHeir(t)
+	return wanted(t)
 }
 
+// isHeir reports whether a struct embeds a type that reads itself.
 func isHeir(t reflect.Type) bool {
 	for f := range t.Fields() {
 		if f.Anonymous && readerOf(indirect(f.Type), false) != "" {

@@ -69,6 +69,8 @@ type layout struct {
 	unread, unreadIn5 *loss
 	// heirs is set if only a value can show that: see readback.go.
 	heirs bool
+	// embedsWriters is the same for writing: see unwritten.go.
+	embedsWriters bool
 	// plain is nil for a type that is not.
 	plain *plain
 	// rivals is set if some struct in it has two fields of one name. Such a type is written by encoding/json, because the
@@ -111,7 +113,8 @@ func findLayout(t reflect.Type) *layout {
 		if s.rivals {
 			s.format2 = &layout{shape: (&shaper{begun: map[reflect.Type]*shape{}, takesFirst: true}).of(t)}
 		}
-		s.goType, s.loss, s.heirs = t, lossIn(t), holdsHeir(t, map[reflect.Type]bool{})
+		s.goType, s.loss, s.heirs = t, lossIn(t), holdsStruct(t, isHeir, map[reflect.Type]bool{})
+		s.embedsWriters = holdsStruct(t, hasEmbeddedWriter, map[reflect.Type]bool{})
 		known, _ = layouts.LoadOrStore(t, &s.layout)
 	}
 	return known.(*layout)
