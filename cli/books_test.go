@@ -82,6 +82,7 @@ func TestAPayeeKeepsItsBooks(t *testing.T) {
 
 	u.try("statement home/accounts/memo/first").exits(3).says("only a balance has a statement")
 	u.try("statement home/accounts/of/nobody").exits(3).says("there is no accounts/of/nobody")
+	u.run("statement %s --from 2020-01-01 --to 2020-01-01", key).says("period is empty")
 	u.try("statement %s --from yesterday", key).exits(2).says("--from", "a date such as")
 	u.try("statement %s --from 99999999", key).exits(3).says("ahead of the ledger")
 	u.try("statement %s --from 2021-01-01 --to 2020-01-01", key).exits(3).says("ends before it begins")
