@@ -81,7 +81,7 @@ type writing struct {
 // keeps reports whether a value that writes itself has been written unchanged.
 func (w writing) keeps(v reflect.Value, as form) bool {
 	return !altersWhatItHolds(v, as, w.text) && (w.typesJudged || !dropsField(v, as)) &&
-		(!w.copiesJudged || !writesOnlyEmbedded(v))
+		(!w.copiesJudged || !writesOnlyEmbedded(v, as))
 }
 
 // isExact reports whether a value was written unchanged. It has been written, so it does not hold itself. The answer is

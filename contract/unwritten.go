@@ -1,9 +1,6 @@
 package contract
 
-import (
-	"bytes"
-	"reflect"
-)
+import "reflect"
 
 // A method for writing that encodes a copy of its struct, as most do, still inherits the method of whatever that embeds, and so
 // writes nothing else. Its author has not chosen that. The sign of it is a struct that is written just as its embedded field is.
@@ -18,21 +15,26 @@ func hasEmbeddedWriter(t reflect.Type) bool {
 }
 
 // writesOnlyEmbedded reports whether a value that writes itself has lost a field in that way, at any depth.
-func writesOnlyEmbedded(v reflect.Value) bool {
-	s := stripper{entered: map[uintptr]bool{}}
+func writesOnlyEmbedded(v reflect.Value, as form) bool {
+	s := stripper{as: as, entered: map[uintptr]bool{}}
 	stripped := s.strip(v)
-	return s.changed && bytes.Equal(textOf(stripped), textOf(v))
+	return s.changed && s.textOf(stripped) == s.textOf(v)
 }
 
-// textOf returns nil for a value that cannot be written. A type's method need not expect one that its contract has not made.
-func textOf(v reflect.Value) (text []byte) {
+// textOf returns nothing for a value that cannot be written. A type's method need not expect one that its contract has not made.
+func (s *stripper) textOf(v reflect.Value) string {
 	defer func() { _ = recover() }()
-	text, _ = appendValue(nil, v, 0)
-	return text
+	return s.as.write(v)
+}
+
+func (s *stripper) readInto(v reflect.Value, text string) {
+	defer func() { _ = recover() }()
+	s.as.read(v, text)
 }
 
 // stripper copies a value without the fields that such structs leave out.
 type stripper struct {
+	as      form
 	entered map[uintptr]bool
 	changed bool
 }
@@ -76,20 +78,18 @@ func (s *stripper) strip(v reflect.Value) reflect.Value {
 
 func (s *stripper) stripFields(copied, v reflect.Value) {
 	t, giver := v.Type(), -1
-	var text []byte
+	var text string
 	if hasEmbeddedWriter(t) {
-		text = textOf(v)
+		text = s.textOf(v)
 	}
 	for f := range t.Fields() {
-		if text != nil && embedsWriter(f) && bytes.Equal(text, textOf(exposed(copied, f))) {
+		if text != "" && embedsWriter(f) && text == s.textOf(exposed(copied, f)) {
 			giver = f.Index[0]
 		}
 	}
-	read := reflect.Zero(t)
+	read := reflect.New(t).Elem()
 	if giver >= 0 {
-		if value, ok := readData(untyped(text), t, layoutOf(t).shape); ok {
-			read = value
-		}
+		s.readInto(read, text)
 	}
 	for f := range t.Fields() {
 		if !holdsData(f) || !f.IsExported() && !f.Anonymous {
@@ -97,7 +97,7 @@ func (s *stripper) stripFields(copied, v reflect.Value) {
 		}
 		// A field that the reader works out from the text is not lost.
 		member := exposed(copied, f)
-		if giver < 0 || f.Index[0] == giver || isEmpty(member) || isSame(member, exposed(pointerTo(read).Elem(), f)) {
+		if giver < 0 || f.Index[0] == giver || isEmpty(member) || isSame(member, exposed(read, f)) {
 			member.Set(s.strip(member))
 		} else {
 			member.SetZero()
