@@ -90,10 +90,10 @@ func (s *liveScan) changing(key string) {
 	}
 }
 
-// calling fetches a page before a call that runs beside the loop. If that call comes back and writes in the prefix, a later
-// fetch is not ordered with the write, and fails the tree.
+// calling fetches a page before a call that runs beside the loop, in format 5. If that call comes back and writes in the prefix,
+// a later fetch fails the tree there.
 func (s *liveScan) calling(beside bool) {
-	if beside && !s.stocked {
+	if beside && !s.stocked && !fault.Follows(s.host, rule.TouchesAreExact) {
 		s.fetch(scanPage - len(s.ahead))
 		s.stocked = true
 	}

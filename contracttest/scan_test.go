@@ -143,3 +143,52 @@ func TestALoopOverBalancesSeesItsOwnCredit(t *testing.T) {
 		t.Errorf("the balances came to %d", sum)
 	}
 }
+
+// The calls change the last two balances, long before the loop gets there.
+func TestALoopSeesTheWritesOfJustTheCallsThatItHasAwaited(t *testing.T) {
+	const (
+		funds contract.Balances                 = "f/"
+		notes contract.Records[int64]           = "n/"
+		raise contract.Remote[string, struct{}] = "a/go.raise"
+	)
+	add := func(ctx contract.Context, key string) (struct{}, error) {
+		funds.Credit(ctx, key, 1000)
+		notes.Put(ctx, key, 1001)
+		notes.Put(ctx, key+"-new", 0)
+		return struct{}{}, nil
+	}
+	sweep := func(ctx contract.Context, size int) (seen [3]int64, _ error) {
+		key := func(n int) string { return fmt.Sprintf("%03d", n) }
+		for n := range size {
+			funds.Open(ctx, key(n))
+			funds.Credit(ctx, key(n), 1)
+			notes.Put(ctx, key(n), 1)
+		}
+		for at, note := range notes.Scan(ctx, "", "") {
+			if seen[0], seen[1] = seen[0]+1, seen[1]+note; at != key(0) {
+				continue
+			}
+			for at, amount := range funds.Scan(ctx, "", "") {
+				if seen[2] += amount; at == key(0) {
+					raise.Start(ctx, key(size-1))
+					raise.Call(ctx, key(size-2))
+					funds.Credit(ctx, key(size-1), 5)
+				}
+			}
+		}
+		return seen, nil
+	}
+	methods := map[string]contract.Handler{
+		"raise": contract.Func(add, contract.CalledBy("a/go")), "sweep": contract.Func(sweep, contract.AnyMember),
+	}
+	contracts := []contract.Definition{{Name: "go", Version: 1, Program: contract.Native{Methods: methods}}}
+	for _, size := range []int64{3, 50, 250} {
+		network := contracttest.New(t, contracttest.Config{
+			Members: []string{"bob"}, Ledgers: []contracttest.Ledger{{Name: "a", Contracts: contracts}},
+		})
+		var seen [3]int64
+		if network.Call("a/go.sweep", size, "bob").MustCommit(&seen); seen != [3]int64{size + 1, size + 1000, size + 1005} {
+			t.Errorf("over %d keys, the count, the notes and the funds came to %v", size, seen)
+		}
+	}
+}

@@ -219,8 +219,9 @@ func TestBranchesClashOnlyIfOneWritesWhatTheOtherTouches(t *testing.T) {
 		// The scan goes on before the deletion, or after it.
 		"scan k start a [ delete k1 ] resume k k1":             "committed",
 		"scan k start a [ delete k1 ] call b [ ] resume k k1":  "committed",
-		"scan k start a [ delete k2 ] resume k k1":             clash,
-		"scan k start a [ delete k2 ] call b [ ] resume k k1":  clash,
+		"scan k start a [ delete k2 ] resume k k1":             "committed",
+		"scan k start a [ delete k2 ] call b [ ] resume k k1":  "committed",
+		"scan k start a [ delete k2 ] scan k":                  clash,
 		"start a [ delete k1 ] scan k start b [ ] resume k k2": clash,
 		"start b [ call a [ delete k1 ] ] scan k resume k k2":  clash,
 	} {

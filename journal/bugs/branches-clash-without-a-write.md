@@ -8,6 +8,6 @@
 
 **Fix.** From format 6 it is judged by use. A page reads only the keys after its start, a read for update is a read, and an `Open` that finds the balance need only follow its opening.
 
-**Cost.** A scan keeps one more key for each call that is started between its pages.
+**Cost.** A scan keeps the key after which it began.
 
 **Test.** `TestBranchesClashOnlyIfOneWritesWhatTheOtherTouches`.

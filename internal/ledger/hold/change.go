@@ -14,6 +14,22 @@ type change struct {
 	net int64
 }
 
+// over returns what has been written over a committed value, or else that value.
+func (c *change) over(committed Value) Value {
+	if c.written {
+		return c.provisional
+	}
+	return committed
+}
+
+// appliedTo returns what the change makes of a committed value.
+func (c *change) appliedTo(committed Value) Value {
+	if c.net != 0 {
+		return Balance(max(0, clampedSum(c.over(committed).Amount(), c.net))) // Only what a dry run has assumed can be out of range.
+	}
+	return c.over(committed)
+}
+
 // begin must come before anything is added to the change.
 func (h *Hold) begin() {
 	if h.votes != h.owner.Votes && (h.written || h.net != 0 || h.earlier != nil) {

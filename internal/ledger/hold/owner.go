@@ -93,6 +93,7 @@ type Hold struct {
 	change
 	// earlier is the change as it stood at the votes that were followed by another.
 	earlier []change
+	edits   []edit
 	// The lowest and highest that the running sum has been.
 	low, high       int64
 	debits, credits flow
@@ -113,7 +114,7 @@ type use struct {
 	after string
 }
 
-// touch is the latest use of a hold, in one mode, by one segment. A scan that goes on after a call leaves one for each step.
+// touch is the latest use of a hold, in one mode, by one segment.
 type touch struct {
 	tree.Step
 	use
@@ -164,17 +165,12 @@ func (h *Hold) TouchedBy(path string) bool {
 }
 
 // value is the key as its holder sees it.
-func (h *Hold) value() Value {
-	if h.net != 0 {
-		return Balance(max(0, clampedSum(h.entry.base(h).Amount(), h.net))) // Only what a dry run has assumed can be out of range.
-	}
-	return h.entry.base(h)
-}
+func (h *Hold) value() Value { return h.appliedTo(h.entry.committed) }
 
 // base is the key as a tree sees it, before its reservations.
 func (e *entry) base(own *Hold) Value {
-	if own != nil && own.written {
-		return own.provisional
+	if own != nil {
+		return own.over(e.committed)
 	}
 	return e.committed
 }
@@ -195,9 +191,6 @@ func (t *Table) setModes(h *Hold, modes Mode) {
 func (h *Hold) touch(step tree.Step, u use) {
 	for i := len(h.touches) - 1; i >= 0; i-- {
 		if old := &h.touches[i]; old.mode == u.mode && old.Path == step.Path {
-			if old.Step != step && old.after < u.after {
-				break
-			}
 			old.Step, old.after = step, min(old.after, u.after)
 			return
 		}

@@ -80,12 +80,22 @@ type Found struct {
 // once it has read more than room bytes.
 func (t *Table) Scan(owner *Owner, at tree.Position, prefix, after string, limit, room int) ([]Found, Verdict) {
 	e, own := t.find(owner, Target{Key: prefix, Prefix: true})
-	if _, verdict := t.acquireFor(use{Shared, after}, owner, at, e, own, Shared, 0); verdict != Granted {
+	if own.resumes(at, after) {
+		t.count(len(owner.holds))
+	} else if _, verdict := t.acquireFor(use{Shared, after}, owner, at, e, own, Shared, 0); verdict != Granted {
 		return nil, verdict
 	}
 	seen := map[string]Value{}
 	for _, h := range owner.holds {
-		if !h.written && h.net == 0 || h.Key() <= after || !strings.HasPrefix(h.Key(), prefix) {
+		if h.Key() <= after || !strings.HasPrefix(h.Key(), prefix) {
+			continue
+		}
+		t.count(len(h.edits) / touchesPerWork)
+		changed, fits := h.changeAt(at)
+		if !fits {
+			return nil, Unordered
+		}
+		if !changed.written && changed.net == 0 {
 			continue
 		}
 		if h.modes == Reserved {
@@ -93,7 +103,7 @@ func (t *Table) Scan(owner *Owner, at tree.Position, prefix, after string, limit
 				return nil, verdict
 			}
 		}
-		seen[h.Key()] = h.value()
+		seen[h.Key()] = changed.appliedTo(h.entry.committed)
 	}
 	t.count(scannedWork / 4 * len(seen))
 	wanted := limit

@@ -17,7 +17,10 @@ func (o *Owner) Save() (holds []*ledgerpb.Hold, waits []*ledgerpb.Wait) {
 			saved.Stretches = append(saved.Stretches, h.stretches[i].saved())
 		}
 		for _, c := range h.earlier {
-			saved.Earlier = append(saved.Earlier, &ledgerpb.Change{Votes: c.votes, Written: c.written, Value: c.provisional, Net: c.net})
+			saved.Earlier = append(saved.Earlier, c.saved())
+		}
+		for _, e := range h.edits {
+			saved.Edits = append(saved.Edits, &ledgerpb.Edit{Path: []byte(e.Path), Started: uint32(e.Started), Before: e.before.saved()})
 		}
 		if o.Private {
 			saved.Seen = h.entry.committed
@@ -38,6 +41,14 @@ func (o *Owner) Save() (holds []*ledgerpb.Hold, waits []*ledgerpb.Wait) {
 	return holds, waits
 }
 
+func (c *change) saved() *ledgerpb.Change {
+	return &ledgerpb.Change{Votes: c.votes, Written: c.written, Value: c.provisional, Net: c.net}
+}
+
+func restoreChange(c *ledgerpb.Change) change {
+	return change{c.GetVotes(), c.GetWritten(), c.GetValue(), c.GetNet()}
+}
+
 // Restore gives a new owner what Save returned.
 func (t *Table) Restore(owner *Owner, holds []*ledgerpb.Hold, waits []*ledgerpb.Wait) {
 	for _, saved := range holds {
@@ -48,7 +59,10 @@ func (t *Table) Restore(owner *Owner, holds []*ledgerpb.Hold, waits []*ledgerpb.
 		h := t.attach(owner, e, saved.SinceMs)
 		h.change = change{votes: saved.Votes, written: saved.Written, provisional: saved.Value}
 		for _, c := range saved.Earlier {
-			h.earlier = append(h.earlier, change{c.Votes, c.Written, c.Value, c.Net})
+			h.earlier = append(h.earlier, restoreChange(c))
+		}
+		for _, e := range saved.Edits {
+			h.edits = append(h.edits, edit{tree.Step{Path: string(e.Path), Started: int(e.Started)}, restoreChange(e.Before)})
 		}
 		t.setModes(h, Mode(saved.Modes))
 		h.reserve(saved.Net, saved.Low, saved.High)

@@ -234,6 +234,9 @@ func (t *Table) grant(owner *Owner, at tree.Position, e *entry, own *Hold, mode 
 	}
 	t.setModes(own, own.modes|mode)
 	own.touch(at.Step, u)
+	if owner.scanned && u.mode != Shared && rule.TouchesAreExact.In(t.Format) {
+		own.noteEdit(at.Step)
+	}
 	t.count(len(own.touches) / touchesPerWork)
 	return own
 }

@@ -2214,8 +2214,9 @@ type Hold struct {
 	Stretches []*Stretch `protobuf:"bytes,66,rep,name=stretches,proto3" json:"stretches,omitempty"`
 	Raced     bool       `protobuf:"varint,67,opt,name=raced,proto3" json:"raced,omitempty"`
 	// How far low and high go beyond the sums that the tree has reached.
-	SpareLow      int64 `protobuf:"zigzag64,68,opt,name=spare_low,json=spareLow,proto3" json:"spare_low,omitempty"`
-	SpareHigh     int64 `protobuf:"zigzag64,69,opt,name=spare_high,json=spareHigh,proto3" json:"spare_high,omitempty"`
+	SpareLow      int64   `protobuf:"zigzag64,68,opt,name=spare_low,json=spareLow,proto3" json:"spare_low,omitempty"`
+	SpareHigh     int64   `protobuf:"zigzag64,69,opt,name=spare_high,json=spareHigh,proto3" json:"spare_high,omitempty"`
+	Edits         []*Edit `protobuf:"bytes,70,rep,name=edits,proto3" json:"edits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2383,6 +2384,74 @@ func (x *Hold) GetSpareHigh() int64 {
 	return 0
 }
 
+func (x *Hold) GetEdits() []*Edit {
+	if x != nil {
+		return x.Edits
+	}
+	return nil
+}
+
+// Edit is what a tree had done to a key before one step of a segment changed it.
+type Edit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Started       uint32                 `protobuf:"varint,2,opt,name=started,proto3" json:"started,omitempty"`
+	Before        *Change                `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Edit) Reset() {
+	*x = Edit{}
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Edit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Edit) ProtoMessage() {}
+
+func (x *Edit) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Edit.ProtoReflect.Descriptor instead.
+func (*Edit) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Edit) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Edit) GetStarted() uint32 {
+	if x != nil {
+		return x.Started
+	}
+	return 0
+}
+
+func (x *Edit) GetBefore() *Change {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
 // Stretch is what one segment has done to a balance between two of its calls.
 type Stretch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2397,7 +2466,7 @@ type Stretch struct {
 
 func (x *Stretch) Reset() {
 	*x = Stretch{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[12]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +2478,7 @@ func (x *Stretch) String() string {
 func (*Stretch) ProtoMessage() {}
 
 func (x *Stretch) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[12]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +2491,7 @@ func (x *Stretch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
 func (*Stretch) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Stretch) GetPath() []byte {
@@ -2476,7 +2545,7 @@ type Side struct {
 
 func (x *Side) Reset() {
 	*x = Side{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[13]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2557,7 @@ func (x *Side) String() string {
 func (*Side) ProtoMessage() {}
 
 func (x *Side) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[13]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2570,7 @@ func (x *Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Side.ProtoReflect.Descriptor instead.
 func (*Side) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Side) GetMoved() bool {
@@ -2567,7 +2636,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[14]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2648,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[14]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2661,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Flow) GetTotal() uint64 {
@@ -2636,7 +2705,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[15]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2717,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[15]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2730,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Change) GetVotes() uint32 {
@@ -2705,7 +2774,7 @@ type Touch struct {
 
 func (x *Touch) Reset() {
 	*x = Touch{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2786,7 @@ func (x *Touch) String() string {
 func (*Touch) ProtoMessage() {}
 
 func (x *Touch) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2799,7 @@ func (x *Touch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Touch.ProtoReflect.Descriptor instead.
 func (*Touch) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Touch) GetPath() []byte {
@@ -2776,7 +2845,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2857,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2870,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{17}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Wait) GetKey() string {
@@ -2873,7 +2942,7 @@ type Committed struct {
 
 func (x *Committed) Reset() {
 	*x = Committed{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[18]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +2954,7 @@ func (x *Committed) String() string {
 func (*Committed) ProtoMessage() {}
 
 func (x *Committed) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[18]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2898,7 +2967,7 @@ func (x *Committed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committed.ProtoReflect.Descriptor instead.
 func (*Committed) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{18}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Committed) GetSerial() uint64 {
@@ -2973,7 +3042,7 @@ type Lane struct {
 
 func (x *Lane) Reset() {
 	*x = Lane{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[19]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3054,7 @@ func (x *Lane) String() string {
 func (*Lane) ProtoMessage() {}
 
 func (x *Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[19]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +3067,7 @@ func (x *Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lane.ProtoReflect.Descriptor instead.
 func (*Lane) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{19}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Lane) GetSource() string {
@@ -3055,7 +3124,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[20]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3136,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[20]
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3149,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{20}
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Request) GetPriority() int64 {
@@ -3377,7 +3446,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x14\n" +
 	"\x05votes\x18\x04 \x01(\rR\x05votes\x12\x18\n" +
-	"\aparties\x18\x05 \x03(\tR\aparties\"\xd1\x04\n" +
+	"\aparties\x18\x05 \x03(\tR\aparties\"\x81\x05\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\bR\x06prefix\x12\x14\n" +
@@ -3399,7 +3468,12 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05raced\x18C \x01(\bR\x05raced\x12\x1b\n" +
 	"\tspare_low\x18D \x01(\x12R\bspareLow\x12\x1d\n" +
 	"\n" +
-	"spare_high\x18E \x01(\x12R\tspareHigh\"\xb1\x01\n" +
+	"spare_high\x18E \x01(\x12R\tspareHigh\x12.\n" +
+	"\x05edits\x18F \x03(\v2\x18.calltree.ledger.v1.EditR\x05edits\"h\n" +
+	"\x04Edit\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
+	"\astarted\x18\x02 \x01(\rR\astarted\x122\n" +
+	"\x06before\x18\x03 \x01(\v2\x1a.calltree.ledger.v1.ChangeR\x06before\"\xb1\x01\n" +
 	"\aStretch\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\rR\astarted\x12\x12\n" +
@@ -3480,7 +3554,7 @@ func file_calltree_ledger_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_ledger_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_calltree_ledger_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_calltree_ledger_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(Turn)(0),                    // 0: calltree.ledger.v1.Turn
 	(*Saved)(nil),                // 1: calltree.ledger.v1.Saved
@@ -3495,98 +3569,101 @@ var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*Child)(nil),                // 10: calltree.ledger.v1.Child
 	(*Emitted)(nil),              // 11: calltree.ledger.v1.Emitted
 	(*Hold)(nil),                 // 12: calltree.ledger.v1.Hold
-	(*Stretch)(nil),              // 13: calltree.ledger.v1.Stretch
-	(*Side)(nil),                 // 14: calltree.ledger.v1.Side
-	(*Flow)(nil),                 // 15: calltree.ledger.v1.Flow
-	(*Change)(nil),               // 16: calltree.ledger.v1.Change
-	(*Touch)(nil),                // 17: calltree.ledger.v1.Touch
-	(*Wait)(nil),                 // 18: calltree.ledger.v1.Wait
-	(*Committed)(nil),            // 19: calltree.ledger.v1.Committed
-	(*Lane)(nil),                 // 20: calltree.ledger.v1.Lane
-	(*Request)(nil),              // 21: calltree.ledger.v1.Request
-	(*Retention)(nil),            // 22: calltree.ledger.v1.Retention
-	(*wire.ValidatorSet)(nil),    // 23: calltree.v1.ValidatorSet
-	(*wire.Rotation)(nil),        // 24: calltree.v1.Rotation
-	(*wire.Certificate)(nil),     // 25: calltree.v1.Certificate
-	(*wire.Member)(nil),          // 26: calltree.v1.Member
-	(*wire.Limits)(nil),          // 27: calltree.v1.Limits
-	(*wire.ContractVersion)(nil), // 28: calltree.v1.ContractVersion
-	(*wire.Activation)(nil),      // 29: calltree.v1.Activation
-	(*wire.Validator)(nil),       // 30: calltree.v1.Validator
-	(*wire.CutState)(nil),        // 31: calltree.v1.CutState
-	(*wire.Placement)(nil),       // 32: calltree.v1.Placement
-	(*Fates)(nil),                // 33: calltree.ledger.v1.Fates
-	(*Records)(nil),              // 34: calltree.ledger.v1.Records
-	(*Restart)(nil),              // 35: calltree.ledger.v1.Restart
-	(*Standing)(nil),             // 36: calltree.ledger.v1.Standing
-	(*Done)(nil),                 // 37: calltree.ledger.v1.Done
-	(*Missed)(nil),               // 38: calltree.ledger.v1.Missed
-	(*Tree)(nil),                 // 39: calltree.ledger.v1.Tree
-	(*wire.PlannedHold)(nil),     // 40: calltree.v1.PlannedHold
-	(*Call)(nil),                 // 41: calltree.ledger.v1.Call
-	(*wire.Fault)(nil),           // 42: calltree.v1.Fault
+	(*Edit)(nil),                 // 13: calltree.ledger.v1.Edit
+	(*Stretch)(nil),              // 14: calltree.ledger.v1.Stretch
+	(*Side)(nil),                 // 15: calltree.ledger.v1.Side
+	(*Flow)(nil),                 // 16: calltree.ledger.v1.Flow
+	(*Change)(nil),               // 17: calltree.ledger.v1.Change
+	(*Touch)(nil),                // 18: calltree.ledger.v1.Touch
+	(*Wait)(nil),                 // 19: calltree.ledger.v1.Wait
+	(*Committed)(nil),            // 20: calltree.ledger.v1.Committed
+	(*Lane)(nil),                 // 21: calltree.ledger.v1.Lane
+	(*Request)(nil),              // 22: calltree.ledger.v1.Request
+	(*Retention)(nil),            // 23: calltree.ledger.v1.Retention
+	(*wire.ValidatorSet)(nil),    // 24: calltree.v1.ValidatorSet
+	(*wire.Rotation)(nil),        // 25: calltree.v1.Rotation
+	(*wire.Certificate)(nil),     // 26: calltree.v1.Certificate
+	(*wire.Member)(nil),          // 27: calltree.v1.Member
+	(*wire.Limits)(nil),          // 28: calltree.v1.Limits
+	(*wire.ContractVersion)(nil), // 29: calltree.v1.ContractVersion
+	(*wire.Activation)(nil),      // 30: calltree.v1.Activation
+	(*wire.Validator)(nil),       // 31: calltree.v1.Validator
+	(*wire.CutState)(nil),        // 32: calltree.v1.CutState
+	(*wire.Placement)(nil),       // 33: calltree.v1.Placement
+	(*Fates)(nil),                // 34: calltree.ledger.v1.Fates
+	(*Records)(nil),              // 35: calltree.ledger.v1.Records
+	(*Restart)(nil),              // 36: calltree.ledger.v1.Restart
+	(*Standing)(nil),             // 37: calltree.ledger.v1.Standing
+	(*Done)(nil),                 // 38: calltree.ledger.v1.Done
+	(*Missed)(nil),               // 39: calltree.ledger.v1.Missed
+	(*Tree)(nil),                 // 40: calltree.ledger.v1.Tree
+	(*wire.PlannedHold)(nil),     // 41: calltree.v1.PlannedHold
+	(*Call)(nil),                 // 42: calltree.ledger.v1.Call
+	(*wire.Fault)(nil),           // 43: calltree.v1.Fault
 }
 var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	2,  // 0: calltree.ledger.v1.Saved.chain:type_name -> calltree.ledger.v1.Chain
 	3,  // 1: calltree.ledger.v1.Saved.clock:type_name -> calltree.ledger.v1.Clock
 	4,  // 2: calltree.ledger.v1.Saved.charter:type_name -> calltree.ledger.v1.Charter
-	22, // 3: calltree.ledger.v1.Saved.retention:type_name -> calltree.ledger.v1.Retention
+	23, // 3: calltree.ledger.v1.Saved.retention:type_name -> calltree.ledger.v1.Retention
 	5,  // 4: calltree.ledger.v1.Saved.streams:type_name -> calltree.ledger.v1.Stream
 	7,  // 5: calltree.ledger.v1.Saved.presences:type_name -> calltree.ledger.v1.Presence
-	19, // 6: calltree.ledger.v1.Saved.committed:type_name -> calltree.ledger.v1.Committed
-	20, // 7: calltree.ledger.v1.Saved.lanes:type_name -> calltree.ledger.v1.Lane
-	23, // 8: calltree.ledger.v1.Charter.validators:type_name -> calltree.v1.ValidatorSet
-	24, // 9: calltree.ledger.v1.Charter.rotation:type_name -> calltree.v1.Rotation
-	23, // 10: calltree.ledger.v1.Charter.previous:type_name -> calltree.v1.ValidatorSet
-	25, // 11: calltree.ledger.v1.Charter.handovers:type_name -> calltree.v1.Certificate
-	26, // 12: calltree.ledger.v1.Charter.members:type_name -> calltree.v1.Member
-	27, // 13: calltree.ledger.v1.Charter.limits:type_name -> calltree.v1.Limits
-	28, // 14: calltree.ledger.v1.Charter.contracts:type_name -> calltree.v1.ContractVersion
-	29, // 15: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
-	28, // 16: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
-	28, // 17: calltree.ledger.v1.Charter.cancelled:type_name -> calltree.v1.ContractVersion
-	30, // 18: calltree.ledger.v1.Charter.observers:type_name -> calltree.v1.Validator
-	28, // 19: calltree.ledger.v1.Charter.skipped_versions:type_name -> calltree.v1.ContractVersion
-	31, // 20: calltree.ledger.v1.Charter.cut:type_name -> calltree.v1.CutState
-	32, // 21: calltree.ledger.v1.Charter.sites:type_name -> calltree.v1.Placement
-	23, // 22: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
-	25, // 23: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
+	20, // 6: calltree.ledger.v1.Saved.committed:type_name -> calltree.ledger.v1.Committed
+	21, // 7: calltree.ledger.v1.Saved.lanes:type_name -> calltree.ledger.v1.Lane
+	24, // 8: calltree.ledger.v1.Charter.validators:type_name -> calltree.v1.ValidatorSet
+	25, // 9: calltree.ledger.v1.Charter.rotation:type_name -> calltree.v1.Rotation
+	24, // 10: calltree.ledger.v1.Charter.previous:type_name -> calltree.v1.ValidatorSet
+	26, // 11: calltree.ledger.v1.Charter.handovers:type_name -> calltree.v1.Certificate
+	27, // 12: calltree.ledger.v1.Charter.members:type_name -> calltree.v1.Member
+	28, // 13: calltree.ledger.v1.Charter.limits:type_name -> calltree.v1.Limits
+	29, // 14: calltree.ledger.v1.Charter.contracts:type_name -> calltree.v1.ContractVersion
+	30, // 15: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
+	29, // 16: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
+	29, // 17: calltree.ledger.v1.Charter.cancelled:type_name -> calltree.v1.ContractVersion
+	31, // 18: calltree.ledger.v1.Charter.observers:type_name -> calltree.v1.Validator
+	29, // 19: calltree.ledger.v1.Charter.skipped_versions:type_name -> calltree.v1.ContractVersion
+	32, // 20: calltree.ledger.v1.Charter.cut:type_name -> calltree.v1.CutState
+	33, // 21: calltree.ledger.v1.Charter.sites:type_name -> calltree.v1.Placement
+	24, // 22: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
+	26, // 23: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
 	6,  // 24: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
-	33, // 25: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
-	25, // 26: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
-	25, // 27: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
-	34, // 28: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
-	34, // 29: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
-	35, // 30: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
-	23, // 31: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
-	36, // 32: calltree.ledger.v1.Stream.standing:type_name -> calltree.ledger.v1.Standing
-	37, // 33: calltree.ledger.v1.Stream.done:type_name -> calltree.ledger.v1.Done
-	38, // 34: calltree.ledger.v1.Stream.missed:type_name -> calltree.ledger.v1.Missed
-	38, // 35: calltree.ledger.v1.Stream.own_missed:type_name -> calltree.ledger.v1.Missed
-	39, // 36: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	34, // 25: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
+	26, // 26: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
+	26, // 27: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
+	35, // 28: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
+	35, // 29: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
+	36, // 30: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
+	24, // 31: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
+	37, // 32: calltree.ledger.v1.Stream.standing:type_name -> calltree.ledger.v1.Standing
+	38, // 33: calltree.ledger.v1.Stream.done:type_name -> calltree.ledger.v1.Done
+	39, // 34: calltree.ledger.v1.Stream.missed:type_name -> calltree.ledger.v1.Missed
+	39, // 35: calltree.ledger.v1.Stream.own_missed:type_name -> calltree.ledger.v1.Missed
+	40, // 36: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
 	9,  // 37: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
 	12, // 38: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	18, // 39: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	19, // 39: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
 	11, // 40: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
 	8,  // 41: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	40, // 42: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
-	41, // 43: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	41, // 42: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
+	42, // 43: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
 	10, // 44: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	42, // 45: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
+	43, // 45: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
 	0,  // 46: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
-	17, // 47: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	16, // 48: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	15, // 49: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
-	15, // 50: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
-	13, // 51: calltree.ledger.v1.Hold.stretches:type_name -> calltree.ledger.v1.Stretch
-	14, // 52: calltree.ledger.v1.Stretch.debits:type_name -> calltree.ledger.v1.Side
-	14, // 53: calltree.ledger.v1.Stretch.credits:type_name -> calltree.ledger.v1.Side
-	21, // 54: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	18, // 47: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	17, // 48: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	16, // 49: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
+	16, // 50: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
+	14, // 51: calltree.ledger.v1.Hold.stretches:type_name -> calltree.ledger.v1.Stretch
+	13, // 52: calltree.ledger.v1.Hold.edits:type_name -> calltree.ledger.v1.Edit
+	17, // 53: calltree.ledger.v1.Edit.before:type_name -> calltree.ledger.v1.Change
+	15, // 54: calltree.ledger.v1.Stretch.debits:type_name -> calltree.ledger.v1.Side
+	15, // 55: calltree.ledger.v1.Stretch.credits:type_name -> calltree.ledger.v1.Side
+	22, // 56: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }
@@ -3604,7 +3681,7 @@ func file_calltree_ledger_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_state_proto_rawDesc), len(file_calltree_ledger_v1_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
