@@ -217,3 +217,21 @@ func TestASourceIsJudgedByTheFormatThatDeploysIt(t *testing.T) {
 		}
 	}
 }
+
+func TestADryRunProbesNoHiddenKeyWhileRawIDsAreUnlocated(t *testing.T) {
+	w := newWorld(t, "a secret/1 {}", nil)
+	w.runIn(2)
+	w.runIn(3)
+	w.runIn(limits.Format)
+	rehearse := func(want string, ids ...string) {
+		for _, id := range ids {
+			delete(w.outcomes, id)
+			w.submit(asDryRun(w.fresh(id, "a", "claim"), true))
+			w.wantEnding(id, want)
+		}
+	}
+	rehearse("refused conflict at a: contract s ran before ids were escaped", "secret/1", "secret/2")
+	rehearse("rehearsed", "public/1", "secret3")
+	w.activateWith(1, underPaid)
+	rehearse("rehearsed", "secret/1", "secret/2")
+}

@@ -36,7 +36,7 @@ func (h *host) add(key string, amount int64) hold.Verdict {
 	switch {
 	case h.mayNotJudge(full):
 		return h.assume(full, amount)
-	case h.Follows(rule.RivalsWeighed) && h.segment.rootGivesTurns():
+	case h.Follows(rule.RivalsWeighed) && h.segment.rootHas(rule.BranchesTakeTurns):
 		return h.addBesideRivals(key, amount)
 	case call.InTurn || !rule.BranchesTakeTurns.In(call.Format):
 		return holds.Add(h.owner(), h.at, full, amount)
@@ -44,9 +44,10 @@ func (h *host) add(key string, amount int64) hold.Verdict {
 	return holds.AddInAnyOrder(h.owner(), h.at, full, amount)
 }
 
-func (s *segment) rootGivesTurns() bool {
+// rootHas reports whether a segment's root is known to follow a rule.
+func (s *segment) rootHas(r rule.Rule) bool {
 	p := s.presence
-	return rule.BranchesTakeTurns.In(s.Call.Format) || p.isRoot() || p.forest.root.has(rule.BranchesTakeTurns)
+	return r.In(s.Call.Format) || p.isRoot() || p.forest.root.has(r)
 }
 
 // addBesideRivals also weighs the changes of a call that has come by a ledger of format 4, and so can never be given a turn.

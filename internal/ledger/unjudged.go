@@ -3,7 +3,10 @@ package ledger
 import (
 	"slices"
 
+	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/hold"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
@@ -16,16 +19,27 @@ import (
 // mayNotJudge reports whether a key is a committed balance that this dry run must learn nothing about.
 func (h *host) mayNotJudge(key string) bool {
 	l, t := h.ledger, h.segment.presence.Tree
-	if !t.DryRun || !rule.HiddenNotJudged.In(h.segment.Call.Format) {
+	if !t.DryRun || !rule.HiddenNotJudged.In(h.segment.Call.Format) && !l.has(rule.HiddenNeverJudged) {
 		return false
 	}
-	reads := func(signer string) bool { return l.members[signer] != nil && l.mayRead(signer, key) }
-	return l.holds.IsCommittedBalance(h.owner(), key) && !slices.ContainsFunc(t.Signers, reads)
+	return l.holds.IsCommittedBalance(h.owner(), key) && h.isHidden(key)
 }
 
+// isHidden reports whether none of the tree's signers may read a key.
+func (h *host) isHidden(key string) bool {
+	reads := func(signer string) bool { return h.ledger.members[signer] != nil && h.ledger.mayRead(signer, key) }
+	return !slices.ContainsFunc(h.Signers(), reads)
+}
+
+// assume refuses a debit if the root could not say that it was not judged. It lets a credit pass unsaid, since nearly every
+// payment has one, and only an overflow could fail it.
 func (h *host) assume(key string, amount int64) hold.Verdict {
-	p := h.segment.presence
-	p.UnjudgedDebit, p.UnjudgedCredit = p.UnjudgedDebit || amount < 0, p.UnjudgedCredit || amount > 0
+	switch p := h.segment.presence; {
+	case h.segment.rootHas(rule.HiddenNotJudged):
+		p.UnjudgedDebit, p.UnjudgedCredit = p.UnjudgedDebit || amount < 0, p.UnjudgedCredit || amount > 0
+	case amount < 0:
+		h.reject(contract.Conflict, reason.RootTooOld, h.ledger.name, p.Tree.Root)
+	}
 	return h.ledger.holds.Assume(h.owner(), h.at, key, amount)
 }
 
@@ -51,5 +65,9 @@ func (l *Ledger) rehearsalTrace(p *presence) []byte {
 	if len(p.Attempt.Unjudged) == 0 {
 		return p.Trace
 	}
-	return append(encode(&wire.Trace{Spans: []*wire.Span{{Method: p.Attempt.Method, Holds: p.Attempt.Unjudged}}}), p.Trace...)
+	caveat := &wire.Span{Method: p.Attempt.Method, Holds: p.Attempt.Unjudged}
+	if l.has(rule.UnjudgedDrawn) { // A program that does not know this span then shows it as the root's last call.
+		caveat.Path, caveat.Method = []byte{limits.FanOut}, "NOT JUDGED: the real call may still be rejected"
+	}
+	return append(encode(&wire.Trace{Spans: []*wire.Span{caveat}}), p.Trace...)
 }

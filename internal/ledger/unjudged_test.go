@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/trace"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
 
@@ -70,5 +72,38 @@ func TestADryRunWhoseBranchesCompeteTakesTurnsInItsNextAttempt(t *testing.T) {
 		w := newWorld(t, "b f 10", nil)
 		w.insistIn(0, asDryRun(w.fresh("t", "a", script), sealed))
 		w.wantEnding("t", fmt.Sprintf("t#%d rehearsed", attempts))
+	}
+}
+
+func TestALedgerOfFormat4LetsNoDryRunMeasureAHiddenBalance(t *testing.T) {
+	for _, c := range []struct{ root, script, want, unjudged string }{
+		{"a", "call c [ call a [ add secret -%d ] ]", "rehearsed", "{[a] []}"},
+		{"b", "call c [ call a [ add secret -%d ] ]", "rehearsed", "{[a] []}"},
+		{"c", "call a [ add secret -%d ]", "c cannot say that this was not judged", ""},
+		{"c", "call a [ add secret 9223372036854775787 add secret %d ]", "rehearsed", ""},
+	} {
+		for _, amount := range []int{10, 11} {
+			w := newWorldOfFormatFour(t, "a secret 10")
+			must(0, w.ledger("a").Upgrade(w.nowMs))
+			must(0, w.ledger("b").Upgrade(w.nowMs))
+			w.settle()
+			w.submit(asDryRun(w.fresh("t", c.root, fmt.Sprintf(c.script, amount)), true))
+			if w.wantEnding("t", c.want); w.unjudged("t") != c.unjudged {
+				t.Errorf("%s left %q unjudged", c.script, w.unjudged("t"))
+			}
+		}
+	}
+}
+
+// Release 397c831 draws one span for each path, and knows no other kind of span.
+func TestAProgramThatOnlyDrawsTheTreeShowsWhatWasNotJudged(t *testing.T) {
+	w := newWorld(t, "a secret 10", nil)
+	w.submit(asDryRun(w.fresh("t", "a", "add secret -11 "+strings.Repeat("start a [ ] ", limits.FanOut)), true))
+	w.wantEnding("t", "rehearsed")
+	spans, drawn := new(wire.Trace), ""
+	must(0, spans.UnmarshalVT(w.outcomes["t"].Trace))
+	trace.Tree(w.outcomes["t"], spans.Spans).Draw(func(label string, s *trace.Segment) { drawn += fmt.Sprintln(label, s.Holds) })
+	if !strings.Contains(drawn, "NOT JUDGED") || !strings.Contains(drawn, "unjudged debit") {
+		t.Errorf("the tree is drawn as\n%s", drawn)
 	}
 }
