@@ -206,6 +206,9 @@ func (l *Ledger) reviewWait(waiter *hold.Waiter, pressed *hold.Group) *wire.Faul
 		}
 		return nil
 	}
+	if l.yieldsToLater(waiter) {
+		return l.fault(contract.Conflict, reason.LineTooLong, waiter.Key())
+	}
 	waited := l.clock.ActiveMs - waiter.SinceMs
 	for _, blocker := range l.holds.Blockers(waiter) {
 		if root := l.streams[blocker.Root]; root != nil && root.absent() {

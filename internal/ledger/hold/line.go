@@ -103,3 +103,15 @@ func (e *entry) foremost() (foremost []*Waiter) {
 	slices.SortFunc(foremost, (*Waiter).compare)
 	return foremost
 }
+
+// LastBehind returns the last of each line for a waiter's key, if that is younger and could not share the lock.
+func (w *Waiter) LastBehind() (behind []*Waiter) {
+	for i, each := range w.entry.lines.byMode {
+		if each != nil && w.Mode.conflicts()&(1<<i) != 0 {
+			if last, _ := each.Max(); last.Owner.Compare(w.Owner.Age) > 0 {
+				behind = append(behind, last)
+			}
+		}
+	}
+	return behind
+}

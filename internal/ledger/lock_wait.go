@@ -1,0 +1,23 @@
+package ledger
+
+import (
+	"slices"
+
+	"harbourline.example/calltree/internal/ledger/hold"
+	"harbourline.example/calltree/internal/protocol/rule"
+)
+
+// A lock serves the oldest first. If it is offered more than it can serve, its line would grow until each tree got it just before
+// its deadline, and none would commit. So a tree that has waited for longer than it has left gives way, if the last in the line
+// has waited under half as long. A burst that arrived together is thus served to the end of its time.
+//
+// The retry keeps its age, so it goes to the front with all its time, and no call starves. A tree that has borrowed an
+// age keeps its place, since others wait for its funds.
+
+// yieldsToLater is for a waiter for a lock.
+func (l *Ledger) yieldsToLater(waiter *hold.Waiter) bool {
+	p, waited := l.presenceOf(waiter.Owner.Root, waiter.Owner.Serial), l.clock.ActiveMs-waiter.SinceMs
+	isFresh := func(last *hold.Waiter) bool { return 2*(l.clock.ActiveMs-last.SinceMs) < waited }
+	return l.has(rule.LateWaitersYield) && waited > l.leftMs(p) && p.LentPriority == 0 &&
+		slices.ContainsFunc(waiter.LastBehind(), isFresh)
+}
