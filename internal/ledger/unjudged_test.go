@@ -87,9 +87,9 @@ func TestALedgerOfFormat4LetsNoDryRunMeasureAHiddenBalance(t *testing.T) {
 			must(0, w.ledger("a").Upgrade(w.nowMs))
 			must(0, w.ledger("b").Upgrade(w.nowMs))
 			w.settle()
-			w.submit(asDryRun(w.fresh("t", c.root, fmt.Sprintf(c.script, amount)), true))
-			if w.wantEnding("t", c.want); w.unjudged("t") != c.unjudged {
-				t.Errorf("%s left %q unjudged", c.script, w.unjudged("t"))
+			w.submit(asDryRun(w.fresh("probe", c.root, fmt.Sprintf(c.script, amount)), true))
+			if w.wantEnding("probe", c.want); w.unjudged("probe") != c.unjudged {
+				t.Errorf("%s left %q unjudged", c.script, w.unjudged("probe"))
 			}
 		}
 	}
