@@ -57,6 +57,8 @@ Each Go test was seen to fail without its fix. The shared ports have no test of 
 | [padded-handover-of-a-large-ledger](bugs/padded-handover-of-a-large-ledger.md), [unpaid-levelling](bugs/unpaid-levelling.md) | rules of format 6 |
 | [newcomer-waits-for-withheld-certificate](bugs/newcomer-waits-for-withheld-certificate.md), [newcomer-leads-after-two-changes-of-size](bugs/newcomer-leads-after-two-changes-of-size.md) | in every format |
 | [two-rotations-depose-honest-leader](bugs/two-rotations-depose-honest-leader.md) | it had several causes |
+| [liars-slow-their-ledger](bugs/liars-slow-their-ledger.md) | the debt for excused delays |
+| [leader-cut-off-from-ledgers-stays](bugs/leader-cut-off-from-ledgers-stays.md) | by a rule of our own, which needs no new message |
 
 ### In e06120f6, and taken up with others of their kind
 
@@ -72,8 +74,7 @@ the replaced ledgers that do not meet again, and late decisions under slow clock
 | --- | --- |
 | `hot-record-commits-fall-to-zero` | a pace for each line of waiters, which needs a rule and a field in checkpoints |
 | `calls-pile-up-for-missing-root` | a fix that rests on its new client lanes, and on a new field in updates |
-| `limping-leader-stays`, and a leader that is cut off from other ledgers | a fix that rests on its planned changes of leader |
-| `liars-slow-their-ledger` | a debt for excused delays, which rests on cheap changes of leader |
+| `limping-leader-stays`, for a slow disk or a throttled leader | a fix that rests on its planned changes of leader |
 | `slow-name-server` | look-ups that outlive their connections |
 | `private-lines-never-linked` | an exception to the guard on dialling |
 | `small-requests-behind-large-ones` | room for small requests beside a large one |
@@ -82,7 +83,6 @@ the replaced ledgers that do not meet again, and late decisions under slow clock
 | `unused-peer-suspected-late` | a greeting for each peer, which needs a rule |
 | `overload-serves-nobody-on-time`, `late-when-capacity-falls` | a new design for shedding load, which still left some calls late |
 | `silent-site-counts-as-near`, `silent-seats-hide-a-crowded-one`, and the inherited room in `burst-fills-a-distant-leaders-uplink` | changes to the pace. They cost speed, and we have not ruled them out for e06120f6 |
-| `share-overtakes-a-change-of-size` | a fix in its rewritten shortcut. We have not ruled it out for e06120f6 |
 | A censor of large calls makes others send 14 times their bytes; two quick changes of size delay messages | no fix. Seen only on very slow machines, and not ruled out for e06120f6 |
 
 ### Not in e06120f6
@@ -101,6 +101,7 @@ the replaced ledgers that do not meet again, and late decisions under slow clock
 | `unsent-call-stayed-pending` | a fault in the fix for calls that pile up |
 | The window of full blocks in `burst-fills-a-distant-leaders-uplink` | no open slots |
 | `liars-keep-a-starter-abstaining` | a starter sits out two slots, and not twelve. We ran its test, and the ledger went on making final blocks |
+| `share-overtakes-a-change-of-size` | a join takes only a header of the epoch under which it was opened |
 | `inspection-races-delivery` | its driver never asks whether a block is sealed. The test has been brought over, and passes under the detector |
 | `status-lags-applied`, `batch-pays-subtotals-by-spelling`, `memory-grows` | fixed already. That work made the first fix cheaper, and reworded the others |
 

@@ -101,11 +101,11 @@ type proposer struct {
 	liar *liar
 }
 
-func (p proposer) Propose() []byte {
+func (p proposer) Propose(height uint64) []byte {
 	if !p.liar.mayPropose() {
 		return nil
 	}
-	if payload := p.Application.Propose(); payload != nil {
+	if payload := p.Application.Propose(height); payload != nil {
 		return p.liar.propose(payload)
 	}
 	return nil

@@ -101,8 +101,8 @@ type original struct {
 	*twins
 }
 
-func (o original) Propose() []byte {
-	payload := o.application.Propose()
+func (o original) Propose(height uint64) []byte {
+	payload := o.application.Propose(height)
 	if payload != nil {
 		variant := rewrite(payload, func(p *wire.Payload) {
 			slices.Reverse(p.Calls)
@@ -129,7 +129,7 @@ type shadow struct{ *twins }
 
 func (shadow) Preview([]byte) {}
 
-func (s shadow) Propose() []byte {
+func (s shadow) Propose(uint64) []byte {
 	if variant := s.variant.Swap(nil); variant != nil {
 		return *variant
 	}

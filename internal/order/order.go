@@ -50,10 +50,10 @@ type Anticipation struct {
 
 // Application is what an engine orders blocks for. Its methods are safe for concurrent use.
 type Application interface {
-	// Propose returns the payload for the next block, or nil if there is no reason for one yet. It does not block.
+	// Propose returns the payload for a block at a height, or nil if there is no reason for one yet. It does not block.
 	// An engine that needs a block anyway orders an empty payload. What was proposed and is not delivered in time is
 	// offered again.
-	Propose() []byte
+	Propose(height uint64) []byte
 	// Preview shows a payload that will probably be delivered, so that its checks can begin. It does not block.
 	Preview(payload []byte)
 	// Deliver executes the next block, which the engine has already synced to this validator's disk. Calls do not

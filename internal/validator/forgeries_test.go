@@ -12,8 +12,8 @@ import (
 
 type forger struct{ order.Application }
 
-func (f forger) Propose() []byte {
-	payload := f.Application.Propose()
+func (f forger) Propose(height uint64) []byte {
+	payload := f.Application.Propose(height)
 	if payload != nil {
 		payload, _ = proto.MarshalOptions{}.MarshalAppend(slices.Clip(payload), &wire.Payload{Calls: [][]byte{{1}}})
 	}

@@ -17,8 +17,8 @@ type tampering struct {
 	tamper func(payload []byte) []byte
 }
 
-func (a tampering) Propose() []byte {
-	payload := a.Application.Propose()
+func (a tampering) Propose(height uint64) []byte {
+	payload := a.Application.Propose(height)
 	if payload == nil || !a.on.Load() {
 		return payload
 	}

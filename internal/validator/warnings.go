@@ -35,6 +35,9 @@ func (n *node) warnings() []string {
 			warnings = append(warnings, fmt.Sprintf("this validator executes blocks %v after the others: its disk or its CPU is slow",
 				lag.Round(time.Millisecond)))
 		}
+		for _, name := range m.CutOffFrom(now) {
+			warnings = append(warnings, "this validator cannot reach "+name+", though other seats can: check its routes and firewall")
+		}
 		ahead = m.Ahead(now)
 	})
 	warnings = append(warnings, r.shipping.warnings()...)

@@ -1,6 +1,6 @@
-# Two ways in which a lying leader slows its ledger and stays
+# Two ways in which a lying leader slowed its ledger and stayed
 
-**Found by** a model that reviewed the block path, by reading and in the simulator. Both are open. Neither loses a call or changes an answer.
+**Found by** a model that reviewed the block path, by reading and in the simulator. Neither lost a call or changed an answer. The first two sections tell why no rule blames only the liar, and [the last](#the-fix) what ended both.
 
 ## An old large call in each block
 
@@ -42,3 +42,15 @@ It would not help to have the two followers say that they were kept in the dark.
 that is missing. Two liars can show them the same under an honest leader, whenever one honest follower is slow.
 
 **Test:** `TestALeaderThatKeepsBlocksFromTwoFollowersIsReplaced`, which is expected to fail.
+
+## The fix
+
+Only trying another leader shows whose fault such a delay is. So both delays run up a second debt, of which 2 s are allowed beyond a tenth of all the time. That is five times the usual allowance.
+The idea is from [the work that was set aside](../set-aside-work.md).
+
+A large input that is new is not charged. Nor is a late certificate while f seats have no link: the rest have then voted for every final block, so the leader has kept it from nobody.
+
+**Cost.** An honest leader can be replaced if more than f seats that are up hold its certificates back for long, or if it has a very slow uplink and members keep repeating large calls.
+Each such change doubles the allowance, so an hour of that causes ten at most. A liar that has a member's key can still fill its blocks with large calls that are new.
+
+**More tests.** `TestALeaderMayTakeLongOverLargeCallsThatAreNew`, `TestAFollowerThatStallsWhileTwoSeatsAreDownDeposesNobody` and `TestDelaysThatNoLeaderEndsCauseFewChanges`.

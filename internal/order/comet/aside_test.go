@@ -56,8 +56,8 @@ type replayer struct {
 	sent chan []byte
 }
 
-func (replayer) Propose() []byte { return nil }
-func (replayer) Preview([]byte)  {}
+func (replayer) Propose(uint64) []byte { return nil }
+func (replayer) Preview([]byte)        {}
 
 func (r replayer) Deliver(order.Block) (*wire.ValidatorSet, error) {
 	<-r.done

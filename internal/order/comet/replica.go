@@ -220,7 +220,7 @@ func (r *replica) wake() error {
 	case !r.leads():
 		return r.openInstance(nil)
 	case r.takesPart():
-		if payload := r.Application.Propose(); payload != nil {
+		if payload := r.Application.Propose(r.chain.height); payload != nil {
 			return r.openInstance(payload)
 		}
 	}
@@ -243,7 +243,7 @@ func (r *replica) openInstance(payload []byte) error {
 		unlinked: &r.unlinked,
 		propose: func() []byte {
 			if payload == nil {
-				payload = r.Application.Propose()
+				payload = r.Application.Propose(chain.height)
 			}
 			r.preview(payload)
 			return payload

@@ -46,8 +46,8 @@ func drive(t testing.TB, height uint64) *driven {
 	return d
 }
 
-func (d *driven) Propose() []byte { return nil }
-func (d *driven) Preview([]byte)  {}
+func (d *driven) Propose(uint64) []byte { return nil }
+func (d *driven) Preview([]byte)        {}
 
 func (d *driven) Deliver(block order.Block) (*wire.ValidatorSet, error) {
 	d.delivered, d.saved = append(d.delivered, string(block.Payload)), append(d.saved, d.log.top(block.Height-1))

@@ -69,7 +69,7 @@ func (v *validator) Send(to order.NodeKey, message []byte) { v.send(v, to, messa
 
 func (v *validator) Preview([]byte) {}
 
-func (v *validator) Propose() []byte {
+func (v *validator) Propose(uint64) []byte {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	wanted := v.wanted.Load()

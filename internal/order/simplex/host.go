@@ -44,7 +44,7 @@ func (h *host) Sign(digest identity.Digest) ([]byte, error) {
 
 func (h *host) Verify(claims []identity.Claim) []bool { return h.verify(claims) }
 
-func (h *host) Propose() []byte { return h.config.Application.Propose() }
+func (h *host) Propose(height uint64) []byte { return h.config.Application.Propose(height) }
 
 func (h *host) Preview(payload []byte) { h.config.Application.Preview(payload) }
 

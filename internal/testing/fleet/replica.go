@@ -64,6 +64,11 @@ type term struct {
 	ledFrom    uint64
 	offences   int
 	offendedAt time.Duration
+	// seats is the size of the set, and resized says that it has changed in this term.
+	seats   int
+	resized bool
+	// misnamed says that the term began while the validator lacked a change of size.
+	misnamed bool
 }
 
 func (m *machine) newReplica(ctx context.Context, stop context.CancelCauseFunc) *replica {
@@ -112,12 +117,15 @@ func (m *machine) observe() {
 		r.checkHeader(r.unsealed[0])
 	}
 	r.checkReads()
+	if seats := r.driver.View().Validators.Seats(); seats != r.seats {
+		r.seats, r.resized = seats, r.seats != 0
+	}
 	if leader := r.driver.Leader(); leader != r.leader {
 		r.tell("%s follows seat %d", r.member.Name, leader)
 		r.checkDeposed(r.leader)
 		r.followFirstSeat(r.leader, leader)
 		r.noteLeader()
-		r.term = term{leader: leader, ledFrom: r.driver.View().Height}
+		r.term = term{leader: leader, ledFrom: r.driver.View().Height, seats: r.seats, misnamed: r.lacksResize()}
 	}
 }
 
@@ -279,12 +287,12 @@ type proposer struct {
 	replica *replica
 }
 
-func (p proposer) Propose() []byte {
+func (p proposer) Propose(height uint64) []byte {
 	r := p.replica
 	if r.liar.does(dawdles) && !r.liar.mayPropose(r) {
 		return nil
 	}
-	payload := p.Application.Propose()
+	payload := p.Application.Propose(height)
 	if payload != nil && r.Now() < r.strandUntil {
 		r.strand(r.machine)
 	}

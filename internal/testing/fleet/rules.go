@@ -170,7 +170,7 @@ func (r *replica) checkDeposed(seat int) {
 	if r.driver.Seat() == r.driver.Leader() {
 		r.upsets++
 	}
-	if r.resized(r.ledFrom) { // The lead then goes to the first seat, and others may have got there first.
+	if r.renumbering() {
 		return
 	}
 	leader := r.holder(seat)
@@ -213,15 +213,22 @@ func (r *replica) followFirstSeat(former, leader int) {
 	}
 }
 
-// changedHands reports whether a seat has gone to a newcomer since a height.
+// changedHands reports whether a seat has gone to another validator since a height, or has been removed.
 func (g *group) changedHands(seat int, since uint64) bool {
-	return g.resized(since) || g.chain[since].View.Validators.Validators[seat].Name != g.present().Validators[seat].Name
+	before, now := g.chain[since].View.Validators.Validators, g.present().Validators
+	return seat >= min(len(before), len(now)) || before[seat].Name != now[seat].Name
 }
 
-// resized reports whether the number of seats has changed at or after a height.
-func (g *group) resized(since uint64) bool {
-	sets := g.sets[g.chain[max(since, 1)-1].View.Validators.Epoch:]
-	return slices.ContainsFunc(sets, func(set *wire.ValidatorSet) bool { return set.Seats() != sets[0].Seats() })
+// renumbering reports whether a change of leader is the one by which a change of size gives the lead to the first seat.
+func (r *replica) renumbering() bool {
+	return r.resized && (r.driver.Leader() == 0 || r.misnamed) || r.lacksResize()
+}
+
+// lacksResize reports whether the validator has yet to execute a change of size. It may follow the others into their term, which
+// names any seat of its own set until then.
+func (r *replica) lacksResize() bool {
+	own := r.driver.View().Validators
+	return slices.ContainsFunc(r.sets[own.Epoch:], func(set *wire.ValidatorSet) bool { return set.Seats() != own.Seats() })
 }
 
 // holder returns who has a seat, as far as this validator has executed. Its engine may name one that has just been removed.

@@ -169,7 +169,7 @@ func (m *Machine) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
 		c.prompt[from.Key] = m.now.Add(m.patience())
 	}
 	if notice.GetResigns() && m.isLeader(from.Key) {
-		m.complain(resigning)
+		m.complain(resigned)
 	}
 	for _, share := range notice.GetShares() {
 		if height := share.GetHeight(); c.height < height && height <= c.height+Window && proto.Size(share) <= shareBytes {
@@ -363,6 +363,7 @@ func (m *Machine) publish(r *round) {
 	if m.judge.lastLag = 0; !r.quorumAt.IsZero() {
 		m.judge.lastLag = max(r.at.Sub(r.quorumAt), 0)
 	}
+	m.reviewRound(r)
 	m.out.Certified = append(m.out.Certified, r.certificate)
 	if r.result.Header.GetNext() != nil {
 		m.rotation.handover = r.certificate

@@ -21,9 +21,10 @@ import (
 // block, and the one rule for them is that none may wait both too long and for too many blocks. Both must pass, so that
 // neither slow links nor fast blocks look like censorship.
 //
-// It can waste time. That may be chance, so waste runs up a debt, which calm pays off. Every allowance follows from what
-// this validator has measured itself, so machines that are all equally starved find no fault with each other. If the
-// waste was not the leader's after all, the next leader will seem as bad, so each that goes doubles the debt allowed.
+// It can waste time, which runs up a debt (debt.go). Every allowance follows from what this validator has measured itself, so
+// machines that are all equally starved find no fault with each other. Two delays may befall an honest leader, but a liar can
+// also bring them about: a large input that is old, and a certificate that nobody can make. Only trying another leader tells
+// which it was. So those run up a second debt, with a larger allowance.
 const (
 	overduePatiences = 5
 	overdueBlocks    = 8
@@ -36,13 +37,6 @@ const (
 	// lull past longestLull is an idle ledger, or else a leader that leaves things out.
 	crowd       = 3
 	longestLull = time.Second
-
-	// A leader may waste one part in wasteAllowed of the time, and one block counts for at most half of leastDebt.
-	wasteAllowed  = 10
-	leastDebt     = 400 * time.Millisecond
-	mostDoublings = 10
-	// calmFor is how long without much debt undoes one doubling.
-	calmFor = time.Minute
 )
 
 // The reasons for a complaint, as they read in a log.
@@ -53,6 +47,10 @@ const (
 	replaying   = "it fills blocks with old inputs"
 	withholding = "it withholds certificates"
 	resigning   = "it is much slower than its followers"
+	uncertified = "its blocks keep waiting for their certificates"
+	plodding    = "it keeps taking long over old inputs"
+	cutOff      = "it cannot reach a ledger that its followers reach"
+	resigned    = "it has resigned"
 	unlinked    = "its link has broken"
 	replaced    = "its seat has gone to a newcomer"
 )
@@ -72,12 +70,17 @@ type judge struct {
 	views [settledBlocks]*ledger.View
 
 	// leader is that of the last block.
-	leader, doublings              int
-	calmSince, chargedAt, wastedAt time.Time
+	leader        int
+	debt, excused debt
+	// resigned says that this validator is giving up its present term, and resignedAt is when it last said so.
+	resigned     bool
+	resignedAt   time.Time
+	resignations resignations
 	// A change of leader forgets these. Of the blocks, own were proposed by this validator, and the first few, the backlog,
 	// were final already when it began to execute them.
 	blocks, own, backlog int
-	debt                 time.Duration
+	// warned is the delay that the leader's warnings have excused, since its last large input.
+	warned time.Duration
 	// The term began at a height. By the ledger's time, its padded blocks will be forgiven at forgivenMs.
 	began      uint64
 	forgivenMs int64
@@ -97,10 +100,12 @@ func (j *judge) remember(before *ledger.View) (settled *ledger.View) {
 func (j *judge) past(blocks int) bool { return j.blocks-j.backlog > blocks }
 
 func (j *judge) newTerm(height uint64) {
-	if j.debt > leastDebt<<j.doublings/2 {
-		j.doublings = min(j.doublings+1, mostDoublings)
+	j.debt.endTerm()
+	if j.excused.owed == 0 && j.own == 0 && j.past(inexcusableBlocks) { // The delays were an earlier leader's, then.
+		j.excused.doublings = 0
 	}
-	j.fedAt, j.complainedAt, j.blocks, j.own, j.backlog, j.debt = time.Time{}, time.Time{}, 0, 0, 0, 0
+	j.excused.endTerm()
+	j.fedAt, j.complainedAt, j.blocks, j.own, j.backlog, j.warned, j.resigned = time.Time{}, time.Time{}, 0, 0, 0, 0, false
 	j.began, j.forgivenMs = height, 0
 }
 
@@ -179,7 +184,7 @@ func (m *Machine) review(b Block, in inputs) {
 	}
 	if m.leader == 0 && 0 < j.leader && j.leader < m.view.Validators.Seats()-1 {
 		// The first seat has been given the lead back. A liar there would otherwise be allowed more waste each time.
-		j.doublings = 0
+		j.debt.doublings = 0
 	}
 	j.leader = m.leader
 	if j.blocks++; slices.ContainsFunc(m.proposer.proposals, func(p proposal) bool { return bytes.Equal(p.payload, b.Payload) }) {
@@ -213,6 +218,8 @@ func (m *Machine) review(b Block, in inputs) {
 		// The others were served sooner, so the delay was this validator's own.
 	default:
 		m.charge(slow, dawdling)
+		allowed := 2 * (m.Stretch() - m.usualStretch())
+		j.warned += max(min(slow+allowed, allowed), 0)
 	}
 }
 
@@ -230,21 +237,33 @@ func (m *Machine) charge(waste time.Duration, fault string) {
 	if m.now.Sub(j.uncertifiedAt) < m.patience() {
 		waste = 0
 	}
-	// One delay can show in several blocks, and in several ways.
-	if waste = min(waste, m.now.Sub(j.wastedAt), leastDebt/2); waste > 0 {
-		j.wastedAt = m.now
-	}
-	j.debt = max(j.debt-m.now.Sub(j.chargedAt)/wasteAllowed, 0) + max(waste, 0)
-	j.chargedAt = m.now
-	if j.debt > leastDebt {
-		j.calmSince = m.now
-	} else if m.now.Sub(j.calmSince) >= calmFor {
-		j.doublings, j.calmSince = max(j.doublings-1, 0), m.now
-	}
-	if allowed := leastDebt << j.doublings; waste > 0 && j.debt > allowed {
-		j.debt = allowed
+	if j.debt.charge(m.now, waste) {
 		m.complain(fault)
 	}
+}
+
+// chargeExcused is for a delay that need not be the leader's doing.
+func (m *Machine) chargeExcused(delay time.Duration, fault string) {
+	if m.caughtUp && !m.leads() && m.judge.past(settledBlocks) && m.judge.excused.charge(m.now, delay) {
+		m.complain(fault)
+	}
+}
+
+// reviewRound counts the wait for a certificate that was overdue. A leader and its accomplices can bring that about by keeping
+// their shares back, and the block from f followers, who are too few to depose it.
+func (m *Machine) reviewRound(r *round) {
+	var delay time.Duration
+	if r.asked && m.judge.lastLag == 0 && m.hasSeatsToSpare() {
+		delay = m.now.Sub(r.at)
+	}
+	m.chargeExcused(delay, uncertified)
+}
+
+// hasSeatsToSpare reports whether fewer than f seats are down. Otherwise all the rest have voted for every final block, so a late
+// share is its sender's own fault.
+func (m *Machine) hasSeatsToSpare() bool {
+	down := slices.DeleteFunc(m.otherSeats(), func(seat mesh.Key) bool { return m.Speaks(seat[:]) > 0 })
+	return len(down) < m.view.Validators.Faulty()
 }
 
 // Lost reports that the link to a validator of this ledger has broken. That shows a crashed leader at once.

@@ -26,6 +26,7 @@ type outbox struct {
 	offerAt time.Time
 	// neglectedAt is when the destination's leader last lacked something overdue.
 	neglectedAt time.Time
+	bypass      bypass
 
 	// seats are those of the destination, as this validator last knew its set.
 	destination *wire.ValidatorSet
@@ -45,6 +46,8 @@ type seat struct {
 	key    mesh.Key
 	pushed uint64
 	resent time.Time
+	// It was last sent an offer at offeredAt, and last said anything at spokeAt.
+	offeredAt, spokeAt time.Time
 
 	heard    bool
 	received progress

@@ -36,6 +36,7 @@ type proposer struct {
 
 type proposal struct {
 	payload []byte
+	height  uint64
 	at      time.Time
 	// bytes is the size of its requests or of its deliveries, whichever is more.
 	bytes int
@@ -159,8 +160,8 @@ func (m *Machine) wake() {
 	}
 }
 
-// Propose returns the payload for the next block, or nil if it is not yet time for one.
-func (m *Machine) Propose(now time.Time) []byte {
+// Propose returns the payload for a block at a height, or nil if it is not yet time for one.
+func (m *Machine) Propose(now time.Time, height uint64) []byte {
 	m.now = now
 	p := &m.proposer
 	if !m.leads() {
@@ -177,7 +178,7 @@ func (m *Machine) Propose(now time.Time) []byte {
 		}
 	}
 	payload.Readings = m.rotation.withReadiness(payload.Readings)
-	made := proposal{at: now}
+	made := proposal{at: now, height: height}
 	if m.view.Unsealed == nil {
 		requests := m.pool.Propose(limits.Requests, min(m.links.room, requestBytes))
 		payload.Calls, payload.Queries, payload.Decrees = byKind(requests)
@@ -215,12 +216,12 @@ func (m *Machine) observe(phase string, took time.Duration) {
 }
 
 // settle matches an executed block with its proposal, and notes when the next one is needed. A proposal is lost if a later one
-// has passed it, or if a block that was seen after it has taken its place. An older block that matches none proves nothing: it
+// has passed it, or if another block, even an empty one, has taken its height. A lower block that matches none proves nothing: it
 // is an earlier leader's, or its inputs have been offered again already.
 func (m *Machine) settle(b Block, in inputs) {
 	p, lost := &m.proposer, b.Result.Skipped
 	if i := slices.IndexFunc(p.proposals, func(made proposal) bool { return bytes.Equal(made.payload, b.Payload) }); i < 0 {
-		lost = lost || len(p.proposals) > 0 && len(b.Payload) > 0 && !b.Seen.Before(p.proposals[0].at)
+		lost = lost || len(p.proposals) > 0 && m.view.Height >= p.proposals[0].height
 	} else {
 		settled := p.proposals[i]
 		p.proposals, lost = p.proposals[i+1:], lost || i > 0

@@ -35,8 +35,12 @@ func (m *Machine) takeRelayed(from mesh.Peer, message *relaypb.Message, size int
 		source = message.GetSource()
 	}
 	a := &arrival{Delivery: message.GetDelivery(), from: from, at: m.now, size: size, patient: message.GetPatient()}
-	switch p, position := m.peer(source), message.GetPosition(); {
-	case p == nil:
+	p := m.peer(source)
+	if p == nil {
+		return
+	}
+	p.out.noteWord(m.now, from.Key)
+	switch position := message.GetPosition(); {
 	case position != nil:
 		m.checkRollback(from, cmp.Or(position.GetHandover(), position.GetLatest()), func() { m.takePosition(from, p, position) })
 	case message.GetShare() != nil:

@@ -19,7 +19,7 @@ import (
 //
 // One input may take most of that room, or more. The leader then warns its followers, whose waits stretch for a moment. A lying
 // leader could buy time that way, so its warnings are believed only while its blocks bear them out, each by an
-// input of that size.
+// input of that size. If that input is an old one, the time that it has bought is held against the leader.
 
 // perLargeByte is the stretch for each byte of a warning. It is twice what a byte takes on an uplink of 100 Mbit/s.
 const perLargeByte = time.Microsecond
@@ -177,6 +177,12 @@ func (m *Machine) followLinks(b Block, requests []pool.Request, in inputs) {
 	largest := largeInput(requests, nil)
 	if in.staleBatches == 0 && !b.Result.Skipped {
 		largest = largeInput(requests, b.Decoded.Deliveries)
+	}
+	if largest > 0 {
+		if in.staleBytes > in.bytes-largest { // The new inputs are too small to include it.
+			m.chargeExcused(m.judge.warned, plodding)
+		}
+		m.judge.warned = 0
 	}
 	if i := slices.IndexFunc(l.warnings, func(w warning) bool { return !w.borne && w.bytes <= largest }); i >= 0 {
 		l.warnings[i].borne = true

@@ -11,6 +11,7 @@ import (
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/internal/validator/relay/relaypb"
+	"harbourline.example/calltree/wire"
 )
 
 // No carrier of batches is trusted, and the sender drives everything, so a silent ledger costs its peers next to nothing.
@@ -78,6 +79,9 @@ func (m *Machine) adoptStreams(batches []ledger.Batch) {
 		if p.in.advance(m.view.Peers[p.name]); !p.in.wait.Since.IsZero() {
 			p.in.wait.Excuse(m.now, pool.Grace(held-p.in.bytes))
 		}
+		if acknowledged > 0 && m.Current() {
+			p.out.noteAcknowledgement(m.now)
+		}
 		if o := &p.out; !o.offerAt.IsZero() && acknowledged > 0 {
 			o.offerAt = o.offerAt.Add(max(min(pool.Grace(acknowledged), m.now.Add(m.offerAfter(p)).Sub(o.offerAt)), 0))
 		}
@@ -105,9 +109,13 @@ func (m *Machine) carryFrom(tip *certified) {
 
 // carries reports whether this validator pushes a stream's batches unasked.
 func (m *Machine) carries(p *peer) bool {
-	set := m.view.Validators
-	standsIn := m.seat >= 0 && (m.seat-m.leader+set.Seats())%set.Seats() <= set.Faulty()
+	standsIn := m.seat >= 0 && mayCarry(m.view.Validators, m.leader, m.seat)
 	return m.leads() || standsIn && m.now.Sub(p.out.neglectedAt) < standInFor
+}
+
+// mayCarry reports whether a seat is the leader's, or one of the f after it.
+func mayCarry(set *wire.ValidatorSet, leader, seat int) bool {
+	return (seat-leader+set.Seats())%set.Seats() <= set.Faulty()
 }
 
 // carry is the fast path. Until the destination's leader is known, it goes to every seat.
@@ -154,6 +162,7 @@ func (m *Machine) watchStream(p *peer) {
 		return
 	}
 	m.askAboutRollback(p)
+	m.watchBypass(p)
 	if o.offerAt.IsZero() || o.arrived(o.awaited) {
 		if o.awaited, o.offerAt = m.tip.head(p.name), (time.Time{}); o.arrived(o.awaited) {
 			return
@@ -182,7 +191,9 @@ func (m *Machine) offer(p *peer, seat int) {
 	destination := m.Validators(p.name)
 	position := m.position(p, false)
 	position.Offer = &relaypb.Progress{Sequence: p.out.awaited.sequence, Epoch: p.out.awaited.epoch}
-	m.tell(keyOf(destination, seat%destination.Seats()), position)
+	to := p.out.seat(destination, seat%destination.Seats())
+	to.offeredAt = m.now
+	m.tell(to.key, position)
 }
 
 func (m *Machine) tell(to mesh.Key, position *relaypb.Position) {

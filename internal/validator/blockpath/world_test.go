@@ -264,9 +264,15 @@ func (l *toy) start(name string) {
 		},
 		Starts:    l.Starts,
 		RoundTrip: func(mesh.Key) time.Duration { return 2 * w.delay },
-		Clock:     func() time.Time { return w.now.Add(v.skew) },
-		LeastGap:  leastGap,
-		Log:       slog.New(slog.NewTextHandler(&w.log, nil)).With("name", name),
+		Speaks: func(key []byte) uint32 {
+			if other := w.byKey[mesh.Key(key)]; other == nil || other.dead {
+				return 0
+			}
+			return limits.Format
+		},
+		Clock:    func() time.Time { return w.now.Add(v.skew) },
+		LeastGap: leastGap,
+		Log:      slog.New(slog.NewTextHandler(&w.log, nil)).With("name", name),
 	}, l.View(), l.Outbox())
 	if old := w.byKey[v.peer.Key]; old != nil {
 		old.dead = true
@@ -399,7 +405,7 @@ func (l *toy) propose(v *validator, forced bool) {
 		l.wake(v)
 		return
 	}
-	if v.step(func() { payload = v.Propose(l.w.now) }); payload == nil && !forced {
+	if v.step(func() { payload = v.Propose(l.w.now, l.View().Height+1) }); payload == nil && !forced {
 		return
 	}
 	if l.censor != nil && payload != nil {

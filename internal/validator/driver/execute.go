@@ -35,8 +35,8 @@ type Executed struct {
 }
 
 // Propose implements order.Application.
-func (d *Driver) Propose() (payload []byte) {
-	d.step(func(now time.Time) { payload = d.path.machine.Propose(now) })
+func (d *Driver) Propose(height uint64) (payload []byte) {
+	d.step(func(now time.Time) { payload = d.path.machine.Propose(now, height) })
 	return payload
 }
 

@@ -14,7 +14,7 @@ import (
 // fill gives a block the application's next payload, and reports whether there was one.
 func (r *Replica) fill(block *simplexpb.Block) bool {
 	const worthwhile = 256
-	if block.Payload = r.host.Propose(); len(block.Payload) < worthwhile {
+	if block.Payload = r.host.Propose(block.Height); len(block.Payload) < worthwhile {
 		return block.Payload != nil
 	}
 	if packed := snappy.Encode(nil, block.Payload); len(packed) < len(block.Payload) {

@@ -16,7 +16,7 @@ type proposing struct {
 	payload []byte
 }
 
-func (p proposing) Propose() []byte { return p.payload }
+func (p proposing) Propose(uint64) []byte { return p.payload }
 
 func TestPayloadsTravelCompressedOnlyIfThatShortensThem(t *testing.T) {
 	for name, c := range map[string]struct {

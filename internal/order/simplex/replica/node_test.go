@@ -262,7 +262,7 @@ func (n *node) Verify(claims []identity.Claim) []bool {
 	return valid
 }
 
-func (n *node) Propose() []byte {
+func (n *node) Propose(uint64) []byte {
 	if n.input <= n.state.input || n.input <= n.offered && n.now-n.offeredAt < offerAgain {
 		return nil
 	}

@@ -44,7 +44,7 @@ type Host interface {
 	Sign(identity.Digest) ([]byte, error)
 	Verify([]identity.Claim) []bool
 	// Propose and Preview are the application's.
-	Propose() []byte
+	Propose(height uint64) []byte
 	Preview(payload []byte)
 	// Deliver queues a final block, of which at most Deliveries are outstanding. The host executes them in order, and
 	// calls Delivered for each. It drops those that are still queued when their epoch ends.

@@ -8,9 +8,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
 )
 
@@ -37,11 +37,7 @@ func TestAnOldLargeCallBuysALeaderNoTime(t *testing.T) {
 			}
 			l.load(l.pause+10*ms, "put")
 		})
-		if warns {
-			knownbug.Expect(t, verdict, "the leader stays")
-		} else {
-			w.must(verdict)
-		}
+		w.must(verdict)
 	}
 }
 
@@ -52,7 +48,7 @@ func TestALeaderThatKeepsBlocksFromTwoFollowersIsReplaced(t *testing.T) {
 	w.tamper = func(from, _ *validator, m proto.Message) bool {
 		return from != l.seat(1) && from != l.seat(2) || sharesIn(m) == nil
 	}
-	knownbug.Expect(t, l.staysFor(10*time.Second, func() {
+	w.must(l.staysFor(10*time.Second, func() {
 		l.seat(3).busy, l.seat(4).busy = true, true
 		l.load(800*ms, "put")
 		for _, v := range []*validator{l.seat(3), l.seat(4)} {
@@ -60,5 +56,46 @@ func TestALeaderThatKeepsBlocksFromTwoFollowersIsReplaced(t *testing.T) {
 			v.execute()
 		}
 		l.load(1200*ms, "put")
-	}), "the leader stays")
+	}))
+}
+
+func TestALeaderMayTakeLongOverLargeCallsThatAreNew(t *testing.T) {
+	w := newWorld(t)
+	l := w.cash
+	l.ordering = 130 * ms
+	for range 80 {
+		call, id := l.call("alice", "put "+strings.Repeat("x", 60_000))
+		l.seat(0).step(func() { l.seat(0).Submit(w.now, []pool.Request{call}) })
+		l.await(id, time.Second)
+	}
+	w.wantNoComplaint()
+}
+
+func TestAFollowerThatStallsWhileTwoSeatsAreDownDeposesNobody(t *testing.T) {
+	w := newWorld(t)
+	l := w.cash
+	l.seat(1).dead, l.seat(2).dead = true, true
+	for range 6 {
+		l.seat(3).busy = true
+		l.load(800*ms, "put")
+		l.seat(3).busy = false
+		l.seat(3).execute()
+		l.load(1200*ms, "put")
+	}
+	if l.changes > 0 {
+		t.Errorf("%d changes of leader\n%s", l.changes, &w.log)
+	}
+}
+
+func TestDelaysThatNoLeaderEndsCauseFewChanges(t *testing.T) {
+	d, changes, now := debt{least: leastExcusedDebt}, 0, time.Unix(0, 0)
+	for range 3600 {
+		if now = now.Add(time.Second); d.charge(now, time.Second/2) {
+			d.endTerm()
+			changes++
+		}
+	}
+	if changes < 2 || changes > 10 {
+		t.Errorf("%d changes of leader in an hour", changes)
+	}
 }

@@ -1,0 +1,123 @@
+package blockpath
+
+import (
+	"slices"
+	"time"
+
+	"harbourline.example/calltree/internal/validator/mesh"
+)
+
+// A leader that cannot reach another ledger makes its blocks as usual, so its followers find no fault with it. But every batch to
+// or from that ledger takes the slow path. Only the leader can tell: the seats that would carry that ledger's batches do not
+// answer it, and yet its own are acknowledged, so its followers get through. It then resigns.
+//
+// A faulty ledger could treat every leader so. Each resignation therefore doubles the time until that validator's next.
+const (
+	// hailEvery is how often the silent seats are asked again, and cutOffAfter is more than their links need to come back.
+	hailEvery   = 500 * time.Millisecond
+	cutOffAfter = 3 * time.Second
+	// bypassLasts is how long an acknowledgement shows that other seats get through.
+	bypassLasts = time.Minute
+
+	// The waits between resignations are shorter than those after which an engine gives the first seat the lead back.
+	leastBetweenResignations = time.Second
+	mostResignations         = 11
+	forgiveResignationAfter  = 10 * time.Minute
+)
+
+// bypass is from when to when a ledger has acknowledged batches while its carriers left this validator unanswered.
+type bypass struct {
+	first, last, hailedAt time.Time
+}
+
+func (b bypass) stands(now time.Time) bool { return now.Sub(b.last) < bypassLasts }
+
+func (b bypass) cutsOff(now time.Time) bool {
+	return b.stands(now) && b.last.Sub(b.first) >= cutOffAfter
+}
+
+// isCarrier reports whether a seat of the destination may be its leader, or one that stands in for that.
+func (o *outbox) isCarrier(n int) bool { return o.leader < 0 || mayCarry(o.destination, o.leader, n) }
+
+// carriersSilent reports whether some carrier owes an answer to an offer, and none has spoken since that was made.
+func (o *outbox) carriersSilent() bool {
+	var offeredAt, spokeAt time.Time
+	for n, s := range o.seats {
+		if o.isCarrier(n) {
+			offeredAt, spokeAt = later(offeredAt, s.offeredAt), later(spokeAt, s.spokeAt)
+		}
+	}
+	return offeredAt.After(spokeAt)
+}
+
+// noteAcknowledgement is called for a block that has brought one.
+func (o *outbox) noteAcknowledgement(now time.Time) {
+	switch {
+	case !o.carriersSilent():
+		o.bypass = bypass{}
+	case o.bypass.stands(now):
+		o.bypass.last = now
+	default:
+		o.bypass = bypass{first: now, last: now, hailedAt: now}
+	}
+}
+
+// noteWord is called for any message from one of the destination's validators.
+func (o *outbox) noteWord(now time.Time, from mesh.Key) {
+	if n := slices.IndexFunc(o.seats, func(s seat) bool { return s.key == from }); n >= 0 {
+		if o.seats[n].spokeAt = now; o.isCarrier(n) {
+			o.bypass = bypass{}
+		}
+	}
+}
+
+// watchBypass goes on asking after the validator has resigned, so that it knows how it stands if it comes to lead again.
+func (m *Machine) watchBypass(p *peer) {
+	o := &p.out
+	if !o.bypass.stands(m.now) {
+		return
+	}
+	if m.due(o.bypass.hailedAt.Add(hailEvery)) {
+		o.bypass.hailedAt = m.now
+		m.after(hailEvery)
+		o.follow(m.Validators(p.name))
+		for n := range o.seats {
+			if o.isCarrier(n) {
+				m.offer(p, n)
+			}
+		}
+	}
+	if j := &m.judge; m.leads() && o.bypass.cutsOff(m.now) {
+		if j.resigned = j.resigned || j.resignations.take(m.now); j.resigned && m.now.Sub(j.resignedAt) >= retryEvery {
+			j.resignedAt = m.now
+			m.after(retryEvery) // An engine passes over complaints of a leader that is new.
+			m.complain(cutOff)
+		}
+	}
+}
+
+// CutOffFrom returns the ledgers that this validator cannot reach, though other seats can.
+func (m *Machine) CutOffFrom(now time.Time) (names []string) {
+	for _, p := range m.peers {
+		if p.out.bypass.cutsOff(now) {
+			names = append(names, p.name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// resignations rations how often a validator gives up the lead on another ledger's account.
+type resignations struct {
+	count  int
+	nextAt time.Time
+}
+
+func (r *resignations) take(now time.Time) bool {
+	if now.Before(r.nextAt) {
+		return false
+	}
+	r.count = max(r.count-int(now.Sub(r.nextAt)/forgiveResignationAfter), 0)
+	r.nextAt, r.count = now.Add(leastBetweenResignations<<r.count), min(r.count+1, mostResignations)
+	return true
+}

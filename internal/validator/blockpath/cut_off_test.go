@@ -1,0 +1,86 @@
+package blockpath
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// sever loses all messages between those validators of cash and of fx that a rule picks.
+func (w *world) sever(picks func(cash, fx *validator) bool) {
+	w.tamper = func(from, to *validator, _ proto.Message) bool {
+		if from.l == w.fx {
+			from, to = to, from
+		}
+		return from.l == to.l || !picks(from, to)
+	}
+}
+
+// dealFor has one ledger call the other, one call after another.
+func (w *world) dealFor(length time.Duration, root *toy, args string) {
+	w.t.Helper()
+	for began := w.now; w.now.Sub(began) < length; w.run(200 * ms) {
+		root.await(root.seat(5).submit("alice", args), 10*time.Second)
+	}
+}
+
+func TestALeaderThatIsCutOffFromALedgerResigns(t *testing.T) {
+	for _, c := range []struct {
+		silentSeats int
+		isRoot      bool
+	}{{7, true}, {7, false}, {6, true}, {3, true}} {
+		w := newWorld(t)
+		first := w.cash.seat(0)
+		w.sever(func(cash, fx *validator) bool { return cash == first && fx.seat < c.silentSeats })
+		if c.isRoot {
+			w.dealFor(10*time.Second, w.cash, "fx put")
+		} else {
+			w.dealFor(10*time.Second, w.fx, "cash put")
+		}
+		if w.cash.changes != 1 || w.fx.changes != 0 || !slices.Equal(first.CutOffFrom(w.now), []string{"fx"}) {
+			t.Fatalf("%v: %d and %d changes of leader\n%s", c, w.cash.changes, w.fx.changes, &w.log)
+		}
+		w.cross(crossing)
+
+		w.cash.elect(0)
+		w.until("it has resigned again", 100*ms, func() bool { return w.cash.leader == 1 })
+		w.tamper = nil
+		w.run(2 * hailEvery)
+		w.cash.elect(0)
+		if w.dealFor(5*time.Second, w.cash, "fx put"); w.cash.leader != 0 || first.CutOffFrom(w.now) != nil {
+			t.Errorf("%v: it still counts as cut off", c)
+		}
+	}
+}
+
+func TestALeaderStaysIfAnotherWouldReachALedgerNoBetter(t *testing.T) {
+	w := newWorld(t)
+	w.sever(func(cash, fx *validator) bool { return cash.seat == 0 && fx.seat == 0 })
+	w.dealFor(10*time.Second, w.cash, "fx put")
+
+	w.sever(func(_, _ *validator) bool { return true })
+	w.cash.seat(0).submit("alice", "fx put")
+	w.run(15 * time.Second)
+	linkedAt := w.now.Add(2 * time.Second) // The leader is the last to dial again.
+	w.sever(func(cash, _ *validator) bool { return cash.seat == 0 && w.now.Before(linkedAt) })
+	for range 30 {
+		w.cash.seat(5).submit("alice", "fx put")
+		w.run(200 * ms)
+	}
+	w.wantNoComplaint()
+}
+
+func TestALedgerThatShunsEveryLeaderCausesEverFewerChanges(t *testing.T) {
+	var r resignations
+	count, now := 0, time.Unix(0, 0)
+	for range 3600 {
+		if now = now.Add(time.Second); r.take(now) {
+			count++
+		}
+	}
+	if count < 2 || count > 12 {
+		t.Errorf("%d resignations in an hour", count)
+	}
+}
