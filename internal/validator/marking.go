@@ -31,6 +31,9 @@ func (cfg Config) openMark(f *folder) (*mark.Mark, error) {
 	if m == nil {
 		return nil, err
 	}
+	if err := m.CheckKey(); err != nil {
+		return nil, err
+	}
 	if err := m.CheckPlace(); err != nil {
 		return nil, fmt.Errorf("%w. It could not tell an old data folder from the latest: %s, and move the mark there", err, moveNotes)
 	}

@@ -48,7 +48,7 @@ type Owner struct {
 	// Ledger names the consortium and the ledger. Each has a count of its own, since a key may serve in a consortium that is
 	// founded anew, and then in the old one again.
 	Ledger string
-	// Key is noted in the stamp. The counts of a ledger's seats rise together, so a peer's folder could otherwise pass.
+	// Key is noted in the stamp and the mark. The counts of a ledger's seats rise together, so a peer's could otherwise pass.
 	Key []byte
 	// Founding is the digest of a later ledger's own genesis, or nil. It is noted in the mark once the ledger has begun.
 	Founding []byte
@@ -108,6 +108,18 @@ func Read(file, votes string, owner Owner) (*Mark, error) {
 	}
 	m.stale.Store(m.found != Sound)
 	return m, nil
+}
+
+// CheckKey fails if another key has written the mark. It reads that again, since two validators may have begun on it at once.
+func (m *Mark) CheckKey() error {
+	kept, err := read(m.file)
+	if err != nil {
+		return fmt.Errorf("reading its mark: %w", err)
+	}
+	if kept.contradicts(keyNote, m.owner.Key) {
+		return fmt.Errorf("%s is the mark of another key: give each validator's `notes` a folder of their own, with its own mark", m.file)
+	}
+	return nil
 }
 
 // Found returns what was found of the folder when it was opened.
@@ -237,7 +249,10 @@ func (m *Mark) stamp(count uint64) error {
 }
 
 func (m *Mark) raise(count uint64) error {
-	kept := m.kept.with(m.owner.Ledger, count)
+	if err := m.CheckKey(); err != nil {
+		return err
+	}
+	kept := m.kept.with(m.owner.Ledger, count).noting(keyNote, m.owner.Key)
 	if count > 0 {
 		kept = kept.noting(m.owner.Ledger, m.owner.Founding)
 	}
