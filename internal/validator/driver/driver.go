@@ -134,7 +134,8 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 		checkpoints: make(chan checkpoint, 1), unwritten: make(chan struct{}, UnwrittenCheckpoints),
 	}
 	d.progress.height.Store(config.View.Height)
-	d.progress.levelAt.Store(new(d.runtime.Now()))
+	d.progress.startedAt = d.runtime.Now()
+	d.progress.levelAt.Store(&d.progress.startedAt)
 	d.progress.moved = thread.NewSignal()
 	d.config.RoundTrip = discounted(config.Path.RoundTrip, d.Crowding)
 	config.Path.RoundTrip = d.config.RoundTrip

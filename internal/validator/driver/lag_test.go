@@ -51,3 +51,16 @@ func TestLagGrowsBetweenBlocks(t *testing.T) {
 		}
 	})
 }
+
+func TestAValidatorThatHasNeverBeenLevelLagsByTheTimeSinceItsStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var d Driver
+		d.progress.startedAt = time.Now()
+		time.Sleep(time.Minute)
+		behind := d.lag.after(order.Block{Height: 1, Behind: 100}, time.Now())
+		d.progress.note(&Executed{Result: &ledger.Result{View: new(ledger.View)}, levelAt: time.Now().Add(-behind)})
+		if d.Lag() != time.Minute {
+			t.Errorf("it lags by %v", d.Lag())
+		}
+	})
+}

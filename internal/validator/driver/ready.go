@@ -19,8 +19,9 @@ const (
 // progress is the last block that was published. A block gets that far only if the validator's links, its disk and its
 // executor all work, so one test of it covers every way in which those can fail.
 type progress struct {
-	height atomic.Uint64
-	moved  thread.Signal
+	startedAt time.Time
+	height    atomic.Uint64
+	moved     thread.Signal
 	// currentAt is when the last block that was current had been executed.
 	currentAt atomic.Pointer[time.Time]
 	levelAt   atomic.Pointer[time.Time]
@@ -62,9 +63,11 @@ func (d *Driver) Stranded(certified uint64) bool {
 	return height >= d.logged || height >= certified && height < certified+uncertifiedBlocks
 }
 
-// Lag returns how long ago the ledger was last known to be no further than the last block that has been published. Before the
-// first, it is the time since the driver started.
-func (d *Driver) Lag() time.Duration { return d.runtime.Since(*d.progress.levelAt.Load()) }
+// Lag returns how long ago the ledger was last known to be no further than the last block that has been published. If that has
+// never been so, it is the time since the driver started.
+func (d *Driver) Lag() time.Duration {
+	return min(d.runtime.Since(*d.progress.levelAt.Load()), d.runtime.Since(d.progress.startedAt))
+}
 
 // Stalled says why the ledger cannot count on this validator for its next block. It returns "" if it can. For an observer,
 // it says why that is not keeping up.
