@@ -2,6 +2,7 @@ package validator
 
 import (
 	"log/slog"
+	"net/netip"
 	"time"
 
 	"connectrpc.com/connect"
@@ -49,6 +50,8 @@ type Config struct {
 	AdminListen string
 	// Proxy is a SOCKS5 proxy through which to dial other validators, or empty.
 	Proxy string
+	// PrivateLines are as in mesh.Config.
+	PrivateLines []netip.Prefix
 	// Lineages, if it is set, returns the handovers that the validator's operator has seen by now. They are checked before use.
 	Lineages func() ([]*wire.Lineage, error)
 

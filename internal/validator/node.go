@@ -210,18 +210,20 @@ func (n *node) link(listener net.Listener) (err error) {
 	founders := n.Ledger.GetValidators()
 	n.noteSeat(founders)
 	n.mesh, err = mesh.New(mesh.Config{
-		Consortium: n.consortium,
-		Founding:   n.founding(),
-		Name:       n.Name,
-		Key:        n.Keys.Node,
-		Listener:   listener,
-		Proxy:      n.Proxy,
-		Verifier:   n.verifier,
-		Roster:     mesh.Roster{Validators: founders},
-		Lost:       n.lost,
-		Cut:        n.cuts.add,
-		Witness:    witness{n},
-		Log:        n.Log,
+		Consortium:   n.consortium,
+		Founding:     n.founding(),
+		Name:         n.Name,
+		Key:          n.Keys.Node,
+		Listener:     listener,
+		Proxy:        n.Proxy,
+		PrivateLines: n.PrivateLines,
+		Founders:     n.Genesis.Ledgers,
+		Verifier:     n.verifier,
+		Roster:       mesh.Roster{Validators: founders},
+		Lost:         n.lost,
+		Cut:          n.cuts.add,
+		Witness:      witness{n},
+		Log:          n.Log,
 	})
 	if err != nil {
 		return err

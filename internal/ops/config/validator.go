@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 
@@ -44,6 +45,8 @@ type Validator struct {
 	APIListen   string `toml:"api_listen" comment:"For clients."`
 	AdminListen string `toml:"admin_listen" comment:"Metrics, health and profiles, for anyone who can reach it."`
 	Proxy       string `toml:"proxy" comment:"A SOCKS5 proxy through which to dial other validators."`
+
+	PrivateLines []netip.Prefix `toml:"private_lines,omitempty" comment:"Private networks on which other ledgers may be dialled."`
 
 	CacheMiB    uint32 `toml:"cache_mib" comment:"Memory for the state's cache. For this and the next, 0 is the default."`
 	BlockLogMiB uint32 `toml:"block_log_mib" comment:"Disk for old blocks, from which other validators catch up."`

@@ -21,6 +21,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -130,6 +131,10 @@ type Config struct {
 	Listener net.Listener
 	// Proxy is the address of a SOCKS5 proxy to dial through, with Name as the user, or empty.
 	Proxy string
+	// PrivateLines are networks on which other ledgers may be dialled, although they are less public than this validator.
+	PrivateLines []netip.Prefix
+	// Founders are the ledgers of the consortium's genesis, whose addresses this validator's operator has seen.
+	Founders []*wire.LedgerGenesis
 	// Verifier checks the handovers that other validators show.
 	Verifier certify.CutChecker
 	Roster   Roster

@@ -1,11 +1,15 @@
 package mesh
 
 import (
+	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"strings"
 	"testing"
 	"time"
+
+	"harbourline.example/calltree/wire"
 )
 
 // meshAt returns a mesh that is not running, whose validator is listed at an address. Nothing dials that address.
@@ -49,6 +53,33 @@ func TestAnotherLedgerCannotHaveAServiceOnThisMachineDialled(t *testing.T) {
 		}
 		if len(accepted) > 0 {
 			<-accepted
+		}
+	}
+}
+
+func TestAPrivateLineIsWhereTheOperatorHasPutALedger(t *testing.T) {
+	defer func(file func(context.Context, string) ([]string, error)) { hostsFile = file }(hostsFile)
+	hostsFile = func(_ context.Context, host string) ([]string, error) {
+		return map[string][]string{"fx.test": {"10.9.0.1", "127.0.0.1"}, "db.test": {"10.1.0.1"}}[host], nil
+	}
+	m := meshAt(t, "192.0.2.1:1")
+	m.config.PrivateLines = []netip.Prefix{netip.MustParsePrefix("10.8.0.0/16")}
+	m.config.Founders = []*wire.LedgerGenesis{{Validators: &wire.ValidatorSet{
+		Ledger: "fx", Validators: []*wire.Validator{{PeerAddress: "fx.test:1"}, {PeerAddress: "served.test:1"}},
+	}}}
+	for _, c := range []struct {
+		ledger, address, resolved string
+		want                      bool
+	}{
+		{"fx", "fx.test:2", "10.9.0.1:2", true},
+		{"fx", "new.test:1", "10.8.3.4:1", true},
+		{"fx", "fx.test:1", "127.0.0.1:1", false},
+		{"fx", "db.test:1", "10.1.0.1:1", false},
+		{"fx", "served.test:1", "10.1.0.1:1", false},
+		{"title", "fx.test:1", "10.9.0.1:1", false},
+	} {
+		if got := m.isPrivateLine(t.Context(), entry{Peer{Ledger: c.ledger}, c.address}, c.resolved); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
 		}
 	}
 }
