@@ -28,7 +28,7 @@ class Gateway:
                     return json.load(response)
             except urllib.error.HTTPError as error:
                 trouble = json.load(error)
-                if error.code in (409, 422):  # These are outcomes.
+                if error.code in (409, 422, 424):  # These are outcomes.
                     return trouble
                 if error.code not in (503, 504):
                     raise RuntimeError(trouble["reason"]) from None

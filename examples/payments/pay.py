@@ -23,12 +23,15 @@ def main(url, token_file, path):
         outcome = gateway.ask("/v1/calls", call)
         with printing:
             print(outcome["id"], outcome["outcome"], outcome.get("code", ""), flush=True)
-        return outcome["outcome"] == "committed"
+        return outcome["outcome"]
 
     printing = threading.Lock()
     with concurrent.futures.ThreadPoolExecutor(64) as pool:
-        if failures := list(pool.map(pay, calls)).count(False):
-            sys.exit(f"{failures} payments did not commit.")
+        outcomes = list(pool.map(pay, calls))
+    if splits := outcomes.count("split"):
+        print(f"{splits} payments are SPLIT, and stand on some ledgers. Do not pay them again.", file=sys.stderr)
+    if failures := len(outcomes) - outcomes.count("committed"):
+        sys.exit(f"{failures} payments did not commit on every ledger.")
 
 
 if __name__ == "__main__":

@@ -16,16 +16,18 @@ from gateway import Gateway
 SCHEMA = """
 create table if not exists accounts (key text primary key, opening integer, cursor text);
 create table if not exists changes (key text, submitter text, id text, amount integer);
-create table if not exists listed (height integer);
+create table if not exists listed (cursor text);
 """
 BALANCES = "cash/bank/balance/"
 
 
-def open_accounts(gateway, books, pages):
+def open_accounts(gateway, books, prefix):
     """Opens the books at the present. An account that appears later is opened from before it existed, so no payment is missed."""
     known = {key for (key,) in books.execute("select key from accounts")}
-    (listed,) = books.execute("select max(height) from listed").fetchone()
-    new = [value for page in pages for value in page["values"] if value["key"] not in known]
+    (listed,) = books.execute("select * from listed").fetchone() or (None,)
+    # Any read gives a cursor, even if there is no such account. A height would not do, since a cut uses heights again.
+    (before,) = gateway.ask("/v1/values", key=f"{prefix}0/USD")["values"]
+    new = [value for page in gateway.pages(prefix) for value in page["values"] if value["key"] not in known]
     if known or listed is not None:
         for value in new:
             opening = next(gateway.sheets(value["key"], listed or ""))["opening"]
@@ -33,12 +35,12 @@ def open_accounts(gateway, books, pages):
     with books:
         books.executemany("insert into accounts values (:key, :value, :cursor)", new)
         books.execute("delete from listed")
-        books.execute("insert into listed values (:height - 1)", pages[0])
+        books.execute("insert into listed values (:cursor)", before)
 
 
 def update(gateway, books):
     member = gateway.ask("/v1/member")["member"]
-    open_accounts(gateway, books, list(gateway.pages(f"{BALANCES}{member}:")))
+    open_accounts(gateway, books, f"{BALANCES}{member}:")
     for key, cursor in books.execute("select key, cursor from accounts").fetchall():
         for sheet in gateway.sheets(key, cursor):
             with books:  # The changes and the cursor are saved together, so a crash neither loses nor repeats one.
