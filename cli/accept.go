@@ -145,7 +145,7 @@ func (s *session) judgeCut(file *wire.Succession, peers charters) (string, error
 		return strings.Join(append(lines, "This folder had accepted it already, or a later one.\n"), "\n"), nil
 	}
 	lines = append(lines, "This folder now follows it.")
-	if since, lost := lossSince(file, s.Trust().LatestCut(header.Ledger)); lost {
+	if since, lost := lossSince(file, s.Trust().Handovers(header.Ledger)); lost {
 		lines = append(lines, fmt.Sprintf(`What you did on %s since %s may have been undone:
   - Repeat any change of key, and any withdrawal of a draft. Send again any draft that you sent.
   - Once it is open, run `+"`health`"+`. If that names a period whose deals may be split without having been named, its calls
@@ -165,13 +165,25 @@ func (s *session) judgeCut(file *wire.Succession, peers charters) (string, error
 	return strings.Join(lines, "\n") + "\n", nil
 }
 
-// lossSince returns the earliest time from which some cut after a numbered one admits a loss.
-func lossSince(file *wire.Succession, after uint32) (ms int64, lost bool) {
-	for n := range file.Handovers {
-		header := cut.Of(&wire.Succession{Handovers: file.Handovers[:n+1]})
-		if header.GetCut().GetNumber() > after && !header.Cut.Whole && (!lost || header.TimeMs < ms) {
+// lossSince returns the earliest time from which blocks may be lost to one who has followed some handovers, and now follows a
+// file. If that leaves out a cut which was followed, even its whole cuts have lost what came after the rival.
+func lossSince(file *wire.Succession, followed []*wire.Certificate) (ms int64, lost bool) {
+	rivals := cutsOnlyIn(followed, file.Handovers)
+	for _, header := range append(cutsOnlyIn(file.Handovers, followed), rivals...) {
+		if (len(rivals) > 0 || !header.Cut.Whole) && (!lost || header.TimeMs < ms) {
 			ms, lost = header.TimeMs, true
 		}
 	}
 	return ms, lost
+}
+
+func cutsOnlyIn(handovers, others []*wire.Certificate) (cuts []*wire.Header) {
+	for n, handover := range handovers {
+		header := cut.Of(&wire.Succession{Handovers: handovers[:n+1]})
+		same := func(other *wire.Certificate) bool { return bytes.Equal(other.Header, handover.Header) }
+		if header != nil && !slices.ContainsFunc(others, same) {
+			cuts = append(cuts, header)
+		}
+	}
+	return cuts
 }

@@ -208,7 +208,7 @@ func (b *batchFlags) read(s *session, path string, stdin io.Reader) (*batch.File
 
 // clear returns an error unless the lines may be sent.
 func (b *batchFlags) clear(ctx context.Context, lines []*batch.Line, prefix batch.Prefix) error {
-	if err := b.sender.Check(ctx, b.subject, lines); err != nil || b.sender.Terms.DryRun {
+	if err := b.sender.Check(ctx, b.subject, lines); err != nil {
 		return err
 	}
 	if !b.reusePrefix {

@@ -172,6 +172,10 @@ func testADryRunAnswersAsTheRealRunWould(u user) {
 	}
 	result{T: u.T, stdout: read(u.T, trial)}.
 		says("result,dry_run", "2,paid,committed,true,", "3,bad,rejected,true,", ",id_reused,", "5,new,rehearsed,", ",true\r\n")
+	const rehearse = `call east/wallet.pay {"amount":%d,"ledger":"west"} --as alice --dry-run --id %s`
+	u.run(rehearse, 1, "paid").says("has been used", "committed, and applied")
+	u.try(rehearse, 2, "paid").exits(6)
+	u.run(rehearse, 1, "new").says("would commit")
 	if read(u.T, outcomes) != kept || u.balance("west", "bob") != before {
 		u.Error("a dry run has changed something")
 	}
@@ -201,6 +205,7 @@ func testAPrefixBelongsToOneRun(u user) {
 	batch(march, "pay").exits(0)
 	batch(march, "pay").exits(2).says("which has ended", "Nothing was sent")
 	for _, other := range []string{"west,10\n", "west,10\nwest,10\nwest,101\n", "west,7\n"} {
+		batch(other, "pay --dry-run").exits(2).says("a file with other lines")
 		batch(other, "pay").exits(2).says("a file with other lines", "Nothing was sent")
 	}
 	batch(march+"west,1000\n", "pay --reuse-prefix").exits(0).says("4 committed, and 3 of those are repeats")

@@ -127,6 +127,10 @@ func (d *delivery) submit(ctx context.Context, s *session, call client.Call) err
 		call.Patience = client.OneAttempt
 	}
 	shown, outcome, err := view.Follow(ctx, s.Client, call, !d.saved)
+	dry := call.DryRun || call.Draft != nil && call.Draft.Call().DryRun
+	if dry && outcome != nil && outcome.Statement.GetAnswer() != nil {
+		fmt.Fprintln(s.notes, "The id has been used, so nothing was rehearsed. The real call would get this outcome.")
+	}
 	if shown.Unapplied != "" && shown.Outcome == view.Committed {
 		fmt.Fprintf(s.notes, "The call has committed, but is not known to be applied: %s\n", plain(shown.Unapplied))
 	}

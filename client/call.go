@@ -51,8 +51,9 @@ type Call struct {
 	DryRun bool
 	// ContractVersion, if not zero, is the only version of the root's contract that may run the call.
 	ContractVersion uint32
-	// Draft, if set, is the call as its parties have signed it, and takes the place of every field but Patience and
-	// Signers. Signers are then those who have yet to sign; a refusal is retried only if the submitter is one of them.
+	// Draft, if set, is the call as its parties have signed it, and every other field but Patience and Signers must
+	// be unset or agree with it. Signers are then those who have yet to sign; a refusal is retried only if the
+	// submitter is one of them.
 	Draft *Draft
 }
 
@@ -121,6 +122,9 @@ func (c *Client) launch(call Call, callbacks Callbacks) *waiter {
 func (c *Client) newFlight(call Call) (*flight, error) {
 	f := new(flight)
 	if call.Draft != nil {
+		if field := call.unlikeDraft(); field != "" {
+			return nil, fmt.Errorf("the call's %s differs from its draft's, which cannot be changed; to try a draft, use Rehearsal", field)
+		}
 		f.draft = call.Draft.clone()
 		if err := f.draft.checkConsortium(c.Trust().Consortium()); err != nil {
 			return nil, err
@@ -157,6 +161,31 @@ func (c *Client) newFlight(call Call) (*flight, error) {
 	return f, nil
 }
 
+// unlikeDraft names a term that is set beside a draft, and that the draft does not have.
+func (call Call) unlikeDraft() (field string) {
+	switch signed := call.Draft.call; {
+	case call.DryRun && !signed.DryRun:
+		return "DryRun"
+	case call.ID != "" && call.ID != signed.Id:
+		return "ID"
+	case call.Method != "" && call.Method != signed.Method:
+		return "Method"
+	case len(call.Args) > 0 && !bytes.Equal(call.Args, signed.Args):
+		return "Args"
+	case call.ContractVersion != 0 && call.ContractVersion != signed.ContractVersion:
+		return "ContractVersion"
+	case !call.Expires.IsZero() && call.Expires.UnixMilli() != signed.ExpiresMs:
+		return "Expires"
+	case call.Deadline != 0 && call.deadlineMs() != signed.DeadlineMs:
+		return "Deadline"
+	}
+	return ""
+}
+
+func (call Call) deadlineMs() uint32 {
+	return uint32((call.Deadline + time.Millisecond - 1).Milliseconds())
+}
+
 func (call Call) body(consortium []byte) (*wire.Call, error) {
 	if limit := limits.DeadlineMs * time.Millisecond; call.Deadline < 0 || call.Deadline > limit {
 		return nil, fmt.Errorf("the deadline is %v, and must be from 0 to %v", call.Deadline, limit)
@@ -172,7 +201,7 @@ func (call Call) body(consortium []byte) (*wire.Call, error) {
 		Signers:    make([]string, len(call.Signers)),
 		Id:         call.ID,
 		ExpiresMs:  call.Expires.UnixMilli(),
-		DeadlineMs: uint32((call.Deadline + time.Millisecond - 1).Milliseconds()),
+		DeadlineMs: call.deadlineMs(),
 		DryRun:     call.DryRun,
 
 		ContractVersion: call.ContractVersion,
@@ -206,7 +235,7 @@ type Pending struct {
 // Submit is Go with something to wait on instead of callbacks.
 func (c *Client) Submit(call Call) *Pending {
 	if call.Draft != nil {
-		call.Method = call.Draft.call.Method
+		call.Method = cmp.Or(call.Method, call.Draft.call.Method)
 	}
 	ledger, _, _, _ := request.SplitMethod(call.Method)
 	p := &Pending{saved: newFuture[*Outcome](c, ledger), applied: newFuture[*Outcome](c, ledger)}

@@ -35,6 +35,7 @@ type calls struct {
 	slow    map[*flight]time.Time
 	lanes   map[string]*lane
 	outages outages
+	absence absence
 	toSign  []*flight
 	closed  bool
 }
@@ -64,11 +65,14 @@ func (c *calls) add(now time.Time, f *flight) {
 		return
 	}
 	if len(c.flights) >= flightsPerLedger {
-		f.waiters[0].saved(nil, c.overloaded())
+		f.waiters[0].saved(nil, c.unsent())
 		return
 	}
 	if c.lanes[key.submitter] == nil {
 		c.lanes[key.submitter] = newLane()
+	}
+	if !c.busy() {
+		c.absence.end(now) // Its silence has meant nothing so far.
 	}
 	c.begun++
 	f.calls, f.lane, f.number, c.flights[key] = c, c.lanes[key.submitter], c.begun, f
@@ -108,22 +112,27 @@ func (c *calls) succeed(f *flight, outcome *Outcome, err error) {
 // admit begins a flight's next attempt, or holds it back while its submitter's window is full.
 func (c *calls) admit(now time.Time, f *flight) {
 	switch {
-	case f.lane.hasRoom(now) && f.lane.held.Len() == 0:
+	case c.hasRoom(now, f.lane) && f.lane.held.Len() == 0:
 		c.begin(f)
 	case !f.patientAt(now):
-		f.giveUp(now, c.overloaded())
+		f.giveUp(now, c.unsent())
 	default:
 		f.enter(held)
 	}
 }
+
+func (c *calls) hasRoom(now time.Time, l *lane) bool { return !c.absence.absent && l.hasRoom(now) }
 
 func (c *calls) begin(f *flight) {
 	f.enter(signing)
 	c.toSign = append(c.toSign, f)
 }
 
-func (c *calls) overloaded() *Error {
+func (c *calls) unsent() *Error {
 	refusal := refused(contract.Overloaded, c.route.ledger, errors.New("the ledger is busy, so the call was not sent"))
+	if c.absence.absent {
+		refusal = refused(contract.Unavailable, c.route.ledger, errAbsent)
+	}
 	refusal.RetryAfter = overloadPause
 	return refusal
 }
@@ -190,8 +199,8 @@ func (c *calls) release(now time.Time, l *lane) {
 	for l.held.Len() > 0 {
 		switch f, _ := l.held.Min(); {
 		case !f.patientAt(now):
-			f.giveUp(now, c.overloaded())
-		case l.hasRoom(now):
+			f.giveUp(now, c.unsent())
+		case c.hasRoom(now, l):
 			c.begin(f)
 		default:
 			return
@@ -222,9 +231,12 @@ func (c *calls) sweep(now time.Time) {
 			f.enter(stalled)
 		}
 	}
+	undecided := 0
 	for _, l := range c.lanes {
 		c.release(now, l)
+		undecided += l.open
 	}
+	c.absence.sweep(now, undecided)
 }
 
 func (c *calls) close() {

@@ -133,6 +133,12 @@ func (c *Client) startRoute(ledger string) *route {
 	r := &route{ledger: ledger, consortium: c.Trust().Consortium(), now: c.now, patientFor: c.patientFor, loop: loop.New()}
 	r.trust, r.cuts = c.Trust(), c.Trust().LatestCut(ledger)
 	r.calls, r.queries = newCalls(r), newQueries(r)
+	r.calls.absence.ask = func(done func(time.Time, bool)) {
+		c.loops.Go(func() {
+			stalled := c.stalled(ledger)
+			r.loop.Rush(func(now time.Time) { done(now, stalled) })
+		})
+	}
 	r.courier = courier.New(c.ctx, courier.Config{
 		Trust: c.Trust(), Ledger: ledger, Seeds: c.config.Seeds, Loop: r.loop, Deliver: r.deliver,
 	})
@@ -145,6 +151,7 @@ func (c *Client) startRoute(ledger string) *route {
 }
 
 func (r *route) deliver(now time.Time, statement receipt.Statement) {
+	r.calls.absence.end(now)
 	if statement.Header().Cuts != r.cuts {
 		r.watchCuts()
 	}

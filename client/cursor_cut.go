@@ -50,7 +50,7 @@ func (c *Client) lostCursor(ledger string, cursor Cursor) *LostCursorError {
 	if end == nil {
 		return nil
 	}
-	parted := end.Height
+	parted := min(end.Height, c.Trust().RivalsFrom(ledger, cursor.Cuts))
 	for _, cut := range cuts {
 		if cut.Cut.Number <= cursor.Cuts && end.Cut.KeptEpoch <= cut.Epoch {
 			parted = min(parted, cut.Height)

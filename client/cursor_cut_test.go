@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/certify/certifytest"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
@@ -17,10 +18,16 @@ func TestABoundAtAHeightThatWasUsedTwiceIsRefused(t *testing.T) {
 	for name, c := range map[string]struct {
 		first, second      *wire.Cut
 		kept, lost, resume string
+		// rival is the last block that a rival of the first cut has kept, if there was one.
+		rival    uint64
+		followed bool
 	}{
-		"a cut follows another":        {&wire.Cut{}, &wire.Cut{}, "15.0@1", "25.0@1", "21.0@2"},
-		"a cut supersedes a lower one": {&wire.Cut{}, &wire.Cut{Number: 2}, "8.0@1", "15.0@1", "11.0@2"},
-		"a whole cut was not whole":    {&wire.Cut{Whole: true}, &wire.Cut{}, "8.0", "15.0", "11.0@1"},
+		"a cut follows another":        {&wire.Cut{}, &wire.Cut{}, "15.0@1", "25.0@1", "21.0@2", 0, false},
+		"a cut supersedes a lower one": {&wire.Cut{}, &wire.Cut{Number: 2}, "8.0@1", "15.0@1", "11.0@2", 0, false},
+		"a whole cut was not whole":    {&wire.Cut{Whole: true}, &wire.Cut{}, "8.0", "15.0", "11.0@1", 0, false},
+		"a lower rival was followed":   {&wire.Cut{}, &wire.Cut{}, "4.0@1", "8.0@1", "6.0@2", 5, true},
+		"a higher rival was followed":  {&wire.Cut{}, &wire.Cut{}, "8.0@1", "25.0@1", "11.0@2", 15, true},
+		"a rival is only named":        {&wire.Cut{}, &wire.Cut{}, "8.0", "8.0@1", "1.0@2", 5, false},
 	} {
 		consortium, committee := make([]byte, 32), certifytest.New("cash", wire.Scheme_SCHEME_ED25519)
 		root := merkle.LeafHash(nil, nil)
@@ -35,11 +42,23 @@ func TestABoundAtAHeightThatWasUsedTwiceIsRefused(t *testing.T) {
 		if c.second.Number > 0 { // It goes back to the blocks that the first has lost.
 			old.Committees, old.Handovers, chain = chain.Committees, chain.Handovers, old
 		}
-		chain, _ = grown(chain).Cut(20, c.second, committee.Rotate().Rotate())
+		var followed []*wire.Certificate
+		if c.rival > 0 {
+			rival, _ := old.Cut(c.rival, new(wire.Cut), committee.Rotate())
+			digest := certify.CutDigest(rival.Handovers[0].Header)
+			if c.second.Earlier = [][]byte{digest[:]}; c.followed {
+				followed = rival.Handovers
+			}
+		}
+		chain, file := grown(chain).Cut(20, c.second, committee.Rotate().Rotate())
 		checkpoint, _ := protojson.Marshal(&wire.Checkpoint{
-			Version: limits.Version, Consortium: consortium, Ledgers: []*wire.Lineage{{First: committee.Set, Handovers: chain.Handovers}},
+			Version: limits.Version, Consortium: consortium, Ledgers: []*wire.Lineage{{First: committee.Set, Handovers: followed}},
 		})
 		trust, err := receipt.FromCheckpoint(checkpoint)
+		if err == nil && trust.Accept(file) == nil {
+			checkpoint, _ = trust.Checkpoint()
+			trust, err = receipt.FromCheckpoint(checkpoint)
+		}
 		if err != nil {
 			t.Fatal(name, err)
 		}

@@ -47,9 +47,11 @@ func (c *Client) LookForCut(ctx context.Context, ledger string) (answered bool) 
 	scout := c.Trust().Clone()
 	for set := scout.Validators(ledger); set != nil; set = scout.Validators(ledger) {
 		var conns []*dial.Conn
-		for _, validator := range set.Validators {
-			conns = append(conns, c.conn(validator))
+		validators := c.connect(ledger, set)
+		for _, validator := range validators {
+			conns = append(conns, validator.conn)
 		}
+		lookUp(ctx, validators)
 		// Anybody may show a cut, but only the holders of the seats can say that there is none.
 		var search sync.WaitGroup
 		search.Go(func() { dial.Discover(ctx, scout, ledger, c.config.Seeds[ledger]) })

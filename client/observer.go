@@ -56,7 +56,7 @@ func (c *Client) askObservers(ctx context.Context, ledger string) (_ []*Validato
 
 // healths returns what those of a set's validators say who have caught up. It waits for no more than a quorum.
 func healths(ctx context.Context, validators []*Validator) (heard []*wire.HealthResponse) {
-	ctx, cancel := context.WithTimeout(ctx, observersWait)
+	ctx, cancel := Within(ctx, observersWait, validators...)
 	defer cancel()
 	replies := make(chan *wire.HealthResponse, len(validators))
 	for _, v := range validators {
@@ -170,7 +170,7 @@ func (c *Client) restObserver(ledger string) {
 }
 
 func (v *Validator) isReady(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, observersWait)
+	ctx, cancel := Within(ctx, observersWait, v)
 	defer cancel()
 	health, _ := v.Health(ctx) // It is nil for one that is silent.
 	return health.GetReady()

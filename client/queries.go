@@ -44,7 +44,20 @@ type question struct {
 	done func(answer receipt.Statement, n int, err error)
 }
 
-func (q *question) fail(err *Error) { q.done(receipt.Statement{}, 0, err) }
+// fail does not refuse a change that has been postponed, since a copy of the earlier query may yet be ordered and take effect.
+func (q *question) fail(err *Error) {
+	if q.changesInbox() && !q.retryAt.IsZero() && errors.Is(err, ErrRefused) {
+		if err.Kind = ErrUnknown; err.Code != CodeUnacceptedCut {
+			err.Code = CodePending
+		}
+	}
+	q.done(receipt.Statement{}, 0, err)
+}
+
+func (q *question) changesInbox() bool {
+	inbox := q.alone.GetInbox()
+	return inbox.GetSend() != nil || inbox.GetWithdraw() != nil
+}
 
 // arrivalStall is how long an answer that was arriving may pause.
 const arrivalStall = 5 * time.Second
@@ -293,8 +306,7 @@ func (in *inquiry) isDecree() bool { return in.questions[0].key == "" && in.ques
 
 // mayHaveActed reports whether a request that changes the ledger has left the client.
 func (in *inquiry) mayHaveActed() bool {
-	inbox := in.questions[0].alone.GetInbox()
-	return in.errand.Sent() && (in.isDecree() || inbox.GetSend() != nil || inbox.GetWithdraw() != nil)
+	return in.errand.Sent() && (in.isDecree() || in.questions[0].changesInbox())
 }
 
 func (in *inquiry) stale() bool {

@@ -10,16 +10,24 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// Recall returns what has become of a call, without signing or submitting it. Its submitter asks. Unlike Status, it is about
+// Recall returns what has become of a call, without signing or submitting it. Its first signer asks. Unlike Status, it is about
 // this very call, however old the id is: if another call has the id, the outcome's Err has CodeIDReused. A dry run takes no
 // notice of its id, so for one it returns what has become of the real call. The error is about asking.
 func (c *Client) Recall(ctx context.Context, call Call) (*Outcome, error) {
+	askers := call.Signers
+	if call.Draft != nil && len(askers) > 0 {
+		terms := call.Draft.call
+		call = Call{ID: terms.Id, Method: terms.Method, Args: terms.Args}
+		for _, name := range terms.Signers {
+			call.Signers = append(call.Signers, Signer{Name: name})
+		}
+	}
 	call.DryRun, call.Expires = false, time.Now().Add(DefaultLifetime)
 	draft, err := newDraft(c.Trust().Consortium(), call, 0)
 	if err != nil {
 		return nil, newError(ErrInvalid, contract.Invalid, "", err)
 	}
-	return c.recall(ctx, call.Signers[0], draft)
+	return c.recall(ctx, askers[0], draft)
 }
 
 // recall asks for the status of the id first, which is all that a ledger of format 3 will tell. That shows no withdrawal, nor

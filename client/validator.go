@@ -60,6 +60,21 @@ func (c *Client) LatestValidators(ledger string) ([]*Validator, error) {
 	return c.Validators(ledger)
 }
 
+// Within is context.WithTimeout for a question to some validators. Its time begins when their names have been looked up, so that
+// a slow name server is not taken for their silence.
+func Within(ctx context.Context, patience time.Duration, validators ...*Validator) (context.Context, context.CancelFunc) {
+	lookUp(ctx, validators)
+	return context.WithTimeout(ctx, patience)
+}
+
+func lookUp(ctx context.Context, validators []*Validator) {
+	addresses := make([]string, len(validators))
+	for n, v := range validators {
+		addresses[n] = v.ApiAddress
+	}
+	dial.LookUp(ctx, addresses)
+}
+
 func (c *Client) connect(ledger string, set *wire.ValidatorSet) []*Validator {
 	validators := make([]*Validator, len(set.Validators))
 	for seat, validator := range set.Validators {

@@ -184,6 +184,12 @@ func (t *Trust) adopt(line lineage) error {
 		if line.offer = known.offer; line.offer != nil && line.offer.cuts() <= line.cuts() {
 			line.offer = nil
 		}
+		line.superseded = known.superseded
+		for n, end := range known.ends {
+			if end.Cut != nil && !line.has(end.Header, known.handovers[n]) {
+				line.superseded = append(slices.Clip(line.superseded), known.handovers[n])
+			}
+		}
 		t.ledgers[name] = line
 	case line.cuts() == known.cuts() && line.cutName() != known.cutName():
 		return &RivalError{line, known}

@@ -16,6 +16,8 @@ type lineage struct {
 	ends      []anchor.Header
 	// offer is what it would become by a cut that has not been accepted.
 	offer *lineage
+	// superseded are the cuts that it once had, and whose rivals it now leads through.
+	superseded []*wire.Certificate
 }
 
 func (l lineage) newest() *wire.ValidatorSet { return l.sets[len(l.sets)-1] }

@@ -64,6 +64,7 @@ func FromCheckpoint(file []byte) (*Trust, error) {
 		if err != nil {
 			return nil, err
 		}
+		line.superseded = ledger.Superseded
 		trust.ledgers[ledger.First.Ledger] = line
 	}
 	return trust, nil
@@ -92,7 +93,8 @@ func (t *Trust) Checkpoint() ([]byte, error) {
 	checkpoint := &wire.Checkpoint{Version: limits.Version, Consortium: t.consortium}
 	for _, name := range t.Ledgers() {
 		known, _ := t.lineage(name)
-		checkpoint.Ledgers = append(checkpoint.Ledgers, &wire.Lineage{First: known.sets[0], Handovers: known.handovers})
+		checkpoint.Ledgers = append(checkpoint.Ledgers,
+			&wire.Lineage{First: known.sets[0], Handovers: known.handovers, Superseded: known.superseded})
 	}
 	return encode(checkpoint)
 }

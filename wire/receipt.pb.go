@@ -267,7 +267,9 @@ type Lineage struct {
 	// Taken on trust.
 	First *ValidatorSet `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
 	// One for each epoch since.
-	Handovers     []*Certificate `protobuf:"bytes,2,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	Handovers []*Certificate `protobuf:"bytes,2,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	// Cuts that were accepted, and whose rivals the handovers lead through. They only say where a lost cursor's history parts.
+	Superseded    []*Certificate `protobuf:"bytes,3,rep,name=superseded,proto3" json:"superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +314,13 @@ func (x *Lineage) GetFirst() *ValidatorSet {
 func (x *Lineage) GetHandovers() []*Certificate {
 	if x != nil {
 		return x.Handovers
+	}
+	return nil
+}
+
+func (x *Lineage) GetSuperseded() []*Certificate {
+	if x != nil {
+		return x.Superseded
 	}
 	return nil
 }
@@ -392,10 +401,13 @@ const file_calltree_v1_receipt_proto_rawDesc = "" +
 	"\n" +
 	"consortium\x18\x02 \x01(\fR\n" +
 	"consortium\x12.\n" +
-	"\aledgers\x18\x03 \x03(\v2\x14.calltree.v1.LineageR\aledgers\"r\n" +
+	"\aledgers\x18\x03 \x03(\v2\x14.calltree.v1.LineageR\aledgers\"\xac\x01\n" +
 	"\aLineage\x12/\n" +
 	"\x05first\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\x05first\x126\n" +
-	"\thandovers\x18\x02 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"^\n" +
+	"\thandovers\x18\x02 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x128\n" +
+	"\n" +
+	"superseded\x18\x03 \x03(\v2\x18.calltree.v1.CertificateR\n" +
+	"superseded\"^\n" +
 	"\n" +
 	"Succession\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x126\n" +
@@ -432,12 +444,13 @@ var file_calltree_v1_receipt_proto_depIdxs = []int32{
 	4, // 3: calltree.v1.Checkpoint.ledgers:type_name -> calltree.v1.Lineage
 	8, // 4: calltree.v1.Lineage.first:type_name -> calltree.v1.ValidatorSet
 	6, // 5: calltree.v1.Lineage.handovers:type_name -> calltree.v1.Certificate
-	6, // 6: calltree.v1.Succession.handovers:type_name -> calltree.v1.Certificate
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 6: calltree.v1.Lineage.superseded:type_name -> calltree.v1.Certificate
+	6, // 7: calltree.v1.Succession.handovers:type_name -> calltree.v1.Certificate
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_receipt_proto_init() }

@@ -79,8 +79,11 @@ func open(address string, config *tls.Config) *Conn {
 
 func noRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 
-// Connect opens a socket. Tests that count requests on a clock of their own put pipes in its place.
-var Connect = (&net.Dialer{Timeout: handshakeTimeout}).DialContext
+// Tests that count requests on a clock of their own put pipes in the place of these.
+var (
+	Connect = hosts.connect
+	LookUp  = hosts.await
+)
 
 // dial ties a socket to a context. The transport by itself closes only those that it knows to be idle.
 func dial(life context.Context, network, address string, received *atomic.Int64) (net.Conn, error) {
@@ -132,6 +135,7 @@ func Discover(ctx context.Context, trust *receipt.Trust, ledger string, seeds []
 // DiscoverAt is Discover for some addresses alone.
 func DiscoverAt(ctx context.Context, trust *receipt.Trust, ledger string, addresses []string) (heard int) {
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses))) // A seed that has a seat counts once.
+	LookUp(ctx, addresses)
 	conns := make([]*Conn, len(addresses))
 	for i, address := range addresses {
 		// No key is pinned: handovers are public and prove themselves, and a newcomer may have taken over the address.

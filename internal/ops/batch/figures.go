@@ -61,10 +61,8 @@ func digitsOf(number *big.Rat) string {
 
 // numbersOf returns the arguments of a line that are numbers. Digits in quotes count only under a name that was asked for.
 func numbersOf(line *Line, asked map[string]*big.Rat) (map[string]*big.Rat, error) {
-	var args map[string]jsontext.Value
-	_ = json.Unmarshal(line.Args, &args) // Arguments that are not an object have no names.
 	numbers := map[string]*big.Rat{}
-	for name, value := range args {
+	for name, value := range argumentsOf(line) {
 		text := string(value)
 		if asked[name] != nil {
 			text = strings.Trim(text, `"`)
@@ -78,11 +76,37 @@ func numbersOf(line *Line, asked map[string]*big.Rat) (map[string]*big.Rat, erro
 	return numbers, nil
 }
 
+// decimalColumns returns a zero for each column of CSV that holds only numbers, some with a point. Those have to be sent as text.
+func (f *File) decimalColumns() map[string]*big.Rat {
+	columns, wordy := map[string]*big.Rat{}, map[string]bool{}
+	if !f.isCSV {
+		return columns
+	}
+	for _, line := range f.Lines {
+		for name, value := range argumentsOf(line) {
+			if text := strings.Trim(string(value), `"`); !decimal.MatchString(text) {
+				wordy[name] = true
+			} else if strings.Contains(text, ".") {
+				columns[name] = new(big.Rat)
+			}
+		}
+	}
+	maps.DeleteFunc(columns, func(name string, _ *big.Rat) bool { return wordy[name] })
+	return columns
+}
+
+func argumentsOf(line *Line) (args map[string]jsontext.Value) {
+	_ = json.Unmarshal(line.Args, &args) // Arguments that are not an object have no names.
+	return args
+}
+
 // Figures counts the file's calls, and adds up each argument that is a number or that the stated figures name.
 func (f *File) Figures(stated Figures) (Figures, error) {
 	found := Figures{Rows: len(f.Lines), Sums: map[string]*big.Rat{}}
+	asked := f.decimalColumns()
+	maps.Copy(asked, stated.Sums)
 	for _, line := range f.Lines {
-		numbers, err := numbersOf(line, stated.Sums)
+		numbers, err := numbersOf(line, asked)
 		if err != nil {
 			return found, blame(f.name, line.Number, err)
 		}
@@ -117,7 +141,8 @@ func (f *File) Agree(stated Figures) error {
 	for _, name := range slices.Sorted(maps.Keys(stated.Sums)) {
 		sum := found.Sums[name]
 		if sum == nil {
-			return fmt.Errorf("--sum names %.80s, but no call in %s has that argument", name, f.name)
+			return fmt.Errorf("--sum names %.80s, but no call in %s has that argument; its numbers are %.200q",
+				name, f.name, slices.Sorted(maps.Keys(found.Sums)))
 		}
 		excess.Sums[name] = new(big.Rat).Sub(sum, stated.Sums[name])
 		if excess.Sums[name].Sign() != 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
@@ -52,15 +53,14 @@ func mayBeForgotten(id string) bool {
 	return dated
 }
 
-// foresee rehearses a line only if the real run would run it. A rehearsal takes no notice of ids, so it would reject a line
-// that has been paid, for lack of the very funds that it took.
+// foresee rehearses a line only if the real run would run it.
 func (s Sender) foresee(ctx context.Context, line *Line, place int, arrivals chan<- news) {
 	ctx, cancel := s.untilSilence(ctx)
 	defer cancel()
-	switch outcome, err := s.Client.Recall(ctx, s.callOf(line)); {
+	switch outcome, err := view.Foresee(ctx, s.Client, s.callOf(line)); {
 	case err != nil:
 		arrivals <- news{place: place, err: unknown(CodeNotSent, err)}
-	case outcome.Status == wire.Status_STATUS_REFUSED, !isKnown(outcome) && outcome.Standing == nil:
+	case outcome == nil:
 		s.start(line, place, arrivals)
 	default:
 		repeat(outcome, place, arrivals)

@@ -116,7 +116,7 @@ func (s Sender) checkUnsent(ctx context.Context, p Prefix, owner idKey, ids []st
 
 func isKnown(outcome *client.Outcome) bool { return outcome.Status != wire.Status_STATUS_UNKNOWN }
 
-// Begin gives the prefix to its file. It returns ErrPrefixUsed if another file has it.
+// Begin gives the prefix to its file. It returns ErrPrefixUsed if another file has it. A dry run only finds that out.
 func (s Sender) Begin(ctx context.Context, p Prefix) error { return s.leave(ctx, p, markBegun) }
 
 // End records that every line has had its final outcome, and that those have been reported.
@@ -129,7 +129,7 @@ func (s Sender) leave(ctx context.Context, p Prefix, which string) (taken error)
 		marks[len(marks)-1].Number = len(marks)
 	}
 	// With this version, a mark does not run even if somebody has deployed a contract of that name.
-	s.Terms.ContractVersion, s.Progress = math.MaxUint32, nil
+	s.Terms.ContractVersion, s.Progress, s.foresees = math.MaxUint32, nil, s.Terms.DryRun
 	err := s.send(ctx, marks, func(r Result) error {
 		if failure, ok := errors.AsType[*client.Error](r.Err); ok && failure.Code == client.CodeIDReused {
 			taken = p.used(forAnotherFile)

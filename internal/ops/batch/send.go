@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"harbourline.example/calltree/client"
@@ -49,18 +50,43 @@ const applyWait = 2 * time.Second
 var errSilence = errors.New("no call has got through in the time allowed")
 
 // Send sends the lines, and reports each one's result in their order. If it is cut short, it reports the rest as not known.
+// It fails if it has seen a cut lose a line that it had already reported.
 func (s Sender) Send(ctx context.Context, lines []*Line, report func(Result) error) error {
 	began, err := s.heights(ctx, lines)
 	if err != nil {
 		return GiveUp(lines, err, report)
 	}
 	s.foresees = s.Terms.DryRun
-	return s.send(ctx, lines, func(r Result) error {
-		if o := r.Outcome; o != nil && o.Height != 0 && o.Height <= began[r.Ledger()] {
-			r.Repeat = true
+	newest := map[string]*client.Outcome{} // by root, of those that have been reported
+	err = s.send(ctx, lines, func(r Result) error {
+		o, root := r.Outcome, r.Ledger()
+		if o == nil {
+			return report(r)
 		}
+		if lost := s.lost(o); lost != nil {
+			return report(Result{Line: r.Line, Err: lost})
+		}
+		if last := newest[root]; last == nil || last.Statement.Header().Height < o.Statement.Header().Height {
+			newest[root] = o
+		}
+		r.Repeat = o.Height != 0 && o.Height <= began[root]
 		return report(r)
 	})
+	for _, o := range newest {
+		if lost := s.lost(o); lost != nil && err == nil {
+			err = fmt.Errorf("%w\nThat has undone lines which this run has reported. Accept the cut, and run the same file again", lost)
+		}
+	}
+	return err
+}
+
+// lost returns an error if a cut that has been seen since has lost the block which stated an outcome.
+func (s Sender) lost(outcome *client.Outcome) error {
+	if err := s.Client.Trust().Stands(outcome.Statement); err != nil {
+		root := outcome.Statement.Header().Ledger
+		return &client.Error{Kind: client.ErrUnknown, Code: client.CodeBeyondCut, Ledger: root, Reason: err.Error()}
+	}
+	return nil
 }
 
 // GiveUp reports every line as not sent.

@@ -192,8 +192,14 @@ func OfCall(id string, outcome *client.Outcome, err, unapplied error) Outcome {
 }
 
 // Follow submits a call and waits until it is saved, and perhaps until it is applied. After a commit, only a split, or its
-// loss in a cut, is an error. It also returns the certified outcome, for its receipt.
+// loss in a cut, is an error. It also returns the certified outcome, for its receipt. A dry run under a used id gets
+// the outcome that the real call would.
 func Follow(ctx context.Context, c *client.Client, call client.Call, untilApplied bool) (Outcome, *client.Outcome, error) {
+	if earlier, err := foreseeDryRun(ctx, c, call); err != nil {
+		return OfOutcome(call.ID, nil, err), nil, err
+	} else if earlier != nil {
+		return OfOutcome(earlier.Id, earlier, earlier.Err()), earlier, earlier.Err()
+	}
 	pending := c.Submit(call)
 	outcome, err := pending.Saved(ctx)
 	if err != nil || !untilApplied {

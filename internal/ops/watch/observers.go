@@ -31,7 +31,7 @@ func (h *Health) addObservers(ctx context.Context, c *client.Client, seats []rep
 		said = append(said, seat.value)
 	}
 	observers := c.ObserversIn(h.Validators, said)
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := client.Within(ctx, patience, observers...)
 	defer cancel()
 	replies := make([]*wire.HealthResponse, len(observers))
 	var asking sync.WaitGroup

@@ -36,7 +36,7 @@ func askAll[T any](
 	if err != nil {
 		return nil, nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := client.Within(ctx, patience, validators...)
 	defer cancel()
 	replies := make([]reply[T], len(validators))
 	var asking sync.WaitGroup

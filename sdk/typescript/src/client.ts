@@ -1,5 +1,6 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import pLimit, { type LimitFunction } from "p-limit";
+import { Absence } from "./absence.js";
 import { type Sign, signTogether } from "./batch.js";
 import { Books, type Bound, type Sheet } from "./books.js";
 import { Courier } from "./courier.js";
@@ -103,7 +104,7 @@ export class Client {
   readonly trust: Trust;
   readonly #seeds: Map<string, readonly string[]>;
   readonly #observers: Map<string, string>;
-  readonly #routes = new Map<string, { courier: Courier; windows: Map<string, LimitFunction>; sign: Sign }>();
+  readonly #routes = new Map<string, { courier: Courier; absence: Absence; windows: Map<string, LimitFunction>; sign: Sign }>();
   readonly #waits = new Set<Pick<Wait, "end">>();
   #closed = false;
 
@@ -133,12 +134,16 @@ export class Client {
     const retryUntil = performance.now() + patienceMs;
     try {
       if (!draft.isFor(this.trust)) throw invalid("the call was prepared for another consortium");
-      const { courier, windows, sign } = this.#route(ledgerOf(draft.method));
+      for (const term of ["dryRun", "id", "contractVersion"] as const) {
+        const misplaced = (options as Partial<Terms>)[term];
+        if (misplaced && misplaced !== draft[term]) throw invalid(`${term} is one of a call's terms, and not an option`);
+      }
+      const { courier, absence, windows, sign } = this.#route(ledgerOf(draft.method));
       const [submitter = ""] = draft.signers;
       const window = windows.get(submitter) ?? pLimit(limits.openCalls);
       windows.set(submitter, window);
       return await this.#within({ ...options, timeoutMs }, (signal) => {
-        const admit = (run: () => Promise<Outcome>) => admitTo(window, signal, run);
+        const admit = (run: () => Promise<Outcome>) => admitTo(window, signal, () => absence.admit(run, retryUntil, signal));
         const flight = { courier, draft: draft.clone(), signers, sign, admit, until, retryUntil, signal, newId };
         return fly(flight).catch((error: unknown) => orStatus(flight, error));
       });
@@ -286,7 +291,7 @@ export class Client {
         throw new CalltreeError("rejected", "not_found", `there is no ledger ${quote(ledger)}, only ${ledgers.join(", ")}`);
       }
       const courier = new Courier(this.trust, ledger, this.#seeds.get(ledger) ?? [], this.#observers.get(ledger));
-      route = { courier, windows: new Map(), sign: signTogether() };
+      route = { courier, absence: new Absence(courier), windows: new Map(), sign: signTogether() };
       this.#routes.set(ledger, route);
     }
     return route;

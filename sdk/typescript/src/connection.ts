@@ -1,6 +1,6 @@
 import { once } from "node:events";
 import * as http2 from "node:http2";
-import { Socket } from "node:net";
+import { isIP, Socket } from "node:net";
 import * as tls from "node:tls";
 import { type Client, createClient } from "@connectrpc/connect";
 import { validateReadWriteMaxBytes } from "@connectrpc/connect/protocol";
@@ -9,6 +9,7 @@ import { createNodeHttpClient } from "@connectrpc/connect-node";
 import { hex, same } from "./format.js";
 import { ValidatorService } from "./gen/calltree/v1/api_pb.js";
 import * as limits from "./limits.js";
+import { lookup, split } from "./names.js";
 import { screened } from "./screen.js";
 import { wireKey } from "./signer.js";
 
@@ -20,6 +21,8 @@ export const endpointOf = ({ nodeKey, apiAddress }: { nodeKey: Uint8Array; apiAd
 export class Connection {
   readonly service: Client<typeof ValidatorService>;
   readonly #socket = new Socket().unref();
+  /** While this is set, it is the name server that is silent. */
+  lookingUp = false;
 
   /** @param nodeKey The key that the server must hold, or null for answers that are public and prove themselves. */
   constructor(address: string, nodeKey: Uint8Array | null) {
@@ -53,8 +56,10 @@ export class Connection {
   /** HTTP/2 is given the socket only once the key has been checked, so a stranger is sent nothing. */
   async #open(authority: string, address: string, nodeKey: Uint8Array | null): Promise<http2.ClientHttp2Session> {
     if (this.#socket.destroyed) throw new Error("the connection is closed");
-    const { hostname, port } = new URL(`tcp://${address}`);
-    const socket = this.#socket.connect({ host: hostname.replace(/^\[|\]$/g, ""), port: Number(port), noDelay: true });
+    const { host, port } = split(address);
+    this.lookingUp = !isIP(host);
+    this.#socket.once("lookup", () => (this.lookingUp = false));
+    const socket = this.#socket.connect({ host, port, lookup, autoSelectFamily: true, noDelay: true });
     // The pinned key takes the place of a chain and a host name.
     const secure = tls.connect({ socket, minVersion: "TLSv1.3", ALPNProtocols: ["h2"], rejectUnauthorized: false });
     secure.on("error", () => this.close());

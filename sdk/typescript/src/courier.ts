@@ -61,6 +61,8 @@ interface Seat {
 export class Courier {
   readonly discovery: Discovery;
   readonly observer?: Observer;
+  /** When the ledger last certified something, by `performance.now()`. */
+  heardAt = 0;
   readonly #seats = new Map<string, Seat>();
   readonly #listeners = new Map<string, Set<(statement: Statement) => void>>();
   readonly #cutWatchers = new Set<() => boolean>();
@@ -221,7 +223,10 @@ export class Courier {
       ledger: this.ledger,
       validator: seat.validator,
       silenceMs: seat.silenceMs,
-      onStatement: (statement) => this.#listeners.get(subjectOf(statement) ?? "")?.forEach((listener) => listener(statement)),
+      onStatement: (statement) => {
+        this.heardAt = performance.now();
+        this.#listeners.get(subjectOf(statement) ?? "")?.forEach((listener) => listener(statement));
+      },
       onBreak: (silent) => {
         seat.line = undefined;
         if (silent) seat.silenceMs = Math.min(2 * seat.silenceMs, longestWaitMs);

@@ -1,6 +1,7 @@
 import { Connection } from "./connection.js";
 import { UnacceptedError } from "./cut.js";
 import { RivalError } from "./lineage.js";
+import { lookedUp } from "./names.js";
 import { sizeOf } from "./size.js";
 import type { Trust } from "./trust.js";
 import { beginWait } from "./wait.js";
@@ -58,6 +59,7 @@ export class Discovery {
   async #follow(address: string): Promise<void> {
     const connection = new Connection(address, null);
     try {
+      await lookedUp([address]);
       await followAt(this.trust, this.ledger, connection, AbortSignal.timeout(timeoutMs));
     } finally {
       connection.close();

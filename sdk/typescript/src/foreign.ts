@@ -18,6 +18,7 @@ export function lostCursor(courier: Courier, [place, mark, cuts]: Cursor): LostC
   if (!end) return undefined;
   // The cursor's history parts from the ledger's at that cut, or else at one which that cut has superseded.
   let parted = end.header.height;
+  for (const height of courier.trust.rivalsFrom(courier.ledger, cuts)) if (height < parted) parted = height;
   for (const { header } of accepted) {
     const superseded = (header.cut?.number ?? 0) <= cuts && (end.header.cut?.keptEpoch ?? 0n) <= header.epoch;
     if (superseded && header.height < parted) parted = header.height;

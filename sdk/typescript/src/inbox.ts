@@ -37,8 +37,8 @@ function sharedDrafts({ inbox, outcomes, statement }: Answer): SharedDraft[] {
 }
 
 /**
- * Never fails as rejected, which would be a verdict on the call. With no answer, the query may yet be ordered. If a cut ends the
- * wait, it may have been ordered in a block that the cut has kept.
+ * Never fails as rejected, which would be a verdict on the call. With no answer, the query may yet be ordered, and so may a copy
+ * of one that met an overload. If a cut ends the wait, it may have been ordered in a block that the cut has kept.
  */
 async function change(asker: Asker, draft: Draft, questions: () => Promise<Questions>): Promise<Answer> {
   asker.courier.checkAccepted();
@@ -52,7 +52,7 @@ async function change(asker: Asker, draft: Draft, questions: () => Promise<Quest
     if (!(error instanceof CalltreeError)) throw error;
     const details = { ledger: error.ledger, cause: error };
     if (error.code === "over_quota") throw new CalltreeError("refused", error.code, error.reason, details);
-    if (error.code === "unavailable") throw new CalltreeError("unknown", "pending", error.reason, details);
+    if (["unavailable", "overloaded"].includes(error.code)) throw new CalltreeError("unknown", "pending", error.reason, details);
     if (error.cause instanceof UnacceptedError) throw error.cause.failure("unknown");
     throw noVerdict(error);
   }

@@ -141,7 +141,8 @@ export class Line {
   }
 
   #tick(): void {
-    const { received } = this.#connection;
+    const { received, lookingUp } = this.#connection;
+    if (lookingUp) return;
     if (received - this.#counted >= arrivingBytes) {
       [this.#quietMs, this.#counted] = [0, received];
       this.#arrivedAt = this.#busyAt = performance.now();

@@ -3,6 +3,7 @@ import type { Discovery } from "./discovery.js";
 import { quote } from "./errors.js";
 import type { HealthResponse } from "./gen/calltree/v1/api_pb.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
+import { lookedUp } from "./names.js";
 import { CalltreeError } from "./results.js";
 import { sizeOf } from "./size.js";
 import type { Trust } from "./trust.js";
@@ -85,7 +86,8 @@ export class Observer {
 }
 
 /** Returns what those say who have caught up. It waits for no more once it has enough. */
-async function healths(validators: Validator[], enough: number): Promise<HealthResponse[]> {
+export async function healths(validators: Validator[], enough: number): Promise<HealthResponse[]> {
+  await lookedUp(validators.map((validator) => validator.apiAddress));
   const { signal, end } = beginWait(undefined, answerMs);
   const heard: HealthResponse[] = [];
   await Promise.all(

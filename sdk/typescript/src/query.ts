@@ -12,7 +12,7 @@ import { checkId } from "./id.js";
 import { decodeJson } from "./json.js";
 import * as limits from "./limits.js";
 import { CertifiedOutcome } from "./outcome.js";
-import type { Json, Outcome, Statement } from "./results.js";
+import { CalltreeError, type Json, type Outcome, type Statement } from "./results.js";
 import { signatureOf, signedInTime, type Signer } from "./signer.js";
 import { staleness } from "./wait.js";
 
@@ -36,13 +36,17 @@ export interface Questions {
 
 /** Has a ledger order a query and certify its answer. It asks again if the ledger is overloaded, or the query has run out. */
 export async function ask(asker: Asker, questions: Questions) {
-  for (;;) {
+  for (let overload: CalltreeError | undefined; ;) {
     const stale = staleness();
-    const answer = await askOnce(asker, questions);
+    const answer = await askOnce(asker, questions).catch((error: unknown) => {
+      // A key's failure would say that nothing has been sent.
+      throw overload && error instanceof CalltreeError && error.code === "signer" ? overload : error;
+    });
     if (!answer.fault) return answer;
     if (answer.fault.code === "expired" && stale()) continue;
     const error = faultError(answer.fault);
     if (error.code !== "overloaded") throw error;
+    overload = error;
     const pauseMs = Math.max(error.retryAfterMs, shortestPauseMs) * (1 + Math.random());
     await sleep(pauseMs, undefined, { signal: asker.signal }).catch(() => Promise.reject(error));
   }

@@ -7,6 +7,7 @@ import { followAt } from "./discovery.js";
 import { describe, invalid } from "./errors.js";
 import { decodeText, hex } from "./format.js";
 import { type Receipt, ReceiptSchema } from "./gen/calltree/v1/receipt_pb.js";
+import { lookedUp } from "./names.js";
 import { CalltreeError } from "./results.js";
 import { sizeOf } from "./size.js";
 import type { Trust } from "./trust.js";
@@ -41,6 +42,7 @@ export async function renew(
     const addresses = [...(seeds.get(ledger) ?? []), ...known()];
     if (verifies(trust, text)) {
       const { epoch } = trust.verify(text);
+      await lookedUp(addresses);
       await within(signal, searchMs, (brief) => settle(trust, ledger, epoch, seeds.get(ledger) ?? [], at, brief));
       if (verifies(trust, text)) return text;
     }

@@ -24,6 +24,8 @@ export class Trust {
   readonly #lineages = new Map<string, Lineage>();
   /** What a lineage would become by a cut that has not been accepted. That makes no block believed, but refuses the lost ones. */
   readonly #offers = new Map<string, Lineage>();
+  /** The cuts that a lineage once had, and whose rivals it now leads through. */
+  readonly #superseded = new Map<string, Certificate[]>();
   readonly #signedBy = new LRUCache<string, string[]>({ max: rememberedCertificates });
 
   /** @param consortium The SHA-256 of the genesis file. */
@@ -55,19 +57,24 @@ export class Trust {
     checkVersion("checkpoint", checkpoint);
     if (checkpoint.consortium.length === 0) throw new ProofError("the checkpoint names no consortium");
     const trust = new Trust(checkpoint.consortium);
-    for (const { first, handovers } of checkpoint.ledgers) trust.#add(first, handovers);
+    for (const { first, handovers, superseded } of checkpoint.ledgers) trust.#add(first, handovers, superseded);
     return trust;
   }
 
-  #add(first: ValidatorSet | undefined, handovers: Certificate[]): void {
+  #add(first: ValidatorSet | undefined, handovers: Certificate[], superseded: Certificate[] = []): void {
     if (!first) throw new ProofError("a ledger has no validators");
     if (this.#lineages.has(first.ledger)) throw new ProofError(`two ledgers are named ${quote(first.ledger)}`);
     this.#lineages.set(first.ledger, this.#branch(new Lineage(first), handovers));
+    this.#superseded.set(first.ledger, superseded);
   }
 
   /** Returns everything that is trusted so far, as JSON. */
   checkpoint(): string {
-    const ledgers = [...this.#lineages.values()].map((lineage) => ({ first: lineage.first, handovers: lineage.handovers() }));
+    const ledgers = [...this.#lineages].map(([ledger, lineage]) => ({
+      first: lineage.first,
+      handovers: lineage.handovers(),
+      superseded: this.#superseded.get(ledger),
+    }));
     const checkpoint = create(CheckpointSchema, { version: limits.version, consortium: this.consortium, ledgers });
     return toJsonString(CheckpointSchema, checkpoint);
   }
@@ -84,6 +91,28 @@ export class Trust {
   /** Returns a ledger's accepted cuts, oldest first, as they were signed. */
   cuts(ledger: string): Certified[] {
     return this.#lineage(ledger).ended.filter(({ header }) => header.cut);
+  }
+
+  /**
+   * Returns the heights from which a ledger's blocks may differ from those that were shown under a number of cuts, because a cut
+   * with that number or a lower one had a rival that has since been superseded. If the Trust has never followed that rival, it
+   * cannot tell how far back that went, and the height is 1.
+   */
+  rivalsFrom(ledger: string, cuts: number): bigint[] {
+    const own = this.cuts(ledger);
+    const numberOf = ({ cut }: Header) => cut?.number ?? 0;
+    const nameOf = ({ header }: Certificate) => hex(digest("cut", header));
+    const namedBy = (some: Certified[]) => some.flatMap(({ header }) => header.cut?.earlier.map(hex) ?? []);
+    const settled = namedBy(own.filter(({ header }) => numberOf(header) <= cuts));
+    settled.push(...own.map(({ certificate }) => nameOf(certificate)));
+    return namedBy(own).flatMap((name) => {
+      if (cuts === 0 || settled.includes(name)) return [];
+      const followed = this.#superseded.get(ledger)?.find((certificate) => nameOf(certificate) === name);
+      if (!followed) return [1n];
+      const rival = this.#header(ledger, followed);
+      const since = [rival, ...own.map(({ header }) => header)].filter((header) => numberOf(header) >= numberOf(rival));
+      return numberOf(rival) > cuts ? [] : since.map(({ height }) => height);
+    });
   }
 
   /** Returns a ledger's latest accepted cut. */
@@ -126,6 +155,8 @@ export class Trust {
     const line = this.#branch(known, succession.handovers);
     checkRival(line, known);
     if (line.cuts <= known.cuts) return;
+    const left = this.cuts(ledger).flatMap((own) => (line.has(own) ? [] : own.certificate));
+    this.#superseded.get(ledger)?.push(...left);
     this.#lineages.set(ledger, line);
     this.#signedBy.clear();
     if ((this.#offers.get(ledger)?.cuts ?? 0) <= line.cuts) this.#offers.delete(ledger);

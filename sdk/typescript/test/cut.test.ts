@@ -46,7 +46,15 @@ async function start(t: TestContext) {
     await Promise.all(copies.map((copy) => rm(copy, { recursive: true })));
     return readFile(`${file}.rival`, "utf8");
   };
-  return { devnet, client, alice, pay, backUp, lose, signRival };
+  const supersede = async () => {
+    await devnet.cli("devnet", "kill", "home", "all");
+    await run(program, ["recover", ...folders, "--cut", `${file}.third`, "--supersede", `${file}.rival`]);
+    await devnet.cli("accept", `${file}.third`);
+    await devnet.cli("devnet", "recover", "home");
+    await devnet.cli("health", "--wait", "1m");
+    return readFile(`${file}.third`, "utf8");
+  };
+  return { devnet, client, alice, pay, backUp, lose, signRival, supersede };
 }
 
 test("a member learns what a cut has lost, and no reader skips or repeats an entry", async (t) => {
@@ -130,7 +138,7 @@ test("a member learns what a cut has lost, and no reader skips or repeats an ent
 });
 
 test("nothing runs for a client that has accepted a rival of the ledger's cut", async (t) => {
-  const { devnet, client, alice, pay, backUp, lose, signRival } = await start(t);
+  const { devnet, client, alice, pay, backUp, lose, signRival, supersede } = await start(t);
   await backUp();
   const [rival, entered] = [await signRival(), await lose()];
   const misled = await devnet.client();
@@ -139,6 +147,13 @@ test("nothing runs for a client that has accepted a rival of the ledger's cut", 
   assert.throws(() => misled.trust.accept(entered), /--supersede/);
   client.trust.accept(entered);
   assert.equal((await client.status(alice, { ledger: "home", id: "misled" })).status, "unknown");
+
+  // Once both are superseded, a cursor of the rival's resumes where the rivals began.
+  const began = (misled.trust.latestCut("home")?.kept ?? 0n) + 1n;
+  await pay("later");
+  misled.trust.accept(await supersede());
+  const reader = await devnet.client({ trust: Trust.fromCheckpoint(misled.trust.checkpoint()) });
+  await assert.rejects(reader.history(alice, "home", { from: "9999.0@1" }).next(), { resume: `${began}.0@2` });
 });
 
 async function loseHead(t: TestContext, passed: boolean) {

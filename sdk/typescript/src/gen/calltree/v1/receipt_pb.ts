@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/receipt.proto.
  */
 export const file_calltree_v1_receipt: GenFile = /*@__PURE__*/
-  fileDesc("ChljYWxsdHJlZS92MS9yZWNlaXB0LnByb3RvEgtjYWxsdHJlZS52MSK5AQoHUmVjZWlwdBIPCgd2ZXJzaW9uGAEgASgNEg4KBmxlZGdlchgCIAEoCRIrCgloYW5kb3ZlcnMYAyADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRItCgtjZXJ0aWZpY2F0ZRgEIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiEKBXByb29mGAUgASgLMhIuY2FsbHRyZWUudjEuUHJvb2YSDgoGYW5jaG9yGAYgASgMIh8KDUFuY2hvclJlcXVlc3QSDgoGaGVhZGVyGAEgASgMIiAKDkFuY2hvclJlc3BvbnNlEg4KBmFuY2hvchgBIAEoDCJYCgpDaGVja3BvaW50Eg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIlCgdsZWRnZXJzGAMgAygLMhQuY2FsbHRyZWUudjEuTGluZWFnZSJgCgdMaW5lYWdlEigKBWZpcnN0GAEgASgLMhkuY2FsbHRyZWUudjEuVmFsaWRhdG9yU2V0EisKCWhhbmRvdmVycxgCIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlIkoKClN1Y2Nlc3Npb24SDwoHdmVyc2lvbhgBIAEoDRIrCgloYW5kb3ZlcnMYAiADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZUIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_block, file_calltree_v1_consortium]);
+  fileDesc("ChljYWxsdHJlZS92MS9yZWNlaXB0LnByb3RvEgtjYWxsdHJlZS52MSK5AQoHUmVjZWlwdBIPCgd2ZXJzaW9uGAEgASgNEg4KBmxlZGdlchgCIAEoCRIrCgloYW5kb3ZlcnMYAyADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRItCgtjZXJ0aWZpY2F0ZRgEIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiEKBXByb29mGAUgASgLMhIuY2FsbHRyZWUudjEuUHJvb2YSDgoGYW5jaG9yGAYgASgMIh8KDUFuY2hvclJlcXVlc3QSDgoGaGVhZGVyGAEgASgMIiAKDkFuY2hvclJlc3BvbnNlEg4KBmFuY2hvchgBIAEoDCJYCgpDaGVja3BvaW50Eg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIlCgdsZWRnZXJzGAMgAygLMhQuY2FsbHRyZWUudjEuTGluZWFnZSKOAQoHTGluZWFnZRIoCgVmaXJzdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlZhbGlkYXRvclNldBIrCgloYW5kb3ZlcnMYAiADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIsCgpzdXBlcnNlZGVkGAMgAygLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUiSgoKU3VjY2Vzc2lvbhIPCgd2ZXJzaW9uGAEgASgNEisKCWhhbmRvdmVycxgCIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_block, file_calltree_v1_consortium]);
 
 /**
  * Receipt proves that a ledger certified one leaf.
@@ -151,6 +151,13 @@ export type Lineage = Message<"calltree.v1.Lineage"> & {
    * @generated from field: repeated calltree.v1.Certificate handovers = 2;
    */
   handovers: Certificate[];
+
+  /**
+   * Cuts that were accepted, and whose rivals the handovers lead through. They only say where a lost cursor's history parts.
+   *
+   * @generated from field: repeated calltree.v1.Certificate superseded = 3;
+   */
+  superseded: Certificate[];
 };
 
 /**

@@ -1,0 +1,83 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/validator/pool"
+	"harbourline.example/calltree/wire"
+	"harbourline.example/calltree/wire/wireconnect"
+)
+
+// unready says that it is stalled, for as long as it is told to.
+type unready struct {
+	wireconnect.ValidatorServiceHandler
+	stalled func() bool
+}
+
+func (u unready) Health(context.Context, *connect.Request[wire.HealthRequest]) (*connect.Response[wire.HealthResponse], error) {
+	if u.stalled() {
+		return connect.NewResponse(&wire.HealthResponse{Stalled: "the ledger has no quorum"}), nil
+	}
+	return connect.NewResponse(&wire.HealthResponse{Ready: true}), nil
+}
+
+func TestCallsDoNotPileUpForARootThatHasStopped(t *testing.T) {
+	t.Parallel()
+	for _, stopped := range []bool{true, false} { // Otherwise its trees are only slow.
+		synctest.Test(t, func(t *testing.T) {
+			s := newScriptOn(t, listenInMemory)
+			var back atomic.Bool
+			for _, d := range s.doors {
+				d.ValidatorServiceHandler = unready{d.server, func() bool { return stopped && !back.Load() }}
+				d.take = func(requests []pool.Request) bool { return !back.Load() || s.order(requests) }
+			}
+			c := s.client()
+			submit := func(id string, patience time.Duration) *client.Pending {
+				call := pay(id, alice)
+				call.Patience = patience
+				return c.Submit(call)
+			}
+			var awaited []*client.Pending
+			for n := range 100 {
+				awaited = append(awaited, submit(fmt.Sprint("early-", n), time.Second))
+			}
+			time.Sleep(5 * time.Second)
+			hasty := submit("hasty", time.Second)
+			awaited = append(awaited, submit("patient", time.Minute))
+			time.Sleep(5 * time.Second)
+			back.Store(true)
+			if _, err := hasty.Saved(patient(t)); stopped {
+				wantError(t, err, client.ErrRefused, "unavailable")
+			} else if err != nil {
+				t.Errorf("a call was held back from a ledger that runs: %v", err)
+			}
+			for _, pending := range awaited {
+				must(pending.Saved(patient(t)))
+			}
+		})
+	}
+}
+
+// A copy of the query that is ordered later takes effect.
+func TestAChangeToAnInboxThatMetAnOverloadIsNotRefused(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScriptOn(t, listenInMemory)
+		s.overloadedQueries = 1 << 30
+		c, draft := s.client(), must(client.Prepare(s.genesis.ID, pay("d", alice, bob)))
+		_, err := c.Send(t.Context(), alice, draft)
+		wantError(t, err, client.ErrUnknown, client.CodePending)
+		_, err = c.Withdraw(t.Context(), alice, draft)
+		wantError(t, err, client.ErrUnknown, client.CodePending)
+		_, err = c.Inbox(t.Context(), alice, "cash", false)
+		wantError(t, err, client.ErrRefused, "overloaded")
+	})
+}
