@@ -11,6 +11,7 @@ make build && go build -o bin/ ./tools/promises
 bin/promises --seed 2                  # fourteen devnets; --only N runs one
 bin/promises --brief --rate 10         # one short devnet, as in CI
 sudo ENGINE=comet SCHEME=bls tools/machines.sh with /tmp/machines 7 2 2G tools/promises/hosts.sh /tmp/results 2
+sudo RATE=20 tools/machines.sh with /tmp/machines 7 0 2G tools/promises/hosts.sh /tmp/cuts 1 four_lost_disks
 go test ./tools/promises/...                 # plants violations in a record, and expects each to be caught
 ```
 
@@ -45,8 +46,9 @@ so that the released binary and the liar can both run it.
 seven has its own address, user, two cores and file system, and one validator of every ledger. They share a kernel, a clock
 and a physical disk. The faults come in a drawn order: kills, pauses and restarts; power loss on one machine, on all, and on
 all again during recovery, with unsynced writes really lost; partitions of two, of three and one way; three full disks; a
-lost disk beside an old backup; the runbook for four lost disks; two machines of liars, twice; two of wrong clocks; and all
+lost disk beside an old backup; three lost disks; two machines of liars, twice; two of wrong clocks; and all
 seven seats of a ledger replaced, each followed by a power loss. Block logs are kept short, so empty validators need snapshots.
+Four lost disks have a run of their own, in which every ledger is cut by the runbook, and no confirmed call may be lost or split.
 A wrong clock there is an offset in what the validator reports, since one kernel has one time.
 
 **On real machines** the same mode only loads, records and judges, while something else applies the faults. Found the

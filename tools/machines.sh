@@ -9,6 +9,7 @@ usage: machines.sh with FOLDER COUNT CORES DISK COMMAND...
          Runs COMMAND in private namespaces that have no network but loopback, and ends all that is left when it ends.
          Machine N, from 0, has the address 127.0.1.N+1, a user, CORES of the caller's cores, and at FOLDER/N an ext4
          disk of the size DISK, such as 4G. COMMAND has the address 127.0.0.1 and the cores that are left.
+         With 0 CORES, they all share all of them.
        Within COMMAND:
          addresses            prints the machines' addresses
          on N COMMAND...      runs a command on machine N, in its disk
@@ -83,8 +84,9 @@ addresses() { for ((machine = 0; machine < MACHINE_COUNT; machine++)); do addres
 on() {
   local cores
   read -ra cores <<<"$MACHINE_CORE_LIST"
+  ((MACHINE_CORES == 0)) || cores=("${cores[@]:$1*MACHINE_CORES:MACHINE_CORES}")
   cd "$MACHINES/$1"
-  exec taskset --cpu-list "$(tr ' ' , <<<"${cores[*]:$1*MACHINE_CORES:MACHINE_CORES}")" \
+  exec taskset --cpu-list "$(tr ' ' , <<<"${cores[*]}")" \
     setpriv --reuid "$(user "$1")" --regid "$(user "$1")" --clear-groups env HOME="$PWD" "${@:2}"
 }
 

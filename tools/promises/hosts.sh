@@ -1,9 +1,11 @@
 #!/usr/bin/env bash
 # Founds a consortium by hand on the seven machines of tools/machines.sh, each with one validator of every ledger, and
-# troubles the machines while `promises --network` records and judges. It heeds ENGINE and SCHEME.
+# troubles the machines while `promises --network` records and judges. It heeds ENGINE, SCHEME and RATE.
 #
 #   make build && go build -o bin/ ./tools/promises
-#   tools/machines.sh with /tmp/machines 7 2 2G tools/promises/hosts.sh NEW-FOLDER SEED
+#   tools/machines.sh with /tmp/machines 7 2 2G tools/promises/hosts.sh NEW-FOLDER SEED [four_lost_disks]
+#
+# Four lost disks have a run of their own, since the gateway and `batch` stop at a cut.
 set -euo pipefail
 
 : "${MACHINES:?hosts.sh runs within 'machines.sh with'}"
@@ -36,16 +38,22 @@ wipe() { rm -r "$MACHINES/$1"/host/*/data; }
 healthy() { calltree health --wait 60s >health.txt || { cat health.txt && false; }; }
 power_on() { machines.sh power-on "$@"; everywhere start "$@"; }
 
-# enact LEDGER CHANGE ARGUMENT... has five operators approve a copy each, on their own machines.
+# enact LEDGER CHANGE ARGUMENT...
 enact() {
+  local proposal=$1.proposal.$BASHPID
+  calltree propose "$2" "$1" "${@:3}" --out "$proposal" >/dev/null
+  pass "$1" "$proposal"
+}
+
+# pass LEDGER FILE has five operators approve a copy each, on their own machines, and enacts those.
+pass() {
   local machine copy=$1.proposal
-  calltree propose "$2" "$1" "${@:3}" --out "$copy.$BASHPID"
   for machine in "${all[@]::5}"; do
-    install -m 666 "$copy.$BASHPID" "$MACHINES/$machine/$copy"
+    install -m 666 "$2" "$MACHINES/$machine/$copy"
     machines.sh on "$machine" calltree approve "$copy" --validator "$MACHINES/$machine/host/$1"-v*
   done
   calltree enact "$MACHINES"/[0-4]/"$copy"
-  rm "$copy.$BASHPID"
+  rm "$2"
 } >/dev/null
 
 deploy() { enact "$1" contract probe --source "$here/drive/probe.star"; }
@@ -140,6 +148,32 @@ three_lost_disks() {
   five_first
 }
 
+# This follows docs/recovery.md, which promises that the cut keeps every confirmed block.
+four_lost_disks() {
+  local ledger machine sources proposal shared every=(cash title customs insurance fx pool)
+  shared=$(mktemp -d) && chmod 777 "$shared"
+  sleep 5
+  fault runbook "${m[@]:3}"; machines.sh power-off "${all[@]}"; everywhere wipe "${m[@]:3}"; machines.sh power-on "${all[@]}"
+  for ledger in "${every[@]}"; do
+    sources=()
+    for machine in "${m[@]::3}"; do
+      sources+=(--from "$shared/$ledger$machine.tar.gz")
+      machines.sh on "$machine" calltree validator backup "$MACHINES/$machine/host/$ledger"-v* "${sources[-1]}"
+      chmod a+r "${sources[-1]}"
+    done
+    for machine in "${m[@]}" "${m[@]::3}"; do
+      machines.sh on "$machine" calltree recover "$MACHINES/$machine/host/$ledger"-v* "${sources[@]}" --cut "$shared/$ledger.cut"
+    done >>recover.txt
+    fault cut "$shared/$ledger.cut"
+  done
+  everywhere start "${all[@]}"
+  calltree accept "$shared"/*.cut
+  calltree propose cut @all "$shared"/*.cut --timeout 60s --out proposals
+  for proposal in proposals/*.proposal; do pass "$(basename "$proposal" .proposal)" "$proposal"; done
+  healthy; fault resume "${every[@]}"
+  rm -r "$shared"
+}
+
 # replace FOLDER LOG CLOCK PROGRAM... runs one of the devnet's programs in a validator's place. They read the error of
 # their clock from standard input, and stop when that ends.
 replace() {
@@ -210,6 +244,7 @@ trouble() {
   local episode m=("${all[@]}") rogues=("${all[@]}")
   local episodes=(kills pauses restarts power_loss blackout double_blackout partitions split one_way lost_disks three_lost_disks
     full_disks liars liars skew rotations)
+  [[ -z ${2:-} ]] || episodes=("$2")
   shuffle episodes; shuffle rogues
   for episode in "${episodes[@]}"; do
     sleep 2; shuffle m
@@ -242,4 +277,6 @@ export CALLTREE_NETWORK=$PWD/net/driver
 everywhere start "${all[@]}"
 healthy
 everywhere deploy "${ledgers[@]}"
-promises --calltree calltree --seed "$2" --network net/driver --validators "$MACHINES/*/*/*-v*" --during "exec $here/hosts.sh trouble $2"
+[[ ${3:-} != four_lost_disks ]] || cuts=true
+promises --calltree calltree --seed "$2" --rate "${RATE:-200}" --cuts="${cuts:-false}" --network net/driver \
+  --validators "$MACHINES/*/*/*-v*" --during "exec $here/hosts.sh trouble $2 ${3:-}"

@@ -68,6 +68,7 @@ func (r *run) takeStock(ctx context.Context) error {
 		if r.record.Observed, err = r.history(ctx, auditor, true); err != nil {
 			return err
 		}
+		r.record.Observed = append([]record.Entry{}, r.record.Observed...) // The judge takes nil for a run with no observers.
 	}
 	r.record.MemberHistory, err = r.history(ctx, r.record.Member, false)
 	return err

@@ -127,14 +127,18 @@ func (r *run) askAfterLosses(ctx context.Context) {
 	split := record.Splits(r.record.History)
 	for _, call := range r.calls {
 		for _, send := range call.Sends {
-			if r.record.Lost(send.Receipt) {
+			if r.record.Lost(send.Receipt) && r.Cuts {
+				r.expect(record.Durable, "the block that confirmed "+call.Name(), "lost", "kept")
+			} else if r.record.Lost(send.Receipt) {
 				_, err := r.main.Trust().Verify(send.Receipt)
 				if _, named := errors.AsType[*receipt.BeyondCutError](err); !named {
 					r.expect(record.Named, "verifying a lost receipt of "+call.Name(), answer(err), "beyond the cut")
 				}
 			}
 		}
-		if split[call.Name()] != nil && !call.Plan.Impostor {
+		if split[call.Name()] != nil && r.Cuts {
+			r.expect(record.Atomic, call.Name(), "split", "whole")
+		} else if split[call.Name()] != nil && !call.Plan.Impostor {
 			_, err := r.spare.Do(ctx, r.request(call, client.DefaultPatience))
 			r.expect(record.Named, "sending "+call.Name()+" again, which is split", answer(err), "split", "id_reused")
 		}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"harbourline.example/calltree/client"
@@ -29,6 +30,8 @@ type Setting struct {
 	Seed  uint64
 	// Rate is calls a second. About as many reads go with them.
 	Rate int
+	// Cuts says that the command of During makes cuts, and prints "cut FILE" for each. They must keep all that was confirmed.
+	Cuts bool
 	// observed says that each ledger has an observer.
 	observed bool
 	// lossy says that blocks will be lost. Only the probe's calls are then sent, whose marks show where each has been applied.
@@ -49,6 +52,7 @@ type run struct {
 // During records a consortium that others run, for as long as a shell command lasts. Each line that the command prints is
 // noted as a fault, and all must have been undone when it ends.
 func (s Setting) During(ctx context.Context, command string) (*record.Record, error) {
+	s.lossy = s.Cuts
 	return s.record(ctx, func(ctx context.Context, r *run) error {
 		process := program(ctx, "sh", "-c", command)
 		process.Stderr = os.Stderr
@@ -56,10 +60,19 @@ func (s Setting) During(ctx context.Context, command string) (*record.Record, er
 		if err := process.Start(); err != nil {
 			return err
 		}
+		var err error
+		var last time.Time
 		for lines := bufio.NewScanner(output); lines.Scan(); {
-			r.record.Faults = append(r.record.Faults, record.Fault{Command: lines.Text(), Began: time.Now(), Done: time.Now()})
+			fault := record.Fault{Command: lines.Text(), Began: time.Now(), Done: time.Now()}
+			if file, ok := strings.CutPrefix(fault.Command, "cut "); ok && s.Cuts {
+				err = errors.Join(err, r.accept(file))
+				continue
+			} else if strings.HasPrefix(fault.Command, "resume ") { // It has taken since the fault before.
+				fault.Began = last
+			}
+			r.record.Faults, last = append(r.record.Faults, fault), fault.Done
 		}
-		return process.Wait()
+		return errors.Join(err, process.Wait())
 	})
 }
 

@@ -73,7 +73,7 @@ func (v *verifier) open(receipt *wire.Receipt) (*wire.Header, *wire.Leaf, error)
 	}
 	handovers := receipt.Handovers
 	var closing *wire.Certificate
-	if last := len(handovers) - 1; len(receipt.Anchor) > 0 && last >= 0 {
+	if last := len(handovers) - 1; last >= 0 && (len(receipt.Anchor) > 0 || v.standsIn(handovers[last], receipt.Certificate)) {
 		handovers, closing = handovers[:last], handovers[last]
 	}
 	for _, handover := range handovers {
@@ -104,6 +104,15 @@ func (v *verifier) open(receipt *wire.Receipt) (*wire.Header, *wire.Leaf, error)
 	}
 	var leaf wire.Leaf
 	return header, &leaf, proto.Unmarshal(receipt.Proof.Leaf, &leaf)
+}
+
+// standsIn reports whether a handover is one of the cuts that were made, and lists a block among those that have no certificates.
+func (v *verifier) standsIn(handover, block *wire.Certificate) bool {
+	var end wire.Header
+	digest := hash("calltree/v1/header", block.GetHeader())
+	return proto.Unmarshal(handover.GetHeader(), &end) == nil &&
+		slices.ContainsFunc(v.cuts, func(cut *wire.Header) bool { return proto.Equal(cut, &end) }) &&
+		slices.ContainsFunc(end.Cut.Uncertified, func(kept []byte) bool { return bytes.Equal(kept, digest) })
 }
 
 func (v *verifier) certified(set *wire.ValidatorSet, certificate *wire.Certificate) (*wire.Header, error) {

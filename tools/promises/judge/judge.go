@@ -72,7 +72,9 @@ func Check(r *record.Record) Report {
 		j.checkReceipts()
 		j.checkLosses()
 		j.checkFollowed(j.History, j.Followed)
-		j.checkFollowed(j.History, j.Observed)
+		if j.Observed != nil {
+			j.checkFollowed(j.History, j.Observed)
+		}
 		j.checkTrials()
 		j.checkAgreement()
 		return j.Report
