@@ -49,8 +49,11 @@ func (r *recoveryReport) show(found *validator.Findings) {
 			kind, state.Height, state.Hash, state.Operators, strings.Join(state.Sources(), "; "))
 	}
 	if found.Height > 0 {
-		r.say("Rebuilt the ledger up to block %d, of %s, with the history from block %d.",
-			found.Height, timestamp(found.TimeMs), found.HistoryFrom)
+		var dated string
+		if found.TimeMs > 0 { // The first block has no time.
+			dated = fmt.Sprintf(" of %s,", timestamp(found.TimeMs))
+		}
+		r.say("Rebuilt the ledger up to block %d,%s with the history from block %d.", found.Height, dated, found.HistoryFrom)
 		r.say("It began from the checkpoint of block %d in %s. The state at block %d has the hash %x.",
 			found.Began, found.Base, found.Checkpoint, found.StateHash)
 	}

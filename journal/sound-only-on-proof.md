@@ -14,8 +14,7 @@ Any other folder is stale. It becomes sound in one of three ways.
 No rule inside the ledger can start the one and refuse the other.
 
 The same holds for a quorum's machines that are put back together with their marks, while the other seats are down: they look like a quorum that has been restarted,
-which must go on. Only a witness outside could tell. Asking the backup at each start was considered and not built. It would stop only the validators that ship, a shipper with a
-public key cannot check what it finds, and a name in a list would let untrusted storage stop a ledger.
+which must go on. Only a witness outside could tell. In both cases [the backup and the peers are asked](bugs/machines-put-back-with-marks.md).
 
 | other option | why not |
 | --- | --- |

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/durable"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // foundingFile holds the digest of the genesis with which a later ledger's data was begun.
@@ -28,6 +29,14 @@ func (cfg Config) founding() []byte {
 	}
 	digest := sha256.Sum256(encoded)
 	return digest[:]
+}
+
+// shelvedUnder tells this ledger's backups from those of any other of its name, whose heights and epochs mean something else.
+func (cfg Config) shelvedUnder() []byte {
+	if founding := cfg.founding(); founding != nil && rule.ShelvesByFounding.In(cfg.Ledger.GetFormat()) {
+		return founding
+	}
+	return cfg.Genesis.ID
 }
 
 // checkFounding refuses a state that was begun with another genesis.

@@ -34,3 +34,17 @@ func TestAStateIsNotOpenedUnderAnotherGenesisOfItsLedger(t *testing.T) {
 		t.Error("its own genesis got", err)
 	}
 }
+
+func TestALedgerThatIsFoundedAnewShipsApartFromItsForerunner(t *testing.T) {
+	shelf := func(format uint32, member string) string {
+		ledger := &wire.LedgerGenesis{Format: format, Members: []*wire.Member{{Name: member}}}
+		ledger.Validators = &wire.ValidatorSet{Ledger: "later"}
+		return Config{Genesis: &genesis.File{ID: make([]byte, 32), Genesis: &wire.Genesis{}}, Ledger: ledger}.shelf().Dir
+	}
+	if shelf(6, "ann") == shelf(6, "bob") || shelf(6, "ann") == shelf(5, "bob") {
+		t.Error("two foundings share", shelf(6, "ann"))
+	}
+	if got := shelf(5, "ann"); got != "later/0000000000000000" {
+		t.Error("an earlier release's backup is looked for at", got)
+	}
+}

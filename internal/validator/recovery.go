@@ -165,7 +165,7 @@ func (r *recoverer) admit() (err error) {
 	first := r.Validators[0]
 	r.config = recovery.Config{
 		Ledger: first.ledgerConfig(nil), Engine: first.Engines[first.Ledger.GetEngine()], Trusted: r.Trusted,
-		ArchiveBytes: first.historyOnDisk(), Chosen: r.Chosen,
+		ArchiveBytes: first.historyOnDisk(), Chosen: r.Chosen, Founding: first.shelvedUnder(),
 	}
 	for _, config := range r.Validators {
 		if !slices.Equal(config.Genesis.ID, first.Genesis.ID) || config.nameOfLedger() != first.nameOfLedger() {
@@ -295,6 +295,9 @@ func (r *recoverer) weighEvidence() {
 	for _, source := range r.Sources {
 		if r.logs[source] = r.rebuilt.EndOf(source); r.logs[source] == recovery.LogBeyond {
 			r.Missing = append(r.Missing, fmt.Sprintf("%s has later blocks, but none has block %d", source.Name, r.Height+1))
+		} else if r.logs[source] == recovery.LogLeadsOn && r.rebuilt.IsFull() {
+			r.Missing = append(r.Missing, fmt.Sprintf("%s has later blocks, which a cut can keep only if a source has the certificate of "+
+				"block %d", source.Name, r.Height+1-uint64(len(r.rebuilt.Headers))))
 		}
 	}
 }

@@ -65,20 +65,21 @@ func (r *recoverer) recoverByCut(ctx context.Context, show func(*Findings)) erro
 // draftCut claims that nothing is missing only if it can expect a majority to sign that.
 func (r *recoverer) draftCut(ctx context.Context) error {
 	set := cmp.Or(r.newest, r.Validators[0].Ledger.GetValidators())
-	r.config.Uncertified, r.config.Anticipated = true, !r.Cut.AdmitLoss && len(r.voters) >= certify.Majority(set)
-	err := r.rebuild(ctx)
-	if err == nil && r.config.Anticipated && !r.seemsWhole() {
+	r.config.Uncertified, r.config.Anticipated = true, len(r.voters) > set.Seats()-set.Quorum()
+	shown := slices.Clone(r.handovers)
+	for _, evidence := range r.Evidence {
+		shown = append(shown, evidence.Certificate)
+	}
+	err := r.rebuildWithinCuts(ctx, shown)
+	if err == nil && r.rebuilt.Presumed && !r.mayPresume() {
 		r.config.Anticipated = false
 		err = r.rebuild(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	terms := ledger.CutTerms{Whole: r.config.Anticipated, Handovers: r.handovers, Barred: r.Cut.Barred, Supersedes: r.Cut.Supersedes}
-	terms.Sites = r.Cut.Sites
-	for _, evidence := range r.Evidence {
-		terms.Handovers = append(terms.Handovers, evidence.Certificate)
-	}
+	terms := ledger.CutTerms{Handovers: shown, Barred: r.Cut.Barred, Supersedes: r.Cut.Supersedes}
+	terms.Whole, terms.Sites = !r.Cut.AdmitLoss && r.config.Anticipated && r.seemsWhole(), r.Cut.Sites
 	file, err := r.rebuilt.DraftCut(terms, r.Cut.Seats)
 	if err != nil {
 		return err
@@ -87,15 +88,43 @@ func (r *recoverer) draftCut(ctx context.Context) error {
 	return r.openCut(file)
 }
 
+// rebuildWithinCuts leaves out the blocks that a cut among some handovers has given up, unless the signers have decided already.
+func (r *recoverer) rebuildWithinCuts(ctx context.Context, shown []*wire.Certificate) error {
+	if err := r.rebuild(ctx); err != nil || r.config.Settled != nil {
+		return err
+	}
+	kept, revives := r.rebuilt.Revives(shown)
+	if !revives {
+		return nil
+	}
+	r.config.UpTo = kept
+	if err := r.rebuild(ctx); err != nil {
+		return fmt.Errorf("an earlier cut has given up the blocks after %d for good, so add a source with a checkpoint from before "+
+			"them, or from after that cut: %w", kept, err)
+	}
+	return nil
+}
+
+// mayPresume reports whether a cut may keep a last block that was signed before it was final. Its call may have been confirmed.
+// Had another block been certified at that height, it would be in one of any logs that are too many for a quorum to avoid.
+func (r *recoverer) mayPresume() bool {
+	set := r.rebuilt.Machine.View().Validators
+	return len(r.Missing) == 0 && r.logsWithin() > set.Seats()-set.Quorum()
+}
+
+func (r *recoverer) logsWithin() (count int) {
+	for _, source := range r.voters {
+		if r.logs[source] == recovery.LogWithin {
+			count++
+		}
+	}
+	return count
+}
+
 // seemsWhole reports whether nothing shows a later block, and the logs of a majority end within the rebuilt ledger. An old copy
 // of a log does so too, and only its validator can tell. So one of the drafters must be able to vouch, unless none has a seat.
 func (r *recoverer) seemsWhole() bool {
-	set, within := r.rebuilt.Machine.View().Validators, 0
-	for _, source := range r.voters {
-		if r.logs[source] == recovery.LogWithin {
-			within++
-		}
-	}
+	set, within := r.rebuilt.Machine.View().Validators, r.logsWithin()
 	seated := slices.DeleteFunc(slices.Clone(r.patients), func(p *patient) bool { return p.seatIn(set) < 0 })
 	return len(r.Missing) == 0 && within >= certify.Majority(set) && (len(seated) == 0 || slices.ContainsFunc(seated, r.vouches))
 }
@@ -127,7 +156,7 @@ func (r *recoverer) takeUpCut(ctx context.Context, file *wire.Succession) error 
 	if err := r.openCut(file); err != nil {
 		return err
 	}
-	r.config.Anticipated = r.Draft.Cut.GetWhole()
+	r.config.Anticipated, r.config.AnticipatedAt = r.Draft.Cut.GetWhole(), r.Draft.Height-1
 	r.config.Uncertified = r.config.Anticipated || rule.FinalBlocksKept.In(r.Draft.Format())
 	if r.Draft.Missing() == 0 { // The others have decided, so whatever these sources have beyond it is given up.
 		r.config.UpTo, r.config.Settled = r.Draft.Height-1, r.Draft.Cut.GetStateHash()
@@ -136,11 +165,15 @@ func (r *recoverer) takeUpCut(ctx context.Context, file *wire.Succession) error 
 		}
 		r.addSetAside()
 	}
-	if err := r.rebuild(ctx); err != nil {
+	if err := r.rebuildWithinCuts(ctx, r.Draft.File.Handovers); err != nil {
 		return err
 	}
 	if err := r.rebuilt.MatchCut(r.Draft.Header); err != nil || r.Draft.Missing() == 0 {
 		return err
+	}
+	if r.rebuilt.Presumed && !r.Draft.Cut.GetWhole() && !r.mayPresume() {
+		return fmt.Errorf("the cut keeps block %d, and these sources do not show that no other was certified there: add those of "+
+			"whoever drafted it, or draft another, in a new file", r.Height)
 	}
 	return r.rebuilt.CheckDraft(r.Draft.Header)
 }

@@ -1,6 +1,7 @@
 package validator_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,11 +11,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
+	"harbourline.example/calltree/internal/order/simplex/replica"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 	"harbourline.example/calltree/internal/protocol/cut"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/storage"
+	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/wire"
 )
@@ -109,17 +114,68 @@ func (c *cluster) anticipateOneMore(validators []*seated) (height uint64) {
 	if validators[0].Ledger.Engine != "simplex" {
 		return 0
 	}
-	for i, v := range slices.Backward(validators) {
-		log, err := blocklog.Open(blocklog.Config{FS: vfs.Default, Dir: filepath.Join(v.Dir, "order"), FileBytes: 1 << 20})
-		c.must(err)
-		height = max(height, log.Top()+1)
-		if hash := (blocklog.Hash{1}); i == 0 {
-			log.Add(hash, &simplexpb.Block{Height: height})
-			log.AddSigned([]order.Signed{{Height: height, Digest: hash[:], Anticipated: hash[:]}})
-		}
-		c.must(log.Close())
+	var last *simplexpb.Statement
+	var furthest *seated
+	for _, v := range validators {
+		c.changeLog(v, func(log *blocklog.Log) {
+			if final := log.Latest(0).Statement; final.Height > last.GetHeight() {
+				last, furthest = final, v
+			}
+		})
 	}
-	return height
+	block := &simplexpb.Block{Slot: last.Slot + 1, Height: last.Height + 1, Parent: last.Hash}
+	numbers, err := binary.Append(nil, binary.BigEndian, []uint64{limits.OrderVersion, 0, block.Slot, block.Height})
+	c.must(err)
+	hash := identity.Hash("simplex block", numbers, block.Parent, nil)
+	proof := &simplexpb.Certificate{Signers: 1<<seven.Quorum - 1, Statement: &simplexpb.Statement{
+		Kind: simplexpb.Kind_KIND_NOTARIZE, Slot: block.Slot, Height: block.Height, Hash: hash[:],
+	}}
+	for _, v := range c.seats[:seven.Quorum] {
+		vote, err := identity.Sign(v.Keys.Node, replica.Digest(v.Genesis.ID, "main", proof.Statement))
+		c.must(err)
+		proof.Signatures = append(proof.Signatures, vote.Signature...)
+	}
+	c.changeLog(furthest, func(log *blocklog.Log) {
+		log.Add(hash, block)
+		log.SetPledge(&simplexpb.Pledge{Voted: block.Slot + 1, Notarization: proof})
+		log.AddSigned([]order.Signed{{Height: block.Height, Digest: hash[:], Anticipated: hash[:]}})
+	})
+	return block.Height
+}
+
+func (c *cluster) changeLog(v *seated, change func(*blocklog.Log)) {
+	log, err := blocklog.Open(blocklog.Config{FS: vfs.Default, Dir: filepath.Join(v.Dir, "order"), FileBytes: 1 << 20})
+	c.must(err)
+	change(log)
+	c.must(log.Close())
+}
+
+func TestThreeSurvivorsKeepABlockThatWasSignedBeforeItWasFinal(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up := c.seats[:seven.Quorum]
+	c.start(up...)
+	c.add(0)
+	c.checkpointed(up...)
+	c.stopTogether(up...)
+	c.loseFarewells(up...)
+	c.empty(c.seats[3:]...)
+	signed := c.anticipateOneMore(up[:3])
+	request := validator.Recovery{Files: c.handIn(up[:3]...), Cut: c.byCut()}
+	for absent := range 3 {
+		two := validator.Recovery{Files: slices.Delete(slices.Clone(request.Files), absent, absent+1), Cut: c.byCut()}
+		two.DryRun, two.Scratch = true, t.TempDir()
+		if kept := c.wantFate(validator.Awaiting, two, up[4]).Height; kept >= signed {
+			t.Error("two survivors have kept block", kept)
+		}
+	}
+	c.wantCut(false, 1, validator.Awaiting, request, up[:3]...)
+	if kept := c.wantFate(validator.Entering, request, up[3]).Height; kept != signed {
+		t.Fatalf("the cut keeps block %d, and not %d", kept, signed)
+	}
+	c.wantCut(false, 0, validator.Entering, request, up[4], up[0], up[1], up[2])
+	c.start(up...)
+	c.ready(up...)
 }
 
 func TestFourSurvivorsSeatThreeNewcomersAndLoseNothing(t *testing.T) {

@@ -16,7 +16,10 @@ import (
 func (r *recoverer) addStorages(ctx context.Context, storages []*storage.Storage) {
 	var locked []recovery.Fault
 	for i, s := range storages {
-		isSame := func(other *storage.Storage) bool { return other.String() == s.String() && other.KeyID() == s.KeyID() }
+		isSame := func(other *storage.Storage) bool {
+			return (other.String() == s.String() || slices.Contains(r.Storages, other) && sameFolder(other.String(), s.String())) &&
+				other.KeyID() == s.KeyID()
+		}
 		if slices.ContainsFunc(storages[:i], isSame) {
 			continue
 		}

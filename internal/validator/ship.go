@@ -24,7 +24,7 @@ type shipping struct{ *shipment.Shipper }
 
 // shelf is the validator's own place in its storage.
 func (cfg Config) shelf() shipment.Shelf {
-	shelf := shipment.ShelfOf(cfg.Backup, cfg.Genesis.ID, cfg.nameOfLedger(), cfg.Name)
+	shelf := shipment.ShelfOf(cfg.Backup, cfg.shelvedUnder(), cfg.nameOfLedger(), cfg.Name)
 	if shelf.NoteFile = filepath.Join(cfg.Dir, shipment.NoteName); cfg.MarkFile != "" {
 		shelf.NoteFile = strings.TrimSuffix(cfg.MarkFile, filepath.Ext(cfg.MarkFile)) + "." + shipment.NoteName
 	}
@@ -60,7 +60,8 @@ func (r *replica) newShipping(view *ledger.View) shipping {
 		Shelf: r.shelf(), Key: r.Keys.Node, Store: r.store, Archive: r.archive, Cold: r.LocalHistoryBytes > 0,
 		Handovers: func() []*wire.Certificate { return r.driver.View().Handovers },
 		Entitled:  func() bool { return r.driver.Seat() >= 0 || r.driver.View().IsObserver(r.self[:]) },
-		Crowding:  r.driver.Crowding, Failed: r.metrics.backupFailures.Inc, Log: r.Log, Contracts: contracts,
+		Crowding:  r.driver.Crowding, Failed: r.metrics.backupFailures.Inc, Log: r.Log, Contracts: contracts, Cut: view.CutDigest,
+		Found: func(last *wire.Certificate) { r.shipped.add(r.self, last) },
 	}, shipment.Point{Epoch: view.Validators.GetEpoch(), Height: view.Height})}
 }
 

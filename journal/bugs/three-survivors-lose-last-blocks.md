@@ -10,7 +10,19 @@ undid confirmed calls that the release before had kept.
 **Fix.** One of any three survivors has signed each certified block, and logged it first. A cut now keeps every block that some log proves final, so it is still a prefix of what
 peers saw. Simplex checks the finalizations and hashes in a log for that, as CometBFT did. The cut still admits a loss, since one lying survivor could hide a block.
 
-**Cost.** A signature check for each block that is read from a log. Two cases remain. Distant validators sign a block before it is final. If no survivor learnt that the last one
-became so, only its receipt or a peer's folder brings it back, since it cannot be told from a block that was given up. And a cut lists at most 1,365 blocks without certificates.
+**The last block.** Distant validators sign a block before it is final, so its call may be confirmed although no survivor has logged the finalization. Any cut now keeps such a block
+if three logs end within it, since one of them would have any other that was certified there. The log must show a quorum's notarization of it. Before, a liar could make one up for a whole cut.
 
-**Test.** `TestThreeSurvivorsKeepBlocksWhoseCertificatesAreLost`, `TestALogProvesItsBlocksFinal`, and `tools/faults/four-lost-disks.sh`.
+**Cost.** A signature check for each block that is read from a log. If one of only three survivors lies, it can pass off a notarized block that was skipped for the one that was certified in its place.
+Peers would not name the difference as split.
+
+**The limit of 1,365 blocks.** A cut's header has room for that many digests. An archive now syncs after 1,024 blocks however late its checkpoint is, which leaves a few hundred for blocks that were
+logged and not yet executed. Survivors that have all lost their archives, or that were all further behind, can still reach the limit, and `recover` then says so. Two ways past it were weighed and not built.
+Keeping the older blocks as a gap in the history would leave the whole epoch without anchors. Letting an anchor stand in for the list changes what both SDKs accept as a receipt.
+
+**Test.** `TestThreeSurvivorsKeepBlocksWhoseCertificatesAreLost`, `TestThreeSurvivorsKeepABlockThatWasSignedBeforeItWasFinal`, `TestALogProvesItsBlocksFinal`,
+`TestAPowerCutTakesFewerCertificatesThanACutCanStandInFor`, `tools/faults/four-lost-disks.sh`, and `four_lost_disks` in `tools/promises/hosts.sh`.
+`TestTwoLiarsChangeNothingInWhatThreeSurvivorsRecover` searches what two operators can hand in. It takes `-loss-seeds`, and finds a made-up block or state if the check of either is taken out.
+
+**What no cut can keep.** A receipt or a peer's certificate proves that a block was made, but has only hashes of it, and the state cannot be carried through a block without its payload.
+So a block that no folder, farewell or backup has is lost, with all after it. `recover` names such evidence as `BLOCKS ARE MISSING`.

@@ -178,7 +178,7 @@ func (d *Draft) Sign(key crypto.Signer) error {
 func Summary(encoded []byte, h *wire.Header) string {
 	admits := "BLOCKS MAY BE MISSING: whatever the ledger confirmed after that is undone, including any change of key."
 	if h.Cut.Whole {
-		admits = "Nothing is missing, by the word of its signers."
+		admits = "Nothing is missing, by the word of its signers. That is no proof, so verify receipts."
 	}
 	return fmt.Sprintf("Cut %s ends epoch %d of %s, and keeps its blocks up to %d, of %s.\n%s",
 		Name(encoded), h.Epoch, h.Ledger, h.Height-1, time.UnixMilli(h.TimeMs).UTC().Format(time.RFC3339), admits)

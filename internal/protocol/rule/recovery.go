@@ -6,3 +6,6 @@ const (
 	FinalBlocksKept      Rule = 6 // a cut that admits a loss may keep final blocks that have no certificates
 	WholeCutsDoubted     Rule = 6 // after a whole cut too, a ledger takes its peers' word for what has been revoked
 )
+
+// ShelvesByFounding gives each founding of a later ledger its own folder in storage. It goes by the format of its genesis.
+const ShelvesByFounding Rule = 6

@@ -51,6 +51,8 @@ type BackfillConfig struct {
 	// Full reports whether the disk has no room for more, and Filled is told of a peer that says so of its own.
 	Full   func() bool
 	Filled func(order.NodeKey)
+	// Shipped, which may be nil, is told of a certificate that a peer has found in its backup. It has not been checked.
+	Shipped func(order.NodeKey, *wire.Certificate)
 	// Crowding, which may be nil, is long while the machines are short of CPU.
 	Crowding func() time.Duration
 	Log      *slog.Logger
@@ -266,6 +268,10 @@ func (b *Backfill) Receive(from order.NodeKey, message []byte) (read int) {
 	}
 	if past.GetDiskFull() {
 		b.Filled(from)
+		return 0
+	}
+	if past.Shipped != nil && b.Shipped != nil {
+		b.Shipped(from, proto.CloneOf(past.Shipped))
 		return 0
 	}
 	if past.Run == nil && b.Archive.isCold(past.GetBefore()-1) {

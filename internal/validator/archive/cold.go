@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -81,6 +82,7 @@ type cold struct {
 
 	// auditing keeps a segment from being stored while a list is on its way, which might lack it.
 	auditing sync.Mutex
+	doubted  atomic.Bool
 
 	mu sync.Mutex
 	shelf

@@ -1001,7 +1001,9 @@ type Past struct {
 	// Only for a keeper: those that lead from the epoch in which it had its seat to the asker's.
 	Handovers []*wire.Certificate `protobuf:"bytes,4,rep,name=handovers,proto3" json:"handovers,omitempty"`
 	// Instead of the rest: the sender's disk is nearly full. It says so twice a second while that lasts.
-	DiskFull      bool `protobuf:"varint,5,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	DiskFull bool `protobuf:"varint,5,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// Instead of the rest: the last certificate in the sender's backup, which its own blocks have yet to reach.
+	Shipped       *wire.Certificate `protobuf:"bytes,6,opt,name=shipped,proto3" json:"shipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1069,6 +1071,13 @@ func (x *Past) GetDiskFull() bool {
 		return x.DiskFull
 	}
 	return false
+}
+
+func (x *Past) GetShipped() *wire.Certificate {
+	if x != nil {
+		return x.Shipped
+	}
+	return nil
 }
 
 // Run is consecutive archived blocks, oldest first, or some leaves of one large block. It is empty if the sender lacks them.
@@ -1293,13 +1302,14 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\x05salts\x18\x04 \x03(\fR\x05salts\x12\x18\n" +
 	"\aindexes\x18\x05 \x03(\rR\aindexes\x12\x14\n" +
 	"\x05depth\x18\x06 \x01(\rR\x05depth\x12\x1a\n" +
-	"\bsiblings\x18\a \x01(\fR\bsiblings\"\xb0\x01\n" +
+	"\bsiblings\x18\a \x01(\fR\bsiblings\"\xe4\x01\n" +
 	"\x04Past\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x12\n" +
 	"\x04skip\x18\x02 \x01(\rR\x04skip\x12'\n" +
 	"\x03run\x18\x03 \x01(\v2\x15.calltree.node.v1.RunR\x03run\x126\n" +
 	"\thandovers\x18\x04 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x12\x1b\n" +
-	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\"s\n" +
+	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\x122\n" +
+	"\ashipped\x18\x06 \x01(\v2\x18.calltree.v1.CertificateR\ashipped\"s\n" +
 	"\x03Run\x122\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x1a.calltree.node.v1.ArchivedR\x06blocks\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12$\n" +
@@ -1360,13 +1370,14 @@ var file_calltree_node_v1_node_proto_depIdxs = []int32{
 	16, // 9: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
 	13, // 10: calltree.node.v1.Past.run:type_name -> calltree.node.v1.Run
 	16, // 11: calltree.node.v1.Past.handovers:type_name -> calltree.v1.Certificate
-	11, // 12: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
-	17, // 13: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	16, // 12: calltree.node.v1.Past.shipped:type_name -> calltree.v1.Certificate
+	11, // 13: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
+	17, // 14: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_calltree_node_v1_node_proto_init() }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/wire"
@@ -31,6 +32,19 @@ func (r *Rebuilt) DraftCut(terms ledger.CutTerms, seats map[int]*wire.Validator)
 		return nil, err
 	}
 	return r.Machine.DraftCut(terms)
+}
+
+// Revives returns the last block that an earlier cut has kept, if the rebuilt ledger has later ones that the cut has given up.
+// Peers and members have been told that those are lost for good. A whole cut has told nobody so.
+func (r *Rebuilt) Revives(shown []*wire.Certificate) (kept uint64, revives bool) {
+	chain, _ := r.lineage.longest(shown)
+	kept = r.Reached().Height
+	for _, handover := range chain[len(r.lineage.handovers):] {
+		if end, _ := anchor.Decode(handover.Header); end.GetCut() != nil && !end.Cut.Whole { // It has been followed.
+			kept = min(kept, end.Height-1)
+		}
+	}
+	return kept, kept < r.Reached().Height
 }
 
 // longest returns the chain of handovers that leads furthest, with those that it can follow of some others.

@@ -52,6 +52,10 @@ type Config struct {
 	Uncertified bool
 	// Anticipated also takes a last block that was signed before it was final. It may have been certified, or given up.
 	Anticipated bool
+	// AnticipatedAt takes such a block only at one height.
+	AnticipatedAt uint64
+	// Founding names the ledger's folder in storage, as in shipment.ShelfOf.
+	Founding []byte
 	// UpTo, if it is not zero, is the last block that is wanted.
 	UpTo uint64
 	// Settled is the hash of the state at that block, if a cut's signers have agreed on it.
@@ -73,6 +77,8 @@ type Rebuilt struct {
 	Checkpoint uint64
 	// Headers are those of the blocks from the first that has no certificate on.
 	Headers [][]byte
+	// Presumed says that the last block was taken as Anticipated, with no certificate.
+	Presumed bool
 	// HistoryFrom is the height from which the history has no gap.
 	HistoryFrom uint64
 	Faults      []Fault
@@ -195,6 +201,7 @@ func (r *Rebuilt) begin(ctx context.Context, from checkpoint) error {
 		return err
 	}
 	r.Base, r.Began, r.Checkpoint, r.Headers, r.misfits = from.source.Name, from.Height, from.Height, nil, map[misfit]error{}
+	r.Presumed = false
 	err := r.open(ctx, from)
 	if err == nil {
 		return nil

@@ -26,6 +26,9 @@ const (
 	mostUncertified = limits.HeaderBytes * 2 / 3 / sha256.Size
 )
 
+// IsFull reports whether a cut could stand in for the certificates of no more blocks.
+func (r *Rebuilt) IsFull() bool { return len(r.Headers) == mostUncertified }
+
 // misfit names a payload at a height.
 type misfit struct {
 	height  uint64
@@ -91,6 +94,7 @@ func (r *Rebuilt) replay(ctx context.Context) (err error) {
 // A height has at most one such block. If another was certified there, a source's log would have had that one.
 func (r *Rebuilt) replayAnticipated(ctx context.Context) error {
 	height := r.Reached().Height + 1
+	wanted := (r.Anticipated || r.AnticipatedAt == height) && !r.IsFull()
 	for _, source := range r.sources {
 		early := source.anticipated
 		if early == nil || early.Height != height {
@@ -99,10 +103,11 @@ func (r *Rebuilt) replayAnticipated(ctx context.Context) error {
 		block := &nodepb.CertifiedBlock{Payload: early.Payload}
 		certificate, _ := r.certificateOf(block, height)
 		digest := certify.HeaderDigest(certificate.GetHeader())
-		if certificate == nil && !r.Anticipated || certificate != nil && !bytes.Equal(digest[:], early.Signed) {
+		if certificate == nil && !wanted || certificate != nil && !bytes.Equal(digest[:], early.Signed) {
 			continue
 		}
 		_, _, err := r.execute(ctx, source, []*nodepb.CertifiedBlock{block})
+		r.Presumed = certificate == nil && r.Reached().Height == height
 		return err
 	}
 	return nil
@@ -159,7 +164,7 @@ func (r *Rebuilt) execute(ctx context.Context, source *Source, run []*nodepb.Cer
 				return false, nil, nil
 			}
 			certificate, flaw := r.certificateOf(block.CertifiedBlock, height)
-			if flaw != nil || certificate == nil && !r.Uncertified || len(r.Headers) == mostUncertified {
+			if flaw != nil || certificate == nil && !r.Uncertified || r.IsFull() {
 				return false, flaw, nil
 			}
 			if why := r.whyMisfit(height, block.Payload); errors.Is(why, errOtherHeader) {

@@ -23,12 +23,12 @@ var ErrNoBackup = errors.New("no backup of this ledger is there")
 
 // Shipped returns a source for each validator that has shipped its backup to some storage, but for those that are named.
 func (c Config) Shipped(ctx context.Context, from *storage.Storage, without []string) (sources []*Source, err error) {
-	shelves, foreign, err := shipment.Shelves(ctx, from, c.Ledger.Consortium, c.name())
+	shelves, foreign, err := shipment.Shelves(ctx, from, c.Founding, c.name())
 	switch {
 	case err != nil:
 		return nil, c.halting(err)
 	case len(shelves) == 0 && foreign:
-		return nil, fmt.Errorf("%w, only that of another consortium's ledger %s", ErrNoBackup, c.name())
+		return nil, fmt.Errorf("%w, only that of another consortium's ledger %s, or of another founding", ErrNoBackup, c.name())
 	case len(shelves) == 0:
 		return nil, ErrNoBackup
 	}

@@ -88,7 +88,7 @@ func (r *Rebuilt) compare(ctx context.Context, candidates []checkpoint) error {
 func (r *Rebuilt) carry(ctx context.Context, newer []examined) (*State, error) {
 	config, faults := r.Config, r.Faults
 	defer func() { r.Config, r.Faults = config, faults }()
-	r.Uncertified, r.Anticipated = true, false
+	r.Uncertified, r.Anticipated, r.AnticipatedAt = true, false, 0
 	own := &State{Height: r.Began, Hash: r.base.hash, set: r.Machine.View().Validators, cutEpoch: r.lineage.cutEpoch()}
 	hash, joined := own.Hash, own
 	for _, next := range slices.Backward(newer) {
@@ -190,7 +190,25 @@ func (r *Rebuilt) take(ctx context.Context, state *State) error {
 		}
 	}
 	r.agreeing = state.checkpoints
-	return r.rebuildFrom(ctx, state.checkpoints[0].checkpoint)
+	return r.rebuildFromBest(ctx, state.checkpoints[0].checkpoint, state.checkpoints[len(state.checkpoints)-1].checkpoint)
+}
+
+// rebuildFromBest begins from a state's newest checkpoint, unless the blocks after the oldest make history that no source has.
+func (r *Rebuilt) rebuildFromBest(ctx context.Context, newest, oldest checkpoint) error {
+	faults := slices.Clip(r.Faults)
+	if err := r.rebuildFrom(ctx, newest); err != nil || r.HistoryFrom <= oldest.Height+1 {
+		return err
+	}
+	if r.ArchiveBytes > 0 && len(r.Faults) == len(faults) { // It is the limit that has ended the history.
+		return nil
+	}
+	reached, saved, bare := r.Reached(), r.Checkpoint, len(r.Headers)
+	r.Faults = faults
+	if r.rebuildFrom(ctx, oldest) == nil && r.Reached() == reached && r.Checkpoint == saved && len(r.Headers) == bare {
+		return nil
+	}
+	r.Faults = faults
+	return errors.Join(context.Cause(ctx), r.Close(), r.rebuildFrom(ctx, newest))
 }
 
 // takeSettled looks for the state on which a cut's signers have agreed. Failing that, it takes the newest.

@@ -105,9 +105,14 @@ func (s *Shipper) listHistory(ctx context.Context, label Label) error {
 	})
 	if err == nil {
 		found.History = slices.DeleteFunc(found.History, func(span Span) bool { return s.proof.rotten[span] })
+		covered := EpochsOf(s.Handovers()).coverage(found.History)
+		isLost := func(span Span) bool { return span.First < span.End && !covered.covers(span.First, span.End) }
+		if before := s.covered.Load(); before != nil && (s.history.of.shelf != label.shelf || slices.ContainsFunc(*before, isLost)) {
+			s.Archive.Doubt()
+		}
 		pause := s.history.lists.pauseAfter(time.Since(began))
 		s.history.of, s.history.listAt, s.history.spans = label, time.Now().Add(pause), found.History
-		s.covered.Store(new(EpochsOf(s.Handovers()).coverage(found.History)))
+		s.covered.Store(&covered)
 	}
 	return err
 }

@@ -132,7 +132,7 @@ func totalBytes(objects []storage.Object) (total uint64) {
 	return total
 }
 
-// ShelfOf returns a validator's shelf.
+// ShelfOf returns a validator's shelf. A later ledger may have the digest of its own genesis in the place of the consortium.
 func ShelfOf(s *storage.Storage, consortium []byte, ledger, validator string) Shelf {
 	return Shelf{Storage: s, Dir: path.Join(ledger, fmt.Sprintf("%x", consortium[:consortiumBytes]), validator)}
 }

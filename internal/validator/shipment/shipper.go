@@ -39,10 +39,14 @@ type Config struct {
 	Entitled  func() bool
 	// Contracts names the versions that this binary has. It may be unable to execute the log that a binary with others has shipped.
 	Contracts []string
+	// Cut is the digest of the ledger's latest cut, or nil.
+	Cut []byte
 	// Cold says that the archive reads its old history from the storage, where other shelves may have a part of it.
 	Cold bool
 	// Crowding is long while the machine is short of CPU.
 	Crowding func() time.Duration
+	// Found, which may be nil, is told of the last certificate that the shelf had of its epoch before this run, unchecked.
+	Found func(*wire.Certificate)
 	// Failed is told of each request that fails.
 	Failed func()
 	Log    *slog.Logger
@@ -61,6 +65,7 @@ type Shipper struct {
 	began   time.Time
 	queue   queue
 	covered atomic.Pointer[coverage]
+	looked  sync.Once
 
 	// These belong to the second thread.
 	history       history
@@ -193,6 +198,7 @@ func (s *Shipper) shipLog(ctx context.Context) error {
 			return err
 		}
 	}
+	s.looked.Do(func() { s.lookBack(ctx) })
 	for {
 		span, shipment := s.queue.next()
 		if shipment == nil {

@@ -50,14 +50,34 @@ func (r *Replica) proveNext() uint64 {
 		if block == nil || hashBlock(block) != final.Hash || height > r.delivered+1 && !bytes.Equal(block.Parent, parent[:]) {
 			return r.delivered
 		}
-		if parent = final.Hash; r.isFinalization(r.log.Finalization(final)) {
+		if parent = final.Hash; r.proves(r.log.Finalization(final), finalize) {
 			return height
 		}
 	}
 }
 
-func (r *Replica) isFinalization(proof *simplexpb.Certificate) bool {
-	if proof == nil || !isCertificate(proof, finalize) || !r.set.IsQuorum(proof.Signers) {
+// provesNotarized reports whether the pledge's certificate leads down to the next block. A replica syncs its pledge before it
+// anticipates, so a block of which that is not true has been given up, or made up.
+func (r *Replica) provesNotarized(next blocklog.Hash) bool {
+	proof := r.log.Pledge().GetNotarization()
+	if !r.proves(proof, notarize) && !r.proves(proof, finalize) {
+		return false
+	}
+	for hash := proof.Statement.Hash; len(hash) == len(next); {
+		block := r.log.Block(blocklog.Hash(hash))
+		if block == nil || hashBlock(block) != blocklog.Hash(hash) {
+			return false
+		}
+		if block.Height <= r.delivered+1 {
+			return block.Height == r.delivered+1 && blocklog.Hash(hash) == next
+		}
+		hash = block.Parent
+	}
+	return false
+}
+
+func (r *Replica) proves(proof *simplexpb.Certificate, kind simplexpb.Kind) bool {
+	if proof == nil || !isCertificate(proof, kind) || !r.set.IsQuorum(proof.Signers) {
 		return false
 	}
 	signature := func(i int) []byte { return proof.Signatures[i*identity.SignatureBytes:][:identity.SignatureBytes] }
@@ -66,7 +86,7 @@ func (r *Replica) isFinalization(proof *simplexpb.Certificate) bool {
 
 func (r *Replica) showAnticipated(execute func(order.Block) (*wire.ValidatorSet, error)) (err error) {
 	hash, digest := r.log.Anticipated(r.delivered + 1)
-	if block := r.log.Block(hash); block != nil && block.Epoch == r.number {
+	if block := r.log.Block(hash); block != nil && block.Epoch == r.number && r.provesNotarized(hash) {
 		_, err = execute(order.Block{Height: block.Height, Payload: r.payloadOf(hash, block), Signed: digest})
 	}
 	return err
