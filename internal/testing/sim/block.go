@@ -11,6 +11,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -23,6 +24,7 @@ func (n *node) checkBlock(payload *wire.Payload, result *ledger.Result) {
 	}
 	n.checkGuards(result.View)
 	n.checkUnpadded(result)
+	n.checkLoans()
 	w := n.world
 	var applied []string
 	var events []*wire.Event
@@ -150,8 +152,10 @@ func (n *node) onAnswer(answer *wire.Answer) {
 		return // Validators may order a decree twice.
 	}
 	// A settlement may come after the decision, before the deadline, or commit what never voted or has no proof.
-	// A switch of format may have left a commit without its evidence.
-	unsettled := []reason.Cause{reason.NoTree, reason.RootMayAct, reason.NeverVoted, reason.NoProof, reason.CommitUnshown}
+	unsettled := []reason.Cause{reason.NoTree, reason.RootMayAct, reason.NeverVoted, reason.NoProof}
+	if n.unproved || n.unshown && rule.SettlementsChecked.In(n.View().Format) {
+		unsettled = append(unsettled, reason.CommitUnshown)
+	}
 	if slices.Contains(unsettled, reason.Cause(answer.Fault.GetCause())) {
 		return
 	}

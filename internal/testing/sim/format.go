@@ -2,6 +2,8 @@ package sim
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -9,6 +11,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/released"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -30,6 +33,7 @@ func (w *world) lastFormat() uint32 { return cmp.Or(w.newer, limits.Format) }
 
 func (w *world) scheduleSwitches() {
 	for _, n := range w.ledgers {
+		n.beganInFormat4 = !rule.BranchesTakeTurns.In(n.View().Format)
 		if n.Format = w.lastFormat(); n.isOld() && n.healthy() && w.chance(85) {
 			w.after(w.Int64N(pick(w, w.loadMs, w.loadMs, w.loadMs+w.longestMs)), n.switchFormat)
 		}
@@ -49,6 +53,21 @@ func (n *node) switchFormat() {
 func (n *node) switchBefore(proposal *wire.Proposal) {
 	if released.Check(n.View().Format, testbed.Encode(proposal), proposal) != nil {
 		n.switchFormat()
+	}
+}
+
+// switchForTurns does what a refusal asks of operators, if a call's competing branches have come by a ledger of format 4.
+func (w *world) switchForTurns(a *attempt) {
+	w.tally["refusals until a switch"]++
+	excused := a.exposed
+	for _, path := range slices.Sorted(maps.Keys(a.segments)) {
+		if n := a.segments[path].node; n.beganInFormat4 {
+			excused = true
+			n.switchFormat()
+		}
+	}
+	if !excused {
+		w.violate(Answered, "%v was refused because of a ledger of format 4, and has passed through none", a)
 	}
 }
 

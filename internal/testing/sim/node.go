@@ -12,6 +12,7 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
@@ -71,6 +72,14 @@ type node struct {
 	// debited has the balances that it has granted debits from.
 	debited []string
 	begun   []*attempt
+	// balked has the changes to balances that have had to wait in it.
+	balked []lender
+	// presences are the trees that the last block left.
+	presences []*ledgerpb.Presence
+	// The latest settlement is a commit that lacks the proof which its tree needs, or was proposed before evidence was needed.
+	unproved, unshown bool
+
+	beganInFormat4 bool
 }
 
 type logged struct {
@@ -210,7 +219,7 @@ func (n *node) execute(payload *wire.Payload) {
 	n.scheduleNextBlock(result.View)
 }
 
-func (n *node) beginBlock() { n.before, n.begun, n.debited = n.View(), nil, nil }
+func (n *node) beginBlock() { n.before, n.begun, n.debited, n.balked = n.View(), nil, nil, nil }
 
 // endBlock checks a block, and notes what it has changed.
 func (n *node) endBlock(payload *wire.Payload, result *ledger.Result) {

@@ -51,6 +51,9 @@ func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 	if a != nil {
 		w.end(a)
 		w.checkInTime(a, outcome)
+		if cause == reason.CannotTakeTurns {
+			w.switchForTurns(a)
+		}
 	} else if first := c.mayRunAgain(); first != nil && outcome.Status == wire.Status_STATUS_REFUSED {
 		w.end(first) // The tree that replaced it was refused before its method ran.
 	}
@@ -80,7 +83,7 @@ func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 }
 
 func (w *world) end(a *attempt) {
-	a.decided = true
+	a.decided, a.endedMs = true, w.nowMs
 	w.running = slices.DeleteFunc(w.running, func(other *attempt) bool { return other == a })
 }
 
@@ -126,46 +129,13 @@ func (w *world) checkWound(a *attempt) {
 		}
 		return c.priority != 0 && since <= max(a.priority, a.renewedMs)
 	}
-	borrowers := w.borrowersOf(func(c *call) bool { return c.priority <= max(a.priority, a.renewedMs) })
 	couldWound := func(c *call) bool {
-		return c != a.call && (older(c) || borrowers[c]) && (!c.final || w.nowMs-c.decidedMs < 2*w.worstDelayMs())
+		senior := older(c) || w.hasBorrowed(c, max(a.priority, a.renewedMs))
+		return c != a.call && senior && (!c.final || w.nowMs-c.decidedMs < 2*w.worstDelayMs())
 	}
 	if a.priority != 0 && !slices.ContainsFunc(w.calls, couldWound) {
 		w.violate(Seniority, "%v was wounded, though its call is the oldest", a)
 	}
-}
-
-// borrowersOf returns the calls that have changed a balance that a lender, or another borrower, has waited for.
-func (w *world) borrowersOf(lends func(*call) bool) map[*call]bool {
-	borrowers := map[*call]bool{}
-	for found := true; found; {
-		found = false
-		for _, lender := range w.calls {
-			for _, c := range w.calls {
-				if c != lender && !borrowers[c] && (lends(lender) || borrowers[lender]) && lender.hasWaitedFor(c) {
-					borrowers[c], found = true, true
-				}
-			}
-		}
-	}
-	return borrowers
-}
-
-// hasWaitedFor looks at the other's last two attempts, since an aborted one can still wound for a moment.
-func (c *call) hasWaitedFor(other *call) bool {
-	for _, waiter := range c.attempts {
-		for _, balked := range waiter.balked {
-			changes := func(done answered) bool {
-				return done.operation == add && done.node == balked.node && done.key == balked.key
-			}
-			for _, holder := range other.attempts[max(0, len(other.attempts)-2):] {
-				if slices.ContainsFunc(holder.history, changes) {
-					return true
-				}
-			}
-		}
-	}
-	return false
 }
 
 func (a *attempt) crashes() bool {

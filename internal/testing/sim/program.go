@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
@@ -44,8 +45,8 @@ type attempt struct {
 	segments              map[string]*segment
 	// history has every segment's steps, in the order that they were done.
 	history []answered
-	// begunMs is in real time.
-	begunMs int64
+	// These are in real time.
+	begunMs, endedMs int64
 	// How many trees had committed when this one began.
 	commitsBefore int
 
@@ -57,8 +58,8 @@ type attempt struct {
 	shown   map[*node]bool
 	// horizonMs is the root's horizon at the commit.
 	horizonMs int64
-	// balked has the changes to balances that have had to wait.
-	balked []answered
+	// mayBorrow is the lowest priority that a waiter could have lent it, or 0.
+	mayBorrow int64
 }
 
 // segment is what a script's first runs were told.
@@ -196,7 +197,8 @@ func (r *execution) add(s step) {
 	done := false
 	defer func() {
 		if !done && r.attempt != nil {
-			r.attempt.balked = append(r.attempt.balked, answered{node: r.node, step: s})
+			age := cmp.Or(r.attempt.priority, r.attempt.attempts[0].startedMs) * priorityUnit
+			r.node.balked = append(r.node.balked, lender{r.attempt, contractName + "/" + s.key, age})
 		}
 	}()
 	r.Add(s.key, s.amount)

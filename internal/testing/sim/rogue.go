@@ -187,6 +187,9 @@ func (n *node) settle(holds []*wire.HoldDetail) {
 	settlement := &wire.Settlement{Root: holds[i].Root, Serial: holds[i].Serial, Commit: w.chance(50), Guess: true}
 	clue, _ := request.FateTokens(n.Name, settlement.Serial)
 	facts := fate.Facts{Ledger: n.Name, Root: settlement.Root, Here: n.Fate(&wire.FateRequest{Root: settlement.Root, Clue: clue})}
+	if settlement.Commit && settlement.Serial%2 == 0 {
+		settlement.Proof = n.proofOf(settlement.Serial)
+	}
 	if facts.Here.ChecksEvidence {
 		settlement.Evidence = new(wire.SettlementEvidence)
 		for _, name := range append(facts.Unheard(), facts.Root) {
@@ -196,13 +199,25 @@ func (n *node) settle(holds []*wire.HoldDetail) {
 				continue
 			}
 			if name == facts.Root && settlement.Commit {
-				word.Fate = wire.Fate_FATE_COMMITTED
+				word.Fate, word.CommitProof = wire.Fate_FATE_COMMITTED, settlement.Proof
 			}
 			statement := testbed.InventFate(peer.Validators, fate.Question(name, facts.Root, settlement.Serial, facts.Here.LeaseEnd), word)
 			settlement.Evidence.Statements = append(settlement.Evidence.Statements, testbed.Encode(statement))
 		}
 	}
 	w.tally["settlements"]++
+	n.unproved = settlement.Commit && facts.Here.Provable && settlement.Proof == nil
+	n.unshown = settlement.Commit && settlement.Evidence == nil
 	w.treeNamed(settlement.Root, settlement.Serial).show(n, settlement.Commit)
 	n.decree(&wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: settlement}})
+}
+
+// proofOf returns the proof with which a root would commit all of a tree's votes here, or nil if there are none.
+func (n *node) proofOf(serial uint64) []byte {
+	for _, p := range n.saved().Presences {
+		if p.Tree.Serial == serial && p.Tree.Root == n.world.rogue.Name && len(p.Secrets) > 0 {
+			return request.CommitProof([]string{n.Name}, p.Secrets[len(p.Secrets)-1:])
+		}
+	}
+	return nil
 }

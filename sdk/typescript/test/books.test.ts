@@ -43,6 +43,17 @@ describe("books, while two validators leave entries out", () => {
   });
   after(() => devnet.stop());
 
+  test("a dry run judges a balance only for its owner, and otherwise says so", async () => {
+    const overflow = { method: "home/accounts.pay", args: { to: "bob", amount: 2n ** 62n }, dryRun: true };
+    const outcome = await client.call({ ...overflow, signers: [alice] }, patient);
+    assert.deepEqual([outcome.status, outcome.unjudged], ["rehearsed", { debits: [], credits: ["home"] }]);
+    assert.deepEqual(
+      outcome.segments.map(({ method, holds }) => [method, holds]),
+      [[overflow.method, []]],
+    );
+    await assert.rejects(client.call({ ...overflow, signers: [bob] }, patient), { kind: "rejected", code: "invalid" });
+  });
+
   test("a payee's statement is whole, and the omission is noticed", async () => {
     for (let tries = 0, refuted: string[] = []; !refuted.some((lie) => lie.includes("left out")); tries++) {
       assert.ok(tries < 200, "no omission was noticed");
@@ -91,6 +102,7 @@ describe("books, while two validators leave entries out", () => {
 
   test("a payee sees its events, and of the deal only its id", async () => {
     const entries = await collect(client.history(bob, "home"));
+    assert.equal(entries.pop()?.outcome?.dryRun, true, "his own dry run comes last");
     const deal = { root: "home", signers: ["alice"], contract: "accounts", name: "paid", parties: ["bob"] };
     assert.deepEqual(
       entries.map(({ event }) => event),
@@ -125,16 +137,5 @@ describe("books, while two validators leave entries out", () => {
       assert.deepEqual([got.ids, got.opening], [["later"], value?.value]);
     }
     await assert.rejects(collect(client.list(alice, "home/accounts/", { cursor: first?.next })), { code: "invalid" });
-  });
-
-  test("a dry run judges a balance only for its owner, and otherwise says so", async () => {
-    const overflow = { method: "home/accounts.pay", args: { to: "bob", amount: 2n ** 62n }, dryRun: true };
-    const outcome = await client.call({ ...overflow, signers: [alice] }, patient);
-    assert.deepEqual([outcome.status, outcome.unjudged], ["rehearsed", { debits: [], credits: ["home"] }]);
-    assert.deepEqual(
-      outcome.segments.map(({ method, holds }) => [method, holds]),
-      [[overflow.method, []]],
-    );
-    await assert.rejects(client.call({ ...overflow, signers: [bob] }, patient), { kind: "rejected", code: "invalid" });
   });
 });
