@@ -33,8 +33,8 @@ func encodeExactly[T any](ctx Context, value T) []byte {
 	if layout.kind == anyKind && any(value) != nil {
 		layout = layoutOf(reflect.TypeOf(value))
 	}
-	if layout.loss != nil && fault.Follows(ctx.host, rule.TypesJudged) {
-		ctx.fail(Failed, reason.LossyType, layout.goType, layout.loss.of, layout.loss.field)
+	if lost := layout.lossFor(ctx.host); lost != nil {
+		ctx.fail(Failed, reason.LossyType, layout.goType, lost.of, lost.field)
 	}
 	encoded := encode(ctx, value)
 	if layout.unchecked || layout.delicate || layout.rivals || bytes.Contains(encoded, replacement) {
@@ -45,7 +45,7 @@ func encodeExactly[T any](ctx Context, value T) []byte {
 
 // requireExact is a function of its own so that only a value which is searched moves to the heap.
 func requireExact[T any](ctx Context, value T, encoded []byte) {
-	w := writing{text: encoded, typesJudged: fault.Follows(ctx.host, rule.TypesJudged)}
+	w := writing{text: encoded, host: ctx.host, typesJudged: fault.Follows(ctx.host, rule.TypesJudged)}
 	w.copiesJudged = fault.Follows(ctx.host, rule.CopiedWritersJudged)
 	if !fault.BeforeFormat4(ctx.host) && (!utf8.Valid(encoded) || !w.isExact(reflect.ValueOf(&value))) {
 		ctx.fail(Failed, reason.Inexact, fmt.Sprintf("%T", value))
@@ -73,6 +73,7 @@ func readable[T any](ctx Context, key string, record T) []byte {
 // writing is a text that has been written from a value.
 type writing struct {
 	text []byte
+	host Host
 	// typesJudged is set unless values must be tried for lost fields, as in format 4.
 	typesJudged  bool
 	copiesJudged bool
@@ -88,7 +89,7 @@ func (w writing) keeps(v reflect.Value, as form) bool {
 // no more than yes or no, since which fault comes first depends on the order of a map.
 func (w writing) isExact(v reflect.Value) bool {
 	kind := v.Kind()
-	if kind == reflect.Interface && !v.IsNil() && w.typesJudged && layoutOf(v.Elem().Type()).loss != nil {
+	if kind == reflect.Interface && !v.IsNil() && layoutOf(v.Elem().Type()).lossFor(w.host) != nil {
 		return false
 	}
 	if kind == reflect.Pointer || kind == reflect.Interface {

@@ -5,6 +5,9 @@ import (
 	"encoding/json"
 	"reflect"
 	"slices"
+
+	"harbourline.example/calltree/contract/internal/fault"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // A type is lossy if JSON would leave out one of its fields, although its author has not asked for that. Its author asks by the
@@ -18,20 +21,37 @@ type loss struct {
 }
 
 // lossFinder searches a type, and those within it.
-type lossFinder map[writtenType]bool
+type lossFinder struct {
+	done map[writtenType]bool
+	// sparesRivalWriters is for format 5.
+	sparesRivalWriters bool
+}
 
 type writtenType struct {
 	goType reflect.Type
 	asKey  bool
 }
 
-func lossIn(t reflect.Type) *loss { return lossFinder{}.find(t, false) }
+func lossIn(t reflect.Type, sparesRivalWriters bool) *loss {
+	return lossFinder{map[writtenType]bool{}, sparesRivalWriters}.find(t, false)
+}
+
+// lossFor returns the loss for which a host does not write the type, if there is one.
+func (l *layout) lossFor(host Host) *loss {
+	switch {
+	case l.loss == nil || !fault.Follows(host, rule.TypesJudged):
+		return nil
+	case fault.Follows(host, rule.RivalWritersJudged):
+		return l.loss
+	}
+	return lossIn(l.goType, true)
+}
 
 func (seen lossFinder) find(t reflect.Type, asKey bool) *loss {
-	if seen[writtenType{t, asKey}] {
+	if seen.done[writtenType{t, asKey}] {
 		return nil
 	}
-	seen[writtenType{t, asKey}] = true
+	seen.done[writtenType{t, asKey}] = true
 	method := writerOf(t, asKey)
 	switch kind := t.Kind(); {
 	case kind == reflect.Struct && method == "":
@@ -78,7 +98,7 @@ func (seen lossFinder) inHeir(t reflect.Type, method string, asKey bool) *loss {
 
 // inFields judges a struct that is written field by field.
 func (seen lossFinder) inFields(t reflect.Type) *loss {
-	if found := unwritten(t, nil); found != nil {
+	if found := seen.unwritten(t, nil); found != nil {
 		return found
 	}
 	written := fieldsOf(t)
@@ -96,16 +116,17 @@ func (seen lossFinder) inFields(t reflect.Type) *loss {
 }
 
 // unwritten finds a struct, among one and those that it embeds, that holds something and has no field for JSON at all.
-func unwritten(t reflect.Type, outer []reflect.Type) *loss {
+// It also finds an unexported field that an embedded struct's own method might write, since that method has not been inherited.
+func (seen lossFinder) unwritten(t reflect.Type, outer []reflect.Type) *loss {
 	for f := range t.Fields() {
 		inner := indirect(f.Type)
 		switch embeds := f.Anonymous && inner.Kind() == reflect.Struct && f.Tag.Get("json") == ""; {
 		case !holdsData(f) || slices.Contains(outer, inner):
 		case embeds:
-			if found := unwritten(inner, append(outer, t)); found != nil {
+			if found := seen.unwritten(inner, append(outer, t)); found != nil {
 				return found
 			}
-		case len(fieldsOf(t)) == 0:
+		case len(fieldsOf(t)) == 0, !seen.sparesRivalWriters && !f.IsExported() && !f.Anonymous && writerOf(t, false) != "":
 			return &loss{t, f.Name}
 		}
 	}

@@ -113,7 +113,7 @@ func findLayout(t reflect.Type) *layout {
 		if s.rivals {
 			s.format2 = &layout{shape: (&shaper{begun: map[reflect.Type]*shape{}, takesFirst: true}).of(t)}
 		}
-		s.goType, s.loss, s.heirs = t, lossIn(t), holdsStruct(t, isHeir, map[reflect.Type]bool{})
+		s.goType, s.loss, s.heirs = t, lossIn(t, false), holdsStruct(t, isHeir, map[reflect.Type]bool{})
 		s.embedsWriters = holdsStruct(t, hasEmbeddedWriter, map[reflect.Type]bool{})
 		known, _ = layouts.LoadOrStore(t, &s.layout)
 	}

@@ -2,6 +2,7 @@ package contract_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -94,4 +95,29 @@ func TestARerunCallsAValuesOwnWriterAsTheFirstRunDid(t *testing.T) {
 	if !slices.IsSorted(put) || !slices.IsSorted(emitted) {
 		t.Errorf("the rerun goes on with %v and %v", put, emitted)
 	}
+}
+
+type Price struct {
+	Currency string
+	cents    int
+}
+
+func (p Price) MarshalText() ([]byte, error) { return fmt.Append(nil, p.Currency, p.cents), nil }
+
+func TestAStructThatEmbedsTwoWritersLosesNothingThatEitherWrites(t *testing.T) {
+	type (
+		offer struct {
+			Price
+			holderName
+		}
+		named struct {
+			Price      `json:"price"`
+			holderName `json:"holder"`
+		}
+	)
+	lossy := offer{Price{"EUR", 500}, holderName{"bob"}}
+	wantEmitted(t, lossy, false)
+	wantEmitted(t, []any{lossy}, false)
+	wantEmitted(t, named(lossy), true)
+	wantEmitted(t, struct{ Price }{lossy.Price}, true)
 }
