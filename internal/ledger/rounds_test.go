@@ -8,7 +8,7 @@ import (
 )
 
 func TestManyTurnsTakeFewRounds(t *testing.T) {
-	const short = "rejected insufficient"
+	const short, compete = "rejected insufficient", "start a [ add g -1 add g 1 ] start a [ add g -1 ] "
 	for _, c := range []struct {
 		branches string
 		pool     int
@@ -20,12 +20,13 @@ func TestManyTurnsTakeFewRounds(t *testing.T) {
 		{"start b [ start b [ add f -5 ] forward b [ add f -5 add f 10 ] ] ", 10, "committed"},
 		{"start b [ add f -5 call c [ ] add f -5 add f 10 ] ", 150, "committed"},
 		{"start c [ call b [ add f -5 ] call b [ add f -5 add f 10 ] ] ", 150, "committed"},
+		{"add f -1 start b [ add f -1 ] ", 20, "committed"},
 		{"start b [ add f -10 ] start b [ add f -1 ] start b [ add f 11 ] ", 1, "committed"},
 	} {
 		for seed := range uint64(2) {
-			w := newWorld(t, fmt.Sprint("b f ", c.pool), nil)
+			w := newWorld(t, fmt.Sprint("a f 20\na g 1\nb f ", c.pool), nil)
 			w.restarts = seed == 0
-			w.insistIn(seed, w.fresh("t", "a", strings.Repeat(c.branches, 20)))
+			w.insistIn(seed, w.fresh("t", "a", compete+strings.Repeat(c.branches, 20)))
 			w.wantEnding("t", c.want)
 			if sent := len(w.ledger("a").Sent("b")) + len(w.ledger("a").Sent("c")); sent > 18 {
 				t.Errorf("%s on %d took %d batches", c.branches, c.pool, sent)

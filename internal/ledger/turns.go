@@ -36,12 +36,17 @@ func (h *host) add(key string, amount int64) hold.Verdict {
 	switch {
 	case h.mayNotJudge(full):
 		return h.assume(full, amount)
-	case h.Follows(rule.RivalsWeighed) && h.segment.rootHas(rule.BranchesTakeTurns):
+	case h.Follows(rule.RivalsWeighed) && h.segment.rootMayGiveTurns():
 		return h.addBesideRivals(key, amount)
 	case call.InTurn || !rule.BranchesTakeTurns.In(call.Format):
 		return holds.Add(h.owner(), h.at, full, amount)
 	}
 	return holds.AddInAnyOrder(h.owner(), h.at, full, amount)
+}
+
+// rootMayGiveTurns is also true of a root that has only just been registered, and whose format is not known yet.
+func (s *segment) rootMayGiveTurns() bool {
+	return s.rootHas(rule.BranchesTakeTurns) || s.presence.forest.root.Format == 0
 }
 
 // rootHas reports whether a segment's root is known to follow a rule.
