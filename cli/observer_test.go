@@ -33,6 +33,8 @@ func TestAnObserverServesMembersAndItsFaultsOnlyWarn(t *testing.T) {
 		u.await(`"answers":true,"ready":true`, "health east --json")
 	}
 
+	u.run("devnet upgrade east observers")
+
 	public := filepath.Join(dir, "validators", "east-o0", "public.json")
 	u.try("propose observer east %s --out %s", public, filepath.Join(t.TempDir(), "again")).says("an observer already")
 	u.decree("dismissal east east-o0").says("remove observer east-o0")

@@ -24,6 +24,7 @@ func (v *seated) program() string {
 }
 
 // reinstall restarts a validator on this release or on the earlier one, as its operator would, and returns once it signs again.
+// An observer signs nothing, and need only be ready.
 func (v *seated) reinstall(ctx context.Context, earlier bool) error {
 	if earlier && v.network.config.Earlier == "" {
 		return errors.New("this devnet was started without --from, so it has no earlier release")
@@ -35,7 +36,7 @@ func (v *seated) reinstall(ctx context.Context, earlier bool) error {
 	if v.mu.Unlock(); err != nil {
 		return err
 	}
-	return v.await(ctx, func(h validator.Health) bool { return h.Ready && h.Signing })
+	return v.await(ctx, func(h validator.Health) bool { return h.Ready && (h.Signing || h.Observer) })
 }
 
 // switchFormat puts a ledger into the newest format.
