@@ -51,7 +51,7 @@ func (n *node) warnings() []string {
 		warnings = append(warnings, cramped)
 	}
 	if r.driver.CaughtUp() {
-		warnings = append(warnings, clockWarnings(r.driver.View(), n.Clock(), ahead)...)
+		warnings = append(warnings, clockWarnings(r.driver.View(), n.Clock(), r.driver.KeepsUp(), ahead)...)
 		warnings = append(warnings, settlementWarnings(r.driver.View())...)
 		if n.lacksBLSKey(r.driver.View()) {
 			warnings = append(warnings, wrongBLSKey+": restore that key, or replace this validator")
@@ -71,15 +71,16 @@ func (n *node) lacksBLSKey(view *ledger.View) bool {
 	return n.Keys.BLS != nil && bytes.Equal(listed.GetNodeKey(), n.self[:]) && !n.Keys.HasBLS(listed)
 }
 
-func clockWarnings(view *ledger.View, now time.Time, seenAhead map[string]time.Duration) (warnings []string) {
+// clockWarnings blames no clock for a ledger's time that stands still because no blocks are arriving.
+func clockWarnings(view *ledger.View, now time.Time, keepsUp bool, seenAhead map[string]time.Duration) (warnings []string) {
 	ledgerTime := time.UnixMilli(view.TimeMs)
 	switch ahead := ledgerTime.Sub(now).Round(time.Second); {
 	case view.TimeMs == 0:
 	case ahead > limits.ClockTolerance:
 		warnings = append(warnings, fmt.Sprintf("the ledger's time is %v ahead of this validator's clock", ahead))
-	case ahead < -limits.ClockTolerance:
+	case ahead < -limits.ClockTolerance && keepsUp:
 		warnings = append(warnings, fmt.Sprintf(
-			"the ledger's time is %v behind this validator's clock: a clock is wrong, or no blocks are arriving", ahead.Abs()))
+			"the ledger's time is %v behind this validator's clock: a clock is wrong, or blocks are arriving late", ahead.Abs()))
 	}
 	for _, name := range slices.Sorted(maps.Keys(view.Peers)) {
 		peer := view.Peers[name]

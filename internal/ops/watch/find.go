@@ -32,6 +32,8 @@ type Findings struct {
 	// Incomplete is nil only if there are no such ledgers, and none that another has registered but the client does not know.
 	// It names them, with the first cause of each kind.
 	Incomplete error
+	// Unasked is the part of that which is about the ledgers that the client does not know.
+	Unasked error
 	// TurnedAway names the ledgers that have answered that they do not know the asker's key, if there are any. If the id
 	// or a name is malformed, no ledger is asked, and it says so instead.
 	TurnedAway error
@@ -190,9 +192,8 @@ func (s *search) findings() Findings {
 			found.Silent = append(found.Silent, ledger)
 		}
 	}
-	found.Incomplete = errors.Join(
-		leftOut("no answer from", found.Silent, s.failures),
-		leftOut("could not ask", slices.Sorted(maps.Keys(s.lacking)), s.lacking))
+	found.Unasked = leftOut("could not ask", slices.Sorted(maps.Keys(s.lacking)), s.lacking)
+	found.Incomplete = errors.Join(leftOut("no answer from", found.Silent, s.failures), found.Unasked)
 	found.TurnedAway = leftOut("turned away by", closed, s.failures)
 	return found
 }

@@ -59,6 +59,10 @@ type Health struct {
 	Validators *wire.ValidatorSet `json:"-"`
 	Seats      []bool             `json:"-"`
 	Inspection *wire.Inspection   `json:"-"`
+	// Up says which seats have answered, whether or not they are ready.
+	Up []bool `json:"-"`
+	// NoQuorum is set if too few of them keep up with new blocks.
+	NoQuorum bool `json:"-"`
 	// TurnedAway is set if the ledger does not accept the asker's key. That is no problem of the ledger's.
 	TurnedAway error `json:"-"`
 
@@ -115,9 +119,10 @@ func Compare(report []Health) {
 	compareExpulsions(report)
 }
 
-// compareTimes names the ledgers whose time is far from that of the middle one.
+// compareTimes names the ledgers whose time is far from that of the middle one. The time of a ledger with no quorum stands
+// still, so no other is measured by it.
 func compareTimes(report []Health) {
-	timed := slices.DeleteFunc(slices.Clone(report), func(h Health) bool { return h.TimeMs == 0 })
+	timed := slices.DeleteFunc(slices.Clone(report), func(h Health) bool { return h.TimeMs == 0 || h.NoQuorum })
 	if len(timed) == 0 {
 		return
 	}
@@ -128,8 +133,10 @@ func compareTimes(report []Health) {
 		case health.TimeMs == 0:
 		case ahead > limits.ClockTolerance:
 			report[i].problem("its time is %v ahead of %s's; check their clocks", ahead, middle.Ledger)
+		case ahead < -limits.ClockTolerance && health.NoQuorum:
+			report[i].problem("its time is %v behind %s's", ahead.Abs(), middle.Ledger)
 		case ahead < -limits.ClockTolerance:
-			report[i].problem("its time is %v behind %s's: it makes no blocks, or clocks are wrong", ahead.Abs(), middle.Ledger)
+			report[i].problem("its time is %v behind %s's; check their clocks", ahead.Abs(), middle.Ledger)
 		}
 	}
 }
@@ -164,30 +171,29 @@ func (h *Health) addValidators(ctx context.Context, c *client.Client) {
 
 func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthResponse]) {
 	h.Validators, h.Epoch, h.Seats = set, set.GetEpoch(), make([]bool, set.Seats())
+	h.Up = make([]bool, set.Seats())
 	var answering []*wire.HealthResponse
 	for seat, reply := range replies {
-		switch {
+		switch h.Up[seat] = reply.err == nil; {
 		case reply.err != nil:
 			h.problem("%s (seat %d, %s) does not answer", reply.from.Name, seat, reply.from.ApiAddress)
 		case !reply.value.Answers():
 			h.problem("%s (seat %d) is catching up, at block %d", reply.from.Name, seat, reply.value.Height)
 		case !reply.value.Ready:
 			answering = append(answering, reply.value)
-			h.problem("%s (seat %d) is not ready, at block %d: %.400q", reply.from.Name, seat, reply.value.Height, reply.value.Stalled)
 		default:
 			answering, h.Seats[seat] = append(answering, reply.value), true
 			h.Ready++
 		}
 	}
+	h.addStalled(replies)
 	h.addWarnings(replies)
 	h.addHistory(replies)
 	h.addVersions(replies)
 	h.addFormat(set, replies)
 	h.addUnreachable(replies)
 	h.addSites(answering)
-	if h.Ready < set.Quorum() {
-		h.problem("no quorum: %d validators are ready, and it takes %d", h.Ready, set.Quorum())
-	}
+	h.checkQuorum()
 	if h.answers = len(answering) > 0; !h.answers {
 		return
 	}
@@ -204,6 +210,38 @@ func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthRespo
 			h.Seats[seat] = false
 			h.Ready--
 		}
+	}
+}
+
+// checkQuorum puts its problem first, since most others follow from it.
+func (h *Health) checkQuorum() {
+	quorum := h.Validators.Quorum()
+	if h.NoQuorum = h.Ready < quorum; !h.NoQuorum {
+		return
+	}
+	count, state := h.Ready, "ready"
+	if up := len(slices.DeleteFunc(slices.Clone(h.Up), func(up bool) bool { return !up })); up < quorum {
+		count, state = up, "up"
+	}
+	problem := fmt.Sprintf("no quorum: %d of %d validators are %s, and it takes %d", count, len(h.Up), state, quorum)
+	h.Problems = slices.Insert(h.Problems, 0, problem)
+}
+
+// addStalled names together the validators that are not ready at the same block and for the same reason.
+func (h *Health) addStalled(replies []reply[*wire.HealthResponse]) {
+	stalled := map[string][]string{}
+	for seat, reply := range replies {
+		if reply.err == nil && reply.value.Answers() && !reply.value.Ready {
+			why := fmt.Sprintf("at block %d: %.400q", reply.value.Height, reply.value.Stalled)
+			stalled[why] = append(stalled[why], fmt.Sprintf("%s (seat %d)", reply.from.Name, seat))
+		}
+	}
+	for _, why := range slices.Sorted(maps.Keys(stalled)) {
+		verb := "is"
+		if len(stalled[why]) > 1 {
+			verb = "are"
+		}
+		h.problem("%s %s not ready, %s", strings.Join(stalled[why], ", "), verb, why)
 	}
 }
 

@@ -3,7 +3,9 @@ package watch
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -118,4 +120,44 @@ func TestAStalledValidatorIsAProblemAndAMixOfReleasesAWarning(t *testing.T) {
 	if fmt.Sprint(health.Warnings) != want {
 		t.Errorf("the warnings are %q", health.Warnings)
 	}
+}
+
+func TestLedgersWithNoQuorumSetTheTimeForNoOther(t *testing.T) {
+	report := []Health{{Ledger: "a", TimeMs: 1e6}, {Ledger: "b"}, {Ledger: "c"}}
+	for i := 1; i < len(report); i++ {
+		report[i].judge(seven.Set(), threeDown(1e6-17e3))
+		report[i].Problems = nil
+	}
+	compareTimes(report)
+	got := fmt.Sprint(report[0].Problems, report[1].Problems, report[2].Problems)
+	if want := "[] [its time is 17s behind a's] [its time is 17s behind a's]"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestALostQuorumIsSaidFirstAndItsEffectOnce(t *testing.T) {
+	var health Health
+	health.judge(seven.Set(), threeDown(1e6))
+	want := []string{
+		"no quorum: 4 of 7 validators are up, and it takes 5",
+		"v0 (seat 0, host:0) does not answer", "v1 (seat 1, host:1) does not answer", "v2 (seat 2, host:2) does not answer",
+		`v3 (seat 3), v4 (seat 4), v5 (seat 5), v6 (seat 6) are not ready, at block 9: "no blocks"`,
+	}
+	if !slices.Equal(health.Problems, want) {
+		t.Errorf("got %q, want %q", health.Problems, want)
+	}
+}
+
+// threeDown returns the replies of seven seats whose ledger has stood still since some time.
+func threeDown(timeMs int64) []reply[*wire.HealthResponse] {
+	replies := make([]reply[*wire.HealthResponse], 7)
+	for seat := range replies {
+		listed := &wire.Validator{Name: fmt.Sprint("v", seat), ApiAddress: fmt.Sprint("host:", seat)}
+		if replies[seat].from = (&client.Validator{Validator: listed}); seat < 3 {
+			replies[seat].err = io.EOF
+		} else {
+			replies[seat].value = &wire.HealthResponse{Height: 9, TimeMs: timeMs, Stalled: "no blocks"}
+		}
+	}
+	return replies
 }
