@@ -3,6 +3,7 @@ package explorer
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"harbourline.example/calltree/client"
@@ -10,8 +11,11 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// split is the status of a commit that some ledger has settled as an abort.
-const split = "split"
+const (
+	committed = "committed"
+	// split is the status of a commit that some ledger has settled as an abort.
+	split = "split"
+)
 
 // deal is one attempt of a call. The result is text, since a page's numbers do not hold 64 bits.
 type deal struct {
@@ -27,6 +31,8 @@ type deal struct {
 	Fault   *fault   `json:"fault,omitempty"`
 	// Applied is set if a commit is known to have reached every ledger, so that it can no longer be split.
 	Applied bool `json:"applied"`
+	// LookedUp is set if the root has been asked since it decided. Only then is a commit known not to have been applied.
+	LookedUp bool `json:"lookedUp"`
 	// Unheard is set for a split until the root has been asked which ledgers dropped it, and all of them have answered.
 	Unheard bool `json:"unheard"`
 	// Brief is set if the ledger gave no times or tree, and perhaps only the first of the signers.
@@ -62,10 +68,18 @@ type segment struct {
 
 func took(outcome *wire.Outcome) int64 { return max(0, outcome.DecidedMs-outcome.StartedMs) }
 
-func describeAll(outcomes []*client.Outcome) []deal {
+// crosses reports whether a tree is known to have left its root ledger.
+func crosses(outcome *client.Outcome) bool {
+	spans, _ := outcome.Spans()
+	root := outcome.Statement.Header().Ledger + "/"
+	return slices.ContainsFunc(spans, func(s *wire.Span) bool { return !strings.HasPrefix(s.Method, root) })
+}
+
+func describeFound(outcomes []*client.Outcome) []deal {
 	deals := make([]deal, len(outcomes))
 	for i, outcome := range outcomes {
 		deals[i] = describe(outcome)
+		deals[i].LookedUp = true
 	}
 	return deals
 }

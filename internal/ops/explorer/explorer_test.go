@@ -131,3 +131,10 @@ func TestSkippedBlocksAreReadNewestFirstAndAdmittedUntilThen(t *testing.T) {
 		t.Errorf("it read %v, and lacks blocks until %d", read, unreadMs)
 	}
 }
+
+func TestCallsOnOneLedgerCountAsCommitsAndAreNotTimed(t *testing.T) {
+	samples := []sample{{local: true}, {local: true}, {local: true}, {tookMs: 800}}
+	if p := combine([]reading{{samples: samples, perSecond: 1}}); p.Committed != 4 || *p.MedianMs != 800 {
+		t.Errorf("got %v a second, with a median of %d ms", p.Committed, *p.MedianMs)
+	}
+}

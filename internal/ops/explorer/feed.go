@@ -25,13 +25,16 @@ const (
 // feed follows the outcomes that the viewer may see on one root ledger. While the ledger is not busy it also goes back over
 // what it has not read, the newest blocks first, so that what it lacks is always older than what it has.
 type feed struct {
-	client *client.Client
-	viewer client.Signer
-	ledger string
-	meter  meter
-	lists  lists
+	client    *client.Client
+	viewer    client.Signer
+	ledger    string
+	meter     meter
+	lists     lists
+	standings standings
 	// seesAll is set once the ledger has shown the viewer something that is only for auditors.
 	seesAll atomic.Bool
+	// asked is set once a first question about that has ended, and told once one has been answered.
+	asked, told atomic.Bool
 	// aheadMs is how far the ledger's clocks are from this machine's, if that is far enough to matter.
 	aheadMs atomic.Int64
 	// busyUntilMs is when the ledger will have been followed for long enough to show that it is no longer busy.
@@ -51,16 +54,10 @@ func newFeed(config Config, ledger string) *feed {
 func (f *feed) follow(ctx context.Context) {
 	ctx, stop := f.untilNextCut(ctx)
 	defer stop()
-	witness, err := watch.Inspect(ctx, f.client, f.viewer, f.ledger)
+	witness, err := f.askSight(ctx)
 	if err != nil {
 		return
 	}
-	// No tree has this root, so the answer tells only whether the viewer may ask.
-	_, err = witness.Holds(ctx, f.viewer, "", "/")
-	if err != nil && !errors.Is(err, client.ErrRejected) {
-		return
-	}
-	f.seesAll.Store(err == nil)
 	f.lists.resume(witness.Height+1, witness.TimeMs)
 	f.meter.resume(time.Now().UnixMilli())
 	last, busy := f.read(ctx, &wire.Header{Height: witness.Height, TimeMs: witness.TimeMs})
@@ -70,6 +67,23 @@ func (f *feed) follow(ctx context.Context) {
 		f.busyUntilMs.Store(time.Now().Add(2*rest + beat).UnixMilli())
 		time.Sleep(rest)
 	}
+}
+
+// askSight finds out whether the viewer is an auditor, and returns the validator that has said so.
+func (f *feed) askSight(ctx context.Context) (watch.Witness, error) {
+	defer f.asked.Store(true)
+	witness, err := watch.Inspect(ctx, f.client, f.viewer, f.ledger)
+	if err != nil {
+		return witness, err
+	}
+	// No tree has this root, so the answer tells only whether the viewer may ask.
+	_, err = witness.Holds(ctx, f.viewer, "", "/")
+	if err != nil && !errors.Is(err, client.ErrRejected) {
+		return witness, err
+	}
+	f.seesAll.Store(err == nil)
+	f.told.Store(true)
+	return witness, nil
 }
 
 // untilNextCut has the lists forget the history before the latest cut, whose heights may be used again.
@@ -115,7 +129,10 @@ func (f *feed) read(ctx context.Context, block *wire.Header) (last *wire.Header,
 		block = entry.Header()
 		f.lists.add(entry)
 		if outcome := entry.GetOutcome(); outcome != nil && outcome.Status != wire.Status_STATUS_REHEARSED && !outcome.DryRun {
-			f.meter.add(sample{atMs: block.TimeMs - f.aheadMs.Load(), tookMs: took(outcome), failed: outcome.Fault != nil})
+			f.meter.add(sample{
+				atMs: block.TimeMs - f.aheadMs.Load(), tookMs: took(outcome), failed: outcome.Fault != nil,
+				local: !crosses(&client.Outcome{Outcome: outcome, Statement: entry.Statement}),
+			})
 		}
 	}
 	return block, false

@@ -60,7 +60,8 @@ type ledger struct {
 	ExpelledBy []string `json:"expelledBy,omitempty"`
 
 	// aheadMs is how far its time was ahead of this machine's clock, if any validator has told.
-	aheadMs *int64
+	aheadMs  *int64
+	noQuorum bool
 }
 
 // skewMs is how far the ledger's clocks are ahead, if that is more than the time between two of its blocks could explain.
@@ -74,6 +75,7 @@ func (l *ledger) skewMs() int64 {
 
 type seat struct {
 	Name   string `json:"name"`
+	Up     bool   `json:"up"`
 	Ready  bool   `json:"ready"`
 	Leader bool   `json:"leader"`
 }
@@ -118,6 +120,7 @@ func survey(ctx context.Context, config Config, name string, auditor bool) ledge
 	l := ledger{
 		Name: name, Condition: healthy, Problems: health.Problems, Height: health.Height, Trees: inspection.GetUndecided(),
 		Epochs: epochs(trust, name), Links: links(inspection, health.Unreachable), Inspected: inspection != nil,
+		noQuorum: health.NoQuorum,
 	}
 	if health.TurnedAway != nil {
 		l.TurnedAway = fmt.Sprintf("%.400s", health.TurnedAway)
@@ -126,7 +129,7 @@ func survey(ctx context.Context, config Config, name string, auditor bool) ledge
 		l.aheadMs = new(health.TimeMs - asked.UnixMilli())
 	}
 	for n, validator := range health.Validators.GetValidators() {
-		l.Seats = append(l.Seats, seat{validator.Name, health.Seats[n], validator.Name == health.Leader})
+		l.Seats = append(l.Seats, seat{validator.Name, health.Up[n], health.Seats[n], validator.Name == health.Leader})
 	}
 	if health.Cut != nil {
 		l.Cut = health.Cut.Notes

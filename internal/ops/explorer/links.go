@@ -83,7 +83,7 @@ func (l *ledger) addFaults(isSevered func(from, to string) bool) {
 func judge(surveyed []ledger) []ledger {
 	times := make([]watch.Health, len(surveyed))
 	for i, l := range surveyed {
-		if times[i].Ledger = l.Name; l.aheadMs != nil {
+		if times[i].Ledger, times[i].NoQuorum = l.Name, l.noQuorum; l.aheadMs != nil {
 			times[i].TimeMs = time.Now().UnixMilli() + *l.aheadMs
 		}
 	}

@@ -14,6 +14,8 @@ const windowMs = 5000
 type sample struct {
 	atMs, tookMs int64
 	failed       bool
+	// local is set for a call on one ledger. Most begin and end in one block, which takes no time by the ledger's clock.
+	local bool
 }
 
 // gap is a time whose blocks were not read.
@@ -69,7 +71,7 @@ func (m *meter) read(nowMs int64) reading {
 	return reading{samples: samples, perSecond: 1000 / float64(max(readMs, 1)), sampled: len(m.gaps) > 0}
 }
 
-// pulse is the whole consortium at one moment. Rates are a second, and latencies are those of commits.
+// pulse is the whole consortium at one moment. Rates are a second, and latencies are those of commits across ledgers.
 type pulse struct {
 	Committed float64 `json:"committed"`
 	Failed    float64 `json:"failed"`
@@ -85,24 +87,24 @@ func combine(readings []reading) pulse {
 	}
 	var p pulse
 	var commits []commit
+	var timed float64
 	for _, r := range readings {
 		p.Sampled = p.Sampled || r.sampled
 		for _, s := range r.samples {
 			if s.failed {
 				p.Failed += r.perSecond
-			} else {
-				p.Committed += r.perSecond
-				commits = append(commits, commit{s.tookMs, r.perSecond})
+			} else if p.Committed += r.perSecond; !s.local {
+				commits, timed = append(commits, commit{s.tookMs, r.perSecond}), timed+r.perSecond
 			}
 		}
 	}
 	slices.SortFunc(commits, func(a, b commit) int { return cmp.Compare(a.tookMs, b.tookMs) })
 	quicker := 0.0
 	for _, c := range commits {
-		if quicker < 0.5*p.Committed {
+		if quicker < 0.5*timed {
 			p.MedianMs = &c.tookMs
 		}
-		if quicker < 0.99*p.Committed {
+		if quicker < 0.99*timed {
 			p.TailMs = &c.tookMs
 		}
 		quicker += c.weight

@@ -16,8 +16,8 @@ const (
 // state is all that the page shows.
 type state struct {
 	Viewer string `json:"viewer"`
-	// Auditor is set if the ledgers show the viewer every member's deals.
-	Auditor  bool     `json:"auditor"`
+	// Auditor is set if the ledgers show the viewer every member's deals. It is nil until they have told.
+	Auditor  *bool    `json:"auditor"`
 	Ledgers  []ledger `json:"ledgers"`
 	Pulses   []pulse  `json:"pulses"`
 	Deals    []deal   `json:"deals"`
@@ -37,6 +37,8 @@ type monitor struct {
 	feeds   []*feed
 	ledgers []ledger
 	pulses  []pulse
+	// shown are the deals that a page was last given.
+	shown []deal
 }
 
 func startMonitor(ctx context.Context, config Config) *monitor {
@@ -62,6 +64,7 @@ func (m *monitor) watch(name string) {
 	m.feeds, m.ledgers = append(m.feeds, f), append(m.ledgers, ledger{Name: name, Condition: unasked})
 	go everyBeat(ctx, func() { f.follow(ctx) })
 	go everyBeat(ctx, func() { f.goBack(ctx) })
+	go everyBeat(ctx, func() { f.askStandings(ctx, m.lastShown()) })
 	go everyBeat(ctx, func() {
 		surveyed := survey(ctx, m.Config, name, f.seesAll.Load())
 		f.aheadMs.Store(surveyed.skewMs())
@@ -70,6 +73,12 @@ func (m *monitor) watch(name string) {
 		surveyed.dropOldTrips(m.ledgers[i], time.Now())
 		m.ledgers[i] = surveyed
 	})
+}
+
+func (m *monitor) lastShown() []deal {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.shown
 }
 
 func everyBeat(ctx context.Context, work func()) {
@@ -90,19 +99,33 @@ func (m *monitor) takePulse() {
 }
 
 func (m *monitor) state() state {
-	s := state{Viewer: m.Viewer.Name}
+	s := state{Viewer: m.Viewer.Name, Auditor: isAuditor(m.watched())}
 	var unreadMs int64
 	for _, f := range m.watched() {
 		deals, failures, untilMs := f.lists.recent()
+		f.standings.amend(deals)
 		s.Deals, s.Failures, unreadMs = append(s.Deals, deals...), append(s.Failures, failures...), max(unreadMs, untilMs)
-		s.Auditor = s.Auditor || f.seesAll.Load()
 	}
 	s.Deals, s.DealsPartial = latest(s.Deals, unreadMs)
 	s.Failures, s.FailuresPartial = latest(s.Failures, unreadMs)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	s.Ledgers, s.Pulses = judge(m.ledgers), m.pulses
+	s.Ledgers, s.Pulses, m.shown = judge(m.ledgers), m.pulses, s.Deals
 	return s
+}
+
+// isAuditor returns nil while no ledger has told, or while one that is still being asked may say yes.
+func isAuditor(feeds []*feed) *bool {
+	asked, told := true, false
+	for _, f := range feeds {
+		if asked, told = asked && f.asked.Load(), told || f.told.Load(); f.seesAll.Load() {
+			return new(true)
+		}
+	}
+	if asked && told {
+		return new(false)
+	}
+	return nil
 }
 
 // listed returns what the feeds have read of the calls with an id, newest first.

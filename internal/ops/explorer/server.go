@@ -142,15 +142,25 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request) {
 	// A page first takes what is known soon. If that leaves a ledger out, it asks again with patience.
 	patient := r.Form.Has("patient")
 	found := watch.Find(ctx, s.config.Client, s.config.Viewer, submitters, id, func(watch.Findings) bool { return patient })
-	if answer.Deals = describeAll(found.Calls); found.Incomplete != nil {
-		answer.Trouble = reasons(found.Incomplete)
-	}
+	answer.Deals, answer.Trouble = describeFound(found.Calls), trouble(found)
 	if found.TurnedAway != nil {
 		answer.TurnedAway = reasons(found.TurnedAway)
 	}
 	// A ledger keeps nothing under the id of a dry run. The lists are read again, since a page that has just opened had none.
 	answer.Deals = append(answer.Deals, slices.DeleteFunc(s.monitor().listed(id), func(d deal) bool { return !d.dryRun })...)
 	reply(w, answer)
+}
+
+// trouble names the ledgers that a search has left out. Why one was silent is left to its own card, which knows better.
+func trouble(found watch.Findings) string {
+	var gaps []string
+	if len(found.Silent) > 0 {
+		gaps = append(gaps, "No answer from "+strings.Join(found.Silent, ", ")+", where a call with this id may have committed.")
+	}
+	if found.Unasked != nil {
+		gaps = append(gaps, reasons(found.Unasked))
+	}
+	return strings.Join(gaps, " ")
 }
 
 // reasons words the failures of a search for a reader, without the codes that are for programs.

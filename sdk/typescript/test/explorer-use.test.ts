@@ -49,6 +49,30 @@ describe("the explorer in use, in Chromium", () => {
     }
   });
 
+  test("says nothing false as it opens, and shows unasked that the newest deal is applied", async () => {
+    page = await browser.newPage();
+    page.setDefaultTimeout(patienceMs);
+    await page.addInitScript(`
+      window.said = "";
+      new MutationObserver(() => (said += document.body?.textContent)).observe(document, { subtree: true, childList: true });
+    `);
+    await page.goto(explorerIn(await devnet.background("Ctrl-C", "explorer", "--as", "auditor", "--network", devnet.dir)));
+    await sees("#viewer", "every member's deals");
+    assert.doesNotMatch(await page.evaluate<string>("said"), /only the deals that it signed|only auditors|your attempts/);
+    await sees("#deal h2 .good", "committed, and applied");
+    await sees("#deals .good", "committed");
+  });
+
+  test("shows the outcomes on a phone, and the deal that is picked", async () => {
+    await open("", 380);
+    await sees("#deals .good", "committed");
+    const outcome = await page.locator("#deals .badge").first().boundingBox();
+    assert.ok(outcome && outcome.x + outcome.width <= 380, "the outcome is clipped");
+    await page.evaluate("document.querySelector('#deals button').click()"); // Playwright's own click would scroll.
+    const top = await page.evaluate<number>("document.querySelector('#deal').getBoundingClientRect().top");
+    assert.ok(top > -1 && top < 350, `the deal is at ${top}`);
+  });
+
   test("keeps the focus on a deal that is picked by keyboard", async () => {
     await copy("next");
     await open("");
@@ -58,6 +82,14 @@ describe("the explorer in use, in Chromium", () => {
     await sees("#deal h2", /later.*and applied/);
     await page.keyboard.press("Shift+Tab");
     assert.equal(await page.locator(":focus").innerText(), "next");
+  });
+
+  test("says that the list is paused while a row has the focus, and goes on afterwards", async () => {
+    await sees("#paused", "paused");
+    await copy("meanwhile");
+    await page.getByLabel("Deal id").focus();
+    await sees("#deals", "meanwhile");
+    assert.equal(await page.locator("#paused").textContent(), "");
   });
 
   test("lists the newest change of validators first", async () => {
@@ -81,17 +113,26 @@ describe("the explorer in use, in Chromium", () => {
     }
     await open(`#deal=${id}`);
     await sees("#deal h2 .warning", "committed, not yet applied");
+    await sees(`#deals tr:has-text("${id}") .warning`, "not yet applied");
   });
 
   test("says that a ledger is down, and why a search must wait", async () => {
     await open("#deal=nowhere");
     await sees('#ledgers li[aria-label="away"]', "down");
     await sees("#deal", "A deal of away cannot be found");
-    await sees("#deal", "No answer from away");
+    await sees("#deal", "No answer from away, where a call with this id may have committed. A deal of away");
     assert.doesNotMatch(await page.locator("#deal").innerText(), /pending/);
     const problems = page.locator('#ledgers li[aria-label="away"] .problems');
     assert.ok(
       await problems.evaluate((node: { scrollWidth: number; clientWidth: number }) => node.scrollWidth <= node.clientWidth),
     );
+  });
+
+  test("says first that a ledger has no quorum, and shows which seats are up", async () => {
+    const home = '#ledgers li[aria-label="home"]';
+    for (const seat of ["0", "3", "4"]) await devnet.cli("devnet", "kill", "home", seat);
+    await sees(`${home} .seats`, "4 of 7 up");
+    await sees(`${home} .problems`, /^no quorum: 4 of 7 validators are up/);
+    await page.locator(`${home} .seats .unready`).nth(3).waitFor();
   });
 });

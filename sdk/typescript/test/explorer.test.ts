@@ -65,6 +65,9 @@ describe("the explorer, in Chromium", () => {
       Array.from({ length: 20 }, (_, n) => call(`bobs-${n}`, "home/notes.write", { key: `${n}`, text: "" }, bob)),
     );
     await sees(page, "#throughput .good strong", /^[1-9]/);
+    // Calls on one ledger take no time by its clock, and would hide the time of a deal among them.
+    assert.doesNotMatch(await page.locator("#latency .accent strong").innerText(), /^0 ms/);
+    await call("bobs-copy", "home/notes.copy", { key: "copy", text: "", to: "away/notes.write" }, bob);
     await sees(page, "#latency .accent strong", /\d m?s/);
   });
 

@@ -46,7 +46,7 @@ function chart(pulses, series, format) {
 
 export function showCharts({ pulses, auditor }) {
   const heading = (title, detail) => html("h2", {}, title, html("small", {}, detail));
-  const whose = auditor ? "attempts a second" : "your attempts a second";
+  const whose = auditor === false ? "your attempts a second" : "attempts a second";
   const rates = [
     ["committed", "committed", "good"],
     ["failed", "failed", "bad"],
@@ -60,5 +60,5 @@ export function showCharts({ pulses, auditor }) {
     heading("Throughput", pulses.at(-1)?.sampled ? `${whose}, from a sample` : whose),
     chart(pulses, rates, count),
   );
-  show("latency", heading("Latency", "from start to commit, on the root ledger"), chart(pulses, delays, duration));
+  show("latency", heading("Latency", "of deals across ledgers, from start to commit"), chart(pulses, delays, duration));
 }

@@ -1,18 +1,19 @@
 import { badge, count, duration, html, list, note, show, table } from "./dom.js";
 
-const tones = { committed: "good", rejected: "bad", split: "bad", refused: "warning", rehearsed: "accent" };
+const tones = { rejected: "bad", split: "bad", refused: "warning", rehearsed: "accent" };
 const ledgerColours = 8;
 
-const status = (deal) => badge(tones[deal.status] ?? "quiet", deal.status.replace("_", " "));
-/** The list has a commit as it was decided. Only a deal that has been looked up can be known to be applied. */
-const standing = (deal) => {
-  if (deal.status !== "committed") return status(deal);
-  if (deal.applied) return badge("good", "committed, and applied");
-  return deal.lookedUp ? badge("warning", "committed, not yet applied") : badge("quiet", "committed, perhaps not yet applied");
-};
+/** Until its root has been asked, nothing is said of whether a commit has been applied. The list has room only for brief words. */
+function standing(deal, brief) {
+  if (deal.status !== "committed") return badge(tones[deal.status] ?? "quiet", deal.status.replace("_", " "));
+  if (deal.applied) return badge("good", brief ? "committed" : "committed, and applied");
+  return deal.lookedUp ? badge("warning", brief ? "not yet applied" : "committed, not yet applied") : badge("quiet", "committed");
+}
+
 const clock = (ms) => new Date(ms).toLocaleTimeString("en-GB");
 
 const keyOf = (deal) => [deal.method, deal.signers[0], deal.id, deal.attempt, deal.status, deal.atMs].join(" ");
+export const isSame = (a, b) => keyOf(a) === keyOf(b);
 
 /** The list of failures shows a split by the root's notice of it, which says nothing of how the deal ran. */
 const isNotice = (deal) => deal.status === "split" && deal.attempt === 0;
@@ -21,12 +22,12 @@ export function showDeals(deals, partial, chosen, choose) {
   const columns = [
     ["Time", (deal) => clock(deal.atMs)],
     ["Id", (deal) => html("button", { title: deal.id, "data-key": keyOf(deal) }, deal.id), "code"],
-    ["Call", (deal) => deal.method, "code"],
-    ["By", (deal) => deal.signers[0]],
-    ["Outcome", status],
-    ["Took", (deal) => (isNotice(deal) ? "" : duration(deal.tookMs)), "number"],
+    ["Call", (deal) => deal.method, "code spare"],
+    ["By", (deal) => deal.signers[0], "spare"],
+    ["Outcome", (deal) => standing(deal, true), "outcome"],
+    ["Took", (deal) => (isNotice(deal) ? "" : duration(deal.tookMs)), "number spare"],
   ];
-  const row = (deal) => ({ "aria-current": chosen.some((other) => keyOf(other) === keyOf(deal)), onclick: () => choose(deal) });
+  const row = (deal) => ({ "aria-current": chosen.some((other) => isSame(other, deal)), onclick: () => choose(deal) });
   show(
     "deals",
     partial && note("Not every block has been read, so this list may lack some."),

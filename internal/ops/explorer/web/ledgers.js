@@ -45,14 +45,18 @@ function judge(ledgers, every) {
 }
 
 function card({ name, condition, height, trees, inspected, turnedAway, seats = [], problems = [], cut = [] }) {
-  const dot = ({ name, ready, leader }) =>
-    html("i", { class: ready ? (leader ? "leader" : "") : "missing", title: name + (leader ? ", the leader" : "") });
-  const ready = `${seats.filter((seat) => seat.ready).length} of ${seats.length} ready`;
+  const dot = ({ name, up, ready, leader }) => {
+    if (!up) return html("i", { class: "missing", title: `${name}, which does not answer` });
+    if (!ready) return html("i", { class: "unready", title: `${name}, which is up but not ready` });
+    return html("i", { class: leader ? "leader" : "", title: name + (leader ? ", the leader" : "") });
+  };
+  const [up, ready] = ["up", "ready"].map((state) => seats.filter((seat) => seat[state]).length);
+  const tally = ready === 0 && up > 0 ? `${up} of ${seats.length} up` : `${ready} of ${seats.length} ready`;
   return html(
     "li",
     { class: tones[condition], "aria-label": name },
     html("h2", {}, name, badge(tones[condition], condition)),
-    html("p", { class: "seats" }, seats.map(dot), html("span", {}, ready)),
+    html("p", { class: "seats" }, seats.map(dot), seats.length > 0 && html("span", {}, tally)),
     html(
       "p",
       {},
@@ -118,7 +122,7 @@ function describeHold({ mode, debits, credits }) {
 }
 
 function keyTable(ledgers, auditor) {
-  if (!auditor) return note("Keys name other members' accounts, so only auditors are shown them.");
+  if (auditor === false) return note("Keys name other members' accounts, so only auditors are shown them.");
   const keys = oldestFirst(gather(ledgers, "keys"));
   const abridged = ledgers.filter((ledger) => ledger.abridged).map((ledger) => ledger.name);
   const more = ledgers.filter((ledger) => ledger.moreKeys > 0).map(({ name, moreKeys }) => `${count(moreKeys)} more on ${name}`);

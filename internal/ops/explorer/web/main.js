@@ -1,5 +1,5 @@
 import { showCharts } from "./charts.js";
-import { showChosen, showDeals } from "./deals.js";
+import { isSame, showChosen, showDeals } from "./deals.js";
 import { html, list, show } from "./dom.js";
 import { showLedgers, showSummary } from "./ledgers.js";
 
@@ -45,7 +45,8 @@ function arrive() {
 
 function pick(deal) {
   go("deal", deal.id);
-  choice = { id: deal.id, deals: [deal], picked: deal, looks: 0 };
+  const [rows, panel] = ["deals", "deal"].map((id) => document.getElementById(id).getBoundingClientRect());
+  choice = { id: deal.id, deals: [deal], picked: deal, wanted: panel.top >= rows.bottom, looks: 0 };
   showDealPanels();
   follow(choice);
 }
@@ -61,7 +62,7 @@ function reveal() {
 /** Says at once which ledgers a search will wait for in vain. */
 function hindrance() {
   const names = state.ledgers.filter((ledger) => ledger.condition === "stopped").map((ledger) => ledger.name);
-  return names.length > 0 ? ` A deal of ${list(names)} cannot be found until that ledger runs again.` : "";
+  return names.length > 0 ? ` A deal of ${names.join(" or ")} cannot be found until that ledger runs again.` : "";
 }
 
 function showDealPanels() {
@@ -69,7 +70,7 @@ function showDealPanels() {
   const { deals, otherwise, gaps } = choice ?? { deals: listed.slice(0, 1), otherwise: "A deal is drawn here as its call tree." };
   showDeals(listed, partial, deals, pick);
   showChosen(
-    deals,
+    deals.map((deal) => ({ ...deal, applied: deal.applied || state.deals.some((row) => row.applied && isSame(row, deal)) })),
     state.ledgers.map((ledger) => ledger.name),
     choice ? otherwise + hindrance() : otherwise,
     gaps ?? [],
@@ -77,16 +78,22 @@ function showDealPanels() {
   reveal();
 }
 
+function showViewer({ viewer, auditor, ledgers }) {
+  const sight = auditor ? "every member's deals" : "only the deals that it signed";
+  const closed = ledgers.filter((ledger) => ledger.turnedAway).map((ledger) => ledger.name);
+  const exception = closed.length > 0 ? `, but none on ${list(closed)}` : "";
+  show("viewer", "Viewing as ", html("strong", {}, viewer), auditor !== null && `, who sees ${sight}${exception}`);
+}
+
 async function refresh() {
   const next = await get("state", statePatienceMs);
   // The list holds still while the reader is picking from it.
   const picking = document.querySelector("#deals tbody:hover, #deals :focus-visible");
   const { deals, failures, dealsPartial, failuresPartial } = picking ? state : next;
-  state = { ...next, deals, failures, dealsPartial, failuresPartial };
-  const sight = state.auditor ? "every member's deals" : "only the deals that it signed";
-  const closed = state.ledgers.filter((ledger) => ledger.turnedAway).map((ledger) => ledger.name);
-  const exception = closed.length > 0 ? `, but none on ${list(closed)}` : "";
-  show("viewer", "Viewing as ", html("strong", {}, state.viewer), `, who sees ${sight}${exception}`);
+  const afresh = (deal) => next.deals.find((row) => isSame(row, deal)) ?? deal;
+  state = { ...next, deals: deals.map(afresh), failures, dealsPartial, failuresPartial };
+  show("paused", picking ? "paused" : undefined);
+  showViewer(state);
   showLedgers(state);
   showCharts(state);
   showDealPanels();
@@ -132,7 +139,6 @@ async function follow(chosen) {
     }));
     const { picked } = chosen;
     chosen.looks++;
-    for (const deal of deals) deal.lookedUp = true;
     if (deals.length > 0) chosen.deals = picked ? sequel(picked, deals) : gathered(chosen.deals, deals, trouble);
     // A deal that was picked from the list is of one root, and the others do not matter.
     const enough = picked && deals.some((deal) => deal.root === picked.root);
