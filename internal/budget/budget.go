@@ -60,6 +60,8 @@ type Share time.Duration
 const (
 	Seat    Share = 4
 	Foreign Share = 7
+	// Expelled is for a validator of an expelled ledger, which has only decisions left to deliver.
+	Expelled = 20 * Foreign
 )
 
 // Observer is the share of each of a ledger's observers. Together they have that of one seat.
@@ -104,7 +106,7 @@ func (a *Accounts) Admit(peer Peer, share Share, cost Cost) (wait time.Duration)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now, of := a.now(), a.of(peer)
-	of.share = share
+	of.setShare(now, share)
 	// A message that costs more than can be saved up passes when the account is settled, and the next one waits for it.
 	if wait = of.after(now, min(cost, Cost(credit/time.Duration(share)))).Sub(now) - credit; wait > 0 {
 		return wait
@@ -162,6 +164,17 @@ func (a *Accounts) of(peer Peer) *account {
 		a.accounts[peer] = of
 	}
 	return of
+}
+
+// setShare has what is still unpaid paid at the new rate.
+func (of *account) setShare(now time.Time, share Share) {
+	if share != of.share && of.paidAt.After(now) {
+		of.paidAt = now.Add(of.paidAt.Sub(now) / time.Duration(of.share) * time.Duration(share))
+		if of.owesUntil.After(now) {
+			of.owesUntil = of.paidAt.Add(-credit)
+		}
+	}
+	of.share = share
 }
 
 // after returns when the account would be paid if it were charged some more.

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"time"
 
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/ledger"
@@ -26,6 +27,14 @@ func NewDoor(name string, runtime thread.Runtime) Door {
 // observes reports whether a key is that of an observer, for which no rotation waits.
 func (d Door) observes(key mesh.Key) bool { return d.view != nil && d.view().OnlyObserves(key[:]) }
 
+func (d Door) hasExpelled(name string) bool {
+	if d.view == nil || name == d.ledger {
+		return false
+	}
+	peer := d.view().Peers[name]
+	return peer != nil && peer.Expelled
+}
+
 // Admit reports whether to handle a message. It is called on the thread that reads the sender's link, and holds that up.
 func (d Door) Admit(ctx context.Context, from mesh.Peer, channel mesh.Channel, bytes int) bool {
 	if bytes > channel.Limit() {
@@ -41,7 +50,12 @@ func (d Door) Admit(ctx context.Context, from mesh.Peer, channel mesh.Channel, b
 		cost = max(cost, budget.Lookup) // Each question on these is answered with one part.
 	}
 	for {
-		wait := d.accounts.Admit(from.Key, share, cost)
+		var wait time.Duration
+		if d.hasExpelled(from.Ledger) {
+			wait = min(d.accounts.Admit(from.Key, budget.Expelled, cost), time.Second) // It may be let back meanwhile.
+		} else {
+			wait = d.accounts.Admit(from.Key, share, cost)
+		}
 		if wait == 0 || !d.runtime.Sleep(ctx, wait, nil) {
 			return wait == 0
 		}

@@ -1,10 +1,13 @@
 package driver
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"harbourline.example/calltree/internal/budget"
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/thread"
 	"harbourline.example/calltree/internal/validator/mesh"
 )
@@ -32,4 +35,26 @@ func TestAFloodIsReadSlowlyAndNothingOfItIsLost(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnExpelledLedgerIsReadSlowlyUntilItIsLetBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var letBack atomic.Bool
+		door, from, read := NewDoor("cash", thread.Runtime{}), mesh.Peer{Ledger: "fx"}, 0
+		door.view = func() *ledger.View {
+			return &ledger.View{Peers: map[string]*ledger.Peer{"fx": {Expelled: !letBack.Load()}}}
+		}
+		for began := time.Now(); time.Since(began) < time.Second && door.Admit(t.Context(), from, mesh.Relay, 0); {
+			read++
+		}
+		if read < 90 || read > 110 {
+			t.Errorf("%d messages were read in a second", read)
+		}
+		door.Charge(from, budget.Forgery)
+		time.AfterFunc(time.Second/2, func() { letBack.Store(true) })
+		began := time.Now()
+		if !door.Admit(t.Context(), from, mesh.Relay, 0) || time.Since(began) > 3*time.Second || door.accounts.Owes(from.Key) {
+			t.Errorf("once it was let back, a message waited for %v, or was dropped", time.Since(began))
+		}
+	})
 }

@@ -22,8 +22,10 @@ func rosterOf(self mesh.Key, view *ledger.View) mesh.Roster {
 	if !view.OnlyObserves(self[:]) { // Observers have nothing to say to each other.
 		roster.Observers = view.Observers
 	}
-	for _, peer := range view.Peers {
-		roster.Peers = append(roster.Peers, peer.Validators)
+	for name, peer := range view.Peers {
+		if roster.Peers = append(roster.Peers, peer.Validators); peer.Expelled {
+			roster.Expelled = append(roster.Expelled, name)
+		}
 	}
 	return roster
 }

@@ -145,6 +145,9 @@ func (c *Conn) Admit() {
 	}
 }
 
+// Tolerate lets the connection out of the lobby, but counts its handshake as a stranger's.
+func (c *Conn) Tolerate() { c.exit() }
+
 // exit reports whether the connection was in the lobby.
 func (c *Conn) exit() bool {
 	c.lobby.mu.Lock()

@@ -50,3 +50,18 @@ func TestConnectionsThatShowAKeyUseUpNoTurns(t *testing.T) {
 		}
 	})
 }
+
+func TestConnectionsThatAreOnlyToleratedUseUpTheirTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, began := new(street), time.Now()
+		l := lobby.Listen(s, lobby.Room{Places: 64, Bytes: 1 << 20})
+		for range lobby.Burst + 2*lobby.TurnsPerSecond {
+			conn := s.arrive(l, 1, 1)
+			conn.Tolerate()
+			conn.Admit()
+		}
+		if waited := time.Since(began); waited < time.Second {
+			t.Errorf("they waited for only %v", waited)
+		}
+	})
+}

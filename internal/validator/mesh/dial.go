@@ -26,7 +26,7 @@ func (m *Mesh) maintain(l *link) {
 			}
 		}
 		// A peer that hangs up at once must not make this loop spin.
-		if pause = firstRedialAfter; l.state().cloned {
+		if pause = firstRedialAfter; l.state().cloned || m.directory.isExpelled(l.Ledger) {
 			pause = redialEvery
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/wire"
@@ -23,6 +24,8 @@ type Roster struct {
 	Format uint32
 	// Peers are the other ledgers.
 	Peers []*wire.ValidatorSet
+	// Expelled names those of them that this ledger has expelled.
+	Expelled []string
 }
 
 // id names a validator. A key alone would not, because a faulty ledger can list any key as one of its own.
@@ -47,7 +50,8 @@ type directory struct {
 	proven  map[string]*wire.ValidatorSet // the same, or newer
 	entries map[Key][]entry               // one for each ledger that lists the key
 	// ended has the last few handovers that have led past the roster, for each ledger.
-	ended map[string][]ending
+	ended   map[string][]ending
+	rations map[string]*rate.Limiter
 }
 
 // ending is the handover that ended an epoch.
@@ -59,6 +63,7 @@ type ending struct {
 func newDirectory() *directory {
 	return &directory{
 		listed: map[string]*wire.ValidatorSet{}, proven: map[string]*wire.ValidatorSet{}, ended: map[string][]ending{},
+		rations: map[string]*rate.Limiter{},
 	}
 }
 

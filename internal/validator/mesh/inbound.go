@@ -49,6 +49,9 @@ func (m *Mesh) serve(ctx context.Context, raw *lobby.Conn) {
 		m.config.Log.Debug("turned a link away", "from", raw.RemoteAddr(), "error", err)
 		return
 	}
+	if m.directory.isExpelled(l.Ledger) {
+		raw.Tolerate()
+	}
 	_ = m.adopt(l, c, heard) // The dialler finds out if it was not chosen.
 }
 
@@ -69,6 +72,8 @@ func (m *Mesh) identify(c *conn) (*link, token, error) {
 	l := m.link(peer.id())
 	if l == nil {
 		err = fmt.Errorf("there is no link to %s", peer.Name)
+	} else if m.greetsTooSoon(l) {
+		err = errRationed
 	}
 	return l, heard, err
 }

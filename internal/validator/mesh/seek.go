@@ -44,11 +44,16 @@ func (m *Mesh) noteCut(handover *wire.Certificate) {
 
 // follow takes cuts too. That decides only whom to link to: a ledger hears nothing of a cut that it has not accepted.
 func (m *Mesh) follow(from *wire.ValidatorSet, handovers []*wire.Certificate) (*wire.ValidatorSet, error) {
-	reached := from
+	reached, ration := from, m.directory.handoverRation(from.GetLedger())
 	err := m.inTurn(func() (err error) {
 		for i := 0; i < len(handovers) && err == nil; i++ {
+			if ration.Tokens() < 1 {
+				err = errRationed
+				break
+			}
 			before := reached
 			if reached, err = certify.FollowCuts(m.config.Verifier, m.config.Consortium, before, handovers[i:i+1]); reached != before {
+				ration.Allow()
 				m.directory.keep(before, handovers[i])
 				m.noteCut(handovers[i])
 			}
