@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -165,6 +166,9 @@ func TestGapLeftByASnapshotIsAnError(t *testing.T) {
 	a := grow(t, dir, 100, 103)
 	if next, err := read(t, a, 1); next != 6 || !errors.Is(err, archive.ErrMissing) {
 		t.Fatalf("stopped at %d: %v", next, err)
+	}
+	if _, err := read(t, a, 1); !strings.Contains(err.Error(), "resumes at block 101") {
+		t.Errorf("the reader is told only %q", err)
 	}
 	if next, err := read(t, a, 101); next != 104 || err != nil {
 		t.Fatalf("stopped at %d: %v", next, err)

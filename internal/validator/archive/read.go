@@ -137,11 +137,25 @@ func (a *Archive) ReadLocal(from uint64, yield func(*nodepb.Archived) bool) erro
 		if from >= in.end {
 			return nil
 		}
-		if more, err := a.readSegment(in, from, yield); !more {
-			return err
+		if more, err := a.readSegment(in, from, yield); err != nil {
+			return a.withResumption(in.first, err)
+		} else if !more {
+			return nil
 		}
 		from = in.end
 	}
+}
+
+// withResumption adds to the failure to read a segment where the next sound one begins, if there is one.
+func (a *Archive) withResumption(first uint64, err error) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, s := range a.segments[a.after(first):] {
+		if s.bytes > 0 && !s.damaged {
+			return fmt.Errorf("%w; its history resumes at block %d", err, s.first)
+		}
+	}
+	return err
 }
 
 // Header returns the encoded header of a block.
