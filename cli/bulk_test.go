@@ -67,7 +67,8 @@ func TestGoverningInBulk(t *testing.T) {
 	rival := o.propose("member @all %s %s", o.newcomers("other", 1), o.newcomers("late", 1))
 	o.run("review %s", admit).says("100 changes", "admit member late99", "exactly as in proposal", "expires")
 	o.run("approve %s --validator %s/validators", joined, dir).says("7 of the 5")
-	o.run("enact %s", joined)
+	o.run("enact %s", joined).omits("repeat")
+	o.await("This repeat changes nothing", "enact "+joined)
 	o.run("describe east").says("777 trees").omits("early0")
 
 	o.approve(admit, 0, 1, 2, 3)

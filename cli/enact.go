@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/internal/ops/watch"
 )
 
 // enactment is what one ledger is known to have done with a proposal. After an error it may have enacted it, or may yet.
@@ -17,7 +19,11 @@ type enactment struct {
 	Number      uint64 `json:"number"`
 	Fingerprint string `json:"fingerprint"`
 	Enacted     bool   `json:"enacted"`
-	Error       string `json:"error,omitempty"`
+	// Repeated is set if the ledger is known to have given this answer before.
+	Repeated bool   `json:"repeated,omitempty"`
+	Error    string `json:"error,omitempty"`
+
+	err error
 }
 
 // errFollowsFailure is for a numbered proposal. Another may have taken the number before it, and changed what it was approved
@@ -43,17 +49,18 @@ too few remain, the exit code is 5, since the proposal may have been enacted. Ad
 		if err != nil {
 			return err
 		}
-		sorted, outcomes := byLedger(joined), map[string][]error{}
+		sorted, outcomes := byLedger(joined), map[string][]enactment{}
 		var enacting sync.WaitGroup
 		for ledger, copies := range sorted {
-			errs := make([]error, len(copies))
-			outcomes[ledger] = errs
+			results := make([]enactment, len(copies))
+			outcomes[ledger] = results
 			enacting.Go(func() {
 				for i, c := range copies {
-					if i > 0 && errs[i-1] != nil && !c.StaysOpen() {
-						errs[i] = errFollowsFailure
+					if i > 0 && results[i-1].err != nil && !c.StaysOpen() {
+						results[i].err = errFollowsFailure
 					} else {
-						errs[i] = c.Enact(ctx, s.Client)
+						results[i].Repeated = watch.Judged(ctx, s.Client, ledger, c.Digest())
+						results[i].err = c.Enact(ctx, s.Client)
 					}
 				}
 			})
@@ -90,15 +97,19 @@ func (s *session) loadToEnact(paths []string) (joined []motionCopy, err error) {
 	return joined, err
 }
 
-func (s *session) reportEnactment(c motionCopy, err error, asJSON bool) error {
-	result := enactment{Ledger: c.Ledger, Number: c.Number, Fingerprint: fmt.Sprintf("%x", c.Digest()), Enacted: err == nil}
+func (s *session) reportEnactment(c motionCopy, result enactment, asJSON bool) error {
+	err := result.err
+	result.Ledger, result.Number, result.Fingerprint, result.Enacted = c.Ledger, c.Number, fmt.Sprintf("%x", c.Digest()), err == nil
 	if err != nil {
 		result.Error, err = err.Error(), fmt.Errorf("%s: %w", c.path, err)
 	}
 	if asJSON {
 		return errors.Join(err, printJSON(s.out, result))
 	}
-	if result.Enacted {
+	if result.Enacted && result.Repeated {
+		fmt.Fprintf(s.out, "Ledger %s has enacted proposal %s before. This repeat changes nothing, even if it was undone since.\n",
+			c.Ledger, c.Name())
+	} else if result.Enacted {
 		fmt.Fprintf(s.out, "Ledger %s has enacted proposal %s.\n", c.Ledger, c.Name())
 	}
 	return err

@@ -28,8 +28,10 @@ type HealthRequest struct {
 	// A validator that has been replaced sets this before it gives up its own copy of the history. The seat then reads its
 	// archive through in the background, unless it began to do so within this many milliseconds.
 	HistoryReadWithinMs uint32 `protobuf:"varint,1,opt,name=history_read_within_ms,json=historyReadWithinMs,proto3" json:"history_read_within_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The digest of a proposal, for one who is about to submit it.
+	Proposal      []byte `protobuf:"bytes,2,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HealthRequest) Reset() {
@@ -67,6 +69,13 @@ func (x *HealthRequest) GetHistoryReadWithinMs() uint32 {
 		return x.HistoryReadWithinMs
 	}
 	return 0
+}
+
+func (x *HealthRequest) GetProposal() []byte {
+	if x != nil {
+		return x.Proposal
+	}
+	return nil
 }
 
 // HealthResponse is one validator's own word.
@@ -119,7 +128,9 @@ type HealthResponse struct {
 	// Its ledger has been recovered by a cut, and takes no calls yet.
 	Closed bool `protobuf:"varint,50,opt,name=closed,proto3" json:"closed,omitempty"`
 	// The digest of the latest cut that it has entered.
-	Cut           []byte `protobuf:"bytes,51,opt,name=cut,proto3" json:"cut,omitempty"`
+	Cut []byte `protobuf:"bytes,51,opt,name=cut,proto3" json:"cut,omitempty"`
+	// Its ledger has already enacted or rejected the proposal that the request names.
+	Judged        bool `protobuf:"varint,70,opt,name=judged,proto3" json:"judged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +352,13 @@ func (x *HealthResponse) GetCut() []byte {
 		return x.Cut
 	}
 	return nil
+}
+
+func (x *HealthResponse) GetJudged() bool {
+	if x != nil {
+		return x.Judged
+	}
+	return false
 }
 
 type HandoversRequest struct {
@@ -2143,9 +2161,10 @@ var File_calltree_v1_api_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"D\n" +
+	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"`\n" +
 	"\rHealthRequest\x123\n" +
-	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\"\xbc\x06\n" +
+	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\x12\x1a\n" +
+	"\bproposal\x18\x02 \x01(\fR\bproposal\"\xd4\x06\n" +
 	"\x0eHealthResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x14\n" +
@@ -2175,7 +2194,8 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x06format\x18( \x01(\rR\x06format\x12#\n" +
 	"\rnewest_format\x18) \x01(\rR\fnewestFormat\x12\x16\n" +
 	"\x06closed\x182 \x01(\bR\x06closed\x12\x10\n" +
-	"\x03cut\x183 \x01(\fR\x03cut\"\\\n" +
+	"\x03cut\x183 \x01(\fR\x03cut\x12\x16\n" +
+	"\x06judged\x18F \x01(\bR\x06judged\"\\\n" +
 	"\x10HandoversRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\x04cuts\x18\x02 \x01(\rH\x00R\x04cuts\x88\x01\x01\x12\x10\n" +

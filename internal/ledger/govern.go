@@ -148,6 +148,11 @@ func loadJudged(store Scanner) map[identity.Digest]bool {
 	return judged
 }
 
+// HasJudged reports whether the ledger has an answer to repeat for the proposal with a digest.
+func (v *View) HasJudged(digest []byte) bool {
+	return len(digest) == len(identity.Digest{}) && v.judged[identity.Digest(digest)]
+}
+
 // Answers reports whether a decree belongs in a block. It needs a quorum of the present validators. To be told again what became
 // of it, a quorum of any earlier epoch's will do.
 func (v *View) Answers(decree *request.Decree) bool {

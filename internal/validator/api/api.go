@@ -112,6 +112,7 @@ func (s *Server) Health(
 	health.HistoryRead = read
 	if view := s.config.Backend.View(); view != nil {
 		health.Closed, health.Cut = view.Cut.GetClosed(), view.CutDigest
+		health.Judged = view.HasJudged(req.Msg.GetProposal())
 	}
 	return connect.NewResponse(health), nil
 }
