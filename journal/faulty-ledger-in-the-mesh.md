@@ -44,4 +44,4 @@ a clone makes an old one return, so that is what the warning waits for.
 ## What is left
 
 A faulty ledger can take about two cores and 200 MiB from each validator until it is expelled, by these limits' sum;
-that was not measured. It can also have validators open TLS connections to any address that it lists.
+that was not measured. It is then [rationed](bugs/expelled-ledger-costs-two-cores.md). It can also have validators open TLS connections to any address that it lists.
