@@ -4,11 +4,11 @@ groups:
   - name: calltree
     rules:
       - alert: ValidatorDown
-        expr: up{job="calltree"} == 0
+        expr: up{job="calltree"} == 0 or changes(process_start_time_seconds{job="calltree"}[15m]) > 3
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} does not answer"
+          summary: "{{ $labels.instance }} does not answer, or keeps restarting"
 
       - alert: ValidatorNotReady
         expr: calltree_ready == 0
@@ -88,7 +88,9 @@ groups:
           summary: "{{ $labels.validator }} cannot move old history to its storage, or read it from there"
 
       - alert: BackupBehind
-        expr: calltree_backup_behind_seconds > 60 or rate(calltree_backup_failures_total[2m]) > 0.1
+        expr: >-
+          calltree_backup_behind_seconds > 60 or rate(calltree_backup_failures_total[2m]) > 0.1
+          or count_over_time((increase(calltree_backup_failures_total[5m]) > 0)[15m:1m]) > 12
         for: 2m
         labels: {severity: page}
         annotations:
