@@ -75,7 +75,7 @@ func (s *session) observerAt(ctx context.Context, asker client.Signer, ledger st
 	ctx, cancel := context.WithTimeout(ctx, observerLag)
 	defer cancel()
 	for {
-		seen, err := observer.Inspect(ctx, asker)
+		seen, err := watch.InspectOne(ctx, s.Client, observer, asker)
 		if err != nil || seen.Height >= height {
 			return watch.Witness{Inspection: seen, Validator: observer}, err
 		}

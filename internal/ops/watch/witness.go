@@ -1,12 +1,16 @@
 package watch
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/anchor"
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
@@ -23,7 +27,7 @@ type Witness struct {
 // Inspect returns the inspection of a validator that is as far on as some honest one.
 func Inspect(ctx context.Context, c *client.Client, signer client.Signer, ledger string) (Witness, error) {
 	set, replies, err := askAll(ctx, c, ledger, aQuorum, func(v *client.Validator, ctx context.Context) (*wire.Inspection, error) {
-		return v.Inspect(ctx, signer)
+		return InspectOne(ctx, c, v, signer)
 	})
 	var witnesses []Witness
 	var denials []error
@@ -41,6 +45,25 @@ func Inspect(ctx context.Context, c *client.Client, signer client.Signer, ledger
 		return Witness{}, fmt.Errorf("%s is %w by %s: %w", signer.Name, errTurnedAway, ledger, denials[0])
 	}
 	return Witness{}, fmt.Errorf("no validator of %s answered: %w", ledger, err)
+}
+
+// InspectOne refuses the word of a validator that lacks the cut that the client has accepted, which may have undone its state.
+// A ledger that has gone on to a later cut, or is known to have entered a rival, can still be watched.
+func InspectOne(ctx context.Context, c *client.Client, v *client.Validator, signer client.Signer) (*wire.Inspection, error) {
+	seen, err := v.Inspect(ctx, signer)
+	trust, ledger := c.Trust(), v.Set().GetLedger()
+	accepted := trust.LatestCut(ledger)
+	if err != nil || accepted == 0 {
+		return seen, err
+	}
+	entered, _ := anchor.Decode(seen.GetCut().GetHeader()) // One that is malformed is no cut.
+	number, digest := entered.GetCut().GetNumber(), certify.CutDigest(entered.Encoded)
+	goneOn := number > accepted || number == accepted && trust.Unaccepted(ledger) != nil
+	if goneOn || bytes.Equal(digest[:], trust.CutDigest(ledger)) {
+		return seen, nil
+	}
+	reason := fmt.Sprintf("%s has not entered the cut that you have accepted, which may have undone its state", v.Name)
+	return nil, &client.Error{Kind: client.ErrRefused, Code: contract.Unavailable, Ledger: ledger, Reason: reason}
 }
 
 // errTurnedAway says that so many validators do not accept the asker's key that an honest one does not.

@@ -1,0 +1,43 @@
+package validator_test
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/watch"
+	"harbourline.example/calltree/internal/protocol/cut"
+	"harbourline.example/calltree/internal/validator"
+)
+
+func TestAValidatorThatLacksAnAcceptedCutIsNoWitness(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	c.runOnce()
+	absent, signers := c.seats[0], c.seats[3:]
+	request := validator.Recovery{Cut: &validator.CutRequest{File: filepath.Join(t.TempDir(), "main.cut")}}
+	c.wantFate(validator.Entering, request, signers...)
+	var witness watch.Witness
+	var refusal error
+	answers := func() bool {
+		witness, refusal = watch.Inspect(c.ctx, c.client, client.Signer{Name: absent.Name, Key: absent.Keys.Node}, "main")
+		return refusal == nil
+	}
+	c.start(absent)
+	c.until("it is a witness before the cut is accepted", answers)
+
+	file, err := cut.Read(request.Cut.File)
+	c.must(err)
+	c.must(c.client.Trust().Accept(file))
+	c.until("it is heard", func() bool { return answers() || strings.Contains(fmt.Sprint(refusal), "has not entered the cut") })
+	if !errors.Is(refusal, client.ErrRefused) {
+		t.Fatal("its state is taken for the ledger's:", refusal)
+	}
+	c.start(signers[0])
+	if c.until("one that has the cut is a witness", answers); witness.Validator.Name != signers[0].Name {
+		t.Error("the witness is", witness.Validator.Name)
+	}
+}
