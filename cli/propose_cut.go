@@ -32,8 +32,9 @@ func (app App) proposeCut() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if lost := now.lostRegistrations(); len(lost) > 0 { // A cut is a proposal's only change, so any must wait for the next.
-				proposal.Change = govern.Join(lost...).Change
+			// A cut is a proposal's only change, so any must wait for the next.
+			if own := append(now.lostRegistrations(), now.strangers()...); len(own) > 0 {
+				proposal.Change = govern.Join(own...).Change
 				return nil
 			}
 			accepted := &wire.Succession{Version: limits.Version}
@@ -66,7 +67,7 @@ func peersOfCuts(ctx context.Context, s *session, ledgers, files []string) []str
 	mayBeForgotten := func(ledger string) bool {
 		isIt := func(founder *wire.LedgerGenesis) bool { return founder.Validators.Ledger == ledger }
 		latecomer := !slices.ContainsFunc(s.network.Genesis.Ledgers, isIt)
-		return !slices.Contains(cutLedgers, ledger) && (latecomer || s.Trust().LatestCut(ledger) > 0)
+		return latecomer || !slices.Contains(cutLedgers, ledger) && s.Trust().LatestCut(ledger) > 0
 	}
 	if len(files) == 1 && !slices.ContainsFunc(s.Trust().Ledgers(), mayBeForgotten) {
 		return slices.DeleteFunc(ledgers, func(ledger string) bool { return slices.Contains(cutLedgers, ledger) })
@@ -108,6 +109,17 @@ func (now standing) lostRegistrations() (parts []*wire.Proposal) {
 		here, _ := now.peer(other.Ledger)
 		if there, _ := other.peer(now.Ledger); here == nil && there.GetReceived() > 0 && !now.expelledElsewhere(other.Ledger) {
 			parts = append(parts, &wire.Proposal{Change: &wire.Proposal_Peer{Peer: other.validators()}})
+		}
+	}
+	return parts
+}
+
+// strangers lets a ledger that has been cut open without the founders that have never registered it, and so cannot answer.
+func (now standing) strangers() (parts []*wire.Proposal) {
+	for _, other := range now.named {
+		here, _ := now.peer(other.Ledger)
+		if there, _ := other.peer(now.Ledger); here.GetMayBeStranger() && there == nil {
+			parts = append(parts, &wire.Proposal{Change: &wire.Proposal_Reconciled{Reconciled: other.Ledger}})
 		}
 	}
 	return parts

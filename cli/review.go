@@ -203,7 +203,8 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 		describeCuts(t, change.Cut)
 	case *wire.Proposal_Reconciled:
 		t.row("Change", fmt.Sprintf("take the deals with %.80q that a cut has lost as RECONCILED", change.Reconciled))
-		t.row("  from then on", "such a call runs a second time if it is sent again, unless its id is a UUIDv7")
+		t.row("  from then on", "such a call runs a second time if it is sent again, unless it is named as split or its id is a UUIDv7")
+		t.row("", "if that ledger has never registered this one, there are none, and this one opens without it")
 	case *wire.Proposal_Upgrade:
 		describeUpgrade(t, change.Upgrade)
 	case *wire.Proposal_Fence:

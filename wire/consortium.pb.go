@@ -998,7 +998,8 @@ type Proposal_Cut struct {
 }
 
 type Proposal_Reconciled struct {
-	// A peer that could not list the deals which this ledger has lost. Members have looked for theirs there. From format 6.
+	// A peer that could not list the deals which this ledger has lost. Members have looked for theirs there. Or else one that has
+	// never registered this ledger, and so has none. From format 6.
 	Reconciled string `protobuf:"bytes,51,opt,name=reconciled,proto3,oneof"`
 }
 

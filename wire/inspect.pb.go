@@ -662,8 +662,10 @@ type PeerState struct {
 	// The digest of the last of those cuts.
 	Cut []byte `protobuf:"bytes,52,opt,name=cut,proto3" json:"cut,omitempty"`
 	// How many of the peer's trees from before that cut are in doubt here, and the ledgers that it has yet to hear about them.
-	Doubted       uint32   `protobuf:"varint,53,opt,name=doubted,proto3" json:"doubted,omitempty"`
-	Unheard       []string `protobuf:"bytes,54,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	Doubted uint32   `protobuf:"varint,53,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Unheard []string `protobuf:"bytes,54,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	// This ledger waits for the peer after a cut of its own, though nothing shows that the peer has ever registered it.
+	MayBeStranger bool `protobuf:"varint,55,opt,name=may_be_stranger,json=mayBeStranger,proto3" json:"may_be_stranger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -815,6 +817,13 @@ func (x *PeerState) GetUnheard() []string {
 		return x.Unheard
 	}
 	return nil
+}
+
+func (x *PeerState) GetMayBeStranger() bool {
+	if x != nil {
+		return x.MayBeStranger
+	}
+	return false
 }
 
 // RootHolds counts what this ledger holds for the trees of one root, one for each tree and key.
@@ -1131,7 +1140,7 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\tBarredKey\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
-	"\x04peer\x18\x03 \x01(\tR\x04peer\"\xf3\x03\n" +
+	"\x04peer\x18\x03 \x01(\tR\x04peer\"\x9b\x04\n" +
 	"\tPeerState\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
@@ -1150,7 +1159,8 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\tlevelling\x183 \x01(\bR\tlevelling\x12\x10\n" +
 	"\x03cut\x184 \x01(\fR\x03cut\x12\x18\n" +
 	"\adoubted\x185 \x01(\rR\adoubted\x12\x18\n" +
-	"\aunheard\x186 \x03(\tR\aunheard\"\x92\x01\n" +
+	"\aunheard\x186 \x03(\tR\aunheard\x12&\n" +
+	"\x0fmay_be_stranger\x187 \x01(\bR\rmayBeStranger\"\x92\x01\n" +
 	"\tRootHolds\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12)\n" +
 	"\x03all\x18\x02 \x01(\v2\x17.calltree.v1.HoldCountsR\x03all\x12)\n" +

@@ -653,6 +653,18 @@ func (m *PeerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayBeStranger {
+		i--
+		if m.MayBeStranger {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.Unheard) > 0 {
 		for iNdEx := len(m.Unheard) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Unheard[iNdEx])
@@ -1311,6 +1323,9 @@ func (m *PeerState) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MayBeStranger {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3426,6 +3441,26 @@ func (m *PeerState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Unheard = append(m.Unheard, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 55:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeStranger", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeStranger = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

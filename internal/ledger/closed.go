@@ -20,6 +20,7 @@ import (
 // After a cut, the old validators may still be a quorum somewhere, and lost blocks may have committed any undecided tree. So the
 // ledger is closed until every peer has fenced those validators, and has said what it saw. A closed ledger takes no call or
 // query, decides no tree, and presumes no abort. It does enact proposals, so ledgers that are cut together can accept each other.
+// And it notes withdrawals, since the cut may have undone one, or a rejection, and another signer could send that call at once.
 //
 // Having the peers fence first, and starting only then, would be simpler. But a peer that is down cannot.
 
@@ -159,7 +160,7 @@ func (l *Ledger) retryLater(cause reason.Cause) *wire.Fault {
 func (l *Ledger) awaited() (names []string) {
 	for _, p := range l.peers {
 		untold := levelling{l, p}.owedLostCommits() || p.Acknowledged() < p.ToldIn
-		if !p.Expelled && (untold || p.Outdated(l.charter.Cuts) || p.Restart != nil && !p.Restart.HeardAll) {
+		if !p.Expelled && !p.isStranger() && (untold || p.Outdated(l.charter.Cuts) || p.Restart != nil && !p.Restart.HeardAll) {
 			names = append(names, p.Peer())
 		}
 	}

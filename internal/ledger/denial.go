@@ -98,7 +98,7 @@ func (v levelling) answerDoubt(doubt *ledgerpb.Doubt) {
 	answer.Proofs = slices.CompactFunc(answer.Proofs, slices.Equal)
 	answer.Unheard = slices.DeleteFunc(doubt.Ledgers, func(name string) bool {
 		other := l.streams[name]
-		return other != nil && levelling{l, other}.hasShownAll(doubt, shown)
+		return other != nil && (other.isStranger() || levelling{l, other}.hasShownAll(doubt, shown))
 	})
 	for _, other := range l.peers {
 		if slices.Contains(answer.Unheard, other.Peer()) {
@@ -106,7 +106,8 @@ func (v levelling) answerDoubt(doubt *ledgerpb.Doubt) {
 		}
 	}
 	for _, other := range l.peers { // The holder may have expelled one that this ledger is about to hear.
-		if !other.Expelled && !(levelling{l, other}).heard() && !slices.Contains(answer.Unheard, other.Peer()) {
+		awaited := !other.Expelled && !other.isStranger() && !(levelling{l, other}).heard()
+		if awaited && !slices.Contains(answer.Unheard, other.Peer()) {
 			answer.Unheard = append(answer.Unheard, other.Peer())
 		}
 	}

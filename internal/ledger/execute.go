@@ -11,6 +11,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
@@ -118,7 +119,9 @@ func (l *Ledger) executeInputs(block *Block) (started, repeatedBytes int) {
 	l.deliver(block)
 	calls, queries := block.Calls, block.Queries
 	if l.closed() {
-		calls, queries = nil, nil
+		calls, queries = nil, slices.DeleteFunc(slices.Clone(queries), func(query *request.Query) bool {
+			return !TakenWhileClosed(l.format(), query)
+		})
 	} else {
 		l.sweep()
 	}

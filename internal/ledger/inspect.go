@@ -37,7 +37,8 @@ func (l *Ledger) Inspect() *wire.Inspection {
 			Ledger: p.Peer(), Epoch: p.Validators.Epoch, Suspected: p.Suspected && !l.excused(p), RoundTripMs: p.RoundTripMs,
 			Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received, BacklogBytes: uint64(p.Backlog()),
 			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p), LastRoundTripMs: p.LastRoundTripMs, Format: p.Format,
-			Cuts: p.Cuts, Cut: p.Cut, Levelling: p.Restart != nil, Doubted: doubted, Unheard: unheard,
+			Cuts: p.Cuts, Cut: p.Cut, Levelling: p.Restart != nil && !p.isStranger(), Doubted: doubted, Unheard: unheard,
+			MayBeStranger: l.mayBeStranger(p),
 		})
 	}
 	if l.has(rule.EnactedFormats) { // Validators of both releases must give the same charter.

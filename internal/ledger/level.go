@@ -70,6 +70,7 @@ func (v levelling) restart() {
 	v.takenLog.reach(v.Received)
 	before := v.Restart
 	v.Restart = &ledgerpb.Restart{OwnCut: before.GetOwnCut() || v.OwnCuts() < c.Cuts}
+	v.Restart.Stranger = before.GetStranger() && v.OwnCuts() == c.Cuts
 	if !before.GetHeardAll() {
 		v.Restart.Acknowledged = before.GetAcknowledged()
 	}
@@ -237,6 +238,7 @@ func (v levelling) hearStanding(theirs *ledgerpb.Standing) {
 	if theirs == nil || len(theirs.SentEnds)+len(theirs.TakenEnds) > 4*limits.Cuts || len(theirs.RetiredKeys) > limits.RetiredKeys {
 		return
 	}
+	v.Restart.Stranger = false
 	v.Restart.Theirs = &ledgerpb.Standing{
 		SentEnds: theirs.SentEnds, TakenEnds: theirs.TakenEnds, OwnCut: theirs.OwnCut, HeardHeight: theirs.HeardHeight,
 		Acknowledged: theirs.Acknowledged[:min(len(theirs.Acknowledged), 2*limits.Cuts)],

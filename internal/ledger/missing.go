@@ -23,7 +23,7 @@ func (l *Ledger) outOfReach(root *peer) bool { return root.absent() || l.unheard
 
 // unheard reports whether a peer may never have registered this ledger. Every ledger registers the founders. It
 // hears a latecomer only once it has registered that one by a proposal, and then it sends a greeting.
-func (l *Ledger) unheard(p *peer) bool { return l.latecomer && p.Received == 0 }
+func (l *Ledger) unheard(p *peer) bool { return l.latecomer && p.Received == 0 || p.isStranger() }
 
 // excused reports whether a peer's silence is no sign of trouble, since it need never register this ledger.
 func (l *Ledger) excused(p *peer) bool { return l.has(rule.LatecomersExcused) && l.unheard(p) }

@@ -59,13 +59,16 @@ func (v levelling) noteUnlisted(unlistedMs int64) {
 func (l *Ledger) noteUnheard() {
 	state := l.changeCut()
 	for _, name := range state.Named {
-		if other := l.streams[name]; other == nil || !(levelling{l, other}).heard() {
+		if other := l.streams[name]; other == nil || !other.isStranger() && !(levelling{l, other}).heard() {
 			state.Unlisted = append(state.Unlisted, &wire.Unlisted{Peer: name, UntilMs: l.clock.TimeMs, Unreconciled: true, Unheard: true})
 		}
 	}
 }
 
 func (l *Ledger) checkReconciled(peer string) *wire.Fault {
+	if l.mayBeStranger(l.streams[peer]) {
+		return nil
+	}
 	if !slices.ContainsFunc(l.charter.Cut.GetUnlisted(), func(u *wire.Unlisted) bool { return u.Peer == peer && u.Unreconciled }) {
 		return l.fault(contract.Invalid, reason.NoChange)
 	}
@@ -73,6 +76,9 @@ func (l *Ledger) checkReconciled(peer string) *wire.Fault {
 }
 
 func (l *Ledger) reconcile(peer string) {
+	if p := l.streams[peer]; l.mayBeStranger(p) {
+		p.Restart.Stranger = true
+	}
 	for _, period := range l.changeCut().Unlisted {
 		period.Unreconciled = period.Unreconciled && period.Peer != peer
 	}

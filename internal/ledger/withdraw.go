@@ -72,6 +72,11 @@ func (l *Ledger) isWithdrawn(call *request.Call) bool {
 // isStranger reports whether a name may be made up.
 func (l *Ledger) isStranger(name string) bool { return l.members[name] == nil && l.party(name) == nil }
 
+// TakenWhileClosed reports whether a ledger that is closed after a cut takes a query.
+func TakenWhileClosed(format uint32, query *request.Query) bool {
+	return rule.ClosedWithdraws.In(format) && query.GetInbox().GetWithdraw() != nil
+}
+
 // withdraw answers with the outcome that stands afterwards, which no later one can replace.
 func (l *Ledger) withdraw(member string, draft sharedDraft) *wire.Answer {
 	call, submitter := draft.call, draft.call.Signers[0]
@@ -88,9 +93,12 @@ func (l *Ledger) withdraw(member string, draft sharedDraft) *wire.Answer {
 		if l.has(rule.WithdrawalsStand) && l.meter.disksFull && before.running == nil && l.store.Get(draftPrefix+draft.digest) == nil {
 			return &wire.Answer{Fault: l.overloaded(reason.DisksFull, l.name)}
 		}
-		if fault := l.noteWithdrawal(member, call, before.outcome, stranger); open && before.running != nil {
+		if fault := l.noteWithdrawal(member, call, before.outcome, stranger); open && before.running != nil && !l.closed() {
 			l.abort(before.running, fault, nil)
 		}
+	}
+	if open && l.closed() {
+		return &wire.Answer{Fault: l.retryLater(reason.WithdrawalNoted)}
 	}
 	return &wire.Answer{Outcomes: []*wire.Outcome{l.wholeOutcome(l.standing(call))}}
 }

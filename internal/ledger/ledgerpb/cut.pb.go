@@ -797,7 +797,9 @@ type Restart struct {
 	LastUnfinished *uint64 `protobuf:"fixed64,6,opt,name=last_unfinished,json=lastUnfinished,proto3,oneof" json:"last_unfinished,omitempty"`
 	// The last batch that the peer had acknowledged at each restart since its last Done. It may have had other batches under the
 	// later numbers, before a rollback or from a rival cut, so it sends its records from there on.
-	Acknowledged  []uint64 `protobuf:"varint,7,rep,packed,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	Acknowledged []uint64 `protobuf:"varint,7,rep,packed,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	// This ledger's operators have said since its cut that the peer has never registered it, and the peer has not been heard.
+	Stranger      bool `protobuf:"varint,8,opt,name=stranger,proto3" json:"stranger,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -879,6 +881,13 @@ func (x *Restart) GetAcknowledged() []uint64 {
 		return x.Acknowledged
 	}
 	return nil
+}
+
+func (x *Restart) GetStranger() bool {
+	if x != nil {
+		return x.Stranger
+	}
+	return false
 }
 
 // Missed is the blocks whose commits a peer has lost, and that it could not be told of since their records were gone.
@@ -1012,7 +1021,7 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"unlistedMs\x12'\n" +
 	"\x0fsent_unfinished\x18\x02 \x01(\bR\x0esentUnfinished\x12\x1b\n" +
 	"\tforgot_ms\x18\x03 \x01(\x03R\bforgotMs\x122\n" +
-	"\x06missed\x18\x04 \x01(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\"\x8c\x02\n" +
+	"\x06missed\x18\x04 \x01(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\"\xa8\x02\n" +
 	"\aRestart\x12\x17\n" +
 	"\aown_cut\x18\x01 \x01(\bR\x06ownCut\x124\n" +
 	"\x06theirs\x18\x02 \x01(\v2\x1c.calltree.ledger.v1.StandingR\x06theirs\x12\x16\n" +
@@ -1020,7 +1029,8 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\adone_in\x18\x04 \x01(\x04R\x06doneIn\x12\x1b\n" +
 	"\theard_all\x18\x05 \x01(\bR\bheardAll\x12,\n" +
 	"\x0flast_unfinished\x18\x06 \x01(\x06H\x00R\x0elastUnfinished\x88\x01\x01\x12\"\n" +
-	"\facknowledged\x18\a \x03(\x04R\facknowledgedB\x12\n" +
+	"\facknowledged\x18\a \x03(\x04R\facknowledged\x12\x1a\n" +
+	"\bstranger\x18\b \x01(\bR\bstrangerB\x12\n" +
 	"\x10_last_unfinished\"g\n" +
 	"\x06Missed\x12!\n" +
 	"\fafter_height\x18\x01 \x01(\x04R\vafterHeight\x12\x1f\n" +

@@ -63,7 +63,8 @@ func agreedCharter(set *wire.ValidatorSet, reports []*wire.Inspection) *wire.Ins
 		for _, peer := range r.Peers {
 			charters[i].Peers = append(charters[i].Peers, &wire.PeerState{
 				Ledger: peer.Ledger, Epoch: peer.Epoch, Expelled: peer.Expelled, Format: peer.Format, Cuts: peer.Cuts, Cut: peer.Cut,
-				Received: min(peer.Received-stream.StartOf(peer.Received), 1), // Whether it has been heard from.
+				MayBeStranger: peer.MayBeStranger,
+				Received:      min(peer.Received-stream.StartOf(peer.Received), 1), // Whether it has been heard from.
 			})
 		}
 	}

@@ -201,7 +201,7 @@ func (h *Health) compareCut(peer *wire.PeerState, other Health) {
 	case !peer.Levelling:
 	case other.Inspection != nil && back == nil:
 		h.problem("cannot get level with %s after a cut, since that ledger has not registered it, %s: "+
-			"use `propose ledger` there, or `propose expel` here if they have never dealt", peer.Ledger, risk)
+			"use `propose ledger` there, or `propose cut @all %s` to open without it", peer.Ledger, risk, h.Ledger)
 	case back.GetExpelled():
 		h.Warnings = append(h.Warnings,
 			fmt.Sprintf("cannot get level with %s after a cut while it is expelled there, %s", peer.Ledger, risk))

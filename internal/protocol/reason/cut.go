@@ -6,6 +6,10 @@ var (
 	CutOff = define("cut", "ledger %s was recovered while the call was undecided")
 )
 
+// WithdrawalNoted is a closed ledger's answer to a withdrawal.
+var WithdrawalNoted = define("withdrawal_noted",
+	"ledger %s will not run the call, but is closed after a cut: ask again once it is open, since a lost block may have committed it")
+
 // Why a cut was not accepted.
 var (
 	BadCut         = define("bad_cut", "the cut is malformed, or is not signed by a majority of the validators known here")

@@ -10,4 +10,6 @@ const (
 	UnlistedDoubted  Rule = 6 // a deal that no peer could list neither runs again nor counts as applied
 	DropsOutlastCuts Rule = 6 // no cut hides a settled tree from its root, or has a commit applied that was named as dropped
 	UndatedIDsKept   Rule = 6 // a participant keeps its record of a commit for good, unless the id's date would bar it after a cut
+	StrangersExcused Rule = 6 // a cut ledger does without a founder that its operators say has never registered it
+	ClosedWithdraws  Rule = 6 // a closed ledger notes withdrawals, so that a call which its cut has revived cannot run first
 )

@@ -50,7 +50,7 @@ func (s *Server) admit(sn *session, asked *wire.SubmitRequest) error {
 	entrants := make([]*entrant, 0, len(items))
 	now := time.Now()
 	for _, item := range items {
-		if view.Cut.GetClosed() && item.GetDecree() == nil {
+		if view.Cut.GetClosed() && item.GetDecree() == nil && !s.takenWhileClosed(view, item.GetQuery()) {
 			declines = append(declines, &wire.Decline{
 				Tag: item.GetTag(), Code: request.Busy, RetryAfterMs: limits.RetryAfterMs,
 				Reason: reason.Text(&wire.Fault{Cause: string(reason.Closed), Details: []string{s.config.Ledger}}),
@@ -84,6 +84,11 @@ func (s *Server) admit(sn *session, asked *wire.SubmitRequest) error {
 	}
 	s.watchers.decline(sn, declines)
 	return nil
+}
+
+func (s *Server) takenWhileClosed(view *ledger.View, raw []byte) bool {
+	query, err := view.Parsers().Query(s.config.Consortium, raw)
+	return err == nil && ledger.TakenWhileClosed(view.Format, query)
 }
 
 func (s *Server) whyBusy() (why string, tryAnother bool) {

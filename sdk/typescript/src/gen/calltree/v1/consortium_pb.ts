@@ -483,7 +483,8 @@ export type Proposal = Message<"calltree.v1.Proposal"> & {
     case: "cut";
   } | {
     /**
-     * A peer that could not list the deals which this ledger has lost. Members have looked for theirs there. From format 6.
+     * A peer that could not list the deals which this ledger has lost. Members have looked for theirs there. Or else one that has
+     * never registered this ledger, and so has none. From format 6.
      *
      * @generated from field: string reconciled = 51;
      */

@@ -1,0 +1,61 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/wire"
+)
+
+func TestALatecomerOpensWithoutAFounderThatNeverRegisteredIt(t *testing.T) {
+	w := cutWorld{newWorld(t, "", nil)}
+	e := w.ledger("e")
+	w.restarts = true
+	w.run()
+	for _, name := range []string{"a", "b", "c"} {
+		w.letIn(name, "e")
+	}
+	w.run()
+	kept := e.Checkpoint()
+	w.submit(w.call("sale", "e", "call b [ put k 1 ]"))
+	w.hops("eb")
+	file := must(e.Cut(kept, ledger.CutTerms{}))
+	if w.accept(file, "a", "b"); w.enact("e", reconciled("c")) != reason.NoChange {
+		t.Fatal("e does without a founder that it has heard")
+	}
+	if w.accept(file, "c"); !slices.Equal(e.Inspect().Cut.Awaited, []string{"d"}) || len(w.holds()) == 0 {
+		t.Fatalf("e has %v, and the holds are %v", e.Inspect().Cut, w.holds())
+	}
+	w.enact("e", reconciled("d"))
+	w.linger()
+	w.expect(map[string]bool{"b": false}, "k")
+
+	w.letIn("d", "e")
+	w.accept(file, "d")
+	w.submit(w.call("later", "e", "call d [ put k 1 ]"))
+	w.run()
+	w.expect(map[string]bool{"d": true}, "k")
+}
+
+func TestAClosedLedgerNotesAWithdrawalAndCertifiesNoRejection(t *testing.T) {
+	for _, committed := range []bool{false, true} {
+		w := newCutWorld(t, nil)
+		draft, want := w.joint("sale", "call b [ put k 1 ]"), wire.Status_STATUS_REJECTED
+		w.submit(draft)
+		kept := w.ledger("a").Checkpoint()
+		if committed {
+			want = wire.Status_STATUS_COMMITTED
+			w.run()
+		}
+		file := must(w.ledger("a").Cut(kept, ledger.CutTerms{}))
+		if got := w.answerTo(w.inboxQuery("bob", withdrawing(draft))); got.GetFault().GetCause() != string(reason.WithdrawalNoted) {
+			t.Error("bob is told", got)
+		}
+		w.accept(file, "b", "c", "d")
+		w.wantStatus(draft, 2, want)
+		w.run()
+		w.expect(map[string]bool{"b": committed}, "k")
+	}
+}

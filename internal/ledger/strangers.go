@@ -1,0 +1,25 @@
+package ledger
+
+import (
+	"slices"
+
+	"harbourline.example/calltree/internal/ledger/stream"
+	"harbourline.example/calltree/internal/protocol/rule"
+)
+
+// A ledger that joins later knows every founder, though a founder need never register it. Such a stranger can neither accept its
+// cut nor answer it. After a cut, the ledger cannot tell a stranger from a founder that greeted it in a lost block and is now down.
+// So its operators say which it is, by a proposal that `propose cut` drafts from the founder's own state.
+//
+// The stranger is not expelled, and the two get level as usual if it registers the ledger after all.
+
+// mayBeStranger reports whether the ledger waits for a founder that it has never heard.
+func (l *Ledger) mayBeStranger(p *peer) bool {
+	if p == nil || p.Expelled || !l.has(rule.StrangersExcused) || !l.latecomer || !p.founder || !p.Restart.GetOwnCut() {
+		return false
+	}
+	heard := slices.ContainsFunc(p.takenLog.Ends, func(end uint64) bool { return end != stream.StartOf(end) })
+	return !heard && p.Restart.Theirs == nil && !p.isStranger()
+}
+
+func (p *peer) isStranger() bool { return p.Restart.GetStranger() }
