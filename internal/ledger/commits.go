@@ -66,7 +66,7 @@ func (l *Ledger) roomFor(root *peer, batch *stream.Inbound) bool {
 func (l *Ledger) takeCommits(root *peer, batch *stream.Inbound) {
 	for i, serial := range warmed(l, batch.Commits, func(serial uint64) (*forest, uint64) { return root.trees, serial }) {
 		if i < int(root.EarlyCommits) {
-			l.compareWithSettlement(root, serial, batch.Counted[i] > 0)
+			l.compareWithSettlement(root, serial, batch.Counted[i] > 0, batch.Proof(i))
 		} else {
 			l.onDecision(root, serial, batch.Counted[i], batch.Proof(i))
 		}

@@ -144,7 +144,14 @@ func (v levelling) unfinished() []uint64 {
 		return nil
 	}
 	sent := func(serial uint64) bool { return r.LastUnfinished != nil && serial <= *r.LastUnfinished }
-	return slices.DeleteFunc(slices.Sorted(v.fates.applied.Keys()), sent)
+	serials := slices.Collect(v.fates.applied.Keys())
+	for _, settled := range v.fates.Settled {
+		if len(settled.Proof) > 0 {
+			serials = append(serials, settled.Serial)
+		}
+	}
+	slices.Sort(serials)
+	return slices.DeleteFunc(serials, sent)
 }
 
 // nextUnfinished returns a step with the first few of those, or nil if there are none.
@@ -154,7 +161,7 @@ func (v levelling) nextUnfinished(serials []uint64) (_ *ledgerpb.Levelling, rest
 	}
 	record := new(ledgerpb.Record)
 	for size := 0; len(serials) > 0 && size < limits.RecordBytes; serials = serials[1:] {
-		commit := &ledgerpb.Commit{Serial: serials[0], Proof: []byte(v.fates.applied.Get(serials[0]).proof)}
+		commit := &ledgerpb.Commit{Serial: serials[0], Proof: v.fates.proofOf(serials[0])}
 		record.Commits, size = append(record.Commits, commit), size+commit.SizeVT()
 		v.Restart.LastUnfinished = &commit.Serial
 	}

@@ -103,7 +103,7 @@ func (f *fates) findSettled(serial uint64) (place int, found bool) {
 func (l *Ledger) onDecision(root *peer, serial uint64, counted uint32, proof []byte) {
 	p := root.trees.bySerial.Get(serial)
 	if p == nil {
-		l.compareWithSettlement(root, serial, counted > 0)
+		l.compareWithSettlement(root, serial, counted > 0, proof)
 		return
 	}
 	if counted = min(counted, p.Votes); counted > 0 && l.has(rule.FatesRecorded) {
@@ -115,7 +115,7 @@ func (l *Ledger) onDecision(root *peer, serial uint64, counted uint32, proof []b
 
 // compareWithSettlement heeds only a root's first decision. It answers any later question about the tree with an abort,
 // since it has forgotten it.
-func (l *Ledger) compareWithSettlement(root *peer, serial uint64, commit bool) {
+func (l *Ledger) compareWithSettlement(root *peer, serial uint64, commit bool, proof []byte) {
 	f := &root.fates
 	place, found := f.findSettled(serial)
 	if !found || f.Settled[place].Answered {
@@ -123,13 +123,13 @@ func (l *Ledger) compareWithSettlement(root *peer, serial uint64, commit bool) {
 	}
 	settled := f.Settled[place]
 	if commit {
-		l.recordSettled(root, settled)
+		l.recordSettled(root, settled, proof)
 	}
 	if settled.Answered = true; settled.Commit == commit {
 		return
 	}
 	f.Clashes, f.ClashSerial, f.ClashMs = f.Clashes+1, serial, l.clock.TimeMs
-	if commit {
+	if settled.Denied = !commit && l.has(rule.DropsOutlastCuts); commit {
 		f.dropped = append(f.dropped, serial)
 	}
 }
@@ -220,6 +220,9 @@ func (l *Ledger) finishCommit(c *committed) {
 func (l *Ledger) announceSplit(c *ledgerpb.Committed, dropper *peer) {
 	if l.has(rule.SplitsAnnounced) {
 		t := &ledgerpb.Tree{Root: l.name, Id: c.Id, Signers: l.lookUp(c.Submitter, c.Id).outcome.Signers}
+		if resent := (levelling{l, dropper}).resent(idKey(c.Submitter, c.Id)); len(resent.GetSigners()) > len(t.Signers) {
+			t.Signers = resent.Signers // A stub does not name the co-signers.
+		}
 		l.emitEvent(t, &ledgerpb.Emitted{Name: request.SplitEvent, Data: fmt.Appendf(nil, `{"dropped_by":%q}`, dropper.Peer())})
 	}
 }
@@ -239,6 +242,14 @@ func (l *Ledger) noteApplied(key string, outcome *wire.Outcome) {
 	if outcome.Applied = len(outcome.DroppedBy) == 0; !outcome.Applied && l.has(rule.LostCommitsSent) {
 		outcome.Standing = mayHaveDropped(l.mayLackToo(key, outcome.DroppedBy))
 	}
+}
+
+// proofOf is empty unless the tree is remembered as committed.
+func (f *fates) proofOf(serial uint64) []byte {
+	if place, settled := f.findSettled(serial); settled {
+		return f.Settled[place].Proof
+	}
+	return []byte(f.applied.Get(serial).proof)
 }
 
 func (f *fates) of(serial uint64) wire.Fate {

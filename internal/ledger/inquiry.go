@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
+	"strings"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -10,14 +12,15 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// AnswerFate says what became of a tree here. It reads the ledger only through look, which it calls twice, so that blocks
-// can go on while it hashes. The answer is that of the ledger as the last look saw it.
+// AnswerFate says what became of a tree here. It reads the ledger only through look, which it calls several times, so that
+// blocks can go on while it hashes. The answer is that of the ledger as the last look saw it.
 func AnswerFate(asked *wire.FateRequest, look func(func(*Ledger)) error) (*wire.FateResponse, error) {
 	var name string
 	var serials []uint64
+	var more bool
 	answer := &wire.FateResponse{}
 	err := look(func(l *Ledger) {
-		name, serials = l.name, l.knownSerials(asked.Root)
+		name, serials, more = l.name, l.knownSerials(asked.Root), l.mayBeHeldAgain(l.streams[asked.Root])
 		l.describeRoot(asked, answer)
 	})
 	if serial, found := request.FindSerial(name, serials, asked.Clue); found {
@@ -26,8 +29,47 @@ func AnswerFate(asked *wire.FateRequest, look func(func(*Ledger)) error) (*wire.
 			l.describeRoot(asked, answer)
 		})
 		_, answer.Proof = request.FateTokens(name, serial)
+		return answer, err
+	}
+	for after := ""; more && err == nil; more = after != "" {
+		var commits map[uint64][]byte
+		err = look(func(l *Ledger) {
+			commits, after = l.finishedCommits(asked, after)
+			l.describeRoot(asked, answer)
+		})
+		if serial, found := request.FindSerial(name, slices.Collect(maps.Keys(commits)), asked.Clue); found {
+			answer.Fate, answer.CommitProof = wire.Fate_FATE_COMMITTED, commits[serial]
+			_, answer.Proof = request.FateTokens(name, serial)
+			break
+		}
 	}
 	return answer, err
+}
+
+// mayBeHeldAgain reports whether a settlement may ask about a commit that every participant had applied. A cut can undo that.
+func (l *Ledger) mayBeHeldAgain(root *peer) bool {
+	return root != nil && root.Expelled && l.has(rule.LostCommitsSent) &&
+		slices.ContainsFunc(l.peers, func(holder *peer) bool { return holder != root && holder.Cuts > 0 })
+}
+
+// finishedCommits returns the proofs, by serial, in one page of the records after a key. The last page has no next key.
+func (l *Ledger) finishedCommits(asked *wire.FateRequest, after string) (proofs map[uint64][]byte, next string) {
+	earliestMs := asked.LeaseEnd - limits.LeaseGraceMs - limits.DeadlineMs - limits.ClockLeadMs
+	proofs, room := map[uint64][]byte{}, limits.LevelledBytes
+	l.store.Scan(l.streams[asked.Root].takenLog.prefix, after, func(key string, value []byte) bool {
+		if recordHead(value).TimeMs >= earliestMs {
+			for _, commit := range decodeStored(value, &ledgerpb.Record{}).Commits {
+				if len(commit.Proof) > 0 {
+					proofs[commit.Serial] = commit.Proof
+				}
+			}
+		}
+		if room -= len(key) + len(value); room <= 0 {
+			next = strings.Clone(key)
+		}
+		return room > 0
+	})
+	return proofs, next
 }
 
 // describeRoot adds what holds for any tree of the root.
@@ -53,12 +95,9 @@ func (l *Ledger) fateOf(asked *wire.FateRequest, serial uint64) *wire.FateRespon
 		return l.describeDoubt(p, asked.CommitProof)
 	}
 	if root := l.streams[asked.Root]; root != nil {
-		fate := &wire.FateResponse{Fate: root.fates.of(serial), CommitProof: []byte(root.fates.applied.Get(serial).proof)}
-		if place, settled := root.fates.findSettled(serial); settled {
-			fate.CommitProof = root.fates.Settled[place].Proof
-			if fate.Fate == wire.Fate_FATE_ABORTED {
-				l.nameWitnesses(fate, root.fates.Settled[place].Height)
-			}
+		fate := &wire.FateResponse{Fate: root.fates.of(serial), CommitProof: root.fates.proofOf(serial)}
+		if place, settled := root.fates.findSettled(serial); settled && fate.Fate == wire.Fate_FATE_ABORTED {
+			l.nameWitnesses(fate, root.fates.Settled[place].Height)
 		}
 		return fate
 	}
@@ -91,7 +130,8 @@ func (l *Ledger) describeDoubt(p *presence, proof []byte) *wire.FateResponse {
 	if p.isRoot() || !p.forest.root.Expelled {
 		return doubt
 	}
-	doubt.Voted, doubt.Unrecorded, doubt.Fenced = p.mayHaveCommitted(), !p.Recorded, p.Fenced
+	// A tree that a cut has brought back may have finished, and the others' records of it may have expired.
+	doubt.Voted, doubt.Unrecorded, doubt.Fenced = p.mayHaveCommitted(), !p.Recorded || p.KeptByCut, p.Fenced
 	doubt.StartedMs, doubt.LeaseEnd, doubt.Lapsed = p.Tree.StartedMs, p.Tree.LeaseEnd, p.LeaseOver
 	doubt.Provable, doubt.Proved, doubt.Latecomers = p.provable(), l.provedVotes(p, proof) > 0, p.Tree.Latecomers
 	doubt.CommitHeld, doubt.CommitProof, doubt.Unread = p.CommitHeld, p.HeldProof, doubt.Voted && l.mayHideCommit(p)

@@ -158,6 +158,7 @@ func (v levelling) nextRecord() *ledgerpb.Levelling {
 				commit.Proof = c.Proof
 			}
 			commit.Dropped = v.hasDropped(commit)
+			v.noteResent(commit)
 		}
 		v.noteListed(record)
 		r.Cursor = key
@@ -189,8 +190,11 @@ const usualProofBytes = 1200
 // reportSettled sends the commits that no batch brought, and that the root has not confirmed since.
 func (v levelling) reportSettled() {
 	for _, settled := range v.fates.Settled {
-		if settled.Commit && !settled.Answered && settled.Submitter != "" {
+		if settled.Commit && (!settled.Answered || settled.Denied) && settled.Submitter != "" {
 			commit := &ledgerpb.Commit{Serial: settled.Serial, Signers: []string{settled.Submitter}, Id: settled.Id, Proof: settled.Proof}
+			if settled.Tree != nil {
+				commit.Signers = decodeStored(settled.Tree, &ledgerpb.Commit{}).Signers
+			}
 			v.say(&ledgerpb.Levelling{Taken: &ledgerpb.Record{Commits: []*ledgerpb.Commit{commit}}})
 		}
 	}

@@ -100,7 +100,7 @@ func (v levelling) makeGood(commit *ledgerpb.Commit) bool {
 	case p != nil: // The rest of its part here is lost, and no method is committed half run.
 		v.l.leave(p, 0)
 	case fate != wire.Fate_FATE_UNSPECIFIED:
-		v.l.compareWithSettlement(v.peer, commit.Serial, true)
+		v.l.compareWithSettlement(v.peer, commit.Serial, true, commit.Proof)
 		v.fates.dropped = nil // An acknowledgement says nothing to the root while it is levelling.
 		return fate == wire.Fate_FATE_COMMITTED
 	}
@@ -136,6 +136,7 @@ func (v levelling) announceLoss(root string, commit *ledgerpb.Commit) {
 // noteDropped takes the peer's word that it will never apply a commit of this ledger's in which it had a part.
 func (v levelling) noteDropped(commit *ledgerpb.Commit) {
 	l, key := v.l, idKey(commit.Signers[0], commit.Id)
+	v.restoreForgotten(key)
 	used := l.lookUp(commit.Signers[0], commit.Id)
 	if used == nil || used.outcome.Status != wire.Status_STATUS_COMMITTED || slices.Contains(used.outcome.DroppedBy, v.Peer()) {
 		return

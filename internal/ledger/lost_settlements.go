@@ -12,7 +12,7 @@ import (
 // cut of the participant can undo the settlement itself. Neither may change what the root says of the deal.
 
 // recordSettled follows the root's commit of a settled tree.
-func (l *Ledger) recordSettled(root *peer, settled *ledgerpb.Settled) {
+func (l *Ledger) recordSettled(root *peer, settled *ledgerpb.Settled, proof []byte) {
 	if settled.Tree == nil {
 		return
 	}
@@ -21,6 +21,7 @@ func (l *Ledger) recordSettled(root *peer, settled *ledgerpb.Settled) {
 		root.takenLog.add(commit.Serial, commit.Counted, commit.Signers, commit.Id, settled.Proof)
 		return
 	}
+	commit.Proof = proof // A root that loses the commit finds the other participants in it.
 	root.Open(0)
 	root.sentLog.write(&ledgerpb.Record{Sequence: root.Filling(), Dropped: []*ledgerpb.Commit{commit}}, commit.Serial, nil)
 }

@@ -67,11 +67,15 @@ func (u *usedID) hasIntent(intent []byte) bool {
 	return bytes.Equal(u.outcome.Intent, intent)
 }
 
-// mayBeLostCall reports whether an id is that of a commit which this ledger has lost, and a call's signers are among that one's.
+// mayBeLostCall reports whether an id is that of a lost call, and a call's signers are among that one's.
 // Nothing else is known of it, and calling it another call would let it be withdrawn, and paid again.
 func (l *Ledger) mayBeLostCall(used *usedID, call *request.Call) bool {
-	return l.has(rule.LostIDsMatch) && slices.Contains(used.outcome.DroppedBy, l.name) && used.hasIntent(nil) &&
-		!slices.ContainsFunc(call.Signers, func(signer string) bool { return !l.hasSigned(signer, used) })
+	return l.isLostCall(used) && !slices.ContainsFunc(call.Signers, func(signer string) bool { return !l.hasSigned(signer, used) })
+}
+
+// isLostCall reports whether an id is that of a split deal, whose call this ledger has lost or forgotten.
+func (l *Ledger) isLostCall(used *usedID) bool {
+	return l.has(rule.LostIDsMatch) && len(used.outcome.DroppedBy) > 0 && used.hasIntent(nil)
 }
 
 func (l *Ledger) maySee(member string, used *usedID) bool {
@@ -181,6 +185,9 @@ func (l *Ledger) status(member string, call *wire.CallRef) *wire.Outcome {
 	used := l.lookUp(call.Submitter, call.Id)
 	if used == nil || !l.maySee(member, used) {
 		return &wire.Outcome{Status: wire.Status_STATUS_UNKNOWN, Signers: []string{call.Submitter}, Id: call.Id}
+	}
+	if l.isUnlisted(call.Id, used) {
+		return &wire.Outcome{Status: wire.Status_STATUS_TOO_OLD, Signers: used.outcome.Signers, Id: call.Id, Repeated: true}
 	}
 	if used.running != nil {
 		used.outcome.Trace = l.traceSoFar(used.running)

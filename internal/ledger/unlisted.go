@@ -37,6 +37,12 @@ func (l *Ledger) isUnlisted(id string, used *usedID) bool {
 	return l.has(rule.UnlistedDoubted) && l.mayBeUnlisted(id) && (used == nil || used.outcome.Status == wire.Status_STATUS_REFUSED)
 }
 
+// hasEnded is request.Over, but for a call that is too old only until a period has been reconciled.
+func (l *Ledger) hasEnded(outcome *wire.Outcome) bool {
+	_, dated := request.IDDate(outcome.Id)
+	return request.Over(outcome) && (outcome.Status != wire.Status_STATUS_TOO_OLD || dated || !l.mayBeUnlisted(outcome.Id))
+}
+
 // noteUnlisted takes the peer's Done after this ledger's own cut.
 func (v levelling) noteUnlisted(unlistedMs int64) {
 	l, state := v.l, v.l.changeCut()

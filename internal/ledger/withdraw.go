@@ -129,6 +129,10 @@ func (l *Ledger) standing(call *request.Call) *usedID {
 	if l.isUnlisted(call.Id, used) {
 		return &usedID{outcome: unstarted(call, wire.Status_STATUS_TOO_OLD), unlisted: true}
 	}
+	// A peer of format 5 may have named only the submitter of a lost commit.
+	if used != nil && l.isLostCall(used) && len(used.outcome.Signers) == 1 && !l.isOf(used, call) {
+		return &usedID{outcome: unstarted(call, wire.Status_STATUS_TOO_OLD)}
+	}
 	if used != nil && l.isOf(used, call) {
 		used.outcome.Signers, used.outcome.Intent, used.outcome.Method = call.Signers, call.Intent[:], call.Method
 	} else {
