@@ -93,7 +93,7 @@ func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *prese
 	t := p.Tree
 	t.Root, t.Priority, t.DryRun = l.name, priority, call.DryRun
 	t.StartedMs, t.LeaseEnd, t.Keys = l.clock.TimeMs, deadline+limits.LeaseGraceMs, p.room.keys[:0]
-	t.Serial = l.newSerial()
+	t.Serial = l.newSerial(call.Signers[0], call.Id)
 	for i, signer := range call.Signers {
 		t.Keys = append(t.Keys, l.fingerprintOf(signer, call.Claims[i].Signature)...)
 	}
@@ -108,9 +108,9 @@ func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *prese
 	return p
 }
 
-func (l *Ledger) newSerial() uint64 {
+func (l *Ledger) newSerial(submitter, id string) uint64 {
 	for {
-		if serial := l.random.Uint64(); l.rooted.bySerial.Get(serial) == nil {
+		if serial := l.tagged(l.random.Uint64(), submitter, id); l.rooted.bySerial.Get(serial) == nil {
 			return serial
 		}
 	}

@@ -44,7 +44,8 @@ func (l *Ledger) runAgain(p *presence, fault *wire.Fault) bool {
 	}
 	next := l.newPresence(l.name)
 	proto.Merge(next.Tree, p.Tree)
-	next.Tree.Serial, next.Tree.StartedMs, next.BytesKept = l.newSerial(), startedMs, uint32(len(was.Args))
+	next.Tree.Serial = l.newSerial(p.Tree.Signers[0], p.Tree.Id)
+	next.Tree.StartedMs, next.BytesKept = startedMs, uint32(len(was.Args))
 	next.Attempt = &ledgerpb.Attempt{
 		Number: was.Number, Intent: was.Intent, Method: was.Method, Args: was.Args, ContractVersion: was.ContractVersion,
 		DeadlineMs: was.DeadlineMs, ExpiresMs: was.ExpiresMs, Nonce: was.Nonce, Rerun: was.Rerun,

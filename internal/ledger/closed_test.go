@@ -59,3 +59,21 @@ func TestAClosedLedgerNotesAWithdrawalAndCertifiesNoRejection(t *testing.T) {
 		w.expect(map[string]bool{"b": committed}, "k")
 	}
 }
+
+func TestARivalCutTakesNoBatchThatWasMeantForTheAcceptedOne(t *testing.T) {
+	w := newCutWorld(t, nil)
+	a := w.ledger("a")
+	kept := a.Checkpoint()
+	first := must(a.Cut(kept, ledger.CutTerms{}))
+	w.accept(first, "b", "c", "d")
+	w.submit(w.call("sale", "b", "call a [ put k 1 ]"))
+	w.run()
+	rival := must(a.Cut(kept, ledger.CutTerms{Nonce: [32]byte{1}}))
+	if w.run(); !a.View().Cut.Closed {
+		t.Error("a has opened on what its peers told the first cut")
+	}
+	w.accept(must(a.Cut(a.Checkpoint(), ledger.CutTerms{Handovers: rival.Handovers, Supersedes: first.Handovers})), "b", "c", "d")
+	if !slices.Contains(w.splits(), "b: event split of sale") {
+		t.Errorf("the splits are %v", w.splits())
+	}
+}

@@ -199,6 +199,9 @@ func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 	if c.Cut.GetClosed() { // Nobody may have been told yet of what the earlier cut lost.
 		state.Loss, state.Splits = state.Loss || c.Cut.Loss, c.Cut.Splits
 	}
+	if header.Cut.Number > c.Cuts+1 { // A lost cut may have been made from a state with no key.
+		c.ChecksTags = false
+	}
 	c.Cuts, c.Cut, c.CutEpoch = header.Cut.Number, state, next.Epoch
 	l.cutDigest = digestOfCut(state)
 	l.barKeys(header.Cut.Barred, "")

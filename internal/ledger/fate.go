@@ -148,6 +148,9 @@ func (l *Ledger) rememberSettlement(p *presence, commit bool, proof []byte, heig
 			tree.Counted = cmp.Or(l.provedVotes(p, proof), p.Votes)
 			settled.Tree = encode(tree)
 		}
+		if !commit && l.has(rule.DepositsKept) {
+			settled.Token = p.token(guessToken)
+		}
 		f.Settled = slices.Insert(f.Settled, place, settled)
 	}
 }

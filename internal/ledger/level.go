@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
@@ -48,6 +49,7 @@ func (l *Ledger) restartStreams() {
 	for _, p := range restarted {
 		l.lose(p)
 	}
+	l.beginTags()
 }
 
 // level comes after a block's deliveries and proposals.
@@ -61,6 +63,7 @@ func (l *Ledger) level() {
 		levelling{l, p}.sendLostCommits()
 	}
 	l.openIfLevel()
+	l.makeDeposits()
 }
 
 func (v levelling) restart() {
@@ -81,9 +84,13 @@ func (v levelling) restart() {
 		v.trees.each(func(p *presence) { p.KeptByCut = true })
 	}
 	v.StartAgain(c.Cuts, v.l.clock.ActiveMs)
+	v.Deposited, v.Forges = 0, false
 	standing := &ledgerpb.Standing{
 		SentEnds: v.sentLog.Ends, TakenEnds: v.takenLog.Ends, Fenced: v.Fenced, RetiredKeys: c.RetiredKeys,
-		HeardHeight: v.heardHeight(), Acknowledged: v.Restart.Acknowledged, Missed: v.OwnMissed,
+		HeardHeight: v.heardHeight(), Acknowledged: v.Restart.Acknowledged, Missed: v.OwnMissed, Deposit: v.Deposit,
+	}
+	if v.l.has(rule.CutsNamed) {
+		standing.Cut = v.Cut
 	}
 	standing.OwnCut = v.Restart.OwnCut && v.l.has(rule.CommitsDenied)
 	v.namePeers(standing)
@@ -99,7 +106,7 @@ func (v levelling) say(step *ledgerpb.Levelling) (bytes int) {
 // waits reports whether the peer's batches must be left unconsumed. What an expelled ledger says of a cut is not believed, and
 // must not be lost either, since it may be let back.
 func (v levelling) waits() bool {
-	waits := v.Restart != nil && (v.Expelled || v.l.objects(v.peer))
+	waits := v.Restart != nil && (v.Expelled || v.Restart.ForRival || v.l.objects(v.peer) || v.awaitsDeposits())
 	if waits {
 		v.WaitsUntilMs = v.l.latestStamp() + fenceRetryMs
 	}
@@ -215,6 +222,8 @@ func (v levelling) hear(encoded []byte) {
 		v.follow(step.Followed)
 	case step.Doubt != nil:
 		v.answerDoubt(step.Doubt)
+	case step.Deposit != nil:
+		v.keepDeposit(step.Deposit)
 	case step.Inquiry != nil:
 		v.testify(step.Inquiry)
 	case step.Testimony != nil:
@@ -242,7 +251,10 @@ func (v levelling) hearStanding(theirs *ledgerpb.Standing) {
 	if theirs == nil || len(theirs.SentEnds)+len(theirs.TakenEnds) > 4*limits.Cuts || len(theirs.RetiredKeys) > limits.RetiredKeys {
 		return
 	}
-	v.Restart.Stranger = false
+	v.Restart.Stranger, v.Restart.ForRival = false, len(theirs.Cut) > 0 && !bytes.Equal(theirs.Cut, v.l.cutDigest)
+	if v.Restart.ForRival {
+		return
+	}
 	v.Restart.Theirs = &ledgerpb.Standing{
 		SentEnds: theirs.SentEnds, TakenEnds: theirs.TakenEnds, OwnCut: theirs.OwnCut, HeardHeight: theirs.HeardHeight,
 		Acknowledged: theirs.Acknowledged[:min(len(theirs.Acknowledged), 2*limits.Cuts)],
@@ -250,6 +262,7 @@ func (v levelling) hearStanding(theirs *ledgerpb.Standing) {
 	if v.Restart.OwnCut {
 		v.l.checkFenced(v.peer, theirs.Fenced)
 		v.regainMissed(theirs.Missed)
+		v.regainDeposit(theirs)
 	}
 	// Liars among its signers can hide blocks from a whole cut.
 	if v.Restart.OwnCut && (v.l.charter.Cut.Loss || v.l.has(rule.WholeCutsDoubted)) {

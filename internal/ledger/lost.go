@@ -30,8 +30,8 @@ const lostPrefix = "#l/"
 // announcedPrefix is followed by the root and the serial of a deal whose part this ledger has named as lost. From format 6.
 const announcedPrefix = "#la/"
 
-// unprovedPrefix is followed by an id's key. The value is a Commit, with the serial of a lost commit that came without its proof.
-const unprovedPrefix = "#lu/"
+// lostSerialPrefix is followed by the key of a lost commit's id. The value is a Commit, with its serial. From format 6.
+const lostSerialPrefix = "#lu/"
 
 func lostKey(serial uint64) string { return fmt.Sprintf("%s%016x/", lostPrefix, serial) }
 
@@ -186,6 +186,8 @@ func (v levelling) nameLostAtRoot(commit *ledgerpb.Commit) {
 	})
 	l.store.Set(told, encode(shown))
 	switch used := l.lookUp(commit.Signers[0], commit.Id); {
+	case used.undecided() && !v.believes(commit):
+		return
 	case used.undecided():
 		l.keepAsSplit(commit, used)
 		v.announceLoss(l.name, commit)
@@ -254,26 +256,9 @@ func (l *Ledger) keepAsSplit(commit *ledgerpb.Commit, used *usedID) {
 	}
 	l.remember(key, &ledgerpb.Memo{Leaf: l.emitOutcome(outcome)})
 	l.store.Set(droppedPrefix+key, encode(&wire.Applied{DroppedBy: outcome.DroppedBy}))
-	if len(commit.Proof) == 0 && l.has(rule.LostCommitsSent) {
-		l.store.Set(unprovedPrefix+key, encode(&ledgerpb.Commit{Serial: commit.Serial}))
+	if l.has(rule.LostCommitsSent) {
+		l.store.Set(lostSerialPrefix+key, encode(&ledgerpb.Commit{Serial: commit.Serial}))
 	}
-}
-
-// mayLackToo names the other ledgers that may have lost a split deal. Only its proof says who took part. Without one, that is any
-// peer which has had a cut, and has not shown the commit.
-func (l *Ledger) mayLackToo(key string, droppedBy []string) (names []string) {
-	unproved := l.store.Get(unprovedPrefix + key)
-	if unproved == nil {
-		return nil
-	}
-	shown := l.shownCommits(decodeStored(unproved, &ledgerpb.Commit{}).Serial)
-	for _, p := range l.peers {
-		settles := func(commit shownCommit) bool { return commit.by == p.Peer() || len(commit.Proof) > 0 }
-		if p.Cuts > 0 && !slices.Contains(droppedBy, p.Peer()) && !slices.ContainsFunc(shown, settles) {
-			names = append(names, p.Peer())
-		}
-	}
-	return names
 }
 
 // presumesAbort reports whether a tree that is not here has aborted, as far as the peer's part goes. Otherwise it has given

@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/wire"
 )
 
 // A participant that has lost a deal along with its root has nothing to ask about. But the proof names it. So the root lists each
@@ -53,6 +54,28 @@ func (v levelling) sendLostCommits() {
 func (v levelling) lacksLost(commit *ledgerpb.Commit) bool {
 	return slices.Contains(request.LedgersOfProof(commit.Proof), v.Peer()) && v.Done.GetUnlistedMs() == 0 &&
 		v.l.store.Get(lostKey(commit.Serial)+v.Peer()) == nil
+}
+
+// mayLackToo names the peers that have had a cut, have not shown a lost commit, and cannot be sent it. Without its proof,
+// any of them may have taken part.
+func (l *Ledger) mayLackToo(key string, droppedBy []string) (names []string) {
+	lost := l.store.Get(lostSerialPrefix + key)
+	if lost == nil {
+		return nil
+	}
+	var participants []string
+	answered := slices.Clone(droppedBy)
+	for _, commit := range l.shownCommits(decodeStored(lost, &ledgerpb.Commit{}).Serial) {
+		participants, answered = append(participants, request.LedgersOfProof(commit.Proof)...), append(answered, commit.by)
+	}
+	for _, p := range l.peers {
+		unlisted := slices.ContainsFunc(l.charter.Cut.Unlisted, func(period *wire.Unlisted) bool { return period.Peer == p.Peer() })
+		untold := participants == nil || slices.Contains(participants, p.Peer()) && (unlisted || !p.has(rule.LostCommitsSent))
+		if p.Cuts > 0 && untold && !slices.Contains(answered, p.Peer()) {
+			names = append(names, p.Peer())
+		}
+	}
+	return names
 }
 
 // takeLate takes a record that comes once the two are level, as far as it can be about commits that their root has lost.

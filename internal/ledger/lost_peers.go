@@ -58,7 +58,7 @@ func (l *Ledger) adoptExpulsions() {
 	before := len(state.Adopted)
 	for _, p := range l.peers {
 		for _, expelled := range p.Standing.GetExpelled() {
-			if !p.Expelled && l.mayHaveLost(expelled) {
+			if !p.Expelled && l.mayHaveLost(expelled) && !slices.ContainsFunc(state.Adopted[before:], isExpulsionOf(expelled.Ledger)) {
 				state.Adopted = append(state.Adopted, &wire.AdoptedExpulsion{Ledger: expelled.Ledger, Peer: p.Peer()})
 			}
 		}

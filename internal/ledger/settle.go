@@ -44,11 +44,17 @@ func (l *Ledger) orphan(root string, serial uint64) (*presence, *wire.Fault) {
 
 func (l *Ledger) fence(fence *wire.Fence) *wire.Fault {
 	p, fault := l.orphan(fence.Root, fence.Serial)
-	if fault == nil && !p.Fenced {
+	if fault == nil {
+		l.raiseFence(p)
+	}
+	return fault
+}
+
+func (l *Ledger) raiseFence(p *presence) {
+	if !p.Fenced {
 		p.Fenced, p.FencedAt = true, l.noteSettling()
 		p.forest.fences++
 	}
-	return fault
 }
 
 // heldByFence reports whether a batch must wait, because it would commit a fenced tree.
@@ -109,16 +115,20 @@ func (l *Ledger) settleTree(settlement *wire.Settlement) *wire.Fault {
 	if fault != nil {
 		return fault
 	}
+	l.endSettled(p, settlement.Commit, proof)
+	return nil
+}
+
+func (l *Ledger) endSettled(p *presence, commit bool, proof []byte) {
 	var counted uint32
-	if settlement.Commit {
+	if commit {
 		counted = cmp.Or(l.provedVotes(p, proof), p.Votes) // A tree from before format 4 has no proof.
 	}
 	if root := p.forest.root; root.isHeldBy(p) {
 		root.FreedMs = l.clock.ActiveMs
 	}
-	l.rememberSettlement(p, settlement.Commit, proof, l.noteSettling())
+	l.rememberSettlement(p, commit, proof, l.noteSettling())
 	l.leave(p, counted)
-	return nil
 }
 
 func (p *presence) mayHaveCommitted() bool { return p.Votes > 0 && !p.Tree.DryRun }

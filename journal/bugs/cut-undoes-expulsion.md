@@ -9,7 +9,7 @@
 **Fix.** Peers name the ledgers that they have expelled. After a loss, a ledger expels those as it opens, unless a proposal has named them since. `health` says
 so.
 
-**Cost.** A ledger that deals with one which a peer has expelled must let it back after each cut that admits a loss. An expulsion that no peer shares is still
-undone.
+**Cost.** A ledger that deals with one which a peer has expelled must let it back after each cut that admits a loss. An expulsion that no peer shares needs
+[a deposit](cut-gives-back-what-was-taken.md).
 
 **Tests.** `TestACutUndoesNoExpulsionThatAPeerHasToo`.

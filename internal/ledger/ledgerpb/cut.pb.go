@@ -287,7 +287,9 @@ type Levelling struct {
 	// From format 6, at any later time: a root passes a holder's Doubt on to a peer that has sent it no unfinished commits.
 	Inquiry *Doubt `protobuf:"bytes,9,opt,name=inquiry,proto3" json:"inquiry,omitempty"`
 	// The answer: the tree's serial, with its proof if that is among the sender's unfinished commits.
-	Testimony     *Commit `protobuf:"bytes,10,opt,name=testimony,proto3" json:"testimony,omitempty"`
+	Testimony *Commit `protobuf:"bytes,10,opt,name=testimony,proto3" json:"testimony,omitempty"`
+	// From format 6, at any later time: it replaces the sender's last.
+	Deposit       *Deposit `protobuf:"bytes,11,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +394,84 @@ func (x *Levelling) GetTestimony() *Commit {
 	return nil
 }
 
+func (x *Levelling) GetDeposit() *Deposit {
+	if x != nil {
+		return x.Deposit
+	}
+	return nil
+}
+
+// Deposit is what a ledger's proposals have taken away, and no cut of it may give back.
+type Deposit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When it last changed: the ledger's count of cuts in the high half, and of proposals in the low half.
+	Version     uint64          `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Expelled    []*ExpelledPeer `protobuf:"bytes,2,rep,name=expelled,proto3" json:"expelled,omitempty"`
+	RetiredKeys [][]byte        `protobuf:"bytes,3,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
+	// One for each fenced tree, and for each guess that its root has yet to answer.
+	Tokens        []uint64 `protobuf:"fixed64,4,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deposit) Reset() {
+	*x = Deposit{}
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deposit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deposit) ProtoMessage() {}
+
+func (x *Deposit) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deposit.ProtoReflect.Descriptor instead.
+func (*Deposit) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Deposit) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Deposit) GetExpelled() []*ExpelledPeer {
+	if x != nil {
+		return x.Expelled
+	}
+	return nil
+}
+
+func (x *Deposit) GetRetiredKeys() [][]byte {
+	if x != nil {
+		return x.RetiredKeys
+	}
+	return nil
+}
+
+func (x *Deposit) GetTokens() []uint64 {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
 // Doubt asks about a tree that had voted before its root's latest cut.
 type Doubt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -408,7 +488,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[4]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +500,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[4]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +513,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{4}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Doubt) GetTree() *Commit {
@@ -478,7 +558,7 @@ type Followed struct {
 
 func (x *Followed) Reset() {
 	*x = Followed{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +570,7 @@ func (x *Followed) String() string {
 func (*Followed) ProtoMessage() {}
 
 func (x *Followed) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +583,7 @@ func (x *Followed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Followed.ProtoReflect.Descriptor instead.
 func (*Followed) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{5}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Followed) GetSerial() uint64 {
@@ -551,14 +631,17 @@ type Standing struct {
 	// From format 6: as in the sender's Restart.
 	Acknowledged []uint64 `protobuf:"varint,9,rep,packed,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// From format 6: what the receiver has said that the sender missed.
-	Missed        []*Missed `protobuf:"bytes,10,rep,name=missed,proto3" json:"missed,omitempty"`
+	Missed []*Missed `protobuf:"bytes,10,rep,name=missed,proto3" json:"missed,omitempty"`
+	// From format 6: the receiver's last deposit, and the digest of its latest cut that the sender has accepted.
+	Deposit       *Deposit `protobuf:"bytes,11,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	Cut           []byte   `protobuf:"bytes,12,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +653,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +666,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{6}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Standing) GetSentEnds() []uint64 {
@@ -656,6 +739,20 @@ func (x *Standing) GetMissed() []*Missed {
 	return nil
 }
 
+func (x *Standing) GetDeposit() *Deposit {
+	if x != nil {
+		return x.Deposit
+	}
+	return nil
+}
+
+func (x *Standing) GetCut() []byte {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
+}
+
 type ExpelledPeer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -667,7 +764,7 @@ type ExpelledPeer struct {
 
 func (x *ExpelledPeer) Reset() {
 	*x = ExpelledPeer{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +776,7 @@ func (x *ExpelledPeer) String() string {
 func (*ExpelledPeer) ProtoMessage() {}
 
 func (x *ExpelledPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +789,7 @@ func (x *ExpelledPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpelledPeer.ProtoReflect.Descriptor instead.
 func (*ExpelledPeer) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{7}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExpelledPeer) GetLedger() string {
@@ -724,7 +821,7 @@ type Done struct {
 
 func (x *Done) Reset() {
 	*x = Done{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +833,7 @@ func (x *Done) String() string {
 func (*Done) ProtoMessage() {}
 
 func (x *Done) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +846,7 @@ func (x *Done) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Done.ProtoReflect.Descriptor instead.
 func (*Done) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{8}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Done) GetUnlistedMs() int64 {
@@ -799,14 +896,16 @@ type Restart struct {
 	// later numbers, before a rollback or from a rival cut, so it sends its records from there on.
 	Acknowledged []uint64 `protobuf:"varint,7,rep,packed,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// This ledger's operators have said since its cut that the peer has never registered it, and the peer has not been heard.
-	Stranger      bool `protobuf:"varint,8,opt,name=stranger,proto3" json:"stranger,omitempty"`
+	Stranger bool `protobuf:"varint,8,opt,name=stranger,proto3" json:"stranger,omitempty"`
+	// The peer's batches are meant for a rival of this ledger's cut.
+	ForRival      bool `protobuf:"varint,9,opt,name=for_rival,json=forRival,proto3" json:"for_rival,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +917,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +930,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{9}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Restart) GetOwnCut() bool {
@@ -890,6 +989,13 @@ func (x *Restart) GetStranger() bool {
 	return false
 }
 
+func (x *Restart) GetForRival() bool {
+	if x != nil {
+		return x.ForRival
+	}
+	return false
+}
+
 // Missed is the blocks whose commits a peer has lost, and that it could not be told of since their records were gone.
 type Missed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -902,7 +1008,7 @@ type Missed struct {
 
 func (x *Missed) Reset() {
 	*x = Missed{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[10]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1020,7 @@ func (x *Missed) String() string {
 func (*Missed) ProtoMessage() {}
 
 func (x *Missed) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[10]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1033,7 @@ func (x *Missed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missed.ProtoReflect.Descriptor instead.
 func (*Missed) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{10}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Missed) GetAfterHeight() uint64 {
@@ -973,7 +1079,7 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x04ends\x18\x01 \x03(\x04R\x04ends\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\x04R\x04gone\x12\x17\n" +
 	"\agone_ms\x18\x03 \x01(\x03R\x06goneMs\x12\x1b\n" +
-	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\"\x85\x04\n" +
+	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\"\xbc\x04\n" +
 	"\tLevelling\x128\n" +
 	"\bstanding\x18\x01 \x01(\v2\x1c.calltree.ledger.v1.StandingR\bstanding\x12.\n" +
 	"\x04sent\x18\x02 \x01(\v2\x1a.calltree.ledger.v1.RecordR\x04sent\x120\n" +
@@ -987,7 +1093,13 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\aaborted\x18\b \x03(\x06R\aaborted\x123\n" +
 	"\ainquiry\x18\t \x01(\v2\x19.calltree.ledger.v1.DoubtR\ainquiry\x128\n" +
 	"\ttestimony\x18\n" +
-	" \x01(\v2\x1a.calltree.ledger.v1.CommitR\ttestimony\"\x90\x01\n" +
+	" \x01(\v2\x1a.calltree.ledger.v1.CommitR\ttestimony\x125\n" +
+	"\adeposit\x18\v \x01(\v2\x1b.calltree.ledger.v1.DepositR\adeposit\"\x9c\x01\n" +
+	"\aDeposit\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12<\n" +
+	"\bexpelled\x18\x02 \x03(\v2 .calltree.ledger.v1.ExpelledPeerR\bexpelled\x12!\n" +
+	"\fretired_keys\x18\x03 \x03(\fR\vretiredKeys\x12\x16\n" +
+	"\x06tokens\x18\x04 \x03(\x06R\x06tokens\"\x90\x01\n" +
 	"\x05Doubt\x12.\n" +
 	"\x04tree\x18\x01 \x01(\v2\x1a.calltree.ledger.v1.CommitR\x04tree\x12\x1d\n" +
 	"\n" +
@@ -998,7 +1110,7 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
 	"\x06proofs\x18\x02 \x03(\fR\x06proofs\x12\x18\n" +
 	"\aunheard\x18\x03 \x03(\tR\aunheard\x12\x1b\n" +
-	"\tall_heard\x18\x04 \x01(\bR\ballHeard\"\x83\x03\n" +
+	"\tall_heard\x18\x04 \x01(\bR\ballHeard\"\xcc\x03\n" +
 	"\bStanding\x12\x1b\n" +
 	"\tsent_ends\x18\x01 \x03(\x04R\bsentEnds\x12\x1d\n" +
 	"\n" +
@@ -1011,7 +1123,9 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\fheard_height\x18\b \x01(\x04H\x00R\vheardHeight\x88\x01\x01\x12\"\n" +
 	"\facknowledged\x18\t \x03(\x04R\facknowledged\x122\n" +
 	"\x06missed\x18\n" +
-	" \x03(\v2\x1a.calltree.ledger.v1.MissedR\x06missedB\x0f\n" +
+	" \x03(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\x125\n" +
+	"\adeposit\x18\v \x01(\v2\x1b.calltree.ledger.v1.DepositR\adeposit\x12\x10\n" +
+	"\x03cut\x18\f \x01(\fR\x03cutB\x0f\n" +
 	"\r_heard_height\":\n" +
 	"\fExpelledPeer\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x12\n" +
@@ -1021,7 +1135,7 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"unlistedMs\x12'\n" +
 	"\x0fsent_unfinished\x18\x02 \x01(\bR\x0esentUnfinished\x12\x1b\n" +
 	"\tforgot_ms\x18\x03 \x01(\x03R\bforgotMs\x122\n" +
-	"\x06missed\x18\x04 \x01(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\"\xa8\x02\n" +
+	"\x06missed\x18\x04 \x01(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\"\xc5\x02\n" +
 	"\aRestart\x12\x17\n" +
 	"\aown_cut\x18\x01 \x01(\bR\x06ownCut\x124\n" +
 	"\x06theirs\x18\x02 \x01(\v2\x1c.calltree.ledger.v1.StandingR\x06theirs\x12\x16\n" +
@@ -1030,7 +1144,8 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\theard_all\x18\x05 \x01(\bR\bheardAll\x12,\n" +
 	"\x0flast_unfinished\x18\x06 \x01(\x06H\x00R\x0elastUnfinished\x88\x01\x01\x12\"\n" +
 	"\facknowledged\x18\a \x03(\x04R\facknowledged\x12\x1a\n" +
-	"\bstranger\x18\b \x01(\bR\bstrangerB\x12\n" +
+	"\bstranger\x18\b \x01(\bR\bstranger\x12\x1b\n" +
+	"\tfor_rival\x18\t \x01(\bR\bforRivalB\x12\n" +
 	"\x10_last_unfinished\"g\n" +
 	"\x06Missed\x12!\n" +
 	"\fafter_height\x18\x01 \x01(\x04R\vafterHeight\x12\x1f\n" +
@@ -1050,42 +1165,46 @@ func file_calltree_ledger_v1_cut_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_cut_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_calltree_ledger_v1_cut_proto_goTypes = []any{
 	(*Commit)(nil),       // 0: calltree.ledger.v1.Commit
 	(*Record)(nil),       // 1: calltree.ledger.v1.Record
 	(*Records)(nil),      // 2: calltree.ledger.v1.Records
 	(*Levelling)(nil),    // 3: calltree.ledger.v1.Levelling
-	(*Doubt)(nil),        // 4: calltree.ledger.v1.Doubt
-	(*Followed)(nil),     // 5: calltree.ledger.v1.Followed
-	(*Standing)(nil),     // 6: calltree.ledger.v1.Standing
-	(*ExpelledPeer)(nil), // 7: calltree.ledger.v1.ExpelledPeer
-	(*Done)(nil),         // 8: calltree.ledger.v1.Done
-	(*Restart)(nil),      // 9: calltree.ledger.v1.Restart
-	(*Missed)(nil),       // 10: calltree.ledger.v1.Missed
+	(*Deposit)(nil),      // 4: calltree.ledger.v1.Deposit
+	(*Doubt)(nil),        // 5: calltree.ledger.v1.Doubt
+	(*Followed)(nil),     // 6: calltree.ledger.v1.Followed
+	(*Standing)(nil),     // 7: calltree.ledger.v1.Standing
+	(*ExpelledPeer)(nil), // 8: calltree.ledger.v1.ExpelledPeer
+	(*Done)(nil),         // 9: calltree.ledger.v1.Done
+	(*Restart)(nil),      // 10: calltree.ledger.v1.Restart
+	(*Missed)(nil),       // 11: calltree.ledger.v1.Missed
 }
 var file_calltree_ledger_v1_cut_proto_depIdxs = []int32{
 	0,  // 0: calltree.ledger.v1.Record.commits:type_name -> calltree.ledger.v1.Commit
 	0,  // 1: calltree.ledger.v1.Record.dropped:type_name -> calltree.ledger.v1.Commit
-	6,  // 2: calltree.ledger.v1.Levelling.standing:type_name -> calltree.ledger.v1.Standing
+	7,  // 2: calltree.ledger.v1.Levelling.standing:type_name -> calltree.ledger.v1.Standing
 	1,  // 3: calltree.ledger.v1.Levelling.sent:type_name -> calltree.ledger.v1.Record
 	1,  // 4: calltree.ledger.v1.Levelling.taken:type_name -> calltree.ledger.v1.Record
-	8,  // 5: calltree.ledger.v1.Levelling.done:type_name -> calltree.ledger.v1.Done
-	5,  // 6: calltree.ledger.v1.Levelling.followed:type_name -> calltree.ledger.v1.Followed
+	9,  // 5: calltree.ledger.v1.Levelling.done:type_name -> calltree.ledger.v1.Done
+	6,  // 6: calltree.ledger.v1.Levelling.followed:type_name -> calltree.ledger.v1.Followed
 	1,  // 7: calltree.ledger.v1.Levelling.unfinished:type_name -> calltree.ledger.v1.Record
-	4,  // 8: calltree.ledger.v1.Levelling.doubt:type_name -> calltree.ledger.v1.Doubt
-	4,  // 9: calltree.ledger.v1.Levelling.inquiry:type_name -> calltree.ledger.v1.Doubt
+	5,  // 8: calltree.ledger.v1.Levelling.doubt:type_name -> calltree.ledger.v1.Doubt
+	5,  // 9: calltree.ledger.v1.Levelling.inquiry:type_name -> calltree.ledger.v1.Doubt
 	0,  // 10: calltree.ledger.v1.Levelling.testimony:type_name -> calltree.ledger.v1.Commit
-	0,  // 11: calltree.ledger.v1.Doubt.tree:type_name -> calltree.ledger.v1.Commit
-	7,  // 12: calltree.ledger.v1.Standing.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
-	10, // 13: calltree.ledger.v1.Standing.missed:type_name -> calltree.ledger.v1.Missed
-	10, // 14: calltree.ledger.v1.Done.missed:type_name -> calltree.ledger.v1.Missed
-	6,  // 15: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	4,  // 11: calltree.ledger.v1.Levelling.deposit:type_name -> calltree.ledger.v1.Deposit
+	8,  // 12: calltree.ledger.v1.Deposit.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
+	0,  // 13: calltree.ledger.v1.Doubt.tree:type_name -> calltree.ledger.v1.Commit
+	8,  // 14: calltree.ledger.v1.Standing.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
+	11, // 15: calltree.ledger.v1.Standing.missed:type_name -> calltree.ledger.v1.Missed
+	4,  // 16: calltree.ledger.v1.Standing.deposit:type_name -> calltree.ledger.v1.Deposit
+	11, // 17: calltree.ledger.v1.Done.missed:type_name -> calltree.ledger.v1.Missed
+	7,  // 18: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_cut_proto_init() }
@@ -1093,15 +1212,15 @@ func file_calltree_ledger_v1_cut_proto_init() {
 	if File_calltree_ledger_v1_cut_proto != nil {
 		return
 	}
-	file_calltree_ledger_v1_cut_proto_msgTypes[6].OneofWrappers = []any{}
-	file_calltree_ledger_v1_cut_proto_msgTypes[9].OneofWrappers = []any{}
+	file_calltree_ledger_v1_cut_proto_msgTypes[7].OneofWrappers = []any{}
+	file_calltree_ledger_v1_cut_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_cut_proto_rawDesc), len(file_calltree_ledger_v1_cut_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -164,7 +164,9 @@ type Settled struct {
 	// From format 6: an encoded Commit that names the tree, for the record of a commit that the root sends later.
 	Tree []byte `protobuf:"bytes,16,opt,name=tree,proto3" json:"tree,omitempty"`
 	// From format 6: the root's answer to a settled commit was an abort, so a cut has lost the commit.
-	Denied        bool `protobuf:"varint,17,opt,name=denied,proto3" json:"denied,omitempty"`
+	Denied bool `protobuf:"varint,17,opt,name=denied,proto3" json:"denied,omitempty"`
+	// From format 6, for a guess: as in a Deposit.
+	Token         uint64 `protobuf:"fixed64,18,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +264,13 @@ func (x *Settled) GetDenied() bool {
 	return false
 }
 
+func (x *Settled) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
 var File_calltree_ledger_v1_fate_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
@@ -279,7 +288,7 @@ const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
 	"\vadmitted_ms\x18\t \x01(\x03R\n" +
 	"admittedMs\x125\n" +
 	"\badmitted\x18\n" +
-	" \x01(\v2\x19.calltree.v1.ValidatorSetR\badmitted\"\xdd\x01\n" +
+	" \x01(\v2\x19.calltree.v1.ValidatorSetR\badmitted\"\xf3\x01\n" +
 	"\aSettled\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12\x1a\n" +
@@ -289,7 +298,8 @@ const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
 	"\tsubmitter\x18\x06 \x01(\tR\tsubmitter\x12\x0e\n" +
 	"\x02id\x18\a \x01(\tR\x02id\x12\x12\n" +
 	"\x04tree\x18\x10 \x01(\fR\x04tree\x12\x16\n" +
-	"\x06denied\x18\x11 \x01(\bR\x06deniedB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
+	"\x06denied\x18\x11 \x01(\bR\x06denied\x12\x14\n" +
+	"\x05token\x18\x12 \x01(\x06R\x05tokenB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_calltree_ledger_v1_fate_proto_rawDescOnce sync.Once

@@ -158,6 +158,14 @@ func (m *Settled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Token != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Token))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.Denied {
 		i--
 		if m.Denied {
@@ -317,6 +325,9 @@ func (m *Settled) SizeVT() (n int) {
 	}
 	if m.Denied {
 		n += 3
+	}
+	if m.Token != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -915,6 +926,16 @@ func (m *Settled) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Denied = bool(v != 0)
+		case 18:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
+			}
+			m.Token = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Token = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -453,6 +453,12 @@ type Charter struct {
 	Cut             *wire.CutState          `protobuf:"bytes,41,opt,name=cut,proto3" json:"cut,omitempty"`
 	// How many commits of its own it has listed as lost. From format 6.
 	LostCommits uint64 `protobuf:"varint,44,opt,name=lost_commits,json=lostCommits,proto3" json:"lost_commits,omitempty"`
+	// From format 6: this ledger's deposit, and the version at which that was last worked out.
+	Deposit        *Deposit `protobuf:"bytes,45,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	DepositChecked uint64   `protobuf:"varint,46,opt,name=deposit_checked,json=depositChecked,proto3" json:"deposit_checked,omitempty"`
+	// From format 6: the secret with which it tags its serials, and whether every commit that it may have lost has such a tag.
+	SerialKey  []byte `protobuf:"bytes,47,opt,name=serial_key,json=serialKey,proto3" json:"serial_key,omitempty"`
+	ChecksTags bool   `protobuf:"varint,48,opt,name=checks_tags,json=checksTags,proto3" json:"checks_tags,omitempty"`
 	// The members' keys that proposals have last retired, oldest first. From format 5.
 	RetiredKeys [][]byte `protobuf:"bytes,42,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
 	// The height of the block that enacted the change of size that is waiting, if one is.
@@ -635,6 +641,34 @@ func (x *Charter) GetLostCommits() uint64 {
 	return 0
 }
 
+func (x *Charter) GetDeposit() *Deposit {
+	if x != nil {
+		return x.Deposit
+	}
+	return nil
+}
+
+func (x *Charter) GetDepositChecked() uint64 {
+	if x != nil {
+		return x.DepositChecked
+	}
+	return 0
+}
+
+func (x *Charter) GetSerialKey() []byte {
+	if x != nil {
+		return x.SerialKey
+	}
+	return nil
+}
+
+func (x *Charter) GetChecksTags() bool {
+	if x != nil {
+		return x.ChecksTags
+	}
+	return false
+}
+
 func (x *Charter) GetRetiredKeys() [][]byte {
 	if x != nil {
 		return x.RetiredKeys
@@ -731,7 +765,12 @@ type Stream struct {
 	// This ledger is closed, and has accepted a cut of the peer's since it closed.
 	AcceptedWhileClosed bool `protobuf:"varint,83,opt,name=accepted_while_closed,json=acceptedWhileClosed,proto3" json:"accepted_while_closed,omitempty"`
 	// What the peer has said that this ledger missed, in case the peer loses that.
-	OwnMissed     []*Missed `protobuf:"bytes,84,rep,name=own_missed,json=ownMissed,proto3" json:"own_missed,omitempty"`
+	OwnMissed []*Missed `protobuf:"bytes,84,rep,name=own_missed,json=ownMissed,proto3" json:"own_missed,omitempty"`
+	// The peer's last deposit, and the version of this ledger's that it has been sent since their streams began.
+	Deposit   *Deposit `protobuf:"bytes,85,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	Deposited uint64   `protobuf:"varint,86,opt,name=deposited,proto3" json:"deposited,omitempty"`
+	// The peer has shown a lost commit with a false tag, since their streams began.
+	Forges        bool `protobuf:"varint,87,opt,name=forges,proto3" json:"forges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1065,6 +1104,27 @@ func (x *Stream) GetOwnMissed() []*Missed {
 		return x.OwnMissed
 	}
 	return nil
+}
+
+func (x *Stream) GetDeposit() *Deposit {
+	if x != nil {
+		return x.Deposit
+	}
+	return nil
+}
+
+func (x *Stream) GetDeposited() uint64 {
+	if x != nil {
+		return x.Deposited
+	}
+	return 0
+}
+
+func (x *Stream) GetForges() bool {
+	if x != nil {
+		return x.Forges
+	}
+	return false
 }
 
 type SentBatch struct {
@@ -3233,7 +3293,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\ahorizon\x18\b \x01(\x03R\ahorizon\x12\x1a\n" +
 	"\bsetbacks\x18\t \x01(\x04R\bsetbacks\x12\x1e\n" +
 	"\vset_back_ms\x18\n" +
-	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xaf\b\n" +
+	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xcf\t\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -3258,11 +3318,17 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\tcut_epoch\x18+ \x01(\x04R\bcutEpoch\x12G\n" +
 	"\x10skipped_versions\x18C \x03(\v2\x1c.calltree.v1.ContractVersionR\x0fskippedVersions\x12'\n" +
 	"\x03cut\x18) \x01(\v2\x15.calltree.v1.CutStateR\x03cut\x12!\n" +
-	"\flost_commits\x18, \x01(\x04R\vlostCommits\x12!\n" +
+	"\flost_commits\x18, \x01(\x04R\vlostCommits\x125\n" +
+	"\adeposit\x18- \x01(\v2\x1b.calltree.ledger.v1.DepositR\adeposit\x12'\n" +
+	"\x0fdeposit_checked\x18. \x01(\x04R\x0edepositChecked\x12\x1d\n" +
+	"\n" +
+	"serial_key\x18/ \x01(\fR\tserialKey\x12\x1f\n" +
+	"\vchecks_tags\x180 \x01(\bR\n" +
+	"checksTags\x12!\n" +
 	"\fretired_keys\x18* \x03(\fR\vretiredKeys\x12#\n" +
 	"\rresizing_from\x18$ \x01(\x04R\fresizingFrom\x12%\n" +
 	"\x0emembers_stored\x18< \x01(\bR\rmembersStored\x12,\n" +
-	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\x83\r\n" +
+	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\xf0\r\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -3313,7 +3379,10 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x06missed\x18R \x03(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\x122\n" +
 	"\x15accepted_while_closed\x18S \x01(\bR\x13acceptedWhileClosed\x129\n" +
 	"\n" +
-	"own_missed\x18T \x03(\v2\x1a.calltree.ledger.v1.MissedR\townMissed\"\xa2\x01\n" +
+	"own_missed\x18T \x03(\v2\x1a.calltree.ledger.v1.MissedR\townMissed\x125\n" +
+	"\adeposit\x18U \x01(\v2\x1b.calltree.ledger.v1.DepositR\adeposit\x12\x1c\n" +
+	"\tdeposited\x18V \x01(\x04R\tdeposited\x12\x16\n" +
+	"\x06forges\x18W \x01(\bR\x06forges\"\xa2\x01\n" +
 	"\tSentBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
@@ -3589,17 +3658,18 @@ var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*wire.Activation)(nil),      // 30: calltree.v1.Activation
 	(*wire.Validator)(nil),       // 31: calltree.v1.Validator
 	(*wire.CutState)(nil),        // 32: calltree.v1.CutState
-	(*wire.Placement)(nil),       // 33: calltree.v1.Placement
-	(*Fates)(nil),                // 34: calltree.ledger.v1.Fates
-	(*Records)(nil),              // 35: calltree.ledger.v1.Records
-	(*Restart)(nil),              // 36: calltree.ledger.v1.Restart
-	(*Standing)(nil),             // 37: calltree.ledger.v1.Standing
-	(*Done)(nil),                 // 38: calltree.ledger.v1.Done
-	(*Missed)(nil),               // 39: calltree.ledger.v1.Missed
-	(*Tree)(nil),                 // 40: calltree.ledger.v1.Tree
-	(*wire.PlannedHold)(nil),     // 41: calltree.v1.PlannedHold
-	(*Call)(nil),                 // 42: calltree.ledger.v1.Call
-	(*wire.Fault)(nil),           // 43: calltree.v1.Fault
+	(*Deposit)(nil),              // 33: calltree.ledger.v1.Deposit
+	(*wire.Placement)(nil),       // 34: calltree.v1.Placement
+	(*Fates)(nil),                // 35: calltree.ledger.v1.Fates
+	(*Records)(nil),              // 36: calltree.ledger.v1.Records
+	(*Restart)(nil),              // 37: calltree.ledger.v1.Restart
+	(*Standing)(nil),             // 38: calltree.ledger.v1.Standing
+	(*Done)(nil),                 // 39: calltree.ledger.v1.Done
+	(*Missed)(nil),               // 40: calltree.ledger.v1.Missed
+	(*Tree)(nil),                 // 41: calltree.ledger.v1.Tree
+	(*wire.PlannedHold)(nil),     // 42: calltree.v1.PlannedHold
+	(*Call)(nil),                 // 43: calltree.ledger.v1.Call
+	(*wire.Fault)(nil),           // 44: calltree.v1.Fault
 }
 var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	2,  // 0: calltree.ledger.v1.Saved.chain:type_name -> calltree.ledger.v1.Chain
@@ -3623,47 +3693,49 @@ var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	31, // 18: calltree.ledger.v1.Charter.observers:type_name -> calltree.v1.Validator
 	29, // 19: calltree.ledger.v1.Charter.skipped_versions:type_name -> calltree.v1.ContractVersion
 	32, // 20: calltree.ledger.v1.Charter.cut:type_name -> calltree.v1.CutState
-	33, // 21: calltree.ledger.v1.Charter.sites:type_name -> calltree.v1.Placement
-	24, // 22: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
-	26, // 23: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
-	6,  // 24: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
-	34, // 25: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
-	26, // 26: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
-	26, // 27: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
-	35, // 28: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
-	35, // 29: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
-	36, // 30: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
-	24, // 31: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
-	37, // 32: calltree.ledger.v1.Stream.standing:type_name -> calltree.ledger.v1.Standing
-	38, // 33: calltree.ledger.v1.Stream.done:type_name -> calltree.ledger.v1.Done
-	39, // 34: calltree.ledger.v1.Stream.missed:type_name -> calltree.ledger.v1.Missed
-	39, // 35: calltree.ledger.v1.Stream.own_missed:type_name -> calltree.ledger.v1.Missed
-	40, // 36: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	9,  // 37: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	12, // 38: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	19, // 39: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	11, // 40: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	8,  // 41: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	41, // 42: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
-	42, // 43: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	10, // 44: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	43, // 45: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
-	0,  // 46: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
-	18, // 47: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	17, // 48: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	16, // 49: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
-	16, // 50: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
-	14, // 51: calltree.ledger.v1.Hold.stretches:type_name -> calltree.ledger.v1.Stretch
-	13, // 52: calltree.ledger.v1.Hold.edits:type_name -> calltree.ledger.v1.Edit
-	17, // 53: calltree.ledger.v1.Edit.before:type_name -> calltree.ledger.v1.Change
-	15, // 54: calltree.ledger.v1.Stretch.debits:type_name -> calltree.ledger.v1.Side
-	15, // 55: calltree.ledger.v1.Stretch.credits:type_name -> calltree.ledger.v1.Side
-	22, // 56: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	33, // 21: calltree.ledger.v1.Charter.deposit:type_name -> calltree.ledger.v1.Deposit
+	34, // 22: calltree.ledger.v1.Charter.sites:type_name -> calltree.v1.Placement
+	24, // 23: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
+	26, // 24: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
+	6,  // 25: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
+	35, // 26: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
+	26, // 27: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
+	26, // 28: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
+	36, // 29: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
+	36, // 30: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
+	37, // 31: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
+	24, // 32: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
+	38, // 33: calltree.ledger.v1.Stream.standing:type_name -> calltree.ledger.v1.Standing
+	39, // 34: calltree.ledger.v1.Stream.done:type_name -> calltree.ledger.v1.Done
+	40, // 35: calltree.ledger.v1.Stream.missed:type_name -> calltree.ledger.v1.Missed
+	40, // 36: calltree.ledger.v1.Stream.own_missed:type_name -> calltree.ledger.v1.Missed
+	33, // 37: calltree.ledger.v1.Stream.deposit:type_name -> calltree.ledger.v1.Deposit
+	41, // 38: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	9,  // 39: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	12, // 40: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	19, // 41: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	11, // 42: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	8,  // 43: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	42, // 44: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
+	43, // 45: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	10, // 46: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	44, // 47: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
+	0,  // 48: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
+	18, // 49: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	17, // 50: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	16, // 51: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
+	16, // 52: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
+	14, // 53: calltree.ledger.v1.Hold.stretches:type_name -> calltree.ledger.v1.Stretch
+	13, // 54: calltree.ledger.v1.Hold.edits:type_name -> calltree.ledger.v1.Edit
+	17, // 55: calltree.ledger.v1.Edit.before:type_name -> calltree.ledger.v1.Change
+	15, // 56: calltree.ledger.v1.Stretch.debits:type_name -> calltree.ledger.v1.Side
+	15, // 57: calltree.ledger.v1.Stretch.credits:type_name -> calltree.ledger.v1.Side
+	22, // 58: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }

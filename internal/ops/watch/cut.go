@@ -127,7 +127,7 @@ func (h *Health) addCut(trust *receipt.Trust) {
 	}
 	for _, adopted := range state.GetAdopted() {
 		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf(
-			"%s is expelled, since %s has expelled it and a lost block may have too: see `propose ledger`", adopted.Ledger, adopted.Peer))
+			"%s is expelled, since %s says that a lost block may have done so: see `propose ledger`", adopted.Ledger, adopted.Peer))
 	}
 	h.Warnings = append(h.Warnings, h.Cut.Notes...)
 }

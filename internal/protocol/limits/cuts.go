@@ -14,3 +14,9 @@ const LevelledBytes = 512 << 10
 
 // RetiredKeys is how many of its members' retired keys a ledger remembers, for a peer that may lose its own change of them.
 const RetiredKeys = 1024
+
+// DepositedTrees is how many of its fences and guesses a ledger has its peers keep, in case it loses them.
+const DepositedTrees = 2048
+
+// DepositBytes is more than any sound ledger has a peer keep for it.
+const DepositBytes = 192 << 10

@@ -12,4 +12,6 @@ const (
 	UndatedIDsKept   Rule = 6 // a participant keeps its record of a commit for good, unless the id's date would bar it after a cut
 	StrangersExcused Rule = 6 // a cut ledger does without a founder that its operators say has never registered it
 	ClosedWithdraws  Rule = 6 // a closed ledger notes withdrawals, so that a call which its cut has revived cannot run first
+	DepositsKept     Rule = 6 // peers keep a ledger's expulsions, retired keys, fences and guesses, and return them after its cut
+	SerialsTagged    Rule = 6 // a serial shows its root which id it was drawn for, so that no peer can make up a lost commit
 )

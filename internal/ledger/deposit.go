@@ -1,0 +1,134 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
+)
+
+// Some proposals are enacted on one ledger alone, and take something away: an expulsion, a change of key, a fence or a guess.
+// A cut must not give that back. So each ledger deposits them with its peers, which return the deposit in their standings.
+//
+// The ledger takes a peer's word for the expulsions and keys, as it does for that peer's own. A fence or a guess changes how
+// a tree ends, so it is deposited as a token: a hash of the secret that went with the tree's first vote. Only the tree's root
+// could forge that, and a root can abort its trees anyway.
+
+// The kinds of token.
+const (
+	fenceToken = "calltree fence"
+	guessToken = "calltree guess"
+)
+
+// token is 0 for a tree that has not voted with a secret.
+func (p *presence) token(kind string) uint64 {
+	if len(p.Secrets) == 0 {
+		return 0
+	}
+	hash := identity.Hash(kind, binary.BigEndian.AppendUint64(nil, p.Secrets[0]))
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+// makeDeposits waits while the ledger is closed, since it has yet to get the last ones back.
+func (l *Ledger) makeDeposits() {
+	if !l.has(rule.DepositsKept) || l.closed() {
+		return
+	}
+	l.reviseDeposit()
+	for _, p := range l.peers {
+		if own := l.charter.Deposit; p.Deposited < own.GetVersion() && p.has(rule.DepositsKept) && !l.outOfReach(p) {
+			levelling{l, p}.say(&ledgerpb.Levelling{Deposit: own})
+			p.Deposited = own.Version
+		}
+	}
+}
+
+// reviseDeposit makes a new one after each cut too, which replaces any from the lost blocks.
+func (l *Ledger) reviseDeposit() {
+	c := l.charter
+	sinceCut := uint64(c.Cuts) << 32
+	if c.DepositChecked == sinceCut+c.Enacted {
+		return
+	}
+	c.DepositChecked = sinceCut + c.Enacted
+	last := cmp.Or(c.Deposit, &ledgerpb.Deposit{})
+	next := &ledgerpb.Deposit{Version: last.Version, RetiredKeys: slices.Clone(c.RetiredKeys), Tokens: l.tokens()}
+	for _, p := range l.peers {
+		if p.Expelled {
+			next.Expelled = append(next.Expelled, &ledgerpb.ExpelledPeer{Ledger: p.Peer(), Cuts: p.Cuts})
+		}
+	}
+	if last.Version < sinceCut || !proto.Equal(last, next) {
+		c.Deposit, next.Version = next, c.DepositChecked
+	}
+}
+
+func (l *Ledger) tokens() (tokens []uint64) {
+	var guesses []*ledgerpb.Settled
+	for _, root := range l.peers {
+		root.trees.each(func(p *presence) {
+			if p.Fenced {
+				tokens = append(tokens, p.token(fenceToken))
+			}
+		})
+		guesses = append(guesses, root.fates.Settled...)
+	}
+	slices.SortStableFunc(guesses, func(a, b *ledgerpb.Settled) int { return cmp.Compare(b.Height, a.Height) })
+	for _, guess := range guesses {
+		if guess.Token != 0 && !guess.Answered {
+			tokens = append(tokens, guess.Token)
+		}
+	}
+	return tokens[:min(len(tokens), limits.DepositedTrees)]
+}
+
+func (v levelling) keepDeposit(deposit *ledgerpb.Deposit) {
+	if deposit.SizeVT() <= limits.DepositBytes {
+		v.Deposit = deposit
+	}
+}
+
+// regainDeposit acts on the tokens at once. It adds the rest to the peer's own word, if that is from a lost block.
+func (v levelling) regainDeposit(theirs *ledgerpb.Standing) {
+	l, deposit := v.l, theirs.Deposit
+	if deposit == nil || len(deposit.RetiredKeys) > limits.RetiredKeys {
+		return
+	}
+	if deposit.Version > l.charter.Deposit.GetVersion() {
+		theirs.RetiredKeys = append(theirs.RetiredKeys, deposit.RetiredKeys...)
+		theirs.Expelled = append(deposit.Expelled, theirs.Expelled...)
+	}
+	slices.Sort(deposit.Tokens)
+	has := func(token uint64) bool {
+		_, found := slices.BinarySearch(deposit.Tokens, token)
+		return found && token != 0
+	}
+	for _, root := range l.peers {
+		fenced := root.trees.fences
+		root.trees.each(func(p *presence) {
+			if has(p.token(guessToken)) {
+				l.endSettled(p, false, nil)
+			} else if has(p.token(fenceToken)) {
+				l.raiseFence(p)
+			}
+		})
+		if root.trees.fences > fenced && !root.Expelled {
+			l.expel(root.Peer())
+		}
+	}
+}
+
+// awaitsDeposits reports whether a root's commits must wait, since another peer may yet return a fence or a guess.
+func (v levelling) awaitsDeposits() bool {
+	silent := func(p *peer) bool {
+		return p.Restart.GetOwnCut() && p.Restart.Theirs == nil && !p.Expelled && !p.isStranger()
+	}
+	return v.l.closed() && v.l.charter.Cut.Loss && v.l.has(rule.DepositsKept) && v.Restart.Theirs != nil && v.trees.first != nil &&
+		slices.ContainsFunc(v.l.peers, silent)
+}

@@ -1,0 +1,64 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+func replacedKey(member string) *wire.Proposal {
+	return &wire.Proposal{Change: &wire.Proposal_Member{Member: &wire.Member{Name: member, PublicKey: testbed.KeyOf("new")}}}
+}
+
+func TestACutUndoesNoExpulsionOrChangeOfKeyThatAPeerHasHeardOf(t *testing.T) {
+	for _, letBack := range []bool{false, true} {
+		w := newCutWorld(t, nil)
+		kept := w.ledger("a").Checkpoint()
+		w.enact("a", expulsion("d"))
+		w.enact("a", replacedKey("bob"))
+		if w.run(); letBack {
+			w.letIn("a", "d")
+			w.run()
+		}
+		w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
+		w.submit(w.call("x", "d", "call a [ put k 1 ]"))
+		w.submit(w.joint("y", "put stolen 1"))
+		w.run()
+		w.expect(map[string]bool{"a": letBack}, "k")
+		w.expect(map[string]bool{"a": false}, "stolen")
+	}
+}
+
+func TestACutUndoesNoFenceOrGuessThatAnotherLedgerHasFollowed(t *testing.T) {
+	for loser, other := range map[string]string{"b": "c", "c": "b"} {
+		w := newCutWorld(t, nil)
+		_, _, serial, _ := w.commitUnheard()
+		kept := w.ledger(loser).Checkpoint()
+		w.expelRootEverywhere()
+		follow := func() { w.wantAnswer("c", checked(guessOn(serial, w.statements("c", serial, "b d")...)), "") }
+		if w.guessInTurn(serial); loser == "b" {
+			follow()
+		}
+		file := must(w.ledger(loser).Cut(kept, ledger.CutTerms{}))
+		w.accept(file, "a") // The root is back, and the first to send its commit.
+		w.accept(file, other, "d")
+		if loser == "c" {
+			if cause := w.enact("c", registration(w.ledger("a").View().Validators)); cause != reason.StillFenced {
+				t.Fatalf("c has no fence: %q", cause)
+			}
+			w.linger()
+			w.linger()
+			follow()
+		}
+		w.run()
+		w.expect(map[string]bool{"b": false, "c": false}, "k")
+	}
+}
+
+func checked(guess *wire.Proposal) *wire.Proposal {
+	guess.GetSettlement().Evidence.Checked = true
+	return guess
+}
