@@ -41,4 +41,7 @@ func TestAnObserverServesMembersAndItsFaultsOnlyWarn(t *testing.T) {
 	u.run("health east").omits("east-o0")
 	u.decree("observer east %s", public).says("OBSERVER: it will see every call")
 	u.await(`"answers":true,"ready":true`, "health east --json")
+
+	u.run("devnet kill east all")
+	u.run("devnet upgrade east 0") // It returns, though nothing can be signed.
 }

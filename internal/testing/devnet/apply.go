@@ -39,6 +39,9 @@ func (n *Network) apply(ctx context.Context, f fault.Fault) error {
 	if err != nil {
 		return err
 	}
+	if f.Kind == "upgrade" || f.Kind == "downgrade" {
+		return n.reinstall(ctx, f.Ledger, targets, f.Kind == "downgrade")
+	}
 	return each(targets, func(v *seated) error {
 		switch f.Kind {
 		case "kill":
@@ -53,8 +56,6 @@ func (n *Network) apply(ctx context.Context, f fault.Fault) error {
 			return v.rewind()
 		case "lie":
 			return v.restart(f.How)
-		case "upgrade", "downgrade":
-			return v.reinstall(ctx, f.Kind == "downgrade")
 		case "skew":
 			return v.skew(f.Duration())
 		case "rotate":

@@ -23,20 +23,37 @@ func (v *seated) program() string {
 	return v.network.binary
 }
 
-// reinstall restarts a validator on this release or on the earlier one, as its operator would, and returns once it signs again.
-// An observer signs nothing, and need only be ready.
-func (v *seated) reinstall(ctx context.Context, earlier bool) error {
-	if earlier && v.network.config.Earlier == "" {
+// reinstall restarts some validators of a ledger on this release or on the earlier one, and returns once they sign again.
+// An observer signs nothing, and need only be ready. Nobody is waited for while too few seats run.
+func (n *Network) reinstall(ctx context.Context, ledger string, targets []*seated, earlier bool) error {
+	if earlier && n.config.Earlier == "" {
 		return errors.New("this devnet was started without --from, so it has no earlier release")
 	}
-	v.mu.Lock()
-	v.process.Load().end(syscall.SIGTERM)
-	v.earlier = earlier
-	err := v.replaceProcess("")
-	if v.mu.Unlock(); err != nil {
+	err := each(targets, func(v *seated) error {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		v.process.Load().end(syscall.SIGTERM)
+		v.earlier = earlier
+		return v.replaceProcess("")
+	})
+	if err != nil || !n.hasQuorum(ledger) {
 		return err
 	}
-	return v.await(ctx, func(h validator.Health) bool { return h.Ready && (h.Signing || h.Observer) })
+	return each(targets, func(v *seated) error {
+		return v.await(ctx, func(h validator.Health) bool { return h.Ready && (h.Signing || h.Observer) })
+	})
+}
+
+// hasQuorum reports whether enough of a ledger's seats run to make a block.
+func (n *Network) hasQuorum(ledger string) bool {
+	set, running := new(wire.ValidatorSet), 0
+	for _, v := range n.seats(ledger) {
+		set.Validators = append(set.Validators, v.public)
+		if p := v.process.Load(); p.running() && !p.paused.Load() {
+			running++
+		}
+	}
+	return running >= set.Quorum()
 }
 
 // switchFormat puts a ledger into the newest format.
