@@ -28,7 +28,7 @@ func (cfg Config) epochPrefix() string {
 
 // notedEpoch is 0 without a note of this ledger.
 func (cfg Config) notedEpoch() (uint64, error) {
-	note, err := os.ReadFile(cfg.EpochFile)
+	note, err := os.ReadFile(cfg.ownCopy(cfg.EpochFile, cfg.EpochFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return 0, err
 	}
@@ -57,6 +57,9 @@ func (cfg Config) writeEpoch(handovers []*wire.Certificate) error {
 	if cfg.EpochFile == "" || noted >= epoch {
 		return err
 	}
+	if err := cfg.displace(cfg.EpochFile, cfg.handoversFile()); err != nil {
+		return err
+	}
 	encoded, err := proto.Marshal(&wire.Lineage{Handovers: handovers})
 	return errors.Join(err, durable.Replace(cfg.handoversFile(), encoded, 0o600),
 		durable.Replace(cfg.EpochFile, fmt.Appendln(nil, cfg.epochPrefix()+strconv.FormatUint(epoch, 10)), 0o600))
@@ -69,7 +72,7 @@ func (cfg Config) handoversFile() string {
 // notedHandovers are unchecked. If they cannot be read, the noted epoch still refuses a cut that lacks them.
 func (cfg Config) notedHandovers() []*wire.Certificate {
 	var noted wire.Lineage
-	encoded, err := os.ReadFile(cfg.handoversFile())
+	encoded, err := os.ReadFile(cfg.ownCopy(cfg.EpochFile, cfg.handoversFile()))
 	if cfg.EpochFile == "" || err != nil || proto.Unmarshal(encoded, &noted) != nil {
 		return nil
 	}

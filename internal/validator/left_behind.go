@@ -135,17 +135,22 @@ func (n *node) clear(aside string, parts ...string) error {
 
 func (cfg Config) signedCutFile() string { return strings.TrimSuffix(cfg.EpochFile, ".epoch") + ".cut" }
 
+func (cfg Config) ownSignedCut() string { return cfg.ownCopy(cfg.signedCutFile(), cfg.signedCutFile()) }
+
 // noteSignedCut comes before the signature.
 func (cfg Config) noteSignedCut(ended uint64) error {
 	if cfg.EpochFile == "" {
 		return nil
+	}
+	if err := cfg.displace(cfg.signedCutFile()); err != nil {
+		return err
 	}
 	return durable.Replace(cfg.signedCutFile(), fmt.Appendf(nil, "%s%d\n", cfg.epochPrefix(), ended), 0o600)
 }
 
 // signedCut returns the last epoch that this validator has signed a cut of.
 func (cfg Config) signedCut() (ended uint64, signed bool, err error) {
-	note, err := os.ReadFile(cfg.signedCutFile())
+	note, err := os.ReadFile(cfg.ownSignedCut())
 	if cfg.EpochFile == "" || errors.Is(err, fs.ErrNotExist) {
 		return 0, false, nil
 	}
@@ -154,7 +159,7 @@ func (cfg Config) signedCut() (ended uint64, signed bool, err error) {
 		_, err = fmt.Sscan(number, &ended)
 	}
 	if err != nil {
-		return 0, false, fmt.Errorf("reading %s: %w", cfg.signedCutFile(), err)
+		return 0, false, fmt.Errorf("reading %s: %w", cfg.ownSignedCut(), err)
 	}
 	return ended, ours, nil
 }
@@ -165,7 +170,7 @@ func (n *node) refuseEndedEpoch(view *ledger.View) error {
 		return fmt.Errorf("this validator has signed a cut that ends epoch %d, and its folder is from before that: "+
 			"run `calltree recover --cut` once the cut has all its signatures. "+
 			"If that cut has been given up, and every copy destroyed, delete %s",
-			ended, n.signedCutFile())
+			ended, n.ownSignedCut())
 	}
 	return err
 }
