@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
 )
 
 // state is the reference model of one ledger: each key's JSON, with no holds and no concurrency.
@@ -116,6 +118,22 @@ func (w *world) checkConserved() {
 // checkEscrow demands that a balance covers the lowest running sums of all the undecided trees at once. A serial replay
 // seldom shows that it does not, because the trees would have to commit in just the wrong order.
 func (n *node) checkEscrow(key string) {
+	if n.leastAmount(key, func(*attempt) bool { return false }) >= 0 { // Asking the roots is slow.
+		return
+	}
+	if least := n.leastAmount(key, (*attempt).superseded); least < 0 {
+		n.world.violate(Escrow, "on %s, undecided trees could take %s to %d", n.Name, key, least)
+	}
+}
+
+// superseded reports whether the root has aborted a tree to run it again, and the new one has yet to begin.
+func (a *attempt) superseded() bool {
+	return slices.ContainsFunc(a.root.saved().Presences, func(p *ledgerpb.Presence) bool {
+		return p.GetAttempt().GetDue() && p.Tree.Id == a.id && p.Tree.StartedMs > a.startedMs
+	})
+}
+
+func (n *node) leastAmount(key string, aborted func(*attempt) bool) int64 {
 	least := n.applied.amount(key)
 	for _, a := range n.world.running {
 		var sum, lowest int64
@@ -125,13 +143,11 @@ func (n *node) checkEscrow(key string) {
 				lowest = min(lowest, sum)
 			}
 		}
-		if !a.signed.DryRun && !a.exposed {
+		if lowest < 0 && !a.signed.DryRun && !a.exposed && !aborted(a) {
 			least += lowest
 		}
 	}
-	if least < 0 {
-		n.world.violate(Escrow, "on %s, undecided trees could take %s to %d", n.Name, key, least)
-	}
+	return least
 }
 
 // checkRejection demands that a change to a balance was rejected for a reason that did not rest on undecided trees: at
