@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
@@ -44,11 +46,19 @@ func (l *Ledger) leftBehind(p *peer) *wire.Fault {
 // mayDepend notes that a message for a peer may depend on any lapse that this ledger has heard of.
 func (l *Ledger) mayDepend(to *peer) { to.stamp = l.clock.Horizon }
 
+// refusalsKept is how many refused trees a root remembers, for the participants that report late.
+const refusalsKept = 1024
+
 // stampAbort is for a tree that is being decided here.
 func (l *Ledger) stampAbort(to *peer, serial uint64, status wire.Status) {
-	if status != wire.Status_STATUS_REFUSED {
+	switch kept := l.clock.Refused; {
+	case status != wire.Status_STATUS_REFUSED:
 		l.mayDepend(to)
-	} else if l.behind(to) {
+	case l.has(rule.RefusalsRemembered):
+		if len(kept) == 0 || kept[len(kept)-1] != serial {
+			l.clock.Refused = append(l.clock.Refused[max(len(kept)+1-refusalsKept, 0):], serial)
+		}
+	case l.behind(to):
 		if to.refused == nil {
 			to.refused = map[uint64]bool{}
 		}
@@ -57,9 +67,9 @@ func (l *Ledger) stampAbort(to *peer, serial uint64, status wire.Status) {
 }
 
 // stampLateAbort is for a tree that the root has forgotten. It may have been rejected for what it read on that peer, so the
-// abort is stamped even if it must then wait. A vote often comes with the result that has just had its tree refused.
+// abort is stamped even if it must then wait, unless the tree is known to have been refused.
 func (l *Ledger) stampLateAbort(to *peer, serial uint64) {
-	if !to.refused[serial] {
+	if spared := to.refused[serial] || l.behind(to) && slices.Contains(l.clock.Refused, serial); !spared {
 		l.mayDepend(to)
 	}
 }

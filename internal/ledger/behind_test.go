@@ -114,16 +114,33 @@ func TestTheAbortOfATreeWhoseAnswerCountsIsStamped(t *testing.T) {
 	}
 }
 
-// The root has forgotten the tree when the vote comes, and cannot tell that it was only refused.
+// The tree has ended when the vote comes. That vote may be the first sign of the lag, or of the participant.
 func TestALateVoteOfALedgerThatIsBehindLeavesNothingWaiting(t *testing.T) {
-	w := beforeALapse(t, 20_000)
+	for _, c := range []struct {
+		script string
+		dealt  bool
+	}{{"call b [ put k new ]", true}, {"call b [ put k new ]", false}, {"call d [ call b [ put k new ] ]", true}} {
+		w := nearALapse(t, 20_000, c.dealt)
+		w.cut["b>a"] = true
+		call := w.fresh("deal", "a", c.script)
+		call.DeadlineMs = 1500
+		w.submit(call)
+		w.pass(2000)
+		w.cut["b>a"] = false
+		w.pass(1000)
+		w.wantNothingWaiting()
+	}
+}
+
+// Nothing has shown the lag when the second call leaves, with the stamp of the lapse. The first tree's abort queues behind it.
+func TestACallThatIsSentBeforeALagIsKnownLeavesNothingWaiting(t *testing.T) {
+	w := nearALapse(t, 20_000, false)
 	w.cut["b>a"] = true
-	call := w.fresh("deal", "a", "call b [ put k new ]")
-	call.DeadlineMs = 1500
-	w.submit(call)
-	w.pass(2000)
+	w.submit(w.fresh("first", "a", "call b [ put k new ]"))
+	w.pass(1200)
+	w.submit(w.fresh("second", "a", "call b [ ]"))
 	w.cut["b>a"] = false
-	w.pass(1000)
+	w.pass(3000)
 	var verdict error
 	if until := w.ledger("b").View().Peers["a"].WaitsUntilMs; until != 0 {
 		verdict = fmt.Errorf("a's batch waits for %d ms more", until-w.nowMs-w.skew["b"])

@@ -17,7 +17,11 @@ On real processes, the longest time from saved to applied fell from 19.6 s to 2.
 **Cost.** Deals between the two are refused until the slow ledger's time is near the horizon. Most were before too, as `unavailable`, but the few that were in flight used to commit.
 The state has one more number for each peer, and one for each batch that is unacknowledged.
 
+**Late votes.** A root forgets a decided tree, so it had to stamp the abort for a vote that came after the deadline: that tree might have been rejected. From format 6 it keeps the serials of the last 1,024 trees
+that it refused after they had called another ledger, and spares those aborts the stamp. That costs up to 8 KiB in a checkpoint. `TestALateVoteOfALedgerThatIsBehindLeavesNothingWaiting` fails without it.
+
 **What is left.** A ledger learns of a lag from the first acknowledgement after it began. A stamped batch that is sent before that still waits, with all behind it.
+`TestACallThatIsSentBeforeALagIsKnownLeavesNothingWaiting` shows that, and is expected to fail. To send nothing until a peer has proved its time would refuse the first deal with every idle peer after each lapse.
 If two ledgers' clocks were ahead when a lease lapsed between them, their deals are refused until the true time has reached that lease's end.
 
 | other option | why not |

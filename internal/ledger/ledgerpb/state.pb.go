@@ -331,7 +331,9 @@ type Clock struct {
 	// How often the time has been set back.
 	Setbacks uint64 `protobuf:"varint,9,opt,name=setbacks,proto3" json:"setbacks,omitempty"`
 	// The time to which it was last set back, from format 4 on.
-	SetBackMs     int64 `protobuf:"varint,10,opt,name=set_back_ms,json=setBackMs,proto3" json:"set_back_ms,omitempty"`
+	SetBackMs int64 `protobuf:"varint,10,opt,name=set_back_ms,json=setBackMs,proto3" json:"set_back_ms,omitempty"`
+	// From format 6 on: the last trees that were refused after they had called another ledger, oldest first.
+	Refused       []uint64 `protobuf:"fixed64,11,rep,packed,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +422,13 @@ func (x *Clock) GetSetBackMs() int64 {
 		return x.SetBackMs
 	}
 	return 0
+}
+
+func (x *Clock) GetRefused() []uint64 {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
 }
 
 // Charter is what governance decides.
@@ -3282,7 +3291,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"epochPeaks\x124\n" +
 	"\x16bytes_since_checkpoint\x18\n" +
 	" \x01(\x04R\x14bytesSinceCheckpoint\x12#\n" +
-	"\rpostings_from\x18\x0f \x01(\x04R\fpostingsFrom\"\xf4\x01\n" +
+	"\rpostings_from\x18\x0f \x01(\x04R\fpostingsFrom\"\x8e\x02\n" +
 	"\x05Clock\x12\x1a\n" +
 	"\breadings\x18\x01 \x03(\x03R\breadings\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
@@ -3293,7 +3302,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\ahorizon\x18\b \x01(\x03R\ahorizon\x12\x1a\n" +
 	"\bsetbacks\x18\t \x01(\x04R\bsetbacks\x12\x1e\n" +
 	"\vset_back_ms\x18\n" +
-	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xcf\t\n" +
+	" \x01(\x03R\tsetBackMs\x12\x18\n" +
+	"\arefused\x18\v \x03(\x06R\arefusedJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xcf\t\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
