@@ -29,7 +29,7 @@ func (n *node) checkLoans() {
 	}
 	saved := n.saved()
 	seen := slices.Concat(n.presences, saved.Presences)
-	for _, l := range n.lenders(seen, saved.Presences) {
+	for _, l := range n.lenders(seen) {
 		reserves := func(done answered) bool {
 			return done.operation == add && done.node == n && contractName+"/"+done.key == l.key
 		}
@@ -65,18 +65,14 @@ func (w *world) attemptIn(p *ledgerpb.Presence) *attempt {
 	return nil
 }
 
-// lenders returns, oldest first, the trees that waited for funds before or after a block, or that balked and failed within it.
-func (n *node) lenders(seen, left []*ledgerpb.Presence) (found []lender) {
+// lenders returns, oldest first, the trees that waited for funds before or after a block, or that balked within it.
+func (n *node) lenders(seen []*ledgerpb.Presence) []lender {
+	found := slices.Clone(n.balked)
 	for _, p := range seen {
 		for _, wait := range p.Waits {
 			if wait.ForFunds && !p.Tree.DryRun {
 				found = append(found, lender{n.world.attemptIn(p), wait.Key, oldest(p.LentPriority, p.Tree.Priority)})
 			}
-		}
-	}
-	for _, l := range n.balked {
-		if !slices.ContainsFunc(left, func(p *ledgerpb.Presence) bool { return !p.Failed && n.world.attemptIn(p) == l.attempt }) {
-			found = append(found, l)
 		}
 	}
 	slices.SortStableFunc(found, func(a, b lender) int { return cmp.Compare(a.age, b.age) })
