@@ -256,8 +256,8 @@ func (app App) proposeMember() *cobra.Command {
 				return err
 			}
 			known := now.member(member.Name)
-			if known == nil && now.all && now.hasOtherKey(member) {
-				now.note("%s is not a member, and a new key does not make it one", member.Name)
+			if known == nil && now.all && now.changesElsewhere(member, command.Flags().Changed("auditor")) {
+				now.note("%s is not a member, and a new key or role does not make it one", member.Name)
 				return now.remove(proposal, member.Name)
 			}
 			if known == nil {
@@ -281,12 +281,12 @@ func (app App) proposeMember() *cobra.Command {
 	return command
 }
 
-// hasOtherKey reports whether any ledger knows a member without this key. A proposal for every ledger then replaces a key, and
-// must not also admit the member where it has been removed.
-func (now standing) hasOtherKey(member *wire.Member) bool {
+// changesElsewhere reports whether any ledger knows a member without this key, or without a role that was asked for. A proposal
+// for every ledger then changes that, and must not also admit the member where it has been removed.
+func (now standing) changesElsewhere(member *wire.Member, role bool) bool {
 	return slices.ContainsFunc(now.named, func(there standing) bool {
 		known := there.member(member.Name)
-		return known != nil && !known.HasKey(member.PublicKey)
+		return known != nil && (!known.HasKey(member.PublicKey) || role && known.Auditor != member.Auditor)
 	})
 }
 
