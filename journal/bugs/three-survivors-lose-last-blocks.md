@@ -22,6 +22,7 @@ Keeping the older blocks as a gap in the history would leave the whole epoch wit
 
 **Test.** `TestThreeSurvivorsKeepBlocksWhoseCertificatesAreLost`, `TestThreeSurvivorsKeepABlockThatWasSignedBeforeItWasFinal`, `TestALogProvesItsBlocksFinal`,
 `TestAPowerCutTakesFewerCertificatesThanACutCanStandInFor`, `tools/faults/four-lost-disks.sh`, and `four_lost_disks` in `tools/promises/hosts.sh`.
+With the last block left out, `tools/faults/far-survivors-lose-last-block.sh` lost or split nine confirmed deals in its fourth cut.
 `TestTwoLiarsChangeNothingInWhatThreeSurvivorsRecover` searches what two operators can hand in. It takes `-loss-seeds`, and finds a made-up block or state if the check of either is taken out.
 
 **What no cut can keep.** A receipt or a peer's certificate proves that a block was made, but has only hashes of it, and the state cannot be carried through a block without its payload.
