@@ -117,7 +117,7 @@ func (m *Mark) CheckKey() error {
 		return fmt.Errorf("reading its mark: %w", err)
 	}
 	if kept.contradicts(keyNote, m.owner.Key) {
-		return fmt.Errorf("%s is the mark of another key: give each validator's `notes` a folder of their own, with its own mark", m.file)
+		return fmt.Errorf("%s is the mark of another key: give each validator its own folder of `notes`, with its own mark", m.file)
 	}
 	return nil
 }
