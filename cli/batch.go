@@ -368,7 +368,8 @@ func (c *batchCount) verdict() error {
 		switch first := c.firsts[outcome]; {
 		case first == nil:
 		case outcome == view.Unknown && c.isFinal():
-			return fmt.Errorf("%w\nAnother run would change nothing. Look in your own records for each line that is too_old", first)
+			return fmt.Errorf("%w\nLook in your own records for each line that is too_old. If `health` says that its ledger awaits "+
+				"`propose reconciled`, a run after that can pay the line. Otherwise no run does", first)
 		case outcome == view.Unknown || outcome == view.Refused:
 			return fmt.Errorf("%w\nRun the same file again to finish it. No line can commit twice", first)
 		default:

@@ -38,7 +38,7 @@ func TestAConsortiumThatIsFoundedAgainPaysNoRetry(t *testing.T) {
 	for _, id := range ids {
 		c.alice.try(pay, id).exits(5).says("too_old")
 	}
-	c.alice.try("%s", batch).exits(2).says("before the consortium was founded again")
+	c.alice.try("%s", batch).exits(2).says("before the consortium was founded again", "propose reconciled")
 	c.alice.try("%s --reuse-prefix", batch).exits(5).says("too_old").omits("Run the same file again")
 	c.alice.run(`call east/wallet.pay {"ledger":"east","amount":100}`)
 	if exported := c.auditor.run("export east").stdout; !strings.Contains(exported, fmt.Sprint(firstBalance-5*101)) {

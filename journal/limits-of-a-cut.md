@@ -9,3 +9,34 @@ or whose date is not in the period, for ever. It could then run no call at all. 
 
 A UUIDv7 of the period never runs again, but gets no `split` event. Naming it would take a record of every deal for ever, on each participant. At 3,000 deals a second, three participants and 100 bytes, that is 78 GB a day.
 `propose limits --id-retention` chooses how far back deals are named.
+
+The Go tests that are named here are expected to fail. This one's is `TestNoIDThatAPeerDroppedInFormatFiveRunsAgain`.
+
+## A lost ledger's own part of a deal
+
+Two calls with one id debit the root by 100 and by 200, and make the same call to a peer. The peer has the same state after both, and the root has lost the call. So a peer proves the decision, but never the root's writes.
+Even the signed call would not do: it may have spent a deposit from a lost block that no peer saw. The same goes for a participant that has lost its vote.
+
+What peers can prove is kept. The root keeps the id as committed, every holder that has its votes applies the deal, and the rest are named. `TestARootAppliesALostDecisionThatAPeerProves`.
+
+## A peer that everyone has expelled
+
+A holder has voted, its root is cut, and the other participant never answers. In one history that participant has applied the commit, and in the other it has been told to abort. So the holder stays in doubt for as long as it trusts that ledger.
+If it went on doubting after its own operators had expelled it, every lock would be held for ever, since a proof can come from nowhere else. `TestAHolderFollowsAParticipantThatItHasExpelled`.
+
+## A rejection, a withdrawal or a revocation that reached nobody
+
+A ledger certifies one, and loses that block before any batch leaves. In the other history it never happened, and the call must run or the key must sign. Only the member or the operators know, so they must say it again.
+They can do so before anything runs: a cut can bar keys, and a closed ledger enacts proposals and [notes withdrawals](bugs/cut-revives-withdrawn-draft.md).
+Revocations that did reach a peer [come back by themselves](bugs/cut-gives-back-what-was-taken.md). Sending peers every rejection too would narrow the gap without closing it, and would tell them of calls that are not theirs.
+`TestACutUndoesNoWithdrawal`.
+
+## A faulty peer's word for a key
+
+A member replaced a stolen key on two ledgers, and one lost that block at once. In the other history nothing was replaced, and a faulty peer sends the same list of retired keys. No certificate of the cut ledger survives in either.
+Barring the key costs the member a proposal, and not barring it lets a thief pay, so it is barred. `TestAFaultyPeerBarsNoKey`.
+
+## A founder that was expelled before a ledger joined
+
+This one needs no cut. A new ledger that has heard from one founder alone cannot tell one that the others have expelled from a sound one that is its only partner. It could refuse all foreign calls until a proposal of its own had named its peers,
+but a ledger that only `propose ledger cash freight.pb` has registered would then stop working. That was not done. It is safe if its operators activate no contract before that proposal. `TestANewLedgerRefusesAFounderThatTheOthersHaveExpelled`.

@@ -86,6 +86,12 @@ func (v levelling) answerDoubt(doubt *ledgerpb.Doubt) {
 		v.Restart != nil && v.Restart.DoneIn == 0 || l.rooted.bySerial.Get(tree.Serial) != nil || l.withholds(v.peer) {
 		return
 	}
+	used := l.lookUp(tree.Signers[0], tree.Id)
+	if doubt.KeptByCut && used != nil && slices.Contains(used.outcome.DroppedBy, v.Peer()) {
+		// Its parties have been told to put it right. With no proof, the holder names it as split too.
+		v.say(&ledgerpb.Levelling{Followed: &ledgerpb.Followed{Serial: tree.Serial, Proofs: [][]byte{nil}, AllHeard: true}})
+		return
+	}
 	answer, shown := &ledgerpb.Followed{Serial: tree.Serial}, l.shownCommits(tree.Serial)
 	for _, commit := range shown {
 		answer.Proofs = append(answer.Proofs, commit.Proof)

@@ -77,6 +77,7 @@ func (v levelling) restart() {
 	if !before.GetHeardAll() {
 		v.Restart.Acknowledged = before.GetAcknowledged()
 	}
+	v.noteHeard(before)
 	if v.l.has(rule.CutsNamed) {
 		v.Restart.Acknowledged = append(v.Restart.Acknowledged, v.Acknowledged())
 	}
@@ -87,7 +88,8 @@ func (v levelling) restart() {
 	v.Deposited, v.Forges = 0, false
 	standing := &ledgerpb.Standing{
 		SentEnds: v.sentLog.Ends, TakenEnds: v.takenLog.Ends, Fenced: v.Fenced, RetiredKeys: c.RetiredKeys,
-		HeardHeight: v.heardHeight(), Acknowledged: v.Restart.Acknowledged, Missed: v.OwnMissed, Deposit: v.Deposit,
+		HeardHeight: v.Restart.HeardHeight, HeardEpoch: v.Restart.HeardEpoch,
+		Acknowledged: v.Restart.Acknowledged, Missed: v.OwnMissed, Deposit: v.Deposit,
 	}
 	if v.l.has(rule.CutsNamed) {
 		standing.Cut = v.Cut

@@ -56,22 +56,22 @@ func (v levelling) lacksLost(commit *ledgerpb.Commit) bool {
 		v.l.store.Get(lostKey(commit.Serial)+v.Peer()) == nil
 }
 
-// mayLackToo names the peers that have had a cut, have not shown a lost commit, and cannot be sent it. Without its proof,
-// any of them may have taken part.
+// mayLackToo names the peers that may have lost a commit along with this ledger or since, and that it has no way to ask. Without
+// the proof, any of them may have taken part.
 func (l *Ledger) mayLackToo(key string, droppedBy []string) (names []string) {
 	lost := l.store.Get(lostSerialPrefix + key)
 	if lost == nil {
 		return nil
 	}
-	var participants []string
-	answered := slices.Clone(droppedBy)
+	var participants, showers []string
 	for _, commit := range l.shownCommits(decodeStored(lost, &ledgerpb.Commit{}).Serial) {
-		participants, answered = append(participants, request.LedgersOfProof(commit.Proof)...), append(answered, commit.by)
+		participants, showers = append(participants, request.LedgersOfProof(commit.Proof)...), append(showers, commit.by)
 	}
 	for _, p := range l.peers {
 		unlisted := slices.ContainsFunc(l.charter.Cut.Unlisted, func(period *wire.Unlisted) bool { return period.Peer == p.Peer() })
-		untold := participants == nil || slices.Contains(participants, p.Peer()) && (unlisted || !p.has(rule.LostCommitsSent))
-		if p.Cuts > 0 && untold && !slices.Contains(answered, p.Peer()) {
+		untold := (participants == nil || unlisted || !p.has(rule.LostCommitsSent)) && !slices.Contains(showers, p.Peer())
+		concerned := participants == nil || slices.Contains(participants, p.Peer())
+		if p.Cuts > 0 && concerned && (untold || len(p.Missed) > 0) && !slices.Contains(droppedBy, p.Peer()) {
 			names = append(names, p.Peer())
 		}
 	}

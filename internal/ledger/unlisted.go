@@ -90,17 +90,22 @@ func (l *Ledger) reconcile(peer string) {
 	}
 }
 
-// heardHeight is for a Standing.
-func (v levelling) heardHeight() *uint64 {
+// noteHeard gives a new Restart the peer's last block whose commits this ledger has had.
+func (v levelling) noteHeard(before *ledgerpb.Restart) {
+	r := v.Restart
 	if !v.l.has(rule.UnlistedDoubted) {
-		return nil
+		return
+	}
+	if before != nil && before.HeardHeight != nil && !before.HeardAll {
+		r.HeardHeight, r.HeardEpoch = before.HeardHeight, before.HeardEpoch
+		return
 	}
 	encoded := v.Fenced
 	if v.Latest != nil {
 		encoded = v.Latest.Header
 	}
 	header, _ := anchor.Decode(encoded) // This ledger has checked it.
-	return new(header.GetHeight())
+	r.HeardHeight, r.HeardEpoch = new(header.GetHeight()), header.GetEpoch()
 }
 
 // missed is nil unless the peer has lost commits of this ledger's whose records are gone.
@@ -110,7 +115,11 @@ func (v levelling) missed() *ledgerpb.Missed {
 	if untilMs == 0 || !theirs.OwnCut || theirs.HeardHeight == nil || v.Cuts == 0 {
 		return nil
 	}
-	return &ledgerpb.Missed{AfterHeight: *theirs.HeardHeight, LastHeight: v.l.chain.Height, UntilMs: untilMs}
+	heard, handovers := *theirs.HeardHeight, v.l.charter.Handovers
+	for _, handover := range handovers[min(theirs.HeardEpoch, uint64(len(handovers))):] { // A cut has heights used again.
+		heard = min(heard, decodeStored(handover.Header, &wire.Header{}).Height)
+	}
+	return &ledgerpb.Missed{AfterHeight: heard, LastHeight: v.l.chain.Height, UntilMs: untilMs}
 }
 
 // regainMissed takes back from the peer what this ledger's cut has lost of that. The heights after the cut are other blocks.

@@ -626,8 +626,9 @@ type Standing struct {
 	OwnCut   bool            `protobuf:"varint,5,opt,name=own_cut,json=ownCut,proto3" json:"own_cut,omitempty"`
 	Trusted  []string        `protobuf:"bytes,6,rep,name=trusted,proto3" json:"trusted,omitempty"`
 	Expelled []*ExpelledPeer `protobuf:"bytes,7,rep,name=expelled,proto3" json:"expelled,omitempty"`
-	// From format 6: the height of the last block that the sender has heard of from the receiver.
+	// From format 6: the height and epoch of the last block that the sender has heard of from the receiver.
 	HeardHeight *uint64 `protobuf:"varint,8,opt,name=heard_height,json=heardHeight,proto3,oneof" json:"heard_height,omitempty"`
+	HeardEpoch  uint64  `protobuf:"varint,13,opt,name=heard_epoch,json=heardEpoch,proto3" json:"heard_epoch,omitempty"`
 	// From format 6: as in the sender's Restart.
 	Acknowledged []uint64 `protobuf:"varint,9,rep,packed,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// From format 6: what the receiver has said that the sender missed.
@@ -721,6 +722,13 @@ func (x *Standing) GetExpelled() []*ExpelledPeer {
 func (x *Standing) GetHeardHeight() uint64 {
 	if x != nil && x.HeardHeight != nil {
 		return *x.HeardHeight
+	}
+	return 0
+}
+
+func (x *Standing) GetHeardEpoch() uint64 {
+	if x != nil {
+		return x.HeardEpoch
 	}
 	return 0
 }
@@ -898,7 +906,10 @@ type Restart struct {
 	// This ledger's operators have said since its cut that the peer has never registered it, and the peer has not been heard.
 	Stranger bool `protobuf:"varint,8,opt,name=stranger,proto3" json:"stranger,omitempty"`
 	// The peer's batches are meant for a rival of this ledger's cut.
-	ForRival      bool `protobuf:"varint,9,opt,name=for_rival,json=forRival,proto3" json:"for_rival,omitempty"`
+	ForRival bool `protobuf:"varint,9,opt,name=for_rival,json=forRival,proto3" json:"for_rival,omitempty"`
+	// As in this ledger's Standing. Hearing the peer's later blocks does not raise it until the peer's Done has come.
+	HeardHeight   *uint64 `protobuf:"varint,10,opt,name=heard_height,json=heardHeight,proto3,oneof" json:"heard_height,omitempty"`
+	HeardEpoch    uint64  `protobuf:"varint,11,opt,name=heard_epoch,json=heardEpoch,proto3" json:"heard_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,6 +1005,20 @@ func (x *Restart) GetForRival() bool {
 		return x.ForRival
 	}
 	return false
+}
+
+func (x *Restart) GetHeardHeight() uint64 {
+	if x != nil && x.HeardHeight != nil {
+		return *x.HeardHeight
+	}
+	return 0
+}
+
+func (x *Restart) GetHeardEpoch() uint64 {
+	if x != nil {
+		return x.HeardEpoch
+	}
+	return 0
 }
 
 // Missed is the blocks whose commits a peer has lost, and that it could not be told of since their records were gone.
@@ -1110,7 +1135,7 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
 	"\x06proofs\x18\x02 \x03(\fR\x06proofs\x12\x18\n" +
 	"\aunheard\x18\x03 \x03(\tR\aunheard\x12\x1b\n" +
-	"\tall_heard\x18\x04 \x01(\bR\ballHeard\"\xcc\x03\n" +
+	"\tall_heard\x18\x04 \x01(\bR\ballHeard\"\xed\x03\n" +
 	"\bStanding\x12\x1b\n" +
 	"\tsent_ends\x18\x01 \x03(\x04R\bsentEnds\x12\x1d\n" +
 	"\n" +
@@ -1120,7 +1145,9 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\aown_cut\x18\x05 \x01(\bR\x06ownCut\x12\x18\n" +
 	"\atrusted\x18\x06 \x03(\tR\atrusted\x12<\n" +
 	"\bexpelled\x18\a \x03(\v2 .calltree.ledger.v1.ExpelledPeerR\bexpelled\x12&\n" +
-	"\fheard_height\x18\b \x01(\x04H\x00R\vheardHeight\x88\x01\x01\x12\"\n" +
+	"\fheard_height\x18\b \x01(\x04H\x00R\vheardHeight\x88\x01\x01\x12\x1f\n" +
+	"\vheard_epoch\x18\r \x01(\x04R\n" +
+	"heardEpoch\x12\"\n" +
 	"\facknowledged\x18\t \x03(\x04R\facknowledged\x122\n" +
 	"\x06missed\x18\n" +
 	" \x03(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\x125\n" +
@@ -1135,7 +1162,7 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"unlistedMs\x12'\n" +
 	"\x0fsent_unfinished\x18\x02 \x01(\bR\x0esentUnfinished\x12\x1b\n" +
 	"\tforgot_ms\x18\x03 \x01(\x03R\bforgotMs\x122\n" +
-	"\x06missed\x18\x04 \x01(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\"\xc5\x02\n" +
+	"\x06missed\x18\x04 \x01(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\"\x9f\x03\n" +
 	"\aRestart\x12\x17\n" +
 	"\aown_cut\x18\x01 \x01(\bR\x06ownCut\x124\n" +
 	"\x06theirs\x18\x02 \x01(\v2\x1c.calltree.ledger.v1.StandingR\x06theirs\x12\x16\n" +
@@ -1145,8 +1172,13 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x0flast_unfinished\x18\x06 \x01(\x06H\x00R\x0elastUnfinished\x88\x01\x01\x12\"\n" +
 	"\facknowledged\x18\a \x03(\x04R\facknowledged\x12\x1a\n" +
 	"\bstranger\x18\b \x01(\bR\bstranger\x12\x1b\n" +
-	"\tfor_rival\x18\t \x01(\bR\bforRivalB\x12\n" +
-	"\x10_last_unfinished\"g\n" +
+	"\tfor_rival\x18\t \x01(\bR\bforRival\x12&\n" +
+	"\fheard_height\x18\n" +
+	" \x01(\x04H\x01R\vheardHeight\x88\x01\x01\x12\x1f\n" +
+	"\vheard_epoch\x18\v \x01(\x04R\n" +
+	"heardEpochB\x12\n" +
+	"\x10_last_unfinishedB\x0f\n" +
+	"\r_heard_height\"g\n" +
 	"\x06Missed\x12!\n" +
 	"\fafter_height\x18\x01 \x01(\x04R\vafterHeight\x12\x1f\n" +
 	"\vlast_height\x18\x02 \x01(\x04R\n" +

@@ -610,6 +610,11 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeardEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardEpoch))
+		i--
+		dAtA[i] = 0x68
+	}
 	if len(m.Cut) > 0 {
 		i -= len(m.Cut)
 		copy(dAtA[i:], m.Cut)
@@ -891,6 +896,16 @@ func (m *Restart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeardEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardEpoch))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.HeardHeight != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.HeardHeight))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.ForRival {
 		i--
@@ -1325,6 +1340,9 @@ func (m *Standing) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HeardEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeardEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1407,6 +1425,12 @@ func (m *Restart) SizeVT() (n int) {
 	}
 	if m.ForRival {
 		n += 2
+	}
+	if m.HeardHeight != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.HeardHeight))
+	}
+	if m.HeardEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeardEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3476,6 +3500,25 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				m.Cut = []byte{}
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardEpoch", wireType)
+			}
+			m.HeardEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeardEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4028,6 +4071,45 @@ func (m *Restart) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ForRival = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardHeight", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HeardHeight = &v
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardEpoch", wireType)
+			}
+			m.HeardEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeardEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

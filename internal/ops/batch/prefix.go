@@ -134,7 +134,8 @@ func (s Sender) leave(ctx context.Context, p Prefix, which string) (taken error)
 		if failure, ok := errors.AsType[*client.Error](r.Err); ok && failure.Code == client.CodeIDReused {
 			taken = p.used(forAnotherFile)
 		} else if ok && failure.Code == client.CodeTooOld {
-			taken = p.used("was used before the consortium was founded again")
+			taken = p.used("is too_old: its ledger takes no prefix while `health` says that it awaits `propose reconciled`. " +
+				"Otherwise it is from before the consortium was founded again")
 		} else if !errors.Is(r.Err, client.ErrRejected) {
 			return r.Err
 		}

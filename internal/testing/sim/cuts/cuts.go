@@ -5,7 +5,8 @@
 //
 // A ledger is cut back by any number of blocks, alone or with all the others, even while an earlier cut is being levelled. Its
 // old validators may run on, and be heard by whoever has not fenced them. Operators accept cuts late and in any order. They
-// also expel ledgers, let them back and register one that has joined later, in blocks that may then be lost.
+// also expel ledgers, let them back and register one that has joined later, in blocks that may then be lost. Hazards adds
+// ledgers of format 5, records that expire, rival cuts and settlements.
 package cuts
 
 import (
@@ -23,8 +24,8 @@ import (
 
 const (
 	tickMs = 50
-	// Deals begin and faults happen in the first stormTicks. All must have ended after lastTick.
-	stormTicks = 160
+	// shortStorm is how many ticks a storm with no hazards lasts. All must have ended after lastTick.
+	shortStorm = 160
 	lastTick   = 3000
 )
 
@@ -33,6 +34,12 @@ type Tally map[string]int
 
 type world struct {
 	*rand.Rand
+	Hazards
+	// Deals begin and faults happen in the first stormTicks.
+	stormTicks int
+	// abandoned is the root whose trees the others settle.
+	abandoned *node
+
 	tick  int
 	nodes []*node
 	deals []*deal
@@ -45,15 +52,21 @@ type world struct {
 
 // node is one ledger.
 type node struct {
-	name string
+	name      string
+	latecomer bool
 	*replica
 	// zombie is what its old validators run, if they were only cut off.
 	zombie *replica
 	// handovers is the longest chain that anyone has seen, and file its latest cut.
 	handovers []*wire.Certificate
 	file      *wire.Succession
+	// kept is how many blocks of its history that cut has kept, and rivals are the cuts that its next one must supersede.
+	kept   int
+	rivals []*wire.Certificate
 	// lossy says that it has had a cut which admits a loss.
 	lossy bool
+	// outdated says that another ledger was cut while this one was in format 5.
+	outdated bool
 	// ranOn says that its old validators have run on after a cut. Their blocks are lost too, if it opens without hearing a peer.
 	ranOn bool
 	// expelled has the ledgers that its operators have ever expelled, and the tick from which they let each back.
@@ -78,7 +91,7 @@ type block struct {
 }
 
 // Run simulates one seed.
-func Run(seed uint64) (Tally, error) { return run(seed, &world{}) }
+func Run(seed uint64, hazards Hazards) (Tally, error) { return run(seed, &world{Hazards: hazards}) }
 
 func run(seed uint64, w *world) (tally Tally, err error) {
 	w.Rand, w.tally = rand.New(rand.NewPCG(seed, 0)), Tally{}
@@ -90,15 +103,19 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 			err = fmt.Errorf("seed %d, tick %d: %w", seed, w.tick, err)
 		}
 	}()
+	if w.stormTicks = shortStorm; w.Hazards != (Hazards{}) {
+		w.stormTicks *= 2
+	}
 	w.found()
 	faults := map[int]func(){}
 	for range 1 + w.IntN(4) {
-		faults[10+w.IntN(stormTicks-10)] = pick(w, w.cutOne, w.cutOne, w.cutOne, w.cutAll)
+		faults[10+w.IntN(w.stormTicks-10)] = pick(w, w.cutOne, w.cutOne, w.cutOne, w.cutAll)
 	}
 	if len(w.nodes) > 2 && w.chance(50) {
 		w.strand(faults)
 	}
-	for ; w.tick < stormTicks; w.tick++ {
+	w.addHazards(faults)
+	for ; w.stormy(); w.tick++ {
 		if fault := faults[w.tick]; fault != nil {
 			fault()
 		}
@@ -132,10 +149,16 @@ func (w *world) found() {
 			Limits: &wire.Limits{StreamWindowBytes: window, BlockSteps: steps}, Seats: pick(w, 4, 7, 7, 10),
 			Latecomer: i == 2 && w.chance(40),
 		})
+		if w.OldFormats {
+			config.Ledgers[i].Format = oldFormat
+		}
+		if w.Expiry {
+			config.Ledgers[i].Limits.IdRetentionMs = retentionMs
+		}
 	}
-	for _, l := range must(testbed.New(config)) {
+	for i, l := range must(testbed.New(config)) {
 		n := &node{name: l.Name, replica: &replica{Ledger: l}, deaf: map[*node]int{}, expelled: map[*node]int{}}
-		w.nodes = append(w.nodes, n)
+		n.latecomer, w.nodes = config.Ledgers[i].Latecomer, append(w.nodes, n)
 		w.execute(n, n.replica, &wire.Payload{})
 	}
 }
@@ -147,7 +170,7 @@ func (w *world) finish() error {
 	return w.unfinished()
 }
 
-func (w *world) stormy() bool { return w.tick < stormTicks }
+func (w *world) stormy() bool { return w.tick < w.stormTicks }
 
 func (w *world) nowMs() int64 { return testbed.StartMs + int64(w.tick)*tickMs }
 
@@ -160,12 +183,27 @@ func (w *world) step() {
 			if r != nil && (w.chance(w.busy) || !w.stormy()) {
 				payload := &wire.Payload{Deliveries: w.deliveries(n, r), Calls: w.calls(n)}
 				if r == n.replica {
-					w.govern(n, payload)
+					w.lead(n, payload)
+				} else {
+					w.execute(n, r, payload)
 				}
-				w.execute(n, r, payload)
 			}
 		}
 	}
+}
+
+// lead makes a block of the ledger's present validators, with any proposal of their operators.
+func (w *world) lead(n *node, payload *wire.Payload) {
+	proposal := w.remedy(n)
+	if settlement := proposal.GetSettlement(); settlement != nil {
+		defer w.noteSettlement(n, settlement, n.Holds("", settlement.Root))
+	}
+	if proposal != nil {
+		payload.Decrees = [][]byte{n.Decree(proposal)}
+	} else {
+		w.govern(n, payload)
+	}
+	w.execute(n, n.replica, payload)
 }
 
 func (w *world) deliveries(n *node, r *replica) (deliveries []*wire.Delivery) {
@@ -197,7 +235,7 @@ func (w *world) execute(n *node, r *replica, payload *wire.Payload) {
 		w.tamper(result)
 	}
 	b := block{leaves: result.Leaves, handsOver: result.View.Unsealed != nil}
-	if w.stormy() || result.View.Cut.GetClosed() {
+	if w.stormy() || result.View.Cut.GetClosed() || n.rivals != nil {
 		b.after = r.Checkpoint()
 	}
 	r.history = append(r.history, b)
@@ -218,6 +256,10 @@ func (w *world) govern(n *node, payload *wire.Payload) {
 	peer := slices.IndexFunc(state.Peers, func(p *wire.PeerState) bool { return p.Ledger == other.name })
 	switch {
 	case other == n || !w.chance(40):
+	case n.hasRival(other):
+		w.tally["superseded rivals"]++
+		w.cut(n, 0, false)
+		*payload = wire.Payload{}
 	case peer < 0:
 		if w.tick > 20 && (w.chance(30) || !w.stormy()) {
 			w.tally["registrations after a cut"] += min(int(view.Cuts), 1)
@@ -227,6 +269,7 @@ func (w *world) govern(n *node, payload *wire.Payload) {
 		w.tally["whole cuts that a peer had gone past"]++
 		w.cut(n, 0, false)
 		*payload = wire.Payload{}
+	case w.shuns(other):
 	case state.Peers[peer].Cuts < other.View().Cuts && w.tick >= n.slowUntil:
 		propose(testbed.Acceptance(other.file))
 	case state.Peers[peer].Expelled && w.tick >= n.expelled[other]:
@@ -238,7 +281,7 @@ func (w *world) govern(n *node, payload *wire.Payload) {
 	case w.stormy() && w.IntN(200) == 0:
 		n.expelled[other] = w.tick + w.IntN(20)
 		propose(&wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: other.name}})
-	case w.stormy() && view.Rotation == nil && w.chance(2):
+	case w.stormy() && view.Rotation == nil && !w.Rivals && w.chance(2):
 		w.tally["rotations"]++
 		newcomer := testbed.Validator(fmt.Sprintf("newcomer-%d", w.tally["rotations"]))
 		propose(&wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: &wire.Rotation{Seat: w.Uint32N(4), Newcomer: newcomer}}})
@@ -254,7 +297,7 @@ func (w *world) strand(faults map[int]func()) {
 	}
 	faults[at] = func() { holder.deaf[root] = at + 10 }
 	faults[at+8] = func() {
-		told.slowUntil = stormTicks
+		told.slowUntil = w.stormTicks
 		w.cut(root, w.IntN(20), false)
 	}
 }
@@ -288,7 +331,7 @@ func (w *world) cut(n *node, lost int, whole bool) {
 		n.zombie, n.ranOn = &replica{Ledger: must(n.Twin())}, true
 		w.tally["old sets that ran on"]++
 	}
-	kept := max(len(n.history)-lost, 1)
+	kept, whole := max(len(n.history)-lost, 1), whole && n.rivals == nil
 	for n.history[kept-1].handsOver || n.history[kept-1].after.Saved == nil {
 		kept, whole = kept-1, false
 	}
@@ -303,9 +346,16 @@ func (w *world) cut(n *node, lost int, whole bool) {
 	if len(n.View().Handovers) < before {
 		w.tally["cuts that lost a handover or a cut"]++
 	}
-	n.file = must(n.Cut(n.history[kept-1].after, ledger.CutTerms{Next: next, Handovers: n.handovers, Whole: whole}))
+	terms := ledger.CutTerms{Next: next, Handovers: n.handovers, Whole: whole, Supersedes: n.rivals}
+	if w.Rivals {
+		terms.Nonce[0] = byte(w.tally["cuts"])
+	}
+	n.file, n.kept = must(n.Cut(n.history[kept-1].after, terms)), kept
 	n.handovers, n.history = n.file.Handovers, append(n.history, block{after: n.Checkpoint()})
 	w.tally["cuts"]++
+	for _, other := range w.nodes {
+		other.outdated = other.outdated || other.View().Format == oldFormat
+	}
 }
 
 func (w *world) chance(percent int) bool { return w.IntN(100) < percent }

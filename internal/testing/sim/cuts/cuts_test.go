@@ -11,14 +11,52 @@ import (
 
 var (
 	first = flag.Uint64("seed", 0, "the first seed")
-	seeds = flag.Uint64("seeds", 60, "how many seeds to run")
+	seeds = flag.Uint64("seeds", 60, "how many seeds to run with no hazards, and again with some")
 )
 
 func TestEveryDealIsWholeOrNamedAsSplit(t *testing.T) {
 	t.Parallel()
+	search(t, *seeds, Hazards{},
+		"whole deals", "lost deals", "splits at the root", "splits at a participant", "split deals with several parts that stand",
+		"cuts of every ledger at once", "cuts that lost a handover or a cut", "old sets that ran on",
+		"whole cuts that a peer had gone past", "peers expelled in order to open", "registrations after a cut")
+}
+
+func TestEveryDealIsWholeOrNamedAsSplitAmongHazards(t *testing.T) {
+	t.Parallel()
+	for name, world := range map[string]struct {
+		Hazards
+		reaches []string
+	}{
+		"formats":     {Hazards{OldFormats: true}, []string{"switches after a peer's cut"}},
+		"expiry":      {Hazards{Expiry: true}, []string{"reconciled periods"}},
+		"rivals":      {Hazards{Rivals: true}, []string{"superseded rivals"}},
+		"settlements": {Hazards{Settlements: true}, []string{"fences", "guesses", "settled commits"}},
+		"together":    {Hazards{Expiry: true, Rivals: true, Settlements: true}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			search(t, max(*seeds/5, 1), world.Hazards, world.reaches...)
+		})
+	}
+}
+
+func TestSeedsThatHaveFoundBugs(t *testing.T) {
+	t.Parallel()
+	for seed, hazards := range map[uint64]Hazards{
+		19: {Expiry: true}, 200116: {Expiry: true}, 200217: {Expiry: true}, 200302: {Expiry: true, Rivals: true, Settlements: true},
+	} {
+		if _, err := Run(seed, hazards); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// search runs some seeds, which must between them reach some cases.
+func search(t *testing.T, count uint64, hazards Hazards, reaches ...string) {
 	total := Tally{}
-	for seed := *first; seed < *first+*seeds; seed++ {
-		tally, err := Run(seed)
+	for seed := *first; seed < *first+count; seed++ {
+		tally, err := Run(seed, hazards)
 		if err != nil {
 			t.Error(err)
 		}
@@ -27,11 +65,7 @@ func TestEveryDealIsWholeOrNamedAsSplit(t *testing.T) {
 		}
 	}
 	t.Log(total)
-	for _, what := range []string{
-		"whole deals", "lost deals", "splits at the root", "splits at a participant", "split deals with several parts that stand",
-		"cuts of every ledger at once", "cuts that lost a handover or a cut", "old sets that ran on",
-		"whole cuts that a peer had gone past", "peers expelled in order to open", "registrations after a cut",
-	} {
+	for _, what := range reaches {
 		if total[what] == 0 && *seeds >= 60 {
 			t.Errorf("no seed had %s", what)
 		}

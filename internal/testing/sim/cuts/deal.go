@@ -24,6 +24,8 @@ type deal struct {
 	attempt  uint32
 	sendAt   int
 	answered bool
+	// guessed says that some ledger's operators have aborted an attempt of it.
+	guessed bool
 }
 
 // part is one segment of a deal. The first is the root's.
@@ -68,12 +70,21 @@ func (w *world) addSale(ledgers ...*node) {
 func (p *part) method() string { return p.at.name + "/" + contractName + ".run" }
 func (p *part) args() []byte   { return strconv.AppendQuote(nil, p.name) }
 
+func (p *part) runs(state map[string]string) string { return state[contractName+"/runs/"+p.name] }
+
+func (w *world) deal(id string) *deal { return w.deals[must(strconv.Atoi(id))] }
+
 func (w *world) calls(n *node) (calls [][]byte) {
+	var deadlineMs uint32
+	if w.Settlements { // No guess is made before a tree's lease has lapsed.
+		deadlineMs = 1500
+	}
 	for _, d := range w.deals {
 		if root := d.parts[0]; root.at == n && (!d.answered && w.tick >= d.sendAt || d.answered && w.chance(1)) {
 			d.attempt, d.sendAt = d.attempt+1, w.tick+20
 			calls = append(calls, testbed.SignCall(&wire.Call{
 				Method: root.method(), Args: root.args(), Signers: []string{submitter}, Id: d.id, ExpiresMs: testbed.StartMs + 3_600_000,
+				DeadlineMs: deadlineMs,
 			}, d.attempt))
 		}
 	}
@@ -84,7 +95,7 @@ func (w *world) calls(n *node) (calls [][]byte) {
 func (w *world) hear(result *ledger.Result) {
 	for _, leaf := range result.Leaves {
 		if o := leaf.GetOutcome(); o != nil && o.Status != wire.Status_STATUS_REFUSED && o.Status != wire.Status_STATUS_TOO_OLD {
-			w.deals[must(strconv.Atoi(o.Id))].answered = true
+			w.deal(o.Id).answered = true
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 
@@ -59,11 +60,33 @@ func (w *world) judge() error {
 		}
 	}
 	for _, d := range w.deals {
+		if w.Expiry || w.OldFormats { // Where records or proofs are gone, only the root's outcome names a ledger.
+			outcome := w.lookUp(d)
+			if len(outcome.DroppedBy) > 0 {
+				split[d.id] = append(split[d.id], d.parts[0].at)
+			}
+			droppers[d.id] = slices.Concat(droppers[d.id], outcome.DroppedBy, outcome.Standing.GetDroppedBy())
+		}
 		if err := w.judgeDeal(d, states, split[d.id], droppers[d.id], committed[d.id]); err != nil {
 			return fmt.Errorf("deal %s: %w", d.id, err)
 		}
 	}
 	return nil
+}
+
+func (w *world) lookUp(d *deal) *wire.Outcome {
+	root := d.parts[0].at
+	query := &wire.Query{Ledger: root.name, Signer: submitter, ExpiresMs: w.nowMs() + 60_000}
+	query.Calls = []*wire.CallRef{{Submitter: submitter, Id: d.id}}
+	for range 1000 { // It may have to wait its turn.
+		payload := &wire.Payload{Queries: [][]byte{testbed.SignQuery(query)}, Readings: root.Readings(w.nowMs())}
+		for _, leaf := range must(root.Execute(payload)).Leaves {
+			if outcomes := leaf.GetAnswer().GetOutcomes(); len(outcomes) > 0 {
+				return outcomes[0]
+			}
+		}
+	}
+	panic(root.name + " answers no query")
 }
 
 func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []*node, droppers []string, committed bool) error {
@@ -73,11 +96,15 @@ func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []
 	disowns := func(holder *node) bool {
 		return slices.ContainsFunc(d.parts[1:], func(p *part) bool { return holder.expelled[p.at] > 0 && p.at != d.parts[0].at })
 	}
+	// One in format 5 aborts on the word of a root that has expelled a participant, or has lost its registration.
+	misled := func(holder *node) bool {
+		return holder.outdated && (disowns(d.parts[0].at) || slices.ContainsFunc(d.parts, func(p *part) bool { return p.at.latecomer }))
+	}
 	traces, onHealthy := map[*part]trace{}, map[bool]bool{}
 	var where, unnamed []string
 	again := false
 	for _, p := range d.parts {
-		runs := states[p.at][contractName+"/runs/"+p.name]
+		runs := p.runs(states[p.at])
 		if where, again = append(where, p.at.name+":"+runs), again || runs != "" && runs != "1"; runs != "" {
 			var t trace
 			must(0, json.Unmarshal([]byte(states[p.at][contractName+"/trace/"+p.name]), &t))
@@ -86,7 +113,8 @@ func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []
 		if runs == "" && !slices.Contains(droppers, p.at.name) {
 			unnamed = append(unnamed, p.at.name)
 		}
-		if !p.at.hasLost() && (runs != "" || !disowns(p.at)) {
+		overruled := d.guessed && p.at == d.parts[0].at // A guess may differ from the root, but from no other ledger.
+		if !p.at.hasLost() && !overruled && (runs != "" || !disowns(p.at) && !misled(p.at)) {
 			onHealthy[runs != ""] = true
 		}
 	}
@@ -108,7 +136,7 @@ func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []
 		return fmt.Errorf("it is split, and nobody has said so: %v", where)
 	case len(traces) > 0 && len(unnamed) > 0:
 		return fmt.Errorf("nobody has said that %v lack it: %v", unnamed, where)
-	case named && (whole && !outdated || !lossy):
+	case named && (whole && !outdated || !lossy && !d.guessed):
 		return fmt.Errorf("it is named as split, though nothing of it was lost: %v", where)
 	case whole && !committed:
 		return fmt.Errorf("it has committed, and its root does not say so: %v", where)

@@ -1,0 +1,90 @@
+package ledger_test
+
+import (
+	"fmt"
+	"testing"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/testing/knownbug"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+// journal/limits-of-a-cut.md says why each of these fails.
+
+// check fails unless a ledger has the key k just if it should.
+func (w cutWorld) check(name string, want bool) error {
+	if _, got := w.ledger(name).State()["s/k"]; got != want {
+		return fmt.Errorf("%s has the write: %t", name, got)
+	}
+	return nil
+}
+
+func TestNoIDThatAPeerDroppedInFormatFiveRunsAgain(t *testing.T) {
+	w := newCutWorldOfFormatFive(t, &wire.Limits{IdRetentionMs: 1000})
+	kept, sale := w.ledger("a").Checkpoint(), w.call("sale", "a", "put k 1 call c [ put k 1 ]")
+	w.submit(sale)
+	w.run()
+	w.outliveRecords()
+	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
+	w.enact("a", reconciled("c"))
+	w.expect(map[string]bool{"a": false, "c": true}, "k")
+	w.submit(sale)
+	w.run()
+	knownbug.Expect(t, w.check("a", false), "a has the write: true")
+}
+
+func TestARootAppliesALostDecisionThatAPeerProves(t *testing.T) {
+	w := newCutWorld(t, nil)
+	kept := w.ledger("a").Checkpoint()
+	w.submit(w.call("sale", "a", "put k 1 call c [ put k 1 ]"))
+	w.run()
+	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
+	w.wantSaleDroppedBy("a")
+	knownbug.Expect(t, w.check("a", true), "a has the write: false")
+}
+
+func TestAHolderFollowsAParticipantThatItHasExpelled(t *testing.T) {
+	w := newCutWorld(t, nil)
+	kept := w.ledger("a").Checkpoint()
+	w.sell("c")
+	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "d")
+	w.enact("a", expulsion("c"))
+	w.enact("b", expulsion("c"))
+	w.linger()
+	w.expect(map[string]bool{"c": true}, "k")
+	knownbug.Expect(t, w.check("b", true), "b has the write: false")
+}
+
+func TestACutUndoesNoWithdrawal(t *testing.T) {
+	w := newCutWorld(t, nil)
+	kept, draft := w.ledger("a").Checkpoint(), w.joint("sale", "put k 1")
+	w.answerTo(w.inboxQuery("bob", withdrawing(draft)))
+	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
+	w.submit(draft)
+	knownbug.Expect(t, w.check("a", false), "a has the write: true")
+}
+
+func TestAFaultyPeerBarsNoKey(t *testing.T) {
+	w := newCutWorld(t, nil)
+	lie := &ledgerpb.Standing{RetiredKeys: [][]byte{testbed.KeyOf("alice")}}
+	w.cutBesideLiar(w.ledger("a").Checkpoint(), &ledgerpb.Levelling{Standing: lie})
+	if w.submit(w.call("x", "a", "put k 1")); w.ledger("a").View().Cut.Closed {
+		t.Fatal("a has not opened")
+	}
+	knownbug.Expect(t, w.check("a", true), "a has the write: false")
+}
+
+func TestANewLedgerRefusesAFounderThatTheOthersHaveExpelled(t *testing.T) {
+	w := cutWorld{newWorld(t, "", nil)}
+	w.run()
+	for _, name := range []string{"a", "b", "c"} {
+		w.enact(name, expulsion("d"))
+	}
+	w.letIn("d", "e")
+	w.run()
+	w.submit(w.call("x", "d", "call e [ put k 1 ]"))
+	w.run()
+	knownbug.Expect(t, w.check("e", false), "e has the write: true")
+}

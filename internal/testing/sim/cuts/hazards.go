@@ -1,0 +1,88 @@
+package cuts
+
+import (
+	"bytes"
+	"slices"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+// Hazards are what a world has besides cuts. With any of them, its storm lasts longer and its cuts go further back.
+type Hazards struct {
+	// OldFormats begins every ledger in format 5. Each switches when it likes, or by a cut, or at the very end.
+	OldFormats bool
+	// Expiry has records go within seconds.
+	Expiry bool
+	// Rivals has ledgers enter a second cut of the same epoch, and supersede the first once a peer has accepted that.
+	Rivals bool
+	// Settlements has all the other ledgers expel a root, and end its trees by proposals.
+	Settlements bool
+}
+
+const (
+	oldFormat   = 5
+	retentionMs = 500
+)
+
+func (w *world) addHazards(faults map[int]func()) {
+	if w.Hazards == (Hazards{}) {
+		return
+	}
+	faults[w.stormTicks/2+w.IntN(w.stormTicks/2)] = func() { w.cut(pick(w, w.nodes...), w.IntN(200), false) }
+	if w.Rivals {
+		n, at := pick(w, w.nodes...), 10+w.IntN(w.stormTicks-70)
+		faults[at] = func() { w.cut(n, w.IntN(8), false) }
+		faults[at+1+w.IntN(50)] = func() { w.cutAgain(n) }
+	}
+	if w.Settlements {
+		w.abandon(faults)
+	}
+}
+
+// cutAgain loses a ledger's latest cut with all that followed it, and has its operators draft another from the same state.
+func (w *world) cutAgain(n *node) {
+	if last := len(n.handovers) - 1; last >= 0 {
+		w.tally["rival cuts"]++
+		first := n.file.Handovers[last]
+		n.handovers = slices.Clip(n.handovers[:last])
+		w.cut(n, len(n.history)-n.kept, false)
+		n.rivals = append(n.rivals, first)
+	}
+}
+
+// hasRival reports whether a peer has accepted another cut than the ledger has entered.
+func (n *node) hasRival(at *node) bool {
+	peer := at.peer(n)
+	return peer != nil && peer.Cuts == n.View().Cuts && !bytes.Equal(peer.Cut, n.View().CutDigest)
+}
+
+// peer is nil for a ledger that is not registered.
+func (n *node) peer(other *node) *wire.PeerState {
+	for _, peer := range n.Inspect().Peers {
+		if peer.Ledger == other.name {
+			return peer
+		}
+	}
+	return nil
+}
+
+// remedy returns what a ledger's operators propose about the hazards, or nil.
+func (w *world) remedy(n *node) *wire.Proposal {
+	if w.Hazards == (Hazards{}) || !w.chance(30) {
+		return nil
+	}
+	for _, period := range n.Inspect().Cut.GetUnlisted() {
+		if period.Unreconciled && !period.Unheard {
+			w.tally["reconciled periods"]++
+			return &wire.Proposal{Change: &wire.Proposal_Reconciled{Reconciled: period.Peer}}
+		}
+	}
+	if n.View().Format < limits.Format && (w.IntN(150) == 0 || w.tick > w.stormTicks+200) {
+		w.tally["switches after a peer's cut"] += min(w.tally["cuts"], 1)
+		n.Format = limits.Format
+		return testbed.UpgradeProposal()
+	}
+	return w.settlement(n)
+}
