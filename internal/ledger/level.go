@@ -259,7 +259,7 @@ func (v levelling) hearStanding(theirs *ledgerpb.Standing) {
 	}
 	v.Restart.Theirs = &ledgerpb.Standing{
 		SentEnds: theirs.SentEnds, TakenEnds: theirs.TakenEnds, OwnCut: theirs.OwnCut, HeardHeight: theirs.HeardHeight,
-		Acknowledged: theirs.Acknowledged[:min(len(theirs.Acknowledged), 2*limits.Cuts)],
+		HeardEpoch: theirs.HeardEpoch, Acknowledged: theirs.Acknowledged[:min(len(theirs.Acknowledged), 2*limits.Cuts)],
 	}
 	if v.Restart.OwnCut {
 		v.l.checkFenced(v.peer, theirs.Fenced)

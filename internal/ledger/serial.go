@@ -10,8 +10,8 @@ import (
 )
 
 // After a cut, a root keeps as committed every id that a peer shows it. A faulty peer must not use up other ids that way. So the
-// last bits of a serial are a tag: a keyed hash of the other bits, the submitter and the id. The key is older than the lost blocks,
-// and the serial comes back from a peer of any format, by any route.
+// last bits of a serial are a tag: a keyed hash of the other bits, the submitter and the id. The key is older than the lost
+// blocks, and the serial comes back from a peer of any format, by any route.
 //
 // The tag is short, since the other bits must tell an id's attempts apart. That is enough, because a peer gets only one guess.
 //

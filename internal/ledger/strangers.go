@@ -8,7 +8,7 @@ import (
 )
 
 // A ledger that joins later knows every founder, though a founder need never register it. Such a stranger can neither accept its
-// cut nor answer it. After a cut, the ledger cannot tell a stranger from a founder that greeted it in a lost block and is now down.
+// cut nor answer it. After a cut, the ledger cannot tell a stranger from a founder that greeted it in a lost block and is down.
 // So its operators say which it is, by a proposal that `propose cut` drafts from the founder's own state.
 //
 // The stranger is not expelled, and the two get level as usual if it registers the ledger after all.

@@ -8,7 +8,7 @@ var (
 
 // WithdrawalNoted is a closed ledger's answer to a withdrawal.
 var WithdrawalNoted = define("withdrawal_noted",
-	"ledger %s will not run the call, but is closed after a cut: ask again once it is open, since a lost block may have committed it")
+	"ledger %s will not run the call, but is closed after a cut: ask again once it is open, as a lost block may have committed it")
 
 // Why a cut was not accepted.
 var (

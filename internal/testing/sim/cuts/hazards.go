@@ -79,7 +79,7 @@ func (w *world) remedy(n *node) *wire.Proposal {
 			return &wire.Proposal{Change: &wire.Proposal_Reconciled{Reconciled: period.Peer}}
 		}
 	}
-	if n.View().Format < limits.Format && (w.IntN(150) == 0 || w.tick > w.stormTicks+200) {
+	if n.View().Format < limits.Format && (w.IntN(150) == 0 || w.tick > w.stormTicks+60) {
 		w.tally["switches after a peer's cut"] += min(w.tally["cuts"], 1)
 		n.Format = limits.Format
 		return testbed.UpgradeProposal()

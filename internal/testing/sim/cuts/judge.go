@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
@@ -17,12 +18,15 @@ func (w *world) unfinished() error {
 		if state.Cut.GetClosed() {
 			return fmt.Errorf("%s is still closed: %v", n.name, state.Cut)
 		}
+		if state.Format < limits.Format {
+			return fmt.Errorf("%s has not switched", n.name)
+		}
 		if len(state.Peers) < len(w.nodes)-1 {
 			return fmt.Errorf("%s has not registered every ledger", n.name)
 		}
 		for i, p := range state.Peers {
 			other := w.nodes[slices.IndexFunc(w.nodes, func(other *node) bool { return other.name == p.Ledger })]
-			if p.Levelling || p.Expelled || p.Cuts < other.View().Cuts {
+			if p.Levelling || p.Expelled || p.Cuts < other.View().Cuts || p.Format == oldFormat {
 				return fmt.Errorf("%s is not level with its peer: %v", n.name, state.Peers[i])
 			}
 		}

@@ -8,7 +8,7 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// abandon has the other ledgers stop hearing a root in the middle of some deals, each at its own time, and give it up for a while.
+// abandon has the others stop hearing a root in the middle of some deals, each at its own time, and give it up for a while.
 func (w *world) abandon(faults map[int]func()) {
 	root, at := pick(w, w.nodes...), 20+w.IntN(60)
 	others := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == root })
