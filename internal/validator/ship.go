@@ -60,7 +60,7 @@ func (r *replica) newShipping(view *ledger.View) shipping {
 		Shelf: r.shelf(), Key: r.Keys.Node, Store: r.store, Archive: r.archive, Cold: r.LocalHistoryBytes > 0,
 		Handovers: func() []*wire.Certificate { return r.driver.View().Handovers },
 		Entitled:  func() bool { return r.driver.Seat() >= 0 || r.driver.View().IsObserver(r.self[:]) },
-		Crowding:  r.driver.Crowding, Failed: r.metrics.backupFailures.Inc, Log: r.Log, Contracts: contracts, Cut: view.CutDigest,
+		Crowding:  r.driver.Crowding, Failed: r.metrics.backupFailures.Inc, Log: r.Log, Contracts: contracts, Founding: r.founding(),
 		Found: func(last *wire.Certificate) { r.shipped.add(r.self, last) },
 	}, shipment.Point{Epoch: view.Validators.GetEpoch(), Height: view.Height})}
 }

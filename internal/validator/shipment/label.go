@@ -21,6 +21,8 @@ type Label struct {
 	keys
 	// since is where the shelf ended when it got those keys. The checkpoints and the log up to there may need others.
 	since Point
+	// line tells its ledger from a rival.
+	line line
 	// renewBelow is zero, unless segments of history that begin below it may need another backup key, or any that were taken over.
 	renewBelow uint64
 	// checkpoint is the last one that was shipped with those keys, or zero. Its objects took checkpointBytes.
@@ -32,13 +34,13 @@ type Label struct {
 type keys struct{ backup, shipper uint64 }
 
 const (
-	labelName = labelDir + "/%012d-%016x-%016x-%016x-%d-%d-%d-%d-%d-%d-%d-%d-%d-%d"
-	labelScan = labelDir + "/%d-%x-%x-%x-%d-%d-%d-%d-%d-%d-%d-%d-%d-%d"
+	labelName = labelDir + "/%012d-%016x-%016x-%016x-%d-%016x-%d-%d-%d-%d-%d-%d-%d-%d-%d-%d"
+	labelScan = labelDir + "/%d-%x-%x-%x-%d-%x-%d-%d-%d-%d-%d-%d-%d-%d-%d-%d"
 )
 
 func (l *Label) fields() []any {
 	return []any{
-		&l.serial, &l.shelf, &l.backup, &l.shipper, &l.since.Epoch, &l.since.Height, &l.renewBelow,
+		&l.serial, &l.shelf, &l.backup, &l.shipper, &l.line.epoch, &l.line.handover, &l.since.Epoch, &l.since.Height, &l.renewBelow,
 		&l.checkpoint.Epoch, &l.checkpoint.Height, &l.checkpointBytes, &l.HistoryFrom,
 		&l.Floors.Forgotten, &l.Floors.Own, &l.Floors.Common,
 	}

@@ -1,7 +1,6 @@
 package shipment
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -101,8 +100,7 @@ func (s *Shipper) proofreadCompressed(ctx context.Context, name string) (read in
 
 func (s *Shipper) proofreadSegment(ctx context.Context, span Span) (read int, err error) {
 	contents, err := s.Shelf.get(ctx, span.name(historyDir))
-	_, end := archive.Prefix(contents, span.First, span.End)
-	if end == span.End && !s.isOfRival(span, contents) || errors.Is(err, fs.ErrNotExist) {
+	if _, end := archive.Prefix(contents, span.First, span.End); end == span.End || errors.Is(err, fs.ErrNotExist) {
 		delete(s.proof.rotten, span)
 		return len(contents), nil
 	} else if err != nil && !isUnreadable(err) {
@@ -118,20 +116,4 @@ func (s *Shipper) proofreadSegment(ctx context.Context, span Span) (read int, er
 	}
 	_ = s.Archive.Read(span.First, func(*nodepb.Archived) bool { return false }) // A cold archive mends what fails a reader.
 	return len(contents), nil
-}
-
-// isOfRival reports whether the last block that counts of a segment follows another cut than the archive's block at that height.
-func (s *Shipper) isOfRival(span Span, contents []byte) (rival bool) {
-	kept := EpochsOf(s.Handovers()).Kept(span)
-	if s.Cut == nil || kept.End <= kept.First || span.Epoch > uint64(len(s.Handovers())) {
-		return false
-	}
-	if blocks := archive.Unpack(contents, span.First); uint64(len(blocks)) >= kept.End-kept.First {
-		theirs := blocks[kept.End-kept.First-1].GetCertificate().GetHeader()
-		_ = s.Archive.ReadLocal(kept.End-1, func(own *nodepb.Archived) bool { // Without that block, nothing speaks against it.
-			rival = !bytes.Equal(cutBefore(theirs), cutBefore(own.GetCertificate().GetHeader()))
-			return false
-		})
-	}
-	return rival
 }

@@ -1,8 +1,6 @@
 package shipment
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -10,7 +8,6 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/validator/archive"
-	"harbourline.example/calltree/wire"
 )
 
 func TestRottenBytesAreFoundAndReplaced(t *testing.T) {
@@ -65,33 +62,6 @@ func TestALossThatItsOperatorHasAcceptedIsNoLongerReported(t *testing.T) {
 			b.holed.since = b.holed.since.Add(-time.Hour)
 			if l := b.label(); b.Status().Warning != "" || l.HistoryFrom != lost.End || l.Floors.Forgotten != lost.End {
 				t.Errorf("without %+v, it says %+v, and has the label %+v", lost, b.Status(), l)
-			}
-		}
-	}
-}
-
-func TestWhatWasShippedAfterARivalCutIsReplaced(t *testing.T) {
-	var first *bench
-	for n := range byte(2) {
-		b := newBench(t)
-		first = cmp.Or(first, b)
-		b.root, b.payloadBytes, b.Cut, b.Found = first.root, 10, bytes.Repeat([]byte{n}, 32), func(*wire.Certificate) {}
-		for range 2 + n {
-			b.restart()
-			b.grow(2)
-			b.check(errors.Join(b.shipLog(t.Context()), b.shipTheRest(t.Context())))
-			if b != first && b.height <= first.height && b.Status().Height != 0 {
-				t.Fatal("it takes the rival's backup for its own")
-			}
-		}
-		b.settle()
-		for range 4 {
-			b.proofread(t.Context(), b.proof.readAt)
-		}
-		for _, span := range must(b.Shelf.List(t.Context())).History {
-			block := archive.Unpack(must(b.Shelf.Segment(t.Context(), span)), span.First)[0]
-			if !bytes.Equal(cutBefore(block.Certificate.Header), b.Cut) {
-				t.Errorf("the history %v is the rival's", span)
 			}
 		}
 	}

@@ -39,8 +39,8 @@ type Config struct {
 	Entitled  func() bool
 	// Contracts names the versions that this binary has. It may be unable to execute the log that a binary with others has shipped.
 	Contracts []string
-	// Cut is the digest of the ledger's latest cut, or nil.
-	Cut []byte
+	// Founding is the digest of a later ledger's own genesis, or nil.
+	Founding []byte
 	// Cold says that the archive reads its old history from the storage, where other shelves may have a part of it.
 	Cold bool
 	// Crowding is long while the machine is short of CPU.

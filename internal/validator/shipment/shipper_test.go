@@ -63,9 +63,6 @@ func (b *bench) check(err error) {
 // grow makes some blocks, and saves a checkpoint after them.
 func (b *bench) grow(blocks int) {
 	payload, certificate := make([]byte, b.payloadBytes), &wire.Certificate{Header: []byte("header")}
-	if b.Cut != nil {
-		certificate.Header = must(proto.Marshal(&wire.Header{Cuts: 1, StateDigest: slices.Concat(make([]byte, 32), b.Cut, []byte{6})}))
-	}
 	for range blocks {
 		b.height++
 		b.check(b.Archive.Append(&nodepb.Archived{Height: b.height, Certificate: certificate}))

@@ -48,7 +48,7 @@ func (s *Shipper) survey(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.judge()
-	if errors.Is(err, errUnmounted) {
+	if errors.Is(err, errUnmounted) || errors.Is(err, errRival) {
 		s.contents, s.reach = nil, Point{}
 	}
 	if err != nil {
@@ -78,6 +78,9 @@ func (s *Shipper) listAndLabel(ctx context.Context) (*Contents, error) {
 		return nil, err
 	}
 	label, isNew := found.Label, found.Label.shelf == 0
+	if label.line, err = s.presentLine(found); err != nil {
+		return nil, fmt.Errorf("%s in %s: %w", s.Shelf.Dir, s.Shelf.Storage, err)
+	}
 	if isNew {
 		label.shelf = 1 + rand.Uint64N(math.MaxUint64)
 	}

@@ -1,0 +1,42 @@
+package shipment
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/wire"
+)
+
+// Rival cuts begin epochs of one number, so the objects that follow one have the names of those that follow the other. A shipper
+// would take the rival's for its own, and leave its own out. Nor may it replace them, since they may be the last copy of blocks
+// that were confirmed. So the label names the last handover, and a ledger with another in that place ships nothing to the shelf.
+// The genesis stands for the handover of the first epoch, since two foundings of a ledger are rivals too.
+
+var errRival = errors.New("its folder in storage has the backup of a rival cut, or of another founding. Move that folder, " +
+	"which its log names, out of the storage, and keep it")
+
+// line is an epoch, with a short hash of what began it.
+type line struct{ epoch, handover uint64 }
+
+func (s *Shipper) lineOf(handovers []*wire.Certificate) line {
+	began := s.Founding
+	if len(handovers) > 0 {
+		began = handovers[len(handovers)-1].GetHeader()
+	}
+	hash := identity.Hash("calltree/shipped line", began)
+	return line{uint64(len(handovers)), binary.BigEndian.Uint64(hash[:])}
+}
+
+// presentLine returns the line for a shelf's label. A validator that has yet to come so far leaves it as it is.
+func (s *Shipper) presentLine(found *Contents) (line, error) {
+	noted, handovers := found.Label.line, s.Handovers()
+	switch {
+	case noted == line{} || found.End() == Point{}:
+	case uint64(len(handovers)) < noted.epoch:
+		return noted, nil
+	case s.lineOf(handovers[:noted.epoch]) != noted:
+		return noted, errRival
+	}
+	return s.lineOf(handovers), nil
+}

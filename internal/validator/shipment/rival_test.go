@@ -1,0 +1,58 @@
+package shipment
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/wire"
+)
+
+func TestTheBackupOfARivalCutIsNeitherCountedNorTouched(t *testing.T) {
+	b := newLightBench(t)
+	// The epochs end beyond the bench's blocks, so rivals differ in nothing that a name shows.
+	enter := func(nonces ...int64) {
+		var handovers []*wire.Certificate
+		for _, nonce := range nonces {
+			handovers = append(handovers, &wire.Certificate{Header: must(proto.Marshal(&wire.Header{Height: 1000, TimeMs: nonce}))})
+		}
+		b.Handovers = func() []*wire.Certificate { return handovers }
+		b.restart()
+	}
+	for _, sound := range [][]int64{{1}, {1, 2}, {1}, {}} {
+		enter(sound...)
+		b.settle()
+	}
+	before := b.files("*/*")
+	for _, rival := range [][]int64{{1, 3}, {1, 3, 4}} {
+		enter(rival...)
+		b.grow(1)
+		err := errors.Join(b.shipLog(t.Context()), b.shipTheRest(t.Context()))
+		b.note(&b.failures[0], err)
+		status := b.Status()
+		if status.Height > 0 || !strings.Contains(status.Warning, "rival") || b.Covers(1, 2) || !slices.Equal(b.files("*/*"), before) {
+			t.Fatalf("after the handovers %v, it says %+v: %v", rival, status, err)
+		}
+	}
+	b.check(os.Rename(b.files("")[0], filepath.Join(t.TempDir(), "rival")))
+	b.note(&b.failures[0], b.shipLog(t.Context()))
+	b.settle()
+}
+
+func TestAShelfIsOfOneFoundingOnceItHasABlock(t *testing.T) {
+	b := newBench(t)
+	b.payloadBytes, b.Founding = 10, []byte("mistaken")
+	b.check(b.survey(t.Context()))
+	b.Founding = []byte("trial")
+	b.restart()
+	b.settle()
+	b.Founding = []byte("real")
+	if err := b.survey(t.Context()); !errors.Is(err, errRival) || b.Status().Height > 0 {
+		t.Errorf("it says %+v: %v", b.Status(), err)
+	}
+}

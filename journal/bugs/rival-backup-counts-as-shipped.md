@@ -1,0 +1,17 @@
+# A shipper took a rival cut's backup for its own
+
+**Found by** a tester of e06120f6, as a lead.
+
+**How it showed.** A ledger entered a cut and shipped its backup. It was lost again, and entered a rival while that storage was down. When the storage returned, `health` had no warning,
+yet after a clean stop `recover` could not bring the ledger back.
+
+**Cause.** Objects are named by epoch and height, which rivals share. The shipper found those names taken, and left its own blocks and history out.
+
+**Fix.** The label has a hash of the last handover, or of the genesis. A shipper whose ledger has another in that place counts nothing, ships nothing, and says what to do.
+
+A first fix read the shelf back and replaced what followed the rival. That did nothing with only a public key, left the ledger without a backup until it passed the rival's height,
+and destroyed what may be the last copy of the rival's confirmed blocks.
+
+**Cost.** Such a validator has no backup until its operator moves the rival's away. Each handover writes one more label. A shelf with no label is taken for the ledger's own.
+
+**Tests.** `TestTheBackupOfARivalCutIsNeitherCountedNorTouched` and `tools/faults/rival-backup-counts-as-shipped.sh`.
