@@ -37,10 +37,9 @@ func (cfg Config) openMark(f *folder) (*mark.Mark, error) {
 	if err := m.CheckPlace(); err != nil {
 		return nil, fmt.Errorf("%w. It could not tell an old data folder from the latest: %s, and move the mark there", err, moveNotes)
 	}
-	// Any other key may be new, and have been given a copy of a peer's folder.
-	if key, _ := identity.PublicKey(cfg.Keys.Node); m.PassesForUnused() && cfg.Ledger.GetValidators().Seat(key) >= 0 {
-		return nil, fmt.Errorf("%s is a copy from before the key was used, with which an emptied folder would found the ledger "+
-			"again: delete that mark here, and from every copy of the keys", cfg.MarkFile)
+	if key, _ := identity.PublicKey(cfg.Keys.Node); m.PassesForUnused(cfg.Ledger.GetValidators().Seat(key) >= 0) {
+		return nil, fmt.Errorf("%s is a copy from before the key was used, with which an emptied folder would pass for the "+
+			"latest: delete that mark here, and from every copy of the keys", cfg.MarkFile)
 	}
 	return m, nil
 }

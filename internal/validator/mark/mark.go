@@ -63,7 +63,9 @@ type Mark struct {
 	owner       Owner
 	// writtenAt is when an earlier run last wrote the mark, or zero if the owner has no record.
 	writtenAt time.Time
-	stale     atomic.Bool
+	// ownStamp says that the stamp named this key. Those of the release before this one name none.
+	ownStamp bool
+	stale    atomic.Bool
 
 	mu    sync.Mutex
 	found Finding
@@ -89,6 +91,7 @@ func Read(file, votes string, owner Owner) (*Mark, error) {
 		stamped = 0
 	}
 	m := &Mark{file: file, votes: votes, owner: owner, kept: kept, count: count, stamped: stamped}
+	m.ownStamp = stamp.place(note(keyNote, owner.Key)) >= 0
 	if info, err := os.Stat(file); err == nil && marked {
 		m.writtenAt = info.ModTime()
 	}

@@ -24,9 +24,10 @@ func (m *Mark) CheckPlace() error {
 	return nil
 }
 
-// PassesForUnused reports whether the mark is that of a new key, although the folder has been in use.
-func (m *Mark) PassesForUnused() bool {
+// PassesForUnused reports whether the mark is that of a new key, although the key has used the folder. Unless it is a
+// founder's, that takes a stamp which names it, since a new key may have been given a copy of a peer's folder.
+func (m *Mark) PassesForUnused(founder bool) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.found == Unmarked && m.kept.place(nobody) >= 0
+	return m.found == Unmarked && m.kept.place(nobody) >= 0 && (founder || m.ownStamp)
 }
