@@ -22,7 +22,7 @@ func Charter(ctx context.Context, c *client.Client, signer client.Signer, ledger
 	const pause = 100 * time.Millisecond
 	for {
 		set, replies, err := askAll(ctx, c, ledger, aQuorum, func(v *client.Validator, ctx context.Context) (*wire.Inspection, error) {
-			return v.Inspect(ctx, signer)
+			return InspectOne(ctx, c, v, signer)
 		})
 		reports, err := answers(replies, err)
 		if charter := agreedCharter(set, reports); charter != nil {
