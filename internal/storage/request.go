@@ -126,7 +126,7 @@ func (s *Storage) read(ctx context.Context, name string, most int64) (stored []b
 	if err = s.persist(ctx, get); !isAlike() {
 		return stored, err
 	}
-	others := s.largestBeside(ctx, name)
+	others := s.largestBeside(ctx, name, int64(len(stored)))
 	arrives := func(other Object) bool {
 		return watched(ctx, s.silence, func(ctx context.Context) error {
 			_, err := s.place.get(ctx, other.Name, most)
@@ -146,7 +146,8 @@ func (s *Storage) read(ctx context.Context, name string, most int64) (stored []b
 }
 
 // largestBeside returns a few of the objects that are nearest to one. A link that breaks long downloads lets small ones through.
-func (s *Storage) largestBeside(ctx context.Context, name string) (others []Object) {
+// The very largest may have rotted together, so it adds the last few that are half as large, and longer than what has arrived.
+func (s *Storage) largestBeside(ctx context.Context, name string, arrived int64) (others []Object) {
 	for dir := name; dir != "." && len(others) < witnesses; {
 		dir = path.Dir(dir)
 		listed, err := s.List(ctx, dir)
@@ -155,6 +156,10 @@ func (s *Storage) largestBeside(ctx context.Context, name string) (others []Obje
 		}
 		others = slices.DeleteFunc(listed, func(other Object) bool { return other.Name == name })
 	}
-	slices.SortFunc(others, func(a, b Object) int { return cmp.Compare(b.Bytes, a.Bytes) })
-	return others[:min(len(others), witnesses)]
+	largest := slices.SortedFunc(slices.Values(others), func(a, b Object) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	largest = largest[:min(len(largest), witnesses)]
+	others = slices.DeleteFunc(others, func(other Object) bool {
+		return other.Bytes <= max(arrived, largest[0].Bytes/2) || slices.Contains(largest, other)
+	})
+	return append(largest, others[max(len(others)-witnesses, 0):]...)
 }

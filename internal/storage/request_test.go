@@ -86,3 +86,18 @@ func TestManyRottenObjectsAreFoundNearlyAsSoonAsOne(t *testing.T) {
 		}
 	})
 }
+
+func TestAnObjectIsFoundRottenThoughItsLargestNeighboursAreToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &Storage{place: spoilt{newFolder(t.TempDir())}, patience: usualPatience}
+		s.key.Store(&key{})
+		for n, name := range []string{"rotten0", "rotten1", "rotten2", "rotten3", "written since"} {
+			if err := s.Put(t.Context(), name, make([]byte, 100-n)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if _, err := s.Get(t.Context(), "rotten0"); !errors.Is(err, ErrDamaged) {
+			t.Error("it gave", err)
+		}
+	})
+}

@@ -14,6 +14,7 @@ then copies it from the other validators.
 
 **Many at once.** The script still failed one run in three. It sometimes picks a file of 404 bytes, finds nothing at the offset that it means to spoil, and so zeroes the server's
 whole volume. Each object then took its 16 s before any was mended. For a minute after one is found rotten, a like failure now gets its tries in a second.
-`TestManyRottenObjectsAreFoundNearlyAsSoonAsOne` shows it.
+If its three largest neighbours were rotten too, it still passed for an outage, so the newest large ones are tried as well.
+`TestManyRottenObjectsAreFoundNearlyAsSoonAsOne` and `TestAnObjectIsFoundRottenThoughItsLargestNeighboursAreToo` show those.
 
 **Cost and limits.** It takes about 16 s to tell. An object that the server refuses outright, as one in a cold tier, still counts as an outage.
