@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"harbourline.example/calltree/client"
@@ -224,32 +225,34 @@ func TestADraftIsSignedApartAndSubmittedByAnyone(t *testing.T) {
 
 func TestReadsAreBatchedAndAnsweredOneByOne(t *testing.T) {
 	t.Parallel()
-	s := newScript(t)
-	c := s.client()
-	keys := []string{"cash/bank/absent"}
-	for i := range 2000 {
-		keys = append(keys, fmt.Sprint("cash/bank/", i))
-	}
-	values := must(c.Read(patient(t), alice, keys...))
-	for i, key := range keys[1:] {
-		if got := string(values[i+1]); got != fmt.Sprintf("%q", strings.TrimPrefix(key, "cash/")) {
-			t.Fatalf("%s is %s", key, got)
+	synctest.Test(t, func(t *testing.T) {
+		s := newScriptOn(t, listenInMemory)
+		c := s.client()
+		keys := []string{"cash/bank/absent"}
+		for i := range 2000 {
+			keys = append(keys, fmt.Sprint("cash/bank/", i))
 		}
-	}
-	if _, queries := s.count(); queries > len(keys)/2 {
-		t.Errorf("%d keys took %d queries", len(keys), queries)
-	}
-	if values[0] != nil {
-		t.Errorf("an absent key is %s", values[0])
-	}
-	_, err := c.Read(patient(t), alice, "cash/bank/secret")
-	wantError(t, err, client.ErrRejected, "unauthorized")
-	_, err = c.Read(patient(t), client.Signer{Name: "alice", Key: bob.Key}, "cash/bank/1")
-	wantError(t, err, client.ErrRejected, "unauthorized")
-	_, err = c.Read(patient(t), alice, "cash/bank/skipped")
-	wantError(t, err, client.ErrRejected, "failed")
-	_, err = c.Read(patient(t), alice, "cash")
-	wantError(t, err, client.ErrRejected, "invalid")
+		values := must(c.Read(patient(t), alice, keys...))
+		for i, key := range keys[1:] {
+			if got := string(values[i+1]); got != fmt.Sprintf("%q", strings.TrimPrefix(key, "cash/")) {
+				t.Fatalf("%s is %s", key, got)
+			}
+		}
+		if _, queries := s.count(); queries > len(keys)/2 {
+			t.Errorf("%d keys took %d queries", len(keys), queries)
+		}
+		if values[0] != nil {
+			t.Errorf("an absent key is %s", values[0])
+		}
+		_, err := c.Read(patient(t), alice, "cash/bank/secret")
+		wantError(t, err, client.ErrRejected, "unauthorized")
+		_, err = c.Read(patient(t), client.Signer{Name: "alice", Key: bob.Key}, "cash/bank/1")
+		wantError(t, err, client.ErrRejected, "unauthorized")
+		_, err = c.Read(patient(t), alice, "cash/bank/skipped")
+		wantError(t, err, client.ErrRejected, "failed")
+		_, err = c.Read(patient(t), alice, "cash")
+		wantError(t, err, client.ErrRejected, "invalid")
+	})
 }
 
 func TestStatus(t *testing.T) {

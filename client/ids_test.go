@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -87,12 +88,14 @@ func TestABriefRefusalIsRetriedAndABriefRejectionIsFinal(t *testing.T) {
 
 func TestAnOverloadedQueryIsAskedAgain(t *testing.T) {
 	t.Parallel()
-	s := newScript(t)
-	s.overloadedQueries = 3
-	values, err := s.client().Read(patient(t), alice, "cash/bank/1")
-	if _, queries := s.count(); err != nil || queries != 4 || string(values[0]) != `"bank/1"` {
-		t.Errorf("got %s, %v after %d queries", values, err, queries)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newScriptOn(t, listenInMemory)
+		s.overloadedQueries = 3
+		values, err := s.client().Read(patient(t), alice, "cash/bank/1")
+		if _, queries := s.count(); err != nil || queries != 4 || string(values[0]) != `"bank/1"` {
+			t.Errorf("got %s, %v after %d queries", values, err, queries)
+		}
+	})
 }
 
 func TestADraftBindsAVersionAndHasAnIDThatLasts(t *testing.T) {

@@ -118,13 +118,15 @@ func TestHistoryWaitsForAsLongAsItsContextAllows(t *testing.T) {
 }
 
 func TestAStatementWaitsForTheOneValidatorThatHasKeptIt(t *testing.T) {
-	b := newBank(t, 0)
-	for range 20 {
-		b.credit("bob", 1)
-	}
-	b.meddle(seven.Seats, meddler{hear: func(*wire.PostingsRequest) { time.Sleep(3 * time.Second) }})
-	b.meddle(seven.Seats-1, meddler{reply: func(r *wire.PostingsResponse) { r.Excerpts, r.Oldest = nil, 15 }})
-	b.expect(b.client(), between(1, 20), 1, 20)
+	synctest.Test(t, func(t *testing.T) {
+		b := newBankOn(newScriptOn(t, listenInMemory), 0)
+		for range 20 {
+			b.credit("bob", 1)
+		}
+		b.meddle(seven.Seats, meddler{hear: func(*wire.PostingsRequest) { time.Sleep(3 * time.Second) }})
+		b.meddle(seven.Seats-1, meddler{reply: func(r *wire.PostingsResponse) { r.Excerpts, r.Oldest = nil, 15 }})
+		b.expect(b.client(), between(1, 20), 1, 20)
+	})
 }
 
 func TestAQuietMembersPlaceMovesOnAndKeepsItsMark(t *testing.T) {
@@ -152,26 +154,28 @@ func TestAQuietMembersPlaceMovesOnAndKeepsItsMark(t *testing.T) {
 }
 
 func TestAStatementBeginsWithTheLongestHistoryThatAnyValidatorKeeps(t *testing.T) {
-	b := newBank(t, 0)
-	for range 40 {
-		b.credit("bob", 1)
-	}
-	var led atomic.Int64
-	for seat, d := range b.doors {
-		d.become(retaining{d.server, func(asked uint64) uint64 {
-			switch seat {
-			case 0: // It lies that its history begins just after whatever is asked.
-				led.Add(1)
-				return asked + 1
-			case 1:
-				return 20
-			}
-			return 35
-		}})
-	}
-	if b.expect(b.client(), client.Period{}, 19, 40); led.Load() > 6 {
-		t.Errorf("the liar was asked %d times", led.Load())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		b := newBankOn(newScriptOn(t, listenInMemory), 0)
+		for range 40 {
+			b.credit("bob", 1)
+		}
+		var led atomic.Int64
+		for seat, d := range b.doors {
+			d.become(retaining{d.server, func(asked uint64) uint64 {
+				switch seat {
+				case 0: // It lies that its history begins just after whatever is asked.
+					led.Add(1)
+					return asked + 1
+				case 1:
+					return 20
+				}
+				return 35
+			}})
+		}
+		if b.expect(b.client(), client.Period{}, 19, 40); led.Load() > 6 {
+			t.Errorf("the liar was asked %d times", led.Load())
+		}
+	})
 }
 
 // retaining keeps postings only from some height.
