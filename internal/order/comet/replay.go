@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/validator/store"
@@ -15,7 +16,11 @@ import (
 
 // Replay implements order.Replayer.
 func (e *engine) Replay(execute func(order.Block) (*wire.ValidatorSet, error)) (kept uint64, err error) {
-	log, err := openExisting(e.Dir, e.Log)
+	return e.replayOn(vfs.Default, execute)
+}
+
+func (e *engine) replayOn(files vfs.FS, execute func(order.Block) (*wire.ValidatorSet, error)) (kept uint64, err error) {
+	log, err := openOn(unsynced{files}, e.Dir, false, e.Log)
 	if isDamage(err) {
 		return e.Height, fmt.Errorf("%w: %w", order.ErrDamaged, err)
 	} else if err != nil {

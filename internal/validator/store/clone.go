@@ -7,7 +7,11 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 )
+
+// copiesTogether is how many files Clone copies at once, so that their syncs do not wait for each other.
+const copiesTogether = 16
 
 // OpenQuietly opens a store for a command, which learns of a failure from the call that meets it.
 func OpenQuietly(dir string, cacheBytes int64) (*Store, error) {
@@ -16,19 +20,26 @@ func OpenQuietly(dir string, cacheBytes int64) (*Store, error) {
 
 // Clone durably copies the files of a closed store, log or archive into an empty folder. Pebble's tables never change, so they
 // are shared if both folders are on one disk.
-func Clone(to, from string) error {
+func Clone(to, from string) error { return clone(vfs.Default, to, from) }
+
+func clone(files vfs.FS, to, from string) error {
 	entries, err := os.ReadDir(from)
+	if err != nil {
+		return err
+	}
+	var copies errgroup.Group
+	copies.SetLimit(copiesTogether)
 	for _, entry := range entries {
 		target, source := filepath.Join(to, entry.Name()), filepath.Join(from, entry.Name())
 		switch {
-		case err != nil || entry.IsDir():
+		case entry.IsDir():
 		case filepath.Ext(source) == ".sst":
-			err = Share(target, source)
+			copies.Go(func() error { return share(files, target, source) })
 		default:
-			err = vfs.Copy(vfs.Default, source, target)
+			copies.Go(func() error { return vfs.Copy(files, source, target) })
 		}
 	}
-	return errors.Join(err, SyncDir(to))
+	return errors.Join(copies.Wait(), SyncDir(to))
 }
 
 // Share gives a file that will not change a second name, or copies it if that is on another disk.
