@@ -5,7 +5,7 @@ It judged by reading, except where a row says that something was run. Where a fi
 
 ## Weaker
 
-All but the row of `sim/cuts` have since been mended as their rows say. The reader has not seen those changes.
+All but the row of `sim/cuts` have since been mended as their rows say. Another model has [read those mends](#the-mends).
 
 | change | verdict | why, and what would make it strict again |
 | --- | --- | --- |
@@ -80,3 +80,23 @@ All but the row of `sim/cuts` have since been mended as their rows say. The read
 | The judge of `tools/promises`, after a cut | stricter | It now looks for overdrafts, overdue holds and vanished balances, and has one excuse fewer. With no cut it judges as before |
 | Its driver no longer offers earlier cuts again | stricter | That had hidden a bug |
 | `make race` | stricter | The same tests run, and most of the engines' now have several threads. Any report still fails it |
+
+## The mends
+
+A model that wrote none of them compared dc187bcc, ad3063ef, 64686142 and 4e03eebb with e06120f6. It judged by reading, except where a row names a planted bug.
+
+| change | verdict | why |
+| --- | --- | --- |
+| `TestAProposalBesideASwitchIsOrdered` is back | **no longer shows its bug** | Its two seeds pass with the whole fix taken out. `TestAProposalBesideASwitchIsRefusedOrOrdered` is the guard: it fails if proposals are not judged on arrival, and if early offers are not judged again. Only 6 seeds in 10,000 showed the bug, and we have not searched for new ones |
+| The seeds from format 4 to 5 are back | as strict | They have the old counts and the old cases. `checkWhole` still judges every proposal that has a bystander |
+| CI upgrades from 397c831 again | as strict | The engines, rate and duration are the same. `TestUpgrading` follows the manual, which now starts from e06120f6 |
+| `TestRecovery` | stricter | It demands "has all its data" of inst01 again, and names the other six |
+| `bank.expect` | as strict | It has the usual 10 s again. Running its tests one at a time changes no demand |
+| `TestAnOldSnapshotGivesAValidatorItsState` | as strict | Folders of e06120f6 get no help. Older ones get the step that the changelog asks of their operators |
+| The simulator renews an age after `order_depends` | as strict | It uses the ledger's own rule, at the root's format |
+| The judge's blocks without certificates | as strict, but untested | No test failed when it took them from any cut. `TestBeforeFormatSixOnlyAWholeCutStandsForACertificate` now does |
+| `rejected-line-is-paid-after-cut.sh` | as strict, and now stricter | Like its finder's, it passed on the word "reject", even with advice that said the opposite. It now sends the rejected line again unless `accept` forbids that, and always checks the balance |
+| `unlisted-period-leaves-holds-for-good.sh` | as strict when mended, and **asks less** since f9761f6f | Its finder's version wants the lock released while the peer stays in format 5. It now switches the peer, once `health` has advised that. That wait is the fix's stated cost, since an earlier abort could split two healthy ledgers |
+| `forget_test.go`, in ad3063ef | as strict | It reads the same floor under a new name. That commit changes no other existing test |
+| `strandedCluster`, in 4e03eebb | stricter | It makes sure that the block has been executed. One of its tests fails if an export does not wait for finality, and the other if a backup does |
+| `TestLedgersThatDisagreeAboutEachOtherAreNamed` | as strict, and now stricter | It is new since e06120f6, and its mend demands one more warning. It caught four of six planted bugs. It now also has a cut that is not accepted, and a ledger that is expelled while it gets level |

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # An invoice is rejected, and then paid under a second id. A cut of its root loses both, and the payee's ledger keeps the payment.
-# Unless `accept` warns of lost rejections, sending both files again, as it advises, must pay only once. CONTROL=1: there is no cut.
+# A member who sends the files again as `accept` advises must pay only once. CONTROL=1: there is no cut.
 CALLTREE=${1:-} SEATS=${SEATS:-4}
 source "$(dirname "$0")/cuts.inc"
 
@@ -40,9 +40,8 @@ if [[ -z ${CONTROL:-} ]]; then
   decree cut a.cut
 fi
 run health --as auditor --wait 90s
-! grep -qi reject advice || { echo "ok: accept warns of lost rejections"; exit 0; }
 deposit 2000
-send INV-1
+grep -q 'Send none again that was rejected' advice || send INV-1
 send INV-1b
 run read b/till/till --as auditor
 grep -qw 1500 out || fault "by the advice of accept, an invoice of 1500 has paid $(cat out)"

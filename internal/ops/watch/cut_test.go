@@ -10,6 +10,7 @@ import (
 func TestLedgersThatDisagreeAboutEachOtherAreNamed(t *testing.T) {
 	entered := []byte{1, 2, 3, 4, 5, 6, 7, 8}
 	knowsB := []*wire.PeerState{{Ledger: "b"}}
+	expelledB := []*wire.PeerState{{Ledger: "b", Expelled: true}}
 	for _, c := range []struct {
 		ofA, ofB         []*wire.PeerState
 		problem, warning string
@@ -18,6 +19,8 @@ func TestLedgersThatDisagreeAboutEachOtherAreNamed(t *testing.T) {
 		{knowsB, []*wire.PeerState{{Ledger: "a", Cuts: 1, Cut: []byte("another")}}, "a rival", ""},
 		{nil, []*wire.PeerState{{Ledger: "a", Cuts: 1, Cut: entered, Levelling: true}}, "has not registered it", "cannot deal"},
 		{knowsB, []*wire.PeerState{{Ledger: "a", Cuts: 1, Cut: entered, Levelling: true}}, "yet level", ""},
+		{knowsB, []*wire.PeerState{{Ledger: "a"}}, "has not accepted cut", ""},
+		{expelledB, []*wire.PeerState{{Ledger: "a", Cuts: 1, Cut: entered, Levelling: true}}, "", "while it is expelled there"},
 		{[]*wire.PeerState{{Ledger: "c", Expelled: true}}, []*wire.PeerState{{Ledger: "c"}}, "", "c, which is expelled on a"},
 	} {
 		report := []Health{
