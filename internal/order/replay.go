@@ -17,7 +17,8 @@ var (
 	ErrDamaged = fmt.Errorf("%w: it is damaged", ErrUnsound)
 )
 
-// Replayer is an Engine that can read its folder with no peers, as the check of a backup does.
+// Replayer is an Engine that can read its folder with no peers, as the check of a backup does. The folder must be a copy that
+// will be thrown away, since the engine may change it, and need not sync it.
 type Replayer interface {
 	// Replay is called in place of Run. It executes the blocks that the folder proves final, up to any gap, and returns the
 	// highest height whose block a ledger that started from this folder would keep.
