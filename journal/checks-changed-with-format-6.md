@@ -100,3 +100,5 @@ A model that wrote none of them compared dc187bcc, ad3063ef, 64686142 and 4e03ee
 | `forget_test.go`, in ad3063ef | as strict | It reads the same floor under a new name. That commit changes no other existing test |
 | `strandedCluster`, in 4e03eebb | stricter | It makes sure that the block has been executed. One of its tests fails if an export does not wait for finality, and the other if a backup does |
 | `TestLedgersThatDisagreeAboutEachOtherAreNamed` | as strict, and now stricter | It is new since e06120f6, and its mend demands one more warning. It caught four of six planted bugs. It now also has a cut that is not accepted, and a ledger that is expelled while it gets level |
+| `scan-stops-at-hundred.sh`, against its finder's | stricter | The caps and the 200 loans are the same. The contract must now deploy, and at least 90 loans must commit |
+| `put-rejects-sound-record.sh`, against its finder's | as strict about the time, and **asks less** of the finder's type | That type loses a field. Its finder allowed a refusal at start-up, and this allows a rejection of both calls, for any reason. It adds a type that loses nothing, which must be stored at both times |

@@ -8,6 +8,9 @@
 
 **Fix.** `store.Clone` copies up to 16 files at once, and still syncs each and then the folder. CometBFT's replay syncs nothing, since both of its callers give it a copy that they then delete.
 
-**Cost.** After one file has failed to copy, the others are still tried. Swapping each folder still takes about 20 syncs in a row, so a slow enough disk still fails the test.
+**Cost.** After one file has failed to copy, the others are still tried.
+
+**What is left.** Under those conditions the test now reaches its last line after about 470 s, where it took 590 s, so 23 of 29 runs still failed there. Each folder is swapped in turn, with about 20 syncs
+whose order matters. With the same delay everywhere but in the recoveries, 50 of 50 runs pass.
 
 **Tests.** `TestTheSyncsOfACloneDoNotWaitForEachOther` and `TestReplayingACopyWaitsForNoSync`. The test that failed is unchanged.

@@ -7,36 +7,40 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 )
 
 func TestALookUpOutlivesItsAskerAndStandsInForASlowOne(t *testing.T) {
-	var asked atomic.Int32
-	answers := make(chan string)
-	n := &names{resolve: func(ctx context.Context, _ string) ([]string, error) {
-		asked.Add(1)
-		return []string{<-answers}, ctx.Err()
-	}}
-	impatient, giveUp := context.WithCancel(t.Context())
-	giveUp()
-	for range 3 {
-		if _, err := n.lookUp(impatient, "bank.test"); !errors.Is(err, context.Canceled) {
-			t.Fatal(err)
+	synctest.Test(t, func(t *testing.T) {
+		var asked atomic.Int32
+		answers := make(chan string)
+		defer close(answers)
+		n := &names{resolve: func(ctx context.Context, _ string) ([]string, error) {
+			asked.Add(1)
+			return []string{<-answers}, ctx.Err()
+		}}
+		impatient, giveUp := context.WithCancel(t.Context())
+		giveUp()
+		for range 3 {
+			if _, err := n.lookUp(impatient, "bank.test"); !errors.Is(err, context.Canceled) {
+				t.Fatal(err)
+			}
 		}
-	}
-	answers <- "192.0.2.1"
-	if asked.Load() != 1 {
-		t.Fatalf("%d look-ups were under way", asked.Load())
-	}
-	for range 2 {
-		if ips, err := n.lookUp(t.Context(), "bank.test"); !slices.Equal(ips, []string{"192.0.2.1"}) {
-			t.Fatalf("while the name server is silent: %v, %v", ips, err)
+		answers <- "192.0.2.1"
+		if asked.Load() != 1 {
+			t.Fatalf("%d look-ups were under way", asked.Load())
 		}
-	}
-	answers <- "192.0.2.2"
-	for moved := false; !moved; {
-		ips, _ := n.lookUp(t.Context(), "bank.test")
-		moved = ips[0] == "192.0.2.2"
-	}
+		for range 2 {
+			if ips, err := n.lookUp(t.Context(), "bank.test"); !slices.Equal(ips, []string{"192.0.2.1"}) {
+				t.Fatalf("while the name server is silent: %v, %v", ips, err)
+			}
+		}
+		answers <- "192.0.2.2"
+		for moved := false; !moved; {
+			ips, _ := n.lookUp(t.Context(), "bank.test")
+			moved = ips[0] == "192.0.2.2"
+		}
+	})
 }
 
 func TestTheNamesOfAThirdAreNotAwaited(t *testing.T) {
