@@ -210,3 +210,29 @@ func askObserverAndSeats(t *testing.T) {
 		t.Fatal("the seats were not asked")
 	}
 }
+
+// gapped cannot follow a balance's links back.
+type gapped struct {
+	wireconnect.ValidatorServiceHandler
+}
+
+func (gapped) Postings(
+	context.Context, *connect.Request[wire.PostingsRequest],
+) (*connect.Response[wire.PostingsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnavailable, errors.New("a gap"))
+}
+
+func TestAStatementThatTheValidatorsHavePrunedSaysWhyTheObserverFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBankOn(newScriptOn(t, listenInMemory), 64<<10)
+		d := b.admit()
+		d.become(gapped{d.server})
+		for range 300 {
+			b.credit("bob", 1)
+		}
+		_, _, err := statement(t.Context(), b.client(), between(1, 300))
+		if codeOf(err) != client.CodePruned || !strings.Contains(err.Error(), "a gap") {
+			t.Errorf("got %v", err)
+		}
+	})
+}

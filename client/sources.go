@@ -52,6 +52,14 @@ func (e prunedError) Error() string {
 	return fmt.Sprintf("that part of the ledger is no longer kept; it now begins after height %d", e.oldest-1)
 }
 
+// beside adds why an observer, which may have those blocks, was of no use.
+func (e prunedError) beside(observerFailure error) error {
+	if failure, ok := errors.AsType[*Error](observerFailure); ok {
+		return fmt.Errorf("%w. The observer may have it, but failed: %s", e, failure.Reason)
+	}
+	return e
+}
+
 // prunedBelow returns the height below which a quorum keeps nothing, of at least as many claims.
 func prunedBelow(claims []uint64, quorum int) uint64 {
 	slices.Sort(claims)
@@ -141,6 +149,7 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 	// kept also has the observer's word, which may lead to older history but counts toward nothing.
 	kept := map[string]uint64{}
 	var denied []error
+	var observerFailure error
 	trouble := error(refused(contract.Unavailable, s.ledger, errNoAnswer))
 	began, askedAt, arriving := s.client.watchFromNow(), time.Now(), false
 	for heard := 0; heard < len(validators); {
@@ -166,6 +175,8 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 			case errors.Is(r.err, ErrRejected) && r.from == observer:
 			case errors.Is(r.err, ErrRejected):
 				denied = append(denied, r.err)
+			case r.from == observer && !errors.Is(r.err, ErrOmitted):
+				observerFailure = r.err
 			case errors.Is(r.err, ErrOmitted):
 				lie, _ := errors.AsType[*Error](r.err)
 				s.refuted, trouble = append(s.refuted, lie.cause), lie
@@ -188,7 +199,7 @@ func consultEach[T any](ctx context.Context, s *sources, method string, ask sour
 	case len(pruned) >= quorum && ctx.Err() == nil && !s.client.vigil.stoodStillSince(began):
 		// A standstill may have cost it the answer of one that has kept the history.
 		oldest := prunedBelow(slices.Collect(maps.Values(pruned)), quorum)
-		return none, rejected(CodePruned, s.ledger, prunedError{s.keptFrom(oldest, kept)})
+		return none, rejected(CodePruned, s.ledger, prunedError{s.keptFrom(oldest, kept)}.beside(observerFailure))
 	}
 	return none, trouble
 }

@@ -111,6 +111,8 @@ func (s *Server) historyPage(ctx context.Context, who viewer, asked *wire.Histor
 		switch err := errors.Join(s.fill(ctx, p, who, past, needed), p.err); {
 		case errors.Is(err, errForeign):
 			return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+		case errors.Is(err, archive.ErrMissing) && p.reply.Next.Height > needed: // Only the page that begins at a gap fails.
+			p.reply.More = true
 		case err != nil:
 			return nil, unavailable(err)
 		}
