@@ -9,7 +9,7 @@ import (
 	"strings"
 )
 
-// Keys may serve several consortiums in turn, as in a trial of founding again. A note of an epoch or of a signed cut has its plain
+// Keys may serve several consortiums in turn, as in a trial of founding again. A note of an epoch or a signed cut has its plain
 // name while its consortium is the last to have written one. Another's is displaced to a name of its own, and still counts.
 
 // ownerOf returns the epochPrefix with which a note begins, or nothing if there is no note.
