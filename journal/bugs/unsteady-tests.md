@@ -14,6 +14,7 @@
 | `TestStateIsNotExportedFromABlockThatIsNotFinal` | By reading, its set-up took a block that was offered early for one that was executed, although a validator may decline | It holds the validator only once its contract has run |
 | `TestAnOverloadedQueryIsAskedAgain` | It demands exactly four queries, but a starved client rightly sends an overdue one again. It failed in 1 of 2 crowded runs under the detector, and fails if each answer takes 2 s | It runs on the clock of `synctest`, with the same count. So do three that had not failed, but count requests or spend 3 s of a query's 10 s asleep |
 | `TestALookUpOutlivesItsAskerAndStandsInForASlowOne` | By reading, it would hang if the first look-up stalled for 0.2 s as it ended, and its last could outlive it | It runs on that clock, and ends every look-up |
+| those that start SeaweedFS | With a long `TMPDIR`, the paths of its sockets were too long | They are relative to its folder |
 | those of `internal/migrate` | With the folders of a fifth release, 32 networks ran at once and passed the limit of 20,000 open files. Their proxies then stopped accepting | Six networks run at once, and the proxies open no pipes |
 
 `make race` had given every test of the engines one thread. Now only those that use `synctest` have one.

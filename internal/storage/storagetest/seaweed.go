@@ -43,7 +43,7 @@ func Seaweed(t testing.TB) storage.Config {
 	arguments := []string{
 		"server", "-dir", dir, "-ip", "127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB", "256", "-volume.max", "64",
 		"-s3", "-s3.config", identities, "-s3.port.iceberg", "0",
-		"-filer.localSocket", filepath.Join(dir, "filer"), "-s3.localSocket", filepath.Join(dir, "s3"),
+		"-filer.localSocket", "filer", "-s3.localSocket", "s3", // A whole path may be too long for a socket.
 	}
 	var pool ports.Pool
 	t.Cleanup(pool.Release)
