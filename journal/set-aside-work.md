@@ -68,18 +68,16 @@ Their entries in this journal, and the README's known issues, say how each stand
 `oldest-history-lost-unnoticed`, `recover-killed-in-its-source`, the unsteady test of an inbox's search, the later ledger that stays closed after a cut,
 the replaced ledgers that do not meet again, and late decisions under slow clocks.
 
+### In e06120f6, and fixed anew
+
+`hot-record-commits-fall-to-zero`, `calls-pile-up-for-missing-root`, `slow-name-server`, `private-lines-never-linked`, `outdated-draft-uses-up-id`, and 397c831's "would commit" have fixes and entries of their own in `bugs/`.
+
 ### In e06120f6, and still open
 
 | bug | what that work has |
 | --- | --- |
-| `hot-record-commits-fall-to-zero` | a pace for each line of waiters, which needs a rule and a field in checkpoints |
-| `calls-pile-up-for-missing-root` | a fix that rests on its new client lanes, and on a new field in updates |
 | `limping-leader-stays`, for a slow disk or a throttled leader | a fix that rests on its planned changes of leader |
-| `slow-name-server` | look-ups that outlive their connections |
-| `private-lines-never-linked` | an exception to the guard on dialling |
 | `small-requests-behind-large-ones` | room for small requests beside a large one |
-| `dry-runs-measure-hidden-balances`: 397c831's clients say "would commit" of what was not judged | such dry runs stated as refusals, which e06120f6's own clients would misread. It had no fix for balances of 2^62 or more |
-| `outdated-draft-uses-up-id` | a refusal in place of the rejection, which needs a rule |
 | `unused-peer-suspected-late` | a greeting for each peer, which needs a rule |
 | `overload-serves-nobody-on-time`, `late-when-capacity-falls` | a new design for shedding load, which still left some calls late |
 | `silent-site-counts-as-near`, `silent-seats-hide-a-crowded-one`, and the inherited room in `burst-fills-a-distant-leaders-uplink` | changes to the pace. They cost speed, and we have not ruled them out for e06120f6 |

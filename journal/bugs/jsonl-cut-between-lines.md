@@ -7,6 +7,7 @@
 **Cause.** JSON Lines needed no figures.
 
 **Fix.** They need `--rows` if any argument holds a number. A file with no number is still sent in part: demanding the count of every file would stop every program that sends one.
+Only a count can show a cut between lines. [That rule](../paths/rows-for-every-file.patch) is built, as a patch on 7aad3793, and not merged: each line that is sent is whole and true, and the rest can be sent under the same ids.
 
 **Cost.** Programs that send amounts must add `--rows`.
 
