@@ -36,7 +36,7 @@ func (l *Ledger) admit(call *request.Call) (started bool) {
 	if fault == nil && rerun {
 		fault = l.rationRerun(call.Signers[0])
 	}
-	p.keepArgs(call.Args)
+	p.keepCall(call)
 	l.startMethod(p, call.Method, call.Args, fault)
 	return !rerun
 }

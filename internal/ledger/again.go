@@ -9,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
@@ -25,11 +26,11 @@ func (p *presence) mayRunAgain() bool {
 	return rule.RootsRunAgain.In(p.Format) && !p.Attempt.OneByOne && (p.Attempt.InTurn || len(p.Tree.Signers) > 1)
 }
 
-// keepArgs is for a tree that has just begun. Its first segment may end long before it does.
-func (p *presence) keepArgs(args []byte) {
+// keepCall is for a tree that has just begun. Its first segment may end long before it does.
+func (p *presence) keepCall(call *request.Call) {
 	if p.mayRunAgain() {
-		p.Attempt.Args = bytes.Clone(args)
-		p.charge(len(args))
+		p.Attempt.Args, p.Attempt.StartsByMs = bytes.Clone(call.Args), call.ExpiresMs
+		p.charge(len(call.Args))
 	}
 }
 
@@ -39,7 +40,7 @@ func (l *Ledger) runAgain(p *presence, fault *wire.Fault) bool {
 		return false
 	}
 	was, startedMs := p.Attempt, max(l.clock.TimeMs, p.Tree.StartedMs+1)
-	if l.clock.TimeMs < p.Tree.StartedMs || startedMs >= was.DeadlineMs || startedMs > was.ExpiresMs {
+	if l.clock.TimeMs < p.Tree.StartedMs || startedMs >= was.DeadlineMs || startedMs > was.StartsByMs {
 		return false
 	}
 	next := l.newPresence(l.name)
@@ -48,7 +49,7 @@ func (l *Ledger) runAgain(p *presence, fault *wire.Fault) bool {
 	next.Tree.StartedMs, next.BytesKept = startedMs, uint32(len(was.Args))
 	next.Attempt = &ledgerpb.Attempt{
 		Number: was.Number, Intent: was.Intent, Method: was.Method, Args: was.Args, ContractVersion: was.ContractVersion,
-		DeadlineMs: was.DeadlineMs, ExpiresMs: was.ExpiresMs, Nonce: was.Nonce, Rerun: was.Rerun,
+		DeadlineMs: was.DeadlineMs, ExpiresMs: was.ExpiresMs, StartsByMs: was.StartsByMs, Nonce: was.Nonce, Rerun: was.Rerun,
 		Token: l.randomBytes(limits.TokenBytes), InTurn: true, OneByOne: was.InTurn, Due: true,
 	}
 	l.sendAborts(p, wire.Status_STATUS_REFUSED)

@@ -1605,6 +1605,8 @@ type Attempt struct {
 	OneByOne bool `protobuf:"varint,66,opt,name=one_by_one,json=oneByOne,proto3" json:"one_by_one,omitempty"`
 	// The call's arguments, if the root may have to run the tree again.
 	Args []byte `protobuf:"bytes,67,opt,name=args,proto3" json:"args,omitempty"`
+	// With those, this attempt's own expiry.
+	StartsByMs int64 `protobuf:"varint,79,opt,name=starts_by_ms,json=startsByMs,proto3" json:"starts_by_ms,omitempty"`
 	// The tree is to run again, and waits for the ledger's time to reach its start.
 	Due bool `protobuf:"varint,68,opt,name=due,proto3" json:"due,omitempty"`
 	// How many of the peers have been told of the lent priority.
@@ -1762,6 +1764,13 @@ func (x *Attempt) GetArgs() []byte {
 		return x.Args
 	}
 	return nil
+}
+
+func (x *Attempt) GetStartsByMs() int64 {
+	if x != nil {
+		return x.StartsByMs
+	}
+	return 0
 }
 
 func (x *Attempt) GetDue() bool {
@@ -3445,7 +3454,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x0eunjudged_debit\x184 \x01(\bR\runjudgedDebit\x12'\n" +
 	"\x0funjudged_credit\x185 \x01(\bR\x0eunjudgedCredit\x12\x1b\n" +
 	"\troot_cuts\x18F \x01(\rR\brootCuts\x12\x1e\n" +
-	"\vkept_by_cut\x18G \x01(\bR\tkeptByCut\"\xb0\x04\n" +
+	"\vkept_by_cut\x18G \x01(\bR\tkeptByCut\"\xd2\x04\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +
@@ -3467,7 +3476,9 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\ain_turn\x18( \x01(\bR\x06inTurn\x12\x1c\n" +
 	"\n" +
 	"one_by_one\x18B \x01(\bR\boneByOne\x12\x12\n" +
-	"\x04args\x18C \x01(\fR\x04args\x12\x10\n" +
+	"\x04args\x18C \x01(\fR\x04args\x12 \n" +
+	"\fstarts_by_ms\x18O \x01(\x03R\n" +
+	"startsByMs\x12\x10\n" +
 	"\x03due\x18D \x01(\bR\x03due\x12\x17\n" +
 	"\alent_to\x18) \x01(\rR\x06lentTo\x124\n" +
 	"\bunjudged\x18* \x03(\v2\x18.calltree.v1.PlannedHoldR\bunjudgedJ\x04\b\x06\x10\a\"\xe7\x06\n" +

@@ -1609,6 +1609,13 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartsByMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartsByMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Due {
 		i--
 		if m.Due {
@@ -3859,6 +3866,9 @@ func (m *Attempt) SizeVT() (n int) {
 	}
 	if m.Due {
 		n += 3
+	}
+	if m.StartsByMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartsByMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9324,6 +9334,25 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Due = bool(v != 0)
+		case 79:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartsByMs", wireType)
+			}
+			m.StartsByMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartsByMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

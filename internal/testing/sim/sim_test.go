@@ -54,6 +54,12 @@ func TestTwinSeeds(t *testing.T) {
 	runSeeds(t, *seedCount/2, 250, RunTwins, []string{"twins that committed in turn", "twins that were rejected in turn"})
 }
 
+func TestATreeDoesNotRunAgainAfterItsAttemptHasExpired(t *testing.T) {
+	if _, err := RunTwins(9300907); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestSettlementSeeds(t *testing.T) {
 	runSeeds(t, *seedCount, 500, RunSettlement, []string{
 		"fences", "guesses", "commits by a proof", "commits behind a fence", "steps that a ledger refused",
