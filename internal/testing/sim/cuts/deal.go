@@ -76,7 +76,7 @@ func (w *world) deal(id string) *deal { return w.deals[must(strconv.Atoi(id))] }
 
 func (w *world) calls(n *node) (calls [][]byte) {
 	var deadlineMs uint32
-	if w.Settlements { // No guess is made before a tree's lease has lapsed.
+	if w.Settlements && w.stormy() { // No guess is made before a lease has lapsed. A large deal may need longer than this.
 		deadlineMs = 1500
 	}
 	for _, d := range w.deals {
