@@ -156,7 +156,7 @@ func (n *node) onAnswer(answer *wire.Answer) {
 	if n.unproved || n.unshown && rule.SettlementsChecked.In(n.View().Format) {
 		unsettled = append(unsettled, reason.CommitUnshown)
 	}
-	if slices.Contains(unsettled, reason.Cause(answer.Fault.GetCause())) {
+	if slices.Contains(unsettled, reason.Cause(answer.Fault.GetCause())) || n.refusesOldStatement(answer.Fault) {
 		return
 	}
 	if answer.Fault.GetCause() == string(reason.QueueFull) && n.world.queueBytes != 0 {

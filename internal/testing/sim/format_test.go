@@ -51,3 +51,9 @@ func TestAProposalBesideASwitchIsOrdered(t *testing.T) {
 		}
 	}
 }
+
+func TestASettlementThatAHandoverOvertakesIsProposedAgain(t *testing.T) {
+	if _, err := run(9300786, &world{mixed: true, older: 5}); err != nil {
+		t.Error(err)
+	}
+}

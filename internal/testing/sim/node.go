@@ -78,6 +78,8 @@ type node struct {
 	presences []*ledgerpb.Presence
 	// The latest settlement is a commit that lacks the proof which its tree needs, or was proposed before evidence was needed.
 	unproved, unshown bool
+	// statedIn has the epoch of each ledger's statement in that settlement.
+	statedIn map[string]uint64
 
 	beganInFormat4 bool
 }

@@ -10,6 +10,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/fate"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/mutator"
 	"harbourline.example/calltree/internal/testing/testbed"
@@ -190,6 +191,7 @@ func (n *node) settle(holds []*wire.HoldDetail) {
 	if settlement.Commit && settlement.Serial%2 == 0 {
 		settlement.Proof = n.proofOf(settlement.Serial)
 	}
+	n.statedIn = map[string]uint64{}
 	if facts.Here.ChecksEvidence {
 		settlement.Evidence = new(wire.SettlementEvidence)
 		for _, name := range append(facts.Unheard(), facts.Root) {
@@ -203,6 +205,7 @@ func (n *node) settle(holds []*wire.HoldDetail) {
 			}
 			statement := testbed.InventFate(peer.Validators, fate.Question(name, facts.Root, settlement.Serial, facts.Here.LeaseEnd), word)
 			settlement.Evidence.Statements = append(settlement.Evidence.Statements, testbed.Encode(statement))
+			n.statedIn[name] = peer.Validators.Epoch
 		}
 	}
 	w.tally["settlements"]++
@@ -210,6 +213,15 @@ func (n *node) settle(holds []*wire.HoldDetail) {
 	n.unshown = settlement.Commit && settlement.Evidence == nil
 	w.treeNamed(settlement.Root, settlement.Serial).show(n, settlement.Commit)
 	n.decree(&wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: settlement}})
+}
+
+// refusesOldStatement reports whether a fault is about a statement whose signers' epoch the ledger has since seen end.
+func (n *node) refusesOldStatement(fault *wire.Fault) bool {
+	if fault.GetCause() != string(reason.BadStatement) {
+		return false
+	}
+	epoch, stated := n.statedIn[fault.Details[0]]
+	return stated && epoch < n.View().Peers[fault.Details[0]].Validators.Epoch
 }
 
 // proofOf returns the proof with which a root would commit all of a tree's votes here, or nil if there are none.
