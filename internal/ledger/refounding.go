@@ -21,13 +21,17 @@ import (
 //	#used/uuids-until    a time    every UUIDv7 of that Unix millisecond or an earlier one
 //	#used/raw-ids:NAME   true      a contract that may have keys from ids that were not escaped, as facts.go explains
 //
+// After a cut, a ledger may not know all the ids that its lost blocks have used: see unlisted.go. Its export then has the line
+// #used/unreconciled:PEER. No first state may have that, so operators must put the missing ids in its place.
+//
 // Operators compare their exports, which are of different blocks. The list therefore says nothing that changes while an idle
 // ledger turns its memos into stubs, or forgets them.
 const (
 	// UsedPrefix begins those keys, in a first state and in the store.
-	UsedPrefix   = "#used/"
-	usedUUIDsKey = UsedPrefix + "uuids-until"
-	rawIDsPrefix = UsedPrefix + "raw-ids:"
+	UsedPrefix         = "#used/"
+	usedUUIDsKey       = UsedPrefix + "uuids-until"
+	rawIDsPrefix       = UsedPrefix + "raw-ids:"
+	unreconciledPrefix = UsedPrefix + "unreconciled:"
 )
 
 // predecessor is what a ledger was told of the ids that were used before it was founded. It never changes.
@@ -69,6 +73,10 @@ func checkUsed(key string, value []byte) (string, error) {
 		}
 		return key, nil
 	}
+	if peer, open := strings.CutPrefix(key, unreconciledPrefix); open {
+		return "", fmt.Errorf("%.200s says that a cut may have lost ids, which would run again: have members look for their calls in "+
+			"the history of %.80s, add a line %sSUBMITTER/ID for each, and then delete this line", key, peer, UsedPrefix)
+	}
 	if string(value) != "true" {
 		return "", fmt.Errorf("the value of %.200s must be true", key)
 	}
@@ -85,13 +93,31 @@ func checkUsed(key string, value []byte) (string, error) {
 	return key, nil
 }
 
+// unreconciledKeys names the peers that may have applied calls of which this ledger has no record.
+func (l *Ledger) unreconciledKeys() (keys []string) {
+	for _, period := range l.charter.Cut.GetUnlisted() {
+		if period.Unreconciled {
+			keys = append(keys, unreconciledPrefix+period.Peer)
+		}
+	}
+	for _, p := range l.peers {
+		if l.closed() && !p.isStranger() && !(levelling{l, p}).heard() {
+			keys = append(keys, unreconciledPrefix+p.Peer())
+		}
+	}
+	return keys
+}
+
 // ExportUsed yields, in a fixed order and in the form that Import takes, every id that must never run again.
 func (l *Ledger) ExportUsed(yield func(key string, value []byte) bool) {
 	untilMs := max(l.predecessor.untilMs, l.retention.LostMs)
 	for _, party := range l.retention.Parties {
 		untilMs = max(untilMs, party.ForgottenMs)
 	}
-	var keys []string
+	for _, period := range l.charter.Cut.GetUnlisted() {
+		untilMs = max(untilMs, period.UntilMs)
+	}
+	keys := l.unreconciledKeys()
 	for _, known := range l.charter.Known {
 		if l.oldContract(known.Name) != nil || !l.has(rule.OldContractsNoted) && l.hasRunFormat2() {
 			keys = append(keys, rawIDsPrefix+known.Name)

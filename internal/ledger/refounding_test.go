@@ -108,3 +108,45 @@ func TestALedgerThatIsFoundedAgainStillGuardsKeysThatWereMadeFromRawIDs(t *testi
 		}
 	}
 }
+
+func TestNoUUIDOfAnUnlistedPeriodRunsOnALedgerThatIsFoundedAgain(t *testing.T) {
+	w := newCutWorld(t, nil)
+	kept, sale := w.ledger("a").Checkpoint(), datedID(w.nowMs)
+	w.submit(w.call(sale, "a", "call c [ put k 1 ]"))
+	w.run()
+	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "d")
+	w.enact("a", expulsion("c"))
+	w.run()
+	w.enact("a", reconciled("c"))
+	old := idWorld(w)
+	next := old.refounded(t, old.usedIDs())
+	next.send(next.payment(sale), 1, wire.Status_STATUS_TOO_OLD)
+	next.send(next.payment(datedID(next.nowMs)), 1, wire.Status_STATUS_COMMITTED)
+	next.send(next.payment("INV/1"), 1, wire.Status_STATUS_COMMITTED)
+}
+
+func TestNoLedgerIsFoundedOnAnExportThatMayLackLostIDs(t *testing.T) {
+	w := newCutWorld(t, nil)
+	wantRefusals := func(when string, want int) {
+		t.Helper()
+		var refusals []error
+		for key, value := range idWorld(w).usedIDs() {
+			if err := ledger.Import(testbed.Store{}, key, []byte(value)); err != nil {
+				refusals = append(refusals, err)
+			}
+		}
+		if len(refusals) != want || strings.Count(fmt.Sprint(refusals), "the history of c") != want {
+			t.Errorf("%s, the export is refused for %v", when, refusals)
+		}
+	}
+	kept := w.ledger("a").Checkpoint()
+	w.submit(w.call("sale", "a", "call c [ put k 1 ]"))
+	w.run()
+	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "d")
+	wantRefusals("while it is closed", 1)
+	w.enact("a", expulsion("c"))
+	w.run()
+	wantRefusals("once it has opened without c", 1)
+	w.enact("a", reconciled("c"))
+	wantRefusals("once it is reconciled", 0)
+}
