@@ -1,9 +1,12 @@
 package contract
 
-import "reflect"
+import (
+	"reflect"
+	"strings"
+)
 
 // A method for writing that encodes a copy of its struct, as most do, still inherits the method of whatever that embeds, and so
-// writes nothing else. Its author has not chosen that. The sign of it is a struct that is written just as its embedded field is.
+// writes nothing else. Its author has not chosen that. The sign of it is a text that has the embedded field, and no other.
 
 func hasEmbeddedWriter(t reflect.Type) bool {
 	for f := range t.Fields() {
@@ -77,14 +80,17 @@ func (s *stripper) strip(v reflect.Value) reflect.Value {
 }
 
 func (s *stripper) stripFields(copied, v reflect.Value) {
-	t, giver := v.Type(), -1
+	t, giver, alone := v.Type(), -1, false
 	var text string
 	if hasEmbeddedWriter(t) {
 		text = s.textOf(v)
 	}
 	for f := range t.Fields() {
-		if text != "" && embedsWriter(f) && text == s.textOf(exposed(copied, f)) {
-			giver = f.Index[0]
+		if !embedsWriter(f) || alone {
+			continue
+		}
+		if given := s.textOf(exposed(copied, f)); given != "" && strings.Contains(text, given) {
+			giver, alone = f.Index[0], text == given
 		}
 	}
 	read := reflect.New(t).Elem()
@@ -92,12 +98,13 @@ func (s *stripper) stripFields(copied, v reflect.Value) {
 		s.readInto(read, text)
 	}
 	for f := range t.Fields() {
-		if !holdsData(f) || !f.IsExported() && !f.Anonymous {
+		// A struct that writes more than its embedded field may keep a cache, or have a default for what is empty.
+		if !holdsData(f) || !f.IsExported() && !f.Anonymous && !alone {
 			continue
 		}
 		// A field that the reader works out from the text is not lost.
-		member := exposed(copied, f)
-		if giver < 0 || f.Index[0] == giver || isEmpty(member) || isSame(member, exposed(read, f)) {
+		member, restored := exposed(copied, f), exposed(read, f)
+		if giver < 0 || f.Index[0] == giver || isEmpty(member) && (!alone || isEmpty(restored)) || isSame(member, restored) {
 			member.Set(s.strip(member))
 		} else {
 			member.SetZero()

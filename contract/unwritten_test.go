@@ -21,7 +21,13 @@ type (
 		time.Time
 		Debt int
 	}
-	copiedBook struct{ Loans map[string][]*copiedLoan }
+	wrappedLoan copiedLoan
+	privateLoan struct {
+		holderName
+		debt int
+	}
+	limitedLoan copiedLoan
+	copiedBook  struct{ Loans map[string][]*copiedLoan }
 	// spelledBook writes its loan's fields itself.
 	spelledBook struct{ Loan copiedLoan }
 	// measuredName works out its length when it is read.
@@ -55,6 +61,26 @@ func (m *measuredName) UnmarshalJSON(text []byte) error {
 	return err
 }
 
+func (l wrappedLoan) MarshalJSON() ([]byte, error) {
+	type plain wrappedLoan
+	return json.Marshal(map[string]any{"version": 1, "data": plain(l)})
+}
+
+func (l privateLoan) MarshalJSON() ([]byte, error) {
+	type plain privateLoan
+	return json.Marshal(struct {
+		plain
+		Debt int
+	}{plain(l), l.debt})
+}
+
+func (l limitedLoan) MarshalJSON() ([]byte, error) { return copiedLoan(l).MarshalJSON() }
+
+func (l *limitedLoan) UnmarshalJSON(text []byte) error {
+	l.Debt = 1000
+	return json.Unmarshal(text, &l.Name)
+}
+
 func wantEmitted[T any](t *testing.T, value T, want bool) {
 	t.Helper()
 	emit := waysOut(value)["emit"]
@@ -68,6 +94,9 @@ func TestAWriterThatCopiesItsStructLosesNoField(t *testing.T) {
 	wantEmitted(t, copiedLoan{bob, 500}, false)
 	wantEmitted(t, []any{copiedStamp{time.Unix(1, 0).UTC(), 500}}, false)
 	wantEmitted(t, copiedBook{map[string][]*copiedLoan{"a": {{bob, 0}, nil, {bob, 500}}}}, false)
+	wantEmitted(t, wrappedLoan{bob, 500}, false)
+	wantEmitted(t, privateLoan{bob, 500}, false)
+	wantEmitted(t, limitedLoan{bob, 0}, false)
 	wantEmitted(t, copiedLoan{bob, 0}, true)
 	wantEmitted(t, spelledBook{copiedLoan{bob, 500}}, true)
 	wantEmitted(t, measuredName{bob, 3}, true)

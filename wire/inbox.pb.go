@@ -283,10 +283,7 @@ type InboxPage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Drafts []*SharedDraft         `protobuf:"bytes,1,rep,name=drafts,proto3" json:"drafts,omitempty"`
 	// Empty on the last page.
-	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// From format 6, the places among the drafts, from 0, of those that bind a version of their contract which has been replaced.
-	// They can no longer be sent or rehearsed. Submitting one would have it rejected, and use up its id.
-	Outdated      []uint32 `protobuf:"varint,3,rep,packed,name=outdated,proto3" json:"outdated,omitempty"`
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,13 +332,6 @@ func (x *InboxPage) GetCursor() string {
 	return ""
 }
 
-func (x *InboxPage) GetOutdated() []uint32 {
-	if x != nil {
-		return x.Outdated
-	}
-	return nil
-}
-
 var File_calltree_v1_inbox_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_inbox_proto_rawDesc = "" +
@@ -364,11 +354,10 @@ const file_calltree_v1_inbox_proto_rawDesc = "" +
 	"\asent_ms\x18\x05 \x01(\x03R\x06sentMs\"<\n" +
 	"\fInboxListing\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05ended\x18\x02 \x01(\bR\x05ended\"q\n" +
+	"\x05ended\x18\x02 \x01(\bR\x05ended\"U\n" +
 	"\tInboxPage\x120\n" +
 	"\x06drafts\x18\x01 \x03(\v2\x18.calltree.v1.SharedDraftR\x06drafts\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1a\n" +
-	"\boutdated\x18\x03 \x03(\rR\boutdatedB#Z!harbourline.example/calltree/wireb\x06proto3"
+	"\x06cursor\x18\x02 \x01(\tR\x06cursorB#Z!harbourline.example/calltree/wireb\x06proto3"
 
 var (
 	file_calltree_v1_inbox_proto_rawDescOnce sync.Once

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/inbox.proto.
  */
 export const file_calltree_v1_inbox: GenFile = /*@__PURE__*/
-  fileDesc("ChdjYWxsdHJlZS92MS9pbmJveC5wcm90bxILY2FsbHRyZWUudjEikgEKCkluYm94UXVlcnkSKAoEc2VuZBgBIAEoCzIYLmNhbGx0cmVlLnYxLlNoYXJlZERyYWZ0SAASEgoId2l0aGRyYXcYAiABKAxIABIpCgRsaXN0GAMgASgLMhkuY2FsbHRyZWUudjEuSW5ib3hMaXN0aW5nSAASEQoHbG9va191cBgEIAEoDEgAQggKBmFjdGlvbiKTAQoLU2hhcmVkRHJhZnQSDAoEY2FsbBgBIAEoDBIqCgpzaWduYXR1cmVzGAIgAygLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlEikKCXJlaGVhcnNhbBgDIAMoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZRIOCgZzZW5kZXIYBCABKAkSDwoHc2VudF9tcxgFIAEoAyItCgxJbmJveExpc3RpbmcSDgoGY3Vyc29yGAEgASgJEg0KBWVuZGVkGAIgASgIIlcKCUluYm94UGFnZRIoCgZkcmFmdHMYASADKAsyGC5jYWxsdHJlZS52MS5TaGFyZWREcmFmdBIOCgZjdXJzb3IYAiABKAkSEAoIb3V0ZGF0ZWQYAyADKA1CI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_consortium]);
+  fileDesc("ChdjYWxsdHJlZS92MS9pbmJveC5wcm90bxILY2FsbHRyZWUudjEikgEKCkluYm94UXVlcnkSKAoEc2VuZBgBIAEoCzIYLmNhbGx0cmVlLnYxLlNoYXJlZERyYWZ0SAASEgoId2l0aGRyYXcYAiABKAxIABIpCgRsaXN0GAMgASgLMhkuY2FsbHRyZWUudjEuSW5ib3hMaXN0aW5nSAASEQoHbG9va191cBgEIAEoDEgAQggKBmFjdGlvbiKTAQoLU2hhcmVkRHJhZnQSDAoEY2FsbBgBIAEoDBIqCgpzaWduYXR1cmVzGAIgAygLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlEikKCXJlaGVhcnNhbBgDIAMoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZRIOCgZzZW5kZXIYBCABKAkSDwoHc2VudF9tcxgFIAEoAyItCgxJbmJveExpc3RpbmcSDgoGY3Vyc29yGAEgASgJEg0KBWVuZGVkGAIgASgIIkUKCUluYm94UGFnZRIoCgZkcmFmdHMYASADKAsyGC5jYWxsdHJlZS52MS5TaGFyZWREcmFmdBIOCgZjdXJzb3IYAiABKAlCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_consortium]);
 
 /**
  * InboxQuery is the one kind of query that may change something. Repeating it changes nothing more.
@@ -158,14 +158,6 @@ export type InboxPage = Message<"calltree.v1.InboxPage"> & {
    * @generated from field: string cursor = 2;
    */
   cursor: string;
-
-  /**
-   * From format 6, the places among the drafts, from 0, of those that bind a version of their contract which has been replaced.
-   * They can no longer be sent or rehearsed. Submitting one would have it rejected, and use up its id.
-   *
-   * @generated from field: repeated uint32 outdated = 3;
-   */
-  outdated: number[];
 };
 
 /**
