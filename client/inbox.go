@@ -160,7 +160,7 @@ func (c *Client) sharedDrafts(statement receipt.Statement) (drafts []*SharedDraf
 		drafts = append(drafts, &SharedDraft{
 			Draft: draft, rehearsal: draft.asDryRun(shared.Rehearsal), Sender: shared.Sender, Sent: time.UnixMilli(shared.SentMs).UTC(),
 			Outcome:  &Outcome{Outcome: answer.Outcomes[i], Statement: statement},
-			Outdated: slices.Contains(answer.Inbox.Outdated, uint32(i)),
+			Outdated: answer.Outcomes[i].Status == wire.Status_STATUS_UNKNOWN && answer.Outcomes[i].Fault != nil,
 		})
 	}
 	return drafts, nil

@@ -278,7 +278,8 @@ func (x *InboxListing) GetEnded() bool {
 }
 
 // InboxPage is the draft that was sent, or a page of a listing. The Answer has an outcome for each, in the same order, whose
-// status is unknown until the draft has been submitted or withdrawn.
+// status is unknown until the draft has been submitted or withdrawn. From format 6, an unknown one has a fault if the draft binds
+// a version of its contract that has been replaced. It cannot be sent again, and submitting it would use up its id.
 type InboxPage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Drafts []*SharedDraft         `protobuf:"bytes,1,rep,name=drafts,proto3" json:"drafts,omitempty"`

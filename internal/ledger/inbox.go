@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"encoding/hex"
+	"slices"
 	"strings"
 
 	"harbourline.example/calltree/contract"
@@ -104,7 +105,10 @@ func (l *Ledger) sendDraft(member string, sent sharedDraft) *wire.Answer {
 func (l *Ledger) outdatedBy(call *request.Call, stands *wire.Outcome) *wire.Fault {
 	name, _ := partsOf(call.Method)
 	waits := stands.Status == wire.Status_STATUS_UNKNOWN || stands.Status == wire.Status_STATUS_REFUSED
-	if !l.has(rule.OutdatedDraftsShown) || !waits || call.ContractVersion > l.activeVersion(name).GetVersion() {
+	bound := programKey{name: name, version: call.ContractVersion}
+	ahead := bound.version != 0 && !slices.ContainsFunc(l.charter.Known, bound.is) ||
+		slices.ContainsFunc(l.charter.Activations, func(due *wire.Activation) bool { return bound.is(due.Contract) })
+	if !l.has(rule.OutdatedDraftsShown) || !waits || ahead {
 		return nil
 	}
 	return l.checkTerms(call)
@@ -222,8 +226,9 @@ func (l *Ledger) listDrafts(member string, asked *wire.InboxListing) *wire.Answe
 		if d.call.ExpiresMs < l.clock.TimeMs {
 			l.dropDraft(d)
 		} else if asked.Ended || !l.hasEnded(outcome) {
-			if l.outdatedBy(d.call, outcome) != nil {
-				answer.Inbox.Outdated = append(answer.Inbox.Outdated, uint32(len(answer.Inbox.Drafts)))
+			if fault := l.outdatedBy(d.call, outcome); fault != nil { // Earlier clients would refuse a leaf with a new field.
+				outcome = unstarted(d.call, wire.Status_STATUS_UNKNOWN)
+				outcome.Fault = fault
 			}
 			answer.Inbox.Drafts, answer.Outcomes = append(answer.Inbox.Drafts, l.shown(d, outcome)), append(answer.Outcomes, outcome)
 		}

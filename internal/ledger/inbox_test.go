@@ -341,13 +341,20 @@ func TestADraftThatAnUpgradeHasOutdatedSaysSoAndLeavesItsIDFree(t *testing.T) {
 	w.activate(2)
 
 	all := &wire.InboxQuery_List{List: &wire.InboxListing{Ended: true}}
-	page := w.answerTo(w.inboxQuery("bob", &wire.InboxQuery{Action: all})).Inbox
-	if len(page.Drafts) != 4 || len(page.Outdated) != 1 || !slices.Equal(page.Drafts[page.Outdated[0]].Call, testbed.Encode(old)) {
-		t.Fatalf("of %d drafts, these are called outdated: %v", len(page.Drafts), page.Outdated)
+	answer := w.answerTo(w.inboxQuery("bob", &wire.InboxQuery{Action: all}))
+	for i := range 4 {
+		isOld, outcome := slices.Equal(answer.Inbox.Drafts[i].Call, testbed.Encode(old)), answer.Outcomes[i]
+		if isOld != (outcome.Status == wire.Status_STATUS_UNKNOWN && outcome.Fault != nil) {
+			t.Errorf("a draft is listed with %v", outcome)
+		}
 	}
 	w.does("bob", sending(old, "bob"), "invalid at a: contract s is at version 2")
 	w.does("bob", sending(done, "bob"), "done#1 committed")
 	w.does("bob", sending(next, "bob"), "t#0 unknown")
 	w.submit(next)
 	w.wantEnding("t", "committed")
+
+	backedOut := draft("back", 2)
+	w.activate(1)
+	w.does("bob", sending(backedOut, "bob"), "invalid at a: contract s is at version 1")
 }

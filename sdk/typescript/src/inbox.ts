@@ -25,13 +25,14 @@ type Answer = Awaited<ReturnType<typeof ask>>;
 function sharedDrafts({ inbox, outcomes, statement }: Answer): SharedDraft[] {
   return (inbox?.drafts ?? []).map((shared, n) => {
     if (!outcomes[n]) throw new ProofError("the ledger's answer does not fit the query");
+    const outcome = new CertifiedOutcome(outcomes[n], statement);
     return {
       draft: Draft.ofLedger(shared.call, shared.signatures),
       rehearsal: Draft.ofLedger(shared.call, []).rehearsal(shared.rehearsal),
       sender: shared.sender,
       sent: new Date(Number(shared.sentMs)),
-      outcome: new CertifiedOutcome(outcomes[n], statement),
-      outdated: inbox?.outdated.includes(n) ?? false,
+      outcome,
+      outdated: outcome.status === "unknown" && outcomes[n].fault !== undefined,
     };
   });
 }

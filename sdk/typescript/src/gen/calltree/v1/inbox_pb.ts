@@ -142,7 +142,8 @@ export const InboxListingSchema: GenMessage<InboxListing> = /*@__PURE__*/
 
 /**
  * InboxPage is the draft that was sent, or a page of a listing. The Answer has an outcome for each, in the same order, whose
- * status is unknown until the draft has been submitted or withdrawn.
+ * status is unknown until the draft has been submitted or withdrawn. From format 6, an unknown one has a fault if the draft binds
+ * a version of its contract that has been replaced. It cannot be sent again, and submitting it would use up its id.
  *
  * @generated from message calltree.v1.InboxPage
  */
