@@ -335,6 +335,7 @@ func TestALedgerWhoseMachinesArePutBackWholeStaysStopped(t *testing.T) {
 	c.try("validator verify-backup %s %s --export %[2]s", c.path("east1"), backup).exits(1).says("exists already")
 	agreeing := map[string]int{}
 	for _, name := range seats("west") {
+		backup := c.path(name + ".tar.gz")
 		c.run("validator backup %s %s", c.path(name), backup)
 		if c.try("validator verify-backup %s %s", c.path(name), backup).code == 0 { // It may have been killed in mid-block.
 			agreeing[export(name, backup)]++
