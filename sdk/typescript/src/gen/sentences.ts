@@ -236,6 +236,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "upgraded_since": "contract %s is at version %s, which became active after the call was prepared",
   "version_exists": "contract %s has a version %s already; deploy this source under a new number",
   "version_skipped": "a cut may have lost versions of contract %s, so a new one needs a number over %s",
+  "withdrawal_noted": "ledger %s will not run the call, but is closed after a cut: ask again once it is open, as a lost block may have committed it",
   "withdrawn": "%s has withdrawn the call, so it can be agreed afresh only under a new id",
   "wounded": "an older tree needs %s",
   "wrong_kind": "%s is used both as a record and as a balance"
