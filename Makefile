@@ -16,8 +16,9 @@ CONCURRENT_COMMANDS = TestCoSigningThroughTheInbox|TestGoverningSeveralLedgers|T
 
 RACE = go test -race -count 1 -timeout 30m
 # The timers of package synctest share one context of the detector, which can crash if two threads use it at once
-# (golang/go#78156). So those tests of the engines and the client that use that package get one thread, and all others get many.
-TIMED = $(ENGINES) ./client
+# (golang/go#78156). So the tests that use that package get one thread, and all others get many.
+TIMED = $(ENGINES) $(shell grep -rl --include='*_test.go' --exclude-dir=blockpath 'synctest\.Test' \
+	./client ./internal/budget ./internal/thread ./internal/ops ./internal/validator | xargs dirname | sort -u)
 TIMERS = $(shell awk -F'[ ()]' '/^func / {name = $$2} /synctest\.Test|RunUndisturbed/ {print "^" name "$$"}' $(TIMED:=/*_test.go) | paste -sd'|' -)
 
 # Runs the packages that have goroutines under the race detector. A test that fails there fails it, and so does any
