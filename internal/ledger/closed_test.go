@@ -6,6 +6,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 
@@ -57,6 +58,50 @@ func TestAClosedLedgerNotesAWithdrawalAndCertifiesNoRejection(t *testing.T) {
 		w.wantStatus(draft, 2, want)
 		w.run()
 		w.expect(map[string]bool{"b": committed}, "k")
+	}
+}
+
+func TestAClosedLedgerCertifiesNoRejectionToARepeatedWithdrawal(t *testing.T) {
+	w := newCutWorld(t, nil)
+	a, draft := w.ledger("a"), w.joint("sale", "call b [ put k 1 ]")
+	kept := a.Checkpoint()
+	w.submit(draft)
+	w.run()
+	var file *wire.Succession
+	for range 2 {
+		file = must(a.Cut(kept, ledger.CutTerms{}))
+		for _, signer := range draft.Signers {
+			if got := w.answerTo(w.inboxQuery(signer, withdrawing(draft))); got.GetFault().GetCause() != string(reason.WithdrawalNoted) {
+				t.Error(signer, "is told", got)
+			}
+		}
+		kept = a.Checkpoint()
+	}
+	w.accept(file, "b", "c", "d")
+	if got := w.answerTo(w.inboxQuery("bob", withdrawing(draft))); !slices.Equal(got.Outcomes[0].DroppedBy, []string{"a"}) {
+		t.Error("the deal is split, and bob is told", got)
+	}
+}
+
+func TestAClosedLedgerTurnsDownTheQueriesThatWaitedAtItsCut(t *testing.T) {
+	w := newCutWorld(t, &wire.Limits{BlockSteps: 1000})
+	a, draft := w.ledger("a"), w.joint("sale", "call b [ put k 1 ]")
+	lookUp := &wire.InboxQuery{Action: &wire.InboxQuery_LookUp{LookUp: testbed.Encode(draft)}}
+	crowd := new(wire.Payload)
+	for i := range int64(100) {
+		query := &wire.Query{Ledger: "a", Signer: "alice", ExpiresMs: w.nowMs + 600_000 - i, Inbox: lookUp}
+		crowd.Queries = append(crowd.Queries, testbed.SignQuery(query))
+	}
+	w.block(a, crowd)
+	must(a.Cut(a.Checkpoint(), ledger.CutTerms{}))
+	causes := map[reason.Cause]int{}
+	for _, leaf := range w.block(a, &wire.Payload{Queries: [][]byte{w.inboxQuery("bob", withdrawing(draft))}}).Leaves {
+		if answer := leaf.GetAnswer(); answer != nil {
+			causes[reason.Cause(answer.GetFault().GetCause())]++
+		}
+	}
+	if causes[""] > 0 || causes[reason.Closed] == 0 {
+		t.Error("the answers' faults are", causes)
 	}
 }
 

@@ -37,6 +37,10 @@ func (l *Ledger) answer(r *pendingRequest) (done bool) {
 		l.turnDown(query, l.fault(contract.Unauthorized, reason.NotAMember, query.Signer))
 		return true
 	}
+	if l.closed() && l.has(rule.ClosedWithdraws) && !TakenWhileClosed(l.format(), query) { // It was waiting at the cut.
+		l.turnDown(query, l.retryLater(reason.Closed))
+		return true
+	}
 	if query.Inbox != nil {
 		l.emitAnswer(l.useInbox(query))
 		return true

@@ -84,7 +84,7 @@ func (l *Ledger) withdraw(member string, draft sharedDraft) *wire.Answer {
 	if stranger && !l.has(rule.WithdrawalsStand) {
 		return &wire.Answer{Fault: l.fault(contract.Unauthorized, reason.NotAMember, submitter)}
 	}
-	before := l.standing(call)
+	before, closed := l.standing(call), l.closed() && l.has(rule.ClosedWithdraws)
 	open := !request.Over(before.outcome) || before.unlisted // That one could run once the ledgers have been reconciled.
 	// After a rejection, the note bars dry runs. A call that may have committed gets none, since that would stand once its id is
 	// forgotten.
@@ -93,11 +93,12 @@ func (l *Ledger) withdraw(member string, draft sharedDraft) *wire.Answer {
 		if l.has(rule.WithdrawalsStand) && l.meter.disksFull && before.running == nil && l.store.Get(draftPrefix+draft.digest) == nil {
 			return &wire.Answer{Fault: l.overloaded(reason.DisksFull, l.name)}
 		}
-		if fault := l.noteWithdrawal(member, call, before.outcome, stranger); open && before.running != nil && !l.closed() {
+		if fault := l.noteWithdrawal(member, call, before.outcome, stranger); open && before.running != nil && !closed {
 			l.abort(before.running, fault, nil)
 		}
 	}
-	if open && l.closed() {
+	// A note is no rejection while a peer may yet show that a lost block committed the call.
+	if closed && (open || l.isWithdrawn(call)) {
 		return &wire.Answer{Fault: l.retryLater(reason.WithdrawalNoted)}
 	}
 	return &wire.Answer{Outcomes: []*wire.Outcome{l.wholeOutcome(l.standing(call))}}
