@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,9 +15,10 @@ import (
 	"harbourline.example/calltree/internal/validator"
 )
 
+// shelved leaves out hidden files, as a reader of the storage does. They are writes that have not ended.
 func shelved(dir string, v *seated, pattern string) []string {
 	names, _ := filepath.Glob(filepath.Join(dir, "main/*", v.Name, pattern))
-	return names
+	return slices.DeleteFunc(names, func(name string) bool { return strings.HasPrefix(filepath.Base(name), ".") })
 }
 
 // shipTwice returns the storage to which the first two seats have shipped several segments, and a checkpoint after those.
