@@ -204,8 +204,8 @@ func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 	}
 	c.Cuts, c.Cut, c.CutEpoch = header.Cut.Number, state, next.Epoch
 	l.cutDigest = digestOfCut(state)
-	l.barKeys(header.Cut.Barred, "")
 	l.raiseFormat(header.Format())
+	l.barKeys(header.Cut.Barred, "")
 	l.skipLostVersions(header.Cut)
 	result := &Result{Header: header, HeaderBytes: encoded, Tree: merkle.New(nil), Checkpoint: l.checkpoint(true)}
 	result.View = l.View()

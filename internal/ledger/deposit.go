@@ -101,6 +101,7 @@ func (v levelling) regainDeposit(theirs *ledgerpb.Standing) {
 		return
 	}
 	if deposit.Version > l.charter.Deposit.GetVersion() {
+		l.regainRetired(deposit.RetiredKeys)
 		theirs.RetiredKeys = append(theirs.RetiredKeys, deposit.RetiredKeys...)
 		theirs.Expelled = append(deposit.Expelled, theirs.Expelled...)
 	}

@@ -32,6 +32,27 @@ func TestACutUndoesNoExpulsionOrChangeOfKeyThatAPeerHasHeardOf(t *testing.T) {
 	}
 }
 
+func TestASecondCutRevivesNoKeyThatTheFirstHasBarredOrRegained(t *testing.T) {
+	for _, fromLater := range []bool{false, true} {
+		w := newCutWorld(t, nil)
+		a := w.ledger("a")
+		kept := a.Checkpoint()
+		w.enact("a", replacedKey("bob"))
+		later, again := a.Checkpoint(), replacedKey("bob")
+		again.GetMember().PublicKey = testbed.KeyOf("newer")
+		w.enact("a", again)
+		w.run()
+		first := must(a.Cut(kept, ledger.CutTerms{Barred: [][]byte{testbed.KeyOf("mallory")}}))
+		if w.accept(first, "b", "c", "d"); fromLater {
+			kept = later
+		}
+		w.accept(must(a.Cut(kept, ledger.CutTerms{Handovers: first.Handovers})), "b", "c", "d")
+		if view := a.View(); view.Cut.Closed || view.Members["bob"] != nil || view.Members["mallory"] != nil {
+			t.Errorf("from the later state: %t, and a has barred only %v", fromLater, view.Cut.Barred)
+		}
+	}
+}
+
 func TestACutUndoesNoFenceOrGuessThatAnotherLedgerHasFollowed(t *testing.T) {
 	for loser, other := range map[string]string{"b": "c", "c": "b"} {
 		w := newCutWorld(t, nil)

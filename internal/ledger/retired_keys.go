@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
@@ -21,7 +22,7 @@ func (l *Ledger) noteKeyChange(was, is *wire.Member) {
 	keys := slices.DeleteFunc(append(l.charter.RetiredKeys, was.GetPublicKey(), was.GetOldKey()), func(key []byte) bool {
 		return len(key) == 0 || is.HasKey(key)
 	})
-	l.charter.RetiredKeys = keys[max(len(keys)-limits.RetiredKeys, 0):]
+	l.keepRetired(keys)
 	if len(l.charter.Cut.GetBarred()) > 0 {
 		state := l.changeCut()
 		state.Barred = slices.DeleteFunc(state.Barred, func(barred *wire.BarredKey) bool { return barred.Member == is.Name })
@@ -30,20 +31,42 @@ func (l *Ledger) noteKeyChange(was, is *wire.Member) {
 
 // barKeys stops accepting some keys, on the word of a peer or of the cut itself.
 func (l *Ledger) barKeys(keys [][]byte, peer string) {
-	listed := func(key []byte) bool {
-		return len(key) > 0 && slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(key, other) })
-	}
 	var members []*wire.Member
 	for _, member := range l.charter.Members {
 		switch {
-		case listed(member.PublicKey):
+		case listsKey(keys, member.PublicKey):
 			state := l.changeCut()
 			state.Barred = append(state.Barred, &wire.BarredKey{Member: member.Name, Key: member.PublicKey, Peer: peer})
-		case listed(member.OldKey): // Its new key is here already.
+			l.retireBarred(member.PublicKey)
+		case listsKey(keys, member.OldKey): // Its new key is here already.
 			members = append(members, &wire.Member{Name: member.Name, PublicKey: member.PublicKey, Auditor: member.Auditor})
+			l.retireBarred(member.OldKey)
 		default:
 			members = append(members, member)
 		}
 	}
 	l.setMembers(members)
+}
+
+// retireBarred puts a key into the next deposit, since another cut may go back to a state that still has it.
+func (l *Ledger) retireBarred(key []byte) {
+	if l.has(rule.DepositsKept) && !listsKey(l.charter.RetiredKeys, key) {
+		l.keepRetired(append(l.charter.RetiredKeys, key))
+	}
+}
+
+// regainRetired does so for the other keys of a returned deposit. They count as the oldest, so made-up ones push out none.
+func (l *Ledger) regainRetired(keys [][]byte) {
+	known := l.charter.RetiredKeys
+	l.keepRetired(append(slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool {
+		return listsKey(known, key) || identity.CheckKey(key) != nil
+	}), known...))
+}
+
+func (l *Ledger) keepRetired(keys [][]byte) {
+	l.charter.RetiredKeys = keys[max(len(keys)-limits.RetiredKeys, 0):]
+}
+
+func listsKey(keys [][]byte, key []byte) bool {
+	return len(key) > 0 && slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(key, other) })
 }
