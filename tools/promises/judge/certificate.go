@@ -97,8 +97,8 @@ func (v *verifier) open(receipt *wire.Receipt) (*wire.Header, *wire.Leaf, error)
 	if !proves(receipt.Proof, header.LeafRoot) {
 		return nil, nil, errors.New("the proof does not lead to the header's root")
 	}
-	if len(receipt.Anchor) > 0 {
-		if end, err := v.certified(set, closing); err != nil || !anchored(receipt, header.Height, end) {
+	if closing != nil {
+		if end, err := v.certified(set, closing); err != nil || len(receipt.Anchor) > 0 && !anchored(receipt, header.Height, end) {
 			return nil, nil, errors.Join(errors.New("the anchor does not lead to a peak of the epoch's handover"), err)
 		}
 	}
