@@ -44,7 +44,7 @@ func (app App) proposeCut() *cobra.Command {
 			switch {
 			case len(accepted.Handovers) == 0:
 				return fmt.Errorf("no cut of a peer is left to accept, so %w", errNoChange)
-			case !rule.Cuts.In(now.Format):
+			case !rule.Cuts.In(now.Format) || !cut.FitsFormat(now.Format, accepted.Handovers):
 				return fmt.Errorf("%s must switch to format %d before it can accept a cut: see `propose format`", now.Ledger, limits.Format)
 			}
 			encoded, err := proto.Marshal(accepted)

@@ -69,7 +69,7 @@ func (l *Ledger) judgeCut(header *wire.Header, s *wire.Succession, later []*wire
 	}
 	follows := p.Cut == nil || slices.ContainsFunc(header.Cut.Earlier, func(d []byte) bool { return bytes.Equal(d, p.Cut) })
 	leads := func(from *wire.ValidatorSet) bool {
-		if from == nil {
+		if from == nil || !cut.FitsFormat(l.format(), s.Handovers) {
 			return false
 		}
 		reached, err := certify.FollowCuts(l.config.Verifier, l.config.Consortium, from, s.Handovers)

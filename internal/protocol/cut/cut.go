@@ -21,6 +21,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -209,4 +210,13 @@ func (d *Draft) Describe() string {
 	}
 	return strings.Join(append(lines, fmt.Sprintf("It has %d of the %d signatures that it needs: %v.",
 		len(names), certify.Majority(d.Ending), names)), "\n")
+}
+
+// FitsFormat reports whether a ledger of some format can follow the cuts among some handovers. That goes by its own format, and
+// not the cuts', since its validators may run the release that ended with that format.
+func FitsFormat(format uint32, handovers []*wire.Certificate) bool {
+	return rule.FinalBlocksKept.In(format) || !slices.ContainsFunc(handovers, func(handover *wire.Certificate) bool {
+		terms := Of(&wire.Succession{Handovers: []*wire.Certificate{handover}}).GetCut()
+		return len(terms.GetUncertified()) > 0 && !terms.GetWhole()
+	})
 }
