@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/mesh"
@@ -77,12 +78,16 @@ func (r *replica) showShipped(last *wire.Certificate) {
 func (r *replica) checkShipped(_ mesh.Key, last *wire.Certificate) (done bool) {
 	view := r.driver.View()
 	header, err := anchor.Decode(last.GetHeader())
-	if err != nil || header.Epoch != view.Validators.GetEpoch() || header.Cut != nil {
-		return true
-	}
-	if header.AfterCut() != nil && !bytes.Equal(header.AfterCut(), view.CutDigest) { // Its operators have chosen another cut.
+	if err != nil || !isOfEpoch(view, header.Header) {
 		return true
 	}
 	r.driver.Shown("a shipped backup", last)
 	return view.Height >= header.Height
+}
+
+// isOfEpoch reports whether a block is known to be of the ledger's present epoch, and not of one with the same number that its
+// operators have given up. Before format 6 a block does not name the cut that it follows, so it may follow a rival.
+func isOfEpoch(view *ledger.View, header *wire.Header) bool {
+	return header.Epoch == view.Validators.GetEpoch() && header.Cut == nil &&
+		header.Cuts == view.Cuts && bytes.Equal(header.AfterCut(), view.CutDigest)
 }
