@@ -11,7 +11,6 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/jsonl"
@@ -108,11 +107,9 @@ func (app App) loadWithoutKeys(folder string) (validator.Config, error) {
 	return app.nodeWithoutKeys(settings, io.Discard)
 }
 
-// nodeWithoutKeys is nodeOf for a command that signs nothing. It makes up a node key, which has no seat.
+// nodeWithoutKeys is nodeOf for a command that signs nothing.
 func (app App) nodeWithoutKeys(settings *config.Validator, log io.Writer) (validator.Config, error) {
-	cfg, err := settings.NodeWithoutKeys(app.Contracts, log)
-	cfg.Keys.Node = identity.GenerateKey()
-	return cfg, err
+	return settings.NodeWithoutKeys(app.Contracts, log)
 }
 
 func isStandardOutput(path string) bool {

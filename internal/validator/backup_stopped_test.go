@@ -1,9 +1,14 @@
 package validator_test
 
 import (
+	"archive/tar"
 	"bytes"
+	"compress/gzip"
+	"errors"
+	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"harbourline.example/calltree/internal/validator/archive"
@@ -42,6 +47,41 @@ func TestAWorseBackupReplacesNoSoundOne(t *testing.T) {
 		taken, _ := c.backUp(v)
 		if err := taken.MayReplace(v.Config, bytes.NewReader(sound)); (err == nil) != (name == "nothing") {
 			t.Errorf("after %s, it took %+v: %v", name, taken, err)
+		}
+	}
+}
+
+// repacked returns a backup whose headers have been shown to a function, which may change them.
+func (c *cluster) repacked(backup []byte, visit func(*tar.Header)) []byte {
+	unzipped, err := gzip.NewReader(bytes.NewReader(backup))
+	c.must(err)
+	var out bytes.Buffer
+	zipped := gzip.NewWriter(&out)
+	from, to := tar.NewReader(unzipped), tar.NewWriter(zipped)
+	for header, err := from.Next(); !errors.Is(err, io.EOF); header, err = from.Next() {
+		c.must(err)
+		visit(header)
+		c.must(to.WriteHeader(header))
+		_, err = io.CopyN(to, from, header.Size)
+		c.must(err)
+	}
+	c.must(errors.Join(to.Close(), zipped.Close()))
+	return out.Bytes()
+}
+
+func TestABackupWithoutKeysHasAFarewellOnlyIfTheFolderIsStale(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up := c.withOldSegments(0)
+	v, keys, own := up[0], up[0].Keys, up[0].Dir
+	defer func() { v.Keys, v.Dir = keys, own }()
+	for name, dir := range map[string]string{"its own": own, "a peer's": up[1].Dir, "a lost": filepath.Join(own, "lost")} {
+		v.Keys.Node, v.Dir = nil, dir
+		_, backup := c.backUp(v)
+		has := false
+		c.repacked(backup, func(header *tar.Header) { has = has || strings.HasPrefix(header.Name, "farewell/") })
+		if has != (dir != own) {
+			t.Errorf("the backup of %s folder has a farewell: %v", name, has)
 		}
 	}
 }

@@ -15,7 +15,10 @@ func (cfg Config) readMark(f *folder) (*mark.Mark, error) {
 	if cfg.MarkFile == "" {
 		return nil, nil //nolint:nilnil // A nil mark keeps nothing.
 	}
-	key, _ := identity.PublicKey(cfg.Keys.Node) // It was checked when it was read.
+	var key []byte
+	if cfg.Keys.Node != nil {
+		key, _ = identity.PublicKey(cfg.Keys.Node) // It was checked when it was read.
+	}
 	m, err := mark.Read(cfg.MarkFile, f.path(orderDir),
 		mark.Owner{Ledger: fmt.Sprintf("%x/%s", cfg.Genesis.ID, cfg.nameOfLedger()), Key: key, Founding: cfg.founding()})
 	if errors.Is(err, mark.ErrOtherFounding) {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 
+	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator/mark"
@@ -174,6 +175,9 @@ func (r *recoverer) admit() (err error) {
 		p, err := r.admitOne(config)
 		if err != nil {
 			return err
+		}
+		if p.Keys.Node == nil && r.Export != nil { // An export signs nothing, so a key that has no seat will do.
+			p.Keys.Node = identity.GenerateKey()
 		}
 		r.patients, r.config.Own = append(r.patients, p), append(r.config.Own, p.key())
 		if wanted := config.historyOnDisk(); wanted == 0 || r.config.ArchiveBytes != 0 && wanted > r.config.ArchiveBytes {

@@ -49,6 +49,7 @@ type Owner struct {
 	// founded anew, and then in the old one again.
 	Ledger string
 	// Key is noted in the stamp and the mark. The counts of a ledger's seats rise together, so a peer's could otherwise pass.
+	// It is nil for a reader that has no key, which takes the one that the mark names.
 	Key []byte
 	// Founding is the digest of a later ledger's own genesis, or nil. It is noted in the mark once the ledger has begun.
 	Founding []byte
@@ -86,6 +87,9 @@ func Read(file, votes string, owner Owner) (*Mark, error) {
 	}
 	count, marked := kept.count(owner.Ledger)
 	stamped, hasStamp := stamp.count(owner.Ledger)
+	if owner.Key == nil {
+		owner.Key = kept.noted(keyNote)
+	}
 	foreign := stamp.contradicts(keyNote, owner.Key)
 	if foreign {
 		stamped = 0

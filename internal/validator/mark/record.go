@@ -1,6 +1,7 @@
 package mark
 
 import (
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -64,6 +65,16 @@ func (r records) noting(name string, value []byte) records {
 		return r
 	}
 	return r.with(note(name, value), 0)
+}
+
+// noted returns the value of a note, or nil.
+func (r records) noted(name string) (value []byte) {
+	for _, each := range r {
+		if encoded, found := strings.CutPrefix(each.owner, note(name, nil)); found {
+			value, _ = hex.DecodeString(encoded) // What is left of a damaged one matches nothing.
+		}
+	}
+	return value
 }
 
 // contradicts reports whether there is a note of a name with another value. The release before this one made no notes.
