@@ -67,24 +67,42 @@ type Taken struct {
 // MayReplace fails unless a file is a backup of the same ledger, and this one is no worse.
 func (t Taken) MayReplace(config Config, file io.Reader) error {
 	const remedy = "name another file"
-	switch earlier, other := readLabel(config, file); {
+	switch earlier, files, other := readLabel(config, file); {
 	case other != nil:
 		return fmt.Errorf("%w: %s", other, remedy)
 	case t.Running:
 	case len(t.Lacks) > 0:
 		return fmt.Errorf("the new backup lacks %s: %s", strings.Join(t.Lacks, ", "), remedy)
-	case t.timeMs < earlier.timeMs:
+	case t.timeMs < earlier.timeMs, earlier.timeMs == 0 && t.timeMs < lastArchivedTime(files):
 		return errors.New("the new backup ends at an earlier block: " + remedy)
 	}
 	return nil
 }
 
-func readLabel(config Config, file io.Reader) (label, error) {
+func readLabel(config Config, file io.Reader) (label, *tar.Reader, error) {
 	zipped, err := gzip.NewReader(file)
 	if err != nil {
-		return label{}, errNoBackup
+		return label{}, nil, errNoBackup
 	}
-	return checkBackup(config, tar.NewReader(zipped))
+	files := tar.NewReader(zipped)
+	about, err := checkBackup(config, files)
+	return about, files, err
+}
+
+// lastArchivedTime returns the time of the last block that can be read from a backup, or zero.
+func lastArchivedTime(files *tar.Reader) (timeMs int64) {
+	var latest uint64
+	for header, err := files.Next(); err == nil; header, err = files.Next() {
+		first, err := strconv.ParseUint(strings.TrimPrefix(header.Name, archiveDir+"/"), 10, 64)
+		if err != nil || first < latest {
+			continue
+		}
+		contents, _ := io.ReadAll(files) // What has been read is checked.
+		if blocks := archive.Unpack(contents, first); len(blocks) > 0 {
+			latest, timeMs = first, timeOf(blocks[len(blocks)-1].GetCertificate().GetHeader())
+		}
+	}
+	return timeMs
 }
 
 // Backup writes a validator's data, and changes nothing in its folder. The backup holds all of the ledger's business, and

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"harbourline.example/calltree/internal/testing/seven"
+	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/internal/validator/archive"
 )
 
@@ -84,4 +86,26 @@ func TestABackupWithoutKeysHasAFarewellOnlyIfTheFolderIsStale(t *testing.T) {
 			t.Errorf("the backup of %s folder has a farewell: %v", name, has)
 		}
 	}
+}
+
+func TestAnOlderCopyReplacesNoBackupThatStatesNoTime(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up := c.seats[:seven.Quorum]
+	var taken [2]validator.Taken
+	var last []byte
+	for i := range taken {
+		c.start(up...)
+		c.add(0)
+		c.awaitBlocks(up[0], 1)
+		c.stopTogether(up...)
+		c.watchdog.Reset(patience)
+		taken[i], last = c.backUp(up[0])
+	}
+	last = c.repacked(last, func(header *tar.Header) { delete(header.PAXRecords, "CALLTREE.time") })
+	err := taken[0].MayReplace(up[0].Config, bytes.NewReader(last))
+	if err == nil || !strings.Contains(err.Error(), "earlier block") {
+		t.Error("of the older copy it says", err)
+	}
+	c.must(taken[1].MayReplace(up[0].Config, bytes.NewReader(last)))
 }
