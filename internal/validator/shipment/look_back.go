@@ -7,11 +7,11 @@ import (
 
 // lookBack shows the validator how far its epoch had come by its backup, before it ships anything. It does without what it cannot
 // read, since no storage may keep a backup from being shipped.
-func (s *Shipper) lookBack(ctx context.Context) {
+func (s *Shipper) lookBack(ctx context.Context, c *Contents) {
 	s.mu.Lock()
-	c, saved := s.contents, s.saved
+	saved := s.saved
 	s.mu.Unlock()
-	if c == nil || s.Found == nil || s.Shelf.Storage.WriteOnly() {
+	if s.Found == nil || s.Shelf.Storage.WriteOnly() {
 		return
 	}
 	for _, at := range c.Checkpoints {

@@ -16,6 +16,9 @@ import (
 var errRival = errors.New("its folder in storage has the backup of a rival cut, or of another founding. Move that folder, " +
 	"which its log names, out of the storage, and keep it")
 
+var errLaterEpoch = errors.New("its folder in storage has a later epoch than it has reached. Unless it is catching up, that is " +
+	"the backup of a rival cut: move that folder, which its log names, out of the storage, and keep it")
+
 // line is an epoch, with a short hash of what began it.
 type line struct{ epoch, handover uint64 }
 
@@ -28,13 +31,14 @@ func (s *Shipper) lineOf(handovers []*wire.Certificate) line {
 	return line{uint64(len(handovers)), binary.BigEndian.Uint64(hash[:])}
 }
 
-// presentLine returns the line for a shelf's label. A validator that has yet to come so far leaves it as it is.
+// presentLine returns the line for a shelf's label. A validator that has yet to come so far cannot tell whose the shelf is.
+// If it is its own, it has nothing to add.
 func (s *Shipper) presentLine(found *Contents) (line, error) {
 	noted, handovers := found.Label.line, s.Handovers()
 	switch {
 	case noted == line{} || found.End() == Point{}:
 	case uint64(len(handovers)) < noted.epoch:
-		return noted, nil
+		return noted, errLaterEpoch
 	case s.lineOf(handovers[:noted.epoch]) != noted:
 		return noted, errRival
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -24,16 +25,23 @@ func TestTheBackupOfARivalCutIsNeitherCountedNorTouched(t *testing.T) {
 		b.Handovers = func() []*wire.Certificate { return handovers }
 		b.restart()
 	}
-	for _, sound := range [][]int64{{1}, {1, 2}, {1}, {}} {
+	for _, sound := range [][]int64{{1}, {1, 2}} {
 		enter(sound...)
 		b.settle()
 	}
+	enter(1)
+	if err := b.shipLog(t.Context()); !errors.Is(err, errLaterEpoch) {
+		t.Fatal("a validator that is an epoch behind says", err)
+	}
+	enter(1, 2)
+	b.settle()
 	before := b.files("*/*")
-	for _, rival := range [][]int64{{1, 3}, {1, 3, 4}} {
+	for _, rival := range [][]int64{{}, {3}, {1, 3}, {1, 3, 4}} {
 		enter(rival...)
 		b.grow(1)
 		err := errors.Join(b.shipLog(t.Context()), b.shipTheRest(t.Context()))
 		b.note(&b.failures[0], err)
+		b.failures[0].since = time.Now().Add(-lateAfter)
 		status := b.Status()
 		if status.Height > 0 || !strings.Contains(status.Warning, "rival") || b.Covers(1, 2) || !slices.Equal(b.files("*/*"), before) {
 			t.Fatalf("after the handovers %v, it says %+v: %v", rival, status, err)
@@ -42,6 +50,19 @@ func TestTheBackupOfARivalCutIsNeitherCountedNorTouched(t *testing.T) {
 	b.check(os.Rename(b.files("")[0], filepath.Join(t.TempDir(), "rival")))
 	b.note(&b.failures[0], b.shipLog(t.Context()))
 	b.settle()
+}
+
+func TestALedgerThatIsPutBackAnEpochIsShownItsBackup(t *testing.T) {
+	b := newLightBench(t)
+	first, handover := b.Handovers, &wire.Certificate{Header: must(proto.Marshal(&wire.Header{Height: 1000}))}
+	b.Handovers = func() []*wire.Certificate { return []*wire.Certificate{handover} }
+	b.settle()
+	var shown *wire.Certificate
+	b.Handovers, b.Found = first, func(last *wire.Certificate) { shown = last }
+	b.restart()
+	if err := b.shipLog(t.Context()); !errors.Is(err, errLaterEpoch) || shown == nil {
+		t.Errorf("it was shown %v: %v", shown, err)
+	}
 }
 
 func TestAShelfIsOfOneFoundingOnceItHasABlock(t *testing.T) {

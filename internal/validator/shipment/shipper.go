@@ -198,7 +198,6 @@ func (s *Shipper) shipLog(ctx context.Context) error {
 			return err
 		}
 	}
-	s.looked.Do(func() { s.lookBack(ctx) })
 	for {
 		span, shipment := s.queue.next()
 		if shipment == nil {

@@ -89,6 +89,8 @@ func (s *Shipper) warning(late, silent time.Duration) string {
 			return fmt.Sprintf("its backup fails: %v", errUnmounted)
 		case errors.Is(failed.err, errRival):
 			return fmt.Sprintf("its backup fails: %v", errRival)
+		case errors.Is(failed.err, errLaterEpoch) && failed.lasted() > lateAfter/2:
+			return fmt.Sprintf("its backup waits: %v", errLaterEpoch)
 		case failed.lasted() > lateAfter/2:
 			return fmt.Sprintf("its backup fails, and ends at block %d: its log says why", s.wholeTo)
 		}

@@ -48,7 +48,7 @@ func (s *Shipper) survey(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.judge()
-	if errors.Is(err, errUnmounted) || errors.Is(err, errRival) {
+	if errors.Is(err, errUnmounted) || errors.Is(err, errRival) || errors.Is(err, errLaterEpoch) {
 		s.contents, s.reach = nil, Point{}
 	}
 	if err != nil {
@@ -78,7 +78,10 @@ func (s *Shipper) listAndLabel(ctx context.Context) (*Contents, error) {
 		return nil, err
 	}
 	label, isNew := found.Label, found.Label.shelf == 0
-	if label.line, err = s.presentLine(found); err != nil {
+	if label.line, err = s.presentLine(found); !errors.Is(err, errRival) {
+		s.looked.Do(func() { s.lookBack(ctx, found) })
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%s in %s: %w", s.Shelf.Dir, s.Shelf.Storage, err)
 	}
 	if isNew {
