@@ -20,6 +20,7 @@ import (
 // Machines that are put back with their marks look like machines that have been restarted. Only a witness outside them can tell,
 // and a shipped backup is one, as another ledger is. So at each start a shipper shows the last certificate there to every seat.
 // Each holds it against its own blocks until it has passed that height, and stops if the two cannot be of one history.
+// The shipper adds no block to that backup before its own validator has checked so far.
 //
 // Nobody waits for the storage, and nothing is believed but a quorum's signature, so neither the storage nor a liar can stop a
 // ledger that has lost nothing.
@@ -56,7 +57,15 @@ func (r *replica) watchShipped(ctx context.Context) error {
 			return nil
 		case <-ticks:
 		}
+		holds, height := pending[r.self] != nil, r.driver.View().Height
 		maps.DeleteFunc(pending, r.checkShipped)
+		switch {
+		case !holds || r.shipping.Shipper == nil || ctx.Err() != nil: // A check that fails has ended the context.
+		case pending[r.self] == nil:
+			r.shipping.Release()
+		default:
+			r.shipping.ReleaseThrough(height)
+		}
 		r.shipped.moveTo(pending) // Its own is checked a tick after it was first sent, since that may stop this validator.
 		r.showShipped(pending[r.self])
 	}

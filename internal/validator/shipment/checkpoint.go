@@ -28,7 +28,10 @@ const (
 // shipTheRest ships the history that is missing, and a checkpoint if one is due.
 func (s *Shipper) shipTheRest(ctx context.Context) error {
 	label := s.label()
-	if label.shelf == 0 || !s.Entitled() {
+	s.mu.Lock()
+	reached := max(s.saved.Height, s.queue.last().Height)
+	s.mu.Unlock()
+	if label.shelf == 0 || !s.Entitled() || s.holdsBack(reached) {
 		return nil
 	}
 	if err := s.listHistory(ctx, label); err != nil {

@@ -46,6 +46,7 @@ type Config struct {
 	// Crowding is long while the machine is short of CPU.
 	Crowding func() time.Duration
 	// Found, which may be nil, is told of the last certificate that the shelf had of its epoch before this run, unchecked.
+	// Run then ships only the blocks that are released.
 	Found func(*wire.Certificate)
 	// Failed is told of each request that fails.
 	Failed func()
@@ -66,6 +67,8 @@ type Shipper struct {
 	queue   queue
 	covered atomic.Pointer[coverage]
 	looked  sync.Once
+	// heldFrom is the first height that may be of another history than the shelf's, or zero.
+	heldFrom atomic.Uint64
 
 	// These belong to the second thread.
 	history       history
@@ -125,6 +128,7 @@ func (s *Shipper) Saved(at Point) {
 
 // Run returns when the context ends. Storage that fails is tried again for ever.
 func (s *Shipper) Run(ctx context.Context) error {
+	s.ReleaseThrough(0)
 	var threads sync.WaitGroup
 	threads.Go(func() { s.repeat(ctx, logEvery, &s.failures[0], s.shipLog) })
 	threads.Go(func() {
@@ -144,6 +148,7 @@ var ErrUnlisted = errors.New("it had no time to list its storage")
 // Finish is called after Run, once the last block has been added. It fails unless the backup then reaches that block.
 // It lists the shelf once more, if it has the time.
 func (s *Shipper) Finish(ctx context.Context) error {
+	s.Release() // Nothing checks the blocks any longer, and the folder may be about to go.
 	for more := true; more; more = s.queue.waited() > 0 {
 		if err := s.shipLog(ctx); err != nil {
 			return err
@@ -206,6 +211,9 @@ func (s *Shipper) shipLog(ctx context.Context) error {
 		if there, ok := s.holderOf(span); ok {
 			s.noteShipped(there, 0) // A restart has executed them again.
 			continue
+		}
+		if s.holdsBack(span.last().Height) {
+			return nil
 		}
 		encoded, err := proto.Marshal(shipment)
 		if err == nil {
