@@ -13,7 +13,7 @@ import (
 //
 // A faulty ledger could treat every leader so. Each resignation therefore doubles the time until that validator's next.
 const (
-	// hailEvery is how often the silent seats are asked again, and cutOffAfter is more than their links need to come back.
+	// hailEvery is how often the seats are asked again, and cutOffAfter is more than their links need to come back.
 	hailEvery   = 500 * time.Millisecond
 	cutOffAfter = 3 * time.Second
 	// bypassLasts is how long an acknowledgement shows that other seats get through.
@@ -36,8 +36,14 @@ func (b bypass) cutsOff(now time.Time) bool {
 	return b.stands(now) && b.last.Sub(b.first) >= cutOffAfter
 }
 
-// isCarrier reports whether a seat of the destination may be its leader, or one that stands in for that.
-func (o *outbox) isCarrier(n int) bool { return o.leader < 0 || mayCarry(o.destination, o.leader, n) }
+// isCarrier reports whether a seat of the destination may be its leader, or one that stands in for that. A validator that reaches
+// few seats cannot learn who leads, so a seat is believed if by its own word it carries nothing. A liar could as well be silent.
+func (o *outbox) isCarrier(n int) bool {
+	if s := &o.seats[n]; s.backing && !mayCarry(o.destination, s.backs, n) {
+		return false
+	}
+	return o.leader < 0 || mayCarry(o.destination, o.leader, n)
+}
 
 // carriersSilent reports whether some carrier owes an answer to an offer, and none has spoken since that was made.
 func (o *outbox) carriersSilent() bool {
@@ -81,10 +87,8 @@ func (m *Machine) watchBypass(p *peer) {
 		o.bypass.hailedAt = m.now
 		m.after(hailEvery)
 		o.follow(m.Validators(p.name))
-		for n := range o.seats {
-			if o.isCarrier(n) {
-				m.offer(p, n)
-			}
+		for n := range o.seats { // Any may have become a carrier.
+			m.offer(p, n)
 		}
 	}
 	if j := &m.judge; m.leads() && o.bypass.cutsOff(m.now) {

@@ -55,6 +55,24 @@ func TestALeaderThatIsCutOffFromALedgerResigns(t *testing.T) {
 	}
 }
 
+func TestALeaderThatReachesTooFewSeatsToLearnWhoLeadsResigns(t *testing.T) {
+	for _, believed := range []int{-1, 4} {
+		for _, silentSeats := range []int{5, 6} {
+			w := newWorld(t)
+			first := w.cash.seat(0)
+			first.Machine.peer("fx").out.leader = believed
+			w.sever(func(cash, fx *validator) bool { return cash == first && fx.seat < silentSeats })
+			if w.dealFor(15*time.Second, w.cash, "fx put"); w.cash.changes != 1 || first.CutOffFrom(w.now) == nil {
+				t.Errorf("%d changes of leader, with %d seats silent and seat %d believed to lead", w.cash.changes, silentSeats, believed)
+			}
+			w.tamper = nil
+			if w.run(2 * hailEvery); first.CutOffFrom(w.now) != nil {
+				t.Error("it still counts as cut off")
+			}
+		}
+	}
+}
+
 func TestALeaderStaysIfAnotherWouldReachALedgerNoBetter(t *testing.T) {
 	w := newWorld(t)
 	w.sever(func(cash, fx *validator) bool { return cash.seat == 0 && fx.seat == 0 })
