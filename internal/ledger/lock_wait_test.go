@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"harbourline.example/calltree/wire"
@@ -43,8 +44,12 @@ func (w *world) commitsAmong(ids []string) (commits int) {
 
 func TestARecordThatIsOfferedTenTimesWhatItCanServeKeepsItsRate(t *testing.T) {
 	const hopsHeld, turns = 4, 40
-	for _, script := range []string{"put hot 1 call b [ ] call b [ ]", "call b [ put hot 1 ] call b [ ]"} {
-		w := newWorld(t, "", nil)
+	for _, script := range []string{
+		"put hot 1 call b [ ] call b [ ]", "call b [ put hot 1 ] call b [ ]", "get hot put hot 1 call b [ ] call b [ ]",
+		"balance f add f 1 call b [ ] call b [ ]", "add f 1 balance f call b [ ] call b [ ]",
+		"resume t tz claim call b [ ] call b [ ]", "claim resume t tz call b [ ] call b [ ]",
+	} {
+		w := newWorld(t, "a f 0", nil)
 		var ids []string
 		var early int
 		for turn := range turns {
@@ -66,6 +71,18 @@ func TestABurstThatARecordCanServeInTimeIsNotRefused(t *testing.T) {
 	ids := w.offer("put hot 1 call b [ ]", "t", 18)
 	for range 40 {
 		w.hop()
+	}
+	if commits := w.commitsAmong(ids); commits != len(ids) {
+		t.Errorf("%d of %d deals committed", commits, len(ids))
+	}
+}
+
+func TestReadersBehindOneSlowWriterAreNotRefused(t *testing.T) {
+	w := newWorld(t, "", nil)
+	ids := w.offer("put hot 1"+strings.Repeat(" call b [ ]", 15), "writer", 1)
+	for n := range 36 {
+		w.hop()
+		ids = append(ids, w.offer("get hot", fmt.Sprint("t", n), 1)...)
 	}
 	if commits := w.commitsAmong(ids); commits != len(ids) {
 		t.Errorf("%d of %d deals committed", commits, len(ids))

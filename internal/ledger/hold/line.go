@@ -115,3 +115,28 @@ func (w *Waiter) LastBehind() (behind []*Waiter) {
 	}
 	return behind
 }
+
+// youngestLookedAt bounds the search for those who wait for other keys beneath one prefix, and so stand in no one line.
+const youngestLookedAt = 64
+
+// LastKeptBack returns the youngest waiters that a hold keeps back besides w, whatever they ask for.
+func (t *Table) LastKeptBack(h *Hold, w *Waiter) (behind []*Waiter) {
+	take := func(other *Waiter) {
+		inTheWay := other.Owner != h.owner && h.entry.overlaps(other.target) && h.modes&other.Mode.conflicts() != 0
+		if inTheWay && !other.Owner.Private && other.Owner.Compare(w.Owner.Age) > 0 {
+			behind = append(behind, other)
+		}
+	}
+	last, _ := (*w.entry.lines.lineOf(w)).Max()
+	take(last)
+	seen := 0
+	t.waiting.Descend(func(owner *Owner) bool {
+		for _, other := range owner.waiters {
+			take(other)
+		}
+		seen += len(owner.waiters)
+		return seen < youngestLookedAt
+	})
+	t.count(seen / touchesPerWork)
+	return behind
+}
