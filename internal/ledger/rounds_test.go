@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"harbourline.example/calltree/internal/testing/knownbug"
 )
 
 func TestManyTurnsTakeFewRounds(t *testing.T) {
@@ -20,6 +22,8 @@ func TestManyTurnsTakeFewRounds(t *testing.T) {
 		{"start b [ start b [ add f -5 ] forward b [ add f -5 add f 10 ] ] ", 10, "committed"},
 		{"start b [ add f -5 call c [ ] add f -5 add f 10 ] ", 150, "committed"},
 		{"start c [ call b [ add f -5 ] call b [ add f -5 add f 10 ] ] ", 150, "committed"},
+		{"start b [ call c [ ] add f -5 add f 5 ] start c [ call b [ call c [ ] add f 5 ] ] ", 0, "committed"},
+		{"start b [ add f -5 add f 5 ] start b [ add f 5 ] ", 0, "committed"},
 		{"add f -1 start b [ add f -1 ] ", 20, "committed"},
 		{"start b [ add f -10 ] start b [ add f -1 ] start b [ add f 11 ] ", 1, "committed"},
 	} {
@@ -34,6 +38,17 @@ func TestManyTurnsTakeFewRounds(t *testing.T) {
 			w.wantIdle()
 		}
 	}
+}
+
+func TestAnOverdraftWithCallsBetweenItsDebitsTakesFewRounds(t *testing.T) {
+	w := newWorld(t, "b f 100", nil)
+	w.insistIn(0, w.fresh("t", "a", strings.Repeat("start b [ add f -5 call c [ ] add f -5 ] ", 30)))
+	w.wantEnding("t", "rejected insufficient")
+	var verdict error
+	if sent := len(w.ledger("a").Sent("b")); sent > 18 {
+		verdict = fmt.Errorf("it took a round for each turn, in %d batches", sent)
+	}
+	knownbug.Expect(t, verdict, "a round for each turn")
 }
 
 // Each branch here changes one balance several times, with calls between. The model serves the first branch that can go on.

@@ -99,7 +99,6 @@ type Hold struct {
 	debits, credits flow
 	// The rest of a balance's state is explained in rivals.go.
 	spareLow, spareHigh int64
-	raced               bool
 	stretches           []stretch
 	firstStretch        [1]stretch
 

@@ -48,8 +48,8 @@ type stretch struct {
 
 // side measures a stretch towards one end of the range. For debits, its numbers are what has been taken.
 type side struct {
-	// moved is set once there has been a change in this direction.
-	moved bool
+	// moved is set once there has been a change in this direction, and raced if by then any two in this direction had raced.
+	moved, raced bool
 	// net is the sum of the stretch's changes, and peak the most that it has been.
 	net, peak int64
 	// need is the most that the whole tree can have taken at any of the stretch's changes in this direction, in any order.
@@ -93,7 +93,7 @@ type weighing struct {
 	claim int64
 	// need is the most that the change or any of its rivals needs.
 	need int64
-	// raced is set if the change and a rival have not been served in the order of their starts.
+	// raced is set if two rivals in the direction of the change have not been served in the order of their starts.
 	rivalled, raced bool
 }
 
@@ -114,7 +114,7 @@ func weigh(stretches []stretch, at tree.Position, amount int64, order Order) wei
 		other := &stretches[i]
 		theirs, opposite := other.sides(amount)
 		unmatched, inTurn = plus(unmatched, theirs.unmatched), inTurn && !other.free
-		due = plus(due, theirs.takenBefore(other.Step, at))
+		due, w.raced = plus(due, theirs.takenBefore(other.Step, at)), w.raced || theirs.raced
 		switch {
 		case other.Step == at.Step:
 		case at.Follows(other.Step):
@@ -131,7 +131,7 @@ func weigh(stretches []stretch, at tree.Position, amount int64, order Order) wei
 	if !own.moved || need > own.need {
 		own.moved, own.need = true, need
 	}
-	own.unmatched = plus(own.unmatched, rest)
+	own.unmatched, own.raced = plus(own.unmatched, rest), w.raced
 	w.need = min(max(w.need, need), plus(unmatched, rest))
 	if inTurn {
 		w.need = min(w.need, max(due, rivalsDue, 0))
@@ -189,7 +189,6 @@ func (h *Hold) record(w weighing, at tree.Position, amount int64) {
 	} else {
 		h.stretches = append(h.stretches, w.own)
 	}
-	h.raced = h.raced || w.raced
 }
 
 // AddBesideRivals is Add, but answers Competing if the tree might not have come as far in the order of its starts.
@@ -204,7 +203,7 @@ func (t *Table) AddBesideRivals(owner *Owner, at tree.Position, key string, amou
 	}
 	t.count(len(stretches) / stretchesPerWork)
 	w, room, possible := weigh(stretches, at, amount, order), amount, true
-	contested := w.rivalled && (w.raced || own.raced)
+	contested := w.rivalled && w.raced
 	if contested {
 		room, possible = own.roomFor(amount, uint64(w.need))
 	}
@@ -251,6 +250,7 @@ func (s *stretch) saved() *ledgerpb.Stretch {
 	save := func(s side) *ledgerpb.Side {
 		return &ledgerpb.Side{
 			Moved: s.moved, Net: s.net, Peak: s.peak, Need: s.need, Due: s.due, Unmatched: s.unmatched, Unclaimed: s.unclaimed,
+			Raced: s.raced,
 		}
 	}
 	return &ledgerpb.Stretch{
@@ -260,7 +260,7 @@ func (s *stretch) saved() *ledgerpb.Stretch {
 
 func restoreStretch(saved *ledgerpb.Stretch) stretch {
 	restore := func(s *ledgerpb.Side) side {
-		return side{s.GetMoved(), s.GetNet(), s.GetPeak(), s.GetNeed(), s.GetDue(), s.GetUnmatched(), s.GetUnclaimed()}
+		return side{s.GetMoved(), s.GetRaced(), s.GetNet(), s.GetPeak(), s.GetNeed(), s.GetDue(), s.GetUnmatched(), s.GetUnclaimed()}
 	}
 	step := tree.Step{Path: string(saved.Path), Started: int(saved.Started)}
 	return stretch{step, saved.Free, restore(saved.Debits), restore(saved.Credits)}

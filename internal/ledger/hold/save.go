@@ -11,7 +11,7 @@ func (o *Owner) Save() (holds []*ledgerpb.Hold, waits []*ledgerpb.Wait) {
 		saved := &ledgerpb.Hold{
 			Key: h.entry.Key, Prefix: h.entry.Prefix, Modes: uint32(h.modes), SinceMs: h.SinceMs,
 			Written: h.written, Value: h.provisional, Net: h.net, Low: h.low, High: h.high, Votes: h.votes,
-			Debits: h.debits.saved(), Credits: h.credits.saved(), Raced: h.raced, SpareLow: h.spareLow, SpareHigh: h.spareHigh,
+			Debits: h.debits.saved(), Credits: h.credits.saved(), SpareLow: h.spareLow, SpareHigh: h.spareHigh,
 		}
 		for i := range h.stretches {
 			saved.Stretches = append(saved.Stretches, h.stretches[i].saved())
@@ -67,7 +67,7 @@ func (t *Table) Restore(owner *Owner, holds []*ledgerpb.Hold, waits []*ledgerpb.
 		t.setModes(h, Mode(saved.Modes))
 		h.reserve(saved.Net, saved.Low, saved.High)
 		h.debits, h.credits = restoreFlow(saved.Debits), restoreFlow(saved.Credits)
-		h.raced, h.spareLow, h.spareHigh = saved.Raced, saved.SpareLow, saved.SpareHigh
+		h.spareLow, h.spareHigh = saved.SpareLow, saved.SpareHigh
 		for _, s := range saved.Stretches {
 			h.stretches = append(h.stretches, restoreStretch(s))
 		}

@@ -2290,7 +2290,6 @@ type Hold struct {
 	Credits *Flow `protobuf:"bytes,21,opt,name=credits,proto3" json:"credits,omitempty"`
 	// Format 6 has these in place of the flows.
 	Stretches []*Stretch `protobuf:"bytes,66,rep,name=stretches,proto3" json:"stretches,omitempty"`
-	Raced     bool       `protobuf:"varint,67,opt,name=raced,proto3" json:"raced,omitempty"`
 	// How far low and high go beyond the sums that the tree has reached.
 	SpareLow      int64   `protobuf:"zigzag64,68,opt,name=spare_low,json=spareLow,proto3" json:"spare_low,omitempty"`
 	SpareHigh     int64   `protobuf:"zigzag64,69,opt,name=spare_high,json=spareHigh,proto3" json:"spare_high,omitempty"`
@@ -2439,13 +2438,6 @@ func (x *Hold) GetStretches() []*Stretch {
 		return x.Stretches
 	}
 	return nil
-}
-
-func (x *Hold) GetRaced() bool {
-	if x != nil {
-		return x.Raced
-	}
-	return false
 }
 
 func (x *Hold) GetSpareLow() int64 {
@@ -2617,6 +2609,7 @@ type Side struct {
 	Unmatched     int64                  `protobuf:"zigzag64,5,opt,name=unmatched,proto3" json:"unmatched,omitempty"`
 	Unclaimed     int64                  `protobuf:"zigzag64,6,opt,name=unclaimed,proto3" json:"unclaimed,omitempty"`
 	Due           int64                  `protobuf:"zigzag64,7,opt,name=due,proto3" json:"due,omitempty"`
+	Raced         bool                   `protobuf:"varint,8,opt,name=raced,proto3" json:"raced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2698,6 +2691,13 @@ func (x *Side) GetDue() int64 {
 		return x.Due
 	}
 	return 0
+}
+
+func (x *Side) GetRaced() bool {
+	if x != nil {
+		return x.Raced
+	}
+	return false
 }
 
 // Flow is all of a tree's changes to a balance in one direction.
@@ -3536,7 +3536,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x14\n" +
 	"\x05votes\x18\x04 \x01(\rR\x05votes\x12\x18\n" +
-	"\aparties\x18\x05 \x03(\tR\aparties\"\x81\x05\n" +
+	"\aparties\x18\x05 \x03(\tR\aparties\"\xeb\x04\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\bR\x06prefix\x12\x14\n" +
@@ -3554,8 +3554,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\aearlier\x18\r \x03(\v2\x1a.calltree.ledger.v1.ChangeR\aearlier\x120\n" +
 	"\x06debits\x18\x14 \x01(\v2\x18.calltree.ledger.v1.FlowR\x06debits\x122\n" +
 	"\acredits\x18\x15 \x01(\v2\x18.calltree.ledger.v1.FlowR\acredits\x129\n" +
-	"\tstretches\x18B \x03(\v2\x1b.calltree.ledger.v1.StretchR\tstretches\x12\x14\n" +
-	"\x05raced\x18C \x01(\bR\x05raced\x12\x1b\n" +
+	"\tstretches\x18B \x03(\v2\x1b.calltree.ledger.v1.StretchR\tstretches\x12\x1b\n" +
 	"\tspare_low\x18D \x01(\x12R\bspareLow\x12\x1d\n" +
 	"\n" +
 	"spare_high\x18E \x01(\x12R\tspareHigh\x12.\n" +
@@ -3569,7 +3568,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\astarted\x18\x02 \x01(\rR\astarted\x12\x12\n" +
 	"\x04free\x18\x03 \x01(\bR\x04free\x120\n" +
 	"\x06debits\x18\x04 \x01(\v2\x18.calltree.ledger.v1.SideR\x06debits\x122\n" +
-	"\acredits\x18\x05 \x01(\v2\x18.calltree.ledger.v1.SideR\acredits\"\xa4\x01\n" +
+	"\acredits\x18\x05 \x01(\v2\x18.calltree.ledger.v1.SideR\acredits\"\xba\x01\n" +
 	"\x04Side\x12\x14\n" +
 	"\x05moved\x18\x01 \x01(\bR\x05moved\x12\x10\n" +
 	"\x03net\x18\x02 \x01(\x12R\x03net\x12\x12\n" +
@@ -3577,7 +3576,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x04need\x18\x04 \x01(\x12R\x04need\x12\x1c\n" +
 	"\tunmatched\x18\x05 \x01(\x12R\tunmatched\x12\x1c\n" +
 	"\tunclaimed\x18\x06 \x01(\x12R\tunclaimed\x12\x10\n" +
-	"\x03due\x18\a \x01(\x12R\x03due\"f\n" +
+	"\x03due\x18\a \x01(\x12R\x03due\x12\x14\n" +
+	"\x05raced\x18\b \x01(\bR\x05raced\"f\n" +
 	"\x04Flow\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +

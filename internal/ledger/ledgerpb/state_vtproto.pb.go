@@ -2290,18 +2290,6 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.Raced {
-		i--
-		if m.Raced {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0x98
-	}
 	if len(m.Stretches) > 0 {
 		for iNdEx := len(m.Stretches) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Stretches[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2597,6 +2585,16 @@ func (m *Side) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Raced {
+		i--
+		if m.Raced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Due != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.Due)<<1)^uint64((m.Due>>63))))
@@ -4120,9 +4118,6 @@ func (m *Hold) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Raced {
-		n += 3
-	}
 	if m.SpareLow != 0 {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(m.SpareLow))
 	}
@@ -4214,6 +4209,9 @@ func (m *Side) SizeVT() (n int) {
 	}
 	if m.Due != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.Due))
+	}
+	if m.Raced {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11019,26 +11017,6 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 67:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Raced", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Raced = bool(v != 0)
 		case 68:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SpareLow", wireType)
@@ -11648,6 +11626,26 @@ func (m *Side) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.Due = int64(v)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Raced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Raced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
