@@ -284,7 +284,7 @@ type CutState struct {
 	Unlisted []*Unlisted `protobuf:"bytes,7,rep,name=unlisted,proto3" json:"unlisted,omitempty"`
 	// The keys that peers have retired, and that are refused until a proposal names their member again.
 	Barred []*BarredKey `protobuf:"bytes,8,rep,name=barred,proto3" json:"barred,omitempty"`
-	// From format 6: the ledgers that proposals have registered or expelled while it was closed.
+	// From format 6: the ledgers that proposals have registered or expelled since the cut.
 	Named []string `protobuf:"bytes,9,rep,name=named,proto3" json:"named,omitempty"`
 	// From format 6: the ledgers that it has expelled because a peer had, until a proposal names them.
 	Adopted       []*AdoptedExpulsion `protobuf:"bytes,10,rep,name=adopted,proto3" json:"adopted,omitempty"`

@@ -65,7 +65,7 @@ func (l *Ledger) reviseDeposit() {
 		}
 	}
 	if last.Version < sinceCut || !proto.Equal(last, next) {
-		c.Deposit, next.Version = next, c.DepositChecked
+		c.Deposit, next.Version = next, max(c.DepositChecked, last.Version+1)
 	}
 }
 
@@ -100,7 +100,11 @@ func (v levelling) regainDeposit(theirs *ledgerpb.Standing) {
 	if deposit == nil || len(deposit.RetiredKeys) > limits.RetiredKeys {
 		return
 	}
-	if deposit.Version > l.charter.Deposit.GetVersion() {
+	if deposit.Version > v.Restart.KeptDeposit {
+		if !l.closed() { // It has opened without this peer.
+			v.adoptLate(deposit.Expelled)
+			l.charter.DepositChecked = 0
+		}
 		l.regainRetired(deposit.RetiredKeys)
 		theirs.RetiredKeys = append(theirs.RetiredKeys, deposit.RetiredKeys...)
 		theirs.Expelled = append(deposit.Expelled, theirs.Expelled...)

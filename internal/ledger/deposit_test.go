@@ -9,8 +9,8 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-func replacedKey(member string) *wire.Proposal {
-	return &wire.Proposal{Change: &wire.Proposal_Member{Member: &wire.Member{Name: member, PublicKey: testbed.KeyOf("new")}}}
+func bobsKey(name string) *wire.Proposal {
+	return &wire.Proposal{Change: &wire.Proposal_Member{Member: &wire.Member{Name: "bob", PublicKey: testbed.KeyOf(name)}}}
 }
 
 func TestACutUndoesNoExpulsionOrChangeOfKeyThatAPeerHasHeardOf(t *testing.T) {
@@ -18,7 +18,7 @@ func TestACutUndoesNoExpulsionOrChangeOfKeyThatAPeerHasHeardOf(t *testing.T) {
 		w := newCutWorld(t, nil)
 		kept := w.ledger("a").Checkpoint()
 		w.enact("a", expulsion("d"))
-		w.enact("a", replacedKey("bob"))
+		w.enact("a", bobsKey("new"))
 		if w.run(); letBack {
 			w.letIn("a", "d")
 			w.run()
@@ -37,10 +37,9 @@ func TestASecondCutRevivesNoKeyThatTheFirstHasBarredOrRegained(t *testing.T) {
 		w := newCutWorld(t, nil)
 		a := w.ledger("a")
 		kept := a.Checkpoint()
-		w.enact("a", replacedKey("bob"))
-		later, again := a.Checkpoint(), replacedKey("bob")
-		again.GetMember().PublicKey = testbed.KeyOf("newer")
-		w.enact("a", again)
+		w.enact("a", bobsKey("new"))
+		later := a.Checkpoint()
+		w.enact("a", bobsKey("newer"))
 		w.run()
 		first := must(a.Cut(kept, ledger.CutTerms{Barred: [][]byte{testbed.KeyOf("mallory")}}))
 		if w.accept(first, "b", "c", "d"); fromLater {
@@ -49,6 +48,39 @@ func TestASecondCutRevivesNoKeyThatTheFirstHasBarredOrRegained(t *testing.T) {
 		w.accept(must(a.Cut(kept, ledger.CutTerms{Handovers: first.Handovers})), "b", "c", "d")
 		if view := a.View(); view.Cut.Closed || view.Members["bob"] != nil || view.Members["mallory"] != nil {
 			t.Errorf("from the later state: %t, and a has barred only %v", fromLater, view.Cut.Barred)
+		}
+	}
+}
+
+func TestADepositThatReturnsAfterTheLedgerHasOpenedIsHeededAndDepositedAgain(t *testing.T) {
+	for _, letBack := range []bool{false, true} {
+		w := newCutWorld(t, nil)
+		a := w.ledger("a")
+		kept := a.Checkpoint()
+		w.enact("a", expulsion("d"))
+		w.enact("a", bobsKey("new"))
+		w.hops("ab")
+		first := must(a.Cut(kept, ledger.CutTerms{}))
+		w.accept(first, "c", "d")
+		w.enact("a", expulsion("b"))
+		if w.run(); a.View().Cut.Closed || a.View().Members["bob"] == nil {
+			t.Fatal("a should have opened without the deposit, and has", a.Inspect().Cut)
+		}
+		if letBack {
+			w.enact("a", expulsion("d"))
+			w.letIn("a", "d")
+		}
+		w.accept(first, "b")
+		w.letIn("a", "b")
+		w.linger()
+		w.submit(w.call("x", "d", "call a [ put k 1 ]"))
+		w.run()
+		if w.expect(map[string]bool{"a": letBack}, "k"); a.View().Members["bob"] != nil {
+			t.Error("the stolen key is not barred")
+		}
+		w.accept(must(a.Cut(kept, ledger.CutTerms{Handovers: first.Handovers})), "b", "c", "d")
+		if a.View().Members["bob"] != nil {
+			t.Error("a second cut has revived the stolen key")
 		}
 	}
 }

@@ -78,6 +78,9 @@ func (v levelling) restart() {
 		v.Restart.Acknowledged = before.GetAcknowledged()
 	}
 	v.noteHeard(before)
+	if v.Restart.KeptDeposit = c.Deposit.GetVersion(); before.GetOwnCut() {
+		v.Restart.KeptDeposit = before.KeptDeposit
+	}
 	if v.l.has(rule.CutsNamed) {
 		v.Restart.Acknowledged = append(v.Restart.Acknowledged, v.Acknowledged())
 	}

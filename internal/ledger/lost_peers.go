@@ -51,6 +51,15 @@ func (l *Ledger) forgottenPeers() (names []string) {
 	return slices.Compact(slices.Sorted(slices.Values(names)))
 }
 
+// adoptLate is for the expulsions in a deposit that returns once the ledger is open. Accepting a later cut has overruled one.
+func (v levelling) adoptLate(expelled []*ledgerpb.ExpelledPeer) {
+	v.Standing = &ledgerpb.Standing{Expelled: slices.DeleteFunc(slices.Clone(expelled), func(e *ledgerpb.ExpelledPeer) bool {
+		other := v.l.streams[e.Ledger]
+		return other == nil || other == v.peer || other.Cuts > e.Cuts
+	})}
+	v.l.adoptExpulsions()
+}
+
 // adoptExpulsions comes as the ledger opens. It takes all the peers' words at once, so that a faulty one cannot silence those
 // that have expelled it.
 func (l *Ledger) adoptExpulsions() {
@@ -89,7 +98,7 @@ func (l *Ledger) notePeerChange(name string) {
 		return
 	}
 	state := l.changeCut()
-	if state.Adopted = slices.DeleteFunc(state.Adopted, isExpulsionOf(name)); state.Closed && !slices.Contains(state.Named, name) {
+	if state.Adopted = slices.DeleteFunc(state.Adopted, isExpulsionOf(name)); !slices.Contains(state.Named, name) {
 		state.Named = append(state.Named, name)
 	}
 }

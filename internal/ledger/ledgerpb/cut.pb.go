@@ -404,7 +404,7 @@ func (x *Levelling) GetDeposit() *Deposit {
 // Deposit is what a ledger's proposals have taken away, and no cut of it may give back.
 type Deposit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// When it last changed: the ledger's count of cuts in the high half, and of proposals in the low half.
+	// It rises with each change. The high half is the ledger's count of cuts.
 	Version     uint64          `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Expelled    []*ExpelledPeer `protobuf:"bytes,2,rep,name=expelled,proto3" json:"expelled,omitempty"`
 	RetiredKeys [][]byte        `protobuf:"bytes,3,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
@@ -908,8 +908,10 @@ type Restart struct {
 	// The peer's batches are meant for a rival of this ledger's cut.
 	ForRival bool `protobuf:"varint,9,opt,name=for_rival,json=forRival,proto3" json:"for_rival,omitempty"`
 	// As in this ledger's Standing. Hearing the peer's later blocks does not raise it until the peer's Done has come.
-	HeardHeight   *uint64 `protobuf:"varint,10,opt,name=heard_height,json=heardHeight,proto3,oneof" json:"heard_height,omitempty"`
-	HeardEpoch    uint64  `protobuf:"varint,11,opt,name=heard_epoch,json=heardEpoch,proto3" json:"heard_epoch,omitempty"`
+	HeardHeight *uint64 `protobuf:"varint,10,opt,name=heard_height,json=heardHeight,proto3,oneof" json:"heard_height,omitempty"`
+	HeardEpoch  uint64  `protobuf:"varint,11,opt,name=heard_epoch,json=heardEpoch,proto3" json:"heard_epoch,omitempty"`
+	// From format 6, with own_cut: the version of this ledger's deposit that the cut kept. A later one may be from a lost block.
+	KeptDeposit   uint64 `protobuf:"varint,12,opt,name=kept_deposit,json=keptDeposit,proto3" json:"kept_deposit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1017,6 +1019,13 @@ func (x *Restart) GetHeardHeight() uint64 {
 func (x *Restart) GetHeardEpoch() uint64 {
 	if x != nil {
 		return x.HeardEpoch
+	}
+	return 0
+}
+
+func (x *Restart) GetKeptDeposit() uint64 {
+	if x != nil {
+		return x.KeptDeposit
 	}
 	return 0
 }
@@ -1162,7 +1171,7 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"unlistedMs\x12'\n" +
 	"\x0fsent_unfinished\x18\x02 \x01(\bR\x0esentUnfinished\x12\x1b\n" +
 	"\tforgot_ms\x18\x03 \x01(\x03R\bforgotMs\x122\n" +
-	"\x06missed\x18\x04 \x01(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\"\x9f\x03\n" +
+	"\x06missed\x18\x04 \x01(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\"\xc2\x03\n" +
 	"\aRestart\x12\x17\n" +
 	"\aown_cut\x18\x01 \x01(\bR\x06ownCut\x124\n" +
 	"\x06theirs\x18\x02 \x01(\v2\x1c.calltree.ledger.v1.StandingR\x06theirs\x12\x16\n" +
@@ -1176,7 +1185,8 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\fheard_height\x18\n" +
 	" \x01(\x04H\x01R\vheardHeight\x88\x01\x01\x12\x1f\n" +
 	"\vheard_epoch\x18\v \x01(\x04R\n" +
-	"heardEpochB\x12\n" +
+	"heardEpoch\x12!\n" +
+	"\fkept_deposit\x18\f \x01(\x04R\vkeptDepositB\x12\n" +
 	"\x10_last_unfinishedB\x0f\n" +
 	"\r_heard_height\"g\n" +
 	"\x06Missed\x12!\n" +

@@ -897,6 +897,11 @@ func (m *Restart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeptDeposit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptDeposit))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.HeardEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardEpoch))
 		i--
@@ -1431,6 +1436,9 @@ func (m *Restart) SizeVT() (n int) {
 	}
 	if m.HeardEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeardEpoch))
+	}
+	if m.KeptDeposit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptDeposit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4106,6 +4114,25 @@ func (m *Restart) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeardEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptDeposit", wireType)
+			}
+			m.KeptDeposit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptDeposit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -239,7 +239,7 @@ export type CutState = Message<"calltree.v1.CutState"> & {
   barred: BarredKey[];
 
   /**
-   * From format 6: the ledgers that proposals have registered or expelled while it was closed.
+   * From format 6: the ledgers that proposals have registered or expelled since the cut.
    *
    * @generated from field: repeated string named = 9;
    */
