@@ -15,6 +15,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"harbourline.example/calltree/internal/storage"
+	"harbourline.example/calltree/internal/validator/nodepb"
 )
 
 // Cold history is the part of an archive that is in storage, and no longer on the validator's disk. It is the same segments,
@@ -113,6 +114,18 @@ func (a *Archive) UseStorage(ctx context.Context, config ColdConfig) {
 	a.cold = &cold{ColdConfig: config, ctx: ctx, floors: a.Floors, shelf: shelf{bad: map[Stored]bool{}}}
 	a.cold.segments, _ = lru.New[Stored, *download](heldSegments) // The sizes are valid.
 	a.cold.headers, _ = lru.New[uint64, []byte](heldHeaders)
+}
+
+// Reread reads a block from where it is kept, since a sound copy in memory would hide damage in storage. What fails is mended.
+func (a *Archive) Reread(height uint64) {
+	if c := a.cold; c != nil {
+		for _, s := range c.segments.Keys() {
+			if s.First <= height && height < s.End {
+				c.segments.Remove(s)
+			}
+		}
+	}
+	_ = a.Read(height, func(*nodepb.Archived) bool { return false }) // It notes a failure itself.
 }
 
 // use lets a reader have the segment that holds a height. If that turns out to be damaged or false, it tries any other copy.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/validator/archive"
-	"harbourline.example/calltree/internal/validator/nodepb"
 )
 
 // A list shows no rotten bytes, so a shipper that can read its shelf does so, slowly and in rounds. A rotten object counts as
@@ -114,6 +113,6 @@ func (s *Shipper) proofreadSegment(ctx context.Context, span Span) (read int, er
 	if local := s.localSegments(span); local != nil {
 		return len(contents), s.replaceSegment(ctx, span, local)
 	}
-	_ = s.Archive.Read(span.First, func(*nodepb.Archived) bool { return false }) // A cold archive mends what fails a reader.
+	s.Archive.Reread(span.First)
 	return len(contents), nil
 }
