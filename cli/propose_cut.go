@@ -114,7 +114,7 @@ func (now standing) lostRegistrations() (parts []*wire.Proposal) {
 	return parts
 }
 
-// strangers lets a ledger that has been cut open without the founders that have never registered it, and so cannot answer.
+// strangers lets a ledger that has been cut open without the peers that have never registered it, and so cannot answer.
 func (now standing) strangers() (parts []*wire.Proposal) {
 	for _, other := range now.named {
 		here, _ := now.peer(other.Ledger)

@@ -7,15 +7,15 @@ import (
 	"harbourline.example/calltree/internal/protocol/rule"
 )
 
-// A ledger that joins later knows every founder, though a founder need never register it. Such a stranger can neither accept its
-// cut nor answer it. After a cut, the ledger cannot tell a stranger from a founder that greeted it in a lost block and is down.
-// So its operators say which it is, by a proposal that `propose cut` drafts from the founder's own state.
+// A ledger that joins later may know a founder or another ledger that never registers it. Such a stranger can neither accept its
+// cut nor answer it. After a cut, the ledger cannot tell a stranger from a peer that greeted it in a lost block and is down.
+// So its operators say which it is, by a proposal that `propose cut` drafts from the peer's own state.
 //
 // The stranger is not expelled, and the two get level as usual if it registers the ledger after all.
 
-// mayBeStranger reports whether the ledger waits for a founder that it has never heard.
+// mayBeStranger reports whether the ledger waits for a peer that it has never heard.
 func (l *Ledger) mayBeStranger(p *peer) bool {
-	if p == nil || p.Expelled || !l.has(rule.StrangersExcused) || !l.latecomer || !p.founder || !p.Restart.GetOwnCut() {
+	if p == nil || p.Expelled || !l.has(rule.StrangersExcused) || !l.latecomer || !p.Restart.GetOwnCut() {
 		return false
 	}
 	heard := slices.ContainsFunc(p.takenLog.Ends, func(end uint64) bool { return end != stream.StartOf(end) })
