@@ -36,7 +36,7 @@ func (n *node) warnings() []string {
 				lag.Round(time.Millisecond)))
 		}
 		for _, name := range m.CutOffFrom(now) {
-			warnings = append(warnings, "this validator cannot reach "+name+", though other seats can: check its routes and firewall")
+			warnings = append(warnings, "this validator cannot reach the leader of "+name+": check routes and firewalls at both ends")
 		}
 		ahead = m.Ahead(now)
 	})

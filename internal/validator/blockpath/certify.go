@@ -168,6 +168,9 @@ func (m *Machine) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
 	if notice.GetPrompt() || notice.GetWanted() > 0 {
 		c.prompt[from.Key] = m.now.Add(m.patience())
 	}
+	if notice.GetResigns() { // The engine may have moved the lead already.
+		m.judge.resignations.note(m.now, m.view.Validators.Seat(from.Key[:]))
+	}
 	if notice.GetResigns() && m.isLeader(from.Key) {
 		m.complain(resigned)
 	}

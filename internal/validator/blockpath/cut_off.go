@@ -1,6 +1,7 @@
 package blockpath
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 // answer it, and yet its own are acknowledged, so its followers get through. It then resigns.
 //
 // A faulty ledger could treat every leader so. Each resignation therefore doubles the time until that validator's next.
+// And once more seats have resigned than can be at fault, the fault is taken to be the other ledger's for a while.
 const (
 	// hailEvery is how often the seats are asked again, and cutOffAfter is more than their links need to come back.
 	hailEvery   = 500 * time.Millisecond
@@ -92,7 +94,7 @@ func (m *Machine) watchBypass(p *peer) {
 		}
 	}
 	if j := &m.judge; m.leads() && o.bypass.cutsOff(m.now) {
-		if j.resigned = j.resigned || j.resignations.take(m.now); j.resigned && m.now.Sub(j.resignedAt) >= retryEvery {
+		if j.resigned = j.resigned || m.mayResign(); j.resigned && m.now.Sub(j.resignedAt) >= retryEvery {
 			j.resignedAt = m.now
 			m.after(retryEvery) // An engine passes over complaints of a leader that is new.
 			m.complain(cutOff)
@@ -100,7 +102,7 @@ func (m *Machine) watchBypass(p *peer) {
 	}
 }
 
-// CutOffFrom returns the ledgers that this validator cannot reach, though other seats can.
+// CutOffFrom returns the ledgers whose carriers this validator cannot reach, though its batches get through.
 func (m *Machine) CutOffFrom(now time.Time) (names []string) {
 	for _, p := range m.peers {
 		if p.out.bypass.cutsOff(now) {
@@ -115,6 +117,28 @@ func (m *Machine) CutOffFrom(now time.Time) (names []string) {
 type resignations struct {
 	count  int
 	nextAt time.Time
+	// lately has when each seat last resigned.
+	lately map[int]time.Time
+}
+
+func (r *resignations) note(now time.Time, seat int) {
+	if r.lately == nil {
+		r.lately = map[int]time.Time{}
+	}
+	if seat >= 0 {
+		r.lately[seat] = now
+	}
+}
+
+// mayResign counts a resignation if it allows one.
+func (m *Machine) mayResign() bool {
+	r := &m.judge.resignations
+	maps.DeleteFunc(r.lately, func(_ int, at time.Time) bool { return m.now.Sub(at) >= bypassLasts })
+	if len(r.lately) > m.view.Validators.Faulty() || !r.take(m.now) {
+		return false
+	}
+	r.note(m.now, m.seat)
+	return true
 }
 
 func (r *resignations) take(now time.Time) bool {

@@ -90,6 +90,15 @@ func TestALeaderStaysIfAnotherWouldReachALedgerNoBetter(t *testing.T) {
 	w.wantNoComplaint()
 }
 
+func TestLeadersStopResigningOnceMoreHaveThanCanBeAtFault(t *testing.T) {
+	w := newWorld(t)
+	w.sever(func(_, fx *validator) bool { return fx.seat < 3 })
+	w.fx.each(func(v *validator) { v.judge.resignations.nextAt = w.now.Add(time.Hour) }) // Earlier releases never resign.
+	if w.dealFor(40*time.Second, w.cash, "fx put"); w.cash.changes != 3 {
+		t.Errorf("%d changes of leader", w.cash.changes)
+	}
+}
+
 func TestALedgerThatShunsEveryLeaderCausesEverFewerChanges(t *testing.T) {
 	var r resignations
 	count, now := 0, time.Unix(0, 0)
