@@ -87,9 +87,7 @@ func (s *session) activeVersion(ctx context.Context, method string, parties []st
 	if err != nil {
 		return 0
 	}
-	ctx, cancel := context.WithTimeout(ctx, view.VersionWait)
-	defer cancel()
-	return s.ContractVersion(ctx, client.Signer{Name: name, Key: key}, method)
+	return view.ActiveVersion(ctx, s.Client, client.Signer{Name: name, Key: key}, method)
 }
 
 func (app App) showCommand() *cobra.Command {

@@ -106,7 +106,10 @@ func testCosigning(u user, dir string) {
 }
 
 // otherFiles are what a slip of the hand may name in place of an output.
-var otherFiles = []string{"-----BEGIN PRIVATE KEY-----\n", "id,amount\n1,5\n", `{"id":"1"}`, `{"version":2,"ledgers":[]}`}
+var otherFiles = []string{
+	"-----BEGIN PRIVATE KEY-----\n", "id,amount\n1,5\n", `{"id":"1"}`, `{"version":2,"ledgers":[]}`,
+	`{"version":2,"handovers":[]}`,
+}
 
 func testReceipts(u user, dir string) {
 	file, genesis := filepath.Join(u.TempDir(), "receipt"), filepath.Join(dir, "genesis.pb")

@@ -144,8 +144,12 @@ func beginsAsReceipts(text []byte) bool {
 	if first.Kind() != '{' {
 		return errors.Is(err, io.EOF)
 	}
-	for fields := new(wire.Receipt).ProtoReflect().Descriptor().Fields(); ; {
+	for fields, named := new(wire.Receipt).ProtoReflect().Descriptor().Fields(), false; ; {
 		name, _ := decoder.ReadToken()
+		// A cut has only fields that a receipt has too, but no ledger before its handovers.
+		if named = named || name.String() == "ledger"; name.String() == "handovers" {
+			return named
+		}
 		if name.Kind() == '"' && fields.ByJSONName(name.String()) == nil {
 			return false
 		}

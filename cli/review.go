@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/protocol/fate"
 	"harbourline.example/calltree/internal/protocol/genesis"
@@ -88,7 +89,8 @@ func (d *display) show(ctx context.Context, s *session, motion *govern.Motion) e
 	// A change of seats is described by who holds them, and may name no epoch.
 	seats := slices.ContainsFunc(motion.Parts(), func(p *wire.Proposal) bool { return p.GetRotation() != nil || p.GetSite() != nil })
 	if known := s.Trust().Validators(motion.Ledger); seats || motion.Strangers(known) > 0 || motion.Epoch > known.GetEpoch() {
-		ctx, cancel := context.WithTimeout(ctx, handoverPatience)
+		validators, _ := s.Validators(motion.Ledger)
+		ctx, cancel := client.Within(ctx, handoverPatience, validators...)
 		defer cancel()
 		s.RefreshLedgers(ctx, motion.Ledger)
 	}

@@ -32,6 +32,9 @@ func TestABatchPassesNoLineThatACutHasLost(t *testing.T) {
 	err := sender.Send(patient(t), lines, func(r batch.Result) error {
 		if r.Number == 3 {
 			wantError(t, r.Err, client.ErrUnknown, client.CodeBeyondCut)
+			if !client.Lost(r.Err) {
+				t.Errorf("the cut is not the cause of %v", r.Err)
+			}
 		}
 		return nil
 	})

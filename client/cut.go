@@ -38,7 +38,8 @@ func hasCode(err error, code string) bool {
 // Lost reports whether the error of a wait for a commit to be applied says that the commit's own block has been lost.
 func Lost(unapplied error) bool {
 	_, lost := errors.AsType[*receipt.BeyondCutError](unapplied)
-	return lost
+	failure, coded := errors.AsType[*Error](unapplied)
+	return lost || coded && failure.Code == CodeBeyondCut
 }
 
 // LookForCut asks a ledger's validators whether it has had a cut that the Trust has not been shown. It learns handovers only if

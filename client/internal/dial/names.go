@@ -27,7 +27,10 @@ type names struct {
 	known    sync.Map
 }
 
-var hosts = &names{resolve: net.DefaultResolver.LookupHost}
+// hosts reads the default resolver each time, since a program may replace that.
+var hosts = &names{resolve: func(ctx context.Context, host string) ([]string, error) {
+	return net.DefaultResolver.LookupHost(ctx, host)
+}}
 
 func (n *names) lookUp(ctx context.Context, host string) ([]string, error) {
 	if _, err := netip.ParseAddr(host); err == nil || host == "" {

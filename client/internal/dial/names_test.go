@@ -72,3 +72,15 @@ func TestEachAddressOfANameIsTried(t *testing.T) {
 	}
 	conn.Close()
 }
+
+func TestAProgramsOwnResolverIsAsked(t *testing.T) {
+	defer func(usual *net.Resolver) { net.DefaultResolver = usual }(net.DefaultResolver)
+	var asked atomic.Bool
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		asked.Store(true)
+		return nil, net.ErrClosed
+	}}
+	if _, err := hosts.lookUp(t.Context(), "private.test"); !asked.Load() {
+		t.Errorf("another resolver has answered: %v", err)
+	}
+}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -117,9 +116,7 @@ func (g *gateway) prepare(r *request) (any, error) {
 	}
 	lifetime := cmp.Or(time.Duration(asked.ValidForMs)*time.Millisecond, client.DraftLifetime)
 	if call.DryRun, call.Expires = asked.DryRun, time.Now().Add(lifetime); call.ContractVersion == 0 {
-		ctx, cancel := context.WithTimeout(r.ctx, view.VersionWait)
-		defer cancel()
-		call.ContractVersion = g.Client.ContractVersion(ctx, g.Member, call.Method)
+		call.ContractVersion = view.ActiveVersion(r.ctx, g.Client, g.Member, call.Method)
 	}
 	d, err := client.Prepare(g.Client.Trust().Consortium(), call)
 	if err != nil {

@@ -3,6 +3,7 @@ package view
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
@@ -36,6 +38,15 @@ type Draft struct {
 
 // VersionWait is how long a new draft waits to learn its contract's version. Otherwise it binds the first.
 const VersionWait = 5 * time.Second
+
+// ActiveVersion returns the version that a new draft binds, or 0 if its ledger does not say in time.
+func ActiveVersion(ctx context.Context, c *client.Client, asker client.Signer, method string) uint32 {
+	ledger, _, _, _ := request.SplitMethod(method)
+	validators, _ := c.Validators(ledger)
+	ctx, cancel := client.Within(ctx, VersionWait, validators...)
+	defer cancel()
+	return c.ContractVersion(ctx, asker, method)
+}
 
 // OfDraft describes a draft.
 func OfDraft(d *client.Draft) (Draft, error) {
