@@ -22,3 +22,6 @@ format 6, which that release passed over. Folders that it left in the middle of 
 | --- | --- | --- |
 | e06120f6 | 354, 308, 278 | 5.55, 5.34, 5.37 |
 | e5956395 | 263, 278, 297 | 5.59, 5.58, 5.73 |
+
+At cb4078cf, with the later fixes, three more alternating runs of `calltree bench --rate 3000 --duration 20s` showed no difference. CPU for a deal was 5.38 to 5.76 ms against e06120f6's
+5.47 to 6.45, and p99 was 254 to 260 ms against 245 to 255. That spread is too wide to confirm the earlier cost, or to rule it out. Every audit passed.

@@ -24,6 +24,7 @@ run recover $(folders a) --from backup.tar.gz --cut a.cut
 crash $(folders b)
 start $(folders a)
 run accept a.cut
+until says propose expel a b --as auditor --out probe; do ((SECONDS < 120)) || give_up "a did not start: $(cat out)"; done
 [ -n "${CONTROL:-}" ] || on a expel b
 start $(folders b)
 run call b/t.fund {} --as bob

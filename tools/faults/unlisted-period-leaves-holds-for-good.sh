@@ -22,6 +22,7 @@ for l in shop bank title; do run devnet deploy $l t.star; done
 [ -z "${CONTROL:-}" ] || run devnet switch bank
 enact limits bank --id-retention 10s
 deal bank
+sleep 1 # The last block gets its certificate. A bank in format 5 could not accept a cut that keeps it without one.
 run devnet kill shop 3
 run validator backup net/validators/shop-v3 shop.tar.gz
 for ((until = SECONDS + 32; SECONDS < until; )); do deal bank && sleep 0.2; done
