@@ -10,4 +10,4 @@
 
 **Cost.** `ValidatorDown` stays on for up to 15 minutes after such a loop.
 
-**Test.** `deploy/alerts_test.yml`, for `promtool`, which CI does not have.
+**Test.** `deploy/alerts_test.yml`, which CI runs with `promtool`.
