@@ -15,9 +15,6 @@ import (
 	"harbourline.example/calltree/internal/protocol/firststate"
 )
 
-// staleAfter is longer than an idle ledger leaves between blocks.
-const staleAfter = 5 * time.Second
-
 // An observer is always a little behind, so it has observerLag to reach a validator's block.
 const (
 	observerLag  = 3 * time.Second
@@ -30,15 +27,18 @@ func (app App) exportCommand() *cobra.Command {
 		Short: "Print a ledger's committed state, in the format of a first state",
 		Long: `Print a ledger's committed state, in the format of a first state. It is for auditors and operators.
 
-The state is one validator's, as of one block, and is not certified. It does not say which ids have been used. To found a ledger
-again, compare the exports of more operators than may lie instead: see 'validator verify-backup --export'.`,
+The state is one validator's, as of one block, and is not certified. It has every block that was certified when the command
+began. That takes the word of a quorum, so the command fails if fewer validators answer.
+
+It does not say which ids have been used. To found a ledger again, or to read one that has no quorum, compare the exports of
+more operators than may lie instead: see 'validator verify-backup --export'.`,
 		Example: app.examples("export cash > cash.jsonl"),
 		Args:    cobra.ExactArgs(1),
 	}
 	target := app.operatorFlags(command).observerFlag(command)
 	command.ValidArgsFunction = completeWith(target.ledgerNames)
 	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
-		witness, asker, err := s.inspect(ctx, args[0])
+		witness, asker, err := s.inspectBy(ctx, args[0], watch.Current)
 		if err != nil {
 			return err
 		}
@@ -49,10 +49,6 @@ again, compare the exports of more operators than may lie instead: see 'validato
 			} else {
 				witness = observer
 			}
-		}
-		if at := time.UnixMilli(witness.TimeMs); time.Since(at) > staleAfter {
-			fmt.Fprintf(s.notes, "This is the state of %s at block %d, of %s. It has no later block, and other validators may.\n",
-				plain(witness.Validator.Name), witness.Height, at.UTC().Format(time.RFC3339))
 		}
 		out := jsonl.NewWriter(s.out)
 		err = witness.Validator.Export(ctx, asker, func(key string, value []byte) error {
@@ -72,7 +68,7 @@ func (s *session) observerAt(ctx context.Context, asker client.Signer, ledger st
 	if err != nil {
 		return watch.Witness{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, observerLag)
+	ctx, cancel := client.Within(ctx, observerLag, observer)
 	defer cancel()
 	for {
 		seen, err := watch.InspectOne(ctx, s.Client, observer, asker)

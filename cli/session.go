@@ -269,6 +269,13 @@ func (s *session) standing(ctx context.Context, ledger string) (standing, error)
 
 // inspect finds an up-to-date validator of the ledger that a name begins with, and returns who asked it.
 func (s *session) inspect(ctx context.Context, name string) (witness watch.Witness, asker client.Signer, err error) {
+	return s.inspectBy(ctx, name, watch.Inspect)
+}
+
+// inspectBy is inspect with a way to choose the witness.
+func (s *session) inspectBy(
+	ctx context.Context, name string, choose func(context.Context, *client.Client, client.Signer, string) (watch.Witness, error),
+) (witness watch.Witness, asker client.Signer, err error) {
 	ledger, err := s.ledgerOf(name)
 	if err != nil {
 		return witness, asker, err
@@ -280,6 +287,6 @@ func (s *session) inspect(ctx context.Context, name string) (witness watch.Witne
 	if err := s.checkAccepted(ledger); err != nil {
 		return witness, asker, err
 	}
-	witness, err = watch.Inspect(ctx, s.Client, asker, ledger)
+	witness, err = choose(ctx, s.Client, asker, ledger)
 	return witness, asker, err
 }

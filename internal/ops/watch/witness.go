@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/contract"
@@ -26,7 +27,46 @@ type Witness struct {
 
 // Inspect returns the inspection of a validator that is as far on as some honest one.
 func Inspect(ctx context.Context, c *client.Client, signer client.Signer, ledger string) (Witness, error) {
-	set, replies, err := askAll(ctx, c, ledger, aQuorum, func(v *client.Validator, ctx context.Context) (*wire.Inspection, error) {
+	set, witnesses, err := inspectAll(ctx, c, signer, ledger, aQuorum)
+	if err != nil {
+		return Witness{}, err
+	}
+	return choose(set, witnesses), nil
+}
+
+// Current returns a validator that has every block which was certified before it was asked. Its ages are as it gave them.
+func Current(ctx context.Context, c *client.Client, signer client.Signer, ledger string) (Witness, error) {
+	for {
+		// Of a bare quorum the furthest must be taken, which any liar could be.
+		set, witnesses, err := inspectAll(ctx, c, signer, ledger, everyone)
+		if err != nil {
+			return Witness{}, err
+		}
+		if slices.ContainsFunc(witnesses, func(w Witness) bool { return w.Validators.GetEpoch() > set.Epoch }) {
+			if c.RefreshLedgers(ctx, ledger); c.Trust().Validators(ledger).Epoch > set.Epoch {
+				continue
+			}
+		}
+		return levelWithQuorum(set, witnesses)
+	}
+}
+
+// levelWithQuorum returns the furthest of the quorum that is least far on. Every quorum has an honest signer of each certificate.
+func levelWithQuorum(set *wire.ValidatorSet, witnesses []Witness) (Witness, error) {
+	if len(witnesses) < set.Quorum() {
+		reason := fmt.Sprintf("only %d of its validators answered, and it takes %d to show that a state is current",
+			len(witnesses), set.Quorum())
+		return Witness{}, &client.Error{Kind: client.ErrRefused, Code: contract.Unavailable, Ledger: set.Ledger, Reason: reason}
+	}
+	slices.SortFunc(witnesses, func(a, b Witness) int { return cmp.Compare(a.Height, b.Height) })
+	return witnesses[set.Quorum()-1], nil
+}
+
+// inspectAll returns at least one witness, and the set that it asked.
+func inspectAll(
+	ctx context.Context, c *client.Client, signer client.Signer, ledger string, enough func(*wire.ValidatorSet) int,
+) (*wire.ValidatorSet, []Witness, error) {
+	set, replies, err := askAll(ctx, c, ledger, enough, func(v *client.Validator, ctx context.Context) (*wire.Inspection, error) {
 		return InspectOne(ctx, c, v, signer)
 	})
 	var witnesses []Witness
@@ -40,11 +80,11 @@ func Inspect(ctx context.Context, c *client.Client, signer client.Signer, ledger
 	}
 	switch {
 	case len(witnesses) > 0:
-		return choose(set, witnesses), nil
+		return set, witnesses, nil
 	case len(denials) > set.Faulty():
-		return Witness{}, fmt.Errorf("%s is %w by %s: %w", signer.Name, errTurnedAway, ledger, denials[0])
+		return nil, nil, fmt.Errorf("%s is %w by %s: %w", signer.Name, errTurnedAway, ledger, denials[0])
 	}
-	return Witness{}, fmt.Errorf("no validator of %s answered: %w", ledger, err)
+	return nil, nil, fmt.Errorf("no validator of %s answered: %w", ledger, err)
 }
 
 // InspectOne refuses the word of a validator that lacks the cut that the client has accepted, which may have undone its state.

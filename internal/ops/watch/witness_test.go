@@ -27,3 +27,24 @@ func TestHoldsAgeWhileTheirLedgerStandsWhateverTwoClocksSay(t *testing.T) {
 		}
 	}
 }
+
+func TestNeitherALaggardNorABoasterIsTakenForCurrent(t *testing.T) {
+	for _, c := range []struct {
+		heights []uint64
+		// want is zero for a refusal.
+		want uint64
+	}{
+		{[]uint64{900, 10, 900}, 0},
+		{[]uint64{10, 10, 0, 0}, 0},
+		{[]uint64{10, 900, 10, 0, 0}, 900},
+		{[]uint64{900, 9e9, 10, 900, 9e9, 10, 900}, 900},
+	} {
+		var witnesses []Witness
+		for _, height := range c.heights {
+			witnesses = append(witnesses, Witness{Inspection: &wire.Inspection{Height: height}})
+		}
+		if w, err := levelWithQuorum(seven.Set(), witnesses); w.GetHeight() != c.want || (err != nil) != (c.want == 0) {
+			t.Errorf("of the heights %v: got %d, %v", c.heights, w.GetHeight(), err)
+		}
+	}
+}
