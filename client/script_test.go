@@ -397,7 +397,7 @@ func (s *script) seat(seat int, listen func(*wire.Validator) net.Listener) {
 type backend struct{ *door }
 
 func (b backend) Health() *wire.HealthResponse {
-	health := &wire.HealthResponse{Ready: true}
+	health := &wire.HealthResponse{Ready: true, Epoch: b.View().Validators.Epoch}
 	if observer := b.listed.Load(); observer != nil {
 		health.Observers = []*wire.Validator{observer}
 	}

@@ -11,13 +11,17 @@ import (
 // How many validators may lie depends on how many there are, so a stretch is whole only on the word of those that have the seats
 // now. Liars could be the whole of an outdated panel, and keep quiet about the handovers. But they cannot certify a later block
 // without them. So a reader passes a block only once it has a recent certificate at or above it, of its panel's own epoch.
+//
+// The ledger may also have grown just after that block, and before the panel spoke. So the reader must then hear that the epoch
+// still lasts: from a quorum, or else in an ordered answer.
 
 // confirm fails unless the validators of an epoch may vouch for a stretch that ends at a cursor. Pages may have the certificate.
 func (h *history) confirm(ctx context.Context, epoch uint64, end Cursor, pages ...page) error {
 	if h.ObserverAlone {
 		return nil
 	}
-	if h.head.Cuts != h.cuts || h.client.now.stale(h.answeredAt) && h.client.now.stale(timeOf(h.head)) {
+	stale := h.client.now.stale(h.answeredAt) && h.client.now.stale(timeOf(h.head))
+	if h.head.Cuts != h.cuts || stale || !h.epochLasts(ctx) {
 		if _, err := h.present(ctx); err != nil {
 			return err
 		}
@@ -33,6 +37,28 @@ func (h *history) confirm(ctx context.Context, epoch uint64, end Cursor, pages .
 		return errAskAgain
 	}
 	return nil
+}
+
+// epochLasts reports whether a quorum of the newest known validators say that they are ready, and know of no later ones.
+func (h *history) epochLasts(ctx context.Context) bool {
+	validators, _ := h.client.Validators(h.ledger) // With none, the answer is no.
+	ctx, cancel := context.WithTimeout(ctx, hedgeAfter)
+	defer cancel()
+	answers, agreed := make(chan bool, len(validators)), 0
+	for _, v := range validators {
+		go func() {
+			health, _ := v.Health(ctx) // It is nil for one that is silent.
+			answers <- health.GetReady() && health.Epoch == v.set.Epoch
+		}()
+	}
+	for _, v := range validators {
+		if <-answers {
+			if agreed++; agreed == v.set.Quorum() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // certified returns a header at or above a height. Validators of earlier releases give one only when they are asked for it.

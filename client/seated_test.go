@@ -50,16 +50,31 @@ func (e editor) History(
 	return reply, e.edit(reply.Msg)
 }
 
+// reticent says that there has been no handover.
+type reticent struct {
+	wireconnect.ValidatorServiceHandler
+}
+
+func (reticent) Handovers(
+	context.Context, *connect.Request[wire.HandoversRequest],
+) (*connect.Response[wire.HandoversResponse], error) {
+	return connect.NewResponse(&wire.HandoversResponse{}), nil
+}
+
 func TestTwoLiarsHideNothingFromAFollowerThatBeganWithFourSeats(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		pace                   time.Duration
-		oldRelease, stoodStill bool
+		pace       time.Duration
+		oldRelease bool
+		paidFirst  bool
+		stoodStill time.Duration
 	}{
 		"by streams":                 {},
 		"by pages":                   {pace: time.Millisecond},
 		"from an earlier release":    {oldRelease: true},
-		"in a block before the rest": {pace: time.Millisecond, stoodStill: true},
+		"in a block before the rest": {pace: time.Millisecond, paidFirst: true, stoodStill: 2 * time.Minute},
+		"just before, by pages":      {pace: time.Millisecond, paidFirst: true},
+		"just before, by streams":    {paidFirst: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -69,8 +84,8 @@ func TestTwoLiarsHideNothingFromAFollowerThatBeganWithFourSeats(t *testing.T) {
 			follower.SkewClock(&skew)
 			var paidAt uint64
 			payAndLie := sync.OnceFunc(func() {
-				if c.stoodStill {
-					skew.Store(int64(2 * time.Minute))
+				if c.paidFirst {
+					skew.Store(int64(c.stoodStill))
 					defer grow()
 				} else {
 					grow()
@@ -78,7 +93,11 @@ func TestTwoLiarsHideNothingFromAFollowerThatBeganWithFourSeats(t *testing.T) {
 				s.emit(1)
 				s.with(func() { paidAt = s.height })
 				for seat, d := range s.doors {
-					edited := editor{d.server, paidAt, func(page *wire.HistoryResponse) error {
+					var server wireconnect.ValidatorServiceHandler = d.server
+					if seat < 2 {
+						server = reticent{server}
+					}
+					edited := editor{server, paidAt, func(page *wire.HistoryResponse) error {
 						switch {
 						case seat < 2:
 							page.Excerpts, page.Count = nil, 0

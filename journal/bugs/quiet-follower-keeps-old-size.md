@@ -11,10 +11,13 @@ A page carries that certificate, and `Locate` gives it if the validator is of an
 The list of observers, and `describe` in TypeScript, look for handovers as soon as a validator speaks of a later epoch.
 
 Sending handovers with each page would not do, since the liars may be the whole panel. Asking every minute would leave that minute open to them for new blocks too.
-What remains is a reader that is under a minute behind while the ledger grows and more validators turn liars than its old size allowed. They could hide an entry from before the growth.
-If the liars are a quorum of the last set that a client knows, only a newer checkpoint helps.
 
-**Cost.** One more certificate is sent and checked for each stretch at the tip. Beside validators of an earlier release, each stretch also takes a signature and a request.
-A reader with a long backlog waits while the ledger has no quorum.
+That first fix left an entry from just before the growth open, since the old set had certified its block, and lately. So after each stretch a reader also hears that the epoch still lasts.
+A quorum says so in `Health`, or else the reader asks an ordered query, which brings the handovers. A query for every stretch would cost a signature and a block each time.
 
-**Test.** `TestTwoLiarsHideNothingFromAFollowerThatBeganWithFourSeats`, and `sizes.test.ts`.
+If the liars, with any honest validator that has yet to hear of the growth, are a quorum of the last set that a client knows, they can certify whatever they like for it. Only a newer checkpoint helps then.
+
+**Cost.** Each stretch takes one more round trip, with a small unsigned request to every validator. At the tip, one more certificate is sent and checked. Beside validators of an earlier release,
+each stretch also takes a signature and a request. A reader waits while the ledger has no quorum, and one that reaches less than a quorum takes up to a second and a query for each stretch.
+
+**Test.** `TestTwoLiarsHideNothingFromAFollowerThatBeganWithFourSeats`, `sizes.test.ts` and `head.test.ts`.

@@ -1,14 +1,18 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { describe } from "./errors.js";
-import type { Excerpt } from "./gen/calltree/v1/api_pb.js";
+import type { Excerpt, HealthResponse } from "./gen/calltree/v1/api_pb.js";
 import type { Header } from "./gen/calltree/v1/block_pb.js";
+import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
 import { ask, type Asker } from "./query.js";
 import { CalltreeError, type Statement } from "./results.js";
+import { sizeOf } from "./size.js";
 import { Sources } from "./sources.js";
-import { staleness, within } from "./wait.js";
+import { beginWait, staleness, within } from "./wait.js";
 
 const patienceMs = 10_000;
 const pauseMs = 200;
+/** How long a quorum has to say that its epoch lasts. */
+const quorumMs = 1000;
 
 /**
  * The newest block of which a reader of history has checked the certificate.
@@ -16,6 +20,9 @@ const pauseMs = 200;
  * How many validators may lie depends on how many there are, so a stretch is whole only on the word of those that have the seats
  * now. Liars could be the whole of an outdated panel, and keep quiet about the handovers. But they cannot certify a later block
  * without them. So a reader passes a block only once it has a recent certificate at or above it, of its panel's own epoch.
+ *
+ * The ledger may also have grown just after that block, and before the panel spoke. So the reader must then hear that the epoch
+ * still lasts: from a quorum, or else in an ordered answer.
  */
 export class Head {
   height = 0n;
@@ -25,7 +32,10 @@ export class Head {
   #follows = false;
   readonly #sources: Sources;
 
-  constructor(private readonly asker: Asker) {
+  constructor(
+    private readonly asker: Asker,
+    private readonly healthOf: (validator: Validator, signal: AbortSignal) => Promise<HealthResponse | undefined>,
+  ) {
     this.#sources = new Sources(asker);
   }
 
@@ -39,7 +49,8 @@ export class Head {
   /** Says why the validators of an epoch may not vouch for the blocks up to a height, or returns nothing. */
   async doubt(epoch: bigint, height: bigint, shown: Excerpt[]): Promise<string | undefined> {
     const { trust, ledger, cuts } = this.asker.courier;
-    if (cuts !== this.#cuts || (this.#answerIsStale() && this.#blockIsStale())) this.#take(await this.#ask());
+    const stale = this.#answerIsStale() && this.#blockIsStale();
+    if (cuts !== this.#cuts || stale || !(await this.#epochLasts())) this.#take(await this.#ask());
     if (height > this.height) {
       try {
         const header = await this.#certified(height, shown);
@@ -57,6 +68,21 @@ export class Head {
 
   #take({ height }: Statement): void {
     [this.height, this.#cuts, this.#answerIsStale] = [height, this.asker.courier.cuts, staleness()];
+  }
+
+  /** Reports whether a quorum of the newest known validators say that they are ready, and know of no later ones. */
+  async #epochLasts(): Promise<boolean> {
+    const { trust, ledger } = this.asker.courier;
+    const set = trust.validators(ledger);
+    const { signal, end } = beginWait(this.asker.signal, quorumMs);
+    let lacking = sizeOf(set).quorum;
+    await Promise.all(
+      set.validators.map(async (validator) => {
+        const health = await this.healthOf(validator, signal);
+        if (health?.ready && health.epoch === set.epoch && --lacking === 0) end();
+      }),
+    ).finally(end);
+    return lacking <= 0;
   }
 
   /** Any answer shows, with a certificate, how far the ledger has come and who its validators are. */
