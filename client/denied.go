@@ -51,10 +51,14 @@ func (c *Client) orStatus(callbacks Callbacks, draft *Draft, signers []Signer) C
 // lastOutcome returns how a draft has ended, or that another call has ended under its id, or neither.
 func (c *Client) lastOutcome(asker Signer, draft *Draft) *Outcome {
 	outcome, err := c.recall(c.ctx, asker, draft)
-	if err != nil || !request.Over(outcome.Outcome) && (outcome.Standing == nil || !request.Over(outcome.Standing)) {
+	if err != nil {
 		return nil
 	}
-	return outcome
+	displaced := outcome.Standing != nil && request.Over(outcome.Standing)
+	if displaced || request.Over(outcome.Outcome) || outcome.Status == wire.Status_STATUS_TOO_OLD {
+		return outcome
+	}
+	return nil
 }
 
 // endedAs reports whether an outcome is the draft's last. As in a flight, a rejection counts only if the ledger has seen

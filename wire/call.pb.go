@@ -595,6 +595,7 @@ type Outcome struct {
 	Brief bool `protobuf:"varint,17,opt,name=brief,proto3" json:"brief,omitempty"`
 	// With the code id_reused: what became of the call that has the id, in brief, if all these signers may see that.
 	// In a split: only dropped_by, with the ledgers that have yet to answer, and so may have dropped the commit too.
+	// For a draft that is too old only until a cut has been dealt with, and so may yet run: one whose status is unknown.
 	Standing *Outcome `protobuf:"bytes,18,opt,name=standing,proto3" json:"standing,omitempty"`
 	// In a repeated refusal or a dry run: the nonce of the attempt that it answers. In a commit that has other ledgers, from format 4
 	// on: the root's proof of it, for a settlement. The SDKs of version 2 would refuse an outcome with a further field.

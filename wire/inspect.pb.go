@@ -61,7 +61,7 @@ type Inspection struct {
 	Sites []*Placement `protobuf:"bytes,60,rep,name=sites,proto3" json:"sites,omitempty"`
 	// From format 6: a digest of the ledger's format and its latest cut. It is empty until the first cut or switch of format.
 	Era []byte `protobuf:"bytes,66,opt,name=era,proto3" json:"era,omitempty"`
-	// After a cut that admits a loss, a new source needs a higher number than these. The empty name stands for every contract.
+	// After a cut, a new source needs a higher number than these. The empty name stands for every contract.
 	SkippedVersions []*ContractVersion `protobuf:"bytes,67,rep,name=skipped_versions,json=skippedVersions,proto3" json:"skipped_versions,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -287,7 +287,11 @@ type CutState struct {
 	// From format 6: the ledgers that proposals have registered or expelled since the cut.
 	Named []string `protobuf:"bytes,9,rep,name=named,proto3" json:"named,omitempty"`
 	// From format 6: the ledgers that it has expelled because a peer had, until a proposal names them.
-	Adopted       []*AdoptedExpulsion `protobuf:"bytes,10,rep,name=adopted,proto3" json:"adopted,omitempty"`
+	Adopted []*AdoptedExpulsion `protobuf:"bytes,10,rep,name=adopted,proto3" json:"adopted,omitempty"`
+	// From format 6: what lost blocks had taken away, and the ledger has taken away again since the cut, in words.
+	Revoked []string `protobuf:"bytes,11,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// From format 6: the versions that lost blocks had replaced. They take no call until their contract's next activation.
+	Stopped       []*ContractVersion `protobuf:"bytes,12,rep,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +392,20 @@ func (x *CutState) GetNamed() []string {
 func (x *CutState) GetAdopted() []*AdoptedExpulsion {
 	if x != nil {
 		return x.Adopted
+	}
+	return nil
+}
+
+func (x *CutState) GetRevoked() []string {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
+}
+
+func (x *CutState) GetStopped() []*ContractVersion {
+	if x != nil {
+		return x.Stopped
 	}
 	return nil
 }
@@ -1111,7 +1129,7 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\x03cut\x182 \x01(\v2\x15.calltree.v1.CutStateR\x03cut\x12,\n" +
 	"\x05sites\x18< \x03(\v2\x16.calltree.v1.PlacementR\x05sites\x12\x10\n" +
 	"\x03era\x18B \x01(\fR\x03era\x12G\n" +
-	"\x10skipped_versions\x18C \x03(\v2\x1c.calltree.v1.ContractVersionR\x0fskippedVersions\"\xe1\x02\n" +
+	"\x10skipped_versions\x18C \x03(\v2\x1c.calltree.v1.ContractVersionR\x0fskippedVersions\"\xb3\x03\n" +
 	"\bCutState\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x12\n" +
@@ -1123,7 +1141,9 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\x06barred\x18\b \x03(\v2\x16.calltree.v1.BarredKeyR\x06barred\x12\x14\n" +
 	"\x05named\x18\t \x03(\tR\x05named\x127\n" +
 	"\aadopted\x18\n" +
-	" \x03(\v2\x1d.calltree.v1.AdoptedExpulsionR\aadopted\">\n" +
+	" \x03(\v2\x1d.calltree.v1.AdoptedExpulsionR\aadopted\x12\x18\n" +
+	"\arevoked\x18\v \x03(\tR\arevoked\x126\n" +
+	"\astopped\x18\f \x03(\v2\x1c.calltree.v1.ContractVersionR\astopped\">\n" +
 	"\x10AdoptedExpulsion\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\"8\n" +
@@ -1235,13 +1255,14 @@ var file_calltree_v1_inspect_proto_depIdxs = []int32{
 	4,  // 13: calltree.v1.CutState.unlisted:type_name -> calltree.v1.Unlisted
 	5,  // 14: calltree.v1.CutState.barred:type_name -> calltree.v1.BarredKey
 	2,  // 15: calltree.v1.CutState.adopted:type_name -> calltree.v1.AdoptedExpulsion
-	8,  // 16: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
-	8,  // 17: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	13, // 16: calltree.v1.CutState.stopped:type_name -> calltree.v1.ContractVersion
+	8,  // 17: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
+	8,  // 18: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_inspect_proto_init() }

@@ -167,10 +167,21 @@ func (c *commitLog) lastingPart(value []byte) []byte {
 		dateMs, dated := request.IDDate(commit.Id)
 		return dated && dateMs <= min(record.TimeMs+limits.IDGraceMs, c.ledger.clock.TimeMs)
 	})
-	if len(record.Commits) == 0 {
+	if len(record.Commits)+len(record.Dropped)+len(record.Mended) == 0 {
 		return nil
 	}
 	return encode(record)
+}
+
+// has reports whether a commit is in the records of its batch.
+func (c *commitLog) has(commit *ledgerpb.Commit) (found bool) {
+	isIt := func(other *ledgerpb.Commit) bool { return other.Serial == commit.Serial }
+	c.ledger.store.Scan(c.key(commit.Sequence), "", func(_ string, value []byte) bool {
+		c.ledger.meter.spent += len(value) / bytesPerStep
+		found = slices.ContainsFunc(decodeStored(value, &ledgerpb.Record{}).Commits, isIt)
+		return !found
+	})
+	return found
 }
 
 // recordHead decodes a stored record's number and times, which come before its commits.

@@ -176,7 +176,14 @@ func (l *Ledger) checkSource(key programKey, source string) *wire.Fault {
 func (l *Ledger) activateContracts() {
 	c := l.charter
 	due := func(a *wire.Activation) bool { return a.Height <= l.chain.Height }
+	if !slices.ContainsFunc(c.Activations, due) {
+		return
+	}
+	defer l.noteRevoked(l.grants())
 	for _, activation := range c.Activations {
+		if due(activation) {
+			l.resume(activation.Contract.Name)
+		}
 		// A version that is running already is left as it is, so that the drafts which were prepared for it stay valid.
 		next := activation.Contract
 		if due(activation) && (!l.has(rule.ActivationsChecked) || !proto.Equal(next, l.activeVersion(next.Name))) {

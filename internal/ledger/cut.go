@@ -195,7 +195,7 @@ func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 		l.noteUnheard()
 	}
 	state := &wire.CutState{Header: encoded, Closed: true, Loss: !header.Cut.Whole, Barred: c.Cut.GetBarred()}
-	state.Unlisted, state.Adopted = c.Cut.GetUnlisted(), c.Cut.GetAdopted()
+	state.Unlisted, state.Adopted, state.Stopped = c.Cut.GetUnlisted(), c.Cut.GetAdopted(), c.Cut.GetStopped()
 	if c.Cut.GetClosed() { // Nobody may have been told yet of what the earlier cut lost.
 		state.Loss, state.Splits = state.Loss || c.Cut.Loss, c.Cut.Splits
 	}

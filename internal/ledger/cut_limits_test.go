@@ -66,6 +66,15 @@ func TestACutUndoesNoWithdrawal(t *testing.T) {
 	knownbug.Expect(t, w.check("a", false), "a has the write: true")
 }
 
+func TestACutUndoesNoRemovalThatReachedNoPeer(t *testing.T) {
+	w := newCutWorld(t, nil)
+	kept := w.ledger("a").Checkpoint()
+	w.wantAnswer("a", &wire.Proposal{Change: &wire.Proposal_Member{Member: &wire.Member{Name: "alice"}}}, "")
+	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
+	w.submit(w.call("x", "a", "put k 1"))
+	knownbug.Expect(t, w.check("a", false), "a has the write: true")
+}
+
 func TestAFaultyPeerBarsNoKey(t *testing.T) {
 	w := newCutWorld(t, nil)
 	lie := &ledgerpb.Standing{RetiredKeys: [][]byte{testbed.KeyOf("alice")}}

@@ -111,7 +111,7 @@ func (l *Ledger) decide(p *presence, outcome *wire.Outcome) {
 	outcome.Attempt, outcome.StartedMs, outcome.ExpiresMs = attempt.Number, t.StartedMs, attempt.ExpiresMs
 	outcome.DecidedMs, outcome.Height, outcome.ContractVersion = l.clock.TimeMs, l.chain.Height, attempt.ContractVersion
 	outcome.Nonce, outcome.Repeated, outcome.DryRun = attempt.Nonce, attempt.Rerun, t.DryRun && l.has(rule.DryRunsNoted)
-	leaf := l.emitOutcome(outcome)
+	leaf := l.emitDecision(outcome)
 	if !t.DryRun {
 		priority := t.Priority
 		// It has waited for a tree that may be younger, and may need its locks. Retries that stayed ahead could starve that tree.

@@ -13,7 +13,8 @@ import (
 	"harbourline.example/calltree/internal/protocol/rule"
 )
 
-// Some proposals are enacted on one ledger alone, and take something away: an expulsion, a change of key, a fence or a guess.
+// Some proposals are enacted on one ledger alone, and take something away: an expulsion, a change of key, a fence, a guess, or
+// any of the grants in grants.go.
 // A cut must not give that back. So each ledger deposits them with its peers, which return the deposit in their standings.
 //
 // The ledger takes a peer's word for the expulsions and keys, as it does for that peer's own. A fence or a guess changes how
@@ -59,13 +60,17 @@ func (l *Ledger) reviseDeposit() {
 	c.DepositChecked = sinceCut + c.Enacted
 	last := cmp.Or(c.Deposit, &ledgerpb.Deposit{})
 	next := &ledgerpb.Deposit{Version: last.Version, RetiredKeys: slices.Clone(c.RetiredKeys), Tokens: l.tokens()}
+	if len(c.Revoked) > 0 {
+		next.Revoked, next.Limits = slices.Clone(c.Revoked), c.Limits
+	}
 	for _, p := range l.peers {
 		if p.Expelled {
 			next.Expelled = append(next.Expelled, &ledgerpb.ExpelledPeer{Ledger: p.Peer(), Cuts: p.Cuts})
 		}
 	}
-	if last.Version < sinceCut || !proto.Equal(last, next) {
+	if next.Tag = last.Tag; last.Version < sinceCut || !proto.Equal(last, next) {
 		c.Deposit, next.Version = next, max(c.DepositChecked, last.Version+1)
+		next.Tag = l.tagOf(next)
 	}
 }
 
@@ -106,6 +111,7 @@ func (v levelling) regainDeposit(theirs *ledgerpb.Standing) {
 			l.charter.DepositChecked = 0
 		}
 		l.regainRetired(deposit.RetiredKeys)
+		l.revokeAgain(deposit)
 		theirs.RetiredKeys = append(theirs.RetiredKeys, deposit.RetiredKeys...)
 		theirs.Expelled = append(deposit.Expelled, theirs.Expelled...)
 	}

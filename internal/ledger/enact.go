@@ -26,6 +26,7 @@ func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
 		l.nextFormat = change.Upgrade.Format
 		return nil
 	}
+	defer l.noteRevoked(l.grants())
 	c, parts := l.charter, proposal.Parts()
 	rotation, resizingFrom, observers, sites := c.Rotation, c.ResizingFrom, c.Observers, c.Sites
 	for _, step := range []func(*wire.Proposal) *wire.Fault{l.changeSeating, l.checkChange} {

@@ -49,6 +49,9 @@ func (v levelling) takeSent(record *ledgerpb.Record) {
 	v.takenLog.turnTo(min(record.Sequence, v.Received))
 	for _, commit := range sound(record.Commits) {
 		if !v.makeGood(commit) {
+			if v.l.has(rule.SplitsMended) {
+				commit.Sequence = record.Sequence
+			}
 			dropped = append(dropped, commit)
 		}
 	}
@@ -60,6 +63,9 @@ func (v levelling) takeSent(record *ledgerpb.Record) {
 			v.nameLostAtRoot(commit)
 		}
 		v.noteDropped(commit)
+	}
+	for _, commit := range sound(record.Mended) {
+		v.noteMended(commit)
 	}
 }
 
@@ -108,9 +114,13 @@ func (v levelling) makeGood(commit *ledgerpb.Commit) bool {
 	return false
 }
 
+func (v levelling) announcedKey(serial uint64) string {
+	return fmt.Sprintf("%s%s/%016x", announcedPrefix, v.Peer(), serial)
+}
+
 // announceLostPart is announceLoss for one of the peer's trees, of which a root that is cut again may tell twice.
 func (v levelling) announceLostPart(commit *ledgerpb.Commit) {
-	key := fmt.Sprintf("%s%s/%016x", announcedPrefix, v.Peer(), commit.Serial)
+	key := v.announcedKey(commit.Serial)
 	if v.l.charter.Cuts == 0 {
 		return
 	}
@@ -155,16 +165,22 @@ func (v levelling) noteDropped(commit *ledgerpb.Commit) {
 		l.store.Set(droppedPrefix+key, encode(&wire.Applied{DroppedBy: append(used.outcome.DroppedBy, v.Peer())}))
 	}
 	l.announceSplit(c.Committed, v.peer)
+	v.keepNews(&ledgerpb.Record{Dropped: []*ledgerpb.Commit{commit}}, commit.Serial)
 }
 
 // takeTaken takes a record of this ledger's own stream. It keeps a copy, since the peer may lose those commits in a later cut.
 func (v levelling) takeTaken(record *ledgerpb.Record) {
+	v.restate(sound(slices.Concat(record.Dropped, record.Mended)))
 	commits := slices.DeleteFunc(sound(record.Commits), func(commit *ledgerpb.Commit) bool {
 		own := v.l.unapplied[idKey(commit.Signers[0], commit.Id)] // Only its acknowledgement is lost.
 		return own != nil && own.Serial == commit.Serial && v.l.has(rule.CutsNamed)
 	})
 	for _, commit := range commits {
 		v.nameLostAtRoot(commit)
+		if v.l.has(rule.SplitsMended) { // The peer has a record only of what it has applied.
+			commit.Sequence = record.Sequence
+			v.noteMended(commit)
+		}
 	}
 	if len(commits) > 0 && record.Sequence < v.Sent && v.l.has(rule.LostCommitsSent) {
 		v.sentLog.write(&ledgerpb.Record{Sequence: record.Sequence, Commits: commits}, commits[0].Serial, nil)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"maps"
 	"math"
 	"slices"
@@ -12,11 +13,16 @@ import (
 )
 
 // A draft binds a version by its number. Blocks that a cut has lost may have given the next numbers to sources, and parties may
-// have signed for those. So such a cut leaves a gap in every contract's numbers. The gap grows with the cut's number, since this
-// cut may also have lost the one before. A version that is built in has its meaning from the binary, and needs no gap.
+// have signed for those. So may blocks after an earlier cut that this one has lost, or after a rival. Each cut therefore has
+// numbers of its own: its number chooses a range, and its digest a place in that. A whole cut may have a rival too.
+// A version that is built in has its meaning from the binary, and needs none of this.
 
-// versionGap is more versions of one contract than a cut is taken to lose.
-const versionGap = 1000
+const (
+	// versionGap is more versions of one contract than a cut is taken to lose.
+	versionGap = 1000
+	// versionPlaces is how many such gaps the range of one cut has.
+	versionPlaces = 10_000
+)
 
 // highestVersions has the highest version of each contract that has ever been enacted.
 func (l *Ledger) highestVersions() map[string]uint32 {
@@ -28,13 +34,15 @@ func (l *Ledger) highestVersions() map[string]uint32 {
 }
 
 func (l *Ledger) skipLostVersions(entered *wire.Cut) {
-	if entered.Whole || !l.has(rule.CutsSkipVersions) {
+	if !l.has(rule.CutsSkipVersions) {
 		return
 	}
 	highest, before := l.highestVersions(), l.charter.SkippedVersions
 	highest[""], l.charter.SkippedVersions = 0, nil
+	start := uint64(entered.Number) * versionPlaces * versionGap
+	place := binary.BigEndian.Uint64(l.cutDigest) % versionPlaces
 	for _, name := range slices.Sorted(maps.Keys(highest)) {
-		last := uint64(max(highest[name], wire.LastSkipped(before, name))) + uint64(entered.Number)*versionGap
+		last := max(start, uint64(max(highest[name], wire.LastSkipped(before, name)))+versionGap) + place*versionGap
 		skipped := &wire.ContractVersion{Name: name, Version: uint32(min(last, math.MaxUint32-versionGap))}
 		l.charter.SkippedVersions = append(l.charter.SkippedVersions, skipped)
 	}

@@ -27,7 +27,7 @@ func (l *Ledger) askContract(member, key string, ask func(judge contract.Judge, 
 	l.meter.spent += replaySteps
 	name, rest, _ := strings.Cut(key, "/")
 	active := l.activeVersion(name)
-	if auditor := l.members[member].GetAuditor(); auditor || active == nil {
+	if auditor := l.members[member].GetAuditor(); auditor || active == nil || l.isStopped(name) {
 		return permission{allowed: auditor}
 	}
 	program, shown := l.program(name, active.Version), l.has(rule.FailedRulesShown)
@@ -91,6 +91,8 @@ func (l *Ledger) withheld(member, key string, p permission, barred reason.Cause)
 	switch active := l.activeVersion(name); {
 	case active == nil:
 		return l.fault(contract.NotFound, reason.NoContract, l.name, name)
+	case !p.allowed && l.isStopped(name):
+		return l.stoppedFault(active)
 	case p.failure != "": // The key is left out, since a listing may have come upon it.
 		return l.fault(contract.Failed, reason.RuleFailed, active.Version, name, p.failure)
 	case !p.allowed:

@@ -68,6 +68,8 @@ func (l *Ledger) startSegment(p *presence, call *ledgerpb.Call, source string) *
 	switch misplaced := l.checkPlace(p, call, source); {
 	case active == nil:
 		return l.fault(contract.NotFound, reason.NoContract, l.name, name)
+	case l.isStopped(name):
+		return l.stoppedFault(active)
 	case p.SegmentsRun >= limits.Segments:
 		return l.fault(contract.Failed, reason.TooManySegments, limits.Segments)
 	case misplaced != nil:

@@ -33,7 +33,7 @@ func (l *Ledger) checkTerms(call *request.Call) *wire.Fault {
 	since := func(a *ledgerpb.Activated) bool { return a.Contract == name && a.TimeMs > call.PreparedMs }
 	fault := &wire.Fault{Code: contract.Invalid, Ledger: l.name, Details: []string{name, strconv.FormatUint(uint64(active), 10)}}
 	switch {
-	case active == 0:
+	case active == 0, l.isStopped(name):
 		return nil // The call fails for its missing contract.
 	case call.ContractVersion != 0 && call.ContractVersion != active:
 		fault.Cause = string(reason.OtherVersion)

@@ -37,10 +37,28 @@ func (l *Ledger) isUnlisted(id string, used *usedID) bool {
 	return l.has(rule.UnlistedDoubted) && l.mayBeUnlisted(id) && (used == nil || used.outcome.Status == wire.Status_STATUS_REFUSED)
 }
 
-// hasEnded is request.Over, but for a call that is too old only until a period has been reconciled.
-func (l *Ledger) hasEnded(outcome *wire.Outcome) bool {
-	_, dated := request.IDDate(outcome.Id)
-	return request.Over(outcome) && (outcome.Status != wire.Status_STATUS_TOO_OLD || dated || !l.mayBeUnlisted(outcome.Id))
+// unlistedOutcome is what stands for such a call. Unless its date bars it for good, it says that the call may yet run.
+func (l *Ledger) unlistedOutcome(call *request.Call) *wire.Outcome {
+	outcome := unstarted(call, wire.Status_STATUS_TOO_OLD)
+	dateMs, dated := request.IDDate(call.Id)
+	bars := func(period *wire.Unlisted) bool { return dated && dateMs <= period.UntilMs && !period.Unheard }
+	if !slices.ContainsFunc(l.charter.Cut.Unlisted, bars) {
+		outcome.Standing = &wire.Outcome{Status: wire.Status_STATUS_UNKNOWN} // Earlier clients would refuse a new field.
+	}
+	return outcome
+}
+
+// emitDecision returns the leaf for the memo. A tree that the cut has left undecided may have committed on a peer that has
+// not listed it. Its refusal is then only remembered, for the day when the id can run again.
+func (l *Ledger) emitDecision(outcome *wire.Outcome) []byte {
+	if outcome.Fault.GetCause() != string(reason.CutOff) || outcome.DryRun || !l.isUnlisted(outcome.Id, nil) {
+		return l.emitOutcome(outcome)
+	}
+	l.emitOutcome(&wire.Outcome{
+		Signers: outcome.Signers, Id: outcome.Id, Intent: outcome.Intent, Method: outcome.Method, Attempt: outcome.Attempt,
+		Status: wire.Status_STATUS_TOO_OLD, ExpiresMs: outcome.ExpiresMs, Repeated: true,
+	})
+	return encode(&wire.Leaf{Statement: &wire.Leaf_Outcome{Outcome: outcome}})
 }
 
 // noteUnlisted takes the peer's Done after this ledger's own cut.
@@ -159,3 +177,5 @@ func (l *Ledger) noteMissed(key string, outcome *wire.Outcome) {
 		}
 	}
 }
+
+func (*Ledger) hasEnded(outcome *wire.Outcome) bool { return request.Over(outcome) }

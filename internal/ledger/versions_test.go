@@ -169,5 +169,21 @@ func TestANumberThatACutMayHaveLostIsNotGivenToAnotherSource(t *testing.T) {
 	w.wantAnswer("a", deploy(3, "fee = 2"), "")
 	w.accept(must(a.Cut(kept, ledger.CutTerms{})), "b", "c", "d")
 	w.wantAnswer("a", deploy(3, "fee = 50"), "a cut may have lost versions")
-	w.wantAnswer("a", deploy(1002, "fee = 50"), "")
+	w.wantAnswer("a", deploy(wire.LastSkipped(a.Inspect().SkippedVersions, "s")+1, "fee = 50"), "")
+}
+
+func TestRivalCutsGoOnFromNumbersThatAreFarApart(t *testing.T) {
+	w := newCutWorld(t, nil)
+	a := w.ledger("a")
+	kept, taken := a.Checkpoint(), []uint32{1}
+	for n := range byte(4) {
+		must(a.Cut(kept, ledger.CutTerms{Whole: n >= 2, Nonce: [32]byte{n}}))
+		last := wire.LastSkipped(a.Inspect().SkippedVersions, "s")
+		for _, other := range taken {
+			if max(last, other)-min(last, other) < 1000 {
+				t.Errorf("one history goes on from version %d, and another from %d", other, last)
+			}
+		}
+		taken = append(taken, last)
+	}
 }

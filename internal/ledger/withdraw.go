@@ -85,7 +85,7 @@ func (l *Ledger) withdraw(member string, draft sharedDraft) *wire.Answer {
 		return &wire.Answer{Fault: l.fault(contract.Unauthorized, reason.NotAMember, submitter)}
 	}
 	before, closed := l.standing(call), l.closed() && l.has(rule.ClosedWithdraws)
-	open := !request.Over(before.outcome) || before.unlisted // That one could run once the ledgers have been reconciled.
+	open := !request.Over(before.outcome) || before.unlisted // A later cut may end that period.
 	// After a rejection, the note bars dry runs. A call that may have committed gets none, since that would stand once its id is
 	// forgotten.
 	if open || l.has(rule.WithdrawalsStand) && before.outcome.Status == wire.Status_STATUS_REJECTED && l.withdrawal(call) == nil {
@@ -128,7 +128,7 @@ func (l *Ledger) standing(call *request.Call) *usedID {
 	l.meter.spent += 2 * operationSteps
 	used := l.lookUp(call.Signers[0], call.Id)
 	if l.isUnlisted(call.Id, used) {
-		return &usedID{outcome: unstarted(call, wire.Status_STATUS_TOO_OLD), unlisted: true}
+		return &usedID{outcome: l.unlistedOutcome(call), unlisted: true}
 	}
 	// A peer of format 5 may have named only the submitter of a lost commit.
 	if used != nil && l.isLostCall(used) && len(used.outcome.Signers) == 1 && !l.isOf(used, call) {

@@ -12,6 +12,5 @@
 
 **Test.** `TestASecondCutRevivesNoBlockThatTheFirstGaveUp`, and `tools/faults/second-cut-revives-split-deal.sh`.
 
-**Still open.** The rule does not extend to a superseded rival. By then the ledger has entered a cut that keeps the later blocks, and other peers may have accepted that. Going back would split deals that they hold as whole,
-and would leave no way out where no checkpoint is that old. Nor can signers check it, since a cut names its rivals only by digest. The root must instead be told of the commits that it has called dropped.
-`TestASupersedingCutRevivesNoDealThatItsRivalNamedAsSplit` is expected to fail.
+**Rivals.** The rule does not extend to a superseded rival. By then the ledger has entered a cut that keeps the later blocks, and other peers may have accepted that. Going back would split deals that they hold as whole,
+and would leave no way out where no checkpoint is that old. Nor can signers check it, since a cut names its rivals only by digest. So [the root takes back its word](superseding-cut-revives-split-deal.md) instead.

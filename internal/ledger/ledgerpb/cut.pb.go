@@ -11,6 +11,7 @@ package ledgerpb
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	wire "harbourline.example/calltree/wire"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -34,7 +35,9 @@ type Commit struct {
 	// Before format 6 it is not stored, and is sent only if some participant may still be in doubt.
 	Proof []byte `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Only on its way, from format 6: the root has certified that the participant will never apply it.
-	Dropped       bool `protobuf:"varint,6,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Dropped bool `protobuf:"varint,6,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// From format 6, in news that it was dropped or mended: the number of the root's batch that had it, if that is known.
+	Sequence      uint64 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +114,13 @@ func (x *Commit) GetDropped() bool {
 	return false
 }
 
+func (x *Commit) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 // Record is some of what one batch said that must outlast the batch.
 type Record struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -121,7 +131,9 @@ type Record struct {
 	// Of trees that are rooted at the batch's sender.
 	Commits []*Commit `protobuf:"bytes,4,rep,name=commits,proto3" json:"commits,omitempty"`
 	// Of trees that are rooted at its receiver, and that the sender could not apply.
-	Dropped       []*Commit `protobuf:"bytes,5,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	Dropped []*Commit `protobuf:"bytes,5,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	// From format 6: of such trees, which the sender has applied after all, in blocks that a later cut has brought back.
+	Mended        []*Commit `protobuf:"bytes,6,rep,name=mended,proto3" json:"mended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +199,13 @@ func (x *Record) GetCommits() []*Commit {
 func (x *Record) GetDropped() []*Commit {
 	if x != nil {
 		return x.Dropped
+	}
+	return nil
+}
+
+func (x *Record) GetMended() []*Commit {
+	if x != nil {
+		return x.Mended
 	}
 	return nil
 }
@@ -409,7 +428,12 @@ type Deposit struct {
 	Expelled    []*ExpelledPeer `protobuf:"bytes,2,rep,name=expelled,proto3" json:"expelled,omitempty"`
 	RetiredKeys [][]byte        `protobuf:"bytes,3,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
 	// One for each fenced tree, and for each guess that its root has yet to answer.
-	Tokens        []uint64 `protobuf:"fixed64,4,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	Tokens []uint64 `protobuf:"fixed64,4,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	// As in the Charter.
+	Revoked []uint64     `protobuf:"fixed64,5,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
+	Limits  *wire.Limits `protobuf:"bytes,6,opt,name=limits,proto3" json:"limits,omitempty"`
+	// A hash of those two and the version, under the ledger's serial key.
+	Tag           []byte `protobuf:"bytes,7,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +492,27 @@ func (x *Deposit) GetRetiredKeys() [][]byte {
 func (x *Deposit) GetTokens() []uint64 {
 	if x != nil {
 		return x.Tokens
+	}
+	return nil
+}
+
+func (x *Deposit) GetRevoked() []uint64 {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
+}
+
+func (x *Deposit) GetLimits() *wire.Limits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *Deposit) GetTag() []byte {
+	if x != nil {
+		return x.Tag
 	}
 	return nil
 }
@@ -1095,20 +1140,22 @@ var File_calltree_ledger_v1_cut_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccalltree/ledger/v1/cut.proto\x12\x12calltree.ledger.v1\"\x94\x01\n" +
+	"\x1ccalltree/ledger/v1/cut.proto\x12\x12calltree.ledger.v1\x1a\x1ccalltree/v1/consortium.proto\"\xb0\x01\n" +
 	"\x06Commit\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x18\n" +
 	"\acounted\x18\x02 \x01(\rR\acounted\x12\x18\n" +
 	"\asigners\x18\x03 \x03(\tR\asigners\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x14\n" +
 	"\x05proof\x18\x05 \x01(\fR\x05proof\x12\x18\n" +
-	"\adropped\x18\x06 \x01(\bR\adropped\"\xc6\x01\n" +
+	"\adropped\x18\x06 \x01(\bR\adropped\x12\x1a\n" +
+	"\bsequence\x18\a \x01(\x04R\bsequence\"\xfa\x01\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
 	"\tactive_ms\x18\x03 \x01(\x03R\bactiveMs\x124\n" +
 	"\acommits\x18\x04 \x03(\v2\x1a.calltree.ledger.v1.CommitR\acommits\x124\n" +
-	"\adropped\x18\x05 \x03(\v2\x1a.calltree.ledger.v1.CommitR\adropped\"g\n" +
+	"\adropped\x18\x05 \x03(\v2\x1a.calltree.ledger.v1.CommitR\adropped\x122\n" +
+	"\x06mended\x18\x06 \x03(\v2\x1a.calltree.ledger.v1.CommitR\x06mended\"g\n" +
 	"\aRecords\x12\x12\n" +
 	"\x04ends\x18\x01 \x03(\x04R\x04ends\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\x04R\x04gone\x12\x17\n" +
@@ -1128,12 +1175,15 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\ainquiry\x18\t \x01(\v2\x19.calltree.ledger.v1.DoubtR\ainquiry\x128\n" +
 	"\ttestimony\x18\n" +
 	" \x01(\v2\x1a.calltree.ledger.v1.CommitR\ttestimony\x125\n" +
-	"\adeposit\x18\v \x01(\v2\x1b.calltree.ledger.v1.DepositR\adeposit\"\x9c\x01\n" +
+	"\adeposit\x18\v \x01(\v2\x1b.calltree.ledger.v1.DepositR\adeposit\"\xf5\x01\n" +
 	"\aDeposit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12<\n" +
 	"\bexpelled\x18\x02 \x03(\v2 .calltree.ledger.v1.ExpelledPeerR\bexpelled\x12!\n" +
 	"\fretired_keys\x18\x03 \x03(\fR\vretiredKeys\x12\x16\n" +
-	"\x06tokens\x18\x04 \x03(\x06R\x06tokens\"\x90\x01\n" +
+	"\x06tokens\x18\x04 \x03(\x06R\x06tokens\x12\x18\n" +
+	"\arevoked\x18\x05 \x03(\x06R\arevoked\x12+\n" +
+	"\x06limits\x18\x06 \x01(\v2\x13.calltree.v1.LimitsR\x06limits\x12\x10\n" +
+	"\x03tag\x18\a \x01(\fR\x03tag\"\x90\x01\n" +
 	"\x05Doubt\x12.\n" +
 	"\x04tree\x18\x01 \x01(\v2\x1a.calltree.ledger.v1.CommitR\x04tree\x12\x1d\n" +
 	"\n" +
@@ -1221,32 +1271,35 @@ var file_calltree_ledger_v1_cut_proto_goTypes = []any{
 	(*Done)(nil),         // 9: calltree.ledger.v1.Done
 	(*Restart)(nil),      // 10: calltree.ledger.v1.Restart
 	(*Missed)(nil),       // 11: calltree.ledger.v1.Missed
+	(*wire.Limits)(nil),  // 12: calltree.v1.Limits
 }
 var file_calltree_ledger_v1_cut_proto_depIdxs = []int32{
 	0,  // 0: calltree.ledger.v1.Record.commits:type_name -> calltree.ledger.v1.Commit
 	0,  // 1: calltree.ledger.v1.Record.dropped:type_name -> calltree.ledger.v1.Commit
-	7,  // 2: calltree.ledger.v1.Levelling.standing:type_name -> calltree.ledger.v1.Standing
-	1,  // 3: calltree.ledger.v1.Levelling.sent:type_name -> calltree.ledger.v1.Record
-	1,  // 4: calltree.ledger.v1.Levelling.taken:type_name -> calltree.ledger.v1.Record
-	9,  // 5: calltree.ledger.v1.Levelling.done:type_name -> calltree.ledger.v1.Done
-	6,  // 6: calltree.ledger.v1.Levelling.followed:type_name -> calltree.ledger.v1.Followed
-	1,  // 7: calltree.ledger.v1.Levelling.unfinished:type_name -> calltree.ledger.v1.Record
-	5,  // 8: calltree.ledger.v1.Levelling.doubt:type_name -> calltree.ledger.v1.Doubt
-	5,  // 9: calltree.ledger.v1.Levelling.inquiry:type_name -> calltree.ledger.v1.Doubt
-	0,  // 10: calltree.ledger.v1.Levelling.testimony:type_name -> calltree.ledger.v1.Commit
-	4,  // 11: calltree.ledger.v1.Levelling.deposit:type_name -> calltree.ledger.v1.Deposit
-	8,  // 12: calltree.ledger.v1.Deposit.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
-	0,  // 13: calltree.ledger.v1.Doubt.tree:type_name -> calltree.ledger.v1.Commit
-	8,  // 14: calltree.ledger.v1.Standing.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
-	11, // 15: calltree.ledger.v1.Standing.missed:type_name -> calltree.ledger.v1.Missed
-	4,  // 16: calltree.ledger.v1.Standing.deposit:type_name -> calltree.ledger.v1.Deposit
-	11, // 17: calltree.ledger.v1.Done.missed:type_name -> calltree.ledger.v1.Missed
-	7,  // 18: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	0,  // 2: calltree.ledger.v1.Record.mended:type_name -> calltree.ledger.v1.Commit
+	7,  // 3: calltree.ledger.v1.Levelling.standing:type_name -> calltree.ledger.v1.Standing
+	1,  // 4: calltree.ledger.v1.Levelling.sent:type_name -> calltree.ledger.v1.Record
+	1,  // 5: calltree.ledger.v1.Levelling.taken:type_name -> calltree.ledger.v1.Record
+	9,  // 6: calltree.ledger.v1.Levelling.done:type_name -> calltree.ledger.v1.Done
+	6,  // 7: calltree.ledger.v1.Levelling.followed:type_name -> calltree.ledger.v1.Followed
+	1,  // 8: calltree.ledger.v1.Levelling.unfinished:type_name -> calltree.ledger.v1.Record
+	5,  // 9: calltree.ledger.v1.Levelling.doubt:type_name -> calltree.ledger.v1.Doubt
+	5,  // 10: calltree.ledger.v1.Levelling.inquiry:type_name -> calltree.ledger.v1.Doubt
+	0,  // 11: calltree.ledger.v1.Levelling.testimony:type_name -> calltree.ledger.v1.Commit
+	4,  // 12: calltree.ledger.v1.Levelling.deposit:type_name -> calltree.ledger.v1.Deposit
+	8,  // 13: calltree.ledger.v1.Deposit.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
+	12, // 14: calltree.ledger.v1.Deposit.limits:type_name -> calltree.v1.Limits
+	0,  // 15: calltree.ledger.v1.Doubt.tree:type_name -> calltree.ledger.v1.Commit
+	8,  // 16: calltree.ledger.v1.Standing.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
+	11, // 17: calltree.ledger.v1.Standing.missed:type_name -> calltree.ledger.v1.Missed
+	4,  // 18: calltree.ledger.v1.Standing.deposit:type_name -> calltree.ledger.v1.Deposit
+	11, // 19: calltree.ledger.v1.Done.missed:type_name -> calltree.ledger.v1.Missed
+	7,  // 20: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_cut_proto_init() }

@@ -465,6 +465,8 @@ type Charter struct {
 	// From format 6: this ledger's deposit, and the version at which that was last worked out.
 	Deposit        *Deposit `protobuf:"bytes,45,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	DepositChecked uint64   `protobuf:"varint,46,opt,name=deposit_checked,json=depositChecked,proto3" json:"deposit_checked,omitempty"`
+	// From format 6: hashes of the grants that have last been taken away, and not given again, oldest first.
+	Revoked []uint64 `protobuf:"fixed64,70,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
 	// From format 6: the secret with which it tags its serials, and whether every commit that it may have lost has such a tag.
 	SerialKey  []byte `protobuf:"bytes,47,opt,name=serial_key,json=serialKey,proto3" json:"serial_key,omitempty"`
 	ChecksTags bool   `protobuf:"varint,48,opt,name=checks_tags,json=checksTags,proto3" json:"checks_tags,omitempty"`
@@ -662,6 +664,13 @@ func (x *Charter) GetDepositChecked() uint64 {
 		return x.DepositChecked
 	}
 	return 0
+}
+
+func (x *Charter) GetRevoked() []uint64 {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
 }
 
 func (x *Charter) GetSerialKey() []byte {
@@ -3312,7 +3321,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\bsetbacks\x18\t \x01(\x04R\bsetbacks\x12\x1e\n" +
 	"\vset_back_ms\x18\n" +
 	" \x01(\x03R\tsetBackMs\x12\x18\n" +
-	"\arefused\x18\v \x03(\x06R\arefusedJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xcf\t\n" +
+	"\arefused\x18\v \x03(\x06R\arefusedJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xe9\t\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -3339,7 +3348,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x03cut\x18) \x01(\v2\x15.calltree.v1.CutStateR\x03cut\x12!\n" +
 	"\flost_commits\x18, \x01(\x04R\vlostCommits\x125\n" +
 	"\adeposit\x18- \x01(\v2\x1b.calltree.ledger.v1.DepositR\adeposit\x12'\n" +
-	"\x0fdeposit_checked\x18. \x01(\x04R\x0edepositChecked\x12\x1d\n" +
+	"\x0fdeposit_checked\x18. \x01(\x04R\x0edepositChecked\x12\x18\n" +
+	"\arevoked\x18F \x03(\x06R\arevoked\x12\x1d\n" +
 	"\n" +
 	"serial_key\x18/ \x01(\fR\tserialKey\x12\x1f\n" +
 	"\vchecks_tags\x180 \x01(\bR\n" +

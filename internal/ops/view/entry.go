@@ -22,7 +22,7 @@ type Entry struct {
 	Event  *Event   `json:"event,omitempty"`
 }
 
-// Event is something that a contract emitted. One with no contract is the ledger's own word that a call is split.
+// Event is something that a contract emitted. One with no contract is the ledger's own word that a call is split, or mended.
 type Event struct {
 	Contract string          `json:"contract"`
 	Name     string          `json:"name"`

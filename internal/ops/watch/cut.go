@@ -125,6 +125,14 @@ func (h *Health) addCut(trust *receipt.Trust) {
 		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf(
 			"the key %x of %s is barred, since a lost block may have retired it: see `propose key`", barred.Key, barred.Member))
 	}
+	for _, revoked := range state.GetRevoked() {
+		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf("a lost block had done away with %s, and that stands", revoked))
+	}
+	for _, stopped := range state.GetStopped() {
+		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf(
+			"contract %s takes no calls, since the cut has lost the successor of version %d: see `propose contract`",
+			stopped.Name, stopped.Version))
+	}
 	for _, adopted := range state.GetAdopted() {
 		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf(
 			"%s is expelled, since %s says that a lost block may have done so: see `propose ledger`", adopted.Ledger, adopted.Peer))

@@ -18,5 +18,8 @@ const RetiredKeys = 1024
 // DepositedTrees is how many of its fences and guesses a ledger has its peers keep, in case it loses them.
 const DepositedTrees = 2048
 
+// RevokedGrants is how many of the other grants that it has taken away a ledger has its peers keep.
+const RevokedGrants = 4096
+
 // DepositBytes is more than any sound ledger has a peer keep for it.
 const DepositBytes = 192 << 10

@@ -6,6 +6,10 @@ var (
 	CutOff = define("cut", "ledger %s was recovered while the call was undecided")
 )
 
+// ContractStopped refuses a call or a read that would run a version which a cut has brought back.
+var ContractStopped = define("contract_stopped",
+	"ledger %s had replaced version %s of contract %s before its cut, and its operators have yet to propose the successor again")
+
 // WithdrawalNoted is a closed ledger's answer to a withdrawal.
 var WithdrawalNoted = define("withdrawal_noted",
 	"ledger %s will not run the call, but is closed after a cut: ask again once it is open, as a lost block may have committed it")

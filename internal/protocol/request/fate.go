@@ -10,6 +10,9 @@ import (
 // SplitEvent names the event, of no contract, by which a root puts it in a call's history that a ledger has dropped its commit.
 const SplitEvent = "split"
 
+// MendedEvent takes that back for one ledger, which has the commit again since a cut has superseded the one that lost it.
+const MendedEvent = "mended"
+
 // Only the ledgers in a tree know its serial. A settlement asks every ledger about the tree, and must neither tell the others
 // that serial nor believe that they have applied the tree. So the question holds one half of a hash of the serial, and an answer
 // counts only with the other half. The hash covers the ledger that is asked, so neither half is of any use with another.

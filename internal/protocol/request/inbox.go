@@ -82,8 +82,10 @@ func checkSent(query *wire.Query, sent *wire.SharedDraft) error {
 	return CheckCurrent(call)
 }
 
-// Over reports whether a call with this outcome will never run again.
+// Over reports whether a call with this outcome will never run again. One that is too old only until a cut has been dealt
+// with has a standing outcome.
 func Over(outcome *wire.Outcome) bool {
 	status := outcome.Status
-	return status == wire.Status_STATUS_COMMITTED || status == wire.Status_STATUS_REJECTED || status == wire.Status_STATUS_TOO_OLD
+	return status == wire.Status_STATUS_COMMITTED || status == wire.Status_STATUS_REJECTED ||
+		status == wire.Status_STATUS_TOO_OLD && outcome.Standing == nil
 }

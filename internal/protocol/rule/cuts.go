@@ -13,5 +13,7 @@ const (
 	StrangersExcused Rule = 6 // a cut ledger does without a founder that its operators say has never registered it
 	ClosedWithdraws  Rule = 6 // a closed ledger notes withdrawals, so that a call which its cut has revived cannot run first
 	DepositsKept     Rule = 6 // peers keep a ledger's expulsions, retired keys, fences and guesses, and return them after its cut
+	GrantsRevoked    Rule = 6 // so they do its record of every other grant that it has taken away
+	SplitsMended     Rule = 6 // a root withdraws its word that a participant lacks a commit, if a later cut has brought that back
 	SerialsTagged    Rule = 6 // a serial shows its root which id it was drawn for, so that no peer can make up a lost commit
 )

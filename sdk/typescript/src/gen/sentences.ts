@@ -33,6 +33,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "closed": "ledger %s has been recovered, and takes no calls until its peers have accepted that",
   "commit_held": "the root's commit of the tree has come here, so it cannot be aborted",
   "commit_unshown": "no ledger has the root's proof of a commit, and no receipt of one was given",
+  "contract_stopped": "ledger %s had replaced version %s of contract %s before its cut, and its operators have yet to propose the successor again",
   "cut": "ledger %s was recovered while the call was undecided",
   "cut_is_behind": "ledger %s is known here at epoch %s, so it must sign another cut, which ends that one",
   "cut_since": "the ledger has had a cut since this was proposed, so propose it again",

@@ -407,6 +407,7 @@ export type Outcome = Message<"calltree.v1.Outcome"> & {
   /**
    * With the code id_reused: what became of the call that has the id, in brief, if all these signers may see that.
    * In a split: only dropped_by, with the ledgers that have yet to answer, and so may have dropped the commit too.
+   * For a draft that is too old only until a cut has been dealt with, and so may yet run: one whose status is unknown.
    *
    * @generated from field: calltree.v1.Outcome standing = 18;
    */

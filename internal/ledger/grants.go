@@ -1,0 +1,179 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/wire"
+)
+
+// A cut gives back no grant that a lost block had taken away. The ledger lists its grants before and after each change, whatever
+// kind of proposal makes that, and deposits a hash of each one that has gone. When a deposit from a lost block returns, it takes
+// away every grant that is named there. A deposit never gives anything, so what was granted in lost blocks is proposed again.
+//
+// Keys and peers are deposited by name, since a peer's own word counts for those too.
+
+// grant is something that the charter allows.
+type grant struct {
+	// name says what it is, and differs for any other.
+	name string
+	// revoke takes it away, given the deposit that asks for that.
+	revoke func(*ledgerpb.Deposit)
+}
+
+func (g grant) hash() uint64 {
+	hash := identity.Hash("calltree grant", []byte(g.name))
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+// grants is empty in a format that keeps no record of them.
+func (l *Ledger) grants() (all []grant) {
+	if !l.has(rule.GrantsRevoked) {
+		return nil
+	}
+	c := l.charter
+	add := func(name string, revoke func()) { all = append(all, grant{name, func(*ledgerpb.Deposit) { revoke() }}) }
+	for _, member := range c.Members {
+		if member.Auditor {
+			add("the auditor's role of "+member.Name, func() { l.demote(member) })
+		}
+	}
+	for _, observer := range c.Observers {
+		add(fmt.Sprintf("observer %s, of key %x", observer.Name, observer.NodeKey), func() {
+			_ = l.changeObserver(&wire.Validator{Name: observer.Name}) // It is listed.
+		})
+	}
+	if newcomer := c.Rotation.GetNewcomer(); newcomer != nil {
+		add(fmt.Sprintf("the seat promised to %s, of key %x", newcomer.Name, newcomer.NodeKey), func() { l.callOffSeatFor(newcomer) })
+	}
+	version := func(v *wire.ContractVersion) string {
+		return fmt.Sprintf("version %d of contract %s", v.Version, v.Name)
+	}
+	for _, due := range c.Activations {
+		add(version(due.Contract), func() { l.callOff(due) })
+	}
+	for _, active := range c.Contracts {
+		if !l.isStopped(active.Name) {
+			add(version(active), func() { l.stop(active) })
+		}
+	}
+	set := c.Limits.ProtoReflect()
+	for fields, i := set.Descriptor().Fields(), 0; i < fields.Len(); i++ {
+		field := fields.Get(i)
+		name := fmt.Sprintf("a limit of %d for %s", set.Get(field).Interface(), field.Name())
+		all = append(all, grant{name, func(lost *ledgerpb.Deposit) { l.tighten(field, lost.Limits) }})
+	}
+	return all
+}
+
+// noteRevoked follows a change, before which the ledger had some grants.
+func (l *Ledger) noteRevoked(before []grant) {
+	c := l.charter
+	revoked := slices.Clone(c.Revoked)
+	for _, g := range before {
+		revoked = append(revoked, g.hash())
+	}
+	passed := map[uint64]bool{}
+	for _, g := range l.grants() {
+		passed[g.hash()] = true
+	}
+	revoked = slices.DeleteFunc(revoked, func(hash uint64) (seen bool) {
+		seen, passed[hash] = passed[hash], true
+		return seen
+	})
+	if revoked = revoked[max(len(revoked)-limits.RevokedGrants, 0):]; !slices.Equal(revoked, c.Revoked) {
+		c.Revoked, c.DepositChecked = revoked, 0
+	}
+}
+
+// tagOf shows the ledger that a deposit is its own, so that a faulty peer can stop no contract and lower no limit.
+func (l *Ledger) tagOf(deposit *ledgerpb.Deposit) []byte {
+	tagged := &ledgerpb.Deposit{Version: deposit.Version, Revoked: deposit.Revoked, Limits: deposit.Limits}
+	tag := identity.Hash("calltree deposit", l.charter.SerialKey, encode(tagged))
+	return tag[:len(tag)/2]
+}
+
+// revokeAgain takes a deposit that may be from a lost block. A ledger that cannot check the tag takes the safe side.
+func (l *Ledger) revokeAgain(deposit *ledgerpb.Deposit) {
+	c := l.charter
+	if len(deposit.Revoked) > limits.RevokedGrants || c.ChecksTags && !bytes.Equal(deposit.Tag, l.tagOf(deposit)) {
+		return
+	}
+	before := l.grants()
+	for _, g := range before {
+		if slices.Contains(deposit.Revoked, g.hash()) {
+			g.revoke(deposit)
+		}
+	}
+	l.forgetSites()
+	c.Revoked = slices.Concat(deposit.Revoked, c.Revoked) // Another cut may go back to a state that has the others.
+	l.noteRevoked(before)
+	for _, g := range before {
+		if slices.Contains(c.Revoked, g.hash()) {
+			state := l.changeCut()
+			state.Revoked = append(state.Revoked, g.name)
+		}
+	}
+}
+
+func (l *Ledger) demote(auditor *wire.Member) {
+	members, plain := slices.Clone(l.charter.Members), proto.CloneOf(auditor)
+	members[slices.Index(members, auditor)], plain.Auditor = plain, false
+	l.setMembers(members)
+}
+
+// tighten takes one lost limit, if that is the safer: a longer retention, or less of anything else.
+func (l *Ledger) tighten(field protoreflect.FieldDescriptor, lost *wire.Limits) {
+	set, lost := proto.CloneOf(l.charter.Limits), limits.WithDefaults(lost)
+	if value := lost.ProtoReflect().Get(field); field.Kind() != protoreflect.Uint32Kind {
+		set.IdRetentionMs = max(set.IdRetentionMs, lost.IdRetentionMs)
+	} else if value.Uint() < set.ProtoReflect().Get(field).Uint() {
+		set.ProtoReflect().Set(field, value)
+	}
+	l.setLimits(set)
+}
+
+func (l *Ledger) callOff(due *wire.Activation) {
+	c := l.charter
+	c.Activations = slices.DeleteFunc(slices.Clone(c.Activations), func(a *wire.Activation) bool { return a == due })
+	c.Cancelled = append(c.Cancelled, due.Contract)
+}
+
+// stop leaves a version in its place, since a call of a missing contract would be rejected for good. If the cut has kept the
+// proposal of a successor, that one's height had come.
+func (l *Ledger) stop(active *wire.ContractVersion) {
+	c, state := l.charter, l.changeCut()
+	state.Stopped = append(state.Stopped, active)
+	if i := slices.IndexFunc(c.Activations, func(a *wire.Activation) bool { return a.Contract.Name == active.Name }); i >= 0 {
+		c.Activations = slices.Clone(c.Activations)
+		c.Activations[i] = &wire.Activation{Contract: c.Activations[i].Contract}
+	}
+}
+
+func (l *Ledger) isStopped(name string) bool {
+	return slices.ContainsFunc(l.charter.Cut.GetStopped(), func(v *wire.ContractVersion) bool { return v.Name == name })
+}
+
+func (l *Ledger) resume(name string) {
+	if l.isStopped(name) {
+		state := l.changeCut()
+		state.Stopped = slices.DeleteFunc(state.Stopped, func(v *wire.ContractVersion) bool { return v.Name == name })
+	}
+}
+
+func (l *Ledger) stoppedFault(stopped *wire.ContractVersion) *wire.Fault {
+	fault := l.fault(contract.Conflict, reason.ContractStopped, l.name, stopped.Version, stopped.Name)
+	fault.RetryAfterMs = limits.RetryAfterMs
+	return fault
+}

@@ -1,0 +1,123 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+func bobsRole(auditor bool) *wire.Proposal {
+	proposal := bobsKey("bob")
+	proposal.GetMember().Auditor = auditor
+	return proposal
+}
+
+func builtInVersion(version uint32, height uint64) *wire.Proposal {
+	return &wire.Proposal{Change: &wire.Proposal_Activation{Activation: activation(version, height, "")}}
+}
+
+func (w cutWorld) enactAtA(proposals ...*wire.Proposal) {
+	w.t.Helper()
+	for _, proposal := range proposals {
+		w.wantAnswer("a", proposal, "")
+	}
+	w.run()
+}
+
+func TestNoCutGivesBackAGrantWhoseRevocationAPeerHasHeardOf(t *testing.T) {
+	w := newCutWorld(t, &wire.Limits{Trees: 500, LocksPerRoot: 100, IdRetentionMs: 60_000})
+	a, observer, other := w.ledger("a"), testbed.Validator("observer"), testbed.Validator("other")
+	newcomer := testbed.Validator("newcomer")
+	w.enactAtA(observation(observer), observation(other), bobsRole(true), rotation(0, newcomer))
+	kept := a.Checkpoint()
+	tighter := &wire.Limits{Trees: 50, LocksPerRoot: 200, IdRetentionMs: 90_000}
+	w.enactAtA(observation(&wire.Validator{Name: observer.Name}), observation(&wire.Validator{Name: newcomer.Name}),
+		bobsRole(false), &wire.Proposal{Change: &wire.Proposal_Limits{Limits: tighter}})
+	var file *wire.Succession
+	for n := range 2 {
+		file = must(a.Cut(kept, ledger.CutTerms{Handovers: file.GetHandovers()}))
+		w.accept(file, "b", "c", "d")
+		view, set := a.View(), a.Inspect().Limits
+		if view.IsObserver(observer.NodeKey) || !view.IsObserver(other.NodeKey) || view.Members["bob"].Auditor || view.Rotation != nil {
+			t.Errorf("after cut %d, a has %v, %v and %v", n+1, view.Observers, view.Members["bob"], view.Rotation)
+		}
+		if set.Trees != 50 || set.LocksPerRoot != 100 || set.IdRetentionMs != 90_000 || len(view.Cut.Revoked) != 5 {
+			t.Errorf("after cut %d, the limits are %v, and a names %q", n+1, set, view.Cut.Revoked)
+		}
+	}
+}
+
+func TestACutTakesNoGrantThatWasGivenAgain(t *testing.T) {
+	w := newCutWorld(t, nil)
+	w.enactAtA(bobsRole(true))
+	kept := w.ledger("a").Checkpoint()
+	w.enactAtA(bobsRole(false))
+	w.enactAtA(bobsRole(true))
+	if w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d"); !w.ledger("a").View().Members["bob"].Auditor {
+		t.Error("bob is no auditor")
+	}
+}
+
+func TestAVersionThatALostBlockReplacedRefusesCallsUntilItHasASuccessor(t *testing.T) {
+	w := newCutWorld(t, nil)
+	kept := w.ledger("a").Checkpoint()
+	w.enactAtA(builtInVersion(2, 0))
+	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
+	for root, steps := range map[string]string{"a": "put k 1", "b": "call c [ call a [ put k 1 ] ]"} {
+		w.submit(w.call(root, root, steps))
+		w.run()
+		if o := w.outcomes[root]; o.Status != wire.Status_STATUS_REFUSED || o.Fault.Cause != string(reason.ContractStopped) {
+			t.Error(describe(o))
+		}
+	}
+	read := &wire.Query{Ledger: "a", Signer: "alice", ExpiresMs: w.nowMs + 1000, Keys: []string{"s/k"}}
+	if value := w.answerTo(testbed.SignQuery(read)).Values[0]; value.Fault.GetCause() != string(reason.ContractStopped) {
+		t.Error("the replaced version's rule has answered a read:", value)
+	}
+	w.enactAtA(builtInVersion(2, 0))
+	w.submit(w.call("after", "a", "put k 1"))
+	w.wantEnding("after", "committed")
+}
+
+func TestACutNeitherPutsOffNorRevivesAScheduledVersion(t *testing.T) {
+	for _, want := range []uint32{1, 2} {
+		w := newCutWorld(t, nil)
+		a := w.ledger("a")
+		due := a.View().Height + 50
+		w.enactAtA(builtInVersion(2, due))
+		kept := a.Checkpoint()
+		if want == 1 {
+			w.enactAtA(builtInVersion(1, 0))
+		}
+		for a.View().Height < due+5 {
+			w.run()
+		}
+		w.accept(must(a.Cut(kept, ledger.CutTerms{})), "b", "c", "d")
+		for range 6 {
+			if got := a.Inspect(); got.Contracts[0].Version != want || len(got.Cut.Stopped) > 0 {
+				t.Fatalf("block %d should run version %d, and has %v with %v stopped", got.Height, want, got.Contracts, got.Cut.Stopped)
+			}
+			w.run()
+		}
+	}
+}
+
+func TestAFaultyPeerRevokesNoGrant(t *testing.T) {
+	w := newCutWorld(t, nil)
+	a, saved := w.ledger("a"), new(ledgerpb.Saved)
+	w.enactAtA(bobsRole(true), bobsRole(false))
+	must(0, proto.Unmarshal(a.Save(), saved))
+	w.enactAtA(bobsRole(true))
+	outdated := saved.Charter.Deposit
+	outdated.Version += 100
+	w.cutBesideLiar(a.Checkpoint(), &ledgerpb.Levelling{Standing: &ledgerpb.Standing{Deposit: outdated}})
+	if len(outdated.Revoked) == 0 || !a.View().Members["bob"].Auditor {
+		t.Errorf("%v has had %q revoked", outdated, a.View().Cut.Revoked)
+	}
+}
