@@ -299,6 +299,10 @@ func describeEvidence(t table, settlement *wire.Settlement) {
 	if receipt := settlement.GetEvidence().GetReceipt(); len(receipt) > 0 {
 		t.row("  receipt", fmt.Sprintf("the root's, with the hash %x, which the ledger checks", sha256.Sum256(receipt)))
 	}
+	if voucher := settlement.GetEvidence().GetVoucher(); len(voucher) > 0 {
+		digest := sha256.Sum256(voucher)
+		t.row("  voucher", fmt.Sprintf("the root's certificate of the commit, with the hash %x, which the ledger checks", digest))
+	}
 	for i, statement := range govern.Statements(settlement) {
 		backing := fmt.Sprintf("%d signatures, which the ledger checks", len(statement.Signatures))
 		if len(statement.Signatures) == 0 {

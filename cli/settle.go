@@ -24,8 +24,9 @@ const settleHelp = `It shows what the tree holds, asks every other ledger what b
 signed statements in the proposal. The ledger checks those itself, and refuses a decision that could differ from theirs.
 
 A tree can be committed if the root, a ledger that has applied it, or a receipt shows that the root committed it.
-Otherwise nobody knows what the root decided, and the tree stays in doubt until the root returns. To abort it is a guess, which
-splits the deal if the root had committed. That takes --guess, here and from each who approves.
+That is a guess if it rests only on the word of a ledger that cannot show the root's certificate.
+With none of those, nobody knows what the root decided, and the tree stays in doubt until the root returns. To abort it
+is a guess, which splits the deal if the root had committed. That takes --guess, here and from each who approves.
 
 If several ledgers hold for the tree, they guess one at a time, and all but the first are fenced beforehand. Run the same command
 again after each round of approvals, and it writes the next step.`
@@ -77,6 +78,8 @@ func (s *settler) fill(proposal *wire.Proposal, args []string, now standing) err
 		return fmt.Errorf("%w: have its operators look for it in their books, and then give --checked", err)
 	case govern.Refused(err, reason.NoConsent):
 		return fmt.Errorf("this is a guess: %s. To take the risk of splitting the deal, give --guess", s.whyAGuess(found))
+	case govern.Refused(err, reason.CommitUncertified):
+		return fmt.Errorf("%w, with --guess", err)
 	case govern.Refused(err, reason.NotItsTurn, reason.FenceFirst):
 		return fmt.Errorf("%w, so for now %w", err, errNoChange)
 	default:

@@ -71,8 +71,8 @@ func TestASettlementAsksALaterLedgerThatOnlyTheRootHasRegistered(t *testing.T) {
 	must(t, os.Rename(known, c.path("away")))
 	u.try("%s", abort).exits(1).says("bank")
 	must(t, os.Rename(c.path("away"), known))
-	u.try("propose settle tax shop %s commit --out %s", tree.Serial, c.path("commit")).exits(1).says("until it has registered it")
-	u.decree("ledger tax %s", bank)
+	// tax has not registered bank, and need not, since the voucher is the root's word.
+	u.run("propose settle tax shop %s commit --out %s", tree.Serial, c.path("commit")).says("voucher")
 	u.decree("settle tax shop %s commit", tree.Serial)
 	u.run("read tax/leg/paid/%s", tree.ID).says("{}")
 }

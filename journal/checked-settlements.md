@@ -58,7 +58,7 @@ Where a ledger says that it kept no record (before format 3, or past 262,144 unf
 
 - A quorum of a ledger's operators can expel a healthy ledger, and then differ from it. That is their right, and `review` shows it.
 - A guess can differ from a root that committed and told nobody. A hand-written one can also leave out the root's statement, since nobody can demand one from a root that is gone.
-- A *wholly* faulty ledger that is not yet expelled can hold a settlement up. With one liar in the root or in the settling ledger, who computes the tag, it can have a rejected tree committed there.
+- A *wholly* faulty ledger that is not yet expelled can hold a settlement up. With one liar in the root or in the settling ledger, who computes the tag, it can have a rejected tree committed on a ledger in format 5. From format 6 that takes [a guess](vouchers.md).
   As a caller it can also describe a tree without a latecomer's name, and that latecomer is then asked only if the settling ledger has registered it or another holder names it.
 - While a peer is in format 4, a quorum of approvers who bypass `approve` can make up its answer.
 
@@ -90,4 +90,4 @@ A second model read the design before it was built.
 | ledgers ask each other through their streams | holders must have registered each other and be in touch, and approvers would sign before the evidence exists |
 | f + 1 signatures | enough for permanent facts, but one retired key and f liars would then pass for the ledger |
 | statements outside the proposal, fetched by `enact` | they would never be of a past epoch, but anyone could strip them, and approvers would not see them |
-| participants keep the root's certified batch | it would close the faulty ledger's false commit, but it holds other members' deals, and costs a certificate for each unfinished commit |
+| participants keep the root's certified batch | it would close the faulty ledger's false commit, but it holds other members' deals, and costs a certificate for each unfinished commit. Format 6 has [vouchers](vouchers.md) instead |

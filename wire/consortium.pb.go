@@ -1277,7 +1277,9 @@ type SettlementEvidence struct {
 	// An encoded Receipt of the root's commit.
 	Receipt []byte `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// The ledgers that say that they kept no record have looked for the tree in their books.
-	Checked       bool `protobuf:"varint,3,opt,name=checked,proto3" json:"checked,omitempty"`
+	Checked bool `protobuf:"varint,3,opt,name=checked,proto3" json:"checked,omitempty"`
+	// From format 6: an encoded Voucher of the root's commit.
+	Voucher       []byte `protobuf:"bytes,4,opt,name=voucher,proto3" json:"voucher,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1331,6 +1333,13 @@ func (x *SettlementEvidence) GetChecked() bool {
 		return x.Checked
 	}
 	return false
+}
+
+func (x *SettlementEvidence) GetVoucher() []byte {
+	if x != nil {
+		return x.Voucher
+	}
+	return nil
 }
 
 // Fence keeps this ledger from applying an expelled root's commit of one tree, so that another ledger can guess how it ended.
@@ -1792,13 +1801,14 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x06fenced\x18\x06 \x01(\bR\x06fenced\x12\x18\n" +
 	"\awithout\x18\a \x03(\tR\awithout\x12 \n" +
 	"\vcertificate\x18\b \x01(\fR\vcertificate\x12;\n" +
-	"\bevidence\x18\t \x01(\v2\x1f.calltree.v1.SettlementEvidenceR\bevidence\"h\n" +
+	"\bevidence\x18\t \x01(\v2\x1f.calltree.v1.SettlementEvidenceR\bevidence\"\x82\x01\n" +
 	"\x12SettlementEvidence\x12\x1e\n" +
 	"\n" +
 	"statements\x18\x01 \x03(\fR\n" +
 	"statements\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\fR\areceipt\x12\x18\n" +
-	"\achecked\x18\x03 \x01(\bR\achecked\"3\n" +
+	"\achecked\x18\x03 \x01(\bR\achecked\x12\x18\n" +
+	"\avoucher\x18\x04 \x01(\fR\avoucher\"3\n" +
 	"\x05Fence\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\"\x80\x01\n" +

@@ -88,7 +88,11 @@ type FateRequest struct {
 	// A commit's proof, for a ledger that has the tree in doubt to judge.
 	CommitProof []byte `protobuf:"bytes,4,opt,name=commit_proof,json=commitProof,proto3" json:"commit_proof,omitempty"`
 	// The validator is to sign its answer.
-	Signed        bool `protobuf:"varint,5,opt,name=signed,proto3" json:"signed,omitempty"`
+	Signed bool `protobuf:"varint,5,opt,name=signed,proto3" json:"signed,omitempty"`
+	// The answer is to have the ledger's voucher of the commit.
+	WantsVoucher bool `protobuf:"varint,6,opt,name=wants_voucher,json=wantsVoucher,proto3" json:"wants_voucher,omitempty"`
+	// An encoded Voucher, for a ledger that has the tree in doubt to judge.
+	Voucher       []byte `protobuf:"bytes,7,opt,name=voucher,proto3" json:"voucher,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +162,20 @@ func (x *FateRequest) GetSigned() bool {
 	return false
 }
 
+func (x *FateRequest) GetWantsVoucher() bool {
+	if x != nil {
+		return x.WantsVoucher
+	}
+	return false
+}
+
+func (x *FateRequest) GetVoucher() []byte {
+	if x != nil {
+		return x.Voucher
+	}
+	return nil
+}
+
 // FateResponse is one validator's own word.
 type FateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -175,7 +193,9 @@ type FateResponse struct {
 	Witnesses []string `protobuf:"bytes,18,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	Awaited   []string `protobuf:"bytes,19,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	// If that was asked for: this same answer, with the validator's signature.
-	Statement *FateStatement `protobuf:"bytes,21,opt,name=statement,proto3" json:"statement,omitempty"` // The rest is only for a tree in doubt whose root this ledger has expelled.
+	Statement *FateStatement `protobuf:"bytes,21,opt,name=statement,proto3" json:"statement,omitempty"`
+	// If that was asked for: an encoded Voucher, if the ledger has one.
+	Voucher []byte `protobuf:"bytes,24,opt,name=voucher,proto3" json:"voucher,omitempty"` // The rest is only for a tree in doubt whose root this ledger has expelled.
 	// The tree has finished here, so its root may have committed it.
 	Voted bool `protobuf:"varint,2,opt,name=voted,proto3" json:"voted,omitempty"`
 	// It came here before format 3, so another ledger may have applied it and kept no record of that.
@@ -202,7 +222,11 @@ type FateResponse struct {
 	// The ledger checks a settlement's evidence itself, as it does from format 5 on.
 	ChecksEvidence bool `protobuf:"varint,22,opt,name=checks_evidence,json=checksEvidence,proto3" json:"checks_evidence,omitempty"`
 	// The peers whose answers it then takes unsigned, since they are in a format whose validators may be unable to sign.
-	Unsigning     []string `protobuf:"bytes,23,rep,name=unsigning,proto3" json:"unsigning,omitempty"`
+	Unsigning []string `protobuf:"bytes,23,rep,name=unsigning,proto3" json:"unsigning,omitempty"`
+	// A commit that the root has not certified is a guess here, as it is from format 6 on.
+	DemandsCertificate bool `protobuf:"varint,25,opt,name=demands_certificate,json=demandsCertificate,proto3" json:"demands_certificate,omitempty"`
+	// The proof that the request's voucher certifies, if that counts a vote of this ledger's.
+	VouchedProof  []byte `protobuf:"bytes,26,opt,name=vouched_proof,json=vouchedProof,proto3" json:"vouched_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +313,13 @@ func (x *FateResponse) GetAwaited() []string {
 func (x *FateResponse) GetStatement() *FateStatement {
 	if x != nil {
 		return x.Statement
+	}
+	return nil
+}
+
+func (x *FateResponse) GetVoucher() []byte {
+	if x != nil {
+		return x.Voucher
 	}
 	return nil
 }
@@ -398,6 +429,101 @@ func (x *FateResponse) GetUnsigning() []string {
 	return nil
 }
 
+func (x *FateResponse) GetDemandsCertificate() bool {
+	if x != nil {
+		return x.DemandsCertificate
+	}
+	return false
+}
+
+func (x *FateResponse) GetVouchedProof() []byte {
+	if x != nil {
+		return x.VouchedProof
+	}
+	return nil
+}
+
+// Voucher shows that a root has certified one commit, and shows nothing of any other tree. From format 6.
+type Voucher struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Proves the head of the root's stream to some participant.
+	Head *Receipt `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
+	// That stream's chain hash before a summary of commits, and the digests of the batches from after the summary up to the head.
+	Chain []byte   `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
+	Later [][]byte `protobuf:"bytes,3,rep,name=later,proto3" json:"later,omitempty"`
+	// Places the commit in that summary. Its leaf is the serial, in eight bytes with the highest first, and then the commit's proof.
+	Commit *Proof `protobuf:"bytes,4,opt,name=commit,proto3" json:"commit,omitempty"`
+	// In the place of all those: the root's own statement, on which the participant has settled the tree.
+	Statement     *FateStatement `protobuf:"bytes,5,opt,name=statement,proto3" json:"statement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Voucher) Reset() {
+	*x = Voucher{}
+	mi := &file_calltree_v1_fate_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Voucher) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Voucher) ProtoMessage() {}
+
+func (x *Voucher) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_fate_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Voucher.ProtoReflect.Descriptor instead.
+func (*Voucher) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_fate_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Voucher) GetHead() *Receipt {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *Voucher) GetChain() []byte {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
+func (x *Voucher) GetLater() [][]byte {
+	if x != nil {
+		return x.Later
+	}
+	return nil
+}
+
+func (x *Voucher) GetCommit() *Proof {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+func (x *Voucher) GetStatement() *FateStatement {
+	if x != nil {
+		return x.Statement
+	}
+	return nil
+}
+
 // FateStatement is an answer in a form that another ledger can check. It is certified once a quorum has signed it.
 type FateStatement struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -415,7 +541,7 @@ type FateStatement struct {
 
 func (x *FateStatement) Reset() {
 	*x = FateStatement{}
-	mi := &file_calltree_v1_fate_proto_msgTypes[2]
+	mi := &file_calltree_v1_fate_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +553,7 @@ func (x *FateStatement) String() string {
 func (*FateStatement) ProtoMessage() {}
 
 func (x *FateStatement) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_fate_proto_msgTypes[2]
+	mi := &file_calltree_v1_fate_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +566,7 @@ func (x *FateStatement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateStatement.ProtoReflect.Descriptor instead.
 func (*FateStatement) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_fate_proto_rawDescGZIP(), []int{2}
+	return file_calltree_v1_fate_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FateStatement) GetLedger() string {
@@ -492,7 +618,7 @@ type FateSignature struct {
 
 func (x *FateSignature) Reset() {
 	*x = FateSignature{}
-	mi := &file_calltree_v1_fate_proto_msgTypes[3]
+	mi := &file_calltree_v1_fate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +630,7 @@ func (x *FateSignature) String() string {
 func (*FateSignature) ProtoMessage() {}
 
 func (x *FateSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_fate_proto_msgTypes[3]
+	mi := &file_calltree_v1_fate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +643,7 @@ func (x *FateSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FateSignature.ProtoReflect.Descriptor instead.
 func (*FateSignature) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_fate_proto_rawDescGZIP(), []int{3}
+	return file_calltree_v1_fate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FateSignature) GetHeight() uint64 {
@@ -545,13 +671,15 @@ var File_calltree_v1_fate_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_fate_proto_rawDesc = "" +
 	"\n" +
-	"\x16calltree/v1/fate.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\"\x8d\x01\n" +
+	"\x16calltree/v1/fate.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x19calltree/v1/receipt.proto\"\xcc\x01\n" +
 	"\vFateRequest\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x12\n" +
 	"\x04clue\x18\x02 \x01(\fR\x04clue\x12\x1b\n" +
 	"\tlease_end\x18\x03 \x01(\x03R\bleaseEnd\x12!\n" +
 	"\fcommit_proof\x18\x04 \x01(\fR\vcommitProof\x12\x16\n" +
-	"\x06signed\x18\x05 \x01(\bR\x06signed\"\xbd\x05\n" +
+	"\x06signed\x18\x05 \x01(\bR\x06signed\x12#\n" +
+	"\rwants_voucher\x18\x06 \x01(\bR\fwantsVoucher\x12\x18\n" +
+	"\avoucher\x18\a \x01(\fR\avoucher\"\xad\x06\n" +
 	"\fFateResponse\x12%\n" +
 	"\x04fate\x18\x01 \x01(\x0e2\x11.calltree.v1.FateR\x04fate\x12\x1b\n" +
 	"\tforgot_ms\x18\x06 \x01(\x03R\bforgotMs\x12\x14\n" +
@@ -560,7 +688,8 @@ const file_calltree_v1_fate_proto_rawDesc = "" +
 	"\fcommit_proof\x18\t \x01(\fR\vcommitProof\x12\x1c\n" +
 	"\twitnesses\x18\x12 \x03(\tR\twitnesses\x12\x18\n" +
 	"\aawaited\x18\x13 \x03(\tR\aawaited\x128\n" +
-	"\tstatement\x18\x15 \x01(\v2\x1a.calltree.v1.FateStatementR\tstatement\x12\x14\n" +
+	"\tstatement\x18\x15 \x01(\v2\x1a.calltree.v1.FateStatementR\tstatement\x12\x18\n" +
+	"\avoucher\x18\x18 \x01(\fR\avoucher\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x1e\n" +
 	"\n" +
 	"unrecorded\x18\x03 \x01(\bR\n" +
@@ -582,7 +711,15 @@ const file_calltree_v1_fate_proto_rawDesc = "" +
 	"latecomers\x18\x10 \x03(\tR\n" +
 	"latecomers\x12'\n" +
 	"\x0fchecks_evidence\x18\x16 \x01(\bR\x0echecksEvidence\x12\x1c\n" +
-	"\tunsigning\x18\x17 \x03(\tR\tunsigning\"\xef\x01\n" +
+	"\tunsigning\x18\x17 \x03(\tR\tunsigning\x12/\n" +
+	"\x13demands_certificate\x18\x19 \x01(\bR\x12demandsCertificate\x12#\n" +
+	"\rvouched_proof\x18\x1a \x01(\fR\fvouchedProof\"\xc5\x01\n" +
+	"\aVoucher\x12(\n" +
+	"\x04head\x18\x01 \x01(\v2\x14.calltree.v1.ReceiptR\x04head\x12\x14\n" +
+	"\x05chain\x18\x02 \x01(\fR\x05chain\x12\x14\n" +
+	"\x05later\x18\x03 \x03(\fR\x05later\x12*\n" +
+	"\x06commit\x18\x04 \x01(\v2\x12.calltree.v1.ProofR\x06commit\x128\n" +
+	"\tstatement\x18\x05 \x01(\v2\x1a.calltree.v1.FateStatementR\tstatement\"\xef\x01\n" +
 	"\rFateStatement\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
 	"\x06answer\x18\x02 \x01(\fR\x06answer\x12:\n" +
@@ -614,26 +751,32 @@ func file_calltree_v1_fate_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_v1_fate_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_calltree_v1_fate_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_calltree_v1_fate_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_calltree_v1_fate_proto_goTypes = []any{
 	(Fate)(0),             // 0: calltree.v1.Fate
 	(*FateRequest)(nil),   // 1: calltree.v1.FateRequest
 	(*FateResponse)(nil),  // 2: calltree.v1.FateResponse
-	(*FateStatement)(nil), // 3: calltree.v1.FateStatement
-	(*FateSignature)(nil), // 4: calltree.v1.FateSignature
-	(*Certificate)(nil),   // 5: calltree.v1.Certificate
+	(*Voucher)(nil),       // 3: calltree.v1.Voucher
+	(*FateStatement)(nil), // 4: calltree.v1.FateStatement
+	(*FateSignature)(nil), // 5: calltree.v1.FateSignature
+	(*Receipt)(nil),       // 6: calltree.v1.Receipt
+	(*Proof)(nil),         // 7: calltree.v1.Proof
+	(*Certificate)(nil),   // 8: calltree.v1.Certificate
 }
 var file_calltree_v1_fate_proto_depIdxs = []int32{
 	0, // 0: calltree.v1.FateResponse.fate:type_name -> calltree.v1.Fate
-	3, // 1: calltree.v1.FateResponse.statement:type_name -> calltree.v1.FateStatement
-	4, // 2: calltree.v1.FateStatement.signatures:type_name -> calltree.v1.FateSignature
-	5, // 3: calltree.v1.FateStatement.certificate:type_name -> calltree.v1.Certificate
-	5, // 4: calltree.v1.FateStatement.handovers:type_name -> calltree.v1.Certificate
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 1: calltree.v1.FateResponse.statement:type_name -> calltree.v1.FateStatement
+	6, // 2: calltree.v1.Voucher.head:type_name -> calltree.v1.Receipt
+	7, // 3: calltree.v1.Voucher.commit:type_name -> calltree.v1.Proof
+	4, // 4: calltree.v1.Voucher.statement:type_name -> calltree.v1.FateStatement
+	5, // 5: calltree.v1.FateStatement.signatures:type_name -> calltree.v1.FateSignature
+	8, // 6: calltree.v1.FateStatement.certificate:type_name -> calltree.v1.Certificate
+	8, // 7: calltree.v1.FateStatement.handovers:type_name -> calltree.v1.Certificate
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_fate_proto_init() }
@@ -642,13 +785,14 @@ func file_calltree_v1_fate_proto_init() {
 		return
 	}
 	file_calltree_v1_block_proto_init()
+	file_calltree_v1_receipt_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_fate_proto_rawDesc), len(file_calltree_v1_fate_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

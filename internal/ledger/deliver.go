@@ -22,13 +22,18 @@ func (l *Ledger) deliver(block *Block) {
 		}
 		fits := func(batch *stream.Inbound) bool {
 			from.takenLog.turnTo(from.Received + 1)
-			return !levelling{l, from}.waits() && l.roomFor(from, batch)
+			if (levelling{l, from}).waits() {
+				return false
+			}
+			l.noteCommits(from, batch)
+			return l.roomFor(from, batch)
 		}
-		before := from.Received
+		before, chain := from.Received, from.ReceivedChain
 		decoded := from.Consume(parcel, l.latestStamp(), fits, func(batch *stream.Inbound) { l.receive(from, parcel, batch) })
 		if from.trees.fences > 0 {
-			decoded += from.readBehindFence(parcel)
+			decoded += l.readBehindFence(from, parcel)
 		}
+		from.keepParcel(parcel, before, chain)
 		if l.has(rule.WorkIsMetered) {
 			l.meter.spent += decoded / bytesPerStep
 			from.NoteBacklog(parcel, before, l.clock.ActiveMs)

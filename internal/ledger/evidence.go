@@ -5,9 +5,11 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/fate"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/rule"
@@ -23,6 +25,8 @@ type hearing struct {
 	tree   *presence
 	// shown is what the ledger keeps if the settlement is enacted.
 	shown []shownBlock
+	// voucher is what it can then pass on. A receipt is not passed on, since it shows the call's result.
+	voucher []byte
 }
 
 // shownBlock is a peer's certificate that has been checked, with the handovers that lead to it.
@@ -32,35 +36,77 @@ type shownBlock struct {
 	certificate *wire.Certificate
 }
 
-// judgeEvidence returns the root's proof of a commit that a settlement's evidence justifies, or why the settlement is refused.
-func (l *Ledger) judgeEvidence(p *presence, s *wire.Settlement) (proof []byte, _ *wire.Fault) {
-	h := &hearing{Facts: fate.Facts{Ledger: l.name, Root: s.Root}, ledger: l, tree: p}
-	h.consider(h.Hear(l.name, l.describeDoubt(p, nil)))
+func (l *Ledger) newHearing(p *presence) *hearing {
+	return &hearing{Facts: fate.Facts{Ledger: l.name, Root: p.Tree.Root}, ledger: l, tree: p}
+}
+
+// settleOnEvidence ends a tree as a settlement says, or returns why its evidence does not justify that.
+func (l *Ledger) settleOnEvidence(p *presence, s *wire.Settlement) *wire.Fault {
+	h := l.newHearing(p)
+	h.considerCertified(h.Hear(l.name, l.describeDoubt(p, nil)))
 	for _, encoded := range s.GetEvidence().GetStatements() {
 		statement := new(wire.FateStatement)
 		if untrusted.Unmarshal(encoded, statement) != nil || !h.takeStatement(statement) {
-			return nil, l.fault(contract.Invalid, reason.BadStatement, statement.Ledger)
+			return l.fault(contract.Invalid, reason.BadStatement, statement.Ledger)
 		}
 	}
-	if receipt := s.GetEvidence().GetReceipt(); len(receipt) > 0 && !h.takeReceipt(receipt) {
-		return nil, l.fault(contract.Invalid, reason.BadReceipt)
+	receipt, voucher := s.GetEvidence().GetReceipt(), s.GetEvidence().GetVoucher()
+	if len(voucher) > 0 && !h.takeVoucher(voucher) || len(receipt) > 0 && !h.takeReceipt(receipt) {
+		return l.fault(contract.Invalid, reason.BadReceipt)
 	}
 	if refusal := h.Judge(fate.Choice{Commit: s.Commit, Guess: s.Guess, Checked: s.GetEvidence().GetChecked()}); refusal != nil {
-		return nil, l.faultOf(contract.Invalid, refusal.Cause, refusal.Details)
+		return l.faultOf(contract.Invalid, refusal.Cause, refusal.Details)
 	}
 	for _, block := range h.shown {
 		h.keep(block)
 	}
 	if !s.Commit {
-		return nil, nil
+		h.Proof, h.voucher = nil, nil
 	}
-	return h.Proof, nil
+	f := &p.forest.root.fates
+	l.endSettled(p, s.Commit, h.Proof)
+	if place, found := f.findSettled(s.Serial); found {
+		f.Settled[place].Voucher = h.voucher
+	}
+	return nil
 }
 
+func (h *hearing) counts(proof []byte) bool { return h.ledger.provedVotes(h.tree, proof) > 0 }
+
+// consider takes a proof on a participant's word.
 func (h *hearing) consider(proof []byte) {
-	if h.Proof == nil && h.ledger.provedVotes(h.tree, proof) > 0 {
+	if h.Proof == nil && h.counts(proof) {
 		h.Proof = proof
 	}
+}
+
+// considerCertified takes a proof that the root has certified, and reports whether that is news. It replaces any other, which
+// may have been made up to count other votes.
+func (h *hearing) considerCertified(proof []byte) bool {
+	if h.consider(proof); h.Certified || !h.ledger.has(rule.CommitsVouched) || !h.counts(proof) {
+		return false
+	}
+	h.Proof, h.Certified = proof, true
+	return true
+}
+
+// takeVoucher reports whether a voucher is sound.
+func (h *hearing) takeVoucher(encoded []byte) bool {
+	voucher := new(wire.Voucher)
+	if len(encoded) > limits.VoucherBytes || untrusted.Unmarshal(encoded, voucher) != nil {
+		return false
+	}
+	if voucher.Statement != nil {
+		return voucher.Statement.Ledger == h.Root && h.takeStatement(voucher.Statement)
+	}
+	proof := stream.VouchedProof(voucher, h.tree.Tree.Serial)
+	if proof == nil || !h.takeRootsLeaf(voucher.Head) {
+		return false
+	}
+	if h.considerCertified(proof) {
+		h.voucher = encode(voucher)
+	}
+	return true
 }
 
 // takeStatement reports whether a statement is sound. It passes over that of any expelled ledger but the root.
@@ -82,7 +128,11 @@ func (h *hearing) takeStatement(statement *wire.FateStatement) bool {
 		h.Kept = append(h.Kept, statement.Ledger)
 		h.shown = append(h.shown, shownBlock{from, statement.Handovers, statement.Certificate})
 	}
-	h.consider(h.Hear(statement.Ledger, word))
+	if proof := h.Hear(statement.Ledger, word); statement.Ledger != t.Root {
+		h.consider(proof)
+	} else if h.considerCertified(proof) {
+		h.voucher = encode(&wire.Voucher{Statement: statement})
+	}
 	return true
 }
 
@@ -93,25 +143,33 @@ func (p *peer) mayNotSign() bool {
 
 // takeReceipt reports whether a receipt shows that the root committed the tree.
 func (h *hearing) takeReceipt(encoded []byte) bool {
-	config, t, root := h.ledger.config, h.tree.Tree, h.tree.forest.root
-	receipt := new(wire.Receipt)
-	if untrusted.Unmarshal(encoded, receipt) != nil || receipt.Proof == nil || h.ledger.certifiesRival(root, receipt.Certificate) {
+	t, receipt := h.tree.Tree, new(wire.Receipt)
+	if untrusted.Unmarshal(encoded, receipt) != nil {
 		return false
 	}
-	header, err := certify.ParseHeader(config.Consortium, t.Root, receipt.Certificate.GetHeader())
-	if err != nil || !merkle.Verify(header.LeafRoot, receipt.Proof) {
+	outcome := fate.Attempt{ID: t.Id, Signers: t.Signers, StartedMs: t.StartedMs}.CommitIn(receipt.Proof.GetLeaf())
+	if outcome == nil || !h.takeRootsLeaf(receipt) {
 		return false
 	}
-	outcome := fate.Attempt{ID: t.Id, Signers: t.Signers, StartedMs: t.StartedMs}.CommitIn(receipt.Proof.Leaf)
+	h.considerCertified(outcome.Nonce)
+	return true
+}
+
+// takeRootsLeaf reports whether the root has certified a leaf that shows the commit.
+func (h *hearing) takeRootsLeaf(receipt *wire.Receipt) bool {
+	config, root := h.ledger.config, h.tree.forest.root
+	header, err := certify.ParseHeader(config.Consortium, h.Root, receipt.Certificate.GetHeader())
+	if err != nil || !merkle.Verify(header.LeafRoot, receipt.Proof) || h.ledger.certifiesRival(root, receipt.Certificate) {
+		return false
+	}
 	set := h.signersOf(anchor.Header{Header: header, Encoded: receipt.Certificate.Header}, receipt)
-	if outcome == nil || set == nil {
+	if set == nil {
 		return false
 	}
 	if _, err := certify.Open(config.Verifier, config.Consortium, set, receipt.Certificate); err != nil {
 		return false
 	}
 	h.RootCommitted, h.shown = true, append(h.shown, shownBlock{root, receipt.Handovers, receipt.Certificate})
-	h.consider(outcome.Nonce)
 	return true
 }
 

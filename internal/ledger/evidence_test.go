@@ -119,9 +119,10 @@ func TestACommitNeedsMoreThanTheRootsProof(t *testing.T) {
 	w.wantAnswer("b", commitBy(serial, receipt), "")
 	applied := w.statements("c", serial, "b")
 	w.wantAnswer("c", expulsion("b"), "")
-	w.wantAnswer("c", commitOn(serial, applied...), "no ledger has")
+	w.wantAnswer("c", asGuess(commitOn(serial, applied...)), "no ledger has")
 	w.wantAnswer("c", registration(w.ledger("b").View().Validators), "")
-	w.wantAnswer("c", commitOn(serial, applied...), "")
+	w.wantAnswer("c", w.vouchedBy("b", commitOn(serial, applied...)), uncertified) // A receipt is not passed on.
+	w.wantAnswer("c", asGuess(commitOn(serial, applied...)), "")
 	if b, c := w.balance("b", "f"), w.balance("c", "f"); b != 1 || c != 1 {
 		t.Errorf("b has %d, and c has %d", b, c)
 	}
@@ -155,7 +156,7 @@ func TestAStatementIsOfTheEpochThatIsKnownOrOfALaterOne(t *testing.T) {
 	w.wantAnswer("c", commitOn(serial, before...), "propose again")
 	w.cut["b>c"] = true
 	w.rotate(w.ledger("b"), 1)
-	w.wantAnswer("c", commitOn(serial, w.statements("c", serial, "b")...), "")
+	w.wantAnswer("c", w.vouchedBy("b", commitOn(serial, w.statements("c", serial, "b")...)), "")
 	if b := w.ledger("c").View().Peers["b"]; b.Validators.Epoch != 2 || b.Settled == nil {
 		t.Errorf("c knows b in epoch %d, and has kept %v", b.Validators.Epoch, b.Settled)
 	}

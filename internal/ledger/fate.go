@@ -38,6 +38,8 @@ type fates struct {
 	dropped []uint64
 	// spent has the keys of the ids of the settled commits.
 	spent map[string]bool
+	// noted are the commits of the parcel in hand that are to be kept with its certificate.
+	noted []*ledgerpb.BatchCommits
 }
 
 // appliedCommit is the zero value for a tree that is not remembered.
@@ -70,7 +72,7 @@ func (f *fates) saved() *ledgerpb.Fates {
 	saved := &ledgerpb.Fates{
 		Applied: slices.Sorted(f.applied.Keys()), Settled: f.Settled, Finished: f.Finished,
 		Clashes: f.Clashes, ClashSerial: f.ClashSerial, ClashMs: f.ClashMs, ForgotMs: f.ForgotMs, AdmittedMs: f.AdmittedMs,
-		Admitted: f.Admitted,
+		Admitted: f.Admitted, Parcels: f.Parcels, ParcelBytes: f.ParcelBytes, PruneIn: f.PruneIn,
 	}
 	for i, serial := range saved.Applied {
 		if proof := f.applied.Get(serial).proof; proof != "" {

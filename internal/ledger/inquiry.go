@@ -26,6 +26,9 @@ func AnswerFate(asked *wire.FateRequest, look func(func(*Ledger)) error) (*wire.
 	if serial, found := request.FindSerial(name, serials, asked.Clue); found {
 		err = look(func(l *Ledger) {
 			answer = l.fateOf(asked, serial)
+			if root := l.streams[asked.Root]; root != nil && asked.WantsVoucher {
+				answer.Voucher = root.voucherOf(serial)
+			}
 			l.describeRoot(asked, answer)
 		})
 		_, answer.Proof = request.FateTokens(name, serial)
@@ -92,7 +95,7 @@ func (l *Ledger) mayHaveDisowned(root *peer, t *ledgerpb.Tree) bool {
 
 func (l *Ledger) fateOf(asked *wire.FateRequest, serial uint64) *wire.FateResponse {
 	if p := l.presenceOf(asked.Root, serial); p != nil {
-		return l.describeDoubt(p, asked.CommitProof)
+		return l.describeDoubt(p, asked)
 	}
 	if root := l.streams[asked.Root]; root != nil {
 		fate := &wire.FateResponse{Fate: root.fates.of(serial), CommitProof: root.fates.proofOf(serial)}
@@ -125,7 +128,7 @@ func (l *Ledger) knownSerials(root string) (serials []uint64) {
 	return serials
 }
 
-func (l *Ledger) describeDoubt(p *presence, proof []byte) *wire.FateResponse {
+func (l *Ledger) describeDoubt(p *presence, asked *wire.FateRequest) *wire.FateResponse {
 	doubt := &wire.FateResponse{Fate: wire.Fate_FATE_IN_DOUBT}
 	if p.isRoot() || !p.forest.root.Expelled {
 		return doubt
@@ -133,7 +136,7 @@ func (l *Ledger) describeDoubt(p *presence, proof []byte) *wire.FateResponse {
 	// A tree that a cut has brought back may have finished, and the others' records of it may have expired.
 	doubt.Voted, doubt.Unrecorded, doubt.Fenced = p.mayHaveCommitted(), !p.Recorded || p.KeptByCut, p.Fenced
 	doubt.StartedMs, doubt.LeaseEnd, doubt.Lapsed = p.Tree.StartedMs, p.Tree.LeaseEnd, p.LeaseOver
-	doubt.Provable, doubt.Proved, doubt.Latecomers = p.provable(), l.provedVotes(p, proof) > 0, p.Tree.Latecomers
+	doubt.Provable, doubt.Proved, doubt.Latecomers = p.provable(), l.provedVotes(p, asked.GetCommitProof()) > 0, p.Tree.Latecomers
 	doubt.CommitHeld, doubt.CommitProof, doubt.Unread = p.CommitHeld, p.HeldProof, doubt.Voted && l.mayHideCommit(p)
 	if p.Fenced {
 		l.nameWitnesses(doubt, p.FencedAt)
@@ -149,5 +152,10 @@ func (l *Ledger) describeDoubt(p *presence, proof []byte) *wire.FateResponse {
 		}
 	}
 	doubt.Expelled, doubt.ChecksEvidence = append(doubt.Expelled, l.charter.Barred...), l.has(rule.SettlementsChecked)
+	if doubt.DemandsCertificate = l.has(rule.CommitsVouched); doubt.DemandsCertificate && len(asked.GetVoucher()) > 0 {
+		if h := l.newHearing(p); h.takeVoucher(asked.Voucher) {
+			doubt.VouchedProof = h.Proof
+		}
+	}
 	return doubt
 }

@@ -69,7 +69,7 @@ func TestAHolderThatWasCutSettlesAFinishedCommitAsAnotherHasAppliedIt(t *testing
 			continue
 		}
 		w.wantAnswer("b", guessOn(serial, w.statements("b", serial, "c d")...), "applied")
-		w.wantAnswer("b", commitOn(serial, w.statements("b", serial, "c d")...), "")
+		w.wantAnswer("b", asGuess(commitOn(serial, w.statements("b", serial, "c d")...)), "")
 		w.expect(map[string]bool{"b": true, "c": true}, "k")
 	}
 }

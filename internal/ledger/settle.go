@@ -80,11 +80,14 @@ func (p *peer) noteHeldCommits(batch *stream.Inbound) {
 
 // readBehindFence notes the commits of a parcel that could not be consumed, and how many more batches its certificate covers. It
 // returns the room that it has spent on decoding.
-func (p *peer) readBehindFence(parcel stream.Certified) (decoded int) {
-	if p.isHeldUp() {
-		p.HeldThrough = max(p.HeldThrough, parcel.Head())
+func (l *Ledger) readBehindFence(root *peer, parcel stream.Certified) (decoded int) {
+	if root.isHeldUp() {
+		root.HeldThrough = max(root.HeldThrough, parcel.Head())
 	}
-	return p.Preview(parcel, p.noteHeldCommits)
+	return root.Preview(parcel, func(batch *stream.Inbound) {
+		l.noteCommits(root, batch)
+		root.noteHeldCommits(batch)
+	})
 }
 
 func (p *peer) isHeldBy(tree *presence) bool {
@@ -107,11 +110,10 @@ func (l *Ledger) settleTree(settlement *wire.Settlement) *wire.Fault {
 	if fault != nil {
 		return fault
 	}
-	judge := l.judgeEvidence
-	if !l.has(rule.SettlementsChecked) {
-		judge = l.judgeUnchecked
+	if l.has(rule.SettlementsChecked) {
+		return l.settleOnEvidence(p, settlement)
 	}
-	proof, fault := judge(p, settlement)
+	proof, fault := l.judgeUnchecked(p, settlement)
 	if fault != nil {
 		return fault
 	}

@@ -9,8 +9,8 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// judgeUnchecked is judgeEvidence before format 5, when a ledger checked only what it could know by itself. The approvers check
-// the rest.
+// judgeUnchecked judges a settlement before format 5, when a ledger checked only what it could know by itself. The approvers
+// check the rest.
 func (l *Ledger) judgeUnchecked(p *presence, s *wire.Settlement) (proof []byte, _ *wire.Fault) {
 	if cause := l.ownObjection(p, s); cause != "" {
 		return nil, l.fault(contract.Invalid, cause)

@@ -59,7 +59,9 @@ type Batch struct {
 	// From format 5 on. They take effect after the calls.
 	Loans []*Loan `protobuf:"bytes,40,rep,name=loans,proto3" json:"loans,omitempty"`
 	// What two ledgers tell each other after a cut, as encoded Levelling messages. From format 5.
-	Levelling     [][]byte `protobuf:"bytes,30,rep,name=levelling,proto3" json:"levelling,omitempty"`
+	Levelling [][]byte `protobuf:"bytes,30,rep,name=levelling,proto3" json:"levelling,omitempty"`
+	// From format 6: the Merkle root of an earlier batch's commits. A batch with this is a summary, and has no messages.
+	Summary       []byte `protobuf:"bytes,31,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +225,13 @@ func (x *Batch) GetLoans() []*Loan {
 func (x *Batch) GetLevelling() [][]byte {
 	if x != nil {
 		return x.Levelling
+	}
+	return nil
+}
+
+func (x *Batch) GetSummary() []byte {
+	if x != nil {
+		return x.Summary
 	}
 	return nil
 }
@@ -1003,7 +1012,7 @@ var File_calltree_ledger_v1_batch_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\n" +
-	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\"\x97\x05\n" +
+	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\"\xb1\x05\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x18\n" +
@@ -1024,7 +1033,8 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\x06proofs\x18\x15 \x03(\fR\x06proofs\x12\x1a\n" +
 	"\bwithheld\x18\x16 \x01(\bR\bwithheld\x12.\n" +
 	"\x05loans\x18( \x03(\v2\x18.calltree.ledger.v1.LoanR\x05loans\x12\x1c\n" +
-	"\tlevelling\x18\x1e \x03(\fR\tlevelling\"\xbe\x02\n" +
+	"\tlevelling\x18\x1e \x03(\fR\tlevelling\x12\x18\n" +
+	"\asummary\x18\x1f \x01(\fR\asummary\"\xbe\x02\n" +
 	"\x04Tree\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x0e\n" +

@@ -44,7 +44,12 @@ type Fates struct {
 	// When a proposal last registered the peer or let it back, from format 4 on.
 	AdmittedMs int64 `protobuf:"varint,9,opt,name=admitted_ms,json=admittedMs,proto3" json:"admitted_ms,omitempty"`
 	// The validators that the proposal named, from format 5 on.
-	Admitted      *wire.ValidatorSet `protobuf:"bytes,10,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	Admitted *wire.ValidatorSet `protobuf:"bytes,10,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	// From format 6: what vouchers are made from, oldest first, and its size.
+	Parcels     []*KeptParcel `protobuf:"bytes,20,rep,name=parcels,proto3" json:"parcels,omitempty"`
+	ParcelBytes uint64        `protobuf:"varint,21,opt,name=parcel_bytes,json=parcelBytes,proto3" json:"parcel_bytes,omitempty"`
+	// How many more bytes of parcels may come before those that are no longer needed are looked for.
+	PruneIn       int64 `protobuf:"varint,22,opt,name=prune_in,json=pruneIn,proto3" json:"prune_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +154,211 @@ func (x *Fates) GetAdmitted() *wire.ValidatorSet {
 	return nil
 }
 
+func (x *Fates) GetParcels() []*KeptParcel {
+	if x != nil {
+		return x.Parcels
+	}
+	return nil
+}
+
+func (x *Fates) GetParcelBytes() uint64 {
+	if x != nil {
+		return x.ParcelBytes
+	}
+	return 0
+}
+
+func (x *Fates) GetPruneIn() int64 {
+	if x != nil {
+		return x.PruneIn
+	}
+	return 0
+}
+
+// KeptParcel is what is kept of a delivery whose commits another participant may lack.
+type KeptParcel struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Serials []uint64               `protobuf:"fixed64,1,rep,packed,name=serials,proto3" json:"serials,omitempty"`
+	// An encoded CertifiedCommits.
+	Certified     []byte `protobuf:"bytes,2,opt,name=certified,proto3" json:"certified,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptParcel) Reset() {
+	*x = KeptParcel{}
+	mi := &file_calltree_ledger_v1_fate_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptParcel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptParcel) ProtoMessage() {}
+
+func (x *KeptParcel) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_fate_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptParcel.ProtoReflect.Descriptor instead.
+func (*KeptParcel) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_fate_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KeptParcel) GetSerials() []uint64 {
+	if x != nil {
+		return x.Serials
+	}
+	return nil
+}
+
+func (x *KeptParcel) GetCertified() []byte {
+	if x != nil {
+		return x.Certified
+	}
+	return nil
+}
+
+type CertifiedCommits struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Certificate *wire.Certificate      `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Head        *wire.Proof            `protobuf:"bytes,2,opt,name=head,proto3" json:"head,omitempty"`
+	// The stream's chain hash before the batches, and the digests from there up to the head, end to end.
+	Chain         []byte          `protobuf:"bytes,3,opt,name=chain,proto3" json:"chain,omitempty"`
+	Digests       []byte          `protobuf:"bytes,4,opt,name=digests,proto3" json:"digests,omitempty"`
+	Batches       []*BatchCommits `protobuf:"bytes,5,rep,name=batches,proto3" json:"batches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertifiedCommits) Reset() {
+	*x = CertifiedCommits{}
+	mi := &file_calltree_ledger_v1_fate_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertifiedCommits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertifiedCommits) ProtoMessage() {}
+
+func (x *CertifiedCommits) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_fate_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertifiedCommits.ProtoReflect.Descriptor instead.
+func (*CertifiedCommits) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_fate_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CertifiedCommits) GetCertificate() *wire.Certificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *CertifiedCommits) GetHead() *wire.Proof {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *CertifiedCommits) GetChain() []byte {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
+func (x *CertifiedCommits) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *CertifiedCommits) GetBatches() []*BatchCommits {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+// BatchCommits is as in a Batch.
+type BatchCommits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commits       []uint64               `protobuf:"fixed64,1,rep,packed,name=commits,proto3" json:"commits,omitempty"`
+	Proofs        [][]byte               `protobuf:"bytes,2,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchCommits) Reset() {
+	*x = BatchCommits{}
+	mi := &file_calltree_ledger_v1_fate_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchCommits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchCommits) ProtoMessage() {}
+
+func (x *BatchCommits) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_fate_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchCommits.ProtoReflect.Descriptor instead.
+func (*BatchCommits) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_fate_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BatchCommits) GetCommits() []uint64 {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+func (x *BatchCommits) GetProofs() [][]byte {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
 type Settled struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Serial uint64                 `protobuf:"fixed64,1,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -166,14 +376,16 @@ type Settled struct {
 	// From format 6: the root's answer to a settled commit was an abort, so a cut has lost the commit.
 	Denied bool `protobuf:"varint,17,opt,name=denied,proto3" json:"denied,omitempty"`
 	// From format 6, for a guess: as in a Deposit.
-	Token         uint64 `protobuf:"fixed64,18,opt,name=token,proto3" json:"token,omitempty"`
+	Token uint64 `protobuf:"fixed64,18,opt,name=token,proto3" json:"token,omitempty"`
+	// From format 6: the encoded Voucher on which a commit was settled.
+	Voucher       []byte `protobuf:"bytes,20,opt,name=voucher,proto3" json:"voucher,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settled) Reset() {
 	*x = Settled{}
-	mi := &file_calltree_ledger_v1_fate_proto_msgTypes[1]
+	mi := &file_calltree_ledger_v1_fate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +397,7 @@ func (x *Settled) String() string {
 func (*Settled) ProtoMessage() {}
 
 func (x *Settled) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_fate_proto_msgTypes[1]
+	mi := &file_calltree_ledger_v1_fate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +410,7 @@ func (x *Settled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settled.ProtoReflect.Descriptor instead.
 func (*Settled) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_fate_proto_rawDescGZIP(), []int{1}
+	return file_calltree_ledger_v1_fate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Settled) GetSerial() uint64 {
@@ -271,11 +483,18 @@ func (x *Settled) GetToken() uint64 {
 	return 0
 }
 
+func (x *Settled) GetVoucher() []byte {
+	if x != nil {
+		return x.Voucher
+	}
+	return nil
+}
+
 var File_calltree_ledger_v1_fate_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dcalltree/ledger/v1/fate.proto\x12\x12calltree.ledger.v1\x1a\x1ccalltree/v1/consortium.proto\"\xd9\x02\n" +
+	"\x1dcalltree/ledger/v1/fate.proto\x12\x12calltree.ledger.v1\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\"\xd1\x03\n" +
 	"\x05Fates\x12\x18\n" +
 	"\aapplied\x18\x01 \x03(\x06R\aapplied\x125\n" +
 	"\asettled\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SettledR\asettled\x12\x1a\n" +
@@ -288,7 +507,23 @@ const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
 	"\vadmitted_ms\x18\t \x01(\x03R\n" +
 	"admittedMs\x125\n" +
 	"\badmitted\x18\n" +
-	" \x01(\v2\x19.calltree.v1.ValidatorSetR\badmitted\"\xf3\x01\n" +
+	" \x01(\v2\x19.calltree.v1.ValidatorSetR\badmitted\x128\n" +
+	"\aparcels\x18\x14 \x03(\v2\x1e.calltree.ledger.v1.KeptParcelR\aparcels\x12!\n" +
+	"\fparcel_bytes\x18\x15 \x01(\x04R\vparcelBytes\x12\x19\n" +
+	"\bprune_in\x18\x16 \x01(\x03R\apruneIn\"D\n" +
+	"\n" +
+	"KeptParcel\x12\x18\n" +
+	"\aserials\x18\x01 \x03(\x06R\aserials\x12\x1c\n" +
+	"\tcertified\x18\x02 \x01(\fR\tcertified\"\xe2\x01\n" +
+	"\x10CertifiedCommits\x12:\n" +
+	"\vcertificate\x18\x01 \x01(\v2\x18.calltree.v1.CertificateR\vcertificate\x12&\n" +
+	"\x04head\x18\x02 \x01(\v2\x12.calltree.v1.ProofR\x04head\x12\x14\n" +
+	"\x05chain\x18\x03 \x01(\fR\x05chain\x12\x18\n" +
+	"\adigests\x18\x04 \x01(\fR\adigests\x12:\n" +
+	"\abatches\x18\x05 \x03(\v2 .calltree.ledger.v1.BatchCommitsR\abatches\"@\n" +
+	"\fBatchCommits\x12\x18\n" +
+	"\acommits\x18\x01 \x03(\x06R\acommits\x12\x16\n" +
+	"\x06proofs\x18\x02 \x03(\fR\x06proofs\"\x8d\x02\n" +
 	"\aSettled\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12\x1a\n" +
@@ -299,7 +534,8 @@ const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
 	"\x02id\x18\a \x01(\tR\x02id\x12\x12\n" +
 	"\x04tree\x18\x10 \x01(\fR\x04tree\x12\x16\n" +
 	"\x06denied\x18\x11 \x01(\bR\x06denied\x12\x14\n" +
-	"\x05token\x18\x12 \x01(\x06R\x05tokenB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
+	"\x05token\x18\x12 \x01(\x06R\x05token\x12\x18\n" +
+	"\avoucher\x18\x14 \x01(\fR\avoucherB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_calltree_ledger_v1_fate_proto_rawDescOnce sync.Once
@@ -313,20 +549,29 @@ func file_calltree_ledger_v1_fate_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_fate_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_fate_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_calltree_ledger_v1_fate_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_calltree_ledger_v1_fate_proto_goTypes = []any{
 	(*Fates)(nil),             // 0: calltree.ledger.v1.Fates
-	(*Settled)(nil),           // 1: calltree.ledger.v1.Settled
-	(*wire.ValidatorSet)(nil), // 2: calltree.v1.ValidatorSet
+	(*KeptParcel)(nil),        // 1: calltree.ledger.v1.KeptParcel
+	(*CertifiedCommits)(nil),  // 2: calltree.ledger.v1.CertifiedCommits
+	(*BatchCommits)(nil),      // 3: calltree.ledger.v1.BatchCommits
+	(*Settled)(nil),           // 4: calltree.ledger.v1.Settled
+	(*wire.ValidatorSet)(nil), // 5: calltree.v1.ValidatorSet
+	(*wire.Certificate)(nil),  // 6: calltree.v1.Certificate
+	(*wire.Proof)(nil),        // 7: calltree.v1.Proof
 }
 var file_calltree_ledger_v1_fate_proto_depIdxs = []int32{
-	1, // 0: calltree.ledger.v1.Fates.settled:type_name -> calltree.ledger.v1.Settled
-	2, // 1: calltree.ledger.v1.Fates.admitted:type_name -> calltree.v1.ValidatorSet
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 0: calltree.ledger.v1.Fates.settled:type_name -> calltree.ledger.v1.Settled
+	5, // 1: calltree.ledger.v1.Fates.admitted:type_name -> calltree.v1.ValidatorSet
+	1, // 2: calltree.ledger.v1.Fates.parcels:type_name -> calltree.ledger.v1.KeptParcel
+	6, // 3: calltree.ledger.v1.CertifiedCommits.certificate:type_name -> calltree.v1.Certificate
+	7, // 4: calltree.ledger.v1.CertifiedCommits.head:type_name -> calltree.v1.Proof
+	3, // 5: calltree.ledger.v1.CertifiedCommits.batches:type_name -> calltree.ledger.v1.BatchCommits
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_fate_proto_init() }
@@ -340,7 +585,7 @@ func file_calltree_ledger_v1_fate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_fate_proto_rawDesc), len(file_calltree_ledger_v1_fate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

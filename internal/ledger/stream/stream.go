@@ -130,9 +130,15 @@ func (s *Stream) Seal(sealed []Batch, format uint32, stamp, timeMs, activeMs int
 	if !rule.LagsMeasured.In(format) {
 		timeMs = 0
 	}
+	filled := len(s.open)
+	if rule.CommitsVouched.In(min(format, s.Format)) {
+		s.summarize()
+	}
 	for i, batch := range s.open {
-		batch.Version, batch.Stamp = limits.Version, stamp
-		last := i == len(s.open)-1
+		if batch.Version = limits.Version; i < filled {
+			batch.Stamp = stamp
+		}
+		last := i == filled-1
 		if last {
 			batch.Acknowledged = s.Received
 		}

@@ -1,6 +1,7 @@
 package govern
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/internal/protocol/fate"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
@@ -69,6 +71,8 @@ type Findings struct {
 	ask func(ledger string, question *wire.FateRequest) (*wire.FateResponse, error)
 	// words are the answers of the other ledgers and of the root.
 	words map[string]*wire.FateResponse
+	// voucher is one that the ledger has found sound, if it needs one.
+	voucher []byte
 }
 
 // Investigate asks the ledger, the root, and every ledger that either the inquiry or a ledger in the tree names.
@@ -77,23 +81,22 @@ func (q Inquiry) Investigate() (*Findings, error) {
 		Facts:  fate.Facts{Ledger: q.Ledger, Root: q.Root, Also: q.Known, Without: q.Without},
 		Serial: q.Serial, Epochs: q.Epochs, ask: q.Ask, words: map[string]*wire.FateResponse{},
 	}
-	here, err := f.askHere(nil)
+	here, err := f.askHere(&wire.FateRequest{})
 	if err != nil {
 		return nil, err
 	}
 	if i := slices.IndexFunc(q.Without, func(ledger string) bool { return slices.Contains(here.Peers, ledger) }); i >= 0 {
 		return nil, fmt.Errorf("%s has registered %s, and must expel it to go on without it", q.Ledger, q.Without[i])
 	}
-	proofs := [][]byte{f.Hear(q.Ledger, here)}
+	f.Hear(q.Ledger, here)
 	var asked []string
 	for next := append(f.Unheard(), q.Root); len(next) > 0; {
-		asked, proofs = append(asked, next...), append(proofs, f.askAll(next)...)
+		asked = append(asked, next...)
+		f.askAll(next)
 		next = slices.DeleteFunc(f.Unheard(), func(ledger string) bool { return slices.Contains(asked, ledger) })
 	}
-	for _, proof := range proofs {
-		if err := f.Consider(proof); err != nil {
-			return nil, err
-		}
+	if err := f.seekProof(); err != nil {
+		return nil, err
 	}
 	if here.ChecksEvidence {
 		unsigned := func(ledger string) bool { return f.words[ledger].Statement == nil }
@@ -103,16 +106,16 @@ func (q Inquiry) Investigate() (*Findings, error) {
 }
 
 // askHere fails if the tree is not in doubt. The root's decision may end it at any moment.
-func (f *Findings) askHere(proof []byte) (*wire.FateResponse, error) {
-	here, err := f.ask(f.Ledger, &wire.FateRequest{Root: f.Root, CommitProof: proof})
+func (f *Findings) askHere(question *wire.FateRequest) (*wire.FateResponse, error) {
+	question.Root = f.Root
+	here, err := f.ask(f.Ledger, question)
 	if err == nil && (here.Fate != wire.Fate_FATE_IN_DOUBT || here.StartedMs == 0) {
 		err = ErrNotInDoubt
 	}
 	return here, err
 }
 
-// askAll returns the proofs that the answers have.
-func (f *Findings) askAll(ledgers []string) (proofs [][]byte) {
+func (f *Findings) askAll(ledgers []string) {
 	words, errs := make([]*wire.FateResponse, len(ledgers)), make([]error, len(ledgers))
 	var asking sync.WaitGroup
 	for i, ledger := range ledgers {
@@ -124,22 +127,53 @@ func (f *Findings) askAll(ledgers []string) (proofs [][]byte) {
 	for i, ledger := range ledgers {
 		switch {
 		case errs[i] == nil:
-			f.words[ledger], proofs = words[i], append(proofs, f.Hear(ledger, words[i]))
+			f.words[ledger] = words[i]
+			f.Hear(ledger, words[i])
 		case ledger != f.Root:
 			f.Silence = append(f.Silence, errs[i])
 		}
 	}
-	return proofs
 }
 
-// Consider has the ledger judge a proof that came with a word or a receipt of the root's commit.
-func (f *Findings) Consider(proof []byte) error {
-	if f.Proof != nil || !slices.Contains(request.LedgersOfProof(proof), f.Ledger) {
+// seekProof looks for the best proof among the ledgers that say that they have the root's commit.
+func (f *Findings) seekProof() error {
+	err := f.consider(f.Here.CommitProof, true)
+	for _, ledger := range slices.Sorted(maps.Keys(f.words)) {
+		if word := f.words[ledger]; err == nil && fate.ShowsCommit(word) {
+			err = cmp.Or(f.seekVoucher(ledger), f.consider(word.CommitProof, ledger == f.Root && word.Statement != nil))
+		}
+	}
+	return err
+}
+
+// seekVoucher asks a participant for the root's certificate of the commit, and has the ledger judge that.
+func (f *Findings) seekVoucher(ledger string) error {
+	if !f.Here.DemandsCertificate || f.voucher != nil || ledger == f.Root {
 		return nil
 	}
-	judged, err := f.askHere(proof)
+	question := fate.Question(ledger, f.Root, f.Serial, f.Here.LeaseEnd)
+	question.Signed, question.WantsVoucher = false, true
+	word, _ := f.ask(ledger, question) // One that does not answer must not stop the others from being asked.
+	if len(word.GetVoucher()) == 0 || len(word.Voucher) > limits.VoucherBytes {
+		return nil
+	}
+	judged, err := f.askHere(&wire.FateRequest{Voucher: word.Voucher})
+	if err == nil && len(judged.VouchedProof) > 0 {
+		f.Proof, f.Certified, f.voucher = judged.VouchedProof, true, word.Voucher
+	}
+	return err
+}
+
+// Consider has the ledger judge a proof that came with a receipt of the root's commit.
+func (f *Findings) Consider(proof []byte) error { return f.consider(proof, true) }
+
+func (f *Findings) consider(proof []byte, certified bool) error {
+	if f.Certified || f.Proof != nil && !certified || !slices.Contains(request.LedgersOfProof(proof), f.Ledger) {
+		return nil
+	}
+	judged, err := f.askHere(&wire.FateRequest{CommitProof: proof})
 	if err == nil && judged.Proved {
-		f.Proof = proof
+		f.Proof, f.Certified = proof, certified
 	}
 	return err
 }

@@ -38,7 +38,7 @@ func (f *Findings) Step(choice fate.Choice, proposal *wire.Proposal) error {
 		return err
 	}
 	settlement := &wire.Settlement{Root: f.Root, Serial: f.Serial, Commit: choice.Commit}
-	settlement.Guess = f.Here.Voted && (!choice.Commit || f.Proof == nil)
+	settlement.Guess = f.Here.Voted && (!choice.Commit || !f.ProvesCommit())
 	proposal.Change = &wire.Proposal_Settlement{Settlement: settlement}
 	if f.Here.ChecksEvidence {
 		settlement.Evidence, err = f.evidence(choice)
@@ -74,7 +74,7 @@ func (f *Findings) evidence(choice fate.Choice) (*wire.SettlementEvidence, error
 	seen := fate.Facts{Ledger: f.Ledger, Root: f.Root}
 	hear := func(ledger string, word *wire.FateResponse) {
 		if proof := seen.Hear(ledger, word); slices.Equal(proof, f.Proof) {
-			seen.Proof = f.Proof
+			seen.Proof, seen.Certified = f.Proof, seen.Certified || ledger == f.Root || ledger == f.Ledger
 		}
 	}
 	hear(f.Ledger, f.Here)
@@ -83,7 +83,12 @@ func (f *Findings) evidence(choice fate.Choice) (*wire.SettlementEvidence, error
 		receipt := proto.CloneOf(f.Receipt)
 		receipt.Handovers = f.handoversTo(f.Root, receipt.Certificate, receipt.Handovers)
 		evidence.Receipt, err = proto.Marshal(receipt)
-		seen.RootCommitted, seen.Proof = true, f.Proof
+	}
+	if choice.Commit {
+		evidence.Voucher = f.voucher
+	}
+	if evidence.Receipt != nil || evidence.Voucher != nil {
+		seen.RootCommitted, seen.Proof, seen.Certified = true, f.Proof, f.Certified
 	}
 	var unusable []error
 	for _, ledger := range slices.Sorted(maps.Keys(f.words)) {

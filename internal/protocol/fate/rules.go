@@ -17,6 +17,7 @@
 package fate
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -64,6 +65,13 @@ type Facts struct {
 	RootCommitted bool
 	// Proof is the root's proof of a commit, if it came with a word or a receipt of that commit, and counts a vote of this ledger's.
 	Proof []byte
+	// Certified is set if the root has certified that proof. Any other is only a participant's word.
+	Certified bool
+}
+
+// ProvesCommit reports whether a commit would be no guess.
+func (f *Facts) ProvesCommit() bool {
+	return f.Proof != nil && (f.Certified || !f.Here.DemandsCertificate)
 }
 
 // ShowsCommit reports whether a ledger says that it has the root's commit.
@@ -111,7 +119,7 @@ func (f *Facts) Judge(choice Choice) *RefusalError {
 	case !f.Here.Voted:
 		return nil
 	case choice.Commit:
-		return f.judgeCommit(choice)
+		return cmp.Or(f.judgeCommit(choice), f.judgeHearsay(choice))
 	}
 	if refusal := f.judgeGuess(choice); refusal != nil {
 		return refusal
@@ -144,6 +152,15 @@ func (f *Facts) judgeCommit(choice Choice) *RefusalError {
 		return refuse(reason.NoConsent)
 	}
 	return nil
+}
+
+// judgeHearsay demands consent to a commit on a participant's word, since a faulty one could have the proof from a single liar.
+func (f *Facts) judgeHearsay(choice Choice) *RefusalError {
+	if f.ProvesCommit() || choice.Guess {
+		return nil
+	}
+	claimants := f.where(func(_ string, other *wire.FateResponse) bool { return ShowsCommit(other) })
+	return refuse(reason.CommitUncertified, list(claimants))
 }
 
 // judgeGuess has the conditions of an abort that do not depend on whose turn it is.

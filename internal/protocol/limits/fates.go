@@ -13,3 +13,10 @@ const (
 
 // Latecomers is how many ledgers that joined after the genesis a tree can name.
 const Latecomers = 1024
+
+// A ledger keeps KeptParcelBytes of one root's certificates and commits, to make vouchers from. A voucher may have VoucherBytes,
+// which leaves half of a proposal for statements.
+const (
+	KeptParcelBytes = 16 << 20
+	VoucherBytes    = SourceBytes / 2
+)

@@ -12,6 +12,8 @@ var (
 	CommitUnshown = define("commit_unshown", "no ledger has the root's proof of a commit, and no receipt of one was given")
 	ClaimUnproved = define("claim_unproved", "%s claims to have applied the tree, but has no proof from the root, "+
 		"so one of them is faulty: bring a receipt of the commit, or expel that ledger too")
+	CommitUncertified = define("commit_uncertified", "nothing that the root has certified shows the commit, and a faulty ledger "+
+		"could have made it up: bring a receipt, or expel %s if you doubt its word, or else commit as a guess")
 	AbortedElsewhere = define("aborted_elsewhere", "it has been settled as an abort on %s, so it cannot be committed")
 	AppliedElsewhere = define("applied_elsewhere", "it has been applied on %s, so it cannot be aborted")
 	RootCommitted    = define("root_committed", "its root has committed it, so it cannot be aborted")

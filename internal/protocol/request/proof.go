@@ -40,6 +40,12 @@ func LedgersOfProof(proof []byte) []string {
 	return nil
 }
 
+// IsShared reports whether a proof names several participants.
+func IsShared(proof []byte) bool {
+	names, _, _ := bytes.Cut(proof, []byte(namesEnd))
+	return bytes.Contains(names, []byte(nameSeparator))
+}
+
 // ProvedVote returns the place among a ledger's secrets of the last vote that a proof counts, or -1 if the proof shows it
 // nothing.
 func ProvedVote(proof []byte, ledger string, secrets []uint64) int {

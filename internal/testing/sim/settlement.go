@@ -66,6 +66,9 @@ type settling struct {
 	overheard  map[string][]*wire.FateStatement
 	askedEarly map[string]*wire.FateStatement
 	receipt    *wire.Receipt
+	// receiptUsed is set once a ledger has settled on the receipt. It has no voucher, so careful operators pass the receipt on.
+	// They commit on a participant's word only in a seed that is upgrading, where there may be no voucher at all.
+	receiptUsed, upgrading bool
 	// believed tells of a forgery that was enacted, even if that did no harm.
 	believed string
 	// commit is the root's, and late is set if that came after a guess. dropped is set once the root has told of a split.
@@ -108,6 +111,7 @@ func newSettling(seed uint64) *settling {
 		Rand: rand.New(rand.NewPCG(seed, 1)), nowMs: testbed.StartMs, root: ledgers[0], others: ledgers[1:],
 		segments: map[string]int{}, cut: map[*testbed.Ledger]bool{}, answers: map[string]*wire.FateResponse{}, tally: Tally{},
 		forgers: seed%2 == 0, overheard: map[string][]*wire.FateStatement{}, askedEarly: map[string]*wire.FateStatement{},
+		upgrading: format != limits.Format,
 	}
 }
 
@@ -116,6 +120,10 @@ func isUnchecked(l *testbed.Ledger) bool { return !rule.SettlementsChecked.In(l.
 func (s *settling) all() []*testbed.Ledger { return append(slices.Clone(s.others), s.root) }
 
 func (s *settling) other() *testbed.Ledger { return s.others[s.IntN(len(s.others))] }
+
+func (s *settling) named(name string) *testbed.Ledger {
+	return s.others[slices.IndexFunc(s.others, func(l *testbed.Ledger) bool { return l.Name == name })]
+}
 
 // begin runs the tree up to some point around the root's decision, and takes the root away.
 func (s *settling) begin() {
@@ -207,7 +215,8 @@ func (s *settling) finish() {
 		for _, l := range s.others {
 			s.exchange()
 			clear(s.answers)
-			if s.propose(l, fate.Choice{Commit: true}, false) || s.propose(l, fate.Choice{Guess: true}, false) {
+			commit := fate.Choice{Commit: true, Guess: s.upgrading}
+			if s.propose(l, commit, s.receiptUsed) || s.propose(l, fate.Choice{Guess: true}, false) {
 				s.enact(len(s.proposals) - 1)
 			}
 		}
@@ -358,8 +367,8 @@ func (s *settling) propose(l *testbed.Ledger, choice fate.Choice, withReceipt bo
 	found, err := govern.Inquiry{
 		Tree: watch.Tree{Root: settlingRoot, Serial: s.serial}, Ledger: l.Name, Known: settlingFounders,
 		Ask: func(name string, question *wire.FateRequest) (*wire.FateResponse, error) {
-			if question.CommitProof != nil {
-				return s.ask(l, question), nil
+			if question.CommitProof != nil || question.Voucher != nil || question.WantsVoucher {
+				return s.ask(s.named(name), question), nil
 			}
 			if answers[name] == nil {
 				return nil, fmt.Errorf("%s is away", name)
@@ -382,8 +391,7 @@ func (s *settling) propose(l *testbed.Ledger, choice fate.Choice, withReceipt bo
 func (s *settling) enact(i int) {
 	proposal := s.proposals[i]
 	s.proposals = slices.Delete(s.proposals, i, i+1)
-	at := slices.IndexFunc(s.others, func(l *testbed.Ledger) bool { return l.Name == proposal.Ledger })
-	if !s.enactOn(s.others[at], proposal) {
+	if !s.enactOn(s.named(proposal.Ledger), proposal) {
 		s.tally["steps that a ledger refused"]++
 	}
 }
@@ -408,5 +416,6 @@ func (s *settling) enactOn(l *testbed.Ledger, proposal *wire.Proposal) (enacted 
 		s.tally["guesses"]++
 		s.guessed = true
 	}
+	s.receiptUsed = s.receiptUsed || proposal.GetSettlement().GetEvidence().GetReceipt() != nil
 	return true
 }

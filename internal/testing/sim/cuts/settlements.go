@@ -51,6 +51,9 @@ func (w *world) settlement(n *node) *wire.Proposal {
 			word := other.Fate(fate.Question(other.name, root.name, hold.Serial, own.LeaseEnd))
 			evidence.Statements = append(evidence.Statements, testbed.Encode(word.Statement))
 			settlement.Commit = settlement.Commit || fate.ShowsCommit(word) && w.chance(70)
+			if fate.ShowsCommit(word) && evidence.Voucher == nil {
+				evidence.Voucher = n.voucherFrom(other, hold)
+			}
 			follows = follows || other.name < n.name && word.Voted
 		}
 	}
@@ -59,9 +62,19 @@ func (w *world) settlement(n *node) *wire.Proposal {
 		return &wire.Proposal{Change: &wire.Proposal_Fence{Fence: &wire.Fence{Root: root.name, Serial: hold.Serial}}}
 	}
 	d := w.deal(hold.Id)
-	settlement.Evidence, settlement.Guess = evidence, !settlement.Commit
+	settlement.Evidence, settlement.Guess = evidence, !settlement.Commit || evidence.Voucher == nil
 	evidence.Checked = !slices.ContainsFunc(d.parts, func(p *part) bool { return p.at != root && p.runs(p.at.State()) != "" })
 	return &wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: settlement}}
+}
+
+// voucherFrom returns another ledger's voucher for a tree that is held here, if this ledger finds it sound.
+func (n *node) voucherFrom(other *node, hold *wire.HoldDetail) []byte {
+	there, here := fate.Question(other.name, hold.Root, hold.Serial, 0), fate.Question(n.name, hold.Root, hold.Serial, 0)
+	there.WantsVoucher = true
+	if here.Voucher = other.Fate(there).Voucher; n.Fate(here).VouchedProof == nil {
+		return nil
+	}
+	return here.Voucher
 }
 
 // noteSettlement follows the block in which a ledger has judged one.

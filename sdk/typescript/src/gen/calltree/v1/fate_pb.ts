@@ -6,15 +6,17 @@
 
 import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Certificate } from "./block_pb.js";
+import type { Certificate, Proof } from "./block_pb.js";
 import { file_calltree_v1_block } from "./block_pb.js";
+import type { Receipt } from "./receipt_pb.js";
+import { file_calltree_v1_receipt } from "./receipt_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file calltree/v1/fate.proto.
  */
 export const file_calltree_v1_fate: GenFile = /*@__PURE__*/
-  fileDesc("ChZjYWxsdHJlZS92MS9mYXRlLnByb3RvEgtjYWxsdHJlZS52MSJiCgtGYXRlUmVxdWVzdBIMCgRyb290GAEgASgJEgwKBGNsdWUYAiABKAwSEQoJbGVhc2VfZW5kGAMgASgDEhQKDGNvbW1pdF9wcm9vZhgEIAEoDBIOCgZzaWduZWQYBSABKAgi3AMKDEZhdGVSZXNwb25zZRIfCgRmYXRlGAEgASgOMhEuY2FsbHRyZWUudjEuRmF0ZRIRCglmb3Jnb3RfbXMYBiABKAMSDQoFcHJvb2YYByABKAwSDgoGY2xvc2VkGAggASgIEhQKDGNvbW1pdF9wcm9vZhgJIAEoDBIRCgl3aXRuZXNzZXMYEiADKAkSDwoHYXdhaXRlZBgTIAMoCRItCglzdGF0ZW1lbnQYFSABKAsyGi5jYWxsdHJlZS52MS5GYXRlU3RhdGVtZW50Eg0KBXZvdGVkGAIgASgIEhIKCnVucmVjb3JkZWQYAyABKAgSEgoKc3RhcnRlZF9tcxgEIAEoAxIRCglsZWFzZV9lbmQYCiABKAMSDgoGbGFwc2VkGAsgASgIEg4KBmZlbmNlZBgMIAEoCBITCgtjb21taXRfaGVsZBgRIAEoCBIOCgZ1bnJlYWQYFCABKAgSEAoIcHJvdmFibGUYDSABKAgSDgoGcHJvdmVkGA4gASgIEg0KBXBlZXJzGAUgAygJEhAKCGV4cGVsbGVkGA8gAygJEhIKCmxhdGVjb21lcnMYECADKAkSFwoPY2hlY2tzX2V2aWRlbmNlGBYgASgIEhEKCXVuc2lnbmluZxgXIAMoCSK7AQoNRmF0ZVN0YXRlbWVudBIOCgZsZWRnZXIYASABKAkSDgoGYW5zd2VyGAIgASgMEi4KCnNpZ25hdHVyZXMYAyADKAsyGi5jYWxsdHJlZS52MS5GYXRlU2lnbmF0dXJlEi0KC2NlcnRpZmljYXRlGAQgASgLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSKwoJaGFuZG92ZXJzGAUgAygLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUiQAoNRmF0ZVNpZ25hdHVyZRIOCgZoZWlnaHQYASABKAQSDAoEc2VhdBgCIAEoDRIRCglzaWduYXR1cmUYAyABKAwqVQoERmF0ZRIUChBGQVRFX1VOU1BFQ0lGSUVEEAASEQoNRkFURV9JTl9ET1VCVBABEhIKDkZBVEVfQ09NTUlUVEVEEAISEAoMRkFURV9BQk9SVEVEEANCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_block]);
+  fileDesc("ChZjYWxsdHJlZS92MS9mYXRlLnByb3RvEgtjYWxsdHJlZS52MSKKAQoLRmF0ZVJlcXVlc3QSDAoEcm9vdBgBIAEoCRIMCgRjbHVlGAIgASgMEhEKCWxlYXNlX2VuZBgDIAEoAxIUCgxjb21taXRfcHJvb2YYBCABKAwSDgoGc2lnbmVkGAUgASgIEhUKDXdhbnRzX3ZvdWNoZXIYBiABKAgSDwoHdm91Y2hlchgHIAEoDCKhBAoMRmF0ZVJlc3BvbnNlEh8KBGZhdGUYASABKA4yES5jYWxsdHJlZS52MS5GYXRlEhEKCWZvcmdvdF9tcxgGIAEoAxINCgVwcm9vZhgHIAEoDBIOCgZjbG9zZWQYCCABKAgSFAoMY29tbWl0X3Byb29mGAkgASgMEhEKCXdpdG5lc3NlcxgSIAMoCRIPCgdhd2FpdGVkGBMgAygJEi0KCXN0YXRlbWVudBgVIAEoCzIaLmNhbGx0cmVlLnYxLkZhdGVTdGF0ZW1lbnQSDwoHdm91Y2hlchgYIAEoDBINCgV2b3RlZBgCIAEoCBISCgp1bnJlY29yZGVkGAMgASgIEhIKCnN0YXJ0ZWRfbXMYBCABKAMSEQoJbGVhc2VfZW5kGAogASgDEg4KBmxhcHNlZBgLIAEoCBIOCgZmZW5jZWQYDCABKAgSEwoLY29tbWl0X2hlbGQYESABKAgSDgoGdW5yZWFkGBQgASgIEhAKCHByb3ZhYmxlGA0gASgIEg4KBnByb3ZlZBgOIAEoCBINCgVwZWVycxgFIAMoCRIQCghleHBlbGxlZBgPIAMoCRISCgpsYXRlY29tZXJzGBAgAygJEhcKD2NoZWNrc19ldmlkZW5jZRgWIAEoCBIRCgl1bnNpZ25pbmcYFyADKAkSGwoTZGVtYW5kc19jZXJ0aWZpY2F0ZRgZIAEoCBIVCg12b3VjaGVkX3Byb29mGBogASgMIp4BCgdWb3VjaGVyEiIKBGhlYWQYASABKAsyFC5jYWxsdHJlZS52MS5SZWNlaXB0Eg0KBWNoYWluGAIgASgMEg0KBWxhdGVyGAMgAygMEiIKBmNvbW1pdBgEIAEoCzISLmNhbGx0cmVlLnYxLlByb29mEi0KCXN0YXRlbWVudBgFIAEoCzIaLmNhbGx0cmVlLnYxLkZhdGVTdGF0ZW1lbnQiuwEKDUZhdGVTdGF0ZW1lbnQSDgoGbGVkZ2VyGAEgASgJEg4KBmFuc3dlchgCIAEoDBIuCgpzaWduYXR1cmVzGAMgAygLMhouY2FsbHRyZWUudjEuRmF0ZVNpZ25hdHVyZRItCgtjZXJ0aWZpY2F0ZRgEIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEisKCWhhbmRvdmVycxgFIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlIkAKDUZhdGVTaWduYXR1cmUSDgoGaGVpZ2h0GAEgASgEEgwKBHNlYXQYAiABKA0SEQoJc2lnbmF0dXJlGAMgASgMKlUKBEZhdGUSFAoQRkFURV9VTlNQRUNJRklFRBAAEhEKDUZBVEVfSU5fRE9VQlQQARISCg5GQVRFX0NPTU1JVFRFRBACEhAKDEZBVEVfQUJPUlRFRBADQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_block, file_calltree_v1_receipt]);
 
 /**
  * @generated from message calltree.v1.FateRequest
@@ -52,6 +54,20 @@ export type FateRequest = Message<"calltree.v1.FateRequest"> & {
    * @generated from field: bool signed = 5;
    */
   signed: boolean;
+
+  /**
+   * The answer is to have the ledger's voucher of the commit.
+   *
+   * @generated from field: bool wants_voucher = 6;
+   */
+  wantsVoucher: boolean;
+
+  /**
+   * An encoded Voucher, for a ledger that has the tree in doubt to judge.
+   *
+   * @generated from field: bytes voucher = 7;
+   */
+  voucher: Uint8Array;
 };
 
 /**
@@ -116,11 +132,18 @@ export type FateResponse = Message<"calltree.v1.FateResponse"> & {
   /**
    * If that was asked for: this same answer, with the validator's signature.
    *
-   * The rest is only for a tree in doubt whose root this ledger has expelled.
-   *
    * @generated from field: calltree.v1.FateStatement statement = 21;
    */
   statement?: FateStatement | undefined;
+
+  /**
+   * If that was asked for: an encoded Voucher, if the ledger has one.
+   *
+   * The rest is only for a tree in doubt whose root this ledger has expelled.
+   *
+   * @generated from field: bytes voucher = 24;
+   */
+  voucher: Uint8Array;
 
   /**
    * The tree has finished here, so its root may have committed it.
@@ -220,6 +243,20 @@ export type FateResponse = Message<"calltree.v1.FateResponse"> & {
    * @generated from field: repeated string unsigning = 23;
    */
   unsigning: string[];
+
+  /**
+   * A commit that the root has not certified is a guess here, as it is from format 6 on.
+   *
+   * @generated from field: bool demands_certificate = 25;
+   */
+  demandsCertificate: boolean;
+
+  /**
+   * The proof that the request's voucher certifies, if that counts a vote of this ledger's.
+   *
+   * @generated from field: bytes vouched_proof = 26;
+   */
+  vouchedProof: Uint8Array;
 };
 
 /**
@@ -228,6 +265,53 @@ export type FateResponse = Message<"calltree.v1.FateResponse"> & {
  */
 export const FateResponseSchema: GenMessage<FateResponse> = /*@__PURE__*/
   messageDesc(file_calltree_v1_fate, 1);
+
+/**
+ * Voucher shows that a root has certified one commit, and shows nothing of any other tree. From format 6.
+ *
+ * @generated from message calltree.v1.Voucher
+ */
+export type Voucher = Message<"calltree.v1.Voucher"> & {
+  /**
+   * Proves the head of the root's stream to some participant.
+   *
+   * @generated from field: calltree.v1.Receipt head = 1;
+   */
+  head?: Receipt | undefined;
+
+  /**
+   * That stream's chain hash before a summary of commits, and the digests of the batches from after the summary up to the head.
+   *
+   * @generated from field: bytes chain = 2;
+   */
+  chain: Uint8Array;
+
+  /**
+   * @generated from field: repeated bytes later = 3;
+   */
+  later: Uint8Array[];
+
+  /**
+   * Places the commit in that summary. Its leaf is the serial, in eight bytes with the highest first, and then the commit's proof.
+   *
+   * @generated from field: calltree.v1.Proof commit = 4;
+   */
+  commit?: Proof | undefined;
+
+  /**
+   * In the place of all those: the root's own statement, on which the participant has settled the tree.
+   *
+   * @generated from field: calltree.v1.FateStatement statement = 5;
+   */
+  statement?: FateStatement | undefined;
+};
+
+/**
+ * Describes the message calltree.v1.Voucher.
+ * Use `create(VoucherSchema)` to create a new message.
+ */
+export const VoucherSchema: GenMessage<Voucher> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_fate, 2);
 
 /**
  * FateStatement is an answer in a form that another ledger can check. It is certified once a quorum has signed it.
@@ -272,7 +356,7 @@ export type FateStatement = Message<"calltree.v1.FateStatement"> & {
  * Use `create(FateStatementSchema)` to create a new message.
  */
 export const FateStatementSchema: GenMessage<FateStatement> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_fate, 2);
+  messageDesc(file_calltree_v1_fate, 3);
 
 /**
  * FateSignature covers the consortium, the ledger, the question's root, clue and lease, the answer and the height.
@@ -305,7 +389,7 @@ export type FateSignature = Message<"calltree.v1.FateSignature"> & {
  * Use `create(FateSignatureSchema)` to create a new message.
  */
 export const FateSignatureSchema: GenMessage<FateSignature> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_fate, 3);
+  messageDesc(file_calltree_v1_fate, 4);
 
 /**
  * @generated from enum calltree.v1.Fate
