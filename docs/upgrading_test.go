@@ -2,8 +2,11 @@ package docs
 
 import (
 	"os"
+	"regexp"
 	"strings"
 	"testing"
+
+	"harbourline.example/calltree/internal/protocol/reason"
 )
 
 // founding starts a ledger of format 5 on the release before. Each party has a binary of its own, which the runbook replaces.
@@ -27,7 +30,8 @@ func TestUpgrading(t *testing.T) {
 	for _, block := range append(founding, shellBlocks(t, "upgrading.md")...) {
 		runbook.add(block)
 	}
-	output := runbook.run()
+	// Validators rightly warn if this machine's disk is filling.
+	output := regexp.MustCompile(".*"+regexp.QuoteMeta(reason.DiskFilling)+"\n").ReplaceAllString(runbook.run(), "")
 	want := []string{"every validator is ready for format 6", "has enacted proposal 0"}
 	if os.Getenv("EARLIER") != "" {
 		want = append(want, "format 6 waits for inst06-cash, inst07-cash")

@@ -102,3 +102,24 @@ A model that wrote none of them compared dc187bcc, ad3063ef, 64686142 and 4e03ee
 | `TestLedgersThatDisagreeAboutEachOtherAreNamed` | as strict, and now stricter | It is new since e06120f6, and its mend demands one more warning. It caught four of six planted bugs. It now also has a cut that is not accepted, and a ledger that is expelled while it gets level |
 | `scan-stops-at-hundred.sh`, against its finder's | stricter | The caps and the 200 loans are the same. The contract must now deploy, and at least 90 loans must commit |
 | `put-rejects-sound-record.sh`, against its finder's | as strict about the time, and **asks less** of the finder's type | That type loses a field. Its finder allowed a refusal at start-up, and this allows a rejection of both calls, for any reason. It adds a type that loses nothing, which must be stored at both times |
+
+## Against 397c831
+
+A model that wrote none of these read them at 2ec11019. It saw each planted bug fail the check as it is now.
+
+| change | verdict | what was done | planted bug |
+| --- | --- | --- | --- |
+| The simulator switches a ledger of format 4 that refuses turns | **was too wide, and still asks less** | It excused any tree on a ledger that had begun in format 4, even long after its switch. Some ledger must now have taken it to be in format 4 during the attempt, and two segments must change one balance. The switch stands for [a known issue](bugs/many-turns-outlast-deadline.md) | all competing branches get that refusal |
+| An outdated `bad_statement` is excused | as strict | Only for a statement of an epoch that the ledger has seen end. The settlement is then proposed again, and the holds must go | every fresh statement is refused, which is now a mutant |
+| `sim/cuts` has the usual deadline after the storm | as strict | The short one only makes leases lapse, and 397c831 had no such search. 60 seeds of each world with settlements also pass with the short one throughout | none |
+| A skipped block beside a switch is excused | **was weaker** | It excused a leader that did not wait for its own switch. The switch must now be another leader's, be overdue, or follow an empty or skipped block | the leader proposes behind its switch |
+| `checkEscrow` leaves out a tree that is to run again | **was slightly weaker** | It took the root's word. The simulator's own rule must now allow another run, and the first tree must be gone from the root | escrow counts net changes. None was planted in the excuse itself |
+| `TestAProposalBesideASwitchIsOrdered` | **showed nothing** | It now also has worlds in which a proposal follows each switch at once, with three seeds that show the bug | the whole fix is taken out |
+| The flipped cases of `rivals_test.go` | **asked too little** | `TestAScanBesideItsOwnCallSeesWhatWasThereWhenItBegan` demands what the scan saw, and the state afterwards | the scan sees the deletion if that came first |
+| `anticipateOneMore` always proves its block | **lost a case** | `TestThreeSurvivorsKeepNoSignedBlockThatLacksAQuorum` has a block with one vote too few | the votes are not checked |
+| `shelved` leaves out hidden files | as strict | They are writes that have not ended, which no reader sees | none |
+| `TestTheBackupOfARivalCutIsNeitherCountedNorTouched` | stricter, but for one point | It has two more rivals, and a laggard must now wait. It makes each failure 10 s old, so it does not demand that a sure rival is reported at once | none |
+| `TestALedgerWhoseMachinesArePutBackWholeStaysStopped` | as strict | Images take the place of `validator restore`, and each backup has its own file. The demands are the same | none |
+| `put-rejects-sound-record.sh` | **was weaker** | A rejection of the finder's type must now name the field that it would lose | another field is named |
+| `unlisted-period-leaves-holds-for-good.sh` | **asks less** | Its finder's demand is back as `holds-wait-for-format-5-peer.sh`, which is expected to fail. The `sleep 1` avoids the case of `old-peer-refuses-cut.sh`, and if it is too short the script gives up | the known issue itself |
+| `late-deposit-is-ignored.sh` waits for its ledger to start | as strict | The probe only drafts a proposal, and b is still down when it is expelled | none |

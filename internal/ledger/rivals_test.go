@@ -216,20 +216,30 @@ func TestBranchesClashOnlyIfOneWritesWhatTheOtherTouches(t *testing.T) {
 		"start a [ update k1 ] start a [ update k1 ]":                  "committed",
 		"start a [ update k1 ] start a [ put k1 x ]":                   clash,
 		"start a [ put k1 x ] start a [ update k1 ]":                   clash,
-		// The scan goes on before the deletion, or after it.
-		"scan k start a [ delete k1 ] resume k k1":             "committed",
-		"scan k start a [ delete k1 ] call b [ ] resume k k1":  "committed",
-		"scan k start a [ delete k2 ] resume k k1":             "committed",
-		"scan k start a [ delete k2 ] call b [ ] resume k k1":  "committed",
-		"scan k start a [ delete k2 ] scan k":                  clash,
-		"start a [ delete k1 ] scan k start b [ ] resume k k2": clash,
-		"start b [ call a [ delete k1 ] ] scan k resume k k2":  clash,
+		"scan k start a [ delete k2 ] scan k":                          clash,
+		"start a [ delete k1 ] scan k start b [ ] resume k k2":         clash,
+		"start b [ call a [ delete k1 ] ] scan k resume k k2":          clash,
 	} {
 		w := newWorld(t, "a k1 {}\na k2 {}", nil)
 		w.restarts = true
 		w.submit(w.fresh("t", "a", script))
 		if w.wantEnding("t", want); t.Failed() {
 			t.Fatal(script)
+		}
+	}
+}
+
+// The scan goes on before the deletion, or after it.
+func TestAScanBesideItsOwnCallSeesWhatWasThereWhenItBegan(t *testing.T) {
+	for deleted, kept := range map[string]string{"k1": "k2", "k2": "k1"} {
+		for _, delay := range []string{"", "start b [ ] join 1"} {
+			w := newWorld(t, "a k1 {}\na k2 {}", nil)
+			w.restarts = true
+			w.submit(w.fresh("t", "a", fmt.Sprintf("scan k start a [ delete %s ] %s resume k k1", deleted, delay)))
+			w.wantEnding("t", "#1 committed {k1={},k2={},1}")
+			w.submit(w.fresh("after", "a", "scan k"))
+			w.wantEnding("after", "committed {"+kept+"={}}")
+			w.wantIdle()
 		}
 	}
 }

@@ -109,8 +109,8 @@ func TestABackupThatMayLackBlocksStartsOnlyByACut(t *testing.T) {
 }
 
 // anticipateOneMore has one of some stopped validators sign a block that none knows to be final, and returns its height.
-// It returns zero for the engine that never does so.
-func (c *cluster) anticipateOneMore(validators []*seated) (height uint64) {
+// Its log shows the votes of so many seats for that block. It returns zero for the engine that never does so.
+func (c *cluster) anticipateOneMore(validators []*seated, votes int) (height uint64) {
 	if validators[0].Ledger.Engine != "simplex" {
 		return 0
 	}
@@ -127,10 +127,10 @@ func (c *cluster) anticipateOneMore(validators []*seated) (height uint64) {
 	numbers, err := binary.Append(nil, binary.BigEndian, []uint64{limits.OrderVersion, 0, block.Slot, block.Height})
 	c.must(err)
 	hash := identity.Hash("simplex block", numbers, block.Parent, nil)
-	proof := &simplexpb.Certificate{Signers: 1<<seven.Quorum - 1, Statement: &simplexpb.Statement{
+	proof := &simplexpb.Certificate{Signers: 1<<votes - 1, Statement: &simplexpb.Statement{
 		Kind: simplexpb.Kind_KIND_NOTARIZE, Slot: block.Slot, Height: block.Height, Hash: hash[:],
 	}}
-	for _, v := range c.seats[:seven.Quorum] {
+	for _, v := range c.seats[:votes] {
 		vote, err := identity.Sign(v.Keys.Node, replica.Digest(v.Genesis.ID, "main", proof.Statement))
 		c.must(err)
 		proof.Signatures = append(proof.Signatures, vote.Signature...)
@@ -150,8 +150,8 @@ func (c *cluster) changeLog(v *seated, change func(*blocklog.Log)) {
 	c.must(log.Close())
 }
 
-func TestThreeSurvivorsKeepABlockThatWasSignedBeforeItWasFinal(t *testing.T) {
-	t.Parallel()
+// threeSurvive returns the quorum that ran a ledger, of which only the first three still have their folders.
+func threeSurvive(t *testing.T) (*cluster, []*seated) {
 	c := newCluster(t, "simplex")
 	up := c.seats[:seven.Quorum]
 	c.start(up...)
@@ -160,7 +160,23 @@ func TestThreeSurvivorsKeepABlockThatWasSignedBeforeItWasFinal(t *testing.T) {
 	c.stopTogether(up...)
 	c.loseFarewells(up...)
 	c.empty(c.seats[3:]...)
-	signed := c.anticipateOneMore(up[:3])
+	return c, up
+}
+
+func TestThreeSurvivorsKeepNoSignedBlockThatLacksAQuorum(t *testing.T) {
+	t.Parallel()
+	c, up := threeSurvive(t)
+	signed := c.anticipateOneMore(up[:3], seven.Quorum-1)
+	request := validator.Recovery{Files: c.handIn(up[:3]...), Cut: c.byCut(), DryRun: true, Scratch: t.TempDir()}
+	if kept := c.wantFate(validator.Awaiting, request, up[4]).Height; kept != signed-1 {
+		t.Errorf("the cut keeps block %d, and not %d", kept, signed-1)
+	}
+}
+
+func TestThreeSurvivorsKeepABlockThatWasSignedBeforeItWasFinal(t *testing.T) {
+	t.Parallel()
+	c, up := threeSurvive(t)
+	signed := c.anticipateOneMore(up[:3], seven.Quorum)
 	request := validator.Recovery{Files: c.handIn(up[:3]...), Cut: c.byCut()}
 	for absent := range 3 {
 		two := validator.Recovery{Files: slices.Delete(slices.Clone(request.Files), absent, absent+1), Cut: c.byCut()}
@@ -189,7 +205,7 @@ func TestFourSurvivorsSeatThreeNewcomersAndLoseNothing(t *testing.T) {
 		for _, v := range survivors {
 			c.must(os.RemoveAll(strings.TrimSuffix(v.MarkFile, ".mark") + ".farewell"))
 		}
-		signed := c.anticipateOneMore(survivors)
+		signed := c.anticipateOneMore(survivors, seven.Quorum)
 		terms := &validator.CutRequest{File: filepath.Join(c.t.TempDir(), "main.cut"), Seats: map[int]*wire.Validator{}}
 		for seat := 4; seat < 7; seat++ {
 			newcomer := c.newValidator(fmt.Sprint("newcomer", seat))

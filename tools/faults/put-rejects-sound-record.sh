@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A record embeds a time, and rounds it as it writes itself. It was stored at 12:00:00.5, and rejected for good at 12:00:00.
 # With its precision tagged as not stored, it must be taken at both times. Untagged, it would lose that field, and may be refused,
-# but then at both. CONTROL=1: no time is a whole second.
+# but then at both, and for that reason. CONTROL=1: no time is a whole second.
 source "$(dirname "$0")/gonode.inc"
 node <<'END'
 package main
@@ -40,7 +40,9 @@ END
 verdicts() {
   for fraction in .5 "${CONTROL:+.25}"; do
     "$calltree" call "bank/desk.$1" "{\"At\":\"2030-01-01T12:00:00${fraction}Z\"}" --as x >out 2>&1
-    printf %d $?
+    code=$?
+    ((code != 3)) || grep -q 'would lose its field Step' out || code='(another rejection)'
+    printf %s "$code"
   done
 }
 codes=$(verdicts tagged)/$(verdicts untagged)

@@ -2,7 +2,7 @@
 # One root is cut, past the records of a bank that is still in format 5. A healthy ledger in format 6 holds a deal that nobody has
 # applied, and in which the bank had no part. Only the bank can say so, and only in format 6. So `health` must advise its switch, and
 # that must release the lock. CONTROL=1 switches the bank first, and LATER=1 begins the deal well after the last record that is
-# gone. The lock must then go with no further step.
+# gone. The lock must then go with no further step. STAYS=1 demands that of a bank that stays in format 5.
 CALLTREE=${1:+$(realpath "$1")}
 source "$(dirname "$0")/cuts.inc"
 
@@ -49,7 +49,7 @@ says health
 grep 'may be split without\|propose reconciled' out || give_up "no period is named: $(cat out)"
 [ -n "${NO_SWITCH:-}" ] || enact reconciled shop bank
 
-if [ -z "${CONTROL:-}${LATER:-}${NO_SWITCH:-}" ]; then
+if [ -z "${CONTROL:-}${LATER:-}${NO_SWITCH:-}${STAYS:-}" ]; then
   until=$((SECONDS + 40))
   until says health; grep -q 'since bank may have committed.*propose format' out; do
     ((SECONDS < until)) || fault "health names no way out: $(tail -n 2 out)"

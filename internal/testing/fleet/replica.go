@@ -302,7 +302,8 @@ func (p proposer) Propose(height uint64) []byte {
 			r.vouchFalsely(payload)
 		}
 	} else {
-		r.group.honest[sha256.Sum256(payload)] = true
+		hash := sha256.Sum256(payload)
+		r.group.honest[hash], r.origins[hash] = true, origin{r, r.Now(), r.driver.View().Height}
 	}
 	r.tip().proposed = max(r.tip().proposed, len(payload))
 	return payload

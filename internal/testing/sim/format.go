@@ -33,7 +33,6 @@ func (w *world) lastFormat() uint32 { return cmp.Or(w.newer, limits.Format) }
 
 func (w *world) scheduleSwitches() {
 	for _, n := range w.ledgers {
-		n.beganInFormat4 = !rule.BranchesTakeTurns.In(n.View().Format)
 		if n.Format = w.lastFormat(); n.isOld() && n.healthy() && w.chance(85) {
 			w.after(w.Int64N(pick(w, w.loadMs, w.loadMs, w.loadMs+w.longestMs)), n.switchFormat)
 		}
@@ -45,7 +44,9 @@ func (n *node) isOld() bool { return n.View().Format < n.world.lastFormat() }
 func (n *node) switchFormat() {
 	if n.isOld() && !n.switching {
 		n.switching = true
-		n.decree(testbed.SwitchTo(n.world.lastFormat()))
+		if n.decree(testbed.SwitchTo(n.world.lastFormat())); n.world.hasty {
+			n.decree(&wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: "stranger"}})
+		}
 	}
 }
 
@@ -61,13 +62,25 @@ func (w *world) switchForTurns(a *attempt) {
 	w.tally["refusals until a switch"]++
 	excused := a.exposed
 	for _, path := range slices.Sorted(maps.Keys(a.segments)) {
-		if n := a.segments[path].node; n.beganInFormat4 {
-			excused = true
+		if n := a.segments[path].node; n.seemedOldMs >= a.begunMs {
+			excused = excused || a.sharesABalance()
 			n.switchFormat()
 		}
 	}
 	if !excused {
-		w.violate(Answered, "%v was refused because of a ledger of format 4, and has passed through none", a)
+		w.violate(Answered, "%v was refused because of a ledger of format 4, and has passed through none or shares no balance", a)
+	}
+}
+
+func (n *node) noteWhoSeemedOld() {
+	for _, other := range n.world.nodes {
+		format := n.before.Format
+		if other != n {
+			format = n.before.Peers[other.Name].Format
+		}
+		if !rule.BranchesTakeTurns.In(format) {
+			other.seemedOldMs = n.world.nowMs
+		}
 	}
 }
 
@@ -76,6 +89,7 @@ func (n *node) checkFormats(result *ledger.Result) {
 	if !w.mixed {
 		return
 	}
+	n.noteWhoSeemedOld()
 	if n.before.Format < w.lastFormat() && !n.isOld() {
 		if w.tally["switches"]++; len(result.View.Undecided) > 0 {
 			w.tally["switches with trees in flight"]++

@@ -50,6 +50,15 @@ func TestAProposalBesideASwitchIsOrdered(t *testing.T) {
 			t.Error(err)
 		}
 	}
+	hasty := func(seed uint64) (Tally, error) {
+		return run(seed, &world{keys: fleet.Cheap(), story: story(), mixed: true, newer: 5, hasty: true})
+	}
+	for _, seed := range []uint64{141, 441, 999} { // In these, the proposal reaches a validator that has yet to switch.
+		if _, err := hasty(seed); err != nil {
+			t.Error(err)
+		}
+	}
+	runSeeds(t, (*wholeCount+1)/2, 1000, hasty, switchCases)
 }
 
 func TestASettlementThatAHandoverOvertakesIsProposedAgain(t *testing.T) {

@@ -128,9 +128,13 @@ func (n *node) checkEscrow(key string) {
 
 // superseded reports whether the root has aborted a tree to run it again, and the new one has yet to begin.
 func (a *attempt) superseded() bool {
-	return slices.ContainsFunc(a.root.saved().Presences, func(p *ledgerpb.Presence) bool {
-		return p.GetAttempt().GetDue() && p.Tree.Id == a.id && p.Tree.StartedMs > a.startedMs
+	if a.mayRunAgain() != a {
+		return false
+	}
+	trees := slices.DeleteFunc(a.root.saved().Presences, func(p *ledgerpb.Presence) bool {
+		return p.Attempt == nil || p.Tree.Id != a.id
 	})
+	return len(trees) == 1 && trees[0].Attempt.Due && trees[0].Tree.StartedMs > a.startedMs
 }
 
 func (n *node) leastAmount(key string, aborted func(*attempt) bool) int64 {

@@ -38,6 +38,7 @@ var uncommonMutants = []mutant{
 	{"a call may claim any place in its tree", Trust, "segment.go", "misplaced != nil", "misplaced != nil && false"},
 	{"an age is lent at once", Seniority, "loans.go", "< limits.LendAfterMs", "< 0*limits.LendAfterMs"},
 	{"a waiter lends an age that it does not have", Seniority, "loans.go", "Owner.Priority - 1", "Owner.Priority - 100_000"},
+	{"a fresh statement is refused", Answered, "evidence.go", "|| !h.takeStatement(statement)", "|| h.takeStatement(statement)"},
 	{"a commit that its root has proved is refused", Answered, "evidence.go", "h.tree, proof) > 0", "h.tree, proof) > 1"},
 }
 

@@ -81,7 +81,8 @@ type node struct {
 	// statedIn has the epoch of each ledger's statement in that settlement.
 	statedIn map[string]uint64
 
-	beganInFormat4 bool
+	// seemedOldMs is the real time of the last block, on any ledger, that took this one to be in format 4.
+	seemedOldMs int64
 }
 
 type logged struct {

@@ -61,6 +61,8 @@ type world struct {
 	mixed bool
 	// older and newer are those two, if they are not format 4 and the newest. A world that is not mixed has only the newer.
 	older, newer uint32
+	// hasty has another proposal follow each switch at once.
+	hasty bool
 	// rotating asks for liars and rotations, and no other fault.
 	rotating bool
 	// sized asks for ledgers of any size.
