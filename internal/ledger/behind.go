@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/rule"
@@ -35,10 +36,24 @@ func (l *Ledger) lagIsStale(p *peer) bool {
 	return l.has(rule.LagsMeasured) && p.LagMs > longestWaitMs && !p.Expelled && l.clock.ActiveMs-p.HeardMs >= limits.StallMs
 }
 
+// noteLagOfVoter matters if a third ledger has called the voter, which then acknowledges nothing. It voted after the tree began.
+func (l *Ledger) noteLagOfVoter(from *peer, vote *ledgerpb.Vote, theirs *wire.Header) {
+	if theirs.TimeMs >= l.clock.Horizon || !l.has(rule.VotesShowLags) {
+		return
+	}
+	if p := l.rooted.bySerial.Get(vote.Serial); p != nil {
+		from.LagMs = max(from.LagMs, p.Tree.StartedMs-max(theirs.TimeMs, 0))
+	}
+}
+
 // leftBehind is why a tree is refused that needs such a peer. The probe will show whether its clocks have been put right.
 func (l *Ledger) leftBehind(p *peer) *wire.Fault {
 	p.ProbeAgain(l.clock.ActiveMs)
-	fault := l.fault(contract.Deadline, reason.ClocksDiffer, l.name, p.Peer())
+	return l.clocksDiffer(l.name, p.Peer())
+}
+
+func (l *Ledger) clocksDiffer(ahead, behind string) *wire.Fault {
+	fault := l.fault(contract.Deadline, reason.ClocksDiffer, ahead, behind)
 	fault.RetryAfterMs = limits.RetryAfterMs
 	return fault
 }

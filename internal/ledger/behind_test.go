@@ -141,6 +141,60 @@ func TestACallThatIsSentBeforeALagIsKnownLeavesNothingWaiting(t *testing.T) {
 	w.submit(w.fresh("second", "a", "call b [ ]"))
 	w.cut["b>a"] = false
 	w.pass(3000)
+	w.wantNothingWaiting()
+	w.wantLeftBehind("first")
+	w.wantLeftBehind("second")
+}
+
+// Each tree reads what the lapse let through, and takes that to b in one kind of message. Nothing has shown b's lag.
+func TestNothingBuildsOnABatchThatIsTakenWithoutItsStamp(t *testing.T) {
+	for kind, tree := range map[string]struct{ root, script string }{
+		"call":      {"a", "get x call b [ put y new ]"},
+		"result":    {"b", "put y new call a [ get x ]"},
+		"by d":      {"b", "put y new call d [ call a [ get x ] ]"},
+		"for d":     {"d", "call b [ put y new call a [ get x ] ]"},
+		"rejection": {"b", "put y new call a [ get x add missing 1 ]"},
+	} {
+		t.Run(kind, func(t *testing.T) {
+			w := nearALapse(t, 20_000, false)
+			w.pass(1200)
+			w.submit(w.fresh("overwrite", "a", "put x new"))
+			call := w.fresh("t", tree.root, tree.script)
+			call.DeadlineMs = 60_000
+			w.submit(call)
+			w.settle()
+			w.wantLeftBehind("t")
+			if w.wantNothingWaiting(); w.ledger("b").View().HorizonMs != 0 {
+				t.Error("b has believed the stamp")
+			}
+		})
+	}
+}
+
+func TestAVoteByWayOfAThirdLedgerShowsALag(t *testing.T) {
+	w := nearALapse(t, 20_000, false)
+	w.cut["b>a"], w.cut["a>b"] = true, true
+	w.submit(w.fresh("deal", "a", "call d [ call b [ put k new ] ]"))
+	w.pass(1200)
+	w.cut["b>a"], w.cut["a>b"] = false, false
+	w.deliver(w.ledger("b"), w.ledger("a"))
+	w.pass(1000)
+	w.wantLeftBehind("deal")
+	w.wantNothingWaiting()
+}
+
+// The clocks of b go back after its vote, and the commit may rest on the lapse.
+func TestACommitThatIsSentBeforeALagIsKnownLeavesNothingWaiting(t *testing.T) {
+	w := beforeALapse(t, 0)
+	w.cut["b>a"] = true
+	w.submit(w.fresh("deal", "a", "call b [ put k new ]"))
+	w.pass(1200)
+	w.deliver(w.ledger("b"), w.ledger("a"))
+	w.wantCommitted("deal")
+	w.skew["b"], w.cut["a>b"] = -20_000, true
+	w.setBack("b")
+	w.cut["b>a"], w.cut["a>b"] = false, false
+	w.pass(3000)
 	var verdict error
 	if until := w.ledger("b").View().Peers["a"].WaitsUntilMs; until != 0 {
 		verdict = fmt.Errorf("a's batch waits for %d ms more", until-w.nowMs-w.skew["b"])

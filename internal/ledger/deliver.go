@@ -29,7 +29,8 @@ func (l *Ledger) deliver(block *Block) {
 			return l.roomFor(from, batch)
 		}
 		before, chain := from.Received, from.ReceivedChain
-		decoded := from.Consume(parcel, l.latestStamp(), fits, func(batch *stream.Inbound) { l.receive(from, parcel, batch) })
+		waits := func(batch *stream.Inbound) bool { return l.waitsForStamp(from, batch) }
+		decoded := from.Consume(parcel, waits, fits, func(batch *stream.Inbound) { l.receive(from, parcel, batch) })
 		if from.trees.fences > 0 {
 			decoded += l.readBehindFence(from, parcel)
 		}

@@ -17,7 +17,8 @@ import (
 func (l *Ledger) receive(from *peer, parcel stream.Certified, batch *stream.Inbound) {
 	// An expelled ledger's stamp matters only if something here is about to depend on it. It could delay others' batches.
 	inDoubt := func(serial uint64) bool { return from.trees.bySerial.Get(serial) != nil }
-	if !from.Expelled || !l.has(rule.ExpelledStampsIgnored) || slices.ContainsFunc(batch.Commits, inDoubt) {
+	declined := l.declines(from, batch)
+	if !declined && (!from.Expelled || !l.has(rule.ExpelledStampsIgnored) || slices.ContainsFunc(batch.Commits, inDoubt)) {
 		l.clock.Horizon = max(l.clock.Horizon, batch.Stamp)
 	}
 	acknowledged := from.Acknowledge(batch.Acknowledged, l.clock.ActiveMs)
@@ -32,8 +33,24 @@ func (l *Ledger) receive(from *peer, parcel stream.Certified, batch *stream.Inbo
 	for _, serial := range batch.Notices {
 		l.onNotice(from, serial)
 	}
+	if declined {
+		l.declineWork(from, batch)
+	} else {
+		l.takeWork(from, parcel, batch)
+	}
+	for _, serial := range batch.Aborts {
+		l.onAbort(from, serial)
+	}
+	from.saidWithheld = from.saidWithheld || batch.Withheld
+	if acknowledged && from.Restart == nil {
+		l.onAcknowledged(from, batch.Dropped)
+	}
+	l.settle()
+}
+
+func (l *Ledger) takeWork(from *peer, parcel stream.Certified, batch *stream.Inbound) {
 	for call := range batch.EachCall() {
-		l.onCall(from, call)
+		l.onCall(from, call, nil)
 		l.settle()
 	}
 	for _, loan := range batch.Loans {
@@ -49,24 +66,17 @@ func (l *Ledger) receive(from *peer, parcel stream.Certified, batch *stream.Inbo
 		}
 	}
 	for _, vote := range warmed(l, batch.Votes, func(v *ledgerpb.Vote) (*forest, uint64) { return l.rooted, v.Serial }) {
+		l.noteLagOfVoter(from, vote, parcel.Header())
 		l.onVote(from, vote)
 	}
 	for _, failure := range batch.Failures {
 		l.onFailure(from, failure)
 	}
-	for _, serial := range batch.Aborts {
-		l.onAbort(from, serial)
-	}
-	from.saidWithheld = from.saidWithheld || batch.Withheld
-	if acknowledged && from.Restart == nil {
-		l.onAcknowledged(from, batch.Dropped)
-	}
-	l.settle()
 }
 
 // onCall starts a segment, or refuses the call. A refusal leaves nothing behind, and goes back to the sender, which passes
-// it on. A faulty ledger therefore cannot use this one to flood a third.
-func (l *Ledger) onCall(from *peer, call *ledgerpb.Call) {
+// it on. A faulty ledger therefore cannot use this one to flood a third. The fault, if any, is one that is known already.
+func (l *Ledger) onCall(from *peer, call *ledgerpb.Call, fault *wire.Fault) {
 	limitFormat(call, l.format())
 	t := call.Tree
 	if root := l.streams[t.Root]; root != nil {
@@ -76,7 +86,9 @@ func (l *Ledger) onCall(from *peer, call *ledgerpb.Call) {
 	if p == nil && t.Root == l.name || p != nil && p.Failed {
 		return
 	}
-	fault := l.checkCall(from, p, t)
+	if fault == nil {
+		fault = l.checkCall(from, p, t)
+	}
 	if fault == nil {
 		fault = l.takeCall(from, p, call)
 	}

@@ -20,8 +20,16 @@ The state has one more number for each peer, and one for each batch that is unac
 **Late votes.** A root forgets a decided tree, so it had to stamp the abort for a vote that came after the deadline: that tree might have been rejected. From format 6 it keeps the serials of the last 1,024 trees
 that it refused after they had called another ledger, and spares those aborts the stamp. That costs up to 8 KiB in a checkpoint. `TestALateVoteOfALedgerThatIsBehindLeavesNothingWaiting` fails without it.
 
-**What is left.** A ledger learns of a lag from the first acknowledgement after it began. A stamped batch that is sent before that still waits, with all behind it.
-`TestACallThatIsSentBeforeALagIsKnownLeavesNothingWaiting` shows that, and is expected to fail. To send nothing until a peer has proved its time would refuse the first deal with every idle peer after each lapse.
+**Before the lag is known.** A ledger learns of a lag from the first acknowledgement after it began, so a stamped batch that was sent before that still waited, with all behind it. Format 6 has two more rules.
+
+- The receiver consumes a batch that would wait for over 2 s, if it decides nothing there. It leaves out the stamp, and refuses the tree of every call, result, vote and failure in it. A ledger may always refuse, and nothing then builds on the lapse.
+  A faulty ledger gains nothing, since it could fail those trees anyway. The cost is that a tree with a long deadline is refused where it could have outwaited the lag.
+- A vote was made after its tree began, so it shows the lag of a ledger that a third has called, before the root decides.
+
+`TestACallThatIsSentBeforeALagIsKnownLeavesNothingWaiting`, `TestNothingBuildsOnABatchThatIsTakenWithoutItsStamp` and `TestAVoteByWayOfAThirdLedgerShowsALag` fail without them.
+
+**What is left.** A stamped batch with a decision still waits: a commit for a ledger whose clocks went back after its vote, or an abort that is sent before the lag is known, if its tree was rejected or it shares a block with stamped work.
+The first two rows below show why the receiver can take that commit neither with its stamp nor without. `TestACommitThatIsSentBeforeALagIsKnownLeavesNothingWaiting` is expected to fail.
 If two ledgers' clocks were ahead when a lease lapsed between them, their deals are refused until the true time has reached that lease's end.
 
 | other option | why not |

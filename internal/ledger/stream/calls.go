@@ -135,3 +135,8 @@ func (p *Parcel) EachCall(yield func(*ledgerpb.Call)) {
 		}
 	}
 }
+
+// HasWork reports whether the batch has a call, a result, a vote or a failure.
+func (in *Inbound) HasWork() bool {
+	return len(in.calls)+len(in.Results)+len(in.Votes)+len(in.Failures) > 0
+}

@@ -222,10 +222,10 @@ func Certify(checker certify.Checker, parcels []*Parcel, validators Directory) (
 // denseFactor is how many times its size a batch counts for if it is irregular, or too dense to decode on a carrier's word.
 const denseFactor = 16
 
-// Consume hands over the batches of a parcel that come next, up to the first whose stamp is later than latest or that does
+// Consume hands over the batches of a parcel that come next, up to the first that must wait for its stamp or that does
 // not fit in the block. It takes none if there is a gap, or if the batches are not the ones that the head certifies. It returns
 // the room that it has spent on decoding.
-func (s *Stream) Consume(certified Certified, latest int64, fits func(*Inbound) bool, receive func(*Inbound)) (decoded int) {
+func (s *Stream) Consume(certified Certified, waits, fits func(*Inbound) bool, receive func(*Inbound)) (decoded int) {
 	p := certified.parcel
 	links := p.Links(s.Received, s.ReceivedChain)
 	for i, link := range links {
@@ -234,7 +234,7 @@ func (s *Stream) Consume(certified Certified, latest int64, fits func(*Inbound) 
 		}
 		batch, cost := p.open(len(p.Batches) - len(links) + i)
 		decoded += cost
-		if batch.Stamp > latest {
+		if waits(batch) {
 			s.WaitsUntilMs = batch.Stamp
 			break
 		}

@@ -27,7 +27,7 @@ var commonMutants = []mutant{
 	{"a dry run can be committed", Trust, "presence.go", "if t.DryRun {\n\t\tcounted = 0", "if false {\n\t\tcounted = 0"},
 	{"a signer is only a name", Trust, "receive.go", "!l.acceptsSigner(", "false && !l.acceptsSigner("},
 	{"a younger tree can wound", Seniority, "sweep.go", "blocker.Compare(waiter.Owner.Age) > 0 && ", ""},
-	{"any stamp is believed", Lease, "stream/inbound.go", "batch.Stamp > latest", "false"},
+	{"any stamp is believed", Lease, "clock.go", "l.clock.TimeMs+limits.StampSlackMs", "1<<63 - 1"},
 	{"time is never set back", Unforgeable, "clock.go", "l.seatsFarBehind() >= set.Quorum()", "false"},
 }
 
