@@ -7,7 +7,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/rule"
 )
 
-// A sender that has yet to learn of this ledger's lag (behind.go) may send a stamp that is far ahead of its time. To wait for that
+// A sender that has yet to learn of this ledger's lag (behind.go) may send a stamp far ahead of its time. To wait for that
 // would hold up the decisions that follow. But the stamp is needed only by what builds on the batch, and a ledger may always
 // refuse a tree. So such a batch is consumed without its stamp, and each call, result, vote and failure in it refuses its tree.
 // The acknowledgement then shows the lag.
