@@ -195,7 +195,9 @@ type FateResponse struct {
 	// If that was asked for: this same answer, with the validator's signature.
 	Statement *FateStatement `protobuf:"bytes,21,opt,name=statement,proto3" json:"statement,omitempty"`
 	// If that was asked for: an encoded Voucher, if the ledger has one.
-	Voucher []byte `protobuf:"bytes,24,opt,name=voucher,proto3" json:"voucher,omitempty"` // The rest is only for a tree in doubt whose root this ledger has expelled.
+	Voucher []byte `protobuf:"bytes,24,opt,name=voucher,proto3" json:"voucher,omitempty"`
+	// From format 6, for a fence or a guess: what a ledger that relies on it gives back after a cut of this one.
+	Token uint64 `protobuf:"fixed64,27,opt,name=token,proto3" json:"token,omitempty"` // The rest is only for a tree in doubt whose root this ledger has expelled.
 	// The tree has finished here, so its root may have committed it.
 	Voted bool `protobuf:"varint,2,opt,name=voted,proto3" json:"voted,omitempty"`
 	// It came here before format 3, so another ledger may have applied it and kept no record of that.
@@ -322,6 +324,13 @@ func (x *FateResponse) GetVoucher() []byte {
 		return x.Voucher
 	}
 	return nil
+}
+
+func (x *FateResponse) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
 }
 
 func (x *FateResponse) GetVoted() bool {
@@ -679,7 +688,7 @@ const file_calltree_v1_fate_proto_rawDesc = "" +
 	"\fcommit_proof\x18\x04 \x01(\fR\vcommitProof\x12\x16\n" +
 	"\x06signed\x18\x05 \x01(\bR\x06signed\x12#\n" +
 	"\rwants_voucher\x18\x06 \x01(\bR\fwantsVoucher\x12\x18\n" +
-	"\avoucher\x18\a \x01(\fR\avoucher\"\xad\x06\n" +
+	"\avoucher\x18\a \x01(\fR\avoucher\"\xc3\x06\n" +
 	"\fFateResponse\x12%\n" +
 	"\x04fate\x18\x01 \x01(\x0e2\x11.calltree.v1.FateR\x04fate\x12\x1b\n" +
 	"\tforgot_ms\x18\x06 \x01(\x03R\bforgotMs\x12\x14\n" +
@@ -690,6 +699,7 @@ const file_calltree_v1_fate_proto_rawDesc = "" +
 	"\aawaited\x18\x13 \x03(\tR\aawaited\x128\n" +
 	"\tstatement\x18\x15 \x01(\v2\x1a.calltree.v1.FateStatementR\tstatement\x12\x18\n" +
 	"\avoucher\x18\x18 \x01(\fR\avoucher\x12\x14\n" +
+	"\x05token\x18\x1b \x01(\x06R\x05token\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x1e\n" +
 	"\n" +
 	"unrecorded\x18\x03 \x01(\bR\n" +

@@ -175,7 +175,10 @@ func (l *Ledger) openIfLevel() {
 	l.adoptExpulsions()
 	l.noteUnheard()
 	l.changeCut().Closed = false
-	l.rooted.each(func(p *presence) { l.abort(p, l.retryLater(reason.CutOff), nil) })
+	l.rooted.each(func(p *presence) {
+		p.KeptByCut = true
+		l.abort(p, l.retryLater(reason.CutOff), nil)
+	})
 	for _, p := range l.peers {
 		p.Withheld = true // Its questions have gone unanswered, and this has it ask again.
 	}

@@ -45,16 +45,14 @@ func TestARootAppliesALostDecisionThatAPeerProves(t *testing.T) {
 	knownbug.Expect(t, w.check("a", true), "a has the write: false")
 }
 
-func TestAHolderFollowsAParticipantThatItHasExpelled(t *testing.T) {
+func TestALedgerThatOpensWithoutTheOnlyPeerToKnowOfItsFenceKeepsIt(t *testing.T) {
 	w := newCutWorld(t, nil)
-	kept := w.ledger("a").Checkpoint()
-	w.sell("c")
-	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "d")
-	w.enact("a", expulsion("c"))
-	w.enact("b", expulsion("c"))
+	file, _, _ := w.loseFence()
+	w.accept(file, "a", "d")
+	w.enact("c", expulsion("b"))
 	w.linger()
-	w.expect(map[string]bool{"c": true}, "k")
-	knownbug.Expect(t, w.check("b", true), "b has the write: false")
+	w.wantSaleDroppedBy("b")
+	knownbug.Expect(t, w.check("c", false), "c has the write: true")
 }
 
 func TestACutUndoesNoWithdrawal(t *testing.T) {
@@ -73,6 +71,20 @@ func TestACutUndoesNoRemovalThatReachedNoPeer(t *testing.T) {
 	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
 	w.submit(w.call("x", "a", "put k 1"))
 	knownbug.Expect(t, w.check("a", false), "a has the write: true")
+}
+
+// Ledger b is faulty as a whole, and a liar on c has read the secret of c's vote for it.
+func TestAFaultyPeerAndOneLiarCommitNothingAfterARootsCut(t *testing.T) {
+	w := newCutWorld(t, nil)
+	kept := w.ledger("a").Checkpoint()
+	w.submit(w.call("sale", "a", "call c [ put k 1 ] add none -1"))
+	w.hops("ac", "ca")
+	serial, proof := w.proofOfALiar("c")
+	lie := &ledgerpb.Record{Commits: []*ledgerpb.Commit{{Serial: serial, Proof: proof}}}
+	w.cutBesideLiar(kept, &ledgerpb.Levelling{Standing: &ledgerpb.Standing{}}, &ledgerpb.Levelling{Unfinished: lie})
+	w.linger()
+	w.wantSaleDroppedBy("a")
+	knownbug.Expect(t, w.check("c", false), "c has the write: true")
 }
 
 func TestAFaultyPeerBarsNoKey(t *testing.T) {

@@ -131,6 +131,9 @@ func (l *Ledger) decide(p *presence, outcome *wire.Outcome) {
 }
 
 func (l *Ledger) sendAborts(p *presence, status wire.Status) {
+	if !p.KeptByCut {
+		l.noteAborted(p)
+	}
 	for _, other := range p.peers {
 		l.stampAbort(other, p.Tree.Serial, status)
 		l.sendAbort(other, p.Tree.Serial)

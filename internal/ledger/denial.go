@@ -14,9 +14,12 @@ import (
 // tree, and may have registered, or let back, the only participant that was told.
 //
 // So a tree that has voted before its root's cut aborts only once every ledger that may have taken part has denied the commit.
-// The holder says who those are, since it has lost nothing: the founders and the tree's latecomers, but for those that its own
-// operators have expelled. The root says whether it has heard them all since its cut. Each has fenced the old validators by then,
-// and has sent the proof of every commit that some participant may still hold. Unlike records, those never expire.
+// The holder says who those are, since it has lost nothing: the founders and the tree's latecomers. The root says whether it has
+// heard them all since its cut. Each has fenced the old validators by then, and has sent the proof of every commit that some
+// participant may still hold. Unlike records, those never expire.
+//
+// Expelling a ledger does not stand for its denial, unless the root had done so before the lost blocks and the holder has too. If
+// it never answers, only a settlement ends the tree.
 //
 // Having the root choose whom to hear would be simpler, but it would choose from the state that it has gone back to.
 
@@ -44,9 +47,20 @@ func (v levelling) sayDoubt(p *presence) {
 	for _, founder := range v.l.config.Genesis.Ledgers {
 		ledgers = append(ledgers, founder.Validators.Ledger)
 	}
-	ledgers = slices.DeleteFunc(ledgers, func(name string) bool { return name == v.l.name || name == v.Peer() || v.l.disowns(name) })
-	doubt := &ledgerpb.Doubt{Tree: commitOf(p.Tree), StartedMs: p.Tree.StartedMs, Ledgers: ledgers, KeptByCut: p.KeptByCut}
+	ledgers = slices.DeleteFunc(ledgers, func(name string) bool { return name == v.l.name || name == v.Peer() })
+	doubt := p.doubt()
+	for _, name := range ledgers {
+		if v.l.disowns(name) {
+			doubt.Expelled = append(doubt.Expelled, name)
+		} else {
+			doubt.Ledgers = append(doubt.Ledgers, name)
+		}
+	}
 	v.say(&ledgerpb.Levelling{Doubt: doubt})
+}
+
+func (p *presence) doubt() *ledgerpb.Doubt {
+	return &ledgerpb.Doubt{Tree: commitOf(p.Tree), StartedMs: p.Tree.StartedMs, KeptByCut: p.KeptByCut}
 }
 
 // disowns reports whether this ledger's own operators have expelled another.
@@ -95,14 +109,16 @@ func (v levelling) answerDoubt(doubt *ledgerpb.Doubt) {
 	answer, shown := &ledgerpb.Followed{Serial: tree.Serial}, l.shownCommits(tree.Serial)
 	for _, commit := range shown {
 		answer.Proofs = append(answer.Proofs, commit.Proof)
-		if commit.Id == "" && !v.Expelled && l.lacks(tree) { // Its record has expired, so only the holder knows the id.
+		// If its record has expired, only the holder knows the id.
+		if commit.Id == "" && !v.Expelled && l.lacks(tree) && v.believesID(tree, commit.by) {
 			tree.Proof = commit.Proof
 			levelling{l, l.streams[commit.by]}.nameLostAtRoot(tree)
 		}
 	}
 	slices.SortFunc(answer.Proofs, slices.Compare)
 	answer.Proofs = slices.CompactFunc(answer.Proofs, slices.Equal)
-	answer.Unheard = slices.DeleteFunc(doubt.Ledgers, func(name string) bool {
+	expelled := slices.DeleteFunc(doubt.Expelled, func(name string) bool { return l.didWithout(name, doubt.StartedMs) })
+	answer.Unheard = slices.DeleteFunc(append(doubt.Ledgers, expelled...), func(name string) bool {
 		other := l.streams[name]
 		return other != nil && (other.isStranger() || levelling{l, other}.hasShownAll(doubt, shown))
 	})

@@ -89,11 +89,16 @@ func TestAHolderStaysInDoubtWhileItsRootHasNotHeardAParticipant(t *testing.T) {
 		w.accept(file, "b", "d")
 		w.enact("a", expulsion("c"))
 		w.linger()
+		w.wantDoubt("c")
+		w.enact("b", expulsion("c"))
+		w.linger()
 		if w.wantDoubt("c"); returns {
 			w.accept(file, "c")
 			w.letIn("a", "c")
 		} else {
-			w.enact("b", expulsion("c"))
+			serial := w.ledger("b").Holds("", "a")[0].Serial
+			w.expelRootEverywhere()
+			w.wantAnswer("b", guessOn(serial, w.statements("b", serial, "a d")...), "")
 		}
 		w.linger()
 		w.expect(map[string]bool{"b": returns}, "k")

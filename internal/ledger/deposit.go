@@ -99,7 +99,7 @@ func (v levelling) keepDeposit(deposit *ledgerpb.Deposit) {
 	}
 }
 
-// regainDeposit acts on the tokens at once. It adds the rest to the peer's own word, if that is from a lost block.
+// regainDeposit adds a deposit to the peer's own word, if that is from a lost block.
 func (v levelling) regainDeposit(theirs *ledgerpb.Standing) {
 	l, deposit := v.l, theirs.Deposit
 	if deposit == nil || len(deposit.RetiredKeys) > limits.RetiredKeys {
@@ -115,9 +115,20 @@ func (v levelling) regainDeposit(theirs *ledgerpb.Standing) {
 		theirs.RetiredKeys = append(theirs.RetiredKeys, deposit.RetiredKeys...)
 		theirs.Expelled = append(deposit.Expelled, theirs.Expelled...)
 	}
-	slices.Sort(deposit.Tokens)
+}
+
+// keepToken follows a guess that relies on the peer's fence or guess. A statement can show those before any deposit has arrived.
+func (f *fates) keepToken(token uint64) {
+	if token != 0 && !slices.Contains(f.Tokens, token) {
+		f.Tokens = append(f.Tokens[max(len(f.Tokens)+1-limits.DepositedTrees, 0):], token)
+	}
+}
+
+// regainTokens makes the fences and guesses again that the cut has lost.
+func (l *Ledger) regainTokens(tokens []uint64) {
+	slices.Sort(tokens)
 	has := func(token uint64) bool {
-		_, found := slices.BinarySearch(deposit.Tokens, token)
+		_, found := slices.BinarySearch(tokens, token)
 		return found && token != 0
 	}
 	for _, root := range l.peers {

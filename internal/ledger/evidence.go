@@ -34,6 +34,8 @@ type shownBlock struct {
 	peer        *peer
 	handovers   []*wire.Certificate
 	certificate *wire.Certificate
+	// token is that of a fence or a guess which the peer has stated, or 0.
+	token uint64
 }
 
 func (l *Ledger) newHearing(p *presence) *hearing {
@@ -58,7 +60,9 @@ func (l *Ledger) settleOnEvidence(p *presence, s *wire.Settlement) *wire.Fault {
 		return l.faultOf(contract.Invalid, refusal.Cause, refusal.Details)
 	}
 	for _, block := range h.shown {
-		h.keep(block)
+		if h.keep(block); !s.Commit && l.has(rule.DepositsKept) {
+			block.peer.fates.keepToken(block.token)
+		}
 	}
 	if !s.Commit {
 		h.Proof, h.voucher = nil, nil
@@ -126,7 +130,7 @@ func (h *hearing) takeStatement(statement *wire.FateStatement) bool {
 			return false
 		}
 		h.Kept = append(h.Kept, statement.Ledger)
-		h.shown = append(h.shown, shownBlock{from, statement.Handovers, statement.Certificate})
+		h.shown = append(h.shown, shownBlock{from, statement.Handovers, statement.Certificate, word.Token})
 	}
 	if proof := h.Hear(statement.Ledger, word); statement.Ledger != t.Root {
 		h.consider(proof)
@@ -169,7 +173,7 @@ func (h *hearing) takeRootsLeaf(receipt *wire.Receipt) bool {
 	if _, err := certify.Open(config.Verifier, config.Consortium, set, receipt.Certificate); err != nil {
 		return false
 	}
-	h.RootCommitted, h.shown = true, append(h.shown, shownBlock{root, receipt.Handovers, receipt.Certificate})
+	h.RootCommitted, h.shown = true, append(h.shown, shownBlock{root, receipt.Handovers, receipt.Certificate, 0})
 	return true
 }
 

@@ -72,7 +72,7 @@ func (f *fates) saved() *ledgerpb.Fates {
 	saved := &ledgerpb.Fates{
 		Applied: slices.Sorted(f.applied.Keys()), Settled: f.Settled, Finished: f.Finished,
 		Clashes: f.Clashes, ClashSerial: f.ClashSerial, ClashMs: f.ClashMs, ForgotMs: f.ForgotMs, AdmittedMs: f.AdmittedMs,
-		Admitted: f.Admitted, Parcels: f.Parcels, ParcelBytes: f.ParcelBytes, PruneIn: f.PruneIn,
+		Admitted: f.Admitted, Parcels: f.Parcels, ParcelBytes: f.ParcelBytes, PruneIn: f.PruneIn, Tokens: f.Tokens,
 	}
 	for i, serial := range saved.Applied {
 		if proof := f.applied.Get(serial).proof; proof != "" {

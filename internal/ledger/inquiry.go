@@ -101,6 +101,7 @@ func (l *Ledger) fateOf(asked *wire.FateRequest, serial uint64) *wire.FateRespon
 		fate := &wire.FateResponse{Fate: root.fates.of(serial), CommitProof: root.fates.proofOf(serial)}
 		if place, settled := root.fates.findSettled(serial); settled && fate.Fate == wire.Fate_FATE_ABORTED {
 			l.nameWitnesses(fate, root.fates.Settled[place].Height)
+			fate.Token = root.fates.Settled[place].Token
 		}
 		return fate
 	}
@@ -140,6 +141,9 @@ func (l *Ledger) describeDoubt(p *presence, asked *wire.FateRequest) *wire.FateR
 	doubt.CommitHeld, doubt.CommitProof, doubt.Unread = p.CommitHeld, p.HeldProof, doubt.Voted && l.mayHideCommit(p)
 	if p.Fenced {
 		l.nameWitnesses(doubt, p.FencedAt)
+	}
+	if p.Fenced && l.has(rule.DepositsKept) {
+		doubt.Token = p.token(fenceToken)
 	}
 	for _, other := range l.peers {
 		if other.Expelled {

@@ -92,7 +92,7 @@ func (v levelling) restart() {
 	standing := &ledgerpb.Standing{
 		SentEnds: v.sentLog.Ends, TakenEnds: v.takenLog.Ends, Fenced: v.Fenced, RetiredKeys: c.RetiredKeys,
 		HeardHeight: v.Restart.HeardHeight, HeardEpoch: v.Restart.HeardEpoch,
-		Acknowledged: v.Restart.Acknowledged, Missed: v.OwnMissed, Deposit: v.Deposit,
+		Acknowledged: v.Restart.Acknowledged, Missed: v.OwnMissed, Deposit: v.Deposit, Tokens: v.fates.Tokens,
 	}
 	if v.l.has(rule.CutsNamed) {
 		standing.Cut = v.Cut
@@ -229,6 +229,8 @@ func (v levelling) hear(encoded []byte) {
 		v.answerDoubt(step.Doubt)
 	case step.Deposit != nil:
 		v.keepDeposit(step.Deposit)
+	case step.StillHeld != nil:
+		v.takeStillHeld(step.StillHeld)
 	case step.Inquiry != nil:
 		v.testify(step.Inquiry)
 	case step.Testimony != nil:
@@ -268,6 +270,7 @@ func (v levelling) hearStanding(theirs *ledgerpb.Standing) {
 		v.l.checkFenced(v.peer, theirs.Fenced)
 		v.regainMissed(theirs.Missed)
 		v.regainDeposit(theirs)
+		v.l.regainTokens(slices.Concat(theirs.Tokens, theirs.Deposit.GetTokens()))
 	}
 	// Liars among its signers can hide blocks from a whole cut.
 	if v.Restart.OwnCut && (v.l.charter.Cut.Loss || v.l.has(rule.WholeCutsDoubted)) {
@@ -282,6 +285,7 @@ func (v levelling) hearDone(done *ledgerpb.Done) {
 		v.Done = done
 		if done.Missed != nil && len(v.OwnMissed) < limits.Cuts {
 			v.OwnMissed = append(v.OwnMissed, done.Missed)
+			v.sayStillHeld()
 		}
 	}
 	for _, end := range r.Theirs.SentEnds {

@@ -198,7 +198,7 @@ func (l *Ledger) sendFailure(to *peer, failure *ledgerpb.Failure) {
 }
 
 func (l *Ledger) sendAbort(to *peer, serial uint64) {
-	if !l.withholds(to) {
+	if !l.keepsInDoubt(to, serial) && !l.withholds(to) {
 		batch := to.Open(serialBytes)
 		batch.Aborts = append(batch.Aborts, serial)
 	}

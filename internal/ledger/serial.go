@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
@@ -50,10 +51,26 @@ func (l *Ledger) isTagged(commit *ledgerpb.Commit) bool {
 	return l.tagged(commit.Serial, commit.Signers[0], commit.Id) == commit.Serial
 }
 
-// believes reports whether this ledger may have begun a tree that the peer shows as committed. One whose id has been forgotten
-// may be older than the key.
+// isMadeUp reports whether this ledger surely never began a tree. One whose id has been forgotten may be older than the key.
+func (l *Ledger) isMadeUp(commit *ledgerpb.Commit) bool {
+	return l.charter.ChecksTags && !l.isTagged(commit) && !l.mayBeForgotten(commit.Signers[0], commit.Id)
+}
+
+// believes reports whether this ledger may have begun a tree that the peer shows as committed.
 func (v levelling) believes(commit *ledgerpb.Commit) bool {
-	l := v.l
-	v.Forges = v.Forges || l.charter.ChecksTags && !l.isTagged(commit) && !l.mayBeForgotten(commit.Signers[0], commit.Id)
+	v.Forges = v.Forges || v.l.isMadeUp(commit)
 	return !v.Forges
+}
+
+// mismatchPrefix is followed by this ledger's count of cuts, a holder, and a peer for whose serial that gave a false id.
+const mismatchPrefix = "#lf/"
+
+// believesID is believes for a tree whose serial another peer has shown, and whose id this one gives. Either may have lied, since
+// a caller can make up a tree for a healthy holder. So it is the pair that gets one guess, and each is still believed by itself.
+func (v levelling) believesID(tree *ledgerpb.Commit, shower string) bool {
+	key := fmt.Sprintf("%s%d/%s/%s", mismatchPrefix, v.l.charter.Cuts, v.Peer(), shower)
+	if v.l.isMadeUp(tree) {
+		v.l.store.Set(key, []byte{1})
+	}
+	return v.l.store.Get(key) == nil
 }

@@ -110,6 +110,9 @@ func (l *Ledger) settleTree(settlement *wire.Settlement) *wire.Fault {
 	if fault != nil {
 		return fault
 	}
+	if l.closed() && l.has(rule.ClosedSettlesNone) {
+		return l.fault(contract.Invalid, reason.NotOpenYet)
+	}
 	if l.has(rule.SettlementsChecked) {
 		return l.settleOnEvidence(p, settlement)
 	}

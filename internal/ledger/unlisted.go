@@ -24,6 +24,9 @@ import (
 // listedPrefix is followed by a peer and an id's key. The commit is from a period that the peer has missed, but it had a record.
 const listedPrefix = "#lr/"
 
+// missedPrefix is followed by the same. The peer has missed the commit, though it had heard of its block.
+const missedPrefix = "#lm/"
+
 // mayBeUnlisted reports whether an id with no final outcome here may have committed in a period that some peer has not listed.
 func (l *Ledger) mayBeUnlisted(id string) bool {
 	return slices.ContainsFunc(l.charter.Cut.GetUnlisted(), func(period *wire.Unlisted) bool {
@@ -161,6 +164,31 @@ func (v levelling) noteListed(record *ledgerpb.Record) {
 	}
 }
 
+// sayStillHeld follows a Done with missed blocks. This ledger may have heard of a block and yet have left some of its batches
+// waiting. Their commits are for trees that it still holds.
+func (v levelling) sayStillHeld() {
+	v.trees.each(func(p *presence) {
+		if p.mayHaveCommitted() {
+			v.say(&ledgerpb.Levelling{StillHeld: p.doubt()})
+			v.ToldIn = v.Filling()
+		}
+	})
+}
+
+func (v levelling) takeStillHeld(held *ledgerpb.Doubt) {
+	tree := held.Tree
+	if tree == nil || len(v.Missed) == 0 || len(sound([]*ledgerpb.Commit{tree})) == 0 {
+		return
+	}
+	used := v.l.lookUp(tree.Signers[0], tree.Id)
+	if used.undecided() || used.outcome.Height > v.Missed[len(v.Missed)-1].AfterHeight {
+		return
+	}
+	if used.outcome.DecidedMs == 0 || used.outcome.StartedMs == held.StartedMs {
+		v.l.store.Set(missedPrefix+v.Peer()+"/"+idKey(tree.Signers[0], tree.Id), []byte{1})
+	}
+}
+
 // noteMissed completes the outcome of a commit. An old id keeps no proof to say who took part, so that is just not called
 // applied.
 func (l *Ledger) noteMissed(key string, outcome *wire.Outcome) {
@@ -168,8 +196,9 @@ func (l *Ledger) noteMissed(key string, outcome *wire.Outcome) {
 		within := func(m *ledgerpb.Missed) bool {
 			return m.AfterHeight < outcome.Height && outcome.Height <= m.LastHeight && outcome.DecidedMs <= m.UntilMs
 		}
+		missed := slices.ContainsFunc(p.Missed, within) || len(p.Missed) > 0 && l.store.Get(missedPrefix+p.Peer()+"/"+key) != nil
 		switch {
-		case !slices.ContainsFunc(p.Missed, within) || l.store.Get(listedPrefix+p.Peer()+"/"+key) != nil:
+		case !missed || l.store.Get(listedPrefix+p.Peer()+"/"+key) != nil:
 		case outcome.DecidedMs == 0:
 			outcome.Applied = false
 		case slices.Contains(request.LedgersOfProof(outcome.Nonce), p.Peer()) && !slices.Contains(outcome.DroppedBy, p.Peer()):

@@ -308,7 +308,9 @@ type Levelling struct {
 	// The answer: the tree's serial, with its proof if that is among the sender's unfinished commits.
 	Testimony *Commit `protobuf:"bytes,10,opt,name=testimony,proto3" json:"testimony,omitempty"`
 	// From format 6, at any later time: it replaces the sender's last.
-	Deposit       *Deposit `protobuf:"bytes,11,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	Deposit *Deposit `protobuf:"bytes,11,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	// From format 6, in answer to a Done with missed blocks: the sender still holds this tree, which its cut has kept.
+	StillHeld     *Doubt `protobuf:"bytes,20,opt,name=still_held,json=stillHeld,proto3" json:"still_held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +422,13 @@ func (x *Levelling) GetDeposit() *Deposit {
 	return nil
 }
 
+func (x *Levelling) GetStillHeld() *Doubt {
+	if x != nil {
+		return x.StillHeld
+	}
+	return nil
+}
+
 // Deposit is what a ledger's proposals have taken away, and no cut of it may give back.
 type Deposit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -526,7 +535,9 @@ type Doubt struct {
 	// Every other ledger that may have taken part, but for those that the sender has expelled.
 	Ledgers []string `protobuf:"bytes,3,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
 	// As in the sender's Presence.
-	KeptByCut     bool `protobuf:"varint,4,opt,name=kept_by_cut,json=keptByCut,proto3" json:"kept_by_cut,omitempty"`
+	KeptByCut bool `protobuf:"varint,4,opt,name=kept_by_cut,json=keptByCut,proto3" json:"kept_by_cut,omitempty"`
+	// The ledgers that may have taken part, and that the sender has expelled.
+	Expelled      []string `protobuf:"bytes,5,rep,name=expelled,proto3" json:"expelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -587,6 +598,13 @@ func (x *Doubt) GetKeptByCut() bool {
 		return x.KeptByCut
 	}
 	return false
+}
+
+func (x *Doubt) GetExpelled() []string {
+	if x != nil {
+		return x.Expelled
+	}
+	return nil
 }
 
 type Followed struct {
@@ -679,8 +697,10 @@ type Standing struct {
 	// From format 6: what the receiver has said that the sender missed.
 	Missed []*Missed `protobuf:"bytes,10,rep,name=missed,proto3" json:"missed,omitempty"`
 	// From format 6: the receiver's last deposit, and the digest of its latest cut that the sender has accepted.
-	Deposit       *Deposit `protobuf:"bytes,11,opt,name=deposit,proto3" json:"deposit,omitempty"`
-	Cut           []byte   `protobuf:"bytes,12,opt,name=cut,proto3" json:"cut,omitempty"`
+	Deposit *Deposit `protobuf:"bytes,11,opt,name=deposit,proto3" json:"deposit,omitempty"`
+	Cut     []byte   `protobuf:"bytes,12,opt,name=cut,proto3" json:"cut,omitempty"`
+	// From format 6: as in the sender's Fates.
+	Tokens        []uint64 `protobuf:"fixed64,20,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +822,13 @@ func (x *Standing) GetDeposit() *Deposit {
 func (x *Standing) GetCut() []byte {
 	if x != nil {
 		return x.Cut
+	}
+	return nil
+}
+
+func (x *Standing) GetTokens() []uint64 {
+	if x != nil {
+		return x.Tokens
 	}
 	return nil
 }
@@ -1160,7 +1187,7 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x04ends\x18\x01 \x03(\x04R\x04ends\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\x04R\x04gone\x12\x17\n" +
 	"\agone_ms\x18\x03 \x01(\x03R\x06goneMs\x12\x1b\n" +
-	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\"\xbc\x04\n" +
+	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\"\xf6\x04\n" +
 	"\tLevelling\x128\n" +
 	"\bstanding\x18\x01 \x01(\v2\x1c.calltree.ledger.v1.StandingR\bstanding\x12.\n" +
 	"\x04sent\x18\x02 \x01(\v2\x1a.calltree.ledger.v1.RecordR\x04sent\x120\n" +
@@ -1175,7 +1202,9 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\ainquiry\x18\t \x01(\v2\x19.calltree.ledger.v1.DoubtR\ainquiry\x128\n" +
 	"\ttestimony\x18\n" +
 	" \x01(\v2\x1a.calltree.ledger.v1.CommitR\ttestimony\x125\n" +
-	"\adeposit\x18\v \x01(\v2\x1b.calltree.ledger.v1.DepositR\adeposit\"\xf5\x01\n" +
+	"\adeposit\x18\v \x01(\v2\x1b.calltree.ledger.v1.DepositR\adeposit\x128\n" +
+	"\n" +
+	"still_held\x18\x14 \x01(\v2\x19.calltree.ledger.v1.DoubtR\tstillHeld\"\xf5\x01\n" +
 	"\aDeposit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12<\n" +
 	"\bexpelled\x18\x02 \x03(\v2 .calltree.ledger.v1.ExpelledPeerR\bexpelled\x12!\n" +
@@ -1183,18 +1212,19 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x06tokens\x18\x04 \x03(\x06R\x06tokens\x12\x18\n" +
 	"\arevoked\x18\x05 \x03(\x06R\arevoked\x12+\n" +
 	"\x06limits\x18\x06 \x01(\v2\x13.calltree.v1.LimitsR\x06limits\x12\x10\n" +
-	"\x03tag\x18\a \x01(\fR\x03tag\"\x90\x01\n" +
+	"\x03tag\x18\a \x01(\fR\x03tag\"\xac\x01\n" +
 	"\x05Doubt\x12.\n" +
 	"\x04tree\x18\x01 \x01(\v2\x1a.calltree.ledger.v1.CommitR\x04tree\x12\x1d\n" +
 	"\n" +
 	"started_ms\x18\x02 \x01(\x03R\tstartedMs\x12\x18\n" +
 	"\aledgers\x18\x03 \x03(\tR\aledgers\x12\x1e\n" +
-	"\vkept_by_cut\x18\x04 \x01(\bR\tkeptByCut\"q\n" +
+	"\vkept_by_cut\x18\x04 \x01(\bR\tkeptByCut\x12\x1a\n" +
+	"\bexpelled\x18\x05 \x03(\tR\bexpelled\"q\n" +
 	"\bFollowed\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
 	"\x06proofs\x18\x02 \x03(\fR\x06proofs\x12\x18\n" +
 	"\aunheard\x18\x03 \x03(\tR\aunheard\x12\x1b\n" +
-	"\tall_heard\x18\x04 \x01(\bR\ballHeard\"\xed\x03\n" +
+	"\tall_heard\x18\x04 \x01(\bR\ballHeard\"\x85\x04\n" +
 	"\bStanding\x12\x1b\n" +
 	"\tsent_ends\x18\x01 \x03(\x04R\bsentEnds\x12\x1d\n" +
 	"\n" +
@@ -1211,7 +1241,8 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x06missed\x18\n" +
 	" \x03(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\x125\n" +
 	"\adeposit\x18\v \x01(\v2\x1b.calltree.ledger.v1.DepositR\adeposit\x12\x10\n" +
-	"\x03cut\x18\f \x01(\fR\x03cutB\x0f\n" +
+	"\x03cut\x18\f \x01(\fR\x03cut\x12\x16\n" +
+	"\x06tokens\x18\x14 \x03(\x06R\x06tokensB\x0f\n" +
 	"\r_heard_height\":\n" +
 	"\fExpelledPeer\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x12\n" +
@@ -1287,19 +1318,20 @@ var file_calltree_ledger_v1_cut_proto_depIdxs = []int32{
 	5,  // 10: calltree.ledger.v1.Levelling.inquiry:type_name -> calltree.ledger.v1.Doubt
 	0,  // 11: calltree.ledger.v1.Levelling.testimony:type_name -> calltree.ledger.v1.Commit
 	4,  // 12: calltree.ledger.v1.Levelling.deposit:type_name -> calltree.ledger.v1.Deposit
-	8,  // 13: calltree.ledger.v1.Deposit.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
-	12, // 14: calltree.ledger.v1.Deposit.limits:type_name -> calltree.v1.Limits
-	0,  // 15: calltree.ledger.v1.Doubt.tree:type_name -> calltree.ledger.v1.Commit
-	8,  // 16: calltree.ledger.v1.Standing.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
-	11, // 17: calltree.ledger.v1.Standing.missed:type_name -> calltree.ledger.v1.Missed
-	4,  // 18: calltree.ledger.v1.Standing.deposit:type_name -> calltree.ledger.v1.Deposit
-	11, // 19: calltree.ledger.v1.Done.missed:type_name -> calltree.ledger.v1.Missed
-	7,  // 20: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	5,  // 13: calltree.ledger.v1.Levelling.still_held:type_name -> calltree.ledger.v1.Doubt
+	8,  // 14: calltree.ledger.v1.Deposit.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
+	12, // 15: calltree.ledger.v1.Deposit.limits:type_name -> calltree.v1.Limits
+	0,  // 16: calltree.ledger.v1.Doubt.tree:type_name -> calltree.ledger.v1.Commit
+	8,  // 17: calltree.ledger.v1.Standing.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
+	11, // 18: calltree.ledger.v1.Standing.missed:type_name -> calltree.ledger.v1.Missed
+	4,  // 19: calltree.ledger.v1.Standing.deposit:type_name -> calltree.ledger.v1.Deposit
+	11, // 20: calltree.ledger.v1.Done.missed:type_name -> calltree.ledger.v1.Missed
+	7,  // 21: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_cut_proto_init() }

@@ -49,7 +49,9 @@ type Fates struct {
 	Parcels     []*KeptParcel `protobuf:"bytes,20,rep,name=parcels,proto3" json:"parcels,omitempty"`
 	ParcelBytes uint64        `protobuf:"varint,21,opt,name=parcel_bytes,json=parcelBytes,proto3" json:"parcel_bytes,omitempty"`
 	// How many more bytes of parcels may come before those that are no longer needed are looked for.
-	PruneIn       int64 `protobuf:"varint,22,opt,name=prune_in,json=pruneIn,proto3" json:"prune_in,omitempty"`
+	PruneIn int64 `protobuf:"varint,22,opt,name=prune_in,json=pruneIn,proto3" json:"prune_in,omitempty"`
+	// From format 6: the tokens of the peer's latest fences and guesses on which a guess here has relied.
+	Tokens        []uint64 `protobuf:"fixed64,23,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,13 @@ func (x *Fates) GetPruneIn() int64 {
 		return x.PruneIn
 	}
 	return 0
+}
+
+func (x *Fates) GetTokens() []uint64 {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
 }
 
 // KeptParcel is what is kept of a delivery whose commits another participant may lack.
@@ -494,7 +503,7 @@ var File_calltree_ledger_v1_fate_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
 	"\n" +
-	"\x1dcalltree/ledger/v1/fate.proto\x12\x12calltree.ledger.v1\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\"\xd1\x03\n" +
+	"\x1dcalltree/ledger/v1/fate.proto\x12\x12calltree.ledger.v1\x1a\x17calltree/v1/block.proto\x1a\x1ccalltree/v1/consortium.proto\"\xe9\x03\n" +
 	"\x05Fates\x12\x18\n" +
 	"\aapplied\x18\x01 \x03(\x06R\aapplied\x125\n" +
 	"\asettled\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SettledR\asettled\x12\x1a\n" +
@@ -510,7 +519,8 @@ const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
 	" \x01(\v2\x19.calltree.v1.ValidatorSetR\badmitted\x128\n" +
 	"\aparcels\x18\x14 \x03(\v2\x1e.calltree.ledger.v1.KeptParcelR\aparcels\x12!\n" +
 	"\fparcel_bytes\x18\x15 \x01(\x04R\vparcelBytes\x12\x19\n" +
-	"\bprune_in\x18\x16 \x01(\x03R\apruneIn\"D\n" +
+	"\bprune_in\x18\x16 \x01(\x03R\apruneIn\x12\x16\n" +
+	"\x06tokens\x18\x17 \x03(\x06R\x06tokens\"D\n" +
 	"\n" +
 	"KeptParcel\x12\x18\n" +
 	"\aserials\x18\x01 \x03(\x06R\aserials\x12\x1c\n" +

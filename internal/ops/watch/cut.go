@@ -96,7 +96,7 @@ func (h *Health) addCut(trust *receipt.Trust) {
 		if peer.Doubted > 0 && len(peer.Unheard) > 0 {
 			h.problem("keeps %d trees of %s in doubt, since %s may have committed them before its cut: "+
 				"`propose format` lets a ledger of format 5 answer, `propose ledger` on %[2]s lets it hear one that it has expelled, "+
-				"and `propose expel` here does without one that is gone for good",
+				"and if that is gone for good, expel %[2]s while you guess with `propose settle`",
 				peer.Doubted, peer.Ledger, strings.Join(peer.Unheard, " or "))
 		}
 	}

@@ -33,3 +33,7 @@ var (
 // SettledBefore refuses a tree of a root that has lost its record of an earlier one with the same id.
 var SettledBefore = define("settled_before", "ledger %s has committed its part of a call with this id by a settlement, "+
 	"and the root has lost that call: do not send it under a new id")
+
+// NotOpenYet refuses a settlement on a ledger that is closed after a cut.
+var NotOpenYet = define("not_open_yet", "the ledger is closed, and its cut may have lost a fence or a guess that a peer "+
+	"will give back: settle the tree once it has opened")

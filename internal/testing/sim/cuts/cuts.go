@@ -71,6 +71,8 @@ type node struct {
 	ranOn bool
 	// expelled has the ledgers that its operators have ever expelled, and the tick from which they let each back.
 	expelled map[*node]int
+	// lacked has the ledgers that were unknown or expelled in a state to which a cut has taken it back.
+	lacked []*node
 	// slowUntil is the tick before which its operators accept no cut.
 	slowUntil int
 	// deaf has the tick until which it hears nothing from a peer.
@@ -355,6 +357,9 @@ func (w *world) cut(n *node, lost int, whole bool) {
 	w.tally["cuts"]++
 	for _, other := range w.nodes {
 		other.outdated = other.outdated || other.View().Format == oldFormat
+		if peer := n.View().Peers[other.name]; other != n && (peer == nil || peer.Expelled) {
+			n.lacked = append(n.lacked, other)
+		}
 	}
 }
 

@@ -115,6 +115,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "not_expelled": "ledger %s has not been expelled, so only it may decide its trees",
   "not_its_turn": "it is not this ledger's turn: %s must settle the tree first",
   "not_one_seat": "this does not add or remove one of the %s seats that the ledger now has: propose it again",
+  "not_open_yet": "the ledger is closed, and its cut may have lost a fence or a guess that a peer will give back: settle the tree once it has opened",
   "not_started": "the method waits for a call that it has not started",
   "observer_clashes": "%s has that name or that node key already",
   "order_depends": "whether the funds suffice for the parallel branches depends on other trees",

@@ -1,0 +1,48 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/wire"
+)
+
+// A ledger may expel a peer in order to open after its cut. Until it has heard that peer, any tree from before the cut may have
+// committed there, so it tells nobody that such a tree has aborted.
+//
+// A holder in format 5 asks only by a serial, which does not say when the tree began. So while there is one, the ledger notes the
+// trees that it has begun and aborted since, and answers only for those.
+
+// abortedPrefix is followed by the serial of such a tree.
+const abortedPrefix = "#lb/"
+
+func abortedKey(serial uint64) string { return fmt.Sprintf("%s%016x", abortedPrefix, serial) }
+
+// didWithout reports whether this ledger has not heard another since its cut, and had no need to for a tree of some time.
+func (l *Ledger) didWithout(name string, startedMs int64) bool {
+	if other := l.streams[name]; other != nil && (levelling{l, other}).heard() {
+		return false
+	}
+	return !slices.ContainsFunc(l.charter.Cut.Unlisted, func(period *wire.Unlisted) bool {
+		return period.Peer == name && period.Unheard && startedMs <= period.UntilMs+limits.ClockLeadMs
+	})
+}
+
+// mayMislead reports whether a holder would act on a presumed abort, although an unheard ledger may have committed.
+func (l *Ledger) mayMislead(holder *peer) bool {
+	return !holder.has(rule.CommitsDenied) && slices.ContainsFunc(l.charter.Cut.GetUnlisted(), (*wire.Unlisted).GetUnheard)
+}
+
+// noteAborted is for a tree that has begun since the cut.
+func (l *Ledger) noteAborted(p *presence) {
+	mayAsk := func(holder *peer) bool { return l.mayMislead(holder) && levelling{l, holder}.heard() }
+	if l.charter.Cuts > 0 && len(p.peers) > 0 && slices.ContainsFunc(l.peers, mayAsk) {
+		l.store.Set(abortedKey(p.Tree.Serial), []byte{1})
+	}
+}
+
+func (l *Ledger) keepsInDoubt(holder *peer, serial uint64) bool {
+	return l.mayMislead(holder) && l.store.Get(abortedKey(serial)) == nil
+}
