@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -29,12 +27,11 @@ import (
 // ever had there (reach.go), and from that height on it answers with blocks or with an error, and never that they are pruned.
 
 const (
-	// readerWait is shorter than a client waits, so that it is told why it gets nothing.
-	readerWait = 4 * time.Second
-	// heldSegments are kept in memory, since a reader takes several pages from each.
-	heldSegments = 4
-	// heldHeaders are too, since anchors lead to the same few from anywhere in an epoch.
+	// heldHeaders are kept in memory, since anchors lead to the same few from anywhere in an epoch.
 	heldHeaders = 4096
+	// So are the blocks at which reads began. A statement follows links through more segments than memory has room for, and
+	// its request begins again whenever one of them is late.
+	heldBlocks, heldBlockBytes = 1024, 32 << 20
 )
 
 // Clients are told these, and the log says more.
@@ -80,6 +77,9 @@ type cold struct {
 	floors   func() Floors
 	segments *lru.Cache[Stored, *download]
 	headers  *lru.Cache[uint64, []byte]
+	// blocks have been checked, and are encoded. blockBytes is their size.
+	blocks     *lru.Cache[uint64, []byte]
+	blockBytes atomic.Int64
 
 	// auditing keeps a segment from being stored while a list is on its way, which might lack it.
 	auditing sync.Mutex
@@ -91,22 +91,10 @@ type cold struct {
 	current bool
 	// failing is set while the last request has failed for a reason that may pass.
 	failing bool
+	// late is closed when the last download ends on which a reader has given up. It is nil if there was none.
+	late <-chan struct{}
 	// unwritable is set from when a segment could not be stored until one has been.
 	unwritable bool
-}
-
-// download is a segment on its way from storage. Its result may be read once it is done.
-type download struct {
-	began   time.Time
-	done    chan struct{}
-	fetched *fetched
-	err     error
-}
-
-// fetched is a segment from storage whose records are whole. They may still be false.
-type fetched struct {
-	contents []byte
-	marks    index
 }
 
 // UseStorage gives an archive cold history, until a context ends. It is called before the archive is shared.
@@ -114,11 +102,13 @@ func (a *Archive) UseStorage(ctx context.Context, config ColdConfig) {
 	a.cold = &cold{ColdConfig: config, ctx: ctx, floors: a.Floors, shelf: shelf{bad: map[Stored]bool{}}}
 	a.cold.segments, _ = lru.New[Stored, *download](heldSegments) // The sizes are valid.
 	a.cold.headers, _ = lru.New[uint64, []byte](heldHeaders)
+	a.cold.blocks, _ = lru.NewWithEvict(heldBlocks, func(_ uint64, block []byte) { a.cold.blockBytes.Add(-int64(len(block))) })
 }
 
 // Reread reads a block from where it is kept, since a sound copy in memory would hide damage in storage. What fails is mended.
 func (a *Archive) Reread(height uint64) {
 	if c := a.cold; c != nil {
+		c.blocks.Remove(height)
 		for _, s := range c.segments.Keys() {
 			if s.First <= height && height < s.End {
 				c.segments.Remove(s)
@@ -192,51 +182,6 @@ func (c *cold) holder(height uint64) (Stored, error) {
 		return Stored{}, errUnreachable
 	}
 	return Stored{}, errNotStored
-}
-
-// begin returns the download of a segment, which may have begun or ended already.
-func (c *cold) begin(s Stored) *download {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	d, ok := c.segments.Get(s)
-	if !ok {
-		d = &download{began: time.Now(), done: make(chan struct{})}
-		c.segments.Add(s, d)
-		go c.download(s, d)
-	}
-	return d
-}
-
-// fetch returns a segment, unless that takes longer than readerWait from when it was first asked for. The download then goes on,
-// so that a reader who tries again finds it.
-func (c *cold) fetch(s Stored) (*fetched, error) {
-	d := c.begin(s)
-	select {
-	case <-d.done:
-		return d.fetched, d.err
-	default:
-	}
-	select {
-	case <-d.done:
-		return d.fetched, d.err
-	case <-time.After(readerWait - time.Since(d.began)):
-		return nil, c.note(fmt.Errorf("%s has not arrived within %v", s.Name, readerWait))
-	}
-}
-
-func (c *cold) download(s Stored, d *download) {
-	defer close(d.done)
-	contents, err := c.get(s)
-	if err == nil {
-		read, _ := readRecords(bytes.NewReader(contents), s.First, s.End) // Memory does not fail.
-		if read.end == s.End {
-			d.fetched = &fetched{contents, read.marks}
-			return
-		}
-		err = fmt.Errorf("it is damaged or cut short at block %d", read.end)
-	}
-	d.err = c.weigh(s, err)
-	c.segments.Remove(s)
 }
 
 func (c *cold) get(s Stored) ([]byte, error) {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/record"
@@ -44,14 +45,17 @@ func (a *Archive) before(height uint64, limit int64) (blocks []*nodepb.Archived,
 type gap struct{ first, end uint64 }
 
 // wanted returns the newest gap, and whether it has any blocks that would be kept.
-func (a *Archive) wanted() (missing gap, ok bool) {
+func (a *Archive) wanted() (missing gap, ok bool) { return a.wantedBelow(math.MaxUint64) }
+
+// wantedBelow is wanted for the blocks below the height at which another gap begins.
+func (a *Archive) wantedBelow(height uint64) (missing gap, ok bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	after := len(a.segments) - 1
+	after := max(a.after(height)-1, 0)
 	for after > 0 && a.segments[after-1].bytes > 0 && !a.segments[after-1].damaged {
 		after--
 	}
-	missing = gap{first: 1, end: a.segments[after].first}
+	missing = gap{first: 1, end: min(a.segments[after].first, height)}
 	if after > 0 {
 		missing.first = a.segments[after-1].first
 	} else if c := a.cold; c != nil {
@@ -61,7 +65,7 @@ func (a *Archive) wanted() (missing gap, ok bool) {
 		missing = c.lacking(missing)
 		missing.end = max(missing.end, a.oldest())
 	}
-	return missing, missing.first < missing.end && !a.fills(a.segments[after:])
+	return missing, missing.first < missing.end && missing.end <= height && !a.fills(a.segments[after:])
 }
 
 // Holding says how far back the archive reaches without a gap or damage that it knows of. Copying is never set.

@@ -93,7 +93,7 @@ func (a *Archive) Warning() string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch lost := c.lacking(stored); {
-	case c.failing:
+	case c.failing || c.isLate():
 		return "its storage does not answer, so it cannot serve old history or move more there: see its log"
 	case c.unwritable:
 		return "it cannot move old history to its storage, so its disk is growing: see its log"

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/validator/nodepb"
 )
@@ -12,10 +14,44 @@ import (
 // errUnjudged means that a block could not be checked, for a reason that lies outside its own segment.
 var errUnjudged = errors.New("it cannot be checked yet")
 
-// readCold yields checked blocks from one segment in storage, from a height on. It returns the height after the last of them.
+// readCold yields checked blocks from storage, from a height on. It returns the height after the last of them.
+func (a *Archive) readCold(from uint64, yield func(*nodepb.Archived) bool) (next uint64, more bool, err error) {
+	if block := a.cold.heldBlock(from); block != nil {
+		return from + 1, yield(block), nil
+	}
+	return a.readStored(from, func(block *nodepb.Archived) bool {
+		if block.Height == from {
+			a.cold.holdBlock(block)
+		}
+		return yield(block)
+	})
+}
+
+func (c *cold) heldBlock(height uint64) *nodepb.Archived {
+	if c == nil {
+		return nil
+	}
+	block := new(nodepb.Archived)
+	if encoded, ok := c.blocks.Get(height); !ok || proto.Unmarshal(encoded, block) != nil {
+		return nil
+	}
+	return block
+}
+
+func (c *cold) holdBlock(block *nodepb.Archived) {
+	encoded := encode(block)
+	if held, _ := c.blocks.ContainsOrAdd(block.Height, encoded); !held {
+		c.blockBytes.Add(int64(len(encoded)))
+	}
+	for c.blockBytes.Load() > heldBlockBytes && c.blocks.Len() > 0 {
+		c.blocks.RemoveOldest()
+	}
+}
+
+// readStored is readCold for one segment.
 //
 // Most readers want one block, and the others many. So it checks one at first, and twice as many together each time.
-func (a *Archive) readCold(from uint64, yield func(*nodepb.Archived) bool) (next uint64, more bool, err error) {
+func (a *Archive) readStored(from uint64, yield func(*nodepb.Archived) bool) (next uint64, more bool, err error) {
 	next, more = from, true
 	err = a.cold.use(from, func(in extent) error {
 		anchors := a.cold.judge.anchors(a)
