@@ -15,6 +15,7 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/driver"
@@ -54,7 +55,7 @@ func (n *node) awaitRetirement(ctx context.Context) error {
 	poller := keeper.Poller{Dialer: n.dialer()}
 	defer poller.Close()
 	_ = overwrite(n.folder.path(reservedFile), make([]byte, reservedBytes)) // There may be room when it is needed.
-	noted := n.lastSeatIn(n.notedHandovers())
+	noted := n.notedHandovers()
 	for warned := false; ; {
 		select {
 		case <-ctx.Done():
@@ -88,8 +89,8 @@ func (n *node) awaitRetirement(ctx context.Context) error {
 }
 
 // lastSeat returns the last set in which this validator is known to have had a seat, or nil. One that has entered a cut has only
-// its state's handovers to show that. One whose folder is empty has only those beside its keys, which a cut may have undone.
-func (n *node) lastSeat(noted *wire.ValidatorSet) *wire.ValidatorSet {
+// its state's handovers to show that. One whose folder is empty has only those beside its keys.
+func (n *node) lastSeat(noted []*wire.Certificate) *wire.ValidatorSet {
 	if seated := n.seatedIn.Load(); seated != nil {
 		return seated
 	}
@@ -97,10 +98,26 @@ func (n *node) lastSeat(noted *wire.ValidatorSet) *wire.ValidatorSet {
 		handovers := r.driver.View().Handovers
 		return n.lastSeatIn(handovers[max(len(handovers)-handoversSearched, 0):])
 	}
-	if n.cuts.latest() == nil {
-		return noted
+	followed := func(epoch uint64) *wire.Certificate { return n.mesh.Followed(n.ledgerName, epoch) }
+	return n.lastSeatIn(notUndone(noted, n.cuts.all(), followed))
+}
+
+// notUndone returns those of a validator's noted handovers that still count. A cut of which it knew nothing may have undone any
+// in the blocks that it did not keep, so those count only if its peers have shown them too.
+func notUndone(noted []*wire.Certificate, cuts []anchor.Header, followed func(uint64) *wire.Certificate) []*wire.Certificate {
+	isNoted := func(epoch uint64, header []byte) bool {
+		return epoch < uint64(len(noted)) && bytes.Equal(noted[epoch].GetHeader(), header)
 	}
-	return nil
+	kept := uint64(len(noted))
+	for _, cut := range cuts {
+		if !isNoted(cut.Epoch, cut.Encoded) {
+			kept = min(kept, cut.Cut.KeptEpoch)
+		}
+	}
+	for isNoted(kept, followed(kept).GetHeader()) {
+		kept++
+	}
+	return noted[:kept]
 }
 
 func (n *node) lastSeatIn(handovers []*wire.Certificate) *wire.ValidatorSet {

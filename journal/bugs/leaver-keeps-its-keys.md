@@ -6,8 +6,9 @@
 
 **Cause.** It knew that it had had a seat only from the genesis, or from a set that it had run in since its start.
 
-**Fix.** It also looks in its state's last handovers. With no state it looks in those beside its keys, unless its ledger has had a cut, which may have undone them.
+**Fix.** It also looks in its state's last handovers. With no state it looks in those beside its keys. At first it did not after any cut, which may have undone them.
+Now it passes over only those that an unnoted cut has not kept, and that its peers have not shown either.
 
-**Cost.** An emptied leaver of a ledger that has had a cut must still have its keys destroyed by its operator.
+**Cost.** None. One whose seating a cut has undone keeps its keys, since it may be a newcomer again.
 
-**Tests.** `TestALeaverWhoseFolderWasEmptiedErasesItsKeys`, and `tools/faults/self-replaced-signer-keeps-keys.sh`.
+**Tests.** `TestALeaverWhoseFolderWasEmptiedErasesItsKeys`, `TestAnEmptiedLeaverErasesItsKeysAfterACut`, `TestOnlyHandoversThatNoCutHasUndoneShowASeat`, and `tools/faults/self-replaced-signer-keeps-keys.sh`.
