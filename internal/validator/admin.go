@@ -76,9 +76,11 @@ func (n *node) health() Health {
 
 // whyNotStarted is the reason of a validator that answers no clients yet.
 func (n *node) whyNotStarted() string {
-	switch r := n.current.Load(); {
+	switch r, awaited := n.current.Load(), n.backups.awaited.Load(); {
 	case r == nil:
 		return "it is opening its data, or fetching a snapshot"
+	case awaited != nil:
+		return "it is waiting for the backup of " + *awaited + " to show that no block has been lost"
 	case r.driver.Seat() < 0 && !r.driver.View().IsObserver(n.self[:]):
 		return "it has no seat, and is not an observer"
 	}

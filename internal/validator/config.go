@@ -83,6 +83,8 @@ type Config struct {
 
 	// StopPatience is how long it waits for its disk when it stops. It is 10 s if zero.
 	StopPatience time.Duration
+	// BackupPatience, if it is not zero, is how long a ledger that starts waits for its backups.
+	BackupPatience time.Duration
 	// Clock is the time that the validator reports. It is time.Now if nil.
 	Clock func() time.Time
 	Log   *slog.Logger

@@ -57,6 +57,7 @@ type node struct {
 	stopping <-chan struct{}
 	muster   *muster
 	impasse  impasse
+	backups  backupWait
 	// stoppedAt is the height that the last replica reached.
 	stoppedAt atomic.Uint64
 

@@ -4,93 +4,150 @@ import (
 	"bytes"
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger"
-	"harbourline.example/calltree/internal/protocol/anchor"
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
 )
 
 // Machines that are put back with their marks look like machines that have been restarted. Only a witness outside them can tell,
-// and a shipped backup is one, as another ledger is. So at each start a shipper shows the last certificate there to every seat.
-// Each holds it against its own blocks until it has passed that height, and stops if the two cannot be of one history.
-// The shipper adds no block to that backup before its own validator has checked so far.
+// and a shipped backup is one, as another ledger is. So at each start a shipper reads the last certificate there, and reports it
+// to every seat. Each holds it against its own blocks until it has passed that height, and stops instead of signing one that
+// cannot be of the same history. The shipper adds no block to that backup before its own validator has checked so far.
 //
-// Nobody waits for the storage, and nothing is believed but a quorum's signature, so neither the storage nor a liar can stop a
-// ledger that has lost nothing.
+// A ledger that starts waits for those reports, but not for ever (backupWait). Nothing is believed but a quorum's signature, so
+// neither the storage nor a liar can stop a ledger that has lost nothing.
 
 const shippedCheckEvery = 200 * time.Millisecond
 
-// shippedBlocks has the last certificate that each validator has shown from its backup.
+type backupReports map[mesh.Key]*nodepb.BackupReport
+
+// shippedBlocks has the latest report of each validator, this one included.
 type shippedBlocks struct {
-	mu    sync.Mutex
-	shown map[mesh.Key]*wire.Certificate
+	mu      sync.Mutex
+	reports backupReports
 }
 
-func (s *shippedBlocks) add(from mesh.Key, last *wire.Certificate) {
+func (s *shippedBlocks) add(from mesh.Key, report *nodepb.BackupReport) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.shown == nil {
-		s.shown = map[mesh.Key]*wire.Certificate{}
+	if s.reports == nil {
+		s.reports = backupReports{}
 	}
-	s.shown[from] = last
+	s.reports[from] = report
 }
 
-func (s *shippedBlocks) moveTo(pending map[mesh.Key]*wire.Certificate) {
+func (s *shippedBlocks) all() backupReports {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.Copy(pending, s.shown)
-	clear(s.shown)
+	return maps.Clone(s.reports)
+}
+
+// isFinal reports whether a validator will have no more to say of its backup until it is restarted.
+func isFinal(report *nodepb.BackupReport) bool {
+	return report != nil && (!report.Readable || report.Answered)
+}
+
+func (r *replica) readsBackup() bool { return r.Backup != nil && !r.Backup.WriteOnly() }
+
+// foundInBackup implements the shipper's Found.
+func (r *replica) foundInBackup(last *wire.Certificate) {
+	r.shipped.add(r.self, &nodepb.BackupReport{Readable: r.readsBackup(), Answered: true, Last: last})
+}
+
+func (r *replica) hearOfBackup(from mesh.Key, report *nodepb.BackupReport) {
+	if r.shipped.add(from, report); report.Asks {
+		r.reportBackup(from, false)
+	}
+}
+
+func (r *replica) reportBackup(to mesh.Key, asks bool) {
+	own := r.shipped.all()[r.self]
+	report := &nodepb.BackupReport{Readable: r.readsBackup(), Answered: own.GetAnswered(), Running: r.driver.HasKeptUp(), Asks: asks}
+	if own.GetLast().SizeVT() <= 2*limits.HeaderBytes { // Otherwise the storage has made it up.
+		report.Last = own.GetLast()
+	}
+	message, _ := proto.Marshal(&nodepb.Past{Backup: report}) // It has no strings, which alone can make this fail.
+	r.channel(mesh.Archive).Send(to, message)
 }
 
 func (r *replica) watchShipped(ctx context.Context) error {
-	pending := map[mesh.Key]*wire.Certificate{}
-	for ticks := time.Tick(shippedCheckEvery); ; {
+	if r.Backup == nil {
+		r.foundInBackup(nil)
+	}
+	// A report is checked a round after it was taken. The validator's own may stop it, and must have been sent by then.
+	var reports backupReports
+	for passed := (backupReports{}); ctx.Err() == nil; {
+		r.checkReports(ctx, reports, passed)
+		pause := shippedCheckEvery
+		if ctx.Err() == nil && r.awaitBackups(reports) {
+			pause /= 4
+		}
+		reports = r.shipped.all()
+		r.exchangeReports(reports, reports[r.self].GetLast() != nil && passed[r.self] == nil)
 		select {
 		case <-ctx.Done():
-			return nil
-		case <-ticks:
+		case <-time.After(pause):
 		}
-		holds, height := pending[r.self] != nil, r.driver.View().Height
-		maps.DeleteFunc(pending, r.checkShipped)
+	}
+	return nil
+}
+
+// checkReports adds to the passed ones those that no later block can contradict.
+func (r *replica) checkReports(ctx context.Context, reports, passed backupReports) {
+	for from, report := range reports {
+		if report.Last == nil || passed[from] == report {
+			continue
+		}
+		height := r.driver.View().Height
+		if r.checkShipped(report.Last) {
+			passed[from] = report
+		}
 		switch {
-		case !holds || r.shipping.Shipper == nil || ctx.Err() != nil: // A check that fails has ended the context.
-		case pending[r.self] == nil:
+		case from != r.self || ctx.Err() != nil: // A check that fails has ended the context.
+		case passed[from] == report:
 			r.shipping.Release()
 		default:
 			r.shipping.ReleaseThrough(height)
 		}
-		r.shipped.moveTo(pending) // Its own is checked a tick after it was first sent, since that may stop this validator.
-		r.showShipped(pending[r.self])
 	}
 }
 
-func (r *replica) showShipped(last *wire.Certificate) {
-	if last == nil {
-		return
-	}
-	message, _ := proto.Marshal(&nodepb.Past{Shipped: last}) // It has no strings, which alone can make this fail.
-	if len(message) > 2*limits.HeaderBytes {                 // The storage has made it up.
-		return
-	}
-	for _, seat := range r.otherSeats() {
-		r.channel(mesh.Archive).Send(seat, message)
+// exchangeReports asks for those that are wanted, and sends its own with each question. With news it sends that to all.
+func (r *replica) exchangeReports(reports backupReports, news bool) {
+	for _, v := range r.seatsAndObservers() {
+		peer := mesh.Key(v.NodeKey)
+		switch format, asks := r.speaks(v.NodeKey), r.backups.holds() || !isFinal(reports[peer]); {
+		case peer == r.self || format == 0:
+		case !rule.CutsNamed.In(format): // An earlier release reports nothing, and waits for nobody.
+			r.shipped.add(peer, &nodepb.BackupReport{Running: true})
+		case asks || news:
+			r.reportBackup(peer, asks)
+		}
 	}
 }
 
-func (r *replica) checkShipped(_ mesh.Key, last *wire.Certificate) (done bool) {
+func (r *replica) seatsAndObservers() []*wire.Validator {
 	view := r.driver.View()
-	header, err := anchor.Decode(last.GetHeader())
-	if err != nil || !isOfEpoch(view, header.Header) {
+	return slices.Concat(view.Validators.GetValidators(), view.Observers)
+}
+
+func (r *replica) checkShipped(last *wire.Certificate) (done bool) {
+	view := r.driver.View()
+	header, err := certify.Open(r.verifier, r.consortium, view.Validators, last)
+	if err != nil || !isOfEpoch(view, header) {
 		return true
 	}
-	r.driver.Shown("a shipped backup", last)
+	r.driver.Shipped(last, header)
 	return view.Height >= header.Height
 }
 

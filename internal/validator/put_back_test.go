@@ -2,29 +2,97 @@ package validator_test
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator"
+	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/blockpath"
+	"harbourline.example/calltree/wire"
 )
+
+// takeImages copies the machines of some stopped validators, marks and all.
+func (c *cluster) takeImages(validators ...*seated) (putBack func()) {
+	images := map[string]string{}
+	for _, v := range validators {
+		for _, dir := range []string{v.Dir, filepath.Dir(v.MarkFile)} {
+			images[dir] = c.t.TempDir()
+			c.replaceFolder(images[dir], dir)
+		}
+	}
+	return func() {
+		for dir, image := range images {
+			c.replaceFolder(dir, image)
+		}
+	}
+}
+
+// awaitTheBackup fails if any of some validators becomes ready before all have said that they wait for it.
+func (c *cluster) awaitTheBackup(validators ...*seated) {
+	c.t.Helper()
+	for _, v := range validators {
+		c.until(v.Name+" waits for the backup", func() bool {
+			health := v.health()
+			if health.Ready {
+				c.t.Fatal(v.Name, "has gone on without the backup")
+			}
+			return strings.Contains(health.Stalled, "waiting for the backup of founder0")
+		})
+	}
+}
+
+func (c *cluster) lastCertified(v *seated) time.Time {
+	encoded, err := archive.LastHeader(filepath.Join(v.Dir, "archive"))
+	var header wire.Header
+	c.must(errors.Join(err, header.UnmarshalVT(encoded)))
+	return time.UnixMilli(header.TimeMs)
+}
+
+// startShipping returns once all of some validators know that the first ships to a folder. They would wait for that for ever.
+func (c *cluster) startShipping(up []*seated) (dir string) {
+	dir = c.ship(up[0])
+	for _, v := range up {
+		v.BackupPatience = time.Hour
+	}
+	c.start(up...)
+	c.add(0)
+	c.until("it has shipped", up[0].hasShipped)
+	for _, v := range up {
+		c.until(v.Name+" knows the shipper", func() bool { _, err := os.Stat(filepath.Join(v.Dir, "shippers")); return err == nil })
+	}
+	return dir
+}
+
+func TestStorageThatIsDownHoldsUpNoRestartAndALedgerOnlyForAWhile(t *testing.T) {
+	eachEngine(t, func(c *cluster) {
+		up := c.seats[:seven.Quorum]
+		dir := c.startShipping(up)
+		c.ready(up...)
+		c.stop(up[0])
+		c.must(os.RemoveAll(dir))
+		c.start(up[0])
+		c.add(0)
+		c.stopTogether(up...)
+		for _, v := range up {
+			v.BackupPatience = time.Second
+		}
+		c.start(up...)
+		c.add(0)
+	})
+}
 
 func TestOneBackupStopsALedgerThatIsPutBackWithItsMarks(t *testing.T) {
 	eachEngine(t, func(c *cluster) {
-		up, images := c.seats[:seven.Quorum], c.t.TempDir()
-		c.ship(up[0])
-		c.start(up...)
-		c.add(0)
-		c.until("it has shipped", up[0].hasShipped)
+		up := c.seats[:seven.Quorum]
+		dir := c.startShipping(up)
 		c.stopTogether(up...)
-		for _, v := range up {
-			c.replaceFolder(filepath.Join(images, v.Name, "data"), v.Dir)
-			c.replaceFolder(filepath.Join(images, v.Name, "keys"), filepath.Dir(v.MarkFile))
-		}
+		putBack := c.takeImages(up...)
 		c.start(up...)
 		for range 10 {
 			c.add(0)
@@ -32,12 +100,15 @@ func TestOneBackupStopsALedgerThatIsPutBackWithItsMarks(t *testing.T) {
 		c.awaitBlocks(up[0], 1)
 		c.stopTogether(up...)
 		c.watchdog.Reset(patience)
+		putBack()
 		for _, v := range up {
-			c.replaceFolder(v.Dir, filepath.Join(images, v.Name, "data"))
-			c.replaceFolder(filepath.Dir(v.MarkFile), filepath.Join(images, v.Name, "keys"))
 			v.Clock = func() time.Time { return time.Now().Add(time.Minute) }
 		}
+		putBackAt := time.Now()
+		c.must(os.Rename(dir, dir+".down"))
 		c.start(up...)
+		c.awaitTheBackup(up...)
+		c.must(os.Rename(dir+".down", dir))
 		// Once one has stopped, the others may lack the block that would show it to them.
 		c.until("a validator has stopped", func() bool {
 			return slices.ContainsFunc(up, func(v *seated) bool {
@@ -54,7 +125,9 @@ func TestOneBackupStopsALedgerThatIsPutBackWithItsMarks(t *testing.T) {
 		}
 		var stops error
 		for _, v := range up {
-			stops = errors.Join(stops, v.wait())
+			if stops = errors.Join(stops, v.wait()); c.lastCertified(v).After(putBackAt) {
+				c.t.Error(v.Name, "has a certified block of a second history")
+			}
 		}
 		if !errors.Is(stops, blockpath.ErrRolledBack) {
 			c.t.Fatal("they have stopped with", stops)

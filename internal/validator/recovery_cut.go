@@ -212,8 +212,10 @@ func (r *recoverer) signCut() error {
 
 // noteEntered makes a folder count as sound, since its validator has cast no vote in the new epoch.
 func (r *recoverer) noteEntered(p *patient) error {
-	if err := errors.Join(os.RemoveAll(p.folder.path(rolledBackFile)), os.RemoveAll(p.folder.path(restoredFile))); err != nil {
-		return err
+	for _, outdated := range []string{rolledBackFile, restoredFile, shippersFile} {
+		if err := os.RemoveAll(p.folder.path(outdated)); err != nil {
+			return err
+		}
 	}
 	if err := p.mark.Renew(); err != nil {
 		return err

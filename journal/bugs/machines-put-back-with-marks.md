@@ -9,9 +9,15 @@
 **Fix.** A shipper reads the last certificate of its epoch from its shelf at each start, and shows it to every seat. They treat it as one from a peer, and stop once their own blocks contradict it.
 Only a quorum's signature is believed, so storage cannot stop a sound ledger. Marking only the shipper as stale would not do, since the other six are a quorum.
 
-**Cost.** One object is read at each start.
+At first nobody waited for that, so calls could be confirmed meanwhile. Now each validator notes whose backups have answered, and at a start its engine hears nothing until those have answered again.
+The block path then holds each block against the certificate before it signs. The wait ends at once if three seats say that the ledger is running, so a single restart does not depend on storage.
 
-**What cannot be done.** Such machines have the same bytes as restarted ones, so without a witness no rule can tell. To wait for a witness would let storage that is down keep a sound ledger from starting.
-So the ledger may confirm calls until the witness has answered and it has made one block.
+Refusing calls during the wait was weighed too. But proposals and other ledgers' calls would still be confirmed, and a leader that refused would be replaced for leaving calls out.
 
-**Test.** `TestOneBackupStopsALedgerThatIsPutBackWithItsMarks`, and `tools/faults/machines-put-back-with-marks.sh`.
+**Cost.** One object is read at each start. If a whole ledger is restarted while a shipper or its storage is down, it starts 30 s later. A liar that claims a backup can cause the same delay.
+
+**What cannot be done.** Such machines have the same bytes as restarted ones, and storage that is gone for good is as silent as storage that will answer in a moment. A rule that ever starts the sound ledger
+also starts the other. So after 30 s it may confirm calls. Other ledgers are not waited for, since one missing ledger must not hold up the rest.
+
+**Tests.** `TestOneBackupStopsALedgerThatIsPutBackWithItsMarks`, `TestNoBlockThatABackupRulesOutIsCertified`, `TestStorageThatIsDownHoldsUpNoRestartAndALedgerOnlyForAWhile`,
+and `tools/faults/machines-put-back-with-marks.sh`. `TestAMachineThatIsPutBackWithItsMarkIsStale` is expected to fail.

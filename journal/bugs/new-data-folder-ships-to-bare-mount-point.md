@@ -6,8 +6,9 @@
 
 **Cause.** The note of where it ships was in the data folder.
 
-**Fix.** The note is beside the mark.
+**Fix.** The note is beside the mark. With no note, as at the very first start, a folder is refused if `/etc/fstab` lists a disk at or above it that is not mounted.
+Refusing every folder on the validator's own disk would break those who ship there on purpose, and copy it elsewhere.
 
-**Cost.** None. At the very first start, or when the keys' folder is lost too, nothing tells an empty mount point from an empty disk.
+**What is left.** If no table lists the disk, a bare mount point is the same as such a folder. A bind mount of the bare mount point itself, as a container may have, passes too.
 
-**Test.** `TestAValidatorRemembersItsStorageAfterLosingItsData`.
+**Tests.** `TestAValidatorRemembersItsStorageAfterLosingItsData` and `TestAFirstStartShipsNothingWhereADiskShouldBeMounted`. `TestAFirstStartShipsNothingToAMountPointThatNoTableLists` is expected to fail.

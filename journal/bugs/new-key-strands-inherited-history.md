@@ -12,3 +12,5 @@ segments that lack the present key, and warns until it has.
 **Test.** `TestANewKeyAloneRestoresHistoryThatWasTakenOver`.
 
 **Cost and limits.** A newcomer reads the start of each inherited segment once, and a new key stores them a second time. The leaver's shelf stays under the old key.
+Its successor cannot know who else serves history from there with that key, so to delete it or encrypt it anew could take their only copy. That was not tried.
+`TestARetiredKeyOpensNothingOfALeaver` is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** A shipped block is a witness only if it is known to follow the ledger's own latest cut, or if neither has had one.
 
-**Cost.** A ledger that has had a cut is not checked against its backup until that has a block of format 6. A rival's shelf with no label is still [taken for the ledger's own](rival-backup-counts-as-shipped.md).
+**Cost.** A ledger that has had a cut is not checked against its backup until that has a block of format 6.
 
 **Tests.** `TestNoShippedBlockThatMayFollowARivalCutIsAWitness` and `tools/faults/old-rivals-backup-stops-sound-ledger.sh`.

@@ -12,6 +12,10 @@ yet after a clean stop `recover` could not bring the ledger back.
 A first fix read the shelf back and replaced what followed the rival. That did nothing with only a public key, left the ledger without a backup until it passed the rival's height,
 and destroyed what may be the last copy of the rival's confirmed blocks.
 
-**Cost.** Such a validator has no backup until its operator moves the rival's away. Each handover writes one more label. A shelf with no label is taken for the ledger's own.
+**Cost.** Such a validator has no backup until its operator moves the rival's away. Each handover writes one more label.
+
+**Shelves of e06120f6** have no label, and were at first taken for the ledger's own. The handovers in their last checkpoint now stand in for it (`TestAShelfWithoutALabelIsKnownByItsCheckpoint`).
+A shipper with only a public key cannot read those, and rivals share all their names, so `TestAShipperWithAPublicKeyKnowsARivalsShelfWithoutALabel` is expected to fail.
+Only a dry run shows a rival's files on a shelf to which e06120f6 has since added the ledger's own checkpoint.
 
 **Tests.** `TestTheBackupOfARivalCutIsNeitherCountedNorTouched` and `tools/faults/rival-backup-counts-as-shipped.sh`.

@@ -8,6 +8,6 @@
 
 **Fix.** It reads its shelf back in slow rounds. After a rotten part or object of the log it ships its next checkpoint. Rotten history is shipped again, or reported.
 
-**Cost.** Up to 256 KiB a second is downloaded, which is 21 GiB a day. Long history is only sampled. With only a public key nothing can be read, so that backup still needs dry runs.
+**Cost.** Up to 256 KiB a second is downloaded, which is 21 GiB a day. Files of history were at first drawn at random, so one could go unread for any time. They are now read in turn. With only a public key nothing can be read, so that backup still needs dry runs.
 
-**Test.** `TestRottenBytesAreFoundAndReplaced`.
+**Test.** `TestRottenBytesAreFoundAndReplaced` and `TestEveryFileOfALongHistoryIsReadInItsTurn`.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -51,8 +52,8 @@ type BackfillConfig struct {
 	// Full reports whether the disk has no room for more, and Filled is told of a peer that says so of its own.
 	Full   func() bool
 	Filled func(order.NodeKey)
-	// Shipped, which may be nil, is told of a certificate that a peer has found in its backup. It has not been checked.
-	Shipped func(order.NodeKey, *wire.Certificate)
+	// Shipped, which may be nil, is told what a peer has found in its backup. That has not been checked.
+	Shipped func(order.NodeKey, *nodepb.BackupReport)
 	// Crowding, which may be nil, is long while the machines are short of CPU.
 	Crowding func() time.Duration
 	Log      *slog.Logger
@@ -148,7 +149,7 @@ func (b *Backfill) Run(ctx context.Context) error {
 	}
 	for pause := firstPatience; ctx.Err() == nil; {
 		missing, more := b.survey(pause > firstPatience)
-		if !more || b.Full() || missing.end <= b.Archive.LocalFrom() && b.Archive.awaitsStorage() {
+		if !more || !b.mayFill(missing) {
 			pause = firstPatience
 			sleep(ctx, pause)
 			continue
@@ -156,14 +157,43 @@ func (b *Backfill) Run(ctx context.Context) error {
 		blocks := b.gather(ctx, missing)
 		if len(blocks) == 0 {
 			b.survey(true)
+			if err := b.fillBelow(ctx, missing); err != nil {
+				return err
+			}
 			sleep(ctx, pause)
 			pause = min(2*pause, lastPatience)
 			continue
 		}
-		if err := errors.Join(b.Archive.prepend(blocks), b.Archive.trim()); err != nil {
+		if err := b.keep(blocks); err != nil {
 			return err
 		}
 		pause = firstPatience
+	}
+	return nil
+}
+
+func (b *Backfill) mayFill(missing gap) bool {
+	return !b.Full() && (missing.end > b.Archive.LocalFrom() || !b.Archive.awaitsStorage())
+}
+
+func (b *Backfill) keep(blocks []*nodepb.Archived) error {
+	return errors.Join(b.Archive.prepend(blocks), b.Archive.trim())
+}
+
+// fillBelow copies what it can of the gaps below one that nobody has filled. While it gets blocks, it goes on only until that
+// one is due to be asked for again.
+func (b *Backfill) fillBelow(ctx context.Context, unfilled gap) error {
+	defer func(lacks map[order.NodeKey]uint64) { b.lacks = lacks }(maps.Clone(b.lacks)) // The holding is of the newest gap.
+	for until := time.Now().Add(lastPatience); ctx.Err() == nil; {
+		missing, more := b.Archive.wantedBelow(unfilled.first)
+		if !more || !b.mayFill(missing) {
+			break
+		}
+		if blocks := b.gather(ctx, missing); len(blocks) == 0 {
+			unfilled = missing
+		} else if err := b.keep(blocks); err != nil || time.Now().After(until) {
+			return err
+		}
 	}
 	return nil
 }
@@ -270,8 +300,8 @@ func (b *Backfill) Receive(from order.NodeKey, message []byte) (read int) {
 		b.Filled(from)
 		return 0
 	}
-	if past.Shipped != nil && b.Shipped != nil {
-		b.Shipped(from, proto.CloneOf(past.Shipped))
+	if past.Backup != nil && b.Shipped != nil {
+		b.Shipped(from, proto.CloneOf(past.Backup))
 		return 0
 	}
 	if past.Run == nil && b.Archive.isCold(past.GetBefore()-1) {

@@ -150,6 +150,28 @@ func (m *Machine) Shown(now time.Time, ledger string, seen *wire.Certificate) {
 	m.checkRollback(mesh.Peer{Ledger: ledger}, seen, func() {})
 }
 
+const shippedWitness = "a shipped backup"
+
+// Shipped takes the last certificate of a backup, which has been verified and is of the present epoch. From then on this
+// validator signs no block that rules it out.
+func (m *Machine) Shipped(now time.Time, last *wire.Certificate, verified *wire.Header) {
+	if verified.GetEpoch() > m.shipped.GetEpoch() || verified.GetHeight() > m.shipped.GetHeight() {
+		m.shipped = verified
+	}
+	m.Shown(now, shippedWitness, last)
+}
+
+func (m *Machine) checkShipped() {
+	if m.shipped == nil {
+		return
+	}
+	if m.shipped.GetEpoch() == m.view.Validators.GetEpoch() && m.timeline.excludes(m.shipped) {
+		m.fail(rolledBack(shippedWitness, m.shipped))
+	} else if m.view.Height >= m.shipped.GetHeight() {
+		m.shipped = nil
+	}
+}
+
 // LatestOf returns the newest certificate of another ledger that this validator has, or nil.
 func (m *Machine) LatestOf(ledger string) *wire.Certificate {
 	if p := m.peer(ledger); p != nil {

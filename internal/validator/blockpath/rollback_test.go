@@ -3,6 +3,7 @@ package blockpath
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -100,4 +101,21 @@ func TestALedgerThatWasPutBackToBeforeItsFirstBatchStops(t *testing.T) {
 	w.cash.restart()
 	w.run(2 * time.Second)
 	w.cash.wantRolledBack()
+}
+
+func TestNoBlockThatABackupRulesOutIsCertified(t *testing.T) {
+	w := newWorld(t)
+	w.tamper = partition
+	rollBack, kept := w.cash.rollBack(), w.cash.View().Height
+	w.run(5 * time.Second)
+	last, header := w.cash.certificates[kept+2], new(wire.Header)
+	w.must(header.UnmarshalVT(last.Header))
+	rollBack()
+	maps.DeleteFunc(w.cash.certificates, func(height uint64, _ *wire.Certificate) bool { return height > kept })
+	w.cash.restart()
+	w.cash.each(func(v *validator) { v.step(func() { v.Shipped(w.now, last, header) }) })
+	w.run(5 * time.Second)
+	if w.cash.wantRolledBack(); w.cash.certificates[kept+1] != nil {
+		t.Error("a second history has a certified block")
+	}
 }

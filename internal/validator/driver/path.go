@@ -64,6 +64,14 @@ func (d *Driver) Shown(ledger string, seen *wire.Certificate) {
 	d.stepAndWait(func(now time.Time) { d.path.machine.Shown(now, ledger, seen) })
 }
 
+// Shipped is as in the block path.
+func (d *Driver) Shipped(last *wire.Certificate, verified *wire.Header) {
+	d.stepAndWait(func(now time.Time) { d.path.machine.Shipped(now, last, verified) })
+}
+
+// HasKeptUp reports whether any new block has been published since the start.
+func (d *Driver) HasKeptUp() bool { return d.progress.currentAt.Load() != nil }
+
 // Connected reports a fresh link to a validator of this ledger.
 func (d *Driver) Connected(peer mesh.Key) {
 	d.engine.Connected(peer)

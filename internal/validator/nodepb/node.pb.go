@@ -1002,8 +1002,8 @@ type Past struct {
 	Handovers []*wire.Certificate `protobuf:"bytes,4,rep,name=handovers,proto3" json:"handovers,omitempty"`
 	// Instead of the rest: the sender's disk is nearly full. It says so twice a second while that lasts.
 	DiskFull bool `protobuf:"varint,5,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	// Instead of the rest: the last certificate in the sender's backup, which its own blocks have yet to reach.
-	Shipped       *wire.Certificate `protobuf:"bytes,6,opt,name=shipped,proto3" json:"shipped,omitempty"`
+	// Instead of the rest.
+	Backup        *BackupReport `protobuf:"bytes,6,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1073,11 +1073,92 @@ func (x *Past) GetDiskFull() bool {
 	return false
 }
 
-func (x *Past) GetShipped() *wire.Certificate {
+func (x *Past) GetBackup() *BackupReport {
 	if x != nil {
-		return x.Shipped
+		return x.Backup
 	}
 	return nil
+}
+
+// BackupReport says what the sender's shipped backup had when the sender started.
+type BackupReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender has a backup that it can read.
+	Readable bool `protobuf:"varint,1,opt,name=readable,proto3" json:"readable,omitempty"`
+	// The storage has answered. The last certificate there is absent if it has none.
+	Answered bool              `protobuf:"varint,2,opt,name=answered,proto3" json:"answered,omitempty"`
+	Last     *wire.Certificate `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	// The sender has seen a new block certified since it started.
+	Running bool `protobuf:"varint,4,opt,name=running,proto3" json:"running,omitempty"`
+	// The sender wants a report in return.
+	Asks          bool `protobuf:"varint,5,opt,name=asks,proto3" json:"asks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupReport) Reset() {
+	*x = BackupReport{}
+	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupReport) ProtoMessage() {}
+
+func (x *BackupReport) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupReport.ProtoReflect.Descriptor instead.
+func (*BackupReport) Descriptor() ([]byte, []int) {
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BackupReport) GetReadable() bool {
+	if x != nil {
+		return x.Readable
+	}
+	return false
+}
+
+func (x *BackupReport) GetAnswered() bool {
+	if x != nil {
+		return x.Answered
+	}
+	return false
+}
+
+func (x *BackupReport) GetLast() *wire.Certificate {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *BackupReport) GetRunning() bool {
+	if x != nil {
+		return x.Running
+	}
+	return false
+}
+
+func (x *BackupReport) GetAsks() bool {
+	if x != nil {
+		return x.Asks
+	}
+	return false
 }
 
 // Run is consecutive archived blocks, oldest first, or some leaves of one large block. It is empty if the sender lacks them.
@@ -1094,7 +1175,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1187,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1200,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Run) GetBlocks() []*Archived {
@@ -1160,7 +1241,7 @@ type Retirement struct {
 
 func (x *Retirement) Reset() {
 	*x = Retirement{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[14]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1253,7 @@ func (x *Retirement) String() string {
 func (*Retirement) ProtoMessage() {}
 
 func (x *Retirement) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[14]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1266,7 @@ func (x *Retirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
 func (*Retirement) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Retirement) GetValidators() *wire.ValidatorSet {
@@ -1302,14 +1383,20 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\x05salts\x18\x04 \x03(\fR\x05salts\x12\x18\n" +
 	"\aindexes\x18\x05 \x03(\rR\aindexes\x12\x14\n" +
 	"\x05depth\x18\x06 \x01(\rR\x05depth\x12\x1a\n" +
-	"\bsiblings\x18\a \x01(\fR\bsiblings\"\xe4\x01\n" +
+	"\bsiblings\x18\a \x01(\fR\bsiblings\"\xe8\x01\n" +
 	"\x04Past\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x12\n" +
 	"\x04skip\x18\x02 \x01(\rR\x04skip\x12'\n" +
 	"\x03run\x18\x03 \x01(\v2\x15.calltree.node.v1.RunR\x03run\x126\n" +
 	"\thandovers\x18\x04 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x12\x1b\n" +
-	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\x122\n" +
-	"\ashipped\x18\x06 \x01(\v2\x18.calltree.v1.CertificateR\ashipped\"s\n" +
+	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\x126\n" +
+	"\x06backup\x18\x06 \x01(\v2\x1e.calltree.node.v1.BackupReportR\x06backup\"\xa2\x01\n" +
+	"\fBackupReport\x12\x1a\n" +
+	"\breadable\x18\x01 \x01(\bR\breadable\x12\x1a\n" +
+	"\banswered\x18\x02 \x01(\bR\banswered\x12,\n" +
+	"\x04last\x18\x03 \x01(\v2\x18.calltree.v1.CertificateR\x04last\x12\x18\n" +
+	"\arunning\x18\x04 \x01(\bR\arunning\x12\x12\n" +
+	"\x04asks\x18\x05 \x01(\bR\x04asks\"s\n" +
 	"\x03Run\x122\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x1a.calltree.node.v1.ArchivedR\x06blocks\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12$\n" +
@@ -1336,7 +1423,7 @@ func file_calltree_node_v1_node_proto_rawDescGZIP() []byte {
 	return file_calltree_node_v1_node_proto_rawDescData
 }
 
-var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_calltree_node_v1_node_proto_goTypes = []any{
 	(*Offer)(nil),             // 0: calltree.node.v1.Offer
 	(*Pulse)(nil),             // 1: calltree.node.v1.Pulse
@@ -1351,33 +1438,35 @@ var file_calltree_node_v1_node_proto_goTypes = []any{
 	(*Checkpoint)(nil),        // 10: calltree.node.v1.Checkpoint
 	(*Archived)(nil),          // 11: calltree.node.v1.Archived
 	(*Past)(nil),              // 12: calltree.node.v1.Past
-	(*Run)(nil),               // 13: calltree.node.v1.Run
-	(*Retirement)(nil),        // 14: calltree.node.v1.Retirement
-	(*wire.Reading)(nil),      // 15: calltree.v1.Reading
-	(*wire.Certificate)(nil),  // 16: calltree.v1.Certificate
-	(*wire.ValidatorSet)(nil), // 17: calltree.v1.ValidatorSet
+	(*BackupReport)(nil),      // 13: calltree.node.v1.BackupReport
+	(*Run)(nil),               // 14: calltree.node.v1.Run
+	(*Retirement)(nil),        // 15: calltree.node.v1.Retirement
+	(*wire.Reading)(nil),      // 16: calltree.v1.Reading
+	(*wire.Certificate)(nil),  // 17: calltree.v1.Certificate
+	(*wire.ValidatorSet)(nil), // 18: calltree.v1.ValidatorSet
 }
 var file_calltree_node_v1_node_proto_depIdxs = []int32{
-	15, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
+	16, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
 	3,  // 1: calltree.node.v1.Notice.shares:type_name -> calltree.node.v1.Share
-	15, // 2: calltree.node.v1.Notice.reading:type_name -> calltree.v1.Reading
-	16, // 3: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
+	16, // 2: calltree.node.v1.Notice.reading:type_name -> calltree.v1.Reading
+	17, // 3: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
 	6,  // 4: calltree.node.v1.Transfer.held:type_name -> calltree.node.v1.Held
 	7,  // 5: calltree.node.v1.Transfer.vouch:type_name -> calltree.node.v1.Vouch
 	9,  // 6: calltree.node.v1.Transfer.fetch:type_name -> calltree.node.v1.Part
 	9,  // 7: calltree.node.v1.Transfer.part:type_name -> calltree.node.v1.Part
 	5,  // 8: calltree.node.v1.Transfer.stale:type_name -> calltree.node.v1.Stale
-	16, // 9: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
-	13, // 10: calltree.node.v1.Past.run:type_name -> calltree.node.v1.Run
-	16, // 11: calltree.node.v1.Past.handovers:type_name -> calltree.v1.Certificate
-	16, // 12: calltree.node.v1.Past.shipped:type_name -> calltree.v1.Certificate
-	11, // 13: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
-	17, // 14: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	17, // 9: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
+	14, // 10: calltree.node.v1.Past.run:type_name -> calltree.node.v1.Run
+	17, // 11: calltree.node.v1.Past.handovers:type_name -> calltree.v1.Certificate
+	13, // 12: calltree.node.v1.Past.backup:type_name -> calltree.node.v1.BackupReport
+	17, // 13: calltree.node.v1.BackupReport.last:type_name -> calltree.v1.Certificate
+	11, // 14: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
+	18, // 15: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_calltree_node_v1_node_proto_init() }
@@ -1401,7 +1490,7 @@ func file_calltree_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_node_v1_node_proto_rawDesc), len(file_calltree_node_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,8 +9,9 @@ import (
 	"harbourline.example/calltree/internal/validator/archive"
 )
 
-func TestANewKeyAloneRestoresHistoryThatWasTakenOver(t *testing.T) {
-	b := newLightBench(t)
+// takeOverAndRekey makes the bench a newcomer that has its leaver's history, and then a new key. It returns the old key's file.
+func (b *bench) takeOverAndRekey() (retired string) {
+	t := b.T
 	b.rekey(false)
 	for range 3 {
 		b.restart()
@@ -36,6 +37,14 @@ func TestANewKeyAloneRestoresHistoryThatWasTakenOver(t *testing.T) {
 	b.rekey(false)
 	b.check(os.WriteFile(b.keyFile, append(must(os.ReadFile(b.keyFile)), old...), 0o600))
 	run()
+	retired = path.Join(t.TempDir(), "retired")
+	b.check(os.WriteFile(retired, old, 0o600))
+	return retired
+}
+
+func TestANewKeyAloneRestoresHistoryThatWasTakenOver(t *testing.T) {
+	b := newLightBench(t)
+	b.takeOverAndRekey()
 	if height, err := b.restorable(); err != nil || height != b.height || b.label().renewBelow != 0 || b.unrenewed.err != nil {
 		t.Errorf("of %d blocks it brings back %d, with the label %+v: %v", b.height, height, b.label(), err)
 	}

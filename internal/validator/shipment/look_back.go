@@ -10,10 +10,12 @@ import (
 // lookBack shows the validator how far its epoch had come by its backup, before it ships anything. It does without what it cannot
 // read, since no storage may keep a backup from being shipped.
 func (s *Shipper) lookBack(ctx context.Context, c *Contents) {
-	if last := s.lastCertificate(ctx, c); last != nil {
-		s.Found(last)
-	} else {
+	last := s.lastCertificate(ctx, c)
+	if last == nil {
 		s.Release()
+	}
+	if s.Found != nil {
+		s.Found(last)
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/storage"
@@ -15,6 +17,7 @@ import (
 // A disk that is not mounted leaves its mount point behind, which is a folder on the validator's own disk. To fill that would
 // make no backup, and would hide the lack of one. So the owner of a shelf notes where it last found that, and writes to another
 // folder of the same name only if the same shelf is in it. A folder or a bucket that has merely been emptied is filled again.
+// Before it has a note, only the machine's table of file systems can show that a disk belongs there.
 
 // NoteName ends the name of that note. It is beside the validator's mark, so that it outlasts the data folder.
 const NoteName = "shipped-to"
@@ -46,8 +49,13 @@ func (s Shelf) location() string {
 // locate returns the storage's identity, unless its location has come to lead somewhere else.
 func (s Shelf) locate(ctx context.Context) (identity string, err error) {
 	last := s.readNote()
-	if identity, err = s.Storage.Identity(ctx); err != nil || last.Location != s.location() || last.Identity == identity {
+	switch identity, err = s.Storage.Identity(ctx); {
+	case err != nil:
 		return identity, err
+	case last.Location != s.location():
+		return identity, refuseBareMountPoint(s.location())
+	case last.Identity == identity:
+		return identity, nil
 	}
 	objects, err := s.list(ctx, labelDir)
 	if err == nil && contentsOf(objects).Label.shelf != last.Shelf {
@@ -74,4 +82,32 @@ func (s Shelf) whileMounted(ctx context.Context, request func() error) (err erro
 		_, err = s.locate(ctx)
 	}
 	return err
+}
+
+// The tests replace these tables, since they cannot mount a disk.
+var declaredMounts, presentMounts = "/etc/fstab", "/proc/self/mounts"
+
+// refuseBareMountPoint fails if a folder lies where the machine is meant to mount a disk, and has not.
+func refuseBareMountPoint(location string) error {
+	folder, present := durable.Target(location)+"/", mountPoints(presentMounts)
+	if storage.IsAddress(location) || len(present) == 0 {
+		return nil
+	}
+	for _, point := range mountPoints(declaredMounts) {
+		if strings.HasPrefix(folder, point+"/") && !slices.Contains(present, point) {
+			return fmt.Errorf("%s lists a disk for %s, which is not mounted: mount it, or take it out of that file", declaredMounts, point)
+		}
+	}
+	return nil
+}
+
+// mountPoints returns those of a table in the format of fstab(5).
+func mountPoints(table string) (points []string) {
+	text, _ := os.ReadFile(table) // Not every system has it.
+	for line := range strings.Lines(string(text)) {
+		if fields := strings.Fields(line); len(fields) > 1 && !strings.HasPrefix(fields[0], "#") {
+			points = append(points, filepath.Clean(strings.ReplaceAll(fields[1], `\040`, " ")))
+		}
+	}
+	return points
 }

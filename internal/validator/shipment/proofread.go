@@ -16,7 +16,7 @@ import (
 const (
 	proofBytesPerSecond = 256 << 10
 	roundsApart         = time.Minute
-	// A round reads the checkpoint, the log after it, and so many segments of history, which are drawn at random.
+	// A round reads the checkpoint, the log after it, and the next so many segments of history.
 	roundSegments = 64
 )
 
@@ -26,6 +26,8 @@ type proof struct {
 	of         Label
 	compressed []string
 	segments   []Span
+	// swept is the last segment that a round has come to. The first round begins at random, so that restarts starve no part.
+	swept Span
 	// rotten are the segments that have failed, and have not been replaced. Each round reads them again.
 	rotten map[Span]bool
 }
@@ -47,6 +49,9 @@ func (s *Shipper) proofread(ctx context.Context, now time.Time) {
 			read, err = s.proofreadCompressed(ctx, p.compressed[0])
 			p.compressed = p.compressed[1:]
 		case len(p.segments) > 0:
+			if !p.rotten[p.segments[0]] {
+				p.swept = p.segments[0]
+			}
 			read, err = s.proofreadSegment(ctx, p.segments[0])
 			p.segments = p.segments[1:]
 		default:
@@ -73,14 +78,20 @@ func (s *Shipper) beginRound() {
 		}
 	}
 	s.mu.Unlock()
-	spans := s.history.spans
-	for _, n := range rand.Perm(len(spans))[:min(len(spans), roundSegments)] {
-		if spans[n].First >= p.of.renewBelow { // The others may have an earlier key, and the renewal reads them.
-			p.segments = append(p.segments, spans[n])
-		}
-	}
 	for span := range p.rotten {
 		p.segments = append(p.segments, span)
+	}
+	// The others may have an earlier key, and the renewal reads them.
+	spans := slices.DeleteFunc(slices.Clone(s.history.spans), func(span Span) bool { return span.First < p.of.renewBelow })
+	slices.SortFunc(spans, Span.compare)
+	next, there := slices.BinarySearchFunc(spans, p.swept, Span.compare)
+	if there {
+		next++
+	} else if p.swept == (Span{}) {
+		next = rand.IntN(len(spans) + 1)
+	}
+	for n := range min(len(spans), roundSegments) {
+		p.segments = append(p.segments, spans[(next+n)%len(spans)])
 	}
 }
 

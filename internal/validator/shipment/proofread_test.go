@@ -3,7 +3,10 @@ package shipment
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -64,5 +67,27 @@ func TestALossThatItsOperatorHasAcceptedIsNoLongerReported(t *testing.T) {
 				t.Errorf("without %+v, it says %+v, and has the label %+v", lost, b.Status(), l)
 			}
 		}
+	}
+}
+
+func TestEveryFileOfALongHistoryIsReadInItsTurn(t *testing.T) {
+	const rounds, files = 4, 3 * roundSegments
+	b := newLightBench(t)
+	b.settle()
+	for n := range uint64(files) {
+		span := Span{First: 1000 + n, End: 1001 + n}
+		b.check(os.WriteFile(filepath.Join(b.root, b.Shelf.Dir, span.name(historyDir)), []byte("rot"), 0o600))
+		b.history.spans = append(b.history.spans, span)
+	}
+	listed, found := slices.Clone(b.history.spans), map[Span]bool{}
+	for range rounds {
+		b.history.spans, b.proof.rotten = slices.Clone(listed), map[Span]bool{}
+		for b.beginRound(); len(b.proof.segments) > 0; {
+			b.proofread(t.Context(), b.proof.readAt)
+		}
+		maps.Copy(found, b.proof.rotten)
+	}
+	if len(found) != files {
+		t.Errorf("%d rounds have found %d of %d rotten files", rounds, len(found), files)
 	}
 }

@@ -78,6 +78,8 @@ func (s Shelf) Segment(ctx context.Context, span Span) ([]byte, error) {
 	return nil, cmp.Or(err, absence)
 }
 
+var errForged = errors.New("its manifest is forged: the signature is wrong")
+
 // Manifest returns that of a checkpoint, if it is signed by the key that it names. The caller judges that key.
 func (s Shelf) Manifest(ctx context.Context, at Point) (*nodepb.ShippedCheckpoint, error) {
 	encoded, err := s.getCompressed(ctx, at.name(manifestName))
@@ -90,7 +92,7 @@ func (s Shelf) Manifest(ctx context.Context, at Point) (*nodepb.ShippedCheckpoin
 	}
 	signature := &wire.Signature{PublicKey: manifest.Shipper, Signature: vouch.Signature}
 	if !(identity.Claim{Digest: manifestDigest(vouch.Manifest), Signature: signature}).Valid() {
-		return nil, errors.New("its manifest is forged: the signature is wrong")
+		return nil, errForged
 	}
 	return manifest, nil
 }

@@ -1,8 +1,11 @@
 package shipment
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
+	"io/fs"
+	"slices"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/wire"
@@ -31,12 +34,35 @@ func (s *Shipper) lineOf(handovers []*wire.Certificate) line {
 	return line{uint64(len(handovers)), binary.BigEndian.Uint64(hash[:])}
 }
 
-// presentLine returns the line for a shelf's label. A validator that has yet to come so far cannot tell whose the shelf is.
-// If it is its own, it has nothing to add.
-func (s *Shipper) presentLine(found *Contents) (line, error) {
-	noted, handovers := found.Label.line, s.Handovers()
+// lineOfShelf returns the zero line if nothing shows whose a shelf is. Earlier releases wrote no label, and the last checkpoint
+// that can be read then stands in for it.
+func (s *Shipper) lineOfShelf(ctx context.Context, found *Contents) (line, error) {
+	if found.End() == (Point{}) {
+		return line{}, nil
+	}
+	if found.Label.line != (line{}) || s.Shelf.Storage.WriteOnly() {
+		return found.Label.line, nil
+	}
+	for _, at := range slices.Backward(found.Checkpoints) {
+		if at.Epoch == 0 {
+			break
+		}
+		switch manifest, err := s.Shelf.Manifest(ctx, at); {
+		case err == nil:
+			return s.lineOf(manifest.Handovers), nil
+		case !isUnreadable(err) && !errors.Is(err, errDamaged) && !errors.Is(err, errForged) && !errors.Is(err, fs.ErrNotExist):
+			return line{}, err
+		}
+	}
+	return line{}, nil
+}
+
+// presentLine returns the line for the label of a shelf that has had one so far. A validator that has yet to come so far cannot
+// tell whose the shelf is. If it is its own, it has nothing to add.
+func (s *Shipper) presentLine(noted line) (line, error) {
+	handovers := s.Handovers()
 	switch {
-	case noted == line{} || found.End() == Point{}:
+	case noted == line{}:
 	case uint64(len(handovers)) < noted.epoch:
 		return noted, errLaterEpoch
 	case s.lineOf(handovers[:noted.epoch]) != noted:

@@ -11,6 +11,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
 )
 
@@ -75,5 +77,25 @@ func TestAShelfIsOfOneFoundingOnceItHasABlock(t *testing.T) {
 	b.Founding = []byte("real")
 	if err := b.survey(t.Context()); !errors.Is(err, errRival) || b.Status().Height > 0 {
 		t.Errorf("it says %+v: %v", b.Status(), err)
+	}
+}
+
+// shelveAsEarlierRelease ships a checkpoint after the first cut with no label, and has the ledger enter the cut with some nonce.
+func (b *bench) shelveAsEarlierRelease(nonce int64) {
+	cut := func(nonce int64) []*wire.Certificate {
+		return []*wire.Certificate{{Header: must(proto.Marshal(&wire.Header{Height: 10, TimeMs: nonce}))}}
+	}
+	manifest := &nodepb.ShippedCheckpoint{Handovers: cut(1), Shipper: must(identity.PublicKey(b.Key))}
+	b.check(b.shipManifest(b.Context(), Point{1, 10}, manifest))
+	b.Handovers = func() []*wire.Certificate { return cut(nonce) }
+}
+
+func TestAShelfWithoutALabelIsKnownByItsCheckpoint(t *testing.T) {
+	for nonce, want := range map[int64]error{1: nil, 2: errRival} {
+		b := newBench(t)
+		b.shelveAsEarlierRelease(nonce)
+		if err := b.survey(t.Context()); !errors.Is(err, want) || want != nil && len(b.files("label/*")) > 0 {
+			t.Errorf("after cut %d it says %v, and has the labels %v", nonce, err, b.files("label/*"))
+		}
 	}
 }

@@ -46,7 +46,7 @@ type Config struct {
 	// Crowding is long while the machine is short of CPU.
 	Crowding func() time.Duration
 	// Found, which may be nil, is told of the last certificate that the shelf had of its epoch before this run, unchecked.
-	// Run then ships only the blocks that are released.
+	// That is nil if there was none. Otherwise Run ships only the blocks that are released.
 	Found func(*wire.Certificate)
 	// Failed is told of each request that fails.
 	Failed func()

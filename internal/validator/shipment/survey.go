@@ -78,9 +78,14 @@ func (s *Shipper) listAndLabel(ctx context.Context) (*Contents, error) {
 		return nil, err
 	}
 	label, isNew := found.Label, found.Label.shelf == 0
-	if label.line, err = s.presentLine(found); !errors.Is(err, errRival) {
-		s.looked.Do(func() { s.lookBack(ctx, found) })
+	if label.line, err = s.lineOfShelf(ctx, found); err != nil {
+		return nil, err
 	}
+	own := found
+	if label.line, err = s.presentLine(label.line); errors.Is(err, errRival) {
+		own = new(Contents)
+	}
+	s.looked.Do(func() { s.lookBack(ctx, own) })
 	if err != nil {
 		return nil, fmt.Errorf("%s in %s: %w", s.Shelf.Dir, s.Shelf.Storage, err)
 	}

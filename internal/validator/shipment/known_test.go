@@ -1,0 +1,49 @@
+package shipment
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"harbourline.example/calltree/internal/storage"
+	"harbourline.example/calltree/internal/testing/knownbug"
+)
+
+// The operator means to mount a disk by hand, and nothing on the machine says so.
+func TestAFirstStartShipsNothingToAMountPointThatNoTableLists(t *testing.T) {
+	b := newBench(t)
+	b.onMachine("", "")
+	var verdict error
+	if b.survey(t.Context()) == nil {
+		verdict = errors.New("it ships to the bare mount point")
+	}
+	knownbug.Expect(t, verdict, "bare mount point")
+}
+
+func TestARetiredKeyOpensNothingOfALeaver(t *testing.T) {
+	b := newLightBench(t)
+	leaver := b.Shelf
+	retired := b.takeOverAndRekey()
+	leaver.Storage = must(storage.Open(storage.Config{Location: b.root, KeyFile: retired}))
+	var verdict error
+	for _, span := range must(leaver.List(t.Context())).History {
+		if _, err := leaver.Segment(t.Context(), span); err == nil {
+			verdict = fmt.Errorf("the retired key opens %v", span)
+		}
+	}
+	knownbug.Expect(t, verdict, "the retired key opens")
+}
+
+func TestAShipperWithAPublicKeyKnowsARivalsShelfWithoutALabel(t *testing.T) {
+	b := newBench(t)
+	b.rekey(true)
+	b.restart()
+	b.shelveAsEarlierRelease(2)
+	err := b.survey(t.Context())
+	if err == nil {
+		err = errors.New("it takes the rival's shelf for its own")
+	} else if errors.Is(err, errRival) {
+		err = nil
+	}
+	knownbug.Expect(t, err, "for its own")
+}
