@@ -26,3 +26,16 @@ type Replayer interface {
 	// If the validator has signed the next block in anticipation, that is shown last. It alone has Signed set.
 	Replay(execute func(Block) (next *wire.ValidatorSet, err error)) (kept uint64, err error)
 }
+
+// Notarized names the block at a height to which a log's latest notarization leads. Of two that differ, the one with the lower
+// slot has been passed over. If a quorum had signed that, every later notarization would lead to it.
+type Notarized struct {
+	Height, Slot uint64
+	ID           [32]byte
+}
+
+// Notarizer is a Replayer whose blocks may be signed before they are final.
+type Notarizer interface {
+	// Notarized is called after Replay, and is of the height after the last final block. It is zero if the log proves none.
+	Notarized() Notarized
+}

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/validator/archive"
+	"harbourline.example/calltree/internal/validator/store"
 	"harbourline.example/calltree/wire"
 )
 
@@ -29,8 +30,8 @@ const (
 	backupHistory    = "CALLTREE.history"
 	backupTime       = "CALLTREE.time"
 
-	// farewellDir has the last votes of a validator whose folder is stale.
-	farewellDir   = "farewell"
+	// farewellDir has the last votes of a validator whose folder is stale. It is where earlier releases pass over it.
+	farewellDir   = orderDir + "/" + store.Replaced + "/farewell"
 	checkpointDir = "checkpoint"
 	recordEntry   = checkpointDir + "/record"
 )

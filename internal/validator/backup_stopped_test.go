@@ -81,7 +81,13 @@ func TestABackupWithoutKeysHasAFarewellOnlyIfTheFolderIsStale(t *testing.T) {
 		v.Keys.Node, v.Dir = nil, dir
 		_, backup := c.backUp(v)
 		has := false
-		c.repacked(backup, func(header *tar.Header) { has = has || strings.HasPrefix(header.Name, "farewell/") })
+		c.repacked(backup, func(header *tar.Header) {
+			has = has || strings.Contains(header.Name, "farewell/")
+			part, _, inside := strings.Cut(header.Name, "/")
+			if inside && header.Typeflag != tar.TypeXGlobalHeader && part != "archive" && part != "order" && part != "state" {
+				t.Errorf("earlier releases refuse a backup that names %s", header.Name)
+			}
+		})
 		if has != (dir != own) {
 			t.Errorf("the backup of %s folder has a farewell: %v", name, has)
 		}

@@ -104,7 +104,7 @@ func (f *folder) unpack(files *tar.Reader) error {
 		switch path := f.path(part, name); {
 		case part == checkpointDir:
 			err = f.unpackCheckpoint(files, header)
-		case !slices.Contains(parts, part) && part != farewellDir:
+		case !slices.Contains(parts, part):
 			err = fmt.Errorf("it names %.200q, which is outside the folder", header.Name)
 		case header.Typeflag == tar.TypeDir:
 			err = os.MkdirAll(path, 0o700)

@@ -114,8 +114,12 @@ func (c *cluster) anticipateOneMore(validators []*seated, votes int) (height uin
 	if validators[0].Ledger.Engine != "simplex" {
 		return 0
 	}
-	var last *simplexpb.Statement
-	var furthest *seated
+	last, furthest := c.lastFinal(validators)
+	c.notarizeAfter(last, last.Slot+1, votes, furthest, true)
+	return last.Height + 1
+}
+
+func (c *cluster) lastFinal(validators []*seated) (last *simplexpb.Statement, furthest *seated) {
 	for _, v := range validators {
 		c.changeLog(v, func(log *blocklog.Log) {
 			if final := log.Latest(0).Statement; final.Height > last.GetHeight() {
@@ -123,7 +127,12 @@ func (c *cluster) anticipateOneMore(validators []*seated, votes int) (height uin
 			}
 		})
 	}
-	block := &simplexpb.Block{Slot: last.Slot + 1, Height: last.Height + 1, Parent: last.Hash}
+	return last, furthest
+}
+
+// notarizeAfter gives a stopped validator an empty block with so many votes, and may have it sign that.
+func (c *cluster) notarizeAfter(last *simplexpb.Statement, slot uint64, votes int, holder *seated, signs bool) {
+	block := &simplexpb.Block{Slot: slot, Height: last.Height + 1, Parent: last.Hash}
 	numbers, err := binary.Append(nil, binary.BigEndian, []uint64{limits.OrderVersion, 0, block.Slot, block.Height})
 	c.must(err)
 	hash := identity.Hash("simplex block", numbers, block.Parent, nil)
@@ -135,12 +144,13 @@ func (c *cluster) anticipateOneMore(validators []*seated, votes int) (height uin
 		c.must(err)
 		proof.Signatures = append(proof.Signatures, vote.Signature...)
 	}
-	c.changeLog(furthest, func(log *blocklog.Log) {
+	c.changeLog(holder, func(log *blocklog.Log) {
 		log.Add(hash, block)
 		log.SetPledge(&simplexpb.Pledge{Voted: block.Slot + 1, Notarization: proof})
-		log.AddSigned([]order.Signed{{Height: block.Height, Digest: hash[:], Anticipated: hash[:]}})
+		if signs {
+			log.AddSigned([]order.Signed{{Height: block.Height, Digest: hash[:], Anticipated: hash[:]}})
+		}
 	})
-	return block.Height
 }
 
 func (c *cluster) changeLog(v *seated, change func(*blocklog.Log)) {

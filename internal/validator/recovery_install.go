@@ -10,6 +10,9 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"harbourline.example/calltree/internal/durable/unsynced"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/store"
@@ -66,37 +69,55 @@ func (r *recoverer) installAll(fate Fate, votes func(*patient) string) error {
 	if err := r.rebuilt.Close(); err != nil {
 		return err
 	}
-	for i, p := range slices.Backward(r.patients) {
-		if r.Verdicts[i].Fate != fate || fate == Entering && p.isFilledWith(r.Draft) {
-			continue
+	install := func(p *patient, verdict Verdict) error {
+		if verdict.Fate != fate || fate == Entering && p.isFilledWith(r.Draft) {
+			return nil
 		}
-		if err := r.install(p, votes(p), format, r.Verdicts[i].Aside); err != nil {
-			return fmt.Errorf("filling %s: %w", p.Dir, err)
-		}
+		return r.install(p, votes(p), format, verdict.Aside)
+	}
+	if err := fillTogether(r.patients[1:], r.Verdicts[1:], install); err != nil {
+		return err
+	}
+	if err := unsynced.SyncAll(r.config.State); err != nil { // The others' copies have been synced, and the first gets this one.
+		return err
+	}
+	if err := fillTogether(r.patients[:1], r.Verdicts, install); err != nil {
+		return err
 	}
 	return r.concludeAll()
 }
 
+// fillTogether works on some validators at once. Each folder takes a long row of syncs, and none depends on another's.
+func fillTogether(patients []*patient, verdicts []Verdict, fill func(*patient, Verdict) error) error {
+	var group errgroup.Group
+	for i, p := range patients {
+		group.Go(func() error {
+			if err := fill(p, verdicts[i]); err != nil {
+				return fmt.Errorf("filling %s: %w", p.Dir, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
 // concludeAll writes the notes beside the keys. It comes last, since that ends the farewells, which may be sources.
-func (r *recoverer) concludeAll() (err error) {
-	for i, p := range r.patients {
-		switch r.Verdicts[i].Fate {
+func (r *recoverer) concludeAll() error {
+	return fillTogether(r.patients, r.Verdicts, func(p *patient, verdict Verdict) (err error) {
+		switch verdict.Fate {
 		case Restored:
 			err = p.noteRestored()
 		case Entering:
 			err = r.noteEntered(p)
 		case Intact, Forgetful:
 		case Running, Awaiting:
-			continue
-		}
-		if err == nil {
-			err = p.folder.endSwap()
+			return nil
 		}
 		if err != nil {
-			return fmt.Errorf("filling %s: %w", p.Dir, err)
+			return err
 		}
-	}
-	return nil
+		return p.folder.endSwap()
+	})
 }
 
 // What install may be given in the place of a folder of votes.

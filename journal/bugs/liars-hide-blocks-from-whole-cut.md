@@ -13,4 +13,4 @@ cut stays closed if any peer has seen a later block.
 
 **Cost.** After a whole cut too, a key that a peer has retired is barred until a proposal names its member again.
 
-**Test.** `TestAWholeCutRevivesNoKeyThatAPeerHasRetired`.
+**Test.** `TestAWholeCutRevivesNoKeyThatAPeerHasRetired`. `TestTwoLiarsHideNoBlockFromAWholeCut` runs the case above, and is expected to fail.

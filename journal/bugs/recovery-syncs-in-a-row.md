@@ -8,9 +8,10 @@
 
 **Fix.** `store.Clone` copies up to 16 files at once, and still syncs each and then the folder. CometBFT's replay syncs nothing, since both of its callers give it a copy that they then delete.
 
-**Cost.** After one file has failed to copy, the others are still tried.
+That left 23 of 29 runs failing. Folders were still filled in turn, with about 20 syncs each whose order matters, and every rebuilding synced a state that is usually thrown away, about 25 times.
+Now the folders are filled at the same time, except for the first, whose staged parts the others copy. The rebuilt state and the copies of logs are written unsynced, and the state is synced once, before it is installed.
 
-**What is left.** Under those conditions the test now reaches its last line after about 470 s, where it took 590 s, so 23 of 29 runs still failed there. Each folder is swapped in turn, with about 20 syncs
-whose order matters. With the same delay everywhere but in the recoveries, 50 of 50 runs pass.
+**Cost.** After one file or folder has failed, the others are still tried.
 
-**Tests.** `TestTheSyncsOfACloneDoNotWaitForEachOther` and `TestReplayingACopyWaitsForNoSync`. The test that failed is unchanged.
+**Tests.** `TestTheSyncsOfACloneDoNotWaitForEachOther`, `TestReplayingACopyWaitsForNoSync`, `TestNoFolderWaitsForAnotherToBeFilled`, and `tools/faults/power-cut-wrecks-recovered-state.sh` for the one sync that remains.
+The test that failed is unchanged. To slow its syncs, run it under `strace -f --seccomp-bpf -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_enter=350000`.

@@ -8,6 +8,8 @@
 
 **Fix.** A reader with no key holds the stamp against the key that the mark names.
 
-**Cost.** None. e06120f6 still cannot read the backup of a stale folder that has a farewell.
+A stale folder's farewell is now stored under `order/replaced/`, which e06120f6 unpacks and passes over.
 
-**Tests.** `TestABackupWithoutKeysHasAFarewellOnlyIfTheFolderIsStale` and `tools/faults/sound-backup-damaged-to-last-release.sh`.
+**Cost.** None.
+
+**Tests.** `TestABackupWithoutKeysHasAFarewellOnlyIfTheFolderIsStale`, `tools/faults/farewell-damaged-to-last-release.sh` and `tools/faults/sound-backup-damaged-to-last-release.sh`.

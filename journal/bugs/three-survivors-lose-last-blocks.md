@@ -13,14 +13,24 @@ peers saw. Simplex checks the finalizations and hashes in a log for that, as Com
 **The last block.** Distant validators sign a block before it is final, so its call may be confirmed although no survivor has logged the finalization. Any cut now keeps such a block
 if three logs end within it, since one of them would have any other that was certified there. The log must show a quorum's notarization of it. Before, a liar could make one up for a whole cut.
 
-**Cost.** A signature check for each block that is read from a log. If one of only three survivors lies, it can pass off a notarized block that was skipped for the one that was certified in its place.
-Peers would not name the difference as split.
+**Cost.** A signature check for each block that is read from a log.
+
+**A skipped block.** At first the earliest source that had signed a block was believed, even if another's log proved a later notarization at that height. Now only the block with the latest notarization in any log is kept.
+Had a quorum signed another, every later notarization would lead to that one.
+
+What is left cannot be told from the sources. Let two honest survivors be cut off. In one history the third and the four lost seats sign X, which is confirmed. In the other X is skipped, those five certify Y, and the third
+hands in its log from before that. The sources are the same, so a rule that keeps X in the first keeps it in the second. A receipt of Y, or a peer's folder, shows the difference, and `recover` takes both.
+The levelling may not name every deal in which X and Y differ as split. That was not changed. `TestALiarAmongThreeSurvivorsPassesOffNoSkippedBlock` is expected to fail.
 
 **The limit of 1,365 blocks.** A cut's header has room for that many digests. An archive now syncs after 1,024 blocks however late its checkpoint is, which leaves a few hundred for blocks that were
-logged and not yet executed. Survivors that have all lost their archives, or that were all further behind, can still reach the limit, and `recover` then says so. Two ways past it were weighed and not built.
-Keeping the older blocks as a gap in the history would leave the whole epoch without anchors. Letting an anchor stand in for the list changes what both SDKs accept as a receipt.
+logged and not yet executed. Survivors that have all lost their archives can have more. A cut then keeps them all in its state, lists the last 1,365, and begins its history there.
+The outcomes and events of the older ones are missing, like all before them. Such a recovery executes those blocks twice.
+
+That gap leaves the earlier blocks of the epoch without anchors. So the limit still holds if a source has the history up to the checkpoint, and none has the certificates after it. `recover` then says so.
+Letting an anchor stand in for the list would end that too, but changes what both SDKs accept as a receipt.
 
 **Test.** `TestThreeSurvivorsKeepBlocksWhoseCertificatesAreLost`, `TestThreeSurvivorsKeepABlockThatWasSignedBeforeItWasFinal`, `TestALogProvesItsBlocksFinal`,
+`TestNoSurvivorIsBelievedAgainstALaterNotarization`, `TestSurvivorsWithoutArchivesKeepMoreBlocksThanACutCanList`,
 `TestAPowerCutTakesFewerCertificatesThanACutCanStandInFor`, `tools/faults/four-lost-disks.sh`, and `four_lost_disks` in `tools/promises/hosts.sh`.
 With the last block left out, `tools/faults/far-survivors-lose-last-block.sh` lost or split nine confirmed deals in its fourth cut.
 `TestTwoLiarsChangeNothingInWhatThreeSurvivorsRecover` searches what two operators can hand in. It takes `-loss-seeds`, and finds a made-up block or state if the check of either is taken out.

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harbourline.example/calltree/internal/durable/unsynced"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/validator/store"
 	"harbourline.example/calltree/wire"
@@ -20,7 +21,7 @@ func (e *engine) Replay(execute func(order.Block) (*wire.ValidatorSet, error)) (
 }
 
 func (e *engine) replayOn(files vfs.FS, execute func(order.Block) (*wire.ValidatorSet, error)) (kept uint64, err error) {
-	log, err := openOn(unsynced{files}, e.Dir, false, e.Log)
+	log, err := openOn(unsynced.FS{FS: files}, e.Dir, false, e.Log)
 	if isDamage(err) {
 		return e.Height, fmt.Errorf("%w: %w", order.ErrDamaged, err)
 	} else if err != nil {

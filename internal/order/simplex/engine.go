@@ -44,6 +44,8 @@ type engine struct {
 	caughtUp atomic.Bool
 	// Blocks below floor may be pruned.
 	floor atomic.Uint64
+	// notarized is set by Replay.
+	notarized order.Notarized
 }
 
 // New opens an engine on its folder, which stays open until Run returns.

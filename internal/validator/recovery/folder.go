@@ -40,7 +40,7 @@ func (c Config) FromFolder(f Folder) (s *Source, err error) {
 	if f.State != "" {
 		s.reach = shipment.Point{Epoch: f.View.Validators.GetEpoch(), Height: f.View.Height}
 		s.checkpoints = []checkpoint{{s.reach, s, func(_ context.Context, dir string) (vouched, error) {
-			return vouched{}, store.Clone(dir, f.State)
+			return vouched{}, store.CloneScratch(dir, f.State)
 		}}}
 	}
 	if f.Archive != "" {
@@ -55,7 +55,8 @@ func (c Config) FromFolder(f Folder) (s *Source, err error) {
 			if f.Order == "" {
 				return
 			}
-			err := c.readLog(f.Order, after, set, func(block order.Block) bool {
+			var err error
+			s.notarized, err = c.readLog(f.Order, after, set, func(block order.Block) bool {
 				if block.Signed != nil {
 					s.anticipated = &block
 					return false
@@ -133,7 +134,7 @@ func (r *Rebuilt) EndOf(s *Source) LogEnd {
 		return LogWithin
 	}
 	view := r.Machine.View()
-	switch err := r.readLog(s.log, view.Height, view.Validators, func(order.Block) bool { return false }); {
+	switch _, err := r.readLog(s.log, view.Height, view.Validators, func(order.Block) bool { return false }); {
 	case errors.Is(err, errEnough):
 		return LogLeadsOn
 	case errors.Is(err, order.ErrGap):
@@ -151,7 +152,7 @@ func (r *Rebuilt) CutOff(s *Source) bool {
 		return false
 	}
 	// Its log may be on a disk of its own, and newer than the rest.
-	err := r.readLog(s.log, s.reach.Height, r.lineage.sets[s.reach.Epoch], func(order.Block) bool { return true })
+	_, err := r.readLog(s.log, s.reach.Height, r.lineage.sets[s.reach.Epoch], func(order.Block) bool { return true })
 	return !errors.Is(err, order.ErrGap)
 }
 
@@ -162,7 +163,7 @@ func (r *Rebuilt) Suffices(s *Source) bool {
 	}
 	at := s.checkpoints[0].Point
 	if at.Height < r.Checkpoint && at.Epoch == r.lineage.epochs.At(r.Checkpoint) && s.log != "" {
-		_ = r.readLog(s.log, at.Height, r.lineage.sets[at.Epoch], func(block order.Block) bool { // The height shows any fault.
+		_, _ = r.readLog(s.log, at.Height, r.lineage.sets[at.Epoch], func(block order.Block) bool { // The height shows any fault.
 			at.Height = block.Height
 			return at.Height < r.Checkpoint
 		})
@@ -181,25 +182,27 @@ var errEnough = errors.New("no more blocks are wanted")
 
 // readLog reads a copy of an engine's folder, since opening one changes it. An epoch may have ordered blocks
 // past its end, so the caller must stop there.
-func (c Config) readLog(dir string, after uint64, set *wire.ValidatorSet, yield func(order.Block) bool) error {
+func (c Config) readLog(
+	dir string, after uint64, set *wire.ValidatorSet, yield func(order.Block) bool,
+) (next order.Notarized, err error) {
 	copied, err := os.MkdirTemp(c.Scratch, "order-")
 	if err != nil {
-		return err
+		return next, err
 	}
 	defer os.RemoveAll(copied)
-	if err := store.Clone(copied, dir); err != nil {
-		return err
+	if err := store.CloneScratch(copied, dir); err != nil {
+		return next, err
 	}
 	engine, err := c.Engine(order.Config{
 		Dir: copied, Consortium: c.Ledger.Consortium, Height: after, Validators: set, Key: identity.GenerateKey(),
 		Log: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
-		return err
+		return next, err
 	}
 	replayer, able := engine.(order.Replayer)
 	if !able {
-		return errors.New("its engine cannot read its log by itself")
+		return next, errors.New("its engine cannot read its log by itself")
 	}
 	_, err = replayer.Replay(func(block order.Block) (sameSet *wire.ValidatorSet, err error) {
 		if !yield(block) {
@@ -207,5 +210,8 @@ func (c Config) readLog(dir string, after uint64, set *wire.ValidatorSet, yield 
 		}
 		return sameSet, err
 	})
-	return err
+	if notarizer, is := engine.(order.Notarizer); is {
+		next = notarizer.Notarized()
+	}
+	return next, err
 }

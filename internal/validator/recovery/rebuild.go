@@ -96,6 +96,9 @@ type Rebuilt struct {
 	searched map[*segment]bool
 	// misfits are the blocks that could not be kept when they were executed on the base, with the reasons.
 	misfits map[misfit]error
+	// mayUnlist is as in gather. The blocks up to unlistedTo change the state, and are in neither the history nor Headers.
+	mayUnlist  bool
+	unlistedTo uint64
 }
 
 // Rebuild returns the faults and the states that it has found even if it fails. Otherwise the result must be closed.
@@ -136,15 +139,30 @@ func (r *Rebuilt) rebuildFrom(ctx context.Context, from checkpoint) error {
 			return err
 		}
 	}
-	return r.replayAround(ctx, func(ctx context.Context) error {
-		if err := r.gatherHistory(ctx); err != nil {
-			return err
-		}
-		return r.replay(ctx)
-	})
+	faults := slices.Clip(r.Faults)
+	defer func() { r.unlistedTo = 0 }()
+	if err := r.replayAround(ctx, r.gather); err != nil || len(r.Headers) <= mostUncertified {
+		return err
+	}
+	r.unlistedTo, r.Faults = r.Reached().Height-mostUncertified, faults
+	if err := r.begin(ctx, from); err != nil {
+		return err
+	}
+	return r.replayAround(ctx, r.gather)
 }
 
-// Close leaves the folders as they are, and syncs the history. It may be called twice.
+// gather may take more uncertified blocks than a cut can list. The older ones must then be left out of the history, and no
+// earlier block of their epoch has an anchor any more. So it does that only if the history has broken off already, or if a cut's
+// signers have decided so.
+func (r *Rebuilt) gather(ctx context.Context) error {
+	if err := r.gatherHistory(ctx); err != nil {
+		return err
+	}
+	r.mayUnlist = r.HistoryFrom > r.Began || r.Settled != nil
+	return r.replay(ctx)
+}
+
+// Close leaves the folders as they are, and syncs the history but not the state. It may be called twice.
 func (r *Rebuilt) Close() (err error) {
 	if r.Archived != nil {
 		err = errors.Join(r.Archived.Seal()(), r.Archived.Close())
@@ -201,7 +219,7 @@ func (r *Rebuilt) begin(ctx context.Context, from checkpoint) error {
 		return err
 	}
 	r.Base, r.Began, r.Checkpoint, r.Headers, r.misfits = from.source.Name, from.Height, from.Height, nil, map[misfit]error{}
-	r.Presumed = false
+	r.Presumed, r.mayUnlist = false, false
 	err := r.open(ctx, from)
 	if err == nil {
 		return nil
@@ -225,7 +243,7 @@ func (r *Rebuilt) open(ctx context.Context, from checkpoint) error {
 	if err != nil {
 		return err
 	}
-	if r.Store, err = store.OpenQuietly(r.State, cacheBytes); err != nil {
+	if r.Store, err = store.OpenScratch(r.State, cacheBytes); err != nil {
 		return err
 	}
 	r.base = examined{checkpoint: from, signer: claim.signer}

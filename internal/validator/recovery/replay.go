@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -26,8 +27,8 @@ const (
 	mostUncertified = limits.HeaderBytes * 2 / 3 / sha256.Size
 )
 
-// IsFull reports whether a cut could stand in for the certificates of no more blocks.
-func (r *Rebuilt) IsFull() bool { return len(r.Headers) == mostUncertified }
+// IsFull reports whether a cut could keep no more blocks without their certificates.
+func (r *Rebuilt) IsFull() bool { return len(r.Headers) == mostUncertified && !r.mayUnlist }
 
 // misfit names a payload at a height.
 type misfit struct {
@@ -62,7 +63,7 @@ func (r *Rebuilt) replayAround(ctx context.Context, work func(context.Context) e
 // replay takes blocks from each source in turn, until none has the next.
 func (r *Rebuilt) replay(ctx context.Context) (err error) {
 	if r.Archived == nil {
-		if r.Archived, err = archive.Open(r.Archive, r.Began, 0); err != nil {
+		if r.Archived, err = archive.Open(r.Archive, max(r.Began, r.unlistedTo), 0); err != nil {
 			return err
 		}
 	}
@@ -91,11 +92,13 @@ func (r *Rebuilt) replay(ctx context.Context) (err error) {
 }
 
 // replayAnticipated takes a block that no source knows to be final, but that may have been certified since a validator signed it.
-// A height has at most one such block. If another was certified there, a source's log would have had that one.
+// Only the block with the latest notarization can have been, so no source is believed against another that proves a later one.
 func (r *Rebuilt) replayAnticipated(ctx context.Context) error {
 	height := r.Reached().Height + 1
 	wanted := (r.Anticipated || r.AnticipatedAt == height) && !r.IsFull()
-	for _, source := range r.sources {
+	sources := slices.DeleteFunc(slices.Clone(r.sources), func(s *Source) bool { return s.notarized.Height != height })
+	slices.SortStableFunc(sources, func(a, b *Source) int { return cmp.Compare(b.notarized.Slot, a.notarized.Slot) })
+	for _, source := range sources {
 		early := source.anticipated
 		if early == nil || early.Height != height {
 			continue
@@ -103,12 +106,14 @@ func (r *Rebuilt) replayAnticipated(ctx context.Context) error {
 		block := &nodepb.CertifiedBlock{Payload: early.Payload}
 		certificate, _ := r.certificateOf(block, height)
 		digest := certify.HeaderDigest(certificate.GetHeader())
-		if certificate == nil && !wanted || certificate != nil && !bytes.Equal(digest[:], early.Signed) {
+		passedOver := source.notarized.ID != sources[0].notarized.ID && r.Settled == nil
+		if certificate == nil && (!wanted || passedOver) || certificate != nil && !bytes.Equal(digest[:], early.Signed) {
 			continue
 		}
-		_, _, err := r.execute(ctx, source, []*nodepb.CertifiedBlock{block})
-		r.Presumed = certificate == nil && r.Reached().Height == height
-		return err
+		if _, _, err := r.execute(ctx, source, []*nodepb.CertifiedBlock{block}); err != nil || r.Reached().Height == height {
+			r.Presumed = certificate == nil
+			return err
+		}
 	}
 	return nil
 }
@@ -234,10 +239,7 @@ func (r *Rebuilt) executeOne(block prepared, certificate *wire.Certificate) (end
 	case !bytes.Equal(result.HeaderBytes, certificate.GetHeader()):
 		return false, errOtherHeader
 	}
-	if len(certificate.Signature) == 0 || len(r.Headers) > 0 {
-		r.Headers = append(r.Headers, result.HeaderBytes)
-	}
-	if err := r.Archived.AppendExecuted(result, certificate); err != nil {
+	if err := r.addToHistory(result, certificate); err != nil {
 		return false, err
 	}
 	ended = result.Header.GetNext() != nil
@@ -248,4 +250,15 @@ func (r *Rebuilt) executeOne(block prepared, certificate *wire.Certificate) (end
 		return ended, errors.Join(r.Archived.Seal()(), r.Commit())
 	}
 	return ended, nil
+}
+
+func (r *Rebuilt) addToHistory(result *ledger.Result, certificate *wire.Certificate) error {
+	if result.View.Height <= r.unlistedTo {
+		r.HistoryFrom = result.View.Height + 1
+		return nil
+	}
+	if len(certificate.Signature) == 0 || len(r.Headers) > 0 {
+		r.Headers = append(r.Headers, result.HeaderBytes)
+	}
+	return r.Archived.AppendExecuted(result, certificate)
 }

@@ -51,6 +51,8 @@ type Source struct {
 	blocks func(ctx context.Context, after uint64, set *wire.ValidatorSet) iter.Seq2[*nodepb.CertifiedBlock, error]
 	// anticipated is set once blocks has met one that its validator signed before it was final.
 	anticipated *order.Block
+	// notarized is what its log proved when blocks last read it.
+	notarized order.Notarized
 	// reach is where its blocks seem to end.
 	reach shipment.Point
 }

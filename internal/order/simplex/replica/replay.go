@@ -56,24 +56,25 @@ func (r *Replica) proveNext() uint64 {
 	}
 }
 
-// provesNotarized reports whether the pledge's certificate leads down to the next block. A replica syncs its pledge before it
-// anticipates, so a block of which that is not true has been given up, or made up.
-func (r *Replica) provesNotarized(next blocklog.Hash) bool {
+// Notarized follows the pledge's certificate down to the next block. A replica syncs its pledge before it anticipates, so any
+// other block of that height has been given up, or made up.
+func (r *Replica) Notarized() (none order.Notarized) {
 	proof := r.log.Pledge().GetNotarization()
-	if !r.proves(proof, notarize) && !r.proves(proof, finalize) {
-		return false
+	if !r.proves(proof, notarize) && !r.proves(proof, finalize) || proof.Statement.Epoch != r.number {
+		return none
 	}
-	for hash := proof.Statement.Hash; len(hash) == len(next); {
-		block := r.log.Block(blocklog.Hash(hash))
-		if block == nil || hashBlock(block) != blocklog.Hash(hash) {
-			return false
+	for hash, height := proof.Statement.Hash, proof.Statement.Height; len(hash) == len(none.ID) && height > r.delivered; height-- {
+		id := blocklog.Hash(hash)
+		block := r.log.Block(id)
+		switch {
+		case block != nil && hashBlock(block) != id:
+			return none
+		case height == r.delivered+1:
+			return order.Notarized{Height: height, Slot: proof.Statement.Slot, ID: id}
 		}
-		if block.Height <= r.delivered+1 {
-			return block.Height == r.delivered+1 && blocklog.Hash(hash) == next
-		}
-		hash = block.Parent
+		hash = block.GetParent()
 	}
-	return false
+	return none
 }
 
 func (r *Replica) proves(proof *simplexpb.Certificate, kind simplexpb.Kind) bool {
@@ -86,7 +87,7 @@ func (r *Replica) proves(proof *simplexpb.Certificate, kind simplexpb.Kind) bool
 
 func (r *Replica) showAnticipated(execute func(order.Block) (*wire.ValidatorSet, error)) (err error) {
 	hash, digest := r.log.Anticipated(r.delivered + 1)
-	if block := r.log.Block(hash); block != nil && block.Epoch == r.number && r.provesNotarized(hash) {
+	if block := r.log.Block(hash); block != nil && block.Epoch == r.number && hashBlock(block) == hash && r.Notarized().ID == hash {
 		_, err = execute(order.Block{Height: block.Height, Payload: r.payloadOf(hash, block), Signed: digest})
 	}
 	return err

@@ -1,0 +1,86 @@
+package validator_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"harbourline.example/calltree/internal/testing/knownbug"
+	"harbourline.example/calltree/internal/testing/seven"
+	"harbourline.example/calltree/internal/validator"
+)
+
+// keepsSkippedBlock has the first of three survivors show a block that it has signed, and that was then passed over. The second
+// may have seen the block that took its place.
+func keepsSkippedBlock(t *testing.T, seen bool) bool {
+	c, up := threeSurvive(t)
+	last, furthest := c.lastFinal(up[:3])
+	for _, v := range up[:3] {
+		if v != furthest {
+			c.replaceFolder(filepath.Join(v.Dir, "order"), filepath.Join(furthest.Dir, "order"))
+		}
+	}
+	if c.notarizeAfter(last, last.Slot+100, seven.Quorum, up[0], true); seen {
+		c.notarizeAfter(last, last.Slot+101, seven.Quorum, up[1], false)
+	}
+	request := validator.Recovery{Files: c.handIn(up[:3]...), Cut: c.byCut()}
+	return c.wantFate(validator.Awaiting, request, up[4]).Height > last.Height
+}
+
+func TestNoSurvivorIsBelievedAgainstALaterNotarization(t *testing.T) {
+	t.Parallel()
+	if keepsSkippedBlock(t, true) {
+		t.Error("the cut keeps a block that another survivor proves to have been passed over")
+	}
+}
+
+func TestSurvivorsWithoutArchivesKeepMoreBlocksThanACutCanList(t *testing.T) {
+	t.Parallel()
+	const mostListed = 1365
+	c := newCluster(t, "simplex")
+	up, states := c.stoppedWithCalls(), t.TempDir()
+	from, _ := c.lastFinal(up)
+	withHistory := c.handIn(up[4])
+	for _, v := range up {
+		c.replaceFolder(filepath.Join(states, v.Name), filepath.Join(v.Dir, "state"))
+		v.LogBytes = 0
+	}
+	c.start(up...)
+	for up[0].health().Height < from.Height+mostListed+50 {
+		c.watchdog.Reset(patience)
+		c.add(0)
+	}
+	c.stopTogether(up...)
+	c.loseFarewells(up...)
+	c.empty(c.seats[3:]...)
+	for _, v := range up[:3] {
+		c.replaceFolder(filepath.Join(v.Dir, "state"), filepath.Join(states, v.Name))
+		c.must(os.RemoveAll(filepath.Join(v.Dir, "archive")))
+	}
+	request := validator.Recovery{Files: c.handIn(up[:3]...), Cut: c.byCut()}
+	limited := validator.Recovery{Files: append(withHistory, request.Files...), Cut: c.byCut(), DryRun: true, Scratch: t.TempDir()}
+	var verdict error
+	for _, missing := range c.wantFate(validator.Awaiting, limited, up[3]).Missing {
+		verdict = errors.New(missing)
+	}
+	knownbug.Expect(t, verdict, "which a cut can keep only if") // The limit holds if a source has the history before those blocks.
+	c.watchdog.Reset(patience)
+	c.wantCut(false, 1, validator.Awaiting, request, up[:3]...)
+	c.watchdog.Reset(patience)
+	c.wantCut(false, 0, validator.Entering, request, up[3])
+	found := c.wantFate(validator.Entering, request, up[4], up[0], up[1], up[2])
+	if found.HistoryFrom != found.Height+1-mostListed {
+		t.Errorf("it has the history from block %d of %d", found.HistoryFrom, found.Height)
+	}
+	c.wantCount("after the cut", validator.Recovery{Folders: []string{up[4].Dir}})
+	c.watchdog.Reset(patience)
+	c.start(c.seats...)
+	c.ready(c.seats...)
+	c.until("an emptied seat has copied that history", func() bool {
+		warnings := strings.Join(c.seats[6].health().Warnings, "")
+		return strings.Contains(warnings, fmt.Sprint("below block ", found.HistoryFrom, " is missing"))
+	})
+}
