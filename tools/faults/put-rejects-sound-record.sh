@@ -41,7 +41,7 @@ verdicts() {
   for fraction in .5 "${CONTROL:+.25}"; do
     "$calltree" call "bank/desk.$1" "{\"At\":\"2030-01-01T12:00:00${fraction}Z\"}" --as x >out 2>&1
     code=$?
-    ((code != 3)) || grep -q 'untagged cannot be written as JSON.*would drop' out || code='(another rejection)'
+    ((code != 3)) || grep -q 'read again as a main.untagged\|untagged cannot be written.*would drop' out || code='(another rejection)'
     printf %s "$code"
   done
 }
