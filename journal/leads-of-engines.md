@@ -24,5 +24,5 @@ and [floor-of-history](floor-of-history.md).
 
 ## Two ledgers alone that replace all their seats
 
-This is [still open](bugs/cut-off-ledgers-never-meet.md). Once the leavers have exited, nothing listens at any address that either ledger knows, so no protocol between them can begin.
-The only ways to prevent that are to hold up a rotation or to keep a leaver running while a peer is silent. Either lets one faulty ledger hinder the others' operators, and breaks the runbook in which leavers exit by themselves.
+Once the leavers had exited, nothing listened at any address that either ledger knew. We first thought that keeping a leaver running would let one faulty ledger hinder the others' operators.
+[The fix](bugs/cut-off-ledgers-never-meet.md) keeps one only when that ledger knows too few of the seats.

@@ -34,7 +34,7 @@ func (b backend) Health() *wire.HealthResponse {
 	reply.NewestFormat = limits.Format
 	if r := b.current.Load(); r != nil {
 		reply.Observers, reply.Sites = r.driver.View().Observers, r.driver.View().Sites
-		reply.Format = r.driver.View().Format
+		reply.Format, reply.Unmet = r.driver.View().Format, b.unmet(r.driver.View())
 		holding := r.backfill.Holding()
 		reply.HistoryFrom, reply.HistoryWhole, reply.HistoryCopying = holding.From, holding.Whole, holding.Copying
 		reply.HistoryLimit = b.ArchiveBytes

@@ -211,7 +211,7 @@ func keep(ctx context.Context, config Config) error {
 	}
 	return keeper.Run(ctx, keeper.Config{
 		Consortium: config.Genesis.ID, Retirement: retirement, Archive: past, Limit: config.ArchiveBytes, Listener: listener,
-		Clock: time.Now, Dialer: config.dialer(), Log: config.Log,
+		Clock: time.Now, Dialer: config.dialer(), Log: config.Log, Founders: config.Ledger.GetValidators(),
 	})
 }
 

@@ -5,13 +5,16 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
+
+	"harbourline.example/calltree/internal/ledger"
 )
 
 const seekEvery = 5 * time.Second
 
 // seekUnreachable looks for the handovers of the ledgers that do not answer, since all the validators that are known of one may
-// have left. It reads the operator's checkpoint, and asks a validator of some third ledger.
+// have left. It reads the operator's checkpoint, and asks a validator of some third ledger and one of those that may have left.
 func (n *node) seekUnreachable(ctx context.Context) error {
 	for {
 		select {
@@ -30,9 +33,12 @@ func (n *node) seekUnreachable(ctx context.Context) error {
 			}
 		}
 		n.followCheckpoint(*silent)
+		var asking sync.WaitGroup
 		for _, name := range *silent {
+			asking.Go(func() { n.askLeaver(ctx, name) })
 			n.askThirdLedger(ctx, name, thirds)
 		}
+		asking.Wait()
 	}
 }
 
@@ -62,4 +68,26 @@ func (n *node) askThirdLedger(ctx context.Context, ledger string, thirds []strin
 	if err := n.mesh.Seek(ctx, ledger, third, rand.IntN(max(n.mesh.Validators(third).Seats(), 1))); err != nil {
 		n.Log.Debug("cannot ask for a ledger's handovers", "of", ledger, "asked", third, "error", err)
 	}
+}
+
+func (n *node) askLeaver(ctx context.Context, name string) {
+	ctx, cancel := context.WithTimeout(ctx, seekEvery)
+	defer cancel()
+	if err := n.mesh.SeekAtLeaver(ctx, name, rand.IntN(max(n.mesh.Validators(name).Seats(), 1))); err != nil {
+		n.Log.Debug("cannot ask a leaver for its ledger's handovers", "of", name, "error", err)
+	}
+}
+
+// unmet returns the ledgers that may not know this validator. A founder that still has its seat is in every set that they know.
+func (n *node) unmet(view *ledger.View) (names []string) {
+	if n.Ledger.GetValidators().Seat(n.self[:]) >= 0 {
+		return nil
+	}
+	for name, peer := range view.Peers {
+		if !peer.Expelled && !n.mesh.HasMet(name) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }

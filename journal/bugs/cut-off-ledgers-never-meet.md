@@ -13,18 +13,22 @@ seats and shows them its own. `propose ledger` also brings a registered peer's v
 On real processes the commit was applied with no proposal, by each source alone. With two ledgers the source was the checkpoint, since a devnet's validators share the folder
 that its commands keep up to date. With three, it was the third ledger, in a build that did not read the checkpoint.
 
-**Cost.** While a ledger is out of reach, each validator of the others makes one more TLS connection every 5 s.
+**With no third ledger and no checkpoint,** the two still did not meet. Once the leavers had exited, nothing listened at any address that either knew, so no exchange could begin. Only keeping an old address alive prevents that.
 
-**What is left.** The two still do not meet if no third ledger has kept the handovers, of which it keeps enough for every seat to change hands twice, and no validator's checkpoint
-has them. Once the leavers have exited, nothing then listens at any address that either ledger knows, so no exchange can begin. One operator can mend that with `checkpoint --seed`.
-Only keeping an old address alive could prevent it, and we built neither way of doing that.
+- A seat's health names the unexpelled ledgers that may not know it: it is no founder, and has not heard from f + 1 of their seats since it started.
+- A leaver stays until f + 1 seats name none. Meanwhile it fetches its ledger's handovers, checks them from the founders on, and shows them at its old address.
+- A validator also asks there while a ledger does not answer. A leaver has no key, and a faulty ledger chooses its addresses, so the asker sends nothing unless the server agrees to this protocol by name in the TLS handshake.
 
-| option | what goes wrong |
+| other option | what goes wrong |
 | --- | --- |
-| a leaver stays until every peer has heard of a later validator | One ledger that is gone or faulty keeps leavers of the others running until it is expelled |
+| every leaver stays while any peer is silent | One ledger's outage changes each rotation of the others |
 | the last known seat may not be rotated until then | One faulty ledger keeps the others from replacing a stolen key |
+| the ledger's state records which epoch each peer knows | It would survive restarts, but needs a new message, and protects only format 6 |
 
-A newcomer may reuse a leaver's address, but we do not greet an unknown key there. A faulty ledger chooses its addresses, and could then have validators speak to any TLS server.
+**Cost.** While a ledger is out of reach, each validator of the others makes two more TLS connections every 5 s. If all but f seats are newcomers that have started since it was last reached, leavers run on until it is back or expelled.
+They have erased their keys by then, and no rotation waits for them.
 
-**Tests.** `TestAValidatorFindsALedgerWhoseKnownSeatsHaveAllGone`, `TestTwoLedgersThatHaveReplacedAllTheirSeatsMeetAgain`, `TestAThirdLedgerCannotMakeUpAnothersValidators` and
-`TestExpulsionRunbook`. `TestTwoLedgersAloneMeetAfterReplacingAllTheirSeats` is expected to fail.
+**What is left.** The two still need an operator's `checkpoint --seed` if those leavers are stopped by hand on both sides, or if the leavers or f + 1 of the seats run e06120f6.
+
+**Tests.** `TestAValidatorFindsALedgerWhoseKnownSeatsHaveAllGone`, `TestTwoLedgersThatHaveReplacedAllTheirSeatsMeetAgain`, `TestAThirdLedgerCannotMakeUpAnothersValidators`, `TestExpulsionRunbook`,
+`TestTwoLedgersAloneMeetAfterReplacingAllTheirSeats`, `TestASeekerSaysNothingToAServerThatIsNoLeaver` and `tools/faults/lone-ledgers-never-meet.sh`.

@@ -10,6 +10,8 @@
 // rotations. A seat with a retention may want less than the keeper has, so all of that must also be with the keeper's
 // successor, which leaves as many copies as before, or with three seats, which is as many as a reader needs. A validator
 // whose seat has been removed has no successor.
+//
+// It also stays while other ledgers may know no address but its own, as signpost.go says.
 package keeper
 
 import (
@@ -34,6 +36,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/lobby"
+	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
 )
@@ -56,6 +59,8 @@ type Config struct {
 	Consortium []byte
 	Retirement *nodepb.Retirement
 	Archive    *archive.Archive
+	// Founders are the ledger's first validators.
+	Founders *wire.ValidatorSet
 	// Limit is how many bytes of history its operator has chosen to keep, or zero for all.
 	Limit int64
 	// Clock times the seats' budgets.
@@ -74,11 +79,14 @@ type keeper struct {
 	accounts *budget.Accounts
 
 	// claimedAt is when the seats first claimed to have the history.
-	claimedAt time.Time
-	warned    sync.Once
+	claimedAt             time.Time
+	warned, warnedOfUnmet sync.Once
 
 	mu    sync.Mutex
 	seats *wire.ValidatorSet
+	// ended has the handovers that lead from the founders to traced, by the epochs that they ended.
+	ended  map[uint64]*wire.Certificate
+	traced *wire.ValidatorSet
 }
 
 // ErrStopped means that a keeper's context ended while it was still needed.
@@ -89,6 +97,7 @@ func Run(ctx context.Context, config Config) error {
 	k := &keeper{
 		Config: config, lender: archive.Lender{Archive: config.Archive}, poller: Poller{Dialer: config.Dialer},
 		verifier: certify.NewVerifier(), seats: config.Retirement.GetValidators(), accounts: budget.New(config.Clock),
+		ended: map[uint64]*wire.Certificate{}, traced: config.Founders,
 	}
 	defer k.Listener.Close()
 	defer k.poller.Close()
@@ -98,7 +107,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	server := &http.Server{
 		Handler: k, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, MaxHeaderBytes: 4 << 10,
-		ErrorLog: slog.NewLogLogger(k.Log.Handler(), slog.LevelDebug),
+		ErrorLog:     slog.NewLogLogger(k.Log.Handler(), slog.LevelDebug),
+		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){mesh.SignpostProtocol: k.showTheWay},
 	}
 	defer server.Close()
 	failed := make(chan error, 1)
@@ -107,6 +117,7 @@ func Run(ctx context.Context, config Config) error {
 	go func() {
 		failed <- server.Serve(tls.NewListener(listener, &tls.Config{
 			MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}, ClientAuth: tls.RequireAnyClientCert,
+			NextProtos: []string{mesh.SignpostProtocol, "http/1.1"},
 		}))
 	}()
 	k.Log.Info("keeping the history until a quorum of seats has it; leave this running, and do not delete its data")

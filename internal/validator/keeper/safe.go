@@ -19,11 +19,14 @@ func (k *keeper) safe(ctx context.Context) bool {
 	if !k.claimedAt.IsZero() {
 		asked.HistoryReadWithinMs = uint32(min(time.Since(k.claimedAt).Milliseconds()+1, math.MaxUint32))
 	}
-	var inherits [limits.MostSeats]bool
+	var inherits, unmet [limits.MostSeats]bool
 	seats := k.follow(nil)
 	content := k.poller.poll(ctx, seats, func(ctx context.Context, n int, seat wireconnect.ValidatorServiceClient) bool {
 		k.follow(handoversAfter(ctx, seat, seats.GetEpoch()))
 		health := healthOf(ctx, seat, asked)
+		if unmet[n] = len(health.GetUnmet()) > 0; unmet[n] {
+			k.trace(handoversAfter(ctx, seat, k.trace(nil)))
+		}
 		if !health.GetReady() || health.GetHeight()+1 < next || asked.HistoryReadWithinMs != 0 && !health.GetHistoryRead() {
 			return false
 		}
@@ -32,6 +35,9 @@ func (k *keeper) safe(ctx context.Context) bool {
 	})
 	successor := seats.Heir(int(k.Retirement.GetSeat()))
 	if len(content) < seats.Quorum() || !slices.Contains(content, successor) || k.follow(nil) != seats {
+		return false
+	}
+	if !k.areKnown(seats, content, unmet[:]) {
 		return false
 	}
 	heirs := slices.DeleteFunc(content, func(n int) bool { return !inherits[n] })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
@@ -68,6 +69,10 @@ func (m *Mesh) follow(from *wire.ValidatorSet, handovers []*wire.Certificate) (*
 
 // Seek asks the validator in a seat of a third ledger for a ledger's next few handovers, and follows them.
 func (m *Mesh) Seek(ctx context.Context, ledger, third string, seat int) error {
+	return m.seek(ctx, ledger, third, seat, m.asClient)
+}
+
+func (m *Mesh) seek(ctx context.Context, ledger, third string, seat int, secure func(net.Conn, Key) *conn) error {
 	seats := m.Validators(third).GetValidators()
 	if seat >= len(seats) {
 		return fmt.Errorf("%s is not registered here", third)
@@ -80,7 +85,7 @@ func (m *Mesh) Seek(ctx context.Context, ledger, third string, seat int) error {
 	if err != nil {
 		return err
 	}
-	c := m.asClient(raw, guide.Key)
+	c := secure(raw, guide.Key)
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
 	err = c.sendHello(&meshpb.Hello{
@@ -90,27 +95,44 @@ func (m *Mesh) Seek(ctx context.Context, ledger, third string, seat int) error {
 	if err != nil {
 		return err
 	}
-	f, err := c.frames.next(helloBytes)
+	answer, err := c.readHello()
 	if err != nil {
 		return err
-	}
-	answer := &meshpb.Hello{}
-	if err := untrusted.Unmarshal(f.message, answer); err != nil {
-		return fmt.Errorf("a malformed hello: %w", err)
 	}
 	return m.Follow(ledger, answer.Handovers[:min(len(answer.Handovers), helloHandovers)])
 }
 
+func (c *conn) readHello() (*meshpb.Hello, error) {
+	f, err := c.frames.next(helloBytes)
+	if err != nil {
+		return nil, err
+	}
+	hello := &meshpb.Hello{}
+	if err := untrusted.Unmarshal(f.message, hello); err != nil {
+		return nil, fmt.Errorf("a malformed hello: %w", err)
+	}
+	return hello, nil
+}
+
 // answerSeeker is the listener's half.
 func (m *Mesh) answerSeeker(c *conn, asked *meshpb.Hello) error {
+	return errors.Join(errOnlyAsked, c.showHandovers(asked.GetYourEpoch(), func(epoch uint64) *wire.Certificate {
+		if m.config.Witness == nil {
+			return nil
+		}
+		return m.config.Witness.HandoverOf(asked.GetSought(), epoch)
+	}))
+}
+
+func (c *conn) showHandovers(from uint64, ended func(epoch uint64) *wire.Certificate) error {
 	answer := &meshpb.Hello{}
-	for epoch := asked.GetYourEpoch(); m.config.Witness != nil && len(answer.Handovers) < helloHandovers; epoch++ {
-		handover := m.config.Witness.HandoverOf(asked.GetSought(), epoch)
+	for epoch := from; len(answer.Handovers) < helloHandovers; epoch++ {
+		handover := ended(epoch)
 		if handover == nil {
 			break
 		}
 		answer.Handovers = append(answer.Handovers, handover)
 	}
 	answer.Handovers = certify.Fitting(answer.Handovers, helloBytes/2)
-	return errors.Join(errOnlyAsked, c.sendHello(answer))
+	return c.sendHello(answer)
 }

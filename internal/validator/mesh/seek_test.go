@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -58,6 +59,17 @@ func TestTheLastHandoversThatWereFollowedAreKept(t *testing.T) {
 			if kept := v.Followed("fx", uint64(epoch)) == handover; kept != (epoch >= 2) {
 				t.Errorf("the handover of epoch %d is kept: %t", epoch, kept)
 			}
+		}
+	})
+}
+
+func TestASeekerSaysNothingToAServerThatIsNoLeaver(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		cash, fx := newHistory("cash", 0), newHistory("fx", 0)
+		left := n.start(cash.seat(0, 0, fx.set(0)))
+		n.start(fx.seat(0, 0, cash.set(0)))
+		if err := left.SeekAtLeaver(t.Context(), "fx", 0); !errors.Is(err, errNoSignpost) {
+			t.Error("it ended with", err)
 		}
 	})
 }

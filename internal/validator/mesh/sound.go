@@ -11,11 +11,9 @@ func (m *Mesh) Sound(ledger string, seat int, since time.Time) (heard time.Time)
 		if l == nil {
 			continue
 		}
-		l.mu.Lock()
-		if l.heard.After(heard) {
-			heard = l.heard
+		if last := l.lastHeard(); last.After(heard) {
+			heard = last
 		}
-		l.mu.Unlock()
 		if n == seat {
 			asked = l
 		}
@@ -24,6 +22,12 @@ func (m *Mesh) Sound(ledger string, seat int, since time.Time) (heard time.Time)
 		asked.sound()
 	}
 	return heard
+}
+
+func (l *link) lastHeard() time.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.heard
 }
 
 func (l *link) sound() {
