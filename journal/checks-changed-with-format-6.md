@@ -118,7 +118,7 @@ A model that wrote none of these read them at 2ec11019. It saw each planted bug 
 | The flipped cases of `rivals_test.go` | **asked too little** | `TestAScanBesideItsOwnCallSeesWhatWasThereWhenItBegan` demands what the scan saw, and the state afterwards | the scan sees the deletion if that came first |
 | `anticipateOneMore` always proves its block | **lost a case** | `TestThreeSurvivorsKeepNoSignedBlockThatLacksAQuorum` has a block with one vote too few | the votes are not checked |
 | `shelved` leaves out hidden files | as strict | They are writes that have not ended, which no reader sees | none |
-| `TestTheBackupOfARivalCutIsNeitherCountedNorTouched` | stricter, but for one point | It has two more rivals, and a laggard must now wait. It makes each failure 10 s old, so it does not demand that a sure rival is reported at once | none |
+| `TestTheBackupOfARivalCutIsNeitherCountedNorTouched` | **was weaker in one point** | It has two more rivals, but made each failure 10 s old. A sure rival must be reported at once again | that warning waits |
 | `TestALedgerWhoseMachinesArePutBackWholeStaysStopped` | as strict | Images take the place of `validator restore`, and each backup has its own file. The demands are the same | none |
 | `put-rejects-sound-record.sh` | **was weaker** | A rejection of the finder's type must now say that it would drop a field, or could not be read again | the script is made to expect another reason |
 | `unlisted-period-leaves-holds-for-good.sh` | **asks less** | Its finder's demand is back as `holds-wait-for-format-5-peer.sh`, which is expected to fail. The `sleep 1` avoids the case of `old-peer-refuses-cut.sh`, and if it is too short the script gives up | the known issue itself |

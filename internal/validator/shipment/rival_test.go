@@ -43,7 +43,9 @@ func TestTheBackupOfARivalCutIsNeitherCountedNorTouched(t *testing.T) {
 		b.grow(1)
 		err := errors.Join(b.shipLog(t.Context()), b.shipTheRest(t.Context()))
 		b.note(&b.failures[0], err)
-		b.failures[0].since = time.Now().Add(-lateAfter)
+		if len(rival) < 2 { // It may only be behind, so it waits before it warns.
+			b.failures[0].since = time.Now().Add(-lateAfter)
+		}
 		status := b.Status()
 		if status.Height > 0 || !strings.Contains(status.Warning, "rival") || b.Covers(1, 2) || !slices.Equal(b.files("*/*"), before) {
 			t.Fatalf("after the handovers %v, it says %+v: %v", rival, status, err)
