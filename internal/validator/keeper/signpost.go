@@ -13,7 +13,7 @@ import (
 
 // A ledger that is cut off from this one hears of no newcomer. If all whom it knew left, and its own seats had changed too,
 // neither could find the other. So a keeper stays until f + 1 seats say that every ledger knows them, and meanwhile shows the
-// handovers at its old address. A ledger that is gone or faulty can thus keep it running until that ledger is expelled. That holds
+// handovers at its old address. A ledger that is gone or faulty can keep it running until that ledger is expelled. That holds
 // up no rotation, and no erasure of keys.
 
 // areKnown reports whether other ledgers know enough of some seats, given which seats say that they are unmet.

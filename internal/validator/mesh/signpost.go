@@ -9,7 +9,7 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// With no third ledger to ask, the last addresses that two ledgers know of each other are their leavers'. So a leaver stays at its
+// With no third ledger, the last addresses that two ledgers know of each other are their leavers'. So a leaver stays at its
 // address for as long as some ledger knows too few of the seats, and shows the handovers to whoever asks.
 //
 // It has no key by then. The address is another ledger's choice, so the asker says nothing unless the server has agreed to this
