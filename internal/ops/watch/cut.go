@@ -33,7 +33,7 @@ type Cut struct {
 }
 
 func (c *Cut) String() string {
-	loss := "with nothing missing"
+	loss := "with nothing missing by the word of its signers, which is no proof"
 	if c.Loss {
 		loss = "and later blocks may be missing"
 	}

@@ -36,3 +36,9 @@ func TestLedgersThatDisagreeAboutEachOtherAreNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAWholeCutIsGivenAsItsSignersWord(t *testing.T) {
+	if text := new(Cut).String(); !strings.Contains(text, "no proof") {
+		t.Error(text)
+	}
+}
