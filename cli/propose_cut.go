@@ -28,27 +28,27 @@ func (app App) proposeCut() *cobra.Command {
 	command := app.proposalFor(peersOfCuts, "cut LEDGER FILE|PEER...", "Accept other ledgers' cuts, and fence their old validators",
 		"cut @all cash.cut --out accept-cash", 1,
 		func(proposal *wire.Proposal, files []string, now standing) error {
+			own := append(now.lostRegistrations(), now.strangers()...)
+			now = now.after(own)
 			cuts, err := now.cutsToAccept(files)
 			if err != nil {
 				return err
-			}
-			// A cut is a proposal's only change, so any must wait for the next.
-			if own := append(now.lostRegistrations(), now.strangers()...); len(own) > 0 {
-				proposal.Change = govern.Join(own...).Change
-				return nil
 			}
 			accepted := &wire.Succession{Version: limits.Version}
 			for _, file := range cuts {
 				accepted.Handovers = append(accepted.Handovers, now.handoversToCut(file)...)
 			}
 			switch {
+			case len(own) > 0 && (len(accepted.Handovers) == 0 || len(now.Era) == 0): // With no era, a cut waits for the next proposal.
+				proposal.Change = govern.Join(own...).Change
+				return nil
 			case len(accepted.Handovers) == 0:
 				return fmt.Errorf("no cut of a peer is left to accept, so %w", errNoChange)
 			case !rule.Cuts.In(now.Format) || !cut.FitsFormat(now.Format, accepted.Handovers):
 				return fmt.Errorf("%s must switch to format %d before it can accept a cut: see `propose format`", now.Ledger, limits.Format)
 			}
 			encoded, err := proto.Marshal(accepted)
-			proposal.Change = &wire.Proposal_Cut{Cut: encoded}
+			proposal.Change = govern.Join(append(own, &wire.Proposal{Change: &wire.Proposal_Cut{Cut: encoded}})...).Change
 			return err
 		})
 	command.Args = cobra.MinimumNArgs(2)
@@ -107,11 +107,23 @@ func (now standing) cutsToAccept(paths []string) (files []*wire.Succession, _ er
 func (now standing) lostRegistrations() (parts []*wire.Proposal) {
 	for _, other := range now.named {
 		here, _ := now.peer(other.Ledger)
-		if there, _ := other.peer(now.Ledger); here == nil && there.GetReceived() > 0 && !now.expelledElsewhere(other.Ledger) {
+		there, _ := other.peer(now.Ledger)
+		if heard := there.GetReceived() > 0 || there.GetHeardBefore(); here == nil && heard && !now.expelledElsewhere(other.Ledger) {
 			parts = append(parts, &wire.Proposal{Change: &wire.Proposal_Peer{Peer: other.validators()}})
 		}
 	}
 	return parts
+}
+
+// after returns the ledger with the peers that some changes register.
+func (now standing) after(parts []*wire.Proposal) standing {
+	now.Inspection = proto.CloneOf(now.Inspection)
+	for _, part := range parts {
+		if set := part.GetPeer(); set != nil {
+			now.Peers = append(now.Peers, &wire.PeerState{Ledger: set.Ledger, Epoch: set.Epoch})
+		}
+	}
+	return now
 }
 
 // strangers lets a ledger that has been cut open without the peers that have never registered it, and so cannot answer.

@@ -45,4 +45,8 @@ func TestOnlyARegistrationThatWasMadeIsRepeatedAfterACut(t *testing.T) {
 	if lost := recovered.lostRegistrations(); len(lost) != 1 || lost[0].GetPeer().GetLedger() != "forgotten" {
 		t.Errorf("got %v", lost)
 	}
+	forgotten.Peers[0] = &wire.PeerState{Ledger: "a", HeardBefore: true}
+	if lost := recovered.lostRegistrations(); len(lost) != 1 {
+		t.Errorf("once their streams have restarted, got %v", lost)
+	}
 }

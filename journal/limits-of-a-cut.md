@@ -27,7 +27,7 @@ If it went on doubting after its own operators had expelled it, every lock would
 ## A rejection, a withdrawal or a revocation that reached nobody
 
 A ledger certifies one, and loses that block before any batch leaves. In the other history it never happened, and the call must run or the key must sign. Only the member or the operators know, so they must say it again.
-They can do so before anything runs: a cut can bar keys, and a closed ledger enacts proposals and [notes withdrawals](bugs/cut-revives-withdrawn-draft.md).
+They can do so before anything runs: a cut bars keys, and [the calls of receipts](bugs/receipts-bar-no-call.md), and a closed ledger enacts proposals and [notes withdrawals](bugs/cut-revives-withdrawn-draft.md).
 Revocations that did reach a peer [come back by themselves](bugs/cut-gives-back-what-was-taken.md). Sending peers every rejection too would narrow the gap without closing it, and would tell them of calls that are not theirs.
 `TestACutUndoesNoWithdrawal` and `TestACutUndoesNoRemovalThatReachedNoPeer`.
 

@@ -378,6 +378,7 @@ type Cut struct {
 	// The digests of the cuts before it in its chain, and of any others that it supersedes. Its number is above all of theirs.
 	Earlier [][]byte `protobuf:"bytes,6,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// Members' keys that lost blocks may have retired. They are refused until a proposal names their member again.
+	// From format 6, an entry of 16 bytes is no key. It names a call that a lost block rejected, which stays rejected for good.
 	Barred [][]byte `protobuf:"bytes,7,rep,name=barred,proto3" json:"barred,omitempty"`
 	// Where its newcomers are. From format 6.
 	Sites         []*Placement `protobuf:"bytes,8,rep,name=sites,proto3" json:"sites,omitempty"`

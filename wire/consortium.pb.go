@@ -1056,6 +1056,7 @@ func (*Proposal_Changes) isProposal_Change() {}
 type Changes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each has only its change. That cannot be a settlement, a fence, a cut, a change of scheme or format, or more changes.
+	// A proposal that names an era may have a cut among registrations and reconciliations.
 	Parts         []*Proposal `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -674,6 +674,18 @@ func (m *PeerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeardBefore {
+		i--
+		if m.HeardBefore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.MayBeStranger {
 		i--
 		if m.MayBeStranger {
@@ -1358,6 +1370,9 @@ func (m *PeerState) SizeVT() (n int) {
 		}
 	}
 	if m.MayBeStranger {
+		n += 3
+	}
+	if m.HeardBefore {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3560,6 +3575,26 @@ func (m *PeerState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayBeStranger = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardBefore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HeardBefore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,41 +32,10 @@ func (l *Ledger) changeCut() *wire.CutState {
 	return l.charter.Cut
 }
 
-// acceptCuts takes the cuts of one or more peers, or none of them.
-func (l *Ledger) acceptCuts(encoded []byte) *wire.Fault {
-	all := new(wire.Succession)
-	if untrusted.Unmarshal(encoded, all) != nil || len(all.Handovers) == 0 {
-		return l.fault(contract.Invalid, reason.BadCut)
-	}
-	files, signers := cut.ByLedger(all), map[string]*wire.ValidatorSet{}
-	for i, file := range files {
-		var later []*wire.Certificate
-		if l.has(rule.CutsNamed) {
-			file, later = cut.Latest(file.Handovers)
-			files[i] = file
-		}
-		header := cut.Of(file)
-		if header == nil || signers[header.Ledger] != nil {
-			return l.fault(contract.Invalid, reason.BadCut)
-		}
-		var fault *wire.Fault
-		if signers[header.Ledger], fault = l.judgeCut(header, file, later); fault != nil {
-			return fault
-		}
-	}
-	for _, file := range files {
-		header := cut.Of(file)
-		l.acceptCut(header, cut.Certificate(file).Header, signers[header.Ledger])
-	}
-	return nil
-}
-
 // judgeCut returns the set from which a peer's cut can be followed, or why it is refused.
-func (l *Ledger) judgeCut(header *wire.Header, s *wire.Succession, later []*wire.Certificate) (*wire.ValidatorSet, *wire.Fault) {
-	p := l.streams[header.Ledger]
-	if p == nil {
-		return nil, l.fault(contract.Invalid, reason.Unregistered, l.name, header.Ledger)
-	}
+func (l *Ledger) judgeCut(
+	p *peer, header *wire.Header, s *wire.Succession, later []*wire.Certificate,
+) (*wire.ValidatorSet, *wire.Fault) {
 	follows := p.Cut == nil || slices.ContainsFunc(header.Cut.Earlier, func(d []byte) bool { return bytes.Equal(d, p.Cut) })
 	leads := func(from *wire.ValidatorSet) bool {
 		if from == nil || !cut.FitsFormat(l.format(), s.Handovers) {

@@ -16,6 +16,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/internal/protocol/sites"
 	"harbourline.example/calltree/wire"
 )
 
@@ -65,7 +66,10 @@ func (l *Ledger) DraftCut(terms CutTerms) (*wire.Succession, error) {
 		header.Next.Validators = terms.Next
 	}
 	c := header.Cut
-	c.Whole, c.StateHash, c.Barred, c.Sites = terms.Whole, terms.StateHash, terms.Barred, terms.Sites
+	c.Whole, c.StateHash, c.Barred = terms.Whole, terms.StateHash, terms.Barred
+	c.Sites = slices.DeleteFunc(slices.Clone(terms.Sites), func(p *wire.Placement) bool { // No program of format 5 reads a site.
+		return p.Site == sites.Of(l.charter.Sites, p.Validator)
+	})
 	for _, encoded := range terms.Uncertified {
 		digest := certify.HeaderDigest(encoded)
 		c.Uncertified = append(c.Uncertified, digest[:])
@@ -90,6 +94,10 @@ func (l *Ledger) DraftCut(terms CutTerms) (*wire.Succession, error) {
 	}
 	if _, err := l.rotationAfter(header); err != nil {
 		return nil, err
+	}
+	if header.SizeVT() > limits.HeaderBytes && len(c.Barred) > 0 {
+		return nil, fmt.Errorf("the cut has no room to bar %d calls and keys: give fewer receipts, and have members withdraw the "+
+			"other calls while the ledger is closed", len(c.Barred))
 	}
 	return &wire.Succession{
 		Version: limits.Version, Handovers: append(slices.Clip(handovers), &wire.Certificate{Header: encode(header)}),
@@ -206,6 +214,7 @@ func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 	l.cutDigest = digestOfCut(state)
 	l.raiseFormat(header.Format())
 	l.barKeys(header.Cut.Barred, "")
+	l.loadBarredCalls()
 	l.skipLostVersions(header.Cut)
 	result := &Result{Header: header, HeaderBytes: encoded, Tree: merkle.New(nil), Checkpoint: l.checkpoint(true)}
 	result.View = l.View()

@@ -21,13 +21,19 @@ func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
 	case *wire.Proposal_Fence:
 		return l.fence(change.Fence)
 	case *wire.Proposal_Cut:
-		return l.acceptCuts(change.Cut)
+		acceptances, fault := l.judgeCuts(proposal.Parts())
+		l.acceptCuts(acceptances)
+		return fault
 	case *wire.Proposal_Upgrade:
 		l.nextFormat = change.Upgrade.Format
 		return nil
 	}
 	defer l.noteRevoked(l.grants())
 	c, parts := l.charter, proposal.Parts()
+	acceptances, fault := l.judgeCuts(parts)
+	if fault != nil {
+		return fault
+	}
 	rotation, resizingFrom, observers, sites := c.Rotation, c.ResizingFrom, c.Observers, c.Sites
 	for _, step := range []func(*wire.Proposal) *wire.Fault{l.changeSeating, l.checkChange} {
 		for _, part := range parts {
@@ -55,6 +61,7 @@ func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
 			l.scheduleActivation(change.Activation)
 		}
 	}
+	l.acceptCuts(acceptances)
 	l.changeMembers(members)
 	return nil
 }

@@ -84,13 +84,13 @@ func (l *Ledger) judgeProposal(proposal *wire.Proposal) *wire.Fault {
 }
 
 func (l *Ledger) subjectsOf(proposal *wire.Proposal) (subjects []string) {
-	if cuts := new(wire.Succession); len(proposal.GetCut()) > 0 && untrusted.Unmarshal(proposal.GetCut(), cuts) == nil {
-		for _, file := range cut.ByLedger(cuts) {
-			subjects = append(subjects, request.LedgerSubject(cut.Of(file).GetLedger()))
-		}
-		return subjects
-	}
 	for _, part := range proposal.Parts() {
+		if cuts := new(wire.Succession); len(part.GetCut()) > 0 && untrusted.Unmarshal(part.GetCut(), cuts) == nil {
+			for _, file := range cut.ByLedger(cuts) {
+				subjects = append(subjects, request.LedgerSubject(cut.Of(file).GetLedger()))
+			}
+			continue
+		}
 		subjects = append(subjects, request.Subject(part))
 		if l.has(rule.RevocationsCount) {
 			subjects = append(subjects, l.nodeSubjects(part)...)

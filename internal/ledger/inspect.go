@@ -38,7 +38,7 @@ func (l *Ledger) Inspect() *wire.Inspection {
 			Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received, BacklogBytes: uint64(p.Backlog()),
 			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p), LastRoundTripMs: p.LastRoundTripMs, Format: p.Format,
 			Cuts: p.Cuts, Cut: p.Cut, Levelling: p.Restart != nil && !p.isStranger(), Doubted: doubted, Unheard: unheard,
-			MayBeStranger: l.mayBeStranger(p),
+			MayBeStranger: l.mayBeStranger(p), HeardBefore: l.has(rule.StrangersExcused) && p.heardBefore(),
 		})
 	}
 	if l.has(rule.EnactedFormats) { // Validators of both releases must give the same charter.

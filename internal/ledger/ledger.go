@@ -34,6 +34,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
@@ -108,6 +109,8 @@ type Ledger struct {
 
 	// judged has the digests of the proposals whose answers are stored.
 	judged map[identity.Digest]bool
+	// barredCalls has the header of the cut that bars each.
+	barredCalls map[cut.Call]*wire.Header
 
 	// The rest lasts for one block.
 	random      *rand.ChaCha8

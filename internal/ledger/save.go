@@ -103,6 +103,7 @@ func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
 	}
 	l.cutDigest = digestOfCut(l.charter.Cut)
 	l.loadMembers()
+	l.loadBarredCalls()
 	l.judged = loadJudged(config.Store)
 	for _, active := range l.charter.Contracts {
 		l.program(active.Name, active.Version)

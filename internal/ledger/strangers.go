@@ -18,8 +18,12 @@ func (l *Ledger) mayBeStranger(p *peer) bool {
 	if p == nil || p.Expelled || !l.has(rule.StrangersExcused) || !l.latecomer || !p.Restart.GetOwnCut() {
 		return false
 	}
-	heard := slices.ContainsFunc(p.takenLog.Ends, func(end uint64) bool { return end != stream.StartOf(end) })
-	return !heard && p.Restart.Theirs == nil && !p.isStranger()
+	return !p.heardBefore() && p.Restart.Theirs == nil && !p.isStranger()
+}
+
+// heardBefore reports whether a batch came from the peer before their streams last restarted.
+func (p *peer) heardBefore() bool {
+	return slices.ContainsFunc(p.TakenRecords.GetEnds(), func(end uint64) bool { return end != stream.StartOf(end) })
 }
 
 func (p *peer) isStranger() bool { return p.Restart.GetStranger() }

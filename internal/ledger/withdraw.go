@@ -34,7 +34,7 @@ func withdrawnKey(call *request.Call) string {
 // submitter's withdrawn ones needs no search.
 func (l *Ledger) withdrawal(call *request.Call) *wire.Outcome {
 	if higherID(call.Id, l.party(call.Signers[0]).GetHighestWithdrawn()) && higherID(call.Id, l.retention.HighestWithdrawn) {
-		return nil
+		return l.barredByCut(call)
 	}
 	if call.DryRun && l.has(rule.WithdrawalsStand) {
 		call = realCall(call)
@@ -42,7 +42,7 @@ func (l *Ledger) withdrawal(call *request.Call) *wire.Outcome {
 	if stored := l.store.Get(withdrawnKey(call)); stored != nil {
 		return decodeStored(stored, &wire.Outcome{})
 	}
-	return nil
+	return l.barredByCut(call)
 }
 
 // realCall returns the call that a dry run tries out, as far as is needed to look that up.

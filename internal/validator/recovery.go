@@ -30,6 +30,8 @@ type Recovery struct {
 	Chosen   []byte
 	Trusted  [][]byte
 	Evidence []Evidence
+	// Receipts are members'. A cut bars the calls that they show rejected in blocks which it gives up.
+	Receipts []*wire.Receipt
 	// Cut is nil unless the operators ask for one.
 	Cut *CutRequest
 	// AcceptDamage goes on without what a damaged source would have given.

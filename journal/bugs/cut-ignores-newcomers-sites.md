@@ -8,6 +8,6 @@
 
 **Fix.** A cut of format 6 carries its newcomers' sites.
 
-**Cost.** None.
+**Cost.** Programs of e06120f6 [cannot read such a cut](cut-with-newcomer-divides-old-peer.md).
 
 **Test.** `TestACutPlacesItsNewcomers`.

@@ -65,6 +65,7 @@ func agreedCharter(set *wire.ValidatorSet, reports []*wire.Inspection) *wire.Ins
 				Ledger: peer.Ledger, Epoch: peer.Epoch, Expelled: peer.Expelled, Format: peer.Format, Cuts: peer.Cuts, Cut: peer.Cut,
 				MayBeStranger: peer.MayBeStranger,
 				Received:      min(peer.Received-stream.StartOf(peer.Received), 1), // Whether it has been heard from.
+				HeardBefore:   peer.HeardBefore,
 			})
 		}
 	}

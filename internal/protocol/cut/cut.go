@@ -202,7 +202,12 @@ func (d *Draft) Describe() string {
 		lines = append(lines, fmt.Sprintf("The ledger goes from %d seats to %d.", d.Ending.Seats(), d.Next.Seats()))
 	}
 	for _, key := range d.Cut.Barred {
-		lines = append(lines, fmt.Sprintf("The member's key %x is barred.", key))
+		if len(key) != len(Call{}) {
+			lines = append(lines, fmt.Sprintf("The member's key %x is barred.", key))
+		}
+	}
+	if calls := BarredCalls(d.Cut); len(calls) > 0 {
+		lines = append(lines, fmt.Sprintf("Calls that stay rejected or withdrawn, by the drafter's receipts: %d.", len(calls)))
 	}
 	names := make([]string, len(d.Signed))
 	for i, seat := range d.Signed {
@@ -217,6 +222,6 @@ func (d *Draft) Describe() string {
 func FitsFormat(format uint32, handovers []*wire.Certificate) bool {
 	return rule.FinalBlocksKept.In(format) || !slices.ContainsFunc(handovers, func(handover *wire.Certificate) bool {
 		terms := Of(&wire.Succession{Handovers: []*wire.Certificate{handover}}).GetCut()
-		return len(terms.GetUncertified()) > 0 && !terms.GetWhole()
+		return len(terms.GetUncertified()) > 0 && !terms.GetWhole() || len(terms.GetSites()) > 0
 	})
 }

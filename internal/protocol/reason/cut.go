@@ -10,6 +10,9 @@ var (
 var ContractStopped = define("contract_stopped",
 	"ledger %s had replaced version %s of contract %s before its cut, and its operators have yet to propose the successor again")
 
+// RejectedBeforeCut is for a call that a cut has barred.
+var RejectedBeforeCut = define("rejected_before_cut", "the call was rejected or withdrawn in a block that ledger %s has since lost")
+
 // WithdrawalNoted is a closed ledger's answer to a withdrawal.
 var WithdrawalNoted = define("withdrawal_noted",
 	"ledger %s will not run the call, but is closed after a cut: ask again once it is open, as a lost block may have committed it")

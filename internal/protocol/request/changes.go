@@ -3,6 +3,7 @@ package request
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
@@ -72,6 +73,14 @@ func Joinable(part *wire.Proposal) bool {
 	return false
 }
 
+// reopens reports whether a proposal has only what a ledger needs in order to open after its cut. Only such a one may accept cuts
+// among other changes. It names an era, so no ledger reads it before format 6.
+func reopens(proposal *wire.Proposal) bool {
+	return len(proposal.Era) > 0 && !slices.ContainsFunc(proposal.Parts(), func(part *wire.Proposal) bool {
+		return len(part.GetCut()) == 0 && part.GetPeer() == nil && part.GetReconciled() == ""
+	})
+}
+
 // checkChanges looks only at the form of a proposal. The ledger judges whether its changes are possible.
 func checkChanges(proposal *wire.Proposal) error {
 	parts, joined := proposal.Parts(), proposal.GetChanges() != nil
@@ -90,7 +99,7 @@ func checkChanges(proposal *wire.Proposal) error {
 		switch size := len(part.GetActivation().GetSource()); {
 		case size > limits.SourceBytes:
 			return fmt.Errorf("the contract's source has %d bytes, and the limit is %d", size, limits.SourceBytes)
-		case joined && !Joinable(part):
+		case joined && !Joinable(part) && !reopens(proposal):
 			return errors.New("a settlement, a fence, a cut, or a change of scheme or format needs a proposal to itself")
 		case joined && part.SizeVT() != (&wire.Proposal{Change: part.Change}).SizeVT():
 			return errors.New("a part of the proposal has something besides its change")

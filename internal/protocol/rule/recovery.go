@@ -4,6 +4,7 @@ package rule
 const (
 	RotationsOutliveCuts Rule = 6 // a rotation that has been enacted goes on waiting after a cut
 	FinalBlocksKept      Rule = 6 // a cut that admits a loss may keep final blocks that have no certificates
+	RejectionsBarred     Rule = 6 // a cut lists the calls that receipts show rejected in lost blocks, and those never run
 	WholeCutsDoubted     Rule = 6 // after a whole cut too, a ledger takes its peers' word for what has been revoked
 )
 

@@ -139,6 +139,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "read_barred": "%s may not read %s",
   "registered": "ledger %s is registered already, at epoch %s",
   "registered_since": "ledger %s registered ledger %s after the tree had begun",
+  "rejected_before_cut": "the call was rejected or withdrawn in a block that ledger %s has since lost",
   "resize_waits": "the ledger is waiting to change to %s seats, which must end or be called off first",
   "result_beside_forward": "the method called Forward, and then returned a result of its own",
   "result_too_large": "the result is larger than %s bytes",

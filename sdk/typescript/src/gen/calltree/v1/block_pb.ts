@@ -277,6 +277,7 @@ export type Cut = Message<"calltree.v1.Cut"> & {
 
   /**
    * Members' keys that lost blocks may have retired. They are refused until a proposal names their member again.
+   * From format 6, an entry of 16 bytes is no key. It names a call that a lost block rejected, which stays rejected for good.
    *
    * @generated from field: repeated bytes barred = 7;
    */

@@ -538,6 +538,7 @@ export const ProposalSchema: GenMessage<Proposal> = /*@__PURE__*/
 export type Changes = Message<"calltree.v1.Changes"> & {
   /**
    * Each has only its change. That cannot be a settlement, a fence, a cut, a change of scheme or format, or more changes.
+   * A proposal that names an era may have a cut among registrations and reconciliations.
    *
    * @generated from field: repeated calltree.v1.Proposal parts = 1;
    */

@@ -1,0 +1,54 @@
+package cli_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"harbourline.example/calltree/receipt"
+)
+
+func TestACutBarsTheCallsThatReceiptsShowRejected(t *testing.T) {
+	t.Parallel()
+	_, dir := startDevnet(t, "--seats", "4", "--scheme", "ed25519")
+	files, bare := t.TempDir(), user{t, ""}
+	operator, alice := user{t, "--network " + dir}, user{t, "--as alice --network " + dir}
+	operator.awaitHealth()
+	var folders []string
+	for seat := range 4 {
+		folders = append(folders, filepath.Join(dir, "validators", fmt.Sprint("east-v", seat)))
+	}
+	operator.run("devnet stop east 0")
+	bare.run("validator backup %s %s/backup.tar.gz", folders[0], files)
+	operator.run("devnet recover east")
+	for _, id := range []string{"genuine", "forged"} {
+		operator.run(`prepare east/wallet.pay {"ledger":"east","amount":10} --signers alice --id %s --out %s/%[1]s.call`, id, files)
+		alice.run("withdraw %[2]s/%[1]s.call --receipt %[2]s/%[1]s.json", id, files)
+	}
+	forged, err := receipt.Unmarshal([]byte(read(t, files+"/forged.json")))
+	must(t, err)
+	forged.Proof.Salt = bytes.Repeat([]byte{1}, len(forged.Proof.Salt))
+	text, err := receipt.Marshal(forged)
+	must(t, err)
+	write(t, files+"/forged.json", string(text))
+	operator.run("devnet kill east all")
+	for _, folder := range folders {
+		must(t, os.RemoveAll(filepath.Join(folder, "data")))
+	}
+	from := fmt.Sprintf("--from %s/backup.tar.gz", files)
+	all := fmt.Sprintf("%s --receipts %s/genuine.json --receipts %[2]s/forged.json", from, files)
+	bare.try("recover %s %s --cut %s/partial.cut", folders[0], from, files)
+	bare.try("recover %s %s --cut %s/partial.cut", folders[1], all, files).says("does not bar 1 of the calls")
+	bare.run("recover %s %s --cut %s/east.cut", strings.Join(folders, " "), all, files).says("by the drafter's receipts: 1.")
+	operator.run("devnet recover east")
+	operator.run("accept %s/east.cut", files)
+	operator.run("propose cut west %s/east.cut --out %[1]s/accept.proposal", files)
+	operator.run("devnet approve %s/accept.proposal", files)
+	operator.run("enact %s/accept.proposal", files)
+	operator.awaitHealth()
+	alice.try("submit %s/genuine.call", files).exits(3).says("has since lost")
+	alice.run("submit %s/forged.call", files)
+}
