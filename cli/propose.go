@@ -137,6 +137,9 @@ func (app App) proposalFor(concerns concern, use, short, example string, argumen
 			} else if err != nil {
 				return err
 			}
+			if err := now.expelShunnedFirst(proposal); err != nil {
+				return err
+			}
 			drafted, err := govern.Draft(s.network.Genesis.ID, now.Inspection, proposal, expires)
 			if err != nil {
 				return err

@@ -58,12 +58,7 @@ func (now standing) registerOthers(proposal *wire.Proposal) error {
 			parts = append(parts, &wire.Proposal{Change: &wire.Proposal_Peer{Peer: other.validators()}})
 		}
 	}
-	for _, peer := range now.Peers {
-		if !peer.Expelled && now.shunned(peer.Ledger) {
-			parts = append(parts, &wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: peer.Ledger}})
-		}
-	}
-	if len(parts) == 0 {
+	if parts = append(parts, now.expelShunned()...); len(parts) == 0 {
 		return errOwnPeer
 	}
 	proposal.Change = govern.Join(parts...).Change

@@ -28,6 +28,15 @@ func TestANewLedgerExpelsThoseThatTheOthersHave(t *testing.T) {
 	if err := joining.registerOthers(proposal); err != nil || proposal.GetExpulsion() != "founder" {
 		t.Errorf("got %v, and %v", proposal, err)
 	}
+	proposal = &wire.Proposal{Change: &wire.Proposal_Activation{Activation: &wire.Activation{}}}
+	for range 2 {
+		if err := joining.joinExpulsions(proposal); err != nil || len(proposal.Parts()) != 2 {
+			t.Errorf("its first contract goes with %v, and %v", proposal, err)
+		}
+	}
+	if joining.joinExpulsions(&wire.Proposal{Change: &wire.Proposal_Cut{}}) == nil {
+		t.Error("its first proposal may leave the founder trusted")
+	}
 }
 
 func TestOnlyARegistrationThatWasMadeIsRepeatedAfterACut(t *testing.T) {

@@ -100,7 +100,7 @@ history there. It fails if any of that is damaged or missing.`,
 	flags.StringVar(&given.credentials, "credentials", "", "a `file` with the two S3 keys (default backup_credentials)")
 	flags.StringVar(&given.key, "key", "", "a `file` with the secret key of encrypted backups (default backup_key)")
 	flags.StringArrayVar(&given.trusted, "trust", nil, "the public `file` of an observer whose shipped checkpoints are believed")
-	flags.StringArrayVar(&given.receipts, "receipts", nil, "a `file` of members' receipts, which may show lost blocks and rejections")
+	flags.StringArrayVar(&given.receipts, "receipts", nil, "a `file` of members' receipts, to show lost blocks and rejections")
 	flags.StringArrayVar(&given.without, "without", nil, "leave out what the validator or observer of this `name` has shipped")
 	flags.BytesHexVar(&given.state, "state", nil, "believe the checkpoint with this `hash`, if the sources do not settle on one")
 	flags.BoolVar(&given.acceptDamage, "accept-damage", false, "do without what a damaged source should have had")

@@ -38,5 +38,4 @@ Barring the key costs the member a proposal, and not barring it lets a thief pay
 
 ## A founder that was expelled before a ledger joined
 
-This one needs no cut. A new ledger that has heard from one founder alone cannot tell one that the others have expelled from a sound one that is its only partner. It could refuse all foreign calls until a proposal of its own had named its peers,
-but a ledger that only `propose ledger cash freight.pb` has registered would then stop working. That was not done. It is safe if its operators activate no contract before that proposal. `TestANewLedgerRefusesAFounderThatTheOthersHaveExpelled`.
+This one needs no cut. A new ledger that has heard from one founder alone cannot tell one that the others have expelled from a sound one that is its only partner. So it [refuses both](bugs/new-ledger-trusts-expelled-founder.md) until it has enacted a proposal.

@@ -96,16 +96,3 @@ func TestAFaultyPeerBarsNoKey(t *testing.T) {
 	}
 	knownbug.Expect(t, w.check("a", true), "a has the write: false")
 }
-
-func TestANewLedgerRefusesAFounderThatTheOthersHaveExpelled(t *testing.T) {
-	w := cutWorld{newWorld(t, "", nil)}
-	w.run()
-	for _, name := range []string{"a", "b", "c"} {
-		w.enact(name, expulsion("d"))
-	}
-	w.letIn("d", "e")
-	w.run()
-	w.submit(w.call("x", "d", "call e [ put k 1 ]"))
-	w.run()
-	knownbug.Expect(t, w.check("e", false), "e has the write: true")
-}

@@ -68,7 +68,8 @@ func (l *Ledger) reviseDeposit() {
 			next.Expelled = append(next.Expelled, &ledgerpb.ExpelledPeer{Ledger: p.Peer(), Cuts: p.Cuts})
 		}
 	}
-	if next.Tag = last.Tag; last.Version < sinceCut || !proto.Equal(last, next) {
+	awaited := last.Version == 0 && len(l.latecomers) > 0 // See vouching.go.
+	if next.Tag = last.Tag; awaited || last.Version < sinceCut || !proto.Equal(last, next) {
 		c.Deposit, next.Version = next, max(c.DepositChecked, last.Version+1)
 		next.Tag = l.tagOf(next)
 	}

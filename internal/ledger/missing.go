@@ -19,7 +19,9 @@ import (
 func (p *peer) absent() bool { return p.Suspected || p.Expelled || p.Jammed() || p.Restart != nil }
 
 // outOfReach reports whether a root's decision could not be counted on to come.
-func (l *Ledger) outOfReach(root *peer) bool { return root.absent() || l.unheard(root) }
+func (l *Ledger) outOfReach(root *peer) bool {
+	return root.absent() || l.unheard(root) || l.unvouched(root)
+}
 
 // unheard reports whether a peer may never have registered this ledger. Every ledger registers the founders. It
 // hears a latecomer only once it has registered that one by a proposal, and then it sends a greeting.
@@ -46,6 +48,8 @@ func (l *Ledger) rootUnavailable(root *peer) *wire.Fault {
 	fault.Ledger = l.name
 	if l.unheard(root) && !root.Expelled {
 		fault.Cause = string(reason.NeverHeard)
+	} else if l.unvouched(root) {
+		fault.Cause = string(reason.Unvouched)
 	}
 	return fault
 }

@@ -25,7 +25,8 @@ func TestOneProposalOpensEachOfTwoLedgersThatAreCutTogether(t *testing.T) {
 		t.Errorf("e should show that only a had registered it, and shows %v", peers)
 	}
 	together := func(parts ...*wire.Proposal) *wire.Proposal {
-		return &wire.Proposal{ExpiresMs: w.nowMs + 60_000, Epoch: 1, Change: &wire.Proposal_Changes{Changes: &wire.Changes{Parts: parts}}}
+		changes := &wire.Proposal_Changes{Changes: &wire.Changes{Parts: parts}}
+		return &wire.Proposal{ExpiresMs: w.nowMs + 60_000, Epoch: 1, Change: changes}
 	}
 	unsigned := &wire.Succession{Handovers: []*wire.Certificate{{Header: []byte{1}}}}
 	if cause := w.enact("a", together(registration(e.View().Validators), testbed.Acceptance(unsigned))); cause != reason.BadCut ||

@@ -11,7 +11,7 @@ var ContractStopped = define("contract_stopped",
 	"ledger %s had replaced version %s of contract %s before its cut, and its operators have yet to propose the successor again")
 
 // RejectedBeforeCut is for a call that a cut has barred.
-var RejectedBeforeCut = define("rejected_before_cut", "the call was rejected or withdrawn in a block that ledger %s has since lost")
+var RejectedBeforeCut = define("rejected_before_cut", "the call was rejected or withdrawn in a block that %s has since lost")
 
 // WithdrawalNoted is a closed ledger's answer to a withdrawal.
 var WithdrawalNoted = define("withdrawal_noted",
