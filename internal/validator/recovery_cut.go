@@ -78,7 +78,8 @@ func (r *recoverer) draftCut(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	terms := ledger.CutTerms{Handovers: shown, Barred: r.Cut.Barred, Supersedes: r.Cut.Supersedes}
+	terms := ledger.CutTerms{Handovers: shown, Supersedes: r.Cut.Supersedes}
+	terms.Barred = slices.Concat(r.Cut.Barred, r.rebuilt.Unbarred(shown, r.Receipts, nil))
 	terms.Whole, terms.Sites = !r.Cut.AdmitLoss && r.config.Anticipated && r.seemsWhole(), r.Cut.Sites
 	file, err := r.rebuilt.DraftCut(terms, r.Cut.Seats)
 	if err != nil {
@@ -174,6 +175,10 @@ func (r *recoverer) takeUpCut(ctx context.Context, file *wire.Succession) error 
 	if r.rebuilt.Presumed && !r.Draft.Cut.GetWhole() && !r.mayPresume() {
 		return fmt.Errorf("the cut keeps block %d, and these sources do not show that no other was certified there: add those of "+
 			"whoever drafted it, or draft another, in a new file", r.Height)
+	}
+	if calls := r.rebuilt.Unbarred(r.Draft.File.Handovers, r.Receipts, r.Draft.Cut); len(calls) > 0 {
+		return fmt.Errorf("the cut does not bar %d of the calls that these receipts show rejected or withdrawn: draft another, in a "+
+			"new file, with everyone's receipts", len(calls))
 	}
 	return r.rebuilt.CheckDraft(r.Draft.Header)
 }
