@@ -81,3 +81,17 @@ func TestAChangeToAnInboxThatMetAnOverloadIsNotRefused(t *testing.T) {
 		wantError(t, err, client.ErrRefused, "overloaded")
 	})
 }
+
+func TestASendOverQuotaIsRefusedOnlyIfNoCopyCanBeTaken(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		format    byte
+		overloads int
+		want      error
+	}{{6, 0, client.ErrRefused}, {5, 0, client.ErrUnknown}, {6, 1, client.ErrUnknown}} {
+		s := newScript(t)
+		s.with(func() { s.inboxFull, s.statesFormat, s.overloadedQueries = true, c.format, c.overloads })
+		_, err := s.client().Send(patient(t), alice, must(client.Prepare(s.genesis.ID, pay("d", alice, bob))))
+		wantError(t, err, c.want, client.CodeOverQuota)
+	}
+}

@@ -17,7 +17,8 @@ import (
 const (
 	// CodeWithdrawn rejects a call that one of its signers has withdrawn.
 	CodeWithdrawn = request.Withdrawn
-	// CodeOverQuota refuses a draft whose sender has too many others open on that ledger.
+	// CodeOverQuota refuses a draft whose sender has too many others open on that ledger. Before format 6, or after an
+	// overload, the send is not known instead, since a copy of it may yet be taken.
 	CodeOverQuota = request.OverQuota
 )
 
@@ -117,8 +118,6 @@ func (c *Client) change(ctx context.Context, signer Signer, draft *Draft, action
 	answer, err := c.query(ctx, query.Ledger, signer, query)
 	if failure, ok := errors.AsType[*Error](err); ok {
 		switch {
-		case failure.Code == CodeOverQuota:
-			failure.Kind = ErrRefused
 		case errors.Is(failure.Kind, ErrRejected):
 			failure.Kind = ErrInvalid
 		case failure.Code == contract.Unavailable:

@@ -14,6 +14,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -46,13 +47,15 @@ type question struct {
 
 // fail does not refuse a change that has been postponed, since a copy of the earlier query may yet be ordered and take effect.
 func (q *question) fail(err *Error) {
-	if q.changesInbox() && !q.retryAt.IsZero() && errors.Is(err, ErrRefused) {
+	if q.changesInbox() && q.postponed() && errors.Is(err, ErrRefused) {
 		if err.Kind = ErrUnknown; err.Code != CodeUnacceptedCut {
 			err.Code = CodePending
 		}
 	}
 	q.done(receipt.Statement{}, 0, err)
 }
+
+func (q *question) postponed() bool { return !q.retryAt.IsZero() }
 
 func (q *question) changesInbox() bool {
 	inbox := q.alone.GetInbox()
@@ -196,6 +199,14 @@ func (qs *queries) answered(now time.Time, statement receipt.Statement) {
 		// It is the one answer that a later one replaces, so a liar may be showing it although the decree has been enacted since.
 		cause := fmt.Errorf("as of block %d, %s; submit it again after that", statement.Header().Height, answer.Fault.Reason)
 		in.fail(unknown(answer.Fault.Code, qs.route.ledger, cause))
+		return
+	}
+	if answer.Fault.GetCode() == CodeOverQuota {
+		failure := faultError(answer.Fault)
+		if failure.Kind = ErrRefused; !rule.RefusedSendsNoted.In(statement.Header().Format()) || in.questions[0].postponed() {
+			failure.Kind, failure.Reason = ErrUnknown, failure.Reason+"; a copy of this send may yet be taken once there is room"
+		}
+		in.fail(failure)
 		return
 	}
 	if answer.Fault != nil {

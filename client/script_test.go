@@ -78,6 +78,7 @@ type script struct {
 	slowApply bool
 	// overloadedQueries is how many queries are refused before one is answered.
 	overloadedQueries int
+	inboxFull         bool
 	// statesFormat is the format that its headers state, if any.
 	statesFormat byte
 }
@@ -308,6 +309,9 @@ func (s *script) answer(query *request.Query) *wire.Answer {
 	if s.queries <= s.overloadedQueries {
 		answer.Fault = &wire.Fault{Code: "overloaded", RetryAfterMs: 1}
 		return answer
+	}
+	if query.Inbox.GetSend() != nil && s.inboxFull {
+		answer.Fault = &wire.Fault{Code: request.OverQuota}
 	}
 	for _, key := range query.Keys {
 		if strings.HasSuffix(key, "/skipped") {

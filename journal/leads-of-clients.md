@@ -20,7 +20,7 @@ The testers of e06120f6 said where else each of their finds might lie, and liste
 | Heights pass after a cut that was wrongly whole | [Fixed](bugs/statement-ends-at-lost-height.md). `accept` also gives the first cut's time | test of the heights |
 | Any f + 1 servers can say that there is no cut | [Fixed](bugs/verify-forgets-offered-cut.md) | test |
 | Receipts of a whole cut's uncertified blocks | No bug: both SDKs take exactly those that the cut lists | `TestCutVectors` |
-| A send that was `over_quota` may yet take effect, if a copy is ordered once there is room | Left as a refusal. It runs nothing, and only shares a signature that its sender meant to share. Withdraw the draft to be sure | read |
+| A send that was `over_quota` may yet take effect, if a copy is ordered once there is room | [Fixed](bugs/over-quota-send-takes-effect.md) | tests |
 
 We also wrote three files of calls again in 156 ways, as spreadsheets and people save them, and gave each to `batch --check` with its figures. None changed an amount or a payee,
 or lost a row. Exponents, headers in another case and a missing last line break are refused on purpose. The message for the second now lists the file's own names.

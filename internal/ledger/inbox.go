@@ -20,7 +20,8 @@ import (
 // has become of each draft. A draft is dropped when a reader finds it expired, or has ended when its sender needs the room.
 //
 // A leader may order a query again for as long as that is valid. Signatures are only ever added, or replaced by those of a newer
-// key, and a draft that has ended is never stored again, so doing that changes nothing.
+// key, and a draft that has ended is never stored again, so doing that changes nothing. But a send that was turned down might
+// pass later, so its fault is noted, as a dry run is, until its query expires.
 
 const (
 	// draftPrefix is followed by a digest, and inboxPrefix by member/sender/digest.
@@ -56,6 +57,8 @@ func (l *Ledger) draftAt(place string) sharedDraft {
 // useInbox answers a query that request.CheckInbox has passed.
 func (l *Ledger) useInbox(query *request.Query) (answer *wire.Answer) {
 	switch inbox := query.Inbox; {
+	case inbox.GetSend() != nil && l.has(rule.RefusedSendsNoted):
+		answer = l.sendUnlessTurnedDown(query)
 	case inbox.GetSend() != nil:
 		answer = l.sendDraft(query.Signer, l.openDraft(inbox.GetSend()))
 	case inbox.GetList() != nil:
@@ -67,6 +70,26 @@ func (l *Ledger) useInbox(query *request.Query) (answer *wire.Answer) {
 		answer = l.withdraw(query.Signer, l.openDraft(&wire.SharedDraft{Call: inbox.GetWithdraw()}))
 	}
 	answer.Digest = query.Claim.Digest[:]
+	return answer
+}
+
+func (l *Ledger) sendUnlessTurnedDown(query *request.Query) *wire.Answer {
+	if lateMs := l.clock.TimeMs - query.ExpiresMs; lateMs > 0 { // It has waited for its turn, and its note may be gone.
+		return &wire.Answer{Fault: l.fault(contract.Expired, reason.QueryExpired, lateMs)}
+	}
+	l.meter.spent += operationSteps
+	key := dryRunsExpiring(query.ExpiresMs) + hex.EncodeToString(query.Claim.Digest[:])
+	if noted := l.store.Get(key); noted != nil {
+		return &wire.Answer{Fault: decodeStored(noted, &wire.Fault{})}
+	}
+	answer := l.sendDraft(query.Signer, l.openDraft(query.Inbox.GetSend()))
+	switch {
+	case answer.Fault == nil:
+	case l.meter.disksFull:
+		answer.Fault = l.overloaded(reason.DisksFull, l.name)
+	default:
+		l.noteUntil(query.ExpiresMs, key, encode(answer.Fault))
+	}
 	return answer
 }
 

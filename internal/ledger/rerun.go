@@ -46,11 +46,16 @@ func (l *Ledger) noteDryRun(call *request.Call) (rerun bool) {
 	if l.store.Get(key) != nil {
 		return true
 	}
-	l.store.Set(key, []byte{1})
-	if r := l.retention; r.DryRunMs == 0 || call.ExpiresMs < r.DryRunMs {
-		r.DryRunMs = call.ExpiresMs
-	}
+	l.noteUntil(call.ExpiresMs, key, []byte{1})
 	return false
+}
+
+// noteUntil stores a note for forgetDryRuns to drop. Its key must begin with dryRunsExpiring of that time.
+func (l *Ledger) noteUntil(expiresMs int64, key string, note []byte) {
+	l.store.Set(key, note)
+	if r := l.retention; r.DryRunMs == 0 || expiresMs < r.DryRunMs {
+		r.DryRunMs = expiresMs
+	}
 }
 
 // rationRerun refuses a rerun if its submitter has had too many. The submitter can always sign another attempt.

@@ -6,4 +6,5 @@ const (
 	CutsSkipVersions    Rule = 6 // a new source cannot have a number that lost blocks may have given to another
 	SplitsKeepStubs     Rule = 6 // the id of a split deal is never forgotten
 	OutdatedDraftsShown Rule = 6 // an inbox names the drafts whose version has been replaced, and takes no signatures for them
+	RefusedSendsNoted   Rule = 6 // a copy of a send that was turned down is turned down too
 )

@@ -3,7 +3,7 @@ import { setTimeout } from "node:timers/promises";
 import { toBinary } from "@bufbuild/protobuf";
 import { type Sign, signAlone } from "./batch.js";
 import { aboutCall, type Courier } from "./courier.js";
-import { formatOf, UnacceptedError } from "./cut.js";
+import { UnacceptedError } from "./cut.js";
 import type { Draft } from "./draft.js";
 import { describe } from "./errors.js";
 import { decode, hex, same } from "./format.js";
@@ -12,7 +12,7 @@ import * as limits from "./limits.js";
 import { CertifiedOutcome } from "./outcome.js";
 import { CalltreeError, type Outcome, type Statement } from "./results.js";
 import { signedInTime, type Signer } from "./signer.js";
-import { CertifiedStatement } from "./statement.js";
+import { hasFormat } from "./statement.js";
 
 const firstBackoffMs = 20;
 const longestBackoffMs = 1000;
@@ -147,7 +147,7 @@ async function decide(
 }
 
 /** From format 6, a ledger forgets an id only once every participant has applied its commit. */
-const keepsSplits = (commit: Statement) => commit instanceof CertifiedStatement && formatOf(commit.block.header) >= 6;
+const keepsSplits = (commit: Statement) => hasFormat(commit, 6);
 
 function finish(saved: Decision, droppedBy: string[], standing?: Certified): Decision {
   return { ...saved, certified: { ...saved.certified, droppedBy, standing }, applied: droppedBy.length === 0 };

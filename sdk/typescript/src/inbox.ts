@@ -52,7 +52,7 @@ async function change(asker: Asker, draft: Draft, questions: () => Promise<Quest
   } catch (error) {
     if (!(error instanceof CalltreeError)) throw error;
     const details = { ledger: error.ledger, cause: error };
-    if (error.code === "over_quota") throw new CalltreeError("refused", error.code, error.reason, details);
+    if (error.code === "over_quota") throw error;
     if (["unavailable", "overloaded"].includes(error.code)) throw new CalltreeError("unknown", "pending", error.reason, details);
     if (error.cause instanceof UnacceptedError) throw error.cause.failure("unknown");
     throw noVerdict(error);

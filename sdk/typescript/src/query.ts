@@ -14,6 +14,7 @@ import * as limits from "./limits.js";
 import { CertifiedOutcome } from "./outcome.js";
 import { CalltreeError, type Json, type Outcome, type Statement } from "./results.js";
 import { signatureOf, signedInTime, type Signer } from "./signer.js";
+import { hasFormat } from "./statement.js";
 import { staleness } from "./wait.js";
 
 /** It has to cover the difference between the client's clock and the ledger's. */
@@ -36,7 +37,7 @@ export interface Questions {
 
 /** Has a ledger order a query and certify its answer. It asks again if the ledger is overloaded, or the query has run out. */
 export async function ask(asker: Asker, questions: Questions) {
-  for (let overload: CalltreeError | undefined; ;) {
+  for (let overload: CalltreeError | undefined, first = true; ; first = false) {
     const stale = staleness();
     const answer = await askOnce(asker, questions).catch((error: unknown) => {
       // A key's failure would say that nothing has been sent.
@@ -45,11 +46,18 @@ export async function ask(asker: Asker, questions: Questions) {
     if (!answer.fault) return answer;
     if (answer.fault.code === "expired" && stale()) continue;
     const error = faultError(answer.fault);
+    if (error.code === "over_quota") throw overQuota(error, first && hasFormat(answer.statement, 6));
     if (error.code !== "overloaded") throw error;
     overload = error;
     const pauseMs = Math.max(error.retryAfterMs, shortestPauseMs) * (1 + Math.random());
     await sleep(pauseMs, undefined, { signal: asker.signal }).catch(() => Promise.reject(error));
   }
+}
+
+/** From format 6 a ledger turns down every copy of the query too, but it may still take a copy of an earlier one. */
+function overQuota({ code, reason, ledger }: CalltreeError, final: boolean): CalltreeError {
+  if (final) return new CalltreeError("refused", code, reason, { ledger });
+  return new CalltreeError("unknown", code, `${reason}; a copy of this send may yet be taken once there is room`, { ledger });
 }
 
 async function askOnce({ courier, signer, signal }: Asker, questions: Questions) {

@@ -1,5 +1,6 @@
 import { create, toJsonString } from "@bufbuild/protobuf";
 import { markOf, withCuts } from "./cursor.js";
+import { formatOf } from "./cut.js";
 import { decode } from "./format.js";
 import { type Certificate, type Header, type Leaf, LeafSchema, type Proof } from "./gen/calltree/v1/block_pb.js";
 import { ReceiptSchema } from "./gen/calltree/v1/receipt_pb.js";
@@ -66,3 +67,7 @@ export class CertifiedStatement implements Statement {
     return toJsonString(ReceiptSchema, create(ReceiptSchema, receipt));
   }
 }
+
+/** Reports whether a statement is from a block of that format, or of a later one. */
+export const hasFormat = (statement: Statement, format: number): boolean =>
+  statement instanceof CertifiedStatement && formatOf(statement.block.header) >= format;

@@ -5,6 +5,7 @@ import { create } from "@bufbuild/protobuf";
 import { Courier } from "../src/courier.js";
 import { FaultSchema } from "../src/gen/calltree/v1/call_pb.js";
 import { Draft } from "../src/index.js";
+import { CertifiedStatement } from "../src/statement.js";
 import { Devnet, inRepository } from "./devnet.js";
 
 test("a root", async (t) => {
@@ -34,6 +35,23 @@ test("a root", async (t) => {
     await assert.rejects(pay("hasty", 0), { kind: "refused", code: "unavailable" });
     await devnet.cli("devnet", "recover", "home");
     await Promise.all(awaited);
+  });
+
+  await t.test("may yet take a send that was over quota in format 5, or after an overload", async (t) => {
+    const draft = Draft.prepare(client.trust, { ...terms, signers: ["alice"], contractVersion: 1 });
+    const { statement } = await client.withdraw(alice, draft, { timeoutMs: 120_000 });
+    const due: string[] = [];
+    const answer = () => Promise.resolve({ fault: create(FaultSchema, { code: due.shift() }), statement });
+    t.mock.method(Courier.prototype, "deliver", answer);
+    const refusal = (kind: string, ...codes: string[]) => {
+      due.push(...codes);
+      return assert.rejects(client.send(alice, draft), { kind, code: "over_quota" });
+    };
+    await refusal("refused", "over_quota");
+    await refusal("unknown", "overloaded", "over_quota");
+    assert.ok(statement instanceof CertifiedStatement);
+    statement.block.header.stateDigest = Uint8Array.of(...new Uint8Array(32), 5);
+    await refusal("unknown", "over_quota");
   });
 
   await t.test("may yet take a send or a withdrawal that it has called overloaded", async (t) => {
