@@ -30,6 +30,10 @@ func (app App) proposeFormat() *cobra.Command {
 					return usageError("%.80q is not a validator of %s", name, now.Ledger)
 				}
 			}
+			for _, name := range now.UnlocatedRawIds {
+				now.note("after the switch, contract %s refuses ids with marks until `propose contract` has said where its raw ids are, "+
+					"with --raw-ids-under or --no-raw-ids, so enact that first", name)
+			}
 			proposal.Change = &wire.Proposal_Upgrade{Upgrade: &wire.Upgrade{Format: limits.Format, Without: without}}
 			return nil
 		})

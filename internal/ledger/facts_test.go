@@ -81,9 +81,10 @@ func TestAVersionFromFormat2KeepsItsIDs(t *testing.T) {
 
 func TestAMethodCannotPassOverAKeyInTheOtherFormOfItsID(t *testing.T) {
 	for name, escape := range map[string]func(*world){
-		"by way of format 3": func(w *world) { w.runIn(3); w.runIn(limits.Format) },
-		"by a new version":   func(w *world) { w.runIn(limits.Format); w.activateWith(2, underPaid) },
-		"by one of format 4": func(w *world) { w.runIn(4); w.activate(2) },
+		"by way of format 3":     func(w *world) { w.runIn(3); w.runIn(limits.Format); w.activateWith(1, underPaid) },
+		"unlocated, in format 5": func(w *world) { w.runIn(3); w.runIn(5) },
+		"by a new version":       func(w *world) { w.runIn(limits.Format); w.activateWith(2, underPaid) },
+		"by one of format 4":     func(w *world) { w.runIn(4); w.activate(2) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, "", nil)
@@ -112,6 +113,7 @@ func TestAPeekCountsAsLookingForAKey(t *testing.T) {
 	}
 	w.runIn(3)
 	w.runIn(limits.Format)
+	w.activateWith(1, underPaid)
 	w.runAs("bob", "INV/1", "glance put again 1", "has used paid/INV/1")
 	w.runAs("bob", "INV/2", "glance call b [ put again 1 ]", "has used paid/INV/2")
 	w.runAs("bob", "INV/3", "glance peek paid/INV/3", "committed")

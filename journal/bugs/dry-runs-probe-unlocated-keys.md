@@ -1,16 +1,19 @@
-# Dry runs probed hidden keys until governance had located raw ids
+# Calls probed hidden keys until governance had located raw ids
 
 **Found by** a tester of e06120f6, in reading [the earlier fix](old-key-check-reveals-hidden-keys.md).
 
-**How it showed.** On a contract from 93253d6 whose raw ids nobody had located, a dry run with the id `LC1/approved` was rejected only if the hidden key `lc/LC1/approved` existed.
+**How it showed.** On a contract from 93253d6 whose raw ids nobody had located, a call or a dry run with the id `LC1/approved` was rejected only if the hidden key `lc/LC1/approved` existed.
 
-**Cause.** Until that proposal the ledger looks under the raw form of every id, and it did so for dry runs too, which are free.
+**Cause.** Until that proposal the ledger looks under the raw form of every id.
 
-**Fix.** From format 6, such a dry run is refused as `conflict` whether the key exists or not, unless a signer may read it. The reason names the proposal that is missing.
+**Fix.** From format 6, such a call is refused as `conflict` whether the key exists or not, unless a signer may read it. The reason names the proposal that is missing.
+At first only dry runs were refused, since they are free. But a real call costs little more, and a refusal leaves its id free.
 
-**Cost.** Until that proposal, such a contract cannot rehearse an id with a mark.
+**Cost.** From the switch until that proposal, such a contract takes no id with a mark from which it makes a hidden key. The steps for upgrading to e06120f6 already ask for the proposal,
+and `propose format` names the contracts that lack it. A ledger of format 4 can enact it only after its switch, and is given no such note.
 
-**What cannot be done.** A real call still tells whether the key exists, and so does a dry run under a prefix that governance has named. The earlier entry has the proof: the ledger must either tell that,
-pay an old invoice twice, or refuse every id with a mark.
+**What cannot be done.** Under a prefix that governance has named, an id still tells whether the key that it spells exists. The earlier entry has the proof: the ledger must either tell that,
+pay an old invoice twice, or refuse every id with a mark for good.
 
-**Test.** `TestADryRunProbesNoHiddenKeyWhileRawIDsAreUnlocated` in `internal/ledger`.
+**Tests.** `TestADryRunProbesNoHiddenKeyWhileRawIDsAreUnlocated` and `TestACallProbesNoHiddenKeyWhileRawIDsAreUnlocated` in `internal/ledger`.
+`TestACallProbesNoHiddenKeyAmongTheRawIDs` shows the rest, and is expected to fail.

@@ -4,5 +4,5 @@ package rule
 const (
 	HiddenNeverJudged Rule = 6 // no ledger of format 4 on a dry run's way lets it judge a hidden balance
 	UnjudgedDrawn     Rule = 6 // the span that says what was not judged has a place in the tree, where every release draws it
-	OldKeysNotProbed  Rule = 6 // a dry run does not look for a hidden key from a raw id until governance has said where those are
+	OldKeysNotProbed  Rule = 6 // no call or dry run looks for a hidden key from a raw id until governance has said where those are
 )
