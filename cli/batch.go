@@ -239,7 +239,7 @@ func (b *batchFlags) send(
 	report := func(r batch.Result) error {
 		line := lineOutcome{r.Number, r.Repeat, view.OfCall(r.ID, r.Outcome, r.Err, r.Unapplied)}
 		line.Call = r.Method
-		count.add(line, r.Err)
+		count.add(line, r)
 		return printer(line)
 	}
 	var err error
@@ -332,7 +332,7 @@ func newBatchCount(lines int) *batchCount {
 // worstFirst is the order in which outcomes decide the exit code.
 var worstFirst = []string{view.Split, view.Unknown, view.Refused, view.Invalid, view.Rejected, view.Rehearsed, view.Committed}
 
-func (c *batchCount) add(line lineOutcome, err error) {
+func (c *batchCount) add(line lineOutcome, r batch.Result) {
 	c.done++
 	if line.Repeat {
 		c.repeats++
@@ -340,8 +340,12 @@ func (c *batchCount) add(line lineOutcome, err error) {
 	if line.IsTooOld() {
 		c.tooOld++
 	}
-	if c.byOutcome[line.Outcome.Outcome]++; err != nil && c.firsts[line.Outcome.Outcome] == nil {
-		c.firsts[line.Outcome.Outcome] = fmt.Errorf("line %d: %w", line.Line, err)
+	kind, err := line.Outcome.Outcome, r.Err
+	if c.byOutcome[kind]++; view.Forgotten(r.Unapplied) {
+		kind, err = view.Unknown, r.Unapplied
+	}
+	if err != nil && c.firsts[kind] == nil {
+		c.firsts[kind] = fmt.Errorf("line %d: %w", line.Line, err)
 	}
 }
 

@@ -60,12 +60,12 @@ func digitsOf(number *big.Rat) string {
 }
 
 // numbersOf returns the arguments of a line that are numbers. Digits in quotes count only under a name that was asked for.
-func numbersOf(line *Line, asked map[string]*big.Rat) (map[string]*big.Rat, error) {
+func numbersOf(line *Line, asked map[string]*notation) (map[string]*big.Rat, error) {
 	numbers := map[string]*big.Rat{}
 	for name, value := range argumentsOf(line) {
 		text := string(value)
 		if asked[name] != nil {
-			text = strings.Trim(text, `"`)
+			text = asked[name].plain(value)
 		}
 		if decimal.MatchString(text) {
 			numbers[name], _ = new(big.Rat).SetString(text)
@@ -76,25 +76,6 @@ func numbersOf(line *Line, asked map[string]*big.Rat) (map[string]*big.Rat, erro
 	return numbers, nil
 }
 
-// decimalColumns returns a zero for each column of CSV that holds only numbers, some with a point. Those have to be sent as text.
-func (f *File) decimalColumns() map[string]*big.Rat {
-	columns, wordy := map[string]*big.Rat{}, map[string]bool{}
-	if !f.isCSV {
-		return columns
-	}
-	for _, line := range f.Lines {
-		for name, value := range argumentsOf(line) {
-			if text := strings.Trim(string(value), `"`); !decimal.MatchString(text) {
-				wordy[name] = true
-			} else if strings.Contains(text, ".") {
-				columns[name] = new(big.Rat)
-			}
-		}
-	}
-	maps.DeleteFunc(columns, func(name string, _ *big.Rat) bool { return wordy[name] })
-	return columns
-}
-
 func argumentsOf(line *Line) (args map[string]jsontext.Value) {
 	_ = json.Unmarshal(line.Args, &args) // Arguments that are not an object have no names.
 	return args
@@ -103,8 +84,7 @@ func argumentsOf(line *Line) (args map[string]jsontext.Value) {
 // Figures counts the file's calls, and adds up each argument that is a number or that the stated figures name.
 func (f *File) Figures(stated Figures) (Figures, error) {
 	found := Figures{Rows: len(f.Lines), Sums: map[string]*big.Rat{}}
-	asked := f.decimalColumns()
-	maps.Copy(asked, stated.Sums)
+	asked := f.notations(stated)
 	for _, line := range f.Lines {
 		numbers, err := numbersOf(line, asked)
 		if err != nil {
@@ -152,7 +132,7 @@ func (f *File) Agree(stated Figures) error {
 	}
 	switch names := slices.Sorted(maps.Keys(found.Sums)); {
 	case len(differences) > 0:
-		return fmt.Errorf("%s differs from your figures: %s.\n%s", f.name, strings.Join(differences, "; "), f.explain(excess))
+		return fmt.Errorf("%s differs from your figures: %s.\n%s", f.name, strings.Join(differences, "; "), f.explain(excess, stated))
 	case !f.isCSV && (stated.Rows != 0 || !slices.ContainsFunc(f.Lines, hasNumber)):
 		return nil
 	case stated.Rows != 0 && (len(stated.Sums) > 0 || len(names) == 0):
@@ -189,9 +169,9 @@ func (f *File) CheckEnd(agreed Figures) error {
 }
 
 // explain says where to look in a file that has too much or too little. It decides nothing.
-func (f *File) explain(excess Figures) string {
+func (f *File) explain(excess, stated Figures) string {
 	last := f.Lines[len(f.Lines)-1].Number
-	switch surplus := f.surplus(excess); {
+	switch surplus := f.surplus(excess, f.notations(stated)); {
 	case len(surplus) == 1:
 		return fmt.Sprintf("Without line %s it would agree. Delete that line if it is a total or a copy", surplus[0])
 	case len(surplus) > 1:
@@ -208,13 +188,13 @@ func (f *File) explain(excess Figures) string {
 }
 
 // surplus returns the numbers of the last few lines that are each, alone, the whole excess.
-func (f *File) surplus(excess Figures) (found []string) {
+func (f *File) surplus(excess Figures, asked map[string]*notation) (found []string) {
 	if excess.Rows < 0 || excess.Rows > 1 || len(excess.Sums) == 0 {
 		return nil
 	}
 	equal := func(a, b *big.Rat) bool { return a.Cmp(b) == 0 }
 	for _, line := range slices.Backward(f.Lines) {
-		numbers, _ := numbersOf(line, excess.Sums)
+		numbers, _ := numbersOf(line, asked)
 		maps.DeleteFunc(numbers, func(name string, _ *big.Rat) bool { return excess.Sums[name] == nil })
 		if len(found) < mostFaults && maps.EqualFunc(numbers, excess.Sums, equal) {
 			found = slices.Insert(found, 0, strconv.Itoa(line.Number))

@@ -191,6 +191,12 @@ func OfCall(id string, outcome *client.Outcome, err, unapplied error) Outcome {
 	return view
 }
 
+// Forgotten reports whether the wait for a commit to be applied has ended because its root has forgotten it. It may be split.
+func Forgotten(unapplied error) bool {
+	failure, ok := errors.AsType[*client.Error](unapplied)
+	return ok && failure.Code == client.CodeTooOld
+}
+
 // Follow submits a call and waits until it is saved, and perhaps until it is applied. After a commit, only a split, or its
 // loss in a cut, is an error. It also returns the certified outcome, for its receipt. A dry run under a used id gets
 // the outcome that the real call would.
@@ -210,8 +216,8 @@ func Follow(ctx context.Context, c *client.Client, call client.Call, untilApplie
 	if client.Lost(unapplied) {
 		return shown, nil, unapplied
 	}
-	if failure, ok := errors.AsType[*client.Error](unapplied); ok && failure.Code == client.CodeTooOld {
-		return shown, outcome, unapplied // The root has forgotten the commit, which may be split.
+	if Forgotten(unapplied) {
+		return shown, outcome, unapplied
 	}
 	if shown.Outcome == Split && len(outcome.Statement.GetOutcome().GetDroppedBy()) == 0 {
 		// The deciding block's receipt says only that the call committed. That of a repeat shows the split.
