@@ -206,8 +206,6 @@ func (s *session) printSource(ctx context.Context, now *wire.Inspection, contrac
 
 // showChanges compares a proposed source with the one that a ledger runs. With no connection, it only says so.
 func (s *session) showChanges(ctx context.Context, out io.Writer, ledger string, proposed *wire.Activation) {
-	ctx, cancel := context.WithTimeout(ctx, handoverPatience)
-	defer cancel()
 	name := proposed.GetContract().GetName()
 	switch active, err := s.source(ctx, ledger, name); {
 	case err != nil:

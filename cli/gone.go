@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/wire"
 )
@@ -35,24 +36,13 @@ func (s *session) askCharters(ctx context.Context, found charters, ledgers []str
 	if err != nil {
 		return
 	}
-	wait := patience(ctx)
-	ctx, cancel := context.WithTimeout(ctx, wait)
-	defer cancel()
-	// A refresh waits for every validator. One that hangs must not use up its ledger's time to answer.
-	refreshing, stop := context.WithTimeout(ctx, wait/2)
-	defer stop()
 	answers := make([]*wire.Inspection, len(ledgers))
 	var asking sync.WaitGroup
 	for i, ledger := range ledgers {
 		if found[ledger] != nil {
 			continue
 		}
-		asking.Go(func() {
-			if refresh {
-				s.RefreshLedgers(refreshing, ledger)
-			}
-			answers[i], _ = watch.Charter(ctx, s.Client, asker, ledger)
-		})
+		asking.Go(func() { answers[i] = s.askCharter(ctx, asker, ledger, refresh) })
 	}
 	asking.Wait()
 	for i, charter := range answers {
@@ -60,6 +50,27 @@ func (s *session) askCharters(ctx context.Context, found charters, ledgers []str
 			found[ledgers[i]] = charter
 		}
 	}
+}
+
+// askCharter returns nil unless the ledger answers in time, which begins once its validators' names have been looked up.
+func (s *session) askCharter(ctx context.Context, asker client.Signer, ledger string, refresh bool) *wire.Inspection {
+	validators, _ := s.Validators(ledger) // Asking it fails too.
+	lookingUp, cancel := context.WithTimeout(ctx, spare(ctx))
+	defer cancel()
+	_, lookedUp := client.Within(lookingUp, 0, validators...)
+	lookedUp()
+
+	wait := patience(ctx)
+	ctx, cancel = context.WithTimeout(ctx, wait)
+	defer cancel()
+	if refresh {
+		// A refresh waits for every validator. One that hangs must not use up its ledger's time to answer.
+		refreshing, stop := context.WithTimeout(ctx, wait/2)
+		defer stop()
+		s.RefreshLedgers(refreshing, ledger)
+	}
+	charter, _ := watch.Charter(ctx, s.Client, asker, ledger)
+	return charter
 }
 
 func (s *session) leaveOutGone(found charters, ledgers []string) []string {
@@ -79,9 +90,12 @@ func (s *session) leaveOutGone(found charters, ledgers []string) []string {
 }
 
 // patience is how long a ledger has to answer before it may have gone.
-func patience(ctx context.Context) time.Duration {
+func patience(ctx context.Context) time.Duration { return min(goneAfter, spare(ctx)) }
+
+// spare is half of the time that is left. The rest is for the command's own work.
+func spare(ctx context.Context) time.Duration {
 	if deadline, ok := ctx.Deadline(); ok {
-		return min(goneAfter, time.Until(deadline)/2) // The rest is for the command's own work.
+		return time.Until(deadline) / 2
 	}
-	return goneAfter
+	return orNever(0)
 }

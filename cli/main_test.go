@@ -32,6 +32,7 @@ func TestMain(m *testing.M) {
 		if os.Args[1] != devnet.ChildCommand {
 			go exitWithTheTest()
 		}
+		useNameServer()
 		cli.Main(wallets)
 	}
 	home, err := os.MkdirTemp("", "calltree-cli-")

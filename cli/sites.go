@@ -84,8 +84,6 @@ func (s *session) describeLayout(ctx context.Context, t table, proposal *wire.Pr
 	if set == nil || !slices.ContainsFunc(parts, moves) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, handoverPatience)
-	defer cancel()
 	placements, err := watch.Sites(ctx, s.Client, proposal.Ledger)
 	if err != nil {
 		t.row("Sites", "not checked, since the ledger could not be asked")

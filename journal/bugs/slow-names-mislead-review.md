@@ -6,8 +6,10 @@ Found by a tester of the fix.
 
 **Cause.** Their short waits began before the names were known.
 
-**Fix.** They begin afterwards, and so does the gateway's wait for a version. Other commands' short waits were not changed.
+**Fix.** They begin afterwards, and so does the gateway's wait for a version.
+The same holds for comparing a proposed source, for showing a proposal's sites, for `export`'s wait for an observer, and for the search for ledgers that have gone.
+That search gives look-ups at most half of the command's time, since the names of a ledger that has gone may never be answered.
 
 **Cost.** With no name server at all, they wait for the look-ups to fail.
 
-**Test.** `tools/faults/slow-names-mislead-review.sh`.
+**Tests.** `TestShortWaitsBeginOnceNamesHaveBeenLookedUp` and `tools/faults/slow-names-mislead-review.sh`.
