@@ -31,7 +31,7 @@ func TestUpgrading(t *testing.T) {
 		runbook.add(block)
 	}
 	// Validators rightly warn if this machine's disk is filling.
-	output := regexp.MustCompile(".*"+regexp.QuoteMeta(reason.DiskFilling)+"\n").ReplaceAllString(runbook.run(), "")
+	output := regexp.MustCompile(".*"+regexp.QuoteMeta(reason.DiskFilling)+".*\n").ReplaceAllString(runbook.run(), "")
 	want := []string{"every validator is ready for format 6", "has enacted proposal 0"}
 	if os.Getenv("EARLIER") != "" {
 		want = append(want, "format 6 waits for inst06-cash, inst07-cash")
