@@ -26,3 +26,9 @@ A ledger that settles on a voucher or on the root's statement keeps that for the
 The voucher is not part of the signed statement, since it needs no signer's word, and 47 statements with one each would not fit a proposal.
 
 In the seeds of `TestSettlementSeeds` that begin in format 6, careful operators end every hold without guessing a commit.
+
+## What is left
+
+After a root's cut, a holder still commits on a proof that a participant has shown to the root. So a faulty peer and one liar can then have a tree committed that the lost blocks rejected or left undecided. It is named as split if the root had begun it.
+We have not tried vouchers there. The old validators may have gone on certifying, and a healthy peer has no voucher for a commit that is finished or that it took in format 5, so each such tree would need a guess.
+`TestAFaultyPeerAndOneLiarCommitNothingAfterARootsCut` is expected to fail.
