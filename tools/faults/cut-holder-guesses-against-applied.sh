@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A sale is applied everywhere. Its root then goes for good, and the bank is cut back to when it held the sale. The port has applied it, so
 # the bank must be able to settle it as a commit, and must not guess an abort. CONTROL=1 has the root go before it calls the sale finished.
+# The port keeps no voucher of a finished sale, so the commit rests on its word, and takes --guess.
 source "$(dirname "$0")/sales.inc"
 
 slow_down
@@ -26,7 +27,7 @@ await committed call bank/t.fund {} --as bob
 await_hold bank
 
 until=$((SECONDS + 60))
-until rm -rf step; says propose settle bank shop "$serial" commit --out step; do
+until rm -rf step; says propose settle bank shop "$serial" commit --guess --out step; do
   cp out refusal
   rm -rf step
   says propose settle bank shop "$serial" abort --guess --out step && break

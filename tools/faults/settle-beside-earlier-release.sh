@@ -50,7 +50,7 @@ applied=$(serial_of applied) && lost=$(serial_of lost) || give_up "the trees are
 for seat in 0 1 2 3 4 5 6; do run devnet upgrade tax "$seat"; done
 run devnet switch tax
 decree expel expel bank,tax shop
-decree 'NOT SIGNED' settle tax shop "$applied" commit
+decree 'NOT SIGNED' settle tax shop "$applied" commit --guess # A ledger of format 4 has no voucher.
 decree 'must first be fenced on tax' settle bank,tax shop "$lost" abort --guess
 decree 'bank must settle the tree first' settle bank,tax shop "$lost" abort --guess
 decree 'NOT SIGNED' settle tax shop "$lost" abort --guess
