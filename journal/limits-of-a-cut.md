@@ -19,11 +19,6 @@ Even the signed call would not do: it may have spent a deposit from a lost block
 
 What peers can prove is kept. The root keeps the id as committed, every holder that has its votes applies the deal, and the rest are named. `TestARootAppliesALostDecisionThatAPeerProves`.
 
-## A peer that everyone has expelled
-
-A holder has voted, its root is cut, and the other participant never answers. In one history that participant has applied the commit, and in the other it has been told to abort. So the holder stays in doubt for as long as it trusts that ledger.
-If it went on doubting after its own operators had expelled it, every lock would be held for ever, since a proof can come from nowhere else. `TestAHolderFollowsAParticipantThatItHasExpelled`.
-
 ## A rejection, a withdrawal or a revocation that reached nobody
 
 A ledger certifies one, and loses that block before any batch leaves. In the other history it never happened, and the call must run or the key must sign. Only the member or the operators know, so they must say it again.
@@ -35,6 +30,9 @@ Revocations that did reach a peer [come back by themselves](bugs/cut-gives-back-
 
 A member replaced a stolen key on two ledgers, and one lost that block at once. In the other history nothing was replaced, and a faulty peer sends the same list of retired keys. No certificate of the cut ledger survives in either.
 Barring the key costs the member a proposal, and not barring it lets a thief pay, so it is barred. `TestAFaultyPeerBarsNoKey`.
+
+We [tried](paths/keys-barred-on-proof.patch) barring only the keys in a deposit with the cut ledger's own tag, which stands for its certificate. That test then passed, but a replaced key signed a call again in `TestACutBarsTheKeysThatPeersHaveRetired`.
+The member's signature would not do either, and was not built. Operators replace a key without it, as they must for a member who no longer has the key, and a faulty peer can sign with a new key of its own.
 
 ## A founder that was expelled before a ledger joined
 
