@@ -111,7 +111,7 @@ func (l *Ledger) sendDraft(member string, sent sharedDraft) *wire.Answer {
 		fault = l.addSignatures(sent.call, request.Rehearsal(sent.Call), kept.Rehearsal, sent.Rehearsal)
 	}
 	outcome := l.summary(sent.call)
-	if fault == nil && !l.hasEnded(outcome) {
+	if fault == nil && !request.Over(outcome) {
 		if fault = l.outdatedBy(sent.call, outcome); fault == nil {
 			fault = l.keepDraft(kept, stored)
 		}
@@ -175,7 +175,7 @@ func (l *Ledger) addSignatures(call *request.Call, encoded []byte, kept, given [
 
 // shown takes from an open draft the signatures of retired keys, so that its signers can see who must sign it again.
 func (l *Ledger) shown(d sharedDraft, outcome *wire.Outcome) *wire.SharedDraft {
-	if l.hasEnded(outcome) {
+	if request.Over(outcome) {
 		return d.SharedDraft
 	}
 	for _, signatures := range [][]*wire.Signature{d.Signatures, d.Rehearsal} {
@@ -216,7 +216,7 @@ func (l *Ledger) keepDraft(d sharedDraft, stored []byte) *wire.Fault {
 
 func (l *Ledger) dropEnded(sender string) {
 	for _, place := range l.places(inboxPrefix+sender+"/"+sender+"/", "", limits.SentDrafts) {
-		if d := l.draftAt(place); d.call.ExpiresMs < l.clock.TimeMs || l.hasEnded(l.standing(d.call).outcome) {
+		if d := l.draftAt(place); d.call.ExpiresMs < l.clock.TimeMs || request.Over(l.standing(d.call).outcome) {
 			l.dropDraft(d)
 		}
 	}
@@ -248,7 +248,7 @@ func (l *Ledger) listDrafts(member string, asked *wire.InboxListing) *wire.Answe
 		outcome := l.summary(d.call)
 		if d.call.ExpiresMs < l.clock.TimeMs {
 			l.dropDraft(d)
-		} else if asked.Ended || !l.hasEnded(outcome) {
+		} else if asked.Ended || !request.Over(outcome) {
 			if fault := l.outdatedBy(d.call, outcome); fault != nil { // Earlier clients would refuse a leaf with a new field.
 				outcome = unstarted(d.call, wire.Status_STATUS_UNKNOWN)
 				outcome.Fault = fault

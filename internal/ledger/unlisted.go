@@ -206,5 +206,3 @@ func (l *Ledger) noteMissed(key string, outcome *wire.Outcome) {
 		}
 	}
 }
-
-func (*Ledger) hasEnded(outcome *wire.Outcome) bool { return request.Over(outcome) }
