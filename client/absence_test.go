@@ -95,3 +95,24 @@ func TestASendOverQuotaIsRefusedOnlyIfNoCopyCanBeTaken(t *testing.T) {
 		wantError(t, err, c.want, client.CodeOverQuota)
 	}
 }
+
+// Patience bounds retries, and only an expiry bounds when a call may begin.
+func TestACallThatOutlastsItsPatienceInAnOutageIsNeverCalledRefused(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newScriptOn(t, listenInMemory)
+		var back atomic.Bool
+		for _, d := range s.doors {
+			d.take = func(requests []pool.Request) bool { return !back.Load() || s.order(requests) }
+		}
+		call := pay("early", alice)
+		call.Patience = time.Second
+		pending := s.client().Submit(call)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*call.Patience)
+		defer cancel()
+		_, err := pending.Saved(ctx)
+		wantError(t, err, client.ErrUnknown, client.CodePending)
+		back.Store(true)
+		must(pending.Saved(patient(t)))
+	})
+}
