@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -22,7 +23,8 @@ type LostCursorError struct {
 	parted uint64
 }
 
-// Resume is where the lost blocks began. A reader that undoes what it took from there on, and resumes there, misses nothing.
+// Resume is where the lost blocks began, or the start of the block that a statement had reached, if that is earlier. A reader
+// that undoes what it took from there on, and resumes there, misses nothing.
 func (e *LostCursorError) Resume() Cursor {
 	return Cursor{Height: cmp.Or(e.parted, e.Cut.Height), Cuts: e.Cut.Cut.Number}
 }
@@ -35,6 +37,16 @@ func (e *LostCursorError) Error() string {
 		text += fmt.Sprintf(". For a height or a cursor from after the cut, add @%d", e.Cut.Cut.Number)
 	}
 	return text
+}
+
+// resumingBy keeps an error about a lost place from sending a reader, who has only reached a cursor, past what it has yet to read.
+func resumingBy(reached Cursor, err error) error {
+	lost, ok := errors.AsType[*LostCursorError](err)
+	if !ok || reached.Height == 0 {
+		return err
+	}
+	height := min(lost.Resume().Height, reached.inNextBlock().Height)
+	return rejected(CodeForeignCursor, lost.Cut.Ledger, &LostCursorError{lost.Cursor, lost.Cut, height})
 }
 
 // lostCursor returns nil unless a place lies above where an accepted cut has ended the cursor's history.

@@ -94,11 +94,11 @@ func (c *Client) Statement(ctx context.Context, signer Signer, key string, perio
 		}
 		s := &statement{sources: sources{client: c, signer: signer, ledger: ledger}, key: rest}
 		if err := s.begin(ctx, period); err != nil {
-			yield(nil, err)
+			yield(nil, resumingBy(s.from.Cursor, err))
 			return
 		}
 		for {
-			if sheet, err := s.next(ctx); !yield(sheet, err) || err != nil || !sheet.More {
+			if sheet, err := s.next(ctx); !yield(sheet, resumingBy(s.from.Cursor, err)) || err != nil || !sheet.More {
 				return
 			}
 		}

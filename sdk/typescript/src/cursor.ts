@@ -46,7 +46,10 @@ export function parseCursor(cursor: string): Cursor {
 
 /** A cut has lost a cursor's place. Its code is `foreign_cursor`. */
 export class LostCursorError extends CalltreeError {
-  /** Where the lost blocks began. A reader that undoes what it took from there on, and resumes there, misses nothing. */
+  /**
+   * Where the lost blocks began, or the start of the block that a statement had reached, if that is earlier. A reader that undoes
+   * what it took from there on, and resumes there, misses nothing.
+   */
   readonly resume: string;
 
   constructor(

@@ -127,6 +127,7 @@ test("a member learns what a cut has lost, and no reader skips or repeats an ent
   for (const from of [lost.next, lost.height])
     await assert.rejects(client.statement(alice, balance, { from }).next(), LostCursorError);
   await assert.rejects(client.statement(alice, balance, { to: lost.height }).next(), LostCursorError);
+  await assert.rejects(client.statement(alice, balance, { from: 1n, to: lost.height }).next(), { resume: "2.0@1" });
   const [sheet] = await collect(client.statement(alice, balance, { from: gone.resume, to: `${latest.height}@1` }));
   assert.deepEqual([sheet?.opening, sheet?.changes.map(({ id }) => id)], [1n, news]);
   assert.deepEqual((await collect(client.statement(alice, balance, { from: sheet?.to.cursor })))[0]?.changes, []);
