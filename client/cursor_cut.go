@@ -39,7 +39,7 @@ func (e *LostCursorError) Error() string {
 	return text
 }
 
-// resumingBy keeps an error about a lost place from sending a reader, who has only reached a cursor, past what it has yet to read.
+// resumingBy keeps an error about a lost place from sending a reader beyond the cursor that it has reached.
 func resumingBy(reached Cursor, err error) error {
 	lost, ok := errors.AsType[*LostCursorError](err)
 	if !ok || reached.Height == 0 {
