@@ -8,7 +8,7 @@ import (
 )
 
 // A ledger that joins later knows every founder from the genesis, even those that are now expelled. Its first proposal expels
-// them too. Until then it runs a founder's trees only on the word of another founder, whose deposit says whom that one has expelled.
+// them too. Until then it runs a founder's trees only on the word of another founder, whose deposit says whom it has expelled.
 
 // unvouched reports whether a founder lacks that word. One of an earlier format makes no deposit, and vouches for all.
 func (l *Ledger) unvouched(founder *peer) bool {
