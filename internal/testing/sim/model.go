@@ -126,7 +126,8 @@ func (n *node) checkEscrow(key string) {
 	}
 }
 
-// superseded reports whether the root has aborted a tree to run it again, and the new one has yet to begin.
+// superseded reports whether the root has aborted a tree to run it again, and the new one has yet to run. That may wait for its
+// time, or for room in a block.
 func (a *attempt) superseded() bool {
 	if a.mayRunAgain() != a {
 		return false
@@ -134,7 +135,7 @@ func (a *attempt) superseded() bool {
 	trees := slices.DeleteFunc(a.root.saved().Presences, func(p *ledgerpb.Presence) bool {
 		return p.Attempt == nil || p.Tree.Id != a.id
 	})
-	return len(trees) == 1 && trees[0].Attempt.Due && trees[0].Tree.StartedMs > a.startedMs
+	return len(trees) == 1 && trees[0].Tree.StartedMs > a.startedMs
 }
 
 func (n *node) leastAmount(key string, aborted func(*attempt) bool) int64 {
