@@ -32,7 +32,7 @@ func (l *Ledger) forward(ln *lane, s *segment, call *callRecord, fields []byte) 
 	call.hop.Ledger, call.hop.Fields = ledgerOf(call.Method), fields
 	call.token = nextToken(s.Call.Token, &call.hop)
 	call.Hops, call.Token = append(append(call.hops[:0], s.Call.Hops...), &call.hop), call.token[:]
-	call.ReplyTo, call.Trail, call.Revivals = s.Call.ReplyTo, s.Call.Trail, s.Revivals
+	call.ReplyTo, call.Trail, call.Revivals, call.Crossed = s.Call.ReplyTo, s.Call.Trail, s.Revivals, s.Crossed
 	if fieldBytes(call.Hops) > limits.ArgsBytes {
 		l.failSegment(s, l.fault(contract.Failed, reason.ResultTooLarge, limits.ArgsBytes))
 		return

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -51,8 +52,31 @@ func TestAnOverdraftWithCallsBetweenItsDebitsTakesFewRounds(t *testing.T) {
 	knownbug.Expect(t, verdict, "a round for each turn")
 }
 
+func TestABranchThatIsPassedWhileAwayCostsNoDealItsCommit(t *testing.T) {
+	const away = "start b [ add g 1 call c [ ] "
+	state := fmt.Sprint("a k 1\nd f 10\nb f 10\nb g 0\nb h 0\nb full ", math.MaxInt64-10)
+	for _, script := range []string{
+		away + "add f -30 ] " + away + "add f -10 add f 50 ] start b [ add f 20 ]",
+		away + "add full 30 ] " + away + "add full 10 add full -50 ] start b [ add full -20 ]",
+		away + "add f 20 ] start b [ add f -30 add f 50 ] start b [ add f -10 ]",
+		// The early credit is to another balance than the one that ends up short.
+		away + "add h -5 add f -10 ] " + away + "add f -10 add f 10 ] start b [ add h 5 ]",
+		away + "add h -5 call d [ add f -10 ] ] " + away + "add g 1 call d [ add f -10 add f 10 ] ] start b [ add h 5 ]",
+		away + "call b [ add h -5 forward d [ add f -10 ] ] ] " + away + "add g 1 call d [ add f -10 add f 10 ] ] start b [ add h 5 ]",
+	} {
+		for seed := range uint64(6) {
+			w := newWorld(t, state, nil)
+			w.restarts = seed%2 == 0
+			w.insistIn(seed, w.fresh("t", "a", "start a [ add k -1 add k 1 ] start a [ add k -1 ] "+script))
+			if w.wantIdle(); !w.committed("t") {
+				t.Errorf("%s ended as %s, with seed %d", script, describe(w.outcomes["t"]), seed)
+			}
+		}
+	}
+}
+
 // Each branch here changes one balance several times, with calls between. The model serves the first branch that can go on.
-// A credit that comes early can only help, so the model's rejections are certain only if every credit repays a loan.
+// A credit that comes early may help, so the model's rejections are certain only if every credit repays a loan.
 func TestRandomBranchesOnOneBalanceEndAsInTheOrderOfTheirStarts(t *testing.T) {
 	for seed := range *branchSeeds / 4 {
 		random, onlyLoans := rand.New(rand.NewPCG(seed, 4)), seed%2 == 0

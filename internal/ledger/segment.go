@@ -84,7 +84,7 @@ func (l *Ledger) startSegment(p *presence, call *ledgerpb.Call, source string) *
 	s := l.records.segments.New()
 	s.Segment, s.lane = &s.room.state, ln
 	s.StartedMs, s.ContractVersion, s.Source, s.BytesKept = l.sinceStart(p), active.Version, source, uint32(size)
-	s.Children, s.Revivals = s.room.children[:0], call.Revivals
+	s.Children, s.Revivals, s.Crossed = s.room.children[:0], call.Revivals, call.Crossed
 	p.addSegment(s, call)
 	l.records.borrowing = append(l.records.borrowing, s)
 	l.wake(s)
@@ -222,6 +222,7 @@ func (l *Ledger) takeResult(from string, p *presence, result *ledgerpb.Result) {
 	if s == nil || s.Outstanding>>child&1 == 0 || !answers(from, result, s.Children[child].Method, s.Children[child].Token) {
 		return
 	}
+	s.Crossed = s.Crossed || result.Crossed && isHopeful(s.Call)
 	if result.Stuck {
 		l.takeReport(from, s, s.Children[child], result)
 		return
@@ -272,6 +273,6 @@ func (s *segment) result() *ledgerpb.Result {
 	call, t := s.Call, s.presence.Tree
 	return &ledgerpb.Result{
 		Root: t.Root, Serial: t.Serial, Path: call.Path[:len(call.Path)-len(call.Hops)],
-		Hops: call.Hops, Token: call.Token, Value: s.Value, Revivals: s.Revivals,
+		Hops: call.Hops, Token: call.Token, Value: s.Value, Revivals: s.Revivals, Crossed: s.Crossed,
 	}
 }

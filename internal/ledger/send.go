@@ -88,6 +88,7 @@ func (l *Ledger) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
 func limitFormat(call *ledgerpb.Call, format uint32) {
 	call.Format = min(call.Format, format)
 	call.OneByOne = call.OneByOne && rule.RootsRunAgain.In(call.Format)
+	call.Crossed = call.Crossed && isHopeful(call)
 	if !rule.CallsCarryFormat.In(call.Format) {
 		call.Format, call.InTurn = 0, false
 	}

@@ -110,6 +110,8 @@ func (l *Ledger) reportIfStuck(s *segment) {
 	case s.Revivals != 0:
 	case s.wantsTurn():
 		l.giveTurn(s)
+	case s.Crossed:
+		l.failSegment(s, l.fault(contract.Conflict, reason.BranchesCompete, "a balance"))
 	case s.Checked && s.Overtaken:
 		l.failSegment(s, l.fault(contract.Conflict, reason.OrderDepends))
 	case s.Checked:

@@ -24,6 +24,7 @@ import (
 //
 // A round (rounds.go) lets a later branch go before an earlier one that is on its way by another ledger.
 // The holds notice when that might matter too. The root then runs the tree again (again.go), with a round for every turn.
+// A credit that crosses a debit may change who gets the money. That is let pass, unless the tree would then be rejected.
 //
 // Judging a tree by its net changes would need no second attempt, but parallel debits could then each spend the same money.
 
@@ -55,10 +56,15 @@ func (s *segment) rootHas(r rule.Rule) bool {
 	return r.In(s.Call.Format) || p.isRoot() || p.forest.root.has(r)
 }
 
+// isHopeful reports whether a call takes turns in rounds, and its root would run it again with a round for every turn.
+func isHopeful(call *ledgerpb.Call) bool {
+	return call.InTurn && !call.OneByOne && rule.RootsRunAgain.In(call.Format)
+}
+
 // addBesideRivals also weighs the changes of a call that has come by a ledger of format 4, and so can never be given a turn.
 func (h *host) addBesideRivals(key string, amount int64) hold.Verdict {
 	call, order := h.segment.Call, hold.Appointed
-	lastRun := call.InTurn && (call.OneByOne || !rule.RootsRunAgain.In(call.Format))
+	lastRun := call.InTurn && !isHopeful(call)
 	switch {
 	case !call.InTurn:
 		order = hold.Free
@@ -68,6 +74,9 @@ func (h *host) addBesideRivals(key string, amount int64) hold.Verdict {
 	verdict := h.ledger.holds.AddBesideRivals(h.owner(), h.at, h.fullKey(key), amount, order)
 	if verdict == hold.Competing && (lastRun || !rule.BranchesTakeTurns.In(call.Format)) {
 		h.reject(contract.Conflict, reason.CannotTakeTurns, key)
+	}
+	if order == hold.Hopeful && verdict == hold.Granted && h.owner().Crosses(h.at, h.fullKey(key), amount) {
+		h.segment.Crossed = true
 	}
 	return verdict
 }

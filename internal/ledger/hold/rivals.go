@@ -221,6 +221,15 @@ func (t *Table) AddBesideRivals(owner *Owner, at tree.Position, key string, amou
 	return verdict
 }
 
+// Crosses reports whether a later branch has already moved a balance the other way.
+func (o *Owner) Crosses(at tree.Position, key string, amount int64) bool {
+	own := o.find(Target{Key: key})
+	return own != nil && amount != 0 && slices.ContainsFunc(own.stretches, func(other stretch) bool {
+		_, opposite := other.sides(amount)
+		return opposite.moved && startedLater(other.Path, at.Path)
+	})
+}
+
 // stretchesPerWork is how many stretches can be weighed for one step.
 const stretchesPerWork = 2
 

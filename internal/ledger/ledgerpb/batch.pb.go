@@ -411,7 +411,9 @@ type Call struct {
 	// The tree's branches take turns at changing balances.
 	InTurn bool `protobuf:"varint,41,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
 	// From format 6, and only with in_turn: each turn is for one segment, and not for all that wait on its ledger.
-	OneByOne      bool `protobuf:"varint,66,opt,name=one_by_one,json=oneByOne,proto3" json:"one_by_one,omitempty"`
+	OneByOne bool `protobuf:"varint,66,opt,name=one_by_one,json=oneByOne,proto3" json:"one_by_one,omitempty"`
+	// From format 6, in a forward: as in the Segment that it ends.
+	Crossed       bool `protobuf:"varint,67,opt,name=crossed,proto3" json:"crossed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -579,6 +581,13 @@ func (x *Call) GetOneByOne() bool {
 	return false
 }
 
+func (x *Call) GetCrossed() bool {
+	if x != nil {
+		return x.Crossed
+	}
+	return false
+}
+
 // Hop is one forward: the ledger that was to answer instead, and the fields that were added to its answer.
 type Hop struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -656,7 +665,9 @@ type Result struct {
 	WantsTurn bool `protobuf:"varint,30,opt,name=wants_turn,json=wantsTurn,proto3" json:"wants_turn,omitempty"`
 	Turn      bool `protobuf:"varint,31,opt,name=turn,proto3" json:"turn,omitempty"`
 	// From format 6, in a report: as in Segment.
-	Overtaken     bool `protobuf:"varint,66,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	Overtaken bool `protobuf:"varint,66,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
+	// From format 6: as in Segment.
+	Crossed       bool `protobuf:"varint,67,opt,name=crossed,proto3" json:"crossed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +796,13 @@ func (x *Result) GetTurn() bool {
 func (x *Result) GetOvertaken() bool {
 	if x != nil {
 		return x.Overtaken
+	}
+	return false
+}
+
+func (x *Result) GetCrossed() bool {
+	if x != nil {
+		return x.Crossed
 	}
 	return false
 }
@@ -1052,7 +1070,7 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\bprovable\x18\v \x01(\bR\bprovable\x12\x1e\n" +
 	"\n" +
 	"latecomers\x18\f \x03(\tR\n" +
-	"latecomers\"\x94\x04\n" +
+	"latecomers\"\xae\x04\n" +
 	"\x04Call\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +
@@ -1075,11 +1093,12 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\x06format\x18( \x01(\rR\x06format\x12\x17\n" +
 	"\ain_turn\x18) \x01(\bR\x06inTurn\x12\x1c\n" +
 	"\n" +
-	"one_by_one\x18B \x01(\bR\boneByOneJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"one_by_one\x18B \x01(\bR\boneByOne\x12\x18\n" +
+	"\acrossed\x18C \x01(\bR\acrossedJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\v\x10\x0e\"5\n" +
 	"\x03Hop\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
-	"\x06fields\x18\x02 \x01(\fR\x06fields\"\xff\x02\n" +
+	"\x06fields\x18\x02 \x01(\fR\x06fields\"\x99\x03\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x12\n" +
@@ -1095,7 +1114,8 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\n" +
 	"wants_turn\x18\x1e \x01(\bR\twantsTurn\x12\x12\n" +
 	"\x04turn\x18\x1f \x01(\bR\x04turn\x12\x1c\n" +
-	"\tovertaken\x18B \x01(\bR\tovertakenJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xb2\x01\n" +
+	"\tovertaken\x18B \x01(\bR\tovertaken\x12\x18\n" +
+	"\acrossed\x18C \x01(\bR\acrossedJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xb2\x01\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x14\n" +
 	"\x05tally\x18\x02 \x01(\x06R\x05tally\x12\x14\n" +

@@ -1847,7 +1847,9 @@ type Segment struct {
 	InRound    bool   `protobuf:"varint,67,opt,name=in_round,json=inRound,proto3" json:"in_round,omitempty"`
 	RoundCalls uint64 `protobuf:"varint,68,opt,name=round_calls,json=roundCalls,proto3" json:"round_calls,omitempty"`
 	// The change that it is at has been short in the present round, so that later branches could go first.
-	Passed        bool `protobuf:"varint,69,opt,name=passed,proto3" json:"passed,omitempty"`
+	Passed bool `protobuf:"varint,69,opt,name=passed,proto3" json:"passed,omitempty"`
+	// It, or a call that it has heard from, has changed a balance that a later branch had already moved the other way.
+	Crossed       bool `protobuf:"varint,70,opt,name=crossed,proto3" json:"crossed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2060,6 +2062,13 @@ func (x *Segment) GetRoundCalls() uint64 {
 func (x *Segment) GetPassed() bool {
 	if x != nil {
 		return x.Passed
+	}
+	return false
+}
+
+func (x *Segment) GetCrossed() bool {
+	if x != nil {
+		return x.Crossed
 	}
 	return false
 }
@@ -3491,7 +3500,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"startsByMs\x12\x10\n" +
 	"\x03due\x18D \x01(\bR\x03due\x12\x17\n" +
 	"\alent_to\x18) \x01(\rR\x06lentTo\x124\n" +
-	"\bunjudged\x18* \x03(\v2\x18.calltree.v1.PlannedHoldR\bunjudgedJ\x04\b\x06\x10\a\"\xe7\x06\n" +
+	"\bunjudged\x18* \x03(\v2\x18.calltree.v1.PlannedHoldR\bunjudgedJ\x04\b\x06\x10\a\"\x81\a\n" +
 	"\aSegment\x12,\n" +
 	"\x04call\x18\x01 \x01(\v2\x18.calltree.ledger.v1.CallR\x04call\x12)\n" +
 	"\x10contract_version\x18\x02 \x01(\rR\x0fcontractVersion\x12\x1d\n" +
@@ -3521,7 +3530,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\bin_round\x18C \x01(\bR\ainRound\x12\x1f\n" +
 	"\vround_calls\x18D \x01(\x04R\n" +
 	"roundCalls\x12\x16\n" +
-	"\x06passed\x18E \x01(\bR\x06passedJ\x04\b\n" +
+	"\x06passed\x18E \x01(\bR\x06passed\x12\x18\n" +
+	"\acrossed\x18F \x01(\bR\acrossedJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"\xea\x02\n" +
 	"\x05Child\x12\x16\n" +
 	"\x06method\x18\x01 \x01(\tR\x06method\x12\x14\n" +

@@ -1846,6 +1846,18 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Crossed {
+		i--
+		if m.Crossed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Passed {
 		i--
 		if m.Passed {
@@ -3976,6 +3988,9 @@ func (m *Segment) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RoundCalls))
 	}
 	if m.Passed {
+		n += 3
+	}
+	if m.Crossed {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -10053,6 +10068,26 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Passed = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Crossed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Crossed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
