@@ -66,3 +66,15 @@ func TestASettlementThatAHandoverOvertakesIsProposedAgain(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestABatchThatAHandoverDropsIsSentAgainAtOnce(t *testing.T) {
+	if _, err := runWholeIntoFormat5(4069); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestACertificateThatIsMadeAsTheLeadMovesIsSent(t *testing.T) {
+	if _, err := run(2845, &world{keys: fleet.Cheap(), story: story(), mixed: true, older: 5}); err != nil {
+		t.Error(err)
+	}
+}

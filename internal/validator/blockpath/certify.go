@@ -61,6 +61,8 @@ type certifier struct {
 	executed []*round
 	recent   [recentCertificates]*wire.Certificate
 	checking bool
+	// untold are the latest certificates in a row that it has made from shares that were meant for a leader, while it did not lead.
+	untold []*nodepb.Share
 	// anticipated is the last height whose share took the shortcut before its block was final.
 	anticipated uint64
 
@@ -372,6 +374,11 @@ func (m *Machine) publish(r *round) {
 		m.rotation.handover = r.certificate
 		m.followRotation()
 	}
+	if r.gathering != nil && !m.leads() && !m.far() && !r.asked && r.result.Header.GetNext() == nil && len(c.untold) < leastWindow {
+		c.untold = append(c.untold, &nodepb.Share{Height: r.height, Certificate: r.certificate})
+	} else {
+		c.untold = nil
+	}
 	if m.leads() && m.caughtUp {
 		encoded := encode(&nodepb.Notice{Shares: []*nodepb.Share{{Height: r.height, Certificate: r.certificate}}})
 		for _, to := range m.subscribers() {
@@ -383,6 +390,14 @@ func (m *Machine) publish(r *round) {
 		}
 	} else if m.caughtUp && r.asked && !r.fromLeader && !m.far() && m.judge.past(settledBlocks) {
 		m.charge(m.patience(), withholding)
+	}
+}
+
+// tellUntold is for a validator that the others took for their leader before it knew that itself. Nobody else will send those.
+func (m *Machine) tellUntold() {
+	if c := &m.certifier; m.leads() && len(c.untold) > 0 {
+		m.send(m.subscribers(), mesh.Shares, &nodepb.Notice{Shares: c.untold})
+		c.untold = nil
 	}
 }
 

@@ -241,8 +241,11 @@ func (m *Machine) serve(p *peer, to *seat, after uint64) {
 		return
 	}
 	if after < to.pushed || to.received.epoch < m.tip.Header.GetEpoch() {
-		if m.now.Sub(to.resent) < retryEvery {
-			return
+		if epoch := m.tip.Header.GetEpoch(); m.now.Sub(to.resent) < retryEvery {
+			if to.resentIn >= epoch {
+				return
+			}
+			to.resentIn = epoch // The last answer may have had the handover, at which a destination drops what it holds.
 		}
 		to.resent = m.now
 	}
