@@ -57,9 +57,13 @@ func TestApproversCheckWhatALedgerOfFormatFourCannot(t *testing.T) {
 	u.run("devnet approve %s --receipt %s", commit, sound)
 	u.run("enact %s", commit)
 
-	// The other tree began before the switch, and bank is still in format 4.
+	// The other tree began before the switch, and bank is still in format 4. So it has only its word to give.
 	u.run("devnet switch tax")
-	u.decree("settle tax shop %s commit", shared.Serial)
+	guess := filepath.Join(files, "guess")
+	u.try("propose settle tax shop %s commit --out %s", shared.Serial, guess).exits(1).says("applied on  bank", "--guess")
+	u.run("propose settle tax shop %s commit --guess --out %s", shared.Serial, guess)
+	u.run("devnet approve %s --guess", guess)
+	u.run("enact %s", guess)
 	u.run("read tax/leg/paid/%s", lone.ID).says("{}")
 	u.run("read tax/leg/paid/%s", shared.ID).says("{}")
 }
