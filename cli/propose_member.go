@@ -26,7 +26,9 @@ func (app App) proposeMember() *cobra.Command {
 				now.note("%s is not a member, and a new key or role does not make it one", member.Name)
 				return now.remove(proposal, member.Name)
 			}
-			if known == nil {
+			if known == nil && now.barredKey(member.Name) != nil {
+				now.note("a cut has barred the key of %s, and this admits it again; an auditor needs --auditor", member.Name)
+			} else if known == nil {
 				now.note("%s is not a member, and this admits it", member.Name)
 			}
 			if known.GetAuditor() && !command.Flags().Changed("auditor") {
@@ -49,11 +51,26 @@ func (app App) proposeMember() *cobra.Command {
 
 // changesElsewhere reports whether any ledger knows a member without this key, or without a role that was asked for. A proposal
 // for every ledger then changes that, and must not also admit the member where it has been removed.
+//
+// Replacing a barred key is such a change. That key does not make its owner a member, since the cut may have lost a removal.
 func (now standing) changesElsewhere(member *wire.Member, role bool) bool {
 	return slices.ContainsFunc(now.named, func(there standing) bool {
 		known := there.member(member.Name)
+		if barred := there.barredKey(member.Name); barred != nil && now.barredKey(member.Name) == nil {
+			return !member.HasKey(barred)
+		}
 		return known != nil && (!known.HasKey(member.PublicKey) || role && known.Auditor != member.Auditor)
 	})
+}
+
+// barredKey is nil unless a cut has left the member with no key here.
+func (now standing) barredKey(member string) []byte {
+	for _, barred := range now.Cut.GetBarred() {
+		if barred.Member == member {
+			return barred.Key
+		}
+	}
+	return nil
 }
 
 func (app App) proposeRemoval() *cobra.Command {

@@ -21,6 +21,9 @@ func (app App) proposeKey() *cobra.Command {
 				return err
 			}
 			switch known := now.member(member.Name); {
+			case known == nil && now.barredKey(member.Name) != nil:
+				return fmt.Errorf("a cut of %s has barred the key of %s, so %w; `propose member` gives it another",
+					now.Ledger, member.Name, errNoChange)
 			case known == nil:
 				return fmt.Errorf("%s is not a member, so %w", member.Name, errNoChange)
 			case bytes.Equal(known.PublicKey, member.PublicKey):

@@ -19,3 +19,11 @@ func TestTwoLiarsCannotChooseAMembersRole(t *testing.T) {
 		t.Errorf("three against two gave %v", charter)
 	}
 }
+
+func TestTheAgreedCharterHasBarredKeysWhateverElseOfTheCutDiffers(t *testing.T) {
+	set, barred := &wire.ValidatorSet{Validators: make([]*wire.Validator, 4)}, []*wire.BarredKey{{Member: "eve"}}
+	reports := []*wire.Inspection{{Cut: &wire.CutState{Barred: barred}}, {Cut: &wire.CutState{Barred: barred, Splits: 1}}}
+	if charter := agreedCharter(set, reports); len(charter.GetCut().GetBarred()) != 1 {
+		t.Errorf("got %v", charter)
+	}
+}

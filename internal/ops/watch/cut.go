@@ -123,7 +123,7 @@ func (h *Health) addCut(trust *receipt.Trust) {
 	}
 	for _, barred := range state.GetBarred() {
 		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf(
-			"the key %x of %s is barred, since a lost block may have retired it: see `propose key`", barred.Key, barred.Member))
+			"the key %x of %s is barred, since a lost block may have retired it: see `propose member`", barred.Key, barred.Member))
 	}
 	for _, revoked := range state.GetRevoked() {
 		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf("a lost block had done away with %s, and that stands", revoked))
