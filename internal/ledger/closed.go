@@ -12,6 +12,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/released"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
@@ -155,7 +156,7 @@ func (l *Ledger) openIfLevel() {
 
 // checkFenced notes a peer whose last block from the old validators is one that a whole cut lacks.
 func (l *Ledger) checkFenced(p *peer, fenced []byte) {
-	header, err := anchor.Decode(fenced)
+	header, err := anchor.Decode(released.Hide(l.format(), fenced, &wire.Header{}))
 	handovers := l.charter.Handovers
 	if !l.closed() || l.charter.Cut.Loss || len(fenced) == 0 || err != nil || header.Epoch >= uint64(len(handovers)) {
 		return
@@ -175,11 +176,14 @@ func (l *Ledger) objects(p *peer) bool {
 	return l.closed() && slices.ContainsFunc(l.charter.Cut.Later, func(b *wire.LaterBlock) bool { return b.Peer == p.Peer() })
 }
 
-// inspectCut is nil for a ledger that has had none.
+// inspectCut is nil for a ledger that has had none. It does not name a peer that has answered, and only waits for another to.
 func (l *Ledger) inspectCut() *wire.CutState {
 	state := proto.CloneOf(l.charter.Cut)
 	if l.closed() {
-		state.Awaited = l.awaited()
+		state.Awaited = slices.DeleteFunc(l.awaited(), func(name string) bool {
+			p := l.streams[name]
+			return p != nil && p.Restart != nil && levelling{l, p}.awaitsDeposits()
+		})
 	}
 	return state
 }

@@ -23,7 +23,8 @@ import (
 // record makes old ones go, so none is lost while the peer is down.
 //
 // A root that has lost a commit whose record is gone bars the id by its date. So a participant keeps, for good, the commits whose
-// ids have no date or too late a one, as the root keeps their stubs.
+// ids have no date or too late a one, as the root keeps their stubs. Both ends keep news of a split for good, since a root that
+// has lost it would call the deal applied.
 
 const (
 	commitLogPrefix = "#c/"
@@ -159,13 +160,13 @@ func (c *commitLog) prune(oldMs int64) {
 
 // lastingPart returns what is kept of an old record, or nil.
 func (c *commitLog) lastingPart(value []byte) []byte {
-	if c != c.peer.takenLog || !c.ledger.has(rule.UndatedIDsKept) {
+	if !c.ledger.has(rule.UndatedIDsKept) {
 		return nil
 	}
 	record := decodeStored(value, &ledgerpb.Record{})
 	record.Commits = slices.DeleteFunc(record.Commits, func(commit *ledgerpb.Commit) bool {
 		dateMs, dated := request.IDDate(commit.Id)
-		return dated && dateMs <= min(record.TimeMs+limits.IDGraceMs, c.ledger.clock.TimeMs)
+		return c == c.peer.sentLog || dated && dateMs <= min(record.TimeMs+limits.IDGraceMs, c.ledger.clock.TimeMs)
 	})
 	if len(record.Commits)+len(record.Dropped)+len(record.Mended) == 0 {
 		return nil
@@ -173,15 +174,17 @@ func (c *commitLog) lastingPart(value []byte) []byte {
 	return encode(record)
 }
 
-// has reports whether a commit is in the records of its batch.
-func (c *commitLog) has(commit *ledgerpb.Commit) (found bool) {
-	isIt := func(other *ledgerpb.Commit) bool { return other.Serial == commit.Serial }
-	c.ledger.store.Scan(c.key(commit.Sequence), "", func(_ string, value []byte) bool {
+// serials returns those of the commits in the records of one batch.
+func (c *commitLog) serials(sequence uint64) map[uint64]bool {
+	serials := map[uint64]bool{}
+	c.ledger.store.Scan(c.key(sequence), "", func(_ string, value []byte) bool {
 		c.ledger.meter.spent += len(value) / bytesPerStep
-		found = slices.ContainsFunc(decodeStored(value, &ledgerpb.Record{}).Commits, isIt)
-		return !found
+		for _, commit := range decodeStored(value, &ledgerpb.Record{}).Commits {
+			serials[commit.Serial] = true
+		}
+		return true
 	})
-	return found
+	return serials
 }
 
 // recordHead decodes a stored record's number and times, which come before its commits.

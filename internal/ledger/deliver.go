@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -8,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/released"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
@@ -87,6 +89,17 @@ func (p *peer) keepHandover(handover *wire.Certificate, format uint32) {
 	p.Handovers = slices.Clone(kept[first:])
 }
 
+// asReleased makes a handover malformed if it has a field that this ledger's format lacks, as it is to that format's release.
+func (l *Ledger) asReleased(handovers []*wire.Certificate) []*wire.Certificate {
+	handovers = slices.Clone(handovers)
+	for i, handover := range handovers {
+		if hidden := released.Hide(l.format(), handover.Header, &wire.Header{}); !bytes.Equal(hidden, handover.Header) {
+			handovers[i] = &wire.Certificate{Header: hidden}
+		}
+	}
+	return handovers
+}
+
 func (l *Ledger) followHandovers(deliveries []*wire.Delivery) {
 	followed := map[*peer]int{}
 	for _, delivery := range deliveries {
@@ -96,7 +109,7 @@ func (l *Ledger) followHandovers(deliveries []*wire.Delivery) {
 		}
 		if from := l.streams[first.Ledger]; from != nil {
 			// A bad handover leaves the stream with the last good set, whose epoch the delivery's header then lacks.
-			for _, handover := range delivery.Handovers {
+			for _, handover := range l.asReleased(delivery.Handovers) {
 				if followed[from] == limits.Handovers || l.certifiesRival(from, handover) {
 					break
 				}

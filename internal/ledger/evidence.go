@@ -125,6 +125,7 @@ func (h *hearing) takeStatement(statement *wire.FateStatement) bool {
 		return true
 	case len(statement.Signatures) > 0 || !from.mayNotSign():
 		question := fate.Question(statement.Ledger, t.Root, t.Serial, t.LeaseEnd)
+		statement.Handovers = h.ledger.asReleased(statement.Handovers)
 		exchange := fate.Exchange{Consortium: config.Consortium, Question: question}
 		if exchange.Check(config.Verifier, statement, from.Validators) != nil {
 			return false
@@ -166,6 +167,7 @@ func (h *hearing) takeRootsLeaf(receipt *wire.Receipt) bool {
 	if err != nil || !merkle.Verify(header.LeafRoot, receipt.Proof) || h.ledger.certifiesRival(root, receipt.Certificate) {
 		return false
 	}
+	receipt.Handovers = h.ledger.asReleased(receipt.Handovers)
 	set := h.signersOf(anchor.Header{Header: header, Encoded: receipt.Certificate.Header}, receipt)
 	if set == nil {
 		return false

@@ -33,13 +33,17 @@ func (l *Ledger) Inspect() *wire.Inspection {
 	}
 	for _, p := range l.peers {
 		doubted, unheard := l.inspectDoubts(p)
-		inspection.Peers = append(inspection.Peers, &wire.PeerState{
+		state := &wire.PeerState{
 			Ledger: p.Peer(), Epoch: p.Validators.Epoch, Suspected: p.Suspected && !l.excused(p), RoundTripMs: p.RoundTripMs,
 			Sent: p.Sent, Acknowledged: p.Acknowledged(), Received: p.Received, BacklogBytes: uint64(p.Backlog()),
 			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p), LastRoundTripMs: p.LastRoundTripMs, Format: p.Format,
 			Cuts: p.Cuts, Cut: p.Cut, Levelling: p.Restart != nil && !p.isStranger(), Doubted: doubted, Unheard: unheard,
 			MayBeStranger: l.mayBeStranger(p), HeardBefore: l.has(rule.StrangersExcused) && p.heardBefore(),
-		})
+		}
+		if (levelling{l, p}).isHeldBack() { // Neither its clocks nor its links are to blame.
+			state.WaitsUntilMs, state.Suspected = 0, false
+		}
+		inspection.Peers = append(inspection.Peers, state)
 	}
 	if l.has(rule.EnactedFormats) { // Validators of both releases must give the same charter.
 		inspection.Format = l.version

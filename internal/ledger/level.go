@@ -108,10 +108,15 @@ func (v levelling) say(step *ledgerpb.Levelling) (bytes int) {
 	return v.Send(&ledgerpb.Batch{Levelling: [][]byte{encode(step)}}, messageBytes)
 }
 
-// waits reports whether the peer's batches must be left unconsumed. What an expelled ledger says of a cut is not believed, and
-// must not be lost either, since it may be let back.
+// isHeldBack reports whether the peer's batches must be left unconsumed. What an expelled ledger says of a cut is not believed,
+// and must not be lost either, since it may be let back.
+func (v levelling) isHeldBack() bool {
+	return v.Restart != nil && (v.Expelled || v.Restart.ForRival || v.l.objects(v.peer) || v.awaitsDeposits())
+}
+
+// waits is isHeldBack for a batch in hand, which the leader is to offer again later.
 func (v levelling) waits() bool {
-	waits := v.Restart != nil && (v.Expelled || v.Restart.ForRival || v.l.objects(v.peer) || v.awaitsDeposits())
+	waits := v.isHeldBack()
 	if waits {
 		v.WaitsUntilMs = v.l.latestStamp() + fenceRetryMs
 	}

@@ -47,7 +47,7 @@ func sound(commits []*ledgerpb.Commit) []*ledgerpb.Commit {
 func (v levelling) takeSent(record *ledgerpb.Record) {
 	var dropped []*ledgerpb.Commit
 	v.takenLog.turnTo(min(record.Sequence, v.Received))
-	for _, commit := range sound(record.Commits) {
+	for _, commit := range v.unrecorded(record) {
 		if !v.makeGood(commit) {
 			if v.l.has(rule.SplitsMended) {
 				commit.Sequence = record.Sequence
@@ -67,6 +67,17 @@ func (v levelling) takeSent(record *ledgerpb.Record) {
 	for _, commit := range sound(record.Mended) {
 		v.noteMended(commit)
 	}
+}
+
+// unrecorded leaves out the commits that this ledger has applied. It may have had a part of a batch, or of an earlier levelling,
+// and the root may have said since that those trees are finished.
+func (v levelling) unrecorded(record *ledgerpb.Record) []*ledgerpb.Commit {
+	commits := sound(record.Commits)
+	if len(commits) == 0 || v.Restart == nil || !v.l.has(rule.OwnRecordsCount) {
+		return commits
+	}
+	applied := v.takenLog.serials(record.Sequence)
+	return slices.DeleteFunc(commits, func(commit *ledgerpb.Commit) bool { return applied[commit.Serial] })
 }
 
 // tellDropped keeps a record too, since the root may lose this news in a cut of its own.
@@ -297,7 +308,7 @@ func (v levelling) presumesAbort(serial uint64) bool {
 	if len(followed.Proofs) > 0 && !v.l.withholds(v.peer) {
 		v.say(&ledgerpb.Levelling{Followed: followed})
 	}
-	return len(shown) == 0
+	return len(shown) == 0 || len(followed.Proofs) == 0 && !v.l.has(rule.CommitsDenied)
 }
 
 // follow ends one of the peer's trees as the participants did that had its commit.

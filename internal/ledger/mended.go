@@ -32,7 +32,7 @@ func (v levelling) restate(commits []*ledgerpb.Commit) {
 	for _, commit := range commits {
 		if v.l.store.Get(v.announcedKey(commit.Serial)) != nil {
 			v.tellDropped(commit)
-		} else if v.takenLog.has(commit) {
+		} else if v.takenLog.serials(commit.Sequence)[commit.Serial] {
 			mended := []*ledgerpb.Commit{commit}
 			v.tell(&ledgerpb.Record{Mended: mended})
 			v.sentLog.write(&ledgerpb.Record{Sequence: v.Filling(), Mended: mended}, commit.Serial, nil)
