@@ -72,7 +72,7 @@ function showDealPanels() {
   showChosen(
     deals.map((deal) => ({ ...deal, applied: deal.applied || state.deals.some((row) => row.applied && isSame(row, deal)) })),
     state.ledgers.map((ledger) => ledger.name),
-    choice ? otherwise + hindrance() : otherwise,
+    choice ? (otherwise ?? `Looking for ${choice.id}…`) + hindrance() : otherwise,
     gaps ?? [],
   );
   reveal();
@@ -102,13 +102,21 @@ async function refresh() {
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 const maySplit = (deal) => (deal.status === "committed" && !deal.applied) || deal.unheard;
 const mayChange = (deal) => !deal.overtaken && (deal.status === "refused" || deal.status === "running" || maySplit(deal));
+const cutsOf = (ledger) => ledger?.epochs?.filter((epoch) => epoch.byCut) ?? [];
+const anyCut = () => state.ledgers.flatMap(cutsOf).length > 0;
+
+/** Reports whether a cut has lost the block that certified a deal. A cut takes the height before its epoch's first. */
+function isLost(deal) {
+  const root = state.ledgers.find((ledger) => ledger.name === deal.root);
+  return cutsOf(root).some((cut) => deal.epoch < cut.number && deal.height >= cut.from - 1);
+}
 
 /** Returns how a picked attempt's deal stands now, and then that attempt if a later one has overtaken it. */
 function sequel(picked, found) {
   const same = (deal) => deal.root === picked.root && deal.signers[0] === picked.signers[0];
   const now = found.find((deal) => same(deal) && !deal.status.startsWith("rehearsed"));
   if (now?.status === "split" && picked.attempt === 0) return [now]; // What was picked is only the notice of that split.
-  if (now?.attempt === picked.attempt && maySplit(picked)) {
+  if (now?.attempt === picked.attempt && (picked.status === "committed" || picked.unheard)) {
     const { status, applied, unheard, fault } = now;
     return [{ ...picked, status, applied, unheard, fault, lookedUp: true }];
   }
@@ -122,16 +130,19 @@ function gathered(known, found, trouble) {
 }
 
 /**
- * Looks a choice up until the reader makes another, or its deals are final and every ledger has answered. A refused deal may
+ * Looks a choice up until the reader makes another, unless its deals are final and every ledger has answered. A refused deal may
  * commit when it is sent again, one that is not found may yet be made, a commit may be split until every ledger has applied it, and
- * any root may have the id too.
+ * any root may have the id too. After a cut nothing is final, since a root may hear of a split at any later time.
  */
 async function follow(chosen) {
   let patient = false;
-  for (let waitMs = 0; patient || chosen.deals.length === 0 || chosen.deals.some(mayChange); waitMs = findAgainMs) {
+  for (let waitMs = 0; ; waitMs = findAgainMs) {
     await sleep(waitMs);
     if (choice !== chosen) return;
     if (document.hidden && waitMs > 0) continue;
+    if (!patient && chosen.deals.length > 0 && !chosen.deals.some(mayChange) && !anyCut()) continue;
+    if (chosen.picked && isLost(chosen.picked)) chosen.picked = undefined;
+    chosen.deals = chosen.deals.filter((deal) => !isLost(deal));
     const query = new URLSearchParams({ id: chosen.id, ...(patient && { patient }) });
     const { deals, trouble, turnedAway } = await get(`find?${query}`, findPatienceMs).catch((error) => ({
       deals: [],
@@ -139,19 +150,21 @@ async function follow(chosen) {
     }));
     const { picked } = chosen;
     chosen.looks++;
-    if (deals.length > 0) chosen.deals = picked ? sequel(picked, deals) : gathered(chosen.deals, deals, trouble);
     // A deal that was picked from the list is of one root, and the others do not matter.
     const enough = picked && deals.some((deal) => deal.root === picked.root);
+    if (enough) chosen.deals = sequel(picked, deals);
+    else if (!picked && deals.length > 0) chosen.deals = gathered(chosen.deals, deals, trouble);
     patient = Boolean(trouble) && !enough;
     chosen.gaps = enough ? [] : [trouble, turnedAway].filter(Boolean);
     const none = `No ledger remembers a deal ${chosen.id} that ${state.viewer} may see, of any present or founding member.`;
-    chosen.otherwise = chosen.gaps.join(" ") || `${none} A dry run is found only while it is listed.`;
+    const absence = chosen.gaps.join(" ") || `${none} A dry run is found only while it is listed.`;
+    chosen.otherwise = chosen.deals.length === 0 ? absence : undefined;
     showDealPanels();
   }
 }
 
 function find(id) {
-  choice = { id, deals: [], otherwise: `Looking for ${id}…`, wanted: true, looks: 0 };
+  choice = { id, deals: [], wanted: true, looks: 0 };
   showDealPanels();
   follow(choice);
 }
