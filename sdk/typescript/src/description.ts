@@ -5,6 +5,7 @@ import { Connection } from "./connection.js";
 import { describe } from "./errors.js";
 import { hex } from "./format.js";
 import type { SignedPermit } from "./gen/calltree/v1/api_pb.js";
+import { lookedUp } from "./names.js";
 import { signPermit } from "./permit.js";
 import type { Asker } from "./query.js";
 import { CalltreeError } from "./results.js";
@@ -77,6 +78,8 @@ async function agreed<T>(asker: Asker, method: string, question: Question<T>): P
       const reason = `${describe(asker.signal.reason)}, and too few validators agree: ${trouble}`;
       throw new CalltreeError("refused", "unavailable", reason, { ledger });
     }
+    const addresses = trust.validators(ledger).validators.map(({ apiAddress }) => apiAddress);
+    await lookedUp(addresses, asker.signal);
     const stale = staleness();
     const permit = await signPermit(asker, method);
     const { signal, end } = beginWait(asker.signal, allowedMs);
