@@ -27,6 +27,8 @@ type Submission struct {
 	// retry is the call, until it has been sent again. That is due once the branches of the first have competed.
 	retry    *wire.Call
 	competed bool
+	// refused is the last of its attempts that was refused, or zero.
+	refused uint32
 }
 
 // Call submits a call to ledger/contract.method, signed by the given members, and runs it as far as it can go. That is
@@ -36,7 +38,7 @@ func (n *Network) Call(method string, args any, signers ...string) *Submission {
 	return n.CallWithID(fmt.Sprintf("call-%d", len(n.calls)+1), method, args, signers...)
 }
 
-// CallWithID is Call with an id of the test's choice.
+// CallWithID is Call with an id of the test's choice. A call that was refused runs again under its id, as it does for a client.
 func (n *Network) CallWithID(id, method string, args any, signers ...string) *Submission {
 	n.t.Helper()
 	call := &wire.Call{Method: method, Args: n.encode(args), Signers: signers, Id: id, ExpiresMs: n.expiryMs()}
@@ -48,14 +50,28 @@ func (n *Network) CallWithID(id, method string, args any, signers ...string) *Su
 	}
 	s := &Submission{ID: id, network: n, method: method, intent: request.Intent(call), retry: call}
 	n.calls = append(n.calls, s)
-	n.execute(n.ledgerOf(method), &wire.Payload{Calls: [][]byte{testbed.SignCall(call, 1)}})
+	n.execute(n.ledgerOf(method), &wire.Payload{Calls: [][]byte{testbed.SignCall(call, n.nextAttempt(s))}})
 	n.settle()
 	return s
+}
+
+// nextAttempt follows the last one of the same call that was refused, since the ledger would only repeat that refusal.
+func (n *Network) nextAttempt(s *Submission) uint32 {
+	var last uint32
+	for _, earlier := range n.calls {
+		if earlier.ID == s.ID && earlier.intent == s.intent {
+			last = max(last, earlier.refused)
+		}
+	}
+	return last + 1
 }
 
 func (n *Network) record(outcome *wire.Outcome) {
 	for _, s := range n.calls {
 		if !s.Decided && s.ID == outcome.Id && s.intent == identity.Digest(outcome.Intent) {
+			if outcome.Status == wire.Status_STATUS_REFUSED {
+				s.refused = outcome.Attempt
+			}
 			fault := outcome.Fault
 			s.competed = s.retry != nil && fault.GetCause() == string(reason.BranchesCompete)
 			if s.competed {
@@ -71,7 +87,7 @@ func (n *Network) record(outcome *wire.Outcome) {
 func (n *Network) retries(root *testbed.Ledger) (calls [][]byte) {
 	for _, s := range n.calls {
 		if s.competed && n.ledgerOf(s.method) == root {
-			calls = append(calls, testbed.SignCall(s.retry, 2))
+			calls = append(calls, testbed.SignCall(s.retry, n.nextAttempt(s)))
 			s.retry, s.competed = nil, false
 		}
 	}

@@ -3,6 +3,7 @@ package contracttest_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/contracttest"
@@ -39,5 +40,34 @@ func TestAnIDCannotNameAnotherKey(t *testing.T) {
 		if state["bank/lc/lc"+separator+escaped] != `"`+id+`"` || state["bank/go/note/2"+escaped] != `"2`+id+`"` {
 			t.Errorf("%s: the state is %v", id, state)
 		}
+	}
+}
+
+func TestARefusedCallRunsAgainUnderItsID(t *testing.T) {
+	const relay = `
+def go(ctx):
+    ctx.put("runs", (ctx.get("runs") or "") + "x")
+    if ctx.ledger == "a":
+        ctx.call("b/relay.go", {})
+method(go, any_member = True, called_by = ["a/relay"])
+`
+	network := contracttest.New(t, contracttest.Config{
+		Members: []string{"bob"}, Ledgers: []contracttest.Ledger{{Name: "a"}, {Name: "b"}},
+	})
+	network.DeploySource("a", "relay", relay)
+	network.DeploySource("b", "relay", relay)
+	send := func() *contracttest.Submission { return network.CallWithID("INV-1", "a/relay.go", struct{}{}, "bob") }
+	for range 2 {
+		release := network.HoldBack(contracttest.Message{To: "b"})
+		refused := send()
+		network.Advance(time.Minute)
+		refused.MustAbort(contract.Unavailable)
+		release()
+		network.Advance(time.Minute)
+	}
+	send().MustCommit(nil)
+	send().MustCommit(nil)
+	if runs := network.State()["b/relay/runs"]; runs != `"x"` {
+		t.Errorf("its runs have left %s", runs)
 	}
 }
