@@ -207,13 +207,17 @@ func (b *batchFlags) read(s *session, path string, stdin io.Reader) (*batch.File
 }
 
 // clear returns an error unless the lines may be sent.
-func (b *batchFlags) clear(ctx context.Context, lines []*batch.Line, prefix batch.Prefix) error {
+func (b *batchFlags) clear(ctx context.Context, s *session, lines []*batch.Line, prefix batch.Prefix) error {
 	if err := b.sender.Check(ctx, b.subject, lines); err != nil {
 		return err
 	}
 	if !b.reusePrefix {
-		if err := b.sender.CheckPrefix(ctx, prefix); err != nil {
+		silent, err := b.sender.CheckPrefix(ctx, prefix)
+		if err != nil {
 			return err
+		}
+		for _, ledger := range silent {
+			fmt.Fprintf(s.notes, "%s has not said whether the prefix was used there. No line begins on it, so the run goes on.\n", ledger)
 		}
 	}
 	if err := b.sender.Begin(ctx, prefix); !b.reusePrefix || !errors.Is(err, batch.ErrPrefixUsed) {
@@ -226,7 +230,7 @@ func (b *batchFlags) clear(ctx context.Context, lines []*batch.Line, prefix batc
 func (b *batchFlags) send(
 	ctx context.Context, s *session, lines []*batch.Line, prefix batch.Prefix, count *batchCount, out io.Writer,
 ) error {
-	unclear := b.clear(ctx, lines, prefix)
+	unclear := b.clear(ctx, s, lines, prefix)
 	if _, unanswered := errors.AsType[*client.Error](unclear); unclear != nil && !unanswered {
 		return usageError("%w\nNothing was sent", unclear)
 	}

@@ -208,6 +208,7 @@ func testAPrefixBelongsToOneRun(u user) {
 		batch(other, "pay --dry-run").exits(2).says("a file with other lines")
 		batch(other, "pay").exits(2).says("a file with other lines", "Nothing was sent")
 	}
+	batch(march, "pay --method west/wallet.pay").exits(2).says("which was sent to east", "Nothing was sent")
 	batch(march+"west,1000\n", "pay --reuse-prefix").exits(0).says("4 committed, and 3 of those are repeats")
 
 	// An earlier release sent its lines with no mark.

@@ -17,4 +17,4 @@ file's made ids. Once final outcomes have been reported it uses up `PREFIX-batch
 whose only paid line was corrected. A digest of the file in each id pays everything again after any edit. A record on disk is not there on another machine.
 
 **Cost.** Two rejected calls in the history of each submitter on each ledger, and one query for each 256 lines of a first run. A file that differs in
-its submitter or root ledger shares no ids with the first, and is not noticed.
+its submitter shares no ids with the first, and is not noticed.

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +27,8 @@ const (
 	markEnded  = "-batch-ended"
 	// askedAtOnce is how many questions about a prefix may be under way.
 	askedAtOnce = 16
+	// otherRootPatience is how long a ledger on which no line begins has to say whether it knows a prefix.
+	otherRootPatience = 5 * time.Second
 )
 
 // ErrPrefixUsed means that a file was not sent, because its lines could be mistaken for those of an earlier run.
@@ -65,22 +69,58 @@ func (p Prefix) used(how string) error {
 
 const forAnotherFile = "belongs to a file with other lines"
 
-// CheckPrefix returns ErrPrefixUsed if the prefix is seen to belong to another file, or to a run that has ended.
-func (s Sender) CheckPrefix(ctx context.Context, p Prefix) error {
+// CheckPrefix returns ErrPrefixUsed if the prefix is seen to belong to another file, or to a run that has ended. It names the
+// ledgers that the file has no root on, and that have not said whether they know the prefix.
+func (s Sender) CheckPrefix(ctx context.Context, p Prefix) (silent []string, _ error) {
+	begun := false
 	for owner, ids := range p.made {
 		marks, err := s.statuses(ctx, owner, p.name+markBegun, p.name+markEnded)
 		switch {
 		case err != nil:
 		case isKnown(marks[0]):
-			err = p.checkMarks(owner, marks[0], marks[1])
+			begun, err = true, p.checkMarks(owner, marks[0], marks[1])
 		default:
 			err = s.checkUnsent(ctx, p, owner, ids)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	if begun {
+		return nil, nil
+	}
+	return s.checkOtherRoots(ctx, p)
+}
+
+// checkOtherRoots looks for the mark of a file that shares no root with this one, as when every line has been moved to another.
+// A ledger that is down must not stop a file that does not need it, so one that does not answer is passed over.
+func (s Sender) checkOtherRoots(ctx context.Context, p Prefix) (silent []string, taken error) {
+	ctx, cancel := context.WithTimeout(ctx, otherRootPatience)
+	defer cancel()
+	var others []idKey
+	for _, ledger := range s.Client.Trust().Ledgers() {
+		for owner := range p.made {
+			if owner.ledger = ledger; p.made[owner] == nil && !slices.Contains(others, owner) {
+				others = append(others, owner)
+			}
+		}
+	}
+	marks, failures := make([][]*client.Outcome, len(others)), make([]error, len(others))
+	var asking sync.WaitGroup
+	for i, owner := range others {
+		asking.Go(func() { marks[i], failures[i] = s.statuses(ctx, owner, p.name+markBegun) })
+	}
+	asking.Wait()
+	for i, owner := range others {
+		switch {
+		case errors.Is(failures[i], client.ErrRejected): // The submitter is no member there.
+		case failures[i] != nil:
+			silent = append(silent, owner.ledger)
+		case marks[i][0].Status == wire.Status_STATUS_REJECTED:
+			return nil, p.used(forAnotherFile + ", which was sent to " + owner.ledger)
+		}
+	}
+	return slices.Compact(silent), nil
 }
 
 func (p Prefix) checkMarks(owner idKey, begun, ended *client.Outcome) error {

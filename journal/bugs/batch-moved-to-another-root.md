@@ -1,0 +1,16 @@
+# A batch that was moved to another root was sent again under its prefix
+
+**Found by** a tester of 2ec11019, as a lead.
+
+**How it showed.** A file was paid, and then sent under the same `--id-prefix` with a `--method` of another ledger. It passed the check of its prefix.
+
+**Cause.** A run looked for the prefix's marks only on the roots of its own lines.
+
+**Fix.** A run that finds no mark there asks every other ledger for its submitters' marks.
+
+**Cost.** A first run makes one query for each submitter and other ledger, which thereby sees the prefix. A ledger that is down delays it by 5 s.
+
+**What is left.** The run names a ledger that is silent and goes on, so a file that is moved while its first root is down is still paid again. Refusing would let any
+ledger's outage stop the batches of all the others. [Ids of separate calls](one-id-pays-on-two-roots.md) have the same limit.
+
+**Test.** `testAPrefixBelongsToOneRun` in `cli`.
