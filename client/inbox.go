@@ -31,7 +31,8 @@ type SharedDraft struct {
 	// Outcome is what has become of it. Its status is unknown until it has been submitted or withdrawn.
 	Outcome *Outcome
 	// Outdated means that it binds a version of its contract which has been replaced. Prepare it again, under the same id if you
-	// like. Submitting this one would use that up. Ledgers say so from format 6.
+	// like. Submitting this one would use that up. It also means that another call has taken its id, and the outcome's Fault
+	// then has CodeIDReused. Ledgers say so from format 6.
 	Outdated bool
 
 	rehearsal *Draft

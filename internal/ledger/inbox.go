@@ -112,7 +112,7 @@ func (l *Ledger) sendDraft(member string, sent sharedDraft) *wire.Answer {
 	}
 	outcome := l.summary(sent.call)
 	if fault == nil && !request.Over(outcome) {
-		if fault = l.outdatedBy(sent.call, outcome); fault == nil {
+		if fault = l.outdatedBy(kept, outcome); fault == nil {
 			fault = l.keepDraft(kept, stored)
 		}
 	}
@@ -123,9 +123,16 @@ func (l *Ledger) sendDraft(member string, sent sharedDraft) *wire.Answer {
 	return &wire.Answer{Inbox: page, Outcomes: []*wire.Outcome{outcome}}
 }
 
-// outdatedBy returns why a draft that has yet to run would be rejected for its contract's version. Saying so does not end
-// it, so its id stays free for one that binds the new version. A draft may be sent ahead of the version that it binds.
-func (l *Ledger) outdatedBy(call *request.Call, stands *wire.Outcome) *wire.Fault {
+// outdatedBy returns why a draft that has yet to run would be rejected for its id or its contract's version. Saying so does not
+// end it, so an unused id stays free for one that binds the new version. A draft may be sent ahead of the version that it binds.
+func (l *Ledger) outdatedBy(d sharedDraft, stands *wire.Outcome) *wire.Fault {
+	call := d.call
+	// Anyone can make up a draft, so only one that its submitter has signed or rehearsed says anything of the submitter's ids.
+	consented := len(d.Signatures[0].GetSignature()) > 0 || len(d.Rehearsal[0].GetSignature()) > 0
+	if l.has(rule.OutdatedDraftsShown) && consented && stands.Status == wire.Status_STATUS_UNKNOWN &&
+		l.lookUp(call.Signers[0], call.Id) != nil {
+		return l.idReused(call)
+	}
 	name, _ := partsOf(call.Method)
 	waits := stands.Status == wire.Status_STATUS_UNKNOWN || stands.Status == wire.Status_STATUS_REFUSED
 	bound := programKey{name: name, version: call.ContractVersion}
@@ -249,7 +256,7 @@ func (l *Ledger) listDrafts(member string, asked *wire.InboxListing) *wire.Answe
 		if d.call.ExpiresMs < l.clock.TimeMs {
 			l.dropDraft(d)
 		} else if asked.Ended || !request.Over(outcome) {
-			if fault := l.outdatedBy(d.call, outcome); fault != nil { // Earlier clients would refuse a leaf with a new field.
+			if fault := l.outdatedBy(d, outcome); fault != nil { // Earlier clients would refuse a leaf with a new field.
 				outcome = unstarted(d.call, wire.Status_STATUS_UNKNOWN)
 				outcome.Fault = fault
 			}

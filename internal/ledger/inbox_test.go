@@ -358,3 +358,22 @@ func TestADraftThatAnUpgradeHasOutdatedSaysSoAndLeavesItsIDFree(t *testing.T) {
 	w.activate(1)
 	w.does("bob", sending(backedOut, "bob"), "invalid at a: contract s is at version 1")
 }
+
+func TestADraftSaysThatItsIDIsTakenOnlyIfItsSubmitterHasSignedIt(t *testing.T) {
+	w := newWorld(t, "", nil)
+	signed, madeUp := w.joint("t", "signed"), w.joint("t", "made up")
+	w.does("alice", sending(signed, "alice"), "t#0 unknown")
+	w.submit(w.fresh("t", "a", "version"))
+	w.wantEnding("t", "committed")
+
+	w.does("bob", sending(signed), "id_reused at a")
+	w.does("bob", sending(signed, "bob"), "id_reused at a")
+	w.does("bob", sending(madeUp, "bob"), "t#0 unknown")
+	answer := w.answerTo(w.inboxQuery("bob", &wire.InboxQuery{Action: &wire.InboxQuery_List{List: &wire.InboxListing{}}}))
+	for i := range 2 {
+		isSigned, outcome := slices.Equal(answer.Inbox.Drafts[i].Call, testbed.Encode(signed)), answer.Outcomes[i]
+		if isSigned != (outcome.Fault.GetCode() == request.IDReused) {
+			t.Errorf("a draft is listed with %v", outcome)
+		}
+	}
+}

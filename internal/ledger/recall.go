@@ -169,11 +169,15 @@ func brief(o *wire.Outcome) *wire.Outcome {
 	return short
 }
 
-func (l *Ledger) emitClash(call *request.Call, used *usedID) {
-	outcome := unstarted(call, wire.Status_STATUS_REJECTED)
-	outcome.Fault = &wire.Fault{
+func (l *Ledger) idReused(call *request.Call) *wire.Fault {
+	return &wire.Fault{
 		Code: request.IDReused, Ledger: l.name, Cause: string(reason.IDReused), Details: []string{call.Signers[0], call.Id},
 	}
+}
+
+func (l *Ledger) emitClash(call *request.Call, used *usedID) {
+	outcome := unstarted(call, wire.Status_STATUS_REJECTED)
+	outcome.Fault = l.idReused(call)
 	if !slices.ContainsFunc(call.Signers, func(signer string) bool { return !l.maySee(signer, used) }) {
 		outcome.Standing = brief(used.outcome)
 	}

@@ -5,6 +5,6 @@ const (
 	RootKeepsVersion    Rule = 6 // a tree that comes back to its root's contract runs no other version of it
 	CutsSkipVersions    Rule = 6 // a new source cannot have a number that lost blocks may have given to another
 	SplitsKeepStubs     Rule = 6 // the id of a split deal is never forgotten
-	OutdatedDraftsShown Rule = 6 // an inbox names the drafts whose version has been replaced, and takes no signatures for them
+	OutdatedDraftsShown Rule = 6 // an inbox names drafts with a replaced version or a used id, and takes no signatures for them
 	RefusedSendsNoted   Rule = 6 // a copy of a send that was turned down is turned down too
 )

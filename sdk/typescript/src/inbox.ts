@@ -16,7 +16,7 @@ export interface SharedDraft {
   sent: Date;
   /** What has become of it. Its status is unknown until it has been submitted or withdrawn. */
   outcome: Outcome;
-  /** It binds a version of its contract that has been replaced. Prepare it again: submitting this one would use up its id. */
+  /** Its contract's version has been replaced, or another call has taken its id. Prepare it again, and do not submit it. */
   outdated: boolean;
 }
 
