@@ -31,4 +31,4 @@ They have erased their keys by then, and no rotation waits for them.
 **What is left.** The two still need an operator's `checkpoint --seed` if those leavers are stopped by hand on both sides, or if the leavers or f + 1 of the seats run e06120f6.
 
 **Tests.** `TestAValidatorFindsALedgerWhoseKnownSeatsHaveAllGone`, `TestTwoLedgersThatHaveReplacedAllTheirSeatsMeetAgain`, `TestAThirdLedgerCannotMakeUpAnothersValidators`, `TestExpulsionRunbook`,
-`TestTwoLedgersAloneMeetAfterReplacingAllTheirSeats`, `TestASeekerSaysNothingToAServerThatIsNoLeaver` and `tools/faults/cut-off-ledgers-never-meet.sh`.
+`TestTwoLedgersAloneMeetAfterReplacingAllTheirSeats`, `TestASeekerSaysNothingToAServerThatIsNoLeaver`, `tools/faults/cut-off-ledgers-never-meet.sh` and `tools/faults/lone-ledgers-never-meet.sh`.
