@@ -81,7 +81,8 @@ func TestAVersionFromFormat2KeepsItsIDs(t *testing.T) {
 
 func TestAMethodCannotPassOverAKeyInTheOtherFormOfItsID(t *testing.T) {
 	for name, escape := range map[string]func(*world){
-		"by way of format 3":     func(w *world) { w.runIn(3); w.runIn(limits.Format); w.activateWith(1, underPaid) },
+		"by way of format 3":     func(w *world) { w.runIn(3); w.runIn(limits.Format) },
+		"located after format 3": func(w *world) { w.runIn(3); w.runIn(limits.Format); w.activateWith(1, underPaid) },
 		"unlocated, in format 5": func(w *world) { w.runIn(3); w.runIn(5) },
 		"by a new version":       func(w *world) { w.runIn(limits.Format); w.activateWith(2, underPaid) },
 		"by one of format 4":     func(w *world) { w.runIn(4); w.activate(2) },
@@ -104,7 +105,8 @@ func TestAMethodCannotPassOverAKeyInTheOtherFormOfItsID(t *testing.T) {
 	}
 }
 
-func TestAPeekCountsAsLookingForAKey(t *testing.T) {
+// worldWithRawIDs has paid four invoices before ids were escaped, and nobody has said where those are.
+func worldWithRawIDs(t *testing.T, format uint32) *world {
 	w := newWorld(t, "", nil)
 	w.restarts = true
 	w.runIn(2)
@@ -112,14 +114,21 @@ func TestAPeekCountsAsLookingForAKey(t *testing.T) {
 		w.runAs("alice", id, "pay", "committed")
 	}
 	w.runIn(3)
-	w.runIn(limits.Format)
-	w.activateWith(1, underPaid)
-	w.runAs("bob", "INV/1", "glance put again 1", "has used paid/INV/1")
-	w.runAs("bob", "INV/2", "glance call b [ put again 1 ]", "has used paid/INV/2")
-	w.runAs("bob", "INV/3", "glance peek paid/INV/3", "committed")
-	w.runAs("bob", "INV/4", "pay peek paid/INV/4", "committed")
-	w.runAs("bob", "INV/5", "glance", "committed")
-	w.wantKeys("b")
+	w.runIn(format)
+	return w
+}
+
+func TestAPeekCountsAsLookingForAKey(t *testing.T) {
+	located := worldWithRawIDs(t, limits.Format)
+	located.activateWith(1, underPaid)
+	for _, w := range []*world{located, worldWithRawIDs(t, limits.Format)} {
+		w.runAs("bob", "INV/1", "glance put again 1", "has used paid/INV/1")
+		w.runAs("bob", "INV/2", "glance call b [ put again 1 ]", "has used paid/INV/2")
+		w.runAs("bob", "INV/3", "glance peek paid/INV/3", "committed")
+		w.runAs("bob", "INV/4", "pay peek paid/INV/4", "committed")
+		w.runAs("bob", "INV/5", "glance", "committed")
+		w.wantKeys("b")
+	}
 }
 
 var underPaid = &wire.RawIds{Prefixes: []string{"paid/"}}

@@ -168,8 +168,11 @@ func TestANumberThatACutMayHaveLostIsNotGivenToAnotherSource(t *testing.T) {
 	}
 	w.wantAnswer("a", deploy(3, "fee = 2"), "")
 	w.accept(must(a.Cut(kept, ledger.CutTerms{})), "b", "c", "d")
-	w.wantAnswer("a", deploy(3, "fee = 50"), "a cut may have lost versions")
-	w.wantAnswer("a", deploy(wire.LastSkipped(a.Inspect().SkippedVersions, "s")+1, "fee = 50"), "")
+	last := wire.LastSkipped(a.Inspect().SkippedVersions, "s")
+	for _, version := range []uint32{3, 1001, last} {
+		w.wantAnswer("a", deploy(version, "fee = 50"), "a cut may have lost versions")
+	}
+	w.wantAnswer("a", deploy(last+1, "fee = 50"), "")
 }
 
 func TestRivalCutsGoOnFromNumbersThatAreFarApart(t *testing.T) {

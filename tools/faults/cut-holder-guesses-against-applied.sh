@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A sale is applied everywhere. Its root then goes for good, and the bank is cut back to when it held the sale. The port has applied it, so
 # the bank must be able to settle it as a commit, and must not guess an abort. CONTROL=1 has the root go before it calls the sale finished.
-# The port keeps no voucher of a finished sale, so the commit rests on its word, and takes --guess.
+# The port keeps no voucher of a finished sale, so the commit rests on its word, and takes --guess. That is given only once
+# the command has refused for that reason, and never with CONTROL=1.
 source "$(dirname "$0")/sales.inc"
 
 slow_down
@@ -26,9 +27,10 @@ enact expel bank,port shop
 await committed call bank/t.fund {} --as bob
 await_hold bank
 
-until=$((SECONDS + 60))
-until rm -rf step; says propose settle bank shop "$serial" commit --guess --out step; do
+until=$((SECONDS + 60)) guess=
+until rm -rf step; says propose settle bank shop "$serial" commit $guess --out step; do
   cp out refusal
+  [ -n "${CONTROL:-}" ] || ! grep -q 'nothing that the root has certified.*expel port' refusal || guess=--guess
   rm -rf step
   says propose settle bank shop "$serial" abort --guess --out step && break
   ((SECONDS < until)) || fault "the sale cannot be settled either way: $(cat refusal out)"

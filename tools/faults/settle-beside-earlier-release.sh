@@ -6,13 +6,17 @@ source "$(dirname "$0")/devnet.inc"
 [[ -x ${2:-} ]] || give_up "give the binary of 397c831"
 start_devnet ./cmd/calltree --ledgers shop,bank,tax --members bob --from "$(realpath "$2")"
 run() { must "$calltree" "$@"; }
-# decree TEXT PROPOSAL... proposes until the command says the text, and enacts what it has proposed.
-decree() {
+# propose TEXT PROPOSAL... proposes until the command says the text.
+propose() {
   local until=$((SECONDS + 60))
   until rm -rf "$work/step"; "$calltree" propose "${@:2}" --out "$work/step" >"$work/out" 2>&1; grep -q "$1" "$work/out"; do
     ((SECONDS < until)) || { echo "FAULT: propose ${*:2} said: $(tail -n 3 "$work/out")" && exit 1; }
     sleep 0.5
   done
+}
+# decree TEXT PROPOSAL... also enacts what it has proposed.
+decree() {
+  propose "$@"
   run devnet approve "$work/step" --guess
   run enact "$work/step"
 }
@@ -50,7 +54,8 @@ applied=$(serial_of applied) && lost=$(serial_of lost) || give_up "the trees are
 for seat in 0 1 2 3 4 5 6; do run devnet upgrade tax "$seat"; done
 run devnet switch tax
 decree expel expel bank,tax shop
-decree 'NOT SIGNED' settle tax shop "$applied" commit --guess # A ledger of format 4 has no voucher.
+propose 'nothing that the root has certified.*expel bank' settle tax shop "$applied" commit # A ledger of format 4 has no voucher.
+decree 'NOT SIGNED' settle tax shop "$applied" commit --guess
 decree 'must first be fenced on tax' settle bank,tax shop "$lost" abort --guess
 decree 'bank must settle the tree first' settle bank,tax shop "$lost" abort --guess
 decree 'NOT SIGNED' settle tax shop "$lost" abort --guess

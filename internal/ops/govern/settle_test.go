@@ -212,3 +212,22 @@ func TestAnApproverRefusesWhatTheLedgerWouldWronglyTakeOnTrust(t *testing.T) {
 		}
 	}
 }
+
+func TestACommitOnTheWordOfAnUnregisteredLedgerWaitsForItsRegistration(t *testing.T) {
+	here := changed(holder, func(f *wire.FateResponse) { f.ChecksEvidence, f.DemandsCertificate = true, true })
+	stated := changed(committed(proof), func(f *wire.FateResponse) { f.Statement = &wire.FateStatement{Ledger: "bank"} })
+	commit := func() error {
+		found, err := inquiryOf(fates{"fx": here, "bank": stated}).Investigate()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return found.Step(fate.Choice{Commit: true, Guess: true}, new(wire.Proposal))
+	}
+	if err := commit(); err == nil || !strings.Contains(err.Error(), "until it has registered it") {
+		t.Error("before the registration:", err)
+	}
+	here.Peers = []string{"bank"}
+	if err := commit(); err != nil {
+		t.Error("after it:", err)
+	}
+}

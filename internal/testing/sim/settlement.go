@@ -67,7 +67,7 @@ type settling struct {
 	askedEarly map[string]*wire.FateStatement
 	receipt    *wire.Receipt
 	// receiptUsed is set once a ledger has settled on the receipt. It has no voucher, so careful operators pass the receipt on.
-	// They commit on a participant's word only in a seed that is upgrading, where there may be no voucher at all.
+	// In a seed that is upgrading there may be no voucher at all. There they go by a participant's word, with no receipt.
 	receiptUsed, upgrading bool
 	// believed tells of a forgery that was enacted, even if that did no harm.
 	believed string
@@ -215,8 +215,8 @@ func (s *settling) finish() {
 		for _, l := range s.others {
 			s.exchange()
 			clear(s.answers)
-			commit := fate.Choice{Commit: true, Guess: s.upgrading}
-			if s.propose(l, commit, s.receiptUsed) || s.propose(l, fate.Choice{Guess: true}, false) {
+			commit := fate.Choice{Commit: true, Guess: s.upgrading && !isUnchecked(l)}
+			if s.propose(l, commit, s.receiptUsed && !s.upgrading) || s.propose(l, fate.Choice{Guess: true}, false) {
 				s.enact(len(s.proposals) - 1)
 			}
 		}

@@ -52,8 +52,7 @@ type world struct {
 
 // node is one ledger.
 type node struct {
-	name      string
-	latecomer bool
+	name string
 	*replica
 	// zombie is what its old validators run, if they were only cut off.
 	zombie *replica
@@ -158,9 +157,9 @@ func (w *world) found() {
 			config.Ledgers[i].Limits.IdRetentionMs = retentionMs
 		}
 	}
-	for i, l := range must(testbed.New(config)) {
+	for _, l := range must(testbed.New(config)) {
 		n := &node{name: l.Name, replica: &replica{Ledger: l}, deaf: map[*node]int{}, expelled: map[*node]int{}}
-		n.latecomer, w.nodes = config.Ledgers[i].Latecomer, append(w.nodes, n)
+		w.nodes = append(w.nodes, n)
 		w.execute(n, n.replica, &wire.Payload{})
 	}
 }

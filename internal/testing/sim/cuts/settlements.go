@@ -62,7 +62,7 @@ func (w *world) settlement(n *node) *wire.Proposal {
 		return &wire.Proposal{Change: &wire.Proposal_Fence{Fence: &wire.Fence{Root: root.name, Serial: hold.Serial}}}
 	}
 	d := w.deal(hold.Id)
-	settlement.Evidence, settlement.Guess = evidence, !settlement.Commit || evidence.Voucher == nil
+	settlement.Evidence, settlement.Guess = evidence, !settlement.Commit || evidence.Voucher == nil && !own.CommitHeld
 	evidence.Checked = !slices.ContainsFunc(d.parts, func(p *part) bool { return p.at != root && p.runs(p.at.State()) != "" })
 	return &wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: settlement}}
 }
