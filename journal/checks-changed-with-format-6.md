@@ -123,3 +123,30 @@ A model that wrote none of these read them at 2ec11019. It saw each planted bug 
 | `put-rejects-sound-record.sh` | **was weaker** | A rejection of the finder's type must now say that it would drop a field, or could not be read again | the script is made to expect another reason |
 | `unlisted-period-leaves-holds-for-good.sh` | **asks less** | Its finder's demand is back as `holds-wait-for-format-5-peer.sh`, which is expected to fail. The `sleep 1` avoids the case of `old-peer-refuses-cut.sh`, and if it is too short the script gives up | the known issue itself |
 | `late-deposit-is-ignored.sh` waits for its ledger to start | as strict | The probe only drafts a proposal, and b is still down when it is expelled | none |
+
+## Since 2ec11019
+
+A model that wrote none of these read them. It judged by reading, except where a row names a planted bug or a run.
+
+| change | verdict | why, and what was done |
+| --- | --- | --- |
+| `TestARootsHistoryRefusesNoCallThatAnAbsentPeerHasApplied` and `TestADraftThatIsCalledEndedNeverRuns` | **were lost** | 266ac1e8 wrote other tests over their file. Both are back, unchanged |
+| `cut-off-ledgers-never-meet.sh`, against its finder's | **was weaker** | It had four seats, no partition and no hold, and is now `lone-ledgers-never-meet.sh`. The new one has the finder's case and 75 s, and also reads the record. The finder's gives up in its set-up, since leavers now stay during the partition, so they must go after it. Our first limit for that, 60 s, failed: a leaver may need three polls, 30 s apart |
+| Two scripts and three tests that give `--guess` for a commit | **ask less, by design** | A true commit with no [voucher](vouchers.md) took no guess before. The scripts now first demand the refusal for that reason. The control of `cut-holder-guesses-against-applied.sh` must commit with no guess again |
+| `sim/settlement.go` | **was too wide** | Ledgers of format 4 were also given consent to a guess, and a receipt. They get neither now |
+| `sim/cuts/settlements.go` | **was too wide** | A commit that the ledger itself holds up is again proposed as no guess |
+| `sim/cuts/judge.go` | stricter | Each case that it excuses was excused before |
+| `overtakenBySwitch` | stricter than at 2ec11019, and **asks less** than at 397c831 | It excuses only blocks that were excused before. A leader that forgets its own switch after an empty block may still waste one |
+| `checkEscrow` | as strict | We planted escrow by net changes in only those trees that their root may run again. Seed 1455 caught it, and would not have if all such trees were excused |
+| `sim/format.go`, the pinned seeds and the mutants | stricter | The excuse is narrower, and the moved mutant still lifts the limit on stamps |
+| `facts_test.go` | **lost a case** | Two tests no longer ran with unlocated raw ids in format 6. They pass there, and do so again |
+| `versions_test.go` | as strict, and now stricter | It took the limit from the ledger. Versions 1,001 and the limit itself must now be refused too |
+| `settle_test.go` | as strict | Only the set-up has changed, by the upgrade step for a new ledger |
+| `TestASettlementAsksALaterLedgerThatOnlyTheRootHasRegistered` | **lost a case** | `TestACommitOnTheWordOfAnUnregisteredLedgerWaitsForItsRegistration` has that refusal |
+| `TestAHolderStaysInDoubtWhileItsRootHasNotHeardAParticipant` | stricter | The doubt must outlast an expulsion, and a guess must end it |
+| `TestTwoLedgersAloneMeetAfterReplacingAllTheirSeats` | **asks less** than the expected failure | It has a leaver running, without which nothing could pass, and it asks that one by hand. `TestAValidatorFindsALedgerWhoseKnownSeatsHaveAllGone` shows that validators ask by themselves |
+| `table-footer-bit-crash-loop.sh`, against its finder's | stricter | The same bit of each table, with one start in place of three |
+| `put-rejects-sound-record.sh` | as strict | It caught two planted bugs: a rejection at whole seconds, and one for another reason |
+| The other expected failures that became plain tests | as strict | Each keeps its case, or has it in a cluster. An export now refuses the three heights, and a send over quota is fixed only from format 6 |
+| Clusters get a roomy disk, and `TestUpgrading` ignores a filling one | as strict | They had depended on the free space of whatever ran them |
+| The other changes in `cli`, `client`, the ledger, the validator, the SDK and `tools/faults` | as strict, or stricter | They add checks or cases, or move set-up into helpers |
