@@ -59,6 +59,7 @@ func TestABranchThatIsPassedWhileAwayCostsNoDealItsCommit(t *testing.T) {
 		away + "add f -30 ] " + away + "add f -10 add f 50 ] start b [ add f 20 ]",
 		away + "add full 30 ] " + away + "add full 10 add full -50 ] start b [ add full -20 ]",
 		away + "add f 20 ] start b [ add f -30 add f 50 ] start b [ add f -10 ]",
+		"call b [ " + away + "add f -10 add f 10 ] call b [ add g 1 ] add f -10 ]",
 		// The early credit is to another balance than the one that ends up short.
 		away + "add h -5 add f -10 ] " + away + "add f -10 add f 10 ] start b [ add h 5 ]",
 		away + "add h -5 call d [ add f -10 ] ] " + away + "add g 1 call d [ add f -10 add f 10 ] ] start b [ add h 5 ]",

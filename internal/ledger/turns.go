@@ -75,10 +75,15 @@ func (h *host) addBesideRivals(key string, amount int64) hold.Verdict {
 	if verdict == hold.Competing && (lastRun || !rule.BranchesTakeTurns.In(call.Format)) {
 		h.reject(contract.Conflict, reason.CannotTakeTurns, key)
 	}
-	if order == hold.Hopeful && verdict == hold.Granted && h.owner().Crosses(h.at, h.fullKey(key), amount) {
+	if order == hold.Hopeful && verdict == hold.Granted && (h.passesOwnCall() || h.owner().Crosses(h.at, h.fullKey(key), amount)) {
 		h.segment.Crossed = true
 	}
 	return verdict
+}
+
+// passesOwnCall reports whether the segment has awaited a call that it started after one which is still running.
+func (h *host) passesOwnCall() bool {
+	return bits.TrailingZeros64(h.segment.Outstanding) < bits.Len64(h.at.Awaited)
 }
 
 // isAlone reports whether nothing else in a running segment's tree can run.
