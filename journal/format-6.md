@@ -25,3 +25,10 @@ format 6, which that release passed over. Folders that it left in the middle of 
 
 At cb4078cf, with the later fixes, three more alternating runs of `calltree bench --rate 3000 --duration 20s` showed no difference. CPU for a deal was 5.38 to 5.76 ms against e06120f6's
 5.47 to 6.45, and p99 was 254 to 260 ms against 245 to 255. That spread is too wide to confirm the earlier cost, or to rule it out. Every audit passed.
+
+At b1235494, which adds [vouchers](vouchers.md), three more alternating runs show 16% more CPU. Ledgers also made about a sixth more blocks there, and we did not separate the two. Every audit passed.
+
+| commit | p99, ms | validators' CPU for a deal, ms |
+| --- | --- | --- |
+| e06120f6 | 320, 247, 242 | 5.43, 5.94, 5.54 |
+| b1235494 | 227, 227, 227 | 6.20, 6.44, 6.56 |

@@ -13,4 +13,4 @@
 **What is left.** The run names a ledger that is silent and goes on, so a file that is moved while its first root is down is still paid again. Refusing would let any
 ledger's outage stop the batches of all the others. [Ids of separate calls](one-id-pays-on-two-roots.md) have the same limit.
 
-**Test.** `testAPrefixBelongsToOneRun` in `cli`.
+**Test.** `testAPrefixBelongsToOneRun` in `cli`. `tools/faults/batch-moved-while-root-is-down.sh` is expected to fail.
