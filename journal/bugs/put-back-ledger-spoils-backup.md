@@ -8,6 +8,6 @@
 
 **Fix.** It ships log, history and checkpoints only as far as its validator has checked its blocks against that certificate.
 
-**Cost.** The first shipment after a start is up to 600 ms later. A clean stop within that time still ships everything, as does a shipper that cannot read the certificate.
+**Cost.** The first shipment after a start is up to 600 ms later. A clean stop within that time still ships everything, as does a shipper with only a public key.
 
 **Tests.** `TestNoBlockIsAddedToAShelfBeforeItIsReleased` and `tools/faults/put-back-ledger-spoils-backup.sh`.

@@ -2,22 +2,56 @@ package shipment
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"slices"
 
+	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/wire"
 )
 
-// lookBack shows the validator how far its epoch had come by its backup, before it ships anything. It does without what it cannot
-// read, since no storage may keep a backup from being shipped.
-func (s *Shipper) lookBack(ctx context.Context, c *Contents) {
-	last := s.lastCertificate(ctx, c)
+var errLocked = errors.New("its folder in storage needs a key that it lacks, and may have blocks that its ledger has lost. " +
+	"Put that secret key in backup_key and restart it, or move the folder, which its log names, out of the storage and keep it")
+
+// lookBack shows the validator how far its epoch had come by its backup. Until that has succeeded, the backup has not answered,
+// and nothing on the shelf is changed.
+func (s *Shipper) lookBack(ctx context.Context, c *Contents) error {
+	if s.looked.Load() {
+		return nil
+	}
+	last, err := s.lastCertificate(ctx, c)
+	if errors.Is(err, errLocked) {
+		err = s.refuseLocked(c)
+	}
+	if err != nil {
+		return err
+	}
 	if last == nil {
 		s.Release()
 	}
-	if s.Found != nil {
+	if s.looked.Store(true); s.Found != nil {
 		s.Found(last)
 	}
+	return nil
 }
+
+// refuseLocked lets a shipper replace what it has no key for only if its own machine last shipped under that key, and if it
+// began this run with every block there. One with a public key alone could never read those, so its height does not count.
+func (s *Shipper) refuseLocked(c *Contents) error {
+	noted := s.Shelf.readNote()
+	switch {
+	case s.hasKeyOf(c.Label):
+		return nil
+	case noted.Key == "" || c.Label.shelf != 0 && noted.Key != c.Label.keyName():
+		return errLocked
+	case s.Shelf.Storage.WriteOnly() || c.End().Compare(s.startedFrom) <= 0:
+		return nil
+	}
+	noted.Key = "" // By its next start, a second history may have outgrown the shelf.
+	return errors.Join(errLocked, s.Shelf.writeNote(noted))
+}
+
+func (s *Shipper) hasKeyOf(l Label) bool { return l.shelf != 0 && l.backup == s.Shelf.Storage.KeyID() }
 
 // ReleaseThrough says that the ledger's blocks up to a height do not contradict the certificate that was found.
 func (s *Shipper) ReleaseThrough(height uint64) { s.heldFrom.Store(height + 1) }
@@ -30,29 +64,69 @@ func (s *Shipper) holdsBack(height uint64) bool {
 	return 0 < from && from <= height
 }
 
-func (s *Shipper) lastCertificate(ctx context.Context, c *Contents) *wire.Certificate {
+// isSpoilt reports whether a read has failed for a reason that no later attempt would change.
+func isSpoilt(err error) bool {
+	return isUnreadable(err) || errors.Is(err, errDamaged) || errors.Is(err, errForged) || errors.Is(err, fs.ErrNotExist)
+}
+
+// lastCertificate passes over damaged objects, which nobody can read.
+func (s *Shipper) lastCertificate(ctx context.Context, c *Contents) (last *wire.Certificate, err error) {
 	s.mu.Lock()
-	saved := s.saved
+	epoch := s.saved.Epoch
 	s.mu.Unlock()
-	if s.Found == nil || s.Shelf.Storage.WriteOnly() {
-		return nil
+	var sources []source
+	switch {
+	case s.Found == nil:
+	case !s.Shelf.Storage.WriteOnly():
+		sources = c.sources(min(epoch, c.End().Epoch)) // A shelf that ends in an earlier epoch may be locked too.
+	case c.Label.backup != 0 && c.End() != Point{}:
+		return nil, errLocked
+	}
+	for _, from := range sources {
+		last, err = from.certificate(ctx, s.Shelf, epoch)
+		switch {
+		case errors.Is(err, storage.ErrKey) && (!s.hasKeyOf(c.Label) || from.Compare(c.Label.since) <= 0):
+			return nil, errLocked
+		case last != nil || err != nil && !isSpoilt(err):
+			return last, err
+		}
+	}
+	return last, nil
+}
+
+// source is a checkpoint, or else the end of an object of the log.
+type source struct {
+	Point
+	log *Span
+}
+
+// sources returns those that may have a certificate of an epoch, the latest first.
+func (c *Contents) sources(epoch uint64) (all []source) {
+	for _, span := range c.Log {
+		if span.Epoch == epoch {
+			all = append(all, source{span.last(), &span})
+		}
 	}
 	for _, at := range c.Checkpoints {
-		if at.Epoch <= saved.Epoch {
-			continue
-		}
-		if manifest, err := s.Shelf.Manifest(ctx, at); err == nil && saved.Epoch < uint64(len(manifest.Handovers)) {
-			return manifest.Handovers[saved.Epoch]
+		if at.Epoch >= epoch {
+			all = append(all, source{Point: at})
 		}
 	}
-	for _, span := range slices.Backward(c.Log) {
-		if span.Epoch != saved.Epoch {
-			continue
+	slices.SortStableFunc(all, func(a, b source) int { return b.Compare(a.Point) })
+	return all
+}
+
+func (from source) certificate(ctx context.Context, shelf Shelf, epoch uint64) (*wire.Certificate, error) {
+	if from.log != nil {
+		blocks, err := shelf.Blocks(ctx, *from.log)
+		if len(blocks) == 0 {
+			return nil, err
 		}
-		if blocks, _ := s.Shelf.Blocks(ctx, span); len(blocks) > 0 {
-			return blocks[len(blocks)-1].GetCertificate()
-		}
-		break
+		return blocks[len(blocks)-1].GetCertificate(), nil
 	}
-	return nil
+	manifest, err := shelf.Manifest(ctx, from.Point)
+	if epoch < uint64(len(manifest.GetHandovers())) {
+		return manifest.Handovers[epoch], nil
+	}
+	return manifest.GetCertificate(), err
 }

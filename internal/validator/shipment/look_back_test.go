@@ -3,7 +3,9 @@ package shipment
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"harbourline.example/calltree/wire"
@@ -28,4 +30,69 @@ func TestNoBlockIsAddedToAShelfBeforeItIsReleased(t *testing.T) {
 	}
 	b.Release()
 	b.settle()
+}
+
+// startFrom restarts the shipper on a checkpoint of some height, and returns the answers that its backup gives from then on.
+func (b *bench) startFrom(height uint64) *[]*wire.Certificate {
+	var answers []*wire.Certificate
+	b.Found = func(last *wire.Certificate) { answers = append(answers, last) }
+	b.restart()
+	b.Shipper = New(b.Config, Point{Height: height})
+	b.ReleaseThrough(0)
+	return &answers
+}
+
+func TestNoSecondHistoryIsShippedOverABackupUnderAnotherKey(t *testing.T) {
+	for name, test := range map[string]struct{ imageHasOldKey, onlyPublic bool }{
+		"an image with an old key": {true, false}, "an image with an old public key": {true, true}, "an image with a new key": {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newLightBench(t)
+			image := b.Shelf.readNote()
+			b.rekey(false)
+			b.restart()
+			b.settle()
+			if test.imageHasOldKey {
+				b.check(b.Shelf.writeNote(image))
+			}
+			before, right := b.files("*/*"), must(os.ReadFile(b.keyFile))
+			b.rekey(test.onlyPublic)
+			for _, height := range []uint64{1, b.height + 2} {
+				answers := b.startFrom(height)
+				b.grow(2)
+				b.note(&b.failures[0], errors.Join(b.shipLog(t.Context()), b.shipTheRest(t.Context()), b.Finish(t.Context())))
+				if len(*answers) > 0 || !slices.Equal(b.files("*/*"), before) || !strings.Contains(b.Status().Warning, "backup_key") {
+					t.Fatalf("from block %d it answers %v, says %+v, and has %v", height, *answers, b.Status(), b.files("*/*"))
+				}
+			}
+			b.check(os.WriteFile(b.keyFile, right, 0o600))
+			if answers := b.startFrom(1); b.survey(t.Context()) != nil || len(*answers) != 1 || (*answers)[0] == nil {
+				t.Error("with the right key it answers", *answers)
+			}
+		})
+	}
+}
+
+func TestADamagedLogLeavesEarlierObjectsToAnswer(t *testing.T) {
+	b := newLightBench(t)
+	for _, file := range slices.Backward(b.files("log/*")) {
+		b.check(os.WriteFile(file, []byte("rotten"), 0o600))
+		if answers := b.startFrom(1); b.survey(t.Context()) != nil || len(*answers) != 1 || (*answers)[0] == nil {
+			t.Errorf("with damage from %s on, it answers %v", file, *answers)
+		}
+	}
+}
+
+func TestAReadThatFailsIsNoAnswer(t *testing.T) {
+	b := newLightBench(t)
+	answers, before := b.startFrom(1), b.files("*/*")
+	ended, end := context.WithCancel(t.Context())
+	end()
+	if err := b.lookBack(ended, must(b.Shelf.List(t.Context()))); err == nil || len(*answers) > 0 {
+		t.Fatalf("it answers %v: %v", *answers, err)
+	}
+	b.grow(2)
+	if err := b.Finish(t.Context()); err == nil || len(*answers) != 1 || !slices.Equal(b.files("*/*"), before) {
+		t.Errorf("as it stops it answers %v, and has %v: %v", *answers, b.files("*/*"), err)
+	}
 }

@@ -29,7 +29,11 @@ type note struct {
 	Location string `json:"location"`
 	Identity string `json:"identity"`
 	Shelf    uint64 `json:"shelf"`
+	// Key names the backup key under which this machine last shipped (look_back.go).
+	Key string `json:"key"`
 }
+
+func (l Label) keyName() string { return fmt.Sprintf("%016x", l.backup) }
 
 func (s Shelf) readNote() (last note) {
 	text, _ := os.ReadFile(s.NoteFile) // Without one, any storage is a new one.
@@ -65,7 +69,10 @@ func (s Shelf) locate(ctx context.Context) (identity string, err error) {
 }
 
 func (s Shelf) noteFound(identity string, label Label) error {
-	found := note{s.location(), identity, label.shelf}
+	return s.writeNote(note{s.location(), identity, label.shelf, label.keyName()})
+}
+
+func (s Shelf) writeNote(found note) error {
 	if s.readNote() == found {
 		return nil
 	}

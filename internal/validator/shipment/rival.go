@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"io/fs"
 	"slices"
 
 	"harbourline.example/calltree/identity"
@@ -50,7 +49,7 @@ func (s *Shipper) lineOfShelf(ctx context.Context, found *Contents) (line, error
 		switch manifest, err := s.Shelf.Manifest(ctx, at); {
 		case err == nil:
 			return s.lineOf(manifest.Handovers), nil
-		case !isUnreadable(err) && !errors.Is(err, errDamaged) && !errors.Is(err, errForged) && !errors.Is(err, fs.ErrNotExist):
+		case !isSpoilt(err):
 			return line{}, err
 		}
 	}

@@ -66,7 +66,9 @@ type Shipper struct {
 	began   time.Time
 	queue   queue
 	covered atomic.Pointer[coverage]
-	looked  sync.Once
+	looked  atomic.Bool
+	// startedFrom is the checkpoint with which the validator began this run.
+	startedFrom Point
 	// heldFrom is the first height that may be of another history than the shelf's, or zero.
 	heldFrom atomic.Uint64
 
@@ -109,7 +111,7 @@ type Shipper struct {
 func New(config Config, saved Point) *Shipper {
 	now := time.Now()
 	return &Shipper{
-		Config: config, began: now, saved: saved, sent: saved, brokenAt: now, surveyAt: now.Add(surveyEvery),
+		Config: config, began: now, startedFrom: saved, saved: saved, sent: saved, brokenAt: now, surveyAt: now.Add(surveyEvery),
 		queue: queue{latest: Block{at: now}}, renewalLogged: rate.Sometimes{Interval: time.Minute},
 		proof: proof{readAt: now.Add(roundsApart), rotten: map[Span]bool{}},
 	}
@@ -148,10 +150,15 @@ var ErrUnlisted = errors.New("it had no time to list its storage")
 // Finish is called after Run, once the last block has been added. It fails unless the backup then reaches that block.
 // It lists the shelf once more, if it has the time.
 func (s *Shipper) Finish(ctx context.Context) error {
-	s.Release() // Nothing checks the blocks any longer, and the folder may be about to go.
+	if s.looked.Load() {
+		s.Release() // Nothing checks the blocks any longer, and the folder may be about to go.
+	}
 	for more := true; more; more = s.queue.waited() > 0 {
 		if err := s.shipLog(ctx); err != nil {
 			return err
+		}
+		if span, left := s.queue.next(); left != nil && s.holdsBack(span.last().Height) {
+			return errors.New("its backup has answered too late to be compared with its blocks")
 		}
 	}
 	unlisted := ErrUnlisted

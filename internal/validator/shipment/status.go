@@ -87,6 +87,8 @@ func (s *Shipper) warning(late, silent time.Duration) string {
 		switch {
 		case errors.Is(failed.err, errUnmounted):
 			return fmt.Sprintf("its backup fails: %v", errUnmounted)
+		case errors.Is(failed.err, errLocked):
+			return fmt.Sprintf("its backup fails: %v", errLocked)
 		case errors.Is(failed.err, errRival):
 			return fmt.Sprintf("its backup fails: %v", errRival)
 		case errors.Is(failed.err, errLaterEpoch) && failed.lasted() > lateAfter/2:

@@ -85,8 +85,7 @@ func (s *Shipper) listAndLabel(ctx context.Context) (*Contents, error) {
 	if label.line, err = s.presentLine(label.line); errors.Is(err, errRival) {
 		own = new(Contents)
 	}
-	s.looked.Do(func() { s.lookBack(ctx, own) })
-	if err != nil {
+	if err = errors.Join(err, s.lookBack(ctx, own)); err != nil {
 		return nil, fmt.Errorf("%s in %s: %w", s.Shelf.Dir, s.Shelf.Storage, err)
 	}
 	if isNew {
