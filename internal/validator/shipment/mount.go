@@ -96,17 +96,20 @@ var declaredMounts, presentMounts = "/etc/fstab", "/proc/self/mounts"
 
 // refuseBareMountPoint fails if a folder lies where the machine is meant to mount a disk, and has not.
 func refuseBareMountPoint(location string) error {
-	folder, present := durable.Target(location)+"/", mountPoints(presentMounts)
+	folder, present := durable.Target(location), mountPoints(presentMounts)
 	if storage.IsAddress(location) || len(present) == 0 {
 		return nil
 	}
 	for _, point := range mountPoints(declaredMounts) {
-		if strings.HasPrefix(folder, point+"/") && !slices.Contains(present, point) {
+		isBetween := func(mounted string) bool { return isWithin(mounted, point) && isWithin(folder, mounted) }
+		if isWithin(folder, point) && !slices.ContainsFunc(present, isBetween) {
 			return fmt.Errorf("%s lists a disk for %s, which is not mounted: mount it, or take it out of that file", declaredMounts, point)
 		}
 	}
 	return nil
 }
+
+func isWithin(folder, point string) bool { return strings.HasPrefix(folder+"/", point+"/") }
 
 // mountPoints returns those of a table in the format of fstab(5).
 func mountPoints(table string) (points []string) {

@@ -32,3 +32,14 @@ func TestAFirstStartShipsNothingWhereADiskShouldBeMounted(t *testing.T) {
 	b.restart()
 	b.settle()
 }
+
+func TestOnlyTheNearestDiskAboveAFolderMustBeMounted(t *testing.T) {
+	const outer, inner = "/dev/b /no-such auto nofail 0 2\n", "/dev/c /no-such/backup ext4 defaults 0 2\n"
+	b := newBench(t)
+	for present, refused := range map[string]bool{inner: false, outer + inner: false, outer: true, "": true} {
+		b.onMachine(outer+inner, present)
+		if err := refuseBareMountPoint("/no-such/backup/cash"); (err != nil) != refused {
+			t.Errorf("with %q mounted, it says %v", present, err)
+		}
+	}
+}
