@@ -79,6 +79,8 @@ func (n *node) whyNotStarted() string {
 	switch r, awaited := n.current.Load(), n.backups.awaited.Load(); {
 	case r == nil:
 		return "it is opening its data, or fetching a snapshot"
+	case n.backups.ended.Load():
+		return endedByShippedCut
 	case awaited != nil:
 		return "it is waiting for the backup of " + *awaited + " to show that no block has been lost"
 	case r.driver.Seat() < 0 && !r.driver.View().IsObserver(n.self[:]):

@@ -24,8 +24,8 @@ import (
 // to every seat. Each holds it against its own blocks until it has passed that height, and stops instead of signing one that
 // cannot be of the same history. The shipper adds no block to that backup before its own validator has checked so far.
 //
-// A ledger that starts waits for those reports, but not for ever (backupWait). Nothing is believed but a quorum's signature, so
-// neither the storage nor a liar can stop a ledger that has lost nothing.
+// A ledger that starts waits for those reports, but not for ever (backupWait). Nothing is believed but a quorum's signature, or
+// a majority's on a cut, so neither the storage nor a liar can stop a ledger that has lost nothing.
 
 const shippedCheckEvery = 200 * time.Millisecond
 
@@ -86,8 +86,10 @@ func (r *replica) watchShipped(ctx context.Context) error {
 	}
 	// A report is checked a round after it was taken. The validator's own may stop it, and must have been sent by then.
 	var reports backupReports
+	cuts := map[mesh.Key]bool{}
 	for passed := (backupReports{}); ctx.Err() == nil; {
-		r.checkReports(ctx, reports, passed)
+		r.noteShippedCuts(reports, passed, cuts)
+		r.checkReports(ctx, reports, passed, cuts)
 		pause := shippedCheckEvery
 		if ctx.Err() == nil && r.awaitBackups(reports) {
 			pause /= 4
@@ -102,10 +104,35 @@ func (r *replica) watchShipped(ctx context.Context) error {
 	return nil
 }
 
-// checkReports adds to the passed ones those that no later block can contradict.
-func (r *replica) checkReports(ctx context.Context, reports, passed backupReports) {
+// noteShippedCuts notes whose backups have a cut that has ended the present epoch. While there is one, the engine
+// hears nothing. The validator runs on, since it may be the only one that was put back, and its peers then show it the cut.
+func (r *replica) noteShippedCuts(reports, passed backupReports, cuts map[mesh.Key]bool) {
 	for from, report := range reports {
-		if report.Last == nil || passed[from] == report {
+		if report.Last != nil && passed[from] != report && r.endsEpoch(report.Last) {
+			cuts[from] = true
+		} else if isFinal(report) {
+			delete(cuts, from)
+		}
+	}
+	if ended := len(cuts) > 0; !r.backups.ended.Swap(ended) && ended {
+		r.Log.Error(endedByShippedCut)
+	}
+}
+
+func (r *replica) endsEpoch(cut *wire.Certificate) bool {
+	view := r.driver.View()
+	header, err := certify.ParseHeader(r.consortium, view.Validators.GetLedger(), cut.GetHeader())
+	if err != nil || header.Cut == nil || !sharesEpoch(view, header) {
+		return false
+	}
+	_, err = certify.FollowCuts(r.verifier, r.consortium, view.Validators, []*wire.Certificate{cut})
+	return err == nil
+}
+
+// checkReports adds to the passed ones those that no later block can contradict.
+func (r *replica) checkReports(ctx context.Context, reports, passed backupReports, cuts map[mesh.Key]bool) {
+	for from, report := range reports {
+		if report.Last == nil || passed[from] == report || cuts[from] {
 			continue
 		}
 		height := r.driver.View().Height
@@ -154,6 +181,9 @@ func (r *replica) checkShipped(last *wire.Certificate) (done bool) {
 // isOfEpoch reports whether a block is known to be of the ledger's present epoch, and not of one with the same number that its
 // operators have given up. Before format 6 a block does not name the cut that it follows, so it may follow a rival.
 func isOfEpoch(view *ledger.View, header *wire.Header) bool {
-	return header.Epoch == view.Validators.GetEpoch() && header.Cut == nil &&
-		header.Cuts == view.Cuts && bytes.Equal(header.AfterCut(), view.CutDigest)
+	return header.Cut == nil && sharesEpoch(view, header)
+}
+
+func sharesEpoch(view *ledger.View, header *wire.Header) bool {
+	return header.Epoch == view.Validators.GetEpoch() && header.Cuts == view.Cuts && bytes.Equal(header.AfterCut(), view.CutDigest)
 }

@@ -135,3 +135,43 @@ func TestOneBackupStopsALedgerThatIsPutBackWithItsMarks(t *testing.T) {
 		c.wantCount("from the backup", validator.Recovery{Storages: []*storage.Storage{up[0].Backup}})
 	})
 }
+
+func TestALedgerThatIsPutBackPastACutMakesNoBlock(t *testing.T) {
+	eachEngine(t, func(c *cluster) {
+		up := c.seats[:seven.Quorum]
+		c.startShipping(up)
+		c.stopTogether(up...)
+		putBack := c.takeImages(up...)
+		c.empty(up...)
+		for _, v := range up {
+			c.must(os.RemoveAll(strings.TrimSuffix(v.MarkFile, ".mark") + ".farewell"))
+		}
+		request := validator.Recovery{
+			Storages: []*storage.Storage{up[0].Backup}, Cut: &validator.CutRequest{File: filepath.Join(c.t.TempDir(), "main.cut")},
+		}
+		c.wantFate(validator.Entering, request, up...)
+		c.start(up...)
+		c.ready(up...)
+		c.awaitCheckpoint(up[0])
+		c.stopTogether(up...)
+		c.watchdog.Reset(patience)
+		putBack()
+		putBackAt := time.Now()
+		c.start(up...)
+		for _, v := range up {
+			c.until(v.Name+" knows of the cut", func() bool {
+				health := v.health()
+				if health.Ready {
+					c.t.Fatal(v.Name, "has gone on in the epoch that the cut has ended")
+				}
+				return strings.Contains(health.Stalled, "has seen the cut")
+			})
+		}
+		c.stopTogether(up...)
+		for _, v := range up {
+			if c.lastCertified(v).After(putBackAt) {
+				c.t.Error(v.Name, "has certified a block")
+			}
+		}
+	})
+}

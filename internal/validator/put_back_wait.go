@@ -20,6 +20,9 @@ const (
 	shippersFile = "shippers"
 	// backupPatience is as long as a request to storage may go without progress.
 	backupPatience = 30 * time.Second
+
+	endedByShippedCut = "a shipped backup has seen the cut that ended this epoch, so it makes no block. " +
+		"If the ledger's machines have been put back, run `calltree recover`"
 )
 
 // backupWait keeps a ledger that starts from making a block before its backups can show that it has been put back.
@@ -30,13 +33,15 @@ const (
 type backupWait struct {
 	// awaited names the shippers that are still waited for. It is nil once the wait is over.
 	awaited atomic.Pointer[string]
+	// ended says that a backup has a cut that has ended the validator's epoch. That holds the engine for as long as it lasts.
+	ended atomic.Bool
 
 	// The rest belongs to the replica's watchShipped. shippers are in hex, and sorted.
 	shippers []string
 	until    time.Time
 }
 
-func (w *backupWait) holds() bool { return w.awaited.Load() != nil }
+func (w *backupWait) holds() bool { return w.awaited.Load() != nil || w.ended.Load() }
 
 // begin does nothing for a later replica of the same process.
 func (w *backupWait) begin(file string, until time.Time) {
@@ -62,7 +67,7 @@ func (w *backupWait) weigh(now time.Time, set *wire.ValidatorSet, all []*wire.Va
 			running++
 		}
 	}
-	if !w.holds() || len(silent) == 0 || running >= set.Witnesses() || !now.Before(w.until) {
+	if w.awaited.Load() == nil || len(silent) == 0 || running >= set.Witnesses() || !now.Before(w.until) {
 		w.awaited.Store(nil)
 	} else {
 		w.awaited.Store(new(strings.Join(silent, ", ")))
@@ -87,7 +92,7 @@ func (r *replica) beginBackupWait() {
 	r.backups.begin(r.folder.path(shippersFile), time.Now().Add(cmp.Or(r.BackupPatience, backupPatience)))
 }
 
-// awaitBackups takes the reports that have been checked, and says whether the engine must go on waiting.
+// awaitBackups takes the reports that have been checked, and says whether any is still awaited.
 func (r *replica) awaitBackups(reports backupReports) bool {
 	w, all, now := &r.backups, r.seatsAndObservers(), time.Now()
 	awaited := w.awaited.Load()
@@ -104,5 +109,5 @@ func (r *replica) awaitBackups(reports backupReports) bool {
 			r.Log.Warn("cannot note who ships backups, so it would not wait for those at its next start", "error", err)
 		}
 	}
-	return w.holds()
+	return w.awaited.Load() != nil
 }

@@ -18,8 +18,9 @@ import (
 var errRival = errors.New("its folder in storage has the backup of a rival cut, or of another founding. Move that folder, " +
 	"which its log names, out of the storage, and keep it")
 
-var errLaterEpoch = errors.New("its folder in storage has a later epoch than it has reached. Unless it is catching up, that is " +
-	"the backup of a rival cut: move that folder, which its log names, out of the storage, and keep it")
+var errLaterEpoch = errors.New("its folder in storage has a later epoch than it has reached. Unless it is catching up, the " +
+	"machines may have been put back: run `calltree recover`. Only if that is the backup of a rival cut, move that folder, " +
+	"which its log names, out of the storage, and keep it")
 
 // line is an epoch, with a short hash of what began it.
 type line struct{ epoch, handover uint64 }
