@@ -131,7 +131,7 @@ A model that wrote none of these read them. It judged by reading, except where a
 | change | verdict | why, and what was done |
 | --- | --- | --- |
 | `TestARootsHistoryRefusesNoCallThatAnAbsentPeerHasApplied` and `TestADraftThatIsCalledEndedNeverRuns` | **were lost** | 266ac1e8 wrote other tests over their file. Both are back, unchanged |
-| `cut-off-ledgers-never-meet.sh`, against its finder's | **was weaker** | It had four seats, no partition and no hold, and is now `lone-ledgers-never-meet.sh`. The new one has the finder's case and 75 s, and also reads the record. The finder's gives up in its set-up, since leavers now stay during the partition, so they must go after it. Our first limit for that, 60 s, failed: a leaver may need three polls, 30 s apart |
+| `cut-off-ledgers-never-meet.sh`, against its finder's | **was weaker** | It had four seats, no partition and no hold, and is now `lone-ledgers-never-meet.sh`. The new one has the finder's case and 75 s, and also reads the record. The finder's gives up in its set-up, since leavers now stay during the partition, so they must go after it. Our first limit for that, 60 s, failed: a leaver may need three polls, 30 s apart. It fails if validators seek no handovers |
 | Two scripts and three tests that give `--guess` for a commit | **ask less, by design** | A true commit with no [voucher](vouchers.md) took no guess before. The scripts now first demand the refusal for that reason. The control of `cut-holder-guesses-against-applied.sh` must commit with no guess again |
 | `sim/settlement.go` | **was too wide** | Ledgers of format 4 were also given consent to a guess, and a receipt. They get neither now |
 | `sim/cuts/settlements.go` | **was too wide** | A commit that the ledger itself holds up is again proposed as no guess |
