@@ -67,8 +67,6 @@ type term struct {
 	// seats is the size of the set, and resized says that it has changed in this term.
 	seats   int
 	resized bool
-	// misnamed says that the term began while the validator lacked a change of size.
-	misnamed bool
 }
 
 func (m *machine) newReplica(ctx context.Context, stop context.CancelCauseFunc) *replica {
@@ -125,7 +123,7 @@ func (m *machine) observe() {
 		r.checkDeposed(r.leader)
 		r.followFirstSeat(r.leader, leader)
 		r.noteLeader()
-		r.term = term{leader: leader, ledFrom: r.driver.View().Height, seats: r.seats, misnamed: r.lacksResize()}
+		r.term = term{leader: leader, ledFrom: r.driver.View().Height, seats: r.seats}
 	}
 }
 

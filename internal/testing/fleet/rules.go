@@ -244,11 +244,11 @@ func (g *group) changedHands(seat int, since uint64) bool {
 
 // renumbering reports whether a change of leader is the one by which a change of size gives the lead to the first seat.
 func (r *replica) renumbering() bool {
-	return r.resized && (r.driver.Leader() == 0 || r.misnamed) || r.lacksResize()
+	return r.resized && r.driver.Leader() == 0 || r.lacksResize()
 }
 
-// lacksResize reports whether the validator has yet to execute a change of size. It may follow the others into their term, which
-// names any seat of its own set until then.
+// lacksResize reports whether the validator has yet to execute a change of size. Its engine may have reached that already,
+// and then names a seat of the next set.
 func (r *replica) lacksResize() bool {
 	own := r.driver.View().Validators
 	return slices.ContainsFunc(r.sets[own.Epoch:], func(set *wire.ValidatorSet) bool { return set.Seats() != own.Seats() })

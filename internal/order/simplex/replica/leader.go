@@ -29,16 +29,23 @@ type election struct {
 	least uint64
 }
 
+const termsOfEpoch = 1 << 32
+
 // renumberTerms gives the lead to the preferred seat when the number of seats changes. The old term would name another seat, and
 // often the newcomer, to which no other ledger has a link yet. The new one is later than any before it, and follows from the
 // epoch, so all agree on it without a message.
 func (r *Replica) renumberTerms() {
-	const termsOfEpoch = 1 << 32
 	first := r.number * termsOfEpoch
 	r.least = first - first%uint64(len(r.keys)) + preferredSeat
 	if r.term < r.least {
 		r.term, r.wish, r.firm = r.least, max(r.wish, r.least), false
 	}
+}
+
+// lacksResizeOf reports whether a peer's wish dates from a change of size that this replica has yet to reach. Here that term
+// would name the wrong seat, and count as a removal of the preferred one.
+func (r *Replica) lacksResizeOf(p *peer) bool {
+	return p.wishedIn > r.number && p.wish > r.number*termsOfEpoch+termsOfEpoch/2
 }
 
 // resumeTerm takes everyone to be where they were before a restart, until they say otherwise.
@@ -132,7 +139,7 @@ func (r *Replica) isAbsent(seat int) bool {
 func (r *Replica) hear(seat int, m *Message) {
 	p := &r.peers[seat]
 	p.epoch, p.wish, p.abstaining, p.syncMs = m.Epoch, m.Wish, m.Abstaining, m.SyncMs
-	p.unlinked, p.answered = false, true
+	p.wishedIn, p.unlinked, p.answered = m.Epoch, false, true
 	if !m.Abstaining {
 		p.heard, p.calledAt = r.now, 0
 	} else if !r.rejoin.proved {
@@ -182,6 +189,8 @@ func (r *Replica) wishOf(seats int) uint64 {
 	for seat := range wishes {
 		if wishes[seat] = r.peers[seat].wish; seat == r.seat {
 			wishes[seat] = r.wish
+		} else if r.lacksResizeOf(&r.peers[seat]) {
+			wishes[seat] = r.term
 		}
 	}
 	slices.Sort(wishes)

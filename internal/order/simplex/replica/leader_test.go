@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 )
 
 func TestASeatThatHasHadNoTimeToAnswerIsNotPassedOver(t *testing.T) {
@@ -50,6 +52,19 @@ func TestWishesThatCrossTheirWithdrawalsSettle(t *testing.T) {
 		}
 		if changes > 3 {
 			t.Errorf("the leader changed %d times", changes)
+		}
+	})
+}
+
+// The others have gone on to eight seats. Their term names the first of those, and the fifth of seven.
+func TestAReplicaThatLacksAChangeOfSizeKeepsItsLeader(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		r := w.seats[6].replica
+		for seat := range r.set.Quorum() {
+			r.hear(seat, &Message{Message: &simplexpb.Message{Epoch: 1, Wish: termsOfEpoch}})
+		}
+		if r.Leader() != preferredSeat || r.preference.removals != 0 {
+			t.Errorf("it follows seat %d, and holds %d removals against the first", r.Leader(), r.preference.removals)
 		}
 	})
 }

@@ -100,6 +100,8 @@ type peer struct {
 	epoch, wish uint64
 	abstaining  bool
 	syncMs      uint32
+	// wishedIn is the epoch in which it made its wish. Unlike epoch, it outlasts a request for blocks.
+	wishedIn uint64
 	// unlinked says that its link has broken since it last spoke.
 	unlinked bool
 	// answered says that it has spoken since everyone was last nudged.
