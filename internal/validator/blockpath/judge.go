@@ -201,8 +201,7 @@ func (m *Machine) review(b Block, in inputs) {
 		slow = max(slow, lull-m.lull())
 	}
 	switch {
-	case b.Result.Header.GetNext() != nil && m.view.Previous.Seats() == m.view.Validators.Seats() &&
-		keyOf(m.view.Previous, m.leader) != keyOf(m.view.Validators, m.leader):
+	case m.inheritsLead(b):
 		// Other ledgers link to a newcomer only once they have heard of it, so its streams would all take the slow path.
 		m.complain(replaced)
 	case m.leads() && j.own <= settledBlocks/2:
@@ -221,6 +220,14 @@ func (m *Machine) review(b Block, in inputs) {
 		allowed := 2 * (m.Stretch() - m.usualStretch())
 		j.warned += max(min(slow+allowed, allowed), 0)
 	}
+}
+
+// inheritsLead reports whether a block hands the leader's seat to a newcomer. A term's first blocks may be the last leader's, and
+// others may have executed them before the election. Then the newcomer alone decides, or else only some would complain, and
+// liars could join those at any time.
+func (m *Machine) inheritsLead(b Block) bool {
+	return b.Result.Header.GetNext() != nil && m.view.Previous.Seats() == m.view.Validators.Seats() &&
+		keyOf(m.view.Previous, m.leader) != keyOf(m.view.Validators, m.leader) && (m.leads() || m.judge.past(1))
 }
 
 // isForged reports whether a block has something that no honest leader would have proposed. A decree may have been approved

@@ -2,6 +2,7 @@ package blockpath
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,5 +51,28 @@ func TestANewcomerSoonAsksForACertificateThatWasLeftOut(t *testing.T) {
 	}
 	if err := follow(true); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// The lead reaches a seat just as it changes hands. Two followers see those in one order, and the rest in the other.
+// A complaint lasts for the whole term, so one liar could join theirs at any time.
+func TestNobodyComplainsOfANewcomerThatWasElectedAfterItsHandover(t *testing.T) {
+	w := newWorld(t)
+	l := w.cash
+	newcomer := l.approveNewcomer()
+	l.pause = 0
+	l.start(newcomer.GetName())
+	w.until("the handover is ordered", 5*time.Second, func() bool { return l.View().Validators.Epoch == 1 })
+	late := []*validator{l.seat(3), l.seat(5)}
+	for _, v := range late {
+		v.slow = 20 * ms
+	}
+	w.until("the rest have executed it", time.Second, func() bool {
+		amiss := func(v *validator) bool { return (v.view.Validators.Epoch == 0) != slices.Contains(late, v) }
+		return !slices.ContainsFunc(l.all, amiss)
+	})
+	l.elect(6)
+	if w.run(50 * ms); l.complainers() > 0 || l.leader != 6 || late[0].view.Validators.Epoch != 1 {
+		t.Errorf("seat %d leads, and %d complain\n%s", l.leader, l.complainers(), &w.log)
 	}
 }
