@@ -102,7 +102,7 @@ func (c Config) shelfSource(shelf shipment.Shelf, contents *shipment.Contents) *
 	s.blocks = func(ctx context.Context, after uint64, set *wire.ValidatorSet) iter.Seq2[*nodepb.CertifiedBlock, error] {
 		run := shipment.Following(contents.Log, shipment.Point{Epoch: set.GetEpoch(), Height: after})
 		return func(yield func(*nodepb.CertifiedBlock, error) bool) {
-			for block, err := range shippedBlocks(ctx, shelf, run, after+1) {
+			for block, err := range shippedBlocks(ctx, shelf, contents.Label, run, after+1) {
 				if !yield(block, weigh(ctx, err)) {
 					return
 				}
@@ -130,10 +130,12 @@ func loadShipped(ctx context.Context, shelf shipment.Shelf, at shipment.Point, d
 }
 
 func shippedBlocks(
-	ctx context.Context, shelf shipment.Shelf, run []shipment.Span, next uint64,
+	ctx context.Context, shelf shipment.Shelf, label shipment.Label, run []shipment.Span, next uint64,
 ) iter.Seq2[*nodepb.CertifiedBlock, error] {
 	return func(yield func(*nodepb.CertifiedBlock, error) bool) {
-		fetch := func(ctx context.Context, n int) ([]*nodepb.CertifiedBlock, error) { return shelf.Blocks(ctx, run[n]) }
+		fetch := func(ctx context.Context, n int) ([]*nodepb.CertifiedBlock, error) {
+			return shelf.ListedBlocks(ctx, label, run[n])
+		}
 		fetched := 0
 		for blocks, err := range shipment.Ahead(ctx, len(run), shipmentsAhead, fetch) {
 			if err != nil {

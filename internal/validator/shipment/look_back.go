@@ -85,7 +85,7 @@ func (s *Shipper) lastCertificate(ctx context.Context, c *Contents) (last *wire.
 	for _, from := range sources {
 		last, err = from.certificate(ctx, s.Shelf, epoch)
 		switch {
-		case errors.Is(err, storage.ErrKey) && (!s.hasKeyOf(c.Label) || from.Compare(c.Label.since) <= 0):
+		case errors.Is(err, storage.ErrKey) && !s.Shelf.hasKeyAt(c.Label, from.Point):
 			return nil, errLocked
 		case last != nil || err != nil && !isSpoilt(err):
 			return last, err

@@ -62,6 +62,21 @@ func (s Shelf) Blocks(ctx context.Context, span Span) ([]*nodepb.CertifiedBlock,
 	return shipment.Blocks, nil
 }
 
+// ListedBlocks is Blocks for a reader who has the shelf's label. Damage near the start of an encrypted object looks like another
+// key, and only the label tells the two apart.
+func (s Shelf) ListedBlocks(ctx context.Context, label Label, span Span) ([]*nodepb.CertifiedBlock, error) {
+	blocks, err := s.Blocks(ctx, span)
+	if errors.Is(err, storage.ErrKey) && s.hasKeyAt(label, span.last()) {
+		err = s.damaged(span.name(logDir))
+	}
+	return blocks, err
+}
+
+// hasKeyAt reports whether a label says that what was shipped at some point is encrypted for the secret key at hand.
+func (s Shelf) hasKeyAt(label Label, at Point) bool {
+	return label.backup != 0 && label.backup == s.Storage.KeyID() && !s.Storage.WriteOnly() && at.Compare(label.since) > 0
+}
+
 // Segment returns a part of the history, as package archive wrote it. Nothing in it has been checked. If its shipper has replaced
 // it since it was listed, the longer copy is returned.
 func (s Shelf) Segment(ctx context.Context, span Span) ([]byte, error) {
