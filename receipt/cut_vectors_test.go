@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/certify/certifytest"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -96,6 +97,15 @@ func TestCutVectors(t *testing.T) {
 	covered = w.receiptOf(chain, 5, 1)
 	covered.Certificate = &wire.Certificate{Header: covered.Certificate.Header}
 	add("a cut that admits a loss lists a block", 0, file, covered, w.receiptOf(old, 5, 0), w.receiptOf(old, 6, 0))
+
+	unsigned := func(chain *certifytest.Chain, height, anchorOf uint64) *wire.Receipt {
+		r := w.receiptOf(chain, height, 1)
+		r.Certificate, r.Anchor = &wire.Certificate{Header: r.Certificate.Header}, chain.Anchor(anchorOf)
+		return r
+	}
+	add("an anchor vouches for a block below a cut's list", 0, file, unsigned(chain, 2, 2), unsigned(chain, 2, 3))
+	chain, file = w.cut(5, 0, &wire.Cut{})
+	add("a cut that lists nothing has lost no certificate", 0, file, unsigned(chain, 2, 2))
 
 	got := append(must(json.Marshal(vectors)), '\n')
 	if *update {

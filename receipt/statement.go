@@ -200,7 +200,10 @@ func (t *Trust) openBlock(ledger string, excerpt *wire.Excerpt) (*block, error) 
 	if byCut {
 		opened.certificate, opened.handovers = &wire.Certificate{Header: certificate.Header}, through
 	} else if _, err := certify.Open(t.verifier, t.consortium, known.sets[n], certificate); err != nil {
-		return nil, err
+		if !anchor.Unlisted(end, shown, path) {
+			return nil, err
+		}
+		opened.certificate = &wire.Certificate{Header: certificate.Header}
 	}
 	var proved bool
 	if excerpt.Shared != nil {

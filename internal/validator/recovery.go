@@ -301,9 +301,6 @@ func (r *recoverer) weighEvidence() {
 	for _, source := range r.Sources {
 		if r.logs[source] = r.rebuilt.EndOf(source); r.logs[source] == recovery.LogBeyond {
 			r.Missing = append(r.Missing, fmt.Sprintf("%s has later blocks, but none has block %d", source.Name, r.Height+1))
-		} else if r.logs[source] == recovery.LogLeadsOn && r.rebuilt.IsFull() {
-			r.Missing = append(r.Missing, fmt.Sprintf("%s has later blocks, which a cut can keep only if a source has the certificate of "+
-				"block %d", source.Name, r.Height+1-uint64(len(r.rebuilt.Headers))))
 		}
 	}
 }

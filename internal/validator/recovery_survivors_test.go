@@ -1,14 +1,11 @@
 package validator_test
 
 import (
-	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
-	"harbourline.example/calltree/internal/testing/knownbug"
+	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator"
 )
@@ -60,27 +57,31 @@ func TestSurvivorsWithoutArchivesKeepMoreBlocksThanACutCanList(t *testing.T) {
 		c.replaceFolder(filepath.Join(v.Dir, "state"), filepath.Join(states, v.Name))
 		c.must(os.RemoveAll(filepath.Join(v.Dir, "archive")))
 	}
-	request := validator.Recovery{Files: c.handIn(up[:3]...), Cut: c.byCut()}
-	limited := validator.Recovery{Files: append(withHistory, request.Files...), Cut: c.byCut(), DryRun: true, Scratch: t.TempDir()}
-	var verdict error
-	for _, missing := range c.wantFate(validator.Awaiting, limited, up[3]).Missing {
-		verdict = errors.New(missing)
+	alone := validator.Recovery{Files: c.handIn(up[:3]...), Cut: c.byCut(), DryRun: true, Scratch: t.TempDir()}
+	kept := c.wantFate(validator.Awaiting, alone, up[3])
+	if len(kept.Missing) > 0 || kept.Height <= from.Height+mostListed || kept.HistoryFrom != kept.Began+1 {
+		t.Errorf("without the earlier history, it has found %+v", kept)
 	}
-	knownbug.Expect(t, verdict, "which a cut can keep only if") // The limit holds if a source has the history before those blocks.
+	request := validator.Recovery{Files: append(withHistory, alone.Files...), Cut: c.byCut()}
+	request.Cut.AdmitLoss = true // The old log of a fourth seat would pass for its last.
 	c.watchdog.Reset(patience)
 	c.wantCut(false, 1, validator.Awaiting, request, up[:3]...)
 	c.watchdog.Reset(patience)
 	c.wantCut(false, 0, validator.Entering, request, up[3])
 	found := c.wantFate(validator.Entering, request, up[4], up[0], up[1], up[2])
-	if found.HistoryFrom != found.Height+1-mostListed {
+	if found.HistoryFrom != 1 || found.Height != kept.Height {
 		t.Errorf("it has the history from block %d of %d", found.HistoryFrom, found.Height)
 	}
 	c.wantCount("after the cut", validator.Recovery{Folders: []string{up[4].Dir}})
 	c.watchdog.Reset(patience)
+	again, err := c.recover(validator.Recovery{Files: c.handIn(up[4]), DryRun: true, Scratch: t.TempDir()}, c.seats[6])
+	if err != nil || again.HistoryFrom != 1 || len(again.Faults) > 0 {
+		t.Errorf("a later recovery has found %+v: %v", again, err)
+	}
+	c.watchdog.Reset(patience)
 	c.start(c.seats...)
 	c.ready(c.seats...)
-	c.until("an emptied seat has copied that history", func() bool {
-		warnings := strings.Join(c.seats[6].health().Warnings, "")
-		return strings.Contains(warnings, fmt.Sprint("below block ", found.HistoryFrom, " is missing"))
-	})
+	c.until("an emptied seat has copied the history", func() bool { return c.seats[6].reports("history_from_height") })
+	c.must(c.client.Trust().Accept(found.Draft.File))
+	c.wantHistory(client.Range{})
 }

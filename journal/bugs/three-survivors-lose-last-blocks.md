@@ -23,15 +23,15 @@ hands in its log from before that. The sources are the same, so a rule that keep
 The levelling may not name every deal in which X and Y differ as split. That was not changed. `TestALiarAmongThreeSurvivorsPassesOffNoSkippedBlock` is expected to fail.
 
 **The limit of 1,365 blocks.** A cut's header has room for that many digests. An archive now syncs after 1,024 blocks however late its checkpoint is, which leaves a few hundred for blocks that were
-logged and not yet executed. Survivors that have all lost their archives can have more. A cut then keeps them all in its state, lists the last 1,365, and begins its history there.
-The outcomes and events of the older ones are missing, like all before them. Such a recovery executes those blocks twice.
+logged and not yet executed. Survivors that have all lost their archives can have more. A cut keeps them all and lists the last 1,365. For an older one, its anchor stands in for the certificate.
+That trusts the cut's signers no further, since they could have listed any header. A cut that lists nothing has lost no certificate, and its anchors stand in for none.
 
-That gap leaves the earlier blocks of the epoch without anchors. So the limit still holds if a source has the history up to the checkpoint, and none has the certificates after it. `recover` then says so.
-Letting an anchor stand in for the list would end that too, but changes what both SDKs accept as a receipt.
+We first left the older blocks out of the history. That gap took the anchors from all earlier blocks of the epoch, so the limit had to stay whenever a source had those.
+Both SDKs, a validator that copies history, and a later `recover` now take the anchor. A client of e06120f6 refuses the receipts of those older blocks, and the judge in `tools/promises` knows only listed ones.
 
 **Test.** `TestThreeSurvivorsKeepBlocksWhoseCertificatesAreLost`, `TestThreeSurvivorsKeepABlockThatWasSignedBeforeItWasFinal`, `TestALogProvesItsBlocksFinal`,
 `TestNoSurvivorIsBelievedAgainstALaterNotarization`, `TestSurvivorsWithoutArchivesKeepMoreBlocksThanACutCanList`,
-`TestAPowerCutTakesFewerCertificatesThanACutCanStandInFor`, `tools/faults/four-lost-disks.sh`, and `four_lost_disks` in `tools/promises/hosts.sh`.
+`TestCutVectors`, `TestAPowerCutTakesFewerCertificatesThanACutCanStandInFor`, `tools/faults/four-lost-disks.sh`, and `four_lost_disks` in `tools/promises/hosts.sh`.
 With the last block left out, `tools/faults/far-survivors-lose-last-block.sh` lost or split nine confirmed deals in its fourth cut.
 `TestTwoLiarsChangeNothingInWhatThreeSurvivorsRecover` searches what two operators can hand in. It takes `-loss-seeds`, and finds a made-up block or state if the check of either is taken out.
 

@@ -57,15 +57,26 @@ func Follows(cut Header, header *wire.Header) bool {
 	return header.Cuts == cut.Cut.GetNumber() && bytes.Equal(header.AfterCut(), digest[:])
 }
 
-// ByCut returns a header that needs no certificate, or nil. That is a cut's own, or one that a whole cut lists.
+// Unlisted reports whether an anchor stands in for a header's certificate. It does below the headers that a cut lists, since the
+// list may have had no room for it.
+func Unlisted(end, header Header, anchor []byte) bool {
+	return len(end.GetCut().GetUncertified()) > 0 && len(anchor) > 0 && Check(end, header, anchor) == nil
+}
+
+// ByCut returns a header that needs no certificate, or nil. That is a cut's own, one that it lists, or one that is Unlisted.
 func (p *Prover) ByCut(encoded []byte) *wire.Header {
 	header, err := Decode(encoded)
 	if err != nil || header.Epoch >= uint64(len(p.handovers)) {
 		return nil
 	}
 	end, err := remembered(p.ends, header.Epoch, p.end)
-	if err != nil || end.Cut == nil || !bytes.Equal(end.Encoded, encoded) && !certify.Covers(end.Header, encoded) {
+	if err != nil || end.Cut == nil {
 		return nil
+	}
+	if !bytes.Equal(end.Encoded, encoded) && !certify.Covers(end.Header, encoded) {
+		if path, err := p.Anchor(encoded); err != nil || !Unlisted(end, header, path) {
+			return nil
+		}
 	}
 	return header.Header
 }

@@ -26,7 +26,7 @@ func (r *Rebuilt) DraftCut(terms ledger.CutTerms, seats map[int]*wire.Validator)
 		}
 		terms.Next[seat] = newcomer
 	}
-	terms.Uncertified = r.Headers
+	terms.Uncertified = r.listed()
 	rand.Read(terms.Nonce[:])
 	if terms.StateHash, err = r.hashPresent(); err != nil {
 		return nil, err
@@ -81,7 +81,7 @@ func (r *Rebuilt) MatchCut(header *wire.Header) error {
 	case reached >= header.GetHeight():
 		return fmt.Errorf("the cut keeps the blocks only up to %d, and these sources go on to block %d: draft another, in a new file",
 			header.GetHeight()-1, reached)
-	case slices.ContainsFunc(r.Headers, func(bare []byte) bool { return !certify.Covers(header, bare) }):
+	case slices.ContainsFunc(r.listed(), func(bare []byte) bool { return !certify.Covers(header, bare) }):
 		return errors.New("these sources lack certificates that the cut relies on: add those of whoever drafted it")
 	}
 	hash, err := r.hashPresent()

@@ -174,12 +174,19 @@ func (r *Rebuilt) readSegment(ctx context.Context, s segment, need uint64) ([]by
 	if uint64(len(blocks)) != need-s.First {
 		return nil, fmt.Errorf("it is damaged at block %d", s.First+uint64(len(blocks)))
 	}
+	if err = r.lineage.checkOnAllCores(blocks); err != nil && r.anchorUnlisted(ctx, blocks) {
+		err = r.lineage.checkOnAllCores(blocks)
+	}
+	return contents, err
+}
+
+func (l *lineage) checkOnAllCores(blocks []*nodepb.Archived) error {
 	var checks errgroup.Group
 	checks.SetLimit(runtime.GOMAXPROCS(0))
 	for batch := range slices.Chunk(blocks, batchBlocks) {
-		checks.Go(func() error { return r.lineage.checkHistory(batch) })
+		checks.Go(func() error { return l.checkHistory(batch) })
 	}
-	return contents, checks.Wait()
+	return checks.Wait()
 }
 
 func (l *lineage) checkHistory(blocks []*nodepb.Archived) error {

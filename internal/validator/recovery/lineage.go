@@ -22,6 +22,8 @@ type lineage struct {
 	// ends are the headers of the handovers.
 	ends   []*wire.Header
 	epochs shipment.Epochs
+	// anchored are headers, by height, that are known to be under the anchor of a cut.
+	anchored map[uint64][]byte
 }
 
 func (r *Rebuilt) follow(view *ledger.View) (l lineage, err error) {
@@ -34,6 +36,7 @@ func (r *Rebuilt) follow(view *ledger.View) (l lineage, err error) {
 		return l, errors.New("its handovers do not lead from the genesis to its validators")
 	}
 	l = lineage{consortium: r.Ledger.Consortium, verifier: r.verifier, sets: []*wire.ValidatorSet{founders}}
+	l.anchored = map[uint64][]byte{}
 	for _, handover := range view.Handovers {
 		l.extend(handover)
 	}
@@ -91,7 +94,7 @@ func (l *lineage) vouchesFor(certificate *wire.Certificate, height uint64) bool 
 			return true
 		}
 	}
-	return false
+	return l.anchored[height] != nil && bytes.Equal(l.anchored[height], certificate.GetHeader())
 }
 
 // Lacks returns why a certificate from elsewhere shows that the ledger went beyond what has been rebuilt, or went another way. It

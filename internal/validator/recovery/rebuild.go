@@ -96,9 +96,6 @@ type Rebuilt struct {
 	searched map[*segment]bool
 	// misfits are the blocks that could not be kept when they were executed on the base, with the reasons.
 	misfits map[misfit]error
-	// mayUnlist is as in gather. The blocks up to unlistedTo change the state, and are in neither the history nor Headers.
-	mayUnlist  bool
-	unlistedTo uint64
 }
 
 // Rebuild returns the faults and the states that it has found even if it fails. Otherwise the result must be closed.
@@ -139,26 +136,13 @@ func (r *Rebuilt) rebuildFrom(ctx context.Context, from checkpoint) error {
 			return err
 		}
 	}
-	faults := slices.Clip(r.Faults)
-	defer func() { r.unlistedTo = 0 }()
-	if err := r.replayAround(ctx, r.gather); err != nil || len(r.Headers) <= mostUncertified {
-		return err
-	}
-	r.unlistedTo, r.Faults = r.Reached().Height-mostUncertified, faults
-	if err := r.begin(ctx, from); err != nil {
-		return err
-	}
 	return r.replayAround(ctx, r.gather)
 }
 
-// gather may take more uncertified blocks than a cut can list. The older ones must then be left out of the history, and no
-// earlier block of their epoch has an anchor any more. So it does that only if the history has broken off already, or if a cut's
-// signers have decided so.
 func (r *Rebuilt) gather(ctx context.Context) error {
 	if err := r.gatherHistory(ctx); err != nil {
 		return err
 	}
-	r.mayUnlist = r.HistoryFrom > r.Began || r.Settled != nil
 	return r.replay(ctx)
 }
 
@@ -219,7 +203,7 @@ func (r *Rebuilt) begin(ctx context.Context, from checkpoint) error {
 		return err
 	}
 	r.Base, r.Began, r.Checkpoint, r.Headers, r.misfits = from.source.Name, from.Height, from.Height, nil, map[misfit]error{}
-	r.Presumed, r.mayUnlist = false, false
+	r.Presumed = false
 	err := r.open(ctx, from)
 	if err == nil {
 		return nil

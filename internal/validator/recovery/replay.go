@@ -12,7 +12,6 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/shipment"
@@ -23,12 +22,7 @@ const (
 	// The signatures of a run of blocks are checked on all cores, in batches, while its first blocks are executed.
 	runBlocks, runBytes = 2048, 64 << 20
 	batchBlocks         = 16
-	// mostUncertified is how many headers a cut can list, and still be taken by other ledgers.
-	mostUncertified = limits.HeaderBytes * 2 / 3 / sha256.Size
 )
-
-// IsFull reports whether a cut could keep no more blocks without their certificates.
-func (r *Rebuilt) IsFull() bool { return len(r.Headers) == mostUncertified && !r.mayUnlist }
 
 // misfit names a payload at a height.
 type misfit struct {
@@ -63,7 +57,7 @@ func (r *Rebuilt) replayAround(ctx context.Context, work func(context.Context) e
 // replay takes blocks from each source in turn, until none has the next.
 func (r *Rebuilt) replay(ctx context.Context) (err error) {
 	if r.Archived == nil {
-		if r.Archived, err = archive.Open(r.Archive, max(r.Began, r.unlistedTo), 0); err != nil {
+		if r.Archived, err = archive.Open(r.Archive, r.Began, 0); err != nil {
 			return err
 		}
 	}
@@ -95,7 +89,7 @@ func (r *Rebuilt) replay(ctx context.Context) (err error) {
 // Only the block with the latest notarization can have been, so no source is believed against another that proves a later one.
 func (r *Rebuilt) replayAnticipated(ctx context.Context) error {
 	height := r.Reached().Height + 1
-	wanted := (r.Anticipated || r.AnticipatedAt == height) && !r.IsFull()
+	wanted := r.Anticipated || r.AnticipatedAt == height
 	sources := slices.DeleteFunc(slices.Clone(r.sources), func(s *Source) bool { return s.notarized.Height != height })
 	slices.SortStableFunc(sources, func(a, b *Source) int { return cmp.Compare(b.notarized.Slot, a.notarized.Slot) })
 	for _, source := range sources {
@@ -169,7 +163,7 @@ func (r *Rebuilt) execute(ctx context.Context, source *Source, run []*nodepb.Cer
 				return false, nil, nil
 			}
 			certificate, flaw := r.certificateOf(block.CertifiedBlock, height)
-			if flaw != nil || certificate == nil && !r.Uncertified || r.IsFull() {
+			if flaw != nil || certificate == nil && !r.Uncertified {
 				return false, flaw, nil
 			}
 			if why := r.whyMisfit(height, block.Payload); errors.Is(why, errOtherHeader) {
@@ -253,10 +247,6 @@ func (r *Rebuilt) executeOne(block prepared, certificate *wire.Certificate) (end
 }
 
 func (r *Rebuilt) addToHistory(result *ledger.Result, certificate *wire.Certificate) error {
-	if result.View.Height <= r.unlistedTo {
-		r.HistoryFrom = result.View.Height + 1
-		return nil
-	}
 	if len(certificate.Signature) == 0 || len(r.Headers) > 0 {
 		r.Headers = append(r.Headers, result.HeaderBytes)
 	}

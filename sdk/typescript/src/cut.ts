@@ -1,7 +1,7 @@
 // A cut is a handover that operators sign after a ledger has lost blocks, or its quorum. Nobody follows one without being told
 // to, so that no loss is missed.
 import { create, toJsonString } from "@bufbuild/protobuf";
-import type { Certified } from "./anchor.js";
+import { type Certified, checkAnchor } from "./anchor.js";
 import { digest } from "./digest.js";
 import { ProofError } from "./errors.js";
 import { hex, same } from "./format.js";
@@ -105,6 +105,17 @@ export function covers(end: Certified, { header }: Certificate): boolean {
   return (
     !!cut && (same(end.certificate.header, header) || cut.uncertified.some((listed) => same(listed, digest("header", header))))
   );
+}
+
+/** Reports whether an anchor stands in for a block's certificate. It does below the blocks that a trusted cut lists. */
+export function isUnlisted(end: Certified, block: Certified, anchor: Uint8Array): boolean {
+  if (!end.header.cut?.uncertified.length || anchor.length === 0 || isBeyond(end, block)) return false;
+  try {
+    checkAnchor(end, block, anchor);
+    return true;
+  } catch {
+    return false;
+  }
 }
 
 /** Reports whether a handover is a cut that has lost a block of an epoch that it vouches for. */

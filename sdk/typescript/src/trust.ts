@@ -3,7 +3,7 @@ import { create, toJsonString } from "@bufbuild/protobuf";
 import { LRUCache } from "lru-cache";
 import { type Certified, checkAnchor } from "./anchor.js";
 import type { Committee } from "./committee.js";
-import { BeyondCutError, covers, type Cut, cutOf, UnacceptedError } from "./cut.js";
+import { BeyondCutError, covers, isUnlisted, type Cut, cutOf, UnacceptedError } from "./cut.js";
 import { digest, proves, sha256 } from "./digest.js";
 import { describe, ProofError, quote } from "./errors.js";
 import { checkAddressed, checkVersion, decode, decodeText, hex } from "./format.js";
@@ -294,7 +294,12 @@ export class Trust {
     known.checkCuts({ header, certificate });
     const end = known.end(header.epoch);
     const byCut = !!end && covers(end, certificate);
-    const signedBy = byCut ? [] : this.#signers(known.upTo(header.epoch).present, certificate);
+    let signedBy: string[] = [];
+    try {
+      if (!byCut) signedBy = this.#signers(known.upTo(header.epoch).present, certificate);
+    } catch (error) {
+      if (!end || !isUnlisted(end, { header, certificate }, anchor)) throw error;
+    }
     if (!proofs.every((proof) => proves(proof, header.leafRoot)))
       throw new ProofError("the statement is not in the certified block");
     const block = { header, certificate, signedBy, handovers: known.handovers(header.epoch) };
