@@ -12,3 +12,4 @@ Depositing the whole charter would bring back admissions too, but sources have n
 **Cost.** A contract whose new version is lost refuses calls until operators propose that again. A replacement that was not yet due is lost like any grant. Each proposal walks the members twice more. A ledger that has been cut to a state from before format 6 checks no tag, so after its cuts a faulty peer can have grants taken away, as it can have keys barred.
 
 **Tests.** Those of `internal/ledger/grants_test.go`.
+A replacement that was not yet due is still lost, so `TestACutLosesNoReplacementThatWasNotYetDue` is expected to fail.

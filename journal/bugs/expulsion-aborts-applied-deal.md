@@ -16,3 +16,4 @@ The notes have 21 bytes each, and are never deleted.
 **What is left.** The root cannot wait for a ledger of which it has no sign. That is one which only a lost block registered or let back, and which no peer in format 6 deals with.
 
 **Tests.** `TestAHolderStaysInDoubtWhileItsRootHasNotHeardAParticipant`, and the first two in `internal/ledger/unheard_test.go`. The simulator of cuts now excuses a holder only if the root's cut lacked the participant.
+`TestAHolderAbortsNoDealOfAParticipantThatItsRootHasForgotten` shows what is left, and is expected to fail.

@@ -14,3 +14,4 @@ The founding file could not carry the list, since it is assembled with no connec
 A founder in format 4 or 5 vouches for all, and `propose` goes only by the ledgers that answer.
 
 **Tests.** `TestANewLedgerExpelsThoseThatTheOthersHave`, `TestANewLedgerRefusesAFounderThatTheOthersHaveExpelled` and `tools/faults/first-contract-trusts-expelled-founder.sh`.
+Two expelled founders can still vouch for each other, so `TestTwoExpelledFoundersCannotVouchForEachOther` is expected to fail.

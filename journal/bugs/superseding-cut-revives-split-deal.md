@@ -12,3 +12,4 @@ Undoing the commit was no option, since later ones may rest on it. The participa
 **Cost.** The root keeps one small record of each such split for good. A party that has put the deal right already must reverse that, and learns so from the event. A root in format 5 corrects nothing.
 
 **Tests.** `TestARootTakesBackASplitThatASupersedingCutHasMended` and `TestAMendedDealIsNamedAgainIfTheRivalsHistoryPrevailsAfterAll`.
+`events` still exits with 8 for a mended deal, so `TestEventsShowNoSplitOfAMendedDeal` is expected to fail.
