@@ -30,5 +30,12 @@ In the seeds of `TestSettlementSeeds` that begin in format 6, careful operators 
 ## What is left
 
 After a root's cut, a holder still commits on a proof that a participant has shown to the root. So a faulty peer and one liar can then have a tree committed that the lost blocks rejected or left undecided. It is named as split if the root had begun it.
-We have not tried vouchers there. The old validators may have gone on certifying, and a healthy peer has no voucher for a commit that is finished or that it took in format 5, so each such tree would need a guess.
 `TestAFaultyPeerAndOneLiarCommitNothingAfterARootsCut` is expected to fail.
+
+We [tried vouchers there](paths/vouchers-after-a-cut.patch). Peers show them to the root, which passes them on, and the holder checks one against the validators that the cut replaced. A bare proof leaves it in doubt.
+That stops the false commit, and the simulator of cuts passes. We left it out for two reasons:
+
+- A healthy participant that has settled on a receipt has no voucher, and a holder cannot tell it from the faulty peer. The holder then stays in doubt though every ledger is healthy and heard, so `TestARootLearnsOfASettledCommitThatItHasAbortedSinceItsCut` fails.
+- A bare proof must still do wherever else a healthy peer may lack a voucher: beside format 5, after any other cut, after a handover of the root, or if the holder has expelled the root.
+
+The next thing to try is for that participant to keep the receipt, and show it to the root alone.
