@@ -9,8 +9,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/certify/certifytest"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -98,14 +98,20 @@ func TestCutVectors(t *testing.T) {
 	covered.Certificate = &wire.Certificate{Header: covered.Certificate.Header}
 	add("a cut that admits a loss lists a block", 0, file, covered, w.receiptOf(old, 5, 0), w.receiptOf(old, 6, 0))
 
-	unsigned := func(chain *certifytest.Chain, height, anchorOf uint64) *wire.Receipt {
-		r := w.receiptOf(chain, height, 1)
-		r.Certificate, r.Anchor = &wire.Certificate{Header: r.Certificate.Header}, chain.Anchor(anchorOf)
-		return r
+	epoch, unlisted := len(old.Handovers), uint64(len(old.Certificates))+2
+	for range anchor.MostListed + 2 {
+		old.Append(&wire.Header{TimeMs: 1.9e12, LeafRoot: w.root[:]})
 	}
-	add("an anchor vouches for a block below a cut's list", 0, file, unsigned(chain, 2, 2), unsigned(chain, 2, 3))
-	chain, file = w.cut(5, 0, &wire.Cut{})
-	add("a cut that lists nothing has lost no certificate", 0, file, unsigned(chain, 2, 2))
+	for room, name := range []string{"an anchor vouches for a block below a full list", "a list has room left"} {
+		terms := &wire.Cut{Uncertified: make([][]byte, anchor.MostListed-room)}
+		chain, file = w.cut(unlisted+anchor.MostListed, uint64(epoch), terms)
+		unsigned := func(anchorOf uint64) *wire.Receipt {
+			r := w.receiptOf(chain, unlisted, epoch+1)
+			r.Certificate, r.Anchor = &wire.Certificate{Header: r.Certificate.Header}, chain.Anchor(anchorOf)
+			return r
+		}
+		add(name, 0, file, unsigned(unlisted), unsigned(unlisted-1))
+	}
 
 	got := append(must(json.Marshal(vectors)), '\n')
 	if *update {

@@ -24,7 +24,7 @@ The levelling may not name every deal in which X and Y differ as split. That was
 
 **The limit of 1,365 blocks.** A cut's header has room for that many digests. An archive now syncs after 1,024 blocks however late its checkpoint is, which leaves a few hundred for blocks that were
 logged and not yet executed. Survivors that have all lost their archives can have more. A cut keeps them all and lists the last 1,365. For an older one, its anchor stands in for the certificate.
-That trusts the cut's signers no further, since they could have listed any header. A cut that lists nothing has lost no certificate, and its anchors stand in for none.
+That trusts the cut's signers no further, since they could have listed any header. Anchors stand in for nothing if the list has room left.
 
 We first left the older blocks out of the history. That gap took the anchors from all earlier blocks of the epoch, so the limit had to stay whenever a source had those.
 Both SDKs, a validator that copies history, and a later `recover` now take the anchor. A client of e06120f6 refuses the receipts of those older blocks, and the judge in `tools/promises` knows only listed ones.

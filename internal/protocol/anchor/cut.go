@@ -57,10 +57,12 @@ func Follows(cut Header, header *wire.Header) bool {
 	return header.Cuts == cut.Cut.GetNumber() && bytes.Equal(header.AfterCut(), digest[:])
 }
 
-// Unlisted reports whether an anchor stands in for a header's certificate. It does below the headers that a cut lists, since the
-// list may have had no room for it.
+// MostListed is how many headers a cut can list, and still be taken by other ledgers.
+const MostListed = 1365
+
+// Unlisted reports whether an anchor stands in for a header's certificate. It does only if a cut's list had no room left.
 func Unlisted(end, header Header, anchor []byte) bool {
-	return len(end.GetCut().GetUncertified()) > 0 && len(anchor) > 0 && Check(end, header, anchor) == nil
+	return len(end.GetCut().GetUncertified()) >= MostListed && len(anchor) > 0 && Check(end, header, anchor) == nil
 }
 
 // ByCut returns a header that needs no certificate, or nil. That is a cut's own, one that it lists, or one that is Unlisted.

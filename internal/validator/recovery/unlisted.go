@@ -2,21 +2,16 @@ package recovery
 
 import (
 	"context"
-	"crypto/sha256"
 	"slices"
 
 	"harbourline.example/calltree/internal/protocol/anchor"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
 )
 
 // A cut lists the last of the blocks that it keeps without certificates. Any before those stand on their anchors alone.
 
-// mostListed is how many headers a cut can list, and still be taken by other ledgers.
-const mostListed = limits.HeaderBytes * 2 / 3 / sha256.Size
-
-func (r *Rebuilt) listed() [][]byte { return r.Headers[max(len(r.Headers)-mostListed, 0):] }
+func (r *Rebuilt) listed() [][]byte { return r.Headers[max(len(r.Headers)-anchor.MostListed, 0):] }
 
 // anchorUnlisted reports whether it has found the true header of each of some blocks whose certificate is not sound.
 func (r *Rebuilt) anchorUnlisted(ctx context.Context, blocks []*nodepb.Archived) bool {
@@ -26,7 +21,9 @@ func (r *Rebuilt) anchorUnlisted(ctx context.Context, blocks []*nodepb.Archived)
 			continue
 		}
 		epoch := l.epochs.At(block.Height)
-		lists := func(end *wire.Header) bool { return len(end.GetCut().GetUncertified()) > 0 && end.Cut.KeptEpoch == epoch }
+		lists := func(end *wire.Header) bool {
+			return len(end.GetCut().GetUncertified()) >= anchor.MostListed && end.Cut.KeptEpoch == epoch
+		}
 		if !slices.ContainsFunc(l.ends, lists) || !r.anchorBack(ctx, block.Height, l.epochs[epoch]) {
 			return false
 		}

@@ -107,9 +107,12 @@ export function covers(end: Certified, { header }: Certificate): boolean {
   );
 }
 
-/** Reports whether an anchor stands in for a block's certificate. It does below the blocks that a trusted cut lists. */
+/** How many blocks a cut has room to list. */
+const mostListed = 1365;
+
+/** Reports whether an anchor stands in for a block's certificate. It does only if a trusted cut's list had no room left. */
 export function isUnlisted(end: Certified, block: Certified, anchor: Uint8Array): boolean {
-  if (!end.header.cut?.uncertified.length || anchor.length === 0 || isBeyond(end, block)) return false;
+  if ((end.header.cut?.uncertified.length ?? 0) < mostListed || anchor.length === 0 || isBeyond(end, block)) return false;
   try {
     checkAnchor(end, block, anchor);
     return true;
