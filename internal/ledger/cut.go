@@ -196,6 +196,9 @@ func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 		c.ResizingFrom = header.Height
 	}
 	c.Observers = unseated(c.Observers, next)
+	if rule.RotationsOutliveCuts.In(header.Format()) {
+		l.followLostSeats(added.Handovers[:len(added.Handovers)-1])
+	}
 	for _, placement := range header.Cut.Sites {
 		_ = l.place(placement) // A malformed one is passed over, since no rule depends on it.
 	}

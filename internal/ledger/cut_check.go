@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -53,4 +54,18 @@ func (l *Ledger) rotationAfter(cut *wire.Header) (none *wire.Rotation, err error
 			"rotation's newcomer, or to another", seat, leaver.Name)
 	}
 	return rotation, nil
+}
+
+// followLostSeats takes the handovers of lost blocks. Whoever got a seat in one has used up its rotation and its place as an
+// observer, and may have been voted out since.
+func (l *Ledger) followLostSeats(handovers []*wire.Certificate) {
+	c := l.charter
+	isNewcomer := func(v *wire.Validator) bool { return proto.Equal(v, c.Rotation.GetNewcomer()) }
+	for _, handover := range handovers {
+		set := decodeStored(handover.Header, &wire.Header{}).Next
+		c.Observers = unseated(c.Observers, set)
+		if slices.ContainsFunc(set.Validators, isNewcomer) || l.hasLeft(c.Rotation.GetNewcomer().GetNodeKey()) {
+			c.Rotation, c.ResizingFrom = nil, 0
+		}
+	}
 }

@@ -106,3 +106,27 @@ func TestACutPlacesItsNewcomers(t *testing.T) {
 		t.Errorf("the newcomer's site is %q", site)
 	}
 }
+
+func TestACutLetsNoNodeBackThatTookASeatAndLostIt(t *testing.T) {
+	w := newCutWorld(t, nil)
+	a, eve := w.ledger("a"), testbed.Validator("eve")
+	handOver := func() {
+		payload := &wire.Payload{}
+		for _, v := range a.View().Validators.After(a.View().Rotation).Validators {
+			payload.Readings = append(payload.Readings, a.Reading(v, w.nowMs))
+		}
+		w.block(a, payload)
+		w.run()
+	}
+	w.enactAtA(observation(eve))
+	w.enact("a", resizing(a.View().Validators.Growth(eve)))
+	kept := a.Checkpoint()
+	handOver()
+	w.enact("a", resizing(a.View().Validators.Shrinkage(7)))
+	handOver()
+	must(a.Cut(kept, ledger.CutTerms{Handovers: a.View().Handovers}))
+	if view := a.View(); view.Validators.Epoch != 3 || view.Rotation != nil || view.IsObserver(eve.NodeKey) {
+		t.Errorf("in epoch %d, a seat waits: %t; eve observes: %t", view.Validators.Epoch, view.Rotation != nil,
+			view.IsObserver(eve.NodeKey))
+	}
+}

@@ -37,6 +37,10 @@ func (g grant) hash() uint64 {
 	return binary.BigEndian.Uint64(hash[:])
 }
 
+func (g grant) isRevokedIn(deposit *ledgerpb.Deposit) bool {
+	return slices.Contains(deposit.Revoked, g.hash())
+}
+
 // grants is empty in a format that keeps no record of them.
 func (l *Ledger) grants() (all []grant) {
 	if !l.has(rule.GrantsRevoked) {
@@ -57,15 +61,12 @@ func (l *Ledger) grants() (all []grant) {
 	if newcomer := c.Rotation.GetNewcomer(); newcomer != nil {
 		add(fmt.Sprintf("the seat promised to %s, of key %x", newcomer.Name, newcomer.NodeKey), func() { l.callOffSeatFor(newcomer) })
 	}
-	version := func(v *wire.ContractVersion) string {
-		return fmt.Sprintf("version %d of contract %s", v.Version, v.Name)
-	}
 	for _, due := range c.Activations {
-		add(version(due.Contract), func() { l.callOff(due) })
+		all = append(all, l.grantsOfActivation(due)...)
 	}
 	for _, active := range c.Contracts {
 		if !l.isStopped(active.Name) {
-			add(version(active), func() { l.stop(active) })
+			add(versionGrant(active), func() { l.stop(active) })
 		}
 	}
 	set := c.Limits.ProtoReflect()
@@ -75,6 +76,27 @@ func (l *Ledger) grants() (all []grant) {
 		all = append(all, grant{name, func(lost *ledgerpb.Deposit) { l.tighten(field, lost.Limits) }})
 	}
 	return all
+}
+
+func versionGrant(v *wire.ContractVersion) string {
+	return fmt.Sprintf("version %d of contract %s", v.Version, v.Name)
+}
+
+// grantsOfActivation are three, so that a deposit shows what became of it. Another schedule takes only the height away, its start
+// takes the wait too, and whatever cancels or replaces it takes all. The version is last, since the oldest are forgotten first.
+func (l *Ledger) grantsOfActivation(due *wire.Activation) []grant {
+	version := grant{versionGrant(due.Contract), func(*ledgerpb.Deposit) { l.callOff(due) }}
+	wait := grant{"the wait for " + version.name, func(*ledgerpb.Deposit) {}}
+	height := grant{fmt.Sprintf("height %d for %s", due.Height, version.name), func(lost *ledgerpb.Deposit) {
+		switch {
+		case version.isRevokedIn(lost):
+		case !wait.isRevokedIn(lost):
+			l.callOff(due)
+		case l.charter.ChecksTags: // Otherwise a faulty peer could start it.
+			l.bringForward(due)
+		}
+	}}
+	return []grant{height, wait, version}
 }
 
 // noteRevoked follows a change, before which the ledger had some grants.
@@ -112,7 +134,7 @@ func (l *Ledger) revokeAgain(deposit *ledgerpb.Deposit) {
 	}
 	before := l.grants()
 	for _, g := range before {
-		if slices.Contains(deposit.Revoked, g.hash()) {
+		if g.isRevokedIn(deposit) {
 			g.revoke(deposit)
 		}
 	}
@@ -150,15 +172,16 @@ func (l *Ledger) callOff(due *wire.Activation) {
 	c.Cancelled = append(c.Cancelled, due.Contract)
 }
 
-// stop leaves a version in its place, since a call of a missing contract would be rejected for good. If the cut has kept the
-// proposal of a successor, that one's height had come.
+func (l *Ledger) bringForward(due *wire.Activation) {
+	c := l.charter
+	c.Activations = slices.Clone(c.Activations)
+	c.Activations[slices.Index(c.Activations, due)] = &wire.Activation{Contract: due.Contract}
+}
+
+// stop leaves a version in its place, since a call of a missing contract would be rejected for good.
 func (l *Ledger) stop(active *wire.ContractVersion) {
-	c, state := l.charter, l.changeCut()
+	state := l.changeCut()
 	state.Stopped = append(state.Stopped, active)
-	if i := slices.IndexFunc(c.Activations, func(a *wire.Activation) bool { return a.Contract.Name == active.Name }); i >= 0 {
-		c.Activations = slices.Clone(c.Activations)
-		c.Activations[i] = &wire.Activation{Contract: c.Activations[i].Contract}
-	}
 }
 
 func (l *Ledger) isStopped(name string) bool {

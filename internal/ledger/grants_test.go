@@ -121,3 +121,31 @@ func TestAFaultyPeerRevokesNoGrant(t *testing.T) {
 		t.Errorf("%v has had %q revoked", outdated, a.View().Cut.Revoked)
 	}
 }
+
+func TestACutActivatesNoVersionThatWasStillWaiting(t *testing.T) {
+	const near, far = 200, 1_000_000
+	type proposals = []*wire.Proposal
+	for name, c := range map[string]struct{ kept, lost, closed proposals }{
+		"proposed again": {lost: proposals{builtInVersion(2, 0)}, closed: proposals{builtInVersion(2, far)}},
+		"after another":  {kept: proposals{builtInVersion(3, far)}, lost: proposals{builtInVersion(2, 0), builtInVersion(3, far)}},
+		"put off":        {kept: proposals{builtInVersion(2, near)}, lost: proposals{builtInVersion(2, far)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newCutWorld(t, nil)
+			a := w.ledger("a")
+			w.enactAtA(c.kept...)
+			kept := a.Checkpoint()
+			w.enactAtA(c.lost...)
+			file := must(a.Cut(kept, ledger.CutTerms{}))
+			for _, proposal := range c.closed {
+				w.wantAnswer("a", proposal, "")
+			}
+			for w.accept(file, "b", "c", "d"); a.View().Height <= near; {
+				w.block(a, &wire.Payload{})
+			}
+			if running := a.Inspect().Contracts[0]; running.Version != 1 {
+				t.Errorf("%v runs", running)
+			}
+		})
+	}
+}

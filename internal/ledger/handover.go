@@ -145,6 +145,7 @@ func (l *Ledger) beginEpoch(next *wire.ValidatorSet, lastHeader []byte) {
 	default:
 		l.clock.Readings[c.Rotation.Seat], c.Rotation = 0, nil
 	}
+	defer l.noteRevoked(l.grants())
 	c.Observers = unseated(c.Observers, next)
 	c.Previous, c.Validators, c.Unsealed, l.successors = c.Validators, next, lastHeader, nil
 	l.forgetSites()
