@@ -13,6 +13,15 @@ import (
 
 func TestACutBarsTheCallsThatReceiptsShowRejected(t *testing.T) {
 	t.Parallel()
+	for name, late := range map[string]bool{"the cut that loses them": false, "a later cut": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			barByReceipts(t, late)
+		})
+	}
+}
+
+func barByReceipts(t *testing.T, late bool) {
 	_, dir := startDevnet(t, "--seats", "4", "--scheme", "ed25519")
 	files, bare := t.TempDir(), user{t, ""}
 	operator, alice := user{t, "--network " + dir}, user{t, "--as alice --network " + dir}
@@ -42,6 +51,12 @@ func TestACutBarsTheCallsThatReceiptsShowRejected(t *testing.T) {
 	all := fmt.Sprintf("%s --receipts %s/genuine.json --receipts %[2]s/forged.json", from, files)
 	bare.try("recover %s %s --cut %s/partial.cut", folders[0], from, files)
 	bare.try("recover %s %s --cut %s/partial.cut", folders[1], all, files).says("does not bar 1 of the calls")
+	if late {
+		bare.run("recover %s %s --cut %s/partial.cut", strings.Join(folders[:3], " "), from, files)
+		bare.try("recover %s %s --cut %s/partial.cut", folders[3], all, files).says("enter it without them")
+		bare.run("recover %s %s --cut %s/partial.cut", folders[3], from, files)
+		all += " --admit-loss"
+	}
 	bare.run("recover %s %s --cut %s/east.cut", strings.Join(folders, " "), all, files).says("by the drafter's receipts: 1.")
 	operator.run("devnet recover east")
 	operator.run("accept %s/east.cut", files)

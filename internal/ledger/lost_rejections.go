@@ -43,3 +43,13 @@ func (l *Ledger) barredByCut(call *request.Call) *wire.Outcome {
 	fault.Method = call.Method
 	return &wire.Outcome{Fault: fault, Height: header.Height, DecidedMs: header.TimeMs}
 }
+
+// barMayHideCommit is for an id of which nothing is remembered. Its call may have committed between the cut that lost its
+// rejection and the one that bars it.
+func (l *Ledger) barMayHideCommit(call *request.Call, withdrawal *wire.Outcome) bool {
+	if withdrawal.GetFault().GetCause() != string(reason.RejectedBeforeCut) {
+		return false
+	}
+	_, forgettable := l.forgettable(call.Id)
+	return forgettable && l.mayBeForgotten(call.Signers[0], call.Id)
+}

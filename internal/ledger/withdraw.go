@@ -142,6 +142,8 @@ func (l *Ledger) standing(call *request.Call) *usedID {
 	switch withdrawal := l.withdrawal(call); {
 	case used != nil && (withdrawal == nil || request.Over(used.outcome)):
 		return used
+	case used == nil && l.barMayHideCommit(call, withdrawal):
+		return &usedID{outcome: unstarted(call, wire.Status_STATUS_TOO_OLD)}
 	case withdrawal != nil:
 		outcome, first := unstarted(call, wire.Status_STATUS_REJECTED), cmp.Or(withdrawal.Standing, withdrawal)
 		outcome.Fault, outcome.Height, outcome.DecidedMs, outcome.Brief = first.Fault, first.Height, first.DecidedMs, first.Brief

@@ -79,7 +79,7 @@ func (r *recoverer) draftCut(ctx context.Context) error {
 		return err
 	}
 	terms := ledger.CutTerms{Handovers: shown, Supersedes: r.Cut.Supersedes}
-	terms.Barred = slices.Concat(r.Cut.Barred, r.rebuilt.Unbarred(shown, r.Receipts, nil))
+	terms.Barred = slices.Concat(r.Cut.Barred, r.rebuilt.Unbarred(shown, terms.Supersedes, r.Receipts, nil))
 	terms.Whole, terms.Sites = !r.Cut.AdmitLoss && r.config.Anticipated && r.seemsWhole(), r.Cut.Sites
 	file, err := r.rebuilt.DraftCut(terms, r.Cut.Seats)
 	if err != nil {
@@ -169,18 +169,27 @@ func (r *recoverer) takeUpCut(ctx context.Context, file *wire.Succession) error 
 	if err := r.rebuildWithinCuts(ctx, r.Draft.File.Handovers); err != nil {
 		return err
 	}
-	if err := r.rebuilt.MatchCut(r.Draft.Header); err != nil || r.Draft.Missing() == 0 {
+	if err := cmp.Or(r.rebuilt.MatchCut(r.Draft.Header), r.refuseUnbarred()); err != nil || r.Draft.Missing() == 0 {
 		return err
 	}
 	if r.rebuilt.Presumed && !r.Draft.Cut.GetWhole() && !r.mayPresume() {
 		return fmt.Errorf("the cut keeps block %d, and these sources do not show that no other was certified there: add those of "+
 			"whoever drafted it, or draft another, in a new file", r.Height)
 	}
-	if calls := r.rebuilt.Unbarred(r.Draft.File.Handovers, r.Receipts, r.Draft.Cut); len(calls) > 0 {
-		return fmt.Errorf("the cut does not bar %d of the calls that these receipts show rejected or withdrawn: draft another, in a "+
-			"new file, with everyone's receipts", len(calls))
-	}
 	return r.rebuilt.CheckDraft(r.Draft.Header)
+}
+
+func (r *recoverer) refuseUnbarred() error {
+	calls := r.rebuilt.Unbarred(r.Draft.File.Handovers, nil, r.Receipts, r.Draft.Cut)
+	if len(calls) == 0 {
+		return nil
+	}
+	remedy := "draft another"
+	if r.Draft.Missing() == 0 {
+		remedy = "it is signed already, so enter it without them, and before any peer accepts it draft another"
+	}
+	return fmt.Errorf("the cut does not bar %d of the calls that these receipts show rejected or withdrawn: %s, in a new file, "+
+		"with everyone's receipts", len(calls), remedy)
 }
 
 // signCut signs with each key that has a seat and may, until there are enough.
