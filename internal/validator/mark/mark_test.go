@@ -82,6 +82,15 @@ func TestWhichFoldersAreStale(t *testing.T) {
 			m.must(running.Advance())
 			back()
 		}},
+		"a start that ends before the count has risen": {story: func(m machine) {
+			m.stop()
+			starting := m.read()
+			m.must(os.RemoveAll(m.votes))
+			if starting.Begin() == nil {
+				m.Fatal("it has begun with no stamp")
+			}
+			m.empty()
+		}, stale: true, farewell: true},
 		"a log that its engine has thrown away": {story: func(m machine) {
 			running := m.run()
 			m.empty()
