@@ -137,8 +137,8 @@ type group struct {
 	// origins says where each of those came from, and switchOrigin where the one did that switched the format.
 	origins      map[[sha256.Size]byte]origin
 	switchOrigin origin
-	// lastBarren is the height of the last block that was empty, or was skipped for its readings.
-	lastBarren uint64
+	// barren has the heights of the blocks that were empty, or were skipped for their readings.
+	barren []uint64
 	// wasted counts those that were skipped while nothing failed, and wastedInARow the latest that were for any reason.
 	wasted, wastedInARow int
 	// requests are those that are not in a block yet, and ordered has the rest.

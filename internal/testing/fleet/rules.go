@@ -137,7 +137,7 @@ func (g *group) checkBlock(block *ledger.Block, result *ledger.Result) {
 		g.switchOrigin = g.origins[block.Hash]
 	}
 	if len(block.Readings) == 0 || result.Skipped && block.Format >= result.View.Format {
-		g.lastBarren = result.View.Height
+		g.barren = append(g.barren, result.View.Height)
 	}
 	if len(block.Readings) == 0 || !g.honest[block.Hash] || g.chain[result.View.Height-1].View.Unsealed != nil {
 		return
@@ -170,7 +170,8 @@ func (g *group) overtakenBySwitch(late *ledger.Block, after *ledger.View) bool {
 	if late.Format >= after.Format || g.chain[max(own.height, 1)-1].View.Format == after.Format {
 		return false
 	}
-	return own.leader != first.leader || own.at >= first.at+lostAfter || g.lastBarren >= max(first.height, 1)
+	seenBetween := func(height uint64) bool { return first.height <= height && height <= own.height }
+	return own.leader != first.leader || own.at >= first.at+lostAfter || slices.ContainsFunc(g.barren, seenBetween)
 }
 
 func (f *Fleet) hasFalseHandover(delivery *wire.Delivery) bool {
