@@ -76,7 +76,7 @@ func (l *Ledger) leadsOn(cut *wire.Header, handovers []*wire.Certificate, to *wi
 func (l *Ledger) acceptCut(header *wire.Header, encoded []byte, from *wire.ValidatorSet) {
 	p := l.streams[header.Ledger]
 	p.BeforeCut = from
-	if last := certify.Later(p.Latest, p.Settled); last != nil {
+	if last := certify.Later(p.Latest, p.Settled); last != nil && !l.keepsFenced(p, last, header) {
 		p.Fenced = last.Header
 	}
 	digest := certify.CutDigest(encoded)
@@ -93,6 +93,20 @@ func (l *Ledger) acceptCut(header *wire.Header, encoded []byte, from *wire.Valid
 		l.notePeerChange(p.Peer())
 		p.Expelled, p.fates.AdmittedMs = false, max(p.fates.AdmittedMs, l.clock.TimeMs)
 	}
+}
+
+// keepsFenced reports whether the header from before a peer's earlier cut is to be shown again after a whole one. The peer has
+// listed nothing since, so it may have yet to answer for that block. A last block that the new cut lacks serves as well.
+func (l *Ledger) keepsFenced(p *peer, last *wire.Certificate, next *wire.Header) bool {
+	r := p.Restart
+	if !l.has(rule.WholeCutsDoubted) || !rule.WholeCutsDoubted.In(next.Format()) || !next.Cut.Whole || len(p.Fenced) == 0 ||
+		r == nil || r.HeardAll {
+		return false
+	}
+	fenced, _ := anchor.Decode(p.Fenced) // This ledger has checked both.
+	latest, _ := anchor.Decode(last.Header)
+	lacked := latest.Epoch >= next.Cut.KeptEpoch && anchor.Beyond(anchor.Header{Header: next}, latest)
+	return r.HeardEpoch <= fenced.Epoch && !lacked
 }
 
 // isOfRival reports whether a peer's header follows another cut than the latest that has been accepted here, though of its
@@ -154,7 +168,8 @@ func (l *Ledger) openIfLevel() {
 	}
 }
 
-// checkFenced notes a peer whose last block from the old validators is one that a whole cut lacks.
+// checkFenced notes a peer whose last block from the old validators is one that a whole cut lacks, unless a cut since that block
+// has admitted a loss.
 func (l *Ledger) checkFenced(p *peer, fenced []byte) {
 	header, err := anchor.Decode(released.Hide(l.format(), fenced, &wire.Header{}))
 	handovers := l.charter.Handovers
@@ -164,6 +179,10 @@ func (l *Ledger) checkFenced(p *peer, fenced []byte) {
 	var ends []anchor.Header
 	for _, handover := range handovers[header.Epoch:] {
 		ends = append(ends, anchor.Header{Header: decodeStored(handover.Header, &wire.Header{}), Encoded: handover.Header})
+	}
+	admits := func(end anchor.Header) bool { return end.Cut != nil && !end.Cut.Whole }
+	if l.has(rule.WholeCutsDoubted) && slices.ContainsFunc(ends, admits) {
+		return
 	}
 	if anchor.Beyond(anchor.End(ends, 0), header) && !l.objects(p) {
 		state := l.changeCut()

@@ -153,7 +153,7 @@ func (v levelling) sendRecords() {
 			unlistedMs := max(v.sentLog.unlistedMs(r.Theirs.TakenEnds), v.takenLog.unlistedMs(sharedEnds(r.Theirs)))
 			done := &ledgerpb.Done{UnlistedMs: unlistedMs, Missed: v.missed()}
 			if done.Missed != nil {
-				v.Missed = append(v.Missed, done.Missed)
+				v.addMissed(done.Missed)
 			}
 			if r.Theirs.OwnCut {
 				done.SentUnfinished, done.ForgotMs = true, v.fates.ForgotMs
@@ -248,8 +248,10 @@ func (v levelling) hear(encoded []byte) {
 	case step.Sent != nil:
 		v.takeSent(step.Sent)
 	case r.HeardAll:
-	case step.Taken != nil && v.l.charter.Cuts > 0:
-		v.takeTaken(step.Taken)
+	case step.Taken != nil:
+		if v.noteKept(step.Taken); v.l.charter.Cuts > 0 {
+			v.takeTaken(step.Taken)
+		}
 	case step.Unfinished != nil && r.OwnCut:
 		v.takeUnfinished(step.Unfinished)
 	case len(step.Aborted) > 0:

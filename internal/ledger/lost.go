@@ -193,9 +193,15 @@ func (v levelling) takeTaken(record *ledgerpb.Record) {
 			v.noteMended(commit)
 		}
 	}
-	if len(commits) > 0 && record.Sequence < v.Sent && v.l.has(rule.LostCommitsSent) {
-		v.sentLog.write(&ledgerpb.Record{Sequence: record.Sequence, Commits: commits}, commits[0].Serial, nil)
+	sequence := record.Sequence
+	if len(commits) == 0 || sequence >= v.Sent || !v.l.has(rule.LostCommitsSent) {
+		return
 	}
+	if sequence == 0 && v.has(rule.LostCommitsSent) { // It was settled. A peer that loses the settlement loses the next batch too.
+		v.Open(0)
+		sequence = v.Filling()
+	}
+	v.sentLog.write(&ledgerpb.Record{Sequence: sequence, Commits: commits}, commits[0].Serial, nil)
 }
 
 // nameLostAtRoot takes the peer's word that it has had a commit of this ledger's which the cut has lost.

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"slices"
+	"strconv"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
@@ -21,11 +23,26 @@ import (
 //
 // The peer knows which of its own blocks the other has never heard of. It calls no commit of those applied there.
 
-// listedPrefix is followed by a peer and an id's key. The commit is from a period that the peer has missed, but it had a record.
-const listedPrefix = "#lr/"
+// Each of these marks is followed by a peer. Its value is the number of that peer's latest cut when it was made, since what holds
+// after one cut may not after the next.
+const (
+	// listedPrefix ends in an id's key. The commit is from a period that the peer has missed, but one of the two had a record.
+	listedPrefix = "#lr/"
+	// missedPrefix ends in the same. The peer has missed the commit, though it had heard of its block.
+	missedPrefix = "#lm/"
+	// periodPrefix ends in the place of a period among those that the peer has missed.
+	periodPrefix = "#lmp/"
+)
 
-// missedPrefix is followed by the same. The peer has missed the commit, though it had heard of its block.
-const missedPrefix = "#lm/"
+func (v levelling) mark(prefix, key string) {
+	v.l.store.Set(prefix+v.Peer()+"/"+key, binary.AppendUvarint(nil, uint64(v.Cuts)))
+}
+
+// marked returns the value of a mark, or 0.
+func (v levelling) marked(prefix, key string) uint64 {
+	cuts, _ := binary.Uvarint(v.l.store.Get(prefix + v.Peer() + "/" + key))
+	return cuts
+}
 
 // mayBeUnlisted reports whether an id with no final outcome here may have committed in a period that some peer has not listed.
 func (l *Ledger) mayBeUnlisted(id string) bool {
@@ -143,13 +160,18 @@ func (v levelling) missed() *ledgerpb.Missed {
 	return &ledgerpb.Missed{AfterHeight: heard, LastHeight: v.l.chain.Height, UntilMs: untilMs}
 }
 
+func (v levelling) addMissed(period *ledgerpb.Missed) {
+	v.mark(periodPrefix, strconv.Itoa(len(v.Missed)))
+	v.Missed = append(v.Missed, period)
+}
+
 // regainMissed takes back from the peer what this ledger's cut has lost of that. The heights after the cut are other blocks.
 func (v levelling) regainMissed(all []*ledgerpb.Missed) {
 	for _, m := range all[:min(len(all), limits.Cuts)] {
 		same := func(own *ledgerpb.Missed) bool { return own.AfterHeight == m.AfterHeight && own.UntilMs == m.UntilMs }
 		if !slices.ContainsFunc(v.Missed, same) {
 			last := min(m.LastHeight, decodeStored(v.l.charter.Cut.Header, &wire.Header{}).Height)
-			v.Missed = append(v.Missed, &ledgerpb.Missed{AfterHeight: m.AfterHeight, LastHeight: last, UntilMs: m.UntilMs})
+			v.addMissed(&ledgerpb.Missed{AfterHeight: m.AfterHeight, LastHeight: last, UntilMs: m.UntilMs})
 		}
 	}
 }
@@ -159,7 +181,19 @@ func (v levelling) noteListed(record *ledgerpb.Record) {
 	missed := v.missed()
 	for _, commit := range record.Commits {
 		if missed != nil && record.TimeMs <= missed.UntilMs {
-			v.l.store.Set(listedPrefix+v.Peer()+"/"+idKey(commit.Signers[0], commit.Id), []byte{1})
+			v.mark(listedPrefix, idKey(commit.Signers[0], commit.Id))
+		}
+	}
+}
+
+// noteKept takes a record of commits that the peer has applied. It may have settled them, and never heard of their blocks.
+func (v levelling) noteKept(record *ledgerpb.Record) {
+	if !v.l.has(rule.UnlistedDoubted) || len(v.Missed) == 0 && v.missed() == nil {
+		return
+	}
+	for _, commit := range sound(slices.Clone(record.Commits)) {
+		if used := v.l.lookUp(commit.Signers[0], commit.Id); !used.undecided() && !v.l.isAnotherRun(used, commit) {
+			v.mark(listedPrefix, idKey(commit.Signers[0], commit.Id))
 		}
 	}
 }
@@ -185,20 +219,30 @@ func (v levelling) takeStillHeld(held *ledgerpb.Doubt) {
 		return
 	}
 	if used.outcome.DecidedMs == 0 || used.outcome.StartedMs == held.StartedMs {
-		v.l.store.Set(missedPrefix+v.Peer()+"/"+idKey(tree.Signers[0], tree.Id), []byte{1})
+		v.mark(missedPrefix, idKey(tree.Signers[0], tree.Id))
 	}
+}
+
+// hasMissed reports whether a commit has gone unlisted since the latest cut after which the peer may lack it.
+func (v levelling) hasMissed(key string, outcome *wire.Outcome) bool {
+	if len(v.Missed) == 0 {
+		return false
+	}
+	latest := v.marked(missedPrefix, key)
+	for i, m := range v.Missed {
+		if m.AfterHeight < outcome.Height && outcome.Height <= m.LastHeight && outcome.DecidedMs <= m.UntilMs {
+			latest = max(latest, v.marked(periodPrefix, strconv.Itoa(i)))
+		}
+	}
+	return latest > 0 && v.marked(listedPrefix, key) < latest
 }
 
 // noteMissed completes the outcome of a commit. An old id keeps no proof to say who took part, so that is just not called
 // applied.
 func (l *Ledger) noteMissed(key string, outcome *wire.Outcome) {
 	for _, p := range l.peers {
-		within := func(m *ledgerpb.Missed) bool {
-			return m.AfterHeight < outcome.Height && outcome.Height <= m.LastHeight && outcome.DecidedMs <= m.UntilMs
-		}
-		missed := slices.ContainsFunc(p.Missed, within) || len(p.Missed) > 0 && l.store.Get(missedPrefix+p.Peer()+"/"+key) != nil
 		switch {
-		case !missed || l.store.Get(listedPrefix+p.Peer()+"/"+key) != nil:
+		case !(levelling{l, p}).hasMissed(key, outcome):
 		case outcome.DecidedMs == 0:
 			outcome.Applied = false
 		case slices.Contains(request.LedgersOfProof(outcome.Nonce), p.Peer()) && !slices.Contains(outcome.DroppedBy, p.Peer()):

@@ -43,8 +43,10 @@ func TestEveryDealIsWholeOrNamedAsSplitAmongHazards(t *testing.T) {
 
 func TestSeedsThatHaveFoundBugs(t *testing.T) {
 	t.Parallel()
+	together := Hazards{Expiry: true, Rivals: true, Settlements: true}
 	for seed, hazards := range map[uint64]Hazards{
-		19: {Expiry: true}, 200116: {Expiry: true}, 200217: {Expiry: true}, 200302: {Expiry: true, Rivals: true, Settlements: true},
+		19: {Expiry: true}, 200116: {Expiry: true}, 200217: {Expiry: true}, 2874: {},
+		788: together, 891: together, 1628: together, 200302: together,
 	} {
 		if _, err := Run(seed, hazards); err != nil {
 			t.Error(err)
