@@ -49,7 +49,7 @@ func barByReceipts(t *testing.T, late bool) {
 	}
 	from := fmt.Sprintf("--from %s/backup.tar.gz", files)
 	all := fmt.Sprintf("%s --receipts %s/genuine.json --receipts %[2]s/forged.json", from, files)
-	bare.try("recover %s %s --cut %s/partial.cut", folders[0], from, files)
+	bare.try("recover %s %s --cut %s/partial.cut", folders[0], from, files).says("more signatures")
 	bare.try("recover %s %s --cut %s/partial.cut", folders[1], all, files).says("does not bar 1 of the calls")
 	if late {
 		bare.run("recover %s %s --cut %s/partial.cut", strings.Join(folders[:3], " "), from, files)

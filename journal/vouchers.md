@@ -20,7 +20,7 @@ the stream's hashes and the commits of the delivery until those commits are fini
 | Hash a batch in two parts | Not built. It needs no more batches either. But a validator that has yet to execute its ledger's switch would take a true delivery for a forgery, and could be given the two hashes in the place of the batch |
 | **A summary** | It can add as many batches as the third option, but each has 39 bytes and travels with its block's others. Carriers and the order of messages do not change |
 
-The cost in CPU has not been measured.
+With the other fixes of that time, [a deal took 16% more CPU](format-6.md).
 
 A ledger that settles on a voucher or on the root's statement keeps that for the next. It does not pass on a receipt, which would show the call's result to whoever knows the serial.
 The voucher is not part of the signed statement, since it needs no signer's word, and 47 statements with one each would not fit a proposal.
