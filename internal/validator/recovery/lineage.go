@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/validator/shipment"
 	"harbourline.example/calltree/wire"
@@ -21,6 +22,7 @@ type lineage struct {
 	handovers  []*wire.Certificate
 	// ends are the headers of the handovers.
 	ends   []*wire.Header
+	known  ends
 	epochs shipment.Epochs
 	// anchored are headers, by height, that are known to be under the anchor of a cut.
 	anchored map[uint64][]byte
@@ -45,10 +47,9 @@ func (r *Rebuilt) follow(view *ledger.View) (l lineage, err error) {
 
 // extend takes a handover that has been checked.
 func (l *lineage) extend(handover *wire.Certificate) {
-	var header wire.Header
-	_ = proto.Unmarshal(handover.GetHeader(), &header)
+	header, _ := anchor.Decode(handover.GetHeader())
 	l.sets, l.handovers = append(l.sets, header.GetNext()), append(l.handovers, handover)
-	l.ends, l.epochs = append(l.ends, &header), shipment.EpochsOf(l.handovers)
+	l.ends, l.known, l.epochs = append(l.ends, header.Header), append(l.known, header), shipment.EpochsOf(l.handovers)
 }
 
 // cutEpoch returns the epoch that began with the last cut, or zero.
@@ -80,10 +81,16 @@ func (l *lineage) open(certificate *wire.Certificate, height uint64) (header *wi
 	} else {
 		header, err = certify.Open(l.verifier, l.consortium, set, certificate)
 	}
-	if err == nil && header.GetHeight() != height {
-		err = fmt.Errorf("its certificate is of block %d", header.GetHeight())
+	if err != nil {
+		return nil, err
 	}
-	return header, err
+	if header.GetHeight() != height {
+		return nil, fmt.Errorf("its certificate is of block %d", header.GetHeight())
+	}
+	if _, lost := l.known.giveUp(anchor.Header{Header: header, Encoded: certificate.GetHeader()}); lost {
+		return nil, errors.New("a cut has given it up")
+	}
+	return header, nil
 }
 
 // vouchesFor reports whether a block ends its epoch, or is one whose certificate the cut after it stands in for.
