@@ -152,10 +152,15 @@ func hasNumber(line *Line) bool {
 		if err != nil {
 			return false
 		}
-		if token.Kind() == '0' || token.Kind() == '"' && decimal.MatchString(token.String()) {
+		if token.Kind() == '0' || token.Kind() == '"' && isAmount(token.String()) {
 			return true
 		}
 	}
+}
+
+// isAmount reports whether text is a number in any notation.
+func isAmount(text string) bool {
+	return slices.ContainsFunc(notations, func(n *notation) bool { return n.shape.MatchString(text) })
 }
 
 // CheckEnd returns an error if a file that has some figures may still have been cut within its last cell. No count shows that,
