@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"reflect"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -30,6 +31,10 @@ type arrival struct {
 
 // earlyPages may wait in each feed, so that their times of arrival show when another feed has fallen behind.
 const earlyPages = 2
+
+// slowHearing is the longest that a follower can spend on hearing that its epoch lasts, and still keep up with its feeds. Any two
+// hearings serve for at least a feed's early pages and the one that waits behind them.
+const slowHearing = (earlyPages + 1) * limits.FollowGap / 2
 
 func (h *history) subscribe(ctx context.Context) *feeds {
 	ctx, cancel := context.WithCancel(ctx)
@@ -102,8 +107,12 @@ func (h *history) listen(ctx context.Context) (entries []Entry, ok bool) {
 		}
 	}
 	agreed, mark := agreeAt(pages, len(pages), next)
-	if agreed == nil || h.confirm(ctx, f.epoch, next, pages[0]) != nil {
+	newest, began := slices.MaxFunc(f.latest, func(a, b arrival) int { return a.at.Compare(b.at) }), time.Now()
+	if agreed == nil || h.confirm(ctx, f.epoch, next, newest.at, pages[0]) != nil {
 		return nil, false
+	}
+	if time.Since(began) > slowHearing {
+		h.unsubscribe() // New feeds bring all that has come meanwhile in one page.
 	}
 	h.pass(entries, next, mark)
 	return entries, true

@@ -106,6 +106,8 @@ type history struct {
 	head       *wire.Header
 	answeredAt time.Time
 	locator    sources
+	// heardAt is when the reader last began to ask whether the epoch lasts, and was answered.
+	heardAt time.Time
 
 	permit   *wire.SignedPermit
 	signedAt time.Time

@@ -28,7 +28,7 @@ func (h *history) askAll(ctx context.Context, validators []*Validator, epoch uin
 	case !h.ObserverAlone && h.epoch() != epoch:
 		return nil, errAskAgain
 	case agreed != nil:
-		if err := h.confirm(ctx, epoch, next, agreed...); err != nil {
+		if err := h.confirm(ctx, epoch, next, time.Now(), agreed...); err != nil {
 			return nil, err
 		}
 		var senders []*Validator

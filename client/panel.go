@@ -104,7 +104,7 @@ func (h *history) consult(outer context.Context) (entries []Entry, ok bool) {
 			return nil, false
 		}
 	}
-	if h.confirm(outer, p.epoch, sent.next, sent) != nil {
+	if h.confirm(outer, p.epoch, sent.next, time.Now(), sent) != nil {
 		return nil, false
 	}
 	h.pass(entries, sent.next, mark)

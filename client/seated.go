@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/wire"
@@ -13,18 +14,23 @@ import (
 // without them. So a reader passes a block only once it has a recent certificate at or above it, of its panel's own epoch.
 //
 // The ledger may also have grown just after that block, and before the panel spoke. So the reader must then hear that the epoch
-// still lasts: from a quorum, or else in an ordered answer.
+// still lasts: from a quorum, or else in an ordered answer. One hearing serves for all that had arrived before it began.
 
-// confirm fails unless the validators of an epoch may vouch for a stretch that ends at a cursor. Pages may have the certificate.
-func (h *history) confirm(ctx context.Context, epoch uint64, end Cursor, pages ...page) error {
+// confirm fails unless the validators of an epoch may vouch for a stretch that ends at a cursor. The last of their words on it
+// arrived at spokenAt. Pages may have the certificate.
+func (h *history) confirm(ctx context.Context, epoch uint64, end Cursor, spokenAt time.Time, pages ...page) error {
 	if h.ObserverAlone {
 		return nil
 	}
-	stale := h.client.now.stale(h.answeredAt) && h.client.now.stale(timeOf(h.head))
-	if h.head.Cuts != h.cuts || stale || !h.epochLasts(ctx) {
-		if _, err := h.present(ctx); err != nil {
-			return err
+	outdated := h.head.Cuts != h.cuts || h.client.now.stale(h.answeredAt) && h.client.now.stale(timeOf(h.head))
+	if outdated || !h.heardAt.After(spokenAt) {
+		began := time.Now()
+		if outdated || !h.epochLasts(ctx) {
+			if _, err := h.present(ctx); err != nil {
+				return err
+			}
 		}
+		h.heardAt = began
 	}
 	if last := end.inLastBlock().Height; last > h.head.Height {
 		header, err := h.certified(ctx, last, pages)

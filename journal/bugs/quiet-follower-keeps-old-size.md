@@ -17,7 +17,7 @@ A quorum says so in `Health`, or else the reader asks an ordered query, which br
 
 If the liars, with any honest validator that has yet to hear of the growth, are a quorum of the last set that a client knows, they can certify whatever they like for it. Only a newer checkpoint helps then.
 
-**Cost.** Each stretch takes one more round trip, with a small unsigned request to every validator. At the tip, one more certificate is sent and checked. Beside validators of an earlier release,
+**Cost.** Each stretch takes [at most one](distant-follower-falls-behind.md) more round trip, with a small unsigned request to every validator. At the tip, one more certificate is sent and checked. Beside validators of an earlier release,
 each stretch also takes a signature and a request. A reader waits while the ledger has no quorum, and one that reaches less than a quorum takes up to a second and a query for each stretch.
 
 **Test.** `TestTwoLiarsHideNothingFromAFollowerThatBeganWithFourSeats`, `sizes.test.ts` and `head.test.ts`.

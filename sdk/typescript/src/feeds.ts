@@ -11,6 +11,13 @@ const silentMs = 10_000;
 const graceMs = 30;
 /** So many pages are read ahead in each feed, so that their times of arrival show when another feed has fallen behind. */
 const earlyPages = 3;
+/** The least time between two stretches of a follower that has caught up. It lets a busy ledger be followed cheaply. */
+export const followGapMs = 400;
+/**
+ * The longest that a follower can spend on hearing that its epoch lasts, and still keep up with its feeds. Any two hearings serve
+ * for at least a feed's early pages.
+ */
+export const slowHearingMs = (earlyPages * followGapMs) / 2;
 
 /** The next height, and when the page arrived. A stream that has ended gives no page. */
 interface Arrival {
@@ -29,6 +36,8 @@ export interface Stretch {
   count: number;
   /** The mark that all of them give for its last block. */
   mark: string;
+  /** When the last of its pages arrived. */
+  at: number;
 }
 
 class Feed {
@@ -88,7 +97,8 @@ export class Feeds {
     }));
     const agreed = agreeAt(endings, endings.length, placeOf({ height: next, index: 0 }));
     const count = Math.max(0, ...counters.map((feed) => feed.count(height, next)));
-    return agreed && { excerpts, last: sender?.latest.page?.last, next, count, mark: agreed.mark };
+    const at = Math.max(...this.#feeds.map(({ latest }) => latest.at));
+    return agreed && { excerpts, last: sender?.latest.page?.last, next, count, mark: agreed.mark, at };
   }
 
   close(): void {

@@ -22,7 +22,7 @@ const quorumMs = 1000;
  * without them. So a reader passes a block only once it has a recent certificate at or above it, of its panel's own epoch.
  *
  * The ledger may also have grown just after that block, and before the panel spoke. So the reader must then hear that the epoch
- * still lasts: from a quorum, or else in an ordered answer.
+ * still lasts: from a quorum, or else in an ordered answer. One hearing serves for all that had arrived before it began.
  */
 export class Head {
   height = 0n;
@@ -30,6 +30,8 @@ export class Head {
   #answerIsStale = staleness();
   #blockIsStale = () => true;
   #follows = false;
+  /** When the reader last began to ask whether the epoch lasts, and was answered. */
+  #heardAt = -Infinity;
   readonly #sources: Sources;
 
   constructor(
@@ -46,11 +48,18 @@ export class Head {
     return this.height;
   }
 
-  /** Says why the validators of an epoch may not vouch for the blocks up to a height, or returns nothing. */
-  async doubt(epoch: bigint, height: bigint, shown: Excerpt[]): Promise<string | undefined> {
+  /**
+   * Says why the validators of an epoch may not vouch for the blocks up to a height, or returns nothing. The last of their words
+   * on those arrived at `spokenAt`.
+   */
+  async doubt(epoch: bigint, height: bigint, shown: Excerpt[], spokenAt = performance.now()): Promise<string | undefined> {
     const { trust, ledger, cuts } = this.asker.courier;
-    const stale = this.#answerIsStale() && this.#blockIsStale();
-    if (cuts !== this.#cuts || stale || !(await this.#epochLasts())) this.#take(await this.#ask());
+    const outdated = cuts !== this.#cuts || (this.#answerIsStale() && this.#blockIsStale());
+    if (outdated || this.#heardAt <= spokenAt) {
+      const began = performance.now();
+      if (outdated || !(await this.#epochLasts())) this.#take(await this.#ask());
+      this.#heardAt = began;
+    }
     if (height > this.height) {
       try {
         const header = await this.#certified(height, shown);
