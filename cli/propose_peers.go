@@ -66,9 +66,18 @@ func (now standing) registerOthers(proposal *wire.Proposal) error {
 }
 
 // shunned reports whether at least half of the other ledgers that know one have expelled it. It cannot take all, since two that
-// have been expelled may still trust each other.
+// have been expelled may still trust each other. One that two or more know, and all of those have expelled, has no say.
 func (now standing) shunned(ledger string) bool {
-	known, expelled := 0, 0
+	heeded := now
+	heeded.named = slices.DeleteFunc(slices.Clone(now.named), func(other standing) bool {
+		known, expelled := now.opinionsOf(other.Ledger)
+		return expelled > 1 && expelled == known
+	})
+	known, expelled := heeded.opinionsOf(ledger)
+	return expelled > 0 && 2*expelled >= known
+}
+
+func (now standing) opinionsOf(ledger string) (known, expelled int) {
 	for _, other := range now.named {
 		if peer, _ := other.peer(ledger); peer != nil && other.Ledger != now.Ledger {
 			if known++; peer.Expelled {
@@ -76,7 +85,7 @@ func (now standing) shunned(ledger string) bool {
 			}
 		}
 	}
-	return expelled > 0 && 2*expelled >= known
+	return known, expelled
 }
 
 // renewPeer proposes the newest validators of a registered ledger, if it is expelled or is known there by older ones.

@@ -39,6 +39,19 @@ func TestANewLedgerExpelsThoseThatTheOthersHave(t *testing.T) {
 	}
 }
 
+func TestANewLedgerExpelsNobodyOnAnOutcastsWord(t *testing.T) {
+	joining := standingOf("new", &wire.PeerState{Ledger: "a"}, &wire.PeerState{Ledger: "b"}, &wire.PeerState{Ledger: "outcast"})
+	joining.named = []standing{
+		joining,
+		standingOf("a", &wire.PeerState{Ledger: "b"}, &wire.PeerState{Ledger: "outcast", Expelled: true}),
+		standingOf("b", &wire.PeerState{Ledger: "a"}, &wire.PeerState{Ledger: "outcast", Expelled: true}),
+		standingOf("outcast", &wire.PeerState{Ledger: "a", Expelled: true}, &wire.PeerState{Ledger: "b"}),
+	}
+	if parts := joining.expelShunned(); len(parts) != 1 || parts[0].GetExpulsion() != "outcast" {
+		t.Errorf("got %v", parts)
+	}
+}
+
 func TestOnlyARegistrationThatWasMadeIsRepeatedAfterACut(t *testing.T) {
 	file, _ := protojson.Marshal(&wire.Checkpoint{Version: limits.Version, Consortium: make([]byte, sha256.Size)})
 	trust, err := receipt.FromCheckpoint(file)
