@@ -374,7 +374,7 @@ func (m *Machine) publish(r *round) {
 		m.rotation.handover = r.certificate
 		m.followRotation()
 	}
-	if r.gathering != nil && !m.leads() && !m.far() && !r.asked && r.result.Header.GetNext() == nil && len(c.untold) < leastWindow {
+	if r.joined && !m.leads() && !m.far() && !r.asked && r.result.Header.GetNext() == nil && len(c.untold) < leastWindow {
 		c.untold = append(c.untold, &nodepb.Share{Height: r.height, Certificate: r.certificate})
 	} else {
 		c.untold = nil

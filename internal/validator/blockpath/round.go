@@ -36,6 +36,8 @@ type round struct {
 	certificate *wire.Certificate
 	// asked says that it was overdue, and fromLeader that the leader sent the certificate.
 	asked, fromLeader bool
+	// joined says that its shares have been given to a Task.
+	joined bool
 }
 
 // word is what one peer has said. Each peer has one share and one certificate checked, at most.
@@ -127,7 +129,7 @@ func (r *round) join() (*join, error) {
 	for seat, w := range r.seated {
 		if !w.added && w.signature != nil && bytes.Equal(w.digest, r.digest[:]) {
 			if j == nil {
-				j = &join{round: r}
+				j, r.joined = &join{round: r}, true
 			}
 			w.added, j.shares[seat] = true, w.signature
 		}
