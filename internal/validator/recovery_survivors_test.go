@@ -59,7 +59,8 @@ func TestSurvivorsWithoutArchivesKeepMoreBlocksThanACutCanList(t *testing.T) {
 	}
 	alone := validator.Recovery{Files: c.handIn(up[:3]...), Cut: c.byCut(), DryRun: true, Scratch: t.TempDir()}
 	kept := c.wantFate(validator.Awaiting, alone, up[3])
-	if len(kept.Missing) > 0 || kept.Height <= from.Height+mostListed || kept.HistoryFrom != kept.Began+1 {
+	if len(kept.Missing) > 0 || kept.Height <= from.Height+mostListed || kept.HistoryFrom != kept.Began+1 ||
+		kept.Draft.Cut.GetWhole() {
 		t.Errorf("without the earlier history, it has found %+v", kept)
 	}
 	request := validator.Recovery{Files: append(withHistory, alone.Files...), Cut: c.byCut()}
