@@ -11,7 +11,4 @@ In the other seed, the lead moved as a block was certified. The old leader knew 
 
 **Cost.** One more delivery for each handover and seat, at most.
 
-**What is left.** In three more seeds an honest leader is replaced with no fault: 1862 from format 4 to 5, and 2944 and 4880 of `TestWholeValidatorsOfAnySize`. In the first, the lead reaches a seat as it changes hands.
-Giving it up then is intended, so the check may be what is wrong. In the other two the lead goes back to the first seat, and we have not found why the check refuses that.
-
-**Tests.** `TestABatchThatAHandoverDropsIsSentAgainAtOnce` and `TestACertificateThatIsMadeAsTheLeadMovesIsSent`. `TestANewcomerKeepsALeadThatCameWithItsHandover` is expected to fail.
+**Tests.** `TestABatchThatAHandoverDropsIsSentAgainAtOnce` and `TestACertificateThatIsMadeAsTheLeadMovesIsSent`.

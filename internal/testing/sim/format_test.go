@@ -78,3 +78,10 @@ func TestACertificateThatIsMadeAsTheLeadMovesIsSent(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// A liar loses the lead to the very seat that is changing hands.
+func TestANewcomerKeepsALeadThatCameWithItsHandover(t *testing.T) {
+	if _, err := runWholeIntoFormat5(1862); err != nil {
+		t.Error(err)
+	}
+}
