@@ -6,13 +6,25 @@ CALLTREE=${1:+$(realpath "$1")}
 source "$(dirname "$0")/cuts.inc"
 
 enact() { rm -rf step && run propose "$@" --out step && run devnet approve step && run enact step; }
-back_up() { run devnet kill "$1" 3 && run validator backup "net/validators/$1-v3" "$1.tar.gz" && run devnet recover "$1"; }
+# back_up LEDGER waits for a checkpoint of the present. A killed validator's log may end in a block that has no certificate, and a
+# ledger of format 5 accepts no cut that keeps one.
+back_up() {
+  run call "$1/t.tick" {} --as bob --json
+  local height=$(jq .height out) until=$((SECONDS + 60))
+  until says validator backup "net/validators/$1-v3" "$1.tar.gz" --json && (($(jq .height out) >= height)); do
+    ((SECONDS < until)) || give_up "$1 has no checkpoint of block $height: $(tail -n 3 out)"
+    sleep 1
+  done
+}
 cat >t.star <<'END'
 def sell(ctx):
     ctx.call("bank/t.note")
     ctx.call("title/t.note")
 def note(ctx):
     ctx.put("cargo", {"deal": ctx.id})
+def tick(ctx):
+    pass
+method(tick, takes = {}, any_member = True)
 method(sell, takes = {}, any_member = True)
 method(note, takes = {}, any_member = True, called_by = ["shop/t"])
 END
@@ -26,9 +38,11 @@ run devnet delay 900 ledgers
 sleep 3
 run call shop/t.sell {} --as bob --id sale --saved --patience 30s
 run devnet kill title all # with the commit that was on its way
-run validator backup net/validators/title-v3 title.tar.gz
+run devnet isolate title
 run devnet delay 0
 run devnet recover title
+back_up title
+run devnet heal
 for id in later latest; do run call shop/t.sell {} --as bob --id $id --patience 30s; done
 
 for l in shop title; do run devnet kill $l all; done

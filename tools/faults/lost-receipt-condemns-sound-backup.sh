@@ -7,14 +7,20 @@ source "$(dirname "$0")/cuts.inc"
 
 found a
 all=($(folders a))
-await_shipment a
-printf '{"id":"n%s","method":"a/t.fund","args":{}}\n' $(seq 200) >calls.jsonl
-"$calltree" batch calls.jsonl --as bob --parallel 1 --rows 200 --json >outcomes 2>batch.log &
-sender=$!
-await_shipment a
-storage_fails
-kill -0 $sender || give_up "the calls have ended too soon: $(tail -n 2 batch.log)"
-wait $sender
+# The first lost block must have a receipt, and an idle ledger makes empty ones. So storage returns until it fails just before a call.
+until=$((SECONDS + 120))
+while true; do
+  await_shipment a
+  storage_fails
+  run call a/t.fund --as bob --json
+  first_lost=$(jq .height out)
+  says recover a1 --dry-run --from storage.away --json
+  ! grep -q "\"last_block\":$((first_lost - 1))\b" out || break
+  ((SECONDS < until)) || give_up "the backup never ended just before a call: $(tail -n 3 out)"
+  storage_returns
+done
+printf '{"id":"n%s","method":"a/t.fund","args":{}}\n' $(seq 20) >calls.jsonl
+run batch calls.jsonl --as bob --parallel 1 --rows 20
 "$calltree" events a --as bob --receipts >receipts.json 2>events.log || give_up "$(cat events.log)"
 crash "${all[@]}"
 wipe "${all[@]}"
