@@ -52,7 +52,11 @@ for l in shop title; do
   run devnet recover $l
 done
 run accept shop.cut title.cut
-run holds title --json
+until=$((SECONDS + 60))
+until says holds title --json; do
+  ((SECONDS < until)) || give_up "title does not answer: $(tail -n 1 out)"
+  sleep 1
+done
 grep -q '"sale"' out || give_up "the backup has no hold"
 enact cut @all shop.cut title.cut
 
