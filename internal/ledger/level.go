@@ -249,6 +249,7 @@ func (v levelling) hear(encoded []byte) {
 		v.takeSent(step.Sent)
 	case r.HeardAll:
 	case step.Taken != nil:
+		v.noteShown(step.Taken)
 		if v.noteKept(step.Taken); v.l.charter.Cuts > 0 {
 			v.takeTaken(step.Taken)
 		}
@@ -273,7 +274,7 @@ func (v levelling) hearStanding(theirs *ledgerpb.Standing) {
 		SentEnds: theirs.SentEnds, TakenEnds: theirs.TakenEnds, OwnCut: theirs.OwnCut, HeardHeight: theirs.HeardHeight,
 		HeardEpoch: theirs.HeardEpoch, Acknowledged: theirs.Acknowledged[:min(len(theirs.Acknowledged), 2*limits.Cuts)],
 	}
-	if v.Restart.OwnCut {
+	if v.noteUnshown(); v.Restart.OwnCut {
 		v.l.checkFenced(v.peer, theirs.Fenced)
 		v.regainMissed(theirs.Missed)
 		v.regainDeposit(theirs)
@@ -307,5 +308,6 @@ func (v levelling) hearDone(done *ledgerpb.Done) {
 	}
 	if r.OwnCut {
 		v.noteUnlisted(done.UnlistedMs)
+		v.sendUnshown(done)
 	}
 }

@@ -183,8 +183,7 @@ func (v levelling) noteDropped(commit *ledgerpb.Commit) {
 func (v levelling) takeTaken(record *ledgerpb.Record) {
 	v.restate(sound(slices.Concat(record.Dropped, record.Mended)))
 	commits := slices.DeleteFunc(sound(record.Commits), func(commit *ledgerpb.Commit) bool {
-		own := v.l.unapplied[idKey(commit.Signers[0], commit.Id)] // Only its acknowledgement is lost.
-		return own != nil && own.Serial == commit.Serial && v.l.has(rule.CutsNamed)
+		return v.l.isUnapplied(commit) && v.l.has(rule.CutsNamed) // Only its acknowledgement is lost.
 	})
 	for _, commit := range commits {
 		v.nameLostAtRoot(commit)
