@@ -41,7 +41,7 @@ func (r *Rebuilt) searchHistory(ctx context.Context, first, end uint64) {
 // looseCertificate returns a true one of a height, or nil.
 func (r *Rebuilt) looseCertificate(height uint64) *wire.Certificate {
 	for _, certificate := range r.loose[height] {
-		if _, err := r.lineage.open(certificate, height); err == nil {
+		if r.lineage.own(certificate, height) != nil {
 			return certificate
 		}
 	}

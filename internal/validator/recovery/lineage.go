@@ -93,6 +93,15 @@ func (l *lineage) open(certificate *wire.Certificate, height uint64) (header *wi
 	return header, nil
 }
 
+// own is open for a certificate from elsewhere, or nil. The same keys may have signed that height after a rival cut.
+func (l *lineage) own(certificate *wire.Certificate, height uint64) *wire.Header {
+	header, err := l.open(certificate, height)
+	if err != nil || header.Cut == nil && l.known.passBy(anchor.Header{Header: header, Encoded: certificate.GetHeader()}) {
+		return nil
+	}
+	return header
+}
+
 // vouchesFor reports whether a block ends its epoch, or is one whose certificate the cut after it stands in for.
 func (l *lineage) vouchesFor(certificate *wire.Certificate, height uint64) bool {
 	for epoch := l.epochs.At(height); epoch < uint64(len(l.ends)); epoch++ {

@@ -275,14 +275,12 @@ func (r *Rebuilt) openLedger() (err error) {
 // matchCertificate finds the certificate of a checkpoint's block. A folder that has just taken a snapshot may have none.
 func (r *Rebuilt) matchCertificate(view *ledger.View, claimed *wire.Certificate) error {
 	for _, certificate := range r.loose[view.Height] {
-		header, err := r.lineage.open(certificate, view.Height)
-		if err != nil {
-			continue
+		if header := r.lineage.own(certificate, view.Height); header != nil && header.GetTimeMs() == view.TimeMs {
+			return nil
 		}
-		if header.GetTimeMs() != view.TimeMs {
-			return errors.New("it is forged: it is not the block that was certified")
-		}
-		return nil
+	}
+	if r.looseCertificate(view.Height) != nil {
+		return errors.New("it is forged: it is not the block that was certified")
 	}
 	if claimed != nil {
 		return errors.New("it is forged: its certificate is not the ledger's")
