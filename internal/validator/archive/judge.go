@@ -1,9 +1,12 @@
 package archive
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
@@ -63,7 +66,8 @@ func (j *judge) open(anchors *anchor.Prover, block *nodepb.Archived, height uint
 	return header, nil
 }
 
-// certified is open without the anchor, so validators that have retired could have signed the block afterwards.
+// certified is open without the anchor, so validators that have retired could have signed the block afterwards. It takes out of
+// the block any signature that it has not checked.
 func (j *judge) certified(anchors *anchor.Prover, block *nodepb.Archived, height uint64) (*wire.Header, error) {
 	set := j.signers(block)
 	if block.GetHeight() != height || !salted(block) || set == nil {
@@ -71,7 +75,9 @@ func (j *judge) certified(anchors *anchor.Prover, block *nodepb.Archived, height
 	}
 	header, err := certify.Open(j.Verifier, j.Consortium, set, block.GetCertificate())
 	if err != nil {
-		header = anchors.ByCut(block.GetCertificate().GetHeader())
+		if header = anchors.ByCut(block.GetCertificate().GetHeader()); header != nil {
+			block.Certificate = j.standIn(header, block.Certificate.Header)
+		}
 	}
 	switch {
 	case header == nil:
@@ -80,4 +86,12 @@ func (j *judge) certified(anchors *anchor.Prover, block *nodepb.Archived, height
 		return nil, fmt.Errorf("it has the header of block %d", header.GetHeight())
 	}
 	return header, nil
+}
+
+// standIn returns what is kept as the certificate of a header that a cut vouches for. Only the cut's own has signatures.
+func (j *judge) standIn(header *wire.Header, encoded []byte) *wire.Certificate {
+	if handovers := j.Handovers(); header.Epoch < uint64(len(handovers)) && bytes.Equal(handovers[header.Epoch].Header, encoded) {
+		return proto.CloneOf(handovers[header.Epoch])
+	}
+	return &wire.Certificate{Header: encoded}
 }
