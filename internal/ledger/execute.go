@@ -64,7 +64,13 @@ func (l *Ledger) Execute(block *Block) (*Result, error) {
 }
 
 // Run executes the next block. An error means that this validator lacks something that the others may have, and must stop.
-func (l *Ledger) Run(block *Block) (*Result, error) {
+func (l *Ledger) Run(block *Block) (*Result, error) { return l.runBlock(block, true) }
+
+// RunBeforeCut is Run for the last block that a cut keeps. It ends no epoch, so a rotation goes on waiting, and a change of
+// scheme is dropped. All else is as in Run, including what is sent to peers.
+func (l *Ledger) RunBeforeCut(block *Block) (*Result, error) { return l.runBlock(block, false) }
+
+func (l *Ledger) runBlock(block *Block, mayHandOver bool) (*Result, error) {
 	block, foreign := l.followFormat(block)
 	l.chain.Height++
 	seed := identity.Hash("calltree seed", l.chain.Seed, block.Hash[:])
@@ -84,6 +90,9 @@ func (l *Ledger) Run(block *Block) (*Result, error) {
 	}
 	if l.broken != nil {
 		return nil, l.broken
+	}
+	if !mayHandOver {
+		next, l.successors = nil, nil
 	}
 	switched := l.switchFormat()
 	l.storeMembers()

@@ -72,6 +72,16 @@ func (l *Ledger) Run(payload []byte, block *ledger.Block) (*ledger.Result, error
 	return result, err
 }
 
+// ExecuteBeforeCut is Execute as by ledger.RunBeforeCut. Format 1 has no such block.
+func (l *Ledger) ExecuteBeforeCut(payload []byte, block *ledger.Block) (*ledger.Result, error) {
+	if l.old != nil {
+		return l.Execute(payload, block)
+	}
+	result, err := l.core.RunBeforeCut(block)
+	result.Seal()
+	return result, err
+}
+
 // converted returns the ledger as it leaves format 1 for another.
 func (l *Ledger) converted(format uint32) (*ledger.Ledger, error) {
 	saved, err := convert(l.old.Save())

@@ -14,6 +14,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/validator/recovery"
+	"harbourline.example/calltree/internal/validator/shipment"
 	"harbourline.example/calltree/wire"
 )
 
@@ -89,9 +90,27 @@ func (r *recoverer) draftCut(ctx context.Context) error {
 	return r.openCut(file)
 }
 
+// rebuildToTheEnd is rebuild, with a last block that is a handover whose certificate is lost.
+func (r *recoverer) rebuildToTheEnd(ctx context.Context) error {
+	if err := r.rebuild(ctx); err != nil || r.config.Settled != nil {
+		return err
+	}
+	at, found := r.rebuilt.BareHandover()
+	if !found {
+		return nil
+	}
+	r.config.UpTo, r.config.Last = at.Height, at
+	return r.rebuild(ctx)
+}
+
+// losesNothing is false if a cut gives a handover's block another header, since the true one may have been certified.
+func (r *recoverer) losesNothing() bool {
+	return len(r.Missing) == 0 && r.config.Last == shipment.Point{}
+}
+
 // rebuildWithinCuts leaves out the blocks that a cut among some handovers has given up, unless the signers have decided already.
 func (r *recoverer) rebuildWithinCuts(ctx context.Context, shown []*wire.Certificate) error {
-	if err := r.rebuild(ctx); err != nil || r.config.Settled != nil {
+	if err := r.rebuildToTheEnd(ctx); err != nil || r.config.Settled != nil {
 		return err
 	}
 	kept, revives := r.rebuilt.Revives(shown)
@@ -127,7 +146,7 @@ func (r *recoverer) logsWithin() (count int) {
 func (r *recoverer) seemsWhole() bool {
 	set, within := r.rebuilt.Machine.View().Validators, r.logsWithin()
 	seated := slices.DeleteFunc(slices.Clone(r.patients), func(p *patient) bool { return p.seatIn(set) < 0 })
-	return len(r.Missing) == 0 && within >= certify.Majority(set) && (len(seated) == 0 || slices.ContainsFunc(seated, r.vouches))
+	return r.losesNothing() && within >= certify.Majority(set) && (len(seated) == 0 || slices.ContainsFunc(seated, r.vouches))
 }
 
 // vouches reports whether a validator's last votes show that it has signed no block after the rebuilt ones. If any folder is
@@ -136,7 +155,7 @@ func (r *recoverer) vouches(p *patient) bool {
 	putBack := slices.ContainsFunc(r.locked, func(f *folder) bool {
 		return cmp.Or(f.refuseRollback(), f.refuseUnconfirmed()) != nil
 	})
-	return len(r.Missing) == 0 && !putBack && r.logs[p.lastVotes] == recovery.LogWithin
+	return r.losesNothing() && !putBack && r.logs[p.lastVotes] == recovery.LogWithin
 }
 
 func (r *recoverer) openCut(file *wire.Succession) (err error) {
@@ -161,6 +180,7 @@ func (r *recoverer) takeUpCut(ctx context.Context, file *wire.Succession) error 
 	r.config.Uncertified = r.config.Anticipated || rule.FinalBlocksKept.In(r.Draft.Format())
 	if r.Draft.Missing() == 0 { // The others have decided, so whatever these sources have beyond it is given up.
 		r.config.UpTo, r.config.Settled = r.Draft.Height-1, r.Draft.Cut.GetStateHash()
+		r.config.Last = shipment.Point{Epoch: r.Draft.Cut.GetKeptEpoch(), Height: r.config.UpTo}
 		if !slices.ContainsFunc(r.patients, func(p *patient) bool { return !p.hasEntered(r.Draft) && !p.isFilledWith(r.Draft) }) {
 			return nil
 		}

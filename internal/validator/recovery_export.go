@@ -11,7 +11,7 @@ import (
 // export rebuilds the ledger as a cut would keep it, for a consortium that must be founded again.
 func (r *recoverer) export(ctx context.Context, show func(*Findings)) error {
 	r.config.Uncertified = true
-	err := r.rebuild(ctx)
+	err := r.rebuildToTheEnd(ctx)
 	show(&r.Findings)
 	switch {
 	case err != nil:

@@ -81,6 +81,9 @@ func (r *Rebuilt) MatchCut(header *wire.Header) error {
 	case reached >= header.GetHeight():
 		return fmt.Errorf("the cut keeps the blocks only up to %d, and these sources go on to block %d: draft another, in a new file",
 			header.GetHeight()-1, reached)
+	case r.Reached().Epoch > header.GetCut().GetKeptEpoch():
+		return fmt.Errorf("the cut keeps no handover at block %d, and these sources have its certificate: draft another, in a new file",
+			reached)
 	case slices.ContainsFunc(r.listed(), func(bare []byte) bool { return !certify.Covers(header, bare) }):
 		return errors.New("these sources lack certificates that the cut relies on: add those of whoever drafted it")
 	}

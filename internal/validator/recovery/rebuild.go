@@ -58,6 +58,8 @@ type Config struct {
 	Founding []byte
 	// UpTo, if it is not zero, is the last block that is wanted.
 	UpTo uint64
+	// Last is that block with the epoch that a cut keeps. If it is a handover, it is executed as an ordinary block.
+	Last shipment.Point
 	// Settled is the hash of the state at that block, if a cut's signers have agreed on it.
 	Settled []byte
 }

@@ -221,7 +221,13 @@ var (
 // executeOne reports whether the block has ended its epoch.
 func (r *Rebuilt) executeOne(block prepared, certificate *wire.Certificate) (ended bool, err error) {
 	defer r.survive(&err)
-	result, err := r.Machine.Execute(block.Payload, block.decoded)
+	execute := r.Machine.Execute
+	if r.next() == r.Last {
+		if execute = r.Machine.ExecuteBeforeCut; isHandover(certificate) { // The cut's signers did not have it.
+			certificate = nil
+		}
+	}
+	result, err := execute(block.Payload, block.decoded)
 	if err != nil {
 		return false, fmt.Errorf("%w: %w", errCannotExecute, err)
 	}
