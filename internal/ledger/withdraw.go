@@ -111,6 +111,9 @@ func (l *Ledger) noteWithdrawal(member string, call *request.Call, before *wire.
 	note := &wire.Outcome{Fault: fault, Height: l.chain.Height, DecidedMs: l.clock.TimeMs}
 	if before.Status == wire.Status_STATUS_REJECTED && l.has(rule.RejectionsKept) {
 		note.Standing = &wire.Outcome{Fault: before.Fault, Height: before.Height, DecidedMs: before.DecidedMs, Brief: before.Brief}
+		if l.has(rule.AttemptsKept) {
+			note.Standing.Attempt = before.Attempt
+		}
 	}
 	l.store.Set(withdrawnKey(call), encode(note))
 	highest := &l.retention.HighestWithdrawn // Made-up names must not each take a party, which is kept in memory.
@@ -147,6 +150,7 @@ func (l *Ledger) standing(call *request.Call) *usedID {
 	case withdrawal != nil:
 		outcome, first := unstarted(call, wire.Status_STATUS_REJECTED), cmp.Or(withdrawal.Standing, withdrawal)
 		outcome.Fault, outcome.Height, outcome.DecidedMs, outcome.Brief = first.Fault, first.Height, first.DecidedMs, first.Brief
+		outcome.Attempt = cmp.Or(first.Attempt, call.Attempt)
 		return &usedID{outcome: outcome}
 	case l.has(rule.WithdrawalsStand) && l.isStranger(call.Signers[0]):
 		// Declaring the id too old would take a party. Without one, the horizon has made the ledger forget none of its ids.

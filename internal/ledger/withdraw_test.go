@@ -168,3 +168,16 @@ func TestARejectionThatIsWithdrawnStaysAsItWasOnceItsIDIsForgotten(t *testing.T)
 		}
 	}
 }
+
+func TestARejectionThatIsWithdrawnKeepsItsAttempt(t *testing.T) {
+	for format, want := range map[uint32]uint32{5: 1, 6: 2} { // Format 5 gives the attempt that asks.
+		w := newIDWorldIn(t, format)
+		call := w.joint(w.ripeID(1), "reject declined")
+		first := w.send(call, 2, wire.Status_STATUS_REJECTED)
+		w.answerTo(w.inboxQuery("bob", withdrawing(call)))
+		w.idle(200_000)
+		if got := w.send(call, 1, wire.Status_STATUS_REJECTED); got.Attempt != want || got.Height != first.Height {
+			t.Errorf("in format %d it was %v, and is now %v", format, first, got)
+		}
+	}
+}
