@@ -85,6 +85,26 @@ func TestAVersionThatALostBlockReplacedRefusesCallsUntilItHasASuccessor(t *testi
 	w.wantEnding("after", "committed")
 }
 
+func TestARootHearsThatAVersionIsStoppedWhicheverLedgersAreInFormatFive(t *testing.T) {
+	for _, switched := range [][]string{{"a", "d"}, {"a", "d", "b"}, {"a", "d", "c"}} {
+		w := newCutWorldOfFormatFive(t, nil)
+		for _, name := range switched {
+			w.switchFormat(name)
+		}
+		kept := w.ledger("a").Checkpoint()
+		w.enactAtA(builtInVersion(2, 0))
+		w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
+		w.submit(w.call("sale", "b", "call c [ put k 1 call a [ put k 1 ] ]"))
+		w.run()
+		if o := w.outcomes["sale"]; o.Fault.GetCause() != string(reason.ContractStopped) || o.Fault.Method != "a/s.run" {
+			t.Errorf("with %v in format 6: %s", switched, describe(o))
+		}
+		if holds := w.holds(); len(holds) > 0 {
+			t.Errorf("with %v in format 6, still held: %v", switched, holds)
+		}
+	}
+}
+
 func TestACutNeitherPutsOffNorRevivesAScheduledVersion(t *testing.T) {
 	for _, want := range []uint32{1, 2} {
 		w := newCutWorld(t, nil)

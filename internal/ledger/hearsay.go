@@ -24,7 +24,7 @@ var passable = map[reason.Cause]string{
 	reason.Unregistered: contract.Unauthorized, reason.OtherKey: contract.Unauthorized, reason.NoContract: contract.NotFound,
 	reason.CallTooLate: contract.Deadline, reason.ClocksDiffer: contract.Deadline,
 	reason.QueueFull: contract.Overloaded, reason.HoldsCapped: contract.Overloaded, reason.StreamFull: contract.Overloaded,
-	reason.DisksFull: contract.Overloaded, reason.SettledBefore: contract.Conflict, reason.ContractStopped: contract.Conflict,
+	reason.DisksFull: contract.Overloaded, reason.SettledBefore: contract.Conflict,
 	reason.FalseCall: contract.Failed, reason.TooManySegments: contract.Failed, reason.Misplaced: contract.Conflict,
 }
 
@@ -36,8 +36,7 @@ var rootsOwn = []reason.Cause{
 
 func (l *Ledger) mayBePassedOn(fault *wire.Fault) bool {
 	cause := reason.Cause(fault.Cause)
-	if cause == reason.SettledBefore && !l.has(rule.SettlementsChecked) ||
-		cause == reason.ContractStopped && !l.has(rule.GrantsRevoked) {
+	if cause == reason.SettledBefore && !l.has(rule.SettlementsChecked) {
 		return false
 	}
 	return passable[cause] == fault.Code && fault.Reason == "" && len(fault.Details) >= cause.Details()

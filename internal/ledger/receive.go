@@ -157,7 +157,7 @@ func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fa
 			p.RootCuts = p.forest.root.Cuts
 		}
 	}
-	if fault := l.startSegment(p, call, from.Peer()); fault != nil {
+	if fault := l.takeSegment(p, call, from.Peer()); fault != nil {
 		if p.SegmentsRun == 0 {
 			l.leave(p, 0)
 		}
@@ -168,6 +168,12 @@ func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fa
 		p.Known = true
 	} else {
 		p.Via = from.Peer()
+	}
+	// A refusal would go by way of the caller, and a ledger of format 5 takes this cause for a lie unless it is the root and has
+	// it at first hand. So the segment fails, before it has run.
+	if fault := l.checkStopped(call); fault != nil {
+		fault.Method, fault.Path = call.Method, call.Path
+		l.failTree(p, fault, call.Trail)
 	}
 	return nil
 }

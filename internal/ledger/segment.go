@@ -63,13 +63,26 @@ func (s *segment) addChild() *childRecord {
 // startSegment takes a well-formed call for a tree that is present, or returns why it cannot. Its work is charged to the
 // source.
 func (l *Ledger) startSegment(p *presence, call *ledgerpb.Call, source string) *wire.Fault {
+	if fault := l.checkStopped(call); fault != nil {
+		return fault
+	}
+	return l.takeSegment(p, call, source)
+}
+
+func (l *Ledger) checkStopped(call *ledgerpb.Call) *wire.Fault {
+	if name, _ := partsOf(call.Method); l.isStopped(name) && l.activeVersion(name) != nil {
+		return l.stoppedFault(l.activeVersion(name))
+	}
+	return nil
+}
+
+// takeSegment is startSegment for a caller that sees to a stopped contract itself.
+func (l *Ledger) takeSegment(p *presence, call *ledgerpb.Call, source string) *wire.Fault {
 	name, _ := partsOf(call.Method)
 	active, size, ln := l.activeVersion(name), segmentBytes+callBytes(call), l.meter.lane(source, p.Tree.Signers[0])
 	switch misplaced := l.checkPlace(p, call, source); {
 	case active == nil:
 		return l.fault(contract.NotFound, reason.NoContract, l.name, name)
-	case l.isStopped(name):
-		return l.stoppedFault(active)
 	case p.SegmentsRun >= limits.Segments:
 		return l.fault(contract.Failed, reason.TooManySegments, limits.Segments)
 	case misplaced != nil:
