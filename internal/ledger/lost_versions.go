@@ -20,9 +20,14 @@ import (
 const (
 	// versionGap is more versions of one contract than a cut is taken to lose.
 	versionGap = 1000
-	// versionPlaces is how many such gaps the range of one cut has.
-	versionPlaces = 10_000
+	// versionRange is how many numbers one cut and its rivals choose from.
+	versionRange = 10_000_000
 )
+
+// versionPlace may be any number in the range. Rivals then meet only if they are fewer numbers apart than one of them uses.
+func versionPlace(cutDigest []byte) uint64 {
+	return binary.BigEndian.Uint64(cutDigest) % (versionRange - versionGap)
+}
 
 // highestVersions has the highest version of each contract that has ever been enacted.
 func (l *Ledger) highestVersions() map[string]uint32 {
@@ -39,10 +44,9 @@ func (l *Ledger) skipLostVersions(entered *wire.Cut) {
 	}
 	highest, before := l.highestVersions(), l.charter.SkippedVersions
 	highest[""], l.charter.SkippedVersions = 0, nil
-	start := uint64(entered.Number) * versionPlaces * versionGap
-	place := binary.BigEndian.Uint64(l.cutDigest) % versionPlaces
+	start := uint64(entered.Number) * versionRange
 	for _, name := range slices.Sorted(maps.Keys(highest)) {
-		last := max(start, uint64(max(highest[name], wire.LastSkipped(before, name)))+versionGap) + place*versionGap
+		last := max(start, uint64(max(highest[name], wire.LastSkipped(before, name)))+versionGap) + versionPlace(l.cutDigest)
 		skipped := &wire.ContractVersion{Name: name, Version: uint32(min(last, math.MaxUint32-versionGap))}
 		l.charter.SkippedVersions = append(l.charter.SkippedVersions, skipped)
 	}
