@@ -13,4 +13,8 @@
 **What is left.** The run names a ledger that is silent and goes on, so a file that is moved while its first root is down is still paid again. Refusing would let any
 ledger's outage stop the batches of all the others. [Ids of separate calls](one-id-pays-on-two-roots.md) have the same limit.
 
-**Test.** `testAPrefixBelongsToOneRun` in `cli`. `tools/faults/batch-moved-while-root-is-down.sh` is expected to fail.
+A ledger that turned the question down was at first passed over in silence, as one that never had the member. But it may have removed the member, or know it by another key,
+and a file was paid twice that way with no word of it. Such a ledger is now named like a silent one. It cannot be made to tell, since a ledger shows nothing to a key that it does not take.
+Refusing would stop every first run of a member who is not on all ledgers.
+
+**Tests.** `testAPrefixBelongsToOneRun` and `TestABatchNamesALedgerThatTurnsDownItsQuestionAboutThePrefix` in `cli`. `tools/faults/batch-moved-while-root-is-down.sh` is expected to fail.

@@ -93,7 +93,8 @@ func (s Sender) CheckPrefix(ctx context.Context, p Prefix) (silent []string, _ e
 }
 
 // checkOtherRoots looks for the mark of a file that shares no root with this one, as when every line has been moved to another.
-// A ledger that is down must not stop a file that does not need it, so one that does not answer is passed over.
+// A ledger that is down must not stop a file that does not need it, so one that does not answer is passed over. So is one
+// that turns the question down, and it is named likewise: it may have removed the submitter, or know it by another key.
 func (s Sender) checkOtherRoots(ctx context.Context, p Prefix) (silent []string, taken error) {
 	ctx, cancel := context.WithTimeout(ctx, otherRootPatience)
 	defer cancel()
@@ -113,7 +114,6 @@ func (s Sender) checkOtherRoots(ctx context.Context, p Prefix) (silent []string,
 	asking.Wait()
 	for i, owner := range others {
 		switch {
-		case errors.Is(failures[i], client.ErrRejected): // The submitter is no member there.
 		case failures[i] != nil:
 			silent = append(silent, owner.ledger)
 		case marks[i][0].Status == wire.Status_STATUS_REJECTED:
