@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/ops/view"
-	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/receipt"
 )
 
@@ -31,7 +29,8 @@ An outcome is on its call's root ledger, and an event on the ledger of the contr
 cursor that resumes after it. A cursor that is not of this ledger's history is refused.
 Validators keep everything, unless their operators have chosen a retention.
 
-If a call that committed is split later, its root's history says so in a further line, and the exit code is 8.`,
+If a call that committed is split later, its root's history says so in a further line, and the exit code is 8,
+unless a still later line says that it has been mended.`,
 		Example: app.examples(
 			"events title --as inst02 --follow",
 			"events title --as inst02 --from 1042.7.9f3c01d27be4a650 --json",
@@ -67,7 +66,7 @@ If a call that committed is split later, its root's history says so in a further
 		if err != nil {
 			return err
 		}
-		var split error
+		var splits view.Splits
 		next := span.From
 		defer func() {
 			if next != (client.Cursor{}) {
@@ -88,11 +87,11 @@ If a call that committed is split later, its root's history says so in a further
 				return err
 			}
 			next = entry.Next()
-			if entry.GetEvent().GetName() == request.SplitEvent {
-				split = cmp.Or(split, view.OfEntry(entry)[0].Split())
+			if entry.GetEvent() != nil {
+				splits.Note(view.OfStatement(entry.Statement)[0])
 			}
 		}
-		return split
+		return splits.Err()
 	})
 	return command
 }

@@ -2,13 +2,14 @@ package cli_test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
-
-	"harbourline.example/calltree/internal/testing/knownbug"
+	"time"
 )
 
 // west loses a deal in a cut, and gets it back from one that supersedes that.
@@ -56,14 +57,34 @@ func TestEventsShowNoSplitOfAMendedDeal(t *testing.T) {
 	rival := cut("rival", "")
 	open(rival)
 	alice.await("lost in a cut", "status east sale").exits(8)
+	explorer := startExplorer(operator, "alice")
+	awaitSale(explorer, "split")
 	operator.run("devnet stop west all")
 	putBack("fuller")
 	open(cut("superseding", "--supersede "+rival))
-	events := alice.await("mended", "events east")
+	alice.await("mended", "events east").exits(0).says("call sale of alice: mended")
 	alice.run("status east sale")
-	var verdict error
-	if events.code != 0 {
-		verdict = fmt.Errorf("events exits with %d", events.code)
+	history := write(t, filepath.Join(files, "history"), alice.run("events east --receipts").stdout)
+	operator.run("verify %s --any-outcome", history).says("SPLIT", "mended")
+	awaitSale(explorer, "committed")
+	awaitSale(startExplorer(operator, "alice"), "committed") // It reads the newest blocks first.
+}
+
+// awaitSale returns once the explorer lists the sale, and gives it that status wherever it does.
+func awaitSale(explorer caller, status string) {
+	explorer.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+		state := explorer.send(http.MethodGet, "state", "", http.StatusOK)
+		deals, _ := state["deals"].([]any)
+		failures, _ := state["failures"].([]any)
+		sales := slices.DeleteFunc(append(deals, failures...), func(deal any) bool {
+			return at(deal, "id") != "sale" || at(deal, "status") == "refused"
+		})
+		if len(sales) > 0 && !slices.ContainsFunc(sales, func(deal any) bool { return at(deal, "status") != status }) {
+			return
+		}
+		if time.Now().After(deadline) {
+			explorer.Fatalf("the explorer shows %v, want %s", sales, status)
+		}
 	}
-	knownbug.Expect(t, verdict, "events exits with 8")
 }

@@ -28,6 +28,9 @@ func describeEntry(v view.Entry) string {
 		if v.Split() != nil {
 			return where + plain(fmt.Sprintf("call %s of %s: SPLIT %s", e.ID, signers, e.Data))
 		}
+		if v.IsMend() {
+			return where + plain(fmt.Sprintf("call %s of %s: mended %s", e.ID, signers, e.Data))
+		}
 		return where + plain(fmt.Sprintf("event %s.%s %s, in call %s of %s", e.Contract, e.Name, e.Data, e.ID, signers))
 	}
 	c, signers := v.Call, strings.Join(v.Call.Signers, ", ")
@@ -94,7 +97,7 @@ checkpoint of a folder that has accepted it.`,
 	command.MarkFlagsMutuallyExclusive("any-outcome", "draft", "id")
 	command.MarkFlagsMutuallyExclusive("trust", "network", "profile")
 	command.RunE = func(command *cobra.Command, args []string) error {
-		var split error
+		var splits view.Splits
 		var calls verdicts
 		show := func(entry view.Entry) error {
 			deal.consider(entry)
@@ -102,7 +105,7 @@ checkpoint of a folder that has accepted it.`,
 				calls.consider(entry)
 			}
 			if deal.mayConcern(entry) {
-				split = cmp.Or(split, entry.Split())
+				splits.Note(entry)
 			}
 			return printEntry(command.OutOrStdout(), entry, *asJSON)
 		}
@@ -115,7 +118,7 @@ checkpoint of a folder that has accepted it.`,
 			if err := errors.Join(err, checker.conclude(app.Name)); err != nil {
 				return err
 			}
-			return errors.Join(cmp.Or(split, calls.firstFailure()), deal.verdict(command))
+			return errors.Join(cmp.Or(splits.Err(), calls.firstFailure()), deal.verdict(command))
 		}
 		if trustFile == "" {
 			return target.run(func(ctx context.Context, s *session, _ []string) error {

@@ -12,4 +12,11 @@ Undoing the commit was no option, since later ones may rest on it. The participa
 **Cost.** The root keeps one small record of each such split for good. A party that has put the deal right already must reverse that, and learns so from the event. A root in format 5 corrects nothing.
 
 **Tests.** `TestARootTakesBackASplitThatASupersedingCutHasMended` and `TestAMendedDealIsNamedAgainIfTheRivalsHistoryPrevailsAfterAll`.
-`events` still exits with 8 for a mended deal, so `TestEventsShowNoSplitOfAMendedDeal` is expected to fail.
+
+## Readers ignored the event
+
+`events` and `verify` still exited with 8, and the explorer listed the split, since each looked only for `split` events. All three now use `view.Mends`: a split event
+stands unless the same history has a later `mended` event for the same call and ledger. That holds in any order of reading, which matters since the explorer reads
+backwards and a file of receipts may be in any order. The explorer also asks again about a listed deal that its root has called split. The SDKs pass both events on and judge neither.
+
+**Tests.** `TestEventsShowNoSplitOfAMendedDeal` and `TestOnlyALaterMendOfTheSamePartTakesASplitBack`.

@@ -35,6 +35,8 @@ type deal struct {
 	LookedUp bool `json:"lookedUp"`
 	// Unheard is set for a split until the root has been asked which ledgers dropped it, and all of them have answered.
 	Unheard bool `json:"unheard"`
+	// DroppedBy is set in the notice of a split, which is about one ledger's part.
+	DroppedBy string `json:"droppedBy,omitempty"`
 	// Brief is set if the ledger gave no times or tree, and perhaps only the first of the signers.
 	Brief bool `json:"brief"`
 	// DecidedIn is the height of the block that decided it, if one has. Height is of the block that CertifiedBy signed, which

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/wire"
 )
 
@@ -27,6 +27,8 @@ type stretch struct {
 type lists struct {
 	mu                      sync.Mutex
 	deals, failures, splits []client.Entry
+	// mends are all kept, since the splits that they take back may be read later.
+	mends view.Mends
 	// unread is in order of height. Unless the ledger is being followed, the blocks from next on are unread too.
 	unread    []stretch
 	following bool
@@ -60,6 +62,7 @@ func (l *lists) forget() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.deals, l.failures, l.splits, l.unread, l.next, l.floor = nil, nil, nil, nil, 0, 0
+	l.mends = view.Mends{}
 }
 
 func (l *lists) giveUpBefore(height uint64) {
@@ -104,10 +107,17 @@ func (l *lists) add(entry client.Entry) {
 		if l.deals = insert(l.deals, entry); outcome.Fault != nil && !outcome.DryRun {
 			l.failures = insert(l.failures, entry)
 		}
-	} else if event := entry.GetEvent(); event.GetContract() == "" && event.GetName() == request.SplitEvent {
-		l.splits = insert(l.splits, entry)
+	} else if event := entry.GetEvent(); event != nil && event.Contract == "" {
+		if shown := viewOf(entry); shown.IsMend() {
+			l.mends.Note(shown)
+			l.splits = slices.DeleteFunc(l.splits, func(s client.Entry) bool { return l.mends.TakeBack(viewOf(s)) })
+		} else if shown.Split() != nil && !l.mends.TakeBack(shown) {
+			l.splits = insert(l.splits, entry)
+		}
 	}
 }
+
+func viewOf(event client.Entry) view.Entry { return view.OfStatement(event.Statement)[0] }
 
 // insert puts an entry in its place, unless it is there already, and keeps as many as are listed.
 func insert(list []client.Entry, entry client.Entry) []client.Entry {
@@ -135,6 +145,7 @@ func (l *lists) recent() (deals, failures []deal, unreadMs int64) {
 		event := entry.GetEvent()
 		d := describe(&client.Outcome{Outcome: &wire.Outcome{Id: event.Id, Signers: event.Signers}, Statement: entry.Statement})
 		d.Status, d.Unheard, d.Tree = split, true, []segment{}
+		d.DroppedBy = viewOf(entry).Event.About()
 		failures = append(failures, d)
 	}
 	return deals, failures, unreadMs

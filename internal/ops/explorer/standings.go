@@ -54,9 +54,13 @@ func (f *feed) askStandings(ctx context.Context, listed []deal) {
 		if d.Root != f.ledger || d.Status != committed && d.Status != split {
 			continue
 		}
-		if last := s.known[d.decision()]; last != nil && !awaited(last) {
+		last := s.known[d.decision()]
+		settled := last != nil && !awaited(last)
+		if settled {
 			known[d.decision()] = last
-		} else if d.Status == committed && !d.Applied {
+		}
+		// A cut that supersedes another may mend a split.
+		if len(last.GetDroppedBy()) > 0 || !settled && d.Status == committed && !d.Applied {
 			open = append(open, d.decision())
 		}
 	}

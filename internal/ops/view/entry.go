@@ -20,6 +20,8 @@ type Entry struct {
 	Cursor string   `json:"cursor,omitempty"`
 	Call   *Outcome `json:"call,omitempty"`
 	Event  *Event   `json:"event,omitempty"`
+
+	index uint32
 }
 
 // Event is something that a contract emitted. One with no contract is the ledger's own word that a call is split, or mended.
@@ -39,7 +41,7 @@ func (e Entry) Split() error {
 	switch {
 	case e.Call != nil && e.Call.Outcome == Split:
 		return fmt.Errorf("call %s: %w", e.Call.ID, e.Call.Certified.Err())
-	case e.Event != nil && e.Event.Contract == "" && e.Event.Name == request.SplitEvent:
+	case e.is(request.SplitEvent):
 		reason := fmt.Sprintf("a ledger has settled it as an abort, or lost it in a cut: %s", e.Event.Data)
 		return fmt.Errorf("call %s: %w", e.Event.ID, &client.Error{Kind: client.ErrSplit, Code: client.CodeSplit, Reason: reason})
 	}
@@ -49,7 +51,7 @@ func (e Entry) Split() error {
 // OfStatement returns a view of each outcome or event in a statement.
 func OfStatement(statement receipt.Statement) (views []Entry) {
 	header := statement.Header()
-	block := Entry{Ledger: header.Ledger, Epoch: header.Epoch, Height: header.Height, TimeMs: header.TimeMs}
+	block := Entry{Ledger: header.Ledger, Epoch: header.Epoch, Height: header.Height, TimeMs: header.TimeMs, index: statement.Index()}
 	if e := statement.GetEvent(); e != nil {
 		block.Event = &Event{e.Contract, e.Name, e.Data, e.Root, e.Signers, e.Id, e.Parties}
 		return []Entry{block}

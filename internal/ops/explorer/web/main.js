@@ -115,7 +115,9 @@ function isLost(deal) {
 function sequel(picked, found) {
   const same = (deal) => deal.root === picked.root && deal.signers[0] === picked.signers[0];
   const now = found.find((deal) => same(deal) && !deal.status.startsWith("rehearsed"));
-  if (now?.status === "split" && picked.attempt === 0) return [now]; // What was picked is only the notice of that split.
+  // The notice of a split gives way to its deal, split or mended. But a root that has lost a deal may have run it again.
+  const mended = now?.status === "committed" && picked.droppedBy !== picked.root;
+  if (picked.droppedBy && (now?.status === "split" || mended)) return [now];
   if (now?.attempt === picked.attempt && (picked.status === "committed" || picked.unheard)) {
     const { status, applied, unheard, fault } = now;
     return [{ ...picked, status, applied, unheard, fault, lookedUp: true }];
