@@ -14,6 +14,7 @@
 | `TestStateIsNotExportedFromABlockThatIsNotFinal` | By reading, its set-up took a block that was offered early for one that was executed, although a validator may decline | It holds the validator only once its contract has run |
 | `TestAnOverloadedQueryIsAskedAgain` | It demands exactly four queries, but a starved client rightly sends an overdue one again. It failed in 1 of 2 crowded runs under the detector, and fails if each answer takes 2 s | It runs on the clock of `synctest`, with the same count. So do three that had not failed, but count requests or spend 3 s of a query's 10 s asleep |
 | `TestALookUpOutlivesItsAskerAndStandsInForASlowOne` | By reading, it would hang if the first look-up stalled for 0.2 s as it ended, and its last could outlive it | It runs on that clock, and ends every look-up |
+| "drops an old round trip", of the explorer | It took for granted that a trickle of deals always holds something. On a crowded core the trickle stalls while Node checks certificates, and the cut stranded nothing in 4 of 4 runs. The wait for a row then outlasted the deals' patience | It cuts off a ledger's answers, sends a deal, and stops the ledger once that is held. It checks that the hold has stayed. Its demands and limits are the same |
 | those that start SeaweedFS | With a long `TMPDIR`, the paths of its sockets were too long | They are relative to its folder |
 | those of `internal/migrate` | With the folders of a fifth release, 32 networks ran at once and passed the limit of 20,000 open files. Their proxies then stopped accepting | Six networks run at once, and the proxies open no pipes |
 

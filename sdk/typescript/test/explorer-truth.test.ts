@@ -97,15 +97,31 @@ describe("what the explorer says is so, in Chromium", () => {
     }
     await sees(link("home", "away"), /^up$/);
 
-    // Over slow links, a steady trickle of deals always holds something, which the cut then strands.
     const deals: Promise<unknown>[] = [];
     const trickle = setInterval(() => deals.push(copy(`held-${deals.length}`)), 25).unref();
     await sees("#keys", /Not listed: .*\d+ more on away/);
-    await devnet.cli("devnet", "split", "away");
     clearInterval(trickle);
-    await sees("#summary", "away is stopped");
+    await Promise.all(deals);
+    await sees("#roots", "Nothing is held");
+
+    // A trickle has gaps on crowded cores, so it need not hold anything at a cut. A deal whose answer cannot leave away is held
+    // there until home gives up, and the cut is made again if it comes too late even for that.
+    const isHeld = async () => (await devnet.cli("holds", "away", "--as", "auditor")).includes("home");
+    for (let cuts = 1; ; cuts++) {
+      await devnet.cli("devnet", "isolate", "away", "out");
+      deals.push(copy(`stranded-${cuts}`));
+      for (const until = Date.now() + 5000; Date.now() < until;) if (await isHeld()) break;
+      await devnet.cli("devnet", "split", "away");
+      await sees("#summary", "away is stopped");
+      if (await isHeld()) break;
+      assert.ok(cuts < 10, "no cut has stranded a hold");
+      await devnet.cli("devnet", "heal");
+      await Promise.all(deals);
+      await sees("#summary", "Every ledger is healthy");
+    }
     for (const row of ["#roots tr:has-text('homeaway')", "#keys tr:has-text('away/notes')"]) {
       const age = page.locator(row).first().locator("td").last();
+      await age.filter({ hasNotText: "ms" }).waitFor();
       const first = await age.innerText();
       await age.filter({ hasNotText: first }).waitFor();
       assert.match(await age.innerText(), /^\d+\.\d s$/);
