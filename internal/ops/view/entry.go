@@ -51,7 +51,8 @@ func (e Entry) Split() error {
 // OfStatement returns a view of each outcome or event in a statement.
 func OfStatement(statement receipt.Statement) (views []Entry) {
 	header := statement.Header()
-	block := Entry{Ledger: header.Ledger, Epoch: header.Epoch, Height: header.Height, TimeMs: header.TimeMs, index: statement.Index()}
+	block := Entry{Ledger: header.Ledger, Epoch: header.Epoch, Height: header.Height, TimeMs: header.TimeMs}
+	block.index = statement.Index()
 	if e := statement.GetEvent(); e != nil {
 		block.Event = &Event{e.Contract, e.Name, e.Data, e.Root, e.Signers, e.Id, e.Parties}
 		return []Entry{block}
