@@ -34,7 +34,7 @@ The testers of e06120f6 named places where each bug might recur, and leads that 
 | A rotation keeps a validator's name, and so its shelf | Fixed: `new-backup-key-restores-nothing` |
 | A recovery from the file of a validator with `local_history_mib` says `pruned` | Read. The file has the floor, so that history is missing |
 | Lists and mounts that hang | Fixed: `long-list-ends-shipping` |
-| A whole cut ends at a handover with no certificate | Read. That block is left out, a log then leads on, and the cut admits a loss |
+| A whole cut ends at a handover with no certificate | Fixed: `cut-drops-block-of-handover`. The cut still admits a loss |
 | A cut drops `archive/inheriting` | Read. The floor decides what is pruned |
 | `--key` and `--credentials` do not reach the right storage | Fixed: `new-bucket-keys-never-read` |
 | A second cut cannot keep the block that a whole one lacked | Read. It can, from empty folders. After a cut with a loss it must not: `second-cut-revives-split-deal` |
