@@ -29,6 +29,8 @@ type key struct {
 	secret []age.Identity
 	// reads says that the first secret one opens what the public ones encrypt.
 	reads bool
+	// forWriters is a password that is made of the public half, so that whoever can write has it. It is among the secret ones.
+	forWriters *key
 }
 
 // headerBytes has room for the header of an object that is encrypted for a few keys of the largest kind.
@@ -79,7 +81,7 @@ func (s *Storage) HasPresentKey(ctx context.Context, name string) (bool, error) 
 	case !k.reads:
 		return k.public == nil && !bytes.HasPrefix(start, []byte(encryptedPrefix)), nil
 	}
-	_, refusal := age.Decrypt(bytes.NewReader(start), k.secret[0])
+	_, refusal := age.Decrypt(bytes.NewReader(start), k.secret[0], k.forWriters.secret[0])
 	return refusal == nil, nil
 }
 
@@ -104,7 +106,7 @@ func readKey(file string) (k key, err error) {
 	}
 	text := strings.Join(lines, "\n")
 	if k.public, err = age.ParseRecipients(strings.NewReader(text)); err == nil {
-		return k, nil
+		return k.withWriters()
 	}
 	if k.secret, err = age.ParseIdentities(strings.NewReader(text)); err == nil {
 		k.reads = true
@@ -118,6 +120,21 @@ func readKey(file string) (k key, err error) {
 	if k.public == nil { // The library's message might quote a part of the secret.
 		return k, fmt.Errorf("%s holds no key of the age format, which begins with AGE-SECRET-KEY- or age1", file)
 	}
+	return k.withWriters()
+}
+
+// withWriters sets forWriters. A public key cannot be guessed, so the password takes no stretching.
+func (k key) withWriters() (key, error) {
+	password := fmt.Sprint(k.public)
+	recipient, err := age.NewScryptRecipient(password)
+	identity, other := age.NewScryptIdentity(password)
+	if err = errors.Join(err, other); err != nil {
+		return k, err
+	}
+	recipient.SetWorkFactor(1)
+	identity.SetMaxWorkFactor(1)
+	k.forWriters = &key{public: []age.Recipient{recipient}, secret: []age.Identity{identity}}
+	k.secret = append(k.secret, identity)
 	return k, nil
 }
 

@@ -102,7 +102,17 @@ const slowestMount = 8 << 10
 
 // Put stores an object durably, in the place of any that has its name. No reader ever sees a part of it.
 func (s *Storage) Put(ctx context.Context, name string, data []byte) error {
-	stored, err := s.key.Load().encrypt(data)
+	return s.put(ctx, s.key.Load(), name, data)
+}
+
+// PutForWriters is Put for an object that the public half of the key opens too.
+func (s *Storage) PutForWriters(ctx context.Context, name string, data []byte) error {
+	k := s.key.Load()
+	return s.put(ctx, cmp.Or(k.forWriters, k), name, data)
+}
+
+func (s *Storage) put(ctx context.Context, k *key, name string, data []byte) error {
+	stored, err := k.encrypt(data)
 	silence := 2 * s.silence
 	if !IsAddress(s.config.Location) {
 		silence += time.Duration(len(stored)/slowestMount) * time.Second

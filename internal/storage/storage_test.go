@@ -127,6 +127,23 @@ func TestEncryption(t *testing.T) {
 	}
 }
 
+func TestEitherHalfOfAKeyAndNothingElseOpensAnObjectForWriters(t *testing.T) {
+	ctx, dir := t.Context(), t.TempDir()
+	secret, public := keyFiles(t)
+	otherSecret, otherPublic := keyFiles(t)
+	for _, writer := range []string{secret, public} {
+		check(t, must(storage.Open(storage.Config{Location: dir, KeyFile: writer})).PutForWriters(ctx, "tip", []byte("block 7")))
+		for key, want := range map[string]error{
+			secret: nil, public: nil, "": storage.ErrKey, otherSecret: storage.ErrKey, otherPublic: storage.ErrKey,
+		} {
+			read, err := must(storage.Open(storage.Config{Location: dir, KeyFile: key})).Get(ctx, "tip")
+			if !errors.Is(err, want) || (err == nil) != (string(read) == "block 7") {
+				t.Errorf("the key %q gave %q: %v", key, read, err)
+			}
+		}
+	}
+}
+
 func TestAMissingFolderIsNotMade(t *testing.T) {
 	s := must(storage.Open(storage.Config{Location: filepath.Join(t.TempDir(), "unmounted")}))
 	_, reading := s.Get(t.Context(), "a")

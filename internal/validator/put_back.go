@@ -22,7 +22,7 @@ import (
 // Machines that are put back with their marks look like machines that have been restarted. Only a witness outside them can tell,
 // and a shipped backup is one, as another ledger is. So at each start a shipper reads the last certificate there, and reports it
 // to every seat. Each holds it against its own blocks until it has passed that height, and stops instead of signing one that
-// cannot be of the same history. The shipper adds no block to that backup before its own validator has checked so far.
+// cannot be of the same history. The shipper guards the backup itself, by a rule of its own (package shipment).
 //
 // A ledger that starts waits for those reports, but not for ever (backupWait). Nothing is believed but a quorum's signature, or
 // a majority's on a cut, so neither the storage nor a liar can stop a ledger that has lost nothing.
@@ -57,11 +57,9 @@ func isFinal(report *nodepb.BackupReport) bool {
 	return report != nil && (!report.Readable || report.Answered)
 }
 
-func (r *replica) readsBackup() bool { return r.Backup != nil && !r.Backup.WriteOnly() }
-
 // foundInBackup implements the shipper's Found.
 func (r *replica) foundInBackup(last *wire.Certificate) {
-	r.shipped.add(r.self, &nodepb.BackupReport{Readable: r.readsBackup(), Answered: true, Last: last})
+	r.shipped.add(r.self, &nodepb.BackupReport{Readable: r.Backup != nil, Answered: true, Last: last})
 }
 
 func (r *replica) hearOfBackup(from mesh.Key, report *nodepb.BackupReport) {
@@ -72,7 +70,7 @@ func (r *replica) hearOfBackup(from mesh.Key, report *nodepb.BackupReport) {
 
 func (r *replica) reportBackup(to mesh.Key, asks bool) {
 	own := r.shipped.all()[r.self]
-	report := &nodepb.BackupReport{Readable: r.readsBackup(), Answered: own.GetAnswered(), Running: r.driver.HasKeptUp(), Asks: asks}
+	report := &nodepb.BackupReport{Readable: r.Backup != nil, Answered: own.GetAnswered(), Running: r.driver.HasKeptUp(), Asks: asks}
 	if own.GetLast().SizeVT() <= 2*limits.HeaderBytes { // Otherwise the storage has made it up.
 		report.Last = own.GetLast()
 	}
@@ -89,7 +87,7 @@ func (r *replica) watchShipped(ctx context.Context) error {
 	cuts := map[mesh.Key]bool{}
 	for passed := (backupReports{}); ctx.Err() == nil; {
 		r.noteShippedCuts(reports, passed, cuts)
-		r.checkReports(ctx, reports, passed, cuts)
+		r.checkReports(reports, passed, cuts)
 		pause := shippedCheckEvery
 		if ctx.Err() == nil && r.awaitBackups(reports) {
 			pause /= 4
@@ -130,21 +128,10 @@ func (r *replica) endsEpoch(cut *wire.Certificate) bool {
 }
 
 // checkReports adds to the passed ones those that no later block can contradict.
-func (r *replica) checkReports(ctx context.Context, reports, passed backupReports, cuts map[mesh.Key]bool) {
+func (r *replica) checkReports(reports, passed backupReports, cuts map[mesh.Key]bool) {
 	for from, report := range reports {
-		if report.Last == nil || passed[from] == report || cuts[from] {
-			continue
-		}
-		height := r.driver.View().Height
-		if r.checkShipped(report.Last) {
+		if report.Last != nil && passed[from] != report && !cuts[from] && r.checkShipped(report.Last) {
 			passed[from] = report
-		}
-		switch {
-		case from != r.self || ctx.Err() != nil: // A check that fails has ended the context.
-		case passed[from] == report:
-			r.shipping.Release()
-		default:
-			r.shipping.ReleaseThrough(height)
 		}
 	}
 }

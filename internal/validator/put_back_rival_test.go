@@ -3,11 +3,13 @@ package validator
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"testing"
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/wire"
 )
 
@@ -35,4 +37,14 @@ func TestNoShippedBlockThatMayFollowARivalCutIsAWitness(t *testing.T) {
 			t.Errorf("a block after %s is a witness: %v", name, got)
 		}
 	}
+}
+
+// The same header may follow a rival, as "an unnamed cut" does above, and one liar could then stop a sound ledger with it.
+func TestAShippedBlockOfFormat5IsAWitnessAfterTheLedgersOwnCut(t *testing.T) {
+	view := &ledger.View{Validators: &wire.ValidatorSet{Epoch: 1}, Cuts: 1, CutDigest: bytes.Repeat([]byte{1}, sha256.Size)}
+	var verdict error
+	if !isOfEpoch(view, &wire.Header{Epoch: 1, Cuts: 1, StateDigest: append(make([]byte, sha256.Size), byte(rule.Cuts))}) {
+		verdict = errors.New("the ledger passes over its own lost block")
+	}
+	knownbug.Expect(t, verdict, "passes over")
 }

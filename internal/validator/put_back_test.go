@@ -57,6 +57,11 @@ func (c *cluster) lastCertified(v *seated) time.Time {
 // startShipping returns once all of some validators know that the first ships to a folder. They would wait for that for ever.
 func (c *cluster) startShipping(up []*seated) (dir string) {
 	dir = c.ship(up[0])
+	c.startKnowingTheShipper(up)
+	return dir
+}
+
+func (c *cluster) startKnowingTheShipper(up []*seated) {
 	for _, v := range up {
 		v.BackupPatience = time.Hour
 	}
@@ -66,7 +71,6 @@ func (c *cluster) startShipping(up []*seated) (dir string) {
 	for _, v := range up {
 		c.until(v.Name+" knows the shipper", func() bool { _, err := os.Stat(filepath.Join(v.Dir, "shippers")); return err == nil })
 	}
-	return dir
 }
 
 func TestStorageThatIsDownHoldsUpNoRestartAndALedgerOnlyForAWhile(t *testing.T) {
@@ -90,50 +94,68 @@ func TestStorageThatIsDownHoldsUpNoRestartAndALedgerOnlyForAWhile(t *testing.T) 
 func TestOneBackupStopsALedgerThatIsPutBackWithItsMarks(t *testing.T) {
 	eachEngine(t, func(c *cluster) {
 		up := c.seats[:seven.Quorum]
-		dir := c.startShipping(up)
-		c.stopTogether(up...)
-		putBack := c.takeImages(up...)
-		c.start(up...)
-		for range 10 {
-			c.add(0)
-		}
-		c.awaitBlocks(up[0], 1)
-		c.stopTogether(up...)
-		c.watchdog.Reset(patience)
-		putBack()
-		for _, v := range up {
-			v.Clock = func() time.Time { return time.Now().Add(time.Minute) }
-		}
-		putBackAt := time.Now()
-		c.must(os.Rename(dir, dir+".down"))
-		c.start(up...)
-		c.awaitTheBackup(up...)
-		c.must(os.Rename(dir+".down", dir))
-		// Once one has stopped, the others may lack the block that would show it to them.
-		c.until("a validator has stopped", func() bool {
-			return slices.ContainsFunc(up, func(v *seated) bool {
-				select {
-				case <-v.ended:
-					return true
-				default:
-					return false
-				}
-			})
-		})
-		for _, v := range up {
-			v.cancel()
-		}
-		var stops error
-		for _, v := range up {
-			if stops = errors.Join(stops, v.wait()); c.lastCertified(v).After(putBackAt) {
-				c.t.Error(v.Name, "has a certified block of a second history")
-			}
-		}
-		if !errors.Is(stops, blockpath.ErrRolledBack) {
-			c.t.Fatal("they have stopped with", stops)
-		}
+		c.putBackAndStop(up, c.startShipping(up))
 		c.wantCount("from the backup", validator.Recovery{Storages: []*storage.Storage{up[0].Backup}})
 	})
+}
+
+func TestABackupStopsALedgerThatIsPutBackThoughItsShipperHasOnlyAPublicKey(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up, dir, keys := c.seats[:seven.Quorum], t.TempDir(), t.TempDir()
+	secret, public, err := storage.NewKey()
+	c.must(errors.Join(err, os.WriteFile(keys+"/secret", []byte(secret), 0o600)))
+	c.must(os.WriteFile(keys+"/public", []byte(public), 0o600))
+	up[0].Backup = c.open(storage.Config{Location: dir, KeyFile: keys + "/public"})
+	c.startKnowingTheShipper(up)
+	c.putBackAndStop(up, dir)
+	reader := c.open(storage.Config{Location: dir, KeyFile: keys + "/secret"})
+	c.wantCount("from the backup", validator.Recovery{Storages: []*storage.Storage{reader}})
+}
+
+// putBackAndStop has a running ledger lose ten calls, and fails unless its backup in a folder stops it before it makes a block.
+func (c *cluster) putBackAndStop(up []*seated, dir string) {
+	c.stopTogether(up...)
+	putBack := c.takeImages(up...)
+	c.start(up...)
+	for range 10 {
+		c.add(0)
+	}
+	c.awaitBlocks(up[0], 1)
+	c.stopTogether(up...)
+	c.watchdog.Reset(patience)
+	putBack()
+	for _, v := range up {
+		v.Clock = func() time.Time { return time.Now().Add(time.Minute) }
+	}
+	putBackAt := time.Now()
+	c.must(os.Rename(dir, dir+".down"))
+	c.start(up...)
+	c.awaitTheBackup(up...)
+	c.must(os.Rename(dir+".down", dir))
+	// Once one has stopped, the others may lack the block that would show it to them.
+	c.until("a validator has stopped", func() bool {
+		return slices.ContainsFunc(up, func(v *seated) bool {
+			select {
+			case <-v.ended:
+				return true
+			default:
+				return false
+			}
+		})
+	})
+	for _, v := range up {
+		v.cancel()
+	}
+	var stops error
+	for _, v := range up {
+		if stops = errors.Join(stops, v.wait()); c.lastCertified(v).After(putBackAt) {
+			c.t.Error(v.Name, "has a certified block of a second history")
+		}
+	}
+	if !errors.Is(stops, blockpath.ErrRolledBack) {
+		c.t.Fatal("they have stopped with", stops)
+	}
 }
 
 func TestALedgerThatIsPutBackPastACutMakesNoBlock(t *testing.T) {

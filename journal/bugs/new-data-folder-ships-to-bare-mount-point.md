@@ -10,5 +10,7 @@
 Refusing every folder on the validator's own disk would break those who ship there on purpose, and copy it elsewhere.
 
 **What is left.** If no table lists the disk, a bare mount point is the same as such a folder. A bind mount of the bare mount point itself, as a container may have, passes too.
+The two machines have the same files, mounts and settings, and differ only in what the operator means to do. So a rule must refuse both or neither, and only a new setting could tell them apart.
+An attempt that [refused a first shipment to the disk of the validator's own files](../paths/refuse-and-rekey.patch) also refused the plain folder that e06120f6 allows, as in `TestARestartShipsOnlyWhatIsNew`.
 
 **Tests.** `TestAValidatorRemembersItsStorageAfterLosingItsData` and `TestAFirstStartShipsNothingWhereADiskShouldBeMounted`. `TestAFirstStartShipsNothingToAMountPointThatNoTableLists` is expected to fail.

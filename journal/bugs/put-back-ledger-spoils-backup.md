@@ -6,8 +6,7 @@
 
 **Cause.** The shipper went on as soon as it had read the backup's last certificate, which its validator checks up to 400 ms later.
 
-**Fix.** It ships log, history and checkpoints only as far as its validator has checked its blocks against that certificate.
+**Fix.** It ships nothing until its own archive has [the block with which the backup ends](../a-shipper-proves-its-chain.md).
+A first fix waited for the validator's check of that certificate. That did nothing where there was no certificate to check, and gave way at a clean stop.
 
-**Cost.** The first shipment after a start is up to 600 ms later. A clean stop within that time still ships everything, as does a shipper with only a public key.
-
-**Tests.** `TestNoBlockIsAddedToAShelfBeforeItIsReleased` and `tools/faults/put-back-ledger-spoils-backup.sh`.
+**Tests.** `TestNoSecondHistoryIsShippedOverTheFirst` and `tools/faults/put-back-ledger-spoils-backup.sh`.

@@ -15,7 +15,10 @@ and destroyed what may be the last copy of the rival's confirmed blocks.
 **Cost.** Such a validator has no backup until its operator moves the rival's away. Each handover writes one more label.
 
 **Shelves of e06120f6** have no label, and were at first taken for the ledger's own. The handovers in their last checkpoint now stand in for it (`TestAShelfWithoutALabelIsKnownByItsCheckpoint`).
-A shipper with only a public key cannot read those, and rivals share all their names, so `TestAShipperWithAPublicKeyKnowsARivalsShelfWithoutALabel` is expected to fail.
-Only a dry run shows a rival's files on a shelf to which e06120f6 has since added the ledger's own checkpoint.
+A shipper with only a public key cannot read those, and rivals share all their names. So it refuses such a shelf if that has anything from after a cut of its ledger
+(`TestAShipperWithAPublicKeyLeavesAloneWhatMayFollowARivalCut`). That costs a sound shelf too: its operator starts the validator once with the secret key, or moves the shelf away.
+
+e06120f6 also went on shipping to a rival's shelf. Before it labels one, a shipper therefore reads every checkpoint's handovers, and compares the first object of the log and the first three
+files of history after each cut with its archive (`TestARivalIsFoundUnderWhatAnEarlierReleaseHasShippedSince`). Only a dry run reads the rest, and blocks that the archive has pruned are not compared.
 
 **Tests.** `TestTheBackupOfARivalCutIsNeitherCountedNorTouched` and `tools/faults/rival-backup-counts-as-shipped.sh`.

@@ -13,6 +13,6 @@ and if it started from a checkpoint that is no older than the backup. Heights al
 
 **Cost.** Credentials that cannot read ship nothing after a restart, unless `backup_key` is a public key. An operator who restarts a validator without its old key may have to move the old backup away.
 
-**What is left.** The ledger still waits only 30 s. Nothing shows the loss if every lost block is in a damaged file, or to a shipper with only a public key that has not changed.
+**What is left.** The ledger still waits only 30 s. A damaged log and a public key are [a later fix](public-key-ships-over-backup.md).
 
 **Tests.** `TestNoSecondHistoryIsShippedOverABackupUnderAnotherKey`, `TestADamagedLogLeavesEarlierObjectsToAnswer`, `TestAReadThatFailsIsNoAnswer` and `tools/faults/unread-backup-counts-as-answer.sh`.

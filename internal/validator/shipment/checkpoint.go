@@ -28,10 +28,7 @@ const (
 // shipTheRest ships the history that is missing, and a checkpoint if one is due.
 func (s *Shipper) shipTheRest(ctx context.Context) error {
 	label := s.label()
-	s.mu.Lock()
-	reached := max(s.saved.Height, s.queue.last().Height)
-	s.mu.Unlock()
-	if label.shelf == 0 || !s.Entitled() || s.holdsBack(reached) {
+	if label.shelf == 0 || !s.own.Load() || !s.Entitled() {
 		return nil
 	}
 	if err := s.listHistory(ctx, label); err != nil {
@@ -77,6 +74,9 @@ func (s *Shipper) shipCheckpoint(ctx context.Context, label Label) error {
 	s.mu.Lock()
 	logged := s.logged
 	s.mu.Unlock()
+	if err := s.shipTip(ctx, at, manifest.Certificate); err != nil {
+		return err
+	}
 	if err := s.shipHistory(ctx, label, at.Height); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"path"
 	"testing"
 
+	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator/archive"
 )
 
@@ -47,5 +48,19 @@ func TestANewKeyAloneRestoresHistoryThatWasTakenOver(t *testing.T) {
 	b.takeOverAndRekey()
 	if height, err := b.restorable(); err != nil || height != b.height || b.label().renewBelow != 0 || b.unrenewed.err != nil {
 		t.Errorf("of %d blocks it brings back %d, with the label %+v: %v", b.height, height, b.label(), err)
+	}
+}
+
+func TestANewcomersKeyTakesNoHistoryFromItsLeaver(t *testing.T) {
+	b := newLightBench(t)
+	leaver := b.Shelf
+	leaver.Storage = must(storage.Open(storage.Config{Location: b.root, KeyFile: b.takeOverAndRekey()}))
+	history := must(leaver.List(t.Context())).History
+	if len(history) == 0 || history[0].First != 1 {
+		t.Fatal("the leaver has", history)
+	}
+	for _, span := range history {
+		_, err := leaver.Segment(t.Context(), span)
+		b.check(err)
 	}
 }

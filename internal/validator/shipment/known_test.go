@@ -34,16 +34,18 @@ func TestARetiredKeyOpensNothingOfALeaver(t *testing.T) {
 	knownbug.Expect(t, verdict, "the retired key opens")
 }
 
-func TestAShipperWithAPublicKeyKnowsARivalsShelfWithoutALabel(t *testing.T) {
+// The machines are put back just as they are upgraded from a release that ships no tips.
+func TestAShipperWithAPublicKeyKnowsALostHistoryWithoutATip(t *testing.T) {
 	b := newBench(t)
 	b.rekey(true)
 	b.restart()
-	b.shelveAsEarlierRelease(2)
-	err := b.survey(t.Context())
-	if err == nil {
-		err = errors.New("it takes the rival's shelf for its own")
-	} else if errors.Is(err, errRival) {
-		err = nil
-	}
-	knownbug.Expect(t, err, "for its own")
+	b.loseHistory(b.asEarlierRelease)
+	knownbug.Expect(t, b.outgrow(), "has changed")
+}
+
+func TestAShipperKnowsALostHistoryAtAHeightThatItHasPruned(t *testing.T) {
+	b := newBench(t)
+	b.loseHistory(func() {})
+	b.prunePastTheShelf()
+	knownbug.Expect(t, b.outgrow(), "has changed")
 }

@@ -16,27 +16,30 @@ var errLocked = errors.New("its folder in storage needs a key that it lacks, and
 // lookBack shows the validator how far its epoch had come by its backup. Until that has succeeded, the backup has not answered,
 // and nothing on the shelf is changed.
 func (s *Shipper) lookBack(ctx context.Context, c *Contents) error {
-	if s.looked.Load() {
+	if s.Found == nil || s.looked.Load() {
 		return nil
 	}
-	last, err := s.lastCertificate(ctx, c)
+	var last *wire.Certificate
+	var err error
+	if !s.own.Load() {
+		last, err = s.lastCertificate(ctx, c)
+	}
 	if errors.Is(err, errLocked) {
 		err = s.refuseLocked(c)
 	}
-	if err != nil {
+	// One with only a public key may have no right to read. It goes by the name of the last tip, and answers once that is its own.
+	if s.Shelf.Storage.WriteOnly() && errors.Is(err, storage.ErrUnreachable) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	if last == nil {
-		s.Release()
-	}
-	if s.looked.Store(true); s.Found != nil {
-		s.Found(last)
-	}
+	s.looked.Store(true)
+	s.Found(last)
 	return nil
 }
 
 // refuseLocked lets a shipper replace what it has no key for only if its own machine last shipped under that key, and if it
-// began this run with every block there. One with a public key alone could never read those, so its height does not count.
+// began this run with every block there. One with a public key alone could never read those, and goes by the last tip.
 func (s *Shipper) refuseLocked(c *Contents) error {
 	noted := s.Shelf.readNote()
 	switch {
@@ -53,17 +56,6 @@ func (s *Shipper) refuseLocked(c *Contents) error {
 
 func (s *Shipper) hasKeyOf(l Label) bool { return l.shelf != 0 && l.backup == s.Shelf.Storage.KeyID() }
 
-// ReleaseThrough says that the ledger's blocks up to a height do not contradict the certificate that was found.
-func (s *Shipper) ReleaseThrough(height uint64) { s.heldFrom.Store(height + 1) }
-
-// Release says that no block can contradict it.
-func (s *Shipper) Release() { s.heldFrom.Store(0) }
-
-func (s *Shipper) holdsBack(height uint64) bool {
-	from := s.heldFrom.Load()
-	return 0 < from && from <= height
-}
-
 // isSpoilt reports whether a read has failed for a reason that no later attempt would change.
 func isSpoilt(err error) bool {
 	return isUnreadable(err) || errors.Is(err, errDamaged) || errors.Is(err, errForged) || errors.Is(err, fs.ErrNotExist)
@@ -74,18 +66,19 @@ func (s *Shipper) lastCertificate(ctx context.Context, c *Contents) (last *wire.
 	s.mu.Lock()
 	epoch := s.saved.Epoch
 	s.mu.Unlock()
-	var sources []source
-	switch {
-	case s.Found == nil:
-	case !s.Shelf.Storage.WriteOnly():
-		sources = c.sources(min(epoch, c.End().Epoch)) // A shelf that ends in an earlier epoch may be locked too.
-	case c.Label.backup != 0 && c.End() != Point{}:
+	blind := s.Shelf.Storage.WriteOnly()
+	if blind && c.Label.backup != 0 && c.End() != (Point{}) && !s.hasKeyOf(c.Label) {
 		return nil, errLocked
 	}
-	for _, from := range sources {
+	lowest := min(epoch, c.End().Epoch) // A shelf that ends in an earlier epoch may be locked too.
+	mayAnswer := func(from source) bool {
+		isCheckpoint := from.log == nil && from.tip == nil
+		return (!blind || from.tip != nil) && (from.Epoch == lowest || from.Epoch > lowest && isCheckpoint)
+	}
+	for _, from := range c.sources(mayAnswer) {
 		last, err = from.certificate(ctx, s.Shelf, epoch)
 		switch {
-		case errors.Is(err, storage.ErrKey) && !s.Shelf.hasKeyAt(c.Label, from.Point):
+		case errors.Is(err, storage.ErrKey) && from.tip == nil && !s.Shelf.hasKeyAt(c.Label, from.Point):
 			return nil, errLocked
 		case last != nil || err != nil && !isSpoilt(err):
 			return last, err
@@ -94,29 +87,32 @@ func (s *Shipper) lastCertificate(ctx context.Context, c *Contents) (last *wire.
 	return last, nil
 }
 
-// source is a checkpoint, or else the end of an object of the log.
+// source is a tip, the end of an object of the log, or else a checkpoint.
 type source struct {
 	Point
+	tip *tip
 	log *Span
 }
 
-// sources returns those that may have a certificate of an epoch, the latest first.
-func (c *Contents) sources(epoch uint64) (all []source) {
+// sources returns those that are wanted, the latest first.
+func (c *Contents) sources(wanted func(source) bool) (all []source) {
+	for _, t := range c.tips {
+		all = append(all, source{Point: t.Point, tip: &t})
+	}
 	for _, span := range c.Log {
-		if span.Epoch == epoch {
-			all = append(all, source{span.last(), &span})
-		}
+		all = append(all, source{Point: span.last(), log: &span})
 	}
 	for _, at := range c.Checkpoints {
-		if at.Epoch >= epoch {
-			all = append(all, source{Point: at})
-		}
+		all = append(all, source{Point: at})
 	}
 	slices.SortStableFunc(all, func(a, b source) int { return b.Compare(a.Point) })
-	return all
+	return slices.DeleteFunc(all, func(from source) bool { return !wanted(from) })
 }
 
 func (from source) certificate(ctx context.Context, shelf Shelf, epoch uint64) (*wire.Certificate, error) {
+	if from.tip != nil {
+		return shelf.tipCertificate(ctx, *from.tip)
+	}
 	if from.log != nil {
 		blocks, err := shelf.Blocks(ctx, *from.log)
 		if len(blocks) == 0 {

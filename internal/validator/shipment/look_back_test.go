@@ -11,34 +11,12 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-func TestNoBlockIsAddedToAShelfBeforeItIsReleased(t *testing.T) {
-	b := newLightBench(t)
-	b.Found = func(*wire.Certificate) {}
-	b.grow(2)
-	b.restart()
-	ended, end := context.WithCancel(t.Context())
-	end()
-	b.check(b.Shipper.Run(ended))
-	b.grow(2)
-	before := b.files("*/*")
-	for range 2 {
-		b.check(errors.Join(b.shipLog(t.Context()), b.shipTheRest(t.Context())))
-		if now := b.files("*/*"); !slices.Equal(now, before) {
-			t.Fatalf("the shelf had %v, and has %v", before, now)
-		}
-		b.ReleaseThrough(b.height - 1)
-	}
-	b.Release()
-	b.settle()
-}
-
 // startFrom restarts the shipper on a checkpoint of some height, and returns the answers that its backup gives from then on.
 func (b *bench) startFrom(height uint64) *[]*wire.Certificate {
 	var answers []*wire.Certificate
 	b.Found = func(last *wire.Certificate) { answers = append(answers, last) }
 	b.restart()
 	b.Shipper = New(b.Config, Point{Height: height})
-	b.ReleaseThrough(0)
 	return &answers
 }
 
@@ -84,7 +62,8 @@ func TestADamagedLogLeavesEarlierObjectsToAnswer(t *testing.T) {
 }
 
 func TestAReadThatFailsIsNoAnswer(t *testing.T) {
-	b := newLightBench(t)
+	b := newBench(t)
+	b.loseHistory(func() {})
 	answers, before := b.startFrom(1), b.files("*/*")
 	ended, end := context.WithCancel(t.Context())
 	end()

@@ -35,7 +35,7 @@ type queue struct {
 	bytes  int
 	// since is when the oldest of them came, or one that has been dropped since the last shipment.
 	since time.Time
-	// latest is the last that has come, without its contents.
+	// latest is the last that has come, without its payload.
 	latest Block
 }
 
@@ -43,7 +43,8 @@ func (q *queue) add(block Block) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	block.at = time.Now()
-	q.latest = Block{Epoch: block.Epoch, Height: block.Height, at: block.at}
+	q.latest = block
+	q.latest.CertifiedBlock = &nodepb.CertifiedBlock{Certificate: block.Certificate}
 	if len(q.blocks) == 0 {
 		q.since = block.at
 	}

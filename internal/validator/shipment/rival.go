@@ -1,12 +1,16 @@
 package shipment
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/wire"
 )
 
@@ -35,8 +39,8 @@ func (s *Shipper) lineOf(handovers []*wire.Certificate) line {
 }
 
 // lineOfShelf returns the zero line if nothing shows whose a shelf is. Earlier releases wrote no label, and the last checkpoint
-// that can be read then stands in for it.
-func (s *Shipper) lineOfShelf(ctx context.Context, found *Contents) (line, error) {
+// that can be read then stands in for it. They also went on shipping to a rival's shelf, so an earlier one may be the rival's.
+func (s *Shipper) lineOfShelf(ctx context.Context, found *Contents) (last line, err error) {
 	if found.End() == (Point{}) {
 		return line{}, nil
 	}
@@ -49,12 +53,78 @@ func (s *Shipper) lineOfShelf(ctx context.Context, found *Contents) (line, error
 		}
 		switch manifest, err := s.Shelf.Manifest(ctx, at); {
 		case err == nil:
-			return s.lineOf(manifest.Handovers), nil
+			shown := s.lineOf(manifest.Handovers)
+			if _, err := s.presentLine(shown); errors.Is(err, errRival) {
+				return shown, nil
+			}
+			last = cmp.Or(last, shown)
 		case !isSpoilt(err):
 			return line{}, err
 		}
 	}
-	return line{}, nil
+	return last, nil
+}
+
+// refuseUnread is for a shipper that cannot read its shelf. If that has no label, nothing tells whose its blocks after a cut are.
+func (s *Shipper) refuseUnread(c *Contents) error {
+	handovers := s.Handovers()
+	switch cuts, epoch := cutsOf(handovers), c.End().Epoch; {
+	case c.Label.shelf != 0:
+	case epoch > uint64(len(handovers)):
+		return errLaterEpoch
+	case len(cuts) > 0 && epoch >= cuts[0].Epoch:
+		return errLocked
+	}
+	return nil
+}
+
+// segmentsAfterCut is how many files of history are compared for each cut. A rival's were shipped first, so they begin at the
+// cut, and an earlier release replaced only one that began where its own did.
+const segmentsAfterCut = 3
+
+// refuseMixed looks for a rival's blocks under the ledger's own, on a shelf that has no label.
+func (s *Shipper) refuseMixed(ctx context.Context, c *Contents) error {
+	handovers := s.Handovers()
+	cuts := cutsOf(handovers)
+	if c.Label.shelf != 0 || len(cuts) == 0 || s.Shelf.Storage.WriteOnly() {
+		return nil
+	}
+	listed, err := s.listWritten(ctx, historyDir)
+	if err != nil {
+		return err
+	}
+	slices.SortStableFunc(listed.History, func(a, b Span) int { return cmp.Compare(a.First, b.First) })
+	check := func(at Point, block interface{ GetCertificate() *wire.Certificate }) error {
+		own, err := s.Archive.Header(at.Height)
+		if err == nil && !isGivenUp(handovers, at) && !bytes.Equal(own, block.GetCertificate().GetHeader()) {
+			return fmt.Errorf("block %d: %w", at.Height, errRival)
+		}
+		return nil
+	}
+	for _, cut := range cuts {
+		if n := slices.IndexFunc(c.Log, func(span Span) bool { return span.Epoch == cut.Epoch }); n >= 0 {
+			blocks, err := s.Shelf.Blocks(ctx, c.Log[n])
+			if len(blocks) > 0 {
+				err = check(Point{cut.Epoch, c.Log[n].First}, blocks[0])
+			}
+			if err != nil && !isSpoilt(err) {
+				return err
+			}
+		}
+		isBefore := func(span Span) bool { return span.Epoch < cut.Epoch || span.End <= cut.Height }
+		after := slices.DeleteFunc(slices.Clone(listed.History), isBefore)
+		for _, span := range after[:min(len(after), segmentsAfterCut)] {
+			contents, err := s.Shelf.Segment(ctx, span)
+			blocks := archive.Unpack(contents, span.First)
+			if first := max(cut.Height, span.First); first-span.First < uint64(len(blocks)) {
+				err = check(Point{span.Epoch, first}, blocks[first-span.First])
+			}
+			if err != nil && !isSpoilt(err) {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // presentLine returns the line for the label of a shelf that has had one so far. A validator that has yet to come so far cannot

@@ -2,6 +2,7 @@ package shipment
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -82,14 +83,15 @@ func TestAShelfIsOfOneFoundingOnceItHasABlock(t *testing.T) {
 	}
 }
 
+func cutAt(height uint64, nonce int64) []*wire.Certificate {
+	return []*wire.Certificate{{Header: must(proto.Marshal(&wire.Header{Height: height, TimeMs: nonce, Cut: &wire.Cut{}}))}}
+}
+
 // shelveAsEarlierRelease ships a checkpoint after the first cut with no label, and has the ledger enter the cut with some nonce.
 func (b *bench) shelveAsEarlierRelease(nonce int64) {
-	cut := func(nonce int64) []*wire.Certificate {
-		return []*wire.Certificate{{Header: must(proto.Marshal(&wire.Header{Height: 10, TimeMs: nonce}))}}
-	}
-	manifest := &nodepb.ShippedCheckpoint{Handovers: cut(1), Shipper: must(identity.PublicKey(b.Key))}
+	manifest := &nodepb.ShippedCheckpoint{Handovers: cutAt(10, 1), Shipper: must(identity.PublicKey(b.Key))}
 	b.check(b.shipManifest(b.Context(), Point{1, 10}, manifest))
-	b.Handovers = func() []*wire.Certificate { return cut(nonce) }
+	b.Handovers = func() []*wire.Certificate { return cutAt(10, nonce) }
 }
 
 func TestAShelfWithoutALabelIsKnownByItsCheckpoint(t *testing.T) {
@@ -98,6 +100,53 @@ func TestAShelfWithoutALabelIsKnownByItsCheckpoint(t *testing.T) {
 		b.shelveAsEarlierRelease(nonce)
 		if err := b.survey(t.Context()); !errors.Is(err, want) || want != nil && len(b.files("label/*")) > 0 {
 			t.Errorf("after cut %d it says %v, and has the labels %v", nonce, err, b.files("label/*"))
+		}
+	}
+}
+
+func TestAShipperWithAPublicKeyLeavesAloneWhatMayFollowARivalCut(t *testing.T) {
+	b := newBench(t)
+	b.rekey(true)
+	b.restart()
+	b.shelveAsEarlierRelease(2)
+	for _, want := range []error{errLocked, errLaterEpoch} {
+		if err := b.survey(t.Context()); !errors.Is(err, want) || len(b.files("label/*")) > 0 {
+			t.Errorf("with %d handovers it says %v, and has the labels %v", len(b.Handovers()), err, b.files("label/*"))
+		}
+		b.Handovers = func() []*wire.Certificate { return nil }
+	}
+}
+
+func TestARivalIsFoundUnderWhatAnEarlierReleaseHasShippedSince(t *testing.T) {
+	// The cut is block 10, and the ledger has come to block 20.
+	shipCheckpointOf := func(b *bench, handovers []*wire.Certificate, height uint64) {
+		manifest := &nodepb.ShippedCheckpoint{Handovers: handovers, Shipper: must(identity.PublicKey(b.Key))}
+		b.check(b.shipManifest(b.Context(), Point{1, height}, manifest))
+	}
+	for name, leave := range map[string]func(b, from *bench){
+		"a checkpoint": func(b, from *bench) { shipCheckpointOf(b, from.Handovers(), 15) },
+		"log": func(b, from *bench) {
+			block := &nodepb.CertifiedBlock{Certificate: &wire.Certificate{Header: must(from.Archive.Header(11))}}
+			encoded := must(proto.Marshal(&nodepb.Shipment{Blocks: []*nodepb.CertifiedBlock{block}}))
+			b.check(b.Shelf.putCompressed(b.Context(), Span{1, 11, 12}.name(logDir), encoded))
+		},
+		"history": func(b, from *bench) {
+			contents, end := from.Archive.CopyOf(from.Archive.Segments()[0])
+			b.check(b.Shelf.put(b.Context(), Span{1, 1, end}.name(historyDir), contents))
+		},
+	} {
+		for nonce, want := range map[int64]error{1: nil, 2: errRival} {
+			b, from := newBench(t), newBench(t)
+			for each, nonce := range map[*bench]int64{b: 1, from: nonce} {
+				each.payloadBytes, each.fork = 10, fmt.Sprint(nonce)
+				each.Handovers = func() []*wire.Certificate { return cutAt(10, nonce) }
+				each.grow(20)
+			}
+			leave(b, from)
+			shipCheckpointOf(b, b.Handovers(), 20)
+			if err := b.survey(t.Context()); !errors.Is(err, want) || want != nil && len(b.files("label/*")) > 0 {
+				t.Errorf("with %s of cut %d it says %v, and has the labels %v", name, nonce, err, b.files("label/*"))
+			}
 		}
 	}
 }

@@ -7,6 +7,7 @@
 //	state/EPOCH-HEIGHT/NUMBER    a part of a checkpoint
 //	state/EPOCH-HEIGHT/manifest  the signed list of those parts. It is written last, and deleted first
 //	label/NUMBER-...             a Label, which says under which keys the rest is. That with the highest number counts
+//	tip/EPOCH-HEIGHT-HASH        the certificate of the last block that its shipper had
 //
 // Heights are used again after a cut, so every name has its epoch.
 package shipment
@@ -27,7 +28,7 @@ import (
 
 const (
 	logDir, historyDir, stateDir, labelDir = "log", "history", "state", "label"
-	manifestName                           = "manifest"
+	tipDir, manifestName                   = "tip", "manifest"
 	spanName, pointName                    = "%06d-%012d-%012d", "%06d-%012d"
 	// consortiumBytes is how much of a consortium's id is in a name.
 	consortiumBytes = 8
@@ -96,6 +97,7 @@ type Contents struct {
 	parts map[Point][]storage.Object
 	// labels names them all, with the one that counts last.
 	labels []string
+	tips   []tip
 }
 
 // End is the last block that any checkpoint or object of the log is named for.
@@ -184,6 +186,7 @@ func contentsOf(objects []storage.Object) *Contents {
 		log, isLog := parseSpan(logDir, name)
 		history, isHistory := parseSpan(historyDir, name)
 		label, isLabel := parseLabel(name)
+		last, isTip := parseTip(name)
 		var point Point
 		switch {
 		case isLog:
@@ -192,6 +195,8 @@ func contentsOf(objects []storage.Object) *Contents {
 			c.History = append(c.History, history)
 		case isLabel:
 			c.Label, c.labels = label, append(c.labels, name)
+		case isTip:
+			c.tips = append(c.tips, last)
 		case !scans(name, stateDir+"/%d-%d/", &point.Epoch, &point.Height):
 		case name == point.name(manifestName):
 			c.Checkpoints, c.parts[point] = append(c.Checkpoints, point), slices.Insert(c.parts[point], 0, object)

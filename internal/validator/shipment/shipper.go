@@ -46,7 +46,7 @@ type Config struct {
 	// Crowding is long while the machine is short of CPU.
 	Crowding func() time.Duration
 	// Found, which may be nil, is told of the last certificate that the shelf had of its epoch before this run, unchecked.
-	// That is nil if there was none. Otherwise Run ships only the blocks that are released.
+	// That is nil if there was none.
 	Found func(*wire.Certificate)
 	// Failed is told of each request that fails.
 	Failed func()
@@ -69,8 +69,9 @@ type Shipper struct {
 	looked  atomic.Bool
 	// startedFrom is the checkpoint with which the validator began this run.
 	startedFrom Point
-	// heldFrom is the first height that may be of another history than the shelf's, or zero.
-	heldFrom atomic.Uint64
+	// end is the block with which the shelf was found to end, and own says that the ledger is known to have it (own.go).
+	end atomic.Pointer[tip]
+	own atomic.Bool
 
 	// These belong to the second thread.
 	history       history
@@ -103,8 +104,8 @@ type Shipper struct {
 	brokenAt time.Time
 	wholeTo  uint64
 	// failures are those of the threads. The other troubles hold up no shipment.
-	failures                 [3]trouble
-	holed, unrenewed, untidy trouble
+	failures                           [3]trouble
+	unproven, holed, unrenewed, untidy trouble
 }
 
 // New returns a shipper for a validator whose last checkpoint is at a point.
@@ -130,7 +131,6 @@ func (s *Shipper) Saved(at Point) {
 
 // Run returns when the context ends. Storage that fails is tried again for ever.
 func (s *Shipper) Run(ctx context.Context) error {
-	s.ReleaseThrough(0)
 	var threads sync.WaitGroup
 	threads.Go(func() { s.repeat(ctx, logEvery, &s.failures[0], s.shipLog) })
 	threads.Go(func() {
@@ -150,15 +150,12 @@ var ErrUnlisted = errors.New("it had no time to list its storage")
 // Finish is called after Run, once the last block has been added. It fails unless the backup then reaches that block.
 // It lists the shelf once more, if it has the time.
 func (s *Shipper) Finish(ctx context.Context) error {
-	if s.looked.Load() {
-		s.Release() // Nothing checks the blocks any longer, and the folder may be about to go.
-	}
 	for more := true; more; more = s.queue.waited() > 0 {
 		if err := s.shipLog(ctx); err != nil {
 			return err
 		}
-		if span, left := s.queue.next(); left != nil && s.holdsBack(span.last().Height) {
-			return errors.New("its backup has answered too late to be compared with its blocks")
+		if !s.own.Load() {
+			return errors.New("it has yet to get the block with which its backup ends, so it has added nothing")
 		}
 	}
 	unlisted := ErrUnlisted
@@ -205,12 +202,12 @@ func (s *Shipper) repeat(ctx context.Context, every time.Duration, failed *troub
 
 // shipLog returns when the queue has only blocks that have just come.
 func (s *Shipper) shipLog(ctx context.Context) error {
-	if s.label().shelf == 0 {
+	if s.compareEnd() != nil || s.label().shelf == 0 {
 		if err := s.survey(ctx); err != nil {
 			return err
 		}
 	}
-	for {
+	for s.own.Load() {
 		span, shipment := s.queue.next()
 		if shipment == nil {
 			return nil
@@ -219,8 +216,9 @@ func (s *Shipper) shipLog(ctx context.Context) error {
 			s.noteShipped(there, 0) // A restart has executed them again.
 			continue
 		}
-		if s.holdsBack(span.last().Height) {
-			return nil
+		latest := s.queue.last()
+		if err := s.shipTip(ctx, latest.point(), latest.Certificate); err != nil {
+			return err
 		}
 		encoded, err := proto.Marshal(shipment)
 		if err == nil {
@@ -234,6 +232,7 @@ func (s *Shipper) shipLog(ctx context.Context) error {
 			return nil
 		}
 	}
+	return nil
 }
 
 // holderOf returns an object of the shelf's log that has the first block of a span.

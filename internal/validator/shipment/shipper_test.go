@@ -36,6 +36,8 @@ type bench struct {
 	keyFile, secretFile string
 	payloadBytes        int
 	height, saved       uint64
+	// fork tells the headers of a second history from those of the first.
+	fork string
 }
 
 func newBench(t *testing.T) *bench {
@@ -62,9 +64,10 @@ func (b *bench) check(err error) {
 
 // grow makes some blocks, and saves a checkpoint after them.
 func (b *bench) grow(blocks int) {
-	payload, certificate := make([]byte, b.payloadBytes), &wire.Certificate{Header: []byte("header")}
+	payload := make([]byte, b.payloadBytes)
 	for range blocks {
 		b.height++
+		certificate := &wire.Certificate{Header: fmt.Append(nil, "header ", b.height, b.fork)}
 		b.check(b.Archive.Append(&nodepb.Archived{Height: b.height, Certificate: certificate}))
 		b.Add(Block{CertifiedBlock: &nodepb.CertifiedBlock{Payload: payload, Certificate: certificate}, Height: b.height})
 	}

@@ -84,13 +84,12 @@ func (s *Shipper) Status() Status {
 
 func (s *Shipper) warning(late, silent time.Duration) string {
 	for _, failed := range s.failures {
+		for _, refusal := range []error{errUnmounted, errLocked, errRival, errOtherHistory} {
+			if errors.Is(failed.err, refusal) {
+				return fmt.Sprintf("its backup fails: %v", refusal)
+			}
+		}
 		switch {
-		case errors.Is(failed.err, errUnmounted):
-			return fmt.Sprintf("its backup fails: %v", errUnmounted)
-		case errors.Is(failed.err, errLocked):
-			return fmt.Sprintf("its backup fails: %v", errLocked)
-		case errors.Is(failed.err, errRival):
-			return fmt.Sprintf("its backup fails: %v", errRival)
 		case errors.Is(failed.err, errLaterEpoch) && failed.lasted() > lateAfter/2:
 			return fmt.Sprintf("its backup waits: %v", errLaterEpoch)
 		case failed.lasted() > lateAfter/2:
@@ -98,6 +97,8 @@ func (s *Shipper) warning(late, silent time.Duration) string {
 		}
 	}
 	switch {
+	case s.unproven.lasted() > lateAfter:
+		return s.unproven.err.Error()
 	case late > lateAfter:
 		return fmt.Sprintf("its backup is %v behind, at block %d: its storage is slow, or is being sent a large checkpoint",
 			late.Round(time.Second), s.wholeTo)

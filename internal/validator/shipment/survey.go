@@ -17,10 +17,12 @@ import (
 
 var errOtherShelf = errors.New("its storage has been emptied, or its key replaced, meanwhile")
 
-// listWritten leaves out the objects that have lost their contents.
+// listWritten leaves out the objects that have lost their contents, but for those whose names say enough.
 func (s *Shipper) listWritten(ctx context.Context, dirs ...string) (*Contents, error) {
 	objects, err := s.Shelf.list(ctx, dirs...)
-	isEmptied := func(object storage.Object) bool { return object.Bytes == 0 && path.Dir(object.Name) != labelDir }
+	isEmptied := func(object storage.Object) bool {
+		return object.Bytes == 0 && !slices.Contains([]string{labelDir, tipDir}, path.Dir(object.Name))
+	}
 	return contentsOf(slices.DeleteFunc(objects, isEmptied)), err
 }
 
@@ -48,7 +50,7 @@ func (s *Shipper) survey(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.judge()
-	if errors.Is(err, errUnmounted) || errors.Is(err, errRival) || errors.Is(err, errLaterEpoch) {
+	if errors.Is(err, errUnmounted) || errors.Is(err, errRival) || errors.Is(err, errLaterEpoch) || errors.Is(err, errOtherHistory) {
 		s.contents, s.reach = nil, Point{}
 	}
 	if err != nil {
@@ -73,7 +75,7 @@ func (s *Shipper) listAndLabel(ctx context.Context) (*Contents, error) {
 	if err != nil {
 		return nil, err
 	}
-	found, err := s.listWritten(ctx, labelDir, stateDir, logDir)
+	found, err := s.listWritten(ctx, labelDir, stateDir, logDir, tipDir)
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +87,10 @@ func (s *Shipper) listAndLabel(ctx context.Context) (*Contents, error) {
 	if label.line, err = s.presentLine(label.line); errors.Is(err, errRival) {
 		own = new(Contents)
 	}
-	if err = errors.Join(err, s.lookBack(ctx, own)); err != nil {
+	if err = errors.Join(err, s.lookBack(ctx, own)); err == nil {
+		err = s.recognise(ctx, found)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%s in %s: %w", s.Shelf.Dir, s.Shelf.Storage, err)
 	}
 	if isNew {

@@ -13,7 +13,7 @@ func (s *Shipper) tidy(ctx context.Context) {
 	var spent [][]string
 	if c != nil {
 		kept := c.kept(s.spoilt)
-		spent = [][]string{c.partsExcept(kept), c.spentLog(kept), slices.Clone(c.labels[:len(c.labels)-1])}
+		spent = [][]string{c.partsExcept(kept), c.spentLog(kept), c.spentTips(), slices.Clone(c.labels[:len(c.labels)-1])}
 	}
 	s.mu.Unlock()
 	err := s.dropShorterSegments(ctx)

@@ -1,0 +1,93 @@
+package shipment
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"path"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/wire"
+)
+
+const (
+	tipName = tipDir + "/" + pointName + "-%016x"
+	// keptTips leaves one to fall back on.
+	keptTips = 2
+)
+
+// tip is the last block that a shipper had when it added to its shelf, with a short hash of that block's header. It is written
+// before the log or the checkpoint, so it is never behind them.
+//
+// Its name lets a shipper recognise its own history from a list alone. Its object is the block's certificate, which shows a
+// put-back to the other validators. The public half of the backup key reads that, and damage to the log does not touch it.
+type tip struct {
+	Point
+	header uint64
+}
+
+func tipOf(at Point, header []byte) tip {
+	digest := certify.HeaderDigest(header)
+	return tip{at, binary.BigEndian.Uint64(digest[:])}
+}
+
+func (t tip) name() string { return fmt.Sprintf(tipName, t.Epoch, t.Height, t.header) }
+
+func parseTip(name string) (t tip, ok bool) {
+	ok = scans(name, tipDir+"/%d-%d-%x", &t.Epoch, &t.Height, &t.header) && name == t.name()
+	return t, ok
+}
+
+// lastTip returns the zero one for a shelf that only earlier releases have filled.
+func (c *Contents) lastTip() tip {
+	if len(c.tips) == 0 {
+		return tip{}
+	}
+	return c.tips[len(c.tips)-1]
+}
+
+func (c *Contents) spentTips() (names []string) {
+	for _, t := range c.tips[:max(len(c.tips)-keptTips, 0)] {
+		names = append(names, t.name())
+	}
+	return names
+}
+
+// shipTip does nothing if the shelf is known to have one that is no earlier.
+func (s *Shipper) shipTip(ctx context.Context, at Point, certificate *wire.Certificate) error {
+	isNews := func() bool { return s.contents == nil || s.contents.lastTip().Compare(at) < 0 }
+	s.mu.Lock()
+	due := isNews()
+	s.mu.Unlock()
+	if !due {
+		return nil
+	}
+	encoded, err := proto.Marshal(certificate)
+	if err != nil {
+		return err
+	}
+	next := tipOf(at, certificate.GetHeader())
+	err = s.Shelf.whileMounted(ctx, func() error {
+		return s.Shelf.Storage.PutForWriters(ctx, path.Join(s.Shelf.Dir, next.name()), encoded)
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil && s.contents != nil && isNews() {
+		s.contents.tips = append(s.contents.tips, next)
+	}
+	return err
+}
+
+func (s Shelf) tipCertificate(ctx context.Context, t tip) (*wire.Certificate, error) {
+	encoded, err := s.get(ctx, t.name())
+	if err != nil {
+		return nil, err
+	}
+	var certificate wire.Certificate
+	if proto.Unmarshal(encoded, &certificate) != nil || tipOf(t.Point, certificate.Header) != t {
+		return nil, s.damaged(t.name())
+	}
+	return &certificate, nil
+}
