@@ -134,11 +134,6 @@ type group struct {
 	tolerated int
 	// honest has the hashes of the payloads that honest leaders have proposed.
 	honest map[[sha256.Size]byte]bool
-	// origins says where each of those came from, and switchOrigin where the one did that switched the format.
-	origins      map[[sha256.Size]byte]origin
-	switchOrigin origin
-	// barren has the heights of the blocks that were empty, or were skipped for their readings.
-	barren []uint64
 	// wasted counts those that were skipped while nothing failed, and wastedInARow the latest that were for any reason.
 	wasted, wastedInARow int
 	// requests are those that are not in a block yet, and ordered has the rest.
@@ -192,7 +187,6 @@ func New(config Config) *Fleet {
 		g := &group{
 			Fleet: f, name: config.Ledger.Validators.Ledger, config: config, sets: []*wire.ValidatorSet{config.Ledger.Validators},
 			checkpoints: map[uint64]testbed.Checkpoint{0: {Store: maps.Clone(config.Store.(testbed.Store))}},
-			origins:     map[[sha256.Size]byte]origin{},
 			honest:      map[[sha256.Size]byte]bool{}, ordered: map[string]bool{}, places: map[string]int{},
 		}
 		g.tolerated = (cmp.Or(f.Fewest[g.name], g.sets[0].Seats()) - 1) / 3

@@ -300,8 +300,7 @@ func (p proposer) Propose(height uint64) []byte {
 			r.vouchFalsely(payload)
 		}
 	} else {
-		hash := sha256.Sum256(payload)
-		r.group.honest[hash], r.origins[hash] = true, origin{r, r.Now(), r.driver.View().Height}
+		r.group.honest[sha256.Sum256(payload)] = true
 	}
 	r.tip().proposed = max(r.tip().proposed, len(payload))
 	return payload

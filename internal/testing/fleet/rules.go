@@ -133,12 +133,6 @@ func (g *group) checkBlock(block *ledger.Block, result *ledger.Result) {
 	if g.honest[block.Hash] && slices.ContainsFunc(block.Deliveries, g.hasFalseHandover) {
 		g.Violate(Genuine, "an honest leader of %s has proposed a false handover", g.name)
 	}
-	if g.chain[result.View.Height-1].View.Format < result.View.Format {
-		g.switchOrigin = g.origins[block.Hash]
-	}
-	if len(block.Readings) == 0 || result.Skipped && block.Format >= result.View.Format {
-		g.barren = append(g.barren, result.View.Height)
-	}
 	if len(block.Readings) == 0 || !g.honest[block.Hash] || g.chain[result.View.Height-1].View.Unsealed != nil {
 		return
 	}
@@ -147,31 +141,12 @@ func (g *group) checkBlock(block *ledger.Block, result *ledger.Result) {
 		return
 	}
 	// A new leader does not know the readings in the blocks that a liar, or a leader that has failed, has left under way.
-	if g.wastedInARow++; g.calmAt == 0 && !g.rotates() && !g.overtakenBySwitch(block, result.View) {
+	if g.wastedInARow++; g.calmAt == 0 && !g.rotates() {
 		g.wasted++
 	}
 	if g.wastedInARow > g.present().Seats() || g.wasted > g.present().Faulty() || g.wasted > 0 && !g.lied {
 		g.Violate(TrueTime, "the honest leader of %s has too few good readings in block %d", g.name, result.View.Height)
 	}
-}
-
-// origin is who proposed a payload, when, and how far it had executed by then.
-type origin struct {
-	leader *replica
-	at     time.Duration
-	height uint64
-}
-
-// overtakenBySwitch reports whether a block's leader could not know that a switch of format would go before it. The switch was
-// then another leader's, or had been given up for lost: it was overdue, or an empty or skipped block had come in between.
-func (g *group) overtakenBySwitch(late *ledger.Block, after *ledger.View) bool {
-	const lostAfter = 500 * time.Millisecond
-	own, first := g.origins[late.Hash], g.switchOrigin
-	if late.Format >= after.Format || g.chain[max(own.height, 1)-1].View.Format == after.Format {
-		return false
-	}
-	seenBetween := func(height uint64) bool { return first.height <= height && height <= own.height }
-	return own.leader != first.leader || own.at >= first.at+lostAfter || slices.ContainsFunc(g.barren, seenBetween)
 }
 
 func (f *Fleet) hasFalseHandover(delivery *wire.Delivery) bool {

@@ -20,6 +20,8 @@ const (
 type proposer struct {
 	// proposals have not been executed yet, oldest first.
 	proposals []proposal
+	// switchHeights are where it has proposed a switch of format. One that was given up for lost may still be decided there.
+	switchHeights []uint64
 	// cutAt is when the work on the last proposal began, and openedAt when that on the next did.
 	cutAt, openedAt time.Time
 	// dueAt is when a block is needed though there may be nothing to put in it. It is zero if never.
@@ -164,7 +166,7 @@ func (m *Machine) wake() {
 func (m *Machine) Propose(now time.Time, height uint64) []byte {
 	m.now = now
 	p := &m.proposer
-	if !m.leads() {
+	if !m.leads() || m.mayFollowSwitch(height) {
 		return nil
 	}
 	if p.wokenAt = (time.Time{}); !m.mayPropose() || !m.prepared() {
@@ -187,11 +189,21 @@ func (m *Machine) Propose(now time.Time, height uint64) []byte {
 		made.bytes = max(made.bytes, payload.SizeVT()-made.bytes)
 		m.warnIfLarge(requests, payload.Deliveries)
 	}
-	made.payload = encode(payload)
+	if made.payload = encode(payload); made.switches {
+		p.switchHeights = append(p.switchHeights, height)
+	}
 	m.observeDeliveries(made)
 	p.proposals, p.cutAt = append(p.proposals, made), p.openedAt
 	p.checked, p.readings, p.openedAt = false, nil, time.Time{}
 	return made.payload
+}
+
+// mayFollowSwitch reports whether a block at a height could come after a switch of this leader's that it has yet to execute.
+// It need not wait for a switch that is lost, since the engine then asks for that same height again, or fills it.
+func (m *Machine) mayFollowSwitch(height uint64) bool {
+	p := &m.proposer
+	p.switchHeights = slices.DeleteFunc(p.switchHeights, func(at uint64) bool { return at <= m.view.Height })
+	return slices.ContainsFunc(p.switchHeights, func(at uint64) bool { return at < height })
 }
 
 // observeDeliveries divides the time for which each stream has waited for a proposal at the moment when the block opened.

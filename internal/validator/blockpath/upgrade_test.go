@@ -1,6 +1,7 @@
 package blockpath
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/wire"
 )
 
 func TestAValidatorThatIsUpgradedEarlySignsNoReadingUntilFiveHaveLinked(t *testing.T) {
@@ -57,6 +59,37 @@ func TestABusyLedgerSwitchesWithoutLosingABlockOrItsLeader(t *testing.T) {
 	for _, b := range l.blocks {
 		if b.Result.Skipped {
 			t.Errorf("block %d, of format %d, was skipped", b.Result.View.Height, b.Decoded.Format)
+		}
+	}
+}
+
+func TestALeaderThatOffersItsInputsAgainStillWaitsForItsSwitch(t *testing.T) {
+	for cause, arrange := range map[string]func(l *toy){
+		"the switch is overdue": func(l *toy) { l.ordering = (overduePatiences + 1) * l.seat(l.leader).patience() },
+		"an empty block takes the place of an earlier proposal": func(l *toy) {
+			l.ordering, l.censor = 80*ms, (*wire.Payload).Reset
+			l.load(5*ms, "fx put")
+			l.w.run(40 * ms)
+			l.censor = nil
+		},
+	} {
+		w := newWorldIn(t, limits.SharedFormat)
+		l := w.cash
+		l.each(func(v *validator) { v.Speaks = func([]byte) uint32 { return limits.Format } })
+		offer := encode(&nodepb.Offer{Height: l.View().Height, Decrees: [][]byte{l.Decree(testbed.UpgradeProposal())}})
+		arrange(l)
+		l.seat(l.leader).hearFrom(l.seat(3), mesh.Pool, offer)
+		w.run(2 * l.ordering)
+		l.ordering = 0
+		l.load(50*ms, "fx put")
+		w.settle()
+		for _, b := range l.blocks {
+			if b.Result.Skipped && len(b.Payload) > 0 {
+				t.Errorf("when %s, block %d, of format %d, is skipped", cause, b.Result.View.Height, b.Decoded.Format)
+			}
+		}
+		if !slices.ContainsFunc(l.blocks, func(b *Block) bool { return b.Decoded.Format == limits.Format }) {
+			t.Errorf("when %s, no block follows in the new format", cause)
 		}
 	}
 }
