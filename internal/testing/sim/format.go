@@ -62,7 +62,7 @@ func (w *world) switchForTurns(a *attempt) {
 	w.tally["refusals until a switch"]++
 	excused := a.exposed
 	for _, path := range slices.Sorted(maps.Keys(a.segments)) {
-		if n := a.segments[path].node; n.seemedOldMs >= a.begunMs {
+		if n := a.segments[path].node; n.seemedOldMs >= a.begunMs || n == a.root && a.startedMs <= n.lastOldTimeMs {
 			excused = excused || a.sharesABalance()
 			n.switchFormat()
 		}
@@ -72,7 +72,11 @@ func (w *world) switchForTurns(a *attempt) {
 	}
 }
 
+// noteWhoSeemedOld also notes the time of the block, since a tree has the format of its admission, however much later it first runs.
 func (n *node) noteWhoSeemedOld() {
+	if !rule.BranchesTakeTurns.In(n.before.Format) {
+		n.lastOldTimeMs = n.View().TimeMs
+	}
 	for _, other := range n.world.nodes {
 		format := n.before.Format
 		if other != n {

@@ -85,3 +85,21 @@ func TestANewcomerKeepsALeadThatCameWithItsHandover(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestATreeThatPassesItsOwnCallMayRunAgain(t *testing.T) {
+	if tally, err := run(12188, &world{mixed: true}); err != nil || tally["trees that ran again"] == 0 {
+		t.Error("no tree has run again, or:", err)
+	}
+}
+
+func TestATreeThatIsAdmittedBesideASwitchHasTheOldFormat(t *testing.T) {
+	if tally, err := run(27009, &world{mixed: true}); err != nil || tally["refusals until a switch"] == 0 {
+		t.Error("no tree was refused its turns, or:", err)
+	}
+}
+
+func TestNoBlockIsWastedBehindALeadersOwnSwitch(t *testing.T) {
+	if _, err := run(164, &world{keys: fleet.Cheap(), story: story(), mixed: true}); err != nil {
+		t.Error(err)
+	}
+}
