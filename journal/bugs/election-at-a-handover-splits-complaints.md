@@ -11,7 +11,8 @@ complained. The rest, the newcomer among them, executed it just before. A compla
 **Fix.** A follower makes no such complaint about the first block that it executes in a term, or about a backlog and the block after it. The newcomer still
 resigns if it leads as it executes its handover, and everyone hears that.
 
-**What remains.** A follower that learns of the election first, and then of the last leader's blocks one at a time, may still complain alone. No seed has shown that.
+**What remains.** A follower that learns of the election first, and then of the last leader's blocks one at a time, may still complain alone. No seed has shown that, but
+`TestNobodyComplainsOfANewcomerWhoseElectionOvertookSeveralBlocks` does, and is expected to fail. Leaving every handover to the newcomer would end it, but the lead would then wait for a newcomer that is still starting. We have not tried that.
 
 **Test.** `TestNobodyComplainsOfANewcomerThatWasElectedAfterItsHandover`.
 

@@ -91,6 +91,8 @@ type validator struct {
 	// checkTakes is how much longer a task takes if it checks certificates.
 	checkTakes time.Duration
 	armed      time.Time
+	// trickles says that its engine hears of each block only when the last has been executed.
+	trickles bool
 	// next is the index of the next block to execute.
 	next      int
 	busy      bool
@@ -454,7 +456,9 @@ func (v *validator) execute() {
 		b.Began, b.Work, b.Effort, b.Contention = w.now.Add(-work), work, v.slow, v.contention
 		b.Signed, err = v.Sign(b.Result, v.view.Validators)
 		w.must(err)
-		b.Behind = uint64(len(l.blocks) - v.next - 1)
+		if !v.trickles {
+			b.Behind = uint64(len(l.blocks) - v.next - 1)
+		}
 		v.step(func() { v.Executed(w.now, b) })
 		v.next, v.busy = v.next+1, false
 		v.execute()
