@@ -62,6 +62,7 @@ func TestApproversCheckWhatALedgerOfFormatFourCannot(t *testing.T) {
 	guess := filepath.Join(files, "guess")
 	u.try("propose settle tax shop %s commit --out %s", shared.Serial, guess).exits(1).says("applied on  bank", "--guess")
 	u.run("propose settle tax shop %s commit --guess --out %s", shared.Serial, guess)
+	u.try("devnet approve %s", guess).exits(1).says("--guess")
 	u.run("devnet approve %s --guess", guess)
 	u.run("enact %s", guess)
 	u.run("read tax/leg/paid/%s", lone.ID).says("{}")

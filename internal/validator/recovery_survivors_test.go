@@ -1,6 +1,7 @@
 package validator_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -34,13 +35,13 @@ func TestNoSurvivorIsBelievedAgainstALaterNotarization(t *testing.T) {
 	}
 }
 
-func TestSurvivorsWithoutArchivesKeepMoreBlocksThanACutCanList(t *testing.T) {
-	t.Parallel()
+// surviveWithoutArchives leaves three seats with an old state, no history, and a log of more blocks than a cut can list.
+// It returns a backup that has the history before those blocks, and what a dry run finds without that.
+func (c *cluster) surviveWithoutArchives() (withHistory []string, kept validator.Findings) {
 	const mostListed = 1365
-	c := newCluster(t, "simplex")
-	up, states := c.stoppedWithCalls(), t.TempDir()
+	up, states := c.stoppedWithCalls(), c.t.TempDir()
 	from, _ := c.lastFinal(up)
-	withHistory := c.handIn(up[4])
+	withHistory = c.handIn(up[4])
 	for _, v := range up {
 		c.replaceFolder(filepath.Join(states, v.Name), filepath.Join(v.Dir, "state"))
 		v.LogBytes = 0
@@ -57,25 +58,54 @@ func TestSurvivorsWithoutArchivesKeepMoreBlocksThanACutCanList(t *testing.T) {
 		c.replaceFolder(filepath.Join(v.Dir, "state"), filepath.Join(states, v.Name))
 		c.must(os.RemoveAll(filepath.Join(v.Dir, "archive")))
 	}
-	alone := validator.Recovery{Files: c.handIn(up[:3]...), Cut: c.byCut(), DryRun: true, Scratch: t.TempDir()}
-	kept := c.wantFate(validator.Awaiting, alone, up[3])
+	alone := validator.Recovery{Files: c.handIn(up[:3]...), Cut: c.byCut(), DryRun: true, Scratch: c.t.TempDir()}
+	kept = c.wantFate(validator.Awaiting, alone, up[3])
 	if len(kept.Missing) > 0 || kept.Height <= from.Height+mostListed || kept.HistoryFrom != kept.Began+1 ||
 		kept.Draft.Cut.GetWhole() {
-		t.Errorf("without the earlier history, it has found %+v", kept)
+		c.t.Errorf("without the earlier history, it has found %+v", kept)
 	}
-	request := validator.Recovery{Files: append(withHistory, alone.Files...), Cut: c.byCut()}
-	request.Cut.AdmitLoss = true // The old log of a fourth seat would pass for its last.
+	return withHistory, kept
+}
+
+// cutByFive has the three survivors and two emptied seats enter a cut that admits a loss.
+func (c *cluster) cutByFive(request validator.Recovery) validator.Findings {
+	up := c.seats[:seven.Quorum]
 	c.watchdog.Reset(patience)
 	c.wantCut(false, 1, validator.Awaiting, request, up[:3]...)
 	c.watchdog.Reset(patience)
 	c.wantCut(false, 0, validator.Entering, request, up[3])
 	found := c.wantFate(validator.Entering, request, up[4], up[0], up[1], up[2])
+	c.wantCount("after the cut", validator.Recovery{Folders: []string{up[4].Dir}})
+	c.watchdog.Reset(patience)
+	return found
+}
+
+func TestSurvivorsWithoutArchivesCutAloneAndNameTheMissingHistory(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	_, kept := c.surviveWithoutArchives()
+	found := c.cutByFive(validator.Recovery{Files: c.handIn(c.seats[:3]...), Cut: c.byCut()})
+	if found.HistoryFrom != kept.Began+1 || found.Height != kept.Height {
+		t.Errorf("it has the history from block %d of %d", found.HistoryFrom, found.Height)
+	}
+	c.start(c.seats...)
+	c.ready(c.seats...)
+	c.until("an emptied seat has copied that history", func() bool {
+		return c.seats[6].warns(fmt.Sprint("history below block ", found.HistoryFrom, " is missing"))
+	})
+}
+
+func TestSurvivorsWithoutArchivesKeepMoreBlocksThanACutCanList(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	withHistory, kept := c.surviveWithoutArchives()
+	request := validator.Recovery{Files: append(withHistory, c.handIn(c.seats[:3]...)...), Cut: c.byCut()}
+	request.Cut.AdmitLoss = true // The old log of a fourth seat would pass for its last.
+	found := c.cutByFive(request)
 	if found.HistoryFrom != 1 || found.Height != kept.Height {
 		t.Errorf("it has the history from block %d of %d", found.HistoryFrom, found.Height)
 	}
-	c.wantCount("after the cut", validator.Recovery{Folders: []string{up[4].Dir}})
-	c.watchdog.Reset(patience)
-	again, err := c.recover(validator.Recovery{Files: c.handIn(up[4]), DryRun: true, Scratch: t.TempDir()}, c.seats[6])
+	again, err := c.recover(validator.Recovery{Files: c.handIn(c.seats[4]), DryRun: true, Scratch: t.TempDir()}, c.seats[6])
 	if err != nil || again.HistoryFrom != 1 || len(again.Faults) > 0 {
 		t.Errorf("a later recovery has found %+v: %v", again, err)
 	}

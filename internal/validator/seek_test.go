@@ -179,7 +179,9 @@ func TestTwoLedgersAloneMeetAfterReplacingAllTheirSeats(t *testing.T) {
 		t.Fatal("the last founder has gone:", last.err)
 	}
 	for _, v := range lost.Set.Validators[:seven.Faulty+1] {
-		c.must(c.runMesh(v, mesh.Config{Roster: roster}).SeekAtLeaver(c.ctx, "main", seven.Seats-1))
+		seeker := c.runMesh(v, mesh.Config{Roster: roster})
+		c.must(seeker.SeekAtLeaver(c.ctx, "main", seven.Seats-1))
+		c.until("the seeker knows the last set", func() bool { return seeker.Validators("main").GetEpoch() == seven.Seats })
 	}
 	c.watchdog.Reset(patience)
 	c.must(last.wait()) // It leaves once the seats of the two have met.

@@ -42,8 +42,8 @@ holds_sale || give_up "the commit has crossed the partition"
 run devnet heal
 healed=$SECONDS
 while holds_sale; do
-  ((SECONDS < healed + 75)) || fault "the bank still holds for a commit that the shop has saved"
   sleep 1
+  ((SECONDS < healed + 75)) || fault "the bank still holds for a commit that the shop has saved"
 done
 freed=$SECONDS
 run read bank/t/paid/sale --as auditor --json
