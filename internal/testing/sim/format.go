@@ -72,7 +72,7 @@ func (w *world) switchForTurns(a *attempt) {
 	}
 }
 
-// noteWhoSeemedOld also notes the time of the block, since a tree has the format of its admission, however much later it first runs.
+// noteWhoSeemedOld also notes the time of the block, since a tree has the format of its admission, whenever it first runs.
 func (n *node) noteWhoSeemedOld() {
 	if !rule.BranchesTakeTurns.In(n.before.Format) {
 		n.lastOldTimeMs = n.View().TimeMs
