@@ -37,6 +37,9 @@ func barByReceipts(t *testing.T, late bool) {
 		operator.run(`prepare east/wallet.pay {"ledger":"east","amount":10} --signers alice --id %s --out %s/%[1]s.call`, id, files)
 		alice.run("withdraw %[2]s/%[1]s.call --receipt %[2]s/%[1]s.json", id, files)
 	}
+	const declined = `call east/wallet.pay {"ledger":"east","amount":10,"memo":"reject:no"} --id declined`
+	alice.try(declined+" --receipt %s/declined.json", files).exits(3)
+	write(t, files+"/genuine.json", read(t, files+"/genuine.json")+read(t, files+"/declined.json"))
 	forged, err := receipt.Unmarshal([]byte(read(t, files+"/forged.json")))
 	must(t, err)
 	forged.Proof.Salt = bytes.Repeat([]byte{1}, len(forged.Proof.Salt))
@@ -50,14 +53,14 @@ func barByReceipts(t *testing.T, late bool) {
 	from := fmt.Sprintf("--from %s/backup.tar.gz", files)
 	all := fmt.Sprintf("%s --receipts %s/genuine.json --receipts %[2]s/forged.json", from, files)
 	bare.try("recover %s %s --cut %s/partial.cut", folders[0], from, files).says("more signatures")
-	bare.try("recover %s %s --cut %s/partial.cut", folders[1], all, files).says("does not bar 1 of the calls")
+	bare.try("recover %s %s --cut %s/partial.cut", folders[1], all, files).says("does not bar 2 of the calls")
 	if late {
 		bare.run("recover %s %s --cut %s/partial.cut", strings.Join(folders[:3], " "), from, files)
 		bare.try("recover %s %s --cut %s/partial.cut", folders[3], all, files).says("enter it without them")
 		bare.run("recover %s %s --cut %s/partial.cut", folders[3], from, files)
 		all += " --admit-loss"
 	}
-	bare.run("recover %s %s --cut %s/east.cut", strings.Join(folders, " "), all, files).says("by the drafter's receipts: 1.")
+	bare.run("recover %s %s --cut %s/east.cut", strings.Join(folders, " "), all, files).says("by the drafter's receipts: 2.")
 	operator.run("devnet recover east")
 	operator.run("accept %s/east.cut", files)
 	operator.run("propose cut west %s/east.cut --out %[1]s/accept.proposal", files)
@@ -66,4 +69,11 @@ func barByReceipts(t *testing.T, late bool) {
 	operator.awaitHealth()
 	alice.try("submit %s/genuine.call", files).exits(3).says("has since lost")
 	alice.run("submit %s/forged.call", files)
+	alice.try("status east declined").exits(3).says("has since lost")
+	alice.try(declined).exits(3).says("has since lost")
+	alice.try(declined + " --dry-run").exits(3)
+	const other = `call east/wallet.pay {"ledger":"east","amount":11} --id %s`
+	alice.try(other+" --dry-run", "declined").exits(6)
+	alice.try(other, "declined").exits(6)
+	alice.run(other, "genuine")
 }

@@ -130,7 +130,7 @@ func (l *Ledger) outdatedBy(d sharedDraft, stands *wire.Outcome) *wire.Fault {
 	// Anyone can make up a draft, so only one that its submitter has signed or rehearsed says anything of the submitter's ids.
 	consented := len(d.Signatures[0].GetSignature()) > 0 || len(d.Rehearsal[0].GetSignature()) > 0
 	if l.has(rule.OutdatedDraftsShown) && consented && stands.Status == wire.Status_STATUS_UNKNOWN &&
-		l.lookUp(call.Signers[0], call.Id) != nil {
+		l.lookUpOrBarred(call.Signers[0], call.Id) != nil {
 		return l.idReused(call)
 	}
 	name, _ := partsOf(call.Method)

@@ -109,8 +109,9 @@ type Ledger struct {
 
 	// judged has the digests of the proposals whose answers are stored.
 	judged map[identity.Digest]bool
-	// barredCalls has the header of the cut that bars each.
+	// barredCalls and barredIDs have the header of the cut that bars each.
 	barredCalls map[cut.Call]*wire.Header
+	barredIDs   map[cut.ID]*wire.Header
 
 	// The rest lasts for one block.
 	random      *rand.ChaCha8

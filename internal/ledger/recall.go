@@ -90,7 +90,7 @@ func (l *Ledger) hasSigned(member string, used *usedID) bool {
 // recall answers an attempt from what is remembered of its id, or reports that it is fresh. A retry then gets the age
 // of the attempt before, unless that met an outage, and the latest expiry of any.
 func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
-	used := l.lookUp(call.Signers[0], call.Id)
+	used := l.lookUpOrBarred(call.Signers[0], call.Id)
 	switch {
 	case used == nil && l.tooOld(call), l.isUnlisted(call.Id, used):
 		l.emitOutcome(l.declareTooOld(call))
@@ -186,7 +186,7 @@ func (l *Ledger) emitClash(call *request.Call, used *usedID) {
 
 // status does not tell a call that the member may not see from one that does not exist.
 func (l *Ledger) status(member string, call *wire.CallRef) *wire.Outcome {
-	used := l.lookUp(call.Submitter, call.Id)
+	used := l.lookUpOrBarred(call.Submitter, call.Id)
 	if used == nil || !l.maySee(member, used) {
 		return &wire.Outcome{Status: wire.Status_STATUS_UNKNOWN, Signers: []string{call.Submitter}, Id: call.Id}
 	}

@@ -18,7 +18,7 @@ func (l *Ledger) Starts(call *request.Call) bool {
 		return !l.has(rule.DryRunsNoted) || l.isInLifetime(call) && l.store.Get(key) == nil
 	}
 	spent := l.meter.spent
-	used, withdrawn := l.lookUp(call.Signers[0], call.Id), l.isWithdrawn(call)
+	used, withdrawn := l.lookUpOrBarred(call.Signers[0], call.Id), l.isWithdrawn(call)
 	if l.meter.spent = spent; used == nil || withdrawn {
 		return !withdrawn && !l.tooOld(call)
 	}

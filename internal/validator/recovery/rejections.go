@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/merkle"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
@@ -30,7 +31,7 @@ func (r *Rebuilt) Unbarred(shown, rivals []*wire.Certificate, receipts []*wire.R
 	}
 	for _, receipt := range receipts {
 		for _, outcome := range r.lostRejections(all[:len(r.lineage.handovers)], sets, receipt) {
-			wanted = append(wanted, cut.CallOf(outcome.Id, outcome.Intent))
+			wanted = append(wanted, entryOf(outcome))
 		}
 	}
 	seen := map[cut.Call]bool{}
@@ -43,6 +44,14 @@ func (r *Rebuilt) Unbarred(shown, rivals []*wire.Certificate, receipts []*wire.R
 		}
 	}
 	return entries
+}
+
+// entryOf leaves the id of a withdrawn call free, since anyone can make up a draft that names another member as its submitter.
+func entryOf(rejection *wire.Outcome) cut.Call {
+	if rejection.Fault.GetCode() == request.Withdrawn || len(rejection.Signers) == 0 {
+		return cut.CallOf(rejection.Id, rejection.Intent)
+	}
+	return cut.RejectionOf(rejection.Signers[0], rejection.Id, rejection.Intent)
 }
 
 // sharedWith returns a height up to which the rebuilt ledger has a header's history. It believes no validators that had retired
