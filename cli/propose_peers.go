@@ -32,7 +32,7 @@ func (app App) proposeLedger() *cobra.Command {
 			}
 			name := joining.Validators.Ledger
 			if name == now.Ledger {
-				return now.registerOthers(proposal)
+				return now.registerOthers(proposal, now.askOthers())
 			}
 			if peer, _ := now.peer(name); peer != nil {
 				if known, _ := now.session.Trust().Epochs(name); len(known) > 0 && proto.Equal(known[0], joining.Validators) {
@@ -51,41 +51,25 @@ var errOwnPeer = fmt.Errorf("a ledger does not register itself, so %w", errNoCha
 
 // registerOthers has a new ledger register those that the proposal is also for. It begins by trusting the founding ones, so it
 // also expels those that the others have expelled.
-func (now standing) registerOthers(proposal *wire.Proposal) error {
+func (now standing) registerOthers(proposal *wire.Proposal, heard opinions) error {
 	var parts []*wire.Proposal
 	for _, other := range now.named {
-		if peer, _ := now.peer(other.Ledger); peer == nil && other.Ledger != now.Ledger && !now.shunned(other.Ledger) {
+		if peer, _ := now.peer(other.Ledger); peer == nil && other.Ledger != now.Ledger && !heard.shun(other.Ledger) {
 			parts = append(parts, &wire.Proposal{Change: &wire.Proposal_Peer{Peer: other.validators()}})
 		}
 	}
-	if parts = append(parts, now.expelShunned()...); len(parts) == 0 {
+	expulsions, err := now.expelShunned(heard, nil)
+	if len(expulsions) > 0 && err != nil {
+		return err
+	}
+	if parts = append(parts, expulsions...); len(parts) == 0 && now.lacksFoundersWord() {
+		parts = append(parts, &wire.Proposal{Change: &wire.Proposal_Limits{Limits: now.Limits}}) // Any proposal will do.
+	}
+	if len(parts) == 0 {
 		return errOwnPeer
 	}
 	proposal.Change = govern.Join(parts...).Change
 	return nil
-}
-
-// shunned reports whether at least half of the other ledgers that know one have expelled it. It cannot take all, since two that
-// have been expelled may still trust each other. One that two or more know, and all of those have expelled, has no say.
-func (now standing) shunned(ledger string) bool {
-	heeded := now
-	heeded.named = slices.DeleteFunc(slices.Clone(now.named), func(other standing) bool {
-		known, expelled := now.opinionsOf(other.Ledger)
-		return expelled > 1 && expelled == known
-	})
-	known, expelled := heeded.opinionsOf(ledger)
-	return expelled > 0 && 2*expelled >= known
-}
-
-func (now standing) opinionsOf(ledger string) (known, expelled int) {
-	for _, other := range now.named {
-		if peer, _ := other.peer(ledger); peer != nil && other.Ledger != now.Ledger {
-			if known++; peer.Expelled {
-				expelled++
-			}
-		}
-	}
-	return known, expelled
 }
 
 // renewPeer proposes the newest validators of a registered ledger, if it is expelled or is known there by older ones.

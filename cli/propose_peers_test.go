@@ -2,6 +2,9 @@ package cli
 
 import (
 	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -9,6 +12,7 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/certify/certifytest"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -25,16 +29,17 @@ func TestANewLedgerExpelsThoseThatTheOthersHave(t *testing.T) {
 		standingOf("later", &wire.PeerState{Ledger: "sound"}, &wire.PeerState{Ledger: "founder"}),
 	}
 	proposal := new(wire.Proposal)
-	if err := joining.registerOthers(proposal); err != nil || proposal.GetExpulsion() != "founder" {
+	heard := append(opinions{standingOf("founder", &wire.PeerState{Ledger: "sound"})}, joining.named[1:]...)
+	if err := joining.registerOthers(proposal, heard); err != nil || proposal.GetExpulsion() != "founder" {
 		t.Errorf("got %v, and %v", proposal, err)
 	}
 	proposal = &wire.Proposal{Change: &wire.Proposal_Activation{Activation: &wire.Activation{}}}
 	for range 2 {
-		if err := joining.joinExpulsions(proposal); err != nil || len(proposal.Parts()) != 2 {
+		if err := joining.joinExpulsions(proposal, heard); err != nil || len(proposal.Parts()) != 2 {
 			t.Errorf("its first contract goes with %v, and %v", proposal, err)
 		}
 	}
-	if joining.joinExpulsions(&wire.Proposal{Change: &wire.Proposal_Cut{}}) == nil {
+	if joining.joinExpulsions(&wire.Proposal{Change: &wire.Proposal_Cut{}}, heard) == nil {
 		t.Error("its first proposal may leave the founder trusted")
 	}
 }
@@ -47,8 +52,68 @@ func TestANewLedgerExpelsNobodyOnAnOutcastsWord(t *testing.T) {
 		standingOf("b", &wire.PeerState{Ledger: "a"}, &wire.PeerState{Ledger: "outcast", Expelled: true}),
 		standingOf("outcast", &wire.PeerState{Ledger: "a", Expelled: true}, &wire.PeerState{Ledger: "b"}),
 	}
-	if parts := joining.expelShunned(); len(parts) != 1 || parts[0].GetExpulsion() != "outcast" {
-		t.Errorf("got %v", parts)
+	if parts, err := joining.expelShunned(joining.named[1:], nil); err != nil || len(parts) != 1 ||
+		parts[0].GetExpulsion() != "outcast" {
+		t.Errorf("got %v, and %v", parts, err)
+	}
+}
+
+// viewOf is a ledger's state with some peers, of which those that begin with a minus are expelled.
+func viewOf(ledger string, peers ...string) standing {
+	view := standingOf(ledger)
+	for _, peer := range peers {
+		name, expelled := strings.CutPrefix(peer, "-")
+		view.Peers = append(view.Peers, &wire.PeerState{Ledger: name, Expelled: expelled})
+	}
+	view.Format, view.Limits = limits.Format, limits.WithDefaults(nil)
+	return view
+}
+
+func TestAFirstProposalGuessesNothingAboutFounders(t *testing.T) {
+	a, b, bad := viewOf("a", "b", "-bad"), viewOf("b", "a", "-bad"), viewOf("bad", "-a", "b")
+	for name, c := range map[string]struct {
+		heard           opinions
+		chosen, refusal string
+	}{
+		"only the two that have expelled each other answer": {heard: opinions{a, bad}, refusal: "b does not answer"},
+		"only the outcast answers":                          {heard: opinions{bad}, refusal: "does not answer"},
+		"the third takes no side":                           {heard: opinions{a, viewOf("b", "a", "bad"), bad}, refusal: "must choose"},
+		"operators take a side":                             {heard: opinions{a, viewOf("b", "a", "bad"), bad}, chosen: "bad"},
+		"the outcast is gone":                               {heard: opinions{a, b}},
+	} {
+		proposal := &wire.Proposal{Change: &wire.Proposal_Activation{Activation: &wire.Activation{}}}
+		if c.chosen != "" {
+			proposal.Change = &wire.Proposal_Expulsion{Expulsion: c.chosen}
+		}
+		err := viewOf("new", "a", "b", "bad").joinExpulsions(proposal, c.heard)
+		var expelled string
+		for _, part := range proposal.Parts() {
+			expelled += part.GetExpulsion()
+		}
+		if c.refusal == "" && (err != nil || expelled != "bad") || !strings.Contains(fmt.Sprint(err), c.refusal) {
+			t.Errorf("if %s, it expels %q, with %v", name, expelled, err)
+		}
+	}
+}
+
+func TestAFirstProposalThatNoFounderAnswersForTrustsNoOutcast(t *testing.T) {
+	proposal := &wire.Proposal{Change: &wire.Proposal_Activation{Activation: &wire.Activation{}}}
+	var verdict error
+	if viewOf("new", "a", "b", "bad").joinExpulsions(proposal, nil) == nil && len(proposal.Parts()) == 1 {
+		verdict = errors.New("it trusts every founder")
+	}
+	knownbug.Expect(t, verdict, "it trusts every founder")
+}
+
+func TestANewLedgerThatNotEveryFounderVouchesForGetsAProposal(t *testing.T) {
+	a, b, old := viewOf("a", "b"), viewOf("b", "a"), viewOf("b", "a")
+	old.Format = 5
+	for name, named := range map[string][]standing{"all": {a, b}, "one": {a}, "one of format 5": {a, old}} {
+		joining, proposal := viewOf("new", "a", "b"), new(wire.Proposal)
+		joining.named = named
+		if err := joining.registerOthers(proposal, opinions{a, b}); (proposal.GetLimits() == nil) != (name == "all") {
+			t.Errorf("with %s, it has %v, and %v", name, proposal, err)
+		}
 	}
 }
 

@@ -18,4 +18,4 @@ whether it has heard each in full. `internal/ledger/denial.go` has the argument.
 A first plan kept a ledger closed over any difference with a peer, expulsions included. But expelling on a peer's word is safe, since no holder relies on the root's expulsions
 any more, and it needs no further proposal to open.
 
-A holder in format 5 cannot be made to wait. The root sends it no empty proof, which it would take for an abort.
+A holder in format 5 waits only while it is told nothing. So the root sends it no empty proof, which it would take for an abort, and after a loss [no abort of an earlier tree](bugs/expulsion-aborts-applied-deal.md).

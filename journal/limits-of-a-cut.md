@@ -36,4 +36,4 @@ The member's signature would not do either, and was not built. Operators replace
 
 ## A founder that was expelled before a ledger joined
 
-This one needs no cut. A new ledger that has heard from one founder alone cannot tell one that the others have expelled from a sound one that is its only partner. So it [refuses both](bugs/new-ledger-trusts-expelled-founder.md) until it has enacted a proposal.
+This one needs no cut. A new ledger that has heard from one founder alone cannot tell one that the others have expelled from a sound one that is its only partner. So it [refuses both](bugs/new-ledger-trusts-expelled-founder.md) until it has enacted a proposal, or has heard from every founder.

@@ -198,6 +198,9 @@ func (l *Ledger) objects(p *peer) bool {
 // inspectCut is nil for a ledger that has had none. It does not name a peer that has answered, and only waits for another to.
 func (l *Ledger) inspectCut() *wire.CutState {
 	state := proto.CloneOf(l.charter.Cut)
+	for _, lost := range l.charter.LostSchedule.GetActivations() {
+		state.Revoked = append(state.Revoked, describeEnd(lost))
+	}
 	if l.closed() {
 		state.Awaited = slices.DeleteFunc(l.awaited(), func(name string) bool {
 			p := l.streams[name]

@@ -132,6 +132,7 @@ func (l *Ledger) scheduleActivation(activation *wire.Activation) {
 		l.store.Set(key.sourceKey(), []byte(activation.Source))
 	}
 	l.locateRawIDs(key.name, activation.RawIds)
+	l.overruleLostSchedule(key.name)
 	// The new version runs from its height on, so it replaces what was due then or later, and its own earlier schedule.
 	c := l.charter
 	c.Known = append(c.Known, activation.Contract)
@@ -174,6 +175,7 @@ func (l *Ledger) checkSource(key programKey, source string) *wire.Fault {
 }
 
 func (l *Ledger) activateContracts() {
+	defer l.stopSuperseded()
 	c := l.charter
 	due := func(a *wire.Activation) bool { return a.Height <= l.chain.Height }
 	if !slices.ContainsFunc(c.Activations, due) {

@@ -205,6 +205,7 @@ func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 	if l.closed() {
 		l.noteUnheard()
 	}
+	l.awaitLostSchedule(header)
 	state := &wire.CutState{Header: encoded, Closed: true, Loss: !header.Cut.Whole, Barred: c.Cut.GetBarred()}
 	state.Unlisted, state.Adopted, state.Stopped = c.Cut.GetUnlisted(), c.Cut.GetAdopted(), c.Cut.GetStopped()
 	if c.Cut.GetClosed() { // Nobody may have been told yet of what the earlier cut lost.
@@ -216,6 +217,7 @@ func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 	c.Cuts, c.Cut, c.CutEpoch = header.Cut.Number, state, next.Epoch
 	l.cutDigest = digestOfCut(state)
 	l.raiseFormat(header.Format())
+	c.HasLost = c.HasLost || state.Loss && l.has(rule.CommitsDenied)
 	l.barKeys(header.Cut.Barred, "")
 	l.loadBarredCalls()
 	l.skipLostVersions(header.Cut)

@@ -53,12 +53,13 @@ func (l *Ledger) conclude(p *presence) {
 	}
 	absent, behind := slices.IndexFunc(p.peers, (*peer).absent), slices.IndexFunc(p.peers, l.behind)
 	unnamed := slices.IndexFunc(p.peers, func(other *peer) bool {
-		return p.Tree.Provable && !other.founder && !slices.Contains(p.Tree.Latecomers, other.Peer())
+		return p.Tree.Provable && !other.founder && !slices.Contains(p.Tree.Latecomers, other.Peer()) ||
+			slices.Contains(p.Tree.Expelled, other.Peer())
 	})
 	switch {
 	case absent >= 0:
 		l.abort(p, l.unavailable(p.peers[absent]), nil)
-	case unnamed >= 0: // A settlement would not know to ask that ledger.
+	case unnamed >= 0: // A settlement, or a holder after a cut, would not know to ask that ledger.
 		l.abort(p, l.fault(contract.Conflict, reason.RegisteredSince, l.name, p.peers[unnamed].Peer()), nil)
 	case l.overdue(p):
 		l.abort(p, l.deadlinePassed(), nil)

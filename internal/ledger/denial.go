@@ -18,8 +18,8 @@ import (
 // heard them all since its cut. Each has fenced the old validators by then, and has sent the proof of every commit that some
 // participant may still hold. Unlike records, those never expire.
 //
-// Expelling a ledger does not stand for its denial, unless the root had done so before the lost blocks and the holder has too. If
-// it never answers, only a settlement ends the tree.
+// Expelling a ledger does not stand for its denial, unless the root had done so when the tree began and the holder has too. The
+// tree says so itself, since the root may have lost that ledger's return. If another never answers, a settlement ends the tree.
 //
 // Having the root choose whom to hear would be simpler, but it would choose from the state that it has gone back to.
 
@@ -50,13 +50,23 @@ func (v levelling) sayDoubt(p *presence) {
 	ledgers = slices.DeleteFunc(ledgers, func(name string) bool { return name == v.l.name || name == v.Peer() })
 	doubt := p.doubt()
 	for _, name := range ledgers {
-		if v.l.disowns(name) {
+		if v.l.disowns(name) && slices.Contains(p.Tree.Expelled, name) {
 			doubt.Expelled = append(doubt.Expelled, name)
 		} else {
 			doubt.Ledgers = append(doubt.Ledgers, name)
 		}
 	}
 	v.say(&ledgerpb.Levelling{Doubt: doubt})
+}
+
+// shutOut names the ledgers that can have no part in a tree which begins here now.
+func (l *Ledger) shutOut() (names []string) {
+	for _, other := range l.peers {
+		if other.Expelled && l.has(rule.TreesNameExpelled) && len(names) < limits.Latecomers {
+			names = append(names, other.Peer())
+		}
+	}
+	return names
 }
 
 func (p *presence) doubt() *ledgerpb.Doubt {

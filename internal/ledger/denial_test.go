@@ -63,6 +63,7 @@ func TestARootStaysClosedForALedgerThatItsCutHasForgotten(t *testing.T) {
 		if w.enact("a", expulsion("c")); forgotten == "e" {
 			w.letIn("a", "c")
 			w.letIn("b", "e")
+			w.trustFounders("e")
 		}
 		a := w.ledger("a")
 		kept := a.Checkpoint()

@@ -60,7 +60,7 @@ func (l *Ledger) reviseDeposit() {
 	c.DepositChecked = sinceCut + c.Enacted
 	last := cmp.Or(c.Deposit, &ledgerpb.Deposit{})
 	next := &ledgerpb.Deposit{Version: last.Version, RetiredKeys: slices.Clone(c.RetiredKeys), Tokens: l.tokens()}
-	if len(c.Revoked) > 0 {
+	if next.Activations = l.stillToCome(); len(c.Revoked) > 0 {
 		next.Revoked, next.Limits = slices.Clone(c.Revoked), c.Limits
 	}
 	for _, p := range l.peers {

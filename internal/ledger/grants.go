@@ -122,6 +122,7 @@ func (l *Ledger) noteRevoked(before []grant) {
 // tagOf shows the ledger that a deposit is its own, so that a faulty peer can stop no contract and lower no limit.
 func (l *Ledger) tagOf(deposit *ledgerpb.Deposit) []byte {
 	tagged := &ledgerpb.Deposit{Version: deposit.Version, Revoked: deposit.Revoked, Limits: deposit.Limits}
+	tagged.Activations = deposit.Activations
 	tag := identity.Hash("calltree deposit", l.charter.SerialKey, encode(tagged))
 	return tag[:len(tag)/2]
 }
@@ -147,6 +148,7 @@ func (l *Ledger) revokeAgain(deposit *ledgerpb.Deposit) {
 			state.Revoked = append(state.Revoked, g.name)
 		}
 	}
+	l.regainSchedule(deposit)
 }
 
 func (l *Ledger) demote(auditor *wire.Member) {

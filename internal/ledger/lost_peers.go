@@ -19,6 +19,7 @@ func (v levelling) namePeers(standing *ledgerpb.Standing) {
 	if !v.l.has(rule.PeersCompared) {
 		return
 	}
+	standing.KeptDeposit = v.Restart.KeptDeposit
 	for _, other := range v.l.peers {
 		switch {
 		case other == v.peer:
@@ -30,8 +31,12 @@ func (v levelling) namePeers(standing *ledgerpb.Standing) {
 	}
 }
 
+// notePeers counts, as a peer's word, the expulsions that it has lost in a cut of its own and is about to get back from here.
 func (v levelling) notePeers(theirs *ledgerpb.Standing) {
 	if v.l.closed() && v.l.has(rule.PeersCompared) {
+		if theirs.OwnCut && v.Deposit.GetVersion() > theirs.KeptDeposit {
+			theirs.Expelled = append(theirs.Expelled, v.Deposit.Expelled...)
+		}
 		expelled := slices.DeleteFunc(theirs.Expelled, func(e *ledgerpb.ExpelledPeer) bool { return !request.ValidName(e.Ledger) })
 		expelled = slices.Clone(expelled[:min(len(expelled), limits.Latecomers)])
 		v.Standing = &ledgerpb.Standing{Trusted: soundNames(theirs.Trusted), Expelled: expelled}

@@ -127,10 +127,15 @@ func (l *Ledger) ownTree(p *presence, lent *ledgerpb.Tree) {
 		t.Signers = append(t.Signers, l.members[signer].Name)
 	}
 	t.Provable = lent.Provable
-	for _, ledger := range lent.Latecomers {
-		t.Latecomers = append(t.Latecomers, strings.Clone(ledger))
-		p.BytesKept += uint32(serialBytes + len(ledger))
+	t.Latecomers, t.Expelled = p.ownNames(lent.Latecomers), p.ownNames(lent.Expelled)
+}
+
+func (p *presence) ownNames(lent []string) (names []string) {
+	for _, name := range lent {
+		names = append(names, strings.Clone(name))
+		p.BytesKept += uint32(serialBytes + len(name))
 	}
+	return names
 }
 
 // attemptRecord is what only a root has of a tree. It is never used again, since parts of it leave the ledger in the outcome.
@@ -154,6 +159,7 @@ func (l *Ledger) ownRequest(p *presence, call *request.Call) {
 	if l.has(rule.ProvableCommits) {
 		t.Provable, t.Latecomers = true, l.latecomers
 	}
+	t.Expelled = l.shutOut()
 	texts := append(make([]*string, 0, 8), &t.Id, &a.Method)
 	for i, signer := range t.Signers {
 		if member := l.members[signer]; member != nil {

@@ -3,6 +3,8 @@ package ledger
 import (
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/reason"
@@ -75,6 +77,10 @@ func (l *Ledger) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
 	}
 	p.need(to)
 	limitFormat(call, to.Format)
+	if len(call.Tree.GetExpelled()) > 0 && !to.has(rule.TreesNameExpelled) {
+		call.Tree = proto.CloneOf(call.Tree) // The presence shares it.
+		call.Tree.Expelled = nil
+	}
 	call.Share = l.random.Uint64()
 	p.Tally ^= call.Share
 	if l.has(rule.ElapsedTimeSent) {

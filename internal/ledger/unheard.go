@@ -12,8 +12,9 @@ import (
 // A ledger may expel a peer in order to open after its cut. Until it has heard that peer, any tree from before the cut may have
 // committed there, so it tells nobody that such a tree has aborted.
 //
-// A holder in format 5 asks only by a serial, which does not say when the tree began. So while there is one, the ledger notes the
-// trees that it has begun and aborted since, and answers only for those.
+// A holder in format 5 asks only by a serial, which says neither when the tree began nor who may have taken part. After a loss,
+// that may be a ledger which only lost blocks knew. So while there is such a holder, the ledger notes the trees that it has begun
+// and aborted since its cut, and answers only for those. The others wait for the holder's switch.
 
 // abortedPrefix is followed by the serial of such a tree.
 const abortedPrefix = "#lb/"
@@ -32,7 +33,8 @@ func (l *Ledger) didWithout(name string, startedMs int64) bool {
 
 // mayMislead reports whether a holder would act on a presumed abort, although an unheard ledger may have committed.
 func (l *Ledger) mayMislead(holder *peer) bool {
-	return !holder.has(rule.CommitsDenied) && slices.ContainsFunc(l.charter.Cut.GetUnlisted(), (*wire.Unlisted).GetUnheard)
+	return !holder.has(rule.CommitsDenied) &&
+		(l.charter.HasLost || slices.ContainsFunc(l.charter.Cut.GetUnlisted(), (*wire.Unlisted).GetUnheard))
 }
 
 // noteAborted is for a tree that has begun since the cut.

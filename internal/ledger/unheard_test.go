@@ -54,6 +54,86 @@ func TestAHolderInFormatFiveStaysInDoubtWhileItsRootHasNotHeardAParticipant(t *t
 	}
 }
 
+// forgetParticipant has a let a ledger in and commit a deal there, while b is in doubt. A cut then loses all that.
+func (w cutWorld) forgetParticipant(name string, holderExpels bool) *wire.Succession {
+	a := w.ledger("a")
+	w.restarts = true
+	if w.run(); name == "e" {
+		w.trustFounders(name)
+		w.letIn("b", name)
+	} else {
+		w.enact("a", expulsion(name))
+		w.enact("d", expulsion(name))
+	}
+	w.run()
+	kept := a.Checkpoint()
+	w.letIn("a", name)
+	w.run()
+	w.sell(name)
+	if holderExpels {
+		w.enact("b", expulsion(name))
+	}
+	if err := w.check(name, true); err != nil || len(w.savedBy("b").Presences) != 1 {
+		w.t.Fatal("only b should be in doubt:", err)
+	}
+	file := must(a.Cut(kept, ledger.CutTerms{}))
+	w.accept(file, "b", "c", "d")
+	w.linger()
+	return file
+}
+
+func TestAHolderAbortsNoDealOfAParticipantThatItsRootHasForgotten(t *testing.T) {
+	for _, name := range []string{"c", "e"} {
+		w := cutWorld{newWorld(t, "", nil)}
+		file := w.forgetParticipant(name, true)
+		if w.wantDoubt(name); name == "e" {
+			w.accept(file, name)
+		}
+		w.letIn("a", name)
+		w.linger()
+		w.expect(map[string]bool{"b": true, name: true}, "k")
+	}
+}
+
+func TestAHolderInFormatFiveAbortsNoDealOfAParticipantThatItsRootHasForgotten(t *testing.T) {
+	for _, name := range []string{"c", "e"} {
+		w := cutWorld{newWorld(t, "", nil)}
+		w.upgrade(5)
+		if file := w.forgetParticipant(name, false); name == "e" {
+			w.accept(file, name)
+		}
+		w.letIn("a", name)
+		w.linger()
+		w.expect(map[string]bool{"b": true, name: true}, "k")
+	}
+}
+
+func TestAHolderInFormatFiveEndsATreeFromBeforeALossOnceItSwitches(t *testing.T) {
+	w := newCutWorldOfFormatFive(t, nil)
+	kept := w.ledger("a").Checkpoint()
+	w.submit(w.call("sale", "a", "call b [ put k 1 ]"))
+	w.hops("ab")
+	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
+	w.submit(w.call("later", "a", "call b [ put other 1 ] add none -1"))
+	w.linger()
+	if held := w.savedBy("b").Presences; len(held) != 1 || held[0].Tree.Id != "sale" {
+		t.Fatal("b should hold only the sale, and has", held)
+	}
+	w.switchFormat("b")
+	w.expect(map[string]bool{"b": false}, "k")
+}
+
+func TestALedgerThatIsLetBackHasNoPartInAnEarlierTree(t *testing.T) {
+	w := newCutWorld(t, nil)
+	w.enact("a", expulsion("c"))
+	w.submit(w.call("sale", "a", "call b [ put k 1 ] call c [ put k 1 ]"))
+	w.letIn("a", "c")
+	if w.run(); w.outcomes["sale"].Fault.GetCause() != string(reason.RegisteredSince) {
+		t.Error(describe(w.outcomes["sale"]))
+	}
+	w.expect(map[string]bool{"b": false, "c": false}, "k")
+}
+
 // loseFence has b guess on c's statement of a fence, and then cuts c to before that. No batch of c's has told anyone.
 func (w cutWorld) loseFence() (file *wire.Succession, serial uint64, receipt *wire.Receipt) {
 	_, _, serial, receipt = w.commitUnheard()

@@ -157,7 +157,7 @@ func (v levelling) missed() *ledgerpb.Missed {
 	for _, handover := range handovers[min(theirs.HeardEpoch, uint64(len(handovers))):] { // A cut has heights used again.
 		heard = min(heard, decodeStored(handover.Header, &wire.Header{}).Height)
 	}
-	return &ledgerpb.Missed{AfterHeight: heard, LastHeight: v.l.chain.Height, UntilMs: untilMs}
+	return &ledgerpb.Missed{AfterHeight: heard, LastHeight: v.l.chain.Height, UntilMs: untilMs, Gone: v.sentLog.Gone}
 }
 
 func (v levelling) addMissed(period *ledgerpb.Missed) {
@@ -171,8 +171,24 @@ func (v levelling) regainMissed(all []*ledgerpb.Missed) {
 		same := func(own *ledgerpb.Missed) bool { return own.AfterHeight == m.AfterHeight && own.UntilMs == m.UntilMs }
 		if !slices.ContainsFunc(v.Missed, same) {
 			last := min(m.LastHeight, decodeStored(v.l.charter.Cut.Header, &wire.Header{}).Height)
-			v.addMissed(&ledgerpb.Missed{AfterHeight: m.AfterHeight, LastHeight: last, UntilMs: m.UntilMs})
+			v.addMissed(&ledgerpb.Missed{AfterHeight: m.AfterHeight, LastHeight: last, UntilMs: m.UntilMs, Gone: m.Gone})
+			v.markListedAgain(m)
 		}
+	}
+}
+
+// markListedAgain is for the records that the peer was sent in lost blocks. This ledger's state is older, so it still has them.
+func (v levelling) markListedAgain(m *ledgerpb.Missed) {
+	var listed []*ledgerpb.Commit
+	v.l.store.Scan(v.sentLog.prefix, v.sentLog.past(m.Gone), func(_ string, value []byte) bool {
+		record := decodeStored(value, &ledgerpb.Record{})
+		if v.l.meter.spent += len(value) / bytesPerStep; record.TimeMs <= m.UntilMs {
+			listed = append(listed, record.Commits...)
+		}
+		return record.TimeMs <= m.UntilMs
+	})
+	for _, commit := range listed {
+		v.mark(listedPrefix, idKey(commit.Signers[0], commit.Id))
 	}
 }
 

@@ -189,3 +189,31 @@ func TestACutAfterARollbackNamesTheDealsOfTheOtherHistory(t *testing.T) {
 	w.accept(must(image.Cut(image.Checkpoint(), ledger.CutTerms{})), "b", "c", "d")
 	w.wantSaleDroppedBy("a")
 }
+
+// Old records go 1,024 at a time, so the sale's is left although it is as old as those that have gone.
+func TestARootThatIsCutCallsNoDealMissedThatItHadListed(t *testing.T) {
+	w := newCutWorld(t, &wire.Limits{IdRetentionMs: 1000})
+	w.restarts = false
+	w.submit(w.call("sale", "a", "start b [ put k 1 ] start c [ put k 1 ]"))
+	w.hops("ab", "ba")
+	kept := w.ledger("b").Checkpoint()
+	deal := func(id string) {
+		w.submit(w.call(id, "a", "call b [ claim ]"))
+		w.hops("ab", "ba", "ab", "ba")
+	}
+	for id := range 1024 {
+		deal(strconv.Itoa(id))
+	}
+	w.hops("ac", "ca", "ac", "ca", "ab", "ba")
+	for range 60 {
+		w.run()
+	}
+	deal("prunes")
+	rootKept, file := w.ledger("a").Checkpoint(), must(w.ledger("b").Cut(kept, ledger.CutTerms{}))
+	w.accept(file, "a", "c", "d")
+	w.accept(must(w.ledger("a").Cut(rootKept, ledger.CutTerms{})), "b", "c", "d")
+	w.accept(file, "a")
+	if sale, missed := w.statusOf("sale"), w.statusOf("0"); w.check("b", true) != nil || !sale.Applied || missed.Applied {
+		t.Errorf("the root says %v and %v, and %v", sale, missed, w.check("b", true))
+	}
+}

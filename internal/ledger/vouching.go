@@ -8,23 +8,16 @@ import (
 )
 
 // A ledger that joins later knows every founder from the genesis, even those that are now expelled. Its first proposal expels
-// them too. Until then it runs a founder's trees only on the word of another founder, whose deposit says whom it has expelled.
+// them too. Until then it runs a founder's trees only on every other founder's word, in a deposit that says whom it has expelled.
+// Fewer would not do, since those that speak first may all have been expelled.
 
-// unvouched reports whether a founder lacks that word. One of an earlier format makes no deposit, and vouches for all.
+// unvouched reports whether a founder lacks that word. One of an earlier format makes no deposit, and vouches for none.
 func (l *Ledger) unvouched(founder *peer) bool {
-	if !l.latecomer || l.charter.Enacted > 0 || len(l.peers) == 1 || !l.has(rule.FoundersVouched) {
+	if !l.latecomer || l.charter.Enacted > 0 || !l.has(rule.FoundersVouched) {
 		return false
 	}
 	isIt := func(e *ledgerpb.ExpelledPeer) bool { return e.Ledger == founder.Peer() }
-	trusting, expelling := 0, 0
-	for _, other := range l.peers {
-		switch {
-		case other == founder || l.unheard(other):
-		case slices.ContainsFunc(other.Deposit.GetExpelled(), isIt):
-			expelling++
-		case other.Deposit != nil || !other.has(rule.DepositsKept):
-			trusting++
-		}
-	}
-	return trusting < max(expelling, 1)
+	return slices.ContainsFunc(l.peers, func(other *peer) bool {
+		return other != founder && (other.Deposit == nil || slices.ContainsFunc(other.Deposit.Expelled, isIt))
+	})
 }

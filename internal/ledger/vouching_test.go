@@ -4,7 +4,13 @@ import (
 	"testing"
 
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/wire"
 )
+
+// trustFounders has a new ledger enact its first proposal, which changes nothing.
+func (w cutWorld) trustFounders(name string) {
+	w.enact(name, &wire.Proposal{Change: &wire.Proposal_Limits{Limits: w.ledger(name).Inspect().Limits}})
+}
 
 func TestANewLedgerRefusesAFounderThatTheOthersHaveExpelled(t *testing.T) {
 	w := cutWorld{newWorld(t, "", nil)}
@@ -12,7 +18,7 @@ func TestANewLedgerRefusesAFounderThatTheOthersHaveExpelled(t *testing.T) {
 	for _, name := range []string{"a", "b", "c"} {
 		w.enact(name, expulsion("d"))
 	}
-	for _, name := range []string{"d", "a", "b"} {
+	for _, name := range []string{"d", "a", "b", "c"} {
 		w.letIn(name, "e")
 		w.run()
 		w.submit(w.call(name, "d", "call e [ put k 1 ]"))
@@ -24,4 +30,35 @@ func TestANewLedgerRefusesAFounderThatTheOthersHaveExpelled(t *testing.T) {
 	w.run()
 	w.expect(map[string]bool{"e": false}, "k")
 	w.expect(map[string]bool{"e": true}, "sound")
+}
+
+func TestTwoExpelledFoundersCannotVouchForEachOther(t *testing.T) {
+	w := cutWorld{newWorld(t, "", nil)}
+	w.run()
+	for _, name := range []string{"c", "d"} {
+		w.wantAnswer("a", expulsion(name), "")
+		w.wantAnswer("b", expulsion(name), "")
+		w.letIn(name, "e")
+	}
+	w.run()
+	w.submit(w.call("x", "d", "call e [ put k 1 ]"))
+	w.run()
+	w.expect(map[string]bool{"e": false}, "k")
+}
+
+func TestAFounderInFormatFiveVouchesForNobody(t *testing.T) {
+	w := cutWorld{newWorld(t, "", nil)}
+	founders := *w.world
+	founders.ledgers = w.ledgers[:4]
+	founders.upgrade(5)
+	for _, name := range []string{"a", "b", "c"} {
+		w.enact(name, expulsion("d"))
+	}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		w.letIn(name, "e")
+	}
+	w.run()
+	w.submit(w.call("x", "d", "call e [ put k 1 ]"))
+	w.run()
+	w.expect(map[string]bool{"e": false}, "k")
 }

@@ -13,7 +13,12 @@ A holder in format 5 asks only by a serial. So while there is one, the root note
 **Cost.** If the peer is gone for good, each tree that was in flight needs a guess, and the other ledgers must expel the root meanwhile. A receipt from the lost blocks is no evidence there once the cut is accepted, since the old validators may have gone on certifying.
 The notes have 21 bytes each, and are never deleted.
 
-**What is left.** The root cannot wait for a ledger of which it has no sign. That is one which only a lost block registered or let back, and which no peer in format 6 deals with.
+**A second cause.** The root cannot wait for a ledger of which it has no sign, such as one that only a lost block registered or let back. A holder that had expelled that ledger then did without it.
+So a tree now names the ledgers that its root had expelled as it began, and commits with none of them. A holder does without only those. The root's deposit would not do instead: a tree can reach a holder by a third ledger before the deposit does.
 
-**Tests.** `TestAHolderStaysInDoubtWhileItsRootHasNotHeardAParticipant`, and the first two in `internal/ledger/unheard_test.go`. The simulator of cuts now excuses a holder only if the root's cut lacked the participant.
-`TestAHolderAbortsNoDealOfAParticipantThatItsRootHasForgotten` shows what is left, and is expected to fail.
+That costs each call the names of those ledgers. A tree that is in flight while one is let back, and then calls it, is retried. A tree that began below format 6, or came by way of a ledger that was not known to be in it, has no names. After its root's cut it waits even for a ledger that was expelled long before, until operators guess it.
+
+A holder in format 5 reads no names. Its root has the same state and messages whether or not a lost block registered a participant, so after any loss it tells such a holder of no abort of an earlier tree.
+Those trees keep their holds until a participant shows the commit, or that holder switches.
+
+**Tests.** Those about holders, and `TestALedgerThatIsLetBackHasNoPartInAnEarlierTree`, in `internal/ledger/unheard_test.go`. The simulator of cuts excuses no such holder.

@@ -7,11 +7,12 @@
 **Cause.** A ledger begins by trusting every founder, and its part of `propose ledger` only added peers.
 
 **Fix.** That part also expels any ledger that at least half of the others have, and registers no such ledger. `health` warns of any difference that is left.
-`propose` adds those expulsions to whatever proposal is the ledger's first. Until that one, the ledger runs a founder's trees only if another founder's deposit vouches for it, and no more have expelled it than vouch.
+`propose` adds those expulsions to whatever proposal is the ledger's first. Until that one, the ledger runs a founder's trees only if every other founder's deposit vouches for it.
+At first one founder's word was enough, but two expelled founders could give that to each other, and one in format 5 was taken to give it to all.
 The founding file could not carry the list, since it is assembled with no connection. Heeding only the expulsions in deposits would leave the time in which the expelled founder is the only one to have registered the ledger.
 
-**Cost.** A ledger that only one founder registers must enact some proposal before it takes that one's calls. Two expelled founders can vouch for each other until two sound ones have registered it.
-A founder in format 4 or 5 vouches for all, and `propose` goes only by the ledgers that answer.
+**Cost.** Unless every founder is in format 6 and registers it, a new ledger must enact some proposal before it takes their calls. `propose ledger` drafts one that restates its limits, if it names the new ledger and has nothing else for it.
 
-**Tests.** `TestANewLedgerExpelsThoseThatTheOthersHave`, `TestANewLedgerRefusesAFounderThatTheOthersHaveExpelled` and `tools/faults/first-contract-trusts-expelled-founder.sh`.
-Two expelled founders can still vouch for each other, so `TestTwoExpelledFoundersCannotVouchForEachOther` is expected to fail.
+Until then it hears only founders, so it deals with one that every other founder deals with, even if later ledgers have expelled that one.
+
+**Tests.** `TestANewLedgerExpelsThoseThatTheOthersHave`, `TestANewLedgerThatNotEveryFounderVouchesForGetsAProposal`, those of `internal/ledger/vouching_test.go`, and `tools/faults/first-contract-trusts-expelled-founder.sh`.

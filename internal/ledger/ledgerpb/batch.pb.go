@@ -257,7 +257,9 @@ type Tree struct {
 	// The tree began in format 4 or later, so its commit will have a proof, and it has the next field.
 	Provable bool `protobuf:"varint,11,opt,name=provable,proto3" json:"provable,omitempty"`
 	// The ledgers besides the founders that the root had registered. No others can take part.
-	Latecomers    []string `protobuf:"bytes,12,rep,name=latecomers,proto3" json:"latecomers,omitempty"`
+	Latecomers []string `protobuf:"bytes,12,rep,name=latecomers,proto3" json:"latecomers,omitempty"`
+	// From format 6: the ledgers that the root had expelled. They cannot take part, even if it lets them back.
+	Expelled      []string `protobuf:"bytes,13,rep,name=expelled,proto3" json:"expelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +374,13 @@ func (x *Tree) GetProvable() bool {
 func (x *Tree) GetLatecomers() []string {
 	if x != nil {
 		return x.Latecomers
+	}
+	return nil
+}
+
+func (x *Tree) GetExpelled() []string {
+	if x != nil {
+		return x.Expelled
 	}
 	return nil
 }
@@ -1052,7 +1061,7 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\bwithheld\x18\x16 \x01(\bR\bwithheld\x12.\n" +
 	"\x05loans\x18( \x03(\v2\x18.calltree.ledger.v1.LoanR\x05loans\x12\x1c\n" +
 	"\tlevelling\x18\x1e \x03(\fR\tlevelling\x12\x18\n" +
-	"\asummary\x18\x1f \x01(\fR\asummary\"\xbe\x02\n" +
+	"\asummary\x18\x1f \x01(\fR\asummary\"\xda\x02\n" +
 	"\x04Tree\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x0e\n" +
@@ -1070,7 +1079,8 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\bprovable\x18\v \x01(\bR\bprovable\x12\x1e\n" +
 	"\n" +
 	"latecomers\x18\f \x03(\tR\n" +
-	"latecomers\"\xae\x04\n" +
+	"latecomers\x12\x1a\n" +
+	"\bexpelled\x18\r \x03(\tR\bexpelled\"\xae\x04\n" +
 	"\x04Call\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +

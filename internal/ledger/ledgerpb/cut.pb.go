@@ -441,7 +441,9 @@ type Deposit struct {
 	// As in the Charter.
 	Revoked []uint64     `protobuf:"fixed64,5,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
 	Limits  *wire.Limits `protobuf:"bytes,6,opt,name=limits,proto3" json:"limits,omitempty"`
-	// A hash of those two and the version, under the ledger's serial key.
+	// The contracts' versions that are still to come, with their heights.
+	Activations []*wire.Activation `protobuf:"bytes,8,rep,name=activations,proto3" json:"activations,omitempty"`
+	// A hash of those three and the version, under the ledger's serial key.
 	Tag           []byte `protobuf:"bytes,7,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -519,9 +521,88 @@ func (x *Deposit) GetLimits() *wire.Limits {
 	return nil
 }
 
+func (x *Deposit) GetActivations() []*wire.Activation {
+	if x != nil {
+		return x.Activations
+	}
+	return nil
+}
+
 func (x *Deposit) GetTag() []byte {
 	if x != nil {
 		return x.Tag
+	}
+	return nil
+}
+
+// LostSchedule is what lost blocks had approved for later heights.
+type LostSchedule struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Activations []*wire.Activation     `protobuf:"bytes,1,rep,name=activations,proto3" json:"activations,omitempty"`
+	// The version of the deposit that has shown them since the latest cut.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The contracts that proposals have named since then.
+	Named []string `protobuf:"bytes,3,rep,name=named,proto3" json:"named,omitempty"`
+	// What was still to come in the state that the cut has kept.
+	Kept          []*wire.Activation `protobuf:"bytes,4,rep,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostSchedule) Reset() {
+	*x = LostSchedule{}
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostSchedule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostSchedule) ProtoMessage() {}
+
+func (x *LostSchedule) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostSchedule.ProtoReflect.Descriptor instead.
+func (*LostSchedule) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LostSchedule) GetActivations() []*wire.Activation {
+	if x != nil {
+		return x.Activations
+	}
+	return nil
+}
+
+func (x *LostSchedule) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *LostSchedule) GetNamed() []string {
+	if x != nil {
+		return x.Named
+	}
+	return nil
+}
+
+func (x *LostSchedule) GetKept() []*wire.Activation {
+	if x != nil {
+		return x.Kept
 	}
 	return nil
 }
@@ -532,11 +613,11 @@ type Doubt struct {
 	// Its serial, signers and id.
 	Tree      *Commit `protobuf:"bytes,1,opt,name=tree,proto3" json:"tree,omitempty"`
 	StartedMs int64   `protobuf:"varint,2,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
-	// Every other ledger that may have taken part, but for those that the sender has expelled.
+	// Every other ledger that may have taken part, but for those of the field `expelled`.
 	Ledgers []string `protobuf:"bytes,3,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
 	// As in the sender's Presence.
 	KeptByCut bool `protobuf:"varint,4,opt,name=kept_by_cut,json=keptByCut,proto3" json:"kept_by_cut,omitempty"`
-	// The ledgers that may have taken part, and that the sender has expelled.
+	// The ledgers that the tree names as expelled, and that the sender has expelled too.
 	Expelled      []string `protobuf:"bytes,5,rep,name=expelled,proto3" json:"expelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -544,7 +625,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +637,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +650,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{5}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Doubt) GetTree() *Commit {
@@ -621,7 +702,7 @@ type Followed struct {
 
 func (x *Followed) Reset() {
 	*x = Followed{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +714,7 @@ func (x *Followed) String() string {
 func (*Followed) ProtoMessage() {}
 
 func (x *Followed) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +727,7 @@ func (x *Followed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Followed.ProtoReflect.Descriptor instead.
 func (*Followed) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{6}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Followed) GetSerial() uint64 {
@@ -700,14 +781,16 @@ type Standing struct {
 	Deposit *Deposit `protobuf:"bytes,11,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	Cut     []byte   `protobuf:"bytes,12,opt,name=cut,proto3" json:"cut,omitempty"`
 	// From format 6: as in the sender's Fates.
-	Tokens        []uint64 `protobuf:"fixed64,20,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	Tokens []uint64 `protobuf:"fixed64,20,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	// From format 6: as in the sender's Restart.
+	KeptDeposit   uint64 `protobuf:"varint,14,opt,name=kept_deposit,json=keptDeposit,proto3" json:"kept_deposit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +802,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +815,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{7}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Standing) GetSentEnds() []uint64 {
@@ -833,6 +916,13 @@ func (x *Standing) GetTokens() []uint64 {
 	return nil
 }
 
+func (x *Standing) GetKeptDeposit() uint64 {
+	if x != nil {
+		return x.KeptDeposit
+	}
+	return 0
+}
+
 type ExpelledPeer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ledger string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -844,7 +934,7 @@ type ExpelledPeer struct {
 
 func (x *ExpelledPeer) Reset() {
 	*x = ExpelledPeer{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +946,7 @@ func (x *ExpelledPeer) String() string {
 func (*ExpelledPeer) ProtoMessage() {}
 
 func (x *ExpelledPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +959,7 @@ func (x *ExpelledPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpelledPeer.ProtoReflect.Descriptor instead.
 func (*ExpelledPeer) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{8}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExpelledPeer) GetLedger() string {
@@ -901,7 +991,7 @@ type Done struct {
 
 func (x *Done) Reset() {
 	*x = Done{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1003,7 @@ func (x *Done) String() string {
 func (*Done) ProtoMessage() {}
 
 func (x *Done) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1016,7 @@ func (x *Done) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Done.ProtoReflect.Descriptor instead.
 func (*Done) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{9}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Done) GetUnlistedMs() int64 {
@@ -990,7 +1080,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[10]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1092,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[10]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1105,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{10}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Restart) GetOwnCut() bool {
@@ -1104,17 +1194,19 @@ func (x *Restart) GetKeptDeposit() uint64 {
 
 // Missed is the blocks whose commits a peer has lost, and that it could not be told of since their records were gone.
 type Missed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AfterHeight   uint64                 `protobuf:"varint,1,opt,name=after_height,json=afterHeight,proto3" json:"after_height,omitempty"`
-	LastHeight    uint64                 `protobuf:"varint,2,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
-	UntilMs       int64                  `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	AfterHeight uint64                 `protobuf:"varint,1,opt,name=after_height,json=afterHeight,proto3" json:"after_height,omitempty"`
+	LastHeight  uint64                 `protobuf:"varint,2,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
+	UntilMs     int64                  `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	// The last batch whose records were gone. The later ones were listed, though some may be of the same millisecond.
+	Gone          uint64 `protobuf:"varint,4,opt,name=gone,proto3" json:"gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Missed) Reset() {
 	*x = Missed{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[11]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1218,7 @@ func (x *Missed) String() string {
 func (*Missed) ProtoMessage() {}
 
 func (x *Missed) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[11]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1231,7 @@ func (x *Missed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missed.ProtoReflect.Descriptor instead.
 func (*Missed) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{11}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Missed) GetAfterHeight() uint64 {
@@ -1159,6 +1251,13 @@ func (x *Missed) GetLastHeight() uint64 {
 func (x *Missed) GetUntilMs() int64 {
 	if x != nil {
 		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *Missed) GetGone() uint64 {
+	if x != nil {
+		return x.Gone
 	}
 	return 0
 }
@@ -1204,15 +1303,21 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	" \x01(\v2\x1a.calltree.ledger.v1.CommitR\ttestimony\x125\n" +
 	"\adeposit\x18\v \x01(\v2\x1b.calltree.ledger.v1.DepositR\adeposit\x128\n" +
 	"\n" +
-	"still_held\x18\x14 \x01(\v2\x19.calltree.ledger.v1.DoubtR\tstillHeld\"\xf5\x01\n" +
+	"still_held\x18\x14 \x01(\v2\x19.calltree.ledger.v1.DoubtR\tstillHeld\"\xb0\x02\n" +
 	"\aDeposit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12<\n" +
 	"\bexpelled\x18\x02 \x03(\v2 .calltree.ledger.v1.ExpelledPeerR\bexpelled\x12!\n" +
 	"\fretired_keys\x18\x03 \x03(\fR\vretiredKeys\x12\x16\n" +
 	"\x06tokens\x18\x04 \x03(\x06R\x06tokens\x12\x18\n" +
 	"\arevoked\x18\x05 \x03(\x06R\arevoked\x12+\n" +
-	"\x06limits\x18\x06 \x01(\v2\x13.calltree.v1.LimitsR\x06limits\x12\x10\n" +
-	"\x03tag\x18\a \x01(\fR\x03tag\"\xac\x01\n" +
+	"\x06limits\x18\x06 \x01(\v2\x13.calltree.v1.LimitsR\x06limits\x129\n" +
+	"\vactivations\x18\b \x03(\v2\x17.calltree.v1.ActivationR\vactivations\x12\x10\n" +
+	"\x03tag\x18\a \x01(\fR\x03tag\"\xa6\x01\n" +
+	"\fLostSchedule\x129\n" +
+	"\vactivations\x18\x01 \x03(\v2\x17.calltree.v1.ActivationR\vactivations\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05named\x18\x03 \x03(\tR\x05named\x12+\n" +
+	"\x04kept\x18\x04 \x03(\v2\x17.calltree.v1.ActivationR\x04kept\"\xac\x01\n" +
 	"\x05Doubt\x12.\n" +
 	"\x04tree\x18\x01 \x01(\v2\x1a.calltree.ledger.v1.CommitR\x04tree\x12\x1d\n" +
 	"\n" +
@@ -1224,7 +1329,7 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
 	"\x06proofs\x18\x02 \x03(\fR\x06proofs\x12\x18\n" +
 	"\aunheard\x18\x03 \x03(\tR\aunheard\x12\x1b\n" +
-	"\tall_heard\x18\x04 \x01(\bR\ballHeard\"\x85\x04\n" +
+	"\tall_heard\x18\x04 \x01(\bR\ballHeard\"\xa8\x04\n" +
 	"\bStanding\x12\x1b\n" +
 	"\tsent_ends\x18\x01 \x03(\x04R\bsentEnds\x12\x1d\n" +
 	"\n" +
@@ -1242,7 +1347,8 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	" \x03(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\x125\n" +
 	"\adeposit\x18\v \x01(\v2\x1b.calltree.ledger.v1.DepositR\adeposit\x12\x10\n" +
 	"\x03cut\x18\f \x01(\fR\x03cut\x12\x16\n" +
-	"\x06tokens\x18\x14 \x03(\x06R\x06tokensB\x0f\n" +
+	"\x06tokens\x18\x14 \x03(\x06R\x06tokens\x12!\n" +
+	"\fkept_deposit\x18\x0e \x01(\x04R\vkeptDepositB\x0f\n" +
 	"\r_heard_height\":\n" +
 	"\fExpelledPeer\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x12\n" +
@@ -1269,12 +1375,13 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"heardEpoch\x12!\n" +
 	"\fkept_deposit\x18\f \x01(\x04R\vkeptDepositB\x12\n" +
 	"\x10_last_unfinishedB\x0f\n" +
-	"\r_heard_height\"g\n" +
+	"\r_heard_height\"{\n" +
 	"\x06Missed\x12!\n" +
 	"\fafter_height\x18\x01 \x01(\x04R\vafterHeight\x12\x1f\n" +
 	"\vlast_height\x18\x02 \x01(\x04R\n" +
 	"lastHeight\x12\x19\n" +
-	"\buntil_ms\x18\x03 \x01(\x03R\auntilMsB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\x12\x12\n" +
+	"\x04gone\x18\x04 \x01(\x04R\x04goneB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_calltree_ledger_v1_cut_proto_rawDescOnce sync.Once
@@ -1288,50 +1395,55 @@ func file_calltree_ledger_v1_cut_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_cut_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_calltree_ledger_v1_cut_proto_goTypes = []any{
-	(*Commit)(nil),       // 0: calltree.ledger.v1.Commit
-	(*Record)(nil),       // 1: calltree.ledger.v1.Record
-	(*Records)(nil),      // 2: calltree.ledger.v1.Records
-	(*Levelling)(nil),    // 3: calltree.ledger.v1.Levelling
-	(*Deposit)(nil),      // 4: calltree.ledger.v1.Deposit
-	(*Doubt)(nil),        // 5: calltree.ledger.v1.Doubt
-	(*Followed)(nil),     // 6: calltree.ledger.v1.Followed
-	(*Standing)(nil),     // 7: calltree.ledger.v1.Standing
-	(*ExpelledPeer)(nil), // 8: calltree.ledger.v1.ExpelledPeer
-	(*Done)(nil),         // 9: calltree.ledger.v1.Done
-	(*Restart)(nil),      // 10: calltree.ledger.v1.Restart
-	(*Missed)(nil),       // 11: calltree.ledger.v1.Missed
-	(*wire.Limits)(nil),  // 12: calltree.v1.Limits
+	(*Commit)(nil),          // 0: calltree.ledger.v1.Commit
+	(*Record)(nil),          // 1: calltree.ledger.v1.Record
+	(*Records)(nil),         // 2: calltree.ledger.v1.Records
+	(*Levelling)(nil),       // 3: calltree.ledger.v1.Levelling
+	(*Deposit)(nil),         // 4: calltree.ledger.v1.Deposit
+	(*LostSchedule)(nil),    // 5: calltree.ledger.v1.LostSchedule
+	(*Doubt)(nil),           // 6: calltree.ledger.v1.Doubt
+	(*Followed)(nil),        // 7: calltree.ledger.v1.Followed
+	(*Standing)(nil),        // 8: calltree.ledger.v1.Standing
+	(*ExpelledPeer)(nil),    // 9: calltree.ledger.v1.ExpelledPeer
+	(*Done)(nil),            // 10: calltree.ledger.v1.Done
+	(*Restart)(nil),         // 11: calltree.ledger.v1.Restart
+	(*Missed)(nil),          // 12: calltree.ledger.v1.Missed
+	(*wire.Limits)(nil),     // 13: calltree.v1.Limits
+	(*wire.Activation)(nil), // 14: calltree.v1.Activation
 }
 var file_calltree_ledger_v1_cut_proto_depIdxs = []int32{
 	0,  // 0: calltree.ledger.v1.Record.commits:type_name -> calltree.ledger.v1.Commit
 	0,  // 1: calltree.ledger.v1.Record.dropped:type_name -> calltree.ledger.v1.Commit
 	0,  // 2: calltree.ledger.v1.Record.mended:type_name -> calltree.ledger.v1.Commit
-	7,  // 3: calltree.ledger.v1.Levelling.standing:type_name -> calltree.ledger.v1.Standing
+	8,  // 3: calltree.ledger.v1.Levelling.standing:type_name -> calltree.ledger.v1.Standing
 	1,  // 4: calltree.ledger.v1.Levelling.sent:type_name -> calltree.ledger.v1.Record
 	1,  // 5: calltree.ledger.v1.Levelling.taken:type_name -> calltree.ledger.v1.Record
-	9,  // 6: calltree.ledger.v1.Levelling.done:type_name -> calltree.ledger.v1.Done
-	6,  // 7: calltree.ledger.v1.Levelling.followed:type_name -> calltree.ledger.v1.Followed
+	10, // 6: calltree.ledger.v1.Levelling.done:type_name -> calltree.ledger.v1.Done
+	7,  // 7: calltree.ledger.v1.Levelling.followed:type_name -> calltree.ledger.v1.Followed
 	1,  // 8: calltree.ledger.v1.Levelling.unfinished:type_name -> calltree.ledger.v1.Record
-	5,  // 9: calltree.ledger.v1.Levelling.doubt:type_name -> calltree.ledger.v1.Doubt
-	5,  // 10: calltree.ledger.v1.Levelling.inquiry:type_name -> calltree.ledger.v1.Doubt
+	6,  // 9: calltree.ledger.v1.Levelling.doubt:type_name -> calltree.ledger.v1.Doubt
+	6,  // 10: calltree.ledger.v1.Levelling.inquiry:type_name -> calltree.ledger.v1.Doubt
 	0,  // 11: calltree.ledger.v1.Levelling.testimony:type_name -> calltree.ledger.v1.Commit
 	4,  // 12: calltree.ledger.v1.Levelling.deposit:type_name -> calltree.ledger.v1.Deposit
-	5,  // 13: calltree.ledger.v1.Levelling.still_held:type_name -> calltree.ledger.v1.Doubt
-	8,  // 14: calltree.ledger.v1.Deposit.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
-	12, // 15: calltree.ledger.v1.Deposit.limits:type_name -> calltree.v1.Limits
-	0,  // 16: calltree.ledger.v1.Doubt.tree:type_name -> calltree.ledger.v1.Commit
-	8,  // 17: calltree.ledger.v1.Standing.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
-	11, // 18: calltree.ledger.v1.Standing.missed:type_name -> calltree.ledger.v1.Missed
-	4,  // 19: calltree.ledger.v1.Standing.deposit:type_name -> calltree.ledger.v1.Deposit
-	11, // 20: calltree.ledger.v1.Done.missed:type_name -> calltree.ledger.v1.Missed
-	7,  // 21: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	6,  // 13: calltree.ledger.v1.Levelling.still_held:type_name -> calltree.ledger.v1.Doubt
+	9,  // 14: calltree.ledger.v1.Deposit.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
+	13, // 15: calltree.ledger.v1.Deposit.limits:type_name -> calltree.v1.Limits
+	14, // 16: calltree.ledger.v1.Deposit.activations:type_name -> calltree.v1.Activation
+	14, // 17: calltree.ledger.v1.LostSchedule.activations:type_name -> calltree.v1.Activation
+	14, // 18: calltree.ledger.v1.LostSchedule.kept:type_name -> calltree.v1.Activation
+	0,  // 19: calltree.ledger.v1.Doubt.tree:type_name -> calltree.ledger.v1.Commit
+	9,  // 20: calltree.ledger.v1.Standing.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
+	12, // 21: calltree.ledger.v1.Standing.missed:type_name -> calltree.ledger.v1.Missed
+	4,  // 22: calltree.ledger.v1.Standing.deposit:type_name -> calltree.ledger.v1.Deposit
+	12, // 23: calltree.ledger.v1.Done.missed:type_name -> calltree.ledger.v1.Missed
+	8,  // 24: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_cut_proto_init() }
@@ -1339,15 +1451,15 @@ func file_calltree_ledger_v1_cut_proto_init() {
 	if File_calltree_ledger_v1_cut_proto != nil {
 		return
 	}
-	file_calltree_ledger_v1_cut_proto_msgTypes[7].OneofWrappers = []any{}
-	file_calltree_ledger_v1_cut_proto_msgTypes[10].OneofWrappers = []any{}
+	file_calltree_ledger_v1_cut_proto_msgTypes[8].OneofWrappers = []any{}
+	file_calltree_ledger_v1_cut_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_cut_proto_rawDesc), len(file_calltree_ledger_v1_cut_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -467,6 +467,10 @@ type Charter struct {
 	DepositChecked uint64   `protobuf:"varint,46,opt,name=deposit_checked,json=depositChecked,proto3" json:"deposit_checked,omitempty"`
 	// From format 6: hashes of the grants that have last been taken away, and not given again, oldest first.
 	Revoked []uint64 `protobuf:"fixed64,70,rep,packed,name=revoked,proto3" json:"revoked,omitempty"`
+	// From format 6, once the ledger has had a cut.
+	LostSchedule *LostSchedule `protobuf:"bytes,71,opt,name=lost_schedule,json=lostSchedule,proto3" json:"lost_schedule,omitempty"`
+	// From format 6: some cut has admitted a loss.
+	HasLost bool `protobuf:"varint,72,opt,name=has_lost,json=hasLost,proto3" json:"has_lost,omitempty"`
 	// From format 6: the secret with which it tags its serials, and whether every commit that it may have lost has such a tag.
 	SerialKey  []byte `protobuf:"bytes,47,opt,name=serial_key,json=serialKey,proto3" json:"serial_key,omitempty"`
 	ChecksTags bool   `protobuf:"varint,48,opt,name=checks_tags,json=checksTags,proto3" json:"checks_tags,omitempty"`
@@ -671,6 +675,20 @@ func (x *Charter) GetRevoked() []uint64 {
 		return x.Revoked
 	}
 	return nil
+}
+
+func (x *Charter) GetLostSchedule() *LostSchedule {
+	if x != nil {
+		return x.LostSchedule
+	}
+	return nil
+}
+
+func (x *Charter) GetHasLost() bool {
+	if x != nil {
+		return x.HasLost
+	}
+	return false
 }
 
 func (x *Charter) GetSerialKey() []byte {
@@ -3330,7 +3348,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\bsetbacks\x18\t \x01(\x04R\bsetbacks\x12\x1e\n" +
 	"\vset_back_ms\x18\n" +
 	" \x01(\x03R\tsetBackMs\x12\x18\n" +
-	"\arefused\x18\v \x03(\x06R\arefusedJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xe9\t\n" +
+	"\arefused\x18\v \x03(\x06R\arefusedJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xcb\n" +
+	"\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -3358,7 +3377,9 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\flost_commits\x18, \x01(\x04R\vlostCommits\x125\n" +
 	"\adeposit\x18- \x01(\v2\x1b.calltree.ledger.v1.DepositR\adeposit\x12'\n" +
 	"\x0fdeposit_checked\x18. \x01(\x04R\x0edepositChecked\x12\x18\n" +
-	"\arevoked\x18F \x03(\x06R\arevoked\x12\x1d\n" +
+	"\arevoked\x18F \x03(\x06R\arevoked\x12E\n" +
+	"\rlost_schedule\x18G \x01(\v2 .calltree.ledger.v1.LostScheduleR\flostSchedule\x12\x19\n" +
+	"\bhas_lost\x18H \x01(\bR\ahasLost\x12\x1d\n" +
 	"\n" +
 	"serial_key\x18/ \x01(\fR\tserialKey\x12\x1f\n" +
 	"\vchecks_tags\x180 \x01(\bR\n" +
@@ -3700,17 +3721,18 @@ var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*wire.Validator)(nil),       // 31: calltree.v1.Validator
 	(*wire.CutState)(nil),        // 32: calltree.v1.CutState
 	(*Deposit)(nil),              // 33: calltree.ledger.v1.Deposit
-	(*wire.Placement)(nil),       // 34: calltree.v1.Placement
-	(*Fates)(nil),                // 35: calltree.ledger.v1.Fates
-	(*Records)(nil),              // 36: calltree.ledger.v1.Records
-	(*Restart)(nil),              // 37: calltree.ledger.v1.Restart
-	(*Standing)(nil),             // 38: calltree.ledger.v1.Standing
-	(*Done)(nil),                 // 39: calltree.ledger.v1.Done
-	(*Missed)(nil),               // 40: calltree.ledger.v1.Missed
-	(*Tree)(nil),                 // 41: calltree.ledger.v1.Tree
-	(*wire.PlannedHold)(nil),     // 42: calltree.v1.PlannedHold
-	(*Call)(nil),                 // 43: calltree.ledger.v1.Call
-	(*wire.Fault)(nil),           // 44: calltree.v1.Fault
+	(*LostSchedule)(nil),         // 34: calltree.ledger.v1.LostSchedule
+	(*wire.Placement)(nil),       // 35: calltree.v1.Placement
+	(*Fates)(nil),                // 36: calltree.ledger.v1.Fates
+	(*Records)(nil),              // 37: calltree.ledger.v1.Records
+	(*Restart)(nil),              // 38: calltree.ledger.v1.Restart
+	(*Standing)(nil),             // 39: calltree.ledger.v1.Standing
+	(*Done)(nil),                 // 40: calltree.ledger.v1.Done
+	(*Missed)(nil),               // 41: calltree.ledger.v1.Missed
+	(*Tree)(nil),                 // 42: calltree.ledger.v1.Tree
+	(*wire.PlannedHold)(nil),     // 43: calltree.v1.PlannedHold
+	(*Call)(nil),                 // 44: calltree.ledger.v1.Call
+	(*wire.Fault)(nil),           // 45: calltree.v1.Fault
 }
 var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	2,  // 0: calltree.ledger.v1.Saved.chain:type_name -> calltree.ledger.v1.Chain
@@ -3735,48 +3757,49 @@ var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	29, // 19: calltree.ledger.v1.Charter.skipped_versions:type_name -> calltree.v1.ContractVersion
 	32, // 20: calltree.ledger.v1.Charter.cut:type_name -> calltree.v1.CutState
 	33, // 21: calltree.ledger.v1.Charter.deposit:type_name -> calltree.ledger.v1.Deposit
-	34, // 22: calltree.ledger.v1.Charter.sites:type_name -> calltree.v1.Placement
-	24, // 23: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
-	26, // 24: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
-	6,  // 25: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
-	35, // 26: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
-	26, // 27: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
-	26, // 28: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
-	36, // 29: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
-	36, // 30: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
-	37, // 31: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
-	24, // 32: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
-	38, // 33: calltree.ledger.v1.Stream.standing:type_name -> calltree.ledger.v1.Standing
-	39, // 34: calltree.ledger.v1.Stream.done:type_name -> calltree.ledger.v1.Done
-	40, // 35: calltree.ledger.v1.Stream.missed:type_name -> calltree.ledger.v1.Missed
-	40, // 36: calltree.ledger.v1.Stream.own_missed:type_name -> calltree.ledger.v1.Missed
-	33, // 37: calltree.ledger.v1.Stream.deposit:type_name -> calltree.ledger.v1.Deposit
-	41, // 38: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	9,  // 39: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	12, // 40: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	19, // 41: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	11, // 42: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	8,  // 43: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	42, // 44: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
-	43, // 45: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	10, // 46: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	44, // 47: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
-	0,  // 48: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
-	18, // 49: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	17, // 50: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	16, // 51: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
-	16, // 52: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
-	14, // 53: calltree.ledger.v1.Hold.stretches:type_name -> calltree.ledger.v1.Stretch
-	13, // 54: calltree.ledger.v1.Hold.edits:type_name -> calltree.ledger.v1.Edit
-	17, // 55: calltree.ledger.v1.Edit.before:type_name -> calltree.ledger.v1.Change
-	15, // 56: calltree.ledger.v1.Stretch.debits:type_name -> calltree.ledger.v1.Side
-	15, // 57: calltree.ledger.v1.Stretch.credits:type_name -> calltree.ledger.v1.Side
-	22, // 58: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	34, // 22: calltree.ledger.v1.Charter.lost_schedule:type_name -> calltree.ledger.v1.LostSchedule
+	35, // 23: calltree.ledger.v1.Charter.sites:type_name -> calltree.v1.Placement
+	24, // 24: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
+	26, // 25: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
+	6,  // 26: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
+	36, // 27: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
+	26, // 28: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
+	26, // 29: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
+	37, // 30: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
+	37, // 31: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
+	38, // 32: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
+	24, // 33: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
+	39, // 34: calltree.ledger.v1.Stream.standing:type_name -> calltree.ledger.v1.Standing
+	40, // 35: calltree.ledger.v1.Stream.done:type_name -> calltree.ledger.v1.Done
+	41, // 36: calltree.ledger.v1.Stream.missed:type_name -> calltree.ledger.v1.Missed
+	41, // 37: calltree.ledger.v1.Stream.own_missed:type_name -> calltree.ledger.v1.Missed
+	33, // 38: calltree.ledger.v1.Stream.deposit:type_name -> calltree.ledger.v1.Deposit
+	42, // 39: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	9,  // 40: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	12, // 41: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	19, // 42: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	11, // 43: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	8,  // 44: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	43, // 45: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
+	44, // 46: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	10, // 47: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	45, // 48: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
+	0,  // 49: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
+	18, // 50: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	17, // 51: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	16, // 52: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
+	16, // 53: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
+	14, // 54: calltree.ledger.v1.Hold.stretches:type_name -> calltree.ledger.v1.Stretch
+	13, // 55: calltree.ledger.v1.Hold.edits:type_name -> calltree.ledger.v1.Edit
+	17, // 56: calltree.ledger.v1.Edit.before:type_name -> calltree.ledger.v1.Change
+	15, // 57: calltree.ledger.v1.Stretch.debits:type_name -> calltree.ledger.v1.Side
+	15, // 58: calltree.ledger.v1.Stretch.credits:type_name -> calltree.ledger.v1.Side
+	22, // 59: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }

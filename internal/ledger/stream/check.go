@@ -55,7 +55,8 @@ func soundTree(t *ledgerpb.Tree) bool {
 		}
 	}
 	misnamed := func(ledger string) bool { return !request.ValidName(ledger) }
-	if len(t.Latecomers) > limits.Latecomers || slices.ContainsFunc(t.Latecomers, misnamed) {
+	if max(len(t.Latecomers), len(t.Expelled)) > limits.Latecomers || slices.ContainsFunc(t.Latecomers, misnamed) ||
+		slices.ContainsFunc(t.Expelled, misnamed) {
 		return false
 	}
 	deadline := t.LeaseEnd - t.StartedMs - limits.LeaseGraceMs

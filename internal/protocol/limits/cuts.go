@@ -21,5 +21,8 @@ const DepositedTrees = 2048
 // RevokedGrants is how many of the other grants that it has taken away a ledger has its peers keep.
 const RevokedGrants = 4096
 
+// DepositedActivations is how many of the contracts' versions that are still to come a ledger has its peers keep.
+const DepositedActivations = 256
+
 // DepositBytes is more than any sound ledger has a peer keep for it.
 const DepositBytes = 192 << 10

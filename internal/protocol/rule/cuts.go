@@ -18,3 +18,6 @@ const (
 	SplitsMended     Rule = 6 // a root withdraws its word that a participant lacks a commit, if a later cut has brought that back
 	SerialsTagged    Rule = 6 // a serial shows its root which id it was drawn for, so that no peer can make up a lost commit
 )
+
+// TreesNameExpelled has a tree name the ledgers that its root had expelled as it began, and commit with none of them.
+const TreesNameExpelled Rule = 6

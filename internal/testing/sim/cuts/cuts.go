@@ -64,14 +64,10 @@ type node struct {
 	rivals []*wire.Certificate
 	// lossy says that it has had a cut which admits a loss.
 	lossy bool
-	// outdated says that another ledger was cut while this one was in format 5.
-	outdated bool
 	// ranOn says that its old validators have run on after a cut. Their blocks are lost too, if it opens without hearing a peer.
 	ranOn bool
 	// expelled has the ledgers that its operators have ever expelled, and the tick from which they let each back.
 	expelled map[*node]int
-	// lacked has the ledgers that were unknown or expelled in a state to which a cut has taken it back.
-	lacked []*node
 	// slowUntil is the tick before which its operators accept no cut.
 	slowUntil int
 	// deaf has the tick until which it hears nothing from a peer.
@@ -354,12 +350,6 @@ func (w *world) cut(n *node, lost int, whole bool) {
 	n.file, n.kept = must(n.Cut(n.history[kept-1].after, terms)), kept
 	n.handovers, n.history = n.file.Handovers, append(n.history, block{after: n.Checkpoint()})
 	w.tally["cuts"]++
-	for _, other := range w.nodes {
-		other.outdated = other.outdated || other.View().Format == oldFormat
-		if peer := n.View().Peers[other.name]; other != n && (peer == nil || peer.Expelled) {
-			n.lacked = append(n.lacked, other)
-		}
-	}
 }
 
 func (w *world) chance(percent int) bool { return w.IntN(100) < percent }

@@ -96,13 +96,6 @@ func (w *world) lookUp(d *deal) *wire.Outcome {
 func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []*node, droppers []string, committed bool) error {
 	// A participant's naming outlasts the root's own loss of that commit, after which the call may run again.
 	named, outdated := len(namers) > 0, d.parts[0].at.lossy && !slices.Contains(namers, d.parts[0].at)
-	// A holder aborts on the word of a root that has lost a participant's registration or return, if it is in format 5 or has
-	// expelled that participant itself.
-	misled := func(holder *node) bool {
-		return slices.ContainsFunc(d.parts, func(p *part) bool {
-			return slices.Contains(d.parts[0].at.lacked, p.at) && (holder.outdated || holder.expelled[p.at] > 0)
-		})
-	}
 	traces, onHealthy := map[*part]trace{}, map[bool]bool{}
 	var where, unnamed []string
 	again := false
@@ -117,7 +110,7 @@ func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []
 			unnamed = append(unnamed, p.at.name)
 		}
 		overruled := d.guessed && p.at == d.parts[0].at // A guess may differ from the root, but from no other ledger.
-		if !p.at.hasLost() && !overruled && (runs != "" || !misled(p.at)) {
+		if !p.at.hasLost() && !overruled {
 			onHealthy[runs != ""] = true
 		}
 	}

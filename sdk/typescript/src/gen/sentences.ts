@@ -235,7 +235,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "unrecorded": "a ledger may have applied the tree and kept no record (%s)",
   "unregistered": "ledger %s has not registered ledger %s",
   "unsound_set": "the validators would not be 4 to 31 with distinct, sound names and keys, and addresses of the form host:port",
-  "unvouched": "ledger %s takes no calls from ledger %s until it has enacted a proposal, or another founder that trusts that one registers it",
+  "unvouched": "ledger %s takes no calls from ledger %s until it has enacted a proposal, or all other founders register it and trust that one",
   "unwitnessed": "a restore from a backup could still undo the other ledger's step, since that has no witness: %s and %s must be in touch",
   "unwritable": "a %s cannot be written as JSON",
   "upgraded_since": "contract %s is at version %s, which became active after the call was prepared",

@@ -1,0 +1,86 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/wire"
+)
+
+// An activation that is still to come takes something away too: the running version's right to run from that height on. So it is
+// deposited, and if a cut loses it the contract stops at that height, unless a proposal has named the contract since.
+//
+// The lost version does not start. Its source may be gone, and a block that no peer heard of may have called it off.
+
+// stillToCome returns the earliest activations, lost ones too, for a deposit.
+func (l *Ledger) stillToCome() []*wire.Activation {
+	if !l.has(rule.GrantsRevoked) {
+		return nil
+	}
+	all := slices.Concat(l.charter.Activations, l.charter.LostSchedule.GetActivations())
+	slices.SortStableFunc(all, func(a, b *wire.Activation) int { return cmp.Compare(a.Height, b.Height) })
+	return all[:min(len(all), limits.DepositedActivations)]
+}
+
+// awaitLostSchedule comes with a cut. A closed ledger has made no deposit, so what it has enacted is still later than any.
+func (l *Ledger) awaitLostSchedule(cut *wire.Header) {
+	if !rule.GrantsRevoked.In(cut.Format()) {
+		return
+	}
+	last := l.charter.LostSchedule
+	l.charter.LostSchedule = &ledgerpb.LostSchedule{Activations: last.GetActivations(), Kept: slices.Clone(l.charter.Activations)}
+	if l.closed() {
+		l.charter.LostSchedule.Named = last.GetNamed()
+	}
+}
+
+// regainSchedule goes by the latest of the deposits from lost blocks.
+func (l *Ledger) regainSchedule(deposit *ledgerpb.Deposit) {
+	c, lost := l.charter, l.charter.LostSchedule
+	if lost == nil || deposit.Version <= lost.Version || len(deposit.Activations) > limits.DepositedActivations {
+		return
+	}
+	lost.Version, lost.Activations = deposit.Version, nil
+	for _, due := range deposit.Activations {
+		same := func(a *wire.Activation) bool { return proto.Equal(a, due) }
+		kept := slices.ContainsFunc(c.Activations, same) || due.Height <= l.chain.Height && slices.ContainsFunc(lost.Kept, same)
+		if name := due.Contract.GetName(); !kept && l.activeVersion(name) != nil && !slices.Contains(lost.Named, name) {
+			lost.Activations = append(lost.Activations, &wire.Activation{Contract: due.Contract, Height: due.Height})
+		}
+	}
+	l.stopSuperseded()
+}
+
+func (l *Ledger) overruleLostSchedule(name string) {
+	if lost := l.charter.LostSchedule; lost != nil && !slices.Contains(lost.Named, name) {
+		lost.Named = append(lost.Named, name)
+		lost.Activations = slices.DeleteFunc(lost.Activations, func(a *wire.Activation) bool { return a.Contract.Name == name })
+	}
+}
+
+// stopSuperseded stops the contracts whose lost successors are due.
+func (l *Ledger) stopSuperseded() {
+	lost := l.charter.LostSchedule
+	due := func(a *wire.Activation) bool { return a.Height <= l.chain.Height }
+	if !slices.ContainsFunc(lost.GetActivations(), due) {
+		return
+	}
+	defer l.noteRevoked(l.grants())
+	for _, a := range lost.Activations {
+		if active := l.activeVersion(a.Contract.Name); due(a) && active.Version != a.Contract.Version && !l.isStopped(active.Name) {
+			l.stop(active)
+		}
+	}
+	lost.Activations, l.charter.DepositChecked = slices.DeleteFunc(lost.Activations, due), 0
+}
+
+func describeEnd(lost *wire.Activation) string {
+	return fmt.Sprintf("the running version of contract %s from height %d on (its successor, version %d, needs a new proposal)",
+		lost.Contract.Name, lost.Height, lost.Contract.Version)
+}
