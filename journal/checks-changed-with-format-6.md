@@ -136,7 +136,7 @@ A model that wrote none of these read them. It judged by reading, except where a
 | `sim/settlement.go` | **was too wide** | Ledgers of format 4 were also given consent to a guess, and a receipt. They get neither now |
 | `sim/cuts/settlements.go` | **was too wide** | A commit that the ledger itself holds up is again proposed as no guess |
 | `sim/cuts/judge.go` | stricter | Each case that it excuses was excused before |
-| `overtakenBySwitch` | stricter than at 2ec11019, and **asks less** than at 397c831 | It excuses only blocks that were excused before. A leader that forgets its own switch after an empty block may still waste one |
+| The excuse for a block that a switch has overtaken | **asked less** than at 397c831 | It is deleted, and [the leader is mended](bugs/leader-forgets-its-switch.md) |
 | `checkEscrow` | as strict | We planted escrow by net changes in only those trees that their root may run again. Seed 1455 caught it, and would not have if all such trees were excused |
 | `sim/format.go`, the pinned seeds and the mutants | stricter | The excuse is narrower, and the moved mutant still lifts the limit on stamps |
 | `facts_test.go` | **lost a case** | Two tests no longer ran with unlocated raw ids in format 6. They pass there, and do so again |
@@ -150,3 +150,17 @@ A model that wrote none of these read them. It judged by reading, except where a
 | The other expected failures that became plain tests | as strict | Each keeps its case, or has it in a cluster. An export now refuses the three heights, and a send over quota is fixed only from format 6 |
 | Clusters get a roomy disk, and `TestUpgrading` ignores a filling one | as strict | They had depended on the free space of whatever ran them |
 | The other changes in `cli`, `client`, the ledger, the validator, the SDK and `tools/faults` | as strict, or stricter | They add checks or cases, or move set-up into helpers |
+
+## Up to 987a8912
+
+A model that wrote none of these read them, and ran each.
+
+| change | verdict | why, and what was done |
+| --- | --- | --- |
+| `TestSurvivorsWithoutArchivesKeepMoreBlocksThanACutCanList` | **lost two checks** | `TestSurvivorsWithoutArchivesCutAloneAndNameTheMissingHistory` has them again: survivors really cut alone, and an emptied seat warns of the missing history |
+| `TestApproversCheckWhatALedgerOfFormatFourCannot` gives `--guess` | **asks less, by design** | A peer in format 4 gives no voucher. The proposal must be refused without that flag, and now the approval too |
+| `TestACutBarsTheCallsThatReceiptsShowRejected` | stricter | It only gained a case and a demand |
+| `TestANewcomerKeepsALeadThatCameWithItsHandover` | stricter | It has the expected failure's seed, and fails with its fix taken out |
+| `TestTwoLedgersAloneMeetAfterReplacingAllTheirSeats` | **lost a check** | The seeker must again know the last set. The old case, with no leaver running, stands unchanged as the expected failure `TestTwoLedgersAloneMeetThoughEveryLeaverHasGone` |
+| `cut-off-ledgers-never-meet.sh`, against its finder's | **allowed a second more** | It no longer looks after 75 s. It also reads the record and makes a new deal. It cannot demand that leavers go during the partition, since their staying is the fix |
+| The simulator switches a ledger of format 4 that refuses turns | **asks less** than at 397c831 | [We see no way to give a turn there](bugs/old-peer-lets-arrival-decide.md) |

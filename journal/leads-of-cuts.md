@@ -9,7 +9,6 @@ Testers and fixers of format 6 left these. None in the first table has been show
 | "drops an old round trip" in `explorer-truth.test.ts` ran out of its deals' patience | Once, on four very crowded cores |
 | A root that loses its listed marks in its own cut may name a false split | Reading `unlisted.go` |
 | `batch` takes a rejected query for a ledger without that member, which may hide a used prefix | Reading `checkOtherRoots` |
-| A leader forgets its own switch after an empty block, and wastes one. The simulator excuses that | `overtakenBySwitch` |
 
 ## Followed up
 

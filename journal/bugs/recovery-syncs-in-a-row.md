@@ -12,6 +12,7 @@ That left 23 of 29 runs failing. Folders were still filled in turn, with about 2
 Now the folders are filled at the same time, except for the first, whose staged parts the others copy. The rebuilt state and the copies of logs are written unsynced, and the state is synced once, before it is installed.
 
 With every sync slowed, one run took 403 s before these changes, and one took 274 s after them, of the 450 s that the test allows. That machine did not show the failure.
+At 987a8912 it [passed 50 such runs](unsteady-tests.md#repeats).
 
 **Cost.** After one file or folder has failed, the others are still tried.
 

@@ -19,3 +19,17 @@
 | those of `internal/migrate` | With the folders of a fifth release, 32 networks ran at once and passed the limit of 20,000 open files. Their proxies then stopped accepting | Six networks run at once, and the proxies open no pipes |
 
 `make race` had given every test of the engines one thread. Now only those that use `synctest` have one.
+
+## Repeats
+
+These ran at 987a8912, side by side on three cores of a busy machine, and none failed. All but the inbox's had the race detector.
+
+| test | what had made it fail, and was done again | runs |
+| --- | --- | --- |
+| `TestABackupThatMayLackBlocksStartsOnlyByACut/comet` | Every sync slowed by 350 ms. A run took 269 to 368 s of its 450 | 50 |
+| `TestHistoryInStorageIsServedAcrossARotationAndARecovery` | A pause of 3 s, patched in after a backup has chosen its history | 50 |
+| `TestAnInboxDoesNotSearchForLedgersThatHaveGoneWhileNoneAnswers` | Four copies to a core | 60 |
+| `TestAFaultyBackupIsNamedAndChangesNothing` | A shipper that is patched to begin its checkpoints 5 s late | 50 |
+| a test that only sleeps | Beside it, another stops a ledger on CometBFT with slowed syncs. Both were written for this | 50 |
+| `TestPollsShareConnectionsOnlyWhileASeatKeepsItsKey` | Crowded cores, with the one thread that `make race` gives it | 50 |
+| `TestPagesOfAStatementFitTheLink` | The same. It ran without the rest of its package | 50 |
