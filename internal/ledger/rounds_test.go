@@ -60,6 +60,10 @@ func TestABranchThatIsPassedWhileAwayCostsNoDealItsCommit(t *testing.T) {
 		away + "add full 30 ] " + away + "add full 10 add full -50 ] start b [ add full -20 ]",
 		away + "add f 20 ] start b [ add f -30 add f 50 ] start b [ add f -10 ]",
 		"call b [ " + away + "add f -10 add f 10 ] call b [ add g 1 ] add f -10 ]",
+		// A parent's credit or debit, and a child's that it has not waited for.
+		"call b [ start b [ add h -20 ] call b [ add h 20 call c [ ] ] add h -10 add h 50 ]",
+		"call b [ start b [ add h 20 call c [ ] add h -20 add h 20 ] start b [ add h 20 ] add h -40 ]",
+		"call b [ start b [ add h -3 ] add h 3 call c [ ] add h -3 add h 3 ]",
 		// The early credit is to another balance than the one that ends up short.
 		away + "add h -5 add f -10 ] " + away + "add f -10 add f 10 ] start b [ add h 5 ]",
 		away + "add h -5 call d [ add f -10 ] ] " + away + "add g 1 call d [ add f -10 add f 10 ] ] start b [ add h 5 ]",

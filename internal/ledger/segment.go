@@ -203,6 +203,7 @@ func (l *Ledger) runSegment(ln *lane, s *segment) {
 		}
 		for _, call := range ended.calls {
 			call.Beside = call.Beside || p.Tree.Provable && !s.runsAlone()
+			call.Crossed = s.Crossed
 			if l.sendCall(ln, s, &call.Call); p.Failed {
 				return
 			}

@@ -24,7 +24,7 @@ import (
 //
 // A round (rounds.go) lets a later branch go before an earlier one that is on its way by another ledger.
 // The holds notice when that might matter too. The root then runs the tree again (again.go), with a round for every turn.
-// A credit that crosses a debit may change who gets the money. That is let pass, unless the tree would then be rejected.
+// Any two changes of a balance that cross may change who gets the money. That is let pass, unless the tree would be rejected.
 //
 // Judging a tree by its net changes would need no second attempt, but parallel debits could then each spend the same money.
 
@@ -75,15 +75,12 @@ func (h *host) addBesideRivals(key string, amount int64) hold.Verdict {
 	if verdict == hold.Competing && (lastRun || !rule.BranchesTakeTurns.In(call.Format)) {
 		h.reject(contract.Conflict, reason.CannotTakeTurns, key)
 	}
-	if order == hold.Hopeful && verdict == hold.Granted && (h.passesOwnCall() || h.owner().Crosses(h.at, h.fullKey(key), amount)) {
-		h.segment.Crossed = true
+	s := h.segment
+	s.Crossed = s.Crossed || isHopeful(call) && h.owner().Crosses(h.at, h.fullKey(key))
+	if s.Crossed && s.isAlone() && (verdict == hold.Insufficient || verdict == hold.Overflow) {
+		h.reject(contract.Conflict, reason.BranchesCompete, key)
 	}
 	return verdict
-}
-
-// passesOwnCall reports whether the segment has awaited a call that it started after one which is still running.
-func (h *host) passesOwnCall() bool {
-	return bits.TrailingZeros64(h.segment.Outstanding) < bits.Len64(h.at.Awaited)
 }
 
 // isAlone reports whether nothing else in a running segment's tree can run.

@@ -221,12 +221,12 @@ func (t *Table) AddBesideRivals(owner *Owner, at tree.Position, key string, amou
 	return verdict
 }
 
-// Crosses reports whether a later branch has already moved a balance the other way.
-func (o *Owner) Crosses(at tree.Position, key string, amount int64) bool {
+// Crosses reports whether a balance has had a change that may belong after a position, in the order of the starts. A parent and a
+// call that it has not awaited may go in either order.
+func (o *Owner) Crosses(at tree.Position, key string) bool {
 	own := o.find(Target{Key: key})
-	return own != nil && amount != 0 && slices.ContainsFunc(own.stretches, func(other stretch) bool {
-		_, opposite := other.sides(amount)
-		return opposite.moved && startedLater(other.Path, at.Path)
+	return own != nil && slices.ContainsFunc(own.stretches, func(other stretch) bool {
+		return !at.Follows(other.Step) && !startedLater(at.Path, other.Path)
 	})
 }
 

@@ -421,7 +421,7 @@ type Call struct {
 	InTurn bool `protobuf:"varint,41,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
 	// From format 6, and only with in_turn: each turn is for one segment, and not for all that wait on its ledger.
 	OneByOne bool `protobuf:"varint,66,opt,name=one_by_one,json=oneByOne,proto3" json:"one_by_one,omitempty"`
-	// From format 6, in a forward: as in the Segment that it ends.
+	// From format 6: as in the Segment that makes it.
 	Crossed       bool `protobuf:"varint,67,opt,name=crossed,proto3" json:"crossed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1866,7 +1866,7 @@ type Segment struct {
 	RoundCalls uint64 `protobuf:"varint,68,opt,name=round_calls,json=roundCalls,proto3" json:"round_calls,omitempty"`
 	// The change that it is at has been short in the present round, so that later branches could go first.
 	Passed bool `protobuf:"varint,69,opt,name=passed,proto3" json:"passed,omitempty"`
-	// It, or a call that it has heard from, has changed a balance out of turn, in a way that may leave another short.
+	// It, its caller or a call that it has heard from may have come to a balance out of turn.
 	Crossed       bool `protobuf:"varint,70,opt,name=crossed,proto3" json:"crossed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
