@@ -84,8 +84,7 @@ func (c *call) hasCompeted() bool {
 }
 
 // mayRunAgain returns the undecided tree that the call's root may replace by another, or nil. Two of its segments must change one
-// balance, or one that is in turn must pass its own call, unless a faulty ledger has a part in it. That happens once if it is in
-// turn, and once before that if it is co-signed.
+// balance, unless a faulty ledger has a part in it. That happens once if it is in turn, and once before that if it is co-signed.
 func (c *call) mayRunAgain() *attempt {
 	allowed := 0
 	if len(c.signed.Signers) > 1 {
@@ -99,27 +98,10 @@ func (c *call) mayRunAgain() *attempt {
 	if allowed <= 0 || len(c.attempts) == 0 || !rule.RootsRunAgain.In(c.root.before.Format) {
 		return nil
 	}
-	inTurn := c.hasCompeted() || c.signed.DryRun || len(c.ranAgain) > 0
-	if a := c.attempts[len(c.attempts)-1]; !a.decided && (c.exposed || a.sharesABalance() || inTurn && a.passesACall()) {
+	if a := c.attempts[len(c.attempts)-1]; !a.decided && (c.exposed || a.sharesABalance()) {
 		return a
 	}
 	return nil
-}
-
-// passesACall reports whether a segment has changed a balance after it awaited one call and not an earlier one. Its ledger cannot
-// know which balances the earlier one will change.
-func (a *attempt) passesACall() bool {
-	for _, s := range a.segments {
-		var awaited uint64
-		for _, each := range s.steps[:len(s.answers)] {
-			if each.operation == wait {
-				awaited |= 1 << each.child
-			} else if each.operation == add && awaited&(awaited+1) != 0 {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 func (a *attempt) sharesABalance() bool {
