@@ -4,11 +4,10 @@ Testers and fixers of format 6 left these. None in the first table has been show
 
 | lead | source |
 | --- | --- |
-| A co-signed call that was rejected in attempt 2 was recorded as attempt 1 when it was sent again. Its verdict and height were right | One recorded run, with changes of size |
-| Three holders were cut to before their expulsion of a root, and one came back without it | One recorded run, at 2ec11019 |
-| "drops an old round trip" in `explorer-truth.test.ts` ran out of its deals' patience | Once, on four very crowded cores |
-| A root that loses its listed marks in its own cut may name a false split | Reading `unlisted.go` |
-| `batch` takes a rejected query for a ledger without that member, which may hide a used prefix | Reading `checkOtherRoots` |
+| With `local_history_mib`, the archive writes old history to storage without [proving its chain](a-shipper-proves-its-chain.md). It replaces a file only if the epoch and both heights coincide | Reading `Cold.Put` |
+| A faulty ledger that certifies a false mark of a prefix may stop every first `batch` run under that prefix | Reading `prefix.go` |
+| After a whole cut and then one with a loss, an unmarked cursor is told to undo everything since the whole cut | A tester's fuzzer |
+| At a round trip of 2.4 s, a new TypeScript client refused 297 of 400 calls with "the ledger is making no blocks" | One run, on a heavily loaded machine |
 
 ## Followed up
 
@@ -19,3 +18,8 @@ Testers and fixers of format 6 left these. None in the first table has been show
 | A rival's receipt from the present epoch may condemn a sound checkpoint | Fixed: [rivals-receipt-condemns-sound-checkpoint](bugs/rivals-receipt-condemns-sound-checkpoint.md) |
 | Below a cut's full list, a liar may give a copier a true header with junk signatures | Fixed: [copier-keeps-false-signatures](bugs/copier-keeps-false-signatures.md) |
 | A confirmed deal was on neither ledger after its root's cut admitted a loss | No bug if it was only saved: a cut undoes a commit that had reached no peer, and the call can be sent again. One that had is named as split. `TestACommitIsOnNeitherLedgerOnlyIfItHadReachedNoPeer`. The run's record is gone |
+| A co-signed call that was rejected in attempt 2 was recorded as attempt 1 | Fixed: [a withdrawal kept no attempt](bugs/withdrawal-changes-rejection.md). The cause is inferred from a test with the same symptom |
+| Three holders were cut to before their expulsion of a root, and one came back without it | Fixed: [ledgers-cut-together-lose-expulsion](bugs/ledgers-cut-together-lose-expulsion.md) |
+| A root that loses its listed marks in its own cut may name a false split | Fixed: [cut-root-doubts-listed-deal](bugs/cut-root-doubts-listed-deal.md) |
+| `batch` takes a rejected query for a ledger without that member | A bug: [batch-moved-to-another-root](bugs/batch-moved-to-another-root.md) |
+| "drops an old round trip" in `explorer-truth.test.ts` ran out of patience | [The test's own fault](bugs/unsteady-tests.md), and mended |
