@@ -16,4 +16,4 @@ We first meant to send every unacknowledged commit at once. But the peer may hav
 
 **What is left.** Both ledgers must be in format 6, since a peer in format 5 shows no records under those numbers. Nothing is sent to a peer whose records of that time are gone, and `health` names that period.
 
-**Test.** `TestACommitReachesAPeerThatHadAnotherBatchOfItsNumber`.
+**Test.** `TestACommitReachesAPeerThatHadAnotherBatchOfItsNumber`. `TestARootCallsNoDealAppliedThatAPeerInFormatFiveHasAborted` is expected to fail.
