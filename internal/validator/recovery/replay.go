@@ -54,7 +54,8 @@ func (r *Rebuilt) replayAround(ctx context.Context, work func(context.Context) e
 	}
 }
 
-// replay takes blocks from each source in turn, until none has the next.
+// replay takes blocks from each source in turn, until none has the next. It takes one with no certificate only once no source has
+// a certified one: machines that were put back may have ordered another block there, which nobody has signed.
 func (r *Rebuilt) replay(ctx context.Context) (err error) {
 	if r.Archived == nil {
 		if r.Archived, err = archive.Open(r.Archive, r.Began, 0); err != nil {
@@ -62,27 +63,43 @@ func (r *Rebuilt) replay(ctx context.Context) (err error) {
 		}
 	}
 	failed := map[*Source]bool{}
-	for before := (shipment.Point{Epoch: r.Reached().Epoch + 1}); before != r.Reached(); {
-		before = r.Reached()
-		for _, source := range r.sources {
-			if r.UpTo != 0 && r.Reached().Height >= r.UpTo {
-				return nil
+	for bare := false; !r.hasEnough(); {
+		before := r.Reached()
+		if err := r.replayRound(ctx, bare, failed); err != nil {
+			return err
+		}
+		stuck := r.Reached() == before
+		if stuck && (bare || !r.Uncertified) {
+			return r.replayAnticipated(ctx)
+		}
+		bare = stuck
+	}
+	return nil
+}
+
+func (r *Rebuilt) hasEnough() bool { return r.UpTo != 0 && r.Reached().Height >= r.UpTo }
+
+// replayRound gives each source a turn. If it takes bare blocks, which have no certificates, it ends with the first that has any.
+func (r *Rebuilt) replayRound(ctx context.Context, bare bool, failed map[*Source]bool) error {
+	before := r.Reached()
+	for _, source := range r.sources {
+		if r.hasEnough() || bare && r.Reached() != before {
+			break
+		}
+		flaw, err := r.replayFrom(ctx, source, bare)
+		if err = errors.Join(err, context.Cause(ctx)); err != nil {
+			return err
+		}
+		if flaw != nil && !failed[source] {
+			failed[source] = true
+			needed := source.reach
+			if errors.Is(flaw, errOtherHeader) && needed.Compare(r.Reached()) <= 0 {
+				needed = r.next()
 			}
-			flaw, err := r.replayFrom(ctx, source)
-			if err = errors.Join(err, context.Cause(ctx)); err != nil {
-				return err
-			}
-			if flaw != nil && !failed[source] {
-				failed[source] = true
-				needed := source.reach
-				if errors.Is(flaw, errOtherHeader) && needed.Compare(r.Reached()) <= 0 {
-					needed = shipment.Point{Epoch: r.Reached().Epoch, Height: r.Reached().Height + 1}
-				}
-				r.fault(source, needed, flaw)
-			}
+			r.fault(source, needed, flaw)
 		}
 	}
-	return r.replayAnticipated(ctx)
+	return nil
 }
 
 // replayAnticipated takes a block that no source knows to be final, but that may have been certified since a validator signed it.
@@ -104,7 +121,8 @@ func (r *Rebuilt) replayAnticipated(ctx context.Context) error {
 		if certificate == nil && (!wanted || passedOver) || certificate != nil && !bytes.Equal(digest[:], early.Signed) {
 			continue
 		}
-		if _, _, err := r.execute(ctx, source, []*nodepb.CertifiedBlock{block}); err != nil || r.Reached().Height == height {
+		_, _, err := r.execute(ctx, source, []*nodepb.CertifiedBlock{block}, r.Uncertified)
+		if err != nil || r.Reached().Height == height {
 			r.Presumed = certificate == nil
 			return err
 		}
@@ -114,7 +132,7 @@ func (r *Rebuilt) replayAnticipated(ctx context.Context) error {
 
 // replayFrom goes as far as a source's blocks of the present epoch do. A flaw leaves the ledger as it was before the bad block.
 // After an error it is of no use.
-func (r *Rebuilt) replayFrom(ctx context.Context, source *Source) (flaw, err error) {
+func (r *Rebuilt) replayFrom(ctx context.Context, source *Source, bare bool) (flaw, err error) {
 	view := r.Machine.View()
 	var run []*nodepb.CertifiedBlock
 	var bytes int
@@ -128,12 +146,12 @@ func (r *Rebuilt) replayFrom(ctx context.Context, source *Source) (flaw, err err
 		if len(run) < runBlocks && bytes < runBytes {
 			continue
 		}
-		if more, flaw, err := r.execute(ctx, source, run); !more {
+		if more, flaw, err := r.execute(ctx, source, run, bare); !more {
 			return flaw, err
 		}
 		run, bytes = nil, 0
 	}
-	_, flaw, err = r.execute(ctx, source, run)
+	_, flaw, err = r.execute(ctx, source, run, bare)
 	return errors.Join(flaw, unread), err
 }
 
@@ -144,7 +162,9 @@ type prepared struct {
 }
 
 // execute reports whether the source's next blocks are wanted.
-func (r *Rebuilt) execute(ctx context.Context, source *Source, run []*nodepb.CertifiedBlock) (more bool, flaw, err error) {
+func (r *Rebuilt) execute(
+	ctx context.Context, source *Source, run []*nodepb.CertifiedBlock, bare bool,
+) (more bool, flaw, err error) {
 	first, known := r.Reached().Height+1, r.lineage
 	if len(run) > 0 && run[0].Certificate == nil {
 		r.searchHistory(ctx, first, first+uint64(len(run)))
@@ -163,7 +183,7 @@ func (r *Rebuilt) execute(ctx context.Context, source *Source, run []*nodepb.Cer
 				return false, nil, nil
 			}
 			certificate, flaw := r.certificateOf(block.CertifiedBlock, height)
-			if flaw != nil || certificate == nil && !r.Uncertified {
+			if flaw != nil || certificate == nil && !bare {
 				return false, flaw, nil
 			}
 			if why := r.whyMisfit(height, block.Payload); errors.Is(why, errOtherHeader) {
