@@ -303,6 +303,11 @@ func (r *recoverer) weighEvidence() {
 			r.Missing = append(r.Missing, fmt.Sprintf("%s has later blocks, but none has block %d", source.Name, r.Height+1))
 		}
 	}
+	for _, p := range r.patients {
+		if p.lastVotes != nil && r.rebuilt.IsPutBack(p.lastVotes, p.key()) {
+			r.logs[p.lastVotes] = recovery.LogPutBack
+		}
+	}
 }
 
 // judge gives nothing to anybody while blocks are missing, since a folder that has been filled no longer shows that.
@@ -337,6 +342,8 @@ func (r *recoverer) whyForgetful(p *patient) string {
 		return "it did not stop cleanly, or has lost the mark beside its key"
 	case len(r.Missing) > 0:
 		return "blocks are missing"
+	case r.logs[p.lastVotes] == recovery.LogPutBack:
+		return "it has been put back with its mark: its key has signed a block that its log lacks"
 	case (hasLog || p.farewell != nil) && r.logs[p.lastVotes] == recovery.LogUnknown:
 		return "its log of blocks is damaged"
 	case signed && ended >= r.rebuilt.Reached().Epoch:

@@ -55,14 +55,14 @@ func (c Config) FromFolder(f Folder) (s *Source, err error) {
 			if f.Order == "" {
 				return
 			}
-			var err error
-			s.notarized, err = c.readLog(f.Order, after, set, func(block order.Block) bool {
+			end, err := c.readLog(f.Order, after, set, func(block order.Block) bool {
 				if block.Signed != nil {
 					s.anticipated = &block
 					return false
 				}
 				return yield(&nodepb.CertifiedBlock{Payload: block.Payload}, nil)
 			})
+			s.notarized = end.next
 			if err != nil && !errors.Is(err, errEnough) && !errors.Is(err, order.ErrUnsound) { // EndOf shows any loss.
 				yield(nil, err)
 			}
@@ -123,6 +123,7 @@ const (
 	LogWithin                // It shows that its validator has signed no later block.
 	LogLeadsOn               // It has the next block.
 	LogBeyond                // It has later blocks, but not the next.
+	LogPutBack               // It lacks a block that its validator has signed, so it shows nothing of that one's last votes.
 )
 
 // EndOf reads a source's log, and says where it ends.
@@ -180,38 +181,44 @@ func pointOf(certificate *wire.Certificate) shipment.Point {
 
 var errEnough = errors.New("no more blocks are wanted")
 
+// logTail is what a log says once it has been read to its end. The first field is as in order.Replayer.
+type logTail struct {
+	kept uint64
+	next order.Notarized
+}
+
 // readLog reads a copy of an engine's folder, since opening one changes it. An epoch may have ordered blocks
 // past its end, so the caller must stop there.
 func (c Config) readLog(
 	dir string, after uint64, set *wire.ValidatorSet, yield func(order.Block) bool,
-) (next order.Notarized, err error) {
+) (end logTail, err error) {
 	copied, err := os.MkdirTemp(c.Scratch, "order-")
 	if err != nil {
-		return next, err
+		return end, err
 	}
 	defer os.RemoveAll(copied)
 	if err := store.CloneScratch(copied, dir); err != nil {
-		return next, err
+		return end, err
 	}
 	engine, err := c.Engine(order.Config{
 		Dir: copied, Consortium: c.Ledger.Consortium, Height: after, Validators: set, Key: identity.GenerateKey(),
 		Log: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
-		return next, err
+		return end, err
 	}
 	replayer, able := engine.(order.Replayer)
 	if !able {
-		return next, errors.New("its engine cannot read its log by itself")
+		return end, errors.New("its engine cannot read its log by itself")
 	}
-	_, err = replayer.Replay(func(block order.Block) (sameSet *wire.ValidatorSet, err error) {
+	end.kept, err = replayer.Replay(func(block order.Block) (sameSet *wire.ValidatorSet, err error) {
 		if !yield(block) {
 			err = errEnough
 		}
 		return sameSet, err
 	})
 	if notarizer, is := engine.(order.Notarizer); is {
-		next = notarizer.Notarized()
+		end.next = notarizer.Notarized()
 	}
-	return next, err
+	return end, err
 }
