@@ -54,7 +54,7 @@ func (r *recoverer) tryBackup(ctx context.Context, p *patient, own *recovery.Sou
 	if len(r.Sources) > 1 {
 		config, dir := r.config, filepath.Join(r.config.Scratch, "trial")
 		config.State, config.Archive = filepath.Join(dir, stateDir), filepath.Join(dir, archiveDir)
-		config.Own, config.Chosen, config.ArchiveBytes = [][]byte{p.key()}, nil, 1 // The history is read below.
+		config.Own, config.Chosen, config.Cold, config.ArchiveBytes = [][]byte{p.key()}, nil, nil, 1 // The history is read below.
 		if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(config.State, 0o700), os.Mkdir(config.Archive, 0o700)); err != nil {
 			return nil, err
 		}

@@ -185,7 +185,6 @@ func (r *recoverer) admit() (err error) {
 		if wanted := config.historyOnDisk(); wanted == 0 || r.config.ArchiveBytes != 0 && wanted > r.config.ArchiveBytes {
 			r.config.ArchiveBytes = wanted
 		}
-		r.config.Cold = r.config.Cold || config.LocalHistoryBytes > 0
 	}
 	for _, evidence := range r.Evidence {
 		r.config.Evidence = append(r.config.Evidence, evidence.Certificate)

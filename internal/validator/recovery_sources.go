@@ -33,6 +33,7 @@ func (r *recoverer) findSources(ctx context.Context) {
 		r.note(file, r.addFile(file))
 	}
 	r.addStorages(ctx, storages)
+	r.noteColdStorages()
 }
 
 // addLineage takes the handovers that a validator has noted, and those that its operator has seen as a client.

@@ -43,6 +43,18 @@ func (r *recoverer) addStorages(ctx context.Context, storages []*storage.Storage
 	r.unread = append(r.unread, slices.DeleteFunc(locked, func(f recovery.Fault) bool { return r.sourceNamed(f.Source) != nil })...)
 }
 
+// noteColdStorages finds the backups from which each validator with little local history is to serve the rest.
+func (r *recoverer) noteColdStorages() {
+	for _, p := range r.patients {
+		if p.LocalHistoryBytes == 0 || p.Backup == nil {
+			continue
+		}
+		r.config.Cold = append(r.config.Cold, slices.DeleteFunc(slices.Clone(r.Sources), func(source *recovery.Source) bool {
+			return source.Storage() != p.Backup.String() && !sameFolder(source.Storage(), p.Backup.String())
+		}))
+	}
+}
+
 func (r *recoverer) sourceNamed(name string) *recovery.Source {
 	if i := slices.IndexFunc(r.Sources, func(source *recovery.Source) bool { return source.Name == name }); i >= 0 {
 		return r.Sources[i]

@@ -22,7 +22,8 @@ import (
 // are read, as at any start, so that years of history cost little.
 const rereadSegments = 64
 
-// gatherHistory fills the archive up to the checkpoint, newest first. The limit spares a validator's own history.
+// gatherHistory fills the archive up to the checkpoint, newest first. The limit spares a validator's own history, and
+// leaves out nothing that is then to be served from a storage which lacks it.
 func (r *Rebuilt) gatherHistory(ctx context.Context) error {
 	if err := archive.NoteFloor(r.Archive, 1); err != nil { // Each validator gets its own, from FloorFor.
 		return err
@@ -40,7 +41,8 @@ func (r *Rebuilt) gatherHistory(ctx context.Context) error {
 	oldest, from := r.oldestShipped()
 	forgotten := r.forgotten(offered)
 	offered, from = slices.DeleteFunc(offered, func(s segment) bool { return s.End < forgotten }), max(from, forgotten)
-	if r.Cold && r.ArchiveBytes > 0 && len(offered) > 0 {
+	r.unstored = r.firstUnstored(offered, max(forgotten, 1))
+	if len(r.Cold) > 0 && r.ArchiveBytes > 0 && len(offered) > 0 {
 		// If a validator's own storage lacks what is left out here, it must say so, and not that it has been pruned.
 		if err := archive.NoteStored(r.Archive, min(from, offered[0].First)); err != nil {
 			return err
@@ -51,7 +53,7 @@ func (r *Rebuilt) gatherHistory(ctx context.Context) error {
 		for len(offered) > 0 && offered[len(offered)-1].First >= need {
 			offered = offered[:len(offered)-1]
 		}
-		isFull := r.ArchiveBytes > 0 && bytes >= r.ArchiveBytes
+		isFull := r.ArchiveBytes > 0 && bytes >= r.ArchiveBytes && need <= r.unstored
 		if isFull {
 			offered = slices.DeleteFunc(offered, func(s segment) bool { return s.ownPath == "" })
 		}

@@ -36,8 +36,9 @@ type Config struct {
 	State, Archive, Scratch string
 	// ArchiveBytes is how much history is wanted, or zero for all.
 	ArchiveBytes int64
-	// Cold says that the rest is to be served from storage, and is not given up.
-	Cold bool
+	// Cold has the sources in the storage of each validator that serves the rest from there, and does not give it up. Whatever one
+	// of those storages lacks is wanted too.
+	Cold [][]*Source
 	// Trusted are node keys whose checkpoints are believed although they have no seat, such as observers'.
 	Trusted [][]byte
 	// Own are the node keys of the validators that are being recovered. They are trusted too.
@@ -96,6 +97,8 @@ type Rebuilt struct {
 	// loose are the certificates that come apart from blocks, by height. They include those of the searched segments.
 	loose    map[uint64][]*wire.Certificate
 	searched map[*segment]bool
+	// unstored is the first block of history that a source has and a Cold storage lacks.
+	unstored uint64
 	// misfits are the blocks that could not be kept when they were executed on the base, with the reasons.
 	misfits map[misfit]error
 }

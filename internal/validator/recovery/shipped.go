@@ -67,6 +67,9 @@ func NameOf(shelf shipment.Shelf) string {
 	return fmt.Sprintf("the backup that %.80s shipped to %s", shelf.Validator(), shelf.Storage)
 }
 
+// Storage names the storage of a shipped backup, and is empty for any other source.
+func (s *Source) Storage() string { return s.storage }
+
 // IsBeside reports whether it is another backup in the same storage as a shipped one.
 func (s *Source) IsBeside(shipped *Source) bool { return s != shipped && s.storage == shipped.storage }
 
