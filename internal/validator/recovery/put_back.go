@@ -13,8 +13,8 @@ import (
 )
 
 // A machine that is put back with its mark seems to have its last votes. But a signature leaves a validator only once its log has
-// recorded it, so a signature beyond the log shows that the log is a copy. A seat that lags, or that was absent at a cut, has made
-// none, and nobody else can make one for it.
+// recorded it, so a signature beyond the log shows that the log is a copy. A seat that lags, or that was absent at a cut, has
+// made none, and nobody else can make one for it.
 
 // signedBlocks is how many of the last certificates are searched for a key. The last alone names a quorum, and the seats that are
 // left are too few to go on, or to sign a cut.
