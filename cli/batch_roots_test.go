@@ -13,3 +13,27 @@ func TestABatchNamesALedgerThatTurnsDownItsQuestionAboutThePrefix(t *testing.T) 
 	u.decree("removal east alice")
 	u.try(batch, file, "west").says("east has not said whether the prefix was used there")
 }
+
+func TestABatchStopsAtALedgerThatHasAnotherKeyForItsSigner(t *testing.T) {
+	_, dir := startDevnet(t)
+	u, file := user{t, "-n " + dir}, write(t, filepath.Join(t.TempDir(), "f.csv"), "ledger,amount\nwest,1\n")
+	const batch = "batch %s --method %s/wallet.pay --as alice --rows 1 --sum amount=1 --id-prefix march"
+	u.run(batch, file, "east")
+	_, public := newcomer(t, dir, "alice")
+	u.decree("key east %s", public)
+	u.decree("retirement east alice")
+	u.try(batch, file, "west").exits(2).says("east does not take the key of alice", "Nothing was sent")
+}
+
+func TestABatchIsNotPaidAgainByAnyOfItsSigners(t *testing.T) {
+	_, dir := startDevnet(t)
+	u, file := user{t, "-n " + dir}, write(t, filepath.Join(t.TempDir(), "f.csv"), "ledger,amount\nwest,1\n")
+	const batch = "batch %s --method %s/wallet.pay --as %s --rows 1 --sum amount=1 --id-prefix march"
+	u.run(batch+" --dry-run", file, "east", "alice,bob")
+	u.run(batch, file, "east", "alice,bob")
+	for _, root := range []string{"east", "west"} {
+		for _, signers := range []string{"bob,alice", "bob", "alice"} {
+			u.try(batch, file, root, signers).exits(2).says("a file with other lines", "Nothing was sent")
+		}
+	}
+}

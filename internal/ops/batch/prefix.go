@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/wire"
 )
 
@@ -20,6 +21,7 @@ import (
 // would pass for paid, and a corrected line would be paid again. A prefix therefore belongs to one file, until a run of that file
 // has ended. Both facts are kept on the ledger, where a run on any machine finds them, as marks: calls that are always rejected,
 // and whose only effect is to use up an id. The arguments of a mark are a digest of the file's made ids.
+// Only its owner can ask about an id, so every signer leaves the marks, and a run finds them if it has any one of those signers.
 
 const (
 	markMethod = "/batch-prefix.mark"
@@ -37,7 +39,7 @@ var ErrPrefixUsed = errors.New("the prefix has been used")
 // Prefix is one file's use of a prefix.
 type Prefix struct {
 	name string
-	// made has the made ids of each submitter on each ledger.
+	// made has every signer on each root ledger, with the made ids that it submits there, if any.
 	made map[idKey][]string
 	args []byte
 }
@@ -48,8 +50,15 @@ func PrefixOf(name string, lines []*Line) Prefix {
 	var all []string
 	for _, line := range lines {
 		if line.madeID {
-			owner := idKey{ledger: line.Ledger(), submitter: line.Signers[0]}
-			p.made[owner], all = append(p.made[owner], line.ID), append(all, line.ID)
+			all = append(all, line.ID)
+			for i, signer := range line.Signers {
+				owner := idKey{ledger: line.Ledger(), submitter: signer}
+				ids := p.made[owner]
+				if i == 0 {
+					ids = append(ids, line.ID)
+				}
+				p.made[owner] = ids
+			}
 		}
 	}
 	slices.Sort(all)
@@ -94,14 +103,15 @@ func (s Sender) CheckPrefix(ctx context.Context, p Prefix) (silent []string, _ e
 
 // checkOtherRoots looks for the mark of a file that shares no root with this one, as when every line has been moved to another.
 // A ledger that is down must not stop a file that does not need it, so one that does not answer is passed over. So is one
-// that turns the question down, and it is named likewise: it may have removed the submitter, or know it by another key.
+// that does not have the member, and it is named likewise, since it may have had it. One with another key for it stops the run.
 func (s Sender) checkOtherRoots(ctx context.Context, p Prefix) (silent []string, taken error) {
 	ctx, cancel := context.WithTimeout(ctx, otherRootPatience)
 	defer cancel()
 	var others []idKey
 	for _, ledger := range s.Client.Trust().Ledgers() {
 		for owner := range p.made {
-			if owner.ledger = ledger; p.made[owner] == nil && !slices.Contains(others, owner) {
+			owner.ledger = ledger
+			if _, own := p.made[owner]; !own && !slices.Contains(others, owner) {
 				others = append(others, owner)
 			}
 		}
@@ -114,6 +124,10 @@ func (s Sender) checkOtherRoots(ctx context.Context, p Prefix) (silent []string,
 	asking.Wait()
 	for i, owner := range others {
 		switch {
+		case view.IsWrongKey(failures[i], owner.submitter):
+			return nil, fmt.Errorf("%s does not take the key of %s, so it will not say whether the prefix %s was used there.\n"+
+				"Give it the member's present key with `propose key`. Give --reuse-prefix only if these lines have never been sent",
+				owner.ledger, owner.submitter, p.name)
 		case failures[i] != nil:
 			silent = append(silent, owner.ledger)
 		case marks[i][0].Status == wire.Status_STATUS_REJECTED:
