@@ -107,4 +107,11 @@ func testGatewayInbox(alice, bob, auditor caller) {
 	receipt = bob.post("/v1/drafts/withdraw?receipt=true", file(draft), 200)["receipt"]
 	alice.post("/v1/drafts/verify", text(object{"draft": at(draft, "draft"), "receipt": receipt}), 422)
 	alice.want(at(alice.get("/v1/inbox?ledger=west&ended=true", 200)["drafts"].([]any)[1], "state"), "withdrawn")
+
+	draft = send("taken")
+	const other = `{"id":"taken","method":"west/wallet.pay","args":{"ledger":"east","amount":1},"signers":["alice","bob"]}`
+	alice.post("/v1/drafts/submit", file(bob.post("/v1/drafts/sign", file(alice.post("/v1/drafts", other, 200)), 200)), 200)
+	for _, path := range []string{"/v1/drafts/send", "/v1/drafts/rehearse"} {
+		bob.want(at(bob.post(path, file(draft), 409)["standing"], "outcome"), "committed")
+	}
 }

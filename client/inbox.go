@@ -43,6 +43,7 @@ func (s *SharedDraft) Ended() bool { return request.Over(s.Outcome.Outcome) }
 
 // Send signs a draft, agrees to its rehearsal, and puts it in the inbox of all its signers. If it is there already, that adds the
 // signatures. Nothing runs until someone submits it. Sending it again is safe.
+// If it fails with CodeIDReused, Recall says what became of the call that has the id.
 func (c *Client) Send(ctx context.Context, signer Signer, draft *Draft) (*SharedDraft, error) {
 	signed := draft.clone()
 	if err := signed.Sign(signer); err != nil {

@@ -32,7 +32,7 @@ func (g *gateway) send(r *request) (any, error) {
 	}
 	shared, err := g.Client.Send(r.ctx, g.Member, d)
 	if err != nil {
-		return nil, err
+		return g.unshared(r, d, err)
 	}
 	return view.OfSharedDraft(shared)
 }
@@ -44,9 +44,18 @@ func (g *gateway) rehearse(r *request) (any, error) {
 	}
 	rehearsal, err := g.Client.Rehearsal(r.ctx, g.Member, d)
 	if err != nil {
-		return nil, err
+		return g.unshared(r, d, err)
 	}
 	return g.deliver(r, client.Call{Draft: rehearsal})
+}
+
+// unshared says why a draft was not sent or rehearsed.
+func (g *gateway) unshared(r *request, d *client.Draft, err error) (any, error) {
+	clash, err := view.Unshared(r.ctx, g.Client, g.Member, d, err)
+	if clash == nil {
+		return nil, err
+	}
+	return clash, err
 }
 
 // withdraw succeeds only if the draft will never commit. If it has, that is the body of a conflict.

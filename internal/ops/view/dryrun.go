@@ -23,6 +23,22 @@ func Foresee(ctx context.Context, c *client.Client, call client.Call) (*client.O
 	return outcome, nil
 }
 
+// Unshared takes the error of sending or rehearsing a draft. If another call has the draft's id, it returns an outcome, which has
+// what became of that call if the member may know. Otherwise the outcome is nil.
+func Unshared(ctx context.Context, c *client.Client, member client.Signer, draft *client.Draft, err error) (*Outcome, error) {
+	failure, ok := errors.AsType[*client.Error](err)
+	if !ok || failure.Code != client.CodeIDReused {
+		return nil, err
+	}
+	clash, _ := c.Recall(ctx, client.Call{Draft: draft, Signers: []client.Signer{member}})
+	if clash == nil || clash.Standing == nil {
+		doubt := *failure
+		doubt.Reason += "; that call may have committed, which its submitter can ask"
+		return new(OfOutcome(draft.Call().Id, nil, &doubt)), &doubt
+	}
+	return new(OfOutcome(clash.Id, clash, clash.Err())), clash.Err()
+}
+
 // foreseeDryRun is Foresee for a dry run that has an id of the user's, and a party who can ask about that.
 func foreseeDryRun(ctx context.Context, c *client.Client, call client.Call) (earlier *client.Outcome, err error) {
 	askable := call.DryRun && call.ID != ""

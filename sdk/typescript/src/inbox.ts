@@ -2,7 +2,7 @@ import { UnacceptedError } from "./cut.js";
 import { Draft } from "./draft.js";
 import { invalid, noVerdict, ProofError, quote } from "./errors.js";
 import { CertifiedOutcome } from "./outcome.js";
-import { ask, type Asker, type Questions } from "./query.js";
+import { ask, type Asker, type Questions, readStatus } from "./query.js";
 import { CalltreeError, type Outcome } from "./results.js";
 
 /** A draft as its root ledger keeps it for its signers. */
@@ -65,10 +65,21 @@ export async function share(asker: Asker, draft: Draft, sign: boolean): Promise<
     const [sent, rehearsal] = [sign ? draft.clone() : Draft.ofLedger(draft.parts.call, []), draft.rehearsal([])];
     await Promise.all([rehearsal.sign(asker.signer), sign && sent.sign(asker.signer)]);
     return { inbox: { action: { case: "send", value: { ...sent.parts, rehearsal: rehearsal.parts.signatures } } } };
+  }).catch(async (error: unknown) => {
+    if (!(error instanceof CalltreeError) || error.code !== "id_reused") throw error;
+    throw (await clash(asker, draft).catch(() => undefined)) ?? error;
   });
   const [shared] = sharedDrafts(answer);
   if (!shared) throw new ProofError("the ledger's answer holds no draft");
   return shared;
+}
+
+/** For a draft whose id is taken: an error whose outcome has the other call as the standing one, if the asker may see that. */
+async function clash(asker: Asker, draft: Draft): Promise<CalltreeError | undefined> {
+  const ofId = await readStatus(asker, draft.signers[0] ?? "", draft.id);
+  if (ofId.status === "unknown") return undefined;
+  const own = await standing(asker, draft, "lookUp");
+  return own.status === "unknown" ? own.displacedBy(ofId).error : undefined;
 }
 
 export const withdraw = (asker: Asker, draft: Draft): Promise<Outcome> => standing(asker, draft, "withdraw");

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
-import { type Client, Draft, ProofError, type Signer } from "../src/index.js";
+import { type CalltreeError, type Client, Draft, ProofError, type Signer } from "../src/index.js";
 import { Devnet, inRepository } from "./devnet.js";
 
 const patient = { patienceMs: 120_000, timeoutMs: 120_000 };
@@ -62,6 +62,18 @@ describe("co-signing, while two validators censor", () => {
     assert.equal(draft.verify(client.trust, stands.statement.receipt()).error?.code, "withdrawn");
     await assert.rejects(client.submit(draft, [alice], patient), { kind: "rejected", code: "withdrawn" });
     assert.match((await inbox(alice, true)).at(-1)?.outcome.error?.reason ?? "", /bob has withdrawn/);
+  });
+
+  test("a draft whose id is taken says what became of the other call", async () => {
+    const { draft } = await client.send(alice, prepare("taken"), patient);
+    const { height } = await client.submit(prepare("taken", ["alice", "bob"], 6n), [alice, bob], patient);
+    for (const act of [() => client.send(bob, draft, patient), () => client.rehearse(bob, draft, patient)]) {
+      await assert.rejects(act, ({ kind, code, outcome }: CalltreeError) => {
+        const standing = outcome?.standing;
+        assert.deepEqual([kind, code, standing?.status, standing?.height], ["invalid", "id_reused", "committed", height]);
+        return true;
+      });
+    }
   });
 
   test("a sender is held to its quota, and a full inbox is read whole", async () => {
