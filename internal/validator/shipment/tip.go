@@ -48,9 +48,12 @@ func (c *Contents) lastTip() tip {
 	return c.tips[len(c.tips)-1]
 }
 
+// spentTips spares the last of each epoch, since a ledger that is put back can check only a certificate of the epoch it is in.
 func (c *Contents) spentTips() (names []string) {
-	for _, t := range c.tips[:max(len(c.tips)-keptTips, 0)] {
-		names = append(names, t.name())
+	for i, t := range c.tips[:max(len(c.tips)-keptTips, 0)] {
+		if c.tips[i+1].Epoch == t.Epoch {
+			names = append(names, t.name())
+		}
 	}
 	return names
 }
