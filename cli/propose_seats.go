@@ -87,6 +87,9 @@ func (now standing) resize(proposal *wire.Proposal, rotation *wire.Rotation) err
 func (now standing) checkWaiting(seat uint32) error {
 	switch waiting := now.Rotation; {
 	case waiting == nil:
+	case waiting.Seat != seat && now.Cut.GetClosed():
+		return fmt.Errorf("a change of seat %d still waits, and one from before the cut does until the ledger is open: "+
+			"call it off, or propose it again and let it finish", waiting.Seat)
 	case waiting.Newcomer == nil && waiting.Seat != seat:
 		return fmt.Errorf("seat %d still waits to be removed: bring the other validators up, or propose keep-seats", waiting.Seat)
 	case waiting.Seat != seat:

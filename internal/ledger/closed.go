@@ -75,6 +75,7 @@ func (l *Ledger) leadsOn(cut *wire.Header, handovers []*wire.Certificate, to *wi
 // acceptCut fences a peer's old validators, and takes their successors. Its streams restart in the next block.
 func (l *Ledger) acceptCut(header *wire.Header, encoded []byte, from *wire.ValidatorSet) {
 	p := l.streams[header.Ledger]
+	l.settleHeldCommits(p)
 	p.BeforeCut = from
 	if last := certify.Later(p.Latest, p.Settled); last != nil && !l.keepsFenced(p, last, header) {
 		p.Fenced = last.Header
@@ -158,7 +159,9 @@ func (l *Ledger) openIfLevel() {
 	}
 	l.adoptExpulsions()
 	l.noteUnheard()
-	l.changeCut().Closed = false
+	if l.changeCut().Closed = false; l.has(rule.GrantsRevoked) {
+		l.activateContracts()
+	}
 	l.rooted.each(func(p *presence) {
 		p.KeptByCut = true
 		l.abort(p, l.retryLater(reason.CutOff), nil)

@@ -178,7 +178,7 @@ func (l *Ledger) activateContracts() {
 	defer l.stopSuperseded()
 	c := l.charter
 	due := func(a *wire.Activation) bool { return a.Height <= l.chain.Height }
-	if !slices.ContainsFunc(c.Activations, due) {
+	if l.holdsVersions() || !slices.ContainsFunc(c.Activations, due) {
 		return
 	}
 	defer l.noteRevoked(l.grants())

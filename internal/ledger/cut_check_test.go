@@ -31,13 +31,13 @@ func TestAnEnactedRotationOutlivesACut(t *testing.T) {
 			next[5] = testbed.Validator("substitute")
 			file := must(a.Cut(a.Checkpoint(), ledger.CutTerms{Whole: true, Next: next}))
 
-			// The handover comes before any peer has accepted the cut.
+			w.accept(file, "b", "c", "d")
 			want, payload := a.View().Validators.After(waiting), &wire.Payload{}
 			for _, v := range want.Validators {
 				payload.Readings = append(payload.Readings, a.Reading(v, w.nowMs))
 			}
 			w.block(a, payload)
-			w.accept(file, "b", "c", "d")
+			w.run()
 			if got := a.View().Validators; !proto.Equal(got, want) {
 				t.Fatalf("the validators are %v", got)
 			}

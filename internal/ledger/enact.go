@@ -59,6 +59,8 @@ func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
 			l.setLimits(change.Limits)
 		case *wire.Proposal_Activation:
 			l.scheduleActivation(change.Activation)
+		case *wire.Proposal_Rotation:
+			l.overruleKeptRotation()
 		}
 	}
 	l.acceptCuts(acceptances)

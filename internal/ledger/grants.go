@@ -60,6 +60,8 @@ func (l *Ledger) grants() (all []grant) {
 	}
 	if newcomer := c.Rotation.GetNewcomer(); newcomer != nil {
 		add(fmt.Sprintf("the seat promised to %s, of key %x", newcomer.Name, newcomer.NodeKey), func() { l.callOffSeatFor(newcomer) })
+	} else if c.Rotation != nil {
+		add(fmt.Sprintf("the removal of the seat of key %x", c.Rotation.Leaver), func() { c.Rotation, c.ResizingFrom = nil, 0 })
 	}
 	for _, due := range c.Activations {
 		all = append(all, l.grantsOfActivation(due)...)

@@ -104,7 +104,8 @@ func (l *Ledger) nextValidators(readings []*wire.Reading) *wire.ValidatorSet {
 	}
 	c, newcomer := l.charter, l.charter.Rotation.GetNewcomer()
 	reports := func(r *wire.Reading) bool { return bytes.Equal(r.Signature.GetPublicKey(), newcomer.NodeKey) }
-	if c.Rotation == nil || newcomer != nil && (!slices.ContainsFunc(readings, reports) || certify.CheckAddresses(newcomer) != nil) {
+	if c.Rotation == nil || l.holdsRotation() ||
+		newcomer != nil && (!slices.ContainsFunc(readings, reports) || certify.CheckAddresses(newcomer) != nil) {
 		return nil
 	}
 	next := c.Validators.After(c.Rotation)

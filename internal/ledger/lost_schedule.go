@@ -35,8 +35,24 @@ func (l *Ledger) awaitLostSchedule(cut *wire.Header) {
 	}
 	last := l.charter.LostSchedule
 	l.charter.LostSchedule = &ledgerpb.LostSchedule{Activations: last.GetActivations(), Kept: slices.Clone(l.charter.Activations)}
-	if l.closed() {
+	if l.charter.LostSchedule.KeptRotation = l.charter.Rotation != nil; l.closed() {
 		l.charter.LostSchedule.Named = last.GetNamed()
+	}
+}
+
+// holdsVersions reports whether no version may start or stop, since a deposit may yet change the schedule. The ledger runs no
+// calls meanwhile.
+func (l *Ledger) holdsVersions() bool { return l.closed() && l.has(rule.GrantsRevoked) }
+
+// holdsRotation reports whether a deposit may yet call off the rotation that waits. One that is enacted after the cut goes ahead,
+// so that a closed ledger can replace a dead seat.
+func (l *Ledger) holdsRotation() bool {
+	return l.closed() && l.charter.Rotation != nil && l.charter.LostSchedule.GetKeptRotation()
+}
+
+func (l *Ledger) overruleKeptRotation() {
+	if lost := l.charter.LostSchedule; lost != nil {
+		lost.KeptRotation = false
 	}
 }
 
@@ -68,7 +84,7 @@ func (l *Ledger) overruleLostSchedule(name string) {
 func (l *Ledger) stopSuperseded() {
 	lost := l.charter.LostSchedule
 	due := func(a *wire.Activation) bool { return a.Height <= l.chain.Height }
-	if !slices.ContainsFunc(lost.GetActivations(), due) {
+	if l.holdsVersions() || !slices.ContainsFunc(lost.GetActivations(), due) {
 		return
 	}
 	defer l.noteRevoked(l.grants())

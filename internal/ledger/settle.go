@@ -78,6 +78,16 @@ func (p *peer) noteHeldCommits(batch *stream.Inbound) {
 	}
 }
 
+// settleHeldCommits comes as a root's cut is accepted, which no fence outlasts. The batches that brought those commits are thrown
+// away, and the cut may have lost them. Another holder may have followed them already, and the rest must not hear a denial.
+func (l *Ledger) settleHeldCommits(root *peer) {
+	root.trees.each(func(p *presence) {
+		if p.CommitHeld && l.has(rule.HeldCommitsKept) {
+			l.endSettled(p, true, p.HeldProof)
+		}
+	})
+}
+
 // readBehindFence notes the commits of a parcel that could not be consumed, and how many more batches its certificate covers. It
 // returns the room that it has spent on decoding.
 func (l *Ledger) readBehindFence(root *peer, parcel stream.Certified) (decoded int) {

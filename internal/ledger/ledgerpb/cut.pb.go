@@ -544,7 +544,9 @@ type LostSchedule struct {
 	// The contracts that proposals have named since then.
 	Named []string `protobuf:"bytes,3,rep,name=named,proto3" json:"named,omitempty"`
 	// What was still to come in the state that the cut has kept.
-	Kept          []*wire.Activation `protobuf:"bytes,4,rep,name=kept,proto3" json:"kept,omitempty"`
+	Kept []*wire.Activation `protobuf:"bytes,4,rep,name=kept,proto3" json:"kept,omitempty"`
+	// That state had a rotation waiting, and none has been enacted since.
+	KeptRotation  bool `protobuf:"varint,5,opt,name=kept_rotation,json=keptRotation,proto3" json:"kept_rotation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +607,13 @@ func (x *LostSchedule) GetKept() []*wire.Activation {
 		return x.Kept
 	}
 	return nil
+}
+
+func (x *LostSchedule) GetKeptRotation() bool {
+	if x != nil {
+		return x.KeptRotation
+	}
+	return false
 }
 
 // Doubt asks about a tree that had voted before its root's latest cut.
@@ -1312,12 +1321,13 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\arevoked\x18\x05 \x03(\x06R\arevoked\x12+\n" +
 	"\x06limits\x18\x06 \x01(\v2\x13.calltree.v1.LimitsR\x06limits\x129\n" +
 	"\vactivations\x18\b \x03(\v2\x17.calltree.v1.ActivationR\vactivations\x12\x10\n" +
-	"\x03tag\x18\a \x01(\fR\x03tag\"\xa6\x01\n" +
+	"\x03tag\x18\a \x01(\fR\x03tag\"\xcb\x01\n" +
 	"\fLostSchedule\x129\n" +
 	"\vactivations\x18\x01 \x03(\v2\x17.calltree.v1.ActivationR\vactivations\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05named\x18\x03 \x03(\tR\x05named\x12+\n" +
-	"\x04kept\x18\x04 \x03(\v2\x17.calltree.v1.ActivationR\x04kept\"\xac\x01\n" +
+	"\x04kept\x18\x04 \x03(\v2\x17.calltree.v1.ActivationR\x04kept\x12#\n" +
+	"\rkept_rotation\x18\x05 \x01(\bR\fkeptRotation\"\xac\x01\n" +
 	"\x05Doubt\x12.\n" +
 	"\x04tree\x18\x01 \x01(\v2\x1a.calltree.ledger.v1.CommitR\x04tree\x12\x1d\n" +
 	"\n" +

@@ -246,7 +246,7 @@ func (m *Machine) takePulse(from mesh.Peer, pulse *nodepb.Pulse) {
 // followRotation drops the inputs of a rotation once they have done their work, and times the leader until then.
 func (m *Machine) followRotation() {
 	r := &m.rotation
-	if !bytes.Equal(r.newcomer.GetSignature().GetPublicKey(), m.view.Rotation.GetNewcomer().GetNodeKey()) {
+	if m.view.RotationHeld || !bytes.Equal(r.newcomer.GetSignature().GetPublicKey(), m.view.Rotation.GetNewcomer().GetNodeKey()) {
 		r.newcomer = nil
 	}
 	if !bytes.Equal(r.handover.GetHeader(), m.view.Unsealed) {

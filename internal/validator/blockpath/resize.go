@@ -37,7 +37,7 @@ type resize struct {
 // awaitsSeats reports whether a change of size waits for nothing but the readings of the seats that stay.
 func (m *Machine) awaitsSeats() bool {
 	rotation := m.view.Rotation
-	return rotation.Resizes() && (rotation.Newcomer == nil || m.rotation.newcomer != nil)
+	return rotation.Resizes() && !m.view.RotationHeld && (rotation.Newcomer == nil || m.rotation.newcomer != nil)
 }
 
 func (m *Machine) showReadiness() {
