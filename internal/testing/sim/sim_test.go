@@ -65,6 +65,7 @@ func TestSettlementSeeds(t *testing.T) {
 		"fences", "guesses", "commits by a proof", "commits behind a fence", "steps that a ledger refused",
 		"blocks in which a fence held up a commit", "guesses that split a tree from its root",
 		"forged settlements that were refused", "settlements with an unsigned statement",
+		"commits on a latecomer that a founder has not registered",
 	})
 }
 
