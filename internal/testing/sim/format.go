@@ -62,7 +62,7 @@ func (w *world) switchForTurns(a *attempt) {
 	w.tally["refusals until a switch"]++
 	excused := a.exposed
 	for _, path := range slices.Sorted(maps.Keys(a.segments)) {
-		if n := a.segments[path].node; n.seemedOldMs >= a.begunMs || n == a.root && a.startedMs <= n.lastOldTimeMs {
+		if n := a.segments[path].node; n.seemedOldMs >= a.begunMs || n == a.root && slices.Contains(n.oldTimesMs, a.startedMs) {
 			excused = excused || a.sharesABalance()
 			n.switchFormat()
 		}
@@ -75,7 +75,7 @@ func (w *world) switchForTurns(a *attempt) {
 // noteWhoSeemedOld also notes the time of the block, since a tree has the format of its admission, whenever it first runs.
 func (n *node) noteWhoSeemedOld() {
 	if !rule.BranchesTakeTurns.In(n.before.Format) {
-		n.lastOldTimeMs = n.View().TimeMs
+		n.oldTimesMs = append(n.oldTimesMs, n.View().TimeMs)
 	}
 	for _, other := range n.world.nodes {
 		format := n.before.Format

@@ -83,8 +83,8 @@ type node struct {
 
 	// seemedOldMs is the real time of the last block, on any ledger, that took this one to be in format 4.
 	seemedOldMs int64
-	// lastOldTimeMs is the time, by its own clock, of its last block in format 4.
-	lastOldTimeMs int64
+	// oldTimesMs are the times, by its own clock, of its blocks in format 4. That clock may go back below them afterwards.
+	oldTimesMs []int64
 }
 
 type logged struct {
