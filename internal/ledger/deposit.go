@@ -67,6 +67,9 @@ func (l *Ledger) reviseDeposit() {
 		if p.Expelled {
 			next.Expelled = append(next.Expelled, &ledgerpb.ExpelledPeer{Ledger: p.Peer(), Cuts: p.Cuts})
 		}
+		if cuts := max(p.Cuts, p.DepositedCuts); cuts > 0 {
+			next.Accepted = append(next.Accepted, &ledgerpb.ExpelledPeer{Ledger: p.Peer(), Cuts: cuts})
+		}
 	}
 	awaited := last.Version == 0 && len(l.latecomers) > 0 // See vouching.go.
 	if next.Tag = last.Tag; awaited || last.Version < sinceCut || !proto.Equal(last, next) {
@@ -117,6 +120,19 @@ func (v levelling) regainDeposit(theirs *ledgerpb.Standing) {
 		theirs.Expelled = append(deposit.Expelled, theirs.Expelled...)
 	}
 }
+
+// regainAcceptances takes a deposit that has passed the check of its tag. It does not accept those cuts, which takes their files.
+func (l *Ledger) regainAcceptances(deposit *ledgerpb.Deposit) {
+	for _, accepted := range deposit.Accepted {
+		if p := l.streams[accepted.Ledger]; p != nil && accepted.Cuts > max(p.Cuts, p.DepositedCuts) {
+			p.DepositedCuts, l.charter.DepositChecked = accepted.Cuts, 0
+		}
+	}
+}
+
+// hasLostAcceptance reports whether the validators that are known for a peer had been fenced in a lost block. What they have
+// certified may be lost too, and this ledger may have denied it since.
+func (p *peer) hasLostAcceptance() bool { return p.Cuts < p.DepositedCuts }
 
 // keepToken follows a guess that relies on the peer's fence or guess. A statement can show those before any deposit has arrived.
 func (f *fates) keepToken(token uint64) {

@@ -123,6 +123,8 @@ func (h *hearing) takeStatement(statement *wire.FateStatement) bool {
 		return false
 	case from.Expelled && statement.Ledger != t.Root:
 		return true
+	case statement.Ledger == t.Root && from.hasLostAcceptance():
+		return false
 	case len(statement.Signatures) > 0 || !from.mayNotSign():
 		question := fate.Question(statement.Ledger, t.Root, t.Serial, t.LeaseEnd)
 		statement.Handovers = h.ledger.asReleased(statement.Handovers)
@@ -169,7 +171,7 @@ func (h *hearing) takeRootsLeaf(receipt *wire.Receipt) bool {
 	}
 	receipt.Handovers = h.ledger.asReleased(receipt.Handovers)
 	set := h.signersOf(anchor.Header{Header: header, Encoded: receipt.Certificate.Header}, receipt)
-	if set == nil {
+	if set == nil || root.hasLostAcceptance() {
 		return false
 	}
 	if _, err := certify.Open(config.Verifier, config.Consortium, set, receipt.Certificate); err != nil {

@@ -124,7 +124,7 @@ func (l *Ledger) noteRevoked(before []grant) {
 // tagOf shows the ledger that a deposit is its own, so that a faulty peer can stop no contract and lower no limit.
 func (l *Ledger) tagOf(deposit *ledgerpb.Deposit) []byte {
 	tagged := &ledgerpb.Deposit{Version: deposit.Version, Revoked: deposit.Revoked, Limits: deposit.Limits}
-	tagged.Activations = deposit.Activations
+	tagged.Activations, tagged.Accepted = deposit.Activations, deposit.Accepted
 	tag := identity.Hash("calltree deposit", l.charter.SerialKey, encode(tagged))
 	return tag[:len(tag)/2]
 }
@@ -151,6 +151,7 @@ func (l *Ledger) revokeAgain(deposit *ledgerpb.Deposit) {
 		}
 	}
 	l.regainSchedule(deposit)
+	l.regainAcceptances(deposit)
 }
 
 func (l *Ledger) demote(auditor *wire.Member) {

@@ -443,7 +443,9 @@ type Deposit struct {
 	Limits  *wire.Limits `protobuf:"bytes,6,opt,name=limits,proto3" json:"limits,omitempty"`
 	// The contracts' versions that are still to come, with their heights.
 	Activations []*wire.Activation `protobuf:"bytes,8,rep,name=activations,proto3" json:"activations,omitempty"`
-	// A hash of those three and the version, under the ledger's serial key.
+	// The peers that have had cuts, expelled or not, with how many the ledger has accepted.
+	Accepted []*ExpelledPeer `protobuf:"bytes,9,rep,name=accepted,proto3" json:"accepted,omitempty"`
+	// A hash of those four and the version, under the ledger's serial key.
 	Tag           []byte `protobuf:"bytes,7,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -524,6 +526,13 @@ func (x *Deposit) GetLimits() *wire.Limits {
 func (x *Deposit) GetActivations() []*wire.Activation {
 	if x != nil {
 		return x.Activations
+	}
+	return nil
+}
+
+func (x *Deposit) GetAccepted() []*ExpelledPeer {
+	if x != nil {
+		return x.Accepted
 	}
 	return nil
 }
@@ -1312,7 +1321,7 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	" \x01(\v2\x1a.calltree.ledger.v1.CommitR\ttestimony\x125\n" +
 	"\adeposit\x18\v \x01(\v2\x1b.calltree.ledger.v1.DepositR\adeposit\x128\n" +
 	"\n" +
-	"still_held\x18\x14 \x01(\v2\x19.calltree.ledger.v1.DoubtR\tstillHeld\"\xb0\x02\n" +
+	"still_held\x18\x14 \x01(\v2\x19.calltree.ledger.v1.DoubtR\tstillHeld\"\xee\x02\n" +
 	"\aDeposit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12<\n" +
 	"\bexpelled\x18\x02 \x03(\v2 .calltree.ledger.v1.ExpelledPeerR\bexpelled\x12!\n" +
@@ -1320,7 +1329,8 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x06tokens\x18\x04 \x03(\x06R\x06tokens\x12\x18\n" +
 	"\arevoked\x18\x05 \x03(\x06R\arevoked\x12+\n" +
 	"\x06limits\x18\x06 \x01(\v2\x13.calltree.v1.LimitsR\x06limits\x129\n" +
-	"\vactivations\x18\b \x03(\v2\x17.calltree.v1.ActivationR\vactivations\x12\x10\n" +
+	"\vactivations\x18\b \x03(\v2\x17.calltree.v1.ActivationR\vactivations\x12<\n" +
+	"\baccepted\x18\t \x03(\v2 .calltree.ledger.v1.ExpelledPeerR\baccepted\x12\x10\n" +
 	"\x03tag\x18\a \x01(\fR\x03tag\"\xcb\x01\n" +
 	"\fLostSchedule\x129\n" +
 	"\vactivations\x18\x01 \x03(\v2\x17.calltree.v1.ActivationR\vactivations\x12\x18\n" +
@@ -1441,19 +1451,20 @@ var file_calltree_ledger_v1_cut_proto_depIdxs = []int32{
 	9,  // 14: calltree.ledger.v1.Deposit.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
 	13, // 15: calltree.ledger.v1.Deposit.limits:type_name -> calltree.v1.Limits
 	14, // 16: calltree.ledger.v1.Deposit.activations:type_name -> calltree.v1.Activation
-	14, // 17: calltree.ledger.v1.LostSchedule.activations:type_name -> calltree.v1.Activation
-	14, // 18: calltree.ledger.v1.LostSchedule.kept:type_name -> calltree.v1.Activation
-	0,  // 19: calltree.ledger.v1.Doubt.tree:type_name -> calltree.ledger.v1.Commit
-	9,  // 20: calltree.ledger.v1.Standing.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
-	12, // 21: calltree.ledger.v1.Standing.missed:type_name -> calltree.ledger.v1.Missed
-	4,  // 22: calltree.ledger.v1.Standing.deposit:type_name -> calltree.ledger.v1.Deposit
-	12, // 23: calltree.ledger.v1.Done.missed:type_name -> calltree.ledger.v1.Missed
-	8,  // 24: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	9,  // 17: calltree.ledger.v1.Deposit.accepted:type_name -> calltree.ledger.v1.ExpelledPeer
+	14, // 18: calltree.ledger.v1.LostSchedule.activations:type_name -> calltree.v1.Activation
+	14, // 19: calltree.ledger.v1.LostSchedule.kept:type_name -> calltree.v1.Activation
+	0,  // 20: calltree.ledger.v1.Doubt.tree:type_name -> calltree.ledger.v1.Commit
+	9,  // 21: calltree.ledger.v1.Standing.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
+	12, // 22: calltree.ledger.v1.Standing.missed:type_name -> calltree.ledger.v1.Missed
+	4,  // 23: calltree.ledger.v1.Standing.deposit:type_name -> calltree.ledger.v1.Deposit
+	12, // 24: calltree.ledger.v1.Done.missed:type_name -> calltree.ledger.v1.Missed
+	8,  // 25: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_cut_proto_init() }

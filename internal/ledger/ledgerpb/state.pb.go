@@ -806,7 +806,9 @@ type Stream struct {
 	Deposit   *Deposit `protobuf:"bytes,85,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	Deposited uint64   `protobuf:"varint,86,opt,name=deposited,proto3" json:"deposited,omitempty"`
 	// The peer has shown a lost commit with a false tag, since their streams began.
-	Forges        bool `protobuf:"varint,87,opt,name=forges,proto3" json:"forges,omitempty"`
+	Forges bool `protobuf:"varint,87,opt,name=forges,proto3" json:"forges,omitempty"`
+	// How many of the peer's cuts a deposit shows that lost blocks had accepted.
+	DepositedCuts uint32 `protobuf:"varint,88,opt,name=deposited_cuts,json=depositedCuts,proto3" json:"deposited_cuts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1161,6 +1163,13 @@ func (x *Stream) GetForges() bool {
 		return x.Forges
 	}
 	return false
+}
+
+func (x *Stream) GetDepositedCuts() uint32 {
+	if x != nil {
+		return x.DepositedCuts
+	}
+	return 0
 }
 
 type SentBatch struct {
@@ -3387,7 +3396,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\fretired_keys\x18* \x03(\fR\vretiredKeys\x12#\n" +
 	"\rresizing_from\x18$ \x01(\x04R\fresizingFrom\x12%\n" +
 	"\x0emembers_stored\x18< \x01(\bR\rmembersStored\x12,\n" +
-	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\xf0\r\n" +
+	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\x97\x0e\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -3441,7 +3450,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"own_missed\x18T \x03(\v2\x1a.calltree.ledger.v1.MissedR\townMissed\x125\n" +
 	"\adeposit\x18U \x01(\v2\x1b.calltree.ledger.v1.DepositR\adeposit\x12\x1c\n" +
 	"\tdeposited\x18V \x01(\x04R\tdeposited\x12\x16\n" +
-	"\x06forges\x18W \x01(\bR\x06forges\"\xa2\x01\n" +
+	"\x06forges\x18W \x01(\bR\x06forges\x12%\n" +
+	"\x0edeposited_cuts\x18X \x01(\rR\rdepositedCuts\"\xa2\x01\n" +
 	"\tSentBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +

@@ -738,6 +738,13 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DepositedCuts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DepositedCuts))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Forges {
 		i--
 		if m.Forges {
@@ -3666,6 +3673,9 @@ func (m *Stream) SizeVT() (n int) {
 	}
 	if m.Forges {
 		n += 3
+	}
+	if m.DepositedCuts != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DepositedCuts))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7721,6 +7731,25 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Forges = bool(v != 0)
+		case 88:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DepositedCuts", wireType)
+			}
+			m.DepositedCuts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DepositedCuts |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
