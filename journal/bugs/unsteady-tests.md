@@ -15,6 +15,7 @@
 | `TestAnOverloadedQueryIsAskedAgain` | It demands exactly four queries, but a starved client rightly sends an overdue one again. It failed in 1 of 2 crowded runs under the detector, and fails if each answer takes 2 s | It runs on the clock of `synctest`, with the same count. So do three that had not failed, but count requests or spend 3 s of a query's 10 s asleep |
 | `TestALookUpOutlivesItsAskerAndStandsInForASlowOne` | By reading, it would hang if the first look-up stalled for 0.2 s as it ended, and its last could outlive it | It runs on that clock, and ends every look-up |
 | "drops an old round trip", of the explorer | It took for granted that a trickle of deals always holds something. On a crowded core the trickle stalls while Node checks certificates, and the cut stranded nothing in 4 of 4 runs. The wait for a row then outlasted the deals' patience | It cuts off a ledger's answers, sends a deal, and stops the ledger once that is held. It checks that the hold has stayed. Its demands and limits are the same |
+| `TestALedgerThatIsStoppedUnderLoadComesBackWholeFromItsShippedLog` | Waiting for four checkpoints takes 25 to 50 s of its 90, and its 14 recoveries ran in turn. With 110 runnable threads and a busy disk they took over 45 s | The seven operators recover at the same time, still each alone. Its limit and load are unchanged. With every sync slowed by 45 ms it failed, and now takes 55 s. At 100 ms it still fails |
 | those that start SeaweedFS | With a long `TMPDIR`, the paths of its sockets were too long | They are relative to its folder |
 | those of `internal/migrate` | With the folders of a fifth release, 32 networks ran at once and passed the limit of 20,000 open files. Their proxies then stopped accepting | Six networks run at once, and the proxies open no pipes |
 
