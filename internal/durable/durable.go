@@ -48,8 +48,12 @@ func Target(path string) string {
 
 // Replace writes a file all at once, whether it exists or not. It keeps its mode and its group, and a link to it stays one.
 func Replace(path string, data []byte, mode fs.FileMode) error {
+	return replaceTarget(path, data, mode, true)
+}
+
+func replaceTarget(path string, data []byte, mode fs.FileMode, masked bool) error {
 	path = Target(path)
-	if err := replace(path, data, mode); err != nil {
+	if err := replace(path, data, mode, masked); err != nil {
 		return err
 	}
 	return SyncDir(filepath.Dir(path))

@@ -24,7 +24,8 @@ func WhileLocked(ctx context.Context, path string, change func() error) error {
 	for {
 		// It is opened only for reading, so that users who share the folder can take each other's.
 		lock := flock.New(filepath.Join(dir, "."+name+".lock"),
-			flock.SetFlag(os.O_RDONLY|os.O_CREATE), flock.SetPermissions(0o644))
+			flock.SetFlag(os.O_RDONLY|os.O_CREATE), flock.SetPermissions(publicFile))
+		makePublic(lock.Path())
 		if _, err := lock.TryLockContext(ctx, lockRetryGap); err != nil {
 			return fmt.Errorf("locking %s against other commands: %w", path, err)
 		}

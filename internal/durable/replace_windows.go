@@ -1,6 +1,14 @@
 package durable
 
-import "os"
+import (
+	"io/fs"
+	"os"
+)
 
 // replace is not atomic, since Windows has no such rename.
-var replace = os.WriteFile
+func replace(path string, data []byte, mode fs.FileMode, _ bool) error {
+	return os.WriteFile(path, data, mode)
+}
+
+// ownLike does nothing, since a new file inherits its folder's access.
+func ownLike(*os.File, fs.FileInfo) {}

@@ -170,7 +170,7 @@ func (n *Network) merge(trust *receipt.Trust) error {
 	if err != nil {
 		return err
 	}
-	return durable.Replace(filepath.Join(n.Dir, CheckpointFile), checkpoint, 0o644)
+	return durable.ReplacePublic(filepath.Join(n.Dir, CheckpointFile), checkpoint)
 }
 
 // Network returns the validator's own view of the consortium, in which its operator can act as a client.

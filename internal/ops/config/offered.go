@@ -10,6 +10,7 @@ import (
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
 )
 
 // A cut that has been seen and not accepted is kept out of the checkpoint. It may never have been entered, and must not then stop
@@ -28,10 +29,18 @@ func (n *Network) RememberOffers(trust *receipt.Trust) (err error) {
 		}
 		saved, _ := cut.Read(path) // One that cannot be read is replaced.
 		if !proto.Equal(saved, seen.File) && cut.Of(saved).GetCut().GetNumber() <= seen.Cut.Cut.Number {
-			err = errors.Join(err, durable.MkdirAll(filepath.Dir(path)), cut.Write(path, seen.File))
+			err = errors.Join(err, saveOffer(path, seen.File))
 		}
 	}
 	return err
+}
+
+func saveOffer(path string, file *wire.Succession) error {
+	text, err := cut.Marshal(file)
+	if err = errors.Join(err, durable.MkdirShared(filepath.Dir(path))); err != nil {
+		return err
+	}
+	return durable.ReplacePublic(path, text)
 }
 
 // RecallOffer shows a trust the cut of a ledger that RememberOffers has saved, if any.

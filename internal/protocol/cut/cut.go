@@ -49,11 +49,17 @@ func Read(path string) (*wire.Succession, error) {
 
 // Write replaces a file.
 func Write(path string, s *wire.Succession) error {
-	text, err := protojson.MarshalOptions{Multiline: true}.Marshal(s)
+	text, err := Marshal(s)
 	if err != nil {
 		return err
 	}
-	return durable.Replace(path, append(text, '\n'), 0o644)
+	return durable.Replace(path, text, 0o644)
+}
+
+// Marshal returns the contents of a cut's file.
+func Marshal(s *wire.Succession) ([]byte, error) {
+	text, err := protojson.MarshalOptions{Multiline: true}.Marshal(s)
+	return append(text, '\n'), err
 }
 
 // Certificate returns the last handover, which is the cut, or nil.
