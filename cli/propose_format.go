@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -58,7 +59,7 @@ func (s *session) checkRelease(ctx context.Context, ledger, name string, upgrade
 	}
 	seat := slices.IndexFunc(validators, func(v *client.Validator) bool { return v.Name == name })
 	if seat < 0 {
-		return fmt.Errorf("%s has no seat on %s", name, ledger)
+		return cmp.Or(s.checkAccepted(ledger), fmt.Errorf("%s has no seat on %s", name, ledger)) // A cut may have seated it.
 	}
 	health, err := validators[seat].Health(ctx)
 	if err != nil {
