@@ -16,9 +16,13 @@ func (c Config) cool(ctx context.Context, past *archive.Archive, view func() *le
 		return
 	}
 	past.UseStorage(ctx, archive.ColdConfig{
-		Storage: shipment.Cold{Shelf: c.shelf(), Handovers: func() []*wire.Certificate { return view().Handovers }},
+		Storage: c.storedHistory(view),
 		Stays:   func() bool { return !rule.HistoryInStorage.In(view().Format) }, LocalBytes: c.LocalHistoryBytes, Log: c.Log,
 	})
+}
+
+func (c Config) storedHistory(view func() *ledger.View) shipment.Cold {
+	return shipment.Cold{Shelf: c.shelf(), Handovers: func() []*wire.Certificate { return view().Handovers }}
 }
 
 // historyOnDisk is how much history the validator's own disk is to have, or zero for all.

@@ -204,7 +204,7 @@ func keep(ctx context.Context, config Config) error {
 		return fmt.Errorf("opening the archive: %w", err)
 	}
 	defer past.Close()
-	config.cool(ctx, past, func() *ledger.View { return new(ledger.View) })
+	config.cool(ctx, past, config.keepersView)
 	listener, err := listen(ctx, "other validators", config.PeerListen)
 	if err != nil {
 		return err
@@ -214,6 +214,9 @@ func keep(ctx context.Context, config Config) error {
 		Clock: time.Now, Dialer: config.dialer(), Log: config.Log, Founders: config.Ledger.GetValidators(),
 	})
 }
+
+// keepersView has the handovers that were noted beside the keys, which show what a cut has lost of the history in storage.
+func (c Config) keepersView() *ledger.View { return &ledger.View{Handovers: c.notedHandovers()} }
 
 // leavers returns the validator that each handover replaced, in order.
 func (r *replica) leavers() (left []*wire.Validator) {
