@@ -34,7 +34,7 @@ func (c *cluster) takeImages(validators ...*seated) (putBack func()) {
 }
 
 // awaitTheBackup fails if any of some validators becomes ready before all have said that they wait for it.
-func (c *cluster) awaitTheBackup(validators ...*seated) {
+func (c *cluster) awaitTheBackup(shipper *seated, validators ...*seated) {
 	c.t.Helper()
 	for _, v := range validators {
 		c.until(v.Name+" waits for the backup", func() bool {
@@ -42,7 +42,7 @@ func (c *cluster) awaitTheBackup(validators ...*seated) {
 			if health.Ready {
 				c.t.Fatal(v.Name, "has gone on without the backup")
 			}
-			return strings.Contains(health.Stalled, "waiting for the backup of founder0")
+			return strings.Contains(health.Stalled, "waiting for the backup of "+shipper.Name)
 		})
 	}
 }
@@ -91,6 +91,38 @@ func TestStorageThatIsDownHoldsUpNoRestartAndALedgerOnlyForAWhile(t *testing.T) 
 	})
 }
 
+func TestALedgerWaitsForTheBackupOfAnObserverAdmittedSinceItsCheckpoint(t *testing.T) {
+	eachEngine(t, func(c *cluster) {
+		c.start(c.seats...)
+		c.add(0)
+		c.stopTogether(c.seats...)
+		checkpoints := map[string]string{}
+		for _, v := range c.seats {
+			state := filepath.Join(v.Dir, "state")
+			v.BackupPatience, checkpoints[state] = time.Hour, c.t.TempDir()
+			c.replaceFolder(checkpoints[state], state)
+		}
+		c.start(c.seats...)
+		c.add(0)
+		observer := c.admit("shipper")
+		c.ship(observer)
+		c.start(observer)
+		c.level(observer)
+		for _, v := range c.seats {
+			c.until(v.Name+" knows the shipper", func() bool { _, err := os.Stat(filepath.Join(v.Dir, "shippers")); return err == nil })
+		}
+		c.stopTogether(append(slices.Clone(c.seats), observer)...)
+		c.watchdog.Reset(patience)
+		for state, checkpoint := range checkpoints {
+			c.replaceFolder(state, checkpoint)
+		}
+		c.start(c.seats...)
+		c.awaitTheBackup(observer, c.seats...)
+		c.start(observer)
+		c.add(0)
+	})
+}
+
 func TestOneBackupStopsALedgerThatIsPutBackWithItsMarks(t *testing.T) {
 	eachEngine(t, func(c *cluster) {
 		up := c.seats[:seven.Quorum]
@@ -131,7 +163,7 @@ func (c *cluster) putBackAndStop(up []*seated, dir string) {
 	putBackAt := time.Now()
 	c.must(os.Rename(dir, dir+".down"))
 	c.start(up...)
-	c.awaitTheBackup(up...)
+	c.awaitTheBackup(up[0], up...)
 	c.must(os.Rename(dir+".down", dir))
 	// Once one has stopped, the others may lack the block that would show it to them.
 	c.until("a validator has stopped", func() bool {

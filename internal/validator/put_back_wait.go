@@ -67,6 +67,9 @@ func (w *backupWait) weigh(now time.Time, set *wire.ValidatorSet, all []*wire.Va
 			running++
 		}
 	}
+	if len(w.strangers(all)) > 0 {
+		silent = append(silent, "a shipper that was admitted after its last checkpoint")
+	}
 	if w.awaited.Load() == nil || len(silent) == 0 || running >= set.Witnesses() || !now.Before(w.until) {
 		w.awaited.Store(nil)
 	} else {
@@ -74,9 +77,19 @@ func (w *backupWait) weigh(now time.Time, set *wire.ValidatorSet, all []*wire.Va
 	}
 }
 
+// strangers returns the shippers that are not among some validators. Their admission may be in a block yet to be replayed.
+func (w *backupWait) strangers(all []*wire.Validator) []string {
+	return slices.DeleteFunc(slices.Clone(w.shippers), func(key string) bool {
+		return slices.ContainsFunc(all, func(v *wire.Validator) bool { return hex.EncodeToString(v.NodeKey) == key })
+	})
+}
+
 // learn reports whether the shippers have changed.
 func (w *backupWait) learn(all []*wire.Validator, reports backupReports) (changed bool) {
 	var shippers []string
+	if w.awaited.Load() != nil {
+		shippers = w.strangers(all)
+	}
 	for _, v := range all {
 		report, key := reports[mesh.Key(v.NodeKey)], hex.EncodeToString(v.NodeKey)
 		if isFinal(report) && report.Readable || !isFinal(report) && slices.Contains(w.shippers, key) {
