@@ -10,6 +10,6 @@
 
 **Cost.** One small object for each epoch.
 
-**What is left.** A cut leaves no tip in the epoch that it ends. If the images are as new as that epoch's last tip, a shipper with only a public key has nothing to show. This is from reading the code.
+Images from just before a cut need [the cut itself](public-key-misses-put-back-to-a-cut.md).
 
 **Tests.** `TestTheLastTipOfEachEpochIsKept`, and `tools/faults/public-key-misses-put-back-past-handover.sh`.

@@ -70,6 +70,11 @@ func (s *Shipper) lastCertificate(ctx context.Context, c *Contents) (last *wire.
 	if blind && c.Label.backup != 0 && c.End() != (Point{}) && !s.hasKeyOf(c.Label) {
 		return nil, errLocked
 	}
+	if slices.Contains(c.cuts, cutName(epoch)) {
+		if cut, err := s.Shelf.getCertificate(ctx, cutName(epoch)); !isSpoilt(err) {
+			return cut, err
+		}
+	}
 	lowest := min(epoch, c.End().Epoch) // A shelf that ends in an earlier epoch may be locked too.
 	mayAnswer := func(from source) bool {
 		isCheckpoint := from.log == nil && from.tip == nil

@@ -8,6 +8,7 @@
 //	state/EPOCH-HEIGHT/manifest  the signed list of those parts. It is written last, and deleted first
 //	label/NUMBER-...             a Label, which says under which keys the rest is. That with the highest number counts
 //	tip/EPOCH-HEIGHT-HASH        the certificate of the last block that its shipper had
+//	tip/cut-EPOCH                the cut that has ended an epoch
 //
 // Heights are used again after a cut, so every name has its epoch.
 package shipment
@@ -98,6 +99,8 @@ type Contents struct {
 	// labels names them all, with the one that counts last.
 	labels []string
 	tips   []tip
+	// cuts names the objects that shipCuts has written.
+	cuts []string
 }
 
 // End is the last block that any checkpoint or object of the log is named for.
@@ -197,6 +200,8 @@ func contentsOf(objects []storage.Object) *Contents {
 			c.Label, c.labels = label, append(c.labels, name)
 		case isTip:
 			c.tips = append(c.tips, last)
+		case strings.HasPrefix(name, cutPrefix):
+			c.cuts = append(c.cuts, name)
 		case !scans(name, stateDir+"/%d-%d/", &point.Epoch, &point.Height):
 		case name == point.name(manifestName):
 			c.Checkpoints, c.parts[point] = append(c.Checkpoints, point), slices.Insert(c.parts[point], 0, object)

@@ -58,8 +58,11 @@ func (c *Contents) spentTips() (names []string) {
 	return names
 }
 
-// shipTip does nothing if the shelf is known to have one that is no earlier.
+// shipTip ships any cuts first. It writes no tip if the shelf is known to have one that is no earlier.
 func (s *Shipper) shipTip(ctx context.Context, at Point, certificate *wire.Certificate) error {
+	if err := s.shipCuts(ctx); err != nil {
+		return err
+	}
 	isNews := func() bool { return s.contents == nil || s.contents.lastTip().Compare(at) < 0 }
 	s.mu.Lock()
 	due := isNews()
@@ -67,14 +70,8 @@ func (s *Shipper) shipTip(ctx context.Context, at Point, certificate *wire.Certi
 	if !due {
 		return nil
 	}
-	encoded, err := proto.Marshal(certificate)
-	if err != nil {
-		return err
-	}
 	next := tipOf(at, certificate.GetHeader())
-	err = s.Shelf.whileMounted(ctx, func() error {
-		return s.Shelf.Storage.PutForWriters(ctx, path.Join(s.Shelf.Dir, next.name()), encoded)
-	})
+	err := s.Shelf.putCertificate(ctx, next.name(), certificate)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil && s.contents != nil && isNews() {
@@ -83,14 +80,30 @@ func (s *Shipper) shipTip(ctx context.Context, at Point, certificate *wire.Certi
 	return err
 }
 
-func (s Shelf) tipCertificate(ctx context.Context, t tip) (*wire.Certificate, error) {
-	encoded, err := s.get(ctx, t.name())
+func (s Shelf) putCertificate(ctx context.Context, name string, certificate *wire.Certificate) error {
+	encoded, err := proto.Marshal(certificate)
+	if err != nil {
+		return err
+	}
+	return s.whileMounted(ctx, func() error { return s.Storage.PutForWriters(ctx, path.Join(s.Dir, name), encoded) })
+}
+
+func (s Shelf) getCertificate(ctx context.Context, name string) (*wire.Certificate, error) {
+	encoded, err := s.get(ctx, name)
 	if err != nil {
 		return nil, err
 	}
 	var certificate wire.Certificate
-	if proto.Unmarshal(encoded, &certificate) != nil || tipOf(t.Point, certificate.Header) != t {
-		return nil, s.damaged(t.name())
+	if proto.Unmarshal(encoded, &certificate) != nil || len(certificate.Header) == 0 {
+		return nil, s.damaged(name)
 	}
 	return &certificate, nil
+}
+
+func (s Shelf) tipCertificate(ctx context.Context, t tip) (*wire.Certificate, error) {
+	certificate, err := s.getCertificate(ctx, t.name())
+	if err == nil && tipOf(t.Point, certificate.Header) != t {
+		return nil, s.damaged(t.name())
+	}
+	return certificate, err
 }
