@@ -12,6 +12,8 @@ import (
 
 // A new ledger trusts every founder that its first proposal does not expel. So that proposal expels those that the other ledgers
 // have. Where their answers do not settle it, nothing is drafted until operators name the ledgers to expel.
+//
+// A founder's silence holds up only a proposal that would change whom the ledger deals with.
 
 // opinions are the states of the other ledgers that have answered.
 type opinions []standing
@@ -66,6 +68,13 @@ func (now standing) expelShunned(all opinions, chosen []string) (parts []*wire.P
 	if len(all) == 0 { // No other ledger answers the new one's own validators, and they must be able to admit its members.
 		return nil, nil
 	}
+	changes := func(peer *wire.PeerState) bool {
+		dealsWith := (peer.Received > 0 || peer.HeardBefore) && !peer.Unvouched
+		return !out(peer.Ledger) && (!dealsWith || heard.shun(peer.Ledger))
+	}
+	if !slices.ContainsFunc(now.Peers, changes) {
+		return nil, nil
+	}
 	for _, peer := range now.Peers {
 		name := peer.Ledger
 		if out(name) {
@@ -99,6 +108,11 @@ func (now standing) lacksFoundersWord() bool {
 		}
 		return !slices.ContainsFunc(now.named, vouches)
 	})
+}
+
+// restateLimits is a first proposal for a ledger that needs one, and has nothing to change.
+func (now standing) restateLimits() *wire.Proposal {
+	return &wire.Proposal{Change: &wire.Proposal_Limits{Limits: now.Limits}}
 }
 
 // expelShunnedFirst adds the expulsions to a new ledger's first proposal, whatever else it changes.

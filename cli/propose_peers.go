@@ -63,7 +63,7 @@ func (now standing) registerOthers(proposal *wire.Proposal, heard opinions) erro
 		return err
 	}
 	if parts = append(parts, expulsions...); len(parts) == 0 && now.lacksFoundersWord() {
-		parts = append(parts, &wire.Proposal{Change: &wire.Proposal_Limits{Limits: now.Limits}}) // Any proposal will do.
+		parts = append(parts, now.restateLimits())
 	}
 	if len(parts) == 0 {
 		return errOwnPeer

@@ -96,6 +96,46 @@ func TestAFirstProposalGuessesNothingAboutFounders(t *testing.T) {
 	}
 }
 
+func TestASilentFounderHoldsUpOnlyAProposalThatChangesWhomALedgerDealsWith(t *testing.T) {
+	for name, c := range map[string]struct {
+		a, silent *wire.PeerState
+		ofA       string
+		waits     bool
+	}{
+		"it deals with both":           {&wire.PeerState{Received: 1}, &wire.PeerState{HeardBefore: true}, "d", false},
+		"it refuses the one that's up": {&wire.PeerState{Received: 1, Unvouched: true}, &wire.PeerState{Received: 1}, "d", true},
+		"it is still joining":          {&wire.PeerState{Received: 1}, &wire.PeerState{}, "d", true},
+		"it would expel on one's word": {&wire.PeerState{Received: 1}, &wire.PeerState{Received: 1}, "-d", true},
+	} {
+		c.a.Ledger, c.silent.Ledger = "a", "d"
+		removal := &wire.Proposal{Change: &wire.Proposal_Member{Member: &wire.Member{Name: "bob"}}}
+		err := standingOf("new", c.a, c.silent).joinExpulsions(removal, opinions{viewOf("a", c.ofA)})
+		if (err != nil) != c.waits || len(removal.Parts()) != 1 {
+			t.Errorf("if %s, it has %v, and %v", name, removal, err)
+		}
+	}
+}
+
+func TestACutGivesAFirstProposalToALedgerThatRefusesFounders(t *testing.T) {
+	a, b := viewOf("a", "b"), viewOf("b", "a")
+	for name, c := range map[string]struct {
+		unvouched bool
+		heard     opinions
+		want      bool
+	}{
+		"it refuses them": {true, opinions{a, b}, true},
+		"one is silent":   {true, opinions{a}, false},
+		"it trusts both":  {false, opinions{a, b}, false},
+	} {
+		now, proposal := viewOf("new", "a", "b"), new(wire.Proposal)
+		now.Era, now.Peers[0].Unvouched = []byte("after a cut"), c.unvouched
+		err := now.withNoCutToAccept(proposal, func() opinions { return c.heard })
+		if (proposal.GetLimits() != nil) != c.want || errors.Is(err, errNoChange) == c.want {
+			t.Errorf("if %s, it has %v, and %v", name, proposal, err)
+		}
+	}
+}
+
 func TestAFirstProposalThatNoFounderAnswersForTrustsNoOutcast(t *testing.T) {
 	proposal := &wire.Proposal{Change: &wire.Proposal_Activation{Activation: &wire.Activation{}}}
 	var verdict error

@@ -685,7 +685,9 @@ type PeerState struct {
 	// This ledger waits for the peer after a cut of its own, though nothing shows that the peer has ever registered it.
 	MayBeStranger bool `protobuf:"varint,55,opt,name=may_be_stranger,json=mayBeStranger,proto3" json:"may_be_stranger,omitempty"`
 	// From format 6: this ledger had a batch from the peer before their streams restarted, so the peer had registered it.
-	HeardBefore   bool `protobuf:"varint,60,opt,name=heard_before,json=heardBefore,proto3" json:"heard_before,omitempty"`
+	HeardBefore bool `protobuf:"varint,60,opt,name=heard_before,json=heardBefore,proto3" json:"heard_before,omitempty"`
+	// From format 6: this ledger has enacted no proposal, and refuses the calls of this founder, which not all the others vouch for.
+	Unvouched     bool `protobuf:"varint,61,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -849,6 +851,13 @@ func (x *PeerState) GetMayBeStranger() bool {
 func (x *PeerState) GetHeardBefore() bool {
 	if x != nil {
 		return x.HeardBefore
+	}
+	return false
+}
+
+func (x *PeerState) GetUnvouched() bool {
+	if x != nil {
+		return x.Unvouched
 	}
 	return false
 }
@@ -1169,7 +1178,7 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\tBarredKey\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
-	"\x04peer\x18\x03 \x01(\tR\x04peer\"\xbe\x04\n" +
+	"\x04peer\x18\x03 \x01(\tR\x04peer\"\xdc\x04\n" +
 	"\tPeerState\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1c\n" +
@@ -1190,7 +1199,8 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\adoubted\x185 \x01(\rR\adoubted\x12\x18\n" +
 	"\aunheard\x186 \x03(\tR\aunheard\x12&\n" +
 	"\x0fmay_be_stranger\x187 \x01(\bR\rmayBeStranger\x12!\n" +
-	"\fheard_before\x18< \x01(\bR\vheardBefore\"\x92\x01\n" +
+	"\fheard_before\x18< \x01(\bR\vheardBefore\x12\x1c\n" +
+	"\tunvouched\x18= \x01(\bR\tunvouched\"\x92\x01\n" +
 	"\tRootHolds\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12)\n" +
 	"\x03all\x18\x02 \x01(\v2\x17.calltree.v1.HoldCountsR\x03all\x12)\n" +

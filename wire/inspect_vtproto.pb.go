@@ -674,6 +674,18 @@ func (m *PeerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unvouched {
+		i--
+		if m.Unvouched {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.HeardBefore {
 		i--
 		if m.HeardBefore {
@@ -1373,6 +1385,9 @@ func (m *PeerState) SizeVT() (n int) {
 		n += 3
 	}
 	if m.HeardBefore {
+		n += 3
+	}
+	if m.Unvouched {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3595,6 +3610,26 @@ func (m *PeerState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HeardBefore = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unvouched", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unvouched = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

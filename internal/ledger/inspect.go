@@ -39,6 +39,7 @@ func (l *Ledger) Inspect() *wire.Inspection {
 			Expelled: p.Expelled, WaitsUntilMs: l.waitsUntil(p), LastRoundTripMs: p.LastRoundTripMs, Format: p.Format,
 			Cuts: p.Cuts, Cut: p.Cut, Levelling: p.Restart != nil && !p.isStranger(), Doubted: doubted, Unheard: unheard,
 			MayBeStranger: l.mayBeStranger(p), HeardBefore: l.has(rule.StrangersExcused) && p.heardBefore(),
+			Unvouched: !p.Expelled && l.unvouched(p),
 		}
 		if (levelling{l, p}).isHeldBack() { // Neither its clocks nor its links are to blame.
 			state.WaitsUntilMs, state.Suspected = 0, false

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/testing/knownbug"
 )
 
@@ -32,4 +33,22 @@ func TestBranchesThatCallOtherLedgersTakeTheirTurnsInFewRounds(t *testing.T) {
 		verdict = fmt.Errorf("the root has sent a batch for each turn, %d in all", sent)
 	}
 	knownbug.Expect(t, verdict, "a batch for each turn")
+}
+
+func TestATreeFromFormatFiveEndsAfterACutWithoutALedgerThatWasLongExpelled(t *testing.T) {
+	w := newCutWorldOfFormatFive(t, nil)
+	for _, name := range []string{"a", "b", "d"} {
+		w.enact(name, expulsion("c"))
+	}
+	kept := w.ledger("a").Checkpoint()
+	w.submit(w.call("sale", "a", "call b [ put k 1 ]"))
+	w.hops("ab")
+	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "d")
+	w.linger()
+	w.switchFormat("b")
+	var verdict error
+	if len(w.savedBy("b").Presences) > 0 {
+		verdict = fmt.Errorf("b keeps the tree in doubt for want of %v", w.ledger("b").Inspect().Peers[0].Unheard)
+	}
+	knownbug.Expect(t, verdict, "for want of [c]")
 }

@@ -32,6 +32,24 @@ func TestANewLedgerRefusesAFounderThatTheOthersHaveExpelled(t *testing.T) {
 	w.expect(map[string]bool{"e": true}, "sound")
 }
 
+func TestALedgerSaysWhichFoundersItRefuses(t *testing.T) {
+	w := cutWorld{newWorld(t, "", nil)}
+	w.run()
+	w.enact("a", expulsion("d"))
+	for _, name := range []string{"a", "b", "c", "d"} {
+		w.letIn(name, "e")
+	}
+	for _, refused := range []string{"d", ""} {
+		w.run()
+		for _, peer := range w.ledger("e").Inspect().Peers {
+			if peer.Unvouched != (peer.Ledger == refused) {
+				t.Errorf("e should refuse %q, and has %v", refused, peer)
+			}
+		}
+		w.trustFounders("e")
+	}
+}
+
 func TestTwoExpelledFoundersCannotVouchForEachOther(t *testing.T) {
 	w := cutWorld{newWorld(t, "", nil)}
 	w.run()

@@ -10,6 +10,7 @@
 Where that leaves the question open, `propose` drafts nothing and says why. Operators then begin with `propose expel`, and those that they name have no say.
 
 **Cost.** A new ledger's first proposal waits for a founder that is down, or that does not answer the member who drafts it, unless it expels that founder. A later proposal can let it back.
+It [does not wait](silent-founder-blocks-revocation.md) if the ledger deals with every founder already, and would expel none.
 
 **What is left.** If no other ledger answers at all, the proposal expels nobody and `propose` says so. We tried refusing then too, and `TestALedgerJoinsAndValidatorsChangeUnderLoad` failed:
 no founder answers `--validator`, so a new ledger's operators could not admit their first member. `TestAFirstProposalThatNoFounderAnswersForTrustsNoOutcast` is expected to fail.

@@ -69,6 +69,7 @@ func agreedCharter(set *wire.ValidatorSet, reports []*wire.Inspection) *wire.Ins
 				MayBeStranger: peer.MayBeStranger,
 				Received:      min(peer.Received-stream.StartOf(peer.Received), 1), // Whether it has been heard from.
 				HeardBefore:   peer.HeardBefore,
+				Unvouched:     peer.Unvouched,
 			})
 		}
 	}

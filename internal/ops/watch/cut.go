@@ -10,6 +10,7 @@ import (
 
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/cut"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -216,4 +217,16 @@ func (h *Health) compareCut(peer *wire.PeerState, other Health) {
 	case h.Cut.open() && other.Cut.open():
 		h.problem("is not yet level with %s after a cut, %s", peer.Ledger, risk)
 	}
+	if peer.Cuts > 0 && other.Cut.open() && !other.NoQuorum &&
+		!rule.CommitsDenied.In(h.Inspection.Format) && h.waitsFor(peer.Ledger) {
+		h.problem("is in format 5, so %s does not tell it that a tree from before a cut with a loss has aborted: "+
+			"switch %s with `propose format`", peer.Ledger, h.Ledger)
+	}
+}
+
+// waitsFor reports whether a root's tree has held something for longer than it should.
+func (h *Health) waitsFor(root string) bool {
+	return slices.ContainsFunc(h.Inspection.Roots, func(held *wire.RootHolds) bool {
+		return held.Root == root && held.OldestMs > stuckAfter.Milliseconds()
+	})
 }
