@@ -14,6 +14,7 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
@@ -21,24 +22,49 @@ import (
 // misnamed column must be found before it has had every line rejected. Whatever depends on the ledger's state is left to the run.
 // The error is a client.Error if a rehearsal showed nothing, in which case the file may be right.
 func (s Sender) Check(ctx context.Context, name string, lines []*Line) error {
-	var samples []*Line
-	shapes := map[string]bool{}
+	var shapes [][]*Line
+	places := map[string]int{}
 	for _, line := range lines {
-		if shape := shapeOf(line); !shapes[shape] {
-			shapes[shape], samples = true, append(samples, line)
+		shape := shapeOf(line)
+		if _, seen := places[shape]; !seen {
+			places[shape], shapes = len(shapes), append(shapes, nil)
 		}
+		shapes[places[shape]] = append(shapes[places[shape]], line)
 	}
 	s.Terms.DryRun, s.Progress = true, nil
+	// A withdrawn line shows nothing of its shape, so the next ones stand in. A cut may have barred thousands in a row.
+	for count := 1; len(shapes) > 0; count *= 2 {
+		var samples []*Line
+		for _, alike := range shapes {
+			samples = append(samples, alike[:min(count, len(alike))]...)
+		}
+		withdrawn := map[*Line]bool{}
+		if err := s.checkSamples(ctx, name, samples, withdrawn); err != nil {
+			return err
+		}
+		var left [][]*Line
+		for _, alike := range shapes {
+			if len(alike) > count && !slices.ContainsFunc(alike[:count], func(line *Line) bool { return !withdrawn[line] }) {
+				left = append(left, alike[count:])
+			}
+		}
+		shapes = left
+	}
+	return nil
+}
+
+// checkSamples passes over the lines that are withdrawn, and notes them.
+func (s Sender) checkSamples(ctx context.Context, name string, samples []*Line, withdrawn map[*Line]bool) error {
 	// Some refusals are as good as a pass, so only the others are retried.
 	hasty := s
 	hasty.Terms.Patience = client.OneAttempt
-	unchecked, err := hasty.rehearse(ctx, name, samples)
+	unchecked, err := hasty.rehearse(ctx, name, samples, withdrawn)
 	if err == nil && len(unchecked) > 0 && errors.Is(unchecked[0].Err, client.ErrRefused) {
 		samples = nil
 		for _, r := range unchecked {
 			samples = append(samples, r.Line)
 		}
-		unchecked, err = s.rehearse(ctx, name, samples)
+		unchecked, err = s.rehearse(ctx, name, samples, withdrawn)
 	}
 	if err == nil && len(unchecked) > 0 {
 		return blame(name, unchecked[0].Number, unchecked[0].Err)
@@ -47,10 +73,14 @@ func (s Sender) Check(ctx context.Context, name string, lines []*Line) error {
 }
 
 // rehearse returns the rehearsals that showed nothing, and an error that names the lines that are wrong.
-func (s Sender) rehearse(ctx context.Context, name string, samples []*Line) (unchecked []Result, _ error) {
+func (s Sender) rehearse(
+	ctx context.Context, name string, samples []*Line, withdrawn map[*Line]bool,
+) (unchecked []Result, _ error) {
 	var faults []error
 	err := s.send(ctx, samples, func(r Result) error {
-		if unfit := r.unfit(); unfit != nil {
+		if r.isWithdrawn() {
+			withdrawn[r.Line] = true
+		} else if unfit := r.unfit(); unfit != nil {
 			faults = append(faults, blame(name, r.Number, unfit))
 		} else if !r.reachedMethod() && !s.hasRun(ctx, r) {
 			unchecked = append(unchecked, r)
@@ -83,6 +113,11 @@ func shapeOf(line *Line) string {
 		parts = append(parts, name, strings.Replace(args[name].Kind().String(), "false", "true", 1))
 	}
 	return strings.Join(parts, "\x00")
+}
+
+// isWithdrawn reports whether the ledger turned a rehearsal away because its call has been withdrawn, or barred by a cut.
+func (r Result) isWithdrawn() bool {
+	return r.Outcome != nil && r.Outcome.ContractVersion == 0 && r.Outcome.Fault.GetCode() == request.Withdrawn
 }
 
 // unfit returns why a rehearsal shows that its line is wrong, or nil.

@@ -18,8 +18,10 @@ func TestOnlyAFilesOwnEndMarkSaysThatItsLinesWereSent(t *testing.T) {
 		return &client.Outcome{Outcome: &wire.Outcome{Status: wire.Status_STATUS_REJECTED, Intent: intent[:]}}
 	}
 	old := &client.Outcome{Outcome: &wire.Outcome{Status: wire.Status_STATUS_REJECTED}}
+	if err := april.checkMarks(owner, old, markOf(april)); err != nil {
+		t.Errorf("its own mark: %v", err)
+	}
 	for want, marks := range map[string][2]*client.Outcome{
-		"sent these same lines":     {markOf(april), markOf(april)},
 		"which had other lines":     {markOf(april), markOf(march)},
 		"too long ago to say which": {old, old},
 	} {

@@ -14,6 +14,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/view"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/wire"
 )
 
@@ -81,7 +82,8 @@ const forAnotherFile = "belongs to a file with other lines"
 // CheckPrefix returns ErrPrefixUsed if the prefix is seen to belong to another file, or to a run that has ended. It names the
 // ledgers that the file has no root on, and that have not said whether they know the prefix.
 func (s Sender) CheckPrefix(ctx context.Context, p Prefix) (silent []string, _ error) {
-	begun := false
+	begun, ended := false, false
+	var unended []idKey
 	for owner, ids := range p.made {
 		marks, err := s.statuses(ctx, owner, p.name+markBegun, p.name+markEnded)
 		switch {
@@ -94,11 +96,32 @@ func (s Sender) CheckPrefix(ctx context.Context, p Prefix) (silent []string, _ e
 		if err != nil {
 			return nil, err
 		}
+		ended = ended || isKnown(marks[1])
+		if !isKnown(marks[1]) || isBarred(marks[1]) {
+			unended = append(unended, owner)
+		}
 	}
-	if begun {
+	switch {
+	case ended:
+		return nil, s.checkReopened(ctx, p, unended)
+	case begun:
 		return nil, nil
 	}
 	return s.checkOtherRoots(ctx, p)
+}
+
+// checkReopened lets a run that has ended go on only if a cut has undone some of it. The mark of its end is then lost too, on
+// that ledger. A mark that the cut bars can never be left again, so it is the lines that say whether anything is left to do.
+func (s Sender) checkReopened(ctx context.Context, p Prefix, unended []idKey) error {
+	for _, owner := range unended {
+		if open, err := s.anyStatus(ctx, owner, p.made[owner], isOpen); err != nil {
+			return err
+		} else if open {
+			s.Terms.DryRun = true // The status of a barred mark does not say which file's it was.
+			return s.leave(ctx, p, markEnded)
+		}
+	}
+	return p.used("belongs to a run which has ended, and which sent these same lines")
 }
 
 // checkOtherRoots looks for the mark of a file that shares no root with this one, as when every line has been moved to another.
@@ -137,35 +160,57 @@ func (s Sender) checkOtherRoots(ctx context.Context, p Prefix) (silent []string,
 	return slices.Compact(silent), nil
 }
 
+// checkMarks fails if the marks are another file's, or if a run has ended too long ago to tell.
 func (p Prefix) checkMarks(owner idKey, begun, ended *client.Outcome) error {
 	switch {
 	// The status of an old id does not say which call had it. Begin finds that out, by sending the mark again.
 	case len(begun.Intent) > 0 && !p.mark(owner, markBegun).isOf(begun):
 		return p.used(forAnotherFile)
-	case !isKnown(ended):
+	case !isKnown(ended), isBarred(ended):
 		return nil
 	case len(ended.Intent) == 0:
 		return p.used("belongs to a run which has ended, too long ago to say which lines it sent")
 	case !p.mark(owner, markEnded).isOf(ended):
 		return p.used("belongs to a run which has ended, and which had other lines, so some of these may be unpaid")
 	}
-	return p.used("belongs to a run which has ended, and which sent these same lines")
+	return nil
 }
 
 // checkUnsent looks for lines that were sent with no mark, as earlier releases sent them.
 func (s Sender) checkUnsent(ctx context.Context, p Prefix, owner idKey, ids []string) error {
+	sent, err := s.anyStatus(ctx, owner, ids, isKnown)
+	if sent {
+		return p.used("has been used for some of these lines")
+	}
+	return err
+}
+
+// anyStatus reports whether any of an owner's ids has an outcome of some kind.
+func (s Sender) anyStatus(ctx context.Context, owner idKey, ids []string, is func(*client.Outcome) bool) (bool, error) {
+	found := errors.New("found")
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(askedAtOnce)
 	for some := range slices.Chunk(ids, askedTogether) {
 		group.Go(func() error {
 			outcomes, err := s.statuses(ctx, owner, some...)
-			if slices.ContainsFunc(outcomes, isKnown) {
-				return p.used("has been used for some of these lines")
+			if slices.ContainsFunc(outcomes, is) {
+				return found
 			}
 			return err
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); !errors.Is(err, found) {
+		return false, err
+	}
+	return true, nil
+}
+
+func isOpen(outcome *client.Outcome) bool {
+	return outcome.Status != wire.Status_STATUS_COMMITTED && outcome.Status != wire.Status_STATUS_REJECTED
+}
+
+func isBarred(outcome *client.Outcome) bool {
+	return outcome.Fault.GetCause() == string(reason.RejectedBeforeCut)
 }
 
 func isKnown(outcome *client.Outcome) bool { return outcome.Status != wire.Status_STATUS_UNKNOWN }

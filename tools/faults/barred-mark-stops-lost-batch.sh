@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# A cut loses the whole run of a file with a prefix, and is given the member's receipts, which show the prefix's marks rejected.
+# When the file is run again, as the runbook says, it must be paid. CONTROL=1 gives recover no receipts.
+SEATS=${SEATS:-4} CALLTREE=${1:+$(realpath "$1")}
+source "$(dirname "$0")/cuts.inc"
+
+found a
+echo '{"method":"a/t.go","args":{"path":[]}}' >calls.jsonl
+await_shipment a
+storage_fails
+run batch calls.jsonl --as bob --rows 1 --id-prefix pay
+"$calltree" events a --as bob --receipts >receipts.json 2>events.log || give_up "$(cat events.log)"
+crash $(folders a)
+wipe $(folders a)
+storage_returns
+run recover $(folders a) --cut a.cut $([ -n "${CONTROL:-}" ] || echo --receipts receipts.json)
+start $(folders a)
+run accept a.cut
+run health --as auditor --wait 90s
+run list a/t/k/ --as auditor
+! grep -q k/pay- out || give_up "the cut has kept the payment"
+says batch calls.jsonl --as bob --rows 1 --id-prefix pay || fault "nothing of the file is paid, and its second run says: $(cat out)"
+echo "ok: the lost file is paid again"
