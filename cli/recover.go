@@ -81,6 +81,9 @@ history there. It fails if any of that is damaged or missing.`,
 			switch err := given.run(command.Context(), request, report.show); {
 			case errors.Is(err, validator.ErrDamagedSource):
 				return fmt.Errorf("%w, so nothing has been changed: add a source, or go on without that part with --accept-damage", err)
+			case errors.Is(err, validator.ErrTwoHistories):
+				return fmt.Errorf("%w\nNothing has been changed. To keep that backup's history, move the data folders aside, leave out any "+
+					"other source that has theirs, and run this again. To give it up, with its calls, leave it out with --without", err)
 			case errors.Is(err, validator.ErrLockedSource):
 				return fmt.Errorf("%w, so nothing has been changed: give --key a file with all the secret keys, use a binary with that "+
 					"contract, or leave that backup out with --without", err)

@@ -272,7 +272,7 @@ func (r *recoverer) rebuild(ctx context.Context) (err error) {
 	if r.StateHash, err = r.rebuilt.StateHash(); err != nil {
 		return err
 	}
-	if err := r.refuseLoss(); err != nil {
+	if err := cmp.Or(r.refuseFork(ctx), r.refuseLoss()); err != nil {
 		return err
 	}
 	r.weighEvidence()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"harbourline.example/calltree/internal/validator/recovery"
 )
@@ -15,6 +16,8 @@ var (
 	ErrLockedSource  = errors.New("a source needs another key or another binary, and no other makes up for it")
 	// ErrOutage cannot be accepted, since nothing need have been lost.
 	ErrOutage = errors.New("a source could not be read, and may well be sound")
+	// ErrTwoHistories cannot be accepted either, since each may have calls that were confirmed.
+	ErrTwoHistories = errors.New("machines have been put back, and the ledger has two histories")
 )
 
 // haltOnOutage returns a context that ends at the first outage, wherever that is met.
@@ -35,6 +38,24 @@ func (r *recoverer) takeFaults(ctx context.Context, faults []recovery.Fault) err
 		r.Faults, r.States = nil, nil
 	}
 	return context.Cause(ctx)
+}
+
+// refuseFork leaves it to the operators to give up a backup's history, unless a cut's signers have decided already.
+func (r *recoverer) refuseFork(ctx context.Context) error {
+	if r.config.UpTo != 0 {
+		return nil
+	}
+	var forks []string
+	for _, source := range r.Sources {
+		if height, found := r.rebuilt.Forks(ctx, source); found {
+			forks = append(forks, fmt.Sprintf("%s has another block %d", source.Name, height))
+			r.Faults = slices.DeleteFunc(r.Faults, func(f recovery.Fault) bool { return f.Source == source.Name })
+		}
+	}
+	if len(forks) == 0 || ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return fmt.Errorf("%w: one is that of %s, and %s", ErrTwoHistories, r.Base, strings.Join(forks, ", and "))
 }
 
 // refuseLoss fails if no other source makes up for a fault, unless the operator accepts that.

@@ -1,6 +1,7 @@
 package validator_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -63,6 +64,36 @@ func TestACutPrefersTheBackupsBlockToOneThatWasOnlyOrdered(t *testing.T) {
 		request := validator.Recovery{Storages: []*storage.Storage{backup}, Folders: []string{second}, AcceptDamage: true}
 		c.wantCount("beside a log of a second history", request)
 	})
+}
+
+func TestACutLeavesTheChoiceOfTwoHistoriesToTheOperators(t *testing.T) {
+	for name, calls := range map[string][2]int{"the backup's is longer": {12, 1}, "the folders' is longer": {1, 12}} {
+		t.Run(name, func(t *testing.T) {
+			eachEngine(t, func(c *cluster) {
+				up, putBack := c.withImages()
+				shipper, backup, before := up[0], up[0].Backup, c.count
+				c.runCalls(up, calls[0])
+				shipped := c.count
+				putBack()
+				shipper.Backup, c.count = nil, before
+				c.runCalls(up, calls[1])
+
+				request := validator.Recovery{Storages: []*storage.Storage{backup}, Cut: c.byCut()}
+				for _, request.AcceptDamage = range []bool{false, true} {
+					found, err := c.recover(request, up...)
+					if !errors.Is(err, validator.ErrTwoHistories) || len(found.Faults) > 0 {
+						c.t.Fatalf("it found the faults %v: %v", found.Faults, err)
+					}
+				}
+				request.AcceptDamage, request.Without = false, []string{shipper.Name}
+				if _, err := c.recover(c.dryRun(request), up...); err != nil {
+					c.t.Error("without the backup:", err)
+				}
+				c.count = shipped
+				c.wantCount("without the folders", validator.Recovery{Storages: request.Storages})
+			})
+		})
+	}
 }
 
 func TestMachinesThatWerePutBackNeitherGoOnNorVouch(t *testing.T) {
