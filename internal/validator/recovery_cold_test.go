@@ -41,3 +41,25 @@ func TestARecoveryBringsBackHistoryThatItsStorageHasLost(t *testing.T) {
 	})
 	c.wantHistory(client.Range{})
 }
+
+func TestARecoveryBringsBackHistoryThatIsDamagedInItsStorage(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	dirs := c.coolAll()
+	c.stopTogether(c.seats...)
+	offSite := t.TempDir()
+	c.replaceFolder(offSite, dirs[0])
+	request := validator.Recovery{Storages: []*storage.Storage{c.open(storage.Config{Location: offSite})}}
+	for seat, damaged := range [][]byte{[]byte("rotten"), nil} {
+		c.watchdog.Reset(patience)
+		v := c.seats[seat]
+		files, _ := filepath.Glob(filepath.Join(dirs[seat], "main", "*", v.Name, "history", "*-000000000001-*"))
+		for _, file := range files {
+			c.must(os.WriteFile(file, damaged, 0o600))
+		}
+		c.wantFate(validator.Restored, request, v)
+		if _, err := os.Stat(filepath.Join(v.archiveDir(), "00000000000000000001")); err != nil {
+			t.Fatal(v.Name, "lacks the first block:", err)
+		}
+	}
+}

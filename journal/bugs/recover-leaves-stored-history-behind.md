@@ -10,6 +10,6 @@
 
 **Cost.** That history must fit on the disk, or the recovery fails before it changes anything. Copying the other backup into the storage avoids that.
 
-**Limit.** It goes by the names in the storage, since reading years of history would hold up every recovery. A damaged file there must be moved away before `recover` replaces it.
+At first it went by names alone, and [missed damaged files](recover-leaves-rotten-history-in-storage.md).
 
 **Tests.** `TestARecoveryBringsBackHistoryThatItsStorageHasLost`, and `tools/faults/recover-leaves-stored-history-behind.sh`.

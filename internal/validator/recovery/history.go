@@ -41,7 +41,7 @@ func (r *Rebuilt) gatherHistory(ctx context.Context) error {
 	oldest, from := r.oldestShipped()
 	forgotten := r.forgotten(offered)
 	offered, from = slices.DeleteFunc(offered, func(s segment) bool { return s.End < forgotten }), max(from, forgotten)
-	r.unstored = r.firstUnstored(offered, max(forgotten, 1))
+	r.unstored = r.firstUnstored(ctx, offered, max(forgotten, 1))
 	if len(r.Cold) > 0 && r.ArchiveBytes > 0 && len(offered) > 0 {
 		// If a validator's own storage lacks what is left out here, it must say so, and not that it has been pruned.
 		if err := archive.NoteStored(r.Archive, min(from, offered[0].First)); err != nil {
@@ -160,7 +160,7 @@ func (r *Rebuilt) passGap(offered []segment, need uint64, spared bool) (first ui
 	return first, os.WriteFile(archive.PathOf(r.Archive, first), nil, 0o600)
 }
 
-func (r *Rebuilt) readSegment(ctx context.Context, s segment, need uint64) ([]byte, error) {
+func (s segment) readBelow(ctx context.Context, need uint64) ([]byte, error) {
 	contents, err := s.read(ctx)
 	if err != nil {
 		return nil, err
@@ -169,8 +169,13 @@ func (r *Rebuilt) readSegment(ctx context.Context, s segment, need uint64) ([]by
 	if end < need {
 		return nil, fmt.Errorf("it is damaged or cut short at block %d", end)
 	}
-	if s.ownPath != "" {
-		return contents, nil
+	return contents, nil
+}
+
+func (r *Rebuilt) readSegment(ctx context.Context, s segment, need uint64) ([]byte, error) {
+	contents, err := s.readBelow(ctx, need)
+	if err != nil || s.ownPath != "" {
+		return contents, err
 	}
 	blocks := archive.Unpack(contents, s.First)
 	if uint64(len(blocks)) != need-s.First {

@@ -1,12 +1,14 @@
 package recovery
 
 import (
+	"context"
 	"math"
 	"os"
 	"slices"
 	"sort"
 
 	"harbourline.example/calltree/internal/validator/archive"
+	"harbourline.example/calltree/internal/validator/shipment"
 )
 
 // AddsHistory reports whether the rebuilt archive has blocks that are missing from a validator's own folder, which Suffices.
@@ -25,13 +27,21 @@ func (r *Rebuilt) AddsHistory(own *Source, cold bool) bool {
 }
 
 // firstUnstored returns the lowest height, from a floor on, that some segment has and some Cold storage lacks.
-func (r *Rebuilt) firstUnstored(offered []segment, floor uint64) (first uint64) {
+// A stored segment is read if a further source could replace it, and is otherwise taken by its name.
+func (r *Rebuilt) firstUnstored(ctx context.Context, offered []segment, floor uint64) (first uint64) {
 	first = math.MaxUint64
-	for _, shelves := range r.Cold {
+	spare := r.offeredElsewhere(offered)
+	counts := func(s segment) bool { return s.End <= spare.First || spare.End <= s.First || r.isWhole(ctx, s) }
+	for i, shelves := range r.Cold {
+		if slices.ContainsFunc(r.Cold[:i], func(other []*Source) bool { return slices.Equal(other, shelves) }) {
+			continue
+		}
 		stored, next := r.segmentsOf(shelves...), floor
 		for _, s := range offered { // Both are sorted, so neither is gone through twice.
 			for next = max(next, s.First); len(stored) > 0 && stored[0].First <= next; stored = stored[1:] {
-				next = max(next, stored[0].End)
+				if next < stored[0].End && counts(stored[0]) {
+					next = stored[0].End
+				}
 			}
 			if next < s.End && !s.unreadable {
 				first = min(first, next)
@@ -40,6 +50,26 @@ func (r *Rebuilt) firstUnstored(offered []segment, floor uint64) (first uint64) 
 		}
 	}
 	return first
+}
+
+// offeredElsewhere returns the bounds of the history that is neither in a validator's own folder nor in a Cold storage.
+func (r *Rebuilt) offeredElsewhere(offered []segment) shipment.Span {
+	bounds, cold := shipment.Span{First: math.MaxUint64}, slices.Concat(r.Cold...)
+	for _, s := range offered {
+		if s.ownPath == "" && !s.unreadable && s.First < s.End && !slices.Contains(cold, s.source) {
+			bounds.First, bounds.End = min(bounds.First, s.First), max(bounds.End, s.End)
+		}
+	}
+	return bounds
+}
+
+// isWhole goes by a segment's checksums, and reports any damage.
+func (r *Rebuilt) isWhole(ctx context.Context, s segment) bool {
+	_, flaw := s.readBelow(ctx, s.End)
+	if flaw != nil {
+		r.Faults = append(r.Faults, Fault{Source: s.source.Name, Err: s.explain(flaw)})
+	}
+	return flaw == nil
 }
 
 // hasBlock reports whether a folder has a block of a rebuilt segment. It goes by the names,
