@@ -98,7 +98,7 @@ func (now standing) checkWaiting(seat uint32) error {
 	case waiting.Newcomer == nil:
 		now.note("this seat is waiting to be removed, and this proposal takes the place of that one")
 	default:
-		now.note("%s is waiting for this seat, and will not get it", waiting.Newcomer.GetName())
+		now.note("%s is waiting for this seat, and this proposal takes the place of that one", waiting.Newcomer.GetName())
 	}
 	return nil
 }

@@ -132,7 +132,7 @@ func (l *Ledger) scheduleActivation(activation *wire.Activation) {
 		l.store.Set(key.sourceKey(), []byte(activation.Source))
 	}
 	l.locateRawIDs(key.name, activation.RawIds)
-	l.overruleLostSchedule(key.name)
+	l.overruleLostSchedule(activation.Contract)
 	// The new version runs from its height on, so it replaces what was due then or later, and its own earlier schedule.
 	c := l.charter
 	c.Known = append(c.Known, activation.Contract)

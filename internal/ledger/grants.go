@@ -87,11 +87,16 @@ func versionGrant(v *wire.ContractVersion) string {
 // grantsOfActivation are three, so that a deposit shows what became of it. Another schedule takes only the height away, its start
 // takes the wait too, and whatever cancels or replaces it takes all. The version is last, since the oldest are forgotten first.
 func (l *Ledger) grantsOfActivation(due *wire.Activation) []grant {
-	version := grant{versionGrant(due.Contract), func(*ledgerpb.Deposit) { l.callOff(due) }}
+	stands := enactedSinceCut(l.charter.LostSchedule, due.Contract)
+	version := grant{versionGrant(due.Contract), func(*ledgerpb.Deposit) {
+		if !stands {
+			l.callOff(due)
+		}
+	}}
 	wait := grant{"the wait for " + version.name, func(*ledgerpb.Deposit) {}}
 	height := grant{fmt.Sprintf("height %d for %s", due.Height, version.name), func(lost *ledgerpb.Deposit) {
 		switch {
-		case version.isRevokedIn(lost):
+		case stands || version.isRevokedIn(lost):
 		case !wait.isRevokedIn(lost):
 			l.callOff(due)
 		case l.charter.ChecksTags: // Otherwise a faulty peer could start it.

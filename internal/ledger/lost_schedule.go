@@ -35,9 +35,20 @@ func (l *Ledger) awaitLostSchedule(cut *wire.Header) {
 	}
 	last := l.charter.LostSchedule
 	l.charter.LostSchedule = &ledgerpb.LostSchedule{Activations: last.GetActivations(), Kept: slices.Clone(l.charter.Activations)}
-	if l.charter.LostSchedule.KeptRotation = l.charter.Rotation != nil; l.closed() {
-		l.charter.LostSchedule.Named = last.GetNamed()
+	next := l.charter.LostSchedule
+	if next.KeptRotation = l.charter.Rotation != nil; l.closed() {
+		next.Named = last.GetNamed()
+		next.Kept = slices.DeleteFunc(next.Kept, func(a *wire.Activation) bool { return enactedSinceCut(last, a.Contract) })
 	}
+}
+
+// enactedSinceCut reports whether a version that waits is later than any lost block.
+func enactedSinceCut(lost *ledgerpb.LostSchedule, v *wire.ContractVersion) bool {
+	return slices.Contains(lost.GetNamed(), v.Name) && !slices.ContainsFunc(lost.Kept, isActivationOf(v))
+}
+
+func isActivationOf(v *wire.ContractVersion) func(*wire.Activation) bool {
+	return func(a *wire.Activation) bool { return a.Contract.Name == v.Name && a.Contract.Version == v.Version }
 }
 
 // holdsVersions reports whether no version may start or stop, since a deposit may yet change the schedule. The ledger runs no
@@ -73,10 +84,14 @@ func (l *Ledger) regainSchedule(deposit *ledgerpb.Deposit) {
 	l.stopSuperseded()
 }
 
-func (l *Ledger) overruleLostSchedule(name string) {
-	if lost := l.charter.LostSchedule; lost != nil && !slices.Contains(lost.Named, name) {
-		lost.Named = append(lost.Named, name)
-		lost.Activations = slices.DeleteFunc(lost.Activations, func(a *wire.Activation) bool { return a.Contract.Name == name })
+func (l *Ledger) overruleLostSchedule(v *wire.ContractVersion) {
+	lost := l.charter.LostSchedule
+	if lost == nil {
+		return
+	}
+	if lost.Kept = slices.DeleteFunc(lost.Kept, isActivationOf(v)); !slices.Contains(lost.Named, v.Name) {
+		lost.Named = append(lost.Named, v.Name)
+		lost.Activations = slices.DeleteFunc(lost.Activations, func(a *wire.Activation) bool { return a.Contract.Name == v.Name })
 	}
 }
 

@@ -91,3 +91,24 @@ func TestALateDepositStopsNoScheduleThatTheCutHasKept(t *testing.T) {
 		t.Error("a has", a.Inspect().Cut)
 	}
 }
+
+func TestNoDepositCallsOffAVersionThatIsEnactedAfterTheCut(t *testing.T) {
+	for _, height := range []uint64{0, 200} {
+		for _, cutAgain := range []bool{false, true} {
+			w := newCutWorld(t, nil)
+			a := w.ledger("a")
+			w.enactAtA(builtInVersion(2, 200))
+			kept := a.Checkpoint()
+			w.enactAtA(builtInVersion(1, 0))
+			files := []*wire.Succession{must(a.Cut(kept, ledger.CutTerms{}))}
+			if w.enactAtA(builtInVersion(2, height)); cutAgain {
+				files = append(files, must(a.Cut(a.Checkpoint(), ledger.CutTerms{})))
+			}
+			w.accept(files[len(files)-1], "b", "c", "d")
+			w.run()
+			if !w.runsAt(200) || a.Inspect().Contracts[0].Version != 2 {
+				t.Errorf("due at %d, after %d cuts, a has %v", height, len(files), a.Inspect().Contracts)
+			}
+		}
+	}
+}

@@ -60,8 +60,8 @@ func agreedCharter(set *wire.ValidatorSet, reports []*wire.Inspection) *wire.Ins
 			Rotation: r.Rotation, Format: r.Format, Era: r.Era, SkippedVersions: r.SkippedVersions, HighestVersions: r.HighestVersions,
 			UnlocatedRawIds: r.UnlocatedRawIds, Observers: r.Observers, Validators: r.Validators, Sites: r.Sites,
 		}
-		if barred := r.Cut.GetBarred(); len(barred) > 0 {
-			charters[i].Cut = &wire.CutState{Barred: barred}
+		if barred := r.Cut.GetBarred(); len(barred) > 0 || r.Cut.GetClosed() {
+			charters[i].Cut = &wire.CutState{Barred: barred, Closed: r.Cut.GetClosed()}
 		}
 		for _, peer := range r.Peers {
 			charters[i].Peers = append(charters[i].Peers, &wire.PeerState{

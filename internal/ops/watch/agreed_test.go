@@ -27,3 +27,11 @@ func TestTheAgreedCharterHasBarredKeysWhateverElseOfTheCutDiffers(t *testing.T) 
 		t.Errorf("got %v", charter)
 	}
 }
+
+func TestTheAgreedCharterSaysThatItsLedgerIsClosed(t *testing.T) {
+	set := &wire.ValidatorSet{Validators: make([]*wire.Validator, 4)}
+	reports := []*wire.Inspection{{Cut: &wire.CutState{Closed: true}}, {Cut: &wire.CutState{Closed: true, Splits: 1}}}
+	if charter := agreedCharter(set, reports); !charter.GetCut().GetClosed() {
+		t.Error("it has", charter)
+	}
+}
