@@ -10,7 +10,8 @@ The port then settled the sale as a commit with no guess, so two healthy ledgers
 **Fix.** In format 6, accepting a root's cut settles each tree whose commit is so noted. No fence stands by then, and a settlement on that note needs no guess. The root hears of it as of any settled commit, so the other holders follow.
 Forgetting the note would undo a decision that another holder may have followed. Sending only the proof would let the root open without the id, and run the call again.
 
-**Limit.** A holder that accepts the cut in format 5 must compute what the last release does, so it keeps the note.
+**Limit.** A holder that accepts the cut in format 5 must compute what the last release does, so it keeps the note. It can then settle on that note with no guess, after a holder in format 6 has aborted.
+`TestAHolderThatAcceptsACutInFormatFiveDoesNotCommitWhatItHasDenied` is expected to fail.
 
 **Cost.** One pass over the root's trees for each accepted cut.
 
