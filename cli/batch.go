@@ -212,12 +212,12 @@ func (b *batchFlags) clear(ctx context.Context, s *session, lines []*batch.Line,
 		return err
 	}
 	if !b.reusePrefix {
-		silent, err := b.sender.CheckPrefix(ctx, prefix)
+		passedOver, err := b.sender.CheckPrefix(ctx, prefix)
 		if err != nil {
 			return err
 		}
-		for _, ledger := range silent {
-			fmt.Fprintf(s.notes, "%s has not said whether the prefix was used there. No line begins on it, so the run goes on.\n", ledger)
+		for _, why := range passedOver {
+			fmt.Fprintf(s.notes, "%s. No line begins on it, so the run goes on.\n", why)
 		}
 	}
 	if err := b.sender.Begin(ctx, prefix); !b.reusePrefix || !errors.Is(err, batch.ErrPrefixUsed) {

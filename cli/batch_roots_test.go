@@ -37,3 +37,25 @@ func TestABatchIsNotPaidAgainByAnyOfItsSigners(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExpelledLedgerStopsNoBatch(t *testing.T) {
+	_, dir := startDevnet(t)
+	u, file := user{t, "-n " + dir}, write(t, filepath.Join(t.TempDir(), "f.csv"), "ledger,amount\nwest,1\n")
+	const batch = "batch %s --method %s/wallet.pay --as %s --rows 1 --sum amount=1 --id-prefix march"
+	_, public := newcomer(t, dir, "alice")
+	u.run(batch, file, "east", "bob")
+	u.decree("key east %s", public)
+	u.decree("retirement east alice")
+
+	u.decree("expel east west") // Only the word of the file's own roots counts.
+	u.try(batch, file, "west", "alice").exits(2).says("east does not take the key of alice")
+	u.try(batch, file, "west", "bob").exits(2).says("which was sent to east")
+
+	u.decree("expel west east")
+	t.Run("by a refused key", func(t *testing.T) {
+		user{t, "-n " + dir}.run(batch, file, "west", "alice").says("east has not said whether the prefix was used there")
+	})
+	t.Run("by a mark", func(t *testing.T) {
+		user{t, "-n " + dir}.run(batch, file, "west", "bob").says("east says that the prefix was used there, but it has been expelled")
+	})
+}

@@ -17,5 +17,6 @@ A ledger that turned the question down was at first passed over in silence, as o
 and a file was paid twice that way with no word of it. A ledger shows nothing to a key that it does not take, so it cannot be made to tell. Naming it was not enough: a tester had the file paid again all the same.
 One that has the member under another key now stops the run, since that is no outage. So a member starts no new prefix while its key has reached only some ledgers, unless it gives `--reuse-prefix`.
 One that lacks the member is named like a silent one, and a removed member's marks stay unseen. Refusing there would stop every first run of a member who is not on all ledgers.
+A ledger that the file's roots have expelled [stops nothing](expelled-ledger-stops-batches.md).
 
 **Tests.** `testAPrefixBelongsToOneRun`, `TestABatchStopsAtALedgerThatHasAnotherKeyForItsSigner` and `TestABatchNamesALedgerThatTurnsDownItsQuestionAboutThePrefix` in `cli`, and `tools/faults/batch-moved-past-refused-key.sh`. `tools/faults/batch-moved-while-root-is-down.sh` is expected to fail.

@@ -79,9 +79,9 @@ func (p Prefix) used(how string) error {
 
 const forAnotherFile = "belongs to a file with other lines"
 
-// CheckPrefix returns ErrPrefixUsed if the prefix is seen to belong to another file, or to a run that has ended. It names the
-// ledgers that the file has no root on, and that have not said whether they know the prefix.
-func (s Sender) CheckPrefix(ctx context.Context, p Prefix) (silent []string, _ error) {
+// CheckPrefix returns ErrPrefixUsed if the prefix is seen to belong to another file, or to a run that has ended. It returns a
+// sentence about each ledger that the file has no root on, and that it has passed over though it may know the prefix.
+func (s Sender) CheckPrefix(ctx context.Context, p Prefix) (passedOver []string, _ error) {
 	begun, ended := false, false
 	var unended []idKey
 	for owner, ids := range p.made {
@@ -127,8 +127,9 @@ func (s Sender) checkReopened(ctx context.Context, p Prefix, unended []idKey) er
 // checkOtherRoots looks for the mark of a file that shares no root with this one, as when every line has been moved to another.
 // A ledger that is down must not stop a file that does not need it, so one that does not answer is passed over. So is one
 // that does not have the member, and it is named likewise, since it may have had it. One with another key for it stops the run.
-func (s Sender) checkOtherRoots(ctx context.Context, p Prefix) (silent []string, taken error) {
-	ctx, cancel := context.WithTimeout(ctx, otherRootPatience)
+// One that the roots have expelled stops nothing, since it may lie, and nobody can make it take a key.
+func (s Sender) checkOtherRoots(ctx context.Context, p Prefix) (passedOver []string, taken error) {
+	briefly, cancel := context.WithTimeout(ctx, otherRootPatience)
 	defer cancel()
 	var others []idKey
 	for _, ledger := range s.Client.Trust().Ledgers() {
@@ -142,22 +143,35 @@ func (s Sender) checkOtherRoots(ctx context.Context, p Prefix) (silent []string,
 	marks, failures := make([][]*client.Outcome, len(others)), make([]error, len(others))
 	var asking sync.WaitGroup
 	for i, owner := range others {
-		asking.Go(func() { marks[i], failures[i] = s.statuses(ctx, owner, p.name+markBegun) })
+		asking.Go(func() { marks[i], failures[i] = s.statuses(briefly, owner, p.name+markBegun) })
 	}
 	asking.Wait()
+	expulsions := sync.OnceValues(func() (map[string]bool, error) { return s.expelled(ctx, p) })
 	for i, owner := range others {
+		var objection error
+		said := "has not said whether the prefix was used there"
 		switch {
 		case view.IsWrongKey(failures[i], owner.submitter):
-			return nil, fmt.Errorf("%s does not take the key of %s, so it will not say whether the prefix %s was used there.\n"+
+			objection = fmt.Errorf("%s does not take the key of %s, so it will not say whether the prefix %s was used there.\n"+
 				"Give it the member's present key with `propose key`. Give --reuse-prefix only if these lines have never been sent",
 				owner.ledger, owner.submitter, p.name)
 		case failures[i] != nil:
-			silent = append(silent, owner.ledger)
 		case marks[i][0].Status == wire.Status_STATUS_REJECTED:
-			return nil, p.used(forAnotherFile + ", which was sent to " + owner.ledger)
+			objection = p.used(forAnotherFile + ", which was sent to " + owner.ledger)
+			said = "says that the prefix was used there, but it has been expelled"
+		default:
+			continue
 		}
+		if objection != nil {
+			if expelled, err := expulsions(); err != nil {
+				return nil, err
+			} else if !expelled[owner.ledger] {
+				return nil, objection
+			}
+		}
+		passedOver = append(passedOver, owner.ledger+" "+said)
 	}
-	return slices.Compact(silent), nil
+	return slices.Compact(passedOver), nil
 }
 
 // checkMarks fails if the marks are another file's, or if a run has ended too long ago to tell.
