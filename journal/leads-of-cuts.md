@@ -8,6 +8,15 @@ Testers and fixers of format 6 left these. None in the first table has been show
 | A faulty ledger that certifies a false mark of a prefix may stop every first `batch` run under that prefix | Reading `prefix.go` |
 | After a whole cut and then one with a loss, an unmarked cursor is told to undo everything since the whole cut | A tester's fuzzer |
 | At a round trip of 2.4 s, a new TypeScript client refused 297 of 400 calls with "the ledger is making no blocks" | One run, on a heavily loaded machine |
+| A closed ledger cannot overrule an expulsion that it is about to adopt. `propose ledger` says that there is nothing to change | One recorded run |
+| If no founder answers its drafter, `propose ledger` still drafts a new ledger's first proposal, which ends the vouching | Reading `propose_first.go` |
+| After a cut with a loss, trees in flight at a later whole cut may keep their holds on a holder in format 5 | Reading `unheard.go` |
+| A ledger that cannot check the tags of deposits takes a faulty peer's word for how many cuts it had accepted | Reading `deposit.go` |
+| An absent shipper whose backup ends at a handover that a cut rewrote may be told that the machines were put back | Reading `own.go` |
+| `recover --dry-run` may take a folder's lock from a validator that is starting | One run |
+| A keeper knows no cut that was made after its last checkpoint | Reading `retire.go` |
+| `--reuse-prefix` with the signers in another order probably pays twice. So does a file that e06120f6 has paid, if only its co-signer sends it again | Reading `prefix.go`, and one run |
+| `propose ledger @all` fails for a new ledger while an expelled founder is gone, as at e06120f6. Naming the ledgers works unless only one founder is left | One run |
 
 ## Followed up
 
