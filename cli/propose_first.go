@@ -98,7 +98,7 @@ func (now standing) expelShunned(all opinions, chosen []string) (parts []*wire.P
 
 // lacksFoundersWord reports whether a new ledger would refuse calls, though all the named ledgers had registered it.
 func (now standing) lacksFoundersWord() bool {
-	if now.NextProposal > 0 || !rule.FoundersVouched.In(now.Format) || len(now.Peers) == 1 {
+	if now.hasEnacted() || !rule.FoundersVouched.In(now.Format) || len(now.Peers) == 1 {
 		return false
 	}
 	return slices.ContainsFunc(now.Peers, func(founder *wire.PeerState) bool {
@@ -110,6 +110,11 @@ func (now standing) lacksFoundersWord() bool {
 	})
 }
 
+// hasEnacted is false for a ledger that still refuses a founder, since every proposal that it has counted was refused.
+func (now standing) hasEnacted() bool {
+	return now.NextProposal > 0 && !slices.ContainsFunc(now.Peers, (*wire.PeerState).GetUnvouched)
+}
+
 // restateLimits is a first proposal for a ledger that needs one, and has nothing to change.
 func (now standing) restateLimits() *wire.Proposal {
 	return &wire.Proposal{Change: &wire.Proposal_Limits{Limits: now.Limits}}
@@ -118,7 +123,7 @@ func (now standing) restateLimits() *wire.Proposal {
 // expelShunnedFirst adds the expulsions to a new ledger's first proposal, whatever else it changes.
 func (now standing) expelShunnedFirst(proposal *wire.Proposal) error {
 	isIt := func(founder *wire.LedgerGenesis) bool { return founder.Validators.Ledger == now.Ledger }
-	if now.NextProposal > 0 || slices.ContainsFunc(now.session.network.Genesis.Ledgers, isIt) {
+	if now.hasEnacted() || slices.ContainsFunc(now.session.network.Genesis.Ledgers, isIt) {
 		return nil
 	}
 	heard := now.askOthers()

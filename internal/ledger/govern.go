@@ -76,6 +76,9 @@ func (l *Ledger) judgeProposal(proposal *wire.Proposal) *wire.Fault {
 	if fault == nil {
 		fault = l.enact(proposal)
 	}
+	if fault != nil && l.awaitsFirstProposal() {
+		l.charter.RefusedFirst++
+	}
 	l.charter.Enacted++
 	if fault == nil {
 		l.noteChanged(subjects...)
@@ -136,6 +139,12 @@ func (l *Ledger) noteChanged(subjects ...string) {
 	for _, subject := range subjects {
 		l.store.Set(subjectPrefix+subject, binary.AppendUvarint(nil, l.charter.Enacted))
 	}
+}
+
+// voidProposalsOf follows a change that no proposal has made. The count cannot tell a proposal that is made just after it from one
+// that was made just before, so both are refused.
+func (l *Ledger) voidProposalsOf(subject string) {
+	l.store.Set(subjectPrefix+subject, binary.AppendUvarint(nil, l.charter.Enacted+1))
 }
 
 // loadJudged returns the digests of the proposals whose answers are stored.

@@ -14,6 +14,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
@@ -173,7 +174,10 @@ func (l *Ledger) tighten(field protoreflect.FieldDescriptor, lost *wire.Limits) 
 	} else if value.Uint() < set.ProtoReflect().Get(field).Uint() {
 		set.ProtoReflect().Set(field, value)
 	}
-	l.setLimits(set)
+	if !proto.Equal(set, l.charter.Limits) {
+		l.setLimits(set)
+		l.voidProposalsOf(request.LimitsSubject)
+	}
 }
 
 func (l *Ledger) callOff(due *wire.Activation) {

@@ -169,3 +169,22 @@ func TestACutActivatesNoVersionThatWasStillWaiting(t *testing.T) {
 		})
 	}
 }
+
+func TestNoProposalFromBeforeADepositUndoesItsLimits(t *testing.T) {
+	w := newCutWorld(t, &wire.Limits{Trees: 500})
+	a := w.ledger("a")
+	trees := func(n uint32) *wire.Proposal {
+		return &wire.Proposal{Change: &wire.Proposal_Limits{Limits: &wire.Limits{Trees: n}}}
+	}
+	kept := a.Checkpoint()
+	w.enactAtA(trees(50))
+	file := must(a.Cut(kept, ledger.CutTerms{}))
+	stale := w.open(a, trees(500))
+	w.accept(file, "b", "c", "d")
+	if cause := w.verdict(a, stale); cause != reason.ChangedSince || a.Inspect().Limits.Trees != 50 {
+		t.Errorf("it is answered %q, and a has %v", cause, a.Inspect().Limits)
+	}
+	if cause := w.verdict(a, w.open(a, trees(500))); cause != "" || a.Inspect().Limits.Trees != 500 {
+		t.Errorf("a new one is answered %q, and a has %v", cause, a.Inspect().Limits)
+	}
+}

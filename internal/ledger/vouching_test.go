@@ -80,3 +80,24 @@ func TestAFounderInFormatFiveVouchesForNobody(t *testing.T) {
 	w.run()
 	w.expect(map[string]bool{"e": false}, "k")
 }
+
+func TestARefusedFirstProposalLetsNoExpelledFounderIn(t *testing.T) {
+	w := cutWorld{newWorld(t, "", nil)}
+	w.run()
+	for _, name := range []string{"a", "b", "c"} {
+		w.enact(name, expulsion("d"))
+	}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		w.letIn(name, "e")
+	}
+	for range 2 {
+		if w.enact("e", &wire.Proposal{Change: &wire.Proposal_Limits{Limits: &wire.Limits{IdRetentionMs: -1}}}) == "" {
+			t.Fatal("it should be refused")
+		}
+	}
+	w.run()
+	w.submit(w.call("t", "d", "call e [ put k 1 ]"))
+	if w.run(); w.outcomes["t"].Fault.GetCause() != string(reason.Unvouched) {
+		t.Error(describe(w.outcomes["t"]))
+	}
+}

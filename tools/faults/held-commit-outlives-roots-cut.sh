@@ -79,4 +79,5 @@ else
 fi
 having=$(for l in bank port; do ! has_sale $l || echo $l; done | xargs)
 [[ $having == "bank port" || -z $having ]] || fault "only the $having has the sale"
+[[ -z ${CONTROL:-} || -z $having ]] || fault "a commit that reached nobody has been applied"
 echo "ok: the ledgers that have the sale are: ${having:-none}"

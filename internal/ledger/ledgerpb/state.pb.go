@@ -471,6 +471,8 @@ type Charter struct {
 	LostSchedule *LostSchedule `protobuf:"bytes,71,opt,name=lost_schedule,json=lostSchedule,proto3" json:"lost_schedule,omitempty"`
 	// From format 6: some cut has admitted a loss.
 	HasLost bool `protobuf:"varint,72,opt,name=has_lost,json=hasLost,proto3" json:"has_lost,omitempty"`
+	// From format 6: how many proposals a ledger that joined later had refused before it enacted one.
+	RefusedFirst uint64 `protobuf:"varint,73,opt,name=refused_first,json=refusedFirst,proto3" json:"refused_first,omitempty"`
 	// From format 6: the secret with which it tags its serials, and whether every commit that it may have lost has such a tag.
 	SerialKey  []byte `protobuf:"bytes,47,opt,name=serial_key,json=serialKey,proto3" json:"serial_key,omitempty"`
 	ChecksTags bool   `protobuf:"varint,48,opt,name=checks_tags,json=checksTags,proto3" json:"checks_tags,omitempty"`
@@ -689,6 +691,13 @@ func (x *Charter) GetHasLost() bool {
 		return x.HasLost
 	}
 	return false
+}
+
+func (x *Charter) GetRefusedFirst() uint64 {
+	if x != nil {
+		return x.RefusedFirst
+	}
+	return 0
 }
 
 func (x *Charter) GetSerialKey() []byte {
@@ -3357,7 +3366,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\bsetbacks\x18\t \x01(\x04R\bsetbacks\x12\x1e\n" +
 	"\vset_back_ms\x18\n" +
 	" \x01(\x03R\tsetBackMs\x12\x18\n" +
-	"\arefused\x18\v \x03(\x06R\arefusedJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xcb\n" +
+	"\arefused\x18\v \x03(\x06R\arefusedJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xf0\n" +
 	"\n" +
 	"\aCharter\x129\n" +
 	"\n" +
@@ -3388,7 +3397,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x0fdeposit_checked\x18. \x01(\x04R\x0edepositChecked\x12\x18\n" +
 	"\arevoked\x18F \x03(\x06R\arevoked\x12E\n" +
 	"\rlost_schedule\x18G \x01(\v2 .calltree.ledger.v1.LostScheduleR\flostSchedule\x12\x19\n" +
-	"\bhas_lost\x18H \x01(\bR\ahasLost\x12\x1d\n" +
+	"\bhas_lost\x18H \x01(\bR\ahasLost\x12#\n" +
+	"\rrefused_first\x18I \x01(\x04R\frefusedFirst\x12\x1d\n" +
 	"\n" +
 	"serial_key\x18/ \x01(\fR\tserialKey\x12\x1f\n" +
 	"\vchecks_tags\x180 \x01(\bR\n" +

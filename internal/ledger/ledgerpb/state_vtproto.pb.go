@@ -385,6 +385,13 @@ func (m *Charter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RefusedFirst != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedFirst))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.HasLost {
 		i--
 		if m.HasLost {
@@ -3496,6 +3503,9 @@ func (m *Charter) SizeVT() (n int) {
 	if m.HasLost {
 		n += 3
 	}
+	if m.RefusedFirst != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefusedFirst))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6489,6 +6499,25 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLost = bool(v != 0)
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedFirst", wireType)
+			}
+			m.RefusedFirst = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusedFirst |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,6 +14,7 @@ import (
 const (
 	ValidatorsSubject = "the set of validators"
 	FormatSubject     = "the format"
+	LimitsSubject     = "the set of limits"
 )
 
 // LedgerSubject is what this ledger knows of another.
@@ -50,7 +51,7 @@ func Subject(part *wire.Proposal) string {
 	case *wire.Proposal_Reconciled:
 		return subject("the lost deals with", change.Reconciled)
 	case *wire.Proposal_Limits:
-		return "the set of limits"
+		return LimitsSubject
 	case *wire.Proposal_Activation:
 		return subject("contract", change.Activation.GetContract().GetName())
 	case *wire.Proposal_Settlement:
