@@ -32,3 +32,10 @@ At b1235494, which adds [vouchers](vouchers.md), three more alternating runs sho
 | --- | --- | --- |
 | e06120f6 | 320, 247, 242 | 5.43, 5.94, 5.54 |
 | b1235494 | 227, 227, 227 | 6.20, 6.44, 6.56 |
+
+At 1fad64d9, the median is 14% higher, but the ranges overlap. In both commits the CPU follows the number of blocks, and runs with as many blocks cost the same. Every audit passed.
+
+| commit | p99, ms | validators' CPU for a deal, ms | blocks a second on a ledger |
+| --- | --- | --- | --- |
+| e06120f6 | 344, 262, 219 | 5.56, 5.30, 6.33 | 46.5, 46.4, 59.6 |
+| 1fad64d9 | 261, 233, 224 | 5.55, 6.35, 6.36 | 47.6, 56.5, 59.4 |

@@ -141,8 +141,8 @@ func (l *Ledger) noteChanged(subjects ...string) {
 	}
 }
 
-// voidProposalsOf follows a change that no proposal has made. The count cannot tell a proposal that is made just after it from one
-// that was made just before, so both are refused.
+// voidProposalsOf follows a change that no proposal has made. The count cannot tell a proposal that is made just after it from
+// one that was made just before, so both are refused.
 func (l *Ledger) voidProposalsOf(subject string) {
 	l.store.Set(subjectPrefix+subject, binary.AppendUvarint(nil, l.charter.Enacted+1))
 }

@@ -19,6 +19,8 @@
 | those that start SeaweedFS | With a long `TMPDIR`, the paths of its sockets were too long | They are relative to its folder |
 | those of `internal/migrate` | With the folders of a fifth release, 32 networks ran at once and passed the limit of 20,000 open files. Their proxies then stopped accepting | Six networks run at once, and the proxies open no pipes |
 
+With about 140 runnable threads on 32 cores, `make race` took four times as long, and five tests of `internal/validator` ran out of their 450 s while their ledgers were still making progress. We have not changed them.
+
 `make race` had given every test of the engines one thread. Now only those that use `synctest` have one.
 
 ## Repeats
