@@ -52,6 +52,10 @@ func TestAnExpelledLedgerStopsNoBatch(t *testing.T) {
 	u.try(batch, file, "west", "bob").exits(2).says("which was sent to east")
 
 	u.decree("expel west east")
+	both := write(t, filepath.Join(t.TempDir(), "both.jsonl"),
+		`{"method": "west/wallet.pay", "signers": ["bob"], "args": {"ledger": "west", "amount": 1}}
+		{"method": "east/wallet.pay", "signers": ["auditor"], "args": {"ledger": "east", "amount": 1}}`)
+	u.try("batch %s --rows 2 --id-prefix march", both).exits(2).says("which was sent to east") // It believes its own roots.
 	t.Run("by a refused key", func(t *testing.T) {
 		user{t, "-n " + dir}.run(batch, file, "west", "alice").says("east has not said whether the prefix was used there")
 	})

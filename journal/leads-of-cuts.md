@@ -17,6 +17,8 @@ Testers and fixers of format 6 left these. None in the first table has been show
 | A keeper knows no cut that was made after its last checkpoint | Reading `retire.go` |
 | `--reuse-prefix` with the signers in another order probably pays twice. So does a file that e06120f6 has paid, if only its co-signer sends it again | Reading `prefix.go`, and one run |
 | `propose ledger @all` fails for a new ledger while an expelled founder is gone, as at e06120f6. Naming the ledgers works unless only one founder is left | One run |
+| The second run of a file with two roots, of which one was cut, may be refused as too old after 90 minutes | Reading `checkMarks` |
+| In a sticky folder, a second user's `accept` and `checkpoint` fail to rename | Two runs |
 
 ## Followed up
 

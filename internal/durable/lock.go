@@ -2,6 +2,7 @@ package durable
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -23,10 +24,15 @@ func WhileLocked(ctx context.Context, path string, change func() error) error {
 	dir, name := filepath.Split(Target(path))
 	for {
 		// It is opened only for reading, so that users who share the folder can take each other's.
-		lock := flock.New(filepath.Join(dir, "."+name+".lock"),
-			flock.SetFlag(os.O_RDONLY|os.O_CREATE), flock.SetPermissions(publicFile))
-		makePublic(lock.Path())
-		if _, err := lock.TryLockContext(ctx, lockRetryGap); err != nil {
+		hidden, flag := filepath.Join(dir, "."+name+".lock"), os.O_RDONLY
+		if !makePublic(hidden) {
+			flag |= os.O_CREATE
+		}
+		lock := flock.New(hidden, flock.SetFlag(flag), flock.SetPermissions(publicFile))
+		switch _, err := lock.TryLockContext(ctx, lockRetryGap); {
+		case errors.Is(err, os.ErrNotExist) && flag == os.O_RDONLY && ctx.Err() == nil:
+			continue // Its last holder has removed it.
+		case err != nil:
 			return fmt.Errorf("locking %s against other commands: %w", path, err)
 		}
 		held, _ := lock.Stat()

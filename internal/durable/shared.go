@@ -46,11 +46,12 @@ func MkdirShared(path string) error {
 
 // makePublic makes an empty file that anyone can read from the moment that it appears. It does nothing if that exists, or if the
 // file system has no links.
-func makePublic(path string) {
+func makePublic(path string) (exists bool) {
 	staged, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path))
 	if err != nil {
-		return
+		return false
 	}
-	_, _, _ = staged.Chmod(publicFile), staged.Close(), os.Link(staged.Name(), path)
+	_, _, err = staged.Chmod(publicFile), staged.Close(), os.Link(staged.Name(), path)
 	_ = os.Remove(staged.Name())
+	return err == nil || errors.Is(err, fs.ErrExist)
 }

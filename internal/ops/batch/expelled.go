@@ -7,7 +7,8 @@ import (
 	"harbourline.example/calltree/internal/ops/watch"
 )
 
-// expelled returns the ledgers that some root of a file has expelled, and that none of its roots still deals with.
+// expelled returns the ledgers that some root of a file has expelled, and that none of its roots still deals with. No root
+// is among them, since the file believes its roots anyway.
 func (s Sender) expelled(ctx context.Context, p Prefix) (map[string]bool, error) {
 	ctx, cancel := s.untilSilence(ctx)
 	defer cancel()
@@ -25,6 +26,9 @@ func (s Sender) expelled(ctx context.Context, p Prefix) (map[string]bool, error)
 			soFar, seen := expelled[peer.Ledger]
 			expelled[peer.Ledger] = peer.Expelled && (soFar || !seen)
 		}
+	}
+	for root := range asked {
+		delete(expelled, root)
 	}
 	return expelled, nil
 }
