@@ -19,6 +19,7 @@ Testers and fixers of format 6 left these. None in the first table has been show
 | `propose ledger @all` fails for a new ledger while an expelled founder is gone, as at e06120f6. Naming the ledgers works unless only one founder is left | One run |
 | The second run of a file with two roots, of which one was cut, may be refused as too old after 90 minutes | Reading `checkMarks` |
 | In a sticky folder, a second user's `accept` and `checkpoint` fail to rename | Two runs |
+| A rival cut's backup that was given up, and not moved away, can be taken over four sound folders | Two dry runs |
 
 ## Followed up
 

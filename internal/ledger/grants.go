@@ -164,6 +164,7 @@ func (l *Ledger) demote(auditor *wire.Member) {
 	members, plain := slices.Clone(l.charter.Members), proto.CloneOf(auditor)
 	members[slices.Index(members, auditor)], plain.Auditor = plain, false
 	l.setMembers(members)
+	l.voidProposalsOf(request.MemberSubject(plain.Name))
 }
 
 // tighten takes one lost limit, if that is the safer: a longer retention, or less of anything else.

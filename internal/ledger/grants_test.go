@@ -188,3 +188,20 @@ func TestNoProposalFromBeforeADepositUndoesItsLimits(t *testing.T) {
 		t.Errorf("a new one is answered %q, and a has %v", cause, a.Inspect().Limits)
 	}
 }
+
+func TestNoProposalFromBeforeADepositRestoresAMember(t *testing.T) {
+	removal := &wire.Proposal{Change: &wire.Proposal_Member{Member: &wire.Member{Name: "bob"}}}
+	for _, lost := range []*wire.Proposal{removal, bobsRole(false)} {
+		w := newCutWorld(t, nil)
+		a := w.ledger("a")
+		w.enactAtA(bobsRole(true))
+		kept := a.Checkpoint()
+		w.enactAtA(lost)
+		file := must(a.Cut(kept, ledger.CutTerms{}))
+		stale := w.open(a, bobsRole(true))
+		w.accept(file, "b", "c", "d")
+		if cause := w.verdict(a, stale); cause != reason.ChangedSince || a.View().Members["bob"].GetAuditor() {
+			t.Errorf("it is answered %q, and a has %v", cause, a.View().Members["bob"])
+		}
+	}
+}

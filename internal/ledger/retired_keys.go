@@ -6,6 +6,7 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
@@ -38,6 +39,9 @@ func (l *Ledger) barKeys(keys [][]byte, peer string) {
 			state := l.changeCut()
 			state.Barred = append(state.Barred, &wire.BarredKey{Member: member.Name, Key: member.PublicKey, Peer: peer})
 			l.retireBarred(member.PublicKey)
+			if peer != "" && l.has(rule.DepositsKept) {
+				l.voidProposalsOf(request.MemberSubject(member.Name))
+			}
 		case listsKey(keys, member.OldKey): // Its new key is here already.
 			members = append(members, &wire.Member{Name: member.Name, PublicKey: member.PublicKey, Auditor: member.Auditor})
 			l.retireBarred(member.OldKey)

@@ -38,7 +38,9 @@ type backupWait struct {
 
 	// The rest belongs to the replica's watchShipped. shippers are in hex, and sorted.
 	shippers []string
-	until    time.Time
+	// unseen are those that this process has yet to find among the validators. Their admission may be in a block to be replayed.
+	unseen []string
+	until  time.Time
 }
 
 func (w *backupWait) holds() bool { return w.awaited.Load() != nil || w.ended.Load() }
@@ -49,7 +51,8 @@ func (w *backupWait) begin(file string, until time.Time) {
 		return
 	}
 	listed, _ := os.ReadFile(file) // Without it, no backup is known.
-	if w.shippers, w.until = strings.Fields(string(listed)), until; len(w.shippers) > 0 {
+	w.shippers, w.until = strings.Fields(string(listed)), until
+	if w.unseen = slices.Clone(w.shippers); len(w.shippers) > 0 {
 		w.awaited.Store(new("its ledger"))
 	}
 }
@@ -60,6 +63,7 @@ func (w *backupWait) weigh(now time.Time, set *wire.ValidatorSet, all []*wire.Va
 	var running int
 	for _, v := range all {
 		report := reports[mesh.Key(v.NodeKey)]
+		w.unseen = slices.DeleteFunc(w.unseen, func(key string) bool { return key == hex.EncodeToString(v.NodeKey) })
 		if !isFinal(report) && slices.Contains(w.shippers, hex.EncodeToString(v.NodeKey)) {
 			silent = append(silent, v.Name)
 		}
@@ -67,7 +71,7 @@ func (w *backupWait) weigh(now time.Time, set *wire.ValidatorSet, all []*wire.Va
 			running++
 		}
 	}
-	if len(w.strangers(all)) > 0 {
+	if len(w.unseen) > 0 {
 		silent = append(silent, "a shipper that was admitted after its last checkpoint")
 	}
 	if w.awaited.Load() == nil || len(silent) == 0 || running >= set.Witnesses() || !now.Before(w.until) {
@@ -77,18 +81,11 @@ func (w *backupWait) weigh(now time.Time, set *wire.ValidatorSet, all []*wire.Va
 	}
 }
 
-// strangers returns the shippers that are not among some validators. Their admission may be in a block yet to be replayed.
-func (w *backupWait) strangers(all []*wire.Validator) []string {
-	return slices.DeleteFunc(slices.Clone(w.shippers), func(key string) bool {
-		return slices.ContainsFunc(all, func(v *wire.Validator) bool { return hex.EncodeToString(v.NodeKey) == key })
-	})
-}
-
 // learn reports whether the shippers have changed.
 func (w *backupWait) learn(all []*wire.Validator, reports backupReports) (changed bool) {
 	var shippers []string
 	if w.awaited.Load() != nil {
-		shippers = w.strangers(all)
+		shippers = slices.Clone(w.unseen)
 	}
 	for _, v := range all {
 		report, key := reports[mesh.Key(v.NodeKey)], hex.EncodeToString(v.NodeKey)

@@ -34,6 +34,10 @@ func TestAShipperIsAwaitedBeforeItsAdmissionHasBeenReplayed(t *testing.T) {
 	if waits(&replaying, now, backupReports{key: {Readable: true, Answered: true}}, observer) {
 		t.Error("it waits for a backup that has answered")
 	}
+	var overtaken backupWait
+	if !waits(&overtaken, now, nil, observer) || waits(&overtaken, now, nil) {
+		t.Error("it waits for a shipper that it has seen leave")
+	}
 	if waits(&dismissed, now.Add(time.Minute), nil) || len(dismissed.shippers) > 0 {
 		t.Errorf("a shipper that has left is not forgotten: %v", dismissed.shippers)
 	}

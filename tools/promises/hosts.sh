@@ -29,7 +29,8 @@ everywhere() {
 fault() { echo "$@" >&3; echo "$(date +%T.%3N)" "$@"; }
 
 pids() { cat "$MACHINES/$1"/host/*/pid; }
-alive() { [[ $(ps -o stat= -p "$1") == [^Z]* ]]; }
+# A process has its locks and ports until its last thread has ended.
+alive() { [[ $(ps -L -o stat= -p "$1" | cut -c1) == *[A-Ya-z]* ]]; }
 await_exit() { while alive "$1"; do sleep 0.05; done; }
 start() { machines.sh on "$1" consortium.sh start host 3>&-; }
 signal() { pids "$2" | xargs kill "-$1"; }

@@ -20,6 +20,9 @@ const (
 // LedgerSubject is what this ledger knows of another.
 func LedgerSubject(name string) string { return subject("ledger", name) }
 
+// MemberSubject is a member's keys and role.
+func MemberSubject(name string) string { return subject("member", name) }
+
 // ObserverSubject is whoever follows the ledger under a name, or is to take a seat under it.
 func ObserverSubject(name string) string { return subject("observer", name) }
 
@@ -39,7 +42,7 @@ func Subject(part *wire.Proposal) string {
 	case *wire.Proposal_Rotation, *wire.Proposal_Successors:
 		return ValidatorsSubject
 	case *wire.Proposal_Member:
-		return subject("member", change.Member.GetName())
+		return MemberSubject(change.Member.GetName())
 	case *wire.Proposal_Observer:
 		return ObserverSubject(change.Observer.GetName())
 	case *wire.Proposal_Site:
