@@ -76,11 +76,7 @@ func (l *Ledger) judgeProposal(proposal *wire.Proposal) *wire.Fault {
 	if fault == nil {
 		fault = l.enact(proposal)
 	}
-	if fault != nil && l.awaitsFirstProposal() {
-		l.charter.RefusedFirst++
-	}
-	l.charter.Enacted++
-	if fault == nil {
+	if l.count(fault == nil); fault == nil {
 		l.noteChanged(subjects...)
 	}
 	return fault
@@ -141,10 +137,17 @@ func (l *Ledger) noteChanged(subjects ...string) {
 	}
 }
 
-// voidProposalsOf follows a change that no proposal has made. The count cannot tell a proposal that is made just after it from
-// one that was made just before, so both are refused.
+// voidProposalsOf follows a change that no proposal has made. That is counted as one, so that later proposals stand.
 func (l *Ledger) voidProposalsOf(subject string) {
-	l.store.Set(subjectPrefix+subject, binary.AppendUvarint(nil, l.charter.Enacted+1))
+	l.count(false)
+	l.noteChanged(subject)
+}
+
+func (l *Ledger) count(enacted bool) {
+	if !enacted && l.awaitsFirstProposal() {
+		l.charter.RefusedFirst++
+	}
+	l.charter.Enacted++
 }
 
 // loadJudged returns the digests of the proposals whose answers are stored.

@@ -190,8 +190,7 @@ func TestNoProposalFromBeforeADepositUndoesItsLimits(t *testing.T) {
 }
 
 func TestNoProposalFromBeforeADepositRestoresAMember(t *testing.T) {
-	removal := &wire.Proposal{Change: &wire.Proposal_Member{Member: &wire.Member{Name: "bob"}}}
-	for _, lost := range []*wire.Proposal{removal, bobsRole(false)} {
+	for _, lost := range []*wire.Proposal{removing("bob"), bobsRole(false)} {
 		w := newCutWorld(t, nil)
 		a := w.ledger("a")
 		w.enactAtA(bobsRole(true))
@@ -200,8 +199,12 @@ func TestNoProposalFromBeforeADepositRestoresAMember(t *testing.T) {
 		file := must(a.Cut(kept, ledger.CutTerms{}))
 		stale := w.open(a, bobsRole(true))
 		w.accept(file, "b", "c", "d")
+		fresh := w.open(a, bobsRole(true))
 		if cause := w.verdict(a, stale); cause != reason.ChangedSince || a.View().Members["bob"].GetAuditor() {
 			t.Errorf("it is answered %q, and a has %v", cause, a.View().Members["bob"])
+		}
+		if cause := w.verdict(a, fresh); cause != "" {
+			t.Errorf("one from just after the deposit is answered %q", cause)
 		}
 	}
 }

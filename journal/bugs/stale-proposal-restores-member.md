@@ -8,6 +8,6 @@
 
 **Fix.** In format 6, a peer's word that bars or demotes a member voids the open proposals about that member.
 
-**Cost.** The first proposal about that member is refused once, unless another has come between. Draft it again.
+The change counts as a proposal, so later ones stand. We first left the count alone, which also refused the next proposal, and broke the manual's step for a barred key.
 
 **Tests.** `TestNoProposalFromBeforeADepositRestoresAMember`, and `stale-retirement-readmits-member.sh` and `new-key-restores-demoted-auditor.sh` in `tools/faults`.

@@ -6,8 +6,6 @@
 
 **Cause.** Only proposals counted as changes of the limits, so nothing made that one stale.
 
-**Fix.** A deposit that changes the limits voids the proposals about them that are open.
-
-**Cost.** The count of proposals cannot tell one that is drafted just afterwards, so that is refused once too, unless another proposal has come between. Draft it again.
+**Fix.** A deposit that changes the limits voids the proposals about them that are open. It [counts as a proposal](stale-proposal-restores-member.md), so later ones stand.
 
 **Tests.** `TestNoProposalFromBeforeADepositUndoesItsLimits`, and `tools/faults/cut-proposal-restores-lost-limits.sh`.
