@@ -50,10 +50,13 @@ func (l *Ledger) makeDeposits() {
 	}
 }
 
+// firstDepositAfter is the lowest version that a deposit has after some number of cuts.
+func firstDepositAfter(cuts uint32) uint64 { return uint64(cuts) << 32 }
+
 // reviseDeposit makes a new one after each cut too, which replaces any from the lost blocks.
 func (l *Ledger) reviseDeposit() {
 	c := l.charter
-	sinceCut := uint64(c.Cuts) << 32
+	sinceCut := firstDepositAfter(c.Cuts)
 	if c.DepositChecked == sinceCut+c.Enacted {
 		return
 	}

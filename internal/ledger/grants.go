@@ -141,6 +141,7 @@ func (l *Ledger) revokeAgain(deposit *ledgerpb.Deposit) {
 	if len(deposit.Revoked) > limits.RevokedGrants || c.ChecksTags && !bytes.Equal(deposit.Tag, l.tagOf(deposit)) {
 		return
 	}
+	l.yieldToDeposit(deposit)
 	before := l.grants()
 	for _, g := range before {
 		if g.isRevokedIn(deposit) {

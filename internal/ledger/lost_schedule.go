@@ -37,8 +37,16 @@ func (l *Ledger) awaitLostSchedule(cut *wire.Header) {
 	l.charter.LostSchedule = &ledgerpb.LostSchedule{Activations: last.GetActivations(), Kept: slices.Clone(l.charter.Activations)}
 	next := l.charter.LostSchedule
 	if next.KeptRotation = l.charter.Rotation != nil; l.closed() {
-		next.Named = last.GetNamed()
+		next.Named, next.Carried, next.CarriedCuts = last.GetNamed(), slices.Clone(last.GetNamed()), l.charter.Cuts
 		next.Kept = slices.DeleteFunc(next.Kept, func(a *wire.Activation) bool { return enactedSinceCut(last, a.Contract) })
+	}
+}
+
+// yieldToDeposit forgets what was enacted on the closed ledger that a cut has kept, if a deposit is from after that had opened.
+func (l *Ledger) yieldToDeposit(deposit *ledgerpb.Deposit) {
+	if lost := l.charter.LostSchedule; lost != nil && deposit.Version >= firstDepositAfter(lost.CarriedCuts) {
+		lost.Named = slices.DeleteFunc(lost.Named, func(name string) bool { return slices.Contains(lost.Carried, name) })
+		lost.Carried = nil
 	}
 }
 
@@ -89,6 +97,7 @@ func (l *Ledger) overruleLostSchedule(v *wire.ContractVersion) {
 	if lost == nil {
 		return
 	}
+	lost.Carried = slices.DeleteFunc(lost.Carried, func(name string) bool { return name == v.Name })
 	if lost.Kept = slices.DeleteFunc(lost.Kept, isActivationOf(v)); !slices.Contains(lost.Named, v.Name) {
 		lost.Named = append(lost.Named, v.Name)
 		lost.Activations = slices.DeleteFunc(lost.Activations, func(a *wire.Activation) bool { return a.Contract.Name == v.Name })

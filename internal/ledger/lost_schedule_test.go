@@ -112,3 +112,19 @@ func TestNoDepositCallsOffAVersionThatIsEnactedAfterTheCut(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondCutRevivesNoVersionThatWasEnactedBeforeTheLedgerOpened(t *testing.T) {
+	for _, height := range []uint64{0, 200} {
+		w := newCutWorld(t, nil)
+		a := w.ledger("a")
+		first := must(a.Cut(a.Checkpoint(), ledger.CutTerms{}))
+		w.enactAtA(builtInVersion(2, 0))
+		closed := a.Checkpoint()
+		w.accept(first, "b", "c", "d")
+		w.enactAtA(builtInVersion(1, height))
+		w.accept(must(a.Cut(closed, ledger.CutTerms{})), "b", "c", "d")
+		if w.run(); w.runsAt(200) {
+			t.Errorf("with a successor at %d, a runs %v", height, a.Inspect().Contracts)
+		}
+	}
+}

@@ -555,7 +555,10 @@ type LostSchedule struct {
 	// What was still to come in the state that the cut has kept.
 	Kept []*wire.Activation `protobuf:"bytes,4,rep,name=kept,proto3" json:"kept,omitempty"`
 	// That state had a rotation waiting, and none has been enacted since.
-	KeptRotation  bool `protobuf:"varint,5,opt,name=kept_rotation,json=keptRotation,proto3" json:"kept_rotation,omitempty"`
+	KeptRotation bool `protobuf:"varint,5,opt,name=kept_rotation,json=keptRotation,proto3" json:"kept_rotation,omitempty"`
+	// Those of `named` that were last named before the latest cut, and how many cuts the state that it kept had had.
+	Carried       []string `protobuf:"bytes,6,rep,name=carried,proto3" json:"carried,omitempty"`
+	CarriedCuts   uint32   `protobuf:"varint,7,opt,name=carried_cuts,json=carriedCuts,proto3" json:"carried_cuts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +626,20 @@ func (x *LostSchedule) GetKeptRotation() bool {
 		return x.KeptRotation
 	}
 	return false
+}
+
+func (x *LostSchedule) GetCarried() []string {
+	if x != nil {
+		return x.Carried
+	}
+	return nil
+}
+
+func (x *LostSchedule) GetCarriedCuts() uint32 {
+	if x != nil {
+		return x.CarriedCuts
+	}
+	return 0
 }
 
 // Doubt asks about a tree that had voted before its root's latest cut.
@@ -1331,13 +1348,15 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x06limits\x18\x06 \x01(\v2\x13.calltree.v1.LimitsR\x06limits\x129\n" +
 	"\vactivations\x18\b \x03(\v2\x17.calltree.v1.ActivationR\vactivations\x12<\n" +
 	"\baccepted\x18\t \x03(\v2 .calltree.ledger.v1.ExpelledPeerR\baccepted\x12\x10\n" +
-	"\x03tag\x18\a \x01(\fR\x03tag\"\xcb\x01\n" +
+	"\x03tag\x18\a \x01(\fR\x03tag\"\x88\x02\n" +
 	"\fLostSchedule\x129\n" +
 	"\vactivations\x18\x01 \x03(\v2\x17.calltree.v1.ActivationR\vactivations\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05named\x18\x03 \x03(\tR\x05named\x12+\n" +
 	"\x04kept\x18\x04 \x03(\v2\x17.calltree.v1.ActivationR\x04kept\x12#\n" +
-	"\rkept_rotation\x18\x05 \x01(\bR\fkeptRotation\"\xac\x01\n" +
+	"\rkept_rotation\x18\x05 \x01(\bR\fkeptRotation\x12\x18\n" +
+	"\acarried\x18\x06 \x03(\tR\acarried\x12!\n" +
+	"\fcarried_cuts\x18\a \x01(\rR\vcarriedCuts\"\xac\x01\n" +
 	"\x05Doubt\x12.\n" +
 	"\x04tree\x18\x01 \x01(\v2\x1a.calltree.ledger.v1.CommitR\x04tree\x12\x1d\n" +
 	"\n" +

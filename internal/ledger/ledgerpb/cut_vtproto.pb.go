@@ -556,6 +556,20 @@ func (m *LostSchedule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CarriedCuts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CarriedCuts))
+		i--
+		dAtA[i] = 0x38
+	}
+	if len(m.Carried) > 0 {
+		for iNdEx := len(m.Carried) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Carried[iNdEx])
+			copy(dAtA[i:], m.Carried[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Carried[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.KeptRotation {
 		i--
 		if m.KeptRotation {
@@ -1478,6 +1492,15 @@ func (m *LostSchedule) SizeVT() (n int) {
 	}
 	if m.KeptRotation {
 		n += 2
+	}
+	if len(m.Carried) > 0 {
+		for _, s := range m.Carried {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.CarriedCuts != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CarriedCuts))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3395,6 +3418,57 @@ func (m *LostSchedule) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeptRotation = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Carried", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Carried = append(m.Carried, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CarriedCuts", wireType)
+			}
+			m.CarriedCuts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CarriedCuts |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
