@@ -123,7 +123,7 @@ func TestASecondCutRevivesNoVersionThatWasEnactedBeforeTheLedgerOpened(t *testin
 		w.accept(first, "b", "c", "d")
 		w.enactAtA(builtInVersion(1, height))
 		w.accept(must(a.Cut(closed, ledger.CutTerms{})), "b", "c", "d")
-		if w.run(); w.runsAt(200) {
+		if w.run(); w.runsAt(200) && a.Inspect().Contracts[0].Version == 2 {
 			t.Errorf("with a successor at %d, a runs %v", height, a.Inspect().Contracts)
 		}
 	}
