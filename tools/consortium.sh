@@ -64,7 +64,7 @@ found_ledger() {
 name = "$ledger"
 engine = "${ENGINE:-}"
 scheme = "${SCHEME:-}"
-contracts = {$contract = 1}
+contracts = {$contract = 2}
 limits = {${LIMITS:-}}
 state_sha256 = "${hash%% *}"
 validators = $(toml_list "${publics[@]}")

@@ -42,5 +42,5 @@ func TestConsortiumScriptSpreadsValidatorsAndLeaders(t *testing.T) {
 			t.Errorf("host %d has %d leaders among %v", host, leaders, byLedger)
 		}
 	}
-	s.run("genesis check --network net/driver", 0, "Ledger pool-2", "fund version 1")
+	s.run("genesis check --network net/driver", 0, "Ledger pool-2", "fund version 2")
 }
