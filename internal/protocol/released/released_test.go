@@ -16,6 +16,7 @@ import (
 func TestAMessageThatGrowsKeepsAOneByteNumberFree(t *testing.T) {
 	wantNumbersFree(t, format4)
 	wantNumbersFree(t, format5)
+	wantNumbersFree(t, format6)
 }
 
 func wantNumbersFree(t *testing.T, e *edition) {

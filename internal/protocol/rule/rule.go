@@ -118,3 +118,6 @@ const Farewells Rule = 5
 
 // FieldsOfFormat6 has messages read with the fields that format 6 added. Its other rules are in the files beside this one.
 const FieldsOfFormat6 Rule = 6
+
+// FieldsOfFormat7 has messages read with the fields that format 7 added. Its other rules are in the files beside this one.
+const FieldsOfFormat7 Rule = 7
