@@ -22,9 +22,10 @@ func (v *View) Parsers() Parsers { return parsersOf(limits.Written(v.Format)) }
 var (
 	parsersOf2 = Parsers{request.ParseLoggedCall, format2.ParseQuery, format2.ParseDecree}.withFieldsOf(4)
 	parsersOf3 = Parsers{request.ParseCall, format3.Fields.ParseQuery, format3.Fields.ParseDecree}.withFieldsOf(4)
-	parsersOf4 = parsersOf6.withFieldsOf(4)
-	parsersOf5 = parsersOf6.withFieldsOf(5)
-	parsersOf6 = Parsers{request.ParseCall, request.ParseQuery, request.ParseDecree}
+	parsersOf4 = parsersOf7.withFieldsOf(4)
+	parsersOf5 = parsersOf7.withFieldsOf(5)
+	parsersOf6 = parsersOf7.withFieldsOf(6)
+	parsersOf7 = Parsers{request.ParseCall, request.ParseQuery, request.ParseDecree}
 )
 
 func parsersOf(format uint32) Parsers {
@@ -37,8 +38,10 @@ func parsersOf(format uint32) Parsers {
 		return parsersOf4
 	case !rule.FieldsOfFormat6.In(format):
 		return parsersOf5
+	case !rule.FieldsOfFormat7.In(format):
+		return parsersOf6
 	}
-	return parsersOf6
+	return parsersOf7
 }
 
 func (p Parsers) withFieldsOf(format uint32) Parsers {
