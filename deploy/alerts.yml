@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: "No validator of {{ $labels.ledger }} that is watched here gets blocks: they are cut off, or the ledger has stopped"
 
+      - alert: LinkDown
+        expr: calltree_link_down == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.validator }} gets no answer from {{ $labels.to }}, so {{ $labels.ledger }} bears one fault fewer"
+
       - alert: PeerSuspected
         expr: max by (ledger, peer) (calltree_peer_suspected) == 1
         for: 15s

@@ -132,7 +132,9 @@ type HealthResponse struct {
 	// Its ledger has already enacted or rejected the proposal that the request names.
 	Judged bool `protobuf:"varint,70,opt,name=judged,proto3" json:"judged,omitempty"`
 	// The other ledgers that may not know this validator: it is no founder, and has met too few of their seats since it started.
-	Unmet         []string `protobuf:"bytes,80,rep,name=unmet,proto3" json:"unmet,omitempty"`
+	Unmet []string `protobuf:"bytes,80,rep,name=unmet,proto3" json:"unmet,omitempty"`
+	// The other seats of its own ledger, by name, that have not answered it for some seconds.
+	Unlinked      []string `protobuf:"bytes,170,rep,name=unlinked,proto3" json:"unlinked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +368,13 @@ func (x *HealthResponse) GetJudged() bool {
 func (x *HealthResponse) GetUnmet() []string {
 	if x != nil {
 		return x.Unmet
+	}
+	return nil
+}
+
+func (x *HealthResponse) GetUnlinked() []string {
+	if x != nil {
+		return x.Unlinked
 	}
 	return nil
 }
@@ -2173,7 +2182,7 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"`\n" +
 	"\rHealthRequest\x123\n" +
 	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\x12\x1a\n" +
-	"\bproposal\x18\x02 \x01(\fR\bproposal\"\xea\x06\n" +
+	"\bproposal\x18\x02 \x01(\fR\bproposal\"\x87\a\n" +
 	"\x0eHealthResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x14\n" +
@@ -2205,7 +2214,8 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x06closed\x182 \x01(\bR\x06closed\x12\x10\n" +
 	"\x03cut\x183 \x01(\fR\x03cut\x12\x16\n" +
 	"\x06judged\x18F \x01(\bR\x06judged\x12\x14\n" +
-	"\x05unmet\x18P \x03(\tR\x05unmet\"\\\n" +
+	"\x05unmet\x18P \x03(\tR\x05unmet\x12\x1b\n" +
+	"\bunlinked\x18\xaa\x01 \x03(\tR\bunlinked\"\\\n" +
 	"\x10HandoversRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
 	"\x04cuts\x18\x02 \x01(\rH\x00R\x04cuts\x88\x01\x01\x12\x10\n" +

@@ -52,13 +52,22 @@ type Health struct {
 	Warnings []string `json:"warnings,omitempty"`
 	// Unreachable names the other ledgers of which no validator has answered for some seconds.
 	Unreachable []string `json:"unreachable,omitempty"`
+	// Unlinked names the other seats of its own ledger that have not answered it for some seconds.
+	Unlinked []string `json:"unlinked,omitempty"`
 }
 
 func (n *node) health() Health {
-	health := Health{Ledger: n.ledgerName, Name: n.Name, Version: n.Version, Seat: -1, Leader: -1, Warnings: n.warnings()}
+	health := n.standing()
+	health.Warnings, health.Unlinked = n.warnings(), n.mesh.SilentSeats(time.Now().Add(-unlinkedAfter))
 	if silent := n.unreachable.Load(); silent != nil {
 		health.Unreachable = *silent
 	}
+	return health
+}
+
+// standing is the part of the health that is cheap enough to find for each message of a client.
+func (n *node) standing() Health {
+	health := Health{Ledger: n.ledgerName, Name: n.Name, Version: n.Version, Seat: -1, Leader: -1}
 	if r := n.current.Load(); r != nil {
 		view := r.driver.View()
 		health.Height, health.Epoch, health.Seat = view.Height, view.Validators.GetEpoch(), view.Validators.Seat(n.self[:])

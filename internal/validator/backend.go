@@ -25,22 +25,30 @@ var (
 type backend struct{ *node }
 
 func (b backend) Health() *wire.HealthResponse {
-	h := b.health()
+	h := b.standing()
 	reply := &wire.HealthResponse{
-		Ledger: h.Ledger, Validator: h.Name, Version: h.Version, Ready: h.Ready, Stalled: h.Stalled, Unreachable: h.Unreachable,
-		Height: h.Height, Epoch: h.Epoch, Seat: int32(h.Seat), Leader: int32(h.Leader), Warnings: h.Warnings, TimeMs: h.TimeMs,
+		Ledger: h.Ledger, Validator: h.Name, Version: h.Version, Ready: h.Ready, Stalled: h.Stalled,
+		Height: h.Height, Epoch: h.Epoch, Seat: int32(h.Seat), Leader: int32(h.Leader), TimeMs: h.TimeMs,
 		Observer: h.Observer, BehindMs: h.BehindMs,
 	}
 	reply.NewestFormat = limits.Format
 	if r := b.current.Load(); r != nil {
 		reply.Observers, reply.Sites = r.driver.View().Observers, r.driver.View().Sites
-		reply.Format, reply.Unmet = r.driver.View().Format, b.unmet(r.driver.View())
+		reply.Format = r.driver.View().Format
 		holding := r.backfill.Holding()
 		reply.HistoryFrom, reply.HistoryWhole, reply.HistoryCopying = holding.From, holding.Whole, holding.Copying
 		reply.HistoryLimit = b.ArchiveBytes
 		reply.DiskFull, reply.SavedEpoch = r.space.refusing.Load(), r.savedEpoch.Load()
 	}
 	return reply
+}
+
+func (n *node) diagnose(reply *wire.HealthResponse) {
+	h := n.health()
+	reply.Warnings, reply.Unreachable, reply.Unlinked = h.Warnings, h.Unreachable, h.Unlinked
+	if r := n.current.Load(); r != nil {
+		reply.Unmet = n.unmet(r.driver.View())
+	}
 }
 
 func (b backend) HistoryRead(within time.Duration) bool {

@@ -113,6 +113,9 @@ func (n *node) logWarnings(ctx context.Context) error {
 		for _, name := range health.Unreachable {
 			warnings = append(warnings, "no validator of "+name+" answers")
 		}
+		for _, name := range health.Unlinked {
+			warnings = append(warnings, name+" does not answer this validator: it is down, or the link to it is")
+		}
 		if len(warnings) != logged || time.Since(loggedAt) >= warningsRepeat {
 			for _, warning := range warnings {
 				n.Log.Warn(warning)

@@ -192,6 +192,7 @@ func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthRespo
 	h.addVersions(replies)
 	h.addFormat(set, replies)
 	h.addUnreachable(replies)
+	h.addBrokenLinks(replies)
 	h.addSites(answering)
 	h.checkQuorum()
 	if h.answers = len(answering) > 0; !h.answers {

@@ -60,6 +60,8 @@ type Config struct {
 	Stranded func() bool
 	// OwnDiskFull, if set, reports whether the validator refuses calls for its own disk alone, so that others may take them.
 	OwnDiskFull func() bool
+	// Diagnose, if set, adds to the health what only those who ask for it need, and what is too costly to find for every batch.
+	Diagnose func(*wire.HealthResponse)
 	// Speaks returns the newest format that a validator of this ledger knows, or 0 if there is no link to it.
 	Speaks func(nodeKey []byte) uint32
 }
@@ -110,6 +112,9 @@ func (s *Server) Health(
 	read := within > 0 && s.config.Backend.HistoryRead(within) // This comes first, so that the health allows for what was found.
 	health := s.config.Backend.Health()
 	health.HistoryRead = read
+	if s.config.Diagnose != nil {
+		s.config.Diagnose(health)
+	}
 	if view := s.config.Backend.View(); view != nil {
 		health.Closed, health.Cut = view.Cut.GetClosed(), view.CutDigest
 		health.Judged = view.HasJudged(req.Msg.GetProposal())

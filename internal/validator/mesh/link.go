@@ -22,6 +22,7 @@ const frameCost = 64
 type link struct {
 	entry
 	mostBytes int
+	opened    time.Time
 	changed   chan struct{} // there may be a reason to dial, or to stop dialling
 	ended     context.Context
 	cancel    context.CancelFunc
@@ -55,6 +56,7 @@ type session struct {
 
 func newLink(to entry, from string) *link {
 	l := &link{entry: to, mostBytes: queueBytes, changed: make(chan struct{}, 1), logging: rate.Sometimes{Interval: logEvery}}
+	l.opened = time.Now()
 	if to.Ledger != from {
 		l.mostBytes = relayQueueBytes
 	}

@@ -24,6 +24,33 @@ func (m *Mesh) Sound(ledger string, seat int, since time.Time) (heard time.Time)
 	return heard
 }
 
+// SoundSeats asks for a sign of life from each other seat of this ledger from which nothing has arrived since a time.
+func (m *Mesh) SoundSeats(since time.Time) {
+	for _, l := range m.silentSeats(since) {
+		l.sound()
+	}
+}
+
+// SilentSeats names those seats. A validator that has no seat names none, since the ledger does not depend on its links.
+func (m *Mesh) SilentSeats(since time.Time) (names []string) {
+	for _, l := range m.silentSeats(since) {
+		names = append(names, l.Name)
+	}
+	return names
+}
+
+func (m *Mesh) silentSeats(since time.Time) (silent []*link) {
+	if m.seatless.Load() {
+		return nil
+	}
+	for _, validator := range m.Validators(m.ledger).GetValidators() {
+		if l := m.link(id{m.ledger, Key(validator.GetNodeKey())}); l != nil && l.opened.Before(since) && l.lastHeard().Before(since) {
+			silent = append(silent, l)
+		}
+	}
+	return silent
+}
+
 func (l *link) lastHeard() time.Time {
 	l.mu.Lock()
 	defer l.mu.Unlock()

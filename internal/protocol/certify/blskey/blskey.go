@@ -3,6 +3,7 @@
 package blskey
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/rand"
 	"fmt"
@@ -21,11 +22,17 @@ const label = "BLS12-381 PRIVATE KEY"
 // Key is a BLS12-381 private key, with signatures in G1 and the public key in G2.
 type Key struct {
 	secret *blst.SecretKey
+	// public is kept, since deriving it costs more than a signature.
+	public []byte
+}
+
+func keyOf(secret *blst.SecretKey) *Key {
+	return &Key{secret, new(blst.P2Affine).From(secret).Compress()}
 }
 
 // New derives a key from a secret seed.
 func New(seed [32]byte) *Key {
-	return &Key{secret: blst.KeyGen(seed[:])}
+	return keyOf(blst.KeyGen(seed[:]))
 }
 
 // Generate returns a new key.
@@ -45,7 +52,7 @@ func Read(path string) (*Key, error) {
 	if secret == nil {
 		return nil, fmt.Errorf("%s does not hold a valid BLS12-381 key", path)
 	}
-	return &Key{secret: secret}, nil
+	return keyOf(secret), nil
 }
 
 // Write saves the key in a new file that only its owner can read.
@@ -55,11 +62,7 @@ func (k *Key) Write(path string) error {
 
 // Public returns the compressed public key, as a []byte.
 func (k *Key) Public() crypto.PublicKey {
-	return k.compressed()
-}
-
-func (k *Key) compressed() []byte {
-	return new(blst.P2Affine).From(k.secret).Compress()
+	return bytes.Clone(k.public)
 }
 
 // Sign returns a compressed signature of the message.
@@ -73,7 +76,7 @@ func (k *Key) Validator(name string, node crypto.Signer) (*wire.Validator, error
 	if err != nil {
 		return nil, err
 	}
-	validator := &wire.Validator{Name: name, NodeKey: nodeKey, BlsKey: k.compressed()}
+	validator := &wire.Validator{Name: name, NodeKey: nodeKey, BlsKey: bytes.Clone(k.public)}
 	validator.BlsPossession = k.sign(bls.Possession, certify.Possessed(validator))
 	return validator, nil
 }
