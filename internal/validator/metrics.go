@@ -119,8 +119,11 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	s.put("leading", "1 if the validator proposes its ledger's blocks.", flag(health.Ready && health.Leader == health.Seat))
 	s.put("height", "The last block executed.", float64(health.Height))
 	s.put("epoch", "How many rotations the ledger has had.", float64(health.Epoch))
-	for _, name := range health.Unlinked {
-		s.put("link_down", "1 for each other seat of the ledger that has not answered this one for 10 s.", 1, "to", name)
+	for _, seated := range g.mesh.Validators(g.ledgerName).GetValidators() {
+		if seated.Name != g.Name {
+			down := slices.Contains(health.Unlinked, seated.Name)
+			s.put("link_down", "1 if another seat of the ledger has not answered this one for 10 s.", flag(down), "to", seated.Name)
+		}
 	}
 	certificates, signatures := g.verifier.Work()
 	s.put("checks_total", "Signature checks made.", float64(certificates.Checks), "of", "certificates")
