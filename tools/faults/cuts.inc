@@ -1,5 +1,7 @@
 # What the scripts about cuts share: validators that are started by hand, and the steps of the runbook.
 # ENGINE, SEATS and FORMAT choose the ledgers' kind, and CALLTREE names a program that has been built already.
+# SETTING is a line for every validator.toml, UNSHIPPED=1 ships no backup, and CALLERS has more contracts that may call t.go.
+checkout=$PWD here=$(realpath "$(dirname "${BASH_SOURCE[0]}")")
 source "$(dirname "${BASH_SOURCE[0]}")/devnet.inc"
 if [ -n "${CALLTREE:-}" ]; then cp "$CALLTREE" "$calltree"; else must go build -o "$calltree" ./cmd/calltree; fi
 cd "$work" || exit 2
@@ -23,8 +25,11 @@ new_validator() { # NAME LEDGER [FLAGS...]
   port=$((port + 2))
   run validator init "$1" --name "$1" --ledger "$2" --peer-address $host:$port --api-address $host:$((port + 1)) "${@:3}"
   sed -i -E "s/^(peer|api)_listen = '[^']*:/\1_listen = '$host:/" "$1/validator.toml"
+  [ -z "${SETTING:-}" ] || setting "$1" "$SETTING"
   [ ! -f net/genesis.pb ] || cp net/genesis.pb "$1"
 }
+# setting FOLDER 'NAME = VALUE'
+setting() { sed -i "/^${2%% *} *=/d" "$1/validator.toml" && echo "$2" >>"$1/validator.toml"; }
 start() { for v; do "$calltree" validator "$v" 2>>"$v.log" & pid[$v]=$!; done; }
 crash() {
   for v; do kill -KILL "${pid[$v]}"; done
@@ -36,7 +41,7 @@ wipe() { for v; do rm -rf "$v/data"; done; }
 approve() {
   for v in "${!pid[@]}"; do
     local proposal=$1/$(sed -n "s/^ledger = '\(.*\)'/\1/p" "$v/validator.toml").proposal
-    [ ! -f "$proposal" ] || step approve "$proposal" --validator "$v"
+    [ ! -f "$proposal" ] || [[ $v != ${approvers:-*} ]] || step approve "$proposal" --validator "$v"
   done
 }
 decree() { # KIND ARGUMENTS..., on every ledger
@@ -53,7 +58,7 @@ found() {
   mkdir storage
   printf 'name = "t"\nmembers = ["net/members/bob.json"]\nauditors = ["net/members/auditor.json"]\n' >plan.toml
   for l; do
-    new_validator "${l}0" "$l" --backup "$work/storage"
+    if [ -n "${UNSHIPPED:-}" ]; then new_validator "${l}0" "$l"; else new_validator "${l}0" "$l" --backup "$work/storage"; fi
     for v in $(folders "$l" | tail -n +2); do new_validator "$v" "$l"; done
     printf '[[ledger]]\nname = "%s"\nengine = "%s"\nvalidators = [%s]\n' "$l" "${ENGINE:-simplex}" \
       "$(printf '"%s/public.json",' $(folders "$l"))" >>plan.toml
@@ -72,9 +77,10 @@ def fund(ctx):
     ctx.credit(ctx.submitter, 100)
 def spend(ctx):
     ctx.debit(ctx.submitter, 100)
-method(go, takes = {"path": list}, any_member = True, called_by = [$(printf '"%s/t",' "$@")])
+method(go, takes = {"path": list}, any_member = True, called_by = [${CALLERS:-}$(printf '"%s/t",' "$@")])
 method(fund, takes = {}, any_member = True)
 method(spend, takes = {}, any_member = True)
+${more_methods:-}
 END
   decree contract t --source t.star
   ledgers=("$@")
