@@ -20,22 +20,39 @@ import (
 
 func (app App) acceptCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "accept LEDGER|FILE...",
+		Use:   "accept LEDGER|FILE... (--outcomes FILE... | --none)",
 		Short: "Follow a ledger that has been recovered by a cut",
 		Long: `Follow a ledger that has been recovered by a cut, and save that in the network folder. Until then, nothing that uses the
 folder deals with that ledger.
 
 Name the ledger to fetch the cut from its validators. Give the file that its operators signed if they are down, or all new.
 A majority of the old validators must have signed it. The other ledgers are asked too, and the cut is refused if one of them
-has accepted a rival.`,
-		Example: app.examples("accept cash", "accept cash.cut fx.cut --validator /srv/calltree/title"),
-		Args:    cobra.MinimumNArgs(1),
+has accepted a rival.
+
+The cut may have lost rejections and withdrawals, and such a call would run if it were signed again. So give --outcomes with all
+that this folder's members have kept: receipts, the output of batch, and whatever a command or the gateway has returned as JSON.
+The folder then signs no id that they show as rejected or withdrawn. Give --none only if there was no such call. To add files
+later, accept the cut again.`,
+		Example: app.examples(
+			"accept cash --outcomes outcomes/*.csv receipts.jsonl", "accept cash.cut fx.cut --none --validator /srv/calltree/title"),
+		Args: cobra.MinimumNArgs(1),
 	}
+	var outcomes []string
+	command.Flags().StringArrayVar(&outcomes, "outcomes", nil, "the `files` of outcomes and receipts that members have kept")
+	none := command.Flags().Bool("none", false, "no call of this folder's members has been rejected or withdrawn on the ledger")
 	command.RunE = app.operatorFlags(command).waits(command).run(func(ctx context.Context, s *session, args []string) error {
+		if *none == (len(outcomes) > 0) {
+			return usageError("a cut may have lost rejections, and those calls would run if they were signed again: give either " +
+				"--outcomes with the files of outcomes and receipts that you have kept, or --none if no call was rejected or withdrawn")
+		}
 		var files []*wire.Succession
 		trial := s.Trust().Clone()
-		for _, arg := range args {
+		for n, arg := range args {
 			file, err := s.findCut(ctx, arg)
+			if n > 0 && !*none && errors.Is(err, cut.ErrNotACut) { // --outcomes has been given several files.
+				outcomes = append(outcomes, arg)
+				continue
+			}
 			if err != nil {
 				return err
 			}
@@ -43,6 +60,10 @@ has accepted a rival.`,
 				return fmt.Errorf("%s: %w", arg, err)
 			}
 			files = append(files, file)
+		}
+		rejected, err := readRejections(outcomes)
+		if err != nil {
+			return usageError("%w\nNothing has been accepted", err)
 		}
 		// The peers may have been cut at the same time, so they are asked as if every cut had been accepted.
 		asking := *s
@@ -59,14 +80,19 @@ has accepted a rival.`,
 			report.WriteString(text)
 		}
 		for _, file := range files {
-			if err := s.Trust().Accept(file); err != nil {
+			ledger := cut.Of(file).Ledger
+			barred := rejected.rootedOn(ledger)
+			if err := s.Trust().Accept(file, barred...); err != nil {
 				return err
+			}
+			if !*none {
+				fmt.Fprintf(&report, "Rejected or withdrawn ids in your files, which this folder signs no more on %s: %d.\n", ledger, len(barred))
 			}
 		}
 		if err := s.network.Remember(s.Trust()); err != nil {
 			return err
 		}
-		_, err := report.WriteTo(s.out)
+		_, err = report.WriteTo(s.out)
 		return err
 	})
 	return command
@@ -147,12 +173,12 @@ func (s *session) judgeCut(file *wire.Succession, peers charters) (string, error
 	lines = append(lines, "This folder now follows it.")
 	if since, lost := lossSince(file, s.Trust().Handovers(header.Ledger)); lost {
 		lines = append(lines, fmt.Sprintf(`What you did on %s since %s may have been undone:
-  - Repeat any change of key, and any withdrawal of a draft. Send again any draft that you sent.
+  - Repeat any change of key. Prepare and sign again, under the same id, any draft that is still wanted.
   - Once it is open, run `+"`health`"+`. If that names a period whose deals may be split without having been named, its calls
     are too_old. Look for each on the other ledgers, and NEVER SEND ONE AGAIN that you find there.
-  - A REJECTION may have been undone too, and that call would now run. Send none again that was rejected, since you may have
-    paid it under another id. Take such lines out of your batches, and withdraw such drafts.
-  - Then run each batch again, with --reuse-prefix if it had a prefix. Lines that still stand are not paid twice.
+  - A REJECTION or a withdrawal may have been undone too. This folder signs no such id that --outcomes has shown it. Accept the
+    cut with the same files in every other folder that has your keys.
+  - Then run each batch again under its name. Lines that still stand are not paid twice.
   - Run `+"`verify`"+` on the receipts that you saved. It names those from beyond the cut.
   - Look in `+"`events`"+` for deals that are SPLIT, which other ledgers have kept.`, header.Ledger, timestamp(since)))
 		if before := cut.Of(&wire.Succession{Handovers: file.Handovers[:len(file.Handovers)-1]}); before.GetCut().GetWhole() {

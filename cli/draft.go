@@ -63,7 +63,7 @@ func (app App) prepareCommand() *cobra.Command {
 		for _, name := range signers {
 			call.Signers = append(call.Signers, client.Signer{Name: name})
 		}
-		draft, err := client.Prepare(s.network.Genesis.ID, *call)
+		draft, err := s.Prepare(*call)
 		if err != nil {
 			return err
 		}
@@ -123,7 +123,7 @@ func (app App) signCommand() *cobra.Command {
 				return err
 			}
 			for _, signer := range signers {
-				if err := draft.Sign(signer); err != nil {
+				if err := s.Sign(signer, draft); err != nil {
 					return err
 				}
 			}
@@ -208,6 +208,9 @@ func (s *session) showDraft(draft *client.Draft, more ...[2]string) error {
 		table.row("  "+argument[0], argument[1])
 	}
 	table.row("Contract", boundVersion(call))
+	if len(call.Cut) > 0 {
+		table.row("After cut", fmt.Sprintf("%.8x", call.Cut))
+	}
 	if call.DryRun {
 		table.row("Dry run", "it changes nothing")
 	}

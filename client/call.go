@@ -109,7 +109,7 @@ func (c *Client) launch(call Call, callbacks Callbacks) *waiter {
 		w.Callbacks = c.orStatus(callbacks, f.draft, call.Signers)
 	}
 	f.waiters = []*waiter{w}
-	if err := c.post(f.draft.ledger(), func(r *route, now time.Time) { r.calls.add(now, f) }); err != nil {
+	if err := c.post(f.draft.ledger(), func(r *route, now time.Time) { c.begin(r, now, f, call.Signers) }); err != nil {
 		if errors.Is(err, ErrRejected) {
 			err.Kind = ErrInvalid
 		}
@@ -135,7 +135,12 @@ func (c *Client) newFlight(call Call) (*flight, error) {
 			call.Expires = time.Now().Add(min(call.Patience, longest) + DefaultLifetime)
 		}
 		var err error
-		if f.draft, err = newDraft(c.Trust().Consortium(), call, 0); err != nil {
+		if f.draft, err = newDraft(c.Trust().Consortium(), c.cutOf(call), call, 0); err != nil {
+			return nil, err
+		}
+	}
+	if len(call.Signers) > 0 {
+		if err := c.checkKnownCut(f.draft); err != nil {
 			return nil, err
 		}
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -33,26 +34,35 @@ type Draft struct {
 	openingKey []byte
 }
 
-// Prepare returns a draft that nobody has signed. Of the signers it uses only the names.
+// Prepare returns a draft that nobody has signed. Of the signers it uses only the names. It needs no connection.
+//
+// The draft names the root's latest cut that the Trust has accepted, and does not start after any later one.
 //
 // The draft binds the version of the root's contract: the one that the call names, or else the contract's first.
 // If that has been replaced when the draft is submitted, it is rejected. [Client.ContractVersion] asks which is active.
-func Prepare(consortium []byte, call Call) (*Draft, error) {
+func (c *Client) Prepare(call Call) (*Draft, error) {
+	return prepare(c.Trust().Consortium(), c.cutOf(call), call)
+}
+
+// Prepare is [Client.Prepare] for one who has no Trust. The draft names no cut, so a root that has had one refuses it.
+func Prepare(consortium []byte, call Call) (*Draft, error) { return prepare(consortium, nil, call) }
+
+func prepare(consortium, cut []byte, call Call) (*Draft, error) {
 	if call.Expires.IsZero() {
 		call.Expires = time.Now().Add(DraftLifetime)
 	}
 	if call.ContractVersion != 0 {
-		return newDraft(consortium, call, 0)
+		return newDraft(consortium, cut, call, 0)
 	}
-	return newDraft(consortium, call, min(time.Now().UnixMilli(), call.Expires.UnixMilli()))
+	return newDraft(consortium, cut, call, min(time.Now().UnixMilli(), call.Expires.UnixMilli()))
 }
 
-func newDraft(consortium []byte, call Call, preparedMs int64) (*Draft, error) {
+func newDraft(consortium, cut []byte, call Call, preparedMs int64) (*Draft, error) {
 	body, err := call.body(consortium)
 	if err != nil {
 		return nil, err
 	}
-	body.PreparedMs = preparedMs
+	body.PreparedMs, body.Cut = preparedMs, cut
 	d := &Draft{call: body, signatures: make([]*wire.Signature, len(body.Signers))}
 	if body.DryRun {
 		var secret sealed.Secret
@@ -110,8 +120,24 @@ func (d *Draft) Missing() []string {
 	return names
 }
 
-// Sign adds one party's signature. Once all have signed, whoever has the draft can submit its first attempt.
+// Sign adds one party's signature, and needs no connection. Once all have signed, whoever has the draft can submit its first
+// attempt. It refuses a draft that does not name the latest cut which the Trust has accepted, or whose id the Trust bars.
+func (c *Client) Sign(signer Signer, draft *Draft) error {
+	if err := cmp.Or(c.checkMaySign(draft), c.checkLatestCut(draft)); err != nil {
+		return err
+	}
+	return draft.sign(signer)
+}
+
+// Sign is [Client.Sign] for one who has no Trust, and so has accepted no cut. It refuses a draft that names one.
 func (d *Draft) Sign(signer Signer) error {
+	if len(d.call.Cut) > 0 {
+		return fmt.Errorf("the draft names cut %.8x of %s, so it is signed with Client.Sign, which checks that", d.call.Cut, d.ledger())
+	}
+	return d.sign(signer)
+}
+
+func (d *Draft) sign(signer Signer) error {
 	if err := request.CheckCurrent(d.call); err != nil {
 		return err
 	}

@@ -126,7 +126,8 @@ func (f *flight) Denied(decline *wire.Decline, _ bool) {
 }
 
 func (f *flight) decided(now time.Time, outcome *Outcome) {
-	if string(outcome.Intent) != string(f.intent[:]) || outcome.ExpiresMs < f.draft.call.ExpiresMs {
+	if string(outcome.Intent) != string(f.intent[:]) || outcome.ExpiresMs < f.draft.call.ExpiresMs ||
+		request.MissesCut(outcome.Outcome, f.draft.call.Cut) {
 		return
 	}
 	if f.stage == applying && f.finishedBy(outcome) {
@@ -208,7 +209,7 @@ func (f *flight) retry(now time.Time, refusal *Error) {
 	pause := min(backoffFirst<<min(f.attempt-1, 8), backoffCap)
 	f.retryAt = now.Add(max(refusal.RetryAfter, pause/2) + rand.N(pause/2))
 	switch {
-	case f.keys[0] == nil, !inherited && !f.patientAt(f.retryAt):
+	case f.keys[0] == nil, request.ForOtherCut(f.outcome.Outcome), !inherited && !f.patientAt(f.retryAt):
 		f.giveUp(now, nil)
 	case inherited:
 		f.enter(resting)

@@ -32,7 +32,7 @@ type SharedDraft struct {
 	Outcome *Outcome
 	// Outdated means that it binds a version of its contract which has been replaced. Prepare it again, under the same id if you
 	// like. Submitting this one would use that up. It also means that another call has taken its id, and the outcome's Fault
-	// then has CodeIDReused. Ledgers say so from format 6.
+	// then has CodeIDReused. Or it was prepared before the ledger's latest cut, and that has CodeOtherCut.
 	Outdated bool
 
 	rehearsal *Draft
@@ -46,7 +46,11 @@ func (s *SharedDraft) Ended() bool { return request.Over(s.Outcome.Outcome) }
 // If it fails with CodeIDReused, Recall says what became of the call that has the id.
 func (c *Client) Send(ctx context.Context, signer Signer, draft *Draft) (*SharedDraft, error) {
 	signed := draft.clone()
-	if err := signed.Sign(signer); err != nil {
+	err := c.checkMaySign(draft)
+	if err == nil {
+		err = signed.sign(signer)
+	}
+	if err != nil {
 		return nil, newError(ErrInvalid, contract.Invalid, "", err)
 	}
 	return c.share(ctx, signer, signed)
@@ -76,7 +80,11 @@ func (d *Draft) asDryRun(signatures []*wire.Signature) *Draft {
 
 func (c *Client) share(ctx context.Context, signer Signer, draft *Draft) (*SharedDraft, error) {
 	rehearsal := draft.asDryRun(unsigned(draft.call))
-	if err := rehearsal.Sign(signer); err != nil {
+	err := c.checkKnownCut(draft)
+	if err == nil {
+		err = rehearsal.sign(signer)
+	}
+	if err != nil {
 		return nil, newError(ErrInvalid, contract.Invalid, "", err)
 	}
 	sent := &wire.SharedDraft{Call: draft.encoded, Signatures: draft.signatures, Rehearsal: rehearsal.signatures}

@@ -23,7 +23,7 @@ func (c *Client) Recall(ctx context.Context, call Call) (*Outcome, error) {
 		}
 	}
 	call.DryRun, call.Expires = false, time.Now().Add(DefaultLifetime)
-	draft, err := newDraft(c.Trust().Consortium(), call, 0)
+	draft, err := newDraft(c.Trust().Consortium(), nil, call, 0)
 	if err != nil {
 		return nil, newError(ErrInvalid, contract.Invalid, "", err)
 	}

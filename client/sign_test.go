@@ -40,7 +40,7 @@ func testFlight(t testing.TB, id int, keys ...crypto.Signer) *flight {
 	for i := range keys {
 		call.Signers = append(call.Signers, Signer{Name: fmt.Sprint("signer", i)})
 	}
-	draft, err := newDraft(testConsortium, call, 0)
+	draft, err := newDraft(testConsortium, nil, call, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -133,8 +133,11 @@ func (t *Trust) Stands(statement Statement) error {
 
 // Accept follows a ledger's handovers up to a cut, which must be signed by a majority of the validators that it retires. They
 // take the place of any others that are known, which were lost. Accepting a cut again, or one that has been superseded,
-// changes nothing.
-func (t *Trust) Accept(file *wire.Succession) error {
+// changes no handover.
+//
+// The cut may have lost rejections and withdrawals. Give the ids of all such calls of yours, and no client with this Trust, or
+// with a checkpoint of it, signs them again. Otherwise a program that sends one again has it run.
+func (t *Trust) Accept(file *wire.Succession, rejected ...CallID) error {
 	header := cut.Of(file)
 	if header == nil {
 		return cut.ErrNotACut
@@ -147,6 +150,7 @@ func (t *Trust) Accept(file *wire.Succession) error {
 	if err != nil {
 		return err
 	}
+	t.bar(hashIDs(rejected))
 	return t.adopt(line)
 }
 

@@ -27,6 +27,7 @@ type Trust struct {
 
 	mu      sync.RWMutex
 	ledgers map[string]lineage
+	barred  barredIDs
 }
 
 func newTrust(consortium []byte) *Trust {
@@ -56,6 +57,10 @@ func FromCheckpoint(file []byte) (*Trust, error) {
 		return nil, errors.New("the checkpoint names no consortium")
 	}
 	trust := newTrust(checkpoint.Consortium)
+	var err error
+	if trust.barred, err = parseBarred(checkpoint.BarredIds); err != nil {
+		return nil, err
+	}
 	for _, ledger := range checkpoint.Ledgers {
 		if err := trust.AddLedger(ledger.GetFirst()); err != nil {
 			return nil, err
@@ -96,6 +101,7 @@ func (t *Trust) Checkpoint() ([]byte, error) {
 		checkpoint.Ledgers = append(checkpoint.Ledgers,
 			&wire.Lineage{First: known.sets[0], Handovers: known.handovers, Superseded: known.superseded})
 	}
+	checkpoint.BarredIds = t.barredIDs().encode() // They are read last, so that no cut is saved without its own.
 	return encode(checkpoint)
 }
 
@@ -103,12 +109,15 @@ func (t *Trust) Checkpoint() ([]byte, error) {
 func (t *Trust) Clone() *Trust {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return &Trust{consortium: t.consortium, verifier: t.verifier, ledgers: maps.Clone(t.ledgers)}
+	return &Trust{consortium: t.consortium, verifier: t.verifier, ledgers: maps.Clone(t.ledgers), barred: t.barred}
 }
 
-// Merge learns the ledgers and the handovers that another Trust of the same consortium knows, and accepts the cuts that it has.
-// It forgets only what those cuts have lost, and fails if the other's further handovers do not follow from its own.
+// Merge learns the ledgers and the handovers that another Trust of the same consortium knows, and accepts the cuts that it has,
+// with the ids that it bars. It forgets only what those cuts have lost, and fails if the other's further handovers do not follow
+// from its own.
 func (t *Trust) Merge(other *Trust) error {
+	other = other.Clone() // It must accept no further cut once its ids have been read.
+	t.bar(other.barred)
 	for _, name := range other.Ledgers() {
 		theirs, _ := other.lineage(name)
 		if t.Validators(name) == nil {

@@ -116,7 +116,9 @@ type Call struct {
 	// Only in a dry run: the X25519 key to which other ledgers seal the holds that they would take.
 	SealingKey []byte `protobuf:"bytes,11,opt,name=sealing_key,json=sealingKey,proto3" json:"sealing_key,omitempty"`
 	// If not zero, the call is rejected if the root's contract has been deployed or upgraded since this time.
-	PreparedMs    int64 `protobuf:"varint,12,opt,name=prepared_ms,json=preparedMs,proto3" json:"prepared_ms,omitempty"`
+	PreparedMs int64 `protobuf:"varint,12,opt,name=prepared_ms,json=preparedMs,proto3" json:"prepared_ms,omitempty"`
+	// The digest of the root's latest cut, or empty if it has had no cut of format 7 or later. A call that names any other does not start.
+	Cut           []byte `protobuf:"bytes,105,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +235,13 @@ func (x *Call) GetPreparedMs() int64 {
 		return x.PreparedMs
 	}
 	return 0
+}
+
+func (x *Call) GetCut() []byte {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
 }
 
 // SignedCall is one attempt of a call. There is one signature for each signer, in the same order. The submitter signs
@@ -1418,7 +1427,7 @@ var File_calltree_v1_call_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x16calltree/v1/call.proto\x12\vcalltree.v1\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x17calltree/v1/inbox.proto\"\xdc\x02\n" +
+	"\x16calltree/v1/call.proto\x12\vcalltree.v1\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x17calltree/v1/inbox.proto\"\xee\x02\n" +
 	"\x04Call\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1438,7 +1447,8 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\vsealing_key\x18\v \x01(\fR\n" +
 	"sealingKey\x12\x1f\n" +
 	"\vprepared_ms\x18\f \x01(\x03R\n" +
-	"preparedMs\"\xbf\x01\n" +
+	"preparedMs\x12\x10\n" +
+	"\x03cut\x18i \x01(\fR\x03cut\"\xbf\x01\n" +
 	"\n" +
 	"SignedCall\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\fR\x04call\x12\x18\n" +

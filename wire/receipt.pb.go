@@ -202,10 +202,13 @@ func (x *AnchorResponse) GetAnchor() []byte {
 
 // Checkpoint is a point of trust that is newer than the genesis.
 type Checkpoint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Consortium    []byte                 `protobuf:"bytes,2,opt,name=consortium,proto3" json:"consortium,omitempty"`
-	Ledgers       []*Lineage             `protobuf:"bytes,3,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Version    uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Consortium []byte                 `protobuf:"bytes,2,opt,name=consortium,proto3" json:"consortium,omitempty"`
+	Ledgers    []*Lineage             `protobuf:"bytes,3,rep,name=ledgers,proto3" json:"ledgers,omitempty"`
+	// The ids that were given as rejected or withdrawn when cuts were accepted, and that are not signed again. Each is 16 bytes of a
+	// hash of its root, its submitter and itself. They are sorted, and lie end to end.
+	BarredIds     []byte `protobuf:"bytes,105,opt,name=barred_ids,json=barredIds,proto3" json:"barred_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +260,13 @@ func (x *Checkpoint) GetConsortium() []byte {
 func (x *Checkpoint) GetLedgers() []*Lineage {
 	if x != nil {
 		return x.Ledgers
+	}
+	return nil
+}
+
+func (x *Checkpoint) GetBarredIds() []byte {
+	if x != nil {
+		return x.BarredIds
 	}
 	return nil
 }
@@ -394,14 +404,16 @@ const file_calltree_v1_receipt_proto_rawDesc = "" +
 	"\rAnchorRequest\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\"(\n" +
 	"\x0eAnchorResponse\x12\x16\n" +
-	"\x06anchor\x18\x01 \x01(\fR\x06anchor\"v\n" +
+	"\x06anchor\x18\x01 \x01(\fR\x06anchor\"\x95\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
 	"consortium\x18\x02 \x01(\fR\n" +
 	"consortium\x12.\n" +
-	"\aledgers\x18\x03 \x03(\v2\x14.calltree.v1.LineageR\aledgers\"\xac\x01\n" +
+	"\aledgers\x18\x03 \x03(\v2\x14.calltree.v1.LineageR\aledgers\x12\x1d\n" +
+	"\n" +
+	"barred_ids\x18i \x01(\fR\tbarredIds\"\xac\x01\n" +
 	"\aLineage\x12/\n" +
 	"\x05first\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\x05first\x126\n" +
 	"\thandovers\x18\x02 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x128\n" +

@@ -212,6 +212,15 @@ func (m *Checkpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.BarredIds) > 0 {
+		i -= len(m.BarredIds)
+		copy(dAtA[i:], m.BarredIds)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.BarredIds)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xca
+	}
 	if len(m.Ledgers) > 0 {
 		for iNdEx := len(m.Ledgers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Ledgers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -437,6 +446,10 @@ func (m *Checkpoint) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.BarredIds)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1013,6 +1026,40 @@ func (m *Checkpoint) UnmarshalVT(dAtA []byte) error {
 			m.Ledgers = append(m.Ledgers, &Lineage{})
 			if err := m.Ledgers[len(m.Ledgers)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 105:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BarredIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BarredIds = append(m.BarredIds[:0], dAtA[iNdEx:postIndex]...)
+			if m.BarredIds == nil {
+				m.BarredIds = []byte{}
 			}
 			iNdEx = postIndex
 		default:

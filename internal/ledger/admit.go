@@ -23,6 +23,10 @@ func (l *Ledger) admit(call *request.Call) (started bool) {
 		l.emitOutcome(l.standing(call).outcome)
 		return false
 	}
+	if l.namesOtherCut(call) && !l.hasStanding(call) {
+		l.emitOutcome(l.refuseOtherCut(call))
+		return false
+	}
 	memo := &ledgerpb.Memo{Priority: l.nextPriority(), ExpiresMs: call.ExpiresMs}
 	if !call.DryRun && !l.recall(call, memo) {
 		return false

@@ -215,7 +215,7 @@ func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 		c.ChecksTags = false
 	}
 	c.Cuts, c.Cut, c.CutEpoch = header.Cut.Number, state, next.Epoch
-	l.cutDigest = digestOfCut(state)
+	l.cutDigest, l.signedCut = digestOfCut(state), cut.ToSign(encoded)
 	l.raiseFormat(header.Format())
 	c.HasLost = c.HasLost || state.Loss && l.has(rule.CommitsDenied)
 	l.barKeys(header.Cut.Barred, "")

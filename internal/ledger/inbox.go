@@ -123,8 +123,8 @@ func (l *Ledger) sendDraft(member string, sent sharedDraft) *wire.Answer {
 	return &wire.Answer{Inbox: page, Outcomes: []*wire.Outcome{outcome}}
 }
 
-// outdatedBy returns why a draft that has yet to run would be rejected for its id or its contract's version. Saying so does not
-// end it, so an unused id stays free for one that binds the new version. A draft may be sent ahead of the version that it binds.
+// outdatedBy returns why a draft that has yet to run would be turned away for its id, its cut or its contract's version. Saying so
+// does not end it, so an unused id stays free for a new draft. A draft may be sent ahead of the version that it binds.
 func (l *Ledger) outdatedBy(d sharedDraft, stands *wire.Outcome) *wire.Fault {
 	call := d.call
 	// Anyone can make up a draft, so only one that its submitter has signed or rehearsed says anything of the submitter's ids.
@@ -135,6 +135,9 @@ func (l *Ledger) outdatedBy(d sharedDraft, stands *wire.Outcome) *wire.Fault {
 	}
 	name, _ := partsOf(call.Method)
 	waits := stands.Status == wire.Status_STATUS_UNKNOWN || stands.Status == wire.Status_STATUS_REFUSED
+	if waits && l.namesOtherCut(call) {
+		return l.otherCut(call)
+	}
 	bound := programKey{name: name, version: call.ContractVersion}
 	ahead := bound.version != 0 && !slices.ContainsFunc(l.charter.Known, bound.is) ||
 		slices.ContainsFunc(l.charter.Activations, func(due *wire.Activation) bool { return bound.is(due.Contract) })
@@ -223,7 +226,8 @@ func (l *Ledger) keepDraft(d sharedDraft, stored []byte) *wire.Fault {
 
 func (l *Ledger) dropEnded(sender string) {
 	for _, place := range l.places(inboxPrefix+sender+"/"+sender+"/", "", limits.SentDrafts) {
-		if d := l.draftAt(place); d.call.ExpiresMs < l.clock.TimeMs || request.Over(l.standing(d.call).outcome) {
+		d := l.draftAt(place)
+		if d.call.ExpiresMs < l.clock.TimeMs || l.namesOtherCut(d.call) || request.Over(l.standing(d.call).outcome) {
 			l.dropDraft(d)
 		}
 	}

@@ -92,8 +92,8 @@ type Ledger struct {
 	peers   []*peer
 	// latecomers names the peers that are not in the genesis, in order. It is replaced, and never changed.
 	latecomers []string
-	// cutDigest is that of the ledger's latest cut, or nil.
-	cutDigest []byte
+	// cutDigest is that of the ledger's latest cut, or nil. signedCut is what calls must name as that.
+	cutDigest, signedCut []byte
 
 	holds *hold.Table
 	meter meter

@@ -12,6 +12,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/stream"
+	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
@@ -101,7 +102,7 @@ func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
 	if store, warms := config.Store.(warmer); warms {
 		l.holds.WarmRead, l.holds.WarmWrite = store.WarmRead, store.WarmWrite
 	}
-	l.cutDigest = digestOfCut(l.charter.Cut)
+	l.cutDigest, l.signedCut = digestOfCut(l.charter.Cut), cut.ToSign(l.charter.Cut.GetHeader())
 	l.loadMembers()
 	l.loadBarredCalls()
 	l.judged = loadJudged(config.Store)

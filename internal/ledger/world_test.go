@@ -150,10 +150,15 @@ func (w *world) call(id, root, script string) *wire.Call {
 	}
 }
 
+// sign signs a call afresh, under its root's latest cut.
+func (w *world) sign(call *wire.Call, attempt uint32) []byte {
+	return w.ledger(call.Method).SignCall(call, attempt)
+}
+
 func (w *world) submit(calls ...*wire.Call) {
 	payload := &wire.Payload{}
 	for _, call := range calls {
-		payload.Calls = append(payload.Calls, testbed.SignCall(call, 1))
+		payload.Calls = append(payload.Calls, w.sign(call, 1))
 	}
 	w.block(w.ledger(calls[0].Method), payload)
 }

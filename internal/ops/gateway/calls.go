@@ -118,7 +118,7 @@ func (g *gateway) prepare(r *request) (any, error) {
 	if call.DryRun, call.Expires = asked.DryRun, time.Now().Add(lifetime); call.ContractVersion == 0 {
 		call.ContractVersion = view.ActiveVersion(r.ctx, g.Client, g.Member, call.Method)
 	}
-	d, err := client.Prepare(g.Client.Trust().Consortium(), call)
+	d, err := g.Client.Prepare(call)
 	if err != nil {
 		return nil, invalid("%v", err)
 	}
@@ -173,7 +173,7 @@ func (g *gateway) sign(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := d.Sign(g.Member); err != nil {
+	if err := g.Client.Sign(g.Member, d); err != nil {
 		return nil, invalid("%v", err)
 	}
 	return view.OfDraft(d)

@@ -31,9 +31,11 @@ func CheckCall(format uint32, call *request.Call) error {
 	return checkRequest(format, call.Raw, (*wire.SignedCall)(nil), call.Call)
 }
 
-// CheckQuery does the same for a query.
+// CheckQuery does the same for a query, and for the draft that it may carry.
 func CheckQuery(format uint32, query *request.Query) error {
-	return checkRequest(format, query.Raw, (*wire.SignedQuery)(nil), query.Query)
+	inbox := query.GetInbox()
+	draft := slices.Concat(inbox.GetSend().GetCall(), inbox.GetWithdraw(), inbox.GetLookUp()) // It has at most one of them.
+	return cmp.Or(checkRequest(format, query.Raw, (*wire.SignedQuery)(nil), query.Query), Check(format, draft, (*wire.Call)(nil)))
 }
 
 // CheckDecree does the same for a decree, but lets through one that does nothing except take the ledger out of format 4.

@@ -121,7 +121,7 @@ func OpenCall(consortium, encoded []byte) (*wire.Call, error) {
 	if err := open(options, "call", consortium, bytes.Clone(encoded), call); err != nil {
 		return nil, err
 	}
-	call.Args, call.SealingKey = slices.Clip(call.Args), slices.Clip(call.SealingKey)
+	call.Args, call.SealingKey, call.Cut = slices.Clip(call.Args), slices.Clip(call.SealingKey), slices.Clip(call.Cut)
 	if err := CheckCall(call); err != nil {
 		return nil, err
 	}
@@ -146,6 +146,8 @@ func CheckCall(call *wire.Call) error {
 		return fmt.Errorf("the deadline is %d ms, and the limit is %d", call.DeadlineMs, limits.DeadlineMs)
 	case len(call.SealingKey) > 0 && (!call.DryRun || len(call.SealingKey) != limits.SealingKeyBytes):
 		return fmt.Errorf("only a dry run has a sealing key, which has %d bytes", limits.SealingKeyBytes)
+	case len(call.Cut) > 0 && len(call.Cut) != len(identity.Digest{}):
+		return fmt.Errorf("the digest of the call's cut has %d bytes, and must have %d", len(call.Cut), len(identity.Digest{}))
 	}
 	for i, signer := range call.Signers {
 		if err := CheckName("signer", signer); err != nil {
@@ -171,8 +173,8 @@ func SignerDigest(call identity.Digest, place int, attempt uint32) identity.Dige
 	return identity.Hash("calltree/v1/attempt", call[:], binary.BigEndian.AppendUint32(nil, attempt))
 }
 
-// Intent tells two calls with one id apart. It leaves out expiry, deadline and the contract's version, so that a call
-// which is signed afresh, even after an upgrade, is answered with the outcome that it already has.
+// Intent tells two calls with one id apart. It leaves out expiry, deadline, cut and the contract's version, so that a call
+// which is signed afresh, even after an upgrade or a cut, is answered with the outcome that it already has.
 func Intent(call *wire.Call) identity.Digest {
 	dryRun := []byte{0}
 	if call.DryRun {

@@ -19,7 +19,7 @@ func InHistory(leaf *wire.Leaf, member string, everyone bool) bool {
 
 // HistoryOf returns the members in whose history a leaf belongs.
 func HistoryOf(leaf *wire.Leaf) []string {
-	if outcome := leaf.GetOutcome(); outcome != nil && !outcome.Repeated {
+	if outcome := leaf.GetOutcome(); outcome != nil && !outcome.Repeated && !ForOtherCut(outcome) {
 		return outcome.Signers
 	}
 	if ForParties(leaf) {

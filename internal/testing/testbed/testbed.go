@@ -120,6 +120,12 @@ func SignCall(call *wire.Call, attempt uint32) []byte {
 	return must(request.SignCall(call, attempt, keys...))
 }
 
+// SignCall signs a call as one who has accepted the ledger's latest cut, and fills that in too.
+func (l *Ledger) SignCall(call *wire.Call, attempt uint32) []byte {
+	call.Cut = l.View().SignedCut
+	return SignCall(call, attempt)
+}
+
 // SignQuery fills in a query's version and consortium, and signs it.
 func SignQuery(query *wire.Query) []byte {
 	query.Version, query.Consortium = limits.Version, Consortium

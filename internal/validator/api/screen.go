@@ -141,7 +141,7 @@ func (s *Server) screenCall(view *ledger.View, now time.Time, raw []byte) (*entr
 		watch: watch{
 			subject: subject{submitter: call.Signers[0], id: call.Id, digest: call.Intent},
 			attempt: call.Attempt, expiresMs: call.ExpiresMs, nonce: call.Nonce,
-			dryRun: call.DryRun,
+			dryRun: call.DryRun, cut: call.Cut,
 		},
 	}, nil
 }

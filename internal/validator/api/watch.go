@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
 )
@@ -49,6 +50,8 @@ type watch struct {
 	// outcome of a dry run.
 	nonce  []byte
 	dryRun bool
+	// cut is the one that the call names.
+	cut []byte
 }
 
 // answeredBy takes the outcome in a leaf about the watch's subject, or nil for any other leaf.
@@ -57,7 +60,7 @@ func (w *watch) answeredBy(outcome *wire.Outcome) bool {
 		(outcome.Attempt < w.attempt || len(w.nonce) > 0 && outcome.Repeated && !bytes.Equal(outcome.Nonce, w.nonce)) {
 		return false
 	}
-	if w.dryRun && !bytes.Equal(outcome.GetNonce(), w.nonce) {
+	if request.MissesCut(outcome, w.cut) || w.dryRun && !bytes.Equal(outcome.GetNonce(), w.nonce) {
 		return false
 	}
 	return outcome == nil || outcome.ExpiresMs >= w.expiresMs
@@ -126,7 +129,7 @@ func (ws *watchers) add(w *watch) {
 	}
 	for _, same := range ws.bySubject[w.subject] {
 		if same.session == w.session {
-			same.attempt, same.expiresMs, same.nonce, same.tag = w.attempt, w.expiresMs, w.nonce, w.tag
+			same.attempt, same.expiresMs, same.nonce, same.cut, same.tag = w.attempt, w.expiresMs, w.nonce, w.cut, w.tag
 			return
 		}
 	}

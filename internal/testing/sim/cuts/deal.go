@@ -82,7 +82,7 @@ func (w *world) calls(n *node) (calls [][]byte) {
 	for _, d := range w.deals {
 		if root := d.parts[0]; root.at == n && (!d.answered && w.tick >= d.sendAt || d.answered && w.chance(1)) {
 			d.attempt, d.sendAt = d.attempt+1, w.tick+20
-			calls = append(calls, testbed.SignCall(&wire.Call{
+			calls = append(calls, n.SignCall(&wire.Call{
 				Method: root.method(), Args: root.args(), Signers: []string{submitter}, Id: d.id, ExpiresMs: testbed.StartMs + 3_600_000,
 				DeadlineMs: deadlineMs,
 			}, d.attempt))

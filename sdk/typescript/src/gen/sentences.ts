@@ -119,6 +119,7 @@ export const sentences: Readonly<Record<string, string>> = {
   "not_started": "the method waits for a call that it has not started",
   "observer_clashes": "%s has that name or that node key already",
   "order_depends": "whether the funds suffice for the parallel branches depends on other trees",
+  "other_cut": "the call was not signed under the latest cut of ledger %s (it names \"%s\"): its signers must accept that cut, with programs of this release, and prepare and sign the call again under the same id if they still want it",
   "other_era": "it was proposed before the ledger's latest cut or switch of format, or by an earlier release, so propose it again",
   "other_key": "signer %s is not a member of ledger %s under the key that signed",
   "other_peer": "ledger %s is known here under other validators, at epoch %s: name those or later ones, or give a new ledger a new name",

@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/receipt.proto.
  */
 export const file_calltree_v1_receipt: GenFile = /*@__PURE__*/
-  fileDesc("ChljYWxsdHJlZS92MS9yZWNlaXB0LnByb3RvEgtjYWxsdHJlZS52MSK5AQoHUmVjZWlwdBIPCgd2ZXJzaW9uGAEgASgNEg4KBmxlZGdlchgCIAEoCRIrCgloYW5kb3ZlcnMYAyADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRItCgtjZXJ0aWZpY2F0ZRgEIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiEKBXByb29mGAUgASgLMhIuY2FsbHRyZWUudjEuUHJvb2YSDgoGYW5jaG9yGAYgASgMIh8KDUFuY2hvclJlcXVlc3QSDgoGaGVhZGVyGAEgASgMIiAKDkFuY2hvclJlc3BvbnNlEg4KBmFuY2hvchgBIAEoDCJYCgpDaGVja3BvaW50Eg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIlCgdsZWRnZXJzGAMgAygLMhQuY2FsbHRyZWUudjEuTGluZWFnZSKOAQoHTGluZWFnZRIoCgVmaXJzdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlZhbGlkYXRvclNldBIrCgloYW5kb3ZlcnMYAiADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIsCgpzdXBlcnNlZGVkGAMgAygLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUiSgoKU3VjY2Vzc2lvbhIPCgd2ZXJzaW9uGAEgASgNEisKCWhhbmRvdmVycxgCIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_block, file_calltree_v1_consortium]);
+  fileDesc("ChljYWxsdHJlZS92MS9yZWNlaXB0LnByb3RvEgtjYWxsdHJlZS52MSK5AQoHUmVjZWlwdBIPCgd2ZXJzaW9uGAEgASgNEg4KBmxlZGdlchgCIAEoCRIrCgloYW5kb3ZlcnMYAyADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRItCgtjZXJ0aWZpY2F0ZRgEIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiEKBXByb29mGAUgASgLMhIuY2FsbHRyZWUudjEuUHJvb2YSDgoGYW5jaG9yGAYgASgMIh8KDUFuY2hvclJlcXVlc3QSDgoGaGVhZGVyGAEgASgMIiAKDkFuY2hvclJlc3BvbnNlEg4KBmFuY2hvchgBIAEoDCJsCgpDaGVja3BvaW50Eg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIlCgdsZWRnZXJzGAMgAygLMhQuY2FsbHRyZWUudjEuTGluZWFnZRISCgpiYXJyZWRfaWRzGGkgASgMIo4BCgdMaW5lYWdlEigKBWZpcnN0GAEgASgLMhkuY2FsbHRyZWUudjEuVmFsaWRhdG9yU2V0EisKCWhhbmRvdmVycxgCIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiwKCnN1cGVyc2VkZWQYAyADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZSJKCgpTdWNjZXNzaW9uEg8KB3ZlcnNpb24YASABKA0SKwoJaGFuZG92ZXJzGAIgAygLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGVCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_block, file_calltree_v1_consortium]);
 
 /**
  * Receipt proves that a ledger certified one leaf.
@@ -123,6 +123,14 @@ export type Checkpoint = Message<"calltree.v1.Checkpoint"> & {
    * @generated from field: repeated calltree.v1.Lineage ledgers = 3;
    */
   ledgers: Lineage[];
+
+  /**
+   * The ids that were given as rejected or withdrawn when cuts were accepted, and that are not signed again. Each is 16 bytes of a
+   * hash of its root, its submitter and itself. They are sorted, and lie end to end.
+   *
+   * @generated from field: bytes barred_ids = 105;
+   */
+  barredIds: Uint8Array;
 };
 
 /**
