@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"encoding/gob"
 	"errors"
+	"flag"
 	"fmt"
 	"hash/crc32"
 	"io/fs"
@@ -34,6 +35,8 @@ type releasedLog struct {
 	Headers []uint32
 	// Saved has the checksum of each checkpoint, by height. The logs before format 4 lack it.
 	Saved map[int]uint32
+	// Cuts has the heights whose payload is the file of a cut.
+	Cuts map[int]bool
 }
 
 // A failure means that a rule has changed for a format that is released. The logs are never recorded again: the change
@@ -42,10 +45,16 @@ func TestFormat2LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "form
 func TestFormat3LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "format3") }
 func TestFormat4LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "format4") }
 func TestFormat5LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "format5") }
+func TestFormat6LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "format6") }
+
+var releasedFolder = flag.String("released", "", "replay the logs in this folder, which record.sh has filled, in place of the samples")
 
 func replayReleased(t *testing.T, format string) {
 	t.Parallel()
-	logs := os.DirFS(fixture.Unpack(t, "testdata/released/"+format+".tar.zst"))
+	logs := os.DirFS(*releasedFolder)
+	if *releasedFolder == "" {
+		logs = os.DirFS(fixture.Unpack(t, "testdata/released/"+format+".tar.zst"))
+	}
 	names := must(fs.Glob(logs, "*"))
 	if len(names) == 0 {
 		t.Fatal("there are no logs")
@@ -76,9 +85,21 @@ func (log *releasedLog) replay(t *testing.T, restartEvery int) {
 			contract.Definition{Name: "s", Version: uint32(version), Program: script{version}},
 			contract.Definition{Name: "script", Version: uint32(version), Program: log.Scripts})
 	}
-	l := must(ledger.New(config))
+	config.Contracts = append(config.Contracts,
+		contract.Definition{Name: "deal", Version: 1, Program: log.Scripts}, contract.Definition{Name: "relay", Version: 1, Program: routed{}})
+	l, err := ledger.New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	execute := func(height int, payload []byte) (*ledger.Result, error) {
+		if file := new(wire.Succession); log.Cuts[height] {
+			must(0, proto.Unmarshal(payload, file))
+			return l.EnterCut(file)
+		}
+		return l.Execute(ledger.Decode(testbed.Consortium, config.Ledger.Validators.Ledger, payload, config.Verifier))
+	}
 	for i, payload := range log.Payloads {
-		result, err := l.Execute(ledger.Decode(testbed.Consortium, config.Ledger.Validators.Ledger, payload, config.Verifier))
+		result, err := execute(i+1, payload)
 		if err != nil {
 			t.Fatalf("block %d: %v", i+1, err)
 		}
@@ -108,6 +129,21 @@ func (simulatedVerifier) Validator(v *wire.Validator) error {
 		return errors.New("these are not stand-in keys")
 	}
 	return request.CheckName("validator", v.Name)
+}
+
+// routed is the contract that the search for settlements had. Its argument lists routes, such as "a>b c".
+type routed struct{ simulated }
+
+func (r routed) Method(string) contract.Handler { return r }
+func (routed) MayRead(_, _ string) bool         { return false }
+
+func (routed) Run(host contract.Host, args []byte) []byte {
+	host.Add("runs", 1)
+	for route := range strings.FieldsSeq(string(args)) {
+		next, rest, _ := strings.Cut(route, ">")
+		host.Wait(host.Start(next+"/relay.run", []byte(rest)))
+	}
+	return []byte("{}")
 }
 
 // simulated is the contract that the simulators of both releases had. A call's argument names the steps that it takes.

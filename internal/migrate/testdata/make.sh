@@ -5,7 +5,8 @@
 #   make.sh BINARY_OF_93253d6 [simplex-2|comet-2|handover-2]...
 #   make.sh BINARY_OF_e5075f8 [simplex-3|comet-3|handover-3]...
 #   make.sh BINARY_OF_397c831 [simplex-4|comet-4|handover-4]...
-#   make.sh BINARY_OF_e06120f6 [simplex-5|comet-5|handover-5]...
+#   make.sh BINARY_OF_e06120f6 [simplex-5|comet-5|handover-5|closed-simplex-5]...
+#   make.sh BINARY_OF_b4049aa6 [simplex-6|comet-6|handover-6|closed-simplex-6|reopened-comet-6]...
 #
 # Each but deals is a devnet's folder, killed at a bad moment, with what its members and operators had made in papers/.
 # The keys are throwaway ones.
@@ -91,6 +92,37 @@ handover() {
   pack "$1"
 }
 
+# Ledger a loses its disks and goes on from a backup by a cut. It is left closed, or else b accepts the cut and it pays again.
+after_cut() {
+  start --ledgers a,b --engine "$2" --scheme ed25519
+  found a
+  found b
+  pay a b kept 1
+  "$old" devnet stop a 6
+  "$old" validator backup ../validators/a-v6 before.tar.gz
+  pay a b lost 2
+  "$old" devnet kill a all
+  rm -rf ../validators/a-*/data
+  for seat in 0 1 2 3 4 5 6 0 1 2; do
+    "$old" recover "../validators/a-v$seat" --from before.tar.gz --cut a.cut || [ "$seat" -lt 3 ]
+  done
+  "$old" devnet recover a
+  "$old" accept a.cut
+  until "$old" describe a --as auditor; do sleep 1; done
+  if [ "$1" = reopened ]; then
+    "$old" propose cut b a.cut --as auditor --out cut.proposal
+    "$old" devnet approve cut.proposal
+    "$old" enact cut.proposal
+    "$old" health --as auditor --wait 60s
+    pay a b after 4
+  fi
+  "$old" devnet stop a 6
+  "$old" validator backup ../validators/a-v6 a-v6.tar.gz
+  "$old" devnet kill a all
+  "$old" devnet kill b all
+  pack "$3"
+}
+
 # Harbourline's ledgers under contention and a cut. A build of 84d74fa writes down every payload with its header.
 deals() {
   work=$(mktemp -d)
@@ -138,6 +170,7 @@ for name in "$@"; do
   simplex*) in_flight "$name" bls ;;
   comet*) in_flight "$name" ed25519 ;;
   handover*) handover "$name" ;;
+  closed* | reopened*) after_cut $(cut -d- -f1,2 --output-delimiter=' ' <<<"$name") "$name" ;;
   deals) deals ;;
   esac
 done

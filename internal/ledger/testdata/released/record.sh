@@ -6,6 +6,8 @@
 # format2.tar.zst holds some of the files of 93253d6, and format3.tar.zst some of e5075f8: the fewest bytes that reach every
 # statement that any of them reaches, and then a sample of the rest. format4.tar.zst was chosen so among the files of
 # 397c831 that have under 400 KB, and format5.tar.zst is a random sample of the smaller files of e06120f6.
+# format6.tar.zst has those files of b4049aa6's tests that have cuts, settlements or deposits, and a sample of the rest.
+# The script fits the latest release. For an earlier one, take the script from the commit that added its files.
 # A log of a contract that released_test.go does not have is of no use.
 set -euo pipefail
 export LOGS=$(realpath "$2")
@@ -14,7 +16,13 @@ trap 'rm -rf "$work"' EXIT
 git -C "$here/../../../.." archive "$1" | tar -x -C "$work"
 cd "$work"
 cp "$here/record.go.txt" internal/testing/testbed/record.go
-sed -i 's|^\tbegan := time.Now()|\tl.begin()\n&|; s|^\tl.Executing = .*|&\n\tl.record(Encode(payload), result)|' internal/testing/testbed/ledger.go
+sed -i internal/testing/testbed/ledger.go -f - <<'END'
+s|^\tbegan := time.Now()|\tl.begin()\n&|
+s|^\tl.Executing = .*|&\n\tl.record(Encode(payload), result, false)|
+s/^\t\(consortium \[\]\*Ledger\|Saved \[\]byte\)$/&\n\tat *block/
+s|return Checkpoint{\(.*\)} }|l.begin(); return Checkpoint{\1, l.at} }|
+s|^\tl.Store = maps.Clone(from.Store)|&\n\tl.at = from.at|
+END
 
 cp "$here/later_test.go.txt" internal/ledger/later_test.go
 go test ./internal/ledger -run TestRecordLaterFields -count 1 || true
@@ -52,7 +60,7 @@ func TestRecord(*testing.T) {
 	for seed := range uint64(120) {
 		w := &world{}
 		run(seed+1, w)
-		testbed.Dump(fmt.Sprint("sim", seed+1), func(string) map[string][]testbed.Step {
+		testbed.Dump(fmt.Sprint("sim", seed+1), func() map[string][]testbed.Step {
 			scripts := map[string][]testbed.Step{}
 			for path, s := range w.scripts {
 				scripts[path] = []testbed.Step{}
@@ -66,7 +74,78 @@ func TestRecord(*testing.T) {
 			}
 			return scripts
 		})
+		RunSettlement(seed + 1)
+		testbed.Dump(fmt.Sprint("settlement", seed+1), nil)
 	}
 }
 END
-go test ./internal/testing/sim -run TestRecord -count 1
+
+# The deals of the search for cuts are run by the contract that released_test.go has. Their judge misses its traces.
+sed -i 's|Program: program{w}|Program: recorded{program{w}}|' internal/testing/sim/cuts/cuts.go
+cat >internal/testing/sim/cuts/record_test.go <<'END'
+package cuts
+
+import (
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/testing/testbed"
+)
+
+func TestRecord(*testing.T) {
+	for seed := range uint64(96) {
+		w := &world{Hazards: Hazards{OldFormats: seed&1 > 0, Expiry: seed&2 > 0, Rivals: seed&4 > 0, Settlements: seed&8 > 0}}
+		run(seed, w)
+		testbed.Dump(fmt.Sprint("cuts", seed), func() map[string][]testbed.Step {
+			scripts := map[string][]testbed.Step{}
+			for _, d := range w.deals {
+				for _, p := range d.parts {
+					scripts[p.name] = p.steps()
+				}
+			}
+			return scripts
+		})
+	}
+}
+
+type recorded struct{ program }
+
+func (r recorded) Method(string) contract.Handler { return r }
+
+func (r recorded) Run(host contract.Host, args []byte) []byte {
+	var deal, place int
+	must(fmt.Sscanf(string(args), `"%d-%d"`, &deal, &place))
+	own := r.deals[deal].parts[place]
+	return simulated{own.name: own.steps()}.Run(host, args)
+}
+
+func (p *part) steps() (steps []testbed.Step) {
+	do := func(verb string, step testbed.Step) {
+		step.Operation = uint8(slices.Index(simulatedVerbs, verb))
+		steps = append(steps, step)
+	}
+	if p.hot {
+		do("put", testbed.Step{Key: "hot"})
+	}
+	do("open", testbed.Step{Key: "runs/" + p.name})
+	do("add", testbed.Step{Key: "runs/" + p.name, Amount: 1})
+	for i, child := range p.children {
+		if do("start", testbed.Step{Key: child.method(), Child: child.name}); !p.parallel {
+			do("wait", testbed.Step{Index: i})
+		}
+	}
+	for i := 0; p.parallel && i < len(p.children); i++ {
+		do("wait", testbed.Step{Index: i})
+	}
+	return steps
+}
+
+type simulated map[string][]testbed.Step
+END
+sed -n '/^var simulatedVerbs/,$p' internal/ledger/released_test.go >>internal/testing/sim/cuts/record_test.go
+go test ./internal/testing/sim ./internal/testing/sim/cuts -run TestRecord -count 1
