@@ -141,7 +141,7 @@ func faultError(fault *wire.Fault) *Error {
 	}
 	return &Error{
 		Kind:       kind,
-		Code:       fault.GetCode(),
+		Code:       codeOf(fault),
 		Ledger:     fault.GetLedger(),
 		Method:     fault.GetMethod(),
 		Reason:     fault.GetReason(),

@@ -32,7 +32,7 @@ type SharedDraft struct {
 	Outcome *Outcome
 	// Outdated means that it binds a version of its contract which has been replaced. Prepare it again, under the same id if you
 	// like. Submitting this one would use that up. It also means that another call has taken its id, and the outcome's Fault
-	// then has CodeIDReused. Or it was prepared before the ledger's latest cut, and that has CodeOtherCut.
+	// then has CodeIDReused. Or it was prepared before the ledger's latest cut.
 	Outdated bool
 
 	rehearsal *Draft

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/cut"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
@@ -20,13 +21,21 @@ import (
 const (
 	// CodeOtherCut refuses a call that does not name its root's latest cut. Its id has not been used up. Make or prepare the call
 	// again once the cut has been accepted, if it is still wanted.
-	CodeOtherCut = request.OtherCut
+	CodeOtherCut = "other_cut"
 	// CodeRejectedBeforeCut rejects a call whose id was given to the Trust's Accept, and of which the ledger has no final outcome.
 	// The call was not signed, so nothing certifies this.
 	CodeRejectedBeforeCut = "rejected_before_cut"
 )
 
 var errBarred = errors.New("the id was rejected or withdrawn before a cut, so it is not signed again; a new order needs a new id")
+
+// codeOf gives a refusal for its cut a code of its own. The ledger certifies one that earlier programs know to be no rejection.
+func codeOf(fault *wire.Fault) string {
+	if fault.GetCause() == string(reason.OtherCut) {
+		return CodeOtherCut
+	}
+	return fault.GetCode()
+}
 
 func (c *Client) cutOf(call Call) []byte {
 	ledger, _, _, _ := request.SplitMethod(call.Method)

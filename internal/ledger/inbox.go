@@ -136,7 +136,7 @@ func (l *Ledger) outdatedBy(d sharedDraft, stands *wire.Outcome) *wire.Fault {
 	name, _ := partsOf(call.Method)
 	waits := stands.Status == wire.Status_STATUS_UNKNOWN || stands.Status == wire.Status_STATUS_REFUSED
 	if waits && l.namesOtherCut(call) {
-		return l.otherCut(call)
+		return l.otherCut(contract.Invalid, call)
 	}
 	bound := programKey{name: name, version: call.ContractVersion}
 	ahead := bound.version != 0 && !slices.ContainsFunc(l.charter.Known, bound.is) ||

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 
+	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
@@ -31,14 +32,15 @@ func (l *Ledger) hasStanding(call *request.Call) bool {
 	return !l.isOf(used, call) || used.outcome.Status != wire.Status_STATUS_REFUSED
 }
 
-// refuseOtherCut leaves no trace in the state or the history, so the id stays as it was. It is not marked as a repeat, which
-// programs from before calls named cuts would take for an earlier submission's refusal, and retry for ever.
+// refuseOtherCut leaves no trace in the state or the history, so the id stays as it was. Programs from before calls named
+// cuts must be able to read it. They would take a new code for a rejection, and would retry a repeat for ever.
 func (l *Ledger) refuseOtherCut(call *request.Call) *wire.Outcome {
 	outcome := unstarted(call, wire.Status_STATUS_REFUSED)
-	outcome.Fault, outcome.Nonce, outcome.DryRun, outcome.Repeated = l.otherCut(call), call.Nonce, call.DryRun, false
+	outcome.Fault, outcome.Repeated = l.otherCut(contract.Conflict, call), false
+	outcome.Nonce, outcome.DryRun = call.Nonce, call.DryRun
 	return outcome
 }
 
-func (l *Ledger) otherCut(call *request.Call) *wire.Fault {
-	return l.fault(request.OtherCut, reason.OtherCut, l.name, hex.EncodeToString(call.Cut))
+func (l *Ledger) otherCut(code string, call *request.Call) *wire.Fault {
+	return l.fault(code, reason.OtherCut, l.name, hex.EncodeToString(call.Cut))
 }

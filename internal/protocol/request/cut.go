@@ -7,9 +7,6 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// OtherCut is the code that refuses a call which does not name its root's latest cut.
-const OtherCut = "other_cut"
-
 // ForOtherCut reports whether an outcome refuses a call for the cut that it names. No tree has started then, which tells it from
 // another ledger's fault with the same cause.
 func ForOtherCut(outcome *wire.Outcome) bool {

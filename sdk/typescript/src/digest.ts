@@ -18,7 +18,7 @@ function bigEndian(value: number): Uint8Array {
 
 /** Hashes for one purpose. Each part follows its length, so that a digest never stands for another. */
 export function digest(
-  purpose: "call" | "attempt" | "intent" | "query" | "permit" | "header" | "sealed" | "cut",
+  purpose: "call" | "attempt" | "intent" | "query" | "permit" | "header" | "sealed" | "cut" | "barred-id",
   ...parts: Uint8Array[]
 ) {
   return hashIn(`calltree/v1/${purpose}`, parts);

@@ -11,6 +11,7 @@ import * as limits from "./limits.js";
 import { CertifiedOutcome } from "./outcome.js";
 import type { Json, Outcome } from "./results.js";
 import { sealingKeys } from "./sealed.js";
+import { checkBarred, checkKnownCut, checkLatestCut, cutToSign } from "./signed-cut.js";
 import { type Signer, verifies } from "./signer.js";
 import type { Trust } from "./trust.js";
 
@@ -43,6 +44,8 @@ export interface Terms {
 
 /** A call that passes from party to party for signing, with no network. Its bytes are those of `calltree prepare`. */
 export class Draft implements Required<Terms> {
+  /** It says which cuts the signers here have accepted. */
+  readonly #trust: Trust;
   readonly #call: Call;
   readonly #encoded: Uint8Array;
   readonly #digest: Uint8Array;
@@ -53,7 +56,14 @@ export class Draft implements Required<Terms> {
   /** Opens what a dry run would hold on other ledgers. It goes with the draft, and never to a validator. */
   readonly openingKey: Uint8Array;
 
-  private constructor(call: Call, encoded: Uint8Array, signatures: Signature[], openingKey: Uint8Array = new Uint8Array()) {
+  private constructor(
+    trust: Trust,
+    call: Call,
+    encoded: Uint8Array,
+    signatures: Signature[],
+    openingKey: Uint8Array = new Uint8Array(),
+  ) {
+    this.#trust = trust;
     this.openingKey = openingKey;
     this.#call = call;
     this.#encoded = encoded;
@@ -61,7 +71,10 @@ export class Draft implements Required<Terms> {
     this.#signatures = signatures;
   }
 
-  /** Returns a draft that nobody has signed. It lasts 24 hours, unless the terms say otherwise. */
+  /**
+   * Returns a draft that nobody has signed. It lasts 24 hours, unless the terms say otherwise. It names the root's latest cut that
+   * the Trust has accepted, and does not start after any later one.
+   */
   static prepare(trust: Trust, terms: Terms): Draft {
     try {
       return Draft.#build(trust, terms);
@@ -95,8 +108,9 @@ export class Draft implements Required<Terms> {
       preparedMs: contractVersion === undefined ? BigInt(Math.min(Date.now(), expiresMs)) : 0n,
     });
     check(call);
+    call.cut = cutToSign(trust, ledgerOf(call.method));
     const unsigned = call.signers.map(() => create(SignatureSchema));
-    return new Draft(call, toBinary(CallSchema, call), unsigned, keys?.secretKey);
+    return new Draft(trust, call, toBinary(CallSchema, call), unsigned, keys?.secretKey);
   }
 
   /** Reads a draft, and checks that its signatures are of this very call. Whose keys they are is for the ledger to say. */
@@ -113,7 +127,7 @@ export class Draft implements Required<Terms> {
     if (signatures.length !== call.signers.length) {
       throw new ProofError(`the call has ${call.signers.length} signers and room for ${signatures.length} signatures`);
     }
-    const draft = new Draft(call, encoded, signatures, openingKey);
+    const draft = new Draft(trust, call, encoded, signatures, openingKey);
     const forged = signatures.findIndex(
       (s, place) => draft.#signed(place) && !verifies(s, signerDigest(draft.#digest, place, 1)),
     );
@@ -122,9 +136,10 @@ export class Draft implements Required<Terms> {
   }
 
   /** Returns a draft that its root ledger has checked. A signature that is not given is missing. */
-  static ofLedger(encoded: Uint8Array, signatures: readonly Signature[]): Draft {
+  static ofLedger(trust: Trust, encoded: Uint8Array, signatures: readonly Signature[]): Draft {
     const call = decode("prepared call", CallSchema, encoded);
     return new Draft(
+      trust,
       call,
       encoded,
       call.signers.map((_, place) => signatures[place] ?? create(SignatureSchema)),
@@ -133,7 +148,7 @@ export class Draft implements Required<Terms> {
 
   /** Returns the same call as a dry run, in the bytes that every signer derives. */
   rehearsal(signatures: readonly Signature[]): Draft {
-    return Draft.ofLedger(Buffer.concat([this.#encoded, dryRunField]), signatures);
+    return Draft.ofLedger(this.#trust, Buffer.concat([this.#encoded, dryRunField]), signatures);
   }
 
   /** What is sent to an inbox. */
@@ -196,6 +211,11 @@ export class Draft implements Required<Terms> {
     return this.#call.contractVersion;
   }
 
+  /** The digest of the root's cut that the draft names, in hexadecimal. It is empty if it names none. */
+  get cut(): string {
+    return hex(this.#call.cut);
+  }
+
   /** It is set if the draft names no version, and so binds the contract's first. */
   get prepared(): Date | undefined {
     return this.#call.preparedMs ? new Date(Number(this.#call.preparedMs)) : undefined;
@@ -220,8 +240,20 @@ export class Draft implements Required<Terms> {
     return same(this.#call.consortium, trust.consortium);
   }
 
-  /** Adds one party's signature. Once all have signed, whoever has the draft can submit its first attempt. */
+  /**
+   * Adds one party's signature. Once all have signed, whoever has the draft can submit its first attempt. It refuses a draft that
+   * does not name the latest cut which its Trust has accepted, or whose id that bars.
+   */
   async sign(signer: Signer): Promise<void> {
+    checkKnownCut(this.#trust, this);
+    checkLatestCut(this.#trust, this);
+    return this.signToSend(this.#trust, signer);
+  }
+
+  /** Is `sign` for a draft that goes to an inbox, where one from before the latest cut is answered with its outcome. */
+  async signToSend(trust: Trust, signer: Signer): Promise<void> {
+    checkKnownCut(trust, this);
+    checkBarred(trust, this);
     if (this.#call.version < limits.version) {
       const advice = `check the status of id ${this.id}, and unless it has an outcome, prepare the call again with the same id`;
       throw noVerdict(invalid(`the call is of format 1, which is no longer accepted: ${advice}`));
@@ -242,7 +274,7 @@ export class Draft implements Required<Terms> {
   }
 
   clone(): Draft {
-    const copy = new Draft(this.#call, this.#encoded, [...this.#signatures], this.openingKey);
+    const copy = new Draft(this.#trust, this.#call, this.#encoded, [...this.#signatures], this.openingKey);
     for (const [place, path] of this.#paths) copy.#paths.set(place, path);
     return copy;
   }

@@ -14,13 +14,16 @@ export function invalid(reason: string): CalltreeError {
 /** Keeps a failure that is not a call's certified outcome from saying that the call will never commit. */
 export function noVerdict(error: unknown): unknown {
   if (!(error instanceof CalltreeError) || error.kind !== "rejected" || error.outcome) return error;
+  if (error.code === "rejected_before_cut") return error; // The member's own word stands for the outcome that the cut has lost.
   return new CalltreeError("invalid", error.code, error.reason, { ledger: error.ledger });
 }
 
 const retryable = new Set(["conflict", "deadline", "unavailable", "overloaded"]);
 
 export function faultError(fault: Fault, outcome?: Outcome): CalltreeError {
-  return new CalltreeError(retryable.has(fault.code) ? "refused" : "rejected", fault.code, reasonOf(fault), {
+  // For another cut, the ledger certifies a code that earlier programs know to be no rejection.
+  const code = fault.cause === "other_cut" ? fault.cause : fault.code;
+  return new CalltreeError(retryable.has(fault.code) ? "refused" : "rejected", code, reasonOf(fault), {
     ledger: fault.ledger || undefined,
     method: fault.method || undefined,
     retryAfterMs: Number(fault.retryAfterMs),

@@ -4,6 +4,7 @@ import { toBinary } from "@bufbuild/protobuf";
 import { type Sign, signAlone } from "./batch.js";
 import { aboutCall, type Courier } from "./courier.js";
 import { UnacceptedError } from "./cut.js";
+import { checkCommitted } from "./denied.js";
 import type { Draft } from "./draft.js";
 import { describe } from "./errors.js";
 import { decode, hex, same } from "./format.js";
@@ -11,6 +12,7 @@ import { type Outcome as Certified, SignedCallSchema, Status } from "./gen/callt
 import * as limits from "./limits.js";
 import { CertifiedOutcome } from "./outcome.js";
 import { CalltreeError, type Outcome, type Statement } from "./results.js";
+import { checkKnownCut, forOtherCut, isBarred, missesCut } from "./signed-cut.js";
 import { signedInTime, type Signer } from "./signer.js";
 import { hasFormat } from "./statement.js";
 
@@ -50,6 +52,10 @@ interface Decision {
  */
 export async function fly(flight: Flight): Promise<Outcome> {
   const { draft, signers, sign = signAlone, admit, signal } = flight;
+  if (signers.length > 0) {
+    checkKnownCut(flight.courier.trust, draft);
+    if (isBarred(flight.courier.trust, draft)) await checkCommitted(flight);
+  }
   await signedInTime(Promise.all(signers.map((signer) => draft.signBy(sign, signer))), signal);
   if (draft.missing.length > 0) {
     throw new CalltreeError("refused", "unsigned", `the call is not signed by ${draft.missing.join(", ")}`);
@@ -78,7 +84,7 @@ async function follow(flight: Flight): Promise<Outcome> {
     const ofEarlierSubmission = outcome.attempt > attempt || (attempt === 1 && certified.repeated && !nonce);
     const backoffMs = Math.min(firstBackoffMs * 2 ** (outcome.attempt - 1), longestBackoffMs);
     const pauseMs = Math.max(error.retryAfterMs, backoffMs / 2) + (Math.random() * backoffMs) / 2;
-    const patient = !nonce && performance.now() + pauseMs <= retryUntil;
+    const patient = !nonce && !forOtherCut(certified) && performance.now() + pauseMs <= retryUntil;
     current ||= Boolean(nonce);
     nonce = undefined;
     const doubt = (cause: unknown) => {
@@ -117,7 +123,7 @@ async function decide(
     if (leaf.case === "applied") return saved && finish(saved, leaf.value.droppedBy);
     if (leaf.case !== "outcome" || hex(leaf.value.intent) !== intent) return undefined;
     const certified = leaf.value;
-    if (certified.expiresMs < expiresMs) return undefined;
+    if (certified.expiresMs < expiresMs || missesCut(certified, draft)) return undefined;
     const fresh = !nonce || same(certified.nonce, nonce);
     if (draft.dryRun && !fresh) return undefined;
     if (certified.status === Status.REFUSED && (certified.attempt < attempt || !fresh)) return undefined;

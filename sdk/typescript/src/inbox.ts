@@ -16,19 +16,19 @@ export interface SharedDraft {
   sent: Date;
   /** What has become of it. Its status is unknown until it has been submitted or withdrawn. */
   outcome: Outcome;
-  /** Its contract's version has been replaced, or another call has taken its id. Prepare it again, and do not submit it. */
+  /** Its contract's version has been replaced, another call has taken its id, or it is from before a cut. Prepare it again. */
   outdated: boolean;
 }
 
 type Answer = Awaited<ReturnType<typeof ask>>;
 
-function sharedDrafts({ inbox, outcomes, statement }: Answer): SharedDraft[] {
+function sharedDrafts({ courier: { trust } }: Asker, { inbox, outcomes, statement }: Answer): SharedDraft[] {
   return (inbox?.drafts ?? []).map((shared, n) => {
     if (!outcomes[n]) throw new ProofError("the ledger's answer does not fit the query");
     const outcome = new CertifiedOutcome(outcomes[n], statement);
     return {
-      draft: Draft.ofLedger(shared.call, shared.signatures),
-      rehearsal: Draft.ofLedger(shared.call, []).rehearsal(shared.rehearsal),
+      draft: Draft.ofLedger(trust, shared.call, shared.signatures),
+      rehearsal: Draft.ofLedger(trust, shared.call, []).rehearsal(shared.rehearsal),
       sender: shared.sender,
       sent: new Date(Number(shared.sentMs)),
       outcome,
@@ -61,15 +61,16 @@ async function change(asker: Asker, draft: Draft, questions: () => Promise<Quest
 
 /** Sends a draft with the asker's consent to its rehearsal, and perhaps with the asker's signature. */
 export async function share(asker: Asker, draft: Draft, sign: boolean): Promise<SharedDraft> {
+  const { trust } = asker.courier;
   const answer = await change(asker, draft, async () => {
-    const [sent, rehearsal] = [sign ? draft.clone() : Draft.ofLedger(draft.parts.call, []), draft.rehearsal([])];
-    await Promise.all([rehearsal.sign(asker.signer), sign && sent.sign(asker.signer)]);
+    const [sent, rehearsal] = [sign ? draft.clone() : Draft.ofLedger(trust, draft.parts.call, []), draft.rehearsal([])];
+    await Promise.all([rehearsal.signToSend(trust, asker.signer), sign && sent.signToSend(trust, asker.signer)]);
     return { inbox: { action: { case: "send", value: { ...sent.parts, rehearsal: rehearsal.parts.signatures } } } };
   }).catch(async (error: unknown) => {
     if (!(error instanceof CalltreeError) || error.code !== "id_reused") throw error;
     throw (await clash(asker, draft).catch(() => undefined)) ?? error;
   });
-  const [shared] = sharedDrafts(answer);
+  const [shared] = sharedDrafts(asker, answer);
   if (!shared) throw new ProofError("the ledger's answer holds no draft");
   return shared;
 }
@@ -98,7 +99,7 @@ export async function readInbox(asker: Asker, ended: boolean): Promise<SharedDra
   let cursor = "";
   do {
     const answer = await ask(asker, { inbox: { action: { case: "list", value: { cursor, ended } } } });
-    drafts.push(...sharedDrafts(answer));
+    drafts.push(...sharedDrafts(asker, answer));
     cursor = answer.inbox?.cursor ?? "";
   } while (cursor !== "");
   return drafts.sort((a, b) => a.sent.getTime() - b.sent.getTime());

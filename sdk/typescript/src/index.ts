@@ -1,4 +1,5 @@
 export { UnanchoredError } from "./anchor.js";
+export type { CallId } from "./barred.js";
 export type { Bound, Change, Sheet } from "./books.js";
 export { type Call, type CallOptions, type CallRef, Client, type ClientOptions } from "./client.js";
 export type { HistoryOptions, ListOptions, StatementOptions, WaitOptions } from "./client.js";

@@ -2,6 +2,7 @@ import { readFile } from "node:fs/promises";
 import { create, toJsonString } from "@bufbuild/protobuf";
 import { LRUCache } from "lru-cache";
 import { type Certified, checkAnchor } from "./anchor.js";
+import { BarredIds, type CallId } from "./barred.js";
 import type { Committee } from "./committee.js";
 import { BeyondCutError, covers, isUnlisted, type Cut, cutOf, UnacceptedError } from "./cut.js";
 import { digest, proves, sha256 } from "./digest.js";
@@ -26,6 +27,7 @@ export class Trust {
   readonly #offers = new Map<string, Lineage>();
   /** The cuts that a lineage once had, and whose rivals it now leads through. */
   readonly #superseded = new Map<string, Certificate[]>();
+  readonly #barred = new BarredIds();
   readonly #signedBy = new LRUCache<string, string[]>({ max: rememberedCertificates });
 
   /** @param consortium The SHA-256 of the genesis file. */
@@ -57,6 +59,7 @@ export class Trust {
     checkVersion("checkpoint", checkpoint);
     if (checkpoint.consortium.length === 0) throw new ProofError("the checkpoint names no consortium");
     const trust = new Trust(checkpoint.consortium);
+    trust.#barred.load(checkpoint.barredIds);
     for (const { first, handovers, superseded } of checkpoint.ledgers) trust.#add(first, handovers, superseded);
     return trust;
   }
@@ -75,7 +78,8 @@ export class Trust {
       handovers: lineage.handovers(),
       superseded: this.#superseded.get(ledger),
     }));
-    const checkpoint = create(CheckpointSchema, { version: limits.version, consortium: this.consortium, ledgers });
+    const barredIds = this.#barred.toBytes();
+    const checkpoint = create(CheckpointSchema, { version: limits.version, consortium: this.consortium, ledgers, barredIds });
     return toJsonString(CheckpointSchema, checkpoint);
   }
 
@@ -144,9 +148,12 @@ export class Trust {
 
   /**
    * Follows the file of a cut, which must be signed by a majority of the validators that it retires. Its handovers take the place
-   * of any others that are known, which were lost. Accepting a cut again, or one that has been superseded, changes nothing.
+   * of any others that are known, which were lost. Accepting a cut again, or one that has been superseded, changes no handover.
+   *
+   * The cut may have lost rejections and withdrawals. Give the ids of all such calls of yours, and no client with this Trust, or
+   * with a checkpoint of it, signs them again. Otherwise a program that sends one again has it run.
    */
-  accept(file: string): void {
+  accept(file: string, rejected: readonly CallId[] = []): void {
     const succession = decodeText("cut", SuccessionSchema, file);
     checkVersion("cut", succession);
     const { ledger, cut } = decode("header", HeaderSchema, succession.handovers.at(-1)?.header ?? new Uint8Array());
@@ -154,12 +161,18 @@ export class Trust {
     const known = this.#lineage(ledger);
     const line = this.#branch(known, succession.handovers);
     checkRival(line, known);
+    for (const id of rejected) this.#barred.add(id);
     if (line.cuts <= known.cuts) return;
     const left = this.cuts(ledger).flatMap((own) => (line.has(own) ? [] : own.certificate));
     this.#superseded.get(ledger)?.push(...left);
     this.#lineages.set(ledger, line);
     this.#signedBy.clear();
     if ((this.#offers.get(ledger)?.cuts ?? 0) <= line.cuts) this.#offers.delete(ledger);
+  }
+
+  /** Reports whether a call was given to `accept` as rejected or withdrawn. */
+  bars(id: CallId): boolean {
+    return this.#barred.has(id);
   }
 
   /** Returns an error if a statement's block has been lost in a cut that has been seen since. */

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { cp, readFile, rm } from "node:fs/promises";
+import { cp, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { BeyondCutError, CalltreeError, Draft, LostCursorError, Trust, UnacceptedError } from "../src/index.js";
@@ -31,7 +31,7 @@ async function start(t: TestContext) {
     await devnet.cli("devnet", "kill", "home", "all");
     await Promise.all(folders.map((folder) => rm(join(folder, "data"), { recursive: true })));
     await run(program, ["recover", ...folders, "--from", backup, "--cut", file]);
-    await devnet.cli("accept", file);
+    await devnet.cli("accept", file, "--none");
     await devnet.cli("devnet", "recover", "home");
     await devnet.cli("health", "--wait", "1m");
     return readFile(file, "utf8");
@@ -49,7 +49,7 @@ async function start(t: TestContext) {
   const supersede = async () => {
     await devnet.cli("devnet", "kill", "home", "all");
     await run(program, ["recover", ...folders, "--cut", `${file}.third`, "--supersede", `${file}.rival`]);
-    await devnet.cli("accept", `${file}.third`);
+    await devnet.cli("accept", `${file}.third`, "--none");
     await devnet.cli("devnet", "recover", "home");
     await devnet.cli("health", "--wait", "1m");
     return readFile(`${file}.third`, "utf8");
@@ -155,6 +155,47 @@ test("nothing runs for a client that has accepted a rival of the ledger's cut", 
   misled.trust.accept(await supersede());
   const reader = await devnet.client({ trust: Trust.fromCheckpoint(misled.trust.checkpoint()) });
   await assert.rejects(reader.history(alice, "home", { from: "9999.0@1" }).next(), { resume: `${began}.0@2` });
+});
+
+test("no signature from before a cut starts after it, and no id that it has revived is signed again", async (t) => {
+  const { devnet, client, alice, pay, backUp, lose } = await start(t);
+  const terms = { method: "home/accounts.pay", args: { to: "alice", amount: 1 }, signers: ["alice"], contractVersion: 1 };
+  const signed = async (id: string) => {
+    const draft = Draft.prepare(client.trust, { ...terms, id });
+    await draft.sign(alice);
+    return draft;
+  };
+  const [kept, withdrawn, waiting] = [await signed("kept"), await signed("withdrawn"), await signed("waiting")];
+  await client.submit(kept, [], patient);
+  await backUp();
+  await client.withdraw(alice, withdrawn, patient);
+  const file = await lose();
+  client.trust.accept(
+    file,
+    ["kept", "withdrawn"].map((id) => ({ root: "home", submitter: "alice", id })),
+  );
+
+  assert.equal((await client.submit(kept, [], patient)).status, "committed");
+  await assert.rejects(client.submit(withdrawn, [], patient), { kind: "refused", code: "other_cut" });
+  await assert.rejects(client.submit(waiting, [alice], patient), { kind: "refused", code: "other_cut" });
+  await assert.rejects(waiting.sign(alice), /prepare it again/);
+  await assert.rejects(client.send(alice, waiting, patient), { kind: "invalid", code: "other_cut" });
+  assert.equal((await pay("waiting")).status, "committed");
+
+  const restarted = await devnet.client({ trust: Trust.fromCheckpoint(client.trust.checkpoint()) });
+  await assert.rejects(pay("withdrawn", restarted), { kind: "rejected", code: "rejected_before_cut" });
+  assert.equal((await pay("kept", restarted)).status, "committed");
+  await assert.rejects(signed("withdrawn"), /not signed again/);
+  const unaware = Draft.parse(await Trust.load(devnet.genesis), (await signed("later")).toBytes());
+  await assert.rejects(unaware.sign(alice), /has not been accepted here/);
+
+  // The command line bars the same ids in its checkpoint.
+  const outcomes = join(devnet.scratch, "outcomes.csv");
+  await writeFile(outcomes, "id,outcome\nrevived,rejected\n");
+  await devnet.cli("accept", "home", "--outcomes", outcomes);
+  const ofFolder = await devnet.client({ trust: await Trust.load(join(devnet.dir, "checkpoint.json")) });
+  await assert.rejects(pay("revived", ofFolder), { code: "rejected_before_cut" });
+  assert.deepEqual(await client.read(alice, [balance]), [2]);
 });
 
 async function loseHead(t: TestContext, passed: boolean) {
