@@ -145,11 +145,15 @@ func (app App) checkAble(ctx context.Context, s *session, validator, ledger stri
 // consentFlag returns a check that refuses a guess unless the approver has said that it knows it for one, and any settlement
 // that the other ledgers do not bear out.
 func consentFlag(command *cobra.Command) func(context.Context, *session, motionCopy) error {
-	given := command.Flags().Bool("guess", false, "approve a settlement, or a fence for one, that may split a deal")
+	given := command.Flags().Bool("guess", false, "approve a settlement, a fence for one, or a reopening that may split a deal")
 	recheck := recheckFlag(command)
 	return func(ctx context.Context, s *session, c motionCopy) error {
 		if c.IsGuess() && !*given {
 			return fmt.Errorf("%s is part of a guess: %s. See it with review, and give --guess to approve it", c.path, guessRisk)
+		}
+		if c.GetReopening() != nil {
+			_, err := s.confirmedBy(ctx, c.Motion)
+			return err
 		}
 		return recheck(ctx, s, c)
 	}
@@ -196,7 +200,12 @@ func (app App) devnetApproveCommand() *cobra.Command {
 					ledger, sorted[ledger][0].path)
 				continue
 			}
-			err = cmp.Or(err, checkOne(sorted[ledger]))
+			if err = cmp.Or(err, checkOne(sorted[ledger])); err == nil {
+				s.seat = nil
+				if sorted[ledger][0].GetReopening() != nil {
+					s.seat = &approvers[0]
+				}
+			}
 			for _, c := range sorted[ledger] {
 				err = cmp.Or(err, consent(ctx, s, c))
 			}

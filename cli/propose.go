@@ -81,7 +81,7 @@ func (app App) proposeCommand() *cobra.Command {
 		app.proposeRotation(), app.proposeNewSeat(), app.proposeLostSeat(), app.proposeSameSeats(),
 		app.proposeScheme(), app.proposeMember(), app.proposeKey(), app.proposeRetirement(),
 		app.proposeRemoval(), app.proposeLedger(), app.proposeExpulsion(), app.proposeCut(), app.proposeReconciled(),
-		app.proposeSettlement(),
+		app.proposeReopening(), app.proposeSettlement(),
 		app.proposeObserver(), app.proposeDismissal(), app.proposeSites(), app.proposeTogether(),
 		app.proposeLimits(), app.proposeFormat(), app.proposeContract())
 	command.Long = command.Short + ".\n\n" + severalLedgersHelp
@@ -128,6 +128,9 @@ func (app App) proposalFor(concerns concern, use, short, example string, argumen
 		var rounds []govern.Round
 		expires := time.Now().Add(*lifetime)
 		for _, now := range named {
+			if now.Withheld && !slices.Contains(draftedFromOutline, command.Name()) {
+				return errWithheld(now.Inspection)
+			}
 			now.named, now.all = named, all
 			proposal := &wire.Proposal{Ledger: now.Ledger}
 			err := fill(proposal, args[1:], now)
@@ -154,7 +157,7 @@ func (app App) proposalFor(concerns concern, use, short, example string, argumen
 func (s *session) standings(ctx context.Context, ledgers []string, all bool) ([]standing, error) {
 	var named []standing
 	for _, ledger := range ledgers {
-		now, err := s.standing(ctx, ledger)
+		now, err := s.outline(ctx, ledger)
 		if err == nil && all {
 			err = s.checkFolder(now.Inspection)
 		}

@@ -26,6 +26,8 @@ type session struct {
 	*client.Client
 	target  *target
 	network *config.Network
+	// seat, if it is set, is a devnet's validator in whose name questions are asked.
+	seat *client.Signer
 	// out takes the command's result, and notes whatever else it has to say.
 	out, notes io.Writer
 	// remarks go to notes before a proposal is shown, or else when the command ends.
@@ -210,6 +212,9 @@ func (s *session) signers() (signers []client.Signer, err error) {
 
 // asker returns who signs a question: an operator, a member, or else an auditor whose key is in the folder.
 func (s *session) asker() (client.Signer, error) {
+	if s.seat != nil {
+		return *s.seat, nil
+	}
 	if s.target.validator != "" {
 		operator, _, err := s.target.operator()
 		return operator, err
@@ -254,6 +259,15 @@ func (t *target) operator() (operator client.Signer, ledger string, err error) {
 
 // standing returns a ledger's members and settings.
 func (s *session) standing(ctx context.Context, ledger string) (standing, error) {
+	now, err := s.outline(ctx, ledger)
+	if err == nil && now.Withheld {
+		return standing{}, errWithheld(now.Inspection)
+	}
+	return now, err
+}
+
+// outline is standing for one who can do with what a closed ledger tells its members.
+func (s *session) outline(ctx context.Context, ledger string) (standing, error) {
 	_, err := s.ledgerOf(ledger)
 	asker, askerErr := s.asker()
 	if err := cmp.Or(err, askerErr); err != nil {

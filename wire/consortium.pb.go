@@ -719,6 +719,7 @@ type Proposal struct {
 	//	*Proposal_Observer
 	//	*Proposal_Site
 	//	*Proposal_Changes
+	//	*Proposal_Reopening
 	Change        isProposal_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -945,6 +946,15 @@ func (x *Proposal) GetChanges() *Changes {
 	return nil
 }
 
+func (x *Proposal) GetReopening() *Reopening {
+	if x != nil {
+		if x, ok := x.Change.(*Proposal_Reopening); ok {
+			return x.Reopening
+		}
+	}
+	return nil
+}
+
 type isProposal_Change interface {
 	isProposal_Change()
 }
@@ -1022,6 +1032,11 @@ type Proposal_Changes struct {
 	Changes *Changes `protobuf:"bytes,19,opt,name=changes,proto3,oneof"`
 }
 
+type Proposal_Reopening struct {
+	// From format 7.
+	Reopening *Reopening `protobuf:"bytes,110,opt,name=reopening,proto3,oneof"`
+}
+
 func (*Proposal_Rotation) isProposal_Change() {}
 
 func (*Proposal_Member) isProposal_Change() {}
@@ -1052,6 +1067,63 @@ func (*Proposal_Site) isProposal_Change() {}
 
 func (*Proposal_Changes) isProposal_Change() {}
 
+func (*Proposal_Reopening) isProposal_Change() {}
+
+// Reopening confirms what a ledger allows after its cut. It stays closed until then.
+type Reopening struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The digest of the ledger's Inventory.
+	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The approvers accept that a held tree may commit although a ledger that has not answered has aborted it.
+	Guess         bool `protobuf:"varint,2,opt,name=guess,proto3" json:"guess,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reopening) Reset() {
+	*x = Reopening{}
+	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reopening) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reopening) ProtoMessage() {}
+
+func (x *Reopening) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reopening.ProtoReflect.Descriptor instead.
+func (*Reopening) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Reopening) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Reopening) GetGuess() bool {
+	if x != nil {
+		return x.Guess
+	}
+	return false
+}
+
 // Changes take effect together or not at all. No two may change the same thing.
 type Changes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1064,7 +1136,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1148,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[9]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1161,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{9}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Changes) GetParts() []*Proposal {
@@ -1111,7 +1183,7 @@ type Upgrade struct {
 
 func (x *Upgrade) Reset() {
 	*x = Upgrade{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1195,7 @@ func (x *Upgrade) String() string {
 func (*Upgrade) ProtoMessage() {}
 
 func (x *Upgrade) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[10]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1208,7 @@ func (x *Upgrade) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgrade.ProtoReflect.Descriptor instead.
 func (*Upgrade) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{10}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Upgrade) GetFormat() uint32 {
@@ -1179,7 +1251,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1263,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[11]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1276,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{11}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Settlement) GetRoot() string {
@@ -1287,7 +1359,7 @@ type SettlementEvidence struct {
 
 func (x *SettlementEvidence) Reset() {
 	*x = SettlementEvidence{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1371,7 @@ func (x *SettlementEvidence) String() string {
 func (*SettlementEvidence) ProtoMessage() {}
 
 func (x *SettlementEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[12]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1384,7 @@ func (x *SettlementEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlementEvidence.ProtoReflect.Descriptor instead.
 func (*SettlementEvidence) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{12}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SettlementEvidence) GetStatements() [][]byte {
@@ -1354,7 +1426,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1438,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[13]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1451,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{13}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Fence) GetRoot() string {
@@ -1413,7 +1485,7 @@ type Rotation struct {
 
 func (x *Rotation) Reset() {
 	*x = Rotation{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1497,7 @@ func (x *Rotation) String() string {
 func (*Rotation) ProtoMessage() {}
 
 func (x *Rotation) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[14]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1510,7 @@ func (x *Rotation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rotation.ProtoReflect.Descriptor instead.
 func (*Rotation) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{14}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Rotation) GetSeat() uint32 {
@@ -1485,7 +1557,7 @@ type Activation struct {
 
 func (x *Activation) Reset() {
 	*x = Activation{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[15]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1569,7 @@ func (x *Activation) String() string {
 func (*Activation) ProtoMessage() {}
 
 func (x *Activation) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[15]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1582,7 @@ func (x *Activation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activation.ProtoReflect.Descriptor instead.
 func (*Activation) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{15}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Activation) GetContract() *ContractVersion {
@@ -1552,7 +1624,7 @@ type RawIds struct {
 
 func (x *RawIds) Reset() {
 	*x = RawIds{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[16]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1636,7 @@ func (x *RawIds) String() string {
 func (*RawIds) ProtoMessage() {}
 
 func (x *RawIds) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[16]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1649,7 @@ func (x *RawIds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RawIds.ProtoReflect.Descriptor instead.
 func (*RawIds) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{16}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RawIds) GetPrefixes() []string {
@@ -1598,7 +1670,7 @@ type Decree struct {
 
 func (x *Decree) Reset() {
 	*x = Decree{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[17]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1682,7 @@ func (x *Decree) String() string {
 func (*Decree) ProtoMessage() {}
 
 func (x *Decree) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[17]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1695,7 @@ func (x *Decree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decree.ProtoReflect.Descriptor instead.
 func (*Decree) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{17}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Decree) GetProposal() []byte {
@@ -1651,7 +1723,7 @@ type Signature struct {
 
 func (x *Signature) Reset() {
 	*x = Signature{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[18]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1735,7 @@ func (x *Signature) String() string {
 func (*Signature) ProtoMessage() {}
 
 func (x *Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[18]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1748,7 @@ func (x *Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signature.ProtoReflect.Descriptor instead.
 func (*Signature) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{18}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Signature) GetPublicKey() []byte {
@@ -1750,7 +1822,7 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x13stream_window_bytes\x18\x05 \x01(\rR\x11streamWindowBytes\x12\x1f\n" +
 	"\vblock_steps\x18\x06 \x01(\rR\n" +
 	"blockSteps\x12$\n" +
-	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\x86\a\n" +
+	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xbe\a\n" +
 	"\bProposal\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1785,8 +1857,12 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\aupgrade\x18\x1e \x01(\v2\x14.calltree.v1.UpgradeH\x00R\aupgrade\x124\n" +
 	"\bobserver\x18\x14 \x01(\v2\x16.calltree.v1.ValidatorH\x00R\bobserver\x12,\n" +
 	"\x04site\x18\x12 \x01(\v2\x16.calltree.v1.PlacementH\x00R\x04site\x120\n" +
-	"\achanges\x18\x13 \x01(\v2\x14.calltree.v1.ChangesH\x00R\achangesB\b\n" +
-	"\x06change\"6\n" +
+	"\achanges\x18\x13 \x01(\v2\x14.calltree.v1.ChangesH\x00R\achanges\x126\n" +
+	"\treopening\x18n \x01(\v2\x16.calltree.v1.ReopeningH\x00R\treopeningB\b\n" +
+	"\x06change\"9\n" +
+	"\tReopening\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +
+	"\x05guess\x18\x02 \x01(\bR\x05guess\"6\n" +
 	"\aChanges\x12+\n" +
 	"\x05parts\x18\x01 \x03(\v2\x15.calltree.v1.ProposalR\x05parts\";\n" +
 	"\aUpgrade\x12\x16\n" +
@@ -1852,7 +1928,7 @@ func file_calltree_v1_consortium_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_v1_consortium_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_calltree_v1_consortium_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_calltree_v1_consortium_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_calltree_v1_consortium_proto_goTypes = []any{
 	(Scheme)(0),                // 0: calltree.v1.Scheme
 	(*Genesis)(nil),            // 1: calltree.v1.Genesis
@@ -1864,16 +1940,17 @@ var file_calltree_v1_consortium_proto_goTypes = []any{
 	(*ContractVersion)(nil),    // 7: calltree.v1.ContractVersion
 	(*Limits)(nil),             // 8: calltree.v1.Limits
 	(*Proposal)(nil),           // 9: calltree.v1.Proposal
-	(*Changes)(nil),            // 10: calltree.v1.Changes
-	(*Upgrade)(nil),            // 11: calltree.v1.Upgrade
-	(*Settlement)(nil),         // 12: calltree.v1.Settlement
-	(*SettlementEvidence)(nil), // 13: calltree.v1.SettlementEvidence
-	(*Fence)(nil),              // 14: calltree.v1.Fence
-	(*Rotation)(nil),           // 15: calltree.v1.Rotation
-	(*Activation)(nil),         // 16: calltree.v1.Activation
-	(*RawIds)(nil),             // 17: calltree.v1.RawIds
-	(*Decree)(nil),             // 18: calltree.v1.Decree
-	(*Signature)(nil),          // 19: calltree.v1.Signature
+	(*Reopening)(nil),          // 10: calltree.v1.Reopening
+	(*Changes)(nil),            // 11: calltree.v1.Changes
+	(*Upgrade)(nil),            // 12: calltree.v1.Upgrade
+	(*Settlement)(nil),         // 13: calltree.v1.Settlement
+	(*SettlementEvidence)(nil), // 14: calltree.v1.SettlementEvidence
+	(*Fence)(nil),              // 15: calltree.v1.Fence
+	(*Rotation)(nil),           // 16: calltree.v1.Rotation
+	(*Activation)(nil),         // 17: calltree.v1.Activation
+	(*RawIds)(nil),             // 18: calltree.v1.RawIds
+	(*Decree)(nil),             // 19: calltree.v1.Decree
+	(*Signature)(nil),          // 20: calltree.v1.Signature
 }
 var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	4,  // 0: calltree.v1.Genesis.members:type_name -> calltree.v1.Member
@@ -1885,29 +1962,30 @@ var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	3,  // 6: calltree.v1.LedgerGenesis.sites:type_name -> calltree.v1.Placement
 	0,  // 7: calltree.v1.ValidatorSet.scheme:type_name -> calltree.v1.Scheme
 	5,  // 8: calltree.v1.ValidatorSet.validators:type_name -> calltree.v1.Validator
-	15, // 9: calltree.v1.Proposal.rotation:type_name -> calltree.v1.Rotation
+	16, // 9: calltree.v1.Proposal.rotation:type_name -> calltree.v1.Rotation
 	4,  // 10: calltree.v1.Proposal.member:type_name -> calltree.v1.Member
 	6,  // 11: calltree.v1.Proposal.peer:type_name -> calltree.v1.ValidatorSet
 	8,  // 12: calltree.v1.Proposal.limits:type_name -> calltree.v1.Limits
-	16, // 13: calltree.v1.Proposal.activation:type_name -> calltree.v1.Activation
-	12, // 14: calltree.v1.Proposal.settlement:type_name -> calltree.v1.Settlement
+	17, // 13: calltree.v1.Proposal.activation:type_name -> calltree.v1.Activation
+	13, // 14: calltree.v1.Proposal.settlement:type_name -> calltree.v1.Settlement
 	6,  // 15: calltree.v1.Proposal.successors:type_name -> calltree.v1.ValidatorSet
-	14, // 16: calltree.v1.Proposal.fence:type_name -> calltree.v1.Fence
-	11, // 17: calltree.v1.Proposal.upgrade:type_name -> calltree.v1.Upgrade
+	15, // 16: calltree.v1.Proposal.fence:type_name -> calltree.v1.Fence
+	12, // 17: calltree.v1.Proposal.upgrade:type_name -> calltree.v1.Upgrade
 	5,  // 18: calltree.v1.Proposal.observer:type_name -> calltree.v1.Validator
 	3,  // 19: calltree.v1.Proposal.site:type_name -> calltree.v1.Placement
-	10, // 20: calltree.v1.Proposal.changes:type_name -> calltree.v1.Changes
-	9,  // 21: calltree.v1.Changes.parts:type_name -> calltree.v1.Proposal
-	13, // 22: calltree.v1.Settlement.evidence:type_name -> calltree.v1.SettlementEvidence
-	5,  // 23: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
-	7,  // 24: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
-	17, // 25: calltree.v1.Activation.raw_ids:type_name -> calltree.v1.RawIds
-	19, // 26: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	11, // 20: calltree.v1.Proposal.changes:type_name -> calltree.v1.Changes
+	10, // 21: calltree.v1.Proposal.reopening:type_name -> calltree.v1.Reopening
+	9,  // 22: calltree.v1.Changes.parts:type_name -> calltree.v1.Proposal
+	14, // 23: calltree.v1.Settlement.evidence:type_name -> calltree.v1.SettlementEvidence
+	5,  // 24: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
+	7,  // 25: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
+	18, // 26: calltree.v1.Activation.raw_ids:type_name -> calltree.v1.RawIds
+	20, // 27: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_consortium_proto_init() }
@@ -1931,6 +2009,7 @@ func file_calltree_v1_consortium_proto_init() {
 		(*Proposal_Observer)(nil),
 		(*Proposal_Site)(nil),
 		(*Proposal_Changes)(nil),
+		(*Proposal_Reopening)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1938,7 +2017,7 @@ func file_calltree_v1_consortium_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_consortium_proto_rawDesc), len(file_calltree_v1_consortium_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -63,8 +63,10 @@ type Inspection struct {
 	Era []byte `protobuf:"bytes,66,opt,name=era,proto3" json:"era,omitempty"`
 	// After a cut, a new source needs a higher number than these. The empty name stands for every contract.
 	SkippedVersions []*ContractVersion `protobuf:"bytes,67,rep,name=skipped_versions,json=skippedVersions,proto3" json:"skipped_versions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The ledger waits to be reopened, and the asker has no seat. So this says only how far the ledger has come, and with which peers.
+	Withheld      bool `protobuf:"varint,110,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Inspection) Reset() {
@@ -265,6 +267,13 @@ func (x *Inspection) GetSkippedVersions() []*ContractVersion {
 	return nil
 }
 
+func (x *Inspection) GetWithheld() bool {
+	if x != nil {
+		return x.Withheld
+	}
+	return false
+}
+
 // CutState is how far a ledger has come since its latest cut.
 type CutState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -291,7 +300,11 @@ type CutState struct {
 	// From format 6: what lost blocks had taken away, and the ledger has taken away again since the cut, in words.
 	Revoked []string `protobuf:"bytes,11,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// From format 6: the versions that lost blocks had replaced. They take no call until their contract's next activation.
-	Stopped       []*ContractVersion `protobuf:"bytes,12,rep,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped []*ContractVersion `protobuf:"bytes,12,rep,name=stopped,proto3" json:"stopped,omitempty"`
+	// From format 7: the ledger has yet to enact a Reopening. Only its seats read, and no tree that it holds commits.
+	Unconfirmed bool `protobuf:"varint,110,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// What that must confirm, once every peer has answered. Only an Inspection has this.
+	Inventory     *Inventory `protobuf:"bytes,111,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,6 +423,84 @@ func (x *CutState) GetStopped() []*ContractVersion {
 	return nil
 }
 
+func (x *CutState) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *CutState) GetInventory() *Inventory {
+	if x != nil {
+		return x.Inventory
+	}
+	return nil
+}
+
+// Inventory is all that a ledger's operators confirm after its cut, in words.
+type Inventory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whatever the ledger allows: seats, keys, roles, peers, contracts, limits and so on.
+	Grants []string `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"`
+	// The other ledgers' trees that have voted here, and that their roots may yet commit.
+	Held []string `protobuf:"bytes,2,rep,name=held,proto3" json:"held,omitempty"`
+	// The ledgers that have not answered, and may know that one of those must not commit.
+	Unheard       []string `protobuf:"bytes,3,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inventory) Reset() {
+	*x = Inventory{}
+	mi := &file_calltree_v1_inspect_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inventory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inventory) ProtoMessage() {}
+
+func (x *Inventory) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_inspect_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
+func (*Inventory) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Inventory) GetGrants() []string {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *Inventory) GetHeld() []string {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *Inventory) GetUnheard() []string {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
 type AdoptedExpulsion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ledger        string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
@@ -420,7 +511,7 @@ type AdoptedExpulsion struct {
 
 func (x *AdoptedExpulsion) Reset() {
 	*x = AdoptedExpulsion{}
-	mi := &file_calltree_v1_inspect_proto_msgTypes[2]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +523,7 @@ func (x *AdoptedExpulsion) String() string {
 func (*AdoptedExpulsion) ProtoMessage() {}
 
 func (x *AdoptedExpulsion) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_inspect_proto_msgTypes[2]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +536,7 @@ func (x *AdoptedExpulsion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptedExpulsion.ProtoReflect.Descriptor instead.
 func (*AdoptedExpulsion) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{2}
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *AdoptedExpulsion) GetLedger() string {
@@ -472,7 +563,7 @@ type LaterBlock struct {
 
 func (x *LaterBlock) Reset() {
 	*x = LaterBlock{}
-	mi := &file_calltree_v1_inspect_proto_msgTypes[3]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +575,7 @@ func (x *LaterBlock) String() string {
 func (*LaterBlock) ProtoMessage() {}
 
 func (x *LaterBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_inspect_proto_msgTypes[3]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +588,7 @@ func (x *LaterBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaterBlock.ProtoReflect.Descriptor instead.
 func (*LaterBlock) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{3}
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LaterBlock) GetPeer() string {
@@ -531,7 +622,7 @@ type Unlisted struct {
 
 func (x *Unlisted) Reset() {
 	*x = Unlisted{}
-	mi := &file_calltree_v1_inspect_proto_msgTypes[4]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +634,7 @@ func (x *Unlisted) String() string {
 func (*Unlisted) ProtoMessage() {}
 
 func (x *Unlisted) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_inspect_proto_msgTypes[4]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +647,7 @@ func (x *Unlisted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlisted.ProtoReflect.Descriptor instead.
 func (*Unlisted) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{4}
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Unlisted) GetPeer() string {
@@ -606,7 +697,7 @@ type BarredKey struct {
 
 func (x *BarredKey) Reset() {
 	*x = BarredKey{}
-	mi := &file_calltree_v1_inspect_proto_msgTypes[5]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +709,7 @@ func (x *BarredKey) String() string {
 func (*BarredKey) ProtoMessage() {}
 
 func (x *BarredKey) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_inspect_proto_msgTypes[5]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +722,7 @@ func (x *BarredKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarredKey.ProtoReflect.Descriptor instead.
 func (*BarredKey) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{5}
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BarredKey) GetMember() string {
@@ -686,7 +777,8 @@ type PeerState struct {
 	MayBeStranger bool `protobuf:"varint,55,opt,name=may_be_stranger,json=mayBeStranger,proto3" json:"may_be_stranger,omitempty"`
 	// From format 6: this ledger had a batch from the peer before their streams restarted, so the peer had registered it.
 	HeardBefore bool `protobuf:"varint,60,opt,name=heard_before,json=heardBefore,proto3" json:"heard_before,omitempty"`
-	// From format 6: this ledger has enacted no proposal, and refuses the calls of this founder, which not all the others vouch for.
+	// This ledger has joined later, and does not deal with this founder until a proposal of its own names it. If it was founded
+	// in format 6, any proposal will do, and so will the word of all the other founders.
 	Unvouched     bool `protobuf:"varint,61,opt,name=unvouched,proto3" json:"unvouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -694,7 +786,7 @@ type PeerState struct {
 
 func (x *PeerState) Reset() {
 	*x = PeerState{}
-	mi := &file_calltree_v1_inspect_proto_msgTypes[6]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +798,7 @@ func (x *PeerState) String() string {
 func (*PeerState) ProtoMessage() {}
 
 func (x *PeerState) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_inspect_proto_msgTypes[6]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +811,7 @@ func (x *PeerState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerState.ProtoReflect.Descriptor instead.
 func (*PeerState) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{6}
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PeerState) GetLedger() string {
@@ -876,7 +968,7 @@ type RootHolds struct {
 
 func (x *RootHolds) Reset() {
 	*x = RootHolds{}
-	mi := &file_calltree_v1_inspect_proto_msgTypes[7]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +980,7 @@ func (x *RootHolds) String() string {
 func (*RootHolds) ProtoMessage() {}
 
 func (x *RootHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_inspect_proto_msgTypes[7]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +993,7 @@ func (x *RootHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootHolds.ProtoReflect.Descriptor instead.
 func (*RootHolds) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{7}
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RootHolds) GetRoot() string {
@@ -943,7 +1035,7 @@ type HoldCounts struct {
 
 func (x *HoldCounts) Reset() {
 	*x = HoldCounts{}
-	mi := &file_calltree_v1_inspect_proto_msgTypes[8]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1047,7 @@ func (x *HoldCounts) String() string {
 func (*HoldCounts) ProtoMessage() {}
 
 func (x *HoldCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_inspect_proto_msgTypes[8]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1060,7 @@ func (x *HoldCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldCounts.ProtoReflect.Descriptor instead.
 func (*HoldCounts) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{8}
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HoldCounts) GetLocks() uint32 {
@@ -1016,7 +1108,7 @@ type HoldDetail struct {
 
 func (x *HoldDetail) Reset() {
 	*x = HoldDetail{}
-	mi := &file_calltree_v1_inspect_proto_msgTypes[9]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1120,7 @@ func (x *HoldDetail) String() string {
 func (*HoldDetail) ProtoMessage() {}
 
 func (x *HoldDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_inspect_proto_msgTypes[9]
+	mi := &file_calltree_v1_inspect_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1133,7 @@ func (x *HoldDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldDetail.ProtoReflect.Descriptor instead.
 func (*HoldDetail) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{9}
+	return file_calltree_v1_inspect_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HoldDetail) GetKey() string {
@@ -1118,7 +1210,7 @@ var File_calltree_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\n" +
-	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\xed\a\n" +
+	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\x89\b\n" +
 	"\n" +
 	"Inspection\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
@@ -1147,7 +1239,8 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\x03cut\x182 \x01(\v2\x15.calltree.v1.CutStateR\x03cut\x12,\n" +
 	"\x05sites\x18< \x03(\v2\x16.calltree.v1.PlacementR\x05sites\x12\x10\n" +
 	"\x03era\x18B \x01(\fR\x03era\x12G\n" +
-	"\x10skipped_versions\x18C \x03(\v2\x1c.calltree.v1.ContractVersionR\x0fskippedVersions\"\xb3\x03\n" +
+	"\x10skipped_versions\x18C \x03(\v2\x1c.calltree.v1.ContractVersionR\x0fskippedVersions\x12\x1a\n" +
+	"\bwithheld\x18n \x01(\bR\bwithheld\"\x8b\x04\n" +
 	"\bCutState\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x12\n" +
@@ -1161,7 +1254,13 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\aadopted\x18\n" +
 	" \x03(\v2\x1d.calltree.v1.AdoptedExpulsionR\aadopted\x12\x18\n" +
 	"\arevoked\x18\v \x03(\tR\arevoked\x126\n" +
-	"\astopped\x18\f \x03(\v2\x1c.calltree.v1.ContractVersionR\astopped\">\n" +
+	"\astopped\x18\f \x03(\v2\x1c.calltree.v1.ContractVersionR\astopped\x12 \n" +
+	"\vunconfirmed\x18n \x01(\bR\vunconfirmed\x124\n" +
+	"\tinventory\x18o \x01(\v2\x16.calltree.v1.InventoryR\tinventory\"Q\n" +
+	"\tInventory\x12\x16\n" +
+	"\x06grants\x18\x01 \x03(\tR\x06grants\x12\x12\n" +
+	"\x04held\x18\x02 \x03(\tR\x04held\x12\x18\n" +
+	"\aunheard\x18\x03 \x03(\tR\aunheard\">\n" +
 	"\x10AdoptedExpulsion\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\"8\n" +
@@ -1238,51 +1337,53 @@ func file_calltree_v1_inspect_proto_rawDescGZIP() []byte {
 	return file_calltree_v1_inspect_proto_rawDescData
 }
 
-var file_calltree_v1_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_calltree_v1_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_calltree_v1_inspect_proto_goTypes = []any{
 	(*Inspection)(nil),       // 0: calltree.v1.Inspection
 	(*CutState)(nil),         // 1: calltree.v1.CutState
-	(*AdoptedExpulsion)(nil), // 2: calltree.v1.AdoptedExpulsion
-	(*LaterBlock)(nil),       // 3: calltree.v1.LaterBlock
-	(*Unlisted)(nil),         // 4: calltree.v1.Unlisted
-	(*BarredKey)(nil),        // 5: calltree.v1.BarredKey
-	(*PeerState)(nil),        // 6: calltree.v1.PeerState
-	(*RootHolds)(nil),        // 7: calltree.v1.RootHolds
-	(*HoldCounts)(nil),       // 8: calltree.v1.HoldCounts
-	(*HoldDetail)(nil),       // 9: calltree.v1.HoldDetail
-	(*ValidatorSet)(nil),     // 10: calltree.v1.ValidatorSet
-	(*Rotation)(nil),         // 11: calltree.v1.Rotation
-	(*Limits)(nil),           // 12: calltree.v1.Limits
-	(*ContractVersion)(nil),  // 13: calltree.v1.ContractVersion
-	(*Member)(nil),           // 14: calltree.v1.Member
-	(*Validator)(nil),        // 15: calltree.v1.Validator
-	(*Placement)(nil),        // 16: calltree.v1.Placement
+	(*Inventory)(nil),        // 2: calltree.v1.Inventory
+	(*AdoptedExpulsion)(nil), // 3: calltree.v1.AdoptedExpulsion
+	(*LaterBlock)(nil),       // 4: calltree.v1.LaterBlock
+	(*Unlisted)(nil),         // 5: calltree.v1.Unlisted
+	(*BarredKey)(nil),        // 6: calltree.v1.BarredKey
+	(*PeerState)(nil),        // 7: calltree.v1.PeerState
+	(*RootHolds)(nil),        // 8: calltree.v1.RootHolds
+	(*HoldCounts)(nil),       // 9: calltree.v1.HoldCounts
+	(*HoldDetail)(nil),       // 10: calltree.v1.HoldDetail
+	(*ValidatorSet)(nil),     // 11: calltree.v1.ValidatorSet
+	(*Rotation)(nil),         // 12: calltree.v1.Rotation
+	(*Limits)(nil),           // 13: calltree.v1.Limits
+	(*ContractVersion)(nil),  // 14: calltree.v1.ContractVersion
+	(*Member)(nil),           // 15: calltree.v1.Member
+	(*Validator)(nil),        // 16: calltree.v1.Validator
+	(*Placement)(nil),        // 17: calltree.v1.Placement
 }
 var file_calltree_v1_inspect_proto_depIdxs = []int32{
-	10, // 0: calltree.v1.Inspection.validators:type_name -> calltree.v1.ValidatorSet
-	11, // 1: calltree.v1.Inspection.rotation:type_name -> calltree.v1.Rotation
-	12, // 2: calltree.v1.Inspection.limits:type_name -> calltree.v1.Limits
-	13, // 3: calltree.v1.Inspection.contracts:type_name -> calltree.v1.ContractVersion
-	6,  // 4: calltree.v1.Inspection.peers:type_name -> calltree.v1.PeerState
-	7,  // 5: calltree.v1.Inspection.roots:type_name -> calltree.v1.RootHolds
-	14, // 6: calltree.v1.Inspection.members:type_name -> calltree.v1.Member
-	13, // 7: calltree.v1.Inspection.highest_versions:type_name -> calltree.v1.ContractVersion
-	15, // 8: calltree.v1.Inspection.observers:type_name -> calltree.v1.Validator
+	11, // 0: calltree.v1.Inspection.validators:type_name -> calltree.v1.ValidatorSet
+	12, // 1: calltree.v1.Inspection.rotation:type_name -> calltree.v1.Rotation
+	13, // 2: calltree.v1.Inspection.limits:type_name -> calltree.v1.Limits
+	14, // 3: calltree.v1.Inspection.contracts:type_name -> calltree.v1.ContractVersion
+	7,  // 4: calltree.v1.Inspection.peers:type_name -> calltree.v1.PeerState
+	8,  // 5: calltree.v1.Inspection.roots:type_name -> calltree.v1.RootHolds
+	15, // 6: calltree.v1.Inspection.members:type_name -> calltree.v1.Member
+	14, // 7: calltree.v1.Inspection.highest_versions:type_name -> calltree.v1.ContractVersion
+	16, // 8: calltree.v1.Inspection.observers:type_name -> calltree.v1.Validator
 	1,  // 9: calltree.v1.Inspection.cut:type_name -> calltree.v1.CutState
-	16, // 10: calltree.v1.Inspection.sites:type_name -> calltree.v1.Placement
-	13, // 11: calltree.v1.Inspection.skipped_versions:type_name -> calltree.v1.ContractVersion
-	3,  // 12: calltree.v1.CutState.later:type_name -> calltree.v1.LaterBlock
-	4,  // 13: calltree.v1.CutState.unlisted:type_name -> calltree.v1.Unlisted
-	5,  // 14: calltree.v1.CutState.barred:type_name -> calltree.v1.BarredKey
-	2,  // 15: calltree.v1.CutState.adopted:type_name -> calltree.v1.AdoptedExpulsion
-	13, // 16: calltree.v1.CutState.stopped:type_name -> calltree.v1.ContractVersion
-	8,  // 17: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
-	8,  // 18: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	17, // 10: calltree.v1.Inspection.sites:type_name -> calltree.v1.Placement
+	14, // 11: calltree.v1.Inspection.skipped_versions:type_name -> calltree.v1.ContractVersion
+	4,  // 12: calltree.v1.CutState.later:type_name -> calltree.v1.LaterBlock
+	5,  // 13: calltree.v1.CutState.unlisted:type_name -> calltree.v1.Unlisted
+	6,  // 14: calltree.v1.CutState.barred:type_name -> calltree.v1.BarredKey
+	3,  // 15: calltree.v1.CutState.adopted:type_name -> calltree.v1.AdoptedExpulsion
+	14, // 16: calltree.v1.CutState.stopped:type_name -> calltree.v1.ContractVersion
+	2,  // 17: calltree.v1.CutState.inventory:type_name -> calltree.v1.Inventory
+	9,  // 18: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
+	9,  // 19: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_inspect_proto_init() }
@@ -1297,7 +1398,7 @@ func file_calltree_v1_inspect_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_inspect_proto_rawDesc), len(file_calltree_v1_inspect_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,9 +19,9 @@ import (
 )
 
 // After a cut, the old validators may still be a quorum somewhere, and lost blocks may have committed any undecided tree. So the
-// ledger is closed until every peer has fenced those validators, and has said what it saw. A closed ledger takes no call or
-// query, decides no tree, and presumes no abort. It does enact proposals, so ledgers that are cut together can accept each other.
-// And it notes withdrawals, since the cut may have undone one, or a rejection, and another signer could send that call at once.
+// ledger is closed until every peer has fenced those validators and has said what it saw, and its operators have confirmed what it
+// allows. A closed ledger takes no call or query, decides no tree, and presumes no abort. It does enact proposals, so ledgers that
+// are cut together can accept each other.
 //
 // Having the peers fence first, and starting only then, would be simpler. But a peer that is down cannot.
 
@@ -154,7 +154,7 @@ func (l *Ledger) awaited() (names []string) {
 
 // openIfLevel refuses the trees that were undecided at the cut, once it is known that no peer has applied them.
 func (l *Ledger) openIfLevel() {
-	if !l.closed() || len(l.awaited()) > 0 {
+	if !l.closed() || l.unconfirmed() || len(l.awaited()) > 0 {
 		return
 	}
 	l.adoptExpulsions()
@@ -204,7 +204,11 @@ func (l *Ledger) inspectCut() *wire.CutState {
 	for _, lost := range l.charter.LostSchedule.GetActivations() {
 		state.Revoked = append(state.Revoked, describeEnd(lost))
 	}
-	if l.closed() {
+	if l.unconfirmed() {
+		if state.Awaited = l.unanswered(); len(state.Awaited) == 0 {
+			state.Inventory = l.inventory()
+		}
+	} else if l.closed() {
 		state.Awaited = slices.DeleteFunc(l.awaited(), func(name string) bool {
 			p := l.streams[name]
 			return p != nil && p.Restart != nil && levelling{l, p}.awaitsDeposits()

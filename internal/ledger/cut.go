@@ -26,6 +26,7 @@ import (
 //
 //	cut.go        the cut is drafted and entered
 //	closed.go     each peer accepts it by a proposal, and the ledger opens when it is level with them all
+//	reopen.go     and its own operators have confirmed every grant
 //	level.go      two ledgers tell each other of the commits that the other lacks
 //	commitlog.go  from records that they have always kept
 //	lost.go       those are made good, or named as split
@@ -66,7 +67,7 @@ func (l *Ledger) DraftCut(terms CutTerms) (*wire.Succession, error) {
 		header.Next.Validators = terms.Next
 	}
 	c := header.Cut
-	c.Whole, c.StateHash, c.Barred = terms.Whole, terms.StateHash, terms.Barred
+	c.StateHash, c.Barred = terms.StateHash, terms.Barred
 	c.Sites = slices.DeleteFunc(slices.Clone(terms.Sites), func(p *wire.Placement) bool { // No program of format 5 reads a site.
 		return p.Site == sites.Of(l.charter.Sites, p.Validator)
 	})
@@ -85,9 +86,6 @@ func (l *Ledger) DraftCut(terms CutTerms) (*wire.Succession, error) {
 		if digest := certify.CutDigest(handover.Header); earlier.Cut != nil {
 			c.Number, c.Earlier = max(c.Number, earlier.Cut.Number+1), append(c.Earlier, digest[:])
 		}
-	}
-	if c.Whole && (ending.Epoch > c.KeptEpoch || len(terms.Supersedes) > 0) {
-		return nil, fmt.Errorf("the cut cannot be whole, since epoch %d has ended in a block that the state lacks", c.KeptEpoch)
 	}
 	if err := certify.CheckCut(l.config.Verifier, ending, header); err != nil {
 		return nil, err
@@ -178,6 +176,9 @@ func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 		!proto.Equal(header.Earlier, own.Earlier):
 		return nil, fmt.Errorf("the cut was drafted from another block %d than the state's", l.chain.Height)
 	}
+	if err := cut.CheckClaim(header); err != nil {
+		return nil, err
+	}
 	next, err := l.followOwn(s.Handovers)
 	if err != nil {
 		return nil, err
@@ -207,6 +208,7 @@ func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 	}
 	l.awaitLostSchedule(header)
 	state := &wire.CutState{Header: encoded, Closed: true, Loss: !header.Cut.Whole, Barred: c.Cut.GetBarred()}
+	state.Unconfirmed = rule.ReopeningsConfirmed.In(header.Format())
 	state.Unlisted, state.Adopted, state.Stopped = c.Cut.GetUnlisted(), c.Cut.GetAdopted(), c.Cut.GetStopped()
 	if c.Cut.GetClosed() { // Nobody may have been told yet of what the earlier cut lost.
 		state.Loss, state.Splits = state.Loss || c.Cut.Loss, c.Cut.Splits

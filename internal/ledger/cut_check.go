@@ -21,10 +21,13 @@ func (l *Ledger) ownPartOf(cut *wire.Header) *wire.Header {
 // CheckDraft is for a validator that is asked to sign a cut. The drafter may lie, so all of the header must follow from this
 // state, apart from the terms that the signers are shown.
 func (l *Ledger) CheckDraft(cut *wire.Header) error {
+	if cut.Format() != limits.Format {
+		return fmt.Errorf("the cut is of format %d, and a new one must be of format %d: draft another, in a new file", cut.Format(), limits.Format)
+	}
 	own := l.ownPartOf(cut)
 	kept := own.Cut.KeptEpoch
 	own.Epoch, own.Next, own.Cut = cut.Epoch, cut.Next, cut.Cut
-	if !proto.Equal(own, cut) || cut.Cut.KeptEpoch != kept || cut.Cut.Whole && cut.Epoch != kept {
+	if !proto.Equal(own, cut) || cut.Cut.KeptEpoch != kept || cut.Cut.Whole {
 		return errors.New("the cut has another header than these sources give, so it is forged: draft another, in a new file")
 	}
 	_, err := l.rotationAfter(cut)

@@ -38,12 +38,17 @@ func (w cutWorld) flow(from, to string) {
 	w.block(w.ledger(to), &wire.Payload{Deliveries: w.ledger(to).Undelivered([]*testbed.Ledger{w.ledger(from)})})
 }
 
-// run gives every ledger some blocks, with all that has been sent to it.
-func (w cutWorld) run() {
+// run gives every ledger some blocks, with all that has been sent to it. After a cut, its operators confirm whatever it lists.
+func (w cutWorld) run() { w.runWith((*testbed.Ledger).Reopenings) }
+
+// runClosed is run with operators who confirm nothing.
+func (w cutWorld) runClosed() { w.runWith(func(*testbed.Ledger) [][]byte { return nil }) }
+
+func (w cutWorld) runWith(decrees func(*testbed.Ledger) [][]byte) {
 	for range 10 {
 		w.nowMs += 100
 		for _, l := range w.ledgers {
-			w.block(l, &wire.Payload{Deliveries: l.Undelivered(w.ledgers)})
+			w.block(l, &wire.Payload{Deliveries: l.Undelivered(w.ledgers), Decrees: decrees(l)})
 		}
 	}
 }

@@ -24,7 +24,7 @@ func (l *Ledger) deliver(block *Block) {
 		}
 		fits := func(batch *stream.Inbound) bool {
 			from.takenLog.turnTo(from.Received + 1)
-			if (levelling{l, from}).waits() {
+			if (levelling{l, from}).waits(batch) {
 				return false
 			}
 			l.noteCommits(from, batch)

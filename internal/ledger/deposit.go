@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -129,6 +130,10 @@ func (l *Ledger) regainAcceptances(deposit *ledgerpb.Deposit) {
 	for _, accepted := range deposit.Accepted {
 		if p := l.streams[accepted.Ledger]; p != nil && accepted.Cuts > max(p.Cuts, p.DepositedCuts) {
 			p.DepositedCuts, l.charter.DepositChecked = accepted.Cuts, 0
+			if l.mustBeReopened() {
+				state := l.changeCut()
+				state.Revoked = append(state.Revoked, fmt.Sprintf("the validators of %s from before its cut %d", p.Peer(), accepted.Cuts))
+			}
 		}
 	}
 }

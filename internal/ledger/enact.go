@@ -24,6 +24,8 @@ func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
 		acceptances, fault := l.judgeCuts(proposal.Parts())
 		l.acceptCuts(acceptances)
 		return fault
+	case *wire.Proposal_Reopening:
+		return l.reopen(change.Reopening)
 	case *wire.Proposal_Upgrade:
 		l.nextFormat = change.Upgrade.Format
 		return nil

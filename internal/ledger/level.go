@@ -62,6 +62,7 @@ func (l *Ledger) level() {
 	for _, p := range l.peers {
 		levelling{l, p}.sendLostCommits()
 	}
+	l.adoptOnceAnswered()
 	l.openIfLevel()
 	l.makeDeposits()
 }
@@ -111,12 +112,12 @@ func (v levelling) say(step *ledgerpb.Levelling) (bytes int) {
 // isHeldBack reports whether the peer's batches must be left unconsumed. What an expelled ledger says of a cut is not believed,
 // and must not be lost either, since it may be let back.
 func (v levelling) isHeldBack() bool {
-	return v.Restart != nil && (v.Expelled || v.Restart.ForRival || v.l.objects(v.peer) || v.awaitsDeposits())
+	return v.Restart != nil && (v.Expelled || v.Restart.ForRival || v.l.objects(v.peer) || v.awaitsDeposits() || v.awaitsReopening())
 }
 
 // waits is isHeldBack for a batch in hand, which the leader is to offer again later.
-func (v levelling) waits() bool {
-	waits := v.isHeldBack()
+func (v levelling) waits(batch *stream.Inbound) bool {
+	waits := v.isHeldBack() || len(batch.Commits) > 0 && v.holdsCommits()
 	if waits {
 		v.WaitsUntilMs = v.l.latestStamp() + fenceRetryMs
 	}
@@ -127,7 +128,7 @@ func (v levelling) waits() bool {
 func (v levelling) advance() {
 	r := v.Restart
 	switch {
-	case r.Theirs == nil || v.Acknowledged() == stream.StartOf(v.Sent) || v.Expelled || v.l.objects(v.peer):
+	case r.Theirs == nil || v.Acknowledged() == stream.StartOf(v.Sent) || v.Expelled || v.l.objects(v.peer) || v.holdsCommits():
 	case r.DoneIn == 0:
 		v.sendRecords()
 	case r.HeardAll && v.Acknowledged() >= r.DoneIn:
@@ -228,6 +229,7 @@ func (v levelling) hear(encoded []byte) {
 		return
 	}
 	switch {
+	case v.holdsCommits() && (step.Followed != nil || step.Sent != nil): // A sound root sends neither in its first batch.
 	case step.Followed != nil:
 		v.follow(step.Followed)
 	case step.Doubt != nil:

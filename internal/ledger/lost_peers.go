@@ -13,7 +13,7 @@ import (
 // A cut can undo the proposal that registered a ledger, let it back or expelled it. Such proposals are enacted on every ledger,
 // so each peer says which others it deals with, and which it has expelled. A ledger that may have lost blocks then takes the safe
 // side of each difference, until a proposal of its own names the ledger in question. It stays closed for one that a peer deals
-// with, since that may have lost commits to show. And as it opens, it expels one that a peer has expelled.
+// with, since that may have lost commits to show. And it expels one that a peer has expelled.
 
 func (v levelling) namePeers(standing *ledgerpb.Standing) {
 	if !v.l.has(rule.PeersCompared) {
@@ -48,12 +48,23 @@ func (l *Ledger) forgottenPeers() (names []string) {
 	for _, p := range l.peers {
 		for _, name := range p.Standing.GetTrusted() {
 			other := l.streams[name]
-			if !p.Expelled && name != l.name && (other == nil || other.Expelled) && !slices.Contains(l.charter.Cut.Named, name) {
+			if !p.Expelled && name != l.name && (other == nil || other.Expelled) && !slices.Contains(l.judgedSinceCut(), name) {
 				names = append(names, name)
 			}
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+// judgedSinceCut names the ledgers that this one has registered or expelled while it has been closed.
+func (l *Ledger) judgedSinceCut() []string {
+	names := slices.Clip(l.charter.Cut.Named)
+	for _, adopted := range l.charter.Cut.Adopted {
+		if p := l.streams[adopted.Ledger]; l.mustBeReopened() && p.Restart.GetTheirs() != nil {
+			names = append(names, adopted.Ledger)
+		}
+	}
+	return names
 }
 
 // adoptLate is for the expulsions in a deposit that returns once the ledger is open. Accepting a later cut has overruled one.
@@ -65,8 +76,8 @@ func (v levelling) adoptLate(expelled []*ledgerpb.ExpelledPeer) {
 	v.l.adoptExpulsions()
 }
 
-// adoptExpulsions comes as the ledger opens. It takes all the peers' words at once, so that a faulty one cannot silence those
-// that have expelled it.
+// adoptExpulsions comes once every peer has answered, and again as the ledger opens. It takes all the peers' words at once, so that
+// a faulty one cannot silence those that have expelled it.
 func (l *Ledger) adoptExpulsions() {
 	state := l.changeCut()
 	before := len(state.Adopted)
@@ -78,7 +89,7 @@ func (l *Ledger) adoptExpulsions() {
 		}
 	}
 	for _, p := range l.peers {
-		p.Standing, p.AcceptedWhileClosed = nil, false
+		p.Standing, p.AcceptedWhileClosed = nil, p.AcceptedWhileClosed && l.unconfirmed()
 	}
 	for _, adopted := range state.Adopted[before:] {
 		other := l.streams[adopted.Ledger]

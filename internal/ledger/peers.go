@@ -54,6 +54,9 @@ func (l *Ledger) registerPeer(validators *wire.ValidatorSet) {
 	default:
 		known.Expelled = false
 	}
+	if known != nil && !l.charter.ChecksTags && l.has(rule.ReopeningsConfirmed) {
+		known.DepositedCuts = 0 // That count may be a faulty peer's, and the operators have now said which validators they trust.
+	}
 	if f := &l.streams[validators.Ledger].fates; l.has(rule.ReadmissionsChecked) {
 		f.AdmittedMs = max(f.AdmittedMs, l.clock.TimeMs)
 	}

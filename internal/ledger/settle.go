@@ -82,7 +82,7 @@ func (p *peer) noteHeldCommits(batch *stream.Inbound) {
 // away, and the cut may have lost them. Another holder may have followed them already, and the rest must not hear a denial.
 func (l *Ledger) settleHeldCommits(root *peer) {
 	root.trees.each(func(p *presence) {
-		if p.CommitHeld && l.has(rule.HeldCommitsKept) {
+		if p.CommitHeld && l.has(rule.HeldCommitsKept) && !l.unconfirmed() && !p.Fenced {
 			l.endSettled(p, true, p.HeldProof)
 		}
 	})

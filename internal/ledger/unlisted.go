@@ -102,7 +102,7 @@ func (v levelling) noteUnlisted(unlistedMs int64) {
 // for a whole cut too, since only they could have shown that it is not.
 func (l *Ledger) noteUnheard() {
 	state := l.changeCut()
-	for _, name := range state.Named {
+	for _, name := range l.judgedSinceCut() {
 		if other := l.streams[name]; other == nil || !other.isStranger() && !(levelling{l, other}).heard() {
 			state.Unlisted = append(state.Unlisted, &wire.Unlisted{Peer: name, UntilMs: l.clock.TimeMs, Unreconciled: true, Unheard: true})
 		}

@@ -203,7 +203,10 @@ type Chain struct {
 	EpochPeaks           [][]byte `protobuf:"bytes,9,rep,name=epoch_peaks,json=epochPeaks,proto3" json:"epoch_peaks,omitempty"`
 	BytesSinceCheckpoint uint64   `protobuf:"varint,10,opt,name=bytes_since_checkpoint,json=bytesSinceCheckpoint,proto3" json:"bytes_since_checkpoint,omitempty"`
 	// The first block that could make postings, if the ledger ran before it made any.
-	PostingsFrom  uint64 `protobuf:"varint,15,opt,name=postings_from,json=postingsFrom,proto3" json:"postings_from,omitempty"`
+	PostingsFrom uint64 `protobuf:"varint,15,opt,name=postings_from,json=postingsFrom,proto3" json:"postings_from,omitempty"`
+	// From format 7 on: an outcome has yet to be shown to the peers that witness this ledger, and when the last was.
+	Unwitnessed   bool  `protobuf:"varint,130,opt,name=unwitnessed,proto3" json:"unwitnessed,omitempty"`
+	WitnessedMs   int64 `protobuf:"varint,131,opt,name=witnessed_ms,json=witnessedMs,proto3" json:"witnessed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +314,20 @@ func (x *Chain) GetBytesSinceCheckpoint() uint64 {
 func (x *Chain) GetPostingsFrom() uint64 {
 	if x != nil {
 		return x.PostingsFrom
+	}
+	return 0
+}
+
+func (x *Chain) GetUnwitnessed() bool {
+	if x != nil {
+		return x.Unwitnessed
+	}
+	return false
+}
+
+func (x *Chain) GetWitnessedMs() int64 {
+	if x != nil {
+		return x.WitnessedMs
 	}
 	return 0
 }
@@ -473,6 +490,8 @@ type Charter struct {
 	HasLost bool `protobuf:"varint,72,opt,name=has_lost,json=hasLost,proto3" json:"has_lost,omitempty"`
 	// From format 6: how many proposals a ledger that joined later had refused before it enacted one.
 	RefusedFirst uint64 `protobuf:"varint,73,opt,name=refused_first,json=refusedFirst,proto3" json:"refused_first,omitempty"`
+	// From format 7: the founders that a ledger which joined later has yet to name in a proposal.
+	UnnamedFounders []string `protobuf:"bytes,110,rep,name=unnamed_founders,json=unnamedFounders,proto3" json:"unnamed_founders,omitempty"`
 	// From format 6: the secret with which it tags its serials, and whether every commit that it may have lost has such a tag.
 	SerialKey  []byte `protobuf:"bytes,47,opt,name=serial_key,json=serialKey,proto3" json:"serial_key,omitempty"`
 	ChecksTags bool   `protobuf:"varint,48,opt,name=checks_tags,json=checksTags,proto3" json:"checks_tags,omitempty"`
@@ -698,6 +717,13 @@ func (x *Charter) GetRefusedFirst() uint64 {
 		return x.RefusedFirst
 	}
 	return 0
+}
+
+func (x *Charter) GetUnnamedFounders() []string {
+	if x != nil {
+		return x.UnnamedFounders
+	}
+	return nil
 }
 
 func (x *Charter) GetSerialKey() []byte {
@@ -3340,7 +3366,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\astreams\x18\x06 \x03(\v2\x1a.calltree.ledger.v1.StreamR\astreams\x12:\n" +
 	"\tpresences\x18\a \x03(\v2\x1c.calltree.ledger.v1.PresenceR\tpresences\x12;\n" +
 	"\tcommitted\x18\b \x03(\v2\x1d.calltree.ledger.v1.CommittedR\tcommitted\x12.\n" +
-	"\x05lanes\x18\t \x03(\v2\x18.calltree.ledger.v1.LaneR\x05lanes\"\x80\x03\n" +
+	"\x05lanes\x18\t \x03(\v2\x18.calltree.ledger.v1.LaneR\x05lanes\"\xc7\x03\n" +
 	"\x05Chain\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12!\n" +
 	"\fstate_digest\x18\x02 \x01(\fR\vstateDigest\x12\x12\n" +
@@ -3354,7 +3380,9 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"epochPeaks\x124\n" +
 	"\x16bytes_since_checkpoint\x18\n" +
 	" \x01(\x04R\x14bytesSinceCheckpoint\x12#\n" +
-	"\rpostings_from\x18\x0f \x01(\x04R\fpostingsFrom\"\x8e\x02\n" +
+	"\rpostings_from\x18\x0f \x01(\x04R\fpostingsFrom\x12!\n" +
+	"\vunwitnessed\x18\x82\x01 \x01(\bR\vunwitnessed\x12\"\n" +
+	"\fwitnessed_ms\x18\x83\x01 \x01(\x03R\vwitnessedMs\"\x8e\x02\n" +
 	"\x05Clock\x12\x1a\n" +
 	"\breadings\x18\x01 \x03(\x03R\breadings\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
@@ -3366,8 +3394,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\bsetbacks\x18\t \x01(\x04R\bsetbacks\x12\x1e\n" +
 	"\vset_back_ms\x18\n" +
 	" \x01(\x03R\tsetBackMs\x12\x18\n" +
-	"\arefused\x18\v \x03(\x06R\arefusedJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xf0\n" +
-	"\n" +
+	"\arefused\x18\v \x03(\x06R\arefusedJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x9b\v\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -3398,7 +3425,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\arevoked\x18F \x03(\x06R\arevoked\x12E\n" +
 	"\rlost_schedule\x18G \x01(\v2 .calltree.ledger.v1.LostScheduleR\flostSchedule\x12\x19\n" +
 	"\bhas_lost\x18H \x01(\bR\ahasLost\x12#\n" +
-	"\rrefused_first\x18I \x01(\x04R\frefusedFirst\x12\x1d\n" +
+	"\rrefused_first\x18I \x01(\x04R\frefusedFirst\x12)\n" +
+	"\x10unnamed_founders\x18n \x03(\tR\x0funnamedFounders\x12\x1d\n" +
 	"\n" +
 	"serial_key\x18/ \x01(\fR\tserialKey\x12\x1f\n" +
 	"\vchecks_tags\x180 \x01(\bR\n" +

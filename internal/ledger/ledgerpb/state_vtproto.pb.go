@@ -176,6 +176,25 @@ func (m *Chain) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WitnessedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessedMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.Unwitnessed {
+		i--
+		if m.Unwitnessed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.PostingsFrom != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PostingsFrom))
 		i--
@@ -384,6 +403,17 @@ func (m *Charter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnnamedFounders) > 0 {
+		for iNdEx := len(m.UnnamedFounders) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnnamedFounders[iNdEx])
+			copy(dAtA[i:], m.UnnamedFounders[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnnamedFounders[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.RefusedFirst != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedFirst))
@@ -3313,6 +3343,12 @@ func (m *Chain) SizeVT() (n int) {
 	if m.PostingsFrom != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PostingsFrom))
 	}
+	if m.Unwitnessed {
+		n += 3
+	}
+	if m.WitnessedMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WitnessedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3505,6 +3541,12 @@ func (m *Charter) SizeVT() (n int) {
 	}
 	if m.RefusedFirst != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefusedFirst))
+	}
+	if len(m.UnnamedFounders) > 0 {
+		for _, s := range m.UnnamedFounders {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5144,6 +5186,45 @@ func (m *Chain) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unwitnessed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unwitnessed = bool(v != 0)
+		case 131:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessedMs", wireType)
+			}
+			m.WitnessedMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WitnessedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6518,6 +6599,38 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnnamedFounders", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnnamedFounders = append(m.UnnamedFounders, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

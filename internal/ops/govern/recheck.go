@@ -18,7 +18,9 @@ import (
 var errOutdated = errors.New("the settlement says otherwise than the ledgers do now, so it must be proposed again")
 
 // IsGuess reports whether a proposal is a step towards a decision that a tree's root may not have made.
-func (m *Motion) IsGuess() bool { return m.GetFence() != nil || m.GetSettlement().GetGuess() }
+func (m *Motion) IsGuess() bool {
+	return m.GetFence() != nil || m.GetSettlement().GetGuess() || m.GetReopening().GetGuess()
+}
 
 // Statements returns those of a settlement's evidence. One that is malformed is empty, and its ledger will refuse it.
 func Statements(settlement *wire.Settlement) (statements []*wire.FateStatement) {

@@ -59,9 +59,16 @@ func agreedCharter(set *wire.ValidatorSet, reports []*wire.Inspection) *wire.Ins
 			Ledger: r.Ledger, NextProposal: r.NextProposal, Limits: r.Limits, Contracts: r.Contracts, Members: r.Members,
 			Rotation: r.Rotation, Format: r.Format, Era: r.Era, SkippedVersions: r.SkippedVersions, HighestVersions: r.HighestVersions,
 			UnlocatedRawIds: r.UnlocatedRawIds, Observers: r.Observers, Validators: r.Validators, Sites: r.Sites,
+			Withheld: r.Withheld,
 		}
 		if barred := r.Cut.GetBarred(); len(barred) > 0 || r.Cut.GetClosed() {
 			charters[i].Cut = &wire.CutState{Barred: barred, Closed: r.Cut.GetClosed()}
+		}
+		if state := r.Cut; state.GetUnconfirmed() {
+			charters[i].Cut = &wire.CutState{
+				Closed: true, Unconfirmed: true, Awaited: state.Awaited, Inventory: state.Inventory,
+				Barred: state.Barred, Adopted: state.Adopted, Revoked: state.Revoked, Stopped: state.Stopped,
+			}
 		}
 		for _, peer := range r.Peers {
 			charters[i].Peers = append(charters[i].Peers, &wire.PeerState{

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -110,7 +111,7 @@ func (h *Health) addCut(trust *receipt.Trust) {
 		h.Cut.Closed, h.Cut.Loss, h.Cut.Splits = state.Closed, h.Cut.Loss || state.Loss, new(state.Splits)
 	}
 	if h.Cut.Closed {
-		h.Problems = append(h.Problems, whyClosed(h.Cut.Name, h.Inspection)...)
+		h.Problems = append(h.Problems, WhyClosed(h.Cut.Name, h.Inspection)...)
 	}
 	h.Cut.Notes = append(h.Cut.Notes, h.Cut.String())
 	for _, unlisted := range state.GetUnlisted() {
@@ -122,23 +123,30 @@ func (h *Health) addCut(trust *receipt.Trust) {
 				unlisted.Peer)
 		}
 	}
+	h.Cut.Notes = append(h.Cut.Notes, TakenAway(state)...)
+	h.Warnings = append(h.Warnings, h.Cut.Notes...)
+}
+
+// TakenAway says what a ledger no longer allows since its cut, on the word of its peers or of the cut itself.
+func TakenAway(state *wire.CutState) (notes []string) {
 	for _, barred := range state.GetBarred() {
-		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf(
-			"the key %x of %s is barred, since a lost block may have retired it: see `propose member`", barred.Key, barred.Member))
+		notes = append(notes, fmt.Sprintf(
+			"the key %x of %s is barred, since %s says that a lost block may have retired it: see `propose member`",
+			barred.Key, barred.Member, cmp.Or(barred.Peer, "the cut")))
 	}
 	for _, revoked := range state.GetRevoked() {
-		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf("a lost block had done away with %s, and that stands", revoked))
+		notes = append(notes, fmt.Sprintf("a lost block had done away with %s, and that stands", revoked))
 	}
 	for _, stopped := range state.GetStopped() {
-		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf(
+		notes = append(notes, fmt.Sprintf(
 			"contract %s takes no calls, since the cut has lost the successor of version %d: see `propose contract`",
 			stopped.Name, stopped.Version))
 	}
 	for _, adopted := range state.GetAdopted() {
-		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf(
+		notes = append(notes, fmt.Sprintf(
 			"%s is expelled, since %s says that a lost block may have done so: see `propose ledger`", adopted.Ledger, adopted.Peer))
 	}
-	h.Warnings = append(h.Warnings, h.Cut.Notes...)
+	return notes
 }
 
 // Behind reports whether the ledger seems to have had a handover or a cut that the asker has not been shown.
@@ -148,7 +156,8 @@ func (h *Health) Behind() bool {
 	return unseen || h.Inspection.GetValidators().GetEpoch() > h.Epoch
 }
 
-func whyClosed(name string, inspection *wire.Inspection) (problems []string) {
+// WhyClosed says what a closed ledger waits for, given the name of its cut. The inspection may be nil.
+func WhyClosed(name string, inspection *wire.Inspection) (problems []string) {
 	awaited := slices.Clone(inspection.GetCut().GetAwaited())
 	for _, later := range inspection.GetCut().GetLater() {
 		problems = append(problems, fmt.Sprintf("is closed, since cut %s says that nothing is missing, and %s has its block %d: "+
@@ -168,8 +177,13 @@ func whyClosed(name string, inspection *wire.Inspection) (problems []string) {
 		problems = append(problems, fmt.Sprintf("is closed after cut %s, and waits for %s to enact `propose cut`",
 			name, strings.Join(awaited, ", ")))
 	}
-	if problems == nil {
-		problems = []string{fmt.Sprintf("is closed after cut %s, until each of its peers has enacted `propose cut`", name)}
+	switch {
+	case problems != nil:
+	case inspection.GetCut().GetUnconfirmed():
+		problems = []string{fmt.Sprintf("is closed after cut %s, until its operators confirm what it allows with `propose reopen`", name)}
+	default:
+		problems = []string{fmt.Sprintf("is closed after cut %s, until each of its peers has enacted `propose cut`, "+
+			"and its own operators `propose reopen`", name)}
 	}
 	return problems
 }

@@ -127,6 +127,9 @@ func Open(c certify.CutChecker, consortium []byte, trusted *wire.ValidatorSet, s
 		return nil, err
 	}
 	d := &Draft{Header: header, File: s}
+	if err := CheckClaim(header); err != nil {
+		return nil, err
+	}
 	if d.Ending, err = certify.FollowCuts(c, consortium, trusted, s.Handovers[:len(s.Handovers)-1]); err != nil {
 		return nil, err
 	}
@@ -135,6 +138,14 @@ func Open(c certify.CutChecker, consortium []byte, trusted *wire.ValidatorSet, s
 	}
 	d.Signed, err = certify.CutSigners(c, d.Ending, Certificate(s))
 	return d, err
+}
+
+// CheckClaim refuses a cut of format 7 that says that nothing is missing. A majority is too few to know that.
+func CheckClaim(header *wire.Header) error {
+	if header.Cut.GetWhole() && rule.NoCutIsWhole.In(header.Format()) {
+		return errors.New("the cut says that no block is missing, which its signers cannot know")
+	}
+	return nil
 }
 
 // Missing is how many more must sign.

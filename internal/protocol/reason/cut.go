@@ -2,7 +2,8 @@ package reason
 
 // Why a tree was refused around a cut.
 var (
-	Closed = define("closed", "ledger %s has been recovered, and takes no calls until its peers have accepted that")
+	Closed = define("closed", "ledger %s has been recovered, and takes no calls until its peers have accepted that "+
+		"and its operators have reopened it")
 	CutOff = define("cut", "ledger %s was recovered while the call was undecided")
 )
 
@@ -22,4 +23,15 @@ var (
 	BadCut         = define("bad_cut", "the cut is malformed, or is not signed by a majority of the validators known here")
 	OtherSuccessor = define("other_successor", "this cut of ledger %s has been accepted already, or a rival that it must supersede")
 	CutIsBehind    = define("cut_is_behind", "ledger %s is known here at epoch %s, so it must sign another cut, which ends that one")
+)
+
+// Unconfirmed refuses whoever would read a ledger, and has no seat.
+var Unconfirmed = define("unconfirmed", "ledger %s has been recovered, and is closed to all but its validators "+
+	"until their operators have enacted `propose reopen`")
+
+// Why a ledger is not reopened.
+var (
+	Unanswered     = define("unanswered", "the ledger has yet to hear from %s, which may know of a grant that was taken away")
+	OtherInventory = define("other_inventory", "the ledger's grants or held trees have changed since this was proposed: propose it again")
+	UnheardGuess   = define("unheard_guess", "a held tree may have been aborted by %s, which has not answered, so this must be a guess")
 )

@@ -15,6 +15,7 @@ const (
 	ValidatorsSubject = "the set of validators"
 	FormatSubject     = "the format"
 	LimitsSubject     = "the set of limits"
+	reopeningSubject  = "the reopening"
 )
 
 // LedgerSubject is what this ledger knows of another.
@@ -63,6 +64,8 @@ func Subject(part *wire.Proposal) string {
 		return treeSubject(change.Fence.GetRoot(), change.Fence.GetSerial())
 	case *wire.Proposal_Upgrade:
 		return FormatSubject
+	case *wire.Proposal_Reopening:
+		return reopeningSubject
 	}
 	return ""
 }
@@ -104,7 +107,7 @@ func checkChanges(proposal *wire.Proposal) error {
 		case size > limits.SourceBytes:
 			return fmt.Errorf("the contract's source has %d bytes, and the limit is %d", size, limits.SourceBytes)
 		case joined && !Joinable(part) && !reopens(proposal):
-			return errors.New("a settlement, a fence, a cut, or a change of scheme or format needs a proposal to itself")
+			return errors.New("a settlement, a fence, a cut, a reopening, or a change of scheme or format needs a proposal to itself")
 		case joined && part.SizeVT() != (&wire.Proposal{Change: part.Change}).SizeVT():
 			return errors.New("a part of the proposal has something besides its change")
 		case seen[Subject(part)]:

@@ -24,6 +24,36 @@ func (l *Ledger) CutInFormat5(from Checkpoint, terms ledger.CutTerms) (*wire.Suc
 	return file, err
 }
 
+// CutInFormat6 is Cut by the release whose cuts could claim to be whole, and whose ledgers opened by themselves.
+func (l *Ledger) CutInFormat6(from Checkpoint, terms ledger.CutTerms, whole bool) (*wire.Succession, error) {
+	file, err := l.cutWith(from, terms, func(header *wire.Header) {
+		header.Cut.Whole, header.StateDigest[len(header.StateDigest)-1] = whole, byte(rule.CutsNamed)
+	})
+	l.Format = uint32(rule.CutsNamed)
+	return file, err
+}
+
+// Reopening is the change that confirms all that the ledger allows and holds, even if that is a guess. It is nil unless the ledger
+// has been cut, every peer has answered, and it has yet to enact one.
+func (l *Ledger) Reopening() *wire.Proposal {
+	if !l.View().Cut.GetUnconfirmed() {
+		return nil
+	}
+	inventory := l.Inspect().Cut.Inventory
+	if inventory == nil {
+		return nil
+	}
+	return &wire.Proposal{Change: &wire.Proposal_Reopening{Reopening: cut.Confirm(inventory)}}
+}
+
+// Reopenings returns the decree of that change, for a payload, or none.
+func (l *Ledger) Reopenings() [][]byte {
+	if reopening := l.Reopening(); reopening != nil {
+		return [][]byte{l.Decree(reopening)}
+	}
+	return nil
+}
+
 func (l *Ledger) cutWith(from Checkpoint, terms ledger.CutTerms, amend func(*wire.Header)) (*wire.Succession, error) {
 	if err := l.Restart(from); err != nil {
 		return nil, err

@@ -36,7 +36,24 @@ func (s *Server) Inspect(
 	if err := s.recheck(who, false); err != nil {
 		return nil, err
 	}
+	if who.isShutOut() {
+		inspection = outline(inspection)
+	}
 	return connect.NewResponse(inspection), nil
+}
+
+// outline keeps of an inspection what others need in order to accept a ledger's cut, and to see what it waits for.
+func outline(whole *wire.Inspection) *wire.Inspection {
+	state := whole.GetCut()
+	return &wire.Inspection{
+		Withheld: true, Ledger: whole.Ledger, Height: whole.Height, TimeMs: whole.TimeMs, ClockMs: whole.ClockMs,
+		StateDigest: whole.StateDigest, Format: whole.Format, Era: whole.Era, NextProposal: whole.NextProposal, Limits: whole.Limits,
+		Validators: whole.Validators, Rotation: whole.Rotation, Observers: whole.Observers, Sites: whole.Sites, Peers: whole.Peers,
+		Cut: &wire.CutState{
+			Header: state.GetHeader(), Closed: state.GetClosed(), Loss: state.GetLoss(), Unconfirmed: state.GetUnconfirmed(),
+			Awaited: state.GetAwaited(), Splits: state.GetSplits(),
+		},
+	}
 }
 
 // Holds implements the service.

@@ -11,6 +11,7 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
@@ -21,7 +22,9 @@ type viewer struct {
 	key  []byte
 	// seesAll is set for an auditor, and for one of this ledger's validators or observers, which has the data anyway.
 	seesAll bool
-	claim   identity.Claim
+	// seesOutline is set if the answer will be only an outline for one who is shut out.
+	seesOutline bool
+	claim       identity.Claim
 	// judged is the view by which the permit was accepted.
 	judged  *ledger.View
 	expires time.Time
@@ -51,10 +54,20 @@ func (s *Server) authorizeBy(
 		return viewer{}, connect.NewError(connect.CodeUnauthenticated, err)
 	}
 	visitorOf(ctx).vouch(who.key)
+	who.seesOutline = method == "Inspect"
 	return who, who.maySee(all)
 }
 
+// isShutOut reports whether the ledger has had a cut which may have brought back this key, and has not been reopened since.
+func (v viewer) isShutOut() bool {
+	return v.judged.Cut.GetUnconfirmed() && v.judged.Validators.Seat(v.key) < 0
+}
+
 func (v viewer) maySee(all bool) error {
+	if v.isShutOut() && !v.seesOutline {
+		closed := &wire.Fault{Cause: string(reason.Unconfirmed), Details: []string{v.judged.Validators.Ledger}}
+		return unavailable(errors.New(reason.Text(closed)))
+	}
 	if all && !v.seesAll {
 		err := fmt.Errorf("only auditors and validators see other members' business, and %s is neither", v.name)
 		return connect.NewError(connect.CodePermissionDenied, err)

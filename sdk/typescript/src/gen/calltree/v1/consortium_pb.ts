@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/consortium.proto.
  */
 export const file_calltree_v1_consortium: GenFile = /*@__PURE__*/
-  fileDesc("ChxjYWxsdHJlZS92MS9jb25zb3J0aXVtLnByb3RvEgtjYWxsdHJlZS52MSJ7CgdHZW5lc2lzEg8KB3ZlcnNpb24YASABKA0SDAoEbmFtZRgCIAEoCRIkCgdtZW1iZXJzGAMgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEisKB2xlZGdlcnMYBCADKAsyGi5jYWxsdHJlZS52MS5MZWRnZXJHZW5lc2lzIpUCCg1MZWRnZXJHZW5lc2lzEi0KCnZhbGlkYXRvcnMYASABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDgoGZW5naW5lGAIgASgJEi8KCWNvbnRyYWN0cxgDIAMoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhISCgpzdGF0ZV9oYXNoGAQgASgMEiMKBmxpbWl0cxgFIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIkCgdtZW1iZXJzGAYgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEg4KBmZvcm1hdBgQIAEoDRIlCgVzaXRlcxgRIAMoCzIWLmNhbGx0cmVlLnYxLlBsYWNlbWVudCIsCglQbGFjZW1lbnQSEQoJdmFsaWRhdG9yGAEgASgJEgwKBHNpdGUYAiABKAkiTAoGTWVtYmVyEgwKBG5hbWUYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIPCgdhdWRpdG9yGAMgASgIEg8KB29sZF9rZXkYBCABKAwifwoJVmFsaWRhdG9yEgwKBG5hbWUYASABKAkSEAoIbm9kZV9rZXkYAiABKAwSDwoHYmxzX2tleRgDIAEoDBIWCg5ibHNfcG9zc2Vzc2lvbhgEIAEoDBIUCgxwZWVyX2FkZHJlc3MYBSABKAkSEwoLYXBpX2FkZHJlc3MYBiABKAkifgoMVmFsaWRhdG9yU2V0Eg4KBmxlZGdlchgBIAEoCRINCgVlcG9jaBgCIAEoBBIjCgZzY2hlbWUYAyABKA4yEy5jYWxsdHJlZS52MS5TY2hlbWUSKgoKdmFsaWRhdG9ycxgEIAMoCzIWLmNhbGx0cmVlLnYxLlZhbGlkYXRvciIwCg9Db250cmFjdFZlcnNpb24SDAoEbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgNIqoBCgZMaW1pdHMSFwoPaWRfcmV0ZW50aW9uX21zGAEgASgDEg0KBXRyZWVzGAIgASgNEhYKDmxvY2tzX3Blcl9yb290GAMgASgNEhYKDmhvbGRzX3Blcl9yb290GAQgASgNEhsKE3N0cmVhbV93aW5kb3dfYnl0ZXMYBSABKA0SEwoLYmxvY2tfc3RlcHMYBiABKA0SFgoOYnl0ZXNfcGVyX3Jvb3QYByABKA0iwQUKCFByb3Bvc2FsEg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIOCgZsZWRnZXIYAyABKAkSDgoGbnVtYmVyGAQgASgEEhIKCmV4cGlyZXNfbXMYECABKAMSDQoFZXBvY2gYESABKAQSCwoDZXJhGEIgASgMEikKCHJvdGF0aW9uGAUgASgLMhUuY2FsbHRyZWUudjEuUm90YXRpb25IABIlCgZtZW1iZXIYBiABKAsyEy5jYWxsdHJlZS52MS5NZW1iZXJIABIpCgRwZWVyGAcgASgLMhkuY2FsbHRyZWUudjEuVmFsaWRhdG9yU2V0SAASJQoGbGltaXRzGAggASgLMhMuY2FsbHRyZWUudjEuTGltaXRzSAASLQoKYWN0aXZhdGlvbhgJIAEoCzIXLmNhbGx0cmVlLnYxLkFjdGl2YXRpb25IABITCglleHB1bHNpb24YCiABKAlIABItCgpzZXR0bGVtZW50GAsgASgLMhcuY2FsbHRyZWUudjEuU2V0dGxlbWVudEgAEi8KCnN1Y2Nlc3NvcnMYDCABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXRIABIjCgVmZW5jZRgNIAEoCzISLmNhbGx0cmVlLnYxLkZlbmNlSAASDQoDY3V0GDIgASgMSAASFAoKcmVjb25jaWxlZBgzIAEoCUgAEicKB3VwZ3JhZGUYHiABKAsyFC5jYWxsdHJlZS52MS5VcGdyYWRlSAASKgoIb2JzZXJ2ZXIYFCABKAsyFi5jYWxsdHJlZS52MS5WYWxpZGF0b3JIABImCgRzaXRlGBIgASgLMhYuY2FsbHRyZWUudjEuUGxhY2VtZW50SAASJwoHY2hhbmdlcxgTIAEoCzIULmNhbGx0cmVlLnYxLkNoYW5nZXNIAEIICgZjaGFuZ2UiLwoHQ2hhbmdlcxIkCgVwYXJ0cxgBIAMoCzIVLmNhbGx0cmVlLnYxLlByb3Bvc2FsIioKB1VwZ3JhZGUSDgoGZm9ybWF0GAEgASgNEg8KB3dpdGhvdXQYAiADKAkiwQEKClNldHRsZW1lbnQSDAoEcm9vdBgBIAEoCRIOCgZzZXJpYWwYAiABKAYSDgoGY29tbWl0GAMgASgIEg0KBXByb29mGAQgASgMEg0KBWd1ZXNzGAUgASgIEg4KBmZlbmNlZBgGIAEoCBIPCgd3aXRob3V0GAcgAygJEhMKC2NlcnRpZmljYXRlGAggASgMEjEKCGV2aWRlbmNlGAkgASgLMh8uY2FsbHRyZWUudjEuU2V0dGxlbWVudEV2aWRlbmNlIlsKElNldHRsZW1lbnRFdmlkZW5jZRISCgpzdGF0ZW1lbnRzGAEgAygMEg8KB3JlY2VpcHQYAiABKAwSDwoHY2hlY2tlZBgDIAEoCBIPCgd2b3VjaGVyGAQgASgMIiUKBUZlbmNlEgwKBHJvb3QYASABKAkSDgoGc2VyaWFsGAIgASgGImEKCFJvdGF0aW9uEgwKBHNlYXQYASABKA0SKAoIbmV3Y29tZXIYAiABKAsyFi5jYWxsdHJlZS52MS5WYWxpZGF0b3ISDQoFc2VhdHMYECABKA0SDgoGbGVhdmVyGBEgASgMIoIBCgpBY3RpdmF0aW9uEi4KCGNvbnRyYWN0GAEgASgLMhwuY2FsbHRyZWUudjEuQ29udHJhY3RWZXJzaW9uEg4KBmhlaWdodBgCIAEoBBIOCgZzb3VyY2UYAyABKAkSJAoHcmF3X2lkcxgQIAEoCzITLmNhbGx0cmVlLnYxLlJhd0lkcyIaCgZSYXdJZHMSEAoIcHJlZml4ZXMYASADKAkiRQoGRGVjcmVlEhAKCHByb3Bvc2FsGAEgASgMEikKCWFwcHJvdmFscxgCIAMoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZSIyCglTaWduYXR1cmUSEgoKcHVibGljX2tleRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwqRAoGU2NoZW1lEhYKElNDSEVNRV9VTlNQRUNJRklFRBAAEg4KClNDSEVNRV9CTFMQARISCg5TQ0hFTUVfRUQyNTUxORACQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z");
+  fileDesc("ChxjYWxsdHJlZS92MS9jb25zb3J0aXVtLnByb3RvEgtjYWxsdHJlZS52MSJ7CgdHZW5lc2lzEg8KB3ZlcnNpb24YASABKA0SDAoEbmFtZRgCIAEoCRIkCgdtZW1iZXJzGAMgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEisKB2xlZGdlcnMYBCADKAsyGi5jYWxsdHJlZS52MS5MZWRnZXJHZW5lc2lzIpUCCg1MZWRnZXJHZW5lc2lzEi0KCnZhbGlkYXRvcnMYASABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSDgoGZW5naW5lGAIgASgJEi8KCWNvbnRyYWN0cxgDIAMoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhISCgpzdGF0ZV9oYXNoGAQgASgMEiMKBmxpbWl0cxgFIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIkCgdtZW1iZXJzGAYgAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEg4KBmZvcm1hdBgQIAEoDRIlCgVzaXRlcxgRIAMoCzIWLmNhbGx0cmVlLnYxLlBsYWNlbWVudCIsCglQbGFjZW1lbnQSEQoJdmFsaWRhdG9yGAEgASgJEgwKBHNpdGUYAiABKAkiTAoGTWVtYmVyEgwKBG5hbWUYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIPCgdhdWRpdG9yGAMgASgIEg8KB29sZF9rZXkYBCABKAwifwoJVmFsaWRhdG9yEgwKBG5hbWUYASABKAkSEAoIbm9kZV9rZXkYAiABKAwSDwoHYmxzX2tleRgDIAEoDBIWCg5ibHNfcG9zc2Vzc2lvbhgEIAEoDBIUCgxwZWVyX2FkZHJlc3MYBSABKAkSEwoLYXBpX2FkZHJlc3MYBiABKAkifgoMVmFsaWRhdG9yU2V0Eg4KBmxlZGdlchgBIAEoCRINCgVlcG9jaBgCIAEoBBIjCgZzY2hlbWUYAyABKA4yEy5jYWxsdHJlZS52MS5TY2hlbWUSKgoKdmFsaWRhdG9ycxgEIAMoCzIWLmNhbGx0cmVlLnYxLlZhbGlkYXRvciIwCg9Db250cmFjdFZlcnNpb24SDAoEbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgNIqoBCgZMaW1pdHMSFwoPaWRfcmV0ZW50aW9uX21zGAEgASgDEg0KBXRyZWVzGAIgASgNEhYKDmxvY2tzX3Blcl9yb290GAMgASgNEhYKDmhvbGRzX3Blcl9yb290GAQgASgNEhsKE3N0cmVhbV93aW5kb3dfYnl0ZXMYBSABKA0SEwoLYmxvY2tfc3RlcHMYBiABKA0SFgoOYnl0ZXNfcGVyX3Jvb3QYByABKA0i7gUKCFByb3Bvc2FsEg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIOCgZsZWRnZXIYAyABKAkSDgoGbnVtYmVyGAQgASgEEhIKCmV4cGlyZXNfbXMYECABKAMSDQoFZXBvY2gYESABKAQSCwoDZXJhGEIgASgMEikKCHJvdGF0aW9uGAUgASgLMhUuY2FsbHRyZWUudjEuUm90YXRpb25IABIlCgZtZW1iZXIYBiABKAsyEy5jYWxsdHJlZS52MS5NZW1iZXJIABIpCgRwZWVyGAcgASgLMhkuY2FsbHRyZWUudjEuVmFsaWRhdG9yU2V0SAASJQoGbGltaXRzGAggASgLMhMuY2FsbHRyZWUudjEuTGltaXRzSAASLQoKYWN0aXZhdGlvbhgJIAEoCzIXLmNhbGx0cmVlLnYxLkFjdGl2YXRpb25IABITCglleHB1bHNpb24YCiABKAlIABItCgpzZXR0bGVtZW50GAsgASgLMhcuY2FsbHRyZWUudjEuU2V0dGxlbWVudEgAEi8KCnN1Y2Nlc3NvcnMYDCABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXRIABIjCgVmZW5jZRgNIAEoCzISLmNhbGx0cmVlLnYxLkZlbmNlSAASDQoDY3V0GDIgASgMSAASFAoKcmVjb25jaWxlZBgzIAEoCUgAEicKB3VwZ3JhZGUYHiABKAsyFC5jYWxsdHJlZS52MS5VcGdyYWRlSAASKgoIb2JzZXJ2ZXIYFCABKAsyFi5jYWxsdHJlZS52MS5WYWxpZGF0b3JIABImCgRzaXRlGBIgASgLMhYuY2FsbHRyZWUudjEuUGxhY2VtZW50SAASJwoHY2hhbmdlcxgTIAEoCzIULmNhbGx0cmVlLnYxLkNoYW5nZXNIABIrCglyZW9wZW5pbmcYbiABKAsyFi5jYWxsdHJlZS52MS5SZW9wZW5pbmdIAEIICgZjaGFuZ2UiKgoJUmVvcGVuaW5nEg4KBmRpZ2VzdBgBIAEoDBINCgVndWVzcxgCIAEoCCIvCgdDaGFuZ2VzEiQKBXBhcnRzGAEgAygLMhUuY2FsbHRyZWUudjEuUHJvcG9zYWwiKgoHVXBncmFkZRIOCgZmb3JtYXQYASABKA0SDwoHd2l0aG91dBgCIAMoCSLBAQoKU2V0dGxlbWVudBIMCgRyb290GAEgASgJEg4KBnNlcmlhbBgCIAEoBhIOCgZjb21taXQYAyABKAgSDQoFcHJvb2YYBCABKAwSDQoFZ3Vlc3MYBSABKAgSDgoGZmVuY2VkGAYgASgIEg8KB3dpdGhvdXQYByADKAkSEwoLY2VydGlmaWNhdGUYCCABKAwSMQoIZXZpZGVuY2UYCSABKAsyHy5jYWxsdHJlZS52MS5TZXR0bGVtZW50RXZpZGVuY2UiWwoSU2V0dGxlbWVudEV2aWRlbmNlEhIKCnN0YXRlbWVudHMYASADKAwSDwoHcmVjZWlwdBgCIAEoDBIPCgdjaGVja2VkGAMgASgIEg8KB3ZvdWNoZXIYBCABKAwiJQoFRmVuY2USDAoEcm9vdBgBIAEoCRIOCgZzZXJpYWwYAiABKAYiYQoIUm90YXRpb24SDAoEc2VhdBgBIAEoDRIoCghuZXdjb21lchgCIAEoCzIWLmNhbGx0cmVlLnYxLlZhbGlkYXRvchINCgVzZWF0cxgQIAEoDRIOCgZsZWF2ZXIYESABKAwiggEKCkFjdGl2YXRpb24SLgoIY29udHJhY3QYASABKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SDgoGaGVpZ2h0GAIgASgEEg4KBnNvdXJjZRgDIAEoCRIkCgdyYXdfaWRzGBAgASgLMhMuY2FsbHRyZWUudjEuUmF3SWRzIhoKBlJhd0lkcxIQCghwcmVmaXhlcxgBIAMoCSJFCgZEZWNyZWUSEAoIcHJvcG9zYWwYASABKAwSKQoJYXBwcm92YWxzGAIgAygLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlIjIKCVNpZ25hdHVyZRISCgpwdWJsaWNfa2V5GAEgASgMEhEKCXNpZ25hdHVyZRgCIAEoDCpECgZTY2hlbWUSFgoSU0NIRU1FX1VOU1BFQ0lGSUVEEAASDgoKU0NIRU1FX0JMUxABEhIKDlNDSEVNRV9FRDI1NTE5EAJCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM");
 
 /**
  * Genesis founds a consortium. The consortium's id is the SHA-256 of these bytes as distributed.
@@ -520,6 +520,14 @@ export type Proposal = Message<"calltree.v1.Proposal"> & {
      */
     value: Changes;
     case: "changes";
+  } | {
+    /**
+     * From format 7.
+     *
+     * @generated from field: calltree.v1.Reopening reopening = 110;
+     */
+    value: Reopening;
+    case: "reopening";
   } | { case: undefined; value?: undefined };
 };
 
@@ -529,6 +537,34 @@ export type Proposal = Message<"calltree.v1.Proposal"> & {
  */
 export const ProposalSchema: GenMessage<Proposal> = /*@__PURE__*/
   messageDesc(file_calltree_v1_consortium, 8);
+
+/**
+ * Reopening confirms what a ledger allows after its cut. It stays closed until then.
+ *
+ * @generated from message calltree.v1.Reopening
+ */
+export type Reopening = Message<"calltree.v1.Reopening"> & {
+  /**
+   * The digest of the ledger's Inventory.
+   *
+   * @generated from field: bytes digest = 1;
+   */
+  digest: Uint8Array;
+
+  /**
+   * The approvers accept that a held tree may commit although a ledger that has not answered has aborted it.
+   *
+   * @generated from field: bool guess = 2;
+   */
+  guess: boolean;
+};
+
+/**
+ * Describes the message calltree.v1.Reopening.
+ * Use `create(ReopeningSchema)` to create a new message.
+ */
+export const ReopeningSchema: GenMessage<Reopening> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_consortium, 9);
 
 /**
  * Changes take effect together or not at all. No two may change the same thing.
@@ -550,7 +586,7 @@ export type Changes = Message<"calltree.v1.Changes"> & {
  * Use `create(ChangesSchema)` to create a new message.
  */
 export const ChangesSchema: GenMessage<Changes> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 9);
+  messageDesc(file_calltree_v1_consortium, 10);
 
 /**
  * Upgrade puts a ledger into a later format, at the end of the block that enacts it.
@@ -576,7 +612,7 @@ export type Upgrade = Message<"calltree.v1.Upgrade"> & {
  * Use `create(UpgradeSchema)` to create a new message.
  */
 export const UpgradeSchema: GenMessage<Upgrade> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 10);
+  messageDesc(file_calltree_v1_consortium, 11);
 
 /**
  * Settlement decides, on this ledger alone, one tree whose root has been expelled.
@@ -650,7 +686,7 @@ export type Settlement = Message<"calltree.v1.Settlement"> & {
  * Use `create(SettlementSchema)` to create a new message.
  */
 export const SettlementSchema: GenMessage<Settlement> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 11);
+  messageDesc(file_calltree_v1_consortium, 12);
 
 /**
  * SettlementEvidence is what justifies a settlement. Every validator of the ledger checks it.
@@ -692,7 +728,7 @@ export type SettlementEvidence = Message<"calltree.v1.SettlementEvidence"> & {
  * Use `create(SettlementEvidenceSchema)` to create a new message.
  */
 export const SettlementEvidenceSchema: GenMessage<SettlementEvidence> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 12);
+  messageDesc(file_calltree_v1_consortium, 13);
 
 /**
  * Fence keeps this ledger from applying an expelled root's commit of one tree, so that another ledger can guess how it ended.
@@ -716,7 +752,7 @@ export type Fence = Message<"calltree.v1.Fence"> & {
  * Use `create(FenceSchema)` to create a new message.
  */
 export const FenceSchema: GenMessage<Fence> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 13);
+  messageDesc(file_calltree_v1_consortium, 14);
 
 /**
  * Rotation gives a seat to a newcomer, as soon as the newcomer reports that it has caught up.
@@ -756,7 +792,7 @@ export type Rotation = Message<"calltree.v1.Rotation"> & {
  * Use `create(RotationSchema)` to create a new message.
  */
 export const RotationSchema: GenMessage<Rotation> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 14);
+  messageDesc(file_calltree_v1_consortium, 15);
 
 /**
  * Activation makes a contract version the one that new segments run.
@@ -796,7 +832,7 @@ export type Activation = Message<"calltree.v1.Activation"> & {
  * Use `create(ActivationSchema)` to create a new message.
  */
 export const ActivationSchema: GenMessage<Activation> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 15);
+  messageDesc(file_calltree_v1_consortium, 16);
 
 /**
  * RawIds says where a contract may have keys that it made from ids which were not escaped.
@@ -817,7 +853,7 @@ export type RawIds = Message<"calltree.v1.RawIds"> & {
  * Use `create(RawIdsSchema)` to create a new message.
  */
 export const RawIdsSchema: GenMessage<RawIds> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 16);
+  messageDesc(file_calltree_v1_consortium, 17);
 
 /**
  * Decree is a proposal with its approvals, which are signatures by node keys.
@@ -841,7 +877,7 @@ export type Decree = Message<"calltree.v1.Decree"> & {
  * Use `create(DecreeSchema)` to create a new message.
  */
 export const DecreeSchema: GenMessage<Decree> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 17);
+  messageDesc(file_calltree_v1_consortium, 18);
 
 /**
  * Signature is a signature with the key that made it.
@@ -865,7 +901,7 @@ export type Signature = Message<"calltree.v1.Signature"> & {
  * Use `create(SignatureSchema)` to create a new message.
  */
 export const SignatureSchema: GenMessage<Signature> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_consortium, 18);
+  messageDesc(file_calltree_v1_consortium, 19);
 
 /**
  * Scheme is how a validator set signs headers.

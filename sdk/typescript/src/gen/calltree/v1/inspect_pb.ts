@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/inspect.proto.
  */
 export const file_calltree_v1_inspect: GenFile = /*@__PURE__*/
-  fileDesc("ChljYWxsdHJlZS92MS9pbnNwZWN0LnByb3RvEgtjYWxsdHJlZS52MSL3BQoKSW5zcGVjdGlvbhIOCgZsZWRnZXIYASABKAkSDgoGaGVpZ2h0GAIgASgEEg8KB3RpbWVfbXMYAyABKAMSFAoMc3RhdGVfZGlnZXN0GAQgASgMEi0KCnZhbGlkYXRvcnMYBSABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSJwoIcm90YXRpb24YBiABKAsyFS5jYWxsdHJlZS52MS5Sb3RhdGlvbhIVCg1uZXh0X3Byb3Bvc2FsGAcgASgEEiMKBmxpbWl0cxgIIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIvCgljb250cmFjdHMYCSADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SEQoJdW5kZWNpZGVkGAogASgNEhYKDnVuYWNrbm93bGVkZ2VkGAsgASgNEiUKBXBlZXJzGAwgAygLMhYuY2FsbHRyZWUudjEuUGVlclN0YXRlEiUKBXJvb3RzGA0gAygLMhYuY2FsbHRyZWUudjEuUm9vdEhvbGRzEg4KBnF1ZXVlZBgOIAEoDRIkCgdtZW1iZXJzGA8gAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEhAKCGNsb2NrX21zGBAgASgDEjYKEGhpZ2hlc3RfdmVyc2lvbnMYESADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SGQoRdW5sb2NhdGVkX3Jhd19pZHMYEiADKAkSKQoJb2JzZXJ2ZXJzGB4gAygLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yEg4KBmZvcm1hdBgoIAEoDRIiCgNjdXQYMiABKAsyFS5jYWxsdHJlZS52MS5DdXRTdGF0ZRIlCgVzaXRlcxg8IAMoCzIWLmNhbGx0cmVlLnYxLlBsYWNlbWVudBILCgNlcmEYQiABKAwSNgoQc2tpcHBlZF92ZXJzaW9ucxhDIAMoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbiLRAgoIQ3V0U3RhdGUSDgoGaGVhZGVyGAEgASgMEg4KBmNsb3NlZBgCIAEoCBIMCgRsb3NzGAMgASgIEg8KB2F3YWl0ZWQYBCADKAkSJgoFbGF0ZXIYBSADKAsyFy5jYWxsdHJlZS52MS5MYXRlckJsb2NrEg4KBnNwbGl0cxgGIAEoBBInCgh1bmxpc3RlZBgHIAMoCzIVLmNhbGx0cmVlLnYxLlVubGlzdGVkEiYKBmJhcnJlZBgIIAMoCzIWLmNhbGx0cmVlLnYxLkJhcnJlZEtleRINCgVuYW1lZBgJIAMoCRIuCgdhZG9wdGVkGAogAygLMh0uY2FsbHRyZWUudjEuQWRvcHRlZEV4cHVsc2lvbhIPCgdyZXZva2VkGAsgAygJEi0KB3N0b3BwZWQYDCADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24iMAoQQWRvcHRlZEV4cHVsc2lvbhIOCgZsZWRnZXIYASABKAkSDAoEcGVlchgCIAEoCSIqCgpMYXRlckJsb2NrEgwKBHBlZXIYASABKAkSDgoGaGVpZ2h0GAIgASgEImMKCFVubGlzdGVkEgwKBHBlZXIYASABKAkSEAoIdW50aWxfbXMYAiABKAMSFAoMdW5yZWNvbmNpbGVkGAMgASgIEg8KB3VuaGVhcmQYBCABKAgSEAoIZ3JhY2VfbXMYBSABKAMiNgoJQmFycmVkS2V5Eg4KBm1lbWJlchgBIAEoCRILCgNrZXkYAiABKAwSDAoEcGVlchgDIAEoCSKJAwoJUGVlclN0YXRlEg4KBmxlZGdlchgBIAEoCRINCgVlcG9jaBgCIAEoBBIRCglzdXNwZWN0ZWQYAyABKAgSFQoNcm91bmRfdHJpcF9tcxgEIAEoAxIMCgRzZW50GAUgASgEEhQKDGFja25vd2xlZGdlZBgGIAEoBBIQCghyZWNlaXZlZBgHIAEoBBIVCg1iYWNrbG9nX2J5dGVzGAggASgEEhAKCGV4cGVsbGVkGAkgASgIEhYKDndhaXRzX3VudGlsX21zGAogASgDEhoKEmxhc3Rfcm91bmRfdHJpcF9tcxgLIAEoAxIOCgZmb3JtYXQYECABKA0SDAoEY3V0cxgyIAEoDRIRCglsZXZlbGxpbmcYMyABKAgSCwoDY3V0GDQgASgMEg8KB2RvdWJ0ZWQYNSABKA0SDwoHdW5oZWFyZBg2IAMoCRIXCg9tYXlfYmVfc3RyYW5nZXIYNyABKAgSFAoMaGVhcmRfYmVmb3JlGDwgASgIEhEKCXVudm91Y2hlZBg9IAEoCCJ4CglSb290SG9sZHMSDAoEcm9vdBgBIAEoCRIkCgNhbGwYAiABKAsyFy5jYWxsdHJlZS52MS5Ib2xkQ291bnRzEiQKA29sZBgDIAEoCzIXLmNhbGx0cmVlLnYxLkhvbGRDb3VudHMSEQoJb2xkZXN0X21zGAQgASgDIkIKCkhvbGRDb3VudHMSDQoFbG9ja3MYASABKA0SDwoHaW5zZXJ0cxgCIAEoDRIUCgxyZXNlcnZhdGlvbnMYAyABKA0ipwEKCkhvbGREZXRhaWwSCwoDa2V5GAEgASgJEgwKBHJvb3QYAiABKAkSDwoHc2lnbmVycxgDIAMoCRIKCgJpZBgEIAEoCRIMCgRtb2RlGAUgASgJEg4KBmFtb3VudBgGIAEoEhIOCgZhZ2VfbXMYByABKAMSDgoGcXVldWVkGAggASgIEhMKC3dhaXRpbmdfZm9yGAkgASgJEg4KBnNlcmlhbBgKIAEoBkIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_consortium]);
+  fileDesc("ChljYWxsdHJlZS92MS9pbnNwZWN0LnByb3RvEgtjYWxsdHJlZS52MSKJBgoKSW5zcGVjdGlvbhIOCgZsZWRnZXIYASABKAkSDgoGaGVpZ2h0GAIgASgEEg8KB3RpbWVfbXMYAyABKAMSFAoMc3RhdGVfZGlnZXN0GAQgASgMEi0KCnZhbGlkYXRvcnMYBSABKAsyGS5jYWxsdHJlZS52MS5WYWxpZGF0b3JTZXQSJwoIcm90YXRpb24YBiABKAsyFS5jYWxsdHJlZS52MS5Sb3RhdGlvbhIVCg1uZXh0X3Byb3Bvc2FsGAcgASgEEiMKBmxpbWl0cxgIIAEoCzITLmNhbGx0cmVlLnYxLkxpbWl0cxIvCgljb250cmFjdHMYCSADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SEQoJdW5kZWNpZGVkGAogASgNEhYKDnVuYWNrbm93bGVkZ2VkGAsgASgNEiUKBXBlZXJzGAwgAygLMhYuY2FsbHRyZWUudjEuUGVlclN0YXRlEiUKBXJvb3RzGA0gAygLMhYuY2FsbHRyZWUudjEuUm9vdEhvbGRzEg4KBnF1ZXVlZBgOIAEoDRIkCgdtZW1iZXJzGA8gAygLMhMuY2FsbHRyZWUudjEuTWVtYmVyEhAKCGNsb2NrX21zGBAgASgDEjYKEGhpZ2hlc3RfdmVyc2lvbnMYESADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SGQoRdW5sb2NhdGVkX3Jhd19pZHMYEiADKAkSKQoJb2JzZXJ2ZXJzGB4gAygLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yEg4KBmZvcm1hdBgoIAEoDRIiCgNjdXQYMiABKAsyFS5jYWxsdHJlZS52MS5DdXRTdGF0ZRIlCgVzaXRlcxg8IAMoCzIWLmNhbGx0cmVlLnYxLlBsYWNlbWVudBILCgNlcmEYQiABKAwSNgoQc2tpcHBlZF92ZXJzaW9ucxhDIAMoCzIcLmNhbGx0cmVlLnYxLkNvbnRyYWN0VmVyc2lvbhIQCgh3aXRoaGVsZBhuIAEoCCKRAwoIQ3V0U3RhdGUSDgoGaGVhZGVyGAEgASgMEg4KBmNsb3NlZBgCIAEoCBIMCgRsb3NzGAMgASgIEg8KB2F3YWl0ZWQYBCADKAkSJgoFbGF0ZXIYBSADKAsyFy5jYWxsdHJlZS52MS5MYXRlckJsb2NrEg4KBnNwbGl0cxgGIAEoBBInCgh1bmxpc3RlZBgHIAMoCzIVLmNhbGx0cmVlLnYxLlVubGlzdGVkEiYKBmJhcnJlZBgIIAMoCzIWLmNhbGx0cmVlLnYxLkJhcnJlZEtleRINCgVuYW1lZBgJIAMoCRIuCgdhZG9wdGVkGAogAygLMh0uY2FsbHRyZWUudjEuQWRvcHRlZEV4cHVsc2lvbhIPCgdyZXZva2VkGAsgAygJEi0KB3N0b3BwZWQYDCADKAsyHC5jYWxsdHJlZS52MS5Db250cmFjdFZlcnNpb24SEwoLdW5jb25maXJtZWQYbiABKAgSKQoJaW52ZW50b3J5GG8gASgLMhYuY2FsbHRyZWUudjEuSW52ZW50b3J5IjoKCUludmVudG9yeRIOCgZncmFudHMYASADKAkSDAoEaGVsZBgCIAMoCRIPCgd1bmhlYXJkGAMgAygJIjAKEEFkb3B0ZWRFeHB1bHNpb24SDgoGbGVkZ2VyGAEgASgJEgwKBHBlZXIYAiABKAkiKgoKTGF0ZXJCbG9jaxIMCgRwZWVyGAEgASgJEg4KBmhlaWdodBgCIAEoBCJjCghVbmxpc3RlZBIMCgRwZWVyGAEgASgJEhAKCHVudGlsX21zGAIgASgDEhQKDHVucmVjb25jaWxlZBgDIAEoCBIPCgd1bmhlYXJkGAQgASgIEhAKCGdyYWNlX21zGAUgASgDIjYKCUJhcnJlZEtleRIOCgZtZW1iZXIYASABKAkSCwoDa2V5GAIgASgMEgwKBHBlZXIYAyABKAkiiQMKCVBlZXJTdGF0ZRIOCgZsZWRnZXIYASABKAkSDQoFZXBvY2gYAiABKAQSEQoJc3VzcGVjdGVkGAMgASgIEhUKDXJvdW5kX3RyaXBfbXMYBCABKAMSDAoEc2VudBgFIAEoBBIUCgxhY2tub3dsZWRnZWQYBiABKAQSEAoIcmVjZWl2ZWQYByABKAQSFQoNYmFja2xvZ19ieXRlcxgIIAEoBBIQCghleHBlbGxlZBgJIAEoCBIWCg53YWl0c191bnRpbF9tcxgKIAEoAxIaChJsYXN0X3JvdW5kX3RyaXBfbXMYCyABKAMSDgoGZm9ybWF0GBAgASgNEgwKBGN1dHMYMiABKA0SEQoJbGV2ZWxsaW5nGDMgASgIEgsKA2N1dBg0IAEoDBIPCgdkb3VidGVkGDUgASgNEg8KB3VuaGVhcmQYNiADKAkSFwoPbWF5X2JlX3N0cmFuZ2VyGDcgASgIEhQKDGhlYXJkX2JlZm9yZRg8IAEoCBIRCgl1bnZvdWNoZWQYPSABKAgieAoJUm9vdEhvbGRzEgwKBHJvb3QYASABKAkSJAoDYWxsGAIgASgLMhcuY2FsbHRyZWUudjEuSG9sZENvdW50cxIkCgNvbGQYAyABKAsyFy5jYWxsdHJlZS52MS5Ib2xkQ291bnRzEhEKCW9sZGVzdF9tcxgEIAEoAyJCCgpIb2xkQ291bnRzEg0KBWxvY2tzGAEgASgNEg8KB2luc2VydHMYAiABKA0SFAoMcmVzZXJ2YXRpb25zGAMgASgNIqcBCgpIb2xkRGV0YWlsEgsKA2tleRgBIAEoCRIMCgRyb290GAIgASgJEg8KB3NpZ25lcnMYAyADKAkSCgoCaWQYBCABKAkSDAoEbW9kZRgFIAEoCRIOCgZhbW91bnQYBiABKBISDgoGYWdlX21zGAcgASgDEg4KBnF1ZXVlZBgIIAEoCBITCgt3YWl0aW5nX2ZvchgJIAEoCRIOCgZzZXJpYWwYCiABKAZCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_consortium]);
 
 /**
  * @generated from message calltree.v1.Inspection
@@ -167,6 +167,13 @@ export type Inspection = Message<"calltree.v1.Inspection"> & {
    * @generated from field: repeated calltree.v1.ContractVersion skipped_versions = 67;
    */
   skippedVersions: ContractVersion[];
+
+  /**
+   * The ledger waits to be reopened, and the asker has no seat. So this says only how far the ledger has come, and with which peers.
+   *
+   * @generated from field: bool withheld = 110;
+   */
+  withheld: boolean;
 };
 
 /**
@@ -265,6 +272,20 @@ export type CutState = Message<"calltree.v1.CutState"> & {
    * @generated from field: repeated calltree.v1.ContractVersion stopped = 12;
    */
   stopped: ContractVersion[];
+
+  /**
+   * From format 7: the ledger has yet to enact a Reopening. Only its seats read, and no tree that it holds commits.
+   *
+   * @generated from field: bool unconfirmed = 110;
+   */
+  unconfirmed: boolean;
+
+  /**
+   * What that must confirm, once every peer has answered. Only an Inspection has this.
+   *
+   * @generated from field: calltree.v1.Inventory inventory = 111;
+   */
+  inventory?: Inventory | undefined;
 };
 
 /**
@@ -273,6 +294,41 @@ export type CutState = Message<"calltree.v1.CutState"> & {
  */
 export const CutStateSchema: GenMessage<CutState> = /*@__PURE__*/
   messageDesc(file_calltree_v1_inspect, 1);
+
+/**
+ * Inventory is all that a ledger's operators confirm after its cut, in words.
+ *
+ * @generated from message calltree.v1.Inventory
+ */
+export type Inventory = Message<"calltree.v1.Inventory"> & {
+  /**
+   * Whatever the ledger allows: seats, keys, roles, peers, contracts, limits and so on.
+   *
+   * @generated from field: repeated string grants = 1;
+   */
+  grants: string[];
+
+  /**
+   * The other ledgers' trees that have voted here, and that their roots may yet commit.
+   *
+   * @generated from field: repeated string held = 2;
+   */
+  held: string[];
+
+  /**
+   * The ledgers that have not answered, and may know that one of those must not commit.
+   *
+   * @generated from field: repeated string unheard = 3;
+   */
+  unheard: string[];
+};
+
+/**
+ * Describes the message calltree.v1.Inventory.
+ * Use `create(InventorySchema)` to create a new message.
+ */
+export const InventorySchema: GenMessage<Inventory> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_inspect, 2);
 
 /**
  * @generated from message calltree.v1.AdoptedExpulsion
@@ -294,7 +350,7 @@ export type AdoptedExpulsion = Message<"calltree.v1.AdoptedExpulsion"> & {
  * Use `create(AdoptedExpulsionSchema)` to create a new message.
  */
 export const AdoptedExpulsionSchema: GenMessage<AdoptedExpulsion> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_inspect, 2);
+  messageDesc(file_calltree_v1_inspect, 3);
 
 /**
  * @generated from message calltree.v1.LaterBlock
@@ -316,7 +372,7 @@ export type LaterBlock = Message<"calltree.v1.LaterBlock"> & {
  * Use `create(LaterBlockSchema)` to create a new message.
  */
 export const LaterBlockSchema: GenMessage<LaterBlock> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_inspect, 3);
+  messageDesc(file_calltree_v1_inspect, 4);
 
 /**
  * @generated from message calltree.v1.Unlisted
@@ -361,7 +417,7 @@ export type Unlisted = Message<"calltree.v1.Unlisted"> & {
  * Use `create(UnlistedSchema)` to create a new message.
  */
 export const UnlistedSchema: GenMessage<Unlisted> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_inspect, 4);
+  messageDesc(file_calltree_v1_inspect, 5);
 
 /**
  * @generated from message calltree.v1.BarredKey
@@ -390,7 +446,7 @@ export type BarredKey = Message<"calltree.v1.BarredKey"> & {
  * Use `create(BarredKeySchema)` to create a new message.
  */
 export const BarredKeySchema: GenMessage<BarredKey> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_inspect, 5);
+  messageDesc(file_calltree_v1_inspect, 6);
 
 /**
  * @generated from message calltree.v1.PeerState
@@ -512,7 +568,8 @@ export type PeerState = Message<"calltree.v1.PeerState"> & {
   heardBefore: boolean;
 
   /**
-   * From format 6: this ledger has enacted no proposal, and refuses the calls of this founder, which not all the others vouch for.
+   * This ledger has joined later, and does not deal with this founder until a proposal of its own names it. If it was founded
+   * in format 6, any proposal will do, and so will the word of all the other founders.
    *
    * @generated from field: bool unvouched = 61;
    */
@@ -524,7 +581,7 @@ export type PeerState = Message<"calltree.v1.PeerState"> & {
  * Use `create(PeerStateSchema)` to create a new message.
  */
 export const PeerStateSchema: GenMessage<PeerState> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_inspect, 6);
+  messageDesc(file_calltree_v1_inspect, 7);
 
 /**
  * RootHolds counts what this ledger holds for the trees of one root, one for each tree and key.
@@ -560,7 +617,7 @@ export type RootHolds = Message<"calltree.v1.RootHolds"> & {
  * Use `create(RootHoldsSchema)` to create a new message.
  */
 export const RootHoldsSchema: GenMessage<RootHolds> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_inspect, 7);
+  messageDesc(file_calltree_v1_inspect, 8);
 
 /**
  * @generated from message calltree.v1.HoldCounts
@@ -587,7 +644,7 @@ export type HoldCounts = Message<"calltree.v1.HoldCounts"> & {
  * Use `create(HoldCountsSchema)` to create a new message.
  */
 export const HoldCountsSchema: GenMessage<HoldCounts> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_inspect, 8);
+  messageDesc(file_calltree_v1_inspect, 9);
 
 /**
  * HoldDetail is one tree's hold on one key, or its wait for one.
@@ -661,5 +718,5 @@ export type HoldDetail = Message<"calltree.v1.HoldDetail"> & {
  * Use `create(HoldDetailSchema)` to create a new message.
  */
 export const HoldDetailSchema: GenMessage<HoldDetail> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_inspect, 9);
+  messageDesc(file_calltree_v1_inspect, 10);
 
