@@ -21,7 +21,6 @@ import (
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/ops/batch"
 	"harbourline.example/calltree/internal/ops/view"
-	"harbourline.example/calltree/internal/protocol/request"
 )
 
 const batchHelp = `Submit a file of calls, and print one outcome for each line, in the file's order. FILE is - for standard input.
@@ -30,27 +29,30 @@ In JSON Lines, each line has id, method and args, and may have signers. In CSV, 
 signers and args are the same, and any other is one argument. Whole numbers, true and false are taken as such, and the rest
 as text. A column named NAME:text, NAME:int, NAME:bool or NAME:json says which it is.
 
-A CSV file is sent only if it has the count and the sum that you state with --rows and --sum, or confirm at a terminal.
-JSON Lines need the count if their arguments hold any number. Take the figures from your own books. They catch a row of
-totals, a row that is there twice, and a file that was cut short. CSV must end in a line break, unless its last cell is summed.
+Every file needs --rows and --name. Take the count from your own books, and for CSV also a sum, which you state with --sum or
+confirm at a terminal. They catch a row of totals, a row that is there twice, and a file that was cut short. CSV must end in a
+line break, unless its last cell is summed.
 
-The whole file is checked first, and nothing is sent if a line is bad. Each id commits at most once, so after any failure
-run the same file again. Lines that were decided before are marked as repeats.
+The name is LEDGER/MEMBER/NAME, and belongs to one file, whose lines may be in any order. --method must be of that ledger, and
+--as must begin with that member. Nothing is sent if a line is bad, or unless that ledger confirms that the name is this file's.
 
-An --id-prefix belongs to one file, whose lines may be in any order, and is used up once a run of that file has ended.
+Under one name each line is paid at most once, so after any failure run the same command again. Lines that were decided before
+are marked as repeats. A new name means new payments. Once a file with no ids has been sent in full, only --outcomes reads it.
 
-The exit code is 0 if every line has committed. Otherwise it is the first that applies of 8 (split), 5 (not known),
-4 (refused), 6 (an id was used for another call) and 3 (rejected). After 5 or 4, run it again. It is 1 after any other
-failure, and the message then says what was sent and what to do.`
+The exit code is 0 if every line has been applied on all its ledgers. Otherwise it is the first that applies of 8 (split),
+5 (not known), 4 (refused), 6 (an id was used for another call) and 3 (rejected). After 5 or 4, run it again. It is 1 after any
+other failure, and the message then says what was sent and what to do.`
 
 type batchFlags struct {
 	batch.Defaults
-	sender           batch.Sender
-	check, asJSON    bool
-	reusePrefix      bool
-	csvFile, subject string
-	rows             int
-	sums             []string
+	sender                 batch.Sender
+	check, asJSON          bool
+	name, csvFile, subject string
+	rows                   int
+	sums                   []string
+	// These two are of earlier releases, and only get advice.
+	idPrefix    string
+	reusePrefix bool
 }
 
 func (app App) batchCommand() *cobra.Command {
@@ -58,17 +60,20 @@ func (app App) batchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "batch FILE", Short: "Submit a file of calls, in JSON Lines or CSV, each at most once", Long: batchHelp,
 		Example: app.examples(
-			"batch payments.csv --method cash/bank.transfer --as inst02 --rows 2 --sum amount=134950 --csv outcomes.csv",
-			"batch payroll.csv --method cash/bank.transfer --as inst02 --id-prefix payroll-2027-03",
-			"batch deals.jsonl --as inst02 --rows 500 --json > outcomes.jsonl"),
+			"batch pay.csv --name cash/inst02/pay-2027-03 --method cash/bank.transfer --rows 2 --sum amount=134950 --csv outcomes.csv",
+			"batch pay.csv --name cash/inst02/pay-2027-03 --method cash/bank.transfer --outcomes",
+			"batch deals.jsonl --name cash/inst02/deals-0412 --rows 500 --json > outcomes.jsonl"),
 		Args: cobra.ExactArgs(1),
 	}
 	flags := command.Flags()
 	flags.StringVar(&b.Method, "method", "", "the `ledger/contract.method` of lines that name none")
 	flags.IntVar(&b.rows, "rows", 0, "the `number` of calls that the file must have")
 	flags.StringArrayVar(&b.sums, "sum", nil, "what an argument must add up to, as `name=number`; may be repeated")
-	flags.StringVar(&b.IDPrefix, "id-prefix", "", "make ids for lines that have none, from this `name` and what they say")
-	flags.BoolVar(&b.reusePrefix, "reuse-prefix", false, "count lines that were sent under the prefix before as those payments")
+	flags.StringVar(&b.name, "name", "", "the `ledger/member/name` under which each line is paid at most once")
+	flags.BoolVar(&b.sender.OnlyOutcomes, "outcomes", false, "print what has become of each line, and send nothing")
+	flags.StringVar(&b.idPrefix, "id-prefix", "", "")
+	flags.BoolVar(&b.reusePrefix, "reuse-prefix", false, "")
+	cobra.CheckErr(errors.Join(flags.MarkHidden("id-prefix"), flags.MarkHidden("reuse-prefix")))
 	flags.BoolVar(&b.check, "check", false, "print each line as it is read, with no connection, and send nothing")
 	flags.BoolVar(&b.sender.Terms.DryRun, "dry-run", false, "rehearse each line that would run, by itself, and change nothing")
 	flags.Uint32Var(&b.sender.Terms.ContractVersion, "contract-version", 0, "the only `version` of the root's contract that may run")
@@ -79,7 +84,7 @@ func (app App) batchCommand() *cobra.Command {
 	flags.StringVar(&b.csvFile, "csv", "", "write the outcomes to a `file` for a spreadsheet, or - for standard output")
 	command.MarkFlagsMutuallyExclusive("json", "csv")
 	command.MarkFlagsMutuallyExclusive("check", "csv")
-	command.MarkFlagsMutuallyExclusive("check", "dry-run")
+	command.MarkFlagsMutuallyExclusive("check", "dry-run", "outcomes")
 	target := app.signerFlags(command, "the `members` who sign lines that name none, the submitter first")
 	run := target.run(func(ctx context.Context, s *session, args []string) error {
 		file, err := b.read(s, args[0], command.InOrStdin())
@@ -94,9 +99,12 @@ func (app App) batchCommand() *cobra.Command {
 		}
 		b.sender.Client, b.sender.Terms.Patience = s.Client, cmp.Or(b.sender.Terms.Patience, client.OneAttempt)
 		b.sender.Silence = orNever(b.sender.Silence)
-		return b.run(ctx, s, file.Lines)
+		return b.run(ctx, s, file)
 	})
 	command.RunE = func(command *cobra.Command, args []string) error {
+		if err := b.readName(target.as); err != nil {
+			return usageError("%w\nNothing was sent", err)
+		}
 		if err := removeReport(b.csvFile, b.sender.Terms.DryRun); err != nil {
 			return usageError("%w\nNothing was sent", err)
 		}
@@ -105,9 +113,39 @@ func (app App) batchCommand() *cobra.Command {
 	return command
 }
 
-func (b *batchFlags) run(ctx context.Context, s *session, lines []*batch.Line) (err error) {
-	prefix, count := batch.PrefixOf(b.IDPrefix, lines), newBatchCount(len(lines))
-	send := func(out io.Writer) error { return b.send(ctx, s, lines, prefix, count, out) }
+// readName tells a command of an earlier release what to give now.
+func (b *batchFlags) readName(signers []string) (err error) {
+	retired := b.idPrefix != "" || b.reusePrefix
+	switch {
+	case !retired && b.name != "":
+		b.Name, err = batch.ParseName(b.name)
+		return err
+	case !retired && (b.check || b.sender.Terms.DryRun):
+		return nil
+	}
+	label, rest := "NAME", "NAME is yours to choose, and new for each file"
+	if retired {
+		label = cmp.Or(b.idPrefix, "PREFIX")
+		rest = "Leave out --id-prefix and --reuse-prefix. The prefix must be the name's last part, so that no line which was sent " +
+			"under it is paid again. To read the outcomes of a run that has ended, add --outcomes"
+	}
+	advice := fmt.Sprintf("give --rows N and --name LEDGER/MEMBER/%s.\nLEDGER is the root ledger, and MEMBER the first signer. "+
+		"If the file may have been sent before, they must be those of its first run", label)
+	if ledger, _, _ := strings.Cut(b.Method, "/"); ledger != "" && len(signers) > 0 {
+		advice += fmt.Sprintf(". If that had this command's --method and --as, or if there was none, give --name %s/%s/%s",
+			ledger, signers[0], label)
+	}
+	return fmt.Errorf("%w: %s.\n%s", batch.ErrUnnamed, advice, rest)
+}
+
+func (b *batchFlags) run(ctx context.Context, s *session, file *batch.File) (err error) {
+	var job *batch.Job
+	send := func(out io.Writer) error {
+		if job, err = b.sender.Begin(ctx, file); err != nil {
+			return usageError("%w\nNothing was sent", err)
+		}
+		return b.send(ctx, job, out, s.notes)
+	}
 	if b.csvFile == "" || b.csvFile == "-" {
 		err = send(s.out)
 	} else {
@@ -116,29 +154,7 @@ func (b *batchFlags) run(ctx context.Context, s *session, lines []*batch.Line) (
 	if err != nil {
 		return err
 	}
-	if count.isFinal() && !b.sender.Terms.DryRun {
-		if err := b.end(ctx, prefix); err != nil && count.byOutcome[view.Split] == 0 {
-			return err
-		}
-	}
-	return count.verdict()
-}
-
-// end uses up the prefix, even after an interrupt. Until it has, next month's equal lines would pass for paid.
-func (b *batchFlags) end(ctx context.Context, prefix batch.Prefix) error {
-	err := b.sender.End(ctx, prefix)
-	if err != nil && ctx.Err() != nil {
-		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), client.DefaultPatience)
-		defer cancel()
-		err = b.sender.End(grace, prefix)
-	}
-	if err == nil || errors.Is(err, batch.ErrPrefixUsed) {
-		return nil
-	}
-	// The mark may yet arrive, so the exit code must not be one that says to run the same command again.
-	return fmt.Errorf("every line has its final outcome, but the end of the run may not have been recorded: %s\n"+
-		"Do not send these lines under a new prefix, nor use this one for other payments. "+
-		"To record the end, run the same file with --reuse-prefix, which pays nothing twice", err.Error())
+	return job.Finish(ctx)
 }
 
 var (
@@ -171,21 +187,15 @@ func (b *batchFlags) read(s *session, path string, stdin io.Reader) (*batch.File
 	if b.sender.Parallel < 1 {
 		return nil, errors.New("--parallel must be at least 1")
 	}
-	if b.IDPrefix != "" && (len(b.IDPrefix) > batch.PrefixBytes || !request.ValidID(b.IDPrefix)) {
-		return nil, fmt.Errorf("--id-prefix must be an id of at most %d characters", batch.PrefixBytes)
-	}
-	if b.Signers = s.target.as; len(b.Signers) == 0 {
+	if b.Signers = s.target.as; len(b.Signers) == 0 && b.name == "" {
 		b.Signers = strings.Fields(s.defaultSigner())
 	}
 	b.sender.Keys = map[string]client.Signer{}
 	roots := map[string]bool{}
 	b.Check = func(line *batch.Line) (err error) {
 		for _, name := range line.Signers {
-			if signer := b.sender.Keys[name]; signer.Key == nil {
-				if signer.Key, err = s.network.Key(name); err != nil {
-					return err
-				}
-				b.sender.Keys[name] = client.Signer{Name: name, Key: signer.Key}
+			if err := b.loadKey(s, name); err != nil {
+				return err
 			}
 		}
 		if !roots[line.Method] {
@@ -193,6 +203,11 @@ func (b *batchFlags) read(s *session, path string, stdin io.Reader) (*batch.File
 			roots[line.Method] = err == nil
 		}
 		return err
+	}
+	if b.name != "" {
+		if err := b.Check(&batch.Line{Method: b.name, Signers: []string{b.Name.Member}}); err != nil {
+			return nil, fmt.Errorf("--name %s: %w", b.name, err)
+		}
 	}
 	if b.subject = path; path == "-" {
 		b.subject = "standard input"
@@ -206,57 +221,30 @@ func (b *batchFlags) read(s *session, path string, stdin io.Reader) (*batch.File
 	return batch.Read(path, file, b.Defaults)
 }
 
-// clear returns an error unless the lines may be sent.
-func (b *batchFlags) clear(ctx context.Context, s *session, lines []*batch.Line, prefix batch.Prefix) error {
-	if err := b.sender.Check(ctx, b.subject, lines); err != nil {
-		return err
+func (b *batchFlags) loadKey(s *session, name string) error {
+	if b.sender.Keys[name].Key != nil {
+		return nil
 	}
-	if !b.reusePrefix {
-		passedOver, err := b.sender.CheckPrefix(ctx, prefix)
-		if err != nil {
-			return err
-		}
-		for _, why := range passedOver {
-			fmt.Fprintf(s.notes, "%s. No line begins on it, so the run goes on.\n", why)
-		}
+	key, err := s.network.Key(name)
+	if err == nil {
+		b.sender.Keys[name] = client.Signer{Name: name, Key: key}
 	}
-	if err := b.sender.Begin(ctx, prefix); !b.reusePrefix || !errors.Is(err, batch.ErrPrefixUsed) {
-		return err
-	}
-	return nil
+	return err
 }
 
 // send reports every line, unless it returns an error.
-func (b *batchFlags) send(
-	ctx context.Context, s *session, lines []*batch.Line, prefix batch.Prefix, count *batchCount, out io.Writer,
-) error {
-	unclear := b.clear(ctx, s, lines, prefix)
-	if _, unanswered := errors.AsType[*client.Error](unclear); unclear != nil && !unanswered {
-		return usageError("%w\nNothing was sent", unclear)
-	}
+func (b *batchFlags) send(ctx context.Context, job *batch.Job, out, notes io.Writer) error {
 	buffered := bufio.NewWriter(out)
 	printer := b.printer(buffered)
-	b.sender.Progress = func() error {
-		fmt.Fprintf(s.notes, "%v.\n", count)
+	report := func(r batch.Result) error { return printer(lineOutcome{r.Number, r.Repeat, r.View()}) }
+	progress := func() error {
+		fmt.Fprintf(notes, "%v.\n", job.Tally)
 		return buffered.Flush()
 	}
-	report := func(r batch.Result) error {
-		line := lineOutcome{r.Number, r.Repeat, view.OfCall(r.ID, r.Outcome, r.Err, r.Unapplied)}
-		line.Call = r.Method
-		count.add(line, r)
-		return printer(line)
-	}
-	var err error
-	if unclear != nil {
-		err = batch.GiveUp(lines, fmt.Errorf("the file could not be checked, so nothing was sent: %w", unclear), report)
-	} else {
-		err = b.sender.Send(ctx, lines, report)
-	}
-	if err := cmp.Or(err, buffered.Flush()); err != nil {
+	if err := cmp.Or(job.Send(ctx, report, progress), buffered.Flush()); err != nil {
 		return err
 	}
-	fmt.Fprintf(s.notes, "%v.\n", count)
-	return nil
+	return progress()
 }
 
 // lineOutcome is what became of one line of a batch.
@@ -317,72 +305,3 @@ func (b *batchFlags) printer(out io.Writer) func(lineOutcome) error {
 
 // noFlush hides that a writer is buffered, so that a CSV writer does not take its buffer over and flush it for each row.
 type noFlush struct{ io.Writer }
-
-// batchCount sums up the lines that have been reported.
-type batchCount struct {
-	// tooOld counts the lines whose outcomes are unknown for good.
-	tooOld               int
-	began                time.Time
-	lines, done, repeats int
-	byOutcome            map[string]int
-	// firsts has an error of each outcome.
-	firsts map[string]error
-}
-
-func newBatchCount(lines int) *batchCount {
-	return &batchCount{began: time.Now(), lines: lines, byOutcome: map[string]int{}, firsts: map[string]error{}}
-}
-
-// worstFirst is the order in which outcomes decide the exit code.
-var worstFirst = []string{view.Split, view.Unknown, view.Refused, view.Invalid, view.Rejected, view.Rehearsed, view.Committed}
-
-func (c *batchCount) add(line lineOutcome, r batch.Result) {
-	c.done++
-	if line.Repeat {
-		c.repeats++
-	}
-	if line.IsTooOld() {
-		c.tooOld++
-	}
-	kind, err := line.Outcome.Outcome, r.Err
-	if c.byOutcome[kind]++; view.Forgotten(r.Unapplied) {
-		kind, err = view.Unknown, r.Unapplied
-	}
-	if err != nil && c.firsts[kind] == nil {
-		c.firsts[kind] = fmt.Errorf("line %d: %w", line.Line, err)
-	}
-}
-
-func (c *batchCount) String() string {
-	parts := []string{fmt.Sprintf("%d of %d lines in %.1f s", c.done, c.lines, time.Since(c.began).Seconds())}
-	for _, outcome := range slices.Backward(worstFirst) {
-		if c.byOutcome[outcome] > 0 {
-			parts = append(parts, fmt.Sprint(c.byOutcome[outcome], " ", outcome))
-		}
-	}
-	if c.repeats > 0 {
-		parts = append(parts, fmt.Sprintf("and %d of those are repeats", c.repeats))
-	}
-	return strings.Join(parts, ", ")
-}
-
-// isFinal reports whether running the file again could change no outcome.
-func (c *batchCount) isFinal() bool {
-	return c.byOutcome[view.Unknown]+c.byOutcome[view.Refused] == c.tooOld
-}
-
-func (c *batchCount) verdict() error {
-	for _, outcome := range worstFirst {
-		switch first := c.firsts[outcome]; {
-		case first == nil:
-		case outcome == view.Unknown && c.isFinal():
-			return fmt.Errorf("%w\nLook in your own records for each line that is too_old. If `health` says that its ledger awaits "+
-				"`propose reconciled`, a run after that can pay the line. Otherwise no run does", first)
-		case outcome == view.Unknown || outcome == view.Refused:
-			return fmt.Errorf("%w\nRun the same file again to finish it. No line can commit twice", first)
-		default:
-			return first
-		}
-	}
-	return nil
-}

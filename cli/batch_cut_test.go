@@ -35,9 +35,9 @@ func TestAFileIsRunAgainAfterACutThatBarsItsRejections(t *testing.T) {
 	operator.run("devnet stop east 0")
 	bare.run("validator backup %s %s/backup.tar.gz", folders[0], files)
 	operator.run("devnet recover east")
-	alice.run("%s", batch("--id-prefix one", east))
-	alice.run("%s", batch("--id-prefix two", east, west))
-	alice.try("%s", batch("", declined...)).exits(3)
+	alice.run("%s", batch("--name east/alice/one", east))
+	alice.run("%s", batch("--name east/alice/two", east, west))
+	alice.try("%s", batch("--name east/alice/declined", declined...)).exits(3)
 	alice.try(`call east/wallet.pay {"amount":1,"ledger":"east","meno":"x"} --id typo-1`).exits(3)
 	write(t, files+"/receipts.json", alice.run("events east --receipts").stdout)
 	operator.run("devnet kill east all")
@@ -53,19 +53,19 @@ func TestAFileIsRunAgainAfterACutThatBarsItsRejections(t *testing.T) {
 	operator.run("enact %s/accept.proposal", files)
 	operator.awaitHealth()
 
-	alice.try("%s", batch("--id-prefix one", other)).exits(2).says("a file with other lines")
-	alice.run("%s", batch("--id-prefix one --dry-run", east))
+	alice.try("%s", batch("--name east/alice/one", other)).exits(2).says("a file with other lines")
+	alice.run("%s", batch("--name east/alice/one --dry-run", east))
 	for prefix, lines := range map[string][]string{"one": {east}, "two": {east, west}} {
-		again := batch("--json --id-prefix "+prefix, lines...)
+		again := batch("--json --name east/alice/"+prefix, lines...)
 		if out := alice.run("%s", again).stdout; strings.Count(out, `"repeat":true`) != len(lines)-1 {
 			t.Errorf("only the line on east is to be paid anew: %s", out)
 		}
 		alice.try("%s", again).exits(2).says("sent these same lines")
 	}
 
-	alice.try("%s", batch("", declined[:2]...)).exits(3).says("has since lost")
-	alice.try("%s", batch("", declined...)).exits(3)
+	alice.try("%s", batch("--name east/alice/part", declined[:2]...)).exits(3).says("has since lost")
+	alice.try("%s", batch("--name east/alice/declined", declined...)).exits(3)
 	alice.run("status east yes")
-	misnamed := batch("", line("typo-1", "east", `,"meno":"x"`), line("typo-2", "east", `,"meno":"x"`))
+	misnamed := batch("--name east/alice/typos", line("typo-1", "east", `,"meno":"x"`), line("typo-2", "east", `,"meno":"x"`))
 	alice.try("%s", misnamed).exits(2).says("line 2")
 }

@@ -25,9 +25,9 @@ func TestWaysIn(t *testing.T) {
 	testABatchWithFailures(u)
 	testGateway(u)
 	testADryRunAnswersAsTheRealRunWould(u)
-	testAPrefixBelongsToOneRun(u)
+	testANameBelongsToOneRun(u)
 	testAContractsCodeIsNotTakenForTheLedgers(u)
-	testAnInterruptedRunEndsItsPrefix(u)
+	testAnInterruptedRunEndsItsName(u)
 	testReceiptsAreKept(u)
 	testADryRunProvesNoDeal(u)
 	testVerifyExitsByTheOutcome(u)
@@ -56,7 +56,7 @@ func testKillingABatch(u user, dir string) {
 	const payments = 2000
 	before := u.balance("west", "bob")
 	file := write(u.T, filepath.Join(u.TempDir(), "f.csv"), "ledger;amount\r\n"+strings.Repeat("west;3\r\n", payments))
-	line := fmt.Sprintf("batch %s %s --id-prefix run --json --rows %d --sum amount=%d", file, asAlice, payments, 3*payments)
+	line := fmt.Sprintf("batch %s %s --name east/alice/run --json --rows %d --sum amount=%d", file, asAlice, payments, 3*payments)
 	output, input := io.Pipe()
 	killed := startProcess(u.T, input, strings.Fields(line+" --parallel 20 -n "+dir)...)
 	seen := 0
@@ -95,7 +95,7 @@ func testAPaidFileIsNotSentAgain(u user, dir, line string, paid []lineOutcome) {
 		return []int64{known[0].ExpiresMs, known[1].ExpiresMs}
 	}
 	before := expiries()
-	u.run("%s --parallel 300 --reuse-prefix", line).says(fmt.Sprintf("%d of those are repeats", len(paid)))
+	u.run("%s --parallel 300 --outcomes", line).says(fmt.Sprintf("%d of those are repeats", len(paid)))
 	if after := expiries(); !slices.Equal(before, after) {
 		u.Errorf("the expiries have gone from %v to %v", before, after)
 	}
@@ -103,8 +103,10 @@ func testAPaidFileIsNotSentAgain(u user, dir, line string, paid []lineOutcome) {
 
 func testABatchWithFailures(u user) {
 	before, file := u.balance("west", "bob"), filepath.Join(u.TempDir(), "f.csv")
+	files := 0
 	batch := func(text, flags string) result {
-		return u.try("batch %s %s %s", write(u.T, file, text), asAlice, flags)
+		files++
+		return u.try("batch %s %s --name east/alice/file-%d %s", write(u.T, file, text), asAlice, files, flags)
 	}
 	const one, withTotal = "--rows 1 --sum amount=1 ", "id,ledger,amount\na,west,1\nb,west,2\nc,west,3\n"
 	batch(withTotal, "").exits(2).says("--rows N", "--sum NAME=X", "Nothing was sent").omits("6")
@@ -140,7 +142,7 @@ func testABatchWithFailures(u user) {
 	batch(strings.Replace(mixed, ":4", ":8", 1), "--rows 3 --csv "+report).exits(6).says("line 5")
 	result{T: u.T, stdout: read(u.T, report)}.
 		says("1,a,committed,true,true,", "3,'=b,rejected,true,", "5,c,invalid,false,false,,id_reused")
-	user{T: u.T}.try("batch %s --csv %s --network %s.missing", file, report, file).exits(1)
+	user{T: u.T}.try("batch %s --name east/alice/lost --csv %s --network %s.missing", file, report, file).exits(1)
 	if _, err := os.Stat(report); err == nil {
 		u.Error("the earlier report has outlived a run that found no network")
 	}
@@ -162,7 +164,7 @@ func testADryRunAnswersAsTheRealRunWould(u user) {
 		return u.try("batch %s %s %s", write(u.T, filepath.Join(dir, "f.csv"), "id,ledger,amount,memo\n"+rows), asAlice, flags)
 	}
 	const sent = "paid,west,1,\nbad,west,1,reject:no\n"
-	batch(sent+"mended,west,1,reject:no\n", "--rows 3 --sum amount=3 --csv "+outcomes).exits(3)
+	batch(sent+"mended,west,1,reject:no\n", "--rows 3 --sum amount=3 --name east/alice/trial --csv "+outcomes).exits(3)
 	kept, before := read(u.T, outcomes), u.balance("west", "bob")
 	const edited = sent + "mended,west,1,\nnew,west,1,\nnew-bad,west,1,reject:no\n"
 	batch(edited, "--dry-run --csv "+outcomes).exits(2).says("real outcomes")
@@ -183,12 +185,12 @@ func testADryRunAnswersAsTheRealRunWould(u user) {
 
 func testAContractsCodeIsNotTakenForTheLedgers(u user) {
 	file := write(u.T, filepath.Join(u.TempDir(), "f.csv"), "ledger,amount,memo\nwest,5,reject:too_old\n")
-	u.try("batch %s %s --id-prefix stale --rows 1 --sum amount=5", file, asAlice).exits(3).says("too_old")
-	u.try("batch %s %s --id-prefix stale --rows 1 --sum amount=5", file, asAlice).exits(2).says("which has ended")
+	u.try("batch %s %s --name east/alice/stale --rows 1 --sum amount=5", file, asAlice).exits(3).says("too_old")
+	u.try("batch %s %s --name east/alice/stale --rows 1 --sum amount=5", file, asAlice).exits(2).says("which has ended")
 	u.try(`call east/wallet.pay {"ledger":"west","amount":5,"memo":"reject:too_old"} --as alice`).exits(3).omits("To find out")
 }
 
-func testAPrefixBelongsToOneRun(u user) {
+func testANameBelongsToOneRun(u user) {
 	before, file := u.balance("west", "bob"), filepath.Join(u.TempDir(), "f.csv")
 	batch := func(rows, flags string) result {
 		sum := 0
@@ -198,7 +200,7 @@ func testAPrefixBelongsToOneRun(u user) {
 			sum += amount
 		}
 		figures := fmt.Sprintf("--rows %d --sum amount=%d", strings.Count(rows, "\n"), sum)
-		return u.try("batch %s %s %s --id-prefix %s", write(u.T, file, "ledger,amount\n"+rows), asAlice, figures, flags)
+		return u.try("batch %s %s %s --name east/alice/%s", write(u.T, file, "ledger,amount\n"+rows), asAlice, figures, flags)
 	}
 	const march = "west,10\nwest,10\nwest,100\n"
 	batch(march, "pay --dry-run").exits(0)
@@ -208,23 +210,19 @@ func testAPrefixBelongsToOneRun(u user) {
 		batch(other, "pay --dry-run").exits(2).says("a file with other lines")
 		batch(other, "pay").exits(2).says("a file with other lines", "Nothing was sent")
 	}
-	batch(march, "pay --method west/wallet.pay").exits(2).says("which was sent to east", "Nothing was sent")
-	batch(march+"west,1000\n", "pay --reuse-prefix").exits(0).says("4 committed, and 3 of those are repeats")
-
-	// An earlier release sent its lines with no mark.
-	id := batch("west,10000\n", "old --check").outcomes()[0].ID
-	u.run(`call east/wallet.pay {"amount":10000,"ledger":"west"} --as alice --id %s`, id)
-	batch("west,10000\nwest,3\n", "old").exits(2).says("for some of these lines")
-	if got := u.balance("west", "bob") - before; got != 11120 {
+	batch(march, "pay --method west/wallet.pay").exits(2).says("must be of the ledger east", "Nothing was sent")
+	batch(march+"west,1000\n", "pay --outcomes").exits(2).says("a file with other lines")
+	batch(march, "pay --outcomes").exits(0).says("3 committed, and 3 of those are repeats")
+	if got := u.balance("west", "bob") - before; got != 120 {
 		u.Errorf("bob got %d", got)
 	}
 }
 
 // afterTheLastCall does something once a run's only call has ended, while a pipe holds up its outcome, which is too long for it.
 // It returns the run's command and its exit code.
-func afterTheLastCall(u user, prefix string, do func(*process)) (line string, code int) {
+func afterTheLastCall(u user, label string, do func(*process)) (line string, code int) {
 	file := write(u.T, filepath.Join(u.TempDir(), "f.csv"), "letter\nx\n")
-	line = fmt.Sprintf("batch %s --method east/long.answer --as alice --rows 1 --id-prefix %s --json", file, prefix)
+	line = fmt.Sprintf("batch %s --method east/long.answer --rows 1 --name east/alice/%s --json", file, label)
 	output, input, err := os.Pipe()
 	must(u.T, err)
 	defer output.Close()
@@ -239,7 +237,7 @@ func afterTheLastCall(u user, prefix string, do func(*process)) (line string, co
 	return line, run.ProcessState.ExitCode()
 }
 
-func testAnInterruptedRunEndsItsPrefix(u user) {
+func testAnInterruptedRunEndsItsName(u user) {
 	const long = "def answer(ctx, letter):\n    return letter * 65500\nmethod(answer, takes = {'letter': str}, any_member = True)\n"
 	u.run("devnet deploy east %s", write(u.T, filepath.Join(u.TempDir(), "long.star"), long))
 	line, code := afterTheLastCall(u, "interrupted", func(run *process) { must(u.T, run.Process.Signal(syscall.SIGTERM)) })
@@ -261,7 +259,7 @@ func testABatchWhoseLedgerGoes(u user) {
 	const payments = 1000
 	before := u.balance("west", "bob")
 	file := write(u.T, filepath.Join(u.TempDir(), "f.csv"), "ledger,amount\n"+strings.Repeat("west,1\n", payments))
-	flags := fmt.Sprintf("%s --id-prefix cut --rows %d --sum amount=%[2]d", asAlice, payments)
+	flags := fmt.Sprintf("%s --name east/alice/cut --rows %d --sum amount=%[2]d", asAlice, payments)
 	line := fmt.Sprintf("batch %s %s --json", file, flags)
 	output, input := io.Pipe()
 	cut := startProcess(u.T, input, strings.Fields(line+" --parallel 10 --timeout 5s "+u.flags)...)

@@ -14,7 +14,8 @@ import (
 	"harbourline.example/calltree/internal/ops/batch"
 )
 
-// agree returns an error unless a file has the figures that its sender states or confirms. A run that sends nothing needs none.
+// agree returns an error unless a file has the count that its sender states, and the sums that are stated or
+// confirmed. A run that sends nothing needs none.
 func (b *batchFlags) agree(ctx context.Context, command *cobra.Command, file *batch.File, mayAsk bool) error {
 	if command.Flags().Changed("rows") && b.rows < 1 {
 		return fmt.Errorf("--rows says %d, and the file has %s", b.rows, batch.Figures{Rows: len(file.Lines)})
@@ -28,9 +29,9 @@ func (b *batchFlags) agree(ctx context.Context, command *cobra.Command, file *ba
 	switch {
 	case !errors.Is(err, batch.ErrUnstated):
 		return err
-	case b.check || b.sender.Terms.DryRun:
+	case b.check || b.sender.Terms.DryRun || b.sender.OnlyOutcomes:
 		return nil
-	case !mayAsk || keyboard == nil || !isTerminal(keyboard) || !isTerminal(command.ErrOrStderr()):
+	case b.rows == 0 || !mayAsk || keyboard == nil || !isTerminal(keyboard) || !isTerminal(command.ErrOrStderr()):
 		return err
 	}
 	found, err := file.Figures(stated)

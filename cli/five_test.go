@@ -59,7 +59,8 @@ func (s *survivors) outgrowTheRetention(checkpoints int) {
 		_, _ = rand.NewChaCha8([32]byte{byte(s.calls), byte(s.calls >> 8)}).Read(noise)
 		fmt.Fprintf(&lines, `{"id":"%d","args":{"text":%q}}`+"\n", s.calls, base64.StdEncoding.EncodeToString(noise))
 	}
-	s.alice.run("batch %s --method east/s.announce --as alice", write(s.T, s.path("calls.jsonl"), lines.String()))
+	file := write(s.T, s.path("calls.jsonl"), lines.String())
+	s.alice.run("batch %s --method east/s.announce --rows 100 --name east/alice/to-%d", file, s.calls)
 	time.Sleep(time.Duration(checkpoints)*limits.CheckpointEveryMs*time.Millisecond + 3*time.Second)
 	s.commits()
 }

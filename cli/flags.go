@@ -56,7 +56,7 @@ func refuseOctal(text string) error {
 // neverEmpty names the flags whose default does something else: it makes a new id, keeps no file, picks a network or a member,
 // proposes a contract that is built in, or serves without TLS.
 var neverEmpty = []string{
-	"id", "id-prefix", "receipt", "csv", "network", "profile", "validator", "trust", "as", "submitter",
+	"id", "receipt", "csv", "network", "profile", "validator", "trust", "as", "submitter",
 	"cut", "source", "tls-cert", "tls-key", "token-file",
 }
 

@@ -22,7 +22,7 @@ func TestAConsortiumThatIsFoundedAgainPaysNoRetry(t *testing.T) {
 		old.alice.run(pay, id)
 	}
 	file := write(t, old.path("calls.jsonl"), `{"args": {"ledger": "east", "amount": 100}}`+"\n")
-	batch := "batch " + file + " --method east/wallet.pay --rows 1 --id-prefix march"
+	batch := "batch " + file + " --method east/wallet.pay --rows 1 --name east/alice/march"
 	old.alice.run("%s", batch)
 	for _, name := range east {
 		old.running[name].stop(syscall.SIGTERM)
@@ -39,7 +39,7 @@ func TestAConsortiumThatIsFoundedAgainPaysNoRetry(t *testing.T) {
 		c.alice.try(pay, id).exits(5).says("too_old")
 	}
 	c.alice.try("%s", batch).exits(2).says("before the consortium was founded again", "propose reconciled")
-	c.alice.try("%s --reuse-prefix", batch).exits(5).says("too_old").omits("Run the same file again")
+	c.alice.try("%s --outcomes", batch).exits(2).says("too_old").omits("Run the same file again")
 	c.alice.run(`call east/wallet.pay {"ledger":"east","amount":100}`)
 	if exported := c.auditor.run("export east").stdout; !strings.Contains(exported, fmt.Sprint(firstBalance-5*101)) {
 		t.Errorf("after five payments the state is %s", exported)

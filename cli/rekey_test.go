@@ -26,7 +26,7 @@ func TestAKeyIsReplacedUnderLoadWithNoFailedDeal(t *testing.T) {
 	}
 	old.run("call %s --id before --receipt %s", payEast, path("receipt"))
 	calls := write(t, path("calls.jsonl"), `{"id":"line","method":"west/wallet.pay","args":{"ledger":"east","amount":1}}`)
-	old.run("batch %s --rows 1", calls)
+	old.run("batch %s --rows 1 --name west/alice/line", calls)
 
 	// The new key comes to one ledger before the other. A call that uses it too soon is refused, and keeps its id.
 	u.decree("key west %s", public).says("accept its old one too", "old key")
@@ -74,7 +74,7 @@ func TestAKeyIsReplacedUnderLoadWithNoFailedDeal(t *testing.T) {
 	renewed.run("verify %s %s --id before --signers alice", path("receipt"), payEast)
 	renewed.run("events west").says("call before of alice", "call early of alice")
 	before := u.balance("west", "alice")
-	if renewed.run("batch %s --rows 1", calls); u.balance("west", "alice") != before {
+	if renewed.run("batch %s --rows 1 --name west/alice/line", calls); u.balance("west", "alice") != before {
 		t.Error("a line of a batch was paid under each key")
 	}
 	sign(bob, "during").says("committed")

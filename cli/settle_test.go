@@ -126,7 +126,8 @@ func TestSettlingTheTreesOfARootThatIsGone(t *testing.T) {
 	u.try(`verify %s shop/shop.sell {"ledgers":["tax"]} --id %s --signers bob`, all, lone.ID).exits(8)
 	testASplitIsNoVerdictOnAnotherCallWithItsID(u, all, lone.ID)
 	line := fmt.Sprintf(`{"id":%q,"method":"shop/shop.sell","args":{"ledgers":["tax"]}}`, lone.ID)
-	u.try("batch %s --as bob --patience 0", write(t, filepath.Join(files, "deal.jsonl"), line)).exits(8).says("1 split")
+	file := write(t, filepath.Join(files, "deal.jsonl"), line)
+	u.try("batch %s --rows 1 --name shop/bob/deal --patience 0", file).exits(8).says("1 split")
 	u.try(`call shop/shop.sell {"ledgers":[]} --as bob --id %s --json`, lone.ID).exits(6).
 		says(`"standing":{"outcome":"split"`, "that call is SPLIT")
 	gateway := startGateway(u, "bob")

@@ -88,7 +88,7 @@ func TestALineWhoseCommitIsLostFailsItsBatch(t *testing.T) {
 		s.with(func() { s.slowApply = true })
 		sender := batch.Sender{Client: s.client(), Keys: map[string]client.Signer{"alice": alice}, Parallel: 1}
 		sender.Progress = sync.OnceValue(func() error {
-			s.meetCut(sender.Client)
+			s.meetCut(sender.Client.(*client.Client))
 			return nil
 		})
 		lines := []*batch.Line{{Number: 1, ID: "d", Method: "cash/bank.pay", Signers: []string{"alice"}}}

@@ -31,7 +31,7 @@ for size in "${!payer[@]}"; do
   { echo payer,payee,amount,currency; seq -f "${payer[$size]},${payee[$size]},%.0f,USD" "$size"; } >"$size.csv"
 done
 pay() {
-  calltree batch "$1.csv" --method cash/bank.transfer --as "${payer[$1]%:*}" --id-prefix "$2" \
+  calltree batch "$1.csv" --method cash/bank.transfer --name "cash/${payer[$1]%:*}/$2" \
     --rows "$1" --sum "amount=$(($1 * ($1 + 1) / 2))" "${@:3}"
 }
 as_payee() { calltree "${@:2}" --as "${payee[$1]%:*}"; }
@@ -39,7 +39,7 @@ height() { calltree read cash/bank/balance/inst01:0/USD --json | sed -E 's/.*"he
 
 check() { pay "$1" check --check; }
 send() { pay "$1" "run$run" && height >"height-$1-$run"; }
-send_again() { pay "$1" run1 --reuse-prefix; }
+send_again() { pay "$1" run1 --outcomes; }
 statement() { as_payee "$1" statement "cash/bank/balance/${payee[$1]}/USD" --from "$(<"height-$1-2")" --to "$(<"height-$1-3")"; }
 events() { as_payee "$1" events cash --from "$(($(<"height-$1-2") + 1)).0" "${@:2}"; }
 

@@ -99,7 +99,7 @@ func (s Sender) hasRun(ctx context.Context, r Result) bool {
 	if r.Outcome == nil || r.Outcome.ContractVersion == 0 {
 		return false
 	}
-	known, err := s.statuses(ctx, idKey{ledger: r.Ledger(), submitter: r.Signers[0]}, r.ID)
+	known, err := s.statuses(ctx, r.owner(), r.ID)
 	return err == nil && known[0].Status == wire.Status_STATUS_COMMITTED && r.isOf(known[0]) &&
 		known[0].ContractVersion == r.Outcome.ContractVersion
 }

@@ -1,7 +1,6 @@
 package batch
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -88,7 +87,7 @@ func (f *File) Figures(stated Figures) (Figures, error) {
 	for _, line := range f.Lines {
 		numbers, err := numbersOf(line, asked)
 		if err != nil {
-			return found, blame(f.name, line.Number, err)
+			return found, blame(f.source, line.Number, err)
 		}
 		for name, number := range numbers {
 			if sum := found.Sums[name]; sum != nil {
@@ -104,7 +103,7 @@ func (f *File) Figures(stated Figures) (Figures, error) {
 var ErrUnstated = errors.New("this file is sent only if it adds up to what you state, from your own books")
 
 // Agree returns an error if the file differs from a figure that is stated. If it does not, but lacks one that it needs, the error
-// is ErrUnstated. CSV needs the count, and a sum if it has numbers. JSON Lines need the count if they have numbers.
+// is ErrUnstated. Every file needs the count, and CSV also needs a sum if it has numbers.
 func (f *File) Agree(stated Figures) error {
 	found, err := f.Figures(stated)
 	if err != nil {
@@ -122,7 +121,7 @@ func (f *File) Agree(stated Figures) error {
 		sum := found.Sums[name]
 		if sum == nil {
 			return fmt.Errorf("--sum names %.80s, but no call in %s has that argument; its numbers are %.200q",
-				name, f.name, slices.Sorted(maps.Keys(found.Sums)))
+				name, f.source, slices.Sorted(maps.Keys(found.Sums)))
 		}
 		excess.Sums[name] = new(big.Rat).Sub(sum, stated.Sums[name])
 		if excess.Sums[name].Sign() != 0 {
@@ -132,8 +131,8 @@ func (f *File) Agree(stated Figures) error {
 	}
 	switch names := slices.Sorted(maps.Keys(found.Sums)); {
 	case len(differences) > 0:
-		return fmt.Errorf("%s differs from your figures: %s.\n%s", f.name, strings.Join(differences, "; "), f.explain(excess, stated))
-	case !f.isCSV && (stated.Rows != 0 || !slices.ContainsFunc(f.Lines, hasNumber)):
+		return fmt.Errorf("%s differs from your figures: %s.\n%s", f.source, strings.Join(differences, "; "), f.explain(excess, stated))
+	case stated.Rows != 0 && !f.isCSV:
 		return nil
 	case stated.Rows != 0 && (len(stated.Sums) > 0 || len(names) == 0):
 		return f.CheckEnd(stated)
@@ -145,31 +144,13 @@ func (f *File) Agree(stated Figures) error {
 	}
 }
 
-// hasNumber reports whether anything in a line's arguments could be an amount, at any depth, and in quotes or not.
-func hasNumber(line *Line) bool {
-	for decoder := jsontext.NewDecoder(bytes.NewBuffer(line.Args)); ; {
-		token, err := decoder.ReadToken()
-		if err != nil {
-			return false
-		}
-		if token.Kind() == '0' || token.Kind() == '"' && isAmount(token.String()) {
-			return true
-		}
-	}
-}
-
-// isAmount reports whether text is a number in any notation.
-func isAmount(text string) bool {
-	return slices.ContainsFunc(notations, func(n *notation) bool { return n.shape.MatchString(text) })
-}
-
 // CheckEnd returns an error if a file that has some figures may still have been cut within its last cell. No count shows that,
 // and no sum of another column.
 func (f *File) CheckEnd(agreed Figures) error {
 	if f.unended == nil || f.unended.text != "" && agreed.Sums[f.unended.argument] != nil {
 		return nil
 	}
-	return blame(f.name, f.Lines[len(f.Lines)-1].Number, fmt.Errorf("the file ends in %.80q with no line break, "+
+	return blame(f.source, f.Lines[len(f.Lines)-1].Number, fmt.Errorf("the file ends in %.80q with no line break, "+
 		"so that cell may have been cut short: if your own books say that it is whole, add the line break", f.unended.text))
 }
 

@@ -8,13 +8,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"harbourline.example/calltree/internal/testing/knownbug"
 )
 
 func agree(text string, rows int, sums ...string) error {
 	named := defaults
-	named.IDPrefix = "p"
+	named.Name = Name{"cash", "inst01", "p"}
 	file, err := Read("f", strings.NewReader(text), named)
 	if err != nil {
 		return err
@@ -163,9 +161,11 @@ func TestAFileThatIsCutAnywhereSendsNoOtherCalls(t *testing.T) {
 }
 
 func TestJSONLinesWithNoNumbersAreNotSentInPart(t *testing.T) {
-	var verdict error
-	if agree(`{"id":"first-of-two","args":{"invoice":"INV-1"}}`+"\n", 0) == nil {
-		verdict = errors.New("the first line would be sent alone")
+	const first = `{"id":"first-of-two","args":{"invoice":"INV-1"}}` + "\n"
+	if err := agree(first, 0); !errors.Is(err, ErrUnstated) {
+		t.Errorf("with no count: %v", err)
 	}
-	knownbug.Expect(t, verdict, "sent alone")
+	if agree(first, 2) == nil {
+		t.Error("the first line would be sent alone")
+	}
 }

@@ -28,8 +28,6 @@ import (
 const (
 	// FileBytes is the size of the largest file, all of which is held in memory.
 	FileBytes = 256 << 20
-	// PrefixBytes leaves room in an id for a digest and a count.
-	PrefixBytes = 32
 	// mostFaults is how many bad lines are named before the check stops.
 	mostFaults = 10
 )
@@ -43,7 +41,8 @@ type Line struct {
 	Signers []string       `json:"signers"`
 	Args    jsontext.Value `json:"args"`
 
-	madeID bool
+	// prefixID is empty if the line has an id of its own. Otherwise it is the id that earlier releases made for it.
+	prefixID string
 }
 
 // Ledger is the call's root.
@@ -52,12 +51,18 @@ func (l *Line) Ledger() string {
 	return ledger
 }
 
+func (l *Line) owner() owner { return owner{l.Ledger(), l.Signers[0]} }
+
+func (l *Line) intent() identity.Digest {
+	return request.Intent(&wire.Call{Method: l.Method, Args: l.Args, Signers: l.Signers})
+}
+
 // Defaults stand in for what a line leaves out.
 type Defaults struct {
 	Method  string
 	Signers []string
-	// IDPrefix begins the id that is made for a line that has none.
-	IDPrefix string
+	// Name may be left out only if every line has an id, and none is to be sent.
+	Name Name
 	// Check, if it is set, may refuse a line that is well formed.
 	Check func(*Line) error
 }
@@ -65,8 +70,10 @@ type Defaults struct {
 // File is a file of calls, all of which are well formed.
 type File struct {
 	Lines []*Line
-	name  string
-	isCSV bool
+	name  Name
+	// source is where the file came from, for messages.
+	source string
+	isCSV  bool
 	// title is the last line that was passed over as one, or zero.
 	title int
 	// unended is the last cell of a CSV file, if that is sent and no line break follows it.
@@ -75,6 +82,10 @@ type File struct {
 
 // Read reads and checks a whole file of JSON Lines or CSV. Its error names the first few bad lines.
 func Read(name string, source io.Reader, defaults Defaults) (*File, error) {
+	defaults, err := defaults.underName()
+	if err != nil {
+		return nil, err
+	}
 	text, err := io.ReadAll(io.LimitReader(transform.NewReader(source, unicode.BOMOverride(transform.Nop)), FileBytes+1))
 	if err != nil {
 		return nil, err
@@ -85,7 +96,7 @@ func Read(name string, source io.Reader, defaults Defaults) (*File, error) {
 	if !bytes.Contains(text, []byte("\n")) {
 		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
 	}
-	f := &file{Defaults: defaults, File: File{name: name}, byID: map[idKey]*Line{}, alike: map[identity.Digest]int{}}
+	f := &file{Defaults: defaults, File: File{name: defaults.Name, source: name}, byID: map[idKey]*Line{}, alike: map[alikeKey]int{}}
 	switch start := bytes.TrimSpace(text); {
 	case !f.isText(text):
 	case bytes.HasPrefix(start, []byte("[")):
@@ -113,18 +124,25 @@ type file struct {
 	File
 	faults []error
 	byID   map[idKey]*Line
-	// alike counts the lines without an id that have had each intent.
-	alike map[identity.Digest]int
+	// alike counts the lines without an id that have said the same.
+	alike map[alikeKey]int
 }
 
-// idKey is what a ledger commits at most once.
-type idKey struct{ ledger, submitter, id string }
+// owner is whose an id is. The same id of another submitter, or on another root ledger, is another call.
+type owner struct{ ledger, submitter string }
+
+type idKey struct{ submitter, id string }
+
+type alikeKey struct {
+	digest      identity.Digest
+	underPrefix bool
+}
 
 func blame(name string, number int, err error) error {
 	return fmt.Errorf("%s, line %d: %w", name, number, err)
 }
 
-func (f *file) fail(number int, err error) { f.faults = append(f.faults, blame(f.name, number, err)) }
+func (f *file) fail(number int, err error) { f.faults = append(f.faults, blame(f.source, number, err)) }
 
 func (f *file) hopeless() bool { return len(f.faults) >= mostFaults }
 
@@ -145,7 +163,7 @@ func (f *file) isText(text []byte) bool {
 }
 
 func (f *file) readJSON(text []byte) {
-	for reader := jsonl.NewReader(f.name, bytes.NewReader(text), json.RejectUnknownMembers(true)); !f.hopeless(); {
+	for reader := jsonl.NewReader(f.source, bytes.NewReader(text), json.RejectUnknownMembers(true)); !f.hopeless(); {
 		var call struct {
 			ID      string         `json:"id"`
 			Method  string         `json:"method"`
@@ -181,6 +199,7 @@ func (f *file) add(line *Line) {
 }
 
 func (f *file) complete(line *Line) (err error) {
+	ownMethod, ownSigners := line.Method, strings.Join(line.Signers, ",")
 	if line.Method = cmp.Or(line.Method, f.Method); line.Method == "" {
 		return errors.New("the call has no method: give it one, or use --method")
 	}
@@ -195,10 +214,11 @@ func (f *file) complete(line *Line) (err error) {
 	}
 	call := &wire.Call{Method: line.Method, Args: line.Args, Signers: line.Signers, ExpiresMs: 1}
 	switch {
-	case line.ID == "" && f.IDPrefix == "":
-		return errors.New("the call has no id, so it could be paid twice: give each line one, or use --id-prefix")
+	case line.ID == "" && f.Name == Name{}:
+		return errors.New("the call has no id, and one can be made only under a name: give each line one, or use --name")
 	case line.ID == "":
-		line.ID, line.madeID = f.makeID(request.Intent(call)), true
+		cells := identity.Hash("calltree batch line", []byte(ownMethod), []byte(ownSigners), line.Args)
+		line.ID, line.prefixID = f.makeID(alikeKey{digest: cells}), f.makeID(alikeKey{line.intent(), true})
 	case f.isCSV:
 		err = checkCellID(line.ID)
 	default:
@@ -211,9 +231,9 @@ func (f *file) complete(line *Line) (err error) {
 	return f.Check(line)
 }
 
-// makeID depends on what a line says and not on where it is, so that a file can be sorted between runs.
-// Lines that say the same are different calls.
-func (f *file) makeID(intent identity.Digest) string {
-	f.alike[intent]++
-	return strings.Join([]string{f.IDPrefix, fmt.Sprintf("%x", intent[:10]), strconv.Itoa(f.alike[intent])}, "-")
+// makeID depends only on a line's own cells, so that no flag changes it, and not on where the line is, so that a file can be sorted
+// between runs. Lines that say the same are different calls.
+func (f *file) makeID(said alikeKey) string {
+	f.alike[said]++
+	return strings.Join([]string{f.Name.Label, fmt.Sprintf("%x", said.digest[:10]), strconv.Itoa(f.alike[said])}, "-")
 }

@@ -2,6 +2,11 @@ package batch
 
 import (
 	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/view"
@@ -13,14 +18,18 @@ import (
 // few repeats in each block, since anyone could flood it with them. So a run asks about its lines first, many in one query, for
 // as long as it keeps finding some that are done. The answers are certified, and any line that they do not settle is sent.
 
-// askedTogether is the most lines in one query.
-const askedTogether = 256
+const (
+	// askedTogether is the most lines in one query.
+	askedTogether = 256
+	// askedAtOnce is how many queries of a search among ids may be under way.
+	askedAtOnce = 16
+)
 
 // lookUp reports those of some lines that have been applied, and sends the rest.
 func (s Sender) lookUp(ctx context.Context, lines []*Line, places []int, arrivals chan<- news) {
-	byAsker := map[idKey][]int{}
+	byAsker := map[owner][]int{}
 	for _, place := range places {
-		asker := idKey{ledger: lines[place].Ledger(), submitter: lines[place].Signers[0]}
+		asker := lines[place].owner()
 		byAsker[asker] = append(byAsker[asker], place)
 	}
 	for asker, places := range byAsker {
@@ -87,11 +96,62 @@ func (s Sender) untilSilence(ctx context.Context) (context.Context, context.Canc
 	return context.WithCancel(ctx)
 }
 
-// statuses asks about some ids of one submitter on one ledger.
-func (s Sender) statuses(ctx context.Context, owner idKey, ids ...string) ([]*client.Outcome, error) {
+// question is one member's on one ledger, about the ids of a submitter there.
+type question struct {
+	asker owner
+	about string
+}
+
+func (o owner) own() question { return question{o, o.submitter} }
+
+func idsOf(lines []*Line) map[question][]string {
+	ids := map[question][]string{}
+	for _, line := range lines {
+		q := line.owner().own()
+		ids[q] = append(ids[q], line.ID)
+	}
+	return ids
+}
+
+// statuses asks an owner's ledger about some of its ids.
+func (s Sender) statuses(ctx context.Context, o owner, ids ...string) ([]*client.Outcome, error) {
+	return s.ask(ctx, o.own(), ids)
+}
+
+func (s Sender) ask(ctx context.Context, q question, ids []string) ([]*client.Outcome, error) {
 	ctx, cancel := s.untilSilence(ctx)
 	defer cancel()
-	return s.Client.Statuses(ctx, s.Keys[owner.submitter], owner.ledger, owner.submitter, ids...)
+	return s.Client.Statuses(ctx, s.Keys[q.asker.submitter], q.asker.ledger, q.about, ids...)
+}
+
+// findStatus returns an outcome of some kind, if any of the ids has one.
+func (s Sender) findStatus(ctx context.Context, ids map[question][]string, is func(*client.Outcome) bool) (*client.Outcome, error) {
+	var found atomic.Pointer[client.Outcome]
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(askedAtOnce)
+	for q, all := range ids {
+		for some := range slices.Chunk(all, askedTogether) {
+			group.Go(func() error {
+				outcomes, err := s.ask(ctx, q, some)
+				if n := slices.IndexFunc(outcomes, is); n >= 0 {
+					found.Store(outcomes[n])
+					return errors.New("found") // That ends the other queries.
+				}
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); found.Load() == nil {
+		return nil, err
+	}
+	return found.Load(), nil
+}
+
+func isKnown(outcome *client.Outcome) bool { return outcome.Status != wire.Status_STATUS_UNKNOWN }
+
+// isOpen reports whether an id has no final outcome.
+func isOpen(outcome *client.Outcome) bool {
+	return outcome.Status != wire.Status_STATUS_COMMITTED && outcome.Status != wire.Status_STATUS_REJECTED
 }
 
 // isDone reports whether an outcome shows that this very call has been applied on every ledger.
@@ -101,6 +161,6 @@ func (l *Line) isDone(outcome *client.Outcome) bool {
 
 // isOf reports whether an outcome is of this very call.
 func (l *Line) isOf(outcome *client.Outcome) bool {
-	intent := request.Intent(&wire.Call{Method: l.Method, Args: l.Args, Signers: l.Signers})
+	intent := l.intent()
 	return string(outcome.Intent) == string(intent[:])
 }

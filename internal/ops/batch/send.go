@@ -8,18 +8,30 @@ import (
 	"time"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/view"
+	"harbourline.example/calltree/receipt"
 )
 
 // CodeNotSent is the code of a line that a run did not reach. An earlier run may have.
 const CodeNotSent = "not_sent"
 
+// Client is what a run needs of a client.Client.
+type Client interface {
+	view.Recaller
+	Go(client.Call, client.Callbacks)
+	Statuses(ctx context.Context, signer client.Signer, ledger, submitter string, ids ...string) ([]*client.Outcome, error)
+	Trust() *receipt.Trust
+}
+
 // Sender sends the lines of one file.
 type Sender struct {
-	Client *client.Client
+	Client Client
 	// Keys has every signer of every line.
 	Keys map[string]client.Signer
 	// Terms has what all the calls share, such as their patience.
 	Terms client.Call
+	// OnlyOutcomes asks what has become of each line, and sends none.
+	OnlyOutcomes bool
 	// Parallel is how many calls may be under way at once.
 	Parallel int
 	// Silence is how long to go on while no call commits or is rejected. Zero is for ever.
@@ -27,7 +39,7 @@ type Sender struct {
 	// Progress, if it is set, is called each second while Send runs. An error stops the run.
 	Progress func() error
 
-	// foresees is set in a dry run that must say what the real run would, even of lines whose ids have been used.
+	// foresees is set in a run that pays nothing, and must still give the outcomes of lines whose ids have been used.
 	foresees bool
 }
 
@@ -43,6 +55,13 @@ type Result struct {
 	Repeat bool
 }
 
+// View is the result as users see it.
+func (r Result) View() view.Outcome {
+	shown := view.OfCall(r.ID, r.Outcome, r.Err, r.Unapplied)
+	shown.Call = r.Method
+	return shown
+}
+
 // applyWait is how long a line that has committed keeps its place among those under way. A ledger that has gone never applies
 // it, and must not hold up the lines that do not need that ledger. Its holds keep the others in order.
 const applyWait = 2 * time.Second
@@ -54,9 +73,9 @@ var errSilence = errors.New("no call has got through in the time allowed")
 func (s Sender) Send(ctx context.Context, lines []*Line, report func(Result) error) error {
 	began, err := s.heights(ctx, lines)
 	if err != nil {
-		return GiveUp(lines, err, report)
+		return giveUp(lines, err, report)
 	}
-	s.foresees = s.Terms.DryRun
+	s.foresees = s.Terms.DryRun || s.OnlyOutcomes
 	newest := map[string]*client.Outcome{} // by root, of those that have been reported
 	err = s.send(ctx, lines, func(r Result) error {
 		o, root := r.Outcome, r.Ledger()
@@ -89,8 +108,8 @@ func (s Sender) lost(outcome *client.Outcome) error {
 	return nil
 }
 
-// GiveUp reports every line as not sent.
-func GiveUp(lines []*Line, cause error, report func(Result) error) error {
+// giveUp reports every line as not sent.
+func giveUp(lines []*Line, cause error, report func(Result) error) error {
 	for _, line := range lines {
 		if err := report(Result{Line: line, Err: unknown(CodeNotSent, cause)}); err != nil {
 			return err
@@ -105,7 +124,7 @@ func (s Sender) heights(ctx context.Context, lines []*Line) (map[string]uint64, 
 	heights := map[string]uint64{}
 	for _, line := range lines {
 		if ledger := line.Ledger(); heights[ledger] == 0 {
-			known, err := s.statuses(ctx, idKey{ledger: ledger, submitter: line.Signers[0]}, line.ID)
+			known, err := s.statuses(ctx, line.owner(), line.ID)
 			if err != nil {
 				return nil, err
 			}
@@ -220,6 +239,10 @@ func (s Sender) callOf(line *Line) client.Call {
 }
 
 func (s Sender) start(line *Line, place int, arrivals chan<- news) {
+	if s.OnlyOutcomes {
+		arrivals <- news{place: place, err: &client.Error{Kind: client.ErrUnknown, Code: CodeNotSent, Reason: "the line has no outcome"}}
+		return
+	}
 	s.Client.Go(s.callOf(line), client.Callbacks{
 		Saved:   func(outcome *client.Outcome, err error) { arrivals <- news{place, outcome, err, false} },
 		Applied: func(outcome *client.Outcome, err error) { arrivals <- news{place, outcome, err, true} },

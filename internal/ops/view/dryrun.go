@@ -12,9 +12,14 @@ import (
 // ErrDryRun is for whoever checks a receipt against the terms of a dry run, which could only pass for a deal.
 var ErrDryRun = errors.New("these are the terms of a dry run, which changes nothing, so no receipt can prove a deal on them")
 
+// Recaller is a client.Client, as far as that finds out what has become of a call.
+type Recaller interface {
+	Recall(context.Context, client.Call) (*client.Outcome, error)
+}
+
 // Foresee returns the outcome that a call would get without running, or nil if it would run. A rehearsal takes no notice of ids,
 // so it would reject a call that has been paid, for lack of the very funds that it took.
-func Foresee(ctx context.Context, c *client.Client, call client.Call) (*client.Outcome, error) {
+func Foresee(ctx context.Context, c Recaller, call client.Call) (*client.Outcome, error) {
 	outcome, err := c.Recall(ctx, call)
 	if err != nil || outcome.Status == wire.Status_STATUS_REFUSED ||
 		outcome.Status == wire.Status_STATUS_UNKNOWN && outcome.Standing == nil {

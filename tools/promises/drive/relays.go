@@ -3,6 +3,7 @@ package drive
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -137,14 +138,17 @@ func (r *run) sendBatches(ctx context.Context, stop <-chan struct{}) error {
 		if err := os.WriteFile(file, []byte(text.String()), 0o600); err != nil {
 			return err
 		}
-		first := r.calltree(ctx, "batch", file, "--rows", fmt.Sprint(batchLines), "--parallel", "2")
+		root, _, _ := strings.Cut(record.BatchMethod, "/")
+		name := fmt.Sprintf("%s/%s/file-%.8x", root, calls[0].Signers[0], sha256.Sum256([]byte(text.String())))
+		batch := []string{"batch", file, "--rows", fmt.Sprint(batchLines), "--name", name}
+		first := r.calltree(ctx, append(batch, "--parallel", "2")...)
 		if err := first.Start(); err != nil {
 			return err
 		}
 		time.Sleep(time.Duration(a.Int64N(int64(time.Second))))
 		_, _ = first.Process.Kill(), first.Wait()
 
-		second := r.calltree(ctx, "batch", file, "--rows", fmt.Sprint(batchLines), "--json")
+		second := r.calltree(ctx, append(batch, "--json")...)
 		output, _ := second.Output()
 		r.expect(record.Relayed, "the exit code of a batch", fmt.Sprint(second.ProcessState.ExitCode()), "0", "4", "5")
 		lines := json.NewDecoder(bytes.NewReader(output))

@@ -1,0 +1,223 @@
+package batch
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/wire"
+)
+
+// A name belongs to one file. That is kept on the name's ledger, where a run on any machine finds it, as a mark: a call that is
+// always rejected, and whose only effect is to use up an id. Its arguments are a digest of the file's lines, with their roots and
+// signers. A cut may lose the mark. No line is paid twice even then, since the name and the line's own cells fix its root, its
+// submitter and its id.
+
+const (
+	markMethod = "/batch-prefix.mark"
+	markBegun  = "-batch-begun"
+	markEnded  = "-batch-ended"
+)
+
+// IsMark reports whether a method is that of marks. A mark can pay nothing, and must be sent again if a cut has lost it.
+func IsMark(method string) bool { return strings.HasSuffix(method, markMethod) }
+
+// ErrNameUsed means that a file was not sent, because its lines could be mistaken for those of an earlier run.
+var ErrNameUsed = errors.New("the name has been used")
+
+// mark is an owner's word on which file has a name.
+type mark struct {
+	owner
+	suffix, digest string
+}
+
+// claim is one file's hold on a name.
+type claim struct {
+	name  Name
+	lines []*Line
+	// marks must all stand before a line is sent. The first is on the name's own ledger.
+	marks []mark
+}
+
+func claimOf(name Name, lines []*Line) claim {
+	calls := make([]string, len(lines))
+	for i, line := range lines {
+		calls[i] = fmt.Sprintf("%s %x", line.ID, line.intent())
+	}
+	slices.Sort(calls)
+	digest := digestOf(name.String(), calls)
+	c := claim{name: name, lines: lines, marks: []mark{{name.home(), markBegun, digest}}}
+	// A line that begins elsewhere outlives a cut of the name's ledger. So do these marks, which still tell an edited file.
+	for _, signer := range signersOf(lines, func(line *Line) bool { return line.owner() != name.home() }) {
+		if signer != name.home() {
+			c.marks = append(c.marks, mark{signer, markBegun, digest})
+		}
+	}
+	return c
+}
+
+func digestOf(parts ...any) string {
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, parts...)))
+}
+
+// signersOf returns each signer of some of the lines, on each of their roots.
+func signersOf(lines []*Line, counts func(*Line) bool) (all []owner) {
+	seen := map[owner]bool{}
+	for _, line := range lines {
+		for _, signer := range line.Signers {
+			if o := (owner{line.Ledger(), signer}); !seen[o] && counts(line) {
+				seen[o], all = true, append(all, o)
+			}
+		}
+	}
+	return all
+}
+
+func (c claim) call(m mark) *Line {
+	args := fmt.Appendf(nil, `{"file":"%s"}`, m.digest)
+	return &Line{ID: c.name.Label + m.suffix, Method: m.ledger + markMethod, Signers: []string{m.submitter}, Args: args}
+}
+
+func (c claim) takenAt(o owner) error {
+	return fmt.Errorf("%w: on %s, %s has given %s to a file with other lines, roots or signers.\n"+
+		"Finish that file as it was first sent. A new name means new payments, so give one only to lines that have not been paid",
+		ErrNameUsed, o.ledger, o.submitter, c.name.Label)
+}
+
+// findClaim returns the claim under which a file can have its name. It changes nothing.
+func (s Sender) findClaim(ctx context.Context, name Name, lines []*Line) (claim, error) {
+	present := claimOf(name, lines)
+	earlier := present.underPrefix()
+	// The name's own mark decides. If there is none, the others show a run whose mark is lost, or whose signers were in another order.
+	for _, o := range slices.Concat([]owner{name.home()}, signersOf(lines, func(*Line) bool { return true })) {
+		known, err := s.statuses(ctx, o, name.Label+markBegun)
+		if err != nil {
+			return claim{}, err
+		}
+		if !isKnown(known[0]) {
+			continue
+		}
+		for _, c := range []claim{present, earlier} {
+			if left, err := s.hasLeft(ctx, c, o); left || err != nil {
+				return c, err
+			}
+		}
+		return claim{}, present.takenAt(o)
+	}
+	if err := s.checkSwapped(ctx, lines); err != nil {
+		return claim{}, err
+	}
+	if sent, err := s.wasSentUnmarked(ctx, earlier); sent || err != nil {
+		return earlier, err
+	}
+	return present, nil
+}
+
+// hasLeft reports whether an owner's first mark is that of a claim. Its status alone does not say, once it is old.
+func (s Sender) hasLeft(ctx context.Context, c claim, o owner) (bool, error) {
+	ctx, cancel := s.untilSilence(ctx)
+	defer cancel()
+	outcome, err := s.Client.Recall(ctx, s.callOf(c.call(mark{o, markBegun, c.marks[0].digest})))
+	if err != nil {
+		return false, err
+	}
+	if outcome.Status == wire.Status_STATUS_TOO_OLD {
+		return false, c.tooOld(o)
+	}
+	return isKnown(outcome), nil
+}
+
+func (c claim) tooOld(o owner) error {
+	return fmt.Errorf("%s cannot tell whether the name %s has been used (too_old). It takes no name while `health` says that it "+
+		"awaits `propose reconciled`. Otherwise the name is from before the consortium was founded again", o.ledger, c.name)
+}
+
+// checkSwapped looks for lines that one of their co-signers has submitted. Only a call that both have signed can be seen.
+func (s Sender) checkSwapped(ctx context.Context, lines []*Line) error {
+	ids := map[question][]string{}
+	for _, line := range lines {
+		for _, cosigner := range line.Signers[1:] {
+			if q := (question{line.owner(), cosigner}); line.prefixID == "" {
+				ids[q] = append(ids[q], line.ID)
+			}
+		}
+	}
+	found, err := s.findStatus(ctx, ids, func(o *client.Outcome) bool { return isKnown(o) && o.Status != wire.Status_STATUS_REJECTED })
+	if found != nil {
+		return fmt.Errorf("%s has submitted the id %s, with the signers in another order, so this file could pay it again.\n"+
+			"Send the file with its signers as they first were. If that was another payment, give this one another id",
+			found.Signers[0], found.Id)
+	}
+	return err
+}
+
+// checkUnfinished refuses a file with made ids whose run has ended, since its lines may be next month's equal payments, which
+// would pass for paid. If a cut has since undone the outcome of any line, the run has not ended after all.
+func (s Sender) checkUnfinished(ctx context.Context, c claim) error {
+	if !c.hasMadeIDs() {
+		return nil
+	}
+	ends := map[question][]string{}
+	for _, m := range c.marks {
+		ends[m.own()] = []string{c.name.Label + markEnded}
+	}
+	if end, err := s.findStatus(ctx, ends, isKnown); end == nil {
+		return err
+	}
+	if open, err := s.findStatus(ctx, idsOf(c.lines), isOpen); open != nil || err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: %s belongs to a run which has ended, and which sent these same lines.\n"+
+		"Add --outcomes to see what became of them. If these are new payments, give them a new name", ErrNameUsed, c.name)
+}
+
+func (c claim) hasMadeIDs() bool {
+	return slices.ContainsFunc(c.lines, func(line *Line) bool { return line.prefixID != "" })
+}
+
+// begin gives the name to its file, or returns ErrNameUsed. A dry run only finds that out.
+func (s Sender) begin(ctx context.Context, c claim) error {
+	// Of two files that race for a name, the one that loses must leave no mark elsewhere, which would stop the other.
+	if err := s.leave(ctx, c, c.marks[:1]); err != nil {
+		return err
+	}
+	return s.leave(ctx, c, c.marks[1:])
+}
+
+// end records that every line has had its final outcome, and that those have been reported.
+func (s Sender) end(ctx context.Context, c claim) error {
+	if !c.hasMadeIDs() {
+		return nil
+	}
+	err := s.leave(ctx, c, []mark{{c.name.home(), markEnded, c.marks[0].digest}})
+	if errors.Is(err, ErrNameUsed) {
+		return nil
+	}
+	return err
+}
+
+// leave fails unless each mark's ledger certifies that the mark has its id.
+func (s Sender) leave(ctx context.Context, c claim, marks []mark) error {
+	var calls []*Line
+	for _, m := range marks {
+		calls = append(calls, c.call(m))
+	}
+	// With this version, a mark does not run even if somebody has deployed a contract of that name.
+	s.Terms.ContractVersion, s.Progress, s.foresees = math.MaxUint32, nil, s.Terms.DryRun
+	return s.send(ctx, calls, func(r Result) error {
+		switch failure, _ := errors.AsType[*client.Error](r.Err); {
+		case failure != nil && failure.Code == client.CodeIDReused:
+			return c.takenAt(r.owner())
+		case failure != nil && failure.Code == client.CodeTooOld:
+			return c.tooOld(r.owner())
+		case r.Outcome != nil && errors.Is(r.Err, client.ErrRejected):
+			return nil
+		}
+		return r.Err
+	})
+}

@@ -1,0 +1,79 @@
+package batch
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"harbourline.example/calltree/internal/ops/view"
+)
+
+// Tally sums up the lines that have been reported.
+type Tally struct {
+	began                time.Time
+	lines, done, repeats int
+	// open counts the lines whose outcomes another run could change.
+	open      int
+	byOutcome map[string]int
+	// firsts has an error of each outcome.
+	firsts map[string]error
+}
+
+func newTally(lines int) *Tally {
+	return &Tally{began: time.Now(), lines: lines, byOutcome: map[string]int{}, firsts: map[string]error{}}
+}
+
+// worstFirst is the order in which outcomes decide the exit code.
+var worstFirst = []string{view.Split, view.Unknown, view.Refused, view.Invalid, view.Rejected, view.Rehearsed, view.Committed}
+
+func (t *Tally) add(r Result) {
+	shown := r.View()
+	kind, err := shown.Outcome, r.Err
+	t.done++
+	t.byOutcome[kind]++
+	if r.Repeat {
+		t.repeats++
+	}
+	if kind == view.Committed && r.Unapplied != nil {
+		kind, err = view.Unknown, fmt.Errorf("it has committed, but is not known to be applied on every ledger: %w", r.Unapplied)
+	}
+	if (kind == view.Unknown || kind == view.Refused) && !shown.IsTooOld() && !view.Forgotten(r.Unapplied) {
+		t.open++
+	}
+	if err != nil && t.firsts[kind] == nil {
+		t.firsts[kind] = fmt.Errorf("line %d: %w", r.Number, err)
+	}
+}
+
+func (t *Tally) String() string {
+	parts := []string{fmt.Sprintf("%d of %d lines in %.1f s", t.done, t.lines, time.Since(t.began).Seconds())}
+	for _, outcome := range slices.Backward(worstFirst) {
+		if t.byOutcome[outcome] > 0 {
+			parts = append(parts, fmt.Sprint(t.byOutcome[outcome], " ", outcome))
+		}
+	}
+	if t.repeats > 0 {
+		parts = append(parts, fmt.Sprintf("and %d of those are repeats", t.repeats))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// isFinal reports whether running the file again could change no outcome.
+func (t *Tally) isFinal() bool { return t.open == 0 }
+
+func (t *Tally) verdict() error {
+	for _, outcome := range worstFirst {
+		switch first := t.firsts[outcome]; {
+		case first == nil:
+		case outcome == view.Unknown && t.isFinal():
+			return fmt.Errorf("%w\nLook in your own records for each line that is too_old. If `health` says that its ledger awaits "+
+				"`propose reconciled`, a run after that can pay the line. Otherwise no run does", first)
+		case outcome == view.Unknown || outcome == view.Refused:
+			return fmt.Errorf("%w\nRun the same file again under the same name to finish it. No line can commit twice", first)
+		default:
+			return first
+		}
+	}
+	return nil
+}
