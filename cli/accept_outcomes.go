@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"harbourline.example/calltree/internal/ops/batch"
 	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/untrusted"
@@ -74,7 +75,7 @@ func (r rejections) add(root string, outcome view.Outcome) error {
 		return errNoOutcome
 	}
 	// A batch's marks are calls that are meant to be rejected, and it must be able to make them again.
-	if outcome.Outcome != view.Rejected || outcome.DryRun || strings.HasSuffix(outcome.Call, "/batch-prefix.mark") {
+	if outcome.Outcome != view.Rejected || outcome.DryRun || batch.IsMark(outcome.Call) {
 		return nil
 	}
 	id := receipt.CallID{ID: outcome.ID}

@@ -47,7 +47,7 @@ func TestAFileIsRunAgainAfterACutThatBarsItsRejections(t *testing.T) {
 	all := strings.Join(folders, " ")
 	bare.run("recover %s --from %s/backup.tar.gz --receipts %[2]s/receipts.json --cut %[2]s/east.cut", all, files)
 	operator.run("devnet recover east")
-	operator.run("accept %s/east.cut", files)
+	operator.run("accept %s/east.cut --outcomes %[1]s/receipts.json", files)
 	operator.run("propose cut west %s/east.cut --out %[1]s/accept.proposal", files)
 	operator.run("devnet approve %s/accept.proposal", files)
 	operator.run("enact %s/accept.proposal", files)
@@ -63,9 +63,10 @@ func TestAFileIsRunAgainAfterACutThatBarsItsRejections(t *testing.T) {
 		alice.try("%s", again).exits(2).says("sent these same lines")
 	}
 
-	alice.try("%s", batch("--name east/alice/part", declined[:2]...)).exits(3).says("has since lost")
-	alice.try("%s", batch("--name east/alice/declined", declined...)).exits(3)
+	alice.try("%s", batch("--name east/alice/part", declined[:2]...)).exits(3).says("2 rejected")
+	alice.try("%s", batch("--name east/alice/declined --dry-run", declined...)).exits(3).says("1 rehearsed, 2 rejected")
+	alice.try("%s", batch("--name east/alice/declined", declined...)).exits(3).says("1 committed, 2 rejected")
 	alice.run("status east yes")
 	misnamed := batch("--name east/alice/typos", line("typo-1", "east", `,"meno":"x"`), line("typo-2", "east", `,"meno":"x"`))
-	alice.try("%s", misnamed).exits(2).says("line 2")
+	alice.try("%s", misnamed).exits(2).says("meno", "Nothing was sent")
 }

@@ -55,7 +55,7 @@ func TestAFileMustHaveItsSendersFigures(t *testing.T) {
 		{`{"args":{"n":"12,50"}}`, 0, "", "--rows N"},
 		{`{"args":{"legs":["-1 212,50"]}}`, 0, "", "--rows N"},
 		{`{"args":{"n":"1,212.50"}}`, 0, "", "--rows N"},
-		{`{"args":{"note":"flat 12, rent"}}`, 0, "", "<nil>"},
+		{`{"args":{"note":"flat 12, rent"}}`, 0, "", "--rows N"},
 		{lines, 2, "", "<nil>"},
 		{"amount,remark:skip\n1,no e", 1, "amount=1", "<nil>"},
 		{lines, 2, "n=3.75", "<nil>"},

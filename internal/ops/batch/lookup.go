@@ -47,7 +47,7 @@ func (s Sender) lookUp(ctx context.Context, lines []*Line, places []int, arrival
 				case ctx.Err() != nil:
 				case s.foresees && err != nil:
 					arrivals <- news{place: place, err: unknown(CodeNotSent, err)}
-				case s.foresees && (isKnown(outcomes[n]) || mayBeForgotten(line.ID)):
+				case s.foresees && (isKnown(outcomes[n]) || mayBeForgotten(line.ID) || s.OnlyOutcomes):
 					go s.foresee(ctx, line, place, arrivals)
 				default:
 					s.start(line, place, arrivals)

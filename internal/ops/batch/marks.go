@@ -51,12 +51,10 @@ func claimOf(name Name, lines []*Line) claim {
 	}
 	slices.Sort(calls)
 	digest := digestOf(name.String(), calls)
-	c := claim{name: name, lines: lines, marks: []mark{{name.home(), markBegun, digest}}}
+	c := claim{name: name, lines: lines}
 	// A line that begins elsewhere outlives a cut of the name's ledger. So do these marks, which still tell an edited file.
-	for _, signer := range signersOf(lines, func(line *Line) bool { return line.owner() != name.home() }) {
-		if signer != name.home() {
-			c.marks = append(c.marks, mark{signer, markBegun, digest})
-		}
+	for _, signer := range signersOf(name, lines, func(line *Line) bool { return line.owner() != name.home() }) {
+		c.marks = append(c.marks, mark{signer, markBegun, digest})
 	}
 	return c
 }
@@ -65,9 +63,9 @@ func digestOf(parts ...any) string {
 	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, parts...)))
 }
 
-// signersOf returns each signer of some of the lines, on each of their roots.
-func signersOf(lines []*Line, counts func(*Line) bool) (all []owner) {
-	seen := map[owner]bool{}
+// signersOf returns the name's member on its ledger, and then each signer of some of the lines on each of their roots.
+func signersOf(name Name, lines []*Line, counts func(*Line) bool) []owner {
+	all, seen := []owner{name.home()}, map[owner]bool{name.home(): true}
 	for _, line := range lines {
 		for _, signer := range line.Signers {
 			if o := (owner{line.Ledger(), signer}); !seen[o] && counts(line) {
@@ -94,20 +92,17 @@ func (s Sender) findClaim(ctx context.Context, name Name, lines []*Line) (claim,
 	present := claimOf(name, lines)
 	earlier := present.underPrefix()
 	// The name's own mark decides. If there is none, the others show a run whose mark is lost, or whose signers were in another order.
-	for _, o := range slices.Concat([]owner{name.home()}, signersOf(lines, func(*Line) bool { return true })) {
-		known, err := s.statuses(ctx, o, name.Label+markBegun)
-		if err != nil {
-			return claim{}, err
+	for _, o := range signersOf(name, lines, func(*Line) bool { return true }) {
+		own, other, err := s.recallMark(ctx, present, o)
+		if own || err != nil {
+			return present, err
 		}
-		if !isKnown(known[0]) {
-			continue
-		}
-		for _, c := range []claim{present, earlier} {
-			if left, err := s.hasLeft(ctx, c, o); left || err != nil {
-				return c, err
+		if other {
+			if own, _, err := s.recallMark(ctx, earlier, o); own || err != nil {
+				return earlier, err
 			}
+			return claim{}, present.takenAt(o)
 		}
-		return claim{}, present.takenAt(o)
 	}
 	if err := s.checkSwapped(ctx, lines); err != nil {
 		return claim{}, err
@@ -118,18 +113,18 @@ func (s Sender) findClaim(ctx context.Context, name Name, lines []*Line) (claim,
 	return present, nil
 }
 
-// hasLeft reports whether an owner's first mark is that of a claim. Its status alone does not say, once it is old.
-func (s Sender) hasLeft(ctx context.Context, c claim, o owner) (bool, error) {
+// recallMark reports whether an owner's first mark is that of a claim, or of another. Its status would not say, once it is old.
+func (s Sender) recallMark(ctx context.Context, c claim, o owner) (own, other bool, _ error) {
 	ctx, cancel := s.untilSilence(ctx)
 	defer cancel()
 	outcome, err := s.Client.Recall(ctx, s.callOf(c.call(mark{o, markBegun, c.marks[0].digest})))
-	if err != nil {
-		return false, err
+	switch {
+	case err != nil:
+		return false, false, err
+	case outcome.Status == wire.Status_STATUS_TOO_OLD:
+		return false, false, c.tooOld(o)
 	}
-	if outcome.Status == wire.Status_STATUS_TOO_OLD {
-		return false, c.tooOld(o)
-	}
-	return isKnown(outcome), nil
+	return isKnown(outcome), outcome.Standing != nil, nil
 }
 
 func (c claim) tooOld(o owner) error {

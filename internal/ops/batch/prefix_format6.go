@@ -43,9 +43,10 @@ func (c claim) underPrefix() claim {
 // wasSentUnmarked reports whether a file with no mark has been sent under a prefix. A cut that loses a run's marks leaves only
 // lines that are split or barred. Any other is from a release that left no marks, and may be another month's equal payment.
 func (s Sender) wasSentUnmarked(ctx context.Context, earlier claim) (bool, error) {
-	ids := idsOf(slices.DeleteFunc(slices.Clone(earlier.lines), func(line *Line) bool { return line.prefixID == "" }))
+	made := slices.DeleteFunc(slices.Clone(earlier.lines), func(line *Line) bool { return line.prefixID == "" })
+	ids := idsOf(made)
 	if sent, err := s.findStatus(ctx, ids, isKnown); sent == nil || s.OnlyOutcomes {
-		return sent != nil, err
+		return sent != nil || slices.ContainsFunc(made, s.bars), err
 	}
 	whole, err := s.findStatus(ctx, ids, func(o *client.Outcome) bool {
 		return isKnown(o) && len(o.DroppedBy) == 0 && o.Fault.GetCause() != string(reason.RejectedBeforeCut)

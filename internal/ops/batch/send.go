@@ -238,7 +238,17 @@ func (s Sender) callOf(line *Line) client.Call {
 	return call
 }
 
+// bars reports whether the member has said that a line was rejected before a cut. The client then does not sign it.
+func (s Sender) bars(line *Line) bool {
+	return s.Client.Trust().Bars(receipt.CallID{Root: line.Ledger(), Submitter: line.Signers[0], ID: line.ID})
+}
+
 func (s Sender) start(line *Line, place int, arrivals chan<- news) {
+	if s.foresees && s.bars(line) {
+		const why = "the line was rejected before a cut, so it is not signed again"
+		arrivals <- news{place: place, err: &client.Error{Kind: client.ErrRejected, Code: client.CodeRejectedBeforeCut, Reason: why}}
+		return
+	}
 	if s.OnlyOutcomes {
 		arrivals <- news{place: place, err: &client.Error{Kind: client.ErrUnknown, Code: CodeNotSent, Reason: "the line has no outcome"}}
 		return
