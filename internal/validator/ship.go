@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -26,9 +27,22 @@ type shipping struct{ *shipment.Shipper }
 func (cfg Config) shelf() shipment.Shelf {
 	shelf := shipment.ShelfOf(cfg.Backup, cfg.shelvedUnder(), cfg.nameOfLedger(), cfg.Name)
 	if shelf.NoteFile = filepath.Join(cfg.Dir, shipment.NoteName); cfg.MarkFile != "" {
-		shelf.NoteFile = strings.TrimSuffix(cfg.MarkFile, filepath.Ext(cfg.MarkFile)) + "." + shipment.NoteName
+		shelf.NoteFile = shippingNote(cfg.MarkFile)
 	}
 	return shelf
+}
+
+func shippingNote(markFile string) string {
+	return strings.TrimSuffix(markFile, filepath.Ext(markFile)) + "." + shipment.NoteName
+}
+
+// InitBackup lets the validator that has some mark ship its backup to a folder.
+func InitBackup(ctx context.Context, folder, markFile string) error {
+	backup, err := storage.Open(storage.Config{Location: folder})
+	if err != nil {
+		return err
+	}
+	return shipment.Shelf{Storage: backup, NoteFile: shippingNote(markFile)}.Init(ctx)
 }
 
 // awaitsShipping keeps history that archive_mib has no room for until the backup has it. Storage that is down must cost no deal,

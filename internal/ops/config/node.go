@@ -34,7 +34,7 @@ func (v *Validator) NodeWithoutKeys(contracts []contract.Definition, log io.Writ
 	backup, backupErr := v.openBackup()
 	return validator.Config{
 		Name: v.Name, Dir: v.Data, Genesis: file, Ledger: ledger, StateFile: v.State,
-		EraseKeys: v.EraseKeys, EpochFile: v.notesStem() + ".epoch", MarkFile: mark.Beside(v.notesStem()),
+		EraseKeys: v.EraseKeys, EpochFile: v.notesStem() + ".epoch", MarkFile: v.MarkFile(),
 		PeerListen: v.PeerListen, APIListen: v.APIListen, AdminListen: v.AdminListen, Proxy: v.Proxy, Lineages: v.lineages,
 		PrivateLines: v.PrivateLines,
 		Contracts:    contracts, Compile: script.Compile, Engines: engines, Backup: backup,
@@ -51,6 +51,9 @@ func (v *Validator) notesStem() string {
 	}
 	return filepath.Join(v.Notes, filepath.Base(v.NodeKey))
 }
+
+// MarkFile is the path of the validator's mark.
+func (v *Validator) MarkFile() string { return mark.Beside(v.notesStem()) }
 
 // Storage says where the validator's backup is.
 func (v *Validator) Storage() storage.Config {

@@ -260,10 +260,18 @@ func (h *Health) addWarnings(replies []reply[*wire.HealthResponse]) {
 		}
 	}
 	for _, warning := range slices.Sorted(maps.Keys(sayers)) {
-		h.Warnings = append(h.Warnings, fmt.Sprintf("warning from %s: %.400q", strings.Join(sayers[warning], ", "), warning))
+		h.relay("warning from "+strings.Join(sayers[warning], ", "), warning)
 	}
 	if warners > h.Validators.Faulty() {
 		h.Problems, h.Warnings = append(h.Problems, h.Warnings...), nil
+	}
+}
+
+func (h *Health) relay(lead, warning string) {
+	if quoted := fmt.Sprintf("%s: %.400q", lead, warning); reason.IsGrave(warning) {
+		h.Problems = append(h.Problems, quoted)
+	} else {
+		h.Warnings = append(h.Warnings, quoted)
 	}
 }
 

@@ -73,7 +73,7 @@ func (h *Health) judgeObserver(listed *wire.Validator, said *wire.HealthResponse
 		o.Ready = true
 	}
 	for _, warning := range said.GetWarnings()[:min(len(said.GetWarnings()), mostWarnings)] {
-		warn("warns: %.400q", warning)
+		h.relay("observer "+listed.Name+" warns", warning)
 	}
 	h.Observers = append(h.Observers, o)
 }

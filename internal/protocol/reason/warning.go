@@ -4,3 +4,18 @@ package reason
 // warning must not hold up a start or the rotation that would mend it.
 const DiskFilling = "its disk is filling, and it will refuse new calls in the end: " +
 	"add space, or choose a retention with archive_mib"
+
+// These warnings make a ledger unhealthy even if only one validator or observer gives them, since only a shipper can know.
+const (
+	BackupExposed = "its storage has a backup of this ledger that is plain, or that a retired backup_key opens. " +
+		"It replaces its own in time. Its log names any other folder, which you must delete"
+	BackupVersionsExposed = "its bucket keeps old versions of a backup that are plain, or that a retired backup_key opens. " +
+		"Delete the old versions in the folder that its log names"
+	BackupVersionsUnknown = "its bucket may keep old versions of its backup that are plain, or that a retired backup_key opens. " +
+		"Allow its credentials to list and read versions"
+)
+
+// IsGrave reports whether a warning is one of those.
+func IsGrave(warning string) bool {
+	return warning == BackupExposed || warning == BackupVersionsExposed || warning == BackupVersionsUnknown
+}

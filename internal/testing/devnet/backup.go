@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -25,7 +26,7 @@ func (n *Network) backupIf(ships bool) (to storage.Config, err error) {
 	}
 	paths := []*string{&to.CredentialsFile, &to.KeyFile}
 	if to.Location != "" && !storage.IsAddress(to.Location) {
-		paths, err = append(paths, &to.Location), os.MkdirAll(to.Location, 0o700)
+		paths, err = append(paths, &to.Location), makeBackupFolder(to.Location)
 	}
 	for _, path := range paths {
 		if *path != "" {
@@ -34,4 +35,13 @@ func (n *Network) backupIf(ships bool) (to storage.Config, err error) {
 		}
 	}
 	return to, err
+}
+
+// makeBackupFolder also does what `validator backup-init` would, since a devnet and its backup are on one machine anyway.
+func makeBackupFolder(folder string) error {
+	backup, err := storage.Open(storage.Config{Location: folder})
+	if err = errors.Join(err, os.MkdirAll(folder, 0o700)); err != nil {
+		return err
+	}
+	return backup.Mark(context.Background())
 }

@@ -196,7 +196,7 @@ func TestNothingIsShippedToABareMountPoint(t *testing.T) {
 	b.settle()
 
 	unmount(disk + "2")
-	b.check(os.Remove(b.Shelf.NoteFile))
+	b.check(b.Shelf.Init(t.Context()))
 	b.settle()
 }
 

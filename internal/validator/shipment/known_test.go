@@ -1,24 +1,12 @@
 package shipment
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/testing/knownbug"
 )
-
-// The operator means to mount a disk by hand, and nothing on the machine says so.
-func TestAFirstStartShipsNothingToAMountPointThatNoTableLists(t *testing.T) {
-	b := newBench(t)
-	b.onMachine("", "")
-	var verdict error
-	if b.survey(t.Context()) == nil {
-		verdict = errors.New("it ships to the bare mount point")
-	}
-	knownbug.Expect(t, verdict, "bare mount point")
-}
 
 func TestARetiredKeyOpensNothingOfALeaver(t *testing.T) {
 	b := newLightBench(t)

@@ -6,24 +6,23 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"path/filepath"
-	"slices"
-	"strings"
 
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/storage"
 )
 
 // A disk that is not mounted leaves its mount point behind, which is a folder on the validator's own disk. To fill that would
-// make no backup, and would hide the lack of one. So the owner of a shelf notes where it last found that, and writes to another
-// folder of the same name only if the same shelf is in it. A folder or a bucket that has merely been emptied is filled again.
-// Before it has a note, only the machine's table of file systems can show that a disk belongs there.
+// make no backup, and would hide the lack of one. So a shipper begins only in a folder that an operator has marked, or that has a
+// shelf of its ledger. The mount point may have been marked by mistake, so it also notes where it last found its shelf, and writes
+// to another folder of the same name only if the same shelf is in it. Storage that has merely been emptied is filled again.
 
 // NoteName ends the name of that note. It is beside the validator's mark, so that it outlasts the data folder.
 const NoteName = "shipped-to"
 
-var errUnmounted = errors.New("its folder is not the one that it has been shipping to. Mount that disk, or delete the file *." +
-	NoteName + " beside its mark to begin a new backup there")
+var errUnmounted = errors.New("its folder is not marked for backups, or is not the one that it has been shipping to. " +
+	"Mount its disk. To begin a new backup there, then run `calltree validator backup-init` on the validator's folder")
 
 type note struct {
 	Location string `json:"location"`
@@ -57,7 +56,7 @@ func (s Shelf) locate(ctx context.Context) (identity string, err error) {
 	case err != nil:
 		return identity, err
 	case last.Location != s.location():
-		return identity, refuseBareMountPoint(s.location())
+		return identity, s.refuseUnmarked(ctx)
 	case last.Identity == identity:
 		return identity, nil
 	}
@@ -66,6 +65,26 @@ func (s Shelf) locate(ctx context.Context) (identity string, err error) {
 		err = fmt.Errorf("%s: %w", s.Storage, errUnmounted)
 	}
 	return identity, err
+}
+
+func (s Shelf) refuseUnmarked(ctx context.Context) error {
+	if marked, err := s.Storage.IsMarked(ctx); marked || err != nil {
+		return err
+	}
+	shelves, err := s.Storage.Folders(ctx, path.Dir(path.Dir(s.Dir)))
+	if err == nil && len(shelves) == 0 {
+		err = fmt.Errorf("%s: %w", s.Storage, errUnmounted)
+	}
+	return err
+}
+
+// Init marks the storage, and has the shelf's owner forget which folder it has been shipping to.
+func (s Shelf) Init(ctx context.Context) error {
+	last := s.readNote()
+	if err := s.Storage.Mark(ctx); err != nil || last.Location == "" {
+		return err
+	}
+	return s.writeNote(note{Key: last.Key})
 }
 
 func (s Shelf) noteFound(identity string, label Label) error {
@@ -89,35 +108,4 @@ func (s Shelf) whileMounted(ctx context.Context, request func() error) (err erro
 		_, err = s.locate(ctx)
 	}
 	return err
-}
-
-// The tests replace these tables, since they cannot mount a disk.
-var declaredMounts, presentMounts = "/etc/fstab", "/proc/self/mounts"
-
-// refuseBareMountPoint fails if a folder lies where the machine is meant to mount a disk, and has not.
-func refuseBareMountPoint(location string) error {
-	folder, present := durable.Target(location), mountPoints(presentMounts)
-	if storage.IsAddress(location) || len(present) == 0 {
-		return nil
-	}
-	for _, point := range mountPoints(declaredMounts) {
-		isBetween := func(mounted string) bool { return isWithin(mounted, point) && isWithin(folder, mounted) }
-		if isWithin(folder, point) && !slices.ContainsFunc(present, isBetween) {
-			return fmt.Errorf("%s lists a disk for %s, which is not mounted: mount it, or take it out of that file", declaredMounts, point)
-		}
-	}
-	return nil
-}
-
-func isWithin(folder, point string) bool { return strings.HasPrefix(folder+"/", point+"/") }
-
-// mountPoints returns those of a table in the format of fstab(5).
-func mountPoints(table string) (points []string) {
-	text, _ := os.ReadFile(table) // Not every system has it.
-	for line := range strings.Lines(string(text)) {
-		if fields := strings.Fields(line); len(fields) > 1 && !strings.HasPrefix(fields[0], "#") {
-			points = append(points, filepath.Clean(strings.ReplaceAll(fields[1], `\040`, " ")))
-		}
-	}
-	return points
 }

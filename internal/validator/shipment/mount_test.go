@@ -3,43 +3,60 @@ package shipment
 import (
 	"errors"
 	"os"
+	"path"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
-// onMachine gives the bench's machine a root file system, and more lines in its two tables.
-func (b *bench) onMachine(declared, present string) {
-	const root = "/dev/a / ext4 defaults 0 1\n"
-	wasDeclared, wasPresent := declaredMounts, presentMounts
-	b.Cleanup(func() { declaredMounts, presentMounts = wasDeclared, wasPresent })
-	declaredMounts, presentMounts = filepath.Join(b.TempDir(), "fstab"), filepath.Join(b.TempDir(), "mounts")
-	b.check(errors.Join(
-		os.WriteFile(declaredMounts, []byte(root+declared), 0o600), os.WriteFile(presentMounts, []byte(root+present), 0o600)))
+// mount puts an empty folder in the place of the storage, and returns where the one before has gone.
+func (b *bench) mount() (hidden string) {
+	hidden = filepath.Join(b.TempDir(), "hidden")
+	b.check(errors.Join(os.Rename(b.root, hidden), os.Mkdir(b.root, 0o700)))
+	return hidden
 }
 
-func TestAFirstStartShipsNothingWhereADiskShouldBeMounted(t *testing.T) {
-	b := newLightBench(t)
-	folder := must(filepath.EvalSymlinks(b.root))
-	disk := func(point string) string { return "nas:/backups\t" + point + " nfs nofail 0 0\n" }
-	for _, point := range []string{folder, folder + "/", filepath.Dir(folder)} {
-		b.onMachine(disk(point), "")
-		b.check(errors.Join(os.RemoveAll(b.Shelf.NoteFile), os.RemoveAll(filepath.Join(b.root, b.Shelf.Dir))))
-		if err := b.survey(t.Context()); err == nil || len(b.files("*/*")) > 0 {
-			t.Errorf("without the disk at %s, it has shipped %v: %v", point, b.files("*/*"), err)
-		}
+func (b *bench) wantNothingShipped() {
+	b.Helper()
+	b.grow(1)
+	b.note(&b.failures[0], b.shipLog(b.Context()))
+	if entries := must(os.ReadDir(b.root)); len(entries) > 0 || !strings.Contains(b.Status().Warning, "validator backup-init") {
+		b.Fatalf("it has shipped %v, and says %+v", entries, b.Status())
 	}
-	b.onMachine(disk(folder)+disk(folder[:len(folder)-1])+"#"+disk(filepath.Dir(folder)), disk(folder))
-	b.restart()
+	b.note(&b.failures[0], nil)
+}
+
+// The operator means to mount a disk by hand, and nothing on the machine says so.
+func TestAFirstStartShipsNothingToAMountPointThatNoTableLists(t *testing.T) {
+	b := newBench(t)
+	b.mount()
+	answers := b.startFrom(0)
+	if b.wantNothingShipped(); len(*answers) > 0 {
+		t.Error("a bare mount point has answered", *answers)
+	}
+	b.check(b.Shelf.Init(t.Context()))
 	b.settle()
 }
 
-func TestOnlyTheNearestDiskAboveAFolderMustBeMounted(t *testing.T) {
-	const outer, inner = "/dev/b /no-such auto nofail 0 2\n", "/dev/c /no-such/backup ext4 defaults 0 2\n"
+func TestAMountPointThatWasMarkedByMistakeIsNotFilledLater(t *testing.T) {
 	b := newBench(t)
-	for present, refused := range map[string]bool{inner: false, outer + inner: false, outer: true, "": true} {
-		b.onMachine(outer+inner, present)
-		if err := refuseBareMountPoint("/no-such/backup/cash"); (err != nil) != refused {
-			t.Errorf("with %q mounted, it says %v", present, err)
-		}
+	point := b.mount()
+	b.wantNothingShipped()
+	b.check(b.Shelf.Init(t.Context()))
+	b.settle()
+	b.check(errors.Join(os.Rename(b.root, point+".disk"), os.Rename(point, b.root)))
+	b.restart()
+	if err := b.survey(t.Context()); !errors.Is(err, errUnmounted) || len(b.files("")) > 0 {
+		t.Errorf("it has shipped %v: %v", b.files("*/*"), err)
+	}
+}
+
+func TestAShelfOfAnEarlierReleaseMarksItsFolder(t *testing.T) {
+	for _, shipper := range []string{"v0", "newcomer"} {
+		b := newLightBench(t)
+		b.check(errors.Join(os.Rename(filepath.Join(b.mount(), "cash"), filepath.Join(b.root, "cash")), os.Remove(b.Shelf.NoteFile)))
+		b.Shelf.Dir = path.Join(path.Dir(b.Shelf.Dir), shipper)
+		b.restart()
+		b.settle()
 	}
 }

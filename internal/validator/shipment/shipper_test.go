@@ -50,6 +50,7 @@ func newBench(t *testing.T) *bench {
 		Crowding: func() time.Duration { return 0 }, Log: slog.New(slog.DiscardHandler),
 	}
 	config.Shelf.NoteFile = filepath.Join(t.TempDir(), NoteName)
+	b.check(config.Shelf.Init(t.Context()))
 	t.Cleanup(func() { _, _ = config.Store.Close(), b.Archive.Close() })
 	b.Shipper = New(config, Point{})
 	return b
