@@ -27,8 +27,8 @@ END
 
 balance() { "$calltree" read "a/bank/$1" --as x; }
 
-# pay FILE ROWS SUM [FLAGS...]
-pay() { "$calltree" batch "$1" --method a/bank.pay --as x --rows "$2" --sum "amount=$3" "${@:4}"; }
+# pay FILE ROWS SUM [FLAGS...] names the file by its contents, unless the flags give a name.
+pay() { "$calltree" batch "$1" --name "a/x/file-$(cksum <"$1" | cut -d' ' -f1)" --method a/bank.pay --rows "$2" --sum "amount=$3" "${@:4}"; }
 
 fault() {
   echo "FAULT: $*"

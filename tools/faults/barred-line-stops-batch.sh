@@ -9,7 +9,7 @@ printf '%s\n' '{"id":"INV-1","method":"a/t.spend","args":{}}' '{"id":"INV-2","me
 [ -z "${CONTROL:-}" ] || says call a/t.spend {} --as bob --id INV-1
 await_shipment a
 storage_fails
-says batch calls.jsonl --as bob --rows 2
+says batch calls.jsonl --name a/bob/invoices --rows 2
 (($? == 3)) || give_up "no line was rejected: $(cat out)"
 "$calltree" events a --as bob --receipts >receipts.json 2>events.log || give_up "$(cat events.log)"
 crash $(folders a)
@@ -19,6 +19,6 @@ run recover $(folders a) --cut a.cut --receipts receipts.json
 start $(folders a)
 run accept a.cut
 run health --as auditor --wait 90s
-says batch calls.jsonl --as bob --rows 2
+says batch calls.jsonl --name a/bob/invoices --rows 2
 (($? == 3)) && grep -q 'INV-2 *committed' out || fault "the second run says: $(cat out)"
 echo "ok: one line stays rejected, and the other is paid"

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A cut loses the whole run of a file with a prefix, and is given the member's receipts, which show the prefix's marks rejected.
+# A cut loses the whole run of a file with no ids, and is given the member's receipts, which show the name's marks rejected.
 # When the file is run again, as the runbook says, it must be paid. CONTROL=1 gives recover no receipts.
 SEATS=${SEATS:-4} CALLTREE=${1:+$(realpath "$1")}
 source "$(dirname "$0")/cuts.inc"
@@ -8,7 +8,7 @@ found a
 echo '{"method":"a/t.go","args":{"path":[]}}' >calls.jsonl
 await_shipment a
 storage_fails
-run batch calls.jsonl --as bob --rows 1 --id-prefix pay
+run batch calls.jsonl --rows 1 --name a/bob/pay
 "$calltree" events a --as bob --receipts >receipts.json 2>events.log || give_up "$(cat events.log)"
 crash $(folders a)
 wipe $(folders a)
@@ -19,5 +19,5 @@ run accept a.cut
 run health --as auditor --wait 90s
 run list a/t/k/ --as auditor
 ! grep -q k/pay- out || give_up "the cut has kept the payment"
-says batch calls.jsonl --as bob --rows 1 --id-prefix pay || fault "nothing of the file is paid, and its second run says: $(cat out)"
+says batch calls.jsonl --rows 1 --name a/bob/pay || fault "nothing of the file is paid, and its second run says: $(cat out)"
 echo "ok: the lost file is paid again"

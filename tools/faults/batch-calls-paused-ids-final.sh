@@ -25,12 +25,12 @@ if [ -n "${CONTROL:-}" ]; then decree cut a.cut; else on_a expel b; fi
 run call a/t.go '{"path": []}' --as bob --patience 30s
 echo '{"id": "INV-1", "args": {}}' >pay.jsonl
 echo '{"args": {"path": []}}' >new.jsonl
-says batch new.jsonl --method a/t.go --as bob --id-prefix never-used; tee prefixed <out
-says batch pay.jsonl --method a/t.fund --as bob; tee first <out
+says batch new.jsonl --method a/t.go --rows 1 --name a/bob/never-used; tee prefixed <out
+says batch pay.jsonl --method a/t.fund --rows 1 --name a/bob/pay; tee first <out
 says inbox --ledger a --as bob; echo "inbox exits with $?: $(cat out)"
 [ -n "${CONTROL:-}" ] || on_a reconciled b
 says inbox --ledger a --as bob; echo "inbox, later: $(cat out)"
-run batch pay.jsonl --method a/t.fund --as bob; cat out
+run batch pay.jsonl --method a/t.fund --rows 1 --name a/bob/pay; cat out
 ! grep -q 'would change nothing' first || fault "batch said that another run would change nothing, and the next run has paid the line"
 ! grep -q 'was used before' prefixed || fault "a new prefix is called used"
 echo "ok: batch has said nothing false"

@@ -1,13 +1,12 @@
 #!/usr/bin/env bash
-# A file is paid on ledger a. Its submitter's new key has been enacted only on b when the file is sent there under the same prefix.
-# Ledger a is up, and turns the key down. The run takes that for "no member", says nothing, and pays again.
-# CONTROL=1 enacts the key on both.
+# A file is paid on ledger a. Its submitter's new key has been enacted only on b when the file is sent there under the same name.
+# Ledger a is up, and turns the key down. The file must not be paid again. CONTROL=1 enacts the key on both.
 source "$(dirname "$0")/bank.inc"
 up --ledgers a,b --members x --seats 4 --scheme ed25519
 bank a
 bank b
 printf 'payee,amount\nalice,5\nbob,7\n' >payroll.csv
-send() { "$calltree" batch payroll.csv --method "$1/bank.pay" --as x --rows 2 --sum amount=12 --id-prefix march; }
+send() { "$calltree" batch payroll.csv --method "$1/bank.pay" --rows 2 --sum amount=12 --name a/x/march; }
 must send a
 must "$calltree" member init x new
 for l in b ${CONTROL:+a}; do

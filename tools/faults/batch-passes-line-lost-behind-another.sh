@@ -13,7 +13,7 @@ cat >pay.jsonl <<'END'
 END
 # The pauses only make sure that b goes down between its vote and the decision, and that the backup ends between the two lines.
 signal STOP b
-"$calltree" batch pay.jsonl --method a/t.go --as bob --parallel 1 --timeout 3m --csv outcomes.csv 2>notes &
+"$calltree" batch $(named pay.jsonl a/bob) --method a/t.go --parallel 1 --timeout 3m --csv outcomes.csv 2>notes &
 batch=$!
 for _ in $(seq 50); do says status a INV-1 --as bob --json; grep -q '"pending"' out && break; sleep .1; done
 sleep .5; signal STOP a; signal CONT b; sleep 1.5

@@ -13,7 +13,7 @@ cat >pay.jsonl <<'END'
 END
 # The pauses only make sure that b goes down between its vote and the decision.
 signal STOP b
-"$calltree" batch pay.jsonl --method a/t.go --as bob --timeout 3m >outcomes 2>notes &
+"$calltree" batch $(named pay.jsonl a/bob) --method a/t.go --timeout 3m >outcomes 2>notes &
 batch=$!
 for _ in $(seq 50); do says status a INV-2 --as bob --json; grep -q '"pending"' out && break; sleep .1; done
 sleep .5; signal STOP a; signal CONT b; sleep 1.5

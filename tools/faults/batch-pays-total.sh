@@ -10,7 +10,7 @@ send() {
   n=$((n + 1))
   printf "$4" >$n.csv
   before=$(balance alice)
-  "$calltree" batch $n.csv --method a/bank.fund --as x --id-prefix file$n --rows "$2" --sum "amount=$3" >out 2>&1
+  "$calltree" batch $n.csv --method a/bank.fund --name a/x/file$n --rows "$2" --sum "amount=$3" >out 2>&1
   code=$? paid=$(($(balance alice) - before))
   ((code == $1 && paid == ($1 == 0 ? $3 : 0))) || fault "file $n exits with $code, and pays $paid of $3: $(cat out)"
 }
@@ -27,6 +27,6 @@ both 5 14096 'note,amount\neve,911\nfay,1207\nann,4117\nben,733\ncat,7128\n' 'No
 send 0 4 12102 'id,note,amount\nk,ann,4117\nl,ben,733\nm,cat,1201\nn,dan,6051\n'
 send 2 2 4850 'note,amount\nann,4117\nben,73'
 send 2 2 4850 'note,amount\nann,4117\n'
-"$calltree" batch 1.csv --method a/bank.fund --as x --id-prefix unstated </dev/null >out 2>&1
+"$calltree" batch 1.csv --method a/bank.fund --name a/x/unstated </dev/null >out 2>&1
 (($? == 2)) || fault "a file with no figures was not refused"
 echo "No total was paid, and every honest file was."

@@ -24,7 +24,7 @@ if [[ -z ${CONTROL:-} ]]; then # Calls that wait for a distant ledger fill a's p
   sleep 6
   for member in y x; do
     { echo id; seq -f "$member-%g" 8; } >$member.csv
-    "$calltree" batch $member.csv --method a/far.go --as $member --rows 8 >/dev/null 2>&1 &
+    "$calltree" batch $member.csv --method a/far.go --name a/$member/far --rows 8 >/dev/null 2>&1 &
   done
   for _ in {1..200}; do
     "$calltree" call a/bank.pay '{"payee":"bob","amount":1}' --as x --dry-run --patience 0 >out 2>&1 || break
@@ -32,8 +32,8 @@ if [[ -z ${CONTROL:-} ]]; then # Calls that wait for a distant ledger fill a's p
   done
   grep -q overloaded out || give_up "the ledger did not fill"
 fi
-"$calltree" batch wrong.csv --method a/bank.pay --as x --rows 20 --sum sum=20 >/dev/null
-pay payments.csv 20 20 >/dev/null
+"$calltree" batch wrong.csv --method a/bank.pay --name a/x/payments --rows 20 --sum sum=20 >/dev/null
+pay payments.csv 20 20 --name a/x/payments >/dev/null
 code=$?
 ((code != 6)) || fault "a file that never passed a rehearsal was sent, and its ids are used up"
 ((code != 2)) || give_up "the corrected file was refused"

@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# A file that two members sign is paid under a prefix. It is sent again under that prefix with the same two signers in the other order,
-# and every line is paid a second time, with exit code 0. CONTROL=1 keeps the order.
+# A file that two members sign is paid under a name. It is sent again under that name with the same two signers in the other order,
+# and must pay nothing. CONTROL=1 keeps the order.
 source "$(dirname "$0")/bank.inc"
 up --ledgers a --members x,y --seats 4 --scheme ed25519
 bank a
 printf 'payee,amount\nalice,5\nbob,7\n' >payroll.csv
-send() { "$calltree" batch payroll.csv --method a/bank.pay --as "$1" --rows 2 --sum amount=12 --id-prefix march; }
+send() { "$calltree" batch payroll.csv --method a/bank.pay --as "$1" --rows 2 --sum amount=12 --name a/x/march; }
 must send x,y
 [[ -n ${CONTROL:-} ]] && again=x,y || again=y,x
 send $again

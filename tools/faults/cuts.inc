@@ -110,7 +110,7 @@ trade() {
       printf "{\"id\":\"%s\",\"method\":\"%s/t.go\",\"args\":{\"path\":[%s]}}\n", id, all[first + 1], path
     }
   }' >"$1.jsonl"
-  "$calltree" batch "$1.jsonl" --as bob --parallel 32 --json --patience 2s >"$1.outcomes" 2>"$1.log" &
+  "$calltree" batch $(named "$1.jsonl" "${ledgers[0]}/bob") --parallel 32 --json --patience 2s >"$1.outcomes" 2>"$1.log" &
   trader=$!
 }
 stop_trade() { kill -INT $trader; sleep 1; kill $trader; wait $trader; } 2>/dev/null

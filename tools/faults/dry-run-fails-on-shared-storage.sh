@@ -15,7 +15,7 @@ for v in a0 a1; do
 done
 for _ in $(seq 60); do [ "$(ls storage/a/*/a?/state/*/manifest 2>/dev/null | cut -d/ -f4 | sort -u | wc -l)" = 2 ] && break; sleep 1; done
 for i in $(seq 5000); do printf '{"id":"d%d","method":"a/t.go","args":{"path":[]}}\n' $i; done >deals.jsonl
-"$calltree" batch deals.jsonl --as bob --parallel 1 >/dev/null 2>&1 & trader=$!
+"$calltree" batch $(named deals.jsonl a/bob) --parallel 1 >/dev/null 2>&1 & trader=$!
 sleep 1
 failed=0
 for _ in $(seq 10); do for v in a0 a1; do says recover $v --dry-run || { failed=$((failed + 1)); cp out failure; }; done; done

@@ -30,7 +30,7 @@ for v in $(folders a); do
 done
 head -c 8000000 /dev/urandom | base64 -w 7000 |
   awk '{printf "{\"id\":\"old-%d\",\"method\":\"a/big.say\",\"args\":{\"s\":\"%s\"}}\n", NR, $0}' >calls.jsonl
-run batch calls.jsonl --as bob --parallel 64 --json
+run batch $(named calls.jsonl a/bob) --parallel 64 --json
 for v in $(folders a); do within 90 is_cold "$v" || give_up "$v has moved no history to storage"; done
 before=$(count)
 ((before > 0)) || give_up "there is no history: $(tail -n 1 events.log)"

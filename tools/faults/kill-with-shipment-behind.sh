@@ -28,7 +28,7 @@ judge
 named=$splits
 says status b "$(grep -m 1 '[0-9]-b' named)" --as bob
 (($? == 8)) || fault "of a split deal, status says: $(cat out)"
-says batch before.jsonl --as bob --json
+says batch $(named before.jsonl "${ledgers[0]}/bob") --json
 grep '"outcome":"rejected"' out | grep -v id_reused >twice && fault "a deal has run twice: $(head -n 1 twice)"
 judge
 ((splits == named && deals > 3000)) || fault "after the file was sent again, $deals deals exist, and $splits are split"

@@ -17,7 +17,7 @@ crash a1
 for i in {1..500}; do
   echo "{\"id\":\"n$i\",\"method\":\"a/notes.tell\",\"args\":{\"text\":\"$(head -c 45000 /dev/urandom | base64 -w0)\"}}"
 done >notes.jsonl
-run batch notes.jsonl --as bob --parallel 8
+run batch $(named notes.jsonl a/bob) --parallel 8
 shipped=$(grep -c 'shipped a checkpoint' a0.log)
 decree scheme ed25519 # This ships a checkpoint, as 64 MiB of blocks would.
 until (($(grep -c 'shipped a checkpoint' a0.log) > shipped)); do

@@ -11,7 +11,7 @@ printf 'def run(ctx, pad):\n    pass\nmethod(run, takes = {"pad": str}, any_memb
 decree contract big --source big.star
 head -c 54000000 /dev/urandom | base64 -w 60000 | awk '{printf "{\"id\":\"big%d\",\"args\":{\"pad\":\"%s\"}}\n", NR, $0}' >big.jsonl
 storage_fails
-run batch big.jsonl --method a/big.run --as bob --parallel 8
+run batch $(named big.jsonl a/bob) --method a/big.run --parallel 8
 sleep 30
 run call a/t.go '{"path": []}' --as bob --id last --receipt receipts
 crash a0 a1 a3 a4 a5 a6

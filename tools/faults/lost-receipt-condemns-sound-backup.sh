@@ -20,7 +20,7 @@ while true; do
   storage_returns
 done
 printf '{"id":"n%s","method":"a/t.fund","args":{}}\n' $(seq 20) >calls.jsonl
-run batch calls.jsonl --as bob --parallel 1 --rows 20
+run batch calls.jsonl --name a/bob/calls --parallel 1 --rows 20
 "$calltree" events a --as bob --receipts >receipts.json 2>events.log || give_up "$(cat events.log)"
 crash "${all[@]}"
 wipe "${all[@]}"

@@ -24,7 +24,7 @@ run health --as auditor --wait 60s
 decree contract p --source p.star
 head -c $((1300 * 21000)) /dev/urandom | base64 -w 28000 |
   awk '{printf "{\"id\":\"i%d\",\"method\":\"a/p.pad\",\"args\":{\"text\":\"%s\"}}\n", NR, $0}' >calls.jsonl
-run batch calls.jsonl --as bob --parallel 8
+run batch $(named calls.jsonl a/bob) --parallel 8
 shipper=a0 seated=$(folders a)
 if [ -z "${CONTROL:-}" ]; then
   shipper=newcomer seated="newcomer $(folders a | tail -n +2)"

@@ -23,7 +23,7 @@ fill() {
   for i in $(seq $(($2 * 18))); do
     printf '{"id":"%s.%s","method":"%s","args":{"text":"%s"}}\n' $name $i "$1" "$(head -c 45000 /dev/urandom | base64 -w0)"
   done >fill.jsonl
-  run batch fill.jsonl --as bob --parallel 8
+  run batch $(named fill.jsonl "${1%%/*}/bob") --parallel 8
 }
 # enact_on LEDGER KIND ARGUMENTS... is decree for one ledger.
 enact_on() {

@@ -23,7 +23,7 @@ END
 decree contract p --source p.star
 head -c $((600 * 21000)) /dev/urandom | base64 -w 28000 |
   awk '{printf "{\"id\":\"i%d\",\"method\":\"a/p.pad\",\"args\":{\"text\":\"%s\"}}\n", NR, $0}' >calls.jsonl
-run batch calls.jsonl --as bob --parallel 8
+run batch $(named calls.jsonl a/bob) --parallel 8
 sleep 35 # Three checkpoints' worth are never pruned.
 present=$calltree
 [[ ${WAY:-} != back || ${CONTROL:-} ]] || calltree=${EARLIER:?}

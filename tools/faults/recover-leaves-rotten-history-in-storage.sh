@@ -18,7 +18,7 @@ printf 'def note(ctx, text):\n    ctx.emit("Noted", {"text": text})\nmethod(note
 decree contract n --source n.star
 head -c $((600 * 45000)) /dev/urandom | base64 -w 60000 |
   awk '{printf "{\"id\":\"N-%d\",\"method\":\"a/n.note\",\"args\":{\"text\":\"%s\"}}\n", NR, $0}' >notes.jsonl
-run batch notes.jsonl --as bob --parallel 8
+run batch $(named notes.jsonl a/bob) --parallel 8
 decree scheme ed25519 # A checkpoint is shipped after each handover.
 until=$((SECONDS + 120))
 until (($(ls a?/data/archive/stored-from-* 2>/dev/null | wc -l) == 4)) && ! ls a?/data/archive | grep -q '^0*1$' &&

@@ -39,7 +39,7 @@ blocks() { for _ in $(seq "$1"); do run call c/big.say '{"s": ""}' --as bob; don
 close_a_file() {
   head -c 11000000 /dev/urandom | base64 -w 30000 |
     awk '{printf "{\"id\":\"pay-%d\",\"method\":\"c/big.say\",\"args\":{\"s\":\"%s\"}}\n", NR, $0}' >calls.jsonl
-  run batch calls.jsonl --as bob --parallel 32 --json
+  run batch $(named calls.jsonl c/bob) --parallel 32 --json
 }
 
 found_c 1000000

@@ -17,7 +17,7 @@ method(settle, takes = {"n": int}, any_member = True)
 END
 decree contract till --source till.star
 deposit() { run call a/till.deposit "{\"n\": $1}" --as bob --id "deposit-$1"; }
-send() { says batch "$1.jsonl" --method a/till.settle --rows 1 --as bob; }
+send() { says batch "$1.jsonl" --method a/till.settle --rows 1 --name "a/bob/$1"; }
 for id in INV-1 INV-1b; do echo "{\"id\": \"$id\", \"args\": {\"n\": 1500}}" >$id.jsonl; done
 deposit 1000
 await_shipment a

@@ -23,7 +23,7 @@ text=$mark$(printf '\\n%.0s' {1..4000})
 for i in {1..900}; do
   printf '{"id":"n%d","method":"a/notes.post","args":{"text":"%s"}}\n' "$i" "$text"
 done >"$work/notes.jsonl"
-must "$calltree" batch "$work/notes.jsonl" --as alice --parallel 32
+must "$calltree" batch $(named "$work/notes.jsonl" a/alice) --parallel 32
 
 "$calltree" call a/notes.count --as alice --deadline 60s --timeout 100s >"$work/count" 2>&1 &
 slowest=0

@@ -13,7 +13,7 @@ printf 'def say(ctx, v):\n    ctx.emit("e", {"v": v})\nmethod(say, takes = {"v":
 run health --as auditor --wait 60s
 decree contract s --source s.star
 head -c 9000000 /dev/urandom | base64 -w 40000 | awk '{printf "{\"id\":\"c%d\",\"args\":{\"v\":\"%s\"}}\n", NR, $0}' >calls.jsonl
-run batch calls.jsonl --method a/s.say --as bob --parallel 2
+run batch $(named calls.jsonl a/bob) --method a/s.say --parallel 2
 sleep 13
 outcomes() { timeout 60 "$calltree" events a --as bob --json 2>events.log | grep -c '"committed"'; }
 (($(outcomes) == 300)) || give_up "the history is not whole to begin with"

@@ -13,7 +13,7 @@ echo 'local_history_mib = 1' >>a0/validator.toml
 start a0
 head -c 1300000 /dev/urandom | base64 -w 7000 |
   awk '{printf "{\"id\":\"old-%d\",\"method\":\"a/big.say\",\"args\":{\"s\":\"%s\"}}\n", NR, $0}' >calls.jsonl
-run batch calls.jsonl --as bob --parallel 32 --json
+run batch $(named calls.jsonl a/bob) --parallel 32 --json
 sleep 45
 if [ -z "${CONTROL:-}" ]; then kill "${pid[a0]}" && wait "${pid[a0]}" && start a0 && sleep 5; fi
 files=(storage/a/*/a0/history/*)

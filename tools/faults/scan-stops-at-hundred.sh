@@ -16,7 +16,7 @@ END
 up --ledgers bank --members bob
 must "$calltree" devnet deploy bank loans.star
 seq -f '{"id":"loan-%g","args":{}}' 200 >loans.jsonl
-"$calltree" batch loans.jsonl --rows 200 --method bank/loans.lend --as bob --parallel 1 --json >outcomes 2>out
+"$calltree" batch loans.jsonl --rows 200 --method bank/loans.lend --name bank/bob/loans --parallel 1 --json >outcomes 2>out
 lent=$(grep -c '"outcome":"committed"' outcomes)
 (($(wc -l <outcomes) == 200 && lent >= 90)) || give_up "$(tail -n 2 out)"
 echo "$lent loans have committed, under a cap of $cap"

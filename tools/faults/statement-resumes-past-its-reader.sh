@@ -92,7 +92,7 @@ found a
 count=8000
 seq -f '{"id":"INVOICE-%050g","method":"a/t.fund"}' $count >payments.jsonl
 run call a/t.fund --as bob
-run batch payments.jsonl --as bob --parallel 256
+run batch $(named payments.jsonl a/bob) --parallel 256
 await_shipment a
 storage_fails
 run call a/t.go '{"path": []}' --as bob

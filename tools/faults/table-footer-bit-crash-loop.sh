@@ -18,7 +18,7 @@ found a
 printf 'def keep(ctx, text):\n    ctx.put(ctx.id, text)\nmethod(keep, takes = {"text": str}, any_member = True)\n' >shelf.star
 decree contract shelf --source shelf.star
 head -c $((500 * 4500)) /dev/urandom | base64 -w 6000 | sed 's/.*/{"args":{"text":"&"}}/' >texts.jsonl
-run batch texts.jsonl --rows 500 --id-prefix texts --method a/shelf.keep --as bob
+run batch texts.jsonl --rows 500 --name a/bob/texts --method a/shelf.keep
 sleep 16 # A checkpoint, and then a restart, put the records in tables.
 stop
 sed -i "/^admin_listen /d; 1i admin_listen = '$host:27999'" a3/validator.toml
