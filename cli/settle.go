@@ -23,6 +23,7 @@ import (
 const settleHelp = `It shows what the tree holds, asks every other ledger what became of the tree there, and puts their
 signed statements in the proposal. The ledger checks those itself, and refuses a decision that could differ from theirs.
 
+The root must have been expelled, unless the tree is from before a cut of the root that this ledger has accepted.
 A tree can be committed if the root, a ledger that has applied it, or a receipt shows that the root committed it.
 That is a guess if it rests only on the word of a ledger that cannot show the root's certificate.
 With none of those, nobody knows what the root decided, and the tree stays in doubt until the root returns. To abort it
@@ -41,7 +42,7 @@ type settler struct {
 func (app App) proposeSettlement() *cobra.Command {
 	var s settler
 	command := app.proposal("settle LEDGER ROOT SERIAL commit|abort",
-		"Decide one tree of an expelled root, by the serial that holds shows",
+		"Decide one tree of a root that was expelled or cut, by the serial that holds shows",
 		"settle cash freight 7265a1c09be4f3bd commit --out settle.proposal", 3, s.fill)
 	command.Long += "\n\n" + settleHelp
 	flags := command.Flags()
@@ -65,7 +66,7 @@ func (s *settler) fill(proposal *wire.Proposal, args []string, now standing) err
 		return usageError("the serial is %.80q, not the 16 hexadecimal digits that holds shows", args[1])
 	case args[2] != "commit" && args[2] != "abort":
 		return usageError("the decision is %.80q, not commit or abort", args[2])
-	case !root.Expelled:
+	case !root.Expelled && root.Doubted == 0:
 		return fmt.Errorf("%s has not expelled %s, so only %[2]s can decide its trees", now.Ledger, args[0])
 	}
 	s.Commit = args[2] == "commit"

@@ -197,7 +197,10 @@ type FateResponse struct {
 	// If that was asked for: an encoded Voucher, if the ledger has one.
 	Voucher []byte `protobuf:"bytes,24,opt,name=voucher,proto3" json:"voucher,omitempty"`
 	// From format 6, for a fence or a guess: what a ledger that relies on it gives back after a cut of this one.
-	Token uint64 `protobuf:"fixed64,27,opt,name=token,proto3" json:"token,omitempty"` // The rest is only for a tree in doubt whose root this ledger has expelled.
+	Token uint64 `protobuf:"fixed64,27,opt,name=token,proto3" json:"token,omitempty"`
+	// From format 7: how many of the root's cuts this ledger has accepted. No vote that it casts from now on can count for a tree
+	// from before the last of those. It is left out for a tree in doubt that cannot be settled here.
+	RootCuts uint32 `protobuf:"varint,120,opt,name=root_cuts,json=rootCuts,proto3" json:"root_cuts,omitempty"` // The rest is only for a tree in doubt that can be settled here.
 	// The tree has finished here, so its root may have committed it.
 	Voted bool `protobuf:"varint,2,opt,name=voted,proto3" json:"voted,omitempty"`
 	// It came here before format 3, so another ledger may have applied it and kept no record of that.
@@ -228,7 +231,9 @@ type FateResponse struct {
 	// A commit that the root has not certified is a guess here, as it is from format 6 on.
 	DemandsCertificate bool `protobuf:"varint,25,opt,name=demands_certificate,json=demandsCertificate,proto3" json:"demands_certificate,omitempty"`
 	// The proof that the request's voucher certifies, if that counts a vote of this ledger's.
-	VouchedProof  []byte `protobuf:"bytes,26,opt,name=vouched_proof,json=vouchedProof,proto3" json:"vouched_proof,omitempty"`
+	VouchedProof []byte `protobuf:"bytes,26,opt,name=vouched_proof,json=vouchedProof,proto3" json:"vouched_proof,omitempty"`
+	// From format 7: the tree had voted before the last of root_cuts.
+	BeforeCut     bool `protobuf:"varint,121,opt,name=before_cut,json=beforeCut,proto3" json:"before_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +334,13 @@ func (x *FateResponse) GetVoucher() []byte {
 func (x *FateResponse) GetToken() uint64 {
 	if x != nil {
 		return x.Token
+	}
+	return 0
+}
+
+func (x *FateResponse) GetRootCuts() uint32 {
+	if x != nil {
+		return x.RootCuts
 	}
 	return 0
 }
@@ -450,6 +462,13 @@ func (x *FateResponse) GetVouchedProof() []byte {
 		return x.VouchedProof
 	}
 	return nil
+}
+
+func (x *FateResponse) GetBeforeCut() bool {
+	if x != nil {
+		return x.BeforeCut
+	}
+	return false
 }
 
 // Voucher shows that a root has certified one commit, and shows nothing of any other tree. From format 6.
@@ -688,7 +707,7 @@ const file_calltree_v1_fate_proto_rawDesc = "" +
 	"\fcommit_proof\x18\x04 \x01(\fR\vcommitProof\x12\x16\n" +
 	"\x06signed\x18\x05 \x01(\bR\x06signed\x12#\n" +
 	"\rwants_voucher\x18\x06 \x01(\bR\fwantsVoucher\x12\x18\n" +
-	"\avoucher\x18\a \x01(\fR\avoucher\"\xc3\x06\n" +
+	"\avoucher\x18\a \x01(\fR\avoucher\"\xff\x06\n" +
 	"\fFateResponse\x12%\n" +
 	"\x04fate\x18\x01 \x01(\x0e2\x11.calltree.v1.FateR\x04fate\x12\x1b\n" +
 	"\tforgot_ms\x18\x06 \x01(\x03R\bforgotMs\x12\x14\n" +
@@ -699,7 +718,8 @@ const file_calltree_v1_fate_proto_rawDesc = "" +
 	"\aawaited\x18\x13 \x03(\tR\aawaited\x128\n" +
 	"\tstatement\x18\x15 \x01(\v2\x1a.calltree.v1.FateStatementR\tstatement\x12\x18\n" +
 	"\avoucher\x18\x18 \x01(\fR\avoucher\x12\x14\n" +
-	"\x05token\x18\x1b \x01(\x06R\x05token\x12\x14\n" +
+	"\x05token\x18\x1b \x01(\x06R\x05token\x12\x1b\n" +
+	"\troot_cuts\x18x \x01(\rR\brootCuts\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x1e\n" +
 	"\n" +
 	"unrecorded\x18\x03 \x01(\bR\n" +
@@ -723,7 +743,9 @@ const file_calltree_v1_fate_proto_rawDesc = "" +
 	"\x0fchecks_evidence\x18\x16 \x01(\bR\x0echecksEvidence\x12\x1c\n" +
 	"\tunsigning\x18\x17 \x03(\tR\tunsigning\x12/\n" +
 	"\x13demands_certificate\x18\x19 \x01(\bR\x12demandsCertificate\x12#\n" +
-	"\rvouched_proof\x18\x1a \x01(\fR\fvouchedProof\"\xc5\x01\n" +
+	"\rvouched_proof\x18\x1a \x01(\fR\fvouchedProof\x12\x1d\n" +
+	"\n" +
+	"before_cut\x18y \x01(\bR\tbeforeCut\"\xc5\x01\n" +
 	"\aVoucher\x12(\n" +
 	"\x04head\x18\x01 \x01(\v2\x14.calltree.v1.ReceiptR\x04head\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\x12\x14\n" +

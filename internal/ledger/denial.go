@@ -35,11 +35,16 @@ func (l *Ledger) awaitsDenial(p *presence) bool {
 
 func (l *Ledger) onAbort(root *peer, serial uint64) {
 	if p := root.trees.bySerial.Get(serial); p != nil && l.awaitsDenial(p) {
-		p.AskAtMs = l.clock.ActiveMs
-		l.setAlarm(p)
+		l.askNow(p)
 		return
 	}
 	l.onDecision(root, serial, 0, nil)
+}
+
+// askNow has a holder ask its root for the decision without waiting for the usual time.
+func (l *Ledger) askNow(p *presence) {
+	p.AskAtMs = l.clock.ActiveMs
+	l.setAlarm(p)
 }
 
 func (v levelling) sayDoubt(p *presence) {
@@ -143,6 +148,7 @@ func (v levelling) answerDoubt(doubt *ledgerpb.Doubt) {
 			answer.Unheard = append(answer.Unheard, other.Peer())
 		}
 	}
+	v.certify(answer, shown)
 	answer.AllHeard, answer.Unheard = len(answer.Unheard) == 0, soundNames(answer.Unheard)
 	v.say(&ledgerpb.Levelling{Followed: answer})
 }

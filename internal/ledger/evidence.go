@@ -12,6 +12,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/released"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
@@ -25,8 +26,10 @@ type hearing struct {
 	tree   *presence
 	// shown is what the ledger keeps if the settlement is enacted.
 	shown []shownBlock
-	// voucher is what it can then pass on. A receipt is not passed on, since it shows the call's result.
+	// voucher is what it can then pass on.
 	voucher []byte
+	// receipt shows the call's result, so it is shown only to the root, if a cut loses the commit.
+	receipt []byte
 }
 
 // shownBlock is a peer's certificate that has been checked, with the handovers that lead to it.
@@ -65,12 +68,16 @@ func (l *Ledger) settleOnEvidence(p *presence, s *wire.Settlement) *wire.Fault {
 		}
 	}
 	if !s.Commit {
-		h.Proof, h.voucher = nil, nil
+		h.Proof, h.voucher, h.receipt = nil, nil, nil
+		levelling{l, p.forest.root}.overruleClaim(p)
 	}
-	f := &p.forest.root.fates
+	f, leaseEnd := &p.forest.root.fates, p.Tree.LeaseEnd
 	l.endSettled(p, s.Commit, h.Proof)
 	if place, found := f.findSettled(s.Serial); found {
-		f.Settled[place].Voucher = h.voucher
+		settled := f.Settled[place]
+		if settled.Voucher = h.voucher; s.Commit && l.has(rule.LostCommitsCertified) {
+			settled.Receipt, settled.LeaseEnd = h.receipt, leaseEnd
+		}
 	}
 	return nil
 }
@@ -121,6 +128,8 @@ func (h *hearing) takeStatement(statement *wire.FateStatement) bool {
 	switch {
 	case from == nil || err != nil || h.ledger.certifiesRival(from, statement.Certificate):
 		return false
+	case !h.ledger.has(rule.FieldsOfFormat7) && released.Check(uint32(rule.FieldsOfFormat6), statement.Answer, word) != nil:
+		return false // The release of format 6 cannot read it.
 	case from.Expelled && statement.Ledger != t.Root:
 		return true
 	case statement.Ledger == t.Root && from.hasLostAcceptance():
@@ -158,7 +167,9 @@ func (h *hearing) takeReceipt(encoded []byte) bool {
 	if outcome == nil || !h.takeRootsLeaf(receipt) {
 		return false
 	}
-	h.considerCertified(outcome.Nonce)
+	if h.considerCertified(outcome.Nonce) {
+		h.receipt = encode(&wire.Receipt{Certificate: receipt.Certificate, Proof: receipt.Proof})
+	}
 	return true
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
@@ -51,7 +52,7 @@ func AnswerFate(asked *wire.FateRequest, look func(func(*Ledger)) error) (*wire.
 
 // mayBeHeldAgain reports whether a settlement may ask about a commit that every participant had applied. A cut can undo that.
 func (l *Ledger) mayBeHeldAgain(root *peer) bool {
-	return root != nil && root.Expelled && l.has(rule.LostCommitsSent) &&
+	return root != nil && (root.Expelled || l.settlesAfterCut(root)) && l.has(rule.LostCommitsSent) &&
 		slices.ContainsFunc(l.peers, func(holder *peer) bool { return holder != root && holder.Cuts > 0 })
 }
 
@@ -59,8 +60,13 @@ func (l *Ledger) mayBeHeldAgain(root *peer) bool {
 func (l *Ledger) finishedCommits(asked *wire.FateRequest, after string) (proofs map[uint64][]byte, next string) {
 	earliestMs := asked.LeaseEnd - limits.LeaseGraceMs - limits.DeadlineMs - limits.ClockLeadMs
 	proofs, room := map[uint64][]byte{}, limits.LevelledBytes
-	l.store.Scan(l.streams[asked.Root].takenLog.prefix, after, func(key string, value []byte) bool {
-		if recordHead(value).TimeMs >= earliestMs {
+	root := l.streams[asked.Root]
+	l.store.Scan(root.takenLog.prefix, after, func(key string, value []byte) bool {
+		head := recordHead(value)
+		if !root.Expelled && head.Sequence >= stream.Start(root.Cuts, 0) { // The root decides its later trees itself.
+			return false
+		}
+		if head.TimeMs >= earliestMs {
 			for _, commit := range decodeStored(value, &ledgerpb.Record{}).Commits {
 				if len(commit.Proof) > 0 {
 					proofs[commit.Serial] = commit.Proof
@@ -82,6 +88,10 @@ func (l *Ledger) describeRoot(asked *wire.FateRequest, answer *wire.FateResponse
 		(root == nil || root.Expelled)
 	if root != nil {
 		answer.ForgotMs = root.fates.ForgotMs
+	}
+	// A bare answer that the tree is in doubt does not say whether it has voted.
+	if root != nil && l.settlesAfterCut(root) && (answer.Fate != wire.Fate_FATE_IN_DOUBT || answer.StartedMs != 0) {
+		answer.RootCuts = root.Cuts
 	}
 }
 
@@ -129,10 +139,25 @@ func (l *Ledger) knownSerials(root string) (serials []uint64) {
 	return serials
 }
 
+func (l *Ledger) settlesAfterCut(root *peer) bool { return root.Cuts > 0 && l.has(rule.CutTreesSettled) }
+
+// maySettle reports whether operators may end a tree, because its root has been expelled or has lost the power to decide it. A
+// root that has been cut must first have sent the decisions of the blocks that it has kept.
+func (l *Ledger) maySettle(p *presence) bool {
+	if p.isRoot() {
+		return false
+	}
+	root := p.forest.root
+	return root.Expelled || l.settlesAfterCut(root) && l.predatesCut(p) && root.Restart == nil && !root.Outdated(l.charter.Cuts)
+}
+
 func (l *Ledger) describeDoubt(p *presence, asked *wire.FateRequest) *wire.FateResponse {
 	doubt := &wire.FateResponse{Fate: wire.Fate_FATE_IN_DOUBT}
-	if p.isRoot() || !p.forest.root.Expelled {
+	if !l.maySettle(p) {
 		return doubt
+	}
+	if root := p.forest.root; l.settlesAfterCut(root) {
+		doubt.RootCuts, doubt.BeforeCut = root.Cuts, l.predatesCut(p)
 	}
 	// A tree that a cut has brought back may have finished, and the others' records of it may have expired.
 	doubt.Voted, doubt.Unrecorded, doubt.Fenced = p.mayHaveCommitted(), !p.Recorded || p.KeptByCut, p.Fenced

@@ -98,11 +98,10 @@ func count(counts *wire.HoldCounts, kind hold.Kind) {
 }
 
 // Holds lists the holds on a key, and the waits for it, of the trees of a root. An empty key or root stands for any. A tree
-// of an expelled root that holds nothing is listed with no key, so that it too can be settled.
+// that can be settled is listed even if it holds nothing, with no key.
 func (l *Ledger) Holds(key, root string) []*wire.HoldDetail {
 	return l.holdsOf(func(p *presence) bool {
-		orphaned := !p.isRoot() && p.forest.root.Expelled
-		return (holding(p) || orphaned) && (root == "" || p.Tree.Root == root)
+		return (holding(p) || l.maySettle(p)) && (root == "" || p.Tree.Root == root)
 	}, func(detail *wire.HoldDetail) bool { return key == "" || detail.Key == key })
 }
 

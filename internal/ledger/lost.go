@@ -20,8 +20,8 @@ import (
 //
 // A root's own part cannot be made again, so a deal whose decision it has lost is always split. The root keeps the id as
 // committed, so that the call never runs twice. Other participants may still be in doubt, and healthy ledgers must not differ. So
-// the root answers their questions with the proofs that it has been shown, and each commits if one of those counts its vote. When
-// they may abort is in denial.go, and lost_commits.go finds those that have lost the deal too.
+// the root answers their questions with the proofs that it has been shown. When they may commit is in claims.go, when they may
+// abort is in denial.go, and lost_commits.go finds those that have lost the deal too.
 
 // lostPrefix is followed by a serial and a peer. The value is a Commit, with the proof that the peer showed. From format 6 it has
 // the id too, if that is known.
@@ -45,17 +45,24 @@ func sound(commits []*ledgerpb.Commit) []*ledgerpb.Commit {
 
 // takeSent takes a record of the peer's own stream.
 func (v levelling) takeSent(record *ledgerpb.Record) {
-	var dropped []*ledgerpb.Commit
+	var dropped, confirmed []*ledgerpb.Commit
 	v.takenLog.turnTo(min(record.Sequence, v.Received))
 	for _, commit := range v.unrecorded(record) {
-		if !v.makeGood(commit) {
+		switch {
+		case commit.Unsure && v.hasNoTrace(commit.Serial):
+		case !v.makeGood(commit):
 			if v.l.has(rule.SplitsMended) {
 				commit.Sequence = record.Sequence
 			}
 			dropped = append(dropped, commit)
+		case commit.Unsure:
+			confirmed = append(confirmed, commit)
 		}
 	}
 	v.takenLog.turnTo(v.Received)
+	if len(confirmed) > 0 {
+		v.tell(&ledgerpb.Record{Mended: confirmed})
+	}
 	v.tellDropped(dropped...)
 	for _, commit := range sound(record.Dropped) {
 		// Only an old record has a number. This ledger had the commit when that was made, but may have lost it since.
@@ -108,8 +115,15 @@ func (v levelling) makeGood(commit *ledgerpb.Commit) bool {
 	switch {
 	case p != nil && commit.Dropped: // Its parties have been told to put it right.
 		v.l.leave(p, 0)
-	case p != nil && byProof: // The proof is a third ledger's word, so a false one ends nothing.
+	case p != nil && byProof && v.l.has(rule.LostCommitsCertified): // The proof is a third ledger's word.
+		v.noteClaim(p, commit.Proof)
+		v.l.askNow(p)
+		return true
+	case p != nil && byProof:
 		v.follow(&ledgerpb.Followed{Serial: commit.Serial, Proofs: [][]byte{commit.Proof}})
+		return true
+	case p != nil && p.Fenced && v.l.has(rule.CutTreesSettled):
+		p.holdCommit(commit.Proof)
 		return true
 	case p != nil && p.Votes >= commit.Counted:
 		v.l.onDecision(v.peer, commit.Serial, commit.Counted, commit.Proof)
@@ -310,7 +324,7 @@ func (v levelling) presumesAbort(serial uint64) bool {
 			followed.Proofs = append(followed.Proofs, commit.Proof)
 		}
 	}
-	if len(followed.Proofs) > 0 && !v.l.withholds(v.peer) {
+	if v.certify(followed, shown); len(followed.Proofs) > 0 && !v.l.withholds(v.peer) {
 		v.say(&ledgerpb.Levelling{Followed: followed})
 	}
 	return len(shown) == 0 || len(followed.Proofs) == 0 && !v.l.has(rule.CommitsDenied)
@@ -319,20 +333,7 @@ func (v levelling) presumesAbort(serial uint64) bool {
 // follow ends one of the peer's trees as the participants did that had its commit.
 func (v levelling) follow(followed *ledgerpb.Followed) {
 	l, p := v.l, v.trees.bySerial.Get(followed.Serial)
-	if p == nil || p.Fenced {
-		return
-	}
-	for _, proof := range followed.Proofs {
-		fits := len(proof) <= usualProofBytes || len(proof) <= limits.ProofBytes && l.has(rule.CommitsDenied)
-		if !fits {
-			continue
-		}
-		if counted := l.provedVotes(p, proof); counted > 0 {
-			l.onDecision(v.peer, followed.Serial, counted, proof)
-			return
-		}
-	}
-	if v.staysInDoubt(p, followed) {
+	if p == nil || v.heedsProofs(p, followed) || p.Fenced || v.staysInDoubt(p, followed) {
 		return
 	}
 	// A ledger that has lost its last vote cannot check the proof, and no method is committed half run.

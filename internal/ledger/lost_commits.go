@@ -12,8 +12,8 @@ import (
 )
 
 // A participant that has lost a deal along with its root has nothing to ask about. But the proof names it. So the root lists each
-// commit that it learns it has lost, and sends it to every participant that has been heard and has not shown it. That is a record
-// like any other: the participant applies it, or names the deal as split and tells the root.
+// commit that it learns it has lost, and sends it to every participant that has been heard and has not shown it. A participant
+// that holds the tree then asks about it. Any other names the deal as split, and tells the root.
 
 // lostListPrefix is followed by a number that counts from 0. The value is a Commit.
 const lostListPrefix = "#ll/"
@@ -27,8 +27,11 @@ func (l *Ledger) listLost(commit *ledgerpb.Commit) {
 }
 
 func (v levelling) owedLostCommits() bool {
-	return v.Told < v.l.charter.LostCommits && v.has(rule.LostCommitsSent)
+	return v.Told < v.l.charter.LostCommits && v.takesLostCommits()
 }
+
+// takesLostCommits is false for a peer whose format has no such records, or would apply one that nobody has checked.
+func (v levelling) takesLostCommits() bool { return v.has(rule.LostCommitsSent) && !v.trustsClaims() }
 
 func (v levelling) sendLostCommits() {
 	if !v.owedLostCommits() || v.Expelled || !v.heard() || v.l.objects(v.peer) || v.Acknowledged() < v.ToldIn {
@@ -69,7 +72,7 @@ func (l *Ledger) mayLackToo(key string, droppedBy []string) (names []string) {
 	}
 	for _, p := range l.peers {
 		unlisted := slices.ContainsFunc(l.charter.Cut.Unlisted, func(period *wire.Unlisted) bool { return period.Peer == p.Peer() })
-		untold := (participants == nil || unlisted || !p.has(rule.LostCommitsSent)) && !slices.Contains(showers, p.Peer())
+		untold := (participants == nil || unlisted || !(levelling{l, p}).takesLostCommits()) && !slices.Contains(showers, p.Peer())
 		concerned := participants == nil || slices.Contains(participants, p.Peer())
 		if p.Cuts > 0 && concerned && (untold || len(p.Missed) > 0) && !slices.Contains(droppedBy, p.Peer()) {
 			names = append(names, p.Peer())

@@ -13,6 +13,9 @@ import (
 const resentPrefix = "#ls/"
 
 func (v levelling) noteResent(commit *ledgerpb.Commit) {
+	if commit.Unsure { // The peer has lost the block in which it answered.
+		v.awaitConfirmation(commit)
+	}
 	if v.l.has(rule.LostCommitsSent) && v.Cuts > 0 {
 		note := &ledgerpb.Commit{Signers: commit.Signers, Id: commit.Id}
 		v.l.store.Set(resentPrefix+v.Peer()+"/"+idKey(commit.Signers[0], commit.Id), encode(note))

@@ -23,8 +23,11 @@ func (v levelling) owesTestimony() bool {
 	return v.l.charter.Cuts > 0 && v.heard() && !v.Done.GetSentUnfinished() && !v.Expelled && v.has(rule.CommitsDenied)
 }
 
+// mayBeAsked keeps a faulty holder's questions from filling the peer's stream.
+func (v levelling) mayBeAsked() bool { return !v.absent() && v.Backlog() <= v.Window/2 }
+
 func (v levelling) inquire(doubt *ledgerpb.Doubt) {
-	if v.owesTestimony() && !v.absent() && v.Backlog() <= v.Window/2 { // A faulty holder must not fill the peer's stream.
+	if v.owesTestimony() && v.mayBeAsked() {
 		inquiry := &ledgerpb.Doubt{Tree: &ledgerpb.Commit{Serial: doubt.Tree.Serial}, StartedMs: doubt.StartedMs}
 		v.say(&ledgerpb.Levelling{Inquiry: inquiry})
 	}
@@ -35,6 +38,10 @@ func (v levelling) testify(inquiry *ledgerpb.Doubt) {
 	if inquiry.Tree == nil || v.Cuts == 0 || v.l.withholds(v.peer) {
 		return
 	}
+	if inquiry.WantsCertificate {
+		v.showCertificate(inquiry.Tree.Serial)
+		return
+	}
 	known := v.l.fateOf(&wire.FateRequest{Root: v.Peer()}, inquiry.Tree.Serial)
 	if len(known.CommitProof) > 0 || known.Fate != wire.Fate_FATE_COMMITTED && v.fates.ForgotMs < inquiry.StartedMs {
 		v.say(&ledgerpb.Levelling{Testimony: &ledgerpb.Commit{Serial: inquiry.Tree.Serial, Proof: known.CommitProof}})
@@ -42,6 +49,10 @@ func (v levelling) testify(inquiry *ledgerpb.Doubt) {
 }
 
 func (v levelling) takeTestimony(commit *ledgerpb.Commit) {
+	if commit.Certified != nil {
+		v.checkCertificate(commit.Serial, commit.Certified)
+		return
+	}
 	if !v.owesTestimony() {
 		return
 	}

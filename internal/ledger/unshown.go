@@ -23,6 +23,9 @@ func (v levelling) unshownKey(serial uint64) string {
 	return fmt.Sprintf("%s%s/%016x", unshownPrefix, v.Peer(), serial)
 }
 
+// goesByNumbers reports whether the peer has answered in format 5, which shows no records under numbers that both have used.
+func (v levelling) goesByNumbers() bool { return len(v.Restart.Theirs.Acknowledged) == 0 }
+
 // noteUnshown follows the peer's standing. It lists the commits that only a batch's number says the peer has had.
 func (v levelling) noteUnshown() {
 	r := v.Restart
@@ -30,7 +33,7 @@ func (v levelling) noteUnshown() {
 		return
 	}
 	v.takeUnshown()
-	if !r.OwnCut || len(r.Theirs.Acknowledged) == 0 { // A peer in format 5 goes by the numbers, and shows none of them.
+	if !r.OwnCut || v.goesByNumbers() && !v.l.has(rule.AppliedOnlyIfShown) {
 		return
 	}
 	shared := sharedEnds(&ledgerpb.Standing{SentEnds: v.sentLog.Ends, Acknowledged: r.Acknowledged})
@@ -48,6 +51,9 @@ func (v levelling) noteUnshown() {
 
 // noteShown takes a record of commits that the peer has applied.
 func (v levelling) noteShown(record *ledgerpb.Record) {
+	for _, commit := range sound(slices.Clone(record.Commits)) {
+		v.confirm(commit)
+	}
 	for _, commit := range record.Commits {
 		if key := v.unshownKey(commit.Serial); v.l.has(rule.UnshownSent) && v.l.store.Get(key) != nil {
 			v.l.store.Delete(key)
@@ -68,13 +74,19 @@ func (v levelling) takeUnshown() (commits []*ledgerpb.Commit) {
 	return commits
 }
 
-// sendUnshown follows the peer's Done. A peer that could not list all its commits may have applied these and forgotten that.
+// sendUnshown follows the peer's Done. A peer that could not list all its commits may have applied these and forgotten that, so
+// it is asked about them, as unconfirmed.go says.
 func (v levelling) sendUnshown(done *ledgerpb.Done) {
 	if !v.l.has(rule.UnshownSent) {
 		return
 	}
 	for _, commit := range v.takeUnshown() {
-		if done.UnlistedMs > 0 || v.hasDropped(commit) {
+		unsure := done.UnlistedMs > 0 || v.goesByNumbers()
+		if unsure && v.l.has(rule.AppliedOnlyIfShown) {
+			v.awaitConfirmation(commit)
+			commit.Unsure = v.has(rule.AppliedOnlyIfShown)
+		}
+		if unsure && !commit.Unsure || v.hasDropped(commit) {
 			continue
 		}
 		v.Open(0)

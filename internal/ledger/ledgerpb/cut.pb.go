@@ -37,7 +37,11 @@ type Commit struct {
 	// Only on its way, from format 6: the root has certified that the participant will never apply it.
 	Dropped bool `protobuf:"varint,6,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// From format 6, in news that it was dropped or mended: the number of the root's batch that had it, if that is known.
-	Sequence      uint64 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// From format 7, in a record that the root sends: the participant may have applied it and forgotten that. It says what it knows.
+	Unsure bool `protobuf:"varint,120,opt,name=unsure,proto3" json:"unsure,omitempty"`
+	// From format 7, in a testimony: the root's own certificate of the commit.
+	Certified     *Certified `protobuf:"bytes,121,opt,name=certified,proto3" json:"certified,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +125,84 @@ func (x *Commit) GetSequence() uint64 {
 	return 0
 }
 
+func (x *Commit) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
+}
+
+func (x *Commit) GetCertified() *Certified {
+	if x != nil {
+		return x.Certified
+	}
+	return nil
+}
+
+// Certified is a root's certificate of a commit, which a participant shows to that root alone. It has a voucher or a receipt.
+type Certified struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded Voucher.
+	Voucher []byte `protobuf:"bytes,1,opt,name=voucher,proto3" json:"voucher,omitempty"`
+	// An encoded Receipt.
+	Receipt []byte `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// The end of the tree's lease, which the signatures of a statement cover.
+	LeaseEnd      int64 `protobuf:"varint,3,opt,name=lease_end,json=leaseEnd,proto3" json:"lease_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Certified) Reset() {
+	*x = Certified{}
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Certified) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Certified) ProtoMessage() {}
+
+func (x *Certified) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Certified.ProtoReflect.Descriptor instead.
+func (*Certified) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Certified) GetVoucher() []byte {
+	if x != nil {
+		return x.Voucher
+	}
+	return nil
+}
+
+func (x *Certified) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *Certified) GetLeaseEnd() int64 {
+	if x != nil {
+		return x.LeaseEnd
+	}
+	return 0
+}
+
 // Record is some of what one batch said that must outlast the batch.
 type Record struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -140,7 +222,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[1]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +234,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[1]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +247,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{1}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Record) GetSequence() uint64 {
@@ -227,7 +309,7 @@ type Records struct {
 
 func (x *Records) Reset() {
 	*x = Records{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[2]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +321,7 @@ func (x *Records) String() string {
 func (*Records) ProtoMessage() {}
 
 func (x *Records) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[2]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +334,7 @@ func (x *Records) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Records.ProtoReflect.Descriptor instead.
 func (*Records) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{2}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Records) GetEnds() []uint64 {
@@ -317,7 +399,7 @@ type Levelling struct {
 
 func (x *Levelling) Reset() {
 	*x = Levelling{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[3]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +411,7 @@ func (x *Levelling) String() string {
 func (*Levelling) ProtoMessage() {}
 
 func (x *Levelling) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[3]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +424,7 @@ func (x *Levelling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Levelling.ProtoReflect.Descriptor instead.
 func (*Levelling) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{3}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Levelling) GetStanding() *Standing {
@@ -453,7 +535,7 @@ type Deposit struct {
 
 func (x *Deposit) Reset() {
 	*x = Deposit{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[4]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +547,7 @@ func (x *Deposit) String() string {
 func (*Deposit) ProtoMessage() {}
 
 func (x *Deposit) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[4]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +560,7 @@ func (x *Deposit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deposit.ProtoReflect.Descriptor instead.
 func (*Deposit) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{4}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Deposit) GetVersion() uint64 {
@@ -565,7 +647,7 @@ type LostSchedule struct {
 
 func (x *LostSchedule) Reset() {
 	*x = LostSchedule{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +659,7 @@ func (x *LostSchedule) String() string {
 func (*LostSchedule) ProtoMessage() {}
 
 func (x *LostSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +672,7 @@ func (x *LostSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostSchedule.ProtoReflect.Descriptor instead.
 func (*LostSchedule) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{5}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LostSchedule) GetActivations() []*wire.Activation {
@@ -653,14 +735,16 @@ type Doubt struct {
 	// As in the sender's Presence.
 	KeptByCut bool `protobuf:"varint,4,opt,name=kept_by_cut,json=keptByCut,proto3" json:"kept_by_cut,omitempty"`
 	// The ledgers that the tree names as expelled, and that the sender has expelled too.
-	Expelled      []string `protobuf:"bytes,5,rep,name=expelled,proto3" json:"expelled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Expelled []string `protobuf:"bytes,5,rep,name=expelled,proto3" json:"expelled,omitempty"`
+	// From format 7, in an inquiry: the root asks for its own certificate of the commit.
+	WantsCertificate bool `protobuf:"varint,120,opt,name=wants_certificate,json=wantsCertificate,proto3" json:"wants_certificate,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +756,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +769,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{6}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Doubt) GetTree() *Commit {
@@ -723,21 +807,34 @@ func (x *Doubt) GetExpelled() []string {
 	return nil
 }
 
+func (x *Doubt) GetWantsCertificate() bool {
+	if x != nil {
+		return x.WantsCertificate
+	}
+	return false
+}
+
 type Followed struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Serial uint64                 `protobuf:"fixed64,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	// As each of those participants has shown it.
 	Proofs [][]byte `protobuf:"bytes,2,rep,name=proofs,proto3" json:"proofs,omitempty"`
 	// Only in answer to a Doubt: those of its ledgers that may have a commit which the root has not been shown, or else that none has.
-	Unheard       []string `protobuf:"bytes,3,rep,name=unheard,proto3" json:"unheard,omitempty"`
-	AllHeard      bool     `protobuf:"varint,4,opt,name=all_heard,json=allHeard,proto3" json:"all_heard,omitempty"`
+	Unheard  []string `protobuf:"bytes,3,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	AllHeard bool     `protobuf:"varint,4,opt,name=all_heard,json=allHeard,proto3" json:"all_heard,omitempty"`
+	// From format 7: the proofs whose certificates the root has checked. Any other is only a participant's word.
+	Certified [][]byte `protobuf:"bytes,120,rep,name=certified,proto3" json:"certified,omitempty"`
+	// From format 7: the participants that have shown a proof with no certificate.
+	Claimants []string `protobuf:"bytes,121,rep,name=claimants,proto3" json:"claimants,omitempty"`
+	// From format 7, with only the serial: the root has just checked a certificate, so the holder need not wait to ask again.
+	AskAgain      bool `protobuf:"varint,122,opt,name=ask_again,json=askAgain,proto3" json:"ask_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Followed) Reset() {
 	*x = Followed{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +846,7 @@ func (x *Followed) String() string {
 func (*Followed) ProtoMessage() {}
 
 func (x *Followed) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +859,7 @@ func (x *Followed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Followed.ProtoReflect.Descriptor instead.
 func (*Followed) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{7}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Followed) GetSerial() uint64 {
@@ -789,6 +886,27 @@ func (x *Followed) GetUnheard() []string {
 func (x *Followed) GetAllHeard() bool {
 	if x != nil {
 		return x.AllHeard
+	}
+	return false
+}
+
+func (x *Followed) GetCertified() [][]byte {
+	if x != nil {
+		return x.Certified
+	}
+	return nil
+}
+
+func (x *Followed) GetClaimants() []string {
+	if x != nil {
+		return x.Claimants
+	}
+	return nil
+}
+
+func (x *Followed) GetAskAgain() bool {
+	if x != nil {
+		return x.AskAgain
 	}
 	return false
 }
@@ -825,7 +943,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +955,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +968,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{8}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Standing) GetSentEnds() []uint64 {
@@ -969,7 +1087,7 @@ type ExpelledPeer struct {
 
 func (x *ExpelledPeer) Reset() {
 	*x = ExpelledPeer{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1099,7 @@ func (x *ExpelledPeer) String() string {
 func (*ExpelledPeer) ProtoMessage() {}
 
 func (x *ExpelledPeer) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1112,7 @@ func (x *ExpelledPeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpelledPeer.ProtoReflect.Descriptor instead.
 func (*ExpelledPeer) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{9}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExpelledPeer) GetLedger() string {
@@ -1026,7 +1144,7 @@ type Done struct {
 
 func (x *Done) Reset() {
 	*x = Done{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[10]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1156,7 @@ func (x *Done) String() string {
 func (*Done) ProtoMessage() {}
 
 func (x *Done) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[10]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1169,7 @@ func (x *Done) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Done.ProtoReflect.Descriptor instead.
 func (*Done) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{10}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Done) GetUnlistedMs() int64 {
@@ -1115,7 +1233,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[11]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1245,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[11]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1258,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{11}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Restart) GetOwnCut() bool {
@@ -1241,7 +1359,7 @@ type Missed struct {
 
 func (x *Missed) Reset() {
 	*x = Missed{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[12]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1371,7 @@ func (x *Missed) String() string {
 func (*Missed) ProtoMessage() {}
 
 func (x *Missed) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[12]
+	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1384,7 @@ func (x *Missed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Missed.ProtoReflect.Descriptor instead.
 func (*Missed) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{12}
+	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Missed) GetAfterHeight() uint64 {
@@ -1301,7 +1419,7 @@ var File_calltree_ledger_v1_cut_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\n" +
-	"\x1ccalltree/ledger/v1/cut.proto\x12\x12calltree.ledger.v1\x1a\x1ccalltree/v1/consortium.proto\"\xb0\x01\n" +
+	"\x1ccalltree/ledger/v1/cut.proto\x12\x12calltree.ledger.v1\x1a\x1ccalltree/v1/consortium.proto\"\x85\x02\n" +
 	"\x06Commit\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x18\n" +
 	"\acounted\x18\x02 \x01(\rR\acounted\x12\x18\n" +
@@ -1309,7 +1427,13 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x14\n" +
 	"\x05proof\x18\x05 \x01(\fR\x05proof\x12\x18\n" +
 	"\adropped\x18\x06 \x01(\bR\adropped\x12\x1a\n" +
-	"\bsequence\x18\a \x01(\x04R\bsequence\"\xfa\x01\n" +
+	"\bsequence\x18\a \x01(\x04R\bsequence\x12\x16\n" +
+	"\x06unsure\x18x \x01(\bR\x06unsure\x12;\n" +
+	"\tcertified\x18y \x01(\v2\x1d.calltree.ledger.v1.CertifiedR\tcertified\"\\\n" +
+	"\tCertified\x12\x18\n" +
+	"\avoucher\x18\x01 \x01(\fR\avoucher\x12\x18\n" +
+	"\areceipt\x18\x02 \x01(\fR\areceipt\x12\x1b\n" +
+	"\tlease_end\x18\x03 \x01(\x03R\bleaseEnd\"\xfa\x01\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
@@ -1356,19 +1480,23 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x04kept\x18\x04 \x03(\v2\x17.calltree.v1.ActivationR\x04kept\x12#\n" +
 	"\rkept_rotation\x18\x05 \x01(\bR\fkeptRotation\x12\x18\n" +
 	"\acarried\x18\x06 \x03(\tR\acarried\x12!\n" +
-	"\fcarried_cuts\x18\a \x01(\rR\vcarriedCuts\"\xac\x01\n" +
+	"\fcarried_cuts\x18\a \x01(\rR\vcarriedCuts\"\xd9\x01\n" +
 	"\x05Doubt\x12.\n" +
 	"\x04tree\x18\x01 \x01(\v2\x1a.calltree.ledger.v1.CommitR\x04tree\x12\x1d\n" +
 	"\n" +
 	"started_ms\x18\x02 \x01(\x03R\tstartedMs\x12\x18\n" +
 	"\aledgers\x18\x03 \x03(\tR\aledgers\x12\x1e\n" +
 	"\vkept_by_cut\x18\x04 \x01(\bR\tkeptByCut\x12\x1a\n" +
-	"\bexpelled\x18\x05 \x03(\tR\bexpelled\"q\n" +
+	"\bexpelled\x18\x05 \x03(\tR\bexpelled\x12+\n" +
+	"\x11wants_certificate\x18x \x01(\bR\x10wantsCertificate\"\xca\x01\n" +
 	"\bFollowed\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
 	"\x06proofs\x18\x02 \x03(\fR\x06proofs\x12\x18\n" +
 	"\aunheard\x18\x03 \x03(\tR\aunheard\x12\x1b\n" +
-	"\tall_heard\x18\x04 \x01(\bR\ballHeard\"\xa8\x04\n" +
+	"\tall_heard\x18\x04 \x01(\bR\ballHeard\x12\x1c\n" +
+	"\tcertified\x18x \x03(\fR\tcertified\x12\x1c\n" +
+	"\tclaimants\x18y \x03(\tR\tclaimants\x12\x1b\n" +
+	"\task_again\x18z \x01(\bR\baskAgain\"\xa8\x04\n" +
 	"\bStanding\x12\x1b\n" +
 	"\tsent_ends\x18\x01 \x03(\x04R\bsentEnds\x12\x1d\n" +
 	"\n" +
@@ -1434,56 +1562,58 @@ func file_calltree_ledger_v1_cut_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_cut_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_calltree_ledger_v1_cut_proto_goTypes = []any{
 	(*Commit)(nil),          // 0: calltree.ledger.v1.Commit
-	(*Record)(nil),          // 1: calltree.ledger.v1.Record
-	(*Records)(nil),         // 2: calltree.ledger.v1.Records
-	(*Levelling)(nil),       // 3: calltree.ledger.v1.Levelling
-	(*Deposit)(nil),         // 4: calltree.ledger.v1.Deposit
-	(*LostSchedule)(nil),    // 5: calltree.ledger.v1.LostSchedule
-	(*Doubt)(nil),           // 6: calltree.ledger.v1.Doubt
-	(*Followed)(nil),        // 7: calltree.ledger.v1.Followed
-	(*Standing)(nil),        // 8: calltree.ledger.v1.Standing
-	(*ExpelledPeer)(nil),    // 9: calltree.ledger.v1.ExpelledPeer
-	(*Done)(nil),            // 10: calltree.ledger.v1.Done
-	(*Restart)(nil),         // 11: calltree.ledger.v1.Restart
-	(*Missed)(nil),          // 12: calltree.ledger.v1.Missed
-	(*wire.Limits)(nil),     // 13: calltree.v1.Limits
-	(*wire.Activation)(nil), // 14: calltree.v1.Activation
+	(*Certified)(nil),       // 1: calltree.ledger.v1.Certified
+	(*Record)(nil),          // 2: calltree.ledger.v1.Record
+	(*Records)(nil),         // 3: calltree.ledger.v1.Records
+	(*Levelling)(nil),       // 4: calltree.ledger.v1.Levelling
+	(*Deposit)(nil),         // 5: calltree.ledger.v1.Deposit
+	(*LostSchedule)(nil),    // 6: calltree.ledger.v1.LostSchedule
+	(*Doubt)(nil),           // 7: calltree.ledger.v1.Doubt
+	(*Followed)(nil),        // 8: calltree.ledger.v1.Followed
+	(*Standing)(nil),        // 9: calltree.ledger.v1.Standing
+	(*ExpelledPeer)(nil),    // 10: calltree.ledger.v1.ExpelledPeer
+	(*Done)(nil),            // 11: calltree.ledger.v1.Done
+	(*Restart)(nil),         // 12: calltree.ledger.v1.Restart
+	(*Missed)(nil),          // 13: calltree.ledger.v1.Missed
+	(*wire.Limits)(nil),     // 14: calltree.v1.Limits
+	(*wire.Activation)(nil), // 15: calltree.v1.Activation
 }
 var file_calltree_ledger_v1_cut_proto_depIdxs = []int32{
-	0,  // 0: calltree.ledger.v1.Record.commits:type_name -> calltree.ledger.v1.Commit
-	0,  // 1: calltree.ledger.v1.Record.dropped:type_name -> calltree.ledger.v1.Commit
-	0,  // 2: calltree.ledger.v1.Record.mended:type_name -> calltree.ledger.v1.Commit
-	8,  // 3: calltree.ledger.v1.Levelling.standing:type_name -> calltree.ledger.v1.Standing
-	1,  // 4: calltree.ledger.v1.Levelling.sent:type_name -> calltree.ledger.v1.Record
-	1,  // 5: calltree.ledger.v1.Levelling.taken:type_name -> calltree.ledger.v1.Record
-	10, // 6: calltree.ledger.v1.Levelling.done:type_name -> calltree.ledger.v1.Done
-	7,  // 7: calltree.ledger.v1.Levelling.followed:type_name -> calltree.ledger.v1.Followed
-	1,  // 8: calltree.ledger.v1.Levelling.unfinished:type_name -> calltree.ledger.v1.Record
-	6,  // 9: calltree.ledger.v1.Levelling.doubt:type_name -> calltree.ledger.v1.Doubt
-	6,  // 10: calltree.ledger.v1.Levelling.inquiry:type_name -> calltree.ledger.v1.Doubt
-	0,  // 11: calltree.ledger.v1.Levelling.testimony:type_name -> calltree.ledger.v1.Commit
-	4,  // 12: calltree.ledger.v1.Levelling.deposit:type_name -> calltree.ledger.v1.Deposit
-	6,  // 13: calltree.ledger.v1.Levelling.still_held:type_name -> calltree.ledger.v1.Doubt
-	9,  // 14: calltree.ledger.v1.Deposit.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
-	13, // 15: calltree.ledger.v1.Deposit.limits:type_name -> calltree.v1.Limits
-	14, // 16: calltree.ledger.v1.Deposit.activations:type_name -> calltree.v1.Activation
-	9,  // 17: calltree.ledger.v1.Deposit.accepted:type_name -> calltree.ledger.v1.ExpelledPeer
-	14, // 18: calltree.ledger.v1.LostSchedule.activations:type_name -> calltree.v1.Activation
-	14, // 19: calltree.ledger.v1.LostSchedule.kept:type_name -> calltree.v1.Activation
-	0,  // 20: calltree.ledger.v1.Doubt.tree:type_name -> calltree.ledger.v1.Commit
-	9,  // 21: calltree.ledger.v1.Standing.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
-	12, // 22: calltree.ledger.v1.Standing.missed:type_name -> calltree.ledger.v1.Missed
-	4,  // 23: calltree.ledger.v1.Standing.deposit:type_name -> calltree.ledger.v1.Deposit
-	12, // 24: calltree.ledger.v1.Done.missed:type_name -> calltree.ledger.v1.Missed
-	8,  // 25: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	1,  // 0: calltree.ledger.v1.Commit.certified:type_name -> calltree.ledger.v1.Certified
+	0,  // 1: calltree.ledger.v1.Record.commits:type_name -> calltree.ledger.v1.Commit
+	0,  // 2: calltree.ledger.v1.Record.dropped:type_name -> calltree.ledger.v1.Commit
+	0,  // 3: calltree.ledger.v1.Record.mended:type_name -> calltree.ledger.v1.Commit
+	9,  // 4: calltree.ledger.v1.Levelling.standing:type_name -> calltree.ledger.v1.Standing
+	2,  // 5: calltree.ledger.v1.Levelling.sent:type_name -> calltree.ledger.v1.Record
+	2,  // 6: calltree.ledger.v1.Levelling.taken:type_name -> calltree.ledger.v1.Record
+	11, // 7: calltree.ledger.v1.Levelling.done:type_name -> calltree.ledger.v1.Done
+	8,  // 8: calltree.ledger.v1.Levelling.followed:type_name -> calltree.ledger.v1.Followed
+	2,  // 9: calltree.ledger.v1.Levelling.unfinished:type_name -> calltree.ledger.v1.Record
+	7,  // 10: calltree.ledger.v1.Levelling.doubt:type_name -> calltree.ledger.v1.Doubt
+	7,  // 11: calltree.ledger.v1.Levelling.inquiry:type_name -> calltree.ledger.v1.Doubt
+	0,  // 12: calltree.ledger.v1.Levelling.testimony:type_name -> calltree.ledger.v1.Commit
+	5,  // 13: calltree.ledger.v1.Levelling.deposit:type_name -> calltree.ledger.v1.Deposit
+	7,  // 14: calltree.ledger.v1.Levelling.still_held:type_name -> calltree.ledger.v1.Doubt
+	10, // 15: calltree.ledger.v1.Deposit.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
+	14, // 16: calltree.ledger.v1.Deposit.limits:type_name -> calltree.v1.Limits
+	15, // 17: calltree.ledger.v1.Deposit.activations:type_name -> calltree.v1.Activation
+	10, // 18: calltree.ledger.v1.Deposit.accepted:type_name -> calltree.ledger.v1.ExpelledPeer
+	15, // 19: calltree.ledger.v1.LostSchedule.activations:type_name -> calltree.v1.Activation
+	15, // 20: calltree.ledger.v1.LostSchedule.kept:type_name -> calltree.v1.Activation
+	0,  // 21: calltree.ledger.v1.Doubt.tree:type_name -> calltree.ledger.v1.Commit
+	10, // 22: calltree.ledger.v1.Standing.expelled:type_name -> calltree.ledger.v1.ExpelledPeer
+	13, // 23: calltree.ledger.v1.Standing.missed:type_name -> calltree.ledger.v1.Missed
+	5,  // 24: calltree.ledger.v1.Standing.deposit:type_name -> calltree.ledger.v1.Deposit
+	13, // 25: calltree.ledger.v1.Done.missed:type_name -> calltree.ledger.v1.Missed
+	9,  // 26: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_cut_proto_init() }
@@ -1491,15 +1621,15 @@ func file_calltree_ledger_v1_cut_proto_init() {
 	if File_calltree_ledger_v1_cut_proto != nil {
 		return
 	}
-	file_calltree_ledger_v1_cut_proto_msgTypes[8].OneofWrappers = []any{}
-	file_calltree_ledger_v1_cut_proto_msgTypes[11].OneofWrappers = []any{}
+	file_calltree_ledger_v1_cut_proto_msgTypes[9].OneofWrappers = []any{}
+	file_calltree_ledger_v1_cut_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_cut_proto_rawDesc), len(file_calltree_ledger_v1_cut_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -387,7 +387,10 @@ type Settled struct {
 	// From format 6, for a guess: as in a Deposit.
 	Token uint64 `protobuf:"fixed64,18,opt,name=token,proto3" json:"token,omitempty"`
 	// From format 6: the encoded Voucher on which a commit was settled.
-	Voucher       []byte `protobuf:"bytes,20,opt,name=voucher,proto3" json:"voucher,omitempty"`
+	Voucher []byte `protobuf:"bytes,20,opt,name=voucher,proto3" json:"voucher,omitempty"`
+	// From format 7, for a commit: the encoded Receipt on which it was settled, and the end of the tree's lease.
+	Receipt       []byte `protobuf:"bytes,120,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	LeaseEnd      int64  `protobuf:"varint,121,opt,name=lease_end,json=leaseEnd,proto3" json:"lease_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +502,20 @@ func (x *Settled) GetVoucher() []byte {
 	return nil
 }
 
+func (x *Settled) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *Settled) GetLeaseEnd() int64 {
+	if x != nil {
+		return x.LeaseEnd
+	}
+	return 0
+}
+
 var File_calltree_ledger_v1_fate_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
@@ -533,7 +550,7 @@ const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
 	"\abatches\x18\x05 \x03(\v2 .calltree.ledger.v1.BatchCommitsR\abatches\"@\n" +
 	"\fBatchCommits\x12\x18\n" +
 	"\acommits\x18\x01 \x03(\x06R\acommits\x12\x16\n" +
-	"\x06proofs\x18\x02 \x03(\fR\x06proofs\"\x8d\x02\n" +
+	"\x06proofs\x18\x02 \x03(\fR\x06proofs\"\xc4\x02\n" +
 	"\aSettled\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\bR\x06commit\x12\x1a\n" +
@@ -545,7 +562,9 @@ const file_calltree_ledger_v1_fate_proto_rawDesc = "" +
 	"\x04tree\x18\x10 \x01(\fR\x04tree\x12\x16\n" +
 	"\x06denied\x18\x11 \x01(\bR\x06denied\x12\x14\n" +
 	"\x05token\x18\x12 \x01(\x06R\x05token\x12\x18\n" +
-	"\avoucher\x18\x14 \x01(\fR\avoucherB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
+	"\avoucher\x18\x14 \x01(\fR\avoucher\x12\x18\n" +
+	"\areceipt\x18x \x01(\fR\areceipt\x12\x1b\n" +
+	"\tlease_end\x18y \x01(\x03R\bleaseEndB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_calltree_ledger_v1_fate_proto_rawDescOnce sync.Once

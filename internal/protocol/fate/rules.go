@@ -1,5 +1,6 @@
-// Package fate has the rules by which a tree of an expelled root may be settled, and the statements that they rest on. A ledger
-// applies them to a settlement's evidence, and the command line applies the same ones to choose the next step.
+// Package fate has the rules by which a tree may be settled, and the statements that they rest on. Its root has been expelled,
+// or has had a cut since the tree voted. A ledger applies the rules to a settlement's evidence, and the command line applies the
+// same ones to choose the next step.
 //
 // Healthy ledgers whose votes the root counted must end a tree on one side. Take two that hold for it, X and Z, with X first by
 // name.
@@ -256,7 +257,7 @@ func (f *Facts) goesFirst(ledger string) bool { return f.isEarlier(ledger) && f.
 // holders returns the chosen ledgers on which the tree has voted, or may have, and has not ended.
 func (f *Facts) holders(chosen func(ledger string) bool) []string {
 	return f.where(func(ledger string, other *wire.FateResponse) bool {
-		return other.Fate == wire.Fate_FATE_IN_DOUBT && (other.Voted || !other.Closed) && chosen(ledger)
+		return other.Fate == wire.Fate_FATE_IN_DOUBT && (other.Voted || !f.isClosed(other)) && chosen(ledger)
 	})
 }
 
@@ -264,8 +265,13 @@ func (f *Facts) holders(chosen func(ledger string) bool) []string {
 func (f *Facts) open(chosen func(ledger string) bool) []string {
 	return f.where(func(ledger string, other *wire.FateResponse) bool {
 		ended := other.Fate == wire.Fate_FATE_COMMITTED || other.Fate == wire.Fate_FATE_ABORTED
-		return !ended && !other.Closed && chosen(ledger)
+		return !ended && !f.isClosed(other) && chosen(ledger)
 	})
+}
+
+// isClosed reports whether no later vote of another ledger's can count for the tree.
+func (f *Facts) isClosed(other *wire.FateResponse) bool {
+	return other.Closed || f.Here.BeforeCut && other.RootCuts >= f.Here.RootCuts
 }
 
 // committed leaves out a ledger which says that the root's commit did not count this one.

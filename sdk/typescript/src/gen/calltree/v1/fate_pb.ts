@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/fate.proto.
  */
 export const file_calltree_v1_fate: GenFile = /*@__PURE__*/
-  fileDesc("ChZjYWxsdHJlZS92MS9mYXRlLnByb3RvEgtjYWxsdHJlZS52MSKKAQoLRmF0ZVJlcXVlc3QSDAoEcm9vdBgBIAEoCRIMCgRjbHVlGAIgASgMEhEKCWxlYXNlX2VuZBgDIAEoAxIUCgxjb21taXRfcHJvb2YYBCABKAwSDgoGc2lnbmVkGAUgASgIEhUKDXdhbnRzX3ZvdWNoZXIYBiABKAgSDwoHdm91Y2hlchgHIAEoDCKwBAoMRmF0ZVJlc3BvbnNlEh8KBGZhdGUYASABKA4yES5jYWxsdHJlZS52MS5GYXRlEhEKCWZvcmdvdF9tcxgGIAEoAxINCgVwcm9vZhgHIAEoDBIOCgZjbG9zZWQYCCABKAgSFAoMY29tbWl0X3Byb29mGAkgASgMEhEKCXdpdG5lc3NlcxgSIAMoCRIPCgdhd2FpdGVkGBMgAygJEi0KCXN0YXRlbWVudBgVIAEoCzIaLmNhbGx0cmVlLnYxLkZhdGVTdGF0ZW1lbnQSDwoHdm91Y2hlchgYIAEoDBINCgV0b2tlbhgbIAEoBhINCgV2b3RlZBgCIAEoCBISCgp1bnJlY29yZGVkGAMgASgIEhIKCnN0YXJ0ZWRfbXMYBCABKAMSEQoJbGVhc2VfZW5kGAogASgDEg4KBmxhcHNlZBgLIAEoCBIOCgZmZW5jZWQYDCABKAgSEwoLY29tbWl0X2hlbGQYESABKAgSDgoGdW5yZWFkGBQgASgIEhAKCHByb3ZhYmxlGA0gASgIEg4KBnByb3ZlZBgOIAEoCBINCgVwZWVycxgFIAMoCRIQCghleHBlbGxlZBgPIAMoCRISCgpsYXRlY29tZXJzGBAgAygJEhcKD2NoZWNrc19ldmlkZW5jZRgWIAEoCBIRCgl1bnNpZ25pbmcYFyADKAkSGwoTZGVtYW5kc19jZXJ0aWZpY2F0ZRgZIAEoCBIVCg12b3VjaGVkX3Byb29mGBogASgMIp4BCgdWb3VjaGVyEiIKBGhlYWQYASABKAsyFC5jYWxsdHJlZS52MS5SZWNlaXB0Eg0KBWNoYWluGAIgASgMEg0KBWxhdGVyGAMgAygMEiIKBmNvbW1pdBgEIAEoCzISLmNhbGx0cmVlLnYxLlByb29mEi0KCXN0YXRlbWVudBgFIAEoCzIaLmNhbGx0cmVlLnYxLkZhdGVTdGF0ZW1lbnQiuwEKDUZhdGVTdGF0ZW1lbnQSDgoGbGVkZ2VyGAEgASgJEg4KBmFuc3dlchgCIAEoDBIuCgpzaWduYXR1cmVzGAMgAygLMhouY2FsbHRyZWUudjEuRmF0ZVNpZ25hdHVyZRItCgtjZXJ0aWZpY2F0ZRgEIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEisKCWhhbmRvdmVycxgFIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlIkAKDUZhdGVTaWduYXR1cmUSDgoGaGVpZ2h0GAEgASgEEgwKBHNlYXQYAiABKA0SEQoJc2lnbmF0dXJlGAMgASgMKlUKBEZhdGUSFAoQRkFURV9VTlNQRUNJRklFRBAAEhEKDUZBVEVfSU5fRE9VQlQQARISCg5GQVRFX0NPTU1JVFRFRBACEhAKDEZBVEVfQUJPUlRFRBADQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_block, file_calltree_v1_receipt]);
+  fileDesc("ChZjYWxsdHJlZS92MS9mYXRlLnByb3RvEgtjYWxsdHJlZS52MSKKAQoLRmF0ZVJlcXVlc3QSDAoEcm9vdBgBIAEoCRIMCgRjbHVlGAIgASgMEhEKCWxlYXNlX2VuZBgDIAEoAxIUCgxjb21taXRfcHJvb2YYBCABKAwSDgoGc2lnbmVkGAUgASgIEhUKDXdhbnRzX3ZvdWNoZXIYBiABKAgSDwoHdm91Y2hlchgHIAEoDCLXBAoMRmF0ZVJlc3BvbnNlEh8KBGZhdGUYASABKA4yES5jYWxsdHJlZS52MS5GYXRlEhEKCWZvcmdvdF9tcxgGIAEoAxINCgVwcm9vZhgHIAEoDBIOCgZjbG9zZWQYCCABKAgSFAoMY29tbWl0X3Byb29mGAkgASgMEhEKCXdpdG5lc3NlcxgSIAMoCRIPCgdhd2FpdGVkGBMgAygJEi0KCXN0YXRlbWVudBgVIAEoCzIaLmNhbGx0cmVlLnYxLkZhdGVTdGF0ZW1lbnQSDwoHdm91Y2hlchgYIAEoDBINCgV0b2tlbhgbIAEoBhIRCglyb290X2N1dHMYeCABKA0SDQoFdm90ZWQYAiABKAgSEgoKdW5yZWNvcmRlZBgDIAEoCBISCgpzdGFydGVkX21zGAQgASgDEhEKCWxlYXNlX2VuZBgKIAEoAxIOCgZsYXBzZWQYCyABKAgSDgoGZmVuY2VkGAwgASgIEhMKC2NvbW1pdF9oZWxkGBEgASgIEg4KBnVucmVhZBgUIAEoCBIQCghwcm92YWJsZRgNIAEoCBIOCgZwcm92ZWQYDiABKAgSDQoFcGVlcnMYBSADKAkSEAoIZXhwZWxsZWQYDyADKAkSEgoKbGF0ZWNvbWVycxgQIAMoCRIXCg9jaGVja3NfZXZpZGVuY2UYFiABKAgSEQoJdW5zaWduaW5nGBcgAygJEhsKE2RlbWFuZHNfY2VydGlmaWNhdGUYGSABKAgSFQoNdm91Y2hlZF9wcm9vZhgaIAEoDBISCgpiZWZvcmVfY3V0GHkgASgIIp4BCgdWb3VjaGVyEiIKBGhlYWQYASABKAsyFC5jYWxsdHJlZS52MS5SZWNlaXB0Eg0KBWNoYWluGAIgASgMEg0KBWxhdGVyGAMgAygMEiIKBmNvbW1pdBgEIAEoCzISLmNhbGx0cmVlLnYxLlByb29mEi0KCXN0YXRlbWVudBgFIAEoCzIaLmNhbGx0cmVlLnYxLkZhdGVTdGF0ZW1lbnQiuwEKDUZhdGVTdGF0ZW1lbnQSDgoGbGVkZ2VyGAEgASgJEg4KBmFuc3dlchgCIAEoDBIuCgpzaWduYXR1cmVzGAMgAygLMhouY2FsbHRyZWUudjEuRmF0ZVNpZ25hdHVyZRItCgtjZXJ0aWZpY2F0ZRgEIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEisKCWhhbmRvdmVycxgFIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlIkAKDUZhdGVTaWduYXR1cmUSDgoGaGVpZ2h0GAEgASgEEgwKBHNlYXQYAiABKA0SEQoJc2lnbmF0dXJlGAMgASgMKlUKBEZhdGUSFAoQRkFURV9VTlNQRUNJRklFRBAAEhEKDUZBVEVfSU5fRE9VQlQQARISCg5GQVRFX0NPTU1JVFRFRBACEhAKDEZBVEVfQUJPUlRFRBADQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_block, file_calltree_v1_receipt]);
 
 /**
  * @generated from message calltree.v1.FateRequest
@@ -146,11 +146,19 @@ export type FateResponse = Message<"calltree.v1.FateResponse"> & {
   /**
    * From format 6, for a fence or a guess: what a ledger that relies on it gives back after a cut of this one.
    *
-   * The rest is only for a tree in doubt whose root this ledger has expelled.
-   *
    * @generated from field: fixed64 token = 27;
    */
   token: bigint;
+
+  /**
+   * From format 7: how many of the root's cuts this ledger has accepted. No vote that it casts from now on can count for a tree
+   * from before the last of those. It is left out for a tree in doubt that cannot be settled here.
+   *
+   * The rest is only for a tree in doubt that can be settled here.
+   *
+   * @generated from field: uint32 root_cuts = 120;
+   */
+  rootCuts: number;
 
   /**
    * The tree has finished here, so its root may have committed it.
@@ -264,6 +272,13 @@ export type FateResponse = Message<"calltree.v1.FateResponse"> & {
    * @generated from field: bytes vouched_proof = 26;
    */
   vouchedProof: Uint8Array;
+
+  /**
+   * From format 7: the tree had voted before the last of root_cuts.
+   *
+   * @generated from field: bool before_cut = 121;
+   */
+  beforeCut: boolean;
 };
 
 /**

@@ -1,0 +1,8 @@
+package rule
+
+// The rules of format 7 for what counts as proof of a commit.
+const (
+	LostCommitsCertified Rule = 7 // a holder applies a commit that its root has lost only once the root has checked its certificate
+	CutTreesSettled      Rule = 7 // a tree from before its root's cut can be fenced and settled with no expulsion
+	AppliedOnlyIfShown   Rule = 7 // after its cut, a root calls a commit applied only if each participant has said that it is
+)
