@@ -206,7 +206,7 @@ func (l *Ledger) finishCommit(c *committed) {
 	delete(l.unapplied, c.key)
 	l.records.commits.Retire(c)
 	applied := &wire.Applied{Submitter: c.Submitter, Id: c.Id, DroppedBy: c.DroppedBy}
-	if len(c.DroppedBy) > 0 || l.unconfirmed(c.key) == nil {
+	if len(c.DroppedBy) > 0 || l.unsureOf(c.key) == nil {
 		leaf, statement := newLeaf[wire.Leaf_Applied]()
 		leaf.Statement, statement.Applied = statement, applied
 		l.emit(leaf)
@@ -249,7 +249,7 @@ func (l *Ledger) noteApplied(key string, outcome *wire.Outcome) {
 	if outcome.Applied = len(outcome.DroppedBy) == 0; !outcome.Applied && l.has(rule.LostCommitsSent) {
 		outcome.Standing = mayHaveDropped(l.mayLackToo(key, outcome.DroppedBy))
 	}
-	l.noteUnconfirmed(key, outcome)
+	l.noteUnsure(key, outcome)
 }
 
 // proofOf is empty unless the tree is remembered as committed.

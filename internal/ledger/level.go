@@ -211,7 +211,10 @@ func (v levelling) reportSettled() {
 		if settled.Commit && (!settled.Answered || settled.Denied) && settled.Submitter != "" {
 			commit := &ledgerpb.Commit{Serial: settled.Serial, Signers: []string{settled.Submitter}, Id: settled.Id, Proof: settled.Proof}
 			if settled.Tree != nil {
-				commit.Signers = decodeStored(settled.Tree, &ledgerpb.Commit{}).Signers
+				tree := decodeStored(settled.Tree, &ledgerpb.Commit{})
+				if commit.Signers = tree.Signers; v.l.has(rule.LostCommitsCertified) {
+					commit.Counted = tree.Counted // If a cut loses the settlement, the root gives back a decision and not a claim.
+				}
 			}
 			v.say(&ledgerpb.Levelling{Taken: &ledgerpb.Record{Commits: []*ledgerpb.Commit{commit}}})
 		}

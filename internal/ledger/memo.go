@@ -189,7 +189,7 @@ func (l *Ledger) retire(m expired) {
 	l.dropBulk(key, m.Memo)
 	// A client that waits for a commit to be applied takes a forgotten id to mean that it has been.
 	split := l.has(rule.SplitsKeepStubs) && outcome.Status == wire.Status_STATUS_COMMITTED &&
-		(l.store.Get(droppedPrefix+key) != nil || l.unconfirmed(key) != nil)
+		(l.store.Get(droppedPrefix+key) != nil || l.unsureOf(key) != nil)
 	if dateMs, past := l.pastHorizon(id); past && !split {
 		party := l.enrolParty(submitter)
 		party.ForgottenMs = max(party.ForgottenMs, dateMs)

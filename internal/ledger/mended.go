@@ -43,7 +43,7 @@ func (v levelling) restate(commits []*ledgerpb.Commit) {
 // noteMended takes the peer's word that it has applied a commit of this ledger's, if it has said the opposite before.
 func (v levelling) noteMended(commit *ledgerpb.Commit) {
 	l, key := v.l, idKey(commit.Signers[0], commit.Id)
-	if v.confirm(commit); v.Cuts < 2 || v.Restart == nil || !v.hasDropped(commit) {
+	if v.markSure(commit); v.Cuts < 2 || v.Restart == nil || !v.hasDropped(commit) {
 		return
 	}
 	used := l.lookUp(commit.Signers[0], commit.Id)

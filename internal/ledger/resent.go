@@ -14,7 +14,7 @@ const resentPrefix = "#ls/"
 
 func (v levelling) noteResent(commit *ledgerpb.Commit) {
 	if commit.Unsure { // The peer has lost the block in which it answered.
-		v.awaitConfirmation(commit)
+		v.markUnsure(commit)
 	}
 	if v.l.has(rule.LostCommitsSent) && v.Cuts > 0 {
 		note := &ledgerpb.Commit{Signers: commit.Signers, Id: commit.Id}

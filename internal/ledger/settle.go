@@ -13,9 +13,9 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// A settlement ends one tree of an expelled root on this ledger. A commit needs evidence that the root committed, and its proof,
-// which says how many votes were counted. An abort of a tree that has voted is a guess, since the root may have committed and
-// told nobody.
+// A settlement ends one tree on this ledger, if its root has been expelled or has had a cut since it voted. A commit needs evidence
+// that the root committed, and its proof, which says how many votes were counted. An abort of a tree that has voted is a guess,
+// since the root may have committed and told nobody.
 //
 // While one ledger guesses, the root's commit could reach another. So the ledgers that hold for a tree guess one at a time, in
 // the order of their names, and all but the first are fenced beforehand: they leave the root's commit unconsumed, and end the
@@ -31,15 +31,16 @@ const fenceRetryMs = 1000
 // never send the rest, and a faulty one must not put off a guess for ever by sending them slowly.
 const drainMs = 60_000
 
-// orphan returns a tree whose root has been expelled, or why governance may not touch it.
+// orphan returns a tree that operators may end, or why governance may not touch it.
 func (l *Ledger) orphan(root string, serial uint64) (*presence, *wire.Fault) {
-	if other := l.streams[root]; other == nil || !other.Expelled {
-		return nil, l.fault(contract.Invalid, reason.NotExpelled, root)
-	}
-	if p := l.presenceOf(root, serial); p != nil {
+	other, p := l.streams[root], l.presenceOf(root, serial)
+	switch {
+	case p != nil && l.maySettle(p):
 		return p, nil
+	case other != nil && p == nil && (other.Expelled || l.settlesAfterCut(other)):
+		return nil, l.fault(contract.Invalid, reason.NoTree, root, fmt.Sprintf("%016x", serial))
 	}
-	return nil, l.fault(contract.Invalid, reason.NoTree, root, fmt.Sprintf("%016x", serial))
+	return nil, l.fault(contract.Invalid, reason.NotExpelled, root)
 }
 
 func (l *Ledger) fence(fence *wire.Fence) *wire.Fault {
@@ -114,7 +115,7 @@ func (l *Ledger) mayHideCommit(p *presence) bool {
 		(root.isHeldUp() || l.clock.ActiveMs < root.FreedMs+drainMs)
 }
 
-// settleTree stands in for the decision of an expelled root.
+// settleTree stands in for the decision of a root.
 func (l *Ledger) settleTree(settlement *wire.Settlement) *wire.Fault {
 	p, fault := l.orphan(settlement.Root, settlement.Serial)
 	if fault != nil {

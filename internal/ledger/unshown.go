@@ -52,7 +52,7 @@ func (v levelling) noteUnshown() {
 // noteShown takes a record of commits that the peer has applied.
 func (v levelling) noteShown(record *ledgerpb.Record) {
 	for _, commit := range sound(slices.Clone(record.Commits)) {
-		v.confirm(commit)
+		v.markSure(commit)
 	}
 	for _, commit := range record.Commits {
 		if key := v.unshownKey(commit.Serial); v.l.has(rule.UnshownSent) && v.l.store.Get(key) != nil {
@@ -75,7 +75,7 @@ func (v levelling) takeUnshown() (commits []*ledgerpb.Commit) {
 }
 
 // sendUnshown follows the peer's Done. A peer that could not list all its commits may have applied these and forgotten that, so
-// it is asked about them, as unconfirmed.go says.
+// it is asked about them, as unsure.go says.
 func (v levelling) sendUnshown(done *ledgerpb.Done) {
 	if !v.l.has(rule.UnshownSent) {
 		return
@@ -83,7 +83,7 @@ func (v levelling) sendUnshown(done *ledgerpb.Done) {
 	for _, commit := range v.takeUnshown() {
 		unsure := done.UnlistedMs > 0 || v.goesByNumbers()
 		if unsure && v.l.has(rule.AppliedOnlyIfShown) {
-			v.awaitConfirmation(commit)
+			v.markUnsure(commit)
 			commit.Unsure = v.has(rule.AppliedOnlyIfShown)
 		}
 		if unsure && !commit.Unsure || v.hasDropped(commit) {

@@ -96,9 +96,9 @@ func (h *Health) addCut(trust *receipt.Trust) {
 	}
 	for _, peer := range h.Inspection.GetPeers() {
 		if peer.Doubted > 0 && len(peer.Unheard) > 0 {
-			h.problem("keeps %d trees of %s in doubt, since %s may have committed them before its cut: "+
-				"`propose format` lets a ledger of format 5 answer, `propose ledger` on %[2]s lets it hear one that it has expelled, "+
-				"and if that is gone for good, expel %[2]s while you guess with `propose settle`",
+			h.problem("keeps %d trees of %s in doubt, since %s may have committed them before its cut and has shown it no certificate: "+
+				"`propose format` lets a ledger of an older format answer, `propose ledger` on %[2]s lets it hear one that it has "+
+				"expelled, and otherwise only a guess with `propose settle` ends them",
 				peer.Doubted, peer.Ledger, strings.Join(peer.Unheard, " or "))
 		}
 	}

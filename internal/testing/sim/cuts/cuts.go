@@ -252,6 +252,9 @@ func (w *world) govern(n *node, payload *wire.Payload) {
 	other := pick(w, w.nodes...)
 	peer := slices.IndexFunc(state.Peers, func(p *wire.PeerState) bool { return p.Ledger == other.name })
 	switch {
+	case n.Reopening() != nil && w.chance(25):
+		w.tally["reopenings"]++
+		propose(n.Reopening())
 	case other == n || !w.chance(40):
 	case n.hasRival(other):
 		w.tally["superseded rivals"]++
@@ -262,10 +265,6 @@ func (w *world) govern(n *node, payload *wire.Payload) {
 			w.tally["registrations after a cut"] += min(int(view.Cuts), 1)
 			propose(&wire.Proposal{Change: &wire.Proposal_Peer{Peer: other.Config.Ledger.Validators}})
 		}
-	case len(state.Cut.GetLater()) > 0 && state.Cut.Closed:
-		w.tally["whole cuts that a peer had gone past"]++
-		w.cut(n, 0, false)
-		*payload = wire.Payload{}
 	case w.shuns(other):
 	case state.Peers[peer].Cuts < other.View().Cuts && w.tick >= n.slowUntil:
 		propose(testbed.Acceptance(other.file))

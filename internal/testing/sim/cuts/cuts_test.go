@@ -19,7 +19,7 @@ func TestEveryDealIsWholeOrNamedAsSplit(t *testing.T) {
 	search(t, *seeds, Hazards{},
 		"whole deals", "lost deals", "splits at the root", "splits at a participant", "split deals with several parts that stand",
 		"cuts of every ledger at once", "cuts that lost a handover or a cut", "old sets that ran on",
-		"whole cuts that a peer had gone past", "peers expelled in order to open", "registrations after a cut")
+		"reopenings", "peers expelled in order to open", "registrations after a cut")
 }
 
 func TestEveryDealIsWholeOrNamedAsSplitAmongHazards(t *testing.T) {

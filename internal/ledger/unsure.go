@@ -14,45 +14,45 @@ import (
 // So the root sends such a commit again, and calls it applied only once the peer has confirmed that. A peer that has no trace of
 // the tree cannot tell, and says nothing. The deal then stays committed, and is called neither applied nor split.
 
-// unconfirmedPrefix is followed by an id's key. The value is a Doubt, with the commit's serial and the peers that have not spoken.
-const unconfirmedPrefix = "#lq/"
+// unsurePrefix is followed by an id's key. The value is a Doubt, with the commit's serial and the peers that have not spoken.
+const unsurePrefix = "#lq/"
 
-// unconfirmed is nil unless some peer has yet to confirm the commit of an id.
-func (l *Ledger) unconfirmed(key string) *ledgerpb.Doubt {
+// unsureOf is nil unless some peer has yet to confirm the commit of an id.
+func (l *Ledger) unsureOf(key string) *ledgerpb.Doubt {
 	if l.charter.Cuts == 0 || !l.has(rule.AppliedOnlyIfShown) {
 		return nil
 	}
-	if stored := l.store.Get(unconfirmedPrefix + key); stored != nil {
+	if stored := l.store.Get(unsurePrefix + key); stored != nil {
 		return decodeStored(stored, &ledgerpb.Doubt{})
 	}
 	return nil
 }
 
-func (v levelling) awaitConfirmation(commit *ledgerpb.Commit) {
+func (v levelling) markUnsure(commit *ledgerpb.Commit) {
 	key := idKey(commit.Signers[0], commit.Id)
-	if peers := v.l.unconfirmed(key).GetLedgers(); !slices.Contains(peers, v.Peer()) {
+	if peers := v.l.unsureOf(key).GetLedgers(); !slices.Contains(peers, v.Peer()) {
 		doubt := &ledgerpb.Doubt{Tree: &ledgerpb.Commit{Serial: commit.Serial}, Ledgers: append(peers, v.Peer())}
-		v.l.store.Set(unconfirmedPrefix+key, encode(doubt))
+		v.l.store.Set(unsurePrefix+key, encode(doubt))
 	}
 }
 
-// confirm takes the peer's word that it has applied a commit.
-func (v levelling) confirm(commit *ledgerpb.Commit) {
+// markSure takes the peer's word that it has applied a commit.
+func (v levelling) markSure(commit *ledgerpb.Commit) {
 	key := idKey(commit.Signers[0], commit.Id)
-	doubt := v.l.unconfirmed(key)
+	doubt := v.l.unsureOf(key)
 	if doubt == nil || doubt.Tree.Serial != commit.Serial {
 		return
 	}
 	if doubt.Ledgers = slices.DeleteFunc(doubt.Ledgers, func(name string) bool { return name == v.Peer() }); len(doubt.Ledgers) > 0 {
-		v.l.store.Set(unconfirmedPrefix+key, encode(doubt))
+		v.l.store.Set(unsurePrefix+key, encode(doubt))
 	} else {
-		v.l.store.Delete(unconfirmedPrefix + key)
+		v.l.store.Delete(unsurePrefix + key)
 	}
 }
 
-// noteUnconfirmed completes the outcome of a commit. If that is split already, it names the peers that may lack it too.
-func (l *Ledger) noteUnconfirmed(key string, outcome *wire.Outcome) {
-	doubt := l.unconfirmed(key)
+// noteUnsure completes the outcome of a commit. If that is split already, it names the peers that may lack it too.
+func (l *Ledger) noteUnsure(key string, outcome *wire.Outcome) {
+	doubt := l.unsureOf(key)
 	if doubt == nil {
 		return
 	}
