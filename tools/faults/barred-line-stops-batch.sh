@@ -17,7 +17,7 @@ wipe $(folders a)
 storage_returns
 run recover $(folders a) --cut a.cut --receipts receipts.json
 start $(folders a)
-run accept a.cut
+run accept a.cut --none && confirm
 run health --as auditor --wait 90s
 says batch calls.jsonl --name a/bob/invoices --rows 2
 (($? == 3)) && grep -q 'INV-2 *committed' out || fault "the second run says: $(cat out)"

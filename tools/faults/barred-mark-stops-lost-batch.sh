@@ -15,7 +15,7 @@ wipe $(folders a)
 storage_returns
 run recover $(folders a) --cut a.cut $([ -n "${CONTROL:-}" ] || echo --receipts receipts.json)
 start $(folders a)
-run accept a.cut
+run accept a.cut --none && confirm
 run health --as auditor --wait 90s
 run list a/t/k/ --as auditor
 ! grep -q k/pay- out || give_up "the cut has kept the payment"

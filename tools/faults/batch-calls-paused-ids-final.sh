@@ -20,8 +20,8 @@ wipe $(folders a)
 [ -n "${CONTROL:-}" ] || crash $(folders b)
 run recover $(folders a) --cut a.cut
 start $(folders a)
-run accept a.cut
-if [ -n "${CONTROL:-}" ]; then decree cut a.cut; else on_a expel b; fi
+run accept a.cut --none
+if [ -n "${CONTROL:-}" ]; then decree cut a.cut && confirm; else on_a expel b; fi
 run call a/t.go '{"path": []}' --as bob --patience 30s
 echo '{"id": "INV-1", "args": {}}' >pay.jsonl
 echo '{"args": {"path": []}}' >new.jsonl

@@ -38,7 +38,7 @@ fi
 start $(folders a) $(folders b)
 wait $batch; code=$?
 cut -c 1-330 outcomes.csv; tail -n 1 notes; echo "batch exits with $code"
-[ -n "${CONTROL:-}" ] || { run accept a.cut; decree cut a.cut; }
+[ -n "${CONTROL:-}" ] || { run accept a.cut --none; decree cut a.cut && confirm; }
 run health --as auditor --wait 90s
 says status a INV-2 --as bob; status=$?
 echo "status of INV-2 exits with $status: $(tail -n 1 out)"

@@ -30,11 +30,11 @@ if [ -z "${CONTROL:-}" ]; then
 fi
 start $(folders a) $(folders b)
 if [ -z "${CONTROL:-}" ]; then
-  run accept a.cut
+  run accept a.cut --none
 fi
 wait $batch; code=$?
 cat outcomes; tail -n 2 notes; echo "batch exits with $code"
-[ -n "${CONTROL:-}" ] || decree cut a.cut
+[ -n "${CONTROL:-}" ] || { decree cut a.cut && confirm; }
 run health --as auditor --wait 90s
 says status a INV-2 --as bob; status=$?
 echo "status of INV-2 exits with $status: $(tail -n 1 out)"

@@ -14,7 +14,7 @@ crash $(folders a)
 wipe $(folders a)
 run recover $(folders a) --cut a.cut
 start $(folders a) eve
-step accept a.cut
+step accept a.cut --none && confirm
 until says health a --as auditor; grep -q " 4/4 " out; do ((SECONDS < 120)) || give_up "$(cat out)"; sleep 0.5; done
 crash a1
 says propose rotation a 1 fay/public.json --as auditor --out fay.proposal && { echo "ok: it is drafted"; exit 0; }

@@ -27,7 +27,7 @@ wipe $(folders a)
 for v in a0 a1; do says recover $v --from a1.tar.gz --cut a.cut; done
 for v in a2 a3 a0 a1; do run recover $v --from a1.tar.gz --cut a.cut; done
 start $(folders a)
-run accept a.cut
+run accept a.cut --none
 run propose cut b a.cut --as auditor --out b.proposal
 for v in $(folders b); do run approve b.proposal --validator $v; done
 run enact b.proposal

@@ -18,7 +18,7 @@ wipe $(folders a)
 storage_returns
 run recover $(folders a) --cut a.cut
 start $(folders a)
-step accept a.cut
+step accept a.cut --none
 enact contract a fee --source fee2.star --version 2
 reopen a.cut
 says call a/fee.rate --as bob --patience 2s --json

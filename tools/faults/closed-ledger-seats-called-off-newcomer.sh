@@ -26,7 +26,7 @@ wipe $(folders a)
 storage_returns
 run recover $(folders a) --cut a.cut
 start $(folders a)
-step accept a.cut
+step accept a.cut --none
 [ -n "${CONTROL:-}" ] || { outside eve; await_seat; }
 rm -rf proposals
 step propose cut b a.cut --as auditor --out b.proposal

@@ -28,7 +28,7 @@ wipe $(folders a)
 storage_returns
 run recover $(folders a) --cut a.cut
 start $(folders a)
-[ -n "${CONTROL:-}" ] || { step accept a.cut && await_due; }
+[ -n "${CONTROL:-}" ] || { step accept a.cut --none && await_due; }
 reopen a.cut
 await_due
 says call a/fee.rate --as bob --patience 2s --json

@@ -15,8 +15,8 @@ wipe $(folders a)
 storage_returns
 run recover $(folders a) --cut a.cut
 start $(folders a)
-run accept a.cut
-open() { decree cut a.cut && run health --as auditor --wait 90s; }
+run accept a.cut --none
+open() { decree cut a.cut && confirm && run health --as auditor --wait 90s; }
 [ -z "${CONTROL:-}" ] || open
 for try in 1 2; do
   says withdraw sale.call --as auditor --timeout 15s

@@ -39,8 +39,8 @@ wipe "${shop[@]}"
 
 step recover "${shop[@]}" --from backup.tar.gz --cut shop.cut
 run devnet recover shop
-step accept shop.cut
-decree cut shop.cut
+step accept shop.cut --none
+decree cut shop.cut && confirm
 step call shop/t.sell {} --as bob --id after0-shop-bank --patience 40s --timeout 50s
 kill -CONT $(grep -la bank-v6 $(printf '/proc/%s/cmdline ' $(cat /proc/$(pgrep -P $devnet)/task/*/children)) | cut -d/ -f3)
 sleep 15

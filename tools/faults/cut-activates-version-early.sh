@@ -19,7 +19,7 @@ wipe $(folders a)
 storage_returns
 run recover $(folders a) --cut a.cut
 start $(folders a)
-run accept a.cut
+run accept a.cut --none
 [ -n "${CONTROL:-}" ] || schedule
 reopen a.cut
 [ -z "${CONTROL:-}" ] || schedule

@@ -9,7 +9,7 @@ bring_back() {
   wipe net/validators/"$1"-v{0..3}
   run recover net/validators/"$1"-v{0..3} --from "$1.tar.gz" --cut "$1.cut"
   run devnet recover "$1"
-  run accept "$1.cut" --timeout 3s
+  run accept "$1.cut" --none --timeout 3s
 }
 cat >t.star <<'END'
 def go(ctx, path):
@@ -31,7 +31,7 @@ bring_back shop
 enact cut bank shop.cut
 sleep 3
 bring_back title
-enact cut @all shop.cut title.cut
+enact cut @all shop.cut title.cut && confirm
 
 says health --wait 30s
 cat out

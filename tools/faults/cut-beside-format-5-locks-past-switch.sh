@@ -41,10 +41,10 @@ run devnet recover title
 wipe net/validators/shop-v{0..3}
 run recover net/validators/shop-v{0..3} --from shop.tar.gz --cut shop.cut
 run devnet recover shop
-run accept shop.cut
+run accept shop.cut --none
 run holds title --json
 grep -q '"sale"' out || give_up "title has no hold"
-enact cut @all shop.cut
+enact cut @all shop.cut && confirm
 until says call shop/t.deal '{"on": "bank"}' --as bob; do ((SECONDS < 240)) || give_up "the shop did not open: $(cat out)"; done
 
 released_within 35 && { echo "ok: the lock is released with no further step"; exit 0; }

@@ -60,7 +60,7 @@ cut_shop() {
   grep -i missing out
   run devnet heal
   run devnet recover shop
-  run accept shop.cut
+  run accept shop.cut --none
   enact cut bank shop.cut
   await committed call shop/shop.sell {} --as bob --id later
 }

@@ -29,7 +29,7 @@ wipe $(folders a)
 rm -rf a3/node.key.farewell
 run recover $(folders a) --from night.tar.gz --cut a.cut
 start $(folders a) standby
-run accept a.cut
+run accept a.cut --none && confirm
 run health --as auditor --wait 60s
 ready
 for _ in $(seq 20); do has_first --observer standby --observer-alone && { echo "ok: the observer still has the first call"; exit 0; }; sleep 2; done

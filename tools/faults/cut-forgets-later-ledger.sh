@@ -35,8 +35,8 @@ wipe $(folders a)
 storage_returns
 run recover $(folders a) --cut a.cut
 start $(folders a)
-run accept a.cut
-decree cut a.cut
+run accept a.cut --none
+decree cut a.cut && confirm
 says health --as auditor --wait 20s; healthy=$?; cat out
 run list a/u/k/ --as auditor --json
 grep -q /k/two out && give_up "the cut has lost nothing"

@@ -19,7 +19,7 @@ else
   crash $(folders a)
   step recover a0 a1 a2 --cut a.cut --seat 3=newcomer/public.json
   start a0 a1 a2 newcomer
-  step accept a.cut
+  step accept a.cut --none && confirm
 fi
 step health --as auditor --wait 60s
 grep -q north out || fault "two seats of four are in one site, and health has no warning"

@@ -21,6 +21,6 @@ run validator backup a3 a3.tar.gz
 run recover a0 a1 a2 --from storage --from a3.tar.gz --accept-damage --cut a.cut
 cp out recovered
 start a0 a1 a2
-run accept a.cut
+run accept a.cut --none && confirm
 says verify pay.receipt || fault "the cut has undone a payment that a3.tar.gz holds: $(grep DAMAGED recovered | cut -c1-200) $(head -n 1 out)"
 echo "ok: the payment stands"

@@ -20,15 +20,15 @@ run call a/t.go '{"path": ["c"]}' --as bob
 sleep 15 # It has a checkpoint by then.
 
 crash $(folders c)
-run recover $(folders c) --cut c.cut --admit-loss
+run recover $(folders c) --cut c.cut
 start $(folders c)
-step accept c.cut
-decree cut c.cut
+step accept c.cut --none
+decree cut c.cut && confirm
 step health --as auditor --wait 40s
 step call a/t.go '{"path": ["c"]}' --as bob
 if [ -z "${CONTROL:-}" ]; then
   decree ledger c.pb
-  decree cut c.cut
+  decree cut c.cut && confirm
   step health --as auditor --wait 40s
 fi
 step call b/t.go '{"path": ["c"]}' --as bob

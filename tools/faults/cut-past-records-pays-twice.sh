@@ -49,14 +49,14 @@ wipe "${all[@]}"
 storage_returns
 run recover "${all[@]}" --cut a.cut
 start "${all[@]}"
-run accept a.cut
+run accept a.cut --none
 if [ -n "${FORMAT:-}" ]; then
   mkdir switch
   run propose format b --as auditor --out switch/b.proposal
   approve switch
   run enact switch/b.proposal
 fi
-decree cut a.cut
+decree cut a.cut && confirm
 says health --as auditor --wait 60s; cat out
 run call a/t.go '{"path": ["b"]}' --as bob
 

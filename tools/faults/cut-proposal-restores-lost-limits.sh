@@ -36,7 +36,7 @@ wipe $(folders c)
 storage_returns
 run recover $(folders c) --cut c.cut
 start $(folders c)
-step accept c.cut
+step accept c.cut --none
 run health a --as auditor
 await '4/4' health c --as auditor
 step propose cut @all c.cut --as auditor --out accept

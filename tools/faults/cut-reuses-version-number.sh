@@ -22,7 +22,7 @@ wipe $(folders a)
 [ -n "${CONTROL:-}" ] || storage_returns
 run recover $(folders a) --cut a.cut
 start $(folders a)
-run accept a.cut
+run accept a.cut --none && confirm
 run health --as auditor --wait 90s
 
 deploy 50

@@ -71,7 +71,7 @@ run devnet kill bank all
 wipe "${bank[@]}"
 run recover "${bank[@]}" --from backup.tar.gz --cut bank.cut
 run devnet recover bank
-run accept bank.cut
+run accept bank.cut --none
 enact cut shop bank.cut
 await committed call shop/shop.sell {} --as bob --id later
 sleep 5

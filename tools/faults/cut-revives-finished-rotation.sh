@@ -30,8 +30,8 @@ wipe $(folders a)
 storage_returns
 run recover $(folders a) --cut a.cut
 start $(folders a)
-step accept a.cut
-decree cut a.cut
+step accept a.cut --none
+decree cut a.cut && confirm
 run call a/t.go '{"path": ["b"]}' --as bob --patience 60s
 says health --as auditor --wait 5s
 grep -q 'waits for eve' out && fault "the removed validator is promised a seat again: $(grep 'waits for eve' out)"

@@ -16,10 +16,10 @@ wipe $(folders a)
 storage_returns
 run recover $(folders a) --cut a.cut
 start $(folders a)
-run accept a.cut
+run accept a.cut --none
 says withdraw sale.call --as auditor --timeout 15s
 cat out
-decree cut a.cut
+decree cut a.cut && confirm
 run health --as auditor --wait 90s
 says submit sale.call --as bob
 (($? == 3)) || fault "the draft was withdrawn twice, and submit says: $(cat out)"

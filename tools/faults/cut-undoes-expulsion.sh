@@ -16,9 +16,9 @@ storage_returns
 run recover $(folders a) --cut a.cut
 cp out told
 start $(folders a)
-run accept a.cut
+run accept a.cut --none
 cat out >>told
-decree cut a.cut
+decree cut a.cut && confirm
 cat out >>told
 cat told
 show health --as auditor --wait 20s; healthy=$?

@@ -24,11 +24,11 @@ run call a/t.go '{"path": ["c"]}' --as bob
 sleep 15 # It has a checkpoint by then.
 
 crash $(folders c)
-run recover $(folders c) --cut c.cut --admit-loss
+run recover $(folders c) --cut c.cut
 start $(folders c)
-step accept c.cut
-decree cut c.cut
-says health --as auditor --wait 15s || { tail -n 2 out; decree cut c; }
+step accept c.cut --none
+decree cut c.cut && confirm
+says health --as auditor --wait 15s || { tail -n 2 out; decree cut c && confirm; }
 step health --as auditor --wait 15s
 step call a/t.go '{"path": ["c"]}' --as bob
 echo "ok: c has opened"

@@ -28,6 +28,8 @@ new_validator() { # NAME LEDGER [FLAGS...]
   [ -z "${SETTING:-}" ] || setting "$1" "$SETTING"
   [ ! -f net/genesis.pb ] || cp net/genesis.pb "$1"
 }
+# mark_storage FOLDER lets that validator ship to the folder of its setting. The program may be an old release, which needs no mark.
+mark_storage() { ! "$calltree" validator --help | grep -q backup-init || run validator backup-init "$1"; }
 # setting FOLDER 'NAME = VALUE'
 setting() { sed -i "/^${2%% *} *=/d" "$1/validator.toml" && echo "$2" >>"$1/validator.toml"; }
 start() { for v; do "$calltree" validator "$v" 2>>"$v.log" & pid[$v]=$!; done; }
@@ -58,7 +60,9 @@ found() {
   mkdir storage
   printf 'name = "t"\nmembers = ["net/members/bob.json"]\nauditors = ["net/members/auditor.json"]\n' >plan.toml
   for l; do
-    if [ -n "${UNSHIPPED:-}" ]; then new_validator "${l}0" "$l"; else new_validator "${l}0" "$l" --backup "$work/storage"; fi
+    new_validator "${l}0" "$l" --backup "$work/storage"
+    mark_storage "${l}0"
+    [ -z "${UNSHIPPED:-}" ] || sed -i '/^backup = /d' "${l}0/validator.toml"
     for v in $(folders "$l" | tail -n +2); do new_validator "$v" "$l"; done
     printf '[[ledger]]\nname = "%s"\nengine = "%s"\nvalidators = [%s]\n' "$l" "${ENGINE:-simplex}" \
       "$(printf '"%s/public.json",' $(folders "$l"))" >>plan.toml
@@ -115,10 +119,30 @@ trade() {
 }
 stop_trade() { kill -INT $trader; sleep 1; kill $trader; wait $trader; } 2>/dev/null
 
+# confirm has the operators of each closed ledger confirm its grants, and waits until it has opened. It passes over a ledger whose
+# peers have not all answered within 10 s, and leaves the reason in unconfirmed.
+confirm() {
+  local l leader v until=$((SECONDS + 20)) closed='select(.cut and (.cut.closed or .leader == null)) | "\(.ledger) \(.leader)"'
+  until "$calltree" health --json 2>/dev/null | jq -r "$closed" >closed; ! grep -q ' null$' closed; do
+    ((SECONDS < until)) || break
+    sleep 0.5
+  done
+  while read -r l leader; do
+    [ -d "$leader" ] || leader=net/validators/$leader
+    rm -f reopening
+    "$calltree" propose reopen "$l" --validator "$leader" --out reopening --timeout 20s >unconfirmed 2>&1 || { tail -n 2 unconfirmed; continue; }
+    [[ $leader != net/* ]] || step devnet approve reopening
+    for v in "${!pid[@]}"; do ! grep -qx "ledger = '$l'" "$v/validator.toml" || says approve reopening --validator "$v" ${GUESS:+--guess}; done
+    step enact reopening
+    for _ in {1..20}; do "$calltree" health "$l" --json 2>/dev/null | jq -e .cut.closed >/dev/null && sleep 0.25 || break; done
+  done < <(cat closed)
+  return 0
+}
+
 # reopen FILE... is the runbook from where the recovered validators have been started.
 reopen() {
-  step accept "$@"
-  decree cut "$@"
+  step accept "$@" --none
+  decree cut "$@" && confirm
   step health --as auditor --wait 120s
 }
 

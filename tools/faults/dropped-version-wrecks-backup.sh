@@ -26,7 +26,7 @@ wait
 wipe $(folders a)
 says recover $(folders a) --from "$work/storage" --cut a.cut || { cat out; fault "the backup restores nothing: $(tail -n 1 out)"; }
 start $(folders a)
-step accept a.cut
+step accept a.cut --none && confirm
 step health --as auditor --wait 90s
 step read a/counter/count/c --as auditor
 grep -qw 3 out || fault "the count is $(cat out), and not 3"

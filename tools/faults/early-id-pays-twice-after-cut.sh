@@ -31,8 +31,8 @@ wipe "${all[@]}"
 rm -r storage/*
 run recover "${all[@]}" --from backup.tar.gz --cut a.cut
 start "${all[@]}"
-run accept a.cut
-decree cut a.cut
+run accept a.cut --none
+decree cut a.cut && confirm
 says health --as auditor --wait 10s
 grep 'without having been named' out || give_up "health names no period: $(tail -n 3 out)"
 says call a/u.deal {} --as bob --id "$id"

@@ -12,8 +12,8 @@ lose() {
   wipe net/validators/"$1"-v{0..3}
   run recover net/validators/"$1"-v{0..3} --from "$1.tar.gz" --cut "$1.cut"
   run devnet recover "$1"
-  run accept "$1.cut"
-  enact cut @all ./*.cut
+  run accept "$1.cut" --none
+  enact cut @all ./*.cut && confirm
   says call shop/t.sell {} --as bob --patience 60s || sell # An id from before the ledger opened may be too old.
 }
 cat >t.star <<'END'

@@ -14,7 +14,7 @@ crash a0 a1 a2 ${CONTROL:+a3}
 wipe a0 a1 a2
 storage_returns
 run recover a0 a1 a2 --cut a.cut
-run accept a.cut
+run accept a.cut --none && confirm
 sleep 8
 ! says export a --as auditor || grep -q '"a/t/bob","value":100}' out || fault "the cut has left bob 100, and export exits with 0 and says: $(grep -v /k/ out)"
 echo "ok: $(tail -n 1 out)"

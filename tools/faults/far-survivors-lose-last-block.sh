@@ -28,7 +28,7 @@ for round in one two three four five six; do
   wipe net/validators/a-v{3..6}
   step recover net/validators/a-v{0..6} --cut $round.cut
   run devnet recover a
-  step accept $round.cut
+  step accept $round.cut --none
   step propose cut b $round.cut --out $round.proposal
   step devnet approve $round.proposal
   step enact $round.proposal

@@ -51,14 +51,14 @@ for l in shop title; do
   run recover net/validators/$l-v{0..3} --from $l.tar.gz --cut $l.cut
   run devnet recover $l
 done
-run accept shop.cut title.cut
+run accept shop.cut title.cut --none
 until=$((SECONDS + 60))
 until says holds title --json; do
   ((SECONDS < until)) || give_up "title does not answer: $(tail -n 1 out)"
   sleep 1
 done
 grep -q '"sale"' out || give_up "the backup has no hold"
-enact cut @all shop.cut title.cut
+enact cut @all shop.cut title.cut && confirm
 
 until=$((SECONDS + 45))
 until says holds title --json && ! grep -q '"sale"' out; do

@@ -28,8 +28,8 @@ for l in shop title; do
   run recover net/validators/$l-v{0..3} --from $l.tar.gz --cut $l.cut
   run devnet recover $l
 done
-run accept shop.cut title.cut
-enact cut @all shop.cut title.cut
+run accept shop.cut title.cut --none
+enact cut @all shop.cut title.cut && confirm
 step health --wait 60s
 sleep 3
 run list title/t/k/ --as auditor --json

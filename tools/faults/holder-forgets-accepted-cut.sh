@@ -16,7 +16,7 @@ run devnet heal
 back_up port port.tar.gz
 mkdir net0; (cd net; tar c --exclude=validators --exclude="*.sock" .) | tar x -C net0
 cut_back shop shop.tar.gz shop.cut
-enact cut bank,port shop.cut
+enact cut bank,port shop.cut && confirm
 until=$((SECONDS + 60))
 while holds bank || holds port; do
   ((SECONDS < until)) || give_up "the sale is still held"
@@ -29,7 +29,7 @@ enact expel bank,port shop
 await committed call port/t.fund {} --as bob
 await_hold port
 rm -rf step
-run devnet kill bank all; export XDG_CACHE_HOME=$PWD/c2 XDG_CONFIG_HOME=$PWD/g2; says accept port.cut -n net0; cat out
+run devnet kill bank all; export XDG_CACHE_HOME=$PWD/c2 XDG_CONFIG_HOME=$PWD/g2; says accept port.cut -n net0 --none; cat out
 if says propose settle port shop "$serial" commit -n net0 $([ -n "${CONTROL:-}" ] || echo --receipt sale.json) --out step; then
   run devnet approve step && says enact step -n net0
 fi

@@ -30,7 +30,7 @@ wipe $(folders a)
 storage_returns
 run recover $(folders a) --cut a.cut
 start $(folders a)
-run accept a.cut
+run accept a.cut --none && confirm
 run health --as auditor --wait 90s
 run status a KEPT --as bob
 

@@ -23,7 +23,7 @@ rm -rf storage/*
 run recover $(folders a) --from backup.tar.gz --cut a.cut
 crash $(folders b)
 start $(folders a)
-run accept a.cut
+run accept a.cut --none
 until says propose expel a b --as auditor --out probe; do ((SECONDS < 120)) || give_up "a did not start: $(cat out)"; done
 [ -n "${CONTROL:-}" ] || on a expel b
 start $(folders b)

@@ -29,7 +29,7 @@ if [ -n "${SUPERSEDE:-}" ]; then
 fi
 run recover "${all[@]}" --cut first.cut ${CONTROL:+"${receipts[@]}"}
 start "${all[@]}"
-run accept first.cut
+run accept first.cut --none
 until=$((SECONDS + 60))
 until says health a --as auditor; grep -q "4/4" out; do ((SECONDS < until)) || give_up "$(cat out)"; sleep 0.5; done
 crash "${all[@]}"

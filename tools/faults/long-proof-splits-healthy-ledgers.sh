@@ -27,10 +27,10 @@ storage_returns
 start $(folders $b)
 run recover $(folders a) --cut a.cut
 start $(folders a)
-run accept a.cut
+run accept a.cut --none
 for _ in $(seq 60); do [ "$(trees $b)" = 1 ] && break; sleep .5; done
 [ "$(trees $b)" = 1 ] || give_up "b does not hold the deal: $(cat out)"
-decree cut a.cut
+decree cut a.cut && confirm
 says health --as auditor --wait 60s; healthy=$?
 for _ in $(seq 30); do [ "$(trees $b)" = 0 ] && break; sleep 1; done
 [ "$(trees $b)" = 0 ] || { echo "ok: b keeps the tree in doubt"; exit 0; }

@@ -29,7 +29,7 @@ run recover "${all[@]}" --cut first.cut --receipts receipts.json
 kept=$(sed -nE "s/.*keeps its blocks up to ([0-9]+).*/\1/p" out)
 grep -q "block $((kept + 1)) was certified" out || give_up "no receipt is of the first lost block"
 start "${all[@]}"
-run accept first.cut
+run accept first.cut --none && confirm
 run health --as auditor --wait 90s
 [ -z "${CONTROL:-}" ] || rm receipts.json
 run call a/t.fund --as bob --id PAID --receipt receipts.json
@@ -40,7 +40,7 @@ wipe "${all[@]}"
 says recover "${all[@]}" --receipts receipts.json --cut second.cut --accept-damage || give_up "$(tail -n 3 out)"
 said=$(grep -m 1 -E 'forged|another block' out) || { echo "ok: the backup is taken as sound" && exit; }
 start "${all[@]}"
-run accept second.cut
+run accept second.cut --none && confirm
 run health --as auditor --wait 90s
 says status a PAID --as bob || said+=". With --accept-damage, a payment that the backup has is lost"
 fault "$said"

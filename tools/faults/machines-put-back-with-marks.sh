@@ -24,7 +24,7 @@ if [ -z "${CONTROL:-}" ]; then
   wipe $all
   step recover $all --from storage --cut a.cut
   start $all
-  step accept a.cut
+  step accept a.cut --none && confirm
 fi
 step health --as auditor --wait 60s
 step read a/t/bob --as auditor

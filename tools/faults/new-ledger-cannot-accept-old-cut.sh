@@ -26,13 +26,13 @@ crash $(folders b)
 step recover $(folders b) --cut b.cut
 start $(folders b)
 reopen b.cut
-for v in $(folders b); do run accept b.cut --validator "$v"; done
+for v in $(folders b); do run accept b.cut --none --validator "$v"; done
 if [ -z "${CONTROL:-}" ]; then
   decree scheme ed25519
   run health --as auditor --wait 60s
 fi
 
 join c
-says health --as auditor --wait 10s || decree cut b.cut
+says health --as auditor --wait 10s || { decree cut b.cut && confirm; }
 step health --as auditor --wait 60s
 echo "ok: c has joined"

@@ -25,7 +25,7 @@ crash $all
 mkdir images && cp -a $all net images
 wipe $all
 run recover $all --from storage --key secret.key --cut a.cut
-start $all && run accept a.cut
+start $all && run accept a.cut --none && confirm
 run health --as auditor --wait 60s
 pay SECOND
 if [ -z "${CONTROL:-}" ]; then

@@ -40,7 +40,7 @@ wipe $(folders a)
 rm -rf storage/a
 run recover $(folders a) --from backup.tar.gz --cut a.cut
 start $(folders a)
-run accept a.cut
+run accept a.cut --none
 if ! says propose cut @all a.cut --as auditor --out accept; then
   grep -q 'b must switch to format' out || give_up "$(cat out)"
   for v in $(folders b | head -n "${OLD_SEATS:-2}"); do

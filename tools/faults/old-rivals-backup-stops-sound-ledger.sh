@@ -32,7 +32,7 @@ sed -i.shipping '/^backup =/d' a0/validator.toml
 run recover "${all[@]}" --from copy --cut second.cut
 mv a0/validator.toml.shipping a0/validator.toml
 start "${all[@]}"
-run accept second.cut
+run accept second.cut --none && confirm
 run health --as auditor --wait 60s
 run call a/t.fund --as bob
 storage_returns

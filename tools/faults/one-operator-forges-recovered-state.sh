@@ -36,7 +36,7 @@ done
 cat a0.recovered
 hashes=$(grep -ohE '\b[0-9a-f]{64}\b' a?.recovered | sort -u | wc -l)
 start $(folders a)
-[ -z "${CUT:-}" ] || run accept a.cut
+[ -z "${CUT:-}" ] || run accept a.cut --none && confirm
 run read a/t/bob --as auditor --json --timeout 60s
 balance=$(grep -o '"value":[0-9]*' out | cut -d: -f2) spent=0
 for _ in 1 2 3; do says call a/t.spend '{}' --as bob --timeout 15s && spent=$((spent + 100)); done

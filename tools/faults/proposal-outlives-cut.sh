@@ -32,7 +32,7 @@ wipe $(folders a)
 [ -z "${EPOCH:-}" ] || { rm -rf a[0-9] cache && cp -a sealed/* .; }
 run recover $(folders a) --from a0.tar.gz --cut a.cut --bar net/members/erin.json
 start $(folders a)
-run accept a.cut
+run accept a.cut --none && confirm
 run health --as auditor --wait 60s
 enact_on a member net/members/gus.json
 [ -z "${EPOCH:-}" ] || enact_on a member net/members/fred.json

@@ -32,7 +32,7 @@ scheme) decree scheme ed25519 && await "the scheme has not changed" shows '"sche
 cut)
   crash $all && wipe $all
   run recover $all --from storage --key secret.key --cut a.cut
-  start $all && run accept a.cut
+  start $all && run accept a.cut --none && confirm
   ;;
 esac
 run health --as auditor --wait 60s

@@ -26,7 +26,7 @@ crash $all
 mkdir images && cp -a $all net images
 wipe $all
 run recover $all --from storage --key secret.key --cut a.cut
-start $all && run accept a.cut
+start $all && run accept a.cut --none && confirm
 run health --as auditor --wait 60s
 for i in 1 2 3 4; do pay PAY-$i; done
 crash "${!pid[@]}"

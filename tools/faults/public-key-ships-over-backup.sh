@@ -32,7 +32,7 @@ if [ -n "${CUT:-}" ]; then
   crash $all && wipe $all
   run recover $all --cut first.cut
   start $all
-  run accept first.cut
+  run accept first.cut --none && confirm
   run health --as auditor --wait 60s
   await_shipment a
   calltree=$present
@@ -71,7 +71,7 @@ fi
 crash $all && wipe $all
 step recover $all --from storage --key secret.key --receipts receipts --cut a.cut
 start $all
-step accept a.cut
+step accept a.cut --none && confirm
 step health --as auditor --wait 60s
 step read a/t/bob --as auditor
 grep -q 1000 out || fault "bob has $(cat out)"

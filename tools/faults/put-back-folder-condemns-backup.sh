@@ -27,7 +27,7 @@ if ! says recover $all --from storage --cut a.cut; then
   step recover $all --from storage --cut a.cut --accept-damage
 fi
 start $all
-step accept a.cut
+step accept a.cut --none && confirm
 says health --as auditor --wait 60s
 says read a/t/bob --as auditor
 [ -z "${said:-}" ] && grep -q 2000 out || fault "recover says: ${said:-nothing}. After the cut, of bob's 2000 there is: $(tail -n 1 out)"

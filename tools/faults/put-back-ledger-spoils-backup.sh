@@ -24,7 +24,7 @@ crash $all
 wipe $all
 says recover $all --from storage --cut a.cut || fault "$(grep -m 1 DAMAGED out) $(tail -n 1 out)"
 start $all
-step accept a.cut
+step accept a.cut --none && confirm
 step health --as auditor --wait 60s
 step read a/t/bob --as auditor
 grep -q 500 out || fault "bob has $(cat out)"

@@ -13,7 +13,7 @@ if [ -z "${CONTROL:-}" ]; then
   wipe $all
   run recover $all --from storage --cut a.cut
   start $all
-  run accept a.cut
+  run accept a.cut --none && confirm
 else
   start $all
   run health --as auditor --wait 60s

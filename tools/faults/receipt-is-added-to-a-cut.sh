@@ -9,10 +9,10 @@ await_shipment a
 crash $(folders a)
 run recover a0 a1 a2 a3 --cut a.cut
 start $(folders a)
-run accept a.cut
+run accept a.cut --none && confirm
 run health --as auditor --wait 60s
 target=a.cut
 [ -z "${CONTROL:-}" ] || target=a.receipt
 says call a/t.go '{"path": []}' --as bob --receipt $target
-says accept a.cut || fault "after a call with --receipt $target, the cut cannot be read: $(tail -n 1 out)"
+says accept a.cut --none || fault "after a call with --receipt $target, the cut cannot be read: $(tail -n 1 out)"
 echo "ok: the cut is as it was"

@@ -18,7 +18,7 @@ if [ -z "${CONTROL:-}" ]; then
   wipe $(folders cash)
   run recover $(folders cash) --cut cash.cut
   start $(folders cash)
-  run accept cash.cut
+  run accept cash.cut --none && confirm
   run health --as auditor --wait 90s
 fi
 

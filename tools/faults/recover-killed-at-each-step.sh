@@ -27,7 +27,7 @@ done 2>/dev/null
 
 for v in $(folders a); do step recover $v --from a1 --cut a.cut; done
 start $(folders a)
-step accept a.cut
+step accept a.cut --none && confirm
 step verify receipts
 step call a/t.spend --as bob
 echo "ok: it was killed $(((wait_ms - 100) / 50)) times, and the payment stands"

@@ -32,7 +32,7 @@ mkdir images && cp -a $all images
 if [ -z "${NOCUT:-}" ]; then
   wipe $all
   run recover $all "${from[@]}" --cut first.cut
-  run accept first.cut
+  run accept first.cut --none && confirm
 fi
 start $all
 run health --as auditor --wait 60s

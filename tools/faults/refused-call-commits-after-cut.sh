@@ -11,7 +11,7 @@ found a b
 crash $(folders a)
 run recover $(folders a) --cut 1.cut
 start $(folders a)
-run accept 1.cut
+run accept 1.cut --none
 for _ in $(seq 60); do says health a --as auditor; grep -q '^a  *4/4' out && break; sleep 1; done
 ./held >held.out 2>&1 &
 program=$!
@@ -20,8 +20,8 @@ crash $(folders a)
 cut=1.cut
 [ -n "${CONTROL:-}" ] || { cut=2.cut && run recover $(folders a) --cut $cut; }
 start $(folders a)
-run accept $cut
-decree cut $cut
+run accept $cut --none
+decree cut $cut && confirm
 run health --as auditor --wait 60s
 touch open
 wait $program

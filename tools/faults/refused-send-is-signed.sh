@@ -37,7 +37,7 @@ start $(folders a)
 wait $go; code=$?
 wait $typescript
 echo "send exits with $code: $(head -n 1 go)"; echo "TypeScript: $(cat typescript)"
-[ -n "${CONTROL:-}" ] || run accept a.cut
+[ -n "${CONTROL:-}" ] || run accept a.cut --none && confirm
 run health --as auditor --wait 90s
 
 commits() { run show $1.call; says inbox sign "$(awk '/^Fingerprint/ {print $2}' out)" --as auditor && grep -q committed out; }

@@ -35,9 +35,9 @@ if [[ -z ${CONTROL:-} ]]; then
 fi
 start $(folders a)
 if [[ -z ${CONTROL:-} ]]; then
-  run accept a.cut
+  run accept a.cut --none
   cp out advice
-  decree cut a.cut
+  decree cut a.cut && confirm
 fi
 run health --as auditor --wait 90s
 deposit 2000

@@ -26,10 +26,10 @@ grep -q 'BLOCKS ARE MISSING' out || fault "the receipt does not count as evidenc
 step recover $(folders bank) --receipts first.receipt --cut bank.cut
 start $(folders bank)
 pays_again 5s && fault "a member who has not accepted the cut has paid again"
-step accept bank.cut
+step accept bank.cut --none
 pays_again 5s && fault "the ledger has opened before its peer accepted the cut"
 says health --as auditor && fault "health passes while the ledger is closed"
-decree cut bank.cut
+decree cut bank.cut && confirm
 step health --as auditor --wait 60s
 grep -qi 'cut' out || fault "health does not show the cut"
 pays_again 20s || fault "the ledger takes no payment: $(cat out)"

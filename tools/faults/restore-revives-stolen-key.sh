@@ -16,11 +16,11 @@ storage_returns
 
 step recover $(folders bank) --cut bank.cut
 start $(folders bank)
-step accept bank.cut
+step accept bank.cut --none
 grep -qi 'key' out || fault "members are not told to repeat a change of key: $(cat out)"
 "$calltree" call bank/t.spend {} --as bob --patience 40s --timeout 40s >thief 2>&1 &
 thief=$!
-decree cut bank.cut
+decree cut bank.cut && confirm
 wait $thief && fault "the replaced key has spent the balance"
 says health --as auditor
 grep -q bob out || fault "health does not name the member whose key is barred: $(tail -n 5 out)"

@@ -56,7 +56,7 @@ run devnet heal
 
 step recover "${shop[@]}" --from backup.tar.gz --cut shop.cut
 run devnet recover shop
-step accept shop.cut
+step accept shop.cut --none
 enact cut bank shop.cut
 says status shop sale --as bob
 (($? == 8)) || fault "status does not say that the sale is split: $(cat out)"

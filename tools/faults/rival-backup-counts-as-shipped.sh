@@ -25,7 +25,7 @@ run recover "${all[@]}" --from copy --cut second.cut
 mv a0/validator.toml.shipping a0/validator.toml
 storage_returns
 start "${all[@]}"
-run accept second.cut
+run accept second.cut --none && confirm
 run health --as auditor --wait 90s
 run call a/t.fund --as bob
 sleep 12

@@ -20,9 +20,9 @@ run recover a3 --from storage --cut long.cut
 run recover a2 a0 a1 --from older --cut short.cut
 cp -a net other
 other() { XDG_CACHE_HOME=$work/other-cache "$@" --network other; }
-other run accept short.cut
+other run accept short.cut --none
 if [ -z "${CONTROL:-}" ]; then
-  run accept long.cut
+  run accept long.cut --none
   enact_on b cut long.cut
 fi
 start a0 a1 a2

@@ -14,14 +14,14 @@ step enact expel
 
 step recover $(folders b) --cut b.cut
 start $(folders b)
-step accept b.cut
+step accept b.cut --none
 if [ -z "${CONTROL:-}" ]; then
   new_validator newcomer b
   until says propose rotation b 1 newcomer/public.json --as auditor --out rotate; do
     ((SECONDS < 150)) || give_up "$(tail -n 2 out)"
     sleep 1
   done
-  for v in $(folders b); do run accept b.cut --validator "$v" && run approve rotate --validator "$v"; done
+  for v in $(folders b); do run accept b.cut --none --validator "$v" && run approve rotate --validator "$v"; done
   run enact rotate
   start newcomer
   until grep -q 'keys have been erased' b1.log; do
@@ -35,7 +35,7 @@ for v in $(folders a); do step approve return --validator "$v"; done
 step enact return
 if ! says health --as auditor --wait 5s; then
   grep 'propose cut' out
-  decree cut b.cut
+  decree cut b.cut && confirm
 fi
 step health --as auditor --wait 60s
 step call a/t.go '{"path": ["b"]}' --as bob

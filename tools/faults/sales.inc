@@ -25,7 +25,7 @@ cut_back() {
   run recover net/validators/"$1"-v{0..3} --from "$2" --cut "$3"
   cp out "$3.log"
   run devnet recover "$1"
-  run accept "$3"
+  run accept "$3" --none
 }
 slow_down() {
   run devnet delay 900 ledgers

@@ -10,8 +10,8 @@ seal() { rm -rf sealed; mkdir sealed; tar -c --exclude=data "${all[@]}" 2>/dev/n
 found a ${PEER:-}
 all=($(folders a))
 open_by() {
-  step accept "$1"
-  [ -z "${PEER:-}" ] || decree cut "$1"
+  step accept "$1" --none
+  [ -z "${PEER:-}" ] || { decree cut "$1" && confirm; }
   step health --as auditor --wait 90s
 }
 want_lost() {
@@ -43,7 +43,7 @@ if [ -z "${CONTROL:-}" ]; then
   says call a/t.spend --as bob --id second --timeout 30s && fault "bob has spent the same 100 again"
   grep -q rival out || fault "bob is told: $(cat out)"
   says health --as auditor && fault "health passes"
-  says accept second.cut && fault "a rival has been accepted"
+  says accept second.cut --none && fault "a rival has been accepted"
   grep -q -e --supersede out || fault "accept names no way out: $(cat out)"
   want_lost
   crash "${all[@]}"

@@ -16,7 +16,7 @@ number() { grep -o "\"$1\":[0-9]*" out | head -n 1 | cut -d: -f2; }
 cut_a() {
   run recover $(folders a) --cut "$1"
   start $(folders a)
-  step accept "$1"
+  step accept "$1" --none
 }
 for v in 1 2 3; do printf 'def rate(ctx):\n    return "tariff %d"\nmethod(rate, takes = {}, any_member = True)\n' $v >fee$v.star; done
 
@@ -52,7 +52,7 @@ crash $(folders a)
 wipe $(folders a)
 storage_returns
 cut_a second.cut
-decree cut second.cut
+decree cut second.cut && confirm
 await committed call a/t.go '{"path": ["b"]}' --as bob --json
 until run call a/t.go '{"path": []}' --as bob --json; run health a --as auditor --json; (($(number height) > due + 2)); do :; done
 

@@ -11,7 +11,7 @@ cut_from() {
   wipe "${shop[@]}"
   run recover "${shop[@]}" --from "$1.tar.gz" --cut "$1.cut"
   run devnet recover shop
-  run accept "$1.cut" --timeout 3s
+  run accept "$1.cut" --none --timeout 3s
   file=$1.cut
 }
 cat >t.star <<'END'

@@ -10,7 +10,7 @@ run health --as auditor --wait 60s
 sleep 2
 back_up $l later.tar.gz
 cut_back $l old.tar.gz first.cut
-enact cut $others first.cut
+enact cut $others first.cut && confirm
 await SPLIT status shop sale --as bob
 [ -z "${CONTROL:-}" ] || cp old.tar.gz later.tar.gz
 run devnet kill $l all
@@ -22,9 +22,9 @@ if ! says "${again[@]}"; then
 fi
 cp out second.cut.log
 run devnet recover $l
-run accept second.cut
+run accept second.cut --none
 grep -h "keeps its blocks" first.cut.log second.cut.log
-enact cut $others second.cut
+enact cut $others second.cut && confirm
 await committed call shop/t.sell {} --as bob --id later
 says health --as auditor --wait 10s
 echo "health exits with $?: $(tail -n 3 out)"

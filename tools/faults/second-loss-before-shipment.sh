@@ -39,7 +39,7 @@ says recover "${all[@]}" --cut first.cut && fault "the old cut has been entered 
 step recover "${all[@]}" --cut second.cut
 cmp -s first.cut second.cut && fault "the new cut is the old one"
 if [[ ${CASE:-} == sealed ]]; then
-  says accept second.cut && fault "a rival of the first cut has been accepted"
+  says accept second.cut --none && fault "a rival of the first cut has been accepted"
   rm second.cut
   step recover "${all[@]}" --cut second.cut --supersede first.cut
 fi

@@ -26,7 +26,7 @@ crash a0 a1 a2 $leaver
 new_validator third a
 step recover $leaver a0 a1 a2 --cut a.cut --seat 3=third/public.json
 start a0 a1 a2 third $leaver
-step accept a.cut
+step accept a.cut --none && confirm
 step health --as auditor --wait 60s
 logs $leaver 'keys have been erased' || fault "the leaver keeps its keys, and runs on: $(tail -n 1 $leaver.log)"
 echo "ok: the leaver has erased its keys"

@@ -56,7 +56,7 @@ cut_shop() {
   wipe "${shop[@]}"
   run recover "${shop[@]}" --from backup.tar.gz --cut shop.cut
   run devnet recover shop
-  run accept shop.cut
+  run accept shop.cut --none
   enact cut bank shop.cut
   await committed call shop/shop.sell {} --as bob --id later
 }

@@ -17,7 +17,7 @@ else
   enact settle bank,port shop "$serial" commit --receipt sale.receipt
 fi
 cut_back shop backup.tar.gz shop.cut
-enact cut bank,port shop.cut
+enact cut bank,port shop.cut && confirm
 await committed call shop/t.sell {} --as bob --id later
 has_sale bank && has_sale port && ! has_sale shop || give_up "the sale is not split"
 

@@ -19,7 +19,7 @@ as() { setpriv --reuid "$1" --regid "$1" --groups 5000 ./calltree "${@:2}" --net
 umask 002
 [[ -n ${CONTROL:-} ]] && first=5002 || first=5001
 until as $first checkpoint >out 2>&1; [[ -d office/offered ]]; do ((SECONDS < 120)) || give_up "no cut was seen: $(cat out)"; done
-must as $first accept a
+must as $first accept a --none
 crash $(folders b)
 as 5002 verify receipt || fault "a genuine receipt fails for the second user, since offered/ has the mode $(stat -c %a office/offered)"
 echo "ok: the second user verifies the receipt"

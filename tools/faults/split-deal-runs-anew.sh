@@ -15,9 +15,9 @@ lose() {
   rm -rf "storage/$1" && mv "$1.kept" "storage/$1"
   run recover $(folders "$1") --cut "$1.cut"
   start $(folders "$1")
-  run accept "$1.cut"
+  run accept "$1.cut" --none
   [ "$1${THIRD:+3}" != a3 ] || { enact_on a cut b.cut; enact_on b cut a.cut; sleep 8; }
-  decree cut ?.cut # a has also lost its acceptance of the cut of b
+  decree cut ?.cut && confirm # a has also lost its acceptance of the cut of b
   show health --as auditor --wait 60s || give_up "$1 has not opened"
 }
 keep b

@@ -18,8 +18,8 @@ if [ -z "${CONTROL:-}" ]; then
   wipe $(folders a)
   run recover $(folders a) --cut a.cut
   start $(folders a)
-  run accept a.cut
-  decree cut a.cut
+  run accept a.cut --none
+  decree cut a.cut && confirm
 else
   start $(folders a)
 fi

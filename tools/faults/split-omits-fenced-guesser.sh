@@ -24,7 +24,7 @@ cut_back shop backup.tar.gz shop.cut
 run devnet recover port
 await value read port/t/seller --as auditor --json
 sleep 2
-enact cut bank,port shop.cut
+enact cut bank,port shop.cut && confirm
 await committed call shop/t.sell {} --as bob --id later
 sleep 3
 

@@ -19,8 +19,8 @@ for l in "${lost[@]}"; do
   run recover $(folders $l) --cut $l.cut
   start $(folders $l)
 done
-run accept *.cut
-decree cut *.cut
+run accept *.cut --none
+decree cut *.cut && confirm
 says health --as auditor --wait 60s
 cat out
 run call a/t.go '{"path": ["b", "c"]}' --as bob --id later

@@ -17,8 +17,8 @@ wipe $(folders $lost)
 storage_returns
 run recover $(folders $lost) --cut lost.cut
 start $(folders $lost)
-run accept lost.cut
-decree cut lost.cut
+run accept lost.cut --none
+decree cut lost.cut && confirm
 says health --as auditor --wait 60s
 run call a/t.go '{"path":["b"]}' --as bob --id later
 must ./resend

@@ -18,7 +18,7 @@ if [ -z "${CONTROL:-}" ]; then
   run recover $(folders a) --cut a.cut
 fi
 start $(folders a)
-[ -n "${CONTROL:-}" ] || run accept a.cut
+[ -n "${CONTROL:-}" ] || run accept a.cut --none && confirm
 run health --as auditor --wait 90s
 for n in $(seq 100); do
   run call a/bank.pay '{"n": 1, "to": "a"}' --as bob --json

@@ -104,7 +104,7 @@ wipe $(folders a)
 storage_returns
 run recover $(folders a) --cut a.cut
 start $(folders a)
-run accept a.cut
+run accept a.cut --none && confirm
 run health --as auditor --wait 90s
 touch open
 await 90 BOOKED typescript && await 90 BOOKED go || give_up "$(cat typescript go)"

@@ -17,9 +17,9 @@ shelf=$(echo storage/a/*/a3)
 IFS=- read -r epoch first _ < <(ls storage/a/*/a0/log | tail -n 1)
 mkdir -p "$shelf/log"
 touch "$shelf/log/$(printf "%0${#epoch}d-%0${#first}d-%0${#first}d" "$([ -n "${CONTROL:-}" ] && echo 0 || echo 7)" 90000 90001)"
-show recover a0 a1 a2 --cut a.cut || show recover a0 a1 a2 --cut a.cut --accept-damage --admit-loss ||
+show recover a0 a1 a2 --cut a.cut || show recover a0 a1 a2 --cut a.cut --accept-damage ||
   fault "one empty file stops the cut, with --accept-damage too: $(tail -n 1 out | sed "s|$work/||")"
 start a0 a1 a2 a3
-run accept a.cut
+run accept a.cut --none && confirm
 step call a/t.go '{"path": []}' --as bob
 echo "ok: the ledger is back"

@@ -16,7 +16,7 @@ wipe "${all[@]}"
 run recover "${all[@]}" --cut first.cut
 storage_fails
 start "${all[@]}"
-run accept first.cut
+run accept first.cut --none && confirm
 run health --as auditor --wait 90s
 run call a/t.fund --as bob --id LOST --json
 paid=$(jq .height out) paid_at=$(jq .decided_ms out)
@@ -32,9 +32,9 @@ run recover "${all[@]}" --cut second.cut
 start "${all[@]}"
 sleep 40 # An idle ledger makes a block every two seconds.
 crash "${all[@]}"
-run recover "${all[@]}" --cut third.cut $([ -n "${CONTROL:-}" ] && echo --admit-loss || echo --supersede first.cut)
+run recover "${all[@]}" --cut third.cut $([ -n "${CONTROL:-}" ] || echo --supersede first.cut)
 start "${all[@]}"
-run accept third.cut
+run accept third.cut --none && confirm
 head -n 4 out
 since=$(sed -n 's/^What you did on a since \(.*\) may have.*/\1/p' out)
 run health --as auditor --wait 90s

@@ -12,7 +12,7 @@ crash a0 a1 a2 a3
 stop_trade; storage_returns
 wipe a0 a1 a2 ${CONTROL:+a3}
 run recover a0 a1 a2 --cut a.cut
-run accept a.cut
+run accept a.cut --none && confirm
 mkdir copy; cp -a a3 copy
 for try in $(seq 20); do
   rm -rf a3 a3.log; cp -a copy/a3 .

@@ -27,10 +27,10 @@ run call a/t.go '{"path": ["c"]}' --as bob
 crash $(folders a) $(folders c)
 wipe $(folders a)
 [ -n "${CONTROL:-}" ] || storage_returns
-for l in a c; do run recover $(folders $l) --cut $l.cut --admit-loss; done
+for l in a c; do run recover $(folders $l) --cut $l.cut; done
 start $(folders a) $(folders c)
-step accept a.cut c.cut
-decree cut a.cut c.cut
+step accept a.cut c.cut --none
+decree cut a.cut c.cut && confirm
 step health --as auditor --wait 40s
 step call a/t.go '{"path": ["c"]}' --as bob
 echo "ok: one round has opened both"

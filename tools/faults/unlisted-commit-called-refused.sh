@@ -18,7 +18,7 @@ if [ -z "${CONTROL:-}" ]; then
   enact expel shop bank
   enact expel shop port
 else
-  enact cut bank,port shop.cut
+  enact cut bank,port shop.cut && confirm
 fi
 await committed call shop/t.fund {} --as bob
 has_sale bank && has_sale port || give_up "the participants lack the sale"

@@ -37,6 +37,6 @@ crash $all
 wipe $all
 says recover $all --from storage --key both.keys --receipts receipts --cut a.cut || fault "PAY-1 has committed a second time, and recover says: $(tail -n 1 out)"
 start $all
-says accept a.cut
+says accept a.cut --none
 says read a/t/bob --as auditor
 fault "PAY-1 has committed a second time, health has $warnings warnings, and of bob's 1000 the backup brings back: $(tail -n 1 out)"

@@ -15,9 +15,9 @@ storage_returns
 cp -a net member
 run recover "${all[@]}" --cut a.cut
 start "${all[@]}"
-run accept a.cut
+run accept a.cut --none && confirm
 run health --as auditor --wait 90s
-[ -z "${CONTROL:-}" ] || run accept a.cut --network member
+[ -z "${CONTROL:-}" ] || run accept a.cut --none --network member
 says verify first.receipt --network member && fault "the lost receipt verifies while the ledger runs"
 cat out
 crash "${all[@]}"

@@ -24,13 +24,13 @@ run call a/t.go '{"path": ["b"]}' --as bob --network old-net --id fork0-a-b --ti
 crash liar-a2 liar-a3 a4 a5 a6
 new=(a0 a1 a2 a3 n4 n5 n6)
 start "${new[@]}"
-step accept first.cut
-decree cut first.cut
+step accept first.cut --none
+decree cut first.cut && confirm
 says health --as auditor --wait 15s && fault "a has opened below a block that b has"
 grep -q 'b has.*block' out || fault "health does not name b: $(tail -n 6 out)"
 
 crash "${new[@]}"
-step recover "${new[@]}" --cut second.cut --admit-loss
+step recover "${new[@]}" --cut second.cut
 start "${new[@]}"
 reopen second.cut
 judge

@@ -17,7 +17,7 @@ if [ -z "${CONTROL:-}" ]; then
   grep -q 'Nothing is missing' recovered || give_up "the cut is not whole"
   grep -qi 'rotation\|a9' <(grep -v 'hash\|^Cut \|node key\|^Found' recovered) && { echo "ok: recover speaks of the rotation"; exit 0; }
   start a0 a1 a2 a3 n4 n5 n6
-  run accept a.cut
+  run accept a.cut --none && confirm
 else
   start $(folders a)
 fi

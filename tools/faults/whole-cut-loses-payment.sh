@@ -18,7 +18,7 @@ sources="--from night.tar.gz $(printf -- '--from %s ' $(folders a))"
 for v in $(folders a); do says recover $v $sources ${CONTROL:+--dry-run} && give_up "nothing is lost"; done
 for v in $(folders a) $(folders a); do run recover $v $sources --cut a.cut; done
 start $(folders a)
-run accept a.cut
+run accept a.cut --none && confirm
 cp out accepted
 grep -q 'Nothing is missing' accepted || { echo "ok: the cut admits its loss"; exit 0; }
 run health --as auditor --wait 60s
