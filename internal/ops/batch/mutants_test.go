@@ -1,0 +1,30 @@
+package batch
+
+import (
+	"testing"
+
+	"harbourline.example/calltree/internal/testing/overlay"
+)
+
+func TestTheSearchFindsEachRuleThatIsTakenOut(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each compiles the package again")
+	}
+	const twice, unapplied = "a line is paid twice, ", "a line is not applied"
+	for name, mutant := range map[string]struct{ file, text, wrong, want string }{
+		"the name fixes no submitter": {"name.go", "d.Signers[0] != d.Name.Member", "false", twice + "by two submitters"},
+		"the name fixes no root":      {"name.go", `d.Method != "" && root != d.Name.Ledger`, `root == "/"`, twice + "on two roots"},
+		"the mark has only the ids":   {"marks.go", `"%s %x", line.ID, line.intent()`, `"%s", line.ID`, twice},
+		"a silent ledger is passed":   {"job.go", "j.unanswered != nil", "false", twice},
+		"JSON Lines need no count":    {"figures.go", "stated.Rows != 0 && !f.isCSV", "!f.isCSV", unapplied},
+		"a commit counts as applied":  {"tally.go", "kind == view.Committed && r.Unapplied != nil", "false", unapplied},
+		"a made id hashes the flags":  {"file.go", "[]byte(ownMethod)", "[]byte(ownMethod+line.Method)", twice + "under two ids"},
+		"earlier ids are not sought":  {"marks.go", "(ctx, earlier); sent ||", "(ctx, earlier); false && sent ||", twice + "under two ids"},
+		"no cut reopens a run":        {"marks.go", "open != nil ||", "false && open != nil ||", "cannot be finished"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			edit := overlay.Edit{File: mutant.file, Text: mutant.text, Wrong: mutant.wrong}
+			overlay.Catch(t, edit, mutant.want, "-run", "PaidAtMostOnce", "-seeds", "5000")
+		})
+	}
+}
