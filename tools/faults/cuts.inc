@@ -130,9 +130,14 @@ confirm() {
   while read -r l leader; do
     [ -d "$leader" ] || leader=net/validators/$leader
     rm -f reopening
+    says accept "$l" --none --validator "$leader"
     "$calltree" propose reopen "$l" --validator "$leader" --out reopening --timeout 20s >unconfirmed 2>&1 || { tail -n 2 unconfirmed; continue; }
     [[ $leader != net/* ]] || step devnet approve reopening
-    for v in "${!pid[@]}"; do ! grep -qx "ledger = '$l'" "$v/validator.toml" || says approve reopening --validator "$v" ${GUESS:+--guess}; done
+    for v in "${!pid[@]}"; do
+      grep -qx "ledger = '$l'" "$v/validator.toml" || continue
+      says accept "$l" --none --validator "$v"
+      says approve reopening --validator "$v" ${GUESS:+--guess}
+    done
     step enact reopening
     for _ in {1..20}; do "$calltree" health "$l" --json 2>/dev/null | jq -e .cut.closed >/dev/null && sleep 0.25 || break; done
   done < <(cat closed)
