@@ -47,12 +47,12 @@ later, accept the cut again.`,
 		}
 		var files []*wire.Succession
 		trial := s.Trust().Clone()
-		for n, arg := range args {
-			file, err := s.findCut(ctx, arg)
-			if n > 0 && !*none && errors.Is(err, cut.ErrNotACut) { // --outcomes has been given several files.
-				outcomes = append(outcomes, arg)
+		for _, arg := range args {
+			if _, err := cut.Read(arg); !*none && errors.Is(err, cut.ErrNotACut) && s.Trust().Validators(arg) == nil {
+				outcomes = append(outcomes, arg) // --outcomes has been given several files.
 				continue
 			}
+			file, err := s.findCut(ctx, arg)
 			if err != nil {
 				return err
 			}
@@ -60,6 +60,9 @@ later, accept the cut again.`,
 				return fmt.Errorf("%s: %w", arg, err)
 			}
 			files = append(files, file)
+		}
+		if len(files) == 0 {
+			return usageError("%s: %w; the ledgers are %s", args[0], cut.ErrNotACut, abridge(s.Trust().Ledgers()))
 		}
 		rejected, err := readRejections(outcomes)
 		if err != nil {

@@ -32,7 +32,7 @@ func TestALedgerAcceptsAgainACutWhoseAcceptanceItHasLost(t *testing.T) {
 		stem := filepath.Join(files, ledger)
 		bare.run("recover %s --from %s.tar.gz --cut %[2]s.cut", strings.Join(folders, " "), stem)
 		operator.run("devnet recover %s", ledger)
-		operator.run("accept %s.cut", stem)
+		operator.run("accept %s.cut --none", stem)
 		operator.run("propose cut @all %s.cut --out %[1]s", stem)
 		operator.run("devnet approve %s", stem)
 		operator.run("enact %s", stem)

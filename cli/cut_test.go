@@ -29,8 +29,8 @@ func TestAMemberLearnsWhatACutHasLost(t *testing.T) {
 		return gateway.send("GET", "/v1/events?ledger=east", "", http.StatusOK)["cursor"].(string)
 	}
 	operator.awaitHealth()
-	alice.try("accept east").exits(4).says("none of its validators has shown a cut")
-	alice.try("accept %s", genesis).exits(2).says("not the file of a cut")
+	alice.try("accept east --none").exits(4).says("none of its validators has shown a cut")
+	alice.try("accept %s --none", genesis).exits(2).says("not the file of a cut")
 
 	pay("kept", "west").exits(0)
 	keptCursor := cursor()
@@ -64,7 +64,7 @@ func TestAMemberLearnsWhatACutHasLost(t *testing.T) {
 	operator.run("devnet recover east")
 	u.await("waits for west", "health")
 	bare.run("verify %s/undone.json --trust %s", files, genesis).says("genesis.pb alone")
-	operator.run("accept %s/east.cut", files).says("stays closed until it has been accepted by west")
+	operator.run("accept %s/east.cut --none", files).says("stays closed until it has been accepted by west")
 	operator.run("propose cut west %s/east.cut --out %[1]s/accept.proposal", files)
 	operator.run("devnet approve %s/accept.proposal", files)
 	operator.run("enact %s/accept.proposal", files)
@@ -79,8 +79,8 @@ func TestAMemberLearnsWhatACutHasLost(t *testing.T) {
 	if answer := gateway.send("GET", "/v1/events?ledger=east&from="+lostCursor, "", 503); answer["code"] != "unaccepted_cut" {
 		t.Errorf("the gateway says %v", answer)
 	}
-	alice.run("accept east").says("BLOCKS MAY BE MISSING", "accepted by west", "Repeat any change of key", "REJECTION")
-	alice.run("accept east").says("accepted it already").omits("Repeat")
+	alice.run("accept east --none").says("BLOCKS MAY BE MISSING", "accepted by west", "Repeat any change of key", "REJECTION")
+	alice.run("accept east --none").says("accepted it already").omits("Repeat")
 	alice.try("status east early").exits(5).says("no_record")
 
 	u.try("verify %s --any-outcome", all).exits(1).says("call kept of alice", "of call undone", "of call split", "beyond the cut")

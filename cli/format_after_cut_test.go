@@ -30,7 +30,7 @@ func TestANewcomerWhoseFolderHasNotAcceptedItsCutIsToldTo(t *testing.T) {
 	const cut = "recover %s --from %s/east.tar.gz --cut %[2]s/east.cut --seat 6=%s/public.json"
 	bare.run(cut, strings.Join(folders, " "), files, newcomer)
 	operator.run("devnet recover east")
-	operator.run("accept %s/east.cut", files)
+	operator.run("accept %s/east.cut --none", files)
 	operator.await("waits for west", "health")
 	bare.try("approve %s/format --validator %s", files, newcomer).exits(4).says("calltree accept east").omits("has no seat")
 }

@@ -42,7 +42,7 @@ func TestEventsShowNoSplitOfAMendedDeal(t *testing.T) {
 	}
 	open := func(file string) {
 		operator.run("devnet recover west")
-		operator.run("accept %s", file)
+		operator.run("accept %s --none", file)
 		operator.run("propose cut east %s --out %[1]s.proposal", file)
 		operator.run("devnet approve %s.proposal", file)
 		operator.run("enact %s.proposal", file)

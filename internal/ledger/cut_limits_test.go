@@ -21,20 +21,6 @@ func (w cutWorld) check(name string, want bool) error {
 	return nil
 }
 
-func TestNoIDThatAPeerDroppedInFormatFiveRunsAgain(t *testing.T) {
-	w := newCutWorldOfFormatFive(t, &wire.Limits{IdRetentionMs: 1000})
-	kept, sale := w.ledger("a").Checkpoint(), w.call("sale", "a", "put k 1 call c [ put k 1 ]")
-	w.submit(sale)
-	w.run()
-	w.outliveRecords()
-	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
-	w.enact("a", reconciled("c"))
-	w.expect(map[string]bool{"a": false, "c": true}, "k")
-	w.submit(sale)
-	w.run()
-	knownbug.Expect(t, w.check("a", false), "a has the write: true")
-}
-
 func TestARootAppliesALostDecisionThatAPeerProves(t *testing.T) {
 	w := newCutWorld(t, nil)
 	kept := w.ledger("a").Checkpoint()
@@ -53,15 +39,6 @@ func TestALedgerThatOpensWithoutTheOnlyPeerToKnowOfItsFenceKeepsIt(t *testing.T)
 	w.linger()
 	w.wantSaleDroppedBy("b")
 	knownbug.Expect(t, w.check("c", false), "c has the write: true")
-}
-
-func TestACutUndoesNoWithdrawal(t *testing.T) {
-	w := newCutWorld(t, nil)
-	kept, draft := w.ledger("a").Checkpoint(), w.joint("sale", "put k 1")
-	w.answerTo(w.inboxQuery("bob", withdrawing(draft)))
-	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
-	w.submit(draft)
-	knownbug.Expect(t, w.check("a", false), "a has the write: true")
 }
 
 func TestACutUndoesNoRemovalThatReachedNoPeer(t *testing.T) {

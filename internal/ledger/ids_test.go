@@ -55,7 +55,7 @@ func (w idWorld) payment(id string, cosigners ...string) *wire.Call {
 
 func (w idWorld) send(call *wire.Call, attempt uint32, want wire.Status) *wire.Outcome {
 	w.t.Helper()
-	return w.sendSigned(call.Id, testbed.SignCall(call, attempt), want)
+	return w.sendSigned(call.Id, w.sign(call, attempt), want)
 }
 
 func (w idWorld) sendSigned(id string, signed []byte, want wire.Status) *wire.Outcome {

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 
@@ -22,7 +21,7 @@ func (w *world) leaveInDoubt(ledger, script string) {
 func (w *world) persist(seed uint64, call *wire.Call) {
 	for attempt := range uint32(3) {
 		delete(w.outcomes, call.Id)
-		w.block(w.ledger(call.Method), &wire.Payload{Calls: [][]byte{testbed.SignCall(call, attempt+1)}})
+		w.block(w.ledger(call.Method), &wire.Payload{Calls: [][]byte{w.sign(call, attempt+1)}})
 		if len(w.cut) == 0 {
 			w.settleIn(seed)
 		}

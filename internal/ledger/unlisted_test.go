@@ -16,7 +16,7 @@ func reconciled(peer string) *wire.Proposal {
 
 func (w cutWorld) wantStatus(call *wire.Call, attempt uint32, want wire.Status) {
 	w.t.Helper()
-	w.block(w.ledger("a"), &wire.Payload{Calls: [][]byte{testbed.SignCall(call, attempt)}})
+	w.block(w.ledger("a"), &wire.Payload{Calls: [][]byte{w.sign(call, attempt)}})
 	if got := w.outcomes[call.Id]; got.GetStatus() != want {
 		w.t.Errorf("want %v, and got %v", want, got)
 	}

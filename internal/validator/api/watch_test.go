@@ -4,8 +4,18 @@ import (
 	"fmt"
 	"testing"
 
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/wire"
 )
+
+func TestAReplayFromBeforeACutEndsNoWaitForTheSameCallUnderThatCut(t *testing.T) {
+	refusal := &wire.Outcome{
+		Status: wire.Status_STATUS_REFUSED, Attempt: 1, Fault: &wire.Fault{Cause: string(reason.OtherCut), Details: []string{"cash", ""}},
+	}
+	if old, fresh := (watch{attempt: 1}), (watch{attempt: 1, cut: []byte{7}}); !old.answeredBy(refusal) || fresh.answeredBy(refusal) {
+		t.Error("the refusal must answer only the call that names no cut")
+	}
+}
 
 // Each new watch is compared with all the others on its subject, under the lock that every submission and block needs.
 func TestNoncesOfOneDryRunDoNotPileUpOnOneSubject(t *testing.T) {

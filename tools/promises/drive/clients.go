@@ -109,7 +109,7 @@ func (c *clients) request(call *record.Call, patience time.Duration) client.Call
 func (c *clients) send(ctx context.Context, via *client.Client, call *record.Call, patience time.Duration) *record.Send {
 	request := c.request(call, patience)
 	if call.Drafted {
-		request = drafted(via.Trust().Consortium(), request)
+		request = drafted(via, request)
 	}
 	return c.await(ctx, via, call, request)
 }
@@ -141,11 +141,13 @@ func (c *clients) await(ctx context.Context, via *client.Client, call *record.Ca
 }
 
 // drafted has each co-signer sign a file, and leaves only the submitter to sign.
-func drafted(consortium []byte, call client.Call) client.Call {
-	draft := must(client.Prepare(consortium, call))
+func drafted(via *client.Client, call client.Call) client.Call {
+	parties := client.New(client.Config{Trust: via.Trust().Clone()}) // A cut that is accepted meanwhile would stop their signing.
+	defer parties.Close()
+	draft := must(parties.Prepare(call))
 	for _, signer := range call.Signers[1:] {
-		must(draft, draft.Sign(signer))
-		draft = must(client.ParseDraft(consortium, must(draft.Marshal())))
+		must(draft, parties.Sign(signer, draft))
+		draft = must(client.ParseDraft(via.Trust().Consortium(), must(draft.Marshal())))
 	}
 	return client.Call{Draft: draft, Signers: call.Signers[:1], Patience: call.Patience}
 }

@@ -69,7 +69,7 @@ func (r *run) resume(ctx context.Context, lost []string) error {
 		files = append(files, file)
 	}
 	proposals := filepath.Join(folder, "proposals")
-	steps := [][]string{append([]string{"accept"}, files...)}
+	steps := [][]string{append([]string{"accept", "--none"}, files...)}
 	for _, ledger := range lost {
 		steps = append(steps, []string{"devnet", "recover", ledger})
 	}

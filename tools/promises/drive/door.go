@@ -67,6 +67,7 @@ func (d door) signedCall(edit func(*wire.Call)) *wire.SignedCall {
 		Args:    []byte(`{"steps":[{"op":"planned"}]}`),
 		Signers: []string{member(1), member(2)}, Id: record.TrialPrefix + d.label(), ExpiresMs: time.Now().Add(time.Minute).UnixMilli(),
 	}
+	call.Cut = d.main.Trust().CutToSign(d.ledger)
 	edit(call)
 	encoded := must(proto.Marshal(call))
 	digest := identity.Hash("calltree/v1/call", encoded)

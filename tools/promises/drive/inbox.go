@@ -26,7 +26,7 @@ func persist[T any](ctx context.Context, ask func() (T, error)) (T, error) {
 // long after it is submitted, which may be before.
 func (c *clients) cosign(ctx context.Context, call *record.Call, withdrawer string, after time.Duration) {
 	request := c.request(call, 0)
-	draft, submitter, cosigner := must(client.Prepare(c.main.Trust().Consortium(), request)), request.Signers[0], request.Signers[1]
+	draft, submitter, cosigner := must(c.main.Prepare(request)), request.Signers[0], request.Signers[1]
 	_, err := persist(ctx, func() (*client.SharedDraft, error) { return c.main.Send(ctx, submitter, draft) })
 	if c.expect(record.Answered, "sending a draft", answer(err), succeeded); err != nil {
 		return

@@ -73,7 +73,7 @@ func (g *governor) expulsion(ctx context.Context) {
 func (g *governor) draft(version int) client.Call {
 	call := g.doomed(g.other(0), g.signers[member(1)], g.signers[member(2)])
 	call.ContractVersion = uint32(version)
-	return drafted(g.main.Trust().Consortium(), call)
+	return drafted(g.main, call)
 }
 
 // tryCursors gives each ledger a cursor from its own future, and one from another ledger.

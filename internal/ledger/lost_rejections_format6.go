@@ -10,9 +10,11 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// No peer hears of a rejection or a withdrawal, so only a member's receipt outlasts the loss of its block. A cut lists the calls
-// that such receipts show, and the ledger treats those as withdrawn. It reads them from its handovers and stores nothing, so a
-// later cut bars them too, however far back it goes. A call that was rejected also keeps its id, so that its status is final.
+// This file is only for what cuts of format 6 have barred, which stays so. Today's rule is in signed_cut.go.
+//
+// Such a cut lists the calls that members' receipts showed rejected or withdrawn in lost blocks, and the ledger treats those as
+// withdrawn. It reads them from its handovers and stores nothing, so a later cut bars them too, however far back it goes. A call
+// that was rejected also keeps its id, so that its status is final.
 
 func (l *Ledger) loadBarredCalls() {
 	if l.charter.Cuts == 0 {
