@@ -58,14 +58,21 @@ func TestNoCallThatACutHasRevivedRuns(t *testing.T) {
 	operator.run("propose cut west %s/east.cut --out %[1]s/accept.proposal", files)
 	operator.run("devnet approve %s/accept.proposal", files)
 	operator.run("enact %s/accept.proposal", files)
+	operator.run("propose reopen east --validator %s --out %s/reopen.proposal", folders[0], files)
+	operator.run("devnet approve %s/reopen.proposal", files)
+	operator.run("enact %s/reopen.proposal", files)
 	operator.awaitHealth()
 
-	// The auditor has only the signed files.
+	// A stranger has the signed files, and no key.
+	elsewhere := t.TempDir()
+	write(t, elsewhere+"/genesis.pb", read(t, dir+"/genesis.pb"))
+	stranger := user{t, "--network " + elsewhere}
+	stranger.run("accept east --none")
 	for _, id := range []string{"withdrawn", "waiting"} {
-		operator.try("submit %s/%s.call --as=", files, id).exits(4).says("other_cut")
+		stranger.try("submit %s/%s.call", files, id).exits(4).says("other_cut")
 	}
 	alice.try("submit %s/waiting.call", files).exits(4).says("other_cut", "under the same id")
-	alice.try("sign %s/waiting.call", files).exits(2).says("prepare it again")
+	alice.try("sign %s/waiting.call", files).exits(1).says("prepare it again")
 	alice.try("send %s/waiting.call", files).says("other_cut")
 	for _, id := range []string{"withdrawn", "receipted", "lost", "line"} {
 		alice.try(pay, id).exits(3).says("rejected_before_cut")
@@ -93,7 +100,7 @@ func TestNoCallThatACutHasRevivedRuns(t *testing.T) {
 	alice.run(pay, "free")
 	operator.run(prepare, "waiting", files, "afresh").says("After cut")
 	alice.run("sign %s/afresh.call", files)
-	operator.run("submit %s/afresh.call --as=", files)
-	operator.run("submit %s/waiting.call --as=", files)
+	stranger.run("submit %s/afresh.call", files)
+	stranger.run("submit %s/waiting.call", files)
 	alice.run("read east/wallet/of/alice").says(fmt.Sprint(firstBalance - 3*11))
 }
