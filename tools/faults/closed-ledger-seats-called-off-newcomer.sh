@@ -32,6 +32,7 @@ rm -rf proposals
 step propose cut b a.cut --as auditor --out b.proposal
 for v in $(folders b); do step approve b.proposal --validator "$v"; done
 step enact b.proposal
+confirm
 step call a/t.go '{"path": ["b"]}' --as bob --patience 60s --timeout 90s
 [ -z "${CONTROL:-}" ] || { outside eve; await_seat; }
 run describe a --as auditor

@@ -120,9 +120,10 @@ trade() {
 stop_trade() { kill -INT $trader; sleep 1; kill $trader; wait $trader; } 2>/dev/null
 
 # confirm has the operators of each closed ledger confirm its grants, and waits until it has opened. It passes over a ledger whose
-# peers have not all answered within 10 s, and leaves the reason in unconfirmed.
+# peers have not all answered within 10 s, and leaves the reason in unconfirmed. The file out stays as it was.
 confirm() {
   local l leader v until=$((SECONDS + 20)) closed='select(.cut and (.cut.closed or .leader == null)) | "\(.ledger) \(.leader)"'
+  cp out out.before
   until "$calltree" health --json 2>/dev/null | jq -r "$closed" >closed; ! grep -q ' null$' closed; do
     ((SECONDS < until)) || break
     sleep 0.5
@@ -141,7 +142,7 @@ confirm() {
     step enact reopening
     for _ in {1..20}; do "$calltree" health "$l" --json 2>/dev/null | jq -e .cut.closed >/dev/null && sleep 0.25 || break; done
   done < <(cat closed)
-  return 0
+  mv out.before out
 }
 
 # reopen FILE... is the runbook from where the recovered validators have been started.

@@ -32,6 +32,7 @@ for round in one two three four five six; do
   step propose cut b $round.cut --out $round.proposal
   step devnet approve $round.proposal
   step enact $round.proposal
+  confirm
   step health --wait 60s
   judge_nothing_lost $round
 done

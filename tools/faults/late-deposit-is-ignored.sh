@@ -25,11 +25,12 @@ crash $(folders b)
 start $(folders a)
 run accept a.cut --none
 until says propose expel a b --as auditor --out probe; do ((SECONDS < 120)) || give_up "a did not start: $(cat out)"; done
-[ -n "${CONTROL:-}" ] || on a expel b
+[ -n "${CONTROL:-}" ] || { on a expel b && confirm; }
 start $(folders b)
 run call b/t.fund {} --as bob
 on b cut a.cut
 [ -n "${CONTROL:-}" ] || on a ledger b
+confirm
 run health --as auditor --wait 90s
 echo "health passes: $(tail -n 3 out)"
 says call a/t.spend {} --as bob && fault "b had heard of the change, and yet the stolen key has spent bob's money: $(cat out)"

@@ -35,6 +35,7 @@ enact expel title bank
 enact expel shop bank
 [ -n "${CONTROL:-}" ] || { sleep 2 && back_up second && cut_from second; }
 enact cut title "$file"
+confirm
 until says call shop/t.go '{"path": ["title"]}' --as bob; do ((SECONDS < 200)) || give_up "the shop did not open: $(cat out)"; done
 
 says health shop; cat out

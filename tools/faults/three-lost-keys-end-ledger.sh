@@ -18,7 +18,7 @@ for seat in 4 5 6; do new_validator n$seat a; done
 for v in a0 a1 a2 a3; do step validator backup $v $v.tar.gz; done
 sources=$(printf -- '--from a%d.tar.gz ' 0 1 2 3)
 says recover a0 $sources --cut a.cut --seat 4=n4/public.json --seat 5=n5/public.json --seat 6=n6/public.json
-grep -q 'Nothing is missing' out || fault "the draft says: $(tail -n 5 out)"
+grep -q 'It has 1 of the 4 signatures' out || fault "the draft says: $(tail -n 5 out)"
 for v in a1 a2; do says recover $v $sources --cut a.cut; done
 for v in a3 a0 a1 a2; do step recover $v $sources --cut a.cut; done
 start a0 a1 a2 a3 n4 n5 n6

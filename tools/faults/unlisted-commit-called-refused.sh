@@ -18,8 +18,9 @@ if [ -z "${CONTROL:-}" ]; then
   enact expel shop bank
   enact expel shop port
 else
-  enact cut bank,port shop.cut && confirm
+  enact cut bank,port shop.cut
 fi
+confirm
 await committed call shop/t.fund {} --as bob
 has_sale bank && has_sale port || give_up "the participants lack the sale"
 

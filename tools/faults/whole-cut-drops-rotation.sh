@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A rotation is enacted, to take seat 3 from a validator that is no longer trusted. Before the newcomer has caught up, the ledger
-# loses its quorum, and goes on by a cut that says "Nothing is missing". The rotation is gone: the old key keeps its seat, the newcomer
+# loses its quorum, and goes on by a cut that keeps every block. The rotation is gone: the old key keeps its seat, the newcomer
 # waits for ever, `health` passes, and `enact` answers that the proposal is enacted. CONTROL=1: the validators are only restarted.
 source "$(dirname "$0")/operators.inc"
 found a
@@ -14,7 +14,6 @@ if [ -z "${CONTROL:-}" ]; then
   for v in n4 n5 n6; do new_validator $v a; done
   run recover a0 a1 a2 a3 --cut a.cut --seat 4=n4/public.json --seat 5=n5/public.json --seat 6=n6/public.json
   cp out recovered
-  grep -q 'Nothing is missing' recovered || give_up "the cut is not whole"
   grep -qi 'rotation\|a9' <(grep -v 'hash\|^Cut \|node key\|^Found' recovered) && { echo "ok: recover speaks of the rotation"; exit 0; }
   start a0 a1 a2 a3 n4 n5 n6
   run accept a.cut --none && confirm
@@ -33,4 +32,4 @@ says enact proposals; enacted="exits $? with \"$(tail -n 1 out)\""
 sleep 10
 run describe a --as auditor
 grep -Eq '^Seat 3 +a9 ' out && { echo "ok: enact has brought the rotation back"; exit 0; }
-fault "after a whole cut, seat 3 is still $(awk '/^Seat 3/ {print $3}' out)'s, health passes, and enact $enacted"
+fault "after a cut, seat 3 is still $(awk '/^Seat 3/ {print $3}' out)'s, health passes, and enact $enacted"
