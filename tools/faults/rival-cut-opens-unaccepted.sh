@@ -27,7 +27,7 @@ if [ -z "${CONTROL:-}" ]; then
 fi
 start a0 a1 a2
 sleep 8
-CALLTREE_NETWORK=$work/other confirm
+XDG_CACHE_HOME=$work/other-cache CALLTREE_NETWORK=$work/other confirm
 wrong=
 other says call a/t.go '{"path": ["b"]}' --as bob --id deal --timeout 15s
 run list b/t/k/ --as auditor --json
