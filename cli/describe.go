@@ -31,6 +31,8 @@ type description struct {
 	Members    []describedMember    `json:"members"`
 	Peers      []describedPeer      `json:"peers"`
 	Contracts  []describedContract  `json:"contracts"`
+	// Closed says what the ledger waits for after a cut.
+	Closed []string `json:"closed,omitempty"`
 }
 
 type describedValidator struct {
@@ -103,7 +105,7 @@ and source. More validators than may lie must report the same.`,
 		if err != nil {
 			return err
 		}
-		if *asJSON {
+		if d.Closed = whyClosed(now.Inspection); *asJSON {
 			return printJSON(s.out, d)
 		}
 		return s.printDescription(d)
@@ -154,6 +156,9 @@ func (s *session) describe(ctx context.Context, now *wire.Inspection) (*descript
 func (s *session) printDescription(d *description) error {
 	t := newTable(s.out)
 	t.row("Ledger", fmt.Sprintf("%s, in epoch %d, with %s certificates", d.Ledger, d.Epoch, d.Scheme))
+	for _, why := range d.Closed {
+		t.row("", "it "+why)
+	}
 	t.row("Proposals", fmt.Sprint(d.Proposals, " enacted"))
 	t.row("Limits", describeLimits(d.Limits))
 	for seat, v := range d.Validators {

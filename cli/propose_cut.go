@@ -43,7 +43,7 @@ func (app App) proposeCut() *cobra.Command {
 				proposal.Change = govern.Join(own...).Change
 				return nil
 			case len(accepted.Handovers) == 0:
-				return now.withNoCutToAccept(proposal, now.askOthers)
+				return fmt.Errorf("no cut of a peer is left to accept, so %w", errNoChange)
 			case !rule.Cuts.In(now.Format) || !cut.FitsFormat(now.Format, accepted.Handovers):
 				return fmt.Errorf("%s must switch to format %d before it can accept a cut: see `propose format`", now.Ledger, limits.Format)
 			}
@@ -53,19 +53,6 @@ func (app App) proposeCut() *cobra.Command {
 		})
 	command.Args = cobra.MinimumNArgs(2)
 	return command
-}
-
-// withNoCutToAccept gives a first proposal to a ledger that refuses founders for want of one. Its own cut takes it to format 6,
-// and may lose the proposal that it had. If the answers do not settle whom to trust, the others can still accept the cut.
-func (now standing) withNoCutToAccept(proposal *wire.Proposal, askOthers func() opinions) error {
-	if len(now.Era) == 0 || !slices.ContainsFunc(now.Peers, (*wire.PeerState).GetUnvouched) {
-		return fmt.Errorf("no cut of a peer is left to accept, so %w", errNoChange)
-	}
-	if _, err := now.expelShunned(askOthers(), nil); err != nil {
-		return fmt.Errorf("%w; until then %w", err, errNoChange)
-	}
-	proposal.Change = now.restateLimits().Change
-	return nil
 }
 
 // peersOfCuts leaves out a ledger that has only its own cut to accept, since that one need not be up yet. It waits for those that
@@ -87,7 +74,7 @@ func peersOfCuts(ctx context.Context, s *session, ledgers, files []string) []str
 	}
 	for _, ledger := range ledgers {
 		for slices.Contains(cutLedgers, ledger) && ctx.Err() == nil {
-			_, err := s.standing(ctx, ledger)
+			_, err := s.outline(ctx, ledger)
 			if failure, ok := errors.AsType[*client.Error](err); !ok || failure.Code != contract.Unavailable {
 				break
 			}

@@ -17,7 +17,8 @@ import (
 
 func (app App) proposeLedger() *cobra.Command {
 	return app.proposalOfMany("ledger LEDGER LEDGER-GENESIS|PEER...",
-		"Register another ledger so that the two can call each other, let an expelled one back, or tell of its new validators",
+		"Register another ledger or trust a founder so that the two can call each other, let an expelled one back, "+
+			"or tell of its new validators",
 		"ledger cash freight.pb --out freight.proposal",
 		func(proposal *wire.Proposal, args []string, now standing) error {
 			if peer, _ := now.peer(args[0]); peer != nil {
@@ -49,8 +50,7 @@ func (app App) proposeLedger() *cobra.Command {
 
 var errOwnPeer = fmt.Errorf("a ledger does not register itself, so %w", errNoChange)
 
-// registerOthers has a new ledger register those that the proposal is also for. It begins by trusting the founding ones, so it
-// also expels those that the others have expelled.
+// registerOthers has a new ledger register those that the proposal is also for, and say which founders it trusts.
 func (now standing) registerOthers(proposal *wire.Proposal, heard opinions) error {
 	var parts []*wire.Proposal
 	for _, other := range now.named {
@@ -58,15 +58,15 @@ func (now standing) registerOthers(proposal *wire.Proposal, heard opinions) erro
 			parts = append(parts, &wire.Proposal{Change: &wire.Proposal_Peer{Peer: other.validators()}})
 		}
 	}
-	expulsions, err := now.expelShunned(heard, nil)
-	if len(expulsions) > 0 && err != nil {
-		return err
+	if !rule.FoundersNamed.In(now.Format) {
+		return now.registerInFormat6(proposal, parts, heard)
 	}
-	if parts = append(parts, expulsions...); len(parts) == 0 && now.lacksFoundersWord() {
-		parts = append(parts, now.restateLimits())
+	founders, doubt := now.judgeFounders(heard)
+	if parts = append(parts, founders...); len(parts) == 0 {
+		return cmp.Or(doubt, errOwnPeer)
 	}
-	if len(parts) == 0 {
-		return errOwnPeer
+	if doubt != nil {
+		now.note("%v", doubt)
 	}
 	proposal.Change = govern.Join(parts...).Change
 	return nil
@@ -74,6 +74,10 @@ func (now standing) registerOthers(proposal *wire.Proposal, heard opinions) erro
 
 // renewPeer proposes the newest validators of a registered ledger, if it is expelled or is known there by older ones.
 func renewPeer(proposal *wire.Proposal, peer *wire.PeerState, now standing) error {
+	if now.lacksName(peer) {
+		proposal.Change = trustOf(peer.Ledger).Change
+		return nil
+	}
 	now.session.RefreshLedgers(now.ctx, peer.Ledger)
 	switch validators := now.session.Trust().Validators(peer.Ledger); {
 	case !peer.Expelled && validators.GetEpoch() <= peer.Epoch:

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/certify/certifytest"
 	"harbourline.example/calltree/internal/protocol/limits"
-	"harbourline.example/calltree/internal/testing/knownbug"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -116,41 +114,40 @@ func TestASilentFounderHoldsUpOnlyAProposalThatChangesWhomALedgerDealsWith(t *te
 	}
 }
 
-func TestACutGivesAFirstProposalToALedgerThatRefusesFounders(t *testing.T) {
-	a, b := viewOf("a", "b"), viewOf("b", "a")
+func TestAFirstProposalThatNoFounderAnswersForTrustsNoOutcast(t *testing.T) {
+	a, b, bad := viewOf("a", "b", "-bad"), viewOf("b", "a", "-bad"), viewOf("bad", "a", "b")
 	for name, c := range map[string]struct {
-		unvouched bool
-		heard     opinions
-		want      bool
+		heard, listed     opinions
+		trusted, expelled string
 	}{
-		"it refuses them": {true, opinions{a, b}, true},
-		"one is silent":   {true, opinions{a}, false},
-		"it trusts both":  {false, opinions{a, b}, false},
+		"none answers":             {},
+		"only the outcast answers": {heard: opinions{bad}},
+		"one is listed":            {heard: opinions{a, bad}, listed: opinions{a}, trusted: "a"},
+		"all answer":               {heard: opinions{a, b, bad}, trusted: "ab", expelled: "bad"},
+		"all are listed":           {heard: opinions{a, b, bad}, listed: opinions{a, b, bad}, trusted: "ab", expelled: "bad"},
 	} {
-		now, proposal := viewOf("new", "a", "b"), new(wire.Proposal)
-		now.Era, now.Peers[0].Unvouched = []byte("after a cut"), c.unvouched
-		err := now.withNoCutToAccept(proposal, func() opinions { return c.heard })
-		if (proposal.GetLimits() != nil) != c.want || errors.Is(err, errNoChange) == c.want {
+		joining, proposal := viewOf("new", "a", "b", "bad"), new(wire.Proposal)
+		joining.named, joining.session = c.listed, new(session)
+		for _, founder := range joining.Peers {
+			founder.Unvouched = true
+		}
+		err := joining.registerOthers(proposal, c.heard)
+		var trusted, expelled string
+		for _, part := range proposal.Parts() {
+			trusted, expelled = trusted+part.GetTrust(), expelled+part.GetExpulsion()
+		}
+		if trusted != c.trusted || expelled != c.expelled || (err != nil) != (trusted == "") {
 			t.Errorf("if %s, it has %v, and %v", name, proposal, err)
 		}
 	}
 }
 
-func TestAFirstProposalThatNoFounderAnswersForTrustsNoOutcast(t *testing.T) {
-	proposal := &wire.Proposal{Change: &wire.Proposal_Activation{Activation: &wire.Activation{}}}
-	var verdict error
-	if viewOf("new", "a", "b", "bad").joinExpulsions(proposal, nil) == nil && len(proposal.Parts()) == 1 {
-		verdict = errors.New("it trusts every founder")
-	}
-	knownbug.Expect(t, verdict, "it trusts every founder")
-}
-
-func TestANewLedgerThatNotEveryFounderVouchesForGetsAProposal(t *testing.T) {
+func TestANewLedgerOfFormatSixThatNotEveryFounderVouchesForGetsAProposal(t *testing.T) {
 	a, b, old := viewOf("a", "b"), viewOf("b", "a"), viewOf("b", "a")
 	old.Format = 5
 	for name, named := range map[string][]standing{"all": {a, b}, "one": {a}, "one of format 5": {a, old}} {
 		joining, proposal := viewOf("new", "a", "b"), new(wire.Proposal)
-		joining.named = named
+		joining.named, joining.Format = named, 6
 		if err := joining.registerOthers(proposal, opinions{a, b}); (proposal.GetLimits() == nil) != (name == "all") {
 			t.Errorf("with %s, it has %v, and %v", name, proposal, err)
 		}

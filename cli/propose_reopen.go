@@ -15,7 +15,6 @@ import (
 	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/limits"
-	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/wire"
 )
 
@@ -23,9 +22,17 @@ import (
 // ledgers at once, and a seat's key is known only to its own.
 var draftedFromOutline = []string{"cut", "ledger", "expel", "reconciled"}
 
+// whyClosed says what a ledger waits for. It is nil if the ledger is open.
+func whyClosed(now *wire.Inspection) []string {
+	if !now.Cut.GetClosed() {
+		return nil
+	}
+	return watch.WhyClosed(cut.Name(now.Cut.Header), now)
+}
+
 func errWithheld(now *wire.Inspection) error {
-	why := reason.Text(&wire.Fault{Cause: string(reason.Unconfirmed), Details: []string{now.Ledger}})
-	why += ". An operator gives --validator in place of --as"
+	why := fmt.Sprintf("%s %s. Until it is reopened only its validators read it, so give --validator in place of --as",
+		now.Ledger, strings.Join(whyClosed(now), "; it "))
 	return &client.Error{Kind: client.ErrRefused, Code: contract.Unavailable, Ledger: now.Ledger, Reason: why}
 }
 
@@ -49,7 +56,7 @@ Compare that list with your own records. Put right what is wrong with the usual 
 	return command
 }
 
-// awaitInventory gives the peers most of the command's time to answer, since they may only just have accepted the cut.
+// awaitInventory gives the peers half of the command's time to answer, since they may only just have accepted the cut.
 func (now standing) awaitInventory() (*wire.Inventory, error) {
 	for until := time.Now().Add(spare(now.ctx)); ; {
 		switch state := now.Cut; {
@@ -58,8 +65,7 @@ func (now standing) awaitInventory() (*wire.Inventory, error) {
 		case state.Inventory != nil:
 			return state.Inventory, nil
 		case time.Now().After(until):
-			name := watch.LatestCut(now.session.Trust(), now.Ledger).Name
-			return nil, fmt.Errorf("%s %s", now.Ledger, strings.Join(watch.WhyClosed(name, now.Inspection), "; it "))
+			return nil, fmt.Errorf("%s %s", now.Ledger, strings.Join(whyClosed(now.Inspection), "; it "))
 		}
 		time.Sleep(limits.RetryAfterMs * time.Millisecond)
 		var err error

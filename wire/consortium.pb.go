@@ -720,6 +720,7 @@ type Proposal struct {
 	//	*Proposal_Site
 	//	*Proposal_Changes
 	//	*Proposal_Reopening
+	//	*Proposal_Trust
 	Change        isProposal_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -955,6 +956,15 @@ func (x *Proposal) GetReopening() *Reopening {
 	return nil
 }
 
+func (x *Proposal) GetTrust() string {
+	if x != nil {
+		if x, ok := x.Change.(*Proposal_Trust); ok {
+			return x.Trust
+		}
+	}
+	return ""
+}
+
 type isProposal_Change interface {
 	isProposal_Change()
 }
@@ -1037,6 +1047,11 @@ type Proposal_Reopening struct {
 	Reopening *Reopening `protobuf:"bytes,110,opt,name=reopening,proto3,oneof"`
 }
 
+type Proposal_Trust struct {
+	// A founder with which this ledger, which has joined later, is to deal. From format 7.
+	Trust string `protobuf:"bytes,111,opt,name=trust,proto3,oneof"`
+}
+
 func (*Proposal_Rotation) isProposal_Change() {}
 
 func (*Proposal_Member) isProposal_Change() {}
@@ -1068,6 +1083,8 @@ func (*Proposal_Site) isProposal_Change() {}
 func (*Proposal_Changes) isProposal_Change() {}
 
 func (*Proposal_Reopening) isProposal_Change() {}
+
+func (*Proposal_Trust) isProposal_Change() {}
 
 // Reopening confirms what a ledger allows after its cut. It stays closed until then.
 type Reopening struct {
@@ -1822,7 +1839,7 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x13stream_window_bytes\x18\x05 \x01(\rR\x11streamWindowBytes\x12\x1f\n" +
 	"\vblock_steps\x18\x06 \x01(\rR\n" +
 	"blockSteps\x12$\n" +
-	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xbe\a\n" +
+	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xd6\a\n" +
 	"\bProposal\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1858,7 +1875,8 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\bobserver\x18\x14 \x01(\v2\x16.calltree.v1.ValidatorH\x00R\bobserver\x12,\n" +
 	"\x04site\x18\x12 \x01(\v2\x16.calltree.v1.PlacementH\x00R\x04site\x120\n" +
 	"\achanges\x18\x13 \x01(\v2\x14.calltree.v1.ChangesH\x00R\achanges\x126\n" +
-	"\treopening\x18n \x01(\v2\x16.calltree.v1.ReopeningH\x00R\treopeningB\b\n" +
+	"\treopening\x18n \x01(\v2\x16.calltree.v1.ReopeningH\x00R\treopening\x12\x16\n" +
+	"\x05trust\x18o \x01(\tH\x00R\x05trustB\b\n" +
 	"\x06change\"9\n" +
 	"\tReopening\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +
@@ -2010,6 +2028,7 @@ func file_calltree_v1_consortium_proto_init() {
 		(*Proposal_Site)(nil),
 		(*Proposal_Changes)(nil),
 		(*Proposal_Reopening)(nil),
+		(*Proposal_Trust)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

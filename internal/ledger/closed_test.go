@@ -15,6 +15,7 @@ func TestALatecomerOpensWithoutAFounderThatNeverRegisteredIt(t *testing.T) {
 	e := w.ledger("e")
 	w.restarts = true
 	w.run()
+	w.trustFounders("e")
 	for _, name := range []string{"a", "b", "c"} {
 		w.letIn(name, "e")
 	}
@@ -38,49 +39,6 @@ func TestALatecomerOpensWithoutAFounderThatNeverRegisteredIt(t *testing.T) {
 	w.submit(w.call("later", "e", "call d [ put k 1 ]"))
 	w.run()
 	w.expect(map[string]bool{"d": true}, "k")
-}
-
-func TestAClosedLedgerNotesAWithdrawalAndCertifiesNoRejection(t *testing.T) {
-	for _, committed := range []bool{false, true} {
-		w := newCutWorld(t, nil)
-		draft, want := w.joint("sale", "call b [ put k 1 ]"), wire.Status_STATUS_REJECTED
-		w.submit(draft)
-		kept := w.ledger("a").Checkpoint()
-		if committed {
-			want = wire.Status_STATUS_COMMITTED
-			w.run()
-		}
-		file := must(w.ledger("a").Cut(kept, ledger.CutTerms{}))
-		if got := w.answerTo(w.inboxQuery("bob", withdrawing(draft))); got.GetFault().GetCause() != string(reason.WithdrawalNoted) {
-			t.Error("bob is told", got)
-		}
-		w.accept(file, "b", "c", "d")
-		w.wantStatus(draft, 2, want)
-		w.run()
-		w.expect(map[string]bool{"b": committed}, "k")
-	}
-}
-
-func TestAClosedLedgerCertifiesNoRejectionToARepeatedWithdrawal(t *testing.T) {
-	w := newCutWorld(t, nil)
-	a, draft := w.ledger("a"), w.joint("sale", "call b [ put k 1 ]")
-	kept := a.Checkpoint()
-	w.submit(draft)
-	w.run()
-	var file *wire.Succession
-	for range 2 {
-		file = must(a.Cut(kept, ledger.CutTerms{}))
-		for _, signer := range draft.Signers {
-			if got := w.answerTo(w.inboxQuery(signer, withdrawing(draft))); got.GetFault().GetCause() != string(reason.WithdrawalNoted) {
-				t.Error(signer, "is told", got)
-			}
-		}
-		kept = a.Checkpoint()
-	}
-	w.accept(file, "b", "c", "d")
-	if got := w.answerTo(w.inboxQuery("bob", withdrawing(draft))); !slices.Equal(got.Outcomes[0].DroppedBy, []string{"a"}) {
-		t.Error("the deal is split, and bob is told", got)
-	}
 }
 
 func TestAClosedLedgerTurnsDownTheQueriesThatWaitedAtItsCut(t *testing.T) {

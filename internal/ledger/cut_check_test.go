@@ -29,7 +29,7 @@ func TestAnEnactedRotationOutlivesACut(t *testing.T) {
 				t.Fatal(cause)
 			}
 			next[5] = testbed.Validator("substitute")
-			file := must(a.Cut(a.Checkpoint(), ledger.CutTerms{Whole: true, Next: next}))
+			file := must(a.Cut(a.Checkpoint(), ledger.CutTerms{Next: next}))
 
 			w.accept(file, "b", "c", "d")
 			want, payload := a.View().Validators.After(waiting), &wire.Payload{}
@@ -66,16 +66,16 @@ func TestNoCutKeepsAValidatorThatWasVotedOut(t *testing.T) {
 
 func TestADrafterCanHideNothingInACutsHeader(t *testing.T) {
 	a := newCutWorld(t, nil).ledger("a")
-	file := must(a.DraftCut(ledger.CutTerms{Whole: true}))
+	file := must(a.DraftCut(ledger.CutTerms{}))
 	if err := a.CheckDraft(cut.Of(file)); err != nil {
 		t.Fatal(err)
 	}
 	for name, forge := range map[string]func(*wire.Header){
-		"statements":    func(h *wire.Header) { h.LeafRoot[0] ^= 1 },
-		"time":          func(h *wire.Header) { h.TimeMs++ },
-		"anchors":       func(h *wire.Header) { h.Earlier = nil },
-		"older format":  func(h *wire.Header) { h.StateDigest[len(h.StateDigest)-1]-- },
-		"a later epoch": func(h *wire.Header) { h.Epoch++ },
+		"statements":   func(h *wire.Header) { h.LeafRoot[0] ^= 1 },
+		"time":         func(h *wire.Header) { h.TimeMs++ },
+		"anchors":      func(h *wire.Header) { h.Earlier = nil },
+		"older format": func(h *wire.Header) { h.StateDigest[len(h.StateDigest)-1]-- },
+		"wholeness":    func(h *wire.Header) { h.Cut.Whole = true },
 	} {
 		header := cut.Of(file)
 		if forge(header); a.CheckDraft(header) == nil {
@@ -84,14 +84,13 @@ func TestADrafterCanHideNothingInACutsHeader(t *testing.T) {
 	}
 }
 
-// Two liars among its four signers can have a cut say that it is whole.
-func TestAWholeCutRevivesNoKeyThatAPeerHasRetired(t *testing.T) {
+func TestACutRevivesNoKeyThatAPeerHasRetired(t *testing.T) {
 	w := newCutWorld(t, nil)
 	kept := w.ledger("a").Checkpoint()
 	for _, name := range []string{"a", "c"} {
 		w.enact(name, &wire.Proposal{Change: &wire.Proposal_Member{Member: &wire.Member{Name: "alice", PublicKey: testbed.KeyOf("n")}}})
 	}
-	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{Whole: true})), "b", "c", "d")
+	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
 	if view := w.ledger("a").View(); view.Cut.Closed || view.Members["alice"] != nil {
 		t.Errorf("the members are %v, with %v", view.Members, view.Cut)
 	}

@@ -35,7 +35,8 @@ func newCutWorld(t *testing.T, limits *wire.Limits) cutWorld {
 
 // flow delivers what one ledger has for another.
 func (w cutWorld) flow(from, to string) {
-	w.block(w.ledger(to), &wire.Payload{Deliveries: w.ledger(to).Undelivered([]*testbed.Ledger{w.ledger(from)})})
+	l := w.ledger(to)
+	w.block(l, &wire.Payload{Deliveries: l.Undelivered([]*testbed.Ledger{w.ledger(from)}), Decrees: l.Reopenings()})
 }
 
 // run gives every ledger some blocks, with all that has been sent to it. After a cut, its operators confirm whatever it lists.
@@ -53,8 +54,17 @@ func (w cutWorld) runWith(decrees func(*testbed.Ledger) [][]byte) {
 	}
 }
 
-// enact returns why a ledger has refused a proposal, or "".
+// enact returns why a ledger has refused a proposal, or "". If it then waits only for its operators, they reopen it.
 func (w cutWorld) enact(at string, proposal *wire.Proposal) reason.Cause {
+	w.t.Helper()
+	cause := w.enactOnly(at, proposal)
+	if reopening := w.ledger(at).Reopening(); reopening != nil {
+		w.enactOnly(at, reopening)
+	}
+	return cause
+}
+
+func (w cutWorld) enactOnly(at string, proposal *wire.Proposal) reason.Cause {
 	w.t.Helper()
 	for _, leaf := range w.block(w.ledger(at), &wire.Payload{Decrees: [][]byte{w.ledger(at).Decree(proposal)}}).Leaves {
 		if answer := leaf.GetAnswer(); answer != nil {
@@ -200,7 +210,7 @@ func TestAPeerAcceptsOneSuccessorAndHearsTheOldSetNoMore(t *testing.T) {
 	old, rival, kept := must(a.Twin()), must(a.Twin()), a.Checkpoint()
 	next := slices.Clone(a.View().Validators.Validators)
 	next[6] = testbed.Validator("newcomer")
-	file, other := must(a.Cut(kept, ledger.CutTerms{Whole: true, Next: next})), must(rival.Cut(kept, ledger.CutTerms{Whole: true}))
+	file, other := must(a.Cut(kept, ledger.CutTerms{Next: next})), must(rival.Cut(kept, ledger.CutTerms{}))
 
 	few := proto.CloneOf(file)
 	signed := cut.Certificate(few)
@@ -245,24 +255,6 @@ func TestACutCanSupersedeOneThatLackedAHandover(t *testing.T) {
 	w.accept(must(a.Cut(kept, ledger.CutTerms{Handovers: handovers, Supersedes: hasty.Handovers})), "b", "c", "d")
 	if view := a.View(); view.Cut.Closed || view.Validators.Epoch != 2 {
 		t.Errorf("a is in epoch %d, with %v", view.Validators.Epoch, view.Cut)
-	}
-}
-
-func TestAWholeCutStaysClosedBelowAPeersLastBlock(t *testing.T) {
-	w := newCutWorld(t, nil)
-	a := w.ledger("a")
-	kept := a.Checkpoint()
-	w.submit(w.call("t", "a", "put k 1 call b [ put k 1 ]"))
-	w.run()
-	later := a.Checkpoint()
-	first := must(a.Cut(kept, ledger.CutTerms{Whole: true}))
-	w.accept(first, "b", "c", "d")
-	if state := a.Inspect().Cut; !state.Closed || len(state.Later) != 1 || state.Later[0].Peer != "b" || len(w.splits()) > 0 {
-		t.Fatalf("got %v", state)
-	}
-	w.accept(must(a.Cut(later, ledger.CutTerms{Handovers: first.Handovers})), "b", "c", "d")
-	if w.expect(map[string]bool{"a": true, "b": true}, "k"); a.View().Cut.Closed || len(w.splits()) > 0 {
-		t.Errorf("with the blocks found, got %v and %v", a.View().Cut, w.splits())
 	}
 }
 
@@ -311,7 +303,7 @@ func TestALedgerOfFormatFourIsCutWithItsCommitsInFlight(t *testing.T) {
 	w.flow("a", "b")
 	w.flow("b", "a")
 	a := w.ledger("a")
-	file := must(a.Cut(a.Checkpoint(), ledger.CutTerms{Whole: true}))
+	file := must(a.Cut(a.Checkpoint(), ledger.CutTerms{}))
 	for _, peer := range w.ledgers[1:] {
 		if err := peer.Upgrade(w.nowMs); err != nil {
 			t.Fatal(err)
@@ -327,7 +319,7 @@ func TestLedgersThatAreCutTogetherAcceptEachOtherInOneProposalEach(t *testing.T)
 	w := newCutWorld(t, nil)
 	var files []*wire.Succession
 	for _, l := range w.ledgers {
-		files = append(files, must(l.Cut(l.Checkpoint(), ledger.CutTerms{Whole: true})))
+		files = append(files, must(l.Cut(l.Checkpoint(), ledger.CutTerms{})))
 	}
 	for i, l := range w.ledgers {
 		others := &wire.Succession{}
@@ -370,7 +362,7 @@ func TestARootPresumesNoAbortBeforeItHasSentItsRecords(t *testing.T) {
 		w.block(a, &wire.Payload{Deliveries: []*wire.Delivery{vote}})
 	}
 	w.enact("a", &wire.Proposal{Change: &wire.Proposal_Limits{Limits: &wire.Limits{StreamWindowBytes: 1}}})
-	w.accept(must(a.Cut(a.Checkpoint(), ledger.CutTerms{Whole: true})), "b", "c", "d")
+	w.accept(must(a.Cut(a.Checkpoint(), ledger.CutTerms{})), "b", "c", "d")
 	for range deals {
 		w.run()
 	}
@@ -402,7 +394,7 @@ func TestNoStepOfAFaultyPeerStopsALedgerThatIsLevelling(t *testing.T) {
 		w.submit(w.call("u", "b", "call a [ put j 1 ]"))
 		w.flow("b", "a")
 		a := w.ledger("a")
-		must(a.Cut(a.Checkpoint(), ledger.CutTerms{Whole: seed%2 == 0}))
+		must(a.Cut(a.Checkpoint(), ledger.CutTerms{}))
 		w.block(a, &wire.Payload{})
 		number := func() uint64 {
 			return []uint64{0, 1, 2, 1 << 40, 1 << 52, math.MaxUint64, a.Holds("", "b")[0].Serial}[random.IntN(7)]

@@ -55,6 +55,8 @@ func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
 			l.registerPeer(change.Peer)
 		case *wire.Proposal_Expulsion:
 			l.expel(change.Expulsion)
+		case *wire.Proposal_Trust:
+			l.trust(change.Trust)
 		case *wire.Proposal_Reconciled:
 			l.reconcile(change.Reconciled)
 		case *wire.Proposal_Limits:
@@ -90,6 +92,8 @@ func (l *Ledger) checkChange(part *wire.Proposal) *wire.Fault {
 		return l.checkPeer(change.Peer)
 	case *wire.Proposal_Expulsion:
 		return l.checkExpulsion(change.Expulsion)
+	case *wire.Proposal_Trust:
+		return l.checkTrust(change.Trust)
 	case *wire.Proposal_Reconciled:
 		return l.checkReconciled(change.Reconciled)
 	case *wire.Proposal_Activation:

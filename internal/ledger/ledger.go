@@ -179,12 +179,14 @@ func New(config Config) (*Ledger, error) {
 		},
 		Retention: &ledgerpb.Retention{},
 	}
+	isOwn := func(founder *wire.LedgerGenesis) bool { return founder.Validators.Ledger == config.Ledger.Validators.Ledger }
 	for _, other := range config.Genesis.Ledgers {
-		if other.Validators.Ledger != config.Ledger.Validators.Ledger {
+		if !isOwn(other) {
 			fresh := stream.New(other.Validators).Stream
 			if rule.EnactedFormats.In(saved.Version) {
 				fresh.Format = other.Format
 			}
+			fresh.Unnamed = rule.FoundersNamed.In(saved.Version) && !slices.ContainsFunc(config.Genesis.Ledgers, isOwn)
 			saved.Streams = append(saved.Streams, fresh)
 		}
 	}

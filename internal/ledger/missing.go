@@ -16,7 +16,7 @@ import (
 // root, then by the time that the root reads it, it is the root that has been away.
 
 // absent reports whether trees cannot count on a peer.
-func (p *peer) absent() bool { return p.Suspected || p.Expelled || p.Jammed() || p.Restart != nil }
+func (p *peer) absent() bool { return p.Suspected || p.Expelled || p.Unnamed || p.Jammed() || p.Restart != nil }
 
 // outOfReach reports whether a root's decision could not be counted on to come.
 func (l *Ledger) outOfReach(root *peer) bool {
@@ -34,6 +34,8 @@ func (l *Ledger) unavailable(missing *peer) *wire.Fault {
 	cause := reason.NoAnswer
 	if missing.Expelled {
 		cause = reason.Expelled
+	} else if missing.Unnamed {
+		cause = reason.Unvouched
 	}
 	fault := l.fault(contract.Unavailable, cause, l.name, missing.Peer())
 	fault.RetryAfterMs = limits.RetryAfterMs

@@ -54,6 +54,7 @@ func (l *Ledger) registerPeer(validators *wire.ValidatorSet) {
 	default:
 		known.Expelled = false
 	}
+	l.trust(validators.Ledger)
 	if known != nil && !l.charter.ChecksTags && l.has(rule.ReopeningsConfirmed) {
 		known.DepositedCuts = 0 // That count may be a faulty peer's, and the operators have now said which validators they trust.
 	}

@@ -88,7 +88,7 @@ func (l *Ledger) namedGrants() (names []string) {
 		names = append(names, fmt.Sprintf("seat %d of %s, of key %x", seat, v.Name, v.NodeKey))
 	}
 	for _, p := range l.peers {
-		if !p.Expelled && !slices.Contains(l.charter.UnnamedFounders, p.Peer()) {
+		if !p.Expelled && !p.Unnamed {
 			names = append(names, "dealings with ledger "+p.Peer())
 		}
 	}
@@ -139,4 +139,11 @@ func (l *Ledger) reopen(reopening *wire.Reopening) *wire.Fault {
 		}
 	}
 	return nil
+}
+
+// ShutsOut reports whether a node key has a place only from before the cut, as an observer or as a newcomer, which has yet to be
+// confirmed. It is sent no block and no state.
+func (v *View) ShutsOut(nodeKey []byte) bool {
+	kept := v.RotationHeld && bytes.Equal(v.Rotation.GetNewcomer().GetNodeKey(), nodeKey)
+	return v.Cut.GetUnconfirmed() && v.Validators.Seat(nodeKey) < 0 && (kept || v.OnlyObserves(nodeKey))
 }

@@ -18,6 +18,7 @@ func TestOneProposalOpensEachOfTwoLedgersThatAreCutTogether(t *testing.T) {
 	a, e := w.ledger("a"), w.ledger("e")
 	kept := a.Checkpoint()
 	w.letIn("a", "e")
+	w.trustFounders("e")
 	w.run()
 	ofA, ofE := must(a.Cut(kept, ledger.CutTerms{})), must(e.Cut(e.Checkpoint(), ledger.CutTerms{}))
 	w.accept(ofA, "b", "c", "d")

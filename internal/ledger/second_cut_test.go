@@ -10,44 +10,6 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-func TestAnObjectionStandsUntilACutAdmitsALoss(t *testing.T) {
-	w := newCutWorld(t, nil)
-	a := w.ledger("a")
-	kept := a.Checkpoint()
-	w.submit(w.call("sale", "a", "put k 1 call b [ put k 1 ]"))
-	w.run()
-	for n := range 3 {
-		w.accept(must(a.Cut(kept, ledger.CutTerms{Whole: true})), "b", "c", "d")
-		if state := a.Inspect().Cut; !state.Closed || len(state.Later) != 1 {
-			t.Fatalf("after %d whole cuts, closed: %t, with the objections %v", n+1, state.Closed, state.Later)
-		}
-		kept = a.Checkpoint()
-	}
-	for _, whole := range []bool{false, true} {
-		if w.accept(must(a.Cut(a.Checkpoint(), ledger.CutTerms{Whole: whole})), "b", "c", "d"); a.View().Cut.Closed {
-			t.Fatalf("the loss is admitted, and a has the objections %v", a.Inspect().Cut.Later)
-		}
-	}
-	w.wantSaleDroppedBy("a")
-}
-
-func TestAPeerDoesNotObjectToALossThatAnEarlierCutAdmitted(t *testing.T) {
-	w := newCutWorld(t, nil)
-	a := w.ledger("a")
-	kept := a.Checkpoint()
-	w.submit(w.call("sale", "a", "put k 1 call b [ put k 1 ]"))
-	w.run()
-	first := must(a.Cut(kept, ledger.CutTerms{}))
-	w.enact("a", expulsion("b"))
-	w.accept(first, "b", "c", "d")
-	second := must(a.Cut(a.Checkpoint(), ledger.CutTerms{Whole: true}))
-	w.letIn("a", "b")
-	if w.accept(second, "b", "c", "d"); a.View().Cut.Closed {
-		t.Fatalf("a has the objections %v", a.Inspect().Cut.Later)
-	}
-	w.wantSaleDroppedBy("a")
-}
-
 func TestALedgerThatLosesItsSettlementOfALostCommitIsNamed(t *testing.T) {
 	w := newCutWorld(t, nil)
 	before := w.ledger("b").Checkpoint()

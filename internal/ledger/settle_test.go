@@ -280,7 +280,7 @@ func TestAHoldGoesOnAgeingOnceClocksThatWereAheadArePutRight(t *testing.T) {
 
 func TestATreeCommitsOnNoLedgerThatItDoesNotName(t *testing.T) {
 	w := newWorld(t, "b f 0\ne f 0", nil)
-	w.wantAnswer("e", bobsKey("bob"), "") // With no proposal of its own, it would need another founder's word for a.
+	w.trustFounders("e")
 	w.submit(w.fresh("early", "a", "call b [ add f 1 ] call e [ add f 1 ]"))
 	w.wantAnswer("a", registration(w.ledger("e").View().Validators), "")
 	if w.settle(); w.outcomes["early"].Fault.GetCause() != "registered_since" {

@@ -10,6 +10,7 @@ import (
 // Only a registers e, which calls b all the same.
 func TestALatecomerMissesOnlyTheLedgersThatHaveRegisteredIt(t *testing.T) {
 	w := newWorld(t, "", nil)
+	w.trustFounders("e")
 	w.wantAnswer("a", registration(w.ledger("e").View().Validators), "")
 	w.settle()
 	for _, step := range []struct {

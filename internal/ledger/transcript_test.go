@@ -98,6 +98,8 @@ func (w *world) play(t *testing.T, d *datadriven.TestData) {
 	case "register": // LEDGER PEER
 		peer := &wire.Proposal_Peer{Peer: w.ledger(word(1)).View().Validators}
 		w.decree(w.ledger(word(0)), &wire.Proposal{Change: peer})
+	case "trust": // LEDGER
+		w.trustFounders(word(0))
 	case "upgrade": // LEDGER
 		activation := &wire.Activation{Contract: &wire.ContractVersion{Name: "s", Version: 2}}
 		w.decree(w.ledger(word(0)), &wire.Proposal{Change: &wire.Proposal_Activation{Activation: activation}})

@@ -490,8 +490,6 @@ type Charter struct {
 	HasLost bool `protobuf:"varint,72,opt,name=has_lost,json=hasLost,proto3" json:"has_lost,omitempty"`
 	// From format 6: how many proposals a ledger that joined later had refused before it enacted one.
 	RefusedFirst uint64 `protobuf:"varint,73,opt,name=refused_first,json=refusedFirst,proto3" json:"refused_first,omitempty"`
-	// From format 7: the founders that a ledger which joined later has yet to name in a proposal.
-	UnnamedFounders []string `protobuf:"bytes,110,rep,name=unnamed_founders,json=unnamedFounders,proto3" json:"unnamed_founders,omitempty"`
 	// From format 6: the secret with which it tags its serials, and whether every commit that it may have lost has such a tag.
 	SerialKey  []byte `protobuf:"bytes,47,opt,name=serial_key,json=serialKey,proto3" json:"serial_key,omitempty"`
 	ChecksTags bool   `protobuf:"varint,48,opt,name=checks_tags,json=checksTags,proto3" json:"checks_tags,omitempty"`
@@ -719,13 +717,6 @@ func (x *Charter) GetRefusedFirst() uint64 {
 	return 0
 }
 
-func (x *Charter) GetUnnamedFounders() []string {
-	if x != nil {
-		return x.UnnamedFounders
-	}
-	return nil
-}
-
 func (x *Charter) GetSerialKey() []byte {
 	if x != nil {
 		return x.SerialKey
@@ -844,6 +835,8 @@ type Stream struct {
 	Forges bool `protobuf:"varint,87,opt,name=forges,proto3" json:"forges,omitempty"`
 	// How many of the peer's cuts a deposit shows that lost blocks had accepted.
 	DepositedCuts uint32 `protobuf:"varint,88,opt,name=deposited_cuts,json=depositedCuts,proto3" json:"deposited_cuts,omitempty"`
+	// From format 7: the peer is a founder, and this ledger has joined later and has yet to name it in a proposal.
+	Unnamed       bool `protobuf:"varint,110,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1205,6 +1198,13 @@ func (x *Stream) GetDepositedCuts() uint32 {
 		return x.DepositedCuts
 	}
 	return 0
+}
+
+func (x *Stream) GetUnnamed() bool {
+	if x != nil {
+		return x.Unnamed
+	}
+	return false
 }
 
 type SentBatch struct {
@@ -3394,7 +3394,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\bsetbacks\x18\t \x01(\x04R\bsetbacks\x12\x1e\n" +
 	"\vset_back_ms\x18\n" +
 	" \x01(\x03R\tsetBackMs\x12\x18\n" +
-	"\arefused\x18\v \x03(\x06R\arefusedJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x9b\v\n" +
+	"\arefused\x18\v \x03(\x06R\arefusedJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xf0\n" +
+	"\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -3425,8 +3426,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\arevoked\x18F \x03(\x06R\arevoked\x12E\n" +
 	"\rlost_schedule\x18G \x01(\v2 .calltree.ledger.v1.LostScheduleR\flostSchedule\x12\x19\n" +
 	"\bhas_lost\x18H \x01(\bR\ahasLost\x12#\n" +
-	"\rrefused_first\x18I \x01(\x04R\frefusedFirst\x12)\n" +
-	"\x10unnamed_founders\x18n \x03(\tR\x0funnamedFounders\x12\x1d\n" +
+	"\rrefused_first\x18I \x01(\x04R\frefusedFirst\x12\x1d\n" +
 	"\n" +
 	"serial_key\x18/ \x01(\fR\tserialKey\x12\x1f\n" +
 	"\vchecks_tags\x180 \x01(\bR\n" +
@@ -3434,7 +3434,7 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\fretired_keys\x18* \x03(\fR\vretiredKeys\x12#\n" +
 	"\rresizing_from\x18$ \x01(\x04R\fresizingFrom\x12%\n" +
 	"\x0emembers_stored\x18< \x01(\bR\rmembersStored\x12,\n" +
-	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\x97\x0e\n" +
+	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\xb1\x0e\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -3489,7 +3489,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\adeposit\x18U \x01(\v2\x1b.calltree.ledger.v1.DepositR\adeposit\x12\x1c\n" +
 	"\tdeposited\x18V \x01(\x04R\tdeposited\x12\x16\n" +
 	"\x06forges\x18W \x01(\bR\x06forges\x12%\n" +
-	"\x0edeposited_cuts\x18X \x01(\rR\rdepositedCuts\"\xa2\x01\n" +
+	"\x0edeposited_cuts\x18X \x01(\rR\rdepositedCuts\x12\x18\n" +
+	"\aunnamed\x18n \x01(\bR\aunnamed\"\xa2\x01\n" +
 	"\tSentBatch\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x17\n" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +

@@ -404,17 +404,6 @@ func (m *Charter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.UnnamedFounders) > 0 {
-		for iNdEx := len(m.UnnamedFounders) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.UnnamedFounders[iNdEx])
-			copy(dAtA[i:], m.UnnamedFounders[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnnamedFounders[iNdEx])))
-			i--
-			dAtA[i] = 0x6
-			i--
-			dAtA[i] = 0xf2
-		}
-	}
 	if m.RefusedFirst != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedFirst))
 		i--
@@ -774,6 +763,18 @@ func (m *Stream) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unnamed {
+		i--
+		if m.Unnamed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.DepositedCuts != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DepositedCuts))
@@ -3542,12 +3543,6 @@ func (m *Charter) SizeVT() (n int) {
 	if m.RefusedFirst != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefusedFirst))
 	}
-	if len(m.UnnamedFounders) > 0 {
-		for _, s := range m.UnnamedFounders {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3728,6 +3723,9 @@ func (m *Stream) SizeVT() (n int) {
 	}
 	if m.DepositedCuts != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DepositedCuts))
+	}
+	if m.Unnamed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6599,38 +6597,6 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 110:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnnamedFounders", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UnnamedFounders = append(m.UnnamedFounders, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7892,6 +7858,26 @@ func (m *Stream) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unnamed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unnamed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

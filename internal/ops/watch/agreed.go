@@ -62,11 +62,11 @@ func agreedCharter(set *wire.ValidatorSet, reports []*wire.Inspection) *wire.Ins
 			Withheld: r.Withheld,
 		}
 		if barred := r.Cut.GetBarred(); len(barred) > 0 || r.Cut.GetClosed() {
-			charters[i].Cut = &wire.CutState{Barred: barred, Closed: r.Cut.GetClosed()}
+			charters[i].Cut = &wire.CutState{Header: r.Cut.Header, Barred: barred, Closed: r.Cut.GetClosed()}
 		}
 		if state := r.Cut; state.GetUnconfirmed() {
 			charters[i].Cut = &wire.CutState{
-				Closed: true, Unconfirmed: true, Awaited: state.Awaited, Inventory: state.Inventory,
+				Header: state.Header, Closed: true, Unconfirmed: true, Awaited: state.Awaited, Inventory: state.Inventory,
 				Barred: state.Barred, Adopted: state.Adopted, Revoked: state.Revoked, Stopped: state.Stopped,
 			}
 		}

@@ -52,6 +52,8 @@ func Subject(part *wire.Proposal) string {
 		return LedgerSubject(change.Peer.GetLedger())
 	case *wire.Proposal_Expulsion:
 		return LedgerSubject(change.Expulsion)
+	case *wire.Proposal_Trust:
+		return LedgerSubject(change.Trust)
 	case *wire.Proposal_Reconciled:
 		return subject("the lost deals with", change.Reconciled)
 	case *wire.Proposal_Limits:
@@ -73,7 +75,7 @@ func Subject(part *wire.Proposal) string {
 // Joinable reports whether a change may be one of several in a proposal.
 func Joinable(part *wire.Proposal) bool {
 	switch part.Change.(type) {
-	case *wire.Proposal_Member, *wire.Proposal_Rotation, *wire.Proposal_Observer, *wire.Proposal_Site,
+	case *wire.Proposal_Member, *wire.Proposal_Rotation, *wire.Proposal_Observer, *wire.Proposal_Site, *wire.Proposal_Trust,
 		*wire.Proposal_Peer, *wire.Proposal_Expulsion, *wire.Proposal_Limits, *wire.Proposal_Activation, *wire.Proposal_Reconciled:
 		return true
 	}

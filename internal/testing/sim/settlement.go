@@ -127,16 +127,16 @@ func (s *settling) named(name string) *testbed.Ledger {
 
 // begin runs the tree up to some point around the root's decision, and takes the root away.
 func (s *settling) begin() {
-	latecomer, vouched := s.others[0], true
+	latecomer, everywhere := s.others[0], true
 	for _, l := range s.all()[1:] {
 		if l == s.root || s.IntN(4) > 0 {
 			s.register(l, latecomer)
 		} else {
-			vouched = false
+			everywhere = false
 		}
 	}
-	if !vouched && !s.upgrading { // It then takes no call until its first proposal.
-		s.decree(latecomer, &wire.Proposal{Change: &wire.Proposal_Limits{Limits: latecomer.Inspect().Limits}})
+	if !s.upgrading {
+		must(latecomer.TrustFounders(s.nowMs))
 	}
 	s.pass(limits.StallMs)
 	s.deliverAll()
@@ -163,7 +163,7 @@ func (s *settling) begin() {
 		}
 		s.deliverAny()
 	}
-	if !vouched && !s.upgrading && s.commit != nil && s.segments[settlingLatecomer] > 0 {
+	if !everywhere && !s.upgrading && s.commit != nil && s.segments[settlingLatecomer] > 0 {
 		s.tally["commits on a latecomer that a founder has not registered"]++
 	}
 	s.away = true

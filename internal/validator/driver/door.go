@@ -37,7 +37,7 @@ func (d Door) hasExpelled(name string) bool {
 
 // Admit reports whether to handle a message. It is called on the thread that reads the sender's link, and holds that up.
 func (d Door) Admit(ctx context.Context, from mesh.Peer, channel mesh.Channel, bytes int) bool {
-	if bytes > channel.Limit() {
+	if bytes > channel.Limit() || from.Ledger == d.ledger && d.view != nil && d.view().ShutsOut(from.Key[:]) {
 		return false
 	}
 	share, cost := budget.Seat, budget.Received(bytes)

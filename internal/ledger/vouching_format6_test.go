@@ -7,13 +7,19 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// trustFounders has a new ledger enact its first proposal, which changes nothing.
-func (w cutWorld) trustFounders(name string) {
+func newWorldOfFormatSix(t *testing.T) cutWorld {
+	w := cutWorld{newWorld(t, "", nil)}
+	w.upgrade(6)
+	return w
+}
+
+// restateLimits has a new ledger enact its first proposal, which changes nothing.
+func (w cutWorld) restateLimits(name string) {
 	w.enact(name, &wire.Proposal{Change: &wire.Proposal_Limits{Limits: w.ledger(name).Inspect().Limits}})
 }
 
 func TestANewLedgerRefusesAFounderThatTheOthersHaveExpelled(t *testing.T) {
-	w := cutWorld{newWorld(t, "", nil)}
+	w := newWorldOfFormatSix(t)
 	w.run()
 	for _, name := range []string{"a", "b", "c"} {
 		w.enact(name, expulsion("d"))
@@ -33,7 +39,7 @@ func TestANewLedgerRefusesAFounderThatTheOthersHaveExpelled(t *testing.T) {
 }
 
 func TestALedgerSaysWhichFoundersItRefuses(t *testing.T) {
-	w := cutWorld{newWorld(t, "", nil)}
+	w := newWorldOfFormatSix(t)
 	w.run()
 	w.enact("a", expulsion("d"))
 	for _, name := range []string{"a", "b", "c", "d"} {
@@ -46,12 +52,12 @@ func TestALedgerSaysWhichFoundersItRefuses(t *testing.T) {
 				t.Errorf("e should refuse %q, and has %v", refused, peer)
 			}
 		}
-		w.trustFounders("e")
+		w.restateLimits("e")
 	}
 }
 
 func TestTwoExpelledFoundersCannotVouchForEachOther(t *testing.T) {
-	w := cutWorld{newWorld(t, "", nil)}
+	w := newWorldOfFormatSix(t)
 	w.run()
 	for _, name := range []string{"c", "d"} {
 		w.wantAnswer("a", expulsion(name), "")
@@ -66,6 +72,7 @@ func TestTwoExpelledFoundersCannotVouchForEachOther(t *testing.T) {
 
 func TestAFounderInFormatFiveVouchesForNobody(t *testing.T) {
 	w := cutWorld{newWorld(t, "", nil)}
+	w.ledger("e").Format = 6
 	founders := *w.world
 	founders.ledgers = w.ledgers[:4]
 	founders.upgrade(5)
@@ -82,7 +89,7 @@ func TestAFounderInFormatFiveVouchesForNobody(t *testing.T) {
 }
 
 func TestARefusedFirstProposalLetsNoExpelledFounderIn(t *testing.T) {
-	w := cutWorld{newWorld(t, "", nil)}
+	w := newWorldOfFormatSix(t)
 	w.run()
 	for _, name := range []string{"a", "b", "c"} {
 		w.enact(name, expulsion("d"))

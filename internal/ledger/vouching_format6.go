@@ -7,19 +7,22 @@ import (
 	"harbourline.example/calltree/internal/protocol/rule"
 )
 
-// A ledger that joins later knows every founder from the genesis, even those that are now expelled. Its first proposal expels
-// them too. Until then it runs a founder's trees only on every other founder's word, in a deposit that says whom it has expelled.
+// This is only for a later ledger that was founded before format 7. founders.go has today's rule.
+//
+// Its first proposal expels the founders that the others have, and it then trusts the rest.
+// Until then it runs a founder's trees only on every other founder's word, in a deposit that says whom it has expelled.
 // Fewer would not do, since those that speak first may all have been expelled.
 
 // awaitsFirstProposal counts none that has been refused, since that has expelled nobody.
 func (l *Ledger) awaitsFirstProposal() bool {
-	return l.latecomer && l.charter.Enacted == l.charter.RefusedFirst && l.has(rule.FoundersVouched)
+	return l.latecomer && l.charter.Enacted == l.charter.RefusedFirst && l.has(rule.FoundersVouched) &&
+		!rule.FoundersNamed.In(l.config.Ledger.Format)
 }
 
 // unvouched reports whether a founder lacks that word. One of an earlier format makes no deposit, and vouches for none.
 func (l *Ledger) unvouched(founder *peer) bool {
 	if !l.awaitsFirstProposal() {
-		return false
+		return founder.Unnamed
 	}
 	isIt := func(e *ledgerpb.ExpelledPeer) bool { return e.Ledger == founder.Peer() }
 	return slices.ContainsFunc(l.peers, func(other *peer) bool {
