@@ -35,6 +35,7 @@ line break, unless its last cell is summed.
 
 The name is LEDGER/MEMBER/NAME, and belongs to one file, whose lines may be in any order. --method must be of that ledger, and
 --as must begin with that member. Nothing is sent if a line is bad, or unless that ledger confirms that the name is this file's.
+If some lines have other roots or submitters, the name ends in a seal of those, which --seal prints.
 
 Under one name each line is paid at most once, so after any failure run the same command again. Lines that were decided before
 are marked as repeats. A new name means new payments. Once a file with no ids has been sent in full, only --outcomes reads it.
@@ -46,7 +47,7 @@ other failure, and the message then says what was sent and what to do.`
 type batchFlags struct {
 	batch.Defaults
 	sender                 batch.Sender
-	check, asJSON          bool
+	check, seal, asJSON    bool
 	name, csvFile, subject string
 	rows                   int
 	sums                   []string
@@ -71,6 +72,7 @@ func (app App) batchCommand() *cobra.Command {
 	flags.StringArrayVar(&b.sums, "sum", nil, "what an argument must add up to, as `name=number`; may be repeated")
 	flags.StringVar(&b.name, "name", "", "the `ledger/member/name` under which each line is paid at most once")
 	flags.BoolVar(&b.sender.OnlyOutcomes, "outcomes", false, "print what has become of each line, and send nothing")
+	flags.BoolVar(&b.seal, "seal", false, "print the name with the seal that this file needs, if any, and send nothing")
 	flags.StringVar(&b.idPrefix, "id-prefix", "", "")
 	flags.BoolVar(&b.reusePrefix, "reuse-prefix", false, "")
 	cobra.CheckErr(errors.Join(flags.MarkHidden("id-prefix"), flags.MarkHidden("reuse-prefix")))
@@ -83,8 +85,8 @@ func (app App) batchCommand() *cobra.Command {
 	flags.BoolVar(&b.asJSON, "json", false, "print lines of JSON")
 	flags.StringVar(&b.csvFile, "csv", "", "write the outcomes to a `file` for a spreadsheet, or - for standard output")
 	command.MarkFlagsMutuallyExclusive("json", "csv")
-	command.MarkFlagsMutuallyExclusive("check", "csv")
-	command.MarkFlagsMutuallyExclusive("check", "dry-run", "outcomes")
+	command.MarkFlagsMutuallyExclusive("check", "seal", "csv")
+	command.MarkFlagsMutuallyExclusive("check", "seal", "dry-run", "outcomes")
 	target := app.signerFlags(command, "the `members` who sign lines that name none, the submitter first")
 	run := target.run(func(ctx context.Context, s *session, args []string) error {
 		file, err := b.read(s, args[0], command.InOrStdin())
@@ -94,6 +96,9 @@ func (app App) batchCommand() *cobra.Command {
 		switch {
 		case err != nil:
 			return usageError("%w\nNothing was sent", err)
+		case b.seal:
+			_, err := fmt.Fprintln(s.out, file.SealedName())
+			return err
 		case b.check:
 			return printRows(s.out, true, file.Lines, nil, nil)
 		}

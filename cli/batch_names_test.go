@@ -60,14 +60,22 @@ func testNoFlagMovesAFile(u user) {
 
 func testNoCellMovesALine(u user) {
 	defer paysBob(u, 1)()
-	send := func(root, signers string) result {
+	send := func(root, signers, flags string) result {
 		const line = `{"id":"INV-2","method":"%s/wallet.pay","signers":[%s],"args":{"ledger":"west","amount":1}}`
-		return oneLine(u, fmt.Sprintf(line, root, signers))("--name west/bob/cells")
+		return oneLine(u, fmt.Sprintf(line, root, signers))("%s", flags)
 	}
-	send("east", `"alice"`).exits(0)
-	send("east", `"alice"`).exits(0).says("committed (repeat)")
-	send("west", `"alice"`).exits(2).says("a file with other lines")
-	send("east", `"bob"`).exits(2).says("a file with other lines")
+	const unsealed = "--name west/bob/cells"
+	name := func(root, signers string) string {
+		return "--name " + strings.TrimSpace(send(root, signers, unsealed+" --seal").stdout)
+	}
+	first := name("east", `"alice"`)
+	send("east", `"alice"`, unsealed).exits(2).says("needs a seal", first, "Nothing was sent")
+	send("east", `"alice"`, first).exits(0)
+	send("east", `"alice"`, first).exits(0).says("committed (repeat)")
+	for _, moved := range [][2]string{{"west", `"alice"`}, {"east", `"bob"`}, {"west", `"bob"`}} {
+		send(moved[0], moved[1], first).exits(2).says("the seal of", "a file with other lines")
+		send(moved[0], moved[1], name(moved[0], moved[1])).exits(2).says("bob has given cells to a file with other lines")
+	}
 }
 
 func testAnEarlierCommandGetsAdvice(u user) {
@@ -121,12 +129,13 @@ func testARunOfAnEarlierReleaseIsTakenOver(u user) {
 func testOnlyTheNamesLedgerMatters(u user) {
 	defer paysBob(u, 2)()
 	moved := oneLine(u, `{"method":"west/wallet.pay","args":{"ledger":"west","amount":1}}`)
+	sealed := func(name string) string { return moved("--name %s --seal", name).exits(0).stdout }
 	oneLine(u, "ledger,amount\nwest,1\n")("--name east/alice/april --method east/wallet.pay").exits(0)
 	u.decree("removal east alice")
-	if moved("--name east/alice/april --timeout 2s").says("nothing was sent").code == 0 {
+	if moved("--timeout 2s --name %s", sealed("east/alice/april")).says("nothing was sent").code == 0 {
 		u.Error("a file has passed a ledger that has removed its member")
 	}
 	u.run("devnet kill east all")
-	moved("--name east/bob/april --timeout 1s").exits(5).says("nothing was sent")
+	moved("--timeout 1s --name %s", sealed("east/bob/april")).exits(5).says("nothing was sent")
 	moved("--name west/alice/may").exits(0).omits("east")
 }

@@ -29,7 +29,7 @@ func (b *batchFlags) agree(ctx context.Context, command *cobra.Command, file *ba
 	switch {
 	case !errors.Is(err, batch.ErrUnstated):
 		return err
-	case b.check || b.sender.Terms.DryRun || b.sender.OnlyOutcomes:
+	case b.check || b.seal || b.sender.Terms.DryRun || b.sender.OnlyOutcomes:
 		return nil
 	case b.rows == 0 || !mayAsk || keyboard == nil || !isTerminal(keyboard) || !isTerminal(command.ErrOrStderr()):
 		return err

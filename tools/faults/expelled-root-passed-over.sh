@@ -6,15 +6,16 @@ up --ledgers a,b --members x,y --seats 4 --scheme ed25519
 bank a
 bank b
 line() { echo "{\"method\":\"$1/bank.pay\",\"signers\":[\"$2\"],\"args\":{\"payee\":\"alice\",\"amount\":$3}}"; }
+sealed() { "$calltree" batch "$1" --name a/x/march --seal; }
 line b x 5 >first.jsonl
 { line b y 5; line a x 7; } >second.jsonl
-must "$calltree" batch first.jsonl --rows 1 --name a/x/march
+must "$calltree" batch first.jsonl --rows 1 --name "$(sealed first.jsonl)"
 if [[ -z ${CONTROL:-} ]]; then
   must "$calltree" propose expel a b --as auditor --out expel.proposal
   must "$calltree" devnet approve expel.proposal
   must "$calltree" enact expel.proposal
 fi
-"$calltree" batch second.jsonl --rows 2 --name a/x/march >said 2>&1
+"$calltree" batch second.jsonl --rows 2 --name "$(sealed second.jsonl)" >said 2>&1
 code=$?
 must "$calltree" read b/bank/alice --as x
 [[ $(cat out) == 5 ]] || fault "the second run exited with $code, and alice has $(cat out) on b in place of 5: $(head -n 1 said)"

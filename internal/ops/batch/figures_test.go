@@ -12,7 +12,7 @@ import (
 
 func agree(text string, rows int, sums ...string) error {
 	named := defaults
-	named.Name = Name{"cash", "inst01", "p"}
+	named.Name = Name{Ledger: "cash", Member: "inst01", Label: "p"}
 	file, err := Read("f", strings.NewReader(text), named)
 	if err != nil {
 		return err

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -43,6 +42,8 @@ type Line struct {
 
 	// prefixID is empty if the line has an id of its own. Otherwise it is the id that earlier releases made for it.
 	prefixID string
+	// ownCells is the method and the signers, as far as the line itself gives them.
+	ownCells string
 }
 
 // Ledger is the call's root.
@@ -96,7 +97,7 @@ func Read(name string, source io.Reader, defaults Defaults) (*File, error) {
 	if !bytes.Contains(text, []byte("\n")) {
 		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
 	}
-	f := &file{Defaults: defaults, File: File{name: defaults.Name, source: name}, byID: map[idKey]*Line{}, alike: map[alikeKey]int{}}
+	f := &file{Defaults: defaults, File: File{name: defaults.Name, source: name}, byID: map[idKey]*Line{}, alike: counter{}}
 	switch start := bytes.TrimSpace(text); {
 	case !f.isText(text):
 	case bytes.HasPrefix(start, []byte("[")):
@@ -115,6 +116,7 @@ func Read(name string, source io.Reader, defaults Defaults) (*File, error) {
 	if len(f.faults) > 0 {
 		return nil, errors.Join(f.faults...)
 	}
+	makeIDs(f.Name.Label, f.Lines)
 	return &f.File, nil
 }
 
@@ -124,19 +126,14 @@ type file struct {
 	File
 	faults []error
 	byID   map[idKey]*Line
-	// alike counts the lines without an id that have said the same.
-	alike map[alikeKey]int
+	// alike counts the lines without an id that have had each intent.
+	alike counter
 }
 
 // owner is whose an id is. The same id of another submitter, or on another root ledger, is another call.
 type owner struct{ ledger, submitter string }
 
 type idKey struct{ submitter, id string }
-
-type alikeKey struct {
-	digest      identity.Digest
-	underPrefix bool
-}
 
 func blame(name string, number int, err error) error {
 	return fmt.Errorf("%s, line %d: %w", name, number, err)
@@ -199,7 +196,7 @@ func (f *file) add(line *Line) {
 }
 
 func (f *file) complete(line *Line) (err error) {
-	ownMethod, ownSigners := line.Method, strings.Join(line.Signers, ",")
+	line.ownCells = line.Method + " " + strings.Join(line.Signers, ",")
 	if line.Method = cmp.Or(line.Method, f.Method); line.Method == "" {
 		return errors.New("the call has no method: give it one, or use --method")
 	}
@@ -217,8 +214,8 @@ func (f *file) complete(line *Line) (err error) {
 	case line.ID == "" && f.Name == Name{}:
 		return errors.New("the call has no id, and one can be made only under a name: give each line one, or use --name")
 	case line.ID == "":
-		cells := identity.Hash("calltree batch line", []byte(ownMethod), []byte(ownSigners), line.Args)
-		line.ID, line.prefixID = f.makeID(alikeKey{digest: cells}), f.makeID(alikeKey{line.intent(), true})
+		line.prefixID = f.alike.next(f.Name.Label, line.intent())
+		line.ID = line.prefixID // That stands in until the whole file has been read.
 	case f.isCSV:
 		err = checkCellID(line.ID)
 	default:
@@ -229,11 +226,4 @@ func (f *file) complete(line *Line) (err error) {
 		return err
 	}
 	return f.Check(line)
-}
-
-// makeID depends only on a line's own cells, so that no flag changes it, and not on where the line is, so that a file can be sorted
-// between runs. Lines that say the same are different calls.
-func (f *file) makeID(said alikeKey) string {
-	f.alike[said]++
-	return strings.Join([]string{f.Name.Label, fmt.Sprintf("%x", said.digest[:10]), strconv.Itoa(f.alike[said])}, "-")
 }

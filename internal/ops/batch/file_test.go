@@ -103,7 +103,7 @@ func TestABadLineIsNamedAndNothingIsRead(t *testing.T) {
 
 func TestMadeIDsSurviveEditsOfTheFile(t *testing.T) {
 	named := defaults
-	named.Name = Name{"cash", "inst01", "payroll"}
+	named.Name = Name{Ledger: "cash", Member: "inst01", Label: "payroll"}
 	first, err := read("payee,amount\nann,5\nben,6\nann,5\n", named)
 	if err != nil || first[0] == first[2] {
 		t.Fatalf("got %q, %v", first, err)
@@ -116,7 +116,7 @@ func TestMadeIDsSurviveEditsOfTheFile(t *testing.T) {
 
 func TestARowThatSaysIDIsNotTakenForTheHeader(t *testing.T) {
 	named := defaults
-	named.Name = Name{"cash", "inst01", "p"}
+	named.Name = Name{Ledger: "cash", Member: "inst01", Label: "p"}
 	if got, err := read("payee,country\nann,NL\nben,ID\ncy,SG\n", named); len(got) != 3 {
 		t.Errorf("got %q, %v", got, err)
 	}
@@ -124,7 +124,7 @@ func TestARowThatSaysIDIsNotTakenForTheHeader(t *testing.T) {
 
 func TestNoRowIsPassedOver(t *testing.T) {
 	named := defaults
-	named.Name = Name{"cash", "inst01", "p"}
+	named.Name = Name{Ledger: "cash", Member: "inst01", Label: "p"}
 	const header = "id,payee,amount,note:skip\n"
 	for text, want := range map[string]string{
 		"A1,ann,100,\nA2,ann,200,\n" + header + "p3,bob,300,urgent":                 "line 2: this row is above the names",
@@ -161,7 +161,7 @@ func TestNoRowIsPassedOver(t *testing.T) {
 
 func TestAFileWithNoIDsMayHaveATitle(t *testing.T) {
 	named := defaults
-	named.Name = Name{"cash", "inst01", "p"}
+	named.Name = Name{Ledger: "cash", Member: "inst01", Label: "p"}
 	want, _ := read("payee,amount\nann,5", named)
 	for _, text := range []string{
 		"\nMarch payroll,\npayee,amount\nann,5", "March payroll\n\npayee,amount\nann,5", "sep=,\npayee,amount\nann,5",

@@ -39,6 +39,9 @@ func (j *Job) clear(ctx context.Context, file *File) (err error) {
 		}
 		return s.Check(ctx, file.source, file.Lines)
 	}
+	if err := file.checkSeal(!s.Terms.DryRun && !s.OnlyOutcomes); err != nil {
+		return err
+	}
 	if j.claim, err = s.findClaim(ctx, file.name, file.Lines); err != nil || s.OnlyOutcomes {
 		return err
 	}

@@ -15,8 +15,7 @@ import (
 
 // A name belongs to one file. That is kept on the name's ledger, where a run on any machine finds it, as a mark: a call that is
 // always rejected, and whose only effect is to use up an id. Its arguments are a digest of the file's lines, with their roots and
-// signers. A cut may lose the mark. No line is paid twice even then, since the name and the line's own cells fix its root, its
-// submitter and its id.
+// signers. A cut may lose the mark. No line is paid twice even then, since the name fixes its root, its submitter and its id.
 
 const (
 	markMethod = "/batch-prefix.mark"
@@ -50,9 +49,9 @@ func claimOf(name Name, lines []*Line) claim {
 		calls[i] = fmt.Sprintf("%s %x", line.ID, line.intent())
 	}
 	slices.Sort(calls)
-	digest := digestOf(name.String(), calls)
+	digest := digestOf(name.unsealed(), calls)
 	c := claim{name: name, lines: lines}
-	// A line that begins elsewhere outlives a cut of the name's ledger. So do these marks, which still tell an edited file.
+	// The ids of a line that begins elsewhere are made from the label too, so no other name may have that label there.
 	for _, signer := range signersOf(name, lines, func(line *Line) bool { return line.owner() != name.home() }) {
 		c.marks = append(c.marks, mark{signer, markBegun, digest})
 	}
@@ -81,10 +80,11 @@ func (c claim) call(m mark) *Line {
 	return &Line{ID: c.name.Label + m.suffix, Method: m.ledger + markMethod, Signers: []string{m.submitter}, Args: args}
 }
 
+const finishIt = "Finish that file as it was first sent. A new name means new payments, so give one only to lines that have not been paid"
+
 func (c claim) takenAt(o owner) error {
-	return fmt.Errorf("%w: on %s, %s has given %s to a file with other lines, roots or signers.\n"+
-		"Finish that file as it was first sent. A new name means new payments, so give one only to lines that have not been paid",
-		ErrNameUsed, o.ledger, o.submitter, c.name.Label)
+	return fmt.Errorf("%w: on %s, %s has given %s to a file with other lines, roots or signers.\n%s",
+		ErrNameUsed, o.ledger, o.submitter, c.name.Label, finishIt)
 }
 
 // findClaim returns the claim under which a file can have its name. It changes nothing.

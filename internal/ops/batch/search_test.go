@@ -67,9 +67,8 @@ type clerk struct {
 	first command
 	// owed counts the lines of each payment.
 	owed map[int]int
-	// Some clerks also rewrite a line's own method and signers, which makes it another line. Only a mark can tell that, so they
-	// stop at the first cut that loses one, and keep to the file that they last sent. Others began under an earlier release, whose
-	// ids depend on the flags, and keep to those likewise.
+	// Some clerks also rewrite the lines' own methods and signers. Some began under an earlier release, whose ids depend on all
+	// methods and signers. Only its marks tell that those have changed, so these clerks change none once a cut has lost a mark.
 	edits, underPrefix, lostMark bool
 	// latest is the last command that used an id, and varied is set if any but the first has.
 	latest command
@@ -97,7 +96,7 @@ func (c *clerk) signers() []string {
 func newClerk(seed uint64, seen map[string]int) *clerk {
 	c := &clerk{Rand: rand.New(rand.NewPCG(seed, 0)), model: &model{seed: seed, ids: map[usedKey]*used{}}, owed: map[int]int{}, seen: seen}
 	c.first.Method, c.first.Signers = c.method("a"), c.signers()
-	c.first.Name = Name{"a", c.first.Signers[0], "march"}
+	c.first.Name = Name{Ledger: "a", Member: c.first.Signers[0], Label: "march"}
 	ownIDs, ownMethods, ownSigners := pick(c, 0, 5, 10), pick(c, 0, 0, 5, 10), pick(c, 0, 0, 5, 10)
 	for payment := range 1 + c.IntN(6) {
 		r := row{Args: order{payment, c.oneIn(2)}}
@@ -115,6 +114,7 @@ func newClerk(seed uint64, seen map[string]int) *clerk {
 		c.first.rows = append(c.first.rows, slices.Repeat([]row{r}, c.owed[payment])...)
 	}
 	c.first.stated, c.edits, c.underPrefix = len(c.first.rows), c.oneIn(3), c.oneIn(4)
+	c.first.Name = must(c.first.read()).SealedName()
 	c.latest = c.first
 	return c
 }
@@ -206,17 +206,17 @@ func (c *clerk) pass(long bool) {
 func (c *clerk) drawCommand() command {
 	next := c.latest
 	next.rows, next.dryRun, next.onlyOutcomes = slices.Clone(next.rows), false, false
-	switch flagsMayChange := !c.underPrefix || !c.lostMark; c.IntN(10) {
+	switch mayVary := !c.underPrefix || !c.lostMark; c.IntN(10) {
 	case 0, 1:
-		if flagsMayChange {
+		if mayVary {
 			next.Signers = c.signers()
 		}
 	case 2, 3:
-		if flagsMayChange {
+		if mayVary {
 			next.Method = c.method(pick(c, roots...))
 		}
 	case 4, 5:
-		if c.edits && !c.lostMark {
+		if c.edits && mayVary {
 			c.edit(next.rows)
 		}
 	case 6:
@@ -244,13 +244,17 @@ func (c *clerk) edit(rows []row) {
 
 var errUnread = errors.New("the file was refused")
 
-// send does what the command line does.
-func (c *clerk) send(run command) error {
+func (run command) read() (*File, error) {
 	var text strings.Builder
 	for _, r := range run.rows {
 		fmt.Fprintf(&text, "%s\n", must(json.Marshal(r)))
 	}
-	file, err := Read("f.jsonl", strings.NewReader(text.String()), run.Defaults)
+	return Read("f.jsonl", strings.NewReader(text.String()), run.Defaults)
+}
+
+// send does what the command line does.
+func (c *clerk) send(run command) error {
+	file, err := run.read()
 	if err == nil {
 		err = file.Agree(Figures{Rows: run.stated})
 	}

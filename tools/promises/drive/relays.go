@@ -140,7 +140,11 @@ func (r *run) sendBatches(ctx context.Context, stop <-chan struct{}) error {
 		}
 		root, _, _ := strings.Cut(record.BatchMethod, "/")
 		name := fmt.Sprintf("%s/%s/file-%.8x", root, calls[0].Signers[0], sha256.Sum256([]byte(text.String())))
-		batch := []string{"batch", file, "--rows", fmt.Sprint(batchLines), "--name", name}
+		sealed, err := r.calltree(ctx, "batch", file, "--name", name, "--seal").Output()
+		if err != nil {
+			return fmt.Errorf("sealing a batch: %w", err)
+		}
+		batch := []string{"batch", file, "--rows", fmt.Sprint(batchLines), "--name", strings.TrimSpace(string(sealed))}
 		first := r.calltree(ctx, append(batch, "--parallel", "2")...)
 		if err := first.Start(); err != nil {
 			return err
