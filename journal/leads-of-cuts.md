@@ -6,7 +6,6 @@ Testers and fixers of format 6 left these. None in the first table has been show
 | --- | --- |
 | With `local_history_mib`, the archive writes old history to storage without [proving its chain](a-shipper-proves-its-chain.md). It replaces a file only if the epoch and both heights coincide | Reading `Cold.Put` |
 | A faulty ledger that certifies a false mark of a prefix may stop every first `batch` run under that prefix | Reading `prefix.go` |
-| After a whole cut and then one with a loss, an unmarked cursor is told to undo everything since the whole cut | A tester's fuzzer |
 | At a round trip of 2.4 s, a new TypeScript client refused 297 of 400 calls with "the ledger is making no blocks" | One run, on a heavily loaded machine |
 | A closed ledger cannot overrule an expulsion that it is about to adopt. `propose ledger` says that there is nothing to change | One recorded run |
 | If no founder answers its drafter, `propose ledger` still drafts a new ledger's first proposal, which ends the vouching | Reading `propose_first.go` |
@@ -35,3 +34,4 @@ Testers and fixers of format 6 left these. None in the first table has been show
 | A root that loses its listed marks in its own cut may name a false split | Fixed: [cut-root-doubts-listed-deal](bugs/cut-root-doubts-listed-deal.md) |
 | `batch` takes a rejected query for a ledger without that member | A bug: [batch-moved-to-another-root](bugs/batch-moved-to-another-root.md) |
 | "drops an old round trip" in `explorer-truth.test.ts` ran out of patience | [The test's own fault](bugs/unsteady-tests.md), and mended |
+| After a whole cut and then one with a loss, an unmarked cursor is told to undo everything since the whole cut | It is, and that is no wrong answer. The second cut may be the admission that the first was not whole, so a bare height between them could be of either history. The reader resumes at the very block from which it undoes, so it misses and repeats nothing, and `@1` says which history it meant. `TestABoundAtAHeightThatWasUsedTwiceIsRefused` has the case. No cut of format 7 is whole |

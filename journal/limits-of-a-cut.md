@@ -10,7 +10,7 @@ or whose date is not in the period, for ever. It could then run no call at all. 
 A UUIDv7 of the period never runs again, but gets no `split` event. Naming it would take a record of every deal for ever, on each participant. At 3,000 deals a second, three participants and 100 bytes, that is 78 GB a day.
 `propose limits --id-retention` chooses how far back deals are named.
 
-The Go tests that are named here are expected to fail. This one's is `TestNoIDThatAPeerDroppedInFormatFiveRunsAgain`.
+From format 7, [no signature from before the cut starts](signed-cuts.md), so such an id runs again only if the operators reconcile the period and its signer then signs it afresh. `TestNoIDThatAPeerDroppedInFormatFiveRunsAgain`.
 
 ## A lost ledger's own part of a deal
 
@@ -22,7 +22,7 @@ What peers can prove is kept. The root keeps the id as committed, every holder t
 ## A rejection, a withdrawal or a revocation that reached nobody
 
 A ledger certifies one, and loses that block before any batch leaves. In the other history it never happened, and the call must run or the key must sign. Only the member or the operators know, so they must say it again.
-They can do so before anything runs: a cut bars keys, and [the calls of receipts](bugs/receipts-bar-no-call.md), and a closed ledger enacts proposals and [notes withdrawals](bugs/cut-revives-withdrawn-draft.md).
+That holds only while the call must run unasked. From format 7, [it must be signed again](signed-cuts.md), and its signers say first which ids they will not sign.
 Revocations that did reach a peer [come back by themselves](bugs/cut-gives-back-what-was-taken.md). Sending peers every rejection too would narrow the gap without closing it, and would tell them of calls that are not theirs.
 `TestACutUndoesNoWithdrawal` and `TestACutUndoesNoRemovalThatReachedNoPeer`.
 

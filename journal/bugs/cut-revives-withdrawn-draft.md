@@ -11,3 +11,5 @@
 **Cost.** A key that a lost block had replaced can withdraw its member's drafts until a peer has had it barred. A member who [repeats nothing](../limits-of-a-cut.md) is not protected.
 
 **Tests.** `TestAClosedLedgerNotesAWithdrawalAndCertifiesNoRejection` and `tools/faults/cut-revives-withdrawn-draft.sh`.
+
+**From format 7** nobody need repeat a withdrawal, since [the draft cannot start after the cut](../signed-cuts.md). The script now repeats none. `TestACutUndoesNoWithdrawal`.

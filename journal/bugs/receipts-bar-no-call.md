@@ -11,7 +11,7 @@ The hashes go among the barred keys, since a new field would have made e06120f6 
 
 **Cost.** The code is `withdrawn`, whatever the first rejection said, and a withdrawn call's id is free for another call. A header has room for 900 to 3,500 calls, and `recover` fails with more. The drafter can bar any open draft that it knows, as it can a key. Each later call costs one more hash.
 
-**Tests.** `TestACutBarsTheCallsThatReceiptsShowRejected`, `TestACallThatACutBarsStaysRejectedThroughTheNextAndLeavesItsIDFree` and `tools/faults/receipts-bar-no-call.sh`.
+**Tests.** `TestACallThatACutBarsStaysRejectedThroughTheNextAndLeavesItsIDFree`.
 
 ## `status` had no record of a barred call
 
@@ -22,3 +22,7 @@ Answering "rejected" while leaving the id free was no option, since a later call
 So a call whose receipt says `withdrawn` has no record, like any draft that was withdrawn before it ran. A cut does not name co-signers, so they learn the outcome by sending the draft or withdrawing it.
 
 **Tests.** `TestARejectionThatACutBarsKeepsItsID` and `TestABarredIDThatHasCommittedIsNeverCalledRejected`.
+
+## From format 7
+
+A cut lists no calls. [Signed cuts](../signed-cuts.md) stop the old signatures, and `accept` takes the receipts. `TestNoCallThatACutHasRevivedRuns` and `tools/faults/receipts-bar-no-call.sh`.

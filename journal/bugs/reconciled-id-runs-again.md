@@ -12,3 +12,5 @@
 The UUIDv7s that clients make by default leave nothing. Records that were dropped before the switch, or that a ledger which is gone has, [cannot be listed](../limits-of-a-cut.md).
 
 **Tests.** `TestNoIDFromBeforeThePeersRetentionRunsAgainOnceReconciled` and `tools/faults/early-id-pays-twice-after-cut.sh`.
+
+**From format 7** the old signature of such an id [never starts again](../signed-cuts.md). `TestAnIDThatAPeerHasDroppedRunsAgainOnlyOnTheWordOfTheOperatorsAndItsSigner`.

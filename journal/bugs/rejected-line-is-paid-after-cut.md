@@ -7,8 +7,8 @@ the first line then committed.
 
 **Cause.** The advice overlooked that a cut undoes rejections too. No ledger can know of them afterwards, since a call that its root rejects may reach no peer.
 
-**Fix.** `accept` and the manual say to send no rejected call again, and to withdraw such drafts, before they say to run a batch again.
+**Fix.** At first `accept` only advised against sending a rejected call again, and a member who ran the whole batch again still paid twice. It now [demands the member's outcomes](../signed-cuts.md), and the folder signs none of the rejected ids.
 
-**Cost.** None. A member who sends such a call all the same has it run.
+**Cost.** One flag. A member who gives `--none` or leaves a file out, and then sends such a call, has it run.
 
-**Tests.** `TestAMemberLearnsWhatACutHasLost`.
+**Tests.** `TestNoCallThatACutHasRevivedRuns` and `tools/faults/rejected-line-is-paid-after-cut.sh`.

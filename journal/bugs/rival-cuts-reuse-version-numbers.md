@@ -11,8 +11,7 @@ We first spaced the places 1,000 apart, which left only 10,000 of them, though f
 
 **Cost.** Versions have eight digits after a cut.
 
-**What is left, and why it cannot be fixed.** Rivals that give out j and k numbers of one contract share one in j + k - 1 of ten million cases.
-A signed call binds a version by 32 bits and nothing else, and programs of earlier releases go on signing such calls. Rivals are made without knowing of each other, from one state
-and by one rule, and there are more possible cuts and sources than numbers. So whatever the rule, some two must give the same number to different sources.
+**What was left.** Rivals that give out j and k numbers of one contract share one in j + k - 1 of ten million cases. We held that this could not be fixed, since a call bound a version by 32 bits and nothing else.
+From format 7 it also [names its cut](../signed-cuts.md), so no draft of one rival starts under the other, whatever the numbers.
 
-**Tests.** `TestRivalCutsGoOnFromNumbersThatAreFarApart` and `TestRivalCutsOfFewVersionsMeetLessThanOnceInAMillionTimes`. `TestNoRivalCutsShareAVersionNumber` is expected to fail.
+**Tests.** `TestRivalCutsGoOnFromNumbersThatAreFarApart`, `TestRivalCutsOfFewVersionsMeetLessThanOnceInAMillionTimes` and `TestNoDraftOfOneCutRunsAVersionOfItsRivalOrSuccessor`.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A cut loses a file's run, in which one line was rejected and one was paid, and is given the member's receipts. When the file is
+# A cut loses a file's run, in which one line was rejected and one was paid, and the member accepts it with its receipts. When the file is
 # run again, as the runbook says, the first line must stay rejected and the second be paid. CONTROL=1: the cut keeps the rejection.
 SEATS=${SEATS:-4} CALLTREE=${1:+$(realpath "$1")}
 source "$(dirname "$0")/cuts.inc"
@@ -15,10 +15,11 @@ says batch calls.jsonl --name a/bob/invoices --rows 2
 crash $(folders a)
 wipe $(folders a)
 storage_returns
-run recover $(folders a) --cut a.cut --receipts receipts.json
+run recover $(folders a) --cut a.cut
 start $(folders a)
-run accept a.cut --none && confirm
+run accept a.cut --outcomes receipts.json && confirm
 run health --as auditor --wait 90s
+run call a/t.fund --as bob
 says batch calls.jsonl --name a/bob/invoices --rows 2
 (($? == 3)) && grep -q 'INV-2 *committed' out || fault "the second run says: $(cat out)"
 echo "ok: one line stays rejected, and the other is paid"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# A cut loses the whole run of a file with no ids, and is given the member's receipts, which show the name's marks rejected.
-# When the file is run again, as the runbook says, it must be paid. CONTROL=1 gives recover no receipts.
+# A cut loses the whole run of a file with no ids, and the member accepts it with its receipts, which show the name's marks rejected.
+# When the file is run again, as the runbook says, it must be paid. CONTROL=1 gives accept no receipts.
 SEATS=${SEATS:-4} CALLTREE=${1:+$(realpath "$1")}
 source "$(dirname "$0")/cuts.inc"
 
@@ -13,9 +13,9 @@ run batch calls.jsonl --rows 1 --name a/bob/pay
 crash $(folders a)
 wipe $(folders a)
 storage_returns
-run recover $(folders a) --cut a.cut $([ -n "${CONTROL:-}" ] || echo --receipts receipts.json)
+run recover $(folders a) --cut a.cut
 start $(folders a)
-run accept a.cut --none && confirm
+run accept a.cut $([ -n "${CONTROL:-}" ] && echo --none || echo --outcomes receipts.json) && confirm
 run health --as auditor --wait 90s
 run list a/t/k/ --as auditor
 ! grep -q k/pay- out || give_up "the cut has kept the payment"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# A cut undoes the withdrawal of a signed draft. Its signer withdraws it again at the runbook's step, while the ledger is closed,
-# and the other signer submits it once the ledger is open. It must not run. CONTROL=1: the cut keeps the withdrawal.
+# A cut undoes the withdrawal of a signed draft. Its signer does nothing more, and the other signer submits it once the ledger
+# is open. It must not run. CONTROL=1: the cut keeps the withdrawal.
 SEATS=${SEATS:-4} CALLTREE=${1:-${CALLTREE:-}}
 source "$(dirname "$0")/cuts.inc"
 
@@ -17,10 +17,10 @@ storage_returns
 run recover $(folders a) --cut a.cut
 start $(folders a)
 run accept a.cut --none
-says withdraw sale.call --as auditor --timeout 15s
-cat out
 decree cut a.cut && confirm
 run health --as auditor --wait 90s
 says submit sale.call --as bob
-(($? == 3)) || fault "the draft was withdrawn twice, and submit says: $(cat out)"
-echo "ok: the draft stays withdrawn"
+(($? == 3)) || grep -q other_cut out || fault "the draft was withdrawn, and submit says: $(cat out)"
+run list b/t/k/ --as auditor
+! grep -q k/sale out || fault "the withdrawn draft has run on b"
+echo "ok: the draft does not run"

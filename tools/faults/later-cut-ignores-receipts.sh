@@ -1,13 +1,12 @@
 #!/usr/bin/env bash
-# A cut loses a withdrawal and a rejection. Their receipts come while the ledger is still closed, so its operators sign another cut
-# with them. recover must bar both calls, or refuse. SUPERSEDE=1: a rival that bars them is superseded, and the receipts are given
-# again, as journal/bugs/receipts-bar-no-call.md says. CONTROL=1 gives the receipts to every cut.
+# A cut loses a withdrawal and a rejection, and another cut follows while the ledger is still closed. The member gives the receipt of
+# one call as it accepts the first cut, and that of the other only with the second. Neither call may run. SUPERSEDE=1: the second cut
+# also supersedes a rival of the first. CONTROL=1 gives both receipts both times.
 SEATS=4 CALLTREE=${1:+$(realpath "$1")}
 source "$(dirname "$0")/cuts.inc"
-receipts=(--receipts withdrawn.json --receipts rejected.json)
 
 found a b
-all=($(folders a)) terms=(--admit-loss)
+all=($(folders a)) terms=()
 run call a/t.fund --as bob
 run call a/t.spend --as bob
 run prepare a/t.go '{"path": ["b"]}' --signers bob,auditor --id sale --out sale.call
@@ -23,23 +22,23 @@ wipe "${all[@]}"
 storage_returns
 if [ -n "${SUPERSEDE:-}" ]; then
   mkdir sealed && cp -a "${all[@]}" sealed
-  run recover "${all[@]}" --cut rival.cut "${receipts[@]}"
+  run recover "${all[@]}" --cut rival.cut
   rm -rf "${all[@]}" && cp -a sealed/* .
   terms=(--supersede rival.cut)
 fi
-run recover "${all[@]}" --cut first.cut ${CONTROL:+"${receipts[@]}"}
+run recover "${all[@]}" --cut first.cut
 start "${all[@]}"
-run accept first.cut --none
+run accept first.cut --outcomes withdrawn.json ${CONTROL:+rejected.json}
 until=$((SECONDS + 60))
 until says health a --as auditor; grep -q "4/4" out; do ((SECONDS < until)) || give_up "$(cat out)"; sleep 0.5; done
 crash "${all[@]}"
-run recover "${all[@]}" --cut second.cut "${terms[@]}" "${receipts[@]}"
-echo "recover says of the receipts: $(grep -i receipt out)"
+run recover "${all[@]}" --cut second.cut "${terms[@]}"
 start "${all[@]}"
+step accept second.cut --outcomes rejected.json ${CONTROL:+withdrawn.json}
 reopen second.cut
 run call a/t.fund --as bob
 says submit sale.call --as bob
 draft=$? said=$(head -n 1 out)
 says call a/t.spend --as bob --id INV-1
-(($? == 3 && draft == 3)) || fault "recover had both receipts. The withdrawn draft: $said. The rejected call: $(head -n 1 out)"
+(($? == 3 && draft == 3)) || fault "accept had both receipts. The withdrawn draft: $said. The rejected call: $(head -n 1 out)"
 echo "ok: both stay rejected"

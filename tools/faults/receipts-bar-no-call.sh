@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# A cut loses a withdrawal and a rejection, whose receipts are given to recover. Neither call may run afterwards, though nobody
-# repeats anything. CONTROL=1: the cut keeps both.
+# A cut loses a withdrawal and a rejection, whose receipts are given to accept. Neither call may run afterwards, even if it is
+# signed again. CONTROL=1: the cut keeps both.
 SEATS=${SEATS:-4} CALLTREE=${1:-${CALLTREE:-}}
 source "$(dirname "$0")/cuts.inc"
 
@@ -18,19 +18,15 @@ says call a/t.spend --as bob --id INV-1 --receipt rejected.json
 crash $(folders a)
 wipe $(folders a)
 [ -n "${CONTROL:-}" ] || storage_returns
-receipts=(--receipts withdrawn.json --receipts rejected.json)
-if [ -z "${CONTROL:-}" ]; then
-  says recover a0 --cut partial.cut --receipts withdrawn.json
-  says recover a1 --from storage --cut partial.cut "${receipts[@]}"
-  grep -q 'does not bar' out || partial="a signer with more receipts has signed: $(tail -n 2 out)"
-fi
-run recover $(folders a) --cut a.cut "${receipts[@]}"
+run recover $(folders a) --cut a.cut
 start $(folders a)
+step accept a.cut --outcomes withdrawn.json rejected.json
 reopen a.cut
 run call a/t.fund --as bob
 says submit sale.call --as bob
 (($? == 3)) || fault "of the withdrawn draft, submit says: $(cat out)"
 says call a/t.spend --as bob --id INV-1
 (($? == 3)) || fault "of the rejected call, call says: $(cat out)"
-[ -z "${partial:-}" ] || fault "$partial"
+says call a/t.go '{"path": ["b"]}' --as bob,auditor --id sale
+(($? == 3)) || fault "of the withdrawn draft, signed afresh, call says: $(cat out)"
 echo "ok: both stay rejected"

@@ -31,6 +31,7 @@ type Draft struct {
 	DryRun          bool            `json:"dry_run"`
 	ContractVersion uint32          `json:"contract_version,omitempty"`
 	PreparedMs      int64           `json:"prepared_ms,omitempty"`
+	Cut             string          `json:"cut,omitempty"`
 	DeadlineMs      uint32          `json:"deadline_ms"`
 	ExpiresMs       int64           `json:"expires_ms"`
 	Fingerprint     string          `json:"fingerprint"`
@@ -56,7 +57,7 @@ func OfDraft(d *client.Draft) (Draft, error) {
 		Draft: file, ID: call.Id, Method: call.Method, Signers: call.Signers,
 		Missing: append([]string{}, d.Missing()...), DryRun: call.DryRun, ContractVersion: call.ContractVersion,
 		PreparedMs: call.PreparedMs, DeadlineMs: cmp.Or(call.DeadlineMs, limits.DefaultDeadlineMs), ExpiresMs: call.ExpiresMs,
-		Fingerprint: hex.EncodeToString(digest[:]),
+		Cut: hex.EncodeToString(call.Cut), Fingerprint: hex.EncodeToString(digest[:]),
 	}
 	if Readable(call.Args) {
 		view.Args = call.Args
