@@ -35,11 +35,15 @@ A running one gives its last checkpoint, which is a few seconds old, and the
 history up to there. If it is not keeping up, or that history is missing or damaged, the command fails and leaves FILE as it was.
 
 FILE is replaced only if it is empty, or a backup of the same ledger.
-The file holds all of the ledger's business, and none of the validator's keys.`,
+The file holds all of the ledger's business, and none of the validator's keys. The node key signs it, unless that is lost.`,
 		Example: app.examples("validator backup /srv/calltree/cash /backups/cash.tar.gz"),
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, args []string) error {
-			cfg, err := app.loadWithoutKeys(args[0])
+			settings, err := app.loadSettings(args[0])
+			if err != nil {
+				return err
+			}
+			cfg, err := app.nodeWithAnyKey(settings, io.Discard)
 			if err != nil {
 				return err
 			}
@@ -110,6 +114,15 @@ func (app App) loadWithoutKeys(folder string) (validator.Config, error) {
 // nodeWithoutKeys is nodeOf for a command that signs nothing.
 func (app App) nodeWithoutKeys(settings *config.Validator, log io.Writer) (validator.Config, error) {
 	return settings.NodeWithoutKeys(app.Contracts, log)
+}
+
+// nodeWithAnyKey is nodeOf for a command that uses the node key if that is still at hand, and otherwise does without.
+func (app App) nodeWithAnyKey(settings *config.Validator, log io.Writer) (validator.Config, error) {
+	cfg, err := app.nodeWithoutKeys(settings, log)
+	if keys, lost := settings.Keys(); lost == nil {
+		cfg.Keys = keys
+	}
+	return cfg, err
 }
 
 func isStandardOutput(path string) bool {

@@ -27,6 +27,8 @@ type recoverFlags struct {
 	without                  []string
 	state                    []byte
 	credentials, key, export string
+	keep                     string
+	admitLoss                bool
 	acceptDamage, dryRun     bool
 	cut                      validator.CutRequest
 	seats, barred, rivals    []string
@@ -45,8 +47,12 @@ what it found and what it will do. It deletes nothing that a folder held, and ne
 A source is a folder or an S3 address to which backups were shipped, the folder of a stopped validator or observer, or a file that
 'validator backup' wrote. The folder of another ledger's validator gives the last certificate that it has of this ledger.
 
-No certificate covers a state, so the sources' states are compared. If they differ, it takes the one that more operators give than
-may lie. If there is no such state, the command fails. Give at most one file from each operator.
+All the sources and receipts must lie on one history of blocks. If machines were put back, or there are rival cuts, the command
+lists the histories and fails. The operators then agree on one, and name it with --keep.
+
+No certificate covers a state, so the sources' states are compared. It takes one that more operators give than may lie, or that
+is in your own folder, or in a backup that your own key has signed. Any other state must be named with --state. Give at most one
+file from each operator.
 
 A validator that stopped cleanly has left its last votes beside its key. If the sources reach those, it goes on as if it had only
 been restarted. Otherwise it may have signed blocks that are lost, and the command fails.
@@ -64,6 +70,9 @@ history there. It fails if any of that is damaged or missing.`,
 			"recover /srv/calltree/cash --dry-run                  # try the backup while the validator runs"),
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, folders []string) error {
+			if given.admitLoss {
+				return usageError("--admit-loss has gone, since every cut now says that blocks may be missing: leave it out")
+			}
 			given.dryRun = given.dryRun || given.export != ""
 			request, err := app.planRecovery(folders, given)
 			if err != nil {
@@ -82,8 +91,8 @@ history there. It fails if any of that is damaged or missing.`,
 			case errors.Is(err, validator.ErrDamagedSource):
 				return fmt.Errorf("%w, so nothing has been changed: add a source, or go on without that part with --accept-damage", err)
 			case errors.Is(err, validator.ErrTwoHistories):
-				return fmt.Errorf("%w\nNothing has been changed. To keep that backup's history, move the data folders aside, leave out any "+
-					"other source that has theirs, and run this again. To give it up, with its calls, leave it out with --without", err)
+				return fmt.Errorf("%w\nNothing has been changed. Agree with the other operators which history to keep, and name it "+
+					"with --keep. The calls that only another has are then lost", err)
 			case errors.Is(err, validator.ErrLockedSource):
 				return fmt.Errorf("%w, so nothing has been changed: give --key a file with all the secret keys, use a binary with that "+
 					"contract, or leave that backup out with --without", err)
@@ -102,17 +111,19 @@ history there. It fails if any of that is damaged or missing.`,
 	flags.StringArrayVar(&given.from, "from", nil, "one more `source`; may be repeated")
 	flags.StringVar(&given.credentials, "credentials", "", "a `file` with the two S3 keys (default backup_credentials)")
 	flags.StringVar(&given.key, "key", "", "a `file` with the secret key of encrypted backups (default backup_key)")
-	flags.StringArrayVar(&given.trusted, "trust", nil, "the public `file` of an observer whose shipped checkpoints are believed")
-	flags.StringArrayVar(&given.receipts, "receipts", nil, "a `file` of members' receipts, to show lost blocks and rejections")
+	flags.StringArrayVar(&given.trusted, "trust", nil, "believe the states signed by the validator or observer in a public `file`")
+	flags.StringArrayVar(&given.receipts, "receipts", nil, "a `file` of members' receipts, to show lost blocks and other histories")
 	flags.StringArrayVar(&given.without, "without", nil, "leave out what the validator or observer of this `name` has shipped")
 	flags.BytesHexVar(&given.state, "state", nil, "believe the checkpoint with this `hash`, if the sources do not settle on one")
+	flags.StringVar(&given.keep, "keep", "", "keep the history of this `name`, if the sources have more than one")
 	flags.BoolVar(&given.acceptDamage, "accept-damage", false, "do without what a damaged source should have had")
 	flags.BoolVar(&given.dryRun, "dry-run", false, "rebuild the ledger in $TMPDIR, say what would be done, and change nothing")
 	flags.StringVar(&given.cut.File, "cut", "", "draft, sign or enter the cut in this `file`")
 	flags.StringArrayVar(&given.seats, "seat", nil, "in a new cut, give a lost validator's seat to a newcomer: `SEAT=FILE`")
 	flags.StringArrayVar(&given.barred, "bar", nil, "in a new cut, bar the key in a member's public `file`, since it was replaced")
 	flags.StringArrayVar(&given.rivals, "supersede", nil, "in a new cut, supersede a rival `file` that a peer has accepted")
-	flags.BoolVar(&given.cut.AdmitLoss, "admit-loss", false, "in a new cut, say that blocks may be missing even if none seems to be")
+	flags.BoolVar(&given.admitLoss, "admit-loss", false, "")
+	flags.Lookup("admit-loss").Hidden = true
 	flags.StringVar(&given.export, "export", "", "only write the state and the used ids to a new `file`, as a first state")
 	command.MarkFlagsMutuallyExclusive("cut", "export")
 	asJSON = jsonFlag(command)
@@ -130,13 +141,15 @@ func (given recoverFlags) run(ctx context.Context, request validator.Recovery, s
 }
 
 func (app App) planRecovery(folders []string, given recoverFlags) (request validator.Recovery, err error) {
-	request = validator.Recovery{AcceptDamage: given.acceptDamage, DryRun: given.dryRun, Without: given.without, Chosen: given.state}
+	request = validator.Recovery{
+		AcceptDamage: given.acceptDamage, DryRun: given.dryRun, Without: given.without, Chosen: given.state, Keep: given.keep,
+	}
 	if request.Cut, err = given.cutRequest(); err != nil {
 		return request, err
 	}
 	nodeOf := app.nodeOf
 	if given.export != "" {
-		nodeOf = app.nodeWithoutKeys
+		nodeOf = app.nodeWithAnyKey
 	}
 	var access storage.Config
 	for _, folder := range folders {
@@ -170,7 +183,6 @@ func (app App) planRecovery(folders []string, given recoverFlags) (request valid
 	}
 	for _, path := range given.receipts {
 		err = errors.Join(err, readReceipts(path, func(receipt *wire.Receipt) error {
-			request.Receipts = append(request.Receipts, receipt)
 			for _, certificate := range append(receipt.Handovers, receipt.Certificate) {
 				request.Evidence = append(request.Evidence, validator.Evidence{Holder: "a receipt in " + path, Certificate: certificate})
 			}
@@ -182,8 +194,8 @@ func (app App) planRecovery(folders []string, given recoverFlags) (request valid
 
 func (given recoverFlags) cutRequest() (request *validator.CutRequest, err error) {
 	if given.cut.File == "" {
-		if len(given.seats)+len(given.barred)+len(given.rivals) > 0 || given.cut.AdmitLoss {
-			err = usageError("--seat, --bar, --supersede and --admit-loss need --cut")
+		if len(given.seats)+len(given.barred)+len(given.rivals) > 0 {
+			err = usageError("--seat, --bar and --supersede need --cut")
 		}
 		return request, err
 	}
@@ -206,7 +218,7 @@ func (given recoverFlags) cutRequest() (request *validator.CutRequest, err error
 		if err != nil {
 			return nil, err
 		}
-		request.Supersedes, request.AdmitLoss = append(request.Supersedes, cut.Certificate(rival)), true
+		request.Supersedes = append(request.Supersedes, cut.Certificate(rival))
 	}
 	for _, path := range given.barred {
 		member, err := config.ReadPublicMember(path, false)

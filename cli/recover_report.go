@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"harbourline.example/calltree/internal/protocol/cut"
@@ -39,6 +38,12 @@ func (r *recoveryReport) show(found *validator.Findings) {
 			kind = "DAMAGED"
 		}
 		r.say("%s: %s: %v", kind, fault.Source, fault.Err)
+	}
+	for _, history := range found.Histories {
+		r.say("%s", describeHistory(history))
+	}
+	for _, name := range found.LeftOut {
+		r.say("LEFT OUT, since it is not shown to be of the history that is kept: %s.", name)
 	}
 	for _, state := range found.States {
 		kind := "Not taken"
@@ -77,6 +82,19 @@ func (r *recoveryReport) say(format string, args ...any) {
 	fmt.Fprintln(r.out, plain(fmt.Sprintf(format, args...)))
 }
 
+func describeHistory(history validator.History) string {
+	holders := strings.Join(history.Holders, "; ")
+	if history.Name == "" {
+		return "These lie on none of those histories, and have no state to rebuild theirs from: " + holders + "."
+	}
+	var after string
+	if history.Cut != "" {
+		after = " follows cut " + history.Cut + ", and"
+	}
+	return fmt.Sprintf("History %s%s goes up to block %d, of %s. On it lie: %s.",
+		history.Name, after, history.Height, timestamp(history.TimeMs), holders)
+}
+
 func describeVerdict(verdict validator.Verdict, dryRun bool) string {
 	will := "will"
 	if dryRun {
@@ -93,8 +111,6 @@ func describeVerdict(verdict validator.Verdict, dryRun bool) string {
 	var steps []string
 	if verdict.Signs {
 		steps = append(steps, will+" sign the cut")
-	} else if verdict.Why != "" {
-		steps = append(steps, "does not sign, since "+verdict.Why)
 	}
 	steps = append(steps, map[validator.Fate]string{
 		validator.Restored: will + " get this state, and go on from its last votes",
@@ -127,13 +143,19 @@ func (r *recoveryReport) fields() map[string]any {
 			"sources": state.Sources(), "taken": state.Taken,
 		})
 	}
+	histories := []map[string]any{}
+	for _, history := range found.Histories {
+		histories = append(histories, map[string]any{
+			"name": history.Name, "last_block": history.Height, "cut": history.Cut, "sources": history.Holders,
+		})
+	}
 	fields := map[string]any{
 		"sources": sources, "faults": faults, "last_block": found.Height, "checkpoint": found.Checkpoint,
 		"state_hash": hex.EncodeToString(found.StateHash), "history_from": found.HistoryFrom, "missing": found.Missing,
-		"validators": fates, "states": states,
+		"validators": fates, "states": states, "histories": histories, "left_out": found.LeftOut,
 	}
 	if draft := found.Draft; draft != nil {
-		fields["cut"] = map[string]any{"whole": draft.Cut.GetWhole(), "lacks_signatures": draft.Missing()}
+		fields["cut"] = map[string]any{"lacks_signatures": draft.Missing()}
 	}
 	return fields
 }
@@ -162,16 +184,12 @@ func (r *recoveryReport) conclude() error {
 }
 
 func (r *recoveryReport) concludeCut(draft *cut.Draft) error {
-	if !slices.ContainsFunc(r.found.Verdicts, func(verdict validator.Verdict) bool { return verdict.Why == "" }) {
-		return fmt.Errorf("the cut says that nothing is missing, so only validators that have their last votes can sign it, and it "+
-			"needs %d more. If too few can, draft another in a new file, with --admit-loss", draft.Missing())
-	}
 	if draft.Missing() > 0 {
 		r.advise("The cut needs %d more signatures. Pass its file on, and run this again when it has them.", draft.Missing())
 		return nil
 	}
 	r.advise("Done. Start %d validators that have entered the cut. The ledger takes calls once every other ledger has accepted it, "+
-		"with `propose cut`.", draft.Next.Quorum())
+		"with `propose cut`, and its own operators have confirmed its grants, with `propose reopen`.", draft.Next.Quorum())
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"bufio"
 	"compress/gzip"
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -137,7 +138,8 @@ func wantedHistory(holding archive.Holding, accepted uint64) uint64 {
 func (cfg Config) writeBackup(out io.Writer, about label, fill func(*tar.Writer) error) error {
 	buffered := bufio.NewWriter(out)
 	zipped, _ := gzip.NewWriterLevel(buffered, gzip.BestSpeed) // The level is valid.
-	files := tar.NewWriter(zipped)
+	written := sha256.New()
+	files := tar.NewWriter(io.MultiWriter(zipped, written))
 	err := files.WriteHeader(&tar.Header{Typeflag: tar.TypeXGlobalHeader, PAXRecords: map[string]string{
 		backupFormat: strconv.Itoa(about.format), backupConsortium: hex.EncodeToString(cfg.Genesis.ID),
 		backupLedger: cfg.Ledger.GetValidators().GetLedger(), backupValidator: about.source,
@@ -145,6 +147,9 @@ func (cfg Config) writeBackup(out io.Writer, about label, fill func(*tar.Writer)
 	}})
 	if err == nil {
 		err = fill(files)
+	}
+	if err == nil {
+		err = cfg.signBackup(files, written)
 	}
 	if err != nil {
 		return err

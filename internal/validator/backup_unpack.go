@@ -5,9 +5,11 @@ import (
 	"bufio"
 	"cmp"
 	"compress/gzip"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"os"
 	"path/filepath"
@@ -24,22 +26,29 @@ const quietCacheBytes = 16 << 20
 
 var errNoBackup = errors.New("not a validator's backup")
 
+// unpacked is a backup's label, with the node key that has signed it, or nil.
+type unpacked struct {
+	label
+	signer []byte
+}
+
 // unpackBackup fills an empty folder, which is no validator's, with the parts that a backup holds.
-func unpackBackup(config Config, in io.Reader) (about label, err error) {
+func unpackBackup(config Config, in io.Reader) (about unpacked, err error) {
 	buffered := bufio.NewReader(in)
 	zipped, err := gzip.NewReader(buffered)
 	if err != nil {
 		return about, errNoBackup
 	}
-	files := tar.NewReader(gzipStreams{zipped, buffered})
-	if about, err = checkBackup(config, files); err != nil {
+	read := sha256.New()
+	files := tar.NewReader(io.TeeReader(gzipStreams{zipped, buffered}, read))
+	if about.label, err = checkBackup(config, files); err != nil {
 		return about, err
 	}
 	f := &folder{dir: config.Dir}
 	if err := f.makeParts(); err != nil {
 		return about, err
 	}
-	if err = f.unpack(files); err == nil {
+	if about.signer, err = f.unpack(files, read); err == nil {
 		_, err = io.Copy(io.Discard, zipped) // The checksum comes last.
 	}
 	switch {
@@ -92,16 +101,18 @@ func checkBackup(config Config, files *tar.Reader) (about label, err error) {
 }
 
 // unpack writes folders and plain files, none of which can land outside the parts.
-func (f *folder) unpack(files *tar.Reader) error {
+func (f *folder) unpack(files *tar.Reader, read hash.Hash) (signer []byte, err error) {
 	for {
 		header, err := files.Next()
 		if errors.Is(err, io.EOF) {
-			return nil
+			return signer, nil
 		} else if err != nil {
-			return err
+			return nil, err
 		}
 		part, name, _ := strings.Cut(filepath.Clean(header.Name), "/")
 		switch path := f.path(part, name); {
+		case header.Name == signedDir:
+			return readSigner(files, read)
 		case part == checkpointDir:
 			err = f.unpackCheckpoint(files, header)
 		case !slices.Contains(parts, part):
@@ -112,7 +123,7 @@ func (f *folder) unpack(files *tar.Reader) error {
 			err = writeNew(path, files)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
 }

@@ -33,12 +33,12 @@ func TestValidatorsThatMissedACutSetTheirLaterBlocksAside(t *testing.T) {
 
 		request := validator.Recovery{Folders: []string{images}, Cut: &validator.CutRequest{File: filepath.Join(t.TempDir(), "cut")}}
 		signer := others[0]
-		c.wantCut(false, 3, validator.Awaiting, request, signer)
+		c.wantCut(3, validator.Awaiting, request, signer)
 		c.replaceFolder(signer.Dir, images)
 		if err := validator.Run(t.Context(), signer.Config); err == nil || !strings.Contains(err.Error(), "has signed a cut") {
 			c.t.Fatalf("a signer ran in the epoch that it had ended, and got %v", err)
 		}
-		c.wantCut(false, 0, validator.Entering, request, others...)
+		c.wantCut(0, validator.Entering, request, others...)
 
 		c.start(others...)
 		c.ready(others...)

@@ -30,8 +30,8 @@ type Recovery struct {
 	Chosen   []byte
 	Trusted  [][]byte
 	Evidence []Evidence
-	// Receipts are members'. A cut bars the calls that they show rejected in blocks which it gives up.
-	Receipts []*wire.Receipt
+	// Keep is the name of a History, if the operators have chosen one.
+	Keep string
 	// Cut is nil unless the operators ask for one.
 	Cut *CutRequest
 	// AcceptDamage goes on without what a damaged source would have given.
@@ -55,6 +55,9 @@ type Findings struct {
 	Faults  []recovery.Fault
 	States  []*recovery.State
 	Tried   []Tried
+	// Histories are those among which the operators must choose, and LeftOut names what is not of the one that they have chosen.
+	Histories []History
+	LeftOut   []string
 	// Base names the source of the checkpoint of block Began.
 	Base  string
 	Began uint64
@@ -76,7 +79,7 @@ type Findings struct {
 type Verdict struct {
 	Validator string
 	Fate      Fate
-	// Why explains a validator that is Forgetful, or that does not sign a cut. Signs says that it does.
+	// Why explains a validator that is Forgetful. Signs says that it signs a cut.
 	Why   string
 	Signs bool
 	// Aside is set if what its folder held has been moved, to a folder of this name within each part.
@@ -127,6 +130,11 @@ type recoverer struct {
 	// handovers are all that the sources' checkpoints have, and newest is the latest of their sets.
 	handovers []*wire.Certificate
 	newest    *wire.ValidatorSet
+	// noted are the handovers in the notes beside the validators' keys.
+	noted []Evidence
+	// leftOut are the sources that are not of the chosen history. forks names what has other blocks since that one's last cut.
+	leftOut map[*recovery.Source]bool
+	forks   []string
 	// unwritten says that the cut's file lacks something.
 	unwritten bool
 	// locked are the folders that must be closed.
@@ -136,7 +144,7 @@ type recoverer struct {
 // Recover rebuilds a ledger, and gives it to each validator that can go on from there without contradicting itself. It shows its
 // findings before it changes anything, and also if it fails. It deletes nothing that a folder held.
 func Recover(ctx context.Context, request Recovery, show func(*Findings)) (err error) {
-	r := &recoverer{Recovery: request, voters: map[string]*recovery.Source{}}
+	r := &recoverer{Recovery: request, voters: map[string]*recovery.Source{}, leftOut: map[*recovery.Source]bool{}}
 	defer func() { err = errors.Join(err, r.close()) }()
 	if err := r.admit(); err != nil {
 		return err
@@ -149,9 +157,19 @@ func Recover(ctx context.Context, request Recovery, show func(*Findings)) (err e
 		return r.export(ctx, show)
 	}
 	if r.Cut != nil {
-		return r.recoverByCut(ctx, show)
+		err = r.recoverByCut(ctx, show)
+	} else {
+		err = r.restore(ctx, show)
 	}
-	err = r.rebuild(ctx)
+	if err != nil || r.rebuilt == nil {
+		return err
+	}
+	return r.rebuilt.Doubt // Only a dry run gets this far with one.
+}
+
+// restore is a recovery without a cut.
+func (r *recoverer) restore(ctx context.Context, show func(*Findings)) error {
+	err := r.rebuild(ctx)
 	if err == nil {
 		r.judge()
 		err = r.tryBackups(ctx)
@@ -252,15 +270,28 @@ func (r *recoverer) close() (err error) {
 	return err
 }
 
-func (r *recoverer) rebuild(ctx context.Context) (err error) {
+// rebuildFrom discards what has been rebuilt.
+func (r *recoverer) rebuildFrom(ctx context.Context, config recovery.Config, sources []*recovery.Source) (err error) {
 	if r.rebuilt != nil {
-		if err := errors.Join(r.rebuilt.Close(), store.Empty(r.config.State), store.Empty(r.config.Archive)); err != nil {
+		if err := errors.Join(r.rebuilt.Close(), store.Empty(config.State), store.Empty(config.Archive)); err != nil {
 			return err
 		}
 	}
-	r.rebuilt, err = recovery.Rebuild(ctx, r.config, r.Sources)
+	r.rebuilt, err = recovery.Rebuild(ctx, config, sources)
 	r.States = r.rebuilt.States
-	if err = cmp.Or(r.takeFaults(ctx, slices.Concat(r.unread, r.rebuilt.Faults)), err); err != nil {
+	return cmp.Or(r.takeFaults(ctx, slices.Concat(r.unread, r.rebuilt.Faults)), err)
+}
+
+func (r *recoverer) rebuild(ctx context.Context) (err error) {
+	if r.rebuilt == nil {
+		err = r.rebuildOneHistory(ctx)
+	} else {
+		err = r.rebuildFrom(ctx, r.config, r.Sources)
+	}
+	if err != nil {
+		return err
+	}
+	if err := r.refuseDoubt(); err != nil {
 		return err
 	}
 	view := r.rebuilt.Machine.View()
@@ -272,7 +303,7 @@ func (r *recoverer) rebuild(ctx context.Context) (err error) {
 	if r.StateHash, err = r.rebuilt.StateHash(); err != nil {
 		return err
 	}
-	if err := cmp.Or(r.refuseFork(ctx), r.refuseLoss()); err != nil {
+	if err := r.refuseLoss(); err != nil {
 		return err
 	}
 	r.weighEvidence()
@@ -282,6 +313,9 @@ func (r *recoverer) rebuild(ctx context.Context) (err error) {
 // weighEvidence collects all that shows a later block than the last: certificates, handovers, and logs that go on past a gap.
 func (r *recoverer) weighEvidence() {
 	r.Missing, r.logs = nil, map[*recovery.Source]recovery.LogEnd{}
+	for _, name := range r.forks {
+		r.Missing = append(r.Missing, name+" has blocks of another history, which only a cut can give up")
+	}
 	shown := slices.Clone(r.Evidence)
 	for _, source := range r.Sources {
 		shown = append(shown, Evidence{source.Name, source.Latest})
@@ -341,6 +375,8 @@ func (r *recoverer) whyForgetful(p *patient) string {
 		return "it did not stop cleanly, or has lost the mark beside its key"
 	case len(r.Missing) > 0:
 		return "blocks are missing"
+	case r.leftOut[p.own] || r.leftOut[p.lastVotes]:
+		return "its blocks are not shown to be of the history that is kept"
 	case r.logs[p.lastVotes] == recovery.LogPutBack:
 		return "it has been put back with its mark: its key has signed a block that its log lacks"
 	case (hasLog || p.farewell != nil) && r.logs[p.lastVotes] == recovery.LogUnknown:

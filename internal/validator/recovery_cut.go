@@ -12,6 +12,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/cut"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/validator/recovery"
 	"harbourline.example/calltree/internal/validator/shipment"
@@ -26,8 +27,6 @@ type CutRequest struct {
 	Seats map[int]*wire.Validator
 	// Sites are theirs.
 	Sites []*wire.Placement
-	// AdmitLoss says that blocks may be missing, even if the sources suggest that none is.
-	AdmitLoss bool
 	// Barred are as in wire.Cut.
 	Barred [][]byte
 	// Supersedes are as in ledger.CutTerms.
@@ -63,14 +62,11 @@ func (r *recoverer) recoverByCut(ctx context.Context, show func(*Findings)) erro
 	return r.installAll(Entering, func(*patient) string { return noVotes })
 }
 
-// draftCut claims that nothing is missing only if it can expect a majority to sign that.
+// draftCut keeps every block that the sources prove. It never claims that there was no later one, since that takes a quorum of logs.
 func (r *recoverer) draftCut(ctx context.Context) error {
 	set := cmp.Or(r.newest, r.Validators[0].Ledger.GetValidators())
 	r.config.Uncertified, r.config.Anticipated = true, len(r.voters) > set.Seats()-set.Quorum()
-	shown := slices.Clone(r.handovers)
-	for _, evidence := range r.Evidence {
-		shown = append(shown, evidence.Certificate)
-	}
+	shown := r.shownHandovers()
 	err := r.rebuildWithinCuts(ctx, shown)
 	if err == nil && r.rebuilt.Presumed && !r.mayPresume() {
 		r.config.Anticipated = false
@@ -79,15 +75,16 @@ func (r *recoverer) draftCut(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	terms := ledger.CutTerms{Handovers: shown, Supersedes: r.Cut.Supersedes}
-	terms.Barred = slices.Concat(r.Cut.Barred, r.rebuilt.Unbarred(shown, terms.Supersedes, r.Receipts, nil))
-	terms.Whole, terms.Sites = !r.Cut.AdmitLoss && r.config.Anticipated && r.seemsWhole(), r.Cut.Sites
+	terms := ledger.CutTerms{Handovers: shown, Supersedes: r.Cut.Supersedes, Sites: r.Cut.Sites, Barred: r.Cut.Barred}
 	file, err := r.rebuilt.DraftCut(terms, r.Cut.Seats)
 	if err != nil {
 		return err
 	}
 	r.unwritten = true
-	return r.openCut(file)
+	if err := r.openCut(file); err != nil {
+		return err
+	}
+	return r.refuseEntered()
 }
 
 // rebuildToTheEnd is rebuild, with a last block that is a handover whose certificate is lost.
@@ -101,11 +98,6 @@ func (r *recoverer) rebuildToTheEnd(ctx context.Context) error {
 	}
 	r.config.UpTo, r.config.Last = at.Height, at
 	return r.rebuild(ctx)
-}
-
-// losesNothing is false if a cut gives a handover's block another header, since the true one may have been certified.
-func (r *recoverer) losesNothing() bool {
-	return len(r.Missing) == 0 && r.config.Last == shipment.Point{}
 }
 
 // rebuildWithinCuts leaves out the blocks that a cut among some handovers has given up, unless the signers have decided already.
@@ -141,23 +133,6 @@ func (r *recoverer) logsWithin() (count int) {
 	return count
 }
 
-// seemsWhole reports whether nothing shows a later block, and the logs of a majority end within the rebuilt ledger. An old copy
-// of a log does so too, and only its validator can tell. So one of the drafters must be able to vouch, unless none has a seat.
-func (r *recoverer) seemsWhole() bool {
-	set, within := r.rebuilt.Machine.View().Validators, r.logsWithin()
-	seated := slices.DeleteFunc(slices.Clone(r.patients), func(p *patient) bool { return p.seatIn(set) < 0 })
-	return r.losesNothing() && within >= certify.Majority(set) && (len(seated) == 0 || slices.ContainsFunc(seated, r.vouches))
-}
-
-// vouches reports whether a validator's last votes show that it has signed no block after the rebuilt ones. If any folder is
-// known to have been put back, the others may have been too.
-func (r *recoverer) vouches(p *patient) bool {
-	putBack := slices.ContainsFunc(r.locked, func(f *folder) bool {
-		return cmp.Or(f.refuseRollback(), f.refuseUnconfirmed()) != nil
-	})
-	return r.losesNothing() && !putBack && r.logs[p.lastVotes] == recovery.LogWithin
-}
-
 func (r *recoverer) openCut(file *wire.Succession) (err error) {
 	first := r.Validators[0]
 	if r.Draft, err = cut.Open(certify.NewVerifier(), first.Genesis.ID, first.Ledger.GetValidators(), file); err != nil {
@@ -166,18 +141,27 @@ func (r *recoverer) openCut(file *wire.Succession) (err error) {
 	if err := r.Draft.CheckSuccessors(); err != nil && r.Draft.Missing() > 0 {
 		return err
 	}
-	return r.refuseOldCut()
+	if r.Draft.Missing() > 0 && (r.Draft.Format() != limits.Format || r.Draft.Cut.GetWhole()) {
+		return fmt.Errorf("%s was drafted by another release, and lacks signatures: draft another, in a new file", r.Cut.File)
+	}
+	return nil
 }
 
 func (r *recoverer) takeUpCut(ctx context.Context, file *wire.Succession) error {
-	if len(r.Cut.Seats)+len(r.Cut.Barred)+len(r.Cut.Supersedes) > 0 || r.Cut.AdmitLoss && cut.Of(file).GetCut().GetWhole() {
+	if len(r.Cut.Seats)+len(r.Cut.Barred)+len(r.Cut.Supersedes) > 0 {
 		return fmt.Errorf("%s is drafted already, so its terms cannot change: leave them out, or name a new file", r.Cut.File)
 	}
 	if err := r.openCut(file); err != nil {
 		return err
 	}
-	r.config.Anticipated, r.config.AnticipatedAt = r.Draft.Cut.GetWhole(), r.Draft.Height-1
-	r.config.Uncertified = r.config.Anticipated || rule.FinalBlocksKept.In(r.Draft.Format())
+	if r.Keep == "" || r.Draft.Missing() == 0 { // Otherwise some sources are yet to be left out.
+		if err := r.refuseEntered(); err != nil {
+			return err
+		}
+	}
+	// A cut of format 5 kept blocks without certificates only if it said that it was whole.
+	r.config.AnticipatedAt = r.Draft.Height - 1
+	r.config.Uncertified = r.Draft.Cut.GetWhole() || rule.FinalBlocksKept.In(r.Draft.Format())
 	if r.Draft.Missing() == 0 { // The others have decided, so whatever these sources have beyond it is given up.
 		r.config.UpTo, r.config.Settled = r.Draft.Height-1, r.Draft.Cut.GetStateHash()
 		r.config.Last = shipment.Point{Epoch: r.Draft.Cut.GetKeptEpoch(), Height: r.config.UpTo}
@@ -189,27 +173,14 @@ func (r *recoverer) takeUpCut(ctx context.Context, file *wire.Succession) error 
 	if err := r.rebuildWithinCuts(ctx, r.Draft.File.Handovers); err != nil {
 		return err
 	}
-	if err := cmp.Or(r.rebuilt.MatchCut(r.Draft.Header), r.refuseUnbarred()); err != nil || r.Draft.Missing() == 0 {
+	if err := r.rebuilt.MatchCut(r.Draft.Header); err != nil || r.Draft.Missing() == 0 {
 		return err
 	}
-	if r.rebuilt.Presumed && !r.Draft.Cut.GetWhole() && !r.mayPresume() {
+	if r.rebuilt.Presumed && !r.mayPresume() {
 		return fmt.Errorf("the cut keeps block %d, and these sources do not show that no other was certified there: add those of "+
 			"whoever drafted it, or draft another, in a new file", r.Height)
 	}
-	return r.rebuilt.CheckDraft(r.Draft.Header)
-}
-
-func (r *recoverer) refuseUnbarred() error {
-	calls := r.rebuilt.Unbarred(r.Draft.File.Handovers, nil, r.Receipts, r.Draft.Cut)
-	if len(calls) == 0 {
-		return nil
-	}
-	remedy := "draft another"
-	if r.Draft.Missing() == 0 {
-		remedy = "it is signed already, so enter it without them, and before any peer accepts it draft another"
-	}
-	return fmt.Errorf("the cut does not bar %d of the calls that these receipts show rejected or withdrawn: %s, in a new file, "+
-		"with everyone's receipts", len(calls), remedy)
+	return cmp.Or(r.refuseEntered(), r.rebuilt.CheckDraft(r.Draft.Header))
 }
 
 // signCut signs with each key that has a seat and may, until there are enough.
@@ -217,11 +188,7 @@ func (r *recoverer) signCut() error {
 	for _, p := range r.patients {
 		verdict := Verdict{Validator: p.Name, Fate: Awaiting}
 		seat := p.seatIn(r.Draft.Ending)
-		switch {
-		case r.Draft.Missing() == 0 || seat < 0 || slices.Contains(r.Draft.Signed, seat):
-		case r.Draft.Cut.GetWhole() && !r.vouches(p):
-			verdict.Why = "it cannot vouch that it has signed no later block"
-		default:
+		if r.Draft.Missing() > 0 && seat >= 0 && !slices.Contains(r.Draft.Signed, seat) {
 			if !r.DryRun {
 				if err := p.noteSignedCut(r.Draft.Epoch); err != nil {
 					return err
@@ -238,7 +205,7 @@ func (r *recoverer) signCut() error {
 		if p.hasEntered(r.Draft) {
 			r.Verdicts[i].Fate = Intact
 		} else if r.Draft.Missing() == 0 {
-			r.Verdicts[i].Fate, r.Verdicts[i].Why, r.Verdicts[i].Aside = Entering, "", p.aside()
+			r.Verdicts[i].Fate, r.Verdicts[i].Aside = Entering, p.aside()
 		}
 	}
 	return nil

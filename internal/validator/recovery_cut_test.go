@@ -24,9 +24,9 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-func (c *cluster) wantCut(whole bool, missing int, want validator.Fate, request validator.Recovery, validators ...*seated) {
+func (c *cluster) wantCut(missing int, want validator.Fate, request validator.Recovery, validators ...*seated) {
 	c.t.Helper()
-	if draft := c.wantFate(want, request, validators...).Draft; draft.Cut.GetWhole() != whole || draft.Missing() != missing {
+	if draft := c.wantFate(want, request, validators...).Draft; draft.Cut.GetWhole() || draft.Missing() != missing {
 		c.t.Fatalf("the cut is %v, and lacks %d signatures", draft.Cut, draft.Missing())
 	}
 }
@@ -82,13 +82,13 @@ func TestABackupThatMayLackBlocksStartsOnlyByACut(t *testing.T) {
 		}
 
 		c.wantFate(validator.Forgetful, validator.Recovery{Storages: request.Storages}, c.seats...)
-		c.wantCut(false, 2, validator.Awaiting, request, c.seats[:2]...)
+		c.wantCut(2, validator.Awaiting, request, c.seats[:2]...)
 		further := request
 		further.Folders = []string{survivor}
 		c.wantRefused("draft another", further, c.seats[2])
-		c.wantCut(false, 1, validator.Awaiting, request, c.seats[2])
-		c.wantCut(false, 0, validator.Entering, request, c.seats[3])
-		c.wantCut(false, 0, validator.Entering, further, slices.Concat(c.seats[:3], c.seats[6:])...)
+		c.wantCut(1, validator.Awaiting, request, c.seats[2])
+		c.wantCut(0, validator.Entering, request, c.seats[3])
+		c.wantCut(0, validator.Entering, further, slices.Concat(c.seats[:3], c.seats[6:])...)
 		if count := c.countOf(shipper); count != kept {
 			c.t.Errorf("the count is %d, not %d", count, kept)
 		}
@@ -195,11 +195,11 @@ func TestThreeSurvivorsKeepABlockThatWasSignedBeforeItWasFinal(t *testing.T) {
 			t.Error("two survivors have kept block", kept)
 		}
 	}
-	c.wantCut(false, 1, validator.Awaiting, request, up[:3]...)
+	c.wantCut(1, validator.Awaiting, request, up[:3]...)
 	if kept := c.wantFate(validator.Entering, request, up[3]).Height; kept != signed {
 		t.Fatalf("the cut keeps block %d, and not %d", kept, signed)
 	}
-	c.wantCut(false, 0, validator.Entering, request, up[4], up[0], up[1], up[2])
+	c.wantCut(0, validator.Entering, request, up[4], up[0], up[1], up[2])
 	c.start(up...)
 	c.ready(up...)
 }
@@ -222,7 +222,7 @@ func TestFourSurvivorsSeatThreeNewcomersAndLoseNothing(t *testing.T) {
 			newcomer.Genesis, newcomer.Ledger = c.seats[0].Genesis, c.seats[0].Ledger
 			c.seats[seat], terms.Seats[seat] = newcomer, newcomer.public
 		}
-		c.wantCut(true, 0, validator.Entering, validator.Recovery{Cut: terms}, survivors...)
+		c.wantCut(0, validator.Entering, validator.Recovery{Cut: terms}, survivors...)
 		file, err := cut.Read(terms.File)
 		c.must(err)
 		header := cut.Of(file)

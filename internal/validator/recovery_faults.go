@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"harbourline.example/calltree/internal/validator/recovery"
 )
@@ -16,8 +15,6 @@ var (
 	ErrLockedSource  = errors.New("a source needs another key or another binary, and no other makes up for it")
 	// ErrOutage cannot be accepted, since nothing need have been lost.
 	ErrOutage = errors.New("a source could not be read, and may well be sound")
-	// ErrTwoHistories cannot be accepted either, since each may have calls that were confirmed.
-	ErrTwoHistories = errors.New("machines have been put back, and the ledger has two histories")
 )
 
 // haltOnOutage returns a context that ends at the first outage, wherever that is met.
@@ -40,22 +37,18 @@ func (r *recoverer) takeFaults(ctx context.Context, faults []recovery.Fault) err
 	return context.Cause(ctx)
 }
 
-// refuseFork leaves it to the operators to give up a backup's history, unless a cut's signers have decided already.
-func (r *recoverer) refuseFork(ctx context.Context) error {
-	if r.config.UpTo != 0 {
+// refuseDoubt fails unless the state is the ledger's by the rules in package recovery. A dry run first shows where one that is
+// only somebody's word would lead.
+func (r *recoverer) refuseDoubt() error {
+	doubt := r.rebuilt.Doubt
+	if doubt == nil || errors.Is(doubt, recovery.ErrUnvouched) && r.DryRun && r.Export == nil {
 		return nil
 	}
-	var forks []string
-	for _, source := range r.Sources {
-		if height, found := r.rebuilt.Forks(ctx, source); found {
-			forks = append(forks, fmt.Sprintf("%s has another block %d", source.Name, height))
-			r.Faults = slices.DeleteFunc(r.Faults, func(f recovery.Fault) bool { return f.Source == source.Name })
-		}
+	for _, state := range r.States {
+		state.Taken = false
 	}
-	if len(forks) == 0 || ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return fmt.Errorf("%w: one is that of %s, and %s", ErrTwoHistories, r.Base, strings.Join(forks, ", and "))
+	r.Faults = slices.Concat(r.unread, r.rebuilt.Faults[:r.rebuilt.Unsound]) // The rest depend on that state.
+	return doubt
 }
 
 // refuseLoss fails if no other source makes up for a fault, unless the operator accepts that.

@@ -44,7 +44,7 @@ func TestACutKeepsTheBlockOfAHandoverWhoseCertificateIsLost(t *testing.T) {
 		}
 
 		request := validator.Recovery{Files: c.handIn(up[:3]...), Cut: c.byCut()}
-		c.wantCut(false, 1, validator.Awaiting, request, up[:3]...)
+		c.wantCut(1, validator.Awaiting, request, up[:3]...)
 		certified := request
 		certified.Evidence = []validator.Evidence{{Holder: "a seat that has come back", Certificate: certificate}}
 		found := c.wantFate(validator.Awaiting, request, up[0])
@@ -52,8 +52,8 @@ func TestACutKeepsTheBlockOfAHandoverWhoseCertificateIsLost(t *testing.T) {
 			c.t.Fatalf("the handover is block %d, and the cut keeps up to %d: %v", handover.Height, found.Height, found.Draft.Cut)
 		}
 		c.wantRefused("draft another", certified, up[3])
-		c.wantCut(false, 0, validator.Entering, request, up[3])
-		c.wantCut(false, 0, validator.Entering, certified, up[4], up[0], up[1], up[2])
+		c.wantCut(0, validator.Entering, request, up[3])
+		c.wantCut(0, validator.Entering, certified, up[4], up[0], up[1], up[2])
 		if count := c.countOf(up[4]); count != confirmed {
 			c.t.Errorf("the count is %d, not %d", count, confirmed)
 		}

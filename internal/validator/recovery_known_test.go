@@ -8,11 +8,11 @@ import (
 	"harbourline.example/calltree/internal/validator"
 )
 
-// The liar and the four lost seats have certified another block, which the two honest survivors never saw.
+// The liar and the four lost seats have certified another block, which the two honest survivors never saw, and no receipt shows.
 func TestALiarAmongThreeSurvivorsPassesOffNoSkippedBlock(t *testing.T) {
 	t.Parallel()
 	var verdict error
-	if keepsSkippedBlock(t, false) {
+	if keepsSkippedBlock(t, false, false) {
 		verdict = errors.New("the cut keeps the skipped block")
 	}
 	knownbug.Expect(t, verdict, "keeps the skipped block")
@@ -32,9 +32,7 @@ func TestTwoLiarsHideNoBlockFromAWholeCut(t *testing.T) {
 	c.add(0)
 	c.stopTogether(c.seats[2:]...)
 	putBack()
-	var verdict error
 	if c.wantFate(validator.Entering, validator.Recovery{Cut: c.byCut()}, signers...).Draft.Cut.GetWhole() {
-		verdict = errors.New("the cut is whole without the last call")
+		t.Error("the cut is whole without the last call")
 	}
-	knownbug.Expect(t, verdict, "is whole without")
 }

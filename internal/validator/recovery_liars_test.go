@@ -101,8 +101,7 @@ func TestTwoLiarsChangeNothingInWhatThreeSurvivorsRecover(t *testing.T) {
 
 		c.watchdog.Reset(patience)
 		request, rest := validator.Recovery{Files: files, Cut: c.byCut(), AcceptDamage: true}, slices.Concat(honest, lost)
-		request.Cut.AdmitLoss = true
-		c.wantCut(false, 0, validator.Entering, request, rest...)
+		c.wantCut(0, validator.Entering, request, rest...)
 		if count := c.countOf(lost[0]); count != c.count || c.isForged(lost[0]) {
 			c.t.Errorf("the count is %d and not %d, or a key is forged", count, c.count)
 		}

@@ -61,7 +61,7 @@ func TestALogThatGoesOnPastAGapShowsThatBlocksAreMissing(t *testing.T) {
 			}
 			request.Cut = c.byCut()
 			request.DryRun, request.Scratch = true, c.t.TempDir()
-			c.wantCut(false, 0, validator.Entering, request, up...)
+			c.wantCut(0, validator.Entering, request, up...)
 		}
 	})
 }
@@ -157,9 +157,9 @@ func TestThreeSurvivorsKeepBlocksWhoseCertificatesAreLost(t *testing.T) {
 		c.loseFarewells(up...)
 		c.empty(c.seats[3:]...)
 		request := validator.Recovery{Files: c.handIn(up[:3]...), Cut: c.byCut()}
-		c.wantCut(false, 1, validator.Awaiting, request, up[:3]...)
-		c.wantCut(false, 0, validator.Entering, request, up[3])
-		c.wantCut(false, 0, validator.Entering, request, up[4], up[0], up[1], up[2])
+		c.wantCut(1, validator.Awaiting, request, up[:3]...)
+		c.wantCut(0, validator.Entering, request, up[3])
+		c.wantCut(0, validator.Entering, request, up[4], up[0], up[1], up[2])
 		if count := c.countOf(up[4]); count != c.count {
 			c.t.Errorf("the count is %d, not %d", count, c.count)
 		}
@@ -178,7 +178,7 @@ func TestACutIsEnteredAfterAnyInterruption(t *testing.T) {
 	c.loseFarewells(up...)
 	own := validator.Recovery{Cut: c.byCut()}
 	shared := validator.Recovery{Cut: own.Cut, Folders: []string{v.Dir}}
-	c.wantCut(false, 1, validator.Awaiting, shared, others...)
+	c.wantCut(1, validator.Awaiting, shared, others...)
 
 	// The first obstacle stops it between two parts, and the second before its notes beside the key.
 	for _, obstacle := range []string{filepath.Join(v.Dir, "state", "replaced"), v.EpochFile + "/file"} {
@@ -189,9 +189,9 @@ func TestACutIsEnteredAfterAnyInterruption(t *testing.T) {
 		}
 		c.must(errors.Join(os.Remove(obstacle), os.RemoveAll(v.EpochFile)))
 	}
-	c.wantCut(false, 0, validator.Entering, own, v)
-	c.wantCut(false, 0, validator.Intact, own, v)
-	c.wantCut(false, 0, validator.Entering, shared, up[1:]...)
+	c.wantCut(0, validator.Entering, own, v)
+	c.wantCut(0, validator.Intact, own, v)
+	c.wantCut(0, validator.Entering, shared, up[1:]...)
 	c.start(up...)
 	c.ready(up...)
 }
@@ -212,8 +212,8 @@ func TestOldFilesDraftNoWholeCutAndAStrayObjectBarsNone(t *testing.T) {
 	c.must(os.MkdirAll(filepath.Join(shelves[0], "log"), 0o700))
 	c.must(os.WriteFile(filepath.Join(shelves[0], "log", "000007-000000090000-000000090001"), nil, 0o600))
 	request.AcceptDamage = true
-	c.wantCut(false, 3, validator.Awaiting, request, up[4])
-	c.wantCut(false, 0, validator.Entering, request, up...)
+	c.wantCut(3, validator.Awaiting, request, up[4])
+	c.wantCut(0, validator.Entering, request, up...)
 }
 
 func TestAFolderInUseIsNoDamageAndOneThatWasRolledBackVouchesForNothing(t *testing.T) {
@@ -230,5 +230,5 @@ func TestAFolderInUseIsNoDamageAndOneThatWasRolledBackVouchesForNothing(t *testi
 		c.must(os.WriteFile(filepath.Join(v.Dir, "rolled-back"), nil, 0o600))
 	}
 	c.wantFate(validator.Forgetful, validator.Recovery{}, up...)
-	c.wantCut(false, 0, validator.Entering, validator.Recovery{Cut: c.byCut()}, up...)
+	c.wantCut(0, validator.Entering, validator.Recovery{Cut: c.byCut()}, up...)
 }

@@ -1,7 +1,6 @@
 package validator_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,7 +38,7 @@ func (c *cluster) dryRun(request validator.Recovery) validator.Recovery {
 	return request
 }
 
-func TestACutPrefersTheBackupsBlockToOneThatWasOnlyOrdered(t *testing.T) {
+func TestALogAloneShowsASecondHistory(t *testing.T) {
 	eachEngine(t, func(c *cluster) {
 		up, putBack := c.withImages()
 		shipper, backup := up[0], up[0].Backup
@@ -54,6 +53,7 @@ func TestACutPrefersTheBackupsBlockToOneThatWasOnlyOrdered(t *testing.T) {
 		c.replaceFolder(filepath.Join(second, "order"), filepath.Join(up[1].Dir, "order"))
 		putBack()
 		shipper.Backup = backup
+		c.restartClient()
 		c.runCalls(up, 5)
 		history, _ := filepath.Glob(filepath.Join(backup.String(), "main/*/*/history"))
 		for _, dir := range history { // Only its log then has the certificates.
@@ -62,38 +62,9 @@ func TestACutPrefersTheBackupsBlockToOneThatWasOnlyOrdered(t *testing.T) {
 		putBack()
 
 		request := validator.Recovery{Storages: []*storage.Storage{backup}, Folders: []string{second}, AcceptDamage: true}
+		request.Keep = c.wantHistories(request, c.seats[6]).on(c, "shipped")
 		c.wantCount("beside a log of a second history", request)
 	})
-}
-
-func TestACutLeavesTheChoiceOfTwoHistoriesToTheOperators(t *testing.T) {
-	for name, calls := range map[string][2]int{"the backup's is longer": {12, 1}, "the folders' is longer": {1, 12}} {
-		t.Run(name, func(t *testing.T) {
-			eachEngine(t, func(c *cluster) {
-				up, putBack := c.withImages()
-				shipper, backup, before := up[0], up[0].Backup, c.count
-				c.runCalls(up, calls[0])
-				shipped := c.count
-				putBack()
-				shipper.Backup, c.count = nil, before
-				c.runCalls(up, calls[1])
-
-				request := validator.Recovery{Storages: []*storage.Storage{backup}, Cut: c.byCut()}
-				for _, request.AcceptDamage = range []bool{false, true} {
-					found, err := c.recover(request, up...)
-					if !errors.Is(err, validator.ErrTwoHistories) || len(found.Faults) > 0 {
-						c.t.Fatalf("it found the faults %v: %v", found.Faults, err)
-					}
-				}
-				request.AcceptDamage, request.Without = false, []string{shipper.Name}
-				if _, err := c.recover(c.dryRun(request), up...); err != nil {
-					c.t.Error("without the backup:", err)
-				}
-				c.count = shipped
-				c.wantCount("without the folders", validator.Recovery{Storages: request.Storages})
-			})
-		})
-	}
 }
 
 func TestMachinesThatWerePutBackNeitherGoOnNorVouch(t *testing.T) {
@@ -116,7 +87,7 @@ func TestMachinesThatWerePutBackNeitherGoOnNorVouch(t *testing.T) {
 				}
 				c.wantFate(validator.Forgetful, request, up...)
 				request.Cut = c.byCut()
-				c.wantCut(false, 0, validator.Entering, request, up...)
+				c.wantCut(0, validator.Entering, request, up...)
 				c.start(up...)
 				c.ready(up...)
 			})
@@ -138,7 +109,7 @@ func TestASeatThatWasAwayIsNotTakenForOneThatWasPutBack(t *testing.T) {
 			}
 		}
 		wantSound("behind the others")
-		c.wantCut(true, 0, validator.Entering, validator.Recovery{Cut: c.byCut()}, up...)
+		c.wantCut(0, validator.Entering, validator.Recovery{Cut: c.byCut()}, up...)
 		c.start(up...)
 		c.ready(up...)
 		c.awaitCheckpoint(up[0])

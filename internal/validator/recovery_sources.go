@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -33,12 +34,18 @@ func (r *recoverer) findSources(ctx context.Context) {
 		r.note(file, r.addFile(file))
 	}
 	r.addStorages(ctx, storages)
+	for _, source := range r.Sources {
+		r.handovers = append(r.handovers, source.Handovers...)
+	}
 	r.noteColdStorages()
 }
 
 // addLineage takes the handovers that a validator has noted, and those that its operator has seen as a client.
 func (r *recoverer) addLineage(p *patient) {
-	r.handovers = append(r.handovers, p.notedHandovers()...)
+	for _, handover := range p.notedHandovers() {
+		r.handovers = append(r.handovers, handover)
+		r.noted = append(r.noted, Evidence{"the note beside the key of " + p.Name, handover})
+	}
 	if p.Lineages == nil {
 		return
 	}
@@ -173,7 +180,7 @@ func (r *recoverer) addFile(path string) error {
 	}
 	whose := fmt.Sprintf("%.80s in %s", about.source, path)
 	found, damage := config.survey(f, "the backup of "+whose)
-	found.Owner = about.source
+	found.Owner, found.Signer = about.source, about.signer
 	err = r.addSurvivor(about.source, found, damage)
 	if farewell, none := mark.ReadFarewell(f.path(farewellDir)); none == nil {
 		r.addVoter(about.source, r.addFarewell(whose, farewell))
@@ -203,7 +210,10 @@ func (cfg Config) survey(f *folder, name string) (found recovery.Folder, err err
 		if err := cfg.checkOwner(last); err != nil {
 			return found, err
 		}
-		err = cfg.peekLedger(f, last, func(l *replicated) error { found.View = l.View(); return nil })
+		err = cfg.peekLedger(f, last, func(l *replicated) error {
+			found.View, found.Digest = l.View(), bytes.Clone(l.Inspect().GetStateDigest())
+			return nil
+		})
 	}
 	if last != nil && err == nil {
 		found.State = f.path(stateDir)

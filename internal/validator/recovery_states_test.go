@@ -1,8 +1,12 @@
 package validator_test
 
 import (
+	"archive/tar"
+	"bytes"
+	"compress/gzip"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -78,7 +82,7 @@ func TestNoOperatorIsBelievedAgainstTheOthers(t *testing.T) {
 	wantDispute := func(request validator.Recovery) []*recovery.State {
 		t.Helper()
 		c.empty(v)
-		found, err := c.recover(request, v)
+		found, err := c.recoverAsGiven(request, v)
 		if !errors.Is(err, recovery.ErrDisputed) || len(c.filesOf(v.Dir)) > 0 {
 			t.Fatalf("want a dispute that changes nothing, and found %+v: %v", found, err)
 		}
@@ -114,6 +118,86 @@ func TestNoOperatorIsBelievedAgainstTheOthers(t *testing.T) {
 	c.loseParts(liar, "order")
 	c.loseFarewells(v)
 	wantDispute(validator.Recovery{Storages: shipped[:1], Folders: []string{liar.Dir}})
+}
+
+func TestAStateThatIsOneOperatorsWordIsNotTakenUnasked(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up, v, liar := c.seats[:5], c.seats[3], c.seats[4]
+	c.ship(liar)
+	shipped := validator.Recovery{Storages: []*storage.Storage{liar.Backup}}
+	c.start(up...)
+	c.add(0)
+	c.checkpointed(up...)
+	c.until("it has shipped", liar.hasShipped)
+	c.stopTogether(up...)
+	own, others := c.handIn(v), c.handIn(up[:2]...)
+	c.forge(liar)
+	impostor := &seated{Config: liar.Config}
+	impostor.Name = v.Name
+	try := func(request validator.Recovery) (validator.Findings, error) {
+		c.empty(v)
+		request.Cut = c.byCut()
+		return c.recoverAsGiven(request, v)
+	}
+
+	for name, request := range map[string]validator.Recovery{
+		"a shipped backup":                shipped,
+		"a file":                          {Files: c.handIn(liar)},
+		"a folder":                        {Folders: []string{liar.Dir}},
+		"a file in the operator's name":   {Files: c.handIn(impostor)},
+		"its own file with another state": {Files: []string{c.withStateOf(liar, own[0])}},
+		"two operators' files":            {Files: others},
+	} {
+		found, err := try(request)
+		if !errors.Is(err, recovery.ErrUnvouched) || found.Draft != nil {
+			t.Fatalf("with only %s, it found %+v: %v", name, found, err)
+		}
+		if request.Chosen = found.States[0].Hash; name != "a shipped backup" {
+			continue
+		}
+		if _, err := try(request); err != nil {
+			t.Errorf("with %s and its hash: %v", name, err)
+		}
+	}
+	for name, request := range map[string]validator.Recovery{
+		"its own file":            {Files: own},
+		"two files and a shipper": {Files: others, Storages: shipped.Storages},
+		"a trusted shipper":       {Storages: shipped.Storages, Trusted: [][]byte{liar.public.NodeKey}},
+	} {
+		if _, err := try(request); err != nil {
+			t.Errorf("with %s: %v", name, err)
+		}
+	}
+}
+
+// withStateOf returns a copy of a backup that has a validator's state, and all else as it was.
+func (c *cluster) withStateOf(v *seated, backup string) string {
+	var out bytes.Buffer
+	zipped := gzip.NewWriter(&out)
+	files := tar.NewWriter(zipped)
+	take := func(path string, wanted func(name string) bool) {
+		contents, err := os.ReadFile(path)
+		c.must(err)
+		unzipped, err := gzip.NewReader(bytes.NewReader(contents))
+		c.must(err)
+		from := tar.NewReader(unzipped)
+		for header, err := from.Next(); err == nil; header, err = from.Next() {
+			if wanted(header.Name) {
+				c.must(files.WriteHeader(header))
+				_, err = io.Copy(files, from)
+				c.must(err)
+			}
+		}
+	}
+	isState := func(name string) bool { return strings.HasPrefix(name, "state/") }
+	isSignature := func(name string) bool { return strings.Contains(name, "/signed/") }
+	take(backup, func(name string) bool { return !isState(name) && !isSignature(name) })
+	take(c.handIn(v)[0], isState)
+	take(backup, isSignature)
+	path := filepath.Join(c.t.TempDir(), "changed.tar.gz")
+	c.must(errors.Join(files.Close(), zipped.Close(), os.WriteFile(path, out.Bytes(), 0o600)))
+	return path
 }
 
 func TestALogProvesItsBlocksFinal(t *testing.T) {

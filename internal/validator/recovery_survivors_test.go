@@ -1,19 +1,26 @@
 package validator_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator"
+	"harbourline.example/calltree/wire"
 )
 
 // keepsSkippedBlock has the first of three survivors show a block that it has signed, and that was then passed over. The second
-// may have seen the block that took its place.
-func keepsSkippedBlock(t *testing.T, seen bool) bool {
+// may have seen the block that took its place, and a member may have its certificate.
+func keepsSkippedBlock(t *testing.T, seen, certified bool) bool {
 	c, up := threeSurvive(t)
 	last, furthest := c.lastFinal(up[:3])
 	for _, v := range up[:3] {
@@ -25,12 +32,38 @@ func keepsSkippedBlock(t *testing.T, seen bool) bool {
 		c.notarizeAfter(last, last.Slot+101, seven.Quorum, up[1], false)
 	}
 	request := validator.Recovery{Files: c.handIn(up[:3]...), Cut: c.byCut()}
+	if certified {
+		request.Evidence = []validator.Evidence{{Holder: "a receipt", Certificate: c.certifyAfter(last.Height)}}
+	}
 	return c.wantFate(validator.Awaiting, request, up[4]).Height > last.Height
+}
+
+// certifyAfter returns a certificate of the founders for some block after a height.
+func (c *cluster) certifyAfter(height uint64) *wire.Certificate {
+	hash, first := make([]byte, sha256.Size), c.seats[0]
+	header, err := proto.Marshal(&wire.Header{
+		Version: limits.Version, Consortium: first.Genesis.ID, Ledger: "main", Height: height + 1, LeafRoot: hash, StateDigest: hash,
+	})
+	c.must(err)
+	certificate := &wire.Certificate{Header: header, Signers: 1<<seven.Quorum - 1}
+	for _, v := range c.seats[:seven.Quorum] {
+		share, err := identity.Sign(v.Keys.Node, certify.HeaderDigest(header))
+		c.must(err)
+		certificate.Signature = append(certificate.Signature, share.Signature...)
+	}
+	return certificate
+}
+
+func TestAReceiptStopsALiarFromPassingOffASkippedBlock(t *testing.T) {
+	t.Parallel()
+	if keepsSkippedBlock(t, false, true) {
+		t.Error("the cut keeps another block than a receipt has")
+	}
 }
 
 func TestNoSurvivorIsBelievedAgainstALaterNotarization(t *testing.T) {
 	t.Parallel()
-	if keepsSkippedBlock(t, true) {
+	if keepsSkippedBlock(t, true, false) {
 		t.Error("the cut keeps a block that another survivor proves to have been passed over")
 	}
 }
@@ -71,9 +104,9 @@ func (c *cluster) surviveWithoutArchives() (withHistory []string, kept validator
 func (c *cluster) cutByFive(request validator.Recovery) validator.Findings {
 	up := c.seats[:seven.Quorum]
 	c.watchdog.Reset(patience)
-	c.wantCut(false, 1, validator.Awaiting, request, up[:3]...)
+	c.wantCut(1, validator.Awaiting, request, up[:3]...)
 	c.watchdog.Reset(patience)
-	c.wantCut(false, 0, validator.Entering, request, up[3])
+	c.wantCut(0, validator.Entering, request, up[3])
 	found := c.wantFate(validator.Entering, request, up[4], up[0], up[1], up[2])
 	c.wantCount("after the cut", validator.Recovery{Folders: []string{up[4].Dir}})
 	c.watchdog.Reset(patience)
@@ -100,7 +133,6 @@ func TestSurvivorsWithoutArchivesKeepMoreBlocksThanACutCanList(t *testing.T) {
 	c := newCluster(t, "simplex")
 	withHistory, kept := c.surviveWithoutArchives()
 	request := validator.Recovery{Files: append(withHistory, c.handIn(c.seats[:3]...)...), Cut: c.byCut()}
-	request.Cut.AdmitLoss = true // The old log of a fourth seat would pass for its last.
 	found := c.cutByFive(request)
 	if found.HistoryFrom != 1 || found.Height != kept.Height {
 		t.Errorf("it has the history from block %d of %d", found.HistoryFrom, found.Height)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/testing/seven"
 )
 
@@ -42,7 +43,8 @@ const strandedAfter = 6 * time.Second
 func (c *cluster) exportedCount(seat int) (count int64, err error) {
 	validators, err := c.client.Validators("main")
 	c.must(err)
-	err = validators[seat].Export(c.ctx, alice, func(_ string, value []byte) error {
+	operator := client.Signer{Name: c.seats[seat].Name, Key: c.seats[seat].Keys.Node} // After a cut, no member reads.
+	err = validators[seat].Export(c.ctx, operator, func(_ string, value []byte) error {
 		_, err := fmt.Sscan(string(value), &count)
 		return err
 	})

@@ -37,8 +37,8 @@ func TestASurvivorLearnsOfACutFromValidatorsThatWereStillStarting(t *testing.T) 
 	for _, v := range others {
 		c.must(os.RemoveAll(strings.TrimSuffix(v.MarkFile, ".mark") + ".farewell"))
 	}
-	terms := &validator.CutRequest{File: filepath.Join(t.TempDir(), "main.cut"), AdmitLoss: true}
-	c.wantCut(false, 0, validator.Entering, validator.Recovery{Folders: []string{older}, Cut: terms}, others...)
+	terms := &validator.CutRequest{File: filepath.Join(t.TempDir(), "main.cut")}
+	c.wantCut(0, validator.Entering, validator.Recovery{Folders: []string{older}, Cut: terms}, others...)
 	for _, v := range others {
 		v.Files = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpList && strings.Contains(op.Path, "archive") {

@@ -35,7 +35,7 @@ func (r *Rebuilt) DraftCut(terms ledger.CutTerms, seats map[int]*wire.Validator)
 }
 
 // Revives returns the last block that an earlier cut has kept, if the rebuilt ledger has later ones that the cut has given up.
-// Peers and members have been told that those are lost for good. A whole cut has told nobody so.
+// Peers and members have been told that those are lost for good. A whole cut, of format 5 or 6, has told nobody so.
 func (r *Rebuilt) Revives(shown []*wire.Certificate) (kept uint64, revives bool) {
 	chain, _ := r.lineage.longest(shown)
 	kept = r.Reached().Height
@@ -50,13 +50,18 @@ func (r *Rebuilt) Revives(shown []*wire.Certificate) (kept uint64, revives bool)
 // longest returns the chain of handovers that leads furthest, with those that it can follow of some others.
 func (l *lineage) longest(shown []*wire.Certificate) (chain []*wire.Certificate, last *wire.ValidatorSet) {
 	chain, last = slices.Clone(l.handovers), l.sets[len(l.sets)-1]
+	known := slices.Clone(l.known)
 	for grown := true; grown; {
 		grown = slices.ContainsFunc(shown, func(handover *wire.Certificate) bool {
+			end, err := anchor.Decode(handover.GetHeader())
+			if err != nil || end.Next == nil || end.Epoch != last.GetEpoch() || !known.leadsOn(end) {
+				return false
+			}
 			next, err := certify.FollowCuts(l.verifier, l.consortium, last, []*wire.Certificate{handover})
 			if err != nil || next.GetEpoch() == last.GetEpoch() {
 				return false
 			}
-			chain, last = append(chain, handover), next
+			chain, known, last = append(chain, handover), append(known, end), next
 			return true
 		})
 	}

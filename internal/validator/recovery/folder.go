@@ -28,17 +28,22 @@ type Folder struct {
 	State, Order, Archive string
 	// View is the ledger at the state's checkpoint.
 	View *ledger.View
+	// Digest is the running digest of its blocks up to there.
+	Digest []byte
 	// OwnKey is the node key of its validator, if that is being recovered.
 	OwnKey []byte
+	// Signer is the node key that has signed the file from which it was unpacked.
+	Signer []byte
 	// Certificates are those of its blocks, if it has no archive.
 	Certificates []*wire.Certificate
 }
 
 // FromFolder returns a folder as a source. After an error, that lacks only the history.
 func (c Config) FromFolder(f Folder) (s *Source, err error) {
-	s = &Source{Name: f.Name, Owner: f.Owner, ownKey: f.OwnKey, log: f.Order, certificates: f.Certificates}
+	s = &Source{Name: f.Name, Owner: f.Owner, ownKey: f.OwnKey, signer: f.Signer, log: f.Order, certificates: f.Certificates}
 	if f.State != "" {
 		s.reach = shipment.Point{Epoch: f.View.Validators.GetEpoch(), Height: f.View.Height}
+		s.at = placeOfState(f.View, f.Digest)
 		s.checkpoints = []checkpoint{{s.reach, s, func(_ context.Context, dir string) (vouched, error) {
 			return vouched{}, store.CloneScratch(dir, f.State)
 		}}}

@@ -207,6 +207,9 @@ func (l *lineage) checkHistory(blocks []*nodepb.Archived) error {
 		if err != nil {
 			return fmt.Errorf("block %d is forged: %w", block.Height, err)
 		}
+		if l.isOfRival(header, block.Certificate) {
+			return fmt.Errorf("block %d follows a rival cut", block.Height)
+		}
 		if !archive.Matches(block, header) {
 			return fmt.Errorf("block %d is forged: its statements are not those that were certified", block.Height)
 		}

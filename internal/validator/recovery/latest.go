@@ -25,7 +25,7 @@ func (s *Source) readLatest(ctx context.Context, shelf shipment.Shelf, contents 
 		}
 	}
 	for _, at := range slices.Backward(contents.Checkpoints) {
-		if at.Compare(s.Shown) <= 0 {
+		if at.Compare(s.Shown) <= 0 && at.Epoch <= uint64(len(s.Handovers)) {
 			break
 		}
 		manifest, err := shelf.Manifest(ctx, at)
@@ -33,7 +33,26 @@ func (s *Source) readLatest(ctx context.Context, shelf shipment.Shelf, contents 
 			return err
 		}
 		if err == nil && uint64(len(manifest.Handovers)) == at.Epoch && pointOf(manifest.Certificate).Height == at.Height {
-			s.Latest, s.Shown = manifest.Certificate, at
+			if s.Handovers = manifest.Handovers; at.Compare(s.Shown) > 0 {
+				s.Latest, s.Shown = manifest.Certificate, at
+			}
+		}
+	}
+	return s.readHandovers(ctx, shelf, contents.Log)
+}
+
+// readHandovers adds those that a shelf has only in its log, where each is the last block of its epoch.
+func (s *Source) readHandovers(ctx context.Context, shelf shipment.Shelf, log []shipment.Span) (outage error) {
+	known := uint64(len(s.Handovers))
+	for i, span := range log {
+		if span.Epoch < known || span.Epoch >= s.Shown.Epoch || i+1 < len(log) && log[i+1].Epoch == span.Epoch {
+			continue
+		}
+		blocks, err := shelf.Blocks(ctx, span)
+		if IsOutage(err) {
+			return err
+		} else if len(blocks) > 0 {
+			s.Handovers = append(s.Handovers, blocks[len(blocks)-1].Certificate)
 		}
 	}
 	return nil

@@ -96,10 +96,14 @@ func (l *lineage) open(certificate *wire.Certificate, height uint64) (header *wi
 // own is open for a certificate from elsewhere, or nil. The same keys may have signed that height after a rival cut.
 func (l *lineage) own(certificate *wire.Certificate, height uint64) *wire.Header {
 	header, err := l.open(certificate, height)
-	if err != nil || header.Cut == nil && l.known.passBy(anchor.Header{Header: header, Encoded: certificate.GetHeader()}) {
+	if err != nil || l.isOfRival(header, certificate) {
 		return nil
 	}
 	return header
+}
+
+func (l *lineage) isOfRival(header *wire.Header, certificate *wire.Certificate) bool {
+	return header.Cut == nil && l.known.passBy(anchor.Header{Header: header, Encoded: certificate.GetHeader()})
 }
 
 // vouchesFor reports whether a block ends its epoch, or is one whose certificate the cut after it stands in for.
@@ -124,13 +128,14 @@ func (r *Rebuilt) Lacks(certificate *wire.Certificate) error {
 	if epoch >= uint64(len(r.lineage.sets)) {
 		return fmt.Errorf("block %d is of epoch %d, which the sources do not reach", height, epoch)
 	}
-	if _, err := r.lineage.open(certificate, height); err != nil {
-		return nil //nolint:nilerr // It is forged, or a cut has given it up already.
+	if r.lineage.own(certificate, height) == nil {
+		return nil // It is forged, or follows a rival, or a cut has given it up already.
 	}
 	if height > r.Reached().Height {
 		return fmt.Errorf("block %d was certified, and the sources end at block %d", height, r.Reached().Height)
 	}
-	if held, err := r.Archived.Header(height); err == nil && !bytes.Equal(held, certificate.GetHeader()) {
+	if held, err := r.Archived.Header(height); err == nil && !bytes.Equal(held, certificate.GetHeader()) &&
+		epoch >= r.lineage.cutEpoch() { // A cut gives up every other history.
 		return fmt.Errorf("another block %d was certified than the sources have", height)
 	}
 	return nil
@@ -138,6 +143,5 @@ func (r *Rebuilt) Lacks(certificate *wire.Certificate) error {
 
 // Has reports whether a certificate is of one of the rebuilt ledger's blocks.
 func (r *Rebuilt) Has(certificate *wire.Certificate) bool {
-	_, err := r.lineage.open(certificate, pointOf(certificate).Height)
-	return err == nil && r.Lacks(certificate) == nil
+	return r.lineage.own(certificate, pointOf(certificate).Height) != nil && r.Lacks(certificate) == nil
 }

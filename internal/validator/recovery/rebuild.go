@@ -87,6 +87,10 @@ type Rebuilt struct {
 	Faults      []Fault
 	// States are all that the sources give, with the newest first.
 	States []*State
+	// Doubt says why the state from which it began may not be used. It is rebuilt all the same, to compare the histories.
+	Doubt error
+	// Unsound is how many of the first faults are those of checkpoints, and were found before any state was taken.
+	Unsound int
 
 	sources  []*Source
 	verifier *certify.Verifier
@@ -94,11 +98,15 @@ type Rebuilt struct {
 	// base is the checkpoint that is open, and agreeing are all of the state that was taken.
 	base     examined
 	agreeing []examined
+	// began is the place of the base.
+	began place
 	// loose are the certificates that come apart from blocks, by height. They include those of the searched segments.
 	loose    map[uint64][]*wire.Certificate
 	searched map[*segment]bool
 	// unstored is the first block of history that a source has and a Cold storage lacks.
 	unstored uint64
+	// trail has the blocks that were executed, here or on the way from an agreeing checkpoint, by height.
+	trail map[uint64]trace
 	// misfits are the blocks that could not be kept when they were executed on the base, with the reasons.
 	misfits map[misfit]error
 }
@@ -127,11 +135,9 @@ func (r *Rebuilt) rebuild(ctx context.Context) error {
 	if r.Settled != nil {
 		return r.takeSettled(ctx)
 	}
-	state, err := r.choose()
-	if err != nil {
-		return err
-	}
-	return r.take(ctx, state)
+	state, doubt := r.choose()
+	r.Doubt, r.Unsound = doubt, len(r.Faults)
+	return r.take(ctx, cmp.Or(state, r.States[0]))
 }
 
 // rebuildFrom opens a checkpoint, unless it is open and unused, and gathers all that comes before and after it.
@@ -208,7 +214,7 @@ func (r *Rebuilt) begin(ctx context.Context, from checkpoint) error {
 		return err
 	}
 	r.Base, r.Began, r.Checkpoint, r.Headers, r.misfits = from.source.Name, from.Height, from.Height, nil, map[misfit]error{}
-	r.Presumed = false
+	r.Presumed, r.trail = false, map[uint64]trace{}
 	err := r.open(ctx, from)
 	if err == nil {
 		return nil
@@ -249,6 +255,8 @@ func (r *Rebuilt) open(ctx context.Context, from checkpoint) error {
 	if r.lineage, err = r.follow(view); err != nil {
 		return fmt.Errorf("it is forged, or of another ledger: %w", err)
 	}
+	r.began = placeOfState(view, r.Machine.Inspect().GetStateDigest())
+	r.trail[view.Height] = trace{digest: r.began.digest}
 	if claim.signer != nil && !r.believes(claim.signer, view.Validators) {
 		return fmt.Errorf("it is signed by %x, which has no seat: if that is an observer's key, give its public file with --trust",
 			claim.signer)

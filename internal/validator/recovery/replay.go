@@ -262,6 +262,7 @@ func (r *Rebuilt) executeOne(block prepared, certificate *wire.Certificate) (end
 	if err := r.addToHistory(result, certificate); err != nil {
 		return false, err
 	}
+	r.trail[result.Header.Height] = trace{traceOf(result.Header).digest, block.decoded.Mark()}
 	ended = result.Header.GetNext() != nil
 	if ended {
 		r.lineage.extend(certificate)

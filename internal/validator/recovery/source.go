@@ -30,6 +30,8 @@ type Source struct {
 	Shown shipment.Point
 	// Latest is its last certificate.
 	Latest *wire.Certificate
+	// Handovers are those that a shipped backup shows, unchecked.
+	Handovers []*wire.Certificate
 	// Locked says that it is a shipped backup which the key at hand does not open.
 	Locked bool
 
@@ -38,6 +40,10 @@ type Source struct {
 	historyFrom uint64
 	// ownKey is set for the folder of a validator that is being recovered.
 	ownKey []byte
+	// signer is the node key that has signed it, if it is a file.
+	signer []byte
+	// at is the place of its checkpoint. That of a shipped backup is known once it has been opened.
+	at place
 	// log is the folder of its engine's log, if it has one.
 	log         string
 	checkpoints []checkpoint

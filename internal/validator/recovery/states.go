@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"harbourline.example/calltree/internal/validator/shipment"
@@ -15,12 +16,14 @@ import (
 // blocks to the heights of the newer ones, and stops at the first whose hash it then has. So if all agree, each block is executed
 // once.
 //
-// The newest state is taken unless another source speaks against it. It then needs more operators than may lie, as a snapshot
-// does. A liar could avoid the comparison by withholding the blocks that lead to its checkpoint. So older states speak against it
-// too, unless it has more operators than they.
+// A state is taken if more operators give it than may lie, as a snapshot is. Failing that, an operator may take its own word: its
+// validator's folder, or a backup that its key has signed. Anything else is somebody's word, which the operator must choose to take.
 
 // ErrDisputed means that the sources leave it open which state is the ledger's.
 var ErrDisputed = errors.New("the sources do not settle which state is the ledger's")
+
+// ErrUnvouched is the ErrDisputed of a state that nothing contradicts.
+var ErrUnvouched = fmt.Errorf("%w: no certificate covers a state, and too few operators give the newest", ErrDisputed)
 
 // State is one account of the ledger, on which some sources agree.
 type State struct {
@@ -38,8 +41,8 @@ type State struct {
 	contradicted []*State
 	// set is as of the newest checkpoint.
 	set *wire.ValidatorSet
-	// cutEpoch is the one that began with its last cut, or zero.
-	cutEpoch uint64
+	// trail has the blocks that lead from each of its checkpoints to a newer one.
+	trail map[uint64]trace
 }
 
 // examined is a checkpoint that has been read through.
@@ -68,6 +71,7 @@ func (r *Rebuilt) compare(ctx context.Context, candidates []checkpoint) error {
 			return err
 		}
 		found := r.base
+		found.source.at = r.began
 		candidates = slices.DeleteFunc(candidates, func(c checkpoint) bool { return c.source == found.source })
 		if found.state, err = r.carry(ctx, newer); err != nil {
 			return err
@@ -89,7 +93,7 @@ func (r *Rebuilt) carry(ctx context.Context, newer []examined) (*State, error) {
 	config, faults := r.Config, r.Faults
 	defer func() { r.Config, r.Faults = config, faults }()
 	r.Uncertified, r.Anticipated, r.AnticipatedAt = true, false, 0
-	own := &State{Height: r.Began, Hash: r.base.hash, set: r.Machine.View().Validators, cutEpoch: r.lineage.cutEpoch()}
+	own := &State{Height: r.Began, Hash: r.base.hash, set: r.Machine.View().Validators, trail: maps.Clone(r.trail)}
 	hash, joined := own.Hash, own
 	for _, next := range slices.Backward(newer) {
 		if r.UpTo = next.Height; r.Reached() != next.Point {
@@ -106,6 +110,7 @@ func (r *Rebuilt) carry(ctx context.Context, newer []examined) (*State, error) {
 		}
 		if bytes.Equal(hash, next.hash) {
 			joined = next.state
+			maps.Copy(joined.trail, r.trail)
 			break
 		} else if r.Reached() == next.Point {
 			own.contradicted = append(own.contradicted, next.state)
@@ -120,24 +125,24 @@ func (r *Rebuilt) carry(ctx context.Context, newer []examined) (*State, error) {
 	return joined, nil
 }
 
-// countOperators never counts one operator twice, provided that each has handed in at most one file and one folder. Those do not
-// prove whose they are, so they are not added to each other, or to the keys that have signed shipped checkpoints.
-func (r *Rebuilt) countOperators(states ...*State) int {
+// countOperators never counts one operator twice, provided that each has handed in at most one file and one folder. A folder or
+// an unsigned file does not prove whose it is, so those are not added to each other, or to the keys that have signed backups.
+func (r *Rebuilt) countOperators(state *State) int {
 	keys, files, folders := map[string]bool{}, map[string]bool{}, map[string]bool{}
-	for _, state := range states {
-		for _, c := range state.checkpoints {
-			switch source := c.source; {
-			case source.ownKey != nil:
-				keys[string(source.ownKey)], files[source.Owner], folders[source.Name] = true, true, true
-			case c.signer != nil:
-				if r.believes(c.signer, r.States[0].set) { // An operator may have kept the keys of its earlier seats.
-					keys[string(c.signer)] = true
-				}
-			case source.Owner != "":
-				files[source.Owner] = true
-			default:
-				folders[source.Name] = true
+	for _, c := range state.checkpoints {
+		switch source := c.source; {
+		case source.ownKey != nil:
+			keys[string(source.ownKey)], files[source.Owner], folders[source.Name] = true, true, true
+		case c.signer != nil:
+			if r.believes(c.signer, r.States[0].set) { // An operator may have kept the keys of its earlier seats.
+				keys[string(c.signer)] = true
 			}
+		case source.Owner != "":
+			if files[source.Owner] = true; source.signer != nil && r.believes(source.signer, r.States[0].set) {
+				keys[string(source.signer)] = true
+			}
+		default:
+			folders[source.Name] = true
 		}
 	}
 	return max(len(keys), len(files), len(folders))
@@ -165,18 +170,16 @@ func (r *Rebuilt) choose() (*State, error) {
 		}
 		return backed[0], nil
 	}
-	// Every ledger was once at block 0, and no block leads into a cut, so such states speak against nothing.
-	older := slices.DeleteFunc(slices.Clone(r.States[1:]), func(s *State) bool {
-		return s.Height == 0 || s.cutEpoch < chosen.cutEpoch
-	})
-	isOwn := slices.ContainsFunc(chosen.checkpoints, func(c examined) bool {
-		return c.source.ownKey != nil || hasKey(r.Own, c.signer)
-	})
-	if chosen.Operators < enough && !isOwn && r.countOperators(older...) >= max(chosen.Operators, 1) {
-		return nil, fmt.Errorf("%w: fewer than %d operators give the newest, and no blocks lead to it from the others",
-			ErrDisputed, enough)
+	if chosen.Operators < enough && !slices.ContainsFunc(chosen.checkpoints, r.isOwn) {
+		return nil, ErrUnvouched
 	}
 	return chosen, nil
+}
+
+// isOwn reports whether a checkpoint is the word of a validator that is being recovered, or of a key that its operator trusts.
+func (r *Rebuilt) isOwn(c examined) bool {
+	keys := slices.Concat(r.Own, r.Trusted)
+	return c.source.ownKey != nil || hasKey(keys, c.signer) || hasKey(keys, c.source.signer)
 }
 
 // take rebuilds the ledger from a state, and names the sources that contradict it.
@@ -190,7 +193,13 @@ func (r *Rebuilt) take(ctx context.Context, state *State) error {
 		}
 	}
 	r.agreeing = state.checkpoints
-	return r.rebuildFromBest(ctx, state.checkpoints[0].checkpoint, state.checkpoints[len(state.checkpoints)-1].checkpoint)
+	err := r.rebuildFromBest(ctx, state.checkpoints[0].checkpoint, state.checkpoints[len(state.checkpoints)-1].checkpoint)
+	for height, earlier := range state.trail {
+		if r.trail[height].mark == nil {
+			r.trail[height] = earlier
+		}
+	}
+	return err
 }
 
 // rebuildFromBest begins from a state's newest checkpoint, unless the blocks after the oldest make history that no source has.

@@ -18,7 +18,7 @@ func TestACutsEpochBeginsOnlyOnce(t *testing.T) {
 		shipper := c.seats[6]
 		c.ship(shipper)
 		byCut := func() validator.Recovery {
-			terms := &validator.CutRequest{File: filepath.Join(c.t.TempDir(), "main.cut"), AdmitLoss: true}
+			terms := &validator.CutRequest{File: filepath.Join(c.t.TempDir(), "main.cut")}
 			return validator.Recovery{Storages: []*storage.Storage{shipper.Backup}, Cut: terms}
 		}
 		c.start(c.seats...)

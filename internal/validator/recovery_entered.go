@@ -15,11 +15,11 @@ import (
 const draftAnother = "If the ledger runs, start this validator with an empty folder. " +
 	"Otherwise draft another cut, in a new file, with --receipts of the ledger's last epoch"
 
-// refuseOldCut fails if the epoch after the cut has begun already. To begin it again would forget all that was signed in it,
-// and no cut would say so. That holds for a new draft too, since the same sources give the very same cut.
-func (r *recoverer) refuseOldCut() error {
+// refuseEntered fails if the epoch after the cut has begun already. To begin it again would give it a second history,
+// and no cut would say so. A new draft must end the latest epoch too, or it would be a rival.
+func (r *recoverer) refuseEntered() error {
 	for _, p := range r.patients {
-		if err := p.refuseOldCut(r.Draft); err != nil {
+		if err := p.refuseEntered(r.Draft); err != nil {
 			return err
 		}
 	}
@@ -40,8 +40,8 @@ func (r *recoverer) refuseOldCut() error {
 	return nil
 }
 
-// refuseOldCut goes by the notes beside the keys. One that cannot be read stops the validator itself.
-func (p *patient) refuseOldCut(draft *cut.Draft) error {
+// refuseEntered goes by the notes beside the keys. One that cannot be read stops the validator itself.
+func (p *patient) refuseEntered(draft *cut.Draft) error {
 	if p.hasEntered(draft) || p.EpochFile == "" {
 		return nil
 	}

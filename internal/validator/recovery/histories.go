@@ -1,0 +1,269 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/protocol/anchor"
+	"harbourline.example/calltree/internal/validator/archive"
+	"harbourline.example/calltree/wire"
+)
+
+// Machines that are put back, and rival cuts, give a ledger a second history, with calls that were confirmed. So everything that
+// shows a block is compared with the rebuilt ledger: a source's last certificate, its checkpoint and its log, and each certificate
+// from elsewhere. Every header has a running digest of all the blocks up to it, so one height is enough for each.
+
+// Standing says how something stands to the history that has been rebuilt. A later one in this list outweighs an earlier one.
+type Standing int
+
+// The standings.
+const (
+	Shared   Standing = iota // It is of this history, or one of this history's cuts has given up the rest.
+	Ahead                    // It is past the last block, and has none to compare.
+	Spent                    // It has other blocks from before one of this history's cuts, which has given them up.
+	Unproved                 // No source of this history has a block to compare it with.
+	Rival                    // It follows a cut that this history has neither entered nor superseded.
+	Forked                   // It has another block since the last cut.
+)
+
+// IsApart reports whether it may be of a second history that no cut has given up.
+func (s Standing) IsApart() bool { return s >= Unproved }
+
+// HistoryName is what operators call the history that ends where a source does. It is the same wherever that source is given.
+func (s *Source) HistoryName() string {
+	digest := identity.Hash("calltree history", []byte(s.Owner), s.Latest.GetHeader())
+	return fmt.Sprintf("%d-%x", s.Shown.Height, digest[:4])
+}
+
+// HasState reports whether it has a checkpoint, from which its history could be rebuilt.
+func (s *Source) HasState() bool { return len(s.checkpoints) > 0 }
+
+// DropHistory keeps its archived blocks out of any later rebuilding.
+func (s *Source) DropHistory() { s.history = nil }
+
+// Comparison compares sources and certificates with a rebuilt ledger.
+type Comparison struct {
+	r    *Rebuilt
+	cuts *cutTree
+	// last is the last block that no known cut has given up.
+	last uint64
+	// proved says up to which height each source is known to have this history.
+	proved map[*Source]uint64
+	// beyond are the marks of the blocks past the last, from the first log or certificate that has each.
+	beyond map[uint64][]byte
+	read   map[*segment][]*wire.Certificate
+}
+
+// Compare takes all the handovers that anybody has shown, and the digests of the cuts that operators are superseding.
+func (r *Rebuilt) Compare(shown []*wire.Certificate, superseded [][]byte) *Comparison {
+	for _, source := range r.sources {
+		shown = append(slices.Clip(shown), source.Latest)
+	}
+	c := &Comparison{
+		r: r, cuts: r.lineage.tree(shown, superseded),
+		proved: map[*Source]uint64{}, beyond: map[uint64][]byte{}, read: map[*segment][]*wire.Certificate{},
+	}
+	c.last, _ = r.Revives(shown)
+	for _, agreed := range r.agreeing {
+		c.proved[agreed.source] = agreed.Height
+	}
+	if next, err := anchor.Decode(r.looseCertificate(c.last + 1).GetHeader()); err == nil {
+		c.beyond[c.last+1] = traceOf(next.Header).mark
+	}
+	return c
+}
+
+// Consider lets a later comparison go by the blocks of further sources, as it finds them to be of this history.
+func (r *Rebuilt) Consider(sources []*Source) { r.sources = slices.Clone(sources) }
+
+// Sources begins with those that go furthest, since each that is proved may have the blocks that prove the next.
+func (c *Comparison) Sources(ctx context.Context, sources []*Source) map[*Source]Standing {
+	standings := map[*Source]Standing{}
+	for _, s := range slices.SortedStableFunc(slices.Values(sources), func(a, b *Source) int { return b.Shown.Compare(a.Shown) }) {
+		standings[s] = c.source(ctx, s)
+	}
+	return standings
+}
+
+func (c *Comparison) source(ctx context.Context, s *Source) Standing {
+	standing, isOfRival := c.certificate(ctx, s.Latest, s), false
+	if header, err := anchor.Decode(s.Latest.GetHeader()); err == nil && s.Latest != nil {
+		_, isKnown := c.cuts.find(placeOf(header))
+		if isOfRival = !isKnown; standing == Shared && isKnown {
+			c.proved[s] = max(c.proved[s], header.Height)
+		}
+	}
+	if !slices.ContainsFunc(c.r.agreeing, func(e examined) bool { return e.source == s }) {
+		_, isKnown := c.cuts.find(s.at)
+		standing, isOfRival = max(standing, c.place(ctx, s.at, s)), isOfRival || !isKnown
+	}
+	if !isOfRival && c.logForks(ctx, s) {
+		return Forked
+	}
+	return standing
+}
+
+// Certificate says Shared of one that is forged, since it shows nothing.
+func (c *Comparison) Certificate(ctx context.Context, shown *wire.Certificate) Standing {
+	return c.certificate(ctx, shown, nil)
+}
+
+func (c *Comparison) certificate(ctx context.Context, shown *wire.Certificate, holder *Source) Standing {
+	header, err := anchor.Decode(shown.GetHeader())
+	if err != nil || header.Ledger != c.r.name() || !bytes.Equal(header.Consortium, c.r.Ledger.Consortium) {
+		return Shared
+	}
+	standing := c.place(ctx, placeOf(header), holder)
+	if standing == Ahead && header.Cut != nil && c.keepsAnother(ctx, header) {
+		standing = Forked
+	}
+	if standing != Shared && !c.cuts.isGenuine(shown, header) {
+		return Shared
+	}
+	return standing
+}
+
+// keepsAnother reports whether a cut that the rebuilt ledger has yet to enter has kept other blocks than it has.
+func (c *Comparison) keepsAnother(ctx context.Context, cut anchor.Header) bool {
+	own := c.traceAt(ctx, cut.Height-1).digest
+	return own != nil && cut.Height-1 == c.last && !ledger.CutKeeps(cut.Header, own)
+}
+
+func (c *Comparison) place(ctx context.Context, at place, holder *Source) Standing {
+	began, isKnown := c.cuts.find(at)
+	own := len(c.r.lineage.ends)
+	switch {
+	case at.height == 0 || !isKnown && c.cuts.supersedes(at):
+		return Shared
+	case !isKnown:
+		return Rival
+	case began > own:
+		return Ahead
+	}
+	height, isCut := min(at.height, c.last), false
+	if next := slices.IndexFunc(c.r.lineage.ends[began:], func(end *wire.Header) bool { return end.Cut != nil }); next >= 0 {
+		height, isCut = min(height, c.r.lineage.epochs[began+next]-1), true
+	}
+	theirs := at.digest
+	if height < at.height {
+		theirs = c.traceIn(ctx, holder, height).digest
+	}
+	switch ours := c.traceAt(ctx, height).digest; {
+	case theirs != nil && bytes.Equal(ours, theirs), isCut && (ours == nil || theirs == nil):
+		return Shared
+	case isCut:
+		return Spent
+	case theirs == nil:
+		return Ahead
+	case ours == nil:
+		return Unproved
+	}
+	return Forked
+}
+
+// logForks reports whether a source's log proves another block final, since the last cut. Its certificate may be lost.
+func (c *Comparison) logForks(ctx context.Context, s *Source) bool {
+	if s.log == "" {
+		return false
+	}
+	starts := []uint64{c.r.Began, max(min(pointOf(s.Latest).Height, c.last), 1) - 1}
+	if s.HasState() {
+		starts = []uint64{s.checkpoints[0].Height}
+	}
+	var floor uint64
+	if epoch := c.r.lineage.cutEpoch(); epoch > 0 {
+		floor = c.r.lineage.epochs[epoch-1]
+	}
+	return slices.ContainsFunc(starts, func(after uint64) bool { return c.logForksAfter(ctx, s.log, max(after, floor)) })
+}
+
+func (c *Comparison) logForksAfter(ctx context.Context, log string, after uint64) (forks bool) {
+	l, isCutLater := &c.r.lineage, c.last < c.r.Reached().Height
+	for epoch := l.epochs.At(after + 1); !forks && epoch == l.epochs.At(after+1); epoch++ {
+		// What cannot be read shows nothing here, and EndOf reports it.
+		_, _ = c.r.readLog(log, after, l.sets[epoch], func(block order.Block) bool {
+			if block.Signed != nil || l.epochs.At(block.Height) != epoch || isCutLater && block.Height > c.last {
+				return false
+			}
+			theirs := (&ledger.Block{Hash: sha256.Sum256(block.Payload)}).Mark()
+			ours := c.traceAt(ctx, block.Height).mark
+			if block.Height > c.last {
+				if ours = c.beyond[block.Height]; ours == nil {
+					c.beyond[block.Height] = theirs
+				}
+			}
+			after, forks = block.Height, ours != nil && !bytes.Equal(ours, theirs)
+			return !forks
+		})
+	}
+	return forks
+}
+
+// traceAt does not go by the rebuilt archive, which may have been filled from a source of another history.
+func (c *Comparison) traceAt(ctx context.Context, height uint64) trace {
+	if executed, found := c.r.trail[height]; found {
+		return executed
+	}
+	for epoch, end := range c.r.lineage.ends {
+		if end.Height == height && c.r.lineage.epochs.At(height) == uint64(epoch) {
+			return traceOf(end)
+		}
+	}
+	for _, s := range c.r.sources {
+		if height <= min(c.proved[s], c.last) {
+			if found := c.traceIn(ctx, s, height); found.digest != nil {
+				return found
+			}
+		}
+	}
+	return trace{}
+}
+
+// traceIn returns that of a source's block at a height, if the source has a genuine certificate of it.
+func (c *Comparison) traceIn(ctx context.Context, s *Source, height uint64) trace {
+	if s == nil {
+		return trace{}
+	}
+	isOwn := func(certificate *wire.Certificate) bool {
+		return pointOf(certificate).Height == height && c.r.lineage.own(certificate, height) != nil
+	}
+	offered := append(slices.Clip(s.certificates), s.Latest)
+	for i := range s.history {
+		if held := &s.history[i]; held.First <= height && height < held.End {
+			all := c.certificatesIn(ctx, held)
+			offered = append(offered, all[min(height-held.First, uint64(len(all))):min(height-held.First+1, uint64(len(all)))]...)
+		}
+	}
+	if s.storage != "" && !slices.ContainsFunc(offered, isOwn) {
+		for block, unread := range s.blocks(ctx, height-1, c.r.lineage.sets[c.r.lineage.epochs.At(height)]) {
+			if unread == nil {
+				offered = append(offered, block.Certificate)
+			}
+			break
+		}
+	}
+	if i := slices.IndexFunc(offered, isOwn); i >= 0 {
+		return traceOf(c.r.lineage.own(offered[i], height))
+	}
+	return trace{}
+}
+
+func (c *Comparison) certificatesIn(ctx context.Context, held *segment) []*wire.Certificate {
+	all, isRead := c.read[held]
+	if !isRead {
+		contents, _ := held.read(ctx) // Another source may have what cannot be read.
+		for _, block := range archive.Unpack(contents, held.First) {
+			all = append(all, proto.CloneOf(block.Certificate)) // The segment itself is let go.
+		}
+		c.read[held] = all
+	}
+	return all
+}
