@@ -46,20 +46,12 @@ func TestGoverningInBulk(t *testing.T) {
 	o := operators{user{t, "-n " + dir}, dir}
 	o.run("devnet switch east")
 
-	// West takes one change in each round, and no proposal of it waits for a later number.
+	// Nothing is drafted while one of the ledgers could not enact it.
 	early := o.newcomers("early", 3)
-	for _, remaining := range []string{"member early1, member early2", "proposed: member early2"} {
-		mixed := o.propose("member @all %s", early)
-		o.run("devnet approve %s", mixed)
-		said := o.try("enact %s", mixed).exits(1).says(remaining).stdout
-		if files, _ := filepath.Glob(mixed + "/west*.proposal"); strings.Count(said, "west has") != 1 || len(files) != 1 {
-			t.Errorf("a mixed consortium has %v, and said:\n%s", files, said)
-		}
-		o.run("member list early2").says("east").omits("west")
-	}
+	o.try("propose member @all %s --out %s/mixed", early, t.TempDir()).exits(1).says("ledger west is in format 4")
+	o.run("devnet switch west")
 	o.decree("member @all %s", early)
 	o.run("member list early2").says("east,west")
-	o.run("devnet switch west")
 
 	// Four proposals are open together, and the last conflicts with the first.
 	admit, remove := o.propose("member @all %s", o.newcomers("late", 100)), o.propose("removal @all early0 early1")

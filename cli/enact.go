@@ -36,10 +36,7 @@ func (app App) enactCommand() *cobra.Command {
 		Short: "Submit approved proposals, joining the approvals of several copies",
 		Long: `Submit approved proposals, joining the approvals of several copies.
 
-Each ledger enacts its own, whatever the others do. It is safe to run the same command again, and the answers are then repeated.
-
-A ledger of format 4 answers only if a quorum of its present validators has approved. If an approver has been replaced since, and
-too few remain, the exit code is 5, since the proposal may have been enacted. Add approvals and run it again for the answer.`,
+Each ledger enacts its own, whatever the others do. It is safe to run the same command again, and the answers are then repeated.`,
 		Example: app.examples("enact admit.proposal", "enact approvals/*.proposal"),
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -69,7 +66,7 @@ too few remain, the exit code is 5, since the proposal may have been enacted. Ad
 		var errs []error
 		for _, ledger := range slices.Sorted(maps.Keys(sorted)) {
 			for i, c := range sorted[ledger] {
-				errs = append(errs, s.reportEnactment(c, outcomes[ledger][i], *asJSON), c.checkNoneRemain())
+				errs = append(errs, s.reportEnactment(c, outcomes[ledger][i], *asJSON))
 			}
 		}
 		return errors.Join(errs...)

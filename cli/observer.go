@@ -36,8 +36,6 @@ func (app App) proposeObserver() *cobra.Command {
 				return err
 			}
 			switch known := now.observer(observer.Name); {
-			case !rule.Observers.In(now.Format):
-				return fmt.Errorf("%s must first switch its format, with `propose format`, to have observers", now.Ledger)
 			case proto.Equal(known, observer):
 				return fmt.Errorf("%s is an observer already, so %w", observer.Name, errNoChange)
 			case now.session.Trust().Validators(now.Ledger).Seat(observer.NodeKey) >= 0:
@@ -57,11 +55,8 @@ func (app App) proposeDismissal() *cobra.Command {
 		func(proposal *wire.Proposal, args []string, now standing) error {
 			proposal.Change = &wire.Proposal_Observer{Observer: &wire.Validator{Name: args[0]}}
 			if waiting := now.Rotation; waiting.GetNewcomer() != nil && waiting.Newcomer.Name == args[0] {
-				if rule.RevocationsCount.In(now.Format) {
-					now.note("seat %d waits for %s, and this calls that off", waiting.Seat, args[0])
-					return nil
-				}
-				now.note("seat %d waits for %s, which may follow the ledger until that rotation is called off", waiting.Seat, args[0])
+				now.note("seat %d waits for %s, and this calls that off", waiting.Seat, args[0])
+				return nil
 			}
 			has := func(there standing) bool { return there.observer(args[0]) != nil }
 			if !has(now) {

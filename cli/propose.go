@@ -17,6 +17,7 @@ import (
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/released"
 	"harbourline.example/calltree/wire"
 )
 
@@ -107,7 +108,7 @@ func (app App) proposalFor(concerns concern, use, short, example string, argumen
 	}
 	command.Flags().StringVarP(&out, "out", "o", "", "the `file` to write, or the folder for several ledgers")
 	require(command, "out")
-	lifetime := command.Flags().Duration("open-for", govern.DefaultLifetime, "how long the proposal can be enacted, from format 5")
+	lifetime := command.Flags().Duration("open-for", govern.DefaultLifetime, "how long the proposal can be enacted")
 	asJSON := jsonFlag(command)
 	command.RunE = app.operatorFlags(command).waits(command).run(func(ctx context.Context, s *session, args []string) error {
 		if most := limits.ProposalLifetimeMs*time.Millisecond - 24*time.Hour; *lifetime <= 0 || *lifetime > most {
@@ -125,7 +126,7 @@ func (app App) proposalFor(concerns concern, use, short, example string, argumen
 		if err != nil {
 			return err
 		}
-		var rounds []govern.Round
+		var motions []*govern.Motion
 		expires := time.Now().Add(*lifetime)
 		for _, now := range named {
 			if now.Withheld && !slices.Contains(draftedFromOutline, command.Name()) {
@@ -133,6 +134,9 @@ func (app App) proposalFor(concerns concern, use, short, example string, argumen
 			}
 			now.named, now.all = named, all
 			proposal := &wire.Proposal{Ledger: now.Ledger}
+			if err := released.CheckTaken(now.Format, now.Ledger, proposal); err != nil && command.Name() != "format" {
+				return err // Every other command can take the rules of format 6 for granted.
+			}
 			err := fill(proposal, args[1:], now)
 			if errors.Is(err, errNoChange) && several {
 				now.note("%v", err)
@@ -147,9 +151,9 @@ func (app App) proposalFor(concerns concern, use, short, example string, argumen
 			if err != nil {
 				return err
 			}
-			rounds = append(rounds, drafted)
+			motions = append(motions, drafted)
 		}
-		return s.writeRounds(ctx, rounds, out, inFolder, *asJSON)
+		return s.writeMotions(ctx, motions, out, inFolder, *asJSON)
 	})
 	return command
 }
@@ -169,36 +173,31 @@ func (s *session) standings(ctx context.Context, ledgers []string, all bool) ([]
 	return named, nil
 }
 
-func (s *session) writeRounds(ctx context.Context, rounds []govern.Round, out string, inFolder, asJSON bool) error {
-	if len(rounds) == 0 {
+func (s *session) writeMotions(ctx context.Context, motions []*govern.Motion, out string, inFolder, asJSON bool) error {
+	if len(motions) == 0 {
 		s.remarks.flush(s.notes)
 		return errNoChange
 	}
-	if inFolder = inFolder || len(rounds) > 1 || len(rounds[0].Remaining) > 0; inFolder {
+	if inFolder = inFolder || len(motions) > 1; inFolder {
 		if err := os.Mkdir(out, 0o777); err != nil {
-			return err
-		}
-	}
-	for _, round := range rounds {
-		if err := s.writeRemaining(out, round); err != nil {
 			return err
 		}
 	}
 	s.remarks.flush(s.notes)
 	shown := &display{asJSON: asJSON}
-	for _, round := range rounds {
-		data, err := round.Marshal()
+	for _, motion := range motions {
+		data, err := motion.Marshal()
 		if err != nil {
 			return err
 		}
 		path := out
 		if inFolder {
-			path = filepath.Join(out, round.Ledger+proposalSuffix)
+			path = filepath.Join(out, motion.Ledger+proposalSuffix)
 		}
 		if err := config.WriteNew(path, data); err != nil {
 			return err
 		}
-		if err := shown.show(ctx, s, round.Motion); err != nil {
+		if err := shown.show(ctx, s, motion); err != nil {
 			return err
 		}
 	}

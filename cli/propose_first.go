@@ -98,7 +98,7 @@ func (now standing) expelShunned(all opinions, chosen []string) (parts []*wire.P
 
 // lacksFoundersWord reports whether a new ledger would refuse calls, though all the named ledgers had registered it.
 func (now standing) lacksFoundersWord() bool {
-	if now.hasEnacted() || !rule.FoundersVouched.In(now.Format) || len(now.Peers) == 1 {
+	if now.hasEnacted() || len(now.Peers) == 1 {
 		return false
 	}
 	return slices.ContainsFunc(now.Peers, func(founder *wire.PeerState) bool {
@@ -124,6 +124,10 @@ func (now standing) restateLimits() *wire.Proposal {
 func (now standing) expelShunnedFirst(proposal *wire.Proposal) error {
 	isIt := func(founder *wire.LedgerGenesis) bool { return founder.Validators.Ledger == now.Ledger }
 	if now.hasEnacted() || slices.ContainsFunc(now.session.network.Genesis.Ledgers, isIt) {
+		return nil
+	}
+	if !rule.FitToRun.In(now.Format) { // It has trusted every founder from its start, and can change that only after its switch.
+		now.note("check after the switch that %s expels the founders that the others have: see `propose expel`", now.Ledger)
 		return nil
 	}
 	heard := now.askOthers()

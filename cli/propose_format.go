@@ -33,7 +33,7 @@ func (app App) proposeFormat() *cobra.Command {
 			}
 			for _, name := range now.UnlocatedRawIds {
 				now.note("after the switch, contract %s refuses ids with marks until `propose contract` has said where its raw ids are, "+
-					"with --raw-ids-under or --no-raw-ids, so enact that first", name)
+					"with --raw-ids-under or --no-raw-ids", name)
 			}
 			proposal.Change = &wire.Proposal_Upgrade{Upgrade: &wire.Upgrade{Format: limits.Format, Without: without}}
 			return nil

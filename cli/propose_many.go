@@ -60,15 +60,15 @@ A settlement, a fence, a cut, and a change of scheme or format cannot be joined 
 		for _, c := range copies {
 			byLedger[c.Ledger] = append(byLedger[c.Ledger], c.Motion)
 		}
-		var rounds []govern.Round
+		var motions []*govern.Motion
 		for _, ledger := range slices.Sorted(maps.Keys(byLedger)) {
 			joined, err := govern.Together(byLedger[ledger])
 			if err != nil {
 				return fmt.Errorf("on %s, %w", ledger, err)
 			}
-			rounds = append(rounds, joined)
+			motions = append(motions, joined)
 		}
-		return s.writeRounds(ctx, rounds, *out, true, *asJSON)
+		return s.writeMotions(ctx, motions, *out, true, *asJSON)
 	})
 	return command
 }

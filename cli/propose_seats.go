@@ -63,18 +63,15 @@ func (now standing) validators() *wire.ValidatorSet {
 // resize refuses at once what the ledger would refuse after all the approvals.
 func (now standing) resize(proposal *wire.Proposal, rotation *wire.Rotation) error {
 	var old []string
-	if !rule.AnySize.In(now.Format) {
-		old = append(old, now.Ledger)
-	}
 	for _, peer := range now.Peers {
 		known := now.session.Trust().Validators(peer.Ledger)
-		if !peer.Expelled && !rule.AnySize.In(peer.Format) && known.Seats() == limits.FixedSeats && !slices.Contains(old, now.Ledger) {
+		if !peer.Expelled && !rule.AnySize.In(peer.Format) && known.Seats() == limits.FixedSeats {
 			old = append(old, peer.Ledger)
 		}
 	}
 	if len(old) > 0 {
-		return fmt.Errorf("%s must keep seven seats until it and its peers are in format %d: see 'propose format' for %s",
-			now.Ledger, rule.AnySize, strings.Join(old, ", "))
+		return fmt.Errorf("%s must keep seven seats until its peers have switched: see 'propose format' for %s",
+			now.Ledger, strings.Join(old, ", "))
 	}
 	if err := now.checkWaiting(rotation.Seat); err != nil {
 		return err

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/internal/protocol/reason"
-	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -28,8 +27,6 @@ func (r *rawIDs) addFlags(command *cobra.Command) {
 // stated returns nil if nothing has been said, and nothing need be.
 func (r *rawIDs) stated(name string, now *wire.Inspection) (*wire.RawIds, error) {
 	switch said := r.none || len(r.prefixes) > 0; {
-	case said && !rule.RawIDsLocated.In(now.Format):
-		return nil, usageError("%s must first switch its format, with `propose format`, to be told of raw ids", now.Ledger)
 	case said:
 		return &wire.RawIds{Prefixes: r.prefixes}, nil
 	case slices.Contains(now.UnlocatedRawIds, name):

@@ -12,7 +12,6 @@ import (
 	"harbourline.example/calltree/internal/ops/govern"
 	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/internal/protocol/request"
-	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/protocol/sites"
 	"harbourline.example/calltree/wire"
 )
@@ -36,11 +35,8 @@ func (app App) proposeSites() *cobra.Command {
 					parts = append(parts, placing(validator, site))
 				}
 			}
-			switch {
-			case len(parts) == 0:
+			if len(parts) == 0 {
 				return fmt.Errorf("no validator moves, so %w", errNoChange)
-			case !rule.Sites.In(now.Format):
-				return fmt.Errorf("the ledger keeps no sites before format %d (see `propose format`), so %w", rule.Sites, errNoChange)
 			}
 			proposal.Change = govern.Join(parts...).Change
 			return nil
@@ -60,12 +56,8 @@ func (now standing) hasValidator(name string) bool {
 
 // addSite adds the site that a newcomer's or an observer's public file names, if it names one, to the proposal that admits it.
 func (now standing) addSite(proposal *wire.Proposal, validator, site string) {
-	switch {
-	case site == "":
-	case rule.Sites.In(now.Format):
+	if site != "" {
 		proposal.Change = govern.Join(proposal, placing(validator, site)).Change
-	default:
-		now.note("no sites are kept before format %d, so name that of %s with `propose site` after the switch", rule.Sites, validator)
 	}
 }
 

@@ -50,11 +50,11 @@ func TestTheFirstCallOfANewLedgerIsJudgedAsAnyOther(t *testing.T) {
 func TestBranchesOfARootThatHasYetToBeHeardLeaveNothingToTheirArrival(t *testing.T) {
 	w := newWorldOfFormatFour(t, "b f 10")
 	b, c, e := w.ledger("b"), w.ledger("c"), w.ledger("e")
-	must(0, b.Upgrade(w.nowMs))
+	must(0, b.UpgradeTo(6, w.nowMs))
 	for _, l := range []*testbed.Ledger{b, c, w.ledger("d")} {
 		w.block(l, &wire.Payload{Decrees: [][]byte{l.Decree(registration(e.View().Validators))}})
 	}
-	must(0, e.Upgrade(w.nowMs))
+	must(0, e.UpgradeTo(6, w.nowMs))
 	w.cut["e>b"] = true
 	w.submit(w.fresh("t", "e", "call c [ start d [ call b [ add f -10 add f 10 ] ] start b [ add f -10 ] ]"))
 	w.wantEnding("t", "refused conflict")

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/released"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
@@ -40,6 +41,14 @@ func (e era) name() []byte {
 func (e era) voids(proposal *wire.Proposal) bool { return !bytes.Equal(proposal.Era, e.name()) }
 
 var errMayBeOutdated = errors.New("it has no expiry, so it may be from before a cut or a switch of format: propose it again")
+
+// CheckTaken refuses a new proposal that the ledger must switch its format for.
+func (v *View) CheckTaken(decree *request.Decree) error {
+	if v.judged[decree.Digest] {
+		return nil
+	}
+	return released.CheckTaken(v.Format, decree.Ledger, decree.Proposal)
+}
 
 // CheckDecree says why an approved decree must not be put into a block now. The function is as for CheckUpgrade.
 //

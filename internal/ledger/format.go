@@ -3,6 +3,9 @@ package ledger
 import (
 	"math/bits"
 
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
@@ -21,6 +24,18 @@ func (l *Ledger) has(r rule.Rule) bool { return r.In(l.version) }
 
 // has reports whether the peer has certified that it follows a rule. Only a ledger of format 5 or later takes note of that.
 func (p *peer) has(r rule.Rule) bool { return r.In(p.Format) }
+
+// isUnfit reports whether a peer is known to be in a format that must not run. Its own validators cannot keep a call out, since
+// that comes in one stream with the decisions that it needs. A peer that switches tells every other at once.
+func (l *Ledger) isUnfit(p *peer) bool {
+	return l.has(rule.UnfitPeersRefused) && p.Format != 0 && !p.has(rule.FitToRun)
+}
+
+func (l *Ledger) mustSwitch(p *peer) *wire.Fault {
+	fault := l.fault(contract.Unavailable, reason.MustSwitch, p.Peer())
+	fault.RetryAfterMs = limits.RetryAfterMs
+	return fault
+}
 
 // PeersWithout names the registered ledgers that have not certified that they follow a rule, but for those that are expelled.
 func (l *Ledger) PeersWithout(r rule.Rule) (names []string) {

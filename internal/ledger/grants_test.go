@@ -89,11 +89,11 @@ func TestARootHearsThatAVersionIsStoppedWhicheverLedgersAreInFormatFive(t *testi
 	for _, switched := range [][]string{{"a", "d"}, {"a", "d", "b"}, {"a", "d", "c"}} {
 		w := newCutWorldOfFormatFive(t, nil)
 		for _, name := range switched {
-			w.switchFormat(name)
+			w.switchToFormatSix(name)
 		}
 		kept := w.ledger("a").Checkpoint()
 		w.enactAtA(builtInVersion(2, 0))
-		w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
+		w.accept(must(w.ledger("a").CutInFormat6(kept, ledger.CutTerms{}, false)), "b", "c", "d")
 		w.submit(w.call("sale", "b", "call c [ put k 1 call a [ put k 1 ] ]"))
 		w.run()
 		if o := w.outcomes["sale"]; o.Fault.GetCause() != string(reason.ContractStopped) || o.Fault.Method != "a/s.run" {

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,19 +8,6 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/testing/knownbug"
 )
-
-func TestBranchesThatComeByALedgerOfFormatFourTakeTurns(t *testing.T) {
-	w := newWorldOfFormatFour(t, "a f 10")
-	must(0, w.ledger("a").Upgrade(w.nowMs))
-	must(0, w.ledger("b").Upgrade(w.nowMs))
-	w.settle()
-	w.persist(0, w.fresh("t", "a", "start b [ call a [ add f -10 add f 10 ] ] start c [ call a [ add f -10 ] ]"))
-	var verdict error
-	if !w.committed("t") {
-		verdict = errors.New(describe(w.outcomes["t"]))
-	}
-	knownbug.Expect(t, verdict, "has come by a ledger of format 4")
-}
 
 func TestBranchesThatCallOtherLedgersTakeTheirTurnsInFewRounds(t *testing.T) {
 	const branches = 20

@@ -18,7 +18,7 @@ import (
 //
 // No ledger can tell a key that was made from the id LC1/approved from the approval of LC1. Only the contract's owners know.
 // So governance says under which prefixes ids were stored, and the ledger looks nowhere else. Until it has, every key counts,
-// and no version of the contract can be activated. A call that would have to look at a hidden key meanwhile is refused,
+// and no version of the contract can be activated. A call that would have to look at a hidden key, then or later, is refused,
 // whether the key is there or not.
 
 // isUnlocated reports whether governance has yet to say where a contract has keys from raw ids.
@@ -97,6 +97,8 @@ func (h *host) checkOldKeys() *wire.Fault {
 		case !mayBeTwins(old, key, otherKey) || owner.Has(twin) || asked[twin] || l.isStored(used):
 		case !old.Located && other == h.RawID() && l.has(rule.OldKeysNotProbed) && h.isHidden(twin.Key):
 			return l.fault(contract.Conflict, reason.RawIDsUnlocated, s.contract)
+		case other == h.RawID() && l.has(rule.HiddenIDsRefused) && h.isHidden(twin.Key):
+			return l.fault(contract.Conflict, reason.IDSpellsHidden, s.contract)
 		case l.isStored(twin):
 			return l.fault(contract.Invalid, reason.KeyMissed, key, otherKey)
 		case l.holds.IsHeld(twin):

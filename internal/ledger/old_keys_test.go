@@ -1,11 +1,12 @@
 package ledger_test
 
 import (
-	"errors"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/internal/protocol/limits"
-	"harbourline.example/calltree/internal/testing/knownbug"
+	"harbourline.example/calltree/wire"
 )
 
 // worldWithAnOldSecret has a contract that ran before ids were escaped, with a key that nobody may read.
@@ -32,13 +33,13 @@ func TestACallProbesNoHiddenKeyWhileRawIDsAreUnlocated(t *testing.T) {
 
 func TestACallProbesNoHiddenKeyAmongTheRawIDs(t *testing.T) {
 	w := worldWithAnOldSecret(t)
-	w.activateWith(1, underPaid)
-	w.runAs("alice", "approve", "put paid/secret/1 yes", "committed")
-	w.runAs("bob", "secret/2", "pay", "committed")
-	w.runAs("bob", "secret/1", "pay", "secret/1")
-	var verdict error
-	if w.ledger("a").State()["s/paid/secret%2F1"] == "" {
-		verdict = errors.New("the outcome shows the key")
+	w.activateWith(1, &wire.RawIds{Prefixes: []string{"secret", "public"}})
+	for _, id := range []string{"secret/1", "secret/2"} {
+		w.runAs("bob", id, "claim", "refused conflict at a: contract s may have a key from this id that none of the signers may read")
 	}
-	knownbug.Expect(t, verdict, "shows the key")
+	if there, absent := w.outcomes["secret/1"].Fault, w.outcomes["secret/2"].Fault; !proto.Equal(there, absent) {
+		t.Errorf("a key that is there gives %v, and another %v", there, absent)
+	}
+	w.runAs("bob", "public/1", "claim", "committed")
+	w.runAs("bob", "secret3", "claim", "committed")
 }

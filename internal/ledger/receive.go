@@ -109,6 +109,10 @@ func (l *Ledger) checkCall(from *peer, p *presence, t *ledgerpb.Tree) *wire.Faul
 		return l.unavailable(from)
 	case l.closed():
 		return l.retryLater(reason.Closed)
+	case l.isUnfit(from):
+		return l.mustSwitch(from)
+	case root != nil && l.isUnfit(root):
+		return l.mustSwitch(root)
 	case p != nil && !sameTree(p.Tree, t):
 		return l.fault(contract.Failed, reason.FalseCall, from.Peer())
 	case t.Root == l.name:

@@ -198,8 +198,8 @@ func TestABranchThatCannotTakeTurnsLeavesNothingToItsArrival(t *testing.T) {
 	} {
 		for seed := range uint64(4) {
 			w := newWorldOfFormatFour(t, "a f 10")
-			must(0, w.ledger("a").Upgrade(w.nowMs))
-			must(0, w.ledger("b").Upgrade(w.nowMs))
+			must(0, w.ledger("a").UpgradeTo(6, w.nowMs))
+			must(0, w.ledger("b").UpgradeTo(6, w.nowMs))
 			w.settle()
 			w.persist(seed, w.fresh("t", "a", script))
 			w.wantEnding("t", want)

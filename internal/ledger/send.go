@@ -71,6 +71,10 @@ func (l *Ledger) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
 	if to == nil {
 		return
 	}
+	if l.isUnfit(to) {
+		l.failSegment(from, l.mustSwitch(to))
+		return
+	}
 	if l.full(ln, to) {
 		l.failSegment(from, l.overloaded(reason.StreamFull, destination))
 		return

@@ -22,6 +22,12 @@ func (w cutWorld) switchFormat(name string) {
 	w.linger()
 }
 
+// switchToFormatSix is the switch of b4049aa6, whose ledgers deal with older ones.
+func (w cutWorld) switchToFormatSix(name string) {
+	must(0, w.ledger(name).UpgradeTo(6, w.nowMs))
+	w.linger()
+}
+
 // outliveRecords has a deal with c alone, until c has dropped its records of all that came before.
 func (w cutWorld) outliveRecords() {
 	for range 20 {
@@ -34,7 +40,7 @@ func (w cutWorld) outliveRecords() {
 func TestAPeerThatSwitchesEndsTheDoubtThatItsExpiredRecordsHaveLeft(t *testing.T) {
 	for _, applied := range []bool{true, false} {
 		w := newCutWorldOfFormatFive(t, &wire.Limits{IdRetentionMs: 1000})
-		w.switchFormat("b")
+		w.switchToFormatSix("b")
 		kept := w.ledger("a").Checkpoint()
 		if applied {
 			w.sell("c")
@@ -43,11 +49,11 @@ func TestAPeerThatSwitchesEndsTheDoubtThatItsExpiredRecordsHaveLeft(t *testing.T
 			w.hops("ab")
 		}
 		w.outliveRecords()
-		w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
+		w.accept(must(w.ledger("a").CutInFormat6(kept, ledger.CutTerms{}, false)), "b", "c", "d")
 		w.enact("a", reconciled("c"))
 		w.linger()
 		w.wantDoubt("c")
-		w.switchFormat("c")
+		w.switchToFormatSix("c")
 		w.linger()
 		if w.expect(map[string]bool{"b": applied, "c": applied}, "k"); applied {
 			w.wantSaleDroppedBy("a")
@@ -57,7 +63,7 @@ func TestAPeerThatSwitchesEndsTheDoubtThatItsExpiredRecordsHaveLeft(t *testing.T
 
 func TestAPeerOfFormatFiveDeniesATreeThatBeganAfterItsExpiredRecords(t *testing.T) {
 	w := newCutWorldOfFormatFive(t, &wire.Limits{IdRetentionMs: 1000})
-	w.switchFormat("b")
+	w.switchToFormatSix("b")
 	kept := w.ledger("a").Checkpoint()
 	w.outliveRecords()
 	w.nowMs += limits.ClockLeadMs
@@ -65,7 +71,7 @@ func TestAPeerOfFormatFiveDeniesATreeThatBeganAfterItsExpiredRecords(t *testing.
 	if w.hops("ab"); len(w.holds()) == 0 {
 		t.Fatal("b holds nothing")
 	}
-	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
+	w.accept(must(w.ledger("a").CutInFormat6(kept, ledger.CutTerms{}, false)), "b", "c", "d")
 	w.expect(map[string]bool{"b": false}, "k")
 }
 

@@ -34,7 +34,7 @@ func TestAHolderInFormatFiveStaysInDoubtWhileItsRootHasNotHeardAParticipant(t *t
 			kept = w.ledger("a").Checkpoint()
 		}
 		w.hops("ab", "ac", "ba", "ca", "ac")
-		file := must(w.ledger("a").Cut(kept, ledger.CutTerms{}))
+		file := must(w.ledger("a").CutInFormat6(kept, ledger.CutTerms{}, false))
 		w.accept(file, "b", "d")
 		w.enact("a", expulsion("c"))
 		w.run()

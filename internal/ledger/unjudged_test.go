@@ -84,8 +84,8 @@ func TestALedgerOfFormat4LetsNoDryRunMeasureAHiddenBalance(t *testing.T) {
 	} {
 		for _, amount := range []int{10, 11} {
 			w := newWorldOfFormatFour(t, "a secret 10")
-			must(0, w.ledger("a").Upgrade(w.nowMs))
-			must(0, w.ledger("b").Upgrade(w.nowMs))
+			must(0, w.ledger("a").UpgradeTo(6, w.nowMs))
+			must(0, w.ledger("b").UpgradeTo(6, w.nowMs))
 			w.settle()
 			w.submit(asDryRun(w.fresh("probe", c.root, fmt.Sprintf(c.script, amount)), true))
 			if w.wantEnding("probe", c.want); w.unjudged("probe") != c.unjudged {

@@ -123,6 +123,10 @@ func (p ledgerPlan) read(planFile string) (*wire.LedgerGenesis, error) {
 		Limits:     p.Limits.Wire(),
 		Format:     genesis.Founding(p.Format.Value),
 	}
+	if !rule.FitToRun.In(ledger.Format) {
+		return nil, fmt.Errorf("a ledger takes no calls in format %d: leave out `format`, or give %d for members whose programs "+
+			"are of b4049aa6, and upgrade any that are older", p.Format.Value, rule.FitToRun)
+	}
 	for _, name := range slices.Sorted(maps.Keys(p.Contracts)) {
 		ledger.Contracts = append(ledger.Contracts, &wire.ContractVersion{Name: name, Version: p.Contracts[name].Value})
 	}
@@ -133,12 +137,7 @@ func (p ledgerPlan) read(planFile string) (*wire.LedgerGenesis, error) {
 			return nil, err
 		}
 		ledger.Validators.Validators = append(ledger.Validators.Validators, validator)
-		if rule.Sites.In(ledger.Format) {
-			ledger.Sites = sites.With(ledger.Sites, &wire.Placement{Validator: validator.Name, Site: site})
-		} else if site != "" {
-			return nil, fmt.Errorf("%s names a site, which a ledger keeps only from format %d: take it out, "+
-				"and use `propose site` after the switch", path, rule.Sites)
-		}
+		ledger.Sites = sites.With(ledger.Sites, &wire.Placement{Validator: validator.Name, Site: site})
 	}
 	ledger.StateHash, err = p.stateHash(planFile)
 	return ledger, err

@@ -24,13 +24,13 @@ func admissions(count int) (parts []*wire.Proposal) {
 	return parts
 }
 
-// Every fourth ledger is still in format 4, where each change takes a round, and the last eight have joined later.
+// Every fourth ledger is still in format 6, and the last eight have joined later.
 func TestOneRoundAddsALedgerToFortyEightAndAHundredMembersToEach(t *testing.T) {
 	var config testbed.Config
 	for n := range 49 {
 		each := testbed.LedgerConfig{Name: fmt.Sprint("l", n), Latecomer: n >= 40}
 		if n%4 == 1 {
-			each.Format = limits.SharedFormat
+			each.Format = 6
 		}
 		config.Ledgers = append(config.Ledgers, each)
 	}
@@ -52,23 +52,17 @@ func TestOneRoundAddsALedgerToFortyEightAndAHundredMembersToEach(t *testing.T) {
 				parts = append(parts, &wire.Proposal{Change: &wire.Proposal_Peer{Peer: other.View().Validators}})
 			}
 		}
-		for len(parts) > 0 {
-			round, failure := govern.Draft(testbed.Consortium, l.Inspect(), govern.Join(parts...), expiry)
-			remaining := 0
-			if l.View().Format <= limits.SharedFormat {
-				remaining = len(parts) - 1
-			}
-			if failure != nil || len(round.Remaining) != remaining || round.Number != l.View().Enacted {
-				t.Fatalf("%s has %d changes remaining of %d: %v", l.Name, len(round.Remaining), len(parts), failure)
-			}
-			set := l.View().Validators
-			for _, validator := range set.Validators[:set.Quorum()] {
-				err = errors.Join(err, round.Approve(testbed.Key(validator.NodeKey)))
-			}
-			decree, failure := round.Marshal()
-			execute(l, decree)
-			parts, err = round.Remaining, errors.Join(err, failure)
+		motion, err := govern.Draft(testbed.Consortium, l.Inspect(), govern.Join(parts...), expiry)
+		if err != nil {
+			t.Fatal(l.Name, err)
 		}
+		set := l.View().Validators
+		for _, validator := range set.Validators[:set.Quorum()] {
+			err = errors.Join(err, motion.Approve(testbed.Key(validator.NodeKey)))
+		}
+		decree, failure := motion.Marshal()
+		err = errors.Join(err, failure)
+		execute(l, decree)
 		if view := l.View(); err != nil || len(view.Members) != 101 || l != joining && view.Peers[joining.Name] == nil {
 			t.Fatalf("%s has %d members and %d peers: %v", l.Name, len(view.Members), len(view.Peers), err)
 		}

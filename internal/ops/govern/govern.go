@@ -205,19 +205,14 @@ func EnactAlone(ctx context.Context, c *client.Client, proposal *wire.Proposal, 
 	if err != nil {
 		return err
 	}
-	for now := inspection.Inspection; ; now.NextProposal++ {
-		round, err := Draft(c.Trust().Consortium(), now, proposal, time.Now().Add(DefaultLifetime))
-		if err != nil {
-			return err
-		}
-		for _, approver := range approvers {
-			if err := round.Approve(approver.Key); err != nil {
-				return err
-			}
-		}
-		if err := round.Enact(ctx, c); err != nil || len(round.Remaining) == 0 {
-			return err
-		}
-		proposal = Join(round.Remaining...)
+	motion, err := Draft(c.Trust().Consortium(), inspection.Inspection, proposal, time.Now().Add(DefaultLifetime))
+	if err != nil {
+		return err
 	}
+	for _, approver := range approvers {
+		if err := motion.Approve(approver.Key); err != nil {
+			return err
+		}
+	}
+	return motion.Enact(ctx, c)
 }

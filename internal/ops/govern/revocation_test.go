@@ -47,7 +47,11 @@ func (h *history) hasAccess(name string) bool {
 
 // approve returns the place of the new proposal.
 func (h *history) approve(parts ...*wire.Proposal) int {
-	round, err := govern.Draft(testbed.Consortium, h.Inspect(), govern.Join(parts...), expiry)
+	now, changes := h.Inspect(), govern.Join(parts...)
+	round, err := govern.Draft(testbed.Consortium, now, changes, expiry)
+	if !rule.FitToRun.In(now.Format) && changes.GetUpgrade() == nil { // This is what 397c831 drafted.
+		round, err = govern.Propose(testbed.Consortium, &wire.Proposal{Ledger: h.Name, Number: now.NextProposal, Change: parts[0].Change})
+	}
 	h.check(err)
 	for _, validator := range h.View().Validators.Validators {
 		h.check(round.Approve(testbed.Key(validator.NodeKey)))
@@ -62,7 +66,7 @@ func (h *history) approve(parts ...*wire.Proposal) int {
 func (h *history) enact(place int) bool {
 	view, had := h.View(), map[string]bool{}
 	decree, err := view.Parsers().Decree(testbed.Consortium, h.approved[place])
-	if err != nil || view.CheckDecree(decree, func([]byte) uint32 { return limits.Format }) != nil {
+	if err != nil || view.CheckTaken(decree) != nil || view.CheckDecree(decree, func([]byte) uint32 { return limits.Format }) != nil {
 		return false
 	}
 	for _, name := range names {
@@ -75,10 +79,8 @@ func (h *history) enact(place int) bool {
 	if answer == nil {
 		h.check(fmt.Errorf("a validator has taken %v, and the ledger does not answer it", decree.Proposal))
 	}
-	// Format 5 cannot tell an epoch that a cut has lost from the one that has taken its number.
-	lostEpoch := !rule.ProposalsNameEra.In(view.Format) && place < h.voidBefore[""] && decree.Epoch >= view.CutEpoch
 	for _, name := range names {
-		if !had[name] && h.hasAccess(name) && place < max(h.voidBefore[name], h.voidBefore[""]) && !lostEpoch {
+		if !had[name] && h.hasAccess(name) && place < max(h.voidBefore[name], h.voidBefore[""]) {
 			h.check(fmt.Errorf("in format %d, %s has got in by the outdated %v", view.Format, name, decree.Proposal))
 		}
 	}
@@ -109,10 +111,10 @@ func (h *history) revoke(name string) {
 		change.Change = &wire.Proposal_Member{Member: &wire.Member{Name: name}}
 	}
 	enacted, final := h.enact(h.approve(change)), h.View().Format == limits.Format
-	if final && (!enacted || h.hasAccess(name)) {
-		h.check(fmt.Errorf("%s has not been revoked", name))
+	if enacted != final || enacted && h.hasAccess(name) {
+		h.check(fmt.Errorf("in format %d, the revocation of %s is enacted: %t", h.View().Format, name, enacted))
 	}
-	if final || enacted && name[0] == 'm' { // Before format 6, a dismissal does not cover a seat.
+	if enacted {
 		h.voidBefore[name] = len(h.approved)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -34,6 +35,10 @@ func (h *Health) addFormat(set *wire.ValidatorSet, replies []reply[*wire.HealthR
 	case h.Format >= limits.Format && names != "":
 		h.problem("the ledger is in format %d, and needs a newer binary on %s", h.Format, names)
 	case h.Format >= limits.Format, len(h.NotUpgraded) == len(replies):
+	case !rule.FitToRun.In(h.Format) && names != "":
+		h.problem("the ledger takes no calls in format %d, and its switch to format %d waits for %s", h.Format, limits.Format, names)
+	case !rule.FitToRun.In(h.Format):
+		h.problem("the ledger takes no calls in format %d: switch it with `propose format`", h.Format)
 	case names == "":
 		h.Warnings = append(h.Warnings, fmt.Sprintf("every validator is ready for format %d: see `propose format`", limits.Format))
 	default:

@@ -126,7 +126,7 @@ func (n *Network) foundLedger(ledger Ledger) (founding *wire.LedgerGenesis, err 
 		Format: genesis.Founding(ledger.Format),
 	}
 	if n.config.Earlier != "" && ledger.Format == 0 {
-		founding.Format = genesis.Founding(limits.SharedFormat)
+		founding.Format = limits.Format - 1
 	}
 	if ledger.State != nil {
 		if founding.StateHash, err = writeState(filepath.Join(n.Dir, stateFile(ledger.Name)), ledger.State); err != nil {

@@ -10,6 +10,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/released"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/testing/testbed"
@@ -24,7 +25,7 @@ const Compatible Promise = "compatible"
 // firstFormat is that of the program which makes a ledger's genesis.
 func (w *world) firstFormat() uint32 {
 	if w.mixed && w.chance(80) {
-		return cmp.Or(w.older, limits.SharedFormat)
+		return cmp.Or(w.older, w.lastFormat()-1)
 	}
 	return w.lastFormat()
 }
@@ -70,6 +71,23 @@ func (w *world) switchForTurns(a *attempt) {
 	if !excused {
 		w.violate(Answered, "%v was refused because of a ledger of format 4, and has passed through none or shares no balance", a)
 	}
+}
+
+// switchToRun does what a refusal asks of operators, and reports whether that was for a format that does not run. An old ledger
+// that passes the refusal on does not know its cause, and doubts it.
+func (w *world) switchToRun(fault *wire.Fault) bool {
+	cause := reason.Cause(fault.Cause)
+	if !w.mixed || w.older == 0 || rule.FitToRun.In(w.older) || !rule.UnfitPeersRefused.In(w.lastFormat()) ||
+		cause != reason.MustSwitch && cause != reason.FalseFailure {
+		return false
+	}
+	w.tally["refusals for an old format"]++
+	for _, n := range w.nodes {
+		if cause == reason.FalseFailure || n.Name == fault.Details[0] {
+			n.switchFormat()
+		}
+	}
+	return true
 }
 
 // noteWhoSeemedOld also notes the time of the block, since a tree has the format of its admission, whenever it first runs.

@@ -18,30 +18,17 @@ func TestWholeValidatorsAcrossASwitch(t *testing.T) {
 	}, switchCases)
 }
 
-func TestSeedsAcrossASwitchFromFormat5(t *testing.T) {
+// Trees that earlier releases have left in flight must end, whichever ledger switches first.
+func TestSeedsAcrossASwitchFromAFormatThatDoesNotRun(t *testing.T) {
 	runSeeds(t, (*seedCount+1)/2, 250, func(seed uint64) (Tally, error) {
-		return run(seed, &world{mixed: true, older: 5})
-	}, switchCases)
+		return run(seed, &world{mixed: true, older: 4 + uint32(seed%2)})
+	}, append([]string{"refusals for an old format"}, switchCases...))
 }
 
-func TestWholeValidatorsAcrossASwitchFromFormat5(t *testing.T) {
-	runSeeds(t, (*wholeCount+1)/2, 1000, func(seed uint64) (Tally, error) {
-		return run(seed, &world{keys: fleet.Cheap(), story: story(), mixed: true, older: 5})
-	}, switchCases)
-}
-
-func TestSeedsAcrossASwitchToFormat5(t *testing.T) {
-	runSeeds(t, (*seedCount+1)/2, 250, func(seed uint64) (Tally, error) {
-		return run(seed, &world{mixed: true, newer: 5})
-	}, switchCases)
-}
+// The seeds below found bugs beside the switches of earlier releases, and so they still run those.
 
 func runWholeIntoFormat5(seed uint64) (Tally, error) {
 	return run(seed, &world{keys: fleet.Cheap(), story: story(), mixed: true, newer: 5})
-}
-
-func TestWholeValidatorsAcrossASwitchToFormat5(t *testing.T) {
-	runSeeds(t, (*wholeCount+1)/2, 1000, runWholeIntoFormat5, switchCases)
 }
 
 func TestAProposalBesideASwitchIsOrdered(t *testing.T) {
@@ -58,11 +45,13 @@ func TestAProposalBesideASwitchIsOrdered(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	runSeeds(t, (*wholeCount+1)/2, 1000, hasty, switchCases)
+	runSeeds(t, (*wholeCount+1)/2, 1000, func(seed uint64) (Tally, error) {
+		return run(seed, &world{keys: fleet.Cheap(), story: story(), mixed: true, hasty: true})
+	}, switchCases)
 }
 
 func TestASettlementThatAHandoverOvertakesIsProposedAgain(t *testing.T) {
-	if _, err := run(9300786, &world{mixed: true, older: 5}); err != nil {
+	if _, err := run(9300786, &world{mixed: true, older: 5, newer: 6}); err != nil {
 		t.Error(err)
 	}
 }
@@ -74,7 +63,7 @@ func TestABatchThatAHandoverDropsIsSentAgainAtOnce(t *testing.T) {
 }
 
 func TestACertificateThatIsMadeAsTheLeadMovesIsSent(t *testing.T) {
-	if _, err := run(2845, &world{keys: fleet.Cheap(), story: story(), mixed: true, older: 5}); err != nil {
+	if _, err := run(2845, &world{keys: fleet.Cheap(), story: story(), mixed: true, older: 5, newer: 6}); err != nil {
 		t.Error(err)
 	}
 }
@@ -87,19 +76,19 @@ func TestANewcomerKeepsALeadThatCameWithItsHandover(t *testing.T) {
 }
 
 func TestATreeWhoseBranchesShareNoBalanceRunsOnce(t *testing.T) {
-	if _, err := run(12188, &world{mixed: true}); err != nil {
+	if _, err := run(12188, &world{mixed: true, older: 4, newer: 6}); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestATreeThatIsAdmittedBesideASwitchHasTheOldFormat(t *testing.T) {
-	if tally, err := run(27009, &world{mixed: true}); err != nil || tally["refusals until a switch"] == 0 {
+	if tally, err := run(27009, &world{mixed: true, older: 4, newer: 6}); err != nil || tally["refusals until a switch"] == 0 {
 		t.Error("no tree was refused its turns, or:", err)
 	}
 }
 
 func TestNoBlockIsWastedBehindALeadersOwnSwitch(t *testing.T) {
-	if _, err := run(164, &world{keys: fleet.Cheap(), story: story(), mixed: true}); err != nil {
+	if _, err := run(164, &world{keys: fleet.Cheap(), story: story(), mixed: true, older: 4, newer: 6}); err != nil {
 		t.Error(err)
 	}
 }

@@ -59,7 +59,7 @@ type world struct {
 	story io.Writer
 	// mixed asks for ledgers of two formats.
 	mixed bool
-	// older and newer are those two, if they are not format 4 and the newest. A world that is not mixed has only the newer.
+	// older and newer are those two, if they are not the last two. A world that is not mixed has only the newer.
 	older, newer uint32
 	// hasty has another proposal follow each switch at once.
 	hasty bool

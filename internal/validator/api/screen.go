@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/released"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
@@ -54,6 +56,12 @@ func (s *Server) admit(sn *session, asked *wire.SubmitRequest) error {
 			declines = append(declines, &wire.Decline{
 				Tag: item.GetTag(), Code: request.Busy, RetryAfterMs: limits.RetryAfterMs,
 				Reason: reason.Text(&wire.Fault{Cause: string(reason.Closed), Details: []string{s.config.Ledger}}),
+			})
+			continue
+		}
+		if err := released.CheckRuns(view.Format, s.config.Ledger); err != nil && item.GetCall() != nil {
+			declines = append(declines, &wire.Decline{
+				Tag: item.GetTag(), Code: request.Busy, RetryAfterMs: limits.RetryAfterMs, Reason: err.Error(),
 			})
 			continue
 		}
@@ -179,7 +187,7 @@ func (s *Server) screenDecree(view *ledger.View, raw []byte) (*entrant, error) {
 	if set := view.Validators; !view.Answers(decree) {
 		return nil, unauthorized("%d of the present validators have approved, and %d must", decree.Approvals(set), set.Quorum())
 	}
-	if err := view.CheckDecree(decree, s.config.Speaks); err != nil {
+	if err := cmp.Or(view.CheckTaken(decree), view.CheckDecree(decree, s.config.Speaks)); err != nil {
 		return nil, err
 	}
 	if err := view.CheckResize(decree, func(nodeKey []byte) bool { return s.config.Speaks(nodeKey) > 0 }); err != nil {

@@ -63,7 +63,7 @@ func (d Devnet) shape(s Setting) []string {
 	case d.Trouble == Switch && s.Earlier != "":
 		return []string{"--from", s.Earlier}
 	case d.Trouble == Switch:
-		return []string{"--format", "4"}
+		return []string{"--format", "6"}
 	default:
 		return nil
 	}
