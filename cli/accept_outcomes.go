@@ -106,15 +106,19 @@ func (r rejections) readJSON(text []byte) error {
 	}
 }
 
-// addJSON takes an outcome, a receipt, or an entry of a history, whose ledger is the root of its call.
+// addJSON takes an outcome, a receipt, a draft of an inbox, an entry of a history, or the gateway's list of drafts or entries.
 func (r rejections) addJSON(root string, value json.RawMessage) error {
 	var shape struct {
-		Outcome, Certificate, Call, Event json.RawMessage
-		Ledger                            string
-		Entries                           *[]json.RawMessage
+		Outcome, Certificate, Call, Event, State json.RawMessage
+		Ledger                                   string
+		Entries, Drafts                          []json.RawMessage
 	}
 	switch err := json.Unmarshal(value, &shape); {
 	case err != nil:
+	case shape.State != nil && shape.Outcome != nil:
+		return r.addJSON("", shape.Outcome)
+	case shape.State != nil, shape.Event != nil:
+		return nil
 	case shape.Outcome != nil:
 		var outcome view.Outcome
 		if json.Unmarshal(value, &outcome) == nil {
@@ -122,13 +126,11 @@ func (r rejections) addJSON(root string, value json.RawMessage) error {
 		}
 	case shape.Certificate != nil:
 		return r.addReceipt(value)
-	case shape.Call != nil:
+	case shape.Call != nil: // An entry's ledger is the root of its call. An outcome's is the one that caused its failure.
 		return r.addJSON(shape.Ledger, shape.Call)
-	case shape.Event != nil:
-		return nil
-	case shape.Entries != nil:
-		for _, entry := range *shape.Entries {
-			err = cmp.Or(err, r.addJSON("", entry))
+	case shape.Entries != nil, shape.Drafts != nil:
+		for _, each := range slices.Concat(shape.Entries, shape.Drafts) {
+			err = cmp.Or(err, r.addJSON("", each))
 		}
 		return err
 	}

@@ -20,16 +20,17 @@ func TestRejectionsAreReadFromEveryKindOfOutput(t *testing.T) {
 	const rejected = `{"id":"a","call":"cash/bank.pay","signers":["al","bo"],"outcome":"rejected"}`
 	whole, bare := rejections{{Root: "cash", Submitter: "al", ID: "a"}: true}, rejections{{ID: "a"}: true}
 	for text, want := range map[string]rejections{
-		rejected + "\n" + `{"id":"b","outcome":"committed"}`:                whole,
-		"\ufeff" + strings.ReplaceAll(rejected, `,"`, ",\r\n  \""):          whole,
-		`{"ledger":"cash","event":{}}{"call":` + rejected + "}":             whole,
-		`{"entries":[{"ledger":"cash","call":` + rejected + "}]}":           whole,
-		`{"id":"a","outcome":"rejected","ledger":"title"}`:                  bare, // That is the ledger which caused it.
-		"line,id,outcome\r\n1,'a,rejected\r\n2,b,refused\r\n":               bare,
-		"1  a  rejected (repeat)  no: why\r\n2  b  rejected (dry run)\r\n":  bare,
-		"id,outcome,dry_run\na,rejected,TRUE\n":                             {},
-		`{"id":"a","outcome":"rejected","dry_run":true}`:                    {},
-		`{"id":"a","outcome":"rejected","call":"cash/batch-prefix.mark"}  `: {},
+		rejected + "\n" + `{"id":"b","outcome":"committed"}`:                               whole,
+		"\ufeff" + strings.ReplaceAll(rejected, `,"`, ",\r\n  \""):                         whole,
+		`{"ledger":"cash","event":{}}{"call":` + rejected + "}":                            whole,
+		`{"drafts":[{"state":"waiting"},{"state":"rejected","outcome":` + rejected + "}]}": whole,
+		`{"entries":[{"ledger":"cash","call":` + rejected + "}]}":                          whole,
+		`{"id":"a","outcome":"rejected","ledger":"title"}`:                                 bare, // That is the ledger which caused it.
+		"line,id,outcome\r\n1,'a,rejected\r\n2,b,refused\r\n":                              bare,
+		"1  a  rejected (repeat)  no: why\r\n2  b  rejected (dry run)\r\n":                 bare,
+		"id,outcome,dry_run\na,rejected,TRUE\n":                                            {},
+		`{"id":"a","outcome":"rejected","dry_run":true}`:                                   {},
+		`{"id":"a","outcome":"rejected","call":"cash/batch-prefix.mark"}  `:                {},
 	} {
 		if got, err := rejectionsIn(t, text); err != nil || !maps.Equal(got, want) {
 			t.Errorf("%q gives %v: %v", text, got, err)

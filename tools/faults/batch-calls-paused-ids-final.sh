@@ -21,7 +21,10 @@ wipe $(folders a)
 run recover $(folders a) --cut a.cut
 start $(folders a)
 run accept a.cut --none
-if [ -n "${CONTROL:-}" ]; then decree cut a.cut && confirm; else on_a expel b; fi
+until=$((SECONDS + 60))
+until says health a --as auditor; grep -q "$seats/$seats" out; do ((SECONDS < until)) || give_up "$(cat out)"; sleep 0.5; done
+if [ -n "${CONTROL:-}" ]; then decree cut a.cut; else on_a expel b; fi
+confirm
 run call a/t.go '{"path": []}' --as bob --patience 30s
 echo '{"id": "INV-1", "args": {}}' >pay.jsonl
 echo '{"args": {"path": []}}' >new.jsonl
