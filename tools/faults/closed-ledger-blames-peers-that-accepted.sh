@@ -24,8 +24,8 @@ crash $(folders a)
 [ -n "${CONTROL:-}" ] || signal CONT
 run validator backup a1 a1.tar.gz
 wipe $(folders a)
-for v in a0 a1; do says recover $v --from a1.tar.gz --cut a.cut; done
-for v in a2 a3 a0 a1; do run recover $v --from a1.tar.gz --cut a.cut; done
+for v in a0 a1; do says recover $v --from a1.tar.gz --trust a1/public.json --cut a.cut; done
+for v in a2 a3 a0 a1; do run recover $v --from a1.tar.gz --trust a1/public.json --cut a.cut; done
 start $(folders a)
 run accept a.cut --none
 run propose cut b a.cut --as auditor --out b.proposal

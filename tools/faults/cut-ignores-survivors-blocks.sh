@@ -16,7 +16,7 @@ crash $(folders a)
 wipe a0 a1 a2
 storage_returns
 [ -n "${CONTROL:-}" ] || for f in a3/data/state/MANIFEST-*; do printf 'rubbish!' | dd of="$f" bs=1 seek=10 conv=notrunc status=none; done
-says recover a3 --from storage --receipts pay.receipt --dry-run || give_up "the survivor lacks the blocks: $(cat out)"
+says recover a3 --from storage --trust a0/public.json --receipts pay.receipt --dry-run || give_up "the survivor lacks the blocks: $(cat out)"
 run validator backup a3 a3.tar.gz
 run recover a0 a1 a2 --from storage --from a3.tar.gz --accept-damage --cut a.cut
 cp out recovered

@@ -11,7 +11,7 @@ await_shipment a
 crash $(folders a)
 for v in $(folders a); do rm -rf $v/data/state; done
 [ -n "${CONTROL:-}" ] || { start $(folders a); sleep 5; stop $(folders a); }
-for v in $(folders a); do says recover $v --from storage || { echo "ok: recover says that this will not do: $(tail -n 1 out)"; exit 0; }; done
+for v in $(folders a); do says recover $v --from storage --trust a0/public.json || { echo "ok: recover says that this will not do: $(tail -n 1 out)"; exit 0; }; done
 said=$(tail -n 2 out)
 start $(folders a)
 says health --as auditor --wait 60s && { echo "ok: the ledger is back"; exit 0; }

@@ -29,5 +29,5 @@ crash $others
 wipe $others
 
 run recover a0 --from "$work/storage" --cut a.cut
-says recover a1 --from "$work/storage" --cut a.cut || fault "the backup is sound, and recover said: $(grep DAMAGED out) $(tail -n 1 out)"
+says recover a1 --from "$work/storage" --trust a0/public.json --cut a.cut || fault "the backup is sound, and recover said: $(grep DAMAGED out) $(tail -n 1 out)"
 echo "ok: a1 has signed the cut"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Four operators took backups while their validators were stopped for maintenance. The ledger went on, and then lost every folder.
-# The runbook's steps 5 and 6 must give a signed cut, or say what to do. With CONTROL=1 only three of the files are given.
+# The runbook must give a signed cut. With CONTROL=1 only three of the files are given.
 SEATS=7
 CALLTREE=${1:+$(realpath "$1")}
 source "$(dirname "$0")/cuts.inc"
@@ -21,8 +21,8 @@ sources="--from storage $(printf -- '--from a%d.tar.gz ' 0 1 2)"
 [ -n "${CONTROL:-}" ] || sources+=" --from a3.tar.gz"
 says recover a0 $sources && give_up "no cut is needed"
 failed=0
-for round in 1 2; do for v in $(folders a); do says recover $v $sources --cut a.cut || ((++failed)); cat out >>all; done; done
+for round in 1 2; do for v in $(folders a); do says recover $v $sources --cut a.cut || ((++failed)); done; done
 tail -n 6 out
-grep -q 'It has 4 of the 4' out || grep -q -e --admit-loss all ||
-  fault "the draft says that nothing is missing, none of the seven can sign it, and each is told to pass it on ($failed of 14 runs exit with an error)"
+grep -q 'It has 4 of the 4' out ||
+  fault "the cut lacks signatures ($failed of 14 runs exit with an error)"
 echo ok

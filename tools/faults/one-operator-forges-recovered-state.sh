@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # All seven validators ship backups, and stop cleanly. Six lose their disks. The seventh operator lies: it changes bob's balance from
-# 100 to 1,000,000 in its own folder, and hands that in at step 2 of docs/recovery.md. The six follow the runbook. Its state beats their
+# 100 to 1,000,000 in its own folder, and hands that in as docs/recovery.md says. The six follow the runbook. Its state beats their
 # six backups, each prints the same hash and no fault, and they certify the balance and let it be spent.
 # LOST=4: only four lose their disks, and two honest survivors hand in their folders too. LOST=7: nobody hands in a folder, but the liar
 # has emptied its own shelf and let its validator ship the altered state. CUT=1: they are killed, and the honest sign a cut.

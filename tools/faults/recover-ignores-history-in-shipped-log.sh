@@ -14,9 +14,9 @@ for v in $(folders a); do rm -r "$v"/data/archive/*; done
 [ -z "${CONTROL:-}" ] || wipe $(folders a)
 
 for v in $(folders a); do
-  says recover "$v" --from storage && continue
+  says recover "$v" --from storage --trust a0/public.json && continue
   echo "$v: $(grep -m 1 DAMAGED out)"
-  step recover "$v" --from storage --accept-damage
+  step recover "$v" --from storage --trust a0/public.json --accept-damage
 done
 start $(folders a)
 says health --as auditor --wait 15s

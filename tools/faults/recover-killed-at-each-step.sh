@@ -3,13 +3,16 @@
 # must then succeed, and in the end the ledger must have the last payment. It needs strace.
 SEATS=${SEATS:-4} CALLTREE=${1:-${CALLTREE:-}}
 source "$(dirname "$0")/cuts.inc"
+source "$here/recover.inc"
 
 found a
 run call a/t.fund --as bob --receipt receipts
 crash $(folders a)
 wipe $(folders a | grep -v a1)
 sed -i '/^backup =/d' a0/validator.toml
-for v in a0 a2 a3; do step recover $v --from a1 --cut a.cut; done
+says recover a0 --from a1 --dry-run
+state=$(state_in out)
+for v in a0 a2 a3; do step recover $v --from a1 --state "$state" --cut a.cut; done
 cp -a a1 before
 
 for ((wait_ms = 100; ; wait_ms += 50)); do

@@ -18,7 +18,7 @@ start a2 a3 a4 a5 a6
 serves 40s && { echo "ok: they have caught up by themselves"; exit 0; }
 stop $(folders a)
 succeeded=0
-for v in $(folders a); do says recover $v --from storage && succeeded=$((succeeded + 1)); cp out $v.recovered; done
+for v in $(folders a); do says recover $v --from storage --trust a0/public.json && succeeded=$((succeeded + 1)); cp out $v.recovered; done
 ((succeeded >= 4)) || { echo "ok: recover says that a cut is needed"; exit 0; }
 start $(folders a)
 serves 60s && { echo "ok: recover has brought the ledger back"; exit 0; }

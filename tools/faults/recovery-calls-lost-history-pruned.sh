@@ -20,7 +20,7 @@ files=(storage/a/*/a0/history/*)
 full=($(find "${files[@]}" -size +4M))
 ((${#full[@]} > 1)) || give_up "too little history was shipped"
 if [ -n "${CONTROL:-}" ]; then rm "${full[1]}"; else for f in "${files[@]}"; do rm "$f"; [ "$f" != "${full[0]}" ] || break; done; fi
-for v in a0 a1 a2 a9; do says recover $v --from storage || { grep -q DAMAGED out && { echo "ok: recover names the damage"; exit 0; }; give_up "$(cat out)"; }; done
+for v in a0 a1 a2 a9; do says recover $v --from storage --trust a0/public.json || { grep -q DAMAGED out && { echo "ok: recover names the damage"; exit 0; }; give_up "$(cat out)"; }; done
 start a0 a1 a2 a9
 run health --as auditor --wait 60s
 "$calltree" events a --as bob --from 1 2>err >/dev/null

@@ -21,7 +21,7 @@ outcomes() { timeout 60 "$calltree" events a --as bob --json 2>events.log | grep
 kill "${pid[@]}" && wait
 rm -rf a[0-4]/data/{state,order} a[34]/data
 step validator backup a6 survivor.tar.gz
-for v in $(folders a); do step recover "$v" --from survivor.tar.gz; done
+for v in $(folders a); do step recover "$v" --from survivor.tar.gz --trust a6/public.json; done
 start $(folders a)
 step health --as auditor --wait 90s
 (($(outcomes) == 300)) || fault "the history has $(outcomes) of 300 outcomes"

@@ -14,9 +14,9 @@ await_shipment a
 crash $(folders a)
 wipe $(folders a)
 sed -i '/^backup /d' a0/validator.toml
-run recover a1 a2 --from storage --cut long.cut
+run recover a1 a2 --from storage --trust a0/public.json --cut long.cut
 run recover a0 a1 --from older --cut short.cut
-run recover a3 --from storage --cut long.cut
+run recover a3 --from storage --trust a0/public.json --cut long.cut
 run recover a2 a0 a1 --from older --cut short.cut
 cp -a net other
 other() { XDG_CACHE_HOME=$work/other-cache "$@" --network other; }

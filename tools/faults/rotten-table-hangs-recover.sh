@@ -20,8 +20,8 @@ table=$(ls a3/data/state/*.sst | head -n 1)
 cp -a a3/data survivor
 ends() { timeout -k 3 15 "$calltree" "$@" >out 2>&1; local code=$?; echo "$* exits with $code: $(tail -n 1 out)"; ((code < 124)) || hung+="$1 $2, "; }
 hung=
-ends recover a2 --from survivor --from storage --dry-run
+ends recover a2 --from survivor --from storage --trust a0/public.json --dry-run
 ends validator backup a3 a3.tar.gz
-ends recover a3 --from storage
+ends recover a3 --from storage --trust a0/public.json
 [ -z "$hung" ] || fault "these never end (137: not even at SIGTERM): $hung"
 echo "ok: every command has ended"

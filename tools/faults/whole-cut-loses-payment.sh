@@ -14,7 +14,7 @@ run call a/t.spend '{}' --as bob --id pay --receipt pay.receipt
 sleep 1
 crash $(folders a)
 for v in $(folders a); do rm -rf $v/data/state; done
-sources="--from night.tar.gz $(printf -- '--from %s ' $(folders a))"
+sources="--from night.tar.gz --trust a0/public.json $(printf -- '--from %s ' $(folders a))"
 for v in $(folders a); do says recover $v $sources ${CONTROL:+--dry-run} && give_up "nothing is lost"; done
 for v in $(folders a) $(folders a); do run recover $v $sources --cut a.cut; done
 start $(folders a)
