@@ -14,10 +14,10 @@ crash $(folders a)
 wipe $(folders a)
 run recover $(folders a) --cut a.cut
 start $(folders a) eve
-step accept a.cut --none && confirm
+step accept a.cut --none
 until says health a --as auditor; grep -q " 4/4 " out; do ((SECONDS < 120)) || give_up "$(cat out)"; sleep 0.5; done
 crash a1
-says propose rotation a 1 fay/public.json --as auditor --out fay.proposal && { echo "ok: it is drafted"; exit 0; }
+says propose rotation a 1 fay/public.json --validator a0 --out fay.proposal && { echo "ok: it is drafted"; exit 0; }
 grep -q 'still waits' out || give_up "$(cat out)"
 grep -q 'call it off' out || fault "eve runs, and is held until the ledger opens, but: $(cat out)"
 echo "ok: it names the way out"

@@ -3,7 +3,7 @@
 # enact that version 2 runs at once. Version 1 must then serve no call. CONTROL=1 loses no calling off.
 SEATS=4 CALLTREE=${1:+$(realpath "$1")}
 source "$(dirname "$0")/cuts.inc"
-enact() { rm -rf step && mkdir step && run propose "$@" --as auditor --out step/a.proposal && approve step && run enact step; }
+enact() { rm -rf step && mkdir step && run propose "$@" --validator a0 --out step/a.proposal && approve step && run enact step; }
 for v in 1 2; do printf 'def rate(ctx):\n    return "tariff %d"\nmethod(rate, takes = {}, any_member = True)\n' $v >fee$v.star; done
 
 found a b

@@ -3,7 +3,7 @@
 # propose the latter again for that height. It must not run before then. CONTROL=1 proposes it once the ledger is open.
 SEATS=4 CALLTREE=${1:+$(realpath "$1")}
 source "$(dirname "$0")/cuts.inc"
-enact() { rm -rf step && mkdir step && run propose "$@" --as auditor --out step/a.proposal && approve step && run enact step; }
+enact() { rm -rf step && mkdir step && run propose "$@" --validator a0 --out step/a.proposal && approve step && run enact step; }
 schedule() { enact contract a fee --source fee3.star --height 1000000; }
 for v in 1 2 3; do printf 'def rate(ctx):\n    return "tariff %d"\nmethod(rate, takes = {}, any_member = True)\n' $v >fee$v.star; done
 

@@ -22,7 +22,7 @@ step accept a.cut --none
 until says health a --as auditor; grep -q " 4/4 " out; do ((SECONDS < 120)) || give_up "$(cat out)"; sleep 0.5; done
 mkdir fresh key
 run member init carol fresh
-step propose member a fresh/members/carol.json --as auditor --out key/a.proposal
+step propose member a fresh/members/carol.json --validator a0 --out key/a.proposal
 approve key
 [ -z "${CONTROL:-}" ] || run enact key
 reopen a.cut

@@ -41,5 +41,5 @@ prune() {
 }
 has_deal() { run list "$1/t/k/" --as auditor --json; grep -q '/t/k/deal"' out; }
 # trees LEDGER prints 1 if it holds a tree, and 0 if it holds none.
-trees() { says health "$1" --as auditor; awk -v l="$1" '$1 == l {print ($7 == "-" ? "-" : $6 + $7 > 0)}' out; }
+trees() { says health "$1" --validator "${1}0"; awk -v l="$1" '$1 == l {print ($7 == "-" ? "-" : $6 + $7 > 0)}' out; }
 signal() { for v in $(folders "$2"); do kill "-$1" "${pid[$v]}"; done; }

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A ledger orders a `send`, and is lost before its answer arrives. It comes back by a cut that keeps that block. The waiting client
-# says "refused", which means that nothing changed. But the signed draft is in the inbox, and the other party commits it.
+# says "refused", which means that nothing changed. But the signed draft is in the inbox, where the other party sees it.
 # CONTROL=1: the ledger only restarts. It needs nft, a network namespace of its own, and the built SDK in sdk/typescript.
 sdk=$PWD/sdk/typescript CALLTREE=${1:-} SEATS=4
 source "$(dirname "$0")/cuts.inc"
@@ -40,8 +40,8 @@ echo "send exits with $code: $(head -n 1 go)"; echo "TypeScript: $(cat typescrip
 [ -n "${CONTROL:-}" ] || run accept a.cut --none && confirm
 run health --as auditor --wait 90s
 
-commits() { run show $1.call; says inbox sign "$(awk '/^Fingerprint/ {print $2}' out)" --as auditor && grep -q committed out; }
-commits GO && commits TS || give_up "the drafts were not ordered: $(cat out)"
+is_in_inbox() { run show $1.call; says inbox sign "$(awk '/^Fingerprint/ {print $2}' out)" --as auditor; grep -q 'committed\|other_cut' out; }
+is_in_inbox GO && is_in_inbox TS || give_up "the drafts were not ordered: $(cat out)"
 ((code != 4)) && ! grep -q refused typescript ||
-  fault "both drafts have committed, though send exited with $code, and TypeScript said: $(cat typescript)"
+  fault "both drafts are in the inbox, though send exited with $code, and TypeScript said: $(cat typescript)"
 echo "ok: neither send was called refused"

@@ -4,7 +4,7 @@
 # CONTROL=1 has the backup fail just after the opening.
 SEATS=4 CALLTREE=${1:+$(realpath "$1")}
 source "$(dirname "$0")/cuts.inc"
-enact() { rm -rf step && mkdir step && run propose "$@" --as auditor --out step/a.proposal && approve step && run enact step; }
+enact() { rm -rf step && mkdir step && run propose "$@" --validator a0 --out step/a.proposal && approve step && run enact step; }
 await() { # TEXT COMMAND...
   local until=$((SECONDS + 60))
   until says "${@:2}"; grep -q "$1" out; do

@@ -23,7 +23,7 @@ run recover $(folders a) --cut a.cut
 start $(folders a)
 step accept a.cut --none
 until says health a --as auditor; grep -q " 4/4 " out; do ((SECONDS < 120)) || give_up "$(cat out)"; sleep 0.5; done
-step propose retirement a carol --as auditor --out key/a.proposal
+step propose retirement a carol --validator a0 --out key/a.proposal
 approve key
 [ -z "${CONTROL:-}" ] || run enact key
 reopen a.cut
