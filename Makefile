@@ -50,6 +50,7 @@ soak:
 	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run TestWholeValidators -first $(FIRST) -whole $(WHOLE) -bls $(BLS) -bursts $(BURSTS)
 	GOGC=400 go test ./internal/testing/fleet -count 1 -timeout 0 -run TestAnyFive -first $(FIRST) -seeds $(FIVE)
 	GOGC=400 go test ./internal/testing/sim/cuts -count 1 -timeout 0 -v -run EveryDeal -seed $(FIRST) -seeds $(WHOLE)
+	go test ./internal/ops/batch -count 1 -timeout 0 -v -run PaidAtMostOnce -seed $(FIRST) -seeds $(SEEDS)
 	go test ./internal/order/simplex/replica -count 1 -timeout 0 -v -run TestSimulation -seed $(FIRST) -seeds $(SEEDS)
 	go test ./internal/scenario/cost -count 1 -timeout 0 -v -skip TakenOut -seed $(FIRST) -for $(SEARCH)
 

@@ -10,7 +10,6 @@ A file with two roots was refused likewise, with or without receipts, by the mar
 **Fix.** A run that has ended goes on if some line has no final outcome, on a ledger where the mark of the end is missing or barred. Both marks are first shown to be this file's.
 The lines keep their ids, so none commits twice. Once all have outcomes, the prefix is refused again.
 
-**Cost.** Such a run asks for the status of its lines first. A barred mark cannot be left again, so if the second run is killed after its last line is decided, only `--reuse-prefix` gives the outcomes.
-Lines with ids of their own are not looked at: if the cut has lost only those, the file needs `--reuse-prefix` too.
+**Cost.** Such a run asks for the status of its lines first. Since files have [names](../batch-names.md), it asks about every line, also those with ids of their own, and on every root.
 
 **Tests.** `TestAFileIsRunAgainAfterACutThatBarsItsRejections`, and `tools/faults/barred-mark-stops-lost-batch.sh`.

@@ -15,4 +15,4 @@ ledger cannot tell a second run from next month's. So the run promises neither.
 **What no fix removes.** A run that is killed between its end mark and its exit cannot be run again without `--reuse-prefix`. The mark is its last act, and comes only after
 every outcome is final and the report is on disk. So the ledger and the disk are just as a finished run leaves them, and a second run cannot be told from next month's.
 
-**Test.** `testAnInterruptedRunEndsItsPrefix` and `testARunWhoseEndIsNotRecordedFails` in `cli`.
+**Test.** `testAnInterruptedRunEndsItsName` and `testARunWhoseEndIsNotRecordedFails` in `cli`.

@@ -11,7 +11,7 @@ paid one had been removed. A corrected amount was a second payment.
 file's made ids. Once final outcomes have been reported it uses up `PREFIX-batch-ended`. Another file, or a run after the end, is refused unless the user gives
 `--reuse-prefix`. If there is no mark, every line is looked up, since an earlier release left none. The ids themselves have not changed.
 
-**Test.** `testAPrefixBelongsToOneRun` in `cli`. `testKillingABatch` shows that a killed run needs no flag.
+**Test.** `testANameBelongsToOneRun` in `cli`. `testKillingABatch` shows that a killed run needs no flag.
 
 **Other designs.** Refusing whenever some line has been decided needs a flag after every kill, so users would always give it, and it misses a file
 whose only paid line was corrected. A digest of the file in each id pays everything again after any edit. A record on disk is not there on another machine.

@@ -11,4 +11,4 @@ In the SDKs a dry run still says nothing of its id, as they document.
 
 **Cost.** A dry run with an id takes two more queries.
 
-**Test.** `testADryRunAnswersAsTheRealRunWould` and `testAPrefixBelongsToOneRun`.
+**Test.** `testADryRunAnswersAsTheRealRunWould` and `testANameBelongsToOneRun`.

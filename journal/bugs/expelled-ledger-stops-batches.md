@@ -13,6 +13,6 @@ The word of other ledgers does not count, since a faulty one could then silence 
 **Cost.** One inspection of each root, only after an objection. A file that was paid on a ledger, and is moved under the same prefix to a root that has expelled that ledger, is paid again, with a note.
 Nothing tells such a mark from a false one.
 
-**What is left.** A ledger that joined later, and that no root of the file has registered, can still object: an inspection does not show that such a ledger was expelled. Take its genesis out of the folder's `ledgers/`.
+**Since then.** That still let a ledger that had joined later object. With [names](../batch-names.md), no other ledger is asked, and this fix is gone with its cost.
 
-**Tests.** `TestAnExpelledLedgerStopsNoBatch` in `cli`, and the script.
+**Tests.** `testOnlyTheNamesLedgerMatters` in `cli`, and the script.

@@ -6,6 +6,6 @@
 
 **Cause.** A root does not list itself among its peers, so a's word alone made b an expelled ledger, whose mark does not count.
 
-**Fix.** No root of the file counts as expelled.
+**Fix.** No root of the file counts as expelled. Since files have [names](../batch-names.md), a run does not ask who is expelled at all.
 
-**Tests.** `TestAnExpelledLedgerStopsNoBatch`, and `tools/faults/expelled-root-passed-over.sh`.
+**Tests.** `testNoCellMovesALine` in `cli`, and `tools/faults/expelled-root-passed-over.sh`.

@@ -9,4 +9,4 @@ meant that every line had its outcome, and advised `--reuse-prefix`, though a fu
 
 **Fix.** The message says that the lines were the same, were others, or can no longer be told. The manual and the help say that 1 is any other failure.
 
-**Test.** `TestOnlyAFilesOwnEndMarkSaysThatItsLinesWereSent` in `internal/ops/batch`.
+**Test.** `testANameBelongsToOneRun` in `cli`. A run now looks for the end only once the first mark is known to be its own.
