@@ -233,7 +233,9 @@ type FateResponse struct {
 	// The proof that the request's voucher certifies, if that counts a vote of this ledger's.
 	VouchedProof []byte `protobuf:"bytes,26,opt,name=vouched_proof,json=vouchedProof,proto3" json:"vouched_proof,omitempty"`
 	// From format 7: the tree had voted before the last of root_cuts.
-	BeforeCut     bool `protobuf:"varint,121,opt,name=before_cut,json=beforeCut,proto3" json:"before_cut,omitempty"`
+	BeforeCut bool `protobuf:"varint,121,opt,name=before_cut,json=beforeCut,proto3" json:"before_cut,omitempty"`
+	// From format 7: a proof that counts a vote of this ledger's, which a participant has shown to the root with no certificate.
+	Claim         []byte `protobuf:"bytes,122,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +471,13 @@ func (x *FateResponse) GetBeforeCut() bool {
 		return x.BeforeCut
 	}
 	return false
+}
+
+func (x *FateResponse) GetClaim() []byte {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
 }
 
 // Voucher shows that a root has certified one commit, and shows nothing of any other tree. From format 6.
@@ -707,7 +716,7 @@ const file_calltree_v1_fate_proto_rawDesc = "" +
 	"\fcommit_proof\x18\x04 \x01(\fR\vcommitProof\x12\x16\n" +
 	"\x06signed\x18\x05 \x01(\bR\x06signed\x12#\n" +
 	"\rwants_voucher\x18\x06 \x01(\bR\fwantsVoucher\x12\x18\n" +
-	"\avoucher\x18\a \x01(\fR\avoucher\"\xff\x06\n" +
+	"\avoucher\x18\a \x01(\fR\avoucher\"\x95\a\n" +
 	"\fFateResponse\x12%\n" +
 	"\x04fate\x18\x01 \x01(\x0e2\x11.calltree.v1.FateR\x04fate\x12\x1b\n" +
 	"\tforgot_ms\x18\x06 \x01(\x03R\bforgotMs\x12\x14\n" +
@@ -745,7 +754,8 @@ const file_calltree_v1_fate_proto_rawDesc = "" +
 	"\x13demands_certificate\x18\x19 \x01(\bR\x12demandsCertificate\x12#\n" +
 	"\rvouched_proof\x18\x1a \x01(\fR\fvouchedProof\x12\x1d\n" +
 	"\n" +
-	"before_cut\x18y \x01(\bR\tbeforeCut\"\xc5\x01\n" +
+	"before_cut\x18y \x01(\bR\tbeforeCut\x12\x14\n" +
+	"\x05claim\x18z \x01(\fR\x05claim\"\xc5\x01\n" +
 	"\aVoucher\x12(\n" +
 	"\x04head\x18\x01 \x01(\v2\x14.calltree.v1.ReceiptR\x04head\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\x12\x14\n" +

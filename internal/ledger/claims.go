@@ -28,7 +28,7 @@ const (
 	// checkedPrefix is followed by a serial and a claimant whose certificate this root has checked. The value is the claim's
 	// proof, or noProof if the certificate was not sound.
 	checkedPrefix = "#lv/"
-	// claimedPrefix is followed by the root and the serial of a tree that a claim has kept in doubt here.
+	// claimedPrefix is followed by the root and the serial of a tree that a claim has kept in doubt here. The value is the proof.
 	claimedPrefix = "#lc/"
 	noProof       = "-"
 )
@@ -115,7 +115,7 @@ func (v levelling) heedsProofs(p *presence, answer *ledgerpb.Followed) bool {
 	if !l.has(rule.LostCommitsCertified) {
 		return v.followClaims(p, answer.Proofs)
 	}
-	counts := func(proof []byte) bool { return len(proof) <= limits.ProofBytes && l.provedVotes(p, proof) > 0 }
+	counts := func(proof []byte) bool { return l.counts(p, proof) }
 	switch i := slices.IndexFunc(answer.Certified, counts); {
 	case answer.AskAgain:
 		l.askNow(p)
@@ -138,19 +138,29 @@ func (p *presence) holdCommit(proof []byte) { p.CommitHeld, p.HeldProof = true, 
 
 // noteClaim reports whether a proof with no certificate may be that of a lost commit of the tree.
 func (v levelling) noteClaim(p *presence, proof []byte) bool {
-	if !v.l.predatesCut(p) || v.l.provedVotes(p, proof) == 0 {
+	if !v.l.predatesCut(p) || !v.l.counts(p, proof) {
 		return false
 	}
-	if key := v.claimedKey(p.Tree.Serial); v.l.store.Get(key) == nil {
-		v.l.store.Set(key, []byte{1})
+	if v.claimOf(p) == nil {
+		v.l.store.Set(v.claimedKey(p.Tree.Serial), bytes.Clone(proof))
 	}
 	return true
+}
+
+func (l *Ledger) counts(p *presence, proof []byte) bool {
+	return len(proof) <= limits.ProofBytes && l.provedVotes(p, proof) > 0
+}
+
+// claimOf is nil unless a claim has kept the tree in doubt.
+func (v levelling) claimOf(p *presence) []byte {
+	return bytes.Clone(v.l.store.Get(v.claimedKey(p.Tree.Serial)))
 }
 
 // overruleClaim comes before a guess aborts a tree. The root has taken any claim for a commit, so it must name this ledger too
 // among those that lack the deal.
 func (v levelling) overruleClaim(p *presence) {
-	if v.l.has(rule.LostCommitsCertified) && v.l.store.Get(v.claimedKey(p.Tree.Serial)) != nil {
-		v.tellDropped(commitOf(p.Tree))
+	commit := commitOf(p.Tree)
+	if commit.Proof = v.claimOf(p); commit.Proof != nil {
+		v.tellDropped(commit)
 	}
 }

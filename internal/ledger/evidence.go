@@ -67,7 +67,7 @@ func (l *Ledger) settleOnEvidence(p *presence, s *wire.Settlement) *wire.Fault {
 			block.peer.fates.keepToken(block.token)
 		}
 	}
-	if !s.Commit {
+	if h.consider(h.Here.Claim); !s.Commit {
 		h.Proof, h.voucher, h.receipt = nil, nil, nil
 		levelling{l, p.forest.root}.overruleClaim(p)
 	}

@@ -157,7 +157,7 @@ func (l *Ledger) describeDoubt(p *presence, asked *wire.FateRequest) *wire.FateR
 		return doubt
 	}
 	if root := p.forest.root; l.settlesAfterCut(root) {
-		doubt.RootCuts, doubt.BeforeCut = root.Cuts, l.predatesCut(p)
+		doubt.RootCuts, doubt.BeforeCut, doubt.Claim = root.Cuts, l.predatesCut(p), levelling{l, root}.claimOf(p)
 	}
 	// A tree that a cut has brought back may have finished, and the others' records of it may have expired.
 	doubt.Voted, doubt.Unrecorded, doubt.Fenced = p.mayHaveCommitted(), !p.Recorded || p.KeptByCut, p.Fenced

@@ -97,6 +97,15 @@ func count(counts *wire.HoldCounts, kind hold.Kind) {
 	}
 }
 
+// Grants lists all that the ledger allows, in the words that its operators would confirm after a cut.
+func (l *Ledger) Grants() []string {
+	names := l.namedGrants()
+	for _, g := range l.grants() {
+		names = append(names, g.name)
+	}
+	return names
+}
+
 // Holds lists the holds on a key, and the waits for it, of the trees of a root. An empty key or root stands for any. A tree
 // that can be settled is listed even if it holds nothing, with no key.
 func (l *Ledger) Holds(key, root string) []*wire.HoldDetail {

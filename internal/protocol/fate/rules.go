@@ -120,7 +120,11 @@ func (f *Facts) Judge(choice Choice) *RefusalError {
 	case !f.Here.Voted:
 		return nil
 	case choice.Commit:
-		return cmp.Or(f.judgeCommit(choice), f.judgeHearsay(choice))
+		claimed := *f
+		if claimed.Proof == nil { // A claim allows a guess of either kind, since its maker may be gone or faulty.
+			claimed.Proof = f.Here.Claim
+		}
+		return cmp.Or(claimed.judgeCommit(choice), claimed.judgeHearsay(choice))
 	}
 	if refusal := f.judgeGuess(choice); refusal != nil {
 		return refusal
@@ -161,7 +165,7 @@ func (f *Facts) judgeHearsay(choice Choice) *RefusalError {
 		return nil
 	}
 	claimants := f.where(func(_ string, other *wire.FateResponse) bool { return ShowsCommit(other) })
-	return refuse(reason.CommitUncertified, list(claimants))
+	return refuse(reason.CommitUncertified, cmp.Or(list(claimants), "the ledger that claims it"))
 }
 
 // judgeGuess has the conditions of an abort that do not depend on whose turn it is.

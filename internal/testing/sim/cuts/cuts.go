@@ -6,11 +6,12 @@
 // A ledger is cut back by any number of blocks, alone or with all the others, even while an earlier cut is being levelled. Its
 // old validators may run on, and be heard by whoever has not fenced them. Operators accept cuts late and in any order. They
 // also expel ledgers, let them back and register one that has joined later, in blocks that may then be lost. Hazards adds
-// ledgers of format 5, records that expire, rival cuts and settlements.
+// ledgers of format 6, records that expire, rival cuts, settlements, other governance, a faulty peer and a thief.
 package cuts
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"runtime/debug"
@@ -48,6 +49,10 @@ type world struct {
 	busy, linked int
 	// tamper, if it is set, lets a test plant a bug in what a block says.
 	tamper func(*ledger.Result)
+	// stale lets a test take the rules of the newest format out. No ledger switches, and yet every check is made.
+	stale bool
+	// breach is the first thing to have gone wrong that the end might not show.
+	breach error
 }
 
 // node is one ledger.
@@ -62,10 +67,10 @@ type node struct {
 	// kept is how many blocks of its history that cut has kept, and rivals are the cuts that its next one must supersede.
 	kept   int
 	rivals []*wire.Certificate
-	// lossy says that it has had a cut which admits a loss.
+	// lossy says that a cut has lost some of its blocks, or those that its old validators went on to make.
 	lossy bool
-	// ranOn says that its old validators have run on after a cut. Their blocks are lost too, if it opens without hearing a peer.
-	ranOn bool
+	records
+	loot
 	// expelled has the ledgers that its operators have ever expelled, and the tick from which they let each back.
 	expelled map[*node]int
 	// slowUntil is the tick before which its operators accept no cut.
@@ -78,6 +83,8 @@ type node struct {
 type replica struct {
 	*testbed.Ledger
 	history []block
+	// branch tells this line from any other of the ledger's. Each cut begins one.
+	branch int
 }
 
 type block struct {
@@ -124,13 +131,13 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 	for _, n := range w.nodes {
 		n.zombie = nil
 	}
-	if err := w.finish(); err != nil {
-		return nil, err
+	if err = w.finish(); err == nil {
+		for range w.nodes {
+			w.addDeal()
+		}
+		err = w.finish()
 	}
-	for range w.nodes {
-		w.addDeal()
-	}
-	if err := w.finish(); err != nil {
+	if err = cmp.Or(w.breach, w.judgeCommits(), err); err != nil {
 		return nil, err
 	}
 	return nil, w.judge()
@@ -139,12 +146,13 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 func (w *world) found() {
 	w.busy, w.linked = pick(w, 40, 70, 100), pick(w, 30, 60, 95)
 	config := testbed.Config{Members: []string{submitter}}
+	config.Compile = func(_, _ string) (contract.Program, error) { return program{w}, nil }
 	window, steps := pick[uint32](w, 0, 0, 4000), pick[uint32](w, 0, 100) // A small budget leaves segments waiting at a cut.
 	for i := range pick(w, 2, 3, 3, 4, 6) {
 		config.Ledgers = append(config.Ledgers, testbed.LedgerConfig{
-			Name: fmt.Sprintf("l%d", i), Contracts: []contract.Definition{{Name: contractName, Version: 1, Program: program{w}}},
+			Name: fmt.Sprintf("l%d", i), Contracts: w.contracts(),
 			Limits: &wire.Limits{StreamWindowBytes: window, BlockSteps: steps}, Seats: pick(w, 4, 7, 7, 10),
-			Latecomer: i == 2 && w.chance(40),
+			Latecomer: i == 2 && w.chance(40) && !w.Faulty,
 		})
 		if w.OldFormats {
 			config.Ledgers[i].Format = oldFormat
@@ -153,15 +161,19 @@ func (w *world) found() {
 			config.Ledgers[i].Limits.IdRetentionMs = retentionMs
 		}
 	}
-	for _, l := range must(testbed.New(config)) {
+	honest := len(config.Ledgers)
+	if w.Faulty {
+		config.Ledgers = append(config.Ledgers, testbed.LedgerConfig{Name: rogue})
+	}
+	for _, l := range must(testbed.New(config))[:honest] {
 		n := &node{name: l.Name, replica: &replica{Ledger: l}, deaf: map[*node]int{}, expelled: map[*node]int{}}
-		w.nodes = append(w.nodes, n)
+		n.records, w.nodes = newRecords(), append(w.nodes, n)
 		w.execute(n, n.replica, &wire.Payload{})
 	}
 }
 
 func (w *world) finish() error {
-	for ; w.unfinished() != nil && w.tick < lastTick; w.tick++ {
+	for ; w.breach == nil && w.unfinished() != nil && w.tick < lastTick; w.tick++ {
 		w.step()
 	}
 	return w.unfinished()
@@ -178,9 +190,10 @@ func (w *world) step() {
 		}
 		for _, r := range []*replica{n.replica, n.zombie} {
 			if r != nil && (w.chance(w.busy) || !w.stormy()) {
-				payload := &wire.Payload{Deliveries: w.deliveries(n, r), Calls: w.calls(n)}
+				payload := &wire.Payload{Deliveries: append(w.deliveries(n, r), w.lies(n, r)...), Calls: w.calls(n, r)}
 				if r == n.replica {
 					w.lead(n, payload)
+					w.judgeGrants(n)
 				} else {
 					w.execute(n, r, payload)
 				}
@@ -195,7 +208,15 @@ func (w *world) lead(n *node, payload *wire.Payload) {
 	if settlement := proposal.GetSettlement(); settlement != nil {
 		defer w.noteSettlement(n, settlement, n.Holds("", settlement.Root))
 	}
-	if proposal != nil {
+	if proposal == nil {
+		proposal = w.repeat(n)
+	}
+	if proposal == nil {
+		if proposal = w.draw(n); proposal != nil {
+			defer w.record(n, proposal, n.allowance())
+		}
+	}
+	if payload.Calls = append(payload.Calls, w.replays(n)...); proposal != nil {
 		payload.Decrees = [][]byte{n.Decree(proposal)}
 	} else {
 		w.govern(n, payload)
@@ -252,13 +273,13 @@ func (w *world) govern(n *node, payload *wire.Payload) {
 	other := pick(w, w.nodes...)
 	peer := slices.IndexFunc(state.Peers, func(p *wire.PeerState) bool { return p.Ledger == other.name })
 	switch {
-	case n.Reopening() != nil && w.chance(25):
+	case n.Reopening() != nil && w.isRepeated(n) && w.chance(25):
 		w.tally["reopenings"]++
 		propose(n.Reopening())
 	case other == n || !w.chance(40):
 	case n.hasRival(other):
 		w.tally["superseded rivals"]++
-		w.cut(n, 0, false)
+		w.cut(n, 0)
 		*payload = wire.Payload{}
 	case peer < 0:
 		if w.tick > 20 && (w.chance(30) || !w.stormy()) {
@@ -267,16 +288,16 @@ func (w *world) govern(n *node, payload *wire.Payload) {
 		}
 	case w.shuns(other):
 	case state.Peers[peer].Cuts < other.View().Cuts && w.tick >= n.slowUntil:
-		propose(testbed.Acceptance(other.file))
+		propose(w.acceptance(n, other))
 	case state.Peers[peer].Expelled && w.tick >= n.expelled[other]:
 		propose(&wire.Proposal{Change: &wire.Proposal_Peer{Peer: view.Peers[other.name].Validators}})
 	case w.stormy() && slices.Contains(state.Cut.GetAwaited(), other.name) && (w.tick < other.slowUntil || w.IntN(150) == 0):
 		n.expelled[other] = w.tick + w.IntN(100)
 		w.tally["peers expelled in order to open"]++
-		propose(&wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: other.name}})
+		propose(expulsion(other.name))
 	case w.stormy() && w.IntN(200) == 0:
 		n.expelled[other] = w.tick + w.IntN(20)
-		propose(&wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: other.name}})
+		propose(expulsion(other.name))
 	case w.stormy() && view.Rotation == nil && !w.Rivals && w.chance(2):
 		w.tally["rotations"]++
 		newcomer := testbed.Validator(fmt.Sprintf("newcomer-%d", w.tally["rotations"]))
@@ -294,42 +315,42 @@ func (w *world) strand(faults map[int]func()) {
 	faults[at] = func() { holder.deaf[root] = at + 10 }
 	faults[at+8] = func() {
 		told.slowUntil = w.stormTicks
-		w.cut(root, w.IntN(20), false)
+		w.cut(root, w.IntN(20))
 	}
 }
 
 func (w *world) cutOne() {
 	if n := pick(w, w.nodes...); w.chance(30) {
-		w.cut(n, 0, true)
+		w.cut(n, 0)
 	} else {
-		w.cut(n, w.IntN(pick(w, 3, 8, 60)), false)
+		w.cut(n, w.IntN(pick(w, 3, 8, 60)))
 	}
 }
 
 func (w *world) cutAll() {
-	whole := w.chance(30)
+	intact := w.chance(30)
 	w.tally["cuts of every ledger at once"]++
 	for _, n := range w.nodes {
-		if whole {
-			w.cut(n, 0, true)
+		if intact {
+			w.cut(n, 0)
 		} else {
-			w.cut(n, w.IntN(8), false)
+			w.cut(n, w.IntN(8))
 		}
 	}
 }
 
 // cut loses some blocks, and up to all but a majority of the seats.
-func (w *world) cut(n *node, lost int, whole bool) {
+func (w *world) cut(n *node, lost int) {
 	if n.View().Unsealed != nil { // Peers may be about to see the handover, so operators would find it.
 		w.execute(n, n.replica, &wire.Payload{})
 	}
 	if n.zombie = nil; w.stormy() && n.View().Rotation == nil && w.chance(30) {
-		n.zombie, n.ranOn = &replica{Ledger: must(n.Twin())}, true
+		n.zombie = &replica{Ledger: must(n.Twin()), branch: n.branch}
 		w.tally["old sets that ran on"]++
 	}
-	kept, whole := max(len(n.history)-lost, 1), whole && n.rivals == nil
+	kept, old := max(len(n.history)-lost, 1), n.Format == oldFormat && (w.stale || w.chance(50))
 	for n.history[kept-1].handsOver || n.history[kept-1].after.Saved == nil {
-		kept, whole = kept-1, false
+		kept--
 	}
 	next := slices.Clone(n.View().Validators.Validators)
 	for seat := len(next)/2 + 1; seat < len(next) && w.chance(70); seat++ {
@@ -337,18 +358,34 @@ func (w *world) cut(n *node, lost int, whole bool) {
 		next[seat] = testbed.Validator(fmt.Sprintf("successor-%d", w.tally["seats that a cut gave away"]))
 	}
 	before := len(n.handovers)
-	n.history, n.lossy = n.history[:kept:kept], n.lossy || !whole
+	n.history, n.lossy = n.history[:kept:kept], n.lossy || kept < len(n.history) || n.zombie != nil || n.rivals != nil
 	must(0, n.Restart(n.history[kept-1].after))
 	if len(n.View().Handovers) < before {
 		w.tally["cuts that lost a handover or a cut"]++
 	}
-	terms := ledger.CutTerms{Next: next, Handovers: n.handovers, Whole: whole, Supersedes: n.rivals}
+	terms := ledger.CutTerms{Next: next, Handovers: n.handovers, Supersedes: n.rivals}
 	if w.Rivals {
 		terms.Nonce[0] = byte(w.tally["cuts"])
 	}
-	n.file, n.kept = must(n.Cut(n.history[kept-1].after, terms)), kept
+	if n.kept = kept; old {
+		w.tally["cuts in format 6"]++
+		n.file = must(n.CutInFormat6(n.history[kept-1].after, terms, false))
+	} else {
+		n.file = must(n.Cut(n.history[kept-1].after, terms))
+	}
 	n.handovers, n.history = n.file.Handovers, append(n.history, block{after: n.Checkpoint()})
 	w.tally["cuts"]++
+	n.branch = w.tally["cuts"]
+	w.afterCut(n, !old || w.stale)
+}
+
+// afterCut is told whether the cut is one that the rules of the newest format bind.
+func (w *world) afterCut(n *node, bound bool) {
+	if n.undone, n.reviewed, n.pending = nil, false, nil; bound {
+		n.pending = slices.Clone(n.stolen)
+	} else {
+		clear(n.taken)
+	}
 }
 
 func (w *world) chance(percent int) bool { return w.IntN(100) < percent }

@@ -14,6 +14,10 @@ var (
 	seeds = flag.Uint64("seeds", 60, "how many seeds to run with no hazards, and again with some")
 )
 
+var everyHazard = Hazards{
+	OldFormats: true, Expiry: true, Rivals: true, Settlements: true, Governance: true, Faulty: true, Thief: true,
+}
+
 func TestEveryDealIsWholeOrNamedAsSplit(t *testing.T) {
 	t.Parallel()
 	search(t, *seeds, Hazards{},
@@ -24,15 +28,21 @@ func TestEveryDealIsWholeOrNamedAsSplit(t *testing.T) {
 
 func TestEveryDealIsWholeOrNamedAsSplitAmongHazards(t *testing.T) {
 	t.Parallel()
+	governed := []string{"repeated proposals"}
+	for _, kind := range drawnKinds() {
+		governed = append(governed, enactedKind(kind))
+	}
 	for name, world := range map[string]struct {
 		Hazards
 		reaches []string
 	}{
-		"formats":     {Hazards{OldFormats: true}, []string{"switches after a peer's cut"}},
+		"formats":     {Hazards{OldFormats: true}, []string{"switches after a cut", "cuts in format 6"}},
 		"expiry":      {Hazards{Expiry: true}, []string{"reconciled periods"}},
 		"rivals":      {Hazards{Rivals: true}, []string{"superseded rivals"}},
 		"settlements": {Hazards{Settlements: true}, []string{"fences", "guesses", "settled commits"}},
-		"together":    {Hazards{Expiry: true, Rivals: true, Settlements: true}, nil},
+		"governance":  {Hazards{Governance: true, Thief: true}, append(governed, "replayed calls")},
+		"faulty peer": {Hazards{Faulty: true}, []string{"false claims", "settlements with no expulsion"}},
+		"together":    {everyHazard, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -85,4 +95,22 @@ func TestASilentSplitIsCaught(t *testing.T) {
 		}
 	}
 	t.Error("every seed passed with the splits left unsaid")
+}
+
+// Each of the rules that format 7 has for cuts is taken out by keeping every ledger in format 6.
+func TestEachCheckFindsTheBugOfFormatSix(t *testing.T) {
+	t.Parallel()
+	for want, hazards := range map[string]Hazards{
+		"has run on a signature from before its root's cut": {OldFormats: true, Thief: true},
+		"allows what a proposal has taken away":             {OldFormats: true, Governance: true},
+		"without its root's certificate":                    {OldFormats: true, Faulty: true},
+	} {
+		finds := func(seed uint64) bool {
+			_, err := run(seed, &world{Hazards: hazards, stale: true})
+			return err != nil && strings.Contains(err.Error(), want)
+		}
+		if !slices.ContainsFunc([]uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, finds) {
+			t.Errorf("no seed says that something %s", want)
+		}
+	}
 }

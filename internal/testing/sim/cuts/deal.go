@@ -26,6 +26,10 @@ type deal struct {
 	answered bool
 	// guessed says that some ledger's operators have aborted an attempt of it.
 	guessed bool
+	// certified says that its root has committed it in some block, which may have been lost.
+	certified bool
+	// slandered says that the faulty peer has shown its root a false commit of it.
+	slandered bool
 }
 
 // part is one segment of a deal. The first is the root's.
@@ -74,7 +78,7 @@ func (p *part) runs(state map[string]string) string { return state[contractName+
 
 func (w *world) deal(id string) *deal { return w.deals[must(strconv.Atoi(id))] }
 
-func (w *world) calls(n *node) (calls [][]byte) {
+func (w *world) calls(n *node, r *replica) (calls [][]byte) {
 	var deadlineMs uint32
 	if w.Settlements && w.stormy() { // No guess is made before a lease has lapsed. A large deal may need longer than this.
 		deadlineMs = 1500
@@ -82,10 +86,12 @@ func (w *world) calls(n *node) (calls [][]byte) {
 	for _, d := range w.deals {
 		if root := d.parts[0]; root.at == n && (!d.answered && w.tick >= d.sendAt || d.answered && w.chance(1)) {
 			d.attempt, d.sendAt = d.attempt+1, w.tick+20
-			calls = append(calls, n.SignCall(&wire.Call{
+			call := &wire.Call{
 				Method: root.method(), Args: root.args(), Signers: []string{submitter}, Id: d.id, ExpiresMs: testbed.StartMs + 3_600_000,
 				DeadlineMs: deadlineMs,
-			}, d.attempt))
+			}
+			calls = append(calls, r.SignCall(call, d.attempt))
+			w.steal(n, r, call)
 		}
 	}
 	return calls
@@ -94,9 +100,14 @@ func (w *world) calls(n *node) (calls [][]byte) {
 // hear is the clients, who also hear blocks that are then lost.
 func (w *world) hear(result *ledger.Result) {
 	for _, leaf := range result.Leaves {
-		if o := leaf.GetOutcome(); o != nil && o.Status != wire.Status_STATUS_REFUSED && o.Status != wire.Status_STATUS_TOO_OLD {
-			w.deal(o.Id).answered = true
+		o := leaf.GetOutcome()
+		if o == nil {
+			continue
 		}
+		d := w.deal(o.Id)
+		d.answered = d.answered || o.Status != wire.Status_STATUS_REFUSED && o.Status != wire.Status_STATUS_TOO_OLD
+		d.certified = d.certified || o.Status == wire.Status_STATUS_COMMITTED && o.StartedMs != 0
+		w.judgeReplay(o)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
@@ -11,7 +12,7 @@ import (
 
 // Hazards are what a world has besides cuts. With any of them, its storm lasts longer and its cuts go further back.
 type Hazards struct {
-	// OldFormats begins every ledger in format 5. Each switches when it likes, or by a cut, or at the very end.
+	// OldFormats begins every ledger in format 6, in which it may be cut too. Each switches when it likes, or when it must.
 	OldFormats bool
 	// Expiry has records go within seconds.
 	Expiry bool
@@ -19,10 +20,16 @@ type Hazards struct {
 	Rivals bool
 	// Settlements has all the other ledgers expel a root, and end its trees by proposals.
 	Settlements bool
+	// Governance has operators enact proposals of every other kind, in blocks that may then be lost.
+	Governance bool
+	// Faulty adds a ledger that makes up commits, with the help of one liar on each of the others.
+	Faulty bool
+	// Thief keeps every signed call, and sends it again after each later cut of its root.
+	Thief bool
 }
 
 const (
-	oldFormat   = 5
+	oldFormat   = 6
 	retentionMs = 500
 )
 
@@ -30,10 +37,10 @@ func (w *world) addHazards(faults map[int]func()) {
 	if w.Hazards == (Hazards{}) {
 		return
 	}
-	faults[w.stormTicks/2+w.IntN(w.stormTicks/2)] = func() { w.cut(pick(w, w.nodes...), w.IntN(200), false) }
+	faults[w.stormTicks/2+w.IntN(w.stormTicks/2)] = func() { w.cut(pick(w, w.nodes...), w.IntN(200)) }
 	if w.Rivals {
 		n, at := pick(w, w.nodes...), 10+w.IntN(w.stormTicks-70)
-		faults[at] = func() { w.cut(n, w.IntN(8), false) }
+		faults[at] = func() { w.cut(n, w.IntN(8)) }
 		faults[at+1+w.IntN(50)] = func() { w.cutAgain(n) }
 	}
 	if w.Settlements {
@@ -47,7 +54,7 @@ func (w *world) cutAgain(n *node) {
 		w.tally["rival cuts"]++
 		first := n.file.Handovers[last]
 		n.handovers = slices.Clip(n.handovers[:last])
-		w.cut(n, len(n.history)-n.kept, false)
+		w.cut(n, len(n.history)-n.kept)
 		n.rivals = append(n.rivals, first)
 	}
 }
@@ -70,19 +77,35 @@ func (n *node) peer(other *node) *wire.PeerState {
 
 // remedy returns what a ledger's operators propose about the hazards, or nil.
 func (w *world) remedy(n *node) *wire.Proposal {
-	if w.Hazards == (Hazards{}) || !w.chance(30) {
+	if !w.chance(30) {
 		return nil
 	}
-	for _, period := range n.Inspect().Cut.GetUnlisted() {
-		if period.Unreconciled && !period.Unheard {
+	state := n.Inspect().Cut
+	if slices.Contains(state.GetAwaited(), rogue) && n.View().Peers[rogue].Expelled { // Some peer still deals with it.
+		return expulsion(rogue)
+	}
+	for _, period := range state.GetUnlisted() {
+		if period.Unreconciled && (!period.Unheard || w.node(period.Peer) == nil) {
 			w.tally["reconciled periods"]++
 			return &wire.Proposal{Change: &wire.Proposal_Reconciled{Reconciled: period.Peer}}
 		}
 	}
-	if n.View().Format < limits.Format && (w.IntN(150) == 0 || w.tick > w.stormTicks+60) {
-		w.tally["switches after a peer's cut"] += min(w.tally["cuts"], 1)
-		n.Format = limits.Format
-		return testbed.UpgradeProposal()
+	if n.Format == oldFormat && !w.stale && (w.IntN(150) == 0 || w.tick > w.stormTicks+60) {
+		return w.upgrade(n)
 	}
 	return w.settlement(n)
+}
+
+func (w *world) upgrade(n *node) *wire.Proposal {
+	w.tally["switches after a cut"] += min(w.tally["cuts"], 1)
+	n.Format = limits.Format
+	return testbed.UpgradeProposal()
+}
+
+// acceptance returns the next step towards accepting a peer's cut, which may be a switch to that cut's format.
+func (w *world) acceptance(n, of *node) *wire.Proposal {
+	if n.Format == oldFormat && cut.Of(of.file).Format() > oldFormat {
+		return w.upgrade(n)
+	}
+	return testbed.Acceptance(of.file)
 }

@@ -16,17 +16,19 @@ func (w *world) unfinished() error {
 	for _, n := range w.nodes {
 		state := n.Inspect()
 		if state.Cut.GetClosed() {
-			return fmt.Errorf("%s is still closed: %v", n.name, state.Cut)
+			return fmt.Errorf("%s is still closed, and waits for %v", n.name, state.Cut.Awaited)
 		}
-		if state.Format < limits.Format {
+		if len(n.pending) > 0 {
+			return fmt.Errorf("the thief has more calls for %s", n.name)
+		}
+		if state.Format < limits.Format && !w.stale {
 			return fmt.Errorf("%s has not switched", n.name)
 		}
 		if len(state.Peers) < len(w.nodes)-1 {
 			return fmt.Errorf("%s has not registered every ledger", n.name)
 		}
 		for i, p := range state.Peers {
-			other := w.nodes[slices.IndexFunc(w.nodes, func(other *node) bool { return other.name == p.Ledger })]
-			if p.Levelling || p.Expelled || p.Cuts < other.View().Cuts || p.Format == oldFormat {
+			if other := w.node(p.Ledger); other != nil && (p.Levelling || p.Expelled || p.Cuts < other.View().Cuts) {
 				return fmt.Errorf("%s is not level with its peer: %v", n.name, state.Peers[i])
 			}
 		}
@@ -40,7 +42,26 @@ func (w *world) unfinished() error {
 	return nil
 }
 
-func (n *node) hasLost() bool { return n.lossy || n.ranOn && len(n.expelled) > 0 }
+// node is nil for the faulty ledger.
+func (w *world) node(name string) *node {
+	if i := slices.IndexFunc(w.nodes, func(n *node) bool { return n.name == name }); i >= 0 {
+		return w.nodes[i]
+	}
+	return nil
+}
+
+// judgeCommits demands that no part of a deal stands unless its root has committed that in some block.
+func (w *world) judgeCommits() error {
+	for _, n := range w.nodes {
+		state := n.State()
+		for _, d := range w.deals {
+			if !d.certified && slices.ContainsFunc(d.parts, func(p *part) bool { return p.at == n && p.runs(state) != "" }) {
+				return fmt.Errorf("deal %s has committed on %s without its root's certificate", d.id, n.name)
+			}
+		}
+	}
+	return nil
+}
 
 // judge goes by the ledgers' states, and by the blocks that they have kept.
 func (w *world) judge() error {
@@ -64,7 +85,7 @@ func (w *world) judge() error {
 		}
 	}
 	for _, d := range w.deals {
-		if w.Expiry || w.OldFormats { // Where records or proofs are gone, only the root's outcome names a ledger.
+		if w.Expiry { // Where records are gone, only the root's outcome names a ledger.
 			outcome := w.lookUp(d)
 			if len(outcome.DroppedBy) > 0 {
 				split[d.id] = append(split[d.id], d.parts[0].at)
@@ -110,7 +131,7 @@ func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []
 			unnamed = append(unnamed, p.at.name)
 		}
 		overruled := d.guessed && p.at == d.parts[0].at // A guess may differ from the root, but from no other ledger.
-		if !p.at.hasLost() && !overruled {
+		if !p.at.lossy && !overruled {
 			onHealthy[runs != ""] = true
 		}
 	}
@@ -123,7 +144,7 @@ func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []
 		return false
 	})
 	whole := len(traces) == len(d.parts) && !again && !mixed
-	switch lossy := slices.ContainsFunc(d.parts, func(p *part) bool { return p.at.hasLost() }); {
+	switch lossy := slices.ContainsFunc(d.parts, func(p *part) bool { return p.at.lossy }); {
 	case again || mixed:
 		return fmt.Errorf("its parts are of different runs: %v", where)
 	case len(onHealthy) > 1:
@@ -132,7 +153,7 @@ func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []
 		return fmt.Errorf("it is split, and nobody has said so: %v", where)
 	case len(traces) > 0 && len(unnamed) > 0:
 		return fmt.Errorf("nobody has said that %v lack it: %v", unnamed, where)
-	case named && (whole && !outdated || !lossy && !d.guessed):
+	case named && !d.slandered && (whole && !outdated || !lossy && !d.guessed):
 		return fmt.Errorf("it is named as split, though nothing of it was lost: %v", where)
 	case whole && !committed:
 		return fmt.Errorf("it has committed, and its root does not say so: %v", where)

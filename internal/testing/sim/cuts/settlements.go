@@ -1,6 +1,7 @@
 package cuts
 
 import (
+	"fmt"
 	"slices"
 
 	"harbourline.example/calltree/internal/protocol/fate"
@@ -20,24 +21,42 @@ func (w *world) abandon(faults map[int]func()) {
 	}
 }
 
-// shuns reports whether operators keep a ledger expelled. They do so for as long as any of them has a fence to take down.
+// patienceTicks is how long after the storm operators give the trees from before a cut to end by themselves.
+const patienceTicks = 400
+
+// shuns reports whether operators keep a ledger expelled. They do so for as long as any of them has a fence to take down, unless
+// the root's latest cut allows that with no expulsion.
 func (w *world) shuns(root *node) bool {
 	fenced := func(n *node) bool {
 		peer := n.View().Peers[root.name]
-		return peer != nil && peer.Fences > 0
+		return peer != nil && peer.Fences > 0 && (root == w.abandoned || peer.Expelled || n.peer(root).Cuts < root.View().Cuts)
 	}
-	return root == w.abandoned && (w.tick < w.stormTicks-60 || slices.ContainsFunc(w.nodes, fenced))
+	return root == w.abandoned && w.tick < w.stormTicks-60 || slices.ContainsFunc(w.nodes, fenced)
+}
+
+// givesUpOn reports whether a ledger's operators settle the trees from before a root's cut. With Settlements, some are hasty.
+func (w *world) givesUpOn(n, root *node) bool {
+	return n.peer(root).Doubted > 0 && (w.tick > w.stormTicks+patienceTicks || w.Settlements && w.chance(20))
 }
 
 // settlement returns a step that a ledger's operators try, or nil. They leave it to the ledger to refuse one that is not safe.
 func (w *world) settlement(n *node) *wire.Proposal {
-	root := w.abandoned
-	if root == nil || !w.shuns(root) || n.peer(root) == nil {
-		return nil
+	root := pick(w, w.nodes...)
+	if w.abandoned != nil && w.shuns(w.abandoned) && w.chance(70) {
+		root = w.abandoned
 	}
-	if !n.peer(root).Expelled || slices.Contains(n.Inspect().Cut.GetAwaited(), root.name) {
+	switch {
+	case n.peer(root) == nil || w.stale:
+		return nil
+	case w.shuns(root) && (!n.peer(root).Expelled || slices.Contains(n.Inspect().Cut.GetAwaited(), root.name)):
 		n.expelled[root] = w.tick
-		return &wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: root.name}}
+		return expulsion(root.name)
+	case !w.shuns(root) && !w.givesUpOn(n, root):
+		return nil
+	case n.Format == oldFormat:
+		return w.upgrade(n)
+	case w.Faulty && !n.View().Peers[rogue].Expelled: // It gives no statement.
+		return expulsion(rogue)
 	}
 	holds := n.Holds("", root.name)
 	if len(holds) == 0 {
@@ -64,6 +83,9 @@ func (w *world) settlement(n *node) *wire.Proposal {
 	d := w.deal(hold.Id)
 	settlement.Evidence, settlement.Guess = evidence, !settlement.Commit || evidence.Voucher == nil && !own.CommitHeld
 	evidence.Checked = !slices.ContainsFunc(d.parts, func(p *part) bool { return p.at != root && p.runs(p.at.State()) != "" })
+	if !evidence.Checked && own.Claim != nil && !d.slandered { // The books show it, though no statement may.
+		settlement.Commit = true
+	}
 	return &wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: settlement}}
 }
 
@@ -80,11 +102,22 @@ func (n *node) voucherFrom(other *node, hold *wire.HoldDetail) []byte {
 // noteSettlement follows the block in which a ledger has judged one.
 func (w *world) noteSettlement(n *node, settlement *wire.Settlement, before []*wire.HoldDetail) {
 	held := before[slices.IndexFunc(before, func(h *wire.HoldDetail) bool { return h.Serial == settlement.Serial })]
-	switch ended := n.Fate(fate.Question(n.name, settlement.Root, settlement.Serial, 0)).Fate; {
+	ended, root := n.Fate(fate.Question(n.name, settlement.Root, settlement.Serial, 0)).Fate, w.node(settlement.Root)
+	if settled := ended == wire.Fate_FATE_ABORTED || ended == wire.Fate_FATE_COMMITTED; settled && !n.peer(root).Expelled {
+		w.tally["settlements with no expulsion"]++
+		if w.Hazards == (Hazards{}) && w.tally["cuts"] == 1 {
+			w.breach = fmt.Errorf("deal %s needed a settlement on %s, though only its root has had a cut", held.Id, n.name)
+		}
+	}
+	switch {
 	case ended == wire.Fate_FATE_ABORTED:
 		w.tally["guesses"]++
 		w.deal(held.Id).guessed = true
 	case ended == wire.Fate_FATE_COMMITTED && settlement.Commit:
 		w.tally["settled commits"]++
 	}
+}
+
+func expulsion(name string) *wire.Proposal {
+	return &wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: name}}
 }
