@@ -64,7 +64,8 @@ func TestAHolderThatWasCutSettlesAFinishedCommitAsAnotherHasAppliedIt(t *testing
 			w.ledger("c").Store.Scan("#c/a/t", "", func(key string, _ []byte) bool { w.ledger("c").Store.Delete(key); return true })
 		}
 		w.accept(must(w.ledger("b").Cut(kept, ledger.CutTerms{})), "c", "d")
-		if w.expelRootEverywhere(); expired {
+		w.expelRootEverywhere()
+		if w.run(); expired {
 			w.wantAnswer("b", guessOn(serial, w.statements("b", serial, "c d")...), "kept no record")
 			continue
 		}

@@ -76,7 +76,12 @@ func (w cutWorld) forgetParticipant(name string, holderExpels bool) *wire.Succes
 	if err := w.check(name, true); err != nil || len(w.savedBy("b").Presences) != 1 {
 		w.t.Fatal("only b should be in doubt:", err)
 	}
-	file := must(a.Cut(kept, ledger.CutTerms{}))
+	var file *wire.Succession
+	if a.View().Format < limits.Format {
+		file = must(a.CutInFormat6(kept, ledger.CutTerms{}, false))
+	} else {
+		file = must(a.Cut(kept, ledger.CutTerms{}))
+	}
 	w.accept(file, "b", "c", "d")
 	w.linger()
 	return file

@@ -17,7 +17,6 @@ import (
 	"runtime/debug"
 	"slices"
 
-	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
@@ -146,7 +145,6 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 func (w *world) found() {
 	w.busy, w.linked = pick(w, 40, 70, 100), pick(w, 30, 60, 95)
 	config := testbed.Config{Members: []string{submitter}}
-	config.Compile = func(_, _ string) (contract.Program, error) { return program{w}, nil }
 	window, steps := pick[uint32](w, 0, 0, 4000), pick[uint32](w, 0, 100) // A small budget leaves segments waiting at a cut.
 	for i := range pick(w, 2, 3, 3, 4, 6) {
 		config.Ledgers = append(config.Ledgers, testbed.LedgerConfig{
@@ -289,6 +287,8 @@ func (w *world) govern(n *node, payload *wire.Payload) {
 	case w.shuns(other):
 	case state.Peers[peer].Cuts < other.View().Cuts && w.tick >= n.slowUntil:
 		propose(w.acceptance(n, other))
+	case state.Peers[peer].Unvouched:
+		propose(testbed.Trust(other.name))
 	case state.Peers[peer].Expelled && w.tick >= n.expelled[other]:
 		propose(&wire.Proposal{Change: &wire.Proposal_Peer{Peer: view.Peers[other.name].Validators}})
 	case w.stormy() && slices.Contains(state.Cut.GetAwaited(), other.name) && (w.tick < other.slowUntil || w.IntN(150) == 0):

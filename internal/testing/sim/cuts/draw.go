@@ -19,7 +19,7 @@ var subjectNames = []string{"x", "y", rogue}
 
 // scripted are the kinds that operators make only for a purpose, elsewhere in this package. A cut names its own validators.
 var scripted = []protoreflect.Name{
-	"rotation", "successors", "peer", "settlement", "fence", "cut", "reconciled", "upgrade", "reopening",
+	"rotation", "successors", "peer", "settlement", "fence", "cut", "reconciled", "upgrade", "reopening", "trust",
 }
 
 const (
@@ -106,6 +106,7 @@ func (w *world) drawMessage(empty protoreflect.Value, of protoreflect.FieldDescr
 	}
 	for fields, i := message.Descriptor().Fields(), 0; i < fields.Len(); i++ {
 		switch field := fields.Get(i); {
+		case field.Name() == "source": // After a cut, a lost source needs a new number, so its proposal cannot just be repeated.
 		case field.IsList():
 			for range 2 {
 				message.Mutable(field).List().Append(w.drawValue(message, field, name))
