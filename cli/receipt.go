@@ -84,7 +84,10 @@ receipt needs a connection. The genesis accepts any receipt from before a cut, o
 A ledger that has been recovered may have lost its last blocks. Each receipt from beyond that cut is named, and the exit code
 is 1. With a network folder, the ledger is asked whether it has had a cut, and one that the folder has seen
 counts while the ledger is down. A file given with --trust knows only its own cuts, so a receipt from after a cut needs the
-checkpoint of a folder that has accepted it.`,
+checkpoint of a folder that has accepted it.
+
+With a network folder, the ledger is also shown the receipts' certificates. One whose machines have been put back to before
+such a block then stops, and the exit code is not 0.`,
 		Example: app.examples(
 			"verify sale-17.json", "verify history.jsonl --any-outcome --trust genesis.pb",
 			"verify sale.receipt --draft sale.call",
@@ -115,7 +118,7 @@ checkpoint of a folder that has accepted it.`,
 			}
 			checker := newChecker(c, folder, trustFile, command.ErrOrStderr())
 			err := checker.verifyFile(ctx, args[0], show)
-			if err := errors.Join(err, checker.conclude(app.Name)); err != nil {
+			if err := errors.Join(err, checker.showBlocks(ctx), checker.conclude(app.Name)); err != nil {
 				return err
 			}
 			return errors.Join(cmp.Or(splits.Err(), calls.firstFailure()), deal.verdict(command))

@@ -33,12 +33,14 @@ type checker struct {
 	answered map[string]bool
 	// unanchored counts those that pass only because of the order, and lost those from beyond a cut.
 	passed, unanchored, lost int
+	// blocks has those to show to each ledger that has answered.
+	blocks map[string]*lastOfRuns
 }
 
 func newChecker(c *client.Client, folder *config.Network, trustFile string, notes io.Writer) *checker {
 	return &checker{
 		client: c, given: c.Trust().Clone(), renewer: c.NewRenewer(), folder: folder, trustFile: trustFile, notes: notes,
-		answered: map[string]bool{},
+		answered: map[string]bool{}, blocks: map[string]*lastOfRuns{},
 	}
 }
 
@@ -55,6 +57,7 @@ func (c *checker) verifyFile(ctx context.Context, path string, show func(view.En
 			return err
 		}
 		c.passed++
+		c.noteBlock(statement.Header(), evidence.Certificate)
 		views := view.OfStatement(statement)
 		if len(views) == 0 {
 			return errors.New("the receipt is genuine, but is of no outcome or event")

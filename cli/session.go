@@ -19,6 +19,7 @@ import (
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
 )
 
 // session is one command's dealings with a consortium. Its client connects only when it is used.
@@ -38,6 +39,8 @@ type session struct {
 	offersUnsaved bool
 	// recalled is the checkpoint and the later ledgers as recall last found them. Checking them again would be costly.
 	recalled []byte
+	// seen has the certificates that the folder is known to have.
+	seen map[string]*wire.Certificate
 }
 
 // run makes the body of a command that needs a consortium.
@@ -51,8 +54,9 @@ func (t *target) run(body func(context.Context, *session, []string) error) func(
 		if err != nil {
 			return err
 		}
+		seen := network.Seen()
 		s := &session{
-			Client: client.New(client.Config{Trust: trust, Seeds: t.seeds, Observers: t.observersFor(args)}),
+			Client: client.New(client.Config{Trust: trust, Seeds: t.seeds, Observers: t.observersFor(args), Seen: seen}), seen: seen,
 			target: t, network: network, out: command.OutOrStdout(), notes: command.ErrOrStderr(), remembered: handovers(trust),
 		}
 		defer s.remarks.flush(s.notes)
@@ -94,8 +98,12 @@ func handovers(trust *receipt.Trust) (count uint64) {
 	return count
 }
 
-// remember saves the handovers that have been seen, if any are new, and the cuts that have not been accepted.
+// remember saves the handovers that have been seen, if any are new, the cuts that have not been accepted, and each ledger's latest
+// certificate.
 func (s *session) remember() {
+	latest := s.Seen()
+	_ = s.network.RememberSeen(s.seen, latest) // A folder may be read-only on purpose, and nearly every command has one to save.
+	s.seen = latest
 	if err := s.network.RememberOffers(s.Trust()); err != nil && !s.offersUnsaved {
 		s.offersUnsaved = true
 		fmt.Fprintf(s.notes, "A ledger has had a cut, but that could not be noted in the network folder: %v\n", err)

@@ -12,9 +12,10 @@ import (
 func (app App) markLatestCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "mark-latest FOLDER",
-		Short: "Give your word that a stopped validator's data is its latest, when its mark is lost",
+		Short: "Give your word that a stopped validator's data is its latest, when nothing else can show that",
 		Long: `Give your word that the data of the stopped validator in FOLDER is that on which its key last ran, so that it may vote.
-It is needed only when health asks for it, because too many of a ledger's validators have no mark.
+It is needed only when health asks for it, because too many of a ledger's validators have no mark, or because they have all
+been started again, and neither a backup nor another ledger has answered them.
 
 Never run it on data that has come from a copy or a machine image. If a quorum's operators do, the ledger forgets
 confirmed calls. Use recover for those. It refuses data that is known to have been emptied or put back.`,

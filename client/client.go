@@ -18,6 +18,7 @@ import (
 	"harbourline.example/calltree/client/internal/loop"
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
 )
 
 // Signer is a member, or for Validator's methods also a validator, with its Ed25519 or P-256 key.
@@ -36,6 +37,8 @@ type Config struct {
 	// Observers names an observer for some ledgers, from which statements and history are fetched in the place of the validators.
 	// It is not trusted. The validators still count the entries of history, and are asked whenever the observer fails or lags.
 	Observers map[string]string
+	// Seen is what an earlier client's Seen returned. It is not trusted.
+	Seen map[string]*wire.Certificate
 }
 
 // Client is safe for concurrent use.
@@ -140,7 +143,7 @@ func (c *Client) startRoute(ledger string) *route {
 		})
 	}
 	r.courier = courier.New(c.ctx, courier.Config{
-		Trust: c.Trust(), Ledger: ledger, Seeds: c.config.Seeds, Loop: r.loop, Deliver: r.deliver,
+		Trust: c.Trust(), Ledger: ledger, Seeds: c.config.Seeds, Loop: r.loop, Deliver: r.deliver, Recalled: c.config.Seen[ledger],
 	})
 	c.loops.Go(func() {
 		r.loop.Run(c.ctx, r.endPass)

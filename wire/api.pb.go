@@ -133,6 +133,8 @@ type HealthResponse struct {
 	Judged bool `protobuf:"varint,70,opt,name=judged,proto3" json:"judged,omitempty"`
 	// The other ledgers that may not know this validator: it is no founder, and has met too few of their seats since it started.
 	Unmet []string `protobuf:"bytes,80,rep,name=unmet,proto3" json:"unmet,omitempty"`
+	// It knows of no validator or observer that ships a backup.
+	NoBackup bool `protobuf:"varint,130,opt,name=no_backup,json=noBackup,proto3" json:"no_backup,omitempty"`
 	// The other seats of its own ledger, by name, that have not answered it for some seconds.
 	Unlinked      []string `protobuf:"bytes,170,rep,name=unlinked,proto3" json:"unlinked,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -370,6 +372,13 @@ func (x *HealthResponse) GetUnmet() []string {
 		return x.Unmet
 	}
 	return nil
+}
+
+func (x *HealthResponse) GetNoBackup() bool {
+	if x != nil {
+		return x.NoBackup
+	}
+	return false
 }
 
 func (x *HealthResponse) GetUnlinked() []string {
@@ -2179,10 +2188,10 @@ var File_calltree_v1_api_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"`\n" +
+	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\x1a\x19calltree/v1/witness.proto\"`\n" +
 	"\rHealthRequest\x123\n" +
 	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\x12\x1a\n" +
-	"\bproposal\x18\x02 \x01(\fR\bproposal\"\x87\a\n" +
+	"\bproposal\x18\x02 \x01(\fR\bproposal\"\xa5\a\n" +
 	"\x0eHealthResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x14\n" +
@@ -2214,7 +2223,8 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x06closed\x182 \x01(\bR\x06closed\x12\x10\n" +
 	"\x03cut\x183 \x01(\fR\x03cut\x12\x16\n" +
 	"\x06judged\x18F \x01(\bR\x06judged\x12\x14\n" +
-	"\x05unmet\x18P \x03(\tR\x05unmet\x12\x1b\n" +
+	"\x05unmet\x18P \x03(\tR\x05unmet\x12\x1c\n" +
+	"\tno_backup\x18\x82\x01 \x01(\bR\bnoBackup\x12\x1b\n" +
 	"\bunlinked\x18\xaa\x01 \x03(\tR\bunlinked\"\\\n" +
 	"\x10HandoversRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
@@ -2355,12 +2365,13 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\rExportRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\"C\n" +
 	"\x0eExportResponse\x121\n" +
-	"\aentries\x18\x01 \x03(\v2\x17.calltree.v1.StateEntryR\aentries2\xd4\a\n" +
+	"\aentries\x18\x01 \x03(\v2\x17.calltree.v1.StateEntryR\aentries2\x96\b\n" +
 	"\x10ValidatorService\x12F\n" +
 	"\x06Health\x12\x1a.calltree.v1.HealthRequest\x1a\x1b.calltree.v1.HealthResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\tHandovers\x12\x1d.calltree.v1.HandoversRequest\x1a\x1e.calltree.v1.HandoversResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\x06Anchor\x12\x1a.calltree.v1.AnchorRequest\x1a\x1b.calltree.v1.AnchorResponse\"\x03\x90\x02\x01\x12@\n" +
-	"\x04Fate\x12\x18.calltree.v1.FateRequest\x1a\x19.calltree.v1.FateResponse\"\x03\x90\x02\x01\x129\n" +
+	"\x04Fate\x12\x18.calltree.v1.FateRequest\x1a\x19.calltree.v1.FateResponse\"\x03\x90\x02\x01\x12@\n" +
+	"\x04Show\x12\x18.calltree.v1.ShowRequest\x1a\x19.calltree.v1.ShowResponse\"\x03\x90\x02\x02\x129\n" +
 	"\x06Submit\x12\x1a.calltree.v1.SubmitRequest\x1a\x13.calltree.v1.Update\x12>\n" +
 	"\aSession\x12\x1a.calltree.v1.SubmitRequest\x1a\x13.calltree.v1.Update(\x010\x01\x12D\n" +
 	"\aHistory\x12\x1b.calltree.v1.HistoryRequest\x1a\x1c.calltree.v1.HistoryResponse\x12E\n" +
@@ -2422,9 +2433,11 @@ var file_calltree_v1_api_proto_goTypes = []any{
 	(*StateEntry)(nil),        // 33: calltree.v1.StateEntry
 	(*AnchorRequest)(nil),     // 34: calltree.v1.AnchorRequest
 	(*FateRequest)(nil),       // 35: calltree.v1.FateRequest
-	(*AnchorResponse)(nil),    // 36: calltree.v1.AnchorResponse
-	(*FateResponse)(nil),      // 37: calltree.v1.FateResponse
-	(*Inspection)(nil),        // 38: calltree.v1.Inspection
+	(*ShowRequest)(nil),       // 36: calltree.v1.ShowRequest
+	(*AnchorResponse)(nil),    // 37: calltree.v1.AnchorResponse
+	(*FateResponse)(nil),      // 38: calltree.v1.FateResponse
+	(*ShowResponse)(nil),      // 39: calltree.v1.ShowResponse
+	(*Inspection)(nil),        // 40: calltree.v1.Inspection
 }
 var file_calltree_v1_api_proto_depIdxs = []int32{
 	27, // 0: calltree.v1.HealthResponse.observers:type_name -> calltree.v1.Validator
@@ -2464,32 +2477,34 @@ var file_calltree_v1_api_proto_depIdxs = []int32{
 	2,  // 34: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
 	34, // 35: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
 	35, // 36: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
-	4,  // 37: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
-	4,  // 38: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
-	13, // 39: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
-	13, // 40: calltree.v1.ValidatorService.Follow:input_type -> calltree.v1.HistoryRequest
-	16, // 41: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
-	18, // 42: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
-	20, // 43: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
-	21, // 44: calltree.v1.ValidatorService.Source:input_type -> calltree.v1.SourceRequest
-	23, // 45: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
-	25, // 46: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
-	1,  // 47: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
-	3,  // 48: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
-	36, // 49: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
-	37, // 50: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
-	6,  // 51: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
-	6,  // 52: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
-	15, // 53: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
-	15, // 54: calltree.v1.ValidatorService.Follow:output_type -> calltree.v1.HistoryResponse
-	17, // 55: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
-	19, // 56: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
-	38, // 57: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
-	22, // 58: calltree.v1.ValidatorService.Source:output_type -> calltree.v1.SourceResponse
-	24, // 59: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
-	26, // 60: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
-	47, // [47:61] is the sub-list for method output_type
-	33, // [33:47] is the sub-list for method input_type
+	36, // 37: calltree.v1.ValidatorService.Show:input_type -> calltree.v1.ShowRequest
+	4,  // 38: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
+	4,  // 39: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
+	13, // 40: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
+	13, // 41: calltree.v1.ValidatorService.Follow:input_type -> calltree.v1.HistoryRequest
+	16, // 42: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
+	18, // 43: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
+	20, // 44: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
+	21, // 45: calltree.v1.ValidatorService.Source:input_type -> calltree.v1.SourceRequest
+	23, // 46: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
+	25, // 47: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
+	1,  // 48: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
+	3,  // 49: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
+	37, // 50: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
+	38, // 51: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
+	39, // 52: calltree.v1.ValidatorService.Show:output_type -> calltree.v1.ShowResponse
+	6,  // 53: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
+	6,  // 54: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
+	15, // 55: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
+	15, // 56: calltree.v1.ValidatorService.Follow:output_type -> calltree.v1.HistoryResponse
+	17, // 57: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
+	19, // 58: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
+	40, // 59: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
+	22, // 60: calltree.v1.ValidatorService.Source:output_type -> calltree.v1.SourceResponse
+	24, // 61: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
+	26, // 62: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
+	48, // [48:63] is the sub-list for method output_type
+	33, // [33:48] is the sub-list for method input_type
 	33, // [33:33] is the sub-list for extension type_name
 	33, // [33:33] is the sub-list for extension extendee
 	0,  // [0:33] is the sub-list for field type_name
@@ -2506,6 +2521,7 @@ func file_calltree_v1_api_proto_init() {
 	file_calltree_v1_fate_proto_init()
 	file_calltree_v1_inspect_proto_init()
 	file_calltree_v1_receipt_proto_init()
+	file_calltree_v1_witness_proto_init()
 	file_calltree_v1_api_proto_msgTypes[2].OneofWrappers = []any{}
 	file_calltree_v1_api_proto_msgTypes[5].OneofWrappers = []any{
 		(*Item_Call)(nil),

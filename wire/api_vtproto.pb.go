@@ -104,6 +104,18 @@ func (m *HealthResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xd2
 		}
 	}
+	if m.NoBackup {
+		i--
+		if m.NoBackup {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Unmet) > 0 {
 		for iNdEx := len(m.Unmet) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Unmet[iNdEx])
@@ -2108,6 +2120,9 @@ func (m *HealthResponse) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.NoBackup {
+		n += 3
+	}
 	if len(m.Unlinked) > 0 {
 		for _, s := range m.Unlinked {
 			l = len(s)
@@ -3592,6 +3607,26 @@ func (m *HealthResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Unmet = append(m.Unmet, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoBackup", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NoBackup = bool(v != 0)
 		case 170:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unlinked", wireType)

@@ -161,6 +161,7 @@ func (l *Ledger) executeInputs(block *Block) (started, repeatedBytes int) {
 
 func (l *Ledger) closeBlock(result *Result) {
 	l.emitAwaited()
+	l.showOutcomes()
 	for _, p := range l.peers {
 		p.sentLog.flush()
 		p.takenLog.flush()

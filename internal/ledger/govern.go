@@ -65,6 +65,7 @@ func (l *Ledger) govern(decree *request.Decree) {
 		l.store.Set(key, encode(answer))
 		l.judged = maps.Clone(l.judged) // Views share it.
 		l.judged[decree.Digest] = true
+		l.noteOutcome()
 	}
 	l.emitAnswer(answer)
 }

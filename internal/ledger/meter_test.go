@@ -34,8 +34,9 @@ func (w *world) drain(l *testbed.Ledger, first *wire.Payload) (leaves []ledger.L
 	for payload := first; payload == first || l.Inspect().Queued > 0; payload = (&wire.Payload{}) {
 		size, result := 0, w.block(l, payload)
 		for _, leaf := range result.Leaves {
-			size += len(leaf.Bytes)
-			leaves = append(leaves, ledger.Leaf{Leaf: leaf.Leaf})
+			if size += len(leaf.Bytes); leaf.GetStreamHead() == nil {
+				leaves = append(leaves, ledger.Leaf{Leaf: leaf.Leaf})
+			}
 		}
 		if w.log, w.executed = nil, nil; size > largestOutput {
 			w.t.Fatalf("a block has %d MiB of leaves", size>>20)

@@ -145,6 +145,7 @@ func TestOneImpossibleChangeStopsThoseOfEveryKind(t *testing.T) {
 		now.Height, now.TimeMs, now.StateDigest, now.NextProposal = 0, 0, nil, 0
 		return proto.CloneOf(now)
 	}
+	w.submit(w.fresh("t", "a", "")) // Its witnesses are then sent nothing more within this second.
 	before := charter()
 	for at := range len(parts) + 1 {
 		w.wantVerdict(a, w.open(a, slices.Insert(slices.Clone(parts), at, rekeying("nobody"))...), reason.BadOldKey)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/testbed"
@@ -23,7 +24,8 @@ func TestRerunsOfADryRunAreMarkedAndRationed(t *testing.T) {
 		t.Helper()
 		result := w.block(a, &wire.Payload{Calls: slices.Repeat([][]byte{testbed.SignCall(call, attempt)}, copies)})
 		var ran, listed int
-		for _, leaf := range result.Leaves {
+		leaves := slices.DeleteFunc(slices.Clone(result.Leaves), func(leaf ledger.Leaf) bool { return leaf.GetStreamHead() != nil })
+		for _, leaf := range leaves {
 			if leaf.GetOutcome().GetStatus() == wire.Status_STATUS_REHEARSED {
 				ran++
 			}
@@ -31,9 +33,9 @@ func TestRerunsOfADryRunAreMarkedAndRationed(t *testing.T) {
 				listed++
 			}
 		}
-		if len(result.Leaves) != copies || ran != wantRun || listed != wantNew || result.Started != wantNew {
+		if len(leaves) != copies || ran != wantRun || listed != wantNew || result.Started != wantNew {
 			t.Fatalf("of %d copies, %d were answered, %d ran, %d are listed and %d count as new",
-				copies, len(result.Leaves), ran, listed, result.Started)
+				copies, len(leaves), ran, listed, result.Started)
 		}
 	}
 	run(1, 200, 1+limits.Reruns, 1)

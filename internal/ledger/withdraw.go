@@ -116,6 +116,7 @@ func (l *Ledger) noteWithdrawal(member string, call *request.Call, before *wire.
 		}
 	}
 	l.store.Set(withdrawnKey(call), encode(note))
+	l.noteOutcome()
 	highest := &l.retention.HighestWithdrawn // Made-up names must not each take a party, which is kept in memory.
 	if !stranger {
 		highest = &l.enrolParty(strings.Clone(call.Signers[0])).HighestWithdrawn

@@ -88,10 +88,10 @@ func (n *node) whyNotStarted() string {
 	switch r, awaited := n.current.Load(), n.backups.awaited.Load(); {
 	case r == nil:
 		return "it is opening its data, or fetching a snapshot"
-	case n.backups.ended.Load():
-		return endedByShippedCut
+	case n.backups.ended.Load() || r.shownCut.Load():
+		return endedByShownCut
 	case awaited != nil:
-		return "it is waiting for the backup of " + *awaited + " to show that no block has been lost"
+		return *awaited
 	case r.driver.Seat() < 0 && !r.driver.View().IsObserver(n.self[:]):
 		return "it has no seat, and is not an observer"
 	}

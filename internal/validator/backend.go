@@ -47,7 +47,7 @@ func (n *node) diagnose(reply *wire.HealthResponse) {
 	h := n.health()
 	reply.Warnings, reply.Unreachable, reply.Unlinked = h.Warnings, h.Unreachable, h.Unlinked
 	if r := n.current.Load(); r != nil {
-		reply.Unmet = n.unmet(r.driver.View())
+		reply.Unmet, reply.NoBackup = n.unmet(r.driver.View()), n.backups.none.Load()
 	}
 }
 

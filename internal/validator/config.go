@@ -83,7 +83,7 @@ type Config struct {
 
 	// StopPatience is how long it waits for its disk when it stops. It is 10 s if zero.
 	StopPatience time.Duration
-	// BackupPatience, if it is not zero, is how long a ledger that starts waits for its backups.
+	// BackupPatience, if it is not zero, is how long a ledger that starts waits for all its backups, before one witness will do.
 	BackupPatience time.Duration
 	// Clock is the time that the validator reports. It is time.Now if nil.
 	Clock func() time.Time

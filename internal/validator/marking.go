@@ -48,7 +48,8 @@ func (cfg Config) openMark(f *folder) (*mark.Mark, error) {
 }
 
 // MarkLatest takes an operator's word that the folder of a stopped validator is the one on which its key last ran. It refuses
-// one that is known to have been emptied or put back, and reports whether the word was needed.
+// one that is known to have been emptied or put back, and reports whether the word was needed. That is so if the mark is lost, or
+// if the validator has waited in vain for a witness.
 func MarkLatest(cfg Config) (needed bool, err error) {
 	f, err := lockStopped(cfg.Dir)
 	if err != nil {
@@ -56,8 +57,11 @@ func MarkLatest(cfg Config) (needed bool, err error) {
 	}
 	defer f.close()
 	m, err := cfg.openMark(f)
-	if err != nil || !m.Stale() {
+	if err != nil {
 		return false, err
+	}
+	if !m.Stale() {
+		return f.vouch()
 	}
 	if m.Found() == mark.Old {
 		return false, fmt.Errorf("%s has been emptied or put back, and lacks the latest votes of %s: mount the right disk, "+
@@ -68,7 +72,8 @@ func MarkLatest(cfg Config) (needed bool, err error) {
 			return false, err
 		}
 	}
-	return true, m.Renew()
+	_, err = f.vouch()
+	return true, errors.Join(err, m.Renew())
 }
 
 // lockStopped is lockFolder for an operator's command.

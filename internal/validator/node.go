@@ -171,6 +171,7 @@ func (n *node) run(ctx context.Context) error {
 	n.api = api.New(api.Config{
 		Consortium: n.consortium, Ledger: n.ledgerName, Verifier: n.verifier, Backend: backend{n}, NextBlock: n.nextBlock,
 		Fate: n.fate, Stranded: n.stranded, OwnDiskFull: n.ownDiskFull, Speaks: n.speaks, Diagnose: n.diagnose,
+		Show: n.show,
 	})
 
 	group, ctx := errgroup.WithContext(ctx)

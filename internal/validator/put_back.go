@@ -1,7 +1,6 @@
 package validator
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/rule"
@@ -19,13 +17,13 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// Machines that are put back with their marks look like machines that have been restarted. Only a witness outside them can tell,
-// and a shipped backup is one, as another ledger is. So at each start a shipper reads the last certificate there, and reports it
-// to every seat. Each holds it against its own blocks until it has passed that height, and stops instead of signing one that
-// cannot be of the same history. The shipper guards the backup itself, by a rule of its own (package shipment).
+// Machines that are put back with their marks look like machines that have been restarted. Only a witness outside them can tell:
+// a client (put_back_shown.go), another ledger (package blockpath), or a shipped backup. So at each start a shipper reads the last
+// certificate there, and reports it to every seat. Each holds it against its own blocks until it has passed that height, and stops
+// instead of signing one that cannot be of the same history. The shipper guards the backup itself (package shipment).
 //
-// A ledger that starts waits for those reports, but not for ever (backupWait). Nothing is believed but a quorum's signature, or
-// a majority's on a cut, so neither the storage nor a liar can stop a ledger that has lost nothing.
+// A ledger that starts waits for those reports (backupWait). Nothing is believed but a quorum's signature, or a majority's on a
+// cut, so neither the storage nor a liar can stop a ledger that has lost nothing.
 
 const shippedCheckEvery = 200 * time.Millisecond
 
@@ -113,17 +111,21 @@ func (r *replica) noteShippedCuts(reports, passed backupReports, cuts map[mesh.K
 		}
 	}
 	if ended := len(cuts) > 0; !r.backups.ended.Swap(ended) && ended {
-		r.Log.Error(endedByShippedCut)
+		r.Log.Error(endedByShownCut)
 	}
 }
 
-func (r *replica) endsEpoch(cut *wire.Certificate) bool {
+func (r *replica) claimsToEndEpoch(cut *wire.Certificate) bool {
 	view := r.driver.View()
-	header, err := certify.ParseHeader(r.consortium, view.Validators.GetLedger(), cut.GetHeader())
-	if err != nil || header.Cut == nil || !sharesEpoch(view, header) {
+	header, err := certify.ParseHeader(r.consortium, r.ledgerName, cut.GetHeader())
+	return err == nil && header.Cut != nil && header.Epoch == view.Validators.GetEpoch() && view.SharesCut(header)
+}
+
+func (r *replica) endsEpoch(cut *wire.Certificate) bool {
+	if !r.claimsToEndEpoch(cut) {
 		return false
 	}
-	_, err = certify.FollowCuts(r.verifier, r.consortium, view.Validators, []*wire.Certificate{cut})
+	_, err := certify.FollowCuts(r.verifier, r.consortium, r.driver.View().Validators, []*wire.Certificate{cut})
 	return err == nil
 }
 
@@ -156,21 +158,8 @@ func (r *replica) seatsAndObservers() []*wire.Validator {
 }
 
 func (r *replica) checkShipped(last *wire.Certificate) (done bool) {
-	view := r.driver.View()
-	header, err := certify.Open(r.verifier, r.consortium, view.Validators, last)
-	if err != nil || !isOfEpoch(view, header) {
-		return true
-	}
-	r.driver.Shipped(last, header)
-	return view.Height >= header.Height
-}
-
-// isOfEpoch reports whether a block is known to be of the ledger's present epoch, and not of one with the same number that its
-// operators have given up. Before format 6 a block does not name the cut that it follows, so it may follow a rival.
-func isOfEpoch(view *ledger.View, header *wire.Header) bool {
-	return header.Cut == nil && sharesEpoch(view, header)
-}
-
-func sharesEpoch(view *ledger.View, header *wire.Header) bool {
-	return header.Epoch == view.Validators.GetEpoch() && header.Cuts == view.Cuts && bytes.Equal(header.AfterCut(), view.CutDigest)
+	height := r.driver.View().Height
+	found, _ := r.compare(last)
+	r.heed("a shipped backup", found)
+	return height >= found.GetHeight()
 }

@@ -73,7 +73,7 @@ func (c *cluster) startKnowingTheShipper(up []*seated) {
 	}
 }
 
-func TestStorageThatIsDownHoldsUpNoRestartAndALedgerOnlyForAWhile(t *testing.T) {
+func TestStorageThatIsDownHoldsUpNoRestartAndALoneLedgerUntilItsOperatorsVouch(t *testing.T) {
 	eachEngine(t, func(c *cluster) {
 		up := c.seats[:seven.Quorum]
 		dir := c.startShipping(up)
@@ -82,12 +82,37 @@ func TestStorageThatIsDownHoldsUpNoRestartAndALedgerOnlyForAWhile(t *testing.T) 
 		c.must(os.RemoveAll(dir))
 		c.start(up[0])
 		c.add(0)
-		c.stopTogether(up...)
-		for _, v := range up {
-			v.BackupPatience = time.Second
+		for range 2 { // The operators' word is good for one start.
+			c.stopTogether(up...)
+			for _, v := range up {
+				if needed, err := validator.MarkLatest(v.Config); needed || err != nil {
+					c.t.Fatal(v.Name, "has taken a word in advance:", err)
+				}
+				v.BackupPatience = time.Second
+			}
+			c.start(up...)
+			for _, v := range up {
+				c.until(v.Name+" has waited in vain", func() bool {
+					health := v.health()
+					if health.Ready {
+						c.t.Fatal(v.Name, "has gone on with no witness")
+					}
+					return strings.Contains(health.Stalled, "mark-latest")
+				})
+			}
+			c.stopTogether(up...)
+			for _, v := range up {
+				if needed, err := validator.MarkLatest(v.Config); !needed || err != nil {
+					c.t.Fatal(v.Name, "has not taken its operator's word:", err)
+				}
+			}
+			c.start(up...)
+			c.add(0)
+			for _, v := range up {
+				c.until(v.Name+" has used the word up", func() bool { _, err := os.Stat(filepath.Join(v.Dir, "vouched")); return err != nil })
+			}
+			c.watchdog.Reset(patience)
 		}
-		c.start(up...)
-		c.add(0)
 	})
 }
 

@@ -44,6 +44,8 @@ const (
 	ValidatorServiceAnchorProcedure = "/calltree.v1.ValidatorService/Anchor"
 	// ValidatorServiceFateProcedure is the fully-qualified name of the ValidatorService's Fate RPC.
 	ValidatorServiceFateProcedure = "/calltree.v1.ValidatorService/Fate"
+	// ValidatorServiceShowProcedure is the fully-qualified name of the ValidatorService's Show RPC.
+	ValidatorServiceShowProcedure = "/calltree.v1.ValidatorService/Show"
 	// ValidatorServiceSubmitProcedure is the fully-qualified name of the ValidatorService's Submit RPC.
 	ValidatorServiceSubmitProcedure = "/calltree.v1.ValidatorService/Submit"
 	// ValidatorServiceSessionProcedure is the fully-qualified name of the ValidatorService's Session
@@ -79,6 +81,9 @@ type ValidatorServiceClient interface {
 	Anchor(context.Context, *connect.Request[wire.AnchorRequest]) (*connect.Response[wire.AnchorResponse], error)
 	// Fate says what became of a tree on this ledger. It needs no signature, since only a tree's ledgers know its serial.
 	Fate(context.Context, *connect.Request[wire.FateRequest]) (*connect.Response[wire.FateResponse], error)
+	// Show has the validator compare certificates with its own blocks. It needs no signature, since certificates prove themselves.
+	// The validator closes the connection of a client that shows a forgery.
+	Show(context.Context, *connect.Request[wire.ShowRequest]) (*connect.Response[wire.ShowResponse], error)
 	// Submit sends a batch, and waits for the certified leaves that answer it.
 	Submit(context.Context, *connect.Request[wire.SubmitRequest]) (*connect.Response[wire.Update], error)
 	// Session is Submit without end. It replies at once to the first request and to any empty one, and at least every
@@ -140,6 +145,13 @@ func NewValidatorServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			baseURL+ValidatorServiceFateProcedure,
 			connect.WithSchema(validatorServiceMethods.ByName("Fate")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		show: connect.NewClient[wire.ShowRequest, wire.ShowResponse](
+			httpClient,
+			baseURL+ValidatorServiceShowProcedure,
+			connect.WithSchema(validatorServiceMethods.ByName("Show")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
 		submit: connect.NewClient[wire.SubmitRequest, wire.Update](
@@ -211,6 +223,7 @@ type validatorServiceClient struct {
 	handovers *connect.Client[wire.HandoversRequest, wire.HandoversResponse]
 	anchor    *connect.Client[wire.AnchorRequest, wire.AnchorResponse]
 	fate      *connect.Client[wire.FateRequest, wire.FateResponse]
+	show      *connect.Client[wire.ShowRequest, wire.ShowResponse]
 	submit    *connect.Client[wire.SubmitRequest, wire.Update]
 	session   *connect.Client[wire.SubmitRequest, wire.Update]
 	history   *connect.Client[wire.HistoryRequest, wire.HistoryResponse]
@@ -241,6 +254,11 @@ func (c *validatorServiceClient) Anchor(ctx context.Context, req *connect.Reques
 // Fate calls calltree.v1.ValidatorService.Fate.
 func (c *validatorServiceClient) Fate(ctx context.Context, req *connect.Request[wire.FateRequest]) (*connect.Response[wire.FateResponse], error) {
 	return c.fate.CallUnary(ctx, req)
+}
+
+// Show calls calltree.v1.ValidatorService.Show.
+func (c *validatorServiceClient) Show(ctx context.Context, req *connect.Request[wire.ShowRequest]) (*connect.Response[wire.ShowResponse], error) {
+	return c.show.CallUnary(ctx, req)
 }
 
 // Submit calls calltree.v1.ValidatorService.Submit.
@@ -302,6 +320,9 @@ type ValidatorServiceHandler interface {
 	Anchor(context.Context, *connect.Request[wire.AnchorRequest]) (*connect.Response[wire.AnchorResponse], error)
 	// Fate says what became of a tree on this ledger. It needs no signature, since only a tree's ledgers know its serial.
 	Fate(context.Context, *connect.Request[wire.FateRequest]) (*connect.Response[wire.FateResponse], error)
+	// Show has the validator compare certificates with its own blocks. It needs no signature, since certificates prove themselves.
+	// The validator closes the connection of a client that shows a forgery.
+	Show(context.Context, *connect.Request[wire.ShowRequest]) (*connect.Response[wire.ShowResponse], error)
 	// Submit sends a batch, and waits for the certified leaves that answer it.
 	Submit(context.Context, *connect.Request[wire.SubmitRequest]) (*connect.Response[wire.Update], error)
 	// Session is Submit without end. It replies at once to the first request and to any empty one, and at least every
@@ -359,6 +380,13 @@ func NewValidatorServiceHandler(svc ValidatorServiceHandler, opts ...connect.Han
 		svc.Fate,
 		connect.WithSchema(validatorServiceMethods.ByName("Fate")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	validatorServiceShowHandler := connect.NewUnaryHandler(
+		ValidatorServiceShowProcedure,
+		svc.Show,
+		connect.WithSchema(validatorServiceMethods.ByName("Show")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
 	validatorServiceSubmitHandler := connect.NewUnaryHandler(
@@ -431,6 +459,8 @@ func NewValidatorServiceHandler(svc ValidatorServiceHandler, opts ...connect.Han
 			validatorServiceAnchorHandler.ServeHTTP(w, r)
 		case ValidatorServiceFateProcedure:
 			validatorServiceFateHandler.ServeHTTP(w, r)
+		case ValidatorServiceShowProcedure:
+			validatorServiceShowHandler.ServeHTTP(w, r)
 		case ValidatorServiceSubmitProcedure:
 			validatorServiceSubmitHandler.ServeHTTP(w, r)
 		case ValidatorServiceSessionProcedure:
@@ -474,6 +504,10 @@ func (UnimplementedValidatorServiceHandler) Anchor(context.Context, *connect.Req
 
 func (UnimplementedValidatorServiceHandler) Fate(context.Context, *connect.Request[wire.FateRequest]) (*connect.Response[wire.FateResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.Fate is not implemented"))
+}
+
+func (UnimplementedValidatorServiceHandler) Show(context.Context, *connect.Request[wire.ShowRequest]) (*connect.Response[wire.ShowResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.Show is not implemented"))
 }
 
 func (UnimplementedValidatorServiceHandler) Submit(context.Context, *connect.Request[wire.SubmitRequest]) (*connect.Response[wire.Update], error) {

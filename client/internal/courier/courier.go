@@ -77,6 +77,8 @@ type Config struct {
 	Ledger string
 	// Seeds are more addresses to ask for handovers, by ledger.
 	Seeds map[string][]string
+	// Recalled is the latest certificate that an earlier client had, or nil. It has not been checked.
+	Recalled *wire.Certificate
 	// Loop is the only goroutine that may use the courier, and is the one that calls back.
 	Loop *loop.Loop
 	// Deliver is given every statement of the current epoch that a validator proves.
@@ -107,14 +109,17 @@ type Courier struct {
 	slowUntil time.Time
 	// busyAt is when more of a slow update last arrived, on any session.
 	busyAt time.Time
+	seen   seen
 }
 
 // New returns a courier that connects when it first has an errand, and hangs up when the context ends.
 func New(ctx context.Context, config Config) *Courier {
-	return &Courier{
+	c := &Courier{
 		Config: config, ctx: ctx, seats: newSeats(config.Trust.Validators(config.Ledger)),
 		errands: map[uint64]*Errand{},
 	}
+	c.recall()
+	return c
 }
 
 // Busy reports whether there are errands.

@@ -69,9 +69,14 @@ func (c *Courier) open(seat int) *session {
 	go func() {
 		defer conn.Close()
 		stream := conn.Wary.Session(ctx)
+		// The certificate is shown while the greeting is on its way, and no errand is sent until that has been read.
 		var writer sync.WaitGroup
+		_ = stream.Send(first) // The reader gets the better account of an error.
 		writer.Go(func() { s.write(ctx, stream, first) })
-		err := c.read(ctx, s, stream)
+		err := c.show(ctx, conn)
+		if err == nil {
+			err = c.read(ctx, s, stream)
+		}
 		hangUp()
 		writer.Wait()
 		_ = stream.CloseResponse() // The stream has already failed.
@@ -115,10 +120,10 @@ func (s *session) rouse() {
 	}
 }
 
-// write leaves errors to the reader, which gets the better account of them. Its first request is empty.
+// write leaves errors to the reader. It fills the request that opened the session again and again.
 func (s *session) write(ctx context.Context, stream *stream, next *wire.SubmitRequest) {
 	defer func() { _ = stream.CloseRequest() }()
-	for stream.Send(next) == nil {
+	for sent := true; sent; sent = stream.Send(next) == nil {
 		var due bool
 		for next.Items, due = s.take(); !due; next.Items, due = s.take() {
 			select {
@@ -159,6 +164,7 @@ func (c *Courier) read(ctx context.Context, s *session, stream *stream) error {
 		if err != nil {
 			return err
 		}
+		c.seen.noteAll(statements)
 		select {
 		case unread <- struct{}{}:
 		case <-ctx.Done():

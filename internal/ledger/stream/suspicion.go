@@ -97,6 +97,19 @@ func (s *Stream) Ask() {
 	s.probing = true
 }
 
+// unansweredShows is how many batches may be unacknowledged before Show asks for an acknowledgement.
+const unansweredShows = 64
+
+// Show has the block send a batch, so that the peer gets its certificate. That seldom wants an answer. A peer that leaves one
+// unanswered is sent no more, since whichever block at last carries those batches to it brings a certificate too.
+func (s *Stream) Show(activeMs int64) {
+	if len(s.Unacknowledged) < unansweredShows {
+		s.owesAck = true
+	} else {
+		s.ProbeAgain(activeMs)
+	}
+}
+
 // Probe asks for an acknowledgement, unless one is owed or has just come.
 func (s *Stream) Probe(activeMs int64) {
 	if s.quiet(activeMs) {

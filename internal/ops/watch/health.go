@@ -194,6 +194,7 @@ func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthRespo
 	h.addUnreachable(replies)
 	h.addBrokenLinks(replies)
 	h.addSites(answering)
+	h.addMissingBackup(answering)
 	h.checkQuorum()
 	if h.answers = len(answering) > 0; !h.answers {
 		return

@@ -23,6 +23,9 @@ const (
 	Heartbeat       = 100 * time.Millisecond // a session that owes an answer is never quiet for longer
 )
 
+// ShownCertificates is how many a client may show in one request.
+const ShownCertificates = 32
+
 // ClockTolerance is how far a ledger's time may be from a validator's clock, or from other ledgers', before health warns.
 const ClockTolerance = 10 * time.Second
 

@@ -62,6 +62,9 @@ type Config struct {
 	OwnDiskFull func() bool
 	// Diagnose, if set, adds to the health what only those who ask for it need, and what is too costly to find for every batch.
 	Diagnose func(*wire.HealthResponse)
+	// Show, if set, compares the first of some certificates with the validator's blocks. The others matter only after a cut. It
+	// returns how they contradict those blocks, if they do. Its error is ErrForged if they are not genuine.
+	Show func([]*wire.Certificate) (contradiction string, _ error)
 	// Speaks returns the newest format that a validator of this ledger knows, or 0 if there is no link to it.
 	Speaks func(nodeKey []byte) uint32
 }
@@ -77,6 +80,8 @@ type Server struct {
 	reading, following, inspecting *turns
 	// thawing is for history that is in storage, so that those who wait for that hold up nobody else.
 	thawing *turns
+	// showing is taken for each certificate that a client shows.
+	showing place
 	// A key has one list of holds, or one export, at a time, since each pins a copy of the past.
 	listing places
 }
@@ -85,7 +90,7 @@ type Server struct {
 func New(config Config) *Server {
 	return &Server{
 		config: config, watchers: newWatchers(), reading: newTurns(), following: newTurns(), inspecting: newTurns(),
-		thawing: newTurns(),
+		thawing: newTurns(), showing: make(place, 1),
 	}
 }
 

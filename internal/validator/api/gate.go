@@ -47,6 +47,7 @@ type visitor struct {
 	socket  *lobby.Conn
 	arrival int
 	known   atomic.Bool
+	place   place
 
 	// The gate's lock guards these.
 	source
@@ -98,7 +99,7 @@ func (g *gate) install(server *http.Server) {
 func socketOf(conn net.Conn) *lobby.Conn { return conn.(*tls.Conn).NetConn().(*lobby.Conn) }
 
 func (g *gate) connect(ctx context.Context, conn net.Conn) context.Context {
-	v := &visitor{gate: g, conn: conn, socket: socketOf(conn)}
+	v := &visitor{gate: g, conn: conn, socket: socketOf(conn), place: make(place, 1)}
 	v.host, _, _ = net.SplitHostPort(conn.RemoteAddr().String())
 	g.mu.Lock()
 	g.arrivals++

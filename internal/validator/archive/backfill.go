@@ -54,6 +54,8 @@ type BackfillConfig struct {
 	Filled func(order.NodeKey)
 	// Shipped, which may be nil, is told what a peer has found in its backup. That has not been checked.
 	Shipped func(order.NodeKey, *nodepb.BackupReport)
+	// Shown, which may be nil, is given the certificates that a peer has had from a client. Those have not been checked either.
+	Shown func(order.NodeKey, []*wire.Certificate)
 	// Crowding, which may be nil, is long while the machines are short of CPU.
 	Crowding func() time.Duration
 	Log      *slog.Logger
@@ -298,6 +300,10 @@ func (b *Backfill) Receive(from order.NodeKey, message []byte) (read int) {
 	}
 	if past.GetDiskFull() {
 		b.Filled(from)
+		return 0
+	}
+	if len(past.Shown) > 0 && b.Shown != nil {
+		b.Shown(from, proto.CloneOf(&past).Shown)
 		return 0
 	}
 	if past.Backup != nil && b.Shipped != nil {

@@ -54,8 +54,8 @@ type seat struct {
 
 	heard    bool
 	received progress
-	// informed says that it has shown all that it can of this ledger's history.
-	informed bool
+	// informed says that it has shown all that it can of this ledger's history, and replayed all that its own log has of it.
+	informed, replayed bool
 	// backs is the leader that it names, if that is news.
 	backs   int
 	backing bool

@@ -256,6 +256,8 @@ func (m *Machine) settle(b Block, in inputs) {
 		if in.parties >= crowd {
 			p.expectAt = m.now.Add(m.lull())
 		}
+	} else if m.view.ShowAtMs != 0 { // If the leader makes no block for that, the next heartbeat will do.
+		p.dueAt = m.now.Add(time.Duration(m.view.ShowAtMs-m.view.TimeMs) * time.Millisecond)
 	}
 }
 

@@ -156,6 +156,7 @@ func (m *Machine) position(p *peer, wants bool) *relaypb.Position {
 		Leader:   uint32(m.leader),
 		Latest:   p.in.latest(),
 		Current:  m.Current(),
+		Replayed: m.replayed(),
 		Epoch:    m.view.Validators.GetEpoch(),
 	}
 	if wants {

@@ -10,12 +10,11 @@ import (
 
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/wire"
 )
 
-// ErrRolledBack means that the whole ledger was put back to a point behind what another ledger has seen from it.
+// ErrRolledBack means that the whole ledger was put back to a point behind what a witness has seen of it.
 var ErrRolledBack = errors.New("this ledger has been rolled back")
 
 const timelineMoments = 1024
@@ -58,23 +57,38 @@ func (t timeline) excludes(header *wire.Header) bool {
 	})
 }
 
+// sighting is a genuine header of this ledger, and who has shown it.
+type sighting struct {
+	*wire.Header
+	witness string
+}
+
 // checkRollback stops the machine if a peer shows a certificate of this ledger that is not in its history, and otherwise
-// goes on. Only the current epoch's keys are believed, since retired ones may have been kept.
+// goes on.
 func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn func()) {
-	validators := m.view.Validators
 	header, err := certify.ParseHeader(m.Consortium, m.name, latest.GetHeader())
-	if err != nil || header.GetEpoch() != validators.GetEpoch() || m.keepsClosed(from.Ledger, header) {
+	var validators *wire.ValidatorSet
+	if err == nil {
+		validators = m.view.Certifiers(header, latest.GetSigners())
+	}
+	if validators == nil {
 		goOn()
 		return
 	}
 	prove := func() {
-		m.verifyShown(from, validators, latest, func() { m.fail(rolledBack(from.Ledger, header)) }, goOn)
+		m.verifyShown(from, validators, latest, func() { m.fail(RolledBack(from.Ledger, header)) }, goOn)
 	}
 	switch p := m.peer(from.Ledger); {
 	case m.timeline.excludes(header):
 		prove()
-	case p == nil || header.GetHeight() > m.certifier.first,
-		p.compared == certify.HeaderDigest(latest.GetHeader()) && m.now.Sub(p.comparedAt) < compareEvery:
+	case !m.Current() && header.GetHeight() > max(m.view.Height, m.held.GetHeight()):
+		m.verifyShown(from, validators, latest, func() {
+			if m.Hold(m.now, from.Ledger, header); m.out.Err == nil {
+				goOn()
+			}
+		}, goOn)
+	case header.GetHeight() > m.certifier.first,
+		p != nil && p.compared == certify.HeaderDigest(latest.GetHeader()) && m.now.Sub(p.comparedAt) < compareEvery:
 		goOn()
 	default: // The timeline begins at this validator's start, and a lost batch may have reached the peer since then.
 		var ours []*wire.Certificate
@@ -84,18 +98,12 @@ func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn f
 				prove()
 				return
 			}
-			p.compared, p.comparedAt = certify.HeaderDigest(latest.GetHeader()), m.now
+			if p != nil {
+				p.compared, p.comparedAt = certify.HeaderDigest(latest.GetHeader()), m.now
+			}
 			goOn()
 		})
 	}
-}
-
-// keepsClosed reports whether a peer's header follows a rival of this ledger's cut, so that the peer will not let the ledger
-// open. It need not stop then, and its members can learn from it what they have lost.
-func (m *Machine) keepsClosed(peer string, seen *wire.Header) bool {
-	known := m.view.Peers[peer]
-	return m.view.Cut.GetClosed() && known != nil && rule.CutsNamed.In(known.Format) && !known.Expelled &&
-		seen.AfterCut() != nil && !bytes.Equal(seen.AfterCut(), m.view.CutDigest)
 }
 
 // verifyShown checks a certificate that a peer has shown, and goes on with one of two functions.
@@ -113,9 +121,10 @@ func (m *Machine) verifyShown(from mesh.Peer, validators *wire.ValidatorSet, lat
 	})
 }
 
-func rolledBack(peer string, seen *wire.Header) error {
+// RolledBack says that a witness has seen a block which the ledger has lost.
+func RolledBack(witness string, seen *wire.Header) error {
 	return fmt.Errorf("%w: %s has seen its block %d of %s, which is not in this history", ErrRolledBack,
-		peer, seen.GetHeight(), time.UnixMilli(seen.GetTimeMs()).UTC().Format(time.RFC3339))
+		witness, seen.GetHeight(), time.UnixMilli(seen.GetTimeMs()).UTC().Format(time.RFC3339))
 }
 
 // Current reports whether this validator has executed again all that it had executed before it started, and its ledger
@@ -150,26 +159,49 @@ func (m *Machine) Shown(now time.Time, ledger string, seen *wire.Certificate) {
 	m.checkRollback(mesh.Peer{Ledger: ledger}, seen, func() {})
 }
 
-const shippedWitness = "a shipped backup"
+// Excludes reports whether the times of this validator's blocks rule a header out.
+func (m *Machine) Excludes(header *wire.Header) bool { return m.timeline.excludes(header) }
 
-// Shipped takes the last certificate of a backup, which has been verified and is of the present epoch. From then on this
-// validator signs no block that rules it out.
-func (m *Machine) Shipped(now time.Time, last *wire.Certificate, verified *wire.Header) {
-	if verified.GetEpoch() > m.shipped.GetEpoch() || verified.GetHeight() > m.shipped.GetHeight() {
-		m.shipped = verified
+// Hold takes a header whose certificate has been checked against the view's Certifiers. From then on this validator signs no
+// block that rules it out. It reports whether the header is beyond all that the validator has, or has been shown.
+func (m *Machine) Hold(now time.Time, witness string, header *wire.Header) (news bool) {
+	if m.now = now; m.timeline.excludes(header) {
+		m.fail(RolledBack(witness, header))
 	}
-	m.Shown(now, shippedWitness, last)
+	if news = header.GetHeight() > max(m.view.Height, m.held.GetHeight()); news {
+		m.held = sighting{header, witness}
+	}
+	return news
 }
 
-func (m *Machine) checkShipped() {
-	if m.shipped == nil {
-		return
+func (m *Machine) checkHeld() {
+	if m.held.Header != nil && m.timeline.excludes(m.held.Header) {
+		m.fail(RolledBack(m.held.witness, m.held.Header))
+	} else if m.view.Height >= m.held.GetHeight() {
+		m.held = sighting{}
 	}
-	if m.shipped.GetEpoch() == m.view.Validators.GetEpoch() && m.timeline.excludes(m.shipped) {
-		m.fail(rolledBack(shippedWitness, m.shipped))
-	} else if m.view.Height >= m.shipped.GetHeight() {
-		m.shipped = nil
-	}
+}
+
+// Opened says how far the engine's log went when it was opened.
+func (m *Machine) Opened(logged uint64) { m.logged = &logged }
+
+// replayed reports whether this validator has all that it had before it started. Unlike Current, that needs no running ledger.
+func (m *Machine) replayed() bool {
+	return m.logged != nil && m.view.Height >= *m.logged && (m.Stale == nil || !m.Stale())
+}
+
+// Witnessed reports whether an honest seat of a peer that witnesses this ledger has shown all that its log has of it. A peer that
+// has yet to accept this ledger's cut has nothing from after that.
+func (m *Machine) Witnessed() bool {
+	return slices.ContainsFunc(m.peers, func(p *peer) bool {
+		answers := 0
+		for _, s := range p.out.seats {
+			if s.replayed && s.received.epoch >= m.view.CutEpoch {
+				answers++
+			}
+		}
+		return p.in.executed.Witness && answers > 0 && answers >= p.out.destination.Witnesses()
+	})
 }
 
 // LatestOf returns the newest certificate of another ledger that this validator has, or nil.

@@ -113,7 +113,7 @@ func TestNoBlockThatABackupRulesOutIsCertified(t *testing.T) {
 	rollBack()
 	maps.DeleteFunc(w.cash.certificates, func(height uint64, _ *wire.Certificate) bool { return height > kept })
 	w.cash.restart()
-	w.cash.each(func(v *validator) { v.step(func() { v.Shipped(w.now, last, header) }) })
+	w.cash.each(func(v *validator) { v.step(func() { v.Hold(w.now, "a backup", header) }) })
 	w.run(5 * time.Second)
 	if w.cash.wantRolledBack(); w.cash.certificates[kept+1] != nil {
 		t.Error("a second history has a certified block")

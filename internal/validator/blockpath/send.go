@@ -158,10 +158,12 @@ func (m *Machine) offerAfter(p *peer) time.Duration {
 // watchStream is the slow path.
 func (m *Machine) watchStream(p *peer) {
 	o := &p.out
-	if m.seat < 0 || m.tip == nil {
+	if m.seat < 0 {
 		return
 	}
-	m.askAboutRollback(p)
+	if m.askAboutRollback(p); m.tip == nil {
+		return
+	}
 	m.watchBypass(p)
 	if o.offerAt.IsZero() || o.arrived(o.awaited) {
 		if o.awaited, o.offerAt = m.tip.head(p.name), (time.Time{}); o.arrived(o.awaited) {
@@ -217,7 +219,10 @@ func (m *Machine) takePosition(from mesh.Peer, p *peer, position *relaypb.Positi
 	s := o.seat(destination, n)
 	s.heard, s.received = true, progress{position.GetReceived().GetSequence(), position.GetReceived().GetEpoch()}
 	// A seat that knows of a later epoch is asked until it shows the handover, or this validator gets there.
-	s.informed = s.informed || position.GetCurrent() && s.received.epoch <= m.view.Validators.GetEpoch()
+	if s.received.epoch <= m.view.Validators.GetEpoch() {
+		s.informed = s.informed || position.GetCurrent()
+		s.replayed = s.replayed || s.informed || position.GetReplayed()
+	}
 	o.unanswered = 0
 	if position.WantsAfter != nil {
 		if n == o.leader && n == int(position.GetLeader()) && position.GetWantsAfter() < o.awaited.sequence {

@@ -336,14 +336,16 @@ func TestALedgerThatWasRolledBackStops(t *testing.T) {
 func TestOnlyACertificateCanStopALedger(t *testing.T) {
 	w := newWorld(t)
 	retired := w.cash.View().Validators
-	w.cash.rotate(0)
-	w.settle()
+	for seat := range seven.Quorum - seven.Faulty { // The keys that have retired then make a quorum with those of two liars.
+		w.cash.rotate(seat)
+		w.settle()
+	}
 	header := func(set *wire.ValidatorSet, timeMs int64) []byte {
 		return encode(&wire.Header{
 			Version: limits.Version, Consortium: testbed.Consortium, Ledger: "cash", Epoch: set.GetEpoch(), Height: 1000, TimeMs: timeMs,
 		})
 	}
-	set, v := w.cash.View().Validators, w.cash.seat(1)
+	set, v := w.cash.View().Validators, w.cash.seat(5)
 	for seat, latest := range []*wire.Certificate{
 		testbed.Certify(set, 0b1111, header(set, 0)),
 		testbed.Certify(retired, testbed.Quorum, header(retired, 0)),

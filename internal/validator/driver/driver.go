@@ -158,6 +158,7 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 	}
 	engine.Opened = func(final uint64) error {
 		d.logged = final
+		d.Look(func(m *blockpath.Machine) { m.Opened(final) })
 		d.progress.executedAt.Store(new(d.runtime.Now()))
 		return nil
 	}

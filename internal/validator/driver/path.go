@@ -64,9 +64,10 @@ func (d *Driver) Shown(ledger string, seen *wire.Certificate) {
 	d.stepAndWait(func(now time.Time) { d.path.machine.Shown(now, ledger, seen) })
 }
 
-// Shipped is as in the block path.
-func (d *Driver) Shipped(last *wire.Certificate, verified *wire.Header) {
-	d.stepAndWait(func(now time.Time) { d.path.machine.Shipped(now, last, verified) })
+// Hold is as in the block path.
+func (d *Driver) Hold(witness string, verified *wire.Header) (news bool) {
+	d.step(func(now time.Time) { news = d.path.machine.Hold(now, witness, verified) })
+	return news
 }
 
 // HasKeptUp reports whether any new block has been published since the start.

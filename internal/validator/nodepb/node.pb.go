@@ -1003,7 +1003,9 @@ type Past struct {
 	// Instead of the rest: the sender's disk is nearly full. It says so twice a second while that lasts.
 	DiskFull bool `protobuf:"varint,5,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// Instead of the rest.
-	Backup        *BackupReport `protobuf:"bytes,6,opt,name=backup,proto3" json:"backup,omitempty"`
+	Backup *BackupReport `protobuf:"bytes,6,opt,name=backup,proto3" json:"backup,omitempty"`
+	// Instead of the rest: what a client has shown the sender, and its own blocks do not bear out.
+	Shown         []*wire.Certificate `protobuf:"bytes,130,rep,name=shown,proto3" json:"shown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1076,6 +1078,13 @@ func (x *Past) GetDiskFull() bool {
 func (x *Past) GetBackup() *BackupReport {
 	if x != nil {
 		return x.Backup
+	}
+	return nil
+}
+
+func (x *Past) GetShown() []*wire.Certificate {
+	if x != nil {
+		return x.Shown
 	}
 	return nil
 }
@@ -1383,14 +1392,15 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\x05salts\x18\x04 \x03(\fR\x05salts\x12\x18\n" +
 	"\aindexes\x18\x05 \x03(\rR\aindexes\x12\x14\n" +
 	"\x05depth\x18\x06 \x01(\rR\x05depth\x12\x1a\n" +
-	"\bsiblings\x18\a \x01(\fR\bsiblings\"\xe8\x01\n" +
+	"\bsiblings\x18\a \x01(\fR\bsiblings\"\x99\x02\n" +
 	"\x04Past\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x12\n" +
 	"\x04skip\x18\x02 \x01(\rR\x04skip\x12'\n" +
 	"\x03run\x18\x03 \x01(\v2\x15.calltree.node.v1.RunR\x03run\x126\n" +
 	"\thandovers\x18\x04 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\x12\x1b\n" +
 	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\x126\n" +
-	"\x06backup\x18\x06 \x01(\v2\x1e.calltree.node.v1.BackupReportR\x06backup\"\xa2\x01\n" +
+	"\x06backup\x18\x06 \x01(\v2\x1e.calltree.node.v1.BackupReportR\x06backup\x12/\n" +
+	"\x05shown\x18\x82\x01 \x03(\v2\x18.calltree.v1.CertificateR\x05shown\"\xa2\x01\n" +
 	"\fBackupReport\x12\x1a\n" +
 	"\breadable\x18\x01 \x01(\bR\breadable\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\bR\banswered\x12,\n" +
@@ -1459,14 +1469,15 @@ var file_calltree_node_v1_node_proto_depIdxs = []int32{
 	14, // 10: calltree.node.v1.Past.run:type_name -> calltree.node.v1.Run
 	17, // 11: calltree.node.v1.Past.handovers:type_name -> calltree.v1.Certificate
 	13, // 12: calltree.node.v1.Past.backup:type_name -> calltree.node.v1.BackupReport
-	17, // 13: calltree.node.v1.BackupReport.last:type_name -> calltree.v1.Certificate
-	11, // 14: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
-	18, // 15: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	17, // 13: calltree.node.v1.Past.shown:type_name -> calltree.v1.Certificate
+	17, // 14: calltree.node.v1.BackupReport.last:type_name -> calltree.v1.Certificate
+	11, // 15: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
+	18, // 16: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_calltree_node_v1_node_proto_init() }

@@ -37,6 +37,8 @@ export interface ClientOptions {
    * trusted. The validators still count the entries of history, and are asked whenever the observer fails or lags.
    */
   observers?: Record<string, string>;
+  /** What the `seen()` of an earlier client returned. It is not trusted. */
+  seen?: Record<string, string>;
 }
 
 export interface WaitOptions {
@@ -104,11 +106,13 @@ export class Client {
   readonly trust: Trust;
   readonly #seeds: Map<string, readonly string[]>;
   readonly #observers: Map<string, string>;
+  readonly #recalled: Map<string, string>;
   readonly #routes = new Map<string, { courier: Courier; absence: Absence; windows: Map<string, LimitFunction>; sign: Sign }>();
   readonly #waits = new Set<Pick<Wait, "end">>();
   #closed = false;
 
-  constructor({ trust, seeds = {}, observers = {} }: ClientOptions) {
+  constructor({ trust, seeds = {}, observers = {}, seen = {} }: ClientOptions) {
+    this.#recalled = new Map(Object.entries(seen));
     this.#observers = new Map(Object.entries(observers));
     this.trust = trust;
     this.#seeds = new Map(Object.entries(seeds));
@@ -282,6 +286,20 @@ export class Client {
     for (const { courier } of this.#routes.values()) courier.close();
   }
 
+  /**
+   * Returns the latest certificate that has answered a call or a query, by ledger. The client shows it to each validator before it
+   * sends that anything, so a ledger whose machines have been put back to before that block stops instead of answering. Save it
+   * with the trust's checkpoint, and give it to the next client.
+   */
+  seen(): Record<string, string> {
+    const seen = new Map(this.#recalled);
+    for (const [ledger, { courier }] of this.#routes) {
+      const latest = courier.seen.text();
+      if (latest) seen.set(ledger, latest);
+    }
+    return Object.fromEntries(seen);
+  }
+
   #route(ledger: string) {
     if (this.#closed) throw new CalltreeError("refused", "unavailable", "the client is closed");
     let route = this.#routes.get(ledger);
@@ -291,6 +309,7 @@ export class Client {
         throw new CalltreeError("rejected", "not_found", `there is no ledger ${quote(ledger)}, only ${ledgers.join(", ")}`);
       }
       const courier = new Courier(this.trust, ledger, this.#seeds.get(ledger) ?? [], this.#observers.get(ledger));
+      courier.seen.recall(this.#recalled.get(ledger));
       route = { courier, absence: new Absence(courier), windows: new Map(), sign: signTogether() };
       this.#routes.set(ledger, route);
     }

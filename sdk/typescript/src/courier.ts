@@ -6,6 +6,7 @@ import type { Validator, ValidatorSet } from "./gen/calltree/v1/consortium_pb.js
 import { type Item, Line, type Setback } from "./line.js";
 import { Observer } from "./observer.js";
 import { CalltreeError, type Statement } from "./results.js";
+import { Seen } from "./seen.js";
 import { sizeOf } from "./size.js";
 import type { Trust } from "./trust.js";
 
@@ -61,6 +62,7 @@ interface Seat {
 export class Courier {
   readonly discovery: Discovery;
   readonly observer?: Observer;
+  readonly seen: Seen;
   /** When the ledger last certified something, by `performance.now()`. */
   heardAt = 0;
   readonly #seats = new Map<string, Seat>();
@@ -76,6 +78,7 @@ export class Courier {
     seeds: readonly string[],
     observer?: string,
   ) {
+    this.seen = new Seen(trust, ledger);
     this.discovery = new Discovery(trust, ledger, seeds, () => this.#cutWatchers.forEach((stop) => stop()));
     if (observer !== undefined) this.observer = new Observer(trust, ledger, observer, this.discovery);
   }
@@ -221,6 +224,7 @@ export class Courier {
     return new Line({
       trust: this.trust,
       ledger: this.ledger,
+      seen: this.seen,
       validator: seat.validator,
       silenceMs: seat.silenceMs,
       onStatement: (statement) => {

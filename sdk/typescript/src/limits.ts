@@ -22,6 +22,8 @@ export const lifetimeMs = 7 * 24 * 3600_000;
 export const requestItems = 4096;
 /** It is small enough that a validator hears from the client often, even on a slow link. */
 export const requestBytes = 32 << 10;
+/** So many certificates may be shown in one request. */
+export const shownCertificates = 32;
 export const replyBytes = 8 << 20;
 /** So many of the largest values fit in one answer. */
 export const keysTogether = 60;

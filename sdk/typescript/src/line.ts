@@ -5,6 +5,7 @@ import type { Decline } from "./gen/calltree/v1/api_pb.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
 import * as limits from "./limits.js";
 import type { Statement } from "./results.js";
+import type { Seen } from "./seen.js";
 import type { Trust } from "./trust.js";
 
 /** Silence is counted in ticks, so that a busy event loop is not held against the validator. */
@@ -28,6 +29,7 @@ export type Setback = { decline: Decline } | { broken: string };
 interface Options {
   trust: Trust;
   ledger: string;
+  seen: Seen;
   validator: Validator;
   /** How long the validator may say nothing while it owes an answer. */
   silenceMs: number;
@@ -106,10 +108,16 @@ export class Line {
   }
 
   async #listen(): Promise<never> {
-    const { trust, ledger, onStatement } = this.#options;
+    const { trust, ledger, seen, onStatement } = this.#options;
+    await seen.show(this.#connection, this.#hangUp.signal);
+    this.#quietMs = 0;
     for await (const update of this.#connection.service.session(this.#batches(), { signal: this.#hangUp.signal })) {
       [this.#quietMs, this.#counted, this.#arrivedAt] = [0, this.#connection.received, -Infinity];
-      for (const excerpt of update.excerpts) trust.openFresh(ledger, excerpt).forEach(onStatement);
+      for (const excerpt of update.excerpts) {
+        const statements = trust.openFresh(ledger, excerpt);
+        if (statements.length > 0) seen.note(excerpt.certificate);
+        statements.forEach(onStatement);
+      }
       for (const decline of update.declines) {
         this.#owed.get(decline.tag)?.({ decline });
         this.#owed.delete(decline.tag);

@@ -92,6 +92,11 @@ export class Trust {
     return this.#lineage(ledger).present.set;
   }
 
+  /** Returns the certificates that ended a ledger's epochs, from one of those on. */
+  handoversFrom(ledger: string, epoch: bigint): Certificate[] {
+    return this.#lineage(ledger).ended.flatMap(({ header, certificate }) => (header.epoch >= epoch ? [certificate] : []));
+  }
+
   /** Returns a ledger's accepted cuts, oldest first, as they were signed. */
   cuts(ledger: string): Certified[] {
     return this.#lineage(ledger).ended.filter(({ header }) => header.cut);

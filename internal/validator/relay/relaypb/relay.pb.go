@@ -335,7 +335,9 @@ type Position struct {
 	// The epoch that the sender's ledger is in.
 	Epoch uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// In answer to an offer from an epoch that has ended: the handover that ended it.
-	Handover      *wire.Certificate `protobuf:"bytes,8,opt,name=handover,proto3" json:"handover,omitempty"`
+	Handover *wire.Certificate `protobuf:"bytes,8,opt,name=handover,proto3" json:"handover,omitempty"`
+	// The sender has executed all of its own log again since it started, though its ledger may not be running yet.
+	Replayed      bool `protobuf:"varint,130,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +428,13 @@ func (x *Position) GetHandover() *wire.Certificate {
 	return nil
 }
 
+func (x *Position) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
+	}
+	return false
+}
+
 var File_calltree_relay_v1_relay_proto protoreflect.FileDescriptor
 
 const file_calltree_relay_v1_relay_proto_rawDesc = "" +
@@ -448,7 +457,7 @@ const file_calltree_relay_v1_relay_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"<\n" +
 	"\bProgress\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xdc\x02\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf9\x02\n" +
 	"\bPosition\x127\n" +
 	"\breceived\x18\x01 \x01(\v2\x1b.calltree.relay.v1.ProgressR\breceived\x12$\n" +
 	"\vwants_after\x18\x02 \x01(\x04H\x00R\n" +
@@ -458,7 +467,8 @@ const file_calltree_relay_v1_relay_proto_rawDesc = "" +
 	"\x05offer\x18\x05 \x01(\v2\x1b.calltree.relay.v1.ProgressR\x05offer\x12\x18\n" +
 	"\acurrent\x18\x06 \x01(\bR\acurrent\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x124\n" +
-	"\bhandover\x18\b \x01(\v2\x18.calltree.v1.CertificateR\bhandoverB\x0e\n" +
+	"\bhandover\x18\b \x01(\v2\x18.calltree.v1.CertificateR\bhandover\x12\x1b\n" +
+	"\breplayed\x18\x82\x01 \x01(\bR\breplayedB\x0e\n" +
 	"\f_wants_afterB?Z=harbourline.example/calltree/internal/validator/relay/relaypbb\x06proto3"
 
 var (

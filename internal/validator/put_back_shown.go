@@ -1,0 +1,146 @@
+package validator
+
+import (
+	"bytes"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/budget"
+	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/internal/validator/api"
+	"harbourline.example/calltree/internal/validator/blockpath"
+	"harbourline.example/calltree/internal/validator/driver"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/wire"
+)
+
+// A client shows its latest certificate to a validator before it sends that anything. One validator that stops does not stop a
+// ledger, so whatever its own blocks do not bear out goes to all the others, each of which checks it for itself.
+
+// lastWordsTake is how long a validator that must stop gives its links to carry the reason.
+const lastWordsTake = 200 * time.Millisecond
+
+const clientWitness = "a client"
+
+// finding is a genuine header that the validator's archive does not have. It is empty if there is nothing to heed.
+type finding struct {
+	*wire.Header
+	// contradicts says that the validator's blocks already rule it out.
+	contradicts bool
+}
+
+// compare checks the signatures only of a certificate that is news, so an honest client costs one read of the archive.
+func (r *replica) compare(shown *wire.Certificate) (finding, error) {
+	header, err := certify.ParseHeader(r.consortium, r.ledgerName, shown.GetHeader())
+	if err != nil {
+		return finding{}, api.ErrForged
+	}
+	validators := r.driver.View().Certifiers(header, shown.Signers)
+	if validators == nil {
+		return finding{}, nil
+	}
+	ours, _ := r.archivedCertificates(header.Height, 1)
+	if len(ours) > 0 && bytes.Equal(ours[0].GetHeader(), shown.Header) {
+		return finding{}, nil
+	}
+	if _, err := certify.Open(r.verifier, r.consortium, validators, shown); err != nil {
+		return finding{}, api.ErrForged
+	}
+	found := finding{header, len(ours) > 0}
+	r.driver.Look(func(m *blockpath.Machine) { found.contradicts = found.contradicts || m.Excludes(header) })
+	return found, nil
+}
+
+// heed stops the validator at a contradiction, and holds any other finding against its coming blocks. It reports whether the
+// finding adds to what the validator knew.
+func (r *replica) heed(witness string, found finding) (news bool) {
+	if !found.contradicts {
+		return found.Header != nil && r.driver.Hold(witness, found.Header)
+	}
+	if news = !r.backups.contradicted.Swap(true); news {
+		cause := r.folder.noteRollback(blockpath.RolledBack(witness, found.Header))
+		time.AfterFunc(lastWordsTake, func() { r.stop(cause) })
+	}
+	return news
+}
+
+// enteredCut returns those of some certificates that show that a cut has ended the present epoch, and that a quorum has gone on
+// from it. A cut alone may have been signed and then given up.
+func (r *replica) enteredCut(shown []*wire.Certificate) (proof []*wire.Certificate, err error) {
+	if !r.claimsToEndEpoch(shown[0]) {
+		return nil, nil
+	}
+	set := r.driver.View().Validators
+	for n, certificate := range shown {
+		header, err := certify.ParseHeader(r.consortium, r.ledgerName, certificate.GetHeader())
+		switch {
+		case err != nil:
+		case header.Epoch != set.Epoch:
+			return nil, nil
+		case header.Cut != nil:
+			set, err = certify.FollowCuts(r.verifier, r.consortium, set, shown[n:n+1])
+		default:
+			if _, err = certify.Open(r.verifier, r.consortium, set, certificate); err == nil {
+				return shown[:n+1], nil
+			}
+		}
+		if err != nil {
+			return nil, api.ErrForged
+		}
+	}
+	return nil, nil
+}
+
+// show implements the API's Show.
+func (n *node) show(shown []*wire.Certificate) (contradiction string, _ error) {
+	r := n.current.Load()
+	if r == nil {
+		return "", errNoReplica
+	}
+	return r.takeShown(shown, r.passOn)
+}
+
+// hearOfShown takes what another validator has passed on.
+func (r *replica) hearOfShown(from mesh.Key, shown []*wire.Certificate) {
+	shown = shown[:min(len(shown), limits.ShownCertificates)]
+	cost := budget.Lookup + budget.Cost(len(shown))*budget.Certificate
+	if _, err := r.takeShown(shown, func([]*wire.Certificate) {}); err != nil {
+		cost = budget.Forgery
+	}
+	r.driver.Charge(mesh.Peer{Key: from}, cost)
+}
+
+func (r *replica) takeShown(shown []*wire.Certificate, passOn func([]*wire.Certificate)) (contradiction string, _ error) {
+	switch proof, err := r.enteredCut(shown); {
+	case err != nil:
+		return "", err
+	case proof != nil:
+		if !r.shownCut.Swap(true) {
+			r.Log.Error(endedByShownCut)
+			passOn(proof)
+		}
+		return endedByShownCut, nil
+	}
+	found, err := r.compare(shown[0])
+	// A validator that keeps up is only a moment behind the client, and its next blocks are no news to the others.
+	if r.heed(clientWitness, found) && (found.contradicts || !r.driver.KeepsUp()) {
+		passOn(shown[:1])
+	}
+	if found.contradicts {
+		return blockpath.RolledBack(clientWitness, found.Header).Error(), nil
+	}
+	return "", err
+}
+
+func (r *replica) passOn(shown []*wire.Certificate) {
+	message, _ := proto.Marshal(&nodepb.Past{Shown: shown}) // It has no strings, which alone can make this fail.
+	for _, other := range driver.Others(r.self, r.seatsAndObservers()) {
+		if rule.OutcomesWitnessed.In(r.speaks(other[:])) { // An earlier release would take it for a question.
+			r.channel(mesh.Archive).Send(other, message)
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package validator_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/testing/seven"
+	"harbourline.example/calltree/internal/validator"
+	"harbourline.example/calltree/internal/validator/blockpath"
+	"harbourline.example/calltree/receipt"
+	"harbourline.example/calltree/wire"
+)
+
+// changeClient replaces the cluster's client by one that has seen nothing, and returns the old one.
+func (c *cluster) changeClient() (witness *client.Client) {
+	trust, err := receipt.FromGenesis(c.seats[0].Genesis.Bytes)
+	c.must(err)
+	witness, c.client = c.client, client.New(client.Config{Trust: trust})
+	c.t.Cleanup(c.client.Close)
+	return witness
+}
+
+// loseCalls puts a ledger with no backup back to before three calls, and returns the only client that has seen those.
+func (c *cluster) loseCalls(up []*seated) (witness *client.Client) {
+	c.runCalls(up, 1)
+	putBack, count := c.takeImages(up...), c.count
+	c.runCalls(up, 3)
+	putBack()
+	c.count = count
+	return c.changeClient()
+}
+
+// wantStoppedBy fails unless a witness's next call gets no outcome, and all of some validators stop for good.
+func (c *cluster) wantStoppedBy(witness *client.Client, validators ...*seated) {
+	c.t.Helper()
+	ctx, cancel := context.WithCancel(c.ctx)
+	answered := make(chan error, 1)
+	go func() {
+		_, err := witness.Do(ctx, client.Call{Method: "main/counter.add", Signers: []client.Signer{alice}, Args: []byte("{}")})
+		answered <- err
+		cancel()
+	}()
+	for _, v := range validators {
+		select {
+		case <-v.ended:
+		case <-ctx.Done():
+			c.t.Fatal(v.Name, "runs on, and the call has ended with", <-answered)
+		}
+		if !errors.Is(v.err, blockpath.ErrRolledBack) {
+			c.t.Error(v.Name, "has stopped with", v.err)
+		}
+	}
+	if cancel(); <-answered == nil {
+		c.t.Error("the call has committed")
+	}
+	if err := validator.Run(c.ctx, validators[0].Config); err == nil || !strings.Contains(err.Error(), "a client has seen its block") {
+		c.t.Error("a restart gave", err)
+	}
+}
+
+// Nothing on the machines shows that they have been put back, since their marks have been too, so `recover` passes them.
+func TestAMemberStopsALedgerThatIsPutBackWithItsMarks(t *testing.T) {
+	eachEngine(t, func(c *cluster) {
+		up := c.seats[:seven.Quorum]
+		witness := c.loseCalls(up)
+		_, err := c.recover(validator.Recovery{}, up...)
+		c.must(err)
+		c.start(up...)
+		c.ready(up...)
+		c.wantStoppedBy(witness, up...)
+	})
+}
+
+func TestAMemberStopsASecondHistoryThatHasOutgrownTheFirstAndBeenRestarted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up := c.seats[:seven.Quorum]
+	witness := c.loseCalls(up)
+	c.start(up...)
+	for range 20 {
+		c.add(0)
+	}
+	c.checkpointed(up...)
+	c.stopTogether(up...)
+	c.start(up...)
+	c.ready(up...)
+	heir := client.New(client.Config{Trust: witness.Trust(), Seen: witness.Seen()})
+	defer heir.Close()
+	c.wantStoppedBy(heir, up...)
+}
+
+func TestAMemberStopsALedgerThatIsPutBackToBeforeARotation(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	founders := slices.Clone(c.seats)
+	c.runCalls(founders, 1)
+	up := founders[:seven.Quorum]
+	putBack := c.takeImages(up...)
+	c.start(founders...)
+	leaver := c.rotate(seven.Seats - 1)
+	c.stopTogether(append(slices.Clone(c.seats), leaver)...)
+	putBack()
+	c.start(up...)
+	c.ready(up...)
+	c.wantStoppedBy(c.client, up...)
+}
+
+func TestReceiptsShowThatALedgerHasBeenPutBack(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up := c.seats[:seven.Quorum]
+	lost := c.loseCalls(up).Seen()["main"]
+	c.start(up...)
+	c.add(0)
+	c.ready(up...)
+	kept := c.client.Seen()["main"]
+	c.must(c.client.Show(c.ctx, "main", []*wire.Certificate{kept}))
+	failure, _ := errors.AsType[*client.Error](c.client.Show(c.ctx, "main", []*wire.Certificate{kept, lost}))
+	if failure == nil || failure.Code != client.CodeRolledBack {
+		t.Fatal("showing a lost block gave", failure)
+	}
+}
+
+func TestNoForgeryStopsALedger(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up := c.seats[:seven.Quorum]
+	c.start(up...)
+	c.add(0)
+	genuine, header := c.client.Seen()["main"], new(wire.Header)
+	c.must(header.UnmarshalVT(genuine.Header))
+	header.TimeMs -= time.Hour.Milliseconds()
+	encoded, err := header.MarshalVT()
+	c.must(err)
+	forged := &wire.Certificate{Header: encoded, Signers: genuine.Signers, Signature: genuine.Signature}
+	c.must(c.client.Show(c.ctx, "main", []*wire.Certificate{forged}))
+	// A client whose file has been spoilt does not show that, and so is not hung up on.
+	c.client = client.New(client.Config{Trust: c.client.Trust(), Seen: map[string]*wire.Certificate{"main": forged}})
+	defer c.client.Close()
+	c.add(0)
+	c.ready(up...)
+}
