@@ -241,7 +241,7 @@ func (b *batchFlags) loadKey(s *session, name string) error {
 func (b *batchFlags) send(ctx context.Context, job *batch.Job, out, notes io.Writer) error {
 	buffered := bufio.NewWriter(out)
 	printer := b.printer(buffered)
-	report := func(r batch.Result) error { return printer(lineOutcome{r.Number, r.Repeat, r.View()}) }
+	report := func(r batch.Result, shown view.Outcome) error { return printer(lineOutcome{r.Number, r.Repeat, shown}) }
 	progress := func() error {
 		fmt.Fprintf(notes, "%v.\n", job.Tally)
 		return buffered.Flush()

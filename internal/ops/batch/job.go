@@ -19,8 +19,8 @@ type Job struct {
 	unanswered error
 }
 
-// Begin checks a file against the ledgers, and gives it its name. It fails if the file must not be sent. If it cannot find that out,
-// the job reports every line as not sent.
+// Begin checks a file against the ledgers, and gives it its name. It fails if the file must not be sent. If it cannot find
+// that out, the job reports every line as not sent.
 func (s Sender) Begin(ctx context.Context, file *File) (*Job, error) {
 	job := &Job{Tally: newTally(len(file.Lines)), sender: s}
 	err := job.clear(ctx, file)
@@ -55,11 +55,8 @@ func (j *Job) clear(ctx context.Context, file *File) (err error) {
 }
 
 // Send reports every line, unless it returns an error. It calls progress each second, and an error of that stops the run too.
-func (j *Job) Send(ctx context.Context, report func(Result) error, progress func() error) error {
-	count := func(r Result) error {
-		j.Tally.add(r)
-		return report(r)
-	}
+func (j *Job) Send(ctx context.Context, report func(Result, view.Outcome) error, progress func() error) error {
+	count := func(r Result) error { return report(r, j.Tally.add(r)) }
 	if j.unanswered != nil {
 		return giveUp(j.claim.lines, j.unanswered, count)
 	}

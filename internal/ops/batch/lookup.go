@@ -125,7 +125,9 @@ func (s Sender) ask(ctx context.Context, q question, ids []string) ([]*client.Ou
 }
 
 // findStatus returns an outcome of some kind, if any of the ids has one.
-func (s Sender) findStatus(ctx context.Context, ids map[question][]string, is func(*client.Outcome) bool) (*client.Outcome, error) {
+func (s Sender) findStatus(
+	ctx context.Context, ids map[question][]string, is func(*client.Outcome) bool,
+) (*client.Outcome, error) {
 	var found atomic.Pointer[client.Outcome]
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(askedAtOnce)

@@ -9,8 +9,8 @@ import (
 )
 
 // makeIDs gives an id to each line that has none. It depends on the line's arguments, its root and its submitter, which the name
-// fixes. So neither a flag nor the line's place changes it. Lines that agree in all three are different calls, and are counted in the
-// order of the method and the signers that they give themselves.
+// fixes. So neither a flag nor the line's place changes it. Lines that agree in all three are different calls, and are counted
+// in the order of the method and the signers that they give themselves.
 func makeIDs(label string, lines []*Line) {
 	made := slices.DeleteFunc(slices.Clone(lines), func(line *Line) bool { return line.prefixID == "" })
 	slices.SortStableFunc(made, func(a, b *Line) int { return cmp.Compare(a.ownCells, b.ownCells) })

@@ -80,7 +80,8 @@ func (c claim) call(m mark) *Line {
 	return &Line{ID: c.name.Label + m.suffix, Method: m.ledger + markMethod, Signers: []string{m.submitter}, Args: args}
 }
 
-const finishIt = "Finish that file as it was first sent. A new name means new payments, so give one only to lines that have not been paid"
+const finishIt = "Finish that file as it was first sent. " +
+	"A new name means new payments, so give one only to lines that have not been paid"
 
 func (c claim) takenAt(o owner) error {
 	return fmt.Errorf("%w: on %s, %s has given %s to a file with other lines, roots or signers.\n%s",
@@ -91,7 +92,7 @@ func (c claim) takenAt(o owner) error {
 func (s Sender) findClaim(ctx context.Context, name Name, lines []*Line) (claim, error) {
 	present := claimOf(name, lines)
 	earlier := present.underPrefix()
-	// The name's own mark decides. If there is none, the others show a run whose mark is lost, or whose signers were in another order.
+	// The name's own mark decides. With none, the others show a run whose mark is lost, or whose signers have changed places.
 	for _, o := range signersOf(name, lines, func(*Line) bool { return true }) {
 		own, other, err := s.recallMark(ctx, present, o)
 		if own || err != nil {
@@ -142,7 +143,8 @@ func (s Sender) checkSwapped(ctx context.Context, lines []*Line) error {
 			}
 		}
 	}
-	found, err := s.findStatus(ctx, ids, func(o *client.Outcome) bool { return isKnown(o) && o.Status != wire.Status_STATUS_REJECTED })
+	mayPay := func(o *client.Outcome) bool { return isKnown(o) && o.Status != wire.Status_STATUS_REJECTED }
+	found, err := s.findStatus(ctx, ids, mayPay)
 	if found != nil {
 		return fmt.Errorf("%s has submitted the id %s, with the signers in another order, so this file could pay it again.\n"+
 			"Send the file with its signers as they first were. If that was another payment, give this one another id",

@@ -119,7 +119,8 @@ func stated(root string, outcome *wire.Outcome) *client.Outcome {
 }
 
 func (u *used) status() *wire.Outcome {
-	outcome := &wire.Outcome{Id: u.call.ID, Signers: u.call.Signers, Status: wire.Status_STATUS_REJECTED, Repeated: true, Brief: true}
+	outcome := &wire.Outcome{Id: u.call.ID, Signers: u.call.Signers, Status: wire.Status_STATUS_REJECTED, Brief: true}
+	outcome.Repeated = true
 	if u.committed {
 		outcome.Status, outcome.Applied = wire.Status_STATUS_COMMITTED, u.applied && !u.split
 	}
@@ -150,7 +151,9 @@ func (m *model) reach(ctx context.Context, ledger string) error {
 	return nil
 }
 
-func (m *model) Statuses(ctx context.Context, asker client.Signer, ledger, submitter string, ids ...string) ([]*client.Outcome, error) {
+func (m *model) Statuses(
+	ctx context.Context, asker client.Signer, ledger, submitter string, ids ...string,
+) ([]*client.Outcome, error) {
 	if err := m.reach(ctx, ledger); err != nil {
 		return nil, err
 	}
@@ -211,7 +214,7 @@ func (m *model) decide(line *Line) *wire.Outcome {
 	u, repeated := m.ids[key]
 	if !repeated {
 		u = &used{call: line, run: m.run, committed: !IsMark(line.Method) && m.draw("funds", key) >= 5}
-		u.applied, m.ids[key] = u.committed && !(orderOf(line).Deal && m.down[peer]), u
+		u.applied, m.ids[key] = u.committed && (!orderOf(line).Deal || !m.down[peer]), u
 	}
 	if !u.isOf(line) {
 		fault := &wire.Fault{Code: request.IDReused, Cause: string(reason.IDReused)}

@@ -20,7 +20,7 @@ func TestTheSearchFindsEachRuleThatIsTakenOut(t *testing.T) {
 		"JSON Lines need no count":    {"figures.go", "stated.Rows != 0 && !f.isCSV", "!f.isCSV", unapplied},
 		"a commit counts as applied":  {"tally.go", "kind == view.Committed && r.Unapplied != nil", "false", unapplied},
 		"a made id hashes the flags":  {"made.go", "[]byte(line.Ledger())", "[]byte(line.Method)", twice + "under two ids"},
-		"earlier ids are not sought":  {"marks.go", "(ctx, earlier); sent ||", "(ctx, earlier); false && sent ||", twice + "under two ids"},
+		"earlier ids are not sought":  {"marks.go", "; sent ||", "; false && sent ||", twice + "under two ids"},
 		"no cut reopens a run":        {"marks.go", "open != nil ||", "false && open != nil ||", "cannot be finished"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -92,8 +92,8 @@ func (f *File) checkSeal(pays bool) error {
 	case f.name.Seal != "":
 		return fmt.Errorf("%w: the seal of %s is that of a file with other lines, roots or signers.\n%s", ErrNameUsed, f.name, finishIt)
 	default:
-		return fmt.Errorf("some lines have another root than %s or another submitter than %s, so the name needs a seal that fixes them."+
-			"\nIf this is the file's first run under a name, and no line has been moved since any earlier run, give --name %s",
+		return fmt.Errorf("some lines have another root than %s or another submitter than %s, so the name needs a seal.\n"+
+			"If the file has been sent under a sealed name, give that one. Otherwise give --name %s",
 			want.Ledger, want.Member, want)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/ops/view"
 )
 
 var (
@@ -94,7 +95,8 @@ func (c *clerk) signers() []string {
 }
 
 func newClerk(seed uint64, seen map[string]int) *clerk {
-	c := &clerk{Rand: rand.New(rand.NewPCG(seed, 0)), model: &model{seed: seed, ids: map[usedKey]*used{}}, owed: map[int]int{}, seen: seen}
+	c := &clerk{Rand: rand.New(rand.NewPCG(seed, 0)), model: &model{seed: seed, ids: map[usedKey]*used{}}}
+	c.owed, c.seen = map[int]int{}, seen
 	c.first.Method, c.first.Signers = c.method("a"), c.signers()
 	c.first.Name = Name{Ledger: "a", Member: c.first.Signers[0], Label: "march"}
 	ownIDs, ownMethods, ownSigners := pick(c, 0, 5, 10), pick(c, 0, 0, 5, 10), pick(c, 0, 0, 5, 10)
@@ -261,8 +263,8 @@ func (c *clerk) send(run command) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", errUnread, err)
 	}
-	s := Sender{Client: c.model, Keys: map[string]client.Signer{}, Parallel: 64, Silence: 3 * time.Second, OnlyOutcomes: run.onlyOutcomes}
-	s.Terms.DryRun = run.dryRun
+	s := Sender{Client: c.model, Keys: map[string]client.Signer{}, Parallel: 64, Silence: 3 * time.Second}
+	s.Terms.DryRun, s.OnlyOutcomes = run.dryRun, run.onlyOutcomes
 	for _, member := range members {
 		s.Keys[member] = client.Signer{Name: member}
 	}
@@ -271,7 +273,7 @@ func (c *clerk) send(run command) error {
 	if err != nil {
 		return err
 	}
-	must(0, job.Send(ctx, func(Result) error { reported++; return nil }, nil))
+	must(0, job.Send(ctx, func(Result, view.Outcome) error { reported++; return nil }, nil))
 	if reported != len(run.rows) {
 		panic("a line was not reported")
 	}

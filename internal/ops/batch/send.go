@@ -55,13 +55,6 @@ type Result struct {
 	Repeat bool
 }
 
-// View is the result as users see it.
-func (r Result) View() view.Outcome {
-	shown := view.OfCall(r.ID, r.Outcome, r.Err, r.Unapplied)
-	shown.Call = r.Method
-	return shown
-}
-
 // applyWait is how long a line that has committed keeps its place among those under way. A ledger that has gone never applies
 // it, and must not hold up the lines that do not need that ledger. Its holds keep the others in order.
 const applyWait = 2 * time.Second
@@ -250,7 +243,7 @@ func (s Sender) start(line *Line, place int, arrivals chan<- news) {
 		return
 	}
 	if s.OnlyOutcomes {
-		arrivals <- news{place: place, err: &client.Error{Kind: client.ErrUnknown, Code: CodeNotSent, Reason: "the line has no outcome"}}
+		arrivals <- news{place: place, err: &client.Error{Kind: client.ErrUnknown, Code: CodeNotSent, Reason: "it has no outcome"}}
 		return
 	}
 	s.Client.Go(s.callOf(line), client.Callbacks{

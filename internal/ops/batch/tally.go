@@ -27,8 +27,10 @@ func newTally(lines int) *Tally {
 // worstFirst is the order in which outcomes decide the exit code.
 var worstFirst = []string{view.Split, view.Unknown, view.Refused, view.Invalid, view.Rejected, view.Rehearsed, view.Committed}
 
-func (t *Tally) add(r Result) {
-	shown := r.View()
+// add returns the result as users see it.
+func (t *Tally) add(r Result) view.Outcome {
+	shown := view.OfCall(r.ID, r.Outcome, r.Err, r.Unapplied)
+	shown.Call = r.Method
 	kind, err := shown.Outcome, r.Err
 	t.done++
 	t.byOutcome[kind]++
@@ -44,6 +46,7 @@ func (t *Tally) add(r Result) {
 	if err != nil && t.firsts[kind] == nil {
 		t.firsts[kind] = fmt.Errorf("line %d: %w", r.Number, err)
 	}
+	return shown
 }
 
 func (t *Tally) String() string {
