@@ -9,9 +9,9 @@ import (
 	"harbourline.example/calltree/internal/protocol/reason"
 )
 
-// This file is only for runs that a release of format 6 or earlier began, under --id-prefix. Their made ids hash the method and the
-// signers even if flags gave those, and their marks hash only the made ids. A name whose last part is that prefix takes such a
-// run over, with its ids.
+// This file is only for runs that a release of format 6 or earlier began, under --id-prefix. Their made ids hash the method
+// and the signers even if flags gave those, and their marks hash only the made ids. A name whose last part is that prefix takes
+// such a run over, with its ids.
 
 // markNamed has today's digest beside the earlier one, which leaves out lines with ids of their own.
 const markNamed = "-batch-named"
