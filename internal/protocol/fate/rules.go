@@ -121,7 +121,9 @@ func (f *Facts) Judge(choice Choice) *RefusalError {
 		return nil
 	case choice.Commit:
 		claimed := *f
-		if claimed.Proof == nil { // A claim allows a guess of either kind, since its maker may be gone or faulty.
+		// A claim allows a guess of either kind, since its maker may be gone or faulty. But it may count other votes than those of
+		// a commit that some ledger has stated.
+		if f.Proof == nil && len(f.committed()) == 0 {
 			claimed.Proof = f.Here.Claim
 		}
 		return cmp.Or(claimed.judgeCommit(choice), claimed.judgeHearsay(choice))

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/internal/protocol/fate"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -69,9 +70,14 @@ func (w *world) settlement(n *node) *wire.Proposal {
 		if other != n && other != root && !other.View().Cut.GetClosed() {
 			word := other.Fate(fate.Question(other.name, root.name, hold.Serial, own.LeaseEnd))
 			evidence.Statements = append(evidence.Statements, testbed.Encode(word.Statement))
-			settlement.Commit = settlement.Commit || fate.ShowsCommit(word) && w.chance(70)
+			settlement.Commit = settlement.Commit || fate.ShowsCommit(word) && !n.cannotFollow(hold, word) && w.chance(70)
 			if fate.ShowsCommit(word) && evidence.Voucher == nil {
 				evidence.Voucher = n.voucherFrom(other, hold)
+			}
+			if own.Claim != nil && n.cannotFollow(hold, word) && !n.peer(other).Expelled {
+				w.tally["expulsions for a false claim"]++
+				n.expelled[other] = w.tick + patienceTicks
+				return expulsion(other.name)
 			}
 			follows = follows || other.name < n.name && word.Voted
 		}
@@ -87,6 +93,15 @@ func (w *world) settlement(n *node) *wire.Proposal {
 		settlement.Commit = true
 	}
 	return &wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: settlement}}
+}
+
+// cannotFollow reports whether another ledger has committed a tree with a vote of this one's that a cut has lost. If a false claim
+// keeps that tree in doubt, the ledger cannot tell who has lied, and refuses either settlement until it does without the other.
+func (n *node) cannotFollow(hold *wire.HoldDetail, word *wire.FateResponse) bool {
+	here := fate.Question(n.name, hold.Root, hold.Serial, 0)
+	here.CommitProof = word.CommitProof
+	return word.Fate == wire.Fate_FATE_COMMITTED && slices.Contains(request.LedgersOfProof(word.CommitProof), n.name) &&
+		!n.Fate(here).Proved
 }
 
 // voucherFrom returns another ledger's voucher for a tree that is held here, if this ledger finds it sound.
