@@ -52,14 +52,7 @@ func (s *Server) admit(sn *session, asked *wire.SubmitRequest) error {
 	entrants := make([]*entrant, 0, len(items))
 	now := time.Now()
 	for _, item := range items {
-		if view.Cut.GetClosed() && item.GetDecree() == nil && !s.takenWhileClosed(view, item.GetQuery()) {
-			declines = append(declines, &wire.Decline{
-				Tag: item.GetTag(), Code: request.Busy, RetryAfterMs: limits.RetryAfterMs,
-				Reason: reason.Text(&wire.Fault{Cause: string(reason.Closed), Details: []string{s.config.Ledger}}),
-			})
-			continue
-		}
-		if err := released.CheckRuns(view.Format, s.config.Ledger); err != nil && item.GetCall() != nil {
+		if err := s.checkOpen(view, item); err != nil {
 			declines = append(declines, &wire.Decline{
 				Tag: item.GetTag(), Code: request.Busy, RetryAfterMs: limits.RetryAfterMs, Reason: err.Error(),
 			})
@@ -91,6 +84,17 @@ func (s *Server) admit(sn *session, asked *wire.SubmitRequest) error {
 		}
 	}
 	s.watchers.decline(sn, declines)
+	return nil
+}
+
+// checkOpen says what the operators have yet to do before the ledger takes an item.
+func (s *Server) checkOpen(view *ledger.View, item *wire.Item) error {
+	if err := released.CheckRuns(view.Format, s.config.Ledger); err != nil && item.GetCall() != nil {
+		return err
+	}
+	if view.Cut.GetClosed() && item.GetDecree() == nil && !s.takenWhileClosed(view, item.GetQuery()) {
+		return errors.New(reason.Text(&wire.Fault{Cause: string(reason.Closed), Details: []string{s.config.Ledger}}))
+	}
 	return nil
 }
 
