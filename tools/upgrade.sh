@@ -5,14 +5,14 @@
 #   tools/upgrade.sh RATE DURATION [BENCH FLAGS...]
 #
 # The ledgers switch an eighth of the duration apart. ENGINES names the runs, and EARLIER may name a binary that is built already.
-# FORMAT is the one in which the ledgers begin. PAUSE_MS changes the longest pause, for a machine that is too crowded for times to mean anything.
+# PAUSE_MS changes the longest pause, for a machine that is too crowded for times to mean anything.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 
 for engine in ${ENGINES:-simplex comet}; do
-  bin/calltree bench --name upgrade --from "${EARLIER:=$(tools/earlier.sh "$scratch")}" --format "${FORMAT:-5}" --engine "$engine" \
+  bin/calltree bench --name upgrade --from "${EARLIER:=$(tools/earlier.sh "$scratch")}" --engine "$engine" \
     --rate "$1" --duration "$2" "${@:3}" --json >"$scratch/report.json" || { cat "$scratch/report.json"; exit 1; }
   python3 - "$engine" "$scratch/report.json" "${PAUSE_MS:-1000}" <<'END'
 import json, sys

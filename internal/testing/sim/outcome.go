@@ -62,6 +62,7 @@ func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 		w.onCommit(a, outcome)
 	case c.exposed:
 	case code == contract.Unavailable && w.switchToRun(outcome.Fault):
+		c.priority = 0 // After this code a retry has a new age.
 	case code == contract.Unauthorized && outcome.Fault.Cause == string(reason.DraftEnded):
 		// No id here is both rehearsed and called, so a draft can end only by growing too old.
 		if !c.signed.DryRun || len(c.signed.Signers) == 1 || !w.mayBeTooOld(c) {
