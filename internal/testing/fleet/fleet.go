@@ -49,6 +49,8 @@ type Config struct {
 	Heirs []string
 	// Fewest has the fewest seats that a ledger will have, if it is going to shrink. That bounds its liars.
 	Fewest map[string]int
+	// Earlier has the validators take any request in any format, as those of earlier releases did.
+	Earlier bool
 	// Slowest makes every machine as slow as any can be.
 	Slowest bool
 	// Execute runs each block on the user's own copy of its ledger, just before the first validator does.

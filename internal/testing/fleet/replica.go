@@ -80,7 +80,7 @@ func (m *machine) newReplica(ctx context.Context, stop context.CancelCauseFunc) 
 			Consortium: testbed.Consortium, Self: m.key, Keys: m.keys, Verifier: keys, Gather: keys.Gather,
 			Archived: r.archived, Validators: m.process.directory.Validators, RoundTrip: m.RoundTrip, Clock: m.clock,
 			LeastGap: m.leastGap, Log: log, Starts: r.ledger.Starts,
-			Speaks: func([]byte) uint32 { return limits.Format },
+			Speaks: func([]byte) uint32 { return limits.Format }, TakesAll: m.Earlier,
 		},
 		CautiousUntil: m.process.cautiousUntil,
 		NewEngine:     r.newEngine, Order: order.Config{Network: orderNetwork{r}, Log: log},

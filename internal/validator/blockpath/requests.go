@@ -9,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/pool"
@@ -180,12 +181,13 @@ func (m *Machine) takeEarlyOffers() {
 	}
 }
 
-// parse accepts a request that is for this ledger, and under its submitter's key or those of a quorum.
+// parse accepts a request that is for this ledger, and under its submitter's key or those of a quorum. A seat of an earlier
+// release may offer one that this release does not take in the ledger's format.
 func (m *Machine) parse(kind pool.Kind, raw []byte, view *ledger.View) (claimed, bool) {
 	c, name := claimed{Request: pool.Request{Kind: kind, Raw: raw}}, ""
 	switch kind {
 	case pool.Call:
-		if call, err := view.Parsers().Call(m.Consortium, raw); err == nil {
+		if call, err := view.Parsers().Call(m.Consortium, raw); err == nil && (m.TakesAll || rule.FitToRun.In(view.Format)) {
 			name, c.Submitter, c.claims = call.Ledger, call.Signers[0], call.Claims
 		}
 	case pool.Query:
@@ -194,7 +196,7 @@ func (m *Machine) parse(kind pool.Kind, raw []byte, view *ledger.View) (claimed,
 		}
 	case pool.Decree:
 		decree, err := view.Parsers().Decree(m.Consortium, raw)
-		if err == nil && view.Answers(decree) && decree.FitsFormat(view.Format) &&
+		if err == nil && view.Answers(decree) && decree.FitsFormat(view.Format) && (m.TakesAll || view.CheckTaken(decree) == nil) &&
 			view.CheckDecree(decree, m.Speaks) == nil {
 			name, c.claims = decree.Ledger, decree.Claims
 		}
