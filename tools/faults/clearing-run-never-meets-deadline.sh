@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A run of 60 payments goes through an empty clearing account on another ledger. Each branch pays 100 in, takes a fee of 1, calls a
 # method that notes it, and pays the 99 out. Every order fits, so it needs no turns. With 50 ms between the ledgers, a round trip for
-# each turn would take every attempt past its deadline. CONTROL=1: the ledgers are in format 5.
+# each turn would take every attempt past its deadline. CONTROL=1: the ledgers are in format 6.
 source "$(dirname "$0")/bank.inc"
 
 cat >t.star <<'END'
@@ -22,7 +22,7 @@ method(run, takes = {"payments": int}, any_member = True)
 method(pay, called_by = ["a/t"])
 method(note, called_by = ["b/t"])
 END
-up --ledgers a,b --members x --seats 4 --scheme ed25519 ${CONTROL:+--format 5}
+up --ledgers a,b --members x --seats 4 --scheme ed25519 ${CONTROL:+--format 6}
 for ledger in a b; do must "$calltree" devnet deploy $ledger t.star; done
 must "$calltree" call b/t.start --as x
 must "$calltree" devnet delay "${DELAY:-50}" ledgers

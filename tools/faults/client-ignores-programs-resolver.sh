@@ -2,7 +2,7 @@
 # A Go program names its own name server, by setting net.DefaultResolver. The client does not use it, and reaches no validator.
 # It needs root, and runs on a loopback of its own. CONTROL=1: the program changes the old resolver in place.
 [ -n "${INSIDE:-}" ] || INSIDE=1 exec unshare --mount --net bash "$0" "$@"
-SEATS=4 FORMAT=5 CALLTREE=${1:-${CALLTREE:-}} root=${SDK:-$PWD}
+SEATS=4 CALLTREE=${1:-${CALLTREE:-}} root=${SDK:-$PWD}
 source "$(dirname "$0")/cuts.inc"
 must ip link set lo up
 echo 'nameserver 127.0.0.53' >resolv.conf

@@ -1,14 +1,12 @@
 #!/usr/bin/env bash
-# Ledgers a and b are in format 4, and a's storage is down. INV-7 (root a) and INV-8 (root b) each move 100 from a to b. Then a
-# loses every folder and goes on by a cut, which b accepts after its switch to format 5. Neither deal is named as split, b says that
-# INV-8 is applied everywhere, and INV-7, sent again, credits b a second time. CONTROL=1: both ledgers are in format 5 throughout.
-[ -n "${CONTROL:-}" ] || FORMAT=4
-CALLTREE=${1:+$(realpath "$1")}
-source "$(dirname "$0")/cuts.inc"
-step() { run "$@"; }
+# Ledgers a and b are in format 4, on the binary of 397c831 ($2), and keep no records. INV-7 (root a) and INV-8 (root b) each move 100
+# from a to b. Then a loses every folder and goes on by a cut, which b accepts after its switch. INV-7, sent again, must not credit b a
+# second time, and b must not say that INV-8 is applied everywhere.
+source "$(dirname "$0")/unfit.inc"
 balance() { "$calltree" read "$1" --as auditor --json --timeout 30s | grep -o '"value":[0-9]*' | cut -d: -f2; }
 
-found a b
+up --ledgers a,b --members bob --scheme ed25519 --from "$old" --format 4
+by_old deploy a b
 cat >bank.star <<'END'
 def start(ctx):
     for account in ["payer", "seven", "eight"]:
@@ -30,10 +28,10 @@ method(collect, takes = {}, any_member = True)
 method(take, takes = {}, called_by = ["b/bank"])
 method(give, takes = {}, called_by = ["a/bank"])
 END
-decree contract bank --source bank.star
+for l in a b; do by_old run devnet deploy $l bank.star; done
 for l in a b; do run call $l/bank.start --as bob; done
-await_shipment a
-storage_fails
+run devnet stop a 6
+run validator backup net/validators/a-v6 a.tar.gz
 run call a/bank.pay --as bob --id INV-7 --receipt 7.receipt
 run call b/bank.collect --as bob --id INV-8 --receipt 8.receipt
 until=$((SECONDS + 30))
@@ -43,20 +41,12 @@ until [ "$(balance a/bank/payer) $(balance b/bank/seven) $(balance b/bank/eight)
 done
 sleep 2
 
-all=($(folders a))
-crash "${all[@]}"
-wipe "${all[@]}"
-storage_returns
-run recover "${all[@]}" --cut a.cut
-start "${all[@]}"
+run devnet kill a all
+wipe net/validators/a-v?
+run recover net/validators/a-v? --from a.tar.gz --cut a.cut
+upgrade a
 run accept a.cut --none
-if [ -n "${FORMAT:-}" ]; then
-  mkdir switch
-  run propose format b --as auditor --out switch/b.proposal
-  approve switch
-  run enact switch/b.proposal
-fi
-decree cut a.cut && confirm
+accept_after_switch b a.cut
 says health --as auditor --wait 60s; cat out
 run call a/t.go '{"path": ["b"]}' --as bob
 

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Ledger c joins in format 5, with no proposal of its own. It switches, lengthens its retention and lowers a cap, and founder a has that
+# Ledger c joins in format 6, with no proposal of its own. It switches, lengthens its retention and lowers a cap, and founder a has that
 # deposit. A cut loses it all. The founders accept the cut, and c's operators approve their part of `propose cut` last.
 # The stricter limits must stand. CONTROL=1 has them approve first.
-SEATS=4 FORMAT=5 CALLTREE=${1:+$(realpath "$1")}
+SEATS=4 FORMAT=6 CALLTREE=${1:+$(realpath "$1")}
 source "$(dirname "$0")/cuts.inc"
 enact() { rm -rf step && mkdir step && run propose "$@" --as auditor --out "step/$2.proposal" && approve step && run enact step; }
 enact_part() { rm -rf part && mkdir part && { [ ! -f accept/$1.proposal ] || { cp accept/$1.proposal part && approve part && step enact part; }; }; }
@@ -17,7 +17,7 @@ await() { # TEXT COMMAND...
 found a b
 new_validator c0 c --ledger-genesis c.pb --backup "$work/storage"
 for v in $(folders c | tail -n +2); do new_validator "$v" c --ledger-genesis c.pb; done
-printf 'members = ["net/members/bob.json"]\nauditors = ["net/members/auditor.json"]\n[[ledger]]\nname = "c"\nformat = 5\nvalidators = [%s]\n' \
+printf 'members = ["net/members/bob.json"]\nauditors = ["net/members/auditor.json"]\n[[ledger]]\nname = "c"\nformat = 6\nvalidators = [%s]\n' \
   "$(printf '"%s/public.json",' $(folders c))" >join.toml
 run genesis assemble --joining join.toml c.pb
 mkdir -p net/ledgers && cp c.pb net/ledgers
@@ -28,6 +28,7 @@ await 'has no contract t' call a/t.go '{"path": ["c"]}' --as bob --json
 await '"last_block":[1-9]' recover c0 --dry-run --json
 storage_fails
 enact format a
+enact format b
 enact format c
 enact limits c --id-retention 72h --locks-per-root 123
 await 'has no contract t' call a/t.go '{"path": ["c"]}' --as bob --json

@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # One type's reader makes a nil map an empty one, and another's appends to a nil list. Neither loses anything, but from format 6 a record
-# with no tags, or with no names, is rejected, since null is not {} or []. CONTROL=1: the ledger stays in format 5.
+# with no tags, or with no names, is rejected, since null is not {} or []. CONTROL=1: the ledger stays in format 6.
 source "$(dirname "$0")/gonode.inc"
 
-node --format 5 <<'END'
+node --format 6 <<'END'
 package main
 
 import (

@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # A uint8 has UnmarshalText and no method for writing. One method passes a list of them to another. The ledger writes that in base64, and
-# from format 6 refuses its own text. CONTROL=1: the ledger stays in format 5.
+# from format 6 refuses its own text. CONTROL=1: the ledger stays in format 6.
 source "$(dirname "$0")/gonode.inc"
 
-node --format 5 <<'END'
+node --format 6 <<'END'
 package main
 
 import (

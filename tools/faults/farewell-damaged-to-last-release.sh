@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# A ledger is still in format 5. An upgraded validator has stopped cleanly, and its folder has been put back, so its backup has a
-# farewell. The others have the binary of e06120f6 ($2, or EARLIER), which must read it. CONTROL=1: the folder is not put back.
-FORMAT=5 SEATS=4 CALLTREE=${1:-${CALLTREE:-}} EARLIER=${2:-${EARLIER:-}}
+# A ledger is still in format 6. An upgraded validator has stopped cleanly, and its folder has been put back, so its backup has a
+# farewell. The others have the binary of b4049aa6 ($2, or EARLIER), which must read it. CONTROL=1: the folder is not put back.
+FORMAT=6 SEATS=4 CALLTREE=${1:-${CALLTREE:-}} EARLIER=${2:-${EARLIER:-}}
 source "$(dirname "$0")/cuts.inc"
 [ -x "$EARLIER" ] || give_up "there is no earlier release"
 

@@ -2,7 +2,7 @@
 # A client waits for its commit to be applied, and is out of touch while the root learns that the deal is split, and then forgets the
 # id. It must not be told that the deal was applied. CONTROL=1 wakes the client before the id is forgotten.
 # The id's date, the draft's life and the retention are chosen so that forgetting takes a minute, and not an hour and a half.
-CALLTREE=${1:+$(realpath "$1")} SEATS=4 FORMAT=$'5\nlimits = {id_retention = "10s"}'
+CALLTREE=${1:+$(realpath "$1")} SEATS=4 FORMAT=$'7\nlimits = {id_retention = "10s"}'
 source "$(dirname "$0")/cuts.inc"
 
 await() { # TEXT COMMAND...

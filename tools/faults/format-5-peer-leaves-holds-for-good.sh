@@ -1,13 +1,10 @@
 #!/usr/bin/env bash
 # A root and a participant are both cut, and the participant's backup has a vote whose commit the root has lost. The third ledger is
-# healthy, has applied the deal, and is still in format 5. Once all three are level, the participant must release its lock.
-# CONTROL=1 switches the third ledger to format 6 first.
-CALLTREE=${1:+$(realpath "$1")}
-source "$(dirname "$0")/cuts.inc"
+# healthy, and has applied the deal in format 5, on the binary of e06120f6 ($2). It must switch to accept the cuts. Once all three are
+# level, the participant must release its lock.
+source "$(dirname "$0")/unfit.inc"
 
-enact() { rm -rf step && run propose "$@" --out step && run devnet approve step && run enact step; }
-# back_up LEDGER waits for a checkpoint of the present. A killed validator's log may end in a block that has no certificate, and a
-# ledger of format 5 accepts no cut that keeps one.
+# back_up LEDGER waits for a checkpoint of the present.
 back_up() {
   run call "$1/t.tick" {} --as bob --json
   local height=$(jq .height out) until=$((SECONDS + 60))
@@ -28,9 +25,8 @@ method(tick, takes = {}, any_member = True)
 method(sell, takes = {}, any_member = True)
 method(note, takes = {}, any_member = True, called_by = ["shop/t"])
 END
-up --ledgers shop,bank,title --members bob --seats 4 --format 5 --engine "${ENGINE:-simplex}"
-for l in shop bank title; do run devnet deploy $l t.star; done
-[ -z "${CONTROL:-}" ] || run devnet switch bank
+up --ledgers shop,bank,title --members bob --seats 4 --from "$old" --format 5 --engine "${ENGINE:-simplex}"
+by_old deploy shop bank title
 run call shop/t.sell {} --as bob --id first
 back_up shop
 
@@ -49,16 +45,17 @@ for l in shop title; do run devnet kill $l all; done
 for l in shop title; do
   wipe net/validators/$l-v{0..3}
   run recover net/validators/$l-v{0..3} --from $l.tar.gz --cut $l.cut
-  run devnet recover $l
+  upgrade $l
 done
 run accept shop.cut title.cut --none
+run accept title.cut --none --validator net/validators/title-v0
 until=$((SECONDS + 60))
-until says holds title --json; do
+until says holds title --json --validator net/validators/title-v0; do
   ((SECONDS < until)) || give_up "title does not answer: $(tail -n 1 out)"
   sleep 1
 done
 grep -q '"sale"' out || give_up "the backup has no hold"
-enact cut @all shop.cut title.cut && confirm
+accept_after_switch bank shop.cut title.cut
 
 until=$((SECONDS + 45))
 until says holds title --json && ! grep -q '"sale"' out; do

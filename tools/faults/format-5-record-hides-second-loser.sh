@@ -1,10 +1,8 @@
 #!/usr/bin/env bash
-# A root and a participant both lose a sale that was made while the third ledger was in format 5. All three are in format 6 when they
-# get level. The split must name both. CONTROL=1 switches the third ledger before the sale.
-CALLTREE=${1:+$(realpath "$1")}
-source "$(dirname "$0")/cuts.inc"
+# A root and a participant both lose a sale that was made in format 5, on the binary of e06120f6 ($2). The third ledger must switch
+# to accept their cuts, and the split must then name both.
+source "$(dirname "$0")/unfit.inc"
 
-enact() { rm -rf step && run propose "$@" --out step && run devnet approve step && run enact step; }
 cat >t.star <<'END'
 def sell(ctx):
     ctx.call("bank/t.note")
@@ -14,22 +12,20 @@ def note(ctx):
 method(sell, takes = {}, any_member = True)
 method(note, takes = {}, called_by = ["shop/t"])
 END
-up --ledgers shop,bank,title --members bob --seats 4 --format 5 --engine "${ENGINE:-simplex}"
-for l in shop bank title; do run devnet deploy $l t.star; done
-[ -z "${CONTROL:-}" ] || run devnet switch bank
+up --ledgers shop,bank,title --members bob --seats 4 --from "$old" --format 5 --engine "${ENGINE:-simplex}"
+by_old deploy shop bank title
 run call shop/t.sell {} --as bob --id first
 for l in shop title; do run devnet kill $l 3 && run validator backup net/validators/$l-v3 $l.tar.gz; done
 for id in sale later latest; do run call shop/t.sell {} --as bob --id $id; done
-[ -n "${CONTROL:-}${NO_SWITCH:-}" ] || run devnet switch bank
 
 for l in shop title; do run devnet kill $l all; done
 for l in shop title; do
   wipe net/validators/$l-v{0..3}
   run recover net/validators/$l-v{0..3} --from $l.tar.gz --cut $l.cut
-  run devnet recover $l
+  upgrade $l
 done
 run accept shop.cut title.cut --none
-enact cut @all shop.cut title.cut && confirm
+accept_after_switch bank shop.cut title.cut
 step health --wait 60s
 sleep 3
 run list title/t/k/ --as auditor --json

@@ -41,7 +41,7 @@ done
 "$calltree" call bank/lc.pay {} --as bob --id INV/7
 case $? in
 0) echo "FAULT: INV/7 was paid twice" && fault=1 ;;
-3) ;;
-*) give_up "INV/7 was neither committed nor rejected" ;;
+3 | 4) ;; # It is refused if bob may not read the key.
+*) give_up "INV/7 was neither committed, rejected nor refused" ;;
 esac
 exit $fault

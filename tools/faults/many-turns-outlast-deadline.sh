@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # 60 branches each borrow 5 from a pool of 400 on another ledger, call a method that notes it, borrow 5 more, and repay.
 # That fits in the order of their starts, but not in every order. With 50 ms between the ledgers, the run must commit.
-# CONTROL=1: the ledgers are in format 5.
+# CONTROL=1: the ledgers are in format 6.
 source "$(dirname "$0")/bank.inc"
 
 cat >t.star <<'END'
@@ -23,7 +23,7 @@ method(run, takes = {"payments": int}, any_member = True)
 method(pay, called_by = ["a/t"])
 method(note, called_by = ["b/t"])
 END
-up --ledgers a,b --members x --seats 4 --scheme ed25519 ${CONTROL:+--format 5}
+up --ledgers a,b --members x --seats 4 --scheme ed25519 ${CONTROL:+--format 6}
 for ledger in a b; do must "$calltree" devnet deploy $ledger t.star; done
 must "$calltree" call b/t.start --as x
 must "$calltree" devnet delay "${DELAY:-50}" ledgers

@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# Ledger a, in format 6, is cut under load from a backup whose last block has no certificate yet. Its peer b is in format 5, with
-# OLD_SEATS (default 2) of its four validators still on a binary of e06120f6, which is $2. b must accept the cut, and go on.
-# If it is told to switch first, it upgrades and does so.
+# Ledger a is cut under load from a backup whose last block has no certificate yet. Its peer b is in format 6, with
+# OLD_SEATS (default 2) of its four validators still on a binary of b4049aa6, which is $2. b must be told to switch
+# first. It then upgrades, switches, accepts the cut, and goes on.
 # CONTROL=1 takes a backup whose blocks all have certificates.
-CALLTREE=${1:+$(realpath "$1")} old=$(realpath "${2:-$OLD}") SEATS=4 FORMAT=5
+CALLTREE=${1:+$(realpath "$1")} old=$(realpath "${2:-$OLD}") SEATS=4 FORMAT=6
 source "$(dirname "$0")/cuts.inc"
 start() {
   for v; do
@@ -41,33 +41,20 @@ rm -rf storage/a
 run recover $(folders a) --from backup.tar.gz --cut a.cut
 start $(folders a)
 run accept a.cut --none
-if ! says propose cut @all a.cut --as auditor --out accept; then
-  grep -q 'b must switch to format' out || give_up "$(cat out)"
-  for v in $(folders b | head -n "${OLD_SEATS:-2}"); do
-    crash "$v"
-    OLD_SEATS=0 start "$v"
-    step call b/t.fund {} --as bob --timeout 30s
-  done
-  rm -rf accept switch/*
-  for _ in {1..60}; do says propose format b --as auditor --out switch/b.proposal && break; sleep 1; done
-  approve switch
-  run enact switch
-  run propose cut @all a.cut --as auditor --out accept
-fi
-approve accept
-says enact accept --timeout 15s
-echo "enact exits with $?: $(tail -n 2 out)"
-says call b/t.fund {} --as bob --timeout 10s
-echo "a call on b alone exits with $?"
-if [ -n "${UPGRADE:-}" ]; then # It names the signal that stops each old validator.
-  for v in $(folders b | head -n "${OLD_SEATS:-2}"); do
-    kill "-$UPGRADE" "${pid[$v]}" && wait "${pid[$v]}"
-    OLD_SEATS=0 start "$v"
-    sleep 2
-  done 2>/dev/null
-  rm -rf accept
-  says propose cut @all a.cut --as auditor --out accept --timeout 10s && approve accept && says enact accept --timeout 10s
-fi
+says propose cut @all a.cut --as auditor --out accept && fault "b may accept the cut in format 6"
+grep -q 'ledger b is in format 6.*propose format' out || give_up "$(cat out)"
+for v in $(folders b | head -n "${OLD_SEATS:-2}"); do
+  crash "$v"
+  OLD_SEATS=0 start "$v"
+  step call b/t.fund {} --as bob --timeout 30s
+done
+rm -rf accept switch/*
+for _ in {1..60}; do says propose format b --as auditor --out switch/b.proposal && break; sleep 1; done
+sleep 2 # The last to restart links with the others.
+approve switch
+run enact switch
+decree cut a.cut && confirm
+step call b/t.fund {} --as bob --timeout 10s
 for v in $(folders b); do kill -0 "${pid[$v]}" 2>/dev/null || echo "$v has stopped: $(tail -n 1 "$v.log" | cut -c1-300)"; done
 step health --as auditor --wait 20s
 echo "ok: b has accepted the cut"

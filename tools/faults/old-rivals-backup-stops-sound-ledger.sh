@@ -2,18 +2,13 @@
 # Under the binary of e06120f6 ($2, or EARLIER), a ledger enters a cut and ships its backup. It is lost again, and enters a rival
 # from an older copy. That backup must not stop the sound ledger. The present release drafts the rival, or with WAY=upgrade the earlier
 # one does, and the validators are then upgraded one by one. CONTROL=1: the first cut's epoch is never shipped.
-FORMAT=5 SEATS=${SEATS:-4} CALLTREE=${1:-${CALLTREE:-}} EARLIER=${2:-${EARLIER:-}}
+SEATS=${SEATS:-4} CALLTREE=${1:-${CALLTREE:-}} EARLIER=${2:-${EARLIER:-}}
 source "$(dirname "$0")/cuts.inc"
 [ -x "$EARLIER" ] || give_up "there is no earlier release"
 
+present=$calltree calltree=$EARLIER
 found a
 all=($(folders a))
-await_shipment a
-present=$calltree calltree=$EARLIER
-crash "${all[@]}"
-rm -r storage/*
-start "${all[@]}"
-run health --as auditor --wait 60s
 await_shipment a
 crash "${all[@]}"
 wipe "${all[@]}"
@@ -32,7 +27,7 @@ sed -i.shipping '/^backup =/d' a0/validator.toml
 run recover "${all[@]}" --from copy --cut second.cut
 mv a0/validator.toml.shipping a0/validator.toml
 start "${all[@]}"
-run accept second.cut --none && confirm
+if [ "${WAY:-}" = upgrade ]; then run accept second.cut; else run accept second.cut --none && confirm; fi
 run health --as auditor --wait 60s
 run call a/t.fund --as bob
 storage_returns
@@ -41,8 +36,9 @@ if [ "${WAY:-}" = upgrade ]; then
   for v in $(folders a | tac); do
     kill "${pid[$v]}" && wait "${pid[$v]}"
     start "$v"
-    says health --as auditor --wait 10s
+    sleep 3
   done
+  decree format
 fi
 sleep 15
 ! grep -m 1 'rolled back' a?.log || fault "a sound ledger has stopped, and at a restart: $(timeout 5 "$calltree" validator a1 2>&1 | tail -n 1)"

@@ -1,16 +1,18 @@
 #!/usr/bin/env bash
-# docs/operating.md: "A cut voids every open proposal." A ledger in format 4 is backed up. It admits erin, and removes her. It then loses
+# docs/operating.md: "A cut voids every open proposal." A ledger in format 4, on the binary of e06120f6 ($2), is backed up.
+# It admits erin, and removes her. It then loses
 # its folders, and goes on by a cut that bars her key. Anyone with the old file enacts it again, with no new approval, and she can call.
 # EPOCH=1: the ledger is in format 5, the proposal follows a rotation, and the keys come from sealed copies that are older than that.
 # CONTROL=1: format 5, and no rotation.
 SEATS=4
 [ -n "${EPOCH:-}${CONTROL:-}" ] || FORMAT=4 SEATS=7
 source "$(dirname "$0")/operators.inc"
+present=$calltree calltree=${2:?give the earlier release}
 UNSHIPPED=1 found a
 for member in erin fred gus; do run member init $member net; done
 run call a/t.go '{"path": []}' --as bob
 stop a0
-run validator backup a0 a0.tar.gz
+calltree=$present run validator backup a0 a0.tar.gz
 start a0
 mkdir sealed
 for v in $(folders a); do tar -c --exclude data --exclude '*.mark' --exclude '*.farewell' $v | tar -x -C sealed; done
@@ -28,6 +30,7 @@ enact_on a member net/members/erin.json
 cp -r proposals old
 enact_on a removal erin
 crash "${!pid[@]}"
+calltree=$present
 wipe $(folders a)
 [ -z "${EPOCH:-}" ] || { rm -rf a[0-9] cache && cp -a sealed/* .; }
 run recover $(folders a) --from a0.tar.gz --cut a.cut --bar net/members/erin.json

@@ -3,7 +3,7 @@
 # readers get what is left and `health` passes.
 # WAY=recover: the backup then moves to new storage, all disks are lost, and the ledger is recovered. CONTROL=1: the limit stays.
 # WAY=back: the pruning happens while the validators have gone back to the program EARLIER. CONTROL=1: they do not go back.
-SEATS=${SEATS:-4} FORMAT=5 CALLTREE=${1:-${CALLTREE:-}}
+SEATS=${SEATS:-4} FORMAT=6 CALLTREE=${1:-${CALLTREE:-}}
 source "$(dirname "$0")/cuts.inc"
 stop() { for v; do kill "${pid[$v]}"; done; for v; do wait "${pid[$v]}"; unset "pid[$v]"; done; } 2>/dev/null
 all=$(folders a)

@@ -1,10 +1,8 @@
 #!/usr/bin/env bash
 # Every machine of a ledger is put back, and its shipper has only a public key. The ledger must confirm nothing, and the backup must keep
 # the payments. ROT=1: the shipper has the secret key, and every file of the log with a lost block is damaged.
-# CUT=1: the ledger has been cut by the binary of e06120f6 ($2, or EARLIER) and is still in format 5, so only the backup is judged.
 # CONTROL=1: the machines are only restarted.
-SEATS=${SEATS:-4} CALLTREE=${1:-${CALLTREE:-}} EARLIER=${2:-${EARLIER:-}}
-[ -z "${CUT:-}" ] || FORMAT=5
+SEATS=${SEATS:-4} CALLTREE=${1:-${CALLTREE:-}}
 source "$(dirname "$0")/cuts.inc"
 all=$(folders a)
 umask 077
@@ -24,22 +22,6 @@ await_pay() { # ID
   done
 }
 await_pay FIRST
-if [ -n "${CUT:-}" ]; then
-  present=$calltree calltree=$EARLIER
-  crash $all && rm -r storage/* && start $all
-  run health --as auditor --wait 60s
-  await_shipment a
-  crash $all && wipe $all
-  run recover $all --cut first.cut
-  start $all
-  run accept first.cut --none && confirm
-  run health --as auditor --wait 60s
-  await_shipment a
-  calltree=$present
-  crash $all && start $all
-  run health --as auditor --wait 60s
-  await_shipment a
-fi
 crash $all
 mkdir images && cp -a $all images
 touch imaged

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A run has 30 loans and 30 deposits on an empty pool, and a third ledger screens each before it reaches the pool. A loan takes 5
 # and repays it, so the run fits in any order. With 100 ms between the ledgers, it must commit.
-# CONTROL=1: the ledgers are in format 5.
+# CONTROL=1: the ledgers are in format 6.
 source "$(dirname "$0")/bank.inc"
 
 cat >t.star <<'END'
@@ -29,7 +29,7 @@ method(collect, takes = {"pool": str}, called_by = ["a/t"])
 method(deposit, takes = {"pool": str}, called_by = ["c/t"])
 method(screen, called_by = ["b/t"])
 END
-up --ledgers a,b,c --members x --seats 4 --scheme ed25519 ${CONTROL:+--format 5}
+up --ledgers a,b,c --members x --seats 4 --scheme ed25519 ${CONTROL:+--format 6}
 for ledger in a b c; do must "$calltree" devnet deploy $ledger t.star; done
 for pool in trial real; do must "$calltree" call b/t.start "{\"pool\":\"$pool\"}" --as x; done
 must "$calltree" devnet delay "${DELAY:-100}" ledgers

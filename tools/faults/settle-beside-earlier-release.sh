@@ -17,7 +17,6 @@ run devnet recover b
 run holds b --json
 serial=$(jq -r 'select(.id == "sale") | .serial' out | head -n 1)
 [ -n "$serial" ] || give_up "b holds nothing: $(cat out)"
-enact() { rm -rf step && step propose "$@" --out step && step devnet approve step && step enact step; }
 by_old enact expel b a
 
 upgrade b

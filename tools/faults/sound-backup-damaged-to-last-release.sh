@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# A ledger is still in format 5. An upgraded operator stops its sound validator and passes on its backup, as in steps 1 and 2 of the runbook.
-# The others have the binary of e06120f6 ($2, or EARLIER), which must read it. CONTROL=1: the validator is killed.
-FORMAT=5 SEATS=4 CALLTREE=${1:-${CALLTREE:-}} EARLIER=${2:-${EARLIER:-}}
+# A ledger is still in format 6. An upgraded operator stops its sound validator and passes on its backup, as in steps 1 and 2 of the runbook.
+# The others have the binary of b4049aa6 ($2, or EARLIER), which must read it. CONTROL=1: the validator is killed.
+FORMAT=6 SEATS=4 CALLTREE=${1:-${CALLTREE:-}} EARLIER=${2:-${EARLIER:-}}
 source "$(dirname "$0")/cuts.inc"
 [ -x "$EARLIER" ] || give_up "there is no earlier release"
 

@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # An invoice embeds Money, and declares both of its own methods, as the manual asks. They lose nothing, and write an empty currency as USD.
-# Once the ledger has switched to format 6, the stored invoice cannot be read. CONTROL=1: the ledger stays in format 5.
+# The stored invoice must be read, before a switch and after it. CONTROL=1: the ledger stays in format 6.
 source "$(dirname "$0")/gonode.inc"
 
-node --format 5 <<'END'
+node --format 6 <<'END'
 package main
 
 import (

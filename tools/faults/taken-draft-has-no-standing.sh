@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Two parties send a draft, and then commit a corrected one under its id. Signing the first exits with 6, but from format 6 it prints
-# no JSON, so nothing says that the call which has the id has committed. CONTROL=1 founds the ledger in format 5.
+# no JSON, so nothing says that the call which has the id has committed.
 source "$(dirname "$0")/bank.inc"
-up --ledgers a --members x,y --seats 4 --scheme ed25519 ${CONTROL:+--format 5}
+up --ledgers a --members x,y --seats 4 --scheme ed25519
 bank a
 must "$calltree" prepare a/bank.fund '{"amount": 5}' --signers x,y --id INV-1 --out draft
 fingerprint=$(awk '/^Fingerprint/ {print $2}' out)

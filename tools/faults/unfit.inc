@@ -26,6 +26,19 @@ by_old() { calltree=$old "$@"; }
 # upgrade LEDGER... restarts a devnet's validators on this release.
 upgrade() { for l; do for v in net/validators/"$l"-v?; do run devnet upgrade "$l" "${v##*-v}"; done; done; }
 
+# enact KIND ARGUMENTS... is a round of approvals on a devnet.
+enact() { rm -rf step && run propose "$@" --out step && run devnet approve step && run enact step; }
+
+# accept_after_switch 'PEER...' FILE... demands that each peer is told to switch, and then has it switch and accept the cuts.
+accept_after_switch() {
+  for peer in $1; do
+    upgrade "$peer"
+    told_to_switch propose cut "$peer" "${@:2}" --out early
+    run devnet switch "$peer"
+  done
+  enact cut @all "${@:2}" && confirm
+}
+
 # records LEDGER prints the ids that have left a record there.
 records() { "$calltree" list "$1/t/k/" --as auditor --json | grep -o '/t/k/[^"]*' | cut -d/ -f4 | paste -sd' '; }
 
