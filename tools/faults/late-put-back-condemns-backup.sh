@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
-# Every machine of a ledger is put back while its storage is away. The ledger waits its 30 s and certifies empty blocks, but no call.
-# The storage returns and stops it. The cut must keep the backup's payments. CONTROL=1: the folders are emptied before the cut.
+# Every machine of a ledger is put back while its storage is away. Its operators wrongly vouch for them, and it certifies
+# empty blocks, but no call. The storage returns and stops it. The cut must keep the backup's payments. CONTROL=1: the folders are emptied before the cut.
 SEATS=${SEATS:-4} CALLTREE=${1:-${CALLTREE:-}}
 source "$(dirname "$0")/cuts.inc"
+source "$here/witness.inc"
 all=$(folders a)
 
 found a
@@ -17,10 +18,11 @@ rm -rf $all net cache && mv images/* .
 storage_fails
 sleep 3 # A pause in the ledger's time.
 start $all
+vouch_for $all
 run health --as auditor --wait 90s
 storage_returns
 until grep -q 'a shipped backup has seen' a?.log; do
-  ((SECONDS < 180)) || give_up "the backup did not stop the ledger"
+  ((SECONDS < 240)) || give_up "the backup did not stop the ledger"
   sleep 1
 done
 crash $all

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
-# As machines-put-back-with-marks.sh, but the shipper's machine starts last, when the others have passed the height of its backup.
-# The ledger stops, and the backup must still be sound. CONTROL=1: all start together.
+# As machines-put-back-with-marks.sh, but the shipper's machine starts last, when the others have passed the height of its backup
+# on their operators' wrong word. The ledger stops, and the backup must still be sound. CONTROL=1: all start together.
 SEATS=${SEATS:-4} CALLTREE=${1:-${CALLTREE:-}}
 source "$(dirname "$0")/cuts.inc"
+source "$here/witness.inc"
 all=$(folders a)
 
 found a
@@ -16,7 +17,7 @@ crash $all
 rm -r $all && mv images/* .
 sleep 3
 start $(folders a | tail -n +2)
-[ -n "${CONTROL:-}" ] || sleep 50 # An idle ledger makes a block every two seconds.
+[ -n "${CONTROL:-}" ] || { vouch_for $(folders a | tail -n +2) && sleep 50; } # An idle ledger makes a block every two seconds.
 start a0
 sleep 15
 grep -q 'a shipped backup has seen' a0.log || fault "the ledger has not stopped"
