@@ -14,10 +14,10 @@ The block path then holds each block against the certificate before it signs. Th
 
 Refusing calls during the wait was weighed too. But proposals and other ledgers' calls would still be confirmed, and a leader that refused would be replaced for leaving calls out.
 
-**Cost.** One object is read at each start. If a whole ledger is restarted while a shipper or its storage is down, it starts 30 s later. A liar that claims a backup can cause the same delay.
+That wait gave up after 30 s, on the argument that storage which is gone for good is as silent as storage that will answer in a moment. The ledger then confirmed calls on a second history.
+The argument assumed that nobody may be asked for one more step. It now [waits until a backup, a peer or its operators have answered](../witnesses.md#a-cold-start).
 
-**What cannot be done.** Such machines have the same bytes as restarted ones, and storage that is gone for good is as silent as storage that will answer in a moment. A rule that ever starts the sound ledger
-also starts the other. So after 30 s it may confirm calls. Other ledgers are not waited for, since one missing ledger must not hold up the rest.
+**Cost.** One object is read at each start. If a whole ledger is restarted while a shipper or its storage is down, it starts 30 s later, and needs its operators if no other witness answers.
 
-**Tests.** `TestOneBackupStopsALedgerThatIsPutBackWithItsMarks`, `TestNoBlockThatABackupRulesOutIsCertified`, `TestStorageThatIsDownHoldsUpNoRestartAndALedgerOnlyForAWhile`,
-and `tools/faults/machines-put-back-with-marks.sh`. `TestAMachineThatIsPutBackWithItsMarkIsStale` is expected to fail.
+**Tests.** `TestOneBackupStopsALedgerThatIsPutBackWithItsMarks`, `TestNoBlockThatABackupRulesOutIsCertified`, `TestStorageThatIsDownHoldsUpNoRestartAndALoneLedgerUntilItsOperatorsVouch`, `TestOnlyAnAnswerEndsTheWaitForBackups`,
+`tools/faults/machines-put-back-with-marks.sh` and `tools/faults/blackout-needs-one-witness.sh`.

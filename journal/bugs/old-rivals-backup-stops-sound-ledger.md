@@ -13,6 +13,6 @@ Its shipper [still sees a put-back](../a-shipper-proves-its-chain.md), keeps the
 
 **Why that stays.** A seat is shown a header with a quorum's signature, its own epoch and number of cuts, and no more. The same bytes are a lost block in one world and a rival's block in another,
 where any liar may have kept them. A rule that stops the first ledger lets one liar stop the second for good. The shipper knows the difference, but its word is one validator's.
-Times do not tell them apart, since a rival's clocks may have run ahead. `TestAShippedBlockOfFormat5IsAWitnessAfterTheLedgersOwnCut` is expected to fail.
+Times do not tell them apart, since a rival's clocks may have run ahead. A ledger in format 5 now takes no call, so it confirms nothing meanwhile. The same rule now holds for [every witness](../witnesses.md).
 
-**Tests.** `TestNoShippedBlockThatMayFollowARivalCutIsAWitness` and `tools/faults/old-rivals-backup-stops-sound-ledger.sh`.
+**Tests.** `TestOnlyABlockAfterTheLedgersOwnCutCanShowALoss` and `tools/faults/old-rivals-backup-stops-sound-ledger.sh`.

@@ -14,7 +14,7 @@ The signatures are checked, so a liar cannot name a seat falsely. Only the last 
 | refuse unless some log reaches the last block | an operator who recovers alone has no other log, and may only have lagged |
 | refuse all the folders once one is shown to be a copy | one machine would force a cut on six sound ones |
 
-**Limit.** The sources must have a block beyond the log. If they end where the images do, nothing shows the loss. Logs are compared by height, so one that has as many blocks of a second history passes, unless its validator has stopped for that.
+**Limit.** The sources must have a block beyond the log. If they end where the images do, `recover` cannot see the loss, and the ledger stops when [a client or a peer shows it](../witnesses.md). Logs are compared by height, so one that has as many blocks of a second history passes, unless its validator has stopped for that.
 
 **Cost.** One more reading of each validator's log. A single machine that was put back is no longer filled, and catches up from the others.
 
