@@ -144,7 +144,7 @@ type recoverer struct {
 // Recover rebuilds a ledger, and gives it to each validator that can go on from there without contradicting itself. It shows its
 // findings before it changes anything, and also if it fails. It deletes nothing that a folder held.
 func Recover(ctx context.Context, request Recovery, show func(*Findings)) (err error) {
-	r := &recoverer{Recovery: request, voters: map[string]*recovery.Source{}, leftOut: map[*recovery.Source]bool{}}
+	r := &recoverer{Recovery: request, voters: map[string]*recovery.Source{}}
 	defer func() { err = errors.Join(err, r.close()) }()
 	if err := r.admit(); err != nil {
 		return err

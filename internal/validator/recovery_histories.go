@@ -15,7 +15,8 @@ import (
 
 // ErrTwoHistories means that the sources are not proved to lie on one history. Each may have calls that were confirmed, so only
 // the operators can say which to keep.
-var ErrTwoHistories = errors.New("the ledger has two histories, or no block shows that these sources are of one")
+var ErrTwoHistories = errors.New(
+	"the ledger has two histories, as when machines are put back, or no block shows that it has one")
 
 // History is one line of blocks, which the operators may keep.
 type History struct {
@@ -43,16 +44,36 @@ func (h holder) isApart() bool { return h.standing.IsApart() }
 // rebuildOneHistory is the first rebuilding of a run. It leaves only sources of one history for any later one.
 func (r *recoverer) rebuildOneHistory(ctx context.Context) error {
 	if r.Keep != "" && r.config.Settled == nil {
-		if err := r.keepNamed(ctx); err != nil {
-			return err
+		i := slices.IndexFunc(r.Sources, func(s *recovery.Source) bool { return s.HasState() && s.HistoryName() == r.Keep })
+		if i < 0 {
+			return fmt.Errorf("none of these sources ends the history %.80q: run this without --keep to see their histories", r.Keep)
 		}
+		return r.rebuildHistoryOf(ctx, r.Sources[i])
 	}
+	return r.rebuildAndCompare(ctx)
+}
+
+func (r *recoverer) rebuildHistoryOf(ctx context.Context, source *recovery.Source) error {
+	if err := r.keepHistoryOf(ctx, source); err != nil {
+		return err
+	}
+	return r.rebuildAndCompare(ctx) // The sources that are left may part after that one's last block.
+}
+
+func (r *recoverer) rebuildAndCompare(ctx context.Context) error {
 	if err := r.rebuildFrom(ctx, r.config, r.Sources); err != nil {
 		return err
 	}
 	holders, again := r.compare(ctx), false
-	if r.config.Settled == nil && slices.ContainsFunc(holders, holder.isApart) { // Otherwise a cut's signers have chosen.
+	switch {
+	case !slices.ContainsFunc(holders, holder.isApart):
+	case r.config.Settled == nil:
+		if only := r.onlySpeaker(ctx, holders); only != nil {
+			return r.rebuildHistoryOf(ctx, only)
+		}
 		return cmp.Or(r.listHistories(ctx, holders), ErrTwoHistories)
+	case r.rebuilt.MatchCut(r.Draft.Header) != nil:
+		return r.keepHistoryOfCut(ctx)
 	}
 	for _, h := range holders {
 		if h.source != nil && h.standing >= recovery.Spent && h.standing != recovery.Unproved {
@@ -127,23 +148,76 @@ func (r *recoverer) rebuildAlone(ctx context.Context, source *recovery.Source) (
 	return holders, context.Cause(ctx)
 }
 
-// keepNamed leaves out all that is not proved to lie on the history that the operator has named.
-func (r *recoverer) keepNamed(ctx context.Context) error {
-	i := slices.IndexFunc(r.Sources, func(s *recovery.Source) bool { return s.HasState() && s.HistoryName() == r.Keep })
-	if i < 0 {
-		return fmt.Errorf("none of these sources ends the history %.80q: run this without --keep to see their histories", r.Keep)
+// onlySpeaker returns the source of the one history that has told anybody anything since it parted from the others, or nil.
+func (r *recoverer) onlySpeaker(ctx context.Context, holders []holder) (only *recovery.Source) {
+	mayBeQuiet := func(h holder) bool { return h.standing == recovery.Forked && h.source != nil && h.source.HasState() }
+	if r.leftOut != nil || slices.ContainsFunc(holders, func(h holder) bool { return h.isApart() && !mayBeQuiet(h) }) {
+		return nil
 	}
-	holders, err := r.rebuildAlone(ctx, r.Sources[i])
+	spoken := map[*recovery.Source]recovery.Spoken{}
+	for _, source := range furthestFirst(r.Sources) {
+		if !source.HasState() {
+			continue
+		}
+		if _, err := r.rebuildAlone(ctx, source); err != nil {
+			continue
+		}
+		if spoken[source] = r.rebuilt.LastSpoken(); only == nil || spoken[source].Height() > spoken[only].Height() {
+			only = source
+		}
+	}
+	if only == nil {
+		return nil
+	}
+	holders, err := r.rebuildAlone(ctx, only)
+	if err != nil {
+		return nil
+	}
+	comparison := r.rebuilt.Compare(r.shownHandovers(), r.superseded())
+	for _, h := range holders {
+		if last, isKnown := spoken[h.source]; h.isApart() && (!isKnown || !mayBeQuiet(h) || !comparison.Has(ctx, last)) {
+			return nil
+		}
+	}
+	return only
+}
+
+// keepHistoryOfCut looks for the history that the signers of a cut have chosen. If it finds none, the cut will not match.
+func (r *recoverer) keepHistoryOfCut(ctx context.Context) error {
+	all := *r
+	for _, source := range furthestFirst(all.Sources) {
+		if !source.HasState() {
+			continue
+		}
+		isKept := r.keepHistoryOf(ctx, source) == nil && r.rebuildFrom(ctx, r.config, r.Sources) == nil
+		if isKept && r.rebuilt.MatchCut(r.Draft.Header) == nil {
+			return nil
+		}
+		all.rebuilt = r.rebuilt
+		*r = all
+	}
+	return r.rebuildFrom(ctx, r.config, r.Sources)
+}
+
+func furthestFirst(sources []*recovery.Source) []*recovery.Source {
+	return slices.SortedStableFunc(slices.Values(sources), func(a, b *recovery.Source) int { return b.Shown.Compare(a.Shown) })
+}
+
+// keepHistoryOf leaves out all that is not proved to lie on a source's history. It changes no list in place.
+func (r *recoverer) keepHistoryOf(ctx context.Context, named *recovery.Source) error {
+	holders, err := r.rebuildAlone(ctx, named)
 	if err != nil {
 		return err
 	}
+	r.leftOut = map[*recovery.Source]bool{}
 	apart := map[*wire.Certificate]bool{}
-	for _, h := range holders {
-		if !h.isApart() {
-			continue
+	for _, h := range slices.DeleteFunc(holders, func(h holder) bool { return !h.isApart() }) {
+		if h.source != nil {
+			r.leftOut[h.source] = true
+		} else { // The next cut still follows its handovers, since members may have.
+			apart[h.certificate], r.handovers = true, append(r.handovers, h.certificate)
 		}
-		r.Sources = slices.DeleteFunc(r.Sources, func(s *recovery.Source) bool { return s == h.source })
-		if apart[h.certificate], r.leftOut[h.source] = true, h.source != nil; !slices.Contains(r.LeftOut, h.name) {
+		if !slices.Contains(r.LeftOut, h.name) {
 			r.LeftOut = append(r.LeftOut, h.name)
 		}
 		if h.standing == recovery.Forked && !slices.Contains(r.forks, h.name) {
@@ -151,15 +225,11 @@ func (r *recoverer) keepNamed(ctx context.Context) error {
 		}
 	}
 	isApart := func(shown Evidence) bool { return apart[shown.Certificate] }
-	for _, shown := range r.Evidence { // The next cut still follows their handovers, since members may have.
-		if isApart(shown) {
-			r.handovers = append(r.handovers, shown.Certificate)
-		}
-	}
-	r.Evidence, r.noted = slices.DeleteFunc(slices.Clone(r.Evidence), isApart), slices.DeleteFunc(r.noted, isApart)
+	r.Sources = slices.DeleteFunc(slices.Clone(r.Sources), func(s *recovery.Source) bool { return r.leftOut[s] })
+	r.Evidence, r.noted = slices.DeleteFunc(slices.Clone(r.Evidence), isApart), slices.DeleteFunc(slices.Clone(r.noted), isApart)
 	comparison := r.rebuilt.Compare(r.shownHandovers(), r.superseded())
-	r.config.Evidence = slices.DeleteFunc(r.config.Evidence, func(shown *wire.Certificate) bool {
-		return apart[shown] || slices.Contains(r.handovers, shown) && comparison.Certificate(ctx, shown).IsApart()
+	r.config.Evidence = slices.DeleteFunc(slices.Clone(r.config.Evidence), func(shown *wire.Certificate) bool {
+		return comparison.Certificate(ctx, shown).IsApart()
 	})
 	return nil
 }
@@ -169,8 +239,7 @@ func (r *recoverer) keepNamed(ctx context.Context) error {
 func (r *recoverer) listHistories(ctx context.Context, holders []holder) error {
 	defer func() { r.Faults, r.States = r.unread, nil }()
 	listed := map[string]bool{}
-	furthest := func(a, b *recovery.Source) int { return b.Shown.Compare(a.Shown) }
-	for _, source := range slices.SortedStableFunc(slices.Values(r.Sources), furthest) {
+	for _, source := range furthestFirst(r.Sources) {
 		if listed[source.Name] || !source.HasState() {
 			continue
 		}

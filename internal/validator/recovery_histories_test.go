@@ -7,11 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator"
-	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
 
@@ -53,10 +51,12 @@ func (c *cluster) wantKept(name string, count int64, request validator.Recovery,
 	c.t.Helper()
 	c.watchdog.Reset(patience)
 	request.Keep, request.Cut = name, c.byCut()
-	c.wantCut(0, validator.Entering, request, up...)
+	c.wantCut(0, validator.Entering, request, up[:4]...)
 	if c.count = c.countOf(up[1]); c.count != count {
 		c.t.Fatalf("history %s has the count %d, not %d", name, c.count, count)
 	}
+	request.Keep = "" // The signers have chosen.
+	c.wantCut(0, validator.Entering, request, up[len(up)-1], up[0])
 }
 
 func TestOnlyTheOperatorsChooseBetweenABackupsHistoryAndTheFolders(t *testing.T) {
@@ -69,7 +69,7 @@ func TestOnlyTheOperatorsChooseBetweenABackupsHistoryAndTheFolders(t *testing.T)
 				shipped := c.count
 				putBack()
 				shipper.Backup, c.count = nil, before
-				c.restartClient()
+				c.changeClient()
 				c.runCalls(up, calls[1])
 				held, undo := c.count, c.takeImages(up...)
 
@@ -102,7 +102,7 @@ func TestALaterEpochDoesNotDecideBetweenHistories(t *testing.T) {
 	c.stopTogether(append(slices.Clone(up), c.seats[6])...)
 	putBack()
 	shipper.Backup, c.count = nil, before
-	c.restartClient()
+	c.changeClient()
 	c.runCalls(up, 2)
 
 	request := validator.Recovery{Storages: []*storage.Storage{backup}}
@@ -124,7 +124,7 @@ func TestFoldersAndReceiptsAreComparedToo(t *testing.T) {
 	first := c.handIn(up[1])
 	putBack()
 	c.count = before
-	c.restartClient()
+	c.changeClient()
 	c.runCalls(up, 8)
 
 	c.wantHistories(validator.Recovery{Files: first}, up...)
@@ -175,11 +175,24 @@ func TestARivalsBackupReplacesNoSoundFolder(t *testing.T) {
 	}
 }
 
-// restartClient gives the cluster a member that has seen no block, and so shows the validators none.
-func (c *cluster) restartClient() {
-	trust, err := receipt.FromGenesis(c.seats[0].Genesis.Bytes)
-	c.must(err)
-	c.client.Close()
-	c.client = client.New(client.Config{Trust: trust})
-	c.t.Cleanup(c.client.Close)
+func TestEmptyBlocksMakeNoSecondHistory(t *testing.T) {
+	eachEngine(t, func(c *cluster) {
+		up, putBack := c.withImages()
+		shipper, backup := up[0], up[0].Backup
+		c.runCalls(up, 3)
+		putBack()
+		shipper.Backup = nil
+		c.changeClient()
+		c.start(up...)
+		c.awaitBlocks(up[1], 1)
+		c.ready(up...)
+		c.stopTogether(up...)
+		c.loseFarewells(up...)
+
+		request := validator.Recovery{Storages: []*storage.Storage{backup}}
+		if found := c.wantFate(validator.Forgetful, request, up...); len(found.LeftOut) == 0 {
+			c.t.Errorf("the folders have no blocks of their own: %+v", found)
+		}
+		c.wantKept("", c.count, request, up)
+	})
 }

@@ -53,7 +53,7 @@ func TestALogAloneShowsASecondHistory(t *testing.T) {
 		c.replaceFolder(filepath.Join(second, "order"), filepath.Join(up[1].Dir, "order"))
 		putBack()
 		shipper.Backup = backup
-		c.restartClient()
+		c.changeClient()
 		c.runCalls(up, 5)
 		history, _ := filepath.Glob(filepath.Join(backup.String(), "main/*/*/history"))
 		for _, dir := range history { // Only its log then has the certificates.

@@ -33,7 +33,7 @@ grep -q 'two histories' out || fault "recover says: $(tail -n 2 out)"
 step recover $all --cut a.cut --keep "$(history_in out 'the folder of a1')"
 start $all
 step accept a.cut --none && confirm
-step verify second-?.receipt
+for i in 1 2 3; do step verify "second-$i.receipt"; done
 step read a/t/bob --as auditor
 [ "$(cat out)" = 300 ] || fault "bob has $(cat out) after the folders' history was kept"
 echo "ok: recover leaves the choice of history to the operators, and keeps theirs"

@@ -32,9 +32,10 @@ mkdir images && cp -a $all images
 if [ -z "${NOCUT:-}" ]; then
   wipe $all
   run recover $all "${from[@]}" --cut first.cut
-  run accept first.cut --none && confirm
+  run accept first.cut --none
 fi
 start $all
+[ -n "${NOCUT:-}" ] || confirm
 run health --as auditor --wait 60s
 for i in {1..10}; do run call a/t.fund --as bob --id "PAY-$i"; done
 shipped

@@ -11,7 +11,8 @@ found a ${PEER:-}
 all=($(folders a))
 open_by() {
   step accept "$1" --none
-  [ -z "${PEER:-}" ] || { decree cut "$1" && confirm; }
+  [ -z "${PEER:-}" ] || decree cut "$1"
+  confirm
   step health --as auditor --wait 90s
 }
 want_lost() {
