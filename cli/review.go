@@ -217,7 +217,7 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 	case *wire.Proposal_Upgrade:
 		describeUpgrade(t, change.Upgrade)
 	case *wire.Proposal_Fence:
-		t.row("Change", "FENCE a tree of the expelled ledger "+change.Fence.Root+", so that another ledger can guess that it aborted")
+		t.row("Change", "FENCE a tree of the ledger "+change.Fence.Root+", so that another ledger can guess that it aborted")
 		t.row("  serial", serialText(change.Fence.Serial))
 		t.row("  on "+proposal.Ledger, "that root's commit of it, and all that follows, waits until the tree is settled")
 		t.row("  A GUESS", guessRisk)
@@ -278,7 +278,7 @@ func describeSettlement(t table, ledger string, settlement *wire.Settlement) {
 	if settlement.Commit {
 		verdict, effect = "COMMIT", "its writes, debits and credits are applied"
 	}
-	t.row("Change", verdict+" a tree of the expelled ledger "+settlement.Root)
+	t.row("Change", verdict+" a tree of the ledger "+settlement.Root)
 	t.row("  serial", serialText(settlement.Serial))
 	t.row("  on "+ledger, effect+", for good")
 	if len(settlement.Proof) > 0 {
@@ -293,7 +293,7 @@ func describeSettlement(t table, ledger string, settlement *wire.Settlement) {
 	}
 	if settlement.Evidence == nil {
 		t.row("  only if", map[bool]string{true: "the tree is fenced there", false: "the tree is not fenced there"}[settlement.Fenced])
-		t.row("  evidence", "none: only a ledger of format 4 takes that, and approve then asks the other ledgers")
+		t.row("  evidence", "none, so the ledger will refuse it")
 	}
 	describeEvidence(t, settlement)
 	if len(settlement.Without) > 0 {

@@ -66,12 +66,15 @@ func (s *settler) fill(proposal *wire.Proposal, args []string, now standing) err
 		return usageError("the serial is %.80q, not the 16 hexadecimal digits that holds shows", args[1])
 	case args[2] != "commit" && args[2] != "abort":
 		return usageError("the decision is %.80q, not commit or abort", args[2])
-	case !root.Expelled && root.Doubted == 0:
+	case !root.Expelled && root.Cuts == 0:
 		return fmt.Errorf("%s has not expelled %s, so only %[2]s can decide its trees", now.Ledger, args[0])
 	}
 	s.Commit = args[2] == "commit"
 	found, err := s.investigate(watch.Tree{Root: args[0], Serial: serial}, now)
-	if err != nil {
+	if errors.Is(err, errNoChange) && !root.Expelled {
+		return fmt.Errorf("%s has not expelled %s, and can settle only a tree from before its cut, once the two are level: %w",
+			now.Ledger, args[0], err)
+	} else if err != nil {
 		return err
 	}
 	switch err := found.Step(s.Choice, proposal); {
@@ -166,21 +169,13 @@ func (s *session) takeReceipt(ctx context.Context, file string, holds []*wire.Ho
 
 // recheckFlag returns a check of whatever a settlement's ledger would take on its approvers' word.
 func recheckFlag(command *cobra.Command) func(context.Context, *session, motionCopy) error {
-	file := command.Flags().String("receipt", "", "on a ledger of format 4: the `file` of the receipt that a settlement rests on")
+	file := command.Flags().String("receipt", "", "")
+	command.Flags().Lookup("receipt").Hidden = true
 	return func(ctx context.Context, s *session, c motionCopy) error {
-		err := c.Recheck(ctx, s.Client, func(found *govern.Findings) error {
-			if *file == "" {
-				return nil
-			}
-			holds, err := s.treeHolds(ctx, found)
-			if err != nil {
-				return err
-			}
-			return s.takeReceipt(ctx, *file, holds, found)
-		})
-		if govern.Refused(err, reason.CommitUnshown) {
-			return fmt.Errorf("%s is not approved: %w. If it rests on a receipt, give that with --receipt", c.path, err)
-		} else if err != nil {
+		if *file != "" {
+			return usageError("approve takes no --receipt: give it to `propose settle`, and the ledger checks it")
+		}
+		if err := c.Recheck(ctx, s.Client); err != nil {
 			return fmt.Errorf("%s is not approved: %w", c.path, err)
 		}
 		return nil

@@ -36,16 +36,16 @@ func Statements(settlement *wire.Settlement) (statements []*wire.FateStatement) 
 
 func isUnsigned(statement *wire.FateStatement) bool { return len(statement.Signatures) == 0 }
 
-// Recheck asks the ledgers about whatever a settlement's own ledger cannot check. That is everything before format 5, and any
-// unsigned statement. It is also whether the root's commit has turned up since a guess was proposed, since no ledger can demand
-// a statement from a root that is gone. The function adds what is known of a commit besides the ledgers' word.
-func (m *Motion) Recheck(ctx context.Context, c *client.Client, add func(*Findings) error) error {
+// Recheck asks the ledgers about whatever a settlement's own ledger cannot check, which is any unsigned statement. It also asks
+// whether the root's commit has turned up since a guess was proposed, since no ledger can demand a statement from a root that is
+// gone.
+func (m *Motion) Recheck(ctx context.Context, c *client.Client) error {
 	settlement := m.GetSettlement()
 	certified := settlement.GetEvidence() != nil && !slices.ContainsFunc(Statements(settlement), isUnsigned)
 	if !settlement.GetGuess() && (!settlement.GetCommit() || certified) {
 		return nil
 	}
-	err := NewInquiry(ctx, c, m.Ledger, watch.Tree{Root: settlement.Root, Serial: settlement.Serial}).Recheck(settlement, add)
+	err := NewInquiry(ctx, c, m.Ledger, watch.Tree{Root: settlement.Root, Serial: settlement.Serial}).Recheck(settlement)
 	if certified && !Refused(err, reason.RootCommitted, reason.AppliedElsewhere) {
 		return nil
 	}
@@ -53,31 +53,22 @@ func (m *Motion) Recheck(ctx context.Context, c *client.Client, add func(*Findin
 }
 
 // Recheck refuses a settlement that the ledgers' present word does not justify, or that misstates their word.
-func (q Inquiry) Recheck(settlement *wire.Settlement, add func(*Findings) error) error {
+func (q Inquiry) Recheck(settlement *wire.Settlement) error {
 	evidence := settlement.Evidence
 	if evidence == nil {
-		q.Without = settlement.Without
-	}
-	f, err := q.Investigate()
-	if err != nil {
-		return err
-	}
-	if f.Here.ChecksEvidence && evidence == nil {
 		return fmt.Errorf("%s takes a settlement only with the statements that justify it: propose it again", q.Ledger)
 	}
-	if err := errors.Join(add(f), f.considerCarriedReceipt(evidence.GetReceipt())); err != nil {
-		return err
+	f, err := q.Investigate()
+	if err == nil {
+		err = f.considerCarriedReceipt(evidence.Receipt)
 	}
-	checked := evidence == nil || evidence.Checked // Before format 5, a settlement had no room to say so.
-	if err := f.judge(fate.Choice{Commit: settlement.Commit, Guess: settlement.Guess, Checked: checked}); err != nil {
-		return err
+	if err == nil {
+		err = f.judge(fate.Choice{Commit: settlement.Commit, Guess: settlement.Guess, Checked: evidence.Checked})
 	}
-	otherProof := settlement.Commit && !slices.Equal(settlement.Proof, f.Proof)
-	if evidence == nil && (otherProof || settlement.Fenced != f.Here.Fenced) ||
-		slices.ContainsFunc(Statements(settlement), f.contradicts) {
+	if err == nil && slices.ContainsFunc(Statements(settlement), f.contradicts) {
 		return errOutdated
 	}
-	return nil
+	return err
 }
 
 // considerCarriedReceipt checks nothing, since the ledger will.
@@ -103,12 +94,8 @@ func (f *Findings) contradicts(statement *wire.FateStatement) bool {
 		stated.CommitHeld != word.CommitHeld
 }
 
-// recheckToEnact takes the approvers' word for a receipt that was shown only to them.
 func (m *Motion) recheckToEnact(ctx context.Context, c *client.Client) error {
-	err := m.Recheck(ctx, c, func(f *Findings) error {
-		f.RootCommitted = f.RootCommitted || m.GetSettlement().Commit
-		return f.Consider(m.GetSettlement().Proof)
-	})
+	err := m.Recheck(ctx, c)
 	if errors.Is(err, ErrNotInDoubt) {
 		return nil // The ledger gives its own answer, which is the first one again if it has enacted this already.
 	}

@@ -189,24 +189,23 @@ func TestAnApproverRefusesWhatTheLedgerWouldWronglyTakeOnTrust(t *testing.T) {
 		encoded, _ := proto.Marshal(statement)
 		return &wire.Settlement{Commit: true, Evidence: &wire.SettlementEvidence{Statements: [][]byte{encoded}}}
 	}
-	applied := fates{"tax": committed(proof)}
+	applied, none := fates{"tax": committed(proof)}, &wire.SettlementEvidence{}
 	for name, c := range map[string]struct {
 		said       fates
 		settlement *wire.Settlement
 		approved   bool
 	}{
-		"a sound commit":           {applied, &wire.Settlement{Commit: true, Proof: proof}, true},
-		"a proof from nowhere":     {nil, &wire.Settlement{Commit: true, Proof: proof}, false},
-		"a proof of other votes":   {applied, &wire.Settlement{Commit: true, Proof: forged}, false},
-		"a commit for a later day": {applied, &wire.Settlement{Commit: true, Proof: proof, Fenced: true}, false},
-		"a sound guess":            {nil, &wire.Settlement{Guess: true}, true},
-		"a guess against a commit": {applied, &wire.Settlement{Guess: true}, false},
-		"a guess out of turn":      {fates{"bank": holder}, &wire.Settlement{Guess: true}, false},
-		"a guess at no such tree":  {fates{"fx": absent}, &wire.Settlement{Guess: true}, false},
+		"a sound commit":           {applied, &wire.Settlement{Commit: true, Evidence: none}, true},
+		"a commit from nowhere":    {nil, &wire.Settlement{Commit: true, Evidence: none}, false},
+		"a commit of format 4":     {applied, &wire.Settlement{Commit: true, Proof: proof}, false},
+		"a sound guess":            {nil, &wire.Settlement{Guess: true, Evidence: none}, true},
+		"a guess against a commit": {applied, &wire.Settlement{Guess: true, Evidence: none}, false},
+		"a guess out of turn":      {fates{"bank": holder}, &wire.Settlement{Guess: true, Evidence: none}, false},
+		"a guess at no such tree":  {fates{"fx": absent}, &wire.Settlement{Guess: true, Evidence: none}, false},
 		"a true unsigned word":     {fates{"fx": checking, "bank": committed(proof)}, unsigned(committed(proof)), true},
 		"a false unsigned word":    {fates{"fx": checking, "bank": holder, "tax": committed(proof)}, unsigned(committed(proof)), false},
 	} {
-		err := inquiryOf(c.said).Recheck(c.settlement, func(*govern.Findings) error { return nil })
+		err := inquiryOf(c.said).Recheck(c.settlement)
 		if (err == nil) != c.approved {
 			t.Errorf("%s: %v", name, err)
 		}

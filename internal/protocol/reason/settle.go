@@ -19,10 +19,11 @@ var (
 	RootCommitted    = define("root_committed", "its root has committed it, so it cannot be aborted")
 	Unheard          = define("unheard", "there is no statement from %s, which may have ended the tree: get one, or expel it too")
 	Unrecorded       = define("unrecorded", "a ledger may have applied the tree and kept no record (%s)")
-	StillOpen        = define("still_open", "%s could still take part in the tree: each must expel %s, and see its deadline pass")
-	NotItsTurn       = define("not_its_turn", "it is not this ledger's turn: %s must settle the tree first")
-	FenceFirst       = define("fence_first", "it is not this ledger's turn: the tree must first be fenced on %s")
-	BehindFence      = define("behind_fence", "the root's commit may be among the batches that a fence has held up on %s: "+
+	StillOpen        = define("still_open", "%s could still take part in the tree: "+
+		"each must expel %s, and see its deadline pass, or else accept a cut of that root which came after the tree")
+	NotItsTurn  = define("not_its_turn", "it is not this ledger's turn: %s must settle the tree first")
+	FenceFirst  = define("fence_first", "it is not this ledger's turn: the tree must first be fenced on %s")
+	BehindFence = define("behind_fence", "the root's commit may be among the batches that a fence has held up on %s: "+
 		"first settle the fenced trees whose commits have come, and then allow up to a minute for the rest to be read")
 	Unwitnessed = define("unwitnessed", "a restore from a backup could still undo the other ledger's step, "+
 		"since that has no witness: %s and %s must be in touch")
