@@ -138,7 +138,7 @@ func TestCallsThatComeCloseTogetherShareOffers(t *testing.T) {
 func TestAProposalBesideASwitchIsRefusedOrOrdered(t *testing.T) {
 	w := newWorldIn(t, limits.SharedFormat)
 	l := w.cash
-	l.each(func(v *validator) { v.Speaks = func([]byte) uint32 { return limits.Format } })
+	l.each(func(v *validator) { v.TakesAll, v.Speaks = true, func([]byte) uint32 { return limits.Format } })
 	leader := l.seat(l.leader)
 	upgrade := l.Decree(&wire.Proposal{Change: &wire.Proposal_Upgrade{Upgrade: &wire.Upgrade{Format: uint32(rule.OpenProposals)}}})
 	next := l.Decree(&wire.Proposal{

@@ -42,12 +42,12 @@ func TestAValidatorThatIsUpgradedEarlySignsNoReadingUntilFiveHaveLinked(t *testi
 }
 
 func TestABusyLedgerSwitchesWithoutLosingABlockOrItsLeader(t *testing.T) {
-	w := newWorldIn(t, limits.SharedFormat)
-	l, speaks := w.cash, uint32(limits.SharedFormat)
+	w := newWorldIn(t, limits.Format-1)
+	l, speaks := w.cash, uint32(limits.Format-1)
 	l.ordering = 60 * ms // Several proposals are then on their way at once.
 	l.each(func(v *validator) { v.Speaks = func([]byte) uint32 { return speaks } })
 	offer := encode(&nodepb.Offer{Height: l.View().Height, Decrees: [][]byte{l.Decree(testbed.UpgradeProposal())}})
-	for _, speaks = range []uint32{limits.SharedFormat, limits.Format} {
+	for _, speaks = range []uint32{limits.Format - 1, limits.Format} {
 		l.load(200*ms, "fx put")
 		l.seat(l.leader).hearFrom(l.seat(3), mesh.Pool, offer)
 		if l.load(500*ms, "fx put"); l.View().Format != speaks {
@@ -73,7 +73,7 @@ func TestALeaderThatOffersItsInputsAgainStillWaitsForItsSwitch(t *testing.T) {
 			l.censor = nil
 		},
 	} {
-		w := newWorldIn(t, limits.SharedFormat)
+		w := newWorldIn(t, limits.Format-1)
 		l := w.cash
 		l.each(func(v *validator) { v.Speaks = func([]byte) uint32 { return limits.Format } })
 		offer := encode(&nodepb.Offer{Height: l.View().Height, Decrees: [][]byte{l.Decree(testbed.UpgradeProposal())}})
@@ -90,6 +90,27 @@ func TestALeaderThatOffersItsInputsAgainStillWaitsForItsSwitch(t *testing.T) {
 		}
 		if !slices.ContainsFunc(l.blocks, func(b *Block) bool { return b.Decoded.Format == limits.Format }) {
 			t.Errorf("when %s, no block follows in the new format", cause)
+		}
+	}
+}
+
+// The seat that offers them stands for one of an earlier release, whose clients were not turned away.
+func TestALeaderTakesNoOfferThatItsFormatMustSwitchFor(t *testing.T) {
+	for format, want := range map[uint32]struct{ calls, decrees int }{5: {0, 0}, 6: {1, 0}, 7: {1, 1}} {
+		w := newWorldIn(t, format)
+		l := w.cash
+		before := len(l.blocks)
+		call, _ := l.call(members[0], "fx put")
+		fence := l.Decree(&wire.Proposal{Change: &wire.Proposal_Fence{Fence: &wire.Fence{Root: "fx", Serial: 1}}})
+		offer := &nodepb.Offer{Height: l.View().Height, Calls: [][]byte{call.Raw}, Decrees: [][]byte{fence}}
+		l.seat(l.leader).hearFrom(l.seat(3), mesh.Pool, encode(offer))
+		w.run(time.Second)
+		calls, decrees := 0, 0
+		for _, b := range l.blocks[before:] {
+			calls, decrees = calls+len(b.Decoded.Calls), decrees+len(b.Decoded.Decrees)
+		}
+		if calls != want.calls || decrees != want.decrees {
+			t.Errorf("in format %d, the blocks have %d calls and %d decrees", format, calls, decrees)
 		}
 	}
 }
