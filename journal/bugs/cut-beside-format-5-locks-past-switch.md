@@ -12,5 +12,5 @@
 Format 5 records nothing of that in the tree, so the root and the holder can have the same state after both. An abort would split the deal in the second, as it did before the earlier fix.
 So operators decide, as `health` advises. They let the root hear that ledger. If it is gone for good, they expel the root on the others, guess each tree, and let the root back.
 
-**Tests.** `TestAHolderInFormatFiveIsToldToSwitchOnceItsRootIsOpen`, and `tools/faults/cut-beside-format-5-locks-past-switch.sh` with `ADVICE=1`.
-Without that the script fails, and `TestATreeFromFormatFiveEndsAfterACutWithoutALedgerThatWasLongExpelled` is expected to fail.
+**Tests.** `TestAHolderInFormatFiveIsToldToSwitchOnceItsRootIsOpen`. No tree begins in format 5 any more, but an earlier release can leave one in flight.
+So `tools/faults/cut-beside-format-5-locks-past-switch.sh` and `TestATreeFromFormatFiveEndsAfterACutWithoutALedgerThatWasLongExpelled` are expected to fail.

@@ -10,10 +10,9 @@
 At first only dry runs were refused, since they are free. But a real call costs little more, and a refusal leaves its id free.
 
 **Cost.** From the switch until that proposal, such a contract takes no id with a mark from which it makes a hidden key. The steps for upgrading to e06120f6 already ask for the proposal,
-and `propose format` names the contracts that lack it. A ledger of format 4 can enact it only after its switch, and is given no such note.
+and `propose format` names the contracts that lack it. A ledger of format 4 or 5 can enact it only after its switch.
 
-**What cannot be done.** Under a prefix that governance has named, an id still tells whether the key that it spells exists. The earlier entry has the proof: the ledger must either tell that,
-pay an old invoice twice, or refuse every id with a mark for good.
+**Under a prefix that governance has named,** an id still told whether the key that it spells exists. The ledger must either tell that, pay an old invoice twice, or refuse the id.
+From format 7 it refuses, with a cause of its own, unless a signer may read the key. It is no rejection, so such a signer can then send the same id.
 
-**Tests.** `TestADryRunProbesNoHiddenKeyWhileRawIDsAreUnlocated` and `TestACallProbesNoHiddenKeyWhileRawIDsAreUnlocated` in `internal/ledger`.
-`TestACallProbesNoHiddenKeyAmongTheRawIDs` shows the rest, and is expected to fail.
+**Tests.** `TestADryRunProbesNoHiddenKeyWhileRawIDsAreUnlocated`, `TestACallProbesNoHiddenKeyWhileRawIDsAreUnlocated` and `TestACallProbesNoHiddenKeyAmongTheRawIDs` in `internal/ledger`.

@@ -12,7 +12,7 @@ repeat its first answer, but the decree never reaches it.
 as for any other unknown outcome. With the approval of another present validator, it gets the ledger's certified answer. When validators turn the
 approvals down, it looks for handovers and counts again, so a folder that is behind gives the same answers.
 
-**Test.** `TestEnactingAgainAfterAnApproverHasLeftDeniesNothing` in `cli`.
+**Test.** `TestGoverningInBulk` in `cli`. A ledger in format 4 now [takes only its switch](../only-new-formats-run.md).
 
 **Failed attempts.** None. Letting such a decree into a block would give the answer without another approval. That was not tried, since validators
 hold it against a leader that it proposes a decree with too few approvals.

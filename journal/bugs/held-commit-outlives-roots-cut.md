@@ -11,7 +11,7 @@ The port then settled the sale as a commit with no guess, so two healthy ledgers
 Forgetting the note would undo a decision that another holder may have followed. Sending only the proof would let the root open without the id, and run the call again.
 
 **Limit.** A holder that accepts the cut in format 5 must compute what the last release does, so it keeps the note. It can then settle on that note with no guess, after a holder in format 6 has aborted.
-`TestAHolderThatAcceptsACutInFormatFiveDoesNotCommitWhatItHasDenied` is expected to fail.
+Such a ledger now [takes only its switch](../only-new-formats-run.md), as `TestAHolderInFormatFiveAcceptsNoCutUntilItHasSwitched` shows.
 
 **Cost.** One pass over the root's trees for each accepted cut.
 

@@ -8,4 +8,4 @@ took that file, nobody was asked for `--guess`, and a credit was applied without
 **Fix.** From format 5 [the ledger checks a receipt or a statement](../checked-settlements.md), and the proof only says how many votes count. In format 4 the receipt is verified whole, and
 each approver must be shown it, or find the commit on a ledger.
 
-**Tests.** `TestACommitNeedsMoreThanTheRootsProof`, `TestApproversCheckWhatALedgerOfFormatFourCannot`, and the forgers of `TestSettlementSeeds`.
+**Tests.** `TestACommitNeedsMoreThanTheRootsProof`, `TestAnOldFormatTakesOnlyTheProposalsThatItGetsRight`, and the forgers of `TestSettlementSeeds`.

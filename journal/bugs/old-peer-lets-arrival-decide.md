@@ -13,6 +13,6 @@
 **Why there is no verdict.** This is argued, and nothing was built. Such a tree needs its branches run in the order of their starts. A ledger of format 4 must do exactly what 397c831 does: it sends its parallel
 calls at once, drops the bit that asks for a turn, and tells stuck branches only to check and to give up. So if the parallel work begins there, nobody can give a turn. Without turns, a verdict either goes by
 arrival, which was this bug, or rejects whatever might not fit, and so covered deals. That leaves a refusal. The simulator therefore switches the old ledgers of a tree that is refused so, as operators would.
-It asks less there than at 397c831, where every call got a verdict unaided. `TestBranchesThatComeByALedgerOfFormatFourTakeTurns` is expected to fail.
+It asks less there than at 397c831, where every call got a verdict unaided. From format 7 [no call goes to such a ledger](../only-new-formats-run.md).
 
 **Test.** `TestABranchThatCannotTakeTurnsLeavesNothingToItsArrival`.

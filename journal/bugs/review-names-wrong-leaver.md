@@ -10,4 +10,4 @@ Found by a tester of e06120f6.
 
 **Cost.** With no connection, such a review takes up to 3 s longer.
 
-**Test.** `TestEnactingAgainAfterAnApproverHasLeftDeniesNothing`.
+**Test.** A ledger in format 4 now [takes only its switch](../only-new-formats-run.md), as `tools/faults/review-names-wrong-leaver.sh` shows.

@@ -6,7 +6,7 @@
 
 **Fix.** From format 5 [the settlement carries their statements](../checked-settlements.md), and the ledger checks them. In format 4 each `approve` asks them.
 
-**Tests.** `TestLedgersGuessOnlyInTurnAndOnEveryOthersStatement`, `TestApproversCheckWhatALedgerOfFormatFourCannot`, and the forgers of `TestSettlementSeeds`.
+**Tests.** `TestLedgersGuessOnlyInTurnAndOnEveryOthersStatement`, `TestAnOldFormatTakesOnlyTheProposalsThatItGetsRight`, and the forgers of `TestSettlementSeeds`.
 
 ## A healthy ledger was called faulty
 

@@ -44,7 +44,8 @@ step propose cut @all c.cut --as auditor --out accept
 [ -z "${CONTROL:-}" ] || enact_part c
 enact_part a
 enact_part b
-await '\b123\b' describe c --as auditor
+step accept c.cut --none --validator c0
+await '\b123\b' describe c --validator c0
 if [ -z "${CONTROL:-}" ] && [ -f accept/c.proposal ]; then
   rm -rf part && mkdir part && cp accept/c.proposal part && approve part
   if ! says enact part; then
@@ -54,6 +55,7 @@ if [ -z "${CONTROL:-}" ] && [ -f accept/c.proposal ]; then
     enact_part c
   fi
 fi
+confirm
 step health --as auditor --wait 60s
 run describe c --as auditor
 grep -q '\b123\b' out || fault "the recovery's last step has undone the limits that the deposit had brought back: $(grep ^Limits out | cut -c1-60)"

@@ -3,6 +3,7 @@
 # healthy, and has applied the deal in format 5, on the binary of e06120f6 ($2). It must switch to accept the cuts. Once all three are
 # level, the participant must release its lock.
 source "$(dirname "$0")/unfit.inc"
+source "$here/recover.inc"
 
 # back_up LEDGER waits for a checkpoint of the present.
 back_up() {
@@ -44,7 +45,8 @@ for id in later latest; do run call shop/t.sell {} --as bob --id $id --patience 
 for l in shop title; do run devnet kill $l all; done
 for l in shop title; do
   wipe net/validators/$l-v{0..3}
-  run recover net/validators/$l-v{0..3} --from $l.tar.gz --cut $l.cut
+  says recover net/validators/$l-v0 --from $l.tar.gz --dry-run # The earlier release does not sign its backups.
+  run recover net/validators/$l-v{0..3} --from $l.tar.gz --cut $l.cut --state "$(state_in out)"
   upgrade $l
 done
 run accept shop.cut title.cut --none

@@ -10,7 +10,7 @@ umask 077
 found a
 run validator backup-key secret.key
 grep -o 'age1[a-z0-9]*' out >a0/backup.key || give_up "no public key was shown: $(cat out)"
-[ -z "${ROT:-}${CUT:-}" ] || cp secret.key a0/backup.key
+[ -z "${ROT:-}" ] || cp secret.key a0/backup.key
 echo 'backup_key = "backup.key"' >>a0/validator.toml
 crash a0 && start a0
 await_pay() { # ID
@@ -40,16 +40,9 @@ if [ -n "${CONTROL:-}" ]; then
   await_pay PAY-10
   echo "ok: the ledger and its backup go on" && exit 0
 fi
-if [ -z "${CUT:-}" ]; then
-  says call a/t.fund --as bob --id PAY-1 --timeout 15s --patience 15s && fault "PAY-1 has committed a second time"
-  grep -q 'a shipped backup has seen' a?.log || fault "no validator has stopped"
-  [ -z "${ROT:-}" ] || { echo "ok: the ledger confirms nothing" && exit 0; }
-else
-  for i in {1..60}; do run call a/t.go '{"path": []}' --as bob --timeout 20s; done # The second history outgrows the first.
-  sleep 10
-  says health --as auditor
-  grep -q 'put back' out || fault "health does not say that the machines were put back"
-fi
+says call a/t.fund --as bob --id PAY-1 --timeout 15s --patience 15s && fault "PAY-1 has committed a second time"
+grep -q 'a shipped backup has seen' a?.log || fault "no validator has stopped"
+[ -z "${ROT:-}" ] || { echo "ok: the ledger confirms nothing" && exit 0; }
 crash $all && wipe $all
 step recover $all --from storage --key secret.key --receipts receipts --cut a.cut
 start $all

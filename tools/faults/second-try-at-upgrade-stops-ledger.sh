@@ -10,13 +10,14 @@ try() {
   stop $all
   for v in $all; do rm -rf "$v.copy" && cp -aL "$v/data" "$v.copy"; done
   start $all
-  says list a/t/k/ --as auditor --timeout 60s || fault "$(grep -l 'signs nothing' a?.log | wc -l) validators call their folders out of date"
+  answers || fault "the ledger stands still: $(tail -n 1 a0.log)"
 }
 if [ -z "${CONTROL:-}" ]; then
   try
   told_to_switch call a/t.go '{"path": []}' --as bob --timeout 3s
   stop $all
   for v in $all; do find "$v/data" -mindepth 1 -delete && cp -a "$v.copy/." "$v/data"; done
+  rm -rf net/seen # as upgrading.md says
   by_old start $all
   by_old run health --as auditor --wait 90s
 fi

@@ -14,7 +14,7 @@ run devnet kill a all
 run devnet kill b all # with the commit that was on its way
 run devnet delay 0
 run devnet recover b
-run holds b --json
+for _ in {1..60}; do says holds b --json && break; sleep 0.5; done
 serial=$(jq -r 'select(.id == "sale") | .serial' out | head -n 1)
 [ -n "$serial" ] || give_up "b holds nothing: $(cat out)"
 by_old enact expel b a

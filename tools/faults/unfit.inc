@@ -48,8 +48,12 @@ stop() {
   for v; do kill "${pid[$v]}"; done
   for v; do wait "${pid[$v]}"; unset "pid[$v]"; done
 } 2>/dev/null
-# restart FOLDER... returns once ledger a answers a read, which it does in any format.
-restart() { stop "$@"; start "$@"; run list a/t/k/ --as auditor --timeout 90s; }
+# answers waits for ledger a to answer a read, which it does in any format.
+answers() {
+  local until=$((SECONDS + 60))
+  until "$work/calltree" list a/t/k/ --as auditor >out 2>&1; do ((SECONDS < until)) && sleep 0.5 || return 1; done
+}
+restart() { stop "$@"; start "$@"; answers || give_up "the ledger does not answer: $(tail -n 1 out)"; }
 
 # govern KIND LEDGER ARGUMENTS... is a round of approvals that any release can make.
 govern() {
