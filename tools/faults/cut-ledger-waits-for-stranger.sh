@@ -12,6 +12,7 @@ run genesis assemble --joining join.toml c.pb
 mkdir -p net/ledgers register && cp c.pb net/ledgers
 for v in $(folders c); do cp c.pb "$v" && start "$v"; done
 for l in a ${CONTROL:+b}; do run propose ledger $l c.pb --as auditor --out register/$l.proposal; done
+says health c --wait 30s
 run propose ledger c a b --as auditor --out register/c.proposal
 approve register
 run enact register

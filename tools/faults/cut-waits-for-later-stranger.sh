@@ -14,6 +14,7 @@ for l in c d; do
   mkdir -p net/ledgers && cp $l.pb net/ledgers
   for v in $(folders $l); do cp $l.pb "$v" && start "$v"; done
   on a ledger $l.pb
+  says health $l --wait 30s
   on $l ledger a
   run health --as auditor --wait 60s
 done

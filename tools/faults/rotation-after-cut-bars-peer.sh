@@ -17,7 +17,7 @@ start $(folders b)
 step accept b.cut --none
 if [ -z "${CONTROL:-}" ]; then
   new_validator newcomer b
-  until says propose rotation b 1 newcomer/public.json --as auditor --out rotate; do
+  until says propose rotation b 1 newcomer/public.json --validator b0 --out rotate; do
     ((SECONDS < 150)) || give_up "$(tail -n 2 out)"
     sleep 1
   done
@@ -35,8 +35,9 @@ for v in $(folders a); do step approve return --validator "$v"; done
 step enact return
 if ! says health --as auditor --wait 5s; then
   grep 'propose cut' out
-  decree cut b.cut && confirm
+  decree cut b.cut
 fi
+confirm
 step health --as auditor --wait 60s
 step call a/t.go '{"path": ["b"]}' --as bob
 echo "ok: the two ledgers deal again"
