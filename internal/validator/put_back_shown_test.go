@@ -2,6 +2,7 @@ package validator_test
 
 import (
 	"context"
+	"crypto"
 	"errors"
 	"slices"
 	"strings"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/internal/validator/blockpath"
@@ -108,6 +111,42 @@ func TestAMemberStopsALedgerThatIsPutBackToBeforeARotation(t *testing.T) {
 	c.start(up...)
 	c.ready(up...)
 	c.wantStoppedBy(c.client, up...)
+}
+
+func TestAMembersCutHoldsALedgerOnlyWithABlockFromAfterIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up := c.seats[:seven.Quorum]
+	c.runCalls(up, 1)
+	putBack := c.takeImages(up...)
+	var keys []crypto.Signer
+	for _, v := range up {
+		keys = append(keys, v.Keys.Node)
+	}
+	file := c.wantFate(validator.Entering, validator.Recovery{Cut: c.byCut()}, up...).Draft.File
+	c.must(c.client.Trust().Accept(file))
+	c.start(up...)
+	decree, err := request.SignDecree(&wire.Proposal{
+		Version: limits.Version, Consortium: up[0].Genesis.ID, Ledger: "main", Change: &wire.Proposal_Limits{Limits: &wire.Limits{}},
+	}, keys...)
+	c.must(err)
+	c.ready(up...)
+	_ = c.client.Enact(c.ctx, decree) // Its verdict has a certificate, whatever it is.
+	witness := c.changeClient()
+	c.stopTogether(up...)
+	c.watchdog.Reset(patience)
+	putBack()
+	c.start(up...)
+	c.ready(up...)
+
+	c.must(witness.Show(c.ctx, "main", file.Handovers))
+	c.add(0)
+	if witness.Show(c.ctx, "main", []*wire.Certificate{witness.Seen()["main"]}) == nil {
+		t.Error("a block from after the cut contradicts nothing")
+	}
+	for _, v := range up {
+		c.until(v.Name+" knows of the cut", func() bool { return strings.Contains(v.health().Stalled, "has seen the cut") })
+	}
 }
 
 func TestReceiptsShowThatALedgerHasBeenPutBack(t *testing.T) {
