@@ -73,6 +73,33 @@ func (c *cluster) startKnowingTheShipper(up []*seated) {
 	}
 }
 
+// startOnTheirWord starts a ledger whose backup does not answer. It fails if that goes on before its operators have vouched for it.
+func (c *cluster) startOnTheirWord(up []*seated) {
+	for _, v := range up {
+		if needed, err := validator.MarkLatest(v.Config); needed || err != nil {
+			c.t.Fatal(v.Name, "has taken a word in advance:", err)
+		}
+		v.BackupPatience = time.Second
+	}
+	c.start(up...)
+	for _, v := range up {
+		c.until(v.Name+" has waited in vain", func() bool {
+			health := v.health()
+			if health.Ready {
+				c.t.Fatal(v.Name, "has gone on with no witness")
+			}
+			return strings.Contains(health.Stalled, "mark-latest")
+		})
+	}
+	c.stopTogether(up...)
+	for _, v := range up {
+		if needed, err := validator.MarkLatest(v.Config); !needed || err != nil {
+			c.t.Fatal(v.Name, "has not taken its operator's word:", err)
+		}
+	}
+	c.start(up...)
+}
+
 func TestStorageThatIsDownHoldsUpNoRestartAndALoneLedgerUntilItsOperatorsVouch(t *testing.T) {
 	eachEngine(t, func(c *cluster) {
 		up := c.seats[:seven.Quorum]
@@ -84,29 +111,7 @@ func TestStorageThatIsDownHoldsUpNoRestartAndALoneLedgerUntilItsOperatorsVouch(t
 		c.add(0)
 		for range 2 { // The operators' word is good for one start.
 			c.stopTogether(up...)
-			for _, v := range up {
-				if needed, err := validator.MarkLatest(v.Config); needed || err != nil {
-					c.t.Fatal(v.Name, "has taken a word in advance:", err)
-				}
-				v.BackupPatience = time.Second
-			}
-			c.start(up...)
-			for _, v := range up {
-				c.until(v.Name+" has waited in vain", func() bool {
-					health := v.health()
-					if health.Ready {
-						c.t.Fatal(v.Name, "has gone on with no witness")
-					}
-					return strings.Contains(health.Stalled, "mark-latest")
-				})
-			}
-			c.stopTogether(up...)
-			for _, v := range up {
-				if needed, err := validator.MarkLatest(v.Config); !needed || err != nil {
-					c.t.Fatal(v.Name, "has not taken its operator's word:", err)
-				}
-			}
-			c.start(up...)
+			c.startOnTheirWord(up)
 			c.add(0)
 			for _, v := range up {
 				c.until(v.Name+" has used the word up", func() bool { _, err := os.Stat(filepath.Join(v.Dir, "vouched")); return err != nil })

@@ -133,7 +133,7 @@ func (w *backupWait) learn(all []*wire.Validator, reports backupReports) (change
 	}
 	slices.Sort(shippers)
 	w.none.Store(none && len(shippers) == 0)
-	changed, w.shippers = !slices.Equal(shippers, w.shippers), shippers
+	changed, w.shippers, w.unlisted = w.unlisted || !slices.Equal(shippers, w.shippers), shippers, false
 	return changed
 }
 
