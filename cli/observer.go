@@ -16,7 +16,6 @@ import (
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -60,7 +59,7 @@ func (app App) proposeDismissal() *cobra.Command {
 			}
 			has := func(there standing) bool { return there.observer(args[0]) != nil }
 			if !has(now) {
-				return now.restate(fmt.Sprintf("%.80q is not an observer", args[0]), rule.RevocationsCount, has)
+				return now.restate(fmt.Sprintf("%.80q is not an observer", args[0]), has)
 			}
 			return nil
 		})

@@ -20,7 +20,6 @@ import (
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
-	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -44,8 +43,6 @@ func (app App) proposeCut() *cobra.Command {
 				return nil
 			case len(accepted.Handovers) == 0:
 				return fmt.Errorf("no cut of a peer is left to accept, so %w", errNoChange)
-			case !rule.Cuts.In(now.Format) || !cut.FitsFormat(now.Format, accepted.Handovers):
-				return fmt.Errorf("%s must switch to format %d before it can accept a cut: see `propose format`", now.Ledger, limits.Format)
 			}
 			encoded, err := proto.Marshal(accepted)
 			proposal.Change = govern.Join(append(own, &wire.Proposal{Change: &wire.Proposal_Cut{Cut: encoded}})...).Change

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ops/config"
-	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -40,7 +39,7 @@ func (app App) proposeMember() *cobra.Command {
 			}
 			proposal.Change = &wire.Proposal_Member{Member: member}
 			if proto.Equal(known, member) {
-				return now.restate(member.Name+" has that key and role already", rule.OpenProposals,
+				return now.restate(member.Name+" has that key and role already",
 					func(there standing) bool { return there.losesAccess(member) })
 			}
 			return nil

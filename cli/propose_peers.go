@@ -107,9 +107,9 @@ func (app App) proposeExpulsion() *cobra.Command {
 			}
 			switch peer, err := now.peer(args[0]); {
 			case peer.GetExpelled():
-				return now.restate(args[0]+" is expelled already", rule.OpenProposals, trusts)
+				return now.restate(args[0]+" is expelled already", trusts)
 			case peer == nil && (now.void || slices.ContainsFunc(now.named, trusts)):
-				return now.restate(fmt.Sprintf("%.80q is not a peer", args[0]), rule.SettlementsChecked, trusts)
+				return now.restate(fmt.Sprintf("%.80q is not a peer", args[0]), trusts)
 			default:
 				return err
 			}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -27,20 +26,13 @@ func (app App) revocation(use, short, example string, fill change) *cobra.Comman
 }
 
 // restate is for a revocation that would leave this ledger as it is, for the reason given. It returns nil if that is to be
-// proposed all the same. The rule is the one by which the ledger would count it, and needs says whether another ledger has
-// anything to revoke.
-func (now standing) restate(why string, counted rule.Rule, needs func(standing) bool) error {
-	switch wanted := now.void || slices.ContainsFunc(now.named, needs); {
-	case wanted && counted.In(now.Format):
+// proposed all the same. The function says whether another ledger has anything to revoke.
+func (now standing) restate(why string, needs func(standing) bool) error {
+	if now.void || slices.ContainsFunc(now.named, needs) {
 		now.note("%s, so this only voids earlier proposals about it", why)
 		return nil
-	case wanted:
-		return fmt.Errorf("%s, so %w; an approved proposal about it stays valid until `propose format` switches the ledger",
-			why, errNoChange)
-	case counted.In(now.Format):
-		return fmt.Errorf("%s, so %w; --void would void the approved proposals about it", why, errNoChange)
 	}
-	return fmt.Errorf("%s, so %w", why, errNoChange)
+	return fmt.Errorf("%s, so %w; --void would void the approved proposals about it", why, errNoChange)
 }
 
 // remove proposes a member's removal, also if only another of the named ledgers has that member.
@@ -50,7 +42,7 @@ func (now standing) remove(proposal *wire.Proposal, name string) error {
 	if has(now) {
 		return nil
 	}
-	return now.restate(fmt.Sprintf("%.80q is not a member", name), rule.RevocationsCount, has)
+	return now.restate(fmt.Sprintf("%.80q is not a member", name), has)
 }
 
 // losesAccess reports whether a member has a key or a role on this ledger that it is not to keep.

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/internal/ops/config"
-	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -47,7 +46,7 @@ func (app App) proposeRetirement() *cobra.Command {
 			retires := func(there standing) bool { return len(there.member(args[0]).GetOldKey()) > 0 }
 			if known == nil { // An admission may be waiting here with the old key.
 				proposal.Change = &wire.Proposal_Member{Member: &wire.Member{Name: args[0]}}
-				return now.restate(fmt.Sprintf("%.80q is not a member", args[0]), rule.RevocationsCount, retires)
+				return now.restate(fmt.Sprintf("%.80q is not a member", args[0]), retires)
 			}
 			for _, there := range now.named {
 				if other := there.member(known.Name); other != nil && !bytes.Equal(other.PublicKey, known.PublicKey) {

@@ -19,7 +19,7 @@ while True:
 END
 new_validator() {
   port=$((port + 2))
-  run validator init "$1" --name "$1" --ledger "$2" --peer-address 127.0.0.1:$port --api-address api.bank.test:$((port + 1))
+  run validator init "$1" --name "$1" --ledger "$2" --peer-address 127.0.0.1:$port --api-address api.bank.test:$((port + 1)) "${@:3}"
   sed -i -E "s/^(peer|api)_listen = '[^']*:/\1_listen = '127.0.0.1:/" "$1/validator.toml"
 }
 echo '127.0.0.1 api.bank.test' >hosts

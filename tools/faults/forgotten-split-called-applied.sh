@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# A client waits for its commit to be applied, and is out of touch while the root learns that the deal is split, and then forgets the
-# id. It must not be told that the deal was applied. CONTROL=1 wakes the client before the id is forgotten.
+# A client waits for its commit to be applied, and is out of touch while the root learns that the deal is split, and then forgets all of the
+# call but a stub. Format 5 forgot that too, and no longer runs.
+# It must not be told that the deal was applied. CONTROL=1 wakes the client before that.
 # The id's date, the draft's life and the retention are chosen so that forgetting takes a minute, and not an hour and a half.
 CALLTREE=${1:+$(realpath "$1")} SEATS=4 FORMAT=$'7\nlimits = {id_retention = "10s"}'
 source "$(dirname "$0")/cuts.inc"
@@ -63,7 +64,7 @@ enact expel c a
 enact settle b a "$serial" abort --guess
 start $(folders a)
 await SPLIT status a "$id" --as bob
-[ -n "${CONTROL:-}" ] || await no_record status a "$id" --as bob
+[ -n "${CONTROL:-}" ] || await 'history has the whole outcome' status a "$id" --as bob
 kill -CONT $client
 until=$((SECONDS + 90))
 while kill -0 $client 2>/dev/null; do

@@ -35,7 +35,7 @@ done
 if [ "${WAY:-}" = back ]; then
   restart_with_limit 1000
 else
-  mkdir larger && sed -i "s#/storage'#/larger'#" a0/validator.toml
+  mkdir larger && sed -i "s#/storage'#/larger'#" a0/validator.toml && mark_storage a0
   if [ -n "${CONTROL:-}" ]; then restart_with_limit 1; else restart_with_limit 1000; fi
   await_shipment a
   sleep 3

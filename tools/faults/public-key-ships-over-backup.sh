@@ -33,7 +33,7 @@ if [ -z "${CONTROL:-}" ]; then
   rm -r $all && mv images/* .
   [ -z "${ROT:-}" ] || find storage/a/*/a0/{log,state} -type f -newer imaged -exec truncate -s 50 {} +
 fi
-rm -rf cache
+rm -rf cache net/seen # Only the backup has seen the lost blocks.
 sleep 3 # A pause in the ledger's time.
 start $all
 if [ -n "${CONTROL:-}" ]; then
