@@ -11,8 +11,8 @@ import (
 // putBackMs is less than it takes to put a ledger's machines back and start them.
 const putBackMs = 2500
 
-// lastOfRuns keeps few of a ledger's certificates, however many receipts there are. Each block vouches for all those before it, and
-// blocks that follow each other closely are of one history, so the last of each such run stands for the rest.
+// lastOfRuns keeps few of a ledger's certificates, however many receipts there are. Each block vouches for all those before it,
+// and blocks that follow each other closely are of one history, so the last of each such run stands for the rest.
 type lastOfRuns struct {
 	certificates []*wire.Certificate
 	last         *wire.Header

@@ -18,8 +18,8 @@ const CodeRolledBack = "rolled_back"
 // showPatience is for each request of Show's.
 const showPatience = 3 * time.Second
 
-// Seen returns the latest certificate that has answered a call or a query, by ledger. The client shows it to each validator before
-// it sends that anything, so a ledger whose machines have been put back to before that block stops instead of answering.
+// Seen returns the latest certificate that has answered a call or a query, by ledger. The client shows it to each validator
+// before it sends that anything, so a ledger whose machines have been put back to before that block stops instead of answering.
 // Save it with the Trust's checkpoint, and give it to the next client's Config.
 func (c *Client) Seen() map[string]*wire.Certificate {
 	seen := map[string]*wire.Certificate{}
@@ -34,8 +34,8 @@ func (c *Client) Seen() map[string]*wire.Certificate {
 	return seen
 }
 
-// Show has a ledger's validators compare some certificates with their own blocks, such as those of receipts. The certificates must
-// have been verified. It fails only with CodeRolledBack, when more validators than may lie have found one that they lack.
+// Show has a ledger's validators compare some certificates with their own blocks, such as those of receipts. They must have
+// been verified. It fails with CodeRolledBack if more validators than may lie have found one that is not of their history.
 func (c *Client) Show(ctx context.Context, ledger string, certificates []*wire.Certificate) error {
 	validators, err := c.Validators(ledger)
 	if err != nil {
@@ -52,7 +52,8 @@ func (c *Client) Show(ctx context.Context, ledger string, certificates []*wire.C
 		err := <-answers
 		if _, contradicts := errors.AsType[*dial.ContradictedError](err); contradicts {
 			if contradicting++; contradicting == set.Witnesses() {
-				return refused(CodeRolledBack, ledger, fmt.Errorf("%s has lost a block that it had certified, and has stopped: %w", ledger, err))
+				cause := fmt.Errorf("%s has lost a block that it had certified, and has stopped: %w", ledger, err)
+				return refused(CodeRolledBack, ledger, cause)
 			}
 		} else if err == nil {
 			if agreeing++; agreeing == set.Quorum() {

@@ -20,7 +20,8 @@ type waiting struct {
 }
 
 func newWaiting(t *testing.T) *waiting {
-	l := &waiting{file: filepath.Join(t.TempDir(), shippersFile), began: time.Unix(1, 0), after: time.Unix(61, 0), seats: &wire.ValidatorSet{}}
+	l := &waiting{file: filepath.Join(t.TempDir(), shippersFile), began: time.Unix(1, 0), after: time.Unix(61, 0)}
+	l.seats = &wire.ValidatorSet{}
 	l.first, l.second = &wire.Validator{Name: "first", NodeKey: new(mesh.Key{1})[:]}, &wire.Validator{NodeKey: new(mesh.Key{3})[:]}
 	for seat := range byte(4) {
 		l.seats.Validators = append(l.seats.Validators, &wire.Validator{NodeKey: new(mesh.Key{2, seat})[:]})
@@ -86,7 +87,8 @@ func TestOnlyAnAnswerEndsTheWaitForBackups(t *testing.T) {
 	} {
 		var w backupWait
 		heard := hearing{all: all, reports: c.reports, replayed: true, otherwise: c.otherwise}
-		if atFirst, afterwards := l.waits(&w, l.began, heard), l.waits(&w, l.after, heard); atFirst != c.atFirst || afterwards != c.afterwards {
+		atFirst, afterwards := l.waits(&w, l.began, heard), l.waits(&w, l.after, heard)
+		if atFirst != c.atFirst || afterwards != c.afterwards {
 			t.Errorf("with %s it waits at first: %v, and afterwards: %v", name, atFirst, afterwards)
 		}
 	}
@@ -105,7 +107,8 @@ func TestAFolderOfAReleaseThatKeptNoListWaitsForAnyBackup(t *testing.T) {
 		var w backupWait
 		w.begin(l.file, true, l.after)
 		heard := hearing{all: []*wire.Validator{l.first}, reports: c.reports}
-		if atFirst, afterwards := l.waits(&w, l.began, heard), l.waits(&w, l.after, heard); atFirst != c.atFirst || afterwards != c.afterwards {
+		atFirst, afterwards := l.waits(&w, l.began, heard), l.waits(&w, l.after, heard)
+		if atFirst != c.atFirst || afterwards != c.afterwards {
 			t.Errorf("with %s it waits at first: %v, and afterwards: %v", name, atFirst, afterwards)
 		}
 	}

@@ -13,8 +13,8 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// seen is the latest certificate of a ledger. Every session shows it before it sends anything, so a ledger that has lost that block
-// stops instead of answering. Only sessions replace it, or else a block of a second history could, before it had been shown.
+// seen is the latest certificate of a ledger. Every session shows it before it sends anything, so a ledger that has lost that
+// block stops instead of answering. Only sessions replace it, or else a block of a second history could, before it was shown.
 type seen struct {
 	mu          sync.Mutex
 	header      *wire.Header
