@@ -282,6 +282,7 @@ func (s *session) outline(ctx context.Context, ledger string) (standing, error) 
 		return standing{}, err
 	}
 	s.RefreshLedgers(ctx, ledger)
+	s.followOwnCut(ctx, ledger)
 	if err := s.checkAccepted(ledger); err != nil {
 		return standing{}, err
 	}
@@ -306,6 +307,7 @@ func (s *session) inspectBy(
 		return witness, asker, err
 	}
 	s.Refresh(ctx)
+	s.followOwnCut(ctx, ledger)
 	if err := s.checkAccepted(ledger); err != nil {
 		return witness, asker, err
 	}

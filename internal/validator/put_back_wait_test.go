@@ -52,7 +52,8 @@ func TestAShipperIsAwaitedBeforeItsAdmissionHasBeenReplayed(t *testing.T) {
 	l.list(t, l.first)
 	admitted := hearing{all: []*wire.Validator{l.first}}
 	var replaying, dismissed backupWait
-	if !l.waits(&replaying, l.began, hearing{}) || !l.waits(&replaying, l.after, hearing{}) || !l.waits(&replaying, l.began, admitted) {
+	if !l.waits(&replaying, l.began, hearing{}) || !l.waits(&replaying, l.after, hearing{}) ||
+		!l.waits(&replaying, l.began, admitted) {
 		t.Error("it has gone on without the observer's backup")
 	}
 	if l.waits(&replaying, l.began, hearing{all: admitted.all, reports: backupReports{{1}: {Readable: true, Answered: true}}}) {
