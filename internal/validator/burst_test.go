@@ -52,7 +52,9 @@ func newPair(t *testing.T, signers []client.Signer) *cluster {
 	var ledgers []*wire.LedgerGenesis
 	for _, name := range []string{"left", "right"} {
 		set := &wire.ValidatorSet{Ledger: name, Scheme: wire.Scheme_SCHEME_ED25519}
-		ledger := &wire.LedgerGenesis{Validators: set, Engine: "simplex", Contracts: []*wire.ContractVersion{{Name: "pay", Version: 1}}}
+		ledger := &wire.LedgerGenesis{
+			Validators: set, Engine: "simplex", Contracts: []*wire.ContractVersion{{Name: "pay", Version: 1}}, Format: limits.Format,
+		}
 		for seat := range seven.Seats {
 			v := c.newValidator(fmt.Sprint(name, seat))
 			v.Ledger, v.Contracts, v.LogBytes, v.Log = ledger, spreader(), 0, slog.New(slog.DiscardHandler)
