@@ -27,15 +27,7 @@ The voucher is not part of the signed statement, since it needs no signer's word
 
 In the seeds of `TestSettlementSeeds` that begin in format 6, careful operators end every hold without guessing a commit.
 
-## What is left
+## After a root's cut
 
-After a root's cut, a holder still commits on a proof that a participant has shown to the root. So a faulty peer and one liar can then have a tree committed that the lost blocks rejected or left undecided. It is named as split if the root had begun it.
-`TestAFaultyPeerAndOneLiarCommitNothingAfterARootsCut` is expected to fail.
-
-We [tried vouchers there](paths/vouchers-after-a-cut.patch). Peers show them to the root, which passes them on, and the holder checks one against the validators that the cut replaced. A bare proof leaves it in doubt.
-That stops the false commit, and the simulator of cuts passes. We left it out for two reasons:
-
-- A healthy participant that has settled on a receipt has no voucher, and a holder cannot tell it from the faulty peer. The holder then stays in doubt though every ledger is healthy and heard, so `TestARootLearnsOfASettledCommitThatItHasAbortedSinceItsCut` fails.
-- A bare proof must still do wherever else a healthy peer may lack a voucher: beside format 5, after any other cut, after a handover of the root, or if the holder has expelled the root.
-
-The next thing to try is for that participant to keep the receipt, and show it to the root alone.
+In format 6, a holder still commits on a proof that a participant has shown to the root after its cut. We [tried vouchers there](paths/vouchers-after-a-cut.patch), with the holder as their judge, and left that out.
+A healthy participant that had settled on a receipt had no voucher, and a bare proof still had to do in four other cases. Format 7 has [the root judge them](lost-commits.md), and excuses no case.

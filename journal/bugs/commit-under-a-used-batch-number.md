@@ -14,6 +14,7 @@ We first meant to send every unacknowledged commit at once. But the peer may hav
 
 **Cost.** One more round trip before such a deal counts as applied.
 
-**What is left.** Both ledgers must be in format 6, since a peer in format 5 shows no records under those numbers. Nothing is sent to a peer whose records of that time are gone, and `health` names that period.
+**The rest, in format 7.** A peer in format 5 shows no records under those numbers, and nor does one whose records of that time are gone. Format 6 sent such a peer nothing, and called the deal applied.
+The root now sends the commit anyway, and a peer that still holds the tree applies it and says so. If the peer has no trace of it, the deal stays committed, and is called neither applied nor split.
 
-**Test.** `TestACommitReachesAPeerThatHadAnotherBatchOfItsNumber`. `TestARootCallsNoDealAppliedThatAPeerInFormatFiveHasAborted` is expected to fail.
+**Tests.** `TestACommitReachesAPeerThatHadAnotherBatchOfItsNumber`, and the others in `internal/ledger/unshown_test.go`.

@@ -61,7 +61,7 @@ cut_shop() {
   run devnet heal
   run devnet recover shop
   run accept shop.cut --none
-  enact cut bank shop.cut
+  enact cut bank shop.cut && confirm
   await committed call shop/shop.sell {} --as bob --id later
 }
 

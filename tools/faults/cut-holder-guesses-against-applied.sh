@@ -23,7 +23,7 @@ run devnet delay 0
 run validator backup net/validators/bank-v3 backup.tar.gz
 cut_back bank backup.tar.gz bank.cut
 enact cut port bank.cut
-enact expel bank,port shop
+enact expel bank,port shop && confirm
 await committed call bank/t.fund {} --as bob
 await_hold bank
 

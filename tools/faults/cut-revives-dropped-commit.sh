@@ -72,7 +72,7 @@ wipe "${bank[@]}"
 run recover "${bank[@]}" --from backup.tar.gz --cut bank.cut
 run devnet recover bank
 run accept bank.cut --none
-enact cut shop bank.cut
+enact cut shop bank.cut && confirm
 await committed call shop/shop.sell {} --as bob --id later
 sleep 5
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The shop's commit of a sale reaches only the port, where it waits behind the fence of another deal. The shop's cut then loses the commit.
-# Both accept the cut, and the bank ends the sale on the shop's word. The shop goes before the port has heard that.
-# The port must end it the same way. CONTROL=1 has the shop's commit reach nobody.
+# Both accept the cut, and the bank has the shop's answer. The shop goes before the port has heard that, or has shown its certificate.
+# The two must end the sale the same way. CONTROL=1 has the shop's commit reach nobody.
 source "$(dirname "$0")/sales.inc"
 # settle LEDGERS SERIAL HOW [--guess] takes one step.
 settle() {
@@ -61,9 +61,9 @@ until says health shop; grep -q 'closed.*bank' out && ! grep -q 'closed.*port' o
   sleep 1
 done
 run devnet cut shop port
-enact cut bank shop.cut
+enact cut bank shop.cut && confirm
 until=$((SECONDS + 60))
-while holds bank sale; do
+while holds bank sale && ! { says health bank; grep -q 'in doubt, since port may have committed' out; }; do
   ((SECONDS < until)) || give_up "the bank still holds the sale: $("$calltree" health)"
   sleep 1
 done
@@ -77,6 +77,7 @@ elif says propose settle port shop "$serial" commit --out step; then
 else
   settle port "$serial" abort --guess
 fi
+! holds bank sale || settle bank "$serial" commit --guess
 having=$(for l in bank port; do ! has_sale $l || echo $l; done | xargs)
 [[ $having == "bank port" || -z $having ]] || fault "only the $having has the sale"
 [[ -z ${CONTROL:-} || -z $having ]] || fault "a commit that reached nobody has been applied"

@@ -25,7 +25,7 @@ done
 run devnet kill shop all
 cut_back port port.tar.gz port.cut
 enact cut bank port.cut
-enact expel bank,port shop
+enact expel bank,port shop && confirm
 await committed call port/t.fund {} --as bob
 await_hold port
 rm -rf step

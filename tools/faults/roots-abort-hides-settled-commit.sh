@@ -18,12 +18,12 @@ enact settle bank shop "$serial" commit --receipt sale.receipt
 cut_back shop backup.tar.gz shop.cut
 enact cut port shop.cut
 if [ -z "${CONTROL:-}" ]; then
-  enact expel shop bank
+  enact expel shop bank && confirm
   await committed call shop/t.fund {} --as bob
   enact cut bank shop.cut
   enact ledger shop bank
 else
-  enact cut bank shop.cut
+  enact cut bank shop.cut && confirm
 fi
 await committed call shop/t.sell {} --as bob
 until=$((SECONDS + 60))

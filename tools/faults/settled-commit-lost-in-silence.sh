@@ -57,7 +57,7 @@ cut_shop() {
   run recover "${shop[@]}" --from backup.tar.gz --cut shop.cut
   run devnet recover shop
   run accept shop.cut --none
-  enact cut bank shop.cut
+  enact cut bank shop.cut && confirm
   await committed call shop/shop.sell {} --as bob --id later
 }
 

@@ -97,8 +97,8 @@ func (h *Health) addCut(trust *receipt.Trust) {
 	for _, peer := range h.Inspection.GetPeers() {
 		if peer.Doubted > 0 && len(peer.Unheard) > 0 {
 			h.problem("keeps %d trees of %s in doubt, since %s may have committed them before its cut and has shown it no certificate: "+
-				"`propose format` lets a ledger of an older format answer, `propose ledger` on %[2]s lets it hear one that it has "+
-				"expelled, and otherwise only a guess with `propose settle` ends them",
+				"if %[2]s has expelled that ledger, or either has yet to switch its format, put that right first. "+
+				"Otherwise only a guess ends them: see `propose settle`",
 				peer.Doubted, peer.Ledger, strings.Join(peer.Unheard, " or "))
 		}
 	}
