@@ -120,7 +120,7 @@ var scriptedPathMutants = []mutant{
 	{"every question is answered", "TestLiarGetsFewAnswers", "certify.go", "2 * budget.Lookup", "0 * budget.Lookup"},
 	{"a handover is shared too early", "TestLiarsWhoKeep", "replay.go", "r.height > m.certifier.height+1 {", "false {"},
 	{"a handover's certificate is not taken from the log", "TestLiarsWhoKeep", "certify.go", "len(handovers) > 0 {", "false {"},
-	{"a rollback goes unnoticed", "TestALedgerThatWasRolledBack", "rollback.go", "m.timeline.excludes(header)", "false"},
+	{"a rollback goes unnoticed", "TestALedgerThatWasRolledBack", "rollback.go", "ContainsFunc(t, ", "ContainsFunc(t[:0], "},
 	{"followers do not stand in for a leader", "TestALeaderThatCarriesNothing", "send.go", "< standInFor", "< 0"},
 }
 
