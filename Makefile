@@ -42,6 +42,8 @@ WHOLE = 10000
 BLS = 200
 BURSTS = 200
 FIVE = 1000
+# A series of disasters, on running validators, takes some seconds of CPU.
+DISASTERS = 1000
 # How long each of the six searches for costly inputs runs.
 SEARCH = 10m
 
@@ -51,12 +53,14 @@ soak:
 	GOGC=400 go test ./internal/testing/fleet -count 1 -timeout 0 -run TestAnyFive -first $(FIRST) -seeds $(FIVE)
 	GOGC=400 go test ./internal/testing/sim/cuts -count 1 -timeout 0 -v -run EveryDeal -seed $(FIRST) -seeds $(WHOLE)
 	go test ./internal/ops/batch -count 1 -timeout 0 -v -run PaidAtMostOnce -seed $(FIRST) -seeds $(SEEDS)
+	go test ./internal/validator -count 1 -timeout 0 -run NoSeriesOfDisasters -first-disaster $(FIRST) -disasters $(DISASTERS)
 	go test ./internal/order/simplex/replica -count 1 -timeout 0 -v -run TestSimulation -seed $(FIRST) -seeds $(SEEDS)
 	go test ./internal/scenario/cost -count 1 -timeout 0 -v -skip TakenOut -seed $(FIRST) -for $(SEARCH)
 
 # Also plants the bugs that the simulator needs thousands of seeds to catch.
 mutants:
 	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run 'LedgersSource|CheckOfASettlement|BlockPath|StopALedger' -seeds $(SEEDS) -whole $(WHOLE)
+	go test ./internal/validator -count 1 -timeout 0 -v -run SearchOfDisasters -disaster-mutants
 	go test ./internal/scenario/cost -count 1 -timeout 0 -v -run TakenOut -seed $(FIRST) -for $(SEARCH)
 
 # Renews the profile by which the compiler optimises cmd/calltree. A stale one only gains less.

@@ -85,7 +85,7 @@ func (r *recoveryReport) say(format string, args ...any) {
 func describeHistory(history validator.History) string {
 	holders := strings.Join(history.Holders, "; ")
 	if history.Name == "" {
-		return "These lie on none of those histories, and have no state to rebuild theirs from: " + holders + "."
+		return "These are not shown to lie on any history that can be rebuilt: " + holders + "."
 	}
 	var after string
 	if history.Cut != "" {

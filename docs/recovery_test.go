@@ -64,7 +64,7 @@ func sectionsOf(t *testing.T, page string) map[string][]string {
 		t.Fatal(err)
 	}
 	sections := map[string][]string{}
-	for _, section := range strings.Split(string(text), "\n## ") {
+	for section := range strings.SplitSeq(string(text), "\n## ") {
 		heading, _, _ := strings.Cut(section, "\n")
 		for _, block := range codeBlock.FindAllStringSubmatch(section, -1) {
 			sections[heading] = append(sections[heading], block[2])

@@ -77,7 +77,7 @@ func (n *node) standing() Health {
 			if health.Stalled = r.driver.Stalled(); view.Validators.Scheme == wire.Scheme_SCHEME_BLS && n.lacksBLSKey(view) {
 				health.Stalled = wrongBLSKey + ", so nothing that it signs counts"
 			}
-			if r.shownCut.Load() {
+			if r.shownCut.Load() || n.backups.ended.Load() {
 				health.Stalled = endedByShownCut
 			}
 			health.Ready = health.Stalled == ""

@@ -62,7 +62,7 @@ func (r *recoverer) recoverByCut(ctx context.Context, show func(*Findings)) erro
 	return r.installAll(Entering, func(*patient) string { return noVotes })
 }
 
-// draftCut keeps every block that the sources prove. It never claims that there was no later one, since that takes a quorum of logs.
+// draftCut keeps every block that the sources prove. It never claims that there was no later one. Only a quorum could.
 func (r *recoverer) draftCut(ctx context.Context) error {
 	set := cmp.Or(r.newest, r.Validators[0].Ledger.GetValidators())
 	r.config.Uncertified, r.config.Anticipated = true, len(r.voters) > set.Seats()-set.Quorum()
@@ -213,7 +213,7 @@ func (r *recoverer) signCut() error {
 
 // noteEntered makes a folder count as sound, since its validator has cast no vote in the new epoch.
 func (r *recoverer) noteEntered(p *patient) error {
-	for _, outdated := range []string{rolledBackFile, restoredFile, shippersFile} {
+	for _, outdated := range []string{rolledBackFile, restoredFile, shippersFile, unwitnessedFile, vouchedFile} {
 		if err := os.RemoveAll(p.folder.path(outdated)); err != nil {
 			return err
 		}

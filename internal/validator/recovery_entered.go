@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/cut"
+	"harbourline.example/calltree/internal/validator/recovery"
 	"harbourline.example/calltree/wire"
 )
 
@@ -23,17 +24,18 @@ func (r *recoverer) refuseEntered() error {
 			return err
 		}
 	}
-	isPast := func(epoch, height uint64) bool {
-		return epoch > r.Draft.Epoch && (r.Draft.Missing() > 0 || height > r.Draft.Height)
+	isPast := func(epoch, height uint64, latest *wire.Certificate) bool {
+		return epoch > r.Draft.Epoch && (r.Draft.Missing() > 0 || height > r.Draft.Height) &&
+			!recovery.IsSuperseded(r.Draft.File.Handovers[:r.Draft.Epoch], latest)
 	}
 	for _, source := range r.Sources {
-		if isPast(source.Shown.Epoch, source.Shown.Height) {
+		if isPast(source.Shown.Epoch, source.Shown.Height, source.Latest) {
 			return fmt.Errorf("%s goes past the epoch that the cut ends. %s", source.Name, draftAnother)
 		}
 	}
 	for _, evidence := range r.Evidence {
 		header, err := certify.ParseHeader(r.Draft.Consortium, r.Draft.Ledger, evidence.Certificate.GetHeader())
-		if err == nil && isPast(header.GetEpoch(), header.GetHeight()) {
+		if err == nil && isPast(header.GetEpoch(), header.GetHeight(), evidence.Certificate) {
 			return fmt.Errorf("%s goes past the epoch that the cut ends. %s", evidence.Holder, draftAnother)
 		}
 	}

@@ -20,7 +20,7 @@ var ErrTwoHistories = errors.New(
 
 // History is one line of blocks, which the operators may keep.
 type History struct {
-	// Name is empty if no source has a state of it, so that it cannot be rebuilt.
+	// Name is empty for the holders that lie on no history which can be rebuilt.
 	Name string
 	// Height and TimeMs are those of its last block.
 	Height uint64
@@ -44,7 +44,7 @@ func (h holder) isApart() bool { return h.standing.IsApart() }
 // rebuildOneHistory is the first rebuilding of a run. It leaves only sources of one history for any later one.
 func (r *recoverer) rebuildOneHistory(ctx context.Context) error {
 	if r.Keep != "" && r.config.Settled == nil {
-		i := slices.IndexFunc(r.Sources, func(s *recovery.Source) bool { return s.HasState() && s.HistoryName() == r.Keep })
+		i := slices.IndexFunc(r.Sources, func(s *recovery.Source) bool { return s.HistoryName() == r.Keep })
 		if i < 0 {
 			return fmt.Errorf("none of these sources ends the history %.80q: run this without --keep to see their histories", r.Keep)
 		}
@@ -130,13 +130,31 @@ func (r *recoverer) superseded() (digests [][]byte) {
 	return digests
 }
 
-// rebuildAlone rebuilds all the blocks that one source has, and compares everything else with those.
+// rebuildAlone rebuilds all the blocks that one source has, and compares everything else with those. A source with no state
+// borrows that of another.
 func (r *recoverer) rebuildAlone(ctx context.Context, source *recovery.Source) ([]holder, error) {
+	if source.HasState() {
+		return r.rebuildOnly(ctx, source)
+	}
+	isShared := func(h holder) bool { return h.source == source && h.standing == recovery.Shared }
+	for _, lender := range slices.Backward(furthestFirst(r.Sources)) {
+		if !lender.HasState() {
+			continue
+		}
+		if holders, err := r.rebuildOnly(ctx, source, lender); err == nil && slices.ContainsFunc(holders, isShared) &&
+			r.rebuilt.Reached().Height > r.rebuilt.Began {
+			return holders, nil
+		}
+	}
+	return nil, cmp.Or(context.Cause(ctx), fmt.Errorf("no source has a state that leads to the blocks of %s", source.Name))
+}
+
+func (r *recoverer) rebuildOnly(ctx context.Context, sources ...*recovery.Source) ([]holder, error) {
 	config := r.config
 	config.Evidence, config.Chosen, config.Cold, config.ArchiveBytes = nil, nil, nil, 1
 	config.Uncertified, config.Anticipated, config.AnticipatedAt = true, false, 0
-	if err := r.rebuildFrom(ctx, config, []*recovery.Source{source}); err != nil {
-		return nil, fmt.Errorf("%s: %w", source.Name, err)
+	if err := r.rebuildFrom(ctx, config, sources); err != nil {
+		return nil, fmt.Errorf("%s: %w", sources[0].Name, err)
 	}
 	r.rebuilt.Consider(r.Sources)
 	holders := r.compare(ctx)
@@ -150,15 +168,12 @@ func (r *recoverer) rebuildAlone(ctx context.Context, source *recovery.Source) (
 
 // onlySpeaker returns the source of the one history that has told anybody anything since it parted from the others, or nil.
 func (r *recoverer) onlySpeaker(ctx context.Context, holders []holder) (only *recovery.Source) {
-	mayBeQuiet := func(h holder) bool { return h.standing == recovery.Forked && h.source != nil && h.source.HasState() }
+	mayBeQuiet := func(h holder) bool { return h.standing == recovery.Forked && h.source != nil }
 	if r.leftOut != nil || slices.ContainsFunc(holders, func(h holder) bool { return h.isApart() && !mayBeQuiet(h) }) {
 		return nil
 	}
 	spoken := map[*recovery.Source]recovery.Spoken{}
 	for _, source := range furthestFirst(r.Sources) {
-		if !source.HasState() {
-			continue
-		}
 		if _, err := r.rebuildAlone(ctx, source); err != nil {
 			continue
 		}
@@ -186,9 +201,6 @@ func (r *recoverer) onlySpeaker(ctx context.Context, holders []holder) (only *re
 func (r *recoverer) keepHistoryOfCut(ctx context.Context) error {
 	all := *r
 	for _, source := range furthestFirst(all.Sources) {
-		if !source.HasState() {
-			continue
-		}
 		isKept := r.keepHistoryOf(ctx, source) == nil && r.rebuildFrom(ctx, r.config, r.Sources) == nil
 		if isKept && r.rebuilt.MatchCut(r.Draft.Header) == nil {
 			return nil
@@ -214,8 +226,8 @@ func (r *recoverer) keepHistoryOf(ctx context.Context, named *recovery.Source) e
 	for _, h := range slices.DeleteFunc(holders, func(h holder) bool { return !h.isApart() }) {
 		if h.source != nil {
 			r.leftOut[h.source] = true
-		} else { // The next cut still follows its handovers, since members may have.
-			apart[h.certificate], r.handovers = true, append(r.handovers, h.certificate)
+		} else if apart[h.certificate] = true; h.standing != recovery.Rival {
+			r.handovers = append(r.handovers, h.certificate) // The next cut still follows a handover, since members may have.
 		}
 		if !slices.Contains(r.LeftOut, h.name) {
 			r.LeftOut = append(r.LeftOut, h.name)
@@ -234,17 +246,17 @@ func (r *recoverer) keepHistoryOf(ctx context.Context, named *recovery.Source) e
 	return nil
 }
 
-// listHistories rebuilds one source after another, until each that has a state lies on some history in the list. What has been
+// listHistories rebuilds one source after another, until each that can be rebuilt lies on some history in the list. What has been
 // rebuilt from all of them together may be a mixture, so its faults say nothing.
 func (r *recoverer) listHistories(ctx context.Context, holders []holder) error {
 	defer func() { r.Faults, r.States = r.unread, nil }()
 	listed := map[string]bool{}
 	for _, source := range furthestFirst(r.Sources) {
-		if listed[source.Name] || !source.HasState() {
+		if listed[source.Name] {
 			continue
 		}
 		found, err := r.rebuildAlone(ctx, source)
-		if err != nil { // It has no sound checkpoint.
+		if err != nil { // No sound checkpoint leads to its blocks.
 			continue
 		}
 		view := r.rebuilt.Machine.View()
@@ -269,11 +281,11 @@ func (r *recoverer) listHistories(ctx context.Context, holders []holder) error {
 	return context.Cause(ctx)
 }
 
-// namesOn leaves out a file of receipts if any of them is apart.
+// namesOn leaves out a file of receipts unless all of them lie on the history.
 func namesOn(holders []holder) (names []string) {
 	passed := map[string]bool{}
 	for _, h := range holders {
-		passed[h.name] = passed[h.name] || h.isApart()
+		passed[h.name] = passed[h.name] || h.standing != recovery.Shared
 	}
 	for _, h := range holders {
 		if !passed[h.name] {

@@ -18,8 +18,8 @@ import (
 )
 
 // Machines that are put back, and rival cuts, give a ledger a second history, with calls that were confirmed. So everything that
-// shows a block is compared with the rebuilt ledger: a source's last certificate, its checkpoint and its log, and each certificate
-// from elsewhere. Every header has a running digest of all the blocks up to it, so one height is enough for each.
+// shows a block is compared with the rebuilt ledger: a source's last certificate, its checkpoint and its log, and each
+// certificate from elsewhere. Every header has a running digest of all the blocks up to it, so one height is enough for each.
 
 // Standing says how something stands to the history that has been rebuilt. A later one in this list outweighs an earlier one.
 type Standing int
@@ -39,7 +39,11 @@ func (s Standing) IsApart() bool { return s >= Unproved }
 
 // HistoryName is what operators call the history that ends where a source does. It is the same wherever that source is given.
 func (s *Source) HistoryName() string {
-	digest := identity.Hash("calltree history", []byte(s.Owner), s.Latest.GetHeader())
+	last := s.Latest.GetHeader()
+	if last == nil { // Only its place tells it from another.
+		last = []byte(s.Name)
+	}
+	digest := identity.Hash("calltree history", []byte(s.Owner), last)
 	return fmt.Sprintf("%d-%x", s.Shown.Height, digest[:4])
 }
 

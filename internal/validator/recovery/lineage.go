@@ -121,8 +121,8 @@ func (l *lineage) vouchesFor(certificate *wire.Certificate, height uint64) bool 
 // returns nil if it does not. One of a later epoch cannot be checked, and is believed.
 func (r *Rebuilt) Lacks(certificate *wire.Certificate) error {
 	header, err := certify.ParseHeader(r.Ledger.Consortium, r.name(), certificate.GetHeader())
-	if err != nil {
-		return nil //nolint:nilerr // It shows nothing of this ledger.
+	if err != nil || IsSuperseded(r.lineage.handovers, certificate) {
+		return nil //nolint:nilerr // It shows nothing of this ledger as it is now.
 	}
 	height, epoch := header.GetHeight(), header.GetEpoch()
 	if epoch >= uint64(len(r.lineage.sets)) {
@@ -134,8 +134,7 @@ func (r *Rebuilt) Lacks(certificate *wire.Certificate) error {
 	if height > r.Reached().Height {
 		return fmt.Errorf("block %d was certified, and the sources end at block %d", height, r.Reached().Height)
 	}
-	if held, err := r.Archived.Header(height); err == nil && !bytes.Equal(held, certificate.GetHeader()) &&
-		epoch >= r.lineage.cutEpoch() { // A cut gives up every other history.
+	if held, err := r.Archived.Header(height); err == nil && !bytes.Equal(held, certificate.GetHeader()) {
 		return fmt.Errorf("another block %d was certified than the sources have", height)
 	}
 	return nil
@@ -143,5 +142,8 @@ func (r *Rebuilt) Lacks(certificate *wire.Certificate) error {
 
 // Has reports whether a certificate is of one of the rebuilt ledger's blocks.
 func (r *Rebuilt) Has(certificate *wire.Certificate) bool {
-	return r.lineage.own(certificate, pointOf(certificate).Height) != nil && r.Lacks(certificate) == nil
+	height := pointOf(certificate).Height
+	held, unknown := r.Archived.Header(height)
+	return r.lineage.own(certificate, height) != nil && height <= r.Reached().Height &&
+		(unknown != nil || bytes.Equal(held, certificate.GetHeader()))
 }

@@ -10,6 +10,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/wire"
 )
 
@@ -100,6 +101,18 @@ func (t *cutTree) isGenuine(certificate *wire.Certificate, header anchor.Header)
 		_, err := certify.Open(t.verifier, t.consortium, set, certificate)
 		return err == nil
 	})
+}
+
+// IsSuperseded reports whether a certificate's block is from before the latest cut among some trusted handovers, or follows a cut
+// that this one has superseded. Its epoch and its height then say nothing of how far the ledger has gone since.
+func IsSuperseded(handovers []*wire.Certificate, certificate *wire.Certificate) bool {
+	file, _ := cut.Latest(handovers)
+	header, err := anchor.Decode(certificate.GetHeader())
+	if file == nil || certificate == nil || err != nil {
+		return false
+	}
+	at, latest := placeOf(header), cut.Of(file).Cut
+	return at.cuts < latest.Number && (at.cut == nil || hasKey(latest.Earlier, at.cut))
 }
 
 // leadsOn reports whether a handover follows the cuts in a chain, and no rival of them. Rivals have the same validators.

@@ -17,7 +17,7 @@ import (
 // once.
 //
 // A state is taken if more operators give it than may lie, as a snapshot is. Failing that, an operator may take its own word: its
-// validator's folder, or a backup that its key has signed. Anything else is somebody's word, which the operator must choose to take.
+// validator's folder, or a backup that its key has signed. Any other state is somebody else's word, and must be named.
 
 // ErrDisputed means that the sources leave it open which state is the ledger's.
 var ErrDisputed = errors.New("the sources do not settle which state is the ledger's")
