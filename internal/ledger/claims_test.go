@@ -46,11 +46,15 @@ func TestAFaultyPeerAndOneLiarForgeNoCertificate(t *testing.T) {
 		}
 	}
 	for name, forge := range map[string]forgery{
-		"nothing":                     func(cutWorld, uint64, []byte) *ledgerpb.Certified { return nil },
-		"junk":                        func(cutWorld, uint64, []byte) *ledgerpb.Certified { return &ledgerpb.Certified{Voucher: []byte{255}} },
-		"its own statement":           statement("b", testbed.Quorum),
-		"a statement of too few":      statement("a", testbed.Quorum>>1),
-		"the receipt of another call": func(w cutWorld, _ uint64, _ []byte) *ledgerpb.Certified { return receipt(w.localReceipt()) },
+		"nothing": func(cutWorld, uint64, []byte) *ledgerpb.Certified { return nil },
+		"junk": func(cutWorld, uint64, []byte) *ledgerpb.Certified {
+			return &ledgerpb.Certified{Voucher: []byte{255}}
+		},
+		"its own statement":      statement("b", testbed.Quorum),
+		"a statement of too few": statement("a", testbed.Quorum>>1),
+		"the receipt of another call": func(w cutWorld, _ uint64, _ []byte) *ledgerpb.Certified {
+			return receipt(w.localReceipt())
+		},
 		"a receipt with a false leaf": func(w cutWorld, _ uint64, proof []byte) *ledgerpb.Certified {
 			r := w.localReceipt()
 			r.Proof.Leaf = testbed.Encode(&wire.Leaf{Statement: &wire.Leaf_Outcome{
@@ -159,12 +163,12 @@ func TestARootPassesNoClaimOnToAHolderInFormatSix(t *testing.T) {
 	w := newCutWorldOfFormatSix(t)
 	w.switchFormat("a")
 	kept := w.ledger("a").Checkpoint()
-	w.submit(w.call("sale", "a", "call c [ put k 1 ] add none -1"))
-	w.hops("ac", "ca")
-	serial, proof := w.proofOfALiar("c")
+	w.submit(w.call("sale", "a", "call d [ put k 1 ] add none -1"))
+	w.hops("ad", "da")
+	serial, proof := w.proofOfALiar("d")
 	w.cutBesideLiar(kept, claiming(serial, proof, nil)...)
 	w.linger()
-	w.wantClaimed("c", "b")
+	w.wantClaimed("d", "b")
 }
 
 // loseFinishedSale leaves b and c holding a sale that d has applied. It had finished, so d has kept no certificate.

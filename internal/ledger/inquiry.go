@@ -139,7 +139,9 @@ func (l *Ledger) knownSerials(root string) (serials []uint64) {
 	return serials
 }
 
-func (l *Ledger) settlesAfterCut(root *peer) bool { return root.Cuts > 0 && l.has(rule.CutTreesSettled) }
+func (l *Ledger) settlesAfterCut(root *peer) bool {
+	return root.Cuts > 0 && l.has(rule.CutTreesSettled)
+}
 
 // maySettle reports whether operators may end a tree, because its root has been expelled or has lost the power to decide it. A
 // root that has been cut must first have sent the decisions of the blocks that it has kept.

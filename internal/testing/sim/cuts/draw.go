@@ -50,7 +50,8 @@ func (w *world) contracts() []contract.Definition {
 	return all
 }
 
-// draw returns a proposal for an open ledger now and then. The ledger refuses those that make no sense. Any height in one has passed.
+// draw returns a proposal for an open ledger now and then. The ledger refuses those that make no sense.
+// Any height in one has passed.
 func (w *world) draw(n *node) *wire.Proposal {
 	if !w.Governance || !w.stormy() || n.View().Cut.GetClosed() || n.View().Height < spareVersions || !w.chance(25) {
 		return nil
