@@ -74,8 +74,13 @@ func (b *bucket) put(ctx context.Context, name string, data []byte) error {
 }
 
 func (b *bucket) get(ctx context.Context, name string, most int64) ([]byte, error) {
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	return b.getVersion(ctx, name, "", most)
+}
+
+func (b *bucket) getVersion(ctx context.Context, name, version string, most int64) ([]byte, error) {
+	options := minio.GetObjectOptions{VersionID: version}
+	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
+	if code := minio.ToErrorResponse(err).Code; code == minio.NoSuchKey || code == minio.NoSuchVersion {
 		return nil, fs.ErrNotExist
 	} else if err != nil {
 		return nil, weigh(err)
@@ -98,8 +103,13 @@ func weigh(err error) error {
 	return passingError{err, status == http.StatusInternalServerError}
 }
 
+// below returns how the keys of a path's objects begin.
+func (b *bucket) below(dir string) string {
+	return strings.TrimPrefix(path.Join(b.prefix, dir)+"/", "./")
+}
+
 func (b *bucket) list(ctx context.Context, dir string, deep bool) (objects []Object, err error) {
-	below := strings.TrimPrefix(path.Join(b.prefix, dir)+"/", "./")
+	below := b.below(dir)
 	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: below, Recursive: deep}) {
 		if object.Err != nil {
 			return nil, weigh(object.Err)

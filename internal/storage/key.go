@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"filippo.io/age"
@@ -31,12 +32,22 @@ type key struct {
 	reads bool
 	// forWriters is a password that is made of the public half, so that whoever can write has it. It is among the secret ones.
 	forWriters *key
+	// second is a writer's own (second_key.go), or nil. It is among the secret ones too.
+	second age.Identity
+	// retired are those below the first in the key's file, and those that a writer has been given before.
+	retired []retiredKey
+}
+
+// retiredKey has the id of a key, and a secret one that opens what was written under that.
+type retiredKey struct {
+	id     uint64
+	secret age.Identity
 }
 
 // headerBytes has room for the header of an object that is encrypted for a few keys of the largest kind.
 const headerBytes = 16 << 10
 
-// WriteOnly reports whether its key is only the public half, so that it cannot read what it writes.
+// WriteOnly reports whether its key is only the public half.
 func (s *Storage) WriteOnly() bool {
 	k := s.key.Load()
 	return k.public != nil && !k.reads
@@ -49,8 +60,22 @@ func (k key) id() uint64 {
 	if k.public == nil {
 		return 0
 	}
-	hash := sha256.Sum256(fmt.Append(nil, k.public))
+	return idOf(k.name())
+}
+
+func (k key) name() string { return fmt.Sprint(k.public) }
+
+func idOf(name string) uint64 {
+	hash := sha256.Sum256([]byte(name))
 	return binary.BigEndian.Uint64(hash[:])
+}
+
+// RetiredKeyIDs returns those of the earlier keys that it knows of.
+func (s *Storage) RetiredKeyIDs() (ids []uint64) {
+	for _, retired := range s.key.Load().retired {
+		ids = append(ids, retired.id)
+	}
+	return ids
 }
 
 // ReadKey takes the key that its file has now, and keeps the earlier ones for reading. If it fails, it changes nothing.
@@ -63,26 +88,54 @@ func (s *Storage) ReadKey(mustRead bool) error {
 	case err != nil:
 	case mustRead && !k.reads:
 		err = fmt.Errorf("%s has only the public half of a key, and the secret one is needed", s.config.KeyFile)
-	case k.id() != old.id():
+	case k.id() != old.id() || s.secondKeys != "" && old.second == nil:
+		if s.secondKeys != "" {
+			if err := k.addSecond(s.secondKeys); err != nil {
+				return err
+			}
+		}
 		k.secret = append(k.secret, old.secret...)
 		s.key.Store(&k)
 	}
 	return err
 }
 
-// HasPresentKey reports whether an object is known to be encrypted as Put would now do it, or to be plain if there is no key.
-// It reads only the object's start.
-func (s *Storage) HasPresentKey(ctx context.Context, name string) (bool, error) {
+// Seal says which key an object is under.
+type Seal int
+
+// An object is Unknown if no key at hand opens it.
+const (
+	Unknown Seal = iota
+	Plain
+	Present
+	Retired
+)
+
+// SealOf reads only the start of a copy.
+func (s *Storage) SealOf(ctx context.Context, c Copy) (Seal, error) {
 	k := s.key.Load()
-	start, err := s.getStored(ctx, name, headerBytes)
+	start, err := s.startOf(ctx, c)
+	opens := func(secret age.Identity) bool {
+		_, refusal := age.Decrypt(bytes.NewReader(start), secret)
+		return refusal == nil
+	}
 	switch {
 	case err != nil:
-		return false, s.explain("reading", name, err)
-	case !k.reads:
-		return k.public == nil && !bytes.HasPrefix(start, []byte(encryptedPrefix)), nil
+		return Unknown, s.explain("reading", c.Name, err)
+	case !bytes.HasPrefix(start, []byte(encryptedPrefix)):
+		return Plain, nil
+	case k.reads && opens(k.secret[0]), k.second != nil && opens(k.second), k.forWriters != nil && opens(k.forWriters.secret[0]):
+		return Present, nil
+	case slices.ContainsFunc(k.retired, func(retired retiredKey) bool { return opens(retired.secret) }):
+		return Retired, nil
 	}
-	_, refusal := age.Decrypt(bytes.NewReader(start), k.secret[0], k.forWriters.secret[0])
-	return refusal == nil, nil
+	return Unknown, nil
+}
+
+// HasPresentKey reports whether an object is known to be encrypted as Put would now do it, or to be plain if there is no key.
+func (s *Storage) HasPresentKey(ctx context.Context, name string) (bool, error) {
+	seal, err := s.SealOf(ctx, Copy{Object: Object{Name: name}})
+	return seal == Present || seal == Plain && s.KeyID() == 0, err
 }
 
 // NewKey returns the contents of a new key file, and of one that has only its public half.
@@ -109,12 +162,11 @@ func readKey(file string) (k key, err error) {
 		return k.withWriters()
 	}
 	if k.secret, err = age.ParseIdentities(strings.NewReader(text)); err == nil {
-		k.reads = true
-		switch first := k.secret[0].(type) {
-		case *age.X25519Identity:
-			k.public = []age.Recipient{first.Recipient()}
-		case *age.HybridIdentity:
-			k.public = []age.Recipient{first.Recipient()}
+		k.reads, k.public = true, publicHalf(k.secret[0])
+		for _, secret := range k.secret[1:] {
+			if id := (key{public: publicHalf(secret)}).id(); id != k.id() {
+				k.retired = append(k.retired, retiredKey{id, secret})
+			}
 		}
 	}
 	if k.public == nil { // The library's message might quote a part of the secret.
@@ -123,19 +175,34 @@ func readKey(file string) (k key, err error) {
 	return k.withWriters()
 }
 
-// withWriters sets forWriters. A public key cannot be guessed, so the password takes no stretching.
-func (k key) withWriters() (key, error) {
-	password := fmt.Sprint(k.public)
+func publicHalf(secret age.Identity) []age.Recipient {
+	switch secret := secret.(type) {
+	case *age.X25519Identity:
+		return []age.Recipient{secret.Recipient()}
+	case *age.HybridIdentity:
+		return []age.Recipient{secret.Recipient()}
+	}
+	return nil
+}
+
+// withWriters sets forWriters.
+func (k key) withWriters() (_ key, err error) {
+	if k.forWriters, err = keyForWriters(k.name()); err == nil {
+		k.secret = append(k.secret, k.forWriters.secret...)
+	}
+	return k, err
+}
+
+// keyForWriters takes a public key for a password. That cannot be guessed, so it takes no stretching.
+func keyForWriters(password string) (*key, error) {
 	recipient, err := age.NewScryptRecipient(password)
 	identity, other := age.NewScryptIdentity(password)
 	if err = errors.Join(err, other); err != nil {
-		return k, err
+		return nil, err
 	}
 	recipient.SetWorkFactor(1)
 	identity.SetMaxWorkFactor(1)
-	k.forWriters = &key{public: []age.Recipient{recipient}, secret: []age.Identity{identity}}
-	k.secret = append(k.secret, identity)
-	return k, nil
+	return &key{public: []age.Recipient{recipient}, secret: []age.Identity{identity}}, nil
 }
 
 func (k key) encrypt(data []byte) ([]byte, error) {
@@ -144,7 +211,11 @@ func (k key) encrypt(data []byte) ([]byte, error) {
 	}
 	var stored bytes.Buffer
 	stored.Grow(len(data) + len(data)/1024 + bytes.MinRead)
-	plain, err := age.Encrypt(&stored, k.public...)
+	recipients := k.public
+	if k.second != nil {
+		recipients = slices.Concat(recipients, publicHalf(k.second))
+	}
+	plain, err := age.Encrypt(&stored, recipients...)
 	if err != nil {
 		return nil, err
 	}

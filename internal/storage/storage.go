@@ -47,6 +47,8 @@ type Storage struct {
 	config Config
 	place  place
 	key    atomic.Pointer[key]
+	// secondKeys is the file of a writer's second keys, or empty.
+	secondKeys string
 	// rottenAt is when an object was last found rotten, in Unix nanoseconds.
 	rottenAt atomic.Int64
 	patience

@@ -11,12 +11,25 @@ import (
 )
 
 // cool has an archive keep its old history in the backup's storage, if the settings ask for that.
+func (r *replica) cool(ctx context.Context, past *archive.Archive, view func() *ledger.View) {
+	r.useStorage(ctx, past, view, func() *shipment.Shipper { return r.shipping.Shipper })
+}
+
+// cool is the same for a validator that has left, which only reads that history.
 func (c Config) cool(ctx context.Context, past *archive.Archive, view func() *ledger.View) {
+	c.useStorage(ctx, past, view, nil)
+}
+
+func (c Config) useStorage(
+	ctx context.Context, past *archive.Archive, view func() *ledger.View, shipper func() *shipment.Shipper,
+) {
 	if c.LocalHistoryBytes == 0 || c.Backup == nil {
 		return
 	}
+	stored := c.storedHistory(view)
+	stored.Shipper = shipper
 	past.UseStorage(ctx, archive.ColdConfig{
-		Storage: c.storedHistory(view),
+		Storage: stored,
 		Stays:   func() bool { return !rule.HistoryInStorage.In(view().Format) }, LocalBytes: c.LocalHistoryBytes, Log: c.Log,
 	})
 }

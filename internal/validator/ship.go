@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -123,10 +124,8 @@ func (s shipping) warnings() []string {
 	if s.Shipper == nil {
 		return nil
 	}
-	if warning := s.Status().Warning; warning != "" {
-		return []string{warning}
-	}
-	return nil
+	status := s.Status()
+	return slices.DeleteFunc([]string{status.Exposure, status.Warning}, func(warning string) bool { return warning == "" })
 }
 
 func (s shipping) report(to scrape) {

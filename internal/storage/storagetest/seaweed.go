@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -66,19 +67,24 @@ func Seaweed(t testing.TB) storage.Config {
 	t.Cleanup(func() { _ = server.Wait() })
 
 	config := storage.Config{Location: "http://" + address + "/" + bucket, CredentialsFile: keys}
-	if err := awaitBucket(t.Context(), address, config); err != nil {
+	if err := awaitBucket(t.Context(), Client(t, config), config); err != nil {
 		said, _ := os.ReadFile(log.Name())
 		t.Fatalf("SeaweedFS has not started: %v\n%s", err, said)
 	}
 	return config
 }
 
+// Client returns one for the server that Seaweed has started, with which a test acts as its administrator.
+func Client(t testing.TB, config storage.Config) *minio.Client {
+	address, err := url.Parse(config.Location)
+	check(t, err)
+	client, err := minio.New(address.Host, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), MaxRetries: 1})
+	check(t, err)
+	return client
+}
+
 // awaitBucket makes the bucket, and waits until it takes a write.
-func awaitBucket(ctx context.Context, address string, config storage.Config) error {
-	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), MaxRetries: 1})
-	if err != nil {
-		return err
-	}
+func awaitBucket(ctx context.Context, client *minio.Client, config storage.Config) error {
 	opened, err := storage.Open(config)
 	if err != nil {
 		return err

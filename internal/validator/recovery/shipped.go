@@ -64,7 +64,7 @@ func (c Config) halting(err error) error {
 
 // NameOf returns the name that a shelf has as a source.
 func NameOf(shelf shipment.Shelf) string {
-	return fmt.Sprintf("the backup that %.80s shipped to %s", shelf.Validator(), shelf.Storage)
+	return fmt.Sprintf("the backup that %.80s shipped to %s", shelf.Name(), shelf.Storage)
 }
 
 // Storage names the storage of a shipped backup, and is empty for any other source.

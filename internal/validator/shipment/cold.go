@@ -2,6 +2,9 @@ package shipment
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
 	"path"
 	"strings"
 
@@ -14,6 +17,16 @@ type Cold struct {
 	Shelf
 	// Handovers returns those that are in the log.
 	Handovers func() []*wire.Certificate
+	// Shipper returns the shelf's, which alone writes to it. It is nil for a validator that only lends its history.
+	Shipper func() *Shipper
+}
+
+// shelf returns the one to which the shipper has turned, with the keys that it has now.
+func (c Cold) shelf() Shelf {
+	if c.Shipper != nil && c.Shipper().begun.Load() {
+		return c.Shipper().Shelf
+	}
+	return c.Shelf
 }
 
 // List implements archive.Storage.
@@ -34,10 +47,10 @@ func (c Cold) List(ctx context.Context) (all []archive.Stored, err error) {
 
 // Own implements archive.Storage. A segment may have been shipped in any epoch that kept all its blocks.
 func (c Cold) Own(first, end uint64) (names []archive.Stored) {
-	epochs := EpochsOf(c.Handovers())
+	epochs, shelf := EpochsOf(c.Handovers()), c.shelf()
 	for epoch := uint64(len(epochs)); ; epoch-- {
-		name := path.Join(c.Dir, Span{epoch, first, end}.name(historyDir))
-		names = append(names, archive.Stored{Name: name, Owner: c.Validator(), First: first, End: end})
+		name := path.Join(shelf.Dir, Span{epoch, first, end}.name(historyDir))
+		names = append(names, archive.Stored{Name: name, Owner: shelf.Name(), First: first, End: end})
 		if epoch == 0 || epochs[epoch-1] < end {
 			return names
 		}
@@ -45,9 +58,28 @@ func (c Cold) Own(first, end uint64) (names []archive.Stored) {
 }
 
 // Get implements archive.Storage.
-func (c Cold) Get(ctx context.Context, name string) ([]byte, error) { return c.Storage.Get(ctx, name) }
+func (c Cold) Get(ctx context.Context, name string) ([]byte, error) {
+	return c.shelf().Storage.Get(ctx, name)
+}
 
-// Put implements archive.Storage.
+var errUnproven = errors.New("it has yet to prove that folder its own")
+
+// Put implements archive.Storage. It writes only to a shelf that the shipper has proved the ledger's own.
 func (c Cold) Put(ctx context.Context, name string, data []byte) error {
-	return c.whileMounted(ctx, func() error { return c.Storage.Put(ctx, name, data) })
+	span, ok := parseSpan(historyDir, path.Join(historyDir, path.Base(name)))
+	if !ok || c.Shipper == nil {
+		return fs.ErrInvalid
+	}
+	s := c.Shipper()
+	// History is copied from its end, so the block that the shipper awaits would never come.
+	if end := s.end.Load(); end != nil && span.First > end.Height {
+		s.pressed.Store(true)
+	}
+	if err := s.prove(ctx); err != nil {
+		return err
+	}
+	if !s.own.Load() || name != path.Join(s.Shelf.Dir, span.name(historyDir)) {
+		return fmt.Errorf("%s: %w", path.Dir(path.Dir(name)), errUnproven)
+	}
+	return s.putSegment(ctx, span, data)
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // Machines that are put back to just before a cut have every block of their epoch, so no tip shows what they have lost. The cut
-// does. A checkpoint has it, but a public key opens none, so each cut is also kept beside the tips.
+// does. A checkpoint has it, but a shipper with a public key may be unable to open one, so each cut is also kept beside the tips.
 
 const cutPrefix = tipDir + "/cut-"
 

@@ -87,11 +87,12 @@ func (b *bench) settle() {
 		b.history.listAt = time.Time{}
 		b.check(errors.Join(b.shipLog(b.Context()), b.survey(b.Context()), b.shipTheRest(b.Context())))
 	}
+	b.exposed = exposure{} // Only the tests that call wantExposure keep that up to date.
 	if height, err := b.restorable(); err != nil || height != b.height || b.Status() != (Status{Height: height}) {
 		b.Fatalf("of %d blocks it brings back %d, and says %+v: %v", b.height, height, b.Status(), err)
 	}
 	reader := must(storage.Open(storage.Config{Location: b.root, KeyFile: b.secretFile}))
-	for _, object := range must(reader.List(b.Context(), ".")) {
+	for _, object := range must(reader.List(b.Context(), b.Shelf.Dir)) {
 		if !must(reader.HasPresentKey(b.Context(), object.Name)) {
 			b.Fatal(object.Name, "is plain, or has an earlier key")
 		}
@@ -114,6 +115,7 @@ var mishaps = []struct {
 	{"lost history", func(b *bench, r *rand.Rand) { b.lose("history/*", r) }},
 	{"unlabelled", func(b *bench, r *rand.Rand) { b.lose(labelDir, r); b.restart() }},
 	{"killed", func(b *bench, _ *rand.Rand) { b.grow(1); b.restart() }},
+	{"lost second key", func(b *bench, _ *rand.Rand) { b.loseSecondKey(); b.restart() }},
 	{"new node key", func(b *bench, _ *rand.Rand) { b.Key = identity.GenerateKey(); b.restart() }},
 	{"new backup key", func(b *bench, _ *rand.Rand) { b.rekey(false); b.restart() }},
 	{"new public key", func(b *bench, _ *rand.Rand) { b.rekey(true); b.restart() }},
@@ -182,7 +184,7 @@ func TestNothingIsShippedToABareMountPoint(t *testing.T) {
 		b.check(errors.Join(os.Rename(b.root, disk), os.Mkdir(b.root, 0o700)))
 		for range 2 {
 			b.grow(1)
-			for _, err := range []error{b.Finish(t.Context()), b.survey(t.Context()), Cold{Shelf: b.Shelf}.Put(t.Context(), "a", nil)} {
+			for _, err := range []error{b.Finish(t.Context()), b.survey(t.Context()), b.moveToStorage(1, 2)} {
 				if !errors.Is(err, errUnmounted) || len(must(os.ReadDir(b.root))) > 0 || b.Status().Height > 0 {
 					t.Fatalf("it says %+v: %v", b.Status(), err)
 				}

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
 )
 
@@ -100,7 +101,7 @@ func (s *Shipper) listHistory(ctx context.Context, label Label) error {
 	}
 	var found *Contents
 	err := s.Shelf.whileMounted(ctx, func() (err error) {
-		found, err = s.listWritten(ctx, historyDir)
+		found, err = s.Shelf.listWritten(ctx, historyDir)
 		return err
 	})
 	if err == nil {
@@ -151,12 +152,29 @@ func (s *Shipper) shipHistory(ctx context.Context, label Label, through uint64) 
 }
 
 func (s *Shipper) shipSegment(ctx context.Context, span Span, contents []byte) error {
-	if err := s.Shelf.put(ctx, span.name(historyDir), contents); err != nil {
+	if err := s.putSegment(ctx, span, contents); err != nil {
 		return err
 	}
 	delete(s.proof.rotten, span)
 	s.history.spans = withSpan(s.history.spans, span)
 	return nil
+}
+
+// putSegment sees to it that a tip is never behind the history either.
+func (s *Shipper) putSegment(ctx context.Context, span Span, contents []byte) error {
+	epochs := EpochsOf(s.Handovers())
+	if end := epochs.Kept(span).End; s.isPastTip(Point{epochs.At(end - 1), end - 1}) {
+		_, next := s.Archive.Span()
+		var certificate *wire.Certificate
+		err := s.Archive.Read(next-1, func(block *nodepb.Archived) bool { certificate = block.Certificate; return false })
+		if err == nil {
+			err = s.shipTip(ctx, Point{EpochsOf(s.Handovers()).At(next), next - 1}, certificate)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return s.Shelf.put(ctx, span.name(historyDir), contents)
 }
 
 // weighHistory is called once all that the archive has is shipped. It reports what a recovery would still lack, and labels the

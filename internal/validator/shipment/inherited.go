@@ -47,7 +47,7 @@ func (s *Shipper) renewInherited(ctx context.Context, until time.Time) (done boo
 		}
 		s.note(&s.unrenewed, errors.New("it has yet to put the history that its backup has taken over under its present key"))
 		if in.offered == nil {
-			offered, err := Cold{s.Shelf, s.Handovers}.List(ctx)
+			offered, err := Cold{Shelf: s.Shelf, Handovers: s.Handovers}.List(ctx)
 			if err != nil {
 				return false, err
 			}

@@ -6,7 +6,7 @@ import (
 	"harbourline.example/calltree/internal/validator/archive"
 )
 
-// Label says what the names of a shelf's other objects do not. A shipper may have only the public half of its key, and a bucket
+// Label says what the names of a shelf's other objects do not. A shipper may lack the key of an earlier run, and a bucket
 // may refuse to replace an object, so a label is all in its name, and each change makes a new one.
 //
 // A shelf that only earlier releases have filled has none, which is the zero Label.
@@ -31,6 +31,7 @@ type Label struct {
 }
 
 // keys has short hashes of what it takes to restore a backup: the key that encrypts it, and its shipper's node key and contracts.
+// If that has only the public half of the key, its second key counts too.
 type keys struct{ backup, shipper uint64 }
 
 const (

@@ -3,6 +3,7 @@ package shipment
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 
@@ -10,86 +11,101 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-var errLocked = errors.New("its folder in storage needs a key that it lacks, and may have blocks that its ledger has lost. " +
-	"Put that secret key in backup_key and restart it, or move the folder, which its log names, out of the storage and keep it")
+var errUnread = errors.New("it cannot read how one of its folders in storage ends, so its backup does not show whether the " +
+	"ledger has been put back. Add that folder's secret key to backup_key and restart it, or move the folder, which its log " +
+	"names, out of the storage and keep it")
 
-// lookBack shows the validator how far its epoch had come by its backup. Until that has succeeded, the backup has not answered,
-// and nothing on the shelf is changed.
-func (s *Shipper) lookBack(ctx context.Context, c *Contents) error {
+// answer is the last certificate that a shelf has of some epoch, and the place where it was found.
+type answer struct {
+	certificate *wire.Certificate
+	at          Point
+}
+
+// lookBack shows the validator how far its epoch had come by its backup, of which it is given the present shelf's contents. The
+// backup has not answered until each of the validator's shelves has been read. One that it has no key for holds up nothing else.
+func (s *Shipper) lookBack(ctx context.Context, present *Contents) error {
 	if s.Found == nil || s.looked.Load() {
 		return nil
 	}
-	var last *wire.Certificate
-	var err error
-	if !s.own.Load() {
-		last, err = s.lastCertificate(ctx, c)
-	}
-	if errors.Is(err, errLocked) {
-		err = s.refuseLocked(c)
-	}
-	// One with only a public key may have no right to read. It goes by the name of the last tip, and answers once that is its own.
-	if s.Shelf.Storage.WriteOnly() && errors.Is(err, storage.ErrUnreachable) {
+	last, err := s.readShelves(ctx, present)
+	if errors.Is(err, errUnread) {
+		if s.note(&s.unread, errUnread) {
+			s.Log.Warn("its backup cannot answer", "error", err)
+		}
 		return nil
 	} else if err != nil {
 		return err
 	}
+	s.note(&s.unread, nil)
 	s.looked.Store(true)
-	s.Found(last)
+	s.Found(last.certificate)
 	return nil
 }
 
-// refuseLocked lets a shipper replace what it has no key for only if its own machine last shipped under that key, and if it
-// began this run with every block there. One with a public key alone could never read those, and goes by the last tip.
-func (s *Shipper) refuseLocked(c *Contents) error {
-	noted := s.Shelf.readNote()
-	switch {
-	case s.hasKeyOf(c.Label):
-		return nil
-	case noted.Key == "" || c.Label.shelf != 0 && noted.Key != c.Label.keyName():
-		return errLocked
-	case s.Shelf.Storage.WriteOnly() || c.End().Compare(s.startedFrom) <= 0:
-		return nil
+func (s *Shipper) readShelves(ctx context.Context, present *Contents) (last answer, err error) {
+	shelves, err := s.Shelf.ofOwner(ctx)
+	if err != nil {
+		return last, err
 	}
-	noted.Key = "" // By its next start, a second history may have outgrown the shelf.
-	return errors.Join(errLocked, s.Shelf.writeNote(noted))
+	s.mu.Lock()
+	epoch := s.saved.Epoch
+	s.mu.Unlock()
+	for _, shelf := range shelves {
+		c := present
+		if shelf.Dir != s.Shelf.Dir {
+			if c, err = shelf.listWritten(ctx, labelDir, stateDir, logDir, tipDir); err != nil {
+				return last, err
+			}
+		} else if s.own.Load() {
+			continue
+		}
+		var found answer
+		if _, err = s.lineFor(ctx, shelf, c); err == nil || errors.Is(err, errLaterEpoch) {
+			found, err = shelf.lastCertificate(ctx, c, epoch)
+		}
+		if err != nil && !errors.Is(err, errRival) {
+			return last, fmt.Errorf("%s: %w", shelf.Dir, err)
+		}
+		if found.certificate != nil && (last.certificate == nil || found.at.Compare(last.at) >= 0) {
+			last = found
+		}
+	}
+	return last, nil
 }
-
-func (s *Shipper) hasKeyOf(l Label) bool { return l.shelf != 0 && l.backup == s.Shelf.Storage.KeyID() }
 
 // isSpoilt reports whether a read has failed for a reason that no later attempt would change.
 func isSpoilt(err error) bool {
 	return isUnreadable(err) || errors.Is(err, errDamaged) || errors.Is(err, errForged) || errors.Is(err, fs.ErrNotExist)
 }
 
-// lastCertificate passes over damaged objects, which nobody can read.
-func (s *Shipper) lastCertificate(ctx context.Context, c *Contents) (last *wire.Certificate, err error) {
-	s.mu.Lock()
-	epoch := s.saved.Epoch
-	s.mu.Unlock()
-	blind := s.Shelf.Storage.WriteOnly()
-	if blind && c.Label.backup != 0 && c.End() != (Point{}) && !s.hasKeyOf(c.Label) {
-		return nil, errLocked
-	}
-	if slices.Contains(c.cuts, cutName(epoch)) {
-		if cut, err := s.Shelf.getCertificate(ctx, cutName(epoch)); !isSpoilt(err) {
-			return cut, err
+// lastCertificate passes over damaged objects, which nobody can read. But once a name shows that a cut has ended the epoch,
+// nothing from before that cut will do.
+func (s Shelf) lastCertificate(ctx context.Context, c *Contents, epoch uint64) (answer, error) {
+	var unread error
+	isCut := slices.Contains(c.cuts, cutName(epoch))
+	if isCut {
+		if cut, err := s.getCertificate(ctx, cutName(epoch)); !isSpoilt(err) {
+			return answer{cut, Point{Epoch: epoch + 1}}, err
 		}
+		unread = errUnread
 	}
 	lowest := min(epoch, c.End().Epoch) // A shelf that ends in an earlier epoch may be locked too.
 	mayAnswer := func(from source) bool {
 		isCheckpoint := from.log == nil && from.tip == nil
-		return (!blind || from.tip != nil) && (from.Epoch == lowest || from.Epoch > lowest && isCheckpoint)
+		return from.Epoch == lowest && !isCut || from.Epoch > epoch && isCheckpoint
 	}
 	for _, from := range c.sources(mayAnswer) {
-		last, err = from.certificate(ctx, s.Shelf, epoch)
+		last, err := from.certificate(ctx, s, epoch)
 		switch {
-		case errors.Is(err, storage.ErrKey) && from.tip == nil && !s.Shelf.hasKeyAt(c.Label, from.Point):
-			return nil, errLocked
+		case errors.Is(err, storage.ErrKey) && !s.hasKeyAt(c.Label, from.Point):
+			if unread = errUnread; from.Epoch == lowest {
+				return answer{}, unread
+			}
 		case last != nil || err != nil && !isSpoilt(err):
-			return last, err
+			return answer{last, from.Point}, err
 		}
 	}
-	return last, nil
+	return answer{}, unread
 }
 
 // source is a tip, the end of an object of the log, or else a checkpoint.

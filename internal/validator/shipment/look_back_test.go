@@ -21,20 +21,17 @@ func (b *bench) startFrom(height uint64) *[]*wire.Certificate {
 }
 
 func TestNoSecondHistoryIsShippedOverABackupUnderAnotherKey(t *testing.T) {
-	for name, test := range map[string]struct{ imageHasOldKey, onlyPublic bool }{
-		"an image with an old key": {true, false}, "an image with an old public key": {true, true}, "an image with a new key": {},
-	} {
+	for name, onlyPublic := range map[string]bool{"an image with an old key": false, "an image with an old public key": true} {
 		t.Run(name, func(t *testing.T) {
 			b := newLightBench(t)
 			image := b.Shelf.readNote()
 			b.rekey(false)
 			b.restart()
 			b.settle()
-			if test.imageHasOldKey {
-				b.check(b.Shelf.writeNote(image))
-			}
+			b.check(b.Shelf.writeNote(image))
+			b.loseSecondKey()
 			before, right := b.files("*/*"), must(os.ReadFile(b.keyFile))
-			b.rekey(test.onlyPublic)
+			b.rekey(onlyPublic)
 			for _, height := range []uint64{1, b.height + 2} {
 				answers := b.startFrom(height)
 				b.grow(2)
@@ -48,6 +45,17 @@ func TestNoSecondHistoryIsShippedOverABackupUnderAnotherKey(t *testing.T) {
 				t.Error("with the right key it answers", *answers)
 			}
 		})
+	}
+}
+
+func TestAShipperReadsWhatItWroteUnderAKeyThatHasBeenReplaced(t *testing.T) {
+	b := newBench(t)
+	b.rekey(false)
+	b.restart()
+	b.loseHistory(func() { b.rekey(false) })
+	answers := b.startFrom(b.saved)
+	if b.check(b.outgrow()); len(*answers) == 0 || string((*answers)[0].GetHeader()) != "header 12" {
+		t.Error("it answers", *answers)
 	}
 }
 

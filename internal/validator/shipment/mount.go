@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/storage"
@@ -21,6 +22,11 @@ import (
 // NoteName ends the name of that note. It is beside the validator's mark, so that it outlasts the data folder.
 const NoteName = "shipped-to"
 
+// secondKeyFile is beside the note, since backup_key may be in a folder that the validator cannot write to.
+func (s Shelf) secondKeyFile() string {
+	return strings.TrimSuffix(s.NoteFile, NoteName) + "second-backup-key"
+}
+
 var errUnmounted = errors.New("its folder is not marked for backups, or is not the one that it has been shipping to. " +
 	"Mount its disk. To begin a new backup there, then run `calltree validator backup-init` on the validator's folder")
 
@@ -28,8 +34,9 @@ type note struct {
 	Location string `json:"location"`
 	Identity string `json:"identity"`
 	Shelf    uint64 `json:"shelf"`
-	// Key names the backup key under which this machine last shipped (look_back.go).
-	Key string `json:"key"`
+	// Key names the backup key under which this machine last shipped. Rekeyed says that it has also shipped without that one.
+	Key     string `json:"key"`
+	Rekeyed bool   `json:"rekeyed,omitempty"`
 }
 
 func (l Label) keyName() string { return fmt.Sprintf("%016x", l.backup) }
@@ -84,11 +91,13 @@ func (s Shelf) Init(ctx context.Context) error {
 	if err := s.Storage.Mark(ctx); err != nil || last.Location == "" {
 		return err
 	}
-	return s.writeNote(note{Key: last.Key})
+	return s.writeNote(note{Key: last.Key, Rekeyed: last.Rekeyed})
 }
 
 func (s Shelf) noteFound(identity string, label Label) error {
-	return s.writeNote(note{s.location(), identity, label.shelf, label.keyName()})
+	last := s.readNote()
+	rekeyed := last.Rekeyed || last.Key != "" && last.Key != label.keyName()
+	return s.writeNote(note{s.location(), identity, label.shelf, label.keyName(), rekeyed})
 }
 
 func (s Shelf) writeNote(found note) error {

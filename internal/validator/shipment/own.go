@@ -12,69 +12,107 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// A shipper adds, replaces and deletes no block on its shelf until its own archive has the block with which that shelf ends.
-// A header's digest of the state covers every block before it, so the whole shelf is then of the ledger's own history. This needs
-// no key, and holds in every format and epoch. Two ends cannot be compared, and pass: one that a cut of this ledger has given
-// up, and one that the archive has pruned.
+// A shipper changes nothing on a shelf until its own archive has the block with which that shelf ends. A header's digest of the
+// state covers every block before it, so the whole shelf is then of the ledger's own history. This needs no key, and holds in every
+// format and epoch. If it has another block there, it ships nothing. If it can never tell, it begins a new shelf beside that one.
 
 var errOtherHistory = errors.New("its folder in storage has blocks that its ledger lacks, so the machines may have been put " +
 	"back: stop them, and run `calltree recover`. To go on without those blocks, move that folder, which its log names, out of " +
 	"the storage, and keep it")
 
-// recognise notes how a shelf ends, unless it is known to be the ledger's own. It fails if that block is of another history.
+var errLocked = errors.New("its folder in storage is under a backup_key that it has never had, so its own may be out of date. " +
+	"Put that secret key in backup_key and restart it, or move the folder, which its log names, out of the storage and keep it")
+
+// errDoubt is why a shelf cannot be proved the ledger's own, and errAwaited is why it cannot yet.
+var errDoubt, errAwaited = errors.New("it cannot prove that folder its own"), errors.New("its backup waits")
+
+// prove surveys the shelf unless that is known to be the ledger's own, or the block with which it ends is still awaited.
+func (s *Shipper) prove(ctx context.Context) error {
+	if end := s.end.Load(); s.own.Load() && s.label().shelf != 0 || end != nil && errors.Is(s.compare(*end), errAwaited) {
+		return nil
+	}
+	return s.survey(ctx)
+}
+
+// recognise sets own, or notes which block is awaited, or fails.
 func (s *Shipper) recognise(ctx context.Context, c *Contents) error {
 	if s.own.Load() {
 		return nil
+	}
+	s.end.Store(nil)
+	if !s.hasHadKeyOf(c.Label) {
+		return errLocked
 	}
 	if err := s.refuseMixed(ctx, c); err != nil {
 		return err
 	}
 	end, err := s.endOf(ctx, c)
-	if err != nil {
-		return err
+	if err == nil && end.Height > 0 {
+		err = s.compare(end)
 	}
-	s.end.Store(&end)
-	return s.compareEnd()
+	if errors.Is(err, errAwaited) {
+		s.end.Store(&end)
+		return nil
+	}
+	s.mu.Lock()
+	s.contents, s.unproven = nil, trouble{} // An earlier survey may be of another shelf.
+	s.mu.Unlock()
+	s.own.Store(err == nil)
+	return err
 }
 
-// endOf returns the last block whose header a shelf shows, or the zero tip. Only an earlier release ships past the last tip.
+// hasHadKeyOf keeps a machine that comes back with an old key, or with none, from storing the backup again under that.
+func (s *Shipper) hasHadKeyOf(l Label) bool {
+	return l.backup == 0 || l.backup == s.Shelf.Storage.KeyID() || s.Shelf.readNote().Key == l.keyName() ||
+		slices.Contains(s.Shelf.Storage.RetiredKeyIDs(), l.backup)
+}
+
+// endOf returns the last block whose header a shelf shows, or the zero tip if it has no block. Only an earlier release ships past
+// the last tip. A tip is ahead of its blocks, so a cut may give one up though it keeps all that the shelf has.
 func (s *Shipper) endOf(ctx context.Context, c *Contents) (tip, error) {
-	for _, from := range c.sources(func(source) bool { return true }) {
+	sources := c.sources(func(source) bool { return true })
+	for _, from := range sources {
 		if from.tip != nil {
+			if isGivenUp(s.Handovers(), from.Point) && s.compare(*from.tip) != nil {
+				continue
+			}
 			return *from.tip, nil
 		}
 		switch certificate, err := from.certificate(ctx, s.Shelf, from.Epoch); {
 		case certificate != nil:
 			return tipOf(from.Point, certificate.Header), nil
-		case s.Shelf.Storage.WriteOnly() && (errors.Is(err, storage.ErrKey) || errors.Is(err, storage.ErrUnreachable)):
-			return c.lastTip(), s.refuseUnread(c)
+		case errors.Is(err, storage.ErrKey):
+			return tip{}, fmt.Errorf("%w: it has no key for its last blocks", errDoubt)
 		case err != nil && !isSpoilt(err):
 			return tip{}, err
 		}
 	}
-	return tip{}, nil
+	listed, err := s.Shelf.listWritten(ctx, historyDir)
+	if err == nil && len(sources)+len(listed.History) > 0 {
+		err = fmt.Errorf("%w: nothing shows how it ends", errDoubt)
+	}
+	return tip{}, err
 }
 
-// compareEnd sets own if the archive has the end of the shelf, and fails if it has another block there. Otherwise it waits.
-func (s *Shipper) compareEnd() error {
-	end := s.end.Load()
-	if s.own.Load() || end == nil {
+// compare fails unless the archive has the end of a shelf.
+func (s *Shipper) compare(end tip) error {
+	first, next := s.Archive.Span()
+	header, err := s.Archive.Header(end.Height)
+	mayCome := end.Height >= s.Archive.Floor() && (end.Height >= first || !s.Archive.Holding().Whole) && !s.pressed.Load()
+	switch {
+	case err == nil && tipOf(end.Point, header) == end:
 		return nil
+	case isGivenUp(s.Handovers(), end.Point):
+		return fmt.Errorf("%w: a cut has given up block %d, with which it ends", errDoubt, end.Height)
+	case err == nil:
+		return fmt.Errorf("block %d: %w", end.Height, errOtherHistory)
+	case end.Height < next && !mayCome:
+		return fmt.Errorf("%w: it does not keep block %d, with which that ends", errDoubt, end.Height)
 	}
-	if end.Height > 0 && !isGivenUp(s.Handovers(), end.Point) {
-		_, next := s.Archive.Span()
-		switch header, err := s.Archive.Header(end.Height); {
-		case err == nil && tipOf(end.Point, header) != *end:
-			return fmt.Errorf("block %d: %w", end.Height, errOtherHistory)
-		case err != nil && (end.Height >= next || end.Height >= s.Archive.Floor() && !s.Archive.Holding().Whole):
-			s.note(&s.unproven, fmt.Errorf("its backup waits until it has block %d itself, with which that ends. "+
-				"If it never will, move its folder in storage away, and keep it", end.Height))
-			return nil
-		}
-	}
-	s.note(&s.unproven, nil)
-	s.own.Store(true)
-	return nil
+	err = fmt.Errorf("%w until it has block %d itself, with which that ends. "+
+		"If it never will, move its folder in storage away, and keep it", errAwaited, end.Height)
+	s.note(&s.unproven, err)
+	return err
 }
 
 // isGivenUp reports whether a cut has gone back before a block of an earlier epoch.

@@ -1,9 +1,9 @@
 package shipment
 
 import (
-	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/wire"
 )
@@ -32,6 +31,35 @@ func (b *bench) loseHistory(befall func()) {
 func (b *bench) asEarlierRelease() {
 	b.check(errors.Join(os.RemoveAll(b.files(labelDir)[0]), os.RemoveAll(b.files(tipDir)[0])))
 	b.check(b.Shelf.writeNote(note{}))
+	b.loseSecondKey()
+}
+
+func (b *bench) loseSecondKey() { b.check(os.RemoveAll(b.Shelf.secondKeyFile())) }
+
+// wantNewShelf has the ledger go on. That must leave every file of its shelf as it is, and make a whole backup beside that.
+func (b *bench) wantNewShelf() {
+	b.Helper()
+	old := b.Shelf
+	files := func() map[string]string {
+		all := map[string]string{}
+		for _, object := range must(old.Storage.List(b.Context(), old.Dir)) {
+			all[object.Name] = string(must(os.ReadFile(filepath.Join(b.root, object.Name))))
+		}
+		return all
+	}
+	before := files()
+	for range 3 {
+		b.restart()
+		b.grow(2)
+		b.ship()
+	}
+	if !maps.Equal(files(), before) || b.Shelf.Dir != old.next().Dir || b.Status().Height != b.height {
+		b.Fatalf("it ships to %s, says %+v, and has left %v", b.Shelf.Dir, b.Status(), slices.Sorted(maps.Keys(files())))
+	}
+	shelves, _, err := Shelves(b.Context(), old.Storage, make([]byte, 32), "cash")
+	if err != nil || len(shelves) != 2 || shelves[1].Validator() != "v0" || must(shelves[0].Latest(b.Context())).Dir != b.Shelf.Dir {
+		b.Fatalf("a reader finds %v: %v", shelves, err)
+	}
 }
 
 func (b *bench) spoil(pattern string) {
@@ -79,6 +107,7 @@ func TestNoSecondHistoryIsShippedOverTheFirst(t *testing.T) {
 		"a new public key":       {true, func(b *bench) { b.rekey(true) }},
 		"every file damaged":     {false, func(b *bench) { b.spoil("log/*"); b.spoil("state/*/*"); b.spoil("tip/*") }},
 		"an earlier release's":   {false, (*bench).asEarlierRelease},
+		"a lost second key":      {true, (*bench).loseSecondKey},
 		"a cut after a put-back": {true, func(b *bench) { b.Handovers = func() []*wire.Certificate { return cutAt(13, 1) } }},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -114,33 +143,108 @@ func TestAShipperThatIsBehindItsShelfWaitsAndThenGoesOn(t *testing.T) {
 	b.settle()
 }
 
-func TestAShipperGoesOnPastBlocksThatACutHasGivenUp(t *testing.T) {
-	b := newBench(t)
-	b.loseHistory(func() {})
-	b.Handovers = func() []*wire.Certificate { return cutAt(12, 1) }
-	b.grow(7)
-	if err := b.survey(t.Context()); err != nil || !b.own.Load() {
-		t.Error("it does not go on:", err)
+func TestAShipperLeavesAloneBlocksThatACutHasGivenUp(t *testing.T) {
+	for cut, shelf := range map[uint64]string{12: "v0.2", 13: "v0"} {
+		b := newBench(t)
+		b.loseHistory(func() { b.check(b.shipTip(t.Context(), Point{0, 14}, &wire.Certificate{Header: []byte("lost")})) })
+		b.Handovers, b.fork = func() []*wire.Certificate { return cutAt(cut, 1) }, ""
+		b.grow(int(cut - 1 - b.height))
+		b.fork = "after the cut"
+		b.grow(3)
+		if err := b.survey(t.Context()); err != nil || !b.own.Load() || b.Shelf.Name() != shelf {
+			t.Errorf("after a cut at block %d it ships to %s: %v", cut, b.Shelf.Dir, err)
+		}
 	}
 }
 
-func TestASoundShipperGoesOnFromAnEndThatItCannotCompare(t *testing.T) {
-	for name, befall := range map[string]func(*bench){
-		"an upgrade": (*bench).asEarlierRelease, "pruning": (*bench).prunePastTheShelf,
-	} {
-		b := newBench(t)
-		b.rekey(true)
-		b.restart()
-		b.loseHistory(func() {})
-		b.fork = ""
-		b.grow(6)
-		befall(b)
-		b.restart()
-		b.grow(1)
-		if err := b.Finish(t.Context()); err != nil || b.Status().Height != b.height {
-			t.Errorf("after %s it says %+v: %v", name, b.Status(), err)
-		}
+// The machines are put back just as they are upgraded from a release that ships no tips.
+func TestAShipperWithAPublicKeyKnowsALostHistoryWithoutATip(t *testing.T) {
+	b := newBench(t)
+	b.rekey(true)
+	b.restart()
+	b.loseHistory(b.asEarlierRelease)
+	answers := b.startFrom(b.saved)
+	if b.wantNewShelf(); len(*answers) > 0 || !strings.Contains(b.Status().Warning, "put back") {
+		t.Fatalf("without reading its old shelf it answers %v, and says %+v", *answers, b.Status())
 	}
+	b.keyFile = b.secretFile
+	b.restart()
+	if b.check(b.survey(t.Context())); len(*answers) != 1 || (*answers)[0] == nil {
+		t.Error("with the secret key it answers", *answers)
+	}
+}
+
+func TestAShipperKnowsALostHistoryAtAHeightThatItHasPruned(t *testing.T) {
+	b := newBench(t)
+	b.loseHistory(func() {})
+	b.prunePastTheShelf()
+	b.wantNewShelf()
+}
+
+func TestANewShelfAnswersWithTheEndOfTheOld(t *testing.T) {
+	b := newBench(t)
+	b.loseHistory(func() {})
+	b.check(os.Mkdir(filepath.Join(b.root, b.Shelf.next().Dir), 0o700))
+	answers := b.startFrom(b.saved)
+	b.check(b.survey(t.Context()))
+	if b.Shelf.Name() != "v0.2" || len(*answers) != 1 || string((*answers)[0].GetHeader()) != "header 12" {
+		t.Errorf("%s answers %v", b.Shelf.Dir, *answers)
+	}
+}
+
+func TestAShipperThatHasLostItsSecondKeyShipsAgainWhatItCannotRead(t *testing.T) {
+	b := newLightBench(t)
+	b.rekey(true)
+	b.restart()
+	b.settle()
+	b.loseSecondKey()
+	b.restart()
+	b.settle()
+	for _, object := range must(b.Shelf.list(t.Context(), labelDir, stateDir, logDir, historyDir, tipDir)) {
+		must(b.Shelf.get(t.Context(), object.Name))
+	}
+	if b.Shelf.Name() != "v0" {
+		t.Error("it has begun", b.Shelf.Dir)
+	}
+}
+
+func TestAShelfThatIsReplacedWhileItRunsIsProvedAgain(t *testing.T) {
+	b, other := newLightBench(t), newBench(t)
+	other.fork, other.payloadBytes = "other", 10
+	other.settle()
+	b.check(os.RemoveAll(b.files("")[0]))
+	b.check(os.CopyFS(filepath.Join(b.root, "cash"), os.DirFS(filepath.Join(other.root, "cash"))))
+	if err := b.survey(t.Context()); !errors.Is(err, errOtherHistory) {
+		t.Error("it says", err)
+	}
+}
+
+func (b *bench) moveToStorage(first, end uint64) error {
+	cold := Cold{Shelf: b.Shelf, Handovers: b.Handovers, Shipper: func() *Shipper { return b.Shipper }}
+	return cold.Put(b.Context(), cold.Own(first, end)[0].Name, []byte("history"))
+}
+
+func TestOldHistoryIsMovedOnlyToAShelfThatIsProved(t *testing.T) {
+	b := newBench(t)
+	b.loseHistory(func() {})
+	before := b.files("*/*")
+	for _, want := range []error{errUnproven, errOtherHistory} {
+		if err := b.moveToStorage(7, 9); !errors.Is(err, want) || !slices.Equal(b.files("*/*"), before) {
+			t.Errorf("at block %d it has %v: %v", b.height, b.files("*/*"), err)
+		}
+		b.grow(8)
+	}
+}
+
+func TestHistoryThatIsAheadOfTheLogIsNotShippedOver(t *testing.T) {
+	b := newLightBench(t)
+	b.restart()
+	height, image := b.height, b.TempDir()
+	b.check(os.CopyFS(image, os.DirFS(b.archiveDir)))
+	b.grow(4)
+	b.check(b.moveToStorage(height+1, b.height+1))
+	b.height, b.saved, b.archiveDir, b.fork = height, height, image, "second"
+	b.check(b.outgrow())
 }
 
 func TestATipAnswersForALogThatCannotBeRead(t *testing.T) {
@@ -155,23 +259,6 @@ func TestATipAnswersForALogThatCannotBeRead(t *testing.T) {
 		}
 		if tips := b.files("tip/*"); len(tips) != keptTips {
 			t.Error("it has kept", tips)
-		}
-	}
-}
-
-func TestAShipperWithAPublicKeyNeedsNoRightToRead(t *testing.T) {
-	b := newBench(t)
-	b.rekey(true)
-	b.restart()
-	b.settle()
-	answers, listed := b.startFrom(b.saved), must(b.listWritten(t.Context(), labelDir, stateDir, logDir, tipDir))
-	refusing, end := context.WithCancel(t.Context())
-	end()
-	b.Shelf.Storage = must(storage.Open(storage.Config{Location: filepath.Join(b.root, "unreadable"), KeyFile: b.keyFile}))
-	for _, want := range []int{0, 1} {
-		err := errors.Join(b.lookBack(refusing, listed), b.recognise(refusing, listed))
-		if err != nil || !b.own.Load() || len(*answers) != want {
-			t.Errorf("it answers %v: %v", *answers, err)
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"harbourline.example/calltree/internal/validator/archive"
 )
 
-// A list shows no rotten bytes, so a shipper that can read its shelf does so, slowly and in rounds. A rotten object counts as
+// A list shows no rotten bytes, so a shipper reads its shelf, slowly and in rounds. A rotten object counts as
 // absent, and is replaced in the same way. It is not deleted before that, since it may be the last copy of its sound part.
 const (
 	proofBytesPerSecond = 256 << 10
@@ -35,7 +35,7 @@ type proof struct {
 // proofread reads the objects whose turn has come. One that cannot be had is passed over, since the lists report outages.
 func (s *Shipper) proofread(ctx context.Context, now time.Time) {
 	p, label := &s.proof, s.label()
-	if now.Before(p.readAt) || s.Shelf.Storage.WriteOnly() || !s.isWhole() {
+	if now.Before(p.readAt) || !s.own.Load() || !s.isWhole() {
 		return
 	}
 	if !p.of.isOf(label) || len(p.compressed)+len(p.segments) == 0 {

@@ -15,12 +15,12 @@ import (
 
 func TestRottenBytesAreFoundAndReplaced(t *testing.T) {
 	for _, pattern := range []string{"log/*", "state/*/0", "state/*/manifest", "history/*"} {
-		for _, encrypted := range []bool{false, true} {
-			t.Run(fmt.Sprint(pattern, encrypted), func(t *testing.T) {
+		for _, key := range []string{"none", "secret", "public"} {
+			t.Run(fmt.Sprint(pattern, key), func(t *testing.T) {
 				t.Parallel()
 				b := newLightBench(t)
-				if encrypted {
-					b.rekey(false)
+				if key != "none" {
+					b.rekey(key == "public")
 				}
 				b.restart()
 				b.settle()

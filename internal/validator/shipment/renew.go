@@ -29,6 +29,7 @@ type renewal struct {
 	// lockedBelow is above the segments that it could neither read nor make again.
 	lockedBelow uint64
 	inherited   *inheritance
+	hasTips     bool
 }
 
 // renewHistory does a part of that. As with tidying, a failure is reported and holds up nothing.
@@ -44,6 +45,10 @@ func (s *Shipper) renewHistory(ctx context.Context, label Label) {
 		*r = renewal{of: label, pending: pending}
 	}
 	var err error
+	if !r.hasTips {
+		err = s.renewTips(ctx)
+		r.hasTips = err == nil
+	}
 	for began := time.Now(); len(r.pending) > 0 && time.Since(began) < renewFor; r.pending = r.pending[:len(r.pending)-1] {
 		span := r.pending[len(r.pending)-1]
 		s.note(&s.unrenewed, fmt.Errorf("it has yet to put its backup's history below block %d under its present key", span.End))
@@ -63,11 +68,11 @@ func (s *Shipper) renewHistory(ctx context.Context, label Label) {
 	switch {
 	case len(r.pending) > 0:
 		below = max(below, r.pending[len(r.pending)-1].First+1)
-	case !inherited:
+	case !inherited || !r.hasTips:
 		below = max(below, onlyInherited)
 	case below > 0:
-		s.note(&s.unrenewed, fmt.Errorf("its backup has history below block %d that its key does not open: put the earlier key "+
-			"below the present one in backup_key, and restart it", below))
+		s.note(&s.unrenewed, fmt.Errorf("its backup has history below block %d that its keys do not open: put the present secret "+
+			"key in backup_key, with any earlier one below it, and restart it", below))
 	default:
 		s.note(&s.unrenewed, nil)
 	}
@@ -86,18 +91,12 @@ func (s *Shipper) renew(ctx context.Context, span Span) error {
 		_, err = s.Shelf.locate(ctx)
 		return err
 	}
-	blind, local := s.Shelf.Storage.WriteOnly(), s.localSegments(span)
-	if blind && local != nil {
-		return s.replaceSegment(ctx, span, local)
-	}
 	contents, err := s.Shelf.get(ctx, name)
-	switch {
-	case err == nil:
+	if err == nil {
 		return s.Shelf.put(ctx, name, contents)
-	case local != nil:
+	}
+	if local := s.localSegments(span); local != nil {
 		return s.replaceSegment(ctx, span, local)
-	case blind && errors.Is(err, storage.ErrKey): // It may well have the present key. Only a dry run can tell.
-		return nil
 	}
 	return err
 }

@@ -38,20 +38,29 @@ func (s *Shipper) lineOf(handovers []*wire.Certificate) line {
 	return line{uint64(len(handovers)), binary.BigEndian.Uint64(hash[:])}
 }
 
+// lineFor returns the line for the next label of a shelf, and fails unless that shelf is of the ledger's own line.
+func (s *Shipper) lineFor(ctx context.Context, shelf Shelf, found *Contents) (line, error) {
+	noted, err := s.lineOfShelf(ctx, shelf, found)
+	if err != nil {
+		return line{}, err
+	}
+	return s.presentLine(noted)
+}
+
 // lineOfShelf returns the zero line if nothing shows whose a shelf is. Earlier releases wrote no label, and the last checkpoint
 // that can be read then stands in for it. They also went on shipping to a rival's shelf, so an earlier one may be the rival's.
-func (s *Shipper) lineOfShelf(ctx context.Context, found *Contents) (last line, err error) {
+func (s *Shipper) lineOfShelf(ctx context.Context, shelf Shelf, found *Contents) (last line, err error) {
 	if found.End() == (Point{}) {
 		return line{}, nil
 	}
-	if found.Label.line != (line{}) || s.Shelf.Storage.WriteOnly() {
+	if found.Label.line != (line{}) {
 		return found.Label.line, nil
 	}
 	for _, at := range slices.Backward(found.Checkpoints) {
 		if at.Epoch == 0 {
 			break
 		}
-		switch manifest, err := s.Shelf.Manifest(ctx, at); {
+		switch manifest, err := shelf.Manifest(ctx, at); {
 		case err == nil:
 			shown := s.lineOf(manifest.Handovers)
 			if _, err := s.presentLine(shown); errors.Is(err, errRival) {
@@ -65,19 +74,6 @@ func (s *Shipper) lineOfShelf(ctx context.Context, found *Contents) (last line, 
 	return last, nil
 }
 
-// refuseUnread is for a shipper that cannot read its shelf. If that has no label, nothing tells whose its blocks after a cut are.
-func (s *Shipper) refuseUnread(c *Contents) error {
-	handovers := s.Handovers()
-	switch cuts, epoch := cutsOf(handovers), c.End().Epoch; {
-	case c.Label.shelf != 0:
-	case epoch > uint64(len(handovers)):
-		return errLaterEpoch
-	case len(cuts) > 0 && epoch >= cuts[0].Epoch:
-		return errLocked
-	}
-	return nil
-}
-
 // segmentsAfterCut is how many files of history are compared for each cut. A rival's were shipped first, so they begin at the
 // cut, and an earlier release replaced only one that began where its own did.
 const segmentsAfterCut = 3
@@ -86,10 +82,10 @@ const segmentsAfterCut = 3
 func (s *Shipper) refuseMixed(ctx context.Context, c *Contents) error {
 	handovers := s.Handovers()
 	cuts := cutsOf(handovers)
-	if c.Label.shelf != 0 || len(cuts) == 0 || s.Shelf.Storage.WriteOnly() {
+	if c.Label.shelf != 0 || len(cuts) == 0 {
 		return nil
 	}
-	listed, err := s.listWritten(ctx, historyDir)
+	listed, err := s.Shelf.listWritten(ctx, historyDir)
 	if err != nil {
 		return err
 	}

@@ -109,11 +109,9 @@ func TestAShipperWithAPublicKeyLeavesAloneWhatMayFollowARivalCut(t *testing.T) {
 	b.rekey(true)
 	b.restart()
 	b.shelveAsEarlierRelease(2)
-	for _, want := range []error{errLocked, errLaterEpoch} {
-		if err := b.survey(t.Context()); !errors.Is(err, want) || len(b.files("label/*")) > 0 {
-			t.Errorf("with %d handovers it says %v, and has the labels %v", len(b.Handovers()), err, b.files("label/*"))
-		}
-		b.Handovers = func() []*wire.Certificate { return nil }
+	b.check(b.survey(t.Context()))
+	if labels := must(filepath.Glob(filepath.Join(b.root, "cash/*/v0/label"))); len(labels) > 0 || b.Shelf.Name() != "v0.2" {
+		t.Errorf("it ships to %s, and has written %v", b.Shelf.Dir, labels)
 	}
 }
 

@@ -1,6 +1,7 @@
 // Package shipment keeps a validator's backup in storage: a checkpoint, the certified blocks after it, and the history before it.
 //
 // Each validator has a shelf of its own, at LEDGER/CONSORTIUM/VALIDATOR, and needs nobody else in order to fill it.
+// It may have begun later ones beside that (generation.go).
 //
 //	log/EPOCH-FIRST-END          a nodepb.Shipment of the blocks from height FIRST to just below END
 //	history/EPOCH-FIRST-END      a segment of the archive as it is on disk, which was shipped during EPOCH
@@ -157,9 +158,6 @@ func Shelves(
 	}
 	return shelves, slices.ContainsFunc(consortia, func(folder storage.Object) bool { return folder.Name != ours }), err
 }
-
-// Validator is the name of the shelf's owner.
-func (s Shelf) Validator() string { return path.Base(s.Dir) }
 
 // List passes over the names that it does not know. A shipper may be at work, so each checkpoint is listed before the log and
 // the history that it needs.

@@ -45,8 +45,8 @@ type Config struct {
 	Cold bool
 	// Crowding is long while the machine is short of CPU.
 	Crowding func() time.Duration
-	// Found, which may be nil, is told of the last certificate that the shelf had of its epoch before this run, unchecked.
-	// That is nil if there was none.
+	// Found, which may be nil, is told of the last certificate that the validator's shelves had of its epoch before this run,
+	// unchecked. That is nil if there was none, or if the archive has it.
 	Found func(*wire.Certificate)
 	// Failed is told of each request that fails.
 	Failed func()
@@ -60,18 +60,19 @@ type Config struct {
 // not whole, for whatever reason, the next checkpoint is shipped.
 //
 // One thread ships the log. The second ships history and checkpoints, which may take minutes, and reads them back.
-// The third lists the shelf.
+// The third lists the shelf, and the fourth looks for what an earlier key still opens.
 type Shipper struct {
 	Config
 	began   time.Time
 	queue   queue
 	covered atomic.Pointer[coverage]
 	looked  atomic.Bool
-	// startedFrom is the checkpoint with which the validator began this run.
-	startedFrom Point
-	// end is the block with which the shelf was found to end, and own says that the ledger is known to have it (own.go).
-	end atomic.Pointer[tip]
-	own atomic.Bool
+	// own says that the shelf is known to be the ledger's own, and until then end is the block that is awaited (own.go). pressed
+	// says that the archive cannot go on copying history without a shelf. Once begun is set, the shelf's Dir changes no more.
+	own, pressed, begun atomic.Bool
+	end                 atomic.Pointer[tip]
+
+	exposures exposures
 
 	// These belong to the second thread.
 	history       history
@@ -87,6 +88,8 @@ type Shipper struct {
 	// serial is that of the last label that it tried to write. rekeyedAt is where the ledger was when the key's file changed.
 	serial    uint64
 	rekeyedAt Point
+	// proved is the number in the label of the shelf that own is about.
+	proved uint64
 
 	mu sync.Mutex
 	// contents is the last survey, with the log and the labels since. It has no history, and is nil while the shelf is unknown.
@@ -104,15 +107,17 @@ type Shipper struct {
 	brokenAt time.Time
 	wholeTo  uint64
 	// failures are those of the threads. The other troubles hold up no shipment.
-	failures                           [3]trouble
-	unproven, holed, unrenewed, untidy trouble
+	failures                                   [4]trouble
+	unread, unproven, holed, unrenewed, untidy trouble
+	exposed                                    exposure
 }
 
 // New returns a shipper for a validator whose last checkpoint is at a point.
 func New(config Config, saved Point) *Shipper {
 	now := time.Now()
+	config.Shelf.Storage = config.Shelf.Storage.WithSecondKey(config.Shelf.secondKeyFile())
 	return &Shipper{
-		Config: config, began: now, startedFrom: saved, saved: saved, sent: saved, brokenAt: now, surveyAt: now.Add(surveyEvery),
+		Config: config, began: now, saved: saved, sent: saved, brokenAt: now, surveyAt: now.Add(surveyEvery),
 		queue: queue{latest: Block{at: now}}, renewalLogged: rate.Sometimes{Interval: time.Minute},
 		proof: proof{readAt: now.Add(roundsApart), rotten: map[Span]bool{}},
 	}
@@ -140,6 +145,7 @@ func (s *Shipper) Run(ctx context.Context) error {
 		})
 	})
 	threads.Go(func() { s.repeat(ctx, checkpointsEvery, &s.failures[2], s.surveyIfDue) })
+	threads.Go(func() { s.repeat(ctx, checkpointsEvery, &s.failures[3], s.findExposureIfDue) })
 	threads.Wait()
 	return nil
 }
@@ -202,10 +208,8 @@ func (s *Shipper) repeat(ctx context.Context, every time.Duration, failed *troub
 
 // shipLog returns when the queue has only blocks that have just come.
 func (s *Shipper) shipLog(ctx context.Context) error {
-	if s.compareEnd() != nil || s.label().shelf == 0 {
-		if err := s.survey(ctx); err != nil {
-			return err
-		}
+	if err := s.prove(ctx); err != nil {
+		return err
 	}
 	for s.own.Load() {
 		span, shipment := s.queue.next()

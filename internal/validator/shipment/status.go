@@ -65,6 +65,8 @@ type Status struct {
 	Behind time.Duration
 	// Warning is empty while all is well. Anyone may read it, so it does not say where the storage is.
 	Warning string
+	// Exposure is a grave warning of package reason, or empty.
+	Exposure string
 }
 
 // Status does not wait for storage.
@@ -79,15 +81,27 @@ func (s *Shipper) Status() Status {
 	if silent < silentAfter || s.wholeTo == 0 {
 		silent = 0
 	}
-	return Status{Height: s.wholeTo, Behind: max(late, silent, s.holed.lasted()), Warning: s.warning(late, silent)}
+	return Status{
+		Height: s.wholeTo, Behind: max(late, silent, s.holed.lasted()), Warning: s.warning(late, silent), Exposure: s.exposed.warning,
+	}
+}
+
+// refusalIn returns the reason for which a shipper leaves its shelf alone, if an error has one.
+func refusalIn(err error) error {
+	for _, refusal := range []error{errUnmounted, errLocked, errRival, errOtherHistory, errDoubt} {
+		if errors.Is(err, refusal) {
+			return refusal
+		}
+	}
+	return nil
 }
 
 func (s *Shipper) warning(late, silent time.Duration) string {
 	for _, failed := range s.failures {
-		for _, refusal := range []error{errUnmounted, errLocked, errRival, errOtherHistory} {
-			if errors.Is(failed.err, refusal) {
-				return fmt.Sprintf("its backup fails: %v", refusal)
-			}
+		if refusal := refusalIn(failed.err); errors.Is(refusal, errDoubt) {
+			return "its backup fails: its folder in storage has been replaced. Restart it, and it begins a new one beside that"
+		} else if refusal != nil {
+			return fmt.Sprintf("its backup fails: %v", refusal)
 		}
 		switch {
 		case errors.Is(failed.err, errLaterEpoch) && failed.lasted() > lateAfter/2:
@@ -97,6 +111,8 @@ func (s *Shipper) warning(late, silent time.Duration) string {
 		}
 	}
 	switch {
+	case s.unread.err != nil:
+		return s.unread.err.Error()
 	case s.unproven.lasted() > lateAfter:
 		return s.unproven.err.Error()
 	case late > lateAfter:

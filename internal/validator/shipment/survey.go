@@ -18,8 +18,8 @@ import (
 var errOtherShelf = errors.New("its storage has been emptied, or its key replaced, meanwhile")
 
 // listWritten leaves out the objects that have lost their contents, but for those whose names say enough.
-func (s *Shipper) listWritten(ctx context.Context, dirs ...string) (*Contents, error) {
-	objects, err := s.Shelf.list(ctx, dirs...)
+func (s Shelf) listWritten(ctx context.Context, dirs ...string) (*Contents, error) {
+	objects, err := s.list(ctx, dirs...)
 	isEmptied := func(object storage.Object) bool {
 		return object.Bytes == 0 && !slices.Contains([]string{labelDir, tipDir}, path.Dir(object.Name))
 	}
@@ -50,7 +50,7 @@ func (s *Shipper) survey(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.judge()
-	if errors.Is(err, errUnmounted) || errors.Is(err, errRival) || errors.Is(err, errLaterEpoch) || errors.Is(err, errOtherHistory) {
+	if refusalIn(err) != nil || errors.Is(err, errLaterEpoch) {
 		s.contents, s.reach = nil, Point{}
 	}
 	if err != nil {
@@ -66,7 +66,15 @@ func (s *Shipper) survey(ctx context.Context) error {
 	return nil
 }
 
+// listAndLabel turns to a new shelf if the last cannot be proved the ledger's own.
 func (s *Shipper) listAndLabel(ctx context.Context) (*Contents, error) {
+	if !s.begun.Load() {
+		latest, err := s.Shelf.Latest(ctx)
+		if err != nil {
+			return nil, err
+		}
+		s.Shelf.Dir = latest.Dir
+	}
 	place, err := s.Shelf.locate(ctx)
 	if err != nil {
 		return nil, err
@@ -75,28 +83,24 @@ func (s *Shipper) listAndLabel(ctx context.Context) (*Contents, error) {
 	if err != nil {
 		return nil, err
 	}
-	found, err := s.listWritten(ctx, labelDir, stateDir, logDir, tipDir)
-	if err != nil {
-		return nil, err
+	found, line, err := s.examine(ctx)
+	if errors.Is(err, errDoubt) && !s.begun.Load() {
+		s.Log.Warn("it begins a new backup beside its last, and leaves that as it is", "reason", err)
+		if err := s.Shelf.noteFound(place, found.Label); err != nil {
+			return nil, err
+		}
+		s.Shelf.Dir = s.Shelf.next().Dir
+		found, line, err = s.examine(ctx)
+	}
+	if err != nil || !s.own.Load() {
+		return found, err
 	}
 	label, isNew := found.Label, found.Label.shelf == 0
-	if label.line, err = s.lineOfShelf(ctx, found); err != nil {
-		return nil, err
-	}
-	own := found
-	if label.line, err = s.presentLine(label.line); errors.Is(err, errRival) {
-		own = new(Contents)
-	}
-	if err = errors.Join(err, s.lookBack(ctx, own)); err == nil {
-		err = s.recognise(ctx, found)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s in %s: %w", s.Shelf.Dir, s.Shelf.Storage, err)
-	}
-	if isNew {
+	if label.line = line; isNew {
 		label.shelf = 1 + rand.Uint64N(math.MaxUint64)
 	}
-	if isNew || label.backup != present.backup {
+	// With only a public key, what was shipped under another second key cannot be read.
+	if isNew || label.backup != present.backup || label.keys != present && s.Shelf.Storage.WriteOnly() {
 		label.renewBelow = math.MaxUint64
 	}
 	if label.keys != present {
@@ -105,24 +109,51 @@ func (s *Shipper) listAndLabel(ctx context.Context) (*Contents, error) {
 	if err := s.putLabel(ctx, found, label); err != nil {
 		return nil, err
 	}
+	s.proved = label.shelf
 	return found, s.Shelf.noteFound(place, label)
+}
+
+// examine lists the shelf, and finds whose it is.
+func (s *Shipper) examine(ctx context.Context) (*Contents, line, error) {
+	found, err := s.Shelf.listWritten(ctx, labelDir, stateDir, logDir, tipDir)
+	if err != nil {
+		return nil, line{}, err
+	}
+	if found.Label.shelf != 0 && found.Label.shelf != s.proved {
+		s.own.Store(false)
+	}
+	present, err := s.lineFor(ctx, s.Shelf, found)
+	if err = errors.Join(err, s.lookBack(ctx, found)); err == nil {
+		err = s.recognise(ctx, found)
+	}
+	if err == nil && s.own.Load() {
+		s.begun.Store(true)
+		err = s.lookBack(ctx, found) // It need not read what it has proved.
+	}
+	if err != nil {
+		err = fmt.Errorf("%s in %s: %w", s.Shelf.Dir, s.Shelf.Storage, err)
+	}
+	return found, present, err
 }
 
 // readKeys takes up a backup key that has been replaced in its file.
 func (s *Shipper) readKeys() (keys, error) {
-	before := s.Shelf.Storage.KeyID()
-	if err := s.Shelf.Storage.ReadKey(s.Cold); err != nil {
+	backups := s.Shelf.Storage
+	before := backups.KeyID()
+	if err := backups.ReadKey(s.Cold); err != nil && backups.WriteOnly() && backups.SecondKey() == "" {
+		return keys{}, err
+	} else if err != nil {
 		s.Log.Warn("cannot read backup_key, and goes on with the key that it has", "error", err)
 	}
-	backup := s.Shelf.Storage.KeyID()
-	if backup != before { // Whatever it has been given may be on its way under the old key.
+	if backups.KeyID() != before { // Whatever it has been given may be on its way under the old key.
 		s.mu.Lock()
 		s.rekeyedAt = later(s.saved, s.queue.last().point())
 		s.mu.Unlock()
 	}
 	node, err := identity.PublicKey(s.Key)
-	hash := identity.Hash("calltree/shipper", fmt.Append(nil, node, slices.Sorted(slices.Values(s.Contracts))))
-	return keys{backup, binary.BigEndian.Uint64(hash[:])}, err
+	shipper := append(fmt.Append(nil, node, slices.Sorted(slices.Values(s.Contracts))), backups.SecondKey()...)
+	hash := identity.Hash("calltree/shipper", shipper)
+	return keys{backups.KeyID(), binary.BigEndian.Uint64(hash[:])}, err
 }
 
 // label returns that of the last survey, or the zero one.

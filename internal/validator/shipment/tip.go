@@ -63,21 +63,53 @@ func (s *Shipper) shipTip(ctx context.Context, at Point, certificate *wire.Certi
 	if err := s.shipCuts(ctx); err != nil {
 		return err
 	}
-	isNews := func() bool { return s.contents == nil || s.contents.lastTip().Compare(at) < 0 }
-	s.mu.Lock()
-	due := isNews()
-	s.mu.Unlock()
-	if !due {
+	if !s.isPastTip(at) {
 		return nil
 	}
 	next := tipOf(at, certificate.GetHeader())
 	err := s.Shelf.putCertificate(ctx, next.name(), certificate)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err == nil && s.contents != nil && isNews() {
+	if err == nil && s.contents != nil && s.contents.lastTip().Compare(at) < 0 {
 		s.contents.tips = append(s.contents.tips, next)
 	}
 	return err
+}
+
+func (s *Shipper) isPastTip(at Point) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.contents == nil || s.contents.lastTip().Compare(at) < 0
+}
+
+// renewTips stores the cuts and the tips again under the present key. A tip that it cannot read stays as it is.
+func (s *Shipper) renewTips(ctx context.Context) error {
+	listed, err := s.Shelf.listWritten(ctx, tipDir)
+	if err != nil {
+		return err
+	}
+	known := map[string]*wire.Certificate{}
+	for epoch, handover := range s.Handovers() {
+		known[cutName(uint64(epoch))] = handover
+	}
+	names := listed.cuts
+	for _, t := range listed.tips {
+		names = append(names, t.name())
+	}
+	for _, name := range names {
+		done, err := s.Shelf.Storage.HasPresentKey(ctx, path.Join(s.Shelf.Dir, name))
+		certificate := known[name]
+		if !done && err == nil && certificate == nil {
+			certificate, err = s.Shelf.getCertificate(ctx, name)
+		}
+		if !done && err == nil {
+			err = s.Shelf.putCertificate(ctx, name, certificate)
+		}
+		if err != nil && !isSpoilt(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s Shelf) putCertificate(ctx context.Context, name string, certificate *wire.Certificate) error {
