@@ -30,7 +30,8 @@ func (r *recoverer) tryBackups(ctx context.Context) error {
 		if p.Backup == nil || slices.Contains(r.Without, p.Name) {
 			continue
 		}
-		name := recovery.NameOf(p.shelf())
+		shelf, _ := p.shelf().Latest(ctx) // A storage that cannot be listed has given no source, which is reported below.
+		name := recovery.NameOf(shelf)
 		found, err := r.tryBackup(ctx, p, r.sourceNamed(name))
 		if err != nil {
 			found = append(found, recovery.Fault{Source: name, Err: err, Costly: true})

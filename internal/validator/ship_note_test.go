@@ -22,6 +22,6 @@ func TestAValidatorRemembersItsStorageAfterLosingItsData(t *testing.T) {
 		if shipped := shelved(dir, v, "*"); len(shipped) > 0 {
 			t.Fatal("it has shipped", shipped)
 		}
-		return v.warns("Mount that disk")
+		return v.warns("Mount its disk")
 	})
 }

@@ -17,7 +17,7 @@ func TestHistoryIsPrunedOnlyOnceItIsShippedOrTheDiskIsTight(t *testing.T) {
 	shipper, cramped, unshipped := up[0], up[1], up[2]
 	dir := c.ship(shipper)
 	cramped.Backup = shipper.Backup
-	c.must(os.Remove(dir))
+	c.must(os.Rename(dir, dir+".down"))
 	shipper.giveDisk(vfs.Default, 1<<40)
 	disk := cramped.giveDisk(vfs.Default, 1<<40)
 	for _, v := range up[:3] {
@@ -41,7 +41,7 @@ func TestHistoryIsPrunedOnlyOnceItIsShippedOrTheDiskIsTight(t *testing.T) {
 	}
 	disk.free.Store(400 << 20) // This is still above the reserve, so calls are taken.
 	awaitPruning(cramped)
-	c.must(os.Mkdir(dir, 0o700))
+	c.must(os.Rename(dir+".down", dir))
 	if awaitPruning(shipper); len(shelved(dir, shipper, "history/*-000000000001-*")) == 0 {
 		t.Error("its first blocks have not been shipped")
 	}

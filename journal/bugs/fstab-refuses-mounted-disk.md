@@ -6,6 +6,6 @@
 
 **Cause.** Every listed mount point above the folder had to be mounted.
 
-**Fix.** A listed point is passed over if a mounted disk lies between it and the folder. That costs nothing.
+**Fix.** That table is no longer read. An operator [marks the folder](../a-shipper-fails-closed.md).
 
-**Tests.** `TestOnlyTheNearestDiskAboveAFolderMustBeMounted` and `tools/faults/fstab-refuses-mounted-disk.sh`.
+**Test.** `tools/faults/fstab-refuses-mounted-disk.sh`.

@@ -14,6 +14,7 @@ must mount --bind fstab /etc/fstab
 found a
 crash a0
 sed -i "s,^backup = .*,backup = '$work/mnt/backup'," a0/validator.toml
+mark_storage a0
 start a0
 run health --as auditor --wait 60s
 deadline=$((SECONDS + 30))

@@ -13,8 +13,8 @@ import (
 )
 
 // A shipper changes nothing on a shelf until its own archive has the block with which that shelf ends. A header's digest of the
-// state covers every block before it, so the whole shelf is then of the ledger's own history. This needs no key, and holds in every
-// format and epoch. If it has another block there, it ships nothing. If it can never tell, it begins a new shelf beside that one.
+// state covers every block before it, so the whole shelf is then of the ledger's own history. This needs no key, and holds in
+// every format and epoch. If it has another block there, it ships nothing. If it can never tell, it begins a new shelf.
 
 var errOtherHistory = errors.New("its folder in storage has blocks that its ledger lacks, so the machines may have been put " +
 	"back: stop them, and run `calltree recover`. To go on without those blocks, move that folder, which its log names, out of " +
