@@ -89,7 +89,7 @@ later, accept the cut again.`,
 				return err
 			}
 			if !*none {
-				fmt.Fprintf(&report, "Rejected or withdrawn ids in your files, which this folder signs no more on %s: %d.\n", ledger, len(barred))
+				fmt.Fprintf(&report, "Rejected ids in your files, which this folder signs no more on %s: %d.\n", ledger, len(barred))
 			}
 		}
 		if err := s.network.Remember(s.Trust()); err != nil {

@@ -99,7 +99,8 @@ func (c *calls) succeed(f *flight, outcome *Outcome, err error) {
 	shut := c.closed || atCut
 	for i, next := range f.successors {
 		// The ledger's refusal may be older than a submission that came after it was asked for, and the call may have committed since.
-		shared := errors.Is(err, ErrRefused) && (outcome == nil || i < f.askedFor && !request.MissesCut(outcome.Outcome, next.draft.call.Cut))
+		answers := outcome == nil || i < f.askedFor && !request.MissesCut(outcome.Outcome, next.draft.call.Cut)
+		shared := errors.Is(err, ErrRefused) && answers
 		if now := time.Now(); final || shut || shared && !next.patientAt(now) {
 			next.waiters[0].saved(outcome, err)
 		} else {

@@ -22,6 +22,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/certify/certifytest"
 	"harbourline.example/calltree/internal/protocol/genesis"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/race"
@@ -155,7 +156,7 @@ func newScriptOn(t testing.TB, listen func(*wire.Validator) net.Listener) *scrip
 		outcomes:  map[string]*wire.Outcome{},
 		decide:    func(*request.Call) *wire.Fault { return nil },
 	}
-	view := &ledger.View{Validators: s.committee.Set, Members: map[string]*wire.Member{}}
+	view := &ledger.View{Format: limits.Format, Validators: s.committee.Set, Members: map[string]*wire.Member{}}
 	var members []*wire.Member
 	for _, signer := range []client.Signer{alice, bob, auditor} {
 		m := &wire.Member{Name: signer.Name, PublicKey: must(identity.PublicKey(signer.Key)), Auditor: signer.Name == auditor.Name}

@@ -46,11 +46,12 @@ func (c *Client) cutOf(call Call) []byte {
 func (c *Client) checkKnownCut(d *Draft) error {
 	named, trust := d.call.Cut, c.Trust()
 	isNamed := func(handover *wire.Certificate) bool { return bytes.Equal(cut.ToSign(handover.Header), named) }
-	if len(named) == 0 || bytes.Equal(named, trust.CutDigest(d.ledger())) || slices.ContainsFunc(trust.Handovers(d.ledger()), isNamed) {
+	if len(named) == 0 || bytes.Equal(named, trust.CutDigest(d.ledger())) ||
+		slices.ContainsFunc(trust.Handovers(d.ledger()), isNamed) {
 		return nil
 	}
-	return fmt.Errorf("the draft names cut %.8x of %s, which has not been accepted here: accept it first, or prepare the call again "+
-		"under the same id if that cut has been given up", named, d.ledger())
+	return fmt.Errorf("the draft names cut %.8x of %s, which has not been accepted here: accept it first, or prepare the call "+
+		"again under the same id if that cut has been given up", named, d.ledger())
 }
 
 func (c *Client) checkLatestCut(d *Draft) error {
@@ -74,8 +75,8 @@ func (c *Client) bars(d *Draft) bool {
 	return !d.call.DryRun && c.Trust().Bars(receipt.CallID{Root: d.ledger(), Submitter: d.call.Signers[0], ID: d.call.Id})
 }
 
-// begin starts a flight, unless it would sign a barred id. The ledger is then asked instead, since a rejection may have been kept, or
-// the id may since have committed. Only a commit is sent, to be followed until it is applied.
+// begin starts a flight, unless it would sign a barred id. The ledger is then asked instead, since a rejection may have been
+// kept, or the id may since have committed. Only a commit is sent, to be followed until it is applied.
 func (c *Client) begin(r *route, now time.Time, f *flight, signers []Signer) {
 	if len(signers) == 0 || !c.bars(f.draft) {
 		r.calls.add(now, f)

@@ -34,7 +34,8 @@ func TestABarredIDIsNotSignedAfterARestart(t *testing.T) {
 	s := newScript(t)
 	s.publish([]string{"kept", "lost"})
 	trust := s.client().Trust()
-	must(0, trust.Accept(s.cut(1), receipt.CallID{Root: "cash", Submitter: "alice", ID: "d1"}, receipt.CallID{Root: "cash", ID: "d2"}))
+	rejected := []receipt.CallID{{Root: "cash", Submitter: "alice", ID: "d1"}, {Root: "cash", ID: "d2"}}
+	must(0, trust.Accept(s.cut(1), rejected...))
 	c := s.client()
 	must(0, c.Trust().Merge(must(receipt.FromCheckpoint(must(trust.Checkpoint())))))
 	for _, call := range []client.Call{pay("d1", alice), pay("d1", alice, bob), pay("d2", bob)} {

@@ -9,8 +9,8 @@ import (
 	"harbourline.example/calltree/internal/protocol/cut"
 )
 
-// A cut may lose a rejection, and the ledger then takes the id for a new one. Only the member still knows better, so it names such
-// ids when it accepts the cut. They are kept with the cuts, and so go wherever an acceptance goes.
+// A cut may lose a rejection, and the ledger then takes the id for a new one. Only the member still knows better, so it names
+// such ids when it accepts the cut. They are kept with the cuts, and so go wherever an acceptance goes.
 
 // CallID names a call. With no Submitter, it stands for the calls of every submitter that have the id.
 type CallID struct{ Root, Submitter, ID string }

@@ -81,7 +81,7 @@ func newServer() (*api.Server, *backend) {
 	}
 	b := &backend{
 		offered: make(chan []pool.Request, 16), exported: make(chan struct{}),
-		view: &ledger.View{Validators: committee.Set, Members: members},
+		view: &ledger.View{Format: limits.Format, Validators: committee.Set, Members: members},
 	}
 	return api.New(api.Config{Consortium: consortium, Ledger: "cash", Verifier: certify.NewVerifier(), Backend: b}), b
 }
