@@ -41,7 +41,7 @@ func TestUpgrading(t *testing.T) {
 			t.Errorf("nothing printed %q:\n%s", words, output)
 		}
 	}
-	if !strings.HasSuffix(output, " 7\n") {
+	if !regexp.MustCompile(` 7\n(cash: no validator or observer ships a backup.*\n)?$`).MatchString(output) {
 		t.Errorf("health does not show format 7:\n%s", output)
 	}
 }
