@@ -4,7 +4,7 @@ import { Absence } from "./absence.js";
 import { type Sign, signTogether } from "./batch.js";
 import { Books, type Bound, type Sheet } from "./books.js";
 import { Courier } from "./courier.js";
-import { orStatus } from "./denied.js";
+import { checkCommitted, orStatus } from "./denied.js";
 import { type Description, readDescription } from "./description.js";
 import { Draft, type Terms } from "./draft.js";
 import { describe, invalid, noVerdict, quote } from "./errors.js";
@@ -17,6 +17,7 @@ import { type Page, readPage } from "./listing.js";
 import { ask, type Asker, checkKey, readStatus, readValues, type Value, withinLedger } from "./query.js";
 import { renew } from "./renew.js";
 import { CalltreeError, type Json, type Outcome, type Statement } from "./results.js";
+import { checkKnownCut, isBarred } from "./consent.js";
 import type { Signer } from "./signer.js";
 import type { Trust } from "./trust.js";
 import { beginWait, following, type Wait } from "./wait.js";
@@ -142,13 +143,15 @@ export class Client {
         const misplaced = (options as Partial<Terms>)[term];
         if (misplaced && misplaced !== draft[term]) throw invalid(`${term} is one of a call's terms, and not an option`);
       }
+      if (signers.length > 0) checkKnownCut(this.trust, draft);
       const { courier, absence, windows, sign } = this.#route(ledgerOf(draft.method));
       const [submitter = ""] = draft.signers;
       const window = windows.get(submitter) ?? pLimit(limits.openCalls);
       windows.set(submitter, window);
-      return await this.#within({ ...options, timeoutMs }, (signal) => {
+      return await this.#within({ ...options, timeoutMs }, async (signal) => {
         const admit = (run: () => Promise<Outcome>) => admitTo(window, signal, () => absence.admit(run, retryUntil, signal));
         const flight = { courier, draft: draft.clone(), signers, sign, admit, until, retryUntil, signal, newId };
+        if (signers.length > 0 && isBarred(this.trust, draft)) await checkCommitted(flight);
         return fly(flight).catch((error: unknown) => orStatus(flight, error));
       });
     } catch (cause) {

@@ -4,7 +4,7 @@ import { hex } from "./format.js";
 import { standing } from "./inbox.js";
 import { readStatus } from "./query.js";
 import { CalltreeError, type Outcome } from "./results.js";
-import { barred } from "./signed-cut.js";
+import { barred } from "./consent.js";
 
 /** For a denied draft whose outcome was not learnt, since repeating that as it is will never help. */
 const retiredAdvice =

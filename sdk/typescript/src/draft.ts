@@ -11,7 +11,7 @@ import * as limits from "./limits.js";
 import { CertifiedOutcome } from "./outcome.js";
 import type { Json, Outcome } from "./results.js";
 import { sealingKeys } from "./sealed.js";
-import { checkBarred, checkKnownCut, checkLatestCut, cutToSign } from "./signed-cut.js";
+import { checkBarred, checkKnownCut, checkLatestCut, cutToSign } from "./consent.js";
 import { type Signer, verifies } from "./signer.js";
 import type { Trust } from "./trust.js";
 

@@ -4,7 +4,6 @@ import { toBinary } from "@bufbuild/protobuf";
 import { type Sign, signAlone } from "./batch.js";
 import { aboutCall, type Courier } from "./courier.js";
 import { UnacceptedError } from "./cut.js";
-import { checkCommitted } from "./denied.js";
 import type { Draft } from "./draft.js";
 import { describe } from "./errors.js";
 import { decode, hex, same } from "./format.js";
@@ -12,7 +11,7 @@ import { type Outcome as Certified, SignedCallSchema, Status } from "./gen/callt
 import * as limits from "./limits.js";
 import { CertifiedOutcome } from "./outcome.js";
 import { CalltreeError, type Outcome, type Statement } from "./results.js";
-import { checkKnownCut, forOtherCut, isBarred, missesCut } from "./signed-cut.js";
+import { forOtherCut, missesCut } from "./consent.js";
 import { signedInTime, type Signer } from "./signer.js";
 import { hasFormat } from "./statement.js";
 
@@ -52,10 +51,6 @@ interface Decision {
  */
 export async function fly(flight: Flight): Promise<Outcome> {
   const { draft, signers, sign = signAlone, admit, signal } = flight;
-  if (signers.length > 0) {
-    checkKnownCut(flight.courier.trust, draft);
-    if (isBarred(flight.courier.trust, draft)) await checkCommitted(flight);
-  }
   await signedInTime(Promise.all(signers.map((signer) => draft.signBy(sign, signer))), signal);
   if (draft.missing.length > 0) {
     throw new CalltreeError("refused", "unsigned", `the call is not signed by ${draft.missing.join(", ")}`);
