@@ -95,6 +95,9 @@ func (s *settler) whyAGuess(found *govern.Findings) string {
 	if s.Commit {
 		return "the tree is from before format 4, so nothing proves how much of it the root committed"
 	}
+	if found.HasLostVote() {
+		return "another ledger says that it has committed the tree, with a vote that this ledger has lost in its own cut"
+	}
 	if aborted := found.With(wire.Fate_FATE_ABORTED); len(aborted) > 0 {
 		return strings.Join(aborted, ", ") + " has made the same one, and the root may have committed the tree"
 	}

@@ -41,7 +41,8 @@ The real price is paid when a root and a holder are both cut, and a third partic
 - A certificate may come only for the proof that was claimed. Otherwise a faulty ledger could let one holder abort on junk, and then bring the true voucher for the next.
 - A holder keeps the claim that left it in doubt, so that operators can guess the commit once the claimant is gone. The search showed, in 4 of its first 1,500 seeds, that this could apply half of a ledger's part:
   the holder had lost its last vote, so a healthy ledger's statement did not count there, and the guess fell back on a false claim of fewer votes. A stated commit now rules that out.
-  The ledger then refuses both settlements until it has expelled the ledger that states it, since it cannot tell which of the two has lied.
+- That left such a holder able neither to commit nor to abort, short of expelling the healthy ledger. Three of the next 3,000 seeds ended so, one with no lie at all: the root had opened without a ledger for good.
+  Its operators can now give up its part by a guess. That is named as a split, and is not recorded as an abort, which would have left the next holder between an abort and a commit.
 - A root's late record could commit a tree behind a fence. It is now held there, as a batch's commit is.
 
 ## What is left

@@ -231,6 +231,31 @@ func TestHoldersGuessInTurnAtATreeFromBeforeACut(t *testing.T) {
 	w.expect(map[string]bool{"b": false, "c": false}, "k")
 }
 
+// The root stays without d, so it can never say that it has heard every ledger.
+func TestAHolderThatHasLostItsLastVoteGivesUpItsPartWithNoExpulsion(t *testing.T) {
+	w := newCutWorld(t, nil)
+	root := w.ledger("a").Checkpoint()
+	w.submit(w.call("sale", "a", "call b [ put k 1 ] call c [ put k 1 ] call b [ put j 1 ]"))
+	w.hops("ab")
+	holder, serial := w.ledger("b").Checkpoint(), w.ledger("b").Holds("", "a")[0].Serial
+	w.run()
+	ofRoot, ofHolder := must(w.ledger("a").Cut(root, ledger.CutTerms{})), must(w.ledger("b").Cut(holder, ledger.CutTerms{}))
+	w.accept(ofRoot, "b", "c")
+	w.accept(ofHolder, "a", "c", "d")
+	w.enact("a", expulsion("d"))
+	w.linger()
+	w.enact("b", expulsion("d"))
+	w.linger()
+	w.wantAnswer("b", asGuess(commitOn(serial, w.statements("b", serial, "c")...)), "has no proof from the root")
+	w.wantAnswer("b", guessOn(serial, w.statements("b", serial, "c")...), "")
+	w.run()
+	w.expect(map[string]bool{"b": false, "c": true}, "k")
+	w.wantSaleDroppedBy("a", "b")
+	if fate := w.ledger("b").Fate(w.question("c", "b", serial)).Fate; fate != wire.Fate_FATE_UNSPECIFIED {
+		t.Errorf("b says %v, which would bind another holder", fate)
+	}
+}
+
 func TestAFenceHoldsUpACommitThatTheRootHasCertifiedSinceItsCut(t *testing.T) {
 	w := newCutWorld(t, nil)
 	kept := w.ledger("a").Checkpoint()

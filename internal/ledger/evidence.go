@@ -67,6 +67,11 @@ func (l *Ledger) settleOnEvidence(p *presence, s *wire.Settlement) *wire.Fault {
 			block.peer.fates.keepToken(block.token)
 		}
 	}
+	if !s.Commit && h.Here.Voted && h.HasLostVote() {
+		levelling{l, p.forest.root}.nameLostPart(p)
+		l.leave(p, 0)
+		return nil
+	}
 	if h.consider(h.Here.Claim); !s.Commit {
 		h.Proof, h.voucher, h.receipt = nil, nil, nil
 		levelling{l, p.forest.root}.overruleClaim(p)

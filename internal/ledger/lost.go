@@ -341,10 +341,15 @@ func (v levelling) follow(followed *ledgerpb.Followed) {
 		return len(proof) == 0 && p.Votes > 0 || slices.Contains(request.LedgersOfProof(proof), l.name)
 	}
 	if l.has(rule.LostCommitsSent) && l.charter.Cuts > 0 && slices.ContainsFunc(followed.Proofs, counts) {
-		v.announceLostPart(commitOf(p.Tree))
-		v.tellDropped(commitOf(p.Tree))
+		v.nameLostPart(p)
 	}
 	l.onDecision(v.peer, followed.Serial, 0, nil)
+}
+
+// nameLostPart tells the signers and the root that this ledger lacks a deal, for which it has held until now.
+func (v levelling) nameLostPart(p *presence) {
+	v.announceLostPart(commitOf(p.Tree))
+	v.tellDropped(commitOf(p.Tree))
 }
 
 // commitOf names a tree. It shares no memory with it.

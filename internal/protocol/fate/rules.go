@@ -128,10 +128,16 @@ func (f *Facts) Judge(choice Choice) *RefusalError {
 		}
 		return cmp.Or(claimed.judgeCommit(choice), claimed.judgeHearsay(choice))
 	}
-	if refusal := f.judgeGuess(choice); refusal != nil {
+	if refusal := f.judgeGuess(choice); refusal != nil || f.HasLostVote() {
 		return refusal
 	}
 	return f.judgeTurnToGuess()
+}
+
+// HasLostVote reports whether another ledger has committed the tree with a vote that this one's own cut may have lost. This one
+// can then only give up its part. That says nothing of how the tree has ended, so it binds no other holder, and takes no turn.
+func (f *Facts) HasLostVote() bool {
+	return f.Here.BeforeCut && f.Here.Provable && f.Here.Unrecorded && f.Proof == nil && len(f.committed()) > 0
 }
 
 func (f *Facts) judgeCommit(choice Choice) *RefusalError {
@@ -173,6 +179,9 @@ func (f *Facts) judgeHearsay(choice Choice) *RefusalError {
 // judgeGuess has the conditions of an abort that do not depend on whose turn it is.
 func (f *Facts) judgeGuess(choice Choice) *RefusalError {
 	committed, aborted, open := f.committed(), f.aborted(), f.open(anyLedger)
+	if f.HasLostVote() {
+		committed = nil
+	}
 	switch {
 	case len(committed) > 0 && f.Here.Provable && f.Proof == nil:
 		return refuse(reason.ClaimUnproved, list(committed))

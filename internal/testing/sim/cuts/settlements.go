@@ -66,6 +66,7 @@ func (w *world) settlement(n *node) *wire.Proposal {
 	hold, evidence := pick(w, holds...), new(wire.SettlementEvidence)
 	own := n.Fate(fate.Question(n.name, root.name, hold.Serial, 0))
 	settlement, follows := &wire.Settlement{Root: root.name, Serial: hold.Serial, Commit: own.CommitHeld && w.chance(50)}, false
+	lostVote := false
 	for _, other := range w.nodes {
 		if other != n && other != root && !other.View().Cut.GetClosed() {
 			word := other.Fate(fate.Question(other.name, root.name, hold.Serial, own.LeaseEnd))
@@ -74,29 +75,26 @@ func (w *world) settlement(n *node) *wire.Proposal {
 			if fate.ShowsCommit(word) && evidence.Voucher == nil {
 				evidence.Voucher = n.voucherFrom(other, hold)
 			}
-			if own.Claim != nil && n.cannotFollow(hold, word) && !n.peer(other).Expelled {
-				w.tally["expulsions for a false claim"]++
-				n.expelled[other] = w.tick + patienceTicks
-				return expulsion(other.name)
-			}
+			lostVote = lostVote || n.cannotFollow(hold, word)
 			follows = follows || other.name < n.name && word.Voted
 		}
 	}
-	if follows && own.Voted && !own.Fenced && !settlement.Commit {
+	if follows && own.Voted && !own.Fenced && !settlement.Commit && !lostVote {
 		w.tally["fences"]++
 		return &wire.Proposal{Change: &wire.Proposal_Fence{Fence: &wire.Fence{Root: root.name, Serial: hold.Serial}}}
 	}
 	d := w.deal(hold.Id)
 	settlement.Evidence, settlement.Guess = evidence, !settlement.Commit || evidence.Voucher == nil && !own.CommitHeld
 	evidence.Checked = !slices.ContainsFunc(d.parts, func(p *part) bool { return p.at != root && p.runs(p.at.State()) != "" })
-	if !evidence.Checked && own.Claim != nil && !d.slandered { // The books show it, though no statement may.
+	if lostVote {
+		evidence.Checked = true
+	} else if !evidence.Checked && own.Claim != nil && !d.slandered { // The books show it, though no statement may.
 		settlement.Commit = true
 	}
 	return &wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: settlement}}
 }
 
-// cannotFollow reports whether another ledger has committed a tree with a vote of this one's that a cut has lost. If a false claim
-// keeps that tree in doubt, the ledger cannot tell who has lied, and refuses either settlement until it does without the other.
+// cannotFollow reports whether another ledger has committed a tree with a vote of this one's that a cut has lost.
 func (n *node) cannotFollow(hold *wire.HoldDetail, word *wire.FateResponse) bool {
 	here := fate.Question(n.name, hold.Root, hold.Serial, 0)
 	here.CommitProof = word.CommitProof
