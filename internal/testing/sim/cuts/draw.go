@@ -11,8 +11,8 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// Proposals are drawn from the descriptor of their message, so a new kind is drawn as soon as it exists. The tests demand that each
-// kind is enacted now and then, and so fail until these values are good enough for it.
+// Proposals are drawn from the descriptor of their message, so a new kind is drawn as soon as it exists. The tests demand that
+// each kind is enacted now and then, and so fail until these values are good enough for it.
 
 // subjectNames are what drawn proposals are about: members, observers and contracts that no deal needs, and the faulty ledger.
 var subjectNames = []string{"x", "y", rogue}

@@ -13,9 +13,9 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// No open ledger may allow what its proposals have taken away, whichever blocks it has lost. Operators see to that with nothing but
-// the list that they confirm after a cut: where it shows something that they had taken away, they repeat their proposals about it.
-// The check goes by the ledger's inspection and not by that list, so it fails if the list leaves a kind of grant out.
+// No open ledger may allow what its proposals have taken away, whichever blocks it has lost. Operators see to that with nothing
+// but the list that they confirm after a cut: where it shows something that they had taken away, they repeat their proposals
+// about it. The check goes by the ledger's inspection and not by that list, so it fails if the list leaves a kind of grant out.
 
 // records is what outlasts a ledger's blocks: its operators' files, and the checker's.
 type records struct {
@@ -80,8 +80,8 @@ func facts(state *wire.Inspection) []string {
 	return all
 }
 
-// factsOfLimits has each step that a limit passes, since a tighter one than was enacted allows nothing more. A retention is tighter
-// if it is longer.
+// factsOfLimits has each step that a limit passes, since a tighter one than was enacted allows nothing more. A retention is
+// tighter if it is longer.
 func factsOfLimits(set protoreflect.Message) (all []string) {
 	for fields, i := set.Descriptor().Fields(), 0; i < fields.Len(); i++ {
 		for step := int64(limitStep); step <= spareVersions*limitStep; step += limitStep {
