@@ -97,8 +97,8 @@ func factsOfLimits(set protoreflect.Message) (all []string) {
 
 // record follows the block that has judged a drawn proposal.
 func (w *world) record(n *node, proposal *wire.Proposal, before allowance) {
-	leaves := n.history[len(n.history)-1].leaves
-	if !slices.ContainsFunc(leaves, func(leaf ledger.Leaf) bool { return leaf.GetAnswer() != nil && leaf.GetAnswer().Fault == nil }) {
+	enacts := func(leaf ledger.Leaf) bool { return leaf.GetAnswer() != nil && leaf.GetAnswer().Fault == nil }
+	if !slices.ContainsFunc(n.history[len(n.history)-1].leaves, enacts) {
 		return
 	}
 	message := proposal.ProtoReflect()
