@@ -268,8 +268,10 @@ func TestLostDisksRunbook(t *testing.T) {
 			whole := read(t, backup)
 			cutShort := write(t, backup+"-cut", whole[:len(whole)-4])
 			c.try("recover %s --from %s", c.path("east1"), cutShort).exits(1).says("damaged or cut short")
+			c.try("recover %s --from %s", c.path("east2"), backup).exits(1).says("too few operators", "--state")
 			for _, name := range all[len(all)-seven.Quorum:] {
-				c.run("recover %s --from %s", c.path(name), backup).says("go on from its last votes")
+				c.run("recover %s --from %s --trust %s/public.json", c.path(name), backup, c.path("east6")).
+					says("go on from its last votes")
 			}
 			slices.Reverse(all)
 			restart()

@@ -47,6 +47,15 @@ func (c *confirmed) isOfRival(l line) bool {
 	return !begins(own, theirs) && !begins(theirs, own)
 }
 
+// canStop reports whether the call follows a line's latest cut, or a cut that has ended its present epoch. No other block stops a
+// ledger, since it may be of a rival that has been given up.
+func (c *confirmed) canStop(l line) bool {
+	own, theirs, epoch := cutsIn(c.handovers), cutsIn(l.handovers), len(l.handovers)
+	isSame := func(a, b *wire.Certificate) bool { return slices.Equal(a.Header, b.Header) }
+	return slices.Equal(own, theirs) || epoch < len(c.handovers) && slices.EqualFunc(c.handovers[:epoch], l.handovers, isSame) &&
+		len(cutsIn(c.handovers[:epoch+1])) > len(theirs)
+}
+
 // judgeAnswer takes a call that has been confirmed. No witness at hand may know of one that the ledger has lost without a cut.
 func (s *series) judgeAnswer(id string, ids []string, receipt *wire.Receipt) {
 	s.tell("%s is confirmed: %v", id, ids)
@@ -58,7 +67,7 @@ func (s *series) judgeAnswer(id string, ids []string, receipt *wire.Receipt) {
 	s.machines.ids = ids
 	for _, call := range s.calls {
 		isShipped := s.shipped[call] && !s.isAway
-		if !call.isOwedBy(s.machines) || call.isOfRival(s.machines) {
+		if !call.isOwedBy(s.machines) || !call.canStop(s.machines) {
 			continue
 		}
 		if s.mustStop = s.mustStop || isShipped; slices.Contains(s.member.calls, call) || isShipped && s.awaitsBackup {

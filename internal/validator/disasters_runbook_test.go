@@ -56,7 +56,13 @@ func (s *series) serve(isUnchecked bool) (served bool) {
 	err := s.business(ctx)
 	cancel(nil)
 	<-watched
-	s.halt()
+	if s.halt(); errors.Is(context.Cause(ctx), errNeedsKey) {
+		s.public = ""
+		return s.serve(isUnchecked)
+	}
+	if err == nil {
+		s.machines.handovers, err = validator.HandoversIn(s.up[0].Config)
+	}
 	if why := context.Cause(ctx); err != nil && !errors.Is(why, errStopped) && !errors.Is(err, errStopped) {
 		s.t.Fatalf("the ledger neither serves nor stops: %v", err)
 	} else if err != nil {
@@ -65,7 +71,10 @@ func (s *series) serve(isUnchecked bool) (served bool) {
 	return err == nil
 }
 
-var errStopped = errors.New("the ledger has stopped")
+var (
+	errStopped  = errors.New("the ledger has stopped")
+	errNeedsKey = fmt.Errorf("%w, until the shipper has the secret keys", errStopped)
+)
 
 func (s *series) watchForAStop(ctx context.Context, stop context.CancelCauseFunc) {
 	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
@@ -76,6 +85,8 @@ func (s *series) watchForAStop(ctx context.Context, stop context.CancelCauseFunc
 			default:
 				if stalled := v.health().Stalled; strings.Contains(stalled, "`calltree recover`") {
 					stop(fmt.Errorf("%w: %s: %s", errStopped, v.Name, stalled))
+				} else if strings.Contains(stalled, "waiting for the backup") && v.warns("secret key") {
+					stop(errNeedsKey)
 				}
 			}
 		}
@@ -110,15 +121,17 @@ func (s *series) business(ctx context.Context) error {
 	if !slices.Equal(cutsIn(s.member.lastLine().handovers), cutsIn(s.machines.handovers)) && len(s.member.calls) > 0 {
 		return fmt.Errorf("%w: the member has accepted other cuts, and tells the operators", errStopped)
 	}
-	if err := s.reopen(ctx); err != nil {
-		return err
+	if len(cutsIn(s.machines.handovers)) > 0 {
+		if err := s.operators().reopen(ctx); err != nil {
+			return err
+		}
 	}
 	for range 1 + s.random.IntN(3) {
 		if err := s.call(ctx); err != nil {
 			return err
 		}
 	}
-	if s.oneIn(5) {
+	if s.oneIn(5) && !s.mustStop {
 		if err := s.rotate(ctx); err != nil {
 			return err
 		}
@@ -141,11 +154,19 @@ func await(ctx context.Context, done func() bool) error {
 	return context.Cause(ctx)
 }
 
-func (s *series) inspect(ctx context.Context) (now *wire.Inspection, err error) {
-	operator := client.Signer{Name: s.up[0].Name, Key: s.up[0].Keys.Node}
+// operators govern a ledger with the keys of a quorum.
+type operators struct {
+	client *client.Client
+	up     []*seated
+}
+
+func (s *series) operators() operators { return operators{s.member.Client, s.up} }
+
+func (o operators) inspect(ctx context.Context) (now *wire.Inspection, err error) {
+	operator := client.Signer{Name: o.up[0].Name, Key: o.up[0].Keys.Node}
 	var last error
 	if err := await(ctx, func() bool {
-		now, last = watch.Charter(ctx, s.member.Client, operator, "main")
+		now, last = watch.Charter(ctx, o.client, operator, "main")
 		return last == nil
 	}); err != nil {
 		return nil, errors.Join(err, last)
@@ -153,9 +174,9 @@ func (s *series) inspect(ctx context.Context) (now *wire.Inspection, err error) 
 	return now, nil
 }
 
-func (s *series) decree(ctx context.Context, now *wire.Inspection, change *wire.Proposal) error {
-	motion, err := govern.Draft(s.seats[0].Genesis.ID, now, change, time.Now().Add(time.Hour))
-	for _, v := range s.up {
+func (o operators) decree(ctx context.Context, now *wire.Inspection, change *wire.Proposal) error {
+	motion, err := govern.Draft(o.up[0].Genesis.ID, now, change, time.Now().Add(time.Hour))
+	for _, v := range o.up {
 		if err == nil {
 			err = motion.Approve(v.Keys.Node)
 		}
@@ -165,18 +186,15 @@ func (s *series) decree(ctx context.Context, now *wire.Inspection, change *wire.
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return motion.Enact(ctx, s.member.Client)
+	return motion.Enact(ctx, o.client)
 }
 
-func (s *series) reopen(ctx context.Context) error {
-	if len(cutsIn(s.machines.handovers)) == 0 {
-		return nil
-	}
-	now, err := s.inspect(ctx)
+func (o operators) reopen(ctx context.Context) error {
+	now, err := o.inspect(ctx)
 	if err != nil || !now.Cut.GetUnconfirmed() {
 		return err
 	}
-	return s.decree(ctx, now, &wire.Proposal{Change: &wire.Proposal_Reopening{Reopening: cut.Confirm(now.Cut.Inventory)}})
+	return o.decree(ctx, now, &wire.Proposal{Change: &wire.Proposal_Reopening{Reopening: cut.Confirm(now.Cut.Inventory)}})
 }
 
 func (s *series) call(ctx context.Context) error {
@@ -197,7 +215,7 @@ func (s *series) call(ctx context.Context) error {
 
 // rotate gives the last seat, whose validator never runs, to a new key.
 func (s *series) rotate(ctx context.Context) error {
-	now, err := s.inspect(ctx)
+	now, err := s.operators().inspect(ctx)
 	if err != nil || now.Rotation != nil {
 		return err
 	}
@@ -206,7 +224,7 @@ func (s *series) rotate(ctx context.Context) error {
 	newcomer.Genesis, newcomer.Ledger = s.seats[0].Genesis, s.seats[0].Ledger
 	s.equip(newcomer)
 	rotation := &wire.Rotation{Seat: uint32(len(s.seats) - 1), Newcomer: newcomer.public}
-	if err := s.decree(ctx, now, &wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: rotation}}); err != nil {
+	if err := s.operators().decree(ctx, now, &wire.Proposal{Change: &wire.Proposal_Rotation{Rotation: rotation}}); err != nil {
 		return err
 	}
 	s.start(newcomer)

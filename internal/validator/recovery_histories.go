@@ -222,28 +222,46 @@ func (r *recoverer) keepHistoryOf(ctx context.Context, named *recovery.Source) e
 		return err
 	}
 	r.leftOut = map[*recovery.Source]bool{}
-	apart := map[*wire.Certificate]bool{}
-	for _, h := range slices.DeleteFunc(holders, func(h holder) bool { return !h.isApart() }) {
+	// A cut that is left out no longer gives up the blocks after it, so those are compared again.
+	for ; slices.ContainsFunc(holders, holder.isApart); holders = r.compare(ctx) {
+		r.leaveOut(ctx, holders)
+	}
+	return context.Cause(ctx)
+}
+
+func (r *recoverer) leaveOut(ctx context.Context, holders []holder) {
+	apart, names := map[*wire.Certificate]bool{}, map[string]bool{}
+	for _, h := range holders {
+		if !h.isApart() {
+			continue
+		}
 		if h.source != nil {
 			r.leftOut[h.source] = true
-		} else if apart[h.certificate] = true; h.standing != recovery.Rival {
-			r.handovers = append(r.handovers, h.certificate) // The next cut still follows a handover, since members may have.
 		}
-		if !slices.Contains(r.LeftOut, h.name) {
+		if names[h.name] = true; !slices.Contains(r.LeftOut, h.name) {
 			r.LeftOut = append(r.LeftOut, h.name)
 		}
 		if h.standing == recovery.Forked && !slices.Contains(r.forks, h.name) {
 			r.forks = append(r.forks, h.name)
 		}
 	}
+	comparison := r.rebuilt.Compare(r.shownHandovers(), r.superseded())
+	for _, h := range holders {
+		if h.source == nil && names[h.name] && h.standing != recovery.Shared { // What is ahead may follow what is apart.
+			apart[h.certificate], r.handovers = true, append(r.handovers, h.certificate)
+		}
+	}
+	// The next cut still follows another history's handovers, since members may have, but no cut that has kept other blocks.
+	r.handovers = slices.DeleteFunc(slices.Clone(r.handovers), func(handover *wire.Certificate) bool {
+		return cut.Of(&wire.Succession{Handovers: []*wire.Certificate{handover}}) != nil &&
+			comparison.Certificate(ctx, handover).IsApart()
+	})
 	isApart := func(shown Evidence) bool { return apart[shown.Certificate] }
 	r.Sources = slices.DeleteFunc(slices.Clone(r.Sources), func(s *recovery.Source) bool { return r.leftOut[s] })
 	r.Evidence, r.noted = slices.DeleteFunc(slices.Clone(r.Evidence), isApart), slices.DeleteFunc(slices.Clone(r.noted), isApart)
-	comparison := r.rebuilt.Compare(r.shownHandovers(), r.superseded())
 	r.config.Evidence = slices.DeleteFunc(slices.Clone(r.config.Evidence), func(shown *wire.Certificate) bool {
-		return comparison.Certificate(ctx, shown).IsApart()
+		return apart[shown] || comparison.Certificate(ctx, shown).IsApart()
 	})
-	return nil
 }
 
 // listHistories rebuilds one source after another, until each that can be rebuilt lies on some history in the list. What has been

@@ -146,5 +146,6 @@ func TestSurvivorsWithoutArchivesKeepMoreBlocksThanACutCanList(t *testing.T) {
 	c.ready(c.seats...)
 	c.until("an emptied seat has copied the history", func() bool { return c.seats[6].reports("history_from_height") })
 	c.must(c.client.Trust().Accept(found.Draft.File))
+	c.must(operators{c.client, c.seats}.reopen(c.ctx))
 	c.wantHistory(client.Range{})
 }

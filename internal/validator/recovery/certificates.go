@@ -38,9 +38,10 @@ func (r *Rebuilt) searchHistory(ctx context.Context, first, end uint64) {
 	}
 }
 
-// looseCertificate returns a true one of a height, or nil.
+// looseCertificate returns a true one of a height, or nil. It prefers a source's to one from elsewhere, which may be of a history
+// that no source has.
 func (r *Rebuilt) looseCertificate(height uint64) *wire.Certificate {
-	for _, certificate := range r.loose[height] {
+	for _, certificate := range slices.Concat(r.loose[height], r.shown[height]) {
 		if r.lineage.own(certificate, height) != nil {
 			return certificate
 		}

@@ -63,7 +63,9 @@ type Comparison struct {
 	proved map[*Source]uint64
 	// beyond are the marks of the blocks past the last, from the first log or certificate that has each.
 	beyond map[uint64][]byte
-	read   map[*segment][]*wire.Certificate
+	// marks and read are what has been fetched so far.
+	marks map[uint64][]byte
+	read  map[*segment][]*wire.Certificate
 }
 
 // Compare takes all the handovers that anybody has shown, and the digests of the cuts that operators are superseding.
@@ -72,7 +74,7 @@ func (r *Rebuilt) Compare(shown []*wire.Certificate, superseded [][]byte) *Compa
 		shown = append(slices.Clip(shown), source.Latest)
 	}
 	c := &Comparison{
-		r: r, cuts: r.lineage.tree(shown, superseded),
+		r: r, cuts: r.lineage.tree(shown, superseded), marks: map[uint64][]byte{},
 		proved: map[*Source]uint64{}, beyond: map[uint64][]byte{}, read: map[*segment][]*wire.Certificate{},
 	}
 	c.last, _ = r.Revives(shown)
@@ -190,15 +192,15 @@ func (c *Comparison) logForks(ctx context.Context, s *Source) bool {
 }
 
 func (c *Comparison) logForksAfter(ctx context.Context, log string, after uint64) (forks bool) {
-	l, isCutLater := &c.r.lineage, c.last < c.r.Reached().Height
+	l := &c.r.lineage
+	isCutLater := slices.ContainsFunc(c.cuts.chain[len(l.ends):], func(end anchor.Header) bool { return end.Cut != nil })
 	for epoch := l.epochs.At(after + 1); !forks && epoch == l.epochs.At(after+1); epoch++ {
 		// What cannot be read shows nothing here, and EndOf reports it.
 		_, _ = c.r.readLog(log, after, l.sets[epoch], func(block order.Block) bool {
 			if block.Signed != nil || l.epochs.At(block.Height) != epoch || isCutLater && block.Height > c.last {
 				return false
 			}
-			theirs := (&ledger.Block{Hash: sha256.Sum256(block.Payload)}).Mark()
-			ours := c.traceAt(ctx, block.Height).mark
+			theirs, ours := markOf(block.Payload), c.markAt(ctx, block.Height)
 			if block.Height > c.last {
 				if ours = c.beyond[block.Height]; ours == nil {
 					c.beyond[block.Height] = theirs
@@ -209,6 +211,42 @@ func (c *Comparison) logForksAfter(ctx context.Context, log string, after uint64
 		})
 	}
 	return forks
+}
+
+func markOf(payload []byte) []byte { return (&ledger.Block{Hash: sha256.Sum256(payload)}).Mark() }
+
+// markAt goes by the payload in a proved source's log if the header has no mark.
+func (c *Comparison) markAt(ctx context.Context, height uint64) []byte {
+	mark, isKnown := c.marks[height]
+	if isKnown {
+		return mark
+	}
+	mark = c.traceAt(ctx, height).mark
+	set := c.r.lineage.sets[c.r.lineage.epochs.At(height)]
+	for _, s := range c.r.sources {
+		if mark != nil || height > min(c.proved[s], c.last) {
+			continue
+		}
+		if s.log != "" {
+			_, _ = c.r.readLog(s.log, height-1, set, func(block order.Block) bool { // Another source may have it.
+				if block.Signed == nil {
+					mark = markOf(block.Payload)
+				}
+				return false
+			})
+			continue
+		}
+		for block, unread := range s.blocks(ctx, height-1, set) {
+			if unread == nil && c.r.lineage.own(block.Certificate, height) != nil {
+				mark = markOf(block.Payload)
+			}
+			break
+		}
+	}
+	if mark != nil {
+		c.marks[height] = mark
+	}
+	return mark
 }
 
 // traceAt does not go by the rebuilt archive, which may have been filled from a source of another history.

@@ -102,6 +102,7 @@ type Rebuilt struct {
 	began place
 	// loose are the certificates that come apart from blocks, by height. They include those of the searched segments.
 	loose    map[uint64][]*wire.Certificate
+	shown    map[uint64][]*wire.Certificate // Those of the evidence are kept apart.
 	searched map[*segment]bool
 	// unstored is the first block of history that a source has and a Cold storage lacks.
 	unstored uint64
@@ -118,6 +119,7 @@ func Rebuild(ctx context.Context, config Config, sources []*Source) (*Rebuilt, e
 		loose: map[uint64][]*wire.Certificate{}, searched: map[*segment]bool{},
 	}
 	r.addLoose(config.Evidence...)
+	r.shown, r.loose = r.loose, map[uint64][]*wire.Certificate{}
 	for _, source := range sources {
 		r.addLoose(source.certificates...)
 	}
@@ -287,7 +289,7 @@ func (r *Rebuilt) openLedger() (err error) {
 
 // matchCertificate finds the certificate of a checkpoint's block. A folder that has just taken a snapshot may have none.
 func (r *Rebuilt) matchCertificate(view *ledger.View, claimed *wire.Certificate) error {
-	for _, certificate := range r.loose[view.Height] {
+	for _, certificate := range slices.Concat(r.loose[view.Height], r.shown[view.Height]) {
 		if header := r.lineage.own(certificate, view.Height); header != nil && header.GetTimeMs() == view.TimeMs {
 			return nil
 		}
