@@ -29,7 +29,9 @@ new_validator() { # NAME LEDGER [FLAGS...]
   [ ! -f net/genesis.pb ] || cp net/genesis.pb "$1"
 }
 # mark_storage FOLDER lets that validator ship to the folder of its setting. The program may be an old release, which needs no mark.
-mark_storage() { ! "$calltree" validator --help | grep -q backup-init || run validator backup-init "$1"; }
+mark_storage() {
+  ! grep -q '^backup = ' "$1/validator.toml" || ! "$calltree" validator --help | grep -q backup-init || run validator backup-init "$1"
+}
 # setting FOLDER 'NAME = VALUE'
 setting() { sed -i "/^${2%% *} *=/d" "$1/validator.toml" && echo "$2" >>"$1/validator.toml"; }
 start() { for v; do "$calltree" validator "$v" 2>>"$v.log" & pid[$v]=$!; done; }
