@@ -45,12 +45,17 @@ cat new.key old.key >backup.key
 stop $shipper
 start $shipper
 sleep 15
-is_done() { says health --as auditor && ! grep -q backup out && says recover $shipper --dry-run --key new.key; }
+is_done() { says health --as auditor; ! grep -v 'retired backup_key' out | grep -q backup && says recover $shipper --dry-run --key new.key; }
 if ! await 45 is_done; then
   echo "ok: the operator is told to keep the old key: $(tail -n 2 out)"
   exit 0
 fi
 cat out
+if [ -z "${CONTROL:-}" ]; then
+  says health --as auditor && fault "health passes while the old key opens the leaver's folder"
+  rm -r storage/a/*/a0
+fi
+step health --as auditor --wait 60s
 cp new.key backup.key && rm old.key
 
 stop $seated

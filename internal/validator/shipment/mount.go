@@ -17,7 +17,7 @@ import (
 // A disk that is not mounted leaves its mount point behind, which is a folder on the validator's own disk. To fill that would
 // make no backup, and would hide the lack of one. So a shipper begins only in a folder that an operator has marked, or that has a
 // shelf of its ledger. The mount point may have been marked by mistake, so it also notes where it last found its shelf, and
-// writes to another folder of the same name only if the same shelf is in it. Storage that has merely been emptied is filled again.
+// writes to another folder of the same name only if the same shelf is in it. Storage that is merely emptied is filled again.
 
 // NoteName ends the name of that note. It is beside the validator's mark, so that it outlasts the data folder.
 const NoteName = "shipped-to"
