@@ -25,6 +25,7 @@ for v in $(folders a); do
   mkdir "st-$v"
   sed -i '/^backup =/d' "$v/validator.toml"
   printf "backup = '%s'\nlocal_history_mib = 1\n" "$work/st-$v" >>"$v/validator.toml"
+  mark_storage "$v"
   restart "$v"
   run health --as auditor --wait 60s
 done
