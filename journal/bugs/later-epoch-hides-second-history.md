@@ -1,9 +1,11 @@
-# `recover` keeps the backup's history without naming the folders' other one
+# `recover` kept the backup's history without naming the folders' other one
 
-**Found by** a tester of [the check for two histories](late-put-back-condemns-backup.md). It is open, and no fix has been tried.
+**Found by** a tester of [the check for two histories](late-put-back-condemns-backup.md).
 
-**How it shows.** Machines that were put back confirm calls. If the backup has a later checkpoint than they have, `recover --cut` keeps its history and gives up those calls. It says that blocks are missing, and the cut admits a loss. The folders are kept in `replaced/`.
+**How it showed.** Machines that were put back confirmed calls. If the backup had a later checkpoint than they had, `recover --cut` kept its history and gave up those calls. It said only that blocks were missing.
 
-**Cause.** `Forks` compares only shipped backups with the rebuilt ledger. Comparing folders too would also refuse those that have certified only empty blocks.
+**Cause.** Only shipped backups were compared with the rebuilt ledger.
 
-**Test.** `tools/faults/later-epoch-hides-second-history.sh` fails whenever such a checkpoint has been shipped.
+**Fix.** Every source and receipt is compared, and [the operators choose](../two-histories.md).
+
+**Test.** `TestALaterEpochDoesNotDecideBetweenHistories`, and `tools/faults/later-epoch-hides-second-history.sh`.
