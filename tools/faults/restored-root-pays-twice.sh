@@ -57,7 +57,7 @@ run devnet heal
 step recover "${shop[@]}" --from backup.tar.gz --cut shop.cut
 run devnet recover shop
 step accept shop.cut --none
-enact cut bank shop.cut
+enact cut bank shop.cut && confirm
 says status shop sale --as bob
 (($? == 8)) || fault "status does not say that the sale is split: $(cat out)"
 says call shop/shop.sell {} --as bob --id sale && fault "the same id has committed again"
