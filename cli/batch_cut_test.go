@@ -15,7 +15,8 @@ func TestAFileIsRunAgainAfterACutThatBarsItsRejections(t *testing.T) {
 	operator, alice := user{t, "--network " + dir}, user{t, "--as alice --network " + dir}
 	batch := func(flags string, lines ...string) string {
 		write(t, files+"/calls.jsonl", strings.Join(lines, "\n")+"\n")
-		return fmt.Sprintf("batch %s/calls.jsonl --rows %d %s", files, len(lines), flags)
+		line := fmt.Sprintf("batch %s/calls.jsonl --rows %d ", files, len(lines))
+		return line + flags + " --name " + strings.TrimSpace(alice.run("%s", line+strings.TrimSuffix(flags, " --dry-run")+" --seal").stdout)
 	}
 	line := func(id, root, args string) string {
 		if id != "" {
@@ -51,6 +52,7 @@ func TestAFileIsRunAgainAfterACutThatBarsItsRejections(t *testing.T) {
 	operator.run("propose cut west %s/east.cut --out %[1]s/accept.proposal", files)
 	operator.run("devnet approve %s/accept.proposal", files)
 	operator.run("enact %s/accept.proposal", files)
+	operator.reopen(dir, "east")
 	operator.awaitHealth()
 
 	alice.try("%s", batch("--name east/alice/one", other)).exits(2).says("a file with other lines")

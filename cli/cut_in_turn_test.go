@@ -36,6 +36,7 @@ func TestALedgerAcceptsAgainACutWhoseAcceptanceItHasLost(t *testing.T) {
 		operator.run("propose cut @all %s.cut --out %[1]s", stem)
 		operator.run("devnet approve %s", stem)
 		operator.run("enact %s", stem)
+		operator.reopen(dir, ledger)
 		operator.awaitHealth()
 	}
 }

@@ -68,6 +68,7 @@ func TestAMemberLearnsWhatACutHasLost(t *testing.T) {
 	operator.run("propose cut west %s/east.cut --out %[1]s/accept.proposal", files)
 	operator.run("devnet approve %s/accept.proposal", files)
 	operator.run("enact %s/accept.proposal", files)
+	operator.reopen(dir, "east")
 	operator.run("health --wait 1m").says("deals named as split: 1")
 
 	// It is open, and still runs nothing of hers.

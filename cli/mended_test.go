@@ -37,7 +37,7 @@ func TestEventsShowNoSplitOfAMendedDeal(t *testing.T) {
 	}
 	cut := func(name, options string) (file string) {
 		file = filepath.Join(files, name+".cut")
-		bare.run("recover %s --admit-loss --cut %s %s", strings.Join(folders, " "), file, options)
+		bare.run("recover %s --cut %s %s", strings.Join(folders, " "), file, options)
 		return file
 	}
 	open := func(file string) {
@@ -46,6 +46,7 @@ func TestEventsShowNoSplitOfAMendedDeal(t *testing.T) {
 		operator.run("propose cut east %s --out %[1]s.proposal", file)
 		operator.run("devnet approve %s.proposal", file)
 		operator.run("enact %s.proposal", file)
+		operator.reopen(dir, "west")
 	}
 	pay("kept")
 	copyAs("kept")

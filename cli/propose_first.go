@@ -4,14 +4,11 @@ import (
 	"fmt"
 	"slices"
 
-	"harbourline.example/calltree/internal/ops/govern"
-	"harbourline.example/calltree/internal/protocol/request"
-	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
-// A new ledger trusts every founder that its first proposal does not expel. So that proposal expels those that the other ledgers
-// have. Where their answers do not settle it, nothing is drafted until operators name the ledgers to expel.
+// A new ledger's first proposal expels the founders that the other ledgers have. One of format 6 then trusts all the rest, so where
+// their answers do not settle it, nothing is drafted for that one until operators name the ledgers to expel.
 //
 // A founder's silence holds up only a proposal that would change whom the ledger deals with.
 
@@ -65,7 +62,7 @@ func (now standing) expelShunned(all opinions, chosen []string) (parts []*wire.P
 		return peer.GetExpelled() || slices.Contains(chosen, ledger)
 	}
 	heard := all.without(out)
-	if len(all) == 0 { // No other ledger answers the new one's own validators, and they must be able to admit its members.
+	if len(all) == 0 { // The callers see to it that no founder is trusted on that account.
 		return nil, nil
 	}
 	changes := func(peer *wire.PeerState) bool {
@@ -94,68 +91,4 @@ func (now standing) expelShunned(all opinions, chosen []string) (parts []*wire.P
 		}
 	}
 	return parts, err
-}
-
-// lacksFoundersWord reports whether a new ledger would refuse calls, though all the named ledgers had registered it.
-func (now standing) lacksFoundersWord() bool {
-	if now.hasEnacted() || len(now.Peers) == 1 {
-		return false
-	}
-	return slices.ContainsFunc(now.Peers, func(founder *wire.PeerState) bool {
-		vouches := func(other standing) bool {
-			expels := slices.ContainsFunc(other.Peers, (*wire.PeerState).GetExpelled)
-			return other.Ledger == founder.Ledger && rule.DepositsKept.In(other.Format) && !expels
-		}
-		return !slices.ContainsFunc(now.named, vouches)
-	})
-}
-
-// hasEnacted is false for a ledger that still refuses a founder, since every proposal that it has counted was refused.
-func (now standing) hasEnacted() bool {
-	return now.NextProposal > 0 && !slices.ContainsFunc(now.Peers, (*wire.PeerState).GetUnvouched)
-}
-
-// restateLimits is a first proposal for a ledger that needs one, and has nothing to change.
-func (now standing) restateLimits() *wire.Proposal {
-	return &wire.Proposal{Change: &wire.Proposal_Limits{Limits: now.Limits}}
-}
-
-// expelShunnedFirst adds the expulsions to a new ledger's first proposal, whatever else it changes.
-func (now standing) expelShunnedFirst(proposal *wire.Proposal) error {
-	isIt := func(founder *wire.LedgerGenesis) bool { return founder.Validators.Ledger == now.Ledger }
-	if now.hasEnacted() || slices.ContainsFunc(now.session.network.Genesis.Ledgers, isIt) {
-		return nil
-	}
-	if !rule.FitToRun.In(now.Format) { // It has trusted every founder from its start, and can change that only after its switch.
-		now.note("check after the switch that %s expels the founders that the others have: see `propose expel`", now.Ledger)
-		return nil
-	}
-	heard := now.askOthers()
-	if len(heard) == 0 && len(now.Peers) > 1 {
-		now.note("no other ledger has answered, so check that %s expels the founders that they have: see `propose expel`", now.Ledger)
-	}
-	return now.joinExpulsions(proposal, heard)
-}
-
-func (now standing) joinExpulsions(proposal *wire.Proposal, heard opinions) error {
-	var chosen []string
-	for _, part := range proposal.Parts() {
-		chosen = append(chosen, part.GetExpulsion())
-	}
-	expulsions, err := now.expelShunned(heard, chosen)
-	if err != nil {
-		return err
-	}
-	for _, expulsion := range expulsions {
-		parts := proposal.Parts()
-		if slices.ContainsFunc(parts, func(part *wire.Proposal) bool { return request.Subject(part) == request.Subject(expulsion) }) {
-			continue
-		}
-		if slices.ContainsFunc(parts, func(part *wire.Proposal) bool { return !request.Joinable(part) }) {
-			return fmt.Errorf("the other ledgers have expelled %s, so %s must first do so with `propose expel`",
-				expulsion.GetExpulsion(), now.Ledger)
-		}
-		proposal.Change = govern.Join(expulsion, proposal).Change
-	}
-	return nil
 }

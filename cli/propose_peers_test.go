@@ -74,10 +74,11 @@ func TestAFirstProposalGuessesNothingAboutFounders(t *testing.T) {
 		chosen, refusal string
 	}{
 		"only the two that have expelled each other answer": {heard: opinions{a, bad}, refusal: "b does not answer"},
-		"only the outcast answers":                          {heard: opinions{bad}, refusal: "does not answer"},
-		"the third takes no side":                           {heard: opinions{a, viewOf("b", "a", "bad"), bad}, refusal: "must choose"},
-		"operators take a side":                             {heard: opinions{a, viewOf("b", "a", "bad"), bad}, chosen: "bad"},
-		"the outcast is gone":                               {heard: opinions{a, b}},
+		"none answers":             {refusal: "would trust every founder"},
+		"only the outcast answers": {heard: opinions{bad}, refusal: "does not answer"},
+		"the third takes no side":  {heard: opinions{a, viewOf("b", "a", "bad"), bad}, refusal: "must choose"},
+		"operators take a side":    {heard: opinions{a, viewOf("b", "a", "bad"), bad}, chosen: "bad"},
+		"the outcast is gone":      {heard: opinions{a, b}},
 	} {
 		proposal := &wire.Proposal{Change: &wire.Proposal_Activation{Activation: &wire.Activation{}}}
 		if c.chosen != "" {

@@ -75,8 +75,8 @@ func (now standing) awaitInventory() (*wire.Inventory, error) {
 	}
 }
 
-// confirmedBy returns the state of a cut, if a reopening signs its very inventory. The proposal has only the digest of that, so each
-// approver asks the ledger.
+// confirmedBy returns the state of a cut, if a reopening signs its very inventory. The proposal has only the digest of that,
+// so each approver asks the ledger.
 func (s *session) confirmedBy(ctx context.Context, motion *govern.Motion) (*wire.CutState, error) {
 	ctx, cancel := context.WithTimeout(ctx, inventoryPatience)
 	defer cancel()
@@ -84,8 +84,8 @@ func (s *session) confirmedBy(ctx context.Context, motion *govern.Motion) (*wire
 	if err != nil {
 		return nil, err
 	}
-	inventory := now.Cut.GetInventory()
-	if inventory == nil || !bytes.Equal(now.Era, motion.Era) || !bytes.Equal(cut.Confirm(inventory).Digest, motion.GetReopening().Digest) {
+	inventory, signed := now.Cut.GetInventory(), motion.GetReopening().Digest
+	if inventory == nil || !bytes.Equal(now.Era, motion.Era) || !bytes.Equal(cut.Confirm(inventory).Digest, signed) {
 		return nil, fmt.Errorf("%s has been reopened, or has changed, since this was proposed: see `propose reopen`", motion.Ledger)
 	}
 	return now.Cut, nil

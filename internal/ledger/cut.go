@@ -39,8 +39,7 @@ type CutTerms struct {
 	Handovers []*wire.Certificate
 	// Supersedes are cuts outside that chain that some peer may have accepted.
 	Supersedes []*wire.Certificate
-	// Whole says that nothing follows the state. Uncertified are the encoded headers of its last blocks that lack certificates.
-	Whole       bool
+	// Uncertified are the encoded headers of the last blocks that lack certificates.
 	Uncertified [][]byte
 	// Nonce is random. Without it the same state would give the same cut twice, and everyone would have accepted the second.
 	Nonce [sha256.Size]byte

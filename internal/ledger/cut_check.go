@@ -22,7 +22,8 @@ func (l *Ledger) ownPartOf(cut *wire.Header) *wire.Header {
 // state, apart from the terms that the signers are shown.
 func (l *Ledger) CheckDraft(cut *wire.Header) error {
 	if cut.Format() != limits.Format {
-		return fmt.Errorf("the cut is of format %d, and a new one must be of format %d: draft another, in a new file", cut.Format(), limits.Format)
+		return fmt.Errorf("the cut is of format %d, and a new one must be of format %d: draft another, in a new file",
+			cut.Format(), limits.Format)
 	}
 	own := l.ownPartOf(cut)
 	kept := own.Cut.KeptEpoch

@@ -37,7 +37,7 @@ func TestTheFirstCallOfANewLedgerIsJudgedAsAnyOther(t *testing.T) {
 		w := newWorld(t, "b f 10\nb secret 10", nil)
 		b, e := w.ledger("b"), w.ledger("e")
 		w.block(b, &wire.Payload{Decrees: [][]byte{b.Decree(registration(e.View().Validators))}})
-		w.block(e, &wire.Payload{Decrees: [][]byte{e.Decree(registration(b.View().Validators))}})
+		w.trustFounders("e")
 		call, want := w.fresh("t", "e", branches), "committed"
 		if dry {
 			call, want = asDryRun(w.fresh("t", "e", "call b [ add secret -11 ]"), true), "rehearsed"

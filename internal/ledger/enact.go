@@ -28,6 +28,7 @@ func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
 		return l.reopen(change.Reopening)
 	case *wire.Proposal_Upgrade:
 		l.nextFormat = change.Upgrade.Format
+		l.endVouching()
 		return nil
 	}
 	defer l.noteRevoked(l.grants())

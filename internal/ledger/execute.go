@@ -129,7 +129,7 @@ func (l *Ledger) executeInputs(block *Block) (started, repeatedBytes int) {
 	calls, queries := block.Calls, block.Queries
 	if l.closed() {
 		calls, queries = nil, slices.DeleteFunc(slices.Clone(queries), func(query *request.Query) bool {
-			return l.unconfirmed() || !TakenWhileClosed(l.format(), query)
+			return !TakenWhileClosed(l.format(), l.charter.Cut, query)
 		})
 	} else {
 		l.sweep()

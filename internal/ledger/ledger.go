@@ -179,7 +179,9 @@ func New(config Config) (*Ledger, error) {
 		},
 		Retention: &ledgerpb.Retention{},
 	}
-	isOwn := func(founder *wire.LedgerGenesis) bool { return founder.Validators.Ledger == config.Ledger.Validators.Ledger }
+	isOwn := func(founder *wire.LedgerGenesis) bool {
+		return founder.Validators.Ledger == config.Ledger.Validators.Ledger
+	}
 	for _, other := range config.Genesis.Ledgers {
 		if !isOwn(other) {
 			fresh := stream.New(other.Validators).Stream

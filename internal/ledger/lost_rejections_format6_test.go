@@ -36,7 +36,7 @@ func TestABarredCallThatHasCommittedIsNeverCalledRejected(t *testing.T) {
 	a, ids := w.ledger("a"), idWorld(w)
 	call := w.joint(ids.ripeID(1), "put k 1")
 	barred := cut.CallOf(call.Id, ids.send(call, 1, wire.Status_STATUS_COMMITTED).Intent)
-	w.accept(must(a.Cut(a.Checkpoint(), ledger.CutTerms{Whole: true, Barred: [][]byte{barred[:]}})), "b", "c", "d")
+	w.accept(must(a.Cut(a.Checkpoint(), ledger.CutTerms{Barred: [][]byte{barred[:]}})), "b", "c", "d")
 	ids.send(call, 2, wire.Status_STATUS_COMMITTED)
 	ids.idle(200_000)
 	ids.send(call, 3, wire.Status_STATUS_TOO_OLD)
@@ -74,7 +74,7 @@ func TestABarredIDThatHasCommittedIsNeverCalledRejected(t *testing.T) {
 	call := w.joint(ids.ripeID(1), "put k 1")
 	ids.send(call, 1, wire.Status_STATUS_COMMITTED)
 	barred := cut.RejectionOf("alice", call.Id, []byte("another intent"))
-	w.accept(must(a.Cut(a.Checkpoint(), ledger.CutTerms{Whole: true, Barred: [][]byte{barred[:]}})), "b", "c", "d")
+	w.accept(must(a.Cut(a.Checkpoint(), ledger.CutTerms{Barred: [][]byte{barred[:]}})), "b", "c", "d")
 	if status := ids.ask("alice", call.Id); status.Status != wire.Status_STATUS_COMMITTED {
 		t.Error("while it is remembered:", status)
 	}

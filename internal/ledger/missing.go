@@ -16,7 +16,9 @@ import (
 // root, then by the time that the root reads it, it is the root that has been away.
 
 // absent reports whether trees cannot count on a peer.
-func (p *peer) absent() bool { return p.Suspected || p.Expelled || p.Unnamed || p.Jammed() || p.Restart != nil }
+func (p *peer) absent() bool {
+	return p.Suspected || p.Expelled || p.Unnamed || p.Jammed() || p.Restart != nil
+}
 
 // outOfReach reports whether a root's decision could not be counted on to come.
 func (l *Ledger) outOfReach(root *peer) bool {
@@ -39,7 +41,7 @@ func (l *Ledger) unavailable(missing *peer) *wire.Fault {
 	}
 	fault := l.fault(contract.Unavailable, cause, l.name, missing.Peer())
 	fault.RetryAfterMs = limits.RetryAfterMs
-	if missing.Expelled || !l.cutOff() {
+	if missing.Expelled || !missing.Unnamed && !l.cutOff() {
 		fault.Ledger = missing.Peer()
 	}
 	return fault

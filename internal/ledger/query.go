@@ -37,7 +37,8 @@ func (l *Ledger) answer(r *pendingRequest) (done bool) {
 		l.turnDown(query, l.fault(contract.Unauthorized, reason.NotAMember, query.Signer))
 		return true
 	}
-	if l.closed() && l.has(rule.ClosedWithdraws) && !TakenWhileClosed(l.format(), query) { // It was waiting at the cut.
+	if l.closed() && l.has(rule.ClosedWithdraws) && !TakenWhileClosed(l.format(), l.charter.Cut, query) {
+		// It was waiting at the cut.
 		l.turnDown(query, l.retryLater(reason.Closed))
 		return true
 	}

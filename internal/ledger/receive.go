@@ -105,7 +105,7 @@ func (l *Ledger) onCall(from *peer, call *ledgerpb.Call, fault *wire.Fault) {
 func (l *Ledger) checkCall(from *peer, p *presence, t *ledgerpb.Tree) *wire.Fault {
 	root := l.streams[t.Root]
 	switch {
-	case from.Expelled:
+	case from.Expelled || from.Unnamed:
 		return l.unavailable(from)
 	case l.closed():
 		return l.retryLater(reason.Closed)

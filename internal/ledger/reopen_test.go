@@ -58,7 +58,7 @@ func (w cutWorld) tell(to, from string, batch *ledgerpb.Batch, steps ...*ledgerp
 	w.block(l, &wire.Payload{Deliveries: []*wire.Delivery{l.Forged(from, [][]byte{testbed.Encode(batch)})}})
 }
 
-func TestACutUndoesNoRemovalThatReachedNoPeerUnasked(t *testing.T) {
+func TestACutUndoesNoRemovalThatReachedNoPeer(t *testing.T) {
 	w := newCutWorld(t, nil)
 	a, kept := w.ledger("a"), w.ledger("a").Checkpoint()
 	removal := func() *wire.Proposal {
@@ -190,7 +190,7 @@ func TestACommitThatAFenceHeldUpWaitsForTheReopening(t *testing.T) {
 	w.expect(map[string]bool{"b": true, "c": true}, "k")
 }
 
-func TestALedgerThatOpensWithoutTheOnlyPeerToKnowOfItsFenceKeepsItUnasked(t *testing.T) {
+func TestALedgerThatOpensWithoutTheOnlyPeerToKnowOfItsFenceKeepsIt(t *testing.T) {
 	w := newCutWorld(t, nil)
 	c := w.ledger("c")
 	file, _, _ := w.loseFence()

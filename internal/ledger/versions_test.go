@@ -180,7 +180,7 @@ func TestRivalCutsGoOnFromNumbersThatAreFarApart(t *testing.T) {
 	a := w.ledger("a")
 	kept, taken := a.Checkpoint(), []uint32{1}
 	for n := range byte(4) {
-		must(a.Cut(kept, ledger.CutTerms{Whole: n >= 2, Nonce: [32]byte{n}}))
+		must(a.Cut(kept, ledger.CutTerms{Nonce: [32]byte{n}}))
 		last := wire.LastSkipped(a.Inspect().SkippedVersions, "s")
 		for _, other := range taken {
 			if max(last, other)-min(last, other) < 1000 {

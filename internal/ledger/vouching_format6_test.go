@@ -108,3 +108,19 @@ func TestARefusedFirstProposalLetsNoExpelledFounderIn(t *testing.T) {
 		t.Error(describe(w.outcomes["t"]))
 	}
 }
+
+func TestASwitchThatIsAFirstProposalLetsNoExpelledFounderIn(t *testing.T) {
+	w := newWorldOfFormatSix(t)
+	w.run()
+	w.enact("a", expulsion("d"))
+	for _, name := range []string{"a", "b", "c", "d"} {
+		w.letIn(name, "e")
+	}
+	w.run()
+	w.switchFormat("e")
+	for _, peer := range w.ledger("e").Inspect().Peers {
+		if peer.Unvouched != (peer.Ledger == "d") {
+			t.Error("e has", peer)
+		}
+	}
+}

@@ -72,9 +72,9 @@ func (l *Ledger) isWithdrawn(call *request.Call) bool {
 // isStranger reports whether a name may be made up.
 func (l *Ledger) isStranger(name string) bool { return l.members[name] == nil && l.party(name) == nil }
 
-// TakenWhileClosed reports whether a ledger that is closed after a cut takes a query.
-func TakenWhileClosed(format uint32, query *request.Query) bool {
-	return rule.ClosedWithdraws.In(format) && query.GetInbox().GetWithdraw() != nil
+// TakenWhileClosed reports whether a ledger that is closed after a cut takes a query. Only a cut of format 6 left it any.
+func TakenWhileClosed(format uint32, cut *wire.CutState, query *request.Query) bool {
+	return rule.ClosedWithdraws.In(format) && !cut.GetUnconfirmed() && query.GetInbox().GetWithdraw() != nil
 }
 
 // withdraw answers with the outcome that stands afterwards, which no later one can replace.

@@ -32,6 +32,7 @@ var Unconfirmed = define("unconfirmed", "ledger %s has been recovered, and is cl
 // Why a ledger is not reopened.
 var (
 	Unanswered     = define("unanswered", "the ledger has yet to hear from %s, which may know of a grant that was taken away")
-	OtherInventory = define("other_inventory", "the ledger's grants or held trees have changed since this was proposed: propose it again")
-	UnheardGuess   = define("unheard_guess", "a held tree may have been aborted by %s, which has not answered, so this must be a guess")
+	OtherInventory = define("other_inventory",
+		"the ledger's grants or held trees have changed since this was proposed: propose it again")
+	UnheardGuess = define("unheard_guess", "a held tree may have been aborted by %s, which has not answered, so this must be a guess")
 )

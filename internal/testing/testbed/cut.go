@@ -33,8 +33,8 @@ func (l *Ledger) CutInFormat6(from Checkpoint, terms ledger.CutTerms, whole bool
 	return file, err
 }
 
-// Reopening is the change that confirms all that the ledger allows and holds, even if that is a guess. It is nil unless the ledger
-// has been cut, every peer has answered, and it has yet to enact one.
+// Reopening is the change that confirms all that the ledger allows and holds, even if that is a guess. It is nil unless the
+// ledger has been cut, every peer has answered, and it has yet to enact one.
 func (l *Ledger) Reopening() *wire.Proposal {
 	if !l.View().Cut.GetUnconfirmed() {
 		return nil

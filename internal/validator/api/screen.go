@@ -100,7 +100,7 @@ func (s *Server) checkOpen(view *ledger.View, item *wire.Item) error {
 
 func (s *Server) takenWhileClosed(view *ledger.View, raw []byte) bool {
 	query, err := view.Parsers().Query(s.config.Consortium, raw)
-	return err == nil && ledger.TakenWhileClosed(view.Format, query)
+	return err == nil && ledger.TakenWhileClosed(view.Format, view.Cut, query)
 }
 
 func (s *Server) whyBusy() (why string, tryAnother bool) {

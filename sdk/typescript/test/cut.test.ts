@@ -26,14 +26,22 @@ async function start(t: TestContext) {
     await run(program, ["validator", "backup", folders[0] ?? "", backup]);
     await devnet.cli("devnet", "recover", "home");
   };
+  const reopen = async () => {
+    const proposal = join(devnet.scratch, "reopen.proposal");
+    await devnet.cli("devnet", "recover", "home");
+    await devnet.cli("propose", "reopen", "home", "--validator", folders[0] ?? "", "--out", proposal);
+    await devnet.cli("devnet", "approve", proposal);
+    await devnet.cli("enact", proposal);
+    await rm(proposal);
+    await devnet.cli("health", "--wait", "1m");
+  };
   /** Returns the cut's file, once the ledger is open again. */
   const lose = async () => {
     await devnet.cli("devnet", "kill", "home", "all");
     await Promise.all(folders.map((folder) => rm(join(folder, "data"), { recursive: true })));
     await run(program, ["recover", ...folders, "--from", backup, "--cut", file]);
     await devnet.cli("accept", file, "--none");
-    await devnet.cli("devnet", "recover", "home");
-    await devnet.cli("health", "--wait", "1m");
+    await reopen();
     return readFile(file, "utf8");
   };
   /** Returns another cut from the same backup, which copies of the keys sign. */
@@ -50,8 +58,7 @@ async function start(t: TestContext) {
     await devnet.cli("devnet", "kill", "home", "all");
     await run(program, ["recover", ...folders, "--cut", `${file}.third`, "--supersede", `${file}.rival`]);
     await devnet.cli("accept", `${file}.third`, "--none");
-    await devnet.cli("devnet", "recover", "home");
-    await devnet.cli("health", "--wait", "1m");
+    await reopen();
     return readFile(`${file}.third`, "utf8");
   };
   return { devnet, client, alice, pay, backUp, lose, signRival, supersede };

@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -29,9 +30,12 @@ func (a *author) cuts() []beat {
 			a.beat(0, each("lose %s "+spared, among...)...),
 		}
 	}
-	resume := func(rest time.Duration, among ...string) []beat {
-		return []beat{a.beat(rest, "resume "+strings.Join(among, " "))}
+	step := func(verb string) func(time.Duration, ...string) []beat {
+		return func(rest time.Duration, among ...string) []beat {
+			return []beat{a.beat(rest, verb+" "+strings.Join(among, " "))}
+		}
 	}
+	resume, reopen := step("resume"), step("reopen")
 	outage := func(among ...string) []beat {
 		return []beat{a.beat(lasts/2, each("kill %s all", among...)...), a.beat(3*lasts, each("recover %s", among...)...)}
 	}
@@ -39,13 +43,13 @@ func (a *author) cuts() []beat {
 		[]beat{a.beat(2*lasts, slowLinks)},
 		// The empty validators are started too early.
 		loss(lasts, "", l[0]), []beat{a.beat(lasts, "recover "+l[0]), a.beat(0, "kill "+l[0]+" all", "kill "+l[0]+" observers")},
-		resume(3*lasts, l[0]),
+		resume(0, l[0]), reopen(3*lasts, l[0]),
 		// One folder is left. Both ends of a stream are killed while they compare their records.
-		loss(lasts, "1", l[1]), resume(lasts/10, l[1]), outage(l[1], l[3]),
+		loss(lasts, "1", l[1]), resume(lasts/10, l[1]), outage(l[1], l[3]), reopen(lasts, l[1]),
 		// Two go at once, and one of them has been cut before.
-		loss(lasts, "", l[0], l[2]), resume(3*lasts, l[0], l[2]),
+		loss(lasts, "", l[0], l[2]), resume(0, l[0], l[2]), reopen(3*lasts, l[0], l[2]),
 		// A peer is lost while the two compare their records.
-		loss(lasts, "", l[1]), resume(0, l[1]), loss(lasts/10, "", l[2]), resume(3*lasts, l[2]),
+		loss(lasts, "", l[1]), resume(0, l[1]), loss(lasts/10, "", l[2]), resume(0, l[2]), reopen(3*lasts, l[1], l[2]),
 		[]beat{a.beat(lasts, each("kill %s leader", ledgers...)...), a.beat(lasts, each("recover %s", ledgers...)...)},
 		[]beat{a.beat(0, "delay 0")},
 	)
@@ -82,6 +86,19 @@ func (r *run) resume(ctx context.Context, lost []string) error {
 		steps = append(steps, []string{"devnet", "approve", proposal})
 	}
 	return r.commands(ctx, append(steps, []string{"enact", proposals}))
+}
+
+// reopen has the operators of some ledgers confirm all that those allow after their cuts.
+func (r *run) reopen(ctx context.Context, closed []string) error {
+	folder, err := os.MkdirTemp(r.Network, "reopen")
+	for _, ledger := range closed {
+		file := filepath.Join(folder, ledger+".proposal")
+		err = cmp.Or(err, r.commands(ctx, [][]string{
+			{"propose", "reopen", ledger, "--validator", r.folders(ledger)[0], "--out", file, "--timeout", "2m"},
+			{"devnet", "approve", file}, {"enact", file},
+		}))
+	}
+	return err
 }
 
 func (r *run) commands(ctx context.Context, steps [][]string) error {

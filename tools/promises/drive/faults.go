@@ -200,6 +200,8 @@ func (r *run) apply(ctx context.Context, words []string) error {
 		return r.loseFolders(words[1], words[2:])
 	case "resume":
 		return r.resume(ctx, words[1:])
+	case "reopen":
+		return r.reopen(ctx, words[1:])
 	case "rebuild":
 		return r.rebuild(ctx, words[1])
 	default:
