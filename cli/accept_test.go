@@ -51,7 +51,8 @@ func TestNoCallThatACutHasRevivedRuns(t *testing.T) {
 	for _, flags := range []string{"", "--none --outcomes " + files + "/outcomes.csv"} {
 		operator.try("accept %s/east.cut %s", files, flags).exits(2).says("--outcomes", "--none")
 	}
-	operator.try("accept %s/east.cut --outcomes %[1]s/outcomes.csv %[1]s/waiting.call", files).exits(2).says("Nothing has been accepted")
+	operator.try("accept %s/east.cut --outcomes %[1]s/outcomes.csv %[1]s/waiting.call", files).
+		exits(2).says("Nothing has been accepted")
 	alice.try(pay, "lost").exits(4).says("unaccepted_cut")
 	operator.run("accept %s/east.cut --outcomes %[1]s/outcomes.csv %[1]s/outcomes.json", files).says("signs no more on east: 4.")
 	operator.run("accept east --outcomes %s/receipts.json", files).says("signs no more on east: 2.")

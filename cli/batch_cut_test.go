@@ -16,7 +16,8 @@ func TestAFileIsRunAgainAfterACutThatBarsItsRejections(t *testing.T) {
 	batch := func(flags string, lines ...string) string {
 		write(t, files+"/calls.jsonl", strings.Join(lines, "\n")+"\n")
 		line := fmt.Sprintf("batch %s/calls.jsonl --rows %d ", files, len(lines))
-		return line + flags + " --name " + strings.TrimSpace(alice.run("%s", line+strings.TrimSuffix(flags, " --dry-run")+" --seal").stdout)
+		sealed := alice.run("%s", line+strings.TrimSuffix(flags, " --dry-run")+" --seal").stdout
+		return line + flags + " --name " + strings.TrimSpace(sealed)
 	}
 	line := func(id, root, args string) string {
 		if id != "" {

@@ -95,7 +95,9 @@ func sendUnderPrefix(u user, prefix string, marks []string, amounts ...int) {
 	const args = `{"amount":%d,"ledger":"west"}`
 	var ids []string
 	for _, amount := range amounts {
-		intent := request.Intent(&wire.Call{Method: "east/wallet.pay", Args: fmt.Appendf(nil, args, amount), Signers: []string{"alice"}})
+		intent := request.Intent(&wire.Call{
+			Method: "east/wallet.pay", Args: fmt.Appendf(nil, args, amount), Signers: []string{"alice"},
+		})
 		ids = append(ids, fmt.Sprintf("%s-%x-1", prefix, intent[:10]))
 	}
 	u.run("call east/wallet.pay "+args+" --as alice --id %s", amounts[0], ids[0])

@@ -7,8 +7,8 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// A new ledger's first proposal expels the founders that the other ledgers have. One of format 6 then trusts all the rest, so where
-// their answers do not settle it, nothing is drafted for that one until operators name the ledgers to expel.
+// A new ledger's first proposal expels the founders that the other ledgers have. One of format 6 then trusts all the rest, so
+// where their answers do not settle it, nothing is drafted for that one until operators name the ledgers to expel.
 //
 // A founder's silence holds up only a proposal that would change whom the ledger deals with.
 

@@ -48,9 +48,9 @@ func (app App) proposeReopening() *cobra.Command {
 		})
 	command.Long = command.Short + `.
 
-A cut brings back whatever its lost blocks had taken away, such as a stolen key. So no call runs, only validators read, and no held
-tree commits until the ledger has enacted this proposal. It needs a seat's key, and waits until every peer has accepted the cut and
-answered. It then lists every grant and every held tree, and what the peers' word has taken away.
+A cut brings back whatever its lost blocks had taken away, such as a stolen key. So no call runs, only validators read, and
+no held tree commits until the ledger has enacted this proposal. It needs a seat's key, and waits until every peer has
+accepted the cut and answered. It then lists every grant and every held tree, and what the peers' word has taken away.
 
 Compare that list with your own records. Put right what is wrong with the usual proposals, and then propose this again.`
 	return command

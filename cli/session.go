@@ -98,8 +98,8 @@ func handovers(trust *receipt.Trust) (count uint64) {
 	return count
 }
 
-// remember saves the handovers that have been seen, if any are new, the cuts that have not been accepted, and each ledger's latest
-// certificate.
+// remember saves the handovers that have been seen, if any are new, the cuts that have not been accepted, and each ledger's
+// latest certificate.
 func (s *session) remember() {
 	latest := s.Seen()
 	_ = s.network.RememberSeen(s.seen, latest) // A folder may be read-only on purpose, and nearly every command has one to save.

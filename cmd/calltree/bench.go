@@ -47,7 +47,8 @@ It starts six ledgers of its own, unless --network names a running one.`,
 	flags.StringArrayVar(&f.devnet.Env, "env", nil, "give the validators this `NAME=VALUE`, such as GOMAXPROCS=2")
 	flags.StringVar(&f.devnet.Limits, "limits", "", "first have every ledger enact these `limits`, such as locks_per_root:20000")
 	flags.StringVar(&f.devnet.Earlier, "from", "", "start the validators on this `binary` of an earlier release")
-	flags.Uint32Var(&f.devnet.Format, "format", 0, "found the ledgers in this `format` (default the newest, or the one before with --from)")
+	flags.Uint32Var(&f.devnet.Format, "format", 0,
+		"found the ledgers in this `format` (default the newest, or the one before with --from)")
 	flags.IntVar(&f.devnet.Observers, "observers", 0, "how many observers each ledger has; the audit checks their states too")
 	devnet.BackupFlags(flags, &f.devnet.Backup)
 	flags.IntVar(&f.Followers, "followers", 0,

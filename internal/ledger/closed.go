@@ -19,9 +19,9 @@ import (
 )
 
 // After a cut, the old validators may still be a quorum somewhere, and lost blocks may have committed any undecided tree. So the
-// ledger is closed until every peer has fenced those validators and has said what it saw, and its operators have confirmed what it
-// allows. A closed ledger takes no call or query, decides no tree, and presumes no abort. It does enact proposals, so ledgers that
-// are cut together can accept each other.
+// ledger is closed until every peer has fenced those validators and has said what it saw, and its operators have confirmed what
+// it allows. A closed ledger takes no call or query, decides no tree, and presumes no abort. It does enact proposals, so
+// ledgers that are cut together can accept each other.
 //
 // Having the peers fence first, and starting only then, would be simpler. But a peer that is down cannot.
 

@@ -9,8 +9,8 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// A cut of format 6 could claim to be whole, and its ledger noted withdrawals while it was closed. Logs with those must replay, and
-// a ledger may still be closed by one.
+// A cut of format 6 could claim to be whole, and its ledger noted withdrawals while it was closed. Logs with those must replay,
+// and a ledger may still be closed by one.
 
 func newCutWorldOfFormatSix(t *testing.T) cutWorld {
 	w := newWorldOfFormatSix(t)

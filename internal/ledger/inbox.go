@@ -123,8 +123,8 @@ func (l *Ledger) sendDraft(member string, sent sharedDraft) *wire.Answer {
 	return &wire.Answer{Inbox: page, Outcomes: []*wire.Outcome{outcome}}
 }
 
-// outdatedBy returns why a draft that has yet to run would be turned away for its id, its cut or its contract's version. Saying so
-// does not end it, so an unused id stays free for a new draft. A draft may be sent ahead of the version that it binds.
+// outdatedBy returns why a draft that has yet to run would be turned away for its id, its cut or its contract's version. Saying
+// so does not end it, so an unused id stays free for a new draft. A draft may be sent ahead of the version that it binds.
 func (l *Ledger) outdatedBy(d sharedDraft, stands *wire.Outcome) *wire.Fault {
 	call := d.call
 	// Anyone can make up a draft, so only one that its submitter has signed or rehearsed says anything of the submitter's ids.

@@ -76,8 +76,8 @@ func (v levelling) adoptLate(expelled []*ledgerpb.ExpelledPeer) {
 	v.l.adoptExpulsions()
 }
 
-// adoptExpulsions comes once every peer has answered, and again as the ledger opens. It takes all the peers' words at once, so that
-// a faulty one cannot silence those that have expelled it.
+// adoptExpulsions comes once every peer has answered, and again as the ledger opens. It takes all the peers' words at once, so
+// that a faulty one cannot silence those that have expelled it.
 func (l *Ledger) adoptExpulsions() {
 	state := l.changeCut()
 	before := len(state.Adopted)

@@ -12,11 +12,10 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// A call binds a version by its number. Blocks that a cut has lost may have given the next numbers to sources. So may blocks after
-// an earlier cut that this one has lost, or after a rival. No signature from then starts any more, but a program that was set up
-// with such a number would sign it afresh. Each cut therefore has numbers of its own: its number chooses a range, and its digest a
-// place in that.
-// A version that is built in has its meaning from the binary, and needs none of this.
+// A call binds a version by its number. Blocks that a cut has lost may have given the next numbers to sources. So may blocks
+// after an earlier cut that this one has lost, or after a rival. No signature from then starts any more, but a program that was
+// set up with such a number would sign it afresh. Each cut therefore has numbers of its own: its number chooses a range, and
+// its digest a place in that. A version that is built in has its meaning from the binary, and needs none of this.
 
 const (
 	// versionGap is more versions of one contract than a cut is taken to lose.

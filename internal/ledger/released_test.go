@@ -47,7 +47,8 @@ func TestFormat4LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "form
 func TestFormat5LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "format5") }
 func TestFormat6LogsReplayToTheirHeaders(t *testing.T) { replayReleased(t, "format6") }
 
-var releasedFolder = flag.String("released", "", "replay the logs in this folder, which record.sh has filled, in place of the samples")
+var releasedFolder = flag.String("released", "",
+	"replay the logs in this folder, which record.sh has filled, in place of the samples")
 
 func replayReleased(t *testing.T, format string) {
 	t.Parallel()
@@ -86,7 +87,8 @@ func (log *releasedLog) replay(t *testing.T, restartEvery int) {
 			contract.Definition{Name: "script", Version: uint32(version), Program: log.Scripts})
 	}
 	config.Contracts = append(config.Contracts,
-		contract.Definition{Name: "deal", Version: 1, Program: log.Scripts}, contract.Definition{Name: "relay", Version: 1, Program: routed{}})
+		contract.Definition{Name: "deal", Version: 1, Program: log.Scripts},
+		contract.Definition{Name: "relay", Version: 1, Program: routed{}})
 	l, err := ledger.New(config)
 	if err != nil {
 		t.Fatal(err)

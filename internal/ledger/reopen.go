@@ -14,10 +14,10 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// A cut brings back whatever its lost blocks had taken away. Peers return what they had heard of that, but a block may have reached
-// none of them, and a faulty one may take away too much. Only the operators can tell. So once every peer has answered, the ledger
-// lists all that it allows and every tree that it could commit. Until a proposal signs the digest of that inventory, it stays
-// closed, only its seats read, and it commits no tree. Operators first put right what is wrong, by ordinary proposals.
+// A cut brings back whatever its lost blocks had taken away. Peers return what they had heard of that, but a block may have
+// reached none of them, and a faulty one may take away too much. Only the operators can tell. So once every peer has answered,
+// the ledger lists all that it allows and every tree that it could commit. Until a proposal signs the digest of that inventory,
+// it stays closed, only its seats read, and it commits no tree. Operators first put right what is wrong, by ordinary proposals.
 //
 // The words of the inventory are hashed, so they must not change within a format.
 
@@ -34,8 +34,8 @@ func (v levelling) holdsCommits() bool { return v.l.unconfirmed() && v.trees.fir
 // awaitsReopening reports whether such a root has said all that can be heard meanwhile. Its commits come next.
 func (v levelling) awaitsReopening() bool { return v.holdsCommits() && v.Restart.GetTheirs() != nil }
 
-// hasAnswered reports whether the peer's standing has come since the cut, with its deposit. The rest of its records are waited for
-// too, unless they may be waiting themselves, for this ledger's reopening or for the peer's own.
+// hasAnswered reports whether the peer's standing has come since the cut, with its deposit. The rest of its records are waited
+// for too, unless they may be waiting themselves, for this ledger's reopening or for the peer's own.
 func (v levelling) hasAnswered() bool {
 	return v.heard() || !v.Outdated(v.l.charter.Cuts) && (v.awaitsReopening() || v.Restart.GetTheirs().GetOwnCut())
 }
@@ -101,8 +101,8 @@ func (l *Ledger) namedGrants() (names []string) {
 	return names
 }
 
-// mayHaveGuessed names the ledgers that this one does without. One of them may have aborted a tree behind a fence that the cut has
-// lost, and be the only one to know.
+// mayHaveGuessed names the ledgers that this one does without. One of them may have aborted a tree behind a fence that the cut
+// has lost, and be the only one to know.
 func (l *Ledger) mayHaveGuessed(p *presence) []string {
 	names := slices.Clone(l.charter.Cut.Named)
 	for _, period := range l.charter.Cut.Unlisted {

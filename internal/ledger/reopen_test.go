@@ -169,7 +169,8 @@ func TestAFaultyRootCommitsNoHeldTreeWithItsStanding(t *testing.T) {
 		must(b.Cut(b.Checkpoint(), ledger.CutTerms{}))
 		standing := &ledgerpb.Levelling{Standing: &ledgerpb.Standing{}}
 		if commit := (&ledgerpb.Commit{Serial: serial, Counted: 1, Signers: []string{"alice"}, Id: "sale"}); way == 0 {
-			w.tell("b", "a", new(ledgerpb.Batch), standing, &ledgerpb.Levelling{Sent: &ledgerpb.Record{Commits: []*ledgerpb.Commit{commit}}})
+			w.tell("b", "a", new(ledgerpb.Batch), standing,
+				&ledgerpb.Levelling{Sent: &ledgerpb.Record{Commits: []*ledgerpb.Commit{commit}}})
 		} else {
 			w.tell("b", "a", &ledgerpb.Batch{Commits: []uint64{serial}, Counted: []uint32{1}}, standing)
 		}
@@ -228,7 +229,8 @@ func TestAFaultyPeerBarsNoKeyAndExpelsNoLedger(t *testing.T) {
 	if state := a.Inspect().Cut; state.Barred[0].Peer != "b" || state.Adopted[0].Peer != "b" {
 		t.Fatal("a does not say on whose word:", state)
 	}
-	w.wantAnswer("a", &wire.Proposal{Change: &wire.Proposal_Member{Member: &wire.Member{Name: "alice", PublicKey: lie.RetiredKeys[0]}}}, "")
+	again := &wire.Member{Name: "alice", PublicKey: lie.RetiredKeys[0]}
+	w.wantAnswer("a", &wire.Proposal{Change: &wire.Proposal_Member{Member: again}}, "")
 	w.letIn("a", "c")
 	w.run()
 	w.submit(w.call("x", "a", "put k 1 call c [ put k 1 ]"))

@@ -13,9 +13,9 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// A settlement ends one tree on this ledger, if its root has been expelled or has had a cut since it voted. A commit needs evidence
-// that the root committed, and its proof, which says how many votes were counted. An abort of a tree that has voted is a guess,
-// since the root may have committed and told nobody.
+// A settlement ends one tree on this ledger, if its root has been expelled or has had a cut since it voted. A commit needs
+// evidence that the root committed, and its proof, which says how many votes were counted. An abort of a tree that has voted is
+// a guess, since the root may have committed and told nobody.
 //
 // While one ledger guesses, the root's commit could reach another. So the ledgers that hold for a tree guess one at a time, in
 // the order of their names, and all but the first are fenced beforehand: they leave the root's commit unconsumed, and end the

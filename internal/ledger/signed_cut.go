@@ -10,9 +10,9 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// A cut may lose the block that rejected a call, or withdrew it, or gave a meaning to the version that it binds. Anyone who has the
-// signed bytes could then have it run. So a call names its root's latest cut, and starts under no other. The cut is no part of the
-// intent, so a call that is signed afresh still finds the outcome that its id has.
+// A cut may lose the block that rejected a call, or withdrew it, or gave a meaning to the version that it binds. Anyone who has
+// the signed bytes could then have it run. So a call names its root's latest cut, and starts under no other. The cut is no part
+// of the intent, so a call that is signed afresh still finds the outcome that its id has.
 
 func (l *Ledger) namesOtherCut(call *request.Call) bool { return !bytes.Equal(call.Cut, l.signedCut) }
 

@@ -89,7 +89,8 @@ func TestACallFromBeforeACutGetsItsStandingOutcomeButIsNotRetried(t *testing.T) 
 	if got := ids.sendSigned("split", old(split), wire.Status_STATUS_COMMITTED); !slices.Equal(got.DroppedBy, []string{"a"}) {
 		t.Error("the split deal has", got)
 	}
-	if got := ids.sendSigned("paid", old(w.joint("paid", "put k 1")), wire.Status_STATUS_REJECTED); got.Fault.Code != request.IDReused {
+	reused := old(w.joint("paid", "put k 1"))
+	if got := ids.sendSigned("paid", reused, wire.Status_STATUS_REJECTED); got.Fault.Code != request.IDReused {
 		t.Error("another call with a used id gets", got)
 	}
 	w.wantOtherCut("undecided", old(undecided))

@@ -30,7 +30,8 @@ func (l *Ledger) unvouched(founder *peer) bool {
 	})
 }
 
-// endVouching keeps a switch to format 7 that is the ledger's first proposal from letting in a founder that it has refused so far.
+// endVouching keeps a switch to format 7 that is the ledger's first proposal from letting in a founder that it has refused so
+// far.
 func (l *Ledger) endVouching() {
 	for _, p := range l.peers {
 		p.Unnamed = rule.FoundersNamed.In(l.nextFormat) && l.unvouched(p)

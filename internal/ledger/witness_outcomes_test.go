@@ -52,7 +52,9 @@ func TestTheNextTwoPeersAreShownEveryOutcome(t *testing.T) {
 		{"the end of that second", func() { w.beat(1) }, "a:1 d:1"},
 		{"a quiet minute", func() { w.beat(60) }, ""},
 		{"a read", func() { w.block(w.ledger("c"), &wire.Payload{Queries: [][]byte{w.query(0, []string{"s/k"}, nil)}}) }, ""},
-		{"a proposal", func() { w.wantAnswer("c", &wire.Proposal{Change: &wire.Proposal_Limits{Limits: &wire.Limits{}}}, "") }, "a:1 d:1"},
+		{"a proposal", func() {
+			w.wantAnswer("c", &wire.Proposal{Change: &wire.Proposal_Limits{Limits: &wire.Limits{}}}, "")
+		}, "a:1 d:1"},
 	} {
 		if got := w.sentBy("c", step.do); got != step.want {
 			t.Errorf("%s has sent %q, want %q", step.what, got, step.want)

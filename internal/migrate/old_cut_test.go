@@ -51,7 +51,9 @@ func TestALedgerThatAnEarlierReleaseHasCutSwitchesAndOpens(t *testing.T) {
 			acceptance := &wire.Proposal{Ledger: "b", Change: &wire.Proposal_Cut{Cut: file}}
 
 			// The validators refuse what an earlier release has drafted, as it did.
-			old := &wire.Proposal{Version: limits.Version, Consortium: n.folder.Genesis.ID, Ledger: "b", Number: 1, Change: acceptance.Change}
+			old := &wire.Proposal{
+				Version: limits.Version, Consortium: n.folder.Genesis.ID, Ledger: "b", Number: 1, Change: acceptance.Change,
+			}
 			var keys []crypto.Signer
 			for _, approver := range approvers {
 				keys = append(keys, approver.Key)

@@ -18,9 +18,9 @@ import (
 )
 
 // Machines that are put back with their marks look like machines that have been restarted. Only a witness outside them can tell:
-// a client (put_back_shown.go), another ledger (package blockpath), or a shipped backup. So at each start a shipper reads the last
-// certificate there, and reports it to every seat. Each holds it against its own blocks until it has passed that height, and stops
-// instead of signing one that cannot be of the same history. The shipper guards the backup itself (package shipment).
+// a client (put_back_shown.go), another ledger (package blockpath), or a shipped backup. So at each start a shipper reads the
+// last certificate there, and reports it to every seat. Each holds it against its own blocks until it has passed that height,
+// and stops instead of signing one that cannot be of the same history. The shipper guards the backup itself (package shipment).
 //
 // A ledger that starts waits for those reports (backupWait). Nothing is believed but a quorum's signature, or a majority's on a
 // cut, so neither the storage nor a liar can stop a ledger that has lost nothing.

@@ -61,7 +61,8 @@ func (c *cluster) wantStoppedBy(witness *client.Client, validators ...*seated) {
 	if cancel(); <-answered == nil {
 		c.t.Error("the call has committed")
 	}
-	if err := validator.Run(c.ctx, validators[0].Config); err == nil || !strings.Contains(err.Error(), "a client has seen its block") {
+	if err := validator.Run(c.ctx, validators[0].Config); err == nil ||
+		!strings.Contains(err.Error(), "a client has seen its block") {
 		c.t.Error("a restart gave", err)
 	}
 }

@@ -73,7 +73,8 @@ func (c *cluster) startKnowingTheShipper(up []*seated) {
 	}
 }
 
-// startOnTheirWord starts a ledger whose backup does not answer. It fails if that goes on before its operators have vouched for it.
+// startOnTheirWord starts a ledger whose backup does not answer. It fails if that goes on before its operators have vouched for
+// it.
 func (c *cluster) startOnTheirWord(up []*seated) {
 	for _, v := range up {
 		if needed, err := validator.MarkLatest(v.Config); needed || err != nil {

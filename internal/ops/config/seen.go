@@ -15,7 +15,9 @@ import (
 // SeenFolder has NAME.json, the latest certificate, for each ledger that has answered a command.
 const SeenFolder = "seen"
 
-func (n *Network) seenFile(ledger string) string { return filepath.Join(n.Dir, SeenFolder, ledger+".json") }
+func (n *Network) seenFile(ledger string) string {
+	return filepath.Join(n.Dir, SeenFolder, ledger+".json")
+}
 
 // seenOf returns nil for a file that cannot be read, which the next certificate replaces.
 func (n *Network) seenOf(ledger string) *wire.Certificate {

@@ -50,7 +50,8 @@ func (h *history) approve(parts ...*wire.Proposal) int {
 	now, changes := h.Inspect(), govern.Join(parts...)
 	round, err := govern.Draft(testbed.Consortium, now, changes, expiry)
 	if !rule.FitToRun.In(now.Format) && changes.GetUpgrade() == nil { // This is what 397c831 drafted.
-		round, err = govern.Propose(testbed.Consortium, &wire.Proposal{Ledger: h.Name, Number: now.NextProposal, Change: parts[0].Change})
+		round, err = govern.Propose(testbed.Consortium,
+			&wire.Proposal{Ledger: h.Name, Number: now.NextProposal, Change: parts[0].Change})
 	}
 	h.check(err)
 	for _, validator := range h.View().Validators.Validators {
@@ -66,7 +67,8 @@ func (h *history) approve(parts ...*wire.Proposal) int {
 func (h *history) enact(place int) bool {
 	view, had := h.View(), map[string]bool{}
 	decree, err := view.Parsers().Decree(testbed.Consortium, h.approved[place])
-	if err != nil || view.CheckTaken(decree) != nil || view.CheckDecree(decree, func([]byte) uint32 { return limits.Format }) != nil {
+	if err != nil || view.CheckTaken(decree) != nil ||
+		view.CheckDecree(decree, func([]byte) uint32 { return limits.Format }) != nil {
 		return false
 	}
 	for _, name := range names {

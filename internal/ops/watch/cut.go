@@ -180,7 +180,7 @@ func WhyClosed(name string, inspection *wire.Inspection) (problems []string) {
 	switch {
 	case problems != nil:
 	case inspection.GetCut().GetUnconfirmed():
-		problems = []string{fmt.Sprintf("is closed after cut %s, until its operators confirm what it allows with `propose reopen`", name)}
+		problems = []string{"is closed after cut " + name + ", until its operators confirm what it allows with `propose reopen`"}
 	default:
 		problems = []string{fmt.Sprintf("is closed after cut %s, until each of its peers has enacted `propose cut`, "+
 			"and its own operators `propose reopen`", name)}

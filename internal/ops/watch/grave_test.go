@@ -9,7 +9,9 @@ import (
 )
 
 func TestOneShippersWordOfAnExposedBackupIsAProblem(t *testing.T) {
-	for warning, problems := range map[string]int{reason.BackupExposed: 2, reason.BackupVersionsExposed: 2, "its backup is slow": 0} {
+	for warning, problems := range map[string]int{
+		reason.BackupExposed: 2, reason.BackupVersionsExposed: 2, "its backup is slow": 0,
+	} {
 		seat, said := &wire.Validator{Name: "v0"}, &wire.HealthResponse{Warnings: []string{warning}}
 		h := Health{Validators: &wire.ValidatorSet{Validators: []*wire.Validator{seat, {}, {}, {}}}}
 		h.addWarnings([]reply[*wire.HealthResponse]{{from: &client.Validator{Validator: seat}, value: said}})

@@ -2,7 +2,8 @@ package watch
 
 import "harbourline.example/calltree/wire"
 
-const noBackup = "no validator or observer ships a backup. If its machines are lost, so is the ledger, and if they are put back, " +
+const noBackup = "no validator or observer ships a backup. If its machines are lost, so is the ledger, " +
+	"and if they are put back, " +
 	"it confirms calls until a client or another ledger shows that. Set `backup` in a validator.toml"
 
 // addMissingBackup only warns, since such a ledger is healthy until then.

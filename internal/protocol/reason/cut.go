@@ -34,5 +34,6 @@ var (
 	Unanswered     = define("unanswered", "the ledger has yet to hear from %s, which may know of a grant that was taken away")
 	OtherInventory = define("other_inventory",
 		"the ledger's grants or held trees have changed since this was proposed: propose it again")
-	UnheardGuess = define("unheard_guess", "a held tree may have been aborted by %s, which has not answered, so this must be a guess")
+	UnheardGuess = define("unheard_guess",
+		"a held tree may have been aborted by %s, which has not answered, so this must be a guess")
 )

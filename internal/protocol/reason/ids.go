@@ -9,8 +9,9 @@ var (
 	FieldsUnknown  = define("fields_unknown", "%s has fields that version %s of its contract would lose, and that has been replaced")
 	MarkedID       = define("marked_id", "version %s of contract %s predates ids with any mark but - and _, and cannot use one")
 	KeyMissed      = define("key_missed", "the contract looked for %s, but an earlier call with this id has used %s")
-	IDSpellsHidden = define("id_spells_hidden", "contract %s may have a key from this id that none of the signers may read, so it is "+
-		"not known whether an earlier call has used the id: add a signer who may read that key, or have one look before you choose another id")
+	IDSpellsHidden = define("id_spells_hidden", "contract %s may have a key from this id that none of the signers may read, "+
+		"so it is not known whether an earlier call has used the id: add a signer who may read that key, "+
+		"or have one look before you choose another id")
 
 	RawIDsUnlocated = define("raw_ids_unlocated", "contract %s ran before ids were escaped, so the proposal must say where it made "+
 		"keys from ids with marks such as / in them: give --raw-ids-under PREFIX for each place, or --no-raw-ids")

@@ -9,5 +9,5 @@ const (
 // The rules of format 7 for what older formats have left behind.
 const (
 	UnfitPeersRefused Rule = 7 // no call goes to a ledger that is known not to be fit to run, or comes from one
-	HiddenIDsRefused  Rule = 7 // a call whose raw id spells a key that its signers may not read is refused, whether or not that exists
+	HiddenIDsRefused  Rule = 7 // a call whose raw id spells a key that its signers may not read is refused, existing or not
 )

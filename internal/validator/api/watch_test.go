@@ -10,9 +10,11 @@ import (
 
 func TestAReplayFromBeforeACutEndsNoWaitForTheSameCallUnderThatCut(t *testing.T) {
 	refusal := &wire.Outcome{
-		Status: wire.Status_STATUS_REFUSED, Attempt: 1, Fault: &wire.Fault{Cause: string(reason.OtherCut), Details: []string{"cash", ""}},
+		Status: wire.Status_STATUS_REFUSED, Attempt: 1,
+		Fault: &wire.Fault{Cause: string(reason.OtherCut), Details: []string{"cash", ""}},
 	}
-	if old, fresh := (watch{attempt: 1}), (watch{attempt: 1, cut: []byte{7}}); !old.answeredBy(refusal) || fresh.answeredBy(refusal) {
+	old, fresh := watch{attempt: 1}, watch{attempt: 1, cut: []byte{7}}
+	if !old.answeredBy(refusal) || fresh.answeredBy(refusal) {
 		t.Error("the refusal must answer only the call that names no cut")
 	}
 }
