@@ -202,7 +202,7 @@ test("no signature from before a cut starts after it, and no id that it has revi
   await devnet.cli("accept", "home", "--outcomes", outcomes);
   const ofFolder = await devnet.client({ trust: await Trust.load(join(devnet.dir, "checkpoint.json")) });
   await assert.rejects(pay("revived", ofFolder), { code: "rejected_before_cut" });
-  assert.deepEqual(await client.read(alice, [balance]), [2]);
+  assert.deepEqual(await client.read(alice, [balance]), [2n]);
 });
 
 async function loseHead(t: TestContext, passed: boolean) {
