@@ -58,10 +58,7 @@ func (l *Ledger) adoptOnceAnswered() {
 }
 
 func (l *Ledger) inventory() *wire.Inventory {
-	inventory := &wire.Inventory{Grants: l.namedGrants()}
-	for _, g := range l.grants() {
-		inventory.Grants = append(inventory.Grants, g.name)
-	}
+	inventory := &wire.Inventory{Grants: l.Grants()}
 	for _, root := range l.peers {
 		root.trees.each(func(p *presence) {
 			if !p.mayHaveCommitted() {

@@ -15,6 +15,9 @@ func (s *Storage) Mark(ctx context.Context) error {
 	if IsAddress(s.config.Location) {
 		return nil
 	}
+	if err := refuseBareMountPoint(s.config.Location); err != nil {
+		return err
+	}
 	return s.put(ctx, &key{}, markName, []byte("This folder holds the backups of calltree validators.\n"))
 }
 

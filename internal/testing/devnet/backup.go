@@ -38,10 +38,14 @@ func (n *Network) backupIf(ships bool) (to storage.Config, err error) {
 }
 
 // makeBackupFolder also does what `validator backup-init` would, since a devnet and its backup are on one machine anyway.
+// Where that refuses a bare mount point, the validators run as they would anywhere else: they ship nothing, and warn.
 func makeBackupFolder(folder string) error {
 	backup, err := storage.Open(storage.Config{Location: folder})
 	if err = errors.Join(err, os.MkdirAll(folder, 0o700)); err != nil {
 		return err
 	}
-	return backup.Mark(context.Background())
+	if err := backup.Mark(context.Background()); !errors.Is(err, storage.ErrUnmounted) {
+		return err
+	}
+	return nil
 }
