@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { cp, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { BeyondCutError, CalltreeError, Draft, LostCursorError, Trust, UnacceptedError } from "../src/index.js";
 import { collect, Devnet, inRepository, run } from "./devnet.js";
 
@@ -29,7 +30,13 @@ async function start(t: TestContext) {
   const reopen = async () => {
     const proposal = join(devnet.scratch, "reopen.proposal");
     await devnet.cli("devnet", "recover", "home");
-    await devnet.cli("propose", "reopen", "home", "--validator", folders[0] ?? "", "--out", proposal);
+    // A closed ledger is never healthy, so this is what waits for its validators. They refuse while they are catching up.
+    const propose = (tries: number): Promise<unknown> =>
+      devnet.cli("propose", "reopen", "home", "--validator", folders[0] ?? "", "--out", proposal).catch((error: unknown) => {
+        if (tries === 0 || !/only \d validators of home answered/.test(String(error))) throw error;
+        return setTimeout(200).then(() => propose(tries - 1));
+      });
+    await propose(300);
     await devnet.cli("devnet", "approve", proposal);
     await devnet.cli("enact", proposal);
     await rm(proposal);
