@@ -56,7 +56,6 @@ func TestAFileIsRunAgainAfterACutThatBarsItsRejections(t *testing.T) {
 	operator.reopen(dir, "east")
 	operator.awaitHealth()
 
-	alice.try("%s", batch("--name east/alice/one", other)).exits(2).says("a file with other lines")
 	alice.run("%s", batch("--name east/alice/one --dry-run", east))
 	for prefix, lines := range map[string][]string{"one": {east}, "two": {east, west}} {
 		again := batch("--json --name east/alice/"+prefix, lines...)
@@ -65,6 +64,8 @@ func TestAFileIsRunAgainAfterACutThatBarsItsRejections(t *testing.T) {
 		}
 		alice.try("%s", again).exits(2).says("sent these same lines")
 	}
+	// The cut had lost the name's mark, and the run has left it again.
+	alice.try("%s", batch("--name east/alice/one", other)).exits(2).says("a file with other lines")
 
 	alice.try("%s", batch("--name east/alice/part", declined[:2]...)).exits(3).says("2 rejected")
 	alice.try("%s", batch("--name east/alice/declined --dry-run", declined...)).exits(3).says("1 rehearsed, 2 rejected")

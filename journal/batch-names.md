@@ -54,4 +54,5 @@ A wrong guess: we expected it to find a double payment once `--as` or `--method`
 
 A first run of 50,000 lines with no ids, against four validators of b4049aa6 on the same four cores, took 2.2 to 2.9 s of the command's CPU in five runs, and b4049aa6's command 1.8 to 2.1 s.
 It makes two ids for each line, and hashes each line again for the mark. The machine was shared, and the times on the clock overlapped: 3.3 to 5.1 s, and 3.6 to 3.9 s.
+The checks before the first line at first ran one after another, and with validators 40 ms apart no line was confirmed in the first 3 s. The rehearsals and all questions now overlap, and only the marks follow them.
 `--outcomes` took 2.4 s for that file once it was paid, and 18 s before it was sent, since it then asks about each line by itself whether it is too old or withdrawn.

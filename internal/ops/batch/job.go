@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/view"
@@ -42,16 +43,49 @@ func (j *Job) clear(ctx context.Context, file *File) (err error) {
 	if err := file.checkSeal(!s.Terms.DryRun && !s.OnlyOutcomes); err != nil {
 		return err
 	}
-	if j.claim, err = s.findClaim(ctx, file.name, file.Lines); err != nil || s.OnlyOutcomes {
+	if s.OnlyOutcomes {
+		j.claim, err = s.findClaim(ctx, file.name, file.Lines)
 		return err
+	}
+	// Each of these takes some blocks, which is long between distant sites, so they overlap.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	heights := ahead(func() (map[string]uint64, error) { return s.heights(ctx, file.Lines) })
+	rehearse := func(lines []*Line) func() (bool, error) {
+		return ahead(func() (bool, error) { return true, s.Check(ctx, file.source, lines) })
+	}
+	rehearsed := rehearse(file.Lines)
+	if j.claim, err = s.findClaim(ctx, file.name, file.Lines); err != nil {
+		return err
+	}
+	if !slices.Equal(j.claim.lines, file.Lines) { // They have the ids of an earlier release.
+		rehearsed = rehearse(j.claim.lines)
 	}
 	if err := s.checkUnfinished(ctx, j.claim); err != nil {
 		return err
 	}
-	if err := s.Check(ctx, file.source, j.claim.lines); err != nil {
+	if _, err := rehearsed(); err != nil {
+		return err
+	}
+	if j.sender.began, err = heights(); err != nil {
 		return err
 	}
 	return s.begin(ctx, j.claim)
+}
+
+// ahead starts some work, and returns a function that waits for its result.
+func ahead[T any](work func() (T, error)) func() (T, error) {
+	var result T
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		result, err = work()
+	}()
+	return func() (T, error) {
+		<-done
+		return result, err
+	}
 }
 
 // Send reports every line, unless it returns an error. It calls progress each second, and an error of that stops the run too.

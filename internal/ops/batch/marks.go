@@ -93,13 +93,17 @@ func (s Sender) findClaim(ctx context.Context, name Name, lines []*Line) (claim,
 	present := claimOf(name, lines)
 	earlier := present.underPrefix()
 	// The name's own mark decides. With none, the others show a run whose mark is lost, or whose signers have changed places.
-	for _, o := range signersOf(name, lines, func(*Line) bool { return true }) {
-		own, other, err := s.recallMark(ctx, present, o)
-		if own || err != nil {
+	owners := signersOf(name, lines, func(*Line) bool { return true })
+	var recalled []func() (*client.Outcome, error)
+	for _, o := range owners {
+		recalled = append(recalled, ahead(func() (*client.Outcome, error) { return s.recallMark(ctx, present, o) }))
+	}
+	for n, o := range owners {
+		switch outcome, err := recalled[n](); {
+		case err != nil || isKnown(outcome):
 			return present, err
-		}
-		if other {
-			if own, _, err := s.recallMark(ctx, earlier, o); own || err != nil {
+		case outcome.Standing != nil:
+			if outcome, err := s.recallMark(ctx, earlier, o); err != nil || isKnown(outcome) {
 				return earlier, err
 			}
 			return claim{}, present.takenAt(o)
@@ -114,18 +118,16 @@ func (s Sender) findClaim(ctx context.Context, name Name, lines []*Line) (claim,
 	return present, nil
 }
 
-// recallMark reports whether an owner's first mark is that of a claim, or of another. Its status would not say, once it is old.
-func (s Sender) recallMark(ctx context.Context, c claim, o owner) (own, other bool, _ error) {
+// recallMark returns the outcome of a claim's first mark for an owner. That has a Standing if another file's mark has the id.
+// The id's status would not say whose it is, once it is old.
+func (s Sender) recallMark(ctx context.Context, c claim, o owner) (*client.Outcome, error) {
 	ctx, cancel := s.untilSilence(ctx)
 	defer cancel()
 	outcome, err := s.Client.Recall(ctx, s.callOf(c.call(mark{o, markBegun, c.marks[0].digest})))
-	switch {
-	case err != nil:
-		return false, false, err
-	case outcome.Status == wire.Status_STATUS_TOO_OLD:
-		return false, false, c.tooOld(o)
+	if err == nil && outcome.Status == wire.Status_STATUS_TOO_OLD {
+		return nil, c.tooOld(o)
 	}
-	return isKnown(outcome), outcome.Standing != nil, nil
+	return outcome, err
 }
 
 func (c claim) tooOld(o owner) error {

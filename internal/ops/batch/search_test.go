@@ -269,6 +269,7 @@ func (c *clerk) send(run command) error {
 		s.Keys[member] = client.Signer{Name: member}
 	}
 	ctx, reported := context.Background(), 0
+	defer synctest.Wait() // Questions that the run no longer needs must end before the next faults begin.
 	job, err := s.Begin(ctx, file)
 	if err != nil {
 		return err

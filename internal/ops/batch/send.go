@@ -41,6 +41,8 @@ type Sender struct {
 
 	// foresees is set in a run that pays nothing, and must still give the outcomes of lines whose ids have been used.
 	foresees bool
+	// began has the roots' heights, if they have been asked for already.
+	began map[string]uint64
 }
 
 // Result is what became of a line.
@@ -114,6 +116,9 @@ func giveUp(lines []*Line, cause error, report func(Result) error) error {
 // heights returns how far each root ledger has come. An outcome's own mark of a repeat will not do, since a call that the
 // client sends to a second validator is repeated too.
 func (s Sender) heights(ctx context.Context, lines []*Line) (map[string]uint64, error) {
+	if s.began != nil {
+		return s.began, nil
+	}
 	heights := map[string]uint64{}
 	for _, line := range lines {
 		if ledger := line.Ledger(); heights[ledger] == 0 {
@@ -158,6 +163,9 @@ func (s Sender) send(ctx context.Context, lines []*Line, report func(Result) err
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := &run{lines: lines, doubted: s.Parallel, results: map[int]*progress{}}
+	if len(lines) > 0 && IsMark(lines[0].Method) {
+		r.doubted = 0 // A mark never commits, so looking it up would save nothing.
+	}
 	// A call says at most two things, so no callback ever waits.
 	arrivals := make(chan news, 2*len(lines))
 	var cut error
