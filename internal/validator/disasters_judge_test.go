@@ -47,13 +47,16 @@ func (c *confirmed) isOfRival(l line) bool {
 	return !begins(own, theirs) && !begins(theirs, own)
 }
 
-// canStop reports whether the call follows a line's latest cut, or a cut that has ended its present epoch. No other block stops a
-// ledger, since it may be of a rival that has been given up.
+// canStop reports whether the call follows all of a line's handovers, and then no cut but one that ends the line's present epoch.
+// No other block stops a ledger, since it may be of a rival that has been given up, or be signed with keys that have retired.
 func (c *confirmed) canStop(l line) bool {
-	own, theirs, epoch := cutsIn(c.handovers), cutsIn(l.handovers), len(l.handovers)
+	epoch := len(l.handovers)
 	isSame := func(a, b *wire.Certificate) bool { return slices.Equal(a.Header, b.Header) }
-	return slices.Equal(own, theirs) || epoch < len(c.handovers) && slices.EqualFunc(c.handovers[:epoch], l.handovers, isSame) &&
-		len(cutsIn(c.handovers[:epoch+1])) > len(theirs)
+	if epoch > len(c.handovers) || !slices.EqualFunc(c.handovers[:epoch], l.handovers, isSame) {
+		return false
+	}
+	later := c.handovers[epoch:]
+	return len(cutsIn(later)) == 0 || len(cutsIn(later[:1])) > 0
 }
 
 // judgeAnswer takes a call that has been confirmed. No witness at hand may know of one that the ledger has lost without a cut.

@@ -1,6 +1,7 @@
 package validator_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -56,7 +57,7 @@ func (s *series) serve(isUnchecked bool) (served bool) {
 	err := s.business(ctx)
 	cancel(nil)
 	<-watched
-	if s.halt(); errors.Is(context.Cause(ctx), errNeedsKey) {
+	if s.halt(); errors.Is(errors.Join(err, context.Cause(ctx)), errNeedsKey) {
 		s.public = ""
 		return s.serve(isUnchecked)
 	}
@@ -236,13 +237,25 @@ func (s *series) rotate(ctx context.Context) error {
 	return s.call(ctx)
 }
 
-// settle waits until every folder has the last call, and the backup has a checkpoint or is in trouble. It waits in vain if the
-// ledger must stop.
+// settle waits until every folder has the last call, and the backup has a checkpoint or is in trouble. A ledger that
+// must stop is waited for until it does, or until its shipper tells the operators what to do.
 func (s *series) settle(ctx context.Context) error {
 	last, shipper := s.calls[len(s.calls)-1].header.Height, s.up[0]
+	if s.mustStop {
+		var told error
+		err := await(ctx, func() bool {
+			if shipper.warns("secret key") {
+				told = errNeedsKey
+			} else if shipper.warns("has blocks that its ledger lacks") {
+				told = fmt.Errorf("%w: its operators have stopped it, on the shipper's warning", errStopped)
+			}
+			return told != nil
+		})
+		return cmp.Or(err, told)
+	}
 	return await(ctx, func() bool {
 		isBehind := func(v *seated) bool { return v.health().Height < last }
-		return !s.mustStop && !slices.ContainsFunc(s.up, isBehind) && (s.isAway || shipper.hasShipped() || shipper.warns("backup"))
+		return !slices.ContainsFunc(s.up, isBehind) && (s.isAway || shipper.hasShipped() || shipper.warns("backup"))
 	})
 }
 

@@ -1,6 +1,7 @@
 package validator
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -118,7 +119,12 @@ func (r *replica) noteShippedCuts(reports, passed backupReports, cuts map[mesh.K
 func (r *replica) claimsToEndEpoch(cut *wire.Certificate) bool {
 	view := r.driver.View()
 	header, err := certify.ParseHeader(r.consortium, r.ledgerName, cut.GetHeader())
-	return err == nil && header.Cut != nil && header.Epoch == view.Validators.GetEpoch() && view.SharesCut(header)
+	if err != nil || header.Cut == nil || header.Epoch != view.Validators.GetEpoch() {
+		return false
+	}
+	// A cut whose state is from before the ledger's own latest cut names that one only among its earlier ones.
+	isOwn := func(earlier []byte) bool { return bytes.Equal(earlier, view.CutDigest) }
+	return view.SharesCut(header) || slices.ContainsFunc(header.Cut.Earlier, isOwn)
 }
 
 func (r *replica) endsEpoch(cut *wire.Certificate) bool {
