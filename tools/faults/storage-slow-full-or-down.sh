@@ -20,6 +20,7 @@ for choice in "cash $work/mounted" "title $work/small" "fx http://127.0.0.1:$(ca
   read -r ledger location <<<"$choice"
   sed -i "s|^backup = .*|backup = '$location'\nbackup_credentials = '$work/credentials'|" "net/validators/$ledger-$shipper/validator.toml"
   must "$calltree" devnet stop "$ledger" "${shipper#v}"
+  [[ $location == http* ]] || must "$calltree" validator backup-init "net/validators/$ledger-$shipper"
   must "$calltree" devnet recover "$ledger"
 done
 await 60 has_shipped "cash-$shipper" && await 60 has_shipped "title-$shipper" || give_up "nothing has been shipped"
