@@ -146,8 +146,10 @@ type result struct {
 	code                 int
 }
 
-func (u user) try(format string, args ...any) result {
-	ctx, cancel := context.WithTimeout(u.Context(), patience)
+func (u user) try(format string, args ...any) result { return u.tryWithin(patience, format, args...) }
+
+func (u user) tryWithin(limit time.Duration, format string, args ...any) result {
+	ctx, cancel := context.WithTimeout(u.Context(), limit)
 	defer cancel()
 	line := fmt.Sprintf(format, args...) + " " + u.flags
 	var stdout, stderr bytes.Buffer

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 )
 
 // reopen has the operators of a devnet's ledger confirm whatever it allows after its cut.
@@ -56,14 +57,18 @@ func TestNobodyButItsSeatsReadsALedgerUntilItIsReopened(t *testing.T) {
 	for who, commands := range map[user][]string{
 		bob: {
 			`call east/wallet.pay {"ledger":"east","amount":1} --timeout 5s`, "read east/wallet/of/bob --timeout 5s",
-			"inbox --timeout 5s", "status east some-id --timeout 5s", "describe east",
+			"inbox --timeout 5s", "status east some-id --timeout 5s", "describe east", "list east/wallet/",
+			"events east", "statement east/wallet/of/bob",
 		},
-		auditor:  {"export east", "holds east/wallet/of/bob", "propose reopen east --out " + files + "/never"},
+		auditor: {
+			"export east", "holds east/wallet/of/bob", "propose reopen east --out " + files + "/never",
+			"events east --everyone", "list east/wallet/",
+		},
 		observer: {"export east"},
 	} {
 		for _, command := range commands {
 			asking.Go(func() {
-				if r := who.try("%s", command); r.code == 0 || r.stdout != "" || !strings.Contains(r.stderr, "reopen") {
+				if r := who.tryWithin(15*time.Second, "%s", command); r.code == 0 || r.stdout != "" || !strings.Contains(r.stderr, "reopen") {
 					t.Errorf("%s ends with %d, and says %s%s", command, r.code, r.stdout, r.stderr)
 				}
 			})

@@ -30,7 +30,7 @@ else
   moves="--seat $((seats - 1))=newcomer/public.json"
 fi
 says recover a0 --cut a.cut $moves
-[ -f a.cut ] || { grep -qi 'key' out && echo "ok: no such cut is drafted" && exit 0; give_up "$(tail -n 2 out)"; }
+[ -f a.cut ] || { grep -q 'another BLS key' out && echo "ok: no such cut is drafted" && exit 0; give_up "$(tail -n 2 out)"; }
 for seat in $(seq 1 $((seats / 2))); do "$calltree" recover "a$seat" --from "$work/storage" --trust a0/public.json --cut a.cut; done >shown 2>&1
 says accept a.cut --none || { cat shown; echo "ok: the operators have not signed"; exit 0; }
 cat out >>shown

@@ -50,7 +50,13 @@ for _ in $(seq 60); do [ "$(trees b)" = 1 ] && break; sleep .5; done
 [ "$(trees b)" = 1 ] || give_up "b does not hold the deal: $(cat out)"
 decree cut a.cut && confirm
 says health --as auditor --wait 30s; healthy="exits $? with \"$(grep -o 'deals named.*' out)\""
+if grep -q 'a: is closed' out; then # It waits for c, and its operators do as health advises.
+  [ "$(trees b)" = 1 ] || has_deal b || fault "b has aborted the deal while a is closed"
+  if [ -z "${LATER:-}" ]; then enact_on a ledger c; else enact_on a ledger c.pb; fi
+  confirm
+fi
+want_open a
 for _ in $(seq 30); do [ "$(trees b)" = 0 ] && break; sleep 1; done
-[ "$(trees b)" = 0 ] || { echo "ok: b keeps the tree in doubt"; exit 0; }
+[ "$(trees b)" = 0 ] || fault "a is open and has heard c, and b still keeps the tree in doubt"
 has_deal b || fault "the deal is committed on c and aborted on b, neither of which has lost anything; health $healthy"
 echo "ok: b and c have both committed the deal"

@@ -147,6 +147,9 @@ confirm() {
   mv out.before out
 }
 
+# want_open LEDGER... fails unless each runs a call. A closed ledger does nothing wrong, so it would pass many checks.
+want_open() { for l; do step call "$l/t.go" '{"path": []}' --as bob --patience 30s; done; }
+
 # reopen FILE... is the runbook from where the recovered validators have been started.
 reopen() {
   step accept "$@" --none

@@ -30,6 +30,7 @@ for _ in $(seq 60); do [ "$(trees b)" = 1 ] && break; sleep .5; done
 [ "$(trees b)" = 1 ] || give_up "b does not hold the deal: $(cat out)"
 decree cut a.cut && confirm
 show health --as auditor --wait 30s; healthy=$?
+! grep -q "is closed" out || fault "a has not opened"
 for _ in $(seq 30); do [ "$(trees b)" = 0 ] && break; sleep 1; done
 [ "$(trees b)" = 0 ] || { echo "ok: b keeps the tree in doubt"; exit 0; }
 has_deal b || fault "the deal is committed on c and aborted on b, neither of which has lost anything; health exits $healthy"

@@ -37,7 +37,10 @@ for history in storage/a/*/a?/history; do
   fi
 done
 
-says recover $all --from copy || { echo "ok: recover says: $(tail -n 1 out)" && exit 0; }
+if ! says recover $all --from copy; then
+  ! grep -q -e '--state' -e '--keep' out || give_up "recover has stopped for a choice, before it came to the history: $(tail -n 2 out)"
+  echo "ok: recover says: $(tail -n 1 out)" && exit 0
+fi
 said=$(grep -e ^Rebuilt -e ^a0 out)
 start $all
 until=$((SECONDS + 60))

@@ -31,7 +31,10 @@ stop $all
 cp -a storage copy && rm -r storage/*
 
 [ -z "${CONTROL:-}" ] || sed -i 's/^local_history_mib/#&/' a?/validator.toml
-says recover $all --from copy || { echo "ok: recover says: $(tail -n 1 out)" && exit 0; }
+if ! says recover $all --from copy; then
+  ! grep -q -e '--state' -e '--keep' out || give_up "recover has stopped for a choice, before it came to the history: $(tail -n 2 out)"
+  echo "ok: recover says: $(tail -n 1 out)" && exit 0
+fi
 said=$(grep -e ^Rebuilt -e ^a0 out)
 sed -i 's/^#local/local/' a?/validator.toml
 start $all

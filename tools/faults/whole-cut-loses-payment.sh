@@ -19,8 +19,13 @@ for v in $(folders a); do says recover $v $sources ${CONTROL:+--dry-run} && give
 for v in $(folders a) $(folders a); do run recover $v $sources --cut a.cut; done
 start $(folders a)
 run accept a.cut --none && confirm
-cp out accepted
-grep -q 'Nothing is missing' accepted || { echo "ok: the cut admits its loss"; exit 0; }
-run health --as auditor --wait 60s
-says call a/t.spend '{}' --as bob --id again || { echo "ok: the payment stands"; exit 0; }
-fault "bob has spent his 100 twice, after a cut of which accept said: $(cat accepted)"
+grep -q 'BLOCKS MAY BE MISSING' out || fault "accept does not admit the loss: $(cat out)"
+step health --as auditor --wait 60s
+if says verify pay.receipt; then
+  says call a/t.spend '{}' --as bob --id again
+  (($? == 3)) || fault "bob's receipt verifies, and his second payment says: $(cat out)"
+  echo "ok: the payment stands"
+else
+  grep -q 'beyond the cut' out || fault "verify says: $(tail -n 2 out)"
+  echo "ok: the cut admits its loss, and verify names the lost payment"
+fi

@@ -144,7 +144,9 @@ func TestABackupBecomesWholeAgainByItself(t *testing.T) {
 			b.restart()
 			b.settle()
 			mishap.befall(b, rand.New(rand.NewPCG(1, 0)))
-			b.settle()
+			if b.settle(); b.Shelf.Name() != "v0" {
+				t.Error("it has given up its own shelf for", b.Shelf.Dir)
+			}
 		})
 	}
 }

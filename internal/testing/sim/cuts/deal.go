@@ -30,6 +30,8 @@ type deal struct {
 	certified bool
 	// slandered says that the faulty peer has shown its root a false commit of it.
 	slandered bool
+	// attested says that some ledger has named it as split on other grounds than the faulty peer's word.
+	attested bool
 }
 
 // part is one segment of a deal. The first is the root's.

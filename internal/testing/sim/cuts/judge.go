@@ -74,8 +74,10 @@ func (w *world) judge() error {
 				if e := leaf.GetEvent(); e.GetName() == request.SplitEvent {
 					var named struct {
 						Dropper string `json:"dropped_by"`
+						Says    string `json:"says"`
 					}
 					must(0, json.Unmarshal(e.Data, &named))
+					w.deal(e.Id).attested = w.deal(e.Id).attested || named.Says != rogue
 					split[e.Id], droppers[e.Id] = append(split[e.Id], n), append(droppers[e.Id], named.Dropper)
 				}
 				if o := leaf.GetOutcome(); o.GetStatus() == wire.Status_STATUS_COMMITTED {
@@ -153,7 +155,7 @@ func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []
 		return fmt.Errorf("it is split, and nobody has said so: %v", where)
 	case len(traces) > 0 && len(unnamed) > 0:
 		return fmt.Errorf("nobody has said that %v lack it: %v", unnamed, where)
-	case named && !d.slandered && (whole && !outdated || !lossy && !d.guessed):
+	case named && (d.attested || !d.slandered) && (whole && !outdated || !lossy && !d.guessed):
 		return fmt.Errorf("it is named as split, though nothing of it was lost: %v", where)
 	case whole && !committed:
 		return fmt.Errorf("it has committed, and its root does not say so: %v", where)
