@@ -24,6 +24,12 @@ func first(signers []string) string {
 	return signers[0]
 }
 
+// isBatchsOwn reports whether an outcome is of a call that `batch` makes by itself: the rehearsal of a line, or the mark of a
+// file's name, which never commits.
+func isBatchsOwn(o *wire.Outcome) bool {
+	return o.DryRun && o.Method == record.BatchMethod || o.Method == record.BatchMark && o.Status != wire.Status_STATUS_COMMITTED
+}
+
 // checkHistory compares what the ledgers list, attempt by attempt, with what the clients were told.
 func (j *judge) checkHistory() {
 	listed := map[callKey][]*wire.Outcome{}
@@ -41,7 +47,7 @@ func (j *judge) checkHistory() {
 	}
 	for key, outcomes := range listed {
 		trial := strings.HasPrefix(key.id, record.TrialPrefix) && outcomes[0].Status == wire.Status_STATUS_REJECTED
-		if !trial && slices.ContainsFunc(outcomes, func(o *wire.Outcome) bool { return !o.DryRun || o.Method != record.BatchMethod }) {
+		if !trial && slices.ContainsFunc(outcomes, func(o *wire.Outcome) bool { return !isBatchsOwn(o) }) {
 			j.fail(record.Certified, "nobody sent %v", outcomes[0])
 		}
 	}

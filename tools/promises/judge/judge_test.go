@@ -295,3 +295,11 @@ func TestARehearsalThatNobodyRecordedExcusesNoCommit(t *testing.T) {
 		}
 	}
 }
+
+func TestABatchsMarkIsExcusedUnlessItCommits(t *testing.T) {
+	for status, excused := range map[wire.Status]bool{wire.Status_STATUS_REJECTED: true, wire.Status_STATUS_COMMITTED: false} {
+		if isBatchsOwn(&wire.Outcome{Method: record.BatchMark, Status: status}) != excused {
+			t.Errorf("a mark with %v should be excused: %t", status, excused)
+		}
+	}
+}

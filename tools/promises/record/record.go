@@ -223,6 +223,9 @@ const Auditor = "auditor"
 // BatchMethod is that of the lines of a batch, which rehearses one of them before it sends any.
 const BatchMethod = "cash/bank.transfer"
 
+// BatchMark is the method of the calls by which a batch claims its name. No contract has it.
+const BatchMark = "cash/batch-prefix.mark"
+
 // MarkPrefix begins the rest of the keys that only auditors may read.
 const MarkPrefix = "mark/"
 
