@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A root is cut past a peer's records. A lost deal whose UUIDv7 was dated 5 minutes ahead, which is within the 30 that are allowed, is then
 # sent again, and must not run. CONTROL=1 dates it by a true clock. The retention of ids must be under 30 minutes.
-CALLTREE=${1:+$(realpath "$1")} SEATS=4 FORMAT=$'6\nlimits = {id_retention = "10s"}'
+CALLTREE=${1:+$(realpath "$1")} SEATS=4 FORMAT=$'7\nlimits = {id_retention = "10s"}'
 source "$(dirname "$0")/cuts.inc"
 
 found a b

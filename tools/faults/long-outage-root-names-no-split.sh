@@ -2,7 +2,7 @@
 # A participant loses a deal with a default id, and is down until the root has forgotten that id. The root still has its record of the commit,
 # so its history must name the split. CONTROL=1 ends the outage before the id is forgotten.
 # The id's date, the draft's life and the retention are chosen so that forgetting takes seconds, and not an hour and a half.
-CALLTREE=${1:+$(realpath "$1")} SEATS=4 FORMAT=$'6\nlimits = {id_retention = "10s"}'
+CALLTREE=${1:+$(realpath "$1")} SEATS=4 FORMAT=$'7\nlimits = {id_retention = "10s"}'
 source "$(dirname "$0")/cuts.inc"
 
 found a b

@@ -31,6 +31,7 @@ run accept a.cut --none
 for _ in $(seq 60); do [ "$(trees $b)" = 1 ] && break; sleep .5; done
 [ "$(trees $b)" = 1 ] || give_up "b does not hold the deal: $(cat out)"
 decree cut a.cut && confirm
+want_open a
 says health --as auditor --wait 60s; healthy=$?
 for _ in $(seq 30); do [ "$(trees $b)" = 0 ] && break; sleep 1; done
 [ "$(trees $b)" = 0 ] || { echo "ok: b keeps the tree in doubt"; exit 0; }
