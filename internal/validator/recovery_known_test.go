@@ -37,8 +37,8 @@ func TestTwoLiarsHideNoBlockFromAWholeCut(t *testing.T) {
 	}
 }
 
-// The backup's last block follows the ledger's latest cut, and contradicts its blocks. But it also follows another handover, so the
-// shipper takes it for a rival's, warns, and shows it to nobody.
+// The backup's last block follows the ledger's latest cut, and contradicts its blocks. But it also follows another handover,
+// so the shipper takes it for a rival's, warns, and shows it to nobody.
 func TestABackupStopsALedgerThatWasPutBackAndHasChangedASeatSince(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "simplex")
