@@ -3,10 +3,13 @@ package cli
 import (
 	"bytes"
 	"context"
+	"maps"
+	"path/filepath"
 	"slices"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/cut"
 )
@@ -32,4 +35,20 @@ func (s *session) followOwnCut(ctx context.Context, ledger string) {
 	if health, err := validators[seat].Health(ctx); err == nil && bytes.Equal(health.Cut, digest[:]) {
 		_ = s.Trust().Accept(offered.File) // Otherwise it stays unaccepted.
 	}
+}
+
+// allSeeds adds the operator's own validator, since a cut may have moved every address that its folder knows.
+func (t *target) allSeeds() map[string][]string {
+	if t.validator == "" {
+		return t.seeds
+	}
+	settings, err := config.LoadValidator(t.validator)
+	public, unread := config.ReadPublicValidator(filepath.Join(t.validator, config.PublicFile))
+	if err != nil || unread != nil { // Most commands need neither.
+		return t.seeds
+	}
+	seeds := map[string][]string{}
+	maps.Copy(seeds, t.seeds)
+	seeds[settings.Ledger] = append(seeds[settings.Ledger], public.ApiAddress)
+	return seeds
 }

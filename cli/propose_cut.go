@@ -70,15 +70,22 @@ func peersOfCuts(ctx context.Context, s *session, ledgers, files []string) []str
 		return slices.DeleteFunc(ledgers, func(ledger string) bool { return slices.Contains(cutLedgers, ledger) })
 	}
 	for _, ledger := range ledgers {
-		for slices.Contains(cutLedgers, ledger) && ctx.Err() == nil {
-			_, err := s.outline(ctx, ledger)
-			if failure, ok := errors.AsType[*client.Error](err); !ok || failure.Code != contract.Unavailable {
-				break
-			}
-			time.Sleep(limits.RetryAfterMs * time.Millisecond)
+		if slices.Contains(cutLedgers, ledger) {
+			s.awaitStart(ctx, ledger)
 		}
 	}
 	return ledgers
+}
+
+// awaitStart gives half of the command's time to a ledger whose validators may only just have been started.
+func (s *session) awaitStart(ctx context.Context, ledger string) {
+	for until := time.Now().Add(spare(ctx)); ctx.Err() == nil && time.Now().Before(until); {
+		_, err := s.outline(ctx, ledger)
+		if failure, ok := errors.AsType[*client.Error](err); !ok || failure.Code != contract.Unavailable {
+			return
+		}
+		time.Sleep(limits.RetryAfterMs * time.Millisecond)
+	}
 }
 
 // cutsToAccept reads some files. If one is the ledger's own, it adds the cuts of its peers that this folder has accepted, since

@@ -37,7 +37,13 @@ func errWithheld(now *wire.Inspection) error {
 }
 
 func (app App) proposeReopening() *cobra.Command {
-	command := app.proposal("reopen LEDGER", "Confirm all that a ledger allows after its cut, so that it opens",
+	started := func(ctx context.Context, s *session, ledgers, _ []string) []string {
+		for _, ledger := range ledgers {
+			s.awaitStart(ctx, ledger)
+		}
+		return ledgers
+	}
+	command := app.proposalFor(started, "reopen LEDGER", "Confirm all that a ledger allows after its cut, so that it opens",
 		"reopen cash --validator /srv/calltree/cash --out reopen.proposal", 0,
 		func(proposal *wire.Proposal, _ []string, now standing) error {
 			inventory, err := now.awaitInventory()

@@ -56,7 +56,8 @@ func (t *target) run(body func(context.Context, *session, []string) error) func(
 		}
 		seen := network.Seen()
 		s := &session{
-			Client: client.New(client.Config{Trust: trust, Seeds: t.seeds, Observers: t.observersFor(args), Seen: seen}), seen: seen,
+			Client: client.New(client.Config{Trust: trust, Seeds: t.allSeeds(), Observers: t.observersFor(args), Seen: seen}),
+			seen:   seen,
 			target: t, network: network, out: command.OutOrStdout(), notes: command.ErrOrStderr(), remembered: handovers(trust),
 		}
 		defer s.remarks.flush(s.notes)

@@ -24,16 +24,16 @@ What peers can prove is kept. The root keeps the id as committed, every holder t
 A ledger certifies one, and loses that block before any batch leaves. In the other history it never happened, and the call must run or the key must sign. Only the member or the operators know, so they must say it again.
 That holds only while the call must run unasked. From format 7, [it must be signed again](signed-cuts.md), and its signers say first which ids they will not sign.
 Revocations that did reach a peer [come back by themselves](bugs/cut-gives-back-what-was-taken.md). Sending peers every rejection too would narrow the gap without closing it, and would tell them of calls that are not theirs.
-`TestACutUndoesNoWithdrawal` and `TestACutUndoesNoRemovalThatReachedNoPeer`.
+From format 7 no grant counts again until the operators have [confirmed it](reopening.md). `TestACutUndoesNoWithdrawal` and `TestACutUndoesNoRemovalThatReachedNoPeer`.
 
 ## A faulty peer's word for a key
 
 A member replaced a stolen key on two ledgers, and one lost that block at once. In the other history nothing was replaced, and a faulty peer sends the same list of retired keys. No certificate of the cut ledger survives in either.
-Barring the key costs the member a proposal, and not barring it lets a thief pay, so it is barred. `TestAFaultyPeerBarsNoKey`.
+Barring the key costs the member a proposal, and not barring it lets a thief pay, so it is barred. From format 7 the operators are shown that, and whose word it was, and can undo it [before the ledger opens](reopening.md). `TestAFaultyPeerBarsNoKeyAndExpelsNoLedger`.
 
 We [tried](paths/keys-barred-on-proof.patch) barring only the keys in a deposit with the cut ledger's own tag, which stands for its certificate. That test then passed, but a replaced key signed a call again in `TestACutBarsTheKeysThatPeersHaveRetired`.
 The member's signature would not do either, and was not built. Operators replace a key without it, as they must for a member who no longer has the key, and a faulty peer can sign with a new key of its own.
 
 ## A founder that was expelled before a ledger joined
 
-This one needs no cut. A new ledger that has heard from one founder alone cannot tell one that the others have expelled from a sound one that is its only partner. So it [refuses both](bugs/new-ledger-trusts-expelled-founder.md) until it has enacted a proposal, or has heard from every founder.
+This one needs no cut. A new ledger that has heard from one founder alone cannot tell one that the others have expelled from a sound one that is its only partner. So it [refuses both](bugs/new-ledger-trusts-expelled-founder.md) until its own proposal [names the founder](reopening.md#founders).

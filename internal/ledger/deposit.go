@@ -75,7 +75,7 @@ func (l *Ledger) reviseDeposit() {
 			next.Accepted = append(next.Accepted, &ledgerpb.ExpelledPeer{Ledger: p.Peer(), Cuts: cuts})
 		}
 	}
-	awaited := last.Version == 0 && len(l.latecomers) > 0 // See vouching.go.
+	awaited := last.Version == 0 && len(l.latecomers) > 0 // See vouching_format6.go.
 	if next.Tag = last.Tag; awaited || last.Version < sinceCut || !proto.Equal(last, next) {
 		c.Deposit, next.Version = next, max(c.DepositChecked, last.Version+1)
 		next.Tag = l.tagOf(next)

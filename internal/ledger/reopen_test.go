@@ -277,3 +277,21 @@ func TestNoCutClaimsToBeWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestObserversAndNewcomersFromBeforeACutAreShutOutUntilItIsConfirmed(t *testing.T) {
+	w := newCutWorld(t, nil)
+	a, observer, newcomer := w.ledger("a"), testbed.Validator("observer"), testbed.Validator("newcomer")
+	w.enactAtA(observation(observer), rotation(0, newcomer))
+	want := func(shutOut bool) {
+		t.Helper()
+		view := a.View()
+		if view.ShutsOut(observer.NodeKey) != shutOut || view.ShutsOut(newcomer.NodeKey) != shutOut ||
+			view.ShutsOut(view.Validators.Validators[0].NodeKey) {
+			t.Errorf("the two should be shut out: %t, with %v", shutOut, view.Cut)
+		}
+	}
+	w.acceptOnly(must(a.Cut(a.Checkpoint(), ledger.CutTerms{})), "b", "c", "d")
+	want(true)
+	w.run()
+	want(false)
+}

@@ -11,4 +11,6 @@ Exempting a ledger whose genesis is of format 5 would have missed one of format 
 
 **Cost.** The ledger's own operators approve one more proposal. If a founder is silent, that part is left out with a note, so that the others can accept the cut. The same command drafts it later.
 
-**Tests.** `TestACutGivesAFirstProposalToALedgerThatRefusesFounders`, `TestLedgersThatDisagreeAboutEachOtherAreNamed` and `tools/faults/cut-latecomer-refuses-founders.sh`.
+**Tests.** `TestLedgersThatDisagreeAboutEachOtherAreNamed` and `tools/faults/cut-latecomer-refuses-founders.sh`.
+
+**Later.** From format 7 every cut is followed by a [proposal of the ledger's own](../reopening.md), so `propose cut` no longer adds one.

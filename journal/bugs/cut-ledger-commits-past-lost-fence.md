@@ -11,4 +11,6 @@ We found both ways by reading the code, and reproduced them in tests of the ledg
 
 **What is left.** The ledger may expel every peer that knows of the fence, in order to open. It then follows the root's commit, and the root names the deal as split, as it does for any wrong guess.
 Its state and its messages are the same as if it had never been fenced, and then it must commit. We [tried waiting](../paths/wait-for-expelled-deposits.patch) for expelled peers too.
-That kept the fence, but a ledger that held one tree which a healthy root had committed no longer opened when the absent peer was expelled. `TestALedgerThatOpensWithoutTheOnlyPeerToKnowOfItsFenceKeepsIt` is expected to fail.
+That kept the fence, but a ledger that held one tree which a healthy root had committed no longer opened when the absent peer was expelled.
+
+**Later.** From format 7 the tree stays in doubt unless the operators [reopen the ledger with a guess](../reopening.md), or let an expelled root back afterwards. `TestALedgerThatOpensWithoutTheOnlyPeerToKnowOfItsFenceKeepsIt`.

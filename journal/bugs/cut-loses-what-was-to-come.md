@@ -14,4 +14,6 @@ Stopping at once would have been shorter, but would halt a contract for an upgra
 **What is left.** Nothing starts the lost version, and a rotation that waited for its newcomer is lost. In one history it was approved. In the other it was approved, and then called off in a block that reached no peer.
 Every surviving ledger has the same state after both. Giving the seat would be wrong in the second, and cannot be taken back once the newcomer has signed. Leaving it with its holder costs one proposal.
 
-**Tests.** Those of `internal/ledger/lost_schedule_test.go`. `TestACutLosesNoRotationThatWasWaiting` is expected to fail.
+**Tests.** Those of `internal/ledger/lost_schedule_test.go`.
+
+**Later.** From format 7 the ledger stays closed until its operators have [confirmed who holds each seat, and which versions run](../reopening.md). `TestACutLosesNoRotationThatWasWaiting`.

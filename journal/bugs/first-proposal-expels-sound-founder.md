@@ -13,6 +13,8 @@ Where that leaves the question open, `propose` drafts nothing and says why. Oper
 It [does not wait](silent-founder-blocks-revocation.md) if the ledger deals with every founder already, and would expel none.
 
 **What is left.** If no other ledger answers at all, the proposal expels nobody and `propose` says so. We tried refusing then too, and `TestALedgerJoinsAndValidatorsChangeUnderLoad` failed:
-no founder answers `--validator`, so a new ledger's operators could not admit their first member. `TestAFirstProposalThatNoFounderAnswersForTrustsNoOutcast` is expected to fail.
+no founder answers `--validator`, so a new ledger's operators could not admit their first member.
 
 **Tests.** `TestANewLedgerExpelsNobodyOnAnOutcastsWord`, `TestAFirstProposalGuessesNothingAboutFounders` and `tools/faults/first-proposal-expels-sound-founder.sh`.
+
+**Later.** From format 7 a new ledger [trusts only the founders that it names](../reopening.md#founders). For one of format 6, `propose` now refuses when nobody answers, and advises the switch. `TestAFirstProposalThatNoFounderAnswersForTrustsNoOutcast`.

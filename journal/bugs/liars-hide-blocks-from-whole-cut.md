@@ -13,6 +13,6 @@ cut stays closed if any peer has seen a later block. `health` at first still sai
 
 **Cost.** After a whole cut too, a key that a peer has retired is barred until a proposal names its member again.
 
-**Test.** `TestAWholeCutRevivesNoKeyThatAPeerHasRetired`. `TestTwoLiarsHideNoBlockFromAWholeCut` runs the case above.
+**Test.** `TestACutRevivesNoKeyThatAPeerHasRetired`. `TestTwoLiarsHideNoBlockFromAWholeCut` runs the case above.
 
 **Later.** From format 7 [no cut claims to be whole](../two-histories.md), so that test passes.

@@ -15,4 +15,6 @@ The founding file could not carry the list, since it is assembled with no connec
 
 Until then it hears only founders, so it deals with one that every other founder deals with, even if later ledgers have expelled that one.
 
-**Tests.** `TestANewLedgerExpelsThoseThatTheOthersHave`, `TestANewLedgerThatNotEveryFounderVouchesForGetsAProposal`, those of `internal/ledger/vouching_test.go`, and `tools/faults/first-contract-trusts-expelled-founder.sh`.
+**Tests.** `TestANewLedgerExpelsThoseThatTheOthersHave`, `TestANewLedgerOfFormatSixThatNotEveryFounderVouchesForGetsAProposal`, those of `internal/ledger/vouching_format6_test.go`, and `tools/faults/first-contract-trusts-expelled-founder.sh`.
+
+**Later.** From format 7 it [names the founders that it trusts](../reopening.md#founders), and nobody vouches.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Founders a and d have expelled b, and b has expelled a. Ledger c joins, and makes its first proposal, a contract.
+# Founders a and d have expelled b, and b has expelled a. Ledger c joins, and its first proposal names the founders.
 # That must not expel a on b's word alone. CONTROL=1: b does not expel a.
 SEATS=4 CALLTREE=${1:+$(realpath "$1")}
 source "$(dirname "$0")/cuts.inc"
@@ -22,7 +22,9 @@ mkdir -p net/ledgers && cp c.pb net/ledgers
 for v in $(folders c); do cp c.pb "$v" && start "$v"; done
 run health c --as auditor --wait 60s
 decree_on a ledger c.pb
+decree_on c ledger c.pb
+grep -i 'expel\|trust\|answer' proposed
+! grep -q 'trust the founder "b"' proposed || fault "c trusts b, which both other founders have expelled"
 decree_on c contract t --source t.star
-grep -i 'expel\|answer' proposed
 step call a/t.go '{"path": ["c"]}' --as bob --patience 3s
 echo "ok: c deals with a"
