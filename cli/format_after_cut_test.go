@@ -10,7 +10,7 @@ import (
 
 func TestANewcomerWhoseFolderHasNotAcceptedItsCutIsToldTo(t *testing.T) {
 	t.Parallel()
-	_, dir := startDevnet(t, "--format", "5", "--scheme", "ed25519")
+	_, dir := startDevnet(t, "--format", "6", "--scheme", "ed25519")
 	files, bare, operator := t.TempDir(), user{t, ""}, user{t, "--network " + dir}
 	var folders []string
 	for seat := range 6 {

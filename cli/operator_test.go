@@ -189,6 +189,7 @@ func TestALedgerJoinsAndValidatorsChangeUnderLoad(t *testing.T) {
 	c.alice.try("read west/wallet/of/alice").exits(3).says("member") // It has only the members of its own plan.
 	c.govern("ledger east %s", c.path("shared/west.pb"))
 	c.testProposalsSeeEveryLedger()
+	c.govern("ledger west east")
 	c.alice.try("call %s", payWest).exits(3).says("alice is not a member of ledger west")
 	c.govern("member west %s", c.path("shared/alice.json"))
 	load := startLoad(t, c.path("alice"), "west")
@@ -287,6 +288,7 @@ func TestALedgerWhoseMachinesArePutBackWholeStaysStopped(t *testing.T) {
 	c.start(slices.Concat(east, seats("west"))...)
 	c.auditor.awaitHealth()
 	c.govern("ledger east %s", c.path("shared/west.pb"))
+	c.govern("ledger west east")
 	c.govern("member west %s", c.path("shared/alice.json"))
 	c.alice.run(`call east/wallet.pay {"ledger":"east","amount":7}`)
 	kept := fmt.Sprintf(`{"key":"east/wallet/of/alice","value":%d}

@@ -58,11 +58,14 @@ func TestASettlementAsksALaterLedgerThatOnlyTheRootHasRegistered(t *testing.T) {
 	leg := write(t, c.path("leg.star"), legSource)
 	u.run("devnet deploy shop %s", write(t, c.path("shop.star"), shopSource))
 	u.run("devnet deploy tax %s", leg)
-	u.await("Fingerprint", fmt.Sprintf("propose contract bank leg --source %s --out %s", leg, c.path("p")))
-	for _, name := range seats("bank")[2:] {
-		u.run("approve %s --validator %s", c.path("p"), c.path(name))
+	for n, change := range []string{"ledger bank shop tax", "contract bank leg --source " + leg} {
+		proposal := c.path(fmt.Sprint("proposal", n))
+		u.await("Fingerprint", fmt.Sprintf("propose %s --out %s", change, proposal))
+		for _, name := range seats("bank")[2:] {
+			u.run("approve %s --validator %s", proposal, c.path(name))
+		}
+		u.run("enact %s", proposal)
 	}
-	u.run("enact %s", c.path("p"))
 	u.await("committed", `call shop/shop.sell {"ledgers":["bank","tax"]} --as bob --id first`)
 
 	tree := strandOne(u, `"bank","tax"`, "", func(id string) { u.await("{}", "read bank/leg/paid/"+id) })
