@@ -10,3 +10,6 @@ there again, it has another handover at that epoch. The shipper ships nothing an
 **A possible fix.** Show that folder's last certificate all the same, unless it is of another founding. The validators already pass over one that follows another cut.
 
 **Test.** `TestABackupStopsALedgerThatWasPutBackAndHasChangedASeatSince` is expected to fail.
+
+**Tried.** [That fix](../paths/backup-stops-after-seat-change.patch), on 6612d369, passes the Go tests. But `rival-backup-counts-as-shipped` failed once with it, on a crowded machine:
+`health` still warned of the rival just after shipping had resumed. The cause was not found, so it is left out.

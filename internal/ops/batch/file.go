@@ -113,10 +113,12 @@ func Read(name string, source io.Reader, defaults Defaults) (*File, error) {
 	if f.hopeless() {
 		f.faults = append(f.faults, errors.New("the check stopped there"))
 	}
+	if len(f.faults) == 0 {
+		f.giveIDs()
+	}
 	if len(f.faults) > 0 {
 		return nil, errors.Join(f.faults...)
 	}
-	makeIDs(f.Name.Label, f.Lines)
 	return &f.File, nil
 }
 
@@ -185,14 +187,30 @@ func (f *file) add(line *Line) {
 		f.fail(line.Number, err)
 		return
 	}
-	// Each root remembers only its own ids, so two roots would both commit one.
+	if f.reserveID(line) {
+		f.Lines = append(f.Lines, line)
+	}
+}
+
+// giveIDs checks the ids that it makes too, since another line may have one of them as its own.
+func (f *file) giveIDs() {
+	makeIDs(f.Name.Label, f.Lines)
+	for _, line := range f.Lines {
+		if line.prefixID != "" && !f.hopeless() {
+			f.reserveID(line)
+		}
+	}
+}
+
+// reserveID fails a line if another has its id. Each root remembers only its own ids, so two roots would both commit one.
+func (f *file) reserveID(line *Line) bool {
 	key := idKey{submitter: line.Signers[0], id: line.ID}
 	if first := f.byID[key]; first != nil {
 		f.fail(line.Number, fmt.Errorf("line %d has the id %s too: delete one line, or give each its own id", first.Number, line.ID))
-		return
+		return false
 	}
 	f.byID[key] = line
-	f.Lines = append(f.Lines, line)
+	return true
 }
 
 func (f *file) complete(line *Line) (err error) {

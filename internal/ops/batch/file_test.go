@@ -179,3 +179,18 @@ func TestAnIDIsOneCallWhateverItsRoot(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestNoLineMayHaveTheIDThatIsMadeForAnother(t *testing.T) {
+	const line = `"method":"cash/bank.pay","signers":["inst01"],"args":{}}` + "\n"
+	defaults := Defaults{Name: Name{Ledger: "cash", Member: "inst01", Label: "pay"}}
+	first, err := Read("first.jsonl", strings.NewReader("{"+line), defaults)
+	if err != nil {
+		t.Fatal(err)
+	}
+	named := `{"id":"` + first.Lines[0].ID + `",` + line
+	for _, text := range []string{named + "{" + line, "{" + line + named} {
+		if _, err := Read("both.jsonl", strings.NewReader(text), defaults); err == nil || !strings.Contains(err.Error(), "has the id") {
+			t.Errorf("two lines with one id get %v", err)
+		}
+	}
+}
