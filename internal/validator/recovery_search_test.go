@@ -1,6 +1,7 @@
 package validator_test
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -30,8 +31,18 @@ func TestWhicheverPartsAreLostABlockIsKeptOrItsLossAdmitted(t *testing.T) {
 		for _, v := range up {
 			c.replaceFolder(filepath.Join(current, v.Name), v.Dir)
 		}
+		// With no current archive, nothing may have a block by which an old part can be compared with a newer state. Only then
+		// may recover ask which history to keep, and the operators name the longest.
+		mayAsk := false
 		try := func(cut *validator.CutRequest) (validator.Findings, error) {
-			return c.recover(validator.Recovery{Cut: cut, AcceptDamage: true, DryRun: true, Scratch: c.t.TempDir()}, c.seats...)
+			request := validator.Recovery{Cut: cut, AcceptDamage: true, DryRun: true, Scratch: c.t.TempDir()}
+			found, err := c.recover(request, c.seats...)
+			if !mayAsk || !errors.Is(err, validator.ErrTwoHistories) {
+				return found, err
+			}
+			longest := slices.MaxFunc(found.Histories, func(a, b validator.History) int { return cmp.Compare(a.Height, b.Height) })
+			request.Keep, request.Scratch = longest.Name, c.t.TempDir()
+			return c.recover(request, c.seats...)
 		}
 		unharmed, err := try(nil)
 		c.must(err)
@@ -53,6 +64,7 @@ func TestWhicheverPartsAreLostABlockIsKeptOrItsLossAdmitted(t *testing.T) {
 					c.befall(filepath.Join(v.Dir, part), fate, filepath.Join(old, part), filepath.Join(current, v.Name, part))
 				}
 			}
+			mayAsk = !slices.Contains(fates["archive"], "current")
 			plain, plainErr := try(nil)
 			byCut, cutErr := try(c.byCut())
 			if err := errors.Join(plainErr, cutErr); err != nil {
