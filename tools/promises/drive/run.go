@@ -147,5 +147,9 @@ func (r *run) awaitHealth(ctx context.Context) error {
 	for _, ledger := range r.main.Trust().Ledgers() {
 		args = append(args, "--seed", ledger+"="+r.main.Trust().Validators(ledger).Validators[0].ApiAddress)
 	}
-	return errors.Join(r.command(ctx, args...), r.command(ctx, "health", "--wait", answerWithin.String()))
+	located, unhealthy := r.command(ctx, args...), r.command(ctx, "health", "--wait", answerWithin.String())
+	if unhealthy != nil && r.lossy {
+		unhealthy = r.guessClaims(ctx, unhealthy)
+	}
+	return errors.Join(located, unhealthy)
 }
