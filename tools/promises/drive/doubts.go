@@ -26,6 +26,7 @@ func (r *run) guessClaims(ctx context.Context, report error) error {
 		if err := r.guessCommits(ctx, holder, root); err != nil {
 			return errors.Join(report, err)
 		}
+		r.record.Guessed = append(r.record.Guessed, [2]string{holder, root})
 	}
 	return r.command(ctx, "health", "--wait", answerWithin.String())
 }

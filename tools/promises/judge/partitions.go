@@ -35,6 +35,9 @@ func (j *judge) checkOverdue() {
 	}
 	late := map[[2]string][]string{}
 	for _, hold := range j.Overdue {
+		if slices.Contains(j.Guessed, [2]string{hold.Ledger, hold.Root}) {
+			continue // Only a guess could end it.
+		}
 		due := j.afterCuts(hold, hold.At.Add(deadline+maxBehind-hold.Age))
 		link := [2]string{hold.Root, hold.Ledger}
 		seen := hold.At.Add(-maxAhead - j.Slack)

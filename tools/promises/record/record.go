@@ -21,6 +21,8 @@ type Record struct {
 	Trials   []Trial
 	// Cuts are the headers of the cuts that were made. With any, every call marks each ledger that it runs on.
 	Cuts []*wire.Header
+	// Guessed has the holder and the root of the trees that stayed in doubt after cuts of both, until operators guessed them.
+	Guessed [][2]string
 	// Overdue are the sightings of holds that were older than any call's deadline.
 	Overdue []Overdue
 
