@@ -46,3 +46,5 @@ formatters:
 
 run:
   allow-parallel-runners: true
+  build-tags:
+    - outside

@@ -1,4 +1,10 @@
+<<<<<<< main
 .PHONY: build test race faults soak mutants profile lint generate release sdk test-web
+||||||| base
+.PHONY: build test race soak mutants profile lint generate release sdk test-web
+=======
+.PHONY: build test race soak mutants profile lint generate release sdk test-web test-outside solidity example-ports
+>>>>>>> theirs
 
 VERSION = $(shell git describe --tags --always --dirty --match 'v[0-9]*')
 RELEASE = calltree-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
@@ -8,6 +14,29 @@ build:
 
 test:
 	go test -timeout 30m ./...
+	@echo 'Tests that need other programs are run by make test-outside and make test-web.'
+
+OUTSIDE = $(sort $(dir $(shell grep -rlx --include='*_test.go' --exclude-dir=node_modules '//go:build outside' .)))
+
+SOLIDITY = port/evm/solidity
+
+# Installs solc and anvil. npm's own link to anvil is a script, which would leave the program running when it is killed.
+$(SOLIDITY)/node_modules: $(SOLIDITY)/package-lock.json
+	cd $(SOLIDITY) && npm ci --ignore-scripts && cd node_modules/.bin && ln -sf ../@foundry-rs/anvil-*/bin/anvil anvil
+	touch $@
+
+solidity: $(SOLIDITY)/node_modules
+	cd $(SOLIDITY) && node compile.js
+
+# Runs the tests that need a real outside system. They have the build tag outside, and their names begin with TestOutside.
+# PostgreSQL's initdb and postgres must be on the PATH.
+test-outside: $(SOLIDITY)/node_modules
+	cd $(SOLIDITY) && node compile.js --check
+	PATH="$(CURDIR)/$(SOLIDITY)/node_modules/.bin:$$PATH" go test -tags outside -timeout 30m -run '^TestOutside' $(OUTSIDE)
+
+# Moves a title against a token on a chain and a row in PostgreSQL. It needs what test-outside needs, and psql and curl.
+example-ports: build $(SOLIDITY)/node_modules
+	@PATH="$(CURDIR)/bin:$(CURDIR)/$(SOLIDITY)/node_modules/.bin:$$PATH" go run ./tools/ports sandbox examples/ports/deal.sh
 
 ENGINES = ./internal/order/comet ./internal/order/simplex
 CONCURRENT = ./client/... ./internal/budget ./internal/thread ./internal/ops/... $(ENGINES) \
@@ -25,6 +54,7 @@ TIMERS = $(shell awk -F'[ ()]' '/^func / {name = $$2} /synctest\.Test|RunUndistu
 # report, even one from a child process. Reports are long, so the two accesses of each are shown again at the end.
 race:
 	dir=$$(mktemp -d) && trap 'rm -r $$dir' EXIT && export GORACE="log_path=$$dir/race atexit_sleep_ms=0" && \
+<<<<<<< main
 		{ $(RACE) -cpu 1 -run '$(TIMERS)' $(TIMED) & timers=$$!; \
 		  $(RACE) -skip '$(TIMERS)' $(CONCURRENT) && $(RACE) ./cli -run '$(CONCURRENT_COMMANDS)'; \
 		  others=$$?; wait $$timers && [ $$others = 0 ]; }; \
@@ -34,6 +64,20 @@ race:
 faults: sdk/typescript/node_modules
 	cd $(SDK) && npm run build
 	tools/faults/run
+||||||| base
+		{ $(RACE) -cpu 1 $(ENGINES) & engines=$$!; \
+		  $(RACE) -skip '$(CLIENT_TIMERS)' $(CONCURRENT) && $(RACE) -cpu 1 -run '$(CLIENT_TIMERS)' ./client && \
+		  $(RACE) ./cli -run '$(CONCURRENT_COMMANDS)'; \
+		  others=$$?; wait $$engines && [ $$others = 0 ]; }; \
+		status=$$?; ! grep -rh '' $$dir && exit $$status
+=======
+		{ $(RACE) -cpu 1 $(ENGINES) & engines=$$!; \
+		  $(RACE) -parallel 16 -skip '$(CLIENT_TIMERS)' $(CONCURRENT) && $(RACE) -cpu 1 -run '$(CLIENT_TIMERS)' ./client && \
+		  $(RACE) -run ThreadsChange ./internal/ledger ./internal/scenario/inmemory && $(RACE) ./internal/scenario/replay && \
+		  $(RACE) ./cli -run '$(CONCURRENT_COMMANDS)'; \
+		  others=$$?; wait $$engines && [ $$others = 0 ]; }; \
+		status=$$?; grep -rh '' $$dir || exit $$status; grep -rhE -A8 ' at 0x[0-9a-f]+ by ' $$dir; exit 1
+>>>>>>> theirs
 
 FIRST = 1
 SEEDS = 100000
@@ -41,6 +85,7 @@ SEEDS = 100000
 WHOLE = 10000
 BLS = 200
 BURSTS = 200
+ROTATING = 2000
 FIVE = 1000
 # A series of disasters, on running validators, takes some seconds of CPU.
 DISASTERS = 1000
@@ -49,7 +94,7 @@ SEARCH = 10m
 
 soak:
 	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run 'TestSeeds|TestSettlementSeeds' -first $(FIRST) -seeds $(SEEDS)
-	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run TestWholeValidators -first $(FIRST) -whole $(WHOLE) -bls $(BLS) -bursts $(BURSTS)
+	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run TestWholeValidators -first $(FIRST) -whole $(WHOLE) -bls $(BLS) -bursts $(BURSTS) -rotating $(ROTATING)
 	GOGC=400 go test ./internal/testing/fleet -count 1 -timeout 0 -run TestAnyFive -first $(FIRST) -seeds $(FIVE)
 	GOGC=400 go test ./internal/testing/sim/cuts -count 1 -timeout 0 -v -run EveryDeal -seed $(FIRST) -seeds $(WHOLE)
 	go test ./internal/ops/batch -count 1 -timeout 0 -v -run PaidAtMostOnce -seed $(FIRST) -seeds $(SEEDS)
@@ -59,6 +104,7 @@ soak:
 
 # Also plants the bugs that the simulator needs thousands of seeds to catch.
 mutants:
+	go test ./internal/ledger -count 1 -timeout 0 -run ChecksOfATrial -throngs 1000
 	GOGC=400 go test ./internal/testing/sim -count 1 -timeout 0 -v -run 'LedgersSource|CheckOfASettlement|BlockPath|StopALedger' -seeds $(SEEDS) -whole $(WHOLE)
 	go test ./internal/validator -count 1 -timeout 0 -v -run SearchOfDisasters -disaster-mutants
 	go test ./internal/scenario/cost -count 1 -timeout 0 -v -run TakenOut -seed $(FIRST) -for $(SEARCH)

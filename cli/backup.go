@@ -194,17 +194,29 @@ Its state and its history are read back whole, and its last blocks are executed 
 			if *asJSON {
 				return printJSON(out, map[string]any{
 					"validator": found.Source, "height": found.Height, "keys": found.Keys, "history_from": found.HistoryFrom,
-					"last_block": found.Last,
+					"last_block": found.Last, "left_behind": append([]string{}, found.LeftBehind...),
 				})
 			}
 			fmt.Fprintf(out, "%s is a sound backup of %s: the checkpoint of block %d, with %d keys, and the history from block %d. "+
+<<<<<<< main
 				"Its last block is %d.\n", path, plain(found.Source), found.Height, found.Keys, found.HistoryFrom, found.Last)
+||||||| base
+				"Its last block is %d.\n", args[0], plain(found.Source), found.Height, found.Keys, found.HistoryFrom, found.Last)
+=======
+				"Its last block is %d.\n", args[0], plain(found.Source), found.Height, found.Keys, found.HistoryFrom, found.Last)
+			if exportTo != "" {
+				fmt.Fprintf(out, "%s has its keys, used ids, timers and ports. It leaves behind:\n", exportTo)
+			}
+			for _, left := range found.LeftBehind {
+				fmt.Fprintln(out, "-", plainLines(left))
+			}
+>>>>>>> theirs
 			return nil
 		},
 	}
 	asJSON = jsonFlag(command)
 	historyFromFlag(command, &trial.HistoryFrom)
-	command.Flags().StringVar(&exportTo, "export", "", "write its state and its used ids to a new `file`, as a first state")
+	command.Flags().StringVar(&exportTo, "export", "", "write a first state, with used ids, timers and ports, to a new `file`")
 	return command
 }
 

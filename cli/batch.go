@@ -20,6 +20,7 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/ops/batch"
+	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/view"
 )
 
@@ -82,11 +83,21 @@ func (app App) batchCommand() *cobra.Command {
 	flags.IntVar(&b.sender.Parallel, "parallel", 4096, "how many calls may be under way; 1 runs them in the file's order")
 	flags.DurationVar(&b.sender.Terms.Patience, "patience", 30*time.Second, "retry each refusal for this long; 0 is one attempt")
 	flags.DurationVar(&b.sender.Silence, "timeout", time.Minute, "give up if no call gets through for this long; 0 is never")
+	flags.BoolVar(&b.sender.Booked, "booked", false, "wait also until outside systems have booked each line, or else exit with 5")
 	flags.BoolVar(&b.asJSON, "json", false, "print lines of JSON")
 	flags.StringVar(&b.csvFile, "csv", "", "write the outcomes to a `file` for a spreadsheet, or - for standard output")
 	command.MarkFlagsMutuallyExclusive("json", "csv")
+<<<<<<< main
 	command.MarkFlagsMutuallyExclusive("check", "seal", "csv")
 	command.MarkFlagsMutuallyExclusive("check", "seal", "dry-run", "outcomes")
+||||||| base
+	command.MarkFlagsMutuallyExclusive("check", "csv")
+	command.MarkFlagsMutuallyExclusive("check", "dry-run")
+=======
+	command.MarkFlagsMutuallyExclusive("check", "csv")
+	command.MarkFlagsMutuallyExclusive("check", "dry-run")
+	command.MarkFlagsMutuallyExclusive("booked", "dry-run")
+>>>>>>> theirs
 	target := app.signerFlags(command, "the `members` who sign lines that name none, the submitter first")
 	run := target.run(func(ctx context.Context, s *session, args []string) error {
 		file, err := b.read(s, args[0], command.InOrStdin())
@@ -192,15 +203,46 @@ func (b *batchFlags) read(s *session, path string, stdin io.Reader) (*batch.File
 	if b.sender.Parallel < 1 {
 		return nil, errors.New("--parallel must be at least 1")
 	}
+<<<<<<< main
 	if b.Signers = s.target.as; len(b.Signers) == 0 && b.name == "" {
 		b.Signers = strings.Fields(s.defaultSigner())
+||||||| base
+	if b.IDPrefix != "" && (len(b.IDPrefix) > batch.PrefixBytes || !request.ValidID(b.IDPrefix)) {
+		return nil, fmt.Errorf("--id-prefix must be an id of at most %d characters", batch.PrefixBytes)
+	}
+	if b.Signers = s.target.as; len(b.Signers) == 0 {
+		b.Signers = strings.Fields(s.defaultSigner())
+=======
+	if b.IDPrefix != "" && (len(b.IDPrefix) > batch.PrefixBytes || !request.ValidID(b.IDPrefix)) {
+		return nil, fmt.Errorf("--id-prefix must be an id of at most %d characters", batch.PrefixBytes)
+	}
+	signsFor := map[string]string{} // A delegate also signs the lines that name its member.
+	for _, signer := range s.signerNames() {
+		if member := config.MemberOf(signer); signer != "" {
+			b.Signers, signsFor[member] = append(b.Signers, member), signer
+		}
+>>>>>>> theirs
 	}
 	b.sender.Keys = map[string]client.Signer{}
 	roots := map[string]bool{}
 	b.Check = func(line *batch.Line) (err error) {
 		for _, name := range line.Signers {
+<<<<<<< main
 			if err := b.loadKey(s, name); err != nil {
 				return err
+||||||| base
+			if signer := b.sender.Keys[name]; signer.Key == nil {
+				if signer.Key, err = s.network.Key(name); err != nil {
+					return err
+				}
+				b.sender.Keys[name] = client.Signer{Name: name, Key: signer.Key}
+=======
+			if signer := b.sender.Keys[name]; signer.Key == nil {
+				if signer.Key, err = s.network.Key(cmp.Or(signsFor[name], name)); err != nil {
+					return err
+				}
+				b.sender.Keys[name] = client.Signer{Name: name, Key: signer.Key}
+>>>>>>> theirs
 			}
 		}
 		if !roots[line.Method] {
@@ -209,12 +251,19 @@ func (b *batchFlags) read(s *session, path string, stdin io.Reader) (*batch.File
 		}
 		return err
 	}
+<<<<<<< main
 	if b.name != "" {
 		if err := b.Check(&batch.Line{Method: b.name, Signers: []string{b.Name.Member}}); err != nil {
 			return nil, fmt.Errorf("--name %s: %w", b.name, err)
 		}
 	}
 	if b.subject = path; path == "-" {
+||||||| base
+	if b.subject = path; path == "-" {
+=======
+	b.subject = path
+	if path == "-" {
+>>>>>>> theirs
 		b.subject = "standard input"
 		return batch.Read(b.subject, stdin, b.Defaults)
 	}
@@ -246,7 +295,45 @@ func (b *batchFlags) send(ctx context.Context, job *batch.Job, out, notes io.Wri
 		fmt.Fprintf(notes, "%v.\n", job.Tally)
 		return buffered.Flush()
 	}
+<<<<<<< main
 	if err := cmp.Or(job.Send(ctx, report, progress), buffered.Flush()); err != nil {
+||||||| base
+	report := func(r batch.Result) error {
+		line := lineOutcome{r.Number, r.Repeat, view.OfCall(r.ID, r.Outcome, r.Err, r.Unapplied)}
+		line.Call = r.Method
+		if line.Outcome.Outcome == view.Split {
+			r.Err = cmp.Or(r.Err, r.Unapplied)
+		}
+		count.add(line, r.Err)
+		return printer(line)
+	}
+	var err error
+	if unclear != nil {
+		err = batch.GiveUp(lines, fmt.Errorf("the file could not be checked, so nothing was sent: %w", unclear), report)
+	} else {
+		err = b.sender.Send(ctx, lines, report)
+	}
+	if err := cmp.Or(err, buffered.Flush()); err != nil {
+=======
+	report := func(r batch.Result) error {
+		line := lineOutcome{r.Number, r.Repeat, view.OfCall(r.ID, r.Outcome, r.Err, r.Unapplied)}
+		line.Call = r.Method
+		if line.Outcome.Outcome == view.Split {
+			r.Err = cmp.Or(r.Err, r.Unapplied)
+		} else if line.Outcome.Outcome == view.Committed && b.sender.Booked {
+			r.Err = line.ShowBooking(r.Unbooked)
+		}
+		count.add(line, r.Err)
+		return printer(line)
+	}
+	var err error
+	if unclear != nil {
+		err = batch.GiveUp(lines, fmt.Errorf("the file could not be checked, so nothing was sent: %w", unclear), report)
+	} else {
+		err = b.sender.Send(ctx, lines, report)
+	}
+	if err := cmp.Or(err, buffered.Flush()); err != nil {
+>>>>>>> theirs
 		return err
 	}
 	return progress()
@@ -263,6 +350,9 @@ type lineOutcome struct {
 func (line lineOutcome) caveat() string {
 	if line.Unjudged != nil {
 		return "not judged: " + view.DescribeUnjudged(line.Unjudged)
+	}
+	if line.Unbooked != "" {
+		return "not known to be booked: " + line.Unbooked
 	}
 	return line.Unapplied
 }
@@ -310,3 +400,145 @@ func (b *batchFlags) printer(out io.Writer) func(lineOutcome) error {
 
 // noFlush hides that a writer is buffered, so that a CSV writer does not take its buffer over and flush it for each row.
 type noFlush struct{ io.Writer }
+<<<<<<< main
+||||||| base
+
+// batchCount sums up the lines that have been reported.
+type batchCount struct {
+	// tooOld counts the lines whose outcomes are unknown for good.
+	tooOld               int
+	began                time.Time
+	lines, done, repeats int
+	byOutcome            map[string]int
+	// firsts has an error of each outcome.
+	firsts map[string]error
+}
+
+func newBatchCount(lines int) *batchCount {
+	return &batchCount{began: time.Now(), lines: lines, byOutcome: map[string]int{}, firsts: map[string]error{}}
+}
+
+// worstFirst is the order in which outcomes decide the exit code.
+var worstFirst = []string{view.Split, view.Unknown, view.Refused, view.Invalid, view.Rejected, view.Rehearsed, view.Committed}
+
+func (c *batchCount) add(line lineOutcome, err error) {
+	c.done++
+	if line.Repeat {
+		c.repeats++
+	}
+	if line.IsTooOld() {
+		c.tooOld++
+	}
+	if c.byOutcome[line.Outcome.Outcome]++; err != nil && c.firsts[line.Outcome.Outcome] == nil {
+		c.firsts[line.Outcome.Outcome] = fmt.Errorf("line %d: %w", line.Line, err)
+	}
+}
+
+func (c *batchCount) String() string {
+	parts := []string{fmt.Sprintf("%d of %d lines in %.1f s", c.done, c.lines, time.Since(c.began).Seconds())}
+	for _, outcome := range slices.Backward(worstFirst) {
+		if c.byOutcome[outcome] > 0 {
+			parts = append(parts, fmt.Sprint(c.byOutcome[outcome], " ", outcome))
+		}
+	}
+	if c.repeats > 0 {
+		parts = append(parts, fmt.Sprintf("and %d of those are repeats", c.repeats))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// isFinal reports whether running the file again could change no outcome.
+func (c *batchCount) isFinal() bool {
+	return c.byOutcome[view.Unknown]+c.byOutcome[view.Refused] == c.tooOld
+}
+
+func (c *batchCount) verdict() error {
+	for _, outcome := range worstFirst {
+		switch first := c.firsts[outcome]; {
+		case first == nil:
+		case outcome == view.Unknown && c.isFinal():
+			return fmt.Errorf("%w\nAnother run would change nothing. Look in your own records for each line that is too_old", first)
+		case outcome == view.Unknown || outcome == view.Refused:
+			return fmt.Errorf("%w\nRun the same file again to finish it. No line can commit twice", first)
+		default:
+			return first
+		}
+	}
+	return nil
+}
+=======
+
+// batchCount sums up the lines that have been reported.
+type batchCount struct {
+	// tooOld counts the lines whose outcomes are unknown for good, and unbooked the commits that were awaited in vain.
+	tooOld, unbooked     int
+	began                time.Time
+	lines, done, repeats int
+	byOutcome            map[string]int
+	// firsts has an error of each outcome.
+	firsts map[string]error
+}
+
+func newBatchCount(lines int) *batchCount {
+	return &batchCount{began: time.Now(), lines: lines, byOutcome: map[string]int{}, firsts: map[string]error{}}
+}
+
+// worstFirst is the order in which outcomes decide the exit code.
+var worstFirst = []string{view.Split, view.Unknown, view.Refused, view.Invalid, view.Rejected, view.Rehearsed, view.Committed}
+
+func (c *batchCount) add(line lineOutcome, err error) {
+	c.done++
+	if line.Repeat {
+		c.repeats++
+	}
+	if line.Unbooked != "" {
+		c.unbooked++
+		c.firsts[view.Unknown] = cmp.Or(c.firsts[view.Unknown], fmt.Errorf("line %d: %w", line.Line, errUnbooked))
+	}
+	if line.IsTooOld() {
+		c.tooOld++
+	}
+	c.byOutcome[line.Outcome.Outcome]++
+	if err != nil && c.firsts[line.Outcome.Outcome] == nil {
+		c.firsts[line.Outcome.Outcome] = fmt.Errorf("line %d: %w", line.Line, err)
+	}
+}
+
+func (c *batchCount) String() string {
+	parts := []string{fmt.Sprintf("%d of %d lines in %.1f s", c.done, c.lines, time.Since(c.began).Seconds())}
+	for _, outcome := range slices.Backward(worstFirst) {
+		if c.byOutcome[outcome] > 0 {
+			parts = append(parts, fmt.Sprint(c.byOutcome[outcome], " ", outcome))
+		}
+	}
+	if c.unbooked > 0 {
+		parts = append(parts, fmt.Sprintf("with %d of the commits not known to be booked", c.unbooked))
+	}
+	if c.repeats > 0 {
+		parts = append(parts, fmt.Sprintf("and %d of those are repeats", c.repeats))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// isFinal reports whether running the file again could change no outcome.
+func (c *batchCount) isFinal() bool {
+	return c.byOutcome[view.Unknown]+c.byOutcome[view.Refused]+c.unbooked == c.tooOld
+}
+
+func (c *batchCount) verdict() error {
+	for _, outcome := range worstFirst {
+		switch first := c.firsts[outcome]; {
+		case first == nil:
+		case view.OfOutcome("", nil, first).IsDoubted():
+			return first
+		case outcome == view.Unknown && c.isFinal():
+			return fmt.Errorf("%w\nAnother run would change nothing. Look in your own records for each line that is too_old", first)
+		case outcome == view.Unknown || outcome == view.Refused:
+			return fmt.Errorf("%w\nRun the same file again to finish it. No line can commit twice", first)
+		default:
+			return first
+		}
+	}
+	return nil
+}
+>>>>>>> theirs

@@ -80,50 +80,63 @@ func (s *session) readCall(args []string, stdin io.Reader) (method string, argum
 	if _, err := s.ledgerOf(args[0]); err != nil || len(args) == 1 {
 		return args[0], nil, err
 	}
-	source := io.Reader(strings.NewReader(args[1]))
-	if path, ok := strings.CutPrefix(args[1], "@"); ok {
+	arguments, err = readArguments(args[1], stdin)
+	return args[0], arguments, err
+}
+
+// readArguments reads JSON, or @FILE, or a dash for standard input.
+func readArguments(given string, stdin io.Reader) ([]byte, error) {
+	source := io.Reader(strings.NewReader(given))
+	if path, ok := strings.CutPrefix(given, "@"); ok {
 		file, err := os.Open(path)
 		if err != nil {
-			return "", nil, err
+			return nil, err
 		}
 		defer file.Close()
 		source = file
-	} else if args[1] == "-" {
+	} else if given == "-" {
 		source = stdin
 	}
 	text, err := io.ReadAll(io.LimitReader(source, limits.ArgsBytes+1))
 	if err != nil {
-		return "", nil, err
+		return nil, err
 	}
 	if len(text) > limits.ArgsBytes {
-		return "", nil, usageError("the arguments are longer than the limit of %d bytes", limits.ArgsBytes)
+		return nil, usageError("the arguments are longer than the limit of %d bytes", limits.ArgsBytes)
 	}
 	if text, err = config.Text(text); err != nil {
-		return "", nil, usageError("the arguments: %w", err)
+		return nil, usageError("the arguments: %w", err)
 	}
 	var compact bytes.Buffer
 	if err := json.Compact(&compact, text); err != nil {
-		return "", nil, usageError("the arguments are not JSON: %w", err)
+		return nil, usageError("the arguments are not JSON: %w", err)
 	}
-	return args[0], compact.Bytes(), nil
+	return compact.Bytes(), nil
 }
 
 // delivery is how a call is followed and reported.
 type delivery struct {
-	patience time.Duration
-	saved    bool
-	report   *outcomeReport
+	patience      time.Duration
+	saved, booked bool
+	report        *outcomeReport
 }
 
 func deliveryFlags(command *cobra.Command) *delivery {
 	d := &delivery{report: reportFlags(command)}
 	command.Flags().DurationVar(&d.patience, "patience", client.DefaultPatience, "retry refusals for this long; 0 is one attempt")
 	command.Flags().BoolVar(&d.saved, "saved", false, "return once the decision is saved, before every ledger has applied it")
+	command.Flags().BoolVar(&d.booked, "booked", false, "wait also until every outside system has booked it, or else exit with 5")
+	command.MarkFlagsMutuallyExclusive("saved", "booked")
 	return d
 }
 
+var errUnbooked error = &client.Error{
+	Kind: client.ErrUnknown, Code: client.CodePending, Reason: "the call has committed, but is not known to be booked",
+}
+
 func (d *delivery) submit(ctx context.Context, s *session, call client.Call) error {
-	if call.Patience = d.patience; d.patience <= 0 {
+	call.Patience = d.patience
+	if d.patience <= 0 {
 		call.Patience = client.OneAttempt
 	}
 	shown, outcome, err := view.Follow(ctx, s.Client, call, !d.saved)
@@ -134,7 +147,14 @@ func (d *delivery) submit(ctx context.Context, s *session, call client.Call) err
 	if shown.Unapplied != "" && shown.Outcome == view.Committed {
 		fmt.Fprintf(s.notes, "The call has committed, but is not known to be applied: %s\n", plain(shown.Unapplied))
 	}
+	if d.booked && err == nil {
+		err = shown.AwaitBooking(ctx, s.Client, s.askerOf(call))
+	}
+	if shown.Unbooked != "" {
+		err = errUnbooked
+	}
 	switch {
+	case shown.IsDoubted(): // Its reason says what to do.
 	case shown.IsTooOld():
 		err = fmt.Errorf("%w\nTo find out, look for %s in the ledger's history, with the events command", err, shown.ID)
 	case errors.Is(err, client.ErrUnknown) && shown.Code == contract.Unauthorized:
@@ -144,6 +164,15 @@ func (d *delivery) submit(ctx context.Context, s *session, call client.Call) err
 	}
 	d.report.writeOrNote(s, shown, outcome)
 	return err
+}
+
+// askerOf returns who asks after a call. If there is nobody, the question fails and says so.
+func (s *session) askerOf(call client.Call) client.Signer {
+	if len(call.Signers) > 0 {
+		return call.Signers[0]
+	}
+	asker, _ := s.asker()
+	return asker
 }
 
 func (app App) statusCommand() *cobra.Command {
@@ -175,11 +204,9 @@ func (app App) statusCommand() *cobra.Command {
 		if err != nil {
 			return notAsked(err)
 		}
-		failure, _ := errors.AsType[*client.Error](outcome.Err())
-		if failure != nil && failure.Code == client.CodeNoRecord && s.Trust().LatestCut(ledger) > 0 {
-			fmt.Fprintf(s.notes, "Ledger %s has had a cut. %s.\n", ledger, unlistedRisk)
-		}
-		return errors.Join(outcome.Err(), report.write(s, view.OfOutcome(args[1], outcome, outcome.Err()), outcome))
+		shown := view.OfOutcome(args[1], outcome, outcome.Err())
+		split := shown.CheckBooking(ctx, s.Client, asker)
+		return errors.Join(outcome.Err(), split, report.write(s, shown, outcome))
 	})
 	return command
 }

@@ -162,13 +162,17 @@ func (app App) rootCommand() *cobra.Command {
 			app.prepareCommand(), app.showCommand(), app.signCommand(), app.submitCommand(),
 			app.sendCommand(), app.inboxCommand(), app.withdrawCommand(),
 			app.traceCommand(), app.explorerCommand(), app.gatewayCommand(),
-			app.listCommand(), app.statementCommand(), app.eventsCommand(),
-			app.verifyCommand(), app.renewCommand(), app.checkpointCommand(), app.acceptCommand(), app.profileCommand(),
+			app.listCommand(), app.timersCommand(), app.statementCommand(), app.eventsCommand(),
+			app.changesCommand(), app.historyCommand(), app.mirrorCommand(),
+			app.verifyCommand(), app.renewCommand(), app.checkpointCommand(), app.acceptCommand(), app.reconcileCommand(),
+			app.delegateCommand(), app.profileCommand(),
 		}},
 		{"For operators:", []*cobra.Command{
-			app.validatorCommand(), app.childCommand(), app.recoverCommand(), app.memberCommand(), app.genesisCommand(),
+			app.validatorCommand(), app.leaderCommand(), app.childCommand(), app.recoverCommand(), app.memberCommand(),
+			app.genesisCommand(),
 			app.proposeCommand(), app.reviewCommand(), app.approveCommand(), app.enactCommand(),
 			app.describeCommand(), app.healthCommand(), app.holdsCommand(), app.inDoubtCommand(), app.exportCommand(),
+			app.portCommand(),
 		}},
 	} {
 		root.AddGroup(&cobra.Group{ID: section.title, Title: section.title})

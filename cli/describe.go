@@ -31,8 +31,13 @@ type description struct {
 	Members    []describedMember    `json:"members"`
 	Peers      []describedPeer      `json:"peers"`
 	Contracts  []describedContract  `json:"contracts"`
+<<<<<<< main
 	// Closed says what the ledger waits for after a cut.
 	Closed []string `json:"closed,omitempty"`
+||||||| base
+=======
+	Ports      []*wire.Port         `json:"ports,omitempty"`
+>>>>>>> theirs
 }
 
 type describedValidator struct {
@@ -139,7 +144,13 @@ func (s *session) describe(ctx context.Context, now *wire.Inspection) (*descript
 	for _, peer := range now.Peers {
 		d.Peers = append(d.Peers, describedPeer{peer.Ledger, peer.Expelled})
 	}
+	for _, status := range now.Ports {
+		d.Ports = append(d.Ports, status.Port)
+	}
 	for _, active := range now.Contracts {
+		if len((standing{Inspection: now}).port(active.Name).GetCallers()) > 0 {
+			continue
+		}
 		found, err := s.source(ctx, now.Ledger, active.Name)
 		if err != nil {
 			return nil, err
@@ -176,6 +187,10 @@ func (s *session) printDescription(d *description) error {
 	for _, peer := range d.Peers {
 		t.row(map[bool]string{false: "Peer", true: "Expelled"}[peer.Expelled], peer.Ledger)
 	}
+	for _, p := range d.Ports {
+		t.row("Port", p.Name)
+		describePortSettings(t, p)
+	}
 	var sources strings.Builder
 	for _, c := range d.Contracts {
 		from := "built into the validators' program"
@@ -211,6 +226,14 @@ func (s *session) printSource(ctx context.Context, now *wire.Inspection, contrac
 
 // showChanges compares a proposed source with the one that a ledger runs. With no connection, it only says so.
 func (s *session) showChanges(ctx context.Context, out io.Writer, ledger string, proposed *wire.Activation) {
+<<<<<<< main
+||||||| base
+	ctx, cancel := context.WithTimeout(ctx, handoverPatience)
+	defer cancel()
+=======
+	ctx, cancel := s.Within(ctx, ledger, handoverPatience)
+	defer cancel()
+>>>>>>> theirs
 	name := proposed.GetContract().GetName()
 	switch active, err := s.source(ctx, ledger, name); {
 	case err != nil:

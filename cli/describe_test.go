@@ -29,6 +29,15 @@ func TestDescribeAndReviewShowWhatALedgerRuns(t *testing.T) {
 	u.try("describe west --contract greeter").exits(2).says("no contract", "wallet version 1")
 	u.try("describe north").exits(2).says("there is no ledger")
 
+	write(t, file, strings.ReplaceAll(source, "greet", "hail"))
+	u.run("prepare east/greeter.greet --signers alice,bob --id hush --out %s.call", proposal)
+	u.run("send %s.call --as alice", proposal)
+	u.run("propose contract east greeter --source %s --out %s.renamed", file, proposal).says("greeter version 2").omits("hush")
+	review := "review " + proposal + ".renamed"
+	u.await("greet is gone", review).says("what this key of auditor may not see").omits("hush")
+	u.await("alice/hush", review+" --as bob --json").says(`"verdict":"breaks"`)
+	u.await("alice/hush", review+" --validator "+filepath.Join(dir, "validators", "east-v1"))
+
 	write(t, file, strings.Replace(source, "hello", "goodbye", 1))
 	u.run("propose contract east greeter --source %s --out %s", file, proposal)
 	u.run("review %s", proposal).says("differs from version 1", "-    return 'hello'", "+    return 'goodbye'")
@@ -41,5 +50,5 @@ func TestDescribeAndReviewShowWhatALedgerRuns(t *testing.T) {
 	u.decree("contract east greeter --source %s --version 2", file) // That calls version 3 off, and its number stays used.
 	u.decree("contract east greeter --source %s", file).says("greeter version 4")
 	u.run("devnet kill east all")
-	u.run("review %s", proposal).says("return 'goodbye'", "has not been compared")
+	u.run("review %s", proposal).says("return 'goodbye'", "has not been compared", "NOT BEEN CHECKED")
 }

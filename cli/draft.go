@@ -15,6 +15,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/durable"
+	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
@@ -30,7 +31,7 @@ func (app App) prepareCommand() *cobra.Command {
 		Use:   "prepare METHOD [ARGS]",
 		Short: "Write a call to a file, for its parties to sign on their own machines",
 		Long: "Write a call to a file, for its parties to sign on their own machines. It needs no connection.\n\n" +
-			"The call binds the version of the root's contract that is active now, and is rejected if that has been replaced.\n" +
+			"The call binds the version of the root's contract that is active now, and does not run if that has been replaced.\n" +
 			"With no connection, give --contract-version unless the contract has never been upgraded.\n\n" +
 			callHelp,
 		Example: app.examples(
@@ -78,16 +79,27 @@ func (app App) prepareCommand() *cobra.Command {
 // activeVersion lets a draft name the version that it binds. It returns 0 if the ledger does not say in time, and the
 // draft then binds the contract's first version. Only a member of the ledger may ask, so it prefers the key of a party.
 func (s *session) activeVersion(ctx context.Context, method string, parties []string) uint32 {
-	names := s.network.Signers()
+	names := s.network.AllSigners()
 	if len(names) == 0 {
 		return 0
 	}
-	name := names[max(0, slices.IndexFunc(names, func(name string) bool { return slices.Contains(parties, name) }))]
+	name := names[max(0, slices.IndexFunc(names, func(name string) bool { return slices.Contains(parties, config.MemberOf(name)) }))]
 	key, err := s.network.Key(name)
 	if err != nil {
 		return 0
 	}
+<<<<<<< main
 	return view.ActiveVersion(ctx, s.Client, client.Signer{Name: name, Key: key}, method)
+||||||| base
+	ctx, cancel := context.WithTimeout(ctx, view.VersionWait)
+	defer cancel()
+	return s.ContractVersion(ctx, client.Signer{Name: name, Key: key}, method)
+=======
+	root, _, _ := strings.Cut(method, "/")
+	ctx, cancel := s.Within(ctx, root, view.VersionWait)
+	defer cancel()
+	return s.ContractVersion(ctx, client.Signer{Name: config.MemberOf(name), Key: key}, method)
+>>>>>>> theirs
 }
 
 func (app App) showCommand() *cobra.Command {
@@ -112,6 +124,7 @@ func (app App) signCommand() *cobra.Command {
 		Example: app.examples("sign sale.call --as inst01"), Args: cobra.ExactArgs(1),
 	}
 	asJSON, target := jsonFlag(command), app.signerFlags(command, "the `members` who sign")
+	second := command.Flags().Bool("second", false, "sign beside another key of the same member, as a paired delegate needs")
 	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
 		var draft *client.Draft
 		err := durable.WhileLocked(ctx, args[0], func() (err error) {
@@ -122,8 +135,18 @@ func (app App) signCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			sign := draft.Sign
+			if *second {
+				sign = draft.Countersign
+			}
 			for _, signer := range signers {
+<<<<<<< main
 				if err := s.Sign(signer, draft); err != nil {
+||||||| base
+				if err := draft.Sign(signer); err != nil {
+=======
+				if err := sign(signer); err != nil {
+>>>>>>> theirs
 					return err
 				}
 			}
@@ -171,11 +194,28 @@ func (app App) submitCommand() *cobra.Command {
 func (s *session) unaskedSigners(draft *client.Draft) (names []string) {
 	for i, name := range draft.Call().Signers {
 		retries := i == 0 && !slices.Contains(draft.Missing(), name) && slices.Contains(s.network.Signers(), name)
-		if retries || name == s.defaultSigner() {
+		switch {
+		case i == 0 && s.signedWith(draft, name) != "":
+			names = append(names, s.signedWith(draft, name))
+		case retries:
 			names = append(names, name)
+		case name == config.MemberOf(s.defaultSigner()):
+			names = append(names, s.defaultSigner())
 		}
 	}
 	return names
+}
+
+// signedWith returns a delegate in the folder that has signed a draft for a member, or nothing.
+func (s *session) signedWith(draft *client.Draft, member string) string {
+	for _, signer := range s.network.AllSigners() {
+		if strings.HasPrefix(signer, member+"/") {
+			if key, err := s.network.Key(signer); err == nil && draft.SignedBy(client.Signer{Name: member, Key: key}) {
+				return signer
+			}
+		}
+	}
+	return ""
 }
 
 func boundVersion(call *wire.Call) string {
@@ -183,7 +223,7 @@ func boundVersion(call *wire.Call) string {
 	case call.ContractVersion != 0:
 		return fmt.Sprintf("version %d", call.ContractVersion)
 	case call.PreparedMs != 0:
-		return "its first version; the call is rejected if the contract has ever been upgraded"
+		return "its first version; the call does not run if the contract has ever been upgraded"
 	}
 	return "whichever version is active when it runs"
 }

@@ -21,6 +21,7 @@ func (app App) faultCommands() (commands []*cobra.Command) {
 func (app App) faultCommand(name string, kind fault.Kind) *cobra.Command {
 	samples := map[string]string{
 		"ledger": "cash", "peer": "fx", "validator": "3", "how": "forge", "ms": "400", "direction": "in", "between": "ledgers",
+		"layout": "four-sites", "site": "london",
 	}
 	fields := slices.Concat(kind.Needs, kind.Allows)
 	use, example, long := name, "devnet "+name, kind.Effect+".\n"
@@ -36,6 +37,11 @@ func (app App) faultCommand(name string, kind fault.Kind) *cobra.Command {
 	}
 	if name == "skew" {
 		long += "\nPut -- before a negative MS."
+	}
+	if name == "sites" {
+		long += `
+LAYOUT is four-sites, or JSON such as '{"seats": ["a", "a", "b"], "round_trip_ms": {"a b": 17}}'.
+The seats take the sites in turn. In place of "seats", "ledgers" may give each ledger a site, or a list of them.`
 	}
 	command := &cobra.Command{
 		Use: use, Short: kind.Effect, Long: long, Example: app.examples(example),

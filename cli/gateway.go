@@ -14,12 +14,14 @@ import (
 	"os/signal"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/ops/config"
 	"harbourline.example/calltree/internal/ops/gateway"
@@ -40,8 +42,9 @@ func (app App) gatewayCommand() *cobra.Command {
 		Short: "Serve HTTP and JSON for one member, so that programs need no cryptography",
 		Long: `Serve HTTP and JSON for one member, until Ctrl-C. It signs with that member's key, fails over and verifies.
 
-Every request must show the token, which lets it do all that the member can. /openapi.json describes the service.`,
-		Example: app.examples("gateway --as inst02",
+Every request must show a token. There is one for each key in --as: the member's own can do all that the member can, and a
+delegate's only what the ledgers let that delegate. /openapi.json describes the service.`,
+		Example: app.examples("gateway --as inst02", "gateway --as inst02/payroll,inst02/reports",
 			"gateway --profile production --listen :7411 --tls-cert gateway.crt --tls-key gateway.key"),
 		Args: cobra.NoArgs,
 	}
@@ -51,7 +54,7 @@ Every request must show the token, which lets it do all that the member can. /op
 	flags.StringVar(&g.certificate, "tls-cert", "", "a certificate `file` in PEM, to serve HTTPS")
 	flags.StringVar(&g.key, "tls-key", "", "that certificate's key `file`")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
-	target := app.signerFlags(command, "the `member` whose key it holds")
+	target := app.signerFlags(command, "the `member` whose key it holds, or some of its delegates, or both")
 	command.Flags().StringToStringVar(&target.observers, "observer", nil,
 		"read a ledger's history and statements from an observer, given as `LEDGER=NAME`")
 	command.RunE = target.run(g.serve)
@@ -63,7 +66,7 @@ func (g *gatewayFlags) serve(ctx context.Context, s *session, _ []string) error 
 	if err != nil {
 		return err
 	}
-	if len(signers) > 1 {
+	if slices.ContainsFunc(signers, func(signer client.Signer) bool { return signer.Name != signers[0].Name }) {
 		return usageError("a gateway holds one member's key")
 	}
 	listener, scheme, err := g.open()
@@ -71,15 +74,13 @@ func (g *gatewayFlags) serve(ctx context.Context, s *session, _ []string) error 
 		return err
 	}
 	defer listener.Close()
-	tokenFile := cmp.Or(g.tokenFile, filepath.Join(s.network.Dir, config.MembersFolder, signers[0].Name+".token"))
-	token, err := loadToken(tokenFile)
+	tokens, files, err := g.loadTokens(s, signers)
 	if err != nil {
 		return err
 	}
-	server := gateway.NewServer(
-		gateway.Config{Client: s.Client, Member: signers[0], Token: token}, log.New(s.notes, "", log.LstdFlags))
+	server := gateway.NewServer(gateway.Config{Client: s.Client, Tokens: tokens}, log.New(s.notes, "", log.LstdFlags))
 	fmt.Fprintf(s.out, "Gateway %s://%s\nToken   %s\nIt signs as %s. Ctrl-C stops it.\n",
-		scheme, listener.Addr(), tokenFile, signers[0].Name)
+		scheme, listener.Addr(), strings.Join(files, "\nToken   "), strings.Join(s.signerNames(), ", "))
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	defer s.keepUp(ctx)()
@@ -92,6 +93,26 @@ func (g *gatewayFlags) serve(ctx context.Context, s *session, _ []string) error 
 		_ = server.Shutdown(draining) // What is cut off can be sent again.
 		return server.Close()
 	}
+}
+
+func (g *gatewayFlags) loadTokens(s *session, signers []client.Signer) (map[string]client.Signer, []string, error) {
+	if g.tokenFile != "" && len(signers) > 1 {
+		return nil, nil, usageError("--token-file is for one key; with several, each has its token beside it")
+	}
+	var files []string
+	tokens := map[string]client.Signer{}
+	for n, name := range s.signerNames() {
+		file := cmp.Or(g.tokenFile, filepath.Join(s.network.Dir, config.MembersFolder, name+".token"))
+		token, err := loadToken(file)
+		if err != nil {
+			return nil, nil, err
+		}
+		if _, taken := tokens[token]; taken {
+			return nil, nil, usageError("%s has the same token as another key in --as", file)
+		}
+		tokens[token], files = signers[n], append(files, file)
+	}
+	return tokens, files, nil
 }
 
 func (g *gatewayFlags) open() (listener net.Listener, scheme string, err error) {

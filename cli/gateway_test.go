@@ -149,6 +149,7 @@ func testGateway(u user) {
 	bob.used, auditor.used = alice.used, alice.used
 	alice.want(alice.get("/v1/member", 200)["ledgers"], "[east west]")
 	before := bob.get("/v1/values?key=west/wallet/of/bob&key=east/wallet/of/bob", 200)["values"].([]any)[0]
+	unchanged := auditor.get("/v1/changes?ledger=west&from=now", 200)["cursor"]
 	testGatewayCalls(alice)
 	testGatewayDrafts(alice, bob)
 	testGatewayEvents(alice)
@@ -164,6 +165,13 @@ func testGateway(u user) {
 	bob.want(at(page["values"].([]any)[0], "key"), "west/wallet/of/fees")
 	bob.want(len(bob.get("/v1/listing?prefix=west/wallet/", 200)["values"].([]any)), "1")
 
+	blocks := auditor.get(fmt.Sprint("/v1/changes?ledger=west&limit=1&from=", unchanged), 200)["blocks"].([]any)
+	bob.want(at(at(blocks[0], "deals").([]any)[0], "id"), "g+1")
+	bob.want(bob.get("/v1/history?key=west/wallet/nothing", 200)["blocks"], "[]")
+	bob.want(bob.get("/v1/changes/stream?ledger=west&from=now", 200)["cursor"] != "", "true")
+	bob.want(bob.get("/v1/timers?prefix=east", 200)["timers"], "[]")
+
+	testDelegates(u, alice)
 	described := slices.Sorted(maps.Keys(alice.description["paths"].(object)))
 	alice.want(slices.Sorted(maps.Keys(alice.used)), fmt.Sprint(described))
 	testGatewayGuards(u)

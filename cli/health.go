@@ -63,10 +63,11 @@ but that of a disk which is filling. Observers are listed too, and what is wrong
 			if err := problems(report); err == nil || ctx.Err() != nil || time.Now().After(until) {
 				headings := []any{
 					"LEDGER", "READY", "LEADER", "EPOCH", "HEIGHT", "TREES", "HOLDS", "OLDEST", "BACKLOG", "QUEUED", "EXPELLED", "VERSION",
-					"FORMAT",
+					"FORMAT", "LEADS BECAUSE",
 				}
 				defer printWarnings(command.ErrOrStderr(), report)
-				return errors.Join(printRows(s.out, *asJSON, report, headings, healthCells), printObservers(s.out, *asJSON, report), err)
+				return errors.Join(printRows(s.out, *asJSON, report, headings, healthCells), printObservers(s.out, *asJSON, report),
+					printPorts(s.out, *asJSON, report), err)
 			}
 			time.Sleep(min(pause, time.Until(until)))
 		}
@@ -121,13 +122,13 @@ func problems(report []watch.Health) error {
 func healthCells(h watch.Health) []any {
 	cells := []any{h.Ledger, fmt.Sprintf("%d/%d", h.Ready, len(h.Seats)), cmp.Or(h.Leader, "-"), h.Epoch, h.Height}
 	version := cmp.Or(plain(strings.Join(slices.Sorted(maps.Keys(h.Versions)), ",")), "-")
-	format := "-"
+	format, cause := "-", cmp.Or(h.LeaderCause, "-")
 	if h.Format != 0 {
 		format = fmt.Sprint(h.Format)
 	}
 	if f := h.Flight; f != nil {
 		return append(cells, f.Trees, f.Holds, milliseconds(f.OldestMs), fmt.Sprint(f.BacklogBytes, " B"),
-			f.Queued, cmp.Or(strings.Join(f.Expelled, ","), "-"), version, format)
+			f.Queued, cmp.Or(strings.Join(f.Expelled, ","), "-"), version, format, cause)
 	}
-	return append(cells, "-", "-", "-", "-", "-", "-", version, format)
+	return append(cells, "-", "-", "-", "-", "-", "-", version, format, cause)
 }

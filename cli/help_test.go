@@ -57,7 +57,9 @@ func parse(app App, args []string) error {
 }
 
 func TestMisuseExitsWithTwo(t *testing.T) {
-	for _, line := range []string{"nonsense", "call", "read --nonsense", "propose nonsense", "approve file", "read key -n a -p b"} {
+	for _, line := range []string{
+		"nonsense", "call", "read --nonsense", "propose nonsense", "leader stepdown cash", "approve file", "read key -n a -p b",
+	} {
 		if code := Run(t.Context(), App{Name: "calltree"}, strings.Fields(line), io.Discard, io.Discard); code != exitUsage {
 			t.Errorf("%s: exit code %d", line, code)
 		}

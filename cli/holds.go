@@ -15,6 +15,7 @@ import (
 	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/internal/ops/watch"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
@@ -127,6 +128,9 @@ The root releases these holds by itself when it can be reached again. If it has 
 		slices.SortStableFunc(all, func(a, b *watch.Doubt) int { return cmp.Compare(a.Root, b.Root) })
 		headings := []any{"ROOT", "KEY", "HOLD", "TREES", "DEBITS", "CREDITS", "OLDEST"}
 		return errors.Join(err, printRows(s.out, *asJSON, all, headings, func(d *watch.Doubt) []any {
+			if d.Mode == request.OutsideHold { // Only the outside system knows the amounts.
+				return []any{d.Root, d.Key, d.Mode, d.Trees, "?", "?", milliseconds(d.OldestMs)}
+			}
 			return []any{d.Root, d.Key, d.Mode, d.Trees, d.Debits, d.Credits, milliseconds(d.OldestMs)}
 		}))
 	})

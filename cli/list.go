@@ -27,8 +27,7 @@ from that cursor, miss nothing and count nothing twice.`,
 			"list title/registry/cargo/ --limit 100 --json"),
 		Args: cobra.ExactArgs(1),
 	}
-	command.Flags().IntVar(&listing.Limit, "limit", 0, "stop after this many keys, and say how to go on (default no limit)")
-	command.Flags().StringVar(&listing.Cursor, "cursor", "", "go on from the `cursor` at which a listing stopped")
+	listingFlags(command, &listing, "keys")
 	asJSON, target := jsonFlag(command), app.signerFlags(command, askerUsage)
 	command.ValidArgsFunction = completeWith(target.ledgerNames)
 	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
@@ -39,11 +38,7 @@ from that cursor, miss nothing and count nothing twice.`,
 		}
 		listing.Prefix = args[0]
 		next, listed, pages := "", 0, 0
-		defer func() {
-			if next != "" {
-				fmt.Fprintf(s.notes, "Go on with --cursor=%s\n", next)
-			}
-		}()
+		defer func() { s.noteCursor(next) }()
 		for page, err := range s.List(ctx, asker, listing) {
 			if err == nil {
 				err = s.printPage(page, *asJSON)
@@ -65,6 +60,17 @@ from that cursor, miss nothing and count nothing twice.`,
 		return nil
 	})
 	return command
+}
+
+func listingFlags(command *cobra.Command, listing *client.Listing, things string) {
+	command.Flags().IntVar(&listing.Limit, "limit", 0, "stop after this many "+things+", and say how to go on (default no limit)")
+	command.Flags().StringVar(&listing.Cursor, "cursor", "", "go on from the `cursor` at which a listing stopped")
+}
+
+func (s *session) noteCursor(next string) {
+	if next != "" {
+		fmt.Fprintf(s.notes, "Go on with --cursor=%s\n", next)
+	}
 }
 
 func (s *session) printPage(page *client.Page, asJSON bool) error {

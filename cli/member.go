@@ -14,21 +14,14 @@ import (
 )
 
 func (app App) memberCommand() *cobra.Command {
-	var p256 bool
-	var reference string
+	var makeKey func() (config.Key, error)
 	create := &cobra.Command{
 		Use:     "init NAME NETWORK",
 		Short:   "Make a member's key in a network folder, and the public file to pass on",
 		Example: app.examples("member init inst07 ~/harbourline"),
 		Args:    cobra.ExactArgs(2),
-		RunE: func(command *cobra.Command, args []string) (err error) {
-			var fresh crypto.Signer = identity.GenerateKey()
-			if p256 {
-				if fresh, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err != nil {
-					return err
-				}
-			}
-			key, err := app.newKey(reference, fresh)
+		RunE: func(command *cobra.Command, args []string) error {
+			key, err := makeKey()
 			if err != nil {
 				return err
 			}
@@ -40,9 +33,24 @@ func (app App) memberCommand() *cobra.Command {
 			return nil
 		},
 	}
-	create.Flags().BoolVar(&p256, "p256", false, "make a P-256 key instead of an Ed25519 one")
-	app.keyFlag(create, &reference)
+	makeKey = app.keyMaker(create)
 	return group("member", "Make a member's key, or list the members", create, app.memberListCommand())
+}
+
+// keyMaker adds the flags that choose a signer's new key.
+func (app App) keyMaker(command *cobra.Command) func() (config.Key, error) {
+	var reference string
+	p256 := command.Flags().Bool("p256", false, "make a P-256 key instead of an Ed25519 one")
+	app.keyFlag(command, &reference)
+	return func() (_ config.Key, err error) {
+		var fresh crypto.Signer = identity.GenerateKey()
+		if *p256 {
+			if fresh, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err != nil {
+				return config.Key{}, err
+			}
+		}
+		return app.newKey(reference, fresh)
+	}
 }
 
 func (app App) keyFlag(command *cobra.Command, reference *string) {

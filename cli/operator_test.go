@@ -333,7 +333,8 @@ func TestALedgerWhoseMachinesArePutBackWholeStaysStopped(t *testing.T) {
 	}
 	state := export("east1", backup)
 	used, rest, _ := strings.Cut(state, "\n")
-	if !strings.Contains(used, "#used/") || rest != kept || state != export("east2", backup) {
+	const cuts = `{"key":"east/#used/cuts","value":1}` + "\n"
+	if !strings.Contains(used, "#used/") || rest != cuts+kept || state != export("east2", backup) {
 		t.Errorf("east exports %s", state)
 	}
 	c.try("validator verify-backup %s %s --export %[2]s", c.path("east1"), backup).exits(1).says("exists already")

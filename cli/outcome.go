@@ -28,21 +28,26 @@ import (
 func showOutcome(out io.Writer, v view.Outcome) error {
 	table := newTable(out)
 	switch {
-	case v.Unjudged != nil:
+	case v.Outcome == view.Rehearsed && v.Unjudged != nil:
 		table.row("Outcome", "would commit, as far as it was judged; this was a dry run, and nothing changed")
-		table.row("Not judged", view.DescribeUnjudged(v.Unjudged))
 	case v.Outcome == view.Rehearsed:
 		table.row("Outcome", "would commit; this was a dry run, and nothing changed")
+	case v.Outcome == view.Split && len(v.DroppedBy) == 0:
+		table.row("Outcome", "SPLIT: "+v.Reason)
 	case v.Outcome == view.Split:
 		rest := cmp.Or(v.Unapplied, "it committed elsewhere")
 		table.row("Outcome", "SPLIT: it was lost in a cut or settled as an abort on "+strings.Join(v.DroppedBy, ", ")+", and "+rest)
 	case v.Outcome == view.Committed && v.Applied:
 		table.row("Outcome", "committed, and applied on every ledger")
 	case v.Outcome == view.Committed:
-		table.row("Outcome", "committed; some ledgers may have yet to apply it")
+		table.row("Outcome", "committed; some ledgers may have yet to apply it, since the root has not confirmed that they have")
 	default:
 		table.row("Outcome", fmt.Sprintf("%s: %s at %s", v.Outcome, v.Code, cmp.Or(v.Method, v.Ledger, "the client")))
 	}
+	if v.Unjudged != nil {
+		table.row("Not judged", view.DescribeUnjudged(v.Unjudged))
+	}
+	showBooking(table, v)
 	if v.DryRun && v.Outcome != view.Rehearsed {
 		table.row("", "this was a dry run, which uses up no id")
 	}
@@ -54,6 +59,12 @@ func showOutcome(out io.Writer, v view.Outcome) error {
 		table.row("Call", v.Call+", "+unsignedDraft(v.Named))
 	} else if v.Call != "" {
 		table.row("Call", v.Call+", signed by "+strings.Join(v.Signers, ", "))
+	}
+	for _, actor := range v.Actors {
+		table.row("Acting", actor.Member+"/"+actor.Name+", with the key "+actor.PublicKey)
+	}
+	if v.Timer != nil {
+		table.row("Timer", v.Timer.Name+", due at "+timestamp(v.Timer.DueMs))
 	}
 	if v.ContractVersion != 0 {
 		table.row("Contract", fmt.Sprintf("version %d", v.ContractVersion))
@@ -74,6 +85,17 @@ func showOutcome(out io.Writer, v view.Outcome) error {
 		showSegment(table, segment)
 	}
 	return table.Flush()
+}
+
+func showBooking(t table, v view.Outcome) {
+	if v.Booked && len(v.Orders) > 0 {
+		t.row("Booked", "in every outside system")
+	} else if len(v.Orders) > 0 && v.Outcome != view.Split || v.Unbooked != "" {
+		t.row("Booked", "not known yet: "+cmp.Or(v.Unbooked, "the status command asks, and --booked waits"))
+	}
+	for _, order := range v.Orders {
+		t.row("  order", order.ID.String()+" of port "+order.Port)
+	}
 }
 
 func showSegment(t table, v view.Segment) {

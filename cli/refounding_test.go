@@ -12,7 +12,7 @@ import (
 	"harbourline.example/calltree/internal/testing/seven"
 )
 
-// This follows "A ledger has been rolled back" in docs/operating.md.
+// This follows "Found the consortium again" in docs/backups.md.
 func TestAConsortiumThatIsFoundedAgainPaysNoRetry(t *testing.T) {
 	const pay = `call east/wallet.pay {"ledger":"east","amount":100} --id %s`
 	ids, east := []string{"INV/7", uuid.Must(uuid.NewV7()).String()}, seats("east")[:seven.Quorum]
@@ -29,7 +29,7 @@ func TestAConsortiumThatIsFoundedAgainPaysNoRetry(t *testing.T) {
 	}
 	backup, state := old.path("backup.tar.gz"), old.path("state.jsonl")
 	old.run("validator backup %s %s", old.path(east[0]), backup)
-	old.run("validator verify-backup %s %s --export %s", old.path(east[0]), backup, state)
+	old.run("validator verify-backup %s %s --export %s", old.path(east[0]), backup, state).says("It leaves behind")
 
 	c := foundOn(t, read(t, state), genesis.DefaultEngine)
 	c.run("validator check %s", c.path(east[0]))

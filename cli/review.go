@@ -17,6 +17,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/govern"
+	"harbourline.example/calltree/internal/ops/impact"
 	"harbourline.example/calltree/internal/protocol/fate"
 	"harbourline.example/calltree/internal/protocol/genesis"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -26,18 +27,23 @@ import (
 
 func (app App) reviewCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "review FILE|FOLDER", Short: "Show a proposal in plain words, and who has approved it",
+		Use: "review FILE|FOLDER", Short: "Show a proposal in plain words, who has approved it, and what it would break",
 		Example: app.examples("review admit.proposal --validator /srv/calltree/cash", "review admit --validator /srv/calltree"),
 		Args:    cobra.ExactArgs(1),
 	}
 	asJSON, operator := jsonFlag(command), app.validatorsFlags(command)
+	command.Flags().StringSliceVar(&operator.as, "as", nil, askerUsage)
 	shown := new(display)
 	command.RunE = operator.run(func(ctx context.Context, s *session, args []string) error {
 		copies, err := s.loadMotions(args)
 		if err == nil && operator.several {
 			copies, err = s.concerning(copies)
 		}
-		shown.asJSON = *asJSON
+		var motions []*govern.Motion
+		for _, c := range copies {
+			motions = append(motions, c.Motion)
+		}
+		shown.asJSON, shown.impacts = *asJSON, s.checkImpacts(ctx, motions, validatorFolders(operator.folders)...)
 		for _, c := range copies {
 			err = errors.Join(err, shown.show(ctx, s, c.Motion))
 			for _, part := range c.Parts() {
@@ -45,6 +51,7 @@ func (app App) reviewCommand() *cobra.Command {
 					s.showChanges(ctx, map[bool]io.Writer{false: s.out, true: s.notes}[*asJSON], c.Ledger, proposed)
 				}
 			}
+			err = errors.Join(err, shown.showImpacts(s, c.Motion))
 		}
 		return err
 	})
@@ -62,12 +69,15 @@ type shownMotion struct {
 	Approvers   []string `json:"approvers"`
 	// Proposal is the whole message, in the API's JSON.
 	Proposal json.RawMessage `json:"proposal"`
+	// Impact has a report for each contract that it upgrades.
+	Impact []*impact.Report `json:"impact,omitempty"`
 }
 
 // display shows a command's proposals. It spells out changes only for the first ledger that has them.
 type display struct {
-	asJSON bool
-	shown  []*govern.Motion
+	asJSON  bool
+	shown   []*govern.Motion
+	impacts impacts
 }
 
 // alike returns a proposal of another ledger that has been shown with the same changes, if they mean the same on any ledger.
@@ -86,11 +96,19 @@ func (d *display) alike(motion *govern.Motion) *govern.Motion {
 // show shows every field of a proposal, since whoever approves it signs them all.
 func (d *display) show(ctx context.Context, s *session, motion *govern.Motion) error {
 	// An approval by an unknown key is most likely that of a validator who has been seated since the folder last looked.
+<<<<<<< main
 	// A change of seats is described by who holds them, and may name no epoch.
 	seats := slices.ContainsFunc(motion.Parts(), func(p *wire.Proposal) bool { return p.GetRotation() != nil || p.GetSite() != nil })
 	if known := s.Trust().Validators(motion.Ledger); seats || motion.Strangers(known) > 0 || motion.Epoch > known.GetEpoch() {
 		validators, _ := s.Validators(motion.Ledger)
 		ctx, cancel := client.Within(ctx, handoverPatience, validators...)
+||||||| base
+	if known := s.Trust().Validators(motion.Ledger); motion.Strangers(known) > 0 || motion.Epoch > known.GetEpoch() {
+		ctx, cancel := context.WithTimeout(ctx, handoverPatience)
+=======
+	if known := s.Trust().Validators(motion.Ledger); motion.Strangers(known) > 0 || motion.Epoch > known.GetEpoch() {
+		ctx, cancel := s.Within(ctx, motion.Ledger, handoverPatience)
+>>>>>>> theirs
 		defer cancel()
 		s.RefreshLedgers(ctx, motion.Ledger)
 	}
@@ -104,7 +122,8 @@ func (d *display) show(ctx context.Context, s *session, motion *govern.Motion) e
 		if err != nil {
 			return err
 		}
-		return printJSON(s.out, shownMotion{motion.Ledger, motion.Number, fmt.Sprintf("%x", motion.Digest()), approvers, proposal})
+		fingerprint := fmt.Sprintf("%x", motion.Digest())
+		return printJSON(s.out, shownMotion{motion.Ledger, motion.Number, fingerprint, approvers, proposal, d.impacts[motion]})
 	}
 	table := newTable(s.out)
 	describeTerms(table, motion, s.network.Genesis.Name)
@@ -206,6 +225,7 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 		describeSettlement(t, proposal.Ledger, change.Settlement)
 	case *wire.Proposal_Cut:
 		describeCuts(t, change.Cut)
+<<<<<<< main
 	case *wire.Proposal_Reconciled:
 		t.row("Change", fmt.Sprintf("take the deals with %.80q that a cut has lost as RECONCILED", change.Reconciled))
 		t.row("  from then on", "such a call runs a second time if it is sent again, unless it is named as split or its id is a UUIDv7")
@@ -214,6 +234,15 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 		t.row("Change", fmt.Sprintf("trust the founder %.80q, so that the two can call each other", change.Trust))
 	case *wire.Proposal_Reopening:
 		describeReopening(t, change.Reopening)
+||||||| base
+=======
+	case *wire.Proposal_Port:
+		describePort(t, change.Port)
+	case *wire.Proposal_PortRepair:
+		describePortRepair(t, change.PortRepair)
+	case *wire.Proposal_HeldTimers:
+		describeRelease(t, change.HeldTimers)
+>>>>>>> theirs
 	case *wire.Proposal_Upgrade:
 		describeUpgrade(t, change.Upgrade)
 	case *wire.Proposal_Fence:
@@ -226,6 +255,9 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 
 func describeSet(t table, set *wire.ValidatorSet) {
 	t.row("  certificates", genesis.SchemeName(set.Scheme))
+	if set.Branch != 0 {
+		t.row("  branch", fmt.Sprintf("%016x, which its last cut began", set.Branch))
+	}
 	for seat, validator := range set.Validators {
 		t.row(fmt.Sprint("Seat ", seat), validator.Name)
 		describeValidator(t, validator)

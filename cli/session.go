@@ -193,7 +193,7 @@ func (s *session) ledgerOf(name string) (string, error) {
 
 // defaultSigner names who signs when --as is not given: the profile's member, or the folder's only one, or else nobody.
 func (s *session) defaultSigner() string {
-	for _, names := range [][]string{s.target.as, s.network.Signers()} {
+	for _, names := range [][]string{s.target.as, s.network.Signers(), s.network.AllSigners()} {
 		if len(names) == 1 {
 			return names[0]
 		}
@@ -201,20 +201,26 @@ func (s *session) defaultSigner() string {
 	return ""
 }
 
+func (s *session) signerNames() []string {
+	if len(s.target.as) == 0 {
+		return []string{s.defaultSigner()}
+	}
+	return s.target.as
+}
+
 // signers returns the members that the user has named, or the default one.
 func (s *session) signers() (signers []client.Signer, err error) {
-	names := s.target.as
-	if len(names) == 0 {
-		if names = []string{s.defaultSigner()}; names[0] == "" {
-			return nil, usageError("say who signs with --as; the keys in %s are those of: %s", s.network.Dir, abridge(s.network.Signers()))
-		}
+	names := s.signerNames()
+	if len(s.target.as) == 0 && names[0] == "" {
+		return nil, usageError("say who signs with --as; the keys in %s are those of: %s",
+			s.network.Dir, abridge(s.network.AllSigners()))
 	}
 	for _, name := range names {
 		key, err := s.network.Key(name)
 		if err != nil {
 			return nil, err
 		}
-		signers = append(signers, client.Signer{Name: name, Key: key})
+		signers = append(signers, client.Signer{Name: config.MemberOf(name), Key: key})
 	}
 	return signers, nil
 }

@@ -150,7 +150,8 @@ func (s *session) takeReceipt(ctx context.Context, file string, holds []*wire.Ho
 			return nil
 		}
 		_, err := s.Trust().Clone().Verify(evidence)
-		if unanchored = unanchored || errors.Is(err, receipt.ErrUnanchored); err != nil && !errors.Is(err, receipt.ErrUnanchored) {
+		unanchored = unanchored || errors.Is(err, receipt.ErrUnanchored)
+		if err != nil && !errors.Is(err, receipt.ErrUnanchored) {
 			return err
 		}
 		if earliest := found.Receipt.GetCertificate(); earliest == nil || certify.Later(evidence.Certificate, earliest) == earliest {

@@ -153,7 +153,8 @@ func csvStatement(out io.Writer) func(view.Posting) error {
 // inert keeps a spreadsheet from taking text that another member chose for a formula, by putting an apostrophe before it.
 // Text that begins with an apostrophe gets one too, so taking one away always gives the text back.
 func inert(text string) string {
-	if text = plain(text); strings.ContainsAny(text[:min(1, len(text))], "=+-@' ") {
+	text = plain(text)
+	if strings.ContainsAny(text[:min(1, len(text))], "=+-@' ") {
 		return "'" + text
 	}
 	return text

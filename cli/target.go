@@ -48,7 +48,7 @@ func (app App) signerFlags(command *cobra.Command, usage string) *target {
 	t := app.targetFlags(command)
 	command.Flags().StringSliceVar(&t.as, "as", nil, usage)
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("as", completeWith(func() []string {
-		return t.names((*config.Network).Signers)
+		return t.names((*config.Network).AllSigners)
 	})))
 	return t
 }

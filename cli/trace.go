@@ -46,18 +46,22 @@ func (s *session) trace(ctx context.Context, asker client.Signer, submitters []s
 	draw := func(found watch.Findings) {
 		for _, outcome := range found.Calls {
 			if !drawn[outcome] && err == nil {
-				err = s.showTrace(view.OfOutcome(outcome.Id, outcome, outcome.Err()), asJSON, len(drawn) == 0)
+				shown := view.OfOutcome(outcome.Id, outcome, outcome.Err())
+				_ = shown.CheckBooking(ctx, s.Client, asker) // A split is drawn, as any other outcome is.
+				err = s.showTrace(shown, asJSON, len(drawn) == 0)
 				drawn[outcome] = true
 			}
 		}
 	}
 	found := watch.Find(ctx, s.Client, asker, submitters, id, func(found watch.Findings) bool {
-		if draw(found); len(found.Silent) > 0 {
+		draw(found)
+		if len(found.Silent) > 0 {
 			fmt.Fprintf(s.notes, "Waiting for %s, where the id may have been used too.\n", strings.Join(found.Silent, ", "))
 		}
 		return err == nil
 	})
-	if draw(found); len(found.Calls) == 0 {
+	draw(found)
+	if len(found.Calls) == 0 {
 		reason := fmt.Sprintf("no ledger remembers a call %s that %s may see, of any present or founding member", id, asker.Name)
 		var none error = &client.Error{Kind: client.ErrUnknown, Code: client.CodeNoRecord, Reason: reason}
 		return cmp.Or(errors.Join(found.Incomplete, found.TurnedAway), none)

@@ -10,6 +10,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/client/internal/dial"
+	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/certify/certifytest"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -24,6 +25,8 @@ type participants struct {
 	client            *client.Client
 	title, port, idle *certifytest.Committee
 	atLeader          atomic.Bool
+	// titleEpoch is the one that the root knows.
+	titleEpoch uint64
 }
 
 func newParticipants(t *testing.T) *participants {
@@ -48,7 +51,7 @@ func newParticipants(t *testing.T) *participants {
 			go p.with(func() {
 				leaves := p.execute(requests[0])
 				awaited := &wire.Awaited{Participants: make([]byte, len(leaves)), Streams: []*wire.AwaitedStream{
-					{Ledger: "idle", Sequence: 10}, {Ledger: "port", Sequence: 10}, {Ledger: "title", Sequence: 10},
+					{Ledger: "idle", Sequence: 10}, {Ledger: "port", Sequence: 10}, {Ledger: "title", Sequence: 10, Epoch: p.titleEpoch},
 				}}
 				request.SetParticipants(awaited, 0, leaves[0].GetOutcome(), func(ledger string) bool { return ledger != "idle" })
 				p.seal(nil, append(leaves, &wire.Leaf{Statement: &wire.Leaf_Awaited{Awaited: awaited}})...)
@@ -91,10 +94,22 @@ func (p *participants) hear(source string, delivery *wire.Delivery) {
 	}
 }
 
-// opens reports whether a client of the API would take a delivery for title's word.
-func (p *participants) opens(d *wire.Delivery) bool {
-	word := &wire.Acknowledgement{Ledger: "title", Certificate: d.Certificate, Head: d.Head}
-	return len(p.client.Trust().OpenAcknowledgements("cash", []*wire.Acknowledgement{word})) == 1
+// counts commits a call that port applies, and reports whether the client takes a delivery for title's word that it has too.
+func (p *participants) counts(d *wire.Delivery) bool {
+	applied := p.commit()
+	settled := func() bool {
+		p.read() // Whatever the root's leader has sent by now has arrived.
+		p.read()
+		return applied.Load()
+	}
+	p.hear("port", p.head(p.port, "cash", 10))
+	p.hear("title", d)
+	early := settled()
+	p.apply("alice", "deal")
+	if !settled() {
+		p.t.Error("the root's own word does not count")
+	}
+	return early
 }
 
 // rotateTitle shows the client a handover, and returns the next committee.
@@ -128,19 +143,52 @@ func TestStatusNeverTakesBackApplied(t *testing.T) {
 	}
 }
 
+func TestARepeatIsAppliedIfTheCallWas(t *testing.T) {
+	p := newParticipants(t)
+	applied := p.commit()
+	p.hear("port", p.head(p.port, "cash", 10))
+	p.hear("title", p.head(p.title, "cash", 11))
+	p.read()
+	p.read()
+	if !applied.Load() {
+		t.Fatal("both participants have applied it, and the client still waits")
+	}
+	repeat := client.Call{ID: "deal", Method: "cash/bank.pay", Signers: []client.Signer{alice}}
+	if _, err := p.client.Do(patient(t), repeat); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnotherClientsStatusWaitsForTheRootsWord(t *testing.T) {
+	p := newParticipants(t)
+	p.commit()
+	var queries atomic.Int32
+	for _, d := range p.doors {
+		d.take = func(requests []pool.Request) bool {
+			if queries.Add(1) == 2 {
+				p.with(func() { p.outcomes["alice/deal"].Applied = true })
+			}
+			return p.order(requests)
+		}
+	}
+	if !must(p.script.client().Status(patient(t), alice, "cash", "alice", "deal")).Applied {
+		t.Error("its status is not applied")
+	}
+}
+
 func TestASessionThatAsksIsPassedOneAcknowledgementOfEachParticipant(t *testing.T) {
 	p := newParticipants(t)
 	draft := must(client.Prepare(p.genesis.ID, pay("deal", alice)))
 	must(0, draft.Sign(alice))
 	conn := dial.Validator(p.committee.Set.Validators[0])
 	defer conn.Close()
-	stream := conn.Session(patient(t))
+	session := conn.Session(patient(t))
 	items := []*wire.Item{{Signed: &wire.Item_Call{Call: must(draft.Marshal())}}}
-	must(0, stream.Send(&wire.SubmitRequest{Items: items, Acknowledgements: true}))
+	must(0, session.Send(&wire.SubmitRequest{Items: items, Acknowledgements: true}))
 	var heard []string
 	readUntil := func(ends func(receipt.Statement) bool) {
 		for ended := false; !ended; {
-			update := must(stream.Receive())
+			update := must(session.Receive())
 			for _, head := range p.client.Trust().OpenAcknowledgements("cash", update.Acknowledgements) {
 				heard = append(heard, fmt.Sprint(head.Header().Ledger, head.GetStreamHead().Applied))
 			}
@@ -163,7 +211,7 @@ func TestASessionThatAsksIsPassedOneAcknowledgementOfEachParticipant(t *testing.
 
 func TestAParticipantsNewValidatorsCanSayApplied(t *testing.T) {
 	p := newParticipants(t)
-	if !p.opens(p.head(p.rotateTitle(), "cash", 10)) {
+	if !p.counts(p.head(p.rotateTitle(), "cash", 10)) {
 		t.Error("their word does not count")
 	}
 }
@@ -194,11 +242,19 @@ func TestNoForgedAcknowledgementSaysApplied(t *testing.T) {
 			p.rotateTitle()
 			return p.head(p.title, "cash", 10)
 		}},
+		{"keys that only the root knows to be retired", func(p *participants) *wire.Delivery {
+			p.titleEpoch = 1
+			return p.head(p.title, "cash", 10)
+		}},
+		{"an earlier batch", func(p *participants) *wire.Delivery { return p.head(p.title, "cash", 9) }},
+		{"a stream that a cut has restarted", func(p *participants) *wire.Delivery {
+			return p.head(p.title, "cash", stream.Start(0, 1)+10)
+		}},
 		{"keys that nobody has appointed", func(p *participants) *wire.Delivery { return p.head(p.title.Rotate(0), "cash", 10) }},
 	}
 	for _, lie := range lies {
 		t.Run(lie.name, func(t *testing.T) {
-			if p := newParticipants(t); p.opens(lie.forge(p)) {
+			if p := newParticipants(t); p.counts(lie.forge(p)) {
 				t.Error("it counts")
 			}
 		})

@@ -6,26 +6,100 @@ import (
 	"time"
 )
 
-func TestABacklogIsSentOldestFirst(t *testing.T) {
-	now, c, l := time.Unix(1000, 0), newCalls(nil), newLane()
-	c.lanes["alice"] = l
-	var flights []*flight
-	for n := range uint64(200) {
-		flights = append(flights, &flight{calls: &c, lane: l, number: n, waiters: []*waiter{{retryUntil: now.Add(time.Minute)}}})
+// narrowLane is a full lane that has lately had ten answers a second.
+type narrowLane struct {
+	*calls
+	lane    *callLane
+	now     time.Time
+	refused []uint64
+}
+
+func newNarrowLane() *narrowLane {
+	r := &route{ledger: "cash"}
+	r.calls = newCalls(r)
+	n := &narrowLane{calls: &r.calls, lane: newLane[*flight, *flight](leastCalls), now: time.Unix(1000, 0)}
+	n.lanes["alice"], n.lane.size, n.lane.rate = n.lane, 0, 10
+	return n
+}
+
+func (n *narrowLane) submit(t *testing.T, count int, patience time.Duration) {
+	t.Helper()
+	for range count {
+		call := Call{Method: "cash/bank.pay", Signers: []Signer{{Name: "alice"}}, Expires: time.Now().Add(time.Hour)}
+		draft, err := newDraft(make([]byte, 32), call, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		f := &flight{draft: draft}
+		saved := func(*Outcome, error) { n.refused = append(n.refused, f.number) }
+		f.waiters = []*waiter{{Callbacks: Callbacks{Saved: saved}, retryUntil: n.now.Add(patience)}}
+		n.add(n.now, f)
 	}
-	// The newer half comes while a bounced attempt waits, and the older half is then refused and retried.
-	(&flight{lane: l}).Bounced(now, now.Add(time.Second))
-	l.window = windowMax
-	for _, f := range flights[100:] {
-		c.admit(now, f)
+}
+
+// widen makes room for some calls after a time, and returns the numbers of those that are begun.
+func (n *narrowLane) widen(after time.Duration, by float64) (begun []uint64) {
+	n.lane.size += by
+	n.sweep(n.now.Add(after))
+	for _, f := range n.toSign {
+		begun = append(begun, f.number)
 	}
-	for _, f := range flights[:100] {
-		f.enter(resting)
+	return begun
+}
+
+func TestABacklogIsSentOldestFirstUnlessItCannotAllBeSentInTime(t *testing.T) {
+	for count, want := range map[int][]uint64{90: {1, 2, 3}, 200: {200, 199, 198}} {
+		n := newNarrowLane()
+		n.submit(t, count, 10*time.Second)
+		if begun := n.widen(time.Second, 3); !slices.Equal(begun, want) || len(n.refused) > 0 {
+			t.Errorf("of %d calls, %v were begun and %v refused", count, begun, n.refused)
+		}
 	}
-	if c.sweep(now); len(c.toSign) > 0 {
-		t.Fatalf("%d calls went before the one that was bounced", len(c.toSign))
+}
+
+func TestAHeldCallEndsWithItsOwnPatience(t *testing.T) {
+	n := newNarrowLane()
+	n.submit(t, 1, time.Hour)
+	n.submit(t, 1, time.Second)
+	if n.widen(2*time.Second, 0); !slices.Equal(n.refused, []uint64{2}) || len(n.flights) != 1 {
+		t.Errorf("calls %v were refused, and %d are kept", n.refused, len(n.flights))
 	}
-	if c.sweep(now.Add(time.Second)); !slices.Equal(c.toSign, flights) {
-		t.Errorf("%d of %d calls were begun, or not in order", len(c.toSign), len(flights))
+}
+
+func TestRetriesAreReleasedInProportionToTheRateOfNewCalls(t *testing.T) {
+	n, probe := newNarrowLane(), &flight{}
+	began := n.now
+	n.outages.report(began, 0, probe, &Error{Code: "unavailable", Ledger: "pool"})
+	n.now = began.Add(3 * time.Second)
+	n.outages.report(n.now, time.Second, probe, nil)
+	for range 120 {
+		n.submit(t, 100, time.Hour)
+		n.sweep(n.now)
+	}
+	released := 0
+	for n.outages.allow(n.now, &flight{missing: "pool", missedAt: began}) {
+		released++
+	}
+	if released < 40 || released > 50 {
+		t.Errorf("beside 100 new calls, a sweep releases %d retries", released)
+	}
+}
+
+func TestALedgerThatReturnsGetsItsBacklogInProportionToNewCalls(t *testing.T) {
+	n := newNarrowLane()
+	n.quiet = longAway
+	for range 120 {
+		n.submit(t, 100, time.Hour)
+		n.sweep(n.now)
+	}
+	n.quiet = 0
+	if begun := len(n.widen(0, windowMax)); begun < 130 || begun > 150 {
+		t.Errorf("beside 100 new calls, a sweep begins %d", begun)
+	}
+	for range 12_000 / releasedPerSweep {
+		n.sweep(n.now)
+	}
+	if n.submit(t, 1000, time.Hour); n.lane.held.Len() > 0 {
+		t.Errorf("%d calls are held once the backlog has had time to go", n.lane.held.Len())
 	}
 }

@@ -113,14 +113,16 @@ func (b *bank) found(kept int64, accounts ...string) {
 			t.Fatal(err)
 		}
 	}
-	founding := &wire.LedgerGenesis{Validators: b.committee.Set, Contracts: []*wire.ContractVersion{{Name: "bank", Version: 1}}}
+	founding := &wire.LedgerGenesis{Validators: b.committee.Set, Contracts: []*wire.ContractVersion{
+		{Name: "bank", Version: 1}, {Name: "bills", Version: 1},
+	}}
 	if b.format == limits.Format {
 		founding.Format = b.format
 	}
 	b.ledger = must(ledger.New(ledger.Config{
 		Consortium: b.genesis.ID, Genesis: b.genesis.Genesis, Store: store, Verifier: credulous{},
 		Ledger:    founding,
-		Contracts: []contract.Definition{{Name: "bank", Version: 1, Program: bankProgram()}},
+		Contracts: []contract.Definition{{Name: "bank", Version: 1, Program: bankProgram()}, billsContract()},
 	}))
 }
 

@@ -122,10 +122,16 @@ func (c *Client) launch(call Call, callbacks Callbacks) *waiter {
 func (c *Client) newFlight(call Call) (*flight, error) {
 	f := new(flight)
 	if call.Draft != nil {
+<<<<<<< main
 		if field := call.unlikeDraft(); field != "" {
 			return nil, fmt.Errorf("the call's %s differs from its draft's, which cannot be changed; to try a draft, use Rehearsal", field)
 		}
 		f.draft = call.Draft.clone()
+||||||| base
+		f.draft = call.Draft.clone()
+=======
+		f.draft, f.given = call.Draft.clone(), slices.Clone(call.Draft.signatures)
+>>>>>>> theirs
 		if err := f.draft.checkConsortium(c.Trust().Consortium()); err != nil {
 			return nil, err
 		}
@@ -154,11 +160,14 @@ func (c *Client) newFlight(call Call) (*flight, error) {
 		if err != nil {
 			return nil, err
 		}
+		if f.draft.lacksSecond(seat) && f.draft.SignedBy(signer) {
+			continue
+		}
 		// A signature that the draft has for this signer may be from a key that has since been replaced.
 		f.keys[seat], f.draft.signatures[seat] = signer.Key, nil
 	}
 	for i, name := range f.draft.call.Signers {
-		if f.keys[i] == nil && !f.draft.signed(i) {
+		if f.keys[i] == nil && (!f.draft.signed(i) || f.draft.lacksSecond(i)) {
 			return nil, fmt.Errorf("%s %w", name, errUnsigned)
 		}
 	}
@@ -235,6 +244,7 @@ func newID(expires time.Time) string {
 type Pending struct {
 	waiter         *waiter
 	saved, applied *future[*Outcome]
+	asker          Signer
 }
 
 // Submit is Go with something to wait on instead of callbacks.
@@ -244,7 +254,11 @@ func (c *Client) Submit(call Call) *Pending {
 	}
 	ledger, _, _, _ := request.SplitMethod(call.Method)
 	p := &Pending{saved: newFuture[*Outcome](c, ledger), applied: newFuture[*Outcome](c, ledger)}
-	if p.waiter = c.launch(call, Callbacks{Saved: p.saved.resolve, Applied: p.applied.resolve}); p.waiter != nil {
+	if len(call.Signers) > 0 {
+		p.asker = call.Signers[0]
+	}
+	p.waiter = c.launch(call, Callbacks{Saved: p.saved.resolve, Applied: p.applied.resolve})
+	if p.waiter != nil {
 		p.saved.call, p.applied.call = p.waiter.call, p.waiter.call
 	}
 	return p

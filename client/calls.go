@@ -6,6 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/google/btree"
+
+	"harbourline.example/calltree/client/internal/courier"
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/receipt"
@@ -19,25 +22,46 @@ const (
 	signedTogether = 4096
 	// A call whose signer has taken stallAfter makes way for its submitter's others.
 	stallAfter = time.Second
-	// overloadPause is the time to retry in a refusal of the client's own.
-	overloadPause = 500 * time.Millisecond
 )
 
 // calls are the flights to one ledger.
 type calls struct {
-	route   *route
-	begun   uint64
-	flights map[flightKey]*flight
+	route *route
+	// swept is how many had begun at the last sweep, and newPerSweep the mean difference over about a second.
+	begun, swept uint64
+	newPerSweep  float64
+	flights      map[flightKey]*flight
 	// applying has the flight that has committed under each id, even if it is a rival.
 	applying map[flightKey]*flight
-	resting  *backlog
+	heard    heard
+	resting  *btree.BTreeG[*flight]
 	// slow has the flights that wait for a key which is not in memory, and since when.
+<<<<<<< main
 	slow    map[*flight]time.Time
 	lanes   map[string]*lane
 	outages outages
 	absence absence
 	toSign  []*flight
 	closed  bool
+||||||| base
+	slow    map[*flight]time.Time
+	lanes   map[string]*lane
+	outages outages
+	toSign  []*flight
+	closed  bool
+=======
+	slow  map[*flight]time.Time
+	lanes map[string]*callLane
+	// quiet is how long the ledger has given no sign of life. lookedAt is when that last had the flights looked at.
+	quiet    time.Duration
+	lookedAt time.Time
+	// While it is returning, only allowance more attempts may begin before the next sweep.
+	returning bool
+	allowance int
+	outages   outages
+	toSign    []*flight
+	closed    bool
+>>>>>>> theirs
 }
 
 func newCalls(r *route) calls {
@@ -45,9 +69,10 @@ func newCalls(r *route) calls {
 		route:    r,
 		flights:  map[flightKey]*flight{},
 		applying: map[flightKey]*flight{},
-		resting:  newBacklog(),
+		heard:    heard{commits: map[flightKey]heardCommit{}},
+		resting:  newBacklog[*flight](),
 		slow:     map[*flight]time.Time{},
-		lanes:    map[string]*lane{},
+		lanes:    map[string]*callLane{},
 		outages:  outages{},
 	}
 }
@@ -65,17 +90,23 @@ func (c *calls) add(now time.Time, f *flight) {
 		return
 	}
 	if len(c.flights) >= flightsPerLedger {
+<<<<<<< main
 		f.waiters[0].saved(nil, c.unsent())
+||||||| base
+		f.waiters[0].saved(nil, c.overloaded())
+=======
+		f.waiters[0].saved(nil, overloaded(c.route.ledger, 0))
+>>>>>>> theirs
 		return
 	}
 	if c.lanes[key.submitter] == nil {
-		c.lanes[key.submitter] = newLane()
+		c.lanes[key.submitter] = newLane[*flight, *flight](leastCalls)
 	}
 	if !c.busy() {
 		c.absence.end(now) // Its silence has meant nothing so far.
 	}
 	c.begun++
-	f.calls, f.lane, f.number, c.flights[key] = c, c.lanes[key.submitter], c.begun, f
+	f.calls, f.lane, f.ticket, c.flights[key] = c, c.lanes[key.submitter], ticket{f.waiters[0].retryUntil, c.begun}, f
 	c.admit(now, f)
 }
 
@@ -110,6 +141,7 @@ func (c *calls) succeed(f *flight, outcome *Outcome, err error) {
 	}
 }
 
+<<<<<<< main
 // admit begins a flight's next attempt, or holds it back while its submitter's window is full.
 func (c *calls) admit(now time.Time, f *flight) {
 	switch {
@@ -124,11 +156,29 @@ func (c *calls) admit(now time.Time, f *flight) {
 
 func (c *calls) hasRoom(now time.Time, l *lane) bool { return !c.absence.absent && l.hasRoom(now) }
 
+||||||| base
+// admit begins a flight's next attempt, or holds it back while its submitter's window is full.
+func (c *calls) admit(now time.Time, f *flight) {
+	switch {
+	case f.lane.hasRoom(now) && f.lane.held.Len() == 0:
+		c.begin(f)
+	case !f.patientAt(now):
+		f.giveUp(now, c.overloaded())
+	default:
+		f.enter(held)
+		f.lane.held.ReplaceOrInsert(f)
+	}
+}
+
+=======
+>>>>>>> theirs
 func (c *calls) begin(f *flight) {
 	f.enter(signing)
+	c.allowance--
 	c.toSign = append(c.toSign, f)
 }
 
+<<<<<<< main
 func (c *calls) unsent() *Error {
 	refusal := refused(contract.Overloaded, c.route.ledger, errors.New("the ledger is busy, so the call was not sent"))
 	if c.absence.absent {
@@ -138,6 +188,15 @@ func (c *calls) unsent() *Error {
 	return refusal
 }
 
+||||||| base
+func (c *calls) overloaded() *Error {
+	refusal := refused(contract.Overloaded, c.route.ledger, errors.New("the ledger is busy, so the call was not sent"))
+	refusal.RetryAfter = overloadPause
+	return refusal
+}
+
+=======
+>>>>>>> theirs
 // sign works off the loop, since a key may be in an HSM.
 func (c *calls) sign(now time.Time) {
 	for _, f := range c.toSign {
@@ -184,17 +243,24 @@ func (c *calls) decided(now time.Time, statement receipt.Statement) {
 		f = c.flights[flightKey{outcome.Signers[0], outcome.Id, string(outcome.Intent)}]
 	}
 	if f != nil {
-		f.decided(now, &Outcome{Outcome: outcome, Statement: statement, openingKey: f.draft.openingKey})
+		decided := &Outcome{Outcome: outcome, Statement: statement, openingKey: f.draft.openingKey}
+		if outcome.Repeated {
+			c.heard.complete(decided)
+		}
+		f.decided(now, decided)
 		c.release(now, f.lane)
 	}
 }
 
 func (c *calls) applied(applied *wire.Applied) {
-	if f := c.applying[flightKey{applied.Submitter, applied.Id, ""}]; f != nil {
+	key := flightKey{applied.Submitter, applied.Id, ""}
+	delete(c.heard.commits, key)
+	if f := c.applying[key]; f != nil {
 		f.finish(applied.DroppedBy, nil)
 	}
 }
 
+<<<<<<< main
 // release begins held flights while there is room, oldest first, and gives up on those that are out of patience.
 func (c *calls) release(now time.Time, l *lane) {
 	for l.held.Len() > 0 {
@@ -209,8 +275,31 @@ func (c *calls) release(now time.Time, l *lane) {
 	}
 }
 
+||||||| base
+// release begins held flights while there is room, oldest first, and gives up on those that are out of patience.
+func (c *calls) release(now time.Time, l *lane) {
+	for l.held.Len() > 0 {
+		switch f, _ := l.held.Min(); {
+		case !f.patientAt(now):
+			l.held.DeleteMin()
+			f.giveUp(now, c.overloaded())
+		case l.hasRoom(now):
+			l.held.DeleteMin()
+			c.begin(f)
+		default:
+			return
+		}
+	}
+}
+
+=======
+>>>>>>> theirs
 func (c *calls) sweep(now time.Time) {
-	c.outages.sweep()
+	c.newPerSweep += (float64(c.begun-c.swept) - c.newPerSweep) * courier.Tick.Seconds()
+	c.swept = c.begun
+	c.outages.sweep(c.newPerSweep)
+	c.paceReturn()
+	c.heard.sweep(now)
 	var due []*flight
 	for f := range c.resting.Ascend {
 		if !f.patientAt(now) || !now.Before(f.retryAt) && c.outages.allow(now, f) {

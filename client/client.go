@@ -21,7 +21,8 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// Signer is a member, or for Validator's methods also a validator, with its Ed25519 or P-256 key.
+// Signer is a member, or for Validator's methods also a validator, with its Ed25519 or P-256 key. The key may be that of one of
+// the member's delegates.
 type Signer struct {
 	Name string
 	Key  crypto.Signer
@@ -51,6 +52,7 @@ type Client struct {
 	loops  sync.WaitGroup
 	// observers has an entry for each of Config's.
 	observers map[string]*chosen
+	bookings  bookings
 
 	mu     sync.RWMutex
 	routes map[string]*route
@@ -143,7 +145,13 @@ func (c *Client) startRoute(ledger string) *route {
 		})
 	}
 	r.courier = courier.New(c.ctx, courier.Config{
+<<<<<<< main
 		Trust: c.Trust(), Ledger: ledger, Seeds: c.config.Seeds, Loop: r.loop, Deliver: r.deliver, Recalled: c.config.Seen[ledger],
+||||||| base
+		Trust: c.Trust(), Ledger: ledger, Seeds: c.config.Seeds, Loop: r.loop, Deliver: r.deliver,
+=======
+		Trust: c.Trust(), Ledger: ledger, Seeds: c.config.Seeds, Loop: r.loop, Deliver: r.deliver, Applied: r.acknowledged,
+>>>>>>> theirs
 	})
 	c.loops.Go(func() {
 		r.loop.Run(c.ctx, r.endPass)
@@ -172,6 +180,7 @@ func (r *route) endPass(now time.Time) {
 	r.watchCuts()
 	if !now.Before(r.sweepAt) {
 		r.sweepAt = now.Add(courier.Tick)
+		r.calls.followAbsence(now, r.courier.Quiet())
 		r.calls.sweep(now)
 		r.queries.sweep(now)
 		r.courier.Sweep(now)

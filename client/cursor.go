@@ -15,10 +15,10 @@ import (
 // cause is a *LostCursorError.
 const CodeForeignCursor = "foreign_cursor"
 
-var cursorPattern = regexp.MustCompile(`^(\d+)(?:\.(\d+)(?:\.([0-9a-f]{16}))?)?(?:@(\d+))?$`)
+var cursorPattern = regexp.MustCompile(`^(\d+)(?:\.(\d+)(?:\.([0-9a-f]{16}))?)?(?:@(\d+))?(?:-([0-9a-f]{16}))?$`)
 
 // Cursor is a place in one ledger's history. It means the same on every validator, and is written HEIGHT.INDEX.MARK.
-// Once the ledger has had a cut, @CUTS follows.
+// Once the ledger has had a cut, @CUTS follows. A cursor of changes ends with -RULES.
 type Cursor struct {
 	Height uint64
 	Index  uint32
@@ -26,6 +26,8 @@ type Cursor struct {
 	Mark string
 	// Cuts is the number of the ledger's latest cut when the cursor was made, as in a block's header.
 	Cuts uint32
+	// Rules is set by Changes. It is a fingerprint, in hex, of the rules by which the changes up to here were shown.
+	Rules string
 }
 
 // ParseCursor reads what String wrote, or a height alone.
@@ -35,7 +37,7 @@ func ParseCursor(text string) (Cursor, error) {
 		index, indexErr := strconv.ParseUint(cmp.Or(parts[2], "0"), 10, 32)
 		cuts, cutsErr := strconv.ParseUint(cmp.Or(parts[4], "0"), 10, 32)
 		if cmp.Or(heightErr, indexErr, cutsErr) == nil {
-			return Cursor{Height: height, Index: uint32(index), Mark: parts[3], Cuts: uint32(cuts)}, nil
+			return Cursor{Height: height, Index: uint32(index), Mark: parts[3], Cuts: uint32(cuts), Rules: parts[5]}, nil
 		}
 	}
 	return Cursor{}, fmt.Errorf("cursor %.80q is not HEIGHT.INDEX.MARK or HEIGHT.INDEX", text)
@@ -48,6 +50,9 @@ func (c Cursor) String() string {
 	}
 	if c.Cuts > 0 {
 		text += fmt.Sprint("@", c.Cuts)
+	}
+	if c.Rules != "" {
+		text += "-" + c.Rules
 	}
 	return text
 }
@@ -65,7 +70,12 @@ func (c Cursor) inLastBlock() Cursor {
 // inNextBlock returns the same place, as one in the first block that it has not passed all of. That may cost it its mark.
 func (c Cursor) inNextBlock() Cursor {
 	if c.Index >= request.EndOfBlock {
+<<<<<<< main
 		return Cursor{Height: c.Height + 1, Cuts: c.Cuts}
+||||||| base
+=======
+		return Cursor{Height: c.Height + 1, Cuts: c.Cuts, Rules: c.Rules}
+>>>>>>> theirs
 	}
 	return c
 }

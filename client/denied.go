@@ -24,7 +24,7 @@ func (c *Client) orStatus(callbacks Callbacks, draft *Draft, signers []Signer) C
 			return
 		}
 		denial := *denied
-		if denial.Code == contract.Unauthorized {
+		if denial.Code == contract.Unauthorized && errors.Is(err, ErrUnknown) {
 			denial.Reason += retiredAdvice
 		}
 		if len(signers) == 0 {

@@ -39,6 +39,7 @@ type Draft struct {
 // The draft names the root's latest cut that the Trust has accepted, and does not start after any later one.
 //
 // The draft binds the version of the root's contract: the one that the call names, or else the contract's first.
+<<<<<<< main
 // If that has been replaced when the draft is submitted, it is rejected. [Client.ContractVersion] asks which is active.
 func (c *Client) Prepare(call Call) (*Draft, error) {
 	return prepare(c.Trust().Consortium(), c.cutOf(call), call)
@@ -48,6 +49,13 @@ func (c *Client) Prepare(call Call) (*Draft, error) {
 func Prepare(consortium []byte, call Call) (*Draft, error) { return prepare(consortium, nil, call) }
 
 func prepare(consortium, cut []byte, call Call) (*Draft, error) {
+||||||| base
+// If that has been replaced when the draft is submitted, it is rejected. [Client.ContractVersion] asks which is active.
+func Prepare(consortium []byte, call Call) (*Draft, error) {
+=======
+// If that has been replaced when the draft is submitted, it is refused. [Client.ContractVersion] asks which is active.
+func Prepare(consortium []byte, call Call) (*Draft, error) {
+>>>>>>> theirs
 	if call.Expires.IsZero() {
 		call.Expires = time.Now().Add(DraftLifetime)
 	}
@@ -91,7 +99,9 @@ func ParseDraft(consortium, file []byte) (*Draft, error) {
 	}
 	d := &Draft{call: body, encoded: signed.Call, signatures: signed.Signatures, openingKey: signed.OpeningKey}
 	for i, signature := range d.signatures {
-		if d.signed(i) && !(identity.Claim{Digest: request.SignerDigest(d.Digest(), i, 1), Signature: signature}).Valid() {
+		first := identity.Claim{Digest: request.SignerDigest(d.Digest(), i, 1), Signature: signature}
+		if d.signed(i) && !first.Valid() ||
+			signature.Second.SizeVT() > 0 && !request.SecondClaim(d.Digest(), i, signature.Second).Valid() {
 			return nil, fmt.Errorf("the signature of %s does not match: the call has been changed since", body.Signers[i])
 		}
 	}
@@ -109,17 +119,18 @@ func (d *Draft) Call() *wire.Call { return proto.CloneOf(d.call) }
 // Digest identifies what is signed, so that the parties can compare drafts.
 func (d *Draft) Digest() identity.Digest { return request.CallDigest(d.encoded) }
 
-// Missing returns the names of those who have yet to sign.
+// Missing returns the names of those who have yet to sign. In a draft from the inbox, that includes any who lack a second key.
 func (d *Draft) Missing() []string {
 	var names []string
 	for i, name := range d.call.Signers {
-		if !d.signed(i) {
+		if !d.signed(i) || d.lacksSecond(i) {
 			names = append(names, name)
 		}
 	}
 	return names
 }
 
+<<<<<<< main
 // Sign adds one party's signature, and needs no connection. Once all have signed, whoever has the draft can submit its first
 // attempt. It refuses a draft that does not name the latest cut which the Trust has accepted, or whose id the Trust bars.
 func (c *Client) Sign(signer Signer, draft *Draft) error {
@@ -138,6 +149,20 @@ func (d *Draft) Sign(signer Signer) error {
 }
 
 func (d *Draft) sign(signer Signer) error {
+||||||| base
+// Sign adds one party's signature. Once all have signed, whoever has the draft can submit its first attempt.
+func (d *Draft) Sign(signer Signer) error {
+=======
+// Sign adds one party's signature. Once all have signed, whoever has the draft can submit its first attempt.
+// It replaces what the party has signed with another key, unless the inbox has said that that wants a second.
+func (d *Draft) Sign(signer Signer) error { return d.sign(signer, false) }
+
+// Countersign adds a signature beside the one that another key of the same party has made, as a paired [Delegate] needs.
+// Either of the two keys can then submit the draft, and retry it.
+func (d *Draft) Countersign(signer Signer) error { return d.sign(signer, true) }
+
+func (d *Draft) sign(signer Signer, second bool) error {
+>>>>>>> theirs
 	if err := request.CheckCurrent(d.call); err != nil {
 		return err
 	}
@@ -146,10 +171,47 @@ func (d *Draft) sign(signer Signer) error {
 		return err
 	}
 	signature, err := identity.Sign(signer.Key, request.SignerDigest(d.Digest(), i, 1))
-	if err == nil {
-		d.signatures[i] = signature
+	if err != nil {
+		return err
 	}
-	return err
+	signature = beside(signature, d.signatures[i], second)
+	if second && signature.Second.SizeVT() == 0 {
+		return fmt.Errorf("no other key has signed for %s, so there is nothing to countersign", signer.Name)
+	}
+	d.signatures[i] = signature
+	return nil
+}
+
+// beside returns a fresh signature with what it keeps of the party's earlier one, which is only ever the other key of a pair.
+func beside(fresh, earlier *wire.Signature, pairs bool) *wire.Signature {
+	second := earlier.GetSecond()
+	switch {
+	case bytes.Equal(earlier.GetPublicKey(), fresh.PublicKey):
+	case pairs || second != nil && (second.SizeVT() == 0 || bytes.Equal(second.PublicKey, fresh.PublicKey)):
+		second = earlier.AsSecond()
+	default:
+		second = nil
+	}
+	if second == nil {
+		return fresh
+	}
+	return &wire.Signature{PublicKey: fresh.PublicKey, Signature: fresh.Signature, Second: second}
+}
+
+// SignedBy reports whether a party has signed with that very key.
+func (d *Draft) SignedBy(signer Signer) bool {
+	i, err := d.place(signer)
+	if err != nil {
+		return false
+	}
+	public, err := identity.PublicKey(signer.Key)
+	first, second := d.signatures[i].GetPublicKey(), d.signatures[i].GetSecond().GetPublicKey()
+	return err == nil && (bytes.Equal(public, first) || bytes.Equal(public, second))
+}
+
+func (d *Draft) lacksSecond(i int) bool {
+	second := d.signatures[i].GetSecond()
+	return second != nil && second.SizeVT() == 0
 }
 
 func (d *Draft) place(signer Signer) (int, error) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
@@ -25,8 +26,8 @@ var (
 	// which may have committed before or may commit later: put the call right, and keep the id.
 	ErrInvalid = errors.New("not taken")
 	// ErrSplit means that the call has committed on some of its ledgers, and that others will never apply it, because they have
-	// lost it in a cut, or have expelled its root and settled it as an abort. Sending it again changes nothing: its parties must
-	// put it right.
+	// lost it in a cut, or have expelled its root and settled it as an abort, or that an outside system has not booked it. Sending
+	// it again changes nothing: its parties must put it right.
 	ErrSplit = errors.New("done only in part")
 )
 
@@ -51,6 +52,10 @@ const (
 	CodePruned = "pruned"
 	// CodeNoRecord means that the ledger remembers no such call that the asker may see.
 	CodeNoRecord = "no_record"
+	// CodeUnreconciled means that a cut may have lost the id's commit. It does not run until its submitter has reconciled.
+	CodeUnreconciled = request.Unreconciled
+	// CodeMaybeSplit means that the call committed, and that the error's Ledger may have lost its part in a cut since.
+	CodeMaybeSplit = request.MaybeSplit
 )
 
 // Error says why a call did not commit, or why a question was not answered.
@@ -58,8 +63,10 @@ type Error struct {
 	// Kind is ErrRejected, ErrRefused, ErrUnknown, ErrInvalid or ErrSplit.
 	Kind error
 	Code string
-	// Ledger caused it. For unavailable, it is the missing one.
+	// Ledger caused it. For unavailable, it is the missing one, unless Port is set.
 	Ledger string
+	// Port is set, as ledger/port, if a port has refused the call. Nothing need be wrong with its ledger.
+	Port string
 	// Method is the one that failed, as ledger/contract.method, if any did.
 	Method string
 	Reason string
@@ -79,7 +86,7 @@ func (e *Error) Error() string {
 	if where := cmp.Or(e.Method, e.Ledger); where != "" {
 		text += " at " + where
 	}
-	if e.Code == contract.Unavailable && e.Method != "" {
+	if e.Code == contract.Unavailable && e.Method != "" && e.Port == "" {
 		text += ", which needs ledger " + e.Ledger
 	}
 	if e.Reason != "" {
@@ -139,9 +146,20 @@ func faultError(fault *wire.Fault) *Error {
 	if contract.Retryable(fault.GetCode()) {
 		kind = ErrRefused
 	}
+	var port string
+	if reason.Cause(fault.GetCause()).IsOfPort() && len(fault.Details) > 0 && strings.HasPrefix(fault.Details[0], fault.Ledger+"/") {
+		port = fault.Details[0]
+	}
 	return &Error{
 		Kind:       kind,
+<<<<<<< main
 		Code:       codeOf(fault),
+||||||| base
+		Code:       fault.GetCode(),
+=======
+		Port:       port,
+		Code:       fault.GetCode(),
+>>>>>>> theirs
 		Ledger:     fault.GetLedger(),
 		Method:     fault.GetMethod(),
 		Reason:     fault.GetReason(),

@@ -16,6 +16,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
@@ -56,19 +57,20 @@ const (
 // The ledger does not remember a dry run, so any outcome of one may be that of an earlier run. All its attempts therefore
 // carry a nonce, and only an outcome that shows it counts.
 type flight struct {
-	calls   *calls
-	lane    *lane
-	draft   *Draft
-	keys    []crypto.Signer // by signer; nil for one that signed the draft elsewhere
-	paths   [][]byte        // by signer, from the draft's digests to the batches that its signatures cover
+	ticket
+	calls *calls
+	lane  *callLane
+	draft *Draft
+	keys  []crypto.Signer // by signer; nil for one that signed the draft elsewhere
+	paths [][]byte        // by signer, from the draft's digests to the batches that its signatures cover
+	// given has the signatures that a draft came with, of which each attempt keeps the other key of a pair.
+	given   []*wire.Signature
 	intent  identity.Digest
 	waiters []*waiter
 	// successors are later submissions of the same call, which wait for this one until it commits or ends.
 	successors []*flight
 	// askedFor counts the successors that had joined when the flight last sent anything.
 	askedFor int
-	// number counts the flights to its ledger, so an older one has a lower number.
-	number uint64
 	// rival is set if a different call was under way with the same id.
 	rival bool
 
@@ -109,15 +111,14 @@ func (f *flight) patientAt(at time.Time) bool {
 	return slices.ContainsFunc(f.waiters, func(w *waiter) bool { return !at.After(w.retryUntil) })
 }
 
-// Bounced implements courier.Owner.
-func (f *flight) Bounced(now, again time.Time) {
-	f.lane.bounced(now)
-	f.lane.pausedUntil = again
-}
-
 // Denied implements courier.Owner. A call is well formed before it is signed, so a denial rests on the members or on the
 // time. Both change, and a liar can keep the attempt until they have.
 func (f *flight) Denied(decline *wire.Decline, _ bool) {
+	if decline.Code == request.Unauthorized && decline.OutOfScope && f.stage != applying {
+		// Another key may have run the id, so this is no verdict on that.
+		f.end(nil, newError(ErrInvalid, decline.Code, f.calls.route.ledger, fmt.Errorf("%.1024s", decline.Reason)))
+		return
+	}
 	cause := fmt.Errorf("%.1024s; keep the id, since the call can still run if that changes before it expires", decline.Reason)
 	if f.stage == applying {
 		cause = fmt.Errorf("the call has committed, but the validators will say no more about it: %.1024s", decline.Reason)
@@ -203,13 +204,19 @@ func (f *flight) retry(now time.Time, refusal *Error) {
 	// The refusal of an earlier submission of this id: the present one has not had an attempt yet.
 	inherited := f.outcome.Repeated && (f.outcome.Attempt > f.attempt || !f.errand.Resent())
 	f.attempt = f.outcome.Attempt
-	if refusal.Code == contract.Overloaded && !inherited {
-		f.lane.bounced(now)
+	if refusal.Code == contract.Overloaded && refusal.Port == "" && !inherited { // A full port must not slow the other calls.
+		f.lane.refused(now)
 	}
 	pause := min(backoffFirst<<min(f.attempt-1, 8), backoffCap)
 	f.retryAt = now.Add(max(refusal.RetryAfter, pause/2) + rand.N(pause/2))
 	switch {
+<<<<<<< main
 	case f.keys[0] == nil, request.ForOtherCut(f.outcome.Outcome), !inherited && !f.patientAt(f.retryAt):
+||||||| base
+	case f.keys[0] == nil, !inherited && !f.patientAt(f.retryAt):
+=======
+	case f.keys[0] == nil, !inherited && (!f.patientAt(f.retryAt) || reason.Cause(f.outcome.Fault.GetCause()).Outdated()):
+>>>>>>> theirs
 		f.giveUp(now, nil)
 	case inherited:
 		f.enter(resting)
@@ -222,7 +229,10 @@ func (f *flight) retry(now time.Time, refusal *Error) {
 // giveUp ends a flight that has no attempt under way, once its last refusal is known to stand.
 func (f *flight) giveUp(now time.Time, unsent *Error) {
 	switch {
+	case f.outcome == nil && f.current:
+		f.end(nil, unsent)
 	case f.outcome == nil:
+		unsent.Reason += "; keep the id, since this says nothing of any time that it was sent before"
 		f.end(nil, unsent)
 	case f.current:
 		f.end(f.outcome, f.outcome.failure())
@@ -273,6 +283,7 @@ func (f *flight) backlog() *backlog {
 // enter keeps the lane's count, the backlogs and the courier in step with the stage. Nothing else changes them, so a flight
 // that has ended is in no queue from which it could be sent.
 func (f *flight) enter(next stage) {
+	f.lane.unpark(f)
 	if f.stage == signing || f.stage == deciding {
 		f.lane.open--
 	}
@@ -286,12 +297,23 @@ func (f *flight) enter(next stage) {
 	if left := f.backlog(); left != nil {
 		left.Delete(f)
 	}
+	if f.stage == held {
+		f.lane.held.Delete(f)
+	}
 	if next != stalled {
 		delete(f.calls.slow, f)
 	}
 	f.stage = next
+<<<<<<< main
 	if joined := f.backlog(); joined != nil {
 		joined.ReplaceOrInsert(f)
+||||||| base
+	if f.stage = next; next == resting {
+		f.calls.resting.ReplaceOrInsert(f)
+=======
+	if next == resting {
+		f.calls.resting.ReplaceOrInsert(f)
+>>>>>>> theirs
 	}
 }
 

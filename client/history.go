@@ -117,10 +117,11 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 	if _, err := ParseCursor(h.From.String()); err != nil {
 		return rejected(contract.Invalid, h.ledger, err)
 	}
-	present, err := h.present(ctx)
+	now, err := h.present(ctx)
 	if err != nil {
 		return err
 	}
+	present := now.Height
 	if err := h.client.checkUnmarked(h.ledger, h.From); err != nil {
 		return err
 	}
@@ -149,7 +150,7 @@ func (h *history) run(ctx context.Context, yield func(Entry, error) bool) error 
 			if h.From.Compare(furthest) > 0 {
 				furthest, wait, trouble = h.From, h.client.patience(ctx), nil
 			}
-		case errors.Is(err, ErrRejected), hasCode(err, CodeUnacceptedCut):
+		case errors.Is(err, ErrRejected), stoppedAtCut(err):
 			return err
 		case h.client.ctx.Err() != nil:
 			return refused(contract.Unavailable, h.ledger, errClosed)
@@ -182,16 +183,22 @@ func (h *history) caughtUp(present uint64) bool {
 }
 
 // present asks for an ordered answer. Any shows, with a certificate, how far the ledger has come and who its validators are.
-func (h *history) present(ctx context.Context) (height uint64, err error) {
+func (h *history) present(ctx context.Context) (*wire.Header, error) {
 	for {
 		fresh, err := h.client.Status(ctx, h.signer, h.ledger, h.signer.Name, "-")
 		if err == nil {
+<<<<<<< main
 			h.head, h.answeredAt = fresh.Statement.Header(), h.client.now()
 			return h.head.Height, nil
+||||||| base
+			return fresh.Statement.Header().Height, nil
+=======
+			return fresh.Statement.Header(), nil
+>>>>>>> theirs
 		}
-		final := errors.Is(err, ErrRejected) || hasCode(err, CodeUnacceptedCut)
+		final := errors.Is(err, ErrRejected) || stoppedAtCut(err)
 		if !h.Follow || final || h.client.ctx.Err() != nil || h.pause(ctx, pagePause, err) != nil {
-			return 0, err
+			return nil, err
 		}
 	}
 }
@@ -277,4 +284,380 @@ func (h *history) vouchers(ctx context.Context) (_ []*Validator, epoch uint64, _
 	return validators, validators[0].set.Epoch, nil
 }
 
+<<<<<<< main
+||||||| base
+func (h *history) askAll(ctx context.Context, validators []*Validator, epoch uint64) ([]Entry, error) {
+	began := time.Now()
+	t, witnesses, quorum := h.poll(ctx, validators), validators[0].set.Witnesses(), validators[0].set.Quorum()
+	switch agreed, next, mark := agree(t.covered, witnesses); {
+	case agreed != nil:
+		var senders []*Validator
+		for _, p := range agreed {
+			senders = append(senders, p.from)
+		}
+		h.panel.choose(senders, epoch)
+		entries := union(agreed, h.From, next)
+		h.pass(entries, next, mark)
+		if h.more = agreed[witnesses-1].more; time.Since(began) >= pollTime {
+			h.pollSize.shrink()
+		} else if h.more {
+			h.pollSize.fit(time.Since(began), pageWait)
+		}
+		return entries, nil
+	case len(t.covered) >= witnesses && h.narrow(t.covered[witnesses-1].next):
+		return nil, errAskAgain
+	case len(t.denied) >= witnesses && !h.client.now.stale(h.signedAt):
+		return nil, t.denied[0]
+	case len(t.denied) >= witnesses:
+		return nil, errAskAgain
+	case t.unlike >= witnesses:
+		return nil, h.goBack(ctx, "the ledger has another block at that height")
+	case t.behind >= quorum && h.ObserverAlone:
+		return nil, refused(contract.Unavailable, h.ledger, fmt.Errorf("observer %s has yet to reach %v", validators[0].Name, h.From))
+	case t.behind >= quorum:
+		return nil, h.goBack(ctx, "it is ahead of the ledger")
+	case len(t.pruned) >= quorum:
+		return nil, h.skipPruned(prunedBelow(t.pruned, quorum))
+	case time.Since(began) >= pollTime && h.pollSize.shrink():
+		return nil, errAskAgain
+	case len(t.pruned) >= witnesses:
+		const few = "%d validators do not have history at %v, and too few of the others have answered"
+		return nil, refused(contract.Unavailable, h.ledger, fmt.Errorf(few, len(t.pruned), h.From))
+	default:
+		return nil, t.trouble
+	}
+}
+
+// narrow has the next pages end in the same block as one that f + 1 have reached, and reports whether that is any shorter.
+func (h *history) narrow(end Cursor) bool {
+	last := end.inLastBlock().Height
+	if h.lastHeight > 0 && h.lastHeight <= last {
+		return false
+	}
+	h.lastHeight = last
+	return true
+}
+
+// skipPruned is for when a quorum lacks a stretch. Only then can f + 1 never vouch for it: a silent one may have it.
+func (h *history) skipPruned(oldest uint64) error {
+	if h.anywhere {
+		h.foothold = Cursor{Height: oldest, Cuts: h.cuts}
+		h.moveTo(h.foothold)
+		return nil
+	}
+	return rejected(CodePruned, h.ledger, fmt.Errorf("history at %v is gone; it now begins at height %d", h.place, oldest))
+}
+
+func (h *history) poll(ctx context.Context, validators []*Validator) (t tally) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	late := time.NewTicker(pollTime)
+	defer late.Stop()
+	began, before := time.Now(), received(validators)
+	pages := make(chan page, len(validators))
+	for _, validator := range validators {
+		asked := h.request(pageWait)
+		asked.PageBytes, asked.LastHeight = uint32(h.pollSize), h.lastHeight
+		go func() { pages <- h.fetch(ctx, validator, asked) }()
+	}
+	var grace <-chan time.Time
+	witnesses, quorum := validators[0].set.Witnesses(), validators[0].set.Quorum()
+	for heard := 0; heard < len(validators); {
+		select {
+		case p := <-pages:
+			heard++
+			t.add(p, h.From, h.place.Height)
+		case <-late.C:
+			// f + 1 honest pages end a poll, so one who sends slowly gains nothing by this. Large pages are better asked for again.
+			arrived := received(validators) - before
+			if before += arrived; arrived < firstPageBytes || h.pollSize > firstPageBytes || time.Since(began) >= slowPollTime {
+				cancel(context.DeadlineExceeded)
+			}
+		case <-grace:
+			return t
+		}
+		enough := t.covered
+		if h.lastHeight > 0 { // The pages have disagreed once, which a quick liar could make them do every time.
+			enough, _, _ = agree(t.covered, witnesses)
+		}
+		switch {
+		case grace != nil:
+		case max(len(enough), len(t.denied), t.unlike) >= witnesses:
+			grace = time.After(pageGrace)
+		case len(t.pruned) >= quorum:
+			// Without the others, quick liars could make a reader that skips what is pruned go one block at a time.
+			grace = time.After(hedgeAfter)
+		}
+	}
+	return t
+}
+
+// received adds up the bytes that have arrived from some validators.
+func received(validators []*Validator) (bytes int64) {
+	for _, v := range validators {
+		bytes += v.conn.Received.Load()
+	}
+	return bytes
+}
+
+func (t *tally) add(p page, from Cursor, firstHeight uint64) {
+	switch {
+	case connect.CodeOf(p.err) == connect.CodeFailedPrecondition:
+		t.unlike++
+	case connect.CodeOf(p.err) == connect.CodeOutOfRange:
+		t.behind++
+	case errors.Is(p.err, ErrRejected):
+		t.denied = append(t.denied, p.err)
+	case p.err != nil:
+		t.trouble = p.err
+	case p.next.Compare(from) > 0:
+		t.covered = append(t.covered, p)
+	case p.oldest > firstHeight:
+		t.pruned = append(t.pruned, p.oldest)
+	}
+}
+
+=======
+func (h *history) askAll(ctx context.Context, validators []*Validator, epoch uint64) ([]Entry, error) {
+	began := time.Now()
+	t, witnesses, quorum := h.poll(ctx, validators), validators[0].set.Witnesses(), validators[0].set.Quorum()
+	switch agreed, next, mark := agree(t.covered, witnesses); {
+	case agreed != nil:
+		var senders []*Validator
+		for _, p := range agreed {
+			senders = append(senders, p.from)
+		}
+		h.panel.choose(senders, epoch)
+		entries := union(agreed, h.From, next)
+		h.pass(entries, next, mark)
+		h.more = agreed[witnesses-1].more
+		if time.Since(began) >= pollTime {
+			h.pollSize.shrink()
+		} else if h.more {
+			h.pollSize.fit(time.Since(began), pageWait)
+		}
+		return entries, nil
+	case len(t.covered) >= witnesses && h.narrow(t.covered[witnesses-1].next):
+		return nil, errAskAgain
+	case len(t.denied) >= witnesses && !h.client.now.stale(h.signedAt):
+		return nil, t.denied[0]
+	case len(t.denied) >= witnesses:
+		return nil, errAskAgain
+	case t.unlike >= witnesses:
+		return nil, h.goBack(ctx, "the ledger has another block at that height")
+	case t.behind >= quorum && h.ObserverAlone:
+		return nil, refused(contract.Unavailable, h.ledger, fmt.Errorf("observer %s has yet to reach %v", validators[0].Name, h.From))
+	case t.behind >= quorum:
+		return nil, h.goBack(ctx, "it is ahead of the ledger")
+	case len(t.pruned) >= quorum:
+		return nil, h.skipPruned(prunedBelow(t.pruned, quorum))
+	case time.Since(began) >= pollTime && h.pollSize.shrink():
+		return nil, errAskAgain
+	case len(t.pruned) >= witnesses:
+		const few = "%d validators do not have history at %v, and too few of the others have answered"
+		return nil, refused(contract.Unavailable, h.ledger, fmt.Errorf(few, len(t.pruned), h.From))
+	default:
+		return nil, t.trouble
+	}
+}
+
+// narrow has the next pages end in the same block as one that f + 1 have reached, and reports whether that is any shorter.
+func (h *history) narrow(end Cursor) bool {
+	last := end.inLastBlock().Height
+	if h.lastHeight > 0 && h.lastHeight <= last {
+		return false
+	}
+	h.lastHeight = last
+	return true
+}
+
+// skipPruned is for when a quorum lacks a stretch. Only then can f + 1 never vouch for it: a silent one may have it.
+func (h *history) skipPruned(oldest uint64) error {
+	if h.anywhere {
+		h.foothold = Cursor{Height: oldest, Cuts: h.cuts}
+		h.moveTo(h.foothold)
+		return nil
+	}
+	if next := h.place.inNextBlock(); next.Height == oldest { // Only its mark is gone.
+		h.foothold = next
+		h.moveTo(next)
+		return h.client.checkUnmarked(h.ledger, next)
+	}
+	return rejected(CodePruned, h.ledger, fmt.Errorf("history at %v is gone; it now begins at height %d", h.place, oldest))
+}
+
+func (h *history) poll(ctx context.Context, validators []*Validator) (t tally) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	late := time.NewTicker(pollTime)
+	defer late.Stop()
+	began, before := time.Now(), received(validators)
+	pages := make(chan page, len(validators))
+	for _, validator := range validators {
+		asked := h.request(pageWait)
+		asked.PageBytes, asked.LastHeight = uint32(h.pollSize), h.lastHeight
+		go func() { pages <- h.fetch(ctx, validator, asked) }()
+	}
+	var grace <-chan time.Time
+	witnesses, quorum := validators[0].set.Witnesses(), validators[0].set.Quorum()
+	for heard := 0; heard < len(validators); {
+		select {
+		case p := <-pages:
+			heard++
+			t.add(p, h.From, h.place.Height)
+		case <-late.C:
+			// f + 1 honest pages end a poll, so one who sends slowly gains nothing by this. Large pages are better asked for again.
+			arrived := received(validators) - before
+			before += arrived
+			if arrived < firstPageBytes || h.pollSize > firstPageBytes || time.Since(began) >= slowPollTime {
+				cancel(context.DeadlineExceeded)
+			}
+		case <-grace:
+			return t
+		}
+		enough := t.covered
+		if h.lastHeight > 0 { // The pages have disagreed once, which a quick liar could make them do every time.
+			enough, _, _ = agree(t.covered, witnesses)
+		}
+		switch {
+		case grace != nil:
+		case max(len(enough), len(t.denied), t.unlike) >= witnesses:
+			grace = time.After(pageGrace)
+		case len(t.pruned) >= quorum:
+			// Without the others, quick liars could make a reader that skips what is pruned go one block at a time.
+			grace = time.After(hedgeAfter)
+		}
+	}
+	return t
+}
+
+// received adds up the bytes that have arrived from some validators.
+func received(validators []*Validator) (bytes int64) {
+	for _, v := range validators {
+		bytes += v.conn.Received.Load()
+	}
+	return bytes
+}
+
+func (t *tally) add(p page, from Cursor, firstHeight uint64) {
+	switch {
+	case connect.CodeOf(p.err) == connect.CodeFailedPrecondition:
+		t.unlike++
+	case connect.CodeOf(p.err) == connect.CodeOutOfRange:
+		t.behind++
+	case errors.Is(p.err, ErrRejected):
+		t.denied = append(t.denied, p.err)
+	case p.err != nil:
+		t.trouble = p.err
+	case p.next.Compare(from) > 0:
+		t.covered = append(t.covered, p)
+	case p.oldest > firstHeight:
+		t.pruned = append(t.pruned, p.oldest)
+	}
+}
+
+>>>>>>> theirs
 func (h *history) epoch() uint64 { return h.client.Trust().Validators(h.ledger).GetEpoch() }
+<<<<<<< main
+||||||| base
+
+func (h *history) request(wait time.Duration) *wire.HistoryRequest {
+	return &wire.HistoryRequest{
+		Permit:      h.permit,
+		From:        h.place.position(),
+		Epoch:       h.epoch(),
+		WaitMs:      uint32(wait.Milliseconds()),
+		Everyone:    h.Everyone,
+		Mark:        h.place.markBytes(),
+		SharedPaths: true,
+		AsParty:     true,
+	}
+}
+
+func (h *history) fetch(ctx context.Context, v *Validator, asked *wire.HistoryRequest) page {
+	reply, err := unary(ctx, v, v.conn.Wary.History, asked)
+	if err != nil {
+		return page{err: err}
+	}
+	return h.open(v, reply)
+}
+
+func (h *history) open(v *Validator, reply *wire.HistoryResponse) page {
+	statements, err := h.client.Trust().OpenAll(h.ledger, reply.Excerpts)
+	if err != nil {
+		return page{err: v.failure(err)}
+	}
+	p := page{from: v, count: reply.Count, blockCounts: reply.BlockCounts, more: reply.More, oldest: reply.Oldest}
+	p.next, p.marks = Cursor{Height: reply.Next.GetHeight(), Index: reply.Next.GetIndex()}, reply.Marks
+	for _, statement := range statements {
+		if request.InHistory(statement.Leaf, h.signer.Name, h.Everyone) {
+			p.entries = append(p.entries, Entry{statement})
+		}
+	}
+	return p
+}
+
+// union returns the pages' entries from one cursor up to another, in order and each once.
+func union(pages []page, from, next Cursor) (entries []Entry) {
+	for _, p := range pages {
+		for _, entry := range p.entries {
+			if at := entry.cursor(); at.Compare(from) >= 0 && at.Compare(next) < 0 {
+				entries = append(entries, entry)
+			}
+		}
+	}
+	slices.SortFunc(entries, func(a, b Entry) int { return a.cursor().Compare(b.cursor()) })
+	return slices.CompactFunc(entries, func(a, b Entry) bool { return a.cursor() == b.cursor() })
+}
+=======
+
+func (h *history) request(wait time.Duration) *wire.HistoryRequest {
+	return &wire.HistoryRequest{
+		Permit:      h.permit,
+		From:        h.place.position(),
+		Epoch:       h.epoch(),
+		WaitMs:      uint32(wait.Milliseconds()),
+		Everyone:    h.Everyone,
+		Mark:        h.place.markBytes(),
+		SharedPaths: true,
+		AsParty:     true,
+		Firings:     true,
+	}
+}
+
+func (h *history) fetch(ctx context.Context, v *Validator, asked *wire.HistoryRequest) page {
+	reply, err := unary(ctx, v, v.conn.Wary.History, asked)
+	if err != nil {
+		return page{err: err}
+	}
+	return h.open(v, reply)
+}
+
+func (h *history) open(v *Validator, reply *wire.HistoryResponse) page {
+	statements, err := h.client.Trust().OpenAll(h.ledger, reply.Excerpts)
+	if err != nil {
+		return page{err: v.failure(err)}
+	}
+	p := page{from: v, count: reply.Count, blockCounts: reply.BlockCounts, more: reply.More, oldest: reply.Oldest}
+	p.next, p.marks = Cursor{Height: reply.Next.GetHeight(), Index: reply.Next.GetIndex()}, reply.Marks
+	for _, statement := range statements {
+		if request.InHistory(statement.Leaf, h.signer.Name, h.Everyone) {
+			p.entries = append(p.entries, Entry{statement})
+		}
+	}
+	return p
+}
+
+// union returns the pages' entries from one cursor up to another, in order and each once.
+func union(pages []page, from, next Cursor) (entries []Entry) {
+	for _, p := range pages {
+		for _, entry := range p.entries {
+			if at := entry.cursor(); at.Compare(from) >= 0 && at.Compare(next) < 0 {
+				entries = append(entries, entry)
+			}
+		}
+	}
+	slices.SortFunc(entries, func(a, b Entry) int { return a.cursor().Compare(b.cursor()) })
+	return slices.CompactFunc(entries, func(a, b Entry) bool { return a.cursor() == b.cursor() })
+}
+>>>>>>> theirs

@@ -30,9 +30,14 @@ type SharedDraft struct {
 	Sent   time.Time
 	// Outcome is what has become of it. Its status is unknown until it has been submitted or withdrawn.
 	Outcome *Outcome
+<<<<<<< main
 	// Outdated means that it binds a version of its contract which has been replaced. Prepare it again, under the same id if you
 	// like. Submitting this one would use that up. It also means that another call has taken its id, and the outcome's Fault
 	// then has CodeIDReused. Or it was prepared before the ledger's latest cut.
+||||||| base
+=======
+	// Outdated says that it binds another version of its contract than the active one. Prepare it again, under the same id.
+>>>>>>> theirs
 	Outdated bool
 
 	rehearsal *Draft
@@ -111,21 +116,27 @@ func (c *Client) Withdraw(ctx context.Context, signer Signer, draft *Draft) (*Ou
 
 // standing returns the outcome that stands for a draft after a withdrawal or a look-up.
 func (c *Client) standing(ctx context.Context, signer Signer, draft *Draft, action *wire.InboxQuery) (*Outcome, error) {
-	answer, err := c.change(ctx, signer, draft, action)
+	outcomes, err := c.confirmed(ctx, func(ctx context.Context) (receipt.Statement, error) {
+		return c.change(ctx, signer, draft, action)
+	})
 	if err != nil {
 		return nil, err
 	}
-	return &Outcome{Outcome: answer.GetAnswer().Outcomes[0], Statement: answer}, nil
+	return outcomes[0], nil
 }
 
-// change never fails as rejected, which would be a verdict on the call. Nor does it say that nothing changed when there was
-// no answer, since the query may yet be ordered.
 func (c *Client) change(ctx context.Context, signer Signer, draft *Draft, action *wire.InboxQuery) (receipt.Statement, error) {
 	query := &wire.Query{Consortium: c.Trust().Consortium(), Ledger: draft.ledger(), Signer: signer.Name, Inbox: action}
 	if err := request.CheckInbox(query); err != nil {
 		return receipt.Statement{}, newError(ErrInvalid, contract.Invalid, "", err)
 	}
 	answer, err := c.query(ctx, query.Ledger, signer, query)
+	return answer, asChange(err)
+}
+
+// asChange is for a query that may change something. That never fails as rejected, which would be a verdict on a call. Nor does
+// it say that nothing changed when there was no answer, since the query may yet be ordered.
+func asChange(err error) error {
 	if failure, ok := errors.AsType[*Error](err); ok {
 		switch {
 		case errors.Is(failure.Kind, ErrRejected):
@@ -134,7 +145,7 @@ func (c *Client) change(ctx context.Context, signer Signer, draft *Draft, action
 			failure.Kind, failure.Code = ErrUnknown, CodePending
 		}
 	}
-	return answer, err
+	return err
 }
 
 // Inbox returns the drafts on a root ledger that name the signer and have not expired, oldest first. That includes the signer's
@@ -150,7 +161,8 @@ func (c *Client) Inbox(ctx context.Context, signer Signer, ledger string, ended 
 		if err != nil {
 			return nil, err
 		}
-		if drafts, cursor = append(drafts, page...), answer.GetAnswer().GetInbox().GetCursor(); cursor == "" {
+		drafts, cursor = append(drafts, page...), answer.GetAnswer().GetInbox().GetCursor()
+		if cursor == "" {
 			slices.SortStableFunc(drafts, func(a, b *SharedDraft) int { return a.Sent.Compare(b.Sent) })
 			return drafts, nil
 		}
@@ -168,8 +180,14 @@ func (c *Client) sharedDrafts(statement receipt.Statement) (drafts []*SharedDraf
 		draft := &Draft{call: call, encoded: shared.Call, signatures: shared.Signatures}
 		drafts = append(drafts, &SharedDraft{
 			Draft: draft, rehearsal: draft.asDryRun(shared.Rehearsal), Sender: shared.Sender, Sent: time.UnixMilli(shared.SentMs).UTC(),
+<<<<<<< main
 			Outcome:  &Outcome{Outcome: answer.Outcomes[i], Statement: statement},
 			Outdated: answer.Outcomes[i].Status == wire.Status_STATUS_UNKNOWN && answer.Outcomes[i].Fault != nil,
+||||||| base
+			Outcome: &Outcome{Outcome: answer.Outcomes[i], Statement: statement},
+=======
+			Outcome: &Outcome{Outcome: answer.Outcomes[i], Statement: statement}, Outdated: shared.Outdated,
+>>>>>>> theirs
 		})
 	}
 	return drafts, nil

@@ -7,51 +7,185 @@ import (
 )
 
 const (
-	windowMin = 4
 	windowMax = 100_000
-	// A window grows by an eighth each round trip, and doubles once there has been no bounce for calmAfter.
-	calmAfter = time.Second
+	// A window grows by an eighth each round trip, and triples once there has been no setback for calmAfter.
+	// Where setbacks have gone on for longer, so must the calm, up to calmTrips round trips or longestCalm. Over slow links, each
+	// would otherwise bring the next.
+	calmTrips              = 4
+	calmAfter, longestCalm = time.Second, 4 * time.Second
+	// A stall can bounce nearly all of a window, which would then take many round trips to grow back. So it keeps leastTrip of
+	// its rate.
+	leastTrip = 100 * time.Millisecond
+	// A lane's rate is its best count of answers in one ratePeriod, which fades by rateFade in each.
+	ratePeriod = time.Second
+	rateFade   = 7.0 / 8
+	// A backlog is growing if the lane has more requests than ever, by a share of its rate, in growingFor periods in a row.
+	growingFor, growingBy = 2, 0.03
 )
 
-// lane limits one submitter's undecided attempts on one ledger, much as TCP limits packets. It is wide open until a
+// window limits one member's unanswered requests on one ledger, much as TCP limits packets. It is wide open until a
 // validator says busy or the ledger says overloaded.
-type lane struct {
-	open      int
-	window    float64
-	bouncedAt time.Time
-	// owed is how many more answers must come before the next cut. Until then, bounces say nothing about the last one.
+type window struct {
+	open        int
+	size, least float64
+	// Setbacks have come from troubledAt until narrowedAt.
+	troubledAt, narrowedAt time.Time
+	// calm is how long after that the window grows quickly again.
+	calm time.Duration
+	// owed is how many more answers must come before the next cut. Until then, refusals say nothing about the last one.
 	owed int
-	// pausedUntil is when the attempts that were bounced are sent again. Newer ones would take their room.
+	// pausedUntil is when the requests that were bounced may be sent again.
 	pausedUntil time.Time
-	held        *backlog
+
+	// answers have come since countedAt.
+	answers, rate         float64
+	countedAt, answeredAt time.Time
 }
 
-// backlog has flights oldest first, however often they have been retried.
-type backlog = btree.BTreeG[*flight]
-
-func newBacklog() *backlog {
-	const degree = 16
-	return btree.NewG(degree, func(a, b *flight) bool { return a.number < b.number })
+func (w *window) hasRoom(now time.Time) bool {
+	return w.open < int(w.size) && !now.Before(w.pausedUntil)
 }
 
-func newLane() *lane { return &lane{window: windowMax, held: newBacklog()} }
-
-func (l *lane) hasRoom(now time.Time) bool {
-	return l.open < int(l.window) && !now.Before(l.pausedUntil)
+// narrow leaves room for a share of the requests that are open.
+func (w *window) narrow(now time.Time, share float64) {
+	w.setBack(now)
+	w.size = max(min(w.size, float64(w.open)*share), w.least, w.rate*leastTrip.Seconds())
 }
 
-func (l *lane) bounced(now time.Time) {
-	if l.bouncedAt = now; l.owed <= 0 {
-		l.window, l.owed = max(min(l.window, float64(l.open))*7/8, windowMin), (l.open+1)/2
+func (w *window) setBack(now time.Time) {
+	if now.Sub(w.narrowedAt) > 2*longestCalm {
+		w.troubledAt = now
+	}
+	trip := time.Duration(float64(w.open) / max(w.rate, 1) * float64(time.Second))
+	w.narrowedAt, w.calm = now, max(min(now.Sub(w.troubledAt), calmTrips*trip, longestCalm), calmAfter)
+}
+
+// refused takes the ledger's word that it is overloaded.
+func (w *window) refused(now time.Time) {
+	w.setBack(now)
+	if w.owed <= 0 {
+		w.size, w.owed = max(min(w.size, float64(w.open))*7/8, w.least), (w.open+1)/2
 	}
 }
 
-func (l *lane) answered(now time.Time) {
-	l.owed--
-	if now.Sub(l.bouncedAt) > calmAfter {
-		l.window++
+func (w *window) answered(now time.Time) {
+	w.owed--
+	if now.Sub(w.narrowedAt) > w.calm {
+		w.size += 2
 	} else {
-		l.window += 1.0 / 8
+		w.size += 1.0 / 8
 	}
-	l.window = min(l.window, windowMax)
+	w.size = min(w.size, windowMax)
+	if now.Sub(w.countedAt) >= ratePeriod {
+		w.answers, w.rate, w.countedAt = 0, max(w.answers/ratePeriod.Seconds(), w.rate*rateFade), now
+	}
+	w.answers, w.answeredAt = w.answers+1, now
+}
+
+// ticket is a request's place in a backlog: when its patience ends, and how many came before it.
+type ticket struct {
+	due    time.Time
+	number uint64
+}
+
+func (t ticket) place() ticket { return t }
+
+type ticketed interface{ place() ticket }
+
+func newBacklog[T ticketed]() *btree.BTreeG[T] {
+	const degree = 16
+	return btree.NewG(degree, func(a, b T) bool {
+		first, second := a.place(), b.place()
+		order := first.due.Compare(second.due)
+		return order < 0 || order == 0 && first.number < second.number
+	})
+}
+
+// lane is a window with the requests that wait for it. Those that were bounced go first, since they have been sent.
+//
+// Held requests go in the order in which their patience ends, which loses none while all of them can be sent in time. When there
+// are more than that, some will be refused in any order, and that one would make each of the others wait for all of its patience.
+// It would also keep new requests late long after the overload. So a lane that is overrun sends its newest first.
+// So does one whose backlog goes on growing while the ledger answers. A sender that keeps a fixed number under way has no such
+// backlog, and its oldest would starve.
+type lane[Sent, Unsent ticketed] struct {
+	window
+	parked       *btree.BTreeG[Sent]
+	held         *btree.BTreeG[Unsent]
+	overrunUntil time.Time
+	growth       growth
+}
+
+// growth follows how many requests a lane has had since it began to hold some back.
+type growth struct {
+	most, periods int
+	sampledAt     time.Time
+}
+
+// goesOn takes the lane's present count, and reports once in a period that it is growing.
+func (g *growth) goesOn(now time.Time, requests int, w *window) bool {
+	if now.Sub(g.sampledAt) < ratePeriod {
+		return false
+	}
+	if g.most > 0 && float64(requests-g.most) > growingBy*w.rate+1 && now.Sub(w.answeredAt) < ratePeriod/2 {
+		g.periods++
+	} else {
+		g.periods = 0
+	}
+	g.most, g.sampledAt = max(g.most, requests), now
+	return g.periods >= growingFor
+}
+
+func newLane[Sent, Unsent ticketed](least float64) *lane[Sent, Unsent] {
+	return &lane[Sent, Unsent]{
+		window: window{size: windowMax, least: least}, parked: newBacklog[Sent](), held: newBacklog[Unsent](),
+	}
+}
+
+// isClear reports whether a new request need not wait.
+func (l *lane[_, _]) isClear(now time.Time) bool {
+	return l.hasRoom(now) && l.parked.Len()+l.held.Len() == 0
+}
+
+// delay is how long it would take to send all that waits, or zero if that is not known.
+func (l *lane[_, _]) delay() time.Duration {
+	if l.rate < 1 {
+		return 0
+	}
+	return time.Duration(float64(l.parked.Len()+l.held.Len()) / l.rate * float64(time.Second))
+}
+
+// park takes out of the window a request for which a validator had no room. The rest are what it does have room for.
+func (l *lane[Sent, _]) park(now, again time.Time, request Sent) {
+	l.parked.ReplaceOrInsert(request)
+	l.open--
+	l.narrow(now, 1)
+	l.pausedUntil = again
+}
+
+// unpark counts a request as open again, if it was parked.
+func (l *lane[Sent, _]) unpark(request Sent) {
+	if l.parked.Has(request) {
+		l.parked.Delete(request)
+		l.open++
+	}
+}
+
+func (l *lane[_, Unsent]) hold(now time.Time, request Unsent) {
+	if l.held.Len() == 0 {
+		l.overrunUntil, l.growth = time.Time{}, growth{}
+	}
+	due, grows := request.place().due, l.growth.goesOn(now, l.open+l.parked.Len()+l.held.Len(), &l.window)
+	if l.held.Len() > 0 && (grows || now.Add(l.delay()).After(due)) && due.After(l.overrunUntil) {
+		l.overrunUntil = due
+	}
+	l.held.ReplaceOrInsert(request)
+}
+
+// next returns the held request whose turn it is.
+func (l *lane[_, Unsent]) next(now time.Time) (Unsent, bool) {
+	if now.Before(l.overrunUntil) {
+		return l.held.Max()
+	}
+	return l.held.Min()
 }

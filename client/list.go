@@ -40,6 +40,8 @@ type Value struct {
 	// JSON is nil if there is no such key. A balance is a number.
 	JSON json.RawMessage
 	At   Moment
+	// IsBalance tells a balance from a record that is a number. It is set only by a listing with Kinds.
+	IsBalance bool
 }
 
 // Listing says which keys are wanted.
@@ -50,6 +52,8 @@ type Listing struct {
 	Cursor string
 	// Limit is the most keys in all. Zero means no limit.
 	Limit int
+	// Kinds has each value say whether it is a balance. It needs a ledger of format 5.
+	Kinds bool
 }
 
 // Page is one certified part of a listing. Each is read afresh, so pages have different heights.
@@ -64,25 +68,42 @@ type Page struct {
 // List yields the keys under a prefix that the signer may read, in pages. It ends at the first error. It waits for each page
 // until the context's deadline, or else for DefaultPatience, and longer for a page that is arriving.
 func (c *Client) List(ctx context.Context, signer Signer, listing Listing) iter.Seq2[*Page, error] {
-	return func(yield func(*Page, error) bool) {
+	ledger, _, _ := strings.Cut(listing.Prefix, "/")
+	return listPages(ctx, c, signer, listing, func(answer *wire.Answer, at Moment, next string) (*Page, int) {
+		page := &Page{At: at, Next: next}
+		for _, entry := range answer.GetPage().GetEntries() {
+			page.Values = append(page.Values, Value{Key: ledger + "/" + entry.Key, JSON: entry.Json, At: at, IsBalance: entry.Balance})
+		}
+		return page, len(page.Values)
+	})
+}
+
+// listPages asks for each page of a listing. read makes one of an answer, and says how much it counts against the limit.
+func listPages[P any](
+	ctx context.Context, c *Client, signer Signer, listing Listing, read func(_ *wire.Answer, at Moment, next string) (*P, int),
+) iter.Seq2[*P, error] {
+	return func(yield func(*P, error) bool) {
 		for rest := listing; ; {
-			page, err := c.listPage(ctx, signer, rest)
-			if !yield(page, err) || err != nil || page.Next == "" {
+			answer, err := c.askForPage(ctx, signer, rest)
+			if err != nil {
+				yield(nil, err)
 				return
 			}
-			if rest.Cursor = page.Next; rest.Limit > 0 {
-				if rest.Limit -= len(page.Values); rest.Limit <= 0 {
-					return
-				}
+			rest.Cursor = base64.RawURLEncoding.EncodeToString(answer.GetAnswer().GetPage().GetCursor())
+			page, count := read(answer.GetAnswer(), momentAfter(answer), rest.Cursor)
+			if !yield(page, nil) || rest.Cursor == "" || rest.Limit > 0 && count >= rest.Limit {
+				return
 			}
+			rest.Limit = max(rest.Limit-count, 0)
 		}
 	}
 }
 
-func (c *Client) listPage(ctx context.Context, signer Signer, listing Listing) (*Page, error) {
+func (c *Client) askForPage(ctx context.Context, signer Signer, listing Listing) (receipt.Statement, error) {
 	ledger, prefix, _ := strings.Cut(listing.Prefix, "/")
 	cursor, err := base64.RawURLEncoding.DecodeString(listing.Cursor)
 	asked := &wire.ListQuery{Prefix: prefix, Cursor: cursor, Limit: uint32(min(listing.Limit, limits.ListPageKeys))}
+	asked.Kinds = listing.Kinds
 	switch {
 	case err != nil:
 		err = fmt.Errorf("%.80q is not the cursor of a listing", listing.Cursor)
@@ -92,16 +113,7 @@ func (c *Client) listPage(ctx context.Context, signer Signer, listing Listing) (
 		err = request.CheckList(asked)
 	}
 	if err != nil {
-		return nil, rejected(contract.Invalid, "", err)
+		return receipt.Statement{}, rejected(contract.Invalid, "", err)
 	}
-	answer, err := c.query(ctx, ledger, signer, &wire.Query{List: asked})
-	if err != nil {
-		return nil, err
-	}
-	listed := answer.GetAnswer().GetPage()
-	page := &Page{At: momentAfter(answer), Next: base64.RawURLEncoding.EncodeToString(listed.GetCursor())}
-	for _, entry := range listed.GetEntries() {
-		page.Values = append(page.Values, Value{Key: ledger + "/" + entry.Key, JSON: entry.Json, At: page.At})
-	}
-	return page, nil
+	return c.query(ctx, ledger, signer, &wire.Query{List: asked})
 }

@@ -52,11 +52,17 @@ func (c *Client) askObservers(ctx context.Context, ledger string) (_ []*Validato
 		}
 		return c.ObserversIn(set, heard), len(heard) >= set.Quorum(), nil
 	}
+<<<<<<< main
 }
 
 // healths returns what those of a set's validators say who have caught up. It waits for no more than a quorum.
 func healths(ctx context.Context, validators []*Validator) (heard []*wire.HealthResponse) {
 	ctx, cancel := Within(ctx, observersWait, validators...)
+||||||| base
+	ctx, cancel := context.WithTimeout(ctx, observersWait)
+=======
+	ctx, cancel := c.Within(ctx, ledger, observersWait)
+>>>>>>> theirs
 	defer cancel()
 	replies := make(chan *wire.HealthResponse, len(validators))
 	for _, v := range validators {
@@ -85,7 +91,8 @@ func (c *Client) ObserversIn(set *wire.ValidatorSet, replies []*wire.HealthRespo
 			named[fmt.Sprintf("%q %q %x", o.GetName(), o.GetApiAddress(), o.GetNodeKey())] = o
 		}
 		for _, key := range slices.Sorted(maps.Keys(named)) {
-			if sayers[key]++; sayers[key] != set.Witnesses() {
+			sayers[key]++
+			if sayers[key] != set.Witnesses() {
 				continue
 			}
 			alone := &wire.ValidatorSet{Ledger: set.Ledger, Epoch: set.Epoch, Validators: []*wire.Validator{named[key]}}
@@ -106,7 +113,8 @@ func (c *Client) Observer(ctx context.Context, ledger, name string) (*Validator,
 	}
 	names := []string{}
 	for _, observer := range observers {
-		if names = append(names, observer.Name); observer.Name == name {
+		names = append(names, observer.Name)
+		if observer.Name == name {
 			return observer, nil
 		}
 	}
@@ -170,7 +178,13 @@ func (c *Client) restObserver(ledger string) {
 }
 
 func (v *Validator) isReady(ctx context.Context) bool {
+<<<<<<< main
 	ctx, cancel := Within(ctx, observersWait, v)
+||||||| base
+	ctx, cancel := context.WithTimeout(ctx, observersWait)
+=======
+	ctx, cancel := v.Within(ctx, observersWait)
+>>>>>>> theirs
 	defer cancel()
 	health, _ := v.Health(ctx) // It is nil for one that is silent.
 	return health.GetReady()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"time"
 
 	"harbourline.example/calltree/client/internal/courier"
@@ -9,15 +10,16 @@ import (
 
 const (
 	probeGap = 100 * time.Millisecond
-	// The retries that waited for a ledger are paced so that about releasedAtOnce are undecided, and they do not crowd out
-	// new calls. Slow ledgers thus get them slowly.
+	// The retries that waited for a ledger are paced, so that they do not crowd out new calls. They add releasedShare to the rate
+	// of those. If new calls are few, about releasedAtOnce retries are kept undecided, up to releasedPerSweep.
+	releasedShare    = 0.5
 	releasedAtOnce   = 128
 	releasedPerSweep = 25
 	// Those refused this shortly before an outage ended are new calls too, and do not queue behind the rest.
 	freshFor = 500 * time.Millisecond
 )
 
-// outages hold back the retries that need a missing ledger, but for one now and then that finds out whether it is back.
+// outages hold back the retries that need a missing ledger or port, but for one now and then that finds out whether it is back.
 type outages map[string]*outage
 
 type outage struct {
@@ -36,20 +38,23 @@ func (o outages) report(now time.Time, ran time.Duration, f *flight, failure *Er
 	f.missing = ""
 	switch {
 	case failure != nil && failure.Code == contract.Unavailable:
-		f.missing, f.missedAt = failure.Ledger, now
+		f.missing, f.missedAt = cmp.Or(failure.Port, failure.Ledger), now
 		if known := o[f.missing]; known == nil || known.over() {
 			o[f.missing] = &outage{probeAt: now.Add(probeGap)}
 		}
 	case failure == nil && missed != "":
-		if o[missed].ran = ran; !o[missed].over() {
+		o[missed].ran = ran
+		if !o[missed].over() {
 			o[missed].overAt = now.Add(-ran)
 		}
 	}
 }
 
-func (o outages) sweep() {
+// sweep takes how many new calls there usually are in a sweep.
+func (o outages) sweep(newCalls float64) {
 	for _, known := range o {
-		known.allowance = int(min(max(releasedAtOnce*courier.Tick/max(known.ran, 1), 1), releasedPerSweep))
+		least := int(min(max(releasedAtOnce*courier.Tick/max(known.ran, 1), 1), releasedPerSweep))
+		known.allowance = max(least, int(releasedShare*newCalls))
 	}
 }
 

@@ -13,7 +13,7 @@ func TestRetriesAreReleasedMoreSlowlyToSlowLedgers(t *testing.T) {
 		held.report(began, 0, probe, &Error{Code: contract.Unavailable, Ledger: "pool"})
 		now := began.Add(time.Hour)
 		held.report(now, ran, probe, nil)
-		held.sweep()
+		held.sweep(0)
 		released := 0
 		for held.allow(now, &flight{missing: "pool", missedAt: began}) {
 			released++

@@ -10,6 +10,7 @@ import (
 
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/sealed"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
@@ -30,7 +31,7 @@ type Outcome struct {
 func (o *Outcome) Spans() ([]*wire.Span, error) {
 	trace := new(wire.Trace)
 	err := proto.Unmarshal(o.Trace, trace)
-	trace.Spans = slices.DeleteFunc(trace.Spans, listsUnjudged)
+	trace.Spans = slices.DeleteFunc(trace.Spans, request.IsMarks)
 	for _, span := range trace.Spans {
 		o.unseal(span)
 	}
@@ -67,6 +68,10 @@ func (o *Outcome) Unheard() []string {
 func (o *Outcome) failure() *Error {
 	var failure *Error
 	ledger := o.Statement.Header().Ledger
+	untold := o.Status == wire.Status_STATUS_TOO_OLD || o.Status == wire.Status_STATUS_UNKNOWN && o.Standing == nil
+	if o.Fault != nil && (o.Status == wire.Status_STATUS_COMMITTED || untold) {
+		return unknown(o.Fault.Code, o.Fault.Ledger, errors.New(reason.Text(o.Fault)))
+	}
 	switch o.Status {
 	case wire.Status_STATUS_COMMITTED, wire.Status_STATUS_REHEARSED:
 		if len(o.DroppedBy) == 0 {

@@ -24,7 +24,8 @@ type vigil struct {
 func (v *vigil) look() (now, wokeAt time.Time) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if now = time.Now(); !v.seenAt.IsZero() && now.Sub(v.seenAt) > standstill {
+	now = time.Now()
+	if !v.seenAt.IsZero() && now.Sub(v.seenAt) > standstill {
 		v.wokeAt = now
 	}
 	v.seenAt = now

@@ -20,6 +20,7 @@ var (
 func init() {
 	dial.LookUp = func(context.Context, []string) {} // No name server knows the pipes, and the sockets have no names.
 	socket := dial.Connect
+	dial.LookUp = func(context.Context, []string) {}
 	dial.Connect = func(ctx context.Context, network, address string) (net.Conn, error) {
 		if l, piped := pipes.Load(address); piped {
 			return l.(*pipeListener).connect()

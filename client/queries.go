@@ -34,6 +34,9 @@ var (
 
 // question is one key, a query that travels alone, or else a decree.
 type question struct {
+	ticket
+	// lane is nil for a decree.
+	lane   *queryLane
 	key    string
 	alone  *wire.Query
 	signer Signer
@@ -67,6 +70,8 @@ const arrivalStall = 5 * time.Second
 
 // inquiry is a signed query or decree on its way.
 type inquiry struct {
+	ticket
+	lane    *queryLane
 	queries *queries
 	digest  identity.Digest
 	errand  *courier.Errand
@@ -82,6 +87,8 @@ type queries struct {
 	route     *route
 	toSign    []batch
 	resting   []*question
+	lanes     map[string]*queryLane
+	asked     uint64
 	signing   map[*batch]struct{}
 	inquiries map[identity.Digest]*inquiry
 }
@@ -93,25 +100,20 @@ type batch struct {
 }
 
 func newQueries(r *route) queries {
-	return queries{route: r, signing: map[*batch]struct{}{}, inquiries: map[identity.Digest]*inquiry{}}
-}
-
-func (qs *queries) busy() bool     { return len(qs.resting)+len(qs.signing) > 0 }
-func (qs *queries) unsigned() bool { return len(qs.toSign) > 0 }
-
-// add never lets a question travel under another's key, even one that goes by the same name. Only keys travel
-// together, since a receipt shows the whole answer to whoever is given it.
-func (qs *queries) add(q *question) {
-	for i := range slices.Backward(qs.toSign) {
-		b := &qs.toSign[i]
-		joins := q.alone == nil && b.questions[0].alone == nil && len(b.questions) < questionsTogether
-		if joins && b.signer.Name == q.signer.Name && b.public == q.public {
-			b.questions = append(b.questions, q)
-			return
-		}
+	return queries{
+		route: r, lanes: map[string]*queryLane{}, signing: map[*batch]struct{}{}, inquiries: map[identity.Digest]*inquiry{},
 	}
-	qs.toSign = append(qs.toSign, batch{signer: q.signer, public: q.public, questions: []*question{q}})
 }
+
+func (qs *queries) busy() bool {
+	waiting := len(qs.resting) + len(qs.signing)
+	for _, l := range qs.lanes {
+		waiting += l.held.Len()
+	}
+	return waiting > 0
+}
+
+func (qs *queries) unsigned() bool { return len(qs.toSign) > 0 }
 
 func (qs *queries) sign(now time.Time) {
 	for _, b := range qs.toSign {
@@ -123,7 +125,7 @@ func (qs *queries) sign(now time.Time) {
 				if _, wanted := qs.signing[&b]; !wanted {
 					return
 				}
-				delete(qs.signing, &b)
+				qs.stopSigning(&b)
 				if err != nil {
 					failAll(b.questions, refused(CodeSigner, "", err))
 					return
@@ -134,6 +136,11 @@ func (qs *queries) sign(now time.Time) {
 		}()
 	}
 	qs.toSign = nil
+}
+
+func (qs *queries) stopSigning(b *batch) {
+	delete(qs.signing, b)
+	b.questions[0].lane.open--
 }
 
 func (b *batch) sign(consortium []byte, ledger string, now time.Time) (identity.Digest, *wire.Item, error) {
@@ -149,6 +156,8 @@ func (b *batch) sign(consortium []byte, ledger string, now time.Time) (identity.
 	for _, q := range b.questions {
 		if q.alone != nil {
 			query.Calls, query.Head, query.List, query.Inbox = q.alone.Calls, q.alone.Head, q.alone.List, q.alone.Inbox
+			query.Port = q.alone.Port
+			query.Delegates = q.alone.Delegates
 		} else {
 			query.Keys = append(query.Keys, q.key)
 		}
@@ -168,9 +177,13 @@ func (b *batch) sign(consortium []byte, ledger string, now time.Time) (identity.
 func (qs *queries) send(now time.Time, digest identity.Digest, item *wire.Item, questions []*question) {
 	in := qs.inquiries[digest]
 	if in == nil {
-		in = &inquiry{queries: qs, digest: digest}
+		in = &inquiry{ticket: questions[0].ticket, lane: questions[0].lane, queries: qs, digest: digest}
+		if in.lane != nil {
+			in.lane.open++
+		}
 		in.errand = qs.route.courier.Send(now, item, in)
-		if alone := questions[0].alone; alone.GetList() != nil || alone.GetInbox().GetList() != nil {
+		alone := questions[0].alone
+		if alone.GetList() != nil || alone.GetInbox().GetList() != nil || listsOrders(alone) || alone.GetDelegates().GetList() {
 			in.errand.ExpectPage()
 		}
 		qs.inquiries[digest] = in
@@ -180,13 +193,16 @@ func (qs *queries) send(now time.Time, digest identity.Digest, item *wire.Item, 
 
 func (qs *queries) answered(now time.Time, statement receipt.Statement) {
 	answer := statement.GetAnswer()
-	var digest identity.Digest
-	copy(digest[:], answer.Digest)
+	delegate, digest := request.SplitAnswerName(answer.Digest)
 	in := qs.inquiries[digest]
-	if in == nil {
+	if in == nil || len(delegate) > 0 && string(delegate) != in.questions[0].public {
 		return
 	}
 	qs.route.courier.Progress(now, in.errand, 0)
+	if in.lane != nil {
+		in.lane.answered(now)
+		defer qs.release(now, in.lane)
+	}
 	if answer.Fault.GetCode() == contract.Overloaded && !in.isDecree() {
 		in.postpone(now, faultError(answer.Fault))
 		return
@@ -244,7 +260,8 @@ func (in *inquiry) postpone(now time.Time, refusal *Error) {
 	pause := max(refusal.RetryAfter, backoffFirst)
 	retryAt := now.Add(pause + mathrand.N(pause))
 	for _, q := range in.questions {
-		if q.retryAt = retryAt; q.wait.lasts(retryAt) {
+		q.retryAt = retryAt
+		if q.wait.lasts(retryAt) {
 			in.queries.resting = append(in.queries.resting, q)
 		} else {
 			q.fail(refusal)
@@ -256,13 +273,13 @@ func (qs *queries) sweep(now time.Time) {
 	qs.resting = slices.DeleteFunc(qs.resting, func(q *question) bool {
 		due := !now.Before(q.retryAt)
 		if due {
-			qs.add(q)
+			qs.add(now, q)
 		}
 		return due
 	})
 	for b := range qs.signing {
 		if !awaited(b.questions, now) {
-			delete(qs.signing, b)
+			qs.stopSigning(b)
 			failAll(b.questions, refused(CodeSigner, "", errSignerSilent))
 		}
 	}
@@ -275,6 +292,9 @@ func (qs *queries) sweep(now time.Time) {
 			in.abandon(errNoAnswer)
 		}
 	}
+	for _, l := range qs.lanes {
+		qs.release(now, l)
+	}
 }
 
 func awaited(questions []*question, now time.Time) bool {
@@ -285,6 +305,12 @@ func awaited(questions []*question, now time.Time) bool {
 func (qs *queries) abandon(code string, cause error) {
 	refusal := refused(code, qs.route.ledger, cause)
 	failAll(qs.resting, refusal)
+	for _, l := range qs.lanes {
+		for q := range l.held.Ascend {
+			q.fail(refusal)
+		}
+	}
+	clear(qs.lanes)
 	for _, b := range qs.toSign {
 		failAll(b.questions, refusal)
 	}
@@ -304,9 +330,6 @@ func (qs *queries) abandon(code string, cause error) {
 		}
 	}
 }
-
-// Bounced implements courier.Owner.
-func (*inquiry) Bounced(_, _ time.Time) {}
 
 // Denied implements courier.Owner.
 func (in *inquiry) Denied(decline *wire.Decline, taken bool) {
@@ -340,6 +363,10 @@ func (in *inquiry) fail(err *Error) {
 }
 
 func (in *inquiry) end() {
+	if in.lane != nil {
+		in.lane.unpark(in)
+		in.lane.open--
+	}
 	in.queries.route.courier.End(in.errand)
 	delete(in.queries.inquiries, in.digest)
 }

@@ -90,6 +90,7 @@ func (c *Client) read(signer Signer, key string, wait patience, done func(receip
 
 // Status returns what a root ledger has certified about a submitter's call, for one of its signers or an auditor.
 // The error is about asking, and says nothing of the call. The outcome's Err is about the call, which may be running or unknown.
+// For a commit, it waits up to three seconds to hear that it is applied. If Applied is still false, that has not been confirmed.
 func (c *Client) Status(ctx context.Context, signer Signer, ledger, submitter, id string) (*Outcome, error) {
 	outcomes, err := c.Statuses(ctx, signer, ledger, submitter, id)
 	if err != nil {
@@ -111,15 +112,7 @@ func (c *Client) Statuses(ctx context.Context, signer Signer, ledger, submitter 
 		}
 		query.Calls = append(query.Calls, call)
 	}
-	answer, err := c.query(ctx, ledger, signer, query)
-	if err != nil {
-		return nil, err
-	}
-	outcomes := make([]*Outcome, len(ids))
-	for n := range outcomes {
-		outcomes[n] = &Outcome{Outcome: answer.GetAnswer().Outcomes[n], Statement: answer}
-	}
-	return outcomes, nil
+	return c.confirmed(ctx, func(ctx context.Context) (receipt.Statement, error) { return c.query(ctx, ledger, signer, query) })
 }
 
 // query asks a question that travels alone, and waits for its answer.
@@ -141,7 +134,7 @@ func (c *Client) ask(ledger string, signer Signer, q *question) {
 		return
 	}
 	q.signer, q.public = signer, string(public)
-	if err := c.post(ledger, func(r *route, _ time.Time) { r.queries.add(q) }); err != nil {
+	if err := c.post(ledger, func(r *route, now time.Time) { r.queries.add(now, q) }); err != nil {
 		q.fail(err)
 	}
 }

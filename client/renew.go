@@ -29,7 +29,8 @@ func (c *Client) Renew(ctx context.Context, receipts ...*wire.Receipt) error {
 	var place, failures int
 	for i, saved := range receipts {
 		if err := r.renew(ctx, saved); err != nil {
-			if failures++; first == nil {
+			failures++
+			if first == nil {
 				first, place = err, i+1
 			}
 		}
@@ -174,7 +175,8 @@ func (r *Renewer) hasEnded(ctx context.Context, at ledgerEpoch) (bool, *Error) {
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if heard[string(v.NodeKey)] = true; len(heard) < quorum {
+			heard[string(v.NodeKey)] = true
+			if len(heard) < quorum {
 				return false, errors.New("its word is not enough")
 			}
 			return false, nil
@@ -235,7 +237,8 @@ func askAllOnce[T any](
 			return a.value, nil
 		}
 		if connect.CodeOf(a.err) == connect.CodeInvalidArgument {
-			if denials++; denials > v.set.Faulty() {
+			denials++
+			if denials > v.set.Faulty() {
 				return none, rejected(contract.Invalid, ledger, fmt.Errorf("%.1024s", a.err.Error()))
 			}
 		}

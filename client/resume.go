@@ -29,7 +29,8 @@ func agreeAt(pages []page, witnesses int, place Cursor) (agreed []page, mark str
 	byMark := map[string][]page{}
 	for _, p := range pages {
 		if its, ok := p.markAt(place); ok {
-			if byMark[its] = append(byMark[its], p); len(byMark[its]) >= witnesses && (mark == "" || its != "") {
+			byMark[its] = append(byMark[its], p)
+			if len(byMark[its]) >= witnesses && (mark == "" || its != "") {
 				agreed, mark = byMark[its], its
 			}
 		}
@@ -41,7 +42,8 @@ func agreeAt(pages []page, witnesses int, place Cursor) (agreed []page, mark str
 func agree(pages []page, witnesses int) (agreed []page, next Cursor, mark string) {
 	slices.SortFunc(pages, func(a, b page) int { return b.next.Compare(a.next) })
 	for _, p := range pages {
-		if agreed, mark = agreeAt(pages, witnesses, p.next); agreed != nil {
+		agreed, mark = agreeAt(pages, witnesses, p.next)
+		if agreed != nil {
 			return agreed, p.next, mark
 		}
 	}
@@ -55,7 +57,8 @@ func (h *history) pass(entries []Entry, next Cursor, mark string) {
 	}
 	next.Cuts = h.cuts
 	h.moveTo(next)
-	if h.anywhere = false; mark != "" {
+	h.anywhere = false
+	if mark != "" {
 		h.place = next.inLastBlock()
 		h.place.Mark = mark
 	}

@@ -137,6 +137,12 @@ func (d *door) Postings(
 	return (*d.role.Load()).Postings(ctx, req)
 }
 
+func (d *door) Changes(
+	ctx context.Context, req *connect.Request[wire.ChangesRequest],
+) (*connect.Response[wire.ChangesResponse], error) {
+	return (*d.role.Load()).Changes(ctx, req)
+}
+
 func (d *door) Locate(
 	ctx context.Context, req *connect.Request[wire.LocateRequest],
 ) (*connect.Response[wire.LocateResponse], error) {
@@ -325,6 +331,9 @@ func (s *script) answer(query *request.Query) *wire.Answer {
 			value = &wire.Value{}
 		}
 		answer.Values = append(answer.Values, value)
+	}
+	if query.Port != nil {
+		answer.Port = bookingsOf(query.Port)
 	}
 	for _, call := range query.Calls {
 		outcome := s.outcomes[call.Submitter+"/"+call.Id]

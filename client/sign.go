@@ -133,6 +133,9 @@ func signBatch(key crypto.Signer, batch []consent, ready []*envelope) []*envelop
 			c.envelope.errs[c.place] = fmt.Errorf("%s: %w", f.draft.call.Signers[c.place], err)
 		} else {
 			f.draft.signatures[c.place], f.paths[c.place] = signature, paths[n]
+			if f.given != nil {
+				f.draft.signatures[c.place] = beside(signature, f.given[c.place], f.given[c.place].GetSecond() != nil)
+			}
 		}
 		if c.envelope.missing.Add(-1) == 0 {
 			ready = append(ready, c.envelope.seal())

@@ -128,7 +128,8 @@ func (s *statement) renewHead(ctx context.Context) (err error) {
 	}
 	old := s.answer
 	s.answer, err = s.client.query(ctx, s.ledger, s.signer, &wire.Query{Head: s.key})
-	if s.headAt = s.client.now(); err != nil || old.Leaf == nil {
+	s.headAt = s.client.now()
+	if err != nil || old.Leaf == nil {
 		return err
 	}
 	// The sheets so far, and the period's bounds, are of the old head's history, which a cut may have replaced.
@@ -202,7 +203,7 @@ func (s *statement) explain(ctx context.Context, err error) error {
 		return err
 	}
 	s.headAt = time.Time{}
-	if renewal := s.renewHead(ctx); errors.Is(renewal, ErrRejected) || hasCode(renewal, CodeUnacceptedCut) {
+	if renewal := s.renewHead(ctx); errors.Is(renewal, ErrRejected) || stoppedAtCut(renewal) {
 		return renewal
 	}
 	return err
@@ -280,11 +281,13 @@ func (s *statement) sheet(postings []receipt.Statement) *Sheet {
 	sheet := &Sheet{From: s.from, To: s.to, Opening: balance}
 	for _, leaf := range postings {
 		posting, at := leaf.GetPosting(), Entry{leaf}.cursor()
-		if sheet.More = at.Compare(s.to.Cursor) < 0; !sheet.More {
+		sheet.More = at.Compare(s.to.Cursor) < 0
+		if !sheet.More {
 			break
 		}
 		for _, m := range posting.Movements {
-			if balance += m.Amount; at.Compare(s.from.Cursor) < 0 {
+			balance += m.Amount
+			if at.Compare(s.from.Cursor) < 0 {
 				sheet.Opening = balance
 				continue
 			}
@@ -292,7 +295,8 @@ func (s *statement) sheet(postings []receipt.Statement) *Sheet {
 		}
 		s.last, sheet.More = leaf, posting.Number+1 < s.head().GetPostings()
 	}
-	if sheet.Closing = balance; sheet.More {
+	sheet.Closing = balance
+	if sheet.More {
 		sheet.To = momentAfter(s.last)
 	}
 	return sheet

@@ -3,44 +3,39 @@ package client
 import (
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
-// Unjudged names the ledgers on which a dry run has changed balances that none of its signers may read. It has taken those
-// changes for granted, so the real call may still be rejected: a debit as insufficient, and a credit only if it would pass
-// 2^63-1.
+// Unjudged says what a dry run has taken for granted, so that the real call may still end otherwise.
 type Unjudged struct {
+	// Debits and Credits name the ledgers on which it has changed balances that none of its signers may read. A debit may be
+	// rejected as insufficient, and a credit only if it would pass 2^63-1.
 	Debits  []string `json:"debits,omitempty"`
 	Credits []string `json:"credits,omitempty"`
+	// Ports are those whose outside systems it would have asked, each as ledger/port.
+	Ports []string `json:"ports,omitempty"`
 }
 
-// Unjudged returns nil unless this is a dry run that would commit, and has not judged every balance that it changes.
+// Unjudged returns nil unless this is a dry run that has taken something for granted. One that would not commit names only ports.
 func (o *Outcome) Unjudged() *Unjudged {
-	if o.Status != wire.Status_STATUS_REHEARSED {
+	named := map[string][]string{}
+	for _, mark := range o.marks() {
+		named[mark.Mode] = append(named[mark.Mode], mark.Key)
+	}
+	delete(named, request.OutsideHold)
+	delete(named, wire.ActedBy)
+	if len(named) == 0 {
 		return nil
 	}
-	trace := new(wire.Trace)
-	_ = proto.Unmarshal(o.Trace, trace) // The root writes the first span, so no damage comes before it.
-	if len(trace.Spans) == 0 || !listsUnjudged(trace.Spans[0]) {
-		return nil
-	}
-	unjudged := new(Unjudged)
-	for _, mark := range trace.Spans[0].Holds {
-		if mark.Mode == request.UnjudgedDebit {
-			unjudged.Debits = append(unjudged.Debits, mark.Key)
-		} else {
-			unjudged.Credits = append(unjudged.Credits, mark.Key)
-		}
-	}
-	slices.Sort(unjudged.Debits)
-	slices.Sort(unjudged.Credits)
-	return unjudged
+	of := func(mode string) []string { return slices.Compact(slices.Sorted(slices.Values(named[mode]))) }
+	return &Unjudged{Debits: of(request.UnjudgedDebit), Credits: of(request.UnjudgedCredit), Ports: of(request.UnjudgedPort)}
 }
 
-// listsUnjudged tells the span that says what was not judged from those of segments.
-func listsUnjudged(span *wire.Span) bool {
-	return len(span.Holds) > 0 && (span.Holds[0].Mode == request.UnjudgedDebit || span.Holds[0].Mode == request.UnjudgedCredit)
+// marks returns what the root has put before the spans of the trace. No damage can come before that.
+func (o *Outcome) marks() []*wire.PlannedHold {
+	if first := o.FirstSpan(); request.IsMarks(first) {
+		return first.Holds
+	}
+	return nil
 }

@@ -29,7 +29,8 @@ func (c *Client) ContractVersion(ctx context.Context, signer Signer, method stri
 		}()
 		version := c.agreedVersion(round, signer, ledger, name)
 		done := version != 0 || !<-moved
-		if cancel(); done {
+		cancel()
+		if done {
 			return version
 		}
 	}
@@ -52,7 +53,8 @@ func (c *Client) agreedVersion(ctx context.Context, signer Signer, ledger, name 
 	votes := map[uint32]int{}
 	for _, validator := range validators {
 		version := <-reports
-		if votes[version]++; votes[version] == validator.set.Quorum() {
+		votes[version]++
+		if votes[version] == validator.set.Quorum() {
 			return version
 		}
 	}

@@ -33,11 +33,13 @@ func readFlat(text string) *verbatim.Flat {
 	for opener := byte('{'); len(text) > 1 && text[0] == opener && len(flat.Members) < mostFlatMembers; opener = ',' {
 		var m verbatim.Member
 		var size int
-		if m.Name, size = plainString(text[1:]); size == 0 || len(text) < size+3 || text[size+1] != ':' {
+		m.Name, size = plainString(text[1:])
+		if size == 0 || len(text) < size+3 || text[size+1] != ':' {
 			return nil
 		}
 		text = text[size+2:]
-		if m.IsText = text[0] == '"'; m.IsText {
+		m.IsText = text[0] == '"'
+		if m.IsText {
 			m.Text, size = plainString(text)
 		} else {
 			m.Integer, size = plainInteger(text)

@@ -53,12 +53,18 @@ func (n nullTime) MarshalJSON() ([]byte, error) {
 	return n.Time.MarshalJSON()
 }
 
+func (n *nullTime) UnmarshalJSON(text []byte) error {
+	n.Valid = string(text) != "null"
+	return n.Time.UnmarshalJSON(text)
+}
+
 func (g *givenTime) UnmarshalJSON(text []byte) error {
 	g.Given = true
 	return g.Time.UnmarshalJSON(text)
 }
 
-func (z zonedTime) MarshalJSON() ([]byte, error) { return z.In(z.Zone).MarshalJSON() }
+func (z zonedTime) MarshalJSON() ([]byte, error)     { return z.In(z.Zone).MarshalJSON() }
+func (z *zonedTime) UnmarshalJSON(text []byte) error { return z.Time.UnmarshalJSON(text) }
 
 func (a accountDay) MarshalText() ([]byte, error) {
 	return []byte(a.Format(time.DateOnly) + a.Account), nil
@@ -166,7 +172,8 @@ type roundedTime struct {
 	Precision time.Duration
 }
 
-func (r roundedTime) MarshalJSON() ([]byte, error) { return r.Truncate(r.Precision).MarshalJSON() }
+func (r roundedTime) MarshalJSON() ([]byte, error)     { return r.Truncate(r.Precision).MarshalJSON() }
+func (r *roundedTime) UnmarshalJSON(text []byte) error { return r.Time.UnmarshalJSON(text) }
 
 func TestATypeWhoseOwnMethodRoundsATimeIsAlwaysWritten(t *testing.T) {
 	wantWritten(t, roundedTime{evenNoon.Add(time.Millisecond), time.Second}, "")
@@ -193,6 +200,9 @@ type (
 
 func (b *byPointer) MarshalJSON() ([]byte, error) { return b.Time.MarshalJSON() }
 func (g generic[T]) MarshalJSON() ([]byte, error) { return g.Time.MarshalJSON() }
+
+func (b *byPointer) UnmarshalJSON(text []byte) error  { return b.Time.UnmarshalJSON(text) }
+func (g *generic[T]) UnmarshalJSON(text []byte) error { return g.Time.UnmarshalJSON(text) }
 
 // constant has a method so small that a wrapper of it holds nothing else.
 type constant struct{}
@@ -256,6 +266,18 @@ type (
 
 func (*ownBill) UnmarshalJSON([]byte) error { return nil }
 
+// These declare a method for writing, and inherit the one for reading.
+type (
+	halfNull  nullTime
+	namedHost struct {
+		netip.Addr
+		Name string
+	}
+)
+
+func (h halfNull) MarshalJSON() ([]byte, error)  { return nullTime(h).MarshalJSON() }
+func (h namedHost) MarshalText() ([]byte, error) { return h.WithZone(h.Name).MarshalText() }
+
 func wantRead[T any](t *testing.T, lostField string) {
 	t.Helper()
 	put := waysOut(*new(T))["put"]
@@ -277,6 +299,10 @@ func TestAFieldThatAnInheritedReaderPassesOverIsNotLost(t *testing.T) {
 	wantRead[struct {
 		Checked `json:"sum"`
 	}](t, "Checked")
+	wantRead[halfNull](t, "Valid")
+	wantRead[struct{ halfNull }](t, "Valid")
+	wantRead[namedHost](t, "Name")
+	wantRead[nullTime](t, "")
 	wantRead[ownBill](t, "")
 	wantRead[struct{ Sum Checked }](t, "")
 	wantRead[struct {

@@ -50,11 +50,13 @@ func plainOf(t reflect.Type, s *shape, depth int) *plain {
 			f.shape.kind == integerKind && each.kind == reflect.Int64,
 			f.shape.kind == stringKind && (each.kind == reflect.String || f.optional && member.Type == reflect.TypeFor[*string]()):
 		default:
-			if each.inner = plainOf(member.Type, f.shape, depth+1); each.inner == nil || f.optional {
+			each.inner = plainOf(member.Type, f.shape, depth+1)
+			if each.inner == nil || f.optional {
 				return nil
 			}
 		}
-		if p.fields = append(p.fields, each); !f.optional {
+		p.fields = append(p.fields, each)
+		if !f.optional {
 			p.required |= 1 << i
 		}
 	}
@@ -168,7 +170,8 @@ func (p *plain) write(text []byte, value unsafe.Pointer) []byte {
 		case reflect.String:
 			text, empty = json.AppendEscape(text, *(*string)(member), 0), *(*string)(member) == ""
 		case reflect.Pointer:
-			if empty = *(**string)(member) == nil; !empty {
+			empty = *(**string)(member) == nil
+			if !empty {
 				text = json.AppendEscape(text, **(**string)(member), 0)
 			}
 		case reflect.Int64:

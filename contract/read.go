@@ -268,7 +268,8 @@ func (r *reader) list(s *shape, v reflect.Value) *fault.Fault {
 		v.Set(reflect.MakeSlice(v.Type(), 0, 0))
 	}
 	err := r.elements(func() *fault.Fault {
-		if n++; !fixed {
+		n++
+		if !fixed {
 			v.Grow(1)
 			v.SetLen(n)
 		} else if n > v.Len() {
@@ -330,7 +331,8 @@ func (r *reader) mapping(s *shape, v reflect.Value) *fault.Fault {
 func (r *reader) object(s *shape, v reflect.Value) *fault.Fault {
 	seen, i := uint64(0), -1
 	err := r.members(func(name []byte) *fault.Fault {
-		if i++; i == len(s.fields) || s.fields[i].name != string(name) { // Fields nearly always come in order.
+		i++
+		if i == len(s.fields) || s.fields[i].name != string(name) { // Fields nearly always come in order.
 			i = slices.IndexFunc(s.fields, func(f field) bool { return f.name == string(name) })
 		}
 		switch {

@@ -52,14 +52,18 @@ type Pending[R any] struct {
 // Wait returns the call's result. The tree is rejected as failed if that lacks a field of R or has one of another
 // type. Fields that R does not know are ignored, so that the called contract can add some.
 func (p Pending[R]) Wait() R {
-	host := p.ctx.host
-	result, err := decode[R](host, host.Wait(p.call), fromCallee)
+	encoded := p.ctx.host.Wait(p.call)
 	p.ctx.run.scans.answered()
+	return resultOf[R](p.ctx.host, p.method, encoded)
+}
+
+func resultOf[R any](host Host, method string, encoded []byte) R {
+	result, err := decode[R](host, encoded, fromCallee)
 	if unfit := layoutOf(reflect.TypeFor[R]()).unfit; unfit != "" {
-		fault.Worded(unfit, reason.UnfitResultType, p.method).Reject(host, Failed)
+		fault.Worded(unfit, reason.UnfitResultType, method).Reject(host, Failed)
 	}
 	if err != nil {
-		fault.At("the result of "+p.method, err).Reject(host, Failed)
+		fault.At("the result of "+method, err).Reject(host, Failed)
 	}
 	return result
 }

@@ -31,7 +31,8 @@ func (s *pagedScan) next() (entry Entry, ok bool) {
 
 // fetch reads no further than the end of a page.
 func (s *pagedScan) fetch(size int) {
-	if size = min(size, scanPage-s.fetched%scanPage, s.left); size <= 0 {
+	size = min(size, scanPage-s.fetched%scanPage, s.left)
+	if size <= 0 {
 		return
 	}
 	if fault.BeforeFormat4(s.host) {

@@ -37,7 +37,8 @@ func (t *tokens) advance(separator, closer byte) bool {
 			passed = c
 			continue
 		case '}', ']':
-			if separator = 0; c != closer {
+			separator = 0
+			if c != closer {
 				return false
 			}
 		case '{', '[':
@@ -73,7 +74,8 @@ func (t *tokens) scalar(text []byte) int {
 	}
 	// A tokenizer first looks through all that it is given, so it is given the token and one more byte.
 	var library json.Tokenizer
-	if library.Reset(text[:min(reach(text)+1, len(text))]); !library.Next() {
+	library.Reset(text[:min(reach(text)+1, len(text))])
+	if !library.Next() {
 		return 0
 	}
 	if library.Value.String() {
@@ -109,7 +111,8 @@ func reach(text []byte) int {
 			i++
 		}
 	}
-	if digits(); skip(".") {
+	digits()
+	if skip(".") {
 		digits()
 	}
 	if skip("eE") {

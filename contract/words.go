@@ -20,7 +20,8 @@ func ownWords(host Host, format string, args ...any) string {
 	}
 	own := make([]any, len(args))
 	for i, arg := range args {
-		if own[i] = arg; !isNilPointer(arg) {
+		own[i] = arg
+		if !isNilPointer(arg) {
 			if err, ok := arg.(error); ok && withoutLibraries(err) != err.Error() {
 				own[i] = withoutLibraries(err)
 			}

@@ -23,6 +23,7 @@ type Submission struct {
 
 	network *Network
 	method  string
+	signers []string
 	intent  identity.Digest
 	// retry is the call, until it has been sent again. That is due once the branches of the first have competed.
 	retry    *wire.Call
@@ -41,16 +42,30 @@ func (n *Network) Call(method string, args any, signers ...string) *Submission {
 // CallWithID is Call with an id of the test's choice. A call that was refused runs again under its id, as it does for a client.
 func (n *Network) CallWithID(id, method string, args any, signers ...string) *Submission {
 	n.t.Helper()
-	call := &wire.Call{Method: method, Args: n.encode(args), Signers: signers, Id: id, ExpiresMs: n.expiryMs()}
+	call := &wire.Call{Method: method, Args: n.encode(args), Id: id, ExpiresMs: n.expiryMs()}
+	for _, signer := range signers {
+		call.Signers = append(call.Signers, memberOf(signer))
+	}
 	if err := request.CheckCall(call); err != nil {
 		n.t.Fatalf("contracttest: %v", err)
 	}
-	for _, signer := range signers {
+	for _, signer := range call.Signers {
 		n.requireMember(signer)
 	}
-	s := &Submission{ID: id, network: n, method: method, intent: request.Intent(call), retry: call}
+	s := &Submission{ID: id, network: n, method: method, intent: request.Intent(call), retry: call, signers: signers}
 	n.calls = append(n.calls, s)
+<<<<<<< main
 	n.execute(n.ledgerOf(method), &wire.Payload{Calls: [][]byte{testbed.SignCall(call, n.nextAttempt(s))}})
+||||||| base
+	n.execute(n.ledgerOf(method), &wire.Payload{Calls: [][]byte{testbed.SignCall(call, 1)}})
+=======
+	root, signed := n.ledgerOf(method), testbed.SignCallAs(call, 1, signers...)
+	if err := n.denial(root, signed); err != nil {
+		s.Decided, s.Code, s.Ledger, s.Method, s.Reason = true, request.Unauthorized, root.Name, method, err.Error()
+		return s
+	}
+	n.execute(root, &wire.Payload{Calls: [][]byte{signed}})
+>>>>>>> theirs
 	n.settle()
 	return s
 }
@@ -77,17 +92,31 @@ func (n *Network) record(outcome *wire.Outcome) {
 			if s.competed {
 				continue
 			}
-			s.Decided, s.Result = true, outcome.Result
-			s.Code, s.Ledger, s.Method, s.Reason = fault.GetCode(), fault.GetLedger(), fault.GetMethod(), reason.Text(fault)
+			s.decide(outcome)
 		}
 	}
+	if outcome.Firing != nil {
+		n.recordFiring(outcome)
+	}
+}
+
+func (s *Submission) decide(outcome *wire.Outcome) {
+	fault := outcome.Fault
+	s.Decided, s.Result = true, outcome.Result
+	s.Code, s.Ledger, s.Method, s.Reason = fault.GetCode(), fault.GetLedger(), fault.GetMethod(), reason.Text(fault)
 }
 
 // retries returns the calls that must be sent again, as any client would, for their branches to take turns.
 func (n *Network) retries(root *testbed.Ledger) (calls [][]byte) {
 	for _, s := range n.calls {
 		if s.competed && n.ledgerOf(s.method) == root {
+<<<<<<< main
 			calls = append(calls, testbed.SignCall(s.retry, n.nextAttempt(s)))
+||||||| base
+			calls = append(calls, testbed.SignCall(s.retry, 2))
+=======
+			calls = append(calls, testbed.SignCallAs(s.retry, 2, s.signers...))
+>>>>>>> theirs
 			s.retry, s.competed = nil, false
 		}
 	}

@@ -4,6 +4,7 @@
 package contracttest
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"testing"
@@ -49,9 +50,11 @@ type Network struct {
 	nowMs   int64
 
 	calls   []*Submission
+	firings map[string][]*Submission
 	events  []Event
 	held    []*Message
 	failing map[string]bool
+	ports   []*Outside
 	// The first sign that a method is not deterministic.
 	divergence string
 }
@@ -60,7 +63,8 @@ type Network struct {
 func New(t testing.TB, config Config) *Network {
 	t.Helper()
 	n := &Network{t: t, members: append([]string{Auditor}, config.Members...), nowMs: testbed.StartMs, failing: map[string]bool{}}
-	bed := testbed.Config{Members: config.Members, Compile: n.compile}
+	n.firings = map[string][]*Submission{}
+	bed := testbed.Config{Members: config.Members, Compile: n.compile, UnpacedTimers: true}
 	for _, l := range config.Ledgers {
 		described := testbed.LedgerConfig{Name: l.Name, Contracts: slices.Clone(l.Contracts), State: map[string][]byte{}}
 		for i, definition := range l.Contracts {
@@ -82,25 +86,28 @@ func New(t testing.TB, config Config) *Network {
 	return n
 }
 
-// Advance lets time pass, so that deadlines fall due and silent ledgers come under suspicion.
+// Advance lets time pass, so that timers fire, deadlines fall due and silent ledgers come under suspicion.
 func (n *Network) Advance(d time.Duration) {
 	n.t.Helper()
 	for end := n.nowMs + d.Milliseconds(); n.nowMs < end; {
 		next := end
 		for _, l := range n.ledgers {
-			if wake := l.View().WakeAtMs; wake != 0 {
+			if wake := wakeAt(l); wake != 0 {
 				next = min(next, max(wake, n.nowMs)+1)
 			}
 		}
 		n.nowMs = next
 		for _, l := range n.ledgers {
-			if wake := l.View().WakeAtMs; wake != 0 && wake < n.nowMs {
+			if wake := wakeAt(l); wake != 0 && wake < n.nowMs {
 				n.execute(l, &wire.Payload{})
 			}
 		}
 		n.settle()
 	}
 }
+
+// wakeAt stands in for a ledger's heartbeats, which would bring it to its next timer.
+func wakeAt(l *testbed.Ledger) int64 { return cmp.Or(l.View().WakeAtMs, l.View().Timers.NextMs) }
 
 // Activate makes new segments on a ledger run another version of a contract, as its governance would.
 func (n *Network) Activate(ledgerName, contractName string, version uint32) {
@@ -110,9 +117,13 @@ func (n *Network) Activate(ledgerName, contractName string, version uint32) {
 
 func (n *Network) enact(ledgerName string, activation *wire.Activation) {
 	n.t.Helper()
+	n.decree(ledgerName, &wire.Proposal{Change: &wire.Proposal_Activation{Activation: activation}})
+}
+
+func (n *Network) decree(ledgerName string, proposal *wire.Proposal) {
+	n.t.Helper()
 	l := n.ledger(ledgerName)
-	decree := l.Decree(&wire.Proposal{Change: &wire.Proposal_Activation{Activation: activation}})
-	if fault := n.ask(l, &wire.Payload{Decrees: [][]byte{decree}}).Fault; fault != nil {
+	if fault := n.ask(l, &wire.Payload{Decrees: [][]byte{l.Decree(proposal)}}).Fault; fault != nil {
 		n.t.Fatalf("contracttest: %s", reason.Text(fault))
 	}
 }
@@ -137,12 +148,15 @@ func (n *Network) settle() {
 				moved = true
 			}
 		}
+		for _, outside := range n.ports {
+			moved = moved || outside.connect()
+		}
 	}
 }
 
 // due reports whether a ledger wants a block now, as it does when the last one had no room for all its work.
 func (n *Network) due(l *testbed.Ledger) bool {
-	wake := l.View().WakeAtMs
+	wake := wakeAt(l)
 	return wake != 0 && wake <= n.nowMs
 }
 

@@ -71,6 +71,9 @@ func (n *Network) query(member, key string) *wire.Value {
 	n.t.Helper()
 	name, rest := n.splitKey(key)
 	answer := n.answer(&wire.Query{Ledger: name, Signer: member, Keys: []string{rest}})
+	if answer.Fault.GetCode() == contract.Unauthorized {
+		return &wire.Value{Fault: answer.Fault}
+	}
 	if answer.Fault != nil {
 		n.t.Fatalf("contracttest: read %s: %s", key, reason.Text(answer.Fault))
 	}
@@ -88,9 +91,13 @@ func (n *Network) splitKey(key string) (ledger, rest string) {
 
 func (n *Network) answer(query *wire.Query) *wire.Answer {
 	n.t.Helper()
-	n.requireMember(query.Signer)
+	n.requireMember(memberOf(query.Signer))
 	query.ExpiresMs = n.expiryMs()
-	return n.ask(n.ledger(query.Ledger), &wire.Payload{Queries: [][]byte{testbed.SignQuery(query)}})
+	l := n.ledger(query.Ledger)
+	if _, err := l.View().KeysAt(n.nowMs).Scope(memberOf(query.Signer), testbed.KeyOf(query.Signer)); err != nil {
+		return &wire.Answer{Fault: &wire.Fault{Code: contract.Unauthorized, Reason: err.Error()}}
+	}
+	return n.ask(l, &wire.Payload{Queries: [][]byte{testbed.SignQueryAs(query, query.Signer)}})
 }
 
 // State returns the JSON of every committed key on every ledger, by ledger/contract/rest.

@@ -2,6 +2,7 @@ package contracttest
 
 import (
 	"fmt"
+	"slices"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/reason"
@@ -145,6 +146,34 @@ func (t *tape) Emit(name string, data []byte) {
 
 func (t *tape) EmitTo(members []string, name string, data []byte) {
 	t.do(func() { t.Host.(contract.Announcer).EmitTo(members, name, data) }, "emit %s %s to %q", name, data, members)
+}
+
+func (t *tape) Append(log string, entry []byte) {
+	t.do(func() { t.Host.(contract.Appender).Append(log, entry) }, "append %s to %q", entry, log)
+}
+
+func (t *tape) Ask(terms []byte) []byte {
+	return slices.Clone(ask(t, func() []byte { return t.Host.(contract.Asker).Ask(terms) }, "ask its port for %q", terms))
+}
+
+func (t *tape) AskCall(method string, args []byte) []byte {
+	return ask(t, func() []byte { return t.Host.(contract.Asker).AskCall(method, args) }, "ask its port to %s %s", method, args)
+}
+
+func (t *tape) Asked() []contract.Order {
+	tries := slices.Clone(ask(t, func() []contract.Order { return t.Host.(contract.Asker).Asked() }, "list its tree's tries"))
+	for i := range tries {
+		tries[i].Terms = slices.Clone(tries[i].Terms)
+	}
+	return tries
+}
+
+func (t *tape) Place() []byte {
+	return slices.Clone(ask(t, func() []byte { return t.Host.(contract.Asker).Place() }, "read its port's place"))
+}
+
+func (t *tape) RequireReconciled(part string) {
+	t.do(func() { t.Host.(contract.Asker).RequireReconciled(part) }, "require that %q reconciles in its port", part)
 }
 
 func (t *tape) Reject(code, words string) {

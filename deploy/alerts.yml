@@ -94,6 +94,13 @@ groups:
         annotations:
           summary: "{{ $labels.validator }} cannot move old history to its storage, or read it from there"
 
+      - alert: PortTroubled
+        expr: max by (ledger) (calltree_troubled_ports) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A port of {{ $labels.ledger }} is split, silent or stopped"
+
       - alert: BackupBehind
         expr: >-
           calltree_backup_behind_seconds > 60 or rate(calltree_backup_failures_total[2m]) > 0.1

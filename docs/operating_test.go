@@ -9,8 +9,10 @@ import (
 
 func TestOperating(t *testing.T) {
 	runbook := newRunbook(t)
-	for _, block := range shellBlocks(t, "operating.md") {
-		runbook.add(block)
+	for _, page := range []string{"operating.md", "governance.md", "backups.md"} {
+		for _, block := range shellBlocks(t, page) {
+			runbook.add(block)
+		}
 	}
 
 	// A leaver erases its keys only once it has seen the handover on three seats' disks, which no command waits for.

@@ -36,23 +36,60 @@ func TestGuaranteesNameTestsThatExist(t *testing.T) {
 
 var (
 	link = regexp.MustCompile(`\]\(([^):#]+)[)#]`)
+	// A link to a heading, whose page is left out if it is the same one.
+	deepLink    = regexp.MustCompile(`\]\(([^):#]*)#([^)]+)\)`)
+	heading     = regexp.MustCompile(`(?m)^#+ (.+)$`)
+	punctuation = regexp.MustCompile(`[^\w -]`)
 	// A path in code style, from the top of the repository.
 	sourcePath = regexp.MustCompile("`((?:client|cmd|deploy|docs|examples|internal|receipt|tools)/[\\w./@-]+)`")
 )
 
-func TestPagesNameFilesThatExist(t *testing.T) {
-	pages, _ := filepath.Glob("*.md") // The pattern is well formed.
-	for _, name := range append(pages, "../README.md") {
-		page, err := os.ReadFile(name)
-		if err != nil {
-			t.Fatal(err)
+var manual = []string{"../*.md", "../docs/*.md", "../docs/design/*.md"}
+
+// pages returns the text of each page outside its code blocks, by its path.
+func pages(t *testing.T, patterns ...string) map[string]string {
+	prose := map[string]string{}
+	for _, pattern := range patterns {
+		names, _ := filepath.Glob(pattern) // The pattern is well formed.
+		for _, name := range names {
+			page, err := os.ReadFile(name)
+			if err != nil {
+				t.Fatal(err)
+			}
+			prose[name] = codeBlock.ReplaceAllString(string(page), "")
 		}
-		prose := codeBlock.ReplaceAllString(string(page), "")
+	}
+	return prose
+}
+
+func TestPagesNameFilesThatExist(t *testing.T) {
+	for name, prose := range pages(t, manual...) {
 		for pattern, base := range map[*regexp.Regexp]string{link: filepath.Dir(name), sourcePath: ".."} {
 			for _, match := range pattern.FindAllStringSubmatch(prose, -1) {
 				if _, err := os.Stat(filepath.Join(base, match[1])); err != nil {
 					t.Errorf("%s: %v", name, err)
 				}
+			}
+		}
+	}
+}
+
+func TestPagesLinkToHeadingsThatExist(t *testing.T) {
+	anchors := map[string]bool{}
+	for name, prose := range pages(t, "../*.md", "../*/*.md", "../*/*/*.md") {
+		for _, match := range heading.FindAllStringSubmatch(prose, -1) {
+			words := punctuation.ReplaceAllString(strings.ToLower(match[1]), "")
+			anchors[name+"#"+strings.ReplaceAll(words, " ", "-")] = true
+		}
+	}
+	for name, prose := range pages(t, manual...) {
+		for _, match := range deepLink.FindAllStringSubmatch(prose, -1) {
+			target := name
+			if match[1] != "" {
+				target = filepath.Join(filepath.Dir(name), match[1])
+			}
+			if !anchors[target+"#"+match[2]] {
+				t.Errorf("%s: %s has no heading %s", name, target, match[2])
 			}
 		}
 	}

@@ -24,7 +24,8 @@ const (
 func up(ctx contract.Context, amount, numerator, denominator int64) int64 {
 	high, low := bits.Mul64(uint64(amount), uint64(numerator))
 	low, carry := bits.Add64(low, uint64(denominator)-1, 0)
-	if high += carry; high >= uint64(denominator) {
+	high += carry
+	if high >= uint64(denominator) {
 		rejectOverflow(ctx)
 	}
 	quotient, _ := bits.Div64(high, low, uint64(denominator))

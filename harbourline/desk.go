@@ -104,7 +104,8 @@ func convert(ctx contract.Context, e exchange) (conversion, error) {
 }
 
 func fill(ctx contract.Context, o order) (price conversion, err error) {
-	if price.Cost = o.Paid; o.Paid == 0 {
+	price.Cost = o.Paid
+	if o.Paid == 0 {
 		price, err = quote(ctx, o.exchange)
 	}
 	positions.Debit(ctx, USD, o.Due)

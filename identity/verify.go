@@ -70,7 +70,8 @@ func Verify(claims []Claim) []bool {
 		}
 	}
 	for n, verdict := range verifyEd25519(claims, rest) {
-		if valid[rest[n]] = verdict; verdict {
+		valid[rest[n]] = verdict
+		if verdict {
 			noteGenuine(claims[rest[n]])
 		}
 	}

@@ -47,8 +47,48 @@ query. A busy root can still lag its client by about 100 ms.
 On 42 validators at 300 deals a second, all 1,443 commits ended by the shortcut. So did 99% when each ledger's leader and the next in line forged, and 95% when every
 ledger replaced a validator every 15 s, both at 60 a second. With one ledger cut off for 30 s, none fell back. A validator adds one leaf to a block that commits, and decodes one
 small leaf for each delivery. A client checks at most one more certificate for each block of a participant, and none if it has seen that block as a
-root's. These are counts, and the gain in latency is not timed here. The TypeScript SDK does not ask, since a pairing takes it 30 ms.
+root's. These are counts, and the gain in latency is not timed here.
 
-## Since then
+## Taken out, and put back
 
-The Go client no longer asks either, because [`status` could take its answer back](bugs/status-lags-applied.md). The API still offers it.
+Format 4's Go client stopped asking, because [`status` could take its answer back](bugs/status-lags-applied.md). That made every deal wait for the sake of a rare
+reader, and over distance it cost more than a block, since an acknowledgement that travels alone waits for company. These are medians in ms, in virtual time at 100 deals
+a second on bee35392 (`go test ./internal/scenario/virtual -v`), where one run gives both figures.
+
+| layout | by the root's word | by the participants' |
+| --- | --- | --- |
+| one site | 114 | 76 |
+| four sites, led from London | 317 | 241 |
+| four sites, two ledgers led from Virginia | 937 | 789 |
+| four sites, without London | 1,477 | 1,230 |
+| all 80 ms apart | 1,285 | 1,046 |
+| regions | 467 | 425 |
+
+So both SDKs ask again, and the reader waits instead.
+
+| how `Status` could agree | verdict |
+| --- | --- |
+| the leader puts waiting acknowledgements in any block with a query | kept, but a new leader does not have them |
+| the root's validator attaches the acknowledgements to its answer | a new leader does not have them either, and a repeat's outcome does not name the participants |
+| **ask again for up to 3 s** | chosen. A participant offers its batch to a new leader within 1.2 s. The price is 3 s for the status of a commit whose participant is cut off |
+| **a client remembers what it heard, until the root's word comes** | chosen too. The client that was told, or a gateway, then never waits or says less, even if the participant is cut off just then |
+
+Another client can still be told "not confirmed", if the root's leader fails and the participant is cut off in the same moment. Nothing says "not applied".
+
+- **Cuts.** After a cut a stream's numbers jump, so a later head would cover a commit that the cut has lost. A head counts only if its number has the same counts of cuts. The old client would have got that wrong.
+- **Changes of leader.** Only the leader received deliveries, so a client elsewhere had no head start. Every validator now passes on what it sees in a proposal. That also serves TypeScript, which does not look for the leader.
+- **The checks are off the ledger's loop,** and come after the same update's outcomes have been handed on.
+- **TypeScript** checks the participants only if that should take less time than they took themselves, and for at most a quarter of its thread.
+
+## What it gains on real processes
+
+On a quiet machine of 32 cores, with the four sites led from London, at 10,000 deals a second for 15 s, p50 was 542 ms (540 to 565) at 99dcfb61, against 632 (611 to 1,358)
+at 11b52c68, in three alternating runs. The worst of those had its cores taken by the host. p99 was set by the cold start on both sides. The driver's CPU did not change measurably, though
+the second commit also has a cheaper proxy. In a profile, the checks of acknowledgements were under 2% of the driver.
+
+These are medians of 15 single calls from TypeScript across two ledgers, in ms, switched by turns within one run on a shared machine.
+
+| by the root's word, and by the participant's | one site | four sites | 80 ms apart |
+| --- | --- | --- | --- |
+| BLS | 214 and 214 | 336 and 332 | 862 and 706 |
+| Ed25519 | 139 and 34 | 325 and 188 | 866 and 714 |

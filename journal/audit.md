@@ -58,7 +58,7 @@ An executor that runs calls in parallel could make just this mistake.
 
 The sweep counts credits as early and debits as late as they can have been, so it raises no false alarm. It replaces the old test, which it includes.
 It is not complete: two rings that overlap in time and each rely on the same seed money can still pass, and any check short of the search has some such gap.
-It costs two sorts in each round. The judge has a sweep of its own, since it shares no code with the audit, and that one replaces a quadratic loop.
+It costs two sorts in each round. The judge had a sweep of its own at first, and [now shares this one](one-harness.md).
 
 On a made-up sound history of a million transfers among 2,000 nearly empty accounts, at 3,000 a second, it found no overdraft. In two runs each on four cores of a busy machine, the audit
 took 16.6 and 17.0 s of CPU and about 160 MB, where 397c831's took 16.3 and 17.2 s and about 135 MB.

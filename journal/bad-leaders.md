@@ -73,3 +73,24 @@ Other work on the machine may have caused that stall. Nothing was changed.
 
 **Slow links.** By calculation one step of a deal takes 240 ms: 40 to carry it, 40 on average for the next slot, 120 to finalize
 and 40 for the shares. The median is 8.6 such steps, so it is the protocol's floor and not a fault.
+
+## What a leader is allowed, at 314880b
+
+| the leader | a validator asks for another |
+| --- | --- |
+| makes no block | at the engine's timeout |
+| leaves out a request, another ledger's batch, the time or a step of a rotation | once the input has waited five times its patience, and for eight blocks |
+| proposes a forgery | at once |
+| pads blocks with inputs that were executed before | after 16 such blocks, of which one is forgiven each second |
+| keeps inputs waiting, or withholds certificates | when the time wasted exceeds a tenth of all the time by 0.4 s |
+| has blocks that nobody can certify in time, or takes long over large inputs that are old | when that time exceeds a tenth by 2 s |
+| takes long over large inputs that are new | when that time exceeds a tenth by 30 s |
+
+The last two may befall an honest leader, but a liar can bring them about too, so the validators try another. If that one seems as bad, the fault lies
+elsewhere. So each allowance doubles with each leader that goes, and the changes soon stop. A calm minute halves it again, and a good term resets it.
+
+A validator does not blame the leader for a delay while it is itself behind the others. Late certificates excuse an input that is left out, but only for 64 blocks.
+
+A backlog is not held against a leader that is working through it. When a block is full, every 64 kB that it takes of one submitter's new
+requests, or of one stream, lets the rest of them wait a second longer, up to 30 s. A large call may also wait 64 ms for each kB of its size,
+while other submitters have their turns.

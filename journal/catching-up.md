@@ -75,3 +75,45 @@ save about 1.5 s for half a percent of the deals, and needs a new rule against s
 
 The Go client paused for longer after each bounce while newer calls took the room, and released its retries in the order of a map. It now sends a submitter's backlog oldest
 first. We did not time that by itself. Ten seconds at 9,000 deals a second, which is nearly twice what the machines carry, then cleared in 13 s with none refused.
+
+## A site that returns
+
+Two seats of each ledger were frozen for 60 s at 10,000 deals a second, on one quiet 32-core machine. The usual p99 was about 0.4 s. Each row is one run, from before the changes below.
+
+| they caught up by | the worst second's p99 | p99 was over 1 s until |
+| --- | --- | --- |
+| snapshots, mostly, since the logs do not reach back a minute | 1.45 s | 5 s after the return |
+| replay, with logs of 2 GiB | 1.96 s | 15 s after it |
+
+So a longer log is no help, and [such a seat now copies the changes](copying-changes.md). Replay is bound by the one thread that executes, which took `cash` through about 26,000 deals a second. A minute's arrears would then last over half a minute.
+We also thought of letting such a seat vote before it has executed. By calculation that gains nothing, since a hop still waits for a distant seat's share.
+
+On separate machines, `title` took 1 to 2 s to find the blocks pruned, 2 to 3 s for the others to hash their state, 3 to 5 s to download it, and 1 to 2 s to open it. Deals were at their slowest while all six
+ledgers hashed at once. We made these changes, and have not timed them one by one.
+
+- A validator that falls 48 blocks behind counts as catching up again. One that had missed a thousand blocks used to send its leader a share of each, blame it for withholding their certificates, and run at a follower's priority.
+- It decodes the next blocks beside the one that it executes, and fetches them from followers. The others keep four times as many certificates in memory for it.
+- It copies history only once it has caught up.
+- A validator that hashes its state rests whenever it has had to wait for a core.
+
+With the first two, on a shared machine at 7,000 a second, seats that were frozen for 16 s caught up in 2 to 6 s. The p99 rose from about 0.25 s to at most 0.73 s, for 7 s. So a return still does harm
+where all validators share their cores. The next thing to try is Linux's idle class for such a validator, since a batch task that wakes does not preempt one that is only nicer.
+
+Before these changes, `rolling-restart` at 10,000 a second had a usual p99 of about 0.43 s on the quiet machine, and two seconds of 40 were over one and a half times that, at 0.68 and 0.71 s.
+
+## How a snapshot is chosen and kept, at 314880b
+
+1. **The asker chooses a height.** It asks every seat which checkpoints it holds, and waits for five answers. Fewer could all come from
+   retired validators that have kept their keys. A seat answers only once it has read its own state, and has shown the asker all its handovers.
+   A seat that has no checkpoint, such as the asker's own, counts among the five only once
+   the asker has run for 5 s. The asker then picks the newest height that three seats hold. A newcomer picks none that is older than the block
+   which approved it. A seat that has neither vouched nor answered for 5 s no longer counts as holding anything.
+2. **Three seats vouch for it.** Each cuts that checkpoint into parts of 1 MiB, and signs the list of their hashes.
+   Three equal lists include an honest one, so the list can be trusted.
+3. **The asker downloads the parts**, compressed, and checks each against the list as it arrives. It fetches from every seat that has signed
+   the list, and gives a seat more parts as that seat delivers. It goes on asking the remaining seats to sign and serve
+   too. It asks for a part twice only when a seat has nothing else to send.
+
+A seat that serves a snapshot **pins** that checkpoint, and does not prune it or the blocks after it. The pin lapses 30 s after the asker
+falls silent. It also has a life of one minute, plus a hundred times what hashing the checkpoint took. Past that, it lasts only while the
+asker wants a new part at least every five minutes, and the seat's disk is not down to its reserve.

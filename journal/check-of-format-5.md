@@ -45,7 +45,7 @@ Serializability, statements and the gateway are not judged across a cut.
 Every scenario but the first and the fourth was judged clean at least once, at 20 to 30 calls a second on four busy cores. The cuts split about 50 calls in each run, and all were named.
 
 **A cut over deals that were made in format 4 named no split, and a lost call ran again on its peer** (83e0fe2f, by hand with two ledgers). Format 4 keeps no records to compare.
-`status` said `no_record`, and `verify` said that such a call could be sent again. Only `health` warned. Since b1f58a88 both commands warn too, and a UUIDv7 of that period is too old. Any other id [still runs again](bugs/cut-past-the-records.md).
+`status` said `no_record`, and `verify` said that such a call could be sent again. Only `health` warned. Since b1f58a88 both commands warn too, and a UUIDv7 of that period is too old. Any other id ran again until [a later fix](bugs/cut-past-the-records.md).
 
 A ledger can lose the block in which it accepted another's cut. Both then stay closed until it is given that cut again, as `health` says, so the driver always gives every ledger's latest.
 

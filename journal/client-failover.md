@@ -55,3 +55,24 @@ for a page, moved its cursor to the third-highest point that they reached, and t
   quorum is avoided and the ledger then proves something, all are forgiven.
 - **Closing a connection left sockets open**, since `net/http` closes only those that it knows to be idle. The tests of the
   command line found hundreds. Sockets are now tied to the connection's own context.
+
+## What the Go client does, at 314880b
+
+| the validator | the client |
+| --- | --- |
+| hangs up, or sends a false proof | moves on at once, and avoids it for 2 s, doubling to a minute |
+| says nothing for 350 ms while it owes an answer | the same. False alarms lengthen this, up to about 3 s |
+| leads, and says nothing for 125 ms | asks the next seat who leads, and moves as soon as that names another |
+| leaves a request unanswered for 1 s, plus twice what trees usually take | sends it to another as well, and avoids the first if the certified times show that it was to blame |
+| declines a request as invalid or unauthorized | asks others, and believes three that give the same code |
+| shows a refusal that would end a call whose id you chose | has the ledger repeat it with a nonce, since a later attempt may have committed |
+| answers a dry run with the outcome of an earlier one | passes over it, since it lacks this run's nonce |
+| says busy | sends the same attempt again before any newer one of its submitter, and narrows that submitter's window of undecided calls |
+| says that it is busy because its own disk is nearly full | sends the attempt to another at once, avoids it for 2 s, doubling to a minute, and leaves the window alone |
+
+Calls go in the order in which their patience ends. If there are more than can be sent in time, or their number has grown for two seconds, the newest go first, so that those which
+get through are on time. Each member's queries wait in the same way. A ledger that has been away for 5 s is sent its backlog at 1.5 times the rate of new calls,
+or at 1,000 a second if that is more.
+
+Retries that need an `unavailable` ledger also wait. One of them is sent every 100 ms, to find out whether that ledger is back. When it is, the
+rest are released oldest first, at half the rate of new calls. If new calls are few, about 128 retries are kept undecided.

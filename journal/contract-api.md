@@ -69,3 +69,25 @@ Running the harness's ledgers on seven replicas and comparing headers was the ob
 keys only one time in eight, and a wrong provisional write reaches a header only when it commits, far from its cause. So
 the harness records each run's operations and answers, replays the method 64 times against the record, and names the first
 step that differs. All of Harbourline's tests take 0.3 s with that on.
+
+## What JSON cannot carry, at 314880b
+
+A method fails if it hands over a record, an event, arguments or a result that JSON cannot carry unchanged:
+
+| value | instead |
+| --- | --- |
+| a string or a map's key that is not UTF-8, such as one that was cut within a character | cut between characters, or use `[]byte` |
+| a time outside the years 0 to 9999, or whose offset has seconds or reaches 24 hours | check the range, and use UTC |
+| a malformed `json.Number`, even if only by white space | parse the text first |
+| a record that `Get` could not read: one with a value in an interface that has methods, or whose type cannot read what it writes | use a concrete type, with both methods. A record that the contract never reads can be a `Records[any]` |
+
+A type that would lose a field is never written, whatever its value, so your first test shows it:
+
+| type | instead |
+| --- | --- |
+| a struct that inherits `MarshalJSON` or `MarshalText` from something that it embeds, such as a `time.Time`, and has another field | name the embedded field, tag the other `json:"-"`, or declare the method |
+| a struct that inherits `UnmarshalJSON` or `UnmarshalText`, and has another field, however it is written. It is never read, and so cannot be a record or arguments | the same |
+| a struct whose fields are all unexported, such as `type Date time.Time` | declare both methods, or write `struct{ time.Time }` |
+| a struct in which two fields have an equal claim to one name | tag them differently |
+
+A type that declares its method for writing chooses what to keep, and how that is read back, but may not alter a string or a time as above. An unexported field beside exported ones is left out.

@@ -48,3 +48,21 @@ data, or show one ledger's or institution's business to another? The fixes are i
 | `Put` by an old version drops fields that a newer one added to the record | only while versions overlap. Refusing unknown fields would forbid ever removing one |
 | a kept key of a retired validator is still a vote | a leaver that is down cannot erase it. Checkpoints end the risk for a client |
 | Go contracts are trusted | they are compiled in by the operators themselves |
+
+## Limits at 10,000 deals a second over slow links
+
+On 397c831, four sites without London filled the cap of 1,900 locks. We expected to have to shorten a financing's hold on its cargo. But that is four hops, three until the root has its result and one for the commit,
+and the scenario fixes each of them. The cap was only filled because hops took too long, and because a change of tariff added five more to some holds.
+
+`go test ./internal/scenario/inmemory -v -duration 40s -hop-ms N` runs the standard mix under the default limits, with one block for each hop:
+
+| a hop; a deal | most locks of a root | most steps in a block | refused for a limit |
+| --- | --- | --- | --- |
+| 120 ms; 0.84 s | 602 | 664,000 | none |
+| 170 ms; 1.2 s | 720 | 904,000 | none |
+| 250 ms; 1.75 s | 1,263 | 1,336,000 | none |
+| 340 ms; 2.4 s | 1,756 | 1,819,000 | none |
+| 480 ms; 3.4 s | 1,900 | 2,000,000, which is all that there are | financings |
+
+So no default was changed. Two things remain. `hot-row` stalls every financing behind an exact read of the pool, and fills the cap at 170 ms. And a busy member's lane counts as heavy at this rate, so its sales run at the
+end of their block. A younger second sale of the same cargo then gets the lock and is wounded, which costs 0.05% of calls a retry at 170 ms.

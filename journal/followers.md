@@ -22,7 +22,7 @@ writes of a socket. The work also came as thousands of short wake-ups, which val
 | **One validator pushes entries, and two push a count for each block** | Chosen |
 
 The three streams end their pages at different blocks, which is why the counts are for each block and not for each page. Serving the same followers now takes
-under 3 s of CPU in place of 9.6 s, although at 1,300 deals a second and not 2,000. [Performance](../docs/performance.md#followers) has the latencies.
+under 3 s of CPU in place of 9.6 s, although at 1,300 deals a second and not 2,000. [The page of earlier figures](earlier-figures.md#followers) has the latencies.
 
 Asking for pages stays, for history that is not at the tip and whenever the streams disagree.
 

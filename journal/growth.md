@@ -1,7 +1,7 @@
 # A state larger than memory, eight regions, and two hours
 
 All of these ran on AMD EPYC virtual machines whose traffic goes through tunnels, and whose speeds differ by up to two times. A figure is
-one run. [Performance](../docs/performance.md#growth) has the results, and this page has what limited them.
+one run. [The page of earlier figures](earlier-figures.md#growth) has the results, and this page has what limited them.
 
 ## Four times a validator's memory
 

@@ -80,3 +80,20 @@ deleted its whole archive as being ahead of the state. And a damaged segment was
 - A keeper that was down while all seven seats changed learns of the new ones only if they ask it for blocks. Otherwise it
   never exits by itself.
 - A cursor without a mark is checked only for being ahead of the ledger.
+
+## What a keeper waits for, at 314880b
+
+Readers are told `unavailable`, and not `pruned`, for as long as that block may be with a seat or a keeper that is silent.
+A silent keeper is not waited for once five validators have pruned the block, or three if the asker has lost its disk and is no newcomer.
+
+1. The newcomer takes its seat as soon as it has the state, however long the history is.
+2. The leaver waits until three of the new seats say that they have the handover on disk. It then writes `data/retired`, erases its
+   keys, and starts its program afresh so that they leave its memory too. If it cannot write that file, it keeps its keys until it can.
+3. The leaver runs on as a **keeper**. At its old peer address it lends its archive to whoever has a seat, and does nothing
+   else. It can be restarted, and needs no keys for that. If nearly all the seats that it knew have changed hands, the holder of its old
+   seat tells it of the new ones. That validator dials its address at least every ten minutes, even once the keeper has finished.
+4. It waits until five seats, its own old one among them, say that they have all that it has, or have filled their own `archive_mib`.
+   Either its successor or three seats must have it all. If it has an `archive_mib` itself, one that is no smaller will do.
+5. Those seats then read their archives through, at a tenth of the speed that their disks allow, and copy again whatever has rotted. Of history
+   in storage they check the list, and a few files.
+   When they have done so, it logs `the history is safe` and exits with status 0. Its data may then be deleted.

@@ -35,6 +35,24 @@ back off, which thins the queue; under wound-wait the queue only grows, until it
 `contention` was written first and was meant as the test that all fights end. That was a wrong guess about its load: ten
 calls a second on a lock that is held for a third of a second cannot all end in time. It stays as the overloaded case.
 
+## A queue that is too long
+
+Such a queue ends by [committing nothing](bugs/hot-record-commits-fall-to-zero.md). Each line of waiters now measures its own pace, and a tree that would not be served in time does not join.
+
+| option | verdict |
+| --- | --- |
+| End any wait at half of the tree's time | it keeps the rate, but every refusal takes 5 s, during which the tree holds its other locks and a place at its root |
+| Serve the youngest first in a long queue | wound-wait needs the order of age |
+| Cap a queue's length | no number suits both a record that is held for 20 ms and one that is held for 2 s |
+| Multiply the writers ahead by the time of a hold | deals that read and then write wait as readers, and were not counted |
+| One pace for all of a key's waiters | a thousand readers behind one slow writer would be taken for a thousand turns |
+| A pace for each mode's line | chosen. It is three numbers in a checkpoint |
+
+A refused call loses its age, since its retry would otherwise jump the queue and wound the holder. A first version counted the age from the refusal, as after a wait for funds. Retries then entered in the middle, and filled the room that was meant for other members. Under overload, admission is thus a matter of chance among one member's calls. Between members it is not: the more of a line a
+member has, the shorter the line that it may join.
+
+With ten times its rate offered for 30 s, and retries on top, a record kept 10.4 of its 10.5 deals a second in one run of `tools/faults/hot-state.sh` on 32 shared cores. On four cores, which also ran the clients, it kept 90, 83, 106 and 88%.
+
 ## The slow run's tail
 
 | commit | machine | p50 | p99 | refused |

@@ -81,3 +81,20 @@ At 19,000 deals a second, looking for ids that were not there took 11% of `title
 A ledger therefore keeps each submitter's highest id, by length and then by bytes, and does not look for a higher one. It keeps one
 for UUIDv7s and one for the rest, so that a single random id does not end the saving. A Bloom filter in memory would cover any id,
 but it would have to be rebuilt from millions of keys at each start.
+
+## Forgetting, and drafts, at 314880b
+
+- **A UUIDv7 is forgotten**, which is safe because it carries its own date. It counts as expiring no earlier than 30 minutes after that date. For
+  each submitter, the ledger notes the latest date that it has forgotten. An unknown UUIDv7 is too old if it is dated no later than that, or if
+  its own retention has passed. It then stays too old, whatever becomes of the retention or the clocks. From format 4, the retention does not
+  count when a draft is looked up or withdrawn whose submitter is no member and has left no record, since anyone can make such a name up.
+- **Any other id leaves a stub for good.** The stub holds a salted hash of the call, its status, height and attempt, and its co-signers.
+
+Forgetting advances at most five times as fast as active time, so a leap of the clocks makes the ledger forget little. After clocks that
+were behind, it returns at once to where it had been.
+
+A draft's rehearsal is a dry run with no sealing key. If it has several signers, the root rejects it once the draft has ended. A withdrawal of a call that has been
+rejected also leaves a note, which keeps that rejection and bars the dry runs that do have such a key.
+
+A call may bind the version of the root's contract, by its number. A draft that has only a date binds the contract's first version,
+since clocks cannot say which one its signers saw. That is checked only when the call would start, so a repeat gets the standing outcome whatever version it binds.

@@ -1,14 +1,14 @@
 # An independent check
 
 `tools/promises` checks calltree from the outside. Its authors read the starting design, the scenario, the manual, the `.proto`
-files and the public packages' documentation, and none of the system's code. It imports only public packages, and reaches
+files and the public packages' documentation, and none of the system's code. It imports only public packages and [what it shares with the benchmark](one-harness.md), and reaches
 validators only through the SDK, the API and the command line. The trials of [format 2](#format-2) were added by a checker
 that had read the code, and had written none of it. Those of [format 3](#format-3) were added by one that had done
 neither, and those of [format 5](check-of-format-5.md) by one that had read some and written none. All of these checkers were models.
 
 ```sh
 make build && go build -o bin/ ./tools/promises
-bin/promises --seed 2                  # fourteen devnets; --only N runs one
+bin/promises --seed 2                  # twenty devnets; --only N runs one
 bin/promises --brief --rate 10         # one short devnet, as in CI
 sudo ENGINE=comet SCHEME=bls tools/machines.sh with /tmp/machines 7 2 2G tools/promises/hosts.sh /tmp/results 2
 sudo RATE=20 tools/machines.sh with /tmp/machines 7 0 2G tools/promises/hosts.sh /tmp/cuts 1 four_lost_disks
@@ -102,7 +102,11 @@ leavers' keys and disks were searched afterwards on each machine. Full disks, ba
 | | Each ledger applies its own membership, by key. An expulsion refuses calls both ways, splits no tree, and can be undone | design 7, operating |
 | | A draft is rejected once its contract has been upgraded, and an outcome names the version that ran | sdk |
 | `booked` | Each commit that moved a balance is either in its listed value or on exactly one line of the statements after it, with the right amount, root and running balance | books |
+| `scoped` | A delegate calls and reads only within its scope, its commits name it, and none comes after its revocation. The feature's author added this one | delegates |
 | `withdrawn` | A withdrawal that is answered with a rejection is never followed by a commit, and one that is answered with a commit is true | cosigning |
+| `fired` | A timer that was set ends once, by its firing, its fallback or its removal, and never fires early | timers |
+| `fed` | A feed of changes has each commit's writes, postings and events once, and a member's has just its share | changes |
+| `matched` | An outside system confirms one hold for each commit, before that is called booked, and cancels the rest | ports |
 | `relayed` | What the gateway and `batch` call committed had been decided by then, and commits once although they are killed. A batch reports every line, in order | gateway, batch |
 | `ready` | No validator is ready after 8 s without a quorum. On Simplex, seat 0 gets the lead back after a restart | validator, ordering |
 | `guarded` | A call that is malformed, past a limit or not signed as the API says is turned away, and changes nothing | api, limits |

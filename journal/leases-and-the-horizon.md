@@ -38,3 +38,14 @@ validators for good, so headers now count setbacks. Forgetting ids would have fo
 A ledger whose clocks are a year ahead accepts a faulty ledger's stamp of that time, and keeps that horizon when it is put right. Its batches then wait
 everywhere. Lowering the horizon on a setback would end that, but would give up serializability under any clocks. Asking two peers to agree on a leap
 would block a small consortium after an outage. It takes two independent faults, so we state it in `guarantees.md` and leave it.
+
+## Peers whose clocks lag, at 314880b
+
+A ledger whose clocks are behind would leave a true stamp waiting too, and with it the decisions that free its holds. So a ledger measures each peer's
+lag, from the times in the headers that acknowledge its batches. A tree that would send a peer a batch that must wait for over two seconds is refused
+as `deadline` instead. That refusal's aborts need no stamp, and pass at once, as acknowledgements do. A lag is known only from the first acknowledgement after it began.
+While it is over two seconds, the ledger measures it again twice a second, or in each block if it is idle, so refusals end soon after the clocks are put right.
+A root forgets a tree once it is decided. So the abort for a participant that reports in a later block is stamped, even if it must then wait.
+
+A false stamp can still cause a delay. A healthy ledger whose clocks are ahead accepts it and passes it on, and its own deals with other
+ledgers then wait, or are refused, for as long as its clocks are ahead of theirs. Expelling the faulty ledger ends that, since its stamps then count only in a batch that commits something.

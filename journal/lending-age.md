@@ -29,3 +29,12 @@ which never ends would pass the lock between them for ever. That nobody starves 
 A ledger of format 4 takes no loans, so a tree that has a part there may still wait out its deadline.
 
 The simulator's check of seniority failed at seed 403, where the oldest call was wounded. It now also accepts a wound by a call that has changed a balance for which an older call has waited.
+
+## When a wait ends, at 314880b
+
+A wait for funds ends after 2 s, or once it has taken half of the time that the waiter had left. It also ends when a tree with a reservation on the balance has used half of its
+own time, if the waiter is the older or cannot be granted before that tree has ended. The retry's age counts from that refusal. Otherwise two debits that wait for a missing root's credit
+could pass a lock between them for ever.
+
+A tree that waits for a lock on a key goes on in the block that frees the key. So does one that waits for funds, or whose wait involves a scan,
+unless the block has already spent a quarter of its budget on looking through such waiters. It then goes on at the ledger's next look at its timers.

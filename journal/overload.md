@@ -103,4 +103,25 @@ which are refused once while suspicion clears.
 ## Since then
 
 The limit on everyone now follows the rate of decisions, and strain is no longer reported between ledgers.
-[One block path](block-path.md#overload) says why. The rule for floods is as above, on the ledger's own strain.
+[One block path](block-path.md#overload) says why, and [Staying on time](on-time.md) has the present rule. The rule for floods is as above, on the ledger's own strain.
+
+## Costly calls and floods, at 314880b
+
+Costly calls can overload a ledger long before there are that many. They then wait in their member's queue,
+oldest first, and each would begin just before its deadline and miss it. So when a tree's first turn on a ledger comes, it is refused as
+`overloaded` if it has already waited twice as long as it has left. The trees that do begin then have time to finish.
+
+Once one tree has been refused in this way, that queue refuses sooner until it has emptied. A tree is then refused if it has waited for an
+eighth of its time, unless it was given more time than the refused ones.
+
+A flood is held back much sooner than that, so that the other members do not feel it. But a large customer must be able to use the whole
+ledger. What tells the two apart is that a customer's load levels off, while a flood runs into any limit.
+
+- A submitter **dominates** if it has at least twice as many undecided calls as all the others together. A member that is alone on a ledger never does.
+- Its load **fits** once, for 3 s, trees have been decided within 500 ms and it has not been refused. Its own limit then grows by up to a quarter
+  every 200 ms. A load that begins more steeply than that may be taken for a flood until it eases off.
+- A **flood** is a dominant submitter whose load does not fit. Its limit is cut whenever **strain**, which is the time that a block takes to
+  execute, passes 1.5 ms. One block takes at most an eighth of that limit, so that the flood's calls do not travel in one crowd.
+
+However far it is cut back, a flood keeps the most of these three: twice as many calls as all the others have, twice as many as it had when
+its load last fitted, and 128.

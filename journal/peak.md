@@ -3,7 +3,7 @@
 ## The problem
 
 Forty-two machines of four cores carried 21,000 deals a second and were overloaded at 28,000. The aim was 45,000 at a p99 of 1 s.
-**It was not reached.** [Performance](../docs/performance.md#separate-machines) has what was. Three causes were suspected, and had not been
+**It was not reached.** [The page of earlier figures](earlier-figures.md#separate-machines) has what was. Three causes were suspected, and had not been
 told apart: the leader's uplink, the window of three uncertified blocks, and the one executing thread.
 
 Every figure here is from AMD EPYC virtual machines whose traffic goes through tunnels on their own cores. Each validator had a machine,

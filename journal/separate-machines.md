@@ -2,7 +2,7 @@
 
 All of these were AMD EPYC virtual machines whose traffic went through tunnels, which use the machines' own cores. Their
 processors differed by over two times (`openssl speed ed25519`: 6,600 to 15,100 checks a second). A figure is one run.
-[Performance](../docs/performance.md#separate-machines) has the results, and this page has what limited them.
+[The page of earlier figures](earlier-figures.md#separate-machines) has the results, and this page has what limited them.
 
 ## Six machines of two cores
 

@@ -60,7 +60,7 @@ The first sketch only warned. A warning is no fix, so the command refuses, and `
 
 Format 3 had no fence. The reason given was that a root whose commit reaches one ledger has committed its own part, so that the tree is split anyway. That is false of a
 root that writes nothing, and two healthy participants on different sides are worse than a root against them all. A model designed what follows, and another reviewed it before it was built.
-[The manual](../docs/protocol.md#settlements) has the rules, and `internal/protocol/fate` the argument.
+[The protocol](../docs/design/protocol.md#settlements) has the rules, and `internal/protocol/fate` the argument.
 
 **The invariant.** Two healthy ledgers that have not expelled each other, and whose votes the root counted, never end a tree on different sides. A settlement that is no guess
 also agrees with the root. Two-phase commit cannot end a tree safely while its root is away and nobody knows the decision, so by default that tree stays in doubt.

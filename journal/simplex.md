@@ -93,3 +93,39 @@ smaller than expected. All of these ran on a machine that was busy with other wo
 On a machine of its own at 3,000 deals a second, p99 was 228 ms against 368, for the same CPU. At 10,400 a second the median
 pause after a leader was killed was 583 ms against 936. So `simplex` is the default for its latency and its shorter pauses.
 It was not shown to carry more: at that rate both were overloaded, on runs that the host disturbed unequally.
+
+## The timeout and the log, at 314880b
+
+The timeout is the sum of these parts. It is at most 5 s, or six syncs if those take longer.
+
+| part | |
+| --- | --- |
+| 120 ms | |
+| three times the gap | the gap that this validator would itself leave between blocks, without its cap |
+| three times the work of a block | the CPU time of executing a recent block, which counts for at most 100 ms |
+| six round trips | to the nearest four seats whose votes are not overdue, as pings measure it. Two liars can lengthen it only while an honest seat is down, and only to 300 ms |
+| six syncs | the time that this validator's own disk takes, or what the slowest seat of a quorum adds if that is more. Each counts for at most 10 s |
+
+When seats are down, a quorum may need one that is far away or has a slow disk. So each seat says how long its syncs take, and a validator adds
+that to the seat's round trip. It allows for the fourth quickest of the other seats that answer it. Two liars cannot lengthen that while five
+honest seats take part. They can while an honest seat seems absent, so during a long wait a validator nudges the absent seats again every 2.5 s.
+One that has just started, and lacks the answers that it needs, allows only for its own disk.
+
+The timeout does not grow while the leader is silent, so a leader that is lost with its whole site is replaced at the pace of the near quorum.
+A busy, distant ledger does not wait even that long. When its leader has been silent for a gap, a round trip and 30 ms, the followers call the roll. If neither the leader nor any seat at its site answers
+within a gap, two round trips and 40 ms, they wish for another leader. A leader that is alone at its site, or whose neighbour answers, has a whole timeout from its last word.
+A leader that is further away than the quorum is allowed for that distance, up to a round trip of 300 ms.
+
+The engine does not learn its timeout from how long votes take, because the leader gathers the votes and could draw that out. The timeout is
+doubled at start-up and again with each change of leader, and each finalization undoes one doubling. Doubling stops at 5 s, unless leaders go
+on timing out even then. In that case it goes on to 80 s.
+
+A new leader may have to fetch the last blocks of its predecessor. So until it has a final block of its own, it is given 0.2 s more for each MB
+of the last four blocks, up to 2.5 s.
+
+The timer runs only while a block is due and the validator has nothing left to execute. A finalization restarts it, but a skipped slot does not.
+
+A sync is an `fdatasync` that usually overwrites space which has been written before, so the file system has no metadata to
+record. A new file is extended with zeros, 1 MiB at a time, and up to two pruned files are kept to be used again. A file's
+name holds a random salt, and so does each of its records. Renaming the file changes the salt, after which nothing that
+it held can pass for a record.

@@ -79,6 +79,32 @@ At e8ab9d0, 10,000 seeds took 336 s on eight cores of a busy machine. They had 1
 At 359a398 with that fault mended and that lie added, the first 10,000 seeds passed in 303 s on seven cores, and 200 with
 BLS in 24 s.
 
+### The long run of format 5
+
+About 40,000 seeds with whole validators found no wrong answer. They found [a stall](bugs/liars-keep-a-starter-abstaining.md), [a false accusation](bugs/share-overtakes-a-change-of-size.md),
+[a leader without links](bugs/newcomer-leads-after-two-changes-of-size.md), and honest leaders that were deposed [in bursts](bugs/burst-fills-a-distant-leaders-uplink.md) or
+[for small requests](bugs/small-requests-behind-large-ones.md). A profile was flat: the most that one change could save was 15% of the stand-ins' time, in making views.
+
+These failures were the simulators' own.
+
+| it wrongly | now |
+| --- | --- |
+| counted a removal of the first seat that two validators had followed only as an heir | f + 1 honest seats must have seen the removal |
+| judged a newcomer that heard late of a term's end | those that had seats at that end are judged |
+| missed the lead's return to a first seat that changed hands just then | one honest seat must have seen the return, as with a liar there |
+| expected a leader to last while its quorum needed a liar, or a founder that had started late and still abstained | that change is excused. This check is narrower than it was. A starter that resumed sooner would be less safe |
+| timed a probe that a revoked clerk had signed | members sign the probes |
+| gave a node of the engine's simulator no snapshot, when too few of its old set were left to say that its blocks were gone | it takes one, as the driver would |
+
+Three seeds of those 40,000 were left failing. They shift with every change, so no test pins them.
+
+- Two ledgers on the slowest machines each changed size twice in their first 1.5 s, and a batch took over 1.4 s. Starters' empty blocks took part of that, and unwritten checkpoints probably the rest.
+- A leader censored 2.4 MB of calls on the slowest machines, where it lasts 6 s. Its followers showed each other those calls meanwhile, and passed the bound on traffic by 0.4%.
+- A ledger of about 30 seats replaced them all, at 5 s each, and had not finished its proposals within the three minutes that a run is given.
+
+A later run of fresh seeds left one more. After five rotations, the lead went back to a lying first seat 2.2 s after its removal, where the check expected a longer wait.
+It is not known whether the validators or the check had miscounted that seat's removals.
+
 ### What it leaves out
 
 The real driver runs as [coroutines](simulated-driver.md), which change only where it waits, so a data race cannot show here. The

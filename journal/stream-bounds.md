@@ -49,3 +49,17 @@ A lying leader can use up that ration, which denies only other reruns.
 
 The pool told calls apart by their bytes without the nonce, but an encoder may also write out empty fields, so one signature made many calls.
 The pool now cuts off everything after the signatures that is well formed.
+
+## Who may fill a window, at 314880b
+
+A stream's **window** is how many of its bytes may be unacknowledged. Past that, new calls over it are refused as `overloaded`. A member whose work
+is heavy may fill only half of the window. Results are held to the same marks: a method that another ledger has called waits for its turn until
+the stream back has room. The reports of a debit that waits for other branches may fill three quarters, and past that its tree is
+refused. A heavy ledger can also put load on a stream that is not its own, by making calls in the name of a
+third ledger, to which the votes and failures then go. Those may fill only half of the window too. Past that, its calls are refused, and the
+refusals go back to it.
+
+A stream that is far past its window is **jammed**, and its peer is then treated as missing. So a ledger that never
+acknowledges cannot make another keep more and more. A jammed stream takes no aborts, votes, notices or failures, and only one acknowledgement for
+each that comes back. When the jam ends, the ledger gives the acknowledgement that it owes, and says whether it has withheld anything else. If so,
+the peer fails the undecided trees that need that ledger, as `unavailable`, and asks it for the decisions of its trees. So no hold waits for a lost message.

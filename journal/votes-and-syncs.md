@@ -44,7 +44,7 @@ each extent still changes metadata. Reuse alone would do nothing until the first
 
 With only the sync before the first vote, a restarted validator does not know whether it voted to finalize, so it can
 neither skip safely nor wait for ever. The sync before the second vote stays, and reserves the next first vote.
-[The manual](../docs/ordering.md#why-it-is-safe) has the argument. Four things came up that the first sketch lacked:
+[The manual](../docs/design/ordering.md#why-it-is-safe) has the argument. Four things came up that the first sketch lacked:
 
 - A certificate of skips can start from a notarization that cannot be adopted yet. It has to wait with it, and it counts
   towards how long a restarted validator abstains.

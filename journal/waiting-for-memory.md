@@ -80,7 +80,7 @@ A booking in Go takes 0.6 of one in Starlark, so most of what is left is the led
 
 ## Other workloads
 
-`steep`, `resale`, `millions`, `reads`, `contention` and `hot-dry` all have a lower median latency and less CPU than at 84d74fa; [the figures](../docs/performance.md#other-traffic-on-eight-cores)
+`steep`, `resale`, `millions`, `reads`, `contention` and `hot-dry` all have a lower median latency and less CPU than at 84d74fa; [the figures](earlier-figures.md#other-traffic-on-eight-cores)
 are in the manual. **The ones that gained least were not improved.** At 2,000 deals a second that is `hot-dry`, whose p99 stays near 360 ms however fast the machine is,
 and was not looked into. In one run each at 3,000 it was `millions`, with 0.76 of the old CPU where the others had 0.44 to 0.68. Its balances do not fit the cache of keys, and in a short
 run 30% of the time of `cash` goes to Pebble's point reads, half of that to loading blocks for the first time.

@@ -90,6 +90,13 @@ type HealthResponse struct {
 	// -1 if it has no seat in this epoch.
 	Seat   int32 `protobuf:"varint,6,opt,name=seat,proto3" json:"seat,omitempty"`
 	Leader int32 `protobuf:"varint,7,opt,name=leader,proto3" json:"leader,omitempty"`
+	// Why that seat leads: 0 not known; the last leader 1 failed, 2 found itself slow, or 3 was stopped or told to step down; or this
+	// one 4 is better placed, 5 has the first seat, or 6 shares its host with fewer leaders.
+	LeaderCause uint32 `protobuf:"varint,70,opt,name=leader_cause,json=leaderCause,proto3" json:"leader_cause,omitempty"`
+	// The mean round trip between the leader and its nearest quorum, or 0 if that is not known.
+	LeaderReachMs uint32 `protobuf:"varint,71,opt,name=leader_reach_ms,json=leaderReachMs,proto3" json:"leader_reach_ms,omitempty"`
+	// How much longer this validator's operator keeps it from leading.
+	AsideSeconds uint32 `protobuf:"varint,72,opt,name=aside_seconds,json=asideSeconds,proto3" json:"aside_seconds,omitempty"`
 	// What this validator finds wrong, in sentences for an operator.
 	Warnings []string `protobuf:"bytes,8,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// The ledger's time at that height.
@@ -216,6 +223,27 @@ func (x *HealthResponse) GetSeat() int32 {
 func (x *HealthResponse) GetLeader() int32 {
 	if x != nil {
 		return x.Leader
+	}
+	return 0
+}
+
+func (x *HealthResponse) GetLeaderCause() uint32 {
+	if x != nil {
+		return x.LeaderCause
+	}
+	return 0
+}
+
+func (x *HealthResponse) GetLeaderReachMs() uint32 {
+	if x != nil {
+		return x.LeaderReachMs
+	}
+	return 0
+}
+
+func (x *HealthResponse) GetAsideSeconds() uint32 {
+	if x != nil {
+		return x.AsideSeconds
 	}
 	return 0
 }
@@ -394,8 +422,15 @@ type HandoversRequest struct {
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The number of the latest cut that it knows. If there is a later one, the reply goes back as far as that cut did.
 	Cuts *uint32 `protobuf:"varint,2,opt,name=cuts,proto3,oneof" json:"cuts,omitempty"`
+<<<<<<< main
 	// That cut's digest. If the ledger has entered a rival, the reply goes back as far as that one did.
 	Cut           []byte `protobuf:"bytes,3,opt,name=cut,proto3" json:"cut,omitempty"`
+||||||| base
+	Cuts          *uint32 `protobuf:"varint,2,opt,name=cuts,proto3,oneof" json:"cuts,omitempty"`
+=======
+	// The branch of that epoch. If the ledger has never been on it, the reply goes back as far as any cut did.
+	Branch        uint64 `protobuf:"fixed64,16,opt,name=branch,proto3" json:"branch,omitempty"`
+>>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,11 +479,20 @@ func (x *HandoversRequest) GetCuts() uint32 {
 	return 0
 }
 
+<<<<<<< main
 func (x *HandoversRequest) GetCut() []byte {
 	if x != nil {
 		return x.Cut
 	}
 	return nil
+||||||| base
+=======
+func (x *HandoversRequest) GetBranch() uint64 {
+	if x != nil {
+		return x.Branch
+	}
+	return 0
+>>>>>>> theirs
 }
 
 type HandoversResponse struct {
@@ -509,10 +553,18 @@ type SubmitRequest struct {
 	SharedPaths bool `protobuf:"varint,5,opt,name=shared_paths,json=sharedPaths,proto3" json:"shared_paths,omitempty"`
 	// Only in the first request of a session: the client wants Awaited leaves and Acknowledgements.
 	Acknowledgements bool `protobuf:"varint,6,opt,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
+<<<<<<< main
 	// The number of the ledger's latest cut that the client has accepted. The request fails if the ledger's latest is another.
 	Cuts uint32 `protobuf:"varint,7,opt,name=cuts,proto3" json:"cuts,omitempty"`
 	// That cut's digest, which tells it from a rival.
 	Cut           []byte `protobuf:"bytes,8,opt,name=cut,proto3" json:"cut,omitempty"`
+||||||| base
+	// The number of the ledger's latest cut that the client has accepted. The request fails if there is a later one.
+	Cuts          uint32 `protobuf:"varint,7,opt,name=cuts,proto3" json:"cuts,omitempty"`
+=======
+	// The branch of that epoch. The request fails unless the ledger is on it, which shows that the client has accepted its latest cut.
+	Branch        uint64 `protobuf:"fixed64,7,opt,name=branch,proto3" json:"branch,omitempty"`
+>>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,9 +641,9 @@ func (x *SubmitRequest) GetAcknowledgements() bool {
 	return false
 }
 
-func (x *SubmitRequest) GetCuts() uint32 {
+func (x *SubmitRequest) GetBranch() uint64 {
 	if x != nil {
-		return x.Cuts
+		return x.Branch
 	}
 	return 0
 }
@@ -726,8 +778,11 @@ type Update struct {
 	TakenTag         uint64             `protobuf:"varint,6,opt,name=taken_tag,json=takenTag,proto3" json:"taken_tag,omitempty"`
 	TakenUsAgo       uint32             `protobuf:"varint,7,opt,name=taken_us_ago,json=takenUsAgo,proto3" json:"taken_us_ago,omitempty"`
 	Acknowledgements []*Acknowledgement `protobuf:"bytes,8,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In a session: how long ago this validator last had a certified block. While requests wait, over two seconds means that the
+	// ledger has stopped, and that new calls are better kept back.
+	BlockAgeMs    uint32 `protobuf:"varint,20,opt,name=block_age_ms,json=blockAgeMs,proto3" json:"block_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
@@ -814,6 +869,13 @@ func (x *Update) GetAcknowledgements() []*Acknowledgement {
 		return x.Acknowledgements
 	}
 	return nil
+}
+
+func (x *Update) GetBlockAgeMs() uint32 {
+	if x != nil {
+		return x.BlockAgeMs
+	}
+	return 0
 }
 
 // Acknowledgement is the head of a participant's stream to this ledger, passed on as it arrived. It may be a forgery.
@@ -1022,7 +1084,9 @@ type Decline struct {
 	// For busy: when to send the same item again.
 	RetryAfterMs uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// For busy: the cause is this validator's own disk, and not the ledger's load, so another validator may take the call at once.
-	TryAnother    bool `protobuf:"varint,5,opt,name=try_another,json=tryAnother,proto3" json:"try_another,omitempty"`
+	TryAnother bool `protobuf:"varint,5,opt,name=try_another,json=tryAnother,proto3" json:"try_another,omitempty"`
+	// For unauthorized: a delegate's key is known, and does not cover the call. A key's scope never changes.
+	OutOfScope    bool `protobuf:"varint,16,opt,name=out_of_scope,json=outOfScope,proto3" json:"out_of_scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1088,6 +1152,13 @@ func (x *Decline) GetRetryAfterMs() uint32 {
 func (x *Decline) GetTryAnother() bool {
 	if x != nil {
 		return x.TryAnother
+	}
+	return false
+}
+
+func (x *Decline) GetOutOfScope() bool {
+	if x != nil {
+		return x.OutOfScope
 	}
 	return false
 }
@@ -1257,10 +1328,21 @@ type HistoryRequest struct {
 	PageBytes uint32 `protobuf:"varint,11,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
 	// If set, a page of entries goes no further than this block.
 	LastHeight uint64 `protobuf:"varint,12,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
+<<<<<<< main
 	// If set, the client has a certificate for this height, and a page of entries that goes further shows its last block.
 	CertifiedHeight uint64 `protobuf:"varint,13,opt,name=certified_height,json=certifiedHeight,proto3" json:"certified_height,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
+||||||| base
+	LastHeight    uint64 `protobuf:"varint,12,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+=======
+	// Include the outcomes of timers' firings, which not every client can read.
+	Firings       bool `protobuf:"varint,60,opt,name=firings,proto3" json:"firings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+>>>>>>> theirs
 }
 
 func (x *HistoryRequest) Reset() {
@@ -1377,11 +1459,20 @@ func (x *HistoryRequest) GetLastHeight() uint64 {
 	return 0
 }
 
+<<<<<<< main
 func (x *HistoryRequest) GetCertifiedHeight() uint64 {
 	if x != nil {
 		return x.CertifiedHeight
 	}
 	return 0
+||||||| base
+=======
+func (x *HistoryRequest) GetFirings() bool {
+	if x != nil {
+		return x.Firings
+	}
+	return false
+>>>>>>> theirs
 }
 
 // Position is a leaf's place in its ledger, which is the same on every validator. An index of 999,999,999 is the end of a block.
@@ -1702,6 +1793,256 @@ func (x *PostingsResponse) GetOldest() uint64 {
 	return 0
 }
 
+type ChangesRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Permit *SignedPermit          `protobuf:"bytes,1,opt,name=permit,proto3" json:"permit,omitempty"`
+	// An index counts the pieces of a block's changes, and not its leaves.
+	From *Position `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// As in HistoryRequest.
+	Mark      []byte `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	WaitMs    uint32 `protobuf:"varint,4,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	PageBytes uint32 `protobuf:"varint,5,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
+	// If set, the validator waits until it has every block before this position, and gives only the digest of the page that ends there.
+	DigestUntil *Position `protobuf:"bytes,6,opt,name=digest_until,json=digestUntil,proto3" json:"digest_until,omitempty"`
+	// If set, only the changes to the record contract/rest are wanted.
+	Key string `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
+	// Every block is wanted, with the counts of its streams.
+	Streams       bool `protobuf:"varint,8,opt,name=streams,proto3" json:"streams,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangesRequest) Reset() {
+	*x = ChangesRequest{}
+	mi := &file_calltree_v1_api_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangesRequest) ProtoMessage() {}
+
+func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_api_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
+func (*ChangesRequest) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ChangesRequest) GetPermit() *SignedPermit {
+	if x != nil {
+		return x.Permit
+	}
+	return nil
+}
+
+func (x *ChangesRequest) GetFrom() *Position {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *ChangesRequest) GetMark() []byte {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *ChangesRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *ChangesRequest) GetPageBytes() uint32 {
+	if x != nil {
+		return x.PageBytes
+	}
+	return 0
+}
+
+func (x *ChangesRequest) GetDigestUntil() *Position {
+	if x != nil {
+		return x.DigestUntil
+	}
+	return nil
+}
+
+func (x *ChangesRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ChangesRequest) GetStreams() bool {
+	if x != nil {
+		return x.Streams
+	}
+	return false
+}
+
+type ChangesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded ChangePage, or empty if the wait brought no block.
+	Page []byte `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	// Instead, for digest_until: its SHA-256.
+	Digest []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The oldest height whose changes this validator has. It is set only if the request was for an older one.
+	Oldest uint64 `protobuf:"varint,3,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	// As in the page, so that others can be asked about that before it is decoded.
+	Next *Position `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
+	// This validator is the leader, so others are better asked.
+	Leads         bool `protobuf:"varint,5,opt,name=leads,proto3" json:"leads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangesResponse) Reset() {
+	*x = ChangesResponse{}
+	mi := &file_calltree_v1_api_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangesResponse) ProtoMessage() {}
+
+func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_api_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangesResponse.ProtoReflect.Descriptor instead.
+func (*ChangesResponse) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ChangesResponse) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *ChangesResponse) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *ChangesResponse) GetOldest() uint64 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
+func (x *ChangesResponse) GetNext() *Position {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *ChangesResponse) GetLeads() bool {
+	if x != nil {
+		return x.Leads
+	}
+	return false
+}
+
+// ChangePage is the same on every honest validator that has the same rules.
+type ChangePage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those with anything to show, and always the last. The first may go on from the page before.
+	Blocks []*ChangedBlock `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// It lies in the last block, or at its end.
+	Next *Position `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// A fingerprint of all that decides what the signer may read, apart from the keys and their values.
+	Rules         []byte `protobuf:"bytes,3,opt,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangePage) Reset() {
+	*x = ChangePage{}
+	mi := &file_calltree_v1_api_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangePage) ProtoMessage() {}
+
+func (x *ChangePage) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_api_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
+func (*ChangePage) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ChangePage) GetBlocks() []*ChangedBlock {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *ChangePage) GetNext() *Position {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *ChangePage) GetRules() []byte {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
 type LocateRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Permit *SignedPermit          `protobuf:"bytes,1,opt,name=permit,proto3" json:"permit,omitempty"`
@@ -1717,7 +2058,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[18]
+	mi := &file_calltree_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +2070,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[18]
+	mi := &file_calltree_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +2083,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LocateRequest) GetPermit() *SignedPermit {
@@ -1785,7 +2126,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[19]
+	mi := &file_calltree_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +2138,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[19]
+	mi := &file_calltree_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +2151,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LocateResponse) GetExcerpts() []*Excerpt {
@@ -1836,7 +2177,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[20]
+	mi := &file_calltree_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +2189,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[20]
+	mi := &file_calltree_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +2202,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *InspectRequest) GetPermit() *SignedPermit {
@@ -1881,7 +2222,7 @@ type SourceRequest struct {
 
 func (x *SourceRequest) Reset() {
 	*x = SourceRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[21]
+	mi := &file_calltree_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +2234,7 @@ func (x *SourceRequest) String() string {
 func (*SourceRequest) ProtoMessage() {}
 
 func (x *SourceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[21]
+	mi := &file_calltree_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +2247,7 @@ func (x *SourceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceRequest.ProtoReflect.Descriptor instead.
 func (*SourceRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SourceRequest) GetPermit() *SignedPermit {
@@ -1936,7 +2277,7 @@ type SourceResponse struct {
 
 func (x *SourceResponse) Reset() {
 	*x = SourceResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[22]
+	mi := &file_calltree_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2289,7 @@ func (x *SourceResponse) String() string {
 func (*SourceResponse) ProtoMessage() {}
 
 func (x *SourceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[22]
+	mi := &file_calltree_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2302,7 @@ func (x *SourceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceResponse.ProtoReflect.Descriptor instead.
 func (*SourceResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SourceResponse) GetVersion() uint32 {
@@ -1994,7 +2335,7 @@ type HoldsRequest struct {
 
 func (x *HoldsRequest) Reset() {
 	*x = HoldsRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[23]
+	mi := &file_calltree_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2347,7 @@ func (x *HoldsRequest) String() string {
 func (*HoldsRequest) ProtoMessage() {}
 
 func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[23]
+	mi := &file_calltree_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2360,7 @@ func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsRequest.ProtoReflect.Descriptor instead.
 func (*HoldsRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HoldsRequest) GetPermit() *SignedPermit {
@@ -2060,7 +2401,7 @@ type HoldsResponse struct {
 
 func (x *HoldsResponse) Reset() {
 	*x = HoldsResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[24]
+	mi := &file_calltree_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2072,7 +2413,7 @@ func (x *HoldsResponse) String() string {
 func (*HoldsResponse) ProtoMessage() {}
 
 func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[24]
+	mi := &file_calltree_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2085,7 +2426,7 @@ func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsResponse.ProtoReflect.Descriptor instead.
 func (*HoldsResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HoldsResponse) GetHolds() []*HoldDetail {
@@ -2104,7 +2445,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_calltree_v1_api_proto_msgTypes[25]
+	mi := &file_calltree_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2457,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[25]
+	mi := &file_calltree_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2470,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExportRequest) GetPermit() *SignedPermit {
@@ -2149,7 +2490,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_calltree_v1_api_proto_msgTypes[26]
+	mi := &file_calltree_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2502,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_api_proto_msgTypes[26]
+	mi := &file_calltree_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2515,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExportResponse) GetEntries() []*StateEntry {
@@ -2184,14 +2525,78 @@ func (x *ExportResponse) GetEntries() []*StateEntry {
 	return nil
 }
 
+type SurveyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Permit        *SignedPermit          `protobuf:"bytes,1,opt,name=permit,proto3" json:"permit,omitempty"`
+	Contract      string                 `protobuf:"bytes,2,opt,name=contract,proto3" json:"contract,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyRequest) Reset() {
+	*x = SurveyRequest{}
+	mi := &file_calltree_v1_api_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyRequest) ProtoMessage() {}
+
+func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_api_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
+func (*SurveyRequest) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_api_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *SurveyRequest) GetPermit() *SignedPermit {
+	if x != nil {
+		return x.Permit
+	}
+	return nil
+}
+
+func (x *SurveyRequest) GetContract() string {
+	if x != nil {
+		return x.Contract
+	}
+	return ""
+}
+
 var File_calltree_v1_api_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
+<<<<<<< main
 	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\x1a\x19calltree/v1/witness.proto\"`\n" +
+||||||| base
+	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"D\n" +
+=======
+	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x19calltree/v1/changes.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\x1a\x18calltree/v1/survey.proto\"D\n" +
+>>>>>>> theirs
 	"\rHealthRequest\x123\n" +
+<<<<<<< main
 	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\x12\x1a\n" +
 	"\bproposal\x18\x02 \x01(\fR\bproposal\"\xa5\a\n" +
+||||||| base
+	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\"\xaa\x06\n" +
+=======
+	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\"\x9a\a\n" +
+>>>>>>> theirs
 	"\x0eHealthResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x14\n" +
@@ -2199,7 +2604,10 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04seat\x18\x06 \x01(\x05R\x04seat\x12\x16\n" +
-	"\x06leader\x18\a \x01(\x05R\x06leader\x12\x1a\n" +
+	"\x06leader\x18\a \x01(\x05R\x06leader\x12!\n" +
+	"\fleader_cause\x18F \x01(\rR\vleaderCause\x12&\n" +
+	"\x0fleader_reach_ms\x18G \x01(\rR\rleaderReachMs\x12#\n" +
+	"\raside_seconds\x18H \x01(\rR\fasideSeconds\x12\x1a\n" +
 	"\bwarnings\x18\b \x03(\tR\bwarnings\x12\x17\n" +
 	"\atime_ms\x18\t \x01(\x03R\x06timeMs\x12!\n" +
 	"\fhistory_from\x18\n" +
@@ -2220,34 +2628,61 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x05sites\x18< \x03(\v2\x16.calltree.v1.PlacementR\x05sites\x12\x16\n" +
 	"\x06format\x18( \x01(\rR\x06format\x12#\n" +
 	"\rnewest_format\x18) \x01(\rR\fnewestFormat\x12\x16\n" +
+<<<<<<< main
 	"\x06closed\x182 \x01(\bR\x06closed\x12\x10\n" +
 	"\x03cut\x183 \x01(\fR\x03cut\x12\x16\n" +
 	"\x06judged\x18F \x01(\bR\x06judged\x12\x14\n" +
 	"\x05unmet\x18P \x03(\tR\x05unmet\x12\x1c\n" +
 	"\tno_backup\x18\x82\x01 \x01(\bR\bnoBackup\x12\x1b\n" +
 	"\bunlinked\x18\xaa\x01 \x03(\tR\bunlinked\"\\\n" +
+||||||| base
+	"\x06closed\x182 \x01(\bR\x06closed\"J\n" +
+=======
+	"\x06closed\x182 \x01(\bR\x06closed\"b\n" +
+>>>>>>> theirs
 	"\x10HandoversRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
+<<<<<<< main
 	"\x04cuts\x18\x02 \x01(\rH\x00R\x04cuts\x88\x01\x01\x12\x10\n" +
 	"\x03cut\x18\x03 \x01(\fR\x03cutB\a\n" +
+||||||| base
+	"\x04cuts\x18\x02 \x01(\rH\x00R\x04cuts\x88\x01\x01B\a\n" +
+=======
+	"\x04cuts\x18\x02 \x01(\rH\x00R\x04cuts\x88\x01\x01\x12\x16\n" +
+	"\x06branch\x18\x10 \x01(\x06R\x06branchB\a\n" +
+>>>>>>> theirs
 	"\x05_cuts\"K\n" +
 	"\x11HandoversResponse\x126\n" +
+<<<<<<< main
 	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"\x81\x02\n" +
+||||||| base
+	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"\xef\x01\n" +
+=======
+	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"\xf3\x01\n" +
+>>>>>>> theirs
 	"\rSubmitRequest\x12'\n" +
 	"\x05items\x18\x01 \x03(\v2\x11.calltree.v1.ItemR\x05items\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
 	"\runtil_applied\x18\x03 \x01(\bR\funtilApplied\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12!\n" +
 	"\fshared_paths\x18\x05 \x01(\bR\vsharedPaths\x12*\n" +
+<<<<<<< main
 	"\x10acknowledgements\x18\x06 \x01(\bR\x10acknowledgements\x12\x12\n" +
 	"\x04cuts\x18\a \x01(\rR\x04cuts\x12\x10\n" +
 	"\x03cut\x18\b \x01(\fR\x03cut\"j\n" +
+||||||| base
+	"\x10acknowledgements\x18\x06 \x01(\bR\x10acknowledgements\x12\x12\n" +
+	"\x04cuts\x18\a \x01(\rR\x04cuts\"j\n" +
+=======
+	"\x10acknowledgements\x18\x06 \x01(\bR\x10acknowledgements\x12\x16\n" +
+	"\x06branch\x18\a \x01(\x06R\x06branch\"j\n" +
+>>>>>>> theirs
 	"\x04Item\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x04call\x18\x02 \x01(\fH\x00R\x04call\x12\x16\n" +
 	"\x05query\x18\x03 \x01(\fH\x00R\x05query\x12\x18\n" +
 	"\x06decree\x18\x04 \x01(\fH\x00R\x06decreeB\b\n" +
-	"\x06signed\"\xd3\x02\n" +
+	"\x06signed\"\xf5\x02\n" +
 	"\x06Update\x120\n" +
 	"\bexcerpts\x18\x01 \x03(\v2\x14.calltree.v1.ExcerptR\bexcerpts\x120\n" +
 	"\bdeclines\x18\x02 \x03(\v2\x14.calltree.v1.DeclineR\bdeclines\x12\x16\n" +
@@ -2258,7 +2693,9 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\ttaken_tag\x18\x06 \x01(\x04R\btakenTag\x12 \n" +
 	"\ftaken_us_ago\x18\a \x01(\rR\n" +
 	"takenUsAgo\x12H\n" +
-	"\x10acknowledgements\x18\b \x03(\v2\x1c.calltree.v1.AcknowledgementR\x10acknowledgements\"\x8d\x01\n" +
+	"\x10acknowledgements\x18\b \x03(\v2\x1c.calltree.v1.AcknowledgementR\x10acknowledgements\x12 \n" +
+	"\fblock_age_ms\x18\x14 \x01(\rR\n" +
+	"blockAgeMs\"\x8d\x01\n" +
 	"\x0fAcknowledgement\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12:\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x18.calltree.v1.CertificateR\vcertificate\x12&\n" +
@@ -2272,14 +2709,16 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"SharedPath\x12\x14\n" +
 	"\x05depth\x18\x01 \x01(\rR\x05depth\x12\x1a\n" +
-	"\bsiblings\x18\x02 \x01(\fR\bsiblings\"\x8e\x01\n" +
+	"\bsiblings\x18\x02 \x01(\fR\bsiblings\"\xb0\x01\n" +
 	"\aDecline\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12$\n" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x1f\n" +
 	"\vtry_another\x18\x05 \x01(\bR\n" +
-	"tryAnother\"\xa9\x01\n" +
+	"tryAnother\x12 \n" +
+	"\fout_of_scope\x18\x10 \x01(\bR\n" +
+	"outOfScope\"\xa9\x01\n" +
 	"\x06Permit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -2292,7 +2731,13 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\"\\\n" +
 	"\fSignedPermit\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\fR\x06permit\x124\n" +
+<<<<<<< main
 	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\xd1\x03\n" +
+||||||| base
+	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\xa6\x03\n" +
+=======
+	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\xc0\x03\n" +
+>>>>>>> theirs
 	"\x0eHistoryRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12)\n" +
 	"\x04from\x18\x02 \x01(\v2\x15.calltree.v1.PositionR\x04from\x12\x14\n" +
@@ -2309,8 +2754,15 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"page_bytes\x18\v \x01(\rR\tpageBytes\x12\x1f\n" +
 	"\vlast_height\x18\f \x01(\x04R\n" +
+<<<<<<< main
 	"lastHeight\x12)\n" +
 	"\x10certified_height\x18\r \x01(\x04R\x0fcertifiedHeight\"8\n" +
+||||||| base
+	"lastHeight\"8\n" +
+=======
+	"lastHeight\x12\x18\n" +
+	"\afirings\x18< \x01(\bR\afirings\"8\n" +
+>>>>>>> theirs
 	"\bPosition\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"\x97\x02\n" +
@@ -2336,7 +2788,28 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"page_bytes\x18\b \x01(\rR\tpageBytes\"\\\n" +
 	"\x10PostingsResponse\x120\n" +
 	"\bexcerpts\x18\x01 \x03(\v2\x14.calltree.v1.ExcerptR\bexcerpts\x12\x16\n" +
-	"\x06oldest\x18\x02 \x01(\x04R\x06oldest\"\x9a\x01\n" +
+	"\x06oldest\x18\x02 \x01(\x04R\x06oldest\"\xa0\x02\n" +
+	"\x0eChangesRequest\x121\n" +
+	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12)\n" +
+	"\x04from\x18\x02 \x01(\v2\x15.calltree.v1.PositionR\x04from\x12\x12\n" +
+	"\x04mark\x18\x03 \x01(\fR\x04mark\x12\x17\n" +
+	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12\x1d\n" +
+	"\n" +
+	"page_bytes\x18\x05 \x01(\rR\tpageBytes\x128\n" +
+	"\fdigest_until\x18\x06 \x01(\v2\x15.calltree.v1.PositionR\vdigestUntil\x12\x10\n" +
+	"\x03key\x18\a \x01(\tR\x03key\x12\x18\n" +
+	"\astreams\x18\b \x01(\bR\astreams\"\x96\x01\n" +
+	"\x0fChangesResponse\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +
+	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\x12)\n" +
+	"\x04next\x18\x04 \x01(\v2\x15.calltree.v1.PositionR\x04next\x12\x14\n" +
+	"\x05leads\x18\x05 \x01(\bR\x05leads\"\x80\x01\n" +
+	"\n" +
+	"ChangePage\x121\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x19.calltree.v1.ChangedBlockR\x06blocks\x12)\n" +
+	"\x04next\x18\x02 \x01(\v2\x15.calltree.v1.PositionR\x04next\x12\x14\n" +
+	"\x05rules\x18\x03 \x01(\fR\x05rules\"\x9a\x01\n" +
 	"\rLocateRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1c\n" +
@@ -2365,7 +2838,16 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\rExportRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\"C\n" +
 	"\x0eExportResponse\x121\n" +
+<<<<<<< main
 	"\aentries\x18\x01 \x03(\v2\x17.calltree.v1.StateEntryR\aentries2\x96\b\n" +
+||||||| base
+	"\aentries\x18\x01 \x03(\v2\x17.calltree.v1.StateEntryR\aentries2\xd4\a\n" +
+=======
+	"\aentries\x18\x01 \x03(\v2\x17.calltree.v1.StateEntryR\aentries\"^\n" +
+	"\rSurveyRequest\x121\n" +
+	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12\x1a\n" +
+	"\bcontract\x18\x02 \x01(\tR\bcontract2\xdd\b\n" +
+>>>>>>> theirs
 	"\x10ValidatorService\x12F\n" +
 	"\x06Health\x12\x1a.calltree.v1.HealthRequest\x1a\x1b.calltree.v1.HealthResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\tHandovers\x12\x1d.calltree.v1.HandoversRequest\x1a\x1e.calltree.v1.HandoversResponse\"\x03\x90\x02\x01\x12F\n" +
@@ -2376,12 +2858,14 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\aSession\x12\x1a.calltree.v1.SubmitRequest\x1a\x13.calltree.v1.Update(\x010\x01\x12D\n" +
 	"\aHistory\x12\x1b.calltree.v1.HistoryRequest\x1a\x1c.calltree.v1.HistoryResponse\x12E\n" +
 	"\x06Follow\x12\x1b.calltree.v1.HistoryRequest\x1a\x1c.calltree.v1.HistoryResponse0\x01\x12G\n" +
-	"\bPostings\x12\x1c.calltree.v1.PostingsRequest\x1a\x1d.calltree.v1.PostingsResponse\x12A\n" +
+	"\bPostings\x12\x1c.calltree.v1.PostingsRequest\x1a\x1d.calltree.v1.PostingsResponse\x12D\n" +
+	"\aChanges\x12\x1b.calltree.v1.ChangesRequest\x1a\x1c.calltree.v1.ChangesResponse\x12A\n" +
 	"\x06Locate\x12\x1a.calltree.v1.LocateRequest\x1a\x1b.calltree.v1.LocateResponse\x12?\n" +
 	"\aInspect\x12\x1b.calltree.v1.InspectRequest\x1a\x17.calltree.v1.Inspection\x12A\n" +
 	"\x06Source\x12\x1a.calltree.v1.SourceRequest\x1a\x1b.calltree.v1.SourceResponse\x12@\n" +
 	"\x05Holds\x12\x19.calltree.v1.HoldsRequest\x1a\x1a.calltree.v1.HoldsResponse0\x01\x12C\n" +
-	"\x06Export\x12\x1a.calltree.v1.ExportRequest\x1a\x1b.calltree.v1.ExportResponse0\x01B#Z!harbourline.example/calltree/wireb\x06proto3"
+	"\x06Export\x12\x1a.calltree.v1.ExportRequest\x1a\x1b.calltree.v1.ExportResponse0\x01\x12A\n" +
+	"\x06Survey\x12\x1a.calltree.v1.SurveyRequest\x1a\x1b.calltree.v1.SurveyResponseB#Z!harbourline.example/calltree/wireb\x06proto3"
 
 var (
 	file_calltree_v1_api_proto_rawDescOnce sync.Once
@@ -2395,7 +2879,7 @@ func file_calltree_v1_api_proto_rawDescGZIP() []byte {
 	return file_calltree_v1_api_proto_rawDescData
 }
 
-var file_calltree_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_calltree_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_calltree_v1_api_proto_goTypes = []any{
 	(*HealthRequest)(nil),     // 0: calltree.v1.HealthRequest
 	(*HealthResponse)(nil),    // 1: calltree.v1.HealthResponse
@@ -2415,6 +2899,7 @@ var file_calltree_v1_api_proto_goTypes = []any{
 	(*HistoryResponse)(nil),   // 15: calltree.v1.HistoryResponse
 	(*PostingsRequest)(nil),   // 16: calltree.v1.PostingsRequest
 	(*PostingsResponse)(nil),  // 17: calltree.v1.PostingsResponse
+<<<<<<< main
 	(*LocateRequest)(nil),     // 18: calltree.v1.LocateRequest
 	(*LocateResponse)(nil),    // 19: calltree.v1.LocateResponse
 	(*InspectRequest)(nil),    // 20: calltree.v1.InspectRequest
@@ -2438,27 +2923,79 @@ var file_calltree_v1_api_proto_goTypes = []any{
 	(*FateResponse)(nil),      // 38: calltree.v1.FateResponse
 	(*ShowResponse)(nil),      // 39: calltree.v1.ShowResponse
 	(*Inspection)(nil),        // 40: calltree.v1.Inspection
+||||||| base
+	(*LocateRequest)(nil),     // 18: calltree.v1.LocateRequest
+	(*LocateResponse)(nil),    // 19: calltree.v1.LocateResponse
+	(*InspectRequest)(nil),    // 20: calltree.v1.InspectRequest
+	(*SourceRequest)(nil),     // 21: calltree.v1.SourceRequest
+	(*SourceResponse)(nil),    // 22: calltree.v1.SourceResponse
+	(*HoldsRequest)(nil),      // 23: calltree.v1.HoldsRequest
+	(*HoldsResponse)(nil),     // 24: calltree.v1.HoldsResponse
+	(*ExportRequest)(nil),     // 25: calltree.v1.ExportRequest
+	(*ExportResponse)(nil),    // 26: calltree.v1.ExportResponse
+	(*Validator)(nil),         // 27: calltree.v1.Validator
+	(*Placement)(nil),         // 28: calltree.v1.Placement
+	(*Certificate)(nil),       // 29: calltree.v1.Certificate
+	(*Proof)(nil),             // 30: calltree.v1.Proof
+	(*Signature)(nil),         // 31: calltree.v1.Signature
+	(*HoldDetail)(nil),        // 32: calltree.v1.HoldDetail
+	(*StateEntry)(nil),        // 33: calltree.v1.StateEntry
+	(*AnchorRequest)(nil),     // 34: calltree.v1.AnchorRequest
+	(*FateRequest)(nil),       // 35: calltree.v1.FateRequest
+	(*AnchorResponse)(nil),    // 36: calltree.v1.AnchorResponse
+	(*FateResponse)(nil),      // 37: calltree.v1.FateResponse
+	(*Inspection)(nil),        // 38: calltree.v1.Inspection
+=======
+	(*ChangesRequest)(nil),    // 18: calltree.v1.ChangesRequest
+	(*ChangesResponse)(nil),   // 19: calltree.v1.ChangesResponse
+	(*ChangePage)(nil),        // 20: calltree.v1.ChangePage
+	(*LocateRequest)(nil),     // 21: calltree.v1.LocateRequest
+	(*LocateResponse)(nil),    // 22: calltree.v1.LocateResponse
+	(*InspectRequest)(nil),    // 23: calltree.v1.InspectRequest
+	(*SourceRequest)(nil),     // 24: calltree.v1.SourceRequest
+	(*SourceResponse)(nil),    // 25: calltree.v1.SourceResponse
+	(*HoldsRequest)(nil),      // 26: calltree.v1.HoldsRequest
+	(*HoldsResponse)(nil),     // 27: calltree.v1.HoldsResponse
+	(*ExportRequest)(nil),     // 28: calltree.v1.ExportRequest
+	(*ExportResponse)(nil),    // 29: calltree.v1.ExportResponse
+	(*SurveyRequest)(nil),     // 30: calltree.v1.SurveyRequest
+	(*Validator)(nil),         // 31: calltree.v1.Validator
+	(*Placement)(nil),         // 32: calltree.v1.Placement
+	(*Certificate)(nil),       // 33: calltree.v1.Certificate
+	(*Proof)(nil),             // 34: calltree.v1.Proof
+	(*Signature)(nil),         // 35: calltree.v1.Signature
+	(*ChangedBlock)(nil),      // 36: calltree.v1.ChangedBlock
+	(*HoldDetail)(nil),        // 37: calltree.v1.HoldDetail
+	(*StateEntry)(nil),        // 38: calltree.v1.StateEntry
+	(*AnchorRequest)(nil),     // 39: calltree.v1.AnchorRequest
+	(*FateRequest)(nil),       // 40: calltree.v1.FateRequest
+	(*AnchorResponse)(nil),    // 41: calltree.v1.AnchorResponse
+	(*FateResponse)(nil),      // 42: calltree.v1.FateResponse
+	(*Inspection)(nil),        // 43: calltree.v1.Inspection
+	(*SurveyResponse)(nil),    // 44: calltree.v1.SurveyResponse
+>>>>>>> theirs
 }
 var file_calltree_v1_api_proto_depIdxs = []int32{
-	27, // 0: calltree.v1.HealthResponse.observers:type_name -> calltree.v1.Validator
-	28, // 1: calltree.v1.HealthResponse.sites:type_name -> calltree.v1.Placement
-	29, // 2: calltree.v1.HandoversResponse.handovers:type_name -> calltree.v1.Certificate
+	31, // 0: calltree.v1.HealthResponse.observers:type_name -> calltree.v1.Validator
+	32, // 1: calltree.v1.HealthResponse.sites:type_name -> calltree.v1.Placement
+	33, // 2: calltree.v1.HandoversResponse.handovers:type_name -> calltree.v1.Certificate
 	5,  // 3: calltree.v1.SubmitRequest.items:type_name -> calltree.v1.Item
 	8,  // 4: calltree.v1.Update.excerpts:type_name -> calltree.v1.Excerpt
 	10, // 5: calltree.v1.Update.declines:type_name -> calltree.v1.Decline
 	7,  // 6: calltree.v1.Update.acknowledgements:type_name -> calltree.v1.Acknowledgement
-	29, // 7: calltree.v1.Acknowledgement.certificate:type_name -> calltree.v1.Certificate
-	30, // 8: calltree.v1.Acknowledgement.head:type_name -> calltree.v1.Proof
-	29, // 9: calltree.v1.Excerpt.handovers:type_name -> calltree.v1.Certificate
-	29, // 10: calltree.v1.Excerpt.certificate:type_name -> calltree.v1.Certificate
-	30, // 11: calltree.v1.Excerpt.proofs:type_name -> calltree.v1.Proof
+	33, // 7: calltree.v1.Acknowledgement.certificate:type_name -> calltree.v1.Certificate
+	34, // 8: calltree.v1.Acknowledgement.head:type_name -> calltree.v1.Proof
+	33, // 9: calltree.v1.Excerpt.handovers:type_name -> calltree.v1.Certificate
+	33, // 10: calltree.v1.Excerpt.certificate:type_name -> calltree.v1.Certificate
+	34, // 11: calltree.v1.Excerpt.proofs:type_name -> calltree.v1.Proof
 	9,  // 12: calltree.v1.Excerpt.shared:type_name -> calltree.v1.SharedPath
-	31, // 13: calltree.v1.SignedPermit.signature:type_name -> calltree.v1.Signature
+	35, // 13: calltree.v1.SignedPermit.signature:type_name -> calltree.v1.Signature
 	12, // 14: calltree.v1.HistoryRequest.permit:type_name -> calltree.v1.SignedPermit
 	14, // 15: calltree.v1.HistoryRequest.from:type_name -> calltree.v1.Position
 	14, // 16: calltree.v1.HistoryRequest.count_until:type_name -> calltree.v1.Position
 	8,  // 17: calltree.v1.HistoryResponse.excerpts:type_name -> calltree.v1.Excerpt
 	14, // 18: calltree.v1.HistoryResponse.next:type_name -> calltree.v1.Position
+<<<<<<< main
 	8,  // 19: calltree.v1.HistoryResponse.last:type_name -> calltree.v1.Excerpt
 	12, // 20: calltree.v1.PostingsRequest.permit:type_name -> calltree.v1.SignedPermit
 	30, // 21: calltree.v1.PostingsRequest.head:type_name -> calltree.v1.Proof
@@ -2508,6 +3045,112 @@ var file_calltree_v1_api_proto_depIdxs = []int32{
 	33, // [33:33] is the sub-list for extension type_name
 	33, // [33:33] is the sub-list for extension extendee
 	0,  // [0:33] is the sub-list for field type_name
+||||||| base
+	12, // 19: calltree.v1.PostingsRequest.permit:type_name -> calltree.v1.SignedPermit
+	30, // 20: calltree.v1.PostingsRequest.head:type_name -> calltree.v1.Proof
+	14, // 21: calltree.v1.PostingsRequest.from:type_name -> calltree.v1.Position
+	14, // 22: calltree.v1.PostingsRequest.until:type_name -> calltree.v1.Position
+	8,  // 23: calltree.v1.PostingsResponse.excerpts:type_name -> calltree.v1.Excerpt
+	12, // 24: calltree.v1.LocateRequest.permit:type_name -> calltree.v1.SignedPermit
+	8,  // 25: calltree.v1.LocateResponse.excerpts:type_name -> calltree.v1.Excerpt
+	12, // 26: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
+	12, // 27: calltree.v1.SourceRequest.permit:type_name -> calltree.v1.SignedPermit
+	12, // 28: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
+	32, // 29: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
+	12, // 30: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
+	33, // 31: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
+	0,  // 32: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
+	2,  // 33: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
+	34, // 34: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
+	35, // 35: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
+	4,  // 36: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
+	4,  // 37: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
+	13, // 38: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
+	13, // 39: calltree.v1.ValidatorService.Follow:input_type -> calltree.v1.HistoryRequest
+	16, // 40: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
+	18, // 41: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
+	20, // 42: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
+	21, // 43: calltree.v1.ValidatorService.Source:input_type -> calltree.v1.SourceRequest
+	23, // 44: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
+	25, // 45: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
+	1,  // 46: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
+	3,  // 47: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
+	36, // 48: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
+	37, // 49: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
+	6,  // 50: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
+	6,  // 51: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
+	15, // 52: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
+	15, // 53: calltree.v1.ValidatorService.Follow:output_type -> calltree.v1.HistoryResponse
+	17, // 54: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
+	19, // 55: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
+	38, // 56: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
+	22, // 57: calltree.v1.ValidatorService.Source:output_type -> calltree.v1.SourceResponse
+	24, // 58: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
+	26, // 59: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
+	46, // [46:60] is the sub-list for method output_type
+	32, // [32:46] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
+=======
+	12, // 19: calltree.v1.PostingsRequest.permit:type_name -> calltree.v1.SignedPermit
+	34, // 20: calltree.v1.PostingsRequest.head:type_name -> calltree.v1.Proof
+	14, // 21: calltree.v1.PostingsRequest.from:type_name -> calltree.v1.Position
+	14, // 22: calltree.v1.PostingsRequest.until:type_name -> calltree.v1.Position
+	8,  // 23: calltree.v1.PostingsResponse.excerpts:type_name -> calltree.v1.Excerpt
+	12, // 24: calltree.v1.ChangesRequest.permit:type_name -> calltree.v1.SignedPermit
+	14, // 25: calltree.v1.ChangesRequest.from:type_name -> calltree.v1.Position
+	14, // 26: calltree.v1.ChangesRequest.digest_until:type_name -> calltree.v1.Position
+	14, // 27: calltree.v1.ChangesResponse.next:type_name -> calltree.v1.Position
+	36, // 28: calltree.v1.ChangePage.blocks:type_name -> calltree.v1.ChangedBlock
+	14, // 29: calltree.v1.ChangePage.next:type_name -> calltree.v1.Position
+	12, // 30: calltree.v1.LocateRequest.permit:type_name -> calltree.v1.SignedPermit
+	8,  // 31: calltree.v1.LocateResponse.excerpts:type_name -> calltree.v1.Excerpt
+	12, // 32: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
+	12, // 33: calltree.v1.SourceRequest.permit:type_name -> calltree.v1.SignedPermit
+	12, // 34: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
+	37, // 35: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
+	12, // 36: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
+	38, // 37: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
+	12, // 38: calltree.v1.SurveyRequest.permit:type_name -> calltree.v1.SignedPermit
+	0,  // 39: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
+	2,  // 40: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
+	39, // 41: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
+	40, // 42: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
+	4,  // 43: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
+	4,  // 44: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
+	13, // 45: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
+	13, // 46: calltree.v1.ValidatorService.Follow:input_type -> calltree.v1.HistoryRequest
+	16, // 47: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
+	18, // 48: calltree.v1.ValidatorService.Changes:input_type -> calltree.v1.ChangesRequest
+	21, // 49: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
+	23, // 50: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
+	24, // 51: calltree.v1.ValidatorService.Source:input_type -> calltree.v1.SourceRequest
+	26, // 52: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
+	28, // 53: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
+	30, // 54: calltree.v1.ValidatorService.Survey:input_type -> calltree.v1.SurveyRequest
+	1,  // 55: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
+	3,  // 56: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
+	41, // 57: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
+	42, // 58: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
+	6,  // 59: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
+	6,  // 60: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
+	15, // 61: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
+	15, // 62: calltree.v1.ValidatorService.Follow:output_type -> calltree.v1.HistoryResponse
+	17, // 63: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
+	19, // 64: calltree.v1.ValidatorService.Changes:output_type -> calltree.v1.ChangesResponse
+	22, // 65: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
+	43, // 66: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
+	25, // 67: calltree.v1.ValidatorService.Source:output_type -> calltree.v1.SourceResponse
+	27, // 68: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
+	29, // 69: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
+	44, // 70: calltree.v1.ValidatorService.Survey:output_type -> calltree.v1.SurveyResponse
+	55, // [55:71] is the sub-list for method output_type
+	39, // [39:55] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
+>>>>>>> theirs
 }
 
 func init() { file_calltree_v1_api_proto_init() }
@@ -2517,25 +3160,31 @@ func file_calltree_v1_api_proto_init() {
 	}
 	file_calltree_v1_block_proto_init()
 	file_calltree_v1_books_proto_init()
+	file_calltree_v1_changes_proto_init()
 	file_calltree_v1_consortium_proto_init()
 	file_calltree_v1_fate_proto_init()
 	file_calltree_v1_inspect_proto_init()
 	file_calltree_v1_receipt_proto_init()
+<<<<<<< main
 	file_calltree_v1_witness_proto_init()
+||||||| base
+=======
+	file_calltree_v1_survey_proto_init()
+>>>>>>> theirs
 	file_calltree_v1_api_proto_msgTypes[2].OneofWrappers = []any{}
 	file_calltree_v1_api_proto_msgTypes[5].OneofWrappers = []any{
 		(*Item_Call)(nil),
 		(*Item_Query)(nil),
 		(*Item_Decree)(nil),
 	}
-	file_calltree_v1_api_proto_msgTypes[18].OneofWrappers = []any{}
+	file_calltree_v1_api_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_api_proto_rawDesc), len(file_calltree_v1_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -220,7 +220,9 @@ type Header struct {
 	// Only in a block that operators have made, to end an epoch that could not end itself. From format 5.
 	Cut *Cut `protobuf:"bytes,30,opt,name=cut,proto3" json:"cut,omitempty"`
 	// The number of the ledger's latest cut before this block. It tells the block from a lost one, even of the same epoch and height.
-	Cuts          uint32 `protobuf:"varint,31,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	Cuts uint32 `protobuf:"varint,31,opt,name=cuts,proto3" json:"cuts,omitempty"`
+	// The branch of the validators that sign it. Their signatures count on no other.
+	Branch        uint64 `protobuf:"fixed64,39,opt,name=branch,proto3" json:"branch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +358,13 @@ func (x *Header) GetCut() *Cut {
 func (x *Header) GetCuts() uint32 {
 	if x != nil {
 		return x.Cuts
+	}
+	return 0
+}
+
+func (x *Header) GetBranch() uint64 {
+	if x != nil {
+		return x.Branch
 	}
 	return 0
 }
@@ -611,6 +620,7 @@ type Leaf struct {
 	//	*Leaf_StreamHead
 	//	*Leaf_Posting
 	//	*Leaf_Awaited
+	//	*Leaf_ChangeLog
 	Statement     isLeaf_Statement `protobuf_oneof:"statement"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -716,6 +726,15 @@ func (x *Leaf) GetAwaited() *Awaited {
 	return nil
 }
 
+func (x *Leaf) GetChangeLog() []byte {
+	if x != nil {
+		if x, ok := x.Statement.(*Leaf_ChangeLog); ok {
+			return x.ChangeLog
+		}
+	}
+	return nil
+}
+
 type isLeaf_Statement interface {
 	isLeaf_Statement()
 }
@@ -748,6 +767,11 @@ type Leaf_Awaited struct {
 	Awaited *Awaited `protobuf:"bytes,7,opt,name=awaited,proto3,oneof"`
 }
 
+type Leaf_ChangeLog struct {
+	// From format 5: a part of the block's change log, which only validators read.
+	ChangeLog []byte `protobuf:"bytes,20,opt,name=change_log,json=changeLog,proto3,oneof"`
+}
+
 func (*Leaf_Outcome) isLeaf_Statement() {}
 
 func (*Leaf_Applied) isLeaf_Statement() {}
@@ -761,6 +785,8 @@ func (*Leaf_StreamHead) isLeaf_Statement() {}
 func (*Leaf_Posting) isLeaf_Statement() {}
 
 func (*Leaf_Awaited) isLeaf_Statement() {}
+
+func (*Leaf_ChangeLog) isLeaf_Statement() {}
 
 // Proof places a leaf under a header's Merkle root.
 type Proof struct {
@@ -1011,7 +1037,7 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
 	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x1b\n" +
-	"\tdisk_full\x18\x04 \x01(\bR\bdiskFull\"\xd7\x03\n" +
+	"\tdisk_full\x18\x04 \x01(\bR\bdiskFull\"\xef\x03\n" +
 	"\x06Header\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1030,8 +1056,17 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	"\bsetbacks\x18\f \x01(\x04R\bsetbacks\x12\x1b\n" +
 	"\x06listed\x18\x0f \x01(\rH\x00R\x06listed\x88\x01\x01\x12\"\n" +
 	"\x03cut\x18\x1e \x01(\v2\x10.calltree.v1.CutR\x03cut\x12\x12\n" +
+<<<<<<< main
 	"\x04cuts\x18\x1f \x01(\rR\x04cutsB\t\n" +
 	"\a_listed\"\xf3\x01\n" +
+||||||| base
+	"\x04cuts\x18\x1f \x01(\rR\x04cutsB\t\n" +
+	"\a_listed\"\xc5\x01\n" +
+=======
+	"\x04cuts\x18\x1f \x01(\rR\x04cuts\x12\x16\n" +
+	"\x06branch\x18' \x01(\x06R\x06branchB\t\n" +
+	"\a_listed\"\xc5\x01\n" +
+>>>>>>> theirs
 	"\x03Cut\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1d\n" +
 	"\n" +
@@ -1050,7 +1085,7 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	"\vCertificate\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x18\n" +
 	"\asigners\x18\x02 \x01(\rR\asigners\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xf2\x02\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x93\x03\n" +
 	"\x04Leaf\x120\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x14.calltree.v1.OutcomeH\x00R\aoutcome\x120\n" +
 	"\aapplied\x18\x02 \x01(\v2\x14.calltree.v1.AppliedH\x00R\aapplied\x12*\n" +
@@ -1059,7 +1094,9 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	"\vstream_head\x18\x05 \x01(\v2\x17.calltree.v1.StreamHeadH\x00R\n" +
 	"streamHead\x120\n" +
 	"\aposting\x18\x06 \x01(\v2\x14.calltree.v1.PostingH\x00R\aposting\x120\n" +
-	"\aawaited\x18\a \x01(\v2\x14.calltree.v1.AwaitedH\x00R\aawaitedB\v\n" +
+	"\aawaited\x18\a \x01(\v2\x14.calltree.v1.AwaitedH\x00R\aawaited\x12\x1f\n" +
+	"\n" +
+	"change_log\x18\x14 \x01(\fH\x00R\tchangeLogB\v\n" +
 	"\tstatement\"Y\n" +
 	"\x05Proof\x12\x12\n" +
 	"\x04leaf\x18\x01 \x01(\fR\x04leaf\x12\x12\n" +
@@ -1158,6 +1195,7 @@ func file_calltree_v1_block_proto_init() {
 		(*Leaf_StreamHead)(nil),
 		(*Leaf_Posting)(nil),
 		(*Leaf_Awaited)(nil),
+		(*Leaf_ChangeLog)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -271,7 +271,9 @@ type ListQuery struct {
 	// The cursor of the page before, or empty.
 	Cursor []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The most keys that the page may have. Zero means as many as fit.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// From format 5: the entries are to say which of them are balances.
+	Kinds         bool `protobuf:"varint,16,opt,name=kinds,proto3" json:"kinds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +327,13 @@ func (x *ListQuery) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListQuery) GetKinds() bool {
+	if x != nil {
+		return x.Kinds
+	}
+	return false
 }
 
 // ListPage is every key that the signer may read, from the query's cursor up to its own. It may have none.
@@ -384,8 +393,10 @@ func (x *ListPage) GetCursor() []byte {
 type StateEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// contract/rest.
-	Key           string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Json          []byte `protobuf:"bytes,2,opt,name=json,proto3" json:"json,omitempty"`
+	Key  string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Json []byte `protobuf:"bytes,2,opt,name=json,proto3" json:"json,omitempty"`
+	// Only in a listing that has asked for kinds.
+	Balance       bool `protobuf:"varint,16,opt,name=balance,proto3" json:"balance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +445,13 @@ func (x *StateEntry) GetJson() []byte {
 	return nil
 }
 
+func (x *StateEntry) GetBalance() bool {
+	if x != nil {
+		return x.Balance
+	}
+	return false
+}
+
 var File_calltree_v1_books_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_books_proto_rawDesc = "" +
@@ -456,18 +474,20 @@ const file_calltree_v1_books_proto_rawDesc = "" +
 	"\abalance\x18\x03 \x01(\x04R\abalance\x12\x1a\n" +
 	"\bpostings\x18\x04 \x01(\x04R\bpostings\x12\x1c\n" +
 	"\aearlier\x18\x05 \x03(\x04B\x02\x10\x00R\aearlier\x12\x1b\n" +
-	"\tkept_from\x18\x06 \x01(\x04R\bkeptFrom\"Q\n" +
+	"\tkept_from\x18\x06 \x01(\x04R\bkeptFrom\"g\n" +
 	"\tListQuery\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"U\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x14\n" +
+	"\x05kinds\x18\x10 \x01(\bR\x05kinds\"U\n" +
 	"\bListPage\x121\n" +
 	"\aentries\x18\x01 \x03(\v2\x17.calltree.v1.StateEntryR\aentries\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"2\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"L\n" +
 	"\n" +
 	"StateEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
-	"\x04json\x18\x02 \x01(\fR\x04jsonB#Z!harbourline.example/calltree/wireb\x06proto3"
+	"\x04json\x18\x02 \x01(\fR\x04json\x12\x18\n" +
+	"\abalance\x18\x10 \x01(\bR\abalanceB#Z!harbourline.example/calltree/wireb\x06proto3"
 
 var (
 	file_calltree_v1_books_proto_rawDescOnce sync.Once

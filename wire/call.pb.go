@@ -38,7 +38,8 @@ const (
 	Status_STATUS_TOO_OLD Status = 5
 	// Only in an answer: the attempt has begun and is not decided.
 	Status_STATUS_RUNNING Status = 6
-	// Only in an answer: the ledger remembers no such call that the asker may see.
+	// In an answer: the ledger remembers no such call that the asker may see. With a fault, which a call can get too: a cut may have
+	// lost the id's commit, and this block has not run it.
 	Status_STATUS_UNKNOWN Status = 7
 )
 
@@ -353,7 +354,11 @@ type Query struct {
 	Head string     `protobuf:"bytes,9,opt,name=head,proto3" json:"head,omitempty"`
 	List *ListQuery `protobuf:"bytes,10,opt,name=list,proto3" json:"list,omitempty"`
 	// Instead of any of those, a draft to send or withdraw, or a page of the signer's inbox.
-	Inbox         *InboxQuery `protobuf:"bytes,11,opt,name=inbox,proto3" json:"inbox,omitempty"`
+	Inbox *InboxQuery `protobuf:"bytes,11,opt,name=inbox,proto3" json:"inbox,omitempty"`
+	// Instead of any of those, something about a port. From format 5.
+	Port *PortQuery `protobuf:"bytes,30,opt,name=port,proto3" json:"port,omitempty"`
+	// Instead of any of those, a change to the signer's delegates, or their list. From format 5.
+	Delegates     *DelegateQuery `protobuf:"bytes,50,opt,name=delegates,proto3" json:"delegates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +466,20 @@ func (x *Query) GetList() *ListQuery {
 func (x *Query) GetInbox() *InboxQuery {
 	if x != nil {
 		return x.Inbox
+	}
+	return nil
+}
+
+func (x *Query) GetPort() *PortQuery {
+	if x != nil {
+		return x.Port
+	}
+	return nil
+}
+
+func (x *Query) GetDelegates() *DelegateQuery {
+	if x != nil {
+		return x.Delegates
 	}
 	return nil
 }
@@ -583,7 +602,8 @@ type Outcome struct {
 	Status  Status `protobuf:"varint,6,opt,name=status,proto3,enum=calltree.v1.Status" json:"status,omitempty"`
 	// JSON, for a commit or a rehearsal.
 	Result []byte `protobuf:"bytes,7,opt,name=result,proto3" json:"result,omitempty"`
-	Fault  *Fault `protobuf:"bytes,8,opt,name=fault,proto3" json:"fault,omitempty"`
+	// A commit has one only if another ledger may have lost its part in a cut.
+	Fault *Fault `protobuf:"bytes,8,opt,name=fault,proto3" json:"fault,omitempty"`
 	// By the root ledger's time.
 	StartedMs int64 `protobuf:"varint,9,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
 	DecidedMs int64 `protobuf:"varint,10,opt,name=decided_ms,json=decidedMs,proto3" json:"decided_ms,omitempty"`
@@ -612,7 +632,9 @@ type Outcome struct {
 	// For a commit: the ledgers that will never apply it, because they have expelled the root and settled the tree as an abort.
 	DroppedBy []string `protobuf:"bytes,24,rep,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
 	// The call was a dry run, so a rejection or a refusal says nothing of its id. Outcomes from before format 3 do not show this.
-	DryRun        bool `protobuf:"varint,25,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,25,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// From format 5 on: a timer started the tree.
+	Firing        *Firing `protobuf:"bytes,60,opt,name=firing,proto3" json:"firing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -794,6 +816,13 @@ func (x *Outcome) GetDryRun() bool {
 	return false
 }
 
+func (x *Outcome) GetFiring() *Firing {
+	if x != nil {
+		return x.Firing
+	}
+	return nil
+}
+
 // Fault says why a tree did not commit.
 type Fault struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -903,7 +932,9 @@ func (x *Fault) GetDetails() []string {
 
 // Trace is the segments of a tree that its root heard of. A path may appear twice; the later span is the fuller one.
 // If a dry run that would commit has left balances unjudged, its first span has only holds, which say so. Each has a ledger's name as
-// its key, and the mode "unjudged debit" or "unjudged credit". Earlier SDKs would refuse an outcome with a further field.
+// its key, and the mode "unjudged debit" or "unjudged credit". A port that it has not asked is there as ledger/port, with the mode
+// "unjudged port". A commit names its orders in such a span, as ledger/port/id with the mode "outside". Earlier SDKs would refuse an
+// outcome with a further field.
 type Trace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Spans         []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
@@ -1276,16 +1307,22 @@ func (x *Event) GetParties() []string {
 // Answer answers a query or a decree. Its values are those that its block ended with.
 type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The digest that the query's signer or the decree's approvers signed.
+	// The digest that the query's signer or the decree's approvers signed. If a delegate signed, its public key comes first.
 	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Set if the whole request was turned down.
 	Fault *Fault `protobuf:"bytes,2,opt,name=fault,proto3" json:"fault,omitempty"`
 	// One for each key, and one for each call, in the query's order.
-	Values        []*Value     `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
-	Outcomes      []*Outcome   `protobuf:"bytes,4,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	Head          *BalanceHead `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
-	Page          *ListPage    `protobuf:"bytes,6,opt,name=page,proto3" json:"page,omitempty"`
-	Inbox         *InboxPage   `protobuf:"bytes,7,opt,name=inbox,proto3" json:"inbox,omitempty"`
+	Values   []*Value     `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
+	Outcomes []*Outcome   `protobuf:"bytes,4,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Head     *BalanceHead `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
+	Page     *ListPage    `protobuf:"bytes,6,opt,name=page,proto3" json:"page,omitempty"`
+	Inbox    *InboxPage   `protobuf:"bytes,7,opt,name=inbox,proto3" json:"inbox,omitempty"`
+	// With a page, if the listing's prefix began with #timer/. From format 5.
+	Timers *TimerPage `protobuf:"bytes,60,opt,name=timers,proto3" json:"timers,omitempty"`
+	// A page of a port's orders, as package port encodes it. Outside systems rely on this field's number.
+	Orders        []byte        `protobuf:"bytes,30,opt,name=orders,proto3" json:"orders,omitempty"`
+	Port          *PortReply    `protobuf:"bytes,31,opt,name=port,proto3" json:"port,omitempty"`
+	Delegates     *DelegatePage `protobuf:"bytes,50,opt,name=delegates,proto3" json:"delegates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1369,6 +1406,34 @@ func (x *Answer) GetInbox() *InboxPage {
 	return nil
 }
 
+func (x *Answer) GetTimers() *TimerPage {
+	if x != nil {
+		return x.Timers
+	}
+	return nil
+}
+
+func (x *Answer) GetOrders() []byte {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+func (x *Answer) GetPort() *PortReply {
+	if x != nil {
+		return x.Port
+	}
+	return nil
+}
+
+func (x *Answer) GetDelegates() *DelegatePage {
+	if x != nil {
+		return x.Delegates
+	}
+	return nil
+}
+
 type Value struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// JSON, or empty if there is no such key. A balance is a number.
@@ -1423,11 +1488,208 @@ func (x *Value) GetFault() *Fault {
 	return nil
 }
 
+// TimerPage has the timers that the asker may see, in the order of their contracts and names.
+type TimerPage struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Timers []*Timer               `protobuf:"bytes,1,rep,name=timers,proto3" json:"timers,omitempty"`
+	// How far the timers' clock is behind the ledger's time, after an outage or a leap of the clocks.
+	LagMs         int64 `protobuf:"varint,2,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimerPage) Reset() {
+	*x = TimerPage{}
+	mi := &file_calltree_v1_call_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimerPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimerPage) ProtoMessage() {}
+
+func (x *TimerPage) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_call_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimerPage.ProtoReflect.Descriptor instead.
+func (*TimerPage) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_call_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *TimerPage) GetTimers() []*Timer {
+	if x != nil {
+		return x.Timers
+	}
+	return nil
+}
+
+func (x *TimerPage) GetLagMs() int64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+// Timer is one that has been set, and has not ended.
+type Timer struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Contract string                 `protobuf:"bytes,1,opt,name=contract,proto3" json:"contract,omitempty"`
+	Name     string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	DueMs    int64                  `protobuf:"varint,3,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
+	// Methods of that contract, and the JSON arguments of both.
+	Method   string   `protobuf:"bytes,4,opt,name=method,proto3" json:"method,omitempty"`
+	OnReject string   `protobuf:"bytes,5,opt,name=on_reject,json=onReject,proto3" json:"on_reject,omitempty"`
+	Args     []byte   `protobuf:"bytes,6,opt,name=args,proto3" json:"args,omitempty"`
+	Parties  []string `protobuf:"bytes,7,rep,name=parties,proto3" json:"parties,omitempty"`
+	// The submitter and the id of its next firing, by which that is traced.
+	Submitter string `protobuf:"bytes,8,opt,name=submitter,proto3" json:"submitter,omitempty"`
+	Id        string `protobuf:"bytes,9,opt,name=id,proto3" json:"id,omitempty"`
+	// How often that id has been refused, and why it last was.
+	Attempts uint32 `protobuf:"varint,10,opt,name=attempts,proto3" json:"attempts,omitempty"`
+	Refusal  *Fault `protobuf:"bytes,11,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The method has been rejected, and the next firing is of on_reject.
+	Rejection     *Fault `protobuf:"bytes,12,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timer) Reset() {
+	*x = Timer{}
+	mi := &file_calltree_v1_call_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timer) ProtoMessage() {}
+
+func (x *Timer) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_call_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timer.ProtoReflect.Descriptor instead.
+func (*Timer) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_call_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Timer) GetContract() string {
+	if x != nil {
+		return x.Contract
+	}
+	return ""
+}
+
+func (x *Timer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Timer) GetDueMs() int64 {
+	if x != nil {
+		return x.DueMs
+	}
+	return 0
+}
+
+func (x *Timer) GetMethod() string {
+	if x != nil {
+		return x.Method
+	}
+	return ""
+}
+
+func (x *Timer) GetOnReject() string {
+	if x != nil {
+		return x.OnReject
+	}
+	return ""
+}
+
+func (x *Timer) GetArgs() []byte {
+	if x != nil {
+		return x.Args
+	}
+	return nil
+}
+
+func (x *Timer) GetParties() []string {
+	if x != nil {
+		return x.Parties
+	}
+	return nil
+}
+
+func (x *Timer) GetSubmitter() string {
+	if x != nil {
+		return x.Submitter
+	}
+	return ""
+}
+
+func (x *Timer) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Timer) GetAttempts() uint32 {
+	if x != nil {
+		return x.Attempts
+	}
+	return 0
+}
+
+func (x *Timer) GetRefusal() *Fault {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+func (x *Timer) GetRejection() *Fault {
+	if x != nil {
+		return x.Rejection
+	}
+	return nil
+}
+
 var File_calltree_v1_call_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_call_proto_rawDesc = "" +
 	"\n" +
+<<<<<<< main
 	"\x16calltree/v1/call.proto\x12\vcalltree.v1\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x17calltree/v1/inbox.proto\"\xee\x02\n" +
+||||||| base
+	"\x16calltree/v1/call.proto\x12\vcalltree.v1\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x17calltree/v1/inbox.proto\"\xdc\x02\n" +
+=======
+	"\x16calltree/v1/call.proto\x12\vcalltree.v1\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x1acalltree/v1/delegate.proto\x1a\x17calltree/v1/inbox.proto\x1a\x16calltree/v1/port.proto\x1a\x17calltree/v1/timer.proto\"\xdc\x02\n" +
+>>>>>>> theirs
 	"\x04Call\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1459,7 +1721,7 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\x05paths\x18\x04 \x03(\fR\x05paths\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\fR\x05nonce\x12\x1f\n" +
 	"\vopening_key\x18\x06 \x01(\fR\n" +
-	"openingKey\"\xd5\x02\n" +
+	"openingKey\"\xbb\x03\n" +
 	"\x05Query\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1475,13 +1737,15 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\x04head\x18\t \x01(\tR\x04head\x12*\n" +
 	"\x04list\x18\n" +
 	" \x01(\v2\x16.calltree.v1.ListQueryR\x04list\x12-\n" +
-	"\x05inbox\x18\v \x01(\v2\x17.calltree.v1.InboxQueryR\x05inbox\"Y\n" +
+	"\x05inbox\x18\v \x01(\v2\x17.calltree.v1.InboxQueryR\x05inbox\x12*\n" +
+	"\x04port\x18\x1e \x01(\v2\x16.calltree.v1.PortQueryR\x04port\x128\n" +
+	"\tdelegates\x182 \x01(\v2\x1a.calltree.v1.DelegateQueryR\tdelegates\"Y\n" +
 	"\vSignedQuery\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\fR\x05query\x124\n" +
 	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"7\n" +
 	"\aCallRef\x12\x1c\n" +
 	"\tsubmitter\x18\x01 \x01(\tR\tsubmitter\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xee\x04\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\x9b\x05\n" +
 	"\aOutcome\x12\x18\n" +
 	"\asigners\x18\x01 \x03(\tR\asigners\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1508,7 +1772,8 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\x05nonce\x18\x13 \x01(\fR\x05nonce\x12\x1d\n" +
 	"\n" +
 	"dropped_by\x18\x18 \x03(\tR\tdroppedBy\x12\x17\n" +
-	"\adry_run\x18\x19 \x01(\bR\x06dryRun\"\xcd\x01\n" +
+	"\adry_run\x18\x19 \x01(\bR\x06dryRun\x12+\n" +
+	"\x06firing\x18< \x01(\v2\x13.calltree.v1.FiringR\x06firing\"\xcd\x01\n" +
 	"\x05Fault\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06ledger\x18\x02 \x01(\tR\x06ledger\x12\x16\n" +
@@ -1547,7 +1812,7 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\bcontract\x18\x04 \x01(\tR\bcontract\x12\x12\n" +
 	"\x04name\x18\x05 \x01(\tR\x04name\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12\x18\n" +
-	"\aparties\x18\a \x03(\tR\aparties\"\xaf\x02\n" +
+	"\aparties\x18\a \x03(\tR\aparties\"\xdc\x03\n" +
 	"\x06Answer\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12(\n" +
 	"\x05fault\x18\x02 \x01(\v2\x12.calltree.v1.FaultR\x05fault\x12*\n" +
@@ -1555,10 +1820,31 @@ const file_calltree_v1_call_proto_rawDesc = "" +
 	"\boutcomes\x18\x04 \x03(\v2\x14.calltree.v1.OutcomeR\boutcomes\x12,\n" +
 	"\x04head\x18\x05 \x01(\v2\x18.calltree.v1.BalanceHeadR\x04head\x12)\n" +
 	"\x04page\x18\x06 \x01(\v2\x15.calltree.v1.ListPageR\x04page\x12,\n" +
-	"\x05inbox\x18\a \x01(\v2\x16.calltree.v1.InboxPageR\x05inbox\"E\n" +
+	"\x05inbox\x18\a \x01(\v2\x16.calltree.v1.InboxPageR\x05inbox\x12.\n" +
+	"\x06timers\x18< \x01(\v2\x16.calltree.v1.TimerPageR\x06timers\x12\x16\n" +
+	"\x06orders\x18\x1e \x01(\fR\x06orders\x12*\n" +
+	"\x04port\x18\x1f \x01(\v2\x16.calltree.v1.PortReplyR\x04port\x127\n" +
+	"\tdelegates\x182 \x01(\v2\x19.calltree.v1.DelegatePageR\tdelegates\"E\n" +
 	"\x05Value\x12\x12\n" +
 	"\x04json\x18\x01 \x01(\fR\x04json\x12(\n" +
-	"\x05fault\x18\x02 \x01(\v2\x12.calltree.v1.FaultR\x05fault*\xb1\x01\n" +
+	"\x05fault\x18\x02 \x01(\v2\x12.calltree.v1.FaultR\x05fault\"N\n" +
+	"\tTimerPage\x12*\n" +
+	"\x06timers\x18\x01 \x03(\v2\x12.calltree.v1.TimerR\x06timers\x12\x15\n" +
+	"\x06lag_ms\x18\x02 \x01(\x03R\x05lagMs\"\xdb\x02\n" +
+	"\x05Timer\x12\x1a\n" +
+	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x15\n" +
+	"\x06due_ms\x18\x03 \x01(\x03R\x05dueMs\x12\x16\n" +
+	"\x06method\x18\x04 \x01(\tR\x06method\x12\x1b\n" +
+	"\ton_reject\x18\x05 \x01(\tR\bonReject\x12\x12\n" +
+	"\x04args\x18\x06 \x01(\fR\x04args\x12\x18\n" +
+	"\aparties\x18\a \x03(\tR\aparties\x12\x1c\n" +
+	"\tsubmitter\x18\b \x01(\tR\tsubmitter\x12\x0e\n" +
+	"\x02id\x18\t \x01(\tR\x02id\x12\x1a\n" +
+	"\battempts\x18\n" +
+	" \x01(\rR\battempts\x12,\n" +
+	"\arefusal\x18\v \x01(\v2\x12.calltree.v1.FaultR\arefusal\x120\n" +
+	"\trejection\x18\f \x01(\v2\x12.calltree.v1.FaultR\trejection*\xb1\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STATUS_COMMITTED\x10\x01\x12\x13\n" +
@@ -1582,53 +1868,69 @@ func file_calltree_v1_call_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_v1_call_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_calltree_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_calltree_v1_call_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_calltree_v1_call_proto_goTypes = []any{
-	(Status)(0),         // 0: calltree.v1.Status
-	(*Call)(nil),        // 1: calltree.v1.Call
-	(*SignedCall)(nil),  // 2: calltree.v1.SignedCall
-	(*Query)(nil),       // 3: calltree.v1.Query
-	(*SignedQuery)(nil), // 4: calltree.v1.SignedQuery
-	(*CallRef)(nil),     // 5: calltree.v1.CallRef
-	(*Outcome)(nil),     // 6: calltree.v1.Outcome
-	(*Fault)(nil),       // 7: calltree.v1.Fault
-	(*Trace)(nil),       // 8: calltree.v1.Trace
-	(*Span)(nil),        // 9: calltree.v1.Span
-	(*PlannedHold)(nil), // 10: calltree.v1.PlannedHold
-	(*Applied)(nil),     // 11: calltree.v1.Applied
-	(*Event)(nil),       // 12: calltree.v1.Event
-	(*Answer)(nil),      // 13: calltree.v1.Answer
-	(*Value)(nil),       // 14: calltree.v1.Value
-	(*Signature)(nil),   // 15: calltree.v1.Signature
-	(*ListQuery)(nil),   // 16: calltree.v1.ListQuery
-	(*InboxQuery)(nil),  // 17: calltree.v1.InboxQuery
-	(*BalanceHead)(nil), // 18: calltree.v1.BalanceHead
-	(*ListPage)(nil),    // 19: calltree.v1.ListPage
-	(*InboxPage)(nil),   // 20: calltree.v1.InboxPage
+	(Status)(0),           // 0: calltree.v1.Status
+	(*Call)(nil),          // 1: calltree.v1.Call
+	(*SignedCall)(nil),    // 2: calltree.v1.SignedCall
+	(*Query)(nil),         // 3: calltree.v1.Query
+	(*SignedQuery)(nil),   // 4: calltree.v1.SignedQuery
+	(*CallRef)(nil),       // 5: calltree.v1.CallRef
+	(*Outcome)(nil),       // 6: calltree.v1.Outcome
+	(*Fault)(nil),         // 7: calltree.v1.Fault
+	(*Trace)(nil),         // 8: calltree.v1.Trace
+	(*Span)(nil),          // 9: calltree.v1.Span
+	(*PlannedHold)(nil),   // 10: calltree.v1.PlannedHold
+	(*Applied)(nil),       // 11: calltree.v1.Applied
+	(*Event)(nil),         // 12: calltree.v1.Event
+	(*Answer)(nil),        // 13: calltree.v1.Answer
+	(*Value)(nil),         // 14: calltree.v1.Value
+	(*TimerPage)(nil),     // 15: calltree.v1.TimerPage
+	(*Timer)(nil),         // 16: calltree.v1.Timer
+	(*Signature)(nil),     // 17: calltree.v1.Signature
+	(*ListQuery)(nil),     // 18: calltree.v1.ListQuery
+	(*InboxQuery)(nil),    // 19: calltree.v1.InboxQuery
+	(*PortQuery)(nil),     // 20: calltree.v1.PortQuery
+	(*DelegateQuery)(nil), // 21: calltree.v1.DelegateQuery
+	(*Firing)(nil),        // 22: calltree.v1.Firing
+	(*BalanceHead)(nil),   // 23: calltree.v1.BalanceHead
+	(*ListPage)(nil),      // 24: calltree.v1.ListPage
+	(*InboxPage)(nil),     // 25: calltree.v1.InboxPage
+	(*PortReply)(nil),     // 26: calltree.v1.PortReply
+	(*DelegatePage)(nil),  // 27: calltree.v1.DelegatePage
 }
 var file_calltree_v1_call_proto_depIdxs = []int32{
-	15, // 0: calltree.v1.SignedCall.signatures:type_name -> calltree.v1.Signature
+	17, // 0: calltree.v1.SignedCall.signatures:type_name -> calltree.v1.Signature
 	5,  // 1: calltree.v1.Query.calls:type_name -> calltree.v1.CallRef
-	16, // 2: calltree.v1.Query.list:type_name -> calltree.v1.ListQuery
-	17, // 3: calltree.v1.Query.inbox:type_name -> calltree.v1.InboxQuery
-	15, // 4: calltree.v1.SignedQuery.signature:type_name -> calltree.v1.Signature
-	0,  // 5: calltree.v1.Outcome.status:type_name -> calltree.v1.Status
-	7,  // 6: calltree.v1.Outcome.fault:type_name -> calltree.v1.Fault
-	6,  // 7: calltree.v1.Outcome.standing:type_name -> calltree.v1.Outcome
-	9,  // 8: calltree.v1.Trace.spans:type_name -> calltree.v1.Span
-	10, // 9: calltree.v1.Span.holds:type_name -> calltree.v1.PlannedHold
-	7,  // 10: calltree.v1.Answer.fault:type_name -> calltree.v1.Fault
-	14, // 11: calltree.v1.Answer.values:type_name -> calltree.v1.Value
-	6,  // 12: calltree.v1.Answer.outcomes:type_name -> calltree.v1.Outcome
-	18, // 13: calltree.v1.Answer.head:type_name -> calltree.v1.BalanceHead
-	19, // 14: calltree.v1.Answer.page:type_name -> calltree.v1.ListPage
-	20, // 15: calltree.v1.Answer.inbox:type_name -> calltree.v1.InboxPage
-	7,  // 16: calltree.v1.Value.fault:type_name -> calltree.v1.Fault
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 2: calltree.v1.Query.list:type_name -> calltree.v1.ListQuery
+	19, // 3: calltree.v1.Query.inbox:type_name -> calltree.v1.InboxQuery
+	20, // 4: calltree.v1.Query.port:type_name -> calltree.v1.PortQuery
+	21, // 5: calltree.v1.Query.delegates:type_name -> calltree.v1.DelegateQuery
+	17, // 6: calltree.v1.SignedQuery.signature:type_name -> calltree.v1.Signature
+	0,  // 7: calltree.v1.Outcome.status:type_name -> calltree.v1.Status
+	7,  // 8: calltree.v1.Outcome.fault:type_name -> calltree.v1.Fault
+	6,  // 9: calltree.v1.Outcome.standing:type_name -> calltree.v1.Outcome
+	22, // 10: calltree.v1.Outcome.firing:type_name -> calltree.v1.Firing
+	9,  // 11: calltree.v1.Trace.spans:type_name -> calltree.v1.Span
+	10, // 12: calltree.v1.Span.holds:type_name -> calltree.v1.PlannedHold
+	7,  // 13: calltree.v1.Answer.fault:type_name -> calltree.v1.Fault
+	14, // 14: calltree.v1.Answer.values:type_name -> calltree.v1.Value
+	6,  // 15: calltree.v1.Answer.outcomes:type_name -> calltree.v1.Outcome
+	23, // 16: calltree.v1.Answer.head:type_name -> calltree.v1.BalanceHead
+	24, // 17: calltree.v1.Answer.page:type_name -> calltree.v1.ListPage
+	25, // 18: calltree.v1.Answer.inbox:type_name -> calltree.v1.InboxPage
+	15, // 19: calltree.v1.Answer.timers:type_name -> calltree.v1.TimerPage
+	26, // 20: calltree.v1.Answer.port:type_name -> calltree.v1.PortReply
+	27, // 21: calltree.v1.Answer.delegates:type_name -> calltree.v1.DelegatePage
+	7,  // 22: calltree.v1.Value.fault:type_name -> calltree.v1.Fault
+	16, // 23: calltree.v1.TimerPage.timers:type_name -> calltree.v1.Timer
+	7,  // 24: calltree.v1.Timer.refusal:type_name -> calltree.v1.Fault
+	7,  // 25: calltree.v1.Timer.rejection:type_name -> calltree.v1.Fault
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_call_proto_init() }
@@ -1638,7 +1940,10 @@ func file_calltree_v1_call_proto_init() {
 	}
 	file_calltree_v1_books_proto_init()
 	file_calltree_v1_consortium_proto_init()
+	file_calltree_v1_delegate_proto_init()
 	file_calltree_v1_inbox_proto_init()
+	file_calltree_v1_port_proto_init()
+	file_calltree_v1_timer_proto_init()
 	file_calltree_v1_call_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1646,7 +1951,7 @@ func file_calltree_v1_call_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_call_proto_rawDesc), len(file_calltree_v1_call_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

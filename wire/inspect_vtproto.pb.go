@@ -49,6 +49,7 @@ func (m *Inspection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+<<<<<<< main
 	if m.Withheld {
 		i--
 		if m.Withheld {
@@ -83,6 +84,34 @@ func (m *Inspection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0x92
+||||||| base
+=======
+	if m.HeldTimers != nil {
+		size, err := m.HeldTimers.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
+	}
+	if len(m.Ports) > 0 {
+		for iNdEx := len(m.Ports) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Ports[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xb2
+		}
+>>>>>>> theirs
 	}
 	if len(m.Sites) > 0 {
 		for iNdEx := len(m.Sites) - 1; iNdEx >= 0; iNdEx-- {
@@ -646,6 +675,7 @@ func (m *Unlisted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+<<<<<<< main
 	if m.GraceMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GraceMs))
 		i--
@@ -664,6 +694,17 @@ func (m *Unlisted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.Unreconciled {
 		i--
 		if m.Unreconciled {
+||||||| base
+=======
+	if m.Height != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Height))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.RootedHere {
+		i--
+		if m.RootedHere {
+>>>>>>> theirs
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1247,6 +1288,7 @@ func (m *Inspection) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+<<<<<<< main
 	l = len(m.Era)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1259,6 +1301,18 @@ func (m *Inspection) SizeVT() (n int) {
 	}
 	if m.Withheld {
 		n += 3
+||||||| base
+=======
+	if len(m.Ports) > 0 {
+		for _, e := range m.Ports {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.HeldTimers != nil {
+		l = m.HeldTimers.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+>>>>>>> theirs
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1418,6 +1472,7 @@ func (m *Unlisted) SizeVT() (n int) {
 	if m.UntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilMs))
 	}
+<<<<<<< main
 	if m.Unreconciled {
 		n += 2
 	}
@@ -1426,6 +1481,14 @@ func (m *Unlisted) SizeVT() (n int) {
 	}
 	if m.GraceMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GraceMs))
+||||||| base
+=======
+	if m.RootedHere {
+		n += 2
+	}
+	if m.Height != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Height))
+>>>>>>> theirs
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2281,6 +2344,7 @@ func (m *Inspection) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+<<<<<<< main
 		case 66:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
@@ -2369,6 +2433,79 @@ func (m *Inspection) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Withheld = bool(v != 0)
+||||||| base
+=======
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ports", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Ports = append(m.Ports, &PortStatus{})
+			if err := m.Ports[len(m.Ports)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldTimers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.HeldTimers == nil {
+				m.HeldTimers = &HeldTimers{}
+			}
+			if err := m.HeldTimers.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+>>>>>>> theirs
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3303,6 +3440,7 @@ func (m *Unlisted) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
+<<<<<<< main
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreconciled", wireType)
 			}
 			var v int
@@ -3356,6 +3494,42 @@ func (m *Unlisted) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GraceMs |= int64(b&0x7F) << shift
+||||||| base
+=======
+				return fmt.Errorf("proto: wrong wireType = %d for field RootedHere", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RootedHere = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Height", wireType)
+			}
+			m.Height = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Height |= uint64(b&0x7F) << shift
+>>>>>>> theirs
 				if b < 0x80 {
 					break
 				}

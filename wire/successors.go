@@ -4,7 +4,10 @@ import "slices"
 
 // Successors returns the same validators as the set of the next epoch, under a scheme.
 func (x *ValidatorSet) Successors(scheme Scheme) *ValidatorSet {
-	return &ValidatorSet{Ledger: x.GetLedger(), Epoch: x.GetEpoch() + 1, Scheme: scheme, Validators: slices.Clone(x.GetValidators())}
+	return &ValidatorSet{
+		Ledger: x.GetLedger(), Epoch: x.GetEpoch() + 1, Branch: x.GetBranch(), Scheme: scheme,
+		Validators: slices.Clone(x.GetValidators()),
+	}
 }
 
 // After returns the set of the next epoch, once a rotation that fits this one has taken place.

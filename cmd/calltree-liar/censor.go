@@ -21,6 +21,8 @@ func censor(l *liar) {
 		switch answer := answer.(type) {
 		case *wire.Update:
 			answer.Leader = int32(l.seat())
+		case *wire.ChangesResponse:
+			falsifyChanges(answer)
 		case *wire.PostingsResponse:
 			answer.Excerpts = withoutOne(answer.Excerpts)
 		case *wire.HistoryResponse:

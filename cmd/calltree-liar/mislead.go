@@ -23,6 +23,11 @@ func mislead(l *liar) {
 		case *wire.HistoryResponse:
 			m.Excerpts, m.Count = leaveOneOut(m.Excerpts), 0
 			clear(m.BlockCounts)
+		case *wire.ChangesResponse:
+			falsifyChanges(m)
+		case *wire.SurveyResponse:
+			invented := &wire.Use{Count: 1, Example: "invented", Methods: []string{"invented"}}
+			m.Records, m.MoreRecords, m.Drafts, m.Delegates, m.Timers = nil, false, nil, nil, &wire.Uses{Uses: []*wire.Use{invented}}
 		case *wire.PostingsResponse:
 			m.Excerpts = leaveOneOut(m.Excerpts)
 		}

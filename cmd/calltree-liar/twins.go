@@ -117,7 +117,8 @@ func (o original) Propose(height uint64) []byte {
 func (o original) Deliver(block order.Block) (*wire.ValidatorSet, error) {
 	next, err := o.application.Deliver(block)
 	o.note(func() {
-		if o.delivered = block.Height; next != nil {
+		o.delivered = block.Height
+		if next != nil {
 			o.handovers[block.Height] = next
 		}
 	})

@@ -53,6 +53,7 @@ It starts six ledgers of its own, unless --network names a running one.`,
 	devnet.BackupFlags(flags, &f.devnet.Backup)
 	flags.IntVar(&f.Followers, "followers", 0,
 		"how many programs of each institution follow its history; they take the ledgers in turn")
+	flags.IntVar(&f.Statuses, "statuses", 0, "how many status queries each deal's submitter sends with it")
 	flags.StringVarP(&f.network, "network", "n", "", "drive the running network whose genesis and member keys are in this `folder`")
 	flags.StringVar(&f.share, "share", "", "send only part `I/N` of the workload, as one of N drivers")
 	flags.TimeVar(&f.Start, "start", time.Time{}, []string{time.RFC3339}, "the `time` at which all the drivers begin")
@@ -113,6 +114,7 @@ func (f *benchFlags) run(ctx context.Context, w *workload.Workload) (report *ben
 func reportFlags(command *cobra.Command) func(*bench.Report) error {
 	asJSON := command.Flags().Bool("json", false, "print the report as one line of JSON")
 	timeline := command.Flags().Bool("timeline", false, "also print the figures of each second")
+	account := command.Flags().Bool("account", false, "also print where the time of deals and of blocks went")
 	return func(report *bench.Report) error {
 		out := command.OutOrStdout()
 		if *asJSON {
@@ -120,6 +122,9 @@ func reportFlags(command *cobra.Command) func(*bench.Report) error {
 		}
 		if *timeline && report.Figures != nil {
 			report.PrintSeconds(out)
+		}
+		if *account {
+			report.PrintAccount(out)
 		}
 		report.Print(out)
 		return report.Err()

@@ -58,7 +58,8 @@ func runDemo(ctx context.Context, out io.Writer) (err error) {
 		if err != nil {
 			return err
 		}
-		if headings = headings[1:]; len(headings) == 0 {
+		headings = headings[1:]
+		if len(headings) == 0 {
 			break
 		}
 	}

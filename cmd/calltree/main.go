@@ -6,13 +6,14 @@ import (
 
 	"harbourline.example/calltree/cli"
 	"harbourline.example/calltree/harbourline"
+	"harbourline.example/calltree/port/evm/tokens"
 )
 
 func main() {
 	devnetFlags, devnet := scenarioDevnet()
 	cli.Main(cli.App{
 		Name:        "calltree",
-		Contracts:   harbourline.Contracts(),
+		Contracts:   append(harbourline.Contracts(), tokens.Contract("tokens")),
 		Devnet:      devnet,
 		DevnetFlags: devnetFlags,
 		Commands:    []*cobra.Command{demoCommand(), benchCommand(), workloadCommand(), auditCommand()},

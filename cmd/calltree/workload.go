@@ -40,6 +40,7 @@ func mixFlags(mix *workload.Mix) *pflag.FlagSet {
 	flags.DurationVar(&mix.Patience, "patience", mix.Patience, "how long refusals are retried; 0 for one attempt")
 	flags.Float64Var(&mix.UUIDs, "uuids", mix.UUIDs, "the share of calls whose id is a UUIDv7, which a ledger can forget")
 	flags.Int64Var(&mix.UUIDsFromMs, "uuids-from-ms", mix.UUIDsFromMs, "the Unix `time` at which those ids begin (default now)")
+	flags.StringVar(&mix.Sites, "sites", mix.Sites, "put the validators at distant sites, in this `layout`: four-sites or regions")
 	return flags
 }
 

@@ -63,6 +63,9 @@ var functions = func() map[string]*native {
 	for name, convert := range conversions {
 		all[name] = converting(name, convert)
 	}
+	for name, run := range reckoning {
+		all[name] = newNative(name, run)
+	}
 	return all
 }()
 

@@ -2,6 +2,7 @@ package script
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -71,14 +72,18 @@ type operation func(call *invocation, ctx contract.Context, subject string) (sta
 
 func contextMethods() map[string]*native {
 	all := map[string]*native{}
-	for name, operate := range map[string]operation{
+	operations := map[string]operation{
 		"get": reading(records.Get), "get_for_update": reading(records.GetForUpdate), "peek": reading(records.Peek),
 		"put": writing(written.Put), "insert": writing(written.Insert), "delete": doing(records.Delete), "scan": scan,
 		"open": asking(balances.Open), "credit": moving(balances.Credit), "debit": moving(balances.Debit), "balance": balance,
 		"start": start, "call": callAndWait, "forward": forward,
 		"emit": emit, "reject": reject,
 		"signed_by": asking(contract.Context.SignedBy), "require_signer": doing(contract.Context.RequireSigner),
-	} {
+	}
+	maps.Copy(operations, logOperations())
+	maps.Copy(operations, timerOperations())
+	maps.Copy(operations, portOperations())
+	for name, operate := range operations {
 		all[name] = newNative(name, func(call *invocation) (starlark.Value, error) {
 			subject, err := call.subject()
 			if err != nil {

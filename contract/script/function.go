@@ -56,7 +56,8 @@ func (f *function) Param(i int) (string, syntax.Position) {
 }
 
 func (f *function) ParamDefault(i int) starlark.Value {
-	if i -= len(f.Params) - len(f.defaults); i >= 0 {
+	i -= len(f.Params) - len(f.defaults)
+	if i >= 0 {
 		return f.defaults[i]
 	}
 	return nil
@@ -124,7 +125,8 @@ func (f *function) bind(parameters, args starlark.Tuple, kwargs []starlark.Tuple
 		if parameters[i] != nil {
 			continue
 		}
-		if parameters[i] = f.ParamDefault(i); parameters[i] == nil {
+		parameters[i] = f.ParamDefault(i)
+		if parameters[i] == nil {
 			return fmt.Errorf("%s was not given %s", f.Name(), f.Locals[i].First.Name)
 		}
 	}

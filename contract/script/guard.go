@@ -253,7 +253,8 @@ func (g *rewriter) comprehension(c *syntax.Comprehension) syntax.Expr {
 		for _, clause := range c.Clauses {
 			switch clause := clause.(type) {
 			case *syntax.ForClause:
-				if clause.Vars = g.target(clause.Vars); clause != first {
+				clause.Vars = g.target(clause.Vars)
+				if clause != first {
 					clause.X = g.expression(clause.X)
 				}
 			case *syntax.IfClause:
@@ -269,7 +270,8 @@ func (g *rewriter) comprehension(c *syntax.Comprehension) syntax.Expr {
 			clauses = append(clauses, &syntax.IfClause{If: c.Lbrack, Cond: &syntax.UnaryExpr{OpPos: c.Lbrack, Op: syntax.NOT, X: toll}})
 		}
 	}
-	if c.Clauses = clauses; isDict {
+	c.Clauses = clauses
+	if isDict {
 		return call("$dict", c.Lbrack, c)
 	}
 	return c

@@ -56,7 +56,8 @@ func (m *meter) charge(steps int) error {
 	if m.tooDeep {
 		return errNesting
 	}
-	if m.left -= steps; m.left < 0 {
+	m.left -= steps
+	if m.left < 0 {
 		return m.exhausted()
 	}
 	return nil
@@ -89,7 +90,8 @@ func (m *meter) weighArguments(args starlark.Tuple, kwargs []starlark.Tuple) int
 }
 
 func (m *meter) add(total int, value starlark.Value, depth int) int {
-	if m.tooDeep = m.tooDeep || depth > limits.ScriptNesting+1; m.tooDeep || total > m.left {
+	m.tooDeep = m.tooDeep || depth > limits.ScriptNesting+1
+	if m.tooDeep || total > m.left {
 		return m.left + 1
 	}
 	total++

@@ -23,8 +23,8 @@ type method struct {
 	parameters []parameter
 	// rules is good only for Allows.
 	rules contract.Handler
-	// ruleSteps is the cost of searching the rules' lists.
-	ruleSteps int
+	// named are the members and the contracts in the rules' lists. Searching those costs a step for each.
+	named []string
 	// format1 returns the same method on the library's interpreter.
 	format1 func() *method
 }
@@ -80,7 +80,7 @@ func declare(call *invocation) (starlark.Value, error) {
 	}
 	d[name] = &method{
 		dialect: call.dialect, function: function.callable, parameters: parameters,
-		rules: contract.Func[struct{}, struct{}](nil, rules...), ruleSteps: len(signedBy) + len(calledBy),
+		rules: contract.Func[struct{}, struct{}](nil, rules...), named: slices.Concat(signedBy, calledBy),
 	}
 	return starlark.None, nil
 }
@@ -109,7 +109,8 @@ type functionArgument struct{ callable }
 
 // Unpack implements starlark.Unpacker.
 func (f *functionArgument) Unpack(value starlark.Value) error {
-	if f.callable, _ = value.(callable); f.callable == nil {
+	f.callable, _ = value.(callable)
+	if f.callable == nil {
 		return fmt.Errorf("got %s, want function", value.Type())
 	}
 	return nil
@@ -135,7 +136,7 @@ func (s *stringList) Unpack(value starlark.Value) error {
 
 // Allows implements contract.Handler.
 func (m *method) Allows(host contract.Host) bool {
-	spend(host, m.ruleSteps)
+	spend(host, len(m.named))
 	return m.rules.Allows(host)
 }
 

@@ -11,6 +11,7 @@ import (
 	"harbourline.example/calltree/contract/internal/fault"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // hook is a builtin that the guard calls with one or two operands.
@@ -150,6 +151,8 @@ func (m *machine) unite(dict, other starlark.Value, otherwise hook) (starlark.Va
 
 // attribute is what a name after a dot can mean.
 type attribute struct {
+	// since is the rule without which a context lacks it, or 0.
+	since    rule.Rule
 	name     string
 	methods  []methodOfType
 	property func(contract.Context) starlark.Value
@@ -162,6 +165,14 @@ type methodOfType struct {
 
 func attributeNamed(name string) *attribute {
 	a := &attribute{name: name, property: properties[name]}
+	switch {
+	case logOperations()[name] != nil:
+		a.since = rule.NumberedLogs
+	case portOperations()[name] != nil:
+		a.since = rule.Ports
+	case timerOperations()[name] != nil || timerProperties()[name] != nil:
+		a.since, a.property = rule.Timers, timerProperties()[name]
+	}
 	for kind, all := range methods {
 		if all[name] != nil {
 			a.methods = append(a.methods, methodOfType{kind, all[name]})
@@ -170,7 +181,15 @@ func attributeNamed(name string) *attribute {
 	return a
 }
 
+func (a *attribute) isTooNewFor(receiver starlark.Value) bool {
+	ctx, ok := receiver.(*context)
+	return a.since != 0 && ok && !fault.Follows(ctx.host, a.since)
+}
+
 func (a *attribute) methodOf(receiver starlark.Value) *native {
+	if a.isTooNewFor(receiver) {
+		return nil
+	}
 	for _, each := range a.methods {
 		if each.kind == receiver.Type() {
 			return each.method
@@ -183,7 +202,7 @@ func (a *attribute) of(m *machine, receiver starlark.Value) (starlark.Value, err
 	if method := a.methodOf(receiver); method != nil {
 		return method.value.BindReceiver(receiver), nil
 	}
-	if ctx, ok := receiver.(*context); ok && a.property != nil && (!m.format2 || a.name != "raw_id") {
+	if ctx, ok := receiver.(*context); ok && a.property != nil && (!m.format2 || a.name != "raw_id") && !a.isTooNewFor(ctx) {
 		return a.property(ctx.Context), nil
 	}
 	return nil, fault.New(reason.ScriptAttribute, receiver.Type(), a.name)

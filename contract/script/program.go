@@ -1,5 +1,5 @@
 // Package script runs contracts that are written in Starlark. A ledger's governance deploys their source, so they need
-// no validator release. docs/starlark.md describes the dialect.
+// no validator release. docs/contracts.md describes the dialect.
 package script
 
 import (

@@ -34,7 +34,8 @@ func (p *program) takeRules(globals starlark.StringDict) error {
 		}
 	}
 	if rule, defined := globals[statementRule]; defined && !p.format2 {
-		if p.statementRule, _ = rule.(callable); !takes(p.statementRule, byKey) {
+		p.statementRule, _ = rule.(callable)
+		if !takes(p.statementRule, byKey) {
 			return fault.New(reason.ScriptStatementRule)
 		}
 	}

@@ -116,7 +116,8 @@ func (t *translator) loop(at syntax.Position, variables, over syntax.Expr, body 
 			store(m, m.result)
 			ended = body(m)
 		}
-		if elements.Done(); ended == returned {
+		elements.Done()
+		if ended == returned {
 			return returned
 		}
 		return completed

@@ -108,7 +108,8 @@ func (a *Accounts) Admit(peer Peer, share Share, cost Cost) (wait time.Duration)
 	now, of := a.now(), a.of(peer)
 	of.setShare(now, share)
 	// A message that costs more than can be saved up passes when the account is settled, and the next one waits for it.
-	if wait = of.after(now, min(cost, Cost(credit/time.Duration(share)))).Sub(now) - credit; wait > 0 {
+	wait = of.after(now, min(cost, Cost(credit/time.Duration(share)))).Sub(now) - credit
+	if wait > 0 {
 		return wait
 	}
 	of.paidAt = of.after(now, cost)
@@ -139,7 +140,8 @@ func (a *Accounts) Hold(peer Peer, bytes int) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	of := a.of(peer)
-	if bytes = max(bytes, LeastHeld); of.held+bytes > HeldBytes {
+	bytes = max(bytes, LeastHeld)
+	if of.held+bytes > HeldBytes {
 		return false
 	}
 	of.held += bytes

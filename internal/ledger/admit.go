@@ -12,9 +12,31 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
+// admitAll takes a block's calls. It returns how many have started a tree, and the size of the others.
+func (l *Ledger) admitAll(calls []*request.Call) (started, repeatedBytes int) {
+	priority := func(int) int64 { return l.nextPriority() }
+	if len(calls) > 0 && l.has(rule.IndependentInputs) {
+		first := l.nextPriority()
+		l.chain.Priority, priority = first+int64(len(calls)-1), func(i int) int64 { return first + int64(i) }
+	}
+	started = len(calls)
+	warm := func(i int) { warmAttempts(calls[i:]) }
+	l.takeAll(inputs{kind: &l.strides.attempts, count: len(calls), warm: warm, take: func(on *strand, i int) {
+		if !on.admit(calls[i], func() int64 { return priority(i) }) {
+			on.inTurn()
+			started, repeatedBytes = started-1, repeatedBytes+len(calls[i].Raw)
+		}
+		on.settle()
+	}})
+	return started, repeatedBytes
+}
+
 // admit takes one signed attempt. It starts a tree only if the id is new, or if its latest attempt was an earlier one
 // and was refused. Anything else repeats what is known.
-func (l *Ledger) admit(call *request.Call) (started bool) {
+func (l *Ledger) admit(call *request.Call, priority func() int64) (started bool) {
+	if call.DryRun || (unlisted{l.ids}).isReconciliation(call) {
+		l.inTurn()
+	}
 	stranger, genuine := l.checkSigners(call)
 	if !genuine || call.DryRun && l.rehearsing(call) {
 		return false
@@ -23,11 +45,17 @@ func (l *Ledger) admit(call *request.Call) (started bool) {
 		l.emitOutcome(l.standing(call).outcome)
 		return false
 	}
+<<<<<<< main
 	if l.namesOtherCut(call) && !l.hasStanding(call) {
 		l.emitOutcome(l.refuseOtherCut(call))
 		return false
 	}
 	memo := &ledgerpb.Memo{Priority: l.nextPriority(), ExpiresMs: call.ExpiresMs}
+||||||| base
+	memo := &ledgerpb.Memo{Priority: l.nextPriority(), ExpiresMs: call.ExpiresMs}
+=======
+	memo := &ledgerpb.Memo{Priority: priority(), ExpiresMs: call.ExpiresMs}
+>>>>>>> theirs
 	if !call.DryRun && !l.recall(call, memo) {
 		return false
 	}
@@ -40,6 +68,7 @@ func (l *Ledger) admit(call *request.Call) (started bool) {
 	if fault == nil && rerun {
 		fault = l.rationRerun(call.Signers[0])
 	}
+<<<<<<< main
 	p.keepCall(call)
 	l.startMethod(p, call.Method, call.Args, fault)
 	return !rerun
@@ -47,6 +76,19 @@ func (l *Ledger) admit(call *request.Call) (started bool) {
 
 // startMethod starts the first segment of a tree, or aborts the tree if that fails or there is a fault already.
 func (l *Ledger) startMethod(p *presence, method string, args []byte, fault *wire.Fault) {
+||||||| base
+=======
+	if fault == nil && (unlisted{l.ids}).isReconciliation(call) {
+		l.reconcile(p, call.Args)
+		return !rerun
+	}
+	l.beginRoot(p, call, fault)
+	return !rerun
+}
+
+// beginRoot gives a new tree its first segment, unless there is a fault for which it must abort.
+func (l *Ledger) beginRoot(p *presence, call *request.Call, fault *wire.Fault) {
+>>>>>>> theirs
 	if fault == nil {
 		first := l.records.calls.New()
 		l.records.calls.Retire(first)
@@ -76,7 +118,7 @@ func (l *Ledger) nextPriority() int64 {
 func (l *Ledger) checkSigners(call *request.Call) (stranger string, genuine bool) {
 	for i, name := range call.Signers {
 		switch {
-		case l.signedBy(name, call.Claims[i].Signature):
+		case l.consents(name, call.Call, call.Claims[i].Signature):
 		case i > 0 && l.members[name] == nil && !l.has(rule.CosignersAreMembers):
 			stranger = name
 		default:
@@ -97,14 +139,25 @@ func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *prese
 	t := p.Tree
 	t.Root, t.Priority, t.DryRun = l.name, priority, call.DryRun
 	t.StartedMs, t.LeaseEnd, t.Keys = l.clock.TimeMs, deadline+limits.LeaseGraceMs, p.room.keys[:0]
+<<<<<<< main
 	t.Serial = l.newSerial(call.Signers[0], call.Id)
+||||||| base
+	for t.Serial = l.random.Uint64(); l.rooted.bySerial.Get(t.Serial) != nil; {
+		t.Serial = l.random.Uint64()
+	}
+=======
+	for t.Serial = l.random.Uint64(); l.rooted.bySerial.Get(t.Serial) != nil; {
+		l.inTurn()
+		t.Serial = l.random.Uint64()
+	}
+>>>>>>> theirs
 	for i, signer := range call.Signers {
-		t.Keys = append(t.Keys, l.fingerprintOf(signer, call.Claims[i].Signature)...)
+		l.noteSigner(t, signer, call.Claims[i].Signature)
 	}
 	l.ownRequest(p, call)
 	a := p.Attempt
 	a.Number, a.DeadlineMs, a.ExpiresMs = call.Attempt, deadline, expiresMs
-	a.Token = appendRandom(a.Token, l.random, limits.TokenBytes)
+	a.Token = appendRandom(a.Token, &l.random, limits.TokenBytes)
 	if call.DryRun && l.has(rule.DryRunsNoted) {
 		a.Nonce = call.Nonce
 	}
@@ -112,6 +165,7 @@ func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *prese
 	return p
 }
 
+<<<<<<< main
 func (l *Ledger) newSerial(submitter, id string) uint64 {
 	for {
 		if serial := l.tagged(l.random.Uint64(), submitter, id); l.rooted.bySerial.Get(serial) == nil {
@@ -122,8 +176,13 @@ func (l *Ledger) newSerial(submitter, id string) uint64 {
 
 // turnAway returns the reason why a tree that has just been started may not run, if there is one. Once half of the
 // places for trees are taken, no submitter gets more than an eighth of them.
+||||||| base
+// turnAway returns the reason why a tree that has just been started may not run, if there is one. Once half of the
+// places for trees are taken, no submitter gets more than an eighth of them.
+=======
+// turnAway returns the reason why a tree that has just been started may not run, if there is one.
+>>>>>>> theirs
 func (l *Ledger) turnAway(call *request.Call, stranger string) *wire.Fault {
-	places := int(l.charter.Limits.Trees)
 	switch withdrawal := l.withdrawal(call); {
 	case withdrawal != nil:
 		return withdrawal.Fault
@@ -136,8 +195,15 @@ func (l *Ledger) turnAway(call *request.Call, stranger string) *wire.Fault {
 		return l.fault(contract.Deadline, reason.ExpiresTooLate, limits.LifetimeMs/3600_000)
 	case l.outlivesDraft(call):
 		return l.fault(contract.Unauthorized, reason.DraftEnded)
-	case l.undecided() > places, l.undecided() > places/2 && l.bySubmitter[call.Signers[0]] > places/8:
+	case l.lacksPlace(call.Signers[0], 0):
 		return l.overloaded(reason.TooManyTrees, l.undecided()-1)
 	}
 	return l.checkTerms(call)
+}
+
+// lacksPlace reports whether there are too many trees, with some of a submitter's that have not been counted yet. Once half of
+// the places are taken, no submitter gets more than an eighth of them.
+func (l *Ledger) lacksPlace(submitter string, uncounted int) bool {
+	places, all := int(l.charter.Limits.Trees), l.undecided()+uncounted
+	return all > places || all > places/2 && l.bySubmitter[submitter]+uncounted > places/8
 }

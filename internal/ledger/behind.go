@@ -48,6 +48,7 @@ func (l *Ledger) noteLagOfVoter(from *peer, vote *ledgerpb.Vote, theirs *wire.He
 
 // leftBehind is why a tree is refused that needs such a peer. The probe will show whether its clocks have been put right.
 func (l *Ledger) leftBehind(p *peer) *wire.Fault {
+	l.inTurn()
 	p.ProbeAgain(l.clock.ActiveMs)
 	return l.clocksDiffer(l.name, p.Peer())
 }
@@ -92,7 +93,8 @@ func (l *Ledger) stampLateAbort(to *peer, serial uint64) {
 // takeStamp returns the stamp of the block's batches for a peer.
 func (l *Ledger) takeStamp(to *peer) int64 {
 	stamp := to.stamp
-	if to.stamp, to.refused = 0, nil; !l.has(rule.LagsMeasured) {
+	to.stamp, to.refused = 0, nil
+	if !l.has(rule.LagsMeasured) {
 		return l.clock.Horizon
 	}
 	return stamp

@@ -301,3 +301,25 @@ func TestALagThatHasEndedRefusesNoDeal(t *testing.T) {
 	w.settle()
 	w.wantCommitted("deal")
 }
+
+// The world restarts a after each block, and notices if that forgets which waiters to look at.
+func TestAGuessForARootThatIsBehindLeavesNothingForTheNextBlock(t *testing.T) {
+	w := beforeALapse(t, 20_000)
+	w.pass(1200)
+	w.cut["a>d"] = true
+	w.submit(w.fresh("old", "a", "get x call d [ ]"))
+	w.submit(w.fresh("writer", "a", "put x new"))
+	w.skew["b"], w.cut["b>a"] = 0, true // Otherwise the reader would be the oldest. Ledger a does not hear of this.
+	w.nowMs += 50
+	w.submit(w.fresh("deal", "b", "call d [ call a [ get x ] ]"))
+	w.settle()
+	if !slices.Contains(w.holds(), "a: deal shared s/x (waiting)") {
+		t.Errorf("the reader does not wait: %q", w.holds())
+	}
+	w.cut["a>d"] = false
+	w.settle()
+	clear(w.cut)
+	w.pass(200)
+	w.wantLeftBehind("deal")
+	w.wantCommitted("writer")
+}

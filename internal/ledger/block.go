@@ -44,43 +44,48 @@ type Block struct {
 // Where formats differ it goes by the payload's own, and the ledger executes only payloads of the format that it is in.
 // The block points into the payload, which must not change.
 func Decode(consortium []byte, ledger string, payload []byte, verifier Verifier) *Block {
-	block := &Block{Hash: sha256.Sum256(payload)}
+	block, d := new(Block), newDecoder(consortium, ledger, len(payload), verifier)
 	_, block.Unchecked = verifier.(Credulous)
 	in, err := readPayload(payload)
-	if err != nil || in.Version < oldestFormat || in.Version > limits.Format {
-		block.Forged = len(payload) > 0
-		return block
-	}
-	if len(in.Calls)+len(in.Queries)+len(in.Decrees) > limits.Requests {
-		block.Forged = true
+	if err != nil || in.Version < oldestFormat || in.Version > limits.Format ||
+		len(in.Calls)+len(in.Queries)+len(in.Decrees) > limits.Requests {
+		block.Hash, block.Forged = sha256.Sum256(payload), len(payload) > 0
 		return block
 	}
 	ownLasting(in)
 	block.Format, block.Handover = in.Version, in.Handover
-	block.unpack(in.Deliveries, consortium, ledger)
-
-	// Signatures of all kinds are verified as one batch.
-	readings := in.Readings[:min(len(in.Readings), mostReadings(in.Version))]
-	items := make([]any, 0, len(readings)+len(in.Calls))
-	for _, reading := range readings {
-		if reading.Signature != nil {
-			digest := request.DigestOfReading(in.Version, consortium, ledger, reading)
-			items = append(items, claimedReading{reading, identity.Claim{Digest: digest, Signature: reading.Signature}})
-		}
-	}
-	parse := parsersOf(in.Version)
-	items = parseAll(items, consortium, in.Calls, parse.Call, func(c *request.Call) bool { return c.Ledger == ledger })
-	items = parseAll(items, consortium, in.Queries, parse.Query, func(q *request.Query) bool { return q.Ledger == ledger })
-	items = parseAll(items, consortium, in.Decrees, parse.Decree, func(d *request.Decree) bool {
-		return d.Ledger == ledger && d.FitsFormat(in.Version)
-	})
-	genuine, _ := identity.Sift(verifier.Signatures, items, claimsOf)
+	var genuine []any
+	d.all(
+		func() { genuine = d.genuineItems(in) },
+		func() { d.unpack(block, in.Deliveries) },
+		func() { block.Hash = sha256.Sum256(payload) },
+	)
 	for _, item := range genuine {
 		block.add(item)
 	}
 	block.Forged = block.Forged || len(genuine) < len(in.Readings)+len(in.Calls)+len(in.Queries)+len(in.Decrees)
 	block.passed = !block.Forged && !slices.ContainsFunc(block.Decrees, isUpgrade)
 	return block
+}
+
+// genuineItems returns the readings and requests that are well formed and well signed. All their signatures are one batch.
+func (d *decoder) genuineItems(in *wire.Payload) []any {
+	readings := in.Readings[:min(len(in.Readings), mostReadings(in.Version))]
+	items := make([]any, 0, len(readings)+len(in.Calls)+len(in.Queries)+len(in.Decrees))
+	for _, reading := range readings {
+		if reading.Signature != nil {
+			digest := request.DigestOfReading(in.Version, d.consortium, d.ledger, reading)
+			items = append(items, claimedReading{reading, identity.Claim{Digest: digest, Signature: reading.Signature}})
+		}
+	}
+	parse := parsersOf(in.Version)
+	items = parseAll(d, items, in.Calls, parse.Call, func(c *request.Call) bool { return c.Ledger == d.ledger })
+	items = parseAll(d, items, in.Queries, parse.Query, func(q *request.Query) bool { return q.Ledger == d.ledger })
+	items = parseAll(d, items, in.Decrees, parse.Decree, func(decree *request.Decree) bool {
+		return decree.Ledger == d.ledger && decree.FitsFormat(in.Version)
+	})
+	genuine, _ := identity.Sift(d.Signatures, items, claimsOf)
+	return genuine
 }
 
 // mostReadings is how many of a block's readings are looked at.
@@ -121,27 +126,39 @@ func (b *Block) hasInputs() bool {
 }
 
 // unpack takes the deliveries. One with no batches need prove nothing, since it may bring only handovers.
-func (b *Block) unpack(deliveries []*wire.Delivery, consortium []byte, ledger string) {
+func (d *decoder) unpack(b *Block, deliveries []*wire.Delivery) {
 	b.Deliveries, b.Forged = deliveries[:min(len(deliveries), limits.Deliveries)], len(deliveries) > limits.Deliveries
-	for _, delivery := range b.Deliveries {
-		if parcel, err := stream.Unpack(b.Format, delivery, consortium, ledger); err == nil {
+	parcels := make([]*stream.Parcel, len(b.Deliveries))
+	d.Spread(len(parcels), func(i int) {
+		parcels[i], _ = stream.Unpack(b.Format, b.Deliveries[i], d.consortium, d.ledger) // It is nil on an error.
+	})
+	for i, parcel := range parcels {
+		if parcel != nil {
 			b.parcels = append(b.parcels, parcel)
-		} else if len(delivery.Batches) > 0 {
+		} else if len(b.Deliveries[i].Batches) > 0 {
 			b.Forged = true
 		}
 	}
+	d.Unpacked(b)
 }
 
-func parseAll[T any](to []any, consortium []byte, raws [][]byte, parse func(_, _ []byte) (T, error), ours func(T) bool) []any {
-	for _, raw := range raws {
-		if len(raw) < len(consortium) { // It cannot name the consortium, and wording the error would cost many times its size.
-			continue
+// requestsTogether is how many one thread parses at a time.
+const requestsTogether = 96
+
+func parseAll[T any](d *decoder, to []any, raws [][]byte, parse func(_, _ []byte) (T, error), ours func(T) bool) []any {
+	before := len(to)
+	to = append(to, make([]any, len(raws))...)
+	d.Spread((len(raws)+requestsTogether-1)/requestsTogether, func(job int) {
+		for i := job * requestsTogether; i < min((job+1)*requestsTogether, len(raws)); i++ {
+			if len(raws[i]) < len(d.consortium) { // It cannot name the consortium, and wording the error would cost many times its size.
+				continue
+			}
+			if parsed, err := parse(d.consortium, raws[i]); err == nil && ours(parsed) {
+				to[before+i] = parsed
+			}
 		}
-		if parsed, err := parse(consortium, raw); err == nil && ours(parsed) {
-			to = append(to, parsed)
-		}
-	}
-	return to
+	})
+	return slices.DeleteFunc(to, func(item any) bool { return item == nil })
 }
 
 type claimedReading struct {

@@ -58,7 +58,8 @@ func (l *Ledger) readClocks(readings []*wire.Reading) (timed bool) {
 // were each wrong at another time must not add up to a leap.
 func (l *Ledger) setTime(now int64) {
 	c := l.clock
-	if c.TimeMs, c.ChangedAt = now, l.chain.Height; l.has(rule.ReadingsClamped) {
+	c.TimeMs, c.ChangedAt = now, l.chain.Height
+	if l.has(rule.ReadingsClamped) {
 		for seat, reading := range c.Readings {
 			c.Readings[seat] = min(reading, now)
 		}
@@ -79,7 +80,8 @@ func (l *Ledger) seatsFarBehind() (seats int) {
 func (l *Ledger) setBack(now int64) {
 	c := l.clock
 	l.setTime(now)
-	if c.Setbacks++; l.has(rule.ReadingsClamped) {
+	c.Setbacks++
+	if l.has(rule.ReadingsClamped) {
 		c.SetBackMs = now
 	}
 	l.chain.SweepMs, l.chain.CheckpointMs, l.chain.Priority = 0, 0, 0

@@ -6,6 +6,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/internal/warm"
 )
 
 // A tree pays for its writes and events in the blocks that run it, but they reach the store and the leaves all at once, when
@@ -44,7 +45,12 @@ func (l *Ledger) roomFor(root *peer, batch *stream.Inbound) bool {
 	}
 	next, total := int(root.EarlyCommits), 0
 	for i := next; i < len(batch.Commits); i++ {
-		root.trees.bySerial.Warm(batch.Commits[min(i+slotLead, len(batch.Commits)-1)])
+		ahead := func(lead int) uint64 { return batch.Commits[min(i+lead, len(batch.Commits)-1)] }
+		root.trees.bySerial.Warm(ahead(4 * slotLead))
+		if p := root.trees.bySerial.Get(ahead(2 * slotLead)); p != nil {
+			warm.Record(&p.Presence)
+			warm.Record(&p.room.state.BytesUsed)
+		}
 		total += size(i)
 	}
 	if total <= root.Room {
@@ -53,7 +59,8 @@ func (l *Ledger) roomFor(root *peer, batch *stream.Inbound) bool {
 	}
 	l.clock.Horizon = max(l.clock.Horizon, batch.Stamp)
 	for ; next < len(batch.Commits) && root.Room > 0; next++ {
-		if root.Room -= size(next); root.trees.bySerial.Get(batch.Commits[next]) != nil {
+		root.Room -= size(next)
+		if root.trees.bySerial.Get(batch.Commits[next]) != nil {
 			l.onDecision(root, batch.Commits[next], batch.Counted[next], batch.Proof(next))
 		}
 	}
@@ -64,6 +71,7 @@ func (l *Ledger) roomFor(root *peer, batch *stream.Inbound) bool {
 // takeCommits applies the commits of a batch that is being consumed. It must not apply an early one again, since a faulty
 // ledger may have brought that tree back here in the meantime.
 func (l *Ledger) takeCommits(root *peer, batch *stream.Inbound) {
+<<<<<<< main
 	for i, serial := range warmed(l, batch.Commits, func(serial uint64) (*forest, uint64) { return root.trees, serial }) {
 		if i < int(root.EarlyCommits) {
 			l.compareWithSettlement(root, serial, batch.Counted[i] > 0, batch.Proof(i))
@@ -71,6 +79,27 @@ func (l *Ledger) takeCommits(root *peer, batch *stream.Inbound) {
 			l.onDecision(root, serial, batch.Counted[i], batch.Proof(i))
 		}
 	}
+||||||| base
+	for i, serial := range warmed(l, batch.Commits, func(serial uint64) (*forest, uint64) { return root.trees, serial }) {
+		if i < int(root.EarlyCommits) {
+			l.compareWithSettlement(root, serial, batch.Counted[i] > 0)
+		} else {
+			l.onDecision(root, serial, batch.Counted[i], batch.Proof(i))
+		}
+	}
+=======
+	l.takeAll(inputs{
+		kind: &l.strides.commits, count: len(batch.Commits),
+		treeOf: func(i int) (*forest, uint64) { return root.trees, batch.Commits[i] },
+		take: func(on *strand, i int) {
+			if i < int(root.EarlyCommits) {
+				on.compareWithSettlement(root, batch.Commits[i], batch.Counted[i] > 0)
+			} else {
+				on.onDecision(root, batch.Commits[i], batch.Counted[i], batch.Proof(i))
+			}
+		},
+	})
+>>>>>>> theirs
 	root.EarlyCommits = 0
 }
 
@@ -80,6 +109,7 @@ func (l *Ledger) postpone(p *presence) bool {
 	if size <= lightBytes {
 		return false
 	}
+	l.inTurn()
 	if l.rooted.room > 0 {
 		l.rooted.room -= size
 		return false

@@ -45,6 +45,7 @@ func (l *Ledger) program(name string, version uint32) contract.Program {
 	key := programKey{name, version, l.format()}
 	program := l.programs[key]
 	if program == nil {
+		l.inTurn()
 		var err error
 		if program, err = l.loadProgram(key); err != nil {
 			l.broken = fmt.Errorf("ledger %s needs version %d of contract %s: %w", l.name, version, name, err)
@@ -73,6 +74,9 @@ type MissingContract struct { //nolint:errname // It reads better in errors.As w
 func (MissingContract) Error() string { return "this binary does not have it" }
 
 func (l *Ledger) loadProgram(key programKey) (contract.Program, error) {
+	if book := l.port(key.name); book.PassesCallsOn() {
+		return passage{book}, nil
+	}
 	if source := l.store.Get(key.sourceKey()); source != nil {
 		program, err := l.compile(key.name, string(source))
 		if err != nil && l.broken == nil { // It was deployed in an earlier format, whose rules its top level needs.
@@ -96,6 +100,9 @@ func (l *Ledger) compile(name, source string) (contract.Program, error) {
 	if !l.has(rule.ScriptConversions) {
 		return script.CompileFormat2(name, source)
 	}
+	if !l.has(rule.ScriptReckoning) {
+		return script.CompileFormat4(name, source)
+	}
 	return l.config.Compile(name, source)
 }
 
@@ -106,6 +113,9 @@ func (k programKey) is(v *wire.ContractVersion) bool {
 func (l *Ledger) checkActivation(activation *wire.Activation) *wire.Fault {
 	if name := activation.Contract.GetName(); !request.ValidName(name) {
 		return l.fault(contract.Invalid, reason.BadName, "contract", name, limits.NameBytes)
+	}
+	if name := activation.Contract.Name; l.port(name).PassesCallsOn() {
+		return l.fault(contract.Invalid, reason.PortOrContract, name)
 	}
 	if fault := l.checkRawIDs(activation); fault != nil {
 		return fault

@@ -7,7 +7,6 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/rule"
-	"harbourline.example/calltree/internal/warm"
 	"harbourline.example/calltree/wire"
 )
 
@@ -39,7 +38,7 @@ func (l *Ledger) takeOwnResult(p *presence, result *ledgerpb.Result) {
 	}
 	if fault != nil {
 		fault.Method = p.Attempt.Method
-		l.abort(p, fault, nil)
+		l.failTree(p, fault, nil)
 		return
 	}
 	p.Attempt.Returned, p.Attempt.Value = true, value
@@ -48,7 +47,7 @@ func (l *Ledger) takeOwnResult(p *presence, result *ledgerpb.Result) {
 
 // conclude decides a tree once its method has returned and every participant has voted.
 func (l *Ledger) conclude(p *presence) {
-	if !p.Attempt.Returned || p.Tally != 0 || len(p.segments) > 0 {
+	if !p.Attempt.Returned || p.Tally != 0 || p.unfinished() {
 		return
 	}
 	absent, behind := slices.IndexFunc(p.peers, (*peer).absent), slices.IndexFunc(p.peers, l.behind)
@@ -65,13 +64,15 @@ func (l *Ledger) conclude(p *presence) {
 		l.abort(p, l.deadlinePassed(), nil)
 	case behind >= 0:
 		l.abort(p, l.leftBehind(p.peers[behind]), nil)
+	case len(p.Tree.Actors) > 0 && l.checkActors(p.Tree) != nil:
+		l.abort(p, l.checkActors(p.Tree), nil)
 	case l.postpone(p):
 	case p.Tree.DryRun:
 		l.sendAborts(p, wire.Status_STATUS_REHEARSED)
-		l.decide(p, &wire.Outcome{Status: wire.Status_STATUS_REHEARSED, Result: p.Attempt.Value, Trace: l.rehearsalTrace(p)})
+		l.decide(p, l.rehearsal(p))
 	default:
 		outcome := &wire.Outcome{
-			Status: wire.Status_STATUS_COMMITTED, Result: p.Attempt.Value, Trace: p.Trace, Applied: len(p.peers) == 0,
+			Status: wire.Status_STATUS_COMMITTED, Result: p.Attempt.Value, Trace: p.committedTrace(), Applied: len(p.peers) == 0,
 		}
 		l.sendCommits(p, outcome)
 		l.decide(p, outcome)
@@ -91,6 +92,7 @@ func (l *Ledger) deadlinePassed() *wire.Fault {
 // abort ends a tree rooted here. The root forgets it at once: streams lose nothing, and a participant that it did not
 // know of will send a notice or a vote.
 func (l *Ledger) abort(p *presence, fault *wire.Fault, trace []byte) {
+	l.inTurn()
 	if !contract.Retryable(fault.Code) && l.overdue(p) {
 		fault = l.deadlinePassed()
 	}
@@ -98,8 +100,12 @@ func (l *Ledger) abort(p *presence, fault *wire.Fault, trace []byte) {
 		fault = l.leftBehind(p.peers[behind])
 	}
 	outcome := &wire.Outcome{Status: wire.Status_STATUS_REJECTED, Fault: ownFault(fault), Trace: extendTrace(l.traceSoFar(p), trace)}
+	outcome.Trace = p.abortedTrace(outcome.Trace)
 	if contract.Retryable(fault.Code) {
 		outcome.Status = wire.Status_STATUS_REFUSED
+	}
+	if p.Attempt.Firing != nil {
+		l.failFiring(p, outcome.Fault)
 	}
 	l.sendAborts(p, outcome.Status)
 	l.decide(p, outcome)
@@ -112,7 +118,17 @@ func (l *Ledger) decide(p *presence, outcome *wire.Outcome) {
 	outcome.Attempt, outcome.StartedMs, outcome.ExpiresMs = attempt.Number, t.StartedMs, attempt.ExpiresMs
 	outcome.DecidedMs, outcome.Height, outcome.ContractVersion = l.clock.TimeMs, l.chain.Height, attempt.ContractVersion
 	outcome.Nonce, outcome.Repeated, outcome.DryRun = attempt.Nonce, attempt.Rerun, t.DryRun && l.has(rule.DryRunsNoted)
+<<<<<<< main
 	leaf := l.emitDecision(outcome)
+||||||| base
+	leaf := l.emitOutcome(outcome)
+=======
+	outcome.Trace, outcome.Firing = wire.WithActors(outcome.Trace, t.Actors), attempt.Firing
+	if isCrowded(outcome.Fault, l.format()) {
+		outcome.Fault.RetryAfterMs = crowdedPauseMs(t)
+	}
+	leaf := l.emitOutcome(outcome)
+>>>>>>> theirs
 	if !t.DryRun {
 		priority := t.Priority
 		// It has waited for a tree that may be younger, and may need its locks. Retries that stayed ahead could starve that tree.
@@ -148,10 +164,22 @@ func (l *Ledger) sendCommits(p *presence, outcome *wire.Outcome) {
 	t := p.Tree
 	c := l.records.commits.New()
 	c.Committed, c.key = &c.room.state, p.key
-	c.Serial, c.Submitter, c.Id, c.Number = t.Serial, t.Signers[0], t.Id, l.chain.Commits
+	c.Serial, c.Submitter, c.Id = t.Serial, t.Signers[0], t.Id
 	c.Holders, c.Sequences = appendNames(c.room.holders[:0], p.peers), c.room.sequences[:0]
 	c.Proof = p.commitProof()
 	p.Attempt.Nonce = c.Proof // Only a dry run has one, and the outcome has no other room for the proof.
+	l.announceCommit(p, c, outcome)
+}
+
+// announceCommit puts a commit into its holders' streams, and waits for them.
+func (l *Ledger) announceCommit(p *presence, c *committed, outcome *wire.Outcome) {
+	if l.trial != nil {
+		l.trial.commit = c
+		l.trial.later(func(l *strand) { l.announceCommit(p, c, outcome) })
+		return
+	}
+	t := p.Tree
+	c.Number = l.chain.Commits
 	for i, holder := range p.peers {
 		l.mayDepend(holder)
 		batch := holder.Open(serialBytes + len(c.Proof))
@@ -159,9 +187,15 @@ func (l *Ledger) sendCommits(p *presence, outcome *wire.Outcome) {
 			batch.Proofs = append(batch.Proofs, c.Proof)
 		}
 		batch.Commits, batch.Counted = append(batch.Commits, t.Serial), append(batch.Counted, p.counted(i))
-		c.Sequences = append(c.Sequences, holder.Filling())
+		c.Sequences, holder.lastCommits = append(c.Sequences, holder.Filling()), holder.Filling()
 		holder.sentLog.turnTo(holder.Filling())
+<<<<<<< main
 		holder.sentLog.add(t.Serial, p.counted(i), t.Signers, t.Id, c.Proof)
+||||||| base
+		holder.sentLog.add(t.Serial, p.counted(i), t.Signers, t.Id)
+=======
+		holder.sentLog.add(p.counted(i), t)
+>>>>>>> theirs
 	}
 	l.awaitHolders(c)
 	l.rooted.sent = append(l.rooted.sent, sentCommit{outcome, c.Holders})
@@ -169,7 +203,7 @@ func (l *Ledger) sendCommits(p *presence, outcome *wire.Outcome) {
 }
 
 func (l *Ledger) awaitHolders(c *committed) {
-	l.unapplied[c.key] = c
+	l.unapplied.Set(c.key, c)
 	for i, name := range c.Holders {
 		if c.Sequences[i] != 0 {
 			holder := l.streams[name]
@@ -188,13 +222,14 @@ func (l *Ledger) onAcknowledged(holder *peer, dropped []uint64) {
 		done = len(holder.owed)
 	}
 	for i, c := range holder.owed[:done] {
-		warm.Record(holder.owed[min(i+partsLead, done-1)].committed)
+		l.warmOwed(holder.owed[i:done])
 		c.Sequences[c.holder] = 0
 		if _, found := slices.BinarySearch(dropped, c.Serial); found && l.has(rule.DroppedCommits) {
 			c.DroppedBy = append(c.DroppedBy, holder.Peer())
 			l.announceSplit(c.Committed, holder)
 		}
-		if c.waiting--; c.waiting == 0 {
+		c.waiting--
+		if c.waiting == 0 {
 			l.finishCommit(c.committed)
 		}
 	}

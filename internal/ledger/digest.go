@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"bytes"
+	"hash/maphash"
 	"slices"
 	"sync/atomic"
 )
@@ -15,10 +17,75 @@ type digestingStore struct {
 	spare  atomic.Pointer[[]byte]
 	reads  uint
 	sample func(key string)
+	warmer warmer
+
+	// While trials are open, written has a bit set for every key that has changed since the first was made.
+	written           []uint64
+	watching, changed bool
+	// known are values that are sure to be right until the next write.
+	known []read
+}
+
+const writtenBits = 1 << 18
+
+// writtenSeed is secret. Keys that collide would cost only time.
+var writtenSeed = maphash.MakeSeed()
+
+func writtenHash(key string) uint32 { return uint32(maphash.String(writtenSeed, key) % writtenBits) }
+
+func (s *digestingStore) watchWrites() {
+	if s.written == nil {
+		s.written = make([]uint64, writtenBits/64)
+	}
+	s.watching = true
+}
+
+func (s *digestingStore) forgetWrites() {
+	if s.changed {
+		clear(s.written)
+	}
+	s.watching, s.changed = false, false
+}
+
+func (s *digestingStore) noteWrite(key string) {
+	if s.watching {
+		hash := writtenHash(key)
+		s.written[hash/64] |= 1 << (hash % 64)
+		s.changed, s.known = true, nil
+	}
+}
+
+// confirm reports whether the values that a trial has seen are still the store's. All its reads are then known.
+func (s *digestingStore) confirm(reads []read) bool {
+	for i := 0; s.changed && i < len(reads); i++ {
+		r := &reads[i]
+		if s.written[r.hash/64]>>(r.hash%64)&1 == 0 {
+			continue
+		}
+		now := s.Store.Get(r.key)
+		if r.seen && !bytes.Equal(now, r.value) {
+			return false
+		}
+		r.value = now
+	}
+	s.known = reads
+	return true
+}
+
+func (s *digestingStore) warmRead(key string) {
+	if s.known == nil {
+		s.warmer.WarmRead(key)
+	}
 }
 
 func (s *digestingStore) Get(key string) []byte {
-	if s.reads++; s.reads%ReadsPerSample == 0 {
+	for i := range s.known {
+		if s.known[i].key == key {
+			return s.known[i].value
+		}
+	}
+	s.reads++
+	if s.reads%ReadsPerSample == 0 {
 		s.sample(key)
 	}
 	return s.Store.Get(key)
@@ -29,10 +96,12 @@ func (s *digestingStore) Set(key string, value []byte) {
 		s.writes = slices.Grow(s.writes, size+len(s.writes)) // Appending grows a large slice by only a quarter at a time.
 	}
 	s.writes = appendField(appendField(s.writes, key), value)
+	s.noteWrite(key)
 	s.Store.Set(key, value)
 }
 
 func (s *digestingStore) Delete(key string) {
 	s.writes = appendField(appendField(s.writes, key), "")
+	s.noteWrite(key)
 	s.Store.Delete(key)
 }

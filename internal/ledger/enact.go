@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
@@ -16,6 +18,12 @@ func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
 	switch change := proposal.Change.(type) {
 	case *wire.Proposal_Successors:
 		return l.changeScheme(change.Successors)
+	case *wire.Proposal_Port:
+		return porting{l.state}.change(change.Port, cmp.Or(l.successors, l.charter.Validators).Scheme)
+	case *wire.Proposal_PortRepair:
+		return porting{l.state}.repair(change.PortRepair)
+	case *wire.Proposal_HeldTimers:
+		return agenda{l.state}.release(change.HeldTimers)
 	case *wire.Proposal_Settlement:
 		return l.settleTree(change.Settlement)
 	case *wire.Proposal_Fence:

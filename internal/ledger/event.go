@@ -58,8 +58,12 @@ func (h *host) EmitTo(members []string, name string, data []byte) {
 // not learn who signed besides the submitter, whose name is part of the call's id.
 func (l *Ledger) emitEvent(t *ledgerpb.Tree, e *ledgerpb.Emitted) {
 	l.emit(eventLeaf(t, e, t.Signers, nil))
-	if len(e.Parties) > 0 {
-		l.emit(eventLeaf(t, e, t.Signers[:1], e.Parties))
+	parties := e.Parties
+	if t.Firing != nil {
+		parties = slices.Compact(slices.Sorted(slices.Values(slices.Concat(parties, t.Firing.Parties))))
+	}
+	if len(parties) > 0 {
+		l.emit(eventLeaf(t, e, t.Signers[:1], parties))
 	}
 }
 

@@ -22,7 +22,7 @@ import (
 // The tag in the root's proof is no such fact, since every validator here can compute it. It only says how many votes count.
 type hearing struct {
 	fate.Facts
-	ledger *Ledger
+	ledger *settlements
 	tree   *presence
 	// shown is what the ledger keeps if the settlement is enacted.
 	shown []shownBlock
@@ -214,7 +214,8 @@ func (h *hearing) signersOf(header anchor.Header, receipt *wire.Receipt) *wire.V
 	vouched := false
 	for _, handover := range root.Handovers {
 		end, _ := anchor.Decode(handover.Header) // This ledger has followed it.
-		if sets = append(sets, end.GetNext()); end.GetEpoch() == header.Epoch && end.GetTimeMs() >= h.tree.Tree.StartedMs {
+		sets = append(sets, end.GetNext())
+		if end.GetEpoch() == header.Epoch && end.GetTimeMs() >= h.tree.Tree.StartedMs {
 			err := anchor.Check(end, header, receipt.Anchor)
 			vouched = err == nil || errors.Is(err, anchor.ErrMissing)
 		}

@@ -1,9 +1,8 @@
 package ledger
 
 import (
-	"encoding/binary"
+	"cmp"
 	"hash/crc32"
-	"math/rand/v2"
 	"slices"
 
 	"harbourline.example/calltree/identity"
@@ -38,6 +37,8 @@ type Result struct {
 	Started, RepeatedBytes int
 	// Steps is the work that the meter counted.
 	Steps int
+	// Trials differ between validators.
+	Trials Trials
 
 	seal *seal
 }
@@ -74,7 +75,8 @@ func (l *Ledger) runBlock(block *Block, mayHandOver bool) (*Result, error) {
 	block, foreign := l.followFormat(block)
 	l.chain.Height++
 	seed := identity.Hash("calltree seed", l.chain.Seed, block.Hash[:])
-	l.chain.Seed, l.random = seed[:], rand.NewChaCha8(identity.Hash("calltree random", seed[:]))
+	l.chain.Seed, l.random = seed[:], newGenerator(l.format(), seed[:])
+	l.beginWaves()
 	rotation := l.charter.Rotation
 	l.passed = block.passed && l.has(rule.ChecksRemembered)
 
@@ -97,7 +99,8 @@ func (l *Ledger) runBlock(block *Block, mayHandOver bool) (*Result, error) {
 	switched := l.switchFormat()
 	l.storeMembers()
 	l.closeBlock(result)
-	if l.beginSeal(result, next); l.passed {
+	l.beginSeal(result, next)
+	if l.passed {
 		result.seal.mark = block.Mark()
 	}
 	if next != nil {
@@ -105,7 +108,7 @@ func (l *Ledger) runBlock(block *Block, mayHandOver bool) (*Result, error) {
 		l.beginEpoch(next, result.HeaderBytes)
 	}
 	result.Checkpoint = l.checkpoint(l.chain.Height == 1 || sealed || switched || l.charter.Rotation != rotation)
-	result.View = l.View()
+	result.View, result.Trials = l.View(), l.counts
 	return result, nil
 }
 
@@ -122,26 +125,27 @@ func (l *Ledger) executeInputs(block *Block) (started, repeatedBytes int) {
 	l.meter.beginBlock(int(set.BlockSteps), l.heldBack)
 	l.meter.disksFull = l.has(rule.FullDisks) && l.disksFull(block.Readings)
 	l.activateContracts()
+	agenda{l.state}.moveClock()
+	agenda{l.state}.inherit()
+	if l.predecessor.hasPorts {
+		l.broken = cmp.Or(l.broken, porting{l.state}.inherit())
+	}
 	l.makeRoom()
 	l.restartStreams()
 	l.concludePostponed()
 	l.deliver(block)
 	calls, queries := block.Calls, block.Queries
+	var reports []portReport
 	if l.closed() {
 		calls, queries = nil, slices.DeleteFunc(slices.Clone(queries), func(query *request.Query) bool {
 			return !TakenWhileClosed(l.format(), l.charter.Cut, query)
 		})
 	} else {
+		reports, queries = witnessing{l.strand}.takeReports(queries)
 		l.sweep()
+		l.meetPeers(block)
 	}
-	for _, call := range calls {
-		if l.admit(call) {
-			started++
-		} else {
-			repeatedBytes += len(call.Raw)
-		}
-		l.settle()
-	}
+	started, repeatedBytes = l.admitAll(calls)
 	for _, query := range queries {
 		l.takeQuery(query)
 	}
@@ -151,9 +155,11 @@ func (l *Ledger) executeInputs(block *Block) (started, repeatedBytes int) {
 	l.level()
 	l.seekWitnesses()
 	l.settle()
+	firings{l.strand}.fireDue()
 	l.runQueued()
 	l.report()
 	l.reviseAnswers()
+	witnessing{l.strand}.emitPages(reports)
 	l.emitPostings()
 	l.writePages()
 	return started, repeatedBytes
@@ -167,24 +173,20 @@ func (l *Ledger) closeBlock(result *Result) {
 		p.takenLog.flush()
 		p.makeUpForJam()
 		p.tellFates()
-		result.Batches = p.Seal(result.Batches, l.format(), l.takeStamp(p), l.clock.TimeMs, l.clock.ActiveMs)
+	}
+	sealed := make([][]Batch, len(l.peers))
+	l.spread(len(l.peers), func(_, n int) {
+		sealed[n] = l.peers[n].Seal(nil, l.format(), l.takeStamp(l.peers[n]), l.clock.TimeMs, l.clock.ActiveMs)
+	})
+	result.Batches = slices.Concat(sealed...)
+	l.emitChangeLog()
+	for _, p := range l.peers {
 		if p.Used() {
 			l.emit(&wire.Leaf{Statement: &wire.Leaf_StreamHead{StreamHead: l.head(p)}})
 		}
 	}
 	result.Leaves = slices.Clone(l.leaves)
 	l.leaves = slices.Delete(l.leaves, 0, len(l.leaves))
-}
-
-func (l *Ledger) randomBytes(size int) []byte { return appendRandom(nil, l.random, size) }
-
-// appendRandom uses only the generator's words, whose sequence is specified. The size is a multiple of eight.
-func appendRandom(to []byte, generator *rand.ChaCha8, size int) []byte {
-	to = slices.Grow(to, size)
-	for range size / 8 {
-		to = binary.LittleEndian.AppendUint64(to, generator.Uint64())
-	}
-	return to
 }
 
 // emit adds a leaf to the block, and returns its encoding.
@@ -216,6 +218,7 @@ func (l *Ledger) checkpoint(wanted bool) bool {
 		return false
 	}
 	l.chain.CheckpointMs, l.chain.BlocksSinceCheckpoint, l.chain.BytesSinceCheckpoint = l.clock.TimeMs, 0, 0
+	l.readPages = nil
 	if wanted && l.has(rule.RestingCheckpoints) && l.chain.Height > 1 {
 		l.chain.CheckpointMs += limits.CheckpointEveryMs
 	}

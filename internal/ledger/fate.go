@@ -52,7 +52,7 @@ func restoreFates(saved *ledgerpb.Fates) fates {
 	f := fates{Fates: cmp.Or(saved, &ledgerpb.Fates{})}
 	f.Proofs = append(f.Proofs, make([][]byte, len(f.Applied)-len(f.Proofs))...)
 	for i, serial := range f.Applied {
-		f.keep(serial, f.Proofs[i])
+		f.keep(serial, string(f.Proofs[i]))
 	}
 	for _, settled := range f.Settled {
 		f.spend(settled)
@@ -61,8 +61,8 @@ func restoreFates(saved *ledgerpb.Fates) fates {
 	return f
 }
 
-func (f *fates) keep(serial uint64, proof []byte) {
-	commit := appliedCommit{1 + len(proof)/limits.ProofUnitBytes, string(proof)}
+func (f *fates) keep(serial uint64, proof string) {
+	commit := appliedCommit{1 + len(proof)/limits.ProofUnitBytes, proof}
 	f.applied.Set(serial, commit)
 	f.weight += commit.weight
 }
@@ -88,7 +88,7 @@ func (f *fates) saved() *ledgerpb.Fates {
 // remember keeps the serial and the proof of a commit. With no room for it, it keeps only that trees so old may have been
 // committed. Refusing calls instead would let one faulty participant, by acknowledging late, stop the trade between the root
 // and this ledger.
-func (f *fates) remember(t *ledgerpb.Tree, proof []byte) {
+func (f *fates) remember(t *ledgerpb.Tree, proof string) {
 	if f.weight < limits.Unfinished {
 		f.keep(t.Serial, proof)
 	} else {
@@ -103,31 +103,64 @@ func (f *fates) findSettled(serial uint64) (place int, found bool) {
 
 // onDecision applies a root's decision. Counting no votes is an abort.
 func (l *Ledger) onDecision(root *peer, serial uint64, counted uint32, proof []byte) {
-	p := root.trees.bySerial.Get(serial)
+	p := l.treeIn(root.trees, serial)
 	if p == nil {
 		l.compareWithSettlement(root, serial, counted > 0, proof)
 		return
 	}
+<<<<<<< main
 	if counted = min(counted, p.Votes); counted > 0 && l.has(rule.FatesRecorded) {
 		root.fates.remember(p.Tree, proof)
 		root.takenLog.add(serial, counted, p.Tree.Signers, p.Tree.Id, proof)
+||||||| base
+	if counted = min(counted, p.Votes); counted > 0 && l.has(rule.FatesRecorded) {
+		root.fates.remember(p.Tree, proof)
+		root.takenLog.add(serial, counted, p.Tree.Signers, p.Tree.Id)
+=======
+	counted = min(counted, p.Votes)
+	if counted > 0 && l.has(rule.FatesRecorded) {
+		l.recordCommit(root, p.Tree, counted, string(proof))
+>>>>>>> theirs
 	}
 	l.leave(p, counted)
 }
 
+func (l *Ledger) recordCommit(root *peer, t *ledgerpb.Tree, counted uint32, proof string) {
+	if l.trial != nil {
+		l.trial.later(func(l *strand) { l.recordCommit(root, t, counted, proof) })
+		return
+	}
+	root.fates.remember(t, proof)
+	root.takenLog.add(counted, t)
+}
+
 // compareWithSettlement heeds only a root's first decision. It answers any later question about the tree with an abort,
 // since it has forgotten it.
+<<<<<<< main
 func (l *Ledger) compareWithSettlement(root *peer, serial uint64, commit bool, proof []byte) {
+||||||| base
+func (l *Ledger) compareWithSettlement(root *peer, serial uint64, commit bool) {
+=======
+func (l *Ledger) compareWithSettlement(root *peer, serial uint64, commit bool) {
+	l.inTurn()
+>>>>>>> theirs
 	f := &root.fates
 	place, found := f.findSettled(serial)
 	if !found || f.Settled[place].Answered {
 		return
 	}
 	settled := f.Settled[place]
+<<<<<<< main
 	if commit {
 		l.recordSettled(root, settled, proof)
 	}
 	if settled.Answered = true; settled.Commit == commit {
+||||||| base
+	if settled.Answered = true; settled.Commit == commit {
+=======
+	settled.Answered = true
+	if settled.Commit == commit {
+>>>>>>> theirs
 		return
 	}
 	f.Clashes, f.ClashSerial, f.ClashMs = f.Clashes+1, serial, l.clock.TimeMs
@@ -203,7 +236,7 @@ const finishedTogether = 1024
 
 // finishCommit states that every participant has taken a commit, and has them forget it.
 func (l *Ledger) finishCommit(c *committed) {
-	delete(l.unapplied, c.key)
+	l.unapplied.Delete(c.key)
 	l.records.commits.Retire(c)
 	applied := &wire.Applied{Submitter: c.Submitter, Id: c.Id, DroppedBy: c.DroppedBy}
 	if len(c.DroppedBy) > 0 || l.unsureOf(c.key) == nil {
@@ -226,17 +259,24 @@ func (l *Ledger) finishCommit(c *committed) {
 // announceSplit puts a split in the history of the call's signers, which otherwise says only that the call committed.
 func (l *Ledger) announceSplit(c *ledgerpb.Committed, dropper *peer) {
 	if l.has(rule.SplitsAnnounced) {
+<<<<<<< main
 		t := &ledgerpb.Tree{Root: l.name, Id: c.Id, Signers: l.lookUp(c.Submitter, c.Id).outcome.Signers}
 		if resent := (levelling{l, dropper}).resent(idKey(c.Submitter, c.Id)); len(resent.GetSigners()) > len(t.Signers) {
 			t.Signers = resent.Signers // A stub does not name the co-signers.
 		}
+||||||| base
+		t := &ledgerpb.Tree{Root: l.name, Id: c.Id, Signers: l.lookUp(c.Submitter, c.Id).outcome.Signers}
+=======
+		outcome := l.lookUp(c.Submitter, c.Id).outcome
+		t := &ledgerpb.Tree{Root: l.name, Id: c.Id, Signers: outcome.Signers, Firing: outcome.Firing}
+>>>>>>> theirs
 		l.emitEvent(t, &ledgerpb.Emitted{Name: request.SplitEvent, Data: fmt.Appendf(nil, `{"dropped_by":%q}`, dropper.Peer())})
 	}
 }
 
 // noteApplied tells, in the outcome of a commit, how far that has been applied.
 func (l *Ledger) noteApplied(key string, outcome *wire.Outcome) {
-	if c := l.unapplied[key]; c != nil {
+	if c := l.unapplied.Get(key); c != nil {
 		outcome.Applied, outcome.DroppedBy = false, slices.Clone(c.DroppedBy)
 		if len(c.DroppedBy) > 0 && l.has(rule.SplitsAnnounced) {
 			outcome.Standing = unanswered(c)

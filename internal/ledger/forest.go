@@ -37,7 +37,7 @@ func (f *forest) add(p *presence) {
 		f.fences++
 	}
 	f.bySerial.Set(p.Tree.Serial, p)
-	p.forest, p.previous = f, f.last
+	p.previous = f.last
 	if f.last == nil {
 		f.first = p
 	} else {
@@ -91,7 +91,7 @@ func (l *Ledger) forestOf(root string) *forest {
 // presenceOf returns nil if the tree is not present.
 func (l *Ledger) presenceOf(root string, serial uint64) *presence {
 	if f := l.forestOf(root); f != nil {
-		return f.bySerial.Get(serial)
+		return l.treeIn(f, serial)
 	}
 	return nil
 }

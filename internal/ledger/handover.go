@@ -92,6 +92,9 @@ func (l *Ledger) changeScheme(successors *wire.ValidatorSet) *wire.Fault {
 	case certify.CheckSet(l.config.Verifier, next) != nil:
 		return l.fault(contract.Invalid, reason.BadScheme)
 	}
+	if fault := (porting{l.state}).keepScheme(); fault != nil {
+		return fault
+	}
 	l.successors = next
 	return nil
 }

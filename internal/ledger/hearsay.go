@@ -26,6 +26,7 @@ var passable = map[reason.Cause]string{
 	reason.QueueFull: contract.Overloaded, reason.HoldsCapped: contract.Overloaded, reason.StreamFull: contract.Overloaded,
 	reason.DisksFull: contract.Overloaded, reason.SettledBefore: contract.Conflict,
 	reason.FalseCall: contract.Failed, reason.TooManySegments: contract.Failed, reason.Misplaced: contract.Conflict,
+	reason.DelegateUnknown: contract.Conflict,
 }
 
 // rootsOwn are the causes for which a root turns a call away.
@@ -36,7 +37,8 @@ var rootsOwn = []reason.Cause{
 
 func (l *Ledger) mayBePassedOn(fault *wire.Fault) bool {
 	cause := reason.Cause(fault.Cause)
-	if cause == reason.SettledBefore && !l.has(rule.SettlementsChecked) {
+	if cause == reason.SettledBefore && !l.has(rule.SettlementsChecked) ||
+		cause == reason.DelegateUnknown && !l.has(rule.Delegates) {
 		return false
 	}
 	return passable[cause] == fault.Code && fault.Reason == "" && len(fault.Details) >= cause.Details()

@@ -18,7 +18,7 @@ import (
 // host is the ledger as one run of one segment sees it. Every operation but a wait is logged with its answer. A later
 // run takes its answers from the log until that runs out, so it repeats no effect.
 type host struct {
-	ledger  *Ledger
+	ledger  *strand
 	segment *segment
 	// unread is the part of the log that this run has not reached.
 	unread []byte
@@ -43,6 +43,8 @@ type ending struct {
 	calls   []*callRecord
 	forward *callRecord
 	fields  []byte
+	// wait is set if the run has queued for a hold.
+	wait *hold.Waiter
 	// suspended is set if the run has done a block's worth of work, and must go on at its next turn.
 	suspended bool
 }
@@ -91,12 +93,15 @@ func (l *Ledger) run(s *segment) ending {
 func (h *host) call(program contract.Program) (value []byte, panicked any) {
 	defer func() { panicked = recover() }()
 	s := h.segment
+	if firing := s.firing(); firing != nil {
+		timerHost{h}.claim(firing.Name)
+	}
 	handler := program.Method(s.method)
 	if handler == nil {
 		h.reject(contract.NotFound, reason.NoMethod, s.contract, s.method)
 	}
 	switch {
-	case handler.Allows(h):
+	case s.firing() != nil || handler.Allows(h):
 	case h.Caller() != "":
 		h.reject(contract.Unauthorized, reason.CallerBarred, h.Caller())
 	default:
@@ -108,6 +113,7 @@ func (h *host) call(program contract.Program) (value []byte, panicked any) {
 // panicked certifies a panic's words only if they are a string, and so the contract's own. An error may be worded by Go or
 // by a library, and may hold an address.
 func (l *Ledger) panicked(s *segment, value any) *wire.Fault {
+	l.inTurn()
 	if words, own := value.(string); own {
 		return l.fault(contract.Failed, reason.PanickedWith, words)
 	}
@@ -123,12 +129,17 @@ func (h *host) reject(code string, cause reason.Cause, details ...any) {
 
 // begin starts an operation. If an earlier run did it, begin returns its answer. Otherwise end must follow.
 func (h *host) begin(kind byte, subject string) (answer []byte, replayed bool) {
+	if h.inside { // The contract has recovered from a panic of the ledger's.
+		h.ledger.inTurn()
+	}
 	h.stopIfOver()
-	if h.operations++; h.operations > limits.Operations {
+	h.operations++
+	if h.operations > limits.Operations {
 		h.reject(contract.Failed, reason.TooManyOperations, limits.Operations)
 	}
 	if !h.Replaying() {
-		if h.suspended = len(h.written) > 0 && h.ledger.spent() > h.until; h.suspended {
+		h.suspended = len(h.written) > 0 && h.ledger.spent() > h.until
+		if h.suspended {
 			h.unwind()
 		}
 		h.inside = true
@@ -148,9 +159,10 @@ func (h *host) end(kind byte, subject string, answer []byte, kept int) {
 	l, p, size := h.ledger, h.segment.presence, len(subject)+len(answer)+kept
 	h.written = appendField(appendField(append(h.written, kind), subject), answer)
 	l.meter.spent += operationSteps + size/bytesPerStep
-	fits := p.account.Fits(hold.Bytes, operationBytes+size, l.holds.Caps)
+	fits := l.hasRoomToKeep(p, operationBytes+size)
 	p.charge(operationBytes + size) // The hold stays until the decision, even if the tree fails now.
-	if p.BytesUsed += uint32(operationBytes + size); p.BytesUsed > limits.TreeBytes {
+	p.BytesUsed += uint32(operationBytes + size)
+	if p.BytesUsed > limits.TreeBytes {
 		h.reject(contract.Failed, reason.TreeTooLarge, limits.TreeBytes)
 	}
 	if !fits {
@@ -274,9 +286,13 @@ func (h *host) RejectFor(code string, cause reason.Cause, details ...string) {
 	h.fail(h.ledger.faultOf(code, cause, details))
 }
 
-// checkCode keeps for the ledger the codes that tell a client to retry, or that its id is taken.
+// isContractsCode keeps for the ledger the codes that tell a client to retry, or that its id is taken.
+func isContractsCode(code string) bool {
+	return request.ValidName(code) && !contract.Retryable(code) && code != request.IDReused
+}
+
 func (h *host) checkCode(code, words string) {
-	if !request.ValidName(code) || contract.Retryable(code) || code == request.IDReused {
+	if !isContractsCode(code) {
 		h.reject(contract.Failed, reason.BadCode, code, words)
 	}
 }

@@ -6,10 +6,24 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/hold"
+	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/rule"
 )
+
+// taker gives the holds that most methods need.
+type taker interface {
+	Read(owner *hold.Owner, at tree.Position, key string, mode hold.Mode) (hold.Value, hold.Verdict)
+	Write(owner *hold.Owner, at tree.Position, key string, value hold.Value) hold.Verdict
+	AddInAnyOrder(owner *hold.Owner, at tree.Position, key string, amount int64) hold.Verdict
+}
+
+// table is for the rest, which no trial can take.
+func (h *host) table() *hold.Table {
+	h.ledger.inTurn()
+	return h.ledger.holds
+}
 
 func (h *host) Get(key string, lock contract.Lock) []byte {
 	if answer, replayed := h.begin('g', key); replayed {
@@ -17,13 +31,16 @@ func (h *host) Get(key string, lock contract.Lock) []byte {
 	}
 	var value hold.Value
 	verdict := hold.Granted
+	if lock != contract.Unlocked && h.lockLog(key, false) {
+		lock = contract.Unlocked
+	}
 	switch lock {
 	case contract.Unlocked:
 		value = h.ledger.store.Get(h.fullKey(key))
 	case contract.ForUpdate:
-		value, verdict = h.ledger.holds.Read(h.owner(), h.at, h.fullKey(key), hold.Exclusive)
+		value, verdict = h.ledger.taker.Read(h.owner(), h.at, h.fullKey(key), hold.Exclusive)
 	default:
-		value, verdict = h.ledger.holds.Read(h.owner(), h.at, h.fullKey(key), hold.Shared)
+		value, verdict = h.read(h.fullKey(key))
 	}
 	h.obey(verdict, key)
 	record := value.JSON()
@@ -33,17 +50,19 @@ func (h *host) Get(key string, lock contract.Lock) []byte {
 
 func (h *host) Put(key string, value []byte) {
 	if _, replayed := h.begin('p', key); !replayed {
+		h.refuseKeyOfLog(key)
 		h.checkValue(value)
 		h.keepFields(key, value)
-		h.obey(h.ledger.holds.Write(h.owner(), h.at, h.fullKey(key), hold.Record(value)), key)
+		h.obey(h.ledger.taker.Write(h.owner(), h.at, h.fullKey(key), hold.Record(value)), key)
 		h.end('p', key, nil, len(value))
 	}
 }
 
 func (h *host) Delete(key string) {
 	if _, replayed := h.begin('d', key); !replayed {
+		h.refuseKeyOfLog(key)
 		h.keepFields(key, nil)
-		h.obey(h.ledger.holds.Write(h.owner(), h.at, h.fullKey(key), nil), key)
+		h.obey(h.ledger.taker.Write(h.owner(), h.at, h.fullKey(key), nil), key)
 		h.end('d', key, nil, 0)
 	}
 }
@@ -54,10 +73,11 @@ func (h *host) Scan(prefix, after string, limit int) []contract.Entry {
 		if limit < 1 || limit > limits.ScanEntries {
 			h.reject(contract.Failed, reason.BadScanLimit, limits.ScanEntries)
 		}
+		h.lockLog(prefix, true)
 		base := h.segment.contract + "/"
 		after = after[:min(len(after), limits.KeyBytes)] // The rest is beyond the end of any key, and so orders none.
 		room := limits.TreeBytes - int(h.segment.presence.BytesUsed)
-		found, verdict := h.ledger.holds.Scan(h.owner(), h.at, h.fullPrefix(prefix), base+after, limit, room)
+		found, verdict := h.table().Scan(h.owner(), h.at, h.fullPrefix(prefix), base+after, limit, room)
 		h.obey(verdict, prefix)
 		for _, each := range found {
 			answer = appendField(appendField(answer, each.Key[len(base):]), each.Value.JSON())
@@ -77,7 +97,8 @@ func (h *host) Scan(prefix, after string, limit int) []contract.Entry {
 func (h *host) Open(key string) bool {
 	answer, replayed := h.begin('o', key)
 	if !replayed {
-		created, verdict := h.ledger.holds.Open(h.owner(), h.at, h.fullKey(key))
+		h.refuseKeyOfLog(key)
+		created, verdict := h.table().Open(h.owner(), h.at, h.fullKey(key))
 		h.obey(verdict, key)
 		if created {
 			answer = []byte{1}
@@ -89,12 +110,21 @@ func (h *host) Open(key string) bool {
 
 func (h *host) Add(key string, amount int64) {
 	if _, replayed := h.begin('a', key); !replayed {
+		h.refuseKeyOfLog(key)
 		verdict := h.add(key, amount)
 		h.awaitOtherBranches(verdict, key, amount)
 		h.obey(verdict, key)
+<<<<<<< main
 		h.segment.Passed = false
 		h.revive(key, amount)
 		h.noteRoom(key, amount)
+||||||| base
+		h.ledger.revive(h.segment, key)
+		h.noteRoom(key, amount)
+=======
+		h.ledger.revive(h.segment, key)
+		h.ledger.noteRoom(h.owner(), h.fullKey(key), amount)
+>>>>>>> theirs
 		h.end('a', key, nil, 0)
 	}
 }
@@ -102,7 +132,8 @@ func (h *host) Add(key string, amount int64) {
 func (h *host) Balance(key string) (int64, bool) {
 	answer, replayed := h.begin('b', key)
 	if !replayed {
-		amount, verdict := h.ledger.holds.Amount(h.owner(), h.at, h.fullKey(key))
+		h.refuseKeyOfLog(key)
+		amount, verdict := h.table().Amount(h.owner(), h.at, h.fullKey(key))
 		if verdict != hold.Missing {
 			h.obey(verdict, key)
 			answer = binary.AppendVarint(nil, amount)
@@ -114,6 +145,8 @@ func (h *host) Balance(key string) (int64, bool) {
 }
 
 func (h *host) owner() *hold.Owner { return &h.segment.presence.owner }
+
+func (h *host) newestWait() *hold.Waiter { return h.owner().Waiters()[len(h.owner().Waiters())-1] }
 
 func (h *host) fullKey(key string) string {
 	if key == "" {
@@ -145,7 +178,11 @@ func (h *host) checkValue(value []byte) {
 func (h *host) obey(verdict hold.Verdict, key string) {
 	switch verdict {
 	case hold.Granted:
+	case hold.Unclaimed:
+		h.ledger.trial.giveUp()
 	case hold.Queued, hold.Uncertain:
+		h.refuseIfCrowded()
+		h.wait = h.newestWait()
 		if h.ledger.has(rule.WaitsTimed) {
 			h.segment.WaitingSinceMs = h.ledger.clock.TimeMs
 		}

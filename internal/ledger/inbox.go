@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"harbourline.example/calltree/contract"
-	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -19,9 +18,17 @@ import (
 // Running a call never looks at the inbox, so an ordinary deal pays nothing for it. Instead, whoever reads an inbox looks up what
 // has become of each draft. A draft is dropped when a reader finds it expired, or has ended when its sender needs the room.
 //
+<<<<<<< main
 // A leader may order a query again for as long as that is valid. Signatures are only ever added, or replaced by those of a newer
 // key, and a draft that has ended is never stored again, so doing that changes nothing. But a send that was turned down might
 // pass later, so its fault is noted, as a dry run is, until its query expires.
+||||||| base
+// A leader may order a query again for as long as that is valid. Signatures are only ever added, or replaced by those of a newer
+// key, and a draft that has ended is never stored again, so doing that changes nothing.
+=======
+// A leader may order a query again for as long as that is valid. Signatures are only ever added, or replaced by those of a
+// weightier key, and a draft that has ended is never stored again, so doing that changes nothing.
+>>>>>>> theirs
 
 const (
 	// draftPrefix is followed by a digest, and inboxPrefix by member/sender/digest.
@@ -55,6 +62,7 @@ func (l *Ledger) draftAt(place string) sharedDraft {
 }
 
 // useInbox answers a query that request.CheckInbox has passed.
+<<<<<<< main
 func (l *Ledger) useInbox(query *request.Query) (answer *wire.Answer) {
 	switch inbox := query.Inbox; {
 	case inbox.GetSend() != nil && l.has(rule.RefusedSendsNoted):
@@ -70,9 +78,33 @@ func (l *Ledger) useInbox(query *request.Query) (answer *wire.Answer) {
 		answer = l.withdraw(query.Signer, l.openDraft(&wire.SharedDraft{Call: inbox.GetWithdraw()}))
 	}
 	answer.Digest = query.Claim.Digest[:]
+||||||| base
+func (l *Ledger) useInbox(query *request.Query) (answer *wire.Answer) {
+	switch inbox := query.Inbox; {
+	case inbox.GetSend() != nil:
+		answer = l.sendDraft(query.Signer, l.openDraft(inbox.GetSend()))
+	case inbox.GetList() != nil:
+		answer = l.listDrafts(query.Signer, inbox.GetList())
+	case inbox.GetLookUp() != nil:
+		call := l.openDraft(&wire.SharedDraft{Call: inbox.GetLookUp()}).call
+		answer = &wire.Answer{Outcomes: []*wire.Outcome{l.wholeOutcome(l.standing(call))}}
+	default:
+		answer = l.withdraw(query.Signer, l.openDraft(&wire.SharedDraft{Call: inbox.GetWithdraw()}))
+	}
+	answer.Digest = query.Claim.Digest[:]
+=======
+func (l *Ledger) useInbox(who asker, query *request.Query) (answer *wire.Answer) {
+	if listing := query.Inbox.GetList(); listing != nil {
+		answer = l.listDrafts(who, listing)
+	} else {
+		answer = l.useDraft(who, query.Inbox)
+	}
+	answer.Digest = query.AnswerName(who.Delegate() != nil)
+>>>>>>> theirs
 	return answer
 }
 
+<<<<<<< main
 func (l *Ledger) sendUnlessTurnedDown(query *request.Query) *wire.Answer {
 	if lateMs := l.clock.TimeMs - query.ExpiresMs; lateMs > 0 { // It has waited for its turn, and its note may be gone.
 		return &wire.Answer{Fault: l.fault(contract.Expired, reason.QueryExpired, lateMs)}
@@ -91,6 +123,26 @@ func (l *Ledger) sendUnlessTurnedDown(query *request.Query) *wire.Answer {
 		l.noteUntil(query.ExpiresMs, key, encode(answer.Fault))
 	}
 	return answer
+||||||| base
+=======
+func (l *Ledger) useDraft(who asker, asked *wire.InboxQuery) *wire.Answer {
+	shared, looks := asked.GetSend(), asked.GetLookUp() != nil
+	if looks {
+		shared = &wire.SharedDraft{Call: asked.GetLookUp()}
+	} else if shared == nil {
+		shared = &wire.SharedDraft{Call: asked.GetWithdraw()}
+	}
+	d := l.openDraft(shared)
+	switch {
+	case looks && who.SeesCall(d.call.Method):
+		return &wire.Answer{Outcomes: []*wire.Outcome{l.wholeOutcome(l.standing(d.call))}}
+	case !who.Calls(d.call.Method):
+		return &wire.Answer{Fault: l.outOfScope(who, d.call.Method)}
+	case asked.GetSend() != nil:
+		return l.sendDraft(who.member, d)
+	}
+	return l.withdraw(who.String(), d)
+>>>>>>> theirs
 }
 
 func (l *Ledger) sendDraft(member string, sent sharedDraft) *wire.Answer {
@@ -164,40 +216,6 @@ func (l *Ledger) checkDraft(call *request.Call) *wire.Fault {
 	return nil
 }
 
-// addSignatures takes the given signatures of an encoded call where there are none yet, or only those of an earlier key.
-func (l *Ledger) addSignatures(call *request.Call, encoded []byte, kept, given []*wire.Signature) *wire.Fault {
-	digest := request.CallDigest(encoded)
-	for i, signer := range call.Signers {
-		renewed := l.signedByOldKey(signer, kept[i]) && l.signedBy(signer, given[i]) && !l.signedByOldKey(signer, given[i])
-		stands := l.signedBy(signer, kept[i]) && !renewed
-		if len(given[i].Signature) == 0 || stands || bytes.Equal(given[i].Signature, kept[i].Signature) {
-			continue
-		}
-		l.meter.spent += signatureSteps
-		claim := identity.Claim{Digest: request.SignerDigest(digest, i, 1), Signature: given[i]}
-		if !l.signedBy(signer, given[i]) || !l.config.Verifier.Signatures([]identity.Claim{claim})[0] {
-			return l.fault(contract.Unauthorized, reason.DraftSignature, signer)
-		}
-		kept[i] = given[i]
-	}
-	return nil
-}
-
-// shown takes from an open draft the signatures of retired keys, so that its signers can see who must sign it again.
-func (l *Ledger) shown(d sharedDraft, outcome *wire.Outcome) *wire.SharedDraft {
-	if request.Over(outcome) {
-		return d.SharedDraft
-	}
-	for _, signatures := range [][]*wire.Signature{d.Signatures, d.Rehearsal} {
-		for i, signer := range d.call.Signers {
-			if !l.signedBy(signer, signatures[i]) {
-				signatures[i] = &wire.Signature{}
-			}
-		}
-	}
-	return d.SharedDraft
-}
-
 // keepDraft stores a draft in place of what was stored for it. A new one counts against its sender's quota.
 func (l *Ledger) keepDraft(d sharedDraft, stored []byte) *wire.Fault {
 	if stored == nil {
@@ -252,21 +270,28 @@ func (l *Ledger) places(prefix, after string, most int) (places []string) {
 	return places
 }
 
-func (l *Ledger) listDrafts(member string, asked *wire.InboxListing) *wire.Answer {
-	prefix, answer, room := inboxPrefix+member+"/", &wire.Answer{Inbox: &wire.InboxPage{}}, limits.InboxPageBytes
+func (l *Ledger) listDrafts(who asker, asked *wire.InboxListing) *wire.Answer {
+	prefix, answer, room := inboxPrefix+who.member+"/", &wire.Answer{Inbox: &wire.InboxPage{}}, limits.InboxPageBytes
 	for n, place := range l.places(prefix, prefix+asked.Cursor, limits.InboxPageDrafts) {
 		d := l.draftAt(place)
 		outcome := l.summary(d.call)
 		if d.call.ExpiresMs < l.clock.TimeMs {
 			l.dropDraft(d)
+<<<<<<< main
 		} else if asked.Ended || !request.Over(outcome) {
 			if fault := l.outdatedBy(d, outcome); fault != nil { // Earlier clients would refuse a leaf with a new field.
 				outcome = unstarted(d.call, wire.Status_STATUS_UNKNOWN)
 				outcome.Fault = fault
 			}
+||||||| base
+		} else if asked.Ended || !request.Over(outcome) {
+=======
+		} else if (asked.Ended || !request.Over(outcome)) && who.SeesCall(d.call.Method) {
+>>>>>>> theirs
 			answer.Inbox.Drafts, answer.Outcomes = append(answer.Inbox.Drafts, l.shown(d, outcome)), append(answer.Outcomes, outcome)
 		}
-		if room -= d.SizeVT() + outcome.SizeVT(); room < 0 || n+1 == limits.InboxPageDrafts {
+		room -= d.SizeVT() + outcome.SizeVT()
+		if room < 0 || n+1 == limits.InboxPageDrafts {
 			answer.Inbox.Cursor = place[len(prefix):]
 			break
 		}

@@ -115,7 +115,7 @@ func (l *Ledger) fateOf(asked *wire.FateRequest, serial uint64) *wire.FateRespon
 		}
 		return fate
 	}
-	for _, c := range l.unapplied {
+	for c := range l.unapplied.Values() {
 		if c.Serial == serial {
 			return &wire.FateResponse{Fate: wire.Fate_FATE_COMMITTED, CommitProof: c.Proof}
 		}
@@ -132,7 +132,7 @@ func (l *Ledger) knownSerials(root string) (serials []uint64) {
 		}
 	} else if root == l.name {
 		serials = slices.Collect(l.rooted.bySerial.Keys())
-		for _, c := range l.unapplied {
+		for c := range l.unapplied.Values() {
 			serials = append(serials, c.Serial)
 		}
 	}

@@ -19,12 +19,34 @@ func (l *Ledger) Inspect() *wire.Inspection {
 	inspection := &wire.Inspection{
 		Ledger: l.name, Height: l.chain.Height, TimeMs: l.clock.TimeMs, StateDigest: l.chain.StateDigest,
 		Validators: c.Validators, Rotation: c.Rotation, NextProposal: c.Enacted, Limits: c.Limits, Contracts: c.Contracts,
+<<<<<<< main
 		Undecided: uint32(l.undecided()), Unacknowledged: uint32(len(l.unapplied)), Queued: uint32(l.meter.queued), Members: c.Members,
 		Observers: c.Observers, Sites: c.Sites, Era: l.era().name(),
+||||||| base
+		Undecided: uint32(l.undecided()), Unacknowledged: uint32(len(l.unapplied)), Queued: uint32(l.meter.queued), Members: c.Members,
+		Observers: c.Observers, Sites: c.Sites,
+=======
+		Undecided: uint32(l.undecided()), Unacknowledged: uint32(l.unapplied.Len()), Queued: uint32(l.meter.queued), Members: c.Members,
+		Observers: c.Observers, Sites: c.Sites, HeldTimers: c.HeldTimers,
+>>>>>>> theirs
 	}
+<<<<<<< main
 	inspection.Cut = l.inspectCut()
 	highest := l.highestVersions()
 	inspection.SkippedVersions = c.SkippedVersions
+||||||| base
+	inspection.Cut = l.inspectCut()
+	highest := map[string]uint32{}
+	for _, known := range c.Known {
+		highest[known.Name] = max(highest[known.Name], known.Version)
+	}
+=======
+	inspection.Cut, inspection.Ports = l.inspectCut(), porting{l.state}.statuses()
+	highest := map[string]uint32{}
+	for _, known := range c.Known {
+		highest[known.Name] = max(highest[known.Name], known.Version)
+	}
+>>>>>>> theirs
 	for _, name := range slices.Sorted(maps.Keys(highest)) {
 		inspection.HighestVersions = append(inspection.HighestVersions, &wire.ContractVersion{Name: name, Version: highest[name]})
 		if l.isUnlocated(name) {
@@ -59,11 +81,19 @@ func (l *Ledger) Inspect() *wire.Inspection {
 			root = &wire.RootHolds{Root: p.Tree.Root, All: &wire.HoldCounts{}, Old: &wire.HoldCounts{}}
 			roots[root.Root] = root
 		}
-		for _, h := range p.owner.Holds() {
-			age := l.holdAge(p, h.SinceMs)
+		add := func(kind hold.Kind, age int64) {
 			root.OldestMs = max(root.OldestMs, age)
-			if count(root.All, h.Kind()); age > limits.OldHoldMs {
-				count(root.Old, h.Kind())
+			count(root.All, kind)
+			if age > limits.OldHoldMs {
+				count(root.Old, kind)
+			}
+		}
+		for _, h := range p.owner.Holds() {
+			add(h.Kind(), l.holdAge(p, h.SinceMs))
+		}
+		for _, outside := range (porting{l.state}).holdsOutside(p) {
+			if !outside.Queued {
+				add(hold.Reservation, outside.AgeMs)
 			}
 		}
 	})
@@ -83,7 +113,7 @@ func (l *Ledger) holdAge(p *presence, sinceMs int64) int64 {
 }
 
 func holding(p *presence) bool {
-	return !p.Tree.DryRun && len(p.owner.Holds())+len(p.owner.Waiters()) > 0
+	return !p.Tree.DryRun && len(p.owner.Holds())+len(p.owner.Waiters())+len(p.Asks) > 0
 }
 
 func count(counts *wire.HoldCounts, kind hold.Kind) {
@@ -118,7 +148,7 @@ func (l *Ledger) Holds(key, root string) []*wire.HoldDetail {
 // wait for. A call that holds nothing is listed with no key, and so is a commit that a participant has not acknowledged.
 func (l *Ledger) Follow(id string) []*wire.HoldDetail {
 	details := l.holdsOf(func(p *presence) bool { return p.Tree.Id == id }, func(*wire.HoldDetail) bool { return true })
-	details = append(details, l.unacknowledged(id)...)
+	details = slices.Concat(details, l.unacknowledged(id), porting{l.state}.endingsOf(id))
 	wanted := map[string]bool{}
 	for _, detail := range details {
 		if detail.Queued {
@@ -135,7 +165,7 @@ func (l *Ledger) Follow(id string) []*wire.HoldDetail {
 // unacknowledged lists the commits with an id that some participant is not yet known to have applied. The root no longer has
 // their co-signers or their age at hand.
 func (l *Ledger) unacknowledged(id string) (details []*wire.HoldDetail) {
-	for _, c := range l.unapplied {
+	for c := range l.unapplied.Values() {
 		if c.Id != id {
 			continue
 		}
@@ -167,14 +197,15 @@ func (l *Ledger) holdsOf(chosen func(*presence) bool, shown func(*wire.HoldDetai
 		return cmp.Or(cmp.Compare(a.JoinedMs, b.JoinedMs), cmp.Compare(a.Tree.Priority, b.Tree.Priority))
 	})
 	for _, p := range listed {
+		outside := porting{l.state}.holdsOutside(p)
 		add := func(detail *wire.HoldDetail) {
 			if shown(detail) {
 				detail.Root, detail.Signers, detail.Id = p.Tree.Root, slices.Clone(p.Tree.Signers), p.Tree.Id
-				detail.Serial, detail.WaitingFor = p.Tree.Serial, waitingFor(p)
+				detail.Serial, detail.WaitingFor = p.Tree.Serial, waitingFor(p, outside)
 				details = append(details, detail)
 			}
 		}
-		if !holding(p) {
+		if p.Tree.DryRun || len(p.owner.Holds())+len(p.owner.Waiters())+len(outside) == 0 {
 			add(&wire.HoldDetail{Mode: "none", AgeMs: l.clock.ActiveMs - p.JoinedMs})
 			continue
 		}
@@ -185,12 +216,20 @@ func (l *Ledger) holdsOf(chosen func(*presence) bool, shown func(*wire.HoldDetai
 			waited := l.clock.ActiveMs - w.SinceMs
 			add(&wire.HoldDetail{Key: w.Key(), Mode: w.Kind().String(), Amount: w.Amount, AgeMs: waited, Queued: true})
 		}
+		for _, detail := range outside {
+			add(detail)
+		}
 	}
 	return details
 }
 
-func waitingFor(p *presence) string {
+func waitingFor(p *presence, outside []*wire.HoldDetail) string {
 	var awaited []string
+	for _, detail := range outside {
+		if detail.Queued {
+			awaited = append(awaited, "the outside system to answer the try "+detail.Key)
+		}
+	}
 	for _, w := range p.owner.Waiters() {
 		awaited = append(awaited, "a hold on "+w.Key())
 	}

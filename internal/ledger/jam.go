@@ -11,9 +11,12 @@ import "harbourline.example/calltree/internal/protocol/rule"
 
 // withholds reports whether a message must be left out of a stream, and if so remembers that.
 func (l *Ledger) withholds(to *peer) bool {
-	jammed := to.Jammed()
-	to.Withheld = to.Withheld || jammed && l.has(rule.WithholdingNoted)
-	return jammed
+	if !to.Jammed() {
+		return false
+	}
+	l.inTurn()
+	to.Withheld = to.Withheld || l.has(rule.WithholdingNoted)
+	return true
 }
 
 // makeUpForJam tells a peer that messages have been withheld, once it can be told. The peer first hears of those parts of its

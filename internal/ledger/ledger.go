@@ -8,6 +8,7 @@
 //	format.go    it is executed by the rules of its time
 //	execute.go   the steps of one block, and its header
 //	admit.go     the root checks a signed call against what it remembers of the id, and starts a tree
+//	firing.go    or starts one itself, for a contract's timer
 //	segment.go   a method runs, through host.go, until it returns or must wait
 //	meter.go     or waits for its turn, if the block has no room for it
 //	send.go      its calls and its result go into streams
@@ -20,11 +21,11 @@
 //	cut.go       a ledger that has lost blocks or its quorum goes on from what is left
 //	sweep.go     deadlines, leases, wounds and suspicion end the trees that do not end by themselves
 //
-// memory.go says who owns the bytes and the records along the way. docs/protocol.md gives the rules and the reasons for them.
+// layers.go divides that work among types, and trial.go among threads. memory.go says who owns the bytes and the records along
+// the way. docs/design/protocol.md gives the rules and the reasons for them.
 package ledger
 
 import (
-	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -65,6 +66,7 @@ type Config struct {
 	Sampled func(key string, by Invocation)
 	// QueueBytes, if it is set, replaces limits.QueueBytes. All replicas must agree on it, so only the simulator sets it.
 	QueueBytes int
+<<<<<<< main
 }
 
 // Ledger is one replica of one ledger. It is not safe for concurrent use.
@@ -133,6 +135,76 @@ type Ledger struct {
 	nextFormat uint32
 	// broken is why this validator cannot go on.
 	broken error
+||||||| base
+}
+
+// Ledger is one replica of one ledger. It is not safe for concurrent use.
+type Ledger struct {
+	config Config
+	name   string
+	store  *digestingStore
+	// latecomer is set if the ledger is not in the genesis.
+	latecomer   bool
+	predecessor predecessor
+
+	version   uint32
+	chain     *ledgerpb.Chain
+	clock     *ledgerpb.Clock
+	charter   *ledgerpb.Charter
+	retention *ledgerpb.Retention
+	members   map[string]*wire.Member
+	// fingerprints are those of the members' keys.
+	fingerprints map[string]fingerprints
+	programs     map[programKey]contract.Program
+	sources      sources
+
+	// Peers by name, and in the order of their names.
+	streams map[string]*peer
+	peers   []*peer
+	// latecomers names the peers that are not in the genesis, in order. It is replaced, and never changed.
+	latecomers []string
+
+	holds *hold.Table
+	meter meter
+	// requested has the keys of the requests that wait for their turn.
+	requested map[string]bool
+	records   records
+	// Trees rooted here. They are running, by id key, until they are decided. Commits then wait for their holders.
+	rooted      *forest
+	running     map[string]*presence
+	bySubmitter map[string]int
+	unapplied   map[string]*committed
+	shortfalls  shortfalls
+
+	// judged has the digests of the proposals whose answers are stored.
+	judged map[identity.Digest]bool
+
+	// The rest lasts for one block.
+	random      *rand.ChaCha8
+	ready       []*segment
+	touched     []*presence
+	leaves      []Leaf
+	pages       pages
+	postings    postings
+	answered    []answered
+	commits     uint64
+	host        host
+	spans       spanWriter
+	parkedBytes int
+	// passed is unset once any check of the block has failed.
+	passed bool
+	// successors are the next epoch's validators, if this block has changed their scheme.
+	successors *wire.ValidatorSet
+	// nextFormat is the one that this block has enacted, or 0.
+	nextFormat uint32
+	// broken is why this validator cannot go on.
+	broken error
+=======
+	// UnpacedTimers lets the timers' clock leap with the time, so that a year of a contract's test takes few blocks.
+	UnpacedTimers bool
+	// Crew, if it is set, lends threads. They are used only if the Store is a SharedStore.
+	Crew Crew
+>>>>>>> theirs
 }
 
 // peer is another registered ledger.
@@ -148,6 +220,8 @@ type peer struct {
 	founder           bool
 	// saidWithheld is set from when a batch says that the peer has withheld messages until the block has acted on that.
 	saidWithheld bool
+	// lastCommits is the last batch in which this block has sent it commits, and consuming the last that it has begun to take.
+	lastCommits, consuming uint64
 	// stamp is the horizon as of the block's last message for the peer that may depend on a lapse.
 	stamp int64
 	// refused has the serials of the trees that this block has refused while the peer was behind.

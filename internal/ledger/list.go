@@ -39,8 +39,7 @@ func (l *Ledger) list(member string, asked *wire.ListQuery) *wire.Answer {
 	if !ok {
 		return &wire.Answer{Fault: l.fault(contract.Invalid, reason.BadListCursor)}
 	}
-	quarter := l.meter.budget/4 + 1
-	end := l.meter.spent + quarter + int(l.random.Uint64()%uint64(quarter))
+	end := l.endOfPage()
 	page, room, full := new(wire.ListPage), limits.ListPageBytes, false
 	var failure *wire.Fault
 	for _, prefix := range prefixes {
@@ -52,7 +51,7 @@ func (l *Ledger) list(member string, asked *wire.ListQuery) *wire.Answer {
 				return false
 			}
 			if p.allowed {
-				entry := &wire.StateEntry{Key: key, Json: bytes.Clone(value.JSON())}
+				entry := &wire.StateEntry{Key: key, Json: bytes.Clone(value.JSON()), Balance: asked.Kinds && value.IsBalance()}
 				page.Entries, room = append(page.Entries, entry), room-entry.SizeVT()
 			}
 			l.meter.spent += operationSteps + len(stored)/replayedBytesPerStep
@@ -71,6 +70,12 @@ func (l *Ledger) list(member string, asked *wire.ListQuery) *wire.Answer {
 		}
 	}
 	return &wire.Answer{Page: page}
+}
+
+// endOfPage returns the count of the block's work at which a page ends.
+func (l *Ledger) endOfPage() int {
+	quarter := l.meter.budget/4 + 1
+	return l.meter.spent + quarter + int(l.random.Uint64()%uint64(quarter))
 }
 
 // prefixesUnder splits a prefix by the contracts that it covers, in the order of their keys.

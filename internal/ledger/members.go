@@ -63,6 +63,7 @@ func (l *Ledger) setMembers(members []*wire.Member) {
 		return
 	}
 	for _, member := range former {
+		staff{l.state, member.Name}.dropOrphans()
 		if l.members[member.Name] == nil {
 			l.store.Delete(memberPrefix + member.Name)
 		}

@@ -55,7 +55,7 @@ func (l *Ledger) tooOld(call *request.Call) bool {
 // mayHaveRun reports whether an id of which nothing is remembered may have run all the same.
 func (l *Ledger) mayHaveRun(call *request.Call) bool {
 	r := l.retention
-	if call.ExpiresMs <= r.LostMs || l.usedByPredecessor(call.Signers[0], call.Id) || l.mayBeUnlisted(call.Id) {
+	if call.ExpiresMs <= r.LostMs || l.usedByPredecessor(call.Signers[0], call.Id) {
 		return true
 	}
 	if _, ok := l.forgettable(call.Id); ok {
@@ -73,6 +73,11 @@ func memoOutcome(memo *ledgerpb.Memo) *wire.Outcome {
 
 // remember keeps the memo of a UUIDv7 until that can be forgotten. One dated far ahead leaves a stub instead.
 func (l *Ledger) remember(key string, memo *ledgerpb.Memo) {
+	if l.trial != nil {
+		l.trial.outcome = memo.Leaf
+		l.trial.later(func(l *strand) { l.remember(key, memo) })
+		return
+	}
 	submitter, id := splitIDKey(key)
 	memo.ExpiresMs = min(max(memo.ExpiresMs, l.clock.TimeMs), latestTime)
 	if dateMs, ok := l.forgettable(id); ok && dateMs <= l.clock.TimeMs+limits.IDGraceMs {
@@ -128,7 +133,8 @@ func (l *Ledger) forget() {
 			r.NextMs = second * 1000
 			return false
 		}
-		if due = append(due, key); at.height > 0 {
+		due = append(due, key)
+		if at.height > 0 {
 			old = l.appendPage(old, at, string(value) == revised)
 		} else {
 			old = l.appendList(old, value)
@@ -137,7 +143,7 @@ func (l *Ledger) forget() {
 	})
 	for _, key := range due {
 		if _, at := parseExpiry(key); at.height > 0 {
-			l.store.Delete(pagePrefix + at.suffix())
+			l.deletePage(at)
 		}
 		l.store.Delete(key)
 		r.Cursor = key
@@ -181,7 +187,7 @@ func (l *Ledger) retire(m expired) {
 			return
 		}
 	}
-	if l.unapplied[key] != nil {
+	if l.unapplied.Get(key) != nil {
 		l.remember(key, m.Memo)
 		return
 	}

@@ -70,7 +70,17 @@ func (l *Ledger) tidy() {
 	r.segments.Recycle()
 	r.calls.Recycle()
 	r.commits.Recycle()
-	l.holds.Recycle()
+	if l.trial == nil {
+		l.holds.Recycle()
+	}
+}
+
+// retire gives back a segment, and the call that it has kept, if any.
+func (r *records) retire(s *segment, kept *callRecord) {
+	r.segments.Retire(s)
+	if kept != nil {
+		r.calls.Retire(kept)
+	}
 }
 
 // own needs to be called only once, since all that the segment gets later is a copy or comes from one.
@@ -124,9 +134,15 @@ func (l *Ledger) ownTree(p *presence, lent *ledgerpb.Tree) {
 	t.StartedMs, t.LeaseEnd, t.DryRun = lent.StartedMs, lent.LeaseEnd, lent.DryRun
 	t.Signers, t.Keys, t.SealingKey = p.room.signers[:0], append(p.room.keys[:0], lent.Keys...), slices.Clone(lent.SealingKey)
 	for _, signer := range lent.Signers {
-		t.Signers = append(t.Signers, l.members[signer].Name)
+		if lent.Firing != nil {
+			t.Signers, t.Firing = append(t.Signers, strings.Clone(signer)), ownFiring(lent.Firing)
+			p.BytesKept += uint32(serialBytes*len(t.Firing.Parties) + t.Firing.SizeVT())
+		} else {
+			t.Signers = append(t.Signers, l.members[signer].Name)
+		}
 	}
 	t.Provable = lent.Provable
+<<<<<<< main
 	t.Latecomers, t.Expelled = p.ownNames(lent.Latecomers), p.ownNames(lent.Expelled)
 }
 
@@ -134,6 +150,16 @@ func (p *presence) ownNames(lent []string) (names []string) {
 	for _, name := range lent {
 		names = append(names, strings.Clone(name))
 		p.BytesKept += uint32(serialBytes + len(name))
+||||||| base
+	for _, ledger := range lent.Latecomers {
+		t.Latecomers = append(t.Latecomers, strings.Clone(ledger))
+		p.BytesKept += uint32(serialBytes + len(ledger))
+=======
+	p.ownActors(lent.Actors)
+	for _, ledger := range lent.Latecomers {
+		t.Latecomers = append(t.Latecomers, strings.Clone(ledger))
+		p.BytesKept += uint32(serialBytes + len(ledger))
+>>>>>>> theirs
 	}
 	return names
 }
@@ -149,7 +175,7 @@ type attemptRecord struct {
 	trace   [usualTraceBytes]byte
 }
 
-// ownRequest gives a root its attempt, and copies what it needs of a signed call, whose arguments would otherwise stay as long
+// ownRequest gives a root its attempt, and copies what it needs of a signed call, whose payload would otherwise stay as long
 // as the tree.
 func (l *Ledger) ownRequest(p *presence, call *request.Call) {
 	t, a := p.Tree, &attemptRecord{intent: call.Intent}
@@ -168,7 +194,10 @@ func (l *Ledger) ownRequest(p *presence, call *request.Call) {
 			texts = append(texts, &t.Signers[i])
 		}
 	}
-	copyTogether(texts, []*[]byte{&t.SealingKey})
+	if l.has(rule.ChangeLogs) && !call.DryRun {
+		a.Args = call.Args
+	}
+	copyTogether(texts, []*[]byte{&t.SealingKey, &a.Args})
 }
 
 // newLeaf returns a leaf and room for its statement, in one allocation.

@@ -54,6 +54,8 @@ const (
 // meter counts a block's work, and keeps what must wait for another block.
 type meter struct {
 	budget, extra, spent int
+	// jobBegan is what had been spent before the job of a trial that is being accepted.
+	jobBegan int
 	// lanes are in the order in which they began. One ends when it has no jobs and what it had has been forgotten.
 	lanes  []*lane
 	byName map[hold.Payer]*lane
@@ -70,6 +72,8 @@ type lane struct {
 	jobs         jobs
 	bytes        int
 	ended        bool
+	// lastSteps is what its latest job took. It is not saved, so no result may depend on it.
+	lastSteps int
 }
 
 // job is a segment or a request that waits for its turn.
@@ -81,15 +85,26 @@ type job struct {
 	bytes   int
 	lane    *lane
 	index   int
+	// trials is set once it has been foreseen in this block. It has its own, and those of the jobs that should follow.
+	trials []*trial
 }
 
 // jobs is a heap. No two jobs are equal, so the order in which they leave does not depend on how it was built.
-type jobs []*job
+type jobs []rankedJob
+
+// rankedJob nearly always spares a comparison the look at the job itself.
+type rankedJob struct {
+	priority int64
+	*job
+}
 
 func (q jobs) Len() int           { return len(q) }
 func (q jobs) Less(i, j int) bool { return q[i].compare(q[j]) < 0 }
 
-func (j *job) compare(other *job) int {
+func (j rankedJob) compare(other rankedJob) int {
+	if j.priority != other.priority {
+		return cmp.Compare(j.priority, other.priority)
+	}
 	return cmp.Or(j.age.Compare(other.age), cmp.Compare(j.path, other.path))
 }
 
@@ -99,21 +114,14 @@ func (q jobs) Swap(i, j int) {
 }
 
 func (q *jobs) Push(added any) {
-	added.(*job).index = len(*q)
-	*q = append(*q, added.(*job))
+	j := added.(*job)
+	j.index, *q = len(*q), append(*q, rankedJob{j.age.Priority, j})
 }
 
 func (q *jobs) Pop() any {
 	last := (*q)[len(*q)-1]
 	*q = slices.Delete(*q, len(*q)-1, len(*q))
-	return last
-}
-
-func (m *meter) lane(source, member string) *lane {
-	if known := m.byName[hold.Payer{Ledger: source, Member: member}]; known != nil {
-		return known
-	}
-	return m.addLane(&ledgerpb.Lane{Source: source, Member: member})
+	return last.job
 }
 
 func (m *meter) addLane(state *ledgerpb.Lane) *lane {
@@ -138,7 +146,8 @@ func (m *meter) beginBlock(budget int, heldBack func(*lane) bool) {
 		if len(ln.jobs) == 0 {
 			ln.OutlastedMs = 0
 		}
-		if ln.ended = ln.Served == 0 && len(ln.jobs) == 0; ln.ended {
+		ln.ended = ln.Served == 0 && len(ln.jobs) == 0
+		if ln.ended {
 			delete(m.byName, hold.Payer{Ledger: ln.Source, Member: ln.Member})
 		}
 		return ln.ended
@@ -150,8 +159,22 @@ func (m *meter) heavy(ln *lane) bool { return ln.Served > int64(m.budget) }
 
 // prompt reports whether a lane's next job may run as it comes.
 func (l *Ledger) prompt(ln *lane) bool {
+	if l.trial != nil {
+		return l.trial.prompt(ln)
+	}
 	m := &l.meter
 	return len(ln.jobs) == 0 && m.spent < m.budget/2+m.extra && !m.heavy(ln) && !l.heldBack(ln)
+}
+
+// promptSteps is how many more the block can surely take before no job runs as it comes.
+func (l *Ledger) promptSteps() int { return l.meter.budget/2 + l.meter.extra - l.counted() }
+
+func (l *Ledger) laneFor(source, member string) *lane {
+	if known := l.meter.byName[hold.Payer{Ledger: source, Member: member}]; known != nil {
+		return known
+	}
+	l.inTurn()
+	return l.meter.addLane(&ledgerpb.Lane{Source: source, Member: member})
 }
 
 // heldBack reports whether a lane must wait for room in the stream that takes its results.
@@ -195,38 +218,33 @@ func (l *Ledger) neediest() (best *lane) {
 
 // spent is the block's work so far.
 func (l *Ledger) spent() int {
-	l.meter.spent += l.holds.Work
-	l.holds.Work = 0
+	if l.trial == nil {
+		l.meter.spent, l.holds.Work = l.counted(), 0
+	}
 	return l.meter.spent
+}
+
+// counted is spent for code that not every validator runs. Some rules look at the meter's own count, so it matters when that is
+// brought up to date.
+func (l *Ledger) counted() int { return l.meter.spent + l.holds.Work }
+
+// beginJob returns the number that charge needs.
+func (l *Ledger) beginJob() int {
+	if l.trial != nil {
+		l.trial.later(func(l *strand) { l.meter.jobBegan = l.spent() })
+	}
+	return l.spent()
 }
 
 // charge adds to a lane the work that has been done since the block's count was at a number.
 func (l *Ledger) charge(ln *lane, since int) {
+	if l.trial != nil {
+		l.trial.later(func(l *strand) { l.charge(ln, l.meter.jobBegan) })
+		return
+	}
 	l.meter.spent += jobSteps
 	steps := l.spent() - since
 	l.meter.extra = min(l.meter.extra+min(steps, lightSteps), extraBudgets*l.meter.budget)
-	ln.Served += int64(steps)
+	ln.Served, ln.lastSteps = ln.Served+int64(steps), steps
 	*ln.sourceServed += int64(steps)
-}
-
-// runQueued spends the rest of the block's budget on the jobs that wait. They get half of it however the block began, so
-// that a stream of new heavy jobs cannot starve them. No turn begins unless one as long as the last would fit.
-func (l *Ledger) runQueued() {
-	m := &l.meter
-	end := max(m.budget, l.spent()-m.extra+m.budget/2+1)
-	for began := m.spent; m.queued > 0 && l.spent()+(m.spent-began) < end+m.extra; {
-		ln := l.neediest()
-		if ln == nil {
-			return
-		}
-		for began = m.spent; l.runnable(ln) && m.spent <= began+m.budget/turns; {
-			next := ln.jobs[0]
-			if m.remove(next); next.segment != nil {
-				l.takeTurn(ln, next.segment)
-			} else {
-				l.runRequest(ln, next.request)
-			}
-			l.settle()
-		}
-	}
 }

@@ -132,7 +132,7 @@ func TestABlocksRepeatsAreBounded(t *testing.T) {
 	for _, repeated := range []bool{false, true} {
 		whole := 0
 		for _, leaf := range w.drain(w.ledger("b"), &wire.Payload{Calls: signed}) {
-			if outcome := leaf.GetOutcome(); len(outcome.Result) > 60_000 && outcome.Repeated == repeated {
+			if outcome := leaf.GetOutcome(); len(outcome.GetResult()) > 60_000 && outcome.Repeated == repeated {
 				whole++
 			}
 		}

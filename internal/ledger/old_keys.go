@@ -72,6 +72,7 @@ func (h *host) checkOldKeys() *wire.Fault {
 	if told == other {
 		return nil
 	}
+	l.inTurn()
 	owner, base := &s.presence.owner, s.contract+"/"
 	read := h.keysRead() // A peek leaves no hold.
 	l.meter.spent += len(owner.Holds()) + len(read)

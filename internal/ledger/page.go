@@ -118,7 +118,7 @@ func (l *Ledger) writePages() {
 	for _, second := range slices.Sorted(maps.Keys(l.pages.bySecond)) {
 		l.writePage(l.pages.bySecond[second])
 	}
-	l.pages = pages{}
+	*l.pages = pages{}
 }
 
 func (l *Ledger) readPage(at address) []byte {
@@ -130,6 +130,32 @@ func (l *Ledger) readPage(at address) []byte {
 		}
 	}
 	return l.store.Get(pagePrefix + at.suffix())
+}
+
+// mostReadPages is about five seconds of them at 10,000 deals a second.
+const mostReadPages = 1024
+
+// rereadPage keeps the pages that it has read until the next checkpoint. Calls that were refused together are retried together,
+// just when the ledger has no time to spare, and a page is too large for the store's cache of keys.
+func (l *Ledger) rereadPage(at address) []byte {
+	at.line = 0
+	text, kept := l.readPages[at]
+	if kept {
+		return text
+	}
+	text = l.readPage(at)
+	if at.height < l.chain.Height && len(text) <= pageBytes {
+		if l.readPages == nil || len(l.readPages) == mostReadPages {
+			l.readPages = map[address][]byte{}
+		}
+		l.readPages[at] = text
+	}
+	return text
+}
+
+func (l *Ledger) deletePage(at address) {
+	delete(l.readPages, at)
+	l.store.Delete(pagePrefix + at.suffix())
 }
 
 // findMemo returns the address of an id's memo, or else the memo of format 1 that it has, or neither.
@@ -149,7 +175,8 @@ func (l *Ledger) findMemo(key string) (at address, old []byte) {
 func (l *Ledger) readMemo(key string) *memo {
 	at, encoded := l.findMemo(key)
 	if at.height > 0 {
-		rest := l.readPage(at)
+		l.inTurn()
+		rest := l.rereadPage(at)
 		if l.has(rule.WorkIsMetered) {
 			l.meter.spent += len(rest) / replayedBytesPerStep
 		}

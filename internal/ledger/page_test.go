@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/testbed"
@@ -117,4 +118,24 @@ func TestAMemoOfFormatOneAnswersAndGrowsOld(t *testing.T) {
 		}
 	}
 	w.wantPaid(2)
+}
+
+func TestRepeatsFromOnePageReadItOnce(t *testing.T) {
+	const ids = 200
+	w := newIDWorld(t)
+	a := w.ledger("a")
+	var calls [][]byte
+	for n := range ids {
+		call := w.payment(fmt.Sprint("id", n))
+		call.Args = []byte("add f 1")
+		calls = append(calls, testbed.SignCall(call, 1))
+	}
+	w.block(a, &wire.Payload{Calls: calls})
+	var moved int
+	a.Config.Store = weighedStore{a.Store, &moved}
+	a.Ledger = must(ledger.Restore(a.Config, a.Save()))
+	if repeated := w.block(a, &wire.Payload{Calls: calls}); repeated.Started > 0 || moved > 1000*ids {
+		t.Errorf("%d repeats have started, and they have read %d bytes", repeated.Started, moved)
+	}
+	w.wantPaid(-ids)
 }

@@ -16,10 +16,10 @@ func parkedKey(p *presence) string {
 	return fmt.Sprintf("%s%s/%016x", parkedPrefix, p.Tree.Root, p.Tree.Serial)
 }
 
-// park stores a tree's holds and events, unless it is still at work or this sweep has stored enough.
+// park stores a tree's holds and events, unless it still works or waits, or this sweep has stored enough.
 func (l *Ledger) park(p *presence) {
 	switch {
-	case len(p.segments) > 0:
+	case p.unfinished():
 		p.ParkAtMs = l.clock.ActiveMs + limits.CheckpointEveryMs
 	case l.parkedBytes < limits.ParkedBytes:
 		holds, _ := p.owner.Save()

@@ -35,7 +35,7 @@ func (l *Ledger) listHolds(s *segment) *wire.Span {
 	for _, h := range holds {
 		barred := func(signer string) bool {
 			checks++
-			return checks > limits.PlanChecks || l.meter.spent >= end || l.members[signer] == nil || !l.mayRead(signer, h.Key())
+			return checks > limits.PlanChecks || l.meter.spent >= end || !l.signerMayRead(s.presence.Tree, signer, h.Key())
 		}
 		switch {
 		case !h.TouchedBy(s.path):

@@ -8,12 +8,15 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger/flat"
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/ledger/reuse"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/internal/warm"
 	"harbourline.example/calltree/wire"
 )
 
@@ -39,7 +42,8 @@ func (k *links) read(stored []byte) {
 	k.count, k.heights = 0, k.heights[:0]
 	for first := true; len(stored) > 0; first = false {
 		number, size := binary.Uvarint(stored)
-		if stored = stored[size:]; first {
+		stored = stored[size:]
+		if first {
 			k.count = number
 		} else {
 			k.heights = append(k.heights, number)
@@ -60,24 +64,32 @@ func (k *links) appendTo(stored []byte) []byte {
 	return stored
 }
 
-// postings are those that the block has begun. Every deal passes through here, so all their memory is used again.
+// postings are those that the block has begun. Every deal passes through here, so they are only listed, and are encoded side by
+// side at the end of the block.
 type postings struct {
 	// deal is the tree that is being committed.
-	deal  *ledgerpb.Tree
-	begun []posting
-	// open has the place in begun of each balance's latest.
-	open map[string]int
+	deal      *ledgerpb.Tree
+	begun     []posting
+	movements []movement
+	// open has the place in begun of each balance's latest, counted from 1.
+	open flat.Map[string, int]
 
-	links    links
-	stored   []byte
-	head     wire.Posting
-	movement wire.Movement
+	links  links
+	stored []byte
 }
 
-// posting is an encoded wire.Posting, to which movements can be appended.
 type posting struct {
-	text      []byte
-	movements int
+	key    string
+	before hold.Value
+	// last is the place of the last of its movements.
+	last, movements int
+}
+
+type movement struct {
+	amount              int64
+	root, submitter, id string
+	// previous is the place of the one before it in its posting.
+	previous int
 }
 
 var (
@@ -91,66 +103,83 @@ func (l *Ledger) post(key string, before hold.Value, amount int64) hold.Value {
 	if !l.has(rule.Postings) {
 		return hold.Balance(before.Amount() + amount)
 	}
-	ps, linked := &l.postings, before.Links()
-	at, open := ps.open[key]
-	if !open || ps.begun[at].movements == limits.PostingMovements {
-		at = ps.begin(key, before)
+	ps, linked := l.postings, before.Links()
+	at := ps.open.Get(key)
+	if at == 0 || ps.begun[at-1].movements == limits.PostingMovements {
+		ps.begun = append(ps.begun, posting{key: key, before: before})
+		at = len(ps.begun)
+		ps.open.Set(key, at)
+		ps.links.read(linked)
 		ps.links.add(l.chain.Height)
 		ps.stored = ps.links.appendTo(ps.stored[:0])
 		linked = ps.stored
 	}
-	p, m := &ps.begun[at], &ps.movement
-	m.Amount, m.Root, m.Submitter, m.Id = amount, ps.deal.Root, ps.deal.Signers[0], ps.deal.Id
-	p.text = protowire.AppendVarint(protowire.AppendTag(p.text, movementsField, protowire.BytesType), uint64(m.SizeVT()))
-	p.text = appendEncoded(p.text, m)
-	p.movements++
+	l.changes.Post(at - 1)
+	p := &ps.begun[at-1]
+	ps.movements = append(ps.movements, movement{amount, ps.deal.Root, ps.deal.Signers[0], ps.deal.Id, p.last})
+	p.last, p.movements = len(ps.movements)-1, p.movements+1
 	return hold.LinkedBalance(before.Amount()+amount, linked)
 }
 
-func (ps *postings) begin(key string, before hold.Value) (at int) {
-	if ps.open == nil {
-		ps.open = map[string]int{}
-	}
-	at = len(ps.begun)
-	ps.open[key], ps.begun = at, slices.Grow(ps.begun, 1)[:at+1]
-	ps.links.read(before.Links())
-	h := &ps.head
-	h.Key, h.Number, h.Earlier, h.Opening = key, ps.links.count, ps.links.heights, uint64(before.Amount())
-	ps.begun[at] = posting{text: appendEncoded(ps.begun[at].text[:0], h)}
-	return at
-}
-
-// Memory beyond these is given back after an unusual block.
-const (
-	keptPostings     = 8192
-	keptPostingBytes = 1024
-)
+// postingsTogether is how many one thread encodes at a time.
+const postingsTogether = 128
 
 // emitPostings puts the block's postings before its other leaves. So the cursor of an answer or of an event comes after
 // all the changes that it reflects.
 func (l *Ledger) emitPostings() {
-	ps, size := &l.postings, 0
-	if len(ps.begun) == 0 {
+	ps := l.postings
+	count, others := len(ps.begun), len(l.leaves)
+	if count == 0 {
 		return
 	}
-	for _, p := range ps.begun {
-		size += protowire.SizeTag(request.PostingField) + protowire.SizeBytes(len(p.text))
+	l.leaves = slices.Grow(l.leaves, count)[:others+count]
+	copy(l.leaves[count:], l.leaves[:others])
+	l.spreadOver(count, postingsTogether, func(from, to int) { ps.encode(ps.begun[from:to], l.leaves[from:to]) })
+	ps.open.Clear()
+	ps.begun, ps.movements = reuse.Emptied(ps.begun), reuse.Emptied(ps.movements)
+}
+
+// usualMovementBytes is about what one takes in its leaf, and so is the rest of a posting.
+const usualMovementBytes = 40
+
+func (ps *postings) encode(some []posting, leaves []Leaf) {
+	var (
+		linked links
+		head   wire.Posting
+		moved  wire.Movement
+		text   []byte
+		places []int
+	)
+	size := len(some)
+	for _, p := range some {
+		size += p.movements
 	}
-	others := len(l.leaves)
-	l.leaves = slices.Grow(l.leaves, len(ps.begun))[:others+len(ps.begun)]
-	copy(l.leaves[len(ps.begun):], l.leaves[:others])
-	room := make([]byte, 0, size)
-	for i, p := range ps.begun {
-		leaf := protowire.AppendBytes(protowire.AppendTag(room, request.PostingField, protowire.BytesType), p.text)
-		l.leaves[i], room = Leaf{Leaf: postingLeaf, Bytes: slices.Clip(leaf)}, leaf[len(leaf):]
-		if cap(p.text) > keptPostingBytes && 4*len(p.text) < cap(p.text) {
-			ps.begun[i].text = nil
+	room := make([]byte, 0, size*usualMovementBytes)
+	for i, p := range some {
+		warm.Record(&ps.movements[some[min(i+partsLead, len(some)-1)].last])
+		ps.warm(&some[min(i+textsLead, len(some)-1)])
+		linked.read(p.before.Links())
+		head.Key, head.Number, head.Earlier, head.Opening = p.key, linked.count, linked.heights, uint64(p.before.Amount())
+		text, places = appendEncoded(text[:0], &head), places[:0]
+		for at := p.last; len(places) < p.movements; at = ps.movements[at].previous {
+			warm.String(ps.movements[at].id)
+			places = append(places, at)
 		}
+		for _, at := range slices.Backward(places) {
+			m := &ps.movements[at]
+			moved.Amount, moved.Root, moved.Submitter, moved.Id = m.amount, m.root, m.submitter, m.id
+			text = protowire.AppendVarint(protowire.AppendTag(text, movementsField, protowire.BytesType), uint64(moved.SizeVT()))
+			text = appendEncoded(text, &moved)
+		}
+		leaf := protowire.AppendBytes(protowire.AppendTag(room, request.PostingField, protowire.BytesType), text)
+		leaves[i], room = Leaf{Leaf: postingLeaf, Bytes: slices.Clip(leaf)}, leaf[len(leaf):]
 	}
-	if clear(ps.open); len(ps.begun) > keptPostings {
-		*ps = postings{}
-	}
-	ps.begun = ps.begun[:0]
+}
+
+func (ps *postings) warm(p *posting) {
+	warm.String(p.key)
+	warm.Bytes(p.before)
+	warm.String(ps.movements[p.last].id)
 }
 
 // readHead tells a member where a balance's postings have got to, which lets it ask any validator for them.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
@@ -26,8 +27,13 @@ type presence struct {
 	// touched is set while it is on the ledger's list of that name, which then retires it, and left once it has ended.
 	touched, left bool
 	// key is the id's key, at the root.
-	key   string
-	owner hold.Owner
+	key string
+	// trial is the one that has claimed the tree, until it is accepted or undone.
+	trial atomic.Pointer[trial]
+	// turns counts those that its segments have had in the block at turnsAt.
+	turnsAt uint64
+	turns   uint32
+	owner   hold.Owner
 
 	room struct {
 		state    ledgerpb.Presence
@@ -75,24 +81,38 @@ func (p *presence) segmentAt(path []byte) *segment {
 func (l *Ledger) join(p *presence) {
 	t := p.Tree
 	p.segments, p.peers, p.events = p.room.segments[:0], p.room.peers[:0], p.room.events[:0]
-	p.owner.Age = p.ownAge()
+	p.owner.Age, p.owner.Submitter = p.ownAge(), t.Signers[0]
 	p.owner.Priority = cmp.Or(p.LentPriority, t.Priority)
 	p.owner.Private, p.owner.Votes, p.owner.JoinedMs = t.DryRun, p.Votes, p.JoinedMs
-	l.forestOf(t.Root).add(p)
+	p.forest = l.forestOf(t.Root)
+	switch a := p.Attempt; {
+	case a == nil:
+	case !t.DryRun:
+		p.key = idKey(t.Signers[0], t.Id)
+	case len(a.Nonce) > 0:
+		p.key = dryRunKey(a.ExpiresMs, a.Intent, t.Id, t.SealingKey, a.Number) + string(a.Nonce)
+	}
+	if l.trial != nil {
+		l.trial.begin(p)
+		l.trial.later(func(l *strand) { l.enlist(p) })
+	} else {
+		l.enlist(p)
+	}
+}
+
+// enlist gives a presence its place among the others.
+func (l *Ledger) enlist(p *presence) {
+	t := p.Tree
+	p.forest.add(p)
 	l.setAlarm(p)
 	p.account = p.forest.quota.Open(hold.Payer{Ledger: p.Payer, Member: t.Signers[0]})
 	p.account.Charge(hold.Bytes, presenceBytes+int(p.BytesKept))
-	switch {
-	case p.isRoot():
+	if p.key != "" {
+		l.running.Set(p.key, p)
+	}
+	if p.isRoot() {
 		l.countUndecided(t.Signers[0], 1)
-		if a := p.Attempt; !t.DryRun {
-			p.key = idKey(t.Signers[0], t.Id)
-			l.running[p.key] = p
-		} else if len(a.Nonce) > 0 {
-			p.key = dryRunKey(a.ExpiresMs, a.Intent, t.Id, t.SealingKey, a.Number) + string(a.Nonce)
-			l.running[p.key] = p
-		}
-	case !t.DryRun:
+	} else if !t.DryRun {
 		p.owner.Account = p.account
 	}
 }
@@ -102,22 +122,36 @@ const presenceBytes = 768
 
 // keep charges a tree for memory, unless its root's trees have too much already.
 func (l *Ledger) keep(p *presence, bytes int) bool {
-	fits := p.account.Fits(hold.Bytes, bytes, l.holds.Caps)
+	fits := l.hasRoomToKeep(p, bytes)
 	if fits {
 		p.charge(bytes)
 	}
 	return fits
 }
 
+func (l *Ledger) hasRoomToKeep(p *presence, bytes int) bool {
+	if t := l.trial; t != nil {
+		t.mostKept = max(t.mostKept, int(p.BytesKept)+bytes, 1)
+		return true
+	}
+	return p.account.Fits(hold.Bytes, bytes, l.holds.Caps)
+}
+
+// charge leaves the account to be charged when a trial is accepted.
 func (p *presence) charge(bytes int) {
 	p.BytesKept += uint32(bytes)
-	p.account.Charge(hold.Bytes, bytes)
+	if p.trial.Load() == nil {
+		p.account.Charge(hold.Bytes, bytes)
+	}
 }
 
 // need notes that a tree cannot commit without another ledger, so that it fails if that one goes missing.
 func (p *presence) need(other *peer) {
-	if !slices.Contains(p.peers, other) {
-		p.peers = append(p.peers, other)
+	if slices.Contains(p.peers, other) {
+		return
+	}
+	p.peers = append(p.peers, other)
+	if p.trial.Load() == nil { // Otherwise that is counted when the trial is accepted.
 		other.Interest++
 	}
 }
@@ -132,12 +166,15 @@ func appendNames(names []string, peers []*peer) []string {
 // halt stops a tree's segments. Its holds stay.
 func (l *Ledger) halt(p *presence) {
 	for _, s := range p.segments {
-		if l.endSegment(s); s.job != nil {
+		l.endSegment(s)
+		if s.job != nil {
 			l.meter.remove(s.job)
 		}
 	}
 	p.Failed, p.segments = true, nil
-	l.holds.Cancel(&p.owner)
+	if len(p.owner.Waiters()) > 0 {
+		l.holds.Cancel(&p.owner)
+	}
 }
 
 // leave ends a presence, and commits what the tree had done when it cast the last of the counted votes. Counting none is an
@@ -149,15 +186,35 @@ func (l *Ledger) leave(p *presence, counted uint32) {
 	}
 	l.halt(p)
 	l.unpark(p)
-	l.postings.deal, l.commits = t, l.commits+uint64(min(counted, 1))
-	if l.holds.Release(&p.owner, counted); counted > 0 {
+	if l.trial != nil {
+		votes := counted
+		l.trial.later(func(first *strand) { first.release(p, votes, &l.records) })
+	} else {
+		l.release(p, counted, &l.records)
+	}
+	if counted > 0 {
 		l.chargeCommit(p)
 	}
 	for _, e := range p.events {
-		if e.Votes < counted {
+		switch {
+		case e.Votes >= counted:
+		case e.Log != "":
+			l.inTurn()
+			l.emitEvent(t, number(l.state, e))
+		default:
 			l.emitEvent(t, e)
 		}
 	}
+}
+
+// release ends a tree's holds, undoes enlist, and gives the presence back to some records.
+func (l *Ledger) release(p *presence, counted uint32, to *records) {
+	l.postings.deal, l.commits = p.Tree, l.commits+uint64(min(counted, 1))
+	if counted > 0 {
+		l.logDeal(p)
+	}
+	l.holds.Release(&p.owner, counted)
+	porting{l.state}.listEndings(p, counted)
 	p.account.Charge(hold.Bytes, -presenceBytes-int(p.BytesKept))
 	p.account.Close()
 	p.forest.remove(p)
@@ -165,16 +222,17 @@ func (l *Ledger) leave(p *presence, counted uint32) {
 		other.Interest--
 	}
 	if p.isRoot() {
-		l.countUndecided(t.Signers[0], -1)
-		delete(l.running, p.key)
+		l.countUndecided(p.Tree.Signers[0], -1)
+		l.running.Delete(p.key)
 	}
 	if !p.touched {
-		l.records.presences.Retire(p)
+		to.presences.Retire(p)
 	}
 }
 
 func (l *Ledger) countUndecided(submitter string, change int) {
-	if l.bySubmitter[submitter] += change; l.bySubmitter[submitter] == 0 {
+	l.bySubmitter[submitter] += change
+	if l.bySubmitter[submitter] == 0 {
 		delete(l.bySubmitter, submitter)
 	}
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/sha256"
 	"slices"
+	"strings"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/hold"
@@ -16,25 +17,30 @@ import (
 
 // takeQuery gives a query its turn, now or later. As with a call, one under a wrong key gets nothing.
 func (l *Ledger) takeQuery(query *request.Query) {
+	who, known := l.askerOf(query)
+	r := &pendingRequest{&ledgerpb.Request{Query: query.Raw, Delegated: who.Delegate() != nil}, query}
 	switch {
-	case !l.signedBy(query.Signer, query.Claim.Signature):
+	case !known || r.Delegated && query.ManagesDelegates():
 	case query.ExpiresMs < l.clock.TimeMs:
-		l.turnDown(query, l.fault(contract.Expired, reason.QueryExpired, l.clock.TimeMs-query.ExpiresMs))
-	case !l.schedule(query.Signer, &pendingRequest{&ledgerpb.Request{Query: query.Raw}, query}):
-		l.turnDown(query, l.overloaded(reason.QueueFull, query.Signer))
+		l.turnDown(r, l.fault(contract.Expired, reason.QueryExpired, l.clock.TimeMs-query.ExpiresMs))
+	case query.ManagesDelegates():
+		l.manageDelegates(query)
+	case !l.schedule(query.Signer, r):
+		l.turnDown(r, l.overloaded(reason.QueueFull, query.Signer))
 	}
 }
 
-func (l *Ledger) turnDown(query *request.Query, fault *wire.Fault) {
-	l.emitAnswer(&wire.Answer{Digest: query.Claim.Digest[:], Fault: fault})
+func (l *Ledger) turnDown(r *pendingRequest, fault *wire.Fault) {
+	l.emitAnswer(&wire.Answer{Digest: r.query.AnswerName(r.Delegated), Fault: fault})
 }
 
 // answer answers a query from committed state alone, so it waits for no tree. Read rules may take several turns, and it
 // reports false if they need another. The values are all read at one moment after that.
 func (l *Ledger) answer(r *pendingRequest) (done bool) {
 	query := r.query
-	if !l.signedBy(query.Signer, query.Claim.Signature) {
-		l.turnDown(query, l.fault(contract.Unauthorized, reason.NotAMember, query.Signer))
+	who, fault := l.stillAsks(r)
+	if fault != nil {
+		l.turnDown(r, fault)
 		return true
 	}
 	if l.closed() && l.has(rule.ClosedWithdraws) && !TakenWhileClosed(l.format(), l.charter.Cut, query) {
@@ -43,7 +49,7 @@ func (l *Ledger) answer(r *pendingRequest) (done bool) {
 		return true
 	}
 	if query.Inbox != nil {
-		l.emitAnswer(l.useInbox(query))
+		l.emitAnswer(l.useInbox(who, query))
 		return true
 	}
 	for end := l.meter.spent + l.meter.budget; len(r.Allowed) < len(query.Keys); {
@@ -57,6 +63,18 @@ func (l *Ledger) answer(r *pendingRequest) (done bool) {
 	}
 	l.emitAnswer(l.compose(r))
 	return true
+}
+
+// stillAsks returns the signer of a query that may have waited, unless its key is no longer what it was.
+func (l *Ledger) stillAsks(r *pendingRequest) (asker, *wire.Fault) {
+	switch who, known := l.askerOf(r.query); {
+	case known && r.Delegated == (who.Delegate() != nil):
+		return who, nil
+	case r.Delegated:
+		return who, l.fault(contract.Unauthorized, reason.DelegateEnded, who.member)
+	default:
+		return who, l.fault(contract.Unauthorized, reason.NotAMember, who.member)
+	}
 }
 
 // judge asks the read rule about a query's next key. If the rule looks at the value, its verdict is good for that value alone.
@@ -83,15 +101,29 @@ func (l *Ledger) outdated(r *pendingRequest, n int) bool {
 }
 
 func (l *Ledger) compose(r *pendingRequest) (answer *wire.Answer) {
+	who, fault := asker{member: r.query.Signer}, (*wire.Fault)(nil)
+	if r.Delegated { // An answer may be revised after its key has ended.
+		who, fault = l.stillAsks(r)
+	}
 	switch query := r.query; {
+	case fault != nil:
+		answer = &wire.Answer{Fault: fault}
+	case query.Delegates != nil:
+		answer = staff{l.state, query.Signer}.list(who.Scope)
+	case strings.HasPrefix(query.List.GetPrefix(), request.TimerPrefix) && l.has(rule.Timers):
+		answer = l.listTimers(who, query.List)
+	case query.AsksForBooks() && !who.Reads(query.Head+query.List.GetPrefix()):
+		answer = &wire.Answer{Fault: l.outOfScope(who, l.name+"/"+query.Head+query.List.GetPrefix())}
 	case query.Head != "":
 		answer = l.readHead(query.Signer, query.Head)
+	case query.Port != nil:
+		answer = porting{l.state}.answerAbout(who, query.Port)
 	case query.List != nil:
 		answer = l.list(query.Signer, query.List)
 	default:
-		answer = l.readAll(r)
+		answer = l.readAll(who, r)
 	}
-	answer.Digest = r.query.Claim.Digest[:]
+	answer.Digest = r.query.AnswerName(r.Delegated)
 	return answer
 }
 
@@ -112,13 +144,16 @@ func (l *Ledger) reviseAnswers() {
 		if given.commits == l.commits {
 			break
 		}
-		ln := l.meter.lane(l.name, given.query.Signer)
+		ln := l.laneFor(l.name, given.query.Signer)
 		if began := l.spent(); began <= end {
 			l.emitAnswer(l.compose(given.pendingRequest))
 			last := len(l.leaves) - 1
 			l.leaves[given.leaf], l.leaves = l.leaves[last], l.leaves[:last]
 			l.charge(ln, began)
-		} else if l.leaves[given.leaf], withdrawn = (Leaf{}), true; !l.requested[given.key(ln.Member)] {
+			continue
+		}
+		l.leaves[given.leaf], withdrawn = Leaf{}, true
+		if !l.requested[given.key(ln.Member)] {
 			l.queueRequest(ln, given.pendingRequest)
 		}
 	}
@@ -132,7 +167,7 @@ func (l *Ledger) emitAnswer(answer *wire.Answer) {
 	l.emit(&wire.Leaf{Statement: &wire.Leaf_Answer{Answer: answer}})
 }
 
-func (l *Ledger) readAll(r *pendingRequest) *wire.Answer {
+func (l *Ledger) readAll(who asker, r *pendingRequest) *wire.Answer {
 	query, answer, room, end := r.query, new(wire.Answer), limits.AnswerBytes, l.meter.spent+l.meter.budget
 	fits := func(size int) bool {
 		l.meter.spent += operationSteps + size/replayedBytesPerStep
@@ -154,16 +189,24 @@ func (l *Ledger) readAll(r *pendingRequest) *wire.Answer {
 			p = l.askAboutStored(query.Signer, key)
 		}
 		value := &wire.Value{Fault: l.withheld(query.Signer, key, p, reason.ReadBarred)}
+		if !who.Reads(key) {
+			value.Fault = l.outOfScope(who, l.name+"/"+key)
+		}
 		if value.Fault == nil {
 			value.Json = hold.Value(l.store.Get(key)).JSON()
 		}
-		if answer.Values = append(answer.Values, value); !fits(len(value.Json)) {
+		answer.Values = append(answer.Values, value)
+		if !fits(len(value.Json)) {
 			return tooLarge()
 		}
 	}
 	for _, call := range query.Calls {
 		outcome := l.status(query.Signer, call)
-		if answer.Outcomes = append(answer.Outcomes, outcome); !fits(outcome.SizeVT()) {
+		if outcome.Status != wire.Status_STATUS_UNKNOWN && !who.SeesCall(outcome.Method) { // To say "unknown" would be false.
+			return &wire.Answer{Fault: l.outOfScope(who, "the call with the id "+call.Id)}
+		}
+		answer.Outcomes = append(answer.Outcomes, outcome)
+		if !fits(outcome.SizeVT()) {
 			return tooLarge()
 		}
 	}

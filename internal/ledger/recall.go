@@ -23,34 +23,57 @@ type usedID struct {
 	unlisted bool
 }
 
-// lookUp returns nil for an id that is new or forgotten.
+// lookUp returns nil for an id that is new or forgotten, or whose refusal may be out of date since a cut.
 func (l *Ledger) lookUp(submitter, id string) *usedID {
+	used := l.recollect(submitter, id)
+	if used != nil && used.outcome.Status == wire.Status_STATUS_REFUSED && (unlisted{l}).bars(submitter) {
+		return nil
+	}
+	return used
+}
+
+func (l *Ledger) recollect(submitter, id string) *usedID {
 	key := idKey(submitter, id)
-	if p := l.running[key]; p != nil {
+	if p := l.running.Get(key); p != nil {
+		l.inTurn()
+		l.turnTo(p)
 		return &usedID{running: p, outcome: &wire.Outcome{
 			Status: wire.Status_STATUS_RUNNING, Signers: p.Tree.Signers, Id: id, Intent: p.Attempt.Intent,
-			Method: p.Attempt.Method, Attempt: p.Attempt.Number, StartedMs: p.Tree.StartedMs,
+			Method: p.Attempt.Method, Attempt: p.Attempt.Number, StartedMs: p.Tree.StartedMs, Firing: p.Attempt.Firing,
 		}}
 	}
 	if unprecedented(l.party(submitter), id) {
 		return nil
 	}
 	used := new(usedID)
-	if used.memo = l.readMemo(key); used.memo != nil {
+	used.memo = l.readMemo(key)
+	if used.memo == nil {
+		used.stub = l.readStub(submitter, id)
+	}
+	switch {
+	case used.memo != nil:
 		used.outcome = memoOutcome(used.memo.Memo)
 		used.outcome.ExpiresMs = used.memo.ExpiresMs
-	} else if used.stub = l.readStub(submitter, id); used.stub != nil {
+	case used.stub != nil:
 		used.outcome = &wire.Outcome{
 			Signers: []string{submitter}, Id: id, Status: used.stub.status, Height: used.stub.height, Attempt: used.stub.attempt,
 			Brief: true,
 		}
-	} else {
+	default:
 		return nil
 	}
 	used.outcome.Repeated = true
 	if used.outcome.Status == wire.Status_STATUS_COMMITTED {
+		alone := used.outcome.Applied // As it was decided, when no other ledger can have applied it yet.
 		l.noteApplied(key, used.outcome)
+<<<<<<< main
 		l.noteMissed(key, used.outcome)
+||||||| base
+=======
+		if !alone {
+			unlisted{l}.doubt(key, used.outcome)
+		}
+>>>>>>> theirs
 	}
 	return used
 }
@@ -79,25 +102,54 @@ func (l *Ledger) isLostCall(used *usedID) bool {
 }
 
 func (l *Ledger) maySee(member string, used *usedID) bool {
+<<<<<<< main
 	return l.members[member].GetAuditor() || l.hasSigned(member, used)
 }
 
 func (l *Ledger) hasSigned(member string, used *usedID) bool {
 	return slices.Contains(used.outcome.Signers, member) ||
+||||||| base
+	return l.members[member].GetAuditor() || slices.Contains(used.outcome.Signers, member) ||
+=======
+	return l.members[member].GetAuditor() || slices.Contains(request.Audience(used.outcome), member) ||
+>>>>>>> theirs
 		used.stub != nil && slices.Contains(used.stub.cosigners, l.party(member).GetNumber())
+}
+
+func (l *Ledger) allMaySee(members []string, used *usedID) bool {
+	return !slices.ContainsFunc(members, func(member string) bool { return !l.maySee(member, used) })
 }
 
 // recall answers an attempt from what is remembered of its id, or reports that it is fresh. A retry then gets the age
 // of the attempt before, unless that met an outage, and the latest expiry of any.
 func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
+<<<<<<< main
 	used := l.lookUpOrBarred(call.Signers[0], call.Id)
+||||||| base
+	used := l.lookUp(call.Signers[0], call.Id)
+=======
+	used := l.lookUp(call.Signers[0], call.Id)
+	if used == nil && !l.tooOld(call) && !(unlisted{l.ids}).stops(call) {
+		return true
+	}
+	l.inTurn()
+>>>>>>> theirs
 	switch {
 	case used == nil && l.tooOld(call), l.isUnlisted(call.Id, used):
 		l.emitOutcome(l.declareTooOld(call))
 		return false
 	case used == nil:
+<<<<<<< main
 		return true
 	case !l.isOf(used, call):
+||||||| base
+		return true
+	case !used.isOf(call):
+=======
+		l.emitOutcome(unlisted{l.ids}.explain(unstarted(call, wire.Status_STATUS_UNKNOWN)))
+		return false
+	case !used.isOf(call):
+>>>>>>> theirs
 		l.emitClash(call, used)
 		return false
 	case used.running != nil:
@@ -126,13 +178,26 @@ func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 		l.repeat(call, used)
 		return false
 	}
+<<<<<<< main
 	l.dropBulk(key, last.Memo)
 	next.ExpiresMs, next.InTurn, next.OneByOne = last.ExpiresMs, last.InTurn, last.OneByOne
+||||||| base
+	l.dropBulk(key, last.Memo)
+	next.ExpiresMs, next.InTurn = last.ExpiresMs, last.InTurn
+=======
+	l.succeed(key, outcome, last.Memo, next)
+	return true
+}
+
+// succeed prepares the memo of a retry, from that of the attempt that was refused.
+func (l *Ledger) succeed(key string, outcome *wire.Outcome, last, next *ledgerpb.Memo) {
+	l.dropBulk(key, last)
+	next.ExpiresMs, next.InTurn = last.ExpiresMs, last.InTurn
+>>>>>>> theirs
 	// An outage's backlog would otherwise overtake a waiting writer for as long as it drains, and new readers wait for both.
-	if outcome.Fault.GetCode() != contract.Unavailable {
+	if outcome.Fault.GetCode() != contract.Unavailable && !isCrowded(outcome.Fault, l.format()) {
 		next.Priority = last.Priority
 	}
-	return true
 }
 
 // declareTooOld counts an id as forgotten from now on, so that it stays too old if the horizon goes back.
@@ -163,7 +228,9 @@ func brief(o *wire.Outcome) *wire.Outcome {
 	if len(o.DroppedBy) > 0 {
 		short.Standing = o.Standing
 	}
-	if o.Fault != nil {
+	if o.Status == wire.Status_STATUS_COMMITTED || o.Status == wire.Status_STATUS_UNKNOWN || o.Status == wire.Status_STATUS_TOO_OLD {
+		short.Fault = o.Fault // No block has its reason.
+	} else if o.Fault != nil {
 		short.Fault = &wire.Fault{Code: o.Fault.Code, Ledger: o.Fault.Ledger, RetryAfterMs: o.Fault.RetryAfterMs}
 	}
 	return short
@@ -173,13 +240,21 @@ func (l *Ledger) idReused(call *request.Call) *wire.Fault {
 	return &wire.Fault{
 		Code: request.IDReused, Ledger: l.name, Cause: string(reason.IDReused), Details: []string{call.Signers[0], call.Id},
 	}
+<<<<<<< main
 }
 
 func (l *Ledger) emitClash(call *request.Call, used *usedID) {
 	outcome := unstarted(call, wire.Status_STATUS_REJECTED)
 	outcome.Fault = l.idReused(call)
 	if !slices.ContainsFunc(call.Signers, func(signer string) bool { return !l.maySee(signer, used) }) {
+||||||| base
+	if !slices.ContainsFunc(call.Signers, func(signer string) bool { return !l.maySee(signer, used) }) {
+=======
+	if l.allMaySee(call.Signers, used) && l.actorsSee(call, used.outcome.Method) {
+>>>>>>> theirs
 		outcome.Standing = brief(used.outcome)
+	} else if l.mayBeLost(call, used) {
+		outcome = l.declareLost(call)
 	}
 	l.emitOutcome(outcome)
 }
@@ -188,7 +263,8 @@ func (l *Ledger) emitClash(call *request.Call, used *usedID) {
 func (l *Ledger) status(member string, call *wire.CallRef) *wire.Outcome {
 	used := l.lookUpOrBarred(call.Submitter, call.Id)
 	if used == nil || !l.maySee(member, used) {
-		return &wire.Outcome{Status: wire.Status_STATUS_UNKNOWN, Signers: []string{call.Submitter}, Id: call.Id}
+		unknown := &wire.Outcome{Status: wire.Status_STATUS_UNKNOWN, Signers: []string{call.Submitter}, Id: call.Id}
+		return unlisted{l.ids}.explain(unknown)
 	}
 	if l.isUnlisted(call.Id, used) {
 		return &wire.Outcome{Status: wire.Status_STATUS_TOO_OLD, Signers: used.outcome.Signers, Id: call.Id, Repeated: true}

@@ -27,12 +27,13 @@ func (l *Ledger) receive(from *peer, parcel stream.Certified, batch *stream.Inbo
 	}
 	l.takeCommits(from, batch)
 	for _, step := range batch.Levelling {
-		levelling{l, from}.hear(step)
+		levelling{l.cuts, from}.hear(step)
 	}
 	from.fates.forget(batch.Finished)
 	for _, serial := range batch.Notices {
 		l.onNotice(from, serial)
 	}
+<<<<<<< main
 	if declined {
 		l.declineWork(from, batch)
 	} else {
@@ -53,9 +54,24 @@ func (l *Ledger) takeWork(from *peer, parcel stream.Certified, batch *stream.Inb
 		l.onCall(from, call, nil)
 		l.settle()
 	}
+||||||| base
+	for call := range batch.EachCall() {
+		l.onCall(from, call)
+		l.settle()
+	}
+=======
+	l.takeAll(inputs{kind: &l.strides.calls, count: batch.CallCount(), warm: batch.WarmCalls, take: func(on *strand, i int) {
+		call := on.calls.Read(batch, i)
+		if call != nil {
+			on.onCall(from, call)
+			on.settle()
+		}
+	}})
+>>>>>>> theirs
 	for _, loan := range batch.Loans {
 		l.onLoan(from, loan)
 	}
+<<<<<<< main
 	answered := func(r *ledgerpb.Result) (*forest, uint64) { return l.forestOf(r.Root), r.Serial }
 	for _, result := range warmed(l, batch.Results, answered) {
 		if !from.Expelled {
@@ -69,6 +85,31 @@ func (l *Ledger) takeWork(from *peer, parcel stream.Certified, batch *stream.Inb
 		l.noteLagOfVoter(from, vote, parcel.Header())
 		l.onVote(from, vote)
 	}
+||||||| base
+	answered := func(r *ledgerpb.Result) (*forest, uint64) { return l.forestOf(r.Root), r.Serial }
+	for _, result := range warmed(l, batch.Results, answered) {
+		if !from.Expelled {
+			l.onResult(from.Peer(), result)
+			l.settle()
+		} else if p := l.presenceOf(result.Root, result.Serial); p != nil && !p.Failed && l.has(rule.ForwardedCallsFail) {
+			l.failTree(p, l.unavailable(from), nil) // A third ledger has forwarded the call, and no other answer will come.
+		}
+	}
+	for _, vote := range warmed(l, batch.Votes, func(v *ledgerpb.Vote) (*forest, uint64) { return l.rooted, v.Serial }) {
+		l.onVote(from, vote)
+	}
+=======
+	l.takeAll(inputs{
+		kind: &l.strides.results, count: len(batch.Results), warm: batch.WarmResults,
+		treeOf: func(i int) (*forest, uint64) { return l.forestOf(batch.Results[i].Root), batch.Results[i].Serial },
+		take:   func(on *strand, i int) { on.receiveResult(from, batch.Results[i]) },
+	})
+	l.takeAll(inputs{
+		kind: &l.strides.votes, count: len(batch.Votes), warm: batch.WarmVotes,
+		treeOf: func(i int) (*forest, uint64) { return l.rooted, batch.Votes[i].Serial },
+		take:   func(on *strand, i int) { on.onVote(from, batch.Votes[i]) },
+	})
+>>>>>>> theirs
 	for _, failure := range batch.Failures {
 		l.onFailure(from, failure)
 	}
@@ -131,19 +172,22 @@ func (l *Ledger) checkCall(from *peer, p *presence, t *ledgerpb.Tree) *wire.Faul
 		return l.fault(contract.Deadline, reason.CallTooLate)
 	case t.StartedMs > l.clock.TimeMs+limits.ClockLeadMs:
 		return l.fault(contract.Deadline, reason.ClocksDiffer, t.Root, l.name)
+	case t.Firing != nil: // Its signer is a contract of the root's.
+		return nil
 	}
 	for i, signer := range t.Signers {
 		if !l.acceptsSigner(t, i) {
 			return l.fault(contract.Unauthorized, reason.OtherKey, signer, l.name)
 		}
 	}
-	return nil
+	return l.checkActors(t)
 }
 
 func sameTree(a, b *ledgerpb.Tree) bool {
 	return a.Id == b.Id && a.Priority == b.Priority && a.StartedMs == b.StartedMs && a.LeaseEnd == b.LeaseEnd &&
 		a.DryRun == b.DryRun && slices.Equal(a.Signers, b.Signers) && bytes.Equal(a.Keys, b.Keys) &&
-		bytes.Equal(a.SealingKey, b.SealingKey)
+		bytes.Equal(a.SealingKey, b.SealingKey) && slices.EqualFunc(a.Actors, b.Actors, sameActor) &&
+		slices.Equal(a.Firing.GetParties(), b.Firing.GetParties())
 }
 
 func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fault {
@@ -161,14 +205,23 @@ func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fa
 			p.RootCuts = p.forest.root.Cuts
 		}
 	}
+<<<<<<< main
 	if fault := l.takeSegment(p, call, from.Peer()); fault != nil {
+||||||| base
+	if fault := l.startSegment(p, call, from.Peer()); fault != nil {
+=======
+	l.noteGuess(p, call.Guessed)
+	p.noteUnasked(call.Unasked)
+	if fault := l.startSegment(p, call, from.Peer()); fault != nil {
+>>>>>>> theirs
 		if p.SegmentsRun == 0 {
 			l.leave(p, 0)
 		}
 		return fault
 	}
 	p.Tally ^= call.Share
-	if l.touch(p); from.Peer() == t.Root {
+	l.touch(p)
+	if from.Peer() == t.Root {
 		p.Known = true
 	} else {
 		p.Via = from.Peer()
@@ -182,9 +235,23 @@ func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fa
 	return nil
 }
 
+func (l *Ledger) receiveResult(from *peer, result *ledgerpb.Result) {
+	if !from.Expelled {
+		l.onResult(from.Peer(), result)
+		l.settle()
+	} else if p := l.presenceOf(result.Root, result.Serial); p != nil && !p.Failed && l.has(rule.ForwardedCallsFail) {
+		l.failTree(p, l.unavailable(from), nil) // A third ledger has forwarded the call, and no other answer will come.
+	}
+}
+
 func (l *Ledger) onResult(from string, result *ledgerpb.Result) {
-	switch p := l.presenceOf(result.Root, result.Serial); {
-	case p == nil || p.Failed:
+	p := l.presenceOf(result.Root, result.Serial)
+	if p == nil || p.Failed {
+		return
+	}
+	l.noteGuess(p, result.Guessed)
+	p.noteUnasked(result.Unasked)
+	switch {
 	case result.GiveUp || result.Check || result.Turn:
 		l.onCallersWord(from, p, result)
 	case len(result.Path) > 0:
@@ -201,6 +268,7 @@ func (l *Ledger) onFailure(from *peer, failure *ledgerpb.Failure) {
 			failure.Fault = l.allowForKeyChange(p, l.believe(from.Peer(), failure.Fault, p.isRoot()))
 		}
 		l.blameIfSilent(l.streams[failure.Root], failure.Fault)
+		p.noteUnasked(failure.Unasked)
 		l.failTree(p, failure.Fault, failure.Trace)
 	}
 }

@@ -1,7 +1,10 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/base64"
+	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strconv"
@@ -20,6 +23,10 @@ import (
 //	#used/SUBMITTER/ID   true      the same, as a person writes it
 //	#used/uuids-until    a time    every UUIDv7 of that Unix millisecond or an earlier one
 //	#used/raw-ids:NAME   true      a contract that may have keys from ids that were not escaped, as facts.go explains
+//	#used/cuts           a count   of the cuts so far, and one for the export, which may lack blocks too
+//	#used/cuts:HEAD      a count   what that was at the last entry of a numbered log, if it was not zero
+//
+// Those counts keep the numbers of logs and the ids of ports' orders from being given again.
 //
 // After a cut, a ledger may not know all the ids that its lost blocks have used: see unlisted.go. Its export then has the line
 // #used/unreconciled:PEER. No first state may have that, so operators must put the missing ids in its place.
@@ -28,16 +35,32 @@ import (
 // ledger turns its memos into stubs, or forgets them.
 const (
 	// UsedPrefix begins those keys, in a first state and in the store.
+<<<<<<< main
 	UsedPrefix         = "#used/"
 	usedUUIDsKey       = UsedPrefix + "uuids-until"
 	rawIDsPrefix       = UsedPrefix + "raw-ids:"
 	unreconciledPrefix = UsedPrefix + "unreconciled:"
+||||||| base
+	UsedPrefix   = "#used/"
+	usedUUIDsKey = UsedPrefix + "uuids-until"
+	rawIDsPrefix = UsedPrefix + "raw-ids:"
+=======
+	UsedPrefix   = "#used/"
+	usedUUIDsKey = UsedPrefix + "uuids-until"
+	rawIDsPrefix = UsedPrefix + "raw-ids:"
+	usedCutsKey  = UsedPrefix + "cuts"
+	// mostInheritedCuts leaves room in an order's id for the ledger's own.
+	mostInheritedCuts = 1 << 15
+>>>>>>> theirs
 )
 
-// predecessor is what a ledger was told of the ids that were used before it was founded. It never changes.
+// predecessor is what a ledger was told of the ids that were used before it was founded.
 type predecessor struct {
 	exists  bool
 	untilMs int64
+	cuts    uint32
+	// These are set until the ledger has taken them over.
+	hasTimers, hasPorts bool
 	// oldContracts are treated as new versions of the predecessor's, since version numbers begin afresh.
 	oldContracts map[string]*ledgerpb.OldContract
 }
@@ -48,7 +71,11 @@ func usedKey(submitter, id string) string {
 
 func readPredecessor(store Store) (p predecessor) {
 	store.Scan(UsedPrefix, "", func(string, []byte) bool { p.exists = true; return false })
+	store.Scan(inheritedPrefix, "", func(string, []byte) bool { p.hasTimers = true; return false })
+	store.Scan(inheritedPortPrefix, "", func(string, []byte) bool { p.hasPorts = true; return false })
 	if p.exists {
+		cuts, _ := binary.Uvarint(store.Get(usedCutsKey))
+		p.cuts = uint32(cuts)
 		p.untilMs, _ = strconv.ParseInt(string(store.Get(usedUUIDsKey)), 10, 64) // It is zero if there is none.
 		p.oldContracts = map[string]*ledgerpb.OldContract{}
 		store.Scan(rawIDsPrefix, "", func(key string, _ []byte) bool {
@@ -58,6 +85,46 @@ func readPredecessor(store Store) (p predecessor) {
 		})
 	}
 	return p
+}
+
+// cutsEver counts the ledger's cuts, with those of its predecessors.
+func (l *Ledger) cutsEver() uint32 { return l.predecessor.cuts + l.charter.Cuts }
+
+func keysWith(store Scanner, prefix string) (keys []string) {
+	store.Scan(prefix, "", func(key string, _ []byte) bool {
+		keys = append(keys, strings.Clone(key))
+		return true
+	})
+	return keys
+}
+
+func decodeExported(value []byte, into any) error {
+	decoder := json.NewDecoder(bytes.NewReader(value))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(into)
+}
+
+// importOwn returns the key and the value under which a line is stored, if that is not a contract's.
+func importOwn(key string, value []byte) (storedKey string, stored []byte, err error) {
+	switch {
+	case key == usedCutsKey || strings.HasPrefix(key, usedCutsKey+":"):
+		cuts, err := strconv.ParseUint(string(value), 10, 32)
+		if err != nil || cuts > mostInheritedCuts {
+			return "", nil, fmt.Errorf("the value of %.200s is %.80s, which is not a count of cuts", key, value)
+		}
+		return strings.Replace(key, usedCutsKey+":", logCutsPrefix, 1), binary.AppendUvarint(nil, cuts), nil
+	case strings.HasPrefix(key, UsedPrefix):
+		storedKey, err = checkUsed(key, value)
+	case strings.HasPrefix(key, request.TimerPrefix):
+		storedKey = inheritedPrefix + key[len(request.TimerPrefix):]
+		_, err = importedTimer(key, value)
+	case strings.HasPrefix(key, PortPrefix):
+		storedKey = inheritedPortPrefix + key[len(PortPrefix):]
+		_, err = parsePortLine(key[len(PortPrefix):], value)
+	default:
+		return "", nil, nil
+	}
+	return storedKey, bytes.Clone(value), err
 }
 
 func (l *Ledger) usedByPredecessor(submitter, id string) bool {
@@ -93,6 +160,7 @@ func checkUsed(key string, value []byte) (string, error) {
 	return key, nil
 }
 
+<<<<<<< main
 // unreconciledKeys names the peers that may have applied calls of which this ledger has no record.
 func (l *Ledger) unreconciledKeys() (keys []string) {
 	for _, period := range l.charter.Cut.GetUnlisted() {
@@ -110,6 +178,14 @@ func (l *Ledger) unreconciledKeys() (keys []string) {
 
 // ExportUsed yields, in a fixed order and in the form that Import takes, every id that must never run again.
 func (l *Ledger) ExportUsed(yield func(key string, value []byte) bool) {
+||||||| base
+// ExportUsed yields, in a fixed order and in the form that Import takes, every id that must never run again.
+func (l *Ledger) ExportUsed(yield func(key string, value []byte) bool) {
+=======
+// exportUsed yields every id that must never run again.
+func (e Estate) exportUsed(yield func(key string, value []byte) bool) {
+	l := e.l
+>>>>>>> theirs
 	untilMs := max(l.predecessor.untilMs, l.retention.LostMs)
 	for _, party := range l.retention.Parties {
 		untilMs = max(untilMs, party.ForgottenMs)
@@ -124,7 +200,7 @@ func (l *Ledger) ExportUsed(yield func(key string, value []byte) bool) {
 		}
 	}
 	l.store.Scan(UsedPrefix, "", func(key string, _ []byte) bool {
-		if key != usedUUIDsKey {
+		if key != usedUUIDsKey && key != usedCutsKey {
 			keys = append(keys, strings.Clone(key))
 		}
 		return true

@@ -14,7 +14,7 @@ import (
 
 func (w idWorld) usedIDs() map[string]string {
 	lines := map[string]string{}
-	w.ledger("a").ExportUsed(func(key string, value []byte) bool {
+	w.ledger("a").Estate().Export(func(key string, value []byte) bool {
 		lines[key] = string(value)
 		return true
 	})

@@ -20,7 +20,7 @@ func (h *host) keepFields(key string, value []byte) {
 	if !l.has(rule.FieldsKept) || l.activeVersion(s.contract).GetVersion() == s.ContractVersion {
 		return
 	}
-	present, verdict := l.holds.Read(h.owner(), h.at, h.fullKey(key), hold.Exclusive)
+	present, verdict := h.table().Read(h.owner(), h.at, h.fullKey(key), hold.Exclusive)
 	h.obey(verdict, key)
 	l.meter.spent += (len(present) + len(value)) / judgedBytesPerStep
 	if dropsFields(anyJSON(present.JSON()), anyJSON(value)) {

@@ -25,14 +25,14 @@ type pendingRequest struct {
 // key names what is asked for. While one request waits, another with its key needs no answer of its own.
 func (r *pendingRequest) key(member string) string {
 	if r.query != nil {
-		return string(r.query.Claim.Digest[:])
+		return string(r.query.AnswerName(r.Delegated))
 	}
 	return idKey(member, r.Id)
 }
 
 // schedule runs a member's request or queues it, and reports false if there is no room for it.
 func (l *Ledger) schedule(member string, r *pendingRequest) bool {
-	switch ln := l.meter.lane(l.name, member); {
+	switch ln := l.laneFor(l.name, member); {
 	case l.requested[r.key(member)]:
 	case l.prompt(ln):
 		l.runRequest(ln, r)
@@ -66,7 +66,7 @@ func (l *Ledger) runRequest(ln *lane, r *pendingRequest) {
 
 // savedRequests returns a lane's requests in the order of their turns.
 func (ln *lane) savedRequests() (saved []*ledgerpb.Request) {
-	for _, j := range slices.SortedFunc(slices.Values(ln.jobs), (*job).compare) {
+	for _, j := range slices.SortedFunc(slices.Values(ln.jobs), rankedJob.compare) {
 		if j.request != nil {
 			saved = append(saved, j.request.Request)
 		}

@@ -34,7 +34,7 @@ func dryRunKey(expiresMs int64, intent []byte, id string, sealingKey []byte, att
 // rehearsing reports whether an attempt is under way with the same nonce. Its sender has then only lost patience, and that
 // run will answer it. A second run would race the first, and could be refused for the ration or the expiry.
 func (l *Ledger) rehearsing(call *request.Call) bool {
-	return l.running[dryRunKey(call.ExpiresMs, call.Intent[:], call.Id, call.SealingKey, call.Attempt)+string(call.Nonce)] != nil
+	return l.running.Get(dryRunKey(call.ExpiresMs, call.Intent[:], call.Id, call.SealingKey, call.Attempt)+string(call.Nonce)) != nil
 }
 
 // noteDryRun reports whether an attempt may have been seen before. One that is outside its lifetime gets no note.

@@ -23,6 +23,7 @@ func TestRerunsOfADryRunAreMarkedAndRationed(t *testing.T) {
 	run := func(attempt uint32, copies, wantRun, wantNew int) {
 		t.Helper()
 		result := w.block(a, &wire.Payload{Calls: slices.Repeat([][]byte{testbed.SignCall(call, attempt)}, copies)})
+		result.Leaves = slices.DeleteFunc(result.Leaves, func(leaf ledger.Leaf) bool { return leaf.GetOutcome() == nil })
 		var ran, listed int
 		leaves := slices.DeleteFunc(slices.Clone(result.Leaves), func(leaf ledger.Leaf) bool { return leaf.GetStreamHead() != nil })
 		for _, leaf := range leaves {

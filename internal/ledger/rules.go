@@ -23,7 +23,7 @@ type permission struct {
 }
 
 // askContract puts a question about a key to its contract, unless the member is an auditor.
-func (l *Ledger) askContract(member, key string, ask func(judge contract.Judge, rest string) (bool, int, error)) (p permission) {
+func (l *Ledger) askContract(member, key string, ask func(_ contract.Judge, rest string) (bool, int, error)) (p permission) {
 	l.meter.spent += replaySteps
 	name, rest, _ := strings.Cut(key, "/")
 	active := l.activeVersion(name)

@@ -11,6 +11,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/ledger/orders"
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -19,14 +20,55 @@ import (
 
 // Save returns all that the ledger keeps outside its store. The bytes are the same on every validator.
 func (l *Ledger) Save() []byte {
-	l.sealAll()
+	var presences []*presence
+	l.eachPresence(func(p *presence) { presences = append(presences, p) })
+	// Encoded messages end to end are one message, and these parts of it are in the order of their fields.
+	parts := []func() []byte{l.encodeCharterAndStreams}
+	for some := range slices.Chunk(presences, savedTogether) {
+		parts = append(parts, func() []byte { return encodePresences(some) })
+	}
+	parts = append(parts, l.encodeCommitsAndLanes)
+	encoded := make([][]byte, len(parts))
+	l.takeThreads()
+	l.spread(len(parts), func(_, job int) {
+		n := (job + len(parts) - 1) % len(parts) // The last and the first take longest.
+		encoded[n] = parts[n]()
+	})
+	return l.concatenate(encoded)
+}
+
+// concatenate spreads the copying too, since the first use of so much memory is slow.
+func (l *Ledger) concatenate(parts [][]byte) []byte {
+	starts := make([]int, len(parts)+1)
+	for n, part := range parts {
+		starts[n+1] = starts[n] + len(part)
+	}
+	whole := make([]byte, starts[len(parts)])
+	l.spread(len(parts), func(_, n int) { copy(whole[starts[n]:], parts[n]) })
+	return whole
+}
+
+// savedTogether is how many trees one thread encodes at a time. They stay in its cache from their sizing to their encoding.
+const savedTogether = 64
+
+func (l *Ledger) encodeCharterAndStreams() []byte {
+	l.sealAll() // No other part needs to wait for that.
 	saved := &ledgerpb.Saved{Version: l.version, Chain: l.chain, Clock: l.clock, Charter: l.charter, Retention: l.retention}
 	for _, p := range l.peers {
 		p.Fates = p.fates.saved()
 		saved.Streams = append(saved.Streams, p.Stream.Stream)
 	}
+	if members := l.charter.Members; l.charter.MembersStored {
+		l.charter.Members = nil
+		defer func() { l.charter.Members = members }()
+	}
+	return encode(saved)
+}
+
+func encodePresences(presences []*presence) []byte {
 	var peers []string
-	l.eachPresence(func(p *presence) {
+	saved := &ledgerpb.Saved{Presences: make([]*ledgerpb.Presence, 0, len(presences))}
+	for _, p := range presences {
 		if !p.Parked {
 			p.Events = p.events
 			p.Holds, p.Waits = p.owner.Save()
@@ -37,8 +79,17 @@ func (l *Ledger) Save() []byte {
 			p.Segments = append(p.Segments, s.Segment)
 		}
 		saved.Presences = append(saved.Presences, p.Presence)
-	})
-	for _, c := range l.unapplied {
+	}
+	encoded := encode(saved)
+	for _, p := range saved.Presences {
+		unfill(p)
+	}
+	return encoded
+}
+
+func (l *Ledger) encodeCommitsAndLanes() []byte {
+	saved := &ledgerpb.Saved{}
+	for c := range l.unapplied.Values() {
 		saved.Committed = append(saved.Committed, c.Committed)
 	}
 	slices.SortFunc(saved.Committed, func(a, b *ledgerpb.Committed) int { return cmp.Compare(a.Number, b.Number) })
@@ -47,16 +98,10 @@ func (l *Ledger) Save() []byte {
 			Source: ln.Source, Member: ln.Member, Served: ln.Served, OutlastedMs: ln.OutlastedMs, Requests: ln.savedRequests(),
 		})
 	}
-	members := l.charter.Members
-	if l.charter.MembersStored {
-		l.charter.Members = nil
+	for _, book := range l.ports {
+		saved.Ports = append(saved.Ports, book.Save())
 	}
-	encoded := encode(saved)
-	l.charter.Members = members
-	for _, p := range saved.Presences {
-		unfill(p)
-	}
-	return encoded
+	return encode(saved)
 }
 
 // unfill clears the fields that are filled only in a saved ledger.
@@ -85,26 +130,40 @@ func Restore(config Config, encoded []byte) (*Ledger, error) {
 }
 
 func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
-	l := &Ledger{
-		config: config, name: config.Ledger.Validators.Ledger, store: &digestingStore{Store: config.Store},
-		version: saved.Version, chain: saved.Chain, clock: saved.Clock, charter: saved.Charter, retention: saved.Retention,
-		programs: map[programKey]contract.Program{}, streams: map[string]*peer{}, rooted: newForest(nil),
-		running: map[string]*presence{}, bySubmitter: map[string]int{},
-		unapplied: map[string]*committed{}, shortfalls: newShortfalls(),
-		meter: meter{byName: map[hold.Payer]*lane{}, served: map[string]*int64{}}, requested: map[string]bool{},
-	}
+	l := newLedger(&state{
+		shared: &shared{
+			config: config, name: config.Ledger.Validators.Ledger,
+			version: saved.Version, chain: saved.Chain, clock: saved.Clock, charter: saved.Charter, retention: saved.Retention,
+			programs: map[programKey]contract.Program{}, streams: map[string]*peer{}, rooted: newForest(nil),
+			bySubmitter: map[string]int{}, shortfalls: newShortfalls(),
+		},
+		store: &digestingStore{Store: config.Store},
+		meter: meter{byName: map[hold.Payer]*lane{}, served: map[string]*int64{}},
+	})
 	l.latecomer = !slices.ContainsFunc(config.Genesis.Ledgers, func(g *wire.LedgerGenesis) bool {
 		return g.Validators.Ledger == l.name
 	})
 	l.store.sample, l.predecessor = l.sample, readPredecessor(config.Store)
 	l.holds = hold.NewTable(l.store)
-	l.holds.Post = l.post
+	l.holds.Post, l.holds.Wrote, l.taker = l.post, l.logWrite, l.holds
+	l.holds.Own = agenda{l.state}.apply
 	if store, warms := config.Store.(warmer); warms {
-		l.holds.WarmRead, l.holds.WarmWrite = store.WarmRead, store.WarmWrite
+		l.store.warmer, l.holds.WarmRead, l.holds.WarmWrite = store, l.store.warmRead, func(key string) {
+			store.WarmWrite(key)
+			l.postings.open.Warm(key)
+		}
+	}
+	for _, book := range saved.Ports {
+		l.ports = append(l.ports, orders.Restore(book))
 	}
 	l.cutDigest, l.signedCut = digestOfCut(l.charter.Cut), cut.ToSign(l.charter.Cut.GetHeader())
 	l.loadMembers()
+<<<<<<< main
 	l.loadBarredCalls()
+||||||| base
+=======
+	l.loadDelegates()
+>>>>>>> theirs
 	l.judged = loadJudged(config.Store)
 	for _, active := range l.charter.Contracts {
 		l.program(active.Name, active.Version)
@@ -142,7 +201,8 @@ func (l *Ledger) restorePresence(state *ledgerpb.Presence) {
 	l.holds.Restore(&p.owner, state.Holds, state.Waits)
 	for _, saved := range state.Segments {
 		s := &segment{Segment: saved}
-		if p.addSegment(s, saved.Call); s.Queued {
+		p.addSegment(s, saved.Call)
+		if s.Queued {
 			l.queueSegment(l.laneOf(s), s)
 		}
 		l.shortfalls.add(s)

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"bytes"
 	"fmt"
 	"strconv"
 	"strings"
@@ -96,6 +97,10 @@ func (r *scriptRun) step(verb string) {
 		r.see("%s=%s", key, r.Get(key, locks[verb]))
 	case "put":
 		r.Put(r.word(), []byte(strconv.Quote(r.word())))
+	case "copy":
+		value := r.Get(r.word(), contract.Shared)
+		method, args := r.call()
+		r.Wait(r.Start(method, bytes.ReplaceAll(args, []byte("$"), bytes.Trim(value, `"`))))
 	case "claim":
 		r.Put(r.ID(), []byte("{}"))
 	case "store":
@@ -139,6 +144,14 @@ func (r *scriptRun) step(verb string) {
 		method, args := r.call()
 		r.Forward(method, args, r.result())
 		r.forwarded = true
+	case "append":
+		r.Host.(contract.Appender).Append(r.word(), []byte(strconv.Quote(r.word())))
+	case "at", "attempt", "either", "many", "breed", "cancel", "due":
+		r.timerStep(verb)
+	case "ask":
+		r.see("%s", r.Host.(contract.Asker).Ask([]byte(r.word())))
+	case "asked":
+		r.see("%x", r.Host.(contract.Asker).Asked())
 	case "emit":
 		r.Emit(r.word(), []byte("{}"))
 	case "shout":

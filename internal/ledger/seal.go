@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -18,12 +19,13 @@ import (
 
 const saltBytes = 16
 
-// usualWrites is the most room for a block's writes that is kept for a later block.
+// usualWrites is the most room for a block's writes that is kept for a later block, unless much of it was needed.
 const usualWrites = 1 << 20
 
 // seal is what a block has handed over to be hashed.
 type seal struct {
 	once         sync.Once
+	done         atomic.Bool
 	ledger       *Ledger
 	previous     *Result
 	random       *rand.ChaCha8
@@ -36,9 +38,10 @@ func (l *Ledger) beginSeal(result *Result, next *wire.ValidatorSet) {
 	result.Header = &wire.Header{
 		Version: limits.Version, Consortium: l.config.Consortium, Ledger: l.name, Epoch: l.charter.Validators.Epoch,
 		Height: l.chain.Height, TimeMs: l.clock.TimeMs, Next: next, Setbacks: l.clock.Setbacks, Cuts: l.charter.Cuts,
+		Branch: l.charter.Validators.Branch,
 	}
 	writes := l.store.writes
-	result.seal = &seal{ledger: l, previous: l.store.last, random: l.random, seed: l.chain.Seed, writes: writes}
+	result.seal = &seal{ledger: l, previous: l.store.last, random: l.random.whole, seed: l.chain.Seed, writes: writes}
 	if l.has(rule.SaltSeeds) {
 		seed := identity.Hash("calltree salts", l.chain.Seed)
 		result.SaltSeed = &seed
@@ -73,12 +76,16 @@ func (r *Result) Seal() {
 		l.anchor(header)
 		r.HeaderBytes = encode(header)
 		l.accumulate(r.HeaderBytes)
-		if writes := s.writes; cap(writes) <= usualWrites {
+		if writes := s.writes; cap(writes) <= max(usualWrites, 4*len(writes)) {
 			l.store.spare.Store(&writes)
 		}
 		s.ledger, s.previous, s.random, s.writes = nil, nil, nil, nil
+		s.done.Store(true)
 	})
 }
+
+// Sealed reports whether Seal would return at once. Until then another goroutine may be writing what Seal completes.
+func (r *Result) Sealed() bool { return r.seal == nil || r.seal.done.Load() }
 
 // Salts returns the salts of a block's first leaves, by their places in it.
 func Salts(seed [32]byte, leaves int) func(place int) []byte {
@@ -86,7 +93,7 @@ func Salts(seed [32]byte, leaves int) func(place int) []byte {
 }
 
 func drawSalts(random *rand.ChaCha8, leaves int) func(place int) []byte {
-	salts := appendRandom(nil, random, saltBytes*leaves)
+	salts := appendRandom(nil, &generator{whole: random}, saltBytes*leaves)
 	return func(place int) []byte { return salts[place*saltBytes:][:saltBytes:saltBytes] }
 }
 

@@ -53,6 +53,7 @@ func (s *segment) addChild() *childRecord {
 	var child *childRecord
 	if n := len(s.Children); n < len(s.room.child) {
 		child = &s.room.child[n]
+		*child = childRecord{} // A trial may have used it.
 	} else {
 		child = new(childRecord)
 	}
@@ -79,7 +80,7 @@ func (l *Ledger) checkStopped(call *ledgerpb.Call) *wire.Fault {
 // takeSegment is startSegment for a caller that sees to a stopped contract itself.
 func (l *Ledger) takeSegment(p *presence, call *ledgerpb.Call, source string) *wire.Fault {
 	name, _ := partsOf(call.Method)
-	active, size, ln := l.activeVersion(name), segmentBytes+callBytes(call), l.meter.lane(source, p.Tree.Signers[0])
+	active, size, ln := l.activeVersion(name), segmentBytes+callBytes(call), l.laneFor(source, p.Tree.Signers[0])
 	switch misplaced := l.checkPlace(p, call, source); {
 	case active == nil:
 		return l.fault(contract.NotFound, reason.NoContract, l.name, name)
@@ -109,8 +110,10 @@ func (l *Ledger) endSegment(s *segment) {
 	s.ended = true
 	l.shortfalls.remove(s)
 	s.presence.charge(-int(s.BytesKept))
-	if l.records.segments.Retire(s); s.kept != nil {
-		l.records.calls.Retire(s.kept)
+	if kept := s.kept; l.trial != nil && l.trial.mayRestore(s) {
+		l.trial.later(func(*strand) { l.records.retire(s, kept) })
+	} else {
+		l.records.retire(s, kept)
 	}
 }
 
@@ -127,8 +130,11 @@ func (l *Ledger) wake(s *segment) {
 // settle runs segments until every one is waiting for another ledger, another tree or its turn.
 func (l *Ledger) settle() {
 	for next := 0; ; {
-		if waiter := l.holds.Next(); waiter != nil {
-			if !l.runOrQueue(l.segmentOf(waiter)) {
+		waiter := l.nextWaiter()
+		if waiter != nil {
+			if waiter.IsGuess() {
+				l.confirm(waiter)
+			} else if !l.runOrQueue(l.segmentOf(waiter)) {
 				l.holds.Keep(waiter)
 			}
 			continue
@@ -138,13 +144,26 @@ func (l *Ledger) settle() {
 		}
 		s := l.ready[next]
 		next++
-		if s.ready = false; !s.presence.Failed {
+		s.ready = false
+		if !s.presence.Failed {
 			l.runOrQueue(s)
 		}
 	}
 	clear(l.ready)
 	l.ready = l.ready[:0]
 	l.tidy()
+	if l.trial != nil {
+		l.trial.settles = true
+		l.trial.later((*strand).settle)
+	}
+}
+
+// nextWaiter finds none for a trial. That is right until its tree ends, and then it has nothing more to run.
+func (l *Ledger) nextWaiter() *hold.Waiter {
+	if l.trial != nil {
+		return nil
+	}
+	return l.holds.Next()
 }
 
 func (l *Ledger) segmentOf(waiter *hold.Waiter) *segment {
@@ -153,7 +172,7 @@ func (l *Ledger) segmentOf(waiter *hold.Waiter) *segment {
 
 func (l *Ledger) laneOf(s *segment) *lane {
 	if s.lane == nil || s.lane.ended {
-		s.lane = l.meter.lane(s.Source, s.presence.Tree.Signers[0])
+		s.lane = l.laneFor(s.Source, s.presence.Tree.Signers[0])
 	}
 	return s.lane
 }
@@ -163,7 +182,8 @@ func (l *Ledger) runOrQueue(s *segment) (ran bool) {
 		s.WaitedMs, s.WaitingSinceMs = l.waited(s), 0
 	}
 	ln := l.laneOf(s)
-	if ran = l.prompt(ln); ran {
+	ran = l.prompt(ln)
+	if ran {
 		l.runSegment(ln, s)
 	} else {
 		l.queueSegment(ln, s)
@@ -172,6 +192,12 @@ func (l *Ledger) runOrQueue(s *segment) (ran bool) {
 }
 
 func (l *Ledger) queueSegment(ln *lane, s *segment) {
+	if l.trial != nil && l.trial.queues {
+		l.trial.queued = s
+		l.trial.later(func(l *strand) { l.queueSegment(ln, s) })
+		return
+	}
+	l.inTurn()
 	if !s.Queued { // One that is being restored keeps the size that it had.
 		s.Queued, s.BytesSinceQueued = true, 0
 	}
@@ -181,13 +207,19 @@ func (l *Ledger) queueSegment(ln *lane, s *segment) {
 
 // runSegment runs a segment as far as it goes, and sends what that produces.
 func (l *Ledger) runSegment(ln *lane, s *segment) {
-	defer l.charge(ln, l.spent())
+	defer l.charge(ln, l.beginJob())
 	p := s.presence
-	if s.Needed = 0; l.crowdsRoot(p) {
+	s.Needed = 0
+	if l.crowdsRoot(p) {
 		l.failSegment(s, l.overloaded(reason.StreamFull, p.Tree.Root))
 		return
 	}
+<<<<<<< main
 	if fault := l.checkRootsVersion(s); fault != nil {
+||||||| base
+=======
+	if fault := l.checkActors(p.Tree); fault != nil {
+>>>>>>> theirs
 		l.failSegment(s, fault)
 		return
 	}
@@ -203,21 +235,31 @@ func (l *Ledger) runSegment(ln *lane, s *segment) {
 		}
 		for _, call := range ended.calls {
 			call.Beside = call.Beside || p.Tree.Provable && !s.runsAlone()
+<<<<<<< main
 			call.Crossed = s.Crossed
 			if l.sendCall(ln, s, &call.Call); p.Failed {
+||||||| base
+			if l.sendCall(ln, s, &call.Call); p.Failed {
+=======
+			l.sendCall(ln, s, &call.Call)
+			if p.Failed {
+>>>>>>> theirs
 				return
 			}
 		}
 		switch {
 		case ended.forward != nil:
 			l.forward(ln, s, ended.forward, ended.fields)
+		case ended.wait != nil:
+			l.forecast(s, ended.wait)
 		case ended.suspended:
 			l.queueSegment(ln, s)
 		}
 	}
 	if s.Returned {
 		// A call that nobody waited for can still fail, so the result waits for them all.
-		if s.Needed = s.Outstanding; s.Needed == 0 {
+		s.Needed = s.Outstanding
+		if s.Needed == 0 {
 			l.reply(ln, s)
 		}
 	}
@@ -255,7 +297,8 @@ func (l *Ledger) takeResult(from string, p *presence, result *ledgerpb.Result) {
 		return
 	}
 	s.Children[child].Value = value
-	if s.BytesKept += uint32(len(value)); s.Queued {
+	s.BytesKept += uint32(len(value))
+	if s.Queued {
 		s.BytesSinceQueued += uint32(len(value))
 	}
 	s.Outstanding &^= 1 << child

@@ -79,14 +79,28 @@ func (l *Ledger) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
 		l.failSegment(from, l.overloaded(reason.StreamFull, destination))
 		return
 	}
+	if p.Tree.Firing != nil && !to.has(rule.Timers) {
+		l.inTurn()
+		to.Probe(l.clock.ActiveMs) // It may have switched since it last spoke.
+		l.failSegment(from, l.fault(contract.Unavailable, reason.NoTimers, destination))
+		return
+	}
 	p.need(to)
 	limitFormat(call, to.Format)
+<<<<<<< main
 	if len(call.Tree.GetExpelled()) > 0 && !to.has(rule.TreesNameExpelled) {
 		call.Tree = proto.CloneOf(call.Tree) // The presence shares it.
 		call.Tree.Expelled = nil
 	}
 	call.Share = l.random.Uint64()
 	p.Tally ^= call.Share
+||||||| base
+	call.Share = l.random.Uint64()
+	p.Tally ^= call.Share
+=======
+	call.Share, call.Guessed = l.random.Uint64(), p.restsOnGuess()
+	p.Tally, call.Unasked = p.Tally^call.Share, p.unaskedFor(to)
+>>>>>>> theirs
 	if l.has(rule.ElapsedTimeSent) {
 		call.ElapsedMs = l.elapsedMs(p)
 	}
@@ -121,16 +135,28 @@ func (l *Ledger) sendResult(ln *lane, from *segment, result *ledgerpb.Result) {
 	default:
 		l.finish(from, nil)
 		from.presence.need(to)
+		result.Guessed, result.Unasked = from.presence.restsOnGuess(), from.presence.unaskedFor(to)
 		l.send(to, &ledgerpb.Batch{Results: []*ledgerpb.Result{result}}, len(result.Hops))
 	}
 }
 
 // send sends a job's message, and charges for it.
 func (l *Ledger) send(to *peer, message *ledgerpb.Batch, hops int) {
+	overhead := messageBytes + hopBytes*hops
+	if t := l.trial; t != nil { // It sends no refusals.
+		encoded := t.helper.encode(message)
+		t.sentBytes += len(encoded) + overhead
+		t.later(func(l *strand) {
+			l.mayDepend(to)
+			copy(to.Reserve(len(encoded), overhead), encoded)
+		})
+		l.meter.spent += (len(encoded) + overhead) / bytesPerStep
+		return
+	}
 	if refusal := len(message.Failures) > 0 && contract.Retryable(message.Failures[0].Fault.Code); !refusal {
 		l.mayDepend(to)
 	}
-	l.meter.spent += to.Send(message, messageBytes+hopBytes*hops) / bytesPerStep
+	l.meter.spent += to.Send(message, overhead) / bytesPerStep
 }
 
 // reach returns a ledger that a segment must send to. If that is unknown, absent or behind, the segment fails instead.
@@ -142,6 +168,10 @@ func (l *Ledger) reach(from *segment, ledger string) *peer {
 		l.failSegment(from, l.unavailable(to))
 	case l.behind(to):
 		l.failSegment(from, l.leftBehind(to))
+	case len(from.presence.Tree.Actors) > 0 && !to.has(rule.Delegates):
+		l.failSegment(from, l.refuseActors(reason.NoDelegates, ledger))
+	case from.presence.restsOnGuess() && !to.has(rule.Forecasts):
+		l.failSegment(from, l.fault(contract.Conflict, reason.Guessed))
 	default:
 		return to
 	}
@@ -156,6 +186,8 @@ func (l *Ledger) failSegment(s *segment, fault *wire.Fault) {
 // failTree stops a tree here, and has its root abort it. If the tree has nothing here that a commit could apply or an abort
 // could free, it is forgotten at once, unless a jam has kept the root from hearing of it.
 func (l *Ledger) failTree(p *presence, fault *wire.Fault, trace []byte) {
+	l.inTurn()
+	fault = l.doubtGuess(p, fault)
 	if p.isRoot() {
 		if !l.runAgain(p, fault) {
 			l.abort(p, fault, trace)
@@ -191,11 +223,14 @@ func (l *Ledger) tellRoot(p *presence, fault *wire.Fault, trace []byte) {
 	} else if fault.Ledger == l.name {
 		l.blameIfSilent(to, fault)
 	}
-	l.sendFailure(to, &ledgerpb.Failure{Root: p.Tree.Root, Serial: p.Tree.Serial, Fault: fault, Trace: trace})
+	l.sendFailure(to, &ledgerpb.Failure{
+		Root: p.Tree.Root, Serial: p.Tree.Serial, Fault: fault, Trace: trace, Unasked: p.unaskedFor(to),
+	})
 }
 
 // sendFailure may leave out the trace, or on a jammed stream the whole failure.
 func (l *Ledger) sendFailure(to *peer, failure *ledgerpb.Failure) {
+	l.inTurn()
 	if to.Backlog() > to.Window/4 {
 		failure.Trace = nil
 	}
@@ -209,7 +244,14 @@ func (l *Ledger) sendFailure(to *peer, failure *ledgerpb.Failure) {
 }
 
 func (l *Ledger) sendAbort(to *peer, serial uint64) {
+<<<<<<< main
 	if !l.keepsInDoubt(to, serial) && !l.withholds(to) {
+||||||| base
+	if !l.withholds(to) {
+=======
+	l.inTurn()
+	if !l.withholds(to) {
+>>>>>>> theirs
 		batch := to.Open(serialBytes)
 		batch.Aborts = append(batch.Aborts, serial)
 	}

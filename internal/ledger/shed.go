@@ -17,6 +17,7 @@ import (
 // takeTurn runs a segment that has waited in its lane, or refuses it.
 func (l *Ledger) takeTurn(ln *lane, s *segment) {
 	if l.has(rule.LateSegmentsShed) && l.tooLateToBegin(ln, s) {
+		l.inTurn()
 		ln.OutlastedMs = max(ln.OutlastedMs, allowedMs(s.presence.Tree))
 		defer l.charge(ln, l.spent())
 		l.failSegment(s, l.overloaded(reason.QueueFull, s.presence.Tree.Signers[0]))

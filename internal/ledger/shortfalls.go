@@ -7,6 +7,7 @@ import (
 	"github.com/google/btree"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger/hold"
 )
 
 // shortfalls has the short segments that no other tree has covered so far. They are in order of the room that they need, so a
@@ -54,15 +55,15 @@ func (f shortfalls) remove(s *segment) {
 	}
 }
 
-// noteRoom marks the short segments that a change which has just been granted may cover.
-func (h *host) noteRoom(key string, amount int64) {
-	f := h.ledger.shortfalls
-	if f.Len() == 0 || h.owner().Private {
+// noteRoom marks the short segments that a change which has just been granted may cover. A trial has been granted none yet.
+func (l *Ledger) noteRoom(owner *hold.Owner, key string, amount int64) {
+	f := l.shortfalls
+	if l.trial != nil || f.Len() == 0 || owner.Private {
 		return
 	}
-	first := shortfall{key: h.fullKey(key), debit: amount > 0}
+	first := shortfall{key: key, debit: amount > 0}
 	end := first
-	end.needs = h.ledger.holds.Room(h.owner(), first.key, first.debit) + 1
+	end.needs = l.holds.Room(owner, first.key, first.debit) + 1
 	var covered []*segment
 	f.AscendRange(first, end, func(each shortfall) bool {
 		covered = append(covered, each.segment)

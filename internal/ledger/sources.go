@@ -2,7 +2,10 @@ package ledger
 
 import (
 	"slices"
+	"sync/atomic"
 
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -10,15 +13,28 @@ import (
 type sources struct {
 	of     []*wire.ContractVersion
 	byName map[string]*wire.SourceResponse
+	// programs are as they run in format. They are taken away once one is replaced, so that old views keep none in memory.
+	programs *atomic.Pointer[map[programKey]contract.Program]
+	format   uint32
 }
 
 func (l *Ledger) activeSources() map[string]*wire.SourceResponse {
-	if active := l.charter.Contracts; !slices.Equal(l.sources.of, active) {
-		l.sources = sources{active, map[string]*wire.SourceResponse{}}
-		for _, c := range active {
-			source := l.store.Store.Get(programKey{name: c.Name, version: c.Version}.sourceKey())
-			l.sources.byName[c.Name] = &wire.SourceResponse{Version: c.Version, Source: string(source)}
+	active, programs := l.charter.Contracts, l.sources.programs
+	if slices.Equal(l.sources.of, active) && l.sources.format == l.format() {
+		return l.sources.byName
+	}
+	if programs != nil {
+		programs.Store(nil)
+	}
+	running := map[programKey]contract.Program{}
+	l.sources = sources{active, map[string]*wire.SourceResponse{}, new(atomic.Pointer[map[programKey]contract.Program]), l.format()}
+	for _, c := range active {
+		key := programKey{c.Name, c.Version, l.format()}
+		l.sources.byName[c.Name] = &wire.SourceResponse{Version: c.Version, Source: string(l.store.Store.Get(key.sourceKey()))}
+		if l.has(rule.ChangeLogs) {
+			running[key] = l.program(c.Name, c.Version)
 		}
 	}
+	l.sources.programs.Store(&running)
 	return l.sources.byName
 }

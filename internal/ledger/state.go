@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -51,12 +50,11 @@ func RecordOf(value []byte) (record []byte, isRecord bool) {
 func Import(store interface {
 	Set(key string, value []byte)
 }, key string, value []byte) error {
-	if strings.HasPrefix(key, UsedPrefix) {
-		key, err := checkUsed(key, value)
-		if err == nil {
-			store.Set(key, bytes.Clone(value))
-		}
+	if own, stored, err := importOwn(key, value); err != nil {
 		return err
+	} else if own != "" {
+		store.Set(own, stored)
+		return nil
 	}
 	if err := request.CheckKey(key); err != nil {
 		return err

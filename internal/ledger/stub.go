@@ -8,6 +8,7 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
@@ -59,7 +60,7 @@ func (l *Ledger) writeStub(outcome *wire.Outcome) {
 		value = binary.AppendUvarint(value, field)
 	}
 	var last uint64
-	for _, number := range l.numberCosigners(outcome.Signers[1:]) {
+	for _, number := range l.numberCosigners(request.Audience(outcome)[1:]) {
 		longer := binary.AppendUvarint(value, number-last)
 		if len(key)+len(longer) > limits.StubBytes {
 			break

@@ -100,8 +100,11 @@ func (s *segment) stuck() bool {
 
 // reportIfStuck follows each run of a segment that goes on waiting, and each word from one of its calls.
 func (l *Ledger) reportIfStuck(s *segment) {
+	if !s.stuck() {
+		return
+	}
+	l.inTurn()
 	switch {
-	case !s.stuck():
 	case s.Call.Beside:
 		report := s.result()
 		report.Stuck, report.Checked, report.WantsTurn, report.Value = true, s.Checked, s.wantsTurn(), nil
@@ -122,6 +125,7 @@ func (l *Ledger) reportIfStuck(s *segment) {
 }
 
 func (l *Ledger) takeReport(from string, s *segment, child *ledgerpb.Child, report *ledgerpb.Result) {
+	l.inTurn()
 	hops := uint32(len(report.Hops))
 	if hops < child.StuckHops {
 		return
@@ -139,7 +143,8 @@ func (l *Ledger) check(s *segment) {
 		l.failSegment(s, l.fault(contract.Conflict, reason.FundsDepend, s.shortKey()))
 		return
 	}
-	if s.Checked = true; s.Outstanding == 0 {
+	s.Checked = true
+	if s.Outstanding == 0 {
 		l.reportIfStuck(s)
 		return
 	}
@@ -168,6 +173,7 @@ func (l *Ledger) tellStuck(s *segment, call int, word *ledgerpb.Result) {
 
 // onCallersWord needs the token, which only the segment's caller and those who forwarded to it know.
 func (l *Ledger) onCallersWord(from string, p *presence, word *ledgerpb.Result) {
+	l.inTurn()
 	named := func(s *segment) bool {
 		return s.Call.Beside && s.Call.ReplyTo == from && bytes.Equal(s.Call.Token, word.Token)
 	}
@@ -197,6 +203,7 @@ func (l *Ledger) sendReport(from *segment, destination string, report *ledgerpb.
 		l.failSegment(from, l.overloaded(reason.StreamFull, destination))
 	default:
 		from.presence.need(to)
+		report.Guessed = from.presence.restsOnGuess()
 		l.send(to, &ledgerpb.Batch{Results: []*ledgerpb.Result{report}}, len(report.Hops))
 	}
 }

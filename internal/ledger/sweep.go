@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -26,6 +27,7 @@ func (l *Ledger) sweep() {
 			f.each(l.checkTimers)
 		}
 	})
+	witnessing{l.strand}.endPatience()
 	l.reviewSome(l.holds.Waiting())
 	l.settle()
 	l.forget()
@@ -62,7 +64,8 @@ func (l *Ledger) setAlarm(p *presence) {
 	default:
 		a.activeMs = min(a.activeMs, p.shortestLease())
 	}
-	if a.askMs = min(a.askMs, p.AskAtMs); !p.Parked {
+	a.askMs = min(a.askMs, p.AskAtMs)
+	if !p.Parked {
 		a.activeMs = min(a.activeMs, p.ParkAtMs)
 	}
 }
@@ -111,10 +114,11 @@ func (l *Ledger) wakeAt() int64 {
 		soon := l.waitsUntil(p) != 0 && p.WaitsUntilMs < l.clock.TimeMs+limits.ClockLeadMs
 		return soon || p.trees.first != nil || !p.Suspected && p.Silence(l.clock.ActiveMs) >= 0
 	}
+	forTimers := agenda{l.state}.wakeAt()
 	if l.undecided() == 0 && !slices.ContainsFunc(l.peers, awaited) {
-		return 0
+		return forTimers
 	}
-	return l.clock.TimeMs + limits.TickMs
+	return min(l.clock.TimeMs+limits.TickMs, cmp.Or(forTimers, never))
 }
 
 // waitsUntil returns the stamp of a peer's next batch, if that could not be consumed now.
@@ -136,6 +140,20 @@ func (l *Ledger) watchPeers() {
 		}
 		if other.Watch(l.format(), now) {
 			l.lose(other)
+		}
+	}
+}
+
+// meetPeers measures the round trips that no tree has needed yet. A peer that is cut off before its first use would otherwise be
+// given as long as a very distant one. It waits for a block that has nothing else to do, which even a busy ledger starts with.
+func (l *Ledger) meetPeers(block *Block) {
+	work := len(block.Calls) + len(block.Queries) + len(block.Decrees) + l.undecided() + l.meter.queued
+	if !l.has(rule.PeersGreeted) || work > 0 {
+		return
+	}
+	for _, other := range l.peers {
+		if !other.absent() && !l.unheard(other) && (other.Received > 0 || len(block.Deliveries) == 0) {
+			other.Meet(l.clock.ActiveMs)
 		}
 	}
 }
@@ -164,7 +182,7 @@ func (l *Ledger) elapsedMs(p *presence) uint32 {
 }
 
 func (l *Ledger) timeOut(p *presence) {
-	if p.isRoot() || len(p.segments) > 0 {
+	if p.isRoot() || p.unfinished() {
 		l.failTree(p, l.deadlinePassed(), nil)
 	}
 	if !p.isRoot() && !p.left {
@@ -186,10 +204,15 @@ func (l *Ledger) reviewWaits(owner *hold.Owner, pressed *hold.Group) {
 		l.holds.Cancel(owner)
 	}
 	for _, waiter := range slices.Clone(owner.Waiters()) {
-		if fault := l.reviewWait(waiter, pressed); fault != nil {
+		switch fault := l.reviewWait(waiter, pressed); {
+		case fault == nil:
+			continue
+		case waiter.IsGuess():
+			l.failTree(l.presenceOf(owner.Root, owner.Serial), fault, nil)
+		default:
 			l.failSegment(l.segmentOf(waiter), fault)
-			return
 		}
+		return
 	}
 }
 
@@ -206,8 +229,14 @@ func (l *Ledger) reviewWait(waiter *hold.Waiter, pressed *hold.Group) *wire.Faul
 		}
 		return nil
 	}
+<<<<<<< main
 	if l.yieldsToLater(waiter) {
 		return l.fault(contract.Conflict, reason.LineTooLong, waiter.Key())
+||||||| base
+=======
+	if l.holds.IsTooFarBack(waiter, l.leftMs(l.presenceOf(waiter.Owner.Root, waiter.Owner.Serial))) {
+		return crowded(l.fault(contract.Conflict, reason.Crowded, waiter.Key()))
+>>>>>>> theirs
 	}
 	waited := l.clock.ActiveMs - waiter.SinceMs
 	for _, blocker := range l.holds.Blockers(waiter) {

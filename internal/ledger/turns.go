@@ -30,7 +30,7 @@ import (
 
 // add changes a balance in the way that the segment's tree must.
 func (h *host) add(key string, amount int64) hold.Verdict {
-	holds, call, full := h.ledger.holds, h.segment.Call, h.fullKey(key)
+	call, full := h.segment.Call, h.fullKey(key)
 	if call.InTurn {
 		h.awaitTurn()
 	}
@@ -40,9 +40,9 @@ func (h *host) add(key string, amount int64) hold.Verdict {
 	case h.Follows(rule.RivalsWeighed) && h.segment.rootMayGiveTurns():
 		return h.addBesideRivals(key, amount)
 	case call.InTurn || !rule.BranchesTakeTurns.In(call.Format):
-		return holds.Add(h.owner(), h.at, full, amount)
+		return h.table().Add(h.owner(), h.at, full, amount)
 	}
-	return holds.AddInAnyOrder(h.owner(), h.at, full, amount)
+	return h.ledger.taker.AddInAnyOrder(h.owner(), h.at, full, amount)
 }
 
 // rootMayGiveTurns is also true of a root that has only just been registered, and whose format is not known yet.

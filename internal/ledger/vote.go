@@ -3,7 +3,10 @@ package ledger
 import (
 	"slices"
 
+	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/warm"
@@ -27,22 +30,25 @@ import (
 func (l *Ledger) touch(p *presence) {
 	if !p.touched && !p.isRoot() {
 		p.touched = true
-		l.touched = append(l.touched, p)
+		if l.trial == nil { // Otherwise it is listed when the trial is accepted.
+			l.touched = append(l.touched, p)
+		}
 	}
 }
 
 // report casts the block's votes. A tree that must wait sends a notice instead, so that an abort can find it.
+// It follows the last settling, so it may end no hold and no wait: a checkpoint does not say whom that would wake.
 func (l *Ledger) report() {
 	for i, p := range l.touched {
-		warm.Record(l.touched[min(i+entriesLead, len(l.touched)-1)])
+		warm.Record(l.touched[min(i+partsLead, len(l.touched)-1)])
 		root := p.forest.root
-		if !p.left && !p.Failed && len(p.segments) == 0 && l.behind(root) {
+		if !p.left && !p.Failed && !p.unfinished() && l.behind(root) {
 			l.failTree(p, l.leftBehind(root), nil)
 		}
 		switch p.touched = false; {
 		case p.left:
 			l.records.presences.Retire(p)
-		case p.Failed || len(p.segments) > 0:
+		case p.Failed || p.unfinished():
 			if !p.Known {
 				l.sendNotice(p)
 			}
@@ -50,7 +56,8 @@ func (l *Ledger) report() {
 			l.halt(p)
 		default:
 			vote := &ledgerpb.Vote{Serial: p.Tree.Serial, Tally: p.Tally, Trace: p.Trace}
-			vote.UnjudgedDebit, vote.UnjudgedCredit = p.UnjudgedDebit, p.UnjudgedCredit
+			vote.UnjudgedDebit, vote.UnjudgedCredit, vote.UnjudgedHuge = p.UnjudgedDebit, p.UnjudgedCredit, p.UnjudgedHuge
+			vote.Asks = p.asksSinceVote()
 			if l.has(rule.ProvableCommits) {
 				vote.Secret = l.random.Uint64()
 				p.Secrets = append(p.Secrets, vote.Secret)
@@ -85,8 +92,11 @@ func (p *presence) notify() {
 // onNotice learns of a participant, and returns the tree if it is still undecided. A commit has been sent to all that it
 // concerns already, so any other participant is told to abort.
 func (l *Ledger) onNotice(from *peer, serial uint64) *presence {
-	p := l.rooted.bySerial.Get(serial)
-	if l.closed() || p == nil && !(levelling{l, from}).presumesAbort(serial) {
+	p := l.treeIn(l.rooted, serial)
+	if p == nil {
+		l.inTurn()
+	}
+	if l.closed() || p == nil && !l.presumesAbort(from, serial) {
 		return nil
 	}
 	if p == nil {
@@ -94,7 +104,8 @@ func (l *Ledger) onNotice(from *peer, serial uint64) *presence {
 		l.sendAbort(from, serial)
 		return nil
 	}
-	if p.need(from); from.absent() {
+	p.need(from)
+	if from.absent() {
 		l.abort(p, l.unavailable(from), nil)
 		return nil
 	}
@@ -117,6 +128,11 @@ func (l *Ledger) onVote(from *peer, vote *ledgerpb.Vote) {
 	p.Tally ^= vote.Tally
 	if p.Tree.DryRun && l.has(rule.HiddenNotJudged) {
 		p.noteUnjudged(from.Peer(), vote.UnjudgedDebit, vote.UnjudgedCredit)
+		p.UnjudgedHuge = p.UnjudgedHuge || vote.UnjudgedHuge
+	}
+	if len(vote.Asks) > 0 && l.has(rule.Ports) && !p.noteOrders(from.Peer(), vote.Asks) {
+		l.abort(p, l.fault(contract.Failed, reason.TooManyAsks, limits.PortAsks), nil)
+		return
 	}
 	if longer := extendTrace(p.Trace, vote.Trace); l.keep(p, len(longer)-len(p.Trace)) {
 		p.Trace = longer

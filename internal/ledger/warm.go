@@ -1,8 +1,8 @@
 package ledger
 
 import (
-	"iter"
-
+	"harbourline.example/calltree/internal/ledger/hold"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/warm"
 )
 
@@ -26,50 +26,85 @@ const (
 	keysLead    = 1
 )
 
-// warmed yields some messages, each once its tree is in the cache. The forest may be nil, and may lack the tree.
-func warmed[M any](l *Ledger, messages []M, treeOf func(M) (*forest, uint64)) iter.Seq2[int, M] {
-	return func(yield func(int, M) bool) {
-		var found [treeLead + 1]*presence
-		for i := -slotLead; i < len(messages); i++ {
-			// A tree may have ended since it was found, and its record may have been wiped or used again.
-			ahead := func(lead int) *presence {
-				if n := i + lead; n >= 0 && n < len(messages) {
-					if p := found[n%len(found)]; p != nil && p.Presence != nil {
-						return p
-					}
-				}
-				return nil
-			}
-			if n := i + slotLead; n < len(messages) {
-				if f, serial := treeOf(messages[n]); f != nil {
-					f.bySerial.Warm(serial)
-				}
-			}
-			if n := i + treeLead; n >= 0 && n < len(messages) {
-				found[n%len(found)] = warmTree(treeOf(messages[n]))
-			}
-			if p := ahead(partsLead); p != nil {
-				p.warmParts()
-			}
-			if p := ahead(entriesLead); p != nil {
-				p.warmEntries()
-			}
-			if p := ahead(textsLead); p != nil {
-				p.warmTexts()
-			}
-			if p := ahead(keysLead); p != nil {
-				l.holds.WarmKeys(&p.owner)
-			}
-			if i >= 0 && !yield(i, messages[i]) {
-				return
+// treeWarmer fetches the trees of the inputs from next to end. The forest may be nil, and may lack the tree.
+type treeWarmer struct {
+	// It has either the holds or a helper, which may look into a tree only once it has reserved that.
+	holds     *hold.Table
+	helper    *helper
+	treeOf    func(i int) (*forest, uint64)
+	next, end int
+	found     [treeLead + 1]*presence
+}
+
+// advance must be called before each input, in order.
+func (w *treeWarmer) advance(i int) {
+	if w.treeOf == nil {
+		return
+	}
+	for early := i - slotLead; i == w.next && early < i; early++ {
+		w.step(early)
+	}
+	w.step(i)
+}
+
+func (w *treeWarmer) step(i int) {
+	// A tree may have ended since it was found, and its record may have been wiped or used again.
+	ahead := func(lead int) *presence {
+		if n := i + lead; n >= w.next && n < w.end {
+			if p := w.found[n%len(w.found)]; p != nil && (w.helper != nil || p.Presence != nil) {
+				return p
 			}
 		}
+		return nil
+	}
+	if n := i + slotLead; n < w.end {
+		if f, serial := w.treeOf(n); f != nil {
+			f.bySerial.Warm(serial)
+		}
+	}
+	if n := i + treeLead; n >= w.next && n < w.end {
+		w.found[n%len(w.found)] = warmTree(w.treeOf(n))
+	}
+	if p := ahead(partsLead); p != nil && w.helper != nil && !w.helper.reserve(p) {
+		w.found[(i+partsLead)%len(w.found)] = nil
+	} else if p != nil {
+		p.warmParts()
+	}
+	if p := ahead(entriesLead); p != nil {
+		p.warmCalls()
+	}
+	if p := ahead(textsLead); p != nil {
+		p.warmArguments()
+	}
+	if w.holds != nil {
+		warmHolds(w.holds, ahead)
+	}
+}
+
+// warmHolds fetches what it takes to release the trees that are so far ahead.
+func warmHolds(holds *hold.Table, ahead func(lead int) *presence) {
+	if p := ahead(partsLead); p != nil {
+		p.owner.WarmHolds()
+		warm.Record(p.account)
+		if root := p.forest.root; root != nil {
+			root.fates.applied.Warm(p.Tree.Serial)
+		}
+	}
+	if p := ahead(entriesLead); p != nil {
+		p.owner.WarmEntries()
+	}
+	if p := ahead(textsLead); p != nil {
+		p.owner.WarmTexts()
+	}
+	if p := ahead(keysLead); p != nil {
+		holds.WarmKeys(&p.owner)
 	}
 }
 
 func warmTree(f *forest, serial uint64) (p *presence) {
 	if f != nil {
-		if p = f.bySerial.Get(serial); p != nil {
+		p = f.bySerial.Get(serial)
+		if p != nil {
 			warm.Record(p)
 		}
 	}
@@ -79,15 +114,11 @@ func warmTree(f *forest, serial uint64) (p *presence) {
 func first[T any](list []T) []T { return list[:min(len(list), usual)] }
 
 func (p *presence) warmParts() {
-	p.owner.WarmHolds()
-	warm.Record(p.account)
 	warm.String(p.Tree.Id)
 	if p.isRoot() {
 		warm.Record(p.Attempt)
 		warm.Bytes(p.Trace)
 		warm.String(p.key)
-	} else {
-		p.forest.root.fates.applied.Warm(p.Tree.Serial)
 	}
 	for _, s := range first(p.segments) {
 		warm.Record(s)
@@ -97,8 +128,7 @@ func (p *presence) warmParts() {
 	}
 }
 
-func (p *presence) warmEntries() {
-	p.owner.WarmEntries()
+func (p *presence) warmCalls() {
 	if p.isRoot() {
 		warm.Bytes(p.Attempt.Intent)
 		warm.Bytes(p.Attempt.Token)
@@ -115,9 +145,113 @@ func (p *presence) warmEntries() {
 	}
 }
 
-func (p *presence) warmTexts() {
-	p.owner.WarmTexts()
+func (p *presence) warmArguments() {
 	for _, s := range first(p.segments) {
 		warm.Bytes(s.Call.Args)
+	}
+}
+
+// Another core has decoded the block, so its messages are not in this one's cache either.
+func (in *inputs) warmAfter(i int) {
+	if in.warm != nil {
+		in.warm(i)
+	}
+}
+
+// warmAttempts fetches the signed calls that come after the first of these.
+func warmAttempts(calls []*request.Call) {
+	ahead := func(lead int) *request.Call { return calls[min(lead, len(calls)-1)] }
+	warm.Record(ahead(partsLead))
+	call := ahead(entriesLead)
+	warm.Record(call.Call)
+	warm.List(call.Claims)
+	call = ahead(textsLead)
+	warm.String(call.Id)
+	warm.String(call.Method)
+	warm.Bytes(call.Args)
+	warm.List(call.Signers)
+	for _, claim := range first(call.Claims) {
+		warm.Record(claim.Signature)
+	}
+	for _, claim := range first(ahead(keysLead).Claims) {
+		warm.Bytes(claim.Signature.PublicKey)
+	}
+}
+
+// warmOwed fetches the commits that an acknowledgement will come to after the first of these.
+func (l *Ledger) warmOwed(owed []owedCommit) {
+	ahead := func(lead int) *committed { return owed[min(lead, len(owed)-1)].committed }
+	warm.Record(ahead(slotLead))
+	if c := ahead(partsLead); c.waiting == 1 {
+		warm.String(c.key)
+		warm.String(c.Id)
+	}
+	if c := ahead(textsLead); c.waiting == 1 {
+		l.unapplied.Warm(c.key)
+	}
+}
+
+// warmTrials fetches what accepting the trials after the first of these will need. Other cores have written most of it.
+func (l *Ledger) warmTrials(trials []*trial) {
+	ahead := func(lead int) *trial {
+		if lead < len(trials) && trials[lead] != nil && trials[lead].open {
+			return trials[lead]
+		}
+		return nil
+	}
+	warm.Record(trials[min(slotLead, len(trials)-1)])
+	if t := ahead(treeLead); t != nil {
+		warm.Record(t.tree)
+		warm.List(t.notes)
+		warm.List(t.leaves)
+		warm.List(t.claims)
+		warm.List(t.reads)
+	}
+	if t := ahead(partsLead); t != nil {
+		t.warmParts()
+	}
+	if t := ahead(entriesLead); t != nil {
+		t.claims.WarmSlots(l.holds)
+		if p := t.tree; p.key != "" && (t.fresh || p.Failed) {
+			l.running.Warm(p.key)
+		}
+		if t.commit != nil {
+			l.unapplied.Warm(t.tree.key)
+			warm.Bytes(t.commit.Proof)
+		}
+		if t.outcome != nil && l.store.warmer != nil {
+			l.store.warmer.WarmWrite(t.tree.key)
+		}
+	}
+	warmHolds(l.holds, func(lead int) *presence {
+		if t := ahead(lead); t != nil && (t.tree.Failed || len(t.claims) > 0) {
+			return t.tree
+		}
+		return nil
+	})
+}
+
+func (t *trial) warmParts() {
+	for _, n := range t.notes {
+		warm.Closure(n.do)
+	}
+	for i := range t.reads {
+		warm.String(t.reads[i].key)
+		warm.Bytes(t.reads[i].value)
+	}
+	warm.List(t.messages)
+	warm.List(t.outcome)
+	if t.commit != nil {
+		warm.Record(t.commit)
+	}
+	if t.queued != nil {
+		warm.Record(t.queued)
+		warm.Record(t.job)
+	}
+	t.claims.WarmEntries()
+	if p := t.tree; t.fresh || p.Failed { // A tree that has ended has halted.
+		p.forest.bySerial.Warm(p.Tree.Serial)
+		warm.String(p.key)
+		warm.String(p.Tree.Id)
 	}
 }

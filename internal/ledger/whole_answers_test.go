@@ -28,7 +28,8 @@ type (
 	}
 )
 
-func (r rounded) MarshalJSON() ([]byte, error) { return json.Marshal(r.Truncate(r.Precision)) }
+func (r rounded) MarshalJSON() ([]byte, error)     { return json.Marshal(r.Truncate(r.Precision)) }
+func (r *rounded) UnmarshalJSON(text []byte) error { return r.Time.UnmarshalJSON(text) }
 
 const (
 	tens  contract.Records[int]       = "ten/"

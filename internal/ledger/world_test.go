@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -73,7 +74,7 @@ func (w *world) block(l *testbed.Ledger, payload *wire.Payload) *ledger.Result {
 	payload.Readings = append(payload.Readings, l.Readings(w.nowMs+w.skew[l.Name])...)
 	result, err := l.Execute(payload)
 	if err == nil && w.restarts {
-		err = l.Restart(l.Checkpoint())
+		err = cmp.Or(l.CheckRestored(), l.Restart(l.Checkpoint()))
 	}
 	if err != nil {
 		w.t.Fatal(err)

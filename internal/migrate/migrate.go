@@ -134,10 +134,8 @@ func (l *Ledger) Follow(id string) []*wire.HoldDetail { return l.inspected().Fol
 // CheckScheduled fails if this binary lacks a version of a contract that is to become active.
 func (l *Ledger) CheckScheduled() error { return l.inspected().CheckScheduled() }
 
-// ExportUsed yields the ids that must never run again.
-func (l *Ledger) ExportUsed(yield func(key string, value []byte) bool) {
-	l.inspected().ExportUsed(yield)
-}
+// Estate is what the ledger has besides its contracts' keys.
+func (l *Ledger) Estate() ledger.Estate { return l.inspected().Estate() }
 
 // inspected shows a ledger of format 1 as it would be if it switched now.
 func (l *Ledger) inspected() *ledger.Ledger {

@@ -25,9 +25,15 @@ type NodeKey = [32]byte
 type Block struct {
 	Height  uint64
 	Payload []byte
+	// ID is as in an Anticipation. An engine that anticipates nothing leaves it out.
+	ID []byte
 	// Sync is how long a sync of this validator's own log has lately taken, or 0 if the engine does not know. While a quorum
 	// needs a slower or more distant seat, it is what that seat adds.
 	Sync time.Duration
+	// Trip is the round trip to a quorum of the seats that are voting, or 0 if the engine does not know.
+	Trip time.Duration
+	// Proposer is the validator that offered this one the block as its leader, or zero if that is not known.
+	Proposer NodeKey
 	// Signed is the digest that was recorded for this height before the engine was opened, or nil.
 	Signed []byte
 	// Packed is the size in which the payload was sent, or 0 if the engine does not compress.
@@ -43,16 +49,28 @@ type Block struct {
 // validator may execute it and sign the result, and a quorum of such signatures is as good as one of a final block. If fewer
 // anticipate it, another block may be delivered in its place.
 type Anticipation struct {
+	Height  uint64
 	Payload []byte
-	// ID names the block in a Signed.
-	ID []byte
+	// ID names the block in a Signed, and Parent is the ID of the block before it.
+	ID, Parent []byte
 }
 
 // Application is what an engine orders blocks for. Its methods are safe for concurrent use.
 type Application interface {
+<<<<<<< main
 	// Propose returns the payload for a block at a height, or nil if there is no reason for one yet. It does not block.
 	// An engine that needs a block anyway orders an empty payload. What was proposed and is not delivered in time is
 	// offered again.
+||||||| base
+	// Propose returns the payload for the next block, or nil if there is no reason for one yet. It does not block.
+	// An engine that needs a block anyway orders an empty payload. What was proposed and is not delivered in time is
+	// offered again.
+	Propose() []byte
+=======
+	// Propose returns the payload for the block at a height, or nil if there is no reason for one yet. It does not block.
+	// An engine that needs a block anyway orders an empty payload. What was proposed is offered again if another block is
+	// delivered at that height, or none in time.
+>>>>>>> theirs
 	Propose(height uint64) []byte
 	// Preview shows a payload that will probably be delivered, so that its checks can begin. It does not block.
 	Preview(payload []byte)
@@ -82,6 +100,9 @@ type Pace interface {
 
 // FarTrip is the round trip from which validators count as distant. A delay then costs more than the messages that save it.
 const FarTrip = 8 * time.Millisecond
+
+// BlocksPerTrip is how many blocks a distant leader may propose in one round trip.
+const BlocksPerTrip = 5
 
 // QuorumTrip returns the longest but f of the round trips to a set's seats, which f liars cannot lengthen.
 func QuorumTrip(pace Pace, set *wire.ValidatorSet, self NodeKey) time.Duration {
@@ -138,6 +159,12 @@ type Config struct {
 	Observes func(NodeKey) bool
 	// Pace may be nil, which stands for idle machines side by side.
 	Pace Pace
+	// Format returns the ledger's format, as of the last block that was executed. If it is nil, the engine follows the oldest.
+	Format func() uint32
+	// Neighbours may be nil, which stands for a ledger with no others.
+	Neighbours Neighbours
+	// Led, if set, is called when Engine.Leader has changed. It does not block.
+	Led func()
 	// Runtime is for an engine that can be simulated.
 	Runtime thread.Runtime
 	Log     *slog.Logger
@@ -163,8 +190,8 @@ type Engine interface {
 	Complain()
 	// Distrust says that a seat has proposed a forgery, so the engine should not prefer it as a leader.
 	Distrust(seat int)
-	// Leader returns the seat that proposes blocks. It stays the same until that seat fails or is complained of, or a seat
-	// that the engine prefers is back.
+	// Leader returns the seat that proposes blocks. It stays the same until that seat fails, is complained of, or has
+	// made its last proposal and named an heir.
 	Leader() int
 	// CaughtUp reports whether, since it started, the engine has delivered up to a tip that its peers proved.
 	CaughtUp() bool

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -13,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/validator/lobby"
 	"harbourline.example/calltree/wire"
 )
@@ -47,18 +49,40 @@ type Health struct {
 	// Seat and Leader are -1 if there is none.
 	Seat   int `json:"seat"`
 	Leader int `json:"leader"`
+	// LeaderCause says why that seat leads. AsideSeconds is how much longer the operator keeps this validator from leading.
+	LeaderCause  string `json:"leader_cause,omitempty"`
+	AsideSeconds uint32 `json:"aside_seconds,omitempty"`
 	// TimeMs is the ledger's time at that height.
 	TimeMs   int64    `json:"time_ms"`
 	Warnings []string `json:"warnings,omitempty"`
 	// Unreachable names the other ledgers of which no validator has answered for some seconds.
 	Unreachable []string `json:"unreachable,omitempty"`
+<<<<<<< main
 	// Unlinked names the other seats of its own ledger that have not answered it for some seconds.
 	Unlinked []string `json:"unlinked,omitempty"`
+||||||| base
+=======
+
+	lead order.Lead
+>>>>>>> theirs
 }
 
 func (n *node) health() Health {
+<<<<<<< main
 	health := n.standing()
 	health.Warnings, health.Unlinked = n.warnings(), n.mesh.SilentSeats(time.Now().Add(-unlinkedAfter))
+||||||| base
+	health := Health{Ledger: n.ledgerName, Name: n.Name, Version: n.Version, Seat: -1, Leader: -1, Warnings: n.warnings()}
+=======
+	health := n.readiness()
+	health.Warnings = n.warnings()
+	return health
+}
+
+// readiness is the health without its warnings, which are too dear to work out for each batch of calls.
+func (n *node) readiness() Health {
+	health := Health{Ledger: n.ledgerName, Name: n.Name, Version: n.Version, Seat: -1, Leader: -1}
+>>>>>>> theirs
 	if silent := n.unreachable.Load(); silent != nil {
 		health.Unreachable = *silent
 	}
@@ -71,10 +95,13 @@ func (n *node) standing() Health {
 	if r := n.current.Load(); r != nil {
 		view := r.driver.View()
 		health.Height, health.Epoch, health.Seat = view.Height, view.Validators.GetEpoch(), view.Validators.Seat(n.self[:])
+		health.lead = r.driver.Lead()
+		health.LeaderCause, health.AsideSeconds = health.lead.Cause.String(), uint32(math.Ceil(n.asideFor().Seconds()))
 		health.Leader, health.TimeMs = r.driver.Leader(), view.TimeMs
 		health.Signing, health.Observer, health.BehindMs = r.driver.Signing(), view.IsObserver(n.self[:]), r.driver.Lag().Milliseconds()
 		if (health.Seat >= 0 || health.Observer) && r.driver.CaughtUp() {
-			if health.Stalled = r.driver.Stalled(); view.Validators.Scheme == wire.Scheme_SCHEME_BLS && n.lacksBLSKey(view) {
+			health.Stalled = r.driver.Stalled()
+			if view.Validators.Scheme == wire.Scheme_SCHEME_BLS && n.lacksBLSKey(view) {
 				health.Stalled = wrongBLSKey + ", so nothing that it signs counts"
 			}
 			if r.shownCut.Load() || n.backups.ended.Load() {

@@ -52,7 +52,8 @@ func TestValidatorGoesBackOnceFromABlockThatIsAbandoned(t *testing.T) {
 		starts.Add(1)
 		anticipate := config.Anticipate
 		config.Anticipate = func(block order.Anticipation) error {
-			return anticipate(order.Anticipation{Payload: []byte("a block that nobody else will see"), ID: make([]byte, len(block.ID))})
+			block.Payload, block.ID = []byte("a block that nobody else will see"), make([]byte, len(block.ID))
+			return anticipate(block)
 		}
 	})
 	c.until("it has gone back", func() bool { c.add(0); return starts.Load() > 1 })
@@ -131,7 +132,8 @@ func TestDecreeIsNotExecutedBeforeItIsFinal(t *testing.T) {
 		anticipate := config.Anticipate
 		config.Anticipate = func(block order.Anticipation) error {
 			shown.Add(1)
-			return anticipate(order.Anticipation{Payload: payload, ID: block.ID})
+			block.Payload = payload
+			return anticipate(block)
 		}
 	})
 	c.until("it has been shown some", func() bool { c.add(0); return shown.Load() > 10 })

@@ -2,6 +2,7 @@ package validator_test
 
 import (
 	"bytes"
+	"reflect"
 	"testing"
 
 	"harbourline.example/calltree/internal/protocol/certify"
@@ -17,7 +18,7 @@ func TestALeaverWhoseKeysAreErasedVerifiesItsBackup(t *testing.T) {
 		want, err := c.verify(backup, 0)
 		c.must(err)
 		found, err := validator.Verify(leaver, bytes.NewReader(backup), validator.Trial{Scratch: c.t.TempDir()})
-		if c.must(err); found != want {
+		if c.must(err); !reflect.DeepEqual(found, want) {
 			c.t.Errorf("it found %+v, and a seat found %+v", found, want)
 		}
 	})

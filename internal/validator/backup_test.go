@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -66,7 +67,7 @@ func TestTheBackupOfARunningValidatorHoldsItsCheckpoint(t *testing.T) {
 	want := validator.Verified{
 		Source: up[0].Name, Height: taken.Height, Last: taken.Height, Keys: max(found.Keys, 1), HistoryFrom: 1,
 	}
-	if !taken.Running || found != want {
+	if !taken.Running || !reflect.DeepEqual(found, want) {
 		t.Fatalf("it took %+v, and found %+v", taken, found)
 	}
 	if _, err := c.verify(backup[:len(backup)-9], 0); err == nil {

@@ -26,6 +26,8 @@ type Verified struct {
 	Last uint64
 	// Its history is whole from HistoryFrom up to the checkpoint at least.
 	HistoryFrom uint64
+	// LeftBehind says what an export lacks, and what to do about that.
+	LeftBehind []string
 }
 
 // Trial says what is wanted of Verify.
@@ -34,7 +36,7 @@ type Trial struct {
 	Scratch string
 	// HistoryFrom is a height below which the operator accepts that history is missing.
 	HistoryFrom uint64
-	// Export, if it is set, is shown the used ids and the committed state of a sound backup, as of its last block.
+	// Export, if it is set, is shown a first state for the successor of a sound backup, as of its last block.
 	Export func(key string, json []byte) bool
 }
 
@@ -75,18 +77,39 @@ func Verify(config Config, in io.Reader, trial Trial) (found Verified, err error
 		if err != nil {
 			return err
 		}
-		if found.Last = r.ledger.View().Height; trial.Export == nil {
+		found.Last = r.ledger.View().Height
+		if trial.Export == nil {
 			return nil
 		}
+<<<<<<< main
 		return exportPresent(r.ledger, r.store, trial.Export)
+||||||| base
+		if err := r.exportUsed(trial.Export); err != nil {
+			return err
+		}
+		present := exported{snapshot: r.store.Present()}
+		defer present.snapshot.Close()
+		ledger.Export(&present, trial.Export)
+		return present.err
+=======
+		found.LeftBehind, err = r.exportEstate(trial.Export)
+		if err != nil {
+			return err
+		}
+		present := exported{snapshot: r.store.Present()}
+		defer present.snapshot.Close()
+		ledger.Export(&present, trial.Export)
+		return present.err
+>>>>>>> theirs
 	})
 	return found, err
 }
 
-func (r *replica) exportUsed(yield func(key string, json []byte) bool) (err error) {
+func (r *replica) exportEstate(yield func(key string, json []byte) bool) (leftBehind []string, err error) {
 	defer r.survive(&err)
-	r.ledger.ExportUsed(yield)
-	return nil
+	estate := r.ledger.Estate()
+	estate.Export(yield)
+	return estate.LeftBehind(), nil
 }
 
 // readHistory reads an archive through, and returns the height from which it is whole.

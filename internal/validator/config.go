@@ -2,6 +2,11 @@ package validator
 
 import (
 	"log/slog"
+<<<<<<< main
+||||||| base
+=======
+	"net"
+>>>>>>> theirs
 	"net/netip"
 	"time"
 
@@ -62,6 +67,8 @@ type Config struct {
 	// CacheBytes is the memory for stored state. LogBytes is how much of the blocks is kept for others to catch up from, or
 	// as much as the state takes if that is more.
 	CacheBytes, LogBytes int64
+	// Threads is how many execute every block. If it is zero, the validator chooses by its load.
+	Threads int
 	// MemoryBytes is the limit on the process's memory, or zero.
 	MemoryBytes int64
 	// ArchiveBytes is how much of the newest outcomes and events is kept. Zero keeps them all.
@@ -91,6 +98,8 @@ type Config struct {
 	// WrapNetwork and Interceptors, if set, stand between the validator and everything that it says.
 	WrapNetwork  func(mesh.Sender) mesh.Sender
 	Interceptors []connect.Interceptor
+	// WrapClients, if set, stands between the validator and its clients' connections.
+	WrapClients func(net.Listener) net.Listener
 }
 
 func (cfg Config) nameOfLedger() string { return cfg.Ledger.GetValidators().GetLedger() }

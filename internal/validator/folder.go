@@ -50,6 +50,19 @@ type folder struct {
 
 // lockFolder takes a folder, and leaves it so that the binary that wrote it can still open it.
 func lockFolder(dir string) (*folder, error) {
+	f, err := lockAnyFolder(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.refuseHalfFilled(); err != nil {
+		f.close()
+		return nil, err
+	}
+	return f, nil
+}
+
+// lockAnyFolder also takes one that a recovery has left half filled.
+func lockAnyFolder(dir string) (*folder, error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
@@ -174,6 +187,8 @@ func (f *folder) stage(part string) (string, error) {
 	return dir, errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)) // Pebble would let anyone read it.
 }
 
+func (f *folder) unstage(part string) error { return os.RemoveAll(f.path(part, stagingDir)) }
+
 // void deletes a part's contents, in such a way that a crash cannot leave half of them in use.
 func (f *folder) void(part string) error {
 	if err := f.markVoid(part); err != nil {
@@ -206,8 +221,8 @@ func (f *folder) adopt(part string) error {
 }
 
 // moveContents moves what a folder holds into another, which it makes if need be.
-func moveContents(from, to string) error {
-	names, err := store.Contents(from)
+func moveContents(from, to string, except ...string) error {
+	names, err := store.Contents(from, except...)
 	if err == nil {
 		err = os.MkdirAll(to, 0o700)
 	}

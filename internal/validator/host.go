@@ -9,9 +9,11 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/snapshot"
 	"harbourline.example/calltree/internal/validator/store"
 	"harbourline.example/calltree/wire"
 )
@@ -32,9 +34,15 @@ func (r *replica) Decode(payload []byte, verifier ledger.Verifier) *ledger.Block
 
 // Prepare implements driver.Host.
 func (r *replica) Prepare(block *ledger.Block) {
-	if !block.Forged {
-		r.ahead.Block(block)
+	if block.Forged {
+		return
 	}
+	for _, delivery := range block.Deliveries {
+		if header := new(wire.Header); untrusted.Unmarshal(delivery.GetCertificate().GetHeader(), header) == nil {
+			r.api.Overhear(header.Ledger, delivery)
+		}
+	}
+	r.ahead.Block(block)
 }
 
 // Execute implements driver.Host.
@@ -45,12 +53,17 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, delivered time.Ti
 	defer r.survive(&err)
 	defer r.metrics.observe(phaseExecute, time.Now())
 	var result *ledger.Result
-	work := cpuTime(func() { result, err = r.ledger.Run(payload, block) })
+	began := time.Now()
+	r.crew.Begin(began, r.driver.IsReplaying())
+	own := cpuTime(func() { result, err = r.ledger.Run(payload, block) })
 	if err != nil {
 		return nil, err
 	}
-	done = &driver.Executed{Result: result, At: time.Now(), Work: work}
+	r.metrics.trials.Add(float64(result.Trials.Tried))
+	r.metrics.accepted.Add(float64(result.Trials.Accepted))
+	done = &driver.Executed{Result: result, At: time.Now(), Work: r.crew.End(time.Since(began), own)}
 	done.Contention, r.final = r.contention.read(done.At), make(chan struct{})
+	r.unfinal = append(r.unfinal, r.final)
 	r.store.Crowded(r.driver.Crowding())
 	if result.Checkpoint {
 		done.State = &checkpoint{
@@ -66,7 +79,8 @@ func (r *replica) Final(block *driver.Executed) {
 	if err := r.folder.noteFormat(block.View.Format); err != nil {
 		r.stop(err)
 	}
-	close(r.final)
+	close(r.unfinal[0])
+	r.unfinal = r.unfinal[1:]
 }
 
 func (r *replica) starts(call *request.Call) bool {
@@ -130,7 +144,7 @@ type checkpoint struct {
 func (c *checkpoint) Capture() (bytes int) {
 	c.executing.Lock()
 	defer c.executing.Unlock()
-	c.record.Saved = c.ledger.Save()
+	c.crew.Rush(func() { c.record.Saved = c.ledger.Save() })
 	return len(c.record.GetSaved())
 }
 
@@ -140,9 +154,12 @@ func (c *checkpoint) Save() (keep driver.Retention, err error) {
 	if err := c.syncArchive(); err != nil {
 		return keep, err
 	}
+	name := snapshot.Name(c.record.GetSaved())
+	c.writes.Keeping = c.keeping()
 	if err := commit(c.store, c.writes, c.record); err != nil {
 		return keep, err
 	}
+	c.noteBase(c.record.GetHeight(), name, c.writes.Changes)
 	if err := c.archive.Checkpointed(c.record.GetHeight()); err != nil {
 		return keep, fmt.Errorf("writing the archive: %w", err)
 	}

@@ -37,6 +37,8 @@ type metrics struct {
 	declined prometheus.Counter
 	installs prometheus.Counter
 	outcomes *prometheus.CounterVec
+	trials   prometheus.Counter
+	accepted prometheus.Counter
 
 	backupFailures prometheus.Counter
 	// counters saves looking up an outcome's labels. Only the publishing goroutine uses it.
@@ -69,6 +71,8 @@ func newMetrics(n *node) *metrics {
 		Name: "outcomes_total", Help: "Attempts decided by this ledger.",
 	}, []string{"status", "code"})
 	m.payloads = counter("block_bytes_total", "Bytes ordered.")
+	m.trials = counter("trials_total", "Inputs that other threads have tried ahead of their turns.")
+	m.accepted = counter("accepted_trials_total", "Those of them that did not have to be executed again.")
 	m.declined = counter("busy_total", "Requests that this validator was too busy to take.")
 	m.installs = counter("state_installs_total", "States imported from the genesis or fetched from other validators.")
 	m.backupFailures = counter("backup_failures_total", "Attempts to ship the backup that have failed.")
@@ -117,6 +121,9 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		float64(health.BehindMs)/1000)
 	s.put("build_info", "1, with the release of the binary.", 1, "version", health.Version)
 	s.put("leading", "1 if the validator proposes its ledger's blocks.", flag(health.Ready && health.Leader == health.Seat))
+	s.put("leader_seat", "The seat that leads, with why it does.", float64(health.Leader), "cause", health.lead.Cause.String())
+	s.put("leader_reach_seconds", "The mean round trip between the leader and its nearest quorum.", health.lead.Reach.Seconds())
+	s.put("aside_seconds", "How much longer the operator keeps this validator from leading.", float64(health.AsideSeconds))
 	s.put("height", "The last block executed.", float64(health.Height))
 	s.put("epoch", "How many rotations the ledger has had.", float64(health.Epoch))
 	for _, seated := range g.mesh.Validators(g.ledgerName).GetValidators() {
@@ -151,6 +158,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		s.put("history_copying", "1 while it copies older history from the other validators.", flag(holding.Copying))
 		r.shipping.report(s)
 		s.ledger(r.ledger.Inspect())
+		s.putTimers(r.driver.View().Timers)
 	})
 	for _, part := range parts {
 		s.put("disk_bytes", "Space taken on disk.", float64(store.FolderBytes(g.Files, g.folder.path(part))), "part", part)
@@ -174,6 +182,7 @@ func (s scrape) ledger(inspection *wire.Inspection) {
 		s.put("peer_round_trip_seconds", "How long acknowledgements take.", float64(peer.GetRoundTripMs())/1000, "peer", name)
 		s.put("peer_epoch", "The peer's epoch, as far as this ledger knows.", float64(peer.GetEpoch()), "peer", name)
 	}
+	s.ports(inspection.GetPorts())
 	for _, root := range inspection.GetRoots() {
 		name, all := root.GetRoot(), root.GetAll()
 		for kind, count := range map[string]uint32{

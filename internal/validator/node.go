@@ -26,6 +26,7 @@ import (
 	"harbourline.example/calltree/internal/thread"
 	"harbourline.example/calltree/internal/validator/api"
 	"harbourline.example/calltree/internal/validator/driver"
+	"harbourline.example/calltree/internal/validator/keyindex"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/snapshot"
 	"harbourline.example/calltree/internal/validator/store"
@@ -56,21 +57,30 @@ type node struct {
 	// stopping is closed once the validator has been told to stop.
 	stopping <-chan struct{}
 	muster   *muster
+<<<<<<< main
 	impasse  impasse
 	backups  backupWait
 	// stoppedAt is the height that the last replica reached.
 	stoppedAt atomic.Uint64
+||||||| base
+	unmarked sync.Once
+=======
+	unmarked sync.Once
+	aside    aside
+>>>>>>> theirs
 
-	// cautiousUntil is the driver's. It changes only between two replicas.
-	cautiousUntil time.Time
+	// cautiousUntil is the driver's, and no leap is begun before replaysUntil. They change only between two replicas.
+	cautiousUntil, replaysUntil time.Time
+	// base names the last replica's checkpoint, or is nil if no leap can begin there.
+	base atomic.Pointer[[]byte]
 	// door stands in for the replica's while there is none.
 	door    driver.Door
 	current atomic.Pointer[replica]
 	// forgottenEpoch is the noted epoch while this validator has no checkpoint from which to show handovers, and otherwise 0.
 	forgottenEpoch atomic.Uint64
-	// unreachable names the other ledgers that do not answer.
-	unreachable atomic.Pointer[[]string]
-	cuts        shownCuts
+	// unreachable names the other ledgers that do not answer, and cutOff those whose batches arrive through other seats meanwhile.
+	unreachable, cutOff atomic.Pointer[[]string]
+	cuts                shownCuts
 	// seatedIn is the last set in which this validator is known to have had a seat, or nil.
 	seatedIn atomic.Pointer[wire.ValidatorSet]
 }
@@ -113,8 +123,14 @@ func validate(ctx context.Context, config Config) error {
 		n.Log.Warn("cache_mib is more than the memory limit has room for, so the process may be killed", "fits_mib", most>>20)
 	}
 
-	running, stop := context.WithCancelCause(ctx)
+	n.recallAside()
+
+	running, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
+	defer context.AfterFunc(ctx, func() {
+		n.handOver()
+		stop(context.Cause(ctx))
+	})()
 	n.stop = stop
 	err = n.folder.noteRollback(n.run(running))
 	switch cause := context.Cause(running); {
@@ -165,13 +181,24 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	defer clients.Close()
+	if n.WrapClients != nil {
+		clients = n.WrapClients(clients)
+	}
 	if err := n.link(peers); err != nil {
 		return err
 	}
+	keys := &keyindex.Index{Dir: n.folder.path(keysDir)}
 	n.api = api.New(api.Config{
 		Consortium: n.consortium, Ledger: n.ledgerName, Verifier: n.verifier, Backend: backend{n}, NextBlock: n.nextBlock,
+<<<<<<< main
 		Fate: n.fate, Stranded: n.stranded, OwnDiskFull: n.ownDiskFull, Speaks: n.speaks, Diagnose: n.diagnose,
 		Show: n.show,
+||||||| base
+		Fate: n.fate, Stranded: n.stranded, OwnDiskFull: n.ownDiskFull, Speaks: n.speaks,
+=======
+		Fate: n.fate, Stranded: n.stranded, Warnings: n.warnings, OwnDiskFull: n.ownDiskFull, Speaks: n.speaks, Keys: keys,
+		Survey: n.survey,
+>>>>>>> theirs
 	})
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -182,12 +209,19 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return api.Serve(ctx, clients, n.Keys.Node, n.api, n.Interceptors...) })
 	group.Go(func() error { return n.awaitRetirement(ctx) })
 	group.Go(func() error { return n.logWarnings(ctx) })
+	group.Go(func() error { return n.indexKeys(ctx, keys) })
 	group.Go(func() error { return n.watchReach(ctx) })
 	group.Go(func() error { return n.seekUnreachable(ctx) })
 	group.Go(func() error { return n.replicate(ctx) })
 	group.Go(func() error { return n.runMuster(ctx) })
+<<<<<<< main
 	group.Go(func() error { return n.watchForImpasse(ctx) })
 	group.Go(func() error { return n.serveBackups(ctx) })
+||||||| base
+	group.Go(func() error { return n.serveBackups(ctx) })
+=======
+	group.Go(func() error { return n.serveOperator(ctx) })
+>>>>>>> theirs
 	ended := make(chan error, 1)
 	go func() { ended <- group.Wait() }()
 	<-ctx.Done()
@@ -212,6 +246,7 @@ func (n *node) link(listener net.Listener) (err error) {
 	founders := n.Ledger.GetValidators()
 	n.noteSeat(founders)
 	n.mesh, err = mesh.New(mesh.Config{
+<<<<<<< main
 		Consortium:   n.consortium,
 		Founding:     n.founding(),
 		Name:         n.Name,
@@ -226,6 +261,35 @@ func (n *node) link(listener net.Listener) (err error) {
 		Cut:          n.cuts.add,
 		Witness:      witness{n},
 		Log:          n.Log,
+||||||| base
+		Consortium: n.consortium,
+		Founding:   n.founding(),
+		Name:       n.Name,
+		Key:        n.Keys.Node,
+		Listener:   listener,
+		Proxy:      n.Proxy,
+		Verifier:   n.verifier,
+		Roster:     mesh.Roster{Validators: founders},
+		Lost:       n.lost,
+		Cut:        n.cuts.add,
+		Witness:    witness{n},
+		Log:        n.Log,
+=======
+		Consortium: n.consortium,
+		Founding:   n.founding(),
+		Name:       n.Name,
+		Key:        n.Keys.Node,
+		Listener:   listener,
+		Proxy:      n.Proxy,
+		Verifier:   n.verifier,
+		Roster:     mesh.Roster{Validators: founders},
+		Lost:       n.lost,
+		Cut:        n.cuts.add,
+		Witness:    witness{n},
+		Log:        n.Log,
+
+		PrivateLines: n.PrivateLines, Founders: n.Genesis.Ledgers,
+>>>>>>> theirs
 	})
 	if err != nil {
 		return err

@@ -78,7 +78,8 @@ func (n *node) advance(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	noted, err := n.notedEpoch()
-	if n.forgottenEpoch.Store(noted); err != nil && !present {
+	n.forgottenEpoch.Store(noted)
+	if err != nil && !present {
 		return 0, err
 	}
 	if !present {
@@ -94,9 +95,14 @@ func (n *node) advance(ctx context.Context) (uint64, error) {
 	case errors.Is(err, driver.ErrAbandoned):
 		n.Log.Warn("going back to the last checkpoint", "height", height, "reason", err)
 		n.cautiousUntil, err = time.Now().Add(driver.CautiousFor), nil
+	case errors.Is(err, errOutpaced):
+		n.Log.Info("leaping over the blocks that it has missed", "height", height, "reason", err)
+		err = n.leap(ctx, height)
 	case driver.Behind(err):
 		n.Log.Info("too far behind to replay blocks", "height", height, "reason", err)
-		err = n.fetch(ctx, height)
+		if err = n.leap(ctx, height); err != nil {
+			err = n.fetch(ctx, height)
+		}
 	}
 	return height, err
 }
@@ -134,19 +140,26 @@ func (n *node) fetch(ctx context.Context, atLeast uint64) error {
 
 // install fills a new store beside the old one, and swaps them once it is whole.
 func (n *node) install(fill func(*store.Store) (*nodepb.Checkpoint, error)) error {
+	return n.replaceState(func(dir string) (*nodepb.Checkpoint, error) {
+		state, err := store.Open(n.storeOptions(dir, n.stop))
+		if err != nil {
+			return nil, err
+		}
+		checkpoint, err := fill(state)
+		if err == nil {
+			err = commit(state, state.Freeze(), checkpoint)
+		}
+		return checkpoint, errors.Join(err, state.Close())
+	})
+}
+
+func (n *node) replaceState(fill func(dir string) (*nodepb.Checkpoint, error)) error {
 	dir, err := n.folder.stage(stateDir)
 	if err != nil {
 		return err
 	}
-	state, err := store.Open(n.storeOptions(dir, n.stop))
+	checkpoint, err := fill(dir)
 	if err != nil {
-		return err
-	}
-	checkpoint, err := fill(state)
-	if err == nil {
-		err = commit(state, state.Freeze(), checkpoint)
-	}
-	if err = errors.Join(err, state.Close()); err != nil {
 		return err
 	}
 	if err := n.setAsideLost(asideName()); err != nil {
@@ -161,19 +174,24 @@ func (n *node) storeOptions(dir string, failed func(error)) store.Options {
 	return store.Options{Dir: dir, CacheBytes: n.CacheBytes, MemoryBytes: n.MemoryBytes, Log: n.Log, Failed: failed}
 }
 
-// commit encodes a checkpoint without copying what the ledger had in flight, which may be hundreds of megabytes.
 func commit(state *store.Store, writes *store.Frozen, checkpoint *nodepb.Checkpoint) error {
+	return withRecord(checkpoint, func(record ...[]byte) error { return state.Commit(writes, record...) })
+}
+
+// withRecord encodes a checkpoint without copying what the ledger had in flight, which may be hundreds of megabytes.
+func withRecord(checkpoint *nodepb.Checkpoint, use func(record ...[]byte) error) error {
 	saved := checkpoint.GetSaved()
 	checkpoint.Saved = nil
 	head, err := proto.Marshal(checkpoint)
-	if checkpoint.Saved = saved; err != nil {
+	checkpoint.Saved = saved
+	if err != nil {
 		return err
 	}
 	if len(saved) > 0 {
 		field := checkpoint.ProtoReflect().Descriptor().Fields().ByName("saved").Number()
 		head = protowire.AppendVarint(protowire.AppendTag(head, field, protowire.BytesType), uint64(len(saved)))
 	}
-	return state.Commit(writes, head, saved)
+	return use(head, saved)
 }
 
 func (n *node) importState(ctx context.Context, state *store.Store) error {

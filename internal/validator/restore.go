@@ -9,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/migrate"
+	"harbourline.example/calltree/internal/validator/crew"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/prefetch"
 	"harbourline.example/calltree/internal/validator/store"
@@ -33,7 +34,8 @@ func (r *replica) restore() (last *nodepb.Checkpoint, err error) {
 	}
 	r.ahead = prefetch.New(r.store, time.Now)
 	config := r.ledgerConfig(r.store)
-	config.Verifier, config.Sampled = r.verifier, r.ahead.Sampled
+	r.crew = crew.New(r.Threads)
+	config.Verifier, config.Sampled, config.Crew = r.verifier, r.ahead.Sampled, r.crew
 	r.ledger, err = migrate.Open(config, last.GetSaved())
 	return last, err
 }

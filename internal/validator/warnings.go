@@ -35,8 +35,14 @@ func (n *node) warnings() []string {
 			warnings = append(warnings, fmt.Sprintf("this validator executes blocks %v after the others: its disk or its CPU is slow",
 				lag.Round(time.Millisecond)))
 		}
+<<<<<<< main
 		for _, name := range m.CutOffFrom(now) {
 			warnings = append(warnings, "this validator cannot reach the leader of "+name+": check routes and firewalls at both ends")
+||||||| base
+=======
+		if cause := m.Limp(); cause != "" {
+			warnings = append(warnings, "this validator declines to lead, because "+cause)
+>>>>>>> theirs
 		}
 		ahead = m.Ahead(now)
 	})
@@ -53,6 +59,8 @@ func (n *node) warnings() []string {
 	if r.driver.CaughtUp() {
 		warnings = append(warnings, clockWarnings(r.driver.View(), n.Clock(), r.driver.KeepsUp(), ahead)...)
 		warnings = append(warnings, settlementWarnings(r.driver.View())...)
+		warnings = append(warnings, portWarnings(r.driver.View().Ports)...)
+		warnings = append(warnings, timerWarnings(r.driver.View().Timers)...)
 		if n.lacksBLSKey(r.driver.View()) {
 			warnings = append(warnings, wrongBLSKey+": restore that key, or replace this validator")
 		}
@@ -107,7 +115,8 @@ func (n *node) logWarnings(ctx context.Context) error {
 		}
 		health := n.health()
 		warnings := health.Warnings
-		if wasReady = wasReady || health.Ready; wasReady && health.Stalled != "" {
+		wasReady = wasReady || health.Ready
+		if wasReady && health.Stalled != "" {
 			warnings = append(warnings, "this validator is not ready: "+health.Stalled)
 		}
 		for _, name := range health.Unreachable {

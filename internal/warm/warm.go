@@ -19,3 +19,13 @@ func Bytes(run []byte) {
 func String(text string) {
 	fetch(unsafe.Pointer(unsafe.StringData(text)), uintptr(min(len(text), usualBytes)))
 }
+
+// List fetches the beginning of a list.
+func List[T any](list []T) {
+	if len(list) > 0 {
+		fetch(unsafe.Pointer(&list[0]), min(uintptr(len(list))*unsafe.Sizeof(list[0]), 2*usualBytes))
+	}
+}
+
+// Closure fetches the first variables that a function has captured.
+func Closure[T any](f func(T)) { fetch(*(*unsafe.Pointer)(unsafe.Pointer(&f)), usualBytes/4) }

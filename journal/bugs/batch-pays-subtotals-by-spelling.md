@@ -8,7 +8,7 @@ and `Total in USD` were paid.
 **Cause.** A row was compared with a group only if its label, less one word, was exactly the group's value. Three separate rules each compared rows that had a word for a total with a few groups.
 
 **Fix.** One rule compares every row that has such a word with the runs beside it, with every large group, and with any group whose value it has or names, in any case.
-`Subtotal` and `Grand total` are refused whatever their number, even with an id. [The manual](../../docs/batch.md#words-for-a-total) has the rule.
+`Subtotal` and `Grand total` are refused whatever their number, even with an id.
 
 **Test.** `TestASubtotalIsRefusedHoweverItIsSpelled` and `TestASubtotalNeedNotNameItsRows` in `internal/ops/batch`. Of their 1,800 generated files with totals, 531 were accepted before, and none is now.
 

@@ -7,6 +7,6 @@ fill only as the state grows. That run's mean validator gained 126 MiB. Its mach
 
 **The check.** If the caches are the cause, small ones must make memory level off while the state goes on growing. In 64 minutes at 300 deals a second with `cache_mib = 16`, the mean
 validator went from 141.2 MiB at minute 40 to 141.6 at minute 60. A `cash` validator's live heap was no larger at minute 60 than at minute 20, and the number of goroutines stayed at about 121.
-None of 1,157,606 deals was refused, and the audit passed. [Performance](../../docs/performance.md#two-hours) has the table.
+None of 1,157,606 deals was refused, and the audit passed. [The page of earlier figures](../earlier-figures.md#two-hours) has the table.
 
 **What it does not show.** The machine was shared and the rate a tenth of the first run's, so a leak of a few bytes a deal would be hidden. No test in CI covers it.

@@ -8,11 +8,10 @@
 
 **A fix that was too narrow.** The leader was made to put them in any block that has a query. If the leader changed just then, the next one could still answer first.
 
-**Fix.** The Go client, and so the command line and the gateway, waits for the root's certified word, as the TypeScript SDK always did. Any later query is ordered
-after that. The API still passes acknowledgements on to a session that asks, so the first fix stays for those.
+**A fix that cost too much.** In format 4 every deal waited for the root's certified word. On one machine of 32 cores, `calltree bench --rate 3000 --duration 10s` went from a p50
+of 162 ms (159 to 165) to 178 ms (160 to 190), in three runs of each. Over distance it cost 80 to 250 ms.
 
-**Test.** `TestStatusNeverTakesBackApplied` in `client`, and `TestARootTakesAnAcknowledgementBeforeItAnswersAQuery` in `internal/validator/blockpath`.
+**Fix.** A client remembers what the participants have told it until the root says the same, and any other client's status waits for the root's word. See [the design](../applied-early.md#taken-out-and-put-back).
 
-**Cost.** A deal across ledgers is reported as applied one block later. On two-core machines that block was [about 11% of a deal](../applied-early.md), and we could not
-measure there again.
-On one machine of 32 cores, `calltree bench --rate 3000 --duration 10s` went from a p50 of 162 ms (159 to 165) to 178 ms (160 to 190), in three runs of each.
+**Test.** `TestStatusNeverTakesBackApplied`, `TestARepeatIsAppliedIfTheCallWas` and `TestAnotherClientsStatusWaitsForTheRootsWord` in `client`, `applied.test.ts`, and
+`TestARootTakesAnAcknowledgementBeforeItAnswersAQuery` in `internal/validator/blockpath`.

@@ -57,3 +57,25 @@ Nobody else has checked this change.
 
 Each of the six searches then ran for ten minutes without a find. Their costliest inputs took 12.5 (arguments), 17.8 (Starlark), 10.2 (holds), 15.8 (state), 17.7 (messages) and
 5.2 (handlers) times the mix's cost. Only those for holds and messages ran with the [new decoder](scattered-lists-cost-memory.md).
+
+## The checks of leaders and of statements
+
+| commit | what was weakened | now | what then failed |
+| --- | --- | --- | --- |
+| 5503f406 | A seat that had once been told to step down could lose any later term | Each validator excuses the one term | Nothing |
+| 38e851ad | A leader far from its quorum could be timed out | It may not | 2 of 500 seeds at sites. A timeout now allows for a remote leader. Doing so for only 3 s failed another seed, whose leader rightly stayed near the other ledgers |
+| 39218e93 | After any rotation, the lead of a calm ledger could pass through any seat | Only within one usual step of a handover, and only through a seat that has made no block | With no excuse at all, 1 of 300 seeds. Newcomers and elders wished for different seats, and agreed 10 ms later. **This is still more than was allowed before** |
+| fb6b19e2 | A ledger could refuse a sound statement of any peer that had handed over | Nothing is excused. The statements are signed as their block is made | The simulator's own certificate left out the rogue's branch |
+
+Two of 450 seeds failed for other reasons. In one, a near liar voted rightly to notarize and wrongly to finalize. It still counted as near, so followers blamed an honest leader for the distant quorum's pace.
+A seat now counts as near only while both its votes agree with the validator's own. In the other, the check was wrong: it excused a validator that missed a lying first seat's short term only if another
+saw that term afterwards, and there all had seen it 5 ms before. It now looks as far back as ahead.
+
+A further 1,400 seeds found [liars that passed the lead back and forth](liars-pass-the-lead.md), and three smaller faults.
+
+- A forger could outlast 20 blocks, since a distant leader's first 16 may be its predecessor's, and a handover began that count again. A follower now knows who offered each block that it voted for.
+- A new leader that thought another seat better placed wished to be passed over, while it made blocks, and two liars joined that wish. It now leaves its own place to the others.
+- The check took a newcomer in the first seat, which the lead had passed over, to have been deposed, and so its return to be early. It no longer counts that.
+
+`TestALeaderThatKeepsBlocksFromTwoFollowersIsReplaced` had two silent seats beside its lying leader, which is three faults, and looks just like [a lost site and a slow follower](../losing-a-site.md#on-separate-machines).
+It now has one accomplice, with the same limit, and still fails without the rule that it tests.

@@ -1,7 +1,12 @@
 # What the scripts about cuts share: validators that are started by hand, and the steps of the runbook.
 # ENGINE, SEATS and FORMAT choose the ledgers' kind, and CALLTREE names a program that has been built already.
+<<<<<<< main
 # SETTING is a line for every validator.toml, UNSHIPPED=1 ships no backup, and CALLERS has more contracts that may call t.go.
 checkout=$PWD here=$(realpath "$(dirname "${BASH_SOURCE[0]}")")
+||||||| base
+=======
+# PARALLEL is how many deals are kept under way.
+>>>>>>> theirs
 source "$(dirname "${BASH_SOURCE[0]}")/devnet.inc"
 if [ -n "${CALLTREE:-}" ]; then cp "$CALLTREE" "$calltree"; else must go build -o "$calltree" ./cmd/calltree; fi
 cd "$work" || exit 2
@@ -35,10 +40,12 @@ mark_storage() {
 # setting FOLDER 'NAME = VALUE'
 setting() { sed -i "/^${2%% *} *=/d" "$1/validator.toml" && echo "$2" >>"$1/validator.toml"; }
 start() { for v; do "$calltree" validator "$v" 2>>"$v.log" & pid[$v]=$!; done; }
-crash() {
-  for v; do kill -KILL "${pid[$v]}"; done
-  for v; do wait "${pid[$v]}"; unset "pid[$v]"; done
+end_by() { # SIGNAL NAME...
+  for v in "${@:2}"; do kill "-$1" "${pid[$v]}"; done
+  for v in "${@:2}"; do wait "${pid[$v]}"; unset "pid[$v]"; done
 } 2>/dev/null
+crash() { end_by KILL "$@"; }
+stop() { end_by TERM "$@"; }
 wipe() { for v; do rm -rf "$v/data"; done; }
 
 # approve FOLDER has every running validator approve its ledger's proposal there.
@@ -54,6 +61,17 @@ decree() { # KIND ARGUMENTS..., on every ledger
   approve proposals
   step enact proposals
 }
+# on LEDGER KIND ARGUMENTS... enacts a proposal of one ledger.
+on() {
+  rm -f proposal
+  run propose "$2" "$1" "${@:3}" --as auditor --out proposal
+  for v in $(folders "$1"); do run approve proposal --validator "$v"; done
+  run enact proposal
+}
+
+# A script may define these again, to add to what `found` gives a validator and a ledger's plan.
+validator_flags() { :; } # NAME LEDGER
+plan_lines() { :; }      # LEDGER
 
 # found LEDGER... starts the ledgers. Seat 0 of each ships its backup to storage/. A call of LEDGER/t.go leaves a record under its
 # id on each ledger of its path.
@@ -62,13 +80,22 @@ found() {
   mkdir storage
   printf 'name = "t"\nmembers = ["net/members/bob.json"]\nauditors = ["net/members/auditor.json"]\n' >plan.toml
   for l; do
+<<<<<<< main
     new_validator "${l}0" "$l" --backup "$work/storage"
     mark_storage "${l}0"
     [ -z "${UNSHIPPED:-}" ] || sed -i '/^backup = /d' "${l}0/validator.toml"
     for v in $(folders "$l" | tail -n +2); do new_validator "$v" "$l"; done
+||||||| base
+    new_validator "${l}0" "$l" --backup "$work/storage"
+    for v in $(folders "$l" | tail -n +2); do new_validator "$v" "$l"; done
+=======
+    new_validator "${l}0" "$l" --backup "$work/storage" $(validator_flags "${l}0" "$l")
+    for v in $(folders "$l" | tail -n +2); do new_validator "$v" "$l" $(validator_flags "$v" "$l"); done
+>>>>>>> theirs
     printf '[[ledger]]\nname = "%s"\nengine = "%s"\nvalidators = [%s]\n' "$l" "${ENGINE:-simplex}" \
       "$(printf '"%s/public.json",' $(folders "$l"))" >>plan.toml
     [ -z "${FORMAT:-}" ] || echo "format = $FORMAT" >>plan.toml
+    plan_lines "$l" >>plan.toml
   done
   run genesis assemble plan.toml net/genesis.pb
   for l; do for v in $(folders "$l"); do cp net/genesis.pb "$v" && start "$v"; done; done
@@ -116,8 +143,15 @@ trade() {
       printf "{\"id\":\"%s\",\"method\":\"%s/t.go\",\"args\":{\"path\":[%s]}}\n", id, all[first + 1], path
     }
   }' >"$1.jsonl"
+<<<<<<< main
   "$calltree" batch $(named "$1.jsonl" "${ledgers[0]}/bob") --parallel 32 --json --patience 2s >"$1.outcomes" 2>"$1.log" &
+||||||| base
+  "$calltree" batch "$1.jsonl" --as bob --parallel 32 --json --patience 2s >"$1.outcomes" 2>"$1.log" &
+=======
+  "$calltree" batch "$1.jsonl" --as bob --parallel "${PARALLEL:-32}" --json --patience 2s >"$1.outcomes" 2>"$1.log" &
+>>>>>>> theirs
   trader=$!
+  (sleep 2 && echo "In its first 2 s, the batch $1 committed $(grep -c '"committed"' "$1.outcomes") deals.") &
 }
 stop_trade() { kill -INT $trader; sleep 1; kill $trader; wait $trader; } 2>/dev/null
 

@@ -5,7 +5,8 @@ source "$(dirname "$0")/cuts.inc"
 
 found a b c
 await_shipment b
-trade before 3000
+count=${DEALS:-3000}
+trade before "$count"
 sleep 2
 storage_fails
 sleep 1
@@ -31,5 +32,5 @@ says status b "$(grep -m 1 '[0-9]-b' named)" --as bob
 says batch $(named before.jsonl "${ledgers[0]}/bob") --json
 grep '"outcome":"rejected"' out | grep -v id_reused >twice && fault "a deal has run twice: $(head -n 1 twice)"
 judge
-((splits == named && deals > 3000)) || fault "after the file was sent again, $deals deals exist, and $splits are split"
+((splits == named && deals > count)) || fault "after the file was sent again, $deals deals exist, and $splits are split"
 echo "ok: b was back in $took s, and names all $splits split deals"

@@ -12,13 +12,6 @@ if [[ ${CASE:-known} == later ]]; then
   { sed -n '/^members/p; /^auditors/p' plan.toml; printf '[[ledger]]\nname = "c"\nvalidators = [%s]\n' "$(printf '"%s/public.json",' $(folders c))"; } >c.toml
   run genesis assemble --joining c.toml c.pb
 fi
-# on LEDGER KIND ARGUMENTS... enacts a proposal of one ledger.
-on() {
-  rm -f proposal
-  run propose "$2" "$1" "${@:3}" --as auditor --out proposal
-  for v in $(folders "$1"); do run approve proposal --validator "$v"; done
-  run enact proposal
-}
 [[ $CASE != expelled ]] || on a expel b
 await_shipment a
 run validator backup a1 nightly.tar.gz

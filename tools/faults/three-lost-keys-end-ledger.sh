@@ -7,6 +7,10 @@ source "$(dirname "$0")/cuts.inc"
 found a b
 cp -a net old-net
 trade before 100000
+until grep -qs '"outcome":"committed"' before.outcomes; do
+  kill -0 $trader || give_up "no deal was confirmed: $(tail -n 2 before.log)"
+  sleep 0.2
+done
 sleep 3
 crash a4 a5 a6
 sleep 2

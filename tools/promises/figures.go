@@ -54,7 +54,35 @@ func printFigures(r *record.Record) {
 	fmt.Printf("  %d listings; %d books, with %d statements of %d changes; %d events for a party; withdrawals: %v\n",
 		len(r.Listings), len(r.Books), statements, changes, named, withdrawals)
 	fmt.Printf("  %d trials; %d entries followed; %d sightings of overdue holds\n", len(r.Trials), len(r.Followed), len(r.Overdue))
+	var fed int
+	for _, feed := range r.Feeds {
+		fed += len(feed.Deals)
+	}
+	fmt.Printf("  %d timers; %d deals in feeds of changes; %d payments outside, under %d ids\n",
+		len(r.Timers), fed, len(r.Payments), len(r.Outside))
 	fmt.Printf("  %d holds stranded by a long partition, and %d released late\n", r.Stranded, r.Held)
+	printDeals(r.Calls)
+}
+
+// printDeals gives the rate at which deals were really sent, which is less than was asked for if the driver fell behind.
+func printDeals(calls []*record.Call) {
+	var sends []*record.Send
+	var took []time.Duration
+	for _, call := range calls {
+		if send := call.Sends[0]; strings.HasPrefix(call.ID, record.DealPrefix) {
+			sends = append(sends, send)
+			if send.Verdict == record.Accepted {
+				took = append(took, send.Saved.Sub(send.Sent).Round(time.Millisecond))
+			}
+		}
+	}
+	if len(took) == 0 {
+		return
+	}
+	slices.Sort(took)
+	seconds := sends[len(sends)-1].Sent.Sub(sends[0].Sent).Seconds()
+	fmt.Printf("  %d deals were sent in %.1f s, and %d committed: %.0f a second, with p50 %v and p99 %v\n",
+		len(sends), seconds, len(took), float64(len(took))/seconds, took[len(took)/2], took[len(took)*99/100])
 }
 
 func printReport(report judge.Report, took time.Duration) {
@@ -64,7 +92,8 @@ func printReport(report judge.Report, took time.Duration) {
 	}
 	broken := tally{}
 	for _, violation := range report.Violations {
-		if broken[string(violation.Promise)]++; broken[string(violation.Promise)] <= examplesShown {
+		broken[string(violation.Promise)]++
+		if broken[string(violation.Promise)] <= examplesShown {
 			fmt.Printf("  NOT %s: %.600s\n", violation.Promise, violation.Evidence)
 		}
 	}

@@ -59,6 +59,9 @@ const (
 	// ValidatorServicePostingsProcedure is the fully-qualified name of the ValidatorService's Postings
 	// RPC.
 	ValidatorServicePostingsProcedure = "/calltree.v1.ValidatorService/Postings"
+	// ValidatorServiceChangesProcedure is the fully-qualified name of the ValidatorService's Changes
+	// RPC.
+	ValidatorServiceChangesProcedure = "/calltree.v1.ValidatorService/Changes"
 	// ValidatorServiceLocateProcedure is the fully-qualified name of the ValidatorService's Locate RPC.
 	ValidatorServiceLocateProcedure = "/calltree.v1.ValidatorService/Locate"
 	// ValidatorServiceInspectProcedure is the fully-qualified name of the ValidatorService's Inspect
@@ -70,6 +73,8 @@ const (
 	ValidatorServiceHoldsProcedure = "/calltree.v1.ValidatorService/Holds"
 	// ValidatorServiceExportProcedure is the fully-qualified name of the ValidatorService's Export RPC.
 	ValidatorServiceExportProcedure = "/calltree.v1.ValidatorService/Export"
+	// ValidatorServiceSurveyProcedure is the fully-qualified name of the ValidatorService's Survey RPC.
+	ValidatorServiceSurveyProcedure = "/calltree.v1.ValidatorService/Survey"
 )
 
 // ValidatorServiceClient is a client for the calltree.v1.ValidatorService service.
@@ -97,15 +102,18 @@ type ValidatorServiceClient interface {
 	Follow(context.Context, *connect.Request[wire.HistoryRequest]) (*connect.ServerStreamForClient[wire.HistoryResponse], error)
 	// Postings returns the changes to a balance, for a signer to whom the ledger has lately given its head.
 	Postings(context.Context, *connect.Request[wire.PostingsRequest]) (*connect.Response[wire.PostingsResponse], error)
+	// Changes waits for, and returns, the writes, postings and events that the signer may see. Its errors are those of History.
+	Changes(context.Context, *connect.Request[wire.ChangesRequest]) (*connect.Response[wire.ChangesResponse], error)
 	// Locate returns the certificates that show where a time or a cursor lies in the ledger.
 	Locate(context.Context, *connect.Request[wire.LocateRequest]) (*connect.Response[wire.LocateResponse], error)
 	// Inspect is for members and validators.
 	Inspect(context.Context, *connect.Request[wire.InspectRequest]) (*connect.Response[wire.Inspection], error)
 	// Source is for members and validators.
 	Source(context.Context, *connect.Request[wire.SourceRequest]) (*connect.Response[wire.SourceResponse], error)
-	// Holds and Export are for auditors and validators.
+	// Holds, Export and Survey are for auditors and validators.
 	Holds(context.Context, *connect.Request[wire.HoldsRequest]) (*connect.ServerStreamForClient[wire.HoldsResponse], error)
 	Export(context.Context, *connect.Request[wire.ExportRequest]) (*connect.ServerStreamForClient[wire.ExportResponse], error)
+	Survey(context.Context, *connect.Request[wire.SurveyRequest]) (*connect.Response[wire.SurveyResponse], error)
 }
 
 // NewValidatorServiceClient constructs a client for the calltree.v1.ValidatorService service. By
@@ -184,6 +192,12 @@ func NewValidatorServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(validatorServiceMethods.ByName("Postings")),
 			connect.WithClientOptions(opts...),
 		),
+		changes: connect.NewClient[wire.ChangesRequest, wire.ChangesResponse](
+			httpClient,
+			baseURL+ValidatorServiceChangesProcedure,
+			connect.WithSchema(validatorServiceMethods.ByName("Changes")),
+			connect.WithClientOptions(opts...),
+		),
 		locate: connect.NewClient[wire.LocateRequest, wire.LocateResponse](
 			httpClient,
 			baseURL+ValidatorServiceLocateProcedure,
@@ -214,6 +228,12 @@ func NewValidatorServiceClient(httpClient connect.HTTPClient, baseURL string, op
 			connect.WithSchema(validatorServiceMethods.ByName("Export")),
 			connect.WithClientOptions(opts...),
 		),
+		survey: connect.NewClient[wire.SurveyRequest, wire.SurveyResponse](
+			httpClient,
+			baseURL+ValidatorServiceSurveyProcedure,
+			connect.WithSchema(validatorServiceMethods.ByName("Survey")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -229,11 +249,13 @@ type validatorServiceClient struct {
 	history   *connect.Client[wire.HistoryRequest, wire.HistoryResponse]
 	follow    *connect.Client[wire.HistoryRequest, wire.HistoryResponse]
 	postings  *connect.Client[wire.PostingsRequest, wire.PostingsResponse]
+	changes   *connect.Client[wire.ChangesRequest, wire.ChangesResponse]
 	locate    *connect.Client[wire.LocateRequest, wire.LocateResponse]
 	inspect   *connect.Client[wire.InspectRequest, wire.Inspection]
 	source    *connect.Client[wire.SourceRequest, wire.SourceResponse]
 	holds     *connect.Client[wire.HoldsRequest, wire.HoldsResponse]
 	export    *connect.Client[wire.ExportRequest, wire.ExportResponse]
+	survey    *connect.Client[wire.SurveyRequest, wire.SurveyResponse]
 }
 
 // Health calls calltree.v1.ValidatorService.Health.
@@ -286,6 +308,11 @@ func (c *validatorServiceClient) Postings(ctx context.Context, req *connect.Requ
 	return c.postings.CallUnary(ctx, req)
 }
 
+// Changes calls calltree.v1.ValidatorService.Changes.
+func (c *validatorServiceClient) Changes(ctx context.Context, req *connect.Request[wire.ChangesRequest]) (*connect.Response[wire.ChangesResponse], error) {
+	return c.changes.CallUnary(ctx, req)
+}
+
 // Locate calls calltree.v1.ValidatorService.Locate.
 func (c *validatorServiceClient) Locate(ctx context.Context, req *connect.Request[wire.LocateRequest]) (*connect.Response[wire.LocateResponse], error) {
 	return c.locate.CallUnary(ctx, req)
@@ -309,6 +336,11 @@ func (c *validatorServiceClient) Holds(ctx context.Context, req *connect.Request
 // Export calls calltree.v1.ValidatorService.Export.
 func (c *validatorServiceClient) Export(ctx context.Context, req *connect.Request[wire.ExportRequest]) (*connect.ServerStreamForClient[wire.ExportResponse], error) {
 	return c.export.CallServerStream(ctx, req)
+}
+
+// Survey calls calltree.v1.ValidatorService.Survey.
+func (c *validatorServiceClient) Survey(ctx context.Context, req *connect.Request[wire.SurveyRequest]) (*connect.Response[wire.SurveyResponse], error) {
+	return c.survey.CallUnary(ctx, req)
 }
 
 // ValidatorServiceHandler is an implementation of the calltree.v1.ValidatorService service.
@@ -336,15 +368,18 @@ type ValidatorServiceHandler interface {
 	Follow(context.Context, *connect.Request[wire.HistoryRequest], *connect.ServerStream[wire.HistoryResponse]) error
 	// Postings returns the changes to a balance, for a signer to whom the ledger has lately given its head.
 	Postings(context.Context, *connect.Request[wire.PostingsRequest]) (*connect.Response[wire.PostingsResponse], error)
+	// Changes waits for, and returns, the writes, postings and events that the signer may see. Its errors are those of History.
+	Changes(context.Context, *connect.Request[wire.ChangesRequest]) (*connect.Response[wire.ChangesResponse], error)
 	// Locate returns the certificates that show where a time or a cursor lies in the ledger.
 	Locate(context.Context, *connect.Request[wire.LocateRequest]) (*connect.Response[wire.LocateResponse], error)
 	// Inspect is for members and validators.
 	Inspect(context.Context, *connect.Request[wire.InspectRequest]) (*connect.Response[wire.Inspection], error)
 	// Source is for members and validators.
 	Source(context.Context, *connect.Request[wire.SourceRequest]) (*connect.Response[wire.SourceResponse], error)
-	// Holds and Export are for auditors and validators.
+	// Holds, Export and Survey are for auditors and validators.
 	Holds(context.Context, *connect.Request[wire.HoldsRequest], *connect.ServerStream[wire.HoldsResponse]) error
 	Export(context.Context, *connect.Request[wire.ExportRequest], *connect.ServerStream[wire.ExportResponse]) error
+	Survey(context.Context, *connect.Request[wire.SurveyRequest]) (*connect.Response[wire.SurveyResponse], error)
 }
 
 // NewValidatorServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -419,6 +454,12 @@ func NewValidatorServiceHandler(svc ValidatorServiceHandler, opts ...connect.Han
 		connect.WithSchema(validatorServiceMethods.ByName("Postings")),
 		connect.WithHandlerOptions(opts...),
 	)
+	validatorServiceChangesHandler := connect.NewUnaryHandler(
+		ValidatorServiceChangesProcedure,
+		svc.Changes,
+		connect.WithSchema(validatorServiceMethods.ByName("Changes")),
+		connect.WithHandlerOptions(opts...),
+	)
 	validatorServiceLocateHandler := connect.NewUnaryHandler(
 		ValidatorServiceLocateProcedure,
 		svc.Locate,
@@ -449,6 +490,12 @@ func NewValidatorServiceHandler(svc ValidatorServiceHandler, opts ...connect.Han
 		connect.WithSchema(validatorServiceMethods.ByName("Export")),
 		connect.WithHandlerOptions(opts...),
 	)
+	validatorServiceSurveyHandler := connect.NewUnaryHandler(
+		ValidatorServiceSurveyProcedure,
+		svc.Survey,
+		connect.WithSchema(validatorServiceMethods.ByName("Survey")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/calltree.v1.ValidatorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ValidatorServiceHealthProcedure:
@@ -471,6 +518,8 @@ func NewValidatorServiceHandler(svc ValidatorServiceHandler, opts ...connect.Han
 			validatorServiceFollowHandler.ServeHTTP(w, r)
 		case ValidatorServicePostingsProcedure:
 			validatorServicePostingsHandler.ServeHTTP(w, r)
+		case ValidatorServiceChangesProcedure:
+			validatorServiceChangesHandler.ServeHTTP(w, r)
 		case ValidatorServiceLocateProcedure:
 			validatorServiceLocateHandler.ServeHTTP(w, r)
 		case ValidatorServiceInspectProcedure:
@@ -481,6 +530,8 @@ func NewValidatorServiceHandler(svc ValidatorServiceHandler, opts ...connect.Han
 			validatorServiceHoldsHandler.ServeHTTP(w, r)
 		case ValidatorServiceExportProcedure:
 			validatorServiceExportHandler.ServeHTTP(w, r)
+		case ValidatorServiceSurveyProcedure:
+			validatorServiceSurveyHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -530,6 +581,10 @@ func (UnimplementedValidatorServiceHandler) Postings(context.Context, *connect.R
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.Postings is not implemented"))
 }
 
+func (UnimplementedValidatorServiceHandler) Changes(context.Context, *connect.Request[wire.ChangesRequest]) (*connect.Response[wire.ChangesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.Changes is not implemented"))
+}
+
 func (UnimplementedValidatorServiceHandler) Locate(context.Context, *connect.Request[wire.LocateRequest]) (*connect.Response[wire.LocateResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.Locate is not implemented"))
 }
@@ -548,4 +603,8 @@ func (UnimplementedValidatorServiceHandler) Holds(context.Context, *connect.Requ
 
 func (UnimplementedValidatorServiceHandler) Export(context.Context, *connect.Request[wire.ExportRequest], *connect.ServerStream[wire.ExportResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.Export is not implemented"))
+}
+
+func (UnimplementedValidatorServiceHandler) Survey(context.Context, *connect.Request[wire.SurveyRequest]) (*connect.Response[wire.SurveyResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("calltree.v1.ValidatorService.Survey is not implemented"))
 }

@@ -12,8 +12,12 @@ import (
 
 type pauses []time.Duration
 
-func (p *pauses) Bounced(now, again time.Time) { *p = append(*p, again.Sub(now)) }
-func (*pauses) Denied(*wire.Decline, bool)     {}
+func (p *pauses) Bounced(now, again time.Time) bool {
+	*p = append(*p, again.Sub(now))
+	return false
+}
+
+func (*pauses) Denied(*wire.Decline, bool) {}
 
 func TestThePauseAfterABounceGrowsOnlyWhileNothingIsAnswered(t *testing.T) {
 	var got pauses

@@ -33,8 +33,18 @@ const (
 
 // Owner is told what becomes of an errand, short of its certified answer.
 type Owner interface {
+<<<<<<< main
 	// Bounced says that a validator was busy. The errand will be sent again at a time, and newer ones should not go before it.
 	Bounced(now, again time.Time)
+||||||| base
+	// Bounced says that a validator was busy. The errand will be sent again at a time, and newer ones should not go before it.
+	Bounced(now, again time.Time)
+	// Denied says that so many validators have declined the errand that an honest one has. It has ended. If taken is
+=======
+	// Bounced says that a validator was busy. The errand will be sent again at a time, unless the owner parks it, and so
+	// undertakes to resume it after that.
+	Bounced(now, again time.Time) (parked bool)
+>>>>>>> theirs
 	// Denied says that so many validators have given this code that an honest one has. The errand has ended. If taken is
 	// set, another validator had it before, so it may have run.
 	Denied(decline *wire.Decline, taken bool)
@@ -51,6 +61,7 @@ type Errand struct {
 	// queuedAt is the session whose writer is yet to take it. Writers pass over an errand that has since ended or moved.
 	queuedAt atomic.Pointer[session]
 	sendAt   time.Time
+	parked   bool
 	// The present wait began at since, and is overdue at overdueAt.
 	since, overdueAt time.Time
 	seat             int
@@ -83,6 +94,8 @@ type Config struct {
 	Loop *loop.Loop
 	// Deliver is given every statement of the current epoch that a validator proves.
 	Deliver func(now time.Time, statement receipt.Statement)
+	// Applied is given commits once all their participants have certified that they have applied them.
+	Applied func([]Commit)
 }
 
 // Courier carries one ledger's errands.
@@ -104,19 +117,25 @@ type Courier struct {
 	toleratedAt time.Time
 	// These look for handovers, at the seeds, at the known validators, and at those that have answered a session.
 	seedSearch, validatorSearch, sessionSearch search
+	peerSearches                               map[string]*peerSearch
 	trouble                                    error
 	// slowUntil is how long the client's own uplink is still known to be slow.
 	slowUntil time.Time
 	// busyAt is when more of a slow update last arrived, on any session.
 	busyAt time.Time
+<<<<<<< main
 	seen   seen
+||||||| base
+=======
+	quiet  time.Duration
+>>>>>>> theirs
 }
 
 // New returns a courier that connects when it first has an errand, and hangs up when the context ends.
 func New(ctx context.Context, config Config) *Courier {
 	c := &Courier{
 		Config: config, ctx: ctx, seats: newSeats(config.Trust.Validators(config.Ledger)),
-		errands: map[uint64]*Errand{},
+		errands: map[uint64]*Errand{}, peerSearches: map[string]*peerSearch{},
 	}
 	c.recall()
 	return c
@@ -150,7 +169,13 @@ func (c *Courier) Progress(now time.Time, e *Errand, ran time.Duration) {
 	for ; blamed != 0 && bits.OnesCount32(blamed) <= c.seats.set.Faulty(); blamed &= blamed - 1 {
 		c.seats.shun(now, bits.TrailingZeros32(blamed))
 	}
+<<<<<<< main
 	e.denied, c.progressAt = denials{}, now
+||||||| base
+	e.denied, c.progressAt = 0, now
+=======
+	e.denied, c.progressAt, c.quiet = denials{}, now, 0
+>>>>>>> theirs
 	c.beginWait(now, e)
 }
 
@@ -202,7 +227,14 @@ func (c *Courier) overdue(rescues int) time.Duration {
 
 // resend avoids the seats that have failed an errand, until that would leave too few.
 func (c *Courier) resend(now time.Time, e *Errand, avoid uint32) {
+<<<<<<< main
 	if avoid |= e.denied.seats(); bits.OnesCount32(avoid|e.slow) <= 2*c.seats.set.Faulty() {
+||||||| base
+	if avoid |= e.denied; bits.OnesCount32(avoid|e.slow) <= 2*c.seats.set.Faulty() {
+=======
+	avoid |= e.denied.seats()
+	if bits.OnesCount32(avoid|e.slow) <= 2*c.seats.set.Faulty() {
+>>>>>>> theirs
 		avoid |= e.slow
 	}
 	c.dispatch(now, e, c.seats.other(now, avoid, e.seat))
@@ -249,6 +281,7 @@ func (c *Courier) Flush() {
 func (c *Courier) Sweep(now time.Time) {
 	c.followRotation(now)
 	c.watchLinks(now)
+	c.countQuiet(now)
 	for seat := range c.seats.set.Seats() {
 		if s := c.seats.records[seat].session; s != nil {
 			c.listen(now, s)
@@ -260,21 +293,27 @@ func (c *Courier) Sweep(now time.Time) {
 	c.dueAt = now.Add(overdueCap)
 	for _, e := range c.errands {
 		switch {
+		case e.parked:
 		case now.After(e.overdueAt) && c.inTransit(now, e):
 			e.overdueAt = now.Add(c.overdue(0))
 			c.note(e)
 		case now.After(e.overdueAt):
-			e.rescues++
-			e.slow |= 1 << e.seat
-			e.overdueAt = now.Add(c.overdue(e.rescues))
-			c.resend(now, e, 1<<e.seat)
-			c.searchSessions(now)
+			c.rescue(now, e)
 		case e.holder == nil && !now.Before(e.sendAt):
 			c.resend(now, e, 0)
 		default:
 			c.note(e)
 		}
 	}
+}
+
+// rescue sends an overdue errand to another validator.
+func (c *Courier) rescue(now time.Time, e *Errand) {
+	e.rescues++
+	e.slow |= 1 << e.seat
+	e.overdueAt = now.Add(c.overdue(e.rescues))
+	c.resend(now, e, 1<<e.seat)
+	c.searchSessions(now)
 }
 
 func (c *Courier) decline(now time.Time, s *session, decline *wire.Decline) {
@@ -304,11 +343,20 @@ func (c *Courier) decline(now time.Time, s *session, decline *wire.Decline) {
 		e.sendAt = now.Add(min(max(time.Duration(decline.RetryAfterMs)*time.Millisecond, Tick<<min(e.stalls, 8)), busyCap))
 		e.bounces, e.stalls, e.bouncedAt = e.bounces+1, e.stalls+1, now
 		c.note(e)
-		c.seats.busy(now, s.seat)
-		e.owner.Bounced(now, e.sendAt)
+		if e.item.GetQuery() == nil { // Too many queries must not drive a client's calls away from the leader.
+			c.seats.busy(now, s.seat)
+		}
+		e.parked = e.owner.Bounced(now, e.sendAt)
 		return
 	}
+<<<<<<< main
 	if e.denied.add(s.seat, decline) <= c.seats.set.Faulty() {
+||||||| base
+	if e.denied |= 1 << s.seat; bits.OnesCount32(e.denied) <= c.seats.set.Faulty() {
+=======
+	agreeing := e.denied.add(s.seat, decline)
+	if agreeing <= c.seats.set.Faulty() {
+>>>>>>> theirs
 		c.resend(now, e, 0)
 		return
 	}

@@ -33,7 +33,8 @@ func (c *Courier) listen(now time.Time, s *session) {
 		s.quiet = 0
 		return
 	}
-	if s.quiet++; s.paging(now) || s.greeted && !s.silent && (s.receiving(now) || c.uploading(now, s)) {
+	s.quiet++
+	if s.paging(now) || s.greeted && !s.silent && (s.receiving(now) || c.uploading(now, s)) {
 		s.quiet = 0
 	}
 	switch {
@@ -43,9 +44,7 @@ func (c *Courier) listen(now time.Time, s *session) {
 		s.silent = true
 		c.leave(now, s, errSilent)
 	case s.doubted():
-		if scout := c.session(now, c.seats.next(now, 1<<s.seat, s.seat)); scout != nil && scout.greeted {
-			scout.ask()
-		}
+		c.scout(now, s)
 	}
 }
 
@@ -56,12 +55,14 @@ func (c *Courier) heard(now time.Time, s *session, update *wire.Update, statemen
 	if s.seat == c.seats.current {
 		c.timetable.read(now, update, c.errands[update.TakenTag])
 	}
+	c.quiet = min(c.quiet, time.Duration(update.BlockAgeMs)*time.Millisecond)
 	if len(statements) > 0 {
 		c.trouble = nil
 		c.seats.proved(now, s.seat)
 	}
 	for _, statement := range statements {
 		c.Deliver(now, statement)
+		c.followParticipants(now, statement.GetAwaited())
 	}
 	c.followRotation(now)
 	if c.seats.records[s.seat].session != s {
@@ -79,7 +80,12 @@ func (c *Courier) heard(now time.Time, s *session, update *wire.Update, statemen
 	for _, decline := range update.Declines {
 		c.decline(now, s, decline)
 	}
-	if old := c.seats.records[c.seats.current].session; old.doubted() && update.Leader >= 0 && int(update.Leader) != old.seat {
+	old := c.seats.records[c.seats.current].session
+	s.scout = nil
+	if old.doubted() && old.scout == nil {
+		old.scout = s
+	}
+	if old.doubted() && update.Leader >= 0 && int(update.Leader) != old.seat {
 		old.silent = true
 		c.leave(now, old, errSilent)
 	}
@@ -93,7 +99,8 @@ func (c *Courier) followLeader(now time.Time, leader int) {
 	if leader < 0 || leader >= c.seats.set.Seats() || c.seats.shunned(now, leader) {
 		return
 	}
-	if c.session(now, leader); c.seats.answers(leader) {
+	c.session(now, leader)
+	if c.seats.answers(leader) {
 		c.seats.current = leader
 	}
 }
@@ -116,6 +123,7 @@ func (c *Courier) leave(now time.Time, s *session, cause error) {
 	c.trouble = fmt.Errorf("validator %s at %s: %w", s.validator.Name, s.validator.ApiAddress, cause)
 	c.seats.records[s.seat].failed(now)
 	c.seats.shun(now, s.seat)
+	c.turnToScout(now, s)
 	c.reassign(now, s)
 	c.searchSeeds(now)
 }

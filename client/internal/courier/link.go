@@ -71,7 +71,8 @@ func (s *session) watchLink(now time.Time) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.waited++; len(s.unsent) == 0 {
+	s.waited++
+	if len(s.unsent) == 0 {
 		s.waited = 0
 	} else if s.waited >= backedUpSweeps {
 		s.backedUpAt = now
@@ -82,7 +83,8 @@ func (c *Courier) watchLinks(now time.Time) {
 	backedUp := 0
 	for seat := range c.seats.set.Seats() {
 		if s := c.seats.records[seat].session; s != nil {
-			if s.watchLink(now); s.draining(now) {
+			s.watchLink(now)
+			if s.draining(now) {
 				backedUp++
 			}
 			if s.greeted && s.arrivedAt.After(c.busyAt) && s.arrivedAt.Sub(s.begunAt) >= slowUpdate {
@@ -130,7 +132,8 @@ func (e *Errand) LongestDownload() time.Duration {
 
 // ExpectPage says that the answer to a query which has just been sent is a page of a listing or an inbox.
 func (e *Errand) ExpectPage() {
-	if e.pages = 1; e.holder != nil {
+	e.pages = 1
+	if e.holder != nil {
 		e.holder.pages++
 	}
 }

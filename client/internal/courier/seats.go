@@ -112,7 +112,8 @@ func (s *seats) busy(now time.Time, seat int) {
 	if now.Sub(r.busyAt) > busyGap {
 		r.busySince = now
 	}
-	if r.busyAt = now; now.Sub(r.busySince) > busyPatience {
+	r.busyAt = now
+	if now.Sub(r.busySince) > busyPatience {
 		r.busySince = now
 		s.shun(now, seat)
 	}

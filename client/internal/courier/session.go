@@ -38,7 +38,8 @@ type session struct {
 	owed            int // errands that it holds
 	quiet           int // sweeps since it spoke
 	greeted, silent bool
-	leads           bool // by its own last word
+	leads           bool     // by its own last word
+	scout           *session // the first other to speak since it was doubted
 	link
 
 	wake   chan struct{}
@@ -61,9 +62,15 @@ func (s *session) clogged() bool {
 func (c *Courier) open(seat int) *session {
 	ctx, hangUp := context.WithCancel(c.ctx)
 	s := &session{seat: seat, validator: c.seats.set.Validators[seat], hangUp: hangUp, wake: make(chan struct{}, 1)}
+<<<<<<< main
 	first := &wire.SubmitRequest{
 		Epoch: c.seats.set.Epoch, Cuts: c.Trust.LatestCut(c.Ledger), Cut: c.Trust.CutDigest(c.Ledger), SharedPaths: true,
 	}
+||||||| base
+	first := &wire.SubmitRequest{Epoch: c.seats.set.Epoch, Cuts: c.Trust.LatestCut(c.Ledger), SharedPaths: true}
+=======
+	first := &wire.SubmitRequest{Epoch: c.seats.set.Epoch, Branch: c.seats.set.Branch, SharedPaths: true, Acknowledgements: true}
+>>>>>>> theirs
 	conn := dial.Validator(s.validator)
 	s.conn, s.received = conn, conn.Received
 	go func() {
@@ -147,7 +154,8 @@ func (s *session) take() (items []*wire.Item, due bool) {
 	clear(s.unsent[:n])
 	due = len(items) > 0 || s.asking
 	s.stuck, s.asking = 0, false
-	if s.unsent = s.unsent[n:]; len(s.unsent) == 0 {
+	s.unsent = s.unsent[n:]
+	if len(s.unsent) == 0 {
 		s.unsent = nil
 	}
 	return items, due
@@ -155,6 +163,7 @@ func (s *session) take() (items []*wire.Item, due bool) {
 
 func (c *Courier) read(ctx context.Context, s *session, stream *stream) error {
 	unread := make(chan struct{}, unreadUpdates)
+	sent := &participants{waits: map[string][]wait{}}
 	for {
 		update, err := stream.Receive()
 		if err != nil {
@@ -174,6 +183,7 @@ func (c *Courier) read(ctx context.Context, s *session, stream *stream) error {
 			<-unread
 			c.heard(now, s, update, statements)
 		})
+		c.passOn(sent, update, statements)
 	}
 }
 

@@ -54,7 +54,8 @@ func (e element) bytes() (encoded [32]byte) {
 	}
 	for i := range encoded {
 		limb, shift := 8*i/limbBits, 8*i%limbBits
-		if encoded[i] = byte(e[limb] >> shift); limb+1 < limbs {
+		encoded[i] = byte(e[limb] >> shift)
+		if limb+1 < limbs {
 			encoded[i] |= byte(e[limb+1] << (limbBits - shift))
 		}
 	}
@@ -70,13 +71,15 @@ func invert(z, x, spare *vector) {
 			mul(z, z, z)
 		}
 		mul(z, z, spare)
-		if ones = 250 >> bit; ones%2 == 1 {
+		ones = 250 >> bit
+		if ones%2 == 1 {
 			mul(z, z, z)
 			mul(z, z, x)
 		}
 	}
 	for bit := 4; bit >= 0; bit-- {
-		if mul(z, z, z); 0b01011>>bit&1 == 1 {
+		mul(z, z, z)
+		if 0b01011>>bit&1 == 1 {
 			mul(z, z, x)
 		}
 	}

@@ -22,7 +22,8 @@ func decompress(encoded [32]byte) (x, y *big.Int) {
 	y = new(big.Int).SetBytes(encoded[:])
 	square, one := new(big.Int).Mul(y, y), big.NewInt(1)
 	below := new(big.Int).Mul(square, curveD)
-	if x = new(big.Int).ModSqrt(divide(square.Sub(square, one), below.Add(below, one)), modulus); x.Bit(0) != odd {
+	x = new(big.Int).ModSqrt(divide(square.Sub(square, one), below.Add(below, one)), modulus)
+	if x.Bit(0) != odd {
 		x.Sub(modulus, x)
 	}
 	return x, y

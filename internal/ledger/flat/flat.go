@@ -82,6 +82,15 @@ func (m *Map[K, V]) resize(slots int) {
 	}
 }
 
+// Clear removes every key, and leaves room for about as many.
+func (m *Map[K, V]) Clear() {
+	if len(m.slots) > max(8*m.count, leastSlots) {
+		m.slots = make([]slot[K, V], len(m.slots)/2)
+	}
+	clear(m.slots)
+	m.count = 0
+}
+
 // Delete removes a key, and moves back the keys that had been pushed past it, so that it leaves no mark.
 func (m *Map[K, V]) Delete(key K) {
 	if m.count == 0 {
@@ -105,6 +114,17 @@ func (m *Map[K, V]) Keys() iter.Seq[K] {
 	return func(yield func(K) bool) {
 		for _, s := range m.slots {
 			if s.hash != 0 && !yield(s.key) {
+				return
+			}
+		}
+	}
+}
+
+// Values is Keys for the values.
+func (m *Map[K, V]) Values() iter.Seq[V] {
+	return func(yield func(V) bool) {
+		for _, s := range m.slots {
+			if s.hash != 0 && !yield(s.value) {
 				return
 			}
 		}

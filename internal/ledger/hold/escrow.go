@@ -59,7 +59,8 @@ func (t *Table) Room(owner *Owner, key string, forDebits bool) uint64 {
 func (o *Owner) RoomNeeded(key string, amount int64) uint64 {
 	var net, low, high int64
 	if own := o.find(Target{Key: key}); own != nil {
-		if net = own.net; !o.Private { // Room counts no dry run's changes.
+		net = own.net
+		if !o.Private { // Room counts no dry run's changes.
 			low, high = own.low, own.high
 		}
 	}
@@ -132,6 +133,9 @@ func (e *entry) bounds(own *Hold) (least, most int64) {
 
 // covers judges a change by those bounds.
 func (e *entry) covers(own *Hold, amount int64) Verdict {
+	if !e.base(own).IsBalance() { // It is the head of a log.
+		return Granted
+	}
 	switch least, most := e.bounds(own); {
 	case most < least: // Only a dry run's credits, which others do not count, can overflow the sum.
 		return Uncertain

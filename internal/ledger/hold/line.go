@@ -16,10 +16,14 @@ type lines struct {
 	waiters int
 }
 
-type line = btree.BTreeG[*Waiter]
+type line struct {
+	*btree.BTreeG[*Waiter]
+	pace
+	bySubmitter map[string]int64
+}
 
 func (w *Waiter) compare(other *Waiter) int {
-	return cmp.Or(w.Owner.Compare(other.Owner.Age), cmp.Compare(w.Path, other.Path))
+	return cmp.Or(w.Owner.Compare(other.Owner.Age), cmp.Compare(w.Path, other.Path), len(other.guess)-len(w.guess))
 }
 
 func (ls *lines) lineOf(w *Waiter) **line {
@@ -35,19 +39,24 @@ func (t *Table) join(e *entry, w *Waiter) {
 	}
 	place := e.lines.lineOf(w)
 	if *place == nil {
-		*place = btree.NewWithFreeListG(degree, func(a, b *Waiter) bool { return a.compare(b) < 0 }, t.spareNodes)
+		*place = &line{BTreeG: btree.NewWithFreeListG(degree, func(a, b *Waiter) bool { return a.compare(b) < 0 }, t.spareNodes)}
+		(*place).bySubmitter = map[string]int64{}
 	}
 	(*place).ReplaceOrInsert(w)
+	(*place).bySubmitter[w.Owner.Submitter]++
 	e.lines.waiters++
 }
 
 func (e *entry) leave(w *Waiter) {
 	place := e.lines.lineOf(w)
-	if (*place).Delete(w); (*place).Len() == 0 {
+	(*place).bySubmitter[w.Owner.Submitter]--
+	(*place).Delete(w)
+	if (*place).Len() == 0 {
 		(*place).Clear(true)
 		*place = nil
 	}
-	if e.lines.waiters--; e.lines.waiters == 0 {
+	e.lines.waiters--
+	if e.lines.waiters == 0 {
 		e.lines = nil
 	}
 }

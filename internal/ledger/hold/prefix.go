@@ -20,7 +20,8 @@ func (t *Table) index(e *entry) {
 	if t.obstacles == nil || e.indexed == e.obstacle() {
 		return
 	}
-	if e.indexed = !e.indexed; e.indexed {
+	e.indexed = !e.indexed
+	if e.indexed {
 		t.obstacles.ReplaceOrInsert(e)
 	} else {
 		t.obstacles.Delete(e)

@@ -11,6 +11,12 @@ type Waiter struct {
 	// ForFunds is set if no tree is in the way, but the amount depends on how others end.
 	ForFunds bool
 	SinceMs  int64
+	// Forecast is what a writer is expected to leave in the record, or nil.
+	Forecast Value
+
+	// guess is what a reader has gone on with, when it had started so many calls.
+	guess   Value
+	started int
 
 	target Target
 	entry  *entry // nil once the wait is over
@@ -27,7 +33,8 @@ func (w *Waiter) Kind() Kind { return w.entry.kind(w.Mode) }
 func (t *Table) enqueue(e *entry, w *Waiter) {
 	w.target, w.entry = e.Target, e
 	w.Owner.waiters = append(w.Owner.waiters, w)
-	if t.waiting.ReplaceOrInsert(w.Owner); w.Owner.Private {
+	t.waiting.ReplaceOrInsert(w.Owner)
+	if w.Owner.Private {
 		return
 	}
 	if e.unused() {

@@ -62,7 +62,8 @@ func (q *Quota) Open(payer Payer) *Account {
 
 // Close undoes Open, once the tree holds nothing.
 func (a *Account) Close() {
-	if a.trees--; a.trees == 0 {
+	a.trees--
+	if a.trees == 0 {
 		delete(a.quota.accounts, a.payer)
 	}
 }
@@ -72,6 +73,9 @@ func (a *Account) Charge(r Resource, amount int) {
 	a.used[r] += amount
 	a.quota.used[r] += amount
 }
+
+// HasRoom reports whether any account may take so much more of a resource.
+func (q *Quota) HasRoom(r Resource, more int, caps Amounts) bool { return q.used[r]+more <= caps[r] }
 
 // Fits reports whether the account may take more of a resource.
 func (a *Account) Fits(r Resource, more int, caps Amounts) bool {

@@ -11,13 +11,22 @@ import (
 // Read returns a record as the tree sees it, under a shared or exclusive lock.
 func (t *Table) Read(owner *Owner, at tree.Position, key string, mode Mode) (Value, Verdict) {
 	e, own := t.findWhole(owner, Target{Key: key})
+<<<<<<< main
 	h, verdict := t.lockRecord(use{mode: Shared}, owner, at, e, own, mode)
+||||||| base
+	h, verdict := t.lockRecord(owner, at, e, own, mode)
+=======
+	if owner.Private && own != nil && own.modes == Reserved && !e.committed.IsBalance() {
+		e.committed = t.store.Get(key) // A dry run's append waited for nobody, so the log may have grown since.
+	}
+	h, verdict := t.lockRecord(owner, at, e, own, mode)
+>>>>>>> theirs
 	if verdict != Granted {
 		t.shed(owner, e)
 		return nil, verdict
 	}
 	value := h.value()
-	if value.isShed() {
+	if value.IsShed() {
 		value = t.store.Get(key)
 	}
 	if !owner.Private { // A dry run has no lock, so it keeps what it has read. It pays for that as for any answer.
@@ -36,7 +45,8 @@ const (
 // largeRecord stands for a record that an entry has not kept. No real one is empty.
 var largeRecord = Record(nil)
 
-func (v Value) isShed() bool { return len(v) == len(largeRecord) }
+// IsShed reports whether the value only stands for a large record, which is in the store.
+func (v Value) IsShed() bool { return len(v) == len(largeRecord) }
 
 // shed lets go of an entry's record if it is large. Format 2 stored a dry run's records when it parked its holds.
 func (t *Table) shed(owner *Owner, e *entry) {

@@ -81,6 +81,7 @@ const (
 	Capped               // the tree's root holds too much here
 	TooLarge             // a scan found more than the tree has room for
 	Competing            // the order in which the tree's branches reach the balance might decide how it ends
+	Unclaimed            // only the table itself can answer
 )
 
 // entry is a target that some tree holds or waits for.
@@ -113,6 +114,10 @@ type Table struct {
 	TimeMs, ActiveMs int64
 	// Post, if it is set, is told of each change that is committed to a balance, and returns the value to store.
 	Post func(key string, before Value, amount int64) Value
+	// Own is the same for each write to one of the ledger's own keys, which begin with #.
+	Own func(key string, value Value) Value
+	// Wrote, if it is set, is told of each value that is committed by a write, before it is stored. The old one may be shed.
+	Wrote func(key string, before, after Value, logHead bool)
 	// WarmRead and WarmWrite, if they are set, are told of keys that the store may soon be asked for, or be given.
 	WarmRead, WarmWrite func(key string)
 
@@ -156,13 +161,15 @@ func (t *Table) entries(target Target) *flat.Map[string, *entry] {
 }
 
 func (t *Table) insert(e *entry) {
-	if t.entries(e.Target).Set(e.Key, e); e.Prefix {
+	t.entries(e.Target).Set(e.Key, e)
+	if e.Prefix {
 		t.prefixLengths[len(e.Key)]++
 	}
 }
 
 func (t *Table) remove(e *entry) {
-	if t.entries(e.Target).Delete(e.Key); e.Prefix {
+	t.entries(e.Target).Delete(e.Key)
+	if e.Prefix {
 		t.prefixLengths[len(e.Key)]--
 	}
 	t.spareEntries.Retire(e)
@@ -192,7 +199,8 @@ func (t *Table) findWhole(owner *Owner, target Target) (*entry, *Hold) {
 	fresh := t.spareEntries.New()
 	fresh.Target, fresh.holders = target, fresh.firstHolder[:0]
 	if !target.Prefix {
-		if fresh.committed = t.store.Get(target.Key); len(fresh.committed) > keptBytes {
+		fresh.committed = t.store.Get(target.Key)
+		if len(fresh.committed) > keptBytes {
 			t.count(len(fresh.committed) / loadedBytes)
 		}
 	}
@@ -324,7 +332,8 @@ func (t *Table) detach(h *Hold) {
 	e.holders[h.slot], e.holders[last].slot = e.holders[last], h.slot
 	e.holders[last] = nil
 	e.holders = e.holders[:last]
-	if t.spareHolds.Retire(h); !h.owner.Private {
+	t.spareHolds.Retire(h)
+	if !h.owner.Private {
 		t.changed(e)
 	}
 }
@@ -344,7 +353,8 @@ func (t *Table) Release(owner *Owner, counted uint32) {
 	}
 	for _, h := range owner.holds {
 		t.count(len(h.entry.Key) / comparedBytes)
-		if h.rollBack(counted); h.written || h.net != 0 {
+		h.rollBack(counted)
+		if h.written || h.net != 0 {
 			t.apply(h)
 		}
 		t.detach(h)
@@ -354,10 +364,13 @@ func (t *Table) Release(owner *Owner, counted uint32) {
 
 func (t *Table) apply(h *Hold) {
 	e, value := h.entry, h.entry.base(h)
+	if h.written && t.Wrote != nil {
+		t.Wrote(e.Key, e.committed, value, false)
+	}
 	if h.net != 0 && t.Post != nil {
 		value = t.Post(e.Key, value, h.net)
 	} else {
-		value = h.value()
+		value = t.own(e.Key, h.value())
 	}
 	if value == nil {
 		t.store.Delete(e.Key)

@@ -96,23 +96,31 @@ func (t *Table) free(w *Waiter) bool {
 	return w.ForFunds && verdict != Uncertain || !w.ForFunds && verdict != Queued
 }
 
+// IsQuiet reports whether Next has nothing to look at.
+func (t *Table) IsQuiet() bool { return len(t.due)+len(t.candidates)+len(t.stirred) == 0 }
+
 // Next ends and returns a wait whose request would now get another verdict, or nil if there is none. Before the
 // caller does anything else with the table, it must repeat that request or call Keep.
 func (t *Table) Next() *Waiter {
-	for len(t.due)+len(t.candidates)+len(t.stirred) > 0 {
+	for !t.IsQuiet() {
 		var w *Waiter
 		switch {
 		case len(t.due) > 0:
-			if w, t.due = t.due[0], t.due[1:]; !t.free(w) {
+			w, t.due = t.due[0], t.due[1:]
+			if !t.free(w) {
 				continue
 			}
 		case len(t.candidates) > 0:
-			if w = t.nextCandidate(); w == nil {
+			w = t.nextCandidate()
+			if w == nil {
 				continue
 			}
 		default:
 			t.nextEntry()
 			continue
+		}
+		if rule.LinesPaced.In(t.Format) && !w.Owner.Private {
+			w.line().serve(t.ActiveMs)
 		}
 		t.dequeue(w)
 		return w
@@ -122,7 +130,8 @@ func (t *Table) Next() *Waiter {
 
 func (t *Table) nextEntry() {
 	e, since := t.stirred[0], t.Work
-	if t.stirred, e.stirred = t.stirred[1:], false; e.lines == nil {
+	t.stirred, e.stirred = t.stirred[1:], false
+	if e.lines == nil {
 		return
 	}
 	t.searching = t.maySearch() && (!t.paying() || e.Prefix || e.lines.funds != nil || t.underPrefix(e))
@@ -138,7 +147,8 @@ func (t *Table) nextEntry() {
 // nextCandidate returns the next candidate if it can go on.
 func (t *Table) nextCandidate() *Waiter {
 	w := t.candidates[0]
-	if t.candidates = t.candidates[1:]; w.entry == nil {
+	t.candidates = t.candidates[1:]
+	if w.entry == nil {
 		return nil
 	}
 	if t.searching {

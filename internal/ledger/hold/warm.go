@@ -27,13 +27,18 @@ func (o *Owner) WarmTexts() {
 	for _, h := range o.usualHolds() {
 		warm.String(h.entry.Key)
 		warm.Bytes(h.entry.committed)
+		if holders := h.entry.holders; len(holders) > 1 {
+			warm.Record(&holders[h.slot])
+			warm.Record(&holders[len(holders)-1])
+		}
 	}
 }
 
 // WarmKeys fetches the places of those keys in the table and in the store.
 func (t *Table) WarmKeys(o *Owner) {
 	for _, h := range o.usualHolds() {
-		if t.keys.Warm(h.entry.Key); t.WarmWrite != nil && (h.written || h.net != 0) {
+		t.keys.Warm(h.entry.Key)
+		if t.WarmWrite != nil && (h.written || h.net != 0) {
 			t.WarmWrite(h.entry.Key)
 		}
 	}

@@ -258,8 +258,17 @@ type Tree struct {
 	Provable bool `protobuf:"varint,11,opt,name=provable,proto3" json:"provable,omitempty"`
 	// The ledgers besides the founders that the root had registered. No others can take part.
 	Latecomers []string `protobuf:"bytes,12,rep,name=latecomers,proto3" json:"latecomers,omitempty"`
+<<<<<<< main
 	// From format 6: the ledgers that the root had expelled. They cannot take part, even if it lets them back.
 	Expelled      []string `protobuf:"bytes,13,rep,name=expelled,proto3" json:"expelled,omitempty"`
+||||||| base
+	Latecomers    []string `protobuf:"bytes,12,rep,name=latecomers,proto3" json:"latecomers,omitempty"`
+=======
+	// From format 5 on: a timer of the root's started the tree. It has only the parties.
+	Firing *wire.Firing `protobuf:"bytes,60,opt,name=firing,proto3" json:"firing,omitempty"`
+	// The delegates that signed. For their members, `keys` has the keys that granted them. From format 5.
+	Actors        []*wire.Actor `protobuf:"bytes,50,rep,name=actors,proto3" json:"actors,omitempty"`
+>>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -378,9 +387,23 @@ func (x *Tree) GetLatecomers() []string {
 	return nil
 }
 
+<<<<<<< main
 func (x *Tree) GetExpelled() []string {
 	if x != nil {
 		return x.Expelled
+||||||| base
+=======
+func (x *Tree) GetFiring() *wire.Firing {
+	if x != nil {
+		return x.Firing
+	}
+	return nil
+}
+
+func (x *Tree) GetActors() []*wire.Actor {
+	if x != nil {
+		return x.Actors
+>>>>>>> theirs
 	}
 	return nil
 }
@@ -419,10 +442,19 @@ type Call struct {
 	Format uint32 `protobuf:"varint,40,opt,name=format,proto3" json:"format,omitempty"`
 	// The tree's branches take turns at changing balances.
 	InTurn bool `protobuf:"varint,41,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
+<<<<<<< main
 	// From format 6, and only with in_turn: each turn is for one segment, and not for all that wait on its ledger.
 	OneByOne bool `protobuf:"varint,66,opt,name=one_by_one,json=oneByOne,proto3" json:"one_by_one,omitempty"`
 	// From format 6: as in the Segment that makes it.
 	Crossed       bool `protobuf:"varint,67,opt,name=crossed,proto3" json:"crossed,omitempty"`
+||||||| base
+	InTurn        bool `protobuf:"varint,41,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
+=======
+	// It may rest on a record that the tree has guessed, and has yet to lock.
+	Guessed bool `protobuf:"varint,42,opt,name=guessed,proto3" json:"guessed,omitempty"`
+	// It may rest on what a dry run was given in place of an answer through this ledger/port. From format 5.
+	Unasked       string `protobuf:"bytes,70,opt,name=unasked,proto3" json:"unasked,omitempty"`
+>>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +615,7 @@ func (x *Call) GetInTurn() bool {
 	return false
 }
 
+<<<<<<< main
 func (x *Call) GetOneByOne() bool {
 	if x != nil {
 		return x.OneByOne
@@ -595,6 +628,21 @@ func (x *Call) GetCrossed() bool {
 		return x.Crossed
 	}
 	return false
+||||||| base
+=======
+func (x *Call) GetGuessed() bool {
+	if x != nil {
+		return x.Guessed
+	}
+	return false
+}
+
+func (x *Call) GetUnasked() string {
+	if x != nil {
+		return x.Unasked
+	}
+	return ""
+>>>>>>> theirs
 }
 
 // Hop is one forward: the ledger that was to answer instead, and the fields that were added to its answer.
@@ -673,10 +721,19 @@ type Result struct {
 	// With stuck: some part of the branch waits only for its turn. The caller may then send turn, in the same way as give_up.
 	WantsTurn bool `protobuf:"varint,30,opt,name=wants_turn,json=wantsTurn,proto3" json:"wants_turn,omitempty"`
 	Turn      bool `protobuf:"varint,31,opt,name=turn,proto3" json:"turn,omitempty"`
+<<<<<<< main
 	// From format 6, in a report: as in Segment.
 	Overtaken bool `protobuf:"varint,66,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	// From format 6: as in Segment.
 	Crossed       bool `protobuf:"varint,67,opt,name=crossed,proto3" json:"crossed,omitempty"`
+||||||| base
+	WantsTurn     bool `protobuf:"varint,30,opt,name=wants_turn,json=wantsTurn,proto3" json:"wants_turn,omitempty"`
+	Turn          bool `protobuf:"varint,31,opt,name=turn,proto3" json:"turn,omitempty"`
+=======
+	// As in a call.
+	Guessed       bool   `protobuf:"varint,32,opt,name=guessed,proto3" json:"guessed,omitempty"`
+	Unasked       string `protobuf:"bytes,70,opt,name=unasked,proto3" json:"unasked,omitempty"`
+>>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +859,7 @@ func (x *Result) GetTurn() bool {
 	return false
 }
 
+<<<<<<< main
 func (x *Result) GetOvertaken() bool {
 	if x != nil {
 		return x.Overtaken
@@ -814,6 +872,21 @@ func (x *Result) GetCrossed() bool {
 		return x.Crossed
 	}
 	return false
+||||||| base
+=======
+func (x *Result) GetGuessed() bool {
+	if x != nil {
+		return x.Guessed
+	}
+	return false
+}
+
+func (x *Result) GetUnasked() string {
+	if x != nil {
+		return x.Unasked
+	}
+	return ""
+>>>>>>> theirs
 }
 
 // Vote tells a root that every segment that the sender has run for a tree has finished.
@@ -829,8 +902,12 @@ type Vote struct {
 	// From format 5 on: this dry run has debited, or credited, a balance that none of its signers may read.
 	UnjudgedDebit  bool `protobuf:"varint,10,opt,name=unjudged_debit,json=unjudgedDebit,proto3" json:"unjudged_debit,omitempty"`
 	UnjudgedCredit bool `protobuf:"varint,11,opt,name=unjudged_credit,json=unjudgedCredit,proto3" json:"unjudged_credit,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Its credits to one such balance come to over half of the largest amount.
+	UnjudgedHuge bool `protobuf:"varint,12,opt,name=unjudged_huge,json=unjudgedHuge,proto3" json:"unjudged_huge,omitempty"`
+	// From format 5 on: what those segments have asked of the sender's ports.
+	Asks          []*Ask `protobuf:"bytes,30,rep,name=asks,proto3" json:"asks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Vote) Reset() {
@@ -905,20 +982,99 @@ func (x *Vote) GetUnjudgedCredit() bool {
 	return false
 }
 
+func (x *Vote) GetUnjudgedHuge() bool {
+	if x != nil {
+		return x.UnjudgedHuge
+	}
+	return false
+}
+
+func (x *Vote) GetAsks() []*Ask {
+	if x != nil {
+		return x.Asks
+	}
+	return nil
+}
+
+// Ask is one try that a tree has placed through a port.
+type Ask struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Port  string                 `protobuf:"bytes,1,opt,name=port,proto3" json:"port,omitempty"`
+	// A dry run has none.
+	Id []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The votes that had been cast before it.
+	Votes         uint32 `protobuf:"varint,3,opt,name=votes,proto3" json:"votes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ask) Reset() {
+	*x = Ask{}
+	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ask) ProtoMessage() {}
+
+func (x *Ask) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ask.ProtoReflect.Descriptor instead.
+func (*Ask) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_batch_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Ask) GetPort() string {
+	if x != nil {
+		return x.Port
+	}
+	return ""
+}
+
+func (x *Ask) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Ask) GetVotes() uint32 {
+	if x != nil {
+		return x.Votes
+	}
+	return 0
+}
+
 // Failure asks a root to abort a tree. A participant passes it on to the root.
 type Failure struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Root          string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
-	Serial        uint64                 `protobuf:"fixed64,2,opt,name=serial,proto3" json:"serial,omitempty"`
-	Fault         *wire.Fault            `protobuf:"bytes,3,opt,name=fault,proto3" json:"fault,omitempty"`
-	Trace         []byte                 `protobuf:"bytes,4,opt,name=trace,proto3" json:"trace,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Root   string                 `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
+	Serial uint64                 `protobuf:"fixed64,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	Fault  *wire.Fault            `protobuf:"bytes,3,opt,name=fault,proto3" json:"fault,omitempty"`
+	Trace  []byte                 `protobuf:"bytes,4,opt,name=trace,proto3" json:"trace,omitempty"`
+	// As in a call.
+	Unasked       string `protobuf:"bytes,70,opt,name=unasked,proto3" json:"unasked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[6]
+	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1086,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[6]
+	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1099,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_batch_proto_rawDescGZIP(), []int{6}
+	return file_calltree_ledger_v1_batch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Failure) GetRoot() string {
@@ -974,6 +1130,13 @@ func (x *Failure) GetTrace() []byte {
 	return nil
 }
 
+func (x *Failure) GetUnasked() string {
+	if x != nil {
+		return x.Unasked
+	}
+	return ""
+}
+
 // Loan gives a tree the age of an older one that waits for it to end. A participant sends it to the root, and the root to all.
 type Loan struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -986,7 +1149,7 @@ type Loan struct {
 
 func (x *Loan) Reset() {
 	*x = Loan{}
-	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[7]
+	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1161,7 @@ func (x *Loan) String() string {
 func (*Loan) ProtoMessage() {}
 
 func (x *Loan) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[7]
+	mi := &file_calltree_ledger_v1_batch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1174,7 @@ func (x *Loan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loan.ProtoReflect.Descriptor instead.
 func (*Loan) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_batch_proto_rawDescGZIP(), []int{7}
+	return file_calltree_ledger_v1_batch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Loan) GetRoot() string {
@@ -1039,7 +1202,13 @@ var File_calltree_ledger_v1_batch_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\n" +
+<<<<<<< main
 	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\"\xb1\x05\n" +
+||||||| base
+	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\"\x97\x05\n" +
+=======
+	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\x1a\x1acalltree/v1/delegate.proto\x1a\x17calltree/v1/timer.proto\"\x97\x05\n" +
+>>>>>>> theirs
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x18\n" +
@@ -1060,8 +1229,14 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\x06proofs\x18\x15 \x03(\fR\x06proofs\x12\x1a\n" +
 	"\bwithheld\x18\x16 \x01(\bR\bwithheld\x12.\n" +
 	"\x05loans\x18( \x03(\v2\x18.calltree.ledger.v1.LoanR\x05loans\x12\x1c\n" +
+<<<<<<< main
 	"\tlevelling\x18\x1e \x03(\fR\tlevelling\x12\x18\n" +
 	"\asummary\x18\x1f \x01(\fR\asummary\"\xda\x02\n" +
+||||||| base
+	"\tlevelling\x18\x1e \x03(\fR\tlevelling\"\xbe\x02\n" +
+=======
+	"\tlevelling\x18\x1e \x03(\fR\tlevelling\"\x97\x03\n" +
+>>>>>>> theirs
 	"\x04Tree\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x0e\n" +
@@ -1079,8 +1254,16 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\bprovable\x18\v \x01(\bR\bprovable\x12\x1e\n" +
 	"\n" +
 	"latecomers\x18\f \x03(\tR\n" +
+<<<<<<< main
 	"latecomers\x12\x1a\n" +
 	"\bexpelled\x18\r \x03(\tR\bexpelled\"\xae\x04\n" +
+||||||| base
+	"latecomers\"\xf6\x03\n" +
+=======
+	"latecomers\x12+\n" +
+	"\x06firing\x18< \x01(\v2\x13.calltree.v1.FiringR\x06firing\x12*\n" +
+	"\x06actors\x182 \x03(\v2\x12.calltree.v1.ActorR\x06actors\"\xaa\x04\n" +
+>>>>>>> theirs
 	"\x04Call\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +
@@ -1101,14 +1284,28 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\x06beside\x18\x19 \x01(\bR\x06beside\x12\x1a\n" +
 	"\brevivals\x18\x1a \x01(\x06R\brevivals\x12\x16\n" +
 	"\x06format\x18( \x01(\rR\x06format\x12\x17\n" +
+<<<<<<< main
 	"\ain_turn\x18) \x01(\bR\x06inTurn\x12\x1c\n" +
 	"\n" +
 	"one_by_one\x18B \x01(\bR\boneByOne\x12\x18\n" +
 	"\acrossed\x18C \x01(\bR\acrossedJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+||||||| base
+	"\ain_turn\x18) \x01(\bR\x06inTurnJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+=======
+	"\ain_turn\x18) \x01(\bR\x06inTurn\x12\x18\n" +
+	"\aguessed\x18* \x01(\bR\aguessed\x12\x18\n" +
+	"\aunasked\x18F \x01(\tR\aunaskedJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+>>>>>>> theirs
 	"J\x04\b\v\x10\x0e\"5\n" +
 	"\x03Hop\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
+<<<<<<< main
 	"\x06fields\x18\x02 \x01(\fR\x06fields\"\x99\x03\n" +
+||||||| base
+	"\x06fields\x18\x02 \x01(\fR\x06fields\"\xe1\x02\n" +
+=======
+	"\x06fields\x18\x02 \x01(\fR\x06fields\"\x95\x03\n" +
+>>>>>>> theirs
 	"\x06Result\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x12\n" +
@@ -1123,9 +1320,17 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\achecked\x18\x11 \x01(\bR\achecked\x12\x1d\n" +
 	"\n" +
 	"wants_turn\x18\x1e \x01(\bR\twantsTurn\x12\x12\n" +
+<<<<<<< main
 	"\x04turn\x18\x1f \x01(\bR\x04turn\x12\x1c\n" +
 	"\tovertaken\x18B \x01(\bR\tovertaken\x12\x18\n" +
 	"\acrossed\x18C \x01(\bR\acrossedJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xb2\x01\n" +
+||||||| base
+	"\x04turn\x18\x1f \x01(\bR\x04turnJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xb2\x01\n" +
+=======
+	"\x04turn\x18\x1f \x01(\bR\x04turn\x12\x18\n" +
+	"\aguessed\x18  \x01(\bR\aguessed\x12\x18\n" +
+	"\aunasked\x18F \x01(\tR\aunaskedJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\x84\x02\n" +
+>>>>>>> theirs
 	"\x04Vote\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x14\n" +
 	"\x05tally\x18\x02 \x01(\x06R\x05tally\x12\x14\n" +
@@ -1133,12 +1338,19 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\x06secret\x18\x04 \x01(\x06R\x06secret\x12%\n" +
 	"\x0eunjudged_debit\x18\n" +
 	" \x01(\bR\runjudgedDebit\x12'\n" +
-	"\x0funjudged_credit\x18\v \x01(\bR\x0eunjudgedCredit\"u\n" +
+	"\x0funjudged_credit\x18\v \x01(\bR\x0eunjudgedCredit\x12#\n" +
+	"\runjudged_huge\x18\f \x01(\bR\funjudgedHuge\x12+\n" +
+	"\x04asks\x18\x1e \x03(\v2\x17.calltree.ledger.v1.AskR\x04asks\"?\n" +
+	"\x03Ask\x12\x12\n" +
+	"\x04port\x18\x01 \x01(\tR\x04port\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
+	"\x05votes\x18\x03 \x01(\rR\x05votes\"\x8f\x01\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12(\n" +
 	"\x05fault\x18\x03 \x01(\v2\x12.calltree.v1.FaultR\x05fault\x12\x14\n" +
-	"\x05trace\x18\x04 \x01(\fR\x05trace\"N\n" +
+	"\x05trace\x18\x04 \x01(\fR\x05trace\x12\x18\n" +
+	"\aunasked\x18F \x01(\tR\aunasked\"N\n" +
 	"\x04Loan\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x1a\n" +
@@ -1156,33 +1368,39 @@ func file_calltree_ledger_v1_batch_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_batch_proto_rawDescData
 }
 
-var file_calltree_ledger_v1_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_calltree_ledger_v1_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_calltree_ledger_v1_batch_proto_goTypes = []any{
-	(*Batch)(nil),      // 0: calltree.ledger.v1.Batch
-	(*Tree)(nil),       // 1: calltree.ledger.v1.Tree
-	(*Call)(nil),       // 2: calltree.ledger.v1.Call
-	(*Hop)(nil),        // 3: calltree.ledger.v1.Hop
-	(*Result)(nil),     // 4: calltree.ledger.v1.Result
-	(*Vote)(nil),       // 5: calltree.ledger.v1.Vote
-	(*Failure)(nil),    // 6: calltree.ledger.v1.Failure
-	(*Loan)(nil),       // 7: calltree.ledger.v1.Loan
-	(*wire.Fault)(nil), // 8: calltree.v1.Fault
+	(*Batch)(nil),       // 0: calltree.ledger.v1.Batch
+	(*Tree)(nil),        // 1: calltree.ledger.v1.Tree
+	(*Call)(nil),        // 2: calltree.ledger.v1.Call
+	(*Hop)(nil),         // 3: calltree.ledger.v1.Hop
+	(*Result)(nil),      // 4: calltree.ledger.v1.Result
+	(*Vote)(nil),        // 5: calltree.ledger.v1.Vote
+	(*Ask)(nil),         // 6: calltree.ledger.v1.Ask
+	(*Failure)(nil),     // 7: calltree.ledger.v1.Failure
+	(*Loan)(nil),        // 8: calltree.ledger.v1.Loan
+	(*wire.Firing)(nil), // 9: calltree.v1.Firing
+	(*wire.Actor)(nil),  // 10: calltree.v1.Actor
+	(*wire.Fault)(nil),  // 11: calltree.v1.Fault
 }
 var file_calltree_ledger_v1_batch_proto_depIdxs = []int32{
-	2, // 0: calltree.ledger.v1.Batch.calls:type_name -> calltree.ledger.v1.Call
-	4, // 1: calltree.ledger.v1.Batch.results:type_name -> calltree.ledger.v1.Result
-	5, // 2: calltree.ledger.v1.Batch.votes:type_name -> calltree.ledger.v1.Vote
-	6, // 3: calltree.ledger.v1.Batch.failures:type_name -> calltree.ledger.v1.Failure
-	7, // 4: calltree.ledger.v1.Batch.loans:type_name -> calltree.ledger.v1.Loan
-	1, // 5: calltree.ledger.v1.Call.tree:type_name -> calltree.ledger.v1.Tree
-	3, // 6: calltree.ledger.v1.Call.hops:type_name -> calltree.ledger.v1.Hop
-	3, // 7: calltree.ledger.v1.Result.hops:type_name -> calltree.ledger.v1.Hop
-	8, // 8: calltree.ledger.v1.Failure.fault:type_name -> calltree.v1.Fault
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: calltree.ledger.v1.Batch.calls:type_name -> calltree.ledger.v1.Call
+	4,  // 1: calltree.ledger.v1.Batch.results:type_name -> calltree.ledger.v1.Result
+	5,  // 2: calltree.ledger.v1.Batch.votes:type_name -> calltree.ledger.v1.Vote
+	7,  // 3: calltree.ledger.v1.Batch.failures:type_name -> calltree.ledger.v1.Failure
+	8,  // 4: calltree.ledger.v1.Batch.loans:type_name -> calltree.ledger.v1.Loan
+	9,  // 5: calltree.ledger.v1.Tree.firing:type_name -> calltree.v1.Firing
+	10, // 6: calltree.ledger.v1.Tree.actors:type_name -> calltree.v1.Actor
+	1,  // 7: calltree.ledger.v1.Call.tree:type_name -> calltree.ledger.v1.Tree
+	3,  // 8: calltree.ledger.v1.Call.hops:type_name -> calltree.ledger.v1.Hop
+	3,  // 9: calltree.ledger.v1.Result.hops:type_name -> calltree.ledger.v1.Hop
+	6,  // 10: calltree.ledger.v1.Vote.asks:type_name -> calltree.ledger.v1.Ask
+	11, // 11: calltree.ledger.v1.Failure.fault:type_name -> calltree.v1.Fault
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_batch_proto_init() }
@@ -1196,7 +1414,7 @@ func file_calltree_ledger_v1_batch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_batch_proto_rawDesc), len(file_calltree_ledger_v1_batch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

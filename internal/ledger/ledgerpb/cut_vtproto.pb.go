@@ -50,6 +50,7 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+<<<<<<< main
 	if m.Certified != nil {
 		size, err := m.Certified.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -88,6 +89,17 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x30
+||||||| base
+=======
+	if len(m.Parties) > 0 {
+		for iNdEx := len(m.Parties) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Parties[iNdEx])
+			copy(dAtA[i:], m.Parties[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Parties[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+>>>>>>> theirs
 	}
 	if len(m.Proof) > 0 {
 		i -= len(m.Proof)
@@ -292,6 +304,18 @@ func (m *Records) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Gaps) > 0 {
+		for iNdEx := len(m.Gaps) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Gaps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if m.OldestMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestMs))
 		i--
@@ -330,6 +354,54 @@ func (m *Records) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Gap) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Gap) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Gap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UntilMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.UntilHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilHeight))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.AfterHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterHeight))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Levelling) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -360,6 +432,7 @@ func (m *Levelling) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+<<<<<<< main
 	if m.StillHeld != nil {
 		size, err := m.StillHeld.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -423,6 +496,11 @@ func (m *Levelling) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Unfinished != nil {
 		size, err := m.Unfinished.MarshalToSizedBufferVT(dAtA[:i])
+||||||| base
+=======
+	if m.Doubted != nil {
+		size, err := m.Doubted.MarshalToSizedBufferVT(dAtA[:i])
+>>>>>>> theirs
 		if err != nil {
 			return 0, err
 		}
@@ -916,6 +994,7 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+<<<<<<< main
 	if len(m.Tokens) > 0 {
 		for iNdEx := len(m.Tokens) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1019,6 +1098,11 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		} else {
 			dAtA[i] = 0
 		}
+||||||| base
+=======
+	if m.HeardHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardHeight))
+>>>>>>> theirs
 		i--
 		dAtA[i] = 0x28
 	}
@@ -1156,6 +1240,7 @@ func (m *Done) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+<<<<<<< main
 	if m.Missed != nil {
 		size, err := m.Missed.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1183,6 +1268,18 @@ func (m *Done) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.UnlistedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnlistedMs))
+||||||| base
+	if m.UnlistedMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnlistedMs))
+=======
+	if m.PartsMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartsMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.RootsMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RootsMs))
+>>>>>>> theirs
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1219,6 +1316,7 @@ func (m *Restart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+<<<<<<< main
 	if m.KeptDeposit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptDeposit))
 		i--
@@ -1279,6 +1377,13 @@ func (m *Restart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.LastUnfinished))
 		i--
 		dAtA[i] = 0x31
+||||||| base
+=======
+	if m.HeardHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardHeight))
+		i--
+		dAtA[i] = 0x30
+>>>>>>> theirs
 	}
 	if m.HeardAll {
 		i--
@@ -1404,6 +1509,7 @@ func (m *Commit) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+<<<<<<< main
 	if m.Dropped {
 		n += 2
 	}
@@ -1437,6 +1543,14 @@ func (m *Certified) SizeVT() (n int) {
 	}
 	if m.LeaseEnd != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseEnd))
+||||||| base
+=======
+	if len(m.Parties) > 0 {
+		for _, s := range m.Parties {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+>>>>>>> theirs
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1501,6 +1615,31 @@ func (m *Records) SizeVT() (n int) {
 	if m.OldestMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestMs))
 	}
+	if len(m.Gaps) > 0 {
+		for _, e := range m.Gaps {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Gap) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AfterHeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterHeight))
+	}
+	if m.UntilHeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilHeight))
+	}
+	if m.UntilMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1531,6 +1670,7 @@ func (m *Levelling) SizeVT() (n int) {
 		l = m.Followed.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+<<<<<<< main
 	if m.Unfinished != nil {
 		l = m.Unfinished.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1686,6 +1826,12 @@ func (m *Doubt) SizeVT() (n int) {
 	}
 	if m.WantsCertificate {
 		n += 3
+||||||| base
+=======
+	if m.Doubted != nil {
+		l = m.Doubted.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+>>>>>>> theirs
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1764,6 +1910,7 @@ func (m *Standing) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+<<<<<<< main
 	if m.OwnCut {
 		n += 2
 	}
@@ -1828,6 +1975,11 @@ func (m *ExpelledPeer) SizeVT() (n int) {
 	}
 	if m.Cuts != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cuts))
+||||||| base
+=======
+	if m.HeardHeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeardHeight))
+>>>>>>> theirs
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1839,8 +1991,11 @@ func (m *Done) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.UnlistedMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnlistedMs))
+	if m.RootsMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RootsMs))
+	}
+	if m.PartsMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartsMs))
 	}
 	if m.SentUnfinished {
 		n += 2
@@ -1879,6 +2034,7 @@ func (m *Restart) SizeVT() (n int) {
 	if m.HeardAll {
 		n += 2
 	}
+<<<<<<< main
 	if m.LastUnfinished != nil {
 		n += 9
 	}
@@ -1925,6 +2081,11 @@ func (m *Missed) SizeVT() (n int) {
 	}
 	if m.Gone != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Gone))
+||||||| base
+=======
+	if m.HeardHeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeardHeight))
+>>>>>>> theirs
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2087,6 +2248,7 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 6:
+<<<<<<< main
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Dropped", wireType)
 			}
@@ -2319,6 +2481,40 @@ func (m *Certified) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+||||||| base
+=======
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Parties", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Parties = append(m.Parties, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+>>>>>>> theirs
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2713,6 +2909,148 @@ func (m *Records) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Gaps", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Gaps = append(m.Gaps, &Gap{})
+			if err := m.Gaps[len(m.Gaps)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Gap) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Gap: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Gap: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterHeight", wireType)
+			}
+			m.AfterHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterHeight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntilHeight", wireType)
+			}
+			m.UntilHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntilHeight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntilMs", wireType)
+			}
+			m.UntilMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntilMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2946,6 +3284,7 @@ func (m *Levelling) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {
+<<<<<<< main
 				return fmt.Errorf("proto: wrong wireType = %d for field Unfinished", wireType)
 			}
 			var msglen int
@@ -4041,6 +4380,43 @@ func (m *Doubt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WantsCertificate = bool(v != 0)
+||||||| base
+=======
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubted", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Doubted == nil {
+				m.Doubted = &Record{}
+			}
+			if err := m.Doubted.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+>>>>>>> theirs
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4541,6 +4917,7 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
+<<<<<<< main
 				return fmt.Errorf("proto: wrong wireType = %d for field OwnCut", wireType)
 			}
 			var v int
@@ -5013,6 +5390,22 @@ func (m *ExpelledPeer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Cuts |= uint32(b&0x7F) << shift
+||||||| base
+=======
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardHeight", wireType)
+			}
+			m.HeardHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeardHeight |= uint64(b&0x7F) << shift
+>>>>>>> theirs
 				if b < 0x80 {
 					break
 				}
@@ -5070,9 +5463,9 @@ func (m *Done) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnlistedMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RootsMs", wireType)
 			}
-			m.UnlistedMs = 0
+			m.RootsMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5082,7 +5475,26 @@ func (m *Done) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.UnlistedMs |= int64(b&0x7F) << shift
+				m.RootsMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartsMs", wireType)
+			}
+			m.PartsMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartsMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5341,6 +5753,7 @@ func (m *Restart) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HeardAll = bool(v != 0)
 		case 6:
+<<<<<<< main
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastUnfinished", wireType)
 			}
@@ -5648,6 +6061,23 @@ func (m *Missed) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Gone |= uint64(b&0x7F) << shift
+||||||| base
+=======
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardHeight", wireType)
+			}
+			m.HeardHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeardHeight |= uint64(b&0x7F) << shift
+>>>>>>> theirs
 				if b < 0x80 {
 					break
 				}

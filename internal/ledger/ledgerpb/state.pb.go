@@ -79,16 +79,18 @@ func (Turn) EnumDescriptor() ([]byte, []int) {
 
 // Saved is everything that a ledger keeps in memory between two blocks.
 type Saved struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Chain         *Chain                 `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
-	Clock         *Clock                 `protobuf:"bytes,3,opt,name=clock,proto3" json:"clock,omitempty"`
-	Charter       *Charter               `protobuf:"bytes,4,opt,name=charter,proto3" json:"charter,omitempty"`
-	Retention     *Retention             `protobuf:"bytes,5,opt,name=retention,proto3" json:"retention,omitempty"`
-	Streams       []*Stream              `protobuf:"bytes,6,rep,name=streams,proto3" json:"streams,omitempty"`
-	Presences     []*Presence            `protobuf:"bytes,7,rep,name=presences,proto3" json:"presences,omitempty"`
-	Committed     []*Committed           `protobuf:"bytes,8,rep,name=committed,proto3" json:"committed,omitempty"`
-	Lanes         []*Lane                `protobuf:"bytes,9,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Version   uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Chain     *Chain                 `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`
+	Clock     *Clock                 `protobuf:"bytes,3,opt,name=clock,proto3" json:"clock,omitempty"`
+	Charter   *Charter               `protobuf:"bytes,4,opt,name=charter,proto3" json:"charter,omitempty"`
+	Retention *Retention             `protobuf:"bytes,5,opt,name=retention,proto3" json:"retention,omitempty"`
+	Streams   []*Stream              `protobuf:"bytes,6,rep,name=streams,proto3" json:"streams,omitempty"`
+	Presences []*Presence            `protobuf:"bytes,7,rep,name=presences,proto3" json:"presences,omitempty"`
+	Committed []*Committed           `protobuf:"bytes,8,rep,name=committed,proto3" json:"committed,omitempty"`
+	Lanes     []*Lane                `protobuf:"bytes,9,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	// In the order of their names.
+	Ports         []*PortBook `protobuf:"bytes,30,rep,name=ports,proto3" json:"ports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +184,13 @@ func (x *Saved) GetCommitted() []*Committed {
 func (x *Saved) GetLanes() []*Lane {
 	if x != nil {
 		return x.Lanes
+	}
+	return nil
+}
+
+func (x *Saved) GetPorts() []*PortBook {
+	if x != nil {
+		return x.Ports
 	}
 	return nil
 }
@@ -349,8 +358,15 @@ type Clock struct {
 	Setbacks uint64 `protobuf:"varint,9,opt,name=setbacks,proto3" json:"setbacks,omitempty"`
 	// The time to which it was last set back, from format 4 on.
 	SetBackMs int64 `protobuf:"varint,10,opt,name=set_back_ms,json=setBackMs,proto3" json:"set_back_ms,omitempty"`
+<<<<<<< main
 	// From format 6 on: the last trees that were refused after they had called another ledger, oldest first.
 	Refused       []uint64 `protobuf:"fixed64,11,rep,packed,name=refused,proto3" json:"refused,omitempty"`
+||||||| base
+	SetBackMs     int64 `protobuf:"varint,10,opt,name=set_back_ms,json=setBackMs,proto3" json:"set_back_ms,omitempty"`
+=======
+	// From format 5 on.
+	Agenda        *Agenda `protobuf:"bytes,60,opt,name=agenda,proto3" json:"agenda,omitempty"`
+>>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -441,9 +457,16 @@ func (x *Clock) GetSetBackMs() int64 {
 	return 0
 }
 
+<<<<<<< main
 func (x *Clock) GetRefused() []uint64 {
 	if x != nil {
 		return x.Refused
+||||||| base
+=======
+func (x *Clock) GetAgenda() *Agenda {
+	if x != nil {
+		return x.Agenda
+>>>>>>> theirs
 	}
 	return nil
 }
@@ -501,6 +524,7 @@ type Charter struct {
 	MembersStored bool `protobuf:"varint,60,opt,name=members_stored,json=membersStored,proto3" json:"members_stored,omitempty"`
 	// In the order of the validators' names. From format 5.
 	Sites         []*wire.Placement `protobuf:"bytes,61,rep,name=sites,proto3" json:"sites,omitempty"`
+	HeldTimers    *wire.HeldTimers  `protobuf:"bytes,80,opt,name=held_timers,json=heldTimers,proto3" json:"held_timers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -755,6 +779,13 @@ func (x *Charter) GetMembersStored() bool {
 func (x *Charter) GetSites() []*wire.Placement {
 	if x != nil {
 		return x.Sites
+	}
+	return nil
+}
+
+func (x *Charter) GetHeldTimers() *wire.HeldTimers {
+	if x != nil {
+		return x.HeldTimers
 	}
 	return nil
 }
@@ -1344,10 +1375,23 @@ type Presence struct {
 	// As in a vote.
 	UnjudgedDebit  bool `protobuf:"varint,52,opt,name=unjudged_debit,json=unjudgedDebit,proto3" json:"unjudged_debit,omitempty"`
 	UnjudgedCredit bool `protobuf:"varint,53,opt,name=unjudged_credit,json=unjudgedCredit,proto3" json:"unjudged_credit,omitempty"`
+<<<<<<< main
 	// From format 6 on: how many of the root's cuts had been accepted when the presence began.
 	RootCuts uint32 `protobuf:"varint,70,opt,name=root_cuts,json=rootCuts,proto3" json:"root_cuts,omitempty"`
 	// From format 6 on: a cut of this ledger's has lost blocks since then, in which the tree may have ended.
 	KeptByCut     bool `protobuf:"varint,71,opt,name=kept_by_cut,json=keptByCut,proto3" json:"kept_by_cut,omitempty"`
+||||||| base
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+=======
+	UnjudgedHuge   bool `protobuf:"varint,72,opt,name=unjudged_huge,json=unjudgedHuge,proto3" json:"unjudged_huge,omitempty"`
+	// A call or a result has come that rests on a guess.
+	ToldGuess bool `protobuf:"varint,56,opt,name=told_guess,json=toldGuess,proto3" json:"told_guess,omitempty"`
+	// What the tree has asked of this ledger's ports.
+	Asks []*Ask `protobuf:"bytes,70,rep,name=asks,proto3" json:"asks,omitempty"`
+	// As in a call.
+	Unasked       string `protobuf:"bytes,71,opt,name=unasked,proto3" json:"unasked,omitempty"`
+>>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1634,6 +1678,7 @@ func (x *Presence) GetUnjudgedCredit() bool {
 	return false
 }
 
+<<<<<<< main
 func (x *Presence) GetRootCuts() uint32 {
 	if x != nil {
 		return x.RootCuts
@@ -1646,6 +1691,35 @@ func (x *Presence) GetKeptByCut() bool {
 		return x.KeptByCut
 	}
 	return false
+||||||| base
+=======
+func (x *Presence) GetUnjudgedHuge() bool {
+	if x != nil {
+		return x.UnjudgedHuge
+	}
+	return false
+}
+
+func (x *Presence) GetToldGuess() bool {
+	if x != nil {
+		return x.ToldGuess
+	}
+	return false
+}
+
+func (x *Presence) GetAsks() []*Ask {
+	if x != nil {
+		return x.Asks
+	}
+	return nil
+}
+
+func (x *Presence) GetUnasked() string {
+	if x != nil {
+		return x.Unasked
+	}
+	return ""
+>>>>>>> theirs
 }
 
 type Attempt struct {
@@ -1683,7 +1757,13 @@ type Attempt struct {
 	// How many of the peers have been told of the lent priority.
 	LentTo uint32 `protobuf:"varint,41,opt,name=lent_to,json=lentTo,proto3" json:"lent_to,omitempty"`
 	// What the votes of a dry run have said was not judged, as it goes into the trace.
-	Unjudged      []*wire.PlannedHold `protobuf:"bytes,42,rep,name=unjudged,proto3" json:"unjudged,omitempty"`
+	Unjudged []*wire.PlannedHold `protobuf:"bytes,42,rep,name=unjudged,proto3" json:"unjudged,omitempty"`
+	// The whole of what the tree has in part.
+	Firing *wire.Firing `protobuf:"bytes,60,opt,name=firing,proto3" json:"firing,omitempty"`
+	// The orders that votes have named, as they go into the trace.
+	Orders []*wire.PlannedHold `protobuf:"bytes,70,rep,name=orders,proto3" json:"orders,omitempty"`
+	// The call's arguments, for the change log.
+	Args          []byte `protobuf:"bytes,57,opt,name=args,proto3" json:"args,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1861,6 +1941,27 @@ func (x *Attempt) GetLentTo() uint32 {
 func (x *Attempt) GetUnjudged() []*wire.PlannedHold {
 	if x != nil {
 		return x.Unjudged
+	}
+	return nil
+}
+
+func (x *Attempt) GetFiring() *wire.Firing {
+	if x != nil {
+		return x.Firing
+	}
+	return nil
+}
+
+func (x *Attempt) GetOrders() []*wire.PlannedHold {
+	if x != nil {
+		return x.Orders
+	}
+	return nil
+}
+
+func (x *Attempt) GetArgs() []byte {
+	if x != nil {
+		return x.Args
 	}
 	return nil
 }
@@ -2278,7 +2379,9 @@ type Emitted struct {
 	// The votes that had been cast before it.
 	Votes uint32 `protobuf:"varint,4,opt,name=votes,proto3" json:"votes,omitempty"`
 	// The members that are shown it although they did not sign.
-	Parties       []string `protobuf:"bytes,5,rep,name=parties,proto3" json:"parties,omitempty"`
+	Parties []string `protobuf:"bytes,5,rep,name=parties,proto3" json:"parties,omitempty"`
+	// From format 5 on: the data is no event, but an entry for the log whose head has this key.
+	Log           string `protobuf:"bytes,16,opt,name=log,proto3" json:"log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2346,6 +2449,13 @@ func (x *Emitted) GetParties() []string {
 		return x.Parties
 	}
 	return nil
+}
+
+func (x *Emitted) GetLog() string {
+	if x != nil {
+		return x.Log
+	}
+	return ""
 }
 
 type Hold struct {
@@ -2989,14 +3099,20 @@ func (x *Touch) GetAfter() []byte {
 }
 
 type Wait struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Prefix        bool                   `protobuf:"varint,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Path          []byte                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
-	Mode          uint32                 `protobuf:"varint,4,opt,name=mode,proto3" json:"mode,omitempty"`
-	Amount        int64                  `protobuf:"zigzag64,5,opt,name=amount,proto3" json:"amount,omitempty"`
-	ForFunds      bool                   `protobuf:"varint,6,opt,name=for_funds,json=forFunds,proto3" json:"for_funds,omitempty"`
-	SinceMs       int64                  `protobuf:"varint,7,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Key      string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Prefix   bool                   `protobuf:"varint,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Path     []byte                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Mode     uint32                 `protobuf:"varint,4,opt,name=mode,proto3" json:"mode,omitempty"`
+	Amount   int64                  `protobuf:"zigzag64,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	ForFunds bool                   `protobuf:"varint,6,opt,name=for_funds,json=forFunds,proto3" json:"for_funds,omitempty"`
+	SinceMs  int64                  `protobuf:"varint,7,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	// From format 5 on. Only the first waiter of a line has it.
+	Pace *Pace `protobuf:"bytes,16,opt,name=pace,proto3" json:"pace,omitempty"`
+	// What a writer is expected to leave in the record, or what a reader has gone on with after so many of its calls.
+	Forecast      []byte `protobuf:"bytes,17,opt,name=forecast,proto3" json:"forecast,omitempty"`
+	Guess         []byte `protobuf:"bytes,18,opt,name=guess,proto3" json:"guess,omitempty"`
+	Started       uint32 `protobuf:"varint,19,opt,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3080,6 +3196,97 @@ func (x *Wait) GetSinceMs() int64 {
 	return 0
 }
 
+func (x *Wait) GetPace() *Pace {
+	if x != nil {
+		return x.Pace
+	}
+	return nil
+}
+
+func (x *Wait) GetForecast() []byte {
+	if x != nil {
+		return x.Forecast
+	}
+	return nil
+}
+
+func (x *Wait) GetGuess() []byte {
+	if x != nil {
+		return x.Guess
+	}
+	return nil
+}
+
+func (x *Wait) GetStarted() uint32 {
+	if x != nil {
+		return x.Started
+	}
+	return 0
+}
+
+// Pace is how fast a line of waiters has lately moved.
+type Pace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When it last moved, by the active clock.
+	MovedMs int64 `protobuf:"varint,1,opt,name=moved_ms,json=movedMs,proto3" json:"moved_ms,omitempty"`
+	// It has served so many waiters in so much time.
+	Served        uint32 `protobuf:"varint,2,opt,name=served,proto3" json:"served,omitempty"`
+	SpanMs        int64  `protobuf:"varint,3,opt,name=span_ms,json=spanMs,proto3" json:"span_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pace) Reset() {
+	*x = Pace{}
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pace) ProtoMessage() {}
+
+func (x *Pace) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pace.ProtoReflect.Descriptor instead.
+func (*Pace) Descriptor() ([]byte, []int) {
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Pace) GetMovedMs() int64 {
+	if x != nil {
+		return x.MovedMs
+	}
+	return 0
+}
+
+func (x *Pace) GetServed() uint32 {
+	if x != nil {
+		return x.Served
+	}
+	return 0
+}
+
+func (x *Pace) GetSpanMs() int64 {
+	if x != nil {
+		return x.SpanMs
+	}
+	return 0
+}
+
 // Committed is a tree rooted here whose commit some participant has not acknowledged.
 type Committed struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3100,7 +3307,13 @@ type Committed struct {
 
 func (x *Committed) Reset() {
 	*x = Committed{}
+<<<<<<< main
 	mi := &file_calltree_ledger_v1_state_proto_msgTypes[19]
+||||||| base
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
+=======
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
+>>>>>>> theirs
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +3325,13 @@ func (x *Committed) String() string {
 func (*Committed) ProtoMessage() {}
 
 func (x *Committed) ProtoReflect() protoreflect.Message {
+<<<<<<< main
 	mi := &file_calltree_ledger_v1_state_proto_msgTypes[19]
+||||||| base
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
+=======
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
+>>>>>>> theirs
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3344,13 @@ func (x *Committed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committed.ProtoReflect.Descriptor instead.
 func (*Committed) Descriptor() ([]byte, []int) {
+<<<<<<< main
 	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{19}
+||||||| base
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{16}
+=======
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{17}
+>>>>>>> theirs
 }
 
 func (x *Committed) GetSerial() uint64 {
@@ -3200,7 +3425,13 @@ type Lane struct {
 
 func (x *Lane) Reset() {
 	*x = Lane{}
+<<<<<<< main
 	mi := &file_calltree_ledger_v1_state_proto_msgTypes[20]
+||||||| base
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
+=======
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[18]
+>>>>>>> theirs
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3443,13 @@ func (x *Lane) String() string {
 func (*Lane) ProtoMessage() {}
 
 func (x *Lane) ProtoReflect() protoreflect.Message {
+<<<<<<< main
 	mi := &file_calltree_ledger_v1_state_proto_msgTypes[20]
+||||||| base
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
+=======
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[18]
+>>>>>>> theirs
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3462,13 @@ func (x *Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lane.ProtoReflect.Descriptor instead.
 func (*Lane) Descriptor() ([]byte, []int) {
+<<<<<<< main
 	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{20}
+||||||| base
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{17}
+=======
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{18}
+>>>>>>> theirs
 }
 
 func (x *Lane) GetSource() string {
@@ -3275,14 +3518,22 @@ type Request struct {
 	// For each of those keys, the SHA-256 of the value if the read rule looked at it, and otherwise nothing.
 	Judged [][]byte `protobuf:"bytes,5,rep,name=judged,proto3" json:"judged,omitempty"`
 	// For each of those keys, where the read rule failed if it did, and otherwise nothing.
-	Failures      []string `protobuf:"bytes,6,rep,name=failures,proto3" json:"failures,omitempty"`
+	Failures []string `protobuf:"bytes,6,rep,name=failures,proto3" json:"failures,omitempty"`
+	// The query was signed by a delegate.
+	Delegated     bool `protobuf:"varint,50,opt,name=delegated,proto3" json:"delegated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
 	*x = Request{}
+<<<<<<< main
 	mi := &file_calltree_ledger_v1_state_proto_msgTypes[21]
+||||||| base
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[18]
+=======
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[19]
+>>>>>>> theirs
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3294,7 +3545,13 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
+<<<<<<< main
 	mi := &file_calltree_ledger_v1_state_proto_msgTypes[21]
+||||||| base
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[18]
+=======
+	mi := &file_calltree_ledger_v1_state_proto_msgTypes[19]
+>>>>>>> theirs
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3307,7 +3564,13 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
+<<<<<<< main
 	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{21}
+||||||| base
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{18}
+=======
+	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{19}
+>>>>>>> theirs
 }
 
 func (x *Request) GetPriority() int64 {
@@ -3352,11 +3615,18 @@ func (x *Request) GetFailures() []string {
 	return nil
 }
 
+func (x *Request) GetDelegated() bool {
+	if x != nil {
+		return x.Delegated
+	}
+	return false
+}
+
 var File_calltree_ledger_v1_state_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1ecalltree/ledger/v1/state.proto\x12\x12calltree.ledger.v1\x1a\x1ecalltree/ledger/v1/batch.proto\x1a\x1ccalltree/ledger/v1/cut.proto\x1a\x1dcalltree/ledger/v1/fate.proto\x1a\x1ccalltree/ledger/v1/ids.proto\x1a\x17calltree/v1/block.proto\x1a\x16calltree/v1/call.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x19calltree/v1/inspect.proto\"\xd6\x03\n" +
+	"\x1ecalltree/ledger/v1/state.proto\x12\x12calltree.ledger.v1\x1a\x1ecalltree/ledger/v1/batch.proto\x1a\x1ccalltree/ledger/v1/cut.proto\x1a\x1dcalltree/ledger/v1/fate.proto\x1a\x1ccalltree/ledger/v1/ids.proto\x1a\x1dcalltree/ledger/v1/port.proto\x1a\x1ecalltree/ledger/v1/timer.proto\x1a\x17calltree/v1/block.proto\x1a\x16calltree/v1/call.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x19calltree/v1/inspect.proto\x1a\x17calltree/v1/timer.proto\"\x8a\x04\n" +
 	"\x05Saved\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12/\n" +
 	"\x05chain\x18\x02 \x01(\v2\x19.calltree.ledger.v1.ChainR\x05chain\x12/\n" +
@@ -3366,7 +3636,14 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\astreams\x18\x06 \x03(\v2\x1a.calltree.ledger.v1.StreamR\astreams\x12:\n" +
 	"\tpresences\x18\a \x03(\v2\x1c.calltree.ledger.v1.PresenceR\tpresences\x12;\n" +
 	"\tcommitted\x18\b \x03(\v2\x1d.calltree.ledger.v1.CommittedR\tcommitted\x12.\n" +
+<<<<<<< main
 	"\x05lanes\x18\t \x03(\v2\x18.calltree.ledger.v1.LaneR\x05lanes\"\xc7\x03\n" +
+||||||| base
+	"\x05lanes\x18\t \x03(\v2\x18.calltree.ledger.v1.LaneR\x05lanes\"\x80\x03\n" +
+=======
+	"\x05lanes\x18\t \x03(\v2\x18.calltree.ledger.v1.LaneR\x05lanes\x122\n" +
+	"\x05ports\x18\x1e \x03(\v2\x1c.calltree.ledger.v1.PortBookR\x05ports\"\x80\x03\n" +
+>>>>>>> theirs
 	"\x05Chain\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12!\n" +
 	"\fstate_digest\x18\x02 \x01(\fR\vstateDigest\x12\x12\n" +
@@ -3380,9 +3657,15 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"epochPeaks\x124\n" +
 	"\x16bytes_since_checkpoint\x18\n" +
 	" \x01(\x04R\x14bytesSinceCheckpoint\x12#\n" +
+<<<<<<< main
 	"\rpostings_from\x18\x0f \x01(\x04R\fpostingsFrom\x12!\n" +
 	"\vunwitnessed\x18\x82\x01 \x01(\bR\vunwitnessed\x12\"\n" +
 	"\fwitnessed_ms\x18\x83\x01 \x01(\x03R\vwitnessedMs\"\x8e\x02\n" +
+||||||| base
+	"\rpostings_from\x18\x0f \x01(\x04R\fpostingsFrom\"\xf4\x01\n" +
+=======
+	"\rpostings_from\x18\x0f \x01(\x04R\fpostingsFrom\"\xa8\x02\n" +
+>>>>>>> theirs
 	"\x05Clock\x12\x1a\n" +
 	"\breadings\x18\x01 \x03(\x03R\breadings\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
@@ -3393,9 +3676,16 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\ahorizon\x18\b \x01(\x03R\ahorizon\x12\x1a\n" +
 	"\bsetbacks\x18\t \x01(\x04R\bsetbacks\x12\x1e\n" +
 	"\vset_back_ms\x18\n" +
+<<<<<<< main
 	" \x01(\x03R\tsetBackMs\x12\x18\n" +
 	"\arefused\x18\v \x03(\x06R\arefusedJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xf0\n" +
 	"\n" +
+||||||| base
+	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xc3\a\n" +
+=======
+	" \x01(\x03R\tsetBackMs\x122\n" +
+	"\x06agenda\x18< \x01(\v2\x1a.calltree.ledger.v1.AgendaR\x06agendaJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xfd\a\n" +
+>>>>>>> theirs
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -3434,7 +3724,17 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\fretired_keys\x18* \x03(\fR\vretiredKeys\x12#\n" +
 	"\rresizing_from\x18$ \x01(\x04R\fresizingFrom\x12%\n" +
 	"\x0emembers_stored\x18< \x01(\bR\rmembersStored\x12,\n" +
+<<<<<<< main
 	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\xb1\x0e\n" +
+||||||| base
+	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\xb1\n" +
+	"\n" +
+=======
+	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\x128\n" +
+	"\vheld_timers\x18P \x01(\v2\x17.calltree.v1.HeldTimersR\n" +
+	"heldTimers\"\xb1\n" +
+	"\n" +
+>>>>>>> theirs
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -3496,7 +3796,14 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
 	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\x12\x18\n" +
 	"\apatient\x18\x04 \x01(\bR\apatient\x12\x17\n" +
+<<<<<<< main
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xcb\t\n" +
+||||||| base
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\x8e\t\n" +
+=======
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\x99\n" +
+	"\n" +
+>>>>>>> theirs
 	"\bPresence\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x127\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SegmentR\bsegments\x12.\n" +
@@ -3541,9 +3848,20 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\rlent_priority\x182 \x01(\x03R\flentPriority\x12%\n" +
 	"\x0easked_priority\x183 \x01(\x03R\raskedPriority\x12%\n" +
 	"\x0eunjudged_debit\x184 \x01(\bR\runjudgedDebit\x12'\n" +
+<<<<<<< main
 	"\x0funjudged_credit\x185 \x01(\bR\x0eunjudgedCredit\x12\x1b\n" +
 	"\troot_cuts\x18F \x01(\rR\brootCuts\x12\x1e\n" +
 	"\vkept_by_cut\x18G \x01(\bR\tkeptByCut\"\xd2\x04\n" +
+||||||| base
+	"\x0funjudged_credit\x185 \x01(\bR\x0eunjudgedCredit\"\xec\x03\n" +
+=======
+	"\x0funjudged_credit\x185 \x01(\bR\x0eunjudgedCredit\x12#\n" +
+	"\runjudged_huge\x18H \x01(\bR\funjudgedHuge\x12\x1d\n" +
+	"\n" +
+	"told_guess\x188 \x01(\bR\ttoldGuess\x12+\n" +
+	"\x04asks\x18F \x03(\v2\x17.calltree.ledger.v1.AskR\x04asks\x12\x18\n" +
+	"\aunasked\x18G \x01(\tR\aunasked\"\xdf\x04\n" +
+>>>>>>> theirs
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +
@@ -3570,7 +3888,16 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"startsByMs\x12\x10\n" +
 	"\x03due\x18D \x01(\bR\x03due\x12\x17\n" +
 	"\alent_to\x18) \x01(\rR\x06lentTo\x124\n" +
+<<<<<<< main
 	"\bunjudged\x18* \x03(\v2\x18.calltree.v1.PlannedHoldR\bunjudgedJ\x04\b\x06\x10\a\"\x81\a\n" +
+||||||| base
+	"\bunjudged\x18* \x03(\v2\x18.calltree.v1.PlannedHoldR\bunjudgedJ\x04\b\x06\x10\a\"\xf5\x05\n" +
+=======
+	"\bunjudged\x18* \x03(\v2\x18.calltree.v1.PlannedHoldR\bunjudged\x12+\n" +
+	"\x06firing\x18< \x01(\v2\x13.calltree.v1.FiringR\x06firing\x120\n" +
+	"\x06orders\x18F \x03(\v2\x18.calltree.v1.PlannedHoldR\x06orders\x12\x12\n" +
+	"\x04args\x189 \x01(\fR\x04argsJ\x04\b\x06\x10\a\"\xf5\x05\n" +
+>>>>>>> theirs
 	"\aSegment\x12,\n" +
 	"\x04call\x18\x01 \x01(\v2\x18.calltree.ledger.v1.CallR\x04call\x12)\n" +
 	"\x10contract_version\x18\x02 \x01(\rR\x0fcontractVersion\x12\x1d\n" +
@@ -3620,13 +3947,20 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x0estuck_revivals\x18\r \x01(\x06R\rstuckRevivals\x12#\n" +
 	"\rstuck_checked\x18\x0e \x01(\bR\fstuckChecked\x12\x1d\n" +
 	"\n" +
-	"wants_turn\x18\x14 \x01(\bR\twantsTurnJ\x04\b\x02\x10\x03\"}\n" +
+	"wants_turn\x18\x14 \x01(\bR\twantsTurnJ\x04\b\x02\x10\x03\"\x8f\x01\n" +
 	"\aEmitted\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x14\n" +
 	"\x05votes\x18\x04 \x01(\rR\x05votes\x12\x18\n" +
+<<<<<<< main
 	"\aparties\x18\x05 \x03(\tR\aparties\"\xeb\x04\n" +
+||||||| base
+	"\aparties\x18\x05 \x03(\tR\aparties\"\xc4\x03\n" +
+=======
+	"\aparties\x18\x05 \x03(\tR\aparties\x12\x10\n" +
+	"\x03log\x18\x10 \x01(\tR\x03log\"\xc4\x03\n" +
+>>>>>>> theirs
 	"\x04Hold\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\bR\x06prefix\x12\x14\n" +
@@ -3681,8 +4015,14 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05Touch\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\rR\astarted\x12\x12\n" +
+<<<<<<< main
 	"\x04mode\x18\x03 \x01(\rR\x04mode\x12\x14\n" +
 	"\x05after\x18B \x01(\fR\x05after\"\xa8\x01\n" +
+||||||| base
+	"\x04mode\x18\x03 \x01(\rR\x04mode\"\xa8\x01\n" +
+=======
+	"\x04mode\x18\x03 \x01(\rR\x04mode\"\xa2\x02\n" +
+>>>>>>> theirs
 	"\x04Wait\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\bR\x06prefix\x12\x12\n" +
@@ -3690,7 +4030,15 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x04mode\x18\x04 \x01(\rR\x04mode\x12\x16\n" +
 	"\x06amount\x18\x05 \x01(\x12R\x06amount\x12\x1b\n" +
 	"\tfor_funds\x18\x06 \x01(\bR\bforFunds\x12\x19\n" +
-	"\bsince_ms\x18\a \x01(\x03R\asinceMs\"\xd6\x01\n" +
+	"\bsince_ms\x18\a \x01(\x03R\asinceMs\x12,\n" +
+	"\x04pace\x18\x10 \x01(\v2\x18.calltree.ledger.v1.PaceR\x04pace\x12\x1a\n" +
+	"\bforecast\x18\x11 \x01(\fR\bforecast\x12\x14\n" +
+	"\x05guess\x18\x12 \x01(\fR\x05guess\x12\x18\n" +
+	"\astarted\x18\x13 \x01(\rR\astarted\"R\n" +
+	"\x04Pace\x12\x19\n" +
+	"\bmoved_ms\x18\x01 \x01(\x03R\amovedMs\x12\x16\n" +
+	"\x06served\x18\x02 \x01(\rR\x06served\x12\x17\n" +
+	"\aspan_ms\x18\x03 \x01(\x03R\x06spanMs\"\xd6\x01\n" +
 	"\tCommitted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x1c\n" +
 	"\tsubmitter\x18\x02 \x01(\tR\tsubmitter\x12\x0e\n" +
@@ -3707,14 +4055,15 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x06member\x18\x02 \x01(\tR\x06member\x12\x16\n" +
 	"\x06served\x18\x03 \x01(\x03R\x06served\x127\n" +
 	"\brequests\x18\x04 \x03(\v2\x1b.calltree.ledger.v1.RequestR\brequests\x12!\n" +
-	"\foutlasted_ms\x18\x05 \x01(\x03R\voutlastedMs\"\x99\x01\n" +
+	"\foutlasted_ms\x18\x05 \x01(\x03R\voutlastedMs\"\xb7\x01\n" +
 	"\aRequest\x12\x1a\n" +
 	"\bpriority\x18\x01 \x01(\x03R\bpriority\x12\x14\n" +
 	"\x05query\x18\x02 \x01(\fR\x05query\x12\x18\n" +
 	"\aallowed\x18\x03 \x03(\bR\aallowed\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x16\n" +
 	"\x06judged\x18\x05 \x03(\fR\x06judged\x12\x1a\n" +
-	"\bfailures\x18\x06 \x03(\tR\bfailures*O\n" +
+	"\bfailures\x18\x06 \x03(\tR\bfailures\x12\x1c\n" +
+	"\tdelegated\x182 \x01(\bR\tdelegated*O\n" +
 	"\x04Turn\x12\x14\n" +
 	"\x10TURN_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vTURN_WANTED\x10\x01\x12\x11\n" +
@@ -3734,7 +4083,13 @@ func file_calltree_ledger_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_ledger_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+<<<<<<< main
 var file_calltree_ledger_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+||||||| base
+var file_calltree_ledger_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+=======
+var file_calltree_ledger_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+>>>>>>> theirs
 var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(Turn)(0),                    // 0: calltree.ledger.v1.Turn
 	(*Saved)(nil),                // 1: calltree.ledger.v1.Saved
@@ -3749,6 +4104,7 @@ var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*Child)(nil),                // 10: calltree.ledger.v1.Child
 	(*Emitted)(nil),              // 11: calltree.ledger.v1.Emitted
 	(*Hold)(nil),                 // 12: calltree.ledger.v1.Hold
+<<<<<<< main
 	(*Edit)(nil),                 // 13: calltree.ledger.v1.Edit
 	(*Stretch)(nil),              // 14: calltree.ledger.v1.Stretch
 	(*Side)(nil),                 // 15: calltree.ledger.v1.Side
@@ -3782,14 +4138,80 @@ var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*wire.PlannedHold)(nil),     // 43: calltree.v1.PlannedHold
 	(*Call)(nil),                 // 44: calltree.ledger.v1.Call
 	(*wire.Fault)(nil),           // 45: calltree.v1.Fault
+||||||| base
+	(*Flow)(nil),                 // 13: calltree.ledger.v1.Flow
+	(*Change)(nil),               // 14: calltree.ledger.v1.Change
+	(*Touch)(nil),                // 15: calltree.ledger.v1.Touch
+	(*Wait)(nil),                 // 16: calltree.ledger.v1.Wait
+	(*Committed)(nil),            // 17: calltree.ledger.v1.Committed
+	(*Lane)(nil),                 // 18: calltree.ledger.v1.Lane
+	(*Request)(nil),              // 19: calltree.ledger.v1.Request
+	(*Retention)(nil),            // 20: calltree.ledger.v1.Retention
+	(*wire.ValidatorSet)(nil),    // 21: calltree.v1.ValidatorSet
+	(*wire.Rotation)(nil),        // 22: calltree.v1.Rotation
+	(*wire.Certificate)(nil),     // 23: calltree.v1.Certificate
+	(*wire.Member)(nil),          // 24: calltree.v1.Member
+	(*wire.Limits)(nil),          // 25: calltree.v1.Limits
+	(*wire.ContractVersion)(nil), // 26: calltree.v1.ContractVersion
+	(*wire.Activation)(nil),      // 27: calltree.v1.Activation
+	(*wire.Validator)(nil),       // 28: calltree.v1.Validator
+	(*wire.CutState)(nil),        // 29: calltree.v1.CutState
+	(*wire.Placement)(nil),       // 30: calltree.v1.Placement
+	(*Fates)(nil),                // 31: calltree.ledger.v1.Fates
+	(*Records)(nil),              // 32: calltree.ledger.v1.Records
+	(*Restart)(nil),              // 33: calltree.ledger.v1.Restart
+	(*Tree)(nil),                 // 34: calltree.ledger.v1.Tree
+	(*wire.PlannedHold)(nil),     // 35: calltree.v1.PlannedHold
+	(*Call)(nil),                 // 36: calltree.ledger.v1.Call
+	(*wire.Fault)(nil),           // 37: calltree.v1.Fault
+=======
+	(*Flow)(nil),                 // 13: calltree.ledger.v1.Flow
+	(*Change)(nil),               // 14: calltree.ledger.v1.Change
+	(*Touch)(nil),                // 15: calltree.ledger.v1.Touch
+	(*Wait)(nil),                 // 16: calltree.ledger.v1.Wait
+	(*Pace)(nil),                 // 17: calltree.ledger.v1.Pace
+	(*Committed)(nil),            // 18: calltree.ledger.v1.Committed
+	(*Lane)(nil),                 // 19: calltree.ledger.v1.Lane
+	(*Request)(nil),              // 20: calltree.ledger.v1.Request
+	(*Retention)(nil),            // 21: calltree.ledger.v1.Retention
+	(*PortBook)(nil),             // 22: calltree.ledger.v1.PortBook
+	(*Agenda)(nil),               // 23: calltree.ledger.v1.Agenda
+	(*wire.ValidatorSet)(nil),    // 24: calltree.v1.ValidatorSet
+	(*wire.Rotation)(nil),        // 25: calltree.v1.Rotation
+	(*wire.Certificate)(nil),     // 26: calltree.v1.Certificate
+	(*wire.Member)(nil),          // 27: calltree.v1.Member
+	(*wire.Limits)(nil),          // 28: calltree.v1.Limits
+	(*wire.ContractVersion)(nil), // 29: calltree.v1.ContractVersion
+	(*wire.Activation)(nil),      // 30: calltree.v1.Activation
+	(*wire.Validator)(nil),       // 31: calltree.v1.Validator
+	(*wire.CutState)(nil),        // 32: calltree.v1.CutState
+	(*wire.Placement)(nil),       // 33: calltree.v1.Placement
+	(*wire.HeldTimers)(nil),      // 34: calltree.v1.HeldTimers
+	(*Fates)(nil),                // 35: calltree.ledger.v1.Fates
+	(*Records)(nil),              // 36: calltree.ledger.v1.Records
+	(*Restart)(nil),              // 37: calltree.ledger.v1.Restart
+	(*Tree)(nil),                 // 38: calltree.ledger.v1.Tree
+	(*Ask)(nil),                  // 39: calltree.ledger.v1.Ask
+	(*wire.PlannedHold)(nil),     // 40: calltree.v1.PlannedHold
+	(*wire.Firing)(nil),          // 41: calltree.v1.Firing
+	(*Call)(nil),                 // 42: calltree.ledger.v1.Call
+	(*wire.Fault)(nil),           // 43: calltree.v1.Fault
+>>>>>>> theirs
 }
 var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	2,  // 0: calltree.ledger.v1.Saved.chain:type_name -> calltree.ledger.v1.Chain
 	3,  // 1: calltree.ledger.v1.Saved.clock:type_name -> calltree.ledger.v1.Clock
 	4,  // 2: calltree.ledger.v1.Saved.charter:type_name -> calltree.ledger.v1.Charter
+<<<<<<< main
 	23, // 3: calltree.ledger.v1.Saved.retention:type_name -> calltree.ledger.v1.Retention
+||||||| base
+	20, // 3: calltree.ledger.v1.Saved.retention:type_name -> calltree.ledger.v1.Retention
+=======
+	21, // 3: calltree.ledger.v1.Saved.retention:type_name -> calltree.ledger.v1.Retention
+>>>>>>> theirs
 	5,  // 4: calltree.ledger.v1.Saved.streams:type_name -> calltree.ledger.v1.Stream
 	7,  // 5: calltree.ledger.v1.Saved.presences:type_name -> calltree.ledger.v1.Presence
+<<<<<<< main
 	20, // 6: calltree.ledger.v1.Saved.committed:type_name -> calltree.ledger.v1.Committed
 	21, // 7: calltree.ledger.v1.Saved.lanes:type_name -> calltree.ledger.v1.Lane
 	24, // 8: calltree.ledger.v1.Charter.validators:type_name -> calltree.v1.ValidatorSet
@@ -3849,6 +4271,108 @@ var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	60, // [60:60] is the sub-list for extension type_name
 	60, // [60:60] is the sub-list for extension extendee
 	0,  // [0:60] is the sub-list for field type_name
+||||||| base
+	17, // 6: calltree.ledger.v1.Saved.committed:type_name -> calltree.ledger.v1.Committed
+	18, // 7: calltree.ledger.v1.Saved.lanes:type_name -> calltree.ledger.v1.Lane
+	21, // 8: calltree.ledger.v1.Charter.validators:type_name -> calltree.v1.ValidatorSet
+	22, // 9: calltree.ledger.v1.Charter.rotation:type_name -> calltree.v1.Rotation
+	21, // 10: calltree.ledger.v1.Charter.previous:type_name -> calltree.v1.ValidatorSet
+	23, // 11: calltree.ledger.v1.Charter.handovers:type_name -> calltree.v1.Certificate
+	24, // 12: calltree.ledger.v1.Charter.members:type_name -> calltree.v1.Member
+	25, // 13: calltree.ledger.v1.Charter.limits:type_name -> calltree.v1.Limits
+	26, // 14: calltree.ledger.v1.Charter.contracts:type_name -> calltree.v1.ContractVersion
+	27, // 15: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
+	26, // 16: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
+	26, // 17: calltree.ledger.v1.Charter.cancelled:type_name -> calltree.v1.ContractVersion
+	28, // 18: calltree.ledger.v1.Charter.observers:type_name -> calltree.v1.Validator
+	29, // 19: calltree.ledger.v1.Charter.cut:type_name -> calltree.v1.CutState
+	30, // 20: calltree.ledger.v1.Charter.sites:type_name -> calltree.v1.Placement
+	21, // 21: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
+	23, // 22: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
+	6,  // 23: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
+	31, // 24: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
+	23, // 25: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
+	23, // 26: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
+	32, // 27: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
+	32, // 28: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
+	33, // 29: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
+	21, // 30: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
+	34, // 31: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	9,  // 32: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	12, // 33: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	16, // 34: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	11, // 35: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	8,  // 36: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	35, // 37: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
+	36, // 38: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	10, // 39: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	37, // 40: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
+	0,  // 41: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
+	15, // 42: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	14, // 43: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	13, // 44: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
+	13, // 45: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
+	19, // 46: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
+=======
+	18, // 6: calltree.ledger.v1.Saved.committed:type_name -> calltree.ledger.v1.Committed
+	19, // 7: calltree.ledger.v1.Saved.lanes:type_name -> calltree.ledger.v1.Lane
+	22, // 8: calltree.ledger.v1.Saved.ports:type_name -> calltree.ledger.v1.PortBook
+	23, // 9: calltree.ledger.v1.Clock.agenda:type_name -> calltree.ledger.v1.Agenda
+	24, // 10: calltree.ledger.v1.Charter.validators:type_name -> calltree.v1.ValidatorSet
+	25, // 11: calltree.ledger.v1.Charter.rotation:type_name -> calltree.v1.Rotation
+	24, // 12: calltree.ledger.v1.Charter.previous:type_name -> calltree.v1.ValidatorSet
+	26, // 13: calltree.ledger.v1.Charter.handovers:type_name -> calltree.v1.Certificate
+	27, // 14: calltree.ledger.v1.Charter.members:type_name -> calltree.v1.Member
+	28, // 15: calltree.ledger.v1.Charter.limits:type_name -> calltree.v1.Limits
+	29, // 16: calltree.ledger.v1.Charter.contracts:type_name -> calltree.v1.ContractVersion
+	30, // 17: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
+	29, // 18: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
+	29, // 19: calltree.ledger.v1.Charter.cancelled:type_name -> calltree.v1.ContractVersion
+	31, // 20: calltree.ledger.v1.Charter.observers:type_name -> calltree.v1.Validator
+	32, // 21: calltree.ledger.v1.Charter.cut:type_name -> calltree.v1.CutState
+	33, // 22: calltree.ledger.v1.Charter.sites:type_name -> calltree.v1.Placement
+	34, // 23: calltree.ledger.v1.Charter.held_timers:type_name -> calltree.v1.HeldTimers
+	24, // 24: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
+	26, // 25: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
+	6,  // 26: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
+	35, // 27: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
+	26, // 28: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
+	26, // 29: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
+	36, // 30: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
+	36, // 31: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
+	37, // 32: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
+	24, // 33: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
+	38, // 34: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	9,  // 35: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	12, // 36: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	16, // 37: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	11, // 38: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	8,  // 39: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	39, // 40: calltree.ledger.v1.Presence.asks:type_name -> calltree.ledger.v1.Ask
+	40, // 41: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
+	41, // 42: calltree.ledger.v1.Attempt.firing:type_name -> calltree.v1.Firing
+	40, // 43: calltree.ledger.v1.Attempt.orders:type_name -> calltree.v1.PlannedHold
+	42, // 44: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	10, // 45: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	43, // 46: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
+	0,  // 47: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
+	15, // 48: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	14, // 49: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	13, // 50: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
+	13, // 51: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
+	17, // 52: calltree.ledger.v1.Wait.pace:type_name -> calltree.ledger.v1.Pace
+	20, // 53: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
+>>>>>>> theirs
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }
@@ -3860,13 +4384,21 @@ func file_calltree_ledger_v1_state_proto_init() {
 	file_calltree_ledger_v1_cut_proto_init()
 	file_calltree_ledger_v1_fate_proto_init()
 	file_calltree_ledger_v1_ids_proto_init()
+	file_calltree_ledger_v1_port_proto_init()
+	file_calltree_ledger_v1_timer_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_state_proto_rawDesc), len(file_calltree_ledger_v1_state_proto_rawDesc)),
 			NumEnums:      1,
+<<<<<<< main
 			NumMessages:   22,
+||||||| base
+			NumMessages:   19,
+=======
+			NumMessages:   20,
+>>>>>>> theirs
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,6 +2,8 @@
 package reuse
 
 import (
+	"reflect"
+
 	"harbourline.example/calltree/internal/warm"
 )
 
@@ -37,10 +39,20 @@ func (p *Pool[T]) Recycle() {
 		return
 	}
 	var zero T
-	for _, record := range p.retired[:min(len(p.retired), spare-len(p.free))] {
-		*record = zero
-		p.free = append(p.free, record)
+	for _, record := range p.retired {
+		*record = zero // Records lead to each other, so a stale pointer to one that is not kept could hold thousands in memory.
 	}
+	p.free = append(p.free, p.retired[:min(len(p.retired), spare-len(p.free))]...)
 	clear(p.retired)
 	p.retired = p.retired[:0]
+}
+
+// Emptied returns a list for the next block. It keeps its room, unless an unusual block has left it far more than it now needs.
+func Emptied[T any](list []T) []T {
+	const smallBytes = 1 << 20
+	clear(list)
+	if cap(list) > 4*len(list) && uintptr(cap(list))*reflect.TypeFor[T]().Size() > smallBytes {
+		return nil
+	}
+	return list[:0]
 }

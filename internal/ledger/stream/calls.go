@@ -102,34 +102,35 @@ func listOf[M any](count int) []*M {
 	return list
 }
 
-// EachCall yields the calls that are sound. Each lasts only until the next.
-func (in *Inbound) EachCall() iter.Seq[*ledgerpb.Call] {
-	return func(yield func(*ledgerpb.Call) bool) {
-		if len(in.calls) == 0 {
-			return
-		}
-		call, tree := new(ledgerpb.Call), new(ledgerpb.Tree)
-		for _, encoded := range in.calls {
-			call.ResetVT()
-			*tree = ledgerpb.Tree{Signers: tree.Signers[:0]}
-			call.Tree, call.Args, call.Trail = tree, nil, nil
-			if call.UnmarshalVTUnsafe(encoded) != nil || !soundCall(call, in.source, in.destination) {
-				continue
-			}
-			// Whoever appends to these must not write on the next message.
-			call.Args, call.Trail = slices.Clip(call.Args), slices.Clip(call.Trail)
-			if !yield(call) {
-				return
-			}
-		}
+// CallCount counts the calls, sound or not.
+func (in *Inbound) CallCount() int { return len(in.calls) }
+
+// CallReader decodes calls. The zero value is ready for use.
+type CallReader struct {
+	call ledgerpb.Call
+	tree ledgerpb.Tree
+}
+
+// Read returns one of a batch's calls, which lasts only until the next, or nil if that is not sound.
+func (r *CallReader) Read(in *Inbound, n int) *ledgerpb.Call {
+	call := &r.call
+	call.ResetVT()
+	r.tree = ledgerpb.Tree{Signers: r.tree.Signers[:0]}
+	call.Tree, call.Args, call.Trail = &r.tree, nil, nil
+	if call.UnmarshalVTUnsafe(in.calls[n]) != nil || !soundCall(call, in.source, in.destination) {
+		return nil
 	}
+	// Whoever appends to these must not write on the next message.
+	call.Args, call.Trail = slices.Clip(call.Args), slices.Clip(call.Trail)
+	return call
 }
 
 // EachCall yields the calls of the batches that have been decoded, whether or not they will be consumed.
 func (p *Parcel) EachCall(yield func(*ledgerpb.Call)) {
+	var reader CallReader
 	for _, batch := range p.decoded {
-		if batch != nil {
-			for call := range batch.EachCall() {
+		for n := 0; batch != nil && n < len(batch.calls); n++ {
+			if call := reader.Read(batch, n); call != nil {
 				yield(call)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -24,7 +25,7 @@ func screen(batch *Inbound) *Inbound {
 		batch.Proofs = nil
 	}
 	batch.Results = slices.DeleteFunc(batch.Results, func(r *ledgerpb.Result) bool { return !soundResult(r) })
-	batch.Votes = slices.DeleteFunc(batch.Votes, func(v *ledgerpb.Vote) bool { return !soundTrace(v.Trace) })
+	batch.Votes = slices.DeleteFunc(batch.Votes, func(v *ledgerpb.Vote) bool { return !soundTrace(v.Trace) || !soundAsks(v.Asks) })
 	batch.Failures = slices.DeleteFunc(batch.Failures, func(f *ledgerpb.Failure) bool {
 		return !soundFault(f.Fault) || !soundTrace(f.Trace)
 	})
@@ -50,9 +51,12 @@ func soundTree(t *ledgerpb.Tree) bool {
 		return false
 	}
 	for i, signer := range t.Signers {
-		if !request.ValidName(signer) || slices.Contains(t.Signers[:i], signer) {
+		if !soundSigner(t, signer) || slices.Contains(t.Signers[:i], signer) {
 			return false
 		}
+	}
+	if len(t.Actors) > 2*len(t.Signers) || slices.ContainsFunc(t.Actors, func(a *wire.Actor) bool { return !soundActor(a, t) }) {
+		return false
 	}
 	misnamed := func(ledger string) bool { return !request.ValidName(ledger) }
 	if max(len(t.Latecomers), len(t.Expelled)) > limits.Latecomers || slices.ContainsFunc(t.Latecomers, misnamed) ||
@@ -64,6 +68,21 @@ func soundTree(t *ledgerpb.Tree) bool {
 		t.StartedMs > 0 && t.LeaseEnd > 0 && deadline > 0 && deadline <= limits.DeadlineMs
 }
 
+func soundActor(a *wire.Actor, t *ledgerpb.Tree) bool {
+	return slices.Contains(t.Signers, a.Member) && request.ValidName(a.Name) && len(a.PublicKey) <= identity.LongestKeyBytes
+}
+
+// soundSigner lets a contract sign only its own ledger's firings, and nobody else sign those.
+func soundSigner(t *ledgerpb.Tree, signer string) bool {
+	if t.Firing == nil {
+		return request.ValidName(signer)
+	}
+	ledger, _, ok := request.SplitContractSigner(signer)
+	return ok && ledger == t.Root && len(t.Signers) == 1 && len(t.Actors) == 0 && !t.DryRun &&
+		len(t.Firing.Parties) <= limits.Parties &&
+		!slices.ContainsFunc(t.Firing.Parties, func(party string) bool { return !request.ValidName(party) })
+}
+
 func soundPath(path []byte) bool {
 	return len(path) <= limits.Depth && !slices.ContainsFunc(path, func(call byte) bool { return call >= limits.FanOut })
 }
@@ -71,7 +90,8 @@ func soundPath(path []byte) bool {
 func soundHops(hops []*ledgerpb.Hop) bool {
 	size := 0
 	for _, hop := range hops {
-		if size += len(hop.Fields); !request.ValidName(hop.Ledger) {
+		size += len(hop.Fields)
+		if !request.ValidName(hop.Ledger) {
 			return false
 		}
 	}
@@ -80,6 +100,12 @@ func soundHops(hops []*ledgerpb.Hop) bool {
 
 func soundResult(r *ledgerpb.Result) bool {
 	return soundPath(r.Path) && soundHops(r.Hops) && len(r.Value) <= limits.ArgsBytes
+}
+
+func soundAsks(asks []*ledgerpb.Ask) bool {
+	return len(asks) <= limits.PortAsks && !slices.ContainsFunc(asks, func(ask *ledgerpb.Ask) bool {
+		return !request.ValidName(ask.Port) || len(ask.Id) != 0 && len(ask.Id) != limits.PortIDBytes
+	})
 }
 
 func soundFault(f *wire.Fault) bool {

@@ -46,7 +46,8 @@ func Unpack(format uint32, delivery *wire.Delivery, consortium []byte, destinati
 	p.decoded = make([]*Inbound, len(delivery.Batches))
 	room := spareBatches * decodedBytes
 	for i, encoded := range delivery.Batches {
-		if room += len(encoded); room >= decodedBytes {
+		room += len(encoded)
+		if room >= decodedBytes {
 			p.decoded[i], room = p.decode(encoded, false), room-decodedBytes
 		}
 	}
@@ -71,7 +72,8 @@ func (p *Parcel) decode(encoded []byte, certified bool) *Inbound {
 	}
 	message := (*ledgerpb.Batch)(nil)
 	var err error
-	if encoded = p.inFormat(encoded, message); certified {
+	encoded = p.inFormat(encoded, message)
+	if certified {
 		encoded, err = untrusted.Options{SmallParts: certifiedParts}.Regular(encoded, message)
 	} else if !(untrusted.Options{}).IsRegular(encoded, message) {
 		return nil
@@ -229,7 +231,8 @@ func (s *Stream) Consume(certified Certified, waits, fits func(*Inbound) bool, r
 	p := certified.parcel
 	links := p.Links(s.Received, s.ReceivedChain)
 	for i, link := range links {
-		if s.Deferred = s.Room <= decoded; s.Deferred {
+		s.Deferred = s.Room <= decoded
+		if s.Deferred {
 			break
 		}
 		batch, cost := p.open(len(p.Batches) - len(links) + i)
@@ -238,7 +241,8 @@ func (s *Stream) Consume(certified Certified, waits, fits func(*Inbound) bool, r
 			s.WaitsUntilMs = batch.Stamp
 			break
 		}
-		if s.Deferred = !fits(batch); s.Deferred {
+		s.Deferred = !fits(batch)
+		if s.Deferred {
 			break
 		}
 		s.Received, s.ReceivedChain, s.WaitsUntilMs = s.Received+1, link.Chain, 0

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/ledger/reuse"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
@@ -46,6 +47,8 @@ type Stream struct {
 	backlog, estimated int
 	// In this block, the peer has asked for an acknowledgement, or this ledger is to ask for one.
 	owesAck, probing bool
+	// greeting says that its batch asks for none, unless it gets a message.
+	greeting bool
 	// reachedMs is the time of the last batch that the parcel in hand has acknowledged, or 0.
 	reachedMs int64
 }
@@ -107,13 +110,23 @@ func (s *Stream) draft(size int) *draft {
 // as, which is its size and an overhead.
 func (s *Stream) Send(message *ledgerpb.Batch, overhead int) int {
 	size := message.SizeVT()
+	Encode(s.Reserve(size, overhead), message)
+	return overhead + size
+}
+
+// Reserve is Send for a message of some size. It returns the room that the message must be put in.
+func (s *Stream) Reserve(size, overhead int) []byte {
 	open := s.draft(overhead + size)
 	s.messages = slices.Grow(s.messages, size)[:open.end+size]
-	if _, err := message.MarshalToSizedBufferVT(s.messages[open.end:]); err != nil {
+	open.end += size
+	return s.messages[open.end-size:]
+}
+
+// Encode puts a message into room of exactly its size.
+func Encode(room []byte, message *ledgerpb.Batch) {
+	if _, err := message.MarshalToSizedBufferVT(room); err != nil {
 		panic(err)
 	}
-	open.end += size
-	return overhead + size
 }
 
 // Filling is the sequence number of the batch that Open last returned.
@@ -159,10 +172,8 @@ func (s *Stream) Seal(sealed []Batch, format uint32, stamp, timeMs, activeMs int
 		sealed = append(sealed, Batch{s.Peer(), s.Sent, encoded, digest, !batch.Patient})
 	}
 	s.backlog -= s.estimated
-	s.open, s.estimated, s.owesAck, s.probing = nil, 0, false, false
-	if s.messages = s.messages[:0]; cap(s.messages) > limits.LargestBatch {
-		s.messages = nil
-	}
+	s.open, s.estimated, s.owesAck, s.probing, s.greeting = nil, 0, false, false, false
+	s.messages = reuse.Emptied(s.messages)
 	return sealed
 }
 

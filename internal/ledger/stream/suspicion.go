@@ -88,7 +88,8 @@ func (s *Stream) quiet(activeMs int64) bool {
 
 // asks reports whether the block's messages should be acknowledged at once. They must be well before the window is full.
 func (s *Stream) asks(activeMs int64) bool {
-	return s.probing || s.quiet(activeMs) || s.backlog > s.Window/8
+	onlyGreets := s.greeting && s.estimated == 0
+	return s.probing || s.quiet(activeMs) && !onlyGreets || s.backlog > s.Window/8
 }
 
 // Ask sends a batch that wants an acknowledgement, even if there is nothing to put in it.
@@ -97,6 +98,7 @@ func (s *Stream) Ask() {
 	s.probing = true
 }
 
+<<<<<<< main
 // unansweredShows is how many batches may be unacknowledged before Show asks for an acknowledgement.
 const unansweredShows = 64
 
@@ -107,6 +109,18 @@ func (s *Stream) Show(activeMs int64) {
 		s.owesAck = true
 	} else {
 		s.ProbeAgain(activeMs)
+||||||| base
+=======
+// Meet takes a step towards knowing the round trip. The peer may not have started yet, and that must neither make it suspected
+// nor count as distance. So it is first only greeted, and is probed once it has spoken.
+func (s *Stream) Meet(activeMs int64) {
+	switch {
+	case s.Received > 0 && s.Sent <= 1 && s.RoundTripMs == 0:
+		s.ProbeAgain(activeMs)
+	case !s.Used():
+		s.Open(0)
+		s.greeting = true
+>>>>>>> theirs
 	}
 }
 

@@ -122,10 +122,17 @@ func (r Result) isWithdrawn() bool {
 
 // unfit returns why a rehearsal shows that its line is wrong, or nil.
 func (r Result) unfit() error {
-	if r.Outcome == nil || r.Outcome.Brief || !errors.Is(r.Err, client.ErrRejected) {
+	denial, denied := errors.AsType[*client.Error](r.Err)
+	if denied && errors.Is(denial, client.ErrInvalid) && denial.Code == contract.Unauthorized { // It is outside a delegate's scope.
+		return errors.New(denial.Reason)
+	}
+	if r.Outcome == nil || r.Outcome.Brief {
 		return nil
 	}
 	fault := r.Outcome.Fault
+	if !errors.Is(r.Err, client.ErrRejected) && !reason.Cause(fault.GetCause()).Outdated() {
+		return nil
+	}
 	atRoot := len(fault.GetPath()) == 0 && fault.GetMethod() == r.Method
 	misread := len(fault.GetDetails()) > 0 && strings.HasPrefix(fault.Details[0], "arguments")
 	misaddressed := slices.Contains(

@@ -36,6 +36,8 @@ type Sender struct {
 	Parallel int
 	// Silence is how long to go on while no call commits or is rejected. Zero is for ever.
 	Silence time.Duration
+	// Booked has each commit wait until its outside systems have booked it too.
+	Booked bool
 	// Progress, if it is set, is called each second while Send runs. An error stops the run.
 	Progress func() error
 
@@ -53,6 +55,8 @@ type Result struct {
 	Err     error
 	// Unapplied is why a commit is not known to have been applied everywhere.
 	Unapplied error
+	// Unbooked is why it is not known to be booked, if the sender waits for that.
+	Unbooked error
 	// Repeat is set if the call had been decided before this run began.
 	Repeat bool
 }
@@ -148,8 +152,9 @@ type run struct {
 	// open counts the lines that have begun and not ended, and underWay those of them that still have a place.
 	open, underWay int
 	// doubted is how many more lines are looked up before they are sent.
-	doubted int
-	results map[int]*progress
+	doubted        int
+	results        map[int]*progress
+	awaitsBookings bool
 }
 
 type progress struct {
@@ -157,17 +162,26 @@ type progress struct {
 	savedAt time.Time
 	// aside is set once it has given up its place.
 	aside, ended bool
+	// booking is set from its end until it is booked.
+	booking bool
 }
 
 func (s Sender) send(ctx context.Context, lines []*Line, report func(Result) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+<<<<<<< main
 	r := &run{lines: lines, doubted: s.Parallel, results: map[int]*progress{}}
 	if len(lines) > 0 && IsMark(lines[0].Method) {
 		r.doubted = 0 // A mark never commits, so looking it up would save nothing.
 	}
+||||||| base
+	r := &run{lines: lines, doubted: s.Parallel, results: map[int]*progress{}}
+=======
+	r := &run{lines: lines, doubted: s.Parallel, results: map[int]*progress{}, awaitsBookings: s.Booked}
+>>>>>>> theirs
 	// A call says at most two things, so no callback ever waits.
 	arrivals := make(chan news, 2*len(lines))
+	bookings := make(chan news, len(lines))
 	var cut error
 	// Only waiting for the ledger counts as quiet, and not the time for which a blocked output or a pause holds this loop up.
 	var quiet time.Duration
@@ -179,12 +193,18 @@ func (s Sender) send(ctx context.Context, lines []*Line, report func(Result) err
 			select {
 			case arrival := <-arrivals:
 				quiet += min(time.Since(began), time.Second)
-				if r.take(arrival); !errors.Is(arrival.err, client.ErrRefused) {
+				r.take(arrival)
+				if !errors.Is(arrival.err, client.ErrRefused) {
 					quiet = 0
 				}
 				if arrival.err == nil && arrival.outcome.Repeated {
 					r.doubted = s.Parallel
 				}
+				s.awaitBooking(ctx, r.results[arrival.place], arrival.place, bookings)
+			case booking := <-bookings:
+				p := r.results[booking.place]
+				p.booking, p.Unbooked, quiet = false, booking.err, 0
+				r.close(p)
 			case <-ctx.Done():
 				cut = context.Cause(ctx)
 			case now := <-ticks:
@@ -270,9 +290,22 @@ func (r *run) take(arrival news) {
 	} else {
 		p.Outcome, p.Err, p.savedAt = arrival.outcome, arrival.err, time.Now()
 	}
-	if p.ended = arrival.applied || arrival.err != nil; p.ended {
-		r.open--
-		r.setAside(p)
+	p.ended = arrival.applied || arrival.err != nil
+	p.booking = r.awaitsBookings && arrival.applied
+	if p.ended && !p.booking {
+		r.close(p)
+	}
+}
+
+func (r *run) close(p *progress) {
+	r.open--
+	r.setAside(p)
+}
+
+func (s Sender) awaitBooking(ctx context.Context, p *progress, place int, bookings chan<- news) {
+	if p.booking {
+		asker, outcome := s.Keys[p.Signers[0]], p.Outcome
+		go func() { bookings <- news{place: place, err: s.Client.Booked(ctx, asker, outcome)} }()
 	}
 }
 
@@ -297,7 +330,7 @@ func (r *run) report(report func(Result) error, cut error) error {
 	for ; r.reported < len(r.lines); r.reported++ {
 		var result Result
 		switch line, p := r.lines[r.reported], r.results[r.reported]; {
-		case cut == nil && (r.reported == r.started || p != nil && !p.ended):
+		case cut == nil && (r.reported == r.started || p != nil && (!p.ended || p.booking)):
 			return nil
 		case p == nil:
 			result = Result{Line: line, Err: unknown(CodeNotSent, cut)}
@@ -307,6 +340,9 @@ func (r *run) report(report func(Result) error, cut error) error {
 			result = Result{Line: line, Outcome: p.Outcome, Unapplied: unknown(client.CodePending, cut)}
 		default:
 			result = Result{Line: line, Err: unknown(client.CodePending, cut)}
+		}
+		if p := r.results[r.reported]; r.awaitsBookings && p != nil && (!p.ended || p.booking) {
+			result.Unbooked = unknown(client.CodePending, cut)
 		}
 		delete(r.results, r.reported)
 		if err := report(result); err != nil {

@@ -14,7 +14,6 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/durable"
 	"harbourline.example/calltree/internal/protocol/genesis"
-	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -66,9 +65,9 @@ func surround(file *genesis.File, dir string) (*Network, error) {
 	return network, nil
 }
 
-// Key reads a member's key.
+// Key reads a member's key, or a delegate's.
 func (n *Network) Key(member string) (crypto.Signer, error) {
-	if err := request.CheckName("member name", member); err != nil {
+	if err := CheckSigner(member); err != nil {
 		return nil, err
 	}
 	path := filepath.Join(n.Dir, MembersFolder, member+".key")

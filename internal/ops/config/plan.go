@@ -103,7 +103,7 @@ func readPlan(planFile string) (*wire.Genesis, error) {
 		planned.Members = append(planned.Members, member)
 	}
 	for _, ledgerPlan := range p.Ledgers {
-		ledger, err := ledgerPlan.read(planFile)
+		ledger, err := ledgerPlan.read(planFile, planned.Members)
 		if err != nil {
 			return nil, fmt.Errorf("%s: ledger %q: %w", planFile, ledgerPlan.Name, err)
 		}
@@ -112,7 +112,7 @@ func readPlan(planFile string) (*wire.Genesis, error) {
 	return planned, nil
 }
 
-func (p ledgerPlan) read(planFile string) (*wire.LedgerGenesis, error) {
+func (p ledgerPlan) read(planFile string, members []*wire.Member) (*wire.LedgerGenesis, error) {
 	scheme, err := genesis.ParseScheme(p.Scheme)
 	if err != nil {
 		return nil, err
@@ -139,11 +139,11 @@ func (p ledgerPlan) read(planFile string) (*wire.LedgerGenesis, error) {
 		ledger.Validators.Validators = append(ledger.Validators.Validators, validator)
 		ledger.Sites = sites.With(ledger.Sites, &wire.Placement{Validator: validator.Name, Site: site})
 	}
-	ledger.StateHash, err = p.stateHash(planFile)
+	ledger.StateHash, err = p.stateHash(planFile, ledger, members)
 	return ledger, err
 }
 
-func (p ledgerPlan) stateHash(planFile string) ([]byte, error) {
+func (p ledgerPlan) stateHash(planFile string, ledger *wire.LedgerGenesis, members []*wire.Member) ([]byte, error) {
 	switch {
 	case p.State == "":
 		hash, err := hex.DecodeString(p.StateHash)
@@ -152,7 +152,7 @@ func (p ledgerPlan) stateHash(planFile string) ([]byte, error) {
 		return nil, errors.New("give either state or state_sha256")
 	}
 	Resolve(planFile, &p.State)
-	return firststate.Review(p.State, p.Name, func(name string) bool {
+	return firststate.Review(p.State, ledger, members, func(name string) bool {
 		_, listed := p.Contracts[name]
 		return listed || slices.Contains(p.Later, name)
 	})

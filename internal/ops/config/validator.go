@@ -51,6 +51,7 @@ type Validator struct {
 	CacheMiB    uint32 `toml:"cache_mib" comment:"Memory for the state's cache. For this and the next, 0 is the default."`
 	BlockLogMiB uint32 `toml:"block_log_mib" comment:"Disk for old blocks, from which other validators catch up."`
 	ArchiveMiB  uint32 `toml:"archive_mib" comment:"Outcomes and events past this are deleted, oldest first. 0 keeps all."`
+	Threads     uint32 `toml:"threads,omitempty" comment:"Threads that execute every block, up to 64. 0 chooses by the load."`
 
 	Backup            string `toml:"backup,omitempty" comment:"A folder or an S3 address, to which it ships its backup."`
 	BackupCredentials string `toml:"backup_credentials,omitempty" comment:"A file with the S3 access key and secret key."`

@@ -1,6 +1,7 @@
 package explorer
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/trace"
+	"harbourline.example/calltree/internal/ops/view"
 	"harbourline.example/calltree/wire"
 )
 
@@ -31,8 +33,15 @@ type deal struct {
 	Fault   *fault   `json:"fault,omitempty"`
 	// Applied is set if a commit is known to have reached every ledger, so that it can no longer be split.
 	Applied bool `json:"applied"`
+<<<<<<< main
 	// LookedUp is set if the root has been asked since it decided. Only then is a commit known not to have been applied.
 	LookedUp bool `json:"lookedUp"`
+||||||| base
+=======
+	// Orders are a commit's holds in outside systems. Booked is set if it has been looked up, and they have all been carried out.
+	Orders []client.Order `json:"orders,omitempty"`
+	Booked bool           `json:"booked"`
+>>>>>>> theirs
 	// Unheard is set for a split until the root has been asked which ledgers dropped it, and all of them have answered.
 	Unheard bool `json:"unheard"`
 	// DroppedBy is set in the notice of a split, which is about one ledger's part.
@@ -70,6 +79,7 @@ type segment struct {
 
 func took(outcome *wire.Outcome) int64 { return max(0, outcome.DecidedMs-outcome.StartedMs) }
 
+<<<<<<< main
 // crosses reports whether a tree is known to have left its root ledger.
 func crosses(outcome *client.Outcome) bool {
 	spans, _ := outcome.Spans()
@@ -78,10 +88,27 @@ func crosses(outcome *client.Outcome) bool {
 }
 
 func describeFound(outcomes []*client.Outcome) []deal {
+||||||| base
+func describeAll(outcomes []*client.Outcome) []deal {
+=======
+// describeAll also asks ports whether the commits are booked.
+func describeAll(ctx context.Context, config Config, outcomes []*client.Outcome) []deal {
+>>>>>>> theirs
 	deals := make([]deal, len(outcomes))
 	for i, outcome := range outcomes {
+<<<<<<< main
 		deals[i] = describe(outcome)
 		deals[i].LookedUp = true
+||||||| base
+		deals[i] = describe(outcome)
+=======
+		d, shown := &deals[i], view.OfOutcome(outcome.Id, outcome, outcome.Err())
+		*d = describe(outcome)
+		if shown.CheckBooking(ctx, config.Client, config.Viewer) != nil {
+			d.Status, d.Fault = split, &fault{Code: shown.Code, Ledger: shown.Ledger, Reason: shown.Reason}
+		}
+		d.Booked = shown.Booked
+>>>>>>> theirs
 	}
 	return deals
 }
@@ -92,7 +119,7 @@ func describe(outcome *client.Outcome) deal {
 	d := deal{
 		ID: outcome.Id, Root: header.Ledger, Method: outcome.Method, Signers: outcome.Signers, Status: statusName(outcome.Status),
 		Attempt: outcome.Attempt, AtMs: outcome.DecidedMs, TookMs: took(outcome.Outcome), Applied: outcome.Applied,
-		Unheard: len(outcome.Unheard()) > 0, Brief: outcome.Brief,
+		Unheard: len(outcome.Unheard()) > 0, Brief: outcome.Brief, Orders: outcome.Orders(),
 		Result:    fmt.Sprintf("%.*s", resultRunes, outcome.Result),
 		DecidedIn: outcome.Height, Height: header.Height, Epoch: header.Epoch, CertifiedBy: outcome.Statement.SignedBy(),
 		blockMs: header.TimeMs, dryRun: outcome.DryRun || outcome.Status == wire.Status_STATUS_REHEARSED,
@@ -100,7 +127,7 @@ func describe(outcome *client.Outcome) deal {
 	if len(outcome.DroppedBy) > 0 {
 		d.Status = split
 	}
-	if outcome.Unjudged() != nil {
+	if outcome.Unjudged() != nil && outcome.Fault == nil {
 		d.Status += ", in part"
 	}
 	if outcome.DryRun && outcome.Fault != nil {

@@ -120,14 +120,14 @@ func TestSkippedBlocksAreReadNewestFirstAndAdmittedUntilThen(t *testing.T) {
 	l.resume(31, 3000)
 	var read [][2]uint64
 	for from, to := l.wanted(8); from < to; from, to = l.wanted(8) {
-		_, _, unreadMs := l.recent()
+		_, _, unreadMs := l.recent(nil)
 		if _, partial := latest(nil, unreadMs); !partial {
 			t.Errorf("the list passes for whole without blocks %d to %d", from, to)
 		}
 		l.fill(from, to, nil)
 		read = append(read, [2]uint64{from, to})
 	}
-	if _, _, unreadMs := l.recent(); unreadMs != 0 || !slices.Equal(read, [][2]uint64{{23, 31}, {20, 23}, {3, 11}, {1, 3}}) {
+	if _, _, unreadMs := l.recent(nil); unreadMs != 0 || !slices.Equal(read, [][2]uint64{{23, 31}, {20, 23}, {3, 11}, {1, 3}}) {
 		t.Errorf("it read %v, and lacks blocks until %d", read, unreadMs)
 	}
 }

@@ -120,7 +120,8 @@ func (f *feed) read(ctx context.Context, block *wire.Header) (last *wire.Header,
 		if err != nil {
 			break
 		}
-		if count++; time.Since(since) > rest {
+		count++
+		if time.Since(since) > rest {
 			count, since = 0, time.Now()
 		}
 		if count > allowance && entry.Header().Height > block.Height {
@@ -148,7 +149,8 @@ func (f *feed) goBack(ctx context.Context) {
 		}
 		entries, err := f.reread(ctx, from, to)
 		if failure, ok := errors.AsType[*client.Error](err); ok && failure.Code == client.CodePruned {
-			if f.stride /= 2; f.stride > 0 {
+			f.stride /= 2
+			if f.stride > 0 {
 				continue
 			}
 			f.stride = firstStride
@@ -169,7 +171,8 @@ func (f *feed) reread(ctx context.Context, from, to uint64) (entries []client.En
 	defer cancel()
 	whole := false
 	span := client.Range{From: f.cursor(from), Everyone: f.seesAll.Load(), Reached: func(reached client.Cursor) {
-		if whole = reached.Height >= to; whole {
+		whole = reached.Height >= to
+		if whole {
 			cancel()
 		}
 	}}

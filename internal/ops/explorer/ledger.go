@@ -48,6 +48,7 @@ type ledger struct {
 	Links  map[string]link `json:"links,omitempty"`
 	Roots  []rootHolds     `json:"roots,omitempty"`
 	Keys   []keyHolds      `json:"keys,omitempty"`
+	Ports  []watch.Port    `json:"ports,omitempty"`
 	// Abridged is set if there are so many holds that Keys has only overdue ones.
 	Abridged bool `json:"abridged"`
 	// Inspected is set if a validator has said what the ledger holds.
@@ -119,8 +120,14 @@ func survey(ctx context.Context, config Config, name string, auditor bool) ledge
 	trust, inspection := config.Client.Trust(), health.Inspection
 	l := ledger{
 		Name: name, Condition: healthy, Problems: health.Problems, Height: health.Height, Trees: inspection.GetUndecided(),
+<<<<<<< main
 		Epochs: epochs(trust, name), Links: links(inspection, health.Unreachable), Inspected: inspection != nil,
 		noQuorum: health.NoQuorum,
+||||||| base
+		Epochs: epochs(trust, name), Links: links(inspection, health.Unreachable), Inspected: inspection != nil,
+=======
+		Epochs: epochs(trust, name), Links: links(inspection, health.Unreachable), Inspected: inspection != nil, Ports: health.Ports,
+>>>>>>> theirs
 	}
 	if health.TurnedAway != nil {
 		l.TurnedAway = fmt.Sprintf("%.400s", health.TurnedAway)
@@ -143,7 +150,8 @@ func survey(ctx context.Context, config Config, name string, auditor bool) ledge
 	for _, r := range inspection.GetRoots() {
 		l.Roots = append(l.Roots, rootHolds{r.Root, r.All.GetLocks(), r.All.GetInserts(), r.All.GetReservations(), r.OldestMs})
 	}
-	if l.KeysKnown = l.Inspected && len(l.Roots) == 0; auditor && len(l.Roots) > 0 {
+	l.KeysKnown = l.Inspected && len(l.Roots) == 0
+	if auditor && len(l.Roots) > 0 {
 		l.Abridged = health.Flight.Holds > listedHolds
 		l.addKeys(ctx, config)
 	}

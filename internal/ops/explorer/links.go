@@ -55,7 +55,8 @@ func links(inspection *wire.Inspection, unreachable []string) map[string]link {
 func (l *ledger) dropOldTrips(before ledger, now time.Time) {
 	for peer, known := range l.Links {
 		earlier, seen := before.Links[peer]
-		if known.measured = earlier.measured; seen && known.acknowledged > earlier.acknowledged {
+		known.measured = earlier.measured
+		if seen && known.acknowledged > earlier.acknowledged {
 			known.measured = now
 		}
 		if now.Sub(known.measured) > tripLasts {
@@ -83,7 +84,14 @@ func (l *ledger) addFaults(isSevered func(from, to string) bool) {
 func judge(surveyed []ledger) []ledger {
 	times := make([]watch.Health, len(surveyed))
 	for i, l := range surveyed {
+<<<<<<< main
 		if times[i].Ledger, times[i].NoQuorum = l.Name, l.noQuorum; l.aheadMs != nil {
+||||||| base
+		if times[i].Ledger = l.Name; l.aheadMs != nil {
+=======
+		times[i].Ledger = l.Name
+		if l.aheadMs != nil {
+>>>>>>> theirs
 			times[i].TimeMs = time.Now().UnixMilli() + *l.aheadMs
 		}
 	}
@@ -106,7 +114,8 @@ func judge(surveyed []ledger) []ledger {
 			if other.Condition == stopped || other.Name == l.Name || known.State == expelled {
 				continue
 			}
-			if running++; known.broken() || back.broken() {
+			running++
+			if known.broken() || back.broken() {
 				lost++
 			}
 		}

@@ -93,7 +93,8 @@ func (l *lists) fill(from, to uint64, entries []client.Entry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if at := slices.IndexFunc(l.unread, func(s stretch) bool { return s.to == to }); at >= 0 {
-		if l.unread[at].to = from; len(entries) > 0 {
+		l.unread[at].to = from
+		if len(entries) > 0 {
 			l.unread[at].untilMs = entries[0].Header().TimeMs - 1
 		}
 	}
@@ -104,7 +105,8 @@ func (l *lists) add(entry client.Entry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if outcome := entry.GetOutcome(); outcome != nil {
-		if l.deals = insert(l.deals, entry); outcome.Fault != nil && !outcome.DryRun {
+		l.deals = insert(l.deals, entry)
+		if outcome.Fault != nil && !outcome.DryRun {
 			l.failures = insert(l.failures, entry)
 		}
 	} else if event := entry.GetEvent(); event != nil && event.Contract == "" {
@@ -130,8 +132,8 @@ func insert(list []client.Entry, entry client.Entry) []client.Entry {
 	return newest(slices.Insert(list, at, entry), listedDeals)
 }
 
-// recent returns the lists, and the time up to which they may lack something, or zero.
-func (l *lists) recent() (deals, failures []deal, unreadMs int64) {
+// recent returns the lists, and the time up to which they may lack something, or zero. It takes every ledger's splits.
+func (l *lists) recent(splits []*wire.Event) (deals, failures []deal, unreadMs int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.following {
@@ -139,25 +141,40 @@ func (l *lists) recent() (deals, failures []deal, unreadMs int64) {
 	} else if len(l.unread) > 0 {
 		unreadMs = l.unread[len(l.unread)-1].untilMs
 	}
-	deals, failures = l.describe(l.deals), l.describe(l.failures)
+	deals, failures = describeListed(l.deals, splits), describeListed(l.failures, splits)
 	for _, entry := range l.splits {
 		// The deal's own outcome may be long gone, so the event stands for it. That names no method.
 		event := entry.GetEvent()
 		d := describe(&client.Outcome{Outcome: &wire.Outcome{Id: event.Id, Signers: event.Signers}, Statement: entry.Statement})
+<<<<<<< main
 		d.Status, d.Unheard, d.Tree = split, true, []segment{}
 		d.DroppedBy = viewOf(entry).Event.About()
+||||||| base
+		d.Status, d.Unheard, d.Tree = split, true, []segment{}
+=======
+		d.Root, d.Status, d.Unheard, d.Tree = event.Root, split, true, []segment{}
+>>>>>>> theirs
 		failures = append(failures, d)
 	}
 	return deals, failures, unreadMs
 }
 
-// describe allows for splits, since an outcome in history says only that the root has committed.
-func (l *lists) describe(entries []client.Entry) (deals []deal) {
+func (l *lists) splitEvents() (events []*wire.Event) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, entry := range l.splits {
+		events = append(events, entry.GetEvent())
+	}
+	return events
+}
+
+// describeListed allows for splits, since an outcome in history says only that the root has committed.
+func describeListed(entries []client.Entry, splits []*wire.Event) (deals []deal) {
 	for _, entry := range entries {
 		outcome := entry.GetOutcome()
 		d := describe(&client.Outcome{Outcome: outcome, Statement: entry.Statement})
-		if outcome.Status == wire.Status_STATUS_COMMITTED && slices.ContainsFunc(l.splits, func(s client.Entry) bool {
-			return s.GetEvent().Id == outcome.Id && slices.Equal(s.GetEvent().Signers, outcome.Signers)
+		if outcome.Status == wire.Status_STATUS_COMMITTED && slices.ContainsFunc(splits, func(s *wire.Event) bool {
+			return s.Root == d.Root && s.Id == outcome.Id && slices.Equal(s.Signers, outcome.Signers)
 		}) {
 			d.Status, d.Unheard = split, true
 		}

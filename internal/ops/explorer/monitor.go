@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"harbourline.example/calltree/wire"
 )
 
 const (
@@ -101,9 +103,16 @@ func (m *monitor) takePulse() {
 func (m *monitor) state() state {
 	s := state{Viewer: m.Viewer.Name, Auditor: isAuditor(m.watched())}
 	var unreadMs int64
+	splits := m.splits()
 	for _, f := range m.watched() {
+<<<<<<< main
 		deals, failures, untilMs := f.lists.recent()
 		f.standings.amend(deals)
+||||||| base
+		deals, failures, untilMs := f.lists.recent()
+=======
+		deals, failures, untilMs := f.lists.recent(splits)
+>>>>>>> theirs
 		s.Deals, s.Failures, unreadMs = append(s.Deals, deals...), append(s.Failures, failures...), max(unreadMs, untilMs)
 	}
 	s.Deals, s.DealsPartial = latest(s.Deals, unreadMs)
@@ -114,6 +123,7 @@ func (m *monitor) state() state {
 	return s
 }
 
+<<<<<<< main
 // isAuditor returns nil while no ledger has told, or while one that is still being asked may say yes.
 func isAuditor(feeds []*feed) *bool {
 	asked, told := true, false
@@ -126,12 +136,22 @@ func isAuditor(feeds []*feed) *bool {
 		return new(false)
 	}
 	return nil
+||||||| base
+=======
+// splits gathers the notices of all ledgers, since a port's comes from its own ledger and not from the root.
+func (m *monitor) splits() (events []*wire.Event) {
+	for _, f := range m.watched() {
+		events = append(events, f.lists.splitEvents()...)
+	}
+	return events
+>>>>>>> theirs
 }
 
 // listed returns what the feeds have read of the calls with an id, newest first.
 func (m *monitor) listed(id string) (found []deal) {
+	splits := m.splits()
 	for _, f := range m.watched() {
-		deals, failures, _ := f.lists.recent()
+		deals, failures, _ := f.lists.recent(splits)
 		found = append(found, slices.DeleteFunc(append(failures, deals...), func(d deal) bool { return d.ID != id })...)
 	}
 	found, _ = latest(found, 0)

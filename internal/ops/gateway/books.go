@@ -21,13 +21,13 @@ const (
 
 var errNoPage = errors.New("the client gave no page")
 
-func (g *gateway) member(*request) (any, error) {
+func (g *gateway) member(r *request) (any, error) {
 	trust := g.Client.Trust()
 	return struct {
 		Member     string   `json:"member"`
 		Consortium string   `json:"consortium"`
 		Ledgers    []string `json:"ledgers"`
-	}{g.Member.Name, hex.EncodeToString(trust.Consortium()), trust.Ledgers()}, nil
+	}{r.signer.Name, hex.EncodeToString(trust.Consortium()), trust.Ledgers()}, nil
 }
 
 func (g *gateway) values(r *request) (any, error) {
@@ -38,7 +38,7 @@ func (g *gateway) values(r *request) (any, error) {
 	if r.err != nil {
 		return nil, r.err
 	}
-	values, err := g.Client.ReadValues(r.ctx, g.Member, keys...)
+	values, err := g.Client.ReadValues(r.ctx, r.signer, keys...)
 	if err != nil {
 		return nil, err
 	}
@@ -47,14 +47,18 @@ func (g *gateway) values(r *request) (any, error) {
 	}{view.OfValues(values)}, nil
 }
 
-func (g *gateway) listing(r *request) (any, error) {
-	listing := client.Listing{
+func (r *request) listing() client.Listing {
+	return client.Listing{
 		Prefix: r.required("prefix"), Cursor: r.query.Get("cursor"), Limit: int(r.number("limit", 0, 1, limits.ListPageKeys)),
 	}
+}
+
+func (g *gateway) listing(r *request) (any, error) {
+	listing := r.listing()
 	if r.err != nil {
 		return nil, r.err
 	}
-	for page, err := range g.Client.List(r.ctx, g.Member, listing) {
+	for page, err := range g.Client.List(r.ctx, r.signer, listing) {
 		if err != nil {
 			return nil, err
 		}
@@ -84,7 +88,7 @@ func (g *gateway) statement(r *request) (any, error) {
 	if r.err != nil {
 		return nil, r.err
 	}
-	for s, err := range g.Client.Statement(r.ctx, g.Member, key, period) {
+	for s, err := range g.Client.Statement(r.ctx, r.signer, key, period) {
 		if err != nil {
 			return nil, err
 		}
@@ -121,13 +125,13 @@ func (g *gateway) events(r *request) (any, error) {
 		return nil, r.err
 	}
 	// The history will reach past this answer. So its place moves the cursor on, even if the member has no entries.
-	now, err := g.Client.Status(r.ctx, g.Member, ledger, g.Member.Name, "-")
+	now, err := g.Client.Status(r.ctx, r.signer, ledger, r.signer.Name, "-")
 	if err != nil {
 		return nil, err
 	}
 	reached := span.From
 	span.Reached = func(cursor client.Cursor) { reached = cursor }
-	found, err := g.read(r.ctx, ledger, &span, limit)
+	found, err := g.read(r.ctx, r.signer, ledger, &span, limit)
 	more := err != nil || len(found) == limit
 	if len(found) == 0 && err != nil {
 		if place, moved := g.bookmark(r, ledger, span.From, reached); moved {
@@ -142,7 +146,7 @@ func (g *gateway) events(r *request) (any, error) {
 		ctx, cancel := context.WithTimeout(r.ctx, wait)
 		defer cancel()
 		span.Follow = true
-		if found, err = g.read(ctx, ledger, &span, 1); err != nil && ctx.Err() == nil {
+		if found, err = g.read(ctx, r.signer, ledger, &span, 1); err != nil && ctx.Err() == nil {
 			return nil, err
 		}
 		more = len(found) > 0
@@ -155,11 +159,12 @@ func (g *gateway) events(r *request) (any, error) {
 // A failure after the first line just ends the reply, and the request that resumes it is told why.
 func (g *gateway) follow(r *request) (any, error) {
 	ledger, span := r.required("ledger"), r.span()
-	if span.Follow = true; r.err != nil {
+	span.Follow = true
+	if r.err != nil {
 		return nil, r.err
 	}
 	// A follower waits out an outage, which the program could not tell from a quiet spell.
-	if _, err := g.Client.Status(r.ctx, g.Member, ledger, g.Member.Name, "-"); err != nil {
+	if _, err := g.Client.Status(r.ctx, r.signer, ledger, r.signer.Name, "-"); err != nil {
 		return nil, err
 	}
 	sent, reached, failure := span.From, span.From, error(nil)
@@ -177,8 +182,9 @@ func (g *gateway) follow(r *request) (any, error) {
 			mark()
 		}
 	}
-	for entry, err := range g.Client.History(r.ctx, g.Member, ledger, span) {
-		if failure = err; err != nil {
+	for entry, err := range g.Client.History(r.ctx, r.signer, ledger, span) {
+		failure = err
+		if err != nil {
 			break
 		}
 		if slices.ContainsFunc(view.OfEntry(entry), func(shown view.Entry) bool { return r.lines.send(shown) != nil }) {
@@ -204,7 +210,7 @@ func (g *gateway) bookmark(r *request, ledger string, last, reached client.Curso
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.ctx), bookmarkWait)
 	defer cancel()
-	cursor, header, err := g.Client.Bookmark(ctx, g.Member, ledger, reached)
+	cursor, header, err := g.Client.Bookmark(ctx, r.signer, ledger, reached)
 	if err != nil {
 		return place, false
 	}
@@ -214,13 +220,16 @@ func (g *gateway) bookmark(r *request, ledger string, last, reached client.Curso
 }
 
 // read moves the span's start past the entries that it returns.
-func (g *gateway) read(ctx context.Context, ledger string, span *client.Range, limit int) ([]view.Entry, error) {
+func (g *gateway) read(
+	ctx context.Context, signer client.Signer, ledger string, span *client.Range, limit int,
+) ([]view.Entry, error) {
 	found := []view.Entry{}
-	for entry, err := range g.Client.History(ctx, g.Member, ledger, *span) {
+	for entry, err := range g.Client.History(ctx, signer, ledger, *span) {
 		if err != nil {
 			return found, err
 		}
-		if found, span.From = append(found, view.OfEntry(entry)...), entry.Next(); len(found) >= limit {
+		found, span.From = append(found, view.OfEntry(entry)...), entry.Next()
+		if len(found) >= limit {
 			break
 		}
 	}

@@ -54,7 +54,8 @@ func withReceipt(shown view.Outcome, certified *client.Outcome, wanted bool) out
 
 func (g *gateway) call(r *request) (any, error) {
 	var t terms
-	if r.decode(&t); t.ID == "" {
+	r.decode(&t)
+	if t.ID == "" {
 		r.fail("the call has no id, so sending it again could pay twice: give it one of your own")
 	}
 	return g.deliver(r, t.call(r))
@@ -71,14 +72,18 @@ func (g *gateway) dryRun(r *request) (any, error) {
 // deliver signs a call if the member is one of its parties, and follows it.
 func (g *gateway) deliver(r *request, call client.Call) (any, error) {
 	call.Patience = cmp.Or(r.duration("patience_ms", client.DefaultPatience, 0), client.OneAttempt)
-	saved, wantsReceipt := r.is("until", "applied", "saved"), r.flag("receipt")
+	booked := strings.EqualFold(r.query.Get("until"), "booked")
+	saved, wantsReceipt := !booked && r.is("until", "applied", "saved"), r.flag("receipt")
 	if r.err != nil {
 		return nil, r.err
 	}
-	if call.Draft == nil || slices.Contains(call.Draft.Call().Signers, g.Member.Name) {
-		call.Signers = []client.Signer{g.Member}
+	if call.Draft == nil || slices.Contains(call.Draft.Call().Signers, r.signer.Name) {
+		call.Signers = []client.Signer{r.signer}
 	}
 	shown, certified, err := view.Follow(r.ctx, g.Client, call, !saved)
+	if booked && err == nil {
+		err = shown.AwaitBooking(r.ctx, g.Client, r.signer)
+	}
 	shown.ID = cmp.Or(shown.ID, call.ID)
 	return withReceipt(shown, certified, wantsReceipt), err
 }
@@ -88,13 +93,15 @@ func (g *gateway) status(r *request) (any, error) {
 	if r.err != nil {
 		return nil, r.err
 	}
-	known, err := g.Client.Status(r.ctx, g.Member, ledger, cmp.Or(r.query.Get("submitter"), g.Member.Name), id)
+	known, err := g.Client.Status(r.ctx, r.signer, ledger, cmp.Or(r.query.Get("submitter"), r.signer.Name), id)
 	if err != nil {
 		return nil, err
 	}
 	shown := view.OfOutcome(id, known, known.Err())
 	if shown.Outcome == view.Split {
 		err = known.Err()
+	} else {
+		err = shown.CheckBooking(r.ctx, g.Client, r.signer)
 	}
 	return withReceipt(shown, known, wantsReceipt), err
 }
@@ -115,8 +122,21 @@ func (g *gateway) prepare(r *request) (any, error) {
 		call.Signers = append(call.Signers, client.Signer{Name: name})
 	}
 	lifetime := cmp.Or(time.Duration(asked.ValidForMs)*time.Millisecond, client.DraftLifetime)
+<<<<<<< main
 	if call.DryRun, call.Expires = asked.DryRun, time.Now().Add(lifetime); call.ContractVersion == 0 {
 		call.ContractVersion = view.ActiveVersion(r.ctx, g.Client, g.Member, call.Method)
+||||||| base
+	if call.DryRun, call.Expires = asked.DryRun, time.Now().Add(lifetime); call.ContractVersion == 0 {
+		ctx, cancel := context.WithTimeout(r.ctx, view.VersionWait)
+		defer cancel()
+		call.ContractVersion = g.Client.ContractVersion(ctx, g.Member, call.Method)
+=======
+	call.DryRun, call.Expires = asked.DryRun, time.Now().Add(lifetime)
+	if call.ContractVersion == 0 {
+		ctx, cancel := context.WithTimeout(r.ctx, view.VersionWait)
+		defer cancel()
+		call.ContractVersion = g.Client.ContractVersion(ctx, r.signer, call.Method)
+>>>>>>> theirs
 	}
 	d, err := g.Client.Prepare(call)
 	if err != nil {
@@ -169,11 +189,21 @@ func (g *gateway) show(r *request) (any, error) {
 }
 
 func (g *gateway) sign(r *request) (any, error) {
+	sign := (*client.Draft).Sign
+	if r.flag("second") {
+		sign = (*client.Draft).Countersign
+	}
 	d, err := g.readDraft(r)
 	if err != nil {
 		return nil, err
 	}
+<<<<<<< main
 	if err := g.Client.Sign(g.Member, d); err != nil {
+||||||| base
+	if err := d.Sign(g.Member); err != nil {
+=======
+	if err := sign(d, r.signer); err != nil {
+>>>>>>> theirs
 		return nil, invalid("%v", err)
 	}
 	return view.OfDraft(d)
@@ -193,7 +223,8 @@ type entries struct {
 
 func (g *gateway) verify(r *request) (any, error) {
 	var text jsontext.Value
-	if r.decode(&text); r.err != nil {
+	r.decode(&text)
+	if r.err != nil {
 		return nil, r.err
 	}
 	shown, err := g.openReceipt(r, text)
@@ -229,7 +260,8 @@ func (g *gateway) verifyDraft(r *request) (any, error) {
 		if entry.Call == nil {
 			continue
 		}
-		if mismatch = d.Match(entry.Call.Certified); mismatch == nil {
+		mismatch = d.Match(entry.Call.Certified)
+		if mismatch == nil {
 			return entry.Call, entry.Call.Certified.Err()
 		}
 	}
@@ -241,6 +273,14 @@ func (g *gateway) openReceipt(r *request, text []byte) ([]view.Entry, error) {
 	if err != nil {
 		return nil, invalid("%v", err)
 	}
+<<<<<<< main
+||||||| base
+	g.lookForCut(r.ctx, given.Ledger)
+=======
+	if err := g.lookForCut(r.ctx, given.Ledger); err != nil {
+		return nil, unproved(given.Ledger, err)
+	}
+>>>>>>> theirs
 	statement, err := g.Client.Trust().Verify(given)
 	if err == nil || errors.Is(err, receipt.ErrUnanchored) {
 		if err := g.lookForCut(r.ctx, given.Ledger); err != nil {

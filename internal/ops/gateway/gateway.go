@@ -1,5 +1,6 @@
-// Package gateway serves one member's use of a consortium as plain HTTP and JSON. It signs with that member's key, and the
-// Go SDK beneath it fails over and verifies. It keeps no state, so it can be killed at any time, and several can run at once.
+// Package gateway serves one member's use of a consortium as plain HTTP and JSON. It signs with the member's key or a delegate's,
+// and the Go SDK beneath it fails over and verifies. It keeps no state, so it can be killed at any time, and several can run
+// at once.
 package gateway
 
 import (
@@ -40,9 +41,8 @@ const (
 // Config describes a gateway.
 type Config struct {
 	Client *client.Client
-	Member client.Signer
-	// Token is what every request must show. Whoever has it can do all that the member can.
-	Token string
+	// Tokens has the key that signs for each token, of which every request must show one. The ledgers hold it to that key's scope.
+	Tokens map[string]client.Signer
 }
 
 type gateway struct {
@@ -60,25 +60,32 @@ type route struct {
 }
 
 var routes = map[string]route{
-	"/v1/member":          {http.MethodGet, (*gateway).member, nil},
-	"/v1/calls":           {http.MethodPost, (*gateway).call, deliveryParameters},
-	"/v1/dry-runs":        {http.MethodPost, (*gateway).dryRun, []string{"patience_ms"}},
-	"/v1/status":          {http.MethodGet, (*gateway).status, []string{"ledger", "id", "submitter", "receipt"}},
-	"/v1/values":          {http.MethodGet, (*gateway).values, []string{"key"}},
-	"/v1/listing":         {http.MethodGet, (*gateway).listing, []string{"prefix", "cursor", "limit"}},
-	"/v1/statement":       {http.MethodGet, (*gateway).statement, []string{"key", "from", "to"}},
-	"/v1/events":          {http.MethodGet, (*gateway).events, []string{"ledger", "from", "limit", "wait_ms", "everyone"}},
-	"/v1/events/stream":   {http.MethodGet, (*gateway).follow, []string{"ledger", "from", "everyone"}},
-	"/v1/drafts":          {http.MethodPost, (*gateway).prepare, nil},
-	"/v1/drafts/show":     {http.MethodPost, (*gateway).show, nil},
-	"/v1/drafts/sign":     {http.MethodPost, (*gateway).sign, nil},
-	"/v1/drafts/submit":   {http.MethodPost, (*gateway).submit, deliveryParameters},
-	"/v1/drafts/send":     {http.MethodPost, (*gateway).send, nil},
-	"/v1/drafts/rehearse": {http.MethodPost, (*gateway).rehearse, []string{"patience_ms"}},
-	"/v1/drafts/withdraw": {http.MethodPost, (*gateway).withdraw, []string{"receipt"}},
-	"/v1/drafts/verify":   {http.MethodPost, (*gateway).verifyDraft, nil},
-	"/v1/inbox":           {http.MethodGet, (*gateway).inbox, []string{"ledger", "ended"}},
-	"/v1/verify":          {http.MethodPost, (*gateway).verify, nil},
+	"/v1/member":           {http.MethodGet, (*gateway).member, nil},
+	"/v1/calls":            {http.MethodPost, (*gateway).call, deliveryParameters},
+	"/v1/dry-runs":         {http.MethodPost, (*gateway).dryRun, []string{"patience_ms"}},
+	"/v1/status":           {http.MethodGet, (*gateway).status, []string{"ledger", "id", "submitter", "receipt"}},
+	"/v1/values":           {http.MethodGet, (*gateway).values, []string{"key"}},
+	"/v1/listing":          {http.MethodGet, (*gateway).listing, []string{"prefix", "cursor", "limit"}},
+	"/v1/statement":        {http.MethodGet, (*gateway).statement, []string{"key", "from", "to"}},
+	"/v1/changes":          {http.MethodGet, (*gateway).changes, []string{"ledger", "from", "limit", "wait_ms"}},
+	"/v1/changes/stream":   {http.MethodGet, (*gateway).followChanges, []string{"ledger", "from"}},
+	"/v1/history":          {http.MethodGet, (*gateway).versions, []string{"key", "from", "limit"}},
+	"/v1/events":           {http.MethodGet, (*gateway).events, []string{"ledger", "from", "limit", "wait_ms", "everyone"}},
+	"/v1/events/stream":    {http.MethodGet, (*gateway).follow, []string{"ledger", "from", "everyone"}},
+	"/v1/drafts":           {http.MethodPost, (*gateway).prepare, nil},
+	"/v1/drafts/show":      {http.MethodPost, (*gateway).show, nil},
+	"/v1/drafts/sign":      {http.MethodPost, (*gateway).sign, []string{"second"}},
+	"/v1/drafts/submit":    {http.MethodPost, (*gateway).submit, deliveryParameters},
+	"/v1/drafts/send":      {http.MethodPost, (*gateway).send, nil},
+	"/v1/drafts/rehearse":  {http.MethodPost, (*gateway).rehearse, []string{"patience_ms"}},
+	"/v1/drafts/withdraw":  {http.MethodPost, (*gateway).withdraw, []string{"receipt"}},
+	"/v1/drafts/verify":    {http.MethodPost, (*gateway).verifyDraft, nil},
+	"/v1/inbox":            {http.MethodGet, (*gateway).inbox, []string{"ledger", "ended"}},
+	"/v1/delegates":        {http.MethodGet, (*gateway).delegates, []string{"ledger"}},
+	"/v1/delegates/add":    {http.MethodPost, (*gateway).addDelegate, []string{"ledger"}},
+	"/v1/delegates/revoke": {http.MethodPost, (*gateway).revokeDelegate, []string{"ledger"}},
+	"/v1/verify":           {http.MethodPost, (*gateway).verify, nil},
+	"/v1/timers":           {http.MethodGet, (*gateway).timers, []string{"prefix", "cursor", "limit"}},
 }
 
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -89,7 +96,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	turnAway := func(status int, code, reason string) {
 		reply(w, status, problem{Error: view.Invalid, Code: code, Reason: reason})
 	}
-	admitted := g.admit(w, r)
+	signer, admitted := g.admit(w, r)
 	switch route, known := routes[r.URL.Path]; {
 	case r.URL.Path == "/openapi.json" && r.Method == http.MethodGet:
 		_, _ = w.Write(Description) // Nobody is left to tell.
@@ -103,7 +110,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		turnAway(http.StatusMethodNotAllowed, contract.Invalid, "this path takes only "+route.method)
 	default:
 		r.Body = http.MaxBytesReader(w, r.Body, bodyLimit(r.URL.Path))
-		body, err := g.serve(route, r, w)
+		body, err := g.serve(route, signer, r, w)
 		answer(w, body, err)
 	}
 }
@@ -115,13 +122,18 @@ func bodyLimit(path string) int64 {
 	return bodyBytes
 }
 
-func (g *gateway) authorized(r *http.Request) bool {
+func (g *gateway) signerOf(r *http.Request) (signer client.Signer, found bool) {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	given := []byte(strings.TrimSpace(token))
-	return strings.EqualFold(scheme, "Bearer") && g.Token != "" && subtle.ConstantTimeCompare(given, []byte(g.Token)) == 1
+	for token, holder := range g.Tokens {
+		if token != "" && subtle.ConstantTimeCompare(given, []byte(token)) == 1 {
+			signer, found = holder, strings.EqualFold(scheme, "Bearer")
+		}
+	}
+	return signer, found
 }
 
-func (g *gateway) serve(route route, r *http.Request, w http.ResponseWriter) (any, error) {
+func (g *gateway) serve(route route, signer client.Signer, r *http.Request, w http.ResponseWriter) (any, error) {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return nil, invalid("the query: %v", err)
@@ -134,7 +146,7 @@ func (g *gateway) serve(route route, r *http.Request, w http.ResponseWriter) (an
 			return nil, invalid("the parameter %s is given twice", name)
 		}
 	}
-	asked := &request{query: query, body: r.Body, lines: &lines{ResponseWriter: w}}
+	asked := &request{signer: signer, query: query, body: r.Body, lines: &lines{ResponseWriter: w}}
 	timeout := asked.duration("timeout_ms", defaultTimeout, time.Millisecond)
 	timeout += asked.duration("wait_ms", 0, 0) + asked.duration("patience_ms", 0, 0)
 	if asked.err != nil {
@@ -153,11 +165,12 @@ func (g *gateway) serve(route route, r *http.Request, w http.ResponseWriter) (an
 
 // request keeps the first thing that is wrong with it in err, which a route checks once it has read all that it needs.
 type request struct {
-	ctx   context.Context
-	query url.Values
-	body  io.Reader
-	lines *lines
-	err   error
+	ctx    context.Context
+	signer client.Signer
+	query  url.Values
+	body   io.Reader
+	lines  *lines
+	err    error
 }
 
 func (r *request) fail(format string, args ...any) {

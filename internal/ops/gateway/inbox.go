@@ -10,7 +10,7 @@ func (g *gateway) inbox(r *request) (any, error) {
 	if r.err != nil {
 		return nil, r.err
 	}
-	drafts, err := g.Client.Inbox(r.ctx, g.Member, ledger, ended)
+	drafts, err := g.Client.Inbox(r.ctx, r.signer, ledger, ended)
 	if err != nil {
 		return nil, err
 	}
@@ -30,7 +30,7 @@ func (g *gateway) send(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	shared, err := g.Client.Send(r.ctx, g.Member, d)
+	shared, err := g.Client.Send(r.ctx, r.signer, d)
 	if err != nil {
 		return g.unshared(r, d, err)
 	}
@@ -42,7 +42,7 @@ func (g *gateway) rehearse(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	rehearsal, err := g.Client.Rehearsal(r.ctx, g.Member, d)
+	rehearsal, err := g.Client.Rehearsal(r.ctx, r.signer, d)
 	if err != nil {
 		return g.unshared(r, d, err)
 	}
@@ -67,7 +67,7 @@ func (g *gateway) withdraw(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	stands, err := g.Client.Withdraw(r.ctx, g.Member, d)
+	stands, err := g.Client.Withdraw(r.ctx, r.signer, d)
 	if err != nil {
 		return nil, err
 	}

@@ -59,6 +59,8 @@ func answer(w http.ResponseWriter, body any, err error) {
 		status = http.StatusGatewayTimeout
 	case errors.Is(kind, client.ErrInvalid) && (failure.Code == client.CodeIDReused || failure.Code == view.CodeCommitted):
 		status = http.StatusConflict
+	case errors.Is(kind, client.ErrInvalid) && failure.Code == contract.Unauthorized:
+		status = http.StatusForbidden
 	case errors.Is(kind, client.ErrRejected) && body != nil:
 		status = http.StatusUnprocessableEntity
 	case errors.Is(kind, client.ErrRejected):

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/validator/lobby"
+
+	"harbourline.example/calltree/client"
 )
 
 func TestOnlyTheTokenKeepsAConnection(t *testing.T) {
@@ -19,7 +21,7 @@ func TestOnlyTheTokenKeepsAConnection(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := NewServer(Config{Token: "secret"}, nil)
+	server := NewServer(Config{Tokens: map[string]client.Signer{"secret": {}}}, nil)
 	defer server.Close()
 	go func() { _ = server.Serve(lobby.Listen(listener, lobby.Room{Places: places, Bytes: strangerBytes})) }()
 	dial := func() net.Conn {

@@ -139,7 +139,8 @@ func (m *Motion) Enact(ctx context.Context, c *client.Client) error {
 			return err
 		}
 		// Validators turn down the approvals of an earlier epoch, whether or not the proposal was enacted in it.
-		if c.RefreshLedgers(ctx, m.Ledger); c.Trust().Validators(m.Ledger).GetEpoch() == set.GetEpoch() {
+		c.RefreshLedgers(ctx, m.Ledger)
+		if c.Trust().Validators(m.Ledger).GetEpoch() == set.GetEpoch() {
 			return err
 		}
 	}

@@ -102,7 +102,8 @@ func (f *Findings) evidence(choice fate.Choice) (*wire.SettlementEvidence, error
 			unusable = append(unusable, why)
 			continue
 		}
-		if hear(ledger, word); len(statement.Signatures) > 0 {
+		hear(ledger, word)
+		if len(statement.Signatures) > 0 {
 			seen.Kept = append(seen.Kept, ledger)
 		}
 		encoded, encodingErr := proto.Marshal(statement)

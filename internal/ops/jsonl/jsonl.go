@@ -131,7 +131,7 @@ func NewWriter(w io.Writer) *Writer {
 // Write writes one line, and reports whether everything so far has been written.
 func (w *Writer) Write(value any) bool {
 	if w.err == nil {
-		w.err = json.MarshalEncode(w.encoder, value)
+		w.err = json.MarshalEncode(w.encoder, value, json.Deterministic(true))
 	}
 	return w.err == nil
 }

@@ -3,6 +3,7 @@ package view
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"strings"
@@ -36,6 +37,8 @@ type Outcome struct {
 	ID      string   `json:"id"`
 	Call    string   `json:"call,omitempty"`
 	Signers []string `json:"signers,omitempty"`
+	// Actors are the delegates that signed for them.
+	Actors []Actor `json:"actors,omitempty"`
 	// Outcome is committed, rehearsed, rejected, refused, unknown, invalid or split.
 	Outcome  string          `json:"outcome"`
 	Applied  bool            `json:"applied,omitempty"`
@@ -43,20 +46,28 @@ type Outcome struct {
 	Result   json.RawMessage `json:"result,omitempty"`
 	// DryRun is set if the call was only rehearsed. That uses up no id, whatever the outcome.
 	DryRun bool `json:"dry_run,omitempty"`
-	// Unjudged is set if a dry run has taken changes to hidden balances for granted.
+	// Unjudged is set if a dry run has taken changes to hidden balances, or the answers of outside systems, for granted.
 	Unjudged *client.Unjudged `json:"unjudged,omitempty"`
 	// Brief is set if the ledger gave only the status and the height.
 	Brief           bool   `json:"brief,omitempty"`
 	ContractVersion uint32 `json:"contract_version,omitempty"`
 	// Unapplied is why the wait for a commit to be applied ended first. For a split, it is set while DroppedBy may still grow.
 	Unapplied string `json:"unapplied,omitempty"`
+	// Orders are the commit's holds in outside systems. Booked is set if those are known to have been carried out, and Unbooked
+	// is why not, if that was asked.
+	Orders   []client.Order `json:"orders,omitempty"`
+	Booked   bool           `json:"booked,omitempty"`
+	Unbooked string         `json:"unbooked,omitempty"`
 	// DroppedBy names the ledgers that will never apply this commit, because they have settled it as an abort, or lost it.
 	DroppedBy []string `json:"dropped_by,omitempty"`
+	// Timer is set if a timer started the call.
+	Timer *Firing `json:"timer,omitempty"`
 	// Standing is the other call that has the id, with the code id_reused.
 	Standing *Standing `json:"standing,omitempty"`
 
 	Code         string `json:"code,omitempty"`
 	Ledger       string `json:"ledger,omitempty"`
+	Port         string `json:"port,omitempty"`
 	Method       string `json:"method,omitempty"`
 	Reason       string `json:"reason,omitempty"`
 	RetryAfterMs int64  `json:"retry_after_ms,omitempty"`
@@ -71,6 +82,13 @@ type Outcome struct {
 	Named []string `json:"-"`
 	// Certified is what this describes, if the ledger has certified anything.
 	Certified *client.Outcome `json:"-"`
+}
+
+// Actor is a delegate that has signed a call.
+type Actor struct {
+	Member    string `json:"member"`
+	Name      string `json:"name"`
+	PublicKey string `json:"public_key"`
 }
 
 // Standing is what became of another call.
@@ -111,6 +129,11 @@ type Hold struct {
 // IsTooOld reports whether the ledger can never tell if the call ran. A contract may reject with the same code.
 func (o Outcome) IsTooOld() bool { return o.Outcome == Unknown && o.Code == client.CodeTooOld }
 
+// IsDoubted reports whether a cut has left an outcome in a doubt that only other ledgers' state can end.
+func (o Outcome) IsDoubted() bool {
+	return o.Outcome == Unknown && (o.Code == client.CodeUnreconciled || o.Code == client.CodeMaybeSplit)
+}
+
 // DescribeUnjudged says what a dry run has taken for granted.
 func DescribeUnjudged(unjudged *client.Unjudged) string {
 	var parts []string
@@ -120,7 +143,13 @@ func DescribeUnjudged(unjudged *client.Unjudged) string {
 	if len(unjudged.Credits) > 0 {
 		parts = append(parts, "credits on "+strings.Join(unjudged.Credits, ", "))
 	}
-	return strings.Join(parts, "; ") + " (no signer may read those balances)"
+	if len(parts) > 0 {
+		parts[len(parts)-1] += " (no signer may read those balances)"
+	}
+	if len(unjudged.Ports) > 0 {
+		parts = append(parts, "orders through "+strings.Join(unjudged.Ports, ", ")+" (a dry run asks no outside system)")
+	}
+	return strings.Join(parts, "; ")
 }
 
 // OfOutcome describes what the client returned for a call. The outcome is nil if none was certified.
@@ -129,7 +158,7 @@ func OfOutcome(id string, outcome *client.Outcome, err error) Outcome {
 	if failure, ok := errors.AsType[*client.Error](err); ok {
 		view.Outcome = KindOf(failure)
 		view.Code, view.Ledger, view.Method, view.Reason = failure.Code, failure.Ledger, failure.Method, failure.Reason
-		view.RetryAfterMs, view.Attempts = failure.RetryAfter.Milliseconds(), failure.Attempts
+		view.RetryAfterMs, view.Attempts, view.Port = failure.RetryAfter.Milliseconds(), failure.Attempts, failure.Port
 	}
 	if outcome == nil {
 		return view
@@ -138,8 +167,11 @@ func OfOutcome(id string, outcome *client.Outcome, err error) Outcome {
 	if outcome.Attempt == 0 && len(outcome.Intent) > 0 { // It answers a question about a draft, which anyone can make up.
 		view.Signers, view.Named = nil, outcome.Signers
 	}
+	for _, actor := range outcome.Actors() {
+		view.Actors = append(view.Actors, Actor{actor.Member, actor.Name, hex.EncodeToString(actor.PublicKey)})
+	}
 	view.Result, view.Applied, view.DroppedBy = outcome.Result, outcome.Applied, outcome.DroppedBy
-	view.Unapplied = unheardOf(outcome)
+	view.Unapplied, view.Timer = unheardOf(outcome), ofFiring(outcome.Firing)
 	view.Height, view.StartedMs, view.DecidedMs = outcome.Height, outcome.StartedMs, outcome.DecidedMs
 	view.Brief, view.ContractVersion, view.DryRun = outcome.Brief, outcome.ContractVersion, outcome.DryRun
 	if standing := outcome.Standing; standing != nil && len(outcome.DroppedBy) == 0 {
@@ -152,8 +184,9 @@ func OfOutcome(id string, outcome *client.Outcome, err error) Outcome {
 		view.DroppedBy, view.Standing = view.Standing.DroppedBy, nil
 	}
 	view.SignedBy, view.Certified = outcome.Statement.SignedBy(), outcome
+	view.Unjudged, view.Orders = outcome.Unjudged(), outcome.Orders()
 	if outcome.Status == wire.Status_STATUS_REHEARSED {
-		view.Outcome, view.Applied, view.Unjudged = Rehearsed, false, outcome.Unjudged()
+		view.Outcome, view.Applied = Rehearsed, false
 	}
 	if spans, _ := outcome.Spans(); len(spans) > 0 {
 		trace.Tree(outcome.Outcome, spans).Draw(func(label string, segment *trace.Segment) {
@@ -184,7 +217,8 @@ func OfCall(id string, outcome *client.Outcome, err, unapplied error) Outcome {
 	}
 	view := OfOutcome(id, outcome, err)
 	if view.Outcome == Committed {
-		if view.Applied = unapplied == nil; !view.Applied {
+		view.Applied = unapplied == nil
+		if !view.Applied {
 			view.Unapplied = unapplied.Error()
 		}
 	}

@@ -57,7 +57,13 @@ func agreedCharter(set *wire.ValidatorSet, reports []*wire.Inspection) *wire.Ins
 	for i, r := range reports {
 		charters[i] = &wire.Inspection{
 			Ledger: r.Ledger, NextProposal: r.NextProposal, Limits: r.Limits, Contracts: r.Contracts, Members: r.Members,
+<<<<<<< main
 			Rotation: r.Rotation, Format: r.Format, Era: r.Era, SkippedVersions: r.SkippedVersions, HighestVersions: r.HighestVersions,
+||||||| base
+			Rotation: r.Rotation, Format: r.Format, HighestVersions: r.HighestVersions,
+=======
+			Rotation: r.Rotation, Format: r.Format, HighestVersions: r.HighestVersions, HeldTimers: r.HeldTimers,
+>>>>>>> theirs
 			UnlocatedRawIds: r.UnlocatedRawIds, Observers: r.Observers, Validators: r.Validators, Sites: r.Sites,
 			Withheld: r.Withheld,
 		}
@@ -69,6 +75,9 @@ func agreedCharter(set *wire.ValidatorSet, reports []*wire.Inspection) *wire.Ins
 				Header: state.Header, Closed: true, Unconfirmed: true, Awaited: state.Awaited, Inventory: state.Inventory,
 				Barred: state.Barred, Adopted: state.Adopted, Revoked: state.Revoked, Stopped: state.Stopped,
 			}
+		}
+		for _, status := range r.Ports {
+			charters[i].Ports = append(charters[i].Ports, &wire.PortStatus{Port: status.Port})
 		}
 		for _, peer := range r.Peers {
 			charters[i].Peers = append(charters[i].Peers, &wire.PeerState{

@@ -6,9 +6,11 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"strings"
 	"time"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
@@ -51,10 +53,14 @@ func sum(ledger string, holds []*wire.HoldDetail, age time.Duration) []*Doubt {
 		if hold.Queued || hold.AgeMs < age.Milliseconds() {
 			continue
 		}
-		doubt := doubts[[2]string{hold.Key, hold.Mode}]
+		key := hold.Key
+		if hold.Mode == request.OutsideHold { // Each order has a key of its own, so they are summed by their port.
+			key, _, _ = strings.Cut(key, "/")
+		}
+		doubt := doubts[[2]string{key, hold.Mode}]
 		if doubt == nil {
-			doubt = &Doubt{Root: hold.Root, Key: ledger + "/" + hold.Key, Mode: hold.Mode, Debits: new(big.Int), Credits: new(big.Int)}
-			doubts[[2]string{hold.Key, hold.Mode}] = doubt
+			doubt = &Doubt{Root: hold.Root, Key: ledger + "/" + key, Mode: hold.Mode, Debits: new(big.Int), Credits: new(big.Int)}
+			doubts[[2]string{key, hold.Mode}] = doubt
 		}
 		doubt.Trees++
 		doubt.OldestMs = max(doubt.OldestMs, hold.AgeMs)

@@ -136,6 +136,11 @@ func (s *search) askLedger(ctx context.Context, ledger string, known []string) e
 	for _, member := range charter.GetMembers() {
 		ask(member.Name)
 	}
+	if strings.HasPrefix(s.id, request.TimerIDPrefix) {
+		for _, active := range charter.GetContracts() {
+			ask(request.ContractSigner(ledger, active.Name))
+		}
+	}
 	asking.Wait()
 	return cmp.Or(failure, err)
 }
@@ -174,7 +179,8 @@ func (s *search) lack(ledgers map[string]error) {
 func (s *search) end(ledger string, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.failures[ledger] = err; err == nil {
+	s.failures[ledger] = err
+	if err == nil {
 		delete(s.failures, ledger)
 	}
 }

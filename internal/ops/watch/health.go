@@ -43,13 +43,17 @@ type Health struct {
 	NotUpgraded []string `json:"not_upgraded,omitempty"`
 	Cut         *Cut     `json:"cut,omitempty"`
 	// Ready counts the validators that answer and are keeping up with new blocks.
-	Ready    int      `json:"ready"`
-	Leader   string   `json:"leader,omitempty"`
-	Flight   *Flight  `json:"in_flight,omitempty"`
-	Problems []string `json:"problems"`
+	Ready  int    `json:"ready"`
+	Leader string `json:"leader,omitempty"`
+	// LeaderCause says why it leads. LeaderReachMs is the mean round trip between it and its nearest quorum.
+	LeaderCause   string   `json:"leader_cause,omitempty"`
+	LeaderReachMs uint32   `json:"leader_reach_ms,omitempty"`
+	Flight        *Flight  `json:"in_flight,omitempty"`
+	Problems      []string `json:"problems"`
 	// Unreachable names the other ledgers of which f + 1 of its validators have lately heard nothing.
 	Unreachable []string   `json:"unreachable,omitempty"`
 	Observers   []Observer `json:"observers,omitempty"`
+	Ports       []Port     `json:"ports,omitempty"`
 	// Sites has the names of the validators in each site, if any have named one.
 	Sites map[string][]string `json:"sites,omitempty"`
 	// Warnings come from so few validators that the ledger is healthy all the same.
@@ -98,7 +102,8 @@ func Ledgers(ctx context.Context, c *client.Client, asker Asker, ledgers []strin
 	for i, ledger := range ledgers {
 		asking.Go(func() {
 			health := &report[i]
-			if *health = Ledger(ctx, c, asker, ledger); health.TurnedAway != nil {
+			*health = Ledger(ctx, c, asker, ledger)
+			if health.TurnedAway != nil {
 				health.problem("%v", health.TurnedAway)
 			}
 			if asker.Key != nil && asker.Validates == "" && health.Ready >= health.Validators.Quorum() && health.Cut.open() {
@@ -188,23 +193,39 @@ func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthRespo
 	}
 	h.addStalled(replies)
 	h.addWarnings(replies)
+<<<<<<< main
 	h.addHistory(replies)
+||||||| base
+=======
+	h.addLostHistory(replies)
+>>>>>>> theirs
 	h.addVersions(replies)
 	h.addFormat(set, replies)
 	h.addUnreachable(replies)
 	h.addBrokenLinks(replies)
 	h.addSites(answering)
+<<<<<<< main
 	h.addMissingBackup(answering)
 	h.checkQuorum()
 	if h.answers = len(answering) > 0; !h.answers {
+||||||| base
+	if h.Ready < set.Quorum() {
+		h.problem("no quorum: %d validators are ready, and it takes %d", h.Ready, set.Quorum())
+	}
+	if h.answers = len(answering) > 0; !h.answers {
+=======
+	if h.Ready < set.Quorum() {
+		h.problem("no quorum: %d validators are ready, and it takes %d", h.Ready, set.Quorum())
+	}
+	h.answers = len(answering) > 0
+	if !h.answers {
+>>>>>>> theirs
 		return
 	}
 	typical := highestHonest(set, answering, func(a, b *wire.HealthResponse) int { return cmp.Compare(a.Height, b.Height) })
 	h.Height, h.closed, h.entered = typical.Height, closed(set, answering), enteredCuts(replies)
 	h.TimeMs = highestHonest(set, answering, func(a, b *wire.HealthResponse) int { return cmp.Compare(a.TimeMs, b.TimeMs) }).TimeMs
-	if seat := int(typical.Leader); seat >= 0 && seat < len(replies) {
-		h.Leader = replies[seat].from.Name
-	}
+	h.addLeader(replies, answering)
 	// One that is cut off from the others does not know that it lags.
 	for seat, reply := range replies {
 		if h.Seats[seat] && reply.value.Height+lagBlocks < h.Height {
@@ -253,7 +274,7 @@ func (h *Health) addWarnings(replies []reply[*wire.HealthResponse]) {
 	sayers, warners := map[string][]string{}, 0
 	for _, reply := range replies {
 		warnings := reply.value.GetWarnings()
-		if slices.ContainsFunc(warnings, func(warning string) bool { return warning != reason.DiskFilling }) {
+		if slices.ContainsFunc(warnings, reason.IsProblem) {
 			warners++
 		}
 		for _, warning := range warnings[:min(len(warnings), mostWarnings)] {
@@ -349,6 +370,9 @@ func (h *Health) judgeFlight(inspection *wire.Inspection) {
 		if age := time.Duration(root.OldestMs) * time.Millisecond; age > stuckAfter {
 			h.problem("has waited %v for a decision from %s", age.Round(time.Second), root.Root)
 		}
+	}
+	for _, port := range inspection.Ports {
+		h.judgePort(port, inspection.TimeMs)
 	}
 	switch rotation := inspection.Rotation; {
 	case rotation == nil:

@@ -32,11 +32,24 @@ func askAll[T any](
 	ctx context.Context, c *client.Client, ledger string, enough func(*wire.ValidatorSet) int,
 	ask func(*client.Validator, context.Context) (T, error),
 ) (*wire.ValidatorSet, []reply[T], error) {
+	return askAllWithin(ctx, c, ledger, patience, enough, ask)
+}
+
+func askAllWithin[T any](
+	ctx context.Context, c *client.Client, ledger string, patience time.Duration, enough func(*wire.ValidatorSet) int,
+	ask func(*client.Validator, context.Context) (T, error),
+) (*wire.ValidatorSet, []reply[T], error) {
 	validators, err := c.LatestValidators(ledger)
 	if err != nil {
 		return nil, nil, err
 	}
+<<<<<<< main
 	ctx, cancel := client.Within(ctx, patience, validators...)
+||||||| base
+	ctx, cancel := context.WithTimeout(ctx, patience)
+=======
+	ctx, cancel := c.Within(ctx, ledger, patience)
+>>>>>>> theirs
 	defer cancel()
 	replies := make([]reply[T], len(validators))
 	var asking sync.WaitGroup

@@ -117,7 +117,8 @@ func choose(set *wire.ValidatorSet, witnesses []Witness) Witness {
 	})
 	w.stoodMs = max(0, nowMs-w.TimeMs)
 	for _, root := range w.Roots {
-		if root.OldestMs += w.stoodMs; w.stoodMs > limits.OldHoldMs {
+		root.OldestMs += w.stoodMs
+		if w.stoodMs > limits.OldHoldMs {
 			root.Old = root.All
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
 	"harbourline.example/calltree/wire"
 )
@@ -27,7 +28,8 @@ type chain struct {
 }
 
 func newChain(consortium []byte, set *wire.ValidatorSet, height uint64, leader int) chain {
-	id := identity.Hash("calltree/comet/chain", consortium, []byte(set.Ledger), binary.BigEndian.AppendUint64(nil, set.Epoch))
+	id := identity.Hash("calltree/comet/chain", order.Scope(consortium, set), []byte(set.Ledger),
+		binary.BigEndian.AppendUint64(nil, set.Epoch))
 	return chain{id: hex.EncodeToString(id[:types.MaxChainIDLen/2]), height: height, set: set, leader: leader % set.Seats()}
 }
 

@@ -93,7 +93,8 @@ func (r *replica) receiveDecision(from *peer, decision *cometpb.Decision) error 
 // gather adds a decision to the run, if there is room, it is the next, and the present set proves it.
 func (r *replica) gather(decision *cometpb.Decision) bool {
 	c := r.chain
-	if c.height += uint64(len(r.undecided())); r.fetch.bytes >= fetchBytes || decision.Height != c.height || !c.proves(decision) {
+	c.height += uint64(len(r.undecided()))
+	if r.fetch.bytes >= fetchBytes || decision.Height != c.height || !c.proves(decision) {
 		return false
 	}
 	r.fetch.run, r.fetch.epoch = append(r.undecided(), decision), c.set.Epoch
@@ -114,7 +115,8 @@ func (r *replica) undecided() []*cometpb.Decision {
 
 func (r *replica) decideFetched() error {
 	run := r.undecided()
-	if r.fetch.run, r.fetch.bytes = nil, 0; len(run) == 0 {
+	r.fetch.run, r.fetch.bytes = nil, 0
+	if len(run) == 0 {
 		return nil
 	}
 	return r.decide(run...)
@@ -147,7 +149,8 @@ func (e *engine) serveFetches(ctx context.Context, log *blockLog) {
 func (e *engine) serveFetch(log *blockLog, to order.NodeKey, height uint64) (bytes int) {
 	for decision := log.decision(height); decision != nil; {
 		var following *cometpb.Decision
-		if bytes += fetchedBytes(decision); bytes < fetchBytes {
+		bytes += fetchedBytes(decision)
+		if bytes < fetchBytes {
 			following = log.decision(decision.Height + 1)
 		}
 		decision.Last = following == nil

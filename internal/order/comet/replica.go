@@ -362,7 +362,8 @@ func (r *replica) receiveConsensus(from *peer, message *cometpb.Message) error {
 	if err := r.openInstance(nil); err != nil {
 		return err
 	}
-	if from.allowance -= len(data) / ballotBytes; from.allowance >= 0 {
+	from.allowance -= len(data) / ballotBytes
+	if from.allowance >= 0 {
 		r.instance.addVotes(p2p.ID(from.key[:]), r.chain.decodeVotes(data))
 	}
 	return r.offerProposal()

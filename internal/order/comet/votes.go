@@ -104,7 +104,8 @@ func (c chain) claimedMajority(votes []*types.Vote) (types.BlockID, bool) {
 	counts := map[string]int{}
 	for _, vote := range votes {
 		key := vote.BlockID.Key()
-		if counts[key]++; counts[key] == c.set.Quorum() {
+		counts[key]++
+		if counts[key] == c.set.Quorum() {
 			return vote.BlockID, true
 		}
 	}

@@ -160,7 +160,8 @@ func (v *validator) restart() { v.start(v.current().Height) }
 func (v *validator) stop() {
 	if p := v.process.Swap(nil); p != nil {
 		p.cancel()
-		if <-p.ended; p.err != nil && !errors.Is(p.err, context.Canceled) {
+		<-p.ended
+		if p.err != nil && !errors.Is(p.err, context.Canceled) {
 			v.t.Errorf("the engine failed: %v", p.err)
 		}
 	}

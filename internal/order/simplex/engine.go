@@ -41,6 +41,7 @@ type engine struct {
 	log     *blocklog.Log
 
 	leader   atomic.Int32
+	lead     atomic.Pointer[order.Lead]
 	caughtUp atomic.Bool
 	// Blocks below floor may be pruned.
 	floor atomic.Uint64
@@ -50,7 +51,12 @@ type engine struct {
 
 // New opens an engine on its folder, which stays open until Run returns.
 func New(config order.Config) (order.Engine, error) {
-	return Machine{Files: vfs.Default, FileBytes: 16 << 20, Verify: identity.Verify}.New(config)
+	return RealMachine().New(config)
+}
+
+// RealMachine returns the machine that New uses.
+func RealMachine() Machine {
+	return Machine{Files: vfs.Default, FileBytes: 16 << 20, Verify: identity.Verify}
 }
 
 // New opens an engine on another machine than the real one.
@@ -74,10 +80,11 @@ func (m Machine) New(config order.Config) (order.Engine, error) {
 	}
 	config.Budget = cmp.Or(config.Budget, budget.New(config.Runtime.Now))
 	e := &engine{config: config, host: newHost(config, m.Verify), inbox: newInbox(config.Budget), log: log}
+	e.lead.Store(new(order.Lead))
 	e.replica, err = replica.New(replica.Config{
-		Consortium: config.Consortium, Height: config.Height, Validators: config.Validators,
+		Consortium: order.Scope(config.Consortium, config.Validators), Height: config.Height, Validators: config.Validators,
 		Self: order.NodeKey(self), Nonce: config.Runtime.Uint64() | 1, Log: log, Host: e.host, Pace: config.Pace, Budget: config.Budget,
-		Observes: config.Observes,
+		Observes: config.Observes, Format: config.Format, Neighbours: config.Neighbours,
 	})
 	if err == nil && config.Opened != nil {
 		err = config.Opened(max(log.Top(), config.Height))
@@ -136,9 +143,18 @@ func (e *engine) step() (next time.Duration, err error) {
 }
 
 func (e *engine) publishLeader() {
-	if seat := int32(e.replica.Leader()); e.leader.Swap(seat) != seat {
-		e.inbox.complained.Store(false)
-		e.config.Log.Info("the ledger has a new leader", "seat", seat)
+	if lead := e.replica.Lead(); lead != e.Lead() {
+		e.lead.Store(new(lead))
+	}
+	seat := e.replica.Heir()
+	if seat == e.Leader() {
+		return
+	}
+	e.leader.Store(int32(seat))
+	e.inbox.complained.Store(false)
+	e.config.Log.Info("the ledger has a new leader", "seat", seat, "cause", e.Lead().Cause.String())
+	if e.config.Led != nil {
+		e.config.Led()
 	}
 }
 
@@ -191,6 +207,12 @@ func (e *engine) Complain() { e.inbox.raise(&e.inbox.complained) }
 func (e *engine) Distrust(seat int) {
 	e.inbox.put(func(r *replica.Replica) { r.Distrust(seat) })
 }
+
+func (e *engine) StandAside(cause order.Cause) {
+	e.inbox.put(func(r *replica.Replica) { r.StandAside(cause) })
+}
+
+func (e *engine) Lead() order.Lead { return *e.lead.Load() }
 
 func (e *engine) Leader() int { return int(e.leader.Load()) }
 

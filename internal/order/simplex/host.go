@@ -31,7 +31,7 @@ func newHost(config order.Config, verify func([]identity.Claim) []bool) *host {
 		verify:  verify,
 		origin:  config.Runtime.Now().Add(-time.Nanosecond),
 		// The blocks that an epoch ordered past its end may still be queued when the next one's arrive, each after its anticipation.
-		finals: make(chan final, 4*(replica.Deliveries+1)),
+		finals: make(chan final, 4*(replica.Deliveries+replica.Anticipations)),
 	}
 }
 

@@ -105,7 +105,8 @@ func FollowIn(
 func Fitting(handovers []*wire.Certificate, bytes int) []*wire.Certificate {
 	const framing = 8
 	for n, handover := range handovers {
-		if bytes -= handover.SizeVT() + framing; bytes < 0 {
+		bytes -= handover.SizeVT() + framing
+		if bytes < 0 {
 			return handovers[:n:n]
 		}
 	}

@@ -49,7 +49,8 @@ func (m *memo[T]) verdicts(items []T) []bool {
 			m.settle(mine, m.verify(batch), verdicts)
 			close(done)
 		}
-		if open = theirs; len(open) > 0 {
+		open = theirs
+		if len(open) > 0 {
 			<-wait
 		}
 	}

@@ -74,9 +74,8 @@ func (v *Verifier) Certificates(claims []Claim) []bool {
 	attestations := make([]attestation, 0, len(claims))
 	owners := make([]int, 0, len(claims))
 	for i, claim := range claims {
-		c := claim.Certificate
-		if signers := c.GetSigners(); claim.Set.IsQuorum(signers) {
-			attestations = append(attestations, attestation{v.roster(claim.Set), HeaderDigest(c.Header), signers, c.Signature})
+		if c := claim.Certificate; claim.Fits() {
+			attestations = append(attestations, attestation{v.roster(claim.Set), HeaderDigest(c.Header), c.Signers, c.Signature})
 			owners = append(owners, i)
 		}
 	}

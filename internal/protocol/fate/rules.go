@@ -92,7 +92,8 @@ func (f *Facts) Hear(ledger string, word *wire.FateResponse) (proof []byte) {
 	default:
 		f.Others[ledger] = word
 	}
-	if f.RootCommitted = f.RootCommitted || word.CommitHeld; !ShowsCommit(word) {
+	f.RootCommitted = f.RootCommitted || word.CommitHeld
+	if !ShowsCommit(word) {
 		return nil
 	}
 	return word.CommitProof
@@ -102,7 +103,8 @@ func (f *Facts) Hear(ledger string, word *wire.FateResponse) (proof []byte) {
 func (f *Facts) Unheard() []string {
 	named := slices.Concat(f.Also, f.Here.Peers, f.Here.Latecomers)
 	for _, other := range f.Others {
-		if named = append(named, other.Latecomers...); !f.Here.Provable { // Such a tree does not name its root's latecomers.
+		named = append(named, other.Latecomers...)
+		if !f.Here.Provable { // Such a tree does not name its root's latecomers.
 			named = append(named, other.Peers...)
 		}
 	}

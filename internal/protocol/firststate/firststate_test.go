@@ -2,6 +2,7 @@ package firststate_test
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -13,7 +14,9 @@ import (
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ops/jsonl"
 	"harbourline.example/calltree/internal/protocol/firststate"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
 )
 
 type store struct{ testbed.Store }
@@ -62,7 +65,7 @@ func TestWhatMayBeAMistakeIsNotSealed(t *testing.T) {
 		cases[valued(value)] = "line 1: the value of cash/bank/k is " + value + ", which is not a balance"
 	}
 	for content, want := range cases {
-		if _, err := firststate.Review(fileOf(t, content), "cash", isBank); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := firststate.Review(fileOf(t, content), cash(), nil, isBank); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %s", content, err, want)
 		}
 	}
@@ -99,7 +102,7 @@ func TestAnExportCanBeSealedAndImportsExactly(t *testing.T) {
 		t.Fatal(err)
 	}
 	path := fileOf(t, file.String())
-	if _, err := firststate.Review(path, "cash", isBank); err != nil {
+	if _, err := firststate.Review(path, cash(), nil, isBank); err != nil {
 		t.Error(err)
 	}
 	if again := imported(t, path); !maps.EqualFunc(original, again, slices.Equal) {
@@ -107,5 +110,37 @@ func TestAnExportCanBeSealedAndImportsExactly(t *testing.T) {
 	}
 	if !strings.Contains(file.String(), `{"key":"cash/bank/41","record":41}`) {
 		t.Errorf("a counter is not exported as a record:\n%s", &file)
+	}
+}
+
+func cash() *wire.LedgerGenesis {
+	return &wire.LedgerGenesis{Validators: &wire.ValidatorSet{Ledger: "cash", Scheme: wire.Scheme_SCHEME_BLS}, Format: limits.Format}
+}
+
+func TestAGenesisMustFitThePortsOfItsFirstState(t *testing.T) {
+	const id = "00000000000000070000000000000001"
+	const core = `{"key":"cash/#port/core","value":{"witnesses":["bank"],"callers":["title/shop"],"place":"01",` +
+		`"checks_certificates":true,"drawn":["` + id + `"]}}` + "\n"
+	const order = `{"key":"cash/#port/core/open/` + id + `","value":{"verb":"confirm"}}` + "\n"
+	review := func(state string, change func(*wire.LedgerGenesis), want string) {
+		t.Helper()
+		genesis := cash()
+		change(genesis)
+		_, err := firststate.Review(fileOf(t, state), genesis, []*wire.Member{{Name: "bank"}}, isBank)
+		if !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%s: got %v, want %s", state, err, want)
+		}
+	}
+	same := func(*wire.LedgerGenesis) {}
+	review(core+order, same, "<nil>")
+	review(order, same, "must come after")
+	review(core, func(g *wire.LedgerGenesis) { g.Format = 0 }, "needs a ledger of format 5")
+	review(core, func(g *wire.LedgerGenesis) { g.Validators.Scheme = wire.Scheme_SCHEME_ED25519 }, "must be bls")
+	review(core, func(g *wire.LedgerGenesis) { g.Contracts = []*wire.ContractVersion{{Name: "core"}} }, "a contract of that name")
+	review(strings.Replace(core, "bank", "gone", 1), same, "is not a member")
+	for _, slip := range [][2]string{
+		{"confirm", "try"}, {"confirm", "pay"}, {"/open/", "/closed/"}, {`"01"`, `"1"`}, {`"` + id + `"`, ""},
+	} {
+		review(strings.Replace(core+order, slip[0], slip[1], 1), same, "not as it was exported")
 	}
 }

@@ -7,4 +7,5 @@ const (
 	ListPageKeys     = 10_000
 	ListPageBytes    = 1 << 20 // a page ends once it passes this
 	ListCursorBytes  = 1024
+	ReplacedBytes    = 16 << 20 // of records that a block overwrites or deletes, after which its change log leaves those out
 )

@@ -1,4 +1,4 @@
-// Package limits holds every limit of the protocol. docs/limits.md lists them for users.
+// Package limits holds every limit of the protocol. docs/limits.md lists those that users meet.
 package limits
 
 import (
@@ -76,6 +76,8 @@ const (
 	ValueBytes  = 64 << 10 // a record, or an event's data
 	TreeBytes   = 8 << 20  // what one tree reads, writes and sends on one ledger
 	ScanEntries = 1000
+
+	ForecastOperations = 64 // of a waiting writer, past which readers wait for it
 
 	RawIDPrefixes = 64   // under which one contract may have keys from ids that were not escaped
 	ReasonBytes   = 1024 // a fault's reason, or its details together

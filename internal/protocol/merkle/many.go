@@ -44,7 +44,8 @@ func VerifyShared(root []byte, proofs []*wire.Proof, shared *wire.SharedPath) (p
 		if at != level {
 			level, read, written = at, 0, 0
 		}
-		if ok = ok && (!alone || len(siblings) >= sha256.Size); !ok {
+		ok = ok && (!alone || len(siblings) >= sha256.Size)
+		if !ok {
 			return
 		}
 		if alone {

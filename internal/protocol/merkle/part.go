@@ -35,7 +35,8 @@ func climb(depth int, indexes []uint32, visit func(level int, index uint32, alon
 		for i := 0; i < len(indexes); i++ {
 			paired := i+1 < len(indexes) && indexes[i+1] == indexes[i]^1
 			visit(level, indexes[i], !paired)
-			if parents = append(parents, indexes[i]/2); paired {
+			parents = append(parents, indexes[i]/2)
+			if paired {
 				i++
 			}
 		}
@@ -65,7 +66,8 @@ func Assemble(depth int, indexes []uint32, hashes [][32]byte, siblings []byte) *
 	}
 	short := false
 	climb(depth, indexes, func(level int, index uint32, alone bool) {
-		if short = short || alone && len(siblings) < sha256.Size; short {
+		short = short || alone && len(siblings) < sha256.Size
+		if short {
 			return
 		}
 		if alone {

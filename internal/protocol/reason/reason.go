@@ -63,6 +63,10 @@ func Explain(leaf *wire.Leaf) {
 	for _, outcome := range answer.GetOutcomes() {
 		explain(outcome.GetFault())
 	}
+	for _, timer := range answer.GetTimers().GetTimers() {
+		explain(timer.GetRefusal())
+		explain(timer.GetRejection())
+	}
 }
 
 func explain(fault *wire.Fault) {

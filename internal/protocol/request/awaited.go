@@ -1,6 +1,9 @@
 package request
 
-import "harbourline.example/calltree/wire"
+import (
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/wire"
+)
 
 // JustSent reports whether an outcome is that of a commit which its own block has sent to other ledgers.
 func JustSent(outcome *wire.Outcome) bool {
@@ -38,4 +41,12 @@ func AppendParticipants(
 		}
 	}
 	return streams
+}
+
+// Acknowledges reports whether a participant's certified head shows that it has applied an awaited batch. A batch's number begins
+// with the two ledgers' counts of cuts. After another cut the numbers are higher, but only the root can tell what was lost.
+func Acknowledges(header *wire.Header, head *wire.StreamHead, awaited *wire.AwaitedStream) bool {
+	const countBits = 64 - 2*limits.CutBits
+	return header.Ledger == awaited.Ledger && header.Epoch >= awaited.Epoch &&
+		head.Applied >= awaited.Sequence && head.Applied>>countBits == awaited.Sequence>>countBits
 }

@@ -29,6 +29,7 @@ type Call struct {
 	Ledger string
 	Intent identity.Digest
 	// Claims[i] is the signature of Signers[i], not yet verified. Calls that were signed in one batch have equal claims.
+	// Any second signatures come after those.
 	Claims []identity.Claim
 	Nonce  []byte
 	// Raw is the encoded SignedCall.
@@ -82,13 +83,18 @@ func ParseLoggedCall(consortium, raw []byte) (*Call, error) {
 	digest := CallDigest(signed.Call)
 	claims := make([]identity.Claim, len(body.Signers))
 	for i, signature := range signed.Signatures {
-		if !wellFormed(signature) {
+		if !wellFormedPair(signature) {
 			return nil, fmt.Errorf("the signature of %s is missing or malformed", body.Signers[i])
 		}
 		claims[i] = identity.Claim{Digest: SignerDigest(digest, i, signed.Attempt), Signature: signature}
 	}
 	if err := followPaths(claims, signed.Paths); err != nil {
 		return nil, err
+	}
+	for i, signature := range signed.Signatures {
+		if signature.Second != nil {
+			claims = append(claims, SecondClaim(digest, i, signature.Second))
+		}
 	}
 	call := &Call{Call: body, Attempt: signed.Attempt, Intent: Intent(body), Claims: claims, Raw: raw}
 	call.Nonce = bytes.Clone(signed.Nonce)
@@ -106,7 +112,8 @@ func followPaths(claims []identity.Claim, paths [][]byte) error {
 	}
 	for i, path := range paths {
 		var ok bool
-		if claims[i].Digest, ok = identity.BatchRoot(claims[i].Digest, path); !ok {
+		claims[i].Digest, ok = identity.BatchRoot(claims[i].Digest, path)
+		if !ok {
 			return fmt.Errorf("a path has %d bytes, which no batch of up to %d calls gives", len(path), identity.BatchSize)
 		}
 	}

@@ -64,6 +64,12 @@ func Subject(part *wire.Proposal) string {
 		return treeSubject(change.Settlement.GetRoot(), change.Settlement.GetSerial())
 	case *wire.Proposal_Fence:
 		return treeSubject(change.Fence.GetRoot(), change.Fence.GetSerial())
+	case *wire.Proposal_Port:
+		return subject("port", change.Port.GetName())
+	case *wire.Proposal_PortRepair:
+		return subject("port", change.PortRepair.GetPort())
+	case *wire.Proposal_HeldTimers:
+		return "the hold on timers"
 	case *wire.Proposal_Upgrade:
 		return FormatSubject
 	case *wire.Proposal_Reopening:
@@ -108,8 +114,16 @@ func checkChanges(proposal *wire.Proposal) error {
 		switch size := len(part.GetActivation().GetSource()); {
 		case size > limits.SourceBytes:
 			return fmt.Errorf("the contract's source has %d bytes, and the limit is %d", size, limits.SourceBytes)
+<<<<<<< main
 		case joined && !Joinable(part) && !reopens(proposal):
 			return errors.New("a settlement, a fence, a cut, a reopening, or a change of scheme or format needs a proposal to itself")
+||||||| base
+		case joined && !Joinable(part):
+			return errors.New("a settlement, a fence, a cut, or a change of scheme or format needs a proposal to itself")
+=======
+		case joined && !Joinable(part):
+			return errors.New("a settlement, a fence, a cut, or a change of scheme, format, port or timers needs a proposal to itself")
+>>>>>>> theirs
 		case joined && part.SizeVT() != (&wire.Proposal{Change: part.Change}).SizeVT():
 			return errors.New("a part of the proposal has something besides its change")
 		case seen[Subject(part)]:

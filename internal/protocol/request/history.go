@@ -19,8 +19,16 @@ func InHistory(leaf *wire.Leaf, member string, everyone bool) bool {
 
 // HistoryOf returns the members in whose history a leaf belongs.
 func HistoryOf(leaf *wire.Leaf) []string {
+<<<<<<< main
 	if outcome := leaf.GetOutcome(); outcome != nil && !outcome.Repeated && !ForOtherCut(outcome) {
 		return outcome.Signers
+||||||| base
+	if outcome := leaf.GetOutcome(); outcome != nil && !outcome.Repeated {
+		return outcome.Signers
+=======
+	if outcome := leaf.GetOutcome(); outcome != nil && !outcome.Repeated {
+		return Audience(outcome)
+>>>>>>> theirs
 	}
 	if ForParties(leaf) {
 		return leaf.GetEvent().Parties
@@ -32,7 +40,10 @@ func HistoryOf(leaf *wire.Leaf) []string {
 func ForParties(leaf *wire.Leaf) bool { return len(leaf.GetEvent().GetParties()) > 0 }
 
 // Kept reports whether validators archive a leaf.
-func Kept(leaf *wire.Leaf) bool { return leaf.GetPosting() != nil || len(HistoryOf(leaf)) > 0 }
+func Kept(leaf *wire.Leaf) bool {
+	_, isLog := leaf.GetStatement().(*wire.Leaf_ChangeLog)
+	return isLog || leaf.GetPosting() != nil || len(HistoryOf(leaf)) > 0
+}
 
 // PostingField is the number of Leaf.posting.
 const PostingField protowire.Number = 6
@@ -41,4 +52,13 @@ const PostingField protowire.Number = 6
 func IsPosting(leaf []byte) bool {
 	number, _, _ := protowire.ConsumeTag(leaf)
 	return number == PostingField
+}
+
+// ChangeLogField is the number of Leaf.change_log.
+const ChangeLogField protowire.Number = 20
+
+// IsChangeLog reports whether an encoded leaf is a part of a change log.
+func IsChangeLog(leaf []byte) bool {
+	number, _, _ := protowire.ConsumeTag(leaf)
+	return number == ChangeLogField
 }

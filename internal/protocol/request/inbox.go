@@ -74,7 +74,10 @@ func checkSent(query *wire.Query, sent *wire.SharedDraft) error {
 			return fmt.Errorf("the draft has %d signers and room for %d signatures", len(call.Signers), len(signatures))
 		}
 		for i, signature := range signatures {
-			if signature.SizeVT() > 0 && !wellFormed(signature) {
+			if signature.GetSecond() != nil && signature.Second.SizeVT() == 0 { // It only says that a second is wanted.
+				signature = signature.First()
+			}
+			if signature.SizeVT() > 0 && !wellFormedPair(signature) {
 				return fmt.Errorf("the signature of %s is malformed", call.Signers[i])
 			}
 		}

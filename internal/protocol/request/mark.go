@@ -16,7 +16,8 @@ const EndOfBlock = 999_999_999
 // root of zeros, so such a block is marked by its state digest, which covers all the blocks before it.
 func Mark(header *wire.Header) []byte {
 	var mark [markBytes]byte
-	if copy(mark[:], header.LeafRoot); mark == [markBytes]byte{} {
+	copy(mark[:], header.LeafRoot)
+	if mark == [markBytes]byte{} {
 		copy(mark[:], header.StateDigest)
 	}
 	return mark[:]

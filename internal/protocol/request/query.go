@@ -70,6 +70,12 @@ func (q *Query) AsksForBooks() bool { return q.Head != "" || q.List != nil }
 
 func checkBooks(query *wire.Query) error {
 	switch others := len(query.Keys)+len(query.Calls) > 0; {
+	case query.Delegates != nil:
+		return CheckDelegates(query)
+	case query.Port != nil && (others || query.Head != "" || query.List != nil || query.Inbox != nil):
+		return errors.New("a query about a port can ask for nothing else")
+	case query.Port != nil:
+		return CheckPortQuery(query.Port)
 	case query.Inbox != nil:
 		return CheckInbox(query)
 	case query.Head != "" && (others || query.List != nil), query.List != nil && others:
@@ -109,7 +115,7 @@ func CheckKey(key string) error {
 
 // CheckCallRef refuses a reference that no call could have.
 func CheckCallRef(call *wire.CallRef) error {
-	return errors.Join(CheckName("submitter", call.GetSubmitter()), CheckID(call.GetId()))
+	return errors.Join(checkSubmitter(call.GetSubmitter()), CheckID(call.GetId()))
 }
 
 // QueryDigest is what the signer of an encoded Query signs.

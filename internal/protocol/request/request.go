@@ -125,5 +125,6 @@ func OpenEnvelope(what string, raw []byte, limit int, envelope untrusted.Generat
 
 func wellFormed(signature *wire.Signature) bool {
 	key := len(signature.GetPublicKey())
-	return 0 < key && key <= identity.LongestKeyBytes && len(signature.GetSignature()) == identity.SignatureBytes
+	return 0 < key && key <= identity.LongestKeyBytes && len(signature.GetSignature()) == identity.SignatureBytes &&
+		signature.Second == nil
 }

@@ -35,7 +35,8 @@ func mergeDense(encoded []byte, message proto.Message, merge func([]byte, proto.
 	for at := 0; at < len(encoded); {
 		number, kind, value, size := nextField(encoded[at:])
 		field := s.field(number)
-		if at += size; field.message == nil || field.mapped || !field.takes(kind) || len(value) < fewBytes {
+		at += size
+		if field.message == nil || field.mapped || !field.takes(kind) || len(value) < fewBytes {
 			continue
 		}
 		if err := merge(encoded[from:at-size], message); err != nil {

@@ -98,7 +98,8 @@ func newRules(message protoreflect.MessageDescriptor, begun map[protoreflect.Ful
 			f.once = 1 << slotOf(field)
 		}
 		if inner := field.Message(); inner != nil {
-			if f.message = begun[inner.FullName()]; f.message == nil {
+			f.message = begun[inner.FullName()]
+			if f.message == nil {
 				f.message = newRules(inner, begun)
 			}
 		}

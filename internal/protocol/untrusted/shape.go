@@ -76,7 +76,8 @@ func newShape(message protoreflect.MessageDescriptor, begun map[protoreflect.Ful
 	for i := range message.Fields().Len() {
 		field := message.Fields().Get(i)
 		f := fieldShape{known: true, list: field.IsList(), text: field.Kind() == protoreflect.StringKind, kind: wireType(field.Kind())}
-		if f.slot = slotOf(field); field.Message() != nil {
+		f.slot = slotOf(field)
+		if field.Message() != nil {
 			f.message, f.mapped = newShape(field.Message(), begun), field.IsMap()
 		}
 		s.fields = append(s.fields, make([]fieldShape, max(0, int(field.Number())+1-len(s.fields)))...)
@@ -117,11 +118,13 @@ func (v *survey) walk(encoded []byte, s *shape, depth int) bool {
 			if prefix < 0 || length > uint64(len(encoded)-prefix) {
 				return false
 			}
-			if size = prefix + int(length); !v.run(encoded[prefix:size], field, depth) {
+			size = prefix + int(length)
+			if !v.run(encoded[prefix:size], field, depth) {
 				return false
 			}
 		} else {
-			if size = protowire.ConsumeFieldValue(number, kind, encoded); size < 0 {
+			size = protowire.ConsumeFieldValue(number, kind, encoded)
+			if size < 0 {
 				return false
 			}
 			v.unknown = v.unknown || !field.known || kind != field.kind

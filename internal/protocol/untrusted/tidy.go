@@ -64,7 +64,8 @@ func appendTidy(to, encoded []byte, s *shape) []byte {
 
 // appendTidyField appends a nested message, or packed numbers if there is no shape.
 func appendTidyField(to []byte, number protowire.Number, value []byte, s *shape) []byte {
-	if to = protowire.AppendTag(to, number, protowire.BytesType); s == nil || len(value) == 0 {
+	to = protowire.AppendTag(to, number, protowire.BytesType)
+	if s == nil || len(value) == 0 {
 		return protowire.AppendBytes(to, value)
 	}
 	start := len(to) + lengthBytes

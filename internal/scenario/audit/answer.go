@@ -8,6 +8,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"harbourline.example/calltree/internal/scenario/history"
+	"harbourline.example/calltree/internal/scenario/serial"
 	"harbourline.example/calltree/internal/scenario/workload"
 )
 
@@ -47,7 +48,7 @@ func (a *Auditor) takeAnswer(asked *workload.Line, answer *history.Line) {
 	case earlier.commit == nil:
 	case earlier.rejected != "":
 		a.wrong("two outcomes", "%s: committed and rejected", asked.ID)
-	case earlier.lastRefusedMs > earlier.commit.appliedMs:
+	case earlier.lastRefusedMs > earlier.commit.AppliedMs:
 		a.wrong("two outcomes", "%s: committed, and later refused", asked.ID)
 	}
 }
@@ -56,7 +57,7 @@ func (a *Auditor) takeRead(key string, answer *history.Line) {
 	switch answer.Outcome {
 	case history.Refused:
 	case history.Read:
-		during := span{answer.SentMs - a.slackMs, answer.DoneMs + a.slackMs, byApplied}
+		during := serial.ByApplied.Between(answer.SentMs-a.slackMs, answer.DoneMs+a.slackMs)
 		a.observations = append(a.observations, observation{during, func() {
 			if !a.books.couldRead(key, answer.Value, during) {
 				a.wrong("dirty or stale read", "%s: %s = %s", answer.ID, key, answer.Value)
@@ -73,7 +74,7 @@ func (a *Auditor) takeRejection(asked *workload.Line, answer *history.Line, earl
 		return
 	}
 	earlier.rejected = cmp.Or(answer.Code, "no code")
-	during := span{asked.AtMs - a.slackMs, answer.SavedMs + a.slackMs, bySaved}
+	during := serial.BySaved.Between(asked.AtMs-a.slackMs, answer.SavedMs+a.slackMs)
 	a.observations = append(a.observations, observation{during, func() {
 		if a.books.grounds(asked, during)&codesByName[answer.Code] == 0 {
 			a.wrong("groundless rejection", "%s: %s %s", asked.ID, answer.Code, answer.Reason)
@@ -95,23 +96,25 @@ func (a *Auditor) takeCommit(asked *workload.Line, answer *history.Line, earlier
 		a.wrong("bad call committed", "%s: %s", asked.ID, faults)
 		return
 	}
-	c := &commit{call: call, id: asked.ID, result: workload.Canonical(answer.Result), claimed: claims{-1, -1, -1, -1}}
+	c := &commit{call: call, result: workload.Canonical(answer.Result), claimed: claims{-1, -1, -1, -1}}
 	_ = json.Unmarshal(answer.Result, &c.claimed) // A result that does not decode is found wrong when it is replayed.
-	c.times = times{sentMs: answer.SentMs - a.slackMs, savedMs: answer.SavedMs + a.slackMs, appliedMs: answer.AppliedMs + a.slackMs}
+	c.Name = asked.ID
+	c.Times = serial.Times{
+		SentMs: answer.SentMs - a.slackMs, SavedMs: answer.SavedMs + a.slackMs, AppliedMs: answer.AppliedMs + a.slackMs,
+	}
 	// A call that writes nothing may take its place in the serial order before it is decided.
-	if c.earliestMs = c.sentMs; c.method != workload.Inspect && c.method != workload.Statement {
-		c.earliestMs = max(c.sentMs, decidedMs)
+	c.EarliestMs = c.SentMs
+	if c.method != workload.Inspect && c.method != workload.Statement {
+		c.EarliestMs = max(c.SentMs, decidedMs)
 	}
 	switch first := earlier.commit; {
 	case first == nil:
 		earlier.commit = c
 		a.admit(c)
 	case first.result != c.result:
-		a.wrong("two outcomes", "%s: %s and %s", c.id, first.result, c.result)
+		a.wrong("two outcomes", "%s: %s and %s", c.Name, first.result, c.result)
 	default:
-		first.times = times{
-			min(first.sentMs, c.sentMs), min(first.earliestMs, c.earliestMs),
-			min(first.savedMs, c.savedMs), min(first.appliedMs, c.appliedMs),
-		}
+		first.SentMs, first.EarliestMs = min(first.SentMs, c.SentMs), min(first.EarliestMs, c.EarliestMs)
+		first.SavedMs, first.AppliedMs = min(first.SavedMs, c.SavedMs), min(first.AppliedMs, c.AppliedMs)
 	}
 }

@@ -18,8 +18,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"harbourline.example/calltree/internal/scenario/history"
+	"harbourline.example/calltree/internal/scenario/serial"
 	"harbourline.example/calltree/internal/scenario/workload"
 )
 
@@ -43,9 +45,9 @@ type Auditor struct {
 	workload *workload.Workload
 	slackMs  float64
 	books    *books
-	solvency solvency
+	order    serial.Order
 
-	commits      []*commit // not yet folded
+	unreplayed   []*commit
 	observations []observation
 	repeats      map[string]*repeat
 	roundAnswers int
@@ -60,7 +62,7 @@ type Auditor struct {
 
 // observation is something that a client saw between two moments, to be judged once all that it could depend on is known.
 type observation struct {
-	span
+	serial.Span
 	judge func()
 }
 
@@ -68,7 +70,6 @@ type observation struct {
 func New(w *workload.Workload, slackMs float64) *Auditor {
 	return &Auditor{
 		workload: w, slackMs: slackMs, books: newBooks(w.Genesis), repeats: map[string]*repeat{}, roundAnswers: roundAnswers,
-		solvency: solvency{waiting: map[*balance][]*commit{}},
 	}
 }
 
@@ -80,12 +81,14 @@ func (a *Auditor) Add(pair history.Pair) {
 		a.wrong("dropped", "%s", asked.ID)
 	case asked != nil:
 		a.takeAnswer(asked, answer)
-		if a.untilRound--; a.untilRound <= 0 {
+		a.untilRound--
+		if a.untilRound <= 0 {
 			a.round(asked.AtMs - history.RoundingMs - a.slackMs)
-			a.untilRound = max(a.roundAnswers, len(a.commits)*a.roundAnswers/roundAnswers)
+			a.untilRound = max(a.roundAnswers, a.order.Len()*a.roundAnswers/roundAnswers)
 		}
 	case answer.Holds != nil:
-		if a.samples++; a.lastSample == nil || answer.AtMs >= a.lastSample.AtMs {
+		a.samples++
+		if a.lastSample == nil || answer.AtMs >= a.lastSample.AtMs {
 			a.lastSample = answer
 		}
 	case answer.Kind == "":
@@ -97,39 +100,29 @@ func (a *Auditor) Add(pair history.Pair) {
 
 func (a *Auditor) round(arrivedMs float64) {
 	a.placeWriters(arrivedMs)
-	for _, c := range a.commits {
-		if !c.replayed && c.savedMs < arrivedMs {
+	a.unreplayed = slices.DeleteFunc(a.unreplayed, func(c *commit) bool {
+		if c.SavedMs < arrivedMs {
 			a.replay(c)
 		}
+		return c.Known
+	})
+	replayedMs := a.order.HorizonBehind(arrivedMs)
+	narrowedMs := a.order.HorizonBehind(replayedMs)
+	for _, c := range a.order.Narrow() {
+		a.wrong("no serial order", "%s", strings.Join(c.Chain(), " before "))
 	}
-	replayedMs := a.horizonBehind(arrivedMs)
-	narrowedMs := a.horizonBehind(replayedMs)
-	for _, c := range narrow(a.commits) {
-		a.wrong("no serial order", "%s", c.id)
-	}
-	a.solvency.sweep(a.commits, narrowedMs, func(c *commit, key string) { a.wrong("overdraft", "%s took %s below zero", c.id, key) })
+	a.order.Sweep(narrowedMs, func(c *serial.Commit, key string) { a.wrong("overdraft", "%s took %s below zero", c.Name, key) })
 	foldMs := narrowedMs
 	a.observations = slices.DeleteFunc(a.observations, func(o observation) bool {
-		if o.endMs >= narrowedMs {
-			foldMs = min(foldMs, o.startMs)
+		if o.EndMs >= narrowedMs {
+			foldMs = min(foldMs, o.StartMs)
 			return false
 		}
 		o.judge()
 		return true
 	})
-	a.commits = slices.DeleteFunc(a.commits, func(c *commit) bool { return c.fold(foldMs) })
+	a.order.Fold(foldMs)
 	a.books.fold()
-}
-
-// horizonBehind is a moment such that every commit sent before it was saved before the given one.
-func (a *Auditor) horizonBehind(ms float64) float64 {
-	horizon := ms
-	for _, c := range a.commits {
-		if c.savedMs >= ms {
-			horizon = min(horizon, c.sentMs)
-		}
-	}
-	return horizon
 }
 
 // Finish judges whatever is left of the history. CheckState may follow it.
@@ -155,7 +148,8 @@ func (a *Auditor) wrong(kind, format string, args ...any) {
 		i, a.violations = len(a.violations), append(a.violations, Violation{Kind: kind})
 	}
 	v := &a.violations[i]
-	if v.Count++; v.Count <= shownPerKind {
+	v.Count++
+	if v.Count <= shownPerKind {
 		v.Examples = append(v.Examples, fmt.Sprintf(format, args...))
 	}
 }

@@ -81,7 +81,7 @@ func (r run) audit(t *testing.T, roundAnswers int) (kinds []string, mostHeld int
 	a.roundAnswers, a.ShortNames = roundAnswers, r.shortNames
 	must(t, history.Join(w, []*jsonl.Reader{jsonl.NewReader("history", strings.NewReader(r.history))}, func(pair history.Pair) {
 		a.Add(pair)
-		mostHeld = max(mostHeld, len(a.commits))
+		mostHeld = max(mostHeld, a.order.Len())
 	}))
 	a.Finish()
 	must(t, a.CheckState(jsonl.NewReader("state", strings.NewReader(r.state))))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"harbourline.example/calltree/internal/scenario/serial"
 	"harbourline.example/calltree/internal/scenario/workload"
 )
 
@@ -27,9 +28,9 @@ type books struct {
 	tariffs  *records[workload.Tariff]
 	rates    *records[workload.Rate]
 	inserts  *records[fingerprint] // declarations and policies, as canonical JSON
-	balances map[string]*balance
-	folded   map[fingerprint]amount // the balances that are not live
-	created  map[string]keySet      // by ledger, the keys that exist now and did not at genesis
+	balances map[string]*serial.Balance
+	folded   map[fingerprint]serial.Amount // the balances that are not live
+	created  map[string]keySet             // by ledger, the keys that exist now and did not at genesis
 }
 
 const null = "null"
@@ -43,23 +44,22 @@ func newBooks(genesis workload.Genesis) *books {
 		tariffs:  newRecords(func(key string) workload.Tariff { return genesis.Value(key).(workload.Tariff) }),
 		rates:    newRecords(func(key string) workload.Rate { return genesis.Value(key).(workload.Rate) }),
 		inserts:  newRecords(func(string) fingerprint { return fingerprintOf(null) }),
-		balances: map[string]*balance{}, folded: map[fingerprint]amount{}, created: map[string]keySet{},
+		balances: map[string]*serial.Balance{}, folded: map[fingerprint]serial.Amount{}, created: map[string]keySet{},
 	}
 }
 
-func (b *books) balance(key string) *balance {
+func (b *books) balance(key string) *serial.Balance {
 	if b.balances[key] == nil {
-		settled := b.settledBalance(key)
-		b.balances[key] = &balance{first: settled, most: settled}
+		b.balances[key] = serial.NewBalance(key, b.settledBalance(key))
 	}
 	return b.balances[key]
 }
 
-func (b *books) settledBalance(key string) amount {
+func (b *books) settledBalance(key string) serial.Amount {
 	if folded, ok := b.folded[fingerprintOf(key)]; ok {
 		return folded
 	}
-	return amountOf(b.genesis.Value(key).(int64))
+	return serial.AmountOf(b.genesis.Value(key).(int64))
 }
 
 func (b *books) fold() {
@@ -68,23 +68,23 @@ func (b *books) fold() {
 	b.rates.fold()
 	b.inserts.fold()
 	for key, balance := range b.balances {
-		if balance.fold(); len(balance.changes) == 0 {
-			b.folded[fingerprintOf(key)] = balance.first
+		if value, settled := balance.Fold(); settled {
+			b.folded[fingerprintOf(key)] = value
 			delete(b.balances, key)
 		}
 	}
 }
 
 // couldRead reports whether a committed read of a key could have given this value.
-func (b *books) couldRead(key string, value jsontext.Value, during span) bool {
+func (b *books) couldRead(key string, value jsontext.Value, during serial.Span) bool {
 	text := workload.Canonical(value)
 	switch b.genesis.Value(key).(type) {
 	case int64:
 		number, err := strconv.ParseInt(text, 10, 64)
 		if live := b.balances[key]; live != nil {
-			return err == nil && live.couldBe(amountOf(number), during)
+			return err == nil && live.CouldBe(serial.AmountOf(number), during)
 		}
-		return err == nil && amountOf(number) == b.settledBalance(key)
+		return err == nil && serial.AmountOf(number) == b.settledBalance(key)
 	case workload.Cargo:
 		return anyHasText(b.titles.during(key, during), cargoText, text)
 	case workload.Tariff:

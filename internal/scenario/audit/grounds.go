@@ -1,9 +1,16 @@
 package audit
 
-import "harbourline.example/calltree/internal/scenario/workload"
+import (
+	"math"
+
+	"harbourline.example/calltree/internal/scenario/serial"
+	"harbourline.example/calltree/internal/scenario/workload"
+)
+
+var maxBalance = serial.AmountOf(math.MaxInt64)
 
 // grounds is every code that a call could rightly have been rejected with during a span.
-func (b *books) grounds(asked *workload.Line, during span) codes {
+func (b *books) grounds(asked *workload.Line, during serial.Span) codes {
 	c, faults := parseCall(asked, b.genesis)
 	if c == nil {
 		return faults
@@ -45,11 +52,11 @@ func (c *call) titleGrounds(t title) codes {
 	return 0
 }
 
-func (b *books) balanceGrounds(e *effects, during span) (grounds codes) {
+func (b *books) balanceGrounds(e *effects, during serial.Span) (grounds codes) {
 	for _, changed := range e.changes {
-		low, high := b.balance(changed.key).bounds(during)
-		grounds |= insufficient.when(low.plus(changed.delta).negative())
-		grounds |= invalid.when(changed.delta.negated().exceeds(maxBalance) || high.plus(changed.delta).exceeds(maxBalance))
+		low, high := b.balance(changed.key).Bounds(during)
+		grounds |= insufficient.when(low.Plus(changed.delta).Negative())
+		grounds |= invalid.when(changed.delta.Negated().Exceeds(maxBalance) || high.Plus(changed.delta).Exceeds(maxBalance))
 	}
 	return grounds
 }

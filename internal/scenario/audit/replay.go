@@ -4,14 +4,15 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"unique"
 
+	"harbourline.example/calltree/internal/scenario/serial"
 	"harbourline.example/calltree/internal/scenario/workload"
 )
 
 // admit queues a commit for replay, and for a place among the writers of the record that it changes.
 func (a *Auditor) admit(c *commit) {
-	a.commits = append(a.commits, c)
+	a.order.Add(&c.Commit)
+	a.unreplayed = append(a.unreplayed, c)
 	switch c.method {
 	case workload.Sell, workload.Finance, workload.Repay:
 		a.books.titles.expect(c.key(workload.CargoKey, c.cargo), c)
@@ -20,9 +21,9 @@ func (a *Auditor) admit(c *commit) {
 	case workload.SetRate:
 		a.books.rates.expect(c.key(workload.RateKey, c.currency), c)
 	case workload.Statement:
-		a.observations = append(a.observations, observation{c.during(), func() {
-			if !a.books.balance(c.key(workload.FundsKey, c.pool)).couldBe(amountOf(c.claimed.Funds), c.during()) {
-				a.wrong("dirty or stale read", "%s: %s", c.id, c.result)
+		a.observations = append(a.observations, observation{c.During(), func() {
+			if !a.books.balance(c.key(workload.FundsKey, c.pool)).CouldBe(serial.AmountOf(c.claimed.Funds), c.During()) {
+				a.wrong("dirty or stale read", "%s: %s", c.Name, c.result)
 			}
 		}})
 	}
@@ -63,27 +64,27 @@ func place[V any](a *Auditor, rs *records[V], n numbering[V], arrivedMs float64,
 	for key, r := range rs.live {
 		slices.SortStableFunc(r.unplaced, func(x, y *commit) int { return cmp.Compare(n.claimed(x), n.claimed(y)) })
 		for ; len(r.unplaced) > 0; r.unplaced = r.unplaced[1:] {
-			c, next := r.unplaced[0], n.of(r.last())+1
-			if n.claimed(c) > next && !slices.ContainsFunc(r.unplaced, func(c *commit) bool { return c.savedMs < arrivedMs }) {
+			c, next := r.unplaced[0], n.of(r.Last())+1
+			if n.claimed(c) > next && !slices.ContainsFunc(r.unplaced, func(c *commit) bool { return c.SavedMs < arrivedMs }) {
 				break
 			}
 			if n.claimed(c) != next {
-				a.wrong("lost or doubled write", "%s: %s should have %s %d", key, c.id, n.name, next)
+				a.wrong("lost or doubled write", "%s: %s should have %s %d", key, c.Name, n.name, next)
 			}
-			r.write(c, write(c, r.last()))
+			r.Write(&c.Commit, write(c, r.Last()))
 		}
 	}
 }
 
 func (a *Auditor) moveTitle(c *commit, before title) title {
-	after := title{owner: before.owner, version: before.version + 1}
+	c.found = before
+	after := c.moved(before)
 	allowed := before.lien() && c.signedFor(before.owner.Value())
-	if c.repaid = before; c.trades() {
+	if c.trades() {
 		allowed = !before.lien() && before.owner.Value() == c.payee
-		after.owner, after.pool, after.loan = unique.Make(c.payer), unique.Make(c.pool), c.advance
 	}
 	if !allowed {
-		a.wrong("title rule broken", "%s on %s", c.id, cargoText(before))
+		a.wrong("title rule broken", "%s on %s", c.Name, cargoText(before))
 	}
 	if before.lien() != after.lien() {
 		a.books.note(c.key(workload.LoanKey, c.cargo), after.lien())
@@ -94,60 +95,57 @@ func (a *Auditor) moveTitle(c *commit, before title) title {
 // seen is the value of a record that a commit says it read, which must fit the commit's times.
 func seen[V any](a *Auditor, c *commit, rs *records[V], n numbering[V], key string) V {
 	r := rs.get(key)
-	index := n.claimed(c) - n.of(r.values[0])
-	if low, high := r.window(c.during()); index < int64(low) || index >= int64(high) {
-		a.wrong("stale or future version", "%s: %s at %s %d", c.id, key, n.name, n.claimed(c))
-		return r.values[0]
+	index := n.claimed(c) - n.of(r.Values[0])
+	if low, high := r.Window(c.During()); index < int64(low) || index >= int64(high) {
+		a.wrong("stale or future version", "%s: %s at %s %d", c.Name, key, n.name, n.claimed(c))
+		return r.Values[0]
 	}
 	// A rate is only a quote, and has no place in the serial order.
 	if n.name != ticks.name {
-		r.read(c, int(index))
+		r.Read(&c.Commit, int(index))
 	}
-	return r.values[index]
+	return r.Values[index]
 }
 
 func (a *Auditor) replay(c *commit) {
-	c.replayed = true
+	c.Known = true
 	var tariff workload.Tariff
 	var rate workload.Rate
 	if c.clears() {
-		if tariff = seen(a, c, a.books.tariffs, editions, c.key(workload.TariffKey, c.country)); tariff.Embargoed {
-			a.wrong("embargo broken", "%s", c.id)
+		tariff = seen(a, c, a.books.tariffs, editions, c.key(workload.TariffKey, c.country))
+		if tariff.Embargoed {
+			a.wrong("embargo broken", "%s", c.Name)
 		}
 	}
 	if c.converts() {
 		rate = seen(a, c, a.books.rates, ticks, c.key(workload.RateKey, c.currency))
 	}
-	e := c.effects(tariff.Bps, rate.Rate, c.repaid)
-	if expected := a.expectedResult(c, e); c.result != expected {
-		a.wrong("wrong result", "%s: %s, not %s", c.id, c.result, expected)
+	if c.method == workload.Inspect {
+		c.found = seen(a, c, a.books.titles, versions, c.key(workload.CargoKey, c.cargo))
 	}
-	c.movements = make([]movement, 0, len(e.changes))
+	e := c.effects(tariff.Bps, rate.Rate, c.found)
+	if expected := c.expectedResult(e); c.result != expected {
+		a.wrong("wrong result", "%s: %s, not %s", c.Name, c.result, expected)
+	}
 	for _, changed := range e.changes {
-		balance := a.books.balance(changed.key)
-		balance.changes = append(balance.changes, change{c, changed.delta})
-		c.movements = append(c.movements, movement{changed.key, balance, changed.delta})
+		a.books.balance(changed.key).Move(&c.Commit, changed.delta)
 	}
-	if c.clears() {
-		a.insert(c, workload.DeclarationKey, fmt.Sprintf(`{"country":"%s","duty":%s,"value":%d}`, c.country, e.duty, c.amount))
+	deal := c.Name
+	if !a.ShortNames {
+		deal = c.dealName()
 	}
-	if c.insurer != "" {
-		a.insert(c, workload.PolicyKey, fmt.Sprintf(`{"cargo":"%s","insurer":"%s","value":%d}`, c.cargo, c.insurer, c.amount))
-	}
+	e.insert(deal, func(key, text string) {
+		a.books.inserts.get(key).Write(&c.Commit, fingerprintOf(text))
+		a.books.note(key, true)
+	})
 }
 
-func (a *Auditor) insert(c *commit, prefix, text string) {
-	deal := c.id
-	if !a.ShortNames {
-		deal = workload.DealName(c.home.Name(c.method), c.signers[0], c.id)
-	}
-	key := c.key(prefix, deal)
-	a.books.inserts.get(key).write(c, fingerprintOf(text))
-	a.books.note(key, true)
+func (c *commit) dealName() string {
+	return workload.DealName(c.home.Name(c.method), c.signers[0], c.Name)
 }
 
 // expectedResult takes the commit's claims as they are, since those are checked against the records.
-func (a *Auditor) expectedResult(c *commit, e *effects) string {
+func (c *commit) expectedResult(e *effects) string {
 	version, edition, tick := c.claimed.Version, c.claimed.Edition, c.claimed.Tick
 	if c.currency == workload.USD {
 		tick = 0
@@ -163,7 +161,7 @@ func (a *Auditor) expectedResult(c *commit, e *effects) string {
 	case workload.Remit:
 		return fmt.Sprintf(`{"cost":%s,"edition":%d,"tick":%d}`, e.cost, edition, tick)
 	case workload.Inspect:
-		t := seen(a, c, a.books.titles, versions, c.key(workload.CargoKey, c.cargo))
+		t := c.found
 		return fmt.Sprintf(`{"lien":%t,"loan":%d,"owner":"%s","version":%d}`, t.lien(), t.loan, t.owner.Value(), t.version)
 	case workload.Statement:
 		return fmt.Sprintf(`{"funds":%d}`, c.claimed.Funds)

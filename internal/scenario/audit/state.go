@@ -7,6 +7,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"harbourline.example/calltree/internal/ops/jsonl"
+	"harbourline.example/calltree/internal/scenario/serial"
 	"harbourline.example/calltree/internal/scenario/workload"
 )
 
@@ -32,7 +33,7 @@ func (b *books) note(key string, exists bool) {
 func (b *books) expectedKeys(ledger string) keySet {
 	keys := b.created[ledger]
 	for key := range b.genesis.Keys(ledger) {
-		if _, isBalance := b.genesis.Value(key).(int64); !isBalance || b.settledBalance(key) != (amount{}) {
+		if _, isBalance := b.genesis.Value(key).(int64); !isBalance || b.settledBalance(key) != (serial.Amount{}) {
 			keys = keys.with(key)
 		}
 	}
@@ -60,7 +61,7 @@ func (a *Auditor) CheckState(state *jsonl.Reader) error {
 		} else if err != nil {
 			return err
 		}
-		if !a.books.untouchedCargo(line.Key, line.Value) && !a.books.couldRead(line.Key, line.Value, span{}) {
+		if !a.books.untouchedCargo(line.Key, line.Value) && !a.books.couldRead(line.Key, line.Value, serial.Span{}) {
 			a.wrong("wrong final state", "%s is %s", line.Key, line.Value)
 		}
 		if ledger := workload.LedgerOf(line.Key); string(line.Value) != "0" {

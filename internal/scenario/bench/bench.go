@@ -29,6 +29,8 @@ type Options struct {
 	SlackMs float64
 	// Followers is how many programs of each institution follow its history during the run.
 	Followers int
+	// Statuses is how many status queries are sent for each deal.
+	Statuses int
 	// Progress, if not nil, is called about once a second while the load runs.
 	Progress func(Progress)
 }
@@ -81,6 +83,10 @@ func Run(ctx context.Context, network *Network, w *workload.Workload, options Op
 // complete adds to a report what only the driver knows.
 func (d *driver) complete(r *Report) *Report {
 	r.Usage, r.Following, r.Limits, r.ClockSteps, r.Troubles = d.usage, d.following, d.network.limits, d.steps, d.troubles
+	r.Leaders, r.Hops = d.terms, d.hops
+	if d.options.Statuses > 0 {
+		r.Statuses = &d.statuses
+	}
 	return r
 }
 

@@ -39,7 +39,10 @@ type driver struct {
 
 	followers *followers
 	following *Following
+	statuses  Statuses
 	steps     []Step
+	terms     []Term
+	hops      []Hop
 
 	mu       sync.Mutex
 	troubles []string
@@ -78,6 +81,8 @@ func (d *driver) run(ctx context.Context, to io.Writer) error {
 	var watchers sync.WaitGroup
 	watchers.Go(func() { d.usage = d.network.measure(watching) })
 	watchers.Go(func() { d.steps = d.watchClock(watching) })
+	watchers.Go(func() { d.terms = d.watchLeaders(watching) })
+	watchers.Go(func() { d.hops = d.measureHops(watching) })
 	watchers.Go(func() { d.reportProgress(watching) })
 	watchers.Go(func() { d.sampleHolds(watching) })
 	watchers.Go(func() { d.profileMiddle(ctx) })
@@ -135,7 +140,8 @@ func (s Share) has(line *workload.Line) bool {
 func (d *driver) awaitStart(ctx context.Context) error {
 	wait := time.Duration(len(d.followers.all)) * followerStart
 	if !d.options.Start.IsZero() {
-		if wait = time.Until(d.options.Start); wait < 0 {
+		wait = time.Until(d.options.Start)
+		if wait < 0 {
 			return errors.New("the start time passed before the driver was ready")
 		}
 	}
@@ -161,6 +167,7 @@ func (d *driver) dispatch(ctx context.Context, lines <-chan *workload.Line, faul
 			d.read(line, answer)
 		} else {
 			d.call(line, answer)
+			d.askStatuses(ctx, line)
 		}
 	}
 	return latestMs

@@ -13,7 +13,6 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/internal/ops/jsonl"
-	"harbourline.example/calltree/internal/scenario/workload"
 )
 
 // exportsAtOnce is how many ledgers are read together. Hundreds of validators would fill the driver's link until some
@@ -50,7 +49,7 @@ func (n *Network) export(ctx context.Context, path string) error {
 				return n.exportLedger(ctx, ledger, func(key string, value []byte) {
 					mu.Lock()
 					defer mu.Unlock()
-					line.Key, line.Value = ledger+"/"+key, value
+					line.Key, line.Value = key, value
 					out.Write(&line)
 				})
 			})
@@ -67,28 +66,20 @@ type summary struct {
 
 // exportLedger yields the keys of the first seat.
 func (n *Network) exportLedger(ctx context.Context, ledger string, yield func(key string, value []byte)) error {
-	validators, err := n.Client.Validators(ledger)
+	validators, err := n.canvass(ledger).Keepers(ctx, recoveryTime)
 	if err != nil {
 		return err
 	}
-	observers, err := n.levelObservers(ctx, ledger, validators[0])
-	if err != nil {
-		return err
-	}
-	validators = append(validators, observers...)
-	seed := maphash.MakeSeed()
-	summaries, err := each(validators, func(seat int, v *client.Validator) (s summary, err error) {
-		err = v.Export(ctx, n.Signer(workload.Auditor), func(key string, value []byte) error {
-			s.keys, s.hash = s.keys+1, maphash.Comparable(seed, [3]uint64{s.hash, maphash.String(seed, key), maphash.Bytes(seed, value)})
-			if seat == 0 {
-				yield(key, value)
-			}
-			return nil
-		})
-		return s, err
+	seed, summaries := maphash.MakeSeed(), make([]summary, len(validators))
+	err = n.canvass(ledger).Export(ctx, validators, func(seat int, key string, value []byte) {
+		s := &summaries[seat]
+		s.keys, s.hash = s.keys+1, maphash.Comparable(seed, [3]uint64{s.hash, maphash.String(seed, key), maphash.Bytes(seed, value)})
+		if seat == 0 {
+			yield(key, value)
+		}
 	})
 	if err != nil {
-		return fmt.Errorf("reading the state of %s: %w", ledger, err)
+		return err
 	}
 	for seat, s := range summaries {
 		if s != summaries[0] {
@@ -97,26 +88,4 @@ func (n *Network) exportLedger(ctx context.Context, ledger string, yield func(ke
 		}
 	}
 	return nil
-}
-
-// levelObservers returns a ledger's observers, once each has every block that a validator has now.
-func (n *Network) levelObservers(ctx context.Context, ledger string, seat *client.Validator) ([]*client.Validator, error) {
-	wanted, err := seat.Health(ctx)
-	if err != nil || len(wanted.Observers) == 0 {
-		return nil, err
-	}
-	observers, err := n.Client.Observers(ctx, ledger)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, recoveryTime)
-	defer cancel()
-	for _, observer := range observers {
-		for health, _ := observer.Health(ctx); health.GetHeight() < wanted.Height; health, _ = observer.Health(ctx) {
-			if !sleep(ctx, sampleEvery) {
-				return nil, fmt.Errorf("observer %s has not reached block %d", observer.Name, wanted.Height)
-			}
-		}
-	}
-	return observers, nil
 }

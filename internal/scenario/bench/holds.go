@@ -1,14 +1,11 @@
 package bench
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
-	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/scenario/canvass"
 	"harbourline.example/calltree/internal/scenario/history"
 	"harbourline.example/calltree/internal/scenario/workload"
 	"harbourline.example/calltree/wire"
@@ -70,7 +67,9 @@ func (n *Network) gather(
 ) (map[string]history.Held, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	inspections, err := each(n.ledgers, func(i int, ledger string) (*wire.Inspection, error) { return inspect(ctx, i, ledger) })
+	inspections, err := canvass.Each(n.ledgers, func(i int, ledger string) (*wire.Inspection, error) {
+		return inspect(ctx, i, ledger)
+	})
 	sample := map[string]history.Held{}
 	for i, inspection := range inspections {
 		if inspection != nil {
@@ -78,17 +77,6 @@ func (n *Network) gather(
 		}
 	}
 	return sample, err
-}
-
-// each works on all the items at once, and returns the first one's error that has any.
-func each[Item, Result any](items []Item, work func(int, Item) (Result, error)) ([]Result, error) {
-	results, errs := make([]Result, len(items)), make([]error, len(items))
-	var working sync.WaitGroup
-	for i, item := range items {
-		working.Go(func() { results[i], errs[i] = work(i, item) })
-	}
-	working.Wait()
-	return results, cmp.Or(errs...)
 }
 
 func heldBy(inspection *wire.Inspection) history.Held {
@@ -112,31 +100,22 @@ func (n *Network) atRest(ctx context.Context) (map[string]history.Held, error) {
 	defer cancel()
 	n.Client.Refresh(refreshing)
 	return n.gather(ctx, inspectTime, func(ctx context.Context, _ int, ledger string) (*wire.Inspection, error) {
-		validators, err := n.Client.Validators(ledger)
-		if err != nil {
+		seats, err := n.canvass(ledger).Inspect(ctx)
+		switch {
+		case len(seats) == 0:
 			return nil, err
+		case err != nil:
+			return seats[0], err
 		}
-		seen, err := each(validators, func(_ int, v *client.Validator) (*wire.Inspection, error) {
-			return v.Inspect(ctx, n.Signer(workload.Auditor))
-		})
-		if err != nil {
-			return seen[0], err
-		}
-		return seen[0], unrest(seen)
+		return seats[0], unrest(seats)
 	})
 }
 
-func unrest(seats []*wire.Inspection) error {
+func unrest(seats canvass.Seats) error {
+	if err := seats.Disagreement(); err != nil || seats.InFlight() == 0 {
+		return err
+	}
 	first := seats[0]
-	for seat, other := range seats {
-		if other.Height != first.Height || !bytes.Equal(other.StateDigest, first.StateDigest) {
-			return fmt.Errorf("%s: seat 0 is at block %d with digest %.4x, and seat %d at block %d with %.4x",
-				first.Ledger, first.Height, first.StateDigest, seat, other.Height, other.StateDigest)
-		}
-	}
-	if held := heldBy(first).Counts; held != (history.Counts{}) || first.Undecided+first.Unacknowledged > 0 {
-		return fmt.Errorf("%s still holds %+v, and has %d undecided and %d unacknowledged trees",
-			first.Ledger, held, first.Undecided, first.Unacknowledged)
-	}
-	return nil
+	return fmt.Errorf("%s still holds %+v, and has %d undecided and %d unacknowledged trees",
+		first.Ledger, heldBy(first).Counts, first.Undecided, first.Unacknowledged)
 }

@@ -17,6 +17,7 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/harbourline"
 	"harbourline.example/calltree/internal/ops/config"
+	"harbourline.example/calltree/internal/scenario/canvass"
 	"harbourline.example/calltree/internal/scenario/workload"
 	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/testing/devnet"
@@ -72,6 +73,12 @@ func Start(ctx context.Context, w *workload.Workload, options Devnet) (*Network,
 		}
 		cfg.NetworkFaults = cfg.NetworkFaults || fault.Kinds[line.Kind].Network
 		cfg.Rewinds = cfg.Rewinds || line.Kind == "rewind"
+		if line.Kind == "sites" && line.AtMs == 0 { // Validators remember that a peer has been near, which a real site never is.
+			cfg.Layout = line.Layout
+		}
+		if line.Kind == "delay" && line.Between != "ledgers" && line.AtMs == 0 {
+			cfg.Delay = &line.Fault
+		}
 	}
 	for i, name := range w.Genesis.Ledgers() {
 		ledger := devnet.Ledger{
@@ -151,6 +158,10 @@ func (n *Network) Close() error {
 // Signer signs as a member.
 func (n *Network) Signer(member string) client.Signer {
 	return client.Signer{Name: member, Key: n.keys[member]}
+}
+
+func (n *Network) canvass(ledger string) canvass.Ledger {
+	return canvass.Ledger{Name: ledger, Client: n.Client, Auditor: n.Signer(workload.Auditor)}
 }
 
 func (n *Network) validators() []devnet.Validator {

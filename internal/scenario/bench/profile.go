@@ -4,13 +4,14 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"runtime/pprof"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"harbourline.example/calltree/internal/scenario/canvass"
 )
 
 // profile records NAME.cpu for the driver and each validator over a time, and then NAME.heap.
@@ -22,7 +23,7 @@ func (n *Network) profile(ctx context.Context, dir string, over time.Duration) e
 	for _, v := range n.validators() {
 		fetch := func(path, extension string) error {
 			return writeFile(filepath.Join(dir, v.Name+extension), func(file io.Writer) error {
-				return download(ctx, "http://"+v.AdminAddress+"/debug/pprof/"+path, file)
+				return canvass.Download(ctx, "http://"+v.AdminAddress+"/debug/pprof/"+path, file)
 			})
 		}
 		profiling.Go(func() error {
@@ -42,25 +43,8 @@ func (n *Network) profile(ctx context.Context, dir string, over time.Duration) e
 			}
 			defer pprof.StopCPUProfile()
 			sleep(ctx, over)
-			return nil
+			return writeFile(filepath.Join(dir, "driver.memory"), pprof.WriteHeapProfile)
 		})
 	})
 	return profiling.Wait()
-}
-
-func download(ctx context.Context, url string, to io.Writer) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s: %s", url, response.Status)
-	}
-	_, err = io.Copy(to, response.Body)
-	return err
 }

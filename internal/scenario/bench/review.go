@@ -34,6 +34,9 @@ type Report struct {
 	ClockSteps []Step     `json:"clock_steps,omitzero"`
 	Usage      *Usage     `json:"usage,omitzero"`
 	Following  *Following `json:"following,omitzero"`
+	Statuses   *Statuses  `json:"statuses,omitzero"`
+	Leaders    []Term     `json:"leaders,omitzero"`
+	Hops       []Hop      `json:"hops,omitzero"`
 	// Limits are those that were changed from their defaults for the run.
 	Limits     string            `json:"limits,omitzero"`
 	Violations []audit.Violation `json:"violations"`
@@ -126,7 +129,10 @@ func (r *Report) Print(out io.Writer) {
 		r.Figures.Print(out)
 		fmt.Fprintf(out, "Deals       %.0f committed a second, p50 %s ms, p99 %s ms, %d of %d refused\n",
 			r.CommittedPerS, figures.Latency(r.P50Ms), figures.Latency(r.P99Ms), r.Refused, r.Count)
+		fmt.Fprintf(out, "Seconds     the worst was second %d, with p99 %s ms; %d had a p99 over 1 s\n",
+			r.Worst.Second, figures.Latency(r.Worst.P99Ms), r.Worst.Slow)
 	}
+	printTerms(out, r.Leaders)
 	if r.Seed != nil {
 		fmt.Fprintf(out, "Seed        %d\n", *r.Seed)
 	}
@@ -135,6 +141,9 @@ func (r *Report) Print(out io.Writer) {
 	}
 	if r.Following != nil {
 		r.Following.print(out)
+	}
+	if r.Statuses != nil {
+		r.Statuses.print(out)
 	}
 	if r.Usage != nil {
 		r.Usage.print(out, deals)

@@ -8,6 +8,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/scenario/canvass"
 	"harbourline.example/calltree/internal/scenario/history"
 	"harbourline.example/calltree/internal/scenario/workload"
 )
@@ -25,13 +26,15 @@ func (n *Network) Call(line *workload.Line) client.Call {
 
 func (d *driver) call(line *workload.Line, answer *history.Line) {
 	call := d.network.Call(line)
-	if call.Patience = line.Patience() - workload.Milliseconds(answer.SentMs-line.AtMs); call.Patience <= 0 {
+	call.Patience = line.Patience() - workload.Milliseconds(answer.SentMs-line.AtMs)
+	if call.Patience <= 0 {
 		call.Patience = client.OneAttempt
 	}
 	d.longest = max(d.longest, line.Patience()+line.Deadline())
 	d.network.Client.Go(call, client.Callbacks{
 		Saved: func(_ *client.Outcome, err error) {
-			if answer.SavedMs = d.nowMs(); err != nil {
+			answer.SavedMs = d.nowMs()
+			if err != nil {
 				d.fail(answer, err)
 			}
 		},
@@ -76,14 +79,7 @@ func (d *driver) fail(answer *history.Line, err error) {
 	if failure, ok := errors.AsType[*client.Error](err); ok {
 		answer.Attempts, answer.Code, answer.Ledger, answer.Reason = failure.Attempts, failure.Code, failure.Ledger, failure.Reason
 	}
-	switch {
-	case errors.Is(err, client.ErrRejected), errors.Is(err, client.ErrInvalid):
-		d.finish(answer, history.Rejected)
-	case errors.Is(err, client.ErrRefused):
-		d.finish(answer, history.Refused)
-	default:
-		d.finish(answer, history.Unknown)
-	}
+	d.finish(answer, canvass.Failure(err))
 }
 
 func (d *driver) finish(answer *history.Line, outcome string) {

@@ -21,7 +21,9 @@ type Usage struct {
 	DriverCPUSeconds float64 `json:"driver_cpu_seconds"`
 	DriverPeakMB     int     `json:"driver_peak_mb"`
 	// LatestSendMs is the furthest that the driver fell behind the workload.
-	LatestSendMs        float64 `json:"latest_send_ms"`
+	LatestSendMs float64 `json:"latest_send_ms"`
+	// ProxyLateMs is how much the proxy added to a delay that it was to give, on average.
+	ProxyLateMs         float64 `json:"proxy_late_ms,omitzero"`
 	Validators          int     `json:"validators"`
 	ValidatorCPUSeconds float64 `json:"validator_cpu_seconds"`
 	// MeanMB and LargestMB are the validators' resident memory, sampled each second.
@@ -40,6 +42,9 @@ func (n *Network) measure(ctx context.Context) *Usage {
 		u.DriverCPUSeconds, u.ValidatorCPUSeconds = driver-driverBefore, validators-validatorsBefore
 	}
 	u.Seconds, u.Work = time.Since(began).Seconds(), workBetween(workBefore, n.work(context.WithoutCancel(ctx)))
+	if n.devnet != nil {
+		u.ProxyLateMs = 1000 * n.devnet.Lateness().Seconds()
+	}
 	return u
 }
 
@@ -50,7 +55,8 @@ func (n *Network) sample(u *Usage) (driverSeconds, validatorSeconds float64) {
 	validators := n.validators()
 	var running, totalMB, largestMB int
 	for _, v := range validators {
-		if validatorSeconds += v.EndedCPU.Seconds(); v.PID != 0 {
+		validatorSeconds += v.EndedCPU.Seconds()
+		if v.PID != 0 {
 			seconds, mb := measureProcess(v.PID)
 			validatorSeconds, running, totalMB, largestMB = validatorSeconds+seconds, running+1, totalMB+mb, max(largestMB, mb)
 		}
@@ -91,4 +97,7 @@ func (u *Usage) print(out io.Writer, deals int) {
 	}
 	fmt.Fprintf(out, "Driver      %s, %d MB; it sent at most %.0f ms late\n",
 		cost(u.DriverCPUSeconds), u.DriverPeakMB, math.Ceil(u.LatestSendMs))
+	if u.ProxyLateMs > 0 {
+		fmt.Fprintf(out, "Proxy       it added %.2f ms of its own to a delay, on average\n", u.ProxyLateMs)
+	}
 }

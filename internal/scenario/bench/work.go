@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
+	"harbourline.example/calltree/internal/scenario/canvass"
 	"harbourline.example/calltree/internal/testing/devnet"
 )
 
@@ -18,6 +19,8 @@ type Work struct {
 	CertificateSeconds float64 `json:"certificate_seconds"`
 	Signatures         float64 `json:"signatures"`
 	SignatureSeconds   float64 `json:"signature_seconds"`
+
+	phases map[string]total
 }
 
 // work reads the metrics of the validators that answer, by process.
@@ -25,7 +28,7 @@ func (n *Network) work(ctx context.Context) map[int]Work {
 	ctx, cancel := context.WithTimeout(ctx, inspectTime)
 	defer cancel()
 	validators, byProcess := n.validators(), map[int]Work{}
-	scraped, _ := each(validators, func(_ int, v devnet.Validator) (*Work, error) { return scrape(ctx, v.AdminAddress) })
+	scraped, _ := canvass.Each(validators, func(_ int, v devnet.Validator) (*Work, error) { return scrape(ctx, v.AdminAddress) })
 	for i, work := range scraped {
 		if work != nil {
 			byProcess[validators[i].PID] = *work
@@ -36,7 +39,7 @@ func (n *Network) work(ctx context.Context) map[int]Work {
 
 func scrape(ctx context.Context, address string) (*Work, error) {
 	var text bytes.Buffer
-	if err := download(ctx, "http://"+address+"/metrics", &text); err != nil {
+	if err := canvass.Download(ctx, "http://"+address+"/metrics", &text); err != nil {
 		return nil, err
 	}
 	parser := expfmt.NewTextParser(model.UTF8Validation)
@@ -44,7 +47,14 @@ func scrape(ctx context.Context, address string) (*Work, error) {
 	if err != nil {
 		return nil, err
 	}
-	var w Work
+	w := Work{phases: map[string]total{}}
+	for _, phase := range families["calltree_block_phase_seconds"].GetMetric() {
+		for _, label := range phase.Label {
+			if histogram := phase.GetHistogram(); label.GetName() == "phase" {
+				w.phases[label.GetValue()] = total{histogram.GetSampleSum(), float64(histogram.GetSampleCount())}
+			}
+		}
+	}
 	for _, height := range families["calltree_height"].GetMetric() {
 		w.Blocks = height.GetGauge().GetValue()
 	}

@@ -258,17 +258,21 @@ func (s *sequence) warmUp() {
 
 const largeRecords = 256
 
+func (w *world) storeLargeRecords() {
+	for n := range largeRecords {
+		w.store.Set("c/r/"+strconv.Itoa(n), hold.Record(filler))
+	}
+	// The store would otherwise write these out beside the input's blocks, and memory is counted for the whole process.
+	check(w.store.Commit(w.store.Freeze(), []byte("record")))
+	check(w.store.Settle(context.Background()))
+}
+
 func sequences(trees, keys int) target {
 	return func(in input) cost {
 		c := planned{new(int)}
 		s := &sequence{world: newWorld(c), trees: trees, keys: keys}
 		s.prepaid = c.prepaid
-		for n := range largeRecords {
-			s.store.Set("c/r/"+strconv.Itoa(n), hold.Record(filler))
-		}
-		// The store would otherwise write these out beside the input's blocks, and memory is counted for the whole process.
-		check(s.store.Commit(s.store.Freeze(), []byte("record")))
-		check(s.store.Settle(context.Background()))
+		s.storeLargeRecords()
 		funds := plan{Operations: [2]uint8{6, 9}, Keys: 1, Bytes: 1024}
 		s.submit(s.newCalls(1, func(int) []byte { return funds.encoded() }))
 		s.warmUp()

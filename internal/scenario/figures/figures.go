@@ -28,6 +28,8 @@ type Figures struct {
 	PeakLocks    int      `json:"peak_locks"`
 	Phases       []Phase  `json:"phases,omitempty"`
 	Seconds      []Second `json:"seconds"`
+	Worst        Worst    `json:"worst"`
+	Stages       []Stages `json:"stages,omitempty"`
 	// Periods has the deals that were due in each ten minutes, if the run was longer than that.
 	Periods []Group `json:"periods,omitempty"`
 }
@@ -119,11 +121,12 @@ type Tally struct {
 	outcomes map[string]int
 	faults   []*history.Line
 	holds    []*history.Line
+	stages   stageSums
 }
 
 // NewTally starts a tally for a run of a workload.
 func NewTally(w *workload.Workload) *Tally {
-	return &Tally{workload: w, repeats: map[string]int{}, outcomes: map[string]int{}}
+	return &Tally{workload: w, repeats: map[string]int{}, outcomes: map[string]int{}, stages: stageSums{}}
 }
 
 // Add takes the next pair that history.Join gives.
@@ -154,6 +157,9 @@ func (t *Tally) addAnswer(asked *workload.Line, answer *history.Line) {
 		t.repeats[asked.ID] = len(t.samples)
 	}
 	t.samples = append(t.samples, s)
+	if s.deal() && answer.Commit != nil {
+		t.stages.add(asked.AtMs, answer)
+	}
 }
 
 func newSample(asked *workload.Line, answer *history.Line) sample {
@@ -190,7 +196,7 @@ func (t *Tally) Figures() *Figures {
 	deals := where(t.samples, sample.deal)
 	f := &Figures{
 		Group: summarize(deals), CommittedPerS: committedPerSecond(deals), Outcomes: t.outcomes, Calls: map[string]Group{},
-		Phases: t.phases(), Seconds: seconds(deals), Periods: periods(deals),
+		Phases: t.phases(), Seconds: seconds(deals), Worst: worstOf(deals, 0), Stages: t.stages.bands(), Periods: periods(deals),
 	}
 	for index, samples := range groupBy(t.samples, func(s sample) int { return int(s.method) }) {
 		f.Calls[methods[index].name] = summarize(samples)
@@ -232,7 +238,8 @@ func summarize(samples []sample) Group {
 	var counts [refused + 1]int
 	waits := make([]float32, 0, len(samples))
 	for _, s := range samples {
-		if counts[s.outcome]++; s.outcome == committed || s.outcome == rejected {
+		counts[s.outcome]++
+		if s.outcome == committed || s.outcome == rejected {
 			waits = append(waits, s.waitMs)
 		}
 	}
@@ -259,7 +266,8 @@ func tenths(ms float64) float64 { return math.Round(ms*10) / 10 }
 func committedPerSecond(deals []sample) float64 {
 	firstMs, lastMs, commits := math.Inf(1), 0.0, 0.0
 	for _, s := range deals {
-		if firstMs = min(firstMs, float64(s.atMs)); s.outcome == committed {
+		firstMs = min(firstMs, float64(s.atMs))
+		if s.outcome == committed {
 			lastMs, commits = max(lastMs, s.endMs()), commits+1
 		}
 	}

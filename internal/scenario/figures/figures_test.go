@@ -82,3 +82,18 @@ func TestAPartitionIsToldApartFromItsBystanders(t *testing.T) {
 		t.Errorf("printed\n%s", &printed)
 	}
 }
+
+func TestAnOutageShowsInItsWorstSecondAndItsSecondHalf(t *testing.T) {
+	tally := figures.NewTally(&workload.Workload{EndMs: 8000})
+	tally.Add(history.Pair{Answer: &history.Line{AtMs: 2000, DoneMs: 2000, Fault: fault.Fault{Kind: "outage", Site: "london"}}})
+	for second, waitMs := range []float64{300, 300, 1500, 2500, 1100, 900, 800, 700} {
+		tally.Add(commit(ask(workload.Sell, float64(second)*1000), waitMs))
+	}
+	f := tally.Figures()
+	if p := f.Phases[1]; p.Worst.Second != 3 || *p.Worst.P99Ms != 2500 || p.Worst.SlowUntilMs != 3000 || *p.Settled.P99Ms != 900 {
+		t.Errorf("got %+v and %+v", p.Worst, p.Settled)
+	}
+	if s := f.Stages[0]; s.Sending+s.Entering+s.Running+s.Saving+s.Applying != (300+300+700+800)/4 {
+		t.Errorf("the stages of the quicker half do not add up: %+v", s)
+	}
+}

@@ -22,6 +22,9 @@ type Phase struct {
 	// TookMs is the longest that one of the faults took to take effect.
 	TookMs float64 `json:"took_ms"`
 	Group
+	// Settled is the deals of the phase's second half.
+	Settled Group `json:"settled"`
+	Worst   Worst `json:"worst"`
 	// PauseMs is the longest that any one ledger went without a deal being applied, counting pauses that end in this
 	// phase or begin in it.
 	PauseMs   float64    `json:"pause_ms"`
@@ -65,7 +68,8 @@ func (t *Tally) phases() (phases []Phase) {
 			together = len(left)
 		}
 		during := period{fromMs, math.Inf(1)}
-		if begun, left = left[:together], left[together:]; len(left) > 0 {
+		begun, left = left[:together], left[together:]
+		if len(left) > 0 {
 			during.untilMs = left[0].AtMs
 		}
 		phases = append(phases, t.phase(during, begun, deals, pauses))
@@ -77,7 +81,10 @@ func (t *Tally) phases() (phases []Phase) {
 }
 
 func (t *Tally) phase(during period, faults []*history.Line, deals []sample, pauses []period) Phase {
-	p := Phase{FromMs: during.fromMs, Group: summarize(where(deals, during.due))}
+	due, later := where(deals, during.due), period{(during.fromMs + min(during.untilMs, t.workload.EndMs)) / 2, during.untilMs}
+	p := Phase{
+		FromMs: during.fromMs, Group: summarize(due), Settled: summarize(where(due, later.due)), Worst: worstOf(due, during.fromMs),
+	}
 	for _, pause := range pauses {
 		if pause.untilMs > during.fromMs && pause.fromMs < during.untilMs-togetherMs {
 			p.PauseMs = max(p.PauseMs, tenths(pause.untilMs-max(pause.fromMs, during.fromMs)))

@@ -77,6 +77,14 @@ func (f *Figures) printPhases(out io.Writer) {
 			row("%.1f s\t%s\t%.0f\t%s\t%.0f", p.FromMs/1000, p.title(), p.TookMs, p.cells(), p.PauseMs)
 		}
 	})
+	table(out, "from\tsecond half: p50 ms\tp99 ms\tworst second\tits p99 ms\tp99 under 1 s after", func(row func(string, ...any)) {
+		for _, p := range f.Phases {
+			if p.Count > 0 {
+				row("%.1f s\t%s\t%s\t%d\t%s\t%.1f s", p.FromMs/1000, Latency(p.Settled.P50Ms), Latency(p.Settled.P99Ms),
+					p.Worst.Second, Latency(p.Worst.P99Ms), p.Worst.SlowUntilMs/1000)
+			}
+		}
+	})
 	for _, p := range f.Phases {
 		if p.Partition != nil {
 			p.Partition.print(out, p.title())

@@ -25,10 +25,10 @@ type Pair struct {
 // A history may be in any order. Join holds only what lies between the oldest unanswered line and the newest answered
 // one, which for a history in the order of its answers is as much as was once in flight.
 func Join(w *workload.Workload, histories []*jsonl.Reader, visit func(Pair)) error {
-	next, stop := iter.Pull2(w.Lines)
+	next, stop := iter.Pull2(ahead(w.Lines))
 	defer stop()
 	j := &joiner{next: next, visit: visit, unanswered: map[string][]*Pair{}, askedUntil: math.Inf(-1)}
-	for line, err := range merge(histories) {
+	for line, err := range ahead(merge(histories)) {
 		if err == nil {
 			err = j.take(line)
 		}
@@ -60,7 +60,8 @@ func (j *joiner) askThrough(ms float64) error {
 			j.askedUntil = math.Inf(1)
 			return err
 		}
-		if j.askedUntil = line.AtMs; line.Kind == "" {
+		j.askedUntil = line.AtMs
+		if line.Kind == "" {
 			pair := &Pair{Asked: line}
 			j.queue = append(j.queue, pair)
 			j.unanswered[line.ID] = append(j.unanswered[line.ID], pair)
@@ -119,7 +120,8 @@ func merge(histories []*jsonl.Reader) iter.Seq2[*Line, error] {
 				open, reachedMs = slices.Delete(open, behind, behind+1), slices.Delete(reachedMs, behind, behind+1)
 				continue
 			}
-			if reachedMs[behind] = line.AtMs; !yield(line, err) {
+			reachedMs[behind] = line.AtMs
+			if !yield(line, err) {
 				return
 			}
 		}

@@ -5,6 +5,7 @@ package inmemory
 import (
 	"encoding/json"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -16,14 +17,17 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// blockMs is the time between two blocks of a ledger.
-const blockMs = 25
+// usualBlockMs is the time between two blocks of a ledger, in a run that New prepares.
+const usualBlockMs = 25
 
 // Run is a workload's ledgers, and its calls, signed and sorted into blocks.
 type Run struct {
-	ledgers    []*testbed.Ledger
-	calls      map[slot][][]byte
-	unanswered int
+	Ledgers []*testbed.Ledger
+	// Calls is how many there are in all.
+	Calls int
+
+	unsent         map[slot][][]byte
+	round, blockMs int64
 }
 
 type slot struct {
@@ -37,22 +41,35 @@ func New(mix workload.Mix) (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Run{calls: map[slot][][]byte{}}
-	for line, err := range load.Lines {
+	return Prepare(ConfigOf(load.Genesis), load.Lines, usualBlockMs)
+}
+
+// Prepare prepares a run of the calls among some lines.
+func Prepare(config testbed.Config, lines iter.Seq2[*workload.Line, error], blockMs int64) (r *Run, err error) {
+	r = &Run{unsent: map[slot][][]byte{}, blockMs: blockMs}
+	for line, err := range lines {
 		if err != nil {
 			return nil, err
 		}
-		call := &wire.Call{Method: line.Call, Args: line.Args, Signers: line.Signers, Id: line.ID}
-		call.ExpiresMs = testbed.StartMs + 3600_000
+		if line.Call == "" {
+			continue
+		}
 		at := slot{int64(line.AtMs) / blockMs, workload.LedgerOf(line.Call)}
-		r.calls[at] = append(r.calls[at], testbed.SignCall(call, 1))
-		r.unanswered++
+		r.unsent[at] = append(r.unsent[at], signLine(line, 1))
+		r.Calls++
 	}
-	r.ledgers, err = testbed.New(configOf(load.Genesis))
+	r.Ledgers, err = testbed.New(config)
 	return r, err
 }
 
-func configOf(genesis workload.Genesis) testbed.Config {
+func signLine(line *workload.Line, attempt uint32) []byte {
+	call := &wire.Call{Method: line.Call, Args: line.Args, Signers: line.Signers, Id: line.ID}
+	call.ExpiresMs = testbed.StartMs + 3600_000
+	return testbed.SignCall(call, attempt)
+}
+
+// ConfigOf returns the scenario's ledgers, with a first state.
+func ConfigOf(genesis workload.Genesis) testbed.Config {
 	config := testbed.Config{Members: workload.Members}
 	for _, name := range genesis.Ledgers() {
 		other := func(d contract.Definition) bool { return d.Name != harbourline.ContractOf(name) }
@@ -66,22 +83,36 @@ func configOf(genesis workload.Genesis) testbed.Config {
 	return config
 }
 
+// NextPayloads returns the next block of each ledger, with all that the others have sent to it.
+func (r *Run) NextPayloads() []*wire.Payload {
+	payloads := make([]*wire.Payload, len(r.Ledgers))
+	for i, l := range r.Ledgers {
+		at := slot{r.round, l.Name}
+		payloads[i] = &wire.Payload{
+			Readings: l.Readings(testbed.StartMs + r.round*r.blockMs), Calls: r.unsent[at], Deliveries: l.Undelivered(r.Ledgers),
+		}
+		delete(r.unsent, at)
+	}
+	r.round++
+	return payloads
+}
+
+// AllSent reports whether every call has been in a payload.
+func (r *Run) AllSent() bool { return len(r.unsent) == 0 }
+
 // Finish passes blocks to execute until every call has an outcome. A refusal is an error, since nothing retries it.
 func (r *Run) Finish(execute func(*testbed.Ledger, *wire.Payload) (*ledger.Result, error)) error {
-	for round := int64(0); r.unanswered > 0; round++ {
-		payloads := make([]*wire.Payload, len(r.ledgers))
-		for i, l := range r.ledgers {
-			payloads[i] = &wire.Payload{Readings: l.Readings(testbed.StartMs + round*blockMs), Calls: r.calls[slot{round, l.Name}]}
-			payloads[i].Deliveries = l.Undelivered(r.ledgers)
-		}
-		for i, l := range r.ledgers {
+	for unanswered := r.Calls; unanswered > 0; {
+		payloads := r.NextPayloads()
+		for i, l := range r.Ledgers {
 			result, err := execute(l, payloads[i])
 			if err != nil {
 				return err
 			}
 			for _, leaf := range result.Leaves {
 				if outcome := leaf.GetOutcome(); outcome != nil {
-					if r.unanswered--; contract.Retryable(outcome.GetFault().GetCode()) {
+					unanswered--
+					if contract.Retryable(outcome.GetFault().GetCode()) {
 						return fmt.Errorf("a call was refused: %v", outcome)
 					}
 				}

@@ -226,7 +226,8 @@ func randomFaults(g *generator) {
 			continue
 		}
 		lane, untilMs := pick(g, free), ms+between(1000, 8000)
-		if freeAtMs[lane] = untilMs; lane == network {
+		freeAtMs[lane] = untilMs
+		if lane == network {
 			g.networkEpisode(ms, untilMs)
 		} else {
 			g.ledgerEpisode(ms, untilMs, lane)

@@ -135,7 +135,7 @@ func (c *checker) checkSet(key string, value *int64) error {
 func (c *checker) checkTimed(line *Line) error {
 	switch {
 	case line.Kind != "":
-		return line.Check(c.ledgers)
+		return cmp.Or(line.Check(c.ledgers), checkOutage(c.Faults))
 	case line.Fault != fault.Fault{}:
 		return errors.New("only a fault line may have a fault's fields")
 	case !request.ValidName(line.ID):

@@ -57,6 +57,7 @@ func (g *generator) run(yield func(*Line) bool) {
 		line.AtMs = math.Round(g.nowMs*1000) / 1000
 		wanted = wanted && yield(line)
 	}
+	g.place()
 	if g.script != nil {
 		g.script(g)
 	}
@@ -82,7 +83,8 @@ func (g *generator) repeat(fromMs, untilMs float64, gapMs func() float64, do fun
 	var again func()
 	step := func() { do(); again() }
 	again = func() {
-		if dueMs += gapMs(); dueMs < untilMs {
+		dueMs += gapMs()
+		if dueMs < untilMs {
 			g.at(dueMs, step)
 		}
 	}

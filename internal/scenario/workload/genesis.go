@@ -164,7 +164,8 @@ func (g Genesis) WriteState(ledger string, w io.Writer) error {
 		Value any    `json:"value"`
 	}
 	for line.Key = range g.Keys(ledger) {
-		if line.Value = g.Value(line.Key); !out.Write(&line) {
+		line.Value = g.Value(line.Key)
+		if !out.Write(&line) {
 			break
 		}
 	}

@@ -86,11 +86,6 @@ func (g *generator) fight() func() {
 }
 
 // overload takes the rate for what the network can carry.
-func overload(g *generator) {
-	g.repeat(g.endMs/4, g.endMs*3/4, g.poissonGaps(g.Rate*2.5), func() { g.deal(pick(g, g.regions), g.payer()) })
-	g.Rate /= 2
-}
-
 // flood has the first institution's accounts send remittances that are not retried.
 func flood(g *generator) {
 	g.poisson(g.Rate*10, func() {

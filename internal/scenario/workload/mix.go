@@ -29,6 +29,8 @@ type Mix struct {
 	// If that is zero, Generate takes the present.
 	UUIDs       float64
 	UUIDsFromMs int64
+	// Sites names the validators' layout, if they are at distant sites.
+	Sites string
 
 	// script adds faults and special traffic. It runs before the first line.
 	script script
@@ -51,6 +53,9 @@ const (
 )
 
 func (m Mix) check() error {
+	if m.Sites != "" && layouts[m.Sites] == nil {
+		return fmt.Errorf("the sites are %.80q, not four-sites or regions", m.Sites)
+	}
 	return cmp.Or(
 		within("the rate", m.Rate, 0, maxRate),
 		within("the duration in seconds", m.Duration.Seconds(), 0.001, MaxMs/1000),
@@ -88,8 +93,8 @@ func (m Mix) Generate() (*Workload, error) {
 		w.note(line)
 		return true
 	})
-	for _, line := range w.Faults {
-		if err := line.Check(w.Genesis.Ledgers()); err != nil {
+	for i, line := range w.Faults {
+		if err := cmp.Or(line.Check(w.Genesis.Ledgers()), checkOutage(w.Faults[:i+1])); err != nil {
 			return nil, fmt.Errorf("the workload's fault %q: %w", line.String(), err)
 		}
 	}

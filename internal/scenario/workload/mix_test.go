@@ -146,7 +146,7 @@ func TestBurstsKeepTheMeanRate(t *testing.T) {
 }
 
 func TestEveryNamedMixRepeatsAndReadsBack(t *testing.T) {
-	example := strings.NewReplacer("LEDGER", "cash", "PEER", "fx", "HOW", "forge")
+	example := strings.NewReplacer("SITE", "virginia", "LEDGER", "cash", "PEER", "fx", "HOW", "forge")
 	for _, named := range workload.Catalogue {
 		t.Run(named.Usage, func(t *testing.T) {
 			file := func(seed uint64) string {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/testing/fault"
+	"harbourline.example/calltree/internal/testing/geography"
 )
 
 // Named is a mix that can be run by name.
@@ -27,6 +28,12 @@ var Catalogue = []Named{
 	{"millions", "two million accounts", func(m *Mix, _ []string) { m.Accounts = 2_000_000 }},
 	{"reads", "five committed reads for each deal", func(m *Mix, _ []string) { m.Reads = 5 }},
 	{"wide-area", "40 ms between any two validators", scripted(delay(40, "validators"))},
+	{"four-sites", "each ledger's seats are in London, Frankfurt, Amsterdam and Virginia", func(m *Mix, _ []string) {
+		m.Sites = "four-sites"
+	}},
+	{"site-loss", "the same, and London is silent for a minute", func(m *Mix, _ []string) { loseSite(m, geography.London) }},
+	{"outage:SITE", "the same, with another of the four sites", func(m *Mix, args []string) { loseSite(m, args[0]) }},
+	{"regions", "whole ledgers are in London, Dubai, Singapore and Virginia", func(m *Mix, _ []string) { m.Sites = "regions" }},
 
 	{"slow", "400 ms between ledgers; add --pools 10 to cool the hot pool", scripted(slowLinks)},
 	{"slowest", "a 4 s round trip between ledgers", func(m *Mix, _ []string) {
@@ -38,8 +45,10 @@ var Catalogue = []Named{
 	{"contention", "sales, loans and inspections fight over a few cargoes, in opposite lock orders", scripted(contention)},
 	{"brawls", "the same fights, as a dozen calls at once on each cargo every 10 s", scripted(brawls)},
 	{"overload", "half of --rate, then three times it, then half again, with no retries", func(m *Mix, _ []string) {
-		m.Patience, m.script = 0, overload
+		m.Patience, m.script = 0, surge(3)
 	}},
+	{"twice", "half of --rate, then twice it, then half again", scripted(surge(2))},
+	{"five-times", "half of --rate, then five times it, then half again", scripted(surge(5))},
 	{"flood", "one institution sends ten times --rate on top, with no retries", scripted(flood)},
 
 	{"isolate:LEDGER", "a ledger is cut off for 30 s", partitioned("isolate", "both")},
@@ -48,6 +57,7 @@ var Catalogue = []Named{
 	{"isolate-slow:LEDGER", "it is cut off with 400 ms between ledgers", partitioned("isolate", "both", slowLinks)},
 	{"cut:LEDGER:PEER", "one link is cut for 30 s", partitioned("cut", "")},
 	{"split:LEDGER", "a ledger has no quorum for 30 s", partitioned("split", "")},
+	{"away:LEDGER", "it has none for two minutes", away},
 	{"rotate-all", "every validator is replaced, one after another", func(m *Mix, _ []string) {
 		m.Rate, m.Duration, m.script = 3400, 3*time.Minute, rotateAll
 	}},
@@ -77,6 +87,10 @@ var Catalogue = []Named{
 	{"kill-leaders", "each ledger's leader is killed in turn", scripted(inTurn("kill", fault.Leader))},
 	{"kill-two-leaders", "all the leaders are killed at once for good, and later their successors", scripted(killTwoLeaders)},
 	{"pause-leaders", "each ledger's leader is frozen in turn", scripted(inTurn("pause", fault.Leader))},
+	{"slow-disk-leader", "the syncs of cash's leader take 50 ms longer", scripted(limping("slow-disk", new(50.0)))},
+	{"throttled-leader", "cash's leader runs for a quarter of the time", scripted(limping("throttle", nil))},
+	{"severed-leader", "cash's leader is cut off from the other ledgers", scripted(limping("sever", nil))},
+	{"rolling-restart", "every validator is restarted, one of each ledger at a time", scripted(rollingRestart)},
 	{"kill-ledgers", "each ledger is killed whole in turn", scripted(inTurn("kill", fault.All))},
 	{"blackout", "every validator is killed at once", scripted(blackout)},
 	{"rebuild:LEDGER", "f validators are wiped and rejoin, then f others are killed", withArgs(rebuild)},

@@ -88,7 +88,8 @@ func takeOldest(queue *[]holding) holding {
 func (g *generator) freshCargo(home *region) holding {
 	const stride = 1_618_033_999 // a prime above MaxRecords, so no cargo comes twice
 	cargo := home.cargoes
-	if home.cargoes++; cargo < g.Cargoes {
+	home.cargoes++
+	if cargo < g.Cargoes {
 		cargo = cargo * stride % g.Cargoes
 	}
 	return holding{cargo: cargo, owner: cargo % g.Accounts}

@@ -14,7 +14,8 @@ func rollingUpgrade(g *generator) {
 			turn++
 		}
 		for seat := range seats {
-			if restart("upgrade", seat); seat == seats/2 {
+			restart("upgrade", seat)
+			if seat == seats/2 {
 				restart("downgrade", 0)
 			}
 		}

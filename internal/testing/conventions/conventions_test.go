@@ -1,4 +1,4 @@
-// Package conventions runs the rules of docs/architecture.md as tests.
+// Package conventions runs the rules of docs/design/architecture.md as tests.
 package conventions
 
 import (
@@ -35,7 +35,13 @@ var (
 // The scenario, and the packages that may import it.
 var (
 	scenario = []string{"harbourline", "internal/scenario"}
-	drivers  = []string{"cmd"}
+	drivers  = []string{"cmd", "tools/promises"}
+)
+
+// What judges a run shares no logic with the product. Beside each other, the judges may import only what reads their input.
+var (
+	judges = []string{"internal/scenario/serial", "internal/scenario/audit", "tools/promises/judge", "tools/promises/record"}
+	judged = []string{"internal/scenario/workload", "internal/scenario/history", "internal/ops/jsonl", "wire"}
 )
 
 // The ledger knows none of what surrounds it.
@@ -62,12 +68,17 @@ func breaches(name string, file *ast.File) (found []string) {
 			found = append(found, "an application imports "+imported)
 		case within(imported, scenario...) && !within(pkg, slices.Concat(scenario, drivers)...):
 			found = append(found, "the product imports the scenario's "+imported)
+		case within(pkg, judges...) && !within(imported, slices.Concat(judges, judged)...):
+			found = append(found, "a judge imports "+imported)
 		case within(pkg, "contract", "internal/ledger") && within(imported, shell...):
 			found = append(found, "the core imports "+imported)
 		}
 	}
 	if within(pkg, pure...) || slices.Contains(simulated, pkg) {
 		found = append(found, impurities(file)...)
+	}
+	if pkg != frozen {
+		found = append(found, changesInHeads(file)...)
 	}
 	if pkg != "internal/protocol/rule" {
 		found = append(found, comparedFormats(file)...)
@@ -153,8 +164,12 @@ func TestEachBreachIsFound(t *testing.T) {
 		`var now = time.Now()`:                                "contract",
 		`var n = rand.IntN(2)`:                                "internal/ledger",
 		`func f() { select {} }`:                              "internal/validator/driver",
+		`func f() { if n++; n > 1 {} }`:                       "receipt",
+		`func f() { if n = g(); n > 1 {} }`:                   "receipt",
+		`func f() { if g(); n > 1 {} }`:                       "receipt",
 		`func f() { go f() }`:                                 "harbourline",
 		`import "` + module + `internal/protocol/limits"`:     "harbourline",
+		`import "` + module + `harbourline"`:                  "internal/scenario/audit",
 		`import "` + module + `internal/scenario/workload"`:   "internal/validator",
 		`import "` + module + `internal/validator/mesh/peer"`: "internal/ledger",
 	} {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/devnet/faultproxy"
@@ -26,6 +27,13 @@ func (n *Network) Apply(ctx context.Context, f fault.Fault) error {
 }
 
 func (n *Network) apply(ctx context.Context, f fault.Fault) error {
+	if f.Kind == "sever" && n.proxy != nil {
+		targets, err := n.targets(ctx, f)
+		for _, v := range targets {
+			n.proxy.Cut(faultproxy.Abroad(f.Ledger, v.place.Seat))
+		}
+		return err
+	}
 	if f.Ledger == "" || fault.Kinds[f.Kind].Network {
 		return n.applyToNetwork(f)
 	}
@@ -50,6 +58,12 @@ func (n *Network) apply(ctx context.Context, f fault.Fault) error {
 			return v.stop()
 		case "pause":
 			return v.pause()
+		case "restart":
+			return v.reinstall(ctx, v.earlier)
+		case "throttle":
+			return v.throttle()
+		case "slow-disk":
+			return v.slowDisk(f.Duration())
 		case "wipe":
 			return v.wipe()
 		case "rewind":
@@ -95,7 +109,11 @@ func (n *Network) applyToNetwork(f fault.Fault) error {
 	case n.proxy == nil:
 		return errNoProxy
 	case f.Kind == "heal":
-		n.proxy.Heal()
+		n.heal()
+	case f.Kind == "sites":
+		n.proxy.Lay(f.Layout)
+	case f.Kind == "outage":
+		return n.beginOutage(f.Site)
 	case f.Kind == "delay" && f.Between == "ledgers":
 		n.proxy.Delay(0, f.Duration())
 	case f.Kind == "delay":
@@ -105,7 +123,7 @@ func (n *Network) applyToNetwork(f fault.Fault) error {
 	case f.Kind == "split":
 		n.proxy.Cut(faultproxy.Within(f.Ledger, len(n.seats(f.Ledger))/2))
 	case f.Kind == "detach":
-		n.proxy.Cut(faultproxy.Within(f.Ledger, firstObserverPlace))
+		n.proxy.Cut(faultproxy.Within(f.Ledger, faultproxy.FirstObserver))
 	case f.Direction == "in":
 		n.proxy.Cut(faultproxy.Inbound(f.Ledger))
 	case f.Direction == "out":
@@ -122,10 +140,18 @@ func (n *Network) Severed(from, to string) bool {
 	return n.proxy != nil && n.proxy.Drops(faultproxy.Place{Ledger: from}, last)
 }
 
-// Undo ends every fault: partitions, delay, skew, and whatever has hit a validator. Ready waits for the result.
+// Lateness is how much longer than asked the proxy has delayed traffic, on average.
+func (n *Network) Lateness() time.Duration {
+	if n.proxy == nil {
+		return 0
+	}
+	return n.proxy.Lateness()
+}
+
+// Undo ends every fault: partitions, distances, skew, and whatever has hit a validator. Ready waits for the result.
 func (n *Network) Undo() error {
 	if n.proxy != nil {
-		n.proxy.Heal()
+		n.heal()
 		n.proxy.Delay(0, 0)
 	}
 	return each(append(n.seated(), n.allObservers()...), func(v *seated) error {

@@ -34,22 +34,35 @@ func Child(ctx context.Context, settingsFile string, contracts []contract.Defini
 	var offset atomic.Int64
 	lifeline := bufio.NewScanner(os.Stdin)
 	readOffset := func() bool {
-		lifeline.Scan()
 		next, err := time.ParseDuration(lifeline.Text())
 		if err == nil {
 			offset.Store(int64(next))
 		}
 		return err == nil
 	}
-	if !readOffset() {
+	if !lifeline.Scan() || !readOffset() {
 		return ctx, cfg, errors.New("only a devnet can run a validator in this way")
 	}
 	cfg.Clock = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
 	ctx, orphaned := context.WithCancel(ctx)
+	outage := &silence{ctx: ctx}
+	if settings.Proxy != "" {
+		cfg.WrapClients = outage.wrap
+	}
+	syncs := new(slowSyncs)
+	syncs.install(&cfg)
 	go func() {
 		defer orphaned()
-		for alive := true; alive; {
-			alive = readOffset()
+		for lifeline.Scan() {
+			switch lifeline.Text() {
+			case silentLine:
+				outage.begin()
+			case audibleLine:
+				outage.end()
+			default:
+				syncs.read(lifeline.Text())
+				readOffset()
+			}
 		}
 	}()
 	return ctx, cfg, nil

@@ -23,7 +23,7 @@ import (
 
 const (
 	controlFile = "control.json"
-	faultBytes  = 4 << 10
+	faultBytes  = 256 << 10
 )
 
 // control is how other processes reach a running devnet. Only the devnet's owner can read the token.

@@ -25,6 +25,8 @@ import (
 	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/testing/devnet/faultproxy"
 	"harbourline.example/calltree/internal/testing/devnet/ports"
+	"harbourline.example/calltree/internal/testing/fault"
+	"harbourline.example/calltree/internal/testing/geography"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -45,6 +47,10 @@ type Config struct {
 	Observers int
 	// NetworkFaults sends the validators' traffic through a proxy, which the faults of the network need.
 	NetworkFaults bool
+	// Layout, if it is set with NetworkFaults, has the validators at their sites from the start.
+	Layout *geography.Layout
+	// Delay, likewise, is a fault of that kind which is in force from the start.
+	Delay *fault.Fault
 	// Rewinds copies a validator's data at the start and at each kill, which the rewind fault needs.
 	Rewinds bool
 	// Earlier is the binary of an earlier release for the validators to run. With it, a ledger that names no format begins in 4.
@@ -152,6 +158,12 @@ func (n *Network) start(ctx context.Context) (err error) {
 			return err
 		}
 		n.proxy = faultproxy.Serve(listener)
+		n.proxy.Lay(n.config.Layout)
+	}
+	if delay := n.config.Delay; delay != nil {
+		if err := n.applyToNetwork(*delay); err != nil {
+			return err
+		}
 	}
 	if err := n.open(); err != nil {
 		return err

@@ -17,7 +17,8 @@ func (n *Network) release(leaver *seated) error {
 	}
 	p := leaver.process.Load()
 	n.chores.Go(func() {
-		if <-p.ended; !p.dismissed.Load() && p.command.ProcessState.Success() {
+		<-p.ended
+		if !p.dismissed.Load() && p.command.ProcessState.Success() {
 			if err := leaver.discard(); err != nil {
 				n.crashed(err)
 			}

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/devnet/faultproxy"
 	"harbourline.example/calltree/internal/validator"
 	"harbourline.example/calltree/wire"
@@ -16,9 +15,6 @@ import (
 
 // admittedFile is in an observer's folder once its ledger has admitted it.
 const admittedFile = "admitted"
-
-// firstObserverPlace is where the proxy puts a ledger's observers: after any seat.
-const firstObserverPlace = limits.MostSeats
 
 // startObservers runs those that the folder has, and as many more as the ledgers are to have.
 func (n *Network) startObservers(ctx context.Context) error {
@@ -28,7 +24,7 @@ func (n *Network) startObservers(ctx context.Context) error {
 			if _, err := os.Stat(filepath.Join(n.Dir, validatorsFolder, name)); err != nil && i >= n.config.Observers {
 				return each(n.observers(ledger), func(v *seated) error { return v.awaitFirstStart(ctx) })
 			}
-			if err := n.startObserver(ctx, name, faultproxy.Place{Ledger: ledger, Seat: firstObserverPlace + i}); err != nil {
+			if err := n.startObserver(ctx, name, faultproxy.Place{Ledger: ledger, Seat: faultproxy.FirstObserver + i}); err != nil {
 				return fmt.Errorf("observer %s: %w", name, err)
 			}
 		}
@@ -39,7 +35,7 @@ func (n *Network) startObserver(ctx context.Context, name string, place faultpro
 	dir := filepath.Join(n.Dir, validatorsFolder, name)
 	if _, err := os.Stat(dir); err != nil {
 		host, _, _ := net.SplitHostPort(n.seats(place.Ledger)[0].public.ApiAddress)
-		backup, err := n.backupIf(place.Seat == firstObserverPlace)
+		backup, err := n.backupIf(place.Seat == faultproxy.FirstObserver)
 		if err != nil {
 			return err
 		}

@@ -20,11 +20,11 @@ const (
 // process is one run of a validator.
 type process struct {
 	command *exec.Cmd
-	// lifeline is its standard input. Child reads clock offsets from it, and stops when it closes.
-	lifeline io.Writer
-	log      string
-	lie      string
-	paused   atomic.Bool
+	// lifeline is its standard input. Child reads clock offsets and outages from it, and stops when it closes.
+	lifeline                  io.Writer
+	log                       string
+	lie                       string
+	paused, throttled, slowed atomic.Bool
 	// dismissed is set once its end is no surprise.
 	dismissed atomic.Bool
 	ended     chan struct{}
@@ -50,7 +50,8 @@ func (p *process) start(crashed func(error)) error {
 		if err == nil {
 			err = p.command.Start()
 		}
-		if started <- err; err != nil {
+		started <- err
+		if err != nil {
 			return
 		}
 		// A validator that has been rotated out ends by itself, without an error.
@@ -73,10 +74,10 @@ func (p *process) running() bool {
 	}
 }
 
-// signal and setClock fail only if the process has ended, which its waiter reports.
+// signal and tell fail only if the process has ended, which its waiter reports.
 func (p *process) signal(signal os.Signal) { _ = p.command.Process.Signal(signal) }
 
-func (p *process) setClock(offset time.Duration) { _, _ = fmt.Fprintln(p.lifeline, offset) }
+func (p *process) tell(line string) { _, _ = fmt.Fprintln(p.lifeline, line) }
 
 func (p *process) setPaused(paused bool) {
 	p.paused.Store(paused)

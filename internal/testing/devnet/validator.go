@@ -38,6 +38,7 @@ type seated struct {
 
 	process  atomic.Pointer[process] // the latest, replaced under mu
 	endedCPU atomic.Int64            // of those before it
+	silent   atomic.Bool             // its site has an outage
 
 	mu      sync.Mutex // held for the whole of a fault
 	offset  time.Duration
@@ -103,7 +104,10 @@ func (v *seated) replaceProcess(lie string) error {
 	if err != nil {
 		return err
 	}
-	next.setClock(v.offset)
+	next.tell(v.offset.String())
+	if v.silent.Load() {
+		v.tellSilence(next)
+	}
 	v.endedCPU.Add(int64(v.process.Swap(next).cpu()))
 	return nil
 }
@@ -171,6 +175,7 @@ func (v *seated) revive() error {
 	defer v.mu.Unlock()
 	if p := v.process.Load(); p.running() && p.lie == "" {
 		p.setPaused(false)
+		p.endLimp()
 		return nil
 	}
 	return v.replaceProcess("")
@@ -181,7 +186,7 @@ func (v *seated) skew(offset time.Duration) error {
 	defer v.mu.Unlock()
 	v.offset = offset
 	if p := v.process.Load(); p.running() {
-		p.setClock(offset)
+		p.tell(offset.String())
 	}
 	return nil
 }

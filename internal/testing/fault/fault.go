@@ -2,7 +2,7 @@
 package fault
 
 import (
-	"encoding/json"
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -11,7 +11,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/geography"
 )
 
 // Fault is something done to a running network. Its JSON form is that of a workload's fault line.
@@ -24,6 +27,8 @@ type Fault struct {
 	Direction string   `json:"direction,omitzero"`
 	Peer      string   `json:"peer,omitzero"`
 	Between   string   `json:"between,omitzero"`
+	Site      string   `json:"site,omitzero"`
+	*geography.Layout
 }
 
 // Target is the validator that a fault hits: a seat's number, Leader, All or Observers.
@@ -85,13 +90,18 @@ var oneValidator = []string{"ledger", "validator"}
 
 // Kinds holds every kind of fault, by name.
 var Kinds = map[string]Kind{
-	"kill":      {Effect: "Kill a validator with SIGKILL", Needs: oneValidator, WholeLedger: true},
-	"stop":      {Effect: "Stop a validator cleanly, with SIGTERM", Needs: oneValidator, WholeLedger: true},
-	"pause":     {Effect: "Freeze a validator with SIGSTOP", Needs: oneValidator, WholeLedger: true},
+	"kill":     {Effect: "Kill a validator with SIGKILL", Needs: oneValidator, WholeLedger: true},
+	"stop":     {Effect: "Stop a validator cleanly, with SIGTERM", Needs: oneValidator, WholeLedger: true},
+	"pause":    {Effect: "Freeze a validator with SIGSTOP", Needs: oneValidator, WholeLedger: true},
+	"restart":  {Effect: "Stop a validator cleanly, start it, and wait until it is ready", Needs: oneValidator, SeatsOnly: true},
+	"throttle": {Effect: "Let a validator run for only 25 ms in every 100", Needs: oneValidator, WholeLedger: true},
+	"slow-disk": {
+		Effect: "Delay each sync of a Simplex validator's log", Needs: []string{"ledger", "validator", "ms"}, WholeLedger: true,
+	},
 	"wipe":      {Effect: "Kill a validator and delete its data, but not its keys", Needs: oneValidator},
 	"rewind":    {Effect: "Kill a validator and put back the data of its last kill, or of the start", Needs: oneValidator},
 	"lie":       {Effect: "Restart a validator as a liar", Needs: []string{"ledger", "validator", "how"}},
-	"recover":   {Effect: "Restart or wake a ledger's killed, stopped, paused and lying validators", Needs: []string{"ledger"}},
+	"recover":   {Effect: "Restore a ledger's killed, stopped, paused, slowed and lying validators", Needs: []string{"ledger"}},
 	"skew":      {Effect: "Set a validator's clock ahead, or behind", Needs: []string{"ledger", "validator", "ms"}},
 	"rotate":    {Effect: "Give a seat to a new validator, with new keys and an empty disk", Needs: oneValidator, SeatsOnly: true},
 	"upgrade":   {Effect: "Restart a validator on this release", Needs: oneValidator},
@@ -105,12 +115,15 @@ var Kinds = map[string]Kind{
 	},
 	"cut":    {Effect: "Silently drop the traffic between two ledgers", Needs: []string{"ledger", "peer"}, Network: true},
 	"split":  {Effect: "Cut the lower half of a ledger's seats off from the rest", Needs: []string{"ledger"}, Network: true},
+	"sever":  {Effect: "Cut one validator off from the other ledgers", Needs: oneValidator, Network: true, SeatsOnly: true},
 	"detach": {Effect: "Cut a ledger's observers off from its seats", Needs: []string{"ledger"}, Network: true},
-	"heal":   {Effect: "End every isolate, cut, split and detach"},
+	"heal":   {Effect: "End every isolate, cut, split, sever, detach and outage"},
 	"delay": {
 		Effect: "Delay the traffic between validators, each way",
 		Needs:  []string{"ms"}, Allows: []string{"between"}, Network: true,
 	},
+	"sites":  {Effect: "Put the validators at distant sites", Needs: []string{"layout"}, Network: true},
+	"outage": {Effect: "Cut a site off from the other sites and from clients", Needs: []string{"site"}, Network: true},
 }
 
 // PeerLies are the lies that a validator tells other validators too.
@@ -121,7 +134,7 @@ var Lies = append(slices.Clip(PeerLies), "mislead")
 
 const longestMs = 100 * 365 * 24 * 3600_000
 
-// Choices returns the values that a field may have in a network of these ledgers, or nil if it is a number. A validator may
+// Choices returns the values that a field may have in a network of these ledgers, or nil if it may have any. A validator may
 // also be any later seat that its ledger has.
 func (k Kind) Choices(field string, ledgers []string) []string {
 	switch field {
@@ -155,6 +168,11 @@ func (f Fault) Check(ledgers []string) error {
 	if !ok {
 		return fmt.Errorf("unknown fault %q: use one of %s", f.Kind, strings.Join(slices.Sorted(maps.Keys(Kinds)), ", "))
 	}
+	if f.Kind == "sites" {
+		if err := cmp.Or(f.Layout, new(geography.Layout)).Fits(ledgers); err != nil {
+			return fmt.Errorf("sites: %w", err)
+		}
+	}
 	for _, field := range f.fields() {
 		needed, choices := slices.Contains(kind.Needs, field.name), kind.Choices(field.name, ledgers)
 		switch {
@@ -171,7 +189,7 @@ func (f Fault) Check(ledgers []string) error {
 	switch {
 	case f.Kind == "cut" && f.Peer == f.Ledger:
 		return fmt.Errorf("cut needs two ledgers, and has %q twice", f.Ledger)
-	case f.Ms != nil && (!(math.Abs(*f.Ms) <= longestMs) || f.Kind == "delay" && *f.Ms < 0):
+	case f.Ms != nil && (!(math.Abs(*f.Ms) <= longestMs) || f.Kind != "skew" && *f.Ms < 0):
 		return fmt.Errorf("%s: ms is out of range: %v", f.Kind, *f.Ms)
 	}
 	return nil
@@ -180,17 +198,20 @@ func (f Fault) Check(ledgers []string) error {
 type field struct{ name, value string }
 
 func (f Fault) fields() []field {
-	ms := ""
+	ms, layout := "", ""
+	if f.Layout != nil {
+		layout = cmp.Or(strings.Join(f.SiteNames(), ","), "none")
+	}
 	if f.Ms != nil {
 		ms = strconv.FormatFloat(*f.Ms, 'f', -1, 64)
 	}
 	return []field{
 		{"ledger", f.Ledger}, {"validator", string(f.Validator)}, {"how", f.How}, {"ms", ms},
-		{"direction", f.Direction}, {"peer", f.Peer}, {"between", f.Between},
+		{"direction", f.Direction}, {"peer", f.Peer}, {"between", f.Between}, {"site", f.Site}, {"layout", layout},
 	}
 }
 
-// String gives the fault as the arguments of the command that applies it.
+// String gives the fault as the arguments of the command that applies it. Of a layout, it gives only the sites.
 func (f Fault) String() string {
 	words := []string{f.Kind}
 	for _, field := range f.fields() {
@@ -209,22 +230,44 @@ func Parse(kind string, args, ledgers []string) (Fault, error) {
 	f := Fault{Kind: kind}
 	texts := map[string]*string{
 		"ledger": &f.Ledger, "validator": (*string)(&f.Validator), "how": &f.How,
-		"direction": &f.Direction, "peer": &f.Peer, "between": &f.Between,
+		"direction": &f.Direction, "peer": &f.Peer, "between": &f.Between, "site": &f.Site,
 	}
 	fields := slices.Concat(Kinds[kind].Needs, Kinds[kind].Allows)
 	if len(args) > len(fields) {
 		return f, fmt.Errorf("%s takes at most %d arguments", kind, len(fields))
 	}
 	for i, arg := range args {
-		if text := texts[fields[i]]; text != nil {
-			*text = arg
-			continue
+		var err error
+		switch fields[i] {
+		case "layout":
+			f.Layout, err = parseLayout(arg, ledgers)
+		case "ms":
+			f.Ms, err = parseMs(arg)
+		default:
+			*texts[fields[i]] = arg
 		}
-		ms, err := strconv.ParseFloat(arg, 64)
 		if err != nil {
-			return f, fmt.Errorf("%s: %q is not a number of milliseconds", kind, arg)
+			return f, fmt.Errorf("%s: %w", kind, err)
 		}
-		f.Ms = &ms
 	}
 	return f, f.Check(ledgers)
+}
+
+func parseMs(text string) (*float64, error) {
+	ms, err := strconv.ParseFloat(text, 64)
+	if err != nil {
+		return nil, fmt.Errorf("%q is not a number of milliseconds", text)
+	}
+	return &ms, nil
+}
+
+func parseLayout(text string, ledgers []string) (*geography.Layout, error) {
+	if text == "four-sites" {
+		return geography.FourSites(ledgers), nil
+	}
+	layout := new(geography.Layout)
+	if err := json.Unmarshal([]byte(text), layout, json.RejectUnknownMembers(true)); err != nil {
+		return nil, fmt.Errorf("the layout is neither four-sites nor a layout in JSON: %w", err)
+	}
+	return layout, nil
 }

@@ -12,11 +12,43 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
+// Client is shown what a client would learn from each ledger's leader.
+type Client interface {
+	Published(ledger string, result *ledger.Result)
+	Overheard(ledger, source string, delivery *wire.Delivery)
+}
+
+// serves reports whether the fleet's client is at this validator.
+func (r *replica) serves() bool { return r.Client != nil && r.followed() == r.machine }
+
+// show gives the client a block, after any that it has missed while the lead was changing hands.
+func (r *replica) show(height uint64) {
+	for ; r.serves() && r.shown < height; r.shown++ {
+		r.Client.Published(r.name, r.chain[r.shown+1].Result)
+	}
+}
+
+func (r *replica) overhear(source string, delivery *wire.Delivery) {
+	if r.serves() {
+		r.Client.Overheard(r.name, source, delivery)
+	}
+}
+
 // errand is a client's request that is not in a block yet. A real client would send it again after a while. This one does
+<<<<<<< main
 // so only if the validator that took it says that it has dropped it, or stops or loses its seat, which ends a client's session.
 // So the validators alone must get it past every other fault.
+||||||| base
+// so only if the validator that took it stops or loses its seat, either of which ends a client's session. So the validators
+// alone must get it past every other fault.
+=======
+// so only if the validator that took it says that it has dropped it, or if the session ends, because that validator stops, loses
+// its seat or is in an outage. So the validators alone must get it past every other fault.
+>>>>>>> theirs
 type errand struct {
 	pool.Request
+	// call is nil unless it is one.
+	call   *request.Call
 	since  time.Duration
 	holder *replica
 }
@@ -24,18 +56,20 @@ type errand struct {
 // Submit gives each of a payload's requests to some honest validator of a ledger.
 func (f *Fleet) Submit(name string, requests *wire.Payload) {
 	g := f.named(name)
-	add := func(kind pool.Kind, submitter string, raw []byte) {
+	add := func(kind pool.Kind, submitter string, raw []byte) *errand {
 		e := &errand{Request: pool.Request{Kind: kind, Submitter: submitter, Raw: raw}, since: f.Now()}
 		if !g.ordered[string(raw)] { // A validator that is behind takes an earlier block for the answer to a repeat.
 			g.requests = append(g.requests, e)
 		}
 		f.After(0, func() { g.submit(e) })
+		return e
 	}
 	for _, raw := range requests.Calls {
-		add(pool.Call, must(request.ParseCall(testbed.Consortium, raw)).Signers[0], raw)
+		call := must(request.ParseCall(testbed.Consortium, raw))
+		add(pool.Call, call.Signers[0], raw).call = call
 	}
 	for _, raw := range requests.Queries {
-		add(pool.Query, must(request.ParseQuery(testbed.Consortium, raw)).Signer, raw)
+		add(pool.Query, must(request.ParseQuery(testbed.Consortium, raw)).Share(), raw)
 	}
 	for _, raw := range requests.Decrees {
 		add(pool.Decree, "", raw)
@@ -46,6 +80,9 @@ func (g *group) submit(e *errand) {
 	m := pick(g.Fleet, g.seated()...)
 	for !m.honest() {
 		m = pick(g.Fleet, g.seated()...)
+	}
+	if g.Client != nil && g.followed().outages == 0 {
+		m = g.followed()
 	}
 	if r := m.replica; r != nil && r.admits(e) {
 		r.threads.start(func() {
@@ -59,10 +96,11 @@ func (g *group) submit(e *errand) {
 
 // admits stands for the API, which judges the approvals of a decree by the validators that it knows.
 func (r *replica) admits(e *errand) bool {
-	return r.pauses == 0 && r.driver.CaughtUp() && r.driver.Seat() >= 0 &&
+	return r.pauses+r.outages == 0 && r.driver.CaughtUp() && r.driver.Seat() >= 0 && !e.denied(r.driver.View()) &&
 		(e.Kind != pool.Decree || r.driver.View().Validators.Epoch == r.tip().View.Validators.Epoch)
 }
 
+<<<<<<< main
 // Dropped stands for the API, which tells the sender.
 func (r *replica) Dropped(requests []pool.Request) {
 	for _, e := range r.requests {
@@ -70,11 +108,27 @@ func (r *replica) Dropped(requests []pool.Request) {
 			e.holder = nil
 		}
 	}
+||||||| base
+=======
+// dropped stands for the API, which tells the sender.
+func (r *replica) dropped(requests []pool.Request) {
+	for _, e := range r.requests {
+		if e.holder == r && slices.ContainsFunc(requests, func(dropped pool.Request) bool { return bytes.Equal(dropped.Raw, e.Raw) }) {
+			e.holder = nil
+		}
+	}
+}
+
+// denied reports whether the API would turn a call away for its submitter's key. The client then gives it up.
+func (e *errand) denied(view *ledger.View) bool {
+	return e.call != nil && view.KeysAt(0).Consent(e.Submitter, e.call.Call, e.call.Claims[0].Signature) != nil
+>>>>>>> theirs
 }
 
 func (g *group) resubmit() {
+	g.requests = slices.DeleteFunc(g.requests, func(e *errand) bool { return e.denied(g.tip().View) })
 	for _, e := range g.requests {
-		if e.holder == nil || !e.holder.running() || e.holder.driver.Seat() < 0 {
+		if e.holder == nil || !e.holder.running() || e.holder.outages > 0 || e.holder.driver.Seat() < 0 {
 			g.submit(e)
 		}
 	}

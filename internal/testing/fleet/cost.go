@@ -46,7 +46,7 @@ func (g *group) checkRepeats(payload []byte, block *ledger.Block, result *ledger
 	for _, batch := range result.Batches {
 		g.offeredBytes += len(batch.Bytes)
 	}
-	if !g.honest[block.Hash] {
+	if g.honest[block.Hash] == nil {
 		g.offeredBytes += len(payload)
 		return
 	}
@@ -61,9 +61,13 @@ func (g *group) checkRepeats(payload []byte, block *ledger.Block, result *ledger
 			g.places[string(call.Raw)]--
 		}
 	}
-	if g.repeating++; !repeats {
+	g.repeating++
+	if !repeats {
 		g.repeating = 0
-	} else if g.Tally["blocks that repeat a call"]++; g.repeating > mostInARow {
+		return
+	}
+	g.Tally["blocks that repeat a call"]++
+	if g.repeating > mostInARow {
 		g.Violate(Once, "the last %d blocks of %s with calls in them each repeat one", g.repeating, g.name)
 	}
 }
@@ -81,7 +85,8 @@ func (r *replica) read(bytes int) {
 	const bytesPerSecond = 500 << 20
 	r.reading = true
 	r.threads.sleep(time.Duration(bytes) * time.Second / bytesPerSecond)
-	if r.reading = false; r.running() {
+	r.reading = false
+	if r.running() {
 		r.unusedBytes += bytes
 	}
 }

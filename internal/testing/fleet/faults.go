@@ -160,8 +160,12 @@ func (g *group) pause(lasts time.Duration) {
 func (m *machine) pause(lasts time.Duration) {
 	m.Tally["pauses"]++
 	m.tell("%s is paused", m.member.Name)
+	m.freeze(m.upTo(lasts))
+}
+
+func (m *machine) freeze(lasts time.Duration) {
 	m.pauses++
-	m.After(m.upTo(lasts), func() {
+	m.After(lasts, func() {
 		m.pauses--
 		stalled := m.stalled
 		m.stalled = nil
@@ -235,8 +239,9 @@ func (f *Fleet) HoldUpFinality(lasts time.Duration) {
 }
 
 // noteAhead is shown each block that an honest validator executes before any has seen it become final.
-func (g *group) noteAhead(payload []byte, result *ledger.Result) {
-	g.ahead = payload
+func (g *group) noteAhead(run []unfinal, result *ledger.Result) {
+	recorded := func(run []unfinal) bool { return run[len(run)-1].result.View.Height < uint64(len(g.chain)) }
+	g.ahead = append(slices.DeleteFunc(g.ahead, recorded), run)
 	urgent := slices.ContainsFunc(result.Batches, func(b ledger.Batch) bool { return b.Urgent })
 	if left := g.unfinalUntil - g.Now(); left > 0 && urgent {
 		g.unfinalUntil = 0

@@ -22,6 +22,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/testing/agenda"
+	"harbourline.example/calltree/internal/testing/geography"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -53,6 +54,13 @@ type Config struct {
 	Earlier bool
 	// Slowest makes every machine as slow as any can be.
 	Slowest bool
+	// Layout, if it is set, puts the machines at sites. Otherwise the seed draws one delay within ledgers, and one between them.
+	Layout *geography.Layout
+	// Unit, if it is set, is how long every machine takes to notice something. Clocks are then true, uplinks have no limit, no
+	// core is ever waited for, and the least gap is the default, so that a run can be measured.
+	Unit time.Duration
+	// Client, if it is set, sits beside each leader: requests go there, and it is shown what that one's API would be.
+	Client Client
 	// Execute runs each block on the user's own copy of its ledger, just before the first validator does.
 	Execute func(name string, payload []byte, block *ledger.Block) *ledger.Result
 	// Violate reports a broken rule, and Tally counts the cases that were reached.
@@ -127,15 +135,15 @@ type group struct {
 	chain       []*block
 	sets        []*wire.ValidatorSet
 	checkpoints map[uint64]testbed.Checkpoint
-	// ahead is the last payload that an honest validator has executed past the end of the chain.
-	ahead []byte
+	// ahead has the runs of blocks that honest validators have executed past the end of the chain.
+	ahead [][]unfinal
 	// faulty has the validators that lie or have lost a disk.
 	faulty []*wire.Validator
 	lied   bool
 	// tolerated is how many of those there may be.
 	tolerated int
 	// honest has the hashes of the payloads that honest leaders have proposed.
-	honest map[[sha256.Size]byte]bool
+	honest map[[sha256.Size]byte]*machine
 	// wasted counts those that were skipped while nothing failed, and wastedInARow the latest that were for any reason.
 	wasted, wastedInARow int
 	// requests are those that are not in a block yet, and ordered has the rest.
@@ -144,10 +152,12 @@ type group struct {
 	// places says how often each request may still be ordered, and repeating counts the blocks in a row that went past that.
 	places    map[string]int
 	repeating int
+	// shown is the last block that the fleet's client has been shown.
+	shown uint64
 	// largestBlock is the size of the largest payload so far.
 	largestBlock int
-	// returnsSeen counts how often any honest validator has seen the first seat take the lead.
-	returnsSeen int
+	// returnSeenAt is when an honest validator last saw the first seat take the lead.
+	returnSeenAt time.Duration
 	// ambushes are the faults that wait for a step of a rotation. Each lasts for a time.
 	ambushes []time.Duration
 	// strandUntil is the end of a partition that waits for the next proposal.
@@ -160,6 +170,8 @@ type block struct {
 	*ledger.Result
 	at     time.Duration
 	byLiar bool
+	// proposer is nil for an empty block, and for a liar's.
+	proposer *machine
 	// proposed is the size of the largest payload that was proposed while it was the last.
 	proposed int
 	// certificate is the first that an honest validator had.
@@ -185,14 +197,20 @@ func New(config Config) *Fleet {
 	if f.Trial {
 		f.near, f.unit, f.leastGap = 50*µs, leastUnit, 5*ms
 	}
+	if f.Unit > 0 {
+		f.unit, f.skew, f.leastGap, f.uplink, f.heavyBlocks, f.keptCheckpoints = f.Unit, 0, 16*ms, 0, true, 1000
+	}
+	if f.Layout != nil {
+		f.lay()
+	}
 	for _, config := range f.Ledgers {
 		g := &group{
 			Fleet: f, name: config.Ledger.Validators.Ledger, config: config, sets: []*wire.ValidatorSet{config.Ledger.Validators},
 			checkpoints: map[uint64]testbed.Checkpoint{0: {Store: maps.Clone(config.Store.(testbed.Store))}},
-			honest:      map[[sha256.Size]byte]bool{}, ordered: map[string]bool{}, places: map[string]int{},
+			honest:      map[[sha256.Size]byte]*machine{}, ordered: map[string]bool{}, places: map[string]int{},
 		}
 		g.tolerated = (cmp.Or(f.Fewest[g.name], g.sets[0].Seats()) - 1) / 3
-		first, _ := g.open(0)
+		first, _ := g.open(0, nil)
 		g.chain = []*block{{Result: &ledger.Result{View: first.View()}}}
 		f.groups = append(f.groups, g)
 		for _, member := range g.sets[0].Validators {
@@ -210,10 +228,10 @@ func New(config Config) *Fleet {
 }
 
 // open returns a copy of the ledger as it was at a checkpoint.
-func (g *group) open(height uint64) (opened *ledger.Ledger, store testbed.Store) {
+func (g *group) open(height uint64, crew ledger.Crew) (opened *ledger.Ledger, store testbed.Store) {
 	config, from := g.config, g.checkpoints[height]
 	store = maps.Clone(from.Store)
-	config.Store = store
+	config.Store, config.Crew = store, crew
 	if height == 0 {
 		return must(ledger.New(config)), store
 	}
@@ -231,7 +249,8 @@ func (g *group) record(height uint64, payload []byte, decoded *ledger.Block) {
 		}
 	}
 	result := g.Execute(g.name, payload, ledger.Decode(testbed.Consortium, g.name, payload, g.Keys))
-	g.chain = append(g.chain, &block{Result: result, at: g.Now(), byLiar: len(payload) > 0 && !g.honest[decoded.Hash]})
+	proposer := g.honest[decoded.Hash]
+	g.chain = append(g.chain, &block{Result: result, at: g.Now(), byLiar: len(payload) > 0 && proposer == nil, proposer: proposer})
 	g.tell("%s orders block %d: %d readings, %d calls, %d deliveries, skipped %t",
 		g.name, height, len(decoded.Readings), len(decoded.Calls), len(decoded.Deliveries), result.Skipped)
 	g.checkBlock(decoded, result)
@@ -251,12 +270,19 @@ func (g *group) record(height uint64, payload []byte, decoded *ledger.Block) {
 // final. Every validator's header is then compared with that one.
 func (g *group) recordIfCertified(certificate *wire.Certificate) {
 	header, err := certify.ParseHeader(testbed.Consortium, g.name, certificate.GetHeader())
-	if err != nil || header.Height != uint64(len(g.chain)) || header.Epoch >= uint64(len(g.sets)) ||
+	if err != nil || header.Height < uint64(len(g.chain)) || header.Epoch >= uint64(len(g.sets)) ||
 		!g.Keys.Certificates([]certify.Claim{{Set: g.sets[header.Epoch], Certificate: certificate}})[0] {
 		return
 	}
 	g.Tally["blocks that were delivered before they were final"]++
-	g.record(header.Height, g.ahead, ledger.Decode(testbed.Consortium, g.name, g.ahead, g.Keys))
+	for _, run := range g.ahead {
+		if bytes.Equal(run[len(run)-1].result.HeaderBytes, certificate.GetHeader()) {
+			for _, b := range run {
+				g.record(b.result.View.Height, b.payload, ledger.Decode(testbed.Consortium, g.name, b.payload, g.Keys))
+			}
+			break
+		}
+	}
 	if !bytes.Equal(g.tip().HeaderBytes, certificate.GetHeader()) {
 		g.Violate(OneHeader, "%s has certified another header for block %d than it has executed", g.name, header.Height)
 	}
@@ -316,6 +342,9 @@ func (f *Fleet) tell(format string, args ...any) {
 func (f *Fleet) String() string {
 	lines := []string{fmt.Sprintf("near %v, across %v, unit %v, skew %v, gap %v, uplink %d, burst %d, calm at %v, misled at %v",
 		f.near, f.across, f.unit, f.skew, f.leastGap, f.uplink/megabit, f.Burst, f.calmAt, f.misledAt)}
+	if f.Layout != nil {
+		lines = append(lines, fmt.Sprint("round trips: ", f.Layout.RoundTripMs))
+	}
 	for _, m := range f.machines {
 		lines = append(lines, m.String())
 	}

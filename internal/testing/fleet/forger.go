@@ -81,7 +81,8 @@ func (l *liar) overhear(message mesh.Message) {
 	if l == nil || l.forger == nil {
 		return
 	}
-	if l.seen++; l.IntN(l.seen) < rememberedAtFirst {
+	l.seen++
+	if l.IntN(l.seen) < rememberedAtFirst {
 		if decoded := decode(message.Channel, message.Bytes); decoded != nil {
 			l.mutator.Remember(decoded)
 			l.tape = append(l.tape, message)
@@ -157,7 +158,8 @@ func (l *liar) flood() {
 	}
 	var messages []mesh.Message
 	for _, variant := range l.mutator.Variants(model, pick(l.Fleet, 1, 20, 20)) {
-		if l.signAgain(variant); proto.Size(variant) < smallBytes {
+		l.signAgain(variant)
+		if proto.Size(variant) < smallBytes {
 			messages = append(messages, mesh.Message{Channel: channel, Bytes: testbed.Encode(variant)})
 		}
 	}

@@ -48,7 +48,8 @@ func (g *cheapGathering) Add(seat int, share []byte) *wire.Certificate {
 	if g.heard&(1<<seat) == 0 && bytes.Equal(share, genuine) {
 		g.good |= 1 << seat
 	}
-	if g.heard |= 1 << seat; !g.set.IsQuorum(g.good) {
+	g.heard |= 1 << seat
+	if !g.set.IsQuorum(g.good) {
 		return nil
 	}
 	return testbed.Certify(g.set, g.good, g.header)

@@ -137,7 +137,8 @@ func (m *machine) becomeLiar(chosen []lie, victims, audience uint64) {
 		func(uint64) uint64 { return 0 },
 		func(height uint64) uint64 { return height / 2 },
 		func(height uint64) uint64 { return pick(m.Fleet, height+1000, height, height/2) })
-	if m.liar = l; slices.ContainsFunc(chosen, func(told lie) bool { return slices.Contains(blindLies, told) }) {
+	m.liar = l
+	if slices.ContainsFunc(chosen, func(told lie) bool { return slices.Contains(blindLies, told) }) {
 		l.forger = l.newForger()
 	}
 	switch {
@@ -153,7 +154,8 @@ func (m *machine) becomeLiar(chosen []lie, victims, audience uint64) {
 
 func (l *liar) turn() {
 	l.tell("%s begins to lie", l.member.Name)
-	if l.turned, l.waitsToLead = true, false; l.does(misreadsClock) {
+	l.turned, l.waitsToLead = true, false
+	if l.does(misreadsClock) {
 		const ms = time.Millisecond
 		l.offset = pick(l.Fleet, 150*ms, time.Second, -time.Second, 5*time.Second, -5*time.Second, 24*time.Hour, -24*time.Hour)
 	}
@@ -184,7 +186,8 @@ func (l *liar) speaksTo(peer *machine) bool { return l == nil || l.audience>>(pe
 // rewrite returns what is sent in place of a message, or nil.
 func (l *liar) rewrite(to *link, message mesh.Message) []byte {
 	encoded := message.Bytes
-	if l.overhear(message); l.forger != nil {
+	l.overhear(message)
+	if l.forger != nil {
 		l.latest[message.Channel] = encoded
 	}
 	if l.withholds != nil && l.withholds(to.to, decode(message.Channel, encoded)) {
@@ -235,7 +238,8 @@ func edit[M any, P interface {
 
 // flip returns a copy with one wrong bit.
 func (l *liar) flip(data []byte) []byte {
-	if data = slices.Clone(data); len(data) > 0 {
+	data = slices.Clone(data)
+	if len(data) > 0 {
 		data[l.IntN(len(data))] ^= 1 << l.IntN(8)
 	}
 	return data

@@ -25,6 +25,13 @@ type machine struct {
 	// distance is added to the delay of its messages, both ways, and slowSync to each sync of its log.
 	distance, slowSync time.Duration
 	disk               *disk
+	// steppingDown is its leader, if that has been told to step down.
+	steppingDown *machine
+	// ledUntil is when it last saw a term of its own end.
+	ledUntil time.Duration
+	// site is empty unless the fleet has a layout. outages counts those that it is in.
+	site    string
+	outages int
 	// published is the last height that its latest replica had the certificate of, or a snapshot for.
 	published uint64
 	retired   bool
@@ -40,6 +47,8 @@ type machine struct {
 
 	// decodable is the last message of its own that is known to be well formed.
 	decodable []byte
+	// abstaining is what its engine last said.
+	abstaining bool
 
 	// process is nil while none runs, and replica is also nil while the process looks for a snapshot.
 	process *process
@@ -48,7 +57,7 @@ type machine struct {
 
 func (g *group) add(member *wire.Validator) *machine {
 	m := &machine{
-		group: g, index: len(g.machines), member: member, key: mesh.Key(member.NodeKey),
+		group: g, index: len(g.machines), member: member, key: mesh.Key(member.NodeKey), site: g.siteFor(member),
 		offset: g.upTo(2*g.skew) - g.skew, disk: newDisk(), cuts: map[*machine]int{},
 	}
 	_, m.keys = g.Keys.Member(member.Name)
@@ -72,6 +81,9 @@ func (m *machine) peer() mesh.Peer { return mesh.Peer{Key: m.key, Ledger: m.name
 
 func (m *machine) String() string {
 	text := m.member.Name
+	if m.site != "" {
+		text += " in " + m.site
+	}
 	if m.liar != nil {
 		text += fmt.Sprintf(" %q", m.liar.lies)
 	}

@@ -25,6 +25,9 @@ type link struct {
 }
 
 func (m *machine) delayTo(peer *machine) time.Duration {
+	if m.Layout != nil {
+		return max(m.Layout.Delay(m.site, peer.site), leastUnit) + max(m.distance, peer.distance)
+	}
 	if peer.group == m.group {
 		return m.near + max(m.distance, peer.distance)
 	}
@@ -132,11 +135,15 @@ func (m *machine) send(message mesh.Message) {
 	}
 	if m.honest() {
 		m.checkForm(message)
-	} else if message.Bytes = m.liar.rewrite(l, message); message.Bytes == nil {
-		return
+	} else {
+		message.Bytes = m.liar.rewrite(l, message)
+		if message.Bytes == nil {
+			return
+		}
 	}
 	l.noteSent(message)
-	if l.waiting = append(l.waiting, message); message.Within == 0 {
+	l.waiting = append(l.waiting, message)
+	if message.Within == 0 {
 		l.flush()
 	} else {
 		m.process.threads.later(message.Within, l.flush)
@@ -159,11 +166,17 @@ func (l *link) propagate(messages []mesh.Message) {
 	}
 	from, to := l.from, l.to
 	delay := from.delayTo(to)
-	l.lastAt = max(l.lastAt, from.Now()+delay+from.upTo(delay/8)+to.takes(1))
+	jitter := delay / 8
+	if from.Unit > 0 {
+		jitter = 0
+	}
+	l.lastAt = max(l.lastAt, from.Now()+delay+from.upTo(jitter)+to.takes(1))
 	from.After(l.lastAt-from.Now(), func() {
-		if l.broken = l.broken || from.cuts[to] > 0; !l.broken && l.open() {
+		l.broken = l.broken || from.cuts[to] > 0
+		if !l.broken && l.open() {
 			reading := len(l.unread) > 0
-			if l.unread = append(l.unread, messages...); !reading {
+			l.unread = append(l.unread, messages...)
+			if !reading {
 				threads := to.process.threads
 				threads.awake(func() { threads.start(l.read) })
 			}

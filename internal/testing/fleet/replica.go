@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
@@ -32,9 +33,8 @@ type replica struct {
 	ledger  *ledger.Ledger
 	store   testbed.Store
 
-	// payload and block are what it has executed last.
-	payload []byte
-	block   *ledger.Block
+	// unfinal are the blocks that it has executed and that are not final yet, oldest first.
+	unfinal []unfinal
 	// unsealed are the results whose headers have yet to be checked.
 	unsealed []*ledger.Result
 	// certified is the last height that has been published, and saved are those of the checkpoints since the start.
@@ -55,11 +55,24 @@ type replica struct {
 	exiledAt        time.Duration
 	exiledFrom      uint64
 	exiles, returns int
+	// moves counts the times that it has handed the lead to a better placed seat, and movedAt is the last.
+	moves   int
+	movedAt time.Duration
+}
+
+// unfinal is a block that a validator has executed before it knew it to be final.
+type unfinal struct {
+	payload []byte
+	block   *ledger.Block
+	result  *ledger.Result
+	// state is set if the block is a checkpoint.
+	state *testbed.Checkpoint
 }
 
 // term is what a replica has seen of its leader.
 type term struct {
-	leader int
+	leader   int
+	ledSince time.Duration
 	// ledFrom is the height at which that leader took over, and offences counts its bad blocks since.
 	ledFrom    uint64
 	offences   int
@@ -72,7 +85,9 @@ type term struct {
 func (m *machine) newReplica(ctx context.Context, stop context.CancelCauseFunc) *replica {
 	r := &replica{machine: m, threads: m.process.threads, certified: m.disk.checkpoint}
 	r.runtime.Simulator, m.published = r.threads, r.certified
-	r.ledger, r.store = m.open(m.disk.checkpoint)
+	// Every third validator tries its inputs ahead of their turns, and must sign the same headers as the others.
+	crew := testbed.Crew{Size: []int{1, 3, 1}[m.index%3], Shuffle: rand.NewPCG(uint64(m.index), m.disk.checkpoint)}
+	r.ledger, r.store = m.open(m.disk.checkpoint, crew)
 	keys, log := costly{m.Keys, r.threads}, slog.New(diary{r})
 	r.driver = must(driver.New(ctx, stop, driver.Config{
 		Host: r, Runtime: r.runtime, View: r.ledger.View(), Outbox: r.ledger.Outbox(),
@@ -82,8 +97,8 @@ func (m *machine) newReplica(ctx context.Context, stop context.CancelCauseFunc) 
 			LeastGap: m.leastGap, Log: log, Starts: r.ledger.Starts,
 			Speaks: func([]byte) uint32 { return limits.Format }, TakesAll: m.Earlier,
 		},
-		CautiousUntil: m.process.cautiousUntil,
-		NewEngine:     r.newEngine, Order: order.Config{Network: orderNetwork{r}, Log: log},
+		CautiousUntil: m.process.cautiousUntil, Overhear: r.overhear, Dropped: r.dropped,
+		NewEngine: r.newEngine, Order: order.Config{Network: orderNetwork{r}, Log: log},
 	}))
 	return r
 }
@@ -119,11 +134,17 @@ func (m *machine) observe() {
 		r.seats, r.resized = seats, r.seats != 0
 	}
 	if leader := r.driver.Leader(); leader != r.leader {
-		r.tell("%s follows seat %d", r.member.Name, leader)
+		r.tell("%s follows seat %d: %v", r.member.Name, leader, r.driver.Lead().Cause)
 		r.checkDeposed(r.leader)
 		r.followFirstSeat(r.leader, leader)
 		r.noteLeader()
+<<<<<<< main
 		r.term = term{leader: leader, ledFrom: r.driver.View().Height, seats: r.seats}
+||||||| base
+		r.term = term{leader: leader, ledFrom: r.driver.View().Height}
+=======
+		r.term = term{leader: leader, ledSince: r.Now(), ledFrom: r.driver.View().Height}
+>>>>>>> theirs
 	}
 }
 
@@ -156,7 +177,8 @@ func (r *replica) Send(messages ...mesh.Message) {
 
 // Follow implements driver.Host.
 func (r *replica) Follow(roster mesh.Roster) {
-	if r.noteSeat(roster.Validators); r.process.directory.Update(roster) {
+	r.noteSeat(roster.Validators)
+	if r.process.directory.Update(roster) {
 		r.dropStrangers()
 	}
 }
@@ -190,16 +212,21 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, _ time.Time) (*dr
 		r.Tally["blocks that others had checked"]++
 	}
 	result := must(r.ledger.Run(block))
-	if r.payload, r.block = payload, block; r.honest() && result.View.Height == uint64(len(r.chain)) {
-		r.noteAhead(payload, result)
+	r.unfinal = append(r.unfinal, unfinal{payload: payload, block: block, result: result})
+	if r.honest() && result.View.Height >= uint64(len(r.chain)) {
+		r.noteAhead(r.unfinal, result)
 	}
 	done := &driver.Executed{Result: result, Work: work, Contention: max(r.unit+r.starved-leastUnit, 0)}
+	if r.Unit > 0 {
+		done.Contention = 0
+	}
 	if !r.heavyBlocks {
 		done.Work = min(work, executeUnits*leastUnit)
 	} else if result.HeaderBytes == nil && len(r.unsealed) > 0 {
 		r.Tally["blocks run while the last was being sealed"]++
 	}
 	if result.Checkpoint {
+		r.unfinal[len(r.unfinal)-1].state = &testbed.Checkpoint{Store: maps.Clone(r.store), Saved: r.ledger.Save()}
 		done.State = checkpoint{r, result.View.Height}
 	}
 	r.threads.sleep(work - before)
@@ -211,20 +238,24 @@ func (r *replica) Execute(payload []byte, block *ledger.Block, _ time.Time) (*dr
 func (r *replica) Final(done *driver.Executed) {
 	height := done.View.Height
 	r.finalAt = r.Now()
-	r.record(height, r.payload, r.block)
+	final := r.unfinal[0]
+	r.unfinal = r.unfinal[1:]
+	r.record(height, final.payload, final.block)
 	r.unsealed = append(r.unsealed, done.Result)
 	if _, saved := r.checkpoints[height]; done.Checkpoint && !saved {
-		r.checkpoints[height] = testbed.Checkpoint{Store: maps.Clone(r.store), Saved: r.ledger.Save()}
+		r.checkpoints[height] = *final.state
 	}
-	if r.checkOffence(r.block); r.liar != nil {
-		r.liar.forward(r.block)
-		r.liar.keep(r.block)
+	r.checkOffence(final.block)
+	if r.liar != nil {
+		r.liar.forward(final.block)
+		r.liar.keep(final.block)
 	}
 }
 
 // Publish implements driver.Host.
 func (r *replica) Publish(block *driver.Executed, certificate *wire.Certificate) error {
-	if r.certified++; block.View.Height != r.certified {
+	r.certified++
+	if block.View.Height != r.certified {
 		r.Violate(Certified, "%s published block %d in place of %d", r.member.Name, block.View.Height, r.certified)
 	}
 	r.published, r.disk.archivedThrough = r.certified, max(r.disk.archivedThrough, r.certified)
@@ -232,6 +263,7 @@ func (r *replica) Publish(block *driver.Executed, certificate *wire.Certificate)
 		r.approved = r.certified
 	}
 	r.checkCertificate(r.certified, certificate)
+	r.show(r.certified)
 	return nil
 }
 
@@ -239,7 +271,8 @@ func (r *replica) Publish(block *driver.Executed, certificate *wire.Certificate)
 func (r *replica) SyncPublished() func() error {
 	certified := r.certified
 	return func() error {
-		if r.threads.work(2 * syncUnits); r.disk.slowArchive > 0 {
+		r.threads.work(2 * syncUnits)
+		if r.disk.slowArchive > 0 {
 			r.threads.sleep(r.disk.slowArchive)
 		}
 		r.disk.archiveSynced = max(r.disk.archiveSynced, certified)
@@ -261,8 +294,15 @@ type checkpoint struct {
 	height uint64
 }
 
-// Capture follows Final at once, unless too many checkpoints are unwritten.
+// Capture comes before Final or follows it at once, unless too many checkpoints are unwritten.
 func (c checkpoint) Capture() (bytes int) {
+	if height := c.ledger.View().Height; height != c.height {
+		c.Violate(Certified, "%s captures block %d after it has executed block %d", c.member.Name, c.height, height)
+	}
+	if len(c.unfinal) > 0 {
+		c.Tally["checkpoints captured before they were final"]++
+		return len(c.unfinal[len(c.unfinal)-1].state.Saved)
+	}
 	c.waitedForDisk += c.Now() - c.finalAt
 	return len(c.checkpoints[c.height].Saved)
 }
@@ -300,7 +340,7 @@ func (p proposer) Propose(height uint64) []byte {
 			r.vouchFalsely(payload)
 		}
 	} else {
-		r.group.honest[sha256.Sum256(payload)] = true
+		r.group.honest[sha256.Sum256(payload)] = r.machine
 	}
 	r.tip().proposed = max(r.tip().proposed, len(payload))
 	return payload

@@ -107,9 +107,10 @@ func (m *machine) checkForm(message mesh.Message) {
 		return
 	}
 	var wellFormed bool
-	if m.decodable = message.Bytes; message.Channel == mesh.Order {
-		_, err := simplex.Decode(message.Bytes)
-		wellFormed = err == nil
+	m.decodable = message.Bytes
+	if message.Channel == mesh.Order {
+		decoded, err := simplex.Decode(message.Bytes)
+		wellFormed, m.abstaining = err == nil, err == nil && decoded.Abstaining
 	} else {
 		wellFormed = blockpath.Decode(message.Channel, message.Bytes) != nil
 	}
@@ -119,7 +120,8 @@ func (m *machine) checkForm(message mesh.Message) {
 }
 
 func (g *group) checkForgery(block *ledger.Block) {
-	if g.Tally["forged blocks"]++; g.honest[block.Hash] {
+	g.Tally["forged blocks"]++
+	if g.honest[block.Hash] != nil {
 		g.Violate(Genuine, "an honest leader of %s has proposed a forgery", g.name)
 	}
 }
@@ -130,10 +132,10 @@ func (g *group) checkBlock(block *ledger.Block, result *ledger.Result) {
 	if behind < -g.skew || g.Calm() && result.Started > 0 && behind > g.Usual()+g.skew {
 		g.Violate(TrueTime, "block %d of %s is %v behind the true time", result.View.Height, g.name, behind)
 	}
-	if g.honest[block.Hash] && slices.ContainsFunc(block.Deliveries, g.hasFalseHandover) {
+	if g.honest[block.Hash] != nil && slices.ContainsFunc(block.Deliveries, g.hasFalseHandover) {
 		g.Violate(Genuine, "an honest leader of %s has proposed a false handover", g.name)
 	}
-	if len(block.Readings) == 0 || !g.honest[block.Hash] || g.chain[result.View.Height-1].View.Unsealed != nil {
+	if len(block.Readings) == 0 || g.honest[block.Hash] == nil || g.chain[result.View.Height-1].View.Unsealed != nil {
 		return
 	}
 	if !result.Skipped {
@@ -141,7 +143,16 @@ func (g *group) checkBlock(block *ledger.Block, result *ledger.Result) {
 		return
 	}
 	// A new leader does not know the readings in the blocks that a liar, or a leader that has failed, has left under way.
+<<<<<<< main
 	if g.wastedInARow++; g.calmAt == 0 && !g.rotates() {
+||||||| base
+	// Nor can a leader know that a block which it has given up for lost will switch the format.
+	if g.wastedInARow++; g.calmAt == 0 && !g.rotates() && block.Format >= result.View.Format {
+=======
+	// Nor can a leader know that a block which it has given up for lost will switch the format.
+	g.wastedInARow++
+	if g.calmAt == 0 && !g.rotates() && block.Format >= result.View.Format {
+>>>>>>> theirs
 		g.wasted++
 	}
 	if g.wastedInARow > g.present().Seats() || g.wasted > g.present().Faulty() || g.wasted > 0 && !g.lied {
@@ -173,26 +184,38 @@ func (r *replica) checkDeposed(seat int) {
 		return
 	}
 	leader := r.holder(seat)
-	led := slices.ContainsFunc(r.chain[min(r.ledFrom, view.Height)+1:view.Height+1], func(b *block) bool { return !b.byLiar })
+	if leader == r.machine {
+		r.ledUntil = r.Now()
+	} else if leader.ledUntil > r.ledSince && !r.hadSeatAt(leader.ledUntil) {
+		return // A newcomer hears late of a term's end, which has been judged on those that had seats then.
+	}
+	led := slices.ContainsFunc(r.chain[min(r.ledFrom, view.Height)+1:view.Height+1], func(b *block) bool {
+		return !b.byLiar && (b.proposer == nil || b.proposer == leader)
+	})
 	// A newcomer gives up the lead as it executes its handover, which may be after its term has begun.
 	replaced := r.changedHands(seat, min(r.ledFrom, max(leader.published, 1)-1))
-	if r.calmAt == 0 && leader.honest() && (led || r.Calm()) && !replaced {
+	// A newcomer does not know who has had a turn, so the election that a handover begins may pass through a seat.
+	electing := r.chain[r.heightBefore(r.Usual())].View.Validators.Epoch < r.present().Epoch
+	steppedDown := r.sawStepDown(leader)
+	if r.calmAt == 0 && leader.honest() && (led || r.Calm() && !electing) && !replaced && !steppedDown &&
+		!r.movedForPlace(leader) && !r.awaitsLateStarter() {
 		r.unlessWelcomingBack(seat, func() { r.Violate(Tenure, "%s no longer follows %s", r.member.Name, leader.member.Name) })
 	}
 }
 
 // unlessWelcomingBack excuses the end of a term if the lead is on its way back to the first seat. That must not come before
 // the wait that each removal doubles, which validators see at slightly different times, and must take only a few delays.
-// A liar may give the lead up again before every validator has seen it there.
+// A liar may give the lead up again before every validator has seen it there, and so does a seat that changes hands.
 func (r *replica) unlessWelcomingBack(seat int, violate func()) {
 	const journey = 500 * time.Millisecond
-	if seat == 0 || r.Now() < r.exiledAt+time.Second<<max(r.exiles, 1)-journey && !r.changedHands(0, r.exiledFrom) {
+	if seat == 0 || r.Now() < r.exileEnds()-journey && !r.changedHands(0, r.exiledFrom) {
 		violate()
 		return
 	}
-	own, anyones := r.returns, r.returnsSeen
+	own, since := r.returns, max(r.Now()-journey, r.ledSince)
+	from := r.heightBefore(journey)
 	r.threads.later(journey, func() {
-		returned := r.returns != own || r.returnsSeen != anyones && !r.seated()[0].honest()
+		returned := r.returns != own || r.returnSeenAt > since && (!r.seated()[0].honest() || r.changedHands(0, from))
 		if r.running() && r.calmAt == 0 && !returned {
 			violate()
 		}
@@ -200,11 +223,13 @@ func (r *replica) unlessWelcomingBack(seat int, violate func()) {
 }
 
 func (r *replica) followFirstSeat(former, leader int) {
+	passedOver := r.driver.View().Height == r.ledFrom && r.changedHands(0, r.heightBefore(newcomerSitsOut))
 	if leader == 0 {
-		if r.returns++; r.honest() {
-			r.returnsSeen++
+		r.returns++
+		if r.honest() {
+			r.returnSeenAt = r.Now()
 		}
-	} else if former == 0 && r.driver.CaughtUp() && r.driver.Seat() >= 0 {
+	} else if former == 0 && r.driver.CaughtUp() && r.driver.Seat() >= 0 && !passedOver {
 		if r.changedHands(0, r.exiledFrom) {
 			r.exiles = 0
 		}
@@ -212,7 +237,25 @@ func (r *replica) followFirstSeat(former, leader int) {
 	}
 }
 
+<<<<<<< main
 // changedHands reports whether a seat has gone to another validator since a height, or has been removed.
+||||||| base
+// changedHands reports whether a seat has gone to a newcomer since a height.
+=======
+const newcomerSitsOut = 2 * time.Second
+
+// heightBefore returns the last block that was ordered at least so long ago.
+func (g *group) heightBefore(span time.Duration) uint64 {
+	recent := sort.Search(len(g.chain), func(height int) bool { return g.chain[height].at > g.Now()-span })
+	return uint64(max(recent-1, 0))
+}
+
+func (m *machine) hadSeatAt(at time.Duration) bool {
+	return m.chain[m.heightBefore(m.Now()-at)].View.Validators.Seat(m.key[:]) >= 0
+}
+
+// changedHands reports whether a seat has gone to a newcomer since a height.
+>>>>>>> theirs
 func (g *group) changedHands(seat int, since uint64) bool {
 	before, now := g.chain[since].View.Validators.Validators, g.present().Validators
 	return seat >= min(len(before), len(now)) || before[seat].Name != now[seat].Name
@@ -240,7 +283,8 @@ func (r *replica) holder(seat int) *machine {
 func (r *replica) checkOffence(block *ledger.Block) {
 	const blocks, lasting = 20, 2500 * time.Millisecond
 	if leader := r.holder(r.leader); r.honest() && r.calmAt == 0 && leader.liar.offends(block) {
-		if r.offences++; r.offences == 1 {
+		r.offences++
+		if r.offences == 1 {
 			r.offendedAt = r.Now()
 		} else if r.offences > blocks && (block.Forged || r.Now() > r.offendedAt+lasting) {
 			r.Violate(Ousted, "%s still follows %s", r.member.Name, leader.member.Name)
@@ -345,7 +389,8 @@ func (d diary) Handle(_ context.Context, record slog.Record) error {
 			d.Tally["complaints: "+said]++
 			d.tell("%s complains of seat %d: %s", d.member.Name, d.leader, said)
 		case "from":
-			if d.Tally["shunnings"]++; d.find(&wire.Validator{Name: said}).honest() {
+			d.Tally["shunnings"]++
+			if d.find(&wire.Validator{Name: said}).honest() {
 				d.Violate(Genuine, "%s shuns %s: %v", d.member.Name, said, record)
 			}
 		}

@@ -85,7 +85,8 @@ func (s *scheduler) enter(c *coroutine) {
 	if ended, _ := c.resume(); ended {
 		s.idle = append(s.idle, c)
 	}
-	if s.current = nil; s.killed {
+	s.current = nil
+	if s.killed {
 		return
 	}
 	s.waiting = slices.DeleteFunc(s.waiting, func(c *coroutine) bool {
@@ -152,7 +153,8 @@ func (t *timer) Stop() (wasSet bool) {
 }
 
 func (t *timer) Reset(delay time.Duration) (wasSet bool) {
-	if t.spins++; delay > 0 {
+	t.spins++
+	if delay > 0 {
 		t.spins = 0
 	} else if t.spins > spinLimit {
 		t.Violate(Running, "a timer of %s spins", t.member.Name)

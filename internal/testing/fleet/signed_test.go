@@ -11,9 +11,14 @@ import (
 
 // A validator that has forgotten a signature may come back with another binary, and sign another header at that height.
 func TestAPowerCutLeavesEverySignerOfACertificateItsDigest(t *testing.T) {
+	early := 0
 	for seed := range uint64(10) {
 		s := newSurvivors(t, seed)
-		for height := uint64(1); height <= 5; height++ {
+		if seed%2 == 1 { // Distant validators sign before a block is final.
+			s.makeQuick()
+			s.near = 40 * time.Millisecond
+		}
+		for height := uint64(1); height <= 16; height++ {
 			s.await("a certificate", time.Minute, func() bool {
 				return s.tip().View.Height >= height && s.chain[height].certificate != nil
 			})
@@ -21,10 +26,17 @@ func TestAPowerCutLeavesEverySignerOfACertificateItsDigest(t *testing.T) {
 			digest := certify.HeaderDigest(certificate.Header)
 			for _, seat := range certify.Seats(certificate.Signers) {
 				log := must(blocklog.Open(blocklog.Config{FS: s.seated()[seat].disk.synced().files, FileBytes: logFileBytes}))
-				if !bytes.Equal(log.Signed(height, blocklog.Hash{}), digest[:]) {
+				anticipated, _ := log.Anticipated(height)
+				if anticipated != (blocklog.Hash{}) {
+					early++
+				}
+				if !bytes.Equal(log.Signed(height, anticipated), digest[:]) {
 					t.Fatalf("seed %d: seat %d would forget that it signed block %d", seed, seat, height)
 				}
 			}
 		}
+	}
+	if early == 0 {
+		t.Error("no certificate rested on the record of an anticipated block")
 	}
 }

@@ -32,7 +32,8 @@ func (f *Fleet) carrying(bytes int) time.Duration {
 // flush begins to send what has been waiting. A liar's uplink has no limit.
 func (l *link) flush() {
 	m, messages := l.from, l.waiting
-	if l.waiting = nil; m.uplink == 0 || !m.honest() {
+	l.waiting = nil
+	if m.uplink == 0 || !m.honest() {
 		l.propagate(messages)
 		return
 	}
@@ -51,7 +52,8 @@ func (l *link) flush() {
 	}
 	if len(l.queue) > 0 && !l.sending {
 		l.sending = true
-		if m.sending = append(m.sending, l); len(m.sending) == 1 {
+		m.sending = append(m.sending, l)
+		if len(m.sending) == 1 {
 			m.transmit()
 		}
 	}
@@ -63,13 +65,15 @@ func (m *machine) transmit() {
 	size := min(l.queue[0].unsent, turnBytes)
 	l.queuedBytes -= size
 	var sent []mesh.Message
-	if l.queue[0].unsent -= size; l.queue[0].unsent == 0 {
+	l.queue[0].unsent -= size
+	if l.queue[0].unsent == 0 {
 		sent, l.queue = l.queue[0].messages, l.queue[1:]
 	}
 	m.After(m.carrying(size), func() {
 		l.propagate(sent)
 		m.sending = m.sending[1:]
-		if l.sending = len(l.queue) > 0 && l.open(); l.sending {
+		l.sending = len(l.queue) > 0 && l.open()
+		if l.sending {
 			m.sending = append(m.sending, l)
 		}
 		if len(m.sending) > 0 {

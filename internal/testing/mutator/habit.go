@@ -27,7 +27,8 @@ func (h *Habit) Apply(message proto.Message) {
 		if !met && h.mutator.chance(h.percent) {
 			way = h.mutator.drawWay(s)
 		}
-		if h.ways[s.field] = way; way != nil {
+		h.ways[s.field] = way
+		if way != nil {
 			way(s)
 		}
 	}
@@ -59,7 +60,8 @@ func (m *Mutator) Variants(model proto.Message, count int) (variants []proto.Mes
 				variant.Set(s.field, model.ProtoReflect().Get(s.field))
 			}
 		}
-		if m.change(slot{variant, tried}); tried.Message() != nil && !tried.IsList() && m.chance(50) {
+		m.change(slot{variant, tried})
+		if tried.Message() != nil && !tried.IsList() && m.chance(50) {
 			m.borrow(variant.Mutable(tried).Message())
 		}
 		variants = append(variants, variant.Interface())

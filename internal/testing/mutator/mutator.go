@@ -73,7 +73,8 @@ func slots(message protoreflect.Message) (all []slot) {
 	fields := message.Descriptor().Fields()
 	for i := range fields.Len() {
 		s := slot{message, fields.Get(i)}
-		if all = append(all, s); s.field.Message() != nil {
+		all = append(all, s)
+		if s.field.Message() != nil {
 			for _, value := range s.values() {
 				all = append(all, slots(value.Message())...)
 			}
@@ -105,8 +106,10 @@ func (m *Mutator) Mutate(message proto.Message) {
 	m.change(pick(m, slots(message.ProtoReflect())...))
 }
 
+func (m *Mutator) count(how string, s slot) { m.tally[how+" "+string(s.field.FullName())]++ }
+
 func (m *Mutator) change(s slot) {
-	m.tally["mutated "+string(s.field.FullName())]++
+	m.count("mutated", s)
 	switch {
 	case s.field.IsList():
 		m.mutateList(s.field, s.message.Mutable(s.field).List())
@@ -175,8 +178,11 @@ func (m *Mutator) vary(field protoreflect.FieldDescriptor, old protoreflect.Valu
 // invent fills most fields of an empty message.
 func (m *Mutator) invent(message protoreflect.Message) protoreflect.Message {
 	for _, s := range slots(message) {
+		if m.chance(10) {
+			continue
+		}
+		m.count("invented", s)
 		switch seen := m.byField[s.field]; {
-		case m.chance(10):
 		case s.field.IsList():
 			m.mutateList(s.field, message.Mutable(s.field).List())
 		case len(seen) > 0 && m.chance(80):

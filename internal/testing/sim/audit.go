@@ -6,6 +6,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
@@ -39,7 +40,8 @@ func (w *world) audit() {
 		n.checkCaps(holds)
 		for _, h := range holds {
 			c := w.holder(h)
-			if n.checkLease(h, c); c.root.healthy() {
+			n.checkLease(h, c)
+			if c.root.healthy() {
 				n.checkReleased(h, c)
 				n.checkRootWatched(h, c)
 			}
@@ -131,7 +133,7 @@ func (n *node) checkCaps(holds []*wire.HoldDetail) {
 		var locks, others uint32
 		for _, h := range holds {
 			switch {
-			case h.Root != root.Name || root == n || h.Mode == hold.SharedLock.String():
+			case h.Root != root.Name || root == n || h.Mode == hold.SharedLock.String() || h.Mode == request.OutsideHold:
 			case h.Mode == hold.ExclusiveLock.String():
 				locks++
 			default:
@@ -198,6 +200,7 @@ func (w *world) checkEnd() {
 			w.violate(Answered, "%s has not answered %d queries and decrees", n.Name, len(n.unanswered))
 		}
 		n.checkLean()
+		n.checkOutside()
 		rotations += len(n.epochs) - 1
 	}
 	if rotations != w.tally["newcomers"]+w.tally["seats removed"] {

@@ -24,7 +24,12 @@ func (n *node) checkBlock(payload *wire.Payload, result *ledger.Result) {
 	}
 	n.checkGuards(result.View)
 	n.checkUnpadded(result)
+<<<<<<< main
 	n.checkLoans()
+||||||| base
+=======
+	n.world.staff.check(n, result)
+>>>>>>> theirs
 	w := n.world
 	var applied []string
 	var events []*wire.Event
@@ -32,13 +37,19 @@ func (n *node) checkBlock(payload *wire.Payload, result *ledger.Result) {
 	for _, leaf := range result.Leaves {
 		if answer := leaf.GetAnswer(); answer != nil {
 			n.onAnswer(answer)
+		} else if isNumber(leaf) {
+			n.checkNumber(leaf.GetEvent())
+		} else if isBooking(leaf) {
+			n.checkBooking(leaf.GetEvent())
 		}
 	}
 	n.dropFoundReads()
-	for i, leaf := range result.Leaves {
+	leaves := slices.DeleteFunc(slices.DeleteFunc(slices.Clone(result.Leaves), isNumber), isBooking)
+	for i, leaf := range leaves {
 		switch statement := leaf.Statement.(type) {
 		case *wire.Leaf_Outcome:
-			if w.onOutcome(statement.Outcome); statement.Outcome.Applied {
+			w.onOutcome(statement.Outcome)
+			if statement.Outcome.Applied {
 				applied = append(applied, statement.Outcome.Id)
 			}
 		case *wire.Leaf_Applied:
@@ -50,8 +61,8 @@ func (n *node) checkBlock(payload *wire.Payload, result *ledger.Result) {
 			}
 			events, anyEvents = append(events, statement.Event), true
 			a, _ := w.sourceOf(statement.Event)
-			if i+1 < len(result.Leaves) && result.Leaves[i+1].GetEvent() != nil && !isSplit(result.Leaves[i+1]) {
-				if next, _ := w.sourceOf(result.Leaves[i+1].GetEvent()); next == a {
+			if i+1 < len(leaves) && leaves[i+1].GetEvent() != nil && !isSplit(leaves[i+1]) {
+				if next, _ := w.sourceOf(leaves[i+1].GetEvent()); next == a {
 					continue
 				}
 			}
@@ -148,15 +159,30 @@ func (n *node) expectAnswers(payload *wire.Payload) {
 
 func (n *node) onAnswer(answer *wire.Answer) {
 	repeated := !n.unanswered[string(answer.Digest)]
-	if delete(n.unanswered, string(answer.Digest)); repeated && answer.Fault != nil && n.world.fleet != nil {
+	delete(n.unanswered, string(answer.Digest))
+	if repeated && answer.Fault != nil && n.world.fleet != nil {
 		return // Validators may order a decree twice.
 	}
+	if n.outside != nil && (answer.Port != nil || answer.Fault.GetCause() == string(reason.TooManyReports)) {
+		n.outside.Hear(answer)
+		return
+	}
 	// A settlement may come after the decision, before the deadline, or commit what never voted or has no proof.
+<<<<<<< main
 	unsettled := []reason.Cause{reason.NoTree, reason.RootMayAct, reason.NeverVoted, reason.NoProof}
 	if n.unproved || n.unshown && rule.SettlementsChecked.In(n.View().Format) {
 		unsettled = append(unsettled, reason.CommitUnshown)
 	}
 	if slices.Contains(unsettled, reason.Cause(answer.Fault.GetCause())) || n.refusesOldStatement(answer.Fault) {
+||||||| base
+	// A switch of format may have left a commit without its evidence.
+	unsettled := []reason.Cause{reason.NoTree, reason.RootMayAct, reason.NeverVoted, reason.NoProof, reason.CommitUnshown}
+	if slices.Contains(unsettled, reason.Cause(answer.Fault.GetCause())) {
+=======
+	// A switch of format may have left a commit without its evidence.
+	unsettled := []reason.Cause{reason.NoTree, reason.RootMayAct, reason.NeverVoted, reason.NoProof, reason.CommitUnshown}
+	if slices.Contains(unsettled, reason.Cause(answer.Fault.GetCause())) || n.world.staff.excuses(answer) {
+>>>>>>> theirs
 		return
 	}
 	if answer.Fault.GetCause() == string(reason.QueueFull) && n.world.queueBytes != 0 {
@@ -192,13 +218,15 @@ func (n *node) onApplied(a *attempt, events []*wire.Event) {
 	for _, event := range events {
 		_, s := w.sourceOf(event)
 		n.checkApplicable(a, s)
-		if s.emitted, applied[s] = true, true; s.graft != nil && !a.foreign {
+		s.emitted, applied[s] = true, true
+		if s.graft != nil && !a.foreign {
 			w.tally["calls of the rogue's that were applied"]++
 		}
 	}
 	history := slices.DeleteFunc(slices.Clone(a.history), func(done answered) bool { return !applied[done.by] })
 	for _, done := range history {
-		if n.applied.apply(done); a.foreign { // The rogue may commit one serial twice in a row.
+		n.applied.apply(done)
+		if a.foreign { // The rogue may commit one serial twice in a row.
 			n.dropFoundReads()
 		}
 	}

@@ -72,5 +72,6 @@ func losesUpdate(a, _ step) bool { return a.operation == put || a.operation == r
 
 // mayConflict is the clash without which no tree may be rejected for its branches.
 func mayConflict(a, b step) bool {
-	return losesUpdate(a, b) || a.operation == getForUpdate || a.operation == open || a.operation == add && b.operation != add
+	return losesUpdate(a, b) || a.operation == getForUpdate || a.operation == open ||
+		(a.operation == add || a.operation == appendEntry) && b.operation != a.operation
 }

@@ -28,7 +28,9 @@ type call struct {
 	top     *script
 	// exposed is set if its tree passes through the rogue, which may then fail it in any way.
 	exposed bool
-	signed  *wire.Call
+	// timed is set for a probe, which must commit promptly.
+	timed  bool
+	signed *wire.Call
 	// sent[n] is attempt n+1 as it was signed, and outcomes[n] what first became of it.
 	sent     [][]byte
 	outcomes []*wire.Outcome
@@ -93,7 +95,7 @@ func (w *world) submit(c *call) {
 	if c.signed.ExpiresMs > c.root.clockMs()+limits.LifetimeMs { // The client had believed a clock that had jumped.
 		c.signed.ExpiresMs = c.root.clockMs() + dayMs
 	}
-	signed := testbed.SignCall(c.signed, uint32(len(c.sent)+1))
+	signed := w.delegate(c, testbed.SignCall(c.signed, uint32(len(c.sent)+1)))
 	c.sent = append(c.sent, signed)
 	c.root.offer(&wire.Payload{Calls: [][]byte{signed}})
 	// Any validator that has seen an attempt can submit it again. A dry run would simply run again.
@@ -136,7 +138,7 @@ func (w *world) probe() {
 // newProbe makes a call that runs on one ledger and the next, and touches no key.
 func (w *world) newProbe(id string, root int) *call {
 	n := w.nodes[root]
-	c := &call{id: id, root: n}
+	c := &call{id: id, root: n, timed: true}
 	c.top = &script{node: n, path: c.id + "/", call: c, steps: []step{{operation: emit}, {operation: start}}}
 	c.top.adopt(&script{node: w.nodes[(root+1)%len(w.nodes)], path: c.id + "/0", call: c, steps: []step{{operation: emit}}})
 	c.signed = &wire.Call{
@@ -149,7 +151,8 @@ func (w *world) newProbe(id string, root int) *call {
 }
 
 func (w *world) submitProbe(c *call) {
-	if w.submit(c); w.fleet != nil {
+	w.submit(c)
+	if w.fleet != nil {
 		w.checkPrompt(c, w.agenda.Now())
 	}
 }

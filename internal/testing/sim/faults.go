@@ -110,7 +110,8 @@ func (w *world) upgrade() {
 
 func (n *node) decree(proposal *wire.Proposal) {
 	n.switchBefore(proposal)
-	if n.decrees = append(n.decrees, proposal); n.world.fleet != nil {
+	n.decrees = append(n.decrees, proposal)
+	if n.world.fleet != nil {
 		n.submitDecree()
 	} else {
 		n.wakeAfter(0)

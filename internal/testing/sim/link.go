@@ -49,7 +49,8 @@ func (l *link) delivery(first, last uint64) *wire.Delivery {
 // acknowledge takes the sender's word that it has heard of progress, if there has been that much.
 func (l *link) acknowledge(sequence uint64) {
 	w := l.from.world
-	if l.acknowledgedMs = w.nowMs; sequence > l.to.Received(l.from.Name) {
+	l.acknowledgedMs = w.nowMs
+	if sequence > l.to.Received(l.from.Name) {
 		w.violate(Suspicion, "%s takes batch %d as acknowledged, which %s has not received", l.from.Name, sequence, l.to.Name)
 	}
 }
@@ -108,11 +109,13 @@ func (l *link) cutFor(durationMs int64) {
 	if w.fleet != nil {
 		w.fleet.Cut(l.from.Name, l.to.Name, milliseconds(durationMs))
 	}
-	if l.cuts++; l.cuts == 1 {
+	l.cuts++
+	if l.cuts == 1 {
 		l.changedMs = w.nowMs
 	}
 	w.after(durationMs, func() {
-		if l.cuts--; l.cuts == 0 {
+		l.cuts--
+		if l.cuts == 0 {
 			l.changedMs = w.nowMs
 			l.send()
 		}

@@ -60,6 +60,8 @@ func (s state) apply(done answered) {
 		s[done.key] = done.answer
 	case done.operation == remove:
 		delete(s, done.key)
+	case done.operation == appendEntry:
+		s.appendEntry(done.answer)
 	case done.operation == add:
 		s.setAmount(done.key, s.amount(done.key)+done.amount)
 	case done.operation == open && done.answer == "true":
@@ -82,7 +84,7 @@ func (w *world) checkSerializable() {
 		models[n] = maps.Clone(n.first)
 	}
 	for _, a := range order {
-		for _, done := range a.history {
+		for _, done := range appendsLast(a.history) {
 			if !done.counts() {
 				continue
 			}
@@ -95,7 +97,7 @@ func (w *world) checkSerializable() {
 		}
 	}
 	for _, n := range w.nodes {
-		if !maps.Equal(models[n], n.state()) {
+		if !maps.Equal(models[n].sortLog(), n.state().sortLog()) {
 			w.violate(Serializable, "%s ends as %v, but in series as %v", n.Name, n.state(), models[n])
 		}
 	}

@@ -53,8 +53,20 @@ var rareMutants = []mutant{
 
 // The seeds of twins must catch these.
 var twinMutants = []mutant{
+<<<<<<< main
 	{"competing branches are not noticed", Arrival, "turns.go", "order = hold.Free", "order = hold.Appointed"},
+||||||| base
+	{"competing branches are not noticed", Arrival, "turns.go", "holds.AddInAnyOrder(", "holds.Add("},
+=======
+	{"competing branches are not noticed", Arrival, "turns.go", "h.ledger.taker.AddInAnyOrder(", "h.table().Add("},
+>>>>>>> theirs
 	{"a retry takes no turns", Arrival, "turns.go", "\t\th.awaitTurn()\n", ""},
+}
+
+// The seeds of tariffs must catch these. Only `make mutants` plants them.
+var tariffMutants = []mutant{
+	{"a guess is not checked", Serializable, "forecast.go", "case !right:", "case !right && false:"},
+	{"a tree votes on a guess", Serializable, "forecast.go", "len(p.segments) > 0 || p.owner.Guesses()", "len(p.segments) > 0"},
 }
 
 // The seeds of settlements must catch these, within rareSeeds.
@@ -107,6 +119,9 @@ func TestBugsInTheLedgersSourceAreCaught(t *testing.T) {
 	})
 	if *seedCount >= rareSeeds {
 		search(rareMutants, *seedCount)
+		plant(t, tariffMutants, "ledger", func(breaks string) []string {
+			return []string{"-run", "^TestTariffSeeds$", "-until", breaks, "-seeds", strconv.Itoa(uncommonSeeds)}
+		})
 		plant(t, settlementMutants, "ledger", func(breaks string) []string {
 			return []string{"-run", "^TestSettlementSeeds$", "-until", breaks, "-seeds", strconv.Itoa(rareSeeds)}
 		})

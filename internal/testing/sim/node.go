@@ -12,8 +12,14 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger"
+<<<<<<< main
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+||||||| base
+=======
+	"harbourline.example/calltree/internal/protocol/fate"
+>>>>>>> theirs
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/outside"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -40,6 +46,8 @@ type node struct {
 	dueMs, stalledUntilMs int64
 	// skipped says that the last block did nothing but move the time, as a lying leader's may.
 	skipped bool
+	// mirrored is the state as its change logs give it.
+	mirrored map[string]string
 
 	// Every block, and the points between blocks from which a restart may begin.
 	log         []logged
@@ -47,6 +55,8 @@ type node struct {
 	replaying   bool
 	// restarter is nil, or a second replica that restarts before every block.
 	restarter *testbed.Ledger
+	// threaded is nil, or one that has several threads.
+	threaded *testbed.Ledger
 	// epochs has every validator set so far.
 	epochs []*wire.ValidatorSet
 	// decrees wait their turn, since each must carry the next number.
@@ -72,6 +82,7 @@ type node struct {
 	// debited has the balances that it has granted debits from.
 	debited []string
 	begun   []*attempt
+<<<<<<< main
 	// balked has the changes to balances that have had to wait in it.
 	balked []lender
 	// presences are the trees that the last block left.
@@ -85,6 +96,15 @@ type node struct {
 	seemedOldMs int64
 	// oldTimesMs are the times, by its own clock, of its blocks in format 4. That clock may go back below them afterwards.
 	oldTimesMs []int64
+||||||| base
+=======
+	// settling is what it knew when it made its last settlement.
+	settling fate.Facts
+	// numbered counts the entries of its log that it has told of.
+	numbered int64
+	// outside is nil if it has no port.
+	outside *outsideSystem
+>>>>>>> theirs
 }
 
 type logged struct {
@@ -99,6 +119,9 @@ func (w *world) startNodes() {
 		Members: append([]string{dismissed}, members...), Verifier: cmp.Or[ledger.Verifier](w.flaws.verifier, verifier{}),
 		QueueBytes: w.queueBytes,
 	}
+	if w.ports {
+		config.Members = append(config.Members, outside.Witnesses...)
+	}
 	count := w.healthyCount
 	if w.faulty {
 		count++
@@ -106,7 +129,8 @@ func (w *world) startNodes() {
 	for i := range count {
 		n := &node{world: w, first: w.firstState(), inbox: &wire.Payload{}, links: map[*node]*link{}, skewMs: w.between(-300, 300)}
 		n.unanswered = map[string]bool{}
-		if n.applied = maps.Clone(n.first); w.wildClocks {
+		n.applied = maps.Clone(n.first)
+		if w.wildClocks {
 			n.skewMs = w.between(-15_000, 15_000)
 		}
 		w.aheadMs = max(w.aheadMs, n.skewMs)
@@ -133,6 +157,9 @@ func (w *world) startNodes() {
 		}
 		if w.restarters && i < w.healthyCount {
 			n.startRestarter()
+		}
+		if w.shuffle != 0 && i < w.healthyCount {
+			n.startThreaded()
 		}
 	}
 	if w.faulty {
@@ -190,7 +217,8 @@ func (n *node) wakeAfter(delayMs int64) {
 		if n.dueMs != dueMs || !n.healthy() && w.rogue.silent {
 			return
 		}
-		if n.dueMs = 0; w.nowMs < n.stalledUntilMs {
+		n.dueMs = 0
+		if w.nowMs < n.stalledUntilMs {
 			n.wakeAfter(0)
 			return
 		}
@@ -207,10 +235,14 @@ func (n *node) execute(payload *wire.Payload) {
 	if n.restarter != nil {
 		n.checkRestarter(payload, result)
 	}
+	if n.threaded != nil {
+		n.checkThreaded(payload, result)
+	}
 	if !result.Skipped && len(payload.Readings) > 0 {
 		n.timeMs = payload.Readings[0].TimeMs
 	}
-	if n.endBlock(payload, result); result.Skipped {
+	n.endBlock(payload, result)
+	if result.Skipped {
 		w.tally["blocks without their handover"]++
 		n.offer(payload)
 		return
@@ -222,6 +254,7 @@ func (n *node) execute(payload *wire.Payload) {
 		n.links[peer].push()
 	}
 	n.scheduleNextBlock(result.View)
+	n.keepConnecting()
 }
 
 func (n *node) beginBlock() { n.before, n.begun, n.debited, n.balked = n.View(), nil, nil, nil }
@@ -243,6 +276,7 @@ func (n *node) endBlock(payload *wire.Payload, result *ledger.Result) {
 	if n.healthy() {
 		n.checkBlock(payload, result)
 		n.checkFormats(result)
+		n.checkChanges(result)
 	}
 	if set := result.View.Validators; set.Epoch == uint64(len(n.epochs)) {
 		n.noteEpoch(set)
@@ -308,7 +342,7 @@ func (n *node) propose() *wire.Payload {
 		payload.Handover = testbed.Certify(view.Previous, oneShort(view.Previous), view.Unsealed)
 	case view.Rotation != nil && w.chance(40):
 		payload.Readings = append(payload.Readings, n.readiness(view.Rotation)...)
-	case view.Rotation == nil && len(n.decrees) > 0:
+	case view.Rotation == nil && len(n.decrees) > 0 && n.readyDecree(payload):
 		payload.Decrees = [][]byte{n.nextDecree()}
 	}
 	return payload

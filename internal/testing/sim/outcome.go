@@ -5,21 +5,33 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
+<<<<<<< main
 	"harbourline.example/calltree/internal/protocol/rule"
+||||||| base
+=======
+	"harbourline.example/calltree/internal/protocol/request"
+>>>>>>> theirs
 	"harbourline.example/calltree/wire"
 )
 
 func (w *world) onOutcome(outcome *wire.Outcome) {
+	if outcome.Fault.GetCause() == string(reason.NotJudged) {
+		outcome = proto.CloneOf(outcome)
+		request.ReadUnjudged(outcome)
+	}
 	c := w.byID[outcome.Id]
 	switch {
 	case c == nil:
 		return // An impostor's.
 	case outcome.Status == wire.Status_STATUS_TOO_OLD:
 		w.tally["too old"]++
-		if c.final = true; !w.mayBeTooOld(c) {
+		c.final = true
+		if !w.mayBeTooOld(c) {
 			w.violate(OneOutcome, "%s is too old before its time", c.id)
 		}
 	case int(outcome.Attempt) <= len(c.outcomes):
@@ -45,6 +57,12 @@ func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 	cause := reason.Cause(outcome.Fault.GetCause())
 	if cause == reason.FundsDepend || cause == reason.OrderDepends && rule.UncertainTurnsEnd.In(c.root.before.Format) {
 		c.renewedMs, c.renewedAtMs = outcome.DecidedMs, w.nowMs
+	}
+	if n := len(c.outcomes); n > 1 && c.outcomes[n-2].Fault.GetCause() == string(reason.Crowded) {
+		c.renewedMs, c.renewedAtMs = max(c.renewedMs, outcome.StartedMs), w.nowMs
+	}
+	if outcome.Fault.GetCause() == string(reason.Guessed) {
+		w.tally["refusals after a guess"]++
 	}
 	w.tally[outcome.Status.String()+" "+code]++
 	a := c.attemptAt(outcome.StartedMs)
@@ -72,14 +90,15 @@ func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 		w.violate(Trust, "%s was rejected, though all its signers are members: %v", c.id, outcome.Fault)
 	case code == contract.Unavailable && w.quiet() && (!w.faulty || !slices.Contains(outcome.Fault.Details, w.rogue.Name)):
 		w.violate(Suspicion, "%s was refused because of %s, which is only slow", c.id, outcome.Fault.Ledger)
-	case code == contract.Conflict && outcome.Fault.Method == "" && w.quiet() && !w.faulty:
+	case code == contract.Conflict && outcome.Fault.Cause == string(reason.Wounded) && w.quiet() && !w.faulty:
 		w.checkWound(a)
 	case code == contract.Failed && !a.races(mayConflict) && !a.crashes():
 		w.violate(Branches, "%v failed for no reason: %s", a, reason.Text(outcome.Fault))
 	case (code == contract.Insufficient || code == contract.Invalid || code == contract.NotFound) && !c.signed.DryRun:
 		w.checkRejection(a, a.segments[c.top.path+digits(outcome.Fault.Path)])
 	}
-	if c.final = outcome.Status != wire.Status_STATUS_REFUSED || c.exposed && len(c.sent) == exposedAttempts; !c.final {
+	c.final = outcome.Status != wire.Status_STATUS_REFUSED || c.exposed && len(c.sent) == exposedAttempts
+	if !c.final {
 		w.after(w.between(1, 50<<min(len(c.sent), 7)), func() { w.submit(c) })
 	}
 }
@@ -97,7 +116,9 @@ func (w *world) onCommit(a *attempt, outcome *wire.Outcome) {
 		w.violate(Branches, "%v committed, though two of its branches race", a)
 	}
 	w.checkResult(a, a.top, outcome.Result)
-	if a.committed = true; a.exposed {
+	w.checkOrdersNamed(a, outcome)
+	a.committed = true
+	if a.exposed {
 		w.tally["commits through the rogue"]++
 	}
 	w.committed = append(w.committed, a)

@@ -78,7 +78,8 @@ func (w *world) drawPlan() plan {
 		}
 	}
 	p.blockSteps = pick[uint32](w, 0, 0, 2000, 300, 40)
-	if p.faulty = w.chance(faultyPercent); w.chance(25) || p.faulty && w.chance(30) {
+	p.faulty = w.chance(faultyPercent)
+	if w.chance(25) || p.faulty && w.chance(30) {
 		return p
 	}
 	p.lossPercent, p.wildClocks = pick(w, 0, 5, 30), w.chance(30)
@@ -87,9 +88,10 @@ func (w *world) drawPlan() plan {
 			p.faults = append(p.faults, fault)
 		}
 	}
+	p.jumps = !p.wildClocks && !p.faulty && w.chance(40)
 	if p.wildClocks {
 		p.faults = append(p.faults, w.leap, w.freeze)
-	} else if p.jumps = !p.faulty && w.chance(40); p.jumps {
+	} else if p.jumps {
 		p.faults = append(p.faults, w.jump)
 	}
 	return p

@@ -93,6 +93,10 @@ func (done answered) counts() bool { return done.by.graft == nil || done.by.emit
 
 func (p program) Run(host contract.Host, args []byte) []byte {
 	n := p.node
+	_, onTheSide := host.(interface{ OnTheSide() })
+	if onTheSide && !p.mute {
+		n.world.tally["forecasts"]++
+	}
 	if n.world.flaws.host != nil {
 		host = n.world.flaws.host(n, host)
 	}
@@ -104,7 +108,7 @@ func (p program) Run(host contract.Host, args []byte) []byte {
 		host.Reject(scriptedCode, "there is no such script")
 	}
 	r := &execution{Host: host, node: n, script: s}
-	if !p.mute && !n.replaying && n.healthy() {
+	if !p.mute && !onTheSide && !n.replaying && n.healthy() {
 		if s.graft != nil {
 			r.attempt = s.graft.attempt
 		} else {
@@ -177,6 +181,11 @@ func (r *execution) perform(s step) (answer string) {
 		}
 	case add:
 		r.add(s)
+	case appendEntry:
+		answer = entryOf(r.ID())
+		r.Host.(contract.Appender).Append(logName, r.operand([]byte(answer)))
+	case ask:
+		return r.ask()
 	case emit:
 		r.Emit("ran", r.operand(fmt.Appendf(nil, `"%d %s"`, r.TimeMs(), r.script.path)))
 	case start:
@@ -253,7 +262,8 @@ func (w *world) checkResult(a *attempt, s *script, result []byte) {
 	}
 	want := map[string]any{}
 	for ; s.node.healthy(); s = s.children[len(s.children)-1] {
-		if want[s.path] = a.segments[s.path].field; !s.does(forward) {
+		want[s.path] = a.segments[s.path].field
+		if !s.does(forward) {
 			break
 		}
 	}

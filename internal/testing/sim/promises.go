@@ -31,6 +31,7 @@ const (
 	Cap          Promise = "a foreign root holds no more than its caps"
 	Handover     Promise = "every approved rotation takes effect"
 	Settled      Promise = "whatever operators settle, healthy participants end a tree on one side, and a split is told"
+	Revocation   Promise = "a delegate's tree commits only if each of its ledgers had the key, and its root still has"
 	Liveness     Promise = "ledgers keep running, and fall idle when there is nothing to do"
 )
 

@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"bytes"
-	"maps"
+	"cmp"
 	"math/rand/v2"
 
 	"harbourline.example/calltree/internal/ledger"
-	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 
@@ -16,6 +14,8 @@ import (
 // replicaPlan is what a seed chose for those worlds.
 type replicaPlan struct {
 	restarters bool
+	// shuffle is the seed of the replicas with threads, or zero if there are none.
+	shuffle uint64
 	// queueBytes is so small that queues fill, or zero. Results are then padded, so that any one of them may fill a queue.
 	queueBytes, resultPadding int
 }
@@ -24,29 +24,31 @@ type replicaPlan struct {
 // small budget and many calls, so that work does wait in them.
 func (w *world) drawReplicaPlan(seed uint64) {
 	random := rand.New(rand.NewPCG(seed, 1))
-	if w.restarters = random.IntN(10) == 0; w.restarters && random.IntN(2) == 0 {
+	w.restarters = random.IntN(10) == 0
+	if w.restarters && random.IntN(2) == 0 {
 		w.queueBytes, w.resultPadding = 5000+random.IntN(5000), 4000
 		w.blockSteps, w.callCount, w.blockMs = 40, 30, 80
+	}
+	if random.IntN(4) == 0 {
+		w.shuffle = random.Uint64()
 	}
 }
 
 func (n *node) startRestarter() {
-	n.restarter = &testbed.Ledger{Name: n.Name, Config: n.Config}
-	n.restarter.Config.Contracts = n.contracts(true)
-	must(n.restarter.Restart(n.Checkpoint()))
+	config := n.Config
+	config.Contracts = n.contracts(true)
+	var err error
+	n.restarter, err = n.Replica(config)
+	must(err)
 }
 
 // checkRestarter demands the same header and the same state of the replica that restarts.
 func (n *node) checkRestarter(payload *wire.Payload, want *ledger.Result) {
 	w, r := n.world, n.restarter
-	got, err := r.Replay(payload)
-	must(err)
+	_, err := r.Repeat(payload, want)
 	w.tally["blocks after a restart"]++
-	after := r.Checkpoint()
-	if !bytes.Equal(got.HeaderBytes, want.HeaderBytes) || got.View.WakeAtMs != want.View.WakeAtMs ||
-		!bytes.Equal(after.Saved, n.Save()) || !maps.EqualFunc(after.Store, n.Store, bytes.Equal) {
-		w.violate(Durable, "block %d of %s has another result on a replica that restarts before every block",
-			want.Header.Height, n.Name)
+	if err := cmp.Or(err, r.Equals(n.Ledger), n.CheckRestored()); err != nil {
+		w.violate(Durable, "%v on a replica that restarts before every block", err)
 	}
-	must(r.Restart(after))
+	must(r.Restart(r.Checkpoint()))
 }

@@ -19,6 +19,8 @@ const (
 	plainOperations // Those above are drawn one at a time.
 
 	add
+	appendEntry
+	ask
 	emit
 	start
 	wait
@@ -52,6 +54,9 @@ const scanLimit = 3
 // drawTree returns the scripts of one random tree, the root's first. Its debits equal its credits.
 func (w *world) drawTree(id string) []*script {
 	var scripts []*script
+	if w.tariffs && w.chance(25) {
+		return []*script{w.drawTariffChange(id)}
+	}
 	w.drawScript(id+"/", 0, &scripts)
 	for range w.IntN(1 + w.transfers) {
 		amount := w.between(1, largestAmount)
@@ -68,7 +73,7 @@ func (w *world) drawTree(id string) []*script {
 	}
 	for _, s := range scripts {
 		// The checks learn from these events when a ledger applies a tree.
-		if w.faulty || s.does(put, remove, open, add) {
+		if w.faulty || s.does(put, remove, open, add, appendEntry, ask) {
 			s.steps = slices.Insert(s.steps, 0, step{operation: emit})
 		}
 	}
@@ -105,10 +110,18 @@ func (w *world) drawScript(path string, level int, scripts *[]*script) *script {
 }
 
 func (w *world) drawStep() step {
-	switch kind := pick(w, w.operations...); kind {
-	case scan:
+	switch kind := pick(w, w.operations...); {
+	case w.tariffs && w.chance(85):
+		return step{operation: getShared, key: recordKey(0)}
+	case w.ports && kind == remove:
+		return step{operation: ask}
+	case w.logs && kind == remove:
+		return step{operation: appendEntry, key: logHead}
+	case w.logs && kind == peek:
+		return step{operation: getShared, key: logHead}
+	case kind == scan:
 		return step{operation: scan, key: pick(w, "record/", "record/0", "balance/")}
-	case open, readBalance:
+	case kind == open, kind == readBalance:
 		return step{operation: kind, key: balanceKey(w.IntN(w.balances + 1))}
 	default:
 		return step{operation: kind, key: recordKey(w.IntN(w.records))}

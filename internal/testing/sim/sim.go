@@ -19,6 +19,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/tree"
 	"harbourline.example/calltree/internal/testing/agenda"
 	"harbourline.example/calltree/internal/testing/fleet"
+	"harbourline.example/calltree/internal/testing/geography"
 	"harbourline.example/calltree/internal/testing/testbed"
 )
 
@@ -74,8 +75,19 @@ type world struct {
 	// twinSeed is set if the calls are twins. The one that is being drawn has the balances from twinsFirstBalance on.
 	twinSeed          uint64
 	twinsFirstBalance int
+	// tariffs has many trees read a few records, which others write on one ledger alone.
+	tariffs bool
+	// logs has scripts use numbered logs.
+	logs bool
+	// staff is set if members have delegates.
+	staff *staff
+	// ports gives each ledger an outside system.
+	ports bool
 	// observed gives each ledger observers.
 	observed bool
+	// sited puts whole validators at uneven distances, as in layout, and has whole sites fall silent.
+	sited  bool
+	layout *geography.Layout
 
 	// nodes are the healthy ledgers. ledgers adds the rogue's, if there is a rogue.
 	nodes, ledgers []*node
@@ -101,7 +113,8 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 		if cause := recover(); cause != nil {
 			w.violate(Liveness, "a ledger stopped: %v\n%s", cause, debug.Stack())
 		}
-		if tally = w.tally; w.violation != nil {
+		tally = w.tally
+		if w.violation != nil {
 			w.violation.Seed, err = seed, w.violation
 		}
 	}()
@@ -118,8 +131,12 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 		w.startFleet()
 		defer w.fleet.Close()
 	}
+	if w.ports {
+		w.openPorts()
+	}
 	w.scheduleSwitches()
 	w.scheduleCalls()
+	w.scheduleStaff()
 	w.addResizes()
 	w.scheduleFaults()
 	w.scheduleAudit()
@@ -148,7 +165,8 @@ func (w *world) runUntilIdle() {
 			return
 		}
 		w.nowMs = testbed.StartMs + w.agenda.Now().Milliseconds()
-		if do(); events > eventLimit && w.fleet == nil || events > 10*eventLimit {
+		do()
+		if events > eventLimit && w.fleet == nil || events > 10*eventLimit {
 			w.violate(Liveness, "the ledgers or their validators are still busy, after %d blocks", w.tally["blocks"])
 		}
 	}

@@ -54,10 +54,20 @@ func TestTwinSeeds(t *testing.T) {
 	runSeeds(t, *seedCount/2, 250, RunTwins, []string{"twins that committed in turn", "twins that were rejected in turn"})
 }
 
+<<<<<<< main
 func TestATreeDoesNotRunAgainAfterItsAttemptHasExpired(t *testing.T) {
 	if _, err := RunTwins(9300907); err != nil {
 		t.Error(err)
 	}
+||||||| base
+=======
+func TestLogSeeds(t *testing.T) {
+	runSeeds(t, *seedCount/4, 125, RunLogs, []string{"numbered entries"})
+}
+
+func TestTariffSeeds(t *testing.T) {
+	runSeeds(t, *seedCount/4, 125, RunTariffs, []string{"forecasts", "refusals after a guess"})
+>>>>>>> theirs
 }
 
 func TestSettlementSeeds(t *testing.T) {
@@ -86,7 +96,7 @@ func runSeeds(t *testing.T, count uint64, enough int, run func(seed uint64) (Tal
 					if failures.Add(1); *until != "" {
 						failures.Add(reportLimit)
 					}
-					t.Errorf("%v\nrepeat it with: -run %s$ -first %d -seeds 1 -whole 1 -bls 1 -bursts 1 -observed 1",
+					t.Errorf("%v\nrepeat it with: -run %s$ -first %d -seeds 1 -whole 1 -bls 1 -bursts 1 -observed 1 -sited 1",
 						err, t.Name(), seed)
 				}
 				mutex.Lock()

@@ -10,6 +10,7 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 
@@ -82,7 +83,8 @@ func (r *rogue) beneath(call *ledgerpb.Call) *ledgerpb.Call {
 // call sends a call, and either has it counted or hides it from the root.
 func (r *rogue) call(call *ledgerpb.Call) {
 	ledger, _, _ := strings.Cut(call.Method, "/")
-	if r.sendTo(ledger, &ledgerpb.Batch{Calls: []*ledgerpb.Call{call}}); r.chance(50) {
+	r.sendTo(ledger, &ledgerpb.Batch{Calls: []*ledgerpb.Call{call}})
+	if r.chance(50) {
 		r.vote(call.Tree, call.Share)
 	}
 }
@@ -91,9 +93,16 @@ func (r *rogue) callOnTheSide(call *ledgerpb.Call) { r.call(r.beneath(call)) }
 
 // callUnderAnotherTree tries to be the first to tell a ledger of a tree.
 func (r *rogue) callUnderAnotherTree(call *ledgerpb.Call) {
-	if r.chance(50) {
+	switch choice := r.IntN(100); {
+	case choice < 40:
 		call.Tree.DryRun = !call.Tree.DryRun
-	} else {
+	case choice < 50:
+		call.Tree.Actors = []*wire.Actor{{Member: members[0], Name: "0", PublicKey: testbed.KeyOf(clerkOf(members[0], 0))}}
+		r.Mutate(call.Tree.Actors[0])
+	case choice < 65:
+		call.Tree.Firing = &wire.Firing{Name: "made-up", DueMs: call.Tree.StartedMs}
+		r.Mutate(call.Tree.Firing)
+	default:
 		r.Mutate(call.Tree)
 	}
 	r.callOnTheSide(call)

@@ -35,15 +35,18 @@ func (w *world) drawWholePlan() plan {
 	p.healthyCount, p.limits, p.faults = pick(w, 2, 2, 3), nil, nil
 	p.faulty, p.wildClocks, p.jumps, p.lossPercent = false, false, false, 0
 	p.callCount, p.loadMs = 3+w.IntN(10), pick[int64](w, 300, 1000, 3000)
-	if p.trial = w.chance(1); p.trial || w.chance(6) { // A leader is judged over many blocks.
+	p.trial = w.chance(1)
+	if p.trial || w.chance(6) { // A leader is judged over many blocks.
 		p.callCount, p.loadMs, p.depth, p.stepCount, p.blockSteps = 200, pick[int64](w, 1000, 5000), w.IntN(2), 0, 0
 	}
 	if p.trial {
 		p.healthyCount, p.callCount, p.loadMs, p.depth, p.transfers = 2, 1000, fleet.TrialLasts.Milliseconds(), 0, 0
 	}
-	if p.siege = !p.trial && w.chance(2); p.siege || !p.trial && w.chance(2) {
+	p.siege = !p.trial && w.chance(2)
+	if p.siege || !p.trial && w.chance(2) {
 		p.healthyCount, p.loadMs, p.depth, p.transfers, p.stepCount, p.blockSteps = 2, pick[int64](w, 10, 500), 0, 0, 0, 0
-		if p.callCount, p.padding = pick(w, 40, 200), 60_000; w.chance(25) {
+		p.callCount, p.padding = pick(w, 40, 200), 60_000
+		if w.chance(25) {
 			p.callCount, p.padding = 1000, 2000
 		}
 	}
@@ -62,7 +65,8 @@ func (w *world) drawWholePlan() plan {
 		return p
 	}
 	if w.slowest {
-		if p.lies = false; w.chance(50) {
+		p.lies = false
+		if w.chance(50) {
 			p.callCount, p.padding = 1000, 2000
 		}
 		return p
@@ -157,10 +161,22 @@ func (w *world) startFleet() {
 		must(err)
 	}
 	w.aheadMs = honestSkewMs
+	if w.sited && !w.trial {
+		w.layout = fleet.DrawLayout(w.Rand, slices.Sorted(maps.Keys(fewest)))
+		if w.chance(50) {
+			w.faults = append(w.faults, func() { w.fleet.Outage(pick(w, w.layout.SiteNames()...), milliseconds(w.faultMs())) })
+		}
+	}
 	w.fleet = fleet.New(fleet.Config{
 		Rand: w.Rand, Agenda: &w.agenda, Keys: w.keys, Ledgers: configs, Lies: w.lies, Trial: w.trial,
 		Burst: w.callCount * w.padding, Siege: w.siege, Slowest: w.slowest, Heirs: w.heirs(), Fewest: fewest,
+<<<<<<< main
 		Tally: w.tally, Story: w.story, Earlier: w.lastFormat() < limits.Format,
+||||||| base
+		Tally: w.tally, Story: w.story,
+=======
+		Layout: w.layout, Tally: w.tally, Story: w.story,
+>>>>>>> theirs
 		Execute: func(name string, payload []byte, block *ledger.Block) *ledger.Result {
 			return w.nodeNamed(name).follow(payload, block)
 		},

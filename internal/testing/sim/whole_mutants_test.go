@@ -18,8 +18,8 @@ func breaking(rule fleet.Rule, name, file, text, wrong string) mutant {
 
 // The default seeds must catch these.
 var commonPathMutants = []mutant{
-	breaking(fleet.Ordered, "nobody complains of censorship", "judge.go", "m.complain(censoring)", ""),
-	breaking(fleet.InStep, "nobody asks for a missing certificate", "certify.go", "m.ask(oldest)", ""),
+	breaking(fleet.Ordered, "nobody complains of censorship", "judge.go", "j.complain(censoring)", ""),
+	breaking(fleet.InStep, "nobody asks for a missing certificate", "certify.go", "c.ask(oldest)", ""),
 }
 
 // The default seeds with a sharp burst must catch these.
@@ -47,56 +47,58 @@ var rarePathMutants = []mutant{
 	breaking(fleet.TrueTime, "a reading may name any height", "clock.go",
 		"h.GetHeight() <= highest", "h.GetHeight()/1e6 <= highest"),
 	breaking(fleet.TrueTime, "a leader does not know the heights of the ledger's last readings", "clock.go",
-		"max(m.view.ReadAt[seat], m.clock.proposed[seat])", "m.clock.proposed[seat]"),
+		"max(c.view.ReadAt[seat], c.proposed[seat])", "c.proposed[seat]"),
 	breaking(fleet.TrueTime, "nothing notices that the engine has caught up", "machine.go", "if !m.caughtUp {", "if false {"),
-	breaking(fleet.Seated, "a rotation is not owed a block", "judge.go", ", &m.rotation.wait}", "}"),
+	breaking(fleet.Seated, "a rotation is not owed a block", "judge.go", ", &j.rotation.wait}", "}"),
 
 	breaking(fleet.Genuine, "forwarded requests are not checked", "requests.go",
 		"offered, forged = identity.Sift(", "_, _ = identity.Sift("),
 	breaking(fleet.Once, "a block is compared with the oldest proposal only", "propose.go",
-		"	p, lost := &m.proposer, b.Result.Skipped\n",
-		`	p, lost := &m.proposer, b.Result.Skipped
+		"	lost := b.Result.Skipped\n",
+		`	lost := b.Result.Skipped
 		if len(p.proposals) > 0 && len(b.Payload) > 0 && !bytes.Equal(p.proposals[0].payload, b.Payload) {
 			lost = true
 		}
 		`),
-	breaking(fleet.Ordered, "a late request is shown to nobody", "requests.go", "m.forward(late, m.otherSeats())", ""),
-	breaking(fleet.Ordered, "requests wait for the slow path", "machine.go", "m.passRequests()", ""),
+	breaking(fleet.Ordered, "a late request is shown to nobody", "requests.go", "t.forward(late, t.otherSeats())", ""),
+	breaking(fleet.Ordered, "requests wait for the slow path", "machine.go", "m.intake.passRequests()", ""),
 
-	breaking(fleet.Genuine, "a delivery's certificate is not checked", "check.go", "; !holds {", "; false && !holds {"),
+	breaking(fleet.Genuine, "a delivery's certificate is not checked", "check.go", "if !holds {", "if false && !holds {"),
 	breaking(fleet.Genuine, "a forgery is blamed on every carrier", "check.go",
 		"slices.Contains(s.forgers, a.from.Key)", "len(s.forgers) > 0"),
 	breaking(fleet.Genuine, "a handover is not checked", "check.go",
-		"certify.FollowIn(s.format, m.Verifier, m.Consortium, found.validators, []*wire.Certificate{handover})",
+		"certify.FollowIn(s.format, c.Verifier, c.Consortium, found.validators, []*wire.Certificate{handover})",
 		"header.GetNext(), error(nil)"),
-	breaking(fleet.Carried, "an overdue batch is not offered", "machine.go", "m.watchStream(p)", "_ = p"),
+	breaking(fleet.Carried, "an overdue batch is not offered", "machine.go", "m.carrier.watchStream(p)", "_ = p"),
 	breaking(fleet.Carried, "one seat's word shows that a batch has arrived", "outbox.go",
 		"count >= o.destination.Witnesses()", "count >= 1"),
-	breaking(fleet.Carried, "a batch is not owed a block", "judge.go", "waits = append(waits, m.awaitStream(&p.in))", "_ = p"),
-	breaking(fleet.Carried, "batches wait for the slow path", "send.go", "!m.carries(p) ||", "true ||"),
+	breaking(fleet.Carried, "a batch is not owed a block", "judge.go",
+		"waits = append(waits, j.carrier.awaitStream(&p.in))", "_ = p"),
+	breaking(fleet.Carried, "batches wait for the slow path", "send.go", "!c.carries(p) ||", "true ||"),
 	breaking(fleet.Carried, "an idle peer is not told of a handover", "outbox.go", "&& p.epoch >= other.epoch", ""),
 
 	breaking(fleet.Running, "a rollback is believed unchecked", "rollback.go",
 		"if err != nil {\n\t\t\tif from.Key", "if false {\n\t\t\tif from.Key"),
 
 	breaking(fleet.Tenure, "anyone may resign for the leader", "certify.go",
-		"notice.GetResigns() && m.isLeader(from.Key)", "notice.GetResigns()"),
+		"notice.GetResigns() && c.isLeader(from.Key)", "notice.GetResigns()"),
 	breaking(fleet.Tenure, "an unchecked certificate shows that a validator lags", "certify.go",
-		"len(r.words) >= m.view.Validators.Quorum() {",
-		"(len(r.words) >= m.view.Validators.Quorum() || share.GetCertificate() != nil) {"),
-	breaking(fleet.Tenure, "distance and slowness excuse no lull", "judge.go", "leastPatience/4 + 2*(", "leastPatience/4 + 0*("),
+		"len(r.words) >= c.view.Validators.Quorum() {",
+		"(len(r.words) >= c.view.Validators.Quorum() || share.GetCertificate() != nil) {"),
+	breaking(fleet.Tenure, "distance and slowness excuse no lull", "core.go", "leastPatience/4 + 2*(", "leastPatience/4 + 0*("),
 	breaking(fleet.Tenure, "empty blocks give a leader no reason to move the time", "propose.go",
-		"!m.clock.wait.Since.IsZero() ||", ""),
-	breaking(fleet.Ousted, "a forger stays", "judge.go", "m.complain(forging)", ""),
-	breaking(fleet.Tenure, "a leader proposes all the old calls that it is sent", "machine.go", "m.sift()", ""),
-	breaking(fleet.Ousted, "a leader may fill blocks with old inputs", "judge.go", "m.complain(replaying)", ""),
-	breaking(fleet.Ousted, "a dawdler stays", "judge.go", "m.charge(slow, dawdling)", ""),
-	breaking(fleet.Ousted, "a leader may withhold certificates", "certify.go", "m.charge(m.patience(), withholding)", ""),
+		"!p.clock.wait.Since.IsZero() ||", ""),
+	breaking(fleet.Ousted, "a forger stays", "judge.go", "j.complain(forging)", ""),
+	breaking(fleet.Tenure, "a leader proposes all the old calls that it is sent", "machine.go", "m.sifter.sift()", ""),
+	breaking(fleet.Ousted, "a leader may fill blocks with old inputs", "judge.go", "j.complain(replaying)", ""),
+	breaking(fleet.Ousted, "a dawdler stays", "judge.go", "j.charge(slow, dawdling)", ""),
+	breaking(fleet.Ousted, "a leader may withhold certificates", "certify.go",
+		"c.judge.charge(c.patience(), withholding)", ""),
 }
 
 var rareEngineMutants = []mutant{
-	breaking(fleet.Tenure, "removals do not double the first seat's wait", "replica/preference.go",
-		"steadyFor<<max(p.removals, 1)", "2*steadyFor"),
+	breaking(fleet.Tenure, "removals do not double the first seat's wait", "replica/succession.go",
+		"steadyFor<<s.removals", "2*steadyFor"),
 	breaking(fleet.Thrifty, "a fetch reads a block that it does not send", "replica/fetch.go",
 		" && r.log.Height(hash) >= f.From; {\n\t\tblock := r.log.Block(hash)\n\t\tif block == nil {",
 		"; {\n\t\tblock := r.log.Block(hash)\n\t\tif block == nil || block.Height < f.From {"),
@@ -104,23 +106,32 @@ var rareEngineMutants = []mutant{
 
 var rareDriverMutants = []mutant{
 	breaking(fleet.OneHeader, "an abandoned block's result is taken for that of the final one", "anticipate.go",
-		"return e, ErrAbandoned", "return e, nil"),
+		"return nil, ErrAbandoned", "return e, nil"),
 	breaking(fleet.OneHeader, "a certificate that vouches for a block is not checked", "decode.go",
-		"Certificates(voucher.Claims)[0]; !holds", "Certificates(voucher.Claims)[0] || true; !holds"),
+		"Certificates(voucher.Claims)[0]", "Certificates(voucher.Claims)[0] || true"),
 	breaking(fleet.OneHeader, "checks that were put off are never made", "decode.go", "&& begun.late {", "&& false {"),
 	breaking(fleet.Seated, "a handover is sealed behind the next block", "execute.go",
-		"done.Work < sealBehind || next != nil", "done.Work < sealBehind"),
+		" || done.Header.GetNext() != nil", ""),
 }
 
 // Among whole validators another rule makes up for each of these, or it costs only time. Each breaks a scripted test.
 var scriptedPathMutants = []mutant{
-	{"a slow leader does not resign", "TestASlowLeaderResigns", "judge.go", "m.resign()", ""},
+	{"a slow leader does not resign", "TestASlowLeaderResigns", "judge.go", "j.resign()", ""},
 	{"one seat's word shows that a certificate is gone", "TestThreeMustSay", "certify.go", "gone() > oldest.set.Faulty()",
 		"gone() > 0"},
 	{"every question is answered", "TestLiarGetsFewAnswers", "certify.go", "2 * budget.Lookup", "0 * budget.Lookup"},
-	{"a handover is shared too early", "TestLiarsWhoKeep", "replay.go", "r.height > m.certifier.height+1 {", "false {"},
+	{"a handover is shared too early", "TestLiarsWhoKeep", "certify.go", "r.height > c.height+1 {", "false {"},
 	{"a handover's certificate is not taken from the log", "TestLiarsWhoKeep", "certify.go", "len(handovers) > 0 {", "false {"},
+<<<<<<< main
 	{"a rollback goes unnoticed", "TestALedgerThatWasRolledBack", "rollback.go", "ContainsFunc(t, ", "ContainsFunc(t[:0], "},
+||||||| base
+	{"a rollback goes unnoticed", "TestALedgerThatWasRolledBack", "rollback.go", "m.timeline.excludes(header)", "false"},
+=======
+	{"an abandoned share is a seat's last word", "TestAHeightIsCertifiedAfter", "round.go", "|| w.anticipated &&", "|| false &&"},
+	{"an anticipated share is a dissent", "TestAnticipatedSharesDoNot", "replay.go", "camps(finalOnly)", "camps(anticipatedToo)"},
+	{"a share overtakes the record of its anticipation", "TestAFinalBlockWaits", "anticipate.go", "if a.recorded {", "if true {"},
+	{"a rollback goes unnoticed", "TestALedgerThatWasRolledBack", "rollback.go", "r.timeline.excludes(header)", "false"},
+>>>>>>> theirs
 	{"followers do not stand in for a leader", "TestALeaderThatCarriesNothing", "send.go", "< standInFor", "< 0"},
 }
 
@@ -148,7 +159,7 @@ var fleetMutants = []mutant{
 	},
 	{
 		"late certificates excuse censorship for ever", "TestLiarsCannotLeaveACallOut", blockPath + "/judge.go",
-		"m.view.Height < oldest.Height+inexcusableBlocks", "true",
+		"j.view.Height < oldest.Height+inexcusableBlocks", "true",
 	},
 }
 

@@ -17,6 +17,7 @@ var (
 	blsCount      = flag.Uint64("bls", 4, "how many seeds to simulate with whole validators that sign with BLS")
 	burstCount    = flag.Uint64("bursts", 6, "how many seeds to simulate with whole validators and a sharp burst")
 	observedCount = flag.Uint64("observed", 12, "how many seeds to simulate with whole validators and observers")
+	sitedCount    = flag.Uint64("sited", 20, "how many seeds to simulate with whole validators at uneven distances")
 	tellStory     = flag.Bool("story", false, "print the blocks, faults and changes of leader of whole validators")
 )
 
@@ -67,6 +68,12 @@ func TestWholeValidatorsWithObservers(t *testing.T) {
 	}, []string{"lying observers", "faults of observers", "observers that took a seat", "observers that were removed"})
 }
 
+func TestWholeValidatorsAtSites(t *testing.T) {
+	runSeeds(t, *sitedCount, 20, func(seed uint64) (Tally, error) {
+		return run(seed, &world{keys: fleet.Cheap(), story: story(), sited: true})
+	}, []string{"outages"})
+}
+
 func TestWholeValidatorsWithBLS(t *testing.T) { runSeeds(t, *blsCount, 1000, runBLS, wholeCases) }
 
 // The tally has a checksum of every message with its time.
@@ -83,6 +90,7 @@ func TestWholeSeedRepeatsEveryMessage(t *testing.T) {
 		}
 	}
 }
+<<<<<<< main
 
 // Seeds shift when the validators change. If this one passes, that does not yet show that the bug has been fixed.
 func TestAnHonestLeaderStaysThroughTwoQuickRotations(t *testing.T) {
@@ -91,3 +99,12 @@ func TestAnHonestLeaderStaysThroughTwoQuickRotations(t *testing.T) {
 		t.Error(verdict)
 	}
 }
+||||||| base
+
+// Seeds shift when the validators change. If this one passes, that does not yet show that the bug has been fixed.
+func TestAnHonestLeaderStaysThroughTwoQuickRotations(t *testing.T) {
+	_, verdict := run(8649, &world{keys: fleet.Cheap(), story: story(), rotating: true})
+	knownbug.Expect(t, verdict, "no longer follows l1-2")
+}
+=======
+>>>>>>> theirs

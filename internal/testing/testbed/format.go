@@ -23,7 +23,8 @@ func (l *Ledger) written() uint32 {
 
 // founding is what the genesis of a program of some format says.
 func founding(format uint32) uint32 {
-	if format = cmp.Or(format, limits.Format); rule.EnactedFormats.In(format) {
+	format = cmp.Or(format, limits.Format)
+	if rule.EnactedFormats.In(format) {
 		return format
 	}
 	return 0
@@ -51,7 +52,14 @@ func (l *Ledger) Upgrade(timeMs int64) error { return l.UpgradeTo(limits.Format,
 // UpgradeTo does the same with the program of any format that is enacted.
 func (l *Ledger) UpgradeTo(format uint32, timeMs int64) error {
 	err := l.Refound()
+<<<<<<< main
 	if l.Format = format; err != nil || l.View().Format >= format {
+||||||| base
+	if l.Format = limits.Format; err != nil || l.View().Format == limits.Format {
+=======
+	l.Format = limits.Format
+	if err != nil || l.View().Format == limits.Format {
+>>>>>>> theirs
 		return err
 	}
 	if l.View().Format < limits.SharedFormat {

@@ -35,8 +35,9 @@ type Config struct {
 	// Verifier is the package's own unless it is set.
 	Verifier ledger.Verifier
 	Compile  func(name, source string) (contract.Program, error)
-	// QueueBytes is as in ledger.Config.
-	QueueBytes int
+	// QueueBytes and UnpacedTimers are as in ledger.Config.
+	QueueBytes    int
+	UnpacedTimers bool
 }
 
 // LedgerConfig describes one ledger.
@@ -63,7 +64,8 @@ func New(config Config) ([]*Ledger, error) {
 	}
 	own := make([]*wire.LedgerGenesis, len(config.Ledgers))
 	for i, each := range config.Ledgers {
-		if own[i] = each.genesis(); !each.Latecomer {
+		own[i] = each.genesis()
+		if !each.Latecomer {
 			genesis.Ledgers = append(genesis.Ledgers, own[i])
 		}
 	}
@@ -81,6 +83,7 @@ func New(config Config) ([]*Ledger, error) {
 		l.Config = ledger.Config{
 			Consortium: Consortium, Genesis: genesis, Ledger: own[i], Store: l.Store,
 			Verifier: config.Verifier, Contracts: each.Contracts, Compile: config.Compile, QueueBytes: config.QueueBytes,
+			UnpacedTimers: config.UnpacedTimers,
 		}
 		var err error
 		if l.Ledger, err = ledger.New(l.Config); err != nil {

@@ -3,6 +3,8 @@ package api
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/untrusted"
@@ -22,10 +24,10 @@ type awaitedBatch struct {
 // the leaf that names them.
 func (ws *watchers) await(sn *session, result *ledger.Result, leaves []int) []int {
 	at := len(result.Leaves) - 1
-	for at >= 0 && result.Leaves[at].GetStreamHead() != nil {
+	for at >= 0 && result.Leaves[at].GetAwaited() == nil { // It is near the end.
 		at--
 	}
-	if !sn.acknowledgements || at < 0 || result.Leaves[at].GetAwaited() == nil {
+	if !sn.acknowledgements || at < 0 {
 		return leaves
 	}
 	var room [8]*wire.AwaitedStream
@@ -33,7 +35,8 @@ func (ws *watchers) await(sn *session, result *ledger.Result, leaves []int) []in
 	for _, i := range leaves {
 		for _, stream := range request.AppendParticipants(room[:0], result.Leaves[at].GetAwaited(), i, result.Leaves[i].GetOutcome()) {
 			queue, wait := ws.awaited[stream.Ledger], awaitedBatch{sn, stream.Sequence}
-			if anySent = true; len(queue) == 0 || queue[len(queue)-1] != wait {
+			anySent = true
+			if len(queue) == 0 || queue[len(queue)-1] != wait {
 				ws.awaited[stream.Ledger] = append(queue, wait)
 			}
 		}
@@ -67,12 +70,13 @@ func (ws *watchers) forgetAcknowledged(view *ledger.View) {
 	}
 }
 
-// Overhear passes on a participant's word that it has applied commits, as soon as a delivery brings it. That has not been
-// checked, since each client checks it anyway. A wait is answered only once, so a forgery costs a client one check and its
-// head start.
+// Overhear passes on a participant's word that it has applied commits, as soon as a delivery brings it. A follower sees that
+// in its leader's proposal. It has not been checked, since each client checks it anyway. A wait is answered only once, so a
+// forgery costs a client one check and its head start.
 func (s *Server) Overhear(source string, delivery *wire.Delivery) {
 	leaf, size := new(wire.Leaf), delivery.GetCertificate().SizeVT()+delivery.GetHead().SizeVT()
-	if size > acknowledgementBytes || untrusted.Unmarshal(delivery.GetHead().GetLeaf(), leaf) != nil {
+	unsigned := len(delivery.GetCertificate().GetSignature()) == 0
+	if unsigned || size > acknowledgementBytes || untrusted.Unmarshal(delivery.GetHead().GetLeaf(), leaf) != nil {
 		return
 	}
 	ws := s.watchers
@@ -84,7 +88,7 @@ func (s *Server) Overhear(source string, delivery *wire.Delivery) {
 			return
 		}
 		if word == nil {
-			word = &wire.Acknowledgement{Ledger: source, Certificate: delivery.Certificate, Head: delivery.Head}
+			word = proto.CloneOf(&wire.Acknowledgement{Ledger: source, Certificate: delivery.Certificate, Head: delivery.Head})
 		}
 		if update := sn.room(size); !slices.Contains(update.Acknowledgements, word) {
 			update.Acknowledgements = append(update.Acknowledgements, word)

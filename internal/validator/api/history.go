@@ -14,6 +14,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/anchor"
+	"harbourline.example/calltree/internal/protocol/delegation"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -100,13 +101,28 @@ func (s *Server) historyPage(ctx context.Context, who viewer, asked *wire.Histor
 		return nil, connect.NewError(connect.CodeOutOfRange, fmt.Errorf("height %d is ahead of this validator's %d", from, view.Height))
 	}
 	p := &page{
-		excerpter: newExcerpter(view, past, asked.Epoch), member: who.name, asked: asked, mark: asked.Mark,
+		excerpter: newExcerpter(view, past, asked.Epoch), member: who.name, scope: who.scope, asked: asked, mark: asked.Mark,
 	}
+<<<<<<< main
 	if p.reply.Oldest, _ = past.Span(); from < p.reply.Oldest {
 		if err := s.checkPruned(past, p.reply.Oldest); err != nil {
 			return nil, err
 		}
 	} else {
+||||||| base
+	copying := s.config.Backend.Health().GetHistoryCopying()
+	if p.reply.Oldest, _ = past.Span(); from < p.reply.Oldest && copying {
+		return nil, errCopying()
+	}
+	if from >= p.reply.Oldest {
+=======
+	copying := s.config.Backend.Health().GetHistoryCopying()
+	p.reply.Oldest, _ = past.Span()
+	if from < p.reply.Oldest && copying {
+		return nil, errCopying()
+	}
+	if from >= p.reply.Oldest {
+>>>>>>> theirs
 		p.reply.Next = &wire.Position{Height: from, Index: asked.From.GetIndex()}
 		switch err := errors.Join(s.fill(ctx, p, who, past, needed), p.err); {
 		case errors.Is(err, errForeign):
@@ -167,10 +183,12 @@ func (s *Server) fill(ctx context.Context, p *page, who viewer, past *archive.Ar
 		}
 		return past.Read(from, func(block *nodepb.Archived) bool {
 			var l *listing
-			if l, p.err = listArchived(block); p.err != nil {
+			l, p.err = listArchived(block)
+			if p.err != nil {
 				return false
 			}
-			if p.scanned += l.bytes; block.Height < local {
+			p.scanned += l.bytes
+			if block.Height < local {
 				p.scanned += coldBlockBytes
 			}
 			return s.addTo(p, l)
@@ -210,6 +228,7 @@ type page struct {
 	// mark is what the first block must have.
 	mark           []byte
 	member         string
+	scope          delegation.Scope
 	asked          *wire.HistoryRequest
 	reply          wire.HistoryResponse
 	shown, scanned int
@@ -244,7 +263,7 @@ func (p *page) showLast() {
 }
 
 func (p *page) take(block *listing) (more bool) {
-	next, entries := p.reply.Next, block.entries(p.member, p.asked)
+	next, entries := p.reply.Next, within(p.scope, block.entries(p.member, p.asked))
 	entries = entries[before(entries, next.Index):]
 	if until := p.asked.CountUntil; until != nil {
 		return p.count(block.header.Height, entries, until)

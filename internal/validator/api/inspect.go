@@ -93,7 +93,8 @@ func (s *Server) Export(
 		)
 		err := s.config.Backend.Export(ctx, func(key string, json []byte) bool {
 			part.Entries = append(part.Entries, &wire.StateEntry{Key: key, Json: bytes.Clone(json)})
-			if size += len(key) + len(json); size >= exportBytes {
+			size += len(key) + len(json)
+			if size >= exportBytes {
 				sendErr = sendPart(ctx, s, who, stream, &part)
 				part.Entries, size = part.Entries[:0], 0
 			}

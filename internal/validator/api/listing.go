@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/delegation"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator/archive"
@@ -33,7 +34,9 @@ type listing struct {
 	// The entries have no paths, and are shared by all who are shown them.
 	everyone []*wire.Proof
 	byMember map[string][]*wire.Proof
-	bytes    int
+	// firings are the indexes of timers' outcomes, in order.
+	firings []uint32
+	bytes   int
 }
 
 func newListing(header *wire.Header, certificate *wire.Certificate, tree func() merkle.Prover) *listing {
@@ -49,8 +52,12 @@ func (l *listing) add(leaf ledger.Leaf, index uint32) {
 		return
 	}
 	entry := &wire.Proof{Leaf: leaf.Bytes, Salt: leaf.Salt, Index: index}
-	if l.bytes += len(leaf.Bytes); !request.ForParties(leaf.Leaf) {
+	l.bytes += len(leaf.Bytes)
+	if !request.ForParties(leaf.Leaf) {
 		l.everyone = append(l.everyone, entry)
+	}
+	if leaf.GetOutcome().GetFiring() != nil {
+		l.firings = append(l.firings, index)
 	}
 	for i, signer := range signers {
 		if !slices.Contains(signers[:i], signer) {
@@ -59,8 +66,20 @@ func (l *listing) add(leaf ledger.Leaf, index uint32) {
 	}
 }
 
-// entries leaves out the copies of events for their parties unless those are asked for, since not every client can read one.
+// entries leaves out the outcomes of timers unless those are asked for, since not every client can read one.
 func (l *listing) entries(member string, asked *wire.HistoryRequest) []*wire.Proof {
+	entries := l.withFirings(member, asked)
+	if asked.Firings || len(l.firings) == 0 {
+		return entries
+	}
+	return slices.DeleteFunc(slices.Clone(entries), func(entry *wire.Proof) bool {
+		_, found := slices.BinarySearch(l.firings, entry.Index)
+		return found
+	})
+}
+
+// withFirings does the same with the copies of events for their parties.
+func (l *listing) withFirings(member string, asked *wire.HistoryRequest) []*wire.Proof {
 	switch {
 	case asked.Everyone:
 		return l.everyone
@@ -70,6 +89,17 @@ func (l *listing) entries(member string, asked *wire.HistoryRequest) []*wire.Pro
 	return slices.DeleteFunc(slices.Clone(l.byMember[member]), func(entry *wire.Proof) bool {
 		n := before(l.everyone, entry.Index)
 		return n == len(l.everyone) || l.everyone[n] != entry
+	})
+}
+
+// within returns the entries that a key may see.
+func within(scope delegation.Scope, entries []*wire.Proof) []*wire.Proof {
+	if scope.Whole() {
+		return entries
+	}
+	return slices.DeleteFunc(slices.Clone(entries), func(entry *wire.Proof) bool {
+		leaf := new(wire.Leaf)
+		return leaf.UnmarshalVTUnsafe(entry.Leaf) != nil || !scope.SeesLeaf(leaf)
 	})
 }
 
@@ -89,7 +119,7 @@ func listArchived(block *nodepb.Archived) (*listing, error) {
 	}
 	l := newListing(header, block.Certificate, sync.OnceValue(func() merkle.Prover { return archive.Tree(block) }))
 	for n, encoded := range block.Leaves {
-		if request.IsPosting(encoded) {
+		if request.IsPosting(encoded) || request.IsChangeLog(encoded) {
 			l.bytes += leafOverhead
 			continue
 		}

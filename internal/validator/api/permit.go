@@ -10,6 +10,7 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/delegation"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -22,9 +23,16 @@ type viewer struct {
 	key  []byte
 	// seesAll is set for an auditor, and for one of this ledger's validators or observers, which has the data anyway.
 	seesAll bool
+<<<<<<< main
 	// seesOutline is set if the answer will be only an outline for one who is shut out.
 	seesOutline bool
 	claim       identity.Claim
+||||||| base
+	claim   identity.Claim
+=======
+	// scope narrows what a delegate is shown of its member's.
+	scope delegation.Scope
+>>>>>>> theirs
 	// judged is the view by which the permit was accepted.
 	judged  *ledger.View
 	expires time.Time
@@ -33,7 +41,7 @@ type viewer struct {
 // stands reports whether the permit is still good, and nothing has changed on which that depends.
 func (v viewer) stands(view *ledger.View) bool {
 	return view != nil && view.Members[v.name] == v.judged.Members[v.name] && view.Validators == v.judged.Validators &&
-		view.IsObserver(v.key) == v.judged.IsObserver(v.key) && time.Now().Before(v.expires)
+		view.IsObserver(v.key) == v.judged.IsObserver(v.key) && time.Now().Before(v.expires) && v.judgeBy(view) == nil
 }
 
 // authorize checks a permit for one method, on a validator that has caught up.
@@ -70,6 +78,10 @@ func (v viewer) maySee(all bool) error {
 	}
 	if all && !v.seesAll {
 		err := fmt.Errorf("only auditors and validators see other members' business, and %s is neither", v.name)
+		if !v.scope.Whole() {
+			err = fmt.Errorf("%s/%s sees other members' business only if its member is an auditor, and it may read the whole ledger",
+				v.name, v.scope.Delegate().Name)
+		}
 		return connect.NewError(connect.CodePermissionDenied, err)
 	}
 	return nil
@@ -89,12 +101,14 @@ func (s *Server) recheck(who viewer, all bool) error {
 }
 
 // judgeBy gives a viewer the role that its key has in a view, if any.
-func (v *viewer) judgeBy(view *ledger.View) error {
-	if v.judged, v.seesAll = view, true; view.Validators.Seat(v.key) >= 0 || view.IsObserver(v.key) {
+func (v *viewer) judgeBy(view *ledger.View) (err error) {
+	v.judged, v.seesAll = view, true
+	if view.Validators.Seat(v.key) >= 0 || view.IsObserver(v.key) {
 		return nil
 	}
-	v.seesAll = view.Members[v.name].GetAuditor()
-	return checkMember(view, v.name, v.claim)
+	v.scope, err = view.KeysAt(time.Now().UnixMilli()).Scope(v.name, v.key)
+	v.seesAll = view.Members[v.name].GetAuditor() && v.scope.Whole()
+	return err
 }
 
 func (s *Server) identify(view *ledger.View, signed *wire.SignedPermit, method string) (viewer, error) {
@@ -112,7 +126,7 @@ func (s *Server) identify(view *ledger.View, signed *wire.SignedPermit, method s
 		return viewer{}, fmt.Errorf("the permit must expire within the next %v; check the clock", limits.PermitLife)
 	}
 	who := viewer{
-		name: permit.Signer, key: permit.Claim.Signature.PublicKey, claim: permit.Claim, expires: time.UnixMilli(permit.ExpiresMs),
+		name: permit.Signer, key: permit.Claim.Signature.PublicKey, expires: time.UnixMilli(permit.ExpiresMs),
 	}
 	if err := who.judgeBy(view); err != nil {
 		return viewer{}, err

@@ -129,7 +129,7 @@ func (r *reader) openHead(who viewer, asked *wire.PostingsRequest) (*wire.Balanc
 	}
 	var leaf wire.Leaf
 	if !merkle.Verify(header.LeafRoot, asked.Head) || leaf.UnmarshalVT(asked.Head.Leaf) != nil ||
-		leaf.GetAnswer().GetHead() == nil || leaf.GetAnswer().Head.Member != who.name {
+		leaf.GetAnswer().GetHead() == nil || leaf.GetAnswer().Head.Member != who.name || !who.scope.Reads(leaf.GetAnswer().Head.Key) {
 		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the ledger has not given that head to %s", who.name))
 	}
 	if age := time.Duration(r.view.TimeMs-header.TimeMs) * time.Millisecond; age.Abs() > limits.PermitLife {
@@ -221,13 +221,15 @@ func (s *Server) Locate(
 	asked, reply := req.Msg, new(wire.LocateResponse)
 	var from uint64
 	lowest := func(r *reader) uint64 {
-		if from = asked.Height; asked.TimeMs != nil {
+		from = asked.Height
+		if asked.TimeMs != nil {
 			from = min(r.lowestFor(*asked.TimeMs), asked.Height)
 		}
 		return from
 	}
 	err := s.readArchive(ctx, asked.Permit, "Locate", asked.Height, asked.Epoch, lowest, func(_ viewer, r *reader) (err error) {
-		if reply.Oldest = r.oldest; asked.Height < r.oldest {
+		reply.Oldest = r.oldest
+		if asked.Height < r.oldest {
 			return errPruned
 		}
 		first, last := asked.Height, asked.Height
@@ -235,7 +237,8 @@ func (s *Server) Locate(
 			if last, err = r.firstAt(*asked.TimeMs, from, asked.Height); err != nil {
 				return err
 			}
-			if first = max(last-1, 1); first < r.oldest {
+			first = max(last-1, 1)
+			if first < r.oldest {
 				return errPruned
 			}
 		}

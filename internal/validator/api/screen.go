@@ -10,6 +10,7 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/delegation"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/released"
@@ -18,8 +19,8 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// busyForMs is when a client should try a full queue again.
-const busyForMs = 50
+// busyForMs is when a client should try a full queue again. Queries give way to deals, so they wait for longer.
+const busyForMs, queriesBusyForMs = 50, 250
 
 // entrant is a well-formed item under the right keys, whose signatures have yet to be verified.
 type entrant struct {
@@ -77,10 +78,14 @@ func (s *Server) admit(sn *session, asked *wire.SubmitRequest) error {
 	if busy := s.watchers.watch(sn, entrants, s.config.Backend.Submit); len(busy) > 0 {
 		why, tryAnother := s.whyBusy()
 		for _, e := range busy {
-			declines = append(declines, &wire.Decline{
+			declined := &wire.Decline{
 				Tag: e.tag, Code: request.Busy, Reason: why, RetryAfterMs: busyForMs,
 				TryAnother: tryAnother && e.request.Kind == pool.Call,
-			})
+			}
+			if e.request.Kind == pool.Query {
+				declined.RetryAfterMs = queriesBusyForMs
+			}
+			declines = append(declines, declined)
 		}
 	}
 	s.watchers.decline(sn, declines)
@@ -114,8 +119,9 @@ func (s *Server) whyBusy() (why string, tryAnother bool) {
 }
 
 func decline(tag uint64, err error) *wire.Decline {
-	if _, ok := errors.AsType[signerError](err); ok {
-		return &wire.Decline{Tag: tag, Code: request.Unauthorized, Reason: err.Error()}
+	if denial, ok := errors.AsType[signerError](err); ok {
+		_, outOfScope := errors.AsType[delegation.ScopeError](denial.error)
+		return &wire.Decline{Tag: tag, Code: request.Unauthorized, Reason: err.Error(), OutOfScope: outOfScope}
 	}
 	return &wire.Decline{Tag: tag, Code: request.Invalid, Reason: err.Error()}
 }
@@ -142,9 +148,10 @@ func (s *Server) screenCall(view *ledger.View, now time.Time, raw []byte) (*entr
 	if err := errors.Join(s.checkLedger(call.Ledger), request.CheckExpiry(now, call.ExpiresMs)); err != nil {
 		return nil, err
 	}
+	keys := view.KeysAt(now.UnixMilli())
 	for i, name := range call.Signers {
-		if err := checkMember(view, name, call.Claims[i]); err != nil {
-			return nil, err
+		if err := keys.Consent(name, call.Call, call.Claims[i].Signature); err != nil {
+			return nil, signerError{err}
 		}
 	}
 	return &entrant{
@@ -166,13 +173,14 @@ func (s *Server) screenQuery(view *ledger.View, now time.Time, raw []byte) (*ent
 	if err := errors.Join(s.checkLedger(query.Ledger), request.CheckExpiry(now, query.ExpiresMs)); err != nil {
 		return nil, err
 	}
-	if err := checkMember(view, query.Signer, query.Claim); err != nil {
-		return nil, err
+	if err := view.KeysAt(now.UnixMilli()).MayAsk(query); err != nil {
+		return nil, signerError{err}
 	}
+	delegated := !view.Members[query.Signer].HasKey(query.Claim.Signature.PublicKey)
 	return &entrant{
-		request: pool.Request{Kind: pool.Query, Submitter: query.Signer, Raw: raw},
+		request: pool.Request{Kind: pool.Query, Submitter: query.Share(), Raw: raw},
 		claims:  []identity.Claim{query.Claim},
-		watch:   watch{subject: subject{digest: query.Claim.Digest}},
+		watch:   watch{subject: answerNamed(query.AnswerName(delegated))},
 	}, nil
 }
 
@@ -207,16 +215,6 @@ func (s *Server) screenDecree(view *ledger.View, raw []byte) (*entrant, error) {
 func (s *Server) checkLedger(name string) error {
 	if name != s.config.Ledger {
 		return fmt.Errorf("the request is for ledger %.80q, and this is %s", name, s.config.Ledger)
-	}
-	return nil
-}
-
-func checkMember(view *ledger.View, name string, claim identity.Claim) error {
-	switch member := view.Members[name]; {
-	case member == nil:
-		return unauthorized("%s is not a member", name)
-	case !member.HasKey(claim.Signature.PublicKey):
-		return unauthorized("key %.8x is not the key of %s", claim.Signature.PublicKey, name)
 	}
 	return nil
 }

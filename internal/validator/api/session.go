@@ -134,7 +134,8 @@ func (s *Server) Submit(ctx context.Context, req *connect.Request[wire.SubmitReq
 		reply.Declines = append(reply.Declines, update.GetDeclines()...)
 		added := proto.Size(update)
 		sn.visitor.hold(unreadBytes, added)
-		if size += added; !owed {
+		size += added
+		if !owed {
 			break
 		}
 		if update == nil {
@@ -220,7 +221,8 @@ func (s *Server) write(ctx context.Context, sn *session, stream *stream) error {
 			beat, beating = false, false
 			continue
 		}
-		if beat = false; !owed {
+		beat = false
+		if !owed {
 			heartbeat.Stop()
 		} else if !beating {
 			heartbeat.Reset(limits.Heartbeat)
@@ -243,6 +245,7 @@ func (s *Server) send(sn *session, stream *stream, update *wire.Update) error {
 		return errNotReady()
 	}
 	update.Leader = health.GetLeader()
+	update.BlockAgeMs = uint32(min(time.Since(*s.publishedAt.Load()), time.Hour).Milliseconds())
 	if s.config.NextBlock != nil {
 		at, gap := s.config.NextBlock()
 		sn.tellTimes(update, at, gap)
@@ -264,9 +267,9 @@ func (sn *session) tellTimes(update *wire.Update, nextBlock time.Time, gap time.
 // be making them in the belief that lost ones stand.
 func (s *Server) readyFor(asked *wire.SubmitRequest) (*ledger.View, error) {
 	view, err := s.ready()
-	if err == nil && asked.Cuts < view.Cuts {
+	if err == nil && asked.Branch != view.Validators.GetBranch() {
 		err = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
-			"ledger %s has been recovered by its cut number %d, which this client has not accepted: see `calltree accept`",
+			"ledger %s is at its cut number %d, which is not the last that this client has accepted: see `calltree accept`",
 			s.config.Ledger, view.Cuts))
 	} else if err == nil && (asked.Cuts > view.Cuts || isRival(view, asked.Cuts, asked.Cut)) {
 		err = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(

@@ -22,6 +22,12 @@ type subject struct {
 	rehearsal string
 }
 
+// answerNamed has a delegate's key in the place of the submitter.
+func answerNamed(name []byte) subject {
+	key, digest := request.SplitAnswerName(name)
+	return subject{submitter: string(key), digest: digest}
+}
+
 func subjectOf(leaf *wire.Leaf) (about subject, ok bool) {
 	switch statement := leaf.GetStatement().(type) {
 	case *wire.Leaf_Outcome:
@@ -30,7 +36,7 @@ func subjectOf(leaf *wire.Leaf) (about subject, ok bool) {
 	case *wire.Leaf_Applied:
 		about = subject{submitter: statement.Applied.Submitter, id: statement.Applied.Id}
 	case *wire.Leaf_Answer:
-		copy(about.digest[:], statement.Answer.Digest)
+		about = answerNamed(statement.Answer.Digest)
 	default:
 		return about, false
 	}
@@ -129,7 +135,13 @@ func (ws *watchers) add(w *watch) {
 	}
 	for _, same := range ws.bySubject[w.subject] {
 		if same.session == w.session {
+<<<<<<< main
 			same.attempt, same.expiresMs, same.nonce, same.cut, same.tag = w.attempt, w.expiresMs, w.nonce, w.cut, w.tag
+||||||| base
+			same.attempt, same.expiresMs, same.nonce = w.attempt, w.expiresMs, w.nonce
+=======
+			same.tag, same.attempt, same.expiresMs, same.nonce = w.tag, w.attempt, w.expiresMs, w.nonce
+>>>>>>> theirs
 			return
 		}
 	}
@@ -192,7 +204,8 @@ func (ws *watchers) publish(result *ledger.Result, certificate *wire.Certificate
 			return true
 		}
 		ws.sift(about, show)
-		if about.rehearsal = string(outcome.GetNonce()); about.rehearsal != "" {
+		about.rehearsal = string(outcome.GetNonce())
+		if about.rehearsal != "" {
 			ws.sift(about, show)
 		}
 	}
@@ -208,6 +221,7 @@ func (ws *watchers) decline(sn *session, declines []*wire.Decline) {
 	}
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
+<<<<<<< main
 	sn.decline(declines...)
 }
 
@@ -215,7 +229,17 @@ func (ws *watchers) decline(sn *session, declines []*wire.Decline) {
 func (sn *session) decline(declines ...*wire.Decline) {
 	if sn.err != nil {
 		return
+||||||| base
+	if sn.err != nil {
+		return
+=======
+	if sn.err == nil {
+		sn.decline(declines...)
+>>>>>>> theirs
 	}
+}
+
+func (sn *session) decline(declines ...*wire.Decline) {
 	for _, decline := range declines {
 		update := sn.room(len(decline.Reason) + declineOverhead)
 		update.Declines = append(update.Declines, decline)

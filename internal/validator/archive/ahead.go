@@ -39,7 +39,8 @@ func (a *Archive) surveyAhead() error {
 		if err != nil {
 			return err
 		}
-		if marked = append(marked, s); read.end > s.first {
+		marked = append(marked, s)
+		if read.end > s.first {
 			a.aheadTo = max(a.aheadTo, read.end-1)
 		}
 		if gap := max(read.end, s.first+1); s.bytes > 0 && i+1 < len(a.ahead) && gap < a.ahead[i+1].first {

@@ -58,7 +58,9 @@ type BackfillConfig struct {
 	Shown func(order.NodeKey, []*wire.Certificate)
 	// Crowding, which may be nil, is long while the machines are short of CPU.
 	Crowding func() time.Duration
-	Log      *slog.Logger
+	// Replaying, which may be nil, reports whether the validator is still working through blocks that it has missed.
+	Replaying func() bool
+	Log       *slog.Logger
 }
 
 // Backfill copies the blocks that a snapshot passed over or that have been damaged, newest first, while the validator works.
@@ -151,7 +153,14 @@ func (b *Backfill) Run(ctx context.Context) error {
 	}
 	for pause := firstPatience; ctx.Err() == nil; {
 		missing, more := b.survey(pause > firstPatience)
+<<<<<<< main
 		if !more || !b.mayFill(missing) {
+||||||| base
+		if !more || b.Full() || missing.end <= b.Archive.LocalFrom() && b.Archive.awaitsStorage() {
+=======
+		yields := b.Replaying != nil && b.Replaying()
+		if !more || yields || b.Full() || missing.end <= b.Archive.LocalFrom() && b.Archive.awaitsStorage() {
+>>>>>>> theirs
 			pause = firstPatience
 			sleep(ctx, pause)
 			continue
@@ -259,7 +268,8 @@ func (b *Backfill) find(ctx context.Context, anchors *anchor.Prover, missing gap
 			b.hear(source, asked, run)
 			return run
 		}}.fetch(ctx, missing)
-		if b.spent[source] += time.Since(began); len(blocks) > 0 {
+		b.spent[source] += time.Since(began)
+		if len(blocks) > 0 {
 			return blocks
 		}
 		tried[source] = true
@@ -286,7 +296,8 @@ func (b *Backfill) hear(source order.NodeKey, asked *nodepb.Past, run *nodepb.Ru
 	if run == nil {
 		return
 	}
-	if delete(b.lacks, source); len(run.GetBlocks()) == 0 {
+	delete(b.lacks, source)
+	if len(run.GetBlocks()) == 0 {
 		b.lacks[source] = asked.GetBefore()
 	}
 	b.givenUp[source] = run.GetGivenUpBelow()

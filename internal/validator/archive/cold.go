@@ -199,7 +199,8 @@ func (c *cold) note(err error) error {
 	if err != nil && !c.failing && c.ctx.Err() == nil {
 		c.Log.Warn("cannot use the storage for old history", "error", err)
 	}
-	if c.failing = err != nil; c.failing {
+	c.failing = err != nil
+	if c.failing {
 		return errUnreachable
 	}
 	return nil

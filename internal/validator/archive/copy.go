@@ -48,8 +48,11 @@ func (c copier) join(ctx context.Context, height uint64, run *nodepb.Run) *nodep
 		}
 		if tree == nil {
 			tree = proof
-		} else if tree.Add(proof); slice.Indexes[0] <= whole.Indexes[len(whole.Indexes)-1] {
-			break
+		} else {
+			tree.Add(proof)
+			if slice.Indexes[0] <= whole.Indexes[len(whole.Indexes)-1] {
+				break
+			}
 		}
 		whole.Leaves, whole.Salts = append(whole.Leaves, slice.Leaves...), append(whole.Salts, slice.Salts...)
 		switch whole.Indexes = append(whole.Indexes, slice.Indexes...); {

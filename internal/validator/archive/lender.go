@@ -32,7 +32,8 @@ type sliced struct {
 // Answer returns the blocks that end just below a height, or the next slice of one that is too large for a message. It
 // also returns how many bytes it had to read. There is no answer while the storage that has them is down.
 func (l *Lender) Answer(asked *nodepb.Past) (run *nodepb.Run, read int) {
-	if run, read = l.run(asked); run != nil {
+	run, read = l.run(asked)
+	if run != nil {
 		run.GivenUpBelow = l.Archive.givenUpBelow()
 	}
 	return run, read

@@ -96,7 +96,8 @@ func (a *Archive) locate(height uint64) (found extent, ok bool) {
 	a.mu.Unlock()
 	if found.marks == nil && height < found.end {
 		read, _ := a.walk(found.first) // The read that follows meets the same error.
-		if found.marks = read.marks; read.end >= found.end {
+		found.marks = read.marks
+		if read.end >= found.end {
 			a.indexes.Add(found.first, found.marks)
 		}
 	}
@@ -120,7 +121,8 @@ func (a *Archive) Read(from uint64, yield func(*nodepb.Archived) bool) (err erro
 			from++
 			return yield(block)
 		})
-		if more = err != nil && a.isCold(from); more { // It has just been moved.
+		more = err != nil && a.isCold(from)
+		if more { // It has just been moved.
 			err = nil
 		}
 	}

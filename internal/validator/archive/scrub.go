@@ -100,7 +100,8 @@ func (a *Archive) check(height uint64) (end uint64) {
 	a.mu.Lock()
 	after := max(a.after(height), 1)
 	s := a.segments[after-1]
-	if end = a.next; after < len(a.segments) {
+	end = a.next
+	if after < len(a.segments) {
 		end = a.segments[after].first
 	}
 	a.mu.Unlock()

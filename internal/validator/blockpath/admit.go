@@ -4,21 +4,50 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
+	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/internal/validator/throttle"
 )
 
-// crossingsPerTree is twice what a usual tree makes, each with a block.
-const crossingsPerTree = 16
+const (
+	// crossingsPerTree is twice what a usual tree makes, each with a block.
+	crossingsPerTree = 16
+	// busyStrain is the strain at which a ledger has no time to spare, even if its machines have idle cores.
+	busyStrain = 20 * time.Millisecond
+)
 
 // admission holds clients back when this ledger is overloaded.
 type admission struct {
 	throttle *throttle.Throttle
+	queries  throttle.Queries
 	gauge    throttle.Gauge
 	strain   time.Duration
 	judgedAt time.Time
+	// othersShedAt is when another seat last said that it sheds load.
+	othersShedAt time.Time
 }
 
 func newAdmission() admission { return admission{throttle: throttle.New()} }
+
+// hasRoom is for a call or a query.
+func (a *admission) hasRoom(now time.Time, r pool.Request) bool {
+	if r.Kind == pool.Query {
+		return a.queries.HasRoom(r.Submitter)
+	}
+	return a.throttle.HasRoom(now, r.Submitter)
+}
+
+func (a *admission) take(r pool.Request) {
+	switch r.Kind {
+	case pool.Call:
+		a.throttle.Take(r.Submitter)
+	case pool.Query:
+		a.queries.Take(r.Submitter)
+	case pool.Decree:
+	}
+}
 
 // Load is how full a validator is.
 type Load struct {
@@ -30,27 +59,54 @@ type Load struct {
 	Strain time.Duration
 }
 
-// Load returns how full this validator is.
-func (m *Machine) Load() Load {
-	return Load{m.pool.Len(), m.admission.throttle.Limit(), m.admission.strain}
-}
-
-func (m *Machine) admit(b Block) {
-	a := &m.admission
+func (t *intake) admit(b Block) {
+	a := &t.admission
 	a.gauge.Begin(b.Began)
-	a.gauge.End(m.now)
-	a.throttle.Count(len(b.Decoded.Calls), b.Result.View.Undecided, m.pool.Calls())
-	if m.now.Sub(a.judgedAt) < throttle.Period {
+	a.gauge.End(t.now)
+	told := rule.ToldShedding.In(t.view.Format)
+	a.throttle.SetOthersCalm(told && t.now.Sub(a.othersShedAt) > throttle.Period+2*t.patience())
+	a.throttle.Count(t.now, len(b.Decoded.Calls), b.Result.View.Undecided, t.pool.Calls())
+	a.queries.Count(t.now, t.traffic(b), t.pool.Queries())
+	if t.now.Sub(a.judgedAt) < throttle.Period {
 		return
 	}
+	if told && a.throttle.Sheds(t.now) {
+		t.sendWithin(t.pace.gap(), t.otherSeats(), mesh.Clock, &nodepb.Pulse{Sheds: true})
+	}
 	var farthest time.Duration
-	for _, p := range m.peers {
-		if p.out.leader >= 0 && len(b.Result.View.Undecided) > 0 {
-			farthest = max(farthest, m.RoundTrip(keyOf(m.Validators(p.name), p.out.leader)))
+	for _, p := range t.carrier.peers {
+		if p.out.leader >= 0 {
+			farthest = max(farthest, t.RoundTrip(keyOf(t.Validators(p.name), p.out.leader)))
 		}
 	}
 	farthest = min(farthest, limits.SlowestRoundTrip*time.Millisecond)
-	a.judgedAt, a.strain = m.now, a.gauge.Read(m.now)
-	a.throttle.Size(int(b.Result.View.Limits.GetTrees()))
-	a.throttle.Judge(m.now, a.strain, crossingsPerTree*(farthest/2+2*m.pace.trip), crossingsPerTree*m.Gap()/2)
+	a.judgedAt, a.strain = t.now, a.gauge.Read(t.now)
+	a.throttle.Judge(t.now, throttle.Conditions{
+		Strain: a.strain, Distance: crossingsPerTree * (farthest/2 + 2*t.pace.trip),
+		Wires: crossingsPerTree / 2 * (farthest/2 + t.pace.trip),
+		Busy:  !t.pace.spare() || a.strain > busyStrain, Places: int(b.Result.View.Limits.GetTrees()),
+	})
+}
+
+func (t *intake) takePulse(from mesh.Peer, pulse *nodepb.Pulse) {
+	if pulse.GetSheds() && t.view.Validators.Seat(from.Key[:]) >= 0 {
+		t.admission.othersShedAt = t.now
+		t.admission.throttle.OtherSheds(t.now)
+	}
+}
+
+func (t *intake) traffic(b Block) throttle.Traffic {
+	traffic := throttle.Traffic{
+		Calls: len(b.Decoded.Calls), Idleness: float64(t.pace.leastGap) / float64(t.pace.usualStretch()),
+		Distance: 2 * float64(t.pace.trip) / float64(t.pace.gap()),
+	}
+	for _, call := range b.Decoded.Calls {
+		traffic.DealBytes += len(call.Raw)
+	}
+	for _, delivery := range b.Decoded.Deliveries {
+		for _, batch := range delivery.Batches {
+			traffic.DealBytes += len(batch)
+		}
+	}
+	return traffic
 }

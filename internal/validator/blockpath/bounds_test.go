@@ -130,7 +130,7 @@ func TestFewLeadersGoInAnHourIfAllSeemSlow(t *testing.T) {
 	changes := 0
 	for range time.Hour / (work + pause) {
 		v.now = v.now.Add(work + pause)
-		if v.charge(pause-v.lull(), dawdling); v.out.Complain {
+		if v.judge.charge(pause-v.lull(), dawdling); v.out.Complain {
 			v.out.Complain, changes = false, changes+1
 			v.judge.newTerm(0)
 		}
@@ -179,13 +179,13 @@ func TestADeliveryIsTakenOnceAndOnlyIfItFits(t *testing.T) {
 	w.cash.seat(0).submit("alice", "fx put")
 	w.run(crossing)
 	taken := func(budget int) int {
-		deliveries, _ := leader.takeDeliveries(budget)
+		deliveries, _ := leader.carrier.takeDeliveries(budget)
 		return len(deliveries)
 	}
 	if taken(100) != 0 || taken(deliveryBytes) != 1 || taken(deliveryBytes) != 0 {
 		t.Fatal("a delivery should be taken once, and only if it fits")
 	}
-	if leader.reoffer(); taken(deliveryBytes) != 1 {
+	if leader.proposer.reoffer(); taken(deliveryBytes) != 1 {
 		t.Fatal("it was not offered again")
 	}
 }

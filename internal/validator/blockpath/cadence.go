@@ -21,8 +21,8 @@ func (c *cadence) learn(b Block) {
 
 // pause is the least time from a leader's last block to its next. It ends when that block has been executed. It leaves a
 // quarter of the estimate out, since a block that comes early only waits, and one that comes late wastes time.
-func (m *Machine) pause() time.Duration {
-	c, waiting := m.pace.cadence, m.proposer.proposals
+func (p *proposer) pause() time.Duration {
+	c, waiting := p.pace.cadence, p.proposals
 	if len(waiting) == 0 || c.bytes == 0 {
 		return 0
 	}

@@ -39,11 +39,11 @@ func TestALeaderPausesOnlyForALargeBlockThatHasYetToBeExecuted(t *testing.T) {
 	v := newWorld(t).cash.seat(0)
 	v.pace.cadence = cadence{bytes: 1 << 20, work: 40 * ms}
 	for bytes, want := range map[int]time.Duration{1 << 20: 30 * ms, 1 << 10: 0, 8 << 20: greatestGap} {
-		if v.proposer.proposals = []proposal{{payload: make([]byte, bytes)}}; v.pause().Round(ms) != want {
-			t.Errorf("after %d bytes it pauses for %v, not %v", bytes, v.pause(), want)
+		if v.proposer.proposals = []proposal{{payload: make([]byte, bytes)}}; v.proposer.pause().Round(ms) != want {
+			t.Errorf("after %d bytes it pauses for %v, not %v", bytes, v.proposer.pause(), want)
 		}
 	}
-	if v.proposer.proposals = nil; v.pause() != 0 {
-		t.Errorf("with nothing to execute it pauses for %v", v.pause())
+	if v.proposer.proposals = nil; v.proposer.pause() != 0 {
+		t.Errorf("with nothing to execute it pauses for %v", v.proposer.pause())
 	}
 }

@@ -3,7 +3,6 @@ package blockpath
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -21,9 +20,10 @@ import (
 // a quorum's, checks the result once, and sends the certificate along with its next proposal. A follower checks it together with
 // the foreign certificates in that proposal, which costs less than half as much as checking it alone.
 //
-// Distant validators send their shares to everyone, and each joins them for itself. So do all of them at the end of an
-// epoch, when it is unclear who leads. They share that last header only once they have every earlier certificate, since
-// without the leaver the honest ones could not make those any more.
+// Distant validators send their shares to everyone. A follower joins them itself if someone is waiting for it, or if the
+// leader's certificate is late. All validators do both at the end of an epoch, when it is unclear who leads. They share that
+// last header only once they have every earlier certificate, since without the leaver the honest ones could not make those
+// any more.
 //
 // A validator that has waited too long asks everyone, and is answered with certificates where they exist and with shares
 // where they do not. That one request covers lost messages, a dead or lying leader, a validator that replays old blocks,
@@ -35,7 +35,7 @@ const (
 	// otherwise stops at about half a Window. The difference is for the empty blocks that changes of leader then add to the log.
 	MostUncertified = Window * 3 / 4
 
-	recentCertificates = 1024
+	recentCertificates = 4096
 	// With this many headers waiting, the validator is replaying blocks whose shares were sent long ago.
 	replayBacklog = 12
 	// stuckAfter is when a missing certificate is warned of, or given up if the others have dropped it.
@@ -54,6 +54,15 @@ var (
 )
 
 type certifier struct {
+	*core
+	proposer *proposer
+	links    *links
+	clock    *clock
+	rotation *rotation
+	judge    *judge
+	replay   *replay
+	carrier  *carrier
+
 	// Heights up to first needed no certificate, and those up to height have one.
 	first, height uint64
 	rounds        map[uint64]*round
@@ -61,10 +70,16 @@ type certifier struct {
 	executed []*round
 	recent   [recentCertificates]*wire.Certificate
 	checking bool
+<<<<<<< main
 	// untold are the latest certificates in a row that it has made from shares that were meant for a leader, while it did not lead.
 	untold []*nodepb.Share
 	// anticipated is the last height whose share took the shortcut before its block was final.
 	anticipated uint64
+||||||| base
+	// anticipated is the last height whose share took the shortcut before its block was final.
+	anticipated uint64
+=======
+>>>>>>> theirs
 
 	// askedAt is when the last question was sent, and asked the highest height that it covered.
 	askedAt   time.Time
@@ -74,10 +89,6 @@ type certifier struct {
 	neededUntil time.Time
 	// prompt is until when each follower is sent certificates at once.
 	prompt map[mesh.Key]time.Time
-}
-
-func newCertifier(height uint64) certifier {
-	return certifier{first: height, height: height, rounds: map[uint64]*round{}, prompt: map[mesh.Key]time.Time{}}
 }
 
 func (c *certifier) round(height uint64) *round {
@@ -93,26 +104,13 @@ type Signed struct {
 	reading *wire.Reading
 }
 
-// Sign makes this validator's share of a header that a set is to certify. It may be called on any goroutine.
-func (m *Machine) Sign(result *ledger.Result, set *wire.ValidatorSet) (signed Signed, err error) {
-	if set.Seat(m.Self[:]) < 0 {
-		return signed, nil
-	}
-	if signed.share, err = m.Keys.Sign(set.GetScheme(), result.HeaderBytes); err != nil {
-		return signed, fmt.Errorf("signing header %d: %w", result.View.Height, err)
-	}
-	signed.reading, err = m.read(result.View.Height)
-	return signed, err
-}
-
 // beginRound shares an executed block's header.
-func (m *Machine) beginRound(b Block, before *ledger.View) {
-	c := &m.certifier
-	r := c.round(m.view.Height)
-	r.result, r.set, r.seen, r.at = b.Result, before.Validators, b.Seen, m.now
+func (c *certifier) beginRound(b Block, before *ledger.View) {
+	r := c.round(c.view.Height)
+	r.result, r.set, r.seen, r.at = b.Result, before.Validators, b.Seen, c.now
 	r.header, r.digest = b.Result.HeaderBytes, certify.HeaderDigest(b.Result.HeaderBytes)
 	c.executed = append(c.executed, r)
-	if handovers := m.view.Handovers; len(handovers) > 0 {
+	if handovers := c.view.Handovers; len(handovers) > 0 {
 		// The leaver may be gone before it has signed, so the log's certificate may be the only one.
 		last := handovers[len(handovers)-1]
 		for _, sealed := range c.executed {
@@ -121,86 +119,134 @@ func (m *Machine) beginRound(b Block, before *ledger.View) {
 			}
 		}
 	}
+	if r.anticipation != nil && !bytes.Equal(r.anticipation.id, b.ID) {
+		r.anticipation = nil // Its payload has been ordered again in another block, which the record does not cover.
+	}
+	if b.Signed.reading != nil {
+		c.clock.hearOwn(b.Signed.reading)
+	}
 	if b.Signed.share != nil {
-		m.clock.readAt = m.now
-		m.hear(mesh.Peer{Key: m.Self}, b.Signed.reading)
 		share := &nodepb.Share{Height: r.height, Digest: r.digest[:], Signature: b.Signed.share}
-		if !m.withhold(r, b.Record, share) {
-			m.release(r, share, b.Signed.reading)
+		if !c.replay.withhold(r, b.Record, share) {
+			c.replay.release(r, share, b.Signed.reading)
 		}
 	}
 }
 
-func (m *Machine) share(r *round, reading *wire.Reading) {
-	if r.own == nil {
+// adoptShare takes this validator's share of a final block, whose digest is on disk, and sends it unless it has been sent.
+func (c *certifier) adoptShare(r *round, share *nodepb.Share, reading *wire.Reading) {
+	if r.result.Header.GetNext() != nil && r.height > c.height+1 {
+		r.deferred = share
 		return
 	}
-	if r.keep(m.Self, r.own, m.now); !m.mayShowReadings() {
-		reading = nil
-	}
-	to := m.toLeader()
-	if m.far() || r.result.Header.GetNext() != nil {
-		to = m.audience()
-	}
-	m.send(to, mesh.Shares, &nodepb.Notice{Shares: []*nodepb.Share{r.own}, Reading: reading, Prompt: m.hurried()})
-	if m.far() && m.caughtUp && r.height != m.certifier.anticipated {
-		m.sendShortcuts(r.result, r.own.GetSignature())
+	r.own = share
+	if r.anticipation != nil && r.anticipation.shared {
+		r.keep(c.Self, share, c.now)
+	} else {
+		c.share(r, reading)
 	}
 }
 
-func (m *Machine) shareAgain() {
-	for _, r := range m.certifier.executed {
-		m.share(r, nil)
+func (c *certifier) share(r *round, reading *wire.Reading) {
+	if r.own == nil {
+		return
+	}
+	r.keep(c.Self, r.own, c.now)
+	if !c.clock.mayShowReadings() {
+		reading = nil
+	}
+	notice := &nodepb.Notice{Shares: []*nodepb.Share{r.own}, Reading: reading, Prompt: c.hurried()}
+	switch {
+	case r.result.Header.GetNext() != nil:
+		c.send(c.audience(), mesh.Shares, notice)
+	case c.pace.far():
+		c.notify(c.audience(), notice)
+	default:
+		c.send(c.toLeader(), mesh.Shares, notice)
+	}
+	if c.pace.far() && c.caughtUp && r.anticipation == nil {
+		c.carrier.sendShortcuts(r.result, r.own.GetSignature())
+	}
+}
+
+// notify sends a notice at once to the leader and to those who are in a hurry. For the rest it waits for another message.
+func (c *certifier) notify(audience []mesh.Key, notice *nodepb.Notice) {
+	encoded := encode(notice)
+	for _, to := range audience {
+		message := mesh.Message{To: to, Channel: mesh.Shares, Bytes: encoded}
+		if c.now.After(c.prompt[to]) && !c.isLeader(to) {
+			message.Within = 2 * c.pace.gap()
+		}
+		c.out.Sends = append(c.out.Sends, message)
+	}
+}
+
+func (c *certifier) newLeader() {
+	c.askedAt = time.Time{} // The last leader may have stretched the wait between two questions.
+	c.shareAgain()
+}
+
+// expectClients is told that a client has just sent a request, and will wait for certificates.
+func (c *certifier) expectClients() { c.clientsAt = c.now }
+
+func (c *certifier) shareAgain() {
+	for _, r := range c.executed {
+		c.share(r, nil)
 	}
 }
 
 // hurried reports whether someone is likely to be waiting for this validator to certify a block.
-func (m *Machine) hurried() bool {
-	return m.now.Sub(m.certifier.clientsAt) < clientsStay || m.view.Unsealed != nil ||
-		m.tip == nil || slices.ContainsFunc(m.peers, m.carries)
+func (c *certifier) hurried() bool {
+	return c.now.Sub(c.clientsAt) < clientsStay || c.view.Unsealed != nil ||
+		c.carrier.tip == nil || slices.ContainsFunc(c.carrier.peers, c.carrier.carries)
 }
 
-func (m *Machine) resign() { m.send(m.otherSeats(), mesh.Shares, &nodepb.Notice{Resigns: true}) }
-
-func (m *Machine) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
-	c := &m.certifier
+func (c *certifier) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
+	c.judge.hear(from.Key)
 	if notice.GetReading() != nil {
-		m.hear(from, notice.GetReading())
+		c.clock.hear(from, notice.GetReading())
 	}
 	if notice.GetPrompt() || notice.GetWanted() > 0 {
-		c.prompt[from.Key] = m.now.Add(m.patience())
+		c.prompt[from.Key] = c.now.Add(c.patience())
 	}
+<<<<<<< main
 	if notice.GetResigns() { // The engine may have moved the lead already.
 		m.judge.resignations.note(m.now, m.view.Validators.Seat(from.Key[:]))
 	}
 	if notice.GetResigns() && m.isLeader(from.Key) {
 		m.complain(resigned)
+||||||| base
+	if notice.GetResigns() && m.isLeader(from.Key) {
+		m.complain(resigning)
+=======
+	if notice.GetResigns() && c.isLeader(from.Key) {
+		c.judge.complain(resigning)
+>>>>>>> theirs
 	}
 	for _, share := range notice.GetShares() {
 		if height := share.GetHeight(); c.height < height && height <= c.height+Window && proto.Size(share) <= shareBytes {
 			r := c.round(height)
-			r.keep(from.Key, share, m.now)
-			if r.quorumAt.IsZero() && len(r.words) >= m.view.Validators.Quorum() {
-				r.quorumAt = m.now
+			r.keep(from.Key, share, c.now)
+			if r.quorumAt.IsZero() && len(r.words) >= c.view.Validators.Quorum() {
+				r.quorumAt = c.now
 			}
 		}
 	}
-	m.replay.noteAnswer(from.Key, min(notice.GetAnswered(), c.height+Window+1))
+	c.replay.noteAnswer(from.Key, min(notice.GetAnswered(), c.height+Window+1))
 	if notice.GetWanted() > 0 {
-		m.bill(2 * budget.Lookup)
-		m.answer(from.Key, notice.GetWanted())
+		c.bill(2 * budget.Lookup)
+		c.answer(from.Key, notice.GetWanted())
 	}
 	// The leader may be keeping blocks from this validator, so that the others lack its shares. Its engine then has to ask.
-	if notice.GetWanted() > m.view.Height && !m.leads() {
-		m.wake()
+	if notice.GetWanted() > c.view.Height && !c.leads() {
+		c.proposer.wake()
 	}
 }
 
-func (m *Machine) answer(to mesh.Key, from uint64) {
-	c := &m.certifier
+func (c *certifier) answer(to mesh.Key, from uint64) {
 	inMemory := max(c.first, c.height-min(c.height, recentCertificates)) + 1
-	shares, replaying, again := m.replay.recorded(from), m.replay.underWay(), max(from, c.height+1)
-	for height := max(from, inMemory); height <= m.view.Height && height-from < Window; height++ {
+	shares, replaying, again := c.replay.recorded(from), c.replay.underWay(), max(from, c.height+1)
+	for height := max(from, inMemory); height <= c.view.Height && height-from < Window; height++ {
 		if height <= c.height {
 			shares = append(shares, &nodepb.Share{Height: height, Certificate: c.recent[height%recentCertificates]})
 		} else if own := c.rounds[height].own; own != nil {
@@ -209,14 +255,14 @@ func (m *Machine) answer(to mesh.Key, from uint64) {
 	}
 	read := 0
 	addArchived := func(from, count uint64) (found bool) {
-		certificates, bytes := m.Archived(from, int(count))
+		certificates, bytes := c.Archived(from, int(count))
 		for i, certificate := range certificates {
 			shares = append(shares, &nodepb.Share{Height: from + uint64(i), Certificate: certificate})
 		}
 		read += bytes
 		return len(certificates) > 0
 	}
-	m.start(func() {
+	c.start(func() {
 		if replaying && again-from < Window {
 			addArchived(again, Window-(again-from))
 		}
@@ -224,19 +270,17 @@ func (m *Machine) answer(to mesh.Key, from uint64) {
 			shares = append(shares, &nodepb.Share{Height: from, Gone: true})
 		}
 	}, func() {
-		m.bill(budget.Read(read))
+		c.bill(budget.Read(read))
 		each := 2*mesh.Shares.Limit()/shareBytes - 1 // No two blocks in a row are handovers, and any other is small.
 		for ; len(shares) > each; shares = shares[each:] {
-			m.send([]mesh.Key{to}, mesh.Shares, &nodepb.Notice{Shares: shares[:each]})
+			c.send([]mesh.Key{to}, mesh.Shares, &nodepb.Notice{Shares: shares[:each]})
 		}
-		m.send([]mesh.Key{to}, mesh.Shares, &nodepb.Notice{Shares: shares, Answered: from + Window})
+		c.send([]mesh.Key{to}, mesh.Shares, &nodepb.Notice{Shares: shares, Answered: from + Window})
 	})
 }
 
-// Unchecked returns the certificates of this ledger that wait to be checked. A driver that is about to check others
-// should add these to its batch, and hand the verdicts to Checked.
-func (m *Machine) Unchecked() (claims []certify.Claim) {
-	for _, r := range m.certifier.executed {
+func (c *certifier) unchecked() (claims []certify.Claim) {
+	for _, r := range c.executed {
 		if w := r.candidate(); w != nil {
 			claims = append(claims, certify.Claim{Set: r.set, Certificate: w.certificate})
 		}
@@ -244,10 +288,8 @@ func (m *Machine) Unchecked() (claims []certify.Claim) {
 	return claims
 }
 
-// Checked takes the verdicts on claims from Unchecked.
-func (m *Machine) Checked(now time.Time, claims []certify.Claim, verdicts []bool) {
-	m.now = now
-	for _, r := range m.certifier.executed {
+func (c *certifier) checked(claims []certify.Claim, verdicts []bool) {
+	for _, r := range c.executed {
 		w := r.candidate()
 		i := slices.IndexFunc(claims, func(c certify.Claim) bool { return w != nil && c.Certificate == w.certificate })
 		if i < 0 {
@@ -256,50 +298,63 @@ func (m *Machine) Checked(now time.Time, claims []certify.Claim, verdicts []bool
 		w.tried = true
 		theirs := w.certificate.GetHeader()
 		if verdicts[i] && bytes.Equal(theirs, r.header) {
-			if r.certificate, r.fromLeader = w.certificate, m.isLeader(w.from); r.quorumAt.IsZero() {
+			r.certificate, r.fromLeader = w.certificate, c.isLeader(w.from)
+			if r.quorumAt.IsZero() {
 				r.quorumAt = w.at
 			}
-		} else if header, err := certify.ParseHeader(m.Consortium, m.name, theirs); verdicts[i] && err == nil &&
+		} else if header, err := certify.ParseHeader(c.Consortium, c.name, theirs); verdicts[i] && err == nil &&
 			header.GetHeight() == r.height && header.GetEpoch() == r.set.GetEpoch() {
 			digest := certify.HeaderDigest(theirs)
-			m.fail(r.diverged(digest[:]))
+			c.fail(r.diverged(digest[:]))
 		}
 	}
 }
 
 // certify hands on the blocks that have their certificates, and works on the rest.
-func (m *Machine) certify() {
-	c := &m.certifier
+func (c *certifier) certify() {
 	var last *round
 	for len(c.executed) > 0 && c.executed[0].certificate != nil {
 		last, c.executed = c.executed[0], c.executed[1:]
-		m.publish(last)
+		c.publish(last)
 	}
-	if last != nil && m.caughtUp {
-		m.carryFrom(&certified{last.result, last.certificate})
+	if last != nil && c.caughtUp {
+		c.carrier.carryFrom(&certified{last.result, last.certificate})
 	}
 	if len(c.executed) == 0 {
 		return
 	}
 	if r := c.executed[0]; r.deferred != nil {
 		r.own, r.deferred = r.deferred, nil
-		m.share(r, nil)
+		c.share(r, nil)
 	}
 	if !c.checking {
-		m.checkRounds()
+		c.checkRounds()
 	}
 	oldest := c.executed[0]
-	since := later(oldest.at, m.replay.releasedAt)
+	since := later(oldest.at, c.replay.releasedAt)
 	waited := max(c.askedAt.Sub(since), 0)
+<<<<<<< main
 	askAt := since.Add(waited + min(waited, stuckAfter/2) + m.patience() + m.queueing())
 	replaying := (len(c.executed) >= replayBacklog || !m.caughtUp || c.asked == 0) && oldest.height > c.asked
 	if oldest.candidate() == nil && !c.checking && (replaying || m.passedOver(oldest) || m.due(askAt)) {
 		m.ask(oldest)
+||||||| base
+	askAt := since.Add(waited + min(waited, stuckAfter/2) + m.patience() + m.queueing())
+	replaying := (len(c.executed) >= replayBacklog || !m.caughtUp || c.asked == 0) && oldest.height > c.asked
+	if oldest.candidate() == nil && !c.checking && (replaying || m.due(askAt)) {
+		m.ask(oldest)
+=======
+	askAt := since.Add(waited + min(waited, stuckAfter/2) + c.patience() + c.links.queueing())
+	replaying := (len(c.executed) >= replayBacklog || !c.caughtUp || c.asked == 0) && oldest.height > c.asked
+	if oldest.candidate() == nil && !c.checking && (replaying || c.passedOver(oldest) || c.due(askAt)) {
+		c.ask(oldest)
+>>>>>>> theirs
 	}
 }
 
 // passedOver reports whether a newcomer has a later certificate than that of a round for which it has not asked yet. It needs
 // them all before it takes its seat, and the new epoch may have no quorum without it. A liar can make it ask once for each block.
+<<<<<<< main
 func (m *Machine) passedOver(oldest *round) bool {
 	return m.isNewcomer() && !oldest.asked &&
 		slices.ContainsFunc(m.certifier.executed, func(r *round) bool { return r.certificate != nil || r.candidate() != nil })
@@ -309,56 +364,74 @@ func (m *Machine) ask(oldest *round) {
 	c := &m.certifier
 	if oldest.gone() > oldest.set.Faulty() && m.now.Sub(oldest.at) >= stuckAfter {
 		m.fail(ErrGone)
+||||||| base
+func (m *Machine) ask(oldest *round) {
+	c := &m.certifier
+	if oldest.gone() > oldest.set.Faulty() && m.now.Sub(oldest.at) >= stuckAfter {
+		m.fail(ErrGone)
+=======
+func (c *certifier) passedOver(oldest *round) bool {
+	return c.rotation.isNewcomer() && !oldest.asked &&
+		slices.ContainsFunc(c.executed, func(r *round) bool { return r.certificate != nil || r.candidate() != nil })
+}
+
+func (c *certifier) ask(oldest *round) {
+	if oldest.gone() > oldest.set.Faulty() && c.now.Sub(oldest.at) >= stuckAfter {
+		c.fail(ErrGone)
+>>>>>>> theirs
 	}
-	c.askedAt, c.asked, oldest.asked = m.now, oldest.height+Window-1, true
-	m.after(m.patience())
-	m.showShares(&nodepb.Notice{Wanted: oldest.height})
+	c.askedAt, c.asked, oldest.asked = c.now, oldest.height+Window-1, true
+	c.after(c.patience())
+	c.showShares(&nodepb.Notice{Wanted: oldest.height})
 }
 
 // showShares sends everyone a notice, with this validator's shares of all the blocks that lack a certificate.
-func (m *Machine) showShares(notice *nodepb.Notice) {
-	for _, r := range m.certifier.executed {
+func (c *certifier) showShares(notice *nodepb.Notice) {
+	for _, r := range c.executed {
 		if r.own != nil {
 			notice.Shares = append(notice.Shares, r.own)
 		}
 	}
-	m.send(m.audience(), mesh.Shares, notice)
+	c.send(c.audience(), mesh.Shares, notice)
 }
 
 // checkRounds starts one Task for all the certificates that cannot wait, and all the shares that may make one.
-func (m *Machine) checkRounds() {
+func (c *certifier) checkRounds() {
 	var joins []*join
 	urgent := false
-	for _, r := range m.certifier.executed {
+	for _, r := range c.executed {
 		if w := r.candidate(); w != nil {
-			waits := !m.hurried() && m.isLeader(w.from) && r.at.After(m.certifier.askedAt)
-			urgent = urgent || !waits || m.due(w.at.Add(m.longestGap()))
-		} else if j, err := r.join(); j != nil {
-			joins = append(joins, j)
-		} else {
-			m.fail(err)
+			waits := !c.hurried() && c.isLeader(w.from) && r.at.After(c.askedAt)
+			urgent = urgent || !waits || c.due(w.at.Add(c.pace.longestGap()))
+		} else if !c.awaitsLeader(r) {
+			j, err := r.join()
+			c.fail(err)
+			if j != nil {
+				joins = append(joins, j)
+			}
 		}
 	}
 	if !urgent && len(joins) == 0 {
 		return
 	}
-	m.certifier.checking = true
-	claims := m.Unchecked()
+	c.checking = true
+	claims := c.unchecked()
 	var verdicts []bool
-	m.start(func() {
+	c.start(func() {
 		for _, j := range joins {
-			j.run(m.Gather)
+			j.run(c.Gather)
 		}
-		verdicts = m.Verifier.Certificates(claims)
+		verdicts = c.Verifier.Certificates(claims)
 	}, func() {
-		m.certifier.checking = false
-		m.Checked(m.now, claims, verdicts)
+		c.checking = false
+		c.checked(claims, verdicts)
 		for _, j := range joins {
 			j.finish()
 		}
 	})
 }
 
+<<<<<<< main
 func (m *Machine) publish(r *round) {
 	c := &m.certifier
 	delete(c.rounds, r.height)
@@ -391,8 +464,42 @@ func (m *Machine) publish(r *round) {
 	} else if m.caughtUp && r.asked && !r.fromLeader && !m.far() && m.judge.past(settledBlocks) {
 		m.charge(m.patience(), withholding)
 	}
+||||||| base
+func (m *Machine) publish(r *round) {
+	c := &m.certifier
+	delete(c.rounds, r.height)
+	m.learnTurnaround(r)
+	m.noteNeeded(r)
+	c.height, c.recent[r.height%recentCertificates] = r.height, r.certificate
+	if m.judge.lastLag = 0; !r.quorumAt.IsZero() {
+		m.judge.lastLag = max(r.at.Sub(r.quorumAt), 0)
+	}
+	m.out.Certified = append(m.out.Certified, r.certificate)
+	if r.result.Header.GetNext() != nil {
+		m.rotation.handover = r.certificate
+		m.followRotation()
+	}
+	if m.leads() && m.caughtUp {
+		encoded := encode(&nodepb.Notice{Shares: []*nodepb.Share{{Height: r.height, Certificate: r.certificate}}})
+		for _, to := range m.subscribers() {
+			message := mesh.Message{To: to, Channel: mesh.Shares, Bytes: encoded}
+			if m.now.After(c.prompt[to]) {
+				message.Within = 2 * m.Gap()
+			}
+			m.out.Sends = append(m.out.Sends, message)
+		}
+	} else if m.caughtUp && r.asked && !r.fromLeader && !m.far() && m.judge.past(settledBlocks) {
+		m.charge(m.patience(), withholding)
+	}
+=======
+// awaitsLeader reports whether a distant follower leaves a round's shares alone for now, in the hope of the leader's certificate.
+func (c *certifier) awaitsLeader(r *round) bool {
+	return c.pace.far() && c.caughtUp && !c.leads() && !c.hurried() && r.at.After(c.askedAt) &&
+		!c.due(r.at.Add(c.pace.trip+2*c.pace.gap()))
+>>>>>>> theirs
 }
 
+<<<<<<< main
 // tellUntold is for a validator that the others took for their leader before it knew that itself. Nobody else will send those.
 func (m *Machine) tellUntold() {
 	if c := &m.certifier; m.leads() && len(c.untold) > 0 {
@@ -405,6 +512,26 @@ func (m *Machine) tellUntold() {
 func (m *Machine) Split(now time.Time) string {
 	if c := &m.certifier; len(c.executed) > 0 && now.Sub(c.executed[0].at) >= stuckAfter {
 		return c.executed[0].split()
+||||||| base
+// Split says which seats have signed what, while a certificate is overdue and they differ. Otherwise it returns "".
+func (m *Machine) Split(now time.Time) string {
+	if c := &m.certifier; len(c.executed) > 0 && now.Sub(c.executed[0].at) >= stuckAfter {
+		return c.executed[0].split()
+=======
+func (c *certifier) publish(r *round) {
+	delete(c.rounds, r.height)
+	c.pace.learnTurnaround(c.leads() && c.caughtUp, c.now.Sub(r.seen))
+	c.noteNeeded(r)
+	c.height, c.recent[r.height%recentCertificates] = r.height, r.certificate
+	c.judge.followRound(r)
+	c.out.Certified = append(c.out.Certified, r.certificate)
+	if r.result.Header.GetNext() != nil {
+		c.rotation.handOver(r.certificate)
 	}
-	return ""
+	if c.leads() && c.caughtUp {
+		c.notify(c.subscribers(), &nodepb.Notice{Shares: []*nodepb.Share{{Height: r.height, Certificate: r.certificate}}})
+	} else if c.caughtUp && r.asked && !r.fromLeader && !c.pace.far() && c.judge.past(settledBlocks) {
+		c.judge.charge(c.patience(), withholding)
+>>>>>>> theirs
+	}
 }

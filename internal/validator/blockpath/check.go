@@ -45,20 +45,21 @@ var errFalseCertificate = errors.New("the certificate of its batches is false")
 // checkStreams is part of a Task. A stream's batches are chained by their hashes, so its last certificate vouches for all
 // of them, and the last ones of all streams are checked in one batch. If one fails, its stream is checked again without that
 // carrier, whose batches may have displaced true ones.
-func (m *Machine) checkStreams(streams []*streamCheck) {
+func (c *carrier) checkStreams(streams []*streamCheck) {
 	for len(streams) > 0 {
 		var claims []certify.Claim
 		var vouchers []*arrival
 		var claimants []*streamCheck
 		for _, s := range streams {
-			for _, a := range m.checkStream(*s) {
+			for _, a := range c.checkStream(*s) {
 				claims = append(claims, certify.Claim{Set: a.found.validators, Certificate: a.GetCertificate()})
 				vouchers, claimants = append(vouchers, a), append(claimants, s)
 			}
 		}
 		streams = nil
-		for i, holds := range m.Verifier.Certificates(claims) {
-			if vouchers[i].checks++; !holds {
+		for i, holds := range c.Verifier.Certificates(claims) {
+			vouchers[i].checks++
+			if !holds {
 				claimants[i].forgers = append(claimants[i].forgers, vouchers[i].from.Key)
 				streams = append(streams, claimants[i])
 			}
@@ -69,13 +70,14 @@ func (m *Machine) checkStreams(streams []*streamCheck) {
 
 // checkStream finds what each delivery adds to those before it, and returns those whose certificates vouch for all that. There
 // is one for each epoch, because a handover drops the batches from before it, and so no later certificate covers them.
-func (m *Machine) checkStream(s streamCheck) (vouchers []*arrival) {
+func (c *carrier) checkStream(s streamCheck) (vouchers []*arrival) {
 	for _, a := range s.arrivals {
 		if slices.Contains(s.forgers, a.from.Key) {
 			a.err = errFalseCertificate
 			continue
 		}
-		if a.found, a.err = m.checkDelivery(a.Delivery, s); a.err != nil {
+		a.found, a.err = c.checkDelivery(a.Delivery, s)
+		if a.err != nil {
 			continue
 		}
 		if len(a.found.handovers) > 0 {
@@ -91,20 +93,20 @@ func (m *Machine) checkStream(s streamCheck) (vouchers []*arrival) {
 
 // checkDelivery applies the rules by which the ledger will judge a delivery, except to the certificate of its batches. An
 // error means a forgery: being late, early or repeated is none.
-func (m *Machine) checkDelivery(d *wire.Delivery, s streamCheck) (findings, error) {
+func (c *carrier) checkDelivery(d *wire.Delivery, s streamCheck) (findings, error) {
 	found, validators, executed, held := findings{validators: s.validators}, s.validators, s.executed, s.held
 	for _, handover := range d.GetHandovers()[:min(len(d.GetHandovers()), deliveryHandovers)] {
 		if len(handover.GetHeader()) > limits.HeaderBytes {
 			return found, errors.New("a larger handover than any sound ledger signs")
 		}
-		header, err := certify.ParseHeader(m.Consortium, validators.GetLedger(), handover.GetHeader())
+		header, err := certify.ParseHeader(c.Consortium, validators.GetLedger(), handover.GetHeader())
 		if err != nil {
 			return found, err
 		}
 		if header.GetEpoch() != found.validators.GetEpoch() {
 			continue
 		}
-		next, err := certify.FollowIn(s.format, m.Verifier, m.Consortium, found.validators, []*wire.Certificate{handover})
+		next, err := certify.FollowIn(s.format, c.Verifier, c.Consortium, found.validators, []*wire.Certificate{handover})
 		if err != nil {
 			return found, err
 		}
@@ -114,10 +116,11 @@ func (m *Machine) checkDelivery(d *wire.Delivery, s streamCheck) (findings, erro
 	if len(d.GetBatches()) == 0 || d.GetFirst()+uint64(len(d.GetBatches())) <= held.sequence+1 {
 		return found, nil
 	}
-	if found.gap = d.GetFirst() > held.sequence+1; found.gap {
+	found.gap = d.GetFirst() > held.sequence+1
+	if found.gap {
 		return found, nil
 	}
-	header, err := certify.ParseHeader(m.Consortium, validators.GetLedger(), d.GetCertificate().GetHeader())
+	header, err := certify.ParseHeader(c.Consortium, validators.GetLedger(), d.GetCertificate().GetHeader())
 	if err != nil {
 		return found, err
 	}
@@ -125,7 +128,7 @@ func (m *Machine) checkDelivery(d *wire.Delivery, s streamCheck) (findings, erro
 		found.gap = header.GetEpoch() > epoch
 		return found, nil
 	}
-	parcel, err := stream.Prove(d, m.Consortium, m.name)
+	parcel, err := stream.Prove(d, c.Consortium, c.name)
 	if err != nil {
 		return found, err
 	}

@@ -38,6 +38,11 @@ var errFalseReading = errors.New("the signature of its clock reading is false")
 // not been content for a heartbeat, it wants blocks until it is, and then another leader. So the ledger's time is right,
 // or f + 1 honest validators complain. One whose own clock is wrong is still content with an honest leader.
 type clock struct {
+	*core
+	proposer *proposer
+	links    *links
+	rotation *rotation
+
 	heard [limits.MostSeats]*heard
 	late  [limits.MostSeats]lateness
 	// proposed is the height of each seat's last reading in this validator's proposals, which the view may not show yet.
@@ -59,6 +64,9 @@ type heard struct {
 // rotation has the inputs of a rotation: the newcomer's reading, those for a change of size, and the old epoch's last
 // certificate.
 type rotation struct {
+	*core
+	clock *clock
+
 	newcomer *wire.Reading
 	handover *wire.Certificate
 	resize   resize
@@ -67,17 +75,19 @@ type rotation struct {
 	handedOverAt time.Time
 }
 
-func (m *Machine) fresh(h *heard) bool { return h != nil && m.now.Sub(h.at) < m.longestGap()+freshFor }
+func (c *clock) fresh(h *heard) bool {
+	return h != nil && c.now.Sub(h.at) < c.pace.longestGap()+freshFor
+}
 
 // choose returns the readings for a block, or nil if too few are fresh. Every validator must check each one, so it leaves
 // out those that are below the ledger's next time and near it: they change neither the time nor anyone's contentment.
-func (m *Machine) choose() []*heard {
+func (c *clock) choose() []*heard {
 	var fresh []*heard
-	set := m.view.Validators
-	for seat, h := range m.clock.heard[:set.Seats()] {
+	set := c.view.Validators
+	for seat, h := range c.heard[:set.Seats()] {
 		// A block with only f + 1 readings cannot spare one that the ledger passes over, for its height or as a leaver's.
-		lowest, highest := max(m.view.ReadAt[seat], m.clock.proposed[seat]), m.view.Height+uint64(len(m.proposer.proposals))
-		if m.fresh(h) && lowest <= h.GetHeight() && h.GetHeight() <= highest && h.from.Key == keyOf(set, seat) {
+		lowest, highest := max(c.view.ReadAt[seat], c.proposed[seat]), c.view.Height+uint64(len(c.proposer.proposals))
+		if c.fresh(h) && lowest <= h.GetHeight() && h.GetHeight() <= highest && h.from.Key == keyOf(set, seat) {
 			fresh = append(fresh, h)
 		}
 	}
@@ -86,7 +96,7 @@ func (m *Machine) choose() []*heard {
 	}
 	slices.SortStableFunc(fresh, func(a, b *heard) int { return cmp.Compare(b.GetTimeMs(), a.GetTimeMs()) })
 	next := fresh[set.Faulty()].GetTimeMs()
-	if next < m.view.TimeMs {
+	if next < c.view.TimeMs {
 		return fresh // Setting the time back takes a quorum.
 	}
 	near := func(h *heard) bool { return h.GetTimeMs() > next-closeEnough.Milliseconds()/2 && !h.GetDiskFull() }
@@ -95,97 +105,100 @@ func (m *Machine) choose() []*heard {
 
 // askForReadings asks more often once a question has not been enough. A quorum may need a seat that is further away than
 // the rest, and its answers could otherwise always arrive when theirs have grown old.
-func (m *Machine) askForReadings() {
-	every := m.Gap() + m.pace.trip + freshFor
-	if m.now.Sub(m.proposer.openedAt) >= every {
-		every = m.Gap() + freshFor/2
+func (c *clock) askForReadings() {
+	every := c.pace.gap() + c.pace.trip + freshFor
+	if c.now.Sub(c.proposer.openedAt) >= every {
+		every = c.pace.gap() + freshFor/2
 	}
-	if c := &m.clock; m.due(c.askedAt.Add(every)) {
-		c.askedAt = m.now
-		m.after(every)
-		m.send(m.otherSeats(), mesh.Clock, &nodepb.Pulse{WantsReadings: true})
-		m.report(nil, false)
+	if c.due(c.askedAt.Add(every)) {
+		c.askedAt = c.now
+		c.after(every)
+		c.send(c.otherSeats(), mesh.Clock, &nodepb.Pulse{WantsReadings: true})
+		c.report(nil, false)
 	}
 }
 
 // followClock takes note of the readings in a block that has just been executed.
-func (m *Machine) followClock(b Block) {
-	c, own := &m.clock, m.Clock()
+func (c *clock) followClock(b Block) {
+	own := c.Clock()
 	recent := func(timeMs int64) bool {
-		return own.Add(-closeEnough-m.patience()).UnixMilli() <= timeMs && timeMs <= own.Add(closeEnough).UnixMilli()
+		return own.Add(-closeEnough-c.patience()).UnixMilli() <= timeMs && timeMs <= own.Add(closeEnough).UnixMilli()
 	}
 	// No block moves the time until a handover is sealed.
-	content := recent(m.view.TimeMs) || m.view.Unsealed != nil
+	content := recent(c.view.TimeMs) || c.view.Unsealed != nil
 	for _, reading := range b.Decoded.Readings {
-		seat := m.view.Validators.Seat(reading.GetSignature().GetPublicKey())
-		if seat >= 0 && !b.Result.Skipped && reading.GetHeight() < m.view.Height {
-			content = content || seat == m.seat && recent(reading.GetTimeMs())
+		seat := c.view.Validators.Seat(reading.GetSignature().GetPublicKey())
+		if seat >= 0 && !b.Result.Skipped && reading.GetHeight() < c.view.Height {
+			content = content || seat == c.seat && recent(reading.GetTimeMs())
 		}
 	}
-	if c.introduced = c.introduced || m.caughtUp; content {
-		c.wait, c.contentAt = pool.Wait{}, m.now
-	} else if c.wait.Since.IsZero() && m.seat >= 0 {
-		c.wait = m.beginWait()
+	c.introduced = c.introduced || c.caughtUp
+	if content {
+		c.wait, c.contentAt = pool.Wait{}, c.now
+	} else if c.wait.Since.IsZero() && c.seat >= 0 {
+		c.wait = c.beginWait()
 	}
 }
 
 // wantsTime reports whether this validator has just started, or has waited a heartbeat and some grace for the time to move.
-func (m *Machine) wantsTime(grace time.Duration) bool {
-	return m.seat >= 0 && m.caughtUp && (!m.clock.introduced || m.due(m.clock.contentAt.Add(heartbeatEvery+grace)))
+func (c *clock) wantsTime(grace time.Duration) bool {
+	return c.seat >= 0 && c.caughtUp && (!c.introduced || c.due(c.contentAt.Add(heartbeatEvery+grace)))
 }
 
 // pulse sends the readings that do not ride on shares.
-func (m *Machine) pulse() {
+func (c *clock) pulse() {
 	var to []mesh.Key
-	every, wantsBlock := m.patience()/2, false
+	every, wantsBlock := c.patience()/2, false
 	switch {
-	case m.isNewcomer() && m.caughtUp && m.behind < Window && m.couldSign():
-		to = m.otherSeats()
-	case m.seat < 0:
+	case c.rotation.isNewcomer() && c.caughtUp && c.behind < Window && c.rotation.couldSign():
+		to = c.otherSeats()
+	case c.seat < 0:
 		return
-	case !m.leads() && m.wantsTime(m.patience()/2):
-		to, wantsBlock = m.toLeader(), true
-	case m.far() && m.view.WakeAtMs != 0:
-		to, every = m.toLeader(), m.Gap()+freshFor/2 // A distant leader would lose a round trip by asking.
+	case !c.leads() && c.wantsTime(c.patience()/2):
+		to, wantsBlock = c.toLeader(), true
+	case c.pace.far() && c.view.WakeAtMs != 0:
+		to, every = c.toLeader(), c.pace.gap()+freshFor/2 // A distant leader would lose a round trip by asking.
 	default:
 		return
 	}
-	if m.due(m.clock.readAt.Add(every)) {
-		m.after(every)
-		m.report(to, wantsBlock)
+	if c.due(c.readAt.Add(every)) {
+		c.after(every)
+		c.report(to, wantsBlock)
 	}
 }
 
 // mayShowReadings keeps a validator that was upgraded early from helping two liars. Three readings in format 4 switch an older
 // ledger to it, but seats on the old binary would certify that block as an empty one, and their replay would then differ. Those
 // seats do not link with this one, so once five seats have, too few are left on the old one to order anything.
-func (m *Machine) mayShowReadings() bool {
-	if m.view.Format >= limits.SharedFormat {
+func (c *clock) mayShowReadings() bool {
+	if c.view.Format >= limits.SharedFormat {
 		return true
 	}
-	unheard := slices.DeleteFunc(m.otherSeats(), func(seat mesh.Key) bool { return m.RoundTrip(seat) > 0 })
-	return len(unheard) <= m.view.Validators.Faulty()
+	unheard := slices.DeleteFunc(c.otherSeats(), func(seat mesh.Key) bool { return c.RoundTrip(seat) > 0 })
+	return len(unheard) <= c.view.Validators.Faulty()
 }
 
 // report signs the time, and sends it.
-func (m *Machine) report(to []mesh.Key, wantsBlock bool) {
-	if m.clock.readAt = m.now; !m.mayShowReadings() {
+func (c *clock) report(to []mesh.Key, wantsBlock bool) {
+	c.readAt = c.now
+	if !c.mayShowReadings() {
 		return
 	}
 	var reading *wire.Reading
 	var err error
-	height := m.view.Height
-	m.start(func() { reading, err = m.read(height) }, func() {
-		if m.fail(err); err == nil {
-			m.hear(mesh.Peer{Key: m.Self}, reading)
-			m.send(to, mesh.Clock, &nodepb.Pulse{Reading: reading, WantsBlock: wantsBlock})
+	height := c.view.Height
+	c.start(func() { reading, err = c.read(height) }, func() {
+		c.fail(err)
+		if err == nil {
+			c.hear(mesh.Peer{Key: c.Self}, reading)
+			c.send(to, mesh.Clock, &nodepb.Pulse{Reading: reading, WantsBlock: wantsBlock})
 		}
 	})
 }
 
-func (m *Machine) read(height uint64) (*wire.Reading, error) {
-	reading := &wire.Reading{TimeMs: m.Clock().UnixMilli(), Height: height, DiskFull: m.DiskFull != nil && m.DiskFull()}
-	signature, err := identity.Sign(m.Keys.Node, m.claimOf(reading).Digest)
+func (c *clock) read(height uint64) (*wire.Reading, error) {
+	reading := &wire.Reading{TimeMs: c.Clock().UnixMilli(), Height: height, DiskFull: c.DiskFull != nil && c.DiskFull()}
+	signature, err := identity.Sign(c.Keys.Node, c.claimOf(reading).Digest)
 	if err != nil {
 		return nil, fmt.Errorf("signing a clock reading: %w", err)
 	}
@@ -193,83 +206,143 @@ func (m *Machine) read(height uint64) (*wire.Reading, error) {
 	return reading, nil
 }
 
-func (m *Machine) claimOf(reading *wire.Reading) identity.Claim {
-	digest := request.DigestOfReading(limits.Format, m.Consortium, m.name, reading)
+func (c *clock) claimOf(reading *wire.Reading) identity.Claim {
+	digest := request.DigestOfReading(limits.Format, c.Consortium, c.name, reading)
 	return identity.Claim{Digest: digest, Signature: reading.GetSignature()}
 }
 
 // hear keeps a seat's reading. Its signature is checked only if it is chosen for a block.
-func (m *Machine) hear(from mesh.Peer, reading *wire.Reading) {
-	seat := m.view.Validators.Seat(from.Key[:])
-	if seat < 0 || !bytes.Equal(reading.GetSignature().GetPublicKey(), from.Key[:]) {
+func (c *clock) hear(from mesh.Peer, reading *wire.Reading) {
+	seat := c.view.Validators.Seat(from.Key[:])
+	if seat < 0 || !bytes.Equal(reading.GetSignature().GetPublicKey(), from.Key[:]) || reading.Signature.Second != nil {
 		return
 	}
+<<<<<<< main
 	waited := m.clock.late[seat].waited(m.now, m.Clock().Sub(time.UnixMilli(reading.GetTimeMs())))
 	if !waited && (!m.fresh(m.clock.heard[seat]) || reading.GetHeight() >= m.clock.heard[seat].GetHeight()) {
 		m.clock.heard[seat] = &heard{reading, from, m.now, from.Key == m.Self}
+||||||| base
+	if !m.fresh(m.clock.heard[seat]) || reading.GetHeight() >= m.clock.heard[seat].GetHeight() {
+		m.clock.heard[seat] = &heard{reading, from, m.now, from.Key == m.Self}
+=======
+	waited := c.late[seat].waited(c.now, c.Clock().Sub(time.UnixMilli(reading.GetTimeMs())))
+	if !waited && (!c.fresh(c.heard[seat]) || reading.GetHeight() >= c.heard[seat].GetHeight()) {
+		c.heard[seat] = &heard{reading, from, c.now, from.Key == c.Self}
+>>>>>>> theirs
 	}
-	m.hearReadiness(seat, from, reading)
+	c.rotation.hearReadiness(seat, from, reading)
 }
 
-func (m *Machine) takePulse(from mesh.Peer, pulse *nodepb.Pulse) {
+// hearOwn keeps the reading that was signed with a share.
+func (c *clock) hearOwn(reading *wire.Reading) {
+	c.readAt = c.now
+	c.hear(mesh.Peer{Key: c.Self}, reading)
+}
+
+// checked takes the verdict on a reading's signature.
+func (c *clock) checked(h *heard, genuine bool) {
+	h.verified = genuine
+	if genuine {
+		return
+	}
+	c.shun(h.from, errFalseReading)
+	if seat := c.view.Validators.Seat(h.from.Key[:]); seat >= 0 {
+		c.heard[seat] = nil
+	}
+}
+
+// propose returns a payload's readings: the chosen ones, and any that a rotation waits for.
+func (c *clock) propose(chosen []*heard) (readings []*wire.Reading) {
+	for _, h := range chosen {
+		readings = append(readings, h.Reading)
+		if seat := c.view.Validators.Seat(h.from.Key[:]); seat >= 0 {
+			c.proposed[seat] = h.GetHeight()
+		}
+	}
+	return c.rotation.withReadiness(readings)
+}
+
+// newLeader also lets a reading go at once, since the new leader can propose nothing without a quorum of them.
+func (c *clock) newLeader() { c.wait, c.readAt = pool.Wait{}, time.Time{} }
+
+func (c *clock) takePulse(from mesh.Peer, pulse *nodepb.Pulse) {
 	// A newcomer answers nobody, since its first reading takes the seat.
-	if pulse.GetWantsReadings() && m.seat >= 0 {
-		m.bill(budget.Signing)
-		m.report([]mesh.Key{from.Key}, false)
+	if pulse.GetWantsReadings() && c.seat >= 0 {
+		c.bill(budget.Signing)
+		c.report([]mesh.Key{from.Key}, false)
 	}
 	reading := pulse.GetReading()
-	if seat := m.view.Validators.Seat(from.Key[:]); seat >= 0 {
-		if m.hear(from, reading); pulse.Contention != nil {
-			m.takeContention(seat, pulse.GetContention())
+	if seat := c.view.Validators.Seat(from.Key[:]); seat >= 0 {
+		c.hear(from, reading)
+		if pulse.Contention != nil {
+			c.pace.takeContention(c.view.Validators, seat, pulse.GetContention())
 		}
-		if pulse.GetLarge() > 0 && m.isLeader(from.Key) {
-			m.takeWarning(pulse.GetLarge())
+		if pulse.GetLarge() > 0 && c.isLeader(from.Key) {
+			c.links.takeWarning(pulse.GetLarge())
 		}
 		// One that has yet to execute the last block may be content with it.
-		if pulse.GetWantsBlock() && m.leads() && reading.GetHeight() >= m.view.Height {
-			m.proposer.dueAt = m.now
+		if pulse.GetWantsBlock() && c.leads() && reading.GetHeight() >= c.view.Height {
+			c.proposer.demand()
 		}
 		return
 	}
-	if bytes.Equal(reading.GetSignature().GetPublicKey(), from.Key[:]) && m.rotation.newcomer == nil {
+	if bytes.Equal(reading.GetSignature().GetPublicKey(), from.Key[:]) && reading.Signature.Second == nil &&
+		c.rotation.newcomer == nil {
 		var genuine bool
-		m.bill(budget.Signature)
-		m.start(func() { genuine = m.Verifier.Signatures([]identity.Claim{m.claimOf(reading)})[0] }, func() {
-			if genuine && m.rotation.newcomer == nil {
-				m.rotation.newcomer = reading
-				m.followRotation()
+		c.bill(budget.Signature)
+		c.start(func() { genuine = c.Verifier.Signatures([]identity.Claim{c.claimOf(reading)})[0] }, func() {
+			if genuine && c.rotation.newcomer == nil {
+				c.rotation.newcomer = reading
+				c.rotation.followRotation()
 			}
 		})
 	}
 }
 
 // followRotation drops the inputs of a rotation once they have done their work, and times the leader until then.
+<<<<<<< main
 func (m *Machine) followRotation() {
 	r := &m.rotation
 	if m.view.RotationHeld || !bytes.Equal(r.newcomer.GetSignature().GetPublicKey(), m.view.Rotation.GetNewcomer().GetNodeKey()) {
+||||||| base
+func (m *Machine) followRotation() {
+	r := &m.rotation
+	if !bytes.Equal(r.newcomer.GetSignature().GetPublicKey(), m.view.Rotation.GetNewcomer().GetNodeKey()) {
+=======
+func (r *rotation) followRotation() {
+	if !bytes.Equal(r.newcomer.GetSignature().GetPublicKey(), r.view.Rotation.GetNewcomer().GetNodeKey()) {
+>>>>>>> theirs
 		r.newcomer = nil
 	}
-	if !bytes.Equal(r.handover.GetHeader(), m.view.Unsealed) {
+	if !bytes.Equal(r.handover.GetHeader(), r.view.Unsealed) {
 		r.handover = nil
 	}
-	m.followResize()
+	r.followResize()
 	if !r.pending() {
 		r.wait = pool.Wait{}
 	} else if r.wait.Since.IsZero() {
-		r.wait = m.beginWait()
+		r.wait = r.beginWait()
 	}
 }
+
+// handOver takes the certificate that ends an epoch.
+func (r *rotation) handOver(certificate *wire.Certificate) {
+	r.handover = certificate
+	r.followRotation()
+}
+
+func (r *rotation) newLeader() { r.wait = pool.Wait{} }
 
 func (r *rotation) pending() bool {
 	return r.newcomer != nil && r.resize.from == 0 || r.resize.quorum != nil || r.handover != nil
 }
 
 // couldSign reports whether a newcomer's shares would count. Its first reading takes the seat from a leaver whose shares do.
-func (m *Machine) couldSign() bool {
-	needsBLS := m.view.Validators.GetScheme() == wire.Scheme_SCHEME_BLS
-	return !needsBLS || m.Keys.HasBLS(m.view.Rotation.GetNewcomer())
+func (r *rotation) couldSign() bool {
+	needsBLS := r.view.Validators.GetScheme() == wire.Scheme_SCHEME_BLS
+	return !needsBLS || r.Keys.HasBLS(r.view.Rotation.GetNewcomer())
 }
 
-func (m *Machine) isNewcomer() bool {
-	return bytes.Equal(m.view.Rotation.GetNewcomer().GetNodeKey(), m.Self[:])
+func (r *rotation) isNewcomer() bool {
+	return bytes.Equal(r.view.Rotation.GetNewcomer().GetNodeKey(), r.Self[:])
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -126,7 +125,7 @@ func TestAnHonestCarrierOfManyBlocksStaysInCredit(t *testing.T) {
 	mark, carrier := w.fx.seat(w.fx.leader), w.cash.seat(w.cash.leader).Self
 	mark.Budget.Admit(carrier, budget.Foreign, 0)
 	for range 200 {
-		w.cash.load(5*ms, "fx put "+strings.Repeat("x", 2000))
+		w.cash.load(5*ms, "fx put "+noise(2000))
 		if mark.Budget.Owes(carrier) {
 			t.Fatalf("its messages are dropped after %d blocks", len(w.cash.blocks))
 		}
@@ -158,8 +157,8 @@ func TestBatchesFromBeforeAHandoverAreCheckedThemselves(t *testing.T) {
 	next.Certificate = testbed.Certify(header.Next, testbed.Quorum, encode(later))
 
 	forged, honest := &arrival{Delivery: w.deliveryFromFx(1, []byte{1}), from: w.fx.seat(6).peer}, &arrival{Delivery: next}
-	at := standing{v.Machine.peer("fx").in.executed.Received, v.Machine.peer("fx").in.chain()}
-	v.checkStreams([]*streamCheck{{arrivals: []*arrival{forged, honest}, validators: set, executed: at, held: at}})
+	at := standing{v.carrier.peer("fx").in.executed.Received, v.carrier.peer("fx").in.chain()}
+	v.carrier.checkStreams([]*streamCheck{{arrivals: []*arrival{forged, honest}, validators: set, executed: at, held: at}})
 	if forged.err == nil || honest.err != nil || len(honest.found.batches) != 1 {
 		t.Fatalf("the forgery gave %v, and the true delivery %v", forged.err, honest.err)
 	}

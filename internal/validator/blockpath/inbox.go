@@ -86,7 +86,8 @@ func (in *inbox) advance(executed *ledger.Peer) {
 		}
 		in.drop(int(done))
 	}
-	if in.executed = executed; in.early() {
+	in.executed = executed
+	if in.early() {
 		in.proposed = progress{}
 	}
 	if executed.Deferred { // The leader has delivered, and it is the ledger that is taking its time.
@@ -143,7 +144,8 @@ func (in *inbox) delivery(after progress, room int) (*wire.Delivery, progress) {
 		d.Certificate, d.Head, d.First = in.evidence.certificate, in.evidence.head, end.sequence+1
 		room = max(room, (len(in.batches)+len(in.evidence.later))*sha256.Size)
 		for _, b := range in.batches[end.sequence-in.executed.Received:] {
-			if room -= len(b.bytes); room >= 0 || len(d.Batches) == 0 {
+			room -= len(b.bytes)
+			if room >= 0 || len(d.Batches) == 0 {
 				d.Batches = append(d.Batches, b.bytes)
 			} else {
 				d.Later = append(d.Later, b.Digest)
@@ -165,4 +167,11 @@ func (in *inbox) delivery(after progress, room int) (*wire.Delivery, progress) {
 func (in *inbox) unproposed() bool {
 	return len(in.batches) > 0 && !in.early() && in.proposed.sequence < in.held().sequence ||
 		len(in.handovers) > 0 && in.proposed.epoch < in.held().epoch
+}
+
+// settle follows a block that was to take the stream to some point. If it fell short, the rest is proposed again.
+func (in *inbox) settle(end progress) {
+	if !in.received().covers(end) {
+		in.proposed = progress{}
+	}
 }

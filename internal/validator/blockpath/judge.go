@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/order"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/pool"
 )
 
@@ -22,22 +25,51 @@ import (
 // neither slow links nor fast blocks look like censorship.
 //
 // It can waste time, which runs up a debt (debt.go). Every allowance follows from what this validator has measured itself, so
+<<<<<<< main
 // machines that are all equally starved find no fault with each other. Two delays may befall an honest leader, but a liar can
 // also bring them about: a large input that is old, and a certificate that nobody can make. Only trying another leader tells
 // which it was. So those run up a second debt, with a larger allowance.
+||||||| base
+// It can waste time. That may be chance, so waste runs up a debt, which calm pays off. Every allowance follows from what
+// this validator has measured itself, so machines that are all equally starved find no fault with each other. If the
+// waste was not the leader's after all, the next leader will seem as bad, so each that goes doubles the debt allowed.
+=======
+// machines that are all equally starved find no fault with each other. Some delays may befall an honest leader, but a liar can
+// also bring them about. No rule tells the two apart, and trying another leader does. So no excuse lasts for ever.
+>>>>>>> theirs
 const (
 	overduePatiences = 5
 	overdueBlocks    = 8
 	// Late certificates are no excuse for an input that so many blocks have left out.
 	inexcusableBlocks = 8 * overdueBlocks
 
-	// settledBlocks is more than a leader has under way, so after that many the blocks are the present leader's own.
+	// settledBlocks is more than a leader has under way, so after that many the blocks are the present leader's own. A distant
+	// one has up to two round trips' more.
 	settledBlocks = 6
+	settledAfar   = settledBlocks + 2*order.BlocksPerTrip
+	// testedBlocks are enough to show whether a leader wastes time.
+	testedBlocks = 32
 	// An honest leader proposes as soon as the first input ends a lull, so that block seldom has inputs from a crowd. A
 	// lull past longestLull is an idle ledger, or else a leader that leaves things out.
 	crowd       = 3
 	longestLull = time.Second
 )
+
+// excuse says how well a delay is explained.
+type excuse int
+
+const (
+	noExcuse   excuse = iota
+	poorExcuse        // nobody could make the certificate, or the block had a large input that was old
+	goodExcuse        // the block had a large input that was new
+	excuses
+)
+
+func newDebts() [excuses]debt {
+	return [excuses]debt{
+		noExcuse: {least: 400 * time.Millisecond}, poorExcuse: {least: 2 * time.Second}, goodExcuse: {least: 30 * time.Second},
+	}
+}
 
 // The reasons for a complaint, as they read in a log.
 const (
@@ -46,6 +78,8 @@ const (
 	dawdling    = "it keeps inputs waiting"
 	replaying   = "it fills blocks with old inputs"
 	withholding = "it withholds certificates"
+	uncertified = "its blocks keep waiting for their certificates"
+	plodding    = "it keeps taking long over large inputs"
 	resigning   = "it is much slower than its followers"
 	uncertified = "its blocks keep waiting for their certificates"
 	plodding    = "it keeps taking long over old inputs"
@@ -56,6 +90,15 @@ const (
 )
 
 type judge struct {
+	*core
+	intake    *intake
+	proposer  *proposer
+	links     *links
+	clock     *clock
+	rotation  *rotation
+	certifier *certifier
+	carrier   *carrier
+
 	// executedAt is when the last block was executed, and fedAt the last with fresh inputs.
 	executedAt, fedAt time.Time
 	// lag is how long after a quorum this validator has lately executed blocks, and lastLag how long for the last that was
@@ -65,10 +108,15 @@ type judge struct {
 	complainedAt time.Time
 	// uncertifiedAt is when a certificate was last long overdue.
 	uncertifiedAt time.Time
+	// heardAt is when each seat last sent shares, or answered a question about them.
+	heardAt [limits.MostSeats]time.Time
+	// returnedAt is when this validator last kept up again after an absence, in which the leader could not have had its inputs.
+	returnedAt time.Time
 
 	// views has the ledger as it was before each of the last few blocks, by height.
-	views [settledBlocks]*ledger.View
+	views [settledAfar]*ledger.View
 
+<<<<<<< main
 	// leader is that of the last block.
 	leader        int
 	debt, excused debt
@@ -76,11 +124,23 @@ type judge struct {
 	resigned     bool
 	resignedAt   time.Time
 	resignations resignations
+||||||| base
+	// leader is that of the last block.
+	leader, doublings              int
+	calmSince, chargedAt, wastedAt time.Time
+=======
+	debts [excuses]debt
+>>>>>>> theirs
 	// A change of leader forgets these. Of the blocks, own were proposed by this validator, and the first few, the backlog,
 	// were final already when it began to execute them.
 	blocks, own, backlog int
+<<<<<<< main
 	// warned is the delay that the leader's warnings have excused, since its last large input.
 	warned time.Duration
+||||||| base
+	debt                 time.Duration
+=======
+>>>>>>> theirs
 	// The term began at a height. By the ledger's time, its padded blocks will be forgiven at forgivenMs.
 	began      uint64
 	forgivenMs int64
@@ -89,10 +149,10 @@ type judge struct {
 // remember takes the ledger as it was before a block, and returns it as it was settledBlocks earlier, or as early as is known.
 func (j *judge) remember(before *ledger.View) (settled *ledger.View) {
 	if j.views[0] == nil {
-		j.views = [settledBlocks]*ledger.View(slices.Repeat([]*ledger.View{before}, settledBlocks))
+		j.views = [settledAfar]*ledger.View(slices.Repeat([]*ledger.View{before}, settledAfar))
 	}
-	place := &j.views[before.Height%settledBlocks]
-	settled, *place = *place, before
+	settled = j.views[(before.Height+uint64(settledAfar-j.pace.settled()))%settledAfar]
+	j.views[before.Height%settledAfar] = before
 	return settled
 }
 
@@ -100,12 +160,26 @@ func (j *judge) remember(before *ledger.View) (settled *ledger.View) {
 func (j *judge) past(blocks int) bool { return j.blocks-j.backlog > blocks }
 
 func (j *judge) newTerm(height uint64) {
+<<<<<<< main
 	j.debt.endTerm()
 	if j.excused.owed == 0 && j.own == 0 && j.past(inexcusableBlocks) { // The delays were an earlier leader's, then.
 		j.excused.doublings = 0
+||||||| base
+	if j.debt > leastDebt<<j.doublings/2 {
+		j.doublings = min(j.doublings+1, mostDoublings)
+=======
+	for with := range j.debts {
+		j.debts[with].endTerm(j.past(testedBlocks) && j.own == 0)
+>>>>>>> theirs
 	}
+<<<<<<< main
 	j.excused.endTerm()
 	j.fedAt, j.complainedAt, j.blocks, j.own, j.backlog, j.warned, j.resigned = time.Time{}, time.Time{}, 0, 0, 0, 0, false
+||||||| base
+	j.fedAt, j.complainedAt, j.blocks, j.own, j.backlog, j.debt = time.Time{}, time.Time{}, 0, 0, 0, 0
+=======
+	j.fedAt, j.complainedAt, j.blocks, j.own, j.backlog = time.Time{}, time.Time{}, 0, 0, 0
+>>>>>>> theirs
 	j.began, j.forgivenMs = height, 0
 }
 
@@ -140,7 +214,8 @@ func countInputs(b Block, before, settled *ledger.View) (in inputs) {
 		}
 	}
 	in.fresh, in.stale = taken+len(b.Decoded.Queries), offered-taken
-	if in.staleBytes, in.bytes = b.Result.RepeatedBytes, len(b.Payload); in.staleBatches > 0 {
+	in.staleBytes, in.bytes = b.Result.RepeatedBytes, len(b.Payload)
+	if in.staleBatches > 0 {
 		in.weighStaleBatches(b, before, settled)
 	}
 	submitters := make([]string, 0, crowd)
@@ -153,72 +228,133 @@ func countInputs(b Block, before, settled *ledger.View) (in inputs) {
 	return in
 }
 
-// lull is the longest that an honest leader leaves between two blocks while it has inputs.
-func (m *Machine) lull() time.Duration {
-	return leastPatience/4 + 2*(m.Stretch()+m.pace.trip+m.pace.effort)
-}
-
-// Lag returns how long after the others this validator executes blocks, if that is too long, and otherwise zero.
-func (m *Machine) Lag() time.Duration {
-	if m.judge.lag < leastPatience+3*m.Stretch() {
+func (j *judge) excessLag() time.Duration {
+	if j.lag < leastPatience+3*j.stretch() {
 		return 0
 	}
-	return m.judge.lag
+	return j.lag
+}
+
+// followRound takes a round that has been certified.
+func (j *judge) followRound(r *round) {
+	j.lastLag = 0
+	if !r.quorumAt.IsZero() {
+		j.lastLag = max(r.ranAt().Sub(r.quorumAt), 0)
+	}
+	// A leader with an accomplice can hold certificates up by keeping its blocks from f followers, who are too few to depose it.
+	waited := j.now.Sub(r.at)
+	if waited >= j.patience() && j.lastLag == 0 && !j.leads() && j.past(j.pace.settled()) && j.hasSeatsToSpare() {
+		j.owe(poorExcuse, waited, uncertified)
+	}
+}
+
+func (j *judge) hear(from mesh.Key) {
+	if seat := j.view.Validators.Seat(from[:]); seat >= 0 {
+		j.heardAt[seat] = j.now
+	}
+}
+
+// silences returns how long ago each other seat was heard.
+func (j *judge) silences() (silences [limits.MostSeats]time.Duration) {
+	for seat, at := range j.heardAt[:j.view.Validators.Seats()] {
+		if seat != j.seat {
+			silences[seat] = j.now.Sub(at)
+		}
+	}
+	return silences
+}
+
+// hasSeatsToSpare reports whether fewer than f followers are down. Otherwise all the rest have voted for every final block, so a
+// late share is its sender's own fault. A follower that is only being kept from blocks still answers questions.
+func (j *judge) hasSeatsToSpare() bool {
+	down := 0
+	for seat, silence := range j.silences() {
+		if seat != j.leader && silence > stuckAfter+2*j.patience() {
+			down++
+		}
+	}
+	return down < j.view.Validators.Faulty()
 }
 
 // review judges a block's leader.
-func (m *Machine) review(b Block, in inputs) {
-	j, lag := &m.judge, m.judge.lastLag
-	if !m.caughtUp {
+func (j *judge) review(b Block, in inputs) {
+	lag := j.lastLag
+	if !j.caughtUp {
 		return
 	}
 	// A validator that has fallen far behind fetches certificates late, so they do not show when the others were done.
-	if j.catchingUp = b.Behind >= Window/2 || j.catchingUp && b.Behind > 1; j.catchingUp {
+	j.catchingUp = b.Behind >= Window/2 || j.catchingUp && b.Behind > 1
+	if j.catchingUp {
 		lag = longestLull
 	}
 	// A block's ordering begins when it is seen, or when the block before it has been executed.
-	lull, slow := b.Began.Sub(j.fedAt), min(b.Began.Sub(b.Seen), b.Began.Sub(j.executedAt))-b.Effort-m.lull()
-	j.executedAt = m.now
-	if j.lag += (min(lag, longestLull) - j.lag) / 8; in.fresh > 0 {
-		j.fedAt = m.now
+	lull, slow := b.Began.Sub(j.fedAt), min(b.Began.Sub(b.Seen), b.Began.Sub(j.executedAt))-b.Effort-j.lull()
+	if j.now.Sub(j.executedAt) > heartbeatEvery+overduePatiences*j.patience() {
+		j.returnedAt = j.now
 	}
+<<<<<<< main
 	if m.leader == 0 && 0 < j.leader && j.leader < m.view.Validators.Seats()-1 {
 		// The first seat has been given the lead back. A liar there would otherwise be allowed more waste each time.
 		j.debt.doublings = 0
+||||||| base
+	if m.leader == 0 && 0 < j.leader && j.leader < m.view.Validators.Seats()-1 {
+		// The first seat has been given the lead back. A liar there would otherwise be allowed more waste each time.
+		j.doublings = 0
+=======
+	j.executedAt = j.now
+	j.lag += (min(lag, longestLull) - j.lag) / 8
+	if in.fresh > 0 {
+		j.fedAt = j.now
+>>>>>>> theirs
 	}
-	j.leader = m.leader
-	if j.blocks++; slices.ContainsFunc(m.proposer.proposals, func(p proposal) bool { return bytes.Equal(p.payload, b.Payload) }) {
+	j.blocks++
+	if slices.ContainsFunc(j.proposer.proposals, func(p proposal) bool { return bytes.Equal(p.payload, b.Payload) }) {
 		j.own++
 	}
-	if j.blocks <= settledBlocks && b.Behind > 0 {
+	if j.blocks <= j.pace.settled() && b.Behind > 0 {
 		// The last leader may have kept any number of blocks from it. Later arrears do not count, or this one could do the same.
 		j.backlog = j.blocks + int(b.Behind)
 	}
 	if in.padded() && j.past(0) {
-		j.forgivenMs = max(j.forgivenMs, m.view.TimeMs) + forgivePaddedMs
+		j.forgivenMs = max(j.forgivenMs, j.view.TimeMs) + forgivePaddedMs
 	}
 	if in.parties >= crowd && lull <= longestLull {
-		slow = max(slow, lull-m.lull())
+		slow = max(slow, lull-j.lull())
 	}
 	switch {
+<<<<<<< main
 	case m.inheritsLead(b):
+||||||| base
+	case b.Result.Header.GetNext() != nil && m.view.Previous.Seats() == m.view.Validators.Seats() &&
+		keyOf(m.view.Previous, m.leader) != keyOf(m.view.Validators, m.leader):
+=======
+	case b.Result.Header.GetNext() != nil && j.view.Previous.Seats() == j.view.Validators.Seats() &&
+		keyOf(j.view.Previous, j.leader) != keyOf(j.view.Validators, j.leader):
+>>>>>>> theirs
 		// Other ledgers link to a newcomer only once they have heard of it, so its streams would all take the slow path.
-		m.complain(replaced)
-	case m.leads() && j.own <= settledBlocks/2:
+		j.complain(replaced)
+	case j.leads() && j.own <= settledBlocks/2:
 		// Its predecessor may have kept any number of blocks from it, and lag is that of a block or two ago.
-	case m.leads():
-		others := max(m.now.Sub(b.Seen)-lag, 0)
-		m.charge(lag-leastPatience/4-m.Stretch()-others, resigning)
-	case m.isForged(b.Decoded) && j.past(settledBlocks):
-		m.complain(forging)
-	case in.padded() && j.forgivenMs > m.view.TimeMs+mostPadded*forgivePaddedMs:
-		m.complain(replaying)
+	case j.leads():
+		others := max(j.now.Sub(b.Seen)-lag, 0)
+		j.charge(lag-leastPatience/4-j.stretch()-others, resigning)
+	case j.isForged(b.Decoded) && j.past(j.pace.settled()), b.Decoded.Forged && j.isLeader(b.Proposer) && b.Proposer != mesh.Key{}:
+		j.complain(forging)
+	case in.padded() && j.forgivenMs > j.view.TimeMs+mostPadded*forgivePaddedMs:
+		j.complain(replaying)
 	case lag > 0:
 		// The others were served sooner, so the delay was this validator's own.
 	default:
+<<<<<<< main
 		m.charge(slow, dawdling)
 		allowed := 2 * (m.Stretch() - m.usualStretch())
 		j.warned += max(min(slow+allowed, allowed), 0)
+||||||| base
+		m.charge(slow, dawdling)
+=======
+		j.charge(slow, dawdling)
+		j.chargeWarned(slow, in)
+>>>>>>> theirs
 	}
 }
 
@@ -232,23 +368,48 @@ func (m *Machine) inheritsLead(b Block) bool {
 
 // isForged reports whether a block has something that no honest leader would have proposed. A decree may have been approved
 // just before a handover.
-func (m *Machine) isForged(block *ledger.Block) bool {
-	return block.Forged || block.Format > m.view.Format || slices.ContainsFunc(block.Decrees, func(decree *request.Decree) bool {
-		return !m.view.Answers(decree) && !decree.Approved(m.view.Previous)
+func (j *judge) isForged(block *ledger.Block) bool {
+	return block.Forged || block.Format > j.view.Format || slices.ContainsFunc(block.Decrees, func(decree *request.Decree) bool {
+		return !j.view.Answers(decree) && !decree.Approved(j.view.Previous)
 	})
 }
 
-// charge adds waste to the leader's debt, and complains if that is more than is allowed.
-func (m *Machine) charge(waste time.Duration, fault string) {
-	j := &m.judge
-	if m.now.Sub(j.uncertifiedAt) < m.patience() {
+// charge holds a delay against the leader, unless it may have been waiting for certificates.
+func (j *judge) charge(waste time.Duration, fault string) {
+	if j.now.Sub(j.uncertifiedAt) < j.patience() {
 		waste = 0
 	}
+<<<<<<< main
 	if j.debt.charge(m.now, waste) {
 		m.complain(fault)
+||||||| base
+	// One delay can show in several blocks, and in several ways.
+	if waste = min(waste, m.now.Sub(j.wastedAt), leastDebt/2); waste > 0 {
+		j.wastedAt = m.now
+	}
+	j.debt = max(j.debt-m.now.Sub(j.chargedAt)/wasteAllowed, 0) + max(waste, 0)
+	j.chargedAt = m.now
+	if j.debt > leastDebt {
+		j.calmSince = m.now
+	} else if m.now.Sub(j.calmSince) >= calmFor {
+		j.doublings, j.calmSince = max(j.doublings-1, 0), m.now
+	}
+	if allowed := leastDebt << j.doublings; waste > 0 && j.debt > allowed {
+		j.debt = allowed
+		m.complain(fault)
+=======
+	j.owe(noExcuse, waste, fault)
+}
+
+func (j *judge) owe(with excuse, waste time.Duration, fault string) {
+	over := j.debts[with].charge(j.now, waste)
+	if over {
+		j.complain(fault)
+>>>>>>> theirs
 	}
 }
 
+<<<<<<< main
 // chargeExcused is for a delay that need not be the leader's doing.
 func (m *Machine) chargeExcused(delay time.Duration, fault string) {
 	if m.caughtUp && !m.leads() && m.judge.past(settledBlocks) && m.judge.excused.charge(m.now, delay) {
@@ -277,29 +438,46 @@ func (m *Machine) hasSeatsToSpare() bool {
 func (m *Machine) Lost(now time.Time, peer mesh.Key) {
 	if m.now = now; m.caughtUp && m.isLeader(peer) {
 		m.complain(unlinked)
+||||||| base
+// Lost reports that the link to a validator of this ledger has broken. That shows a crashed leader at once.
+func (m *Machine) Lost(now time.Time, peer mesh.Key) {
+	if m.now = now; m.caughtUp && m.isLeader(peer) {
+		m.complain(unlinked)
+=======
+// chargeWarned counts the delay of a block that the leader's warning has excused.
+func (j *judge) chargeWarned(slow time.Duration, in inputs) {
+	var waste [excuses]time.Duration
+	with, allowed := goodExcuse, 2*(j.stretch()-j.pace.usualStretch())
+	if in.staleBytes > pool.LeastRoom {
+		with = poorExcuse
+>>>>>>> theirs
 	}
+	waste[with] = min(slow+allowed, allowed)
+	j.owe(poorExcuse, waste[poorExcuse], plodding)
+	j.owe(goodExcuse, waste[goodExcuse], plodding)
 }
 
-func (m *Machine) complain(fault string) {
-	if m.view.OnlyObserves(m.Self[:]) {
+func (j *judge) complain(fault string) {
+	if j.view.OnlyObserves(j.Self[:]) {
 		return
 	}
-	if m.out.Complain, m.out.Distrust = true, m.out.Distrust || fault == forging; m.leads() {
-		m.resign()
+	j.out.Complain, j.out.Distrust = true, j.out.Distrust || fault == forging
+	if j.leads() {
+		j.resign()
 	}
-	if m.now.Sub(m.judge.complainedAt) >= longestLull {
-		m.judge.complainedAt = m.now
-		m.Log.Warn("asking for another leader", "leader", m.leader, "because", fault)
+	if j.now.Sub(j.complainedAt) >= longestLull {
+		j.complainedAt = j.now
+		j.Log.Warn("asking for another leader", "leader", j.leader, "because", fault)
 	}
 }
 
 // owed yields the wait of everything that a follower holds for a block.
-func (m *Machine) owed(yield func(*pool.Wait) bool) {
-	waits := []*pool.Wait{&m.clock.wait, &m.rotation.wait}
-	for _, p := range m.peers {
-		waits = append(waits, m.awaitStream(&p.in))
+func (j *judge) owed(yield func(*pool.Wait) bool) {
+	waits := []*pool.Wait{&j.clock.wait, &j.rotation.wait}
+	for _, p := range j.carrier.peers {
+		waits = append(waits, j.carrier.awaitStream(&p.in))
 	}
-	for _, wait := range m.pool.Oldest {
+	for _, wait := range j.pool.Oldest {
 		waits = append(waits, wait)
 	}
 	for _, wait := range waits {
@@ -310,37 +488,37 @@ func (m *Machine) owed(yield func(*pool.Wait) bool) {
 }
 
 // watchOwed has a follower's engine expect a block while one is owed, and complains if the oldest input is overdue.
-func (m *Machine) watchOwed() {
-	if m.leads() {
+func (j *judge) watchOwed() {
+	if j.leads() {
 		return
 	}
-	m.spread()
+	j.intake.spread()
 	// A leader proposes only a few blocks ahead of the certificates, so a wait begins again when they have stayed away, as they
 	// may after a restart. A leader with an accomplice can keep them away, so that excuse has a limit.
-	if waiting := m.certifier.executed; len(waiting) > 0 && m.due(waiting[0].at.Add(2*m.patience()+m.queueing())) {
-		m.judge.uncertifiedAt = m.now
+	if waiting := j.certifier.executed; len(waiting) > 0 && j.due(waiting[0].at.Add(2*j.patience()+j.links.queueing())) {
+		j.uncertifiedAt = j.now
 	}
 	var oldest *pool.Wait
-	expected := m.expectsBlock()
-	for wait := range m.owed {
-		expected = expected || wait != &m.clock.wait
+	expected := j.proposer.expectsBlock()
+	for wait := range j.owed {
+		expected = expected || wait != &j.clock.wait
 		if oldest == nil || wait.Since.Before(oldest.Since) {
 			oldest = wait
 		}
 	}
 	if expected {
-		m.wake()
+		j.proposer.wake()
 	}
-	if oldest == nil || m.view.Height < oldest.Height+overdueBlocks || !m.caughtUp || m.Lag() > 0 {
+	if oldest == nil || j.view.Height < oldest.Height+overdueBlocks || !j.caughtUp || j.excessLag() > 0 {
 		return
 	}
-	since := oldest.Since
-	if m.view.Height < oldest.Height+inexcusableBlocks {
-		since = later(since, m.judge.uncertifiedAt)
+	since := later(oldest.Since, j.returnedAt)
+	if j.view.Height < oldest.Height+inexcusableBlocks {
+		since = later(since, j.uncertifiedAt)
 	}
-	if m.due(since.Add(overduePatiences * m.patience())) {
-		m.complain(censoring)
+	if j.due(since.Add(overduePatiences * j.patience())) {
+		j.complain(censoring)
 	}
 }
 
-func (m *Machine) beginWait() pool.Wait { return pool.Wait{Since: m.now, Height: m.view.Height} }
+func (j *judge) resign() { j.send(j.otherSeats(), mesh.Shares, &nodepb.Notice{Resigns: true}) }

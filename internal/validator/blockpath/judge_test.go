@@ -180,7 +180,7 @@ func TestAFollowerThatIsFarBehindBlamesNobody(t *testing.T) {
 func TestOnlyAForgerIsDistrusted(t *testing.T) {
 	for fault, want := range map[string]bool{forging: true, dawdling: false} {
 		v := newWorld(t).cash.seat(3)
-		if v.complain(fault); v.Advance(v.now).Distrust != want {
+		if v.judge.complain(fault); v.Advance(v.now).Distrust != want {
 			t.Errorf("because %s, want distrust to be %v", fault, want)
 		}
 	}

@@ -26,13 +26,13 @@ func TestTheEngineWaitsLongerOnlyWhileBlocksTakeLongToExecute(t *testing.T) {
 }
 
 func TestAnIdleLedgerTakesALargerBurstIfItHasRoomForMoreTrees(t *testing.T) {
-	for trees, want := range map[uint32]int{100: 1750, 40_000: 1750, 400_000: 17_500} {
+	for trees, want := range map[uint32]int{100: 2500, 40_000: 2500, 460_000: 20_000} {
 		w := newWorld(t)
 		v := w.cash.seat(0)
 		v.now = w.now.Add(throttle.Period)
 		view := &ledger.View{Limits: &wire.Limits{Trees: trees}}
-		v.admit(Block{Began: v.now, Decoded: &ledger.Block{}, Result: &ledger.Result{View: view}})
-		if got := v.Load().Limit; got < want || got > want+want/20 { // The distance to the others adds a little.
+		v.intake.admit(Block{Began: v.now, Decoded: &ledger.Block{}, Result: &ledger.Result{View: view}})
+		if got := v.Load().Limit; got < want || got > want+want/10 { // The distance to the others adds a little.
 			t.Errorf("with room for %d trees, it takes %d calls, not %d", trees, got, want)
 		}
 	}

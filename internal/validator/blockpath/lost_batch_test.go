@@ -19,7 +19,7 @@ func restoreOverALostBatch(w *world) (handIn func()) {
 	sender := w.cash.seat(0)
 	sender.submit("alice", "fx put")
 	w.run(100 * ms)
-	lost := encode(sender.tip.message(sender.Machine.peer("fx"), &seat{}))
+	lost := encode(sender.carrier.tip.message(sender.carrier.peer("fx"), &seat{}))
 	rollBack()
 	w.tamper = nil
 	w.cash.restart()

@@ -20,6 +20,8 @@ type Message struct {
 	body proto.Message
 	// items counts the elements of its lists.
 	size, items int
+	// unpacked is how many bytes were made by expanding it.
+	unpacked int
 }
 
 // Decode returns a message of the block path's channels, or nil. It may be called on any goroutine.
@@ -40,7 +42,15 @@ func Decode(channel mesh.Channel, encoded []byte) *Message {
 	if len(encoded) > channel.Limit() || untrusted.UnmarshalPeer(encoded, body) != nil {
 		return nil
 	}
-	return &Message{body, len(encoded), countItems(body)}
+	message := &Message{body: body, size: len(encoded), items: countItems(body)}
+	if relayed, ok := body.(*relaypb.Message); ok {
+		made, sound := unpack(relayed)
+		message.size, message.unpacked = len(encoded)+made, made
+		if !sound {
+			message.body = nil // Its sender still pays.
+		}
+	}
+	return message
 }
 
 func countItems(body proto.Message) int {
@@ -59,39 +69,27 @@ func countItems(body proto.Message) int {
 // Receive takes a message from an authenticated validator, which pays for all that follows from it: what is sent, and what
 // its handler and their Tasks bill. The driver should run those Tasks before it reads that validator's next message.
 func (m *Machine) Receive(now time.Time, from mesh.Peer, message *Message) {
-	if m.now = now; m.Budget.Owes(from.Key) {
+	m.now = now
+	if m.Budget.Owes(from.Key) {
 		return
 	}
 	m.payer = from.Key
 	defer func() { m.payer = mesh.Key{} }()
-	m.bill(budget.Cost(message.items) * budget.Item)
+	m.bill(budget.Cost(message.items)*budget.Item + budget.Cost(message.unpacked)*budget.ByteIn)
 	if from.Ledger == m.name && m.view.OnlyObserves(from.Key[:]) {
-		m.answerObserver(from.Key, message)
+		m.certifier.answerObserver(from.Key, message)
 		return
 	}
 	switch body := message.body.(type) {
 	case *nodepb.Offer:
-		m.takeOffer(from, body)
+		m.intake.takeOffer(from, body)
 	case *nodepb.Pulse:
-		m.takePulse(from, body)
+		m.clock.takePulse(from, body)
+		m.fitness.takePulse(from, body)
+		m.intake.takePulse(from, body)
 	case *nodepb.Notice:
-		m.takeNotice(from, body)
+		m.certifier.takeNotice(from, body)
 	case *relaypb.Message:
-		m.takeRelayed(from, body, message.size+message.items*decodedItemBytes)
-	}
-}
-
-// bill charges the peer whose message is being handled.
-func (m *Machine) bill(cost budget.Cost) {
-	if m.payer != (mesh.Key{}) {
-		m.Budget.Charge(m.payer, cost)
-	}
-}
-
-// shun fines a validator that has sent something which no honest one would, so that it is not heard for a while.
-func (m *Machine) shun(validator mesh.Peer, err error) {
-	if !m.Budget.Owes(validator.Key) {
-		m.Log.Warn("a validator sent something that does not check out", "from", validator.Name, "error", err)
-		m.Budget.Charge(validator.Key, budget.Forgery)
+		m.carrier.takeRelayed(from, body, message.size+message.items*decodedItemBytes)
 	}
 }

@@ -10,11 +10,8 @@ const neededFor = time.Second
 
 // noteNeeded is called once a block has been certified. The ledger has waited for this validator if its share was late, and is
 // in the certificate all the same. A lying leader can sway that, but gains only a change in this validator's priority.
-func (m *Machine) noteNeeded(r *round) {
-	if m.seat >= 0 && r.certificate.GetSigners()&(1<<m.seat) != 0 && r.at.Sub(r.seen) > greatestGap+2*m.pace.trip {
-		m.certifier.neededUntil = m.now.Add(neededFor)
+func (c *certifier) noteNeeded(r *round) {
+	if c.seat >= 0 && r.certificate.GetSigners()&(1<<c.seat) != 0 && r.at.Sub(r.seen) > greatestGap+2*c.pace.trip {
+		c.neededUntil = c.now.Add(neededFor)
 	}
 }
-
-// Needed reports whether the ledger has lately been held up by this validator.
-func (m *Machine) Needed() bool { return m.now.Before(m.certifier.neededUntil) }

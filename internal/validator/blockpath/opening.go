@@ -13,43 +13,28 @@ import "time"
 // come too irregularly.
 const busyBytes = 2 << 10
 
-// longestGap is shorter where there are cores to spare, since a further block then costs less than a wait.
-func (m *Machine) longestGap() time.Duration {
-	if m.spare() {
-		return m.Gap() * 3 / 2
-	}
-	return 2 * m.Gap()
-}
-
 // opening returns the soonest that the next block can open, and when it does if no further delivery comes.
-func (m *Machine) opening() (soonest, at time.Time) {
-	least, most := m.gaps()
-	last, pause := m.proposer.cutAt, m.pause()
+func (p *proposer) opening() (soonest, at time.Time) {
+	least, most := p.gaps()
+	last, pause := p.cutAt, max(p.pause(), p.pace.spacing())
 	return last.Add(max(least, pause)), last.Add(max(most, pause))
 }
 
 // gaps returns those two times as they follow from the gap and the deliveries, counted from the last block.
-func (m *Machine) gaps() (least, most time.Duration) {
+func (p *proposer) gaps() (least, most time.Duration) {
 	usual, missing := 0, 0
-	for _, p := range m.peers {
-		if usual += p.usualBytes; p.urgentSince.IsZero() {
-			missing += p.usualBytes
+	for _, source := range p.carrier.peers {
+		usual += source.usualBytes
+		if source.urgentSince.IsZero() {
+			missing += source.usualBytes
 		}
 	}
 	if usual < busyBytes {
-		return m.Gap(), m.Gap()
+		return p.pace.gap(), p.pace.gap()
 	}
-	least = m.Gap() * 2 / 5
+	least = p.pace.gap() * 2 / 5
 	if 3*missing > usual {
-		return least, m.longestGap()
+		return least, p.pace.longestGap()
 	}
 	return least, least
-}
-
-// NextBlock returns when this validator will next gather a block's inputs at the soonest, or the zero time if it does not lead.
-func (m *Machine) NextBlock() (soonest time.Time) {
-	if m.leads() {
-		soonest, _ = m.opening()
-	}
-	return soonest
 }

@@ -7,8 +7,6 @@ import (
 
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/limits"
-	"harbourline.example/calltree/internal/validator/mesh"
-	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/wire"
 )
 
@@ -19,7 +17,7 @@ import (
 //
 // Validators tell each other their contention when it has changed by much, and each takes the highest but f. That is the
 // slowest seat that a quorum needs, and f liars cannot move it. So all agree on the gap, and so do ledgers that
-// share their machines.
+// share their machines. A silent seat counts as one of the f, since a quorum then needs a slower one.
 //
 // Every other wait in this package is a multiple of the gap and the round trip, so all of them stretch together.
 const (
@@ -35,13 +33,17 @@ const (
 	greatestWork = 100 * time.Millisecond
 	// leastPatience covers the hiccups of a healthy machine.
 	leastPatience = 100 * time.Millisecond
+	// A seat is silent once a quorum has gone on without it for silentAfter.
+	silentAfter = time.Second
 )
 
-// pace is what a validator has learned of how fast its ledger is.
+// pace is what a validator has learned of how fast its ledger is. It only does sums, and knows nothing of the other parts.
 type pace struct {
+	leastGap time.Duration
 	// stretches are the gaps that the seats' contention calls for, and stretch is the highest but f.
 	stretches [limits.MostSeats]time.Duration
 	stretch   time.Duration
+	silent    [limits.MostSeats]bool
 	// reported is unset when some validator may not have heard this one's contention.
 	reported bool
 	// effort is a moving average of the time that this validator takes over a block.
@@ -55,84 +57,100 @@ type pace struct {
 	trip time.Duration
 }
 
-// Gap is the usual time that this validator would leave between two proposals.
-func (m *Machine) Gap() time.Duration {
-	most := min(max(m.pace.turnaround*3/2, greatestGap), 3*greatestGap)
-	return max(min(m.usualStretch(), most), m.LeastGap)
+// gap is the usual time that this validator would leave between two proposals.
+func (p *pace) gap() time.Duration {
+	most := min(max(p.turnaround*3/2, greatestGap), 3*greatestGap)
+	return max(min(p.usualStretch(), most), p.leastGap)
 }
 
+// longestGap is shorter where there are cores to spare, since a further block then costs less than a wait.
+func (p *pace) longestGap() time.Duration {
+	if p.spare() {
+		return p.gap() * 3 / 2
+	}
+	return 2 * p.gap()
+}
+
+// spacing spreads a distant leader's open slots over the round trip. It would otherwise use them all at once, and then wait.
+func (p *pace) spacing() time.Duration { return p.trip / order.BlocksPerTrip }
+
 // spare reports whether the validators have cores to spare, which are then spent on shorter waits.
-func (m *Machine) spare() bool { return m.pace.stretch < min(2*m.LeastGap, greatestGap) }
+func (p *pace) spare() bool { return p.stretch < min(2*p.leastGap, greatestGap) }
 
-// Crowding is how much the validators' waits for cores have stretched the gap. It is about zero with cores to spare.
-func (m *Machine) Crowding() time.Duration { return m.usualStretch() - m.LeastGap }
+func (p *pace) usualStretch() time.Duration { return max(p.stretch, p.leastGap) }
 
-// Stretch is the gap without its upper limit, or more while a large block is on its way. Timeouts follow it.
-func (m *Machine) Stretch() time.Duration { return max(m.usualStretch(), m.warnedStretch()) }
+func (p *pace) far() bool { return p.trip >= order.FarTrip }
 
-// Interval is how long an honest leader may take from one block to the next. The engine's timeout follows it. A leader proposes
-// only a few blocks past the last that it has executed, so large ones hold it up for about as long as they take here.
-func (m *Machine) Interval() time.Duration { return m.Stretch() + m.pace.work }
-
-func (m *Machine) usualStretch() time.Duration { return max(m.pace.stretch, m.LeastGap) }
-
-func (m *Machine) far() bool { return m.pace.trip >= order.FarTrip }
-
-// patience is how long one step through an honest leader may take before the slow path begins.
-func (m *Machine) patience() time.Duration {
-	return leastPatience + 3*(m.Stretch()+m.pace.trip) + 2*m.pace.effort
+// settled is after how many blocks a new leader's are its own.
+func (p *pace) settled() int {
+	if p.far() {
+		return settledAfar
+	}
+	return settledBlocks
 }
 
 const leastWindow = 3
 
 // window is how many blocks a leader may have proposed that are not yet certified.
-func (m *Machine) window() int { return leastWindow + int(min(2*m.pace.trip/m.Gap(), Window/8)) }
+func (p *pace) window() int { return leastWindow + int(min(2*p.trip/p.gap(), Window/8)) }
 
-func (m *Machine) learn(b Block) {
-	p := &m.pace
+// learn takes a block that has been executed by now, and the round trip to a quorum if all seats are up.
+func (p *pace) learn(now time.Time, b Block, trip time.Duration) {
 	p.cadence.learn(b)
 	work := min(b.Work, greatestWork)
-	p.effort, p.work = smooth(p.effort, b.Effort+m.now.Sub(b.Began)), max(smooth(p.work, work), work)
-	var trips [limits.MostSeats]time.Duration
-	for seat, key := range m.otherSeats() {
-		trips[seat] = m.RoundTrip(key)
-	}
-	p.trip = ofQuorum(m.view.Validators, trips)
-	if m.seat < 0 {
-		return
-	}
-	contention := uint32(b.Contention.Microseconds())
-	told, stretch := p.stretches[m.seat], m.stretchFor(contention)
-	if p.reported && 4*(stretch-told).Abs() < told {
-		return
-	}
-	p.reported = true
-	m.takeContention(m.seat, contention)
-	m.sendWithin(m.Gap(), m.audience(), mesh.Clock, &nodepb.Pulse{Contention: &contention})
+	p.effort, p.work = smooth(p.effort, b.Effort+now.Sub(b.Began)), max(smooth(p.work, work), work)
+	p.trip = max(trip, b.Trip)
 }
 
-func (m *Machine) learnTurnaround(r *round) {
-	if p := &m.pace; m.leads() && m.caughtUp {
-		p.turnaround = smooth(p.turnaround, m.now.Sub(r.seen))
+// learnTurnaround takes the time in which a block was certified. Three delays of that are distance, which no gap shortens.
+func (p *pace) learnTurnaround(leads bool, took time.Duration) {
+	if leads {
+		p.turnaround = smooth(p.turnaround, max(took-p.trip*3/2, 1))
 	} else {
 		p.turnaround = 0
 	}
 }
 
-func (m *Machine) stretchFor(contention uint32) time.Duration {
+func (p *pace) stretchFor(contention uint32) time.Duration {
 	wait := time.Duration(contention) * time.Microsecond
 	crowding := min(float64(wait)/float64(crowdedWait), 1)
 	wait = time.Duration(float64(wait) * crowding * crowding)
-	return min(m.LeastGap+gapPerContention*wait, greatestStretch)
+	return min(p.leastGap+gapPerContention*wait, greatestStretch)
 }
 
-func (m *Machine) takeContention(seat int, contention uint32) {
-	m.pace.stretches[seat] = m.stretchFor(contention)
-	stretches := m.pace.stretches
-	for n, reported := range stretches {
-		stretches[n] = cmp.Or(reported, greatestGap) // A machine is taken for a crowded one until it has said otherwise.
+// takeOwnContention reports whether the others should be told of it, and takes it only then.
+func (p *pace) takeOwnContention(set *wire.ValidatorSet, seat int, contention uint32) bool {
+	told := p.stretches[seat]
+	if p.reported && 4*(p.stretchFor(contention)-told).Abs() < told {
+		return false
 	}
-	m.pace.stretch = ofQuorum(m.view.Validators, stretches)
+	p.reported = true
+	p.takeContention(set, seat, contention)
+	return true
+}
+
+func (p *pace) takeContention(set *wire.ValidatorSet, seat int, contention uint32) {
+	p.stretches[seat] = p.stretchFor(contention)
+	p.chooseStretch(set)
+}
+
+// takeSilences takes how long ago each seat was heard. Only distant validators all hear each other, and so can agree on that.
+func (p *pace) takeSilences(set *wire.ValidatorSet, silences [limits.MostSeats]time.Duration) {
+	usual := ofQuorum(set, silences)
+	for seat, silence := range silences {
+		p.silent[seat] = p.far() && silence-usual > silentAfter
+	}
+	p.chooseStretch(set)
+}
+
+func (p *pace) chooseStretch(set *wire.ValidatorSet) {
+	stretches := p.stretches
+	for seat, reported := range stretches {
+		if reported == 0 || p.silent[seat] { // A machine is taken for a crowded one unless it says otherwise.
+			stretches[seat] = greatestGap
+		}
+	}
+	p.stretch = ofQuorum(set, stretches)
 }
 
 // ofQuorum returns the least value that a quorum of the seats do not pass, which is the highest but f.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 )
 
 func (w *world) crowd(contention time.Duration) {
@@ -41,9 +43,29 @@ func TestWaitsDoNotShrinkBeforeTheOtherSeatsHaveReported(t *testing.T) {
 		if v.Stretch() < greatestGap {
 			t.Fatalf("after %d reports the stretch is %v", seat, v.Stretch())
 		}
-		v.takeContention(seat, 0)
+		v.pace.takeContention(v.view.Validators, seat, 0)
 	}
 	if v.Stretch() != leastGap {
 		t.Fatalf("after five reports the stretch is %v", v.Stretch())
 	}
+}
+
+func TestDistantValidatorsPaceByACrowdedSeatOnlyWhileEveryQuorumNeedsIt(t *testing.T) {
+	w := newWorld(t)
+	w.delay = 10 * ms
+	w.cash.seat(4).contention = 3 * crowdedWait
+	for _, silent := range [][]int{nil, {6}, {5, 6}, nil} {
+		w.tamper = func(from, _ *validator, _ proto.Message) bool { return !slices.Contains(silent, from.seat) }
+		w.cash.load(3*time.Second, "put")
+		want := leastGap
+		if len(silent) == 2 {
+			want = greatestGap
+		}
+		for seat := range 5 {
+			if gap := w.cash.seat(seat).pace.gap(); gap != want {
+				t.Errorf("with seats %v silent, seat %d has a gap of %v", silent, seat, gap)
+			}
+		}
+	}
+	w.wantNoComplaint()
 }

@@ -12,10 +12,10 @@ func TestTheSlowestLeaderHoldsAnAcknowledgementBackForOnlyATick(t *testing.T) {
 	leader := w.cash.seat(0)
 	leader.pace.stretch, leader.pace.turnaround = greatestStretch, greatestStretch
 	source := &peer{arrivals: []*arrival{{at: leader.now, patient: true}}}
-	if leader.pressing(source) {
+	if leader.carrier.pressing(source) {
 		t.Error("it is not held back at all")
 	}
-	if leader.now = leader.now.Add(limits.TickMs * ms); !leader.pressing(source) {
+	if leader.now = leader.now.Add(limits.TickMs * ms); !leader.carrier.pressing(source) {
 		t.Errorf("with a gap of %v, it is still held back", leader.Gap())
 	}
 }

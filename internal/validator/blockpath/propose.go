@@ -7,17 +7,27 @@ import (
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
 const (
 	requestBytes  = limits.PayloadBytes / 4
 	deliveryBytes = limits.PayloadBytes / 2
+	// steadyBlocks in a streak make a ledger count as busy, however few send to it.
+	steadyBlocks = 8
 )
 
 // proposer is a validator's state as leader. A block is made in two steps. When the gap has passed, one Task checks all
 // the deliveries that have come since the last block, and the chosen readings. Then the engine is woken, and calls Propose.
 type proposer struct {
+	*core
+	links     *links
+	clock     *clock
+	rotation  *rotation
+	certifier *certifier
+	carrier   *carrier
+
 	// proposals have not been executed yet, oldest first.
 	proposals []proposal
 	// switchHeights are where it has proposed a switch of format. One that was given up for lost may still be decided there.
@@ -30,6 +40,10 @@ type proposer struct {
 	expectAt time.Time
 	wokenAt  time.Time
 
+	// streak counts the blocks that have each brought an input without a lull, up to the one at settledAt.
+	streak    int
+	settledAt time.Time
+
 	checking bool
 	// checked says that a check has ended since the last proposal, and readings are what it found genuine.
 	checked  bool
@@ -40,8 +54,8 @@ type proposal struct {
 	payload []byte
 	height  uint64
 	at      time.Time
-	// bytes is the size of its requests or of its deliveries, whichever is more.
-	bytes int
+	// bytes is the size of its requests or of its deliveries, whichever is more. largeBytes is that of its large requests.
+	bytes, largeBytes int
 	// switches says that it may change the format. Any payload that followed it in the old one would be skipped.
 	switches bool
 	// ends are how far it takes each stream.
@@ -49,61 +63,72 @@ type proposal struct {
 }
 
 // wantsBlock reports whether a leader has a reason for a block, or will have once its deliveries are checked.
-func (m *Machine) wantsBlock() bool {
-	p := &m.proposer
-	if m.view.Unsealed != nil {
-		return m.rotation.handover != nil && len(p.proposals) == 0
+func (p *proposer) wantsBlock() bool {
+	if p.view.Unsealed != nil {
+		return p.rotation.handover != nil && len(p.proposals) == 0
 	}
 	// Anyone can make the engine order empty blocks. Followers count those against the leader once the time is old.
-	wantsTime := !m.clock.wait.Since.IsZero() || m.wantsTime(0)
-	return m.pool.Unproposed() || slices.ContainsFunc(m.peers, m.deliverable) ||
-		len(p.proposals) == 0 && (m.rotation.pending() || !p.dueAt.IsZero() && m.due(p.dueAt) || wantsTime)
+	wantsTime := !p.clock.wait.Since.IsZero() || p.clock.wantsTime(0)
+	return p.pool.Unproposed() || slices.ContainsFunc(p.carrier.peers, p.carrier.deliverable) ||
+		len(p.proposals) == 0 && (p.rotation.pending() || !p.dueAt.IsZero() && p.due(p.dueAt) || wantsTime)
 }
 
 // expectsBlock reports whether a follower should by now have seen a block for which it holds no input.
-func (m *Machine) expectsBlock() bool {
-	p := &m.proposer
-	return !p.expectAt.IsZero() && m.due(p.expectAt) || m.wantsTime(m.patience())
+func (p *proposer) expectsBlock() bool {
+	return !p.expectAt.IsZero() && p.due(p.expectAt) || p.clock.wantsTime(p.patience())
 }
 
 // mayPropose reports whether a leader wants a block, and the window and the gap allow one.
-func (m *Machine) mayPropose() bool {
-	p := &m.proposer
-	if len(p.proposals) > 0 && m.due(p.proposals[len(p.proposals)-1].at.Add(overduePatiences*m.patience())) {
-		m.reoffer()
+func (p *proposer) mayPropose() bool {
+	if len(p.proposals) > 0 && p.due(p.proposals[len(p.proposals)-1].at.Add(overduePatiences*p.patience())) {
+		p.reoffer()
 	}
-	if !m.leads() || !m.wantsBlock() || len(p.proposals)+len(m.certifier.executed) >= m.window() {
+	if !p.leads() || !p.wantsBlock() || len(p.proposals)+len(p.certifier.executed) >= p.pace.window() {
 		return false
 	}
-	if slices.ContainsFunc(p.proposals, func(made proposal) bool { return made.switches }) {
+	if p.backedUp() || slices.ContainsFunc(p.proposals, func(made proposal) bool { return made.switches }) {
 		return false
 	}
 	// Blocks that the ledger's own queue fills gain nothing from a gap. They go one at a time, since a new request would
 	// otherwise wait behind them all.
-	if m.view.WakeAtMs != 0 && m.view.WakeAtMs == m.view.TimeMs {
+	if p.view.WakeAtMs != 0 && p.view.WakeAtMs == p.view.TimeMs {
 		return len(p.proposals) == 0
 	}
-	_, at := m.opening()
-	return m.due(at)
+	_, at := p.opening()
+	return p.due(at)
+}
+
+// backedUp reports whether large requests fill more than a room in the blocks under way. A room is all that the links carry in
+// more than a round trip, so a distant leader's window of such blocks would hold its votes up, and make its readings old.
+func (p *proposer) backedUp() bool {
+	bytes := 0
+	for _, made := range p.proposals {
+		bytes += made.largeBytes
+	}
+	return p.pace.far() && bytes > p.links.room
 }
 
 // prepare starts the checks that are due, and wakes the engine once a proposal is ready.
-func (m *Machine) prepare() {
-	p := &m.proposer
-	open := m.mayPropose()
-	if !open {
-		p.checked, p.openedAt = false, time.Time{}
-	} else if p.openedAt.IsZero() {
-		p.openedAt = m.now
+func (p *proposer) prepare() {
+	open := p.mayPropose()
+	// While a block's only deliveries are being checked, it seems to have no reason.
+	if !open && !p.checking {
+		p.openedAt = time.Time{}
 	}
-	ready := open && m.prepared()
+	if !open {
+		p.checked = false
+	} else if p.openedAt.IsZero() {
+		p.openedAt = p.now
+	}
+	ready := open && p.prepared()
 	if ready {
-		m.wake()
+		p.wake()
 	}
 	var readings []*heard
 	if open {
-		if readings = m.choose(); readings == nil && !ready {
-			m.askForReadings()
+		readings = p.clock.choose()
+		if readings == nil && !ready {
+			p.clock.askForReadings()
 		}
 	}
 	if p.checking {
@@ -112,66 +137,83 @@ func (m *Machine) prepare() {
 	// Readings that grew old during a check are replaced by themselves, so that a flood of deliveries cannot do that again.
 	var streams []*streamCheck
 	if ready || !p.checked {
-		streams = m.takeArrivals(open)
+		streams = p.carrier.takeArrivals(open)
 	}
 	if !ready && readings != nil || len(streams) > 0 {
-		m.check(readings, streams, open)
+		p.check(readings, streams, open)
 	}
 }
 
-func (m *Machine) prepared() bool {
-	p := &m.proposer
-	stale := func(h *heard) bool { return m.now.Sub(h.at) >= m.longestGap()+2*freshFor }
+func (p *proposer) prepared() bool {
+	stale := func(h *heard) bool { return p.now.Sub(h.at) >= p.pace.longestGap()+2*freshFor }
 	return p.checked && len(p.readings) > 0 && !slices.ContainsFunc(p.readings, stale)
 }
 
 // check verifies some readings, and some deliveries.
-func (m *Machine) check(readings []*heard, streams []*streamCheck, open bool) {
-	p := &m.proposer
+func (p *proposer) check(readings []*heard, streams []*streamCheck, open bool) {
 	p.checking = true
 	unverified := slices.DeleteFunc(slices.Clone(readings), func(h *heard) bool { return h.verified })
 	var verdicts []bool
-	m.start(func() {
+	p.start(func() {
 		claims := make([]identity.Claim, len(unverified))
 		for i, h := range unverified {
-			claims[i] = m.claimOf(h.Reading)
+			claims[i] = p.clock.claimOf(h.Reading)
 		}
-		verdicts = m.Verifier.Signatures(claims)
-		m.checkStreams(streams)
+		verdicts = p.Verifier.Signatures(claims)
+		p.carrier.checkStreams(streams)
 	}, func() {
 		for i, h := range unverified {
-			if h.verified = verdicts[i]; !h.verified {
-				m.shun(h.from, errFalseReading)
-				if seat := m.view.Validators.Seat(h.from.Key[:]); seat >= 0 {
-					m.clock.heard[seat] = nil
-				}
-			}
+			p.clock.checked(h, verdicts[i])
 		}
 		if readings != nil && !slices.Contains(verdicts, false) {
 			p.readings = readings
 		}
 		p.checking, p.checked = false, open
-		m.keepFindings(streams)
+		p.carrier.keepFindings(streams)
 	})
 }
 
 // wake tells the engine that a block is wanted, but not at every step.
-func (m *Machine) wake() {
-	if p := &m.proposer; m.now.Sub(p.wokenAt) >= retryEvery {
-		m.out.Wake, p.wokenAt = true, m.now
+func (p *proposer) wake() {
+	if p.now.Sub(p.wokenAt) >= retryEvery {
+		p.out.Wake, p.wokenAt = true, p.now
 	}
 }
 
+<<<<<<< main
 // Propose returns the payload for a block at a height, or nil if it is not yet time for one.
 func (m *Machine) Propose(now time.Time, height uint64) []byte {
 	m.now = now
 	p := &m.proposer
 	if !m.leads() || m.mayFollowSwitch(height) {
+||||||| base
+// Propose returns the payload for the next block, or nil if it is not yet time for one.
+func (m *Machine) Propose(now time.Time) []byte {
+	m.now = now
+	p := &m.proposer
+	if !m.leads() {
+=======
+// mayWakeAgain lets the next wake through, since the engine may have forgotten the last.
+func (p *proposer) mayWakeAgain() { p.wokenAt = time.Time{} }
+
+func (p *proposer) newLeader() {
+	p.reoffer()
+	p.mayWakeAgain()
+}
+
+// demand makes a block due, even if there is nothing to put in it.
+func (p *proposer) demand() { p.dueAt = p.now }
+
+func (p *proposer) propose(height uint64) []byte {
+	if !p.leads() {
+>>>>>>> theirs
 		return nil
 	}
-	if p.wokenAt = (time.Time{}); !m.mayPropose() || !m.prepared() {
+	p.mayWakeAgain()
+	if !p.mayPropose() || !p.prepared() {
 		return nil
 	}
+<<<<<<< main
 	payload := &wire.Payload{Version: limits.Written(m.view.Format), Handover: m.rotation.handover}
 	for _, h := range p.readings {
 		payload.Readings = append(payload.Readings, h.Reading)
@@ -183,21 +225,50 @@ func (m *Machine) Propose(now time.Time, height uint64) []byte {
 	made := proposal{at: now, height: height}
 	if m.view.Unsealed == nil {
 		requests := m.pool.Propose(limits.Requests, min(m.links.room, requestBytes))
-		payload.Calls, payload.Queries, payload.Decrees = byKind(requests)
-		made.bytes, made.switches = payload.SizeVT(), slices.ContainsFunc(payload.Decrees, m.isUpgrade)
-		payload.Deliveries, made.ends = m.takeDeliveries(deliveryBytes)
-		made.bytes = max(made.bytes, payload.SizeVT()-made.bytes)
-		m.warnIfLarge(requests, payload.Deliveries)
+||||||| base
+	payload := &wire.Payload{Version: limits.Written(m.view.Format), Handover: m.rotation.handover}
+	for _, h := range p.readings {
+		payload.Readings = append(payload.Readings, h.Reading)
+		if seat := m.view.Validators.Seat(h.from.Key[:]); seat >= 0 {
+			m.clock.proposed[seat] = h.GetHeight()
+		}
 	}
+	payload.Readings = m.rotation.withReadiness(payload.Readings)
+	made := proposal{at: now}
+	if m.view.Unsealed == nil {
+		requests := m.pool.Propose(limits.Requests, min(m.links.room, requestBytes))
+=======
+	payload := &wire.Payload{Version: limits.Written(p.view.Format), Handover: p.rotation.handover}
+	payload.Readings = p.clock.propose(p.readings)
+	made := proposal{at: p.now, height: height}
+	if p.view.Unsealed == nil {
+		requests := p.pool.Propose(limits.Requests, min(p.links.room, requestBytes))
+>>>>>>> theirs
+		payload.Calls, payload.Queries, payload.Decrees = byKind(requests)
+		made.bytes, made.switches = payload.SizeVT(), slices.ContainsFunc(payload.Decrees, p.isUpgrade)
+		payload.Deliveries, made.ends = p.carrier.takeDeliveries(deliveryBytes)
+		made.bytes = max(made.bytes, payload.SizeVT()-made.bytes)
+		made.largeBytes = largeBytes(requests)
+		p.links.warnIfLarge(requests, payload.Deliveries)
+	}
+<<<<<<< main
 	if made.payload = encode(payload); made.switches {
 		p.switchHeights = append(p.switchHeights, height)
 	}
 	m.observeDeliveries(made)
+||||||| base
+	made.payload = encode(payload)
+	m.observeDeliveries(made)
+=======
+	made.payload = encode(payload)
+	p.carrier.observeDeliveries(made, p.openedAt)
+>>>>>>> theirs
 	p.proposals, p.cutAt = append(p.proposals, made), p.openedAt
 	p.checked, p.readings, p.openedAt = false, nil, time.Time{}
 	return made.payload
 }
 
+<<<<<<< main
 // mayFollowSwitch reports whether a block at a height could come after a switch of this leader's that it has yet to execute.
 // It need not wait for a switch that is lost, since the engine then asks for that same height again, or fills it.
 func (m *Machine) mayFollowSwitch(height uint64) bool {
@@ -227,34 +298,67 @@ func (m *Machine) observe(phase string, took time.Duration) {
 	}
 }
 
+||||||| base
+// observeDeliveries divides the time for which each stream has waited for a proposal at the moment when the block opened.
+func (m *Machine) observeDeliveries(made proposal) {
+	for _, p := range m.peers {
+		if _, taken := made.ends[p]; taken && !p.urgentSince.IsZero() {
+			opened := later(p.urgentSince, m.proposer.openedAt)
+			m.observe("wait", opened.Sub(p.urgentSince))
+			m.observe("check", made.at.Sub(opened))
+		}
+		p.urgentSince = time.Time{}
+		if i := slices.IndexFunc(p.arrivals, func(a *arrival) bool { return !a.patient }); i >= 0 {
+			p.urgentSince = p.arrivals[i].at
+		}
+	}
+}
+
+func (m *Machine) observe(phase string, took time.Duration) {
+	if m.Observe != nil {
+		m.Observe(phase, took)
+	}
+}
+
+=======
+>>>>>>> theirs
 // settle matches an executed block with its proposal, and notes when the next one is needed. A proposal is lost if a later one
 // has passed it, or if another block, even an empty one, has taken its height. A lower block that matches none proves nothing: it
 // is an earlier leader's, or its inputs have been offered again already.
-func (m *Machine) settle(b Block, in inputs) {
-	p, lost := &m.proposer, b.Result.Skipped
+func (p *proposer) settle(b Block, in inputs) {
+	lost := b.Result.Skipped
 	if i := slices.IndexFunc(p.proposals, func(made proposal) bool { return bytes.Equal(made.payload, b.Payload) }); i < 0 {
+<<<<<<< main
 		lost = lost || len(p.proposals) > 0 && m.view.Height >= p.proposals[0].height
+||||||| base
+		lost = lost || len(p.proposals) > 0 && len(b.Payload) > 0 && !b.Seen.Before(p.proposals[0].at)
+=======
+		lost = lost || len(p.proposals) > 0 && p.view.Height >= p.proposals[0].height
+>>>>>>> theirs
 	} else {
 		settled := p.proposals[i]
 		p.proposals, lost = p.proposals[i+1:], lost || i > 0
-		m.measure(b, settled.bytes)
-		m.observe("order", b.Began.Sub(settled.at))
+		p.links.measure(b, settled.bytes)
+		p.observe("order", b.Began.Sub(settled.at))
 		for source, end := range settled.ends {
-			if !source.in.received().covers(end) {
-				source.in.proposed = progress{}
-			}
+			source.in.settle(end)
 		}
 	}
 	if lost {
-		m.reoffer()
+		p.reoffer()
 	}
+	p.streak++
+	if in.parties == 0 || p.now.Sub(p.settledAt) > p.lull() {
+		p.streak = 0
+	}
+	p.settledAt = p.now
 	p.dueAt, p.expectAt, p.wokenAt = time.Time{}, time.Time{}, time.Time{}
-	if m.view.WakeAtMs != 0 {
-		p.dueAt = m.now.Add(time.Duration(m.view.WakeAtMs-m.view.TimeMs) * time.Millisecond)
-		p.expectAt = p.dueAt.Add(m.lull())
+	if p.view.WakeAtMs != 0 {
+		p.dueAt = p.now.Add(time.Duration(p.view.WakeAtMs-p.view.TimeMs) * time.Millisecond)
+		p.expectAt = p.dueAt.Add(p.lull())
 		// Nobody but its leader hears of a busy ledger's inputs, so the followers assume that there are more.
-		if in.parties >= crowd {
-			p.expectAt = m.now.Add(m.lull())
+		if in.parties >= crowd || p.streak >= steadyBlocks && p.pace.far() {
+			p.expectAt = p.now.Add(p.lull())
 		}
 	} else if m.view.ShowAtMs != 0 { // If the leader makes no block for that, the next heartbeat will do.
 		p.dueAt = m.now.Add(time.Duration(m.view.ShowAtMs-m.view.TimeMs) * time.Millisecond)
@@ -262,10 +366,13 @@ func (m *Machine) settle(b Block, in inputs) {
 }
 
 // reoffer forgets what has been proposed, because a proposal may have been lost.
-func (m *Machine) reoffer() {
-	m.proposer.proposals = nil
-	m.pool.Reoffer()
-	for _, p := range m.peers {
-		p.in.proposed = progress{}
-	}
+func (p *proposer) reoffer() {
+	p.proposals = nil
+	p.pool.Reoffer()
+	p.carrier.reoffer()
+}
+
+func (p *proposer) isUpgrade(raw []byte) bool {
+	decree, err := request.ParseDecree(p.Consortium, raw)
+	return err == nil && decree.GetUpgrade() != nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/internal/validator/relay/relaypb"
@@ -22,6 +23,8 @@ type arrival struct {
 	size int
 	// patient says that no tree waits for it.
 	patient bool
+	// joined says that this validator made its certificate, for which the signers have paid.
+	joined bool
 
 	found findings
 	err   error
@@ -29,11 +32,12 @@ type arrival struct {
 	checks int
 }
 
-func (m *Machine) takeRelayed(from mesh.Peer, message *relaypb.Message, size int) {
+func (c *carrier) takeRelayed(from mesh.Peer, message *relaypb.Message, size int) {
 	source := from.Ledger
-	if source == m.name && message.GetDelivery() != nil {
+	if source == c.name && message.GetDelivery() != nil {
 		source = message.GetSource()
 	}
+<<<<<<< main
 	a := &arrival{Delivery: message.GetDelivery(), from: from, at: m.now, size: size, patient: message.GetPatient()}
 	p := m.peer(source)
 	if p == nil {
@@ -41,49 +45,61 @@ func (m *Machine) takeRelayed(from mesh.Peer, message *relaypb.Message, size int
 	}
 	p.out.noteWord(m.now, from.Key)
 	switch position := message.GetPosition(); {
+||||||| base
+	a := &arrival{Delivery: message.GetDelivery(), from: from, at: m.now, size: size, patient: message.GetPatient()}
+	switch p, position := m.peer(source), message.GetPosition(); {
+	case p == nil:
+=======
+	a := &arrival{Delivery: message.GetDelivery(), from: from, at: c.now, size: size, patient: message.GetPatient()}
+	switch p, position := c.peer(source), message.GetPosition(); {
+	case p == nil:
+>>>>>>> theirs
 	case position != nil:
-		m.checkRollback(from, cmp.Or(position.GetHandover(), position.GetLatest()), func() { m.takePosition(from, p, position) })
+		shown := cmp.Or(position.GetHandover(), position.GetLatest())
+		c.rollback.checkRollback(from, shown, func() { c.takePosition(from, p, position) })
 	case message.GetShare() != nil:
-		m.takeShortcut(p, message.GetShare(), a)
+		c.takeShortcut(p, message.GetShare(), a)
 	case a.Delivery != nil:
-		m.arrive(p, a)
+		c.arrive(p, a)
 	}
 }
 
-func (m *Machine) arrive(p *peer, a *arrival) {
-	if m.out.Overheard = append(m.out.Overheard, Overheard{a.from.Ledger, a.Delivery}); p.in.full() {
+func (c *carrier) arrive(p *peer, a *arrival) {
+	c.out.Overheard = append(c.out.Overheard, Overheard{a.from.Ledger, a.Delivery})
+	if p.in.full() {
 		return
 	}
 	if len(a.GetHandovers()) == 0 && a.GetFirst()+uint64(len(a.GetBatches())) <= p.in.held().sequence+1 {
-		m.answerCarrier(p, a, false)
+		c.answerCarrier(p, a, false)
 		return
 	}
-	if m.Budget.Hold(a.from.Key, a.size) {
+	if c.Budget.Hold(a.from.Key, a.size) {
 		// Handovers are each checked, where one certificate serves for all the batches of a stream.
-		m.bill(budget.Cost(min(len(a.GetHandovers()), deliveryHandovers)) * budget.Certificate)
-		if p.arrivals = append(p.arrivals, a); !a.patient && m.leads() {
-			p.urgentSince = cmp.Or(p.urgentSince, m.now)
+		c.bill(budget.Cost(min(len(a.GetHandovers()), deliveryHandovers)) * budget.Certificate)
+		p.arrivals = append(p.arrivals, a)
+		if !a.patient && c.leads() {
+			p.urgentSince = cmp.Or(p.urgentSince, c.now)
 		}
 	}
 }
 
 // deliverable reports whether a source has given a reason for a block.
-func (m *Machine) deliverable(p *peer) bool {
-	return p.in.unproposed() || !p.in.early() && m.pressing(p)
+func (c *carrier) deliverable(p *peer) bool {
+	return p.in.unproposed() || !p.in.early() && c.pressing(p)
 }
 
 // pressing reports whether a source's deliveries belong in the next block. Patient ones are left for a while, and let at least
 // one block go by, since each costs every validator a pairing unless a later delivery's certificate covers it.
-func (m *Machine) pressing(p *peer) bool {
-	return slices.ContainsFunc(p.arrivals, func(a *arrival) bool { return !a.patient }) || m.hasWaited(p, 1)
+func (c *carrier) pressing(p *peer) bool {
+	return slices.ContainsFunc(p.arrivals, func(a *arrival) bool { return !a.patient }) || c.hasWaited(p, 1)
 }
 
 // hasWaited reports whether a source's oldest delivery has waited some multiple of the time for which a patient one is left.
 // Crowding stretches that only to a tick, because a probe and its answer are both left while their sender counts the silence.
-func (m *Machine) hasWaited(p *peer, times int) bool {
-	most := max(limits.TickMs*time.Millisecond, 2*m.LeastGap)
-	left := min(max(limits.PatienceMs*time.Millisecond, m.longestGap()), most)
-	return len(p.arrivals) > 0 && m.due(p.arrivals[0].at.Add(time.Duration(times)*left))
+func (c *carrier) hasWaited(p *peer, times int) bool {
+	most := max(limits.TickMs*time.Millisecond, 2*c.LeastGap)
+	left := min(max(limits.PatienceMs*time.Millisecond, c.pace.longestGap()), most)
+	return len(p.arrivals) > 0 && c.due(p.arrivals[0].at.Add(time.Duration(times)*left))
 }
 
 // mustCheck reports whether a source's deliveries should be checked now. A leader with cores to spare checks pressing ones as
@@ -92,16 +108,16 @@ func (m *Machine) hasWaited(p *peer, times int) bool {
 //
 // A root takes patient ones with a query, so that a client that has heard an acknowledgement, and then
 // asks for the status, is not told that it is still awaited.
-func (m *Machine) mustCheck(p *peer, proposing bool) bool {
-	return len(p.arrivals) > 0 && (!m.leads() || (proposing || m.spare()) && m.pressing(p) ||
-		proposing && m.pool.Asks() || m.hasWaited(p, 2))
+func (c *carrier) mustCheck(p *peer, proposing bool) bool {
+	return len(p.arrivals) > 0 && (!c.leads() || (proposing || c.pace.spare()) && c.pressing(p) ||
+		proposing && c.pool.Asks() || c.hasWaited(p, 2))
 }
 
-func (m *Machine) takeArrivals(proposing bool) (streams []*streamCheck) {
-	for _, p := range m.peers {
-		if in := &p.in; m.mustCheck(p, proposing) {
+func (c *carrier) takeArrivals(proposing bool) (streams []*streamCheck) {
+	for _, p := range c.peers {
+		if in := &p.in; c.mustCheck(p, proposing) {
 			streams = append(streams, &streamCheck{
-				peer: p, arrivals: p.arrivals, validators: in.validators, format: m.view.Format,
+				peer: p, arrivals: p.arrivals, validators: in.validators, format: c.view.Format,
 				executed: standing{in.executed.Received, in.executed.Chain}, held: standing{in.held().sequence, in.chain()},
 			})
 			p.arrivals = nil
@@ -111,19 +127,22 @@ func (m *Machine) takeArrivals(proposing bool) (streams []*streamCheck) {
 }
 
 // keepFindings adds what has been checked to the inboxes, whose ledger may have moved on meanwhile.
-func (m *Machine) keepFindings(streams []*streamCheck) {
+func (c *carrier) keepFindings(streams []*streamCheck) {
 	for _, s := range streams {
 		p := s.peer
 		for _, a := range s.arrivals {
-			m.Budget.Release(a.from.Key, a.size)
-			// One check for each block takes the ledger forward. An honest carrier could not pay for that with every short gap.
-			if a.err == nil && a.checks > 0 && p.checkedAt < m.view.Height {
-				a.checks, p.checkedAt = a.checks-1, m.view.Height
+			c.Budget.Release(a.from.Key, a.size)
+			if a.joined && a.err == nil {
+				a.checks = 0
 			}
-			m.Budget.Charge(a.from.Key, budget.Cost(a.checks)*budget.Certificate)
+			// One check for each block takes the ledger forward. An honest carrier could not pay for that with every short gap.
+			if a.err == nil && a.checks > 0 && p.checkedAt < c.view.Height {
+				a.checks, p.checkedAt = a.checks-1, c.view.Height
+			}
+			c.Budget.Charge(a.from.Key, budget.Cost(a.checks)*budget.Certificate)
 			// A faulty source can give an honest follower a delivery that conflicts with the leader's.
 			if a.err != nil && a.from.Ledger == p.name {
-				m.shun(a.from, a.err)
+				c.shun(a.from, a.err)
 			}
 			if a.err != nil || p.in.full() {
 				continue
@@ -137,27 +156,35 @@ func (m *Machine) keepFindings(streams []*streamCheck) {
 				p.in.extend(found.after, found.batches, evidence{a.GetCertificate(), a.GetHead(), a.GetLater()})
 			}
 			news := p.in.held() != before
-			m.answerCarrier(p, a, found.gap || news && len(a.GetLater()) > 0)
+			c.answerCarrier(p, a, found.gap || news && len(a.GetLater()) > 0)
 		}
 	}
 }
 
 // answerCarrier tells a carrier if more is wanted, or if it is out of date about who leads or what has been followed.
-func (m *Machine) answerCarrier(p *peer, a *arrival, more bool) {
-	if a.from.Ledger == p.name && (more || !m.leads() || len(a.GetHandovers()) > 0) {
-		m.tell(a.from.Key, m.position(p, more))
+func (c *carrier) answerCarrier(p *peer, a *arrival, more bool) {
+	if a.from.Ledger == p.name && (more || !c.leads() || len(a.GetHandovers()) > 0) {
+		c.tell(a.from.Key, c.position(p, more))
 	}
 }
 
-func (m *Machine) position(p *peer, wants bool) *relaypb.Position {
+func (c *carrier) position(p *peer, wants bool) *relaypb.Position {
 	received := p.in.received()
 	position := &relaypb.Position{
 		Received: &relaypb.Progress{Sequence: received.sequence, Epoch: received.epoch},
-		Leader:   uint32(m.leader),
+		Leader:   uint32(c.leader),
 		Latest:   p.in.latest(),
+<<<<<<< main
 		Current:  m.Current(),
 		Replayed: m.replayed(),
 		Epoch:    m.view.Validators.GetEpoch(),
+||||||| base
+		Current:  m.Current(),
+		Epoch:    m.view.Validators.GetEpoch(),
+=======
+		Current:  c.rollback.current(),
+		Epoch:    c.view.Validators.GetEpoch(),
+>>>>>>> theirs
 	}
 	if wants {
 		position.WantsAfter = new(p.in.held().sequence)
@@ -167,47 +194,47 @@ func (m *Machine) position(p *peer, wants bool) *relaypb.Position {
 
 // passOn gives the leader what a follower holds, once. It does so seldom, or else a faulty source could make the follower use
 // up its own budget with the leader.
-func (m *Machine) passOn(p *peer) {
+func (c *carrier) passOn(p *peer) {
 	in := &p.in
-	if m.leads() || !in.unproposed() || !m.due(in.passedAt.Add(retryEvery)) {
+	if c.leads() || !in.unproposed() || !c.due(in.passedAt.Add(retryEvery)) {
 		return
 	}
 	if delivery, end := in.delivery(in.proposed, pushBytes); delivery != nil {
-		in.proposed, in.passedAt = end, m.now
-		m.after(retryEvery)
-		m.send(m.toLeader(), mesh.Relay, &relaypb.Message{Body: &relaypb.Message_Delivery{Delivery: delivery}, Source: p.name})
+		in.proposed, in.passedAt = end, c.now
+		c.after(retryEvery)
+		c.send(c.toLeader(), mesh.Relay, &relaypb.Message{Body: &relaypb.Message_Delivery{Delivery: delivery}, Source: p.name})
 	}
 }
 
 // announceLeader tells all the validators of a source who leads here, since any of them may come to lead there.
-func (m *Machine) announceLeader(p *peer) {
-	if m.seat >= 0 && p.in.executed.Received > 0 {
-		m.send(m.others(m.Validators(p.name).GetValidators()), mesh.Relay,
-			&relaypb.Message{Body: &relaypb.Message_Position{Position: m.position(p, false)}})
+func (c *carrier) announceLeader(p *peer) {
+	if c.seat >= 0 && (p.in.executed.Received > 0 || c.caughtUp && rule.PlacedLeaders.In(c.view.Format)) {
+		c.send(c.others(c.Validators(p.name).GetValidators()), mesh.Relay,
+			&relaypb.Message{Body: &relaypb.Message_Position{Position: c.position(p, false)}})
 	}
 }
 
 // awaitStream returns the leader's wait for what is held of a stream.
-func (m *Machine) awaitStream(in *inbox) *pool.Wait {
+func (c *carrier) awaitStream(in *inbox) *pool.Wait {
 	if !in.holding() || in.early() {
 		in.wait = pool.Wait{}
 	} else if in.wait.Since.IsZero() || in.received().covers(in.awaited) {
-		in.awaited, in.wait = in.held(), m.beginWait()
+		in.awaited, in.wait = in.held(), c.beginWait()
 	}
 	return &in.wait
 }
 
 // takeDeliveries returns the deliveries for the next block. It stops once they fill its room, and they never encode to more than
 // a limit.
-func (m *Machine) takeDeliveries(limit int) (deliveries []*wire.Delivery, ends map[*peer]progress) {
+func (c *carrier) takeDeliveries(limit int) (deliveries []*wire.Delivery, ends map[*peer]progress) {
 	const framing = 8
 	ends = map[*peer]progress{}
-	room := min(m.links.room, limit*3/4)
-	first := min(1, len(m.peers))
-	for _, p := range m.peers {
+	room := min(c.links.room, limit*3/4)
+	first := min(1, len(c.peers))
+	for _, p := range c.peers {
 		p.usualBytes = p.usualBytes * 7 / 8
 	}
-	for n, p := range m.peers {
+	for n, p := range c.peers {
 		if room <= 0 || len(deliveries) == limits.Deliveries {
 			first = n // Those that have had no turn begin the next block.
 			break
@@ -221,6 +248,28 @@ func (m *Machine) takeDeliveries(limit int) (deliveries []*wire.Delivery, ends m
 			deliveries, ends[p], p.in.proposed = append(deliveries, delivery), end, end
 		}
 	}
-	m.peers = append(m.peers[first:], m.peers[:first]...)
+	c.peers = append(c.peers[first:], c.peers[:first]...)
 	return deliveries, ends
+}
+
+// observeDeliveries divides the time for which each stream has waited for a proposal at the moment when the block opened.
+func (c *carrier) observeDeliveries(made proposal, openedAt time.Time) {
+	for _, p := range c.peers {
+		if _, taken := made.ends[p]; taken && !p.urgentSince.IsZero() {
+			opened := later(p.urgentSince, openedAt)
+			c.observe("wait", opened.Sub(p.urgentSince))
+			c.observe("check", made.at.Sub(opened))
+		}
+		p.urgentSince = time.Time{}
+		if i := slices.IndexFunc(p.arrivals, func(a *arrival) bool { return !a.patient }); i >= 0 {
+			p.urgentSince = p.arrivals[i].at
+		}
+	}
+}
+
+// reoffer forgets how far the streams have been proposed.
+func (c *carrier) reoffer() {
+	for _, p := range c.peers {
+		p.in.proposed = progress{}
+	}
 }

@@ -32,6 +32,8 @@ const (
 )
 
 type sifter struct {
+	*core
+
 	waryUntil time.Time
 	sifting   bool
 }
@@ -73,30 +75,30 @@ func (in *inputs) weighStaleBatches(b Block, before, settled *ledger.View) {
 	}
 }
 
-func (m *Machine) beware() {
-	m.sifter.waryUntil = m.now.Add(waryFor)
-	m.pool.Beware(true)
+func (s *sifter) beware() {
+	s.waryUntil = s.now.Add(waryFor)
+	s.pool.Beware(true)
 }
 
 // followRepeats takes note of the old inputs in a block that has just been executed.
-func (m *Machine) followRepeats(in inputs) {
+func (s *sifter) followRepeats(in inputs) {
 	if in.stale > in.staleBatches {
-		m.pool.ExcuseRepeats(m.now)
+		s.pool.ExcuseRepeats(s.now)
 	}
 	if in.padded() {
-		m.beware()
+		s.beware()
 	}
 }
 
 // replayedQueries counts a block's queries that have expired, or that this leader is sure to remember from an earlier block.
 // The ledger does not remember them.
-func (m *Machine) replayedQueries(b Block) (count, bytes int) {
+func (j *judge) replayedQueries(b Block) (count, bytes int) {
 	if b.Result.Skipped {
 		return 0, 0
 	}
 	seen := map[[32]byte]bool{}
 	for _, query := range b.Decoded.Queries {
-		if query.ExpiresMs < b.Result.View.TimeMs || seen[query.Claim.Digest] || m.pool.LatelyDelivered(query.Raw, m.judge.began) {
+		if query.ExpiresMs < b.Result.View.TimeMs || seen[query.Claim.Digest] || j.pool.LatelyDelivered(query.Raw, j.began) {
 			count, bytes = count+1, bytes+len(query.Raw)
 		}
 		seen[query.Claim.Digest] = true
@@ -105,53 +107,53 @@ func (m *Machine) replayedQueries(b Block) (count, bytes int) {
 }
 
 // sift starts a Task that gives a wary validator's requests their verdicts.
-func (m *Machine) sift() {
-	s := &m.sifter
-	wary := m.now.Before(s.waryUntil)
-	if m.pool.Beware(wary); !wary || s.sifting {
+func (s *sifter) sift() {
+	wary := s.now.Before(s.waryUntil)
+	s.pool.Beware(wary)
+	if !wary || s.sifting {
 		return
 	}
-	verdicts := m.pool.Unsifted(offerRequests)
+	verdicts := s.pool.Unsifted(offerRequests)
 	if len(verdicts) == 0 {
 		return
 	}
 	s.sifting = true
-	soonMs, view := max(m.view.TimeMs, m.Clock().UnixMilli())+expiringSoon.Milliseconds(), m.view
-	m.start(func() {
+	soonMs, view := max(s.view.TimeMs, s.Clock().UnixMilli())+expiringSoon.Milliseconds(), s.view
+	s.start(func() {
 		for i, v := range verdicts {
-			verdicts[i].Subject = m.subjectOf(v.Request, soonMs, view)
+			verdicts[i].Subject = s.subjectOf(v.Request, soonMs, view)
 		}
 	}, func() {
 		s.sifting = false
 		for i, v := range verdicts {
-			if v.Kind == pool.Query && m.pool.DeliveredAfter(v.Raw, 0) {
+			if v.Kind == pool.Query && s.pool.DeliveredAfter(v.Raw, 0) {
 				verdicts[i].Subject = ""
 			}
 		}
-		repeats, dropped := m.pool.Sift(verdicts)
+		repeats, dropped := s.pool.Sift(verdicts)
 		if repeats > 0 {
-			m.beware()
+			s.beware()
 		}
-		for seat, count := range dropped[:m.view.Validators.Seats()] {
-			m.Budget.Charge(keyOf(m.view.Validators, seat), budget.Cost(count)*budget.Signature)
+		for seat, count := range dropped[:s.view.Validators.Seats()] {
+			s.Budget.Charge(keyOf(s.view.Validators, seat), budget.Cost(count)*budget.Signature)
 		}
 	})
 }
 
 // subjectOf names what a request would use up, or returns "" if a block would count it as old.
-func (m *Machine) subjectOf(r pool.Request, soonMs int64, view *ledger.View) string {
+func (s *sifter) subjectOf(r pool.Request, soonMs int64, view *ledger.View) string {
 	switch r.Kind {
 	case pool.Call:
-		call, err := request.ParseCall(m.Consortium, r.Raw)
-		if err == nil && (!call.DryRun || call.ExpiresMs >= soonMs) && m.Starts(call) {
+		call, err := request.ParseCall(s.Consortium, r.Raw)
+		if err == nil && (!call.DryRun || call.ExpiresMs >= soonMs) && s.Starts(call) {
 			return r.Submitter + "/" + call.Id + "/" + strconv.FormatBool(call.DryRun)
 		}
 	case pool.Query:
-		if query, err := request.ParseQuery(m.Consortium, r.Raw); err == nil && query.ExpiresMs >= soonMs {
+		if query, err := request.ParseQuery(s.Consortium, r.Raw); err == nil && query.ExpiresMs >= soonMs {
 			return string(query.Claim.Digest[:])
 		}
 	case pool.Decree:
-		if decree, err := request.ParseDecree(m.Consortium, r.Raw); err == nil && view.Awaits(decree) {
+		if decree, err := request.ParseDecree(s.Consortium, r.Raw); err == nil && view.Awaits(decree) {
 			if decree.StaysOpen() {
 				return string(decree.Digest[:])
 			}

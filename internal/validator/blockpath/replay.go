@@ -45,8 +45,12 @@ type Record struct {
 
 // replay is the state of that comparison.
 type replay struct {
-	// behind is set from when the engine is found catching up until the first block after that.
-	behind bool
+	*core
+	certifier *certifier
+	fitness   *fitness
+
+	// catchingUp is set from when the engine is found catching up until the first block after that.
+	catchingUp bool
 	// withheld are the rounds whose shares have not been released, oldest first.
 	withheld []*withheld
 	// answered is the height below which each peer has sent all the certificates that it had.
@@ -68,10 +72,10 @@ type withheld struct {
 }
 
 // withhold takes charge of a round's share if the block may have been executed before, and reports whether it has.
-func (m *Machine) withhold(r *round, record Record, share *nodepb.Share) bool {
-	p := &m.replay
-	replayed := p.behind || len(p.withheld) > 0 || record.Signed != nil || record.Certificate != nil
-	if p.behind = !m.caughtUp; !replayed {
+func (p *replay) withhold(r *round, record Record, share *nodepb.Share) bool {
+	replayed := p.catchingUp || len(p.withheld) > 0 || record.Signed != nil || record.Certificate != nil
+	p.catchingUp = !p.caughtUp
+	if !replayed {
 		return false
 	}
 	if bytes.Equal(record.Certificate.GetHeader(), r.header) {
@@ -83,48 +87,51 @@ func (m *Machine) withhold(r *round, record Record, share *nodepb.Share) bool {
 }
 
 // record has the engine sync a digest, and then goes on.
-func (m *Machine) record(signed order.Signed, then func()) {
-	m.out.Signed, m.replay.unrecorded = append(m.out.Signed, signed), append(m.replay.unrecorded, then)
+func (p *replay) record(signed order.Signed, then func()) {
+	began := p.now
+	p.out.Signed, p.unrecorded = append(p.out.Signed, signed), append(p.unrecorded, func() {
+		p.fitness.noteSync(p.now.Sub(began))
+		then()
+	})
 }
 
-// Recorded says that so many more of the digests in Output.Signed are on disk.
-func (m *Machine) Recorded(now time.Time, count int) {
-	m.now = now
-	for ; count > 0 && m.out.Err == nil; count-- {
-		then := m.replay.unrecorded[0]
-		m.replay.unrecorded = m.replay.unrecorded[1:]
+func (p *replay) synced(count int) {
+	for ; count > 0 && p.out.Err == nil; count-- {
+		then := p.unrecorded[0]
+		p.unrecorded = p.unrecorded[1:]
 		then()
 	}
 }
 
 // release lets a round's share go, once it has been recorded.
-func (m *Machine) release(r *round, share *nodepb.Share, reading *wire.Reading) {
-	p := &m.replay
-	m.record(order.Signed{Height: r.height, Digest: r.digest[:]}, func() {
-		if r.own = share; r.result.Header.GetNext() != nil && r.height > m.certifier.height+1 {
-			r.own, r.deferred = nil, share
-		}
-		if m.share(r, reading); r.height == p.lastReleased {
+func (p *replay) release(r *round, share *nodepb.Share, reading *wire.Reading) {
+	letGo := func() {
+		p.certifier.adoptShare(r, share, reading)
+		if r.height == p.lastReleased {
 			// The leader may not be known yet. To ask again at every block would use up this validator's budget with its peers.
-			m.showShares(&nodepb.Notice{})
-			p.releasedAt = m.now
+			p.certifier.showShares(&nodepb.Notice{})
+			p.releasedAt = p.now
 		}
-	})
+	}
+	if r.anticipation != nil {
+		r.anticipation.onceRecorded(letGo)
+	} else {
+		p.record(order.Signed{Height: r.height, Digest: r.digest[:]}, letGo)
+	}
 }
 
 // checkReplay releases the shares that may go, and stops the validator if it has computed something else than before.
-func (m *Machine) checkReplay() {
-	p := &m.replay
-	p.behind = p.behind || !m.caughtUp
-	for ; len(p.withheld) > 0 && m.out.Err == nil; p.withheld = p.withheld[1:] {
+func (p *replay) checkReplay() {
+	p.catchingUp = p.catchingUp || !p.caughtUp
+	for ; len(p.withheld) > 0 && p.out.Err == nil; p.withheld = p.withheld[1:] {
 		w := p.withheld[0]
 		if w.certificate != nil {
 			continue
 		}
-		heard, contradiction := m.heardPeers(w.round), m.contradiction(w)
+		heard, contradiction := p.heardPeers(w.round), p.contradiction(w)
 		if heard && contradiction == nil {
-			m.release(w.round, w.share, nil)
-			p.lastReleased, p.releasedAt = w.height, m.now
+			p.release(w.round, w.share, nil)
+			p.lastReleased, p.releasedAt = w.height, p.now
 			continue
 		}
 		stay := unheardFor
@@ -132,35 +139,34 @@ func (m *Machine) checkReplay() {
 			stay = stuckAfter // It is sure, but the others may still need its certificates.
 		}
 		// If the others have dropped the certificate, asking again leads to a snapshot.
-		if contradiction != nil && (w.Certificate != nil || w.gone() <= w.set.Faulty()) && m.due(w.at.Add(stay)) {
-			m.fail(contradiction)
+		if contradiction != nil && (w.Certificate != nil || w.gone() <= w.set.Faulty()) && p.due(w.at.Add(stay)) {
+			p.fail(contradiction)
 		}
-		if w.candidate() == nil && m.due(p.askAt) {
-			p.askAt = m.after(retryEvery)
-			m.ask(w.round)
+		if w.candidate() == nil && p.due(p.askAt) {
+			p.askAt = p.after(retryEvery)
+			p.certifier.ask(w.round)
 		}
 		break
 	}
 }
 
 // heardPeers reports whether the peers have had their chance to show a certificate of a round.
-func (m *Machine) heardPeers(r *round) bool {
-	p := &m.replay
+func (p *replay) heardPeers(r *round) bool {
 	seats := 1
-	for _, key := range m.others(r.set.GetValidators()) {
+	for _, key := range p.others(r.set.GetValidators()) {
 		if p.answered[key] > r.height {
 			seats++
 		}
 	}
 	if seats >= r.set.Quorum() && p.quorumAt.IsZero() {
-		p.quorumAt = m.now
+		p.quorumAt = p.now
 	}
-	return r.candidate() == nil && !m.certifier.checking &&
-		(seats == r.set.Seats() || seats >= r.set.Quorum() && m.due(p.quorumAt.Add(stragglersFor)))
+	return r.candidate() == nil && !p.certifier.checking &&
+		(seats == r.set.Seats() || seats >= r.set.Quorum() && p.due(p.quorumAt.Add(stragglersFor)))
 }
 
 // contradiction returns why the validator's own record forbids it to sign a header, or nil.
-func (m *Machine) contradiction(w *withheld) error {
+func (p *replay) contradiction(w *withheld) error {
 	if w.Certificate != nil {
 		digest := certify.HeaderDigest(w.Certificate.GetHeader())
 		return w.replayedOtherwise("was certified", digest[:])
@@ -169,13 +175,13 @@ func (m *Machine) contradiction(w *withheld) error {
 		return nil
 	}
 	dissenters := 0
-	for digest, seats := range w.camps() {
+	for digest, seats := range w.camps(finalOnly) {
 		if digest != string(w.Signed) {
 			dissenters += len(seats)
 		}
 	}
 	// The blocks that were executed while the split lasted are split too.
-	declared := m.SplitAt != 0 && m.SplitAt <= w.height && w.height-m.SplitAt < Window
+	declared := p.SplitAt != 0 && p.SplitAt <= w.height && w.height-p.SplitAt < Window
 	if dissenters >= w.set.Quorum() || declared && dissenters > w.set.Faulty() {
 		return nil
 	}
@@ -203,13 +209,10 @@ func (p *replay) recorded(from uint64) (shares []*nodepb.Share) {
 }
 
 // underWay reports whether the archive may have certificates of heights that have not been certified again.
-func (p *replay) underWay() bool { return p.behind || len(p.withheld) > 0 }
+func (p *replay) underWay() bool { return p.catchingUp || len(p.withheld) > 0 }
 
 func (p *replay) noteAnswer(from mesh.Key, below uint64) {
 	if p.underWay() && below > 0 {
 		p.answered[from] = max(p.answered[from], below)
 	}
 }
-
-// Withholds reports whether the validator is keeping its shares back, after a restart or a restore.
-func (m *Machine) Withholds() bool { return len(m.replay.withheld) > 0 }

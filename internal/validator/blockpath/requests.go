@@ -8,8 +8,14 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/ledger"
+<<<<<<< main
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
+||||||| base
+	"harbourline.example/calltree/internal/protocol/request"
+=======
+	"harbourline.example/calltree/internal/protocol/limits"
+>>>>>>> theirs
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/pool"
@@ -25,51 +31,98 @@ const (
 
 var errFalseRequest = errors.New("it forwarded a request whose signature is false")
 
-// Submit takes requests from this validator's clients, and reports for each whether there was room for it.
-func (m *Machine) Submit(now time.Time, requests []pool.Request) []bool {
-	m.now, m.certifier.clientsAt = now, now
+// intake takes requests from clients and from other validators into the pool, and passes them on to the leader.
+type intake struct {
+	*core
+	sifter  *sifter
+	links   *links
+	carrier *carrier
+
+	admission admission
+	// passAt is when requests may next be passed to the leader, and showAt when late ones may be shown to the other validators.
+	passAt, showAt time.Time
+	// early has each seat's last offer of decrees from a block that this validator has yet to execute.
+	early [limits.MostSeats]earlyOffer
+}
+
+type earlyOffer struct {
+	from mesh.Peer
+	*nodepb.Offer
+}
+
+func (t *intake) newLeader() {
+	t.pool.NewLeader(t.now)
+	t.admission.throttle.NewLeader()
+}
+
+func (t *intake) submit(requests []pool.Request) []bool {
 	taken := make([]bool, len(requests))
 	for i, r := range requests {
+<<<<<<< main
 		if !m.admits(r) || !m.pool.Add(now, pool.Client, r) {
 			continue
 		}
 		if taken[i] = true; r.Kind == pool.Call {
 			m.admission.throttle.Take(r.Submitter)
+||||||| base
+		if r.Kind == pool.Call && !m.admission.throttle.HasRoom(r.Submitter) || !m.pool.Add(now, pool.Client, r) {
+			continue
+		}
+		if taken[i] = true; r.Kind == pool.Call {
+			m.admission.throttle.Take(r.Submitter)
+=======
+		before := t.pool.Len()
+		taken[i] = t.admits(r) && t.pool.Add(t.now, pool.Client, r) || t.pool.Has(r.Raw)
+		if t.pool.Len() > before {
+			t.admission.take(r)
+>>>>>>> theirs
 		}
 	}
 	return taken
 }
 
 // admits judges a decree again, since the caller may have done so by another block than this validator's last.
+<<<<<<< main
 func (m *Machine) admits(r pool.Request) bool {
 	if r.Kind == pool.Decree {
 		_, ok := m.parse(r.Kind, r.Raw, m.view)
 		return ok
 	}
 	return r.Kind != pool.Call || m.admission.throttle.HasRoom(r.Submitter)
+||||||| base
+=======
+func (t *intake) admits(r pool.Request) bool {
+	if r.Kind == pool.Decree {
+		_, ok := t.parse(r.Kind, r.Raw, t.view)
+		return ok
+	}
+	if r.Kind == pool.Call && t.pool.DeliveredAfter(r.Raw, 0) {
+		t.admission.throttle.Refund(t.now)
+	}
+	return t.admission.hasRoom(t.now, r)
+>>>>>>> theirs
 }
 
 // passRequests gives the leader what a follower holds, once, and as fast as blocks take it. More would only wait there, and
 // the follower's votes would wait behind it on the way.
 //
 // The leader checks each offer before it reads on, and that has a fixed cost. So requests that come close together share offers.
-func (m *Machine) passRequests() {
-	l := &m.links
-	for m.pool.Unproposed() && m.pool.Proposed() < l.window() && m.leader >= 0 && !m.leads() && m.due(l.passAt) {
-		m.forward(m.pool.Propose(offerRequests, l.window()-m.pool.Proposed()), m.toLeader())
-		l.passAt = later(l.passAt, m.now.Add(-m.Gap())).Add(m.Gap() / offersPerGap)
+func (t *intake) passRequests() {
+	for t.pool.Unproposed() && t.pool.Proposed() < t.links.window() && t.leader >= 0 && !t.leads() && t.due(t.passAt) {
+		t.forward(t.pool.Propose(offerRequests, t.links.window()-t.pool.Proposed()), t.toLeader())
+		t.passAt = later(t.passAt, t.now.Add(-t.pace.gap())).Add(t.pace.gap() / offersPerGap)
 	}
 }
 
-func (m *Machine) forward(requests []pool.Request, to []mesh.Key) {
+func (t *intake) forward(requests []pool.Request, to []mesh.Key) {
 	for len(requests) > 0 && len(to) > 0 {
 		count := 0
 		for size := 0; count < min(len(requests), offerRequests) && size < offerBytes; count++ {
 			size += len(requests[count].Raw)
 		}
-		offer := &nodepb.Offer{Height: m.view.Height}
+		offer := &nodepb.Offer{Height: t.view.Height}
 		offer.Calls, offer.Queries, offer.Decrees = byKind(requests[:count])
-		m.send(to, mesh.Pool, offer)
+		t.send(to, mesh.Pool, offer)
 		requests = requests[count:]
 	}
 }
@@ -80,40 +133,47 @@ func (m *Machine) forward(requests []pool.Request, to []mesh.Key) {
 //
 // All queues are late together when a leader stalls, and the votes that would end the stall wait behind whatever is shown. So
 // the oldest go first, a little at a time, and take no more than a quarter of a slow uplink.
-func (m *Machine) spread() {
+func (t *intake) spread() {
 	type lateQueue struct {
 		*pool.Queue
 		since time.Time
 	}
 	var queues []lateQueue
-	for q, wait := range m.pool.Oldest {
+	for q, wait := range t.pool.Oldest {
 		waited := max(wait.ShownAt.Sub(wait.Since), 0)
-		if m.due(later(wait.Since.Add(2*waited+m.patience()), m.links.showAt)) {
+		if t.due(later(wait.Since.Add(2*waited+t.patience()), t.showAt)) {
 			queues = append(queues, lateQueue{q, wait.Since})
 		}
 	}
 	if len(queues) == 0 {
 		return
 	}
-	m.beware() // The leader may have found them to be repeats.
+	t.sifter.beware() // The leader may have found them to be repeats.
 	slices.SortStableFunc(queues, func(a, b lateQueue) int { return a.since.Compare(b.since) })
 	var late []pool.Request
 	bytes := 0
 	for ; len(queues) > 0 && bytes < pool.LeastRoom; queues = queues[1:] {
-		for _, r := range queues[0].Show(m.now, pool.LeastRoom) {
+		for _, r := range queues[0].Show(t.now, pool.LeastRoom) {
 			late, bytes = append(late, r), bytes+len(r.Raw)
 		}
 	}
-	m.links.showAt = m.after(time.Duration(bytes) * 2 * perLargeByte)
+	t.showAt = t.after(time.Duration(bytes) * 2 * perLargeByte)
 	outdated := func(r pool.Request) bool {
-		_, ok := m.parse(r.Kind, r.Raw, m.view)
+		_, ok := t.parse(r.Kind, r.Raw, t.view)
 		return !ok
 	}
 	if slices.ContainsFunc(late, outdated) {
+<<<<<<< main
 		m.out.Dropped = append(m.out.Dropped, m.pool.Drop(outdated)...)
+||||||| base
+		m.pool.Drop(outdated)
+=======
+		t.out.Dropped = append(t.out.Dropped, t.pool.Drop(outdated)...)
+>>>>>>> theirs
 	}
-	if late = slices.DeleteFunc(late, outdated); len(late) > 0 {
-		m.forward(late, m.otherSeats())
+	late = slices.DeleteFunc(late, outdated)
+	if len(late) > 0 {
+		t.forward(late, t.otherSeats())
 	}
 }
 
@@ -123,45 +183,55 @@ type claimed struct {
 	claims []identity.Claim
 }
 
-func (m *Machine) takeOffer(from mesh.Peer, offer *nodepb.Offer) {
-	origin := pool.Origin(m.view.Validators.Seat(from.Key[:]))
+func (t *intake) takeOffer(from mesh.Peer, offer *nodepb.Offer) {
+	origin := pool.Origin(t.view.Validators.Seat(from.Key[:]))
 	if origin < 0 || countItems(offer) > offerRequests {
 		return
 	}
+<<<<<<< main
 	if len(offer.Decrees) > 0 && offer.GetHeight() > m.view.Height {
 		m.earlyOffers[origin] = earlyOffer{from, &nodepb.Offer{Height: offer.Height, Decrees: slices.Clone(offer.Decrees)}}
 	}
 	known := func(raw []byte) bool { return m.pool.Has(raw) || m.pool.DeliveredAfter(raw, offer.GetHeight()) }
+||||||| base
+	known := func(raw []byte) bool { return m.pool.Has(raw) || m.pool.DeliveredAfter(raw, offer.GetHeight()) }
+=======
+	if len(offer.Decrees) > 0 && offer.GetHeight() > t.view.Height {
+		t.early[origin] = earlyOffer{from, &nodepb.Offer{Height: offer.Height, Decrees: slices.Clone(offer.Decrees)}}
+	}
+	known := func(raw []byte) bool { return t.pool.Has(raw) || t.pool.DeliveredAfter(raw, offer.GetHeight()) }
+>>>>>>> theirs
 	kinds := [...][][]byte{
 		pool.Call:   slices.DeleteFunc(offer.Calls, known),
 		pool.Query:  slices.DeleteFunc(offer.Queries, known),
 		pool.Decree: slices.DeleteFunc(offer.Decrees, known),
 	}
-	view := m.view
+	view := t.view
 	var offered, forged []claimed
-	m.start(func() {
+	t.start(func() {
 		for kind, raws := range kinds {
 			for _, raw := range raws {
-				if c, ok := m.parse(pool.Kind(kind), raw, view); ok {
+				if c, ok := t.parse(pool.Kind(kind), raw, view); ok {
 					offered = append(offered, c)
 				}
 			}
 		}
-		offered, forged = identity.Sift(m.Verifier.Signatures, offered, func(c claimed) []identity.Claim { return c.claims })
+		offered, forged = identity.Sift(t.Verifier.Signatures, offered, func(c claimed) []identity.Claim { return c.claims })
 	}, func() {
-		m.bill(budget.Cost(len(kinds[pool.Call])+len(kinds[pool.Query])+len(kinds[pool.Decree])-len(offered)) * budget.Signature)
+		t.bill(budget.Cost(len(kinds[pool.Call])+len(kinds[pool.Query])+len(kinds[pool.Decree])-len(offered)) * budget.Signature)
 		if len(forged) > 0 {
-			m.shun(from, errFalseRequest)
+			t.shun(from, errFalseRequest)
 		}
 		for _, c := range offered {
 			// A block may have brought it meanwhile.
-			if known(c.Raw) || !m.pool.Add(m.now, origin, c.Request) {
-				m.bill(budget.Cost(len(c.claims)) * budget.Signature)
+			if known(c.Raw) || !t.pool.Add(t.now, origin, c.Request) {
+				t.bill(budget.Cost(len(c.claims)) * budget.Signature)
 			}
 		}
 	})
 }
 
+<<<<<<< main
 // earlyOffer is a seat's last offer of decrees from a block that this validator had yet to execute.
 type earlyOffer struct {
 	from mesh.Peer
@@ -185,29 +255,61 @@ func (m *Machine) takeEarlyOffers() {
 // release may offer one that this release does not take in the ledger's format.
 func (m *Machine) parse(kind pool.Kind, raw []byte, view *ledger.View) (claimed, bool) {
 	c, name := claimed{Request: pool.Request{Kind: kind, Raw: raw}}, ""
+||||||| base
+// parse accepts a request that is for this ledger, and under its submitter's key or those of a quorum.
+func (m *Machine) parse(kind pool.Kind, raw []byte, view *ledger.View) (claimed, bool) {
+	c, name := claimed{Request: pool.Request{Kind: kind, Raw: raw}}, ""
+=======
+// takeEarlyOffers judges decrees again once this validator is level with their sender. The blocks between may have switched the
+// format, or enacted the proposal before.
+func (t *intake) takeEarlyOffers() {
+	for seat, early := range t.early {
+		if early.Offer != nil && early.Height <= t.view.Height {
+			t.early[seat], t.payer = earlyOffer{}, early.from.Key
+			t.takeOffer(early.from, early.Offer)
+			t.payer = mesh.Key{}
+		}
+	}
+}
+
+// parse accepts a request that is for this ledger, and under its submitter's key or those of a quorum.
+func (t *intake) parse(kind pool.Kind, raw []byte, view *ledger.View) (claimed, bool) {
+	c, name, keys := claimed{Request: pool.Request{Kind: kind, Raw: raw}}, "", view.KeysAt(0)
+>>>>>>> theirs
 	switch kind {
 	case pool.Call:
+<<<<<<< main
 		if call, err := view.Parsers().Call(m.Consortium, raw); err == nil && (m.TakesAll || rule.FitToRun.In(view.Format)) {
+||||||| base
+		if call, err := view.Parsers().Call(m.Consortium, raw); err == nil {
+=======
+		call, err := view.Parsers().Call(t.Consortium, raw)
+		if err == nil && keys.Consent(call.Signers[0], call.Call, call.Claims[0].Signature) == nil {
+>>>>>>> theirs
 			name, c.Submitter, c.claims = call.Ledger, call.Signers[0], call.Claims
 		}
 	case pool.Query:
-		if query, err := view.Parsers().Query(m.Consortium, raw); err == nil {
-			name, c.Submitter, c.claims = query.Ledger, query.Signer, []identity.Claim{query.Claim}
+		if query, err := view.Parsers().Query(t.Consortium, raw); err == nil && keys.MayAsk(query) == nil {
+			name, c.Submitter, c.claims = query.Ledger, query.Share(), []identity.Claim{query.Claim}
 		}
 	case pool.Decree:
+<<<<<<< main
 		decree, err := view.Parsers().Decree(m.Consortium, raw)
 		if err == nil && view.Answers(decree) && decree.FitsFormat(view.Format) && (m.TakesAll || view.CheckTaken(decree) == nil) &&
 			view.CheckDecree(decree, m.Speaks) == nil {
+||||||| base
+		decree, err := view.Parsers().Decree(m.Consortium, raw)
+		if err == nil && view.Answers(decree) && decree.FitsFormat(view.Format) &&
+			view.CheckUpgrade(decree.Proposal, m.Speaks) == nil {
+=======
+		decree, err := view.Parsers().Decree(t.Consortium, raw)
+		if err == nil && view.Answers(decree) && decree.FitsFormat(view.Format) &&
+			view.CheckUpgrade(decree.Proposal, t.Speaks) == nil {
+>>>>>>> theirs
 			name, c.claims = decree.Ledger, decree.Claims
 		}
 	}
-	return c, name == m.name &&
-		(kind == pool.Decree || view.Members[c.Submitter].HasKey(c.claims[0].Signature.PublicKey))
-}
-
-func (m *Machine) isUpgrade(raw []byte) bool {
-	decree, err := request.ParseDecree(m.Consortium, raw)
-	return err == nil && decree.GetUpgrade() != nil
+	return c, name == t.name
 }
 
 func byKind(requests []pool.Request) (calls, queries, decrees [][]byte) {
@@ -234,7 +336,7 @@ func executedRequests(b Block) []pool.Request {
 		requests = append(requests, pool.Request{Kind: pool.Call, Submitter: call.Signers[0], Raw: call.Raw})
 	}
 	for _, query := range block.Queries {
-		requests = append(requests, pool.Request{Kind: pool.Query, Submitter: query.Signer, Raw: query.Raw})
+		requests = append(requests, pool.Request{Kind: pool.Query, Submitter: query.Share(), Raw: query.Raw})
 	}
 	for _, decree := range block.Decrees {
 		requests = append(requests, pool.Request{Kind: pool.Decree, Raw: decree.Raw})

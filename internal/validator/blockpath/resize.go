@@ -35,66 +35,86 @@ type resize struct {
 }
 
 // awaitsSeats reports whether a change of size waits for nothing but the readings of the seats that stay.
+<<<<<<< main
 func (m *Machine) awaitsSeats() bool {
 	rotation := m.view.Rotation
 	return rotation.Resizes() && !m.view.RotationHeld && (rotation.Newcomer == nil || m.rotation.newcomer != nil)
+||||||| base
+func (m *Machine) awaitsSeats() bool {
+	rotation := m.view.Rotation
+	return rotation.Resizes() && (rotation.Newcomer == nil || m.rotation.newcomer != nil)
+=======
+func (r *rotation) awaitsSeats() bool {
+	rotation := r.view.Rotation
+	return rotation.Resizes() && (rotation.Newcomer == nil || r.newcomer != nil)
+>>>>>>> theirs
 }
 
-func (m *Machine) showReadiness() {
-	r := &m.rotation.resize
-	if m.awaitsSeats() && m.seat >= 0 && m.caughtUp && m.due(r.shownAt.Add(showEvery)) {
-		r.shownAt = m.now
-		m.after(showEvery)
-		m.report(m.otherSeats(), false)
+func (r *rotation) showReadiness() {
+	z := &r.resize
+	if r.awaitsSeats() && r.seat >= 0 && r.caughtUp && r.due(z.shownAt.Add(showEvery)) {
+		z.shownAt = r.now
+		r.after(showEvery)
+		r.clock.report(r.otherSeats(), false)
 	}
 }
 
 // hearReadiness checks a seat's reading, unless it has lately checked another.
-func (m *Machine) hearReadiness(seat int, from mesh.Peer, reading *wire.Reading) {
-	h := &m.rotation.resize.bySeat[seat]
-	if !m.view.Rotation.Resizes() || reading.GetHeight() < m.view.ResizingFrom || m.now.Sub(h.at) < showEvery/2 {
+func (r *rotation) hearReadiness(seat int, from mesh.Peer, reading *wire.Reading) {
+	h := &r.resize.bySeat[seat]
+	if !r.view.Rotation.Resizes() || reading.GetHeight() < r.view.ResizingFrom || r.now.Sub(h.at) < showEvery/2 {
 		return
 	}
-	h.at = m.now
+	h.at = r.now
 	var genuine bool
-	began := m.view.ResizingFrom
-	m.bill(budget.Signature)
-	m.start(func() { genuine = m.Verifier.Signatures([]identity.Claim{m.claimOf(reading)})[0] }, func() {
+	began := r.view.ResizingFrom
+	r.bill(budget.Signature)
+	r.start(func() { genuine = r.Verifier.Signatures([]identity.Claim{r.clock.claimOf(reading)})[0] }, func() {
 		if !genuine {
-			m.shun(from, errFalseReading)
-		} else if began == m.view.ResizingFrom {
+			r.shun(from, errFalseReading)
+		} else if began == r.view.ResizingFrom {
 			h.Reading, h.from = reading, from
-			m.followRotation()
+			r.followRotation()
 		}
 	})
 }
 
 // followResize finds the readings that would end the epoch.
-func (m *Machine) followResize() {
-	r := &m.rotation.resize
-	if r.from != m.view.ResizingFrom {
-		*r = resize{from: m.view.ResizingFrom}
+func (r *rotation) followResize() {
+	z := &r.resize
+	if z.from != r.view.ResizingFrom {
+		*z = resize{from: r.view.ResizingFrom}
 	}
-	r.quorum = nil
-	if !m.awaitsSeats() {
+	z.quorum = nil
+	if !r.awaitsSeats() {
 		return
 	}
+	next := r.view.Validators.After(r.view.Rotation)
+	// The first seat is about to lead, and its batches would be lost if it had no links.
+	if r.now.Sub(r.handedOverAt) < linkedAfter && r.view.Previous.Seat(next.Validators[0].NodeKey) < 0 {
+		return
+	}
+<<<<<<< main
 	next := m.view.Validators.After(m.view.Rotation)
 	// The first seat is about to lead, and its batches would be lost if it had no links.
 	if m.now.Sub(m.rotation.handedOverAt) < linkedAfter && m.view.Previous.Seat(next.Validators[0].NodeKey) < 0 {
 		return
 	}
+||||||| base
+	next := m.view.Validators.After(m.view.Rotation)
+=======
+>>>>>>> theirs
 	var ready []*wire.Reading
-	for _, h := range r.bySeat {
-		if h.Reading != nil && m.now.Sub(h.at) < shownFor && next.Seat(h.from.Key[:]) >= 0 {
+	for _, h := range z.bySeat {
+		if h.Reading != nil && r.now.Sub(h.at) < shownFor && next.Seat(h.from.Key[:]) >= 0 {
 			ready = append(ready, h.Reading)
 		}
 	}
-	if m.rotation.newcomer != nil {
-		ready = append(ready, m.rotation.newcomer)
+	if r.newcomer != nil {
+		ready = append(ready, r.newcomer)
 	}
 	if len(ready) >= next.Quorum() {
-		r.quorum = ready
+		z.quorum = ready
 	}
 }
 
@@ -103,19 +123,20 @@ func (m *Machine) reseat(before, after *wire.ValidatorSet) {
 	order.Reseat(m.clock.heard[:], before, after)
 	order.Reseat(m.clock.late[:], before, after)
 	order.Reseat(m.clock.proposed[:], before, after)
+	order.Reseat(m.fitness.handicaps[:], before, after)
 	order.Reseat(m.pace.stretches[:], before, after)
 }
 
 // announceResize shows a peer the latest handovers at once, if the size has just changed. The seat that led may have gone to
 // the last validator. Its number would then be no news, and the peer would go on sending to the leaver until that was overdue.
-func (m *Machine) announceResize(p *peer) {
-	view := m.tip.View
-	if !m.leads() || view.Previous.Seats() == view.Validators.Seats() {
+func (c *carrier) announceResize(p *peer) {
+	view := c.tip.View
+	if !c.leads() || view.Previous.Seats() == view.Validators.Seats() {
 		return
 	}
 	delivery := &wire.Delivery{Handovers: view.Handovers[max(len(view.Handovers)-deliveryHandovers, 0):]}
-	to := m.others(m.Validators(p.name).GetValidators())
-	m.send(to, mesh.Relay, &relaypb.Message{Body: &relaypb.Message_Delivery{Delivery: delivery}})
+	to := c.others(c.Validators(p.name).GetValidators())
+	c.send(to, mesh.Relay, &relaypb.Message{Body: &relaypb.Message_Delivery{Delivery: delivery}})
 }
 
 // withReadiness adds to a block's readings those that a rotation waits for. The ledger takes the last of a seat's readings for

@@ -17,6 +17,17 @@ import (
 // ErrRolledBack means that the whole ledger was put back to a point behind what a witness has seen of it.
 var ErrRolledBack = errors.New("this ledger has been rolled back")
 
+// rollback watches for proof that the whole ledger has been put back.
+type rollback struct {
+	*core
+	judge     *judge
+	certifier *certifier
+	replay    *replay
+	carrier   *carrier
+
+	timeline timeline
+}
+
 const timelineMoments = 1024
 
 // compareEvery is how often one certificate is looked up. Once is not enough, since that height may not have been published yet.
@@ -64,6 +75,7 @@ type sighting struct {
 }
 
 // checkRollback stops the machine if a peer shows a certificate of this ledger that is not in its history, and otherwise
+<<<<<<< main
 // goes on.
 func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn func()) {
 	header, err := certify.ParseHeader(m.Consortium, m.name, latest.GetHeader())
@@ -72,15 +84,35 @@ func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn f
 		validators = m.view.Certifiers(header, latest.GetSigners())
 	}
 	if validators == nil {
+||||||| base
+// goes on. Only the current epoch's keys are believed, since retired ones may have been kept.
+func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn func()) {
+	validators := m.view.Validators
+	header, err := certify.ParseHeader(m.Consortium, m.name, latest.GetHeader())
+	if err != nil || header.GetEpoch() != validators.GetEpoch() {
+=======
+// goes on. Only the current epoch's keys are believed, since retired ones may have been kept.
+func (r *rollback) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn func()) {
+	validators := r.view.Validators
+	header, err := certify.ParseHeader(r.Consortium, r.name, latest.GetHeader())
+	if err != nil || header.GetEpoch() != validators.GetEpoch() {
+>>>>>>> theirs
 		goOn()
 		return
 	}
 	prove := func() {
+<<<<<<< main
 		m.verifyShown(from, validators, latest, func() { m.fail(RolledBack(from.Ledger, header)) }, goOn)
+||||||| base
+		m.verifyShown(from, validators, latest, func() { m.fail(rolledBack(from.Ledger, header)) }, goOn)
+=======
+		r.verifyShown(from, validators, latest, func() { r.fail(rolledBack(from.Ledger, header)) }, goOn)
+>>>>>>> theirs
 	}
-	switch p := m.peer(from.Ledger); {
-	case m.timeline.excludes(header):
+	switch p := r.carrier.peer(from.Ledger); {
+	case r.timeline.excludes(header):
 		prove()
+<<<<<<< main
 	case !m.Current() && header.GetHeight() > max(m.view.Height, m.held.GetHeight()):
 		m.verifyShown(from, validators, latest, func() {
 			if m.Hold(m.now, from.Ledger, header); m.out.Err == nil {
@@ -89,30 +121,43 @@ func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn f
 		}, goOn)
 	case header.GetHeight() > m.certifier.first,
 		p != nil && p.compared == certify.HeaderDigest(latest.GetHeader()) && m.now.Sub(p.comparedAt) < compareEvery:
+||||||| base
+	case p == nil || header.GetHeight() > m.certifier.first || p.compared == certify.HeaderDigest(latest.GetHeader()):
+=======
+	case p == nil || header.GetHeight() > r.certifier.first,
+		p.compared == certify.HeaderDigest(latest.GetHeader()) && r.now.Sub(p.comparedAt) < compareEvery:
+>>>>>>> theirs
 		goOn()
 	default: // The timeline begins at this validator's start, and a lost batch may have reached the peer since then.
 		var ours []*wire.Certificate
 		var read int
-		m.start(func() { ours, read = m.Archived(header.GetHeight(), 1) }, func() {
-			if m.bill(budget.Lookup + budget.Read(read)); len(ours) > 0 && !bytes.Equal(ours[0].GetHeader(), latest.GetHeader()) {
+		r.start(func() { ours, read = r.Archived(header.GetHeight(), 1) }, func() {
+			r.bill(budget.Lookup + budget.Read(read))
+			if len(ours) > 0 && !bytes.Equal(ours[0].GetHeader(), latest.GetHeader()) {
 				prove()
 				return
 			}
+<<<<<<< main
 			if p != nil {
 				p.compared, p.comparedAt = certify.HeaderDigest(latest.GetHeader()), m.now
 			}
+||||||| base
+			p.compared = certify.HeaderDigest(latest.GetHeader())
+=======
+			p.compared, p.comparedAt = certify.HeaderDigest(latest.GetHeader()), r.now
+>>>>>>> theirs
 			goOn()
 		})
 	}
 }
 
 // verifyShown checks a certificate that a peer has shown, and goes on with one of two functions.
-func (m *Machine) verifyShown(from mesh.Peer, validators *wire.ValidatorSet, latest *wire.Certificate, valid, forged func()) {
+func (r *rollback) verifyShown(from mesh.Peer, validators *wire.ValidatorSet, latest *wire.Certificate, valid, forged func()) {
 	var err error
-	m.start(func() { _, err = certify.Open(m.Verifier, m.Consortium, validators, latest) }, func() {
+	r.start(func() { _, err = certify.Open(r.Verifier, r.Consortium, validators, latest) }, func() {
 		if err != nil {
 			if from.Key != (mesh.Key{}) {
-				m.shun(from, err)
+				r.shun(from, err)
 			}
 			forged()
 			return
@@ -127,31 +172,30 @@ func RolledBack(witness string, seen *wire.Header) error {
 		witness, seen.GetHeight(), time.UnixMilli(seen.GetTimeMs()).UTC().Format(time.RFC3339))
 }
 
-// Current reports whether this validator has executed again all that it had executed before it started, and its ledger
-// is making blocks. One that stands still may have a block under way with batches that this validator has never seen.
-func (m *Machine) Current() bool {
+func (r *rollback) current() bool {
 	const standsStillAfter = 2*heartbeatEvery + time.Second
-	return m.caughtUp && !m.replay.behind && m.now.Sub(m.judge.executedAt) < standsStillAfter
+	return r.caughtUp && !r.replay.catchingUp && r.now.Sub(r.judge.executedAt) < standsStillAfter
 }
 
 // askAboutRollback asks a peer's seats in turn, from this validator's start until an honest one that has caught up has
 // answered. A ledger that was put back by hand has nothing else to tell it so.
-func (m *Machine) askAboutRollback(p *peer) {
+func (c *carrier) askAboutRollback(p *peer) {
 	o, informed := &p.out, 0
-	o.follow(m.Validators(p.name))
+	o.follow(c.Validators(p.name))
 	for n := range o.seats {
 		if o.seats[n].informed {
 			informed++
 		}
 	}
-	if informed >= o.destination.Witnesses() || !m.due(o.askAt) {
+	if informed >= o.destination.Witnesses() || !c.due(o.askAt) {
 		return
 	}
 	o.asked++
-	o.askAt = m.after(silentEvery)
-	m.offer(p, m.seat+o.asked)
+	o.askAt = c.after(silentEvery)
+	c.offer(p, c.seat+o.asked)
 }
 
+<<<<<<< main
 // Shown takes a certificate of this ledger from a validator to which there is no link, such as one of a ledger that was
 // registered in a lost block. The mesh bounds how many of those are checked at once.
 func (m *Machine) Shown(now time.Time, ledger string, seen *wire.Certificate) {
@@ -207,15 +251,28 @@ func (m *Machine) Witnessed() bool {
 // LatestOf returns the newest certificate of another ledger that this validator has, or nil.
 func (m *Machine) LatestOf(ledger string) *wire.Certificate {
 	if p := m.peer(ledger); p != nil {
+||||||| base
+// Shown takes a certificate of this ledger from a validator to which there is no link, such as one of a ledger that was
+// registered in a lost block. The mesh bounds how many of those are checked at once.
+func (m *Machine) Shown(now time.Time, ledger string, seen *wire.Certificate) {
+	m.now = now
+	m.checkRollback(mesh.Peer{Ledger: ledger}, seen, func() {})
+}
+
+// LatestOf returns the newest certificate of another ledger that this validator has, or nil.
+func (m *Machine) LatestOf(ledger string) *wire.Certificate {
+	if p := m.peer(ledger); p != nil {
+=======
+func (c *carrier) latestOf(ledger string) *wire.Certificate {
+	if p := c.peer(ledger); p != nil {
+>>>>>>> theirs
 		return p.in.latest()
 	}
 	return nil
 }
 
-// HandoverOf returns the handover that ended an epoch of another ledger, or nil if none is kept. A ledger that is put back
-// to that epoch can check no later certificate.
-func (m *Machine) HandoverOf(ledger string, epoch uint64) *wire.Certificate {
-	p := m.peer(ledger)
+func (c *carrier) handoverOf(ledger string, epoch uint64) *wire.Certificate {
+	p := c.peer(ledger)
 	if p == nil {
 		return nil
 	}
@@ -225,8 +282,8 @@ func (m *Machine) HandoverOf(ledger string, epoch uint64) *wire.Certificate {
 			return kept[uint64(len(kept))-back]
 		}
 	}
-	if m.Followed != nil {
-		return m.Followed(ledger, epoch)
+	if c.Followed != nil {
+		return c.Followed(ledger, epoch)
 	}
 	return nil
 }

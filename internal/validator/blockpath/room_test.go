@@ -80,7 +80,7 @@ func TestPayloadsThatCompressWellEarnNoRoomForThoseThatDoNot(t *testing.T) {
 	for range 20 { // Six copies of each are sent at 100 Mbit/s.
 		packed := v.links.room / 20
 		took := v.links.latency + time.Duration(packed)*time.Microsecond/2
-		v.measure(Block{Seen: w.now, Began: w.now.Add(took), Packed: packed}, v.links.room)
+		v.links.measure(Block{Seen: w.now, Began: w.now.Add(took), Packed: packed}, v.links.room)
 	}
 	if v.links.room > 200_000 {
 		t.Fatalf("a block may now have %d bytes", v.links.room)
@@ -93,7 +93,7 @@ func TestABacklogOfBatchesCrossesOnceToALedgerWithSlowLinks(t *testing.T) {
 	w.forget()
 	var last string
 	for range 60 {
-		last = w.cash.seat(0).submit("alice", "fx put "+strings.Repeat("x", 60_000))
+		last = w.cash.seat(0).submit("alice", "fx put "+noise(60_000))
 	}
 	w.cash.await(last, 4*time.Second)
 	if w.wantNoComplaint(); w.bytes[mesh.Relay] > 60*60_000*3/2 {
@@ -169,7 +169,7 @@ func TestOldCallsBesideLargeBatchesDoNotCostALeaderItsWarnings(t *testing.T) {
 	leader, follower := w.fx.seat(0), w.fx.seat(3)
 	for range 60 {
 		leader.links.room = pool.LeastRoom
-		w.cash.await(w.cash.seat(0).submit("alice", "fx put "+strings.Repeat("x", 60_000)), time.Second)
+		w.cash.await(w.cash.seat(0).submit("alice", "fx put "+noise(60_000)), time.Second)
 	}
 	if follower.Stretch() < 60*ms {
 		t.Fatalf("the leader is no longer believed: the stretch is %v, and its own is %v", follower.Stretch(), leader.Stretch())
@@ -184,7 +184,7 @@ func TestSlowSyncsDoNotPassForSlowLinks(t *testing.T) {
 	for offered := 1000; offered < 1<<20; offered += offered / 50 { // The load rises slowly.
 		bytes := min(offered, v.links.room)
 		took := sync + time.Duration(bytes*(seven.Seats-1)*8/mbit)*time.Microsecond
-		v.measure(Block{Seen: w.now, Began: w.now.Add(took), Packed: bytes / 2}, bytes)
+		v.links.measure(Block{Seen: w.now, Began: w.now.Add(took), Packed: bytes / 2}, bytes)
 	}
 	if v.links.room < 400_000 {
 		t.Fatalf("a block may have only %d bytes", v.links.room)
@@ -232,7 +232,7 @@ func TestBlocksThatFollowCloseOnEachOtherStayShortOnSlowMachines(t *testing.T) {
 	var sending time.Duration
 	for range 30 {
 		sending, v.links.executedAt = time.Duration(v.links.room)*perLargeByte/2, w.now
-		v.measure(Block{Seen: w.now.Add(-latency), Began: w.now.Add(sending)}, v.links.room)
+		v.links.measure(Block{Seen: w.now.Add(-latency), Began: w.now.Add(sending)}, v.links.room)
 	}
 	if sending > limits.SuspectAfterMs*ms/5 {
 		t.Fatalf("a block takes %v to send", sending)
@@ -245,7 +245,7 @@ func TestAStallBeforeABurstIsNotTakenForTheLatencyOfItsBlocks(t *testing.T) {
 	v.links.latency = 150 * ms
 	for range 10 {
 		sending := time.Duration(v.links.room) * perLargeByte / 2
-		if v.measure(Block{Seen: w.now, Began: w.now.Add(sending)}, v.links.room); sending > leastPatience {
+		if v.links.measure(Block{Seen: w.now, Began: w.now.Add(sending)}, v.links.room); sending > leastPatience {
 			t.Fatalf("a block takes %v to send", sending)
 		}
 	}
@@ -260,7 +260,7 @@ func TestBlocksGrowOnFastLinksHoweverFarApartDistanceOrSyncsKeepThem(t *testing.
 		v.pace.trip, v.pace.stretch, v.links.executedAt = c.trip, 0, w.now
 		for range 25 { // The calls have 60 kB each.
 			block := Block{Seen: w.now.Add(-2 * c.apart), Began: w.now.Add(c.apart), Effort: c.sync}
-			v.measure(block, max(v.links.room/60_000, 1)*60_000)
+			v.links.measure(block, max(v.links.room/60_000, 1)*60_000)
 		}
 		if v.links.room < 1<<20 {
 			t.Errorf("%s: a block may have only %d bytes", name, v.links.room)
@@ -275,7 +275,7 @@ func TestADistantLeadersBlocksAreSentWellWithinTheLullThatItIsAllowed(t *testing
 	var sending time.Duration
 	for range 30 {
 		sending = time.Duration(v.links.room) * perLargeByte / 2
-		v.measure(Block{Seen: w.now.Add(-120 * ms), Began: w.now.Add(sending)}, v.links.room)
+		v.links.measure(Block{Seen: w.now.Add(-120 * ms), Began: w.now.Add(sending)}, v.links.room)
 	}
 	if sending > v.lull()*3/4 {
 		t.Fatalf("a block takes %v to send, and followers allow %v", sending, v.lull())

@@ -31,6 +31,8 @@ type round struct {
 	seen, at time.Time
 	// own is this validator's share. That of a handover is deferred until the earlier rounds have ended.
 	own, deferred *nodepb.Share
+	// anticipation is set if this validator signed the block before it was final.
+	anticipation *anticipation
 
 	gathering   Gathering
 	certificate *wire.Certificate
@@ -48,6 +50,8 @@ type word struct {
 	at                time.Time
 	gone              bool
 	added, tried      bool
+	// anticipated says that the peer may yet sign another header.
+	anticipated bool
 }
 
 func (r *round) keep(from mesh.Key, share *nodepb.Share, now time.Time) {
@@ -56,12 +60,21 @@ func (r *round) keep(from mesh.Key, share *nodepb.Share, now time.Time) {
 		i, r.words = len(r.words), append(r.words, &word{from: from})
 	}
 	w := r.words[i]
-	if w.gone = share.GetGone(); w.signature == nil {
-		w.digest, w.signature = share.GetDigest(), share.GetSignature()
+	w.gone = share.GetGone()
+	if w.signature == nil || w.anticipated && share.GetDigest() != nil {
+		w.digest, w.signature, w.anticipated = share.GetDigest(), share.GetSignature(), share.GetAnticipated()
 	}
 	if w.certificate == nil {
 		w.certificate, w.at = share.GetCertificate(), now
 	}
+}
+
+// ranAt is when this validator had executed the block, final or not.
+func (r *round) ranAt() time.Time {
+	if r.anticipation != nil {
+		return r.anticipation.at
+	}
+	return r.at
 }
 
 // candidate returns the word with the next certificate to check, or nil.
@@ -92,11 +105,14 @@ func (r *round) gone() (seats int) {
 	return seats
 }
 
+// Which shares make the camps. An anticipated one does not show that its seat signs no other header.
+const finalOnly, anticipatedToo = false, true
+
 // camps returns the seats that have signed each digest.
-func (r *round) camps() map[string][]int {
+func (r *round) camps(anticipated bool) map[string][]int {
 	camps := map[string][]int{}
 	for seat, w := range r.seated {
-		if len(w.digest) == len(r.digest) {
+		if len(w.digest) == len(r.digest) && (anticipated || !w.anticipated) {
 			camps[string(w.digest)] = append(camps[string(w.digest)], seat)
 		}
 	}
@@ -115,7 +131,7 @@ func (r *round) join() (*join, error) {
 	if r.certificate != nil || len(r.words) < r.set.Quorum() {
 		return nil, nil
 	}
-	camps := r.camps()
+	camps := r.camps(anticipatedToo)
 	for digest, seats := range camps {
 		// Links are authenticated, so a quorum's word needs no signature check.
 		if len(seats) >= r.set.Quorum() && digest != string(r.digest[:]) {
@@ -158,7 +174,7 @@ func (j *join) finish() {
 
 // split describes the seats' shares, unless they are all for one header.
 func (r *round) split() string {
-	camps := r.camps()
+	camps := r.camps(finalOnly)
 	if len(camps) < 2 {
 		return ""
 	}

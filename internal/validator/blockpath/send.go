@@ -34,14 +34,32 @@ const (
 	standInFor = time.Minute
 )
 
+// carrier moves batches between this ledger and the others, in both directions.
+type carrier struct {
+	*core
+	links    *links
+	rollback *rollback
+
+	peers []*peer // turned at each proposal, so that no source always comes last
+	// tip is the newest certified block that other ledgers may be shown, or nil.
+	tip   *certified
+	skews map[string]skew
+}
+
+func (c *carrier) newLeader() {
+	for _, p := range c.peers {
+		p.in.wait, p.out.neglectedAt, p.urgentSince = pool.Wait{}, time.Time{}, time.Time{}
+		c.announceLeader(p)
+		c.carry(p)
+	}
+}
+
 // peer is the two streams between this ledger and another.
 type peer struct {
 	name      string
 	in        inbox
 	arrivals  []*arrival
-	shortcuts []*shortcut
-	// spoiledUntil is when it may use shortcuts again.
-	spoiledUntil time.Time
+	shortcuts junction
 	// checkedAt is the height at which a check of its batches was last free of charge.
 	checkedAt uint64
 	// urgentSince is when the first delivery that a tree waits for came, since the last proposal. It is zero if none has.
@@ -54,63 +72,76 @@ type peer struct {
 	out        outbox
 }
 
-func (m *Machine) peer(name string) *peer {
-	if i := slices.IndexFunc(m.peers, func(p *peer) bool { return p.name == name }); i >= 0 {
-		return m.peers[i]
+func (c *carrier) peer(name string) *peer {
+	if i := slices.IndexFunc(c.peers, func(p *peer) bool { return p.name == name }); i >= 0 {
+		return c.peers[i]
 	}
 	return nil
 }
 
-func (m *Machine) adoptStreams(batches []ledger.Batch) {
-	if len(m.peers) < len(m.view.Peers) {
-		for _, name := range slices.Sorted(maps.Keys(m.view.Peers)) {
-			if m.peer(name) == nil {
-				m.peers = append(m.peers, &peer{name: name, out: outbox{leader: -1}})
+func (c *carrier) adoptStreams(batches []ledger.Batch) {
+	if len(c.peers) < len(c.view.Peers) {
+		for _, name := range slices.Sorted(maps.Keys(c.view.Peers)) {
+			if c.peer(name) == nil {
+				c.peers = append(c.peers, &peer{name: name, out: outbox{leader: -1}})
 			}
 		}
 	}
 	for _, batch := range batches {
-		p := m.peer(batch.Destination)
+		p := c.peer(batch.Destination)
 		p.out.batches = append(p.out.batches, batch)
 	}
-	for _, p := range m.peers {
+	for _, p := range c.peers {
 		// A backlog that is being worked through is not overdue, at either end. The slow path would only send it again.
-		acknowledged, held := p.out.advance(m.view.Peers[p.name]), p.in.bytes
-		if p.in.advance(m.view.Peers[p.name]); !p.in.wait.Since.IsZero() {
-			p.in.wait.Excuse(m.now, pool.Grace(held-p.in.bytes))
+		acknowledged, held := p.out.advance(c.view.Peers[p.name]), p.in.bytes
+		p.in.advance(c.view.Peers[p.name])
+		if !p.in.wait.Since.IsZero() {
+			p.in.wait.Excuse(c.now, pool.Grace(held-p.in.bytes))
 		}
 		if acknowledged > 0 && m.Current() {
 			p.out.noteAcknowledgement(m.now)
 		}
 		if o := &p.out; !o.offerAt.IsZero() && acknowledged > 0 {
-			o.offerAt = o.offerAt.Add(max(min(pool.Grace(acknowledged), m.now.Add(m.offerAfter(p)).Sub(o.offerAt)), 0))
+			o.offerAt = o.offerAt.Add(max(min(pool.Grace(acknowledged), c.now.Add(c.offerAfter(p)).Sub(o.offerAt)), 0))
 		}
 	}
 }
 
 // carryFrom sends what a new certificate covers.
-func (m *Machine) carryFrom(tip *certified) {
-	last, epoch := m.tip, tip.Header.GetEpoch()
+func (c *carrier) carryFrom(tip *certified) {
+	last, epoch := c.tip, tip.Header.GetEpoch()
 	if uint64(len(tip.View.Handovers)) < epoch {
 		return
 	}
-	m.tip = tip
-	for _, p := range m.peers {
+	c.tip = tip
+	for _, p := range c.peers {
 		if last != nil && last.Header.GetEpoch() < epoch {
 			// A destination drops what it holds under the old keys.
 			for n := range p.out.seats {
 				p.out.seats[n].pushed = 0
 			}
-			m.announceResize(p)
+			c.announceResize(p)
 		}
-		m.carry(p)
+		c.carry(p)
 	}
 }
 
 // carries reports whether this validator pushes a stream's batches unasked.
+<<<<<<< main
 func (m *Machine) carries(p *peer) bool {
 	standsIn := m.seat >= 0 && mayCarry(m.view.Validators, m.leader, m.seat)
 	return m.leads() || standsIn && m.now.Sub(p.out.neglectedAt) < standInFor
+||||||| base
+func (m *Machine) carries(p *peer) bool {
+	set := m.view.Validators
+	standsIn := m.seat >= 0 && (m.seat-m.leader+set.Seats())%set.Seats() <= set.Faulty()
+	return m.leads() || standsIn && m.now.Sub(p.out.neglectedAt) < standInFor
+=======
+func (c *carrier) carries(p *peer) bool {
+	set := c.view.Validators
+	standsIn := c.seat >= 0 && (c.seat-c.leader+set.Seats())%set.Seats() <= set.Faulty()
+	return c.leads() || standsIn && c.now.Sub(p.out.neglectedAt) < standInFor
+>>>>>>> theirs
 }
 
 // mayCarry reports whether a seat is the leader's, or one of the f after it.
@@ -119,22 +150,22 @@ func mayCarry(set *wire.ValidatorSet, leader, seat int) bool {
 }
 
 // carry is the fast path. Until the destination's leader is known, it goes to every seat.
-func (m *Machine) carry(p *peer) {
-	if m.tip == nil || !m.carries(p) || len(p.out.batches) == 0 {
+func (c *carrier) carry(p *peer) {
+	if c.tip == nil || !c.carries(p) || len(p.out.batches) == 0 {
 		return
 	}
-	destination := m.Validators(p.name)
+	destination := c.Validators(p.name)
 	p.out.follow(destination)
 	for n := range destination.Seats() {
 		if p.out.leader == n || p.out.leader < 0 {
-			m.push(p, p.out.seat(destination, n))
+			c.push(p, p.out.seat(destination, n))
 		}
 	}
 }
 
-func (m *Machine) push(p *peer, to *seat) {
-	if message := m.tip.message(p, to); message != nil {
-		m.send([]mesh.Key{to.key}, mesh.Relay, message)
+func (c *carrier) push(p *peer, to *seat) {
+	if message := c.tip.message(p, to); message != nil {
+		c.deliver(p, to.key, message)
 	}
 }
 
@@ -151,109 +182,145 @@ func (c *certified) message(p *peer, to *seat) *relaypb.Message {
 }
 
 // offerAfter is how long a batch may go unacknowledged.
-func (m *Machine) offerAfter(p *peer) time.Duration {
-	return min(time.Duration(p.in.executed.RoundTripMs+limits.TickMs)*time.Millisecond+m.patience(), offerWithin)
+func (c *carrier) offerAfter(p *peer) time.Duration {
+	return min(time.Duration(p.in.executed.RoundTripMs+limits.TickMs)*time.Millisecond+c.patience(), offerWithin)
 }
 
 // watchStream is the slow path.
-func (m *Machine) watchStream(p *peer) {
+func (c *carrier) watchStream(p *peer) {
 	o := &p.out
+<<<<<<< main
 	if m.seat < 0 {
+||||||| base
+	if m.seat < 0 || m.tip == nil {
+=======
+	if c.seat < 0 || c.tip == nil {
+>>>>>>> theirs
 		return
 	}
+<<<<<<< main
 	if m.askAboutRollback(p); m.tip == nil {
 		return
 	}
 	m.watchBypass(p)
+||||||| base
+	m.askAboutRollback(p)
+=======
+	c.askAboutRollback(p)
+>>>>>>> theirs
 	if o.offerAt.IsZero() || o.arrived(o.awaited) {
-		if o.awaited, o.offerAt = m.tip.head(p.name), (time.Time{}); o.arrived(o.awaited) {
+		o.awaited, o.offerAt = c.tip.head(p.name), (time.Time{})
+		if o.arrived(o.awaited) {
 			return
 		}
-		o.offerAt, o.turn = m.now.Add(m.offerAfter(p)), 0
+		o.offerAt, o.turn = c.now.Add(c.offerAfter(p)), 0
 	}
-	if !m.due(o.offerAt) {
+	if !c.due(o.offerAt) {
 		return
 	}
 	// f + 1 answers are needed even for a batch that has arrived, if it is one that nobody acknowledges.
 	if o.turn == 0 && o.leader >= 0 {
-		m.offer(p, o.leader)
+		c.offer(p, o.leader)
 	}
 	o.turn++
 	o.rounds++
-	m.offer(p, m.seat+o.rounds)
-	if o.unanswered++; o.unanswered <= len(o.seats) {
-		o.offerAt = m.after(retryEvery)
+	c.offer(p, c.seat+o.rounds)
+	o.unanswered++
+	if o.unanswered <= len(o.seats) {
+		o.offerAt = c.after(retryEvery)
 	} else {
-		o.offerAt = m.after(silentEvery)
+		o.offerAt = c.after(silentEvery)
 	}
 }
 
 // offer goes round the destination's seats, if it has fewer than that.
-func (m *Machine) offer(p *peer, seat int) {
-	destination := m.Validators(p.name)
-	position := m.position(p, false)
+func (c *carrier) offer(p *peer, seat int) {
+	destination := c.Validators(p.name)
+	position := c.position(p, false)
 	position.Offer = &relaypb.Progress{Sequence: p.out.awaited.sequence, Epoch: p.out.awaited.epoch}
+<<<<<<< main
 	to := p.out.seat(destination, seat%destination.Seats())
 	to.offeredAt = m.now
 	m.tell(to.key, position)
+||||||| base
+	m.tell(keyOf(destination, seat%destination.Seats()), position)
+=======
+	c.tell(keyOf(destination, seat%destination.Seats()), position)
+>>>>>>> theirs
 }
 
-func (m *Machine) tell(to mesh.Key, position *relaypb.Position) {
-	m.send([]mesh.Key{to}, mesh.Relay, &relaypb.Message{Body: &relaypb.Message_Position{Position: position}})
+func (c *carrier) tell(to mesh.Key, position *relaypb.Position) {
+	c.send([]mesh.Key{to}, mesh.Relay, &relaypb.Message{Body: &relaypb.Message_Position{Position: position}})
 }
 
 // takePosition hears where one of a peer's validators stands.
-func (m *Machine) takePosition(from mesh.Peer, p *peer, position *relaypb.Position) {
-	destination := m.Validators(p.name)
+func (c *carrier) takePosition(from mesh.Peer, p *peer, position *relaypb.Position) {
+	destination := c.Validators(p.name)
 	n := destination.Seat(from.Key[:])
-	if n < 0 || m.seat < 0 || position.GetLeader() >= uint32(destination.Seats()) {
+	if n < 0 || c.seat < 0 || position.GetLeader() >= uint32(destination.Seats()) {
 		return
 	}
 	if offer := position.GetOffer(); offer != nil {
 		lacks := !p.in.held().covers(progress{offer.GetSequence(), offer.GetEpoch()})
-		answer := m.position(p, lacks && !p.in.holding())
-		answer.Handover = m.HandoverOf(p.name, position.GetEpoch())
-		m.tell(from.Key, answer)
+		answer := c.position(p, lacks && !p.in.holding())
+		answer.Handover = c.handoverOf(p.name, position.GetEpoch())
+		c.tell(from.Key, answer)
 	}
 	o := &p.out
 	s := o.seat(destination, n)
 	s.heard, s.received = true, progress{position.GetReceived().GetSequence(), position.GetReceived().GetEpoch()}
 	// A seat that knows of a later epoch is asked until it shows the handover, or this validator gets there.
+<<<<<<< main
 	if s.received.epoch <= m.view.Validators.GetEpoch() {
 		s.informed = s.informed || position.GetCurrent()
 		s.replayed = s.replayed || s.informed || position.GetReplayed()
 	}
+||||||| base
+	s.informed = s.informed || position.GetCurrent() && s.received.epoch <= m.view.Validators.GetEpoch()
+=======
+	s.informed = s.informed || position.GetCurrent() && s.received.epoch <= c.view.Validators.GetEpoch()
+>>>>>>> theirs
 	o.unanswered = 0
 	if position.WantsAfter != nil {
 		if n == o.leader && n == int(position.GetLeader()) && position.GetWantsAfter() < o.awaited.sequence {
-			o.neglectedAt = m.now
+			o.neglectedAt = c.now
 		}
-		m.serve(p, s, position.GetWantsAfter())
+		c.serve(p, s, position.GetWantsAfter())
 	}
 	if o.back(s, int(position.GetLeader())) {
-		m.carry(p)
-	} else if s.backing && m.carries(p) && len(o.batches) > 0 && m.now.Sub(o.polled) >= pollEvery {
-		o.polled = m.now
+		c.carry(p)
+	} else if s.backing && c.carries(p) && len(o.batches) > 0 && c.now.Sub(o.polled) >= pollEvery {
+		o.polled = c.now
 		for n := range destination.Seats() {
-			m.offer(p, n)
+			c.offer(p, n)
 		}
 	}
 }
 
 // serve sends a seat what it has asked for. A seat that is behind the acknowledgements will get it from its own ledger.
-func (m *Machine) serve(p *peer, to *seat, after uint64) {
-	if m.tip == nil || after < p.out.acknowledged {
+func (c *carrier) serve(p *peer, to *seat, after uint64) {
+	if c.tip == nil || after < p.out.acknowledged {
 		return
 	}
+<<<<<<< main
 	if after < to.pushed || to.received.epoch < m.tip.Header.GetEpoch() {
 		if epoch := m.tip.Header.GetEpoch(); m.now.Sub(to.resent) < retryEvery {
 			if to.resentIn >= epoch {
 				return
 			}
 			to.resentIn = epoch // The last answer may have had the handover, at which a destination drops what it holds.
+||||||| base
+	if after < to.pushed || to.received.epoch < m.tip.Header.GetEpoch() {
+		if m.now.Sub(to.resent) < retryEvery {
+			return
+=======
+	if after < to.pushed || to.received.epoch < c.tip.Header.GetEpoch() {
+		if c.now.Sub(to.resent) < retryEvery {
+			return
+>>>>>>> theirs
 		}
-		to.resent = m.now
+		to.resent = c.now
 	}
-	to.pushed = min(after, m.tip.head(p.name).sequence)
-	m.push(p, to)
+	to.pushed = min(after, c.tip.head(p.name).sequence)
+	c.push(p, to)
 }

@@ -19,26 +19,26 @@ type skew struct {
 
 // noteSkews compares the ledger's time with that of the batches that a block has consumed. A sender that seems to be
 // behind may only have been delayed, so that is left for the sender to notice.
-func (m *Machine) noteSkews(after *ledger.View) {
+func (c *carrier) noteSkews(after *ledger.View) {
 	for name, peer := range after.Peers {
-		if before := m.view.Peers[name]; before == nil || before.Received == peer.Received {
+		if before := c.view.Peers[name]; before == nil || before.Received == peer.Received {
 			continue
 		}
-		header, _ := certify.ParseHeader(m.Consortium, name, peer.Latest.GetHeader()) // The ledger has checked it.
-		delete(m.skews, name)
+		header, _ := certify.ParseHeader(c.Consortium, name, peer.Latest.GetHeader()) // The ledger has checked it.
+		delete(c.skews, name)
 		if ahead := time.UnixMilli(header.GetTimeMs()).Sub(time.UnixMilli(after.TimeMs)); ahead > limits.ClockTolerance {
-			m.skews[name] = skew{ahead, m.now}
+			c.skews[name] = skew{ahead, c.now}
 		}
 	}
 }
 
-// Ahead returns the other ledgers whose time has lately been far ahead of this one's, and by how much.
-func (m *Machine) Ahead(now time.Time) map[string]time.Duration {
-	if maps.DeleteFunc(m.skews, func(_ string, s skew) bool { return now.Sub(s.at) > skewLasts }); len(m.skews) == 0 {
+func (c *carrier) ahead(now time.Time) map[string]time.Duration {
+	maps.DeleteFunc(c.skews, func(_ string, s skew) bool { return now.Sub(s.at) > skewLasts })
+	if len(c.skews) == 0 {
 		return nil
 	}
 	ahead := map[string]time.Duration{}
-	for name, s := range m.skews {
+	for name, s := range c.skews {
 		ahead[name] = s.ahead
 	}
 	return ahead

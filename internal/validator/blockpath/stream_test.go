@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -188,7 +187,7 @@ func TestACarrierDoesNotTakeANewcomerForTheLeader(t *testing.T) {
 	w := newWorld(t)
 	w.fx.rotate(3)
 	w.run(time.Second)
-	out := &w.cash.seat(0).Machine.peer("fx").out
+	out := &w.cash.seat(0).carrier.peer("fx").out
 	out.follow(w.fx.View().Previous)
 	out.leader = 3
 	w.tamper = func(from, to *validator, _ proto.Message) bool { return from.l == to.l || to != w.fx.seat(3) }
@@ -241,7 +240,7 @@ func TestABacklogArrivesInPartsAfterAPartition(t *testing.T) {
 	w := newWorld(t)
 	w.tamper = partition
 	for range 100 {
-		w.cash.seat(0).submit("alice", "fx put "+strings.Repeat("x", 60_000))
+		w.cash.seat(0).submit("alice", "fx put "+noise(60_000))
 		w.run(ms)
 	}
 	w.run(3 * time.Second)

@@ -14,7 +14,7 @@ import (
 // of them had a delivery.
 func (w *world) loadWithLongGap() (blocks, delivering int) {
 	for _, v := range w.cash.all {
-		v.LeastGap = 150 * ms
+		v.LeastGap, v.pace.leastGap = 150*ms, 150*ms
 	}
 	w.cash.load(time.Second, "fx put")
 	w.forget()

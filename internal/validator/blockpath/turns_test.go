@@ -10,7 +10,7 @@ import (
 
 func TestAStreamThatFillsEveryBlockDelaysTheOthersByOneAtMost(t *testing.T) {
 	const ledgers, blocks = 12, 50
-	m := &Machine{links: links{room: pool.LeastRoom}}
+	c := &carrier{links: &links{room: pool.LeastRoom}}
 	for n := range ledgers {
 		bytes := 100
 		if n == 0 {
@@ -18,12 +18,12 @@ func TestAStreamThatFillsEveryBlockDelaysTheOthersByOneAtMost(t *testing.T) {
 		}
 		p := &peer{name: fmt.Sprint(n), in: inbox{executed: &ledger.Peer{}}}
 		p.in.batches = []batch{{bytes: make([]byte, bytes)}}
-		m.peers = append(m.peers, p)
+		c.peers = append(c.peers, p)
 	}
 	waited := map[*peer]int{}
 	for range blocks {
-		_, taken := m.takeDeliveries(deliveryBytes)
-		for _, p := range m.peers {
+		_, taken := c.takeDeliveries(deliveryBytes)
+		for _, p := range c.peers {
 			waited[p]++
 			if _, served := taken[p]; served {
 				waited[p], p.in.proposed = 0, progress{} // It has as much again.

@@ -291,6 +291,7 @@ func (v *validator) step(input func()) {
 	v.Follow(w.now, l.leader, !v.behind)
 	input()
 	out := v.Advance(w.now)
+	v.dropped = append(v.dropped, out.Dropped...)
 	for _, message := range out.Sends {
 		v.transmit(message)
 	}

@@ -60,7 +60,7 @@ func (d *Driver) Preview(payload []byte) {
 	}
 }
 
-func (d *Driver) finishDecoding(payload []byte) (begun *decoding) {
+func (d *Driver) finishDecoding(payload []byte, before *ledger.View) (begun *decoding) {
 	ahead := &d.decoder
 	ahead.mu.Lock()
 	if i := ahead.find(payload); i >= 0 {
@@ -73,7 +73,7 @@ func (d *Driver) finishDecoding(payload []byte) (begun *decoding) {
 		d.decode(begun)
 	}
 	thread.Receive(context.Background(), d.runtime, begun.done)
-	if !d.vouched(begun.block) && begun.late {
+	if !d.vouched(begun.block, before) && begun.late {
 		began := d.runtime.Now()
 		begun.block = d.check(payload)
 		begun.took += d.runtime.Since(began)
@@ -83,11 +83,12 @@ func (d *Driver) finishDecoding(payload []byte) (begun *decoding) {
 
 // vouched reports whether the next block is known to have passed its checks on the validators that have certified it.
 // Their certificate is verified even if this block does not need it, or else a liar could have the next one's checks put off.
-func (d *Driver) vouched(block *ledger.Block) (holds bool) {
+func (d *Driver) vouched(block *ledger.Block, view *ledger.View) (holds bool) {
 	var voucher *blockpath.Voucher
-	view := d.View()
-	if d.Look(func(m *blockpath.Machine) { voucher = m.Voucher(block, view.Height+1, view.Validators) }); voucher != nil {
-		if holds = d.config.Verifier.Certificates(voucher.Claims)[0]; !holds {
+	d.Look(func(m *blockpath.Machine) { voucher = m.Voucher(block, view.Height+1, view.Validators) })
+	if voucher != nil {
+		holds = d.config.Verifier.Certificates(voucher.Claims)[0]
+		if !holds {
 			d.Look(func(m *blockpath.Machine) { m.Refute(voucher) })
 		}
 	}
@@ -109,13 +110,27 @@ func (d *Driver) decode(job *decoding) {
 // check makes the checks that need no state. It also checks the deliveries' certificates against the keys that are
 // known now, so that the verifier remembers the verdicts when the ledger asks. This ledger's own join that batch.
 func (d *Driver) check(payload []byte) *ledger.Block {
-	block := d.host.Decode(payload, d.config.Verifier)
 	var own []certify.Claim
-	d.Look(func(m *blockpath.Machine) { own = m.Unchecked() })
-	verdicts := d.config.Verifier.Certificates(slices.Concat(own, block.Claims(d.View())))
+	var verdicts []bool
+	var checked bool
+	checkCertificates := func(block *ledger.Block) {
+		d.Look(func(m *blockpath.Machine) { own = m.Unchecked() })
+		verdicts, checked = d.config.Verifier.Certificates(slices.Concat(own, block.Claims(d.View()))), true
+	}
+	block := d.host.Decode(payload, ledger.SideBySide{Verifier: d.config.Verifier, Spread: d.spread, Unpacked: checkCertificates})
+	if !checked {
+		checkCertificates(block)
+	}
 	if len(own) > 0 {
 		d.step(func(now time.Time) { d.path.machine.Checked(now, own, verdicts) })
 	}
 	block.Forged = slices.Contains(verdicts[len(own):], false) || block.Forged
 	return block
+}
+
+// decodingThreads is how many may share one list of jobs. A block seldom has more large deliveries.
+const decodingThreads = 3
+
+func (d *Driver) spread(jobs int, do func(job int)) {
+	d.runtime.Spread(decodingThreads, jobs, func(_, job int) { do(job) })
 }

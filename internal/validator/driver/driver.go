@@ -51,7 +51,7 @@ type Host interface {
 	Prepare(*ledger.Block)
 	// Execute runs the next block, which was handed over at a time and may not be final yet. It leaves the result unsealed.
 	Execute(payload []byte, block *ledger.Block, delivered time.Time) (*Executed, error)
-	// Final says that the block which was executed last is final.
+	// Final says that the oldest block which has been executed and was not final is final now.
 	Final(*Executed)
 	// Publish hands the next block to those who may be told of it, now that it is certified.
 	Publish(*Executed, *wire.Certificate) error
@@ -79,6 +79,8 @@ type Config struct {
 	Role func(follows, needed, leads bool)
 	// Overhear, if it is set, is shown each delivery that a ledger's validator sends, before that has been checked.
 	Overhear func(source string, delivery *wire.Delivery)
+	// Dropped, if it is set, is given requests that had been taken, and that this validator will no longer get into a block.
+	Dropped func([]pool.Request)
 }
 
 // Driver runs a ledger from one checkpoint on. Its methods are safe for concurrent use.
@@ -96,6 +98,7 @@ type Driver struct {
 	decoder decoder
 	view    atomic.Pointer[ledger.View]
 
+	aside     aside
 	following following
 	// syncing has the syncs of handovers, for which later blocks need not wait.
 	syncing thread.Group
@@ -103,11 +106,11 @@ type Driver struct {
 	// Only the engine's thread touches these.
 	replay        replay
 	ended         []endedEpoch
-	ahead         execution
+	ahead         lookahead
 	cautiousUntil time.Time
 	lag           lag
-	// logged is the last block that the engine's log had when it was opened. Any thread may read it once executedAt is set.
-	logged uint64
+	// logged is the last block that the engine's log had when it was opened. Any thread may read it.
+	logged atomic.Uint64
 
 	// sealing is the one block that may be being sealed behind the executor.
 	sealing  thread.Group
@@ -119,10 +122,11 @@ type Driver struct {
 	marks []mark
 	// unwritten has a token for each checkpoint that is not on disk yet.
 	unwritten chan struct{}
-	// heavy says that the last of them was at least heavyState. Only Deliver uses it.
+	// heavy says that the last of them was at least heavyState. Only the engine's thread uses it.
 	heavy bool
 	// signing is set once a header that this validator signed has been certified.
 	signing  atomic.Bool
+	trailing atomic.Bool
 	progress progress
 }
 
@@ -144,7 +148,7 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 	config.Order.Observes = d.observes
 	config.Path.Budget, config.Order.Budget = d.accounts, d.accounts
 	d.sealing.Runtime, d.syncing.Runtime, d.path.tasks.Runtime = d.runtime, d.runtime, d.runtime
-	d.path.role, d.path.overhear = config.Role, config.Overhear
+	d.path.role, d.path.overhear, d.path.dropped = config.Role, config.Overhear, config.Dropped
 	d.follow(config.View)
 	d.path.machine = blockpath.New(config.Path, config.View, config.Outbox)
 	d.path.timer = d.runtime.AfterFunc(time.Hour, func() { d.stepAndWait(func(time.Time) { d.path.armed = time.Time{} }) })
@@ -153,12 +157,20 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 	engine.Consortium, engine.Key, engine.Runtime = d.config.Consortium, d.config.Keys.Node, d.runtime
 	engine.Height, engine.Validators, engine.Application, engine.Pace = config.View.Height, config.View.Validators, d, d
 	engine.Recorded, engine.Anticipate, d.cautiousUntil = d.recorded, d.anticipate, config.CautiousUntil
+	engine.Format = func() uint32 { return d.View().Format }
+	engine.Neighbours, engine.Led = &neighbours{driver: d}, func() { d.step(func(time.Time) {}) }
 	engine.Kept = func(height uint64, bytes int64) {
 		d.marks = append(d.marks, mark{height, -bytes - int64(engine.Height-height)*blockOverhead})
 	}
 	engine.Opened = func(final uint64) error {
+<<<<<<< main
 		d.logged = final
 		d.Look(func(m *blockpath.Machine) { m.Opened(final) })
+||||||| base
+		d.logged = final
+=======
+		d.logged.Store(final)
+>>>>>>> theirs
 		d.progress.executedAt.Store(new(d.runtime.Now()))
 		return nil
 	}

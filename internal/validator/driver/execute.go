@@ -32,6 +32,15 @@ type Executed struct {
 	levelAt time.Time
 	// heavy says that its State is at least heavyState, and rotating that it was saved for a step of a rotation.
 	heavy, rotating bool
+	captured        bool
+}
+
+// holdsLedger reports whether no further block may be executed yet, because this one's state is still to be captured.
+func (e *Executed) holdsLedger() bool { return e.State != nil && !e.captured }
+
+// stepsRotation reports whether a block approves a rotation or seals one.
+func stepsRotation(before, after *ledger.View) bool {
+	return before.Unsealed != nil || before.Rotation == nil && after.Rotation != nil
 }
 
 // Propose implements order.Application.
@@ -55,7 +64,8 @@ func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 	before := d.View()
 	signers := before.Validators
 	d.progress.executedAt.Store(nil)
-	e, err := d.execute(ordered.Payload, began)
+	d.noteBehind(ordered.Behind)
+	e, err := d.execute(ordered, began)
 	if err != nil {
 		return nil, err
 	}
@@ -72,37 +82,36 @@ func (d *Driver) Deliver(ordered order.Block) (*wire.ValidatorSet, error) {
 		d.ended = append(d.ended, endedEpoch{signers, done.View.Height})
 	}
 	d.follow(done.View)
-	if done.State != nil {
-		if err := d.capture(done); err != nil {
-			return nil, err
-		}
-		done.rotating = before.Unsealed != nil || before.Rotation == nil && done.View.Rotation != nil
-	}
+	done.rotating = stepsRotation(before, done.View)
 	seen := blockpath.Block{
 		Payload: ordered.Payload, Decoded: decoded.block, Result: done.Result, Record: d.recordOf(ordered), Behind: ordered.Behind,
-		Packed: ordered.Packed, Seen: decoded.seen, Began: began.Add(-e.took),
-		Work: done.Work, Contention: done.Contention,
+		ID: ordered.ID, Packed: ordered.Packed, Trip: ordered.Trip, Seen: decoded.seen, Began: began.Add(-e.took),
+		Work: done.Work, Contention: done.Contention, Proposer: ordered.Proposer,
 		Effort: decoded.took + 2*ordered.Sync, // One sync is of the block, and one of its header's digest.
 	}
 	next := done.Header.GetNext()
-	if d.sealing.Wait(); done.Work < sealBehind || next != nil {
-		if err := d.seal(done, seen, signers); err != nil {
-			return nil, err
-		}
-	} else {
-		d.sealing.Go(func() {
-			if err := d.seal(done, seen, signers); err != nil {
-				d.stop(err)
-			}
-		})
+	if next != nil {
+		d.ahead = lookahead{} // What the old set has ordered past its end is dropped.
 	}
-	return next, d.awaitRoom(done.View.Height, ordered.Behind)
+	if err := d.sealInTurn(done, func() error { return d.passOn(e, seen, signers) }); err != nil {
+		return nil, err
+	}
+	if err := d.awaitRoom(done.View.Height, ordered.Behind); err != nil {
+		return nil, err
+	}
+	return next, d.runAhead()
 }
+
+// IsReplaying reports whether the next block was in the engine's log when that was opened.
+func (d *Driver) IsReplaying() bool { return d.View().Height < d.logged.Load() }
+
+// Held returns the last block that has been executed, or that was in the engine's log when that was opened.
+func (d *Driver) Held() uint64 { return max(d.View().Height, d.logged.Load()) }
 
 // awaitRoom holds the engine at a block while too many lack their certificates. A validator that is catching up goes on to
 // the last final block, if that is near.
 func (d *Driver) awaitRoom(height, behind uint64) error {
-	last := max(height+behind, d.logged)
+	last := max(height+behind, d.logged.Load())
 	return d.awaitPublished(func(published uint64) bool {
 		inReach := height < last && last <= published+blockpath.MostUncertified
 		return height < published+uncertifiedBlocks || inReach && !d.engine.CaughtUp()
@@ -128,12 +137,37 @@ func (d *Driver) secure(height uint64) error {
 	return d.host.SyncPublished()()
 }
 
-// seal hashes and signs a block, and passes it on.
-func (d *Driver) seal(done *Executed, seen blockpath.Block, signers *wire.ValidatorSet) (err error) {
-	done.Seal()
-	if seen.Signed, err = d.path.machine.Sign(done.Result, signers); err != nil {
+// sealInTurn hashes a block once those before it have been sealed, and then goes on with it.
+func (d *Driver) sealInTurn(done *Executed, then func() error) error {
+	d.sealing.Wait()
+	if done.Work < sealBehind || done.Sealed() || done.holdsLedger() || done.Header.GetNext() != nil {
+		done.Seal()
+		return then()
+	}
+	d.sealing.Go(func() {
+		done.Seal()
+		if err := then(); err != nil {
+			d.stop(err)
+		}
+	})
+	return nil
+}
+
+// passOn signs a final block, unless that has been done, and gives it to the block path.
+func (d *Driver) passOn(e *execution, seen blockpath.Block, signers *wire.ValidatorSet) (err error) {
+	if e.signed != nil {
+		seen.Signed = *e.signed
+	} else {
+		seen.Signed, err = d.path.machine.Sign(e.Result, signers)
+	}
+	if err != nil {
 		return err
 	}
 	d.step(func(now time.Time) { d.path.machine.Executed(now, seen) })
-	return thread.Send(d.ctx, d.runtime, d.executed, done)
+	if e.holdsLedger() {
+		if err := d.capture(e.Executed); err != nil {
+			return err
+		}
+	}
+	return thread.Send(d.ctx, d.runtime, d.executed, e.Executed)
 }

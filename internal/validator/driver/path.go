@@ -20,6 +20,7 @@ type path struct {
 	gap, stretch, crowding, nextBlock atomic.Int64
 
 	overhear func(string, *wire.Delivery)
+	dropped  func([]pool.Request)
 
 	mu      sync.Mutex
 	machine *blockpath.Machine
@@ -79,10 +80,13 @@ func (d *Driver) Connected(peer mesh.Key) {
 	d.step(func(now time.Time) { d.path.machine.Connected(now, peer) })
 }
 
-// Lost reports that such a link has broken.
+// Lost reports that such a link has broken. An engine that plans passes over that seat by itself until it speaks again.
+// A complaint would stand for the whole term, though it may be this validator that was cut off.
 func (d *Driver) Lost(peer mesh.Key) {
 	d.engine.Lost(peer)
-	d.step(func(now time.Time) { d.path.machine.Lost(now, peer) })
+	if !d.Plans() {
+		d.step(func(now time.Time) { d.path.machine.Lost(now, peer) })
+	}
 }
 
 func (d *Driver) recorded(count int) {
@@ -148,8 +152,11 @@ func (d *Driver) advance(input func(now time.Time)) []blockpath.Task {
 		return nil
 	}
 	now, leader := d.runtime.Now(), d.engine.Leader()
-	p.machine.Follow(now, leader, d.engine.CaughtUp())
+	p.machine.Follow(now, leader, d.Current())
 	input(now)
+	if d.resigns(now) {
+		p.machine.Resign()
+	}
 	out := p.machine.Advance(now)
 	if len(out.Signed) > 0 {
 		d.engine.Record(out.Signed)
@@ -158,12 +165,13 @@ func (d *Driver) advance(input func(now time.Time)) []blockpath.Task {
 		d.certified <- certificate
 	}
 	p.arm(now, out.Next)
-	p.noteRole(d.CaughtUp() && d.Seat() >= 0)
+	p.noteRole(d.Current() && d.Seat() >= 0)
 	p.gap.Store(int64(p.machine.Gap()))
 	p.stretch.Store(int64(p.machine.Interval()))
 	p.crowding.Store(int64(p.machine.Crowding()))
 	p.nextBlock.Store(max(p.machine.NextBlock().UnixMicro(), 0))
 	p.tasks.Add(len(out.Tasks))
+	limps := p.machine.Limp() != ""
 	p.mu.Unlock()
 
 	d.host.Send(out.Sends...)
@@ -175,9 +183,18 @@ func (d *Driver) advance(input func(now time.Time)) []blockpath.Task {
 			p.overhear(heard.Source, heard.Delivery)
 		}
 	}
+<<<<<<< main
 	if dropped := out.Dropped; len(dropped) > 0 {
 		d.runtime.Go(func() { d.host.Dropped(dropped) }) // This thread may be in Submit, and hold its caller's locks.
 	}
+||||||| base
+=======
+	if p.dropped != nil && len(out.Dropped) > 0 {
+		dropped := out.Dropped
+		d.runtime.Go(func() { p.dropped(dropped) }) // This thread may be in Submit, and hold its caller's locks.
+	}
+	d.Decline(limps)
+>>>>>>> theirs
 	if out.Distrust {
 		d.engine.Distrust(leader)
 	}

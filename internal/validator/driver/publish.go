@@ -27,12 +27,21 @@ type State interface {
 // every state that waits for the disk is another copy of that.
 const heavyState = 16 << 20
 
-// capture waits until the disk has caught up far enough, and captures the state of the block that has just been executed.
-func (d *Driver) capture(done *Executed) error {
-	tokens := 1
+// tokensNeeded is how many of the tokens for unwritten checkpoints must be free before the next is captured.
+func (d *Driver) tokensNeeded() int {
 	if d.heavy {
-		tokens = UnwrittenCheckpoints
+		return UnwrittenCheckpoints
 	}
+	return 1
+}
+
+// diskKeepsUp reports whether capture would not have to wait.
+func (d *Driver) diskKeepsUp() bool { return len(d.unwritten)+d.tokensNeeded() <= UnwrittenCheckpoints }
+
+// capture waits until the disk has caught up far enough, and captures the state of the block that has just been executed.
+// It comes after that block's share has been signed, so it takes its time while the share travels.
+func (d *Driver) capture(done *Executed) error {
+	tokens := d.tokensNeeded()
 	for range tokens {
 		if err := thread.Send(d.ctx, d.runtime, d.unwritten, struct{}{}); err != nil {
 			return err
@@ -42,7 +51,7 @@ func (d *Driver) capture(done *Executed) error {
 		<-d.unwritten
 	}
 	d.heavy = done.State.Capture() >= heavyState
-	done.heavy = d.heavy
+	done.heavy, done.captured = d.heavy, true
 	return nil
 }
 
@@ -126,7 +135,8 @@ func (d *Driver) persist(ctx context.Context) error {
 			return err
 		}
 		<-d.unwritten
-		if d.marks = append(d.marks, next.mark); next.rotating {
+		d.marks = append(d.marks, next.mark)
+		if next.rotating {
 			continue
 		}
 		for ; d.marks[0].height < keep.Offered && next.logged-d.marks[0].logged >= keep.Bytes; d.marks = d.marks[1:] {

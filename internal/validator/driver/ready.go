@@ -32,7 +32,8 @@ type progress struct {
 
 func (p *progress) note(block *Executed) {
 	p.levelAt.Store(new(block.levelAt))
-	if p.height.Store(block.View.Height); block.current {
+	p.height.Store(block.View.Height)
+	if block.current {
 		at := block.At
 		p.currentAt.Store(&at)
 	}
@@ -60,7 +61,7 @@ func (d *Driver) Stranded(certified uint64) bool {
 	if at == nil || d.runtime.Since(*at) <= stalledAfter {
 		return false
 	}
-	return height >= d.logged || height >= certified && height < certified+uncertifiedBlocks
+	return height >= d.logged.Load() || height >= certified && height < certified+uncertifiedBlocks
 }
 
 // Lag returns how long ago the ledger was last known to be no further than the last block that has been published. If that has
@@ -94,7 +95,8 @@ func (d *Driver) Stalled() string {
 		return "no block has been certified since it took its seat"
 	}
 	var withholds bool
-	if d.Look(func(m *blockpath.Machine) { withholds = m.Withholds() }); withholds {
+	d.Look(func(m *blockpath.Machine) { withholds = m.Withholds() })
+	if withholds {
 		return "it signs nothing yet, after a restart or a restore"
 	}
 	return ""

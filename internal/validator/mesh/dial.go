@@ -26,7 +26,14 @@ func (m *Mesh) maintain(l *link) {
 			}
 		}
 		// A peer that hangs up at once must not make this loop spin.
+<<<<<<< main
 		if pause = firstRedialAfter; l.state().cloned || m.directory.isExpelled(l.Ledger) {
+||||||| base
+		if pause = firstRedialAfter; l.state().cloned {
+=======
+		pause = firstRedialAfter
+		if l.state().cloned {
+>>>>>>> theirs
 			pause = redialEvery
 		}
 	}
@@ -73,7 +80,8 @@ func (m *Mesh) connect(l *link, pause time.Duration) {
 		m.workers.Go(func() {
 			time.AfterFunc(leisurelyTurn, release)
 			err := m.dial(ctx, l, connectWithin)
-			if release(); err != nil {
+			release()
+			if err != nil {
 				select {
 				case failures <- err:
 				case <-ctx.Done():
@@ -106,7 +114,8 @@ func (m *Mesh) connect(l *link, pause time.Duration) {
 		case turn <- struct{}{}:
 			start(sync.OnceFunc(func() { <-m.leisurely }))
 		case err := <-failures:
-			if hangs = false; !errors.Is(err, errNotChosen) {
+			hangs = false
+			if !errors.Is(err, errNotChosen) {
 				l.discard()
 			}
 			m.noteMismatch(l.Peer, err)

@@ -58,10 +58,12 @@ func (m *Mesh) introduce(c *conn, ledger string) error {
 			return err
 		}
 	}
-	if c.cloned = g.heard.GetCloned(); g.heard.GetAdmitted() {
+	c.cloned = g.heard.GetCloned()
+	if g.heard.GetAdmitted() {
 		return nil
 	}
-	if g.showWitness(); g.heard.GetUnregistered() {
+	g.showWitness()
+	if g.heard.GetUnregistered() {
 		return errUnregistered
 	}
 	return errors.New("it does not know this validator's node key")
@@ -85,10 +87,12 @@ func (m *Mesh) admit(c *conn, key Key) (Peer, error) {
 			return Peer{}, m.answerSeeker(c, g.heard)
 		}
 		var listed bool
-		if dialler, listed = m.directory.find(id{g.theirs.GetLedger(), key}); listed && !g.said.GetAdmitted() {
+		dialler, listed = m.directory.find(id{g.theirs.GetLedger(), key})
+		if listed && !g.said.GetAdmitted() {
 			g.cloned = m.returns(dialler.Peer, g.heard.GetProcess())
 		}
-		if g.unregistered = current && g.theirs == nil; !listed && witness != nil {
+		g.unregistered = current && g.theirs == nil
+		if !listed && witness != nil {
 			g.seen = witness.HandoverOf(g.heard.GetLedger(), g.heard.GetEpoch())
 		}
 		if err := g.say(listed); err != nil {
@@ -98,7 +102,8 @@ func (m *Mesh) admit(c *conn, key Key) (Peer, error) {
 	if g.said.GetAdmitted() {
 		return dialler.Peer, nil
 	}
-	if g.showWitness(); g.theirs == nil {
+	g.showWitness()
+	if g.theirs == nil {
 		return Peer{}, fmt.Errorf("its ledger %.64q is not registered here", g.heard.GetLedger())
 	}
 	return Peer{}, fmt.Errorf("node key %x is not a validator of %s", key, g.theirs.GetLedger())
@@ -184,7 +189,8 @@ func (g *greeting) hear() error {
 	g.conn.process, g.conn.knownEpoch, g.conn.greetedAt = g.heard.GetProcess(), g.heard.GetYourEpoch(), time.Now()
 	taken := last.GetYourEpoch() < g.heard.GetYourEpoch() && g.heard.GetYourEpoch() <= g.said.GetEpoch()
 	if last != nil && !taken && g.theirs.GetEpoch() == epoch && !g.finished() {
-		if g.futile++; g.futile > 1 {
+		g.futile++
+		if g.futile > 1 {
 			return errors.New("its hellos lead nowhere")
 		}
 	}

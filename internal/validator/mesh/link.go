@@ -91,7 +91,8 @@ func (l *link) push(message Message) bool {
 	}
 	l.frames = append(l.frames, frame{message.Channel, message.Bytes})
 	l.bytes += len(message.Bytes) + frameCost
-	if l.queued++; l.current != nil && l.current.doubted {
+	l.queued++
+	if l.current != nil && l.current.doubted {
 		l.signal()
 	}
 	if message.Within > 0 {
@@ -137,7 +138,8 @@ func (l *link) flush() {
 	err := s.send(frames...)
 	clear(frames)
 	if whole := s.socket.offer(); err != nil || whole {
-		if frames = l.written(s, frames, err); frames == nil {
+		frames = l.written(s, frames, err)
+		if frames == nil {
 			return
 		}
 	} else {

@@ -78,7 +78,8 @@ func (s *socket) offer() (whole bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.out != nil && s.direct != nil {
-		if s.out.Next(s.direct.write(s.out.Bytes())); s.out.Len() == 0 {
+		s.out.Next(s.direct.write(s.out.Bytes()))
+		if s.out.Len() == 0 {
 			s.out.Reset()
 			outBuffers.Put(s.out)
 			s.out = nil

@@ -24,6 +24,7 @@ func (m *Mesh) Sound(ledger string, seat int, since time.Time) (heard time.Time)
 	return heard
 }
 
+<<<<<<< main
 // SoundSeats asks for a sign of life from each other seat of this ledger from which nothing has arrived since a time.
 func (m *Mesh) SoundSeats(since time.Time) {
 	for _, l := range m.silentSeats(since) {
@@ -55,11 +56,28 @@ func (l *link) lastHeard() time.Time {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.heard
+||||||| base
+=======
+// Hail asks every validator of a ledger for a sign of life. It returns the shortest round trip that any has shown, or zero.
+func (m *Mesh) Hail(ledger string) (nearest time.Duration) {
+	for _, validator := range m.Validators(ledger).GetValidators() {
+		l := m.link(id{ledger, Key(validator.GetNodeKey())})
+		if l == nil {
+			continue
+		}
+		if trip, _ := l.roundTrip(); trip > 0 && (nearest == 0 || trip < nearest) {
+			nearest = trip
+		}
+		l.sound()
+	}
+	return nearest
+>>>>>>> theirs
 }
 
 func (l *link) sound() {
 	l.mu.Lock()
-	if l.sounded = l.current == nil; !l.sounded {
+	l.sounded = l.current == nil
+	if !l.sounded {
 		l.current.wantsPing = true
 	}
 	l.mu.Unlock()

@@ -105,7 +105,11 @@ type Pulse struct {
 	// How many microseconds the sender's threads usually wait for a core.
 	Contention *uint32 `protobuf:"varint,4,opt,name=contention,proto3,oneof" json:"contention,omitempty"`
 	// The sender leads, and its next proposal has an input of this many bytes, which its links may be slow to carry.
-	Large         uint32 `protobuf:"varint,5,opt,name=large,proto3" json:"large,omitempty"`
+	Large uint32 `protobuf:"varint,5,opt,name=large,proto3" json:"large,omitempty"`
+	// How long the sender would hold each block up if it led. It is sent from format 5 on.
+	HandicapMs *uint32 `protobuf:"varint,20,opt,name=handicap_ms,json=handicapMs,proto3,oneof" json:"handicap_ms,omitempty"`
+	// The sender has just refused calls because the ledger is overloaded.
+	Sheds         bool `protobuf:"varint,21,opt,name=sheds,proto3" json:"sheds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +177,20 @@ func (x *Pulse) GetLarge() uint32 {
 		return x.Large
 	}
 	return 0
+}
+
+func (x *Pulse) GetHandicapMs() uint32 {
+	if x != nil && x.HandicapMs != nil {
+		return *x.HandicapMs
+	}
+	return 0
+}
+
+func (x *Pulse) GetSheds() bool {
+	if x != nil {
+		return x.Sheds
+	}
+	return false
 }
 
 // Notice is a step towards certifying headers.
@@ -309,7 +327,9 @@ type Share struct {
 	// Instead of those, in an answer.
 	Certificate *wire.Certificate `protobuf:"bytes,4,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// The sender is past this height, and has kept nothing of it.
-	Gone          bool `protobuf:"varint,5,opt,name=gone,proto3" json:"gone,omitempty"`
+	Gone bool `protobuf:"varint,5,opt,name=gone,proto3" json:"gone,omitempty"`
+	// The block is not final yet, so the sender may go on to sign another header at this height.
+	Anticipated   bool `protobuf:"varint,16,opt,name=anticipated,proto3" json:"anticipated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,6 +399,13 @@ func (x *Share) GetGone() bool {
 	return false
 }
 
+func (x *Share) GetAnticipated() bool {
+	if x != nil {
+		return x.Anticipated
+	}
+	return false
+}
+
 // Transfer is a step in copying a checkpoint to a validator that is too far behind.
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -390,8 +417,18 @@ type Transfer struct {
 	//	*Transfer_Vouch
 	//	*Transfer_Fetch
 	//	*Transfer_Part
+<<<<<<< main
 	//	*Transfer_Stale
 	Step          isTransfer_Step `protobuf_oneof:"step"`
+||||||| base
+	Step          isTransfer_Step `protobuf_oneof:"step"`
+=======
+	Step isTransfer_Step `protobuf_oneof:"step"`
+	// With list or pin, from format 5: the asker wants only the changes since the checkpoint whose `saved` has this SHA-256.
+	Since []byte `protobuf:"bytes,16,opt,name=since,proto3" json:"since,omitempty"`
+	// With list and since: the last block that the asker has.
+	Reached       uint64 `protobuf:"varint,17,opt,name=reached,proto3" json:"reached,omitempty"`
+>>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +524,7 @@ func (x *Transfer) GetPart() *Part {
 	return nil
 }
 
+<<<<<<< main
 func (x *Transfer) GetStale() *Stale {
 	if x != nil {
 		if x, ok := x.Step.(*Transfer_Stale); ok {
@@ -494,6 +532,21 @@ func (x *Transfer) GetStale() *Stale {
 		}
 	}
 	return nil
+||||||| base
+=======
+func (x *Transfer) GetSince() []byte {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *Transfer) GetReached() uint64 {
+	if x != nil {
+		return x.Reached
+	}
+	return 0
+>>>>>>> theirs
 }
 
 type isTransfer_Step interface {
@@ -600,8 +653,10 @@ func (x *Stale) GetUnstamped() uint64 {
 }
 
 type Held struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Heights       []uint64               `protobuf:"varint,1,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Heights []uint64               `protobuf:"varint,1,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	// If changes were asked for: the size of those that are wholly after the asker's last block.
+	ChangedBytes  uint64 `protobuf:"varint,16,opt,name=changed_bytes,json=changedBytes,proto3" json:"changed_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -641,6 +696,13 @@ func (x *Held) GetHeights() []uint64 {
 		return x.Heights
 	}
 	return nil
+}
+
+func (x *Held) GetChangedBytes() uint64 {
+	if x != nil {
+		return x.ChangedBytes
+	}
+	return 0
 }
 
 // Vouch is a signed Manifest.
@@ -702,8 +764,11 @@ type Manifest struct {
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Height  uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
 	// The SHA-256 of each part, end to end. The first record_parts hold Checkpoint.saved, and the rest are runs of keys.
-	Parts         []byte `protobuf:"bytes,3,opt,name=parts,proto3" json:"parts,omitempty"`
-	RecordParts   uint32 `protobuf:"varint,4,opt,name=record_parts,json=recordParts,proto3" json:"record_parts,omitempty"`
+	Parts       []byte `protobuf:"bytes,3,opt,name=parts,proto3" json:"parts,omitempty"`
+	RecordParts uint32 `protobuf:"varint,4,opt,name=record_parts,json=recordParts,proto3" json:"record_parts,omitempty"`
+	// If this is set, as in Transfer, the rest are pieces of the tables that each later checkpoint wrote.
+	Since         []byte    `protobuf:"bytes,16,opt,name=since,proto3" json:"since,omitempty"`
+	Steps         []*Tables `protobuf:"bytes,17,rep,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +829,65 @@ func (x *Manifest) GetRecordParts() uint32 {
 		return x.RecordParts
 	}
 	return 0
+}
+
+func (x *Manifest) GetSince() []byte {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *Manifest) GetSteps() []*Tables {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+// Tables has the size of each of one checkpoint's tables.
+type Tables struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sizes         []int64                `protobuf:"varint,1,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tables) Reset() {
+	*x = Tables{}
+	mi := &file_calltree_node_v1_node_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tables) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tables) ProtoMessage() {}
+
+func (x *Tables) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_node_v1_node_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tables.ProtoReflect.Descriptor instead.
+func (*Tables) Descriptor() ([]byte, []int) {
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Tables) GetSizes() []int64 {
+	if x != nil {
+		return x.Sizes
+	}
+	return nil
 }
 
 type Part struct {
@@ -1184,7 +1308,13 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
+<<<<<<< main
 	mi := &file_calltree_node_v1_node_proto_msgTypes[14]
+||||||| base
+	mi := &file_calltree_node_v1_node_proto_msgTypes[12]
+=======
+	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
+>>>>>>> theirs
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1326,13 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
+<<<<<<< main
 	mi := &file_calltree_node_v1_node_proto_msgTypes[14]
+||||||| base
+	mi := &file_calltree_node_v1_node_proto_msgTypes[12]
+=======
+	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
+>>>>>>> theirs
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1345,13 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
+<<<<<<< main
 	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{14}
+||||||| base
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{12}
+=======
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{13}
+>>>>>>> theirs
 }
 
 func (x *Run) GetBlocks() []*Archived {
@@ -1250,7 +1392,13 @@ type Retirement struct {
 
 func (x *Retirement) Reset() {
 	*x = Retirement{}
+<<<<<<< main
 	mi := &file_calltree_node_v1_node_proto_msgTypes[15]
+||||||| base
+	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
+=======
+	mi := &file_calltree_node_v1_node_proto_msgTypes[14]
+>>>>>>> theirs
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1410,13 @@ func (x *Retirement) String() string {
 func (*Retirement) ProtoMessage() {}
 
 func (x *Retirement) ProtoReflect() protoreflect.Message {
+<<<<<<< main
 	mi := &file_calltree_node_v1_node_proto_msgTypes[15]
+||||||| base
+	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
+=======
+	mi := &file_calltree_node_v1_node_proto_msgTypes[14]
+>>>>>>> theirs
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1429,13 @@ func (x *Retirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
 func (*Retirement) Descriptor() ([]byte, []int) {
+<<<<<<< main
 	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{15}
+||||||| base
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{13}
+=======
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{14}
+>>>>>>> theirs
 }
 
 func (x *Retirement) GetValidators() *wire.ValidatorSet {
@@ -1322,7 +1482,7 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05calls\x18\x02 \x03(\fR\x05calls\x12\x18\n" +
 	"\aqueries\x18\x03 \x03(\fR\aqueries\x12\x18\n" +
-	"\adecrees\x18\x04 \x03(\fR\adecrees\"\xc9\x01\n" +
+	"\adecrees\x18\x04 \x03(\fR\adecrees\"\x95\x02\n" +
 	"\x05Pulse\x12.\n" +
 	"\areading\x18\x01 \x01(\v2\x14.calltree.v1.ReadingR\areading\x12%\n" +
 	"\x0ewants_readings\x18\x02 \x01(\bR\rwantsReadings\x12\x1f\n" +
@@ -1331,8 +1491,12 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"contention\x18\x04 \x01(\rH\x00R\n" +
 	"contention\x88\x01\x01\x12\x14\n" +
-	"\x05large\x18\x05 \x01(\rR\x05largeB\r\n" +
-	"\v_contention\"\xc5\x02\n" +
+	"\x05large\x18\x05 \x01(\rR\x05large\x12$\n" +
+	"\vhandicap_ms\x18\x14 \x01(\rH\x01R\n" +
+	"handicapMs\x88\x01\x01\x12\x14\n" +
+	"\x05sheds\x18\x15 \x01(\bR\x05shedsB\r\n" +
+	"\v_contentionB\x0e\n" +
+	"\f_handicap_ms\"\xc5\x02\n" +
 	"\x06Notice\x12/\n" +
 	"\x06shares\x18\x01 \x03(\v2\x17.calltree.node.v1.ShareR\x06shares\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\x04R\x06wanted\x12.\n" +
@@ -1344,35 +1508,57 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\troll_call\x18\x11 \x01(\x06R\brollCall\x12\x1f\n" +
 	"\vroll_answer\x18\x12 \x01(\x06R\n" +
 	"rollAnswer\x12\x18\n" +
-	"\achanges\x18\x13 \x01(\x04R\achanges\"\xa5\x01\n" +
+	"\achanges\x18\x13 \x01(\x04R\achanges\"\xc7\x01\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12:\n" +
 	"\vcertificate\x18\x04 \x01(\v2\x18.calltree.v1.CertificateR\vcertificate\x12\x12\n" +
+<<<<<<< main
 	"\x04gone\x18\x05 \x01(\bR\x04gone\"\xaa\x02\n" +
+||||||| base
+	"\x04gone\x18\x05 \x01(\bR\x04gone\"\xf9\x01\n" +
+=======
+	"\x04gone\x18\x05 \x01(\bR\x04gone\x12 \n" +
+	"\vanticipated\x18\x10 \x01(\bR\vanticipated\"\xa9\x02\n" +
+>>>>>>> theirs
 	"\bTransfer\x12\x14\n" +
 	"\x04list\x18\x01 \x01(\bH\x00R\x04list\x12,\n" +
 	"\x04held\x18\x02 \x01(\v2\x16.calltree.node.v1.HeldH\x00R\x04held\x12\x12\n" +
 	"\x03pin\x18\x03 \x01(\x04H\x00R\x03pin\x12/\n" +
 	"\x05vouch\x18\x04 \x01(\v2\x17.calltree.node.v1.VouchH\x00R\x05vouch\x12.\n" +
 	"\x05fetch\x18\x05 \x01(\v2\x16.calltree.node.v1.PartH\x00R\x05fetch\x12,\n" +
+<<<<<<< main
 	"\x04part\x18\x06 \x01(\v2\x16.calltree.node.v1.PartH\x00R\x04part\x12/\n" +
 	"\x05stale\x18\a \x01(\v2\x17.calltree.node.v1.StaleH\x00R\x05staleB\x06\n" +
 	"\x04step\"A\n" +
 	"\x05Stale\x12\x1a\n" +
 	"\bmustered\x18\x01 \x01(\bR\bmustered\x12\x1c\n" +
 	"\tunstamped\x18\x02 \x01(\x04R\tunstamped\" \n" +
+||||||| base
+	"\x04part\x18\x06 \x01(\v2\x16.calltree.node.v1.PartH\x00R\x04partB\x06\n" +
+	"\x04step\" \n" +
+=======
+	"\x04part\x18\x06 \x01(\v2\x16.calltree.node.v1.PartH\x00R\x04part\x12\x14\n" +
+	"\x05since\x18\x10 \x01(\fR\x05since\x12\x18\n" +
+	"\areached\x18\x11 \x01(\x04R\areachedB\x06\n" +
+	"\x04step\"E\n" +
+>>>>>>> theirs
 	"\x04Held\x12\x18\n" +
-	"\aheights\x18\x01 \x03(\x04R\aheights\"A\n" +
+	"\aheights\x18\x01 \x03(\x04R\aheights\x12#\n" +
+	"\rchanged_bytes\x18\x10 \x01(\x04R\fchangedBytes\"A\n" +
 	"\x05Vouch\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"u\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xbb\x01\n" +
 	"\bManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05parts\x18\x03 \x01(\fR\x05parts\x12!\n" +
-	"\frecord_parts\x18\x04 \x01(\rR\vrecordParts\"H\n" +
+	"\frecord_parts\x18\x04 \x01(\rR\vrecordParts\x12\x14\n" +
+	"\x05since\x18\x10 \x01(\fR\x05since\x12.\n" +
+	"\x05steps\x18\x11 \x03(\v2\x18.calltree.node.v1.TablesR\x05steps\"\x1e\n" +
+	"\x06Tables\x12\x14\n" +
+	"\x05sizes\x18\x01 \x03(\x03R\x05sizes\"H\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
@@ -1433,13 +1619,20 @@ func file_calltree_node_v1_node_proto_rawDescGZIP() []byte {
 	return file_calltree_node_v1_node_proto_rawDescData
 }
 
+<<<<<<< main
 var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+||||||| base
+var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+=======
+var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+>>>>>>> theirs
 var file_calltree_node_v1_node_proto_goTypes = []any{
 	(*Offer)(nil),             // 0: calltree.node.v1.Offer
 	(*Pulse)(nil),             // 1: calltree.node.v1.Pulse
 	(*Notice)(nil),            // 2: calltree.node.v1.Notice
 	(*Share)(nil),             // 3: calltree.node.v1.Share
 	(*Transfer)(nil),          // 4: calltree.node.v1.Transfer
+<<<<<<< main
 	(*Stale)(nil),             // 5: calltree.node.v1.Stale
 	(*Held)(nil),              // 6: calltree.node.v1.Held
 	(*Vouch)(nil),             // 7: calltree.node.v1.Vouch
@@ -1454,10 +1647,45 @@ var file_calltree_node_v1_node_proto_goTypes = []any{
 	(*wire.Reading)(nil),      // 16: calltree.v1.Reading
 	(*wire.Certificate)(nil),  // 17: calltree.v1.Certificate
 	(*wire.ValidatorSet)(nil), // 18: calltree.v1.ValidatorSet
+||||||| base
+	(*Held)(nil),              // 5: calltree.node.v1.Held
+	(*Vouch)(nil),             // 6: calltree.node.v1.Vouch
+	(*Manifest)(nil),          // 7: calltree.node.v1.Manifest
+	(*Part)(nil),              // 8: calltree.node.v1.Part
+	(*Checkpoint)(nil),        // 9: calltree.node.v1.Checkpoint
+	(*Archived)(nil),          // 10: calltree.node.v1.Archived
+	(*Past)(nil),              // 11: calltree.node.v1.Past
+	(*Run)(nil),               // 12: calltree.node.v1.Run
+	(*Retirement)(nil),        // 13: calltree.node.v1.Retirement
+	(*wire.Reading)(nil),      // 14: calltree.v1.Reading
+	(*wire.Certificate)(nil),  // 15: calltree.v1.Certificate
+	(*wire.ValidatorSet)(nil), // 16: calltree.v1.ValidatorSet
+=======
+	(*Held)(nil),              // 5: calltree.node.v1.Held
+	(*Vouch)(nil),             // 6: calltree.node.v1.Vouch
+	(*Manifest)(nil),          // 7: calltree.node.v1.Manifest
+	(*Tables)(nil),            // 8: calltree.node.v1.Tables
+	(*Part)(nil),              // 9: calltree.node.v1.Part
+	(*Checkpoint)(nil),        // 10: calltree.node.v1.Checkpoint
+	(*Archived)(nil),          // 11: calltree.node.v1.Archived
+	(*Past)(nil),              // 12: calltree.node.v1.Past
+	(*Run)(nil),               // 13: calltree.node.v1.Run
+	(*Retirement)(nil),        // 14: calltree.node.v1.Retirement
+	(*wire.Reading)(nil),      // 15: calltree.v1.Reading
+	(*wire.Certificate)(nil),  // 16: calltree.v1.Certificate
+	(*wire.ValidatorSet)(nil), // 17: calltree.v1.ValidatorSet
+>>>>>>> theirs
 }
 var file_calltree_node_v1_node_proto_depIdxs = []int32{
+<<<<<<< main
 	16, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
+||||||| base
+	14, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
+=======
+	15, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
+>>>>>>> theirs
 	3,  // 1: calltree.node.v1.Notice.shares:type_name -> calltree.node.v1.Share
+<<<<<<< main
 	16, // 2: calltree.node.v1.Notice.reading:type_name -> calltree.v1.Reading
 	17, // 3: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
 	6,  // 4: calltree.node.v1.Transfer.held:type_name -> calltree.node.v1.Held
@@ -1478,6 +1706,42 @@ var file_calltree_node_v1_node_proto_depIdxs = []int32{
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
+||||||| base
+	14, // 2: calltree.node.v1.Notice.reading:type_name -> calltree.v1.Reading
+	15, // 3: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
+	5,  // 4: calltree.node.v1.Transfer.held:type_name -> calltree.node.v1.Held
+	6,  // 5: calltree.node.v1.Transfer.vouch:type_name -> calltree.node.v1.Vouch
+	8,  // 6: calltree.node.v1.Transfer.fetch:type_name -> calltree.node.v1.Part
+	8,  // 7: calltree.node.v1.Transfer.part:type_name -> calltree.node.v1.Part
+	15, // 8: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
+	12, // 9: calltree.node.v1.Past.run:type_name -> calltree.node.v1.Run
+	15, // 10: calltree.node.v1.Past.handovers:type_name -> calltree.v1.Certificate
+	10, // 11: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
+	16, // 12: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
+=======
+	15, // 2: calltree.node.v1.Notice.reading:type_name -> calltree.v1.Reading
+	16, // 3: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
+	5,  // 4: calltree.node.v1.Transfer.held:type_name -> calltree.node.v1.Held
+	6,  // 5: calltree.node.v1.Transfer.vouch:type_name -> calltree.node.v1.Vouch
+	9,  // 6: calltree.node.v1.Transfer.fetch:type_name -> calltree.node.v1.Part
+	9,  // 7: calltree.node.v1.Transfer.part:type_name -> calltree.node.v1.Part
+	8,  // 8: calltree.node.v1.Manifest.steps:type_name -> calltree.node.v1.Tables
+	16, // 9: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
+	13, // 10: calltree.node.v1.Past.run:type_name -> calltree.node.v1.Run
+	16, // 11: calltree.node.v1.Past.handovers:type_name -> calltree.v1.Certificate
+	11, // 12: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
+	17, // 13: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
+>>>>>>> theirs
 }
 
 func init() { file_calltree_node_v1_node_proto_init() }
@@ -1501,7 +1765,13 @@ func file_calltree_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_node_v1_node_proto_rawDesc), len(file_calltree_node_v1_node_proto_rawDesc)),
 			NumEnums:      0,
+<<<<<<< main
 			NumMessages:   16,
+||||||| base
+			NumMessages:   14,
+=======
+			NumMessages:   15,
+>>>>>>> theirs
 			NumExtensions: 0,
 			NumServices:   0,
 		},

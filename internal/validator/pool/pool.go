@@ -28,6 +28,8 @@ const (
 	largeBlockBytes = 256 << 10
 	// turnBytes is how much of a request one turn pays for. A larger one needs several.
 	turnBytes = 1 << 10
+	// smallBytes is the room that a proposal with a large request has besides for small ones.
+	smallBytes = 8 * turnBytes
 	// itemOverhead is charged for each request on top of its bytes.
 	itemOverhead = 256
 	// rememberedRequests is how many delivered requests are recognised, at least, when a peer forwards one late.
@@ -170,14 +172,19 @@ func New(height uint64) *Pool {
 func (p *Pool) Len() int { return len(p.items) }
 
 // Calls returns how many calls each submitter has waiting that it sent here itself. Forwarded ones may be a liar's replays.
-func (p *Pool) Calls() map[string]int {
-	calls := make(map[string]int, len(p.queues))
+func (p *Pool) Calls() map[string]int { return p.own(Call) }
+
+// Queries is the same for queries.
+func (p *Pool) Queries() map[string]int { return p.own(Query) }
+
+func (p *Pool) own(kind Kind) map[string]int {
+	counts := make(map[string]int, len(p.queues))
 	for _, q := range p.queues {
-		if q.kind == Call && q.source == (source{origin: Client}) {
-			calls[q.submitter] = len(q.items)
+		if q.kind == kind && q.source == (source{origin: Client}) {
+			counts[q.submitter] = len(q.items)
 		}
 	}
-	return calls
+	return counts
 }
 
 // Has reports whether a request is waiting.
@@ -246,10 +253,10 @@ func (p *Pool) Unproposed() bool {
 func (p *Pool) Proposed() int { return p.proposed }
 
 // Propose takes requests from the queues in turn, up to a count and a size. It passes the size only with a request that begins
-// within LeastRoom. They are not proposed again until Reoffer.
+// within LeastRoom, and with a few small ones after a large one. They are not proposed again until Reoffer.
 func (p *Pool) Propose(count, bytes int) []Request {
 	var requests []Request
-	least := bytes - LeastRoom
+	least, large := bytes-LeastRoom, false
 	for _, q := range p.queues {
 		q.rationed = 0
 	}
@@ -261,7 +268,8 @@ func (p *Pool) Propose(count, bytes int) []Request {
 			empty++
 			continue
 		}
-		if empty, q.paid = 0, q.paid+turnBytes; q.paid < len(next.Raw) {
+		empty, q.paid = 0, q.paid+turnBytes
+		if q.paid < len(next.Raw) {
 			continue
 		}
 		if len(next.Raw) > bytes && bytes <= least {
@@ -270,11 +278,31 @@ func (p *Pool) Propose(count, bytes int) []Request {
 		if next.ration() < math.MaxInt {
 			q.rationed += next.cost()
 		}
-		requests, bytes = append(requests, next.Request), bytes-len(next.Raw)
-		q.next, q.paid = q.next+1, 0
-		p.mark(next, true)
+		requests, bytes = append(requests, p.take(next)), bytes-len(next.Raw)
+		large = large || len(next.Raw) > LeastRoom
+	}
+	if large {
+		return p.addSmall(requests, count)
 	}
 	return requests
+}
+
+// addSmall gives one more turn to the queues whose next requests need only one. Large requests that came together are all paid
+// for in the same round, which may then last a block for each.
+func (p *Pool) addSmall(requests []Request, count int) []Request {
+	for n, room := 0, smallBytes; n < len(p.queues) && len(requests) < count && room > 0; n++ {
+		q := p.queues[(p.turn+n)%len(p.queues)]
+		if next := p.peek(q); next != nil && len(next.Raw) <= turnBytes && q.rationed < next.ration() {
+			requests, room = append(requests, p.take(next)), room-len(next.Raw)
+		}
+	}
+	return requests
+}
+
+func (p *Pool) take(next *item) Request {
+	next.queue.next, next.queue.paid = next.queue.next+1, 0
+	p.mark(next, true)
+	return next.Request
 }
 
 // mark notes whether a request is under way.
@@ -282,7 +310,9 @@ func (p *Pool) mark(i *item, proposed bool) {
 	change := 1
 	if i.proposed == proposed {
 		return
-	} else if i.proposed = proposed; !proposed {
+	}
+	i.proposed = proposed
+	if !proposed {
 		change = -1
 	}
 	if i.queue.repeats {
@@ -332,7 +362,8 @@ func (p *Pool) Delivered(now time.Time, height uint64, requests []Request) {
 		}
 		p.recent[key], bytes = height, bytes+len(r.Raw)+itemOverhead
 	}
-	if p.compact(); bytes < LeastRoom {
+	p.compact()
+	if bytes < LeastRoom {
 		return
 	}
 	for _, q := range p.queues {
@@ -362,6 +393,7 @@ func (p *Pool) Drop(hopeless func(Request) bool) (dropped []Request) {
 		if hopeless(waiting.Request) {
 			dropped = append(dropped, waiting.Request)
 			p.remove(key, waiting)
+			dropped = append(dropped, waiting.Request)
 		}
 	}
 	p.compact()
@@ -370,7 +402,8 @@ func (p *Pool) Drop(hopeless func(Request) bool) (dropped []Request) {
 
 func (p *Pool) remove(key uint64, i *item) {
 	delete(p.items, key)
-	if i.removed = true; i.subject != "" {
+	i.removed = true
+	if i.subject != "" {
 		delete(p.subjects, i.subject)
 	}
 	p.mark(i, false)

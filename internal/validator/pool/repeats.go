@@ -54,7 +54,8 @@ func (p *Pool) Sift(verdicts []Verdict) (repeats int, dropped [Client + 1]int) {
 			key, lane, proposed := p.key(v.Raw), waiting.queue.lane, waiting.proposed
 			p.remove(key, waiting)
 			moved := &item{Request: waiting.Request, wait: waiting.wait, sifted: true}
-			if lane.repeats = true; p.enqueue(key, lane, moved) {
+			lane.repeats = true
+			if p.enqueue(key, lane, moved) {
 				p.mark(moved, proposed)
 			} else {
 				dropped[lane.origin]++
@@ -73,7 +74,8 @@ func (p *Pool) ExcuseRepeats(now time.Time) {
 			continue
 		}
 		first := q.items[0]
-		if first.firstAt = cmp.Or(first.firstAt, now); now.Sub(first.firstAt) < mostGrace {
+		first.firstAt = cmp.Or(first.firstAt, now)
+		if now.Sub(first.firstAt) < mostGrace {
 			q.excusedAt = Wait{Since: now, Height: p.height}
 		}
 	}

@@ -51,7 +51,8 @@ func leadingDigits(text []byte) (count int) {
 func (f fields) find(name string, skip int) []byte {
 	for _, each := range f {
 		if string(each.name) == name {
-			if skip--; skip < 0 {
+			skip--
+			if skip < 0 {
 				return each.value
 			}
 		}

@@ -93,10 +93,13 @@ func learn(samples []sample, calls map[string]int, reads int) map[string][]patte
 	patterns := map[string][]pattern{}
 	for method, own := range byMethod {
 		least := max(calls[method]*len(samples)/(reads*callsPerHit), 2)
-		if method != "" {
+		switch {
+		case method != "":
 			patterns[method] = cover(own, least)
-		} else if patterns[method] = nil; len(own) >= least {
+		case len(own) >= least:
 			patterns[method] = []pattern{nil} // The ledger itself says which keys an id has.
+		default:
+			patterns[method] = nil
 		}
 	}
 	return patterns

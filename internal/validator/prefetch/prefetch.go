@@ -68,7 +68,8 @@ func (r *Reader) Sampled(key string, by ledger.Invocation) {
 		return
 	}
 	defer r.mu.Unlock()
-	if r.sampled++; len(r.samples) < mostSamples {
+	r.sampled++
+	if len(r.samples) < mostSamples {
 		by.Args = bytes.Clone(by.Args[:min(len(by.Args), argsBytes)])
 		by.Method, by.Submitter, by.ID = strings.Clone(by.Method), strings.Clone(by.Submitter), strings.Clone(by.ID)
 		r.samples = append(r.samples, sample{key: strings.Clone(key), by: by})
@@ -114,7 +115,8 @@ func (r *Reader) guess(block *ledger.Block) (keys []string) {
 		}
 		found = found.of(in)
 		for _, p := range patterns {
-			if text = p.fill(text[:0], found); len(text) > 0 {
+			text = p.fill(text[:0], found)
+			if len(text) > 0 {
 				keys = append(keys, string(text))
 			}
 		}

@@ -60,10 +60,17 @@ func (c Config) FromFolder(f Folder) (s *Source, err error) {
 			if f.Order == "" {
 				return
 			}
+<<<<<<< main
 			end, err := c.readLog(f.Order, after, set, func(block order.Block) bool {
+||||||| base
+			err := c.readLog(f.Order, after, set, func(block order.Block) bool {
+=======
+			s.anticipated = nil
+			err := c.readLog(f.Order, after, set, func(block order.Block) bool {
+>>>>>>> theirs
 				if block.Signed != nil {
-					s.anticipated = &block
-					return false
+					s.anticipated = append(s.anticipated, block)
+					return true
 				}
 				return yield(&nodepb.CertifiedBlock{Payload: block.Payload}, nil)
 			})

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -102,9 +103,18 @@ func (r *Rebuilt) replayRound(ctx context.Context, bare bool, failed map[*Source
 	return nil
 }
 
+<<<<<<< main
 // replayAnticipated takes a block that no source knows to be final, but that may have been certified since a validator signed it.
 // Only the block with the latest notarization can have been, so no source is believed against another that proves a later one.
+||||||| base
+// replayAnticipated takes a block that no source knows to be final, but that may have been certified since a validator signed it.
+// A height has at most one such block. If another was certified there, a source's log would have had that one.
+=======
+// replayAnticipated takes the blocks that no source knows to be final, but that may have been certified since a validator signed
+// them. A height has at most one such block. If another was certified there, a source's log would have had that one.
+>>>>>>> theirs
 func (r *Rebuilt) replayAnticipated(ctx context.Context) error {
+<<<<<<< main
 	height := r.Reached().Height + 1
 	wanted := r.Anticipated || r.AnticipatedAt == height
 	sources := slices.DeleteFunc(slices.Clone(r.sources), func(s *Source) bool { return s.notarized.Height != height })
@@ -113,8 +123,21 @@ func (r *Rebuilt) replayAnticipated(ctx context.Context) error {
 		early := source.anticipated
 		if early == nil || early.Height != height {
 			continue
+||||||| base
+	height := r.Reached().Height + 1
+	for _, source := range r.sources {
+		early := source.anticipated
+		if early == nil || early.Height != height {
+			continue
+=======
+	for {
+		source, early := r.anticipatedAt(r.Reached().Height + 1)
+		if source == nil {
+			return nil
+>>>>>>> theirs
 		}
 		block := &nodepb.CertifiedBlock{Payload: early.Payload}
+<<<<<<< main
 		certificate, _ := r.certificateOf(block, height)
 		digest := certify.HeaderDigest(certificate.GetHeader())
 		passedOver := source.notarized.ID != sources[0].notarized.ID && r.Settled == nil
@@ -125,9 +148,38 @@ func (r *Rebuilt) replayAnticipated(ctx context.Context) error {
 		if err != nil || r.Reached().Height == height {
 			r.Presumed = certificate == nil
 			return err
+||||||| base
+		certificate, _ := r.certificateOf(block, height)
+		if digest := certify.HeaderDigest(certificate.GetHeader()); certificate != nil && !bytes.Equal(digest[:], early.Signed) {
+			return nil
+=======
+		certificate, _ := r.certificateOf(block, early.Height)
+		if digest := certify.HeaderDigest(certificate.GetHeader()); certificate != nil && !bytes.Equal(digest[:], early.Signed) {
+			return nil
+>>>>>>> theirs
+		}
+<<<<<<< main
+||||||| base
+		_, _, err := r.execute(ctx, source, []*nodepb.CertifiedBlock{block})
+		return err
+=======
+		more, _, err := r.execute(ctx, source, []*nodepb.CertifiedBlock{block})
+		if !more {
+			return err
+		}
+>>>>>>> theirs
+	}
+}
+
+func (r *Rebuilt) anticipatedAt(height uint64) (*Source, order.Block) {
+	for _, source := range r.sources {
+		for _, block := range source.anticipated {
+			if block.Height == height {
+				return source, block
+			}
 		}
 	}
-	return nil
+	return nil, order.Block{}
 }
 
 // replayFrom goes as far as a source's blocks of the present epoch do. A flaw leaves the ledger as it was before the bad block.

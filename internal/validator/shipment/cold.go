@@ -37,7 +37,8 @@ func (c Cold) List(ctx context.Context) (all []archive.Stored, err error) {
 	for _, object := range objects {
 		owner, name, _ := strings.Cut(strings.TrimPrefix(object.Name, shelves+"/"), "/")
 		if span, ok := parseSpan(historyDir, name); ok {
-			if span = epochs.Kept(span); 0 < span.First && span.First < span.End {
+			span = epochs.Kept(span)
+			if 0 < span.First && span.First < span.End {
 				all = append(all, archive.Stored{Name: object.Name, Owner: owner, First: span.First, End: span.End})
 			}
 		}

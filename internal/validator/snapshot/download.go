@@ -125,11 +125,12 @@ func (d *download) request(s *source, index uint32) {
 func (d *download) renew() {
 	for _, seat := range d.seats() {
 		if d.source(seat) == nil {
-			d.send(seat, pinOf(d.GetHeight()))
+			d.send(seat, pinOf(d.GetHeight(), d.GetSince()))
 		}
 	}
 	for _, s := range d.sources {
-		if d.send(s.key, listing); time.Since(s.heardAt) > s.silence {
+		d.send(s.key, listOf(d.GetSince()))
+		if time.Since(s.heardAt) > s.silence {
 			s.owes, s.delivered, s.silence = nil, 0, 2*s.silence
 		}
 	}

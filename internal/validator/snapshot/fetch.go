@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	listPatience = 3 * time.Second
 	// vouchPatience lets the others read a very large state. It counts only while three of them hold the checkpoint.
 	vouchPatience = time.Hour
+	// changesPatience is the wait for equal lists of changes. Binaries that compress differently never give them.
+	changesPatience = 5 * time.Second
 	// forgetAfter is how many questions in a row a seat may leave unanswered before its list no longer counts.
 	forgetAfter   = 50
 	listedHeights = heldCheckpoints + 1
@@ -90,38 +93,52 @@ type offer struct {
 
 // Fetch fills an empty store with a checkpoint at or above a height, and returns the record to commit with it.
 func (f *Fetcher) Fetch(ctx context.Context, atLeast uint64, state *store.Store) (*nodepb.Checkpoint, error) {
+	loader := sync.OnceValue(func() *store.Loader { return state.Load() })
+	record, err := f.fetch(ctx, nil, atLeast, func(_ *offer, _ uint32, part []byte) error { return loader().AddRun(part) })
+	if record == nil {
+		return nil, err
+	}
+	return record, cmp.Or(loader().Flush(), err)
+}
+
+// fetch hands over the parts that follow the record, which it counts from 0.
+func (f *Fetcher) fetch(
+	ctx context.Context, since []byte, atLeast uint64, use func(o *offer, index uint32, part []byte) error,
+) (*nodepb.Checkpoint, error) {
 	finished := make(chan struct{})
 	f.finished.Store(&finished)
 	defer close(finished)
-	o, err := f.agree(ctx, max(atLeast, 1))
+	o, err := f.agree(ctx, since, max(atLeast, 1))
 	if err != nil {
 		return nil, err
 	}
-	f.Log.Info("fetching a snapshot", "height", o.GetHeight(), "parts", len(o.GetParts())/sha256.Size)
+	f.Log.Info("fetching a snapshot", "height", o.GetHeight(), "parts", len(o.GetParts())/sha256.Size, "only_changes", since != nil)
 	record := &nodepb.Checkpoint{Consortium: f.Consortium, Ledger: f.Ledger, Height: o.GetHeight()}
-	loader := state.Load()
 	err = f.download(ctx, o, func(index uint32, part []byte) error {
 		if index >= o.GetRecordParts() {
-			return loader.AddRun(part)
+			return use(o, index-o.GetRecordParts(), part)
 		}
 		record.Saved = append(record.Saved, part...)
 		return nil
 	})
-	return record, cmp.Or(loader.Flush(), err)
+	return record, err
 }
 
 // agree pins the newest checkpoint that f + 1 validators hold, and waits for as many to describe it alike.
-func (f *Fetcher) agree(ctx context.Context, atLeast uint64) (*offer, error) {
-	ticker := time.NewTicker(askEvery)
+func (f *Fetcher) agree(ctx context.Context, since []byte, atLeast uint64) (*offer, error) {
+	ticker := time.NewTimer(0)
 	defer ticker.Stop()
 	held, vouches := map[order.NodeKey][]uint64{}, map[order.NodeKey][]byte{}
 	unanswered := map[order.NodeKey]int{}
 	var height uint64
+	noneAfter := listPatience
+	if since != nil { // No later checkpoint can bring changes that are not there now.
+		noneAfter = 3 * askEvery
+	}
 	warning := rate.Sometimes{Interval: reportEvery}
-	for began := time.Now(); ; {
+	for began := time.Now(); ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
-			return nil, context.Cause(ctx)
 		case m := <-f.inbox:
 			unanswered[m.from] = 0
 			if heights := m.GetHeld().GetHeights(); m.GetHeld() != nil && len(heights) <= listedHeights {
@@ -129,12 +146,14 @@ func (f *Fetcher) agree(ctx context.Context, atLeast uint64) (*offer, error) {
 			} else if m.GetStale().GetMustered() { // It vouches for nothing, but it knows that this set is the present one.
 				held[m.from] = nil
 			}
-			if o := f.open(m.from, m.GetVouch()); o != nil && o.GetHeight() == height && height > 0 {
-				if vouches[m.from] = o.encoded; f.match(vouches, o) {
+			if o := f.open(m.from, m.GetVouch()); o != nil && o.GetHeight() == height && height > 0 && bytes.Equal(o.GetSince(), since) {
+				vouches[m.from] = o.encoded
+				if f.match(vouches, o) {
 					return o, o.check()
 				}
 			}
 		case <-ticker.C:
+			ticker.Reset(askEvery)
 			seats := f.seats()
 			// A seat that has died must not keep the asker waiting for a checkpoint that too few of the living hold.
 			living := slices.DeleteFunc(slices.Clone(seats), func(seat order.NodeKey) bool {
@@ -142,7 +161,9 @@ func (f *Fetcher) agree(ctx context.Context, atLeast uint64) (*offer, error) {
 			})
 			common := CommonHeights(held, living, f.validators().Witnesses(), atLeast)
 			switch waited := time.Since(began); {
-			case len(common) == 0 && waited > listPatience && len(held)+1 >= f.validators().Quorum():
+			case since != nil && waited > changesPatience:
+				return nil, ErrUnavailable
+			case len(common) == 0 && waited > noneAfter && len(held)+1 >= f.validators().Quorum():
 				return nil, ErrNoneMade
 			case len(common) == 0 && waited > listPatience, waited > vouchPatience:
 				return nil, ErrUnavailable
@@ -159,12 +180,14 @@ func (f *Fetcher) agree(ctx context.Context, atLeast uint64) (*offer, error) {
 			}
 			for _, seat := range seats {
 				unanswered[seat]++
-				if f.send(seat, listing); height > 0 && vouches[seat] == nil {
-					f.send(seat, pinOf(height))
+				f.send(seat, listOf(since))
+				if height > 0 && vouches[seat] == nil {
+					f.send(seat, pinOf(height, since))
 				}
 			}
 		}
 	}
+	return nil, context.Cause(ctx)
 }
 
 // confirmed reports whether enough seats have answered to show that they are the present ones.
@@ -193,7 +216,8 @@ func CommonHeights(held map[order.NodeKey][]uint64, seats []order.NodeKey, vouch
 	holders := map[uint64]int{}
 	for _, seat := range seats {
 		for _, height := range slices.Compact(slices.Sorted(slices.Values(held[seat]))) {
-			if holders[height]++; holders[height] == vouchers && height >= atLeast {
+			holders[height]++
+			if holders[height] == vouchers && height >= atLeast {
 				common = append(common, height)
 			}
 		}

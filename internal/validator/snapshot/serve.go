@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -30,6 +31,7 @@ const (
 	firstRepeat = time.Second
 	// All of a ledger's validators read their states at the same moment, so on crowded machines they rest between parts.
 	partsPerRest = 16
+	restPerWait  = 4
 )
 
 const requestBytes = 64
@@ -48,25 +50,43 @@ type Server struct {
 	buffer []byte
 	// floor is the height below which no checkpoint is listed.
 	floor uint64
+	trail trail
 }
 
 type checkpoint struct {
-	height     uint64
-	state      *store.Snapshot
+	height uint64
+	state  *store.Snapshot
+	whole  parcel
+	// readers counts the parcels that are being described.
+	readers int
+}
+
+// parcel is a checkpoint as it is copied: whole, or as the steps that have led to it.
+type parcel struct {
+	steps      []step
 	describing bool
 	*description
+}
+
+func (p *parcel) since() []byte {
+	if p.steps == nil {
+		return nil
+	}
+	return p.steps[0].since
 }
 
 type description struct {
 	vouch *nodepb.Vouch
 	saved [][]byte
-	// after holds the key before each run of keys.
-	after [][]byte
-	took  time.Duration
+	// after holds the key before each run of keys. Changes have pieces instead.
+	after  [][]byte
+	pieces []piece
+	took   time.Duration
 }
 
 type pin struct {
 	*checkpoint
+	*parcel
 	began, used time.Time
 	// reached is one more than the highest part that has been asked for, and reachedAt when that was.
 	reached   int
@@ -100,7 +120,7 @@ func (s *Server) Add(height uint64, state *store.Snapshot) (oldest uint64) {
 		}
 	}
 	s.held = slices.DeleteFunc(s.held, func(c *checkpoint) bool {
-		unwanted := !c.describing && !slices.Contains(wanted, c)
+		unwanted := c.readers == 0 && !slices.Contains(wanted, c)
 		if unwanted {
 			c.state.Close()
 		}
@@ -130,9 +150,9 @@ func (s *Server) Receive(from order.NodeKey, message []byte) {
 	}
 	switch step := request.GetStep().(type) {
 	case *nodepb.Transfer_List:
-		s.list(from)
+		s.list(from, &request)
 	case *nodepb.Transfer_Pin:
-		s.pin(from, step.Pin)
+		s.pin(from, step.Pin, request.GetSince())
 	case *nodepb.Transfer_Fetch:
 		s.fetch(from, step.Fetch)
 	}
@@ -152,29 +172,33 @@ func (s *Server) Close() {
 func (s *Server) pinnable() []*checkpoint { return s.held[max(0, len(s.held)-heldCheckpoints):] }
 
 // list leaves out what others have pinned. Or else two liars could lure the asker to a height that it can never have.
-func (s *Server) list(to order.NodeKey) {
-	held := &nodepb.Held{}
+func (s *Server) list(to order.NodeKey, request *nodepb.Transfer) {
+	held, since := &nodepb.Held{}, request.GetSince()
 	for _, c := range s.pinnable() {
-		if c.height >= s.floor {
+		if c.height >= s.floor && (len(since) == 0 || s.trail.between(since, c.height) != nil) {
 			held.Heights = append(held.Heights, c.height)
 		}
 	}
-	if p := s.pins[to]; p != nil {
+	if request.GetReached() > 0 && len(held.Heights) > 0 {
+		held.ChangedBytes = uint64(s.trail.bytesAfter(request.GetReached()))
+	}
+	if p := s.pins[to]; p != nil && bytes.Equal(p.since(), since) {
 		held.Heights, p.used = append(held.Heights, p.height), time.Now()
 	}
 	s.answer(to, held)
 }
 
-func (s *Server) pin(peer order.NodeKey, height uint64) {
+func (s *Server) pin(peer order.NodeKey, height uint64, since []byte) {
 	p := s.pins[peer]
-	if p == nil || p.height != height {
+	if p == nil || p.height != height || !bytes.Equal(p.since(), since) {
 		newest := s.pinnable()
 		i := slices.IndexFunc(newest, func(c *checkpoint) bool { return c.height == height })
 		resting := p != nil && (p.describing || p.description != nil && time.Since(p.began) < restPerRead*p.took)
-		if i < 0 || resting {
+		steps := s.trail.between(since, height)
+		if i < 0 || resting || len(since) > 0 && steps == nil {
 			return
 		}
-		p = &pin{checkpoint: newest[i], began: time.Now(), repeat: firstRepeat}
+		p = &pin{checkpoint: newest[i], parcel: s.parcelOf(newest[i], steps), began: time.Now(), repeat: firstRepeat}
 		s.pins[peer] = p
 	}
 	p.used = time.Now()
@@ -183,19 +207,34 @@ func (s *Server) pin(peer order.NodeKey, height uint64) {
 		s.send(peer, &nodepb.Transfer{Step: &nodepb.Transfer_Vouch{Vouch: p.vouch}})
 	} else if p.description == nil && !p.describing {
 		p.describing = true
+		p.readers++
 		s.workers.Go(func() {
-			described, err := s.describe(p.checkpoint)
+			described, err := s.describe(p.checkpoint, p.steps)
 			if err != nil && s.ctx.Err() == nil {
 				s.Log.Warn("cannot offer a snapshot", "height", height, "error", err)
 			}
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			p.description, p.describing = described, false
+			p.readers--
 		})
 	}
 }
 
-func (s *Server) describe(c *checkpoint) (*description, error) {
+// parcelOf lets askers share a parcel, as the seats of one site do.
+func (s *Server) parcelOf(c *checkpoint, steps []step) *parcel {
+	if steps == nil {
+		return &c.whole
+	}
+	for _, p := range s.pins {
+		if p.checkpoint == c && len(p.steps) == len(steps) {
+			return p.parcel
+		}
+	}
+	return &parcel{steps: steps}
+}
+
+func (s *Server) describe(c *checkpoint, steps []step) (*description, error) {
 	began := time.Now()
 	encoded, err := c.state.Record()
 	if err != nil {
@@ -211,15 +250,25 @@ func (s *Server) describe(c *checkpoint) (*description, error) {
 	for _, part := range d.saved {
 		manifest.Parts = append(manifest.Parts, hashPart(part)...)
 	}
+	if steps == nil {
+		err = s.describeState(c, d, manifest)
+	} else {
+		err = s.describeChanges(steps, d, manifest)
+	}
+	if err != nil {
+		return nil, err
+	}
+	d.vouch, err = s.vouch(manifest)
+	d.took = time.Since(began)
+	return d, err
+}
+
+func (s *Server) describeState(c *checkpoint, d *description, manifest *nodepb.Manifest) (err error) {
 	for after, part := []byte(nil), []byte(nil); s.ctx.Err() == nil; {
 		var last []byte
-		if part, last, err = c.state.ReadRun(after, part, partBytes); err != nil {
-			return nil, err
-		}
-		if len(part) == 0 {
-			d.vouch, err = s.vouch(manifest)
-			d.took = time.Since(began)
-			return d, err
+		s.gently(func() { part, last, err = c.state.ReadRun(after, part, partBytes) })
+		if err != nil || len(part) == 0 {
+			return err
 		}
 		manifest.Parts = append(manifest.Parts, hashPart(part)...)
 		d.after, after = append(d.after, after), last
@@ -227,7 +276,19 @@ func (s *Server) describe(c *checkpoint) (*description, error) {
 			time.Sleep(s.Crowding() / partsPerRest)
 		}
 	}
-	return nil, s.ctx.Err()
+	return s.ctx.Err()
+}
+
+// gently rests after some work if that had to wait for a core. When a site returns, every validator of a machine reads its state
+// at once, and Crowding shows that only a second or two later.
+func (s *Server) gently(work func()) {
+	if s.CPUTime == nil {
+		work()
+		return
+	}
+	began := time.Now()
+	used := s.CPUTime(work)
+	time.Sleep(restPerWait * min(time.Since(began)-used, used/2))
 }
 
 func (s *Server) vouch(manifest *nodepb.Manifest) (*nodepb.Vouch, error) {
@@ -245,7 +306,7 @@ func (s *Server) fetch(peer order.NodeKey, wanted *nodepb.Part) {
 		return
 	}
 	index := int(wanted.GetIndex())
-	if p.reached <= index && index < len(p.saved)+len(p.after) {
+	if p.reached <= index && index < len(p.saved)+len(p.after)+len(p.pieces) {
 		p.reached, p.reachedAt = index+1, time.Now()
 	}
 	var data []byte
@@ -255,6 +316,9 @@ func (s *Server) fetch(peer order.NodeKey, wanted *nodepb.Part) {
 	case index < len(p.saved)+len(p.after):
 		// The store reports its own failure, and the peer finds that the part does not match.
 		s.buffer, _, _ = p.state.ReadRun(p.after[index-len(p.saved)], s.buffer, partBytes)
+		data = s.buffer
+	case index < len(p.saved)+len(p.pieces):
+		s.buffer, _ = p.pieces[index-len(p.saved)].read(p.steps, s.buffer)
 		data = s.buffer
 	}
 	part := &nodepb.Part{Height: p.height, Index: wanted.GetIndex(), Data: snappy.Encode(nil, data)}

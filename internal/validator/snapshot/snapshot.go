@@ -46,7 +46,9 @@ type Config struct {
 	Cramped func() bool
 	// Crowding is long while the machines are short of CPU. It is only for a Server, and may be nil.
 	Crowding func() time.Duration
-	Log      *slog.Logger
+	// CPUTime runs a function, and returns how long it had a core. It is only for a Server, and may be nil.
+	CPUTime func(func()) time.Duration
+	Log     *slog.Logger
 }
 
 // Digest is what a validator signs to vouch for an encoded manifest.
@@ -71,8 +73,10 @@ func (c *Config) answer(asker order.NodeKey, held *nodepb.Held) {
 	c.send(asker, reply)
 }
 
-func pinOf(height uint64) *nodepb.Transfer {
-	return &nodepb.Transfer{Step: &nodepb.Transfer_Pin{Pin: height}}
+func listOf(since []byte) *nodepb.Transfer { return &nodepb.Transfer{Step: listing.Step, Since: since} }
+
+func pinOf(height uint64, since []byte) *nodepb.Transfer {
+	return &nodepb.Transfer{Step: &nodepb.Transfer_Pin{Pin: height}, Since: since}
 }
 
 func (c *Config) send(to order.NodeKey, transfer *nodepb.Transfer) {

@@ -35,7 +35,7 @@ type cache struct {
 	// known has every key that is on disk, whether or not the cache has it.
 	known filter
 
-	mu                  sync.Mutex
+	mu                  sync.RWMutex
 	memory, index, ring []byte
 	// end is the position of the next entry. It begins one lap in, so that an empty slot counts as overwritten.
 	end uint64
@@ -96,15 +96,15 @@ func put[Key string | []byte](c *cache, slot []byte, hash uint64, key Key, value
 }
 
 func (c *cache) get(hash uint64, key string) (value []byte, found bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mu.RLock()
+	defer c.mu.RUnlock()
 	_, value, found = lookUp(c, hash, key)
 	return bytes.Clone(value), found
 }
 
 func (c *cache) has(hash uint64, key string) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mu.RLock()
+	defer c.mu.RUnlock()
 	_, _, found := lookUp(c, hash, key)
 	return found
 }

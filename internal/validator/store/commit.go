@@ -20,8 +20,11 @@ const (
 func (s *Store) Commit(frozen *Frozen, record ...[]byte) (err error) {
 	if frozen.bytes < tableCheckpointBytes {
 		err = s.writeBatch(frozen.layer, record, pebble.Sync)
+		if err == nil && (frozen.Keeping == KeepAlways || frozen.Keeping == KeepIfBusy && frozen.isBusy()) {
+			frozen.Changes = s.keepAside(frozen.layer)
+		}
 	} else {
-		err = s.writeTables(frozen.layer, record)
+		err = s.writeTables(frozen, record)
 	}
 	if err == nil {
 		err = s.dropRecordFiles()
@@ -41,28 +44,38 @@ func (s *Store) finish(frozen *Frozen, err error) error {
 
 func (s *Store) writeBatch(l *layer, record [][]byte, sync *pebble.WriteOptions) error {
 	batch := s.db.NewBatchWithSize(l.bytes + min(sizeOf(record), recordFileBytes))
-	err := s.write(batch, l, record, func() error { return nil })
+	err := errors.Join(s.writeOwn(batch, record), l.writeTo(batch, func() error { return nil }))
 	if err != nil {
 		return errors.Join(err, batch.Close())
 	}
 	return s.fuse.Do(func() error { return errors.Join(batch.Commit(sync), batch.Close()) })
 }
 
-func (s *Store) writeTables(l *layer, record [][]byte) error {
+func (s *Store) writeTables(frozen *Frozen, record [][]byte) error {
 	t := &tables{disk: s.disk}
-	err := s.write(t, l, record, func() error { return t.endAt(familyTableBytes) })
+	err := errors.Join(s.writeOwn(t, record), t.endAt(0))
+	t.own = len(t.paths)
+	err = errors.Join(err, frozen.writeTo(t, func() error { return t.endAt(familyTableBytes) }), t.endAt(0))
 	if err != nil {
-		return errors.Join(err, t.endAt(0))
+		return err
+	}
+	if frozen.Keeping != KeepNone {
+		frozen.Changes = t.keep(frozen.layer)
 	}
 	return t.ingest()
 }
 
-// write gives a checkpoint's keys in order, and calls between before each family.
-func (s *Store) write(to writer, l *layer, record [][]byte, between func() error) error {
+// writeOwn gives the keys that come before the state's.
+func (s *Store) writeOwn(to writer, record [][]byte) error {
 	err := s.addLink(to)
 	if len(record) > 0 && record[0] != nil {
 		err = errors.Join(err, s.addRecord(to, record))
 	}
+	return err
+}
+
+// writeTo gives a layer's keys in order, and calls between before each family.
+func (l *layer) writeTo(to writer, between func() error) (err error) {
 	var key, last []byte
 	places := l.sorted()
 	for i, at := range places {
@@ -71,9 +84,11 @@ func (s *Store) write(to writer, l *layer, record [][]byte, between func() error
 		if next := family(name); last == nil || string(next) != string(last) {
 			last, err = next, errors.Join(err, between())
 		}
-		if key = diskKey(key, name); err != nil {
+		key = diskKey(key, name)
+		if err != nil {
 			break
-		} else if value != nil {
+		}
+		if value != nil {
 			err = to.Set(key, value, nil)
 		} else {
 			err = to.Delete(key, nil)

@@ -44,6 +44,8 @@ type Options struct {
 	Log *slog.Logger
 	// Failed is called once, from any goroutine, when the store can no longer be used.
 	Failed func(error)
+
+	uncompacted bool
 }
 
 // disk is Pebble, and the first thing that went wrong with it.
@@ -78,12 +80,13 @@ func newDisk(files vfs.FS, dir string, log *slog.Logger, failed func(error)) *di
 
 func openDisk(options Options) (*disk, error) {
 	files := cmp.Or(options.FS, vfs.Default)
+	d := newDisk(files, options.Dir, options.Log, options.Failed)
+	d.dropChanges()
 	fitting := min(max(FolderBytes(files, options.Dir)/statePerCache, leastCacheBytes), mostCacheBytes)
 	if options.MemoryBytes > 0 {
 		fitting = min(fitting, MostCacheBytes(options.MemoryBytes))
 	}
 	cacheBytes := cmp.Or(options.CacheBytes, fitting)
-	d := newDisk(files, options.Dir, options.Log, options.Failed)
 	settings := &pebble.Options{
 		FormatMajorVersion:         pebble.FormatWALSyncChunks,
 		CacheSize:                  cacheBytes,
@@ -105,6 +108,9 @@ func openDisk(options Options) (*disk, error) {
 	settings.Experimental.TombstoneDenseCompactionThreshold = -1
 	settings.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	settings.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	if options.uncompacted {
+		settings.DisableAutomaticCompactions, settings.L0StopWritesThreshold = true, neverFull
+	}
 	settings.EnsureDefaults()
 	db, err := d.fuse.OpenPebble(options.Dir, settings)
 	if err != nil {

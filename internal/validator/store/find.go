@@ -52,7 +52,8 @@ func (s *Store) find(f *finder, hash uint64, key string) (value []byte, err erro
 			return nil, err
 		}
 	}
-	if f.key = diskKey(f.key, key); !f.iterator.SeekPrefixGE(f.key) {
+	f.key = diskKey(f.key, key)
+	if !f.iterator.SeekPrefixGE(f.key) {
 		err = f.iterator.Error()
 	} else if value, err = f.iterator.ValueAndErr(); value == nil {
 		value = []byte{}
@@ -87,7 +88,8 @@ func (s *Store) warm() error {
 	return snapshot.Walk([]byte(afterOwnKeys), func(key, value []byte) bool {
 		hash := maphash.Bytes(seed, key)
 		s.cache.known.add(hash, key)
-		if room -= headBytes + len(key) + len(value); room > 0 && len(value) > 0 {
+		room -= headBytes + len(key) + len(value)
+		if room > 0 && len(value) > 0 {
 			s.cache.offer(0, hash, string(key), value)
 		}
 		return true

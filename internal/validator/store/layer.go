@@ -117,8 +117,10 @@ func (l *layer) set(key string, value []byte) {
 		return
 	}
 	at := l.add(key, value)
-	if *slot = hash>>32<<32 | uint64(at); fresh {
-		if l.firsts = append(l.firsts, at); 2*len(l.firsts) > len(l.slots) {
+	*slot = hash>>32<<32 | uint64(at)
+	if fresh {
+		l.firsts = append(l.firsts, at)
+		if 2*len(l.firsts) > len(l.slots) {
 			l.grow()
 		}
 	}

@@ -117,7 +117,8 @@ func (c *cursor) next() (key string, value []byte) {
 			continue
 		}
 		key, value, written := firstWrite(c.layers, c.from, c.prefix)
-		if gapAhead = gapAhead && (!written || ahead.from <= key); gapAhead {
+		gapAhead = gapAhead && (!written || ahead.from <= key)
+		if gapAhead {
 			key = ahead.from
 		}
 		switch {
@@ -131,7 +132,8 @@ func (c *cursor) next() (key string, value []byte) {
 		case !written:
 			return "", nil
 		default:
-			if c.from = successor(key); value != nil {
+			c.from = successor(key)
+			if value != nil {
 				return key, value
 			}
 			c.passed++

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"harbourline.example/calltree/internal/validator/crew"
 	"harbourline.example/calltree/internal/warm"
 )
 
@@ -41,7 +42,7 @@ type Store struct {
 	frozen []*Frozen
 	// cache is right for every key that is in no layer, since a layer is dropped only once it has been committed there too.
 	cache   *cache
-	finder  finder
+	finders [crew.Most]finder
 	readers readers
 	gaps    gaps
 	skipped int
@@ -50,6 +51,9 @@ type Store struct {
 // Frozen is the writes between two checkpoints, on their way to disk.
 type Frozen struct {
 	*layer
+	// Keeping may be set before the commit, which then sets Changes if it has kept them.
+	Keeping   Keeping
+	Changes   *Changes
 	committed chan struct{}
 }
 
@@ -80,7 +84,8 @@ func Open(options Options) (*Store, error) {
 // Close drops whatever has not been committed. Snapshots must have been closed.
 func (s *Store) Close() error {
 	s.readers.close()
-	s.finder.close()
+	s.closeFinders()
+	s.dropChanges()
 	return errors.Join(s.cache.close(), s.close())
 }
 
@@ -91,11 +96,22 @@ func (s *Store) Record() ([]byte, error) {
 
 // Get returns a copy of the value of a key, or nil if there is none.
 func (s *Store) Get(key string) []byte {
+	s.dropCommitted()
+	return s.get(&s.finders[0], key)
+}
+
+// GetOn is Get for one of several numbered threads. Nothing else may be called meanwhile that only the executing goroutine may
+// call.
+func (s *Store) GetOn(thread int, key string) []byte {
+	s.WarmRead(key)
+	return s.get(&s.finders[thread], key)
+}
+
+func (s *Store) get(f *finder, key string) []byte {
 	hash := hashOf(key)
 	if value, ok := s.active.get(hash, key); ok {
 		return value
 	}
-	s.dropCommitted()
 	for _, frozen := range slices.Backward(s.frozen) {
 		if value, ok := frozen.get(hash, key); ok {
 			return value
@@ -107,7 +123,7 @@ func (s *Store) Get(key string) []byte {
 	if s.cache.known.lacks(hash, key) {
 		return nil
 	}
-	value, err := s.find(&s.finder, hash, key)
+	value, err := s.find(f, hash, key)
 	s.must(err)
 	return bytes.Clone(value)
 }
@@ -188,10 +204,16 @@ func (s *Store) dropCommitted() {
 		select {
 		case <-s.frozen[0].committed:
 			s.frozen = slices.Delete(s.frozen, 0, 1)
-			s.finder.close()
+			s.closeFinders()
 		default:
 			return
 		}
+	}
+}
+
+func (s *Store) closeFinders() {
+	for i := range s.finders {
+		s.finders[i].close()
 	}
 }
 

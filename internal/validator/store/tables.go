@@ -25,6 +25,8 @@ type tables struct {
 	open  *sstable.Writer
 	bytes int
 	paths []string
+	// own counts the first tables, which hold the store's own keys and none of the state's.
+	own int
 }
 
 func (t *tables) Set(key, value []byte, _ *pebble.WriteOptions) error {
@@ -43,7 +45,8 @@ func (t *tables) Delete(key []byte, _ *pebble.WriteOptions) error {
 
 func (t *tables) makeRoom(size int) error {
 	err := t.endAt(tableBytes)
-	if t.bytes += size; err != nil || t.open != nil {
+	t.bytes += size
+	if err != nil || t.open != nil {
 		return err
 	}
 	settings, files := t.disk.settings, t.disk.files

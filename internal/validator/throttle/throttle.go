@@ -1,8 +1,7 @@
 // Package throttle decides how many undecided calls a validator lets each submitter have.
 //
-// Past what the validators can execute, more calls only make blocks larger and slower, until trees miss their deadlines
-// and all the work is wasted. So a ledger has no more calls in flight than it decides in the time that a tree may take.
-// By Little's law trees then take about that long, wherever the bottleneck is.
+// Past what the validators can execute, more calls only make blocks larger and slower, until no call is on time. So a ledger
+// has no more calls in flight than it decides in the time that a tree should take (ceiling.go), and its submitters share those.
 //
 // A flood must be stopped long before that, but a large customer must not. What tells them apart is that a load which
 // fits levels off, while a flood runs into any limit. So a dominant submitter is left alone until it is refused or trees
@@ -21,15 +20,6 @@ import (
 const Period = 200 * time.Millisecond
 
 const (
-	// longestTree is how long trees take under overload, besides waiting.
-	longestTree = 700 * time.Millisecond
-	// A ledger that has been idle must take a burst before it knows its own rate. So the limit assumes at least leastRate
-	// decisions a second, or one for each placesPerRate trees that the ledger's governance has made room for, if that is more.
-	leastRate     = 2500
-	placesPerRate = 16
-	// The second of those lapses once trees have taken over slowTree of their time for settledAfter, since the rate is then known.
-	slowTree = 0.75
-
 	// The limit on a dominant submitter settles where blocks take NoticeableStrain.
 	NoticeableStrain = 1500 * time.Microsecond
 
@@ -45,6 +35,9 @@ const (
 	// A submitter dominates if it has this many times the calls of all the others together, and they have some.
 	dominance  = 2
 	otherCalls = 8
+	// A submitter that is alone makes nobody else wait here, so it may have loneCalls before shedding begins. That lets a file of
+	// calls, which keeps a fixed number under way, run at the ledger's highest rate.
+	loneCalls = 4500
 	// A flood takes at least floodBlocks to send what it may have in flight. What another validator granted may be no
 	// flood, so that takes no more blocks than a tree does.
 	floodBlocks, grantedBlocks = 8, 4
@@ -59,13 +52,9 @@ const (
 
 // Throttle is one validator's limits. It is not safe for concurrent use.
 type Throttle struct {
-	// all holds back everyone when trees are slow, and follows the rate at which they are decided. dominant holds back a
-	// flood far sooner, as soon as the others would notice it.
-	all, quickRate, slowRate float64
-	dominant                 limit
-	assumedRate              float64
-	// slowFor grows while trees are slow, and shrinks as fast while they are not.
-	slowFor time.Duration
+	// all holds back everyone when trees are slow. dominant holds back a flood far sooner, as soon as the others would notice it.
+	all      ceiling
+	dominant limit
 	// others is how many calls all but the largest submitter have lately had.
 	others float64
 	// accustomed is how many the largest submitter usually had when the load through this validator last fitted, and
@@ -75,42 +64,64 @@ type Throttle struct {
 	granted           float64
 	fits              bool
 	judgedAt, unfitAt time.Time
+	// askedAt is when a call was last offered, and countedAt when the last block came.
+	askedAt, countedAt time.Time
+	// refusedAt is when a call last did not fit. othersCalm says that no other validator is refusing any.
+	// toldAt is when one last said that it is.
+	refusedAt, toldAt time.Time
+	othersCalm        bool
 	// Since the last judgement: the calls taken here and in blocks, and whether a dominant submitter was refused.
 	taken, ordered int
 	pressed        bool
 
 	// calls are in flight, and fresh are those of them that were taken since the last block.
 	calls, fresh map[string]int
-	// total is their sum, and judgedTotal what that was at the last judgement.
-	total, judgedTotal int
+	// total is their sum, of which some are waiting for a block. judgedRunning is what the rest were at the last judgement.
+	total, waiting, judgedRunning int
 }
 
 // New returns a Throttle that has seen no strain.
 func New() *Throttle {
 	return &Throttle{
-		all: leastRate * longestTree.Seconds(), assumedRate: leastRate, dominant: limit{calls: restingCalls},
+		all: ceiling{limit: leastBurst}, dominant: limit{calls: restingCalls},
 		calls: map[string]int{}, fresh: map[string]int{}, fits: true,
 	}
 }
 
-// Size says for how many undecided trees the ledger has room. It counts from the next judgement.
-func (t *Throttle) Size(places int) { t.assumedRate = max(leastRate, float64(places)/placesPerRate) }
+// Limit returns how many calls may be in flight before submitters are held to their shares.
+func (t *Throttle) Limit() int { return int(t.all.limit) }
 
-// Limit returns how many calls may be in flight before submitters are held to equal shares.
-func (t *Throttle) Limit() int { return int(t.all) }
+// Sheds reports whether this validator has just refused a call that did not fit.
+func (t *Throttle) Sheds(now time.Time) bool { return now.Sub(t.refusedAt) < sheddingLasts }
 
-// Count follows a block of some calls, and replaces what is in flight by the sum of some counts by submitter.
-func (t *Throttle) Count(ordered int, counts ...map[string]int) {
-	t.ordered += ordered
+// SetOthersCalm says whether it is known that no other validator sheds load. From the blocks alone, a load that has levelled off
+// looks like one that is being held there.
+func (t *Throttle) SetOthersCalm(calm bool) { t.othersCalm = calm }
+
+// OtherSheds takes another validator's word that it sheds load. That counts only while this one has no clients.
+func (t *Throttle) OtherSheds(now time.Time) { t.toldAt = now }
+
+// Count follows a block of some calls. It takes each submitter's undecided calls, and those that wait here for a block.
+func (t *Throttle) Count(now time.Time, ordered int, undecided, waiting map[string]int) {
+	t.ordered, t.countedAt = t.ordered+ordered, now
 	clear(t.calls)
 	clear(t.fresh)
 	t.total = 0
-	for _, bySubmitter := range counts {
-		for submitter, count := range bySubmitter {
-			if count > 0 {
-				t.calls[submitter] += count
-				t.total += count
-			}
+	t.add(waiting)
+	t.all.pass(now)
+	t.all.spend(max(ordered+t.total-t.waiting, 0)) // These came through other validators.
+	t.waiting = t.total
+	t.add(undecided)
+	if now.Sub(t.askedAt) > Period && !t.othersCalm {
+		t.all.watch(now, t.total, now.Sub(t.toldAt) < sheddingLasts)
+	}
+}
+
+func (t *Throttle) add(bySubmitter map[string]int) {
+	for submitter, count := range bySubmitter {
+		if count > 0 {
+			t.calls[submitter] += count
+			t.total += count
 		}
 	}
 }
@@ -121,17 +132,36 @@ func (t *Throttle) Take(submitter string) {
 	t.fresh[submitter]++
 	t.total++
 	t.taken++
+	t.waiting++
+	t.all.spend(1)
 }
 
 // HasRoom reports whether a submitter may have one more call. One that has less than an equal share always may.
-func (t *Throttle) HasRoom(submitter string) bool {
-	own := float64(t.calls[submitter])
-	fits := float64(t.total) < t.all || own*float64(len(t.calls)) < t.all
-	if t.others >= otherCalls && own >= dominance*max(t.others, t.accustomed) && (!fits || t.floods(submitter)) {
+func (t *Throttle) HasRoom(now time.Time, submitter string) bool {
+	t.all.pass(now)
+	t.askedAt = now
+	if now.Sub(t.countedAt) > stallAfter && t.running() > 0 {
+		t.all.renew()
+	}
+	own := t.calls[submitter]
+	fits := own*len(t.calls) < t.Limit() || leavesRoom(t.Limit(), own, t.total) || t.all.owes(t.total)
+	fits = fits || t.others < otherCalls && t.total-own < otherCalls && own < loneCalls && !t.all.sheds(now)
+	if !fits {
+		t.all.shed(now)
+		t.refusedAt = now
+	}
+	if t.others >= otherCalls && float64(own) >= dominance*max(t.others, t.accustomed) && (!fits || t.floods(submitter)) {
 		t.pressed = true
 		return false
 	}
 	return fits
+}
+
+// leavesRoom reports whether a member may add to its own part of a total that has a limit. The more that it has, the sooner it is
+// stopped, so the largest leave room for the rest. This is the dynamic threshold that the pool has for bytes.
+func leavesRoom(limit, own, total int) bool {
+	const reserve = 8
+	return reserve*(total-limit) < limit-own
 }
 
 // floods reports whether a dominant submitter has had what it may. A flood's calls are also spread over the blocks, or
@@ -141,8 +171,21 @@ func (t *Throttle) floods(submitter string) bool {
 	return float64(t.calls[submitter]) >= max(t.granted, t.dominant.calls) || !t.fits && float64(t.fresh[submitter]) >= perBlock
 }
 
-// Judge moves the limits, given this ledger's strain and the time that distance and the gaps between blocks may add to a tree.
-func (t *Throttle) Judge(now time.Time, strain, distance, gaps time.Duration) {
+// Conditions are what a validator knows of its ledger besides the calls.
+type Conditions struct {
+	// Strain is how long a block takes to execute, and Distance the most that the measured round trips may make a tree take.
+	Strain, Distance time.Duration
+	// Wires is a little more than those round trips make a usual tree take.
+	Wires time.Duration
+	// Busy says that the validators have no time to spare.
+	Busy bool
+	// Places is for how many undecided trees the ledger has room.
+	Places int
+}
+
+// Judge moves the limits.
+func (t *Throttle) Judge(now time.Time, around Conditions) {
+	strain := around.Strain
 	passed := now.Sub(t.judgedAt)
 	periods := float64(passed) / float64(Period)
 	t.judgedAt = now
@@ -151,17 +194,14 @@ func (t *Throttle) Judge(now time.Time, strain, distance, gaps time.Duration) {
 		largest = max(largest, count)
 	}
 	t.others = max(float64(t.total-largest), t.others*math.Pow(peakFade, periods))
-	// The quick average follows a load that grows, and the slow one outlasts a stall.
-	decided := float64(max(t.ordered+t.judgedTotal-t.total, 0)) / (periods * Period.Seconds())
-	t.quickRate = decided + (t.quickRate-decided)*math.Pow(memory, periods)
-	t.slowRate, t.judgedTotal = decided+(t.slowRate-decided)*math.Pow(peakFade, periods), t.total
-	measured := max(t.quickRate, t.slowRate) * (longestTree + distance + gaps).Seconds()
-	t.all = max(measured, t.floorRate(passed, measured)*(longestTree+distance).Seconds())
+	t.all.judge(now, period{passed, max(t.ordered+t.judgedRunning-t.running(), 0), t.total}, around)
+	t.judgedRunning = t.running()
 	// Calls that came through other validators make trees seem slow, so a flood gains nothing by moving to this one.
 	if t.pressed || !t.brisk(t.taken, periods) {
 		t.unfitAt = now
 	}
-	if t.fits = now.Sub(t.unfitAt) > settledAfter; t.fits {
+	t.fits = now.Sub(t.unfitAt) > settledAfter
+	if t.fits {
 		t.accustomed, t.granted, strain = t.dominant.usual, 0, 0
 	}
 	if t.brisk(t.ordered, periods) {
@@ -176,19 +216,7 @@ func (t *Throttle) Judge(now time.Time, strain, distance, gaps time.Duration) {
 	t.taken, t.ordered, t.pressed = 0, 0, false
 }
 
-// floorRate returns the least rate to assume. More trees in flight make each one dearer, so a ledger that went on assuming a
-// rate which it cannot reach would stay overloaded.
-func (t *Throttle) floorRate(passed time.Duration, measured float64) float64 {
-	if float64(t.total) > max(slowTree*measured, leastCalls) {
-		t.slowFor = min(t.slowFor+min(passed, settledAfter/3), 2*settledAfter) // One stall says little.
-	} else {
-		t.slowFor -= min(passed, t.slowFor)
-	}
-	if t.slowFor > settledAfter {
-		return leastRate
-	}
-	return t.assumedRate
-}
+func (t *Throttle) running() int { return t.total - t.waiting }
 
 // brisk judges how long trees take from how many have begun, by Little's law.
 func (t *Throttle) brisk(begun int, periods float64) bool {
@@ -197,6 +225,15 @@ func (t *Throttle) brisk(begun int, periods float64) bool {
 
 // NewLeader lets a large submitter bring what it was accustomed to from the validator that it has to leave.
 func (t *Throttle) NewLeader() { t.accustomed = max(t.accustomed, t.observed) }
+
+// Refund comes before a call that a recent block has had is offered again. A client that loses its validator sends all such calls
+// first, and they would otherwise leave no room for its new ones, though they start no tree.
+func (t *Throttle) Refund(now time.Time) {
+	t.all.pass(now)
+	if !t.all.sheds(now) {
+		t.all.saved = min(t.all.saved, t.all.promised) + 1
+	}
+}
 
 type limit struct {
 	calls float64

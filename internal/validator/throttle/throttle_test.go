@@ -16,12 +16,17 @@ type network struct {
 	follower *throttle.Throttle
 	gauge    throttle.Gauge
 	now      time.Time
-	wire     time.Duration
-	started  [][]string // by block, oldest first
-	times    []time.Time
-	flying   map[string]int
-	owed     map[string]float64
-	judgedAt time.Time
+	// wire is a delay that the validators have measured, and unseen one that they have not.
+	wire, unseen time.Duration
+	places       int
+	busy         bool
+	// decided counts the calls that have been, and late those that took over half a second.
+	decided, late int
+	started       [][]string // by block, oldest first
+	times         []time.Time
+	flying        map[string]int
+	owed          map[string]float64
+	judgedAt      time.Time
 }
 
 const (
@@ -58,7 +63,7 @@ func (n *network) run(length time.Duration, rates map[string]float64) figures {
 					continue
 				}
 				more = true
-				if n.owed[submitter]--; n.throttle.HasRoom(submitter) {
+				if n.owed[submitter]--; n.throttle.HasRoom(n.now, submitter) {
 					n.throttle.Take(submitter)
 					block = append(block, submitter)
 					n.flying[submitter]++
@@ -84,18 +89,25 @@ func (n *network) run(length time.Duration, rates map[string]float64) figures {
 }
 
 func (n *network) decide(ordered int) {
-	for len(n.started) > treeBlocks && n.now.Sub(n.times[treeBlocks]) >= n.wire {
+	for len(n.started) > treeBlocks && n.now.Sub(n.times[treeBlocks]) >= n.wire+n.unseen {
+		n.decided += len(n.started[0])
+		if n.now.Sub(n.times[0]) > time.Second/2 {
+			n.late += len(n.started[0])
+		}
 		for _, submitter := range n.started[0] {
 			n.flying[submitter]--
 		}
 		n.started, n.times = n.started[1:], n.times[1:]
 	}
-	n.throttle.Count(ordered, n.flying)
-	n.follower.Count(ordered, n.flying)
+	n.throttle.Count(n.now, ordered, n.flying, nil)
+	n.follower.Count(n.now, ordered, n.flying, nil)
 	if n.now.Sub(n.judgedAt) >= throttle.Period {
 		n.judgedAt = n.now
-		n.throttle.Judge(n.now, n.gauge.Read(n.now), 2*n.wire, 0)
-		n.follower.Judge(n.now, 0, 2*n.wire, 0)
+		wires := n.wire * 6 / 5
+		n.throttle.Judge(n.now, throttle.Conditions{
+			Strain: n.gauge.Read(n.now), Distance: 2 * n.wire, Wires: wires, Places: n.places, Busy: n.busy,
+		})
+		n.follower.Judge(n.now, throttle.Conditions{Distance: 2 * n.wire, Wires: wires, Busy: n.busy})
 	}
 }
 
@@ -129,7 +141,7 @@ func TestOverloadKeepsTheRateAndShortBlocksAndThenEnds(t *testing.T) {
 
 func TestRoomForManyTreesIsNoLongerAssumedOnceTheLedgerIsOverloaded(t *testing.T) {
 	n := newNetwork()
-	n.throttle.Size(1 << 20)
+	n.places = 1 << 20
 	n.run(10*time.Second, evenly(3*capacity))
 	during := n.run(20*time.Second, evenly(3*capacity))
 	if rate := float64(sum(during.taken)) / 20; rate < 0.8*capacity || during.longestBlock > 150*time.Millisecond {

@@ -1,10 +1,25 @@
 import { setTimeout as sleep } from "node:timers/promises";
+<<<<<<< main
 import pLimit, { type LimitFunction } from "p-limit";
 import { Absence } from "./absence.js";
+||||||| base
+import pLimit, { type LimitFunction } from "p-limit";
+=======
+>>>>>>> theirs
 import { type Sign, signTogether } from "./batch.js";
+import { Bookings } from "./booked.js";
 import { Books, type Bound, type Sheet } from "./books.js";
+import type { ChangedBlock } from "./changed.js";
+import { type ChangeOptions, Changes } from "./changes.js";
 import { Courier } from "./courier.js";
+<<<<<<< main
 import { checkCommitted, orStatus } from "./denied.js";
+||||||| base
+import { orStatus } from "./denied.js";
+=======
+import { addDelegate, type Delegate, listDelegates, type ListedDelegate, revokeDelegate } from "./delegate.js";
+import { orStatus } from "./denied.js";
+>>>>>>> theirs
 import { type Description, readDescription } from "./description.js";
 import { Draft, type Terms } from "./draft.js";
 import { describe, invalid, noVerdict, quote } from "./errors.js";
@@ -19,6 +34,7 @@ import { renew } from "./renew.js";
 import { CalltreeError, type Json, type Outcome, type Statement } from "./results.js";
 import { checkKnownCut, isBarred } from "./consent.js";
 import type { Signer } from "./signer.js";
+import { readTimers, type TimerPage } from "./timers.js";
 import type { Trust } from "./trust.js";
 import { beginWait, following, type Wait } from "./wait.js";
 
@@ -50,9 +66,9 @@ export interface WaitOptions {
 }
 
 export interface CallOptions extends WaitOptions {
-  /** Return once the decision is certified, or, by default, once every ledger has applied it. */
-  until?: "saved" | "applied";
-  /** How long refusals are retried. The default is 10 s, and 0 makes one attempt. */
+  /** Return once the decision is certified, or, by default, once every ledger has applied it, or after that as `booked` does. */
+  until?: "saved" | "applied" | "booked";
+  /** How long refusals are retried, and how long a call may wait unsent. The default is 10 s, and 0 makes one attempt. */
   patienceMs?: number;
 }
 
@@ -107,9 +123,19 @@ export class Client {
   readonly trust: Trust;
   readonly #seeds: Map<string, readonly string[]>;
   readonly #observers: Map<string, string>;
+<<<<<<< main
   readonly #recalled: Map<string, string>;
   readonly #routes = new Map<string, { courier: Courier; absence: Absence; windows: Map<string, LimitFunction>; sign: Sign }>();
+||||||| base
+  readonly #routes = new Map<string, { courier: Courier; windows: Map<string, LimitFunction>; sign: Sign }>();
+=======
+  readonly #routes = new Map<string, { courier: Courier; sign: Sign }>();
+>>>>>>> theirs
   readonly #waits = new Set<Pick<Wait, "end">>();
+  readonly #bookings = new Bookings(async (signer, name, ids) => {
+    const port = { port: withinLedger(name), action: { case: "bookings" as const, value: { ids } } };
+    return (await this.#asking(signer, ledgerOf(name), {}, (asker) => ask(asker, { port }))).port?.bookings ?? [];
+  });
   #closed = false;
 
   constructor({ trust, seeds = {}, observers = {}, seen = {} }: ClientOptions) {
@@ -139,6 +165,7 @@ export class Client {
     const retryUntil = performance.now() + patienceMs;
     try {
       if (!draft.isFor(this.trust)) throw invalid("the call was prepared for another consortium");
+<<<<<<< main
       for (const term of ["dryRun", "id", "contractVersion"] as const) {
         const misplaced = (options as Partial<Terms>)[term];
         if (misplaced && misplaced !== draft[term]) throw invalid(`${term} is one of a call's terms, and not an option`);
@@ -153,12 +180,45 @@ export class Client {
         const flight = { courier, draft: draft.clone(), signers, sign, admit, until, retryUntil, signal, newId };
         if (signers.length > 0 && isBarred(this.trust, draft)) await checkCommitted(flight);
         return fly(flight).catch((error: unknown) => orStatus(flight, error));
+||||||| base
+      const { courier, windows, sign } = this.#route(ledgerOf(draft.method));
+      const [submitter = ""] = draft.signers;
+      const window = windows.get(submitter) ?? pLimit(limits.openCalls);
+      windows.set(submitter, window);
+      return await this.#within({ ...options, timeoutMs }, (signal) => {
+        const admit = (run: () => Promise<Outcome>) => admitTo(window, signal, run);
+        const flight = { courier, draft: draft.clone(), signers, sign, admit, until, retryUntil, signal, newId };
+        return fly(flight).catch((error: unknown) => orStatus(flight, error));
+=======
+      const [asker] = signers;
+      if (until === "booked" && !asker) throw invalid("nobody here signs this draft, so call `booked` with a signer afterwards");
+      const { courier, sign } = this.#route(ledgerOf(draft.method));
+      return await this.#within({ ...options, timeoutMs }, async (signal) => {
+        const flown = until === "booked" ? "applied" : until;
+        const flight = { courier, draft: draft.clone(), signers, sign, until: flown, retryUntil, signal, newId };
+        const outcome = await fly(flight).catch((error: unknown) => orStatus(flight, error));
+        if (until === "booked" && asker) await this.booked(asker, outcome, { signal, timeoutMs: Infinity });
+        return outcome;
+>>>>>>> theirs
       });
     } catch (cause) {
       const error = noVerdict(cause);
       if (error instanceof CalltreeError) [error.id, error.expires] = [draft.id, draft.expires];
       throw error;
     }
+  }
+
+  /**
+   * Waits until every outside system in a commit has carried out its part. One that used no port is booked at once. It throws a
+   * split if a system has not, and `unknown` if the wait ends first.
+   */
+  async booked(signer: Signer, commit: Outcome, options: WaitOptions = {}): Promise<void> {
+    if (commit.error) throw commit.error;
+    const { ledger, next } = commit.statement;
+    const from = next.replace(/^[^@]*/, String(commit.height));
+    await this.#within(options, (signal) =>
+      this.#bookings.await(signer, commit, () => this.history(signer, ledger, { from, signal }), signal),
+    );
   }
 
   /** Signs a draft, agrees to its rehearsal, and puts it in all its signers' inboxes, or adds the signatures there. */
@@ -183,6 +243,21 @@ export class Client {
    */
   async withdraw(signer: Signer, draft: Draft, options: WaitOptions = {}): Promise<Outcome> {
     return this.#askingAbout(signer, ledgerOf(draft.method), options, (asker) => withdraw(asker, draft));
+  }
+
+  /** Gives a key its scope on one ledger, under the member's own key. Adding it again is safe, and may give it a later expiry. */
+  async addDelegate(member: Signer, ledger: string, delegate: Delegate, options: WaitOptions = {}): Promise<Statement> {
+    return this.#askingAbout(member, ledger, options, (asker) => addDelegate(asker, delegate));
+  }
+
+  /** Ends a key on one ledger for good, whether or not it is there. If it throws, the key may still work, so ask again. */
+  async revokeDelegate(member: Signer, ledger: string, publicKey: Uint8Array, options: WaitOptions = {}): Promise<Statement> {
+    return this.#askingAbout(member, ledger, options, (asker) => revokeDelegate(asker, publicKey));
+  }
+
+  /** Returns a member's delegates on one ledger, by name, with some that have expired. A delegate is shown only itself. */
+  async delegates(signer: Signer, ledger: string, options: WaitOptions = {}): Promise<ListedDelegate[]> {
+    return this.#asking(signer, ledger, options, listDelegates);
   }
 
   /** Returns the committed values of keys, each ledger/contract/rest, fresh and certified. A missing one is undefined. */
@@ -211,6 +286,18 @@ export class Client {
     do {
       const page = await this.#asking(signer, ledgerOf(`${prefix}/`), options, (asker) => readPage(asker, prefix, cursor, limit));
       [cursor, limit] = [page.next, limit - page.values.length];
+      yield page;
+    } while (cursor !== undefined && limit > 0);
+  }
+
+  /** Yields the timers of which the signer is a party, as `list` yields keys. The prefix is the start of ledger/contract/name. */
+  async *timers(signer: Signer, prefix: string, options: ListOptions = {}): AsyncGenerator<TimerPage, void> {
+    let { cursor, limit = Infinity } = options;
+    do {
+      const page = await this.#asking(signer, ledgerOf(`${prefix}/`), options, (asker) =>
+        readTimers(asker, prefix, cursor, limit),
+      );
+      [cursor, limit] = [page.next, limit - page.timers.length];
       yield page;
     } while (cursor !== undefined && limit > 0);
   }
@@ -254,10 +341,34 @@ export class Client {
         }
         const { applied, error } = outcome;
         if (applied) return outcome;
-        if (error?.kind === "rejected" || error?.kind === "split") throw error;
+        if (error?.kind === "rejected" || error?.kind === "split" || error?.code === "maybe_split") throw error;
         await sleep(pollMs);
       }
     });
+  }
+
+  /**
+   * Yields, in order and each once, the blocks with writes, postings or events that a member may see, and its own calls that
+   * committed. More validators than may lie have vouched for each, so none is added, altered or hidden.
+   */
+  changes(signer: Signer, ledger: string, options: ChangeOptions = {}): AsyncGenerator<ChangedBlock, void> {
+    return this.#changes(signer, ledger, "", options);
+  }
+
+  /** Is `changes` for one record. A balance has a `statement` instead. */
+  async *versions(signer: Signer, key: string, options: ChangeOptions = {}): AsyncGenerator<ChangedBlock, void> {
+    checkKey(key);
+    yield* this.#changes(signer, ledgerOf(key), withinLedger(key), options);
+  }
+
+  async *#changes(signer: Signer, ledger: string, key: string, options: ChangeOptions): AsyncGenerator<ChangedBlock, void> {
+    const { courier } = this.#route(ledger);
+    const { signal, end } = this.#begin(options.signal);
+    try {
+      yield* new Changes({ courier, signer, signal }, key, options).read();
+    } finally {
+      end();
+    }
   }
 
   /** Yields, in order and each once, a ledger's outcomes and events of the calls that a member signed, and the events that name it. */
@@ -311,9 +422,21 @@ export class Client {
       if (!ledgers.includes(ledger)) {
         throw new CalltreeError("rejected", "not_found", `there is no ledger ${quote(ledger)}, only ${ledgers.join(", ")}`);
       }
+<<<<<<< main
       const courier = new Courier(this.trust, ledger, this.#seeds.get(ledger) ?? [], this.#observers.get(ledger));
       courier.seen.recall(this.#recalled.get(ledger));
       route = { courier, absence: new Absence(courier), windows: new Map(), sign: signTogether() };
+||||||| base
+      const name = this.#observers.get(ledger);
+      const observer = name === undefined ? undefined : new Observer(this.trust, ledger, name);
+      const courier = new Courier(this.trust, ledger, this.#seeds.get(ledger) ?? [], observer);
+      route = { courier, windows: new Map(), sign: signTogether() };
+=======
+      const name = this.#observers.get(ledger);
+      const observer = name === undefined ? undefined : new Observer(this.trust, ledger, name);
+      const courier = new Courier(this.trust, ledger, this.#seeds.get(ledger) ?? [], observer);
+      route = { courier, sign: signTogether() };
+>>>>>>> theirs
       this.#routes.set(ledger, route);
     }
     return route;
@@ -355,19 +478,6 @@ export class Client {
     };
     return { signal: own.signal, end };
   }
-}
-
-/** Runs a call when its submitter's window has room. Until then it is unsent, so giving up on it is a plain refusal. */
-function admitTo(window: LimitFunction, signal: AbortSignal, run: () => Promise<Outcome>): Promise<Outcome> {
-  return new Promise((resolve, reject) => {
-    const giveUp = () => reject(new CalltreeError("refused", "overloaded", `${describe(signal.reason)}; the call was not sent`));
-    signal.addEventListener("abort", giveUp);
-    void window(async () => {
-      signal.removeEventListener("abort", giveUp);
-      if (signal.aborted) giveUp();
-      else await run().then(resolve, reject);
-    });
-  });
 }
 
 function chunks(keys: string[]): string[][] {

@@ -21,6 +21,12 @@ export const endpointOf = ({ nodeKey, apiAddress }: { nodeKey: Uint8Array; apiAd
 export class Connection {
   readonly service: Client<typeof ValidatorService>;
   readonly #socket = new Socket().unref();
+<<<<<<< main
+||||||| base
+=======
+  /** Until this is set, no request has left. */
+  established = false;
+>>>>>>> theirs
   /** While this is set, it is the name server that is silent. */
   lookingUp = false;
 
@@ -69,6 +75,7 @@ export class Connection {
       this.close();
       throw new Error(`the server does not hold node key ${hex(nodeKey)}`);
     }
+    this.established = true;
     return http2.connect(authority, { createConnection: () => secure }).on("error", () => this.close());
   }
 

@@ -1,10 +1,18 @@
+import { Backlog, type Place, type Turn } from "./backlog.js";
 import { Discovery } from "./discovery.js";
 import { describe } from "./errors.js";
 import { endpointOf } from "./connection.js";
 import { hex } from "./format.js";
 import type { Validator, ValidatorSet } from "./gen/calltree/v1/consortium_pb.js";
 import { type Item, Line, type Setback } from "./line.js";
+<<<<<<< main
 import { Observer } from "./observer.js";
+||||||| base
+import type { Observer } from "./observer.js";
+=======
+import type { Observer } from "./observer.js";
+import { aboutCall, Heard } from "./participants.js";
+>>>>>>> theirs
 import { CalltreeError, type Statement } from "./results.js";
 import { Seen } from "./seen.js";
 import { sizeOf } from "./size.js";
@@ -22,12 +30,17 @@ const slowLinkMs = 30_000;
 const fairBytesPerMs = 24;
 /** How long a page of a listing or an inbox is waited for while it arrives. */
 const pageMs = 5 * 60_000;
+/** A seat that disappoints is not followed as the leader for a time, which doubles if it does so again soon. */
+const firstShunMs = 2000;
+const longestShunMs = 60_000;
 const busyPauseMs = 50;
 /** The pause after a setback, once every validator has been tried. */
 const roundPauseMs = 100;
+/** How often the patience of a request that has reached no validator is looked at. */
+const unsentCheckMs = 250;
 
-export const aboutCall = (submitter: string, id: string) => `${submitter}/${id}`;
-export const aboutQuery = hex;
+/** The name of a delegate's answer has its key before the digest. */
+export const aboutQuery = (name: Uint8Array) => hex(name.subarray(-32));
 
 function subjectOf({ leaf }: Statement): string | undefined {
   if (leaf.case === "outcome") return aboutCall(leaf.value.signers[0] ?? "", leaf.value.id);
@@ -40,8 +53,10 @@ export interface Errand<T> {
   signed: Item["signed"];
   paged?: boolean;
   subject: string;
-  /** Is shown each certified statement about the subject, until it returns something. */
-  settle: (statement: Statement) => T | undefined;
+  /** If this is set, the request may have to wait unsent, and may be refused for that. */
+  turn?: Turn;
+  /** Is shown each certified statement about the subject, until it returns something. A commit's participants may have applied it. */
+  settle: (statement: Statement, applied?: boolean) => T | undefined;
   /** Returns an error if a cut has lost what has been heard so far. */
   overtaken?: () => CalltreeError | undefined;
 }
@@ -53,18 +68,26 @@ interface Seat {
   silenceMs: number;
   /** Seats are tried from the lowest rank up. One that disappoints goes to the back. */
   rank: number;
+  /** It is not followed as the leader until this time, which was so long after it last disappointed. */
+  shunned?: { until: number; forMs: number };
 }
 
 /**
- * Carries signed requests to one ledger until certified statements answer them. It talks to one validator at a time, and
- * believes nothing else that one says: sending the same bytes to another is always safe.
+ * Carries signed requests to one ledger until certified statements answer them. It talks to one validator at a time, the leader
+ * if it can, and believes nothing else that one says: sending the same bytes to another is always safe.
  */
 export class Courier {
   readonly discovery: Discovery;
+<<<<<<< main
   readonly observer?: Observer;
   readonly seen: Seen;
   /** When the ledger last certified something, by `performance.now()`. */
   heardAt = 0;
+||||||| base
+=======
+  readonly heard = new Heard();
+  readonly #backlog: Backlog;
+>>>>>>> theirs
   readonly #seats = new Map<string, Seat>();
   readonly #listeners = new Map<string, Set<(statement: Statement) => void>>();
   readonly #cutWatchers = new Set<() => boolean>();
@@ -78,7 +101,12 @@ export class Courier {
     seeds: readonly string[],
     observer?: string,
   ) {
+<<<<<<< main
     this.seen = new Seen(trust, ledger);
+||||||| base
+=======
+    this.#backlog = new Backlog(ledger);
+>>>>>>> theirs
     this.discovery = new Discovery(trust, ledger, seeds, () => this.#cutWatchers.forEach((stop) => stop()));
     if (observer !== undefined) this.observer = new Observer(trust, ledger, observer, this.discovery);
   }
@@ -94,21 +122,38 @@ export class Courier {
     if (unaccepted) throw unaccepted.failure();
   }
 
-  /** Fails only if so many validators decline the request that an honest one does, a cut has not been accepted, or the signal ends the wait. */
-  deliver<T>({ signed, paged, subject, settle, overtaken }: Errand<T>, signal: AbortSignal): Promise<T> {
+  /**
+   * Once a validator may have seen the request, this fails only if so many decline it that an honest one does, a cut has not been
+   * accepted, or the signal ends the wait.
+   */
+  deliver<T>(errand: Errand<T>, signal: AbortSignal): Promise<T> {
+    const carry = (place?: Place) => this.#carry(errand, signal, place);
+    return errand.turn ? this.#backlog.run(errand.signed.case, errand.turn, signal, carry) : carry();
+  }
+
+  #carry<T>({ signed, paged, subject, settle, overtaken }: Errand<T>, signal: AbortSignal, place?: Place): Promise<T> {
     const item = { tag: ++this.#lastTag, signed, paged };
     const isCall = signed.case === "call";
     const lines = new Set<Line>();
+<<<<<<< main
     const deniers = { invalid: new Set<Seat>(), unauthorized: new Set<Seat>() };
+||||||| base
+    const deniers = new Set<Seat>();
+=======
+    const deniers = { invalid: new Set<Seat>(), unauthorized: new Set<Seat>(), outOfScope: new Set<Seat>() };
+>>>>>>> theirs
     let timer: NodeJS.Timeout | undefined;
+    let unsentCheck: NodeJS.Timeout | undefined;
     let overdueMs = firstOverdueMs;
     let sends = 0;
+    let mayHaveLeft = false;
     const began = performance.now();
     let trouble = "the ledger has not answered";
 
     return new Promise((resolve, reject) => {
       const end = () => {
         clearTimeout(timer);
+        clearInterval(unsentCheck);
         stopListening();
         this.#cutWatchers.delete(stopAtCut);
         signal.removeEventListener("abort", abandon);
@@ -141,21 +186,55 @@ export class Courier {
           trouble = setback.broken;
           return moveOn(seat, pauseMs);
         }
-        const { code, reason } = setback.decline;
+        const { code, reason, retryAfterMs } = setback.decline;
         trouble = `${seat.validator.name} said: ${reason.slice(0, 1024)}`;
+<<<<<<< main
         if (code !== "invalid" && code !== "unauthorized") return moveOn(seat, Math.min(sends * busyPauseMs, firstOverdueMs));
         if (deniers[code].add(seat).size < witnesses) return moveOn(seat, pauseMs);
+||||||| base
+        if (code !== "invalid" && code !== "unauthorized") return moveOn(seat, Math.min(sends * busyPauseMs, firstOverdueMs));
+        if (deniers.add(seat).size < witnesses) return moveOn(seat, pauseMs);
+=======
+        if (code !== "invalid" && code !== "unauthorized") {
+          place?.bounce();
+          return moveOn(seat, Math.min(Math.max(sends * busyPauseMs, retryAfterMs), firstOverdueMs));
+        }
+        const denial = code === "unauthorized" && setback.decline.outOfScope ? "outOfScope" : code;
+        if (deniers[denial].add(seat).size < witnesses) return moveOn(seat, pauseMs);
+>>>>>>> theirs
         if (!isCall) return fail(new CalltreeError("rejected", code, trouble, { ledger: this.ledger }));
+        // Another key may have run the id, so this is no verdict on that.
+        if (denial === "outOfScope") return fail(new CalltreeError("invalid", code, trouble, { ledger: this.ledger }));
         // A denial rests on the members or on the time. Both change, and a liar can keep the attempt until they have.
         const advice = "keep the id, since the call can still run if that changes before it expires";
         fail(new CalltreeError("unknown", code, `${trouble}; ${advice}`, { ledger: this.ledger }));
       };
+      // Failing takes the item back from the lines that have yet to connect, so they will never send it.
+      const stopUnsent = () => {
+        for (const line of lines) {
+          mayHaveLeft ||= line.established;
+          if (line.closed) lines.delete(line);
+        }
+        if (mayHaveLeft) clearInterval(unsentCheck);
+        const refusal = !mayHaveLeft && sends > 0 && place?.lapsed(trouble);
+        if (refusal) fail(refusal);
+        return !!refusal;
+      };
       const send = () => {
+<<<<<<< main
         if (stopAtCut()) return;
         const seat = this.#choose(new Set([...deniers.invalid, ...deniers.unauthorized]));
+||||||| base
+        if (stopAtCut()) return;
+        const seat = this.#choose(deniers);
+=======
+        if (stopAtCut() || stopUnsent()) return;
+        const seat = this.#choose(new Set([...deniers.invalid, ...deniers.unauthorized, ...deniers.outOfScope]));
+>>>>>>> theirs
         const line = (seat.line ??= this.#connect(seat));
         sends++;
         lines.add(line);
+        if (place && !mayHaveLeft && !line.established) unsentCheck ??= setInterval(stopUnsent, unsentCheckMs);
         line.send(item, (setback) => setBack(seat, setback));
         let settled = line.settledBytes;
         timer = setTimeout(() => {
@@ -170,7 +249,8 @@ export class Courier {
       };
       const stopListening = this.#listen(subject, (statement) => {
         if (overtaken?.() && stopAtCut()) return;
-        const answer = settle(statement);
+        const { leaf } = statement;
+        const answer = settle(statement, leaf.case === "outcome" && this.heard.has(leaf.value, statement));
         if (answer === undefined) return;
         for (const line of lines) line.settle(item);
         end();
@@ -193,6 +273,12 @@ export class Courier {
     return () => {
       if (listeners.delete(listener) && listeners.size === 0) this.#listeners.delete(subject);
     };
+  }
+
+  #show(statement: Statement): void {
+    const subject = subjectOf(statement) ?? "";
+    if (statement.leaf.case === "applied") this.heard.delete(subject);
+    this.#listeners.get(subject)?.forEach((listener) => listener(statement));
   }
 
   #choose(except: Set<Seat>): Seat {
@@ -218,6 +304,19 @@ export class Courier {
 
   #demote(seat: Seat): void {
     seat.rank = ++this.#lastRank;
+    const now = performance.now();
+    const { until = -Infinity, forMs: lastMs = 0 } = seat.shunned ?? {};
+    if (now < until) return;
+    const forMs = now - until > 2 * longestShunMs ? firstShunMs : Math.min(2 * lastMs, longestShunMs);
+    seat.shunned = { until: now + forMs, forMs };
+  }
+
+  /** Moves to the leader that the seat in use names, which saves a hop. What that seat holds, it passes on itself. */
+  #follow(from: Seat, leader: number): void {
+    const named = this.trust.validators(this.ledger).validators[leader];
+    const seat = named && this.#seats.get(hex(named.nodeKey));
+    if (!seat || seat === from || performance.now() < (seat.shunned?.until ?? 0)) return;
+    if (this.#choose(new Set()) === from) seat.rank = from.rank - 1;
   }
 
   #connect(seat: Seat): Line {
@@ -227,10 +326,22 @@ export class Courier {
       seen: this.seen,
       validator: seat.validator,
       silenceMs: seat.silenceMs,
+<<<<<<< main
       onStatement: (statement) => {
         this.heardAt = performance.now();
         this.#listeners.get(subjectOf(statement) ?? "")?.forEach((listener) => listener(statement));
       },
+||||||| base
+      onStatement: (statement) => this.#listeners.get(subjectOf(statement) ?? "")?.forEach((listener) => listener(statement)),
+=======
+      onStatement: (statement) => this.#show(statement),
+      onApplied: (outcome, statement) => {
+        this.heard.add(outcome, statement);
+        this.#show(statement);
+      },
+      onLeader: (leader) => this.#follow(seat, leader),
+      onBlock: (ageMs) => this.#backlog.sawBlock(ageMs),
+>>>>>>> theirs
       onBreak: (silent) => {
         seat.line = undefined;
         if (silent) seat.silenceMs = Math.min(2 * seat.silenceMs, longestWaitMs);

@@ -12,7 +12,7 @@ export const heightOf = (place: Place) => place >> 32n;
 export const positionOf = (place: Place) => ({ height: heightOf(place), index: Number(BigInt.asUintN(32, place)) });
 export const ascending = (a: bigint, b: bigint) => Number(a > b) - Number(a < b);
 const markBytes = 8;
-const endOfBlock = 999_999_999;
+export const endOfBlock = 999_999_999;
 
 /** Returns the same place, as one in the last block that it has passed any of. The next may not have been made yet. */
 export function inLastBlock(place: Place): { height: bigint; index: number } {
@@ -37,12 +37,15 @@ export type Cursor = [Place, mark: Uint8Array, cuts: number];
 export const withCuts = (cursor: string, cuts: number) => (cuts > 0 ? `${cursor}@${cuts}` : cursor);
 
 export function parseCursor(cursor: string): Cursor {
-  const pattern = /^(\d{1,19})(?:\.(\d{1,10})(?:\.([0-9a-f]{16}))?)?(?:@(\d{1,9}))?$/;
+  const pattern = /^(\d{1,19})(?:\.(\d{1,10})(?:\.([0-9a-f]{16}))?)?(?:@(\d{1,9}))?(?:-[0-9a-f]{16})?$/;
   const [, height, index = "0", mark = "", cuts = "0"] = pattern.exec(cursor) ?? [];
   if (height === undefined || Number(index) >= 2 ** 32)
     throw invalid(`cursor ${quote(cursor)} is not HEIGHT.INDEX.MARK or HEIGHT.INDEX`);
   return [placeOf({ height: BigInt(height), index: Number(index) }), Buffer.from(mark, "hex"), Number(cuts)];
 }
+
+/** A cursor of changes ends with a fingerprint of the rules by which they were shown. */
+export const rulesOf = (cursor: string) => cursor.split("-")[1] ?? "";
 
 /** A cut has lost a cursor's place. Its code is `foreign_cursor`. */
 export class LostCursorError extends CalltreeError {

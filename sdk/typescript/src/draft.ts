@@ -4,7 +4,7 @@ import { digest, intent, signerDigest } from "./digest.js";
 import { invalid, noVerdict, ProofError, quote } from "./errors.js";
 import { checkAddressed, checkName, decode, hex, ledgerOf, same } from "./format.js";
 import { type Call, CallSchema, SignedCallSchema } from "./gen/calltree/v1/call_pb.js";
-import { type Signature, SignatureSchema } from "./gen/calltree/v1/consortium_pb.js";
+import { CountersignatureSchema, type Signature, SignatureSchema } from "./gen/calltree/v1/consortium_pb.js";
 import { checkId, newId } from "./id.js";
 import { decodeJson, encodeJson } from "./json.js";
 import * as limits from "./limits.js";
@@ -127,9 +127,19 @@ export class Draft implements Required<Terms> {
     if (signatures.length !== call.signers.length) {
       throw new ProofError(`the call has ${call.signers.length} signers and room for ${signatures.length} signatures`);
     }
+<<<<<<< main
     const draft = new Draft(trust, call, encoded, signatures, openingKey);
     const forged = signatures.findIndex(
       (s, place) => draft.#signed(place) && !verifies(s, signerDigest(draft.#digest, place, 1)),
+||||||| base
+    const draft = new Draft(call, encoded, signatures, openingKey);
+    const forged = signatures.findIndex(
+      (s, place) => draft.#signed(place) && !verifies(s, signerDigest(draft.#digest, place, 1)),
+=======
+    const draft = new Draft(call, encoded, signatures, openingKey);
+    const forged = signatures.findIndex((first, place) =>
+      [first, first.second].some((s) => s?.signature.length && !verifies(s, signerDigest(draft.#digest, place, 1))),
+>>>>>>> theirs
     );
     if (forged >= 0) throw new ProofError(`signature ${forged + 1} does not match: the call has been changed since`);
     return draft;
@@ -231,9 +241,9 @@ export class Draft implements Required<Terms> {
     return hex(intent(this.#call));
   }
 
-  /** The names of those who have yet to sign. */
+  /** The names of those who have yet to sign. In a draft from the inbox, that includes any who lack their second key. */
   get missing(): string[] {
-    return this.signers.filter((_, place) => !this.#signed(place));
+    return this.signers.filter((_, place) => !this.#signed(place) || this.#signatures[place]?.second?.signature.length === 0);
   }
 
   isFor(trust: Trust): boolean {
@@ -245,6 +255,7 @@ export class Draft implements Required<Terms> {
    * does not name the latest cut which its Trust has accepted, or whose id that bars.
    */
   async sign(signer: Signer): Promise<void> {
+<<<<<<< main
     checkKnownCut(this.#trust, this);
     checkLatestCut(this.#trust, this);
     return this.signToSend(this.#trust, signer);
@@ -254,22 +265,43 @@ export class Draft implements Required<Terms> {
   async signToSend(trust: Trust, signer: Signer): Promise<void> {
     checkKnownCut(trust, this);
     checkBarred(trust, this);
+||||||| base
+=======
+    this.#checkCurrent();
+    return this.#sign(signAlone, signer, 1, false);
+  }
+
+  /** Signs beside another key of the same party, as a paired delegate needs. Either can then submit the draft, and retry it. */
+  async countersign(signer: Signer): Promise<void> {
+    const first = this.#signatures[this.signers.indexOf(signer.name)];
+    if (![first, first?.second].some((s) => s?.signature.length && !same(s.publicKey, signer.publicKey))) {
+      throw noVerdict(invalid(`no other key has signed for ${quote(signer.name)}, so there is nothing to countersign`));
+    }
+    this.#checkCurrent();
+    return this.#sign(signAlone, signer, 1, true);
+  }
+
+  #checkCurrent(): void {
+>>>>>>> theirs
     if (this.#call.version < limits.version) {
       const advice = `check the status of id ${this.id}, and unless it has an outcome, prepare the call again with the same id`;
       throw noVerdict(invalid(`the call is of format 1, which is no longer accepted: ${advice}`));
     }
-    return this.signBy(signAlone, signer);
   }
 
   /** Is `sign` for the copy of a draft that is being sent. */
-  async signBy(sign: Sign, signer: Signer, attempt = 1): Promise<void> {
+  signBy(sign: Sign, signer: Signer, attempt = 1): Promise<void> {
+    return this.#sign(sign, signer, attempt, this.#signatures[this.signers.indexOf(signer.name)]?.second !== undefined);
+  }
+
+  async #sign(sign: Sign, signer: Signer, attempt: number, pairs: boolean): Promise<void> {
     const place = this.signers.indexOf(signer.name);
     if (place < 0) throw noVerdict(invalid(`${quote(signer.name)} is not one of the call's signers, ${this.signers.join(", ")}`));
     if (this.#call.preparedMs > Date.now() + clockToleranceMs) {
       throw noVerdict(invalid("the call is dated in the future, so it binds no version of its contract"));
     }
     const { signature, path } = await sign(signer, signerDigest(this.#digest, place, attempt));
-    this.#signatures[place] = signature;
+    this.#signatures[place] = beside(signature, this.#signatures[place], pairs);
     this.#paths.set(place, path);
   }
 
@@ -305,6 +337,15 @@ export class Draft implements Required<Terms> {
   #signed(place: number): boolean {
     return Boolean(this.#signatures[place]?.signature.length);
   }
+}
+
+/** Returns a fresh signature with what it keeps of the party's earlier one, which is only ever the other key of a pair. */
+function beside(fresh: Signature, earlier: Signature | undefined, pairs: boolean): Signature {
+  if (!earlier || (!earlier.second && !pairs)) return fresh;
+  const { publicKey, signature, second } = earlier;
+  if (same(publicKey, fresh.publicKey)) return { ...fresh, second };
+  const joins = pairs || !second?.signature.length || same(second.publicKey, fresh.publicKey);
+  return joins ? { ...fresh, second: create(CountersignatureSchema, { publicKey, signature }) } : fresh;
 }
 
 function check({ method, args, signers, id, deadlineMs }: Call): void {

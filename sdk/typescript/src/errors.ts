@@ -25,6 +25,7 @@ export function faultError(fault: Fault, outcome?: Outcome): CalltreeError {
   const code = fault.cause === "other_cut" ? fault.cause : fault.code;
   return new CalltreeError(retryable.has(fault.code) ? "refused" : "rejected", code, reasonOf(fault), {
     ledger: fault.ledger || undefined,
+    port: retryable.has(fault.code) && fault.cause.startsWith("port_") ? fault.details[0] : undefined,
     method: fault.method || undefined,
     retryAfterMs: Number(fault.retryAfterMs),
     outcome,

@@ -2,7 +2,7 @@ import { randomBytes } from "node:crypto";
 import { setTimeout } from "node:timers/promises";
 import { toBinary } from "@bufbuild/protobuf";
 import { type Sign, signAlone } from "./batch.js";
-import { aboutCall, type Courier } from "./courier.js";
+import type { Courier } from "./courier.js";
 import { UnacceptedError } from "./cut.js";
 import type { Draft } from "./draft.js";
 import { describe } from "./errors.js";
@@ -10,6 +10,7 @@ import { decode, hex, same } from "./format.js";
 import { type Outcome as Certified, SignedCallSchema, Status } from "./gen/calltree/v1/call_pb.js";
 import * as limits from "./limits.js";
 import { CertifiedOutcome } from "./outcome.js";
+import { aboutCall } from "./participants.js";
 import { CalltreeError, type Outcome, type Statement } from "./results.js";
 import { forOtherCut, missesCut } from "./consent.js";
 import { signedInTime, type Signer } from "./signer.js";
@@ -23,8 +24,6 @@ export interface Flight {
   draft: Draft;
   signers: readonly Signer[];
   sign?: Sign;
-  /** Lets the call be sent when there is room. It is signed by then, so a key that hangs takes no room from others. */
-  admit?: (run: () => Promise<Outcome>) => Promise<Outcome>;
   until: "saved" | "applied";
   /** No attempt is begun after this, by `performance.now()`. */
   retryUntil: number;
@@ -50,12 +49,12 @@ interface Decision {
  * carry a nonce, and only an outcome that shows it counts.
  */
 export async function fly(flight: Flight): Promise<Outcome> {
-  const { draft, signers, sign = signAlone, admit, signal } = flight;
+  const { draft, signers, sign = signAlone, signal } = flight;
   await signedInTime(Promise.all(signers.map((signer) => draft.signBy(sign, signer))), signal);
   if (draft.missing.length > 0) {
     throw new CalltreeError("refused", "unsigned", `the call is not signed by ${draft.missing.join(", ")}`);
   }
-  return admit ? admit(() => follow(flight)) : follow(flight);
+  return follow(flight);
 }
 
 async function follow(flight: Flight): Promise<Outcome> {
@@ -79,7 +78,14 @@ async function follow(flight: Flight): Promise<Outcome> {
     const ofEarlierSubmission = outcome.attempt > attempt || (attempt === 1 && certified.repeated && !nonce);
     const backoffMs = Math.min(firstBackoffMs * 2 ** (outcome.attempt - 1), longestBackoffMs);
     const pauseMs = Math.max(error.retryAfterMs, backoffMs / 2) + (Math.random() * backoffMs) / 2;
+<<<<<<< main
     const patient = !nonce && !forOtherCut(certified) && performance.now() + pauseMs <= retryUntil;
+||||||| base
+    const patient = !nonce && performance.now() + pauseMs <= retryUntil;
+=======
+    const outdated = ["other_version", "upgraded_since", "no_version"].includes(certified.fault?.cause ?? "");
+    const patient = !nonce && !outdated && performance.now() + pauseMs <= retryUntil;
+>>>>>>> theirs
     current ||= Boolean(nonce);
     nonce = undefined;
     const doubt = (cause: unknown) => {
@@ -105,7 +111,7 @@ async function follow(flight: Flight): Promise<Outcome> {
 
 /** Waits for one attempt's decision. Only its loss in a cut turns a commit into a failure. Other trouble just ends the wait. */
 async function decide(
-  { courier, draft, until, signal }: Flight,
+  { courier, draft, until, retryUntil, signal }: Flight,
   attempt: number,
   signed: Uint8Array,
   nonce?: Uint8Array,
@@ -113,7 +119,7 @@ async function decide(
   const { intent } = draft;
   const expiresMs = BigInt(draft.expires.getTime());
   let saved: Decision | undefined;
-  const settle = (statement: Statement): Decision | undefined => {
+  const settle = (statement: Statement, applied = false): Decision | undefined => {
     const { leaf } = statement;
     if (leaf.case === "applied") return saved && finish(saved, leaf.value.droppedBy);
     if (leaf.case !== "outcome" || hex(leaf.value.intent) !== intent) return undefined;
@@ -122,14 +128,14 @@ async function decide(
     const fresh = !nonce || same(certified.nonce, nonce);
     if (draft.dryRun && !fresh) return undefined;
     if (certified.status === Status.REFUSED && (certified.attempt < attempt || !fresh)) return undefined;
-    const finished = certified.applied || certified.droppedBy.length > 0;
+    const finished = applied || certified.applied || certified.droppedBy.length > 0;
     if (saved) {
       const forgotten = certified.status === Status.TOO_OLD && statement.height > saved.statement.height;
       if (forgotten && !keepsSplits(saved.statement)) return saved;
       return finished || forgotten ? finish(saved, certified.droppedBy, certified.standing) : undefined;
     }
-    const decision = { certified, statement, applied: certified.applied };
-    if (certified.status !== Status.COMMITTED || finished || until === "saved") return decision;
+    const decision = { certified, statement, applied: applied || certified.applied };
+    if (certified.status !== Status.COMMITTED || certified.fault || finished || until === "saved") return decision;
     saved = decision;
     return undefined;
   };
@@ -140,7 +146,9 @@ async function decide(
   try {
     const subject = aboutCall(draft.signers[0] ?? "", draft.id);
     const value = nonce ? toBinary(SignedCallSchema, { ...decode("call", SignedCallSchema, signed), nonce }) : signed;
-    return await courier.deliver({ signed: { case: "call", value }, subject, settle, overtaken }, signal);
+    // Only a call that has never been sent can be refused by the client. It is signed by now, so a key that hangs takes no room.
+    const turn = attempt === 1 && (draft.dryRun || !nonce) ? { member: draft.signers[0] ?? "", by: retryUntil } : undefined;
+    return await courier.deliver({ signed: { case: "call", value }, subject, turn, settle, overtaken }, signal);
   } catch (error) {
     if (saved && !overtaken()) return saved;
     throw overtaken() ?? error;

@@ -27,5 +27,6 @@ export const shownCertificates = 32;
 export const replyBytes = 8 << 20;
 /** So many of the largest values fit in one answer. */
 export const keysTogether = 60;
-/** One submitter's unfinished calls to one ledger. More wait unsent. */
-export const openCalls = 2000;
+/** One member's unfinished calls to one ledger, and its unanswered queries. More wait unsent. */
+export const openRequests = 2000;
+export const queryItems = 1000;

@@ -2,8 +2,10 @@ import { setImmediate } from "node:timers/promises";
 import { Connection } from "./connection.js";
 import { describe } from "./errors.js";
 import type { Decline } from "./gen/calltree/v1/api_pb.js";
+import type { Outcome } from "./gen/calltree/v1/call_pb.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
 import * as limits from "./limits.js";
+import { Participants } from "./participants.js";
 import type { Statement } from "./results.js";
 import type { Seen } from "./seen.js";
 import type { Trust } from "./trust.js";
@@ -15,6 +17,8 @@ const arrivingBytes = 2 << 10;
 const arrivingMs = 1000;
 /** On a link that a page of a listing or an inbox fills, lost packets stall it for seconds. */
 const pageGapMs = 5000;
+/** Passing over an acknowledgement costs only time. */
+const mostHeads = 64;
 
 export interface Item {
   tag: bigint;
@@ -34,6 +38,11 @@ interface Options {
   /** How long the validator may say nothing while it owes an answer. */
   silenceMs: number;
   onStatement: (statement: Statement) => void;
+  /** Is given a commit again, once all its participants have applied it. */
+  onApplied: (outcome: Outcome, statement: Statement) => void;
+  /** Is told the seat that leads, by the validator's word. */
+  onLeader: (seat: number) => void;
+  onBlock?: (ageMs: number) => void;
   onBreak: (silent: boolean) => void;
 }
 
@@ -47,6 +56,7 @@ export class Line {
   readonly #queue = new Set<Item>();
   readonly #paged = new Set<bigint>();
   #wake?: () => void;
+  #batching = false;
   #quietMs = 0;
   /** What had been received at the last whole update, or when more of the next one last arrived. */
   #counted = 0;
@@ -70,6 +80,15 @@ export class Line {
     if (item.paged) this.#paged.add(item.tag);
     this.#queue.add(item);
     this.#wake?.();
+  }
+
+  get closed(): boolean {
+    return this.#hangUp.signal.aborted;
+  }
+
+  /** Whether the validator may have been sent anything. Until then, every item can be taken back. */
+  get established(): boolean {
+    return this.#connection.established || this.#batching;
   }
 
   get receiving(): boolean {
@@ -108,16 +127,37 @@ export class Line {
   }
 
   async #listen(): Promise<never> {
+<<<<<<< main
     const { trust, ledger, seen, onStatement } = this.#options;
     await seen.show(this.#connection, this.#hangUp.signal);
     this.#quietMs = 0;
+||||||| base
+    const { trust, ledger, onStatement } = this.#options;
+=======
+    const { trust, ledger, onStatement, onApplied } = this.#options;
+    const participants = new Participants(trust, ledger, onApplied);
+>>>>>>> theirs
     for await (const update of this.#connection.service.session(this.#batches(), { signal: this.#hangUp.signal })) {
       [this.#quietMs, this.#counted, this.#arrivedAt] = [0, this.#connection.received, -Infinity];
+<<<<<<< main
       for (const excerpt of update.excerpts) {
         const statements = trust.openFresh(ledger, excerpt);
         if (statements.length > 0) seen.note(excerpt.certificate);
         statements.forEach(onStatement);
       }
+||||||| base
+      for (const excerpt of update.excerpts) trust.openFresh(ledger, excerpt).forEach(onStatement);
+=======
+      this.#options.onLeader(update.leader);
+      this.#options.onBlock?.(update.excerpts.length > 0 ? 0 : update.blockAgeMs);
+      for (const excerpt of update.excerpts) {
+        for (const statement of trust.openFresh(ledger, excerpt)) {
+          participants.note(statement);
+          onStatement(statement);
+        }
+      }
+      for (const acknowledgement of update.acknowledgements.slice(0, mostHeads)) participants.hear(acknowledgement);
+>>>>>>> theirs
       for (const decline of update.declines) {
         this.#owed.get(decline.tag)?.({ decline });
         this.#owed.delete(decline.tag);
@@ -128,6 +168,7 @@ export class Line {
 
   async *#batches() {
     const { trust, ledger } = this.#options;
+    this.#batching = true;
     while (!this.#hangUp.signal.aborted) {
       if (this.#queue.size === 0) await new Promise<void>((wake) => (this.#wake = wake));
       await setImmediate(); // Whatever else is sent in this turn of the event loop joins the batch.
@@ -138,6 +179,7 @@ export class Line {
         bytes += item.signed.value.length;
         if (items.push(item) === limits.requestItems || bytes >= limits.requestBytes) break;
       }
+<<<<<<< main
       if (items.length > 0)
         yield {
           items,
@@ -145,6 +187,12 @@ export class Line {
           cuts: trust.latestCut(ledger)?.number,
           cut: trust.cutDigest(ledger),
         };
+||||||| base
+      if (items.length > 0) yield { items, epoch: trust.validators(ledger).epoch, cuts: trust.latestCut(ledger)?.number };
+=======
+      const { epoch, branch } = trust.validators(ledger);
+      if (items.length > 0) yield { items, epoch, branch, acknowledgements: true };
+>>>>>>> theirs
     }
   }
 

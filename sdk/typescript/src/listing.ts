@@ -14,16 +14,21 @@ export interface Page {
 }
 
 /** Reads the next keys under a ledger's name, a slash, and the beginning of contract/rest. */
-export async function readPage(asker: Asker, prefix: string, cursor = "", limit = Infinity): Promise<Page> {
+export async function readPage(asker: Asker, prefix: string, cursor?: string, limit?: number): Promise<Page> {
   const { ledger } = asker.courier;
-  const rest = prefix.slice(ledger.length + 1);
+  const { answer, at, next } = await askForPage(asker, prefix, cursor, limit);
+  const values = (answer.page?.entries ?? []).map(({ key, json }) => ({ key: `${ledger}/${key}`, value: decodeJson(json), at }));
+  return { values, at, next };
+}
+
+export async function askForPage(asker: Asker, prefix: string, cursor = "", limit = Infinity) {
+  const rest = prefix.slice(asker.courier.ledger.length + 1);
   if (Buffer.byteLength(rest) > limits.nameBytes + 1 + limits.keyBytes)
     throw invalid(`prefix ${quote(prefix)} is longer than any key`);
   if (!/^[\w-]{0,1300}$/.test(cursor)) throw invalid(`${quote(cursor)} is not the cursor of a listing`);
   if (!(limit >= 1 && limit === Math.floor(limit))) throw invalid(`the limit of a listing is at least 1, not ${quote(limit)}`);
   const list = { prefix: rest, cursor: Buffer.from(cursor, "base64url"), limit: Math.min(limit, limits.listPageKeys) };
-  const { page, statement } = await ask(asker, { list });
-  const at = momentAfter(statement);
-  const values = (page?.entries ?? []).map(({ key, json }) => ({ key: `${ledger}/${key}`, value: decodeJson(json), at }));
-  return { values, at, next: Buffer.from(page?.cursor ?? []).toString("base64url") || undefined };
+  const answer = await ask(asker, { list });
+  const next = Buffer.from(answer.page?.cursor ?? []).toString("base64url") || undefined;
+  return { answer, at: momentAfter(answer.statement), next };
 }

@@ -3,8 +3,10 @@ import { decode, hex } from "./format.js";
 import { type Outcome as Certified, type Span, SpanSchema, Status, TraceSchema } from "./gen/calltree/v1/call_pb.js";
 import { decodeJson } from "./json.js";
 import { reasonOf } from "./reason.js";
-import { CalltreeError, type Json, type Outcome, type Segment, type Statement } from "./results.js";
+import { CalltreeError, type Json, type Order, type Outcome, type Segment, type Statement } from "./results.js";
 import { unseal } from "./sealed.js";
+
+const actedBy = "acted by";
 
 const statuses = {
   [Status.UNSPECIFIED]: "unknown",
@@ -78,6 +80,13 @@ export class CertifiedOutcome implements Outcome {
     return this.#certified.result.length > 0 ? decodeJson(this.#certified.result) : undefined;
   }
 
+  get timer(): Outcome["timer"] {
+    const { firing } = this.#certified;
+    if (!firing) return undefined;
+    const { name, dueMs, parties, rejection, rejectedBy } = firing;
+    return { name, at: new Date(Number(dueMs)), parties, ...(rejection && { rejection, rejectedBy }) };
+  }
+
   get standing(): Outcome | undefined {
     const { standing } = this.#certified;
     return standing && this.status !== "split" ? new CertifiedOutcome(standing, this.#statement) : this.#rival;
@@ -112,6 +121,9 @@ export class CertifiedOutcome implements Outcome {
       const reason = `the submitter has used the id ${this.id} for another call; ${describeStanding(this.#rival)}`;
       return new CalltreeError("invalid", "id_reused", reason, details);
     }
+    if (fault && (this.status === "committed" || this.status === "unknown" || this.status === "too_old")) {
+      return new CalltreeError("unknown", fault.code, reasonOf(fault), details);
+    }
     if (fault) return faultError(fault, this);
     if (this.status !== "too_old" && this.status !== "running" && this.status !== "unknown") return undefined;
     const [code, reason] = doubts[this.status];
@@ -119,14 +131,34 @@ export class CertifiedOutcome implements Outcome {
   }
 
   get unjudged(): Outcome["unjudged"] {
-    const [first] = this.status === "rehearsed" ? this.#spans() : [];
-    if (!first || !listsUnjudged(first)) return undefined;
-    const ledgers = (mode: string) => first.holds.flatMap((mark) => (mark.mode === mode ? [mark.key] : [])).sort();
-    return { debits: ledgers("unjudged debit"), credits: ledgers("unjudged credit") };
+    const named = (what: string) => [...new Set(this.#marked(`unjudged ${what}`))].sort();
+    const unjudged = { debits: named("debit"), credits: named("credit"), ports: named("port") };
+    return Object.values(unjudged).some((names) => names.length > 0) ? unjudged : undefined;
+  }
+
+  get orders(): Order[] {
+    return this.#marked("outside").map((key) => {
+      const slash = key.lastIndexOf("/");
+      return { port: key.slice(0, slash), id: key.slice(slash + 1) };
+    });
+  }
+
+  get actors(): Outcome["actors"] {
+    return this.#marked(actedBy).flatMap((key) => {
+      const [member, name, publicKey] = key.split("/");
+      return member && name && publicKey ? [{ member, name, publicKey: new Uint8Array(Buffer.from(publicKey, "hex")) }] : [];
+    });
+  }
+
+  /** The root puts the actors in a span of their own, before its other marks. */
+  #marked(mode: string): string[] {
+    const [first, second] = this.#spans();
+    const marks = mode !== actedBy && first?.holds[0]?.mode === actedBy ? second : first;
+    return marks?.holds.flatMap((mark) => (mark.mode === mode ? [mark.key] : [])) ?? [];
   }
 
   get segments(): Segment[] {
-    const spans = this.#spans().filter((span) => !listsUnjudged(span));
+    const spans = this.#spans().filter((span) => !isMarks(span));
     const fullest = new Map(spans.map((span) => [hex(span.path), span]));
     return [...fullest.values()]
       .sort((a, b) => Buffer.compare(a.path, b.path))
@@ -154,9 +186,19 @@ export class CertifiedOutcome implements Outcome {
   }
 }
 
-/** Tells the span that says what was not judged from those of segments. */
-function listsUnjudged({ holds: [first] }: Span): boolean {
-  return first?.mode.startsWith("unjudged ") ?? false;
+/**
+ * Turns the refusal that stands for an unjudged debit or port into a rehearsal, since this SDK shows what was not judged.
+ * Another ledger could give a real refusal the same cause, but not a result.
+ */
+export function readUnjudged(certified: Certified): void {
+  if (certified.fault?.cause !== "not_judged_in_a_dry_run" || certified.result.length === 0) return;
+  certified.status = Status.REHEARSED;
+  certified.fault = undefined;
+}
+
+/** Tells a span that names actors, what was not judged, or a commit's orders, from those of segments. */
+function isMarks({ holds: [first] }: Span): boolean {
+  return first !== undefined && (first.mode.startsWith("unjudged ") || first.mode === "outside" || first.mode === actedBy);
 }
 
 function droppedOn({ droppedBy, unheard }: Outcome): string {

@@ -5,21 +5,38 @@ import { aboutQuery, type Courier } from "./courier.js";
 import { type Moment, momentAfter } from "./cursor.js";
 import { digest } from "./digest.js";
 import { faultError, invalid, ProofError, quote } from "./errors.js";
-import { checkName } from "./format.js";
+import { checkName, same } from "./format.js";
 import { QuerySchema, SignedQuerySchema } from "./gen/calltree/v1/call_pb.js";
+import type { DelegateQuerySchema } from "./gen/calltree/v1/delegate_pb.js";
 import type { InboxQuerySchema } from "./gen/calltree/v1/inbox_pb.js";
+import type { PortQuerySchema } from "./gen/calltree/v1/port_pb.js";
 import { checkId } from "./id.js";
 import { decodeJson } from "./json.js";
 import * as limits from "./limits.js";
 import { CertifiedOutcome } from "./outcome.js";
+<<<<<<< main
 import { CalltreeError, type Json, type Outcome, type Statement } from "./results.js";
+||||||| base
+import type { Json, Outcome, Statement } from "./results.js";
+=======
+import { unconfirmed } from "./participants.js";
+import type { Json, Outcome, Statement } from "./results.js";
+>>>>>>> theirs
 import { signatureOf, signedInTime, type Signer } from "./signer.js";
+<<<<<<< main
 import { hasFormat } from "./statement.js";
 import { staleness } from "./wait.js";
+||||||| base
+import { staleness } from "./wait.js";
+=======
+import { beginWait, staleness } from "./wait.js";
+>>>>>>> theirs
 
 /** It has to cover the difference between the client's clock and the ledger's. */
 const lifetimeMs = 10 * 60_000;
 const shortestPauseMs = 20;
+/** It is longer than a participant takes to bring its word to a new leader. */
+const confirmWithinMs = 3000;
 
 export interface Asker {
   courier: Courier;
@@ -32,7 +49,9 @@ export interface Questions {
   calls?: { submitter: string; id: string }[];
   head?: string;
   list?: { prefix: string; cursor: Uint8Array; limit: number };
+  port?: MessageInitShape<typeof PortQuerySchema>;
   inbox?: MessageInitShape<typeof InboxQuerySchema>;
+  delegates?: MessageInitShape<typeof DelegateQuerySchema>;
 }
 
 /** Has a ledger order a query and certify its answer. It asks again if the ledger is overloaded, or the query has run out. */
@@ -77,10 +96,13 @@ async function askOnce({ courier, signer, signal }: Asker, questions: Questions)
   const asked = digest("query", query);
   const signature = await signedInTime(signatureOf(signer, asked), signal);
   const value = toBinary(SignedQuerySchema, create(SignedQuerySchema, { query, signature }));
+  // A delegate's answer is named by its key too, since a liar could have one sign the same query, and be shown less.
+  const own = (name: Uint8Array) => name.length === asked.length || same(name.subarray(0, -asked.length), signer.publicKey);
   const settle = (statement: Statement) =>
-    statement.leaf.case === "answer" ? { ...statement.leaf.value, statement } : undefined;
-  const paged = questions.list !== undefined || questions.inbox?.action?.case === "list";
-  return courier.deliver({ signed: { case: "query", value }, paged, subject: aboutQuery(asked), settle }, signal);
+    statement.leaf.case === "answer" && own(statement.leaf.value.digest) ? { ...statement.leaf.value, statement } : undefined;
+  const paged = questions.list !== undefined || (questions.inbox ?? questions.delegates)?.action?.case === "list";
+  const turn = { member: signer.name, by: Infinity };
+  return courier.deliver({ signed: { case: "query", value }, paged, turn, subject: aboutQuery(asked), settle }, signal);
 }
 
 export function checkKey(key: string): void {
@@ -115,9 +137,38 @@ export async function readValues(asker: Asker, keys: string[]): Promise<Value[]>
 }
 
 export async function readStatus(asker: Asker, submitter: string, id: string): Promise<Outcome> {
-  checkName("submitter", submitter);
+  if (!/^@[\w-]{1,64}:[\w-]{1,64}$/.test(submitter)) checkName("submitter", submitter); // A contract submits its timers.
   checkId(id);
-  const { outcomes, statement } = await ask(asker, { calls: [{ submitter, id }] });
-  if (!outcomes[0]) throw new ProofError("the ledger's answer holds no outcome");
-  return new CertifiedOutcome(outcomes[0], statement);
+  return confirmed(asker, (asker) => ask(asker, { calls: [{ submitter, id }] }));
+}
+
+/**
+ * Asks a root for an outcome. Some client may have heard from a commit's participants that it is applied, before the root has said
+ * so. That must not be taken back, so it asks again for a short time. If it cannot, the last answer stands.
+ */
+export async function confirmed(asker: Asker, question: (asker: Asker) => ReturnType<typeof ask>): Promise<CertifiedOutcome> {
+  const read = async (signal: AbortSignal) => {
+    const { outcomes, statement } = await question({ ...asker, signal });
+    const [certified] = outcomes;
+    if (!certified) throw new ProofError("the ledger's answer holds no outcome");
+    const heard = unconfirmed(certified) && asker.courier.heard.has(certified, statement);
+    return {
+      outcome: new CertifiedOutcome(certified, statement, heard || certified.applied),
+      final: heard || !unconfirmed(certified),
+    };
+  };
+  let last = await read(asker.signal);
+  if (last.final) return last.outcome;
+  const { signal, end } = beginWait(asker.signal, confirmWithinMs);
+  try {
+    for (let pauseMs = 0; !last.final; pauseMs = Math.min(2 * pauseMs + shortestPauseMs, confirmWithinMs / 8)) {
+      await sleep(pauseMs, undefined, { signal });
+      last = await read(signal);
+    }
+  } catch {
+    asker.courier.checkAccepted();
+  } finally {
+    end();
+  }
+  return last.outcome;
 }

@@ -46,6 +46,8 @@ export interface Outcome {
   readonly method: string;
   /** The submitter first. If `attempt` is 0, as in a withdrawal, they are only named in a draft, and need not have signed. */
   readonly signers: readonly string[];
+  /** The delegates that signed for them. Once the id is old, only the deciding block has these. */
+  readonly actors: readonly { member: string; name: string; publicKey: Uint8Array }[];
   /** A digest of the method, arguments and signers, which equals the draft's. */
   readonly intent: string;
   readonly attempt: number;
@@ -53,9 +55,12 @@ export interface Outcome {
   readonly dryRun: boolean;
   /**
    * For a dry run that would commit: the ledgers on which it changes balances that none of its signers may read, if there are any.
-   * It has taken those changes for granted, so the real call may still be rejected.
+   * It has taken those changes for granted, so the real call may still be rejected. Any dry run also names the ports that it has not
+   * asked, each as ledger/port.
    */
-  readonly unjudged: { debits: string[]; credits: string[] } | undefined;
+  readonly unjudged: { debits: string[]; credits: string[]; ports: string[] } | undefined;
+  /** The holds that a commit has placed in outside systems. A brief outcome does not say. */
+  readonly orders: Order[];
   /** Every ledger in the tree is known to have applied the commit, so that reads there show it. */
   readonly applied: boolean;
   /** The ledgers that will never apply the commit, because they have lost it in a cut, or settled it as an abort. */
@@ -73,6 +78,8 @@ export interface Outcome {
   readonly statement: Statement;
   /** What the method returned, if it committed or was rehearsed. */
   readonly result: Json | undefined;
+  /** The timer that started the call. In a firing of `on_reject`, it has the code and the ledger of the first rejection. */
+  readonly timer: { name: string; at: Date; parties: string[]; rejection?: string; rejectedBy?: string } | undefined;
   /** With the code `id_reused`: what became of the other call, if all of this one's signers may see that. */
   readonly standing: Outcome | undefined;
   /** Why it did not commit, or did so only in part. It is undefined for a whole commit, and for a dry run that would have been one. */
@@ -104,8 +111,15 @@ export interface Segment {
  */
 export type Kind = "rejected" | "refused" | "unknown" | "invalid" | "split";
 
+/** A hold in the outside system behind a port, which is named ledger/port. */
+export interface Order {
+  port: string;
+  id: string;
+}
+
 interface Details {
   ledger?: string;
+  port?: string;
   method?: string;
   retryAfterMs?: number;
   outcome?: Outcome;
@@ -115,8 +129,10 @@ interface Details {
 /** Why a call did not commit, or a question was not answered. */
 export class CalltreeError extends Error {
   override readonly name = "CalltreeError";
-  /** The ledger that caused it. For `unavailable`, the missing one. */
+  /** The ledger that caused it. For `unavailable`, the missing one, unless there is a `port`. */
   readonly ledger?: string;
+  /** The port that has refused the call, as ledger/port. Nothing need be wrong with its ledger. */
+  readonly port?: string;
   /** The method that failed, as ledger/contract.method. */
   readonly method?: string;
   readonly retryAfterMs: number;
@@ -135,6 +151,7 @@ export class CalltreeError extends Error {
     const where = details.method ?? details.ledger;
     super(`${kind}: ${code}${where ? ` at ${where}` : ""}: ${reason}`, "cause" in details ? { cause: details.cause } : {});
     this.ledger = details.ledger;
+    this.port = details.port;
     this.method = details.method;
     this.retryAfterMs = details.retryAfterMs ?? 0;
     this.outcome = details.outcome;

@@ -1,7 +1,7 @@
 import { setMaxListeners } from "node:events";
 import { mostSeats } from "./limits.js";
 
-const longestTimerMs = 2 ** 31 - 1;
+export const longestTimerMs = 2 ** 31 - 1;
 /** A permit or a query counts as just made for so long. Each expires some minutes later. */
 const freshMs = 60_000;
 

@@ -20,7 +20,8 @@ test("an old outcome does not answer a call that expires later", async (t) => {
     create(OutcomeSchema, { intent, status: Status.REJECTED, expiresMs: expiresMs - 1n }),
     create(OutcomeSchema, { intent, status: Status.COMMITTED, expiresMs }),
   ].map((value) => ({ leaf: { case: "outcome", value } }) as Statement);
-  const deliver: Courier["deliver"] = ({ settle }) => Promise.resolve(shown.map(settle).find(Boolean) ?? assert.fail());
+  const deliver: Courier["deliver"] = ({ settle }) =>
+    Promise.resolve(shown.map((each) => settle(each)).find(Boolean) ?? assert.fail());
   const courier = { deliver } as Courier;
   const signers = [seededSigner("alice")];
   const outcome = await fly({ courier, draft, signers, until: "saved", retryUntil: 0, signal: t.signal });
@@ -74,9 +75,21 @@ test("a commit whose id has been forgotten since has been applied", async (t) =>
   assert.deepEqual({ status, applied }, { status: "committed", applied: true });
 });
 
+<<<<<<< main
 test("a commit that a root of format 5 has forgotten is not known to be applied", async (t) => {
   const { status, applied } = await flyAgainst(() => [commit, { status: Status.TOO_OLD, attempt: 1 }], t.signal, false, 5);
   assert.deepEqual({ status, applied }, { status: "committed", applied: false });
+||||||| base
+=======
+test("what a cut has left in doubt is not known, and is not sent again", async (t) => {
+  for (const [status, code] of [
+    [Status.UNKNOWN, "unreconciled"],
+    [Status.COMMITTED, "maybe_split"],
+  ] as const) {
+    const flying = flyAgainst(() => [{ status, attempt: 1, fault: { code } }], t.signal);
+    await assert.rejects(flying, { kind: "unknown", code });
+  }
+>>>>>>> theirs
 });
 
 test("a commit that a ledger has dropped fails as split, whether that is known at once or later", async (t) => {
@@ -97,11 +110,11 @@ test("a commit that a ledger has dropped fails as split, whether that is known a
 test("a key that hangs takes no room from other calls, and its own call ends with its wait", async () => {
   const draft = Draft.prepare(foundingTrust(), { method: "cash/bank.transfer", signers: ["alice"] });
   const signer = { ...seededSigner("alice"), sign: () => new Promise<Uint8Array>(() => undefined) };
-  const courier = { trust: foundingTrust(), ledger: "cash" } as Courier;
+  const deliver: Courier["deliver"] = () => assert.fail("an unsigned call was given room");
+  const courier = { trust: foundingTrust(), ledger: "cash", deliver } as Courier;
   const wait = new AbortController();
   const { signal } = wait;
-  const admit = () => assert.fail("an unsigned call was given room");
-  const flying = fly({ courier, draft, signers: [signer], admit, until: "saved", retryUntil: 0, signal });
+  const flying = fly({ courier, draft, signers: [signer], until: "saved", retryUntil: 0, signal });
   const asking = ask({ courier, signer, signal }, {});
   wait.abort();
   await Promise.all([flying, asking].map((each) => assert.rejects(each, { kind: "refused", code: "signer" })));
@@ -115,7 +128,8 @@ test("a brief rejection is not taken for a commit", async (t) => {
 test("an overloaded query is asked again as a new one", async (t) => {
   const subjects = new Set<string>();
   const deliver: Courier["deliver"] = ({ subject, settle }) => {
-    const value = create(AnswerSchema, subjects.add(subject).size < 3 ? { fault: { code: "overloaded" } } : {});
+    const fault = subjects.add(subject).size < 3 ? { fault: { code: "overloaded" } } : {};
+    const value = create(AnswerSchema, { digest: new Uint8Array(32), ...fault });
     return Promise.resolve(settle({ leaf: { case: "answer", value } } as Statement) ?? assert.fail());
   };
   const courier = { deliver, trust: foundingTrust(), ledger: "cash" } as Courier;

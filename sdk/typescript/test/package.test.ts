@@ -13,7 +13,7 @@ test("the packed SDK, installed outside the checkout, compiles and runs the manu
   await writeFile(join(devnet.scratch, "package.json"), '{"type": "module"}');
   await run("npm", ["install", "--prefer-offline", "--no-audit", `./${packed.stdout.trim()}`], outside);
 
-  const manual = await readFile(inRepository("docs/typescript.md"), "utf8");
+  const manual = await readFile(inRepository("docs/sdk.md"), "utf8");
   const examples = [...manual.matchAll(/^```ts\n(.*?)^```$/gms)].map(([, code]) => code);
   await writeFile(join(devnet.scratch, "deal.ts"), examples.join("\n"));
   const types = ["--typeRoots", join(sdk, "node_modules/@types"), "--types", "node"];

@@ -68,3 +68,18 @@ test("a call is not copied while those ahead of it are answered, and is once a l
   over.abort();
   await delivering;
 });
+
+test("a ledger that gives no sign of life is sent no more calls", async (t) => {
+  const courier = await unanswered(t);
+  const over = new AbortController();
+  const signed: Item["signed"] = { case: "call", value: new Uint8Array() };
+  const deliver = (by: number) =>
+    courier.deliver({ signed, subject: "alice/a", settle: () => undefined, turn: { member: "alice", by } }, over.signal);
+  const first = Promise.allSettled([1, 2, 3, 4].map(() => deliver(Infinity)));
+  await sleep(2600);
+  const sends = t.mock.method(Line.prototype, "send");
+  await assert.rejects(deliver(performance.now() + 100), { kind: "refused", code: "unavailable", retryAfterMs: 500 });
+  assert.ok(sends.mock.calls.every((call) => call.arguments[0].tag <= 4n));
+  over.abort();
+  await first;
+});

@@ -50,7 +50,8 @@ func (r *run) keepBooks(ctx context.Context, s shelf) {
 	var own []*bookkeeper
 	for listed := 0; ctx.Err() == nil; time.Sleep(bookEvery) {
 		listing, values, err := r.listing(ctx, s)
-		if r.expectAnswer(ctx, "a listing of "+s.prefix, err); err != nil {
+		r.expectAnswer(ctx, "a listing of "+s.prefix, err)
+		if err != nil {
 			continue
 		}
 		r.mu.Lock()

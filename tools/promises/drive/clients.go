@@ -13,6 +13,7 @@ import (
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/scenario/canvass"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/tools/promises/record"
 	"harbourline.example/calltree/wire"
@@ -119,7 +120,8 @@ func (c *clients) begin(call *record.Call) *record.Send {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	send := &record.Send{Sent: time.Now()}
-	if call.Sends = append(call.Sends, send); len(call.Sends) == 1 {
+	call.Sends = append(call.Sends, send)
+	if len(call.Sends) == 1 {
 		c.calls = append(c.calls, call)
 	}
 	return send
@@ -220,14 +222,9 @@ func classify(err error) (verdict record.Verdict, code, reason string) {
 	if err == nil {
 		return record.Accepted, "", ""
 	}
-	verdict, code = record.Unknown, "untyped"
+	code = "untyped"
 	if failure, ok := errors.AsType[*client.Error](err); ok {
 		code = failure.Code
 	}
-	if errors.Is(err, client.ErrRejected) || errors.Is(err, client.ErrInvalid) {
-		verdict = record.Rejected
-	} else if errors.Is(err, client.ErrRefused) {
-		verdict = record.Refused
-	}
-	return verdict, code, err.Error()
+	return record.Verdict(canvass.Failure(err)), code, err.Error()
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/scenario/canvass"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/tools/promises/record"
 	"harbourline.example/calltree/wire"
@@ -18,12 +19,13 @@ const (
 	soon           = 2 * time.Second
 	releaseWithin  = longDeadline + soon
 	collectWithin  = 90 * time.Second
+	collectDeal    = 2 * time.Millisecond // more for each of Setting.Deals
 	statusSamples  = 20
 	receiptSamples = 20
 )
 
 func (r *run) collect(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, collectWithin)
+	ctx, cancel := context.WithTimeout(ctx, collectWithin+time.Duration(r.allDeals())*collectDeal)
 	defer cancel()
 	if r.lossy {
 		return r.collectLosses(ctx)
@@ -39,7 +41,7 @@ func (r *run) collect(ctx context.Context) error {
 	r.renew(ctx)
 	r.tryCursors(ctx)
 	r.pry(ctx)
-	return errors.Join(r.closeBooks(ctx), r.catchUp(ctx), r.askStatuses(ctx), r.inspectFolders(ctx))
+	return errors.Join(r.closeBooks(ctx), r.catchUp(ctx), r.closeFeeds(ctx), r.askStatuses(ctx), r.inspectFolders(ctx))
 }
 
 // takeStock records the last state and the histories.
@@ -49,17 +51,9 @@ func (r *run) takeStock(ctx context.Context) error {
 		return err
 	}
 	r.record.Held += held
-	for ledger := range r.observers {
-		if err := r.awaitObserver(ctx, ledger); err != nil {
-			return err
-		}
-	}
-	for seat := range r.copies() {
-		state, err := r.export(ctx, seat)
-		if err != nil {
-			return err
-		}
-		r.record.Last = append(r.record.Last, state)
+	r.record.Last, err = r.export(ctx)
+	if err != nil {
+		return err
 	}
 	if r.record.History, err = r.history(ctx, auditor, false); err != nil {
 		return err
@@ -113,43 +107,19 @@ func (r *run) awaitQuiet(ctx context.Context) (held int, err error) {
 	}
 }
 
-// awaitObserver waits until a ledger's observer has reached the height that a validator has now.
-func (r *run) awaitObserver(ctx context.Context, ledger string) error {
-	inspector := r.inspector()
-	defer inspector.Close()
-	keepers, err := r.keepersOf(ctx, inspector, ledger)
-	if err != nil {
-		return err
-	}
-	goal, err := keepers[0].Inspect(ctx, r.signers[auditor])
-	for deadline := time.Now().Add(staleAfter); err == nil; time.Sleep(100 * time.Millisecond) {
-		reached, err := keepers[len(keepers)-1].Inspect(ctx, r.signers[auditor])
-		if err != nil || reached.Height >= goal.Height {
-			return err
-		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("the observer of %s stays at height %d, and not %d", ledger, reached.Height, goal.Height)
-		}
-	}
-	return err
+func (r *run) canvass(via *client.Client, ledger string) canvass.Ledger {
+	return canvass.Ledger{Name: ledger, Client: via, Auditor: r.signers[auditor]}
 }
 
 func (r *run) countHolds(ctx context.Context, inspector *client.Client) (held int, err error) {
 	for _, ledger := range r.main.Trust().Ledgers() {
-		heights := map[uint64]bool{}
-		for _, validator := range must(inspector.Validators(ledger)) {
-			inspection, err := validator.Inspect(ctx, r.signers[auditor])
-			if err != nil {
-				return 0, fmt.Errorf("inspecting %s: %w", validator.Name, err)
-			}
-			heights[inspection.Height] = true
-			held += int(inspection.Undecided + inspection.Unacknowledged)
-			for _, root := range inspection.Roots {
-				held += total(root.All)
-			}
+		seats, err := r.canvass(inspector, ledger).Inspect(ctx)
+		if err != nil {
+			return 0, err
 		}
-		if len(heights) > 1 && held == 0 {
-			return 0, fmt.Errorf("the validators of %s stay at different heights: %v", ledger, heights)
+		held += seats.InFlight()
+		if err := seats.Disagreement(); err != nil && held == 0 {
+			return 0, err
 		}
 	}
 	return held, nil
@@ -169,65 +139,53 @@ func (r *run) countOverdue(ctx context.Context) error {
 func (r *run) countOldHolds(ctx context.Context) (old int) {
 	for _, ledger := range ledgers {
 		var newest *wire.Inspection
-		validators, _ := r.main.Validators(ledger)
-		for _, validator := range validators {
-			if inspection, err := validator.Inspect(ctx, r.signers[auditor]); err == nil && inspection.Height > newest.GetHeight() {
+		seats, _ := r.canvass(r.main, ledger).Inspect(ctx)
+		for _, inspection := range seats {
+			if inspection.GetHeight() > newest.GetHeight() {
 				newest = inspection
 			}
 		}
 		for _, root := range newest.GetRoots() {
 			if root.OldestMs > releaseWithin.Milliseconds() {
-				old += total(root.Old)
+				old += canvass.Total(root.Old)
 			}
 		}
 	}
 	return old
 }
 
-func total(holds *wire.HoldCounts) int {
-	return int(holds.GetLocks() + holds.GetInserts() + holds.GetReservations())
-}
-
-// copies is the most validators and observers that any ledger has.
-func (r *run) copies() (most int) {
-	for _, ledger := range r.main.Trust().Ledgers() {
-		most = max(most, len(r.main.Trust().Validators(ledger).Validators))
-	}
-	return most + min(len(r.observers), 1)
-}
-
-// keepersOf returns a ledger's validators, and then its observers.
-func (r *run) keepersOf(ctx context.Context, inspector *client.Client, ledger string) ([]*client.Validator, error) {
-	validators := must(inspector.Validators(ledger))
-	if !r.observed {
-		return validators, nil
-	}
-	observer, err := inspector.Observer(ctx, ledger, r.observers[ledger])
-	return append(slices.Clone(validators), observer), err
-}
-
-func (r *run) export(ctx context.Context, seat int) (record.State, error) {
-	state, inspector := record.State{}, r.inspector()
+// export returns the state as each seat has it, and then each observer. A ledger with fewer of those begins again from its first.
+func (r *run) export(ctx context.Context) (states []record.State, _ error) {
+	inspector, keepers := r.inspector(), map[string][]*client.Validator{}
 	defer inspector.Close()
 	for _, ledger := range r.main.Trust().Ledgers() {
-		validators, err := r.keepersOf(ctx, inspector, ledger)
+		all, err := r.canvass(inspector, ledger).Keepers(ctx, staleAfter)
 		if err != nil {
 			return nil, err
 		}
-		validator := validators[seat%len(validators)]
-		err = validator.Export(ctx, r.signers[auditor], func(key string, value []byte) error {
-			state[ledger+"/"+key] = string(value)
-			return nil
-		})
-		if err != nil {
-			return nil, fmt.Errorf("exporting from %s: %w", validator.Name, err)
+		if r.observed && all[len(all)-1].Name != r.observers[ledger] {
+			return nil, fmt.Errorf("%s does not name its observer", ledger)
+		}
+		keepers[ledger] = all
+		for len(states) < len(all) {
+			states = append(states, record.State{})
 		}
 	}
-	return state, nil
+	for ledger, all := range keepers {
+		err := r.canvass(inspector, ledger).Export(ctx, all, func(keeper int, key string, value []byte) {
+			for text := string(value); keeper < len(states); keeper += len(all) {
+				states[keeper][key] = text
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return states, nil
 }
 
-func (r *run) history(ctx context.Context, asker string, observerAlone bool) (entries []record.Entry, err error) {
-	for _, ledger := range ledgers {
+func (r *run) history(ctx context.Context, asker string, observerAlone bool) ([]record.Entry, error) {
+	byLedger, err := canvass.Each(ledgers, func(_ int, ledger string) (entries []record.Entry, _ error) {
 		span := client.Range{Everyone: asker == auditor, ObserverAlone: observerAlone}
 		for entry, err := range r.spare.History(ctx, r.signers[asker], ledger, span) {
 			if err != nil {
@@ -235,8 +193,9 @@ func (r *run) history(ctx context.Context, asker string, observerAlone bool) (en
 			}
 			entries = append(entries, entryOf(entry))
 		}
-	}
-	return entries, nil
+		return entries, nil
+	})
+	return slices.Concat(byLedger...), err
 }
 
 // askStatuses asks after the oldest commits, as their submitter and as a stranger.

@@ -1,39 +1,32 @@
 package drive
 
 import (
-	"fmt"
 	"slices"
-	"strings"
+	"strconv"
 
+	"harbourline.example/calltree/internal/scenario/audit"
+	"harbourline.example/calltree/internal/scenario/workload"
 	"harbourline.example/calltree/tools/promises/record"
 )
 
-// Harbourline's deals put Go contracts in the run. No rate or tariff changes, so their results are known in advance.
+// Harbourline's deals put Go contracts in the run. No rate or tariff changes, so the audit's model can foresee their results.
 
 const (
 	institutions = 40
 	accounts     = 200
-	dutyBps      = 250
-	premiumBps   = 30
-	balances     = "cash/bank/balance/"
+	balances     = workload.BalanceKey
 )
-
-var rates = map[string]int64{"EUR": 920_000, "SGD": 1_340_000, "JPY": 1_500_000}
 
 type fields = map[string]any
 
-func up(amount, numerator, denominator int64) int64 {
-	return (amount*numerator + denominator - 1) / denominator
-}
-
-func account(n int) string { return fmt.Sprintf("%s:%d", member(n%institutions), n) }
+func account(n int) string { return workload.Account(n) }
 
 func (a *author) accountOtherThan(n int) int { return (n + 1 + a.IntN(accounts-1)) % accounts }
 
-// payment is what a sale and a remittance share: customs declares it, and the payer pays in a foreign currency.
+// payment is what all deals share. Its payer submits the deal.
 type payment struct {
 	payer, payee      int
-	amount, duty      int64
+	amount            int64
 	currency, country string
 }
 
@@ -44,38 +37,6 @@ func (a *author) payment(payee int) payment {
 	}
 }
 
-func (p payment) cost() int64 { return up(p.amount+p.duty, rates[p.currency], 1_000_000) }
-
-// deal names the records of a deal, which its payer submits.
-func (p payment) deal(root, id string) string {
-	return root + "/" + member(p.payer%institutions) + "/" + id
-}
-
-func (p payment) call(id, method string, args, result fields) *record.Call {
-	args["currency"], args["country"] = p.currency, p.country
-	result["cost"], result["edition"], result["tick"] = p.cost(), 0, 0
-	root, _, _ := strings.Cut(method, "/")
-	return &record.Call{
-		ID: id, Method: method, Args: encode(args), Deadline: longDeadline,
-		Signers: slices.Compact([]string{member(p.payer % institutions), member(p.payee % institutions)}),
-		Plan: record.Plan{
-			Result: encode(result),
-			Writes: record.State{
-				"customs/office/declaration/" + p.deal(root, id): encode(fields{"country": p.country, "value": p.amount, "duty": p.duty}),
-			},
-			Moves: map[string]int64{
-				balances + account(p.payer) + "/" + p.currency: -p.cost(),
-				balances + account(p.payee) + "/USD":           p.amount,
-				"customs/office/duty/" + p.country:             p.duty,
-				"fx/desk/position/USD":                         -p.amount - p.duty,
-				"fx/desk/position/" + p.currency:               p.cost(),
-			},
-		},
-	}
-}
-
-func (a *author) remittance() *record.Call { return a.remit(a.payment(a.IntN(accounts))) }
-
 // paymentBy draws a payment from one of a member's accounts.
 func (a *author) paymentBy(institution int) payment {
 	payer := institution + institutions*a.IntN(accounts/institutions)
@@ -84,23 +45,31 @@ func (a *author) paymentBy(institution int) payment {
 	return p
 }
 
+// deal is signed for some accounts.
+func (a *author) deal(method string, args fields, signedFor ...int) *record.Call {
+	call := &record.Call{ID: a.label(), Method: method, Args: encode(args), Deadline: longDeadline}
+	for _, n := range signedFor {
+		call.Signers = slices.Compact(append(call.Signers, member(n%institutions)))
+	}
+	line := &workload.Line{ID: call.ID, Call: method, Signers: call.Signers, Args: []byte(call.Args)}
+	forecast := must(audit.Foresee(line, workload.Genesis{Accounts: accounts, Cargoes: workload.MaxRecords}))
+	call.Plan = record.Plan{Result: forecast.Result, Moves: forecast.Moves, Writes: forecast.Writes}
+	return call
+}
+
 // transfer moves dollars on one ledger.
 func (a *author) transfer(p payment) *record.Call {
-	return &record.Call{
-		ID: a.label(), Method: record.BatchMethod, Signers: []string{member(p.payer % institutions)}, Deadline: longDeadline,
-		Args: encode(fields{"payer": account(p.payer), "payee": account(p.payee), "amount": p.amount, "currency": "USD"}),
-		Plan: record.Plan{Result: "{}", Moves: map[string]int64{
-			balances + account(p.payer) + "/USD": -p.amount, balances + account(p.payee) + "/USD": p.amount,
-		}},
-	}
+	args := fields{"payer": account(p.payer), "payee": account(p.payee), "amount": p.amount, "currency": workload.USD}
+	return a.deal(workload.Transfer, args, p.payer)
 }
+
+func (a *author) remittance() *record.Call { return a.remit(a.payment(a.IntN(accounts))) }
 
 // remit is signed only by the payer, so the payee learns of it by an event.
 func (a *author) remit(p payment) *record.Call {
-	args := fields{"payer": account(p.payer), "payee": account(p.payee), "amount": p.amount}
-	call := p.call(a.label(), "fx/desk.remit", args, fields{})
-	call.Signers = call.Signers[:1]
-	return call
+	return a.deal(workload.Remit, fields{
+		"payer": account(p.payer), "payee": account(p.payee), "amount": p.amount, "currency": p.currency, "country": p.country,
+	}, p.payer)
 }
 
 // offers sells a fresh cargo, sometimes to two buyers at once.
@@ -112,24 +81,30 @@ func (a *author) offers() (calls []*record.Call) {
 	return calls
 }
 
+// trade draws the terms on which a cargo's first owner parts with it.
+func (a *author) trade(cargo int) (payment, fields) {
+	p := a.payment(cargo % accounts)
+	return p, fields{
+		"cargo": "c" + strconv.Itoa(cargo), "seller": account(p.payee), "buyer": account(p.payer),
+		"price": p.amount, "country": p.country,
+	}
+}
+
 // sale may have no insurer.
-func (a *author) sale(number int, insurer string) *record.Call {
-	id, cargo, p := a.label(), fmt.Sprintf("c%d", number), a.payment(number%accounts)
-	p.duty = up(p.amount, dutyBps, 10_000)
-	args := fields{"cargo": cargo, "seller": account(p.payee), "buyer": account(p.payer), "price": p.amount}
-	var premium int64
+func (a *author) sale(cargo int, insurer string) *record.Call {
+	p, args := a.trade(cargo)
+	args["currency"] = p.currency
 	if insurer != "" {
-		args["insurer"], premium = insurer, up(p.amount, premiumBps, 10_000)
+		args["insurer"] = insurer
 	}
-	call := p.call(id, "title/registry.sell", args, fields{"version": 1, "duty": p.duty, "premium": premium})
+	call := a.deal(workload.Sell, args, p.payer, p.payee)
 	call.Drafted = a.chance(40)
-	call.Plan.Writes["title/registry/cargo/"+cargo] = encode(fields{"owner": account(p.payer), "lien": false, "version": 1})
-	if insurer != "" {
-		policy := encode(fields{"cargo": cargo, "insurer": insurer, "value": p.amount})
-		call.Plan.Writes["insurance/cover/policy/"+p.deal("title", id)] = policy
-		call.Plan.Moves["insurance/cover/capacity/"+insurer] = -p.amount
-		call.Plan.Moves["insurance/cover/premiums/"+insurer] = premium
-		call.Plan.Moves[balances+account(p.payer)+"/USD"] = -premium
-	}
 	return call
+}
+
+// loan buys a cargo with money from the hot pool.
+func (a *author) loan(cargo int, insurer string) *record.Call {
+	p, args := a.trade(cargo)
+	args["advance"], args["pool"], args["insurer"] = p.amount*4/5, workload.Pools[0], insurer
+	return a.deal(workload.Finance, args, p.payer, p.payee)
 }

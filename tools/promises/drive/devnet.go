@@ -22,16 +22,22 @@ type Trouble string
 
 // Changes are rotations and other governance. Brief is a little of the first three. Sizes has ledgers that differ in size,
 // grow and shrink, and have observers. Switch begins in the format before. Losses are of all of a ledger's folders,
-// and Cuts are of blocks too.
+// and Cuts are of blocks too. Sites and DistantLiars put the validators at four sites. Floods are of data and of calls.
+// Together has mixed sizes, observers and four sites at once, and Trading adds Setting.Deals to those.
 const (
-	Crashes Trouble = "crashes"
-	Liars   Trouble = "liars"
-	Changes Trouble = "changes"
-	Brief   Trouble = "brief"
-	Sizes   Trouble = "sizes"
-	Switch  Trouble = "switch"
-	Losses  Trouble = "losses"
-	Cuts    Trouble = "cuts"
+	Crashes      Trouble = "crashes"
+	Liars        Trouble = "liars"
+	Changes      Trouble = "changes"
+	Brief        Trouble = "brief"
+	Sizes        Trouble = "sizes"
+	Switch       Trouble = "switch"
+	Losses       Trouble = "losses"
+	Cuts         Trouble = "cuts"
+	Sites        Trouble = "sites"
+	DistantLiars Trouble = "distant liars"
+	Floods       Trouble = "floods"
+	Together     Trouble = "together"
+	Trading      Trouble = "trading"
 )
 
 // Devnet is a consortium that the driver starts and troubles itself, through the command line.
@@ -46,7 +52,7 @@ func (d Devnet) longestTrouble() time.Duration {
 	switch d.Trouble {
 	case Liars:
 		return time.Duration(len(lyingKinds)) * lyingRound
-	case Sizes, Switch, Losses, Cuts:
+	case Sizes, Switch, Losses, Cuts, Sites, DistantLiars, Floods, Together, Trading:
 		return 4 * time.Minute
 	default:
 		return 2 * time.Minute
@@ -56,7 +62,7 @@ func (d Devnet) longestTrouble() time.Duration {
 // shape is the devnet's flags for its trouble.
 func (d Devnet) shape(s Setting) []string {
 	switch {
-	case d.Trouble == Sizes:
+	case d.Trouble == Sizes || d.Trouble == Together || d.Trouble == Trading:
 		return []string{"--seats", mixedSizes, "--observers", "1"}
 	case d.Trouble == Losses || d.Trouble == Cuts:
 		return []string{"--seats", mixedSizes, "--observers", "1", "--backup", s.storage()}
@@ -73,6 +79,9 @@ func (d Devnet) shape(s Setting) []string {
 func (d Devnet) Run(ctx context.Context, s Setting) (*record.Record, error) {
 	s.Validators = filepath.Join(s.Network, "validators", "*")
 	s.observed, s.lossy = slices.Contains(d.shape(s), "--observers"), d.Trouble == Cuts
+	s.hot = slices.Contains([]Trouble{Sites, DistantLiars, Together, Trading}, d.Trouble)
+	s.stock = s.Rate * int(d.longestTrouble().Seconds()) / 5
+	s.extras = d.Trouble != Switch && !s.lossy
 	stop, err := d.start(ctx, s)
 	if err != nil {
 		return &record.Record{}, err
@@ -81,13 +90,19 @@ func (d Devnet) Run(ctx context.Context, s Setting) (*record.Record, error) {
 	if err := s.deploy(ctx, 1); err != nil {
 		return &record.Record{}, err
 	}
+	if s.extras {
+		if err := s.openPort(ctx); err != nil {
+			return &record.Record{}, err
+		}
+	}
 	return s.record(ctx, func(ctx context.Context, r *run) error {
 		ctx, cancel := context.WithTimeout(ctx, d.longestTrouble())
 		defer cancel()
 		a := newAuthor(s.Seed, "faults")
 		beats := map[Trouble]func() []beat{
-			Crashes: a.crashes, Liars: a.lies, Changes: a.changes, Brief: a.brief,
-			Sizes: a.sizes, Switch: a.switches, Losses: a.losses, Cuts: a.cuts,
+			Crashes: a.crashes, Liars: a.lies, Changes: a.changes, Brief: a.brief, Floods: a.floods,
+			Sizes: a.sizes, Switch: a.switches, Losses: a.losses, Cuts: a.cuts, Sites: a.sites, DistantLiars: a.distantLies,
+			Together: a.together, Trading: a.trading,
 		}[d.Trouble]()
 		if d.Trouble == Switch && s.Earlier != "" {
 			beats = append(a.restarts(), beats...)
@@ -102,7 +117,7 @@ func (d Devnet) Run(ctx context.Context, s Setting) (*record.Record, error) {
 func (d Devnet) start(ctx context.Context, s Setting) (stop func(), err error) {
 	process := program(ctx, s.Binary, append([]string{
 		"devnet", "--dir", s.Network, "--engine", d.Engine, "--scheme", d.Scheme,
-		"--accounts", strconv.Itoa(accounts), "--cargoes", strconv.Itoa(s.Rate * int(d.longestTrouble().Seconds()) / 5),
+		"--accounts", strconv.Itoa(accounts), "--cargoes", strconv.Itoa(s.stock + s.allDeals()),
 	}, d.shape(s)...)...)
 	output, err := process.StdoutPipe()
 	if err != nil {
@@ -114,7 +129,8 @@ func (d Devnet) start(ctx context.Context, s Setting) (stop func(), err error) {
 	}
 	var said []string
 	for lines := bufio.NewScanner(output); lines.Scan(); {
-		if said = append(said, lines.Text()); strings.Contains(lines.Text(), "ready") {
+		said = append(said, lines.Text())
+		if strings.Contains(lines.Text(), "ready") {
 			go func() { _, _ = io.Copy(io.Discard, output) }()
 			return func() { _, _ = process.Cancel(), process.Wait() }, nil
 		}

@@ -34,15 +34,44 @@ type door struct {
 
 func (r *run) tryDoors(ctx context.Context) {
 	for _, ledger := range ledgers {
-		validator := pick(r.author, r.main.Trust().Validators(ledger).Validators...)
+		validator := r.chooseDoor(ctx, ledger)
 		transport := &http.Transport{ForceAttemptHTTP2: true, TLSClientConfig: pinned(validator.NodeKey)}
-		d := door{r, wireconnect.NewValidatorServiceClient(&http.Client{Transport: transport}, "https://"+validator.ApiAddress), ledger}
+		api := wireconnect.NewValidatorServiceClient(&http.Client{Transport: transport}, "https://"+validator.ApiAddress,
+			connect.WithInterceptors(connect.UnaryInterceptorFunc(awaitCopy)))
+		d := door{r, api, ledger}
 		d.tryCalls(ctx)
 		d.tryPermits(ctx)
 		d.expect(record.Private, "postings for the auditor's head", answer(d.borrowHead(ctx)), succeeded)
 		d.expect(record.Certified, "a read at the door", answer(d.read(ctx)), succeeded)
 		d.expect(record.Durable, "a member's history at the door", answer(d.list(ctx)), succeeded)
 		transport.CloseIdleConnections()
+	}
+}
+
+// chooseDoor prefers a validator that is still copying history, since that one is the likeliest to leave something out.
+func (r *run) chooseDoor(ctx context.Context, ledger string) *client.Validator {
+	validators := must(r.main.Validators(ledger))
+	chosen := pick(r.author, validators...)
+	ctx, cancel := context.WithTimeout(ctx, soon)
+	defer cancel()
+	for _, validator := range validators {
+		if health, _ := validator.Health(ctx); health.GetHistoryCopying() {
+			chosen = validator
+		}
+	}
+	return chosen
+}
+
+// awaitCopy asks again while a validator says that it is copying history. It must still answer in full, and in time.
+func awaitCopy(ask connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		for {
+			reply, err := ask(ctx, request)
+			if connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "still copying") {
+				return reply, err
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
 	}
 }
 

@@ -5,14 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 
+	"harbourline.example/calltree/internal/scenario/canvass"
 	"harbourline.example/calltree/tools/promises/record"
 )
 
@@ -25,6 +25,8 @@ var (
 	// fullDisk matches the one orderly stop that a fault calls for.
 	fullDisk = regexp.MustCompile(`^calltree: .*no space left`)
 	business = regexp.MustCompile(`inst\d\d|mark/|register/|balance/`)
+	// witnessLabel matches the one place where docs/monitoring.md has a metric name a member.
+	witnessLabel = regexp.MustCompile(`witness="(` + strings.Join(witnesses, "|") + `)"`)
 )
 
 func (r *run) inspectFolders(ctx context.Context) error {
@@ -53,11 +55,12 @@ func (r *run) inspectFolder(ctx context.Context, folder string) error {
 		return nil
 	}
 	if admin := field("admin_listen"); admin != "" {
-		metrics, err := fetch(ctx, "http://"+admin+"/metrics")
-		if err != nil {
+		var metrics bytes.Buffer
+		if err := canvass.Download(ctx, "http://"+admin+"/metrics", &metrics); err != nil {
 			return err
 		}
-		r.expect(record.Private, "business in the metrics of "+name, string(business.Find(metrics)), "")
+		shown := business.FindString(witnessLabel.ReplaceAllString(metrics.String(), ""))
+		r.expect(record.Private, "business in the metrics of "+name, shown, "")
 	}
 	// Every payment is settled on the cash ledger, which shows that the search works.
 	if want, known := map[string]bool{bystander: false, "cash": true}[ledger]; known {
@@ -80,15 +83,6 @@ func (r *run) noteStops(name, folder string) error {
 		}
 	}
 	return err
-}
-
-func fetch(ctx context.Context, url string) ([]byte, error) {
-	response, err := http.DefaultClient.Do(must(http.NewRequestWithContext(ctx, http.MethodGet, url, nil)))
-	if err != nil {
-		return nil, err
-	}
-	body, err := io.ReadAll(response.Body)
-	return body, errors.Join(err, response.Body.Close())
 }
 
 func stores(folder, text string) (found bool, err error) {

@@ -28,7 +28,8 @@ func (c *clients) cosign(ctx context.Context, call *record.Call, withdrawer stri
 	request := c.request(call, 0)
 	draft, submitter, cosigner := must(c.main.Prepare(request)), request.Signers[0], request.Signers[1]
 	_, err := persist(ctx, func() (*client.SharedDraft, error) { return c.main.Send(ctx, submitter, draft) })
-	if c.expect(record.Answered, "sending a draft", answer(err), succeeded); err != nil {
+	c.expect(record.Answered, "sending a draft", answer(err), succeeded)
+	if err != nil {
 		return
 	}
 	for _, third := range []string{auditor, member(0)} {
@@ -37,11 +38,13 @@ func (c *clients) cosign(ctx context.Context, call *record.Call, withdrawer stri
 		}
 	}
 	found := c.find(ctx, cosigner.Name, draft)
-	if c.expect(record.Fresh, "a draft in its co-signer's inbox", fmt.Sprint(found != nil), "true"); found == nil {
+	c.expect(record.Fresh, "a draft in its co-signer's inbox", fmt.Sprint(found != nil), "true")
+	if found == nil {
 		return
 	}
 	signed, err := persist(ctx, func() (*client.SharedDraft, error) { return c.spare.Send(ctx, cosigner, found) })
-	if c.expect(record.Answered, "co-signing a draft", answer(err), succeeded); err != nil {
+	c.expect(record.Answered, "co-signing a draft", answer(err), succeeded)
+	if err != nil {
 		return
 	}
 	withdrawn := make(chan struct{})
@@ -74,7 +77,8 @@ func (c *clients) find(ctx context.Context, asker string, draft *client.Draft) *
 func (c *clients) withdraw(ctx context.Context, call *record.Call, signer string, draft *client.Draft) {
 	send := &record.Send{Sent: time.Now()}
 	outcome, err := persist(ctx, func() (*client.Outcome, error) { return c.spare.Withdraw(ctx, c.signers[signer], draft) })
-	if send.Saved = time.Now(); err != nil {
+	send.Saved = time.Now()
+	if err != nil {
 		send.Reason = err.Error()
 	} else {
 		send.Outcome = outcome.Outcome

@@ -25,6 +25,7 @@ type load struct {
 	users     errgroup.Group
 	abandoned []*record.Call
 	probeOnly bool
+	tariffs   bool
 }
 
 // offer sends calls at a rate, until stop is closed or the context ends.
@@ -48,6 +49,10 @@ func (l *load) draw() []*record.Call {
 	switch n := l.IntN(100); {
 	case l.probeOnly:
 		return []*record.Call{l.tree()}
+	case l.tariffs && n >= 96:
+		return []*record.Call{l.tariffChange()}
+	case l.tariffs && n >= 70:
+		return []*record.Call{l.tariffUse()}
 	case n < 15:
 		return l.offers()
 	case n < 30:
@@ -118,6 +123,9 @@ func (l *load) submit(ctx context.Context, call *record.Call) {
 	}
 	l.spawn(func() {
 		first := l.send(ctx, l.main, call, patience)
+		if l.tariffs && !readBack && !call.DryRun && !first.Applied.IsZero() {
+			l.confirm(ctx, call)
+		}
 		if readBack {
 			l.readBack(keys)
 		}

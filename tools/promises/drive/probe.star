@@ -28,6 +28,20 @@ def inner(ctx, steps):
         elif op == "mark":
             ctx.insert(key, {"by": label})
             ctx.emit("marked", label, to = step.get("to", []))
+        elif op == "put":
+            ctx.put(key, label)
+        elif op == "pay":
+            ctx.call("cash/core.pay", step)
+        elif op == "schedule":
+            args = {"steps": step["calls"][0]["steps"], "otherwise": step["calls"][1]["steps"]}
+            ctx.schedule(key, step["amount"], "fire", args, on_reject = "fall_back", parties = ["auditor"])
+        elif op == "unschedule":
+            ctx.unschedule(key)
+        elif op == "append":
+            ctx.append(key, label)
+        elif op == "shunned":
+            if seen_in(ctx.get(key))["by"] == label:
+                ctx.reject(op, "as planned")
         elif op == "fund":
             ctx.open(key)
             ctx.credit(key, step["amount"])
@@ -61,8 +75,16 @@ def inner(ctx, steps):
 def run(ctx, steps):
     return inner(ctx, steps)
 
+def fire(ctx, steps, otherwise):
+    return inner(ctx, steps)
+
+def fall_back(ctx, steps, otherwise):
+    return inner(ctx, otherwise)
+
 def may_read(member, key):
     return not key.startswith("mark/")
 
 method(run, takes = {"steps": list}, any_member = True)
+method(fire, takes = {"steps": list, "otherwise": list})
+method(fall_back, takes = {"steps": list, "otherwise": list})
 method(inner, takes = {"steps": list}, called_by = ["cash/probe", "title/probe", "customs/probe", "fx/probe"])

@@ -57,6 +57,14 @@ func passed(wait time.Duration, end <-chan struct{}) bool {
 	}
 }
 
+// learn sends a call until the ledger answers. A refusal that was never sent says nothing of what another program has done.
+func (c *clients) learn(ctx context.Context, call *record.Call) {
+	for unsent := true; unsent && ctx.Err() == nil; {
+		send := c.send(ctx, c.spare, call, usualPatience)
+		unsent = send.Verdict == record.Refused && send.Outcome == nil
+	}
+}
+
 // useGateway sends remittances through one gateway after another. Each takes up the calls that the last was killed with.
 func (r *run) useGateway(ctx context.Context, stop <-chan struct{}) error {
 	const payer = 1
@@ -77,10 +85,11 @@ func (r *run) useGateway(ctx context.Context, stop <-chan struct{}) error {
 				users.Go(func() {
 					send := r.begin(call)
 					told, err := post(ctx, address, token, call)
-					if told.record(send, "gateway"); err == nil {
+					told.record(send, "gateway")
+					if err == nil {
 						r.spawn(func() {
 							r.readBack(keys)
-							r.send(ctx, r.spare, call, usualPatience)
+							r.learn(ctx, call)
 						})
 						return
 					}
@@ -95,7 +104,7 @@ func (r *run) useGateway(ctx context.Context, stop <-chan struct{}) error {
 		unanswered = append(unanswered, calls...)
 	}
 	for _, call := range unanswered {
-		r.spawn(func() { r.send(ctx, r.spare, call, usualPatience) })
+		r.spawn(func() { r.learn(ctx, call) })
 	}
 	return nil
 }
@@ -161,7 +170,7 @@ func (r *run) sendBatches(ctx context.Context, stop <-chan struct{}) error {
 			err := lines.Decode(&told)
 			r.expect(record.Relayed, fmt.Sprintf("line %d of a batch (%v)", i+1, err), told.ID, call.ID)
 			told.record(sends[i], "batch")
-			r.spawn(func() { r.send(ctx, r.spare, call, usualPatience) })
+			r.spawn(func() { r.learn(ctx, call) })
 		}
 	}
 	return nil

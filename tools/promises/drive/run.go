@@ -30,12 +30,24 @@ type Setting struct {
 	Seed  uint64
 	// Rate is calls a second. About as many reads go with them.
 	Rate int
+<<<<<<< main
 	// Cuts says that the command of During makes cuts, and prints "cut FILE" for each. They must keep all that was confirmed.
 	Cuts bool
+||||||| base
+=======
+	// Deals is how many of Harbourline's deals a second the trouble Trading adds.
+	Deals int
+	// stock is how many cargoes are set aside for the usual load.
+	stock int
+>>>>>>> theirs
 	// observed says that each ledger has an observer.
 	observed bool
 	// lossy says that blocks will be lost. Only the probe's calls are then sent, whose marks show where each has been applied.
 	lossy bool
+	// hot adds calls that change and use a tariff, and asks for the status of applied calls.
+	hot bool
+	// extras adds timers, a port and feeds of changes, which need the newest format throughout.
+	extras bool
 }
 
 // answerWithin is how long after the last fault every call must have ended.
@@ -46,6 +58,7 @@ type run struct {
 	*load
 	followers []*follower
 	keepers   []*bookkeeper
+	feeds     []*feedReader
 	record    *record.Record
 }
 
@@ -88,7 +101,7 @@ func (s Setting) record(ctx context.Context, trouble func(context.Context, *run)
 		return r.record, err
 	}
 	defer clients.close()
-	r.load = &load{clients: clients, author: newAuthor(s.Seed, ""), probeOnly: s.lossy}
+	r.load = &load{clients: clients, author: newAuthor(s.Seed, ""), probeOnly: s.lossy, tariffs: s.hot}
 
 	play := func(ctx context.Context) error { return r.play(ctx, trouble) }
 	for _, phase := range []func(context.Context) error{r.prepare, play, r.collect} {
@@ -100,17 +113,24 @@ func (s Setting) record(ctx context.Context, trouble func(context.Context, *run)
 	return r.record, err
 }
 
-func (r *run) prepare(ctx context.Context) (err error) {
+func (r *run) prepare(ctx context.Context) error {
 	if send := r.send(ctx, r.main, r.funding(), client.DefaultPatience); send.Applied.IsZero() {
 		return fmt.Errorf("funding: %s", send.Reason)
 	}
 	if _, err := r.awaitQuiet(ctx); err != nil {
 		return err
 	}
-	r.record.First, err = r.export(ctx, 0)
+	states, err := r.export(ctx)
+	if err != nil {
+		return err
+	}
+	r.record.First = states[0]
 	// The first state holds what the funding did already.
 	r.calls[0].Plan.Moves, r.calls[0].Plan.Writes = nil, nil
-	return err
+	if r.extras {
+		return r.openFeeds(ctx)
+	}
+	return nil
 }
 
 func (r *run) play(ctx context.Context, trouble func(context.Context, *run) error) error {
@@ -125,17 +145,31 @@ func (r *run) play(ctx context.Context, trouble func(context.Context, *run) erro
 	}()
 	if !r.lossy {
 		r.users.Go(func() error { return r.useGateway(waiting, faultsOver) })
+		r.spawn(func() { r.useDelegates(waiting, faultsOver) })
 		r.users.Go(func() error { return r.sendBatches(waiting, faultsOver) })
 	}
+	disconnect := func() {}
+	if r.extras {
+		disconnect = r.connectPort(ctx)
+		r.spawn(func() { r.useTimers(waiting, faultsOver) })
+		r.spawn(func() { r.usePort(waiting, faultsOver) })
+	}
+	defer disconnect()
 	r.offer(waiting, r.Rate, faultsOver)
 	<-faultsOver
 	defer time.AfterFunc(answerWithin, giveUp).Stop()
 	if err := errors.Join(faultErr, r.users.Wait()); err != nil {
 		return err
 	}
+	if r.extras {
+		if err := errors.Join(r.awaitTimers(ctx), r.awaitOrders(ctx)); err != nil {
+			return err
+		}
+	}
 	if err := r.awaitHealth(ctx); err != nil {
 		return err
 	}
+	disconnect()
 	var err error
 	r.record.Held, err = r.awaitQuiet(ctx)
 	return err

@@ -53,6 +53,8 @@ type author struct {
 	ids     map[string]int
 	labels  int
 	cargoes int
+	// lastTariff labels the latest change of the tariff.
+	lastTariff string
 }
 
 func newAuthor(seed uint64, prefix string) *author {
@@ -183,6 +185,7 @@ func (a *author) call(root *segment) *record.Call {
 		Args: encode(map[string]any{"steps": root.Steps}), Deadline: longDeadline,
 		Plan: record.Plan{
 			Moves: map[string]int64{}, Writes: record.State{}, Events: map[string]string{}, Parties: map[string][]string{},
+			Appends: map[string]string{},
 		},
 	}
 	foresee(root, &call.Plan)
@@ -206,10 +209,22 @@ func foresee(s *segment, plan *record.Plan) {
 			plan.Writes[key] = encode(map[string]string{"by": step.Label})
 			plan.Events[encode(step.Label)] = s.Ledger
 			plan.Parties[encode(step.Label)] = step.To
+		case "schedule":
+			continue // Its segments are the timer's.
+		case "put":
+			plan.Writes[key] = encode(step.Label)
+		case "pay":
+			if step.Amount == 0 {
+				plan.Doom = plannedCode
+			}
 		case "credit", "fund":
 			plan.Moves[key] += step.Amount
 		case "debit":
 			plan.Moves[key] -= step.Amount
+		case "append":
+			plan.Appends[step.Label] = key
+		case record.Shunned:
+			plan.Shuns = step.Label
 		case plannedCode:
 			plan.Doom = plannedCode
 		}

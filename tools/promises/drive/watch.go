@@ -42,6 +42,13 @@ func (r *run) watch(ctx context.Context) (stop func()) {
 			})
 		}
 	}
+	for _, f := range r.feeds {
+		watchers.Go(func() {
+			if err := r.readFeed(ctx, f, true); ctx.Err() == nil {
+				r.expect(record.Fed, "following the changes of "+f.Ledger+" through the faults", fmt.Sprint(err), "no end")
+			}
+		})
+	}
 	for _, shelf := range r.shelves() {
 		watchers.Go(func() { r.keepBooks(ctx, shelf) })
 	}
@@ -77,7 +84,8 @@ func (r *run) follow(ctx context.Context, f *follower, forever bool) error {
 				return fmt.Errorf("the history of %s from %v: %w", f.ledger, f.cursor, err)
 			}
 			f.entries, f.cursor = append(f.entries, entryOf(entry)), entry.Next()
-			if more = len(f.entries)%sitting == 0; more {
+			more = len(f.entries)%sitting == 0
+			if more {
 				break
 			}
 		}

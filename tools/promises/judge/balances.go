@@ -2,8 +2,8 @@ package judge
 
 import (
 	"strconv"
-	"time"
 
+	"harbourline.example/calltree/internal/scenario/serial"
 	"harbourline.example/calltree/tools/promises/record"
 )
 
@@ -13,30 +13,33 @@ func amount(value string) int64 {
 	return n
 }
 
-// bounds returns the least and the most that a balance can have been, given the commits that it must have included.
-// It cannot have included those that were undecided at the end.
-func (j *judge) bounds(key string, included func(*commit) bool, end time.Time) (least, most int64) {
-	least = amount(j.First[key])
-	most = least
-	moves := j.movers[key]
-	for i := range moves {
-		c, change := &moves[i].commit, moves[i].change
-		switch {
-		case included(c):
-			least, most = least+change, most+change
-		case !c.undecidedAt(end):
-			least, most = least+min(change, 0), most+max(change, 0)
-		}
+// balance is one balance, with the commits that moved it.
+type balance struct {
+	*serial.Balance
+	movers []*commit
+}
+
+func (j *judge) balance(key string) *balance {
+	if j.balances[key] == nil {
+		j.balances[key] = &balance{Balance: serial.NewBalance(key, serial.AmountOf(amount(j.First[key])))}
 	}
-	return least, most
+	return j.balances[key]
 }
 
 func (j *judge) mayHaveBeenShort(call *record.Call, rejected *record.Send) bool {
 	for key, change := range call.Plan.Moves {
-		least, _ := j.bounds(key, func(c *commit) bool { return c.saved.Before(call.Sends[0].Sent) }, rejected.Saved)
-		if change < 0 && least+change < 0 {
+		least, _ := j.balance(key).Bounds(serial.BySaved.Between(ms(call.Sends[0].Sent), ms(rejected.Saved)))
+		if change < 0 && least.Plus(serial.AmountOf(change)).Negative() {
 			return true
 		}
 	}
 	return false
+}
+
+func (j *judge) checkBalanceRead(read *record.Read) {
+	b, during := j.balance(read.Key), serial.ByApplied.Between(ms(read.Sent), ms(read.Done))
+	if !b.CouldBe(serial.AmountOf(amount(read.Value)), during) {
+		least, most := b.Bounds(during)
+		j.fail(record.Isolated, "%s was read as %s, which no commits leave. They allow %v to %v", read.Key, read.Value, least, most)
+	}
 }

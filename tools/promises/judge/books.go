@@ -20,7 +20,8 @@ func (j *judge) checkListings() {
 			j.checkRead(&record.Read{Key: key, Value: listing.Values[key], Sent: listing.Sent, Done: listing.Done})
 		}
 		for key := range listing.Values {
-			if check(key); !owed(key) {
+			check(key)
+			if !owed(key) {
 				j.fail(record.Private, "%s listed %s, and was shown %s", listing.Asker, listing.Prefix, key)
 			}
 		}
@@ -44,9 +45,9 @@ func (j *judge) checkBooks() {
 
 // checkBook checks that every commit that moved a balance is either in its listed value or on exactly one later line.
 func (j *judge) checkBook(book *record.Book) {
-	unbooked := map[string]move{}
-	for _, c := range j.movers[book.Key] {
-		if c.change != 0 {
+	unbooked := map[string]*commit{}
+	for _, c := range j.balance(book.Key).movers {
+		if c.Plan.Moves[book.Key] != 0 {
 			unbooked[c.Name()] = c
 		}
 	}
@@ -59,8 +60,10 @@ func (j *judge) checkBook(book *record.Book) {
 		for _, change := range statement.Changes {
 			c, found := unbooked[change.Call]
 			delete(unbooked, change.Call)
-			switch balance += change.Amount; {
-			case !found || c.change != change.Amount || ledgerOf(c.Method) != change.Root || c.undecidedAt(statement.Done):
+			balance += change.Amount
+			switch {
+			case !found || c.Plan.Moves[book.Key] != change.Amount || ledgerOf(c.Method) != change.Root ||
+				c.undecidedAt(statement.Done):
 				j.fail(record.Booked, "%s has the line %+v, which is a repeat or is not what a commit did", book.Key, change)
 			case c.appliedBefore(previous.Sent):
 				j.fail(record.Fresh, "%s lacked %s %v after it was applied", book.Key, c.Name(), previous.Sent.Sub(c.applied))
@@ -70,13 +73,15 @@ func (j *judge) checkBook(book *record.Book) {
 				j.fail(record.Solvent, "%s was overdrawn by %+v", book.Key, change)
 			}
 		}
-		if previous = statement; statement.Closing != balance {
+		previous = statement
+		if statement.Closing != balance {
 			j.fail(record.Booked, "a statement of %s closes at %d, where the sum is %d", book.Key, statement.Closing, balance)
 		}
 	}
 	before := amount(j.First[book.Key])
 	for _, c := range unbooked {
-		if before += c.change; c.undecidedAt(listed.Done) {
+		before += c.Plan.Moves[book.Key]
+		if c.undecidedAt(listed.Done) {
 			j.fail(record.Booked, "no statement of %s has %s", book.Key, c.Name())
 		}
 	}

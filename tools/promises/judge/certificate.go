@@ -204,7 +204,8 @@ func anchored(receipt *wire.Receipt, height uint64, handover *wire.Header) bool 
 	first, sizes := handover.Height, handover.Earlier.GetCount()
 	for peak := range slices.Chunk(handover.Earlier.GetPeaks(), sha256.Size) {
 		size := sizes & -sizes
-		if first, sizes = first-size, sizes-size; first <= height {
+		first, sizes = first-size, sizes-size
+		if first <= height {
 			return proves(&wire.Proof{Leaf: receipt.Certificate.Header, Index: uint32(height - first), Path: receipt.Anchor}, peak)
 		}
 	}

@@ -32,10 +32,12 @@ func (j *judge) checkAgreement() {
 
 // checkEnd checks that every validator holds exactly what the commits did, and nothing else.
 func (j *judge) checkEnd() {
-	if j.checkAgreement(); len(j.Last) == 0 {
+	j.checkAgreement()
+	if len(j.Last) == 0 {
 		return
 	}
 	want := j.replayed()
+	maps.Copy(want, j.checkLogs())
 	for key, value := range want {
 		if !sameJSON(j.Last[0][key], value) {
 			j.fail(record.Atomic, "%s ends as %q, not %s", key, j.Last[0][key], value)
@@ -57,8 +59,8 @@ func (j *judge) replayed() record.State {
 		}
 	}
 	for key, r := range j.registers {
-		if r.last.N > 0 {
-			state[key] = fmt.Sprintf(`{"n":%d,"by":%q}`, r.last.N, r.last.By)
+		if last := r.Last(); last.N > 0 {
+			state[key] = fmt.Sprintf(`{"n":%d,"by":%q}`, last.N, last.By)
 		}
 	}
 	return state

@@ -36,7 +36,7 @@ func (j *judge) checkHistory() {
 	for _, entry := range j.History {
 		if entry.Outcome.GetRepeated() || entry.Outcome == nil && entry.Event == nil {
 			j.fail(record.Durable, "the history lists what is neither a decision nor an event: %v", entry.Outcome)
-		} else if isDecision(entry.Outcome) {
+		} else if isDecision(entry.Outcome) && !isFiring(entry.Outcome) {
 			listed[keyOf(entry.Outcome)] = append(listed[keyOf(entry.Outcome)], entry.Outcome)
 		}
 	}
@@ -46,8 +46,16 @@ func (j *judge) checkHistory() {
 		delete(listed, key)
 	}
 	for key, outcomes := range listed {
+<<<<<<< main
 		trial := strings.HasPrefix(key.id, record.TrialPrefix) && outcomes[0].Status == wire.Status_STATUS_REJECTED
 		if !trial && slices.ContainsFunc(outcomes, func(o *wire.Outcome) bool { return !isBatchsOwn(o) }) {
+||||||| base
+		trial := strings.HasPrefix(key.id, record.TrialPrefix) && outcomes[0].Status == wire.Status_STATUS_REJECTED
+		if !trial && slices.ContainsFunc(outcomes, func(o *wire.Outcome) bool { return !o.DryRun || o.Method != record.BatchMethod }) {
+=======
+		trial := strings.HasPrefix(key.id, record.TrialPrefix) && !slices.ContainsFunc(outcomes, unfitForTrial)
+		if !trial && slices.ContainsFunc(outcomes, func(o *wire.Outcome) bool { return !o.DryRun || o.Method != record.BatchMethod }) {
+>>>>>>> theirs
 			j.fail(record.Certified, "nobody sent %v", outcomes[0])
 		}
 	}
@@ -57,6 +65,12 @@ func (j *judge) checkHistory() {
 	if j.Observed != nil {
 		j.checkFollowed(j.History, j.Observed)
 	}
+}
+
+// unfitForTrial is false of a rejection, and of the refusal of a call for another version.
+func unfitForTrial(o *wire.Outcome) bool {
+	otherVersion := slices.Contains([]string{"other_version", "upgraded_since"}, o.Fault.GetCause())
+	return o.Status != wire.Status_STATUS_REJECTED && (o.Status != wire.Status_STATUS_REFUSED || !otherVersion)
 }
 
 // checkFollowed checks that following a history gave what reading it afterwards did, in that order and each once.

@@ -4,10 +4,13 @@ package judge
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
+	"harbourline.example/calltree/internal/scenario/serial"
 	"harbourline.example/calltree/tools/promises/record"
 	"harbourline.example/calltree/wire"
 )
@@ -34,40 +37,40 @@ type commit struct {
 	sent, saved, applied time.Time
 	// decided is the earliest that the decision can have been made.
 	decided time.Time
+	// place is what the serial order knows of it.
+	place serial.Commit
 }
 
 func (c *commit) appliedBefore(t time.Time) bool { return !c.applied.IsZero() && c.applied.Before(t) }
 
-// earliest is the moment before which the call was certainly not decided.
-func (c *commit) earliest() time.Time {
-	if c.sent.After(c.decided) {
-		return c.sent
-	}
-	return c.decided
-}
+func (c *commit) undecidedAt(t time.Time) bool { return t.Before(c.sent) || t.Before(c.decided) }
 
-func (c *commit) undecidedAt(t time.Time) bool { return t.Before(c.earliest()) }
+// origin is any moment. Times are counted from it so that they keep to the monotonic clock.
+var origin = time.Now()
 
-// move is a commit's change to one balance. It holds a copy, since a hot balance's moves are gone through many times.
-type move struct {
-	commit
-	change int64
-}
+func ms(t time.Time) float64 { return float64(t.Sub(origin)) / float64(time.Millisecond) }
 
 type judge struct {
 	*record.Record
 	Report
 	commits   []*commit
+	order     serial.Order
 	registers map[string]*register
-	movers    map[string][]move
+	balances  map[string]*balance
 	writers   map[string]*commit
+	// firedAt is the height at which each timer's firing committed, by the call that was to remove it.
+	firedAt map[string]uint64
 	// mostSeats is the size of the largest ledger at the end.
 	mostSeats int
 }
 
+func newJudge(r *record.Record) *judge {
+	return &judge{Record: r, registers: map[string]*register{}, balances: map[string]*balance{}, writers: map[string]*commit{}}
+}
+
 // Check returns every violation in a record.
 func Check(r *record.Record) Report {
-	j := &judge{Record: r, registers: map[string]*register{}, movers: map[string][]move{}, writers: map[string]*commit{}}
+	j := newJudge(r)
 	if len(r.Cuts) > 0 {
 		j.checkReceipts()
 		j.checkLosses()
@@ -80,16 +83,18 @@ func Check(r *record.Record) Report {
 		return j.Report
 	}
 	j.findCommits()
+	j.checkTimers()
+	j.checkOrder()
 	j.checkReceipts()
 	j.checkOutcomes()
 	j.checkHearsay()
 	j.checkHistory()
-	j.checkRegisters()
 	j.checkRehearsals()
-	j.checkOverdrafts()
 	j.checkReads()
 	j.checkListings()
 	j.checkBooks()
+	j.checkFeeds()
+	j.checkPort()
 	j.checkPrivacy()
 	j.checkOverdue()
 	j.checkPartitions()
@@ -119,20 +124,35 @@ func (j *judge) findCommits() {
 				c.outcome, c.saved = send.Outcome, earlier(c.saved, send.Saved)
 			}
 		}
-		if c.outcome == nil {
-			continue
+		if c.outcome != nil {
+			j.addCommit(c)
 		}
-		c.decided = time.UnixMilli(c.outcome.DecidedMs).Add(-maxAhead - j.Slack)
-		j.commits = append(j.commits, c)
-		for key, change := range call.Plan.Moves {
-			j.movers[key] = append(j.movers[key], move{*c, change})
+	}
+}
+
+func (j *judge) addCommit(c *commit) {
+	c.decided = time.UnixMilli(c.outcome.DecidedMs).Add(-maxAhead - j.Slack)
+	j.commits = append(j.commits, c)
+	c.place = serial.Commit{Name: c.Name(), Known: true, Times: serial.Times{
+		SentMs: ms(c.sent), EarliestMs: max(ms(c.sent), ms(c.decided)), SavedMs: ms(c.saved), AppliedMs: ms(c.applied),
+	}}
+	if c.applied.IsZero() {
+		c.place.AppliedMs = math.Inf(1)
+	}
+	j.order.Add(&c.place)
+	for key, change := range c.Plan.Moves {
+		b := j.balance(key)
+		b.Move(&c.place, serial.AmountOf(change))
+		b.movers = append(b.movers, c)
+	}
+	for label, log := range c.Plan.Appends {
+		j.writers[log+strconv.Quote(label)] = c
+	}
+	for key := range c.Plan.Writes {
+		if rival := j.writers[key]; rival != nil {
+			j.fail(record.Serializable, "%s and %s both took %s", rival.Name(), c.Name(), key)
 		}
-		for key := range call.Plan.Writes {
-			if rival := j.writers[key]; rival != nil {
-				j.fail(record.Serializable, "%s and %s both took %s", rival.Name(), c.Name(), key)
-			}
-			j.writers[key] = c
-		}
+		j.writers[key] = c
 	}
 }
 

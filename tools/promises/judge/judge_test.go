@@ -49,6 +49,7 @@ var misdeeds = []plant{
 	{"a read before the decision", record.Isolated, func(w *world) { w.read(x, `{"n":1,"by":"x1"}`, 0.1) }},
 	{"a read of a provisional insert", record.Isolated, func(w *world) { w.read(mark, "{}", 0.1) }},
 	{"a read of a provisional debit", record.Isolated, func(w *world) { w.read(east, "40", 0.1) }},
+	{"a read of a part of a debit", record.Isolated, func(w *world) { w.read(east, "70", 1.5) }},
 	{"a stale balance", record.Isolated, func(w *world) { w.read(east, "100", 90) }},
 	{"a tree that sees an aborted write", record.Isolated, func(w *world) { w.saw(w.third, "y3", 1, "refused") }},
 	{"a dry run that sees an aborted write", record.Isolated, func(w *world) {
@@ -98,6 +99,11 @@ var misdeeds = []plant{
 		w.commit("skew", 10, record.Access{Mode: record.Get, Key: x, Label: "a"}, record.Access{Mode: record.Bump, Key: y, Label: "b"})
 		w.saw(w.Calls[len(w.Calls)-1], "a", 1, "x1")
 		w.saw(w.third, "y3", 1, "b")
+	}},
+	{"a lock that was lost before the decision", record.Serializable, func(w *world) {
+		slow := w.commit("slow", 5, record.Access{Mode: record.Get, Key: x, Label: "a"})
+		w.saw(slow, "a", 1, "x1")
+		slow.Deadline, slow.Sends[0].Outcome.DecidedMs, slow.Sends[0].Saved = time.Minute, at(14).UnixMilli(), at(15)
 	}},
 	{"a torn sum", record.Serializable, func(w *world) { w.third.Plan.Total = 1000 }},
 	{"a double sale", record.Serializable, func(w *world) { w.second.Plan.Writes = w.first.Plan.Writes }},

@@ -132,7 +132,8 @@ func (j *judge) checkFate(call *record.Call, has map[string]bool, namedBy []stri
 	case on != nil && slices.ContainsFunc(off, func(ledger string) bool { return !j.wasCut(ledger) }):
 		j.fail(record.Atomic, "%s is on %v and not on %v, of which one has lost nothing", call.Name(), on, off)
 	case on != nil && off != nil:
-		if j.Split++; !slices.Contains(namedBy, root) {
+		j.Split++
+		if !slices.Contains(namedBy, root) {
 			j.fail(record.Named, "%s is on %v and not on %v, and its root %s does not say so", call.Name(), on, off, root)
 		}
 	case namedBy != nil && off == nil:

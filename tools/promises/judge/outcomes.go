@@ -97,6 +97,10 @@ func (j *judge) justified(call *record.Call, send *record.Send) bool {
 		return call.Withdrawal != nil && call.Withdrawal.Sent.Before(send.Saved)
 	case "expired":
 		return j.expired(call, send)
+	case record.Shunned:
+		return j.mayHaveSeen(call, send)
+	case "not_found":
+		return j.hadFired(call, send)
 	case "insufficient":
 		return j.mayHaveBeenShort(call, send)
 	case "not_owner":

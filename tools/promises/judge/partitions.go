@@ -8,7 +8,7 @@ import (
 	"harbourline.example/calltree/tools/promises/record"
 )
 
-// suspectedWithin is from docs/limits.md.
+// suspectedWithin is from docs/design/protocol.md.
 const suspectedWithin = 6 * time.Second
 
 func ledgerOf(name string) string {
@@ -35,10 +35,16 @@ func (j *judge) checkOverdue() {
 	}
 	late := map[[2]string][]string{}
 	for _, hold := range j.Overdue {
+<<<<<<< main
 		if slices.Contains(j.Guessed, [2]string{hold.Ledger, hold.Root}) {
 			continue // Only a guess could end it.
 		}
 		due := j.afterCuts(hold, hold.At.Add(deadline+maxBehind-hold.Age))
+||||||| base
+		due := hold.At.Add(deadline + maxBehind - hold.Age)
+=======
+		due := j.lastDeadline(hold, deadline).Add(maxBehind)
+>>>>>>> theirs
 		link := [2]string{hold.Root, hold.Ledger}
 		seen := hold.At.Add(-maxAhead - j.Slack)
 		if slices.Contains(late[link], hold.Validator) || !j.roundTrip(link, j.roundTrip(link, due)).Before(seen) {

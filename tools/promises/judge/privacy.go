@@ -45,7 +45,8 @@ func (j *judge) checkPrivacy() {
 			j.fail(record.Private, "%s was shown %v%v", j.Member, entry.Outcome, entry.Event)
 		}
 	}
-	if missing += len(owed); missing != 0 {
+	missing += len(owed)
+	if missing != 0 {
 		j.fail(record.Durable, "%s was shown %d fewer of its entries than the auditor", j.Member, missing)
 	}
 	for _, status := range j.Statuses {

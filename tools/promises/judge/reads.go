@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"harbourline.example/calltree/internal/scenario/serial"
 	"harbourline.example/calltree/tools/promises/record"
 )
 
@@ -32,6 +33,8 @@ func (j *judge) checkRead(read *record.Read) {
 			j.fail(record.Isolated, "%s was read as %s", read.Key, read.Value)
 		}
 		j.checkUnlocked(read.Key, version, read.Sent, read.Done)
+	case strings.Contains(read.Key, "/@log"):
+		j.checkLogRead(read)
 	case notBalance == nil:
 		j.checkBalanceRead(read)
 	default:
@@ -64,21 +67,12 @@ func (j *judge) checkRehearsals() {
 // checkUnlocked checks a register's version that was seen between two times.
 func (j *judge) checkUnlocked(key string, version record.Version, sent, done time.Time) {
 	r := j.register(key)
-	if writer, committed := r.versions[version]; !committed || writer != nil && writer.undecidedAt(done) {
+	index, committed := r.indexes[version]
+	switch low, high := r.Window(serial.ByApplied.Between(ms(sent), ms(done))); {
+	case !committed || index >= high:
 		j.fail(record.Isolated, "%s was seen at %v, which was not committed", key, version)
-	}
-	for newer, writer := range r.versions {
-		if newer.N > version.N && writer.appliedBefore(sent) {
-			j.fail(record.Fresh, "%s was seen at %v, %v after %v was applied", key, version, sent.Sub(writer.applied), newer)
-			return
-		}
-	}
-}
-
-func (j *judge) checkBalanceRead(read *record.Read) {
-	least, most := j.bounds(read.Key, func(c *commit) bool { return c.appliedBefore(read.Sent) }, read.Done)
-	if got := amount(read.Value); got < max(least, 0) || got > most {
-		j.fail(record.Isolated, "%s was read as %s, when commits left it between %d and %d", read.Key, read.Value, least, most)
+	case index < low:
+		j.fail(record.Fresh, "%s was seen at %v after %v was applied", key, version, r.Values[low])
 	}
 }
 

@@ -2,21 +2,28 @@ package judge
 
 import (
 	"encoding/json"
+	"math"
 
+	"harbourline.example/calltree/internal/scenario/serial"
 	"harbourline.example/calltree/tools/promises/record"
 	"harbourline.example/calltree/wire"
 )
 
 // register is the committed versions of one key. Every write names the version that it replaced, so their order is known.
 type register struct {
-	versions map[record.Version]*commit
-	next     map[record.Version]*commit
-	last     record.Version
+	serial.Record[record.Version]
+	indexes map[record.Version]int
+	// next is the commit that replaced each version, and successors is what it left.
+	next       map[record.Version]*commit
+	successors map[record.Version]record.Version
 }
 
 func (j *judge) register(key string) *register {
 	if j.registers[key] == nil {
-		j.registers[key] = &register{versions: map[record.Version]*commit{{}: nil}, next: map[record.Version]*commit{}}
+		j.registers[key] = &register{
+			Record: serial.Record[record.Version]{Values: []record.Version{{}}}, indexes: map[record.Version]int{{}: 0},
+			next: map[record.Version]*commit{}, successors: map[record.Version]record.Version{},
+		}
 	}
 	return j.registers[key]
 }
@@ -28,28 +35,35 @@ type sighting struct {
 	version record.Version
 }
 
-// checkRegisters checks that the commits fit one serial order, and that this order follows real time.
-func (j *judge) checkRegisters() {
-	var sightings []sighting
+// checkOrder checks that the commits fit one serial order, which follows real time and overdraws nothing. It narrows their times,
+// so it comes before any check of what was read.
+func (j *judge) checkOrder() {
+	var sightings, peeks []sighting
 	for _, c := range j.commits {
 		sightings = append(sightings, j.replay(c)...)
 	}
-	order := realTimeOrder(j.commits)
-	for _, s := range sightings {
-		if s.Mode == record.Peek {
-			j.checkUnlocked(s.Key, s.version, s.by.sent, s.by.saved)
-			continue
+	for _, r := range j.registers {
+		for writer := r.next[r.Last()]; writer != nil; writer = r.next[r.Last()] {
+			r.Write(&writer.place, r.successors[r.Last()])
+			r.indexes[r.Last()] = len(r.Values) - 1
 		}
-		r := j.register(s.Key)
-		writer, committed := r.versions[s.version]
-		if !committed {
+	}
+	for _, s := range sightings {
+		switch index, committed := j.register(s.Key).indexes[s.version]; {
+		case s.Mode == record.Peek:
+			peeks = append(peeks, s)
+		case committed:
+			j.register(s.Key).Read(&s.by.place, index)
+		default:
 			j.fail(record.Isolated, "%s saw %s at %v, which no call committed", s.by.Name(), s.Key, s.version)
 		}
-		order.require(writer, s.by)
-		order.require(s.by, r.next[s.version])
 	}
-	if cycle := order.cycle(); cycle != nil {
-		j.fail(record.Serializable, "each of these must come before the next: %v", cycle)
+	for _, c := range j.order.Narrow() {
+		j.fail(record.Serializable, "each of these must come before the next, and cannot: %v", c.Chain())
+	}
+	j.order.Sweep(math.Inf(1), func(c *serial.Commit, key string) { j.fail(record.Solvent, "%s took %s below zero", c.Name, key) })
+	for _, s := range peeks {
+		j.checkUnlocked(s.Key, s.version, s.by.sent, s.by.saved)
 	}
 }
 
@@ -103,10 +117,7 @@ func (j *judge) install(c *commit, key string, replaced, version record.Version)
 	if rival := r.next[replaced]; rival != nil {
 		j.fail(record.Serializable, "%s and %s both replaced %s at %v", rival.Name(), c.Name(), key, replaced)
 	}
-	r.next[replaced], r.versions[version] = c, c
-	if version.N > r.last.N {
-		r.last = version
-	}
+	r.next[replaced], r.successors[replaced] = c, version
 }
 
 func (j *judge) checkTotal(c *commit, seen map[string]record.Version) {

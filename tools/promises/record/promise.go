@@ -25,5 +25,9 @@ const (
 	Withdrawn    Promise = "withdrawn"
 	Relayed      Promise = "relayed"
 	Ready        Promise = "ready"
+	Scoped       Promise = "scoped"
+	Fired        Promise = "fired"
+	Fed          Promise = "fed"
+	Matched      Promise = "matched"
 	Named        Promise = "named"
 )

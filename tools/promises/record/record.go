@@ -19,6 +19,11 @@ type Record struct {
 	Books    []*Book
 	Faults   []Fault
 	Trials   []Trial
+	Timers   []*Timer
+	Feeds    []*Feed
+	Payments []*Payment
+	// Outside is the books of the system behind the port, by id.
+	Outside map[string]*OutsideHold
 	// Cuts are the headers of the cuts that were made. With any, every call marks each ledger that it runs on.
 	Cuts []*wire.Header
 	// Guessed has the holder and the root of the trees that stayed in doubt after cuts of both, until operators guessed them.
@@ -86,6 +91,10 @@ type Plan struct {
 	Events map[string]string
 	// Parties are the members that an event names, by the event's data.
 	Parties map[string][]string
+	// Appends are the numbered log of each entry, by the entry.
+	Appends map[string]string
+	// Shuns labels a bump. The call is rejected as Shunned if it sees that one.
+	Shuns string
 	// Result is empty if it depends on other calls.
 	Result string
 	// Total, if not zero, is what the amounts in the result add up to.
@@ -219,6 +228,9 @@ type Fault struct {
 // TrialPrefix begins the id of a call that is sent in a Trial, and must never commit.
 const TrialPrefix = "trial-"
 
+// DealPrefix begins the ids of the deals that are sent at a rate of their own.
+const DealPrefix = "deal-"
+
 // Auditor is the member who may see everything.
 const Auditor = "auditor"
 
@@ -230,6 +242,12 @@ const BatchMark = "cash/batch-prefix.mark"
 
 // MarkPrefix begins the rest of the keys that only auditors may read.
 const MarkPrefix = "mark/"
+
+// Log is the rest of the key of each ledger's numbered log.
+const Log = MarkPrefix + "log"
+
+// Shunned is the code of a call that has seen the bump that its Plan shuns.
+const Shunned = "shunned"
 
 // EventName is the name of the events in a Plan.
 const EventName = "marked"

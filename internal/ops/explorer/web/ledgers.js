@@ -44,6 +44,7 @@ function judge(ledgers, every) {
   return ["good", `${every} is healthy.`];
 }
 
+<<<<<<< main
 function card({ name, condition, height, trees, inspected, turnedAway, seats = [], problems = [], cut = [] }) {
   const dot = ({ name, up, ready, leader }) => {
     if (!up) return html("i", { class: "missing", title: `${name}, which does not answer` });
@@ -52,6 +53,23 @@ function card({ name, condition, height, trees, inspected, turnedAway, seats = [
   };
   const [up, ready] = ["up", "ready"].map((state) => seats.filter((seat) => seat[state]).length);
   const tally = ready === 0 && up > 0 ? `${up} of ${seats.length} up` : `${ready} of ${seats.length} ready`;
+||||||| base
+function card({ name, condition, height, trees, inspected, turnedAway, seats = [], problems = [], cut = [] }) {
+  const dot = ({ name, ready, leader }) =>
+    html("i", { class: ready ? (leader ? "leader" : "") : "missing", title: name + (leader ? ", the leader" : "") });
+  const ready = `${seats.filter((seat) => seat.ready).length} of ${seats.length} ready`;
+=======
+function portLine({ name, state, tries, held, endings, splits, booked }) {
+  const open = Object.entries({ unanswered: tries, held, ending: endings, split: splits }).filter(([, orders]) => orders > 0);
+  const counts = [["booked", booked], ...open].map(([stage, orders]) => ` · ${count(orders)} ${stage}`);
+  return html("p", {}, `port ${name} is ${state}${counts.join("")}`);
+}
+
+function card({ name, condition, height, trees, inspected, turnedAway, seats = [], problems = [], cut = [], ports = [] }) {
+  const dot = ({ name, ready, leader }) =>
+    html("i", { class: ready ? (leader ? "leader" : "") : "missing", title: name + (leader ? ", the leader" : "") });
+  const ready = `${seats.filter((seat) => seat.ready).length} of ${seats.length} ready`;
+>>>>>>> theirs
   return html(
     "li",
     { class: tones[condition], "aria-label": name },
@@ -65,6 +83,7 @@ function card({ name, condition, height, trees, inspected, turnedAway, seats = [
     ),
     turnedAway &&
       html("p", { class: "note", title: turnedAway }, "It turns your key away, so its deals, links and holds are not shown."),
+    ...ports.map(portLine),
     problems.length > 0 && html("p", { class: "problems" }, problems.join("; ")),
     cut.length > 0 && html("p", { class: "note" }, `It has been recovered: ${cut.join("; ")}.`),
   );
@@ -116,6 +135,7 @@ function rootTable(ledgers) {
 }
 
 function describeHold({ mode, debits, credits }) {
+  if (mode === "outside") return "hold in an outside system";
   if (mode !== "reservation") return mode === "insert" ? mode : `${mode} lock`;
   const amounts = [-BigInt(debits), BigInt(credits)].filter(Boolean);
   return `reserved ${amounts.map((amount) => amount.toLocaleString("en", { signDisplay: "always" })).join(" and ") || 0}`;

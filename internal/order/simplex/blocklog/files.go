@@ -50,7 +50,8 @@ func parseName(name string) *file {
 	f := new(file)
 	f.number, _ = strconv.ParseUint(number, 10, 64)
 	decoded, _ := hex.DecodeString(salted)
-	if copy(f.salt[:], decoded); f.name() != name {
+	copy(f.salt[:], decoded)
+	if f.name() != name {
 		return nil
 	}
 	return f
@@ -70,7 +71,8 @@ func (l *Log) startFile() {
 	if l.err != nil {
 		return
 	}
-	if l.err = l.provide(next); l.err != nil {
+	l.err = l.provide(next)
+	if l.err != nil {
 		return
 	}
 	l.files = append(l.files, next)
@@ -117,7 +119,8 @@ func (l *Log) write(record *simplexpb.Record) {
 		return
 	}
 	f := l.newest()
-	if l.buffer, l.err = encodeFrame(l.buffer, f, record); l.err != nil {
+	l.buffer, l.err = encodeFrame(l.buffer, f, record)
+	if l.err != nil {
 		return
 	}
 	end := f.end + int64(len(l.buffer))
@@ -125,7 +128,8 @@ func (l *Log) write(record *simplexpb.Record) {
 		f.size = max(end, min(end+l.FileBytes/growthSteps, l.FileBytes))
 		l.buffer = append(l.buffer, make([]byte, f.size-end)...)
 	}
-	if _, l.err = f.WriteAt(l.buffer, f.end); l.err == nil {
+	_, l.err = f.WriteAt(l.buffer, f.end)
+	if l.err == nil {
 		l.index(record, f, f.end)
 		f.end = end
 	}
@@ -142,7 +146,8 @@ func (l *Log) Sync() error {
 		return l.err
 	}
 	if f := l.newest(); f.synced < f.end {
-		if l.err = f.SyncData(); l.err == nil {
+		l.err = f.SyncData()
+		if l.err == nil {
 			f.synced = f.end
 		}
 	}

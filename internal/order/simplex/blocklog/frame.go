@@ -106,7 +106,8 @@ func (l *Log) read(f *file, offset int64) (*simplexpb.Record, error) {
 
 // readBytes returns bytes that are good until the log's next read or write.
 func (l *Log) readBytes(f *file, offset int64, count int) (_ []byte, err error) {
-	if l.buffer = slices.Grow(l.buffer[:0], count)[:count]; count > 0 {
+	l.buffer = slices.Grow(l.buffer[:0], count)[:count]
+	if count > 0 {
 		_, err = f.ReadAt(l.buffer, offset)
 	}
 	return l.buffer, err

@@ -18,7 +18,7 @@ import (
 )
 
 // recentBlocks is how many of the latest blocks stay in memory, so that delivering them reads nothing.
-const recentBlocks = 4
+const recentBlocks = 16
 
 // Hash names a block.
 type Hash = [32]byte
@@ -99,7 +99,8 @@ func Open(config Config) (*Log, error) {
 	l := &Log{Config: config, blocks: map[Hash]stored{}, finals: map[Position]Final{}, gaps: map[Position]struct{}{}}
 	l.signed = map[uint64]*simplexpb.SignedHeader{}
 	l.err = l.recover()
-	if l.startFile(); l.err == nil && len(l.carried) > 0 {
+	l.startFile()
+	if l.err == nil && len(l.carried) > 0 {
 		l.moveCarried(l.files[len(l.files)-2])
 	}
 	if l.err != nil {

@@ -74,7 +74,8 @@ func (l *Log) openFiles() error {
 func (l *Log) spentFiles() int {
 	var kept int64
 	for i, f := range slices.Backward(l.files) {
-		if kept += f.size; kept < max(filesReplayed*l.FileBytes, l.KeepBytes) {
+		kept += f.size
+		if kept < max(filesReplayed*l.FileBytes, l.KeepBytes) {
 			continue
 		}
 		record, _ := l.read(f, 0) // A file with no preface is kept, and replay reports it.

@@ -40,7 +40,8 @@ func (l *Log) moveCarried(short *file) {
 	for _, record := range l.carried {
 		l.write(record)
 	}
-	if l.carried = nil; l.Sync() == nil {
+	l.carried = nil
+	if l.Sync() == nil {
 		l.files = slices.DeleteFunc(l.files, func(f *file) bool { return f == short })
 		l.err = l.deleteFile(short)
 	}

@@ -17,19 +17,25 @@ type anticipation struct {
 	payload string
 }
 
-// Anticipate counts as a vote to finalize, and is held to all that the judge demands of one.
+// Anticipate counts as a vote to finalize, and is held to all that the judge demands of one. The application's signature leaves
+// only after the step in which the replica has shown the block.
 func (n *node) Anticipate(epoch uint64, shown order.Anticipation) {
-	if n.liar {
+	if shown.Height != n.replica.handed+1 && shown.Height != n.shown+1 {
+		violate("order: block %d was anticipated after block %d", shown.Height, max(n.shown, n.replica.handed))
+	}
+	n.shown = shown.Height
+	n.after(0, n.guard(func() { n.signAnticipated(epoch, shown) }))
+}
+
+func (n *node) signAnticipated(epoch uint64, shown order.Anticipation) {
+	if n.liar || n.replica.number != epoch {
 		return
 	}
 	block, seat := n.blocks[blocklog.Hash(shown.ID)], n.replica.seat
 	n.noteVote(n, &simplexpb.Statement{Kind: finalize, Epoch: epoch, Slot: block.Slot, Height: block.Height, Hash: shown.ID})
 	n.after(max(n.busyUntil-n.now, 0), n.guard(func() {
-		if epoch != n.state.epoch {
+		if epoch != n.state.epoch || n.followsHandover(block) {
 			return
-		}
-		if block.Height != n.state.height+1 {
-			violate("order: block %d was anticipated after block %d", block.Height, n.state.height)
 		}
 		signed := anticipation{block.Height, string(shown.Payload)}
 		if n.anticipators[signed] |= 1 << seat; bits.OnesCount32(n.anticipators[signed]|n.liarSeats(epoch)) >= n.sets[epoch].Quorum() {
@@ -37,6 +43,17 @@ func (n *node) Anticipate(epoch uint64, shown order.Anticipation) {
 			n.checkPromise(block.Height)
 		}
 	}))
+}
+
+// followsHandover reports whether an ancestor that the node has yet to execute ends the epoch. Its application would stop there.
+func (n *node) followsHandover(block *simplexpb.Block) bool {
+	for block.Height > n.state.height+1 {
+		block = n.blocks[blocklog.Hash(block.Parent)]
+		if n.state.after(block.Payload).epoch > n.state.epoch {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *world) checkPromise(height uint64) {
@@ -49,7 +66,7 @@ func (w *world) checkPromise(height uint64) {
 // anticipateAnyway shows the application a block, provided only that it is the next.
 func anticipateAnyway(n *node, s statement) {
 	if r := n.replica; s.height == r.handed+1 && r.inStep() && r.log.Has(s.hash) {
-		n.Anticipate(r.number, order.Anticipation{Payload: r.payloadOf(s.hash, n.blocks[s.hash]), ID: s.hash[:]})
+		n.signAnticipated(r.number, order.Anticipation{Payload: r.payloadOf(s.hash, n.blocks[s.hash]), ID: s.hash[:]})
 	}
 }
 
@@ -65,9 +82,17 @@ func anticipateInAnySlot(n *node) {
 	anticipateAnyway(n, statementOf(n.replica.signed[finalize].GetStatement()))
 }
 
+// deepen makes the validators distant, and gives them enough blocks to open slots and to anticipate.
+func (w *world) deepen() {
+	w.delay = order.FarTrip / 2
+	for range voteWindow {
+		w.order()
+	}
+}
+
 // isolate has the honest validators, who are distant, hear only what the script tells them. It returns their last block.
 func (w *world) isolate() statement {
-	w.delay = order.FarTrip / 2
+	w.deepen()
 	w.seats[0].retire()
 	w.seats[1].retire()
 	w.filter = func(from, _ *node, m *Message) *Message {

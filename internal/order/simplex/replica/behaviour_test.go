@@ -166,7 +166,7 @@ func TestLiarGetsFewBlocksMadeOrServed(t *testing.T) {
 			w.tell(liar, leader, &simplexpb.Message{Nudge: &simplexpb.Nudge{Due: math.MaxUint64}, Fetch: &simplexpb.Fetch{From: 1}})
 		})
 		w.run(time.Second)
-		if blocks := leader.state.height - height; blocks > uint64(time.Second/forcedGap) {
+		if blocks := leader.state.height - height; blocks > 50 {
 			t.Errorf("it forced %d blocks in a second", blocks)
 		}
 		const share = int(time.Second / time.Duration(budget.Seat) / time.Duration(budget.ByteOut))

@@ -11,7 +11,7 @@ import (
 )
 
 // ballotsKept is how many of a seat's votes of one kind are kept, since some seats are heard later than others.
-const ballotsKept = 8
+const ballotsKept = 8 + openBlocks
 
 // ballot is a vote whose signature is checked only once it would complete a quorum.
 type ballot struct {
@@ -63,6 +63,7 @@ func (r *Replica) tally(seat int, vote *simplexpb.Vote) {
 	if r.ballots.find(seat, s) == nil {
 		r.ballots[s.kind][seat][s.slot%ballotsKept] = ballot{s, vote.Signature, seat == r.seat}
 	}
+	r.noteTurnout(seat, s)
 	if !r.isNews(s) {
 		return
 	}
@@ -81,7 +82,8 @@ func (r *Replica) tally(seat int, vote *simplexpb.Vote) {
 	valid := r.verify(vote.Statement, unverified, func(i int) []byte { return r.ballots.find(unverified[i], s).signature })
 	for i, seat := range unverified {
 		ballot := r.ballots.find(seat, s)
-		if ballot.verified = valid[i]; !valid[i] {
+		ballot.verified = valid[i]
+		if !valid[i] {
 			ballot.statement = statement{}
 			r.shun(seat)
 			seats = slices.DeleteFunc(seats, func(other int) bool { return other == seat })
@@ -171,17 +173,19 @@ func (r *Replica) isNews(s statement) bool {
 
 func (r *Replica) adopt(c certificate) {
 	if c.kind == skip {
-		r.skipped = c
+		r.skipped, r.spoiled = c, max(r.spoiled, r.voted)
 		r.demand(r.slot())
 		return
 	}
 	if c.slot > r.notarized.slot {
 		r.notarized = c
+		r.endInheritance()
 		r.noteNotarization()
 	}
 	if c.kind == finalize {
 		r.log.Finalize(c.proof)
 		if c.slot > r.finalized.slot {
+			r.noteRun(c.statement)
 			r.finalized = c
 			r.noteFinalization()
 		}

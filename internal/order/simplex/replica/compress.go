@@ -2,10 +2,12 @@ package replica
 
 import (
 	"github.com/golang/snappy"
+	"github.com/klauspost/compress/s2"
 
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // A payload is compressed once, by the leader, and then sent six times, and hashed and logged seven times. Votes name the
@@ -14,10 +16,21 @@ import (
 // fill gives a block the application's next payload, and reports whether there was one.
 func (r *Replica) fill(block *simplexpb.Block) bool {
 	const worthwhile = 256
+<<<<<<< main
 	if block.Payload = r.host.Propose(block.Height); len(block.Payload) < worthwhile {
+||||||| base
+	if block.Payload = r.host.Propose(); len(block.Payload) < worthwhile {
+=======
+	block.Payload = r.host.Propose(block.Height)
+	if len(block.Payload) < worthwhile {
+>>>>>>> theirs
 		return block.Payload != nil
 	}
-	if packed := snappy.Encode(nil, block.Payload); len(packed) < len(block.Payload) {
+	encode := snappy.Encode
+	if r.config.Format != nil && rule.TighterBlocks.In(r.config.Format()) {
+		encode = s2.EncodeSnappy // It does not start afresh every 64 KiB, and finds more among signatures and hashes.
+	}
+	if packed := encode(nil, block.Payload); len(packed) < len(block.Payload) {
 		block.Payload, block.Compressed = packed, true
 	}
 	return true
@@ -35,7 +48,7 @@ func (r *Replica) payloadOf(hash blocklog.Hash, block *simplexpb.Block) []byte {
 	if size, _ := snappy.DecodedLen(block.Payload); !block.Compressed || size > limits.PayloadBytes {
 		return block.Payload
 	}
-	kept := &r.expanded[block.Height%leadWindow]
+	kept := &r.expanded[block.Height%uint64(len(r.expanded))]
 	if kept.hash != hash {
 		payload, err := snappy.Decode(nil, block.Payload)
 		if err != nil {

@@ -3,6 +3,8 @@ package replica
 import (
 	"bytes"
 	"encoding/binary"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/golang/snappy"
@@ -33,6 +35,32 @@ func TestPayloadsTravelCompressedOnlyIfThatShortensThem(t *testing.T) {
 		if filled != (c.payload != nil) || len(block.Payload) > c.most || !bytes.Equal(got, c.payload) {
 			t.Errorf("%s: %d bytes travel, and come out as %.20q", name, len(block.Payload), got)
 		}
+	}
+}
+
+func TestFormat5CompressesMoreInTheSameEncoding(t *testing.T) {
+	noise := make([]byte, 100<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	var payload []byte
+	for range 3 {
+		for hash := range slices.Chunk(noise, 32) {
+			payload = append(append(payload, "title/registry.sell"...), hash...)
+		}
+	}
+	packed := func(format uint32) []byte {
+		r, block := &Replica{host: proposing{payload: payload}}, &simplexpb.Block{Height: 1}
+		r.config.Format = func() uint32 { return format }
+		r.fill(block)
+		if got, err := snappy.Decode(nil, block.Payload); err != nil || !bytes.Equal(got, payload) {
+			t.Errorf("a block of format %d does not expand to its payload: %v", format, err)
+		}
+		return block.Payload
+	}
+	if !bytes.Equal(packed(4), snappy.Encode(nil, payload)) {
+		t.Error("a block of format 4 has changed")
+	}
+	if before, after := len(packed(4)), len(packed(5)); after > before*3/4 {
+		t.Errorf("%d bytes travel, where %d did", after, before)
 	}
 }
 

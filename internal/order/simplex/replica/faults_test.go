@@ -36,7 +36,12 @@ func simulate(w *world) {
 	w.startAll()
 
 	stormy := true
-	w.every(10*time.Millisecond+w.upTo(400*time.Millisecond), func() {
+	apart := 10*time.Millisecond + w.upTo(400*time.Millisecond)
+	if w.busy {
+		w.delay += 20 * time.Millisecond
+		apart = w.delay / 3
+	}
+	w.every(apart, func() {
 		if stormy {
 			w.submit(pick(w, w.nodes), pick(w, w.nodes), w.someLeader())
 		}
@@ -47,6 +52,9 @@ func simulate(w *world) {
 		s.slowDown, s.complain, s.partition, s.partition, s.loseVotes, s.loseVotes, s.loseVotes, w.heal, s.rotate,
 	}, func(func()) bool { return w.chance(3) })
 	faults = append(faults, w.heal)
+	if w.scattered {
+		faults = append(faults, s.standAside, s.standAside, s.moveSite, s.misplace)
+	}
 	if w.fewest > 0 {
 		faults = append(faults, s.grow, s.shrink)
 	}
@@ -339,8 +347,9 @@ func without(sent *Message, lost withheld) *Message {
 	}
 	// What is left is not a whole answer, so it has no echo.
 	m := &simplexpb.Message{Epoch: sent.Epoch, Wish: sent.Wish, Abstaining: sent.Abstaining, Nudge: sent.Nudge, Fetch: sent.Fetch}
+	m.Survey = sent.Survey
 	if !lost.proposals {
-		m.Proposal, m.Fetched, m.FetchEnd = sent.Proposal, sent.Fetched, sent.FetchEnd
+		m.Proposal, m.Fetched, m.FetchEnd, m.Transfer = sent.Proposal, sent.Fetched, sent.FetchEnd, sent.Transfer
 	}
 	if !lost.notarizations {
 		m.Notarize, m.Notarized = sent.Notarize, sent.Notarized

@@ -8,6 +8,7 @@ import (
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/internal/protocol/rule"
 )
 
 // judge checks a world. It does not wait for a fork to be delivered: it takes a statement as certified as soon as the
@@ -115,6 +116,9 @@ func (w *world) checkVote(n *node, s said) {
 		if earlier.epoch == s.epoch && contradicts(earlier.statement, s.statement) {
 			violate("pledge: a validator signed both %+v and %+v", earlier, s)
 		}
+	}
+	if s.epoch == n.replica.number && s.slot > n.replica.slot() && !rule.OpenSlots.In(n.ownFormat()) {
+		violate("format: a validator voted ahead before the switch")
 	}
 	w.votes[n] = append(w.votes[n], s)
 	if s.kind == finalize {

@@ -2,13 +2,14 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // election decides who leads. A leader keeps its term, across slots and epochs, until it fails or is complained of,
-// or until the preferred seat is back (preference.go).
+// or until it hands the lead over (planner.go, transfer.go). succession.go says who is next.
 //
 // Every message carries the term that its sender wishes for. A replica shares the highest wish but f, which some honest
 // validator holds, and enters the highest that a quorum has, of whom f + 1 are honest. Those bring everyone else along. This is
@@ -27,6 +28,14 @@ type election struct {
 	firm       bool
 	// least is the term that began with the last change of size, if the replica has seen one. No wish counts for less.
 	least uint64
+	// former is the term before this one. planned says that its leader finished its slots and handed over.
+	former  uint64
+	planned bool
+	// ledSince is when the term began. passing says that the replica has wished for a later one all along.
+	ledSince time.Duration
+	passing  bool
+	// barren counts the terms that have begun since a block was finalized.
+	barren int
 }
 
 const termsOfEpoch = 1 << 32
@@ -39,6 +48,7 @@ func (r *Replica) renumberTerms() {
 	r.least = first - first%uint64(len(r.keys)) + preferredSeat
 	if r.term < r.least {
 		r.term, r.wish, r.firm = r.least, max(r.wish, r.least), false
+		r.ledSince, r.transfer, r.planner.Cause = r.now, transfer{}, order.FirstSeat
 	}
 }
 
@@ -78,7 +88,7 @@ func (r *Replica) forgetSilentWishes() {
 
 // Leader returns the seat that leads, as far as this replica knows.
 func (r *Replica) Leader() int {
-	return int(r.term % uint64(len(r.keys)))
+	return r.seatOfTerm(r.term)
 }
 
 // Complain says that the leader's blocks are wanting. A leader that is too new to have a record is left to the
@@ -94,7 +104,7 @@ func (r *Replica) Complain() {
 // together cost no timeout.
 func (r *Replica) Lost(key order.NodeKey) {
 	if seat := r.seatOf(key); seat != guest && seat != r.seat {
-		r.peers[seat].unlinked = true
+		r.peers[seat].unlinked, r.planner.stale = true, true
 	}
 }
 
@@ -109,7 +119,7 @@ func (r *Replica) wishForNextLeader() {
 	if r.seat == guest || r.wish > r.term {
 		return
 	}
-	r.wish = r.term + uint64(r.stepsToLiveSeat())
+	r.wish = r.nextTerm()
 	r.elect()
 }
 
@@ -133,11 +143,26 @@ func (r *Replica) isSilent(seat int) bool {
 // over a live one.
 func (r *Replica) isAbsent(seat int) bool {
 	calledAt := r.peers[seat].calledAt
-	return r.peers[seat].unlinked || seat != r.seat && calledAt != 0 && r.now-calledAt >= r.usualTimeout()/3
+	return r.peers[seat].unlinked || seat != r.seat && calledAt != 0 && r.now-calledAt >= r.timeToAnswer(seat)
+}
+
+// timeToAnswer goes by the seat's own distance and disk. A quorum's would be too short for a distant seat, and once a near site
+// has fallen silent, too long for the seats there.
+func (r *Replica) timeToAnswer(seat int) time.Duration {
+	if !r.placed() {
+		return r.usualTimeout() / 3
+	}
+	sync := max(r.syncTime, time.Duration(r.peers[seat].syncMs)*time.Millisecond)
+	return min(leastTimeout/3+r.config.Pace.Gap()+2*(r.config.Pace.RoundTrip(r.keys[seat])+sync), greatestTimeout/3)
 }
 
 func (r *Replica) hear(seat int, m *Message) {
 	p := &r.peers[seat]
+	away := p.unlinked || p.calledAt != 0 && r.now-p.calledAt > steadyFor+2*r.config.Pace.RoundTrip(r.keys[seat])
+	if away && !m.Abstaining && !p.abstaining { // One that has restarted knows that it is not ready.
+		p.backAt = r.now
+		r.unsettle()
+	}
 	p.epoch, p.wish, p.abstaining, p.syncMs = m.Epoch, m.Wish, m.Abstaining, m.SyncMs
 	p.wishedIn, p.unlinked, p.answered = m.Epoch, false, true
 	if !m.Abstaining {
@@ -154,8 +179,25 @@ func (r *Replica) hear(seat int, m *Message) {
 // shareWish shares none while the replica is catching up. If the others need it to change the leader they need its votes
 // too, and each change meanwhile would only double the timeout.
 func (r *Replica) shareWish() {
-	if r.inStep() {
-		r.wish = max(r.wish, r.wishOf(r.set.Witnesses()))
+	shared := r.wishOf(r.set.Witnesses())
+	if shared <= r.wish || !r.inStep() {
+		return
+	}
+	r.wish = shared
+	if shared > r.term && r.isOnTheWay(shared) {
+		r.wish = max(shared, r.nextTerm())
+	}
+}
+
+// confirmLeader is called when a block has been finalized.
+func (r *Replica) confirmLeader() {
+	if r.passing && r.finalized.slot < r.inherited && r.isOnTheWay(r.term) { // The block was an earlier leader's.
+		return
+	}
+	r.passing, r.barren = false, 0
+	if !r.transferring() {
+		r.transfer = transfer{}
+		r.withdrawWish()
 	}
 }
 
@@ -173,10 +215,16 @@ func (r *Replica) elect() {
 	if term == r.term {
 		return
 	}
-	former := r.Leader()
+	ended := r.term
 	r.term, r.firm = term, term < r.term
-	r.withdrawWish()
-	r.notePreferred(former)
+	r.followTerm(ended)
+	if term > ended && !r.planned && r.inStep() && r.isOnTheWay(term) {
+		r.wish = max(r.wish, r.nextTerm())
+	} else {
+		r.withdrawWish()
+	}
+	r.passing = r.wish > term
+	r.notePreferred(r.seatOfTerm(ended))
 	r.mayHaveInput = true
 	r.demand(r.slot())
 	r.inheritSlot()
@@ -187,7 +235,8 @@ func (r *Replica) elect() {
 func (r *Replica) wishOf(seats int) uint64 {
 	wishes := make([]uint64, len(r.keys), limits.MostSeats)
 	for seat := range wishes {
-		if wishes[seat] = r.peers[seat].wish; seat == r.seat {
+		wishes[seat] = r.peers[seat].wish
+		if seat == r.seat {
 			wishes[seat] = r.wish
 		} else if r.lacksResizeOf(&r.peers[seat]) {
 			wishes[seat] = r.term

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 
 	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -48,6 +49,10 @@ func Decode(encoded []byte) (*Message, error) {
 	}
 	if !isOptionalHash(m.Fetch.GetGapHash()) {
 		return nil, errors.New("the message has a malformed fetch")
+	}
+	trips := len(m.Survey.GetTripsMs())
+	if trips%2 != 0 || trips > 2*limits.MostSeats || m.Transfer.GetCause() >= uint32(order.Causes) {
+		return nil, errors.New("the message has a malformed survey or transfer")
 	}
 	switch {
 	case m.Proposal != nil:

@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"math/rand/v2"
 	"time"
 
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -46,6 +49,11 @@ type node struct {
 	gap time.Duration
 	// distance is added to the delay of its messages, both ways, and each of its syncs takes syncTime.
 	distance, syncTime time.Duration
+	// site is a key of siteTrips, or 0. The other ledgers are peersAway from it.
+	site      byte
+	peersAway time.Duration
+	// queueing is added to the pings that it answers.
+	queueing time.Duration
 	// checks counts the signatures that it has verified, all of which pass if it is credulous.
 	checks    int
 	credulous bool
@@ -68,6 +76,8 @@ type process struct {
 	sealing bool
 	// busyUntil is when the last block that it was given will have been executed.
 	busyUntil time.Duration
+	// shown is the last height that it has been shown before that was final.
+	shown uint64
 
 	offered   uint64
 	offeredAt time.Duration
@@ -102,7 +112,8 @@ func (n *node) start() {
 	n.beginWaiting()
 	n.replica, err = New(Config{
 		Consortium: consortium, Height: n.state.height, Validators: n.sets[n.state.epoch],
-		Self: n.key, Nonce: n.random.Uint64() | 1, Log: log, Host: n, Pace: n,
+		Self: n.key, Nonce: n.random.Uint64() | 1, Log: log, Host: n, Pace: n, Neighbours: n,
+		Format: n.ownFormat,
 	})
 	if err != nil {
 		n.stopWith(err)
@@ -113,6 +124,13 @@ func (n *node) start() {
 		connect(peer, n)
 	}
 	n.take(nil)
+}
+
+func (n *node) ownFormat() uint32 {
+	if n.state.height < n.switchesAt {
+		return limits.SharedFormat
+	}
+	return n.format
 }
 
 func (n *node) kill() { n.process = process{} }
@@ -191,7 +209,7 @@ func (n *node) step() {
 func (n *node) remind() {
 	switch {
 	case !n.running():
-	case n.state.epoch+1 < n.snapshot.epoch: // Too many of the peers that it knows may have left.
+	case n.state.epoch+1 < n.snapshot.epoch, n.isStranded(): // Too many of the peers that it knows may have left.
 		n.takeSnapshot()
 	case n.state.input >= n.input:
 		n.beginWaiting()
@@ -201,6 +219,23 @@ func (n *node) remind() {
 	default:
 		n.take((*Replica).Wake)
 	}
+}
+
+// isStranded reports whether the node has missed a handover, and the few of its old set that are ahead have all pruned its next
+// block. The engine cannot believe so few. A validator's driver hears of the handover, and takes a snapshot from the new set.
+func (n *node) isStranded() bool {
+	r := n.replica
+	if n.state.epoch >= n.snapshot.epoch || r.fetcher.gone == 0 {
+		return false
+	}
+	var ahead uint
+	for _, peer := range n.nodes {
+		if seat := r.seatOf(peer.key); seat != guest && !peer.liar && !peer.retired &&
+			(!peer.running() || peer.state.height > n.state.height) {
+			ahead |= 1 << seat
+		}
+	}
+	return ahead&^r.fetcher.gone == 0 && bits.OnesCount(ahead) <= r.set.Faulty()
 }
 
 func (n *node) beginWaiting() { n.waitingSince, n.waitingFrom = n.now, n.state.height }
@@ -225,7 +260,7 @@ func (n *node) RoundTrip(peer order.NodeKey) time.Duration {
 	case !other.running():
 		return 0
 	default:
-		return 2 * (n.delay + max(n.distance, other.distance))
+		return 2*(n.delay+n.distanceTo(other)) + other.queueing
 	}
 }
 
@@ -234,6 +269,9 @@ func (n *node) Send(to order.NodeKey, encoded []byte) {
 		m, err := Decode(encoded)
 		if err != nil {
 			violate("a replica sent a malformed message: %v", err)
+		}
+		if (m.Survey != nil || m.Transfer != nil) && !rule.PlacedLeaders.In(n.format) {
+			violate("a replica sent a field that its ledger's format lacks")
 		}
 		n.lastSent, n.lastDecoded = encoded, m
 		n.overhear(m)

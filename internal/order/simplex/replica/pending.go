@@ -37,7 +37,8 @@ func (r *Replica) adoptPending() {
 			i++
 			continue
 		}
-		if r.pending = slices.Delete(r.pending, i, i+1); !overtaken {
+		r.pending = slices.Delete(r.pending, i, i+1)
+		if !overtaken {
 			r.adopt(c)
 			i = 0
 		}

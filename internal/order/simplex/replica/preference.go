@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"time"
 
+	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 )
 
+// This is how the lead returns to the first seat until a ledger has rule.PlacedLeaders. From then on, see planner.go.
+//
 // Operators choose who has the first seat, so that leaders are spread over their machines and have the best links. Without
 // a way back, every restart and every bad moment would undo that choice for good.
 //
@@ -41,11 +44,6 @@ type preference struct {
 	spokeAt time.Duration
 }
 
-// Distrust says that a seat has proposed a forgery.
-func (r *Replica) Distrust(seat int) {
-	r.preference.distrusted = r.preference.distrusted || seat == preferredSeat
-}
-
 // notePreferred follows a change of term.
 func (r *Replica) notePreferred(former int) {
 	p := &r.preference
@@ -65,10 +63,10 @@ func (r *Replica) notePreferred(former int) {
 
 // bid is called at each finalization. The preferred seat's bid is its own welcome.
 func (r *Replica) bid() {
-	if r.seat != preferredSeat {
+	if r.seat != preferredSeat || r.placed() {
 		return
 	}
-	if r.maySign(r.slot()) && r.keepsUp() {
+	if r.maySign(r.slot()) && r.keepsUp() && r.planner.aside == order.Unchanged {
 		r.welcome(steadyFor)
 	} else {
 		r.preference.spokeAt = r.now
@@ -81,7 +79,7 @@ func (r *Replica) preferredTerm() uint64 {
 }
 
 func (r *Replica) receiveWelcome(seat int, m *Message) {
-	if m.Welcome == 0 && m.Welcomed == 0 {
+	if m.Welcome == 0 && m.Welcomed == 0 || r.placed() {
 		return
 	}
 	p := &r.peers[seat]

@@ -5,7 +5,20 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
+
+// inBothFormats plays a script where the first seat is welcomed back, and where the leader hands the lead to it.
+func inBothFormats(t *testing.T, prepare, script func(*world)) {
+	t.Helper()
+	for _, format := range []uint32{limits.SharedFormat, limits.Format} {
+		t.Log("format", format)
+		w := newWorld(1)
+		w.format = format
+		prepare(w)
+		play(t, w, script)
+	}
+}
 
 // depose has every validator complain, and waits for another leader.
 func (w *world) depose() {
@@ -17,17 +30,17 @@ func (w *world) depose() {
 	w.await("another leader", func() bool { return watcher.replica.term > term })
 }
 
-// timeToReturn returns how long it is until the preferred seat leads, or a limit.
+// timeToReturn returns how long it is until the preferred seat leads, and not just in passing, or a limit.
 func (w *world) timeToReturn(limit time.Duration) time.Duration {
 	start := w.now
-	for w.seats[3].leader() != preferredSeat && w.now < start+limit {
+	for (w.seats[3].leader() != preferredSeat || w.seats[3].replica.passing) && w.now < start+limit {
 		w.run(10 * time.Millisecond)
 	}
 	return w.now - start
 }
 
 func TestThePreferredSeatLeadsAfterAStaggeredStart(t *testing.T) {
-	play(t, newWorld(1), func(w *world) {
+	inBothFormats(t, func(*world) {}, func(w *world) {
 		for _, n := range w.nodes[1:] {
 			n.start()
 		}
@@ -47,7 +60,7 @@ func TestThePreferredSeatLeadsAfterAStaggeredStart(t *testing.T) {
 }
 
 func TestGivingTheLeadBackTakesNoTimeout(t *testing.T) {
-	play(t, settledWorld(1), func(w *world) {
+	inBothFormats(t, settled(), func(w *world) {
 		w.load()
 		w.depose()
 		w.run(time.Second)
@@ -64,7 +77,7 @@ func TestGivingTheLeadBackTakesNoTimeout(t *testing.T) {
 
 // The liar bids all the time, and behaves until it leads.
 func TestEachRemovalDoublesTheWaitOfAPreferredLiar(t *testing.T) {
-	play(t, settledWorld(1, 0), func(w *world) {
+	inBothFormats(t, settled(0), func(w *world) {
 		liar := w.seats[0]
 		w.load()
 		w.filter = func(from, _ *node, m *Message) *Message {
@@ -104,7 +117,7 @@ func TestThePreferredSeatStaysAway(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, settledWorld(1, 0, 6), func(w *world) {
+			inBothFormats(t, settled(0, 6), func(w *world) {
 				w.load()
 				w.depose()
 				hinder(w)
@@ -119,7 +132,9 @@ func TestThePreferredSeatStaysAway(t *testing.T) {
 // Two liars could join such a wish at any time. Seat 1 has not seen the forgery, and the liars show it enough welcomes.
 func TestWelcomesThatLeadNowhereLeaveNoWish(t *testing.T) {
 	for _, distrusting := range []int{4, 2} {
-		play(t, settledWorld(1, 0, 6), func(w *world) {
+		play(t, newWorld(1), func(w *world) {
+			w.format = limits.SharedFormat
+			settled(0, 6)(w)
 			w.filter = func(from, to *node, m *Message) *Message {
 				if m.Welcome+m.Welcomed != 0 && (from == w.seats[6] || from == w.seats[0] && m.Welcomed != 0) && to != w.seats[1] {
 					return nil
@@ -148,7 +163,7 @@ func distrust(nodes []*node) {
 }
 
 func TestALongTimeInTheLeadUndoesRemovals(t *testing.T) {
-	play(t, settledWorld(1), func(w *world) {
+	inBothFormats(t, settled(), func(w *world) {
 		w.every(time.Second, func() { w.submit(w.nodes...) })
 		for range 4 {
 			w.depose()

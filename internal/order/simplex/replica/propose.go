@@ -7,19 +7,18 @@ import (
 )
 
 const (
-	// leadWindow is how far a leader proposes past the last block that it has executed.
-	leadWindow = 4
-	// forcedGap is the least time between blocks that are made only because a peer asked, as a liar may do all day.
-	forcedGap = 20 * time.Millisecond
+	// forcedGap is the usual time between blocks that are made only because a peer asked, as a liar may do all day.
+	forcedGap = 25 * time.Millisecond
 	// largePayload takes so long to send on a slow link that certificates go ahead of it, in a message of their own.
 	largePayload = 128 << 10
 )
 
 // proposer is a replica's state as leader.
 type proposer struct {
-	// proposal is the latest that it made, with its justification, and proposedAt is when.
-	proposal   *simplexpb.Message
-	proposedAt time.Duration
+	// proposal is the latest that it made, with its justification.
+	proposal *simplexpb.Message
+	// pacedUntil is when the blocks so far would allow an empty one, if each had left its forcedGap.
+	pacedUntil time.Duration
 	// spreadNotarized and spreadFinalized are the latest slots whose certificates it has sent to everyone.
 	spreadNotarized, spreadFinalized uint64
 	// mayHaveInput is false from when the application proposes nothing until something changes.
@@ -39,7 +38,7 @@ func (r *Replica) propose() {
 	r.forceAt = 0
 	slot := r.slot()
 	spoken := max(r.proposal.GetProposal().GetSlot(), r.voted, r.skippedSlot)
-	if r.Leader() != r.seat || !r.inStep() {
+	if r.Leader() != r.seat || !r.inStep() || r.transferring() {
 		return
 	}
 	if spoken >= slot {
@@ -54,7 +53,7 @@ func (r *Replica) propose() {
 		block.Height, block.Parent = parent.height+1, parent.hash[:]
 	}
 	skipped := r.skipCertificate()
-	roomy := block.Height <= r.delivered+leadWindow
+	roomy := r.within(leadWindow, block.Height)
 	if !roomy && skipped == nil {
 		return
 	}
@@ -66,12 +65,15 @@ func (r *Replica) propose() {
 		if slot > r.demanded {
 			return
 		}
-		if allowed := r.proposedAt + forcedGap; r.proposal != nil && r.now < allowed {
+		// A starter's slots may pass in one burst.
+		if allowed := r.pacedUntil - forcedGap*time.Duration(r.unseenSlots()); r.now < allowed {
 			r.forceAt = allowed
 			return
 		}
+		r.pacedUntil += forcedGap
 	}
-	r.proposal, r.proposedAt = &simplexpb.Message{Proposal: block, Notarized: r.notarized.proof, Skipped: skipped}, r.now
+	r.pacedUntil = max(r.pacedUntil, r.now+forcedGap)
+	r.proposal = &simplexpb.Message{Proposal: block, Notarized: r.notarized.proof, Skipped: skipped}
 	if len(block.Payload) >= largePayload {
 		r.spread()
 	}
@@ -81,12 +83,14 @@ func (r *Replica) propose() {
 	r.expect(slot)
 }
 
-// repeatProposal sends the current slot's proposal again, and any early one, to a seat that may have missed them.
+// repeatProposal sends the current slot's proposal again, and any early ones, to a seat that may have missed them.
 func (r *Replica) repeatProposal(seat int) {
 	if block := r.proposal.GetProposal(); block.GetSlot() == r.slot() {
 		r.send(r.keys[seat], r.proposal)
-		if early := r.early[r.seat]; early.GetSlot() > r.slot() {
-			r.send(r.keys[seat], &simplexpb.Message{Proposal: early.Block})
+		for _, early := range r.openChain() {
+			if early.Slot > block.Slot {
+				r.send(r.keys[seat], &simplexpb.Message{Proposal: early.Block})
+			}
 		}
 	}
 }

@@ -25,11 +25,15 @@ type rejoin struct {
 	fellows uint
 	// height is the finalized height that they proved, and horizon the last slot to abstain in.
 	height, horizon uint64
-	// resumeAt is when to stop abstaining if the replica is still in the slot that it was stuckIn.
+	// resumeAt is when to stop abstaining if the ledger is still where it was stuckAt.
 	resumeAt time.Duration
-	stuckIn  uint64
+	stuckAt  uint64
 	resumed  bool
 }
+
+// headway is how far the others have come without a starter. Only a final block counts, since liars could let its slots pass
+// one by one, and stop the ledger for two timeouts with each.
+func (r *Replica) headway() uint64 { return r.finalized.slot + 1 }
 
 // inStep reports whether the replica has a seat, and has executed all that its peers proved.
 func (r *Replica) inStep() bool {
@@ -40,8 +44,16 @@ func (r *Replica) keepsUp() bool {
 	return r.finalized.height < r.delivered+leadWindow
 }
 
+// horizon returns the last slot to abstain in.
+func (r *Replica) horizon() uint64 {
+	if r.rejoin.horizon == 0 {
+		return 0
+	}
+	return r.rejoin.horizon + r.unseenSlots()
+}
+
 func (r *Replica) maySign(slot uint64) bool {
-	return r.inStep() && (slot > r.rejoin.horizon || r.rejoin.resumed)
+	return r.inStep() && (slot > r.horizon() || r.rejoin.resumed)
 }
 
 // showsItsVotes reports whether the replica's status is as recent as its votes, which it is not while it replays an
@@ -56,7 +68,8 @@ func (r *Replica) receiveEcho(seat int, m *Message) {
 	if j.proved || m.Echo != r.config.Nonce || m.Epoch > r.number {
 		return
 	}
-	if j.answered |= 1 << seat; r.seat != guest {
+	j.answered |= 1 << seat
+	if r.seat != guest {
 		j.answered |= 1 << r.seat
 	}
 	if bits.OnesCount(j.answered) >= r.set.Quorum() {
@@ -68,11 +81,11 @@ func (r *Replica) receiveEcho(seat int, m *Message) {
 func (r *Replica) considerRejoining() {
 	j := &r.rejoin
 	if r.seat == guest {
-		r.expect(j.horizon)
+		r.expect(r.horizon())
 	}
 	// The ledger may have gone far past the proved height while this replica worked its way there.
 	atTip := j.proved && r.delivered >= j.height && r.keepsUp()
-	r.caughtUp = r.caughtUp || atTip && (r.seat != guest || r.finalized.slot >= j.horizon)
+	r.caughtUp = r.caughtUp || atTip && (r.seat != guest || r.finalized.slot >= r.horizon())
 	if !r.inStep() || r.maySign(r.slot()) {
 		j.resumeAt = 0
 		return
@@ -84,12 +97,12 @@ func (r *Replica) considerRejoining() {
 		}
 	}
 	switch {
-	case abstaining > r.set.Faulty() || j.stuckIn == r.slot() && r.now >= j.resumeAt:
+	case abstaining > r.set.Faulty() || j.stuckAt == r.headway() && r.now >= j.resumeAt:
 		j.resumed, j.resumeAt = true, 0
-	case j.stuckIn != r.slot():
-		r.greet = r.greet || j.stuckIn == 0
-		j.stuckIn, j.resumeAt = r.slot(), r.now+2*min(r.timeout(), greatestTimeout)
-		r.grant(j.horizon)
+	case j.stuckAt != r.headway():
+		r.greet = r.greet || j.stuckAt == 0
+		j.stuckAt, j.resumeAt = r.headway(), r.now+2*min(r.timeout(), greatestTimeout)
+		r.grant(r.horizon())
 	}
 }
 
@@ -97,5 +110,5 @@ func (r *Replica) considerRejoining() {
 // before it started. If so, it has signed nothing in the next epoch, and need not abstain there.
 func (r *Replica) clearOfPastVotes() bool {
 	last, _ := r.log.Final(r.at(r.delivered))
-	return r.rejoin.proved && r.log.Block(last.Hash).GetSlot() > r.rejoin.horizon
+	return r.rejoin.proved && r.log.Block(last.Hash).GetSlot() > r.horizon()
 }

@@ -19,7 +19,7 @@ func TestRestartedLeaderKeepsLeading(t *testing.T) {
 	})
 }
 
-func TestWipedValidatorAbstainsThroughTwoSlots(t *testing.T) {
+func TestWipedValidatorAbstainsWhereverItMayHaveVoted(t *testing.T) {
 	play(t, settledWorld(1), func(w *world) {
 		n, tip := w.seats[3], w.seats[3].replica.finalized.slot
 		w.forget(n)
@@ -28,7 +28,7 @@ func TestWipedValidatorAbstainsThroughTwoSlots(t *testing.T) {
 		n.start()
 		w.run(time.Second)
 		w.order()
-		if first := w.votes[n][0]; first.slot != tip+3 {
+		if first := w.votes[n][0]; first.slot != tip+3+2*mostAhead {
 			t.Errorf("with the tip at slot %d, its first vote was in slot %d", tip, first.slot)
 		}
 	})
@@ -214,6 +214,32 @@ func TestStartersWaitLongerForTheirFirstBlock(t *testing.T) {
 		w.submit(w.nodes...)
 		if w.run(3 * leastTimeout / 2); w.seats[3].replica.wish != 0 {
 			t.Error("it wishes for another leader")
+		}
+	})
+}
+
+// The liars help each slot to pass only at its timeout, and none to become final.
+func TestLiarsCannotKeepAStarterAbstainingBySkippingItsSlots(t *testing.T) {
+	play(t, settledWorld(1), func(w *world) {
+		starter, liars := w.seats[4], w.seats[5:]
+		starter.kill()
+		w.filter = func(from, _ *node, m *Message) *Message {
+			if slices.Contains(liars, from) && (m.Skip == nil || m.Nudge != nil || m.Echo != 0) {
+				return nil
+			}
+			return m
+		}
+		starter.start()
+		w.await("it has its answers", func() bool { return starter.replica != nil && starter.replica.rejoin.resumeAt != 0 })
+		r := starter.replica
+		slot, finalized := r.slot(), r.finalized.slot
+		w.run(r.rejoin.resumeAt - r.now - time.Millisecond)
+		if r.slot() == slot || r.finalized.slot != finalized {
+			t.Fatalf("it has gone from slot %d to %d, and the last final one from %d to %d", slot, r.slot(), finalized, r.finalized.slot)
+		}
+		w.run(10 * time.Millisecond)
+		if !r.rejoin.resumed {
+			t.Error("it still abstains")
 		}
 	})
 }

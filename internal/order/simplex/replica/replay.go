@@ -40,6 +40,7 @@ func (r *Replica) Replay(execute func(order.Block) (*wire.ValidatorSet, error)) 
 	return 0, r.err
 }
 
+<<<<<<< main
 // proveNext returns the height of the next finalization in the log, if a quorum has signed it, and the blocks lead to it by their
 // hashes. Otherwise it returns that of the last block delivered. The log may be a liar's.
 func (r *Replica) proveNext() uint64 {
@@ -89,8 +90,25 @@ func (r *Replica) showAnticipated(execute func(order.Block) (*wire.ValidatorSet,
 	hash, digest := r.log.Anticipated(r.delivered + 1)
 	if block := r.log.Block(hash); block != nil && block.Epoch == r.number && hashBlock(block) == hash && r.Notarized().ID == hash {
 		_, err = execute(order.Block{Height: block.Height, Payload: r.payloadOf(hash, block), Signed: digest})
+||||||| base
+func (r *Replica) showAnticipated(execute func(order.Block) (*wire.ValidatorSet, error)) (err error) {
+	hash, digest := r.log.Anticipated(r.delivered + 1)
+	if block := r.log.Block(hash); block != nil && block.Epoch == r.number {
+		_, err = execute(order.Block{Height: block.Height, Payload: r.payloadOf(hash, block), Signed: digest})
+=======
+// showAnticipated goes through the blocks that had been signed before they were final.
+func (r *Replica) showAnticipated(execute func(order.Block) (*wire.ValidatorSet, error)) error {
+	for height := r.delivered + 1; ; height++ {
+		hash, digest := r.log.Anticipated(height)
+		block := r.log.Block(hash)
+		if block == nil || block.Epoch != r.number {
+			return nil
+		}
+		if _, err := execute(order.Block{Height: height, Payload: r.payloadOf(hash, block), Signed: digest}); err != nil {
+			return err
+		}
+>>>>>>> theirs
 	}
-	return err
 }
 
 // judgeLog says whether replicas that all had this log could go on from the last block that was delivered. Their next block

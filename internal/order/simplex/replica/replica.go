@@ -13,7 +13,7 @@
 // certificates therefore justify any proposal, and are all that a validator must store or be told in order to take part.
 //
 // A validator syncs once in each slot, as it enters it (vote.go), and enters it only when it holds the blocks that lead
-// there (pending.go). docs/ordering.md says why that is enough. Votes usually travel through the leader (route.go).
+// there (pending.go). docs/design/ordering.md says why that is enough. Votes usually travel through the leader (route.go).
 //
 // The argument never mentions who proposes. Choosing the leader is a separate matter (leader.go), which can cost time
 // but never safety, and so needs no signature and no sync of its own.
@@ -49,7 +49,7 @@ type Host interface {
 	// Deliver queues a final block, of which at most Deliveries are outstanding. The host executes them in order, and
 	// calls Delivered for each. It drops those that are still queued when their epoch ends.
 	Deliver(epoch uint64, block order.Block)
-	// Anticipate queues the block after those, at most once for each height. The host may drop it.
+	// Anticipate queues the block after all that it has queued, at most once for each height. The host may drop it.
 	Anticipate(epoch uint64, block order.Anticipation)
 }
 
@@ -64,10 +64,12 @@ type Config struct {
 	Nonce uint64
 	Log   *blocklog.Log
 	Host  Host
-	// Pace, Budget and Observes may be nil.
-	Pace     order.Pace
-	Budget   *budget.Accounts
-	Observes func(order.NodeKey) bool
+	// The rest may be nil.
+	Format     func() uint32
+	Neighbours order.Neighbours
+	Pace       order.Pace
+	Budget     *budget.Accounts
+	Observes   func(order.NodeKey) bool
 }
 
 // Replica is not safe for concurrent use. Its inputs only take note, and Advance acts on them.
@@ -84,7 +86,12 @@ type Replica struct {
 	peers [guest + 1]peer
 	election
 	preference preference
+	planner    planner
+	transfer   transfer
 	pace
+	// toPeers is the round trip to the other ledgers. unsettledUntil is a while after a seat last fell behind or came back.
+	toPeers        floor
+	unsettledUntil time.Duration
 	// spent is the price of all that has been read and sent since the last message came.
 	spent budget.Cost
 	// announced is what everyone was last told of this replica.
@@ -92,6 +99,8 @@ type Replica struct {
 	caughtUp  bool
 	// hadSeat says that it has had a seat in some epoch since it started.
 	hadSeat bool
+	// opensAt is the height from which it uses open slots, or 0 while the format has none.
+	opensAt uint64
 	epoch
 }
 
@@ -115,6 +124,12 @@ type peer struct {
 	copyUntil time.Duration
 	// turnAt ranks it as a source of blocks: the earliest is asked first.
 	turnAt time.Duration
+	trip   floor
+	// backAt is when it last spoke after an absence.
+	backAt time.Duration
+	// survey is its latest, or nil. rest is this replica's own record of it.
+	survey *survey
+	rest   rest
 }
 
 // epoch is the state that a handover ends.
@@ -130,13 +145,13 @@ type epoch struct {
 	finalized, notarized, skipped certificate
 	// pending are the later ones that cannot be adopted yet, in the order of their slots.
 	pending []certificate
-	// anticipated is the last height that the host was shown before it was final.
-	anticipated uint64
 
+	anticipator
 	voter
 	proposer
 	timer
 	ballots ballots
+	turnout [limits.MostSeats][kinds]turnout
 	rejoin  rejoin
 	fetcher fetcher
 }
@@ -165,7 +180,7 @@ func (r *Replica) enter(set *wire.ValidatorSet) {
 	}
 	previous := r.set
 	r.epoch = epoch{number: set.Epoch, set: set, base: r.delivered, finalized: trusted(r.log.Latest(set.Epoch))}
-	r.ballots, r.offers, r.early = newBallots(set.Seats()), make([]offer, set.Seats()), make([]offer, set.Seats())
+	r.ballots, r.offers, r.early = newBallots(set.Seats()), make([]offer, set.Seats()), make([][]offer, set.Seats())
 	for _, validator := range set.Validators {
 		r.keys = append(r.keys, order.NodeKey(validator.NodeKey))
 	}
@@ -173,6 +188,8 @@ func (r *Replica) enter(set *wire.ValidatorSet) {
 	if previous.Seat(r.keys[preferredSeat][:]) != preferredSeat {
 		r.preference = preference{movedAt: r.now}
 	}
+	r.restNewcomers(previous)
+	r.transfer.lastSlot, r.planner.move, r.planner.stale = 0, move{}, true
 	r.seat = r.seatOf(r.config.Self)
 	r.hadSeat = r.hadSeat || r.seat != guest
 	r.handed, r.tip = r.delivered, r.delivered
@@ -196,6 +213,7 @@ func (r *Replica) Receive(from order.NodeKey, m *Message) {
 
 func (r *Replica) receive(from order.NodeKey, seat int, m *Message) {
 	if seat != guest {
+		r.receiveSurvey(seat, m.Survey)
 		r.hear(seat, m)
 		if !r.learn(m.Finalized) || !r.learn(m.Notarized) || !r.learn(m.Skipped) || !r.receiveProposal(seat, m) {
 			r.shun(seat)
@@ -206,6 +224,7 @@ func (r *Replica) receive(from order.NodeKey, seat int, m *Message) {
 		r.receiveVote(seat, m.Skip)
 		r.receiveEcho(seat, m)
 		r.receiveWelcome(seat, m)
+		r.receiveTransfer(seat, m)
 		r.receiveFetched(seat, m)
 	}
 	if m.Nudge != nil {
@@ -259,18 +278,24 @@ func (r *Replica) Delivered(next *wire.ValidatorSet) {
 // Advance does all that the inputs so far, and the time, call for. It returns when it should next be called if no input
 // comes first, or 0. After an error the replica is of no more use.
 func (r *Replica) Advance() (time.Duration, error) {
+	var planAt, silenceAt time.Duration
 	for again := true; again && r.err == nil; {
 		r.now = r.host.Now()
 		r.lag = r.measureLag()
+		r.noteFormat()
 		r.adoptPending()
 		r.deliver()
-		r.anticipate()
 		r.considerRejoining()
 		r.passOverUnlinked()
+		planAt = r.plan()
+		r.followTransfer()
 		r.propose()
 		r.spread()
+		r.noteWord()
+		silenceAt = r.watchSilence()
 		r.watch()
 		r.vote()
+		r.anticipate()
 		again = r.cast()
 	}
 	if r.fail(r.log.Err()) {
@@ -280,7 +305,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 	if r.announced != r.standing() {
 		r.broadcast(new(simplexpb.Message))
 	}
-	return earliest(r.alarm, r.fetcher.at, r.forceAt, r.rejoin.resumeAt), r.err
+	return earliest(r.alarm, r.fetcher.at, r.forceAt, r.rejoin.resumeAt, planAt, silenceAt), r.err
 }
 
 // CaughtUp reports whether the replica has delivered up to a tip that its peers proved after it started.

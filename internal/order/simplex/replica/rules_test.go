@@ -6,18 +6,16 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // Each rule that makes one sync, or votes through the leader, safe or quick has an attack here. The replica must
 // withstand the attack, and must fall to it once the rule is broken.
 func TestEachRuleWithstandsItsAttack(t *testing.T) {
-	rules := map[string]struct {
-		liars  []int
-		attack func(*world)
-		check  string
-		bug    func(*node)
-	}{
+	attackRules(t, map[string]attackedRule{
 		"a vote for a block is reserved on disk first": {
 			[]int{0}, offerTwiceAcrossAPowerCut(true), "pledge", func(n *node) { n.replica.reserved = n.replica.slot() },
 		},
@@ -27,9 +25,10 @@ func TestEachRuleWithstandsItsAttack(t *testing.T) {
 		"a notarization is adopted only with its block": {[]int{0, 1}, notarizeALostBlock(0), "progress", adoptBlindly},
 		"and only with that block's ancestors":          {[]int{0, 1}, notarizeALostBlock(1), "progress", adoptWithoutAncestors},
 		"a starter counts the notarizations that it cannot adopt": {
-			[]int{0}, hideBlocksFromAStarter, "abstention", func(n *node) {
-				n.replica.rejoin.horizon = min(n.replica.rejoin.horizon, n.replica.slot()+1)
-			},
+			[]int{0}, func(w *world) { w.keepOneSlotOpen(); hideBlocksFromAStarter(w, 0) }, "abstention", ignorePending,
+		},
+		"and does so with open slots too": {
+			[]int{0}, func(w *world) { w.deepen(); hideBlocksFromAStarter(w, 2*mostAhead) }, "abstention", ignorePending,
 		},
 		"whoever nudges is sent votes directly": {
 			[]int{0}, hideCertificates, "pace", func(n *node) {
@@ -41,16 +40,27 @@ func TestEachRuleWithstandsItsAttack(t *testing.T) {
 		"a dead leader gets no credit for its last block": {nil, killLeaderMidBlock, "pace", func(n *node) { n.replica.headStart = 0 }},
 		"the timeout follows the gap":                     {nil, starveEveryone, "pace", ignorePace},
 		"an early proposal waits for its parent": {[]int{0}, proposeOnAnUnnotarizedParent, "agreement", func(n *node) {
-			if o := n.replica.early[0]; o.GetSlot() == n.replica.slot() {
-				n.replica.offers[0] = o
+			if early := n.replica.early[0]; len(early) > 0 && early[0].Slot == n.replica.slot() {
+				n.replica.offers[0] = early[0]
 			}
 		}},
 		"a block is anticipated only with a vote to finalize it": {
-			[]int{0, 1}, notarizeASkippedSlot, "pledge", anticipateWhatIsNotarized,
+			[]int{0, 1}, notarizeASkippedSlot, "pledge", anticipateWhatIsSynced,
 		},
 		"and only in the slot after a final one": {[]int{0, 1}, gatherSignaturesAcrossSlots, "agreement", anticipateInAnySlot},
 		"distant validators vote to everyone":    {nil, spreadOut, "pace", ignorePace},
-	}
+	})
+}
+
+// attackedRule names the check that notices the attack's success, once the bug has broken the rule.
+type attackedRule struct {
+	liars  []int
+	attack func(*world)
+	check  string
+	bug    func(*node)
+}
+
+func attackRules(t *testing.T, rules map[string]attackedRule) {
 	for name, rule := range rules {
 		t.Run(name, func(t *testing.T) {
 			play(t, settledWorld(1, rule.liars...), rule.attack)
@@ -163,11 +173,20 @@ func notarizeALostBlock(descendants int) func(*world) {
 	}
 }
 
+func ignorePending(n *node) {
+	n.replica.rejoin.horizon = min(n.replica.rejoin.horizon, n.replica.slot()+1)
+}
+
 // hideBlocksFromAStarter wipes a validator that has voted in several slots that are notarized and not final. Its peers
-// show it the last notarization, and the blocks reach it only later. The leader then offers it a second block.
-func hideBlocksFromAStarter(w *world) {
-	starter, hidden := w.seats[1], false
+// show it the last notarization, and the blocks reach it only later. The leader then offers it a second block. Skips take
+// that slot past those in which every starter abstains.
+func hideBlocksFromAStarter(w *world, skips int) {
+	starter, hidden, slot := w.seats[1], false, uint64(0)
 	w.filter = func(_, to *node, m *Message) *Message {
+		if slot != 0 && m.Notarize.GetStatement().GetSlot() == slot { // Distant seats would notarize it among themselves.
+			m = &Message{proto.CloneOf(m.Message), m.hash}
+			m.Notarize = nil
+		}
 		if m.Finalize != nil || hidden && to == starter && (m.Fetched != nil || m.Proposal != nil) {
 			echo := m.Echo
 			m = without(m, withheld{finalizations: true, proposals: hidden && to == starter})
@@ -180,8 +199,16 @@ func hideBlocksFromAStarter(w *world) {
 		w.run(5 * w.delay)
 	}
 	w.seats[0].retire()
-	slot, parent := starter.replica.slot(), starter.replica.notarized.statement
-	w.offer(slot, parent, nil)
+	for _, n := range w.seats {
+		n.gap = time.Duration(skips) * w.delay // The skips take this long, which must not end the term.
+	}
+	var skipped *simplexpb.Certificate
+	for range skips {
+		skipped = w.skipBy(1, 2, 3, 4, 5, 6)
+	}
+	slot = starter.replica.slot()
+	parent := starter.replica.notarized.statement
+	w.offer(slot, parent, skipped)
 	w.forget(starter)
 	starter.kill()
 	starter.disk, starter.checkpoint, hidden = newDisk(), w.seats[2].state, true
@@ -189,9 +216,22 @@ func hideBlocksFromAStarter(w *world) {
 	w.run(5 * w.delay)
 	hidden = false
 	w.run(2 * fetchGrace)
-	w.offer(slot, parent, nil)
+	w.offer(slot, parent, skipped)
 	w.heal()
 	w.order()
+}
+
+// keepOneSlotOpen puts a settled world in the format before open slots.
+func (w *world) keepOneSlotOpen() {
+	w.format = limits.SharedFormat
+	for _, n := range w.seats {
+		n.kill()
+	}
+	w.startAll()
+	for range 4 {
+		w.order()
+	}
+	w.run(time.Second)
 }
 
 // hideCertificates has the leader send certificates only with a proposal, or when it is nudged.
@@ -263,7 +303,13 @@ func proposeOnAnUnnotarizedParent(w *world) {
 }
 
 func TestDistantLeaderMakesABlockInEveryDelay(t *testing.T) {
+	t.Run("one open slot", func(t *testing.T) { expectABlockInEveryDelay(t, (*world).keepOneSlotOpen) })
+	t.Run("several", func(t *testing.T) { expectABlockInEveryDelay(t, (*world).deepen) })
+}
+
+func expectABlockInEveryDelay(t *testing.T, prepare func(*world)) {
 	play(t, settledWorld(1), func(w *world) {
+		prepare(w)
 		w.delay = 40 * time.Millisecond
 		w.load()
 		w.run(time.Second)
@@ -275,8 +321,9 @@ func TestDistantLeaderMakesABlockInEveryDelay(t *testing.T) {
 	})
 }
 
-func TestBusyDistantLeaderProposesNothingEarly(t *testing.T) {
+func TestBusyDistantLeaderProposesNothingEarlyWhereOneSlotIsOpen(t *testing.T) {
 	play(t, settledWorld(1), func(w *world) {
+		w.keepOneSlotOpen()
 		w.delay = 40 * time.Millisecond
 		w.seats[0].gap = w.delay
 		w.filter = func(_, _ *node, m *Message) *Message {

@@ -16,15 +16,21 @@ import (
 // settledWorld has seat 0 leading, with nobody abstaining and nothing due.
 func settledWorld(seed uint64, liars ...int) *world {
 	w := newWorld(seed)
-	for _, seat := range liars {
-		w.seats[seat].liar = true
-	}
-	w.startAll()
-	for range 4 {
-		w.order()
-	}
-	w.run(time.Second)
+	settled(liars...)(w)
 	return w
+}
+
+func settled(liars ...int) func(*world) {
+	return func(w *world) {
+		for _, seat := range liars {
+			w.seats[seat].liar = true
+		}
+		w.startAll()
+		for range 4 {
+			w.order()
+		}
+		w.run(time.Second)
+	}
 }
 
 // finalizeInSecret has seat 6 execute a block whose finalization nobody else learns. The blind do not even see it

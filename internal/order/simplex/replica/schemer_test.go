@@ -79,6 +79,10 @@ func (s *schemer) propose(r *Replica) *simplexpb.Message {
 		block.Slot, block.Height, block.Parent = parent.Slot+1, parent.Height+1, parent.hash[:]
 		m.Notarized, m.Skipped = nil, nil
 	}
+	if last := r.signed[notarize].GetStatement(); last != nil && r.slotsAhead() > 0 && s.chance(2) { // It is for a vote ahead.
+		block.Slot, block.Height, block.Parent = last.Slot+1+uint64(s.random.IntN(10)/9), last.Height+1, last.Hash
+		m.Notarized, m.Skipped = nil, nil
+	}
 	hash := hashBlock(block)
 	m.Notarize = &simplexpb.Vote{Statement: wireOf(said{r.number, statement{notarize, block.Slot, block.Height, 0, hash}})}
 	return m

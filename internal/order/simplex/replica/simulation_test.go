@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 var (
@@ -35,6 +37,34 @@ func attempt(w *world, script func(*world)) (failed violation) {
 func TestSimulation(t *testing.T) { simulateSeeds(t, *seeds, newWorld) }
 
 func TestSimulationOfAnySize(t *testing.T) { simulateSeeds(t, (*seeds+1)/2, newSizedWorld) }
+
+func TestSimulationOverSites(t *testing.T) {
+	simulateSeeds(t, (*seeds+1)/2, func(seed uint64) *world {
+		w := newSizedWorld(seed)
+		w.scattered = true
+		for _, n := range w.nodes {
+			n.site = pick(w, []byte("LFAV"))
+		}
+		return w
+	})
+}
+
+func TestSimulationInTheSharedFormat(t *testing.T) {
+	simulateSeeds(t, (*seeds+3)/4, func(seed uint64) *world {
+		w := newWorld(seed)
+		w.format = limits.SharedFormat
+		return w
+	})
+}
+
+// In these worlds the validators are distant, inputs come often enough to fill the open slots, and the format may switch.
+func TestSimulationOfOpenSlots(t *testing.T) {
+	simulateSeeds(t, (*seeds+3)/4, func(seed uint64) *world {
+		w := newSizedWorld(seed)
+		w.busy, w.switchesAt = true, pick(w, []uint64{0, 0, 5, 40})
+		return w
+	})
+}
 
 func simulateSeeds(t *testing.T, seeds uint64, newWorld func(seed uint64) *world) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))

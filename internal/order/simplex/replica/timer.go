@@ -58,8 +58,11 @@ type timer struct {
 	// headStart is how long the leader had been quiet at the last finalization, until it speaks. The followers can
 	// finish a dead leader's last block among themselves, and that must not win it half a timeout more.
 	headStart time.Duration
+	// distanceAtWord is the round trip and the lag as they were when the leader last spoke, at wordAt.
+	distanceAtWord, wordAt time.Duration
 	// greet asks for a nudge at once.
 	greet bool
+	roll  rollCall
 }
 
 // expect notes that a slot, or a later one, should be finalized soon.
@@ -72,19 +75,33 @@ func (r *Replica) timeout() time.Duration {
 	if r.backoff > usualBackoff {
 		doubled = greatestTimeout << (r.backoff - usualBackoff)
 	}
-	return max(doubled, 6*r.lag) + r.inheritance
+	return max(doubled, 6*r.lag) + r.inheritance + r.detour()
 }
 
-func (r *Replica) usualTimeout() time.Duration {
-	return min(leastTimeout+3*r.config.Pace.Gap()+6*(r.roundTrip()+r.lag), greatestTimeout)
+// detour allows for a leader that is further away than the quorum. It goes by the distance that places leaders, so a liar that
+// seems remote soon loses the lead for that.
+func (r *Replica) detour() time.Duration {
+	own := r.peers[r.seat].survey
+	if own == nil || r.Leader() >= len(own.Trips) || own.Trips[r.Leader()] > greatestTrip {
+		return 0
+	}
+	return 6 * max(own.Trips[r.Leader()]-r.roundTrip()-order.FarTrip, 0)
 }
 
-func (r *Replica) roundTrip() time.Duration {
-	return order.QuorumTrip(r.config.Pace, r.set, r.config.Self)
+func (r *Replica) usualTimeout() time.Duration { return r.timeoutAt(r.roundTrip() + r.lag) }
+
+func (r *Replica) timeoutAt(distance time.Duration) time.Duration {
+	return min(leastTimeout+3*r.config.Pace.Gap()+6*distance, greatestTimeout)
 }
 
+// halfTimeout does not grow while a proven leader is silent. It grows when seats drop out, since the quorum is then further away,
+// but a leader that has dropped out with them should not be waited for any longer. One that is alive answers the nudge.
 func (r *Replica) halfTimeout() time.Duration {
-	return r.timeout() / 2
+	half := r.timeout() / 2
+	if answered := r.nudged && !r.isSilent(r.Leader()); r.backoff > 0 || answered || r.Leader() == r.seat || r.wordAt == 0 {
+		return half
+	}
+	return min(half, max(r.timeoutAt(r.distanceAtWord)/2, 3*r.distanceAtWord)+r.detour()/2)
 }
 
 // restartTimer marks progress. A starter that still lacks answers must go on asking, however well the others do.
@@ -133,12 +150,14 @@ func (r *Replica) watch() {
 	}
 }
 
-func (r *Replica) nudgeEveryone(missed bool) {
+func (r *Replica) nudgeEveryone(missed bool) { r.callEveryone(r.nudge(missed)) }
+
+func (r *Replica) callEveryone(nudge *simplexpb.Message) {
 	for seat := range r.keys {
 		p := &r.peers[seat]
 		p.calledAt, p.answered = cmp.Or(p.calledAt, r.now), false
 	}
-	r.broadcast(r.nudge(missed))
+	r.broadcast(nudge)
 }
 
 // nudgeAbsent repeats the question to the seats that have not answered it. The wait may be long only because they have not.
@@ -156,11 +175,13 @@ func (r *Replica) nudge(missed bool) *simplexpb.Message {
 	m := r.status()
 	wantsProposal := missed && r.voted < r.slot() && r.offers[r.Leader()].GetSlot() < r.slot()
 	m.Nudge = &simplexpb.Nudge{Nonce: r.config.Nonce, Due: r.due, WantsProposal: wantsProposal}
+	m.Survey = r.ownSurvey()
 	return m
 }
 
 func (r *Replica) answerNudge(from order.NodeKey, seat int, m *Message) {
 	answer := r.status()
+	answer.Survey = r.ownSurvey()
 	if r.showsItsVotes() {
 		answer.Echo = m.Nudge.Nonce
 		// A peer that has started later has missed this starter's own nudge. Waiting to repeat it would leave it to abstain alone.
@@ -173,7 +194,8 @@ func (r *Replica) answerNudge(from order.NodeKey, seat int, m *Message) {
 	if m.Epoch != r.number || r.observes(from) {
 		return
 	}
-	if r.grant(min(m.Nudge.Due, r.slot()+1)); seat == guest {
+	r.grant(min(m.Nudge.Due, r.slot()+1+r.unseenSlots()))
+	if seat == guest {
 		return
 	}
 	r.peers[seat].copyUntil = r.now + copyFor
@@ -198,8 +220,9 @@ func (r *Replica) noteNotarization() {
 }
 
 func (r *Replica) noteFinalization() {
-	r.withdrawWish()
+	r.confirmLeader()
 	r.bid()
+	r.roll.streak++
 	if r.finalized.height > r.inheritedHeight {
 		r.inheritance = 0
 	}
@@ -216,7 +239,7 @@ func (r *Replica) noteNewTerm() {
 	if r.backoff < usualBackoff || r.expired {
 		r.backoff = min(r.backoff+1, greatestBackoff)
 	}
-	r.headStart, r.expired = 0, false
+	r.headStart, r.expired, r.roll = 0, false, rollCall{}
 	r.inheritance, r.inheritedHeight = 0, r.notarized.height
 	for hash, n := r.notarized.hash, 0; n < inheritedBlocks; n++ {
 		size, _ := r.log.Size(hash)

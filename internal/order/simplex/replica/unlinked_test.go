@@ -48,7 +48,7 @@ func TestASeatWhoseLinkHasComeBackIsNotPassedOver(t *testing.T) {
 		w.crash(w.seats[1])
 		w.run(100 * time.Millisecond)
 		w.seats[1].start()
-		w.run(time.Second)
+		w.run(2 * steadyFor)
 		w.crash(w.seats[0])
 		if w.run(5 * time.Second); w.seats[3].replica.term != 1 {
 			t.Errorf("the term is %d, want 1", w.seats[3].replica.term)

@@ -4,31 +4,34 @@ import (
 	"bytes"
 	"slices"
 
+	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
 	"harbourline.example/calltree/internal/order/simplex/simplexpb"
 )
 
-// voteWindow is how far a validator votes past the last block that it has executed, so that ordering cannot outrun
-// execution. An empty block after a skip is exempt: it is how a full window of notarized blocks becomes final.
-const voteWindow = 12
-
 // voter is a replica's own votes.
 type voter struct {
-	// The latest slots in which it has voted each way.
-	voted, finalizedSlot, skippedSlot uint64
+	// The latest slots in which it has voted for a block, and to skip.
+	voted, skippedSlot uint64
+	// finalizing is the latest block that it has voted to finalize.
+	finalizing statement
 	// reserved is the slot up to which its synced pledge allows it to have voted for a block. The pledge from before a
 	// restart allowed that up to forfeited, so it never votes for a block there.
 	reserved, forfeited uint64
+	// spoiled is the slot up to which its votes are spent on blocks that lead nowhere.
+	spoiled uint64
 	// skipWanted is the latest slot that it has lost patience with.
 	skipWanted uint64
-	// inherited is the slot in which the present term began.
+	// inherited is the last slot in which an earlier leader may have had votes.
 	inherited uint64
 	// offers holds each seat's latest justified proposal, since a seat may lead before this replica knows it.
 	offers []offer
-	// early holds each seat's latest proposal whose parent was not yet notarized.
-	early []offer
+	// early holds each seat's latest proposals whose parents were not yet notarized, in the order of their slots.
+	early [][]offer
 	// expanded holds the payloads of the latest compressed blocks.
-	expanded [leadWindow]expanded
+	expanded [leadWindow + openBlocks]expanded
+	// origins says who proposed the latest blocks that it voted for, by height.
+	origins [leadWindow + openBlocks]origin
 	// intended are the statements that it will sign once its pledge is durable, and signed the latest that it has.
 	intended []*simplexpb.Statement
 	signed   [kinds]*simplexpb.Vote
@@ -40,11 +43,23 @@ type offer struct {
 	afterSkip bool
 }
 
+type origin struct {
+	hash     blocklog.Hash
+	proposer order.NodeKey
+}
+
+func (r *Replica) proposerOf(height uint64, hash blocklog.Hash) order.NodeKey {
+	if o := r.origins[height%uint64(len(r.origins))]; o.hash == hash {
+		return o.proposer
+	}
+	return order.NodeKey{}
+}
+
 // recall takes up the pledge from before a restart. If that is of a later epoch, the log also has this epoch's last
 // finalization, and the replica is not in step until it has replayed past it.
 func (r *Replica) recall(pledge *simplexpb.Pledge) {
 	if pledge != nil && pledge.Epoch == r.number {
-		r.reserved, r.forfeited = pledge.Voted, pledge.Voted
+		r.reserved, r.forfeited, r.spoiled = pledge.Voted, pledge.Voted, pledge.Voted
 		r.skippedSlot, r.skipWanted = pledge.Skipped, pledge.Skipped
 		r.notarized, r.skipped = trusted(pledge.Notarization), trusted(pledge.Skip)
 		r.expect(max(r.forfeited, r.notarized.slot))
@@ -57,7 +72,7 @@ func (r *Replica) receiveProposal(seat int, m *Message) bool {
 		return true
 	}
 	if isEarly(m) {
-		r.early[seat] = offer{Block: m.Proposal, hash: m.hash}
+		r.keepEarly(seat, offer{Block: m.Proposal, hash: m.hash})
 		r.takeUpEarly()
 		return true
 	}
@@ -80,8 +95,10 @@ func (r *Replica) justify(m *Message) (parent certificate, justified bool) {
 	if len(block.Parent) == 0 {
 		justified = block.Height == r.base+1
 	} else {
-		if parent = r.notarized; !bytes.Equal(parent.hash[:], block.Parent) {
-			if parent, justified = r.check(m.Notarized); !justified {
+		parent = r.notarized
+		if !bytes.Equal(parent.hash[:], block.Parent) {
+			parent, justified = r.check(m.Notarized)
+			if !justified {
 				return parent, false
 			}
 		}
@@ -99,20 +116,27 @@ func (r *Replica) justify(m *Message) (parent certificate, justified bool) {
 
 // storeCertifiedOffers keeps the blocks that a quorum accepted without this replica's vote.
 func (r *Replica) storeCertifiedOffers() {
-	for _, offer := range r.offers {
-		if offer.Block == nil {
-			continue
+	for seat, o := range r.offers {
+		for _, early := range slices.Backward(r.early[seat]) { // A child shows that its parent is wanted.
+			r.storeIfCertified(early)
 		}
-		final, _ := r.log.Final(r.at(offer.Height))
-		if offer.hash == final.Hash || offer.hash == r.notarized.hash || slices.Contains(r.wantedBlocks(), offer.hash) {
-			r.store(offer)
-		}
+		r.storeIfCertified(o)
+	}
+}
+
+func (r *Replica) storeIfCertified(o offer) {
+	if o.GetHeight() <= r.tip || r.log.Has(o.hash) {
+		return
+	}
+	final, _ := r.log.Final(r.at(o.Height))
+	if o.hash == final.Hash || o.hash == r.notarized.hash || slices.Contains(r.wantedBlocks(), o.hash) {
+		r.store(o)
 	}
 }
 
 func (r *Replica) store(o offer) {
 	if !r.log.Has(o.hash) && o.Height > r.tip {
-		if o.Height <= r.delivered+voteWindow {
+		if r.within(voteWindow, o.Height) {
 			r.host.Preview(r.payloadOf(o.hash, o.Block))
 		}
 		r.log.Add(o.hash, o.Block)
@@ -123,14 +147,13 @@ func (r *Replica) store(o offer) {
 func (r *Replica) vote() {
 	slot := r.slot()
 	if o := r.offers[r.Leader()]; o.GetSlot() == slot && max(r.voted, r.forfeited) < slot && r.maySign(slot) &&
-		(o.Height <= r.delivered+voteWindow || o.afterSkip && len(o.Payload) == 0) {
-		r.store(o)
-		r.voted = slot
-		r.intend(&simplexpb.Statement{Kind: notarize, Slot: slot, Height: o.Height, Hash: o.hash[:]})
-		r.expect(slot)
+		(r.within(voteWindow, o.Height) || o.afterSkip && len(o.Payload) == 0) {
+		r.voteFor(o)
+	} else {
+		r.voteAhead()
 	}
-	if n := r.notarized; n.slot > max(r.finalizedSlot, r.finalized.slot, r.skippedSlot) && r.maySign(n.slot) && r.holds(n) {
-		r.finalizedSlot = n.slot
+	if n := r.notarized; n.slot > max(r.finalizing.slot, r.finalized.slot, r.skippedSlot) && r.maySign(n.slot) && r.holds(n) {
+		r.finalizing = n.statement
 		r.intend(&simplexpb.Statement{Kind: finalize, Slot: n.slot, Height: n.height, Hash: n.hash[:]})
 	}
 	if r.givesUp(slot) && r.maySign(slot) {
@@ -141,20 +164,33 @@ func (r *Replica) vote() {
 	}
 }
 
+func (r *Replica) voteFor(o offer) {
+	r.store(o)
+	r.voted, r.origins[o.Height%uint64(len(r.origins))] = o.Slot, origin{o.hash, r.keys[r.Leader()]}
+	r.intend(&simplexpb.Statement{Kind: notarize, Slot: o.Slot, Height: o.Height, Hash: o.hash[:]})
+	r.expect(o.Slot)
+}
+
 // givesUp reports whether to skip a slot. Once f + 1 have, it cannot be finalized, so there is nothing to wait for.
 func (r *Replica) givesUp(slot uint64) bool {
 	skipping := r.ballots.skipping(slot)
-	return r.skipWanted == slot || r.forfeited == slot || skipping > r.set.Faulty() || r.isInherited(slot) && skipping > 0
+	return r.skipWanted == slot || slot <= r.spoiled || skipping > r.set.Faulty() || r.isInherited(slot) && skipping > 0
 }
 
-// isInherited reports whether the old leader may have had votes in a slot. Others may have been a slot ahead when it went.
-func (r *Replica) isInherited(slot uint64) bool { return r.inherited != 0 && slot <= r.inherited+1 }
+// isInherited reports whether the old leader may have had votes in a slot. Others may have been a slot further when it went, and
+// have voted ahead from there.
+func (r *Replica) isInherited(slot uint64) bool { return slot <= r.inherited }
 
 // inheritSlot keeps a new leader from being timed out in a slot whose votes the old one has split. Whoever has voted in
 // it skips it at once, and the others follow the first that does.
 func (r *Replica) inheritSlot() {
-	if r.inherited = r.slot(); r.voted == r.inherited {
-		r.skipWanted = r.inherited
+	r.inherited, r.spoiled = r.slot()+1+r.slotsAhead(), max(r.spoiled, r.voted)
+}
+
+// endInheritance notes that a quorum was free to vote for the new leader's block, and so is free in every later slot.
+func (r *Replica) endInheritance() {
+	if r.offers[r.Leader()].hash == r.notarized.hash {
+		r.inherited = 0
 	}
 }
 
@@ -168,7 +204,7 @@ func (r *Replica) intend(s *simplexpb.Statement) {
 func (r *Replica) sync() bool {
 	reserved := r.reserved
 	if r.inStep() {
-		reserved = max(reserved, r.slot())
+		reserved = r.reservation()
 		r.log.SetPledge(&simplexpb.Pledge{
 			Epoch: r.number, Voted: reserved, Skipped: r.skippedSlot, Notarization: r.notarized.proof, Skip: r.skipCertificate(),
 			Term: r.term,

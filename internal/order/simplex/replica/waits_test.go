@@ -28,7 +28,7 @@ func TestABlockThatThreeHaveSkippedGetsAChildAtOnce(t *testing.T) {
 		slot := r.slot()
 		w.filter = func(_, _ *node, m *Message) *Message {
 			if m.Finalize.GetStatement().GetSlot() == slot {
-				return nil
+				return without(m, withheld{finalizations: true}) // The vote for the child may share its message.
 			}
 			return m
 		}

@@ -32,8 +32,15 @@ type world struct {
 
 	nodes []*node
 	// seats are the validators of the latest set, and sets are all the sets by epoch.
-	seats []*node
-	sets  []*wire.ValidatorSet
+	seats  []*node
+	sets   []*wire.ValidatorSet
+	format uint32
+	// switchesAt is the height from which the ledger has that format.
+	switchesAt uint64
+	// busy gives a storm distant validators, and several inputs in each delay.
+	busy bool
+	// scattered lets faults move validators between sites, and set them aside.
+	scattered bool
 	// fewest, if it is set, lets the ledger grow, and shrink to so many seats.
 	fewest int
 	// input is the number of the latest input, which a block has done once its payload names that number or a later one.
@@ -51,6 +58,8 @@ type world struct {
 
 	// delay is the least time that a message takes, and jitter the most that is added.
 	delay, jitter time.Duration
+	// crowds is what each validator says of the other ledgers' leaders on each seat's host.
+	crowds [limits.MostSeats]int
 	// latePings has the liars draw out their answers to pings.
 	latePings bool
 	arrivals  map[[2]*node]time.Duration
@@ -90,7 +99,7 @@ func (w *world) tolerated() int { return (cmp.Or(w.fewest, seven.Seats) - 1) / 3
 func newWorldOf(seed uint64, seats int) *world {
 	w := &world{
 		random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, delay: time.Millisecond, fileBytes: 8 << 10,
-		arrivals: map[[2]*node]time.Duration{}, judge: newJudge(),
+		arrivals: map[[2]*node]time.Duration{}, judge: newJudge(), format: limits.Format,
 	}
 	for range seats {
 		w.seats = append(w.seats, w.newNode(w.newKey()))
@@ -200,7 +209,7 @@ func (w *world) carry(from *node, to order.NodeKey, sent *Message) {
 			continue
 		}
 		left := w.now + from.syncing()
-		w.arrivals[link] = max(w.arrivals[link], left+w.delay+max(from.distance, n.distance)+w.upTo(w.jitter))
+		w.arrivals[link] = max(w.arrivals[link], left+w.delay+from.distanceTo(n)+w.upTo(w.jitter))
 		w.after(w.arrivals[link]-w.now, n.guard(func() { n.take(func(r *Replica) { r.Receive(from.key, m) }) }))
 	}
 }

@@ -397,7 +397,10 @@ type Message struct {
 	// The sender knows that five have welcomed the preferred seat to this term.
 	Welcomed uint64 `protobuf:"varint,18,opt,name=welcomed,proto3" json:"welcomed,omitempty"`
 	// About how long a sync of the sender's log takes, or 0 if that is short.
-	SyncMs        uint32 `protobuf:"varint,19,opt,name=sync_ms,json=syncMs,proto3" json:"sync_ms,omitempty"`
+	SyncMs uint32 `protobuf:"varint,19,opt,name=sync_ms,json=syncMs,proto3" json:"sync_ms,omitempty"`
+	// These two are sent from format 5 on, where they take the place of the welcomes.
+	Survey        *Survey   `protobuf:"bytes,24,opt,name=survey,proto3" json:"survey,omitempty"`
+	Transfer      *Transfer `protobuf:"bytes,25,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +568,180 @@ func (x *Message) GetSyncMs() uint32 {
 	return 0
 }
 
+func (x *Message) GetSurvey() *Survey {
+	if x != nil {
+		return x.Survey
+	}
+	return nil
+}
+
+func (x *Message) GetTransfer() *Transfer {
+	if x != nil {
+		return x.Transfer
+	}
+	return nil
+}
+
+// Survey is what the sender has measured of where it is. A distance of 0 is not known.
+type Survey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The round trip to each seat, in two bytes with the high one first.
+	TripsMs []byte `protobuf:"bytes,1,opt,name=trips_ms,json=tripsMs,proto3" json:"trips_ms,omitempty"`
+	// The mean round trip to the other ledgers.
+	PeersMs uint32 `protobuf:"varint,2,opt,name=peers_ms,json=peersMs,proto3" json:"peers_ms,omitempty"`
+	// The sender is ready to lead.
+	Willing bool `protobuf:"varint,3,opt,name=willing,proto3" json:"willing,omitempty"`
+	// Bit n says that seat n is sitting out, by the sender's record.
+	Resting uint32 `protobuf:"varint,4,opt,name=resting,proto3" json:"resting,omitempty"`
+	// Bit n says that the sender finds seat n better placed than the seat `than`, which it takes to lead.
+	Better        uint32 `protobuf:"varint,5,opt,name=better,proto3" json:"better,omitempty"`
+	Than          uint32 `protobuf:"varint,6,opt,name=than,proto3" json:"than,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Survey) Reset() {
+	*x = Survey{}
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Survey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Survey) ProtoMessage() {}
+
+func (x *Survey) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Survey.ProtoReflect.Descriptor instead.
+func (*Survey) Descriptor() ([]byte, []int) {
+	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Survey) GetTripsMs() []byte {
+	if x != nil {
+		return x.TripsMs
+	}
+	return nil
+}
+
+func (x *Survey) GetPeersMs() uint32 {
+	if x != nil {
+		return x.PeersMs
+	}
+	return 0
+}
+
+func (x *Survey) GetWilling() bool {
+	if x != nil {
+		return x.Willing
+	}
+	return false
+}
+
+func (x *Survey) GetResting() uint32 {
+	if x != nil {
+		return x.Resting
+	}
+	return 0
+}
+
+func (x *Survey) GetBetter() uint32 {
+	if x != nil {
+		return x.Better
+	}
+	return 0
+}
+
+func (x *Survey) GetThan() uint32 {
+	if x != nil {
+		return x.Than
+	}
+	return 0
+}
+
+// Transfer says that the leader of one term has made its last proposal, and which term should follow.
+type Transfer struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	From     uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To       uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	LastSlot uint64                 `protobuf:"varint,3,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
+	// An order.Cause, which is only shown to operators.
+	Cause         uint32 `protobuf:"varint,4,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Transfer) Reset() {
+	*x = Transfer{}
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Transfer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Transfer) ProtoMessage() {}
+
+func (x *Transfer) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
+func (*Transfer) Descriptor() ([]byte, []int) {
+	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Transfer) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Transfer) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Transfer) GetLastSlot() uint64 {
+	if x != nil {
+		return x.LastSlot
+	}
+	return 0
+}
+
+func (x *Transfer) GetCause() uint32 {
+	if x != nil {
+		return x.Cause
+	}
+	return 0
+}
+
 // Nudge asks for the receiver's certificates and votes.
 type Nudge struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -580,7 +757,7 @@ type Nudge struct {
 
 func (x *Nudge) Reset() {
 	*x = Nudge{}
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[5]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +769,7 @@ func (x *Nudge) String() string {
 func (*Nudge) ProtoMessage() {}
 
 func (x *Nudge) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[5]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +782,7 @@ func (x *Nudge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nudge.ProtoReflect.Descriptor instead.
 func (*Nudge) Descriptor() ([]byte, []int) {
-	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{5}
+	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Nudge) GetNonce() uint64 {
@@ -642,7 +819,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[6]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +831,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[6]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +844,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{6}
+	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fetch) GetFrom() uint64 {
@@ -703,7 +880,7 @@ type FetchEnd struct {
 
 func (x *FetchEnd) Reset() {
 	*x = FetchEnd{}
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[7]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +892,7 @@ func (x *FetchEnd) String() string {
 func (*FetchEnd) ProtoMessage() {}
 
 func (x *FetchEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[7]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +905,7 @@ func (x *FetchEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchEnd.ProtoReflect.Descriptor instead.
 func (*FetchEnd) Descriptor() ([]byte, []int) {
-	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{7}
+	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FetchEnd) GetEpoch() uint64 {
@@ -771,7 +948,7 @@ type Pledge struct {
 
 func (x *Pledge) Reset() {
 	*x = Pledge{}
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[8]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +960,7 @@ func (x *Pledge) String() string {
 func (*Pledge) ProtoMessage() {}
 
 func (x *Pledge) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[8]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +973,7 @@ func (x *Pledge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pledge.ProtoReflect.Descriptor instead.
 func (*Pledge) Descriptor() ([]byte, []int) {
-	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{8}
+	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pledge) GetEpoch() uint64 {
@@ -858,7 +1035,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[9]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1047,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[9]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1060,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{9}
+	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Record) GetEntry() isRecord_Entry {
@@ -985,7 +1162,7 @@ type SignedHeader struct {
 
 func (x *SignedHeader) Reset() {
 	*x = SignedHeader{}
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[10]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1174,7 @@ func (x *SignedHeader) String() string {
 func (*SignedHeader) ProtoMessage() {}
 
 func (x *SignedHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[10]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1187,7 @@ func (x *SignedHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedHeader.ProtoReflect.Descriptor instead.
 func (*SignedHeader) Descriptor() ([]byte, []int) {
-	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{10}
+	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SignedHeader) GetHeight() uint64 {
@@ -1046,7 +1223,7 @@ type Preface struct {
 
 func (x *Preface) Reset() {
 	*x = Preface{}
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[11]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1235,7 @@ func (x *Preface) String() string {
 func (*Preface) ProtoMessage() {}
 
 func (x *Preface) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[11]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1248,7 @@ func (x *Preface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preface.ProtoReflect.Descriptor instead.
 func (*Preface) Descriptor() ([]byte, []int) {
-	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{11}
+	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Preface) GetVersion() uint32 {
@@ -1098,7 +1275,7 @@ type StoredBlock struct {
 
 func (x *StoredBlock) Reset() {
 	*x = StoredBlock{}
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[12]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1287,7 @@ func (x *StoredBlock) String() string {
 func (*StoredBlock) ProtoMessage() {}
 
 func (x *StoredBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[12]
+	mi := &file_calltree_simplex_v1_simplex_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1300,7 @@ func (x *StoredBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredBlock.ProtoReflect.Descriptor instead.
 func (*StoredBlock) Descriptor() ([]byte, []int) {
-	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{12}
+	return file_calltree_simplex_v1_simplex_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoredBlock) GetHash() []byte {
@@ -1169,7 +1346,7 @@ const file_calltree_simplex_v1_simplex_proto_rawDesc = "" +
 	"\asigners\x18\x02 \x01(\rR\asigners\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x03 \x01(\fR\n" +
-	"signatures\"\xb7\x06\n" +
+	"signatures\"\xa7\a\n" +
 	"\aMessage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
@@ -1192,7 +1369,21 @@ const file_calltree_simplex_v1_simplex_proto_rawDesc = "" +
 	"\tfetch_end\x18\x10 \x01(\v2\x1d.calltree.simplex.v1.FetchEndR\bfetchEnd\x12\x18\n" +
 	"\awelcome\x18\x11 \x01(\x04R\awelcome\x12\x1a\n" +
 	"\bwelcomed\x18\x12 \x01(\x04R\bwelcomed\x12\x17\n" +
-	"\async_ms\x18\x13 \x01(\rR\x06syncMs\"V\n" +
+	"\async_ms\x18\x13 \x01(\rR\x06syncMs\x123\n" +
+	"\x06survey\x18\x18 \x01(\v2\x1b.calltree.simplex.v1.SurveyR\x06survey\x129\n" +
+	"\btransfer\x18\x19 \x01(\v2\x1d.calltree.simplex.v1.TransferR\btransfer\"\x9e\x01\n" +
+	"\x06Survey\x12\x19\n" +
+	"\btrips_ms\x18\x01 \x01(\fR\atripsMs\x12\x19\n" +
+	"\bpeers_ms\x18\x02 \x01(\rR\apeersMs\x12\x18\n" +
+	"\awilling\x18\x03 \x01(\bR\awilling\x12\x18\n" +
+	"\aresting\x18\x04 \x01(\rR\aresting\x12\x16\n" +
+	"\x06better\x18\x05 \x01(\rR\x06better\x12\x12\n" +
+	"\x04than\x18\x06 \x01(\rR\x04than\"a\n" +
+	"\bTransfer\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x1b\n" +
+	"\tlast_slot\x18\x03 \x01(\x04R\blastSlot\x12\x14\n" +
+	"\x05cause\x18\x04 \x01(\rR\x05cause\"V\n" +
 	"\x05Nudge\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x10\n" +
 	"\x03due\x18\x02 \x01(\x04R\x03due\x12%\n" +
@@ -1250,7 +1441,7 @@ func file_calltree_simplex_v1_simplex_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_simplex_v1_simplex_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_calltree_simplex_v1_simplex_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_calltree_simplex_v1_simplex_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_calltree_simplex_v1_simplex_proto_goTypes = []any{
 	(Kind)(0),            // 0: calltree.simplex.v1.Kind
 	(*Block)(nil),        // 1: calltree.simplex.v1.Block
@@ -1258,14 +1449,16 @@ var file_calltree_simplex_v1_simplex_proto_goTypes = []any{
 	(*Vote)(nil),         // 3: calltree.simplex.v1.Vote
 	(*Certificate)(nil),  // 4: calltree.simplex.v1.Certificate
 	(*Message)(nil),      // 5: calltree.simplex.v1.Message
-	(*Nudge)(nil),        // 6: calltree.simplex.v1.Nudge
-	(*Fetch)(nil),        // 7: calltree.simplex.v1.Fetch
-	(*FetchEnd)(nil),     // 8: calltree.simplex.v1.FetchEnd
-	(*Pledge)(nil),       // 9: calltree.simplex.v1.Pledge
-	(*Record)(nil),       // 10: calltree.simplex.v1.Record
-	(*SignedHeader)(nil), // 11: calltree.simplex.v1.SignedHeader
-	(*Preface)(nil),      // 12: calltree.simplex.v1.Preface
-	(*StoredBlock)(nil),  // 13: calltree.simplex.v1.StoredBlock
+	(*Survey)(nil),       // 6: calltree.simplex.v1.Survey
+	(*Transfer)(nil),     // 7: calltree.simplex.v1.Transfer
+	(*Nudge)(nil),        // 8: calltree.simplex.v1.Nudge
+	(*Fetch)(nil),        // 9: calltree.simplex.v1.Fetch
+	(*FetchEnd)(nil),     // 10: calltree.simplex.v1.FetchEnd
+	(*Pledge)(nil),       // 11: calltree.simplex.v1.Pledge
+	(*Record)(nil),       // 12: calltree.simplex.v1.Record
+	(*SignedHeader)(nil), // 13: calltree.simplex.v1.SignedHeader
+	(*Preface)(nil),      // 14: calltree.simplex.v1.Preface
+	(*StoredBlock)(nil),  // 15: calltree.simplex.v1.StoredBlock
 }
 var file_calltree_simplex_v1_simplex_proto_depIdxs = []int32{
 	0,  // 0: calltree.simplex.v1.Statement.kind:type_name -> calltree.simplex.v1.Kind
@@ -1278,23 +1471,25 @@ var file_calltree_simplex_v1_simplex_proto_depIdxs = []int32{
 	3,  // 7: calltree.simplex.v1.Message.notarize:type_name -> calltree.simplex.v1.Vote
 	3,  // 8: calltree.simplex.v1.Message.finalize:type_name -> calltree.simplex.v1.Vote
 	3,  // 9: calltree.simplex.v1.Message.skip:type_name -> calltree.simplex.v1.Vote
-	6,  // 10: calltree.simplex.v1.Message.nudge:type_name -> calltree.simplex.v1.Nudge
-	7,  // 11: calltree.simplex.v1.Message.fetch:type_name -> calltree.simplex.v1.Fetch
+	8,  // 10: calltree.simplex.v1.Message.nudge:type_name -> calltree.simplex.v1.Nudge
+	9,  // 11: calltree.simplex.v1.Message.fetch:type_name -> calltree.simplex.v1.Fetch
 	1,  // 12: calltree.simplex.v1.Message.fetched:type_name -> calltree.simplex.v1.Block
-	8,  // 13: calltree.simplex.v1.Message.fetch_end:type_name -> calltree.simplex.v1.FetchEnd
-	4,  // 14: calltree.simplex.v1.Pledge.notarization:type_name -> calltree.simplex.v1.Certificate
-	4,  // 15: calltree.simplex.v1.Pledge.skip:type_name -> calltree.simplex.v1.Certificate
-	12, // 16: calltree.simplex.v1.Record.preface:type_name -> calltree.simplex.v1.Preface
-	13, // 17: calltree.simplex.v1.Record.block:type_name -> calltree.simplex.v1.StoredBlock
-	4,  // 18: calltree.simplex.v1.Record.finalization:type_name -> calltree.simplex.v1.Certificate
-	9,  // 19: calltree.simplex.v1.Record.pledge:type_name -> calltree.simplex.v1.Pledge
-	11, // 20: calltree.simplex.v1.Record.signed:type_name -> calltree.simplex.v1.SignedHeader
-	1,  // 21: calltree.simplex.v1.StoredBlock.block:type_name -> calltree.simplex.v1.Block
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	10, // 13: calltree.simplex.v1.Message.fetch_end:type_name -> calltree.simplex.v1.FetchEnd
+	6,  // 14: calltree.simplex.v1.Message.survey:type_name -> calltree.simplex.v1.Survey
+	7,  // 15: calltree.simplex.v1.Message.transfer:type_name -> calltree.simplex.v1.Transfer
+	4,  // 16: calltree.simplex.v1.Pledge.notarization:type_name -> calltree.simplex.v1.Certificate
+	4,  // 17: calltree.simplex.v1.Pledge.skip:type_name -> calltree.simplex.v1.Certificate
+	14, // 18: calltree.simplex.v1.Record.preface:type_name -> calltree.simplex.v1.Preface
+	15, // 19: calltree.simplex.v1.Record.block:type_name -> calltree.simplex.v1.StoredBlock
+	4,  // 20: calltree.simplex.v1.Record.finalization:type_name -> calltree.simplex.v1.Certificate
+	11, // 21: calltree.simplex.v1.Record.pledge:type_name -> calltree.simplex.v1.Pledge
+	13, // 22: calltree.simplex.v1.Record.signed:type_name -> calltree.simplex.v1.SignedHeader
+	1,  // 23: calltree.simplex.v1.StoredBlock.block:type_name -> calltree.simplex.v1.Block
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_calltree_simplex_v1_simplex_proto_init() }
@@ -1302,7 +1497,7 @@ func file_calltree_simplex_v1_simplex_proto_init() {
 	if File_calltree_simplex_v1_simplex_proto != nil {
 		return
 	}
-	file_calltree_simplex_v1_simplex_proto_msgTypes[9].OneofWrappers = []any{
+	file_calltree_simplex_v1_simplex_proto_msgTypes[11].OneofWrappers = []any{
 		(*Record_Preface)(nil),
 		(*Record_Block)(nil),
 		(*Record_Finalization)(nil),
@@ -1315,7 +1510,7 @@ func file_calltree_simplex_v1_simplex_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_simplex_v1_simplex_proto_rawDesc), len(file_calltree_simplex_v1_simplex_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,7 +37,8 @@ func hashAll(suite Suite, texts [][]byte) []Hashed {
 	var halves []fp.Element
 	for i, text := range texts {
 		var known bool
-		if all[i], known = hashes.Get(message{suite, string(text)}); !known {
+		all[i], known = hashes.Get(message{suite, string(text)})
+		if !known {
 			two, _ := fp.Hash(text, []byte(suite), 2) // fails only for a suite of over 255 bytes
 			unknown, halves = append(unknown, i), append(halves, two...)
 		}

@@ -40,7 +40,8 @@ func decompress(compressed [][]byte) []curve.G1Affine {
 			continue
 		}
 		digits, x := [fp.Bytes]byte(encoded), &points[i].X
-		if digits[0] &^= flags; x.SetBytesCanonical(digits[:]) == nil {
+		digits[0] &^= flags
+		if x.SetBytesCanonical(digits[:]) == nil {
 			squares[i].Square(x).Mul(&squares[i], x).Add(&squares[i], &four)
 		}
 	}

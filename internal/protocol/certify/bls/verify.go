@@ -37,7 +37,8 @@ func Verify(suite Suite, claims []Claim) []bool {
 		e := equation{hash: pair{signers: claims[i].Signers}, holds: &verdicts[i]}
 		e.hash.point.FromAffine(&hashed[i].point)
 		e.signature.FromAffine(&signatures[i])
-		if equations = append(equations, e); len(equations) > 1 {
+		equations = append(equations, e)
+		if len(equations) > 1 {
 			weight := randomWeight()
 			points, weights = append(points, hashed[i].point, signatures[i]), append(weights, weight, weight)
 		}

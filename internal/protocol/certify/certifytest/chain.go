@@ -40,7 +40,8 @@ func (c *Chain) Append(header *wire.Header) *wire.Certificate {
 		header.Joins = c.peaks.Joins()
 	}
 	certificate := c.certify(header)
-	if c.blocks++; c.Version > limits.FirstVersion {
+	c.blocks++
+	if c.Version > limits.FirstVersion {
 		c.peaks = c.peaks.Add(certificate.Header)
 	}
 	return certificate
@@ -48,7 +49,8 @@ func (c *Chain) Append(header *wire.Header) *wire.Certificate {
 
 // HandOver appends the last header of an epoch.
 func (c *Chain) HandOver(header *wire.Header, next *Committee) *wire.Certificate {
-	if header.Next = next.Set; c.Version > limits.FirstVersion {
+	header.Next = next.Set
+	if c.Version > limits.FirstVersion {
 		header.Earlier = c.peaks.Commitment(c.blocks)
 	}
 	certificate := c.certify(header)
@@ -60,9 +62,14 @@ func (c *Chain) certify(header *wire.Header) *wire.Certificate {
 	committee := c.Committees[len(c.Committees)-1]
 	header.Version, header.Consortium, header.Height = c.Version, c.consortium, uint64(len(c.Certificates))+1
 	header.Ledger, header.Epoch, header.Cuts = committee.Set.Ledger, committee.Set.Epoch, c.cuts
+<<<<<<< main
 	if c.afterCut != nil {
 		header.StateDigest = append(make([]byte, sha256.Size), c.afterCut...)
 	}
+||||||| base
+=======
+	header.Branch = committee.Set.Branch
+>>>>>>> theirs
 	certificate := committee.Certify(must(proto.Marshal(header)))
 	c.Certificates = append(c.Certificates, certificate)
 	return certificate

@@ -18,6 +18,7 @@ import (
 
 const (
 	chunkBytes     = 32 << 10
+	smallBytes     = 2 << 10
 	chunksInFlight = 512 // on one delayed connection, each way
 )
 
@@ -27,6 +28,8 @@ type Proxy struct {
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 	rules    atomic.Pointer[rules]
+	// delayed counts the chunks that had a delay, and late adds up how far past it they left.
+	delayed, late atomic.Int64
 
 	mu        sync.Mutex
 	byName    map[string]Place
@@ -60,6 +63,11 @@ func (p *Proxy) Admit(name, address string, place Place) {
 	p.byName[name], p.byAddress[address] = place, place
 }
 
+// Lateness is how much longer than asked it has delayed traffic, on average.
+func (p *Proxy) Lateness() time.Duration {
+	return time.Duration(p.late.Load() / max(p.delayed.Load(), 1))
+}
+
 // Close breaks every connection.
 func (p *Proxy) Close() {
 	p.stop()
@@ -72,7 +80,7 @@ func (p *Proxy) routes(name, address string) (there, back *route, known bool) {
 	defer p.mu.Unlock()
 	from, knowsName := p.byName[name]
 	to, knowsAddress := p.byAddress[address]
-	return &route{&p.rules, from, to}, &route{&p.rules, to, from}, knowsName && knowsAddress
+	return &route{p, from, to}, &route{p, to, from}, knowsName && knowsAddress
 }
 
 func (p *Proxy) connect(ctx context.Context, caller net.Conn) {
@@ -116,7 +124,7 @@ func (p *Proxy) connect(ctx context.Context, caller net.Conn) {
 
 // route is one direction between two validators.
 type route struct {
-	rules    *atomic.Pointer[rules]
+	*Proxy
 	from, to Place
 }
 
@@ -137,17 +145,22 @@ func (r *route) passes(ctx context.Context) bool {
 
 type chunk struct {
 	bytes []byte
-	due   time.Time
+	// due is zero if there is no delay.
+	due time.Time
 }
+
+// buffers are for reading into. A large chunk travels in its own, and a small one is copied out.
+var buffers = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
 
 // carry copies one way, until the source ends or a partition has swallowed something.
 func (r *route) carry(ctx context.Context, source, destination net.Conn) {
-	inFlight := make(chan chunk, chunksInFlight)
+	inFlight, timer := make(chan chunk, chunksInFlight), time.NewTimer(0)
 	go r.collect(ctx, source, inFlight)
 	for next := range inFlight {
 		if wait := time.Until(next.due); wait > 0 {
+			timer.Reset(wait)
 			select {
-			case <-time.After(wait):
+			case <-timer.C:
 			case <-ctx.Done():
 				return
 			}
@@ -155,8 +168,15 @@ func (r *route) carry(ctx context.Context, source, destination net.Conn) {
 		if !r.passes(ctx) {
 			return
 		}
+		if !next.due.IsZero() {
+			r.delayed.Add(1)
+			r.late.Add(int64(time.Since(next.due)))
+		}
 		if _, err := destination.Write(next.bytes); err != nil {
 			return
+		}
+		if cap(next.bytes) == chunkBytes {
+			buffers.Put((*[chunkBytes]byte)(next.bytes[:chunkBytes]))
 		}
 	}
 	r.passes(ctx) // A partition also hides that the other end has gone.
@@ -164,14 +184,30 @@ func (r *route) carry(ctx context.Context, source, destination net.Conn) {
 
 func (r *route) collect(ctx context.Context, source net.Conn, inFlight chan<- chunk) {
 	defer close(inFlight)
-	buffer := make([]byte, chunkBytes)
+	buffer := buffers.Get().(*[chunkBytes]byte)
+	var (
+		known *rules
+		delay time.Duration
+	)
 	for {
-		size, err := source.Read(buffer)
+		size, err := source.Read(buffer[:])
 		if err != nil {
 			return
 		}
+		if rules := r.rules.Load(); rules != known {
+			known, delay = rules, rules.delay(r.from, r.to)
+		}
+		next := chunk{bytes: buffer[:size]}
+		if delay > 0 {
+			next.due = time.Now().Add(delay)
+		}
+		if size <= smallBytes {
+			next.bytes = bytes.Clone(next.bytes)
+		} else {
+			buffer = buffers.Get().(*[chunkBytes]byte)
+		}
 		select {
-		case inFlight <- chunk{bytes.Clone(buffer[:size]), time.Now().Add(r.rules.Load().delay(r.from, r.to))}:
+		case inFlight <- next:
 		case <-ctx.Done():
 			return
 		}

@@ -2,6 +2,7 @@ package faultproxy
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"io"
 	"net"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/net/proxy"
+
+	"harbourline.example/calltree/internal/testing/geography"
 )
 
 func listen(t *testing.T) net.Listener {
@@ -132,6 +135,20 @@ func TestDelayHoldsBytesBackEachWay(t *testing.T) {
 	}
 }
 
+func TestBytesCrossBetweenSitesWholeAndNoSoonerThanTheyCan(t *testing.T) {
+	p, address := echoBehindProxy(t)
+	p.Lay(&geography.Layout{
+		Ledgers: map[string]geography.Sites{"cash": {"a"}, "fx": {"b"}}, RoundTripMs: map[string]float64{"b a": 60},
+	})
+	conn, sent, began := mustDial(t, p, address), make([]byte, 100*chunkBytes+1), time.Now()
+	rand.Read(sent)
+	go func() { _, _ = conn.Write(sent) }()
+	echoed, err := io.ReadAll(io.LimitReader(conn, int64(len(sent))))
+	if err != nil || !bytes.Equal(echoed, sent) || time.Since(began) < 60*time.Millisecond {
+		t.Errorf("%d bytes came back after %v with %v", len(echoed), time.Since(began), err)
+	}
+}
+
 func TestConnectsOnlyAdmittedValidators(t *testing.T) {
 	p, address := echoBehindProxy(t)
 	if _, err := dial(p, "stranger", address); err == nil {
@@ -144,6 +161,7 @@ func TestConnectsOnlyAdmittedValidators(t *testing.T) {
 
 func TestPartitions(t *testing.T) {
 	cash2, cash3, cash6, fx0, pool0 := Place{"cash", 2}, Place{"cash", 3}, Place{"cash", 6}, Place{"fx", 0}, Place{"pool", 0}
+	sites := &geography.Layout{Seats: geography.Sites{"a", "b"}}
 	for name, c := range map[string]struct {
 		partition      Partition
 		dropped, spare [][2]Place
@@ -151,6 +169,7 @@ func TestPartitions(t *testing.T) {
 		"inbound":  {Inbound("cash"), [][2]Place{{fx0, cash2}}, [][2]Place{{cash2, fx0}, {cash2, cash3}, {fx0, pool0}}},
 		"outbound": {Outbound("cash"), [][2]Place{{cash2, fx0}}, [][2]Place{{fx0, cash2}, {cash2, cash3}, {fx0, pool0}}},
 		"between":  {Between("cash", "fx"), [][2]Place{{cash2, fx0}, {fx0, cash2}}, [][2]Place{{cash2, pool0}, {cash2, cash3}}},
+		"outage":   {Outage(sites, "b"), [][2]Place{{cash3, fx0}, {cash2, cash3}}, [][2]Place{{cash2, fx0}, {cash3, {"fx", 1}}}},
 		"within":   {Within("cash", 3), [][2]Place{{cash2, cash3}, {cash6, cash2}}, [][2]Place{{cash3, cash6}, {cash6, fx0}}},
 	} {
 		for _, link := range c.dropped {

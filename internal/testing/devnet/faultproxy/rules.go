@@ -3,12 +3,23 @@ package faultproxy
 import (
 	"slices"
 	"time"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/testing/geography"
 )
+
+// FirstObserver is the seat in the place of a ledger's first observer: after any real one.
+const FirstObserver = limits.MostSeats
 
 // Place is where a validator sits.
 type Place struct {
 	Ledger string
 	Seat   int
+}
+
+// site puts each observer beside the seat of the same number.
+func (p Place) site(layout *geography.Layout) string {
+	return layout.SiteOf(p.Ledger, p.Seat%FirstObserver)
 }
 
 // Partition reports whether traffic from one validator to another is dropped.
@@ -31,6 +42,12 @@ func Between(a, b string) Partition {
 	}
 }
 
+// Abroad cuts one seat off from the other ledgers.
+func Abroad(ledger string, seat int) Partition {
+	isIt := func(p Place) bool { return p.Ledger == ledger && p.Seat == seat }
+	return func(from, to Place) bool { return from.Ledger != to.Ledger && (isIt(from) || isIt(to)) }
+}
+
 // Within cuts a ledger's lowest seats off from its others.
 func Within(ledger string, lowSeats int) Partition {
 	return func(from, to Place) bool {
@@ -38,11 +55,18 @@ func Within(ledger string, lowSeats int) Partition {
 	}
 }
 
+// Outage cuts a site off from all the others.
+func Outage(layout *geography.Layout, site string) Partition {
+	return func(from, to Place) bool { return (from.site(layout) == site) != (to.site(layout) == site) }
+}
+
 // rules is the state of the network. It does not change: a new one replaces it.
 type rules struct {
 	partitions                   []Partition
 	withinLedger, betweenLedgers time.Duration
-	replaced                     chan struct{}
+	// layout, if it is set, takes the place of those two.
+	layout   *geography.Layout
+	replaced chan struct{}
 }
 
 func (r *rules) drops(from, to Place) bool {
@@ -50,6 +74,9 @@ func (r *rules) drops(from, to Place) bool {
 }
 
 func (r *rules) delay(from, to Place) time.Duration {
+	if r.layout != nil {
+		return r.layout.Delay(from.site(r.layout), to.site(r.layout))
+	}
 	if from.Ledger == to.Ledger {
 		return r.withinLedger
 	}
@@ -71,8 +98,16 @@ func (p *Proxy) Heal() {
 
 // Delay sets the one-way delay between validators of one ledger, and between those of different ledgers.
 func (p *Proxy) Delay(withinLedger, betweenLedgers time.Duration) {
-	p.change(func(r *rules) { r.withinLedger, r.betweenLedgers = withinLedger, betweenLedgers })
+	p.change(func(r *rules) { r.withinLedger, r.betweenLedgers, r.layout = withinLedger, betweenLedgers, nil })
 }
+
+// Lay sets the delays by the validators' sites, until the next Delay.
+func (p *Proxy) Lay(layout *geography.Layout) {
+	p.change(func(r *rules) { r.layout = layout })
+}
+
+// Layout returns the one that is in force, or nil.
+func (p *Proxy) Layout() *geography.Layout { return p.rules.Load().layout }
 
 func (p *Proxy) change(edit func(*rules)) {
 	p.mu.Lock()

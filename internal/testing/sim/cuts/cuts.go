@@ -18,6 +18,7 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/testing/outside"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -46,12 +47,24 @@ type world struct {
 	tally Tally
 	// The percentages of ticks in which a ledger makes a block, and in which a link carries anything.
 	busy, linked int
+	// ports gives each ledger an outside system.
+	ports bool
 	// tamper, if it is set, lets a test plant a bug in what a block says.
 	tamper func(*ledger.Result)
+<<<<<<< main
 	// stale lets a test take the rules of the newest format out. No ledger switches, and yet every check is made.
 	stale bool
 	// breach is the first thing to have gone wrong that the end might not show.
 	breach error
+||||||| base
+=======
+
+	// timed gives the world timers. firings then has the deal of each of their ids, and the clocks leap at the tick leapAt, unless
+	// it is 0.
+	timed   bool
+	firings map[string]string
+	leapAt  int
+>>>>>>> theirs
 }
 
 // node is one ledger.
@@ -76,6 +89,8 @@ type node struct {
 	slowUntil int
 	// deaf has the tick until which it hears nothing from a peer.
 	deaf map[*node]int
+	// outside is nil if it has no port.
+	outside *outsideSystem
 }
 
 // replica is one line of a ledger's history.
@@ -93,21 +108,36 @@ type block struct {
 	handsOver bool
 }
 
+<<<<<<< main
 // Run simulates one seed.
 func Run(seed uint64, hazards Hazards) (Tally, error) { return run(seed, &world{Hazards: hazards}) }
 
+||||||| base
+// Run simulates one seed.
+func Run(seed uint64) (Tally, error) { return run(seed, &world{}) }
+
+=======
+// run simulates one seed.
+>>>>>>> theirs
 func run(seed uint64, w *world) (tally Tally, err error) {
 	w.Rand, w.tally = rand.New(rand.NewPCG(seed, 0)), Tally{}
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("a ledger stopped: %v\n%s", cause, debug.Stack())
 		}
-		if tally = w.tally; err != nil {
+		tally = w.tally
+		if err != nil {
 			err = fmt.Errorf("seed %d, tick %d: %w", seed, w.tick, err)
 		}
 	}()
+<<<<<<< main
 	if w.stormTicks = shortStorm; w.Hazards != (Hazards{}) {
 		w.stormTicks *= 2
+||||||| base
+=======
+	if w.timed {
+		w.firings, w.leapAt = map[string]string{}, pick(w, 0, 1+w.IntN(stormTicks))
+>>>>>>> theirs
 	}
 	w.found()
 	faults := map[int]func(){}
@@ -145,6 +175,9 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 func (w *world) found() {
 	w.busy, w.linked = pick(w, 40, 70, 100), pick(w, 30, 60, 95)
 	config := testbed.Config{Members: []string{submitter}}
+	if w.ports {
+		config.Members = append(config.Members, outside.Witnesses...)
+	}
 	window, steps := pick[uint32](w, 0, 0, 4000), pick[uint32](w, 0, 100) // A small budget leaves segments waiting at a cut.
 	for i := range pick(w, 2, 3, 3, 4, 6) {
 		config.Ledgers = append(config.Ledgers, testbed.LedgerConfig{
@@ -167,6 +200,9 @@ func (w *world) found() {
 		n := &node{name: l.Name, replica: &replica{Ledger: l}, deaf: map[*node]int{}, expelled: map[*node]int{}}
 		n.records, w.nodes = newRecords(), append(w.nodes, n)
 		w.execute(n, n.replica, &wire.Payload{})
+		if w.ports {
+			w.openPort(n)
+		}
 	}
 }
 
@@ -179,7 +215,12 @@ func (w *world) finish() error {
 
 func (w *world) stormy() bool { return w.tick < w.stormTicks }
 
-func (w *world) nowMs() int64 { return testbed.StartMs + int64(w.tick)*tickMs }
+func (w *world) nowMs() int64 {
+	if w.leapAt != 0 && w.tick >= w.leapAt {
+		return testbed.StartMs + int64(w.tick)*tickMs + leapMs
+	}
+	return testbed.StartMs + int64(w.tick)*tickMs
+}
 
 func (w *world) step() {
 	for _, n := range w.nodes {
@@ -188,13 +229,28 @@ func (w *world) step() {
 		}
 		for _, r := range []*replica{n.replica, n.zombie} {
 			if r != nil && (w.chance(w.busy) || !w.stormy()) {
+<<<<<<< main
 				payload := &wire.Payload{Deliveries: append(w.deliveries(n, r), w.lies(n, r)...), Calls: w.calls(n, r)}
+||||||| base
+				payload := &wire.Payload{Deliveries: w.deliveries(n, r), Calls: w.calls(n)}
+=======
+				payload := &wire.Payload{Deliveries: w.deliveries(n, r), Calls: append(w.calls(n), w.removals(n)...)}
+>>>>>>> theirs
 				if r == n.replica {
 					w.lead(n, payload)
 					w.judgeGrants(n)
 				} else {
 					w.execute(n, r, payload)
 				}
+<<<<<<< main
+||||||| base
+				w.execute(n, r, payload)
+=======
+				if r == n.replica && w.ports {
+					w.connect(n, payload)
+				}
+				w.execute(n, r, payload)
+>>>>>>> theirs
 			}
 		}
 	}
@@ -239,6 +295,7 @@ func (w *world) execute(n *node, r *replica, payload *wire.Payload) {
 	var twin *testbed.Ledger
 	if w.chance(10) {
 		twin = must(r.Twin())
+		must(0, r.CheckRestored())
 	}
 	result := must(r.Execute(payload))
 	if twin != nil {
@@ -259,6 +316,9 @@ func (w *world) execute(n *node, r *replica, payload *wire.Payload) {
 		n.handovers = result.View.Handovers
 	}
 	w.hear(result)
+	if n.outside != nil {
+		w.hearOfPorts(n, r, result)
+	}
 }
 
 // govern is the ledger's operators, who notice things late.
@@ -291,8 +351,18 @@ func (w *world) govern(n *node, payload *wire.Payload) {
 		propose(testbed.Trust(other.name))
 	case state.Peers[peer].Expelled && w.tick >= n.expelled[other]:
 		propose(&wire.Proposal{Change: &wire.Proposal_Peer{Peer: view.Peers[other.name].Validators}})
+<<<<<<< main
 	case w.stormy() && slices.Contains(state.Cut.GetAwaited(), other.name) && (w.tick < other.slowUntil || w.IntN(150) == 0):
 		n.expelled[other] = w.tick + w.IntN(100)
+||||||| base
+	case w.stormy() && slices.Contains(state.Cut.GetAwaited(), other.name) && w.IntN(150) == 0:
+		n.expels = true
+=======
+	case state.HeldTimers != nil && !state.Cut.GetClosed() && w.chance(20):
+		propose(w.release(n, state.HeldTimers))
+	case w.stormy() && slices.Contains(state.Cut.GetAwaited(), other.name) && w.IntN(150) == 0:
+		n.expels = true
+>>>>>>> theirs
 		w.tally["peers expelled in order to open"]++
 		propose(expulsion(other.name))
 	case w.stormy() && w.IntN(200) == 0:
@@ -344,8 +414,17 @@ func (w *world) cut(n *node, lost int) {
 	if n.View().Unsealed != nil { // Peers may be about to see the handover, so operators would find it.
 		w.execute(n, n.replica, &wire.Payload{})
 	}
+<<<<<<< main
 	if n.zombie = nil; w.stormy() && n.View().Rotation == nil && w.chance(30) {
 		n.zombie = &replica{Ledger: must(n.Twin()), branch: n.branch}
+||||||| base
+	if n.zombie = nil; w.stormy() && n.View().Rotation == nil && w.chance(30) {
+		n.zombie = &replica{Ledger: must(n.Twin())}
+=======
+	n.zombie = nil
+	if w.stormy() && n.View().Rotation == nil && w.chance(30) {
+		n.zombie = &replica{Ledger: must(n.Twin())}
+>>>>>>> theirs
 		w.tally["old sets that ran on"]++
 	}
 	kept, old := max(len(n.history)-lost, 1), n.Format == oldFormat && (w.stale || w.chance(50))
@@ -363,6 +442,7 @@ func (w *world) cut(n *node, lost int) {
 	if len(n.View().Handovers) < before {
 		w.tally["cuts that lost a handover or a cut"]++
 	}
+<<<<<<< main
 	terms := ledger.CutTerms{Next: next, Handovers: n.handovers, Supersedes: n.rivals}
 	if w.Rivals {
 		terms.Nonce[0] = byte(w.tally["cuts"])
@@ -373,6 +453,12 @@ func (w *world) cut(n *node, lost int) {
 	} else {
 		n.file = must(n.Cut(n.history[kept-1].after, terms))
 	}
+||||||| base
+	n.file = must(n.Cut(n.history[kept-1].after, ledger.CutTerms{Next: next, Handovers: n.handovers, Whole: whole}))
+=======
+	terms := ledger.CutTerms{Branch: uint64(w.tally["cuts"] + 1), Next: next, Handovers: n.handovers, Whole: whole}
+	n.file = must(n.Cut(n.history[kept-1].after, terms))
+>>>>>>> theirs
 	n.handovers, n.history = n.file.Handovers, append(n.history, block{after: n.Checkpoint()})
 	w.tally["cuts"]++
 	n.branch = w.tally["cuts"]

@@ -27,10 +27,16 @@ func (w *world) unfinished() error {
 		if len(state.Peers) < len(w.nodes)-1 {
 			return fmt.Errorf("%s has not registered every ledger", n.name)
 		}
+		if err := n.unfinishedPort(); err != nil {
+			return err
+		}
 		for i, p := range state.Peers {
 			if other := w.node(p.Ledger); other != nil && (p.Levelling || p.Expelled || p.Cuts < other.View().Cuts) {
 				return fmt.Errorf("%s is not level with its peer: %v", n.name, state.Peers[i])
 			}
+		}
+		if left := n.View().Timers.Count; left > 0 {
+			return fmt.Errorf("%s has %d timers left", n.name, left)
 		}
 		if holds := n.Holds("", ""); len(holds) > 0 || state.Undecided+state.Unacknowledged > 0 {
 			return fmt.Errorf("%s holds %v, and has %d trees and %d commits left", n.name, holds, state.Undecided, state.Unacknowledged)
@@ -68,9 +74,15 @@ func (w *world) judge() error {
 	states, split, committed := map[*node]map[string]string{}, map[string][]*node{}, map[string]bool{}
 	droppers := map[string][]string{}
 	for _, n := range w.nodes {
+		if n.outside != nil {
+			if err := w.judgePort(n); err != nil {
+				return err
+			}
+		}
 		states[n] = n.State()
 		for _, b := range n.history {
 			for _, leaf := range b.leaves {
+<<<<<<< main
 				if e := leaf.GetEvent(); e.GetName() == request.SplitEvent {
 					var named struct {
 						Dropper string `json:"dropped_by"`
@@ -79,14 +91,24 @@ func (w *world) judge() error {
 					must(0, json.Unmarshal(e.Data, &named))
 					w.deal(e.Id).attested = w.deal(e.Id).attested || named.Says != rogue
 					split[e.Id], droppers[e.Id] = append(split[e.Id], n), append(droppers[e.Id], named.Dropper)
+||||||| base
+				if e := leaf.GetEvent(); e.GetName() == request.SplitEvent {
+					split[e.Id] = append(split[e.Id], n)
+=======
+				if e := leaf.GetEvent(); e.GetName() == request.SplitEvent && !isOfAPort(e) {
+					split[w.dealOf(e.Id)] = append(split[w.dealOf(e.Id)], n)
+				} else if e.GetName() == request.SplitEvent && !n.lossy {
+					return fmt.Errorf("%s has lost nothing, yet its port names a split: %v", n.name, e)
+>>>>>>> theirs
 				}
 				if o := leaf.GetOutcome(); o.GetStatus() == wire.Status_STATUS_COMMITTED {
-					committed[o.Id] = true
+					committed[w.dealOf(o.Id)] = true
 				}
 			}
 		}
 	}
 	for _, d := range w.deals {
+<<<<<<< main
 		if w.Expiry { // Where records are gone, only the root's outcome names a ledger.
 			outcome := w.lookUp(d)
 			if len(outcome.DroppedBy) > 0 {
@@ -95,6 +117,15 @@ func (w *world) judge() error {
 			droppers[d.id] = slices.Concat(droppers[d.id], outcome.DroppedBy, outcome.Standing.GetDroppedBy())
 		}
 		if err := w.judgeDeal(d, states, split[d.id], droppers[d.id], committed[d.id]); err != nil {
+||||||| base
+		if err := w.judgeDeal(d, states, split[d.id], committed[d.id]); err != nil {
+=======
+		err := w.judgeDeal(d, states, split[d.id], committed[d.id])
+		if err == nil && d.timer != nil {
+			err = w.judgeTimer(d, states, committed[d.id])
+		}
+		if err != nil {
+>>>>>>> theirs
 			return fmt.Errorf("deal %s: %w", d.id, err)
 		}
 	}
@@ -123,8 +154,17 @@ func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []
 	var where, unnamed []string
 	again := false
 	for _, p := range d.parts {
+<<<<<<< main
 		runs := p.runs(states[p.at])
 		if where, again = append(where, p.at.name+":"+runs), again || runs != "" && runs != "1"; runs != "" {
+||||||| base
+		runs := states[p.at][contractName+"/runs/"+p.name]
+		if where, again = append(where, p.at.name+":"+runs), again || runs != "" && runs != "1"; runs != "" {
+=======
+		runs := states[p.at][contractName+"/runs/"+p.name]
+		where, again = append(where, p.at.name+":"+runs), again || runs != "" && runs != "1"
+		if runs != "" {
+>>>>>>> theirs
 			var t trace
 			must(0, json.Unmarshal([]byte(states[p.at][contractName+"/trace/"+p.name]), &t))
 			traces[p] = t

@@ -37,7 +37,9 @@ type Message struct {
 	// No tree waits for the delivery, so it may wait for a block that has another reason.
 	Patient bool `protobuf:"varint,4,opt,name=patient,proto3" json:"patient,omitempty"`
 	// The sender's share of a header that is not certified yet. A delivery beside it has only that header for a certificate.
-	Share         *Share `protobuf:"bytes,5,opt,name=share,proto3" json:"share,omitempty"`
+	Share *Share `protobuf:"bytes,5,opt,name=share,proto3" json:"share,omitempty"`
+	// Each batch of the delivery is compressed with Snappy.
+	Packed        bool `protobuf:"varint,16,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +127,13 @@ func (x *Message) GetShare() *Share {
 		return x.Share
 	}
 	return nil
+}
+
+func (x *Message) GetPacked() bool {
+	if x != nil {
+		return x.Packed
+	}
+	return false
 }
 
 type isMessage_Body interface {
@@ -439,14 +448,15 @@ var File_calltree_relay_v1_relay_proto protoreflect.FileDescriptor
 
 const file_calltree_relay_v1_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x1dcalltree/relay/v1/relay.proto\x12\x11calltree.relay.v1\x1a\x17calltree/v1/block.proto\"\x92\x02\n" +
+	"\x1dcalltree/relay/v1/relay.proto\x12\x11calltree.relay.v1\x1a\x17calltree/v1/block.proto\"\xaa\x02\n" +
 	"\aMessage\x123\n" +
 	"\bdelivery\x18\x01 \x01(\v2\x15.calltree.v1.DeliveryH\x00R\bdelivery\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1b.calltree.relay.v1.PositionH\x00R\bposition\x12-\n" +
 	"\x04roll\x18\x06 \x01(\v2\x17.calltree.relay.v1.RollH\x00R\x04roll\x12\x16\n" +
 	"\x06source\x18\x03 \x01(\tR\x06source\x12\x18\n" +
 	"\apatient\x18\x04 \x01(\bR\apatient\x12.\n" +
-	"\x05share\x18\x05 \x01(\v2\x18.calltree.relay.v1.ShareR\x05shareB\x06\n" +
+	"\x05share\x18\x05 \x01(\v2\x18.calltree.relay.v1.ShareR\x05share\x12\x16\n" +
+	"\x06packed\x18\x10 \x01(\bR\x06packedB\x06\n" +
 	"\x04body\"F\n" +
 	"\x04Roll\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\x06R\x04call\x12\x16\n" +

@@ -6,6 +6,9 @@ def pay(ctx, to, amount):
     ctx.put("memo/" + ctx.id, {"members": [ctx.submitter, to]})
     ctx.emit("paid", {"amount": amount}, to = [to])
 
+def charge(ctx, to, amount):
+    ctx.debit("of/" + to, amount)
+
 def may_read(member, key, record):
     return key == "of/" + member or (key.startswith("memo/") and member in record["members"])
 
@@ -13,3 +16,4 @@ def may_see_statement(member, key):
     return key == "of/" + member
 
 method(pay, takes = {"to": str, "amount": int}, any_member = True)
+method(charge, takes = {"to": str, "amount": int}, any_member = True)

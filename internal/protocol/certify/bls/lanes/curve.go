@@ -19,7 +19,8 @@ const tripleB = 12
 func (p *points) load(affine []curve.G1Affine) {
 	var x, y, z [Count]fp.Element
 	for i := range affine {
-		if x[i], y[i], z[i] = affine[i].X, affine[i].Y, fp.One(); affine[i].IsInfinity() {
+		x[i], y[i], z[i] = affine[i].X, affine[i].Y, fp.One()
+		if affine[i].IsInfinity() {
 			y[i], z[i] = z[i], y[i]
 		}
 	}
@@ -88,7 +89,8 @@ func (l *ladder) multiply(digits []choice) {
 	l.addend.y = l.base.y
 	for i := range digits {
 		if i > 0 {
-			if l.double(); digits[i] == (choice{}) {
+			l.double()
+			if digits[i] == (choice{}) {
 				continue
 			}
 		}

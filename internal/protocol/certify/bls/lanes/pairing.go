@@ -111,7 +111,8 @@ func (s *scratch) toSeed(g *curve.GT) *curve.GT {
 	s.f = s.base
 	s.f.scale(&s.three)
 	for bit := len(curve.LoopCounter) - 2; bit >= 0; bit-- {
-		if s.squareTripled(&s.twos); curve.LoopCounter[bit] != 0 {
+		s.squareTripled(&s.twos)
+		if curve.LoopCounter[bit] != 0 {
 			s.mul(&s.base)
 		}
 	}

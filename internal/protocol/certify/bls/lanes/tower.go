@@ -47,7 +47,8 @@ const xi = Count
 var shifts, everywhere = func() (shifts [degree]choice, everywhere [Count]choice) {
 	for k := range degree {
 		for lane := range degree {
-			if shifts[k][lane] = byte((lane - k + degree) % degree); lane < k {
+			shifts[k][lane] = byte((lane - k + degree) % degree)
+			if lane < k {
 				shifts[k][lane] += xi
 			}
 		}

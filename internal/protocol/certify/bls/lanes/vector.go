@@ -86,7 +86,8 @@ func (z *vector) store(elements []fp.Element) {
 		var e fp.Element
 		for i := range limbs {
 			word, shift := i*limbBits/64, i*limbBits%64
-			if e[word] |= v[i][lane] << shift; word+1 < fp.Limbs {
+			e[word] |= v[i][lane] << shift
+			if word+1 < fp.Limbs {
 				e[word+1] |= v[i][lane] >> (64 - shift)
 			}
 		}

@@ -10,6 +10,8 @@ import type { Certificate, Proof } from "./block_pb.js";
 import { file_calltree_v1_block } from "./block_pb.js";
 import type { StateEntry } from "./books_pb.js";
 import { file_calltree_v1_books } from "./books_pb.js";
+import type { ChangedBlock } from "./changes_pb.js";
+import { file_calltree_v1_changes } from "./changes_pb.js";
 import type { Placement, Signature, Validator } from "./consortium_pb.js";
 import { file_calltree_v1_consortium } from "./consortium_pb.js";
 import type { FateRequestSchema, FateResponseSchema } from "./fate_pb.js";
@@ -18,15 +20,27 @@ import type { HoldDetail, InspectionSchema } from "./inspect_pb.js";
 import { file_calltree_v1_inspect } from "./inspect_pb.js";
 import type { AnchorRequestSchema, AnchorResponseSchema } from "./receipt_pb.js";
 import { file_calltree_v1_receipt } from "./receipt_pb.js";
+<<<<<<< main
 import type { ShowRequestSchema, ShowResponseSchema } from "./witness_pb.js";
 import { file_calltree_v1_witness } from "./witness_pb.js";
+||||||| base
+=======
+import type { SurveyResponseSchema } from "./survey_pb.js";
+import { file_calltree_v1_survey } from "./survey_pb.js";
+>>>>>>> theirs
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file calltree/v1/api.proto.
  */
 export const file_calltree_v1_api: GenFile = /*@__PURE__*/
+<<<<<<< main
   fileDesc("ChVjYWxsdHJlZS92MS9hcGkucHJvdG8SC2NhbGx0cmVlLnYxIkEKDUhlYWx0aFJlcXVlc3QSHgoWaGlzdG9yeV9yZWFkX3dpdGhpbl9tcxgBIAEoDRIQCghwcm9wb3NhbBgCIAEoDCL1BAoOSGVhbHRoUmVzcG9uc2USDgoGbGVkZ2VyGAEgASgJEhEKCXZhbGlkYXRvchgCIAEoCRINCgVyZWFkeRgDIAEoCBIOCgZoZWlnaHQYBCABKAQSDQoFZXBvY2gYBSABKAQSDAoEc2VhdBgGIAEoBRIOCgZsZWFkZXIYByABKAUSEAoId2FybmluZ3MYCCADKAkSDwoHdGltZV9tcxgJIAEoAxIUCgxoaXN0b3J5X2Zyb20YCiABKAQSFQoNaGlzdG9yeV93aG9sZRgLIAEoCBIXCg9oaXN0b3J5X2NvcHlpbmcYDSABKAgSEQoJZGlza19mdWxsGAwgASgIEhMKC3NhdmVkX2Vwb2NoGA4gASgEEg8KB3N0YWxsZWQYDyABKAkSDwoHdmVyc2lvbhgQIAEoCRITCgt1bnJlYWNoYWJsZRgRIAMoCRIVCg1oaXN0b3J5X2xpbWl0GBIgASgDEhQKDGhpc3RvcnlfcmVhZBgTIAEoCBIQCghvYnNlcnZlchgeIAEoCBIpCglvYnNlcnZlcnMYHyADKAsyFi5jYWxsdHJlZS52MS5WYWxpZGF0b3ISEQoJYmVoaW5kX21zGCAgASgDEiUKBXNpdGVzGDwgAygLMhYuY2FsbHRyZWUudjEuUGxhY2VtZW50Eg4KBmZvcm1hdBgoIAEoDRIVCg1uZXdlc3RfZm9ybWF0GCkgASgNEg4KBmNsb3NlZBgyIAEoCBILCgNjdXQYMyABKAwSDgoGanVkZ2VkGEYgASgIEg0KBXVubWV0GFAgAygJEhIKCW5vX2JhY2t1cBiCASABKAgSEQoIdW5saW5rZWQYqgEgAygJIkoKEEhhbmRvdmVyc1JlcXVlc3QSDQoFZXBvY2gYASABKAQSEQoEY3V0cxgCIAEoDUgAiAEBEgsKA2N1dBgDIAEoDEIHCgVfY3V0cyJAChFIYW5kb3ZlcnNSZXNwb25zZRIrCgloYW5kb3ZlcnMYASADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZSKzAQoNU3VibWl0UmVxdWVzdBIgCgVpdGVtcxgBIAMoCzIRLmNhbGx0cmVlLnYxLkl0ZW0SDQoFZXBvY2gYAiABKAQSFQoNdW50aWxfYXBwbGllZBgDIAEoCBIPCgd3YWl0X21zGAQgASgNEhQKDHNoYXJlZF9wYXRocxgFIAEoCBIYChBhY2tub3dsZWRnZW1lbnRzGAYgASgIEgwKBGN1dHMYByABKA0SCwoDY3V0GAggASgMIlAKBEl0ZW0SCwoDdGFnGAEgASgEEg4KBGNhbGwYAiABKAxIABIPCgVxdWVyeRgDIAEoDEgAEhAKBmRlY3JlZRgEIAEoDEgAQggKBnNpZ25lZCL2AQoGVXBkYXRlEiYKCGV4Y2VycHRzGAEgAygLMhQuY2FsbHRyZWUudjEuRXhjZXJwdBImCghkZWNsaW5lcxgCIAMoCzIULmNhbGx0cmVlLnYxLkRlY2xpbmUSDgoGbGVhZGVyGAMgASgFEhUKDW5leHRfYmxvY2tfdXMYBCABKBESFAoMYmxvY2tfZ2FwX3VzGAUgASgNEhEKCXRha2VuX3RhZxgGIAEoBBIUCgx0YWtlbl91c19hZ28YByABKA0SNgoQYWNrbm93bGVkZ2VtZW50cxgIIAMoCzIcLmNhbGx0cmVlLnYxLkFja25vd2xlZGdlbWVudCJyCg9BY2tub3dsZWRnZW1lbnQSDgoGbGVkZ2VyGAEgASgJEi0KC2NlcnRpZmljYXRlGAIgASgLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSIAoEaGVhZBgDIAEoCzISLmNhbGx0cmVlLnYxLlByb29mIsIBCgdFeGNlcnB0EisKCWhhbmRvdmVycxgBIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEi0KC2NlcnRpZmljYXRlGAIgASgLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSIgoGcHJvb2ZzGAMgAygLMhIuY2FsbHRyZWUudjEuUHJvb2YSDgoGYW5jaG9yGAQgASgMEicKBnNoYXJlZBgFIAEoCzIXLmNhbGx0cmVlLnYxLlNoYXJlZFBhdGgiLQoKU2hhcmVkUGF0aBINCgVkZXB0aBgBIAEoDRIQCghzaWJsaW5ncxgCIAEoDCJhCgdEZWNsaW5lEgsKA3RhZxgBIAEoBBIMCgRjb2RlGAIgASgJEg4KBnJlYXNvbhgDIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgEIAEoDRITCgt0cnlfYW5vdGhlchgFIAEoCCJxCgZQZXJtaXQSDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRIOCgZzaWduZXIYBCABKAkSDgoGbWV0aG9kGAUgASgJEhIKCmV4cGlyZXNfbXMYBiABKAMiSQoMU2lnbmVkUGVybWl0Eg4KBnBlcm1pdBgBIAEoDBIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUizQIKDkhpc3RvcnlSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdBIjCgRmcm9tGAIgASgLMhUuY2FsbHRyZWUudjEuUG9zaXRpb24SDQoFZXBvY2gYAyABKAQSDwoHd2FpdF9tcxgEIAEoDRIQCghldmVyeW9uZRgFIAEoCBIMCgRtYXJrGAYgASgMEhQKDHNoYXJlZF9wYXRocxgHIAEoCBIqCgtjb3VudF91bnRpbBgIIAEoCzIVLmNhbGx0cmVlLnYxLlBvc2l0aW9uEhAKCGFzX3BhcnR5GAkgASgIEhQKDGNvdW50X2Jsb2NrcxgKIAEoCBISCgpwYWdlX2J5dGVzGAsgASgNEhMKC2xhc3RfaGVpZ2h0GAwgASgEEhgKEGNlcnRpZmllZF9oZWlnaHQYDSABKAQiKQoIUG9zaXRpb24SDgoGaGVpZ2h0GAEgASgEEg0KBWluZGV4GAIgASgNItgBCg9IaXN0b3J5UmVzcG9uc2USJgoIZXhjZXJwdHMYASADKAsyFC5jYWxsdHJlZS52MS5FeGNlcnB0EiMKBG5leHQYAiABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhIOCgZvbGRlc3QYAyABKAQSDQoFY291bnQYBCABKAQSDAoEbW9yZRgFIAEoCBIYCgxibG9ja19jb3VudHMYBiADKA1CAhAAEg0KBW1hcmtzGAcgAygMEiIKBGxhc3QYCCABKAsyFC5jYWxsdHJlZS52MS5FeGNlcnB0IvcBCg9Qb3N0aW5nc1JlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EiAKBGhlYWQYAiABKAsyEi5jYWxsdHJlZS52MS5Qcm9vZhITCgtoZWFkX2hlaWdodBgDIAEoBBIjCgRmcm9tGAQgASgLMhUuY2FsbHRyZWUudjEuUG9zaXRpb24SJAoFdW50aWwYBSABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhINCgVlcG9jaBgGIAEoBBIUCgxzaGFyZWRfcGF0aHMYByABKAgSEgoKcGFnZV9ieXRlcxgIIAEoDSJKChBQb3N0aW5nc1Jlc3BvbnNlEiYKCGV4Y2VycHRzGAEgAygLMhQuY2FsbHRyZWUudjEuRXhjZXJwdBIOCgZvbGRlc3QYAiABKAQiewoNTG9jYXRlUmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQSDgoGaGVpZ2h0GAIgASgEEhQKB3RpbWVfbXMYAyABKANIAIgBARINCgVlcG9jaBgEIAEoBEIKCghfdGltZV9tcyJICg5Mb2NhdGVSZXNwb25zZRImCghleGNlcnB0cxgBIAMoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQSDgoGb2xkZXN0GAIgASgEIjsKDkluc3BlY3RSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdCJMCg1Tb3VyY2VSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdBIQCghjb250cmFjdBgCIAEoCSIxCg5Tb3VyY2VSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgNEg4KBnNvdXJjZRgCIAEoCSJgCgxIb2xkc1JlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EgsKA2tleRgCIAEoCRIMCgRyb290GAMgASgJEgoKAmlkGAQgASgJIjcKDUhvbGRzUmVzcG9uc2USJgoFaG9sZHMYASADKAsyFy5jYWxsdHJlZS52MS5Ib2xkRGV0YWlsIjoKDUV4cG9ydFJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0IjoKDkV4cG9ydFJlc3BvbnNlEigKB2VudHJpZXMYASADKAsyFy5jYWxsdHJlZS52MS5TdGF0ZUVudHJ5MpYIChBWYWxpZGF0b3JTZXJ2aWNlEkYKBkhlYWx0aBIaLmNhbGx0cmVlLnYxLkhlYWx0aFJlcXVlc3QaGy5jYWxsdHJlZS52MS5IZWFsdGhSZXNwb25zZSIDkAIBEk8KCUhhbmRvdmVycxIdLmNhbGx0cmVlLnYxLkhhbmRvdmVyc1JlcXVlc3QaHi5jYWxsdHJlZS52MS5IYW5kb3ZlcnNSZXNwb25zZSIDkAIBEkYKBkFuY2hvchIaLmNhbGx0cmVlLnYxLkFuY2hvclJlcXVlc3QaGy5jYWxsdHJlZS52MS5BbmNob3JSZXNwb25zZSIDkAIBEkAKBEZhdGUSGC5jYWxsdHJlZS52MS5GYXRlUmVxdWVzdBoZLmNhbGx0cmVlLnYxLkZhdGVSZXNwb25zZSIDkAIBEkAKBFNob3cSGC5jYWxsdHJlZS52MS5TaG93UmVxdWVzdBoZLmNhbGx0cmVlLnYxLlNob3dSZXNwb25zZSIDkAICEjkKBlN1Ym1pdBIaLmNhbGx0cmVlLnYxLlN1Ym1pdFJlcXVlc3QaEy5jYWxsdHJlZS52MS5VcGRhdGUSPgoHU2Vzc2lvbhIaLmNhbGx0cmVlLnYxLlN1Ym1pdFJlcXVlc3QaEy5jYWxsdHJlZS52MS5VcGRhdGUoATABEkQKB0hpc3RvcnkSGy5jYWxsdHJlZS52MS5IaXN0b3J5UmVxdWVzdBocLmNhbGx0cmVlLnYxLkhpc3RvcnlSZXNwb25zZRJFCgZGb2xsb3cSGy5jYWxsdHJlZS52MS5IaXN0b3J5UmVxdWVzdBocLmNhbGx0cmVlLnYxLkhpc3RvcnlSZXNwb25zZTABEkcKCFBvc3RpbmdzEhwuY2FsbHRyZWUudjEuUG9zdGluZ3NSZXF1ZXN0Gh0uY2FsbHRyZWUudjEuUG9zdGluZ3NSZXNwb25zZRJBCgZMb2NhdGUSGi5jYWxsdHJlZS52MS5Mb2NhdGVSZXF1ZXN0GhsuY2FsbHRyZWUudjEuTG9jYXRlUmVzcG9uc2USPwoHSW5zcGVjdBIbLmNhbGx0cmVlLnYxLkluc3BlY3RSZXF1ZXN0GhcuY2FsbHRyZWUudjEuSW5zcGVjdGlvbhJBCgZTb3VyY2USGi5jYWxsdHJlZS52MS5Tb3VyY2VSZXF1ZXN0GhsuY2FsbHRyZWUudjEuU291cmNlUmVzcG9uc2USQAoFSG9sZHMSGS5jYWxsdHJlZS52MS5Ib2xkc1JlcXVlc3QaGi5jYWxsdHJlZS52MS5Ib2xkc1Jlc3BvbnNlMAESQwoGRXhwb3J0EhouY2FsbHRyZWUudjEuRXhwb3J0UmVxdWVzdBobLmNhbGx0cmVlLnYxLkV4cG9ydFJlc3BvbnNlMAFCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_block, file_calltree_v1_books, file_calltree_v1_consortium, file_calltree_v1_fate, file_calltree_v1_inspect, file_calltree_v1_receipt, file_calltree_v1_witness]);
+||||||| base
+  fileDesc("ChVjYWxsdHJlZS92MS9hcGkucHJvdG8SC2NhbGx0cmVlLnYxIi8KDUhlYWx0aFJlcXVlc3QSHgoWaGlzdG9yeV9yZWFkX3dpdGhpbl9tcxgBIAEoDSKiBAoOSGVhbHRoUmVzcG9uc2USDgoGbGVkZ2VyGAEgASgJEhEKCXZhbGlkYXRvchgCIAEoCRINCgVyZWFkeRgDIAEoCBIOCgZoZWlnaHQYBCABKAQSDQoFZXBvY2gYBSABKAQSDAoEc2VhdBgGIAEoBRIOCgZsZWFkZXIYByABKAUSEAoId2FybmluZ3MYCCADKAkSDwoHdGltZV9tcxgJIAEoAxIUCgxoaXN0b3J5X2Zyb20YCiABKAQSFQoNaGlzdG9yeV93aG9sZRgLIAEoCBIXCg9oaXN0b3J5X2NvcHlpbmcYDSABKAgSEQoJZGlza19mdWxsGAwgASgIEhMKC3NhdmVkX2Vwb2NoGA4gASgEEg8KB3N0YWxsZWQYDyABKAkSDwoHdmVyc2lvbhgQIAEoCRITCgt1bnJlYWNoYWJsZRgRIAMoCRIVCg1oaXN0b3J5X2xpbWl0GBIgASgDEhQKDGhpc3RvcnlfcmVhZBgTIAEoCBIQCghvYnNlcnZlchgeIAEoCBIpCglvYnNlcnZlcnMYHyADKAsyFi5jYWxsdHJlZS52MS5WYWxpZGF0b3ISEQoJYmVoaW5kX21zGCAgASgDEiUKBXNpdGVzGDwgAygLMhYuY2FsbHRyZWUudjEuUGxhY2VtZW50Eg4KBmZvcm1hdBgoIAEoDRIVCg1uZXdlc3RfZm9ybWF0GCkgASgNEg4KBmNsb3NlZBgyIAEoCCI9ChBIYW5kb3ZlcnNSZXF1ZXN0Eg0KBWVwb2NoGAEgASgEEhEKBGN1dHMYAiABKA1IAIgBAUIHCgVfY3V0cyJAChFIYW5kb3ZlcnNSZXNwb25zZRIrCgloYW5kb3ZlcnMYASADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZSKmAQoNU3VibWl0UmVxdWVzdBIgCgVpdGVtcxgBIAMoCzIRLmNhbGx0cmVlLnYxLkl0ZW0SDQoFZXBvY2gYAiABKAQSFQoNdW50aWxfYXBwbGllZBgDIAEoCBIPCgd3YWl0X21zGAQgASgNEhQKDHNoYXJlZF9wYXRocxgFIAEoCBIYChBhY2tub3dsZWRnZW1lbnRzGAYgASgIEgwKBGN1dHMYByABKA0iUAoESXRlbRILCgN0YWcYASABKAQSDgoEY2FsbBgCIAEoDEgAEg8KBXF1ZXJ5GAMgASgMSAASEAoGZGVjcmVlGAQgASgMSABCCAoGc2lnbmVkIvYBCgZVcGRhdGUSJgoIZXhjZXJwdHMYASADKAsyFC5jYWxsdHJlZS52MS5FeGNlcnB0EiYKCGRlY2xpbmVzGAIgAygLMhQuY2FsbHRyZWUudjEuRGVjbGluZRIOCgZsZWFkZXIYAyABKAUSFQoNbmV4dF9ibG9ja191cxgEIAEoERIUCgxibG9ja19nYXBfdXMYBSABKA0SEQoJdGFrZW5fdGFnGAYgASgEEhQKDHRha2VuX3VzX2FnbxgHIAEoDRI2ChBhY2tub3dsZWRnZW1lbnRzGAggAygLMhwuY2FsbHRyZWUudjEuQWNrbm93bGVkZ2VtZW50InIKD0Fja25vd2xlZGdlbWVudBIOCgZsZWRnZXIYASABKAkSLQoLY2VydGlmaWNhdGUYAiABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIgCgRoZWFkGAMgASgLMhIuY2FsbHRyZWUudjEuUHJvb2YiwgEKB0V4Y2VycHQSKwoJaGFuZG92ZXJzGAEgAygLMhguY2FsbHRyZWUudjEuQ2VydGlmaWNhdGUSLQoLY2VydGlmaWNhdGUYAiABKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIiCgZwcm9vZnMYAyADKAsyEi5jYWxsdHJlZS52MS5Qcm9vZhIOCgZhbmNob3IYBCABKAwSJwoGc2hhcmVkGAUgASgLMhcuY2FsbHRyZWUudjEuU2hhcmVkUGF0aCItCgpTaGFyZWRQYXRoEg0KBWRlcHRoGAEgASgNEhAKCHNpYmxpbmdzGAIgASgMImEKB0RlY2xpbmUSCwoDdGFnGAEgASgEEgwKBGNvZGUYAiABKAkSDgoGcmVhc29uGAMgASgJEhYKDnJldHJ5X2FmdGVyX21zGAQgASgNEhMKC3RyeV9hbm90aGVyGAUgASgIInEKBlBlcm1pdBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbGVkZ2VyGAMgASgJEg4KBnNpZ25lchgEIAEoCRIOCgZtZXRob2QYBSABKAkSEgoKZXhwaXJlc19tcxgGIAEoAyJJCgxTaWduZWRQZXJtaXQSDgoGcGVybWl0GAEgASgMEikKCXNpZ25hdHVyZRgCIAEoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZSKzAgoOSGlzdG9yeVJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EiMKBGZyb20YAiABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhINCgVlcG9jaBgDIAEoBBIPCgd3YWl0X21zGAQgASgNEhAKCGV2ZXJ5b25lGAUgASgIEgwKBG1hcmsYBiABKAwSFAoMc2hhcmVkX3BhdGhzGAcgASgIEioKC2NvdW50X3VudGlsGAggASgLMhUuY2FsbHRyZWUudjEuUG9zaXRpb24SEAoIYXNfcGFydHkYCSABKAgSFAoMY291bnRfYmxvY2tzGAogASgIEhIKCnBhZ2VfYnl0ZXMYCyABKA0SEwoLbGFzdF9oZWlnaHQYDCABKAQiKQoIUG9zaXRpb24SDgoGaGVpZ2h0GAEgASgEEg0KBWluZGV4GAIgASgNIrQBCg9IaXN0b3J5UmVzcG9uc2USJgoIZXhjZXJwdHMYASADKAsyFC5jYWxsdHJlZS52MS5FeGNlcnB0EiMKBG5leHQYAiABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhIOCgZvbGRlc3QYAyABKAQSDQoFY291bnQYBCABKAQSDAoEbW9yZRgFIAEoCBIYCgxibG9ja19jb3VudHMYBiADKA1CAhAAEg0KBW1hcmtzGAcgAygMIvcBCg9Qb3N0aW5nc1JlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EiAKBGhlYWQYAiABKAsyEi5jYWxsdHJlZS52MS5Qcm9vZhITCgtoZWFkX2hlaWdodBgDIAEoBBIjCgRmcm9tGAQgASgLMhUuY2FsbHRyZWUudjEuUG9zaXRpb24SJAoFdW50aWwYBSABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhINCgVlcG9jaBgGIAEoBBIUCgxzaGFyZWRfcGF0aHMYByABKAgSEgoKcGFnZV9ieXRlcxgIIAEoDSJKChBQb3N0aW5nc1Jlc3BvbnNlEiYKCGV4Y2VycHRzGAEgAygLMhQuY2FsbHRyZWUudjEuRXhjZXJwdBIOCgZvbGRlc3QYAiABKAQiewoNTG9jYXRlUmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQSDgoGaGVpZ2h0GAIgASgEEhQKB3RpbWVfbXMYAyABKANIAIgBARINCgVlcG9jaBgEIAEoBEIKCghfdGltZV9tcyJICg5Mb2NhdGVSZXNwb25zZRImCghleGNlcnB0cxgBIAMoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQSDgoGb2xkZXN0GAIgASgEIjsKDkluc3BlY3RSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdCJMCg1Tb3VyY2VSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdBIQCghjb250cmFjdBgCIAEoCSIxCg5Tb3VyY2VSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgNEg4KBnNvdXJjZRgCIAEoCSJgCgxIb2xkc1JlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EgsKA2tleRgCIAEoCRIMCgRyb290GAMgASgJEgoKAmlkGAQgASgJIjcKDUhvbGRzUmVzcG9uc2USJgoFaG9sZHMYASADKAsyFy5jYWxsdHJlZS52MS5Ib2xkRGV0YWlsIjoKDUV4cG9ydFJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0IjoKDkV4cG9ydFJlc3BvbnNlEigKB2VudHJpZXMYASADKAsyFy5jYWxsdHJlZS52MS5TdGF0ZUVudHJ5MtQHChBWYWxpZGF0b3JTZXJ2aWNlEkYKBkhlYWx0aBIaLmNhbGx0cmVlLnYxLkhlYWx0aFJlcXVlc3QaGy5jYWxsdHJlZS52MS5IZWFsdGhSZXNwb25zZSIDkAIBEk8KCUhhbmRvdmVycxIdLmNhbGx0cmVlLnYxLkhhbmRvdmVyc1JlcXVlc3QaHi5jYWxsdHJlZS52MS5IYW5kb3ZlcnNSZXNwb25zZSIDkAIBEkYKBkFuY2hvchIaLmNhbGx0cmVlLnYxLkFuY2hvclJlcXVlc3QaGy5jYWxsdHJlZS52MS5BbmNob3JSZXNwb25zZSIDkAIBEkAKBEZhdGUSGC5jYWxsdHJlZS52MS5GYXRlUmVxdWVzdBoZLmNhbGx0cmVlLnYxLkZhdGVSZXNwb25zZSIDkAIBEjkKBlN1Ym1pdBIaLmNhbGx0cmVlLnYxLlN1Ym1pdFJlcXVlc3QaEy5jYWxsdHJlZS52MS5VcGRhdGUSPgoHU2Vzc2lvbhIaLmNhbGx0cmVlLnYxLlN1Ym1pdFJlcXVlc3QaEy5jYWxsdHJlZS52MS5VcGRhdGUoATABEkQKB0hpc3RvcnkSGy5jYWxsdHJlZS52MS5IaXN0b3J5UmVxdWVzdBocLmNhbGx0cmVlLnYxLkhpc3RvcnlSZXNwb25zZRJFCgZGb2xsb3cSGy5jYWxsdHJlZS52MS5IaXN0b3J5UmVxdWVzdBocLmNhbGx0cmVlLnYxLkhpc3RvcnlSZXNwb25zZTABEkcKCFBvc3RpbmdzEhwuY2FsbHRyZWUudjEuUG9zdGluZ3NSZXF1ZXN0Gh0uY2FsbHRyZWUudjEuUG9zdGluZ3NSZXNwb25zZRJBCgZMb2NhdGUSGi5jYWxsdHJlZS52MS5Mb2NhdGVSZXF1ZXN0GhsuY2FsbHRyZWUudjEuTG9jYXRlUmVzcG9uc2USPwoHSW5zcGVjdBIbLmNhbGx0cmVlLnYxLkluc3BlY3RSZXF1ZXN0GhcuY2FsbHRyZWUudjEuSW5zcGVjdGlvbhJBCgZTb3VyY2USGi5jYWxsdHJlZS52MS5Tb3VyY2VSZXF1ZXN0GhsuY2FsbHRyZWUudjEuU291cmNlUmVzcG9uc2USQAoFSG9sZHMSGS5jYWxsdHJlZS52MS5Ib2xkc1JlcXVlc3QaGi5jYWxsdHJlZS52MS5Ib2xkc1Jlc3BvbnNlMAESQwoGRXhwb3J0EhouY2FsbHRyZWUudjEuRXhwb3J0UmVxdWVzdBobLmNhbGx0cmVlLnYxLkV4cG9ydFJlc3BvbnNlMAFCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_block, file_calltree_v1_books, file_calltree_v1_consortium, file_calltree_v1_fate, file_calltree_v1_inspect, file_calltree_v1_receipt]);
+=======
+  fileDesc("ChVjYWxsdHJlZS92MS9hcGkucHJvdG8SC2NhbGx0cmVlLnYxIi8KDUhlYWx0aFJlcXVlc3QSHgoWaGlzdG9yeV9yZWFkX3dpdGhpbl9tcxgBIAEoDSLoBAoOSGVhbHRoUmVzcG9uc2USDgoGbGVkZ2VyGAEgASgJEhEKCXZhbGlkYXRvchgCIAEoCRINCgVyZWFkeRgDIAEoCBIOCgZoZWlnaHQYBCABKAQSDQoFZXBvY2gYBSABKAQSDAoEc2VhdBgGIAEoBRIOCgZsZWFkZXIYByABKAUSFAoMbGVhZGVyX2NhdXNlGEYgASgNEhcKD2xlYWRlcl9yZWFjaF9tcxhHIAEoDRIVCg1hc2lkZV9zZWNvbmRzGEggASgNEhAKCHdhcm5pbmdzGAggAygJEg8KB3RpbWVfbXMYCSABKAMSFAoMaGlzdG9yeV9mcm9tGAogASgEEhUKDWhpc3Rvcnlfd2hvbGUYCyABKAgSFwoPaGlzdG9yeV9jb3B5aW5nGA0gASgIEhEKCWRpc2tfZnVsbBgMIAEoCBITCgtzYXZlZF9lcG9jaBgOIAEoBBIPCgdzdGFsbGVkGA8gASgJEg8KB3ZlcnNpb24YECABKAkSEwoLdW5yZWFjaGFibGUYESADKAkSFQoNaGlzdG9yeV9saW1pdBgSIAEoAxIUCgxoaXN0b3J5X3JlYWQYEyABKAgSEAoIb2JzZXJ2ZXIYHiABKAgSKQoJb2JzZXJ2ZXJzGB8gAygLMhYuY2FsbHRyZWUudjEuVmFsaWRhdG9yEhEKCWJlaGluZF9tcxggIAEoAxIlCgVzaXRlcxg8IAMoCzIWLmNhbGx0cmVlLnYxLlBsYWNlbWVudBIOCgZmb3JtYXQYKCABKA0SFQoNbmV3ZXN0X2Zvcm1hdBgpIAEoDRIOCgZjbG9zZWQYMiABKAgiTQoQSGFuZG92ZXJzUmVxdWVzdBINCgVlcG9jaBgBIAEoBBIRCgRjdXRzGAIgASgNSACIAQESDgoGYnJhbmNoGBAgASgGQgcKBV9jdXRzIkAKEUhhbmRvdmVyc1Jlc3BvbnNlEisKCWhhbmRvdmVycxgBIAMoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlIqgBCg1TdWJtaXRSZXF1ZXN0EiAKBWl0ZW1zGAEgAygLMhEuY2FsbHRyZWUudjEuSXRlbRINCgVlcG9jaBgCIAEoBBIVCg11bnRpbF9hcHBsaWVkGAMgASgIEg8KB3dhaXRfbXMYBCABKA0SFAoMc2hhcmVkX3BhdGhzGAUgASgIEhgKEGFja25vd2xlZGdlbWVudHMYBiABKAgSDgoGYnJhbmNoGAcgASgGIlAKBEl0ZW0SCwoDdGFnGAEgASgEEg4KBGNhbGwYAiABKAxIABIPCgVxdWVyeRgDIAEoDEgAEhAKBmRlY3JlZRgEIAEoDEgAQggKBnNpZ25lZCKMAgoGVXBkYXRlEiYKCGV4Y2VycHRzGAEgAygLMhQuY2FsbHRyZWUudjEuRXhjZXJwdBImCghkZWNsaW5lcxgCIAMoCzIULmNhbGx0cmVlLnYxLkRlY2xpbmUSDgoGbGVhZGVyGAMgASgFEhUKDW5leHRfYmxvY2tfdXMYBCABKBESFAoMYmxvY2tfZ2FwX3VzGAUgASgNEhEKCXRha2VuX3RhZxgGIAEoBBIUCgx0YWtlbl91c19hZ28YByABKA0SNgoQYWNrbm93bGVkZ2VtZW50cxgIIAMoCzIcLmNhbGx0cmVlLnYxLkFja25vd2xlZGdlbWVudBIUCgxibG9ja19hZ2VfbXMYFCABKA0icgoPQWNrbm93bGVkZ2VtZW50Eg4KBmxlZGdlchgBIAEoCRItCgtjZXJ0aWZpY2F0ZRgCIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiAKBGhlYWQYAyABKAsyEi5jYWxsdHJlZS52MS5Qcm9vZiLCAQoHRXhjZXJwdBIrCgloYW5kb3ZlcnMYASADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRItCgtjZXJ0aWZpY2F0ZRgCIAEoCzIYLmNhbGx0cmVlLnYxLkNlcnRpZmljYXRlEiIKBnByb29mcxgDIAMoCzISLmNhbGx0cmVlLnYxLlByb29mEg4KBmFuY2hvchgEIAEoDBInCgZzaGFyZWQYBSABKAsyFy5jYWxsdHJlZS52MS5TaGFyZWRQYXRoIi0KClNoYXJlZFBhdGgSDQoFZGVwdGgYASABKA0SEAoIc2libGluZ3MYAiABKAwidwoHRGVjbGluZRILCgN0YWcYASABKAQSDAoEY29kZRgCIAEoCRIOCgZyZWFzb24YAyABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBCABKA0SEwoLdHJ5X2Fub3RoZXIYBSABKAgSFAoMb3V0X29mX3Njb3BlGBAgASgIInEKBlBlcm1pdBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbGVkZ2VyGAMgASgJEg4KBnNpZ25lchgEIAEoCRIOCgZtZXRob2QYBSABKAkSEgoKZXhwaXJlc19tcxgGIAEoAyJJCgxTaWduZWRQZXJtaXQSDgoGcGVybWl0GAEgASgMEikKCXNpZ25hdHVyZRgCIAEoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZSLEAgoOSGlzdG9yeVJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EiMKBGZyb20YAiABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhINCgVlcG9jaBgDIAEoBBIPCgd3YWl0X21zGAQgASgNEhAKCGV2ZXJ5b25lGAUgASgIEgwKBG1hcmsYBiABKAwSFAoMc2hhcmVkX3BhdGhzGAcgASgIEioKC2NvdW50X3VudGlsGAggASgLMhUuY2FsbHRyZWUudjEuUG9zaXRpb24SEAoIYXNfcGFydHkYCSABKAgSFAoMY291bnRfYmxvY2tzGAogASgIEhIKCnBhZ2VfYnl0ZXMYCyABKA0SEwoLbGFzdF9oZWlnaHQYDCABKAQSDwoHZmlyaW5ncxg8IAEoCCIpCghQb3NpdGlvbhIOCgZoZWlnaHQYASABKAQSDQoFaW5kZXgYAiABKA0itAEKD0hpc3RvcnlSZXNwb25zZRImCghleGNlcnB0cxgBIAMoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQSIwoEbmV4dBgCIAEoCzIVLmNhbGx0cmVlLnYxLlBvc2l0aW9uEg4KBm9sZGVzdBgDIAEoBBINCgVjb3VudBgEIAEoBBIMCgRtb3JlGAUgASgIEhgKDGJsb2NrX2NvdW50cxgGIAMoDUICEAASDQoFbWFya3MYByADKAwi9wEKD1Bvc3RpbmdzUmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQSIAoEaGVhZBgCIAEoCzISLmNhbGx0cmVlLnYxLlByb29mEhMKC2hlYWRfaGVpZ2h0GAMgASgEEiMKBGZyb20YBCABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhIkCgV1bnRpbBgFIAEoCzIVLmNhbGx0cmVlLnYxLlBvc2l0aW9uEg0KBWVwb2NoGAYgASgEEhQKDHNoYXJlZF9wYXRocxgHIAEoCBISCgpwYWdlX2J5dGVzGAggASgNIkoKEFBvc3RpbmdzUmVzcG9uc2USJgoIZXhjZXJwdHMYASADKAsyFC5jYWxsdHJlZS52MS5FeGNlcnB0Eg4KBm9sZGVzdBgCIAEoBCLeAQoOQ2hhbmdlc1JlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EiMKBGZyb20YAiABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhIMCgRtYXJrGAMgASgMEg8KB3dhaXRfbXMYBCABKA0SEgoKcGFnZV9ieXRlcxgFIAEoDRIrCgxkaWdlc3RfdW50aWwYBiABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhILCgNrZXkYByABKAkSDwoHc3RyZWFtcxgIIAEoCCJzCg9DaGFuZ2VzUmVzcG9uc2USDAoEcGFnZRgBIAEoDBIOCgZkaWdlc3QYAiABKAwSDgoGb2xkZXN0GAMgASgEEiMKBG5leHQYBCABKAsyFS5jYWxsdHJlZS52MS5Qb3NpdGlvbhINCgVsZWFkcxgFIAEoCCJrCgpDaGFuZ2VQYWdlEikKBmJsb2NrcxgBIAMoCzIZLmNhbGx0cmVlLnYxLkNoYW5nZWRCbG9jaxIjCgRuZXh0GAIgASgLMhUuY2FsbHRyZWUudjEuUG9zaXRpb24SDQoFcnVsZXMYAyABKAwiewoNTG9jYXRlUmVxdWVzdBIpCgZwZXJtaXQYASABKAsyGS5jYWxsdHJlZS52MS5TaWduZWRQZXJtaXQSDgoGaGVpZ2h0GAIgASgEEhQKB3RpbWVfbXMYAyABKANIAIgBARINCgVlcG9jaBgEIAEoBEIKCghfdGltZV9tcyJICg5Mb2NhdGVSZXNwb25zZRImCghleGNlcnB0cxgBIAMoCzIULmNhbGx0cmVlLnYxLkV4Y2VycHQSDgoGb2xkZXN0GAIgASgEIjsKDkluc3BlY3RSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdCJMCg1Tb3VyY2VSZXF1ZXN0EikKBnBlcm1pdBgBIAEoCzIZLmNhbGx0cmVlLnYxLlNpZ25lZFBlcm1pdBIQCghjb250cmFjdBgCIAEoCSIxCg5Tb3VyY2VSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgNEg4KBnNvdXJjZRgCIAEoCSJgCgxIb2xkc1JlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EgsKA2tleRgCIAEoCRIMCgRyb290GAMgASgJEgoKAmlkGAQgASgJIjcKDUhvbGRzUmVzcG9uc2USJgoFaG9sZHMYASADKAsyFy5jYWxsdHJlZS52MS5Ib2xkRGV0YWlsIjoKDUV4cG9ydFJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0IjoKDkV4cG9ydFJlc3BvbnNlEigKB2VudHJpZXMYASADKAsyFy5jYWxsdHJlZS52MS5TdGF0ZUVudHJ5IkwKDVN1cnZleVJlcXVlc3QSKQoGcGVybWl0GAEgASgLMhkuY2FsbHRyZWUudjEuU2lnbmVkUGVybWl0EhAKCGNvbnRyYWN0GAIgASgJMt0IChBWYWxpZGF0b3JTZXJ2aWNlEkYKBkhlYWx0aBIaLmNhbGx0cmVlLnYxLkhlYWx0aFJlcXVlc3QaGy5jYWxsdHJlZS52MS5IZWFsdGhSZXNwb25zZSIDkAIBEk8KCUhhbmRvdmVycxIdLmNhbGx0cmVlLnYxLkhhbmRvdmVyc1JlcXVlc3QaHi5jYWxsdHJlZS52MS5IYW5kb3ZlcnNSZXNwb25zZSIDkAIBEkYKBkFuY2hvchIaLmNhbGx0cmVlLnYxLkFuY2hvclJlcXVlc3QaGy5jYWxsdHJlZS52MS5BbmNob3JSZXNwb25zZSIDkAIBEkAKBEZhdGUSGC5jYWxsdHJlZS52MS5GYXRlUmVxdWVzdBoZLmNhbGx0cmVlLnYxLkZhdGVSZXNwb25zZSIDkAIBEjkKBlN1Ym1pdBIaLmNhbGx0cmVlLnYxLlN1Ym1pdFJlcXVlc3QaEy5jYWxsdHJlZS52MS5VcGRhdGUSPgoHU2Vzc2lvbhIaLmNhbGx0cmVlLnYxLlN1Ym1pdFJlcXVlc3QaEy5jYWxsdHJlZS52MS5VcGRhdGUoATABEkQKB0hpc3RvcnkSGy5jYWxsdHJlZS52MS5IaXN0b3J5UmVxdWVzdBocLmNhbGx0cmVlLnYxLkhpc3RvcnlSZXNwb25zZRJFCgZGb2xsb3cSGy5jYWxsdHJlZS52MS5IaXN0b3J5UmVxdWVzdBocLmNhbGx0cmVlLnYxLkhpc3RvcnlSZXNwb25zZTABEkcKCFBvc3RpbmdzEhwuY2FsbHRyZWUudjEuUG9zdGluZ3NSZXF1ZXN0Gh0uY2FsbHRyZWUudjEuUG9zdGluZ3NSZXNwb25zZRJECgdDaGFuZ2VzEhsuY2FsbHRyZWUudjEuQ2hhbmdlc1JlcXVlc3QaHC5jYWxsdHJlZS52MS5DaGFuZ2VzUmVzcG9uc2USQQoGTG9jYXRlEhouY2FsbHRyZWUudjEuTG9jYXRlUmVxdWVzdBobLmNhbGx0cmVlLnYxLkxvY2F0ZVJlc3BvbnNlEj8KB0luc3BlY3QSGy5jYWxsdHJlZS52MS5JbnNwZWN0UmVxdWVzdBoXLmNhbGx0cmVlLnYxLkluc3BlY3Rpb24SQQoGU291cmNlEhouY2FsbHRyZWUudjEuU291cmNlUmVxdWVzdBobLmNhbGx0cmVlLnYxLlNvdXJjZVJlc3BvbnNlEkAKBUhvbGRzEhkuY2FsbHRyZWUudjEuSG9sZHNSZXF1ZXN0GhouY2FsbHRyZWUudjEuSG9sZHNSZXNwb25zZTABEkMKBkV4cG9ydBIaLmNhbGx0cmVlLnYxLkV4cG9ydFJlcXVlc3QaGy5jYWxsdHJlZS52MS5FeHBvcnRSZXNwb25zZTABEkEKBlN1cnZleRIaLmNhbGx0cmVlLnYxLlN1cnZleVJlcXVlc3QaGy5jYWxsdHJlZS52MS5TdXJ2ZXlSZXNwb25zZUIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_block, file_calltree_v1_books, file_calltree_v1_changes, file_calltree_v1_consortium, file_calltree_v1_fate, file_calltree_v1_inspect, file_calltree_v1_receipt, file_calltree_v1_survey]);
+>>>>>>> theirs
 
 /**
  * @generated from message calltree.v1.HealthRequest
@@ -99,6 +113,28 @@ export type HealthResponse = Message<"calltree.v1.HealthResponse"> & {
    * @generated from field: int32 leader = 7;
    */
   leader: number;
+
+  /**
+   * Why that seat leads: 0 not known; the last leader 1 failed, 2 found itself slow, or 3 was stopped or told to step down; or this
+   * one 4 is better placed, 5 has the first seat, or 6 shares its host with fewer leaders.
+   *
+   * @generated from field: uint32 leader_cause = 70;
+   */
+  leaderCause: number;
+
+  /**
+   * The mean round trip between the leader and its nearest quorum, or 0 if that is not known.
+   *
+   * @generated from field: uint32 leader_reach_ms = 71;
+   */
+  leaderReachMs: number;
+
+  /**
+   * How much longer this validator's operator keeps it from leading.
+   *
+   * @generated from field: uint32 aside_seconds = 72;
+   */
+  asideSeconds: number;
 
   /**
    * What this validator finds wrong, in sentences for an operator.
@@ -293,11 +329,20 @@ export type HandoversRequest = Message<"calltree.v1.HandoversRequest"> & {
   cuts?: number | undefined;
 
   /**
+<<<<<<< main
    * That cut's digest. If the ledger has entered a rival, the reply goes back as far as that one did.
    *
    * @generated from field: bytes cut = 3;
    */
   cut: Uint8Array;
+||||||| base
+=======
+   * The branch of that epoch. If the ledger has never been on it, the reply goes back as far as any cut did.
+   *
+   * @generated from field: fixed64 branch = 16;
+   */
+  branch: bigint;
+>>>>>>> theirs
 };
 
 /**
@@ -371,10 +416,17 @@ export type SubmitRequest = Message<"calltree.v1.SubmitRequest"> & {
   acknowledgements: boolean;
 
   /**
+<<<<<<< main
    * The number of the ledger's latest cut that the client has accepted. The request fails if the ledger's latest is another.
+||||||| base
+   * The number of the ledger's latest cut that the client has accepted. The request fails if there is a later one.
+=======
+   * The branch of that epoch. The request fails unless the ledger is on it, which shows that the client has accepted its latest cut.
+>>>>>>> theirs
    *
-   * @generated from field: uint32 cuts = 7;
+   * @generated from field: fixed64 branch = 7;
    */
+<<<<<<< main
   cuts: number;
 
   /**
@@ -383,6 +435,11 @@ export type SubmitRequest = Message<"calltree.v1.SubmitRequest"> & {
    * @generated from field: bytes cut = 8;
    */
   cut: Uint8Array;
+||||||| base
+  cuts: number;
+=======
+  branch: bigint;
+>>>>>>> theirs
 };
 
 /**
@@ -488,6 +545,14 @@ export type Update = Message<"calltree.v1.Update"> & {
    * @generated from field: repeated calltree.v1.Acknowledgement acknowledgements = 8;
    */
   acknowledgements: Acknowledgement[];
+
+  /**
+   * In a session: how long ago this validator last had a certified block. While requests wait, over two seconds means that the
+   * ledger has stopped, and that new calls are better kept back.
+   *
+   * @generated from field: uint32 block_age_ms = 20;
+   */
+  blockAgeMs: number;
 };
 
 /**
@@ -635,6 +700,13 @@ export type Decline = Message<"calltree.v1.Decline"> & {
    * @generated from field: bool try_another = 5;
    */
   tryAnother: boolean;
+
+  /**
+   * For unauthorized: a delegate's key is known, and does not cover the call. A key's scope never changes.
+   *
+   * @generated from field: bool out_of_scope = 16;
+   */
+  outOfScope: boolean;
 };
 
 /**
@@ -802,11 +874,20 @@ export type HistoryRequest = Message<"calltree.v1.HistoryRequest"> & {
   lastHeight: bigint;
 
   /**
+<<<<<<< main
    * If set, the client has a certificate for this height, and a page of entries that goes further shows its last block.
    *
    * @generated from field: uint64 certified_height = 13;
    */
   certifiedHeight: bigint;
+||||||| base
+=======
+   * Include the outcomes of timers' firings, which not every client can read.
+   *
+   * @generated from field: bool firings = 60;
+   */
+  firings: boolean;
+>>>>>>> theirs
 };
 
 /**
@@ -993,6 +1074,150 @@ export const PostingsResponseSchema: GenMessage<PostingsResponse> = /*@__PURE__*
   messageDesc(file_calltree_v1_api, 17);
 
 /**
+ * @generated from message calltree.v1.ChangesRequest
+ */
+export type ChangesRequest = Message<"calltree.v1.ChangesRequest"> & {
+  /**
+   * @generated from field: calltree.v1.SignedPermit permit = 1;
+   */
+  permit?: SignedPermit | undefined;
+
+  /**
+   * An index counts the pieces of a block's changes, and not its leaves.
+   *
+   * @generated from field: calltree.v1.Position from = 2;
+   */
+  from?: Position | undefined;
+
+  /**
+   * As in HistoryRequest.
+   *
+   * @generated from field: bytes mark = 3;
+   */
+  mark: Uint8Array;
+
+  /**
+   * @generated from field: uint32 wait_ms = 4;
+   */
+  waitMs: number;
+
+  /**
+   * @generated from field: uint32 page_bytes = 5;
+   */
+  pageBytes: number;
+
+  /**
+   * If set, the validator waits until it has every block before this position, and gives only the digest of the page that ends there.
+   *
+   * @generated from field: calltree.v1.Position digest_until = 6;
+   */
+  digestUntil?: Position | undefined;
+
+  /**
+   * If set, only the changes to the record contract/rest are wanted.
+   *
+   * @generated from field: string key = 7;
+   */
+  key: string;
+
+  /**
+   * Every block is wanted, with the counts of its streams.
+   *
+   * @generated from field: bool streams = 8;
+   */
+  streams: boolean;
+};
+
+/**
+ * Describes the message calltree.v1.ChangesRequest.
+ * Use `create(ChangesRequestSchema)` to create a new message.
+ */
+export const ChangesRequestSchema: GenMessage<ChangesRequest> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 18);
+
+/**
+ * @generated from message calltree.v1.ChangesResponse
+ */
+export type ChangesResponse = Message<"calltree.v1.ChangesResponse"> & {
+  /**
+   * An encoded ChangePage, or empty if the wait brought no block.
+   *
+   * @generated from field: bytes page = 1;
+   */
+  page: Uint8Array;
+
+  /**
+   * Instead, for digest_until: its SHA-256.
+   *
+   * @generated from field: bytes digest = 2;
+   */
+  digest: Uint8Array;
+
+  /**
+   * The oldest height whose changes this validator has. It is set only if the request was for an older one.
+   *
+   * @generated from field: uint64 oldest = 3;
+   */
+  oldest: bigint;
+
+  /**
+   * As in the page, so that others can be asked about that before it is decoded.
+   *
+   * @generated from field: calltree.v1.Position next = 4;
+   */
+  next?: Position | undefined;
+
+  /**
+   * This validator is the leader, so others are better asked.
+   *
+   * @generated from field: bool leads = 5;
+   */
+  leads: boolean;
+};
+
+/**
+ * Describes the message calltree.v1.ChangesResponse.
+ * Use `create(ChangesResponseSchema)` to create a new message.
+ */
+export const ChangesResponseSchema: GenMessage<ChangesResponse> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 19);
+
+/**
+ * ChangePage is the same on every honest validator that has the same rules.
+ *
+ * @generated from message calltree.v1.ChangePage
+ */
+export type ChangePage = Message<"calltree.v1.ChangePage"> & {
+  /**
+   * Those with anything to show, and always the last. The first may go on from the page before.
+   *
+   * @generated from field: repeated calltree.v1.ChangedBlock blocks = 1;
+   */
+  blocks: ChangedBlock[];
+
+  /**
+   * It lies in the last block, or at its end.
+   *
+   * @generated from field: calltree.v1.Position next = 2;
+   */
+  next?: Position | undefined;
+
+  /**
+   * A fingerprint of all that decides what the signer may read, apart from the keys and their values.
+   *
+   * @generated from field: bytes rules = 3;
+   */
+  rules: Uint8Array;
+};
+
+/**
+ * Describes the message calltree.v1.ChangePage.
+ * Use `create(ChangePageSchema)` to create a new message.
+ */
+export const ChangePageSchema: GenMessage<ChangePage> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 20);
+
+/**
  * @generated from message calltree.v1.LocateRequest
  */
 export type LocateRequest = Message<"calltree.v1.LocateRequest"> & {
@@ -1028,7 +1253,7 @@ export type LocateRequest = Message<"calltree.v1.LocateRequest"> & {
  * Use `create(LocateRequestSchema)` to create a new message.
  */
 export const LocateRequestSchema: GenMessage<LocateRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 18);
+  messageDesc(file_calltree_v1_api, 21);
 
 /**
  * @generated from message calltree.v1.LocateResponse
@@ -1054,7 +1279,7 @@ export type LocateResponse = Message<"calltree.v1.LocateResponse"> & {
  * Use `create(LocateResponseSchema)` to create a new message.
  */
 export const LocateResponseSchema: GenMessage<LocateResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 19);
+  messageDesc(file_calltree_v1_api, 22);
 
 /**
  * @generated from message calltree.v1.InspectRequest
@@ -1071,7 +1296,7 @@ export type InspectRequest = Message<"calltree.v1.InspectRequest"> & {
  * Use `create(InspectRequestSchema)` to create a new message.
  */
 export const InspectRequestSchema: GenMessage<InspectRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 20);
+  messageDesc(file_calltree_v1_api, 23);
 
 /**
  * @generated from message calltree.v1.SourceRequest
@@ -1093,7 +1318,7 @@ export type SourceRequest = Message<"calltree.v1.SourceRequest"> & {
  * Use `create(SourceRequestSchema)` to create a new message.
  */
 export const SourceRequestSchema: GenMessage<SourceRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 21);
+  messageDesc(file_calltree_v1_api, 24);
 
 /**
  * SourceResponse is one validator's own word about a contract's active version.
@@ -1121,7 +1346,7 @@ export type SourceResponse = Message<"calltree.v1.SourceResponse"> & {
  * Use `create(SourceResponseSchema)` to create a new message.
  */
 export const SourceResponseSchema: GenMessage<SourceResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 22);
+  messageDesc(file_calltree_v1_api, 25);
 
 /**
  * @generated from message calltree.v1.HoldsRequest
@@ -1160,7 +1385,7 @@ export type HoldsRequest = Message<"calltree.v1.HoldsRequest"> & {
  * Use `create(HoldsRequestSchema)` to create a new message.
  */
 export const HoldsRequestSchema: GenMessage<HoldsRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 23);
+  messageDesc(file_calltree_v1_api, 26);
 
 /**
  * HoldsResponse is the next part of a list that is as of one height.
@@ -1179,7 +1404,7 @@ export type HoldsResponse = Message<"calltree.v1.HoldsResponse"> & {
  * Use `create(HoldsResponseSchema)` to create a new message.
  */
 export const HoldsResponseSchema: GenMessage<HoldsResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 24);
+  messageDesc(file_calltree_v1_api, 27);
 
 /**
  * @generated from message calltree.v1.ExportRequest
@@ -1196,7 +1421,7 @@ export type ExportRequest = Message<"calltree.v1.ExportRequest"> & {
  * Use `create(ExportRequestSchema)` to create a new message.
  */
 export const ExportRequestSchema: GenMessage<ExportRequest> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 25);
+  messageDesc(file_calltree_v1_api, 28);
 
 /**
  * ExportResponse is the next committed keys, in order, as of one height.
@@ -1215,7 +1440,29 @@ export type ExportResponse = Message<"calltree.v1.ExportResponse"> & {
  * Use `create(ExportResponseSchema)` to create a new message.
  */
 export const ExportResponseSchema: GenMessage<ExportResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_api, 26);
+  messageDesc(file_calltree_v1_api, 29);
+
+/**
+ * @generated from message calltree.v1.SurveyRequest
+ */
+export type SurveyRequest = Message<"calltree.v1.SurveyRequest"> & {
+  /**
+   * @generated from field: calltree.v1.SignedPermit permit = 1;
+   */
+  permit?: SignedPermit | undefined;
+
+  /**
+   * @generated from field: string contract = 2;
+   */
+  contract: string;
+};
+
+/**
+ * Describes the message calltree.v1.SurveyRequest.
+ * Use `create(SurveyRequestSchema)` to create a new message.
+ */
+export const SurveyRequestSchema: GenMessage<SurveyRequest> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_api, 30);
 
 /**
  * @generated from service calltree.v1.ValidatorService
@@ -1324,6 +1571,16 @@ export const ValidatorService: GenService<{
     output: typeof PostingsResponseSchema;
   },
   /**
+   * Changes waits for, and returns, the writes, postings and events that the signer may see. Its errors are those of History.
+   *
+   * @generated from rpc calltree.v1.ValidatorService.Changes
+   */
+  changes: {
+    methodKind: "unary";
+    input: typeof ChangesRequestSchema;
+    output: typeof ChangesResponseSchema;
+  },
+  /**
    * Locate returns the certificates that show where a time or a cursor lies in the ledger.
    *
    * @generated from rpc calltree.v1.ValidatorService.Locate
@@ -1354,7 +1611,7 @@ export const ValidatorService: GenService<{
     output: typeof SourceResponseSchema;
   },
   /**
-   * Holds and Export are for auditors and validators.
+   * Holds, Export and Survey are for auditors and validators.
    *
    * @generated from rpc calltree.v1.ValidatorService.Holds
    */
@@ -1370,6 +1627,14 @@ export const ValidatorService: GenService<{
     methodKind: "server_streaming";
     input: typeof ExportRequestSchema;
     output: typeof ExportResponseSchema;
+  },
+  /**
+   * @generated from rpc calltree.v1.ValidatorService.Survey
+   */
+  survey: {
+    methodKind: "unary";
+    input: typeof SurveyRequestSchema;
+    output: typeof SurveyResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_calltree_v1_api, 0);

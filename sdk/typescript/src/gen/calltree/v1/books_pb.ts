@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/books.proto.
  */
 export const file_calltree_v1_books: GenFile = /*@__PURE__*/
-  fileDesc("ChdjYWxsdHJlZS92MS9ib29rcy5wcm90bxILY2FsbHRyZWUudjEidgoHUG9zdGluZxILCgNrZXkYASABKAkSDgoGbnVtYmVyGAIgASgEEhMKB2VhcmxpZXIYAyADKARCAhAAEg8KB29wZW5pbmcYBCABKAQSKAoJbW92ZW1lbnRzGAUgAygLMhUuY2FsbHRyZWUudjEuTW92ZW1lbnQiRwoITW92ZW1lbnQSDgoGYW1vdW50GAEgASgSEgwKBHJvb3QYAiABKAkSEQoJc3VibWl0dGVyGAMgASgJEgoKAmlkGAQgASgJInUKC0JhbGFuY2VIZWFkEg4KBm1lbWJlchgBIAEoCRILCgNrZXkYAiABKAkSDwoHYmFsYW5jZRgDIAEoBBIQCghwb3N0aW5ncxgEIAEoBBITCgdlYXJsaWVyGAUgAygEQgIQABIRCglrZXB0X2Zyb20YBiABKAQiOgoJTGlzdFF1ZXJ5Eg4KBnByZWZpeBgBIAEoCRIOCgZjdXJzb3IYAiABKAwSDQoFbGltaXQYAyABKA0iRAoITGlzdFBhZ2USKAoHZW50cmllcxgBIAMoCzIXLmNhbGx0cmVlLnYxLlN0YXRlRW50cnkSDgoGY3Vyc29yGAIgASgMIicKClN0YXRlRW50cnkSCwoDa2V5GAEgASgJEgwKBGpzb24YAiABKAxCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM");
+  fileDesc("ChdjYWxsdHJlZS92MS9ib29rcy5wcm90bxILY2FsbHRyZWUudjEidgoHUG9zdGluZxILCgNrZXkYASABKAkSDgoGbnVtYmVyGAIgASgEEhMKB2VhcmxpZXIYAyADKARCAhAAEg8KB29wZW5pbmcYBCABKAQSKAoJbW92ZW1lbnRzGAUgAygLMhUuY2FsbHRyZWUudjEuTW92ZW1lbnQiRwoITW92ZW1lbnQSDgoGYW1vdW50GAEgASgSEgwKBHJvb3QYAiABKAkSEQoJc3VibWl0dGVyGAMgASgJEgoKAmlkGAQgASgJInUKC0JhbGFuY2VIZWFkEg4KBm1lbWJlchgBIAEoCRILCgNrZXkYAiABKAkSDwoHYmFsYW5jZRgDIAEoBBIQCghwb3N0aW5ncxgEIAEoBBITCgdlYXJsaWVyGAUgAygEQgIQABIRCglrZXB0X2Zyb20YBiABKAQiSQoJTGlzdFF1ZXJ5Eg4KBnByZWZpeBgBIAEoCRIOCgZjdXJzb3IYAiABKAwSDQoFbGltaXQYAyABKA0SDQoFa2luZHMYECABKAgiRAoITGlzdFBhZ2USKAoHZW50cmllcxgBIAMoCzIXLmNhbGx0cmVlLnYxLlN0YXRlRW50cnkSDgoGY3Vyc29yGAIgASgMIjgKClN0YXRlRW50cnkSCwoDa2V5GAEgASgJEgwKBGpzb24YAiABKAwSDwoHYmFsYW5jZRgQIAEoCEIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
 
 /**
  * Posting is changes that one block made to one balance. A balance's postings are numbered and linked, so none can be left
@@ -174,6 +174,13 @@ export type ListQuery = Message<"calltree.v1.ListQuery"> & {
    * @generated from field: uint32 limit = 3;
    */
   limit: number;
+
+  /**
+   * From format 5: the entries are to say which of them are balances.
+   *
+   * @generated from field: bool kinds = 16;
+   */
+  kinds: boolean;
 };
 
 /**
@@ -224,6 +231,13 @@ export type StateEntry = Message<"calltree.v1.StateEntry"> & {
    * @generated from field: bytes json = 2;
    */
   json: Uint8Array;
+
+  /**
+   * Only in a listing that has asked for kinds.
+   *
+   * @generated from field: bool balance = 16;
+   */
+  balance: boolean;
 };
 
 /**

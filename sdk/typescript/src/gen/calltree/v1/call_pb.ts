@@ -10,15 +10,27 @@ import type { BalanceHead, ListPage, ListQuery } from "./books_pb.js";
 import { file_calltree_v1_books } from "./books_pb.js";
 import type { Signature } from "./consortium_pb.js";
 import { file_calltree_v1_consortium } from "./consortium_pb.js";
+import type { DelegatePage, DelegateQuery } from "./delegate_pb.js";
+import { file_calltree_v1_delegate } from "./delegate_pb.js";
 import type { InboxPage, InboxQuery } from "./inbox_pb.js";
 import { file_calltree_v1_inbox } from "./inbox_pb.js";
+import type { PortQuery, PortReply } from "./port_pb.js";
+import { file_calltree_v1_port } from "./port_pb.js";
+import type { Firing } from "./timer_pb.js";
+import { file_calltree_v1_timer } from "./timer_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file calltree/v1/call.proto.
  */
 export const file_calltree_v1_call: GenFile = /*@__PURE__*/
+<<<<<<< main
   fileDesc("ChZjYWxsdHJlZS92MS9jYWxsLnByb3RvEgtjYWxsdHJlZS52MSLxAQoEQ2FsbBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbWV0aG9kGAMgASgJEgwKBGFyZ3MYBCABKAwSDwoHc2lnbmVycxgFIAMoCRIKCgJpZBgGIAEoCRISCgpleHBpcmVzX21zGAcgASgDEhMKC2RlYWRsaW5lX21zGAggASgNEg8KB2RyeV9ydW4YCSABKAgSGAoQY29udHJhY3RfdmVyc2lvbhgKIAEoDRITCgtzZWFsaW5nX2tleRgLIAEoDBITCgtwcmVwYXJlZF9tcxgMIAEoAxILCgNjdXQYaSABKAwiigEKClNpZ25lZENhbGwSDAoEY2FsbBgBIAEoDBIPCgdhdHRlbXB0GAIgASgNEioKCnNpZ25hdHVyZXMYAyADKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUSDQoFcGF0aHMYBCADKAwSDQoFbm9uY2UYBSABKAwSEwoLb3BlbmluZ19rZXkYBiABKAwi/gEKBVF1ZXJ5Eg8KB3ZlcnNpb24YASABKA0SEgoKY29uc29ydGl1bRgCIAEoDBIOCgZsZWRnZXIYAyABKAkSDgoGc2lnbmVyGAQgASgJEg0KBW5vbmNlGAUgASgMEhIKCmV4cGlyZXNfbXMYBiABKAMSDAoEa2V5cxgHIAMoCRIjCgVjYWxscxgIIAMoCzIULmNhbGx0cmVlLnYxLkNhbGxSZWYSDAoEaGVhZBgJIAEoCRIkCgRsaXN0GAogASgLMhYuY2FsbHRyZWUudjEuTGlzdFF1ZXJ5EiYKBWluYm94GAsgASgLMhcuY2FsbHRyZWUudjEuSW5ib3hRdWVyeSJHCgtTaWduZWRRdWVyeRINCgVxdWVyeRgBIAEoDBIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUiKAoHQ2FsbFJlZhIRCglzdWJtaXR0ZXIYASABKAkSCgoCaWQYAiABKAkisgMKB091dGNvbWUSDwoHc2lnbmVycxgBIAMoCRIKCgJpZBgCIAEoCRIOCgZpbnRlbnQYAyABKAwSDgoGbWV0aG9kGAQgASgJEg8KB2F0dGVtcHQYBSABKA0SIwoGc3RhdHVzGAYgASgOMhMuY2FsbHRyZWUudjEuU3RhdHVzEg4KBnJlc3VsdBgHIAEoDBIhCgVmYXVsdBgIIAEoCzISLmNhbGx0cmVlLnYxLkZhdWx0EhIKCnN0YXJ0ZWRfbXMYCSABKAMSEgoKZGVjaWRlZF9tcxgKIAEoAxIOCgZoZWlnaHQYCyABKAQSDQoFdHJhY2UYDCABKAwSDwoHYXBwbGllZBgNIAEoCBIQCghyZXBlYXRlZBgOIAEoCBISCgpleHBpcmVzX21zGA8gASgDEhgKEGNvbnRyYWN0X3ZlcnNpb24YECABKA0SDQoFYnJpZWYYESABKAgSJgoIc3RhbmRpbmcYEiABKAsyFC5jYWxsdHJlZS52MS5PdXRjb21lEg0KBW5vbmNlGBMgASgMEhIKCmRyb3BwZWRfYnkYGCADKAkSDwoHZHJ5X3J1bhgZIAEoCCKLAQoFRmF1bHQSDAoEY29kZRgBIAEoCRIOCgZsZWRnZXIYAiABKAkSDgoGbWV0aG9kGAMgASgJEg4KBnJlYXNvbhgEIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgFIAEoAxIMCgRwYXRoGAYgASgMEg0KBWNhdXNlGAcgASgJEg8KB2RldGFpbHMYCCADKAkiKQoFVHJhY2USIAoFc3BhbnMYASADKAsyES5jYWxsdHJlZS52MS5TcGFuIsQBCgRTcGFuEgwKBHBhdGgYASABKAwSDgoGbWV0aG9kGAIgASgJEhIKCnN0YXJ0ZWRfbXMYAyABKBESFQoIZW5kZWRfbXMYBCABKBFIAIgBARInCgVob2xkcxgFIAMoCzIYLmNhbGx0cmVlLnYxLlBsYW5uZWRIb2xkEhQKDGhpZGRlbl9ob2xkcxgGIAEoDRIUCgxzZWFsZWRfaG9sZHMYByABKAwSEQoJd2FpdGVkX21zGAggASgNQgsKCV9lbmRlZF9tcyI4CgtQbGFubmVkSG9sZBILCgNrZXkYASABKAkSDAoEbW9kZRgCIAEoCRIOCgZhbW91bnQYAyABKBIiPAoHQXBwbGllZBIRCglzdWJtaXR0ZXIYASABKAkSCgoCaWQYAiABKAkSEgoKZHJvcHBlZF9ieRgGIAMoCSJxCgVFdmVudBIMCgRyb290GAEgASgJEg8KB3NpZ25lcnMYAiADKAkSCgoCaWQYAyABKAkSEAoIY29udHJhY3QYBCABKAkSDAoEbmFtZRgFIAEoCRIMCgRkYXRhGAYgASgMEg8KB3BhcnRpZXMYByADKAki+wEKBkFuc3dlchIOCgZkaWdlc3QYASABKAwSIQoFZmF1bHQYAiABKAsyEi5jYWxsdHJlZS52MS5GYXVsdBIiCgZ2YWx1ZXMYAyADKAsyEi5jYWxsdHJlZS52MS5WYWx1ZRImCghvdXRjb21lcxgEIAMoCzIULmNhbGx0cmVlLnYxLk91dGNvbWUSJgoEaGVhZBgFIAEoCzIYLmNhbGx0cmVlLnYxLkJhbGFuY2VIZWFkEiMKBHBhZ2UYBiABKAsyFS5jYWxsdHJlZS52MS5MaXN0UGFnZRIlCgVpbmJveBgHIAEoCzIWLmNhbGx0cmVlLnYxLkluYm94UGFnZSI4CgVWYWx1ZRIMCgRqc29uGAEgASgMEiEKBWZhdWx0GAIgASgLMhIuY2FsbHRyZWUudjEuRmF1bHQqsQEKBlN0YXR1cxIWChJTVEFUVVNfVU5TUEVDSUZJRUQQABIUChBTVEFUVVNfQ09NTUlUVEVEEAESEwoPU1RBVFVTX1JFSkVDVEVEEAISEgoOU1RBVFVTX1JFRlVTRUQQAxIUChBTVEFUVVNfUkVIRUFSU0VEEAQSEgoOU1RBVFVTX1RPT19PTEQQBRISCg5TVEFUVVNfUlVOTklORxAGEhIKDlNUQVRVU19VTktOT1dOEAdCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_books, file_calltree_v1_consortium, file_calltree_v1_inbox]);
+||||||| base
+  fileDesc("ChZjYWxsdHJlZS92MS9jYWxsLnByb3RvEgtjYWxsdHJlZS52MSLkAQoEQ2FsbBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbWV0aG9kGAMgASgJEgwKBGFyZ3MYBCABKAwSDwoHc2lnbmVycxgFIAMoCRIKCgJpZBgGIAEoCRISCgpleHBpcmVzX21zGAcgASgDEhMKC2RlYWRsaW5lX21zGAggASgNEg8KB2RyeV9ydW4YCSABKAgSGAoQY29udHJhY3RfdmVyc2lvbhgKIAEoDRITCgtzZWFsaW5nX2tleRgLIAEoDBITCgtwcmVwYXJlZF9tcxgMIAEoAyKKAQoKU2lnbmVkQ2FsbBIMCgRjYWxsGAEgASgMEg8KB2F0dGVtcHQYAiABKA0SKgoKc2lnbmF0dXJlcxgDIAMoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZRINCgVwYXRocxgEIAMoDBINCgVub25jZRgFIAEoDBITCgtvcGVuaW5nX2tleRgGIAEoDCL+AQoFUXVlcnkSDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRIOCgZzaWduZXIYBCABKAkSDQoFbm9uY2UYBSABKAwSEgoKZXhwaXJlc19tcxgGIAEoAxIMCgRrZXlzGAcgAygJEiMKBWNhbGxzGAggAygLMhQuY2FsbHRyZWUudjEuQ2FsbFJlZhIMCgRoZWFkGAkgASgJEiQKBGxpc3QYCiABKAsyFi5jYWxsdHJlZS52MS5MaXN0UXVlcnkSJgoFaW5ib3gYCyABKAsyFy5jYWxsdHJlZS52MS5JbmJveFF1ZXJ5IkcKC1NpZ25lZFF1ZXJ5Eg0KBXF1ZXJ5GAEgASgMEikKCXNpZ25hdHVyZRgCIAEoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZSIoCgdDYWxsUmVmEhEKCXN1Ym1pdHRlchgBIAEoCRIKCgJpZBgCIAEoCSKyAwoHT3V0Y29tZRIPCgdzaWduZXJzGAEgAygJEgoKAmlkGAIgASgJEg4KBmludGVudBgDIAEoDBIOCgZtZXRob2QYBCABKAkSDwoHYXR0ZW1wdBgFIAEoDRIjCgZzdGF0dXMYBiABKA4yEy5jYWxsdHJlZS52MS5TdGF0dXMSDgoGcmVzdWx0GAcgASgMEiEKBWZhdWx0GAggASgLMhIuY2FsbHRyZWUudjEuRmF1bHQSEgoKc3RhcnRlZF9tcxgJIAEoAxISCgpkZWNpZGVkX21zGAogASgDEg4KBmhlaWdodBgLIAEoBBINCgV0cmFjZRgMIAEoDBIPCgdhcHBsaWVkGA0gASgIEhAKCHJlcGVhdGVkGA4gASgIEhIKCmV4cGlyZXNfbXMYDyABKAMSGAoQY29udHJhY3RfdmVyc2lvbhgQIAEoDRINCgVicmllZhgRIAEoCBImCghzdGFuZGluZxgSIAEoCzIULmNhbGx0cmVlLnYxLk91dGNvbWUSDQoFbm9uY2UYEyABKAwSEgoKZHJvcHBlZF9ieRgYIAMoCRIPCgdkcnlfcnVuGBkgASgIIosBCgVGYXVsdBIMCgRjb2RlGAEgASgJEg4KBmxlZGdlchgCIAEoCRIOCgZtZXRob2QYAyABKAkSDgoGcmVhc29uGAQgASgJEhYKDnJldHJ5X2FmdGVyX21zGAUgASgDEgwKBHBhdGgYBiABKAwSDQoFY2F1c2UYByABKAkSDwoHZGV0YWlscxgIIAMoCSIpCgVUcmFjZRIgCgVzcGFucxgBIAMoCzIRLmNhbGx0cmVlLnYxLlNwYW4ixAEKBFNwYW4SDAoEcGF0aBgBIAEoDBIOCgZtZXRob2QYAiABKAkSEgoKc3RhcnRlZF9tcxgDIAEoERIVCghlbmRlZF9tcxgEIAEoEUgAiAEBEicKBWhvbGRzGAUgAygLMhguY2FsbHRyZWUudjEuUGxhbm5lZEhvbGQSFAoMaGlkZGVuX2hvbGRzGAYgASgNEhQKDHNlYWxlZF9ob2xkcxgHIAEoDBIRCgl3YWl0ZWRfbXMYCCABKA1CCwoJX2VuZGVkX21zIjgKC1BsYW5uZWRIb2xkEgsKA2tleRgBIAEoCRIMCgRtb2RlGAIgASgJEg4KBmFtb3VudBgDIAEoEiI8CgdBcHBsaWVkEhEKCXN1Ym1pdHRlchgBIAEoCRIKCgJpZBgCIAEoCRISCgpkcm9wcGVkX2J5GAYgAygJInEKBUV2ZW50EgwKBHJvb3QYASABKAkSDwoHc2lnbmVycxgCIAMoCRIKCgJpZBgDIAEoCRIQCghjb250cmFjdBgEIAEoCRIMCgRuYW1lGAUgASgJEgwKBGRhdGEYBiABKAwSDwoHcGFydGllcxgHIAMoCSL7AQoGQW5zd2VyEg4KBmRpZ2VzdBgBIAEoDBIhCgVmYXVsdBgCIAEoCzISLmNhbGx0cmVlLnYxLkZhdWx0EiIKBnZhbHVlcxgDIAMoCzISLmNhbGx0cmVlLnYxLlZhbHVlEiYKCG91dGNvbWVzGAQgAygLMhQuY2FsbHRyZWUudjEuT3V0Y29tZRImCgRoZWFkGAUgASgLMhguY2FsbHRyZWUudjEuQmFsYW5jZUhlYWQSIwoEcGFnZRgGIAEoCzIVLmNhbGx0cmVlLnYxLkxpc3RQYWdlEiUKBWluYm94GAcgASgLMhYuY2FsbHRyZWUudjEuSW5ib3hQYWdlIjgKBVZhbHVlEgwKBGpzb24YASABKAwSIQoFZmF1bHQYAiABKAsyEi5jYWxsdHJlZS52MS5GYXVsdCqxAQoGU3RhdHVzEhYKElNUQVRVU19VTlNQRUNJRklFRBAAEhQKEFNUQVRVU19DT01NSVRURUQQARITCg9TVEFUVVNfUkVKRUNURUQQAhISCg5TVEFUVVNfUkVGVVNFRBADEhQKEFNUQVRVU19SRUhFQVJTRUQQBBISCg5TVEFUVVNfVE9PX09MRBAFEhIKDlNUQVRVU19SVU5OSU5HEAYSEgoOU1RBVFVTX1VOS05PV04QB0IjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_books, file_calltree_v1_consortium, file_calltree_v1_inbox]);
+=======
+  fileDesc("ChZjYWxsdHJlZS92MS9jYWxsLnByb3RvEgtjYWxsdHJlZS52MSLkAQoEQ2FsbBIPCgd2ZXJzaW9uGAEgASgNEhIKCmNvbnNvcnRpdW0YAiABKAwSDgoGbWV0aG9kGAMgASgJEgwKBGFyZ3MYBCABKAwSDwoHc2lnbmVycxgFIAMoCRIKCgJpZBgGIAEoCRISCgpleHBpcmVzX21zGAcgASgDEhMKC2RlYWRsaW5lX21zGAggASgNEg8KB2RyeV9ydW4YCSABKAgSGAoQY29udHJhY3RfdmVyc2lvbhgKIAEoDRITCgtzZWFsaW5nX2tleRgLIAEoDBITCgtwcmVwYXJlZF9tcxgMIAEoAyKKAQoKU2lnbmVkQ2FsbBIMCgRjYWxsGAEgASgMEg8KB2F0dGVtcHQYAiABKA0SKgoKc2lnbmF0dXJlcxgDIAMoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZRINCgVwYXRocxgEIAMoDBINCgVub25jZRgFIAEoDBITCgtvcGVuaW5nX2tleRgGIAEoDCLTAgoFUXVlcnkSDwoHdmVyc2lvbhgBIAEoDRISCgpjb25zb3J0aXVtGAIgASgMEg4KBmxlZGdlchgDIAEoCRIOCgZzaWduZXIYBCABKAkSDQoFbm9uY2UYBSABKAwSEgoKZXhwaXJlc19tcxgGIAEoAxIMCgRrZXlzGAcgAygJEiMKBWNhbGxzGAggAygLMhQuY2FsbHRyZWUudjEuQ2FsbFJlZhIMCgRoZWFkGAkgASgJEiQKBGxpc3QYCiABKAsyFi5jYWxsdHJlZS52MS5MaXN0UXVlcnkSJgoFaW5ib3gYCyABKAsyFy5jYWxsdHJlZS52MS5JbmJveFF1ZXJ5EiQKBHBvcnQYHiABKAsyFi5jYWxsdHJlZS52MS5Qb3J0UXVlcnkSLQoJZGVsZWdhdGVzGDIgASgLMhouY2FsbHRyZWUudjEuRGVsZWdhdGVRdWVyeSJHCgtTaWduZWRRdWVyeRINCgVxdWVyeRgBIAEoDBIpCglzaWduYXR1cmUYAiABKAsyFi5jYWxsdHJlZS52MS5TaWduYXR1cmUiKAoHQ2FsbFJlZhIRCglzdWJtaXR0ZXIYASABKAkSCgoCaWQYAiABKAki1wMKB091dGNvbWUSDwoHc2lnbmVycxgBIAMoCRIKCgJpZBgCIAEoCRIOCgZpbnRlbnQYAyABKAwSDgoGbWV0aG9kGAQgASgJEg8KB2F0dGVtcHQYBSABKA0SIwoGc3RhdHVzGAYgASgOMhMuY2FsbHRyZWUudjEuU3RhdHVzEg4KBnJlc3VsdBgHIAEoDBIhCgVmYXVsdBgIIAEoCzISLmNhbGx0cmVlLnYxLkZhdWx0EhIKCnN0YXJ0ZWRfbXMYCSABKAMSEgoKZGVjaWRlZF9tcxgKIAEoAxIOCgZoZWlnaHQYCyABKAQSDQoFdHJhY2UYDCABKAwSDwoHYXBwbGllZBgNIAEoCBIQCghyZXBlYXRlZBgOIAEoCBISCgpleHBpcmVzX21zGA8gASgDEhgKEGNvbnRyYWN0X3ZlcnNpb24YECABKA0SDQoFYnJpZWYYESABKAgSJgoIc3RhbmRpbmcYEiABKAsyFC5jYWxsdHJlZS52MS5PdXRjb21lEg0KBW5vbmNlGBMgASgMEhIKCmRyb3BwZWRfYnkYGCADKAkSDwoHZHJ5X3J1bhgZIAEoCBIjCgZmaXJpbmcYPCABKAsyEy5jYWxsdHJlZS52MS5GaXJpbmciiwEKBUZhdWx0EgwKBGNvZGUYASABKAkSDgoGbGVkZ2VyGAIgASgJEg4KBm1ldGhvZBgDIAEoCRIOCgZyZWFzb24YBCABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYBSABKAMSDAoEcGF0aBgGIAEoDBINCgVjYXVzZRgHIAEoCRIPCgdkZXRhaWxzGAggAygJIikKBVRyYWNlEiAKBXNwYW5zGAEgAygLMhEuY2FsbHRyZWUudjEuU3BhbiLEAQoEU3BhbhIMCgRwYXRoGAEgASgMEg4KBm1ldGhvZBgCIAEoCRISCgpzdGFydGVkX21zGAMgASgREhUKCGVuZGVkX21zGAQgASgRSACIAQESJwoFaG9sZHMYBSADKAsyGC5jYWxsdHJlZS52MS5QbGFubmVkSG9sZBIUCgxoaWRkZW5faG9sZHMYBiABKA0SFAoMc2VhbGVkX2hvbGRzGAcgASgMEhEKCXdhaXRlZF9tcxgIIAEoDUILCglfZW5kZWRfbXMiOAoLUGxhbm5lZEhvbGQSCwoDa2V5GAEgASgJEgwKBG1vZGUYAiABKAkSDgoGYW1vdW50GAMgASgSIjwKB0FwcGxpZWQSEQoJc3VibWl0dGVyGAEgASgJEgoKAmlkGAIgASgJEhIKCmRyb3BwZWRfYnkYBiADKAkicQoFRXZlbnQSDAoEcm9vdBgBIAEoCRIPCgdzaWduZXJzGAIgAygJEgoKAmlkGAMgASgJEhAKCGNvbnRyYWN0GAQgASgJEgwKBG5hbWUYBSABKAkSDAoEZGF0YRgGIAEoDBIPCgdwYXJ0aWVzGAcgAygJIocDCgZBbnN3ZXISDgoGZGlnZXN0GAEgASgMEiEKBWZhdWx0GAIgASgLMhIuY2FsbHRyZWUudjEuRmF1bHQSIgoGdmFsdWVzGAMgAygLMhIuY2FsbHRyZWUudjEuVmFsdWUSJgoIb3V0Y29tZXMYBCADKAsyFC5jYWxsdHJlZS52MS5PdXRjb21lEiYKBGhlYWQYBSABKAsyGC5jYWxsdHJlZS52MS5CYWxhbmNlSGVhZBIjCgRwYWdlGAYgASgLMhUuY2FsbHRyZWUudjEuTGlzdFBhZ2USJQoFaW5ib3gYByABKAsyFi5jYWxsdHJlZS52MS5JbmJveFBhZ2USJgoGdGltZXJzGDwgASgLMhYuY2FsbHRyZWUudjEuVGltZXJQYWdlEg4KBm9yZGVycxgeIAEoDBIkCgRwb3J0GB8gASgLMhYuY2FsbHRyZWUudjEuUG9ydFJlcGx5EiwKCWRlbGVnYXRlcxgyIAEoCzIZLmNhbGx0cmVlLnYxLkRlbGVnYXRlUGFnZSI4CgVWYWx1ZRIMCgRqc29uGAEgASgMEiEKBWZhdWx0GAIgASgLMhIuY2FsbHRyZWUudjEuRmF1bHQiPwoJVGltZXJQYWdlEiIKBnRpbWVycxgBIAMoCzISLmNhbGx0cmVlLnYxLlRpbWVyEg4KBmxhZ19tcxgCIAEoAyL2AQoFVGltZXISEAoIY29udHJhY3QYASABKAkSDAoEbmFtZRgCIAEoCRIOCgZkdWVfbXMYAyABKAMSDgoGbWV0aG9kGAQgASgJEhEKCW9uX3JlamVjdBgFIAEoCRIMCgRhcmdzGAYgASgMEg8KB3BhcnRpZXMYByADKAkSEQoJc3VibWl0dGVyGAggASgJEgoKAmlkGAkgASgJEhAKCGF0dGVtcHRzGAogASgNEiMKB3JlZnVzYWwYCyABKAsyEi5jYWxsdHJlZS52MS5GYXVsdBIlCglyZWplY3Rpb24YDCABKAsyEi5jYWxsdHJlZS52MS5GYXVsdCqxAQoGU3RhdHVzEhYKElNUQVRVU19VTlNQRUNJRklFRBAAEhQKEFNUQVRVU19DT01NSVRURUQQARITCg9TVEFUVVNfUkVKRUNURUQQAhISCg5TVEFUVVNfUkVGVVNFRBADEhQKEFNUQVRVU19SRUhFQVJTRUQQBBISCg5TVEFUVVNfVE9PX09MRBAFEhIKDlNUQVRVU19SVU5OSU5HEAYSEgoOU1RBVFVTX1VOS05PV04QB0IjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_books, file_calltree_v1_consortium, file_calltree_v1_delegate, file_calltree_v1_inbox, file_calltree_v1_port, file_calltree_v1_timer]);
+>>>>>>> theirs
 
 /**
  * Call is what the parties to a deal agree on. Times are Unix milliseconds.
@@ -242,6 +254,20 @@ export type Query = Message<"calltree.v1.Query"> & {
    * @generated from field: calltree.v1.InboxQuery inbox = 11;
    */
   inbox?: InboxQuery | undefined;
+
+  /**
+   * Instead of any of those, something about a port. From format 5.
+   *
+   * @generated from field: calltree.v1.PortQuery port = 30;
+   */
+  port?: PortQuery | undefined;
+
+  /**
+   * Instead of any of those, a change to the signer's delegates, or their list. From format 5.
+   *
+   * @generated from field: calltree.v1.DelegateQuery delegates = 50;
+   */
+  delegates?: DelegateQuery | undefined;
 };
 
 /**
@@ -345,6 +371,8 @@ export type Outcome = Message<"calltree.v1.Outcome"> & {
   result: Uint8Array;
 
   /**
+   * A commit has one only if another ledger may have lost its part in a cut.
+   *
    * @generated from field: calltree.v1.Fault fault = 8;
    */
   fault?: Fault | undefined;
@@ -441,6 +469,13 @@ export type Outcome = Message<"calltree.v1.Outcome"> & {
    * @generated from field: bool dry_run = 25;
    */
   dryRun: boolean;
+
+  /**
+   * From format 5 on: a timer started the tree.
+   *
+   * @generated from field: calltree.v1.Firing firing = 60;
+   */
+  firing?: Firing | undefined;
 };
 
 /**
@@ -518,7 +553,9 @@ export const FaultSchema: GenMessage<Fault> = /*@__PURE__*/
 /**
  * Trace is the segments of a tree that its root heard of. A path may appear twice; the later span is the fuller one.
  * If a dry run that would commit has left balances unjudged, its first span has only holds, which say so. Each has a ledger's name as
- * its key, and the mode "unjudged debit" or "unjudged credit". Earlier SDKs would refuse an outcome with a further field.
+ * its key, and the mode "unjudged debit" or "unjudged credit". A port that it has not asked is there as ledger/port, with the mode
+ * "unjudged port". A commit names its orders in such a span, as ledger/port/id with the mode "outside". Earlier SDKs would refuse an
+ * outcome with a further field.
  *
  * @generated from message calltree.v1.Trace
  */
@@ -721,7 +758,7 @@ export const EventSchema: GenMessage<Event> = /*@__PURE__*/
  */
 export type Answer = Message<"calltree.v1.Answer"> & {
   /**
-   * The digest that the query's signer or the decree's approvers signed.
+   * The digest that the query's signer or the decree's approvers signed. If a delegate signed, its public key comes first.
    *
    * @generated from field: bytes digest = 1;
    */
@@ -760,6 +797,30 @@ export type Answer = Message<"calltree.v1.Answer"> & {
    * @generated from field: calltree.v1.InboxPage inbox = 7;
    */
   inbox?: InboxPage | undefined;
+
+  /**
+   * With a page, if the listing's prefix began with #timer/. From format 5.
+   *
+   * @generated from field: calltree.v1.TimerPage timers = 60;
+   */
+  timers?: TimerPage | undefined;
+
+  /**
+   * A page of a port's orders, as package port encodes it. Outside systems rely on this field's number.
+   *
+   * @generated from field: bytes orders = 30;
+   */
+  orders: Uint8Array;
+
+  /**
+   * @generated from field: calltree.v1.PortReply port = 31;
+   */
+  port?: PortReply | undefined;
+
+  /**
+   * @generated from field: calltree.v1.DelegatePage delegates = 50;
+   */
+  delegates?: DelegatePage | undefined;
 };
 
 /**
@@ -794,6 +855,114 @@ export type Value = Message<"calltree.v1.Value"> & {
  */
 export const ValueSchema: GenMessage<Value> = /*@__PURE__*/
   messageDesc(file_calltree_v1_call, 13);
+
+/**
+ * TimerPage has the timers that the asker may see, in the order of their contracts and names.
+ *
+ * @generated from message calltree.v1.TimerPage
+ */
+export type TimerPage = Message<"calltree.v1.TimerPage"> & {
+  /**
+   * @generated from field: repeated calltree.v1.Timer timers = 1;
+   */
+  timers: Timer[];
+
+  /**
+   * How far the timers' clock is behind the ledger's time, after an outage or a leap of the clocks.
+   *
+   * @generated from field: int64 lag_ms = 2;
+   */
+  lagMs: bigint;
+};
+
+/**
+ * Describes the message calltree.v1.TimerPage.
+ * Use `create(TimerPageSchema)` to create a new message.
+ */
+export const TimerPageSchema: GenMessage<TimerPage> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_call, 14);
+
+/**
+ * Timer is one that has been set, and has not ended.
+ *
+ * @generated from message calltree.v1.Timer
+ */
+export type Timer = Message<"calltree.v1.Timer"> & {
+  /**
+   * @generated from field: string contract = 1;
+   */
+  contract: string;
+
+  /**
+   * @generated from field: string name = 2;
+   */
+  name: string;
+
+  /**
+   * @generated from field: int64 due_ms = 3;
+   */
+  dueMs: bigint;
+
+  /**
+   * Methods of that contract, and the JSON arguments of both.
+   *
+   * @generated from field: string method = 4;
+   */
+  method: string;
+
+  /**
+   * @generated from field: string on_reject = 5;
+   */
+  onReject: string;
+
+  /**
+   * @generated from field: bytes args = 6;
+   */
+  args: Uint8Array;
+
+  /**
+   * @generated from field: repeated string parties = 7;
+   */
+  parties: string[];
+
+  /**
+   * The submitter and the id of its next firing, by which that is traced.
+   *
+   * @generated from field: string submitter = 8;
+   */
+  submitter: string;
+
+  /**
+   * @generated from field: string id = 9;
+   */
+  id: string;
+
+  /**
+   * How often that id has been refused, and why it last was.
+   *
+   * @generated from field: uint32 attempts = 10;
+   */
+  attempts: number;
+
+  /**
+   * @generated from field: calltree.v1.Fault refusal = 11;
+   */
+  refusal?: Fault | undefined;
+
+  /**
+   * The method has been rejected, and the next firing is of on_reject.
+   *
+   * @generated from field: calltree.v1.Fault rejection = 12;
+   */
+  rejection?: Fault | undefined;
+};
+
+/**
+ * Describes the message calltree.v1.Timer.
+ * Use `create(TimerSchema)` to create a new message.
+ */
+export const TimerSchema: GenMessage<Timer> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_call, 15);
 
 /**
  * @generated from enum calltree.v1.Status
@@ -845,7 +1014,8 @@ export enum Status {
   RUNNING = 6,
 
   /**
-   * Only in an answer: the ledger remembers no such call that the asker may see.
+   * In an answer: the ledger remembers no such call that the asker may see. With a fault, which a call can get too: a cut may have
+   * lost the id's commit, and this block has not run it.
    *
    * @generated from enum value: STATUS_UNKNOWN = 7;
    */

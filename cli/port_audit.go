@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"harbourline.example/calltree/port"
+	"harbourline.example/calltree/port/connector"
+	"harbourline.example/calltree/wire"
+)
+
+// findingsShown is how many findings about single ids the text shows.
+const findingsShown = 20
+
+func (app App) portAuditCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "audit LEDGER/PORT",
+		Short: "Compare a port with its outside system's own books",
+		Long: `Compare a port with its outside system's own books. It exits with 1 if they differ.
+
+It finds confirms and holds that the system has lost, holds that no order will end, and an escrow that differs from its holds.
+It changes nothing, and is exact while deals go on.`,
+		Example: app.examples("port audit cash/core --postgres env:CORE_DATABASE --as auditor"),
+		Args:    cobra.ExactArgs(1),
+	}
+	choice, asJSON := outsideFlags(command, outsideKinds), jsonFlag(command)
+	target := app.signerFlags(command, "the `member` who asks, who must be a witness of the port or an auditor")
+	command.RunE = target.run(func(ctx context.Context, s *session, args []string) error {
+		asker, err := s.asker()
+		if err != nil {
+			return err
+		}
+		witness, err := choice.witness(ctx, s, args[0], asker)
+		if err != nil {
+			return err
+		}
+		defer closeOutside(witness.Outside)
+		audit, err := witness.Audit(ctx)
+		switch {
+		case err != nil:
+		case *asJSON:
+			err = printJSON(s.out, viewAudit(args[0], audit))
+		default:
+			s.printAudit(args[0], audit)
+		}
+		if err == nil && len(audit.Findings) > 0 {
+			return fmt.Errorf("the books of %s differ", args[0])
+		}
+		return err
+	})
+	return command
+}
+
+func (s *session) printAudit(name string, audit *connector.Audit) {
+	status := audit.Status
+	fmt.Fprintf(s.out, "The ledger has booked %d confirms, and has %d tries, %d holds and %d endings open.\n",
+		audit.Booked.Count, status.Tries, status.Held, status.Endings)
+	fmt.Fprintf(s.out, "The outside system has %d such confirms, and %d holds.\n", audit.Confirmed.Count, audit.Held)
+	for _, note := range audit.Notes {
+		fmt.Fprintln(s.out, "note:", plainLines(note))
+	}
+	about := 0
+	for _, finding := range audit.Findings {
+		if finding.Hold != nil {
+			about++
+		}
+		if finding.Hold == nil || about <= findingsShown {
+			fmt.Fprintln(s.out, plainLines(finding.String()))
+		}
+	}
+	switch {
+	case about > findingsShown:
+		fmt.Fprintf(s.out, "%d more ids differ. --json lists them all, with their terms.\n", about-findingsShown)
+	case len(audit.Findings) == 0:
+		fmt.Fprintf(s.out, "The books of %s reconcile.\n", name)
+	}
+	if lost := lostBy(audit); lost != "" {
+		fmt.Fprintf(s.out, "If that cannot be put right, `propose port-repair --lost=%s` accepts the difference.\n", lost)
+	}
+	if status.Stop != wire.PortStop_PORT_STOP_UNSPECIFIED {
+		fmt.Fprintln(s.out, "The port takes no new deals until its running witnesses find that the books reconcile.")
+	}
+}
+
+// lostBy returns the difference of the tallies as a repair takes it, or nothing.
+func lostBy(audit *connector.Audit) string {
+	if audit.Booked == audit.Confirmed {
+		return ""
+	}
+	return fmt.Sprintf("%d:%d", audit.Booked.Count-audit.Confirmed.Count, audit.Booked.Sum-audit.Confirmed.Sum)
+}
+
+type auditView struct {
+	Port       string        `json:"port"`
+	Reconciles bool          `json:"reconciles"`
+	Stopped    bool          `json:"stopped"`
+	Booked     uint64        `json:"booked"`
+	Confirmed  uint64        `json:"confirmed"`
+	Lost       string        `json:"lost,omitzero"`
+	Held       int           `json:"held"`
+	Findings   []findingView `json:"findings"`
+	Notes      []string      `json:"notes,omitzero"`
+}
+
+type findingView struct {
+	Kind  connector.FindingKind `json:"kind"`
+	Text  string                `json:"text"`
+	ID    port.ID               `json:"id,omitzero"`
+	State string                `json:"state,omitzero"`
+	// Terms that are not JSON are in TermsHex.
+	Terms    json.RawMessage `json:"terms,omitzero"`
+	TermsHex string          `json:"terms_hex,omitzero"`
+}
+
+func viewAudit(name string, audit *connector.Audit) auditView {
+	view := auditView{
+		Port: name, Reconciles: len(audit.Findings) == 0, Stopped: audit.Status.Stop != wire.PortStop_PORT_STOP_UNSPECIFIED,
+		Booked: audit.Booked.Count, Confirmed: audit.Confirmed.Count, Lost: lostBy(audit), Held: audit.Held,
+		Findings: []findingView{}, Notes: audit.Notes,
+	}
+	for _, finding := range audit.Findings {
+		shown := findingView{Kind: finding.Kind, Text: finding.Text}
+		if hold := finding.Hold; hold != nil {
+			shown.ID, shown.State, shown.Terms = hold.ID, hold.State.String(), hold.Terms
+			if !json.Valid(hold.Terms) {
+				shown.Terms, shown.TermsHex = nil, hex.EncodeToString(hold.Terms)
+			}
+		}
+		view.Findings = append(view.Findings, shown)
+	}
+	return view
+}

@@ -1,0 +1,131 @@
+package client
+
+import (
+	"errors"
+	"time"
+
+	"harbourline.example/calltree/client/internal/courier"
+	"harbourline.example/calltree/contract"
+)
+
+// A call that has been sent must be followed to its outcome, however long that takes. So a client sends no more than the ledger
+// will take soon, and nothing much to a ledger that is away. The rest wait unsent, and end when their patience does.
+
+const (
+	// No window is narrower than leastCalls.
+	leastCalls = 4
+	// The time to retry in a refusal of the client's own is how long its backlog will last, within these bounds.
+	leastRetryAfter, mostRetryAfter = 500 * time.Millisecond, 10 * time.Second
+	// Once a ledger has been quiet for longAway, its lanes keep only returnShare of their open calls as their windows, so that
+	// their backlogs do not swamp it when it returns. They then grow only slowly for returnLasts.
+	returnLasts = 5 * time.Second
+	longAway    = 2 * courier.AwayAfter
+	returnShare = 0.125
+	// absenceCheck is how often all the flights to a ledger that is away are looked at.
+	absenceCheck = 10 * courier.Tick
+)
+
+var (
+	errBusy = errors.New("the ledger is busy, so the request was not sent")
+	errAway = errors.New("the ledger cannot be reached or is making no blocks, so the request was not sent")
+)
+
+type callLane = lane[*flight, *flight]
+
+// admit begins a flight's next attempt, or holds it back.
+func (c *calls) admit(now time.Time, f *flight) {
+	switch {
+	case f.lane.isClear(now) && c.reaches(f.lane):
+		c.begin(f)
+	case !f.patientAt(now):
+		f.giveUp(now, c.route.unsent(f.lane.delay()))
+	default:
+		f.enter(held)
+		f.lane.hold(now, f)
+	}
+}
+
+func (c *calls) away() bool { return c.quiet >= courier.AwayAfter }
+
+// reaches lets a few calls go to a ledger that is away, which find out when it is back.
+func (c *calls) reaches(l *callLane) bool {
+	return l.open < leastCalls || !c.away() && (!c.returning || c.allowance > 0)
+}
+
+// paceReturn renews the allowance of a ledger that has been long away, until its backlog is gone. Sent as fast as the ledger
+// would take it, that would fill the ledgers which it shares with others.
+func (c *calls) paceReturn() {
+	held := 0
+	for _, l := range c.lanes {
+		held += l.held.Len()
+	}
+	c.returning = c.quiet >= longAway || c.returning && held > 0
+	c.allowance = max(releasedPerSweep, int((1+releasedShare)*c.newPerSweep))
+}
+
+// unsent is the refusal of a request that no validator has seen, from a backlog that will last for some time.
+func (r *route) unsent(delay time.Duration) *Error {
+	if !r.calls.away() {
+		return overloaded(r.ledger, delay)
+	}
+	refusal := refused(contract.Unavailable, r.ledger, r.explain(errAway))
+	refusal.RetryAfter = leastRetryAfter
+	return refusal
+}
+
+func overloaded(ledger string, delay time.Duration) *Error {
+	refusal := refused(contract.Overloaded, ledger, errBusy)
+	refusal.RetryAfter = min(max(delay, leastRetryAfter), mostRetryAfter)
+	return refusal
+}
+
+// Bounced implements courier.Owner. A flight that has committed is only asking again, and is in no window.
+func (f *flight) Bounced(now, again time.Time) (parked bool) {
+	if f.stage == deciding {
+		f.lane.park(now, again, f)
+	}
+	return f.stage == deciding
+}
+
+// release gives up on the held flights that are out of patience, and sends others while there is room.
+func (c *calls) release(now time.Time, l *callLane) {
+	for f, ok := l.held.Min(); ok && !f.patientAt(now); f, ok = l.held.Min() {
+		f.giveUp(now, c.route.unsent(l.delay()))
+	}
+	for f, ok := l.parked.Min(); ok && l.hasRoom(now); f, ok = l.parked.Min() {
+		l.unpark(f)
+		c.route.courier.Resume(now, f.errand)
+	}
+	for f, ok := l.next(now); ok && l.hasRoom(now) && c.reaches(l); f, ok = l.next(now) {
+		if f.patientAt(now) {
+			c.begin(f)
+		} else {
+			f.giveUp(now, c.route.unsent(l.delay()))
+		}
+	}
+}
+
+// followAbsence takes how long the ledger has given no sign of life. While it is away, a first attempt that has found no
+// validator to be sent to ends with its patience.
+func (c *calls) followAbsence(now time.Time, quiet time.Duration) {
+	c.quiet = quiet
+	if !c.away() || now.Sub(c.lookedAt) < absenceCheck {
+		return
+	}
+	c.lookedAt = now
+	for _, f := range c.flights {
+		if f.neverSent() && !f.patientAt(now) {
+			f.attempt = 0
+			f.giveUp(now, c.route.unsent(f.lane.delay()))
+		}
+	}
+	for _, l := range c.lanes {
+		if quiet >= longAway {
+			l.narrow(now.Add(returnLasts), returnShare)
+		}
+	}
+}
+
+func (f *flight) neverSent() bool {
+	return f.stage == deciding && f.outcome == nil && !f.errand.Sent()
+}

@@ -1,0 +1,36 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"harbourline.example/calltree/internal/ledger/changelog"
+)
+
+// A mirror goes by these numbers to tell that it has all of a deal.
+func TestALogNamesTheBatchInWhichItsRootSentACommit(t *testing.T) {
+	type part struct{ deal, ledger string }
+	sent, taken := map[part]uint64{}, 0
+	for _, block := range playDeals(t).executed {
+		var leaves [][]byte
+		for _, leaf := range block.result.Leaves {
+			leaves = append(leaves, leaf.Bytes)
+		}
+		changes, here := must(changelog.Read(leaves)), block.result.Header.Ledger
+		for _, piece := range changes.Pieces {
+			switch deal := piece.Deal; {
+			case deal == nil:
+			case deal.Root == here:
+				for _, count := range changes.Streams {
+					sent[part{string(deal.Reference), count.Ledger}] = count.Commits
+				}
+			case deal.Batch != sent[part{string(deal.Reference), here}]:
+				t.Errorf("%s took %s from batch %d, and not %d", here, deal.Id, deal.Batch, sent[part{string(deal.Reference), here}])
+			default:
+				taken++
+			}
+		}
+	}
+	if taken == 0 {
+		t.Error("no deal had a participant")
+	}
+}

@@ -1,0 +1,173 @@
+package ledger_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/numbered"
+	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/wire"
+)
+
+// wantLog demands that the log n of ledger b has just these entries.
+func (w *world) wantLog(want ...string) {
+	w.t.Helper()
+	state := w.ledger("b").State()
+	var got []string
+	for number := int64(1); state[numbered.Entry("s/n/@log", number)] != ""; number++ {
+		got = append(got, strings.Trim(state[numbered.Entry("s/n/@log", number)], `"`))
+	}
+	if head := state["s/n/@log"]; !slices.Equal(got, want) || head != string(numbered.HeadValue(int64(len(want)))) {
+		w.t.Errorf("the log has %s and %v, not %v", head, got, want)
+	}
+}
+
+func (w *world) wantResult(id, want string) {
+	w.t.Helper()
+	if got := w.outcomes[id]; string(got.GetResult()) != want {
+		w.t.Errorf("%s has the outcome %v, and should have the result %q", id, got, want)
+	}
+}
+
+func TestEntriesAreNumberedAsTheyAreApplied(t *testing.T) {
+	w := newCutWorld(t, nil)
+	w.submit(w.call("slow", "a", "call b [ append n slow1 append n slow2 ]"))
+	w.submit(w.call("fails", "a", "call b [ append n no ] reject no"))
+	w.flow("a", "b")
+	dry := w.call("dry", "b", "append n dry")
+	dry.DryRun = true
+	w.submit(dry, w.call("quick", "b", "append n quick"))
+	w.wantResult("dry", "{}")
+	w.wantLog("quick")
+	w.run()
+	w.wantLog("quick", "slow1", "slow2")
+	var told []string
+	for _, block := range w.executed {
+		for _, leaf := range block.result.Leaves {
+			if e := leaf.GetEvent(); e != nil {
+				told = append(told, tidy(e.Signers[0], e.Id, e.Contract, e.Name, string(e.Data)))
+			}
+		}
+	}
+	if len(told) != 3 || told[2] != `alice slow appended {"log":"s/n","number":3}` {
+		t.Errorf("the events are %q", told)
+	}
+}
+
+func TestALockedReadOfALogWaitsForPendingAppends(t *testing.T) {
+	first, second := numbered.Entry("n/@log", 1), numbered.Entry("n/@log", 2)
+	for read, want := range map[string]string{
+		"get n/@log": `{n/@log={"length":2}}`, "get " + second: "{" + second + `="b"}`, "scan " + second: "{" + second + `="b"}`,
+		"scan n/": `{n/@log={"length":2},` + first + `="a",` + second + `="b"}`,
+	} {
+		for _, dry := range []bool{false, true} {
+			w := newCutWorld(t, nil)
+			w.submit(w.call("a", "b", "append n a get n/@log"))
+			w.wantResult("a", "{n/@log=}")
+			w.submit(w.call("b", "a", "call b [ append n b ]"))
+			w.flow("a", "b")
+			w.nowMs++
+			reader := w.call("reader", "b", read)
+			reader.DryRun = dry
+			w.submit(reader, w.call("old", "b", "get "+first))
+			w.wantResult("old", "{"+first+`="a"}`)
+			w.wantResult("reader", "")
+			w.run()
+			w.wantResult("reader", want)
+		}
+	}
+}
+
+func TestAnAppendWaitsForAReaderOfTheLength(t *testing.T) {
+	w := newCutWorld(t, nil)
+	w.submit(w.call("reader", "b", "get n/@log call c [ claim ] get n/@log"), w.call("a", "b", "append n a"))
+	w.wantResult("a", "")
+	w.run()
+	w.wantResult("reader", "{n/@log=,{},n/@log=}")
+	w.wantLog("a")
+}
+
+func TestOnlyTheLedgerWritesALogsKeys(t *testing.T) {
+	w := newWorld(t, "b old/@log 5\nb torn/@log/000000000000002 {}\nb n/@log {\"length\":41}", nil)
+	for script, want := range map[string]reason.Cause{
+		"put n/@log x": reason.KeyOfLog, "delete n/@log/000000000000001": reason.KeyOfLog, "open n/@log/1": reason.KeyOfLog,
+		"append n/@log x": reason.KeyOfLog, "append old x": reason.NotALog, "append torn x": reason.NotALog,
+		"append " + strings.Repeat("n", 495) + " x": reason.BadKey, "put n/@logs x": "", "append n x": "",
+	} {
+		w.nowMs++
+		id := datedID(w.nowMs)
+		if w.submit(w.call(id, "b", script)); w.outcomes[id].Fault.GetCause() != string(want) {
+			t.Errorf("%.40s: %s", script, describe(w.outcomes[id]))
+		}
+	}
+	if w.ledger("b").State()[numbered.Entry("s/n/@log", 42)] != `"x"` {
+		t.Error("the log does not go on from the length in its first state")
+	}
+	old := newWorldOfFormatFour(t, "")
+	if old.submit(old.call("t", "b", "put n/@log x")); old.outcomes["t"].Status != wire.Status_STATUS_COMMITTED {
+		t.Errorf("in format 4: %s", describe(old.outcomes["t"]))
+	}
+}
+
+func TestNoNumberIsGivenAgainAfterACut(t *testing.T) {
+	w := newCutWorld(t, nil)
+	add := func(entry string) { w.submit(w.call(entry, "b", "append n "+entry)) }
+	add("kept")
+	w.submit(w.call("voted", "a", "call b [ append n voted ]"))
+	w.flow("a", "b")
+	kept := w.ledger("b").Checkpoint()
+	cut := func() { w.accept(must(w.ledger("b").Cut(kept, ledger.CutTerms{})), "a", "c", "d") }
+	add("lost")
+	w.run()
+	cut()
+	add("later")
+	for _, lost := range []string{"lost2", "lost3"} {
+		kept = w.ledger("b").Checkpoint()
+		add(lost)
+		cut()
+	}
+	add("last")
+	var told []string
+	for _, block := range w.executed {
+		for _, leaf := range block.result.Leaves {
+			if e := leaf.GetEvent(); e.GetName() == numbered.Event {
+				told = append(told, e.Id+strings.TrimPrefix(string(e.Data), `{"log":"s/n","number"`))
+			}
+		}
+	}
+	want := []string{
+		`kept:1}`, `lost:2}`, `voted:3}`, `voted:1000000000002,"after":1}`, `later:1000000000003}`, `lost2:1000000000004}`,
+		`lost3:2000000000004,"after":1000000000003}`, `last:3000000000004,"after":1000000000003}`,
+	}
+	if !slices.Equal(told, want) {
+		t.Errorf("the signers were told %v", told)
+	}
+	stored := w.ledger("b").State()
+	for number, entry := range map[int64]string{
+		1: `"kept"`, 2: "", 3: "", 1e12 + 2: `"voted"`, 1e12 + 3: `"later"`, 1e12 + 4: "", 2e12 + 4: "", 3e12 + 4: `"last"`,
+	} {
+		if got := stored[numbered.Entry("s/n/@log", number)]; got != entry {
+			t.Errorf("entry %d is %q, not %q", number, got, entry)
+		}
+	}
+	if head := stored["s/n/@log"]; head != string(numbered.HeadValue(3e12+4)) {
+		t.Errorf("the log's head is %s", head)
+	}
+}
+
+func TestASettlementNumbersAParkedEntry(t *testing.T) {
+	w := newCutWorld(t, nil)
+	w.submit(w.call("t", "a", "call b [ append n settled ]"))
+	w.flow("a", "b")
+	w.flow("b", "a")
+	isOutcome := func(leaf ledger.Leaf) bool { return leaf.GetOutcome() != nil }
+	receipt := w.ledger("a").Receipt(slices.IndexFunc(w.executed[len(w.executed)-1].result.Leaves, isOutcome))
+	serial := w.ledger("b").Holds("", "")[0].Serial
+	w.cut["a>b"] = true
+	w.pass(leaseMs)
+	w.wantAnswer("b", expulsion("a"), "")
+	w.wantAnswer("b", commitBy(serial, receipt), "")
+	w.wantLog("settled")
+}

@@ -1,0 +1,69 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/wire"
+)
+
+// Lost blocks may have removed a timer or put it off, and nobody can list those, since such a call need not leave its ledger. A
+// record that comes back does nothing, but a timer would: it would default a loan that has been repaid. So every timer that may
+// have come back is held, until its contract sets it again or a proposal releases it.
+//
+// A hold writes nothing for each timer. The queue's cursor passes a held one as if it were running, and a release rewinds that.
+
+// holdContract holds the timers that a contract has set so far, even in trees that have yet to commit.
+func (a agenda) holdContract(contract string) {
+	prefix := contract + "/"
+	others := slices.DeleteFunc(slices.Clone(a.l.charter.HeldTimers.GetPrefixes()), func(held string) bool {
+		return strings.HasPrefix(held, prefix)
+	})
+	prefixes := slices.Sorted(slices.Values(append(others, prefix)))
+	a.l.charter.HeldTimers = &wire.HeldTimers{Height: a.l.chain.Height, Prefixes: prefixes}
+}
+
+// holdCommitted holds the timers of every contract that has some.
+func (a agenda) holdCommitted() {
+	for _, q := range a.l.clock.Agenda.GetQueues() {
+		if q.Timers > 0 {
+			a.holdContract(q.Contract)
+		}
+	}
+}
+
+// holdLockedBy is for an undecided tree that a lost block may have committed.
+func (a agenda) holdLockedBy(p *presence) {
+	if !holding(p) {
+		return
+	}
+	for _, h := range p.owner.Holds() {
+		if rest, isTimer := strings.CutPrefix(h.Key(), request.TimerPrefix); isTimer {
+			contract, _, _ := strings.Cut(rest, "/")
+			a.holdContract(contract)
+		}
+	}
+}
+
+func (a agenda) isHeld(contract, name string, set *ledgerpb.SetTimer) bool {
+	held := a.l.charter.HeldTimers
+	return held != nil && set.Height <= held.Height && request.HoldsTimers(held, contract+"/"+name)
+}
+
+// release ends the hold, except on what is kept of it.
+func (a agenda) release(kept *wire.HeldTimers) *wire.Fault {
+	if flaw := request.FlawOfRelease(a.l.charter.HeldTimers, kept); flaw != nil {
+		return a.l.faultOf(contract.Invalid, flaw.Cause, flaw.Details)
+	}
+	a.l.charter.HeldTimers = nil
+	if len(kept.Prefixes) > 0 {
+		a.l.charter.HeldTimers = &wire.HeldTimers{Height: kept.Height, Prefixes: kept.Prefixes}
+	}
+	for _, q := range a.l.clock.Agenda.GetQueues() {
+		q.Cursor, q.NextMs = "", 0
+	}
+	return nil
+}

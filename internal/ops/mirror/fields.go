@@ -1,0 +1,88 @@
+package mirror
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"math"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgtype"
+)
+
+// fields are values in PostgreSQL's binary form, each after its length. A row of COPY and an array have them alike.
+// pgx encodes only as it sends, when the database would be waiting.
+type fields []byte
+
+var postgresEpochMs = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
+
+// row begins a row of COPY.
+func (f fields) row(columns uint16) fields { return binary.BigEndian.AppendUint16(f, columns) }
+
+func (f fields) word(n uint32) fields    { return binary.BigEndian.AppendUint32(f, n) }
+func (f fields) length(n int) fields     { return f.word(uint32(n)) }
+func (f fields) null() fields            { return f.word(math.MaxUint32) }
+func (f fields) integer(n uint32) fields { return f.length(4).word(n) }
+func (f fields) bigint(n int64) fields   { return binary.BigEndian.AppendUint64(f.length(8), uint64(n)) }
+func (f fields) time(ms int64) fields    { return f.bigint((ms - postgresEpochMs) * 1000) }
+
+func (f fields) boolean(yes bool) fields {
+	if yes {
+		return append(f.length(1), 1)
+	}
+	return append(f.length(1), 0)
+}
+
+func (f fields) text(text string) fields {
+	text = asText(text)
+	return append(f.length(len(text)), text...)
+}
+
+func (f fields) textOrNull(text string) fields {
+	if text == "" {
+		return f.null()
+	}
+	return f.text(text)
+}
+
+// jsonb is null for no value.
+func (f fields) jsonb(value []byte) fields {
+	const version = 1
+	if len(value) == 0 {
+		return f.null()
+	}
+	value = asJSONB(value)
+	return append(append(f.length(1+len(value)), version), value...)
+}
+
+// uuid is null for no reference.
+func (f fields) uuid(reference string) fields {
+	if reference == "" {
+		return f.null()
+	}
+	f, _ = hex.AppendDecode(f.length(len(reference)/2), []byte(reference)) // The client has encoded it.
+	return f
+}
+
+// The kinds of array.
+const (
+	texts      = pgtype.TextOID
+	bigints    = pgtype.Int8OID
+	timestamps = pgtype.TimestamptzOID
+	jsonbs     = pgtype.JSONBOID
+	uuids      = pgtype.UUIDOID
+)
+
+// array makes one parameter of so many fields.
+func (f fields) array(kind uint32, elements int) []byte {
+	const dimensions, mayHaveNulls, firstIndex = 1, 1, 1
+	return append(fields{}.word(dimensions).word(mayHaveNulls).word(kind).length(elements).word(firstIndex), f...)
+}
+
+// parameters makes one of each field. None may be null.
+func (f fields) parameters() (all [][]byte) {
+	for len(f) > 0 {
+		end := 4 + binary.BigEndian.Uint32(f)
+		all, f = append(all, f[4:end]), f[end:]
+	}
+	return all
+}

@@ -1,0 +1,302 @@
+// Package mirror keeps a member's deals, events, postings, records and balances in PostgreSQL.
+//
+// Every transaction that it commits shows each deal whole or not at all, and saves how far it has come. So after any failure it
+// simply begins again from what the database has. journal/changes.md has the reasons.
+package mirror
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/contract"
+)
+
+const (
+	// beat is the least time between two transactions.
+	beat = 50 * time.Millisecond
+	// gapForPart is about six times what the database takes to save one that is held.
+	gapForPart = 20 * time.Microsecond
+	longestGap = 150 * time.Millisecond
+	retryAfter = time.Second
+	// A ledger is read at most this far ahead of the tables.
+	aheadBlocks, aheadDeals = 500, 10_000
+)
+
+// Source is the part of a client that a mirror uses.
+type Source interface {
+	Changes(context.Context, client.Signer, string, client.ChangeRange) iter.Seq2[*client.ChangedBlock, error]
+	List(context.Context, client.Signer, client.Listing) iter.Seq2[*client.Page, error]
+	Delegates(context.Context, client.Signer, string) ([]client.Delegate, error)
+}
+
+// Config describes a mirror.
+type Config struct {
+	Source     Source
+	Member     client.Signer
+	Consortium []byte
+	// Ledgers is asked from time to time, so that one which joins later is mirrored too.
+	Ledgers  func() []string
+	Postgres *pgx.ConnConfig
+	Schema   string
+	// FromNow leaves out the deals from before a ledger was first mirrored.
+	FromNow bool
+	// SkipPruned goes on past changes that the validators no longer have.
+	SkipPruned bool
+	// Once stops when the tables have all that the ledgers had at the start.
+	Once bool
+	// Alone names the ledgers whose observer's word is enough.
+	Alone []string
+	// Note is told what the user should know. It is called on several goroutines.
+	Note func(format string, args ...any)
+}
+
+// Run mirrors until the context ends, or something fails that waiting cannot put right.
+func Run(ctx context.Context, config Config) error {
+	for connected, last := false, ""; ; {
+		conn, err := pgx.ConnectConfig(ctx, config.Postgres)
+		if err == nil {
+			connected, err = true, (&pass{Config: config, db: database{conn: conn}}).run(ctx)
+			_ = conn.Close(ctx) // Whatever was not committed is dropped either way.
+		}
+		switch {
+		case err == nil || !connected || ctx.Err() != nil || !mayPass(err):
+			return err
+		case err.Error() != last:
+			last = err.Error()
+			config.Note("Trying again: %v", err)
+		}
+		sleep(ctx, retryAfter)
+	}
+}
+
+func mayPass(err error) bool {
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
+		// The classes of connections, deadlocks, resources, locks, shutdowns and the system, and a server that only reads.
+		return slices.Contains([]string{"08", "40", "53", "55", "57", "58", "25"}, refusal.Code[:2])
+	}
+	return !errors.Is(err, client.ErrRejected) && !errors.Is(err, errUnsuitable) || codeOf(err) == client.CodeUnacceptedCut
+}
+
+func codeOf(err error) string {
+	if failure, ok := errors.AsType[*client.Error](err); ok {
+		return failure.Code
+	}
+	return ""
+}
+
+func sleep(ctx context.Context, length time.Duration) {
+	select {
+	case <-time.After(length):
+	case <-ctx.Done():
+	}
+}
+
+// pass is a mirror for as long as one connection lasts.
+type pass struct {
+	Config
+	db      database
+	sieve   *sieve
+	feeds   map[string]*feed
+	readers sync.WaitGroup
+	// unsaved is set while the sieve is ahead of the database, and level once the user has been told that it has caught up.
+	unsaved, level bool
+}
+
+func (p *pass) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer p.db.running.Wait()
+	defer p.readers.Wait()
+	defer cancel()
+	if err := p.open(ctx); err != nil {
+		return err
+	}
+	for ctx.Err() == nil {
+		began := time.Now()
+		if err := p.step(ctx); err != nil || p.level && p.Once {
+			return err
+		}
+		sleep(ctx, p.gap()-time.Since(began))
+	}
+	return context.Cause(ctx)
+}
+
+// gap is the time between two transactions. Each saves all that is held back, so there are fewer when that is much.
+func (p *pass) gap() time.Duration {
+	gap := beat
+	for _, l := range p.sieve.Lanes {
+		gap += time.Duration(len(l.Held)) * gapForPart
+	}
+	return min(gap, longestGap)
+}
+
+func (p *pass) open(ctx context.Context) (err error) {
+	consortium := hex.EncodeToString(p.Consortium)
+	waits := func() { p.Note("Another mirror has this schema. Waiting to take over from it.") }
+	if err := p.db.lock(ctx, p.Schema, waits); err != nil {
+		return err
+	}
+	if err := p.db.create(ctx, p.Schema, consortium, p.Member.Name); err != nil {
+		return err
+	}
+	p.feeds = map[string]*feed{}
+	p.sieve, err = p.db.load(ctx, consortium, p.Member.Name)
+	if err != nil {
+		return err
+	}
+	for name := range p.sieve.Lanes {
+		if !slices.Contains(p.Ledgers(), name) {
+			return fmt.Errorf("%w: the schema also mirrors %s, which cannot be left out; choose another schema", errUnsuitable, name)
+		}
+	}
+	return nil
+}
+
+// step takes what has been read, and commits if the tables are then whole.
+func (p *pass) step(ctx context.Context) error {
+	caughtUp := true
+	for _, ledger := range p.Ledgers() {
+		if err := p.take(ctx, ledger); err != nil {
+			return err
+		}
+		caughtUp = caughtUp && p.sieve.Lanes[ledger].caughtUp
+	}
+	if !p.unsaved {
+		return p.db.wait()
+	}
+	// A long history is saved in parts, with no records or balances. The transaction that lists those may then be short.
+	p.sieve.Begun = p.sieve.Begun || caughtUp
+	if err := p.listAll(ctx); err != nil {
+		return err
+	}
+	p.db.write(p.sieve.sift())
+	if p.sieve.Begun && !p.sieve.whole() {
+		return p.db.send(ctx)
+	}
+	if err := p.db.commit(ctx, p.sieve); err != nil {
+		return err
+	}
+	if caughtUp && !p.level {
+		if err := p.db.wait(); err != nil {
+			return err
+		}
+		p.Note("The mirror is up to date.")
+	}
+	p.unsaved, p.level = false, caughtUp
+	return nil
+}
+
+// take moves a ledger's blocks from its feed to the sieve.
+func (p *pass) take(ctx context.Context, ledger string) error {
+	if p.sieve.Lanes[ledger] == nil {
+		p.sieve.Lanes[ledger] = newLane()
+	}
+	l := p.sieve.Lanes[ledger]
+	if p.feeds[ledger] == nil {
+		p.feeds[ledger] = p.follow(ctx, ledger, l.Cursor)
+	}
+	if !p.sieve.wants(ledger) {
+		return nil
+	}
+	blocks, err := p.feeds[ledger].take()
+	if len(blocks) > 0 {
+		l.cover(p.feeds[ledger].prefixes)
+	}
+	for _, block := range blocks {
+		if p.Once && block.CaughtUp && !l.caughtUp {
+			l.aim(block.At.Height)
+		}
+		p.sieve.add(ledger, block)
+		p.unsaved = true
+	}
+	if err == nil {
+		return nil
+	}
+	delete(p.feeds, ledger)
+	if lost, ok := errors.AsType[*client.LostCursorError](err); ok {
+		return p.undo(ctx, ledger, lost.Resume())
+	}
+	if codeOf(err) != client.CodePruned {
+		return err
+	}
+	if !p.SkipPruned {
+		return fmt.Errorf("%w. With --skip-pruned, the mirror goes on without those deals", err)
+	}
+	p.Note("The deals of %s from height %d on have been pruned, and some will be missing.", ledger, l.Cursor.Height+1)
+	*l = *newLane() // Its held parts would give the tables figures from before the gap.
+	return nil
+}
+
+func (p *pass) undo(ctx context.Context, ledger string, from client.Cursor) error {
+	p.Note("A cut has lost the blocks of %s from height %d on. Their rows are being removed.", ledger, from.Height)
+	p.db.forgetState(ledger)
+	undone, err := p.db.undo(ctx, ledger, from.Height)
+	if err == nil {
+		p.sieve.Lanes[ledger].rewind(from, undone)
+	}
+	return err
+}
+
+func (p *pass) listAll(ctx context.Context) error {
+	for _, ledger := range slices.Sorted(maps.Keys(p.sieve.Lanes)) {
+		if l := p.sieve.Lanes[ledger]; p.sieve.Begun && l.caughtUp && !l.Listed {
+			if err := p.list(ctx, ledger, l); err != nil {
+				return fmt.Errorf("listing %s: %w", ledger, err)
+			}
+		}
+	}
+	return nil
+}
+
+// list replaces a ledger's records and balances. The changes to come may be older, but they end with the same values.
+func (p *pass) list(ctx context.Context, ledger string, l *lane) error {
+	p.db.forgetState(ledger)
+	all := 0
+	for _, prefix := range l.Prefixes {
+		keys, err := p.listUnder(ctx, prefix, l)
+		if err != nil {
+			return err
+		}
+		all += keys
+	}
+	l.Listed = true
+	p.Note("Listed %d keys of %s.", all, ledger)
+	return nil
+}
+
+func (p *pass) listUnder(ctx context.Context, prefix string, l *lane) (keys int, _ error) {
+	for page, err := range p.Source.List(ctx, p.Member, client.Listing{Prefix: prefix, Kinds: true}) {
+		if codeOf(err) == contract.NotFound { // It has no contract yet.
+			break
+		}
+		if err != nil {
+			return 0, err
+		}
+		found := &sifted{records: map[string]record{}, balances: map[string]client.BalanceChange{}}
+		for _, value := range page.Values {
+			if amount, err := strconv.ParseInt(string(value.JSON), 10, 64); value.IsBalance && err == nil {
+				found.balances[value.Key] = client.BalanceChange{Balance: amount}
+			} else {
+				found.records[value.Key] = record{json: value.JSON, height: page.At.Height}
+			}
+		}
+		p.db.write(found)
+		if err := p.db.send(ctx); err != nil {
+			return 0, err
+		}
+		keys += len(page.Values)
+		l.aim(page.At.Height)
+	}
+	return keys, nil
+}

@@ -1,0 +1,140 @@
+package mirror
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"harbourline.example/calltree/client"
+)
+
+func (s *script) eventsAndPostings(parts []*part) {
+	var events, postings, place fields
+	for _, p := range parts {
+		place = place[:0].uuid(p.Reference).text(p.Ledger).bigint(int64(p.Height)).integer(p.Index).time(p.TimeMs)
+		for n, e := range p.Events {
+			events = append(events.row(9), place...).integer(uint32(n)).text(e.Contract).text(e.Name).jsonb(e.Data)
+		}
+		for _, posting := range p.Postings {
+			postings = append(postings.row(8), place...).text(posting.Key).bigint(posting.Amount).bigint(posting.Balance)
+		}
+	}
+	s.copy("events (deal, ledger, height, position, time, number, contract, name, data)", events)
+	s.copy("postings (deal, ledger, height, position, time, key, amount, balance)", postings)
+}
+
+// adoptEvents moves events to the latest other deal with the same id, if there is one.
+const adoptEvents = `WITH known AS (
+		SELECT other.deal FROM deals own JOIN deals other USING (root, submitter, id)
+		WHERE own.deal = $1 AND other.deal <> $1 ORDER BY other.deal DESC LIMIT 1),
+	moved AS (UPDATE events SET deal = known.deal FROM known WHERE events.deal = $1)
+	DELETE FROM deals USING known WHERE deals.deal = $1`
+
+// adopt gives a deal the events that came with no commit, such as the word that it is split.
+func (s *script) adopt(parts []*part) {
+	for _, p := range parts {
+		if p.IsNotice() {
+			s.add(adoptEvents, fields{}.uuid(p.Reference).parameters()...)
+		}
+	}
+}
+
+// merge returns one part for each deal, with all that any of its parts says of the call. It is the root's, if that was seen.
+func merge(parts []*part) (deals []*part) {
+	places := make(map[string]int, len(parts))
+	for _, other := range parts {
+		place, found := places[other.Reference]
+		if !found {
+			places[other.Reference], deals = len(deals), append(deals, other)
+			continue
+		}
+		if other.Ledger == other.Root {
+			deals[place], other = other, deals[place]
+		}
+		if deal := deals[place]; deal.ID == "" {
+			deal.Submitter, deal.ID = other.Submitter, other.ID
+		}
+	}
+	return deals
+}
+
+// A deal comes twice if a ledger has lost its part in a cut, and has applied it again.
+const insertDeals = `INSERT INTO deals SELECT unnest($1::uuid[]), unnest($2::text[]), unnest($3::text[]), unnest($4::text[]),
+		string_to_array(unnest($5::text[]), ' '), unnest($6::text[]), unnest($7::jsonb[]), unnest($8::jsonb[]), unnest($9::text[]),
+		unnest($10::bigint[]), unnest($11::timestamptz[])
+	ON CONFLICT DO NOTHING`
+
+func (s *script) deals(parts []*part) {
+	var references, roots, submitters, ids, signers, methods, args, results, ledgers, heights, times fields
+	deals := merge(parts)
+	for _, p := range deals {
+		references, roots, ledgers = references.uuid(p.Reference), roots.text(p.Root), ledgers.text(p.Ledger)
+		submitters, ids = submitters.textOrNull(p.Submitter), ids.textOrNull(p.ID)
+		signers, methods = signers.textOrNull(strings.Join(p.Signers, " ")), methods.textOrNull(p.Method)
+		args, results = args.jsonb(p.Args), results.jsonb(p.Result)
+		heights, times = heights.bigint(int64(p.Height)), times.time(p.TimeMs)
+	}
+	if n := len(deals); n > 0 {
+		s.add(insertDeals, references.array(uuids, n), roots.array(texts, n), submitters.array(texts, n), ids.array(texts, n),
+			signers.array(texts, n), methods.array(texts, n), args.array(jsonbs, n), results.array(jsonbs, n),
+			ledgers.array(texts, n), heights.array(bigints, n), times.array(timestamps, n))
+	}
+}
+
+func (s *script) records(records map[string]record) {
+	var keys, values, heights, deals fields
+	var gone []string
+	for _, key := range slices.Sorted(maps.Keys(records)) {
+		if r := records[key]; r.json == nil {
+			gone = append(gone, key)
+		} else {
+			keys, values, heights, deals = keys.text(key), values.jsonb(r.json), heights.bigint(int64(r.height)), deals.uuid(r.deal)
+		}
+	}
+	s.delete("records", gone)
+	if n := len(records) - len(gone); n > 0 {
+		s.add(`INSERT INTO records SELECT unnest($1::text[]), unnest($2::jsonb[]), unnest($3::bigint[]), unnest($4::uuid[])
+			ON CONFLICT (key) DO UPDATE SET value = excluded.value, height = excluded.height, deal = excluded.deal`,
+			keys.array(texts, n), values.array(jsonbs, n), heights.array(bigints, n), deals.array(uuids, n))
+	}
+}
+
+func (s *script) balances(balances map[string]client.BalanceChange) {
+	var keys, amounts fields
+	var gone []string
+	for _, key := range slices.Sorted(maps.Keys(balances)) {
+		if b := balances[key]; b.Gone {
+			gone = append(gone, key)
+		} else {
+			keys, amounts = keys.text(key), amounts.bigint(b.Balance)
+		}
+	}
+	s.delete("balances", gone)
+	if n := len(balances) - len(gone); n > 0 {
+		s.add(`INSERT INTO balances SELECT unnest($1::text[]), unnest($2::bigint[])
+			ON CONFLICT (key) DO UPDATE SET balance = excluded.balance`, keys.array(texts, n), amounts.array(bigints, n))
+	}
+}
+
+func (s *script) delete(table string, gone []string) {
+	var keys fields
+	for _, key := range gone {
+		keys = keys.text(key)
+	}
+	if len(gone) > 0 {
+		s.add("DELETE FROM "+table+" WHERE key = ANY($1::text[])", keys.array(texts, len(gone)))
+	}
+}
+
+func (s *script) ledgers(lanes map[string]*lane) {
+	for name, l := range lanes {
+		shownTo := l.Time.UnixMilli()
+		if len(l.Held) > 0 {
+			shownTo = l.Held[0].TimeMs - 1
+		}
+		row := fields{}.text(name).bigint(int64(l.Cursor.Height)).time(l.Time.UnixMilli()).text(l.Cursor.String()).
+			boolean(l.Listed).integer(uint32(len(l.Held))).time(shownTo)
+		s.add(`INSERT INTO ledgers VALUES ($1, $2, $3, $4, $5, $6, $7) ON CONFLICT (ledger)
+			DO UPDATE SET (height, time, cursor, listed, held, shown_to) = ($2, $3, $4, $5, $6, $7)`, row.parameters()...)
+	}
+}

@@ -1,0 +1,52 @@
+package mirror
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// script is statements that are ready to be sent. It shares no memory with the sieve.
+type script []statement
+
+// statement has either binary parameters, or the rows of a COPY.
+type statement struct {
+	sql        string
+	parameters [][]byte
+	rows       fields
+}
+
+func (s *script) add(sql string, parameters ...[]byte) {
+	*s = append(*s, statement{sql: sql, parameters: parameters})
+}
+
+// copy takes a table with its columns.
+func (s *script) copy(into string, rows fields) {
+	if len(rows) > 0 {
+		*s = append(*s, statement{sql: "COPY " + into + " FROM STDIN (FORMAT binary)", rows: rows})
+	}
+}
+
+func (s script) run(ctx context.Context, conn *pgconn.PgConn) error {
+	for _, next := range s {
+		if err := next.run(ctx, conn); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s statement) run(ctx context.Context, conn *pgconn.PgConn) (err error) {
+	const header, trailer = "PGCOPY\n\xff\r\n\x00" + "\x00\x00\x00\x00\x00\x00\x00\x00", "\xff\xff"
+	if s.rows == nil {
+		_, err = conn.ExecParams(ctx, s.sql, s.parameters, nil, []int16{pgx.BinaryFormatCode}, nil).Close()
+	} else {
+		data := io.MultiReader(strings.NewReader(header), bytes.NewReader(s.rows), strings.NewReader(trailer))
+		_, err = conn.CopyFrom(ctx, data, s.sql)
+	}
+	return err
+}

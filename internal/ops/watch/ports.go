@@ -1,0 +1,57 @@
+package watch
+
+import (
+	"fmt"
+	"time"
+
+	"harbourline.example/calltree/wire"
+)
+
+// Port is the state of one port.
+type Port struct {
+	Name string `json:"name"`
+	// State is open, closed, stopped or silent.
+	State string `json:"state"`
+	// Tries await an answer, Held await their deals' decisions, and Endings await the outside system.
+	Tries          uint32 `json:"tries"`
+	Held           uint32 `json:"held"`
+	Endings        uint32 `json:"endings"`
+	OldestEndingMs int64  `json:"oldest_ending_ms"`
+	Splits         uint32 `json:"splits"`
+	Booked         uint64 `json:"booked"`
+}
+
+func portState(status *wire.PortStatus) string {
+	switch {
+	case status.Port.GetClosed():
+		return "closed"
+	case status.Stop != wire.PortStop_PORT_STOP_UNSPECIFIED:
+		return "stopped"
+	case status.Silent:
+		return "silent"
+	}
+	return "open"
+}
+
+// judgePort leaves splits to the validators' warnings, which need no key.
+func (h *Health) judgePort(status *wire.PortStatus, nowMs int64) {
+	p := Port{
+		Name: status.Port.GetName(), State: portState(status), Tries: status.Tries, Held: status.Held, Endings: status.Endings,
+		OldestEndingMs: status.OldestEndingMs, Splits: status.Splits, Booked: status.Booked.GetCount(),
+	}
+	h.Ports = append(h.Ports, p)
+	tooLong := stuckAfter + time.Duration(status.Port.GetPatienceMs())*time.Millisecond
+	if status.Stop == wire.PortStop_PORT_STOP_CUT {
+		h.problem("its port %s takes no deals since a cut or a new founding, until `port audit` reconciles", p.Name)
+	}
+	if age := between(0, p.OldestEndingMs); status.Silent {
+		h.problem("its port %s refuses deals, since the outside system or too many of its witnesses do not answer", p.Name)
+	} else if age > tooLong {
+		h.problem("its port %s has waited %v for the outside system to end a hold", p.Name, age)
+	}
+	for seat, witness := range status.Port.GetWitnesses() {
+		if p.State != "closed" && seat < len(status.HeardMs) && between(status.HeardMs[seat], nowMs) > tooLong {
+			h.Warnings = append(h.Warnings, fmt.Sprintf("the witness %s of its port %s does not report", witness, p.Name))
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package reason
+
+import "slices"
+
+// Why a port has refused a tree. The first detail of each is the port, as ledger/port.
+var (
+	PortSilent      = define("port_silent", "the outside system behind port %s does not answer")
+	PortClosed      = define("port_closed", "governance has closed port %s")
+	PortStopped     = define("port_stopped", "port %s takes no deals until its audit reconciles")
+	PortLeftOut     = define("port_left_out", "port %s does not vouch for this asset, which is retired or cannot be audited")
+	PortNeedsFormat = define("port_needs_format", "port %s can be used only if every ledger on the way from the root has format 5")
+	PortFull        = define("port_full", "port %s has as many orders as it can carry")
+	PortBusy        = define("port_busy", "the outside system behind port %s cannot grant this now")
+)
+
+// IsOfPort reports whether a refusal is a port's, and says nothing of that port's ledger.
+func (c Cause) IsOfPort() bool {
+	return slices.Contains([]Cause{PortSilent, PortClosed, PortStopped, PortLeftOut, PortNeedsFormat, PortFull, PortBusy}, c)
+}
+
+// Why a port could not be used.
+var (
+	NoPort         = define("no_port", "ledger %s has no port %s")
+	TermsTooLarge  = define("terms_too_large", "the terms of an order are larger than %s bytes")
+	TooManyAsks    = define("too_many_asks", "the tree has placed more than %s orders through ports")
+	BadPortResult  = define("bad_port_result", "the result from the outside system behind port %s is not JSON")
+	BadPortArgs    = define("bad_port_args", "the arguments for port %s are not JSON")
+	NotAWitness    = define("not_a_witness", "%s is not a witness of port %s")
+	TooManyReports = define("too_many_reports", "a block takes only %s reports from one witness of a port")
+)
+
+// Why a proposal about a port was refused.
+var (
+	BadWitnesses  = define("bad_witnesses", "a port needs from 1 to %s different witnesses")
+	BadCallers    = define("bad_callers", "a port can have %s callers, each a member's name or ledger/contract")
+	BadPlace      = define("bad_place", "a port's place has at most %s bytes, and one that checks certificates needs a place")
+	BadPortLimits = define("bad_port_limits", "a port's patience is from %s to %s ms, and it can have at most %s open orders")
+	BadDryResult  = define("bad_dry_result",
+		"a port's result for dry runs has at most %s bytes, and is JSON if the port has callers")
+	BadRepair = define("bad_repair",
+		"a repair names each id once, and can order confirms, cancels and one instruction, with terms of at most %s bytes")
+	TooManyPorts   = define("too_many_ports", "a ledger can have %s ports")
+	PortOrContract = define("port_or_contract",
+		"%s can be a contract or a port with callers, and cannot change from one to the other")
+	PortInUse    = define("port_in_use", "port %s has been used, so its place and whether it checks certificates are fixed")
+	PortNeedsBLS = define("port_needs_bls", "the outside system behind port %s can check only BLS certificates")
+	OrderInUse   = define("order_in_use", "order %s is still in use, or its id has yet to be drawn")
+	OrderNotOwed = define("order_not_owed", "order %s is not an open ending, instruction or split")
+)

@@ -1,0 +1,37 @@
+package reason
+
+// Why a timer could not be set or removed.
+var (
+	NoTimers      = define("no_timers", "timers need ledger %s to be in format 5")
+	BadTimerName  = define("bad_timer_name", "a timer's name must be 1 to %s bytes of UTF-8 text")
+	BadTimerTime  = define("bad_timer_time", "the time of the timer %s is not between the years 1970 and 9999")
+	TimerTooLarge = define("timer_too_large", "the timer %s may have at most %s bytes of arguments and %s parties")
+	TooManyTimers = define("too_many_timers", "contract %s has its limit of timers, which is %s in all and %s for one submitter")
+	NoTimer       = define("no_timer", "there is no timer %s: it has fired, or was removed, or was never set")
+)
+
+// Why a timer has not fired.
+var (
+	TimerRemoved = define("timer_removed", "the timer %s was removed or set again just as it fell due")
+	TimerUnfit   = define("timer_unfit", "version %s of the contract has no method %s that takes the timer's arguments")
+	TimerInDoubt = define("timer_in_doubt",
+		"ledger %s has lost blocks in which this timer may have fired, so it waits until its contract sets it again or removes it")
+	TimerHeld = define("timer_held",
+		"lost blocks may have removed this timer, so it is held until its contract sets it again or `propose timers %s` releases it")
+)
+
+// Why held timers were not released.
+var (
+	OtherHold   = define("other_hold", "the ledger has held or released timers since the proposal was made")
+	NotHeld     = define("not_held", "%s is not the beginning of contract/name for timers that are held")
+	TooManyKept = define("too_many_kept", "at most %s prefixes of timers can stay held")
+)
+
+// Why one of Starlark's functions for dates and numbers failed.
+var (
+	ScriptYear      = define("script_year", "%s: %s: a time must be in Unix milliseconds, and between the years 1 and 9999")
+	ScriptAddend    = define("script_addend", "%s: sum: got %s, want int")
+	ScriptPad       = define("script_pad", "%s: pad: the number must not be negative and must fit the width, which is at most %s")
+	ScriptRounding  = define("script_rounding", "%s: divide: the rounding must be half_even, half_up, down, up, floor or ceiling")
+	ScriptNoDivisor = define("script_no_divisor", "%s: divide: division by zero")
+)

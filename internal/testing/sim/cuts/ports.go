@@ -1,0 +1,162 @@
+package cuts
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/outside"
+	"harbourline.example/calltree/port"
+	"harbourline.example/calltree/wire"
+)
+
+// In a world with ports, each ledger has an outside system, which loses nothing and also obeys pages from blocks that are then
+// lost. Once the storm is over, operators audit it and repair what they find.
+
+// outsideSystem is what stands behind a ledger's port.
+type outsideSystem struct {
+	outside.Connector
+	// parts has the name of the part that asked for each hold.
+	parts map[port.ID]string
+	// named has the orders of every commit that a client has heard of.
+	named map[port.ID]bool
+}
+
+func (w *world) openPort(n *node) {
+	o := &outsideSystem{parts: map[port.ID]string{}, named: map[port.ID]bool{}}
+	o.Connector = outside.Connector{Rand: w.Rand, Ledger: n.name, Name: contractName, Counts: w.tally}
+	o.Hold = func(order port.Order) port.Answer {
+		o.parts[order.ID] = string(order.Terms)
+		return port.Answer{State: port.Held}
+	}
+	opening := &wire.Proposal{Change: &wire.Proposal_Port{Port: &wire.Port{Name: contractName, Witnesses: outside.Witnesses}}}
+	n.outside, n.history = o, nil // No cut goes back to before this block.
+	w.execute(n, n.replica, &wire.Payload{Decrees: [][]byte{n.Decree(opening)}})
+}
+
+// connect adds the witnesses' reports to a payload, and after the storm the operators' repairs.
+func (w *world) connect(n *node, payload *wire.Payload) {
+	o, status := n.outside, n.View().Ports[0]
+	if outside.IsBusy(status) {
+		payload.Queries = o.Step(w.nowMs(), w.stormy())
+	}
+	switch {
+	case w.stormy() || outside.IsBusy(status) || len(payload.Decrees) > 0 || n.View().Cut.GetClosed():
+	case o.Check(status) != nil:
+		if !n.lossy {
+			panic(o.Check(status))
+		}
+		payload.Decrees = [][]byte{n.Decree(&wire.Proposal{Change: &wire.Proposal_PortRepair{PortRepair: w.audit(n)}})}
+	case status.Stop != wire.PortStop_PORT_STOP_UNSPECIFIED:
+		w.tally["ports that an audit resumed"]++
+		report := &wire.PortQuery_Report{Report: &wire.PortReport{Audit: &wire.PortAudit{Review: status.Review, Reconciles: true}}}
+		for _, witness := range outside.Witnesses[outside.Liars:] {
+			payload.Queries = append(payload.Queries,
+				outside.Query(n.name, witness, w.nowMs(), &wire.PortQuery{Port: contractName, Action: report}))
+		}
+	}
+}
+
+// askPort puts a question to a copy of the ledger.
+func (w *world) askPort(n *node, query *wire.PortQuery) *wire.PortReply {
+	query.Port = contractName
+	twin, queries := must(n.Twin()), [][]byte{outside.Query(n.name, outside.Witnesses[0], w.nowMs(), query)}
+	for ; ; queries = nil {
+		for _, leaf := range must(twin.Execute(&wire.Payload{Readings: twin.Readings(w.nowMs()), Queries: queries})).Leaves {
+			if reply := leaf.GetAnswer().GetPort(); reply != nil {
+				return reply
+			}
+		}
+	}
+}
+
+func (w *world) bookings(n *node, ids []port.ID) []wire.Booking {
+	asked := new(wire.BookingQuery)
+	for _, id := range ids {
+		asked.Ids = append(asked.Ids, id[:])
+	}
+	return w.askPort(n, &wire.PortQuery{Action: &wire.PortQuery_Bookings{Bookings: asked}}).Bookings
+}
+
+// audit cancels orphaned holds, and has the ledger order what the outside system has done already.
+func (w *world) audit(n *node) *wire.PortRepair {
+	repair, split := &wire.PortRepair{Port: contractName}, map[port.ID]bool{}
+	for _, open := range w.askPort(n, &wire.PortQuery{Action: &wire.PortQuery_OpenAfter{}}).Open {
+		split[port.ID(open.Order.Id)] = true
+	}
+	ids := slices.SortedFunc(maps.Keys(n.outside.Found), port.ID.Compare)
+	for i, booking := range w.bookings(n, ids) {
+		order := &wire.PortOrder{Verb: uint32(port.Cancel), Id: ids[i][:]}
+		switch state := n.outside.Found[ids[i]].State; {
+		case state == port.Confirmed && booking != wire.Booking_BOOKING_BOOKED:
+			w.tally["confirms that a cut had lost"]++
+			order.Verb = uint32(port.Confirm)
+		case state == port.Held:
+			w.tally["orphaned holds"]++
+		case !split[ids[i]]:
+			continue
+		}
+		repair.Orders = append(repair.Orders, order)
+	}
+	return repair
+}
+
+// hearOfPorts is the connectors and the clients.
+func (w *world) hearOfPorts(n *node, r *replica, result *ledger.Result) {
+	for _, leaf := range result.Leaves {
+		if r == n.replica {
+			n.outside.Hear(leaf.GetAnswer())
+		}
+		trace := new(wire.Trace)
+		must(0, trace.UnmarshalVT(leaf.GetOutcome().GetTrace()))
+		if len(trace.Spans) == 0 || !request.IsMarks(trace.Spans[0]) {
+			continue
+		}
+		for _, mark := range trace.Spans[0].Holds {
+			var at int
+			var digits string
+			must(fmt.Sscanf(mark.Key, "l%d/"+contractName+"/%s", &at, &digits))
+			w.nodes[at].outside.named[must(port.ParseID(digits))] = true
+		}
+	}
+}
+
+func (n *node) unfinishedPort() error {
+	if n.outside == nil {
+		return nil
+	}
+	if status := n.View().Ports[0]; status.Stop != wire.PortStop_PORT_STOP_UNSPECIFIED {
+		return fmt.Errorf("the port of %s is still stopped: %v", n.name, status)
+	}
+	return n.outside.Check(n.View().Ports[0])
+}
+
+// judgePort demands that a client is told that an order is booked just if it is. A ledger that has lost nothing has also booked
+// just the parts that it has committed.
+func (w *world) judgePort(n *node) error {
+	o, confirms := n.outside, map[string]int{}
+	ids := slices.SortedFunc(maps.Keys(o.named), port.ID.Compare)
+	for i, booking := range w.bookings(n, ids) {
+		w.tally["orders that are "+booking.String()]++
+		if state := o.Found[ids[i]].State; (booking == wire.Booking_BOOKING_BOOKED) != (state == port.Confirmed) {
+			return fmt.Errorf("%s says %v of the order %s, which is %s", n.name, booking, ids[i], state)
+		}
+	}
+	for id, part := range o.parts {
+		if o.Found[id].State == port.Confirmed {
+			confirms[part]++
+		}
+	}
+	state := n.State()
+	for _, part := range o.parts {
+		if runs := state[contractName+"/runs/"+part]; !n.lossy && runs != fmt.Sprintf("%.d", confirms[part]) {
+			return fmt.Errorf("%s has committed the part %s %q times, and has confirmed it %d times", n.name, part, runs, confirms[part])
+		}
+	}
+	return nil
+}
+
+func isOfAPort(split *wire.Event) bool { return bytes.Contains(split.Data, []byte(`"order"`)) }

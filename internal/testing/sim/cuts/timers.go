@@ -1,0 +1,148 @@
+package cuts
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/testing/testbed"
+	"harbourline.example/calltree/wire"
+)
+
+// In a world with timers, most deals' calls only set a timer, whose firing is the deal. It is judged as any other, so it runs
+// at most once and is whole or named as split. Besides that, it must not be dropped, fire early, or commit as well as its
+// removal. The clocks may leap ahead, and timers must then not catch up too fast.
+
+// timer is how a deal is begun in such a world.
+type timer struct {
+	dueMs int64
+	// defaults has the timer's method rejected, so that on_reject is the deal.
+	defaults bool
+	// removeAt is the tick from which a call tries to remove it, or 0.
+	removeAt int
+	// setAt is the tick in which it was last set.
+	setAt int
+	// removed is set from its removal, even in a block that is then lost, until it is set again or operators release it.
+	removed bool
+}
+
+const (
+	removal = "remove-"
+	leapMs  = 15_000
+)
+
+func (w *world) newTimer() *timer {
+	delay := pick(w, 0, 5, 20, 60, 300)
+	t := &timer{dueMs: w.nowMs() + int64(delay)*tickMs, defaults: w.chance(30)}
+	if w.chance(30) {
+		t.removeAt = w.tick + min(delay, 60) + 1 + w.IntN(4)
+	}
+	return t
+}
+
+// removals are sent once each.
+func (w *world) removals(n *node) (calls [][]byte) {
+	for _, d := range w.deals {
+		if root := d.parts[0]; root.at == n && d.timer != nil && d.timer.removeAt != 0 && w.tick >= d.timer.removeAt {
+			d.timer.removeAt = 0
+			calls = append(calls, testbed.SignCall(root.call(removal+d.id), 1))
+		}
+	}
+	return calls
+}
+
+// release is the proposal of operators who do not ask which removals have been lost.
+func (w *world) release(n *node, held *wire.HeldTimers) *wire.Proposal {
+	w.tally["releases of timers"]++
+	for _, d := range w.deals {
+		if d.parts[0].at == n && d.timer != nil {
+			d.timer.removed = false
+		}
+	}
+	return &wire.Proposal{Change: &wire.Proposal_HeldTimers{HeldTimers: &wire.HeldTimers{Height: held.Height}}}
+}
+
+// runTimer begins a root's method, and reports whether that is to go on with the deal.
+func (d *deal) runTimer(host contract.Host, args []byte) bool {
+	timers := host.(contract.Scheduler)
+	_, fired := timers.Firing()
+	switch {
+	case fired:
+	case host.ID() == d.id:
+		timers.Schedule(d.id, d.timer.dueMs, "run", args, "run", nil)
+	default:
+		timers.Unschedule(d.id)
+	}
+	return fired
+}
+
+// rejectIfDefaults ends a root's method.
+func (d *deal) rejectIfDefaults(host contract.Host) {
+	if firing, _ := host.(contract.Scheduler).Firing(); d.timer.defaults && firing.Rejection == "" {
+		host.Reject(contract.Insufficient, "as planned")
+	}
+}
+
+// hearOfTimer reports whether a leaf is of no concern to a deal's client.
+func (w *world) hearOfTimer(leaf *wire.Leaf) bool {
+	if e := leaf.GetEvent(); e.GetName() == request.ScheduledEvent {
+		t := w.deal(e.Id).timer
+		t.setAt, t.removed = w.tick, false
+	} else if e.GetName() == request.UnscheduledEvent {
+		w.deal(strings.TrimPrefix(e.Id, removal)).timer.removed = true
+	}
+	o := leaf.GetOutcome()
+	if o.GetFiring().GetName() == "" {
+		return strings.HasPrefix(o.GetId(), removal) || o != nil && o.Signers[0] != submitter
+	}
+	t := w.deal(o.Firing.Name).timer
+	w.firings[o.Id] = o.Firing.Name
+	w.tally["firings "+o.Status.String()]++
+	if t.removed && o.Status == wire.Status_STATUS_COMMITTED {
+		panic(fmt.Sprintf("timer %s has come back, and has fired unasked", o.Firing.Name))
+	}
+	// A block before the leap may have left some active time uncounted.
+	activeMs := int64(w.tick-w.leapAt)*tickMs + limits.StallMs
+	leapt := t.setAt < w.leapAt && w.leapAt <= w.tick
+	if o.StartedMs < t.dueMs || leapt && t.dueMs > testbed.StartMs+int64(w.leapAt)*tickMs+limits.TimerPace*activeMs {
+		panic(fmt.Sprintf("timer %s has fired early", o.Firing.Name))
+	}
+	return true
+}
+
+func (w *world) deal(id string) *deal { return w.deals[must(strconv.Atoi(id))] }
+
+// dealOf returns the deal that a tree is, or "" if the tree only sets a timer.
+func (w *world) dealOf(id string) string {
+	if _, err := strconv.Atoi(id); err == nil && w.deal(id).timer == nil {
+		return id
+	}
+	return w.firings[id]
+}
+
+// judgeTimer goes by the blocks that a deal's root has kept.
+func (w *world) judgeTimer(d *deal, states map[*node]map[string]string, ended bool) error {
+	told := func(event, id string) bool {
+		return slices.ContainsFunc(d.parts[0].at.history, func(b block) bool {
+			return slices.ContainsFunc(b.leaves, func(leaf ledger.Leaf) bool {
+				return leaf.GetEvent().GetName() == event && leaf.GetEvent().Id == id
+			})
+		})
+	}
+	ran := slices.ContainsFunc(d.parts, func(p *part) bool { return states[p.at][contractName+"/runs/"+p.name] != "" })
+	switch removed := told(request.UnscheduledEvent, removal+d.id); {
+	case removed && ran && !d.parts[0].at.expels:
+		return errors.New("its timer has both fired and been removed")
+	case removed:
+		w.tally["removed timers"]++
+	case told(request.ScheduledEvent, d.id) && !ended:
+		return errors.New("its timer has been dropped")
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+package blockpath
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/nodepb"
+)
+
+// A ledger needs only a quorum of its followers, but waits for its leader at every step. So a leader with a slow disk, too little
+// CPU or a wrong firewall rule delays every deal. Followers can hardly tell that from a light load, but an honest leader can.
+//
+// Every seat measures its own handicap, which is the time that it would add to each block if it led, and tells the others. All
+// execute the same blocks, so their figures can be compared. A seat limps if its handicap is far above the median. It then gives
+// up the lead, is passed over for it, and tells its operator why. At most a minority can limp, whatever liars report.
+//
+// A leader that has gone for this reason keeps its figure for a while, since the trouble may show only under a leader's load.
+// That also ends the changes if leading is too much for every seat: the median then soon is a leader's figure.
+const (
+	// A handicap counts only if it has shown in each of the last few spells.
+	spell      = 500 * time.Millisecond
+	spellsKept = 4
+	// leastHandicap is too little to tell anyone of, or to change the leader for.
+	leastHandicap = 10 * time.Millisecond
+	// lameFor is how long a leader's figure stands after it has gone.
+	lameFor = 30 * time.Second
+	// longestNap is the longest of the timers by which a validator finds out how long it has to wait before it runs.
+	longestNap = 100 * time.Millisecond
+)
+
+// ailment is one cause of a handicap.
+type ailment int
+
+const (
+	slowDisk ailment = iota
+	stalls
+	slowExecution
+	ailments
+)
+
+// symptoms say how many times a leader's block waits for each ailment, and how that reads in a warning.
+var symptoms = [ailments]struct {
+	perBlock int
+	text     string
+}{
+	slowDisk:      {2, "its disk is slow: a write waits %v for its sync"},
+	stalls:        {4, "it is short of CPU, or is being throttled: it waits %v each time before it runs"},
+	slowExecution: {1, "its CPU, or the disk of its state, is slow: a block takes %v to execute"},
+}
+
+// gauge has the means of some samples in the last few spells, newest first.
+type gauge struct {
+	means        [spellsKept]time.Duration
+	sum, samples time.Duration
+}
+
+func (g *gauge) add(sample time.Duration) { g.sum, g.samples = g.sum+sample, g.samples+1 }
+
+func (g *gauge) endSpell() {
+	copy(g.means[1:], g.means[:])
+	g.means[0], g.sum, g.samples = g.sum/max(g.samples, 1), 0, 0
+}
+
+// lasting is what every one of those spells has shown.
+func (g *gauge) lasting() time.Duration { return slices.Min(g.means[:]) }
+
+func (g *gauge) mean() (mean time.Duration) {
+	for _, m := range g.means {
+		mean += m / spellsKept
+	}
+	return mean
+}
+
+type fitness struct {
+	*core
+	gauges  [ailments]gauge
+	spellAt time.Time
+	// wakeAt is when the present nap should end, or zero.
+	wakeAt time.Time
+	// handicaps are what each seat has said of itself, and reported is unset when one may have missed this validator's.
+	handicaps [limits.MostSeats]time.Duration
+	reported  bool
+	// cause is why this validator limps, or "".
+	cause string
+	// inOffice is its handicap when it last limped as the leader, and lameUntil is when that lapses.
+	inOffice  handicap
+	lameUntil time.Time
+}
+
+type handicap struct {
+	// lasting is what a validator holds against itself. It tells the others the mean, which rises sooner, so that nobody limps
+	// when all become slow together.
+	lasting, mean time.Duration
+	cause         string
+}
+
+// followBlock takes the samples of a block. Those of a validator that is catching up say nothing of how it would lead.
+func (f *fitness) followBlock(b Block) {
+	if !f.caughtUp || f.seat < 0 {
+		f.gauges = [ailments]gauge{}
+		return
+	}
+	f.gauges[slowExecution].add(f.now.Sub(b.Began))
+	if f.wakeAt.IsZero() {
+		// The naps vary, so that they cannot fall into step with a quota's period.
+		const lengths, stride = 16, 7
+		f.wakeAt = f.now.Add(longestNap * time.Duration(f.view.Height*stride%lengths+1) / lengths)
+	}
+	if f.now.Sub(f.spellAt) >= spell {
+		f.spellAt = f.now
+		f.assess(f.endSpell())
+	}
+}
+
+func (f *fitness) noteSync(took time.Duration) { f.gauges[slowDisk].add(took) }
+
+func (f *fitness) endNap() {
+	if !f.wakeAt.IsZero() && f.due(f.wakeAt) {
+		f.gauges[stalls].add(f.now.Sub(f.wakeAt))
+		f.wakeAt = time.Time{}
+	}
+}
+
+func (f *fitness) endSpell() (own handicap) {
+	var worst time.Duration
+	for kind, symptom := range symptoms {
+		g := &f.gauges[kind]
+		g.endSpell()
+		part := time.Duration(symptom.perBlock) * g.lasting()
+		own.lasting, own.mean = own.lasting+part, own.mean+time.Duration(symptom.perBlock)*g.mean()
+		if part > worst {
+			worst, own.cause = part, fmt.Sprintf(symptom.text, g.lasting().Round(time.Millisecond))
+		}
+	}
+	if f.CutOff == nil {
+		return own
+	}
+	if names := f.CutOff(); len(names) > 0 {
+		slowPath := offerWithin * time.Duration(len(names))
+		own.lasting, own.mean = own.lasting+slowPath, own.mean+slowPath
+		own.cause = "it cannot reach " + strings.Join(names, ", ") + ", which other seats can"
+	}
+	return own
+}
+
+func (f *fitness) assess(own handicap) {
+	if !rule.Handicaps.In(f.view.Format) {
+		return
+	}
+	lame := f.now.Before(f.lameUntil)
+	if lame && f.inOffice.lasting > own.lasting {
+		own = f.inOffice
+	}
+	f.report(own.mean)
+	median := slices.Sorted(slices.Values(f.handicaps[:f.view.Validators.Seats()]))[f.view.Validators.Seats()/2]
+	if own.lasting <= 2*median+leastHandicap+(f.pace.usualStretch()+f.pace.trip)/2 {
+		f.cause = ""
+		return
+	}
+	f.cause = own.cause
+	if f.leads() && !lame {
+		f.inOffice, f.lameUntil = own, f.now.Add(lameFor)
+		f.Log.Warn("giving up the lead", "because", own.cause)
+	}
+}
+
+// report tells the other seats of a handicap that has changed by much.
+func (f *fitness) report(own time.Duration) {
+	told := f.handicaps[f.seat]
+	if f.reported && (own-told).Abs() < max(told/4, leastHandicap/2) {
+		return
+	}
+	f.handicaps[f.seat], f.reported = own, true
+	f.sendWithin(f.pace.gap(), f.otherSeats(), mesh.Clock, &nodepb.Pulse{HandicapMs: new(uint32(own.Milliseconds()))})
+}
+
+func (f *fitness) takePulse(from mesh.Peer, pulse *nodepb.Pulse) {
+	if seat := f.view.Validators.Seat(from.Key[:]); seat >= 0 && pulse.HandicapMs != nil {
+		f.handicaps[seat] = time.Duration(pulse.GetHandicapMs()) * time.Millisecond
+	}
+}
+
+// reportAgain is called for a new link, and when a seat has changed hands.
+func (f *fitness) reportAgain() { f.reported = false }

@@ -1,0 +1,33 @@
+package validator
+
+import (
+	"context"
+	"time"
+
+	"harbourline.example/calltree/internal/validator/keyindex"
+)
+
+const (
+	keysDir    = "record-index"
+	indexEvery = 5 * time.Second
+)
+
+// indexKeys keeps the index of records' versions up with the archive. Without it they are only slower to find.
+func (n *node) indexKeys(ctx context.Context, index *keyindex.Index) error {
+	failing := false
+	for ticks := time.Tick(indexEvery); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return nil
+		}
+		b := backend{n}
+		if view, past := b.View(), b.Archive(); view != nil && past != nil && b.Health().Answers() {
+			err := index.Extend(ctx, view.Validators.Branch, past)
+			if err != nil && !failing && ctx.Err() == nil {
+				n.Log.Warn("could not index the versions of records", "error", err)
+			}
+			failing = err != nil
+		}
+	}
+}

@@ -1,0 +1,249 @@
+package connector
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/port"
+	"harbourline.example/calltree/wire"
+)
+
+// An audit is exact while deals go on. It reads the ledger as one block has left it, and only then the outside system, whose
+// states never move back. Each id is then of one of three kinds:
+//
+//   - The ledger had finished with it. It cannot be held outside, and the confirmed ones must have the ledger's tally.
+//   - It was open. It may have moved on since, but cannot be behind what the witnesses had reported.
+//   - It was drawn later, and is left to the next audit.
+
+// Audit is what a comparison of a port with its outside system's books has found.
+type Audit struct {
+	// Status is the port as the audit found it.
+	Status *wire.PortStatus
+	// Booked is the ledger's tally of confirmed holds, and Confirmed is the outside system's tally of the same ids.
+	Booked, Confirmed port.Tally
+	// Held counts the holds that the outside system has not ended.
+	Held int
+	// Findings is empty if the books reconcile.
+	Findings []Finding
+	// LeftOut and Notes are those of the outside system's books.
+	LeftOut, Notes []string
+	// reading is how long the outside system took over its books.
+	reading time.Duration
+}
+
+// Finding is one way in which the books differ.
+type Finding struct {
+	Kind FindingKind
+	// Hold is the outside system's record, if the finding is about one id.
+	Hold *Hold
+	// Text says it in a sentence.
+	Text string
+}
+
+// FindingKind sorts findings by what must be done about them.
+type FindingKind string
+
+const (
+	// Split means that the outside system has lost or contradicted something that the ledger relies on.
+	Split FindingKind = "split"
+	// Orphan is a hold that no order will end.
+	Orphan FindingKind = "orphan"
+	// Problem is what the outside system has found wrong with its own books.
+	Problem FindingKind = "problem"
+)
+
+// Audit compares the port with everything in the outside system's own books. It changes nothing.
+func (w Witness) Audit(ctx context.Context) (*Audit, error) { return w.audit(ctx, true) }
+
+func (w Witness) audit(ctx context.Context, thorough bool) (*Audit, error) {
+	place, err := w.Outside.Place(ctx)
+	if err != nil {
+		return nil, err
+	}
+	reply, err := w.openOrders(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status, open := reply.GetStatus(), reply.GetOpen()
+	if err := w.checkPlace(status.GetPort().GetPlace(), place); err != nil {
+		return nil, err
+	}
+	inquiry := Inquiry{Through: lastDrawn(status), Thorough: thorough}
+	for _, o := range open {
+		inquiry.IDs = append(inquiry.IDs, port.ID(o.Order.Id))
+	}
+	lag := w.Outside.Pace().Lag
+	for caughtUp := time.Now().Add(lag); ; sleep(ctx, lag/8) {
+		began := time.Now()
+		books, err := w.Outside.Books(ctx, inquiry)
+		reading := time.Since(began)
+		if err := cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		drawn, err := w.drawnSince(ctx, status, books.Held)
+		if err != nil {
+			return nil, err
+		}
+		audit := compare(status, open, books, drawn)
+		if err := w.excuseWrittenOff(ctx, audit); err != nil {
+			return nil, err
+		}
+		if len(audit.Findings) == 0 || !began.Before(caughtUp) {
+			audit.reading = reading
+			return audit, nil
+		}
+	}
+}
+
+func (w Witness) ask(ctx context.Context, query *wire.PortQuery) (*wire.PortReply, error) {
+	ledger, name, _ := strings.Cut(w.Port, "/")
+	query.Port = name
+	answer, err := w.Ledger.AskPort(ctx, w.Signer, ledger, query)
+	return answer.GetAnswer().GetPort(), err
+}
+
+// Status returns the port as its ledger has it now.
+func (w Witness) Status(ctx context.Context) (*wire.PortStatus, error) {
+	reply, err := w.openOrders(ctx)
+	return reply.GetStatus(), err
+}
+
+// openOrders returns the status and all the open orders, without their terms, as one block has left them.
+func (w Witness) openOrders(ctx context.Context) (*wire.PortReply, error) {
+	reply, err := w.ask(ctx, &wire.PortQuery{Action: &wire.PortQuery_OpenAfter{OpenAfter: []byte{}}, Brief: true})
+	if reply.GetMore() {
+		return nil, errors.New("the port has more open orders than one reply can hold")
+	}
+	return reply, err
+}
+
+func lastDrawn(status *wire.PortStatus) port.ID {
+	if len(status.Drawn) == 0 {
+		return port.ID{}
+	}
+	return port.ID(status.Drawn[len(status.Drawn)-1])
+}
+
+// drawnSince returns the ids that the ledger has drawn, from a block that is later than all the holds.
+func (w Witness) drawnSince(ctx context.Context, status *wire.PortStatus, held []Hold) ([][]byte, error) {
+	if !slices.ContainsFunc(held, func(h Hold) bool { return !h.ID.DrawnBy(status.Drawn) }) {
+		return status.Drawn, nil
+	}
+	later, err := w.Status(ctx)
+	return later.GetDrawn(), err
+}
+
+// excuseWrittenOff makes notes of the orphans that governance has given up on, which would otherwise keep the port stopped for
+// good.
+func (w Witness) excuseWrittenOff(ctx context.Context, audit *Audit) error {
+	var ids [][]byte
+	for _, f := range audit.Findings {
+		if f.Kind == Orphan && f.Hold.ID.DrawnBy(audit.Status.Drawn) {
+			ids = append(ids, f.Hold.ID[:])
+		}
+	}
+	excused := map[port.ID]bool{}
+	for part := range slices.Chunk(ids, limits.QueryItems) {
+		reply, err := w.ask(ctx, &wire.PortQuery{Action: &wire.PortQuery_Bookings{Bookings: &wire.BookingQuery{Ids: part}}})
+		if err != nil {
+			return err
+		}
+		for i, booking := range reply.GetBookings() {
+			if i < len(part) && booking == wire.Booking_BOOKING_SPLIT {
+				excused[port.ID(part[i])] = true
+				audit.Notes = append(audit.Notes, fmt.Sprintf("%x is still held outside, and the ledger has written it off", part[i]))
+			}
+		}
+	}
+	audit.Findings = slices.DeleteFunc(audit.Findings, func(f Finding) bool { return f.Kind == Orphan && excused[f.Hold.ID] })
+	return nil
+}
+
+func compare(status *wire.PortStatus, open []*wire.OpenOrder, books Books, drawnSince [][]byte) *Audit {
+	audit := &Audit{
+		Status: status, Booked: port.TallyOf(status.Booked), Confirmed: books.Confirmed, Held: len(books.Held),
+		LeftOut: slices.Sorted(slices.Values(books.LeftOut)), Notes: books.Notes,
+	}
+	find := func(kind FindingKind, hold *Hold, text string) {
+		audit.Findings = append(audit.Findings, Finding{kind, hold, text})
+	}
+	isOpen, terms := make(map[port.ID]bool, len(open)), make(map[port.ID][]byte, len(books.Held))
+	for _, hold := range books.Held {
+		terms[hold.ID] = hold.Terms
+	}
+	for _, o := range open {
+		id, verb := port.ID(o.Order.Id), port.Verb(o.Order.Verb)
+		isOpen[id] = true
+		state := books.States[id]
+		if state == port.Confirmed && verb != port.Instruct {
+			audit.Confirmed = audit.Confirmed.Without(id)
+		}
+		if verb == port.Instruct && state == port.Rejected {
+			const note = "an instruction was turned down, and counts as split until `propose port-repair --write-off %s`"
+			audit.Notes = append(audit.Notes, fmt.Sprintf(note, id))
+		}
+		if o.Split && verb == port.Try && port.State(o.Found) == port.Held {
+			find(Split, &Hold{ID: id, State: state, Terms: terms[id]},
+				"its deal was undecided when the ledger was founded again, so a repair must confirm or cancel it")
+		}
+		if text := contradiction(verb, port.State(o.Found), state); text != "" {
+			find(Split, &Hold{ID: id, State: state}, text)
+		}
+	}
+	for _, hold := range books.Held {
+		switch {
+		case isOpen[hold.ID]:
+		case hold.ID.DrawnBy(status.Drawn):
+			find(Orphan, &hold, "it is still held outside, and the ledger has finished with it")
+		case !hold.ID.DrawnBy(drawnSince):
+			find(Orphan, &hold, "it is held outside, and the ledger knows no such id")
+		}
+	}
+	if text := tallyDifference(audit.Booked, audit.Confirmed); text != "" {
+		find(Split, nil, text)
+	}
+	for _, text := range books.Problems {
+		find(Problem, nil, text)
+	}
+	return audit
+}
+
+// contradiction says why an open order's id cannot have reached a state, if it cannot.
+func contradiction(verb port.Verb, reported, state port.State) string {
+	hasHold := state == port.Held || state == port.Confirmed
+	switch {
+	case verb == port.Try && reported == port.Held && !hasHold && state != port.Cancelled:
+		return fmt.Sprintf("its deal relies on a hold, and outside it is %v", state)
+	case verb == port.Confirm && !hasHold:
+		return fmt.Sprintf("its deal has committed, and outside it is %v", state)
+	case verb == port.Cancel && state == port.Confirmed:
+		return "the ledger has cancelled it, and outside it is confirmed"
+	}
+	return ""
+}
+
+func tallyDifference(booked, confirmed port.Tally) string {
+	switch {
+	case confirmed.Count < booked.Count:
+		return fmt.Sprintf("the outside system has lost commits: it lacks %d of the %d confirms that were booked",
+			booked.Count-confirmed.Count, booked.Count)
+	case confirmed.Count > booked.Count:
+		return fmt.Sprintf("the outside system has %d confirms, and the ledger has booked only %d", confirmed.Count, booked.Count)
+	case confirmed != booked:
+		return fmt.Sprintf("the outside system's %d confirms are not the ones that the ledger has booked", confirmed.Count)
+	}
+	return ""
+}
+
+func (f Finding) String() string {
+	if f.Hold == nil {
+		return fmt.Sprintf("%s: %s", f.Kind, f.Text)
+	}
+	return fmt.Sprintf("%s %v: %s", f.Kind, f.Hold.ID, f.Text)
+}

@@ -1,0 +1,128 @@
+package chain
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+const (
+	requestTimeout  = time.Minute
+	mostReplyBytes  = 256 << 20
+	idleConnections = 32
+)
+
+// Node is the JSON-RPC interface of a chain's node. It is safe for concurrent use. No error shows its URL, which may hold a
+// secret.
+type Node struct {
+	url    string
+	client *http.Client
+}
+
+// NewNode returns the node at an HTTP or HTTPS URL, without asking it anything.
+func NewNode(address string) (*Node, error) {
+	parsed, err := url.Parse(address)
+	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" {
+		return nil, errors.New("a chain's node is named by a URL that begins with http:// or https://")
+	}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConnsPerHost = idleConnections
+	return &Node{address, &http.Client{Transport: transport, Timeout: requestTimeout}}, nil
+}
+
+// Close ends the connections that are not in use.
+func (n *Node) Close() { n.client.CloseIdleConnections() }
+
+// Error is a node's refusal of a request.
+type Error struct {
+	Message string
+	// Data is what a contract reverted with, in most nodes.
+	Data json.RawMessage
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("%.300s", e.Message) }
+
+// Reverted reports whether a contract reverted with a Solidity error, whose signature is written like "NotDue()".
+func Reverted(err error, signature string) bool {
+	refusal, refused := errors.AsType[*Error](err)
+	var data Data
+	return refused && json.Unmarshal(refusal.Data, &data) == nil && bytes.HasPrefix(data, Input(signature))
+}
+
+// Ask makes one request, and decodes its result unless that is nil.
+func (n *Node) Ask(ctx context.Context, result any, method string, params ...any) error {
+	err := n.ask(ctx, result, method, params)
+	if withURL, ok := errors.AsType[*url.Error](err); ok {
+		err = withURL.Err
+	}
+	if err != nil {
+		return fmt.Errorf("the chain's node, in %s: %w", method, err)
+	}
+	return nil
+}
+
+func (n *Node) ask(ctx context.Context, result any, method string, params []any) error {
+	body, err := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": append([]any{}, params...)})
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, n.url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := n.client.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	var reply struct {
+		Result json.RawMessage
+		Error  *Error
+	}
+	err = json.NewDecoder(io.LimitReader(response.Body, mostReplyBytes)).Decode(&reply)
+	switch {
+	case err == nil && reply.Error != nil:
+		return reply.Error
+	case response.StatusCode != http.StatusOK:
+		return errors.New(response.Status)
+	case err != nil || result == nil:
+		return err
+	}
+	return json.Unmarshal(reply.Result, result)
+}
+
+// Data is bytes as a node writes them.
+type Data []byte
+
+// MarshalText writes 0x and hexadecimal digits.
+func (d Data) MarshalText() ([]byte, error) { return hex.AppendEncode([]byte("0x"), d), nil }
+
+// UnmarshalText undoes MarshalText.
+func (d *Data) UnmarshalText(text []byte) (err error) {
+	*d, err = hex.AppendDecode(nil, bytes.TrimPrefix(text, []byte("0x")))
+	return err
+}
+
+// Quantity is a number as a node writes it.
+type Quantity uint64
+
+// MarshalText writes 0x and hexadecimal digits.
+func (q Quantity) MarshalText() ([]byte, error) {
+	return strconv.AppendUint([]byte("0x"), uint64(q), 16), nil
+}
+
+// UnmarshalText undoes MarshalText.
+func (q *Quantity) UnmarshalText(text []byte) error {
+	n, err := strconv.ParseUint(string(bytes.TrimPrefix(text, []byte("0x"))), 16, 64)
+	*q = Quantity(n)
+	return err
+}

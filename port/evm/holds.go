@@ -1,0 +1,160 @@
+package evm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+
+	"harbourline.example/calltree/port"
+	"harbourline.example/calltree/port/connector"
+	"harbourline.example/calltree/port/evm/chain"
+)
+
+const (
+	// Events are read from firstSpan blocks at once, and then from more while there are few.
+	firstSpan, longestSpan = 4, 10_000
+	manyEvents             = 5000
+	// mostLateIDs is how many ids beyond an audit's last are read one by one, before the events are read instead.
+	mostLateIDs = 100_000
+)
+
+// snapshot is the port's contract after one final block.
+type snapshot struct {
+	chain.View
+	block chain.Quantity
+}
+
+// holds yields every hold that has ever been placed, from the latest blocks back.
+func (s snapshot) holds(ctx context.Context) iter.Seq2[connector.Hold, error] {
+	return func(yield func(connector.Hold, error) bool) {
+		born, err := s.Word(ctx, "born()")
+		first := chain.Quantity(born.Uint64())
+		for end, span := s.block+1, chain.Quantity(firstSpan); err == nil && end > first; {
+			span = min(span, longestSpan, end-first)
+			var placed []connector.Hold
+			placed, err = s.placed(ctx, end-span, end-1)
+			if _, refused := errors.AsType[*chain.Error](err); refused && span > 1 {
+				span, err = span/2, nil // Nodes limit the blocks or the events of one request.
+				continue
+			}
+			for _, hold := range placed {
+				if !yield(hold, nil) {
+					return
+				}
+			}
+			end -= span
+			if len(placed) < manyEvents {
+				span *= 2
+			}
+		}
+		if err != nil {
+			yield(connector.Hold{}, err)
+		}
+	}
+}
+
+// placed returns the holds that some blocks placed.
+func (s snapshot) placed(ctx context.Context, first, last chain.Quantity) ([]connector.Hold, error) {
+	events, err := s.Node.Events(ctx, s.Contract, "Held(bytes16,bytes)", first, last)
+	if err != nil {
+		return nil, err
+	}
+	holds := make([]connector.Hold, len(events))
+	for i, event := range events {
+		if holds[i].Terms, err = event.Bytes(1); err != nil {
+			return nil, err
+		}
+		holds[i].ID = port.ID(event)
+	}
+	return s.withStates(ctx, holds)
+}
+
+func (s snapshot) withStates(ctx context.Context, holds []connector.Hold) ([]connector.Hold, error) {
+	ids := make([]port.ID, len(holds))
+	for i, hold := range holds {
+		ids[i] = hold.ID
+	}
+	entries, err := look(ctx, s.View, ids)
+	if err != nil {
+		return nil, err
+	}
+	holds = slices.Clone(holds)
+	for i, entry := range entries {
+		holds[i].State = entry.state
+	}
+	return holds, nil
+}
+
+// tally returns that of the confirmed holds up to an id. Unless it is to be thorough, it starts from the contract's running
+// total.
+func (s snapshot) tally(ctx context.Context, through port.ID, thorough bool) (port.Tally, error) {
+	words, err := s.Words(ctx, 3, "tally()")
+	if err != nil {
+		return port.Tally{}, err
+	}
+	highest, tally := port.ID(words[0][:]), port.Tally{Count: words[1].Uint64(), Sum: words[2].Uint64()}
+	beyond := highest.Compare(through) > 0
+	if thorough || beyond && (highest.Series() != through.Series() || highest.Count()-through.Count() > mostLateIDs) {
+		books, err := connector.BooksOf(connector.Inquiry{Through: through}, s.holds(ctx))
+		return books.Confirmed, err
+	}
+	var late []port.ID
+	for count := highest.Count(); beyond && count > through.Count(); count-- {
+		late = append(late, port.NewID(through.Series(), count))
+	}
+	entries, err := look(ctx, s.View, late)
+	for i, entry := range entries {
+		if entry.state == port.Confirmed {
+			tally = tally.Without(late[i])
+		}
+	}
+	return tally, err
+}
+
+// openHolds finds the holds that have not ended. The contract says how many there are, so it reads events only until it has them
+// all, and it remembers them, so that an old one is not looked for twice.
+type openHolds struct {
+	mu   sync.Mutex
+	last []connector.Hold
+}
+
+func (o *openHolds) in(ctx context.Context, s snapshot) ([]connector.Hold, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	count, err := s.Word(ctx, "open()")
+	if err != nil {
+		return nil, err
+	}
+	known, err := s.withStates(ctx, o.last)
+	if err != nil {
+		return nil, err
+	}
+	found := map[port.ID]connector.Hold{}
+	note := func(holds ...connector.Hold) (complete bool) {
+		for _, hold := range holds {
+			if hold.State == port.Held {
+				found[hold.ID] = hold
+			}
+		}
+		return uint64(len(found)) == count.Uint64()
+	}
+	if !note(known...) {
+		for hold, err := range s.holds(ctx) {
+			if err != nil {
+				return nil, err
+			}
+			if note(hold) {
+				break
+			}
+		}
+	}
+	if !note() {
+		return nil, fmt.Errorf("the port has %d open holds, and the node has the events of only %d", count.Uint64(), len(found))
+	}
+	o.last = slices.SortedFunc(maps.Values(found), func(a, b connector.Hold) int { return a.ID.Compare(b.ID) })
+	return slices.Clone(o.last), nil
+}

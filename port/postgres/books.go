@@ -1,0 +1,119 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"harbourline.example/calltree/port"
+	"harbourline.example/calltree/port/connector"
+	"harbourline.example/calltree/port/internal/reply"
+)
+
+// Books implements connector.Outside, from one snapshot. A thorough inquiry counts every row, and calls the bank's function
+// calltree_audit, if it has one.
+func (db *Database) Books(ctx context.Context, inquiry connector.Inquiry) (connector.Books, error) {
+	place, err := db.Place(ctx)
+	if err != nil {
+		return connector.Books{}, err
+	}
+	r := reading{Inquiry: inquiry, place: place}
+	snapshot := pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}
+	err = pgx.BeginTxFunc(ctx, db.pool, snapshot, func(tx pgx.Tx) error {
+		steps := []func(context.Context, pgx.Tx) error{otherPlans("off"), r.readTally, r.readHolds}
+		if inquiry.Thorough {
+			steps = append(steps, otherPlans("default"), r.recount, r.askBank)
+		}
+		for _, step := range steps {
+			if err := step(ctx, tx); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return r.books, err
+}
+
+// otherPlans sets whether the planner may do more than scan an index. With stale statistics, it would read the whole table.
+func otherPlans(value string) func(context.Context, pgx.Tx) error {
+	return func(ctx context.Context, tx pgx.Tx) error {
+		const settings = "set local enable_seqscan to %[1]s; set local enable_bitmapscan to %[1]s; set local jit to %[1]s"
+		_, err := tx.Exec(ctx, fmt.Sprintf(settings, value))
+		return err
+	}
+}
+
+type reading struct {
+	connector.Inquiry
+	place []byte
+	books connector.Books
+}
+
+// tally runs a query for a count and a sum of signed weights.
+func tally(ctx context.Context, tx pgx.Tx, query string, args ...any) (t port.Tally, err error) {
+	query = "select n, ((total % whole + whole) % whole)::numeric(20) from (" + query + ") as tally (n, total), " +
+		"(values (18446744073709551616)) as modulus (whole)"
+	err = tx.QueryRow(ctx, query, args...).Scan(&t.Count, &t.Sum)
+	return t, err
+}
+
+const sumConfirmed = "select count(*), coalesce(sum(calltree_weight(id)), 0) from calltree_holds where state = 'confirmed'"
+
+func (r *reading) readTally(ctx context.Context, tx pgx.Tx) (err error) {
+	const query = "select confirmed - later.n, weight - later.total " +
+		"from calltree_port, (" + sumConfirmed + " and id > $1) as later (n, total) where place = $2"
+	r.books.Confirmed, err = tally(ctx, tx, query, [16]byte(r.Through), r.place)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return errors.New("this is another database than the one that the port has been opened for")
+	}
+	return err
+}
+
+func (r *reading) readHolds(ctx context.Context, tx pgx.Tx) error {
+	ids := make([][16]byte, len(r.IDs))
+	for i, id := range r.IDs {
+		ids[i] = id
+	}
+	const query = `select id, state, terms::text from calltree_holds where state = 'held'
+		union all select id, state, null from calltree_holds where id = any($1) and state <> 'held' order by id`
+	rows, err := tx.Query(ctx, query, ids)
+	if err != nil {
+		return err
+	}
+	r.books.States = make(map[port.ID]port.State, len(ids))
+	var id [16]byte
+	var name string
+	var terms []byte
+	_, err = pgx.ForEachRow(rows, []any{&id, &name, &terms}, func() error {
+		state, err := reply.ParseState(name)
+		r.books.States[id] = state
+		if state == port.Held {
+			r.books.Held = append(r.books.Held, connector.Hold{ID: id, State: state, Terms: terms})
+		}
+		return err
+	})
+	return err
+}
+
+func (r *reading) recount(ctx context.Context, tx pgx.Tx) error {
+	counted, err := tally(ctx, tx, sumConfirmed+" and id <= $1", [16]byte(r.Through))
+	if kept := r.books.Confirmed; counted != kept {
+		r.books.Confirmed = counted
+		r.books.Problems = append(r.books.Problems, fmt.Sprintf(
+			"calltree_holds has been changed by hand: its %d confirmed rows are not the %d that were written", counted.Count, kept.Count))
+	}
+	return err
+}
+
+func (r *reading) askBank(ctx context.Context, tx pgx.Tx) error {
+	found, err := hasFunction(ctx, tx, "calltree_audit()")
+	if !found {
+		return err
+	}
+	var problems []string
+	err = tx.QueryRow(ctx, "select array(select calltree_audit())").Scan(&problems)
+	r.books.Problems = append(r.books.Problems, problems...)
+	return err
+}

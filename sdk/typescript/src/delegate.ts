@@ -1,0 +1,69 @@
+import type { MessageInitShape } from "@bufbuild/protobuf";
+import { invalid, noVerdict } from "./errors.js";
+import type { DelegateQuerySchema } from "./gen/calltree/v1/delegate_pb.js";
+import { asChange } from "./inbox.js";
+import { ask, type Asker } from "./query.js";
+import type { Statement } from "./results.js";
+
+/** A key that a member has given to one of its staff or its programs. Its Signer has the member's name. */
+export interface Delegate {
+  /** Receipts show it. */
+  name: string;
+  /** As in a Signer. */
+  publicKey: Uint8Array;
+  /** Those with which it may begin a tree: ledger/contract.method, or ledger/contract.* for all of a contract's. */
+  methods?: readonly string[];
+  /** Prefixes of ledger/contract/rest. It may read what its member may under those. */
+  reads?: readonly string[];
+  expires: Date;
+  /** Each of its calls needs a second key of the member's. See `Draft.countersign`. */
+  paired?: boolean;
+}
+
+export interface ListedDelegate extends Required<Delegate> {
+  /** The ledger has had a cut since it was added. That may have lost its revocation, so it works only once it is added again. */
+  suspended: boolean;
+}
+
+async function change(asker: Asker, delegates: MessageInitShape<typeof DelegateQuerySchema>): Promise<Statement> {
+  try {
+    return (await ask(asker, { delegates })).statement;
+  } catch (error) {
+    throw asChange(error);
+  }
+}
+
+/** In the order of their bytes, as the Go SDK has them, so that either can add a key again that the other has added. */
+function sorted(what: string, texts: readonly string[] = []): string[] {
+  if (typeof texts === "string") throw noVerdict(invalid(`a delegate's ${what} must be an array`));
+  return [...new Set(texts)].sort((a, b) => Buffer.compare(Buffer.from(a), Buffer.from(b)));
+}
+
+export async function addDelegate(asker: Asker, delegate: Delegate): Promise<Statement> {
+  const { name, publicKey, paired, expires } = delegate;
+  if (!(expires instanceof Date && expires.getTime() > 0)) throw noVerdict(invalid("a delegate's expiry must be a date"));
+  const { branch } = asker.courier.trust.validators(asker.courier.ledger);
+  const [methods, reads] = [sorted("methods", delegate.methods), sorted("reads", delegate.reads)];
+  const value = { name, publicKey, methods, reads, expiresMs: BigInt(expires.getTime()), paired, branch };
+  return change(asker, { action: { case: "add", value } });
+}
+
+export const revokeDelegate = (asker: Asker, value: Uint8Array) => change(asker, { action: { case: "revoke", value } });
+
+export async function listDelegates(asker: Asker): Promise<ListedDelegate[]> {
+  const answer = await ask(asker, { delegates: { action: { case: "list", value: true } } });
+  const present = asker.courier.trust.validators(asker.courier.ledger);
+  return (answer.delegates?.delegates ?? [])
+    .map(({ name, publicKey, methods, reads, expiresMs, paired, branch }) => {
+      return {
+        name,
+        publicKey,
+        methods,
+        reads,
+        expires: new Date(Number(expiresMs)),
+        paired,
+        suspended: branch !== present.branch,
+      };
+    })
+    .sort((a, b) => (a.name < b.name ? -1 : 1));
+}

@@ -1,0 +1,80 @@
+package drive
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/tools/promises/record"
+)
+
+// drainWithin is twice the longest pause between two attempts of a firing.
+const drainWithin = time.Minute
+
+// extraEvery makes timers, and payments through the port, each a tenth of the rate.
+func (r *run) extraEvery() time.Duration { return 10 * time.Second / time.Duration(r.Rate) }
+
+// useTimers sets timers that move money between two ledgers. Some are rejected, and half are removed at about their time.
+func (r *run) useTimers(ctx context.Context, stop <-chan struct{}) {
+	a := newAuthor(r.Seed, "tmr")
+	for passed(r.extraEvery(), stop) {
+		l, name := shuffled(a, ledgers...), a.label()
+		firing, fallback := a.sweep(l[0], l[1]), a.sweep(l[0], l[2])
+		if a.chance(25) {
+			a.insert(firing, step{Op: plannedCode})
+		}
+		due := time.Now().Add(time.Duration(a.IntN(3000)) * time.Millisecond).Truncate(time.Millisecond)
+		set := a.call(&segment{l[0], []step{{Op: "schedule", Key: name, Amount: due.UnixMilli(), Calls: []*segment{firing, fallback}}}})
+		timer := &record.Timer{Due: due, Setter: set.Name(), Firing: a.call(firing).Plan, Fallback: a.call(fallback).Plan}
+		remove := a.call(&segment{l[0], []step{{Op: "unschedule", Key: name}}})
+		removeAt := due.Add(time.Duration(a.IntN(600)-400) * time.Millisecond)
+		if a.chance(50) {
+			timer.Remover = remove.Name()
+		}
+		r.record.Timers = append(r.record.Timers, timer)
+		r.spawn(func() {
+			if r.send(ctx, r.main, set, usualPatience).Verdict == record.Accepted && timer.Remover != "" {
+				time.Sleep(time.Until(removeAt))
+				r.send(ctx, r.spare, remove, usualPatience)
+			}
+		})
+	}
+}
+
+// sweep takes no lock, and its events name nobody.
+func (a *author) sweep(from, to string) *segment {
+	payer, payee, amount := a.marked(from), a.marked(to), 1+a.Int64N(potFunds)
+	payer.Steps[0].To, payee.Steps[0].To = nil, nil
+	payee.Steps = append(payee.Steps, step{Op: "credit", Key: "vault", Amount: amount})
+	payer.Steps = append(payer.Steps, step{Op: "debit", Key: "vault", Amount: amount}, step{Op: "call", Calls: []*segment{payee}})
+	return payer
+}
+
+func (r *run) awaitTimers(ctx context.Context) error {
+	return drain(ctx, func(ctx context.Context) error {
+		for _, ledger := range ledgers {
+			for page, err := range r.main.Timers(ctx, r.signers[auditor], client.Listing{Prefix: ledger}) {
+				if err != nil {
+					return err
+				}
+				if len(page.Timers) > 0 {
+					return fmt.Errorf("the timer %s does not end: %v", page.Timers[0].Key, page.Timers[0].Refusal)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// drain asks what is left until nothing is.
+func drain(ctx context.Context, left func(context.Context) error) error {
+	deadline := time.Now().Add(drainWithin)
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(answerWithin))
+	defer cancel()
+	for ; ; time.Sleep(usualLatency) {
+		if err := left(ctx); err == nil || ctx.Err() != nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
