@@ -9,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/orders"
 	"harbourline.example/calltree/internal/ledger/stream"
+	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/wire"
 )
 
@@ -42,6 +43,12 @@ type shared struct {
 	// latecomers names the peers that are not in the genesis, in order. It is replaced, and never changed.
 	latecomers []string
 
+	// cutDigest is that of the ledger's latest cut, or nil. signedCut is what calls must name as that.
+	cutDigest, signedCut []byte
+	// barredCalls and barredIDs have the header of the cut that bars each.
+	barredCalls map[cut.Call]*wire.Header
+	barredIDs   map[cut.ID]*wire.Header
+
 	// Trees rooted here. They are running, by id key, until they are decided. Commits then wait for their holders.
 	rooted      *forest
 	running     flat.Map[string, *presence]
@@ -53,9 +60,12 @@ type shared struct {
 	ports []*orders.Book
 }
 
-// state is one strand's way to the store and the holds, and what it has produced in this block.
-type state struct {
+// Ledger is one replica of one ledger. It is not safe for concurrent use.
+type Ledger struct {
 	*shared
+	// Each of these is the ledger itself, under the name of a layer.
+	state, strand, ids, cuts *Ledger
+
 	store *digestingStore
 	holds *hold.Table
 	meter meter
@@ -66,150 +76,63 @@ type state struct {
 	random  generator
 	leaves  []Leaf
 	commits uint64
-}
 
-// roster knows the members and their keys.
-type roster struct{ *state }
-
-// peering judges other ledgers: whether they are missing, behind or jammed, and what to believe of them.
-type peering struct{ *state }
-
-// scheduler shares a block's budget among lanes.
-type scheduler struct{ *state }
-
-// books states the changes to balances and records.
-type books struct {
-	*state
 	postings *postings
 	changes  *changelog.Writer
-}
-
-// catalogue has the contracts' versions, and asks their rules.
-type catalogue struct {
-	*state
-	sources sources
+	sources  sources
 	// broken is why this validator cannot go on.
-	broken error
-}
-
-// ids remembers what has become of each call.
-type ids struct {
-	*state
-	pages     *pages
-	readPages map[address][]byte
-}
-
-// tracer writes spans.
-type tracer struct {
-	*state
-	*catalogue
-	spans spanWriter
-}
-
-// trees begins and ends trees: their presences, votes, failures and decisions.
-type trees struct {
-	*state
-	*roster
-	*peering
-	*scheduler
-	*books
-	*ids
-	*tracer
+	broken      error
+	pages       *pages
+	readPages   map[address][]byte
+	spans       spanWriter
 	records     records
 	touched     []*presence
 	parkedBytes int
-}
-
-// inbox keeps drafts, and withdraws them.
-type inbox struct{ *trees }
-
-// queries answers members.
-type queries struct {
-	*inbox
 	// requested has the keys of the requests that wait for their turn.
 	requested map[string]bool
 	answered  []answered
-}
+	ready     []*segment
+	host      host
+	calls     stream.CallReader
 
-// strand takes calls and results, and runs their segments.
-type strand struct {
-	*state
-	*trees
-	*queries
-	ready []*segment
-	host  host
-	calls stream.CallReader
-}
-
-// waves takes a block's inputs and jobs, with the help of other strands.
-type waves struct {
-	*strand
 	helpers []*helper
 	strides strides
-
-	// The rest lasts for one block.
 	threads int
 	counts  Trials
 	// The steps that the present wave has gained, and those that the block has wasted on heavy trials.
 	gained, wasted int
 	// foreseen are the queued jobs that may have trials.
 	foreseen []*job
-}
 
-// timers keeps the time, and ends the trees that do not end by themselves.
-type timers struct{ *strand }
-
-// settlements ends the trees whose root has gone for good.
-type settlements struct{ *strand }
-
-// cuts brings two ledgers level after one has lost blocks.
-type cuts struct{ *settlements }
-
-// seating changes the validators and the observers.
-type seating struct {
-	*peering
 	// successors are the next epoch's validators, if this block has changed their scheme.
 	successors *wire.ValidatorSet
-}
-
-// governance judges proposals, and enacts them.
-type governance struct {
-	*state
-	*cuts
-	*seating
 	// judged has the digests of the proposals whose answers are stored.
 	judged map[identity.Digest]bool
 	// nextFormat is the one that this block has enacted, or 0.
 	nextFormat uint32
-}
-
-// Ledger is one replica of one ledger. It is not safe for concurrent use.
-type Ledger struct {
-	*state
-	*trees
-	*strand
-	*waves
-	*timers
-	*governance
 	// passed is unset once any check of the block has failed.
 	passed bool
 }
 
+type (
+	state       = Ledger
+	strand      = Ledger
+	ids         = Ledger
+	cuts        = Ledger
+	peering     = Ledger
+	catalogue   = Ledger
+	settlements = Ledger
+)
+
 // newStrand leaves out what only the first strand has, so that no other can mistake an empty copy for that.
 func newStrand(s *state) *strand {
-	t := &trees{
-		state: s, roster: &roster{s}, peering: &peering{s}, scheduler: &scheduler{s}, books: &books{state: s}, ids: &ids{state: s},
-		tracer: &tracer{state: s, catalogue: &catalogue{state: s}},
-	}
-	return &strand{state: s, trees: t}
+	s.state, s.strand, s.ids, s.cuts = s, s, s, s
+	return s
 }
 
 func newLedger(s *state) *Ledger {
 	first := newStrand(s)
 	first.pages, first.postings, first.changes = new(pages), new(postings), new(changelog.Writer)
-	first.queries = &queries{inbox: &inbox{first.trees}, requested: map[string]bool{}}
-	return &Ledger{
-		state: s, trees: first.trees, strand: first, waves: &waves{strand: first}, timers: &timers{first},
-		governance: &governance{state: s, cuts: &cuts{&settlements{first}}, seating: &seating{peering: first.peering}},
-	}
+	first.requested = map[string]bool{}
+	return first
 }

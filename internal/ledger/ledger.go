@@ -35,7 +35,6 @@ import (
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/certify"
-	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
@@ -66,145 +65,10 @@ type Config struct {
 	Sampled func(key string, by Invocation)
 	// QueueBytes, if it is set, replaces limits.QueueBytes. All replicas must agree on it, so only the simulator sets it.
 	QueueBytes int
-<<<<<<< main
-}
-
-// Ledger is one replica of one ledger. It is not safe for concurrent use.
-type Ledger struct {
-	config Config
-	name   string
-	store  *digestingStore
-	// latecomer is set if the ledger is not in the genesis.
-	latecomer   bool
-	predecessor predecessor
-
-	version   uint32
-	chain     *ledgerpb.Chain
-	clock     *ledgerpb.Clock
-	charter   *ledgerpb.Charter
-	retention *ledgerpb.Retention
-	members   map[string]*wire.Member
-	// fingerprints are those of the members' keys.
-	fingerprints map[string]fingerprints
-	programs     map[programKey]contract.Program
-	sources      sources
-
-	// Peers by name, and in the order of their names.
-	streams map[string]*peer
-	peers   []*peer
-	// latecomers names the peers that are not in the genesis, in order. It is replaced, and never changed.
-	latecomers []string
-	// cutDigest is that of the ledger's latest cut, or nil. signedCut is what calls must name as that.
-	cutDigest, signedCut []byte
-
-	holds *hold.Table
-	meter meter
-	// requested has the keys of the requests that wait for their turn.
-	requested map[string]bool
-	records   records
-	// Trees rooted here. They are running, by id key, until they are decided. Commits then wait for their holders.
-	rooted      *forest
-	running     map[string]*presence
-	bySubmitter map[string]int
-	unapplied   map[string]*committed
-	shortfalls  shortfalls
-
-	// judged has the digests of the proposals whose answers are stored.
-	judged map[identity.Digest]bool
-	// barredCalls and barredIDs have the header of the cut that bars each.
-	barredCalls map[cut.Call]*wire.Header
-	barredIDs   map[cut.ID]*wire.Header
-
-	// The rest lasts for one block.
-	random      *rand.ChaCha8
-	ready       []*segment
-	touched     []*presence
-	leaves      []Leaf
-	pages       pages
-	postings    postings
-	answered    []answered
-	commits     uint64
-	host        host
-	spans       spanWriter
-	parkedBytes int
-	// passed is unset once any check of the block has failed.
-	passed bool
-	// successors are the next epoch's validators, if this block has changed their scheme.
-	successors *wire.ValidatorSet
-	// nextFormat is the one that this block has enacted, or 0.
-	nextFormat uint32
-	// broken is why this validator cannot go on.
-	broken error
-||||||| base
-}
-
-// Ledger is one replica of one ledger. It is not safe for concurrent use.
-type Ledger struct {
-	config Config
-	name   string
-	store  *digestingStore
-	// latecomer is set if the ledger is not in the genesis.
-	latecomer   bool
-	predecessor predecessor
-
-	version   uint32
-	chain     *ledgerpb.Chain
-	clock     *ledgerpb.Clock
-	charter   *ledgerpb.Charter
-	retention *ledgerpb.Retention
-	members   map[string]*wire.Member
-	// fingerprints are those of the members' keys.
-	fingerprints map[string]fingerprints
-	programs     map[programKey]contract.Program
-	sources      sources
-
-	// Peers by name, and in the order of their names.
-	streams map[string]*peer
-	peers   []*peer
-	// latecomers names the peers that are not in the genesis, in order. It is replaced, and never changed.
-	latecomers []string
-
-	holds *hold.Table
-	meter meter
-	// requested has the keys of the requests that wait for their turn.
-	requested map[string]bool
-	records   records
-	// Trees rooted here. They are running, by id key, until they are decided. Commits then wait for their holders.
-	rooted      *forest
-	running     map[string]*presence
-	bySubmitter map[string]int
-	unapplied   map[string]*committed
-	shortfalls  shortfalls
-
-	// judged has the digests of the proposals whose answers are stored.
-	judged map[identity.Digest]bool
-
-	// The rest lasts for one block.
-	random      *rand.ChaCha8
-	ready       []*segment
-	touched     []*presence
-	leaves      []Leaf
-	pages       pages
-	postings    postings
-	answered    []answered
-	commits     uint64
-	host        host
-	spans       spanWriter
-	parkedBytes int
-	// passed is unset once any check of the block has failed.
-	passed bool
-	// successors are the next epoch's validators, if this block has changed their scheme.
-	successors *wire.ValidatorSet
-	// nextFormat is the one that this block has enacted, or 0.
-	nextFormat uint32
-	// broken is why this validator cannot go on.
-	broken error
-=======
 	// UnpacedTimers lets the timers' clock leap with the time, so that a year of a contract's test takes few blocks.
 	UnpacedTimers bool
 	// Crew, if it is set, lends threads. They are used only if the Store is a SharedStore.
 	Crew Crew
->>>>>>> theirs
 }
 
 // peer is another registered ledger.

@@ -158,12 +158,8 @@ func load(config Config, saved *ledgerpb.Saved) (*Ledger, error) {
 	}
 	l.cutDigest, l.signedCut = digestOfCut(l.charter.Cut), cut.ToSign(l.charter.Cut.GetHeader())
 	l.loadMembers()
-<<<<<<< main
 	l.loadBarredCalls()
-||||||| base
-=======
 	l.loadDelegates()
->>>>>>> theirs
 	l.judged = loadJudged(config.Store)
 	for _, active := range l.charter.Contracts {
 		l.program(active.Name, active.Version)
