@@ -1,10 +1,4 @@
-<<<<<<< main
-.PHONY: build test race faults soak mutants profile lint generate release sdk test-web
-||||||| base
-.PHONY: build test race soak mutants profile lint generate release sdk test-web
-=======
-.PHONY: build test race soak mutants profile lint generate release sdk test-web test-outside solidity example-ports
->>>>>>> theirs
+.PHONY: build test race faults soak mutants profile lint generate release sdk test-web test-outside solidity example-ports
 
 VERSION = $(shell git describe --tags --always --dirty --match 'v[0-9]*')
 RELEASE = calltree-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
@@ -54,9 +48,10 @@ TIMERS = $(shell awk -F'[ ()]' '/^func / {name = $$2} /synctest\.Test|RunUndistu
 # report, even one from a child process. Reports are long, so the two accesses of each are shown again at the end.
 race:
 	dir=$$(mktemp -d) && trap 'rm -r $$dir' EXIT && export GORACE="log_path=$$dir/race atexit_sleep_ms=0" && \
-<<<<<<< main
 		{ $(RACE) -cpu 1 -run '$(TIMERS)' $(TIMED) & timers=$$!; \
-		  $(RACE) -skip '$(TIMERS)' $(CONCURRENT) && $(RACE) ./cli -run '$(CONCURRENT_COMMANDS)'; \
+		  $(RACE) -parallel 16 -skip '$(TIMERS)' $(CONCURRENT) && \
+		  $(RACE) -run ThreadsChange ./internal/ledger ./internal/scenario/inmemory && $(RACE) ./internal/scenario/replay && \
+		  $(RACE) ./cli -run '$(CONCURRENT_COMMANDS)'; \
 		  others=$$?; wait $$timers && [ $$others = 0 ]; }; \
 		status=$$?; grep -rh '' $$dir || exit $$status; grep -rhE -A8 ' at 0x[0-9a-f]+ by ' $$dir; exit 1
 
@@ -64,20 +59,6 @@ race:
 faults: sdk/typescript/node_modules
 	cd $(SDK) && npm run build
 	tools/faults/run
-||||||| base
-		{ $(RACE) -cpu 1 $(ENGINES) & engines=$$!; \
-		  $(RACE) -skip '$(CLIENT_TIMERS)' $(CONCURRENT) && $(RACE) -cpu 1 -run '$(CLIENT_TIMERS)' ./client && \
-		  $(RACE) ./cli -run '$(CONCURRENT_COMMANDS)'; \
-		  others=$$?; wait $$engines && [ $$others = 0 ]; }; \
-		status=$$?; ! grep -rh '' $$dir && exit $$status
-=======
-		{ $(RACE) -cpu 1 $(ENGINES) & engines=$$!; \
-		  $(RACE) -parallel 16 -skip '$(CLIENT_TIMERS)' $(CONCURRENT) && $(RACE) -cpu 1 -run '$(CLIENT_TIMERS)' ./client && \
-		  $(RACE) -run ThreadsChange ./internal/ledger ./internal/scenario/inmemory && $(RACE) ./internal/scenario/replay && \
-		  $(RACE) ./cli -run '$(CONCURRENT_COMMANDS)'; \
-		  others=$$?; wait $$engines && [ $$others = 0 ]; }; \
-		status=$$?; grep -rh '' $$dir || exit $$status; grep -rhE -A8 ' at 0x[0-9a-f]+ by ' $$dir; exit 1
->>>>>>> theirs
 
 FIRST = 1
 SEEDS = 100000

@@ -92,7 +92,7 @@ type HealthResponse struct {
 	Leader int32 `protobuf:"varint,7,opt,name=leader,proto3" json:"leader,omitempty"`
 	// Why that seat leads: 0 not known; the last leader 1 failed, 2 found itself slow, or 3 was stopped or told to step down; or this
 	// one 4 is better placed, 5 has the first seat, or 6 shares its host with fewer leaders.
-	LeaderCause uint32 `protobuf:"varint,70,opt,name=leader_cause,json=leaderCause,proto3" json:"leader_cause,omitempty"`
+	LeaderCause uint32 `protobuf:"varint,73,opt,name=leader_cause,json=leaderCause,proto3" json:"leader_cause,omitempty"`
 	// The mean round trip between the leader and its nearest quorum, or 0 if that is not known.
 	LeaderReachMs uint32 `protobuf:"varint,71,opt,name=leader_reach_ms,json=leaderReachMs,proto3" json:"leader_reach_ms,omitempty"`
 	// How much longer this validator's operator keeps it from leading.
@@ -422,15 +422,8 @@ type HandoversRequest struct {
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The number of the latest cut that it knows. If there is a later one, the reply goes back as far as that cut did.
 	Cuts *uint32 `protobuf:"varint,2,opt,name=cuts,proto3,oneof" json:"cuts,omitempty"`
-<<<<<<< main
 	// That cut's digest. If the ledger has entered a rival, the reply goes back as far as that one did.
 	Cut           []byte `protobuf:"bytes,3,opt,name=cut,proto3" json:"cut,omitempty"`
-||||||| base
-	Cuts          *uint32 `protobuf:"varint,2,opt,name=cuts,proto3,oneof" json:"cuts,omitempty"`
-=======
-	// The branch of that epoch. If the ledger has never been on it, the reply goes back as far as any cut did.
-	Branch        uint64 `protobuf:"fixed64,16,opt,name=branch,proto3" json:"branch,omitempty"`
->>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,20 +472,11 @@ func (x *HandoversRequest) GetCuts() uint32 {
 	return 0
 }
 
-<<<<<<< main
 func (x *HandoversRequest) GetCut() []byte {
 	if x != nil {
 		return x.Cut
 	}
 	return nil
-||||||| base
-=======
-func (x *HandoversRequest) GetBranch() uint64 {
-	if x != nil {
-		return x.Branch
-	}
-	return 0
->>>>>>> theirs
 }
 
 type HandoversResponse struct {
@@ -553,18 +537,10 @@ type SubmitRequest struct {
 	SharedPaths bool `protobuf:"varint,5,opt,name=shared_paths,json=sharedPaths,proto3" json:"shared_paths,omitempty"`
 	// Only in the first request of a session: the client wants Awaited leaves and Acknowledgements.
 	Acknowledgements bool `protobuf:"varint,6,opt,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
-<<<<<<< main
 	// The number of the ledger's latest cut that the client has accepted. The request fails if the ledger's latest is another.
 	Cuts uint32 `protobuf:"varint,7,opt,name=cuts,proto3" json:"cuts,omitempty"`
 	// That cut's digest, which tells it from a rival.
 	Cut           []byte `protobuf:"bytes,8,opt,name=cut,proto3" json:"cut,omitempty"`
-||||||| base
-	// The number of the ledger's latest cut that the client has accepted. The request fails if there is a later one.
-	Cuts          uint32 `protobuf:"varint,7,opt,name=cuts,proto3" json:"cuts,omitempty"`
-=======
-	// The branch of that epoch. The request fails unless the ledger is on it, which shows that the client has accepted its latest cut.
-	Branch        uint64 `protobuf:"fixed64,7,opt,name=branch,proto3" json:"branch,omitempty"`
->>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -641,9 +617,9 @@ func (x *SubmitRequest) GetAcknowledgements() bool {
 	return false
 }
 
-func (x *SubmitRequest) GetBranch() uint64 {
+func (x *SubmitRequest) GetCuts() uint32 {
 	if x != nil {
-		return x.Branch
+		return x.Cuts
 	}
 	return 0
 }
@@ -1328,21 +1304,12 @@ type HistoryRequest struct {
 	PageBytes uint32 `protobuf:"varint,11,opt,name=page_bytes,json=pageBytes,proto3" json:"page_bytes,omitempty"`
 	// If set, a page of entries goes no further than this block.
 	LastHeight uint64 `protobuf:"varint,12,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
-<<<<<<< main
 	// If set, the client has a certificate for this height, and a page of entries that goes further shows its last block.
 	CertifiedHeight uint64 `protobuf:"varint,13,opt,name=certified_height,json=certifiedHeight,proto3" json:"certified_height,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-||||||| base
-	LastHeight    uint64 `protobuf:"varint,12,opt,name=last_height,json=lastHeight,proto3" json:"last_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-=======
 	// Include the outcomes of timers' firings, which not every client can read.
 	Firings       bool `protobuf:"varint,60,opt,name=firings,proto3" json:"firings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
->>>>>>> theirs
 }
 
 func (x *HistoryRequest) Reset() {
@@ -1459,20 +1426,18 @@ func (x *HistoryRequest) GetLastHeight() uint64 {
 	return 0
 }
 
-<<<<<<< main
 func (x *HistoryRequest) GetCertifiedHeight() uint64 {
 	if x != nil {
 		return x.CertifiedHeight
 	}
 	return 0
-||||||| base
-=======
+}
+
 func (x *HistoryRequest) GetFirings() bool {
 	if x != nil {
 		return x.Firings
 	}
 	return false
->>>>>>> theirs
 }
 
 // Position is a leaf's place in its ledger, which is the same on every validator. An index of 999,999,999 is the end of a block.
@@ -2581,22 +2546,10 @@ var File_calltree_v1_api_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
-<<<<<<< main
-	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\x1a\x19calltree/v1/witness.proto\"`\n" +
-||||||| base
-	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\"D\n" +
-=======
-	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x19calltree/v1/changes.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\x1a\x18calltree/v1/survey.proto\"D\n" +
->>>>>>> theirs
+	"\x15calltree/v1/api.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\x1a\x17calltree/v1/books.proto\x1a\x19calltree/v1/changes.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/fate.proto\x1a\x19calltree/v1/inspect.proto\x1a\x19calltree/v1/receipt.proto\x1a\x18calltree/v1/survey.proto\x1a\x19calltree/v1/witness.proto\"`\n" +
 	"\rHealthRequest\x123\n" +
-<<<<<<< main
 	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\x12\x1a\n" +
-	"\bproposal\x18\x02 \x01(\fR\bproposal\"\xa5\a\n" +
-||||||| base
-	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\"\xaa\x06\n" +
-=======
-	"\x16history_read_within_ms\x18\x01 \x01(\rR\x13historyReadWithinMs\"\x9a\a\n" +
->>>>>>> theirs
+	"\bproposal\x18\x02 \x01(\fR\bproposal\"\x95\b\n" +
 	"\x0eHealthResponse\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x1c\n" +
 	"\tvalidator\x18\x02 \x01(\tR\tvalidator\x12\x14\n" +
@@ -2605,7 +2558,7 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04seat\x18\x06 \x01(\x05R\x04seat\x12\x16\n" +
 	"\x06leader\x18\a \x01(\x05R\x06leader\x12!\n" +
-	"\fleader_cause\x18F \x01(\rR\vleaderCause\x12&\n" +
+	"\fleader_cause\x18I \x01(\rR\vleaderCause\x12&\n" +
 	"\x0fleader_reach_ms\x18G \x01(\rR\rleaderReachMs\x12#\n" +
 	"\raside_seconds\x18H \x01(\rR\fasideSeconds\x12\x1a\n" +
 	"\bwarnings\x18\b \x03(\tR\bwarnings\x12\x17\n" +
@@ -2628,55 +2581,28 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\x05sites\x18< \x03(\v2\x16.calltree.v1.PlacementR\x05sites\x12\x16\n" +
 	"\x06format\x18( \x01(\rR\x06format\x12#\n" +
 	"\rnewest_format\x18) \x01(\rR\fnewestFormat\x12\x16\n" +
-<<<<<<< main
 	"\x06closed\x182 \x01(\bR\x06closed\x12\x10\n" +
 	"\x03cut\x183 \x01(\fR\x03cut\x12\x16\n" +
 	"\x06judged\x18F \x01(\bR\x06judged\x12\x14\n" +
 	"\x05unmet\x18P \x03(\tR\x05unmet\x12\x1c\n" +
 	"\tno_backup\x18\x82\x01 \x01(\bR\bnoBackup\x12\x1b\n" +
 	"\bunlinked\x18\xaa\x01 \x03(\tR\bunlinked\"\\\n" +
-||||||| base
-	"\x06closed\x182 \x01(\bR\x06closed\"J\n" +
-=======
-	"\x06closed\x182 \x01(\bR\x06closed\"b\n" +
->>>>>>> theirs
 	"\x10HandoversRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
-<<<<<<< main
 	"\x04cuts\x18\x02 \x01(\rH\x00R\x04cuts\x88\x01\x01\x12\x10\n" +
 	"\x03cut\x18\x03 \x01(\fR\x03cutB\a\n" +
-||||||| base
-	"\x04cuts\x18\x02 \x01(\rH\x00R\x04cuts\x88\x01\x01B\a\n" +
-=======
-	"\x04cuts\x18\x02 \x01(\rH\x00R\x04cuts\x88\x01\x01\x12\x16\n" +
-	"\x06branch\x18\x10 \x01(\x06R\x06branchB\a\n" +
->>>>>>> theirs
 	"\x05_cuts\"K\n" +
 	"\x11HandoversResponse\x126\n" +
-<<<<<<< main
 	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"\x81\x02\n" +
-||||||| base
-	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"\xef\x01\n" +
-=======
-	"\thandovers\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\thandovers\"\xf3\x01\n" +
->>>>>>> theirs
 	"\rSubmitRequest\x12'\n" +
 	"\x05items\x18\x01 \x03(\v2\x11.calltree.v1.ItemR\x05items\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
 	"\runtil_applied\x18\x03 \x01(\bR\funtilApplied\x12\x17\n" +
 	"\await_ms\x18\x04 \x01(\rR\x06waitMs\x12!\n" +
 	"\fshared_paths\x18\x05 \x01(\bR\vsharedPaths\x12*\n" +
-<<<<<<< main
 	"\x10acknowledgements\x18\x06 \x01(\bR\x10acknowledgements\x12\x12\n" +
 	"\x04cuts\x18\a \x01(\rR\x04cuts\x12\x10\n" +
 	"\x03cut\x18\b \x01(\fR\x03cut\"j\n" +
-||||||| base
-	"\x10acknowledgements\x18\x06 \x01(\bR\x10acknowledgements\x12\x12\n" +
-	"\x04cuts\x18\a \x01(\rR\x04cuts\"j\n" +
-=======
-	"\x10acknowledgements\x18\x06 \x01(\bR\x10acknowledgements\x12\x16\n" +
-	"\x06branch\x18\a \x01(\x06R\x06branch\"j\n" +
->>>>>>> theirs
 	"\x04Item\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x04call\x18\x02 \x01(\fH\x00R\x04call\x12\x16\n" +
@@ -2731,13 +2657,7 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"expires_ms\x18\x06 \x01(\x03R\texpiresMs\"\\\n" +
 	"\fSignedPermit\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\fR\x06permit\x124\n" +
-<<<<<<< main
-	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\xd1\x03\n" +
-||||||| base
-	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\xa6\x03\n" +
-=======
-	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\xc0\x03\n" +
->>>>>>> theirs
+	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\"\xeb\x03\n" +
 	"\x0eHistoryRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12)\n" +
 	"\x04from\x18\x02 \x01(\v2\x15.calltree.v1.PositionR\x04from\x12\x14\n" +
@@ -2754,15 +2674,9 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"page_bytes\x18\v \x01(\rR\tpageBytes\x12\x1f\n" +
 	"\vlast_height\x18\f \x01(\x04R\n" +
-<<<<<<< main
 	"lastHeight\x12)\n" +
-	"\x10certified_height\x18\r \x01(\x04R\x0fcertifiedHeight\"8\n" +
-||||||| base
-	"lastHeight\"8\n" +
-=======
-	"lastHeight\x12\x18\n" +
+	"\x10certified_height\x18\r \x01(\x04R\x0fcertifiedHeight\x12\x18\n" +
 	"\afirings\x18< \x01(\bR\afirings\"8\n" +
->>>>>>> theirs
 	"\bPosition\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\"\x97\x02\n" +
@@ -2838,16 +2752,10 @@ const file_calltree_v1_api_proto_rawDesc = "" +
 	"\rExportRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\"C\n" +
 	"\x0eExportResponse\x121\n" +
-<<<<<<< main
-	"\aentries\x18\x01 \x03(\v2\x17.calltree.v1.StateEntryR\aentries2\x96\b\n" +
-||||||| base
-	"\aentries\x18\x01 \x03(\v2\x17.calltree.v1.StateEntryR\aentries2\xd4\a\n" +
-=======
 	"\aentries\x18\x01 \x03(\v2\x17.calltree.v1.StateEntryR\aentries\"^\n" +
 	"\rSurveyRequest\x121\n" +
 	"\x06permit\x18\x01 \x01(\v2\x19.calltree.v1.SignedPermitR\x06permit\x12\x1a\n" +
-	"\bcontract\x18\x02 \x01(\tR\bcontract2\xdd\b\n" +
->>>>>>> theirs
+	"\bcontract\x18\x02 \x01(\tR\bcontract2\x9f\t\n" +
 	"\x10ValidatorService\x12F\n" +
 	"\x06Health\x12\x1a.calltree.v1.HealthRequest\x1a\x1b.calltree.v1.HealthResponse\"\x03\x90\x02\x01\x12O\n" +
 	"\tHandovers\x12\x1d.calltree.v1.HandoversRequest\x1a\x1e.calltree.v1.HandoversResponse\"\x03\x90\x02\x01\x12F\n" +
@@ -2899,53 +2807,6 @@ var file_calltree_v1_api_proto_goTypes = []any{
 	(*HistoryResponse)(nil),   // 15: calltree.v1.HistoryResponse
 	(*PostingsRequest)(nil),   // 16: calltree.v1.PostingsRequest
 	(*PostingsResponse)(nil),  // 17: calltree.v1.PostingsResponse
-<<<<<<< main
-	(*LocateRequest)(nil),     // 18: calltree.v1.LocateRequest
-	(*LocateResponse)(nil),    // 19: calltree.v1.LocateResponse
-	(*InspectRequest)(nil),    // 20: calltree.v1.InspectRequest
-	(*SourceRequest)(nil),     // 21: calltree.v1.SourceRequest
-	(*SourceResponse)(nil),    // 22: calltree.v1.SourceResponse
-	(*HoldsRequest)(nil),      // 23: calltree.v1.HoldsRequest
-	(*HoldsResponse)(nil),     // 24: calltree.v1.HoldsResponse
-	(*ExportRequest)(nil),     // 25: calltree.v1.ExportRequest
-	(*ExportResponse)(nil),    // 26: calltree.v1.ExportResponse
-	(*Validator)(nil),         // 27: calltree.v1.Validator
-	(*Placement)(nil),         // 28: calltree.v1.Placement
-	(*Certificate)(nil),       // 29: calltree.v1.Certificate
-	(*Proof)(nil),             // 30: calltree.v1.Proof
-	(*Signature)(nil),         // 31: calltree.v1.Signature
-	(*HoldDetail)(nil),        // 32: calltree.v1.HoldDetail
-	(*StateEntry)(nil),        // 33: calltree.v1.StateEntry
-	(*AnchorRequest)(nil),     // 34: calltree.v1.AnchorRequest
-	(*FateRequest)(nil),       // 35: calltree.v1.FateRequest
-	(*ShowRequest)(nil),       // 36: calltree.v1.ShowRequest
-	(*AnchorResponse)(nil),    // 37: calltree.v1.AnchorResponse
-	(*FateResponse)(nil),      // 38: calltree.v1.FateResponse
-	(*ShowResponse)(nil),      // 39: calltree.v1.ShowResponse
-	(*Inspection)(nil),        // 40: calltree.v1.Inspection
-||||||| base
-	(*LocateRequest)(nil),     // 18: calltree.v1.LocateRequest
-	(*LocateResponse)(nil),    // 19: calltree.v1.LocateResponse
-	(*InspectRequest)(nil),    // 20: calltree.v1.InspectRequest
-	(*SourceRequest)(nil),     // 21: calltree.v1.SourceRequest
-	(*SourceResponse)(nil),    // 22: calltree.v1.SourceResponse
-	(*HoldsRequest)(nil),      // 23: calltree.v1.HoldsRequest
-	(*HoldsResponse)(nil),     // 24: calltree.v1.HoldsResponse
-	(*ExportRequest)(nil),     // 25: calltree.v1.ExportRequest
-	(*ExportResponse)(nil),    // 26: calltree.v1.ExportResponse
-	(*Validator)(nil),         // 27: calltree.v1.Validator
-	(*Placement)(nil),         // 28: calltree.v1.Placement
-	(*Certificate)(nil),       // 29: calltree.v1.Certificate
-	(*Proof)(nil),             // 30: calltree.v1.Proof
-	(*Signature)(nil),         // 31: calltree.v1.Signature
-	(*HoldDetail)(nil),        // 32: calltree.v1.HoldDetail
-	(*StateEntry)(nil),        // 33: calltree.v1.StateEntry
-	(*AnchorRequest)(nil),     // 34: calltree.v1.AnchorRequest
-	(*FateRequest)(nil),       // 35: calltree.v1.FateRequest
-	(*AnchorResponse)(nil),    // 36: calltree.v1.AnchorResponse
-	(*FateResponse)(nil),      // 37: calltree.v1.FateResponse
-	(*Inspection)(nil),        // 38: calltree.v1.Inspection
-=======
 	(*ChangesRequest)(nil),    // 18: calltree.v1.ChangesRequest
 	(*ChangesResponse)(nil),   // 19: calltree.v1.ChangesResponse
 	(*ChangePage)(nil),        // 20: calltree.v1.ChangePage
@@ -2969,11 +2830,12 @@ var file_calltree_v1_api_proto_goTypes = []any{
 	(*StateEntry)(nil),        // 38: calltree.v1.StateEntry
 	(*AnchorRequest)(nil),     // 39: calltree.v1.AnchorRequest
 	(*FateRequest)(nil),       // 40: calltree.v1.FateRequest
-	(*AnchorResponse)(nil),    // 41: calltree.v1.AnchorResponse
-	(*FateResponse)(nil),      // 42: calltree.v1.FateResponse
-	(*Inspection)(nil),        // 43: calltree.v1.Inspection
-	(*SurveyResponse)(nil),    // 44: calltree.v1.SurveyResponse
->>>>>>> theirs
+	(*ShowRequest)(nil),       // 41: calltree.v1.ShowRequest
+	(*AnchorResponse)(nil),    // 42: calltree.v1.AnchorResponse
+	(*FateResponse)(nil),      // 43: calltree.v1.FateResponse
+	(*ShowResponse)(nil),      // 44: calltree.v1.ShowResponse
+	(*Inspection)(nil),        // 45: calltree.v1.Inspection
+	(*SurveyResponse)(nil),    // 46: calltree.v1.SurveyResponse
 }
 var file_calltree_v1_api_proto_depIdxs = []int32{
 	31, // 0: calltree.v1.HealthResponse.observers:type_name -> calltree.v1.Validator
@@ -2995,162 +2857,66 @@ var file_calltree_v1_api_proto_depIdxs = []int32{
 	14, // 16: calltree.v1.HistoryRequest.count_until:type_name -> calltree.v1.Position
 	8,  // 17: calltree.v1.HistoryResponse.excerpts:type_name -> calltree.v1.Excerpt
 	14, // 18: calltree.v1.HistoryResponse.next:type_name -> calltree.v1.Position
-<<<<<<< main
 	8,  // 19: calltree.v1.HistoryResponse.last:type_name -> calltree.v1.Excerpt
 	12, // 20: calltree.v1.PostingsRequest.permit:type_name -> calltree.v1.SignedPermit
-	30, // 21: calltree.v1.PostingsRequest.head:type_name -> calltree.v1.Proof
+	34, // 21: calltree.v1.PostingsRequest.head:type_name -> calltree.v1.Proof
 	14, // 22: calltree.v1.PostingsRequest.from:type_name -> calltree.v1.Position
 	14, // 23: calltree.v1.PostingsRequest.until:type_name -> calltree.v1.Position
 	8,  // 24: calltree.v1.PostingsResponse.excerpts:type_name -> calltree.v1.Excerpt
-	12, // 25: calltree.v1.LocateRequest.permit:type_name -> calltree.v1.SignedPermit
-	8,  // 26: calltree.v1.LocateResponse.excerpts:type_name -> calltree.v1.Excerpt
-	12, // 27: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
-	12, // 28: calltree.v1.SourceRequest.permit:type_name -> calltree.v1.SignedPermit
-	12, // 29: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
-	32, // 30: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
-	12, // 31: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
-	33, // 32: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
-	0,  // 33: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
-	2,  // 34: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
-	34, // 35: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
-	35, // 36: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
-	36, // 37: calltree.v1.ValidatorService.Show:input_type -> calltree.v1.ShowRequest
-	4,  // 38: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
-	4,  // 39: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
-	13, // 40: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
-	13, // 41: calltree.v1.ValidatorService.Follow:input_type -> calltree.v1.HistoryRequest
-	16, // 42: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
-	18, // 43: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
-	20, // 44: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
-	21, // 45: calltree.v1.ValidatorService.Source:input_type -> calltree.v1.SourceRequest
-	23, // 46: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
-	25, // 47: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
-	1,  // 48: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
-	3,  // 49: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
-	37, // 50: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
-	38, // 51: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
-	39, // 52: calltree.v1.ValidatorService.Show:output_type -> calltree.v1.ShowResponse
-	6,  // 53: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
-	6,  // 54: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
-	15, // 55: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
-	15, // 56: calltree.v1.ValidatorService.Follow:output_type -> calltree.v1.HistoryResponse
-	17, // 57: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
-	19, // 58: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
-	40, // 59: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
-	22, // 60: calltree.v1.ValidatorService.Source:output_type -> calltree.v1.SourceResponse
-	24, // 61: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
-	26, // 62: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
-	48, // [48:63] is the sub-list for method output_type
-	33, // [33:48] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
-||||||| base
-	12, // 19: calltree.v1.PostingsRequest.permit:type_name -> calltree.v1.SignedPermit
-	30, // 20: calltree.v1.PostingsRequest.head:type_name -> calltree.v1.Proof
-	14, // 21: calltree.v1.PostingsRequest.from:type_name -> calltree.v1.Position
-	14, // 22: calltree.v1.PostingsRequest.until:type_name -> calltree.v1.Position
-	8,  // 23: calltree.v1.PostingsResponse.excerpts:type_name -> calltree.v1.Excerpt
-	12, // 24: calltree.v1.LocateRequest.permit:type_name -> calltree.v1.SignedPermit
-	8,  // 25: calltree.v1.LocateResponse.excerpts:type_name -> calltree.v1.Excerpt
-	12, // 26: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
-	12, // 27: calltree.v1.SourceRequest.permit:type_name -> calltree.v1.SignedPermit
-	12, // 28: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
-	32, // 29: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
-	12, // 30: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
-	33, // 31: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
-	0,  // 32: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
-	2,  // 33: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
-	34, // 34: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
-	35, // 35: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
-	4,  // 36: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
-	4,  // 37: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
-	13, // 38: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
-	13, // 39: calltree.v1.ValidatorService.Follow:input_type -> calltree.v1.HistoryRequest
-	16, // 40: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
-	18, // 41: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
-	20, // 42: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
-	21, // 43: calltree.v1.ValidatorService.Source:input_type -> calltree.v1.SourceRequest
-	23, // 44: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
-	25, // 45: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
-	1,  // 46: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
-	3,  // 47: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
-	36, // 48: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
-	37, // 49: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
-	6,  // 50: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
-	6,  // 51: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
-	15, // 52: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
-	15, // 53: calltree.v1.ValidatorService.Follow:output_type -> calltree.v1.HistoryResponse
-	17, // 54: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
-	19, // 55: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
-	38, // 56: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
-	22, // 57: calltree.v1.ValidatorService.Source:output_type -> calltree.v1.SourceResponse
-	24, // 58: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
-	26, // 59: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
-	46, // [46:60] is the sub-list for method output_type
-	32, // [32:46] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
-=======
-	12, // 19: calltree.v1.PostingsRequest.permit:type_name -> calltree.v1.SignedPermit
-	34, // 20: calltree.v1.PostingsRequest.head:type_name -> calltree.v1.Proof
-	14, // 21: calltree.v1.PostingsRequest.from:type_name -> calltree.v1.Position
-	14, // 22: calltree.v1.PostingsRequest.until:type_name -> calltree.v1.Position
-	8,  // 23: calltree.v1.PostingsResponse.excerpts:type_name -> calltree.v1.Excerpt
-	12, // 24: calltree.v1.ChangesRequest.permit:type_name -> calltree.v1.SignedPermit
-	14, // 25: calltree.v1.ChangesRequest.from:type_name -> calltree.v1.Position
-	14, // 26: calltree.v1.ChangesRequest.digest_until:type_name -> calltree.v1.Position
-	14, // 27: calltree.v1.ChangesResponse.next:type_name -> calltree.v1.Position
-	36, // 28: calltree.v1.ChangePage.blocks:type_name -> calltree.v1.ChangedBlock
-	14, // 29: calltree.v1.ChangePage.next:type_name -> calltree.v1.Position
-	12, // 30: calltree.v1.LocateRequest.permit:type_name -> calltree.v1.SignedPermit
-	8,  // 31: calltree.v1.LocateResponse.excerpts:type_name -> calltree.v1.Excerpt
-	12, // 32: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
-	12, // 33: calltree.v1.SourceRequest.permit:type_name -> calltree.v1.SignedPermit
-	12, // 34: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
-	37, // 35: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
-	12, // 36: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
-	38, // 37: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
-	12, // 38: calltree.v1.SurveyRequest.permit:type_name -> calltree.v1.SignedPermit
-	0,  // 39: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
-	2,  // 40: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
-	39, // 41: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
-	40, // 42: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
-	4,  // 43: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
-	4,  // 44: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
-	13, // 45: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
-	13, // 46: calltree.v1.ValidatorService.Follow:input_type -> calltree.v1.HistoryRequest
-	16, // 47: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
-	18, // 48: calltree.v1.ValidatorService.Changes:input_type -> calltree.v1.ChangesRequest
-	21, // 49: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
-	23, // 50: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
-	24, // 51: calltree.v1.ValidatorService.Source:input_type -> calltree.v1.SourceRequest
-	26, // 52: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
-	28, // 53: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
-	30, // 54: calltree.v1.ValidatorService.Survey:input_type -> calltree.v1.SurveyRequest
-	1,  // 55: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
-	3,  // 56: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
-	41, // 57: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
-	42, // 58: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
-	6,  // 59: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
-	6,  // 60: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
-	15, // 61: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
-	15, // 62: calltree.v1.ValidatorService.Follow:output_type -> calltree.v1.HistoryResponse
-	17, // 63: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
-	19, // 64: calltree.v1.ValidatorService.Changes:output_type -> calltree.v1.ChangesResponse
-	22, // 65: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
-	43, // 66: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
-	25, // 67: calltree.v1.ValidatorService.Source:output_type -> calltree.v1.SourceResponse
-	27, // 68: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
-	29, // 69: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
-	44, // 70: calltree.v1.ValidatorService.Survey:output_type -> calltree.v1.SurveyResponse
-	55, // [55:71] is the sub-list for method output_type
-	39, // [39:55] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
->>>>>>> theirs
+	12, // 25: calltree.v1.ChangesRequest.permit:type_name -> calltree.v1.SignedPermit
+	14, // 26: calltree.v1.ChangesRequest.from:type_name -> calltree.v1.Position
+	14, // 27: calltree.v1.ChangesRequest.digest_until:type_name -> calltree.v1.Position
+	14, // 28: calltree.v1.ChangesResponse.next:type_name -> calltree.v1.Position
+	36, // 29: calltree.v1.ChangePage.blocks:type_name -> calltree.v1.ChangedBlock
+	14, // 30: calltree.v1.ChangePage.next:type_name -> calltree.v1.Position
+	12, // 31: calltree.v1.LocateRequest.permit:type_name -> calltree.v1.SignedPermit
+	8,  // 32: calltree.v1.LocateResponse.excerpts:type_name -> calltree.v1.Excerpt
+	12, // 33: calltree.v1.InspectRequest.permit:type_name -> calltree.v1.SignedPermit
+	12, // 34: calltree.v1.SourceRequest.permit:type_name -> calltree.v1.SignedPermit
+	12, // 35: calltree.v1.HoldsRequest.permit:type_name -> calltree.v1.SignedPermit
+	37, // 36: calltree.v1.HoldsResponse.holds:type_name -> calltree.v1.HoldDetail
+	12, // 37: calltree.v1.ExportRequest.permit:type_name -> calltree.v1.SignedPermit
+	38, // 38: calltree.v1.ExportResponse.entries:type_name -> calltree.v1.StateEntry
+	12, // 39: calltree.v1.SurveyRequest.permit:type_name -> calltree.v1.SignedPermit
+	0,  // 40: calltree.v1.ValidatorService.Health:input_type -> calltree.v1.HealthRequest
+	2,  // 41: calltree.v1.ValidatorService.Handovers:input_type -> calltree.v1.HandoversRequest
+	39, // 42: calltree.v1.ValidatorService.Anchor:input_type -> calltree.v1.AnchorRequest
+	40, // 43: calltree.v1.ValidatorService.Fate:input_type -> calltree.v1.FateRequest
+	41, // 44: calltree.v1.ValidatorService.Show:input_type -> calltree.v1.ShowRequest
+	4,  // 45: calltree.v1.ValidatorService.Submit:input_type -> calltree.v1.SubmitRequest
+	4,  // 46: calltree.v1.ValidatorService.Session:input_type -> calltree.v1.SubmitRequest
+	13, // 47: calltree.v1.ValidatorService.History:input_type -> calltree.v1.HistoryRequest
+	13, // 48: calltree.v1.ValidatorService.Follow:input_type -> calltree.v1.HistoryRequest
+	16, // 49: calltree.v1.ValidatorService.Postings:input_type -> calltree.v1.PostingsRequest
+	18, // 50: calltree.v1.ValidatorService.Changes:input_type -> calltree.v1.ChangesRequest
+	21, // 51: calltree.v1.ValidatorService.Locate:input_type -> calltree.v1.LocateRequest
+	23, // 52: calltree.v1.ValidatorService.Inspect:input_type -> calltree.v1.InspectRequest
+	24, // 53: calltree.v1.ValidatorService.Source:input_type -> calltree.v1.SourceRequest
+	26, // 54: calltree.v1.ValidatorService.Holds:input_type -> calltree.v1.HoldsRequest
+	28, // 55: calltree.v1.ValidatorService.Export:input_type -> calltree.v1.ExportRequest
+	30, // 56: calltree.v1.ValidatorService.Survey:input_type -> calltree.v1.SurveyRequest
+	1,  // 57: calltree.v1.ValidatorService.Health:output_type -> calltree.v1.HealthResponse
+	3,  // 58: calltree.v1.ValidatorService.Handovers:output_type -> calltree.v1.HandoversResponse
+	42, // 59: calltree.v1.ValidatorService.Anchor:output_type -> calltree.v1.AnchorResponse
+	43, // 60: calltree.v1.ValidatorService.Fate:output_type -> calltree.v1.FateResponse
+	44, // 61: calltree.v1.ValidatorService.Show:output_type -> calltree.v1.ShowResponse
+	6,  // 62: calltree.v1.ValidatorService.Submit:output_type -> calltree.v1.Update
+	6,  // 63: calltree.v1.ValidatorService.Session:output_type -> calltree.v1.Update
+	15, // 64: calltree.v1.ValidatorService.History:output_type -> calltree.v1.HistoryResponse
+	15, // 65: calltree.v1.ValidatorService.Follow:output_type -> calltree.v1.HistoryResponse
+	17, // 66: calltree.v1.ValidatorService.Postings:output_type -> calltree.v1.PostingsResponse
+	19, // 67: calltree.v1.ValidatorService.Changes:output_type -> calltree.v1.ChangesResponse
+	22, // 68: calltree.v1.ValidatorService.Locate:output_type -> calltree.v1.LocateResponse
+	45, // 69: calltree.v1.ValidatorService.Inspect:output_type -> calltree.v1.Inspection
+	25, // 70: calltree.v1.ValidatorService.Source:output_type -> calltree.v1.SourceResponse
+	27, // 71: calltree.v1.ValidatorService.Holds:output_type -> calltree.v1.HoldsResponse
+	29, // 72: calltree.v1.ValidatorService.Export:output_type -> calltree.v1.ExportResponse
+	46, // 73: calltree.v1.ValidatorService.Survey:output_type -> calltree.v1.SurveyResponse
+	57, // [57:74] is the sub-list for method output_type
+	40, // [40:57] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_api_proto_init() }
@@ -3165,12 +2931,8 @@ func file_calltree_v1_api_proto_init() {
 	file_calltree_v1_fate_proto_init()
 	file_calltree_v1_inspect_proto_init()
 	file_calltree_v1_receipt_proto_init()
-<<<<<<< main
-	file_calltree_v1_witness_proto_init()
-||||||| base
-=======
 	file_calltree_v1_survey_proto_init()
->>>>>>> theirs
+	file_calltree_v1_witness_proto_init()
 	file_calltree_v1_api_proto_msgTypes[2].OneofWrappers = []any{}
 	file_calltree_v1_api_proto_msgTypes[5].OneofWrappers = []any{
 		(*Item_Call)(nil),

@@ -5,7 +5,6 @@
 package wire
 
 import (
-	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -94,7 +93,6 @@ func (m *HealthResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-<<<<<<< main
 	if len(m.Unlinked) > 0 {
 		for iNdEx := len(m.Unlinked) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Unlinked[iNdEx])
@@ -129,15 +127,13 @@ func (m *HealthResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x82
 		}
 	}
-	if m.Judged {
+	if m.LeaderCause != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderCause))
 		i--
-		if m.Judged {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-||||||| base
-=======
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.AsideSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AsideSeconds))
 		i--
@@ -152,9 +148,13 @@ func (m *HealthResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb8
 	}
-	if m.LeaderCause != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderCause))
->>>>>>> theirs
+	if m.Judged {
+		i--
+		if m.Judged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x4
 		i--
@@ -419,23 +419,12 @@ func (m *HandoversRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-<<<<<<< main
 	if len(m.Cut) > 0 {
 		i -= len(m.Cut)
 		copy(dAtA[i:], m.Cut)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Cut)))
 		i--
 		dAtA[i] = 0x1a
-||||||| base
-=======
-	if m.Branch != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Branch))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x81
->>>>>>> theirs
 	}
 	if m.Cuts != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Cuts))
@@ -525,7 +514,6 @@ func (m *SubmitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-<<<<<<< main
 	if len(m.Cut) > 0 {
 		i -= len(m.Cut)
 		copy(dAtA[i:], m.Cut)
@@ -535,16 +523,8 @@ func (m *SubmitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Cuts != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cuts))
-||||||| base
-	if m.Cuts != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cuts))
-=======
-	if m.Branch != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Branch))
->>>>>>> theirs
 		i--
-		dAtA[i] = 0x39
+		dAtA[i] = 0x38
 	}
 	if m.Acknowledgements {
 		i--
@@ -1210,13 +1190,6 @@ func (m *HistoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-<<<<<<< main
-	if m.CertifiedHeight != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CertifiedHeight))
-		i--
-		dAtA[i] = 0x68
-||||||| base
-=======
 	if m.Firings {
 		i--
 		if m.Firings {
@@ -1228,7 +1201,11 @@ func (m *HistoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
->>>>>>> theirs
+	}
+	if m.CertifiedHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CertifiedHeight))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.LastHeight != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastHeight))
@@ -2467,9 +2444,17 @@ func (m *HealthResponse) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-<<<<<<< main
 	if m.Judged {
 		n += 3
+	}
+	if m.LeaderReachMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderReachMs))
+	}
+	if m.AsideSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AsideSeconds))
+	}
+	if m.LeaderCause != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderCause))
 	}
 	if len(m.Unmet) > 0 {
 		for _, s := range m.Unmet {
@@ -2485,17 +2470,6 @@ func (m *HealthResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-||||||| base
-=======
-	if m.LeaderCause != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderCause))
-	}
-	if m.LeaderReachMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaderReachMs))
-	}
-	if m.AsideSeconds != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.AsideSeconds))
->>>>>>> theirs
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2513,15 +2487,9 @@ func (m *HandoversRequest) SizeVT() (n int) {
 	if m.Cuts != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Cuts))
 	}
-<<<<<<< main
 	l = len(m.Cut)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-||||||| base
-=======
-	if m.Branch != 0 {
-		n += 10
->>>>>>> theirs
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2570,8 +2538,8 @@ func (m *SubmitRequest) SizeVT() (n int) {
 	if m.Acknowledgements {
 		n += 2
 	}
-	if m.Branch != 0 {
-		n += 9
+	if m.Cuts != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cuts))
 	}
 	l = len(m.Cut)
 	if l > 0 {
@@ -2872,14 +2840,11 @@ func (m *HistoryRequest) SizeVT() (n int) {
 	if m.LastHeight != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastHeight))
 	}
-<<<<<<< main
 	if m.CertifiedHeight != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CertifiedHeight))
-||||||| base
-=======
+	}
 	if m.Firings {
 		n += 3
->>>>>>> theirs
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4052,7 +4017,6 @@ func (m *HealthResponse) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 70:
 			if wireType != 0 {
-<<<<<<< main
 				return fmt.Errorf("proto: wrong wireType = %d for field Judged", wireType)
 			}
 			var v int
@@ -4071,6 +4035,63 @@ func (m *HealthResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Judged = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderReachMs", wireType)
+			}
+			m.LeaderReachMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderReachMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AsideSeconds", wireType)
+			}
+			m.AsideSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AsideSeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderCause", wireType)
+			}
+			m.LeaderCause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderCause |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unmet", wireType)
@@ -4155,64 +4176,6 @@ func (m *HealthResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Unlinked = append(m.Unlinked, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-||||||| base
-=======
-				return fmt.Errorf("proto: wrong wireType = %d for field LeaderCause", wireType)
-			}
-			m.LeaderCause = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LeaderCause |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 71:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeaderReachMs", wireType)
-			}
-			m.LeaderReachMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LeaderReachMs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 72:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AsideSeconds", wireType)
-			}
-			m.AsideSeconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AsideSeconds |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
->>>>>>> theirs
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4303,7 +4266,6 @@ func (m *HandoversRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Cuts = &v
-<<<<<<< main
 		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cut", wireType)
@@ -4338,19 +4300,6 @@ func (m *HandoversRequest) UnmarshalVT(dAtA []byte) error {
 				m.Cut = []byte{}
 			}
 			iNdEx = postIndex
-||||||| base
-=======
-		case 16:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Branch", wireType)
-			}
-			m.Branch = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Branch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
->>>>>>> theirs
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4620,14 +4569,24 @@ func (m *SubmitRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Acknowledgements = bool(v != 0)
 		case 7:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Branch", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cuts", wireType)
 			}
-			m.Branch = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
+			m.Cuts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cuts |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
-<<<<<<< main
 		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Cut", wireType)
@@ -4662,11 +4621,6 @@ func (m *SubmitRequest) UnmarshalVT(dAtA []byte) error {
 				m.Cut = []byte{}
 			}
 			iNdEx = postIndex
-||||||| base
-=======
-			m.Branch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
->>>>>>> theirs
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6471,7 +6425,6 @@ func (m *HistoryRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-<<<<<<< main
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CertifiedHeight", wireType)
@@ -6491,8 +6444,6 @@ func (m *HistoryRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-||||||| base
-=======
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Firings", wireType)
@@ -6513,7 +6464,6 @@ func (m *HistoryRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Firings = bool(v != 0)
->>>>>>> theirs
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -220,9 +220,7 @@ type Header struct {
 	// Only in a block that operators have made, to end an epoch that could not end itself. From format 5.
 	Cut *Cut `protobuf:"bytes,30,opt,name=cut,proto3" json:"cut,omitempty"`
 	// The number of the ledger's latest cut before this block. It tells the block from a lost one, even of the same epoch and height.
-	Cuts uint32 `protobuf:"varint,31,opt,name=cuts,proto3" json:"cuts,omitempty"`
-	// The branch of the validators that sign it. Their signatures count on no other.
-	Branch        uint64 `protobuf:"fixed64,39,opt,name=branch,proto3" json:"branch,omitempty"`
+	Cuts          uint32 `protobuf:"varint,31,opt,name=cuts,proto3" json:"cuts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,13 +356,6 @@ func (x *Header) GetCut() *Cut {
 func (x *Header) GetCuts() uint32 {
 	if x != nil {
 		return x.Cuts
-	}
-	return 0
-}
-
-func (x *Header) GetBranch() uint64 {
-	if x != nil {
-		return x.Branch
 	}
 	return 0
 }
@@ -768,7 +759,7 @@ type Leaf_Awaited struct {
 }
 
 type Leaf_ChangeLog struct {
-	// From format 5: a part of the block's change log, which only validators read.
+	// From format 7: a part of the block's change log, which only validators read.
 	ChangeLog []byte `protobuf:"bytes,20,opt,name=change_log,json=changeLog,proto3,oneof"`
 }
 
@@ -1037,7 +1028,7 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x124\n" +
 	"\tsignature\x18\x02 \x01(\v2\x16.calltree.v1.SignatureR\tsignature\x12\x16\n" +
 	"\x06height\x18\x03 \x01(\x04R\x06height\x12\x1b\n" +
-	"\tdisk_full\x18\x04 \x01(\bR\bdiskFull\"\xef\x03\n" +
+	"\tdisk_full\x18\x04 \x01(\bR\bdiskFull\"\xd7\x03\n" +
 	"\x06Header\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -1056,17 +1047,8 @@ const file_calltree_v1_block_proto_rawDesc = "" +
 	"\bsetbacks\x18\f \x01(\x04R\bsetbacks\x12\x1b\n" +
 	"\x06listed\x18\x0f \x01(\rH\x00R\x06listed\x88\x01\x01\x12\"\n" +
 	"\x03cut\x18\x1e \x01(\v2\x10.calltree.v1.CutR\x03cut\x12\x12\n" +
-<<<<<<< main
 	"\x04cuts\x18\x1f \x01(\rR\x04cutsB\t\n" +
 	"\a_listed\"\xf3\x01\n" +
-||||||| base
-	"\x04cuts\x18\x1f \x01(\rR\x04cutsB\t\n" +
-	"\a_listed\"\xc5\x01\n" +
-=======
-	"\x04cuts\x18\x1f \x01(\rR\x04cuts\x12\x16\n" +
-	"\x06branch\x18' \x01(\x06R\x06branchB\t\n" +
-	"\a_listed\"\xc5\x01\n" +
->>>>>>> theirs
 	"\x03Cut\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1d\n" +
 	"\n" +

@@ -5,7 +5,6 @@
 package wire
 
 import (
-	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -211,14 +210,6 @@ func (m *Header) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Branch != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Branch))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xb9
 	}
 	if m.Cuts != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cuts))
@@ -1056,9 +1047,6 @@ func (m *Header) SizeVT() (n int) {
 	}
 	if m.Cuts != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Cuts))
-	}
-	if m.Branch != 0 {
-		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2201,16 +2189,6 @@ func (m *Header) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 39:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Branch", wireType)
-			}
-			m.Branch = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Branch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4549,16 +4527,6 @@ func (m *Header) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 39:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Branch", wireType)
-			}
-			m.Branch = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Branch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -272,7 +272,7 @@ type ListQuery struct {
 	Cursor []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// The most keys that the page may have. Zero means as many as fit.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	// From format 5: the entries are to say which of them are balances.
+	// From format 7: the entries are to say which of them are balances.
 	Kinds         bool `protobuf:"varint,16,opt,name=kinds,proto3" json:"kinds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

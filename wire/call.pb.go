@@ -38,8 +38,7 @@ const (
 	Status_STATUS_TOO_OLD Status = 5
 	// Only in an answer: the attempt has begun and is not decided.
 	Status_STATUS_RUNNING Status = 6
-	// In an answer: the ledger remembers no such call that the asker may see. With a fault, which a call can get too: a cut may have
-	// lost the id's commit, and this block has not run it.
+	// Only in an answer: the ledger remembers no such call that the asker may see.
 	Status_STATUS_UNKNOWN Status = 7
 )
 
@@ -355,9 +354,9 @@ type Query struct {
 	List *ListQuery `protobuf:"bytes,10,opt,name=list,proto3" json:"list,omitempty"`
 	// Instead of any of those, a draft to send or withdraw, or a page of the signer's inbox.
 	Inbox *InboxQuery `protobuf:"bytes,11,opt,name=inbox,proto3" json:"inbox,omitempty"`
-	// Instead of any of those, something about a port. From format 5.
+	// Instead of any of those, something about a port. From format 7.
 	Port *PortQuery `protobuf:"bytes,30,opt,name=port,proto3" json:"port,omitempty"`
-	// Instead of any of those, a change to the signer's delegates, or their list. From format 5.
+	// Instead of any of those, a change to the signer's delegates, or their list. From format 7.
 	Delegates     *DelegateQuery `protobuf:"bytes,50,opt,name=delegates,proto3" json:"delegates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -602,8 +601,7 @@ type Outcome struct {
 	Status  Status `protobuf:"varint,6,opt,name=status,proto3,enum=calltree.v1.Status" json:"status,omitempty"`
 	// JSON, for a commit or a rehearsal.
 	Result []byte `protobuf:"bytes,7,opt,name=result,proto3" json:"result,omitempty"`
-	// A commit has one only if another ledger may have lost its part in a cut.
-	Fault *Fault `protobuf:"bytes,8,opt,name=fault,proto3" json:"fault,omitempty"`
+	Fault  *Fault `protobuf:"bytes,8,opt,name=fault,proto3" json:"fault,omitempty"`
 	// By the root ledger's time.
 	StartedMs int64 `protobuf:"varint,9,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
 	DecidedMs int64 `protobuf:"varint,10,opt,name=decided_ms,json=decidedMs,proto3" json:"decided_ms,omitempty"`
@@ -633,7 +631,7 @@ type Outcome struct {
 	DroppedBy []string `protobuf:"bytes,24,rep,name=dropped_by,json=droppedBy,proto3" json:"dropped_by,omitempty"`
 	// The call was a dry run, so a rejection or a refusal says nothing of its id. Outcomes from before format 3 do not show this.
 	DryRun bool `protobuf:"varint,25,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// From format 5 on: a timer started the tree.
+	// From format 7 on: a timer started the tree.
 	Firing        *Firing `protobuf:"bytes,60,opt,name=firing,proto3" json:"firing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1317,7 +1315,7 @@ type Answer struct {
 	Head     *BalanceHead `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"`
 	Page     *ListPage    `protobuf:"bytes,6,opt,name=page,proto3" json:"page,omitempty"`
 	Inbox    *InboxPage   `protobuf:"bytes,7,opt,name=inbox,proto3" json:"inbox,omitempty"`
-	// With a page, if the listing's prefix began with #timer/. From format 5.
+	// With a page, if the listing's prefix began with #timer/. From format 7.
 	Timers *TimerPage `protobuf:"bytes,60,opt,name=timers,proto3" json:"timers,omitempty"`
 	// A page of a port's orders, as package port encodes it. Outside systems rely on this field's number.
 	Orders        []byte        `protobuf:"bytes,30,opt,name=orders,proto3" json:"orders,omitempty"`
@@ -1683,13 +1681,7 @@ var File_calltree_v1_call_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_call_proto_rawDesc = "" +
 	"\n" +
-<<<<<<< main
-	"\x16calltree/v1/call.proto\x12\vcalltree.v1\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x17calltree/v1/inbox.proto\"\xee\x02\n" +
-||||||| base
-	"\x16calltree/v1/call.proto\x12\vcalltree.v1\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x17calltree/v1/inbox.proto\"\xdc\x02\n" +
-=======
-	"\x16calltree/v1/call.proto\x12\vcalltree.v1\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x1acalltree/v1/delegate.proto\x1a\x17calltree/v1/inbox.proto\x1a\x16calltree/v1/port.proto\x1a\x17calltree/v1/timer.proto\"\xdc\x02\n" +
->>>>>>> theirs
+	"\x16calltree/v1/call.proto\x12\vcalltree.v1\x1a\x17calltree/v1/books.proto\x1a\x1ccalltree/v1/consortium.proto\x1a\x1acalltree/v1/delegate.proto\x1a\x17calltree/v1/inbox.proto\x1a\x16calltree/v1/port.proto\x1a\x17calltree/v1/timer.proto\"\xee\x02\n" +
 	"\x04Call\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +

@@ -467,13 +467,11 @@ func (x *Validator) GetApiAddress() string {
 
 // ValidatorSet is a ledger's validators for one epoch, by seat.
 type ValidatorSet struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Ledger     string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
-	Epoch      uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Scheme     Scheme                 `protobuf:"varint,3,opt,name=scheme,proto3,enum=calltree.v1.Scheme" json:"scheme,omitempty"`
-	Validators []*Validator           `protobuf:"bytes,4,rep,name=validators,proto3" json:"validators,omitempty"`
-	// Each cut draws this at random, and later epochs keep it. It tells apart the epochs of two cuts that do not know of each other.
-	Branch        uint64 `protobuf:"fixed64,16,opt,name=branch,proto3" json:"branch,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ledger        string                 `protobuf:"bytes,1,opt,name=ledger,proto3" json:"ledger,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Scheme        Scheme                 `protobuf:"varint,3,opt,name=scheme,proto3,enum=calltree.v1.Scheme" json:"scheme,omitempty"`
+	Validators    []*Validator           `protobuf:"bytes,4,rep,name=validators,proto3" json:"validators,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,13 +532,6 @@ func (x *ValidatorSet) GetValidators() []*Validator {
 		return x.Validators
 	}
 	return nil
-}
-
-func (x *ValidatorSet) GetBranch() uint64 {
-	if x != nil {
-		return x.Branch
-	}
-	return 0
 }
 
 // ContractVersion names one version of a contract.
@@ -728,15 +719,11 @@ type Proposal struct {
 	//	*Proposal_Observer
 	//	*Proposal_Site
 	//	*Proposal_Changes
-<<<<<<< main
 	//	*Proposal_Reopening
 	//	*Proposal_Trust
-||||||| base
-=======
 	//	*Proposal_Port
 	//	*Proposal_PortRepair
 	//	*Proposal_HeldTimers
->>>>>>> theirs
 	Change        isProposal_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -963,7 +950,6 @@ func (x *Proposal) GetChanges() *Changes {
 	return nil
 }
 
-<<<<<<< main
 func (x *Proposal) GetReopening() *Reopening {
 	if x != nil {
 		if x, ok := x.Change.(*Proposal_Reopening); ok {
@@ -980,8 +966,8 @@ func (x *Proposal) GetTrust() string {
 		}
 	}
 	return ""
-||||||| base
-=======
+}
+
 func (x *Proposal) GetPort() *Port {
 	if x != nil {
 		if x, ok := x.Change.(*Proposal_Port); ok {
@@ -1007,7 +993,6 @@ func (x *Proposal) GetHeldTimers() *HeldTimers {
 		}
 	}
 	return nil
->>>>>>> theirs
 }
 
 type isProposal_Change interface {
@@ -1087,7 +1072,6 @@ type Proposal_Changes struct {
 	Changes *Changes `protobuf:"bytes,19,opt,name=changes,proto3,oneof"`
 }
 
-<<<<<<< main
 type Proposal_Reopening struct {
 	// From format 7.
 	Reopening *Reopening `protobuf:"bytes,110,opt,name=reopening,proto3,oneof"`
@@ -1096,8 +1080,8 @@ type Proposal_Reopening struct {
 type Proposal_Trust struct {
 	// A founder with which this ledger, which has joined later, is to deal. From format 7.
 	Trust string `protobuf:"bytes,111,opt,name=trust,proto3,oneof"`
-||||||| base
-=======
+}
+
 type Proposal_Port struct {
 	// From format 5.
 	Port *Port `protobuf:"bytes,60,opt,name=port,proto3,oneof"`
@@ -1108,9 +1092,8 @@ type Proposal_PortRepair struct {
 }
 
 type Proposal_HeldTimers struct {
-	// Releases the held timers, except for these. The height must be that of the hold. From format 5.
+	// Releases the held timers, except for these. The height must be that of the hold. From format 7.
 	HeldTimers *HeldTimers `protobuf:"bytes,70,opt,name=held_timers,json=heldTimers,proto3,oneof"`
->>>>>>> theirs
 }
 
 func (*Proposal_Rotation) isProposal_Change() {}
@@ -1143,10 +1126,15 @@ func (*Proposal_Site) isProposal_Change() {}
 
 func (*Proposal_Changes) isProposal_Change() {}
 
-<<<<<<< main
 func (*Proposal_Reopening) isProposal_Change() {}
 
 func (*Proposal_Trust) isProposal_Change() {}
+
+func (*Proposal_Port) isProposal_Change() {}
+
+func (*Proposal_PortRepair) isProposal_Change() {}
+
+func (*Proposal_HeldTimers) isProposal_Change() {}
 
 // Reopening confirms what a ledger allows after its cut. It stays closed until then.
 type Reopening struct {
@@ -1202,14 +1190,6 @@ func (x *Reopening) GetGuess() bool {
 	}
 	return false
 }
-||||||| base
-=======
-func (*Proposal_Port) isProposal_Change() {}
-
-func (*Proposal_PortRepair) isProposal_Change() {}
-
-func (*Proposal_HeldTimers) isProposal_Change() {}
->>>>>>> theirs
 
 // Changes take effect together or not at all. No two may change the same thing.
 type Changes struct {
@@ -1804,7 +1784,7 @@ type Signature struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PublicKey []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	Signature []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	// Only on a call, from format 5: a second key of the same signer. In a draft, an empty one says that it is still wanted.
+	// Only on a call, from format 7: a second key of the same signer. In a draft, an empty one says that it is still wanted.
 	Second        *Countersignature `protobuf:"bytes,16,opt,name=second,proto3" json:"second,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1872,7 +1852,7 @@ type Countersignature struct {
 
 func (x *Countersignature) Reset() {
 	*x = Countersignature{}
-	mi := &file_calltree_v1_consortium_proto_msgTypes[19]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1864,7 @@ func (x *Countersignature) String() string {
 func (*Countersignature) ProtoMessage() {}
 
 func (x *Countersignature) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_consortium_proto_msgTypes[19]
+	mi := &file_calltree_v1_consortium_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1877,7 @@ func (x *Countersignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Countersignature.ProtoReflect.Descriptor instead.
 func (*Countersignature) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{19}
+	return file_calltree_v1_consortium_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Countersignature) GetPublicKey() []byte {
@@ -1952,15 +1932,14 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x0ebls_possession\x18\x04 \x01(\fR\rblsPossession\x12!\n" +
 	"\fpeer_address\x18\x05 \x01(\tR\vpeerAddress\x12\x1f\n" +
 	"\vapi_address\x18\x06 \x01(\tR\n" +
-	"apiAddress\"\xb9\x01\n" +
+	"apiAddress\"\xa1\x01\n" +
 	"\fValidatorSet\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06scheme\x18\x03 \x01(\x0e2\x13.calltree.v1.SchemeR\x06scheme\x126\n" +
 	"\n" +
 	"validators\x18\x04 \x03(\v2\x16.calltree.v1.ValidatorR\n" +
-	"validators\x12\x16\n" +
-	"\x06branch\x18\x10 \x01(\x06R\x06branch\"?\n" +
+	"validators\"?\n" +
 	"\x0fContractVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\"\x89\x02\n" +
@@ -1972,13 +1951,7 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\x13stream_window_bytes\x18\x05 \x01(\rR\x11streamWindowBytes\x12\x1f\n" +
 	"\vblock_steps\x18\x06 \x01(\rR\n" +
 	"blockSteps\x12$\n" +
-<<<<<<< main
-	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xd6\a\n" +
-||||||| base
-	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xd2\x06\n" +
-=======
-	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xf3\a\n" +
->>>>>>> theirs
+	"\x0ebytes_per_root\x18\a \x01(\rR\fbytesPerRoot\"\xf7\b\n" +
 	"\bProposal\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1e\n" +
 	"\n" +
@@ -2013,26 +1986,18 @@ const file_calltree_v1_consortium_proto_rawDesc = "" +
 	"\aupgrade\x18\x1e \x01(\v2\x14.calltree.v1.UpgradeH\x00R\aupgrade\x124\n" +
 	"\bobserver\x18\x14 \x01(\v2\x16.calltree.v1.ValidatorH\x00R\bobserver\x12,\n" +
 	"\x04site\x18\x12 \x01(\v2\x16.calltree.v1.PlacementH\x00R\x04site\x120\n" +
-<<<<<<< main
 	"\achanges\x18\x13 \x01(\v2\x14.calltree.v1.ChangesH\x00R\achanges\x126\n" +
 	"\treopening\x18n \x01(\v2\x16.calltree.v1.ReopeningH\x00R\treopening\x12\x16\n" +
-	"\x05trust\x18o \x01(\tH\x00R\x05trustB\b\n" +
-	"\x06change\"9\n" +
-	"\tReopening\x12\x16\n" +
-	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +
-	"\x05guess\x18\x02 \x01(\bR\x05guess\"6\n" +
-||||||| base
-	"\achanges\x18\x13 \x01(\v2\x14.calltree.v1.ChangesH\x00R\achangesB\b\n" +
-	"\x06change\"6\n" +
-=======
-	"\achanges\x18\x13 \x01(\v2\x14.calltree.v1.ChangesH\x00R\achanges\x12'\n" +
+	"\x05trust\x18o \x01(\tH\x00R\x05trust\x12'\n" +
 	"\x04port\x18< \x01(\v2\x11.calltree.v1.PortH\x00R\x04port\x12:\n" +
 	"\vport_repair\x18= \x01(\v2\x17.calltree.v1.PortRepairH\x00R\n" +
 	"portRepair\x12:\n" +
 	"\vheld_timers\x18F \x01(\v2\x17.calltree.v1.HeldTimersH\x00R\n" +
 	"heldTimersB\b\n" +
-	"\x06change\"6\n" +
->>>>>>> theirs
+	"\x06change\"9\n" +
+	"\tReopening\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +
+	"\x05guess\x18\x02 \x01(\bR\x05guess\"6\n" +
 	"\aChanges\x12+\n" +
 	"\x05parts\x18\x01 \x03(\v2\x15.calltree.v1.ProposalR\x05parts\";\n" +
 	"\aUpgrade\x12\x16\n" +
@@ -2103,7 +2068,7 @@ func file_calltree_v1_consortium_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_v1_consortium_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_calltree_v1_consortium_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_calltree_v1_consortium_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_calltree_v1_consortium_proto_goTypes = []any{
 	(Scheme)(0),                // 0: calltree.v1.Scheme
 	(*Genesis)(nil),            // 1: calltree.v1.Genesis
@@ -2115,7 +2080,6 @@ var file_calltree_v1_consortium_proto_goTypes = []any{
 	(*ContractVersion)(nil),    // 7: calltree.v1.ContractVersion
 	(*Limits)(nil),             // 8: calltree.v1.Limits
 	(*Proposal)(nil),           // 9: calltree.v1.Proposal
-<<<<<<< main
 	(*Reopening)(nil),          // 10: calltree.v1.Reopening
 	(*Changes)(nil),            // 11: calltree.v1.Changes
 	(*Upgrade)(nil),            // 12: calltree.v1.Upgrade
@@ -2127,33 +2091,10 @@ var file_calltree_v1_consortium_proto_goTypes = []any{
 	(*RawIds)(nil),             // 18: calltree.v1.RawIds
 	(*Decree)(nil),             // 19: calltree.v1.Decree
 	(*Signature)(nil),          // 20: calltree.v1.Signature
-||||||| base
-	(*Changes)(nil),            // 10: calltree.v1.Changes
-	(*Upgrade)(nil),            // 11: calltree.v1.Upgrade
-	(*Settlement)(nil),         // 12: calltree.v1.Settlement
-	(*SettlementEvidence)(nil), // 13: calltree.v1.SettlementEvidence
-	(*Fence)(nil),              // 14: calltree.v1.Fence
-	(*Rotation)(nil),           // 15: calltree.v1.Rotation
-	(*Activation)(nil),         // 16: calltree.v1.Activation
-	(*RawIds)(nil),             // 17: calltree.v1.RawIds
-	(*Decree)(nil),             // 18: calltree.v1.Decree
-	(*Signature)(nil),          // 19: calltree.v1.Signature
-=======
-	(*Changes)(nil),            // 10: calltree.v1.Changes
-	(*Upgrade)(nil),            // 11: calltree.v1.Upgrade
-	(*Settlement)(nil),         // 12: calltree.v1.Settlement
-	(*SettlementEvidence)(nil), // 13: calltree.v1.SettlementEvidence
-	(*Fence)(nil),              // 14: calltree.v1.Fence
-	(*Rotation)(nil),           // 15: calltree.v1.Rotation
-	(*Activation)(nil),         // 16: calltree.v1.Activation
-	(*RawIds)(nil),             // 17: calltree.v1.RawIds
-	(*Decree)(nil),             // 18: calltree.v1.Decree
-	(*Signature)(nil),          // 19: calltree.v1.Signature
-	(*Countersignature)(nil),   // 20: calltree.v1.Countersignature
-	(*Port)(nil),               // 21: calltree.v1.Port
-	(*PortRepair)(nil),         // 22: calltree.v1.PortRepair
-	(*HeldTimers)(nil),         // 23: calltree.v1.HeldTimers
->>>>>>> theirs
+	(*Countersignature)(nil),   // 21: calltree.v1.Countersignature
+	(*Port)(nil),               // 22: calltree.v1.Port
+	(*PortRepair)(nil),         // 23: calltree.v1.PortRepair
+	(*HeldTimers)(nil),         // 24: calltree.v1.HeldTimers
 }
 var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	4,  // 0: calltree.v1.Genesis.members:type_name -> calltree.v1.Member
@@ -2176,51 +2117,23 @@ var file_calltree_v1_consortium_proto_depIdxs = []int32{
 	12, // 17: calltree.v1.Proposal.upgrade:type_name -> calltree.v1.Upgrade
 	5,  // 18: calltree.v1.Proposal.observer:type_name -> calltree.v1.Validator
 	3,  // 19: calltree.v1.Proposal.site:type_name -> calltree.v1.Placement
-<<<<<<< main
 	11, // 20: calltree.v1.Proposal.changes:type_name -> calltree.v1.Changes
 	10, // 21: calltree.v1.Proposal.reopening:type_name -> calltree.v1.Reopening
-	9,  // 22: calltree.v1.Changes.parts:type_name -> calltree.v1.Proposal
-	14, // 23: calltree.v1.Settlement.evidence:type_name -> calltree.v1.SettlementEvidence
-	5,  // 24: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
-	7,  // 25: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
-	18, // 26: calltree.v1.Activation.raw_ids:type_name -> calltree.v1.RawIds
-	20, // 27: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
-||||||| base
-	10, // 20: calltree.v1.Proposal.changes:type_name -> calltree.v1.Changes
-	9,  // 21: calltree.v1.Changes.parts:type_name -> calltree.v1.Proposal
-	13, // 22: calltree.v1.Settlement.evidence:type_name -> calltree.v1.SettlementEvidence
-	5,  // 23: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
-	7,  // 24: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
-	17, // 25: calltree.v1.Activation.raw_ids:type_name -> calltree.v1.RawIds
-	19, // 26: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
-=======
-	10, // 20: calltree.v1.Proposal.changes:type_name -> calltree.v1.Changes
-	21, // 21: calltree.v1.Proposal.port:type_name -> calltree.v1.Port
-	22, // 22: calltree.v1.Proposal.port_repair:type_name -> calltree.v1.PortRepair
-	23, // 23: calltree.v1.Proposal.held_timers:type_name -> calltree.v1.HeldTimers
-	9,  // 24: calltree.v1.Changes.parts:type_name -> calltree.v1.Proposal
-	13, // 25: calltree.v1.Settlement.evidence:type_name -> calltree.v1.SettlementEvidence
-	5,  // 26: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
-	7,  // 27: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
-	17, // 28: calltree.v1.Activation.raw_ids:type_name -> calltree.v1.RawIds
-	19, // 29: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
-	20, // 30: calltree.v1.Signature.second:type_name -> calltree.v1.Countersignature
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
->>>>>>> theirs
+	22, // 22: calltree.v1.Proposal.port:type_name -> calltree.v1.Port
+	23, // 23: calltree.v1.Proposal.port_repair:type_name -> calltree.v1.PortRepair
+	24, // 24: calltree.v1.Proposal.held_timers:type_name -> calltree.v1.HeldTimers
+	9,  // 25: calltree.v1.Changes.parts:type_name -> calltree.v1.Proposal
+	14, // 26: calltree.v1.Settlement.evidence:type_name -> calltree.v1.SettlementEvidence
+	5,  // 27: calltree.v1.Rotation.newcomer:type_name -> calltree.v1.Validator
+	7,  // 28: calltree.v1.Activation.contract:type_name -> calltree.v1.ContractVersion
+	18, // 29: calltree.v1.Activation.raw_ids:type_name -> calltree.v1.RawIds
+	20, // 30: calltree.v1.Decree.approvals:type_name -> calltree.v1.Signature
+	21, // 31: calltree.v1.Signature.second:type_name -> calltree.v1.Countersignature
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_consortium_proto_init() }
@@ -2246,15 +2159,11 @@ func file_calltree_v1_consortium_proto_init() {
 		(*Proposal_Observer)(nil),
 		(*Proposal_Site)(nil),
 		(*Proposal_Changes)(nil),
-<<<<<<< main
 		(*Proposal_Reopening)(nil),
 		(*Proposal_Trust)(nil),
-||||||| base
-=======
 		(*Proposal_Port)(nil),
 		(*Proposal_PortRepair)(nil),
 		(*Proposal_HeldTimers)(nil),
->>>>>>> theirs
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2262,7 +2171,7 @@ func file_calltree_v1_consortium_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_consortium_proto_rawDesc), len(file_calltree_v1_consortium_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -151,10 +151,8 @@ type SharedDraft struct {
 	// The same for the call's rehearsal, which is its encoding followed by the bytes 48 01, so that dry_run is set.
 	Rehearsal []*Signature `protobuf:"bytes,3,rep,name=rehearsal,proto3" json:"rehearsal,omitempty"`
 	// Who first sent it, and when. The ledger sets these.
-	Sender string `protobuf:"bytes,4,opt,name=sender,proto3" json:"sender,omitempty"`
-	SentMs int64  `protobuf:"varint,5,opt,name=sent_ms,json=sentMs,proto3" json:"sent_ms,omitempty"`
-	// Set by the ledger on an open draft that cannot run, because it binds another version of its contract than the active one.
-	Outdated      bool `protobuf:"varint,16,opt,name=outdated,proto3" json:"outdated,omitempty"`
+	Sender        string `protobuf:"bytes,4,opt,name=sender,proto3" json:"sender,omitempty"`
+	SentMs        int64  `protobuf:"varint,5,opt,name=sent_ms,json=sentMs,proto3" json:"sent_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,13 +220,6 @@ func (x *SharedDraft) GetSentMs() int64 {
 		return x.SentMs
 	}
 	return 0
-}
-
-func (x *SharedDraft) GetOutdated() bool {
-	if x != nil {
-		return x.Outdated
-	}
-	return false
 }
 
 // InboxListing asks for a page of the drafts that name the query's signer and have not expired.
@@ -353,7 +344,7 @@ const file_calltree_v1_inbox_proto_rawDesc = "" +
 	"\bwithdraw\x18\x02 \x01(\fH\x00R\bwithdraw\x12/\n" +
 	"\x04list\x18\x03 \x01(\v2\x19.calltree.v1.InboxListingH\x00R\x04list\x12\x19\n" +
 	"\alook_up\x18\x04 \x01(\fH\x00R\x06lookUpB\b\n" +
-	"\x06action\"\xdc\x01\n" +
+	"\x06action\"\xc0\x01\n" +
 	"\vSharedDraft\x12\x12\n" +
 	"\x04call\x18\x01 \x01(\fR\x04call\x126\n" +
 	"\n" +
@@ -361,8 +352,7 @@ const file_calltree_v1_inbox_proto_rawDesc = "" +
 	"signatures\x124\n" +
 	"\trehearsal\x18\x03 \x03(\v2\x16.calltree.v1.SignatureR\trehearsal\x12\x16\n" +
 	"\x06sender\x18\x04 \x01(\tR\x06sender\x12\x17\n" +
-	"\asent_ms\x18\x05 \x01(\x03R\x06sentMs\x12\x1a\n" +
-	"\boutdated\x18\x10 \x01(\bR\boutdated\"<\n" +
+	"\asent_ms\x18\x05 \x01(\x03R\x06sentMs\"<\n" +
 	"\fInboxListing\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\bR\x05ended\"U\n" +

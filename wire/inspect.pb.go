@@ -58,21 +58,15 @@ type Inspection struct {
 	// The ledger's latest cut, if it has had one.
 	Cut *CutState `protobuf:"bytes,50,opt,name=cut,proto3" json:"cut,omitempty"`
 	// Where its validators are, as far as they have said.
-<<<<<<< main
 	Sites []*Placement `protobuf:"bytes,60,rep,name=sites,proto3" json:"sites,omitempty"`
 	// From format 6: a digest of the ledger's format and its latest cut. It is empty until the first cut or switch of format.
 	Era []byte `protobuf:"bytes,66,opt,name=era,proto3" json:"era,omitempty"`
 	// After a cut, a new source needs a higher number than these. The empty name stands for every contract.
 	SkippedVersions []*ContractVersion `protobuf:"bytes,67,rep,name=skipped_versions,json=skippedVersions,proto3" json:"skipped_versions,omitempty"`
 	// The ledger waits to be reopened, and the asker has no seat. So this says only how far the ledger has come, and with which peers.
-	Withheld      bool `protobuf:"varint,110,opt,name=withheld,proto3" json:"withheld,omitempty"`
-||||||| base
-	Sites         []*Placement `protobuf:"bytes,60,rep,name=sites,proto3" json:"sites,omitempty"`
-=======
-	Sites         []*Placement  `protobuf:"bytes,60,rep,name=sites,proto3" json:"sites,omitempty"`
+	Withheld      bool          `protobuf:"varint,110,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	Ports         []*PortStatus `protobuf:"bytes,70,rep,name=ports,proto3" json:"ports,omitempty"`
 	HeldTimers    *HeldTimers   `protobuf:"bytes,80,opt,name=held_timers,json=heldTimers,proto3" json:"held_timers,omitempty"`
->>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,7 +255,6 @@ func (x *Inspection) GetSites() []*Placement {
 	return nil
 }
 
-<<<<<<< main
 func (x *Inspection) GetEra() []byte {
 	if x != nil {
 		return x.Era
@@ -281,8 +274,8 @@ func (x *Inspection) GetWithheld() bool {
 		return x.Withheld
 	}
 	return false
-||||||| base
-=======
+}
+
 func (x *Inspection) GetPorts() []*PortStatus {
 	if x != nil {
 		return x.Ports
@@ -295,7 +288,6 @@ func (x *Inspection) GetHeldTimers() *HeldTimers {
 		return x.HeldTimers
 	}
 	return nil
->>>>>>> theirs
 }
 
 // CutState is how far a ledger has come since its latest cut.
@@ -634,21 +626,12 @@ type Unlisted struct {
 	Peer  string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
 	// Deals with the peer from the cut until this time may be split without having been named.
 	UntilMs int64 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
-<<<<<<< main
 	// From format 6: no id without a date runs, until a proposal says that members have looked for their calls on the peer.
 	Unreconciled bool `protobuf:"varint,3,opt,name=unreconciled,proto3" json:"unreconciled,omitempty"`
 	// From format 6: the ledger has opened without the peer. The period ends when it has heard the peer after all.
 	Unheard bool `protobuf:"varint,4,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	// From format 6: how much of until_ms only allows for ids that were dated ahead.
 	GraceMs       int64 `protobuf:"varint,5,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`
-||||||| base
-	UntilMs       int64 `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
-=======
-	// Some of those were rooted here, so any id may have run without this ledger's knowledge.
-	RootedHere bool `protobuf:"varint,3,opt,name=rooted_here,json=rootedHere,proto3" json:"rooted_here,omitempty"`
-	// The block that learnt of this.
-	Height        uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
->>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,7 +680,6 @@ func (x *Unlisted) GetUntilMs() int64 {
 	return 0
 }
 
-<<<<<<< main
 func (x *Unlisted) GetUnreconciled() bool {
 	if x != nil {
 		return x.Unreconciled
@@ -715,19 +697,6 @@ func (x *Unlisted) GetUnheard() bool {
 func (x *Unlisted) GetGraceMs() int64 {
 	if x != nil {
 		return x.GraceMs
-||||||| base
-=======
-func (x *Unlisted) GetRootedHere() bool {
-	if x != nil {
-		return x.RootedHere
-	}
-	return false
-}
-
-func (x *Unlisted) GetHeight() uint64 {
-	if x != nil {
-		return x.Height
->>>>>>> theirs
 	}
 	return 0
 }
@@ -1257,13 +1226,7 @@ var File_calltree_v1_inspect_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\n" +
-<<<<<<< main
-	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\x89\b\n" +
-||||||| base
-	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\"\x92\a\n" +
-=======
-	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/port.proto\x1a\x17calltree/v1/timer.proto\"\xfb\a\n" +
->>>>>>> theirs
+	"\x19calltree/v1/inspect.proto\x12\vcalltree.v1\x1a\x1ccalltree/v1/consortium.proto\x1a\x16calltree/v1/port.proto\x1a\x17calltree/v1/timer.proto\"\xf2\b\n" +
 	"\n" +
 	"Inspection\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
@@ -1290,19 +1253,13 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\tobservers\x18\x1e \x03(\v2\x16.calltree.v1.ValidatorR\tobservers\x12\x16\n" +
 	"\x06format\x18( \x01(\rR\x06format\x12'\n" +
 	"\x03cut\x182 \x01(\v2\x15.calltree.v1.CutStateR\x03cut\x12,\n" +
-<<<<<<< main
 	"\x05sites\x18< \x03(\v2\x16.calltree.v1.PlacementR\x05sites\x12\x10\n" +
 	"\x03era\x18B \x01(\fR\x03era\x12G\n" +
 	"\x10skipped_versions\x18C \x03(\v2\x1c.calltree.v1.ContractVersionR\x0fskippedVersions\x12\x1a\n" +
-	"\bwithheld\x18n \x01(\bR\bwithheld\"\x8b\x04\n" +
-||||||| base
-	"\x05sites\x18< \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\x92\x02\n" +
-=======
-	"\x05sites\x18< \x03(\v2\x16.calltree.v1.PlacementR\x05sites\x12-\n" +
+	"\bwithheld\x18n \x01(\bR\bwithheld\x12-\n" +
 	"\x05ports\x18F \x03(\v2\x17.calltree.v1.PortStatusR\x05ports\x128\n" +
 	"\vheld_timers\x18P \x01(\v2\x17.calltree.v1.HeldTimersR\n" +
-	"heldTimers\"\x92\x02\n" +
->>>>>>> theirs
+	"heldTimers\"\x8b\x04\n" +
 	"\bCutState\x12\x16\n" +
 	"\x06header\x18\x01 \x01(\fR\x06header\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x12\n" +
@@ -1329,28 +1286,13 @@ const file_calltree_v1_inspect_proto_rawDesc = "" +
 	"\n" +
 	"LaterBlock\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x16\n" +
-<<<<<<< main
 	"\x06height\x18\x02 \x01(\x04R\x06height\"\x92\x01\n" +
-||||||| base
-	"\x06height\x18\x02 \x01(\x04R\x06height\"9\n" +
-=======
-	"\x06height\x18\x02 \x01(\x04R\x06height\"r\n" +
->>>>>>> theirs
 	"\bUnlisted\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x19\n" +
-<<<<<<< main
 	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12\"\n" +
 	"\funreconciled\x18\x03 \x01(\bR\funreconciled\x12\x18\n" +
 	"\aunheard\x18\x04 \x01(\bR\aunheard\x12\x19\n" +
 	"\bgrace_ms\x18\x05 \x01(\x03R\agraceMs\"I\n" +
-||||||| base
-	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"I\n" +
-=======
-	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12\x1f\n" +
-	"\vrooted_here\x18\x03 \x01(\bR\n" +
-	"rootedHere\x12\x16\n" +
-	"\x06height\x18\x04 \x01(\x04R\x06height\"I\n" +
->>>>>>> theirs
 	"\tBarredKey\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x12\n" +
@@ -1416,7 +1358,6 @@ func file_calltree_v1_inspect_proto_rawDescGZIP() []byte {
 
 var file_calltree_v1_inspect_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_calltree_v1_inspect_proto_goTypes = []any{
-<<<<<<< main
 	(*Inspection)(nil),       // 0: calltree.v1.Inspection
 	(*CutState)(nil),         // 1: calltree.v1.CutState
 	(*Inventory)(nil),        // 2: calltree.v1.Inventory
@@ -1435,43 +1376,8 @@ var file_calltree_v1_inspect_proto_goTypes = []any{
 	(*Member)(nil),           // 15: calltree.v1.Member
 	(*Validator)(nil),        // 16: calltree.v1.Validator
 	(*Placement)(nil),        // 17: calltree.v1.Placement
-||||||| base
-	(*Inspection)(nil),      // 0: calltree.v1.Inspection
-	(*CutState)(nil),        // 1: calltree.v1.CutState
-	(*LaterBlock)(nil),      // 2: calltree.v1.LaterBlock
-	(*Unlisted)(nil),        // 3: calltree.v1.Unlisted
-	(*BarredKey)(nil),       // 4: calltree.v1.BarredKey
-	(*PeerState)(nil),       // 5: calltree.v1.PeerState
-	(*RootHolds)(nil),       // 6: calltree.v1.RootHolds
-	(*HoldCounts)(nil),      // 7: calltree.v1.HoldCounts
-	(*HoldDetail)(nil),      // 8: calltree.v1.HoldDetail
-	(*ValidatorSet)(nil),    // 9: calltree.v1.ValidatorSet
-	(*Rotation)(nil),        // 10: calltree.v1.Rotation
-	(*Limits)(nil),          // 11: calltree.v1.Limits
-	(*ContractVersion)(nil), // 12: calltree.v1.ContractVersion
-	(*Member)(nil),          // 13: calltree.v1.Member
-	(*Validator)(nil),       // 14: calltree.v1.Validator
-	(*Placement)(nil),       // 15: calltree.v1.Placement
-=======
-	(*Inspection)(nil),      // 0: calltree.v1.Inspection
-	(*CutState)(nil),        // 1: calltree.v1.CutState
-	(*LaterBlock)(nil),      // 2: calltree.v1.LaterBlock
-	(*Unlisted)(nil),        // 3: calltree.v1.Unlisted
-	(*BarredKey)(nil),       // 4: calltree.v1.BarredKey
-	(*PeerState)(nil),       // 5: calltree.v1.PeerState
-	(*RootHolds)(nil),       // 6: calltree.v1.RootHolds
-	(*HoldCounts)(nil),      // 7: calltree.v1.HoldCounts
-	(*HoldDetail)(nil),      // 8: calltree.v1.HoldDetail
-	(*ValidatorSet)(nil),    // 9: calltree.v1.ValidatorSet
-	(*Rotation)(nil),        // 10: calltree.v1.Rotation
-	(*Limits)(nil),          // 11: calltree.v1.Limits
-	(*ContractVersion)(nil), // 12: calltree.v1.ContractVersion
-	(*Member)(nil),          // 13: calltree.v1.Member
-	(*Validator)(nil),       // 14: calltree.v1.Validator
-	(*Placement)(nil),       // 15: calltree.v1.Placement
-	(*PortStatus)(nil),      // 16: calltree.v1.PortStatus
-	(*HeldTimers)(nil),      // 17: calltree.v1.HeldTimers
->>>>>>> theirs
+	(*PortStatus)(nil),       // 18: calltree.v1.PortStatus
+	(*HeldTimers)(nil),       // 19: calltree.v1.HeldTimers
 }
 var file_calltree_v1_inspect_proto_depIdxs = []int32{
 	11, // 0: calltree.v1.Inspection.validators:type_name -> calltree.v1.ValidatorSet
@@ -1484,49 +1390,23 @@ var file_calltree_v1_inspect_proto_depIdxs = []int32{
 	14, // 7: calltree.v1.Inspection.highest_versions:type_name -> calltree.v1.ContractVersion
 	16, // 8: calltree.v1.Inspection.observers:type_name -> calltree.v1.Validator
 	1,  // 9: calltree.v1.Inspection.cut:type_name -> calltree.v1.CutState
-<<<<<<< main
 	17, // 10: calltree.v1.Inspection.sites:type_name -> calltree.v1.Placement
 	14, // 11: calltree.v1.Inspection.skipped_versions:type_name -> calltree.v1.ContractVersion
-	4,  // 12: calltree.v1.CutState.later:type_name -> calltree.v1.LaterBlock
-	5,  // 13: calltree.v1.CutState.unlisted:type_name -> calltree.v1.Unlisted
-	6,  // 14: calltree.v1.CutState.barred:type_name -> calltree.v1.BarredKey
-	3,  // 15: calltree.v1.CutState.adopted:type_name -> calltree.v1.AdoptedExpulsion
-	14, // 16: calltree.v1.CutState.stopped:type_name -> calltree.v1.ContractVersion
-	2,  // 17: calltree.v1.CutState.inventory:type_name -> calltree.v1.Inventory
-	9,  // 18: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
-	9,  // 19: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
-||||||| base
-	15, // 10: calltree.v1.Inspection.sites:type_name -> calltree.v1.Placement
-	2,  // 11: calltree.v1.CutState.later:type_name -> calltree.v1.LaterBlock
-	3,  // 12: calltree.v1.CutState.unlisted:type_name -> calltree.v1.Unlisted
-	4,  // 13: calltree.v1.CutState.barred:type_name -> calltree.v1.BarredKey
-	7,  // 14: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
-	7,  // 15: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
-=======
-	15, // 10: calltree.v1.Inspection.sites:type_name -> calltree.v1.Placement
-	16, // 11: calltree.v1.Inspection.ports:type_name -> calltree.v1.PortStatus
-	17, // 12: calltree.v1.Inspection.held_timers:type_name -> calltree.v1.HeldTimers
-	2,  // 13: calltree.v1.CutState.later:type_name -> calltree.v1.LaterBlock
-	3,  // 14: calltree.v1.CutState.unlisted:type_name -> calltree.v1.Unlisted
-	4,  // 15: calltree.v1.CutState.barred:type_name -> calltree.v1.BarredKey
-	7,  // 16: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
-	7,  // 17: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
->>>>>>> theirs
+	18, // 12: calltree.v1.Inspection.ports:type_name -> calltree.v1.PortStatus
+	19, // 13: calltree.v1.Inspection.held_timers:type_name -> calltree.v1.HeldTimers
+	4,  // 14: calltree.v1.CutState.later:type_name -> calltree.v1.LaterBlock
+	5,  // 15: calltree.v1.CutState.unlisted:type_name -> calltree.v1.Unlisted
+	6,  // 16: calltree.v1.CutState.barred:type_name -> calltree.v1.BarredKey
+	3,  // 17: calltree.v1.CutState.adopted:type_name -> calltree.v1.AdoptedExpulsion
+	14, // 18: calltree.v1.CutState.stopped:type_name -> calltree.v1.ContractVersion
+	2,  // 19: calltree.v1.CutState.inventory:type_name -> calltree.v1.Inventory
+	9,  // 20: calltree.v1.RootHolds.all:type_name -> calltree.v1.HoldCounts
+	9,  // 21: calltree.v1.RootHolds.old:type_name -> calltree.v1.HoldCounts
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_inspect_proto_init() }

@@ -49,7 +49,6 @@ func (m *Inspection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-<<<<<<< main
 	if m.Withheld {
 		i--
 		if m.Withheld {
@@ -62,30 +61,6 @@ func (m *Inspection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if len(m.SkippedVersions) > 0 {
-		for iNdEx := len(m.SkippedVersions) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.SkippedVersions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x4
-			i--
-			dAtA[i] = 0x9a
-		}
-	}
-	if len(m.Era) > 0 {
-		i -= len(m.Era)
-		copy(dAtA[i:], m.Era)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Era)))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0x92
-||||||| base
-=======
 	if m.HeldTimers != nil {
 		size, err := m.HeldTimers.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -111,7 +86,29 @@ func (m *Inspection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xb2
 		}
->>>>>>> theirs
+	}
+	if len(m.SkippedVersions) > 0 {
+		for iNdEx := len(m.SkippedVersions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SkippedVersions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
+	if len(m.Era) > 0 {
+		i -= len(m.Era)
+		copy(dAtA[i:], m.Era)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Era)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x92
 	}
 	if len(m.Sites) > 0 {
 		for iNdEx := len(m.Sites) - 1; iNdEx >= 0; iNdEx-- {
@@ -675,7 +672,6 @@ func (m *Unlisted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-<<<<<<< main
 	if m.GraceMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GraceMs))
 		i--
@@ -694,17 +690,6 @@ func (m *Unlisted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.Unreconciled {
 		i--
 		if m.Unreconciled {
-||||||| base
-=======
-	if m.Height != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Height))
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.RootedHere {
-		i--
-		if m.RootedHere {
->>>>>>> theirs
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1288,7 +1273,6 @@ func (m *Inspection) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-<<<<<<< main
 	l = len(m.Era)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1299,10 +1283,6 @@ func (m *Inspection) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Withheld {
-		n += 3
-||||||| base
-=======
 	if len(m.Ports) > 0 {
 		for _, e := range m.Ports {
 			l = e.SizeVT()
@@ -1312,7 +1292,9 @@ func (m *Inspection) SizeVT() (n int) {
 	if m.HeldTimers != nil {
 		l = m.HeldTimers.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
->>>>>>> theirs
+	}
+	if m.Withheld {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1472,7 +1454,6 @@ func (m *Unlisted) SizeVT() (n int) {
 	if m.UntilMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilMs))
 	}
-<<<<<<< main
 	if m.Unreconciled {
 		n += 2
 	}
@@ -1481,14 +1462,6 @@ func (m *Unlisted) SizeVT() (n int) {
 	}
 	if m.GraceMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GraceMs))
-||||||| base
-=======
-	if m.RootedHere {
-		n += 2
-	}
-	if m.Height != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Height))
->>>>>>> theirs
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2344,7 +2317,6 @@ func (m *Inspection) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-<<<<<<< main
 		case 66:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
@@ -2413,28 +2385,6 @@ func (m *Inspection) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 110:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Withheld", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Withheld = bool(v != 0)
-||||||| base
-=======
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ports", wireType)
@@ -2505,7 +2455,26 @@ func (m *Inspection) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
->>>>>>> theirs
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Withheld", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Withheld = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3440,7 +3409,6 @@ func (m *Unlisted) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-<<<<<<< main
 				return fmt.Errorf("proto: wrong wireType = %d for field Unreconciled", wireType)
 			}
 			var v int
@@ -3494,42 +3462,6 @@ func (m *Unlisted) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GraceMs |= int64(b&0x7F) << shift
-||||||| base
-=======
-				return fmt.Errorf("proto: wrong wireType = %d for field RootedHere", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RootedHere = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Height", wireType)
-			}
-			m.Height = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Height |= uint64(b&0x7F) << shift
->>>>>>> theirs
 				if b < 0x80 {
 					break
 				}

@@ -258,17 +258,12 @@ type Tree struct {
 	Provable bool `protobuf:"varint,11,opt,name=provable,proto3" json:"provable,omitempty"`
 	// The ledgers besides the founders that the root had registered. No others can take part.
 	Latecomers []string `protobuf:"bytes,12,rep,name=latecomers,proto3" json:"latecomers,omitempty"`
-<<<<<<< main
 	// From format 6: the ledgers that the root had expelled. They cannot take part, even if it lets them back.
-	Expelled      []string `protobuf:"bytes,13,rep,name=expelled,proto3" json:"expelled,omitempty"`
-||||||| base
-	Latecomers    []string `protobuf:"bytes,12,rep,name=latecomers,proto3" json:"latecomers,omitempty"`
-=======
-	// From format 5 on: a timer of the root's started the tree. It has only the parties.
+	Expelled []string `protobuf:"bytes,13,rep,name=expelled,proto3" json:"expelled,omitempty"`
+	// From format 7 on: a timer of the root's started the tree. It has only the parties.
 	Firing *wire.Firing `protobuf:"bytes,60,opt,name=firing,proto3" json:"firing,omitempty"`
-	// The delegates that signed. For their members, `keys` has the keys that granted them. From format 5.
+	// The delegates that signed. For their members, `keys` has the keys that granted them. From format 7.
 	Actors        []*wire.Actor `protobuf:"bytes,50,rep,name=actors,proto3" json:"actors,omitempty"`
->>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,12 +382,13 @@ func (x *Tree) GetLatecomers() []string {
 	return nil
 }
 
-<<<<<<< main
 func (x *Tree) GetExpelled() []string {
 	if x != nil {
 		return x.Expelled
-||||||| base
-=======
+	}
+	return nil
+}
+
 func (x *Tree) GetFiring() *wire.Firing {
 	if x != nil {
 		return x.Firing
@@ -403,7 +399,6 @@ func (x *Tree) GetFiring() *wire.Firing {
 func (x *Tree) GetActors() []*wire.Actor {
 	if x != nil {
 		return x.Actors
->>>>>>> theirs
 	}
 	return nil
 }
@@ -442,19 +437,14 @@ type Call struct {
 	Format uint32 `protobuf:"varint,40,opt,name=format,proto3" json:"format,omitempty"`
 	// The tree's branches take turns at changing balances.
 	InTurn bool `protobuf:"varint,41,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
-<<<<<<< main
 	// From format 6, and only with in_turn: each turn is for one segment, and not for all that wait on its ledger.
 	OneByOne bool `protobuf:"varint,66,opt,name=one_by_one,json=oneByOne,proto3" json:"one_by_one,omitempty"`
 	// From format 6: as in the Segment that makes it.
-	Crossed       bool `protobuf:"varint,67,opt,name=crossed,proto3" json:"crossed,omitempty"`
-||||||| base
-	InTurn        bool `protobuf:"varint,41,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
-=======
+	Crossed bool `protobuf:"varint,67,opt,name=crossed,proto3" json:"crossed,omitempty"`
 	// It may rest on a record that the tree has guessed, and has yet to lock.
 	Guessed bool `protobuf:"varint,42,opt,name=guessed,proto3" json:"guessed,omitempty"`
-	// It may rest on what a dry run was given in place of an answer through this ledger/port. From format 5.
+	// It may rest on what a dry run was given in place of an answer through this ledger/port. From format 7.
 	Unasked       string `protobuf:"bytes,70,opt,name=unasked,proto3" json:"unasked,omitempty"`
->>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,7 +605,6 @@ func (x *Call) GetInTurn() bool {
 	return false
 }
 
-<<<<<<< main
 func (x *Call) GetOneByOne() bool {
 	if x != nil {
 		return x.OneByOne
@@ -628,8 +617,8 @@ func (x *Call) GetCrossed() bool {
 		return x.Crossed
 	}
 	return false
-||||||| base
-=======
+}
+
 func (x *Call) GetGuessed() bool {
 	if x != nil {
 		return x.Guessed
@@ -642,7 +631,6 @@ func (x *Call) GetUnasked() string {
 		return x.Unasked
 	}
 	return ""
->>>>>>> theirs
 }
 
 // Hop is one forward: the ledger that was to answer instead, and the fields that were added to its answer.
@@ -721,19 +709,13 @@ type Result struct {
 	// With stuck: some part of the branch waits only for its turn. The caller may then send turn, in the same way as give_up.
 	WantsTurn bool `protobuf:"varint,30,opt,name=wants_turn,json=wantsTurn,proto3" json:"wants_turn,omitempty"`
 	Turn      bool `protobuf:"varint,31,opt,name=turn,proto3" json:"turn,omitempty"`
-<<<<<<< main
 	// From format 6, in a report: as in Segment.
 	Overtaken bool `protobuf:"varint,66,opt,name=overtaken,proto3" json:"overtaken,omitempty"`
 	// From format 6: as in Segment.
-	Crossed       bool `protobuf:"varint,67,opt,name=crossed,proto3" json:"crossed,omitempty"`
-||||||| base
-	WantsTurn     bool `protobuf:"varint,30,opt,name=wants_turn,json=wantsTurn,proto3" json:"wants_turn,omitempty"`
-	Turn          bool `protobuf:"varint,31,opt,name=turn,proto3" json:"turn,omitempty"`
-=======
+	Crossed bool `protobuf:"varint,67,opt,name=crossed,proto3" json:"crossed,omitempty"`
 	// As in a call.
 	Guessed       bool   `protobuf:"varint,32,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	Unasked       string `protobuf:"bytes,70,opt,name=unasked,proto3" json:"unasked,omitempty"`
->>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -859,7 +841,6 @@ func (x *Result) GetTurn() bool {
 	return false
 }
 
-<<<<<<< main
 func (x *Result) GetOvertaken() bool {
 	if x != nil {
 		return x.Overtaken
@@ -872,8 +853,8 @@ func (x *Result) GetCrossed() bool {
 		return x.Crossed
 	}
 	return false
-||||||| base
-=======
+}
+
 func (x *Result) GetGuessed() bool {
 	if x != nil {
 		return x.Guessed
@@ -886,7 +867,6 @@ func (x *Result) GetUnasked() string {
 		return x.Unasked
 	}
 	return ""
->>>>>>> theirs
 }
 
 // Vote tells a root that every segment that the sender has run for a tree has finished.
@@ -902,9 +882,7 @@ type Vote struct {
 	// From format 5 on: this dry run has debited, or credited, a balance that none of its signers may read.
 	UnjudgedDebit  bool `protobuf:"varint,10,opt,name=unjudged_debit,json=unjudgedDebit,proto3" json:"unjudged_debit,omitempty"`
 	UnjudgedCredit bool `protobuf:"varint,11,opt,name=unjudged_credit,json=unjudgedCredit,proto3" json:"unjudged_credit,omitempty"`
-	// Its credits to one such balance come to over half of the largest amount.
-	UnjudgedHuge bool `protobuf:"varint,12,opt,name=unjudged_huge,json=unjudgedHuge,proto3" json:"unjudged_huge,omitempty"`
-	// From format 5 on: what those segments have asked of the sender's ports.
+	// From format 7 on: what those segments have asked of the sender's ports.
 	Asks          []*Ask `protobuf:"bytes,30,rep,name=asks,proto3" json:"asks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -978,13 +956,6 @@ func (x *Vote) GetUnjudgedDebit() bool {
 func (x *Vote) GetUnjudgedCredit() bool {
 	if x != nil {
 		return x.UnjudgedCredit
-	}
-	return false
-}
-
-func (x *Vote) GetUnjudgedHuge() bool {
-	if x != nil {
-		return x.UnjudgedHuge
 	}
 	return false
 }
@@ -1202,13 +1173,7 @@ var File_calltree_ledger_v1_batch_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\n" +
-<<<<<<< main
-	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\"\xb1\x05\n" +
-||||||| base
-	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\"\x97\x05\n" +
-=======
-	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\x1a\x1acalltree/v1/delegate.proto\x1a\x17calltree/v1/timer.proto\"\x97\x05\n" +
->>>>>>> theirs
+	"\x1ecalltree/ledger/v1/batch.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/call.proto\x1a\x1acalltree/v1/delegate.proto\x1a\x17calltree/v1/timer.proto\"\xb1\x05\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x18\n" +
@@ -1229,14 +1194,8 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\x06proofs\x18\x15 \x03(\fR\x06proofs\x12\x1a\n" +
 	"\bwithheld\x18\x16 \x01(\bR\bwithheld\x12.\n" +
 	"\x05loans\x18( \x03(\v2\x18.calltree.ledger.v1.LoanR\x05loans\x12\x1c\n" +
-<<<<<<< main
 	"\tlevelling\x18\x1e \x03(\fR\tlevelling\x12\x18\n" +
-	"\asummary\x18\x1f \x01(\fR\asummary\"\xda\x02\n" +
-||||||| base
-	"\tlevelling\x18\x1e \x03(\fR\tlevelling\"\xbe\x02\n" +
-=======
-	"\tlevelling\x18\x1e \x03(\fR\tlevelling\"\x97\x03\n" +
->>>>>>> theirs
+	"\asummary\x18\x1f \x01(\fR\asummary\"\xb3\x03\n" +
 	"\x04Tree\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x0e\n" +
@@ -1254,16 +1213,10 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\bprovable\x18\v \x01(\bR\bprovable\x12\x1e\n" +
 	"\n" +
 	"latecomers\x18\f \x03(\tR\n" +
-<<<<<<< main
 	"latecomers\x12\x1a\n" +
-	"\bexpelled\x18\r \x03(\tR\bexpelled\"\xae\x04\n" +
-||||||| base
-	"latecomers\"\xf6\x03\n" +
-=======
-	"latecomers\x12+\n" +
+	"\bexpelled\x18\r \x03(\tR\bexpelled\x12+\n" +
 	"\x06firing\x18< \x01(\v2\x13.calltree.v1.FiringR\x06firing\x12*\n" +
-	"\x06actors\x182 \x03(\v2\x12.calltree.v1.ActorR\x06actors\"\xaa\x04\n" +
->>>>>>> theirs
+	"\x06actors\x182 \x03(\v2\x12.calltree.v1.ActorR\x06actors\"\xe2\x04\n" +
 	"\x04Call\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\fR\x04path\x12\x18\n" +
@@ -1284,28 +1237,16 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\x06beside\x18\x19 \x01(\bR\x06beside\x12\x1a\n" +
 	"\brevivals\x18\x1a \x01(\x06R\brevivals\x12\x16\n" +
 	"\x06format\x18( \x01(\rR\x06format\x12\x17\n" +
-<<<<<<< main
 	"\ain_turn\x18) \x01(\bR\x06inTurn\x12\x1c\n" +
 	"\n" +
 	"one_by_one\x18B \x01(\bR\boneByOne\x12\x18\n" +
-	"\acrossed\x18C \x01(\bR\acrossedJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
-||||||| base
-	"\ain_turn\x18) \x01(\bR\x06inTurnJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
-=======
-	"\ain_turn\x18) \x01(\bR\x06inTurn\x12\x18\n" +
+	"\acrossed\x18C \x01(\bR\acrossed\x12\x18\n" +
 	"\aguessed\x18* \x01(\bR\aguessed\x12\x18\n" +
 	"\aunasked\x18F \x01(\tR\aunaskedJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
->>>>>>> theirs
 	"J\x04\b\v\x10\x0e\"5\n" +
 	"\x03Hop\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x16\n" +
-<<<<<<< main
-	"\x06fields\x18\x02 \x01(\fR\x06fields\"\x99\x03\n" +
-||||||| base
-	"\x06fields\x18\x02 \x01(\fR\x06fields\"\xe1\x02\n" +
-=======
-	"\x06fields\x18\x02 \x01(\fR\x06fields\"\x95\x03\n" +
->>>>>>> theirs
+	"\x06fields\x18\x02 \x01(\fR\x06fields\"\xcd\x03\n" +
 	"\x06Result\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x06R\x06serial\x12\x12\n" +
@@ -1320,17 +1261,11 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\achecked\x18\x11 \x01(\bR\achecked\x12\x1d\n" +
 	"\n" +
 	"wants_turn\x18\x1e \x01(\bR\twantsTurn\x12\x12\n" +
-<<<<<<< main
 	"\x04turn\x18\x1f \x01(\bR\x04turn\x12\x1c\n" +
 	"\tovertaken\x18B \x01(\bR\tovertaken\x12\x18\n" +
-	"\acrossed\x18C \x01(\bR\acrossedJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xb2\x01\n" +
-||||||| base
-	"\x04turn\x18\x1f \x01(\bR\x04turnJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xb2\x01\n" +
-=======
-	"\x04turn\x18\x1f \x01(\bR\x04turn\x12\x18\n" +
+	"\acrossed\x18C \x01(\bR\acrossed\x12\x18\n" +
 	"\aguessed\x18  \x01(\bR\aguessed\x12\x18\n" +
-	"\aunasked\x18F \x01(\tR\aunaskedJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\x84\x02\n" +
->>>>>>> theirs
+	"\aunasked\x18F \x01(\tR\aunaskedJ\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xdf\x01\n" +
 	"\x04Vote\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x14\n" +
 	"\x05tally\x18\x02 \x01(\x06R\x05tally\x12\x14\n" +
@@ -1338,8 +1273,7 @@ const file_calltree_ledger_v1_batch_proto_rawDesc = "" +
 	"\x06secret\x18\x04 \x01(\x06R\x06secret\x12%\n" +
 	"\x0eunjudged_debit\x18\n" +
 	" \x01(\bR\runjudgedDebit\x12'\n" +
-	"\x0funjudged_credit\x18\v \x01(\bR\x0eunjudgedCredit\x12#\n" +
-	"\runjudged_huge\x18\f \x01(\bR\funjudgedHuge\x12+\n" +
+	"\x0funjudged_credit\x18\v \x01(\bR\x0eunjudgedCredit\x12+\n" +
 	"\x04asks\x18\x1e \x03(\v2\x17.calltree.ledger.v1.AskR\x04asks\"?\n" +
 	"\x03Ask\x12\x12\n" +
 	"\x04port\x18\x01 \x01(\tR\x04port\x12\x0e\n" +

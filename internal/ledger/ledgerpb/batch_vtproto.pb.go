@@ -292,16 +292,6 @@ func (m *Tree) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-<<<<<<< main
-	if len(m.Expelled) > 0 {
-		for iNdEx := len(m.Expelled) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Expelled[iNdEx])
-			copy(dAtA[i:], m.Expelled[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Expelled[iNdEx])))
-			i--
-			dAtA[i] = 0x6a
-||||||| base
-=======
 	if m.Firing != nil {
 		size, err := m.Firing.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -326,7 +316,15 @@ func (m *Tree) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x3
 			i--
 			dAtA[i] = 0x92
->>>>>>> theirs
+		}
+	}
+	if len(m.Expelled) > 0 {
+		for iNdEx := len(m.Expelled) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Expelled[iNdEx])
+			copy(dAtA[i:], m.Expelled[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Expelled[iNdEx])))
+			i--
+			dAtA[i] = 0x6a
 		}
 	}
 	if len(m.Latecomers) > 0 {
@@ -449,7 +447,15 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-<<<<<<< main
+	if len(m.Unasked) > 0 {
+		i -= len(m.Unasked)
+		copy(dAtA[i:], m.Unasked)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unasked)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.Crossed {
 		i--
 		if m.Crossed {
@@ -473,16 +479,6 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0x90
-||||||| base
-=======
-	if len(m.Unasked) > 0 {
-		i -= len(m.Unasked)
-		copy(dAtA[i:], m.Unasked)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unasked)))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xb2
 	}
 	if m.Guessed {
 		i--
@@ -495,7 +491,6 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xd0
->>>>>>> theirs
 	}
 	if m.InTurn {
 		i--
@@ -744,7 +739,15 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-<<<<<<< main
+	if len(m.Unasked) > 0 {
+		i -= len(m.Unasked)
+		copy(dAtA[i:], m.Unasked)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unasked)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.Crossed {
 		i--
 		if m.Crossed {
@@ -768,16 +771,6 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0x90
-||||||| base
-=======
-	if len(m.Unasked) > 0 {
-		i -= len(m.Unasked)
-		copy(dAtA[i:], m.Unasked)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unasked)))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xb2
 	}
 	if m.Guessed {
 		i--
@@ -790,7 +783,6 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0x80
->>>>>>> theirs
 	}
 	if m.Turn {
 		i--
@@ -958,16 +950,6 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xf2
 		}
-	}
-	if m.UnjudgedHuge {
-		i--
-		if m.UnjudgedHuge {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x60
 	}
 	if m.UnjudgedCredit {
 		i--
@@ -1379,14 +1361,12 @@ func (m *Tree) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-<<<<<<< main
 	if len(m.Expelled) > 0 {
 		for _, s := range m.Expelled {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-||||||| base
-=======
+	}
 	if len(m.Actors) > 0 {
 		for _, e := range m.Actors {
 			l = e.SizeVT()
@@ -1396,7 +1376,6 @@ func (m *Tree) SizeVT() (n int) {
 	if m.Firing != nil {
 		l = m.Firing.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
->>>>>>> theirs
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1477,21 +1456,18 @@ func (m *Call) SizeVT() (n int) {
 	if m.InTurn {
 		n += 3
 	}
-<<<<<<< main
+	if m.Guessed {
+		n += 3
+	}
 	if m.OneByOne {
 		n += 3
 	}
 	if m.Crossed {
 		n += 3
-||||||| base
-=======
-	if m.Guessed {
-		n += 3
 	}
 	l = len(m.Unasked)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
->>>>>>> theirs
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1567,21 +1543,18 @@ func (m *Result) SizeVT() (n int) {
 	if m.Turn {
 		n += 3
 	}
-<<<<<<< main
+	if m.Guessed {
+		n += 3
+	}
 	if m.Overtaken {
 		n += 3
 	}
 	if m.Crossed {
 		n += 3
-||||||| base
-=======
-	if m.Guessed {
-		n += 3
 	}
 	l = len(m.Unasked)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
->>>>>>> theirs
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1610,9 +1583,6 @@ func (m *Vote) SizeVT() (n int) {
 		n += 2
 	}
 	if m.UnjudgedCredit {
-		n += 2
-	}
-	if m.UnjudgedHuge {
 		n += 2
 	}
 	if len(m.Asks) > 0 {
@@ -2799,7 +2769,6 @@ func (m *Tree) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Latecomers = append(m.Latecomers, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-<<<<<<< main
 		case 13:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Expelled", wireType)
@@ -2831,8 +2800,7 @@ func (m *Tree) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Expelled = append(m.Expelled, string(dAtA[iNdEx:postIndex]))
-||||||| base
-=======
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Actors", wireType)
@@ -2902,7 +2870,6 @@ func (m *Tree) UnmarshalVT(dAtA []byte) error {
 			if err := m.Firing.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
->>>>>>> theirs
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -3542,7 +3509,26 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InTurn = bool(v != 0)
-<<<<<<< main
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Guessed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Guessed = bool(v != 0)
 		case 66:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OneByOne", wireType)
@@ -3583,28 +3569,6 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Crossed = bool(v != 0)
-||||||| base
-=======
-		case 42:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Guessed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Guessed = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unasked", wireType)
@@ -3637,7 +3601,6 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Unasked = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
->>>>>>> theirs
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4114,7 +4077,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Turn = bool(v != 0)
-<<<<<<< main
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Guessed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Guessed = bool(v != 0)
 		case 66:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Overtaken", wireType)
@@ -4155,28 +4137,6 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Crossed = bool(v != 0)
-||||||| base
-=======
-		case 32:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Guessed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Guessed = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unasked", wireType)
@@ -4209,7 +4169,6 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Unasked = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
->>>>>>> theirs
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4365,26 +4324,6 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnjudgedCredit = bool(v != 0)
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnjudgedHuge", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.UnjudgedHuge = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Asks", wireType)
@@ -5993,7 +5932,6 @@ func (m *Tree) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Latecomers = append(m.Latecomers, stringValue)
 			iNdEx = postIndex
-<<<<<<< main
 		case 13:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Expelled", wireType)
@@ -6029,8 +5967,7 @@ func (m *Tree) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Expelled = append(m.Expelled, stringValue)
-||||||| base
-=======
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Actors", wireType)
@@ -6100,7 +6037,6 @@ func (m *Tree) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Firing.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
->>>>>>> theirs
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6740,7 +6676,26 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.InTurn = bool(v != 0)
-<<<<<<< main
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Guessed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Guessed = bool(v != 0)
 		case 66:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OneByOne", wireType)
@@ -6781,28 +6736,6 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Crossed = bool(v != 0)
-||||||| base
-=======
-		case 42:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Guessed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Guessed = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unasked", wireType)
@@ -6839,7 +6772,6 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Unasked = stringValue
 			iNdEx = postIndex
->>>>>>> theirs
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7312,7 +7244,26 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Turn = bool(v != 0)
-<<<<<<< main
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Guessed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Guessed = bool(v != 0)
 		case 66:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Overtaken", wireType)
@@ -7353,28 +7304,6 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Crossed = bool(v != 0)
-||||||| base
-=======
-		case 32:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Guessed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Guessed = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unasked", wireType)
@@ -7411,7 +7340,6 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Unasked = stringValue
 			iNdEx = postIndex
->>>>>>> theirs
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7564,26 +7492,6 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UnjudgedCredit = bool(v != 0)
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnjudgedHuge", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.UnjudgedHuge = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Asks", wireType)

@@ -32,7 +32,6 @@ type Commit struct {
 	Counted uint32   `protobuf:"varint,2,opt,name=counted,proto3" json:"counted,omitempty"`
 	Signers []string `protobuf:"bytes,3,rep,name=signers,proto3" json:"signers,omitempty"`
 	Id      string   `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
-<<<<<<< main
 	// Before format 6 it is not stored, and is sent only if some participant may still be in doubt.
 	Proof []byte `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Only on its way, from format 6: the root has certified that the participant will never apply it.
@@ -42,16 +41,9 @@ type Commit struct {
 	// From format 7, in a record that the root sends: the participant may have applied it and forgotten that. It says what it knows.
 	Unsure bool `protobuf:"varint,120,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	// From format 7, in a testimony: the root's own certificate of the commit.
-	Certified     *Certified `protobuf:"bytes,121,opt,name=certified,proto3" json:"certified,omitempty"`
-||||||| base
-	// Only on its way, and only if some participant may still be in doubt.
-	Proof         []byte `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
-=======
-	// Only on its way, and only if some participant may still be in doubt.
-	Proof []byte `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
-	// Of a firing, the parties of its timer.
-	Parties       []string `protobuf:"bytes,6,rep,name=parties,proto3" json:"parties,omitempty"`
->>>>>>> theirs
+	Certified *Certified `protobuf:"bytes,121,opt,name=certified,proto3" json:"certified,omitempty"`
+	// From format 7, of a firing: the parties of its timer.
+	Parties       []string `protobuf:"bytes,16,rep,name=parties,proto3" json:"parties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,7 +113,6 @@ func (x *Commit) GetProof() []byte {
 	return nil
 }
 
-<<<<<<< main
 func (x *Commit) GetDropped() bool {
 	if x != nil {
 		return x.Dropped
@@ -146,6 +137,13 @@ func (x *Commit) GetUnsure() bool {
 func (x *Commit) GetCertified() *Certified {
 	if x != nil {
 		return x.Certified
+	}
+	return nil
+}
+
+func (x *Commit) GetParties() []string {
+	if x != nil {
+		return x.Parties
 	}
 	return nil
 }
@@ -212,14 +210,6 @@ func (x *Certified) GetLeaseEnd() int64 {
 		return x.LeaseEnd
 	}
 	return 0
-||||||| base
-=======
-func (x *Commit) GetParties() []string {
-	if x != nil {
-		return x.Parties
-	}
-	return nil
->>>>>>> theirs
 }
 
 // Record is some of what one batch said that must outlast the batch.
@@ -321,9 +311,7 @@ type Records struct {
 	Gone   uint64 `protobuf:"varint,2,opt,name=gone,proto3" json:"gone,omitempty"`
 	GoneMs int64  `protobuf:"varint,3,opt,name=gone_ms,json=goneMs,proto3" json:"gone_ms,omitempty"`
 	// When the oldest that is left was stored, by the active clock.
-	OldestMs int64 `protobuf:"varint,4,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
-	// Only for what was sent.
-	Gaps          []*Gap `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	OldestMs      int64 `protobuf:"varint,4,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,75 +374,6 @@ func (x *Records) GetOldestMs() int64 {
 	return 0
 }
 
-func (x *Records) GetGaps() []*Gap {
-	if x != nil {
-		return x.Gaps
-	}
-	return nil
-}
-
-// Gap is a run of this ledger's blocks whose commits a peer has lost in a cut, and of which there were no records left.
-type Gap struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	AfterHeight uint64                 `protobuf:"varint,1,opt,name=after_height,json=afterHeight,proto3" json:"after_height,omitempty"`
-	// It ended by this height, and by this time.
-	UntilHeight   uint64 `protobuf:"varint,2,opt,name=until_height,json=untilHeight,proto3" json:"until_height,omitempty"`
-	UntilMs       int64  `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Gap) Reset() {
-	*x = Gap{}
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Gap) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Gap) ProtoMessage() {}
-
-func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
-func (*Gap) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Gap) GetAfterHeight() uint64 {
-	if x != nil {
-		return x.AfterHeight
-	}
-	return 0
-}
-
-func (x *Gap) GetUntilHeight() uint64 {
-	if x != nil {
-		return x.UntilHeight
-	}
-	return 0
-}
-
-func (x *Gap) GetUntilMs() int64 {
-	if x != nil {
-		return x.UntilMs
-	}
-	return 0
-}
-
 // Levelling is one step. Only one field is set.
 type Levelling struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -469,7 +388,6 @@ type Levelling struct {
 	Done *Done `protobuf:"bytes,4,opt,name=done,proto3" json:"done,omitempty"`
 	// At any later time, in answer to a notice: the root has lost this commit, which another participant had applied.
 	Followed *Followed `protobuf:"bytes,5,opt,name=followed,proto3" json:"followed,omitempty"`
-<<<<<<< main
 	// From format 6, before the last: the serials and proofs of the receiver's commits that another participant may still hold.
 	Unfinished *Record `protobuf:"bytes,6,opt,name=unfinished,proto3" json:"unfinished,omitempty"`
 	// From format 6, at any later time, in the place of a notice. The answer is a Followed.
@@ -484,12 +402,6 @@ type Levelling struct {
 	Deposit *Deposit `protobuf:"bytes,11,opt,name=deposit,proto3" json:"deposit,omitempty"`
 	// From format 6, in answer to a Done with missed blocks: the sender still holds this tree, which its cut has kept.
 	StillHeld     *Doubt `protobuf:"bytes,20,opt,name=still_held,json=stillHeld,proto3" json:"still_held,omitempty"`
-||||||| base
-	Followed      *Followed `protobuf:"bytes,5,opt,name=followed,proto3" json:"followed,omitempty"`
-=======
-	// In answer to a Done that has parts_ms: trees that the sender still holds, and whose commits it may therefore never hear of.
-	Doubted       *Record `protobuf:"bytes,6,opt,name=doubted,proto3" json:"doubted,omitempty"`
->>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,7 +471,6 @@ func (x *Levelling) GetFollowed() *Followed {
 	return nil
 }
 
-<<<<<<< main
 func (x *Levelling) GetUnfinished() *Record {
 	if x != nil {
 		return x.Unfinished
@@ -910,14 +821,6 @@ func (x *Doubt) GetWantsCertificate() bool {
 		return x.WantsCertificate
 	}
 	return false
-||||||| base
-=======
-func (x *Levelling) GetDoubted() *Record {
-	if x != nil {
-		return x.Doubted
-	}
-	return nil
->>>>>>> theirs
 }
 
 type Followed struct {
@@ -940,13 +843,7 @@ type Followed struct {
 
 func (x *Followed) Reset() {
 	*x = Followed{}
-<<<<<<< main
 	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
-||||||| base
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[4]
-=======
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
->>>>>>> theirs
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,13 +855,7 @@ func (x *Followed) String() string {
 func (*Followed) ProtoMessage() {}
 
 func (x *Followed) ProtoReflect() protoreflect.Message {
-<<<<<<< main
 	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
-||||||| base
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[4]
-=======
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
->>>>>>> theirs
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,13 +868,7 @@ func (x *Followed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Followed.ProtoReflect.Descriptor instead.
 func (*Followed) Descriptor() ([]byte, []int) {
-<<<<<<< main
 	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{8}
-||||||| base
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{4}
-=======
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{5}
->>>>>>> theirs
 }
 
 func (x *Followed) GetSerial() uint64 {
@@ -1043,7 +928,6 @@ type Standing struct {
 	// The last header that the sender had from the receiver, before it accepted the receiver's latest cut.
 	Fenced      []byte   `protobuf:"bytes,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	RetiredKeys [][]byte `protobuf:"bytes,4,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
-<<<<<<< main
 	// From format 6: as in the sender's Restart, and the other ledgers that it deals with and has expelled.
 	OwnCut   bool            `protobuf:"varint,5,opt,name=own_cut,json=ownCut,proto3" json:"own_cut,omitempty"`
 	Trusted  []string        `protobuf:"bytes,6,rep,name=trusted,proto3" json:"trusted,omitempty"`
@@ -1062,26 +946,13 @@ type Standing struct {
 	Tokens []uint64 `protobuf:"fixed64,20,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
 	// From format 6: as in the sender's Restart.
 	KeptDeposit   uint64 `protobuf:"varint,14,opt,name=kept_deposit,json=keptDeposit,proto3" json:"kept_deposit,omitempty"`
-||||||| base
-	Fenced        []byte   `protobuf:"bytes,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
-	RetiredKeys   [][]byte `protobuf:"bytes,4,rep,name=retired_keys,json=retiredKeys,proto3" json:"retired_keys,omitempty"`
-=======
-	// The receiver's last block from which the sender had a batch, in the state that its own cut kept.
-	HeardHeight   uint64 `protobuf:"varint,5,opt,name=heard_height,json=heardHeight,proto3" json:"heard_height,omitempty"`
->>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-<<<<<<< main
 	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
-||||||| base
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
-=======
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
->>>>>>> theirs
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,13 +964,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-<<<<<<< main
 	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[9]
-||||||| base
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[5]
-=======
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
->>>>>>> theirs
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,13 +977,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-<<<<<<< main
 	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{9}
-||||||| base
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{5}
-=======
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{6}
->>>>>>> theirs
 }
 
 func (x *Standing) GetSentEnds() []uint64 {
@@ -1149,7 +1008,6 @@ func (x *Standing) GetRetiredKeys() [][]byte {
 	return nil
 }
 
-<<<<<<< main
 func (x *Standing) GetOwnCut() bool {
 	if x != nil {
 		return x.OwnCut
@@ -1276,19 +1134,12 @@ func (x *ExpelledPeer) GetLedger() string {
 func (x *ExpelledPeer) GetCuts() uint32 {
 	if x != nil {
 		return x.Cuts
-||||||| base
-=======
-func (x *Standing) GetHeardHeight() uint64 {
-	if x != nil {
-		return x.HeardHeight
->>>>>>> theirs
 	}
 	return 0
 }
 
 type Done struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-<<<<<<< main
 	// If not zero: the sender no longer has all the records that the receiver lacks, up to this time.
 	UnlistedMs int64 `protobuf:"varint,1,opt,name=unlisted_ms,json=unlistedMs,proto3" json:"unlisted_ms,omitempty"`
 	// It has sent its unfinished commits, but had no room for some of trees that began up to this time.
@@ -1296,28 +1147,13 @@ type Done struct {
 	ForgotMs       int64 `protobuf:"varint,3,opt,name=forgot_ms,json=forgotMs,proto3" json:"forgot_ms,omitempty"`
 	// From format 6: the sender's blocks whose commits it could not list.
 	Missed        *Missed `protobuf:"bytes,4,opt,name=missed,proto3" json:"missed,omitempty"`
-||||||| base
-	// If not zero: the sender no longer has all the records that the receiver lacks, up to this time.
-	UnlistedMs    int64 `protobuf:"varint,1,opt,name=unlisted_ms,json=unlistedMs,proto3" json:"unlisted_ms,omitempty"`
-=======
-	// If not zero: the sender no longer has all the records that the receiver lacks, up to this time. The first is for trees that
-	// are rooted at the receiver, and the second for its parts in the sender's.
-	RootsMs       int64 `protobuf:"varint,1,opt,name=roots_ms,json=rootsMs,proto3" json:"roots_ms,omitempty"`
-	PartsMs       int64 `protobuf:"varint,2,opt,name=parts_ms,json=partsMs,proto3" json:"parts_ms,omitempty"`
->>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Done) Reset() {
 	*x = Done{}
-<<<<<<< main
 	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[11]
-||||||| base
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
-=======
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
->>>>>>> theirs
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,13 +1165,7 @@ func (x *Done) String() string {
 func (*Done) ProtoMessage() {}
 
 func (x *Done) ProtoReflect() protoreflect.Message {
-<<<<<<< main
 	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[11]
-||||||| base
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[6]
-=======
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
->>>>>>> theirs
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,25 +1178,12 @@ func (x *Done) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Done.ProtoReflect.Descriptor instead.
 func (*Done) Descriptor() ([]byte, []int) {
-<<<<<<< main
 	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{11}
-||||||| base
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{6}
-=======
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{7}
->>>>>>> theirs
 }
 
-func (x *Done) GetRootsMs() int64 {
+func (x *Done) GetUnlistedMs() int64 {
 	if x != nil {
-		return x.RootsMs
-	}
-	return 0
-}
-
-func (x *Done) GetPartsMs() int64 {
-	if x != nil {
-		return x.PartsMs
+		return x.UnlistedMs
 	}
 	return 0
 }
@@ -1405,7 +1222,6 @@ type Restart struct {
 	DoneIn uint64 `protobuf:"varint,4,opt,name=done_in,json=doneIn,proto3" json:"done_in,omitempty"`
 	// The peer's Done has come.
 	HeardAll bool `protobuf:"varint,5,opt,name=heard_all,json=heardAll,proto3" json:"heard_all,omitempty"`
-<<<<<<< main
 	// The last serial among the unfinished commits that have been sent.
 	LastUnfinished *uint64 `protobuf:"fixed64,6,opt,name=last_unfinished,json=lastUnfinished,proto3,oneof" json:"last_unfinished,omitempty"`
 	// The last batch that the peer had acknowledged at each restart since its last Done. It may have had other batches under the
@@ -1420,25 +1236,13 @@ type Restart struct {
 	HeardEpoch  uint64  `protobuf:"varint,11,opt,name=heard_epoch,json=heardEpoch,proto3" json:"heard_epoch,omitempty"`
 	// From format 6, with own_cut: the version of this ledger's deposit that the cut kept. A later one may be from a lost block.
 	KeptDeposit   uint64 `protobuf:"varint,12,opt,name=kept_deposit,json=keptDeposit,proto3" json:"kept_deposit,omitempty"`
-||||||| base
-	HeardAll      bool `protobuf:"varint,5,opt,name=heard_all,json=heardAll,proto3" json:"heard_all,omitempty"`
-=======
-	// As in this ledger's Standing.
-	HeardHeight   uint64 `protobuf:"varint,6,opt,name=heard_height,json=heardHeight,proto3" json:"heard_height,omitempty"`
->>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-<<<<<<< main
 	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[12]
-||||||| base
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
-=======
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
->>>>>>> theirs
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,13 +1254,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-<<<<<<< main
 	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[12]
-||||||| base
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[7]
-=======
-	mi := &file_calltree_ledger_v1_cut_proto_msgTypes[8]
->>>>>>> theirs
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,13 +1267,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-<<<<<<< main
 	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{12}
-||||||| base
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{7}
-=======
-	return file_calltree_ledger_v1_cut_proto_rawDescGZIP(), []int{8}
->>>>>>> theirs
 }
 
 func (x *Restart) GetOwnCut() bool {
@@ -1513,7 +1305,6 @@ func (x *Restart) GetHeardAll() bool {
 	return false
 }
 
-<<<<<<< main
 func (x *Restart) GetLastUnfinished() uint64 {
 	if x != nil && x.LastUnfinished != nil {
 		return *x.LastUnfinished
@@ -1629,12 +1420,6 @@ func (x *Missed) GetUntilMs() int64 {
 func (x *Missed) GetGone() uint64 {
 	if x != nil {
 		return x.Gone
-||||||| base
-=======
-func (x *Restart) GetHeardHeight() uint64 {
-	if x != nil {
-		return x.HeardHeight
->>>>>>> theirs
 	}
 	return 0
 }
@@ -1643,68 +1428,39 @@ var File_calltree_ledger_v1_cut_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\n" +
-<<<<<<< main
-	"\x1ccalltree/ledger/v1/cut.proto\x12\x12calltree.ledger.v1\x1a\x1ccalltree/v1/consortium.proto\"\x85\x02\n" +
-||||||| base
-	"\x1ccalltree/ledger/v1/cut.proto\x12\x12calltree.ledger.v1\"z\n" +
-=======
-	"\x1ccalltree/ledger/v1/cut.proto\x12\x12calltree.ledger.v1\"\x94\x01\n" +
->>>>>>> theirs
+	"\x1ccalltree/ledger/v1/cut.proto\x12\x12calltree.ledger.v1\x1a\x1ccalltree/v1/consortium.proto\"\x9f\x02\n" +
 	"\x06Commit\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x18\n" +
 	"\acounted\x18\x02 \x01(\rR\acounted\x12\x18\n" +
 	"\asigners\x18\x03 \x03(\tR\asigners\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x14\n" +
 	"\x05proof\x18\x05 \x01(\fR\x05proof\x12\x18\n" +
-<<<<<<< main
 	"\adropped\x18\x06 \x01(\bR\adropped\x12\x1a\n" +
 	"\bsequence\x18\a \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06unsure\x18x \x01(\bR\x06unsure\x12;\n" +
-	"\tcertified\x18y \x01(\v2\x1d.calltree.ledger.v1.CertifiedR\tcertified\"\\\n" +
+	"\tcertified\x18y \x01(\v2\x1d.calltree.ledger.v1.CertifiedR\tcertified\x12\x18\n" +
+	"\aparties\x18\x10 \x03(\tR\aparties\"\\\n" +
 	"\tCertified\x12\x18\n" +
 	"\avoucher\x18\x01 \x01(\fR\avoucher\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\fR\areceipt\x12\x1b\n" +
 	"\tlease_end\x18\x03 \x01(\x03R\bleaseEnd\"\xfa\x01\n" +
-||||||| base
-	"\x05proof\x18\x05 \x01(\fR\x05proof\"\xc6\x01\n" +
-=======
-	"\aparties\x18\x06 \x03(\tR\aparties\"\xc6\x01\n" +
->>>>>>> theirs
 	"\x06Record\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
 	"\tactive_ms\x18\x03 \x01(\x03R\bactiveMs\x124\n" +
 	"\acommits\x18\x04 \x03(\v2\x1a.calltree.ledger.v1.CommitR\acommits\x124\n" +
-<<<<<<< main
 	"\adropped\x18\x05 \x03(\v2\x1a.calltree.ledger.v1.CommitR\adropped\x122\n" +
 	"\x06mended\x18\x06 \x03(\v2\x1a.calltree.ledger.v1.CommitR\x06mended\"g\n" +
-||||||| base
-	"\adropped\x18\x05 \x03(\v2\x1a.calltree.ledger.v1.CommitR\adropped\"g\n" +
-=======
-	"\adropped\x18\x05 \x03(\v2\x1a.calltree.ledger.v1.CommitR\adropped\"\x94\x01\n" +
->>>>>>> theirs
 	"\aRecords\x12\x12\n" +
 	"\x04ends\x18\x01 \x03(\x04R\x04ends\x12\x12\n" +
 	"\x04gone\x18\x02 \x01(\x04R\x04gone\x12\x17\n" +
 	"\agone_ms\x18\x03 \x01(\x03R\x06goneMs\x12\x1b\n" +
-<<<<<<< main
 	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\"\xf6\x04\n" +
-||||||| base
-	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\"\x8f\x02\n" +
-=======
-	"\toldest_ms\x18\x04 \x01(\x03R\boldestMs\x12+\n" +
-	"\x04gaps\x18\x05 \x03(\v2\x17.calltree.ledger.v1.GapR\x04gaps\"f\n" +
-	"\x03Gap\x12!\n" +
-	"\fafter_height\x18\x01 \x01(\x04R\vafterHeight\x12!\n" +
-	"\funtil_height\x18\x02 \x01(\x04R\vuntilHeight\x12\x19\n" +
-	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\"\xc5\x02\n" +
->>>>>>> theirs
 	"\tLevelling\x128\n" +
 	"\bstanding\x18\x01 \x01(\v2\x1c.calltree.ledger.v1.StandingR\bstanding\x12.\n" +
 	"\x04sent\x18\x02 \x01(\v2\x1a.calltree.ledger.v1.RecordR\x04sent\x120\n" +
 	"\x05taken\x18\x03 \x01(\v2\x1a.calltree.ledger.v1.RecordR\x05taken\x12,\n" +
 	"\x04done\x18\x04 \x01(\v2\x18.calltree.ledger.v1.DoneR\x04done\x128\n" +
-<<<<<<< main
 	"\bfollowed\x18\x05 \x01(\v2\x1c.calltree.ledger.v1.FollowedR\bfollowed\x12:\n" +
 	"\n" +
 	"unfinished\x18\x06 \x01(\v2\x1a.calltree.ledger.v1.RecordR\n" +
@@ -1743,32 +1499,19 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\vkept_by_cut\x18\x04 \x01(\bR\tkeptByCut\x12\x1a\n" +
 	"\bexpelled\x18\x05 \x03(\tR\bexpelled\x12+\n" +
 	"\x11wants_certificate\x18x \x01(\bR\x10wantsCertificate\"\xca\x01\n" +
-||||||| base
-	"\bfollowed\x18\x05 \x01(\v2\x1c.calltree.ledger.v1.FollowedR\bfollowed\":\n" +
-=======
-	"\bfollowed\x18\x05 \x01(\v2\x1c.calltree.ledger.v1.FollowedR\bfollowed\x124\n" +
-	"\adoubted\x18\x06 \x01(\v2\x1a.calltree.ledger.v1.RecordR\adoubted\":\n" +
->>>>>>> theirs
 	"\bFollowed\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x16\n" +
-<<<<<<< main
 	"\x06proofs\x18\x02 \x03(\fR\x06proofs\x12\x18\n" +
 	"\aunheard\x18\x03 \x03(\tR\aunheard\x12\x1b\n" +
 	"\tall_heard\x18\x04 \x01(\bR\ballHeard\x12\x1c\n" +
 	"\tcertified\x18x \x03(\fR\tcertified\x12\x1c\n" +
 	"\tclaimants\x18y \x03(\tR\tclaimants\x12\x1b\n" +
 	"\task_again\x18z \x01(\bR\baskAgain\"\xa8\x04\n" +
-||||||| base
-	"\x06proofs\x18\x02 \x03(\fR\x06proofs\"\x81\x01\n" +
-=======
-	"\x06proofs\x18\x02 \x03(\fR\x06proofs\"\xa4\x01\n" +
->>>>>>> theirs
 	"\bStanding\x12\x1b\n" +
 	"\tsent_ends\x18\x01 \x03(\x04R\bsentEnds\x12\x1d\n" +
 	"\n" +
 	"taken_ends\x18\x02 \x03(\x04R\ttakenEnds\x12\x16\n" +
 	"\x06fenced\x18\x03 \x01(\fR\x06fenced\x12!\n" +
-<<<<<<< main
 	"\fretired_keys\x18\x04 \x03(\fR\vretiredKeys\x12\x17\n" +
 	"\aown_cut\x18\x05 \x01(\bR\x06ownCut\x12\x18\n" +
 	"\atrusted\x18\x06 \x03(\tR\atrusted\x12<\n" +
@@ -1793,24 +1536,11 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"\x0fsent_unfinished\x18\x02 \x01(\bR\x0esentUnfinished\x12\x1b\n" +
 	"\tforgot_ms\x18\x03 \x01(\x03R\bforgotMs\x122\n" +
 	"\x06missed\x18\x04 \x01(\v2\x1a.calltree.ledger.v1.MissedR\x06missed\"\xc2\x03\n" +
-||||||| base
-	"\fretired_keys\x18\x04 \x03(\fR\vretiredKeys\"'\n" +
-	"\x04Done\x12\x1f\n" +
-	"\vunlisted_ms\x18\x01 \x01(\x03R\n" +
-	"unlistedMs\"\xa6\x01\n" +
-=======
-	"\fretired_keys\x18\x04 \x03(\fR\vretiredKeys\x12!\n" +
-	"\fheard_height\x18\x05 \x01(\x04R\vheardHeight\"<\n" +
-	"\x04Done\x12\x19\n" +
-	"\broots_ms\x18\x01 \x01(\x03R\arootsMs\x12\x19\n" +
-	"\bparts_ms\x18\x02 \x01(\x03R\apartsMs\"\xc9\x01\n" +
->>>>>>> theirs
 	"\aRestart\x12\x17\n" +
 	"\aown_cut\x18\x01 \x01(\bR\x06ownCut\x124\n" +
 	"\x06theirs\x18\x02 \x01(\v2\x1c.calltree.ledger.v1.StandingR\x06theirs\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\tR\x06cursor\x12\x17\n" +
 	"\adone_in\x18\x04 \x01(\x04R\x06doneIn\x12\x1b\n" +
-<<<<<<< main
 	"\theard_all\x18\x05 \x01(\bR\bheardAll\x12,\n" +
 	"\x0flast_unfinished\x18\x06 \x01(\x06H\x00R\x0elastUnfinished\x88\x01\x01\x12\"\n" +
 	"\facknowledged\x18\a \x03(\x04R\facknowledged\x12\x1a\n" +
@@ -1829,12 +1559,6 @@ const file_calltree_ledger_v1_cut_proto_rawDesc = "" +
 	"lastHeight\x12\x19\n" +
 	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\x12\x12\n" +
 	"\x04gone\x18\x04 \x01(\x04R\x04goneB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
-||||||| base
-	"\theard_all\x18\x05 \x01(\bR\bheardAllB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
-=======
-	"\theard_all\x18\x05 \x01(\bR\bheardAll\x12!\n" +
-	"\fheard_height\x18\x06 \x01(\x04R\vheardHeightB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"
->>>>>>> theirs
 
 var (
 	file_calltree_ledger_v1_cut_proto_rawDescOnce sync.Once
@@ -1848,15 +1572,8 @@ func file_calltree_ledger_v1_cut_proto_rawDescGZIP() []byte {
 	return file_calltree_ledger_v1_cut_proto_rawDescData
 }
 
-<<<<<<< main
 var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
-||||||| base
-var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
-=======
-var file_calltree_ledger_v1_cut_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
->>>>>>> theirs
 var file_calltree_ledger_v1_cut_proto_goTypes = []any{
-<<<<<<< main
 	(*Commit)(nil),          // 0: calltree.ledger.v1.Commit
 	(*Certified)(nil),       // 1: calltree.ledger.v1.Certified
 	(*Record)(nil),          // 2: calltree.ledger.v1.Record
@@ -1873,29 +1590,8 @@ var file_calltree_ledger_v1_cut_proto_goTypes = []any{
 	(*Missed)(nil),          // 13: calltree.ledger.v1.Missed
 	(*wire.Limits)(nil),     // 14: calltree.v1.Limits
 	(*wire.Activation)(nil), // 15: calltree.v1.Activation
-||||||| base
-	(*Commit)(nil),    // 0: calltree.ledger.v1.Commit
-	(*Record)(nil),    // 1: calltree.ledger.v1.Record
-	(*Records)(nil),   // 2: calltree.ledger.v1.Records
-	(*Levelling)(nil), // 3: calltree.ledger.v1.Levelling
-	(*Followed)(nil),  // 4: calltree.ledger.v1.Followed
-	(*Standing)(nil),  // 5: calltree.ledger.v1.Standing
-	(*Done)(nil),      // 6: calltree.ledger.v1.Done
-	(*Restart)(nil),   // 7: calltree.ledger.v1.Restart
-=======
-	(*Commit)(nil),    // 0: calltree.ledger.v1.Commit
-	(*Record)(nil),    // 1: calltree.ledger.v1.Record
-	(*Records)(nil),   // 2: calltree.ledger.v1.Records
-	(*Gap)(nil),       // 3: calltree.ledger.v1.Gap
-	(*Levelling)(nil), // 4: calltree.ledger.v1.Levelling
-	(*Followed)(nil),  // 5: calltree.ledger.v1.Followed
-	(*Standing)(nil),  // 6: calltree.ledger.v1.Standing
-	(*Done)(nil),      // 7: calltree.ledger.v1.Done
-	(*Restart)(nil),   // 8: calltree.ledger.v1.Restart
->>>>>>> theirs
 }
 var file_calltree_ledger_v1_cut_proto_depIdxs = []int32{
-<<<<<<< main
 	1,  // 0: calltree.ledger.v1.Commit.certified:type_name -> calltree.ledger.v1.Certified
 	0,  // 1: calltree.ledger.v1.Record.commits:type_name -> calltree.ledger.v1.Commit
 	0,  // 2: calltree.ledger.v1.Record.dropped:type_name -> calltree.ledger.v1.Commit
@@ -1928,37 +1624,6 @@ var file_calltree_ledger_v1_cut_proto_depIdxs = []int32{
 	27, // [27:27] is the sub-list for extension type_name
 	27, // [27:27] is the sub-list for extension extendee
 	0,  // [0:27] is the sub-list for field type_name
-||||||| base
-	0, // 0: calltree.ledger.v1.Record.commits:type_name -> calltree.ledger.v1.Commit
-	0, // 1: calltree.ledger.v1.Record.dropped:type_name -> calltree.ledger.v1.Commit
-	5, // 2: calltree.ledger.v1.Levelling.standing:type_name -> calltree.ledger.v1.Standing
-	1, // 3: calltree.ledger.v1.Levelling.sent:type_name -> calltree.ledger.v1.Record
-	1, // 4: calltree.ledger.v1.Levelling.taken:type_name -> calltree.ledger.v1.Record
-	6, // 5: calltree.ledger.v1.Levelling.done:type_name -> calltree.ledger.v1.Done
-	4, // 6: calltree.ledger.v1.Levelling.followed:type_name -> calltree.ledger.v1.Followed
-	5, // 7: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
-=======
-	0,  // 0: calltree.ledger.v1.Record.commits:type_name -> calltree.ledger.v1.Commit
-	0,  // 1: calltree.ledger.v1.Record.dropped:type_name -> calltree.ledger.v1.Commit
-	3,  // 2: calltree.ledger.v1.Records.gaps:type_name -> calltree.ledger.v1.Gap
-	6,  // 3: calltree.ledger.v1.Levelling.standing:type_name -> calltree.ledger.v1.Standing
-	1,  // 4: calltree.ledger.v1.Levelling.sent:type_name -> calltree.ledger.v1.Record
-	1,  // 5: calltree.ledger.v1.Levelling.taken:type_name -> calltree.ledger.v1.Record
-	7,  // 6: calltree.ledger.v1.Levelling.done:type_name -> calltree.ledger.v1.Done
-	5,  // 7: calltree.ledger.v1.Levelling.followed:type_name -> calltree.ledger.v1.Followed
-	1,  // 8: calltree.ledger.v1.Levelling.doubted:type_name -> calltree.ledger.v1.Record
-	6,  // 9: calltree.ledger.v1.Restart.theirs:type_name -> calltree.ledger.v1.Standing
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
->>>>>>> theirs
 }
 
 func init() { file_calltree_ledger_v1_cut_proto_init() }
@@ -1974,13 +1639,7 @@ func file_calltree_ledger_v1_cut_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_cut_proto_rawDesc), len(file_calltree_ledger_v1_cut_proto_rawDesc)),
 			NumEnums:      0,
-<<<<<<< main
 			NumMessages:   14,
-||||||| base
-			NumMessages:   8,
-=======
-			NumMessages:   9,
->>>>>>> theirs
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,7 +50,6 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-<<<<<<< main
 	if m.Certified != nil {
 		size, err := m.Certified.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -75,6 +74,17 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if len(m.Parties) > 0 {
+		for iNdEx := len(m.Parties) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Parties[iNdEx])
+			copy(dAtA[i:], m.Parties[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Parties[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.Sequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
 		i--
@@ -89,17 +99,6 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x30
-||||||| base
-=======
-	if len(m.Parties) > 0 {
-		for iNdEx := len(m.Parties) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Parties[iNdEx])
-			copy(dAtA[i:], m.Parties[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Parties[iNdEx])))
-			i--
-			dAtA[i] = 0x32
-		}
->>>>>>> theirs
 	}
 	if len(m.Proof) > 0 {
 		i -= len(m.Proof)
@@ -304,18 +303,6 @@ func (m *Records) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Gaps) > 0 {
-		for iNdEx := len(m.Gaps) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Gaps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x2a
-		}
-	}
 	if m.OldestMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestMs))
 		i--
@@ -354,54 +341,6 @@ func (m *Records) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Gap) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *Gap) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Gap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.UntilMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilMs))
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.UntilHeight != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntilHeight))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.AfterHeight != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterHeight))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *Levelling) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -432,7 +371,6 @@ func (m *Levelling) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-<<<<<<< main
 	if m.StillHeld != nil {
 		size, err := m.StillHeld.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -496,11 +434,6 @@ func (m *Levelling) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Unfinished != nil {
 		size, err := m.Unfinished.MarshalToSizedBufferVT(dAtA[:i])
-||||||| base
-=======
-	if m.Doubted != nil {
-		size, err := m.Doubted.MarshalToSizedBufferVT(dAtA[:i])
->>>>>>> theirs
 		if err != nil {
 			return 0, err
 		}
@@ -994,7 +927,6 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-<<<<<<< main
 	if len(m.Tokens) > 0 {
 		for iNdEx := len(m.Tokens) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1098,11 +1030,6 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		} else {
 			dAtA[i] = 0
 		}
-||||||| base
-=======
-	if m.HeardHeight != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardHeight))
->>>>>>> theirs
 		i--
 		dAtA[i] = 0x28
 	}
@@ -1240,7 +1167,6 @@ func (m *Done) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-<<<<<<< main
 	if m.Missed != nil {
 		size, err := m.Missed.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1268,18 +1194,6 @@ func (m *Done) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.UnlistedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnlistedMs))
-||||||| base
-	if m.UnlistedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnlistedMs))
-=======
-	if m.PartsMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartsMs))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.RootsMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RootsMs))
->>>>>>> theirs
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1316,7 +1230,6 @@ func (m *Restart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-<<<<<<< main
 	if m.KeptDeposit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptDeposit))
 		i--
@@ -1377,13 +1290,6 @@ func (m *Restart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.LastUnfinished))
 		i--
 		dAtA[i] = 0x31
-||||||| base
-=======
-	if m.HeardHeight != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeardHeight))
-		i--
-		dAtA[i] = 0x30
->>>>>>> theirs
 	}
 	if m.HeardAll {
 		i--
@@ -1509,12 +1415,17 @@ func (m *Commit) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-<<<<<<< main
 	if m.Dropped {
 		n += 2
 	}
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	}
+	if len(m.Parties) > 0 {
+		for _, s := range m.Parties {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.Unsure {
 		n += 3
@@ -1543,14 +1454,6 @@ func (m *Certified) SizeVT() (n int) {
 	}
 	if m.LeaseEnd != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseEnd))
-||||||| base
-=======
-	if len(m.Parties) > 0 {
-		for _, s := range m.Parties {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
->>>>>>> theirs
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1615,31 +1518,6 @@ func (m *Records) SizeVT() (n int) {
 	if m.OldestMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestMs))
 	}
-	if len(m.Gaps) > 0 {
-		for _, e := range m.Gaps {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *Gap) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.AfterHeight != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterHeight))
-	}
-	if m.UntilHeight != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilHeight))
-	}
-	if m.UntilMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UntilMs))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1670,7 +1548,6 @@ func (m *Levelling) SizeVT() (n int) {
 		l = m.Followed.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-<<<<<<< main
 	if m.Unfinished != nil {
 		l = m.Unfinished.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1826,12 +1703,6 @@ func (m *Doubt) SizeVT() (n int) {
 	}
 	if m.WantsCertificate {
 		n += 3
-||||||| base
-=======
-	if m.Doubted != nil {
-		l = m.Doubted.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
->>>>>>> theirs
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1910,7 +1781,6 @@ func (m *Standing) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-<<<<<<< main
 	if m.OwnCut {
 		n += 2
 	}
@@ -1975,11 +1845,6 @@ func (m *ExpelledPeer) SizeVT() (n int) {
 	}
 	if m.Cuts != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cuts))
-||||||| base
-=======
-	if m.HeardHeight != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeardHeight))
->>>>>>> theirs
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1991,11 +1856,8 @@ func (m *Done) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.RootsMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RootsMs))
-	}
-	if m.PartsMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartsMs))
+	if m.UnlistedMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnlistedMs))
 	}
 	if m.SentUnfinished {
 		n += 2
@@ -2034,7 +1896,6 @@ func (m *Restart) SizeVT() (n int) {
 	if m.HeardAll {
 		n += 2
 	}
-<<<<<<< main
 	if m.LastUnfinished != nil {
 		n += 9
 	}
@@ -2081,11 +1942,6 @@ func (m *Missed) SizeVT() (n int) {
 	}
 	if m.Gone != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Gone))
-||||||| base
-=======
-	if m.HeardHeight != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeardHeight))
->>>>>>> theirs
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2248,7 +2104,6 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 6:
-<<<<<<< main
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Dropped", wireType)
 			}
@@ -2287,6 +2142,38 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Parties", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Parties = append(m.Parties, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unsure", wireType)
@@ -2481,40 +2368,6 @@ func (m *Certified) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-||||||| base
-=======
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Parties", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Parties = append(m.Parties, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
->>>>>>> theirs
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2909,148 +2762,6 @@ func (m *Records) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Gaps", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Gaps = append(m.Gaps, &Gap{})
-			if err := m.Gaps[len(m.Gaps)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *Gap) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Gap: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Gap: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AfterHeight", wireType)
-			}
-			m.AfterHeight = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AfterHeight |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UntilHeight", wireType)
-			}
-			m.UntilHeight = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UntilHeight |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UntilMs", wireType)
-			}
-			m.UntilMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UntilMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3284,7 +2995,6 @@ func (m *Levelling) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {
-<<<<<<< main
 				return fmt.Errorf("proto: wrong wireType = %d for field Unfinished", wireType)
 			}
 			var msglen int
@@ -4380,43 +4090,6 @@ func (m *Doubt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WantsCertificate = bool(v != 0)
-||||||| base
-=======
-				return fmt.Errorf("proto: wrong wireType = %d for field Doubted", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Doubted == nil {
-				m.Doubted = &Record{}
-			}
-			if err := m.Doubted.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
->>>>>>> theirs
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4917,7 +4590,6 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-<<<<<<< main
 				return fmt.Errorf("proto: wrong wireType = %d for field OwnCut", wireType)
 			}
 			var v int
@@ -5390,22 +5062,6 @@ func (m *ExpelledPeer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Cuts |= uint32(b&0x7F) << shift
-||||||| base
-=======
-				return fmt.Errorf("proto: wrong wireType = %d for field HeardHeight", wireType)
-			}
-			m.HeardHeight = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HeardHeight |= uint64(b&0x7F) << shift
->>>>>>> theirs
 				if b < 0x80 {
 					break
 				}
@@ -5463,9 +5119,9 @@ func (m *Done) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RootsMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnlistedMs", wireType)
 			}
-			m.RootsMs = 0
+			m.UnlistedMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5475,26 +5131,7 @@ func (m *Done) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RootsMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PartsMs", wireType)
-			}
-			m.PartsMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PartsMs |= int64(b&0x7F) << shift
+				m.UnlistedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5753,7 +5390,6 @@ func (m *Restart) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HeardAll = bool(v != 0)
 		case 6:
-<<<<<<< main
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastUnfinished", wireType)
 			}
@@ -6061,23 +5697,6 @@ func (m *Missed) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Gone |= uint64(b&0x7F) << shift
-||||||| base
-=======
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HeardHeight", wireType)
-			}
-			m.HeardHeight = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HeardHeight |= uint64(b&0x7F) << shift
->>>>>>> theirs
 				if b < 0x80 {
 					break
 				}

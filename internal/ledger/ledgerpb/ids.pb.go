@@ -326,10 +326,8 @@ type Party struct {
 	// No id of its that has been withdrawn is higher than this.
 	HighestWithdrawn string `protobuf:"bytes,7,opt,name=highest_withdrawn,json=highestWithdrawn,proto3" json:"highest_withdrawn,omitempty"`
 	// The drafts that it has sent and that are still stored, and the size of their calls.
-	Drafts     uint32 `protobuf:"varint,8,opt,name=drafts,proto3" json:"drafts,omitempty"`
-	DraftBytes uint64 `protobuf:"varint,9,opt,name=draft_bytes,json=draftBytes,proto3" json:"draft_bytes,omitempty"`
-	// The block in which it last reconciled its ids after a cut.
-	ReconciledAt  uint64 `protobuf:"varint,16,opt,name=reconciled_at,json=reconciledAt,proto3" json:"reconciled_at,omitempty"`
+	Drafts        uint32 `protobuf:"varint,8,opt,name=drafts,proto3" json:"drafts,omitempty"`
+	DraftBytes    uint64 `protobuf:"varint,9,opt,name=draft_bytes,json=draftBytes,proto3" json:"draft_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,13 +421,6 @@ func (x *Party) GetDrafts() uint32 {
 func (x *Party) GetDraftBytes() uint64 {
 	if x != nil {
 		return x.DraftBytes
-	}
-	return 0
-}
-
-func (x *Party) GetReconciledAt() uint64 {
-	if x != nil {
-		return x.ReconciledAt
 	}
 	return 0
 }
@@ -599,7 +590,7 @@ const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	"\fraw_prefixes\x18\x11 \x03(\tR\vrawPrefixes\"@\n" +
 	"\tActivated\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\xbd\x02\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\x98\x02\n" +
 	"\x05Party\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\ahighest\x18\x02 \x01(\tR\ahighest\x12#\n" +
@@ -610,14 +601,7 @@ const file_calltree_ledger_v1_ids_proto_rawDesc = "" +
 	"\x11highest_withdrawn\x18\a \x01(\tR\x10highestWithdrawn\x12\x16\n" +
 	"\x06drafts\x18\b \x01(\rR\x06drafts\x12\x1f\n" +
 	"\vdraft_bytes\x18\t \x01(\x04R\n" +
-<<<<<<< main
 	"draftBytes\"\xa2\x01\n" +
-||||||| base
-	"draftBytes\"\x84\x01\n" +
-=======
-	"draftBytes\x12#\n" +
-	"\rreconciled_at\x18\x10 \x01(\x04R\freconciledAt\"\x84\x01\n" +
->>>>>>> theirs
 	"\x04Memo\x12\x12\n" +
 	"\x04leaf\x18\x01 \x01(\fR\x04leaf\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x1d\n" +

@@ -309,13 +309,6 @@ func (m *Party) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReconciledAt != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReconciledAt))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x80
-	}
 	if m.DraftBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DraftBytes))
 		i--
@@ -642,9 +635,6 @@ func (m *Party) SizeVT() (n int) {
 	}
 	if m.DraftBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DraftBytes))
-	}
-	if m.ReconciledAt != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReconciledAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1645,25 +1635,6 @@ func (m *Party) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DraftBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 16:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReconciledAt", wireType)
-			}
-			m.ReconciledAt = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReconciledAt |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

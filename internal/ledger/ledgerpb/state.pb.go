@@ -358,15 +358,10 @@ type Clock struct {
 	Setbacks uint64 `protobuf:"varint,9,opt,name=setbacks,proto3" json:"setbacks,omitempty"`
 	// The time to which it was last set back, from format 4 on.
 	SetBackMs int64 `protobuf:"varint,10,opt,name=set_back_ms,json=setBackMs,proto3" json:"set_back_ms,omitempty"`
-<<<<<<< main
 	// From format 6 on: the last trees that were refused after they had called another ledger, oldest first.
-	Refused       []uint64 `protobuf:"fixed64,11,rep,packed,name=refused,proto3" json:"refused,omitempty"`
-||||||| base
-	SetBackMs     int64 `protobuf:"varint,10,opt,name=set_back_ms,json=setBackMs,proto3" json:"set_back_ms,omitempty"`
-=======
+	Refused []uint64 `protobuf:"fixed64,11,rep,packed,name=refused,proto3" json:"refused,omitempty"`
 	// From format 5 on.
 	Agenda        *Agenda `protobuf:"bytes,60,opt,name=agenda,proto3" json:"agenda,omitempty"`
->>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,16 +452,16 @@ func (x *Clock) GetSetBackMs() int64 {
 	return 0
 }
 
-<<<<<<< main
 func (x *Clock) GetRefused() []uint64 {
 	if x != nil {
 		return x.Refused
-||||||| base
-=======
+	}
+	return nil
+}
+
 func (x *Clock) GetAgenda() *Agenda {
 	if x != nil {
 		return x.Agenda
->>>>>>> theirs
 	}
 	return nil
 }
@@ -1375,23 +1370,16 @@ type Presence struct {
 	// As in a vote.
 	UnjudgedDebit  bool `protobuf:"varint,52,opt,name=unjudged_debit,json=unjudgedDebit,proto3" json:"unjudged_debit,omitempty"`
 	UnjudgedCredit bool `protobuf:"varint,53,opt,name=unjudged_credit,json=unjudgedCredit,proto3" json:"unjudged_credit,omitempty"`
-<<<<<<< main
 	// From format 6 on: how many of the root's cuts had been accepted when the presence began.
 	RootCuts uint32 `protobuf:"varint,70,opt,name=root_cuts,json=rootCuts,proto3" json:"root_cuts,omitempty"`
 	// From format 6 on: a cut of this ledger's has lost blocks since then, in which the tree may have ended.
-	KeptByCut     bool `protobuf:"varint,71,opt,name=kept_by_cut,json=keptByCut,proto3" json:"kept_by_cut,omitempty"`
-||||||| base
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-=======
-	UnjudgedHuge   bool `protobuf:"varint,72,opt,name=unjudged_huge,json=unjudgedHuge,proto3" json:"unjudged_huge,omitempty"`
+	KeptByCut bool `protobuf:"varint,71,opt,name=kept_by_cut,json=keptByCut,proto3" json:"kept_by_cut,omitempty"`
 	// A call or a result has come that rests on a guess.
 	ToldGuess bool `protobuf:"varint,56,opt,name=told_guess,json=toldGuess,proto3" json:"told_guess,omitempty"`
 	// What the tree has asked of this ledger's ports.
-	Asks []*Ask `protobuf:"bytes,70,rep,name=asks,proto3" json:"asks,omitempty"`
+	Asks []*Ask `protobuf:"bytes,73,rep,name=asks,proto3" json:"asks,omitempty"`
 	// As in a call.
-	Unasked       string `protobuf:"bytes,71,opt,name=unasked,proto3" json:"unasked,omitempty"`
->>>>>>> theirs
+	Unasked       string `protobuf:"bytes,74,opt,name=unasked,proto3" json:"unasked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1678,7 +1666,6 @@ func (x *Presence) GetUnjudgedCredit() bool {
 	return false
 }
 
-<<<<<<< main
 func (x *Presence) GetRootCuts() uint32 {
 	if x != nil {
 		return x.RootCuts
@@ -1689,13 +1676,6 @@ func (x *Presence) GetRootCuts() uint32 {
 func (x *Presence) GetKeptByCut() bool {
 	if x != nil {
 		return x.KeptByCut
-	}
-	return false
-||||||| base
-=======
-func (x *Presence) GetUnjudgedHuge() bool {
-	if x != nil {
-		return x.UnjudgedHuge
 	}
 	return false
 }
@@ -1719,7 +1699,6 @@ func (x *Presence) GetUnasked() string {
 		return x.Unasked
 	}
 	return ""
->>>>>>> theirs
 }
 
 type Attempt struct {
@@ -1748,7 +1727,7 @@ type Attempt struct {
 	// Its branches take turns at changing balances.
 	InTurn   bool `protobuf:"varint,40,opt,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
 	OneByOne bool `protobuf:"varint,66,opt,name=one_by_one,json=oneByOne,proto3" json:"one_by_one,omitempty"`
-	// The call's arguments, if the root may have to run the tree again.
+	// The call's arguments, if the root may have to run the tree again or, from format 7, for the change log.
 	Args []byte `protobuf:"bytes,67,opt,name=args,proto3" json:"args,omitempty"`
 	// With those, this attempt's own expiry.
 	StartsByMs int64 `protobuf:"varint,79,opt,name=starts_by_ms,json=startsByMs,proto3" json:"starts_by_ms,omitempty"`
@@ -1761,9 +1740,7 @@ type Attempt struct {
 	// The whole of what the tree has in part.
 	Firing *wire.Firing `protobuf:"bytes,60,opt,name=firing,proto3" json:"firing,omitempty"`
 	// The orders that votes have named, as they go into the trace.
-	Orders []*wire.PlannedHold `protobuf:"bytes,70,rep,name=orders,proto3" json:"orders,omitempty"`
-	// The call's arguments, for the change log.
-	Args          []byte `protobuf:"bytes,57,opt,name=args,proto3" json:"args,omitempty"`
+	Orders        []*wire.PlannedHold `protobuf:"bytes,70,rep,name=orders,proto3" json:"orders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1955,13 +1932,6 @@ func (x *Attempt) GetFiring() *wire.Firing {
 func (x *Attempt) GetOrders() []*wire.PlannedHold {
 	if x != nil {
 		return x.Orders
-	}
-	return nil
-}
-
-func (x *Attempt) GetArgs() []byte {
-	if x != nil {
-		return x.Args
 	}
 	return nil
 }
@@ -2380,7 +2350,7 @@ type Emitted struct {
 	Votes uint32 `protobuf:"varint,4,opt,name=votes,proto3" json:"votes,omitempty"`
 	// The members that are shown it although they did not sign.
 	Parties []string `protobuf:"bytes,5,rep,name=parties,proto3" json:"parties,omitempty"`
-	// From format 5 on: the data is no event, but an entry for the log whose head has this key.
+	// From format 7 on: the data is no event, but an entry for the log whose head has this key.
 	Log           string `protobuf:"bytes,16,opt,name=log,proto3" json:"log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3107,8 +3077,6 @@ type Wait struct {
 	Amount   int64                  `protobuf:"zigzag64,5,opt,name=amount,proto3" json:"amount,omitempty"`
 	ForFunds bool                   `protobuf:"varint,6,opt,name=for_funds,json=forFunds,proto3" json:"for_funds,omitempty"`
 	SinceMs  int64                  `protobuf:"varint,7,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
-	// From format 5 on. Only the first waiter of a line has it.
-	Pace *Pace `protobuf:"bytes,16,opt,name=pace,proto3" json:"pace,omitempty"`
 	// What a writer is expected to leave in the record, or what a reader has gone on with after so many of its calls.
 	Forecast      []byte `protobuf:"bytes,17,opt,name=forecast,proto3" json:"forecast,omitempty"`
 	Guess         []byte `protobuf:"bytes,18,opt,name=guess,proto3" json:"guess,omitempty"`
@@ -3196,13 +3164,6 @@ func (x *Wait) GetSinceMs() int64 {
 	return 0
 }
 
-func (x *Wait) GetPace() *Pace {
-	if x != nil {
-		return x.Pace
-	}
-	return nil
-}
-
 func (x *Wait) GetForecast() []byte {
 	if x != nil {
 		return x.Forecast
@@ -3220,69 +3181,6 @@ func (x *Wait) GetGuess() []byte {
 func (x *Wait) GetStarted() uint32 {
 	if x != nil {
 		return x.Started
-	}
-	return 0
-}
-
-// Pace is how fast a line of waiters has lately moved.
-type Pace struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// When it last moved, by the active clock.
-	MovedMs int64 `protobuf:"varint,1,opt,name=moved_ms,json=movedMs,proto3" json:"moved_ms,omitempty"`
-	// It has served so many waiters in so much time.
-	Served        uint32 `protobuf:"varint,2,opt,name=served,proto3" json:"served,omitempty"`
-	SpanMs        int64  `protobuf:"varint,3,opt,name=span_ms,json=spanMs,proto3" json:"span_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Pace) Reset() {
-	*x = Pace{}
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Pace) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Pace) ProtoMessage() {}
-
-func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Pace.ProtoReflect.Descriptor instead.
-func (*Pace) Descriptor() ([]byte, []int) {
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *Pace) GetMovedMs() int64 {
-	if x != nil {
-		return x.MovedMs
-	}
-	return 0
-}
-
-func (x *Pace) GetServed() uint32 {
-	if x != nil {
-		return x.Served
-	}
-	return 0
-}
-
-func (x *Pace) GetSpanMs() int64 {
-	if x != nil {
-		return x.SpanMs
 	}
 	return 0
 }
@@ -3307,13 +3205,7 @@ type Committed struct {
 
 func (x *Committed) Reset() {
 	*x = Committed{}
-<<<<<<< main
 	mi := &file_calltree_ledger_v1_state_proto_msgTypes[19]
-||||||| base
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
-=======
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
->>>>>>> theirs
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3325,13 +3217,7 @@ func (x *Committed) String() string {
 func (*Committed) ProtoMessage() {}
 
 func (x *Committed) ProtoReflect() protoreflect.Message {
-<<<<<<< main
 	mi := &file_calltree_ledger_v1_state_proto_msgTypes[19]
-||||||| base
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[16]
-=======
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
->>>>>>> theirs
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,13 +3230,7 @@ func (x *Committed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committed.ProtoReflect.Descriptor instead.
 func (*Committed) Descriptor() ([]byte, []int) {
-<<<<<<< main
 	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{19}
-||||||| base
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{16}
-=======
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{17}
->>>>>>> theirs
 }
 
 func (x *Committed) GetSerial() uint64 {
@@ -3425,13 +3305,7 @@ type Lane struct {
 
 func (x *Lane) Reset() {
 	*x = Lane{}
-<<<<<<< main
 	mi := &file_calltree_ledger_v1_state_proto_msgTypes[20]
-||||||| base
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
-=======
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[18]
->>>>>>> theirs
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,13 +3317,7 @@ func (x *Lane) String() string {
 func (*Lane) ProtoMessage() {}
 
 func (x *Lane) ProtoReflect() protoreflect.Message {
-<<<<<<< main
 	mi := &file_calltree_ledger_v1_state_proto_msgTypes[20]
-||||||| base
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[17]
-=======
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[18]
->>>>>>> theirs
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,13 +3330,7 @@ func (x *Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lane.ProtoReflect.Descriptor instead.
 func (*Lane) Descriptor() ([]byte, []int) {
-<<<<<<< main
 	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{20}
-||||||| base
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{17}
-=======
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{18}
->>>>>>> theirs
 }
 
 func (x *Lane) GetSource() string {
@@ -3527,13 +3389,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-<<<<<<< main
 	mi := &file_calltree_ledger_v1_state_proto_msgTypes[21]
-||||||| base
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[18]
-=======
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[19]
->>>>>>> theirs
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3545,13 +3401,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-<<<<<<< main
 	mi := &file_calltree_ledger_v1_state_proto_msgTypes[21]
-||||||| base
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[18]
-=======
-	mi := &file_calltree_ledger_v1_state_proto_msgTypes[19]
->>>>>>> theirs
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3564,13 +3414,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-<<<<<<< main
 	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{21}
-||||||| base
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{18}
-=======
-	return file_calltree_ledger_v1_state_proto_rawDescGZIP(), []int{19}
->>>>>>> theirs
 }
 
 func (x *Request) GetPriority() int64 {
@@ -3636,14 +3480,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\astreams\x18\x06 \x03(\v2\x1a.calltree.ledger.v1.StreamR\astreams\x12:\n" +
 	"\tpresences\x18\a \x03(\v2\x1c.calltree.ledger.v1.PresenceR\tpresences\x12;\n" +
 	"\tcommitted\x18\b \x03(\v2\x1d.calltree.ledger.v1.CommittedR\tcommitted\x12.\n" +
-<<<<<<< main
-	"\x05lanes\x18\t \x03(\v2\x18.calltree.ledger.v1.LaneR\x05lanes\"\xc7\x03\n" +
-||||||| base
-	"\x05lanes\x18\t \x03(\v2\x18.calltree.ledger.v1.LaneR\x05lanes\"\x80\x03\n" +
-=======
 	"\x05lanes\x18\t \x03(\v2\x18.calltree.ledger.v1.LaneR\x05lanes\x122\n" +
-	"\x05ports\x18\x1e \x03(\v2\x1c.calltree.ledger.v1.PortBookR\x05ports\"\x80\x03\n" +
->>>>>>> theirs
+	"\x05ports\x18\x1e \x03(\v2\x1c.calltree.ledger.v1.PortBookR\x05ports\"\xc7\x03\n" +
 	"\x05Chain\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12!\n" +
 	"\fstate_digest\x18\x02 \x01(\fR\vstateDigest\x12\x12\n" +
@@ -3657,15 +3495,9 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"epochPeaks\x124\n" +
 	"\x16bytes_since_checkpoint\x18\n" +
 	" \x01(\x04R\x14bytesSinceCheckpoint\x12#\n" +
-<<<<<<< main
 	"\rpostings_from\x18\x0f \x01(\x04R\fpostingsFrom\x12!\n" +
 	"\vunwitnessed\x18\x82\x01 \x01(\bR\vunwitnessed\x12\"\n" +
-	"\fwitnessed_ms\x18\x83\x01 \x01(\x03R\vwitnessedMs\"\x8e\x02\n" +
-||||||| base
-	"\rpostings_from\x18\x0f \x01(\x04R\fpostingsFrom\"\xf4\x01\n" +
-=======
-	"\rpostings_from\x18\x0f \x01(\x04R\fpostingsFrom\"\xa8\x02\n" +
->>>>>>> theirs
+	"\fwitnessed_ms\x18\x83\x01 \x01(\x03R\vwitnessedMs\"\xc2\x02\n" +
 	"\x05Clock\x12\x1a\n" +
 	"\breadings\x18\x01 \x03(\x03R\breadings\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1b\n" +
@@ -3676,16 +3508,9 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\ahorizon\x18\b \x01(\x03R\ahorizon\x12\x1a\n" +
 	"\bsetbacks\x18\t \x01(\x04R\bsetbacks\x12\x1e\n" +
 	"\vset_back_ms\x18\n" +
-<<<<<<< main
 	" \x01(\x03R\tsetBackMs\x12\x18\n" +
-	"\arefused\x18\v \x03(\x06R\arefusedJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xf0\n" +
-	"\n" +
-||||||| base
-	" \x01(\x03R\tsetBackMsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xc3\a\n" +
-=======
-	" \x01(\x03R\tsetBackMs\x122\n" +
-	"\x06agenda\x18< \x01(\v2\x1a.calltree.ledger.v1.AgendaR\x06agendaJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xfd\a\n" +
->>>>>>> theirs
+	"\arefused\x18\v \x03(\x06R\arefused\x122\n" +
+	"\x06agenda\x18< \x01(\v2\x1a.calltree.ledger.v1.AgendaR\x06agendaJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xaa\v\n" +
 	"\aCharter\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -3724,17 +3549,9 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\fretired_keys\x18* \x03(\fR\vretiredKeys\x12#\n" +
 	"\rresizing_from\x18$ \x01(\x04R\fresizingFrom\x12%\n" +
 	"\x0emembers_stored\x18< \x01(\bR\rmembersStored\x12,\n" +
-<<<<<<< main
-	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\xb1\x0e\n" +
-||||||| base
-	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\"\xb1\n" +
-	"\n" +
-=======
 	"\x05sites\x18= \x03(\v2\x16.calltree.v1.PlacementR\x05sites\x128\n" +
 	"\vheld_timers\x18P \x01(\v2\x17.calltree.v1.HeldTimersR\n" +
-	"heldTimers\"\xb1\n" +
-	"\n" +
->>>>>>> theirs
+	"heldTimers\"\xb1\x0e\n" +
 	"\x06Stream\x129\n" +
 	"\n" +
 	"validators\x18\x01 \x01(\v2\x19.calltree.v1.ValidatorSetR\n" +
@@ -3796,14 +3613,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\asent_ms\x18\x02 \x01(\x03R\x06sentMs\x123\n" +
 	"\x15wants_acknowledgement\x18\x03 \x01(\bR\x14wantsAcknowledgement\x12\x18\n" +
 	"\apatient\x18\x04 \x01(\bR\apatient\x12\x17\n" +
-<<<<<<< main
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xcb\t\n" +
-||||||| base
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\x8e\t\n" +
-=======
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\x99\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\"\xb1\n" +
 	"\n" +
->>>>>>> theirs
 	"\bPresence\x12,\n" +
 	"\x04tree\x18\x01 \x01(\v2\x18.calltree.ledger.v1.TreeR\x04tree\x127\n" +
 	"\bsegments\x18\x02 \x03(\v2\x1b.calltree.ledger.v1.SegmentR\bsegments\x12.\n" +
@@ -3848,20 +3659,13 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\rlent_priority\x182 \x01(\x03R\flentPriority\x12%\n" +
 	"\x0easked_priority\x183 \x01(\x03R\raskedPriority\x12%\n" +
 	"\x0eunjudged_debit\x184 \x01(\bR\runjudgedDebit\x12'\n" +
-<<<<<<< main
 	"\x0funjudged_credit\x185 \x01(\bR\x0eunjudgedCredit\x12\x1b\n" +
 	"\troot_cuts\x18F \x01(\rR\brootCuts\x12\x1e\n" +
-	"\vkept_by_cut\x18G \x01(\bR\tkeptByCut\"\xd2\x04\n" +
-||||||| base
-	"\x0funjudged_credit\x185 \x01(\bR\x0eunjudgedCredit\"\xec\x03\n" +
-=======
-	"\x0funjudged_credit\x185 \x01(\bR\x0eunjudgedCredit\x12#\n" +
-	"\runjudged_huge\x18H \x01(\bR\funjudgedHuge\x12\x1d\n" +
+	"\vkept_by_cut\x18G \x01(\bR\tkeptByCut\x12\x1d\n" +
 	"\n" +
 	"told_guess\x188 \x01(\bR\ttoldGuess\x12+\n" +
-	"\x04asks\x18F \x03(\v2\x17.calltree.ledger.v1.AskR\x04asks\x12\x18\n" +
-	"\aunasked\x18G \x01(\tR\aunasked\"\xdf\x04\n" +
->>>>>>> theirs
+	"\x04asks\x18I \x03(\v2\x17.calltree.ledger.v1.AskR\x04asks\x12\x18\n" +
+	"\aunasked\x18J \x01(\tR\aunasked\"\xb1\x05\n" +
 	"\aAttempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\fR\x06intent\x12\x16\n" +
@@ -3888,16 +3692,9 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"startsByMs\x12\x10\n" +
 	"\x03due\x18D \x01(\bR\x03due\x12\x17\n" +
 	"\alent_to\x18) \x01(\rR\x06lentTo\x124\n" +
-<<<<<<< main
-	"\bunjudged\x18* \x03(\v2\x18.calltree.v1.PlannedHoldR\bunjudgedJ\x04\b\x06\x10\a\"\x81\a\n" +
-||||||| base
-	"\bunjudged\x18* \x03(\v2\x18.calltree.v1.PlannedHoldR\bunjudgedJ\x04\b\x06\x10\a\"\xf5\x05\n" +
-=======
 	"\bunjudged\x18* \x03(\v2\x18.calltree.v1.PlannedHoldR\bunjudged\x12+\n" +
 	"\x06firing\x18< \x01(\v2\x13.calltree.v1.FiringR\x06firing\x120\n" +
-	"\x06orders\x18F \x03(\v2\x18.calltree.v1.PlannedHoldR\x06orders\x12\x12\n" +
-	"\x04args\x189 \x01(\fR\x04argsJ\x04\b\x06\x10\a\"\xf5\x05\n" +
->>>>>>> theirs
+	"\x06orders\x18F \x03(\v2\x18.calltree.v1.PlannedHoldR\x06ordersJ\x04\b\x06\x10\a\"\x81\a\n" +
 	"\aSegment\x12,\n" +
 	"\x04call\x18\x01 \x01(\v2\x18.calltree.ledger.v1.CallR\x04call\x12)\n" +
 	"\x10contract_version\x18\x02 \x01(\rR\x0fcontractVersion\x12\x1d\n" +
@@ -3953,14 +3750,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x14\n" +
 	"\x05votes\x18\x04 \x01(\rR\x05votes\x12\x18\n" +
-<<<<<<< main
-	"\aparties\x18\x05 \x03(\tR\aparties\"\xeb\x04\n" +
-||||||| base
-	"\aparties\x18\x05 \x03(\tR\aparties\"\xc4\x03\n" +
-=======
 	"\aparties\x18\x05 \x03(\tR\aparties\x12\x10\n" +
-	"\x03log\x18\x10 \x01(\tR\x03log\"\xc4\x03\n" +
->>>>>>> theirs
+	"\x03log\x18\x10 \x01(\tR\x03log\"\xeb\x04\n" +
 	"\x04Hold\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\bR\x06prefix\x12\x14\n" +
@@ -4015,14 +3806,8 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x05Touch\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\rR\astarted\x12\x12\n" +
-<<<<<<< main
 	"\x04mode\x18\x03 \x01(\rR\x04mode\x12\x14\n" +
-	"\x05after\x18B \x01(\fR\x05after\"\xa8\x01\n" +
-||||||| base
-	"\x04mode\x18\x03 \x01(\rR\x04mode\"\xa8\x01\n" +
-=======
-	"\x04mode\x18\x03 \x01(\rR\x04mode\"\xa2\x02\n" +
->>>>>>> theirs
+	"\x05after\x18B \x01(\fR\x05after\"\xf4\x01\n" +
 	"\x04Wait\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\bR\x06prefix\x12\x12\n" +
@@ -4030,15 +3815,10 @@ const file_calltree_ledger_v1_state_proto_rawDesc = "" +
 	"\x04mode\x18\x04 \x01(\rR\x04mode\x12\x16\n" +
 	"\x06amount\x18\x05 \x01(\x12R\x06amount\x12\x1b\n" +
 	"\tfor_funds\x18\x06 \x01(\bR\bforFunds\x12\x19\n" +
-	"\bsince_ms\x18\a \x01(\x03R\asinceMs\x12,\n" +
-	"\x04pace\x18\x10 \x01(\v2\x18.calltree.ledger.v1.PaceR\x04pace\x12\x1a\n" +
+	"\bsince_ms\x18\a \x01(\x03R\asinceMs\x12\x1a\n" +
 	"\bforecast\x18\x11 \x01(\fR\bforecast\x12\x14\n" +
 	"\x05guess\x18\x12 \x01(\fR\x05guess\x12\x18\n" +
-	"\astarted\x18\x13 \x01(\rR\astarted\"R\n" +
-	"\x04Pace\x12\x19\n" +
-	"\bmoved_ms\x18\x01 \x01(\x03R\amovedMs\x12\x16\n" +
-	"\x06served\x18\x02 \x01(\rR\x06served\x12\x17\n" +
-	"\aspan_ms\x18\x03 \x01(\x03R\x06spanMs\"\xd6\x01\n" +
+	"\astarted\x18\x13 \x01(\rR\astarted\"\xd6\x01\n" +
 	"\tCommitted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x06R\x06serial\x12\x1c\n" +
 	"\tsubmitter\x18\x02 \x01(\tR\tsubmitter\x12\x0e\n" +
@@ -4083,13 +3863,7 @@ func file_calltree_ledger_v1_state_proto_rawDescGZIP() []byte {
 }
 
 var file_calltree_ledger_v1_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-<<<<<<< main
 var file_calltree_ledger_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
-||||||| base
-var file_calltree_ledger_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
-=======
-var file_calltree_ledger_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
->>>>>>> theirs
 var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(Turn)(0),                    // 0: calltree.ledger.v1.Turn
 	(*Saved)(nil),                // 1: calltree.ledger.v1.Saved
@@ -4104,7 +3878,6 @@ var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*Child)(nil),                // 10: calltree.ledger.v1.Child
 	(*Emitted)(nil),              // 11: calltree.ledger.v1.Emitted
 	(*Hold)(nil),                 // 12: calltree.ledger.v1.Hold
-<<<<<<< main
 	(*Edit)(nil),                 // 13: calltree.ledger.v1.Edit
 	(*Stretch)(nil),              // 14: calltree.ledger.v1.Stretch
 	(*Side)(nil),                 // 15: calltree.ledger.v1.Side
@@ -4116,263 +3889,106 @@ var file_calltree_ledger_v1_state_proto_goTypes = []any{
 	(*Lane)(nil),                 // 21: calltree.ledger.v1.Lane
 	(*Request)(nil),              // 22: calltree.ledger.v1.Request
 	(*Retention)(nil),            // 23: calltree.ledger.v1.Retention
-	(*wire.ValidatorSet)(nil),    // 24: calltree.v1.ValidatorSet
-	(*wire.Rotation)(nil),        // 25: calltree.v1.Rotation
-	(*wire.Certificate)(nil),     // 26: calltree.v1.Certificate
-	(*wire.Member)(nil),          // 27: calltree.v1.Member
-	(*wire.Limits)(nil),          // 28: calltree.v1.Limits
-	(*wire.ContractVersion)(nil), // 29: calltree.v1.ContractVersion
-	(*wire.Activation)(nil),      // 30: calltree.v1.Activation
-	(*wire.Validator)(nil),       // 31: calltree.v1.Validator
-	(*wire.CutState)(nil),        // 32: calltree.v1.CutState
-	(*Deposit)(nil),              // 33: calltree.ledger.v1.Deposit
-	(*LostSchedule)(nil),         // 34: calltree.ledger.v1.LostSchedule
-	(*wire.Placement)(nil),       // 35: calltree.v1.Placement
-	(*Fates)(nil),                // 36: calltree.ledger.v1.Fates
-	(*Records)(nil),              // 37: calltree.ledger.v1.Records
-	(*Restart)(nil),              // 38: calltree.ledger.v1.Restart
-	(*Standing)(nil),             // 39: calltree.ledger.v1.Standing
-	(*Done)(nil),                 // 40: calltree.ledger.v1.Done
-	(*Missed)(nil),               // 41: calltree.ledger.v1.Missed
-	(*Tree)(nil),                 // 42: calltree.ledger.v1.Tree
-	(*wire.PlannedHold)(nil),     // 43: calltree.v1.PlannedHold
-	(*Call)(nil),                 // 44: calltree.ledger.v1.Call
-	(*wire.Fault)(nil),           // 45: calltree.v1.Fault
-||||||| base
-	(*Flow)(nil),                 // 13: calltree.ledger.v1.Flow
-	(*Change)(nil),               // 14: calltree.ledger.v1.Change
-	(*Touch)(nil),                // 15: calltree.ledger.v1.Touch
-	(*Wait)(nil),                 // 16: calltree.ledger.v1.Wait
-	(*Committed)(nil),            // 17: calltree.ledger.v1.Committed
-	(*Lane)(nil),                 // 18: calltree.ledger.v1.Lane
-	(*Request)(nil),              // 19: calltree.ledger.v1.Request
-	(*Retention)(nil),            // 20: calltree.ledger.v1.Retention
-	(*wire.ValidatorSet)(nil),    // 21: calltree.v1.ValidatorSet
-	(*wire.Rotation)(nil),        // 22: calltree.v1.Rotation
-	(*wire.Certificate)(nil),     // 23: calltree.v1.Certificate
-	(*wire.Member)(nil),          // 24: calltree.v1.Member
-	(*wire.Limits)(nil),          // 25: calltree.v1.Limits
-	(*wire.ContractVersion)(nil), // 26: calltree.v1.ContractVersion
-	(*wire.Activation)(nil),      // 27: calltree.v1.Activation
-	(*wire.Validator)(nil),       // 28: calltree.v1.Validator
-	(*wire.CutState)(nil),        // 29: calltree.v1.CutState
-	(*wire.Placement)(nil),       // 30: calltree.v1.Placement
-	(*Fates)(nil),                // 31: calltree.ledger.v1.Fates
-	(*Records)(nil),              // 32: calltree.ledger.v1.Records
-	(*Restart)(nil),              // 33: calltree.ledger.v1.Restart
-	(*Tree)(nil),                 // 34: calltree.ledger.v1.Tree
-	(*wire.PlannedHold)(nil),     // 35: calltree.v1.PlannedHold
-	(*Call)(nil),                 // 36: calltree.ledger.v1.Call
-	(*wire.Fault)(nil),           // 37: calltree.v1.Fault
-=======
-	(*Flow)(nil),                 // 13: calltree.ledger.v1.Flow
-	(*Change)(nil),               // 14: calltree.ledger.v1.Change
-	(*Touch)(nil),                // 15: calltree.ledger.v1.Touch
-	(*Wait)(nil),                 // 16: calltree.ledger.v1.Wait
-	(*Pace)(nil),                 // 17: calltree.ledger.v1.Pace
-	(*Committed)(nil),            // 18: calltree.ledger.v1.Committed
-	(*Lane)(nil),                 // 19: calltree.ledger.v1.Lane
-	(*Request)(nil),              // 20: calltree.ledger.v1.Request
-	(*Retention)(nil),            // 21: calltree.ledger.v1.Retention
-	(*PortBook)(nil),             // 22: calltree.ledger.v1.PortBook
-	(*Agenda)(nil),               // 23: calltree.ledger.v1.Agenda
-	(*wire.ValidatorSet)(nil),    // 24: calltree.v1.ValidatorSet
-	(*wire.Rotation)(nil),        // 25: calltree.v1.Rotation
-	(*wire.Certificate)(nil),     // 26: calltree.v1.Certificate
-	(*wire.Member)(nil),          // 27: calltree.v1.Member
-	(*wire.Limits)(nil),          // 28: calltree.v1.Limits
-	(*wire.ContractVersion)(nil), // 29: calltree.v1.ContractVersion
-	(*wire.Activation)(nil),      // 30: calltree.v1.Activation
-	(*wire.Validator)(nil),       // 31: calltree.v1.Validator
-	(*wire.CutState)(nil),        // 32: calltree.v1.CutState
-	(*wire.Placement)(nil),       // 33: calltree.v1.Placement
-	(*wire.HeldTimers)(nil),      // 34: calltree.v1.HeldTimers
-	(*Fates)(nil),                // 35: calltree.ledger.v1.Fates
-	(*Records)(nil),              // 36: calltree.ledger.v1.Records
-	(*Restart)(nil),              // 37: calltree.ledger.v1.Restart
-	(*Tree)(nil),                 // 38: calltree.ledger.v1.Tree
-	(*Ask)(nil),                  // 39: calltree.ledger.v1.Ask
-	(*wire.PlannedHold)(nil),     // 40: calltree.v1.PlannedHold
-	(*wire.Firing)(nil),          // 41: calltree.v1.Firing
-	(*Call)(nil),                 // 42: calltree.ledger.v1.Call
-	(*wire.Fault)(nil),           // 43: calltree.v1.Fault
->>>>>>> theirs
+	(*PortBook)(nil),             // 24: calltree.ledger.v1.PortBook
+	(*Agenda)(nil),               // 25: calltree.ledger.v1.Agenda
+	(*wire.ValidatorSet)(nil),    // 26: calltree.v1.ValidatorSet
+	(*wire.Rotation)(nil),        // 27: calltree.v1.Rotation
+	(*wire.Certificate)(nil),     // 28: calltree.v1.Certificate
+	(*wire.Member)(nil),          // 29: calltree.v1.Member
+	(*wire.Limits)(nil),          // 30: calltree.v1.Limits
+	(*wire.ContractVersion)(nil), // 31: calltree.v1.ContractVersion
+	(*wire.Activation)(nil),      // 32: calltree.v1.Activation
+	(*wire.Validator)(nil),       // 33: calltree.v1.Validator
+	(*wire.CutState)(nil),        // 34: calltree.v1.CutState
+	(*Deposit)(nil),              // 35: calltree.ledger.v1.Deposit
+	(*LostSchedule)(nil),         // 36: calltree.ledger.v1.LostSchedule
+	(*wire.Placement)(nil),       // 37: calltree.v1.Placement
+	(*wire.HeldTimers)(nil),      // 38: calltree.v1.HeldTimers
+	(*Fates)(nil),                // 39: calltree.ledger.v1.Fates
+	(*Records)(nil),              // 40: calltree.ledger.v1.Records
+	(*Restart)(nil),              // 41: calltree.ledger.v1.Restart
+	(*Standing)(nil),             // 42: calltree.ledger.v1.Standing
+	(*Done)(nil),                 // 43: calltree.ledger.v1.Done
+	(*Missed)(nil),               // 44: calltree.ledger.v1.Missed
+	(*Tree)(nil),                 // 45: calltree.ledger.v1.Tree
+	(*Ask)(nil),                  // 46: calltree.ledger.v1.Ask
+	(*wire.PlannedHold)(nil),     // 47: calltree.v1.PlannedHold
+	(*wire.Firing)(nil),          // 48: calltree.v1.Firing
+	(*Call)(nil),                 // 49: calltree.ledger.v1.Call
+	(*wire.Fault)(nil),           // 50: calltree.v1.Fault
 }
 var file_calltree_ledger_v1_state_proto_depIdxs = []int32{
 	2,  // 0: calltree.ledger.v1.Saved.chain:type_name -> calltree.ledger.v1.Chain
 	3,  // 1: calltree.ledger.v1.Saved.clock:type_name -> calltree.ledger.v1.Clock
 	4,  // 2: calltree.ledger.v1.Saved.charter:type_name -> calltree.ledger.v1.Charter
-<<<<<<< main
 	23, // 3: calltree.ledger.v1.Saved.retention:type_name -> calltree.ledger.v1.Retention
-||||||| base
-	20, // 3: calltree.ledger.v1.Saved.retention:type_name -> calltree.ledger.v1.Retention
-=======
-	21, // 3: calltree.ledger.v1.Saved.retention:type_name -> calltree.ledger.v1.Retention
->>>>>>> theirs
 	5,  // 4: calltree.ledger.v1.Saved.streams:type_name -> calltree.ledger.v1.Stream
 	7,  // 5: calltree.ledger.v1.Saved.presences:type_name -> calltree.ledger.v1.Presence
-<<<<<<< main
 	20, // 6: calltree.ledger.v1.Saved.committed:type_name -> calltree.ledger.v1.Committed
 	21, // 7: calltree.ledger.v1.Saved.lanes:type_name -> calltree.ledger.v1.Lane
-	24, // 8: calltree.ledger.v1.Charter.validators:type_name -> calltree.v1.ValidatorSet
-	25, // 9: calltree.ledger.v1.Charter.rotation:type_name -> calltree.v1.Rotation
-	24, // 10: calltree.ledger.v1.Charter.previous:type_name -> calltree.v1.ValidatorSet
-	26, // 11: calltree.ledger.v1.Charter.handovers:type_name -> calltree.v1.Certificate
-	27, // 12: calltree.ledger.v1.Charter.members:type_name -> calltree.v1.Member
-	28, // 13: calltree.ledger.v1.Charter.limits:type_name -> calltree.v1.Limits
-	29, // 14: calltree.ledger.v1.Charter.contracts:type_name -> calltree.v1.ContractVersion
-	30, // 15: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
-	29, // 16: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
-	29, // 17: calltree.ledger.v1.Charter.cancelled:type_name -> calltree.v1.ContractVersion
-	31, // 18: calltree.ledger.v1.Charter.observers:type_name -> calltree.v1.Validator
-	29, // 19: calltree.ledger.v1.Charter.skipped_versions:type_name -> calltree.v1.ContractVersion
-	32, // 20: calltree.ledger.v1.Charter.cut:type_name -> calltree.v1.CutState
-	33, // 21: calltree.ledger.v1.Charter.deposit:type_name -> calltree.ledger.v1.Deposit
-	34, // 22: calltree.ledger.v1.Charter.lost_schedule:type_name -> calltree.ledger.v1.LostSchedule
-	35, // 23: calltree.ledger.v1.Charter.sites:type_name -> calltree.v1.Placement
-	24, // 24: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
-	26, // 25: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
-	6,  // 26: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
-	36, // 27: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
-	26, // 28: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
-	26, // 29: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
-	37, // 30: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
-	37, // 31: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
-	38, // 32: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
-	24, // 33: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
-	39, // 34: calltree.ledger.v1.Stream.standing:type_name -> calltree.ledger.v1.Standing
-	40, // 35: calltree.ledger.v1.Stream.done:type_name -> calltree.ledger.v1.Done
-	41, // 36: calltree.ledger.v1.Stream.missed:type_name -> calltree.ledger.v1.Missed
-	41, // 37: calltree.ledger.v1.Stream.own_missed:type_name -> calltree.ledger.v1.Missed
-	33, // 38: calltree.ledger.v1.Stream.deposit:type_name -> calltree.ledger.v1.Deposit
-	42, // 39: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	9,  // 40: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	12, // 41: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	19, // 42: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	11, // 43: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	8,  // 44: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	43, // 45: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
-	44, // 46: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	10, // 47: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	45, // 48: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
-	0,  // 49: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
-	18, // 50: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	17, // 51: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	16, // 52: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
-	16, // 53: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
-	14, // 54: calltree.ledger.v1.Hold.stretches:type_name -> calltree.ledger.v1.Stretch
-	13, // 55: calltree.ledger.v1.Hold.edits:type_name -> calltree.ledger.v1.Edit
-	17, // 56: calltree.ledger.v1.Edit.before:type_name -> calltree.ledger.v1.Change
-	15, // 57: calltree.ledger.v1.Stretch.debits:type_name -> calltree.ledger.v1.Side
-	15, // 58: calltree.ledger.v1.Stretch.credits:type_name -> calltree.ledger.v1.Side
-	22, // 59: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
-||||||| base
-	17, // 6: calltree.ledger.v1.Saved.committed:type_name -> calltree.ledger.v1.Committed
-	18, // 7: calltree.ledger.v1.Saved.lanes:type_name -> calltree.ledger.v1.Lane
-	21, // 8: calltree.ledger.v1.Charter.validators:type_name -> calltree.v1.ValidatorSet
-	22, // 9: calltree.ledger.v1.Charter.rotation:type_name -> calltree.v1.Rotation
-	21, // 10: calltree.ledger.v1.Charter.previous:type_name -> calltree.v1.ValidatorSet
-	23, // 11: calltree.ledger.v1.Charter.handovers:type_name -> calltree.v1.Certificate
-	24, // 12: calltree.ledger.v1.Charter.members:type_name -> calltree.v1.Member
-	25, // 13: calltree.ledger.v1.Charter.limits:type_name -> calltree.v1.Limits
-	26, // 14: calltree.ledger.v1.Charter.contracts:type_name -> calltree.v1.ContractVersion
-	27, // 15: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
-	26, // 16: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
-	26, // 17: calltree.ledger.v1.Charter.cancelled:type_name -> calltree.v1.ContractVersion
-	28, // 18: calltree.ledger.v1.Charter.observers:type_name -> calltree.v1.Validator
-	29, // 19: calltree.ledger.v1.Charter.cut:type_name -> calltree.v1.CutState
-	30, // 20: calltree.ledger.v1.Charter.sites:type_name -> calltree.v1.Placement
-	21, // 21: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
-	23, // 22: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
-	6,  // 23: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
-	31, // 24: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
-	23, // 25: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
-	23, // 26: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
-	32, // 27: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
-	32, // 28: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
-	33, // 29: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
-	21, // 30: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
-	34, // 31: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	9,  // 32: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	12, // 33: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	16, // 34: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	11, // 35: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	8,  // 36: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	35, // 37: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
-	36, // 38: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	10, // 39: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	37, // 40: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
-	0,  // 41: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
-	15, // 42: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	14, // 43: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	13, // 44: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
-	13, // 45: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
-	19, // 46: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
-=======
-	18, // 6: calltree.ledger.v1.Saved.committed:type_name -> calltree.ledger.v1.Committed
-	19, // 7: calltree.ledger.v1.Saved.lanes:type_name -> calltree.ledger.v1.Lane
-	22, // 8: calltree.ledger.v1.Saved.ports:type_name -> calltree.ledger.v1.PortBook
-	23, // 9: calltree.ledger.v1.Clock.agenda:type_name -> calltree.ledger.v1.Agenda
-	24, // 10: calltree.ledger.v1.Charter.validators:type_name -> calltree.v1.ValidatorSet
-	25, // 11: calltree.ledger.v1.Charter.rotation:type_name -> calltree.v1.Rotation
-	24, // 12: calltree.ledger.v1.Charter.previous:type_name -> calltree.v1.ValidatorSet
-	26, // 13: calltree.ledger.v1.Charter.handovers:type_name -> calltree.v1.Certificate
-	27, // 14: calltree.ledger.v1.Charter.members:type_name -> calltree.v1.Member
-	28, // 15: calltree.ledger.v1.Charter.limits:type_name -> calltree.v1.Limits
-	29, // 16: calltree.ledger.v1.Charter.contracts:type_name -> calltree.v1.ContractVersion
-	30, // 17: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
-	29, // 18: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
-	29, // 19: calltree.ledger.v1.Charter.cancelled:type_name -> calltree.v1.ContractVersion
-	31, // 20: calltree.ledger.v1.Charter.observers:type_name -> calltree.v1.Validator
-	32, // 21: calltree.ledger.v1.Charter.cut:type_name -> calltree.v1.CutState
-	33, // 22: calltree.ledger.v1.Charter.sites:type_name -> calltree.v1.Placement
-	34, // 23: calltree.ledger.v1.Charter.held_timers:type_name -> calltree.v1.HeldTimers
-	24, // 24: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
-	26, // 25: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
-	6,  // 26: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
-	35, // 27: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
-	26, // 28: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
-	26, // 29: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
-	36, // 30: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
-	36, // 31: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
-	37, // 32: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
-	24, // 33: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
-	38, // 34: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
-	9,  // 35: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
-	12, // 36: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
-	16, // 37: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
-	11, // 38: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
-	8,  // 39: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
-	39, // 40: calltree.ledger.v1.Presence.asks:type_name -> calltree.ledger.v1.Ask
-	40, // 41: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
-	41, // 42: calltree.ledger.v1.Attempt.firing:type_name -> calltree.v1.Firing
-	40, // 43: calltree.ledger.v1.Attempt.orders:type_name -> calltree.v1.PlannedHold
-	42, // 44: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
-	10, // 45: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
-	43, // 46: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
-	0,  // 47: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
-	15, // 48: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
-	14, // 49: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
-	13, // 50: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
-	13, // 51: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
-	17, // 52: calltree.ledger.v1.Wait.pace:type_name -> calltree.ledger.v1.Pace
-	20, // 53: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
->>>>>>> theirs
+	24, // 8: calltree.ledger.v1.Saved.ports:type_name -> calltree.ledger.v1.PortBook
+	25, // 9: calltree.ledger.v1.Clock.agenda:type_name -> calltree.ledger.v1.Agenda
+	26, // 10: calltree.ledger.v1.Charter.validators:type_name -> calltree.v1.ValidatorSet
+	27, // 11: calltree.ledger.v1.Charter.rotation:type_name -> calltree.v1.Rotation
+	26, // 12: calltree.ledger.v1.Charter.previous:type_name -> calltree.v1.ValidatorSet
+	28, // 13: calltree.ledger.v1.Charter.handovers:type_name -> calltree.v1.Certificate
+	29, // 14: calltree.ledger.v1.Charter.members:type_name -> calltree.v1.Member
+	30, // 15: calltree.ledger.v1.Charter.limits:type_name -> calltree.v1.Limits
+	31, // 16: calltree.ledger.v1.Charter.contracts:type_name -> calltree.v1.ContractVersion
+	32, // 17: calltree.ledger.v1.Charter.activations:type_name -> calltree.v1.Activation
+	31, // 18: calltree.ledger.v1.Charter.known:type_name -> calltree.v1.ContractVersion
+	31, // 19: calltree.ledger.v1.Charter.cancelled:type_name -> calltree.v1.ContractVersion
+	33, // 20: calltree.ledger.v1.Charter.observers:type_name -> calltree.v1.Validator
+	31, // 21: calltree.ledger.v1.Charter.skipped_versions:type_name -> calltree.v1.ContractVersion
+	34, // 22: calltree.ledger.v1.Charter.cut:type_name -> calltree.v1.CutState
+	35, // 23: calltree.ledger.v1.Charter.deposit:type_name -> calltree.ledger.v1.Deposit
+	36, // 24: calltree.ledger.v1.Charter.lost_schedule:type_name -> calltree.ledger.v1.LostSchedule
+	37, // 25: calltree.ledger.v1.Charter.sites:type_name -> calltree.v1.Placement
+	38, // 26: calltree.ledger.v1.Charter.held_timers:type_name -> calltree.v1.HeldTimers
+	26, // 27: calltree.ledger.v1.Stream.validators:type_name -> calltree.v1.ValidatorSet
+	28, // 28: calltree.ledger.v1.Stream.latest:type_name -> calltree.v1.Certificate
+	6,  // 29: calltree.ledger.v1.Stream.unacknowledged:type_name -> calltree.ledger.v1.SentBatch
+	39, // 30: calltree.ledger.v1.Stream.fates:type_name -> calltree.ledger.v1.Fates
+	28, // 31: calltree.ledger.v1.Stream.handovers:type_name -> calltree.v1.Certificate
+	28, // 32: calltree.ledger.v1.Stream.settled:type_name -> calltree.v1.Certificate
+	40, // 33: calltree.ledger.v1.Stream.sent_records:type_name -> calltree.ledger.v1.Records
+	40, // 34: calltree.ledger.v1.Stream.taken_records:type_name -> calltree.ledger.v1.Records
+	41, // 35: calltree.ledger.v1.Stream.restart:type_name -> calltree.ledger.v1.Restart
+	26, // 36: calltree.ledger.v1.Stream.before_cut:type_name -> calltree.v1.ValidatorSet
+	42, // 37: calltree.ledger.v1.Stream.standing:type_name -> calltree.ledger.v1.Standing
+	43, // 38: calltree.ledger.v1.Stream.done:type_name -> calltree.ledger.v1.Done
+	44, // 39: calltree.ledger.v1.Stream.missed:type_name -> calltree.ledger.v1.Missed
+	44, // 40: calltree.ledger.v1.Stream.own_missed:type_name -> calltree.ledger.v1.Missed
+	35, // 41: calltree.ledger.v1.Stream.deposit:type_name -> calltree.ledger.v1.Deposit
+	45, // 42: calltree.ledger.v1.Presence.tree:type_name -> calltree.ledger.v1.Tree
+	9,  // 43: calltree.ledger.v1.Presence.segments:type_name -> calltree.ledger.v1.Segment
+	12, // 44: calltree.ledger.v1.Presence.holds:type_name -> calltree.ledger.v1.Hold
+	19, // 45: calltree.ledger.v1.Presence.waits:type_name -> calltree.ledger.v1.Wait
+	11, // 46: calltree.ledger.v1.Presence.events:type_name -> calltree.ledger.v1.Emitted
+	8,  // 47: calltree.ledger.v1.Presence.attempt:type_name -> calltree.ledger.v1.Attempt
+	46, // 48: calltree.ledger.v1.Presence.asks:type_name -> calltree.ledger.v1.Ask
+	47, // 49: calltree.ledger.v1.Attempt.unjudged:type_name -> calltree.v1.PlannedHold
+	48, // 50: calltree.ledger.v1.Attempt.firing:type_name -> calltree.v1.Firing
+	47, // 51: calltree.ledger.v1.Attempt.orders:type_name -> calltree.v1.PlannedHold
+	49, // 52: calltree.ledger.v1.Segment.call:type_name -> calltree.ledger.v1.Call
+	10, // 53: calltree.ledger.v1.Segment.children:type_name -> calltree.ledger.v1.Child
+	50, // 54: calltree.ledger.v1.Segment.short:type_name -> calltree.v1.Fault
+	0,  // 55: calltree.ledger.v1.Segment.turn:type_name -> calltree.ledger.v1.Turn
+	18, // 56: calltree.ledger.v1.Hold.touches:type_name -> calltree.ledger.v1.Touch
+	17, // 57: calltree.ledger.v1.Hold.earlier:type_name -> calltree.ledger.v1.Change
+	16, // 58: calltree.ledger.v1.Hold.debits:type_name -> calltree.ledger.v1.Flow
+	16, // 59: calltree.ledger.v1.Hold.credits:type_name -> calltree.ledger.v1.Flow
+	14, // 60: calltree.ledger.v1.Hold.stretches:type_name -> calltree.ledger.v1.Stretch
+	13, // 61: calltree.ledger.v1.Hold.edits:type_name -> calltree.ledger.v1.Edit
+	17, // 62: calltree.ledger.v1.Edit.before:type_name -> calltree.ledger.v1.Change
+	15, // 63: calltree.ledger.v1.Stretch.debits:type_name -> calltree.ledger.v1.Side
+	15, // 64: calltree.ledger.v1.Stretch.credits:type_name -> calltree.ledger.v1.Side
+	22, // 65: calltree.ledger.v1.Lane.requests:type_name -> calltree.ledger.v1.Request
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_calltree_ledger_v1_state_proto_init() }
@@ -4392,13 +4008,7 @@ func file_calltree_ledger_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_ledger_v1_state_proto_rawDesc), len(file_calltree_ledger_v1_state_proto_rawDesc)),
 			NumEnums:      1,
-<<<<<<< main
 			NumMessages:   22,
-||||||| base
-			NumMessages:   19,
-=======
-			NumMessages:   20,
->>>>>>> theirs
 			NumExtensions: 0,
 			NumServices:   0,
 		},

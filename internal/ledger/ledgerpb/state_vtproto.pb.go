@@ -305,17 +305,6 @@ func (m *Clock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-<<<<<<< main
-	if len(m.Refused) > 0 {
-		for iNdEx := len(m.Refused) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Refused[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Refused)*8))
-		i--
-		dAtA[i] = 0x5a
-||||||| base
-=======
 	if m.Agenda != nil {
 		size, err := m.Agenda.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -327,7 +316,15 @@ func (m *Clock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
->>>>>>> theirs
+	}
+	if len(m.Refused) > 0 {
+		for iNdEx := len(m.Refused) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Refused[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Refused)*8))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.SetBackMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SetBackMs))
@@ -433,7 +430,18 @@ func (m *Charter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-<<<<<<< main
+	if m.HeldTimers != nil {
+		size, err := m.HeldTimers.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.RefusedFirst != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedFirst))
 		i--
@@ -489,20 +497,6 @@ func (m *Charter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x9a
 		}
-||||||| base
-=======
-	if m.HeldTimers != nil {
-		size, err := m.HeldTimers.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0x82
->>>>>>> theirs
 	}
 	if len(m.Sites) > 0 {
 		for iNdEx := len(m.Sites) - 1; iNdEx >= 0; iNdEx-- {
@@ -1352,7 +1346,29 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-<<<<<<< main
+	if len(m.Unasked) > 0 {
+		i -= len(m.Unasked)
+		copy(dAtA[i:], m.Unasked)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unasked)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd2
+	}
+	if len(m.Asks) > 0 {
+		for iNdEx := len(m.Asks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Asks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xca
+		}
+	}
 	if m.KeptByCut {
 		i--
 		if m.KeptByCut {
@@ -1371,42 +1387,6 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
-||||||| base
-=======
-	if m.UnjudgedHuge {
-		i--
-		if m.UnjudgedHuge {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xc0
-	}
-	if len(m.Unasked) > 0 {
-		i -= len(m.Unasked)
-		copy(dAtA[i:], m.Unasked)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unasked)))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xba
-	}
-	if len(m.Asks) > 0 {
-		for iNdEx := len(m.Asks) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Asks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x4
-			i--
-			dAtA[i] = 0xb2
-		}
 	}
 	if m.ToldGuess {
 		i--
@@ -1419,7 +1399,6 @@ func (m *Presence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xc0
->>>>>>> theirs
 	}
 	if m.UnjudgedCredit {
 		i--
@@ -1783,13 +1762,26 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-<<<<<<< main
 	if m.StartsByMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartsByMs))
 		i--
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xf8
+	}
+	if len(m.Orders) > 0 {
+		for iNdEx := len(m.Orders) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Orders[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.Due {
 		i--
@@ -1823,21 +1815,6 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0x90
-||||||| base
-=======
-	if len(m.Orders) > 0 {
-		for iNdEx := len(m.Orders) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Orders[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x4
-			i--
-			dAtA[i] = 0xb2
-		}
 	}
 	if m.Firing != nil {
 		size, err := m.Firing.MarshalToSizedBufferVT(dAtA[:i])
@@ -1850,16 +1827,6 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
-	}
-	if len(m.Args) > 0 {
-		i -= len(m.Args)
-		copy(dAtA[i:], m.Args)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Args)))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xca
->>>>>>> theirs
 	}
 	if len(m.Unjudged) > 0 {
 		for iNdEx := len(m.Unjudged) - 1; iNdEx >= 0; iNdEx-- {
@@ -3106,18 +3073,6 @@ func (m *Wait) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x8a
 	}
-	if m.Pace != nil {
-		size, err := m.Pace.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x82
-	}
 	if m.SinceMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceMs))
 		i--
@@ -3166,54 +3121,6 @@ func (m *Wait) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Key)))
 		i--
 		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *Pace) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *Pace) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Pace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.SpanMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpanMs))
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.Served != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Served))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.MovedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MovedMs))
-		i--
-		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -3636,15 +3543,12 @@ func (m *Clock) SizeVT() (n int) {
 	if m.SetBackMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SetBackMs))
 	}
-<<<<<<< main
 	if len(m.Refused) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Refused)*8)) + len(m.Refused)*8
-||||||| base
-=======
+	}
 	if m.Agenda != nil {
 		l = m.Agenda.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
->>>>>>> theirs
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3775,7 +3679,6 @@ func (m *Charter) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-<<<<<<< main
 	if len(m.SkippedVersions) > 0 {
 		for _, e := range m.SkippedVersions {
 			l = e.SizeVT()
@@ -3794,12 +3697,10 @@ func (m *Charter) SizeVT() (n int) {
 	}
 	if m.RefusedFirst != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefusedFirst))
-||||||| base
-=======
+	}
 	if m.HeldTimers != nil {
 		l = m.HeldTimers.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
->>>>>>> theirs
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4151,14 +4052,13 @@ func (m *Presence) SizeVT() (n int) {
 	if m.UnjudgedCredit {
 		n += 3
 	}
-<<<<<<< main
+	if m.ToldGuess {
+		n += 3
+	}
 	if m.RootCuts != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RootCuts))
 	}
 	if m.KeptByCut {
-||||||| base
-=======
-	if m.ToldGuess {
 		n += 3
 	}
 	if len(m.Asks) > 0 {
@@ -4170,10 +4070,6 @@ func (m *Presence) SizeVT() (n int) {
 	l = len(m.Unasked)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.UnjudgedHuge {
->>>>>>> theirs
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4248,7 +4144,10 @@ func (m *Attempt) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-<<<<<<< main
+	if m.Firing != nil {
+		l = m.Firing.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.OneByOne {
 		n += 3
 	}
@@ -4259,24 +4158,14 @@ func (m *Attempt) SizeVT() (n int) {
 	if m.Due {
 		n += 3
 	}
-	if m.StartsByMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartsByMs))
-||||||| base
-=======
-	l = len(m.Args)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Firing != nil {
-		l = m.Firing.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if len(m.Orders) > 0 {
 		for _, e := range m.Orders {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
->>>>>>> theirs
+	}
+	if m.StartsByMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartsByMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4733,10 +4622,6 @@ func (m *Wait) SizeVT() (n int) {
 	if m.SinceMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceMs))
 	}
-	if m.Pace != nil {
-		l = m.Pace.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	l = len(m.Forecast)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4747,25 +4632,6 @@ func (m *Wait) SizeVT() (n int) {
 	}
 	if m.Started != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Started))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *Pace) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.MovedMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MovedMs))
-	}
-	if m.Served != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Served))
-	}
-	if m.SpanMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpanMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5908,7 +5774,6 @@ func (m *Clock) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-<<<<<<< main
 		case 11:
 			if wireType == 1 {
 				var v uint64
@@ -5961,8 +5826,6 @@ func (m *Clock) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Refused", wireType)
 			}
-||||||| base
-=======
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Agenda", wireType)
@@ -5999,7 +5862,6 @@ func (m *Clock) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
->>>>>>> theirs
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6844,7 +6706,6 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-<<<<<<< main
 		case 67:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SkippedVersions", wireType)
@@ -7006,8 +6867,6 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-||||||| base
-=======
 		case 80:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeldTimers", wireType)
@@ -7044,7 +6903,6 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
->>>>>>> theirs
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9436,7 +9294,26 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnjudgedCredit = bool(v != 0)
-<<<<<<< main
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToldGuess", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ToldGuess = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RootCuts", wireType)
@@ -9476,29 +9353,7 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeptByCut = bool(v != 0)
-||||||| base
-=======
-		case 56:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ToldGuess", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ToldGuess = bool(v != 0)
-		case 70:
+		case 73:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Asks", wireType)
 			}
@@ -9532,7 +9387,7 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 71:
+		case 74:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Unasked", wireType)
 			}
@@ -9564,27 +9419,6 @@ func (m *Presence) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Unasked = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 72:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnjudgedHuge", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.UnjudgedHuge = bool(v != 0)
->>>>>>> theirs
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10141,7 +9975,42 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-<<<<<<< main
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Firing", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Firing == nil {
+				m.Firing = &wirepb.Firing{}
+			}
+			if err := m.Firing.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 66:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OneByOne", wireType)
@@ -10216,97 +10085,6 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Due = bool(v != 0)
-		case 79:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartsByMs", wireType)
-			}
-			m.StartsByMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StartsByMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-||||||| base
-=======
-		case 57:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Args", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Args = append(m.Args[:0], dAtA[iNdEx:postIndex]...)
-			if m.Args == nil {
-				m.Args = []byte{}
-			}
-			iNdEx = postIndex
-		case 60:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Firing", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Firing == nil {
-				m.Firing = &wirepb.Firing{}
-			}
-			if err := m.Firing.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Orders", wireType)
@@ -10341,7 +10119,25 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
->>>>>>> theirs
+		case 79:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartsByMs", wireType)
+			}
+			m.StartsByMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartsByMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13350,42 +13146,6 @@ func (m *Wait) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 16:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Pace", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Pace == nil {
-				m.Pace = &Pace{}
-			}
-			if err := m.Pace.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 17:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Forecast", wireType)
@@ -13469,114 +13229,6 @@ func (m *Wait) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Started |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *Pace) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Pace: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Pace: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MovedMs", wireType)
-			}
-			m.MovedMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MovedMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Served", wireType)
-			}
-			m.Served = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Served |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SpanMs", wireType)
-			}
-			m.SpanMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SpanMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -12,17 +12,9 @@ import (
 )
 
 // BeyondCutError refuses a header that its ledger has lost, if it was ever genuine.
-type BeyondCutError struct {
-	Cut, Header Header
-	// Rival says that the header follows a cut which is not in the ledger's history at all.
-	Rival bool
-}
+type BeyondCutError struct{ Cut, Header Header }
 
 func (e *BeyondCutError) Error() string {
-	if e.Rival {
-		return fmt.Sprintf("block %d of %s, in epoch %d, is beyond the cut: it follows a cut that has been superseded, "+
-			"and what blocks of that history said no longer stands", e.Header.Height, e.Header.Ledger, e.Header.Epoch)
-	}
 	return fmt.Sprintf("block %d of %s, in epoch %d, is beyond the cut: the ledger was recovered from its block %d of %s, "+
 		"and what later blocks of that history said no longer stands", e.Header.Height, e.Header.Ledger, e.Header.Epoch,
 		e.Cut.Height-1, time.UnixMilli(e.Cut.TimeMs).UTC().Format(time.RFC3339))
@@ -49,14 +41,8 @@ func Beyond(end, header Header) bool {
 		return false
 	case header.Epoch != end.Cut.KeptEpoch || header.Height >= end.Height:
 		return true
-<<<<<<< main
 	case header.Cut == nil && header.AfterCut() != nil && end.AfterCut() != nil && !bytes.Equal(header.AfterCut(), end.AfterCut()):
 		return true // It follows a rival of the cut that began the epoch.
-||||||| base
-=======
-	case header.Epoch == end.Epoch && header.Branch != end.Branch:
-		return true
->>>>>>> theirs
 	}
 	return end.Height-header.Height <= uint64(len(end.Cut.Uncertified)) && !certify.Covers(end.Header, header.Encoded)
 }

@@ -42,7 +42,7 @@ func Decode(encoded []byte) (Header, error) {
 // epoch had any such headers.
 func Check(handover, header Header, anchor []byte) error {
 	if Beyond(handover, header) {
-		return &BeyondCutError{Cut: handover, Header: header}
+		return &BeyondCutError{handover, header}
 	}
 	if header.Height > handover.Height {
 		return fmt.Errorf("block %d is signed by validators that retired at block %d, so %w",

@@ -34,7 +34,7 @@ func (p *Prover) Anchor(encoded []byte) ([]byte, error) {
 		return nil, err
 	}
 	if Beyond(handover, header) {
-		return nil, &BeyondCutError{Cut: handover, Header: header}
+		return nil, &BeyondCutError{handover, header}
 	}
 	index, depth, covered := place(handover, header.Height)
 	var path []byte

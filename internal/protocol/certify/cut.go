@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/rule"
@@ -107,28 +105,4 @@ func CutSigners(c CutChecker, set *wire.ValidatorSet, cut *wire.Certificate) ([]
 func Covers(cut *wire.Header, header []byte) bool {
 	digest := HeaderDigest(header)
 	return slices.ContainsFunc(cut.GetCut().GetUncertified(), func(listed []byte) bool { return bytes.Equal(listed, digest[:]) })
-}
-
-var branchField = (*wire.Header)(nil).ProtoReflect().Descriptor().Fields().ByName("branch").Number()
-
-// Fits reports whether a certificate would count if its signature were good: it names a quorum of the set, and is of the set's
-// branch. Two cuts that do not know of each other begin the same epoch with the same keys.
-func (c Claim) Fits() bool {
-	var branch uint64
-	for rest := c.Certificate.GetHeader(); len(rest) > 0; {
-		number, kind, size := protowire.ConsumeField(rest)
-		if size < 0 {
-			break
-		}
-		if number == branchField && kind == protowire.Fixed64Type {
-			branch, _ = protowire.ConsumeFixed64(rest[size-protowire.SizeFixed64():])
-		}
-		rest = rest[size:]
-	}
-	return branch == c.Set.GetBranch() && c.Set.IsQuorum(c.Certificate.GetSigners())
-}
-
-// Succeeds reports whether a cut follows or supersedes the one with a digest.
-func Succeeds(cut *wire.Cut, earlier []byte) bool {
-	return slices.ContainsFunc(cut.GetEarlier(), func(listed []byte) bool { return bytes.Equal(listed, earlier) })
 }

@@ -74,8 +74,9 @@ func (v *Verifier) Certificates(claims []Claim) []bool {
 	attestations := make([]attestation, 0, len(claims))
 	owners := make([]int, 0, len(claims))
 	for i, claim := range claims {
-		if c := claim.Certificate; claim.Fits() {
-			attestations = append(attestations, attestation{v.roster(claim.Set), HeaderDigest(c.Header), c.Signers, c.Signature})
+		c := claim.Certificate
+		if signers := c.GetSigners(); claim.Set.IsQuorum(signers) {
+			attestations = append(attestations, attestation{v.roster(claim.Set), HeaderDigest(c.Header), signers, c.Signature})
 			owners = append(owners, i)
 		}
 	}

@@ -31,14 +31,8 @@ var ErrNotACut = errors.New("it is not the file of a cut")
 // ErrEnough refuses a further signature, since every validator must start from the very same file.
 var ErrEnough = errors.New("the cut has all the signatures that it needs")
 
-<<<<<<< main
 // Supersede is the way out when rival cuts have been entered or accepted.
 const Supersede = "its operators must draft another cut, with `recover --supersede FILE` for each that it has not entered"
-||||||| base
-=======
-// Supersede says how a ledger goes on when two cuts do not know of each other.
-const Supersede = "The ledger's operators must draft one more cut, with `recover --supersede` for the one that it has not entered"
->>>>>>> theirs
 
 // Read checks only that a file holds a cut.
 func Read(path string) (*wire.Succession, error) {
@@ -213,13 +207,7 @@ func (d *Draft) Describe() string {
 	lines := []string{Summary(Certificate(d.File).Header, d.Header)}
 	if !d.Cut.Whole {
 		lines = append(lines, "Peers name the lost deals that they have applied, but none from before they switched to format 5, "+
-<<<<<<< main
 			"or older than their retention of ids. Only calls with a new UUIDv7 then run, until `propose reconciled`.")
-||||||| base
-			"or older than their retention of ids. Such a deal stays split unnamed, and may be paid twice if it is sent again.")
-=======
-			"or older than their retention of ids. Such a deal stays split unnamed, and members must then reconcile their ids.")
->>>>>>> theirs
 	}
 	for seat, v := range d.Next.Validators {
 		if d.Ending.Seat(v.NodeKey) != seat || !proto.Equal(v, d.Ending.Validators[seat]) {

@@ -134,7 +134,7 @@ func TestAGenesisMustFitThePortsOfItsFirstState(t *testing.T) {
 	same := func(*wire.LedgerGenesis) {}
 	review(core+order, same, "<nil>")
 	review(order, same, "must come after")
-	review(core, func(g *wire.LedgerGenesis) { g.Format = 0 }, "needs a ledger of format 5")
+	review(core, func(g *wire.LedgerGenesis) { g.Format = 0 }, "needs a ledger of format 7")
 	review(core, func(g *wire.LedgerGenesis) { g.Validators.Scheme = wire.Scheme_SCHEME_ED25519 }, "must be bls")
 	review(core, func(g *wire.LedgerGenesis) { g.Contracts = []*wire.ContractVersion{{Name: "core"}} }, "a contract of that name")
 	review(strings.Replace(core, "bank", "gone", 1), same, "is not a member")

@@ -25,7 +25,6 @@ var (
 	CutIsBehind    = define("cut_is_behind", "ledger %s is known here at epoch %s, so it must sign another cut, which ends that one")
 )
 
-<<<<<<< main
 // Unconfirmed refuses whoever would read a ledger, and has no seat.
 var Unconfirmed = define("unconfirmed", "ledger %s has been recovered, and is closed to all but its validators "+
 	"until their operators have enacted `propose reopen`")
@@ -37,19 +36,4 @@ var (
 		"the ledger's grants or held trees have changed since this was proposed: propose it again")
 	UnheardGuess = define("unheard_guess",
 		"a held tree may have been aborted by %s, which has not answered, so this must be a guess")
-||||||| base
-=======
-// LostUnderID is all that a root can say of a call whose id is that of a commit which it has lost.
-var LostUnderID = define("lost_under_id", "a call with this id committed and other ledgers have kept it, but ledger %s has "+
-	"lost it in a cut, and cannot tell whether it was this one; it will not run again, so look there before you agree it afresh")
-
-// What a ledger cannot tell after a cut that went back further than some ledger's records.
-var (
-	Unreconciled = define("unreconciled", "ledger %s has lost calls in a cut and cannot list them, so this id may have committed "+
-		"on other ledgers; it will not run until %s has looked there, and has said what it found with `calltree reconcile`")
-	MaybeSplit = define("maybe_split", "the call committed, but ledger %s has lost blocks of that time in a cut, and with them "+
-		"any part that it had; look for that part there")
-	BadReconciliation = define("bad_reconciliation", "a reconciliation has only cut, which must be %s, committed, which is a list "+
-		"of ids, and more")
->>>>>>> theirs
 )

@@ -3,7 +3,7 @@ package reason
 // Causes about the keys of a member's staff and programs.
 var (
 	DelegateUnknown = define("delegate_unknown", "the key of %s/%s is revoked, expired, suspended or not yet added on ledger %s")
-	NoDelegates     = define("no_delegates", "ledger %s is not known to be in format 5, so only members' own keys can sign for it")
+	NoDelegates     = define("no_delegates", "ledger %s is not known to be in format 7, so only members' own keys can sign for it")
 	DelegateEnded   = define("delegate_ended", "the key is no longer a delegate of %s")
 	OutOfScope      = define("out_of_scope", "the key of %s/%s does not cover %s")
 	DelegateRevoked = define("delegate_revoked", "%s has revoked that key, and cannot add it again: make a new one")

@@ -18,6 +18,3 @@ var (
 	BadRawIDPrefixes = define("bad_raw_id_prefixes",
 		"raw ids can be under %s prefixes at most, each no longer than a key of %s bytes")
 )
-
-// Outdated reports whether a cause says that a call binds another version of its contract than the active one.
-func (c Cause) Outdated() bool { return c == OtherVersion || c == UpgradedSince || c == NoVersion }

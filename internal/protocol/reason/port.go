@@ -8,7 +8,7 @@ var (
 	PortClosed      = define("port_closed", "governance has closed port %s")
 	PortStopped     = define("port_stopped", "port %s takes no deals until its audit reconciles")
 	PortLeftOut     = define("port_left_out", "port %s does not vouch for this asset, which is retired or cannot be audited")
-	PortNeedsFormat = define("port_needs_format", "port %s can be used only if every ledger on the way from the root has format 5")
+	PortNeedsFormat = define("port_needs_format", "port %s can be used only if every ledger on the way from the root has format 7")
 	PortFull        = define("port_full", "port %s has as many orders as it can carry")
 	PortBusy        = define("port_busy", "the outside system behind port %s cannot grant this now")
 )

@@ -2,7 +2,7 @@ package reason
 
 // Why a timer could not be set or removed.
 var (
-	NoTimers      = define("no_timers", "timers need ledger %s to be in format 5")
+	NoTimers      = define("no_timers", "timers need ledger %s to be in format 7")
 	BadTimerName  = define("bad_timer_name", "a timer's name must be 1 to %s bytes of UTF-8 text")
 	BadTimerTime  = define("bad_timer_time", "the time of the timer %s is not between the years 1970 and 9999")
 	TimerTooLarge = define("timer_too_large", "the timer %s may have at most %s bytes of arguments and %s parties")

@@ -7,7 +7,6 @@ import "strings"
 const DiskFilling = "its disk is filling, and it will refuse new calls in the end: " +
 	"add space, or choose a retention with archive_mib"
 
-<<<<<<< main
 // These warnings make a ledger unhealthy even if only one validator or observer gives them, since only a shipper can know.
 const (
 	BackupExposed = "its storage has a backup of this ledger that is plain, or that a retired backup_key opens. " +
@@ -21,13 +20,12 @@ const (
 // IsGrave reports whether a warning is one of those.
 func IsGrave(warning string) bool {
 	return warning == BackupExposed || warning == BackupVersionsExposed || warning == BackupVersionsUnknown
-||||||| base
-=======
+}
+
 // LateTimers begins the warnings about contracts' timers. They hold up nothing either.
 const LateTimers = "timers are late: "
 
 // IsProblem reports whether a warning is of neither kind.
 func IsProblem(warning string) bool {
 	return warning != DiskFilling && !strings.HasPrefix(warning, LateTimers)
->>>>>>> theirs
 }

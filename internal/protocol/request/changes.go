@@ -114,16 +114,9 @@ func checkChanges(proposal *wire.Proposal) error {
 		switch size := len(part.GetActivation().GetSource()); {
 		case size > limits.SourceBytes:
 			return fmt.Errorf("the contract's source has %d bytes, and the limit is %d", size, limits.SourceBytes)
-<<<<<<< main
 		case joined && !Joinable(part) && !reopens(proposal):
-			return errors.New("a settlement, a fence, a cut, a reopening, or a change of scheme or format needs a proposal to itself")
-||||||| base
-		case joined && !Joinable(part):
-			return errors.New("a settlement, a fence, a cut, or a change of scheme or format needs a proposal to itself")
-=======
-		case joined && !Joinable(part):
-			return errors.New("a settlement, a fence, a cut, or a change of scheme, format, port or timers needs a proposal to itself")
->>>>>>> theirs
+			return errors.New("a settlement, a fence, a cut, a reopening, or a change of scheme, format, port or timers " +
+				"needs a proposal to itself")
 		case joined && part.SizeVT() != (&wire.Proposal{Change: part.Change}).SizeVT():
 			return errors.New("a part of the proposal has something besides its change")
 		case seen[Subject(part)]:

@@ -19,16 +19,8 @@ func InHistory(leaf *wire.Leaf, member string, everyone bool) bool {
 
 // HistoryOf returns the members in whose history a leaf belongs.
 func HistoryOf(leaf *wire.Leaf) []string {
-<<<<<<< main
 	if outcome := leaf.GetOutcome(); outcome != nil && !outcome.Repeated && !ForOtherCut(outcome) {
-		return outcome.Signers
-||||||| base
-	if outcome := leaf.GetOutcome(); outcome != nil && !outcome.Repeated {
-		return outcome.Signers
-=======
-	if outcome := leaf.GetOutcome(); outcome != nil && !outcome.Repeated {
 		return Audience(outcome)
->>>>>>> theirs
 	}
 	if ForParties(leaf) {
 		return leaf.GetEvent().Parties

@@ -3,7 +3,6 @@ package request
 import (
 	"slices"
 
-	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/wire"
 )
 
@@ -17,12 +16,4 @@ const (
 func IsMarks(span *wire.Span) bool {
 	modes := []string{UnjudgedDebit, UnjudgedCredit, UnjudgedPort, OutsideHold, wire.ActedBy}
 	return len(span.GetHolds()) > 0 && slices.Contains(modes, span.Holds[0].Mode)
-}
-
-// ReadUnjudged is for a reader that shows what a dry run has not judged. It turns the refusal that stands for an unjudged debit
-// or port into a rehearsal. Another ledger could give a real refusal the same cause, but not a result.
-func ReadUnjudged(outcome *wire.Outcome) {
-	if outcome.GetFault().GetCause() == string(reason.NotJudged) && len(outcome.Result) > 0 {
-		outcome.Status, outcome.Fault = wire.Status_STATUS_REHEARSED, nil
-	}
 }

@@ -87,8 +87,6 @@ const (
 
 // The rules of format 5.
 
-const OpenSlots Rule = 5 // distant validators vote in several slots at once, and anticipate several blocks
-
 const Cuts Rule = 5 // a ledger keeps records of its commits, and can go on by a cut or accept a peer's
 
 const SettlementsChecked Rule = 5 // a settlement carries other ledgers' statements, and a settled commit keeps its id
@@ -102,25 +100,11 @@ const FieldsOfFormat5 Rule = 5 // messages are read with the fields that format 
 
 const OpenProposals Rule = 5 // a proposal may have many changes, and stays open until it expires or its subjects change
 
-const PlacedLeaders Rule = 5 // leaders are chosen by distance, and hand the lead over themselves
-const Handicaps Rule = 5     // seats tell each other how long they would hold blocks up, and one that limps does not lead
-
-const PeersGreeted Rule = 5 // an idle ledger measures the round trip to each peer before any tree needs it
-
-const Delegates Rule = 5  // a member gives keys to its staff and programs, and a tree names those that signed it
-const ChangeLogs Rule = 5 // a block certifies what its deals wrote, and a root keeps a call's arguments for that
-
 const Sites Rule = 5 // a ledger keeps its validators' sites
 
 const MembersStored Rule = 5 // members are keys of the store, so that a checkpoint writes only those that have changed
 
 const AgesLent Rule = 5 // a tree that waits for funds lends its age to those that it waits for
-
-const NumberedLogs Rule = 5 // a contract can append to a log, whose keys only the ledger writes
-
-const Forecasts Rule = 5 // a reader behind a waiting writer goes on with what that will write, and votes once it has the lock
-
-const LinesPaced Rule = 5 // a tree is refused at once if the line for a lock is too long for the time that it has
 
 const BranchesTakeTurns Rule = 5 // parallel branches that compete for a balance take turns at it in a retry
 
@@ -132,29 +116,8 @@ const RejectionsKept Rule = 5 // the withdrawal of a rejected call keeps that re
 // Farewells lets a validator leave its last votes beside its key. An earlier binary would vote again without withdrawing them.
 const Farewells Rule = 5
 
-<<<<<<< main
 // FieldsOfFormat6 has messages read with the fields that format 6 added. Its other rules are in the files beside this one.
 const FieldsOfFormat6 Rule = 6
 
 // FieldsOfFormat7 has messages read with the fields that format 7 added. Its other rules are in the files beside this one.
 const FieldsOfFormat7 Rule = 7
-||||||| base
-=======
-const CopiedChanges Rule = 5 // a validator that has been away may ask for only what later checkpoints have changed
-
-const ToldShedding Rule = 5 // a validator tells the others while it sheds load
-
-const AnticipatedShares Rule = 5 // a validator sends its own ledger the share of a block that is not final yet
-
-const IndependentInputs Rule = 5 // each input has its own random numbers, and each of a block's calls its own age
-
-const PackedBatches Rule = 5 // batches travel compressed from one ledger to another
-
-const TighterBlocks Rule = 5 // a leader compresses its blocks with an encoder that finds more, and they expand as before
-
-const Ports Rule = 5             // outside systems take part in trees through ports
-const OutdatedIsRefused Rule = 5 // a call for another version of its contract keeps its id, and an inbox says that it is outdated
-const Timers Rule = 5            // a contract can have the ledger start a tree at some time, under the contract's own name
-
-const ScriptReckoning Rule = 5 // Starlark has functions for dates, sums, padding and rounding
->>>>>>> theirs

@@ -106,7 +106,7 @@ type Pulse struct {
 	Contention *uint32 `protobuf:"varint,4,opt,name=contention,proto3,oneof" json:"contention,omitempty"`
 	// The sender leads, and its next proposal has an input of this many bytes, which its links may be slow to carry.
 	Large uint32 `protobuf:"varint,5,opt,name=large,proto3" json:"large,omitempty"`
-	// How long the sender would hold each block up if it led. It is sent from format 5 on.
+	// How long the sender would hold each block up if it led. It is sent from format 7 on.
 	HandicapMs *uint32 `protobuf:"varint,20,opt,name=handicap_ms,json=handicapMs,proto3,oneof" json:"handicap_ms,omitempty"`
 	// The sender has just refused calls because the ledger is overloaded.
 	Sheds         bool `protobuf:"varint,21,opt,name=sheds,proto3" json:"sheds,omitempty"`
@@ -417,18 +417,12 @@ type Transfer struct {
 	//	*Transfer_Vouch
 	//	*Transfer_Fetch
 	//	*Transfer_Part
-<<<<<<< main
 	//	*Transfer_Stale
-	Step          isTransfer_Step `protobuf_oneof:"step"`
-||||||| base
-	Step          isTransfer_Step `protobuf_oneof:"step"`
-=======
 	Step isTransfer_Step `protobuf_oneof:"step"`
-	// With list or pin, from format 5: the asker wants only the changes since the checkpoint whose `saved` has this SHA-256.
+	// With list or pin, from format 7: the asker wants only the changes since the checkpoint whose `saved` has this SHA-256.
 	Since []byte `protobuf:"bytes,16,opt,name=since,proto3" json:"since,omitempty"`
 	// With list and since: the last block that the asker has.
 	Reached       uint64 `protobuf:"varint,17,opt,name=reached,proto3" json:"reached,omitempty"`
->>>>>>> theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,7 +518,6 @@ func (x *Transfer) GetPart() *Part {
 	return nil
 }
 
-<<<<<<< main
 func (x *Transfer) GetStale() *Stale {
 	if x != nil {
 		if x, ok := x.Step.(*Transfer_Stale); ok {
@@ -532,8 +525,8 @@ func (x *Transfer) GetStale() *Stale {
 		}
 	}
 	return nil
-||||||| base
-=======
+}
+
 func (x *Transfer) GetSince() []byte {
 	if x != nil {
 		return x.Since
@@ -546,7 +539,6 @@ func (x *Transfer) GetReached() uint64 {
 		return x.Reached
 	}
 	return 0
->>>>>>> theirs
 }
 
 type isTransfer_Step interface {
@@ -855,7 +847,7 @@ type Tables struct {
 
 func (x *Tables) Reset() {
 	*x = Tables{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[8]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +859,7 @@ func (x *Tables) String() string {
 func (*Tables) ProtoMessage() {}
 
 func (x *Tables) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[8]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +872,7 @@ func (x *Tables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tables.ProtoReflect.Descriptor instead.
 func (*Tables) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tables) GetSizes() []int64 {
@@ -901,7 +893,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[9]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +905,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[9]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +918,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Part) GetHeight() uint64 {
@@ -964,7 +956,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[10]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +968,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[10]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +981,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Checkpoint) GetConsortium() []byte {
@@ -1038,7 +1030,7 @@ type Archived struct {
 
 func (x *Archived) Reset() {
 	*x = Archived{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[11]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1042,7 @@ func (x *Archived) String() string {
 func (*Archived) ProtoMessage() {}
 
 func (x *Archived) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[11]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1055,7 @@ func (x *Archived) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archived.ProtoReflect.Descriptor instead.
 func (*Archived) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Archived) GetHeight() uint64 {
@@ -1136,7 +1128,7 @@ type Past struct {
 
 func (x *Past) Reset() {
 	*x = Past{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[12]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1140,7 @@ func (x *Past) String() string {
 func (*Past) ProtoMessage() {}
 
 func (x *Past) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[12]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1153,7 @@ func (x *Past) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Past.ProtoReflect.Descriptor instead.
 func (*Past) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Past) GetBefore() uint64 {
@@ -1231,7 +1223,7 @@ type BackupReport struct {
 
 func (x *BackupReport) Reset() {
 	*x = BackupReport{}
-	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1235,7 @@ func (x *BackupReport) String() string {
 func (*BackupReport) ProtoMessage() {}
 
 func (x *BackupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
+	mi := &file_calltree_node_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1248,7 @@ func (x *BackupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupReport.ProtoReflect.Descriptor instead.
 func (*BackupReport) Descriptor() ([]byte, []int) {
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BackupReport) GetReadable() bool {
@@ -1308,13 +1300,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-<<<<<<< main
-	mi := &file_calltree_node_v1_node_proto_msgTypes[14]
-||||||| base
-	mi := &file_calltree_node_v1_node_proto_msgTypes[12]
-=======
-	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
->>>>>>> theirs
+	mi := &file_calltree_node_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,13 +1312,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-<<<<<<< main
-	mi := &file_calltree_node_v1_node_proto_msgTypes[14]
-||||||| base
-	mi := &file_calltree_node_v1_node_proto_msgTypes[12]
-=======
-	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
->>>>>>> theirs
+	mi := &file_calltree_node_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,13 +1325,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-<<<<<<< main
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{14}
-||||||| base
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{12}
-=======
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{13}
->>>>>>> theirs
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Run) GetBlocks() []*Archived {
@@ -1392,13 +1366,7 @@ type Retirement struct {
 
 func (x *Retirement) Reset() {
 	*x = Retirement{}
-<<<<<<< main
-	mi := &file_calltree_node_v1_node_proto_msgTypes[15]
-||||||| base
-	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
-=======
-	mi := &file_calltree_node_v1_node_proto_msgTypes[14]
->>>>>>> theirs
+	mi := &file_calltree_node_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,13 +1378,7 @@ func (x *Retirement) String() string {
 func (*Retirement) ProtoMessage() {}
 
 func (x *Retirement) ProtoReflect() protoreflect.Message {
-<<<<<<< main
-	mi := &file_calltree_node_v1_node_proto_msgTypes[15]
-||||||| base
-	mi := &file_calltree_node_v1_node_proto_msgTypes[13]
-=======
-	mi := &file_calltree_node_v1_node_proto_msgTypes[14]
->>>>>>> theirs
+	mi := &file_calltree_node_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,13 +1391,7 @@ func (x *Retirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
 func (*Retirement) Descriptor() ([]byte, []int) {
-<<<<<<< main
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{15}
-||||||| base
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{13}
-=======
-	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{14}
->>>>>>> theirs
+	return file_calltree_node_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Retirement) GetValidators() *wire.ValidatorSet {
@@ -1514,36 +1470,22 @@ const file_calltree_node_v1_node_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12:\n" +
 	"\vcertificate\x18\x04 \x01(\v2\x18.calltree.v1.CertificateR\vcertificate\x12\x12\n" +
-<<<<<<< main
-	"\x04gone\x18\x05 \x01(\bR\x04gone\"\xaa\x02\n" +
-||||||| base
-	"\x04gone\x18\x05 \x01(\bR\x04gone\"\xf9\x01\n" +
-=======
 	"\x04gone\x18\x05 \x01(\bR\x04gone\x12 \n" +
-	"\vanticipated\x18\x10 \x01(\bR\vanticipated\"\xa9\x02\n" +
->>>>>>> theirs
+	"\vanticipated\x18\x10 \x01(\bR\vanticipated\"\xda\x02\n" +
 	"\bTransfer\x12\x14\n" +
 	"\x04list\x18\x01 \x01(\bH\x00R\x04list\x12,\n" +
 	"\x04held\x18\x02 \x01(\v2\x16.calltree.node.v1.HeldH\x00R\x04held\x12\x12\n" +
 	"\x03pin\x18\x03 \x01(\x04H\x00R\x03pin\x12/\n" +
 	"\x05vouch\x18\x04 \x01(\v2\x17.calltree.node.v1.VouchH\x00R\x05vouch\x12.\n" +
 	"\x05fetch\x18\x05 \x01(\v2\x16.calltree.node.v1.PartH\x00R\x05fetch\x12,\n" +
-<<<<<<< main
 	"\x04part\x18\x06 \x01(\v2\x16.calltree.node.v1.PartH\x00R\x04part\x12/\n" +
-	"\x05stale\x18\a \x01(\v2\x17.calltree.node.v1.StaleH\x00R\x05staleB\x06\n" +
+	"\x05stale\x18\a \x01(\v2\x17.calltree.node.v1.StaleH\x00R\x05stale\x12\x14\n" +
+	"\x05since\x18\x10 \x01(\fR\x05since\x12\x18\n" +
+	"\areached\x18\x11 \x01(\x04R\areachedB\x06\n" +
 	"\x04step\"A\n" +
 	"\x05Stale\x12\x1a\n" +
 	"\bmustered\x18\x01 \x01(\bR\bmustered\x12\x1c\n" +
-	"\tunstamped\x18\x02 \x01(\x04R\tunstamped\" \n" +
-||||||| base
-	"\x04part\x18\x06 \x01(\v2\x16.calltree.node.v1.PartH\x00R\x04partB\x06\n" +
-	"\x04step\" \n" +
-=======
-	"\x04part\x18\x06 \x01(\v2\x16.calltree.node.v1.PartH\x00R\x04part\x12\x14\n" +
-	"\x05since\x18\x10 \x01(\fR\x05since\x12\x18\n" +
-	"\areached\x18\x11 \x01(\x04R\areachedB\x06\n" +
-	"\x04step\"E\n" +
->>>>>>> theirs
+	"\tunstamped\x18\x02 \x01(\x04R\tunstamped\"E\n" +
 	"\x04Held\x12\x18\n" +
 	"\aheights\x18\x01 \x03(\x04R\aheights\x12#\n" +
 	"\rchanged_bytes\x18\x10 \x01(\x04R\fchangedBytes\"A\n" +
@@ -1619,129 +1561,53 @@ func file_calltree_node_v1_node_proto_rawDescGZIP() []byte {
 	return file_calltree_node_v1_node_proto_rawDescData
 }
 
-<<<<<<< main
-var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
-||||||| base
-var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
-=======
-var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
->>>>>>> theirs
+var file_calltree_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_calltree_node_v1_node_proto_goTypes = []any{
 	(*Offer)(nil),             // 0: calltree.node.v1.Offer
 	(*Pulse)(nil),             // 1: calltree.node.v1.Pulse
 	(*Notice)(nil),            // 2: calltree.node.v1.Notice
 	(*Share)(nil),             // 3: calltree.node.v1.Share
 	(*Transfer)(nil),          // 4: calltree.node.v1.Transfer
-<<<<<<< main
 	(*Stale)(nil),             // 5: calltree.node.v1.Stale
 	(*Held)(nil),              // 6: calltree.node.v1.Held
 	(*Vouch)(nil),             // 7: calltree.node.v1.Vouch
 	(*Manifest)(nil),          // 8: calltree.node.v1.Manifest
-	(*Part)(nil),              // 9: calltree.node.v1.Part
-	(*Checkpoint)(nil),        // 10: calltree.node.v1.Checkpoint
-	(*Archived)(nil),          // 11: calltree.node.v1.Archived
-	(*Past)(nil),              // 12: calltree.node.v1.Past
-	(*BackupReport)(nil),      // 13: calltree.node.v1.BackupReport
-	(*Run)(nil),               // 14: calltree.node.v1.Run
-	(*Retirement)(nil),        // 15: calltree.node.v1.Retirement
-	(*wire.Reading)(nil),      // 16: calltree.v1.Reading
-	(*wire.Certificate)(nil),  // 17: calltree.v1.Certificate
-	(*wire.ValidatorSet)(nil), // 18: calltree.v1.ValidatorSet
-||||||| base
-	(*Held)(nil),              // 5: calltree.node.v1.Held
-	(*Vouch)(nil),             // 6: calltree.node.v1.Vouch
-	(*Manifest)(nil),          // 7: calltree.node.v1.Manifest
-	(*Part)(nil),              // 8: calltree.node.v1.Part
-	(*Checkpoint)(nil),        // 9: calltree.node.v1.Checkpoint
-	(*Archived)(nil),          // 10: calltree.node.v1.Archived
-	(*Past)(nil),              // 11: calltree.node.v1.Past
-	(*Run)(nil),               // 12: calltree.node.v1.Run
-	(*Retirement)(nil),        // 13: calltree.node.v1.Retirement
-	(*wire.Reading)(nil),      // 14: calltree.v1.Reading
-	(*wire.Certificate)(nil),  // 15: calltree.v1.Certificate
-	(*wire.ValidatorSet)(nil), // 16: calltree.v1.ValidatorSet
-=======
-	(*Held)(nil),              // 5: calltree.node.v1.Held
-	(*Vouch)(nil),             // 6: calltree.node.v1.Vouch
-	(*Manifest)(nil),          // 7: calltree.node.v1.Manifest
-	(*Tables)(nil),            // 8: calltree.node.v1.Tables
-	(*Part)(nil),              // 9: calltree.node.v1.Part
-	(*Checkpoint)(nil),        // 10: calltree.node.v1.Checkpoint
-	(*Archived)(nil),          // 11: calltree.node.v1.Archived
-	(*Past)(nil),              // 12: calltree.node.v1.Past
-	(*Run)(nil),               // 13: calltree.node.v1.Run
-	(*Retirement)(nil),        // 14: calltree.node.v1.Retirement
-	(*wire.Reading)(nil),      // 15: calltree.v1.Reading
-	(*wire.Certificate)(nil),  // 16: calltree.v1.Certificate
-	(*wire.ValidatorSet)(nil), // 17: calltree.v1.ValidatorSet
->>>>>>> theirs
+	(*Tables)(nil),            // 9: calltree.node.v1.Tables
+	(*Part)(nil),              // 10: calltree.node.v1.Part
+	(*Checkpoint)(nil),        // 11: calltree.node.v1.Checkpoint
+	(*Archived)(nil),          // 12: calltree.node.v1.Archived
+	(*Past)(nil),              // 13: calltree.node.v1.Past
+	(*BackupReport)(nil),      // 14: calltree.node.v1.BackupReport
+	(*Run)(nil),               // 15: calltree.node.v1.Run
+	(*Retirement)(nil),        // 16: calltree.node.v1.Retirement
+	(*wire.Reading)(nil),      // 17: calltree.v1.Reading
+	(*wire.Certificate)(nil),  // 18: calltree.v1.Certificate
+	(*wire.ValidatorSet)(nil), // 19: calltree.v1.ValidatorSet
 }
 var file_calltree_node_v1_node_proto_depIdxs = []int32{
-<<<<<<< main
-	16, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
-||||||| base
-	14, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
-=======
-	15, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
->>>>>>> theirs
+	17, // 0: calltree.node.v1.Pulse.reading:type_name -> calltree.v1.Reading
 	3,  // 1: calltree.node.v1.Notice.shares:type_name -> calltree.node.v1.Share
-<<<<<<< main
-	16, // 2: calltree.node.v1.Notice.reading:type_name -> calltree.v1.Reading
-	17, // 3: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
+	17, // 2: calltree.node.v1.Notice.reading:type_name -> calltree.v1.Reading
+	18, // 3: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
 	6,  // 4: calltree.node.v1.Transfer.held:type_name -> calltree.node.v1.Held
 	7,  // 5: calltree.node.v1.Transfer.vouch:type_name -> calltree.node.v1.Vouch
-	9,  // 6: calltree.node.v1.Transfer.fetch:type_name -> calltree.node.v1.Part
-	9,  // 7: calltree.node.v1.Transfer.part:type_name -> calltree.node.v1.Part
+	10, // 6: calltree.node.v1.Transfer.fetch:type_name -> calltree.node.v1.Part
+	10, // 7: calltree.node.v1.Transfer.part:type_name -> calltree.node.v1.Part
 	5,  // 8: calltree.node.v1.Transfer.stale:type_name -> calltree.node.v1.Stale
-	17, // 9: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
-	14, // 10: calltree.node.v1.Past.run:type_name -> calltree.node.v1.Run
-	17, // 11: calltree.node.v1.Past.handovers:type_name -> calltree.v1.Certificate
-	13, // 12: calltree.node.v1.Past.backup:type_name -> calltree.node.v1.BackupReport
-	17, // 13: calltree.node.v1.Past.shown:type_name -> calltree.v1.Certificate
-	17, // 14: calltree.node.v1.BackupReport.last:type_name -> calltree.v1.Certificate
-	11, // 15: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
-	18, // 16: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
-||||||| base
-	14, // 2: calltree.node.v1.Notice.reading:type_name -> calltree.v1.Reading
-	15, // 3: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
-	5,  // 4: calltree.node.v1.Transfer.held:type_name -> calltree.node.v1.Held
-	6,  // 5: calltree.node.v1.Transfer.vouch:type_name -> calltree.node.v1.Vouch
-	8,  // 6: calltree.node.v1.Transfer.fetch:type_name -> calltree.node.v1.Part
-	8,  // 7: calltree.node.v1.Transfer.part:type_name -> calltree.node.v1.Part
-	15, // 8: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
-	12, // 9: calltree.node.v1.Past.run:type_name -> calltree.node.v1.Run
-	15, // 10: calltree.node.v1.Past.handovers:type_name -> calltree.v1.Certificate
-	10, // 11: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
-	16, // 12: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
-=======
-	15, // 2: calltree.node.v1.Notice.reading:type_name -> calltree.v1.Reading
-	16, // 3: calltree.node.v1.Share.certificate:type_name -> calltree.v1.Certificate
-	5,  // 4: calltree.node.v1.Transfer.held:type_name -> calltree.node.v1.Held
-	6,  // 5: calltree.node.v1.Transfer.vouch:type_name -> calltree.node.v1.Vouch
-	9,  // 6: calltree.node.v1.Transfer.fetch:type_name -> calltree.node.v1.Part
-	9,  // 7: calltree.node.v1.Transfer.part:type_name -> calltree.node.v1.Part
-	8,  // 8: calltree.node.v1.Manifest.steps:type_name -> calltree.node.v1.Tables
-	16, // 9: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
-	13, // 10: calltree.node.v1.Past.run:type_name -> calltree.node.v1.Run
-	16, // 11: calltree.node.v1.Past.handovers:type_name -> calltree.v1.Certificate
-	11, // 12: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
-	17, // 13: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
->>>>>>> theirs
+	9,  // 9: calltree.node.v1.Manifest.steps:type_name -> calltree.node.v1.Tables
+	18, // 10: calltree.node.v1.Archived.certificate:type_name -> calltree.v1.Certificate
+	15, // 11: calltree.node.v1.Past.run:type_name -> calltree.node.v1.Run
+	18, // 12: calltree.node.v1.Past.handovers:type_name -> calltree.v1.Certificate
+	14, // 13: calltree.node.v1.Past.backup:type_name -> calltree.node.v1.BackupReport
+	18, // 14: calltree.node.v1.Past.shown:type_name -> calltree.v1.Certificate
+	18, // 15: calltree.node.v1.BackupReport.last:type_name -> calltree.v1.Certificate
+	12, // 16: calltree.node.v1.Run.blocks:type_name -> calltree.node.v1.Archived
+	19, // 17: calltree.node.v1.Retirement.validators:type_name -> calltree.v1.ValidatorSet
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_calltree_node_v1_node_proto_init() }
@@ -1765,13 +1631,7 @@ func file_calltree_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_node_v1_node_proto_rawDesc), len(file_calltree_node_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-<<<<<<< main
-			NumMessages:   16,
-||||||| base
-			NumMessages:   14,
-=======
-			NumMessages:   15,
->>>>>>> theirs
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -398,7 +398,7 @@ type Message struct {
 	Welcomed uint64 `protobuf:"varint,18,opt,name=welcomed,proto3" json:"welcomed,omitempty"`
 	// About how long a sync of the sender's log takes, or 0 if that is short.
 	SyncMs uint32 `protobuf:"varint,19,opt,name=sync_ms,json=syncMs,proto3" json:"sync_ms,omitempty"`
-	// These two are sent from format 5 on, where they take the place of the welcomes.
+	// These two are sent from format 7 on, where they take the place of the welcomes.
 	Survey        *Survey   `protobuf:"bytes,24,opt,name=survey,proto3" json:"survey,omitempty"`
 	Transfer      *Transfer `protobuf:"bytes,25,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -22,12 +22,7 @@ const label = "BLS12-381 PRIVATE KEY"
 // Key is a BLS12-381 private key, with signatures in G1 and the public key in G2.
 type Key struct {
 	secret *blst.SecretKey
-<<<<<<< main
 	// public is kept, since deriving it costs more than a signature.
-||||||| base
-=======
-	// public is compressed. Working it out costs more than a signature.
->>>>>>> theirs
 	public []byte
 }
 
@@ -67,19 +62,6 @@ func (k *Key) Write(path string) error {
 
 // Public returns the compressed public key, as a []byte.
 func (k *Key) Public() crypto.PublicKey {
-<<<<<<< main
-||||||| base
-	return k.compressed()
-}
-
-func (k *Key) compressed() []byte {
-	return new(blst.P2Affine).From(k.secret).Compress()
-=======
-	return k.compressed()
-}
-
-func (k *Key) compressed() []byte {
->>>>>>> theirs
 	return bytes.Clone(k.public)
 }
 

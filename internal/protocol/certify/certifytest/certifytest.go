@@ -89,7 +89,6 @@ func (c *Committee) Certify(header []byte, seats ...int) *wire.Certificate {
 // Seal fills in a header's version, consortium, ledger and epoch, and certifies it.
 func (c *Committee) Seal(consortium []byte, header *wire.Header) *wire.Certificate {
 	header.Version, header.Consortium, header.Ledger, header.Epoch = limits.Version, consortium, c.Set.Ledger, c.Set.Epoch
-	header.Branch = c.Set.Branch
 	return c.Certify(must(proto.Marshal(header)))
 }
 

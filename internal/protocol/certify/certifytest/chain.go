@@ -62,14 +62,9 @@ func (c *Chain) certify(header *wire.Header) *wire.Certificate {
 	committee := c.Committees[len(c.Committees)-1]
 	header.Version, header.Consortium, header.Height = c.Version, c.consortium, uint64(len(c.Certificates))+1
 	header.Ledger, header.Epoch, header.Cuts = committee.Set.Ledger, committee.Set.Epoch, c.cuts
-<<<<<<< main
 	if c.afterCut != nil {
 		header.StateDigest = append(make([]byte, sha256.Size), c.afterCut...)
 	}
-||||||| base
-=======
-	header.Branch = committee.Set.Branch
->>>>>>> theirs
 	certificate := committee.Certify(must(proto.Marshal(header)))
 	c.Certificates = append(c.Certificates, certificate)
 	return certificate

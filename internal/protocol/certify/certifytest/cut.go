@@ -26,22 +26,16 @@ func (c *Chain) Cut(kept uint64, terms *wire.Cut, next *Committee) (*Chain, *wir
 	var blocks uint64
 	var last anchor.Header
 	for _, certificate := range c.Certificates[:kept] {
-		last = must(anchor.Decode(certificate.Header))
-		if last.Next != nil {
+		if last = must(anchor.Decode(certificate.Header)); last.Next != nil {
 			peaks, blocks, terms.KeptEpoch = nil, 0, last.Next.Epoch
 		} else {
 			peaks, blocks = peaks.Add(certificate.Header), blocks+1
 		}
 	}
 	terms.Number = after.cuts
-	for _, handover := range c.Handovers[:epoch] {
-		if digest := certify.CutDigest(handover.Header); must(anchor.Decode(handover.Header)).Cut != nil {
-			terms.Earlier = append(terms.Earlier, digest[:])
-		}
-	}
 	header := &wire.Header{
 		Version: c.Version, Consortium: c.consortium, Ledger: next.Set.Ledger, Epoch: epoch, Height: kept + 1, TimeMs: last.GetTimeMs(),
-		Next: next.Set, Earlier: peaks.Commitment(blocks), Cut: terms, Branch: c.Committees[epoch].Set.Branch,
+		Next: next.Set, Earlier: peaks.Commitment(blocks), Cut: terms,
 	}
 	if after.NamesCuts = c.NamesCuts; c.NamesCuts {
 		header.StateDigest = append(make([]byte, 2*sha256.Size), byte(rule.CutsNamed))

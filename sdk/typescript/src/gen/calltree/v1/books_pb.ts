@@ -176,7 +176,7 @@ export type ListQuery = Message<"calltree.v1.ListQuery"> & {
   limit: number;
 
   /**
-   * From format 5: the entries are to say which of them are balances.
+   * From format 7: the entries are to say which of them are balances.
    *
    * @generated from field: bool kinds = 16;
    */

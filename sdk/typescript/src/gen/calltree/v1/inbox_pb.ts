@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/inbox.proto.
  */
 export const file_calltree_v1_inbox: GenFile = /*@__PURE__*/
-  fileDesc("ChdjYWxsdHJlZS92MS9pbmJveC5wcm90bxILY2FsbHRyZWUudjEikgEKCkluYm94UXVlcnkSKAoEc2VuZBgBIAEoCzIYLmNhbGx0cmVlLnYxLlNoYXJlZERyYWZ0SAASEgoId2l0aGRyYXcYAiABKAxIABIpCgRsaXN0GAMgASgLMhkuY2FsbHRyZWUudjEuSW5ib3hMaXN0aW5nSAASEQoHbG9va191cBgEIAEoDEgAQggKBmFjdGlvbiKlAQoLU2hhcmVkRHJhZnQSDAoEY2FsbBgBIAEoDBIqCgpzaWduYXR1cmVzGAIgAygLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlEikKCXJlaGVhcnNhbBgDIAMoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZRIOCgZzZW5kZXIYBCABKAkSDwoHc2VudF9tcxgFIAEoAxIQCghvdXRkYXRlZBgQIAEoCCItCgxJbmJveExpc3RpbmcSDgoGY3Vyc29yGAEgASgJEg0KBWVuZGVkGAIgASgIIkUKCUluYm94UGFnZRIoCgZkcmFmdHMYASADKAsyGC5jYWxsdHJlZS52MS5TaGFyZWREcmFmdBIOCgZjdXJzb3IYAiABKAlCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_consortium]);
+  fileDesc("ChdjYWxsdHJlZS92MS9pbmJveC5wcm90bxILY2FsbHRyZWUudjEikgEKCkluYm94UXVlcnkSKAoEc2VuZBgBIAEoCzIYLmNhbGx0cmVlLnYxLlNoYXJlZERyYWZ0SAASEgoId2l0aGRyYXcYAiABKAxIABIpCgRsaXN0GAMgASgLMhkuY2FsbHRyZWUudjEuSW5ib3hMaXN0aW5nSAASEQoHbG9va191cBgEIAEoDEgAQggKBmFjdGlvbiKTAQoLU2hhcmVkRHJhZnQSDAoEY2FsbBgBIAEoDBIqCgpzaWduYXR1cmVzGAIgAygLMhYuY2FsbHRyZWUudjEuU2lnbmF0dXJlEikKCXJlaGVhcnNhbBgDIAMoCzIWLmNhbGx0cmVlLnYxLlNpZ25hdHVyZRIOCgZzZW5kZXIYBCABKAkSDwoHc2VudF9tcxgFIAEoAyItCgxJbmJveExpc3RpbmcSDgoGY3Vyc29yGAEgASgJEg0KBWVuZGVkGAIgASgIIkUKCUluYm94UGFnZRIoCgZkcmFmdHMYASADKAsyGC5jYWxsdHJlZS52MS5TaGFyZWREcmFmdBIOCgZjdXJzb3IYAiABKAlCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM", [file_calltree_v1_consortium]);
 
 /**
  * InboxQuery is the one kind of query that may change something. Repeating it changes nothing more.
@@ -103,13 +103,6 @@ export type SharedDraft = Message<"calltree.v1.SharedDraft"> & {
    * @generated from field: int64 sent_ms = 5;
    */
   sentMs: bigint;
-
-  /**
-   * Set by the ledger on an open draft that cannot run, because it binds another version of its contract than the active one.
-   *
-   * @generated from field: bool outdated = 16;
-   */
-  outdated: boolean;
 };
 
 /**
