@@ -1,12 +1,8 @@
 # What the scripts about cuts share: validators that are started by hand, and the steps of the runbook.
 # ENGINE, SEATS and FORMAT choose the ledgers' kind, and CALLTREE names a program that has been built already.
-<<<<<<< main
+# PARALLEL is how many deals are kept under way.
 # SETTING is a line for every validator.toml, UNSHIPPED=1 ships no backup, and CALLERS has more contracts that may call t.go.
 checkout=$PWD here=$(realpath "$(dirname "${BASH_SOURCE[0]}")")
-||||||| base
-=======
-# PARALLEL is how many deals are kept under way.
->>>>>>> theirs
 source "$(dirname "${BASH_SOURCE[0]}")/devnet.inc"
 if [ -n "${CALLTREE:-}" ]; then cp "$CALLTREE" "$calltree"; else must go build -o "$calltree" ./cmd/calltree; fi
 cd "$work" || exit 2
@@ -80,18 +76,10 @@ found() {
   mkdir storage
   printf 'name = "t"\nmembers = ["net/members/bob.json"]\nauditors = ["net/members/auditor.json"]\n' >plan.toml
   for l; do
-<<<<<<< main
-    new_validator "${l}0" "$l" --backup "$work/storage"
+    new_validator "${l}0" "$l" --backup "$work/storage" $(validator_flags "${l}0" "$l")
     mark_storage "${l}0"
     [ -z "${UNSHIPPED:-}" ] || sed -i '/^backup = /d' "${l}0/validator.toml"
-    for v in $(folders "$l" | tail -n +2); do new_validator "$v" "$l"; done
-||||||| base
-    new_validator "${l}0" "$l" --backup "$work/storage"
-    for v in $(folders "$l" | tail -n +2); do new_validator "$v" "$l"; done
-=======
-    new_validator "${l}0" "$l" --backup "$work/storage" $(validator_flags "${l}0" "$l")
     for v in $(folders "$l" | tail -n +2); do new_validator "$v" "$l" $(validator_flags "$v" "$l"); done
->>>>>>> theirs
     printf '[[ledger]]\nname = "%s"\nengine = "%s"\nvalidators = [%s]\n' "$l" "${ENGINE:-simplex}" \
       "$(printf '"%s/public.json",' $(folders "$l"))" >>plan.toml
     [ -z "${FORMAT:-}" ] || echo "format = $FORMAT" >>plan.toml
@@ -143,13 +131,7 @@ trade() {
       printf "{\"id\":\"%s\",\"method\":\"%s/t.go\",\"args\":{\"path\":[%s]}}\n", id, all[first + 1], path
     }
   }' >"$1.jsonl"
-<<<<<<< main
-  "$calltree" batch $(named "$1.jsonl" "${ledgers[0]}/bob") --parallel 32 --json --patience 2s >"$1.outcomes" 2>"$1.log" &
-||||||| base
-  "$calltree" batch "$1.jsonl" --as bob --parallel 32 --json --patience 2s >"$1.outcomes" 2>"$1.log" &
-=======
-  "$calltree" batch "$1.jsonl" --as bob --parallel "${PARALLEL:-32}" --json --patience 2s >"$1.outcomes" 2>"$1.log" &
->>>>>>> theirs
+  "$calltree" batch $(named "$1.jsonl" "${ledgers[0]}/bob") --parallel "${PARALLEL:-32}" --json --patience 2s >"$1.outcomes" 2>"$1.log" &
   trader=$!
   (sleep 2 && echo "In its first 2 s, the batch $1 committed $(grep -c '"committed"' "$1.outcomes") deals.") &
 }

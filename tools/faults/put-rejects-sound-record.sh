@@ -1,5 +1,4 @@
 #!/usr/bin/env bash
-<<<<<<< main
 # A record embeds a time, and rounds it as it writes itself. It was stored at 12:00:00.5, and rejected for good at 12:00:00.
 # With its precision tagged as not stored, it must be taken at both times. Untagged, it would lose that field, and may be refused,
 # but then at both, and for that reason. CONTROL=1: no time is a whole second.
@@ -49,18 +48,3 @@ verdicts() {
 codes=$(verdicts tagged)/$(verdicts untagged)
 [[ $codes == 00/00 || $codes == 00/33 ]] || fault "the calls exit with $codes: $(tail -n 1 out)"
 echo "ok: the time makes no difference, and the calls exit with $codes"
-||||||| base
-=======
-# A record embeds a time, and rounds it as it writes itself. Whether the time is a whole second must not matter: the record is
-# always stored if its type reads itself too, and never if that would lose a field.
-source "$(dirname "$0")/devnet.inc"
-
-start_devnet "$(dirname "$(realpath "$0")")/careless"
-for millis in 1500 1000; do
-  terms="{\"key\": \"a\", \"millis\": $millis}"
-  "$calltree" call shop/desk.round "$terms" --as bob || { echo "FAULT: a sound record was not stored at $millis ms" && exit 1; }
-  "$calltree" call shop/desk.half_round "$terms" --as bob 2>&1 | grep 'could not be read again' ||
-    { echo "FAULT: a lossy type was not rejected at $millis ms" && exit 1; }
-done
-echo "ok: the type alone decides"
->>>>>>> theirs

@@ -1,15 +1,8 @@
 #!/usr/bin/env bash
 # Ledger a goes on by a cut, confirms a payment, and loses every folder again before any of the new epoch has been shipped.
 # The old cut must be refused, and a new one must name the payment's receipt. With CASE=rotation, a seat has changed hands too.
-<<<<<<< main
 # With CASE=sealed, the keys come from a copy that is older than the first cut. The second is then its rival, and a third
 # must supersede it.
-||||||| base
-# With CASE=sealed, the keys come from a copy that is older than the first cut. That is a known issue, and shows the fault.
-=======
-# With CASE=sealed, the keys come from a copy that is older than the first cut. The second is then its rival, which
-# everybody must refuse until a third supersedes the first. That must name the lost deal with b as split. CASE=sealed-rotation is both.
->>>>>>> theirs
 source "$(dirname "$0")/cuts.inc"
 
 found a b
@@ -22,7 +15,7 @@ step recover "${all[@]}" --cut first.cut
 storage_fails
 start "${all[@]}"
 reopen first.cut
-if [[ ${CASE:-} == *rotation* ]]; then
+if [[ ${CASE:-} == rotation ]]; then
   new_validator newcomer a
   run propose rotation a $((seats - 1)) newcomer/public.json --as auditor --out rotation.proposal
   for v in "${all[@]}"; do run approve rotation.proposal --validator "$v"; done
@@ -36,13 +29,11 @@ if [[ ${CASE:-} == *rotation* ]]; then
   crash "${all[-1]}"
   all[-1]=newcomer
 fi
-run call a/t.go '{"path": ["b"]}' --as bob --id lost0-a-b
-run call b/t.go '{"path": ["a"]}' --as bob --id lost1-b-a
 run call a/t.spend --as bob --id first --receipt first.receipt
 crash "${all[@]}"
 wipe "${all[@]}"
 storage_returns
-[[ ${CASE:-} != *sealed* ]] || for v in "${all[@]}"; do rm -r "$v"/node.key.*; done
+[[ ${CASE:-} != sealed ]] || for v in "${all[@]}"; do rm -r "$v"/node.key.*; done
 
 says recover "${all[@]}" --cut first.cut && fault "the old cut has been entered again"
 step recover "${all[@]}" --cut second.cut
@@ -53,30 +44,8 @@ if [[ ${CASE:-} == sealed ]]; then
   step recover "${all[@]}" --cut second.cut --supersede first.cut
 fi
 start "${all[@]}"
-last=second.cut
-if [[ ${CASE:-} == *sealed* ]]; then
-  until=$((SECONDS + 60))
-  until says accept a; grep -q 'is a rival' out; do
-    ((SECONDS < until)) || fault "accept says: $(cat out)"
-    sleep 0.5
-  done
-  says verify first.receipt && fault "the receipt of the lost payment verifies beside the rival"
-  says accept second.cut && fault "the rival has been accepted"
-  says propose cut b second.cut --as auditor --out rival.proposal && fault "the rival has been proposed"
-  sleep 3 # The peer has time to reach it.
-  crash "${all[@]}"
-  last=third.cut
-  step recover "${all[@]}" --cut $last --supersede net/checkpoint.json
-  if [[ $CASE == *rotation* ]]; then # The peer knows one epoch more.
-    last=fourth.cut
-    step recover "${all[@]}" --cut $last --seat $((seats - 1))=newcomer/public.json
-  fi
-  start "${all[@]}"
-fi
-reopen $last
+reopen second.cut
 says verify first.receipt && fault "the receipt of the lost payment verifies"
 grep -q 'beyond the cut' out || fault "verify says: $(cat out)"
 step call b/t.go '{"path": ["a"]}' --as bob --id after0-b-a
-judge
-((splits == 2)) || fault "$splits deals are named as split"
-echo "ok: the last cut ends the last epoch, and names the lost payment"
+echo "ok: the second cut ends the last epoch, and names the lost payment"

@@ -13,18 +13,11 @@ run devnet isolate a
 run devnet kill a all
 run devnet kill b all # with the commit that was on its way
 run devnet delay 0
-<<<<<<< main
 run devnet recover b
 for _ in {1..60}; do says holds b --json && break; sleep 0.5; done
 serial=$(jq -r 'select(.id == "sale") | .serial' out | head -n 1)
 [ -n "$serial" ] || give_up "b holds nothing: $(cat out)"
 by_old enact expel b a
-||||||| base
-applied=$(serial_of applied) && lost=$(serial_of lost) || give_up "the trees are not in doubt on tax"
-=======
-applied=$(serial_of applied) && lost=$(serial_of lost) || give_up "the trees are not in doubt on tax"
-"$calltree" holds bank --json | grep -q "$lost" || give_up "the second tree was decided before its root was killed"
->>>>>>> theirs
 
 upgrade b
 told_to_switch propose settle b a "$serial" commit --receipt receipt --out early

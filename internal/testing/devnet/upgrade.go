@@ -29,7 +29,6 @@ func (n *Network) reinstall(ctx context.Context, ledger string, targets []*seate
 	if earlier && n.config.Earlier == "" {
 		return errors.New("this devnet was started without --from, so it has no earlier release")
 	}
-<<<<<<< main
 	err := each(targets, func(v *seated) error {
 		v.mu.Lock()
 		defer v.mu.Unlock()
@@ -38,20 +37,6 @@ func (n *Network) reinstall(ctx context.Context, ledger string, targets []*seate
 		return v.replaceProcess("")
 	})
 	if err != nil || !n.hasQuorum(ledger) {
-||||||| base
-	v.mu.Lock()
-	v.process.Load().end(syscall.SIGTERM)
-	v.earlier = earlier
-	err := v.replaceProcess("")
-	if v.mu.Unlock(); err != nil {
-=======
-	v.mu.Lock()
-	v.process.Load().end(syscall.SIGTERM)
-	v.earlier = earlier
-	err := v.replaceProcess("")
-	v.mu.Unlock()
-	if err != nil {
->>>>>>> theirs
 		return err
 	}
 	return each(targets, func(v *seated) error {

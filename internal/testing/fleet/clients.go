@@ -35,16 +35,8 @@ func (r *replica) overhear(source string, delivery *wire.Delivery) {
 }
 
 // errand is a client's request that is not in a block yet. A real client would send it again after a while. This one does
-<<<<<<< main
-// so only if the validator that took it says that it has dropped it, or stops or loses its seat, which ends a client's session.
-// So the validators alone must get it past every other fault.
-||||||| base
-// so only if the validator that took it stops or loses its seat, either of which ends a client's session. So the validators
-// alone must get it past every other fault.
-=======
 // so only if the validator that took it says that it has dropped it, or if the session ends, because that validator stops, loses
 // its seat or is in an outage. So the validators alone must get it past every other fault.
->>>>>>> theirs
 type errand struct {
 	pool.Request
 	// call is nil unless it is one.
@@ -100,18 +92,8 @@ func (r *replica) admits(e *errand) bool {
 		(e.Kind != pool.Decree || r.driver.View().Validators.Epoch == r.tip().View.Validators.Epoch)
 }
 
-<<<<<<< main
 // Dropped stands for the API, which tells the sender.
 func (r *replica) Dropped(requests []pool.Request) {
-	for _, e := range r.requests {
-		if e.holder == r && slices.ContainsFunc(requests, func(dropped pool.Request) bool { return bytes.Equal(dropped.Raw, e.Raw) }) {
-			e.holder = nil
-		}
-	}
-||||||| base
-=======
-// dropped stands for the API, which tells the sender.
-func (r *replica) dropped(requests []pool.Request) {
 	for _, e := range r.requests {
 		if e.holder == r && slices.ContainsFunc(requests, func(dropped pool.Request) bool { return bytes.Equal(dropped.Raw, e.Raw) }) {
 			e.holder = nil
@@ -122,7 +104,6 @@ func (r *replica) dropped(requests []pool.Request) {
 // denied reports whether the API would turn a call away for its submitter's key. The client then gives it up.
 func (e *errand) denied(view *ledger.View) bool {
 	return e.call != nil && view.KeysAt(0).Consent(e.Submitter, e.call.Call, e.call.Claims[0].Signature) != nil
->>>>>>> theirs
 }
 
 func (g *group) resubmit() {

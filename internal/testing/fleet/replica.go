@@ -138,13 +138,7 @@ func (m *machine) observe() {
 		r.checkDeposed(r.leader)
 		r.followFirstSeat(r.leader, leader)
 		r.noteLeader()
-<<<<<<< main
-		r.term = term{leader: leader, ledFrom: r.driver.View().Height, seats: r.seats}
-||||||| base
-		r.term = term{leader: leader, ledFrom: r.driver.View().Height}
-=======
-		r.term = term{leader: leader, ledSince: r.Now(), ledFrom: r.driver.View().Height}
->>>>>>> theirs
+		r.term = term{leader: leader, ledSince: r.Now(), ledFrom: r.driver.View().Height, seats: r.seats}
 	}
 }
 

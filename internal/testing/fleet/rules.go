@@ -143,16 +143,8 @@ func (g *group) checkBlock(block *ledger.Block, result *ledger.Result) {
 		return
 	}
 	// A new leader does not know the readings in the blocks that a liar, or a leader that has failed, has left under way.
-<<<<<<< main
-	if g.wastedInARow++; g.calmAt == 0 && !g.rotates() {
-||||||| base
-	// Nor can a leader know that a block which it has given up for lost will switch the format.
-	if g.wastedInARow++; g.calmAt == 0 && !g.rotates() && block.Format >= result.View.Format {
-=======
-	// Nor can a leader know that a block which it has given up for lost will switch the format.
 	g.wastedInARow++
-	if g.calmAt == 0 && !g.rotates() && block.Format >= result.View.Format {
->>>>>>> theirs
+	if g.calmAt == 0 && !g.rotates() {
 		g.wasted++
 	}
 	if g.wastedInARow > g.present().Seats() || g.wasted > g.present().Faulty() || g.wasted > 0 && !g.lied {
@@ -237,11 +229,6 @@ func (r *replica) followFirstSeat(former, leader int) {
 	}
 }
 
-<<<<<<< main
-// changedHands reports whether a seat has gone to another validator since a height, or has been removed.
-||||||| base
-// changedHands reports whether a seat has gone to a newcomer since a height.
-=======
 const newcomerSitsOut = 2 * time.Second
 
 // heightBefore returns the last block that was ordered at least so long ago.
@@ -254,8 +241,7 @@ func (m *machine) hadSeatAt(at time.Duration) bool {
 	return m.chain[m.heightBefore(m.Now()-at)].View.Validators.Seat(m.key[:]) >= 0
 }
 
-// changedHands reports whether a seat has gone to a newcomer since a height.
->>>>>>> theirs
+// changedHands reports whether a seat has gone to another validator since a height, or has been removed.
 func (g *group) changedHands(seat int, since uint64) bool {
 	before, now := g.chain[since].View.Validators.Validators, g.present().Validators
 	return seat >= min(len(before), len(now)) || before[seat].Name != now[seat].Name

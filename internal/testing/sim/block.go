@@ -24,12 +24,8 @@ func (n *node) checkBlock(payload *wire.Payload, result *ledger.Result) {
 	}
 	n.checkGuards(result.View)
 	n.checkUnpadded(result)
-<<<<<<< main
 	n.checkLoans()
-||||||| base
-=======
 	n.world.staff.check(n, result)
->>>>>>> theirs
 	w := n.world
 	var applied []string
 	var events []*wire.Event
@@ -168,21 +164,12 @@ func (n *node) onAnswer(answer *wire.Answer) {
 		return
 	}
 	// A settlement may come after the decision, before the deadline, or commit what never voted or has no proof.
-<<<<<<< main
 	unsettled := []reason.Cause{reason.NoTree, reason.RootMayAct, reason.NeverVoted, reason.NoProof}
 	if n.unproved || n.unshown && rule.SettlementsChecked.In(n.View().Format) {
 		unsettled = append(unsettled, reason.CommitUnshown)
 	}
-	if slices.Contains(unsettled, reason.Cause(answer.Fault.GetCause())) || n.refusesOldStatement(answer.Fault) {
-||||||| base
-	// A switch of format may have left a commit without its evidence.
-	unsettled := []reason.Cause{reason.NoTree, reason.RootMayAct, reason.NeverVoted, reason.NoProof, reason.CommitUnshown}
-	if slices.Contains(unsettled, reason.Cause(answer.Fault.GetCause())) {
-=======
-	// A switch of format may have left a commit without its evidence.
-	unsettled := []reason.Cause{reason.NoTree, reason.RootMayAct, reason.NeverVoted, reason.NoProof, reason.CommitUnshown}
-	if slices.Contains(unsettled, reason.Cause(answer.Fault.GetCause())) || n.world.staff.excuses(answer) {
->>>>>>> theirs
+	if slices.Contains(unsettled, reason.Cause(answer.Fault.GetCause())) || n.refusesOldStatement(answer.Fault) ||
+		n.world.staff.excuses(answer) {
 		return
 	}
 	if answer.Fault.GetCause() == string(reason.QueueFull) && n.world.queueBytes != 0 {

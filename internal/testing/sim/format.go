@@ -34,14 +34,8 @@ func (w *world) lastFormat() uint32 { return cmp.Or(w.newer, limits.Format) }
 
 func (w *world) scheduleSwitches() {
 	for _, n := range w.ledgers {
-<<<<<<< main
-		if n.Format = w.lastFormat(); n.isOld() && n.healthy() && w.chance(85) {
-||||||| base
-		if n.Format = limits.Format; n.isOld() && n.healthy() && w.chance(85) {
-=======
-		n.Format = limits.Format
+		n.Format = w.lastFormat()
 		if n.isOld() && n.healthy() && w.chance(85) {
->>>>>>> theirs
 			w.after(w.Int64N(pick(w, w.loadMs, w.loadMs, w.loadMs+w.longestMs)), n.switchFormat)
 		}
 	}
@@ -118,18 +112,10 @@ func (n *node) checkFormats(result *ledger.Result) {
 	if !w.mixed {
 		return
 	}
-<<<<<<< main
 	n.noteWhoSeemedOld()
 	if n.before.Format < w.lastFormat() && !n.isOld() {
-		if w.tally["switches"]++; len(result.View.Undecided) > 0 {
-||||||| base
-	if n.before.Format < limits.Format && !n.isOld() {
-		if w.tally["switches"]++; len(result.View.Undecided) > 0 {
-=======
-	if n.before.Format < limits.Format && !n.isOld() {
 		w.tally["switches"]++
 		if len(result.View.Undecided) > 0 {
->>>>>>> theirs
 			w.tally["switches with trees in flight"]++
 		}
 		if !result.Checkpoint && result.View.Unsealed == nil {

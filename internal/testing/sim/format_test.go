@@ -17,7 +17,6 @@ func TestWholeValidatorsAcrossASwitch(t *testing.T) {
 		return run(seed, &world{keys: fleet.Cheap(), story: story(), mixed: true})
 	}, switchCases)
 }
-<<<<<<< main
 
 // Trees that earlier releases have left in flight must end, whichever ledger switches first.
 func TestSeedsAcrossASwitchFromAFormatThatDoesNotRun(t *testing.T) {
@@ -93,14 +92,3 @@ func TestNoBlockIsWastedBehindALeadersOwnSwitch(t *testing.T) {
 		t.Error(err)
 	}
 }
-||||||| base
-
-// Seeds shift when the validators change. If these pass, that does not yet show that the bug has been fixed.
-func TestAProposalBesideASwitchIsOrdered(t *testing.T) {
-	for _, seed := range []uint64{700367, 705881} {
-		_, verdict := run(seed, &world{keys: fleet.Cheap(), story: story(), mixed: true})
-		knownbug.Expect(t, verdict, "a request has waited for a block")
-	}
-}
-=======
->>>>>>> theirs

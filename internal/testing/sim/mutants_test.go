@@ -53,13 +53,7 @@ var rareMutants = []mutant{
 
 // The seeds of twins must catch these.
 var twinMutants = []mutant{
-<<<<<<< main
 	{"competing branches are not noticed", Arrival, "turns.go", "order = hold.Free", "order = hold.Appointed"},
-||||||| base
-	{"competing branches are not noticed", Arrival, "turns.go", "holds.AddInAnyOrder(", "holds.Add("},
-=======
-	{"competing branches are not noticed", Arrival, "turns.go", "h.ledger.taker.AddInAnyOrder(", "h.table().Add("},
->>>>>>> theirs
 	{"a retry takes no turns", Arrival, "turns.go", "\t\th.awaitTurn()\n", ""},
 }
 

@@ -12,12 +12,7 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger"
-<<<<<<< main
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
-||||||| base
-=======
-	"harbourline.example/calltree/internal/protocol/fate"
->>>>>>> theirs
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/outside"
 	"harbourline.example/calltree/internal/testing/testbed"
@@ -82,7 +77,10 @@ type node struct {
 	// debited has the balances that it has granted debits from.
 	debited []string
 	begun   []*attempt
-<<<<<<< main
+	// numbered counts the entries of its log that it has told of.
+	numbered int64
+	// outside is nil if it has no port.
+	outside *outsideSystem
 	// balked has the changes to balances that have had to wait in it.
 	balked []lender
 	// presences are the trees that the last block left.
@@ -96,15 +94,6 @@ type node struct {
 	seemedOldMs int64
 	// oldTimesMs are the times, by its own clock, of its blocks in format 4. That clock may go back below them afterwards.
 	oldTimesMs []int64
-||||||| base
-=======
-	// settling is what it knew when it made its last settlement.
-	settling fate.Facts
-	// numbered counts the entries of its log that it has told of.
-	numbered int64
-	// outside is nil if it has no port.
-	outside *outsideSystem
->>>>>>> theirs
 }
 
 type logged struct {

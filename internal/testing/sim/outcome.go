@@ -10,12 +10,8 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
-<<<<<<< main
-	"harbourline.example/calltree/internal/protocol/rule"
-||||||| base
-=======
 	"harbourline.example/calltree/internal/protocol/request"
->>>>>>> theirs
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 

@@ -140,8 +140,7 @@ func (r *rogue) speakUnasked() {
 // certifyAnything changes what surrounds the batches: the delivery, its header, or a handover to other validators.
 func (r *rogue) certifyAnything(l *link) {
 	w := r.node.world
-	r.send(l.to, &ledgerpb.Batch{})
-	if r.silent {
+	if r.send(l.to, &ledgerpb.Batch{}); r.silent {
 		return
 	}
 	delivery, header := proto.CloneOf(l.play(l.to.Received(r.Name)+1, l.sent())), &wire.Header{}
@@ -153,8 +152,7 @@ func (r *rogue) certifyAnything(l *link) {
 	if w.chance(3) {
 		header.StateDigest = make([]byte, paddedBytes)
 	}
-	r.Mutate(pick[proto.Message](w, header, header, delivery))
-	if header.Next != nil {
+	if r.Mutate(pick[proto.Message](w, header, header, delivery)); header.Next != nil {
 		delivery.Handovers = []*wire.Certificate{testbed.Certify(l.trusted(), testbed.QuorumOf(l.trusted()), testbed.Encode(header))}
 	}
 	if w.chance(70) {
@@ -202,26 +200,19 @@ func (n *node) settle(holds []*wire.HoldDetail) {
 	}
 	n.statedIn = map[string]uint64{}
 	if facts.Here.ChecksEvidence {
-		settlement.Evidence, n.settling = new(wire.SettlementEvidence), facts
-		for _, name := range facts.Unheard() {
-			if n.View().Peers[name] == nil { // The rogue has made the name up.
+		settlement.Evidence = new(wire.SettlementEvidence)
+		for _, name := range append(facts.Unheard(), facts.Root) {
+			peer, word := n.View().Peers[name], &wire.FateResponse{Closed: true}
+			if peer == nil { // The rogue has made the name up.
 				n.decree(&wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: name}})
+				continue
 			}
-<<<<<<< main
 			if name == facts.Root && settlement.Commit {
 				word.Fate, word.CommitProof = wire.Fate_FATE_COMMITTED, settlement.Proof
 			}
 			statement := testbed.InventFate(peer.Validators, fate.Question(name, facts.Root, settlement.Serial, facts.Here.LeaseEnd), word)
 			settlement.Evidence.Statements = append(settlement.Evidence.Statements, testbed.Encode(statement))
 			n.statedIn[name] = peer.Validators.Epoch
-||||||| base
-			if name == facts.Root && settlement.Commit {
-				word.Fate = wire.Fate_FATE_COMMITTED
-			}
-			statement := testbed.InventFate(peer.Validators, fate.Question(name, facts.Root, settlement.Serial, facts.Here.LeaseEnd), word)
-			settlement.Evidence.Statements = append(settlement.Evidence.Statements, testbed.Encode(statement))
-=======
->>>>>>> theirs
 		}
 	}
 	w.tally["settlements"]++
@@ -231,7 +222,6 @@ func (n *node) settle(holds []*wire.HoldDetail) {
 	n.decree(&wire.Proposal{Change: &wire.Proposal_Settlement{Settlement: settlement}})
 }
 
-<<<<<<< main
 // refusesOldStatement reports whether a fault is about a statement whose signers' epoch the ledger has since seen end.
 func (n *node) refusesOldStatement(fault *wire.Fault) bool {
 	if fault.GetCause() != string(reason.BadStatement) {
@@ -249,32 +239,4 @@ func (n *node) proofOf(serial uint64) []byte {
 		}
 	}
 	return nil
-||||||| base
-=======
-// inventStatements signs a settlement's evidence with the validators that the ledger now knows, so none may be refused.
-func (n *node) inventStatements(settlement *wire.Settlement) (statements [][]byte) {
-	facts := n.settling
-	for _, name := range append(facts.Unheard(), facts.Root) {
-		peer, word := n.View().Peers[name], &wire.FateResponse{Closed: true}
-		if peer == nil {
-			continue
-		}
-		if name == facts.Root && settlement.Commit {
-			word.Fate = wire.Fate_FATE_COMMITTED
-		}
-		question := fate.Question(name, facts.Root, settlement.Serial, facts.Here.LeaseEnd)
-		statements = append(statements, testbed.Encode(testbed.InventFate(peer.Validators, question, word)))
-	}
-	return statements
-}
-
-// readyDecree reports whether the next decree can go in a payload. A handover there would outdate a settlement's statements.
-func (n *node) readyDecree(payload *wire.Payload) bool {
-	settlement := n.decrees[0].GetSettlement()
-	if n.world.rogue == nil || settlement.GetEvidence() == nil {
-		return true
-	}
-	settlement.Evidence.Statements = n.inventStatements(settlement)
-	return !slices.ContainsFunc(payload.Deliveries, func(d *wire.Delivery) bool { return len(d.Handovers) > 0 })
->>>>>>> theirs
 }

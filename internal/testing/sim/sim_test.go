@@ -54,20 +54,18 @@ func TestTwinSeeds(t *testing.T) {
 	runSeeds(t, *seedCount/2, 250, RunTwins, []string{"twins that committed in turn", "twins that were rejected in turn"})
 }
 
-<<<<<<< main
 func TestATreeDoesNotRunAgainAfterItsAttemptHasExpired(t *testing.T) {
 	if _, err := RunTwins(9300907); err != nil {
 		t.Error(err)
 	}
-||||||| base
-=======
+}
+
 func TestLogSeeds(t *testing.T) {
 	runSeeds(t, *seedCount/4, 125, RunLogs, []string{"numbered entries"})
 }
 
 func TestTariffSeeds(t *testing.T) {
 	runSeeds(t, *seedCount/4, 125, RunTariffs, []string{"forecasts", "refusals after a guess"})
->>>>>>> theirs
 }
 
 func TestSettlementSeeds(t *testing.T) {

@@ -170,13 +170,7 @@ func (w *world) startFleet() {
 	w.fleet = fleet.New(fleet.Config{
 		Rand: w.Rand, Agenda: &w.agenda, Keys: w.keys, Ledgers: configs, Lies: w.lies, Trial: w.trial,
 		Burst: w.callCount * w.padding, Siege: w.siege, Slowest: w.slowest, Heirs: w.heirs(), Fewest: fewest,
-<<<<<<< main
-		Tally: w.tally, Story: w.story, Earlier: w.lastFormat() < limits.Format,
-||||||| base
-		Tally: w.tally, Story: w.story,
-=======
-		Layout: w.layout, Tally: w.tally, Story: w.story,
->>>>>>> theirs
+		Layout: w.layout, Tally: w.tally, Story: w.story, Earlier: w.lastFormat() < limits.Format,
 		Execute: func(name string, payload []byte, block *ledger.Block) *ledger.Result {
 			return w.nodeNamed(name).follow(payload, block)
 		},

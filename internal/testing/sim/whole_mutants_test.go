@@ -122,16 +122,10 @@ var scriptedPathMutants = []mutant{
 	{"every question is answered", "TestLiarGetsFewAnswers", "certify.go", "2 * budget.Lookup", "0 * budget.Lookup"},
 	{"a handover is shared too early", "TestLiarsWhoKeep", "certify.go", "r.height > c.height+1 {", "false {"},
 	{"a handover's certificate is not taken from the log", "TestLiarsWhoKeep", "certify.go", "len(handovers) > 0 {", "false {"},
-<<<<<<< main
-	{"a rollback goes unnoticed", "TestALedgerThatWasRolledBack", "rollback.go", "ContainsFunc(t, ", "ContainsFunc(t[:0], "},
-||||||| base
-	{"a rollback goes unnoticed", "TestALedgerThatWasRolledBack", "rollback.go", "m.timeline.excludes(header)", "false"},
-=======
 	{"an abandoned share is a seat's last word", "TestAHeightIsCertifiedAfter", "round.go", "|| w.anticipated &&", "|| false &&"},
 	{"an anticipated share is a dissent", "TestAnticipatedSharesDoNot", "replay.go", "camps(finalOnly)", "camps(anticipatedToo)"},
 	{"a share overtakes the record of its anticipation", "TestAFinalBlockWaits", "anticipate.go", "if a.recorded {", "if true {"},
-	{"a rollback goes unnoticed", "TestALedgerThatWasRolledBack", "rollback.go", "r.timeline.excludes(header)", "false"},
->>>>>>> theirs
+	{"a rollback goes unnoticed", "TestALedgerThatWasRolledBack", "rollback.go", "ContainsFunc(t, ", "ContainsFunc(t[:0], "},
 	{"followers do not stand in for a leader", "TestALeaderThatCarriesNothing", "send.go", "< standInFor", "< 0"},
 }
 

@@ -90,7 +90,6 @@ func TestWholeSeedRepeatsEveryMessage(t *testing.T) {
 		}
 	}
 }
-<<<<<<< main
 
 // Seeds shift when the validators change. If this one passes, that does not yet show that the bug has been fixed.
 func TestAnHonestLeaderStaysThroughTwoQuickRotations(t *testing.T) {
@@ -99,12 +98,3 @@ func TestAnHonestLeaderStaysThroughTwoQuickRotations(t *testing.T) {
 		t.Error(verdict)
 	}
 }
-||||||| base
-
-// Seeds shift when the validators change. If this one passes, that does not yet show that the bug has been fixed.
-func TestAnHonestLeaderStaysThroughTwoQuickRotations(t *testing.T) {
-	_, verdict := run(8649, &world{keys: fleet.Cheap(), story: story(), rotating: true})
-	knownbug.Expect(t, verdict, "no longer follows l1-2")
-}
-=======
->>>>>>> theirs

@@ -35,7 +35,6 @@ type (
 		Paid    int      `json:"paid,omitempty"`
 		PaidIn  int      `json:"paid_in,omitempty"`
 		Depth   int      `json:"depth,omitempty"`
-		Millis  int64    `json:"millis,omitempty"`
 	}
 )
 
@@ -69,30 +68,9 @@ func wrap(ctx contract.Context, r request) {
 	parcels.Put(ctx, r.Key, record)
 }
 
-// halfRounded writes itself, but inherits a method for reading that passes over Precision. rounded declares both.
-type (
-	halfRounded struct {
-		time.Time
-		Precision int64
-	}
-	rounded halfRounded
-)
-
-func (r halfRounded) MarshalJSON() ([]byte, error) {
-	return r.Truncate(time.Duration(r.Precision)).MarshalJSON()
-}
-
-func (r rounded) MarshalJSON() ([]byte, error)     { return halfRounded(r).MarshalJSON() }
-func (r *rounded) UnmarshalJSON(text []byte) error { return r.Time.UnmarshalJSON(text) }
-
-func round[T rounded | halfRounded](ctx contract.Context, r request) {
-	contract.Records[T]("due/").Put(ctx, r.Key, T{time.UnixMilli(r.Millis).UTC(), int64(time.Second)})
-}
-
 // sink forwards from beneath so many frames.
 func sink(ctx contract.Context, r request) {
-	r.Depth--
-	if r.Depth < 0 {
+	if r.Depth--; r.Depth < 0 {
 		_, _ = pay.Forward(ctx, none{})
 	} else {
 		sink(ctx, r)
@@ -120,9 +98,6 @@ var methods = map[string]contract.Handler{
 	"wrap": method(wrap),
 	"sink": method(sink),
 	"look": method(func(ctx contract.Context, r request) { loans.Get(ctx, r.Key) }),
-
-	"round":      method(round[rounded]),
-	"half_round": method(round[halfRounded]),
 
 	"put_after_call":       method(func(ctx contract.Context, r request) { defer lend(ctx, r); pay.Call(ctx, none{}) }),
 	"idle_after_forward":   forwarding(func(contract.Context, request) {}),

@@ -202,16 +202,12 @@ func (r *run) apply(ctx context.Context, words []string) error {
 		return r.loseFolders(words[1], words[2:])
 	case "resume":
 		return r.resume(ctx, words[1:])
-<<<<<<< main
 	case "reopen":
 		return r.reopen(ctx, words[1:])
-||||||| base
-=======
 	case "threads":
 		return r.mixThreads(words[1])
 	case "step-down":
 		return r.command(ctx, "leader", "step-down", r.folders(words[1])[must(strconv.Atoi(words[2]))], "--for", "8s")
->>>>>>> theirs
 	case "rebuild":
 		return r.rebuild(ctx, words[1])
 	default:

@@ -30,16 +30,12 @@ type Setting struct {
 	Seed  uint64
 	// Rate is calls a second. About as many reads go with them.
 	Rate int
-<<<<<<< main
 	// Cuts says that the command of During makes cuts, and prints "cut FILE" for each. They must keep all that was confirmed.
 	Cuts bool
-||||||| base
-=======
 	// Deals is how many of Harbourline's deals a second the trouble Trading adds.
 	Deals int
 	// stock is how many cargoes are set aside for the usual load.
 	stock int
->>>>>>> theirs
 	// observed says that each ledger has an observer.
 	observed bool
 	// lossy says that blocks will be lost. Only the probe's calls are then sent, whose marks show where each has been applied.

@@ -46,16 +46,8 @@ func (j *judge) checkHistory() {
 		delete(listed, key)
 	}
 	for key, outcomes := range listed {
-<<<<<<< main
-		trial := strings.HasPrefix(key.id, record.TrialPrefix) && outcomes[0].Status == wire.Status_STATUS_REJECTED
-		if !trial && slices.ContainsFunc(outcomes, func(o *wire.Outcome) bool { return !isBatchsOwn(o) }) {
-||||||| base
-		trial := strings.HasPrefix(key.id, record.TrialPrefix) && outcomes[0].Status == wire.Status_STATUS_REJECTED
-		if !trial && slices.ContainsFunc(outcomes, func(o *wire.Outcome) bool { return !o.DryRun || o.Method != record.BatchMethod }) {
-=======
 		trial := strings.HasPrefix(key.id, record.TrialPrefix) && !slices.ContainsFunc(outcomes, unfitForTrial)
-		if !trial && slices.ContainsFunc(outcomes, func(o *wire.Outcome) bool { return !o.DryRun || o.Method != record.BatchMethod }) {
->>>>>>> theirs
+		if !trial && slices.ContainsFunc(outcomes, func(o *wire.Outcome) bool { return !isBatchsOwn(o) }) {
 			j.fail(record.Certified, "nobody sent %v", outcomes[0])
 		}
 	}

@@ -6,7 +6,8 @@
 // A ledger is cut back by any number of blocks, alone or with all the others, even while an earlier cut is being levelled. Its
 // old validators may run on, and be heard by whoever has not fenced them. Operators accept cuts late and in any order. They
 // also expel ledgers, let them back and register one that has joined later, in blocks that may then be lost. Hazards adds
-// ledgers of format 6, records that expire, rival cuts, settlements, other governance, a faulty peer and a thief.
+// ledgers of format 6, records that expire, rival cuts, settlements, other governance, a faulty peer, a thief,
+// timers and ports.
 package cuts
 
 import (
@@ -47,24 +48,16 @@ type world struct {
 	tally Tally
 	// The percentages of ticks in which a ledger makes a block, and in which a link carries anything.
 	busy, linked int
-	// ports gives each ledger an outside system.
-	ports bool
 	// tamper, if it is set, lets a test plant a bug in what a block says.
 	tamper func(*ledger.Result)
-<<<<<<< main
 	// stale lets a test take the rules of the newest format out. No ledger switches, and yet every check is made.
 	stale bool
 	// breach is the first thing to have gone wrong that the end might not show.
 	breach error
-||||||| base
-=======
 
-	// timed gives the world timers. firings then has the deal of each of their ids, and the clocks leap at the tick leapAt, unless
-	// it is 0.
-	timed   bool
+	// In a world with timers, firings has the deal of each of their ids. The clocks leap at the tick leapAt, unless it is 0.
 	firings map[string]string
 	leapAt  int
->>>>>>> theirs
 }
 
 // node is one ledger.
@@ -108,36 +101,24 @@ type block struct {
 	handsOver bool
 }
 
-<<<<<<< main
 // Run simulates one seed.
 func Run(seed uint64, hazards Hazards) (Tally, error) { return run(seed, &world{Hazards: hazards}) }
 
-||||||| base
-// Run simulates one seed.
-func Run(seed uint64) (Tally, error) { return run(seed, &world{}) }
-
-=======
-// run simulates one seed.
->>>>>>> theirs
 func run(seed uint64, w *world) (tally Tally, err error) {
 	w.Rand, w.tally = rand.New(rand.NewPCG(seed, 0)), Tally{}
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("a ledger stopped: %v\n%s", cause, debug.Stack())
 		}
-		tally = w.tally
-		if err != nil {
+		if tally = w.tally; err != nil {
 			err = fmt.Errorf("seed %d, tick %d: %w", seed, w.tick, err)
 		}
 	}()
-<<<<<<< main
 	if w.stormTicks = shortStorm; w.Hazards != (Hazards{}) {
 		w.stormTicks *= 2
-||||||| base
-=======
-	if w.timed {
-		w.firings, w.leapAt = map[string]string{}, pick(w, 0, 1+w.IntN(stormTicks))
->>>>>>> theirs
+	}
+	if w.Timers {
+		w.firings, w.leapAt = map[string]string{}, pick(w, 0, 1+w.IntN(w.stormTicks))
 	}
 	w.found()
 	faults := map[int]func(){}
@@ -175,7 +156,7 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 func (w *world) found() {
 	w.busy, w.linked = pick(w, 40, 70, 100), pick(w, 30, 60, 95)
 	config := testbed.Config{Members: []string{submitter}}
-	if w.ports {
+	if w.Ports {
 		config.Members = append(config.Members, outside.Witnesses...)
 	}
 	window, steps := pick[uint32](w, 0, 0, 4000), pick[uint32](w, 0, 100) // A small budget leaves segments waiting at a cut.
@@ -200,7 +181,7 @@ func (w *world) found() {
 		n := &node{name: l.Name, replica: &replica{Ledger: l}, deaf: map[*node]int{}, expelled: map[*node]int{}}
 		n.records, w.nodes = newRecords(), append(w.nodes, n)
 		w.execute(n, n.replica, &wire.Payload{})
-		if w.ports {
+		if w.Ports {
 			w.openPort(n)
 		}
 	}
@@ -229,28 +210,14 @@ func (w *world) step() {
 		}
 		for _, r := range []*replica{n.replica, n.zombie} {
 			if r != nil && (w.chance(w.busy) || !w.stormy()) {
-<<<<<<< main
 				payload := &wire.Payload{Deliveries: append(w.deliveries(n, r), w.lies(n, r)...), Calls: w.calls(n, r)}
-||||||| base
-				payload := &wire.Payload{Deliveries: w.deliveries(n, r), Calls: w.calls(n)}
-=======
-				payload := &wire.Payload{Deliveries: w.deliveries(n, r), Calls: append(w.calls(n), w.removals(n)...)}
->>>>>>> theirs
+				payload.Calls = append(payload.Calls, w.removals(n, r)...)
 				if r == n.replica {
 					w.lead(n, payload)
 					w.judgeGrants(n)
 				} else {
 					w.execute(n, r, payload)
 				}
-<<<<<<< main
-||||||| base
-				w.execute(n, r, payload)
-=======
-				if r == n.replica && w.ports {
-					w.connect(n, payload)
-				}
-				w.execute(n, r, payload)
->>>>>>> theirs
 			}
 		}
 	}
@@ -274,6 +241,9 @@ func (w *world) lead(n *node, payload *wire.Payload) {
 		payload.Decrees = [][]byte{n.Decree(proposal)}
 	} else {
 		w.govern(n, payload)
+	}
+	if w.Ports {
+		w.connect(n, payload)
 	}
 	w.execute(n, n.replica, payload)
 }
@@ -351,18 +321,10 @@ func (w *world) govern(n *node, payload *wire.Payload) {
 		propose(testbed.Trust(other.name))
 	case state.Peers[peer].Expelled && w.tick >= n.expelled[other]:
 		propose(&wire.Proposal{Change: &wire.Proposal_Peer{Peer: view.Peers[other.name].Validators}})
-<<<<<<< main
-	case w.stormy() && slices.Contains(state.Cut.GetAwaited(), other.name) && (w.tick < other.slowUntil || w.IntN(150) == 0):
-		n.expelled[other] = w.tick + w.IntN(100)
-||||||| base
-	case w.stormy() && slices.Contains(state.Cut.GetAwaited(), other.name) && w.IntN(150) == 0:
-		n.expels = true
-=======
 	case state.HeldTimers != nil && !state.Cut.GetClosed() && w.chance(20):
 		propose(w.release(n, state.HeldTimers))
-	case w.stormy() && slices.Contains(state.Cut.GetAwaited(), other.name) && w.IntN(150) == 0:
-		n.expels = true
->>>>>>> theirs
+	case w.stormy() && slices.Contains(state.Cut.GetAwaited(), other.name) && (w.tick < other.slowUntil || w.IntN(150) == 0):
+		n.expelled[other] = w.tick + w.IntN(100)
 		w.tally["peers expelled in order to open"]++
 		propose(expulsion(other.name))
 	case w.stormy() && w.IntN(200) == 0:
@@ -414,17 +376,8 @@ func (w *world) cut(n *node, lost int) {
 	if n.View().Unsealed != nil { // Peers may be about to see the handover, so operators would find it.
 		w.execute(n, n.replica, &wire.Payload{})
 	}
-<<<<<<< main
 	if n.zombie = nil; w.stormy() && n.View().Rotation == nil && w.chance(30) {
 		n.zombie = &replica{Ledger: must(n.Twin()), branch: n.branch}
-||||||| base
-	if n.zombie = nil; w.stormy() && n.View().Rotation == nil && w.chance(30) {
-		n.zombie = &replica{Ledger: must(n.Twin())}
-=======
-	n.zombie = nil
-	if w.stormy() && n.View().Rotation == nil && w.chance(30) {
-		n.zombie = &replica{Ledger: must(n.Twin())}
->>>>>>> theirs
 		w.tally["old sets that ran on"]++
 	}
 	kept, old := max(len(n.history)-lost, 1), n.Format == oldFormat && (w.stale || w.chance(50))
@@ -442,7 +395,6 @@ func (w *world) cut(n *node, lost int) {
 	if len(n.View().Handovers) < before {
 		w.tally["cuts that lost a handover or a cut"]++
 	}
-<<<<<<< main
 	terms := ledger.CutTerms{Next: next, Handovers: n.handovers, Supersedes: n.rivals}
 	if w.Rivals {
 		terms.Nonce[0] = byte(w.tally["cuts"])
@@ -453,12 +405,6 @@ func (w *world) cut(n *node, lost int) {
 	} else {
 		n.file = must(n.Cut(n.history[kept-1].after, terms))
 	}
-||||||| base
-	n.file = must(n.Cut(n.history[kept-1].after, ledger.CutTerms{Next: next, Handovers: n.handovers, Whole: whole}))
-=======
-	terms := ledger.CutTerms{Branch: uint64(w.tally["cuts"] + 1), Next: next, Handovers: n.handovers, Whole: whole}
-	n.file = must(n.Cut(n.history[kept-1].after, terms))
->>>>>>> theirs
 	n.handovers, n.history = n.file.Handovers, append(n.history, block{after: n.Checkpoint()})
 	w.tally["cuts"]++
 	n.branch = w.tally["cuts"]

@@ -14,7 +14,6 @@ var (
 	seeds = flag.Uint64("seeds", 60, "how many seeds to run with no hazards, and again with some")
 )
 
-<<<<<<< main
 var everyHazard = Hazards{
 	OldFormats: true, Expiry: true, Rivals: true, Settlements: true, Governance: true, Faulty: true, Thief: true,
 }
@@ -52,6 +51,19 @@ func TestEveryDealIsWholeOrNamedAsSplitAmongHazards(t *testing.T) {
 	}
 }
 
+func TestEveryTimerFiresOnceOrIsRemoved(t *testing.T) {
+	t.Parallel()
+	search(t, (*seeds+1)/2, Hazards{Timers: true},
+		"firings STATUS_COMMITTED", "firings STATUS_REFUSED", "firings STATUS_REJECTED", "removed timers", "rotations")
+}
+
+func TestAnOutsideSystemsBooksMatchAfterCutsAndRepairs(t *testing.T) {
+	t.Parallel()
+	search(t, (*seeds+1)/2, Hazards{Ports: true},
+		"orphaned holds", "confirms that a cut had lost", "ports that an audit resumed",
+		"orders that are BOOKING_BOOKED", "orders that are BOOKING_SPLIT")
+}
+
 func TestSeedsThatHaveFoundBugs(t *testing.T) {
 	t.Parallel()
 	together := Hazards{Expiry: true, Rivals: true, Settlements: true}
@@ -69,22 +81,9 @@ func TestSeedsThatHaveFoundBugs(t *testing.T) {
 
 // search runs some seeds, which must between them reach some cases.
 func search(t *testing.T, count uint64, hazards Hazards, reaches ...string) {
-||||||| base
-func TestEveryDealIsWholeOrNamedAsSplit(t *testing.T) {
-	t.Parallel()
-=======
-func runSeeds(t *testing.T, count uint64, timed bool, cases ...string) {
->>>>>>> theirs
 	total := Tally{}
 	for seed := *first; seed < *first+count; seed++ {
-<<<<<<< main
 		tally, err := Run(seed, hazards)
-||||||| base
-	for seed := *first; seed < *first+*seeds; seed++ {
-		tally, err := Run(seed)
-=======
-		tally, err := run(seed, &world{timed: timed})
->>>>>>> theirs
 		if err != nil {
 			t.Error(err)
 		}
@@ -93,35 +92,11 @@ func runSeeds(t *testing.T, count uint64, timed bool, cases ...string) {
 		}
 	}
 	t.Log(total)
-<<<<<<< main
 	for _, what := range reaches {
-||||||| base
-	for _, what := range []string{
-		"whole deals", "lost deals", "splits at the root", "splits at a participant", "split deals with several parts that stand",
-		"cuts of every ledger at once", "cuts that lost a handover or a cut", "old sets that ran on",
-		"whole cuts that a peer had gone past", "peers expelled in order to open",
-	} {
-=======
-	for _, what := range cases {
->>>>>>> theirs
 		if total[what] == 0 && *seeds >= 60 {
 			t.Errorf("no seed had %s", what)
 		}
 	}
-}
-
-func TestEveryDealIsWholeOrNamedAsSplit(t *testing.T) {
-	t.Parallel()
-	runSeeds(t, *seeds, false,
-		"whole deals", "lost deals", "splits at the root", "splits at a participant", "split deals with several parts that stand",
-		"cuts of every ledger at once", "cuts that lost a handover or a cut", "old sets that ran on",
-		"whole cuts that a peer had gone past", "peers expelled in order to open")
-}
-
-func TestEveryTimerFiresOnceOrIsRemoved(t *testing.T) {
-	t.Parallel()
-	runSeeds(t, (*seeds+1)/2, true,
-		"firings STATUS_COMMITTED", "firings STATUS_REFUSED", "firings STATUS_REJECTED", "removed timers", "rotations")
 }
 
 func TestASilentSplitIsCaught(t *testing.T) {

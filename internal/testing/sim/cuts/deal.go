@@ -24,7 +24,6 @@ type deal struct {
 	attempt  uint32
 	sendAt   int
 	answered bool
-<<<<<<< main
 	// guessed says that some ledger's operators have aborted an attempt of it.
 	guessed bool
 	// certified says that its root has committed it in some block, which may have been lost.
@@ -33,11 +32,8 @@ type deal struct {
 	slandered bool
 	// attested says that some ledger has named it as split on other grounds than the faulty peer's word.
 	attested bool
-||||||| base
-=======
 	// timer is nil if the call is the deal itself.
 	timer *timer
->>>>>>> theirs
 }
 
 // part is one segment of a deal. The first is the root's.
@@ -67,7 +63,7 @@ func (w *world) addDeal() {
 		return p
 	}
 	grow(0)
-	if w.timed && w.chance(70) {
+	if w.Timers && w.chance(70) {
 		d.timer = w.newTimer()
 	}
 	w.deals = append(w.deals, d)
@@ -85,7 +81,12 @@ func (w *world) addSale(ledgers ...*node) {
 func (p *part) method() string { return p.at.name + "/" + contractName + ".run" }
 func (p *part) args() []byte   { return strconv.AppendQuote(nil, p.name) }
 
-<<<<<<< main
+func (p *part) call(id string) *wire.Call {
+	return &wire.Call{
+		Method: p.method(), Args: p.args(), Signers: []string{submitter}, Id: id, ExpiresMs: testbed.StartMs + 3_600_000,
+	}
+}
+
 func (p *part) runs(state map[string]string) string { return state[contractName+"/runs/"+p.name] }
 
 func (w *world) deal(id string) *deal { return w.deals[must(strconv.Atoi(id))] }
@@ -95,34 +96,13 @@ func (w *world) calls(n *node, r *replica) (calls [][]byte) {
 	if w.Settlements && w.stormy() { // No guess is made before a lease has lapsed. A large deal may need longer than this.
 		deadlineMs = 1500
 	}
-||||||| base
-func (w *world) calls(n *node) (calls [][]byte) {
-=======
-func (p *part) call(id string) *wire.Call {
-	return &wire.Call{
-		Method: p.method(), Args: p.args(), Signers: []string{submitter}, Id: id, ExpiresMs: testbed.StartMs + 3_600_000,
-	}
-}
-
-func (w *world) calls(n *node) (calls [][]byte) {
->>>>>>> theirs
 	for _, d := range w.deals {
 		if root := d.parts[0]; root.at == n && (!d.answered && w.tick >= d.sendAt || d.answered && w.chance(1)) {
 			d.attempt, d.sendAt = d.attempt+1, w.tick+20
-<<<<<<< main
-			call := &wire.Call{
-				Method: root.method(), Args: root.args(), Signers: []string{submitter}, Id: d.id, ExpiresMs: testbed.StartMs + 3_600_000,
-				DeadlineMs: deadlineMs,
-			}
+			call := root.call(d.id)
+			call.DeadlineMs = deadlineMs
 			calls = append(calls, r.SignCall(call, d.attempt))
 			w.steal(n, r, call)
-||||||| base
-			calls = append(calls, testbed.SignCall(&wire.Call{
-				Method: root.method(), Args: root.args(), Signers: []string{submitter}, Id: d.id, ExpiresMs: testbed.StartMs + 3_600_000,
-			}, d.attempt))
-=======
-			calls = append(calls, testbed.SignCall(root.call(d.id), d.attempt))
->>>>>>> theirs
 		}
 	}
 	return calls
@@ -131,22 +111,17 @@ func (w *world) calls(n *node) (calls [][]byte) {
 // hear is the clients, who also hear blocks that are then lost.
 func (w *world) hear(result *ledger.Result) {
 	for _, leaf := range result.Leaves {
-<<<<<<< main
 		o := leaf.GetOutcome()
+		ofTimer := w.hearOfTimer(leaf.Leaf)
 		if o == nil {
 			continue
-||||||| base
-		if o := leaf.GetOutcome(); o != nil && o.Status != wire.Status_STATUS_REFUSED {
-			w.deals[must(strconv.Atoi(o.Id))].answered = true
-=======
-		ofTimer := w.hearOfTimer(leaf.Leaf)
-		if o := leaf.GetOutcome(); !ofTimer && o != nil && o.Status != wire.Status_STATUS_REFUSED {
-			w.deal(o.Id).answered = true
->>>>>>> theirs
 		}
-		d := w.deal(o.Id)
-		d.answered = d.answered || o.Status != wire.Status_STATUS_REFUSED && o.Status != wire.Status_STATUS_TOO_OLD
-		d.certified = d.certified || o.Status == wire.Status_STATUS_COMMITTED && o.StartedMs != 0
+		if id := w.dealOf(o.Id); id != "" && o.Status == wire.Status_STATUS_COMMITTED && o.StartedMs != 0 {
+			w.deal(id).certified = true
+		}
+		if !ofTimer && o.Status != wire.Status_STATUS_REFUSED && o.Status != wire.Status_STATUS_TOO_OLD {
+			w.deal(o.Id).answered = true
+		}
 		w.judgeReplay(o)
 	}
 }
@@ -170,14 +145,13 @@ func (p program) Run(host contract.Host, args []byte) []byte {
 	}
 	host.Open("runs/" + own.name)
 	host.Add("runs/"+own.name, 1)
-	if p.ports && (deal+place)%2 == 0 {
+	if p.Ports && (deal+place)%2 == 0 {
 		host.(contract.Asker).Ask([]byte(own.name))
 	}
 	var t trace
 	hear := func(child int) { t.Heard = append(t.Heard, must(strconv.Unquote(string(host.Wait(child))))) }
 	for i, child := range own.children {
-		host.Start(child.method(), child.args())
-		if !own.parallel {
+		if host.Start(child.method(), child.args()); !own.parallel {
 			hear(i)
 		}
 	}

@@ -26,6 +26,10 @@ type Hazards struct {
 	Faulty bool
 	// Thief keeps every signed call, and sends it again after each later cut of its root.
 	Thief bool
+	// Timers has most deals begun by a timer, and may have the clocks leap.
+	Timers bool
+	// Ports gives each ledger an outside system.
+	Ports bool
 }
 
 const (

@@ -27,13 +27,13 @@ func (w *world) unfinished() error {
 		if len(state.Peers) < len(w.nodes)-1 {
 			return fmt.Errorf("%s has not registered every ledger", n.name)
 		}
-		if err := n.unfinishedPort(); err != nil {
-			return err
-		}
 		for i, p := range state.Peers {
 			if other := w.node(p.Ledger); other != nil && (p.Levelling || p.Expelled || p.Cuts < other.View().Cuts) {
 				return fmt.Errorf("%s is not level with its peer: %v", n.name, state.Peers[i])
 			}
+		}
+		if err := n.unfinishedPort(); err != nil {
+			return err
 		}
 		if left := n.View().Timers.Count; left > 0 {
 			return fmt.Errorf("%s has %d timers left", n.name, left)
@@ -82,24 +82,19 @@ func (w *world) judge() error {
 		states[n] = n.State()
 		for _, b := range n.history {
 			for _, leaf := range b.leaves {
-<<<<<<< main
-				if e := leaf.GetEvent(); e.GetName() == request.SplitEvent {
+				switch e := leaf.GetEvent(); {
+				case e.GetName() != request.SplitEvent:
+				case isOfAPort(e) && !n.lossy:
+					return fmt.Errorf("%s has lost nothing, yet its port names a split: %v", n.name, e)
+				case !isOfAPort(e) && w.dealOf(e.Id) != "":
 					var named struct {
 						Dropper string `json:"dropped_by"`
 						Says    string `json:"says"`
 					}
 					must(0, json.Unmarshal(e.Data, &named))
-					w.deal(e.Id).attested = w.deal(e.Id).attested || named.Says != rogue
-					split[e.Id], droppers[e.Id] = append(split[e.Id], n), append(droppers[e.Id], named.Dropper)
-||||||| base
-				if e := leaf.GetEvent(); e.GetName() == request.SplitEvent {
-					split[e.Id] = append(split[e.Id], n)
-=======
-				if e := leaf.GetEvent(); e.GetName() == request.SplitEvent && !isOfAPort(e) {
-					split[w.dealOf(e.Id)] = append(split[w.dealOf(e.Id)], n)
-				} else if e.GetName() == request.SplitEvent && !n.lossy {
-					return fmt.Errorf("%s has lost nothing, yet its port names a split: %v", n.name, e)
->>>>>>> theirs
+					d := w.deal(w.dealOf(e.Id))
+					d.attested = d.attested || named.Says != rogue
+					split[d.id], droppers[d.id] = append(split[d.id], n), append(droppers[d.id], named.Dropper)
 				}
 				if o := leaf.GetOutcome(); o.GetStatus() == wire.Status_STATUS_COMMITTED {
 					committed[w.dealOf(o.Id)] = true
@@ -108,7 +103,6 @@ func (w *world) judge() error {
 		}
 	}
 	for _, d := range w.deals {
-<<<<<<< main
 		if w.Expiry { // Where records are gone, only the root's outcome names a ledger.
 			outcome := w.lookUp(d)
 			if len(outcome.DroppedBy) > 0 {
@@ -116,16 +110,11 @@ func (w *world) judge() error {
 			}
 			droppers[d.id] = slices.Concat(droppers[d.id], outcome.DroppedBy, outcome.Standing.GetDroppedBy())
 		}
-		if err := w.judgeDeal(d, states, split[d.id], droppers[d.id], committed[d.id]); err != nil {
-||||||| base
-		if err := w.judgeDeal(d, states, split[d.id], committed[d.id]); err != nil {
-=======
-		err := w.judgeDeal(d, states, split[d.id], committed[d.id])
+		err := w.judgeDeal(d, states, split[d.id], droppers[d.id], committed[d.id])
 		if err == nil && d.timer != nil {
 			err = w.judgeTimer(d, states, committed[d.id])
 		}
 		if err != nil {
->>>>>>> theirs
 			return fmt.Errorf("deal %s: %w", d.id, err)
 		}
 	}
@@ -154,17 +143,8 @@ func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []
 	var where, unnamed []string
 	again := false
 	for _, p := range d.parts {
-<<<<<<< main
 		runs := p.runs(states[p.at])
 		if where, again = append(where, p.at.name+":"+runs), again || runs != "" && runs != "1"; runs != "" {
-||||||| base
-		runs := states[p.at][contractName+"/runs/"+p.name]
-		if where, again = append(where, p.at.name+":"+runs), again || runs != "" && runs != "1"; runs != "" {
-=======
-		runs := states[p.at][contractName+"/runs/"+p.name]
-		where, again = append(where, p.at.name+":"+runs), again || runs != "" && runs != "1"
-		if runs != "" {
->>>>>>> theirs
 			var t trace
 			must(0, json.Unmarshal([]byte(states[p.at][contractName+"/trace/"+p.name]), &t))
 			traces[p] = t

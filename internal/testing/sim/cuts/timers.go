@@ -47,11 +47,11 @@ func (w *world) newTimer() *timer {
 }
 
 // removals are sent once each.
-func (w *world) removals(n *node) (calls [][]byte) {
+func (w *world) removals(n *node, r *replica) (calls [][]byte) {
 	for _, d := range w.deals {
 		if root := d.parts[0]; root.at == n && d.timer != nil && d.timer.removeAt != 0 && w.tick >= d.timer.removeAt {
 			d.timer.removeAt = 0
-			calls = append(calls, testbed.SignCall(root.call(removal+d.id), 1))
+			calls = append(calls, r.SignCall(root.call(removal+d.id), 1))
 		}
 	}
 	return calls
@@ -115,8 +115,6 @@ func (w *world) hearOfTimer(leaf *wire.Leaf) bool {
 	}
 	return true
 }
-
-func (w *world) deal(id string) *deal { return w.deals[must(strconv.Atoi(id))] }
 
 // dealOf returns the deal that a tree is, or "" if the tree only sets a timer.
 func (w *world) dealOf(id string) string {
