@@ -133,7 +133,6 @@ func (seen lossFinder) unwritten(t reflect.Type, outer []reflect.Type) *loss {
 	return nil
 }
 
-<<<<<<< main
 // readerOf names the method by which a type reads itself, if it does.
 func readerOf(t reflect.Type, asKey bool) string {
 	switch pointer := reflect.PointerTo(t); {
@@ -150,42 +149,15 @@ func readerOf(t reflect.Type, asKey bool) string {
 func unreadIn(t reflect.Type, asKey, sparesWriters bool) *loss {
 	method, writes := readerOf(t, asKey), writerOf(t, asKey) != ""
 	if t.Kind() != reflect.Struct || method == "" || writes && sparesWriters || declares(t, method) {
-||||||| base
-// unreadIn judges a type that has UnmarshalJSON. If that is inherited, it fills one embedded field and nothing else, although a
-// struct with no method for writing is written field by field.
-func unreadIn(t reflect.Type) *loss {
-	if t.Kind() != reflect.Struct || writerOf(t, false) != "" || declares(t, unmarshalJSON) {
-=======
-// readers has the interface of each method by which a type may read itself.
-var readers = map[string]reflect.Type{
-	unmarshalJSON: reflect.TypeFor[json.Unmarshaler](),
-	unmarshalText: reflect.TypeFor[encoding.TextUnmarshaler](),
-}
-
-// unreadIn judges a type that has such a method. If that is inherited, it fills one embedded field and nothing else, however the
-// struct is written.
-func unreadIn(t reflect.Type, method string) *loss {
-	if t.Kind() != reflect.Struct || declares(t, method) {
->>>>>>> theirs
 		return nil
 	}
 	var giver reflect.Type
 	for f := range t.Fields() {
 		inner := indirect(f.Type)
 		embeds := f.Anonymous && inner.Kind() == reflect.Struct
-<<<<<<< main
 		// A struct that is written field by field gives this one a name, unless it is an embedded struct with no tag.
 		switch unnamed := writes && f.Anonymous || embeds && f.Tag.Get("json") == ""; {
 		case giver == nil && unnamed && readerOf(inner, method == unmarshalText) == method:
-||||||| base
-		switch reads := reflect.PointerTo(inner).Implements(reflect.TypeFor[json.Unmarshaler]()); {
-		case giver == nil && embeds && reads && f.Tag.Get("json") == "":
-=======
-		// A struct that is written field by field puts this one under a name, unless it is an embedded struct with no tag.
-		unnamed := writerOf(t, false) != "" || embeds && f.Tag.Get("json") == ""
-		switch {
-		case giver == nil && f.Anonymous && unnamed && reflect.PointerTo(inner).Implements(readers[method]):
->>>>>>> theirs
 			giver = inner
 		case holdsData(f) && (f.IsExported() || embeds):
 			return &loss{t, f.Name}
@@ -194,13 +166,7 @@ func unreadIn(t reflect.Type, method string) *loss {
 	if giver == nil || giver == t {
 		return nil
 	}
-<<<<<<< main
 	return unreadIn(giver, asKey, sparesWriters)
-||||||| base
-	return unreadIn(giver)
-=======
-	return unreadIn(giver, method)
->>>>>>> theirs
 }
 
 func holdsData(f reflect.StructField) bool {

@@ -171,22 +171,10 @@ func (b *shaper) of(t reflect.Type) *shape {
 	case t.Kind() == reflect.Interface:
 		s.kind = anyKind
 	case pointer.Implements(reflect.TypeFor[json.Unmarshaler]()):
-<<<<<<< main
 		s.kind, b.unread = customKind, cmp.Or(b.unread, unreadIn(t, false, false))
 		b.unreadIn5 = cmp.Or(b.unreadIn5, unreadIn(t, false, true))
-||||||| base
-		s.kind, b.unread = customKind, cmp.Or(b.unread, unreadIn(t))
-=======
-		s.kind, b.unread = customKind, cmp.Or(b.unread, unreadIn(t, unmarshalJSON))
->>>>>>> theirs
 	case pointer.Implements(reflect.TypeFor[encoding.TextUnmarshaler]()):
-<<<<<<< main
 		s.kind, b.unread = textKind, cmp.Or(b.unread, unreadIn(t, false, false))
-||||||| base
-		s.kind = textKind
-=======
-		s.kind, b.unread = textKind, cmp.Or(b.unread, unreadIn(t, unmarshalText))
->>>>>>> theirs
 	case t.Kind() == reflect.String:
 		s.kind = stringKind
 	case t.Kind() == reflect.Slice && t.Elem().Kind() == reflect.Uint8:

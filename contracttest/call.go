@@ -54,18 +54,12 @@ func (n *Network) CallWithID(id, method string, args any, signers ...string) *Su
 	}
 	s := &Submission{ID: id, network: n, method: method, intent: request.Intent(call), retry: call, signers: signers}
 	n.calls = append(n.calls, s)
-<<<<<<< main
-	n.execute(n.ledgerOf(method), &wire.Payload{Calls: [][]byte{testbed.SignCall(call, n.nextAttempt(s))}})
-||||||| base
-	n.execute(n.ledgerOf(method), &wire.Payload{Calls: [][]byte{testbed.SignCall(call, 1)}})
-=======
-	root, signed := n.ledgerOf(method), testbed.SignCallAs(call, 1, signers...)
+	root, signed := n.ledgerOf(method), testbed.SignCallAs(call, n.nextAttempt(s), signers...)
 	if err := n.denial(root, signed); err != nil {
 		s.Decided, s.Code, s.Ledger, s.Method, s.Reason = true, request.Unauthorized, root.Name, method, err.Error()
 		return s
 	}
 	n.execute(root, &wire.Payload{Calls: [][]byte{signed}})
->>>>>>> theirs
 	n.settle()
 	return s
 }
@@ -110,13 +104,7 @@ func (s *Submission) decide(outcome *wire.Outcome) {
 func (n *Network) retries(root *testbed.Ledger) (calls [][]byte) {
 	for _, s := range n.calls {
 		if s.competed && n.ledgerOf(s.method) == root {
-<<<<<<< main
-			calls = append(calls, testbed.SignCall(s.retry, n.nextAttempt(s)))
-||||||| base
-			calls = append(calls, testbed.SignCall(s.retry, 2))
-=======
-			calls = append(calls, testbed.SignCallAs(s.retry, 2, s.signers...))
->>>>>>> theirs
+			calls = append(calls, testbed.SignCallAs(s.retry, n.nextAttempt(s), s.signers...))
 			s.retry, s.competed = nil, false
 		}
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -32,80 +33,11 @@ func (l *Ledger) changeCut() *wire.CutState {
 	return l.charter.Cut
 }
 
-<<<<<<< main
-||||||| base
-// acceptCuts takes the cuts of one or more peers, or none of them.
-func (l *Ledger) acceptCuts(encoded []byte) *wire.Fault {
-	all := new(wire.Succession)
-	if untrusted.Unmarshal(encoded, all) != nil || len(all.Handovers) == 0 {
-		return l.fault(contract.Invalid, reason.BadCut)
-	}
-	files, signers := cut.ByLedger(all), map[string]*wire.ValidatorSet{}
-	for _, file := range files {
-		header := cut.Of(file)
-		if header == nil || signers[header.Ledger] != nil {
-			return l.fault(contract.Invalid, reason.BadCut)
-		}
-		var fault *wire.Fault
-		if signers[header.Ledger], fault = l.judgeCut(header, file); fault != nil {
-			return fault
-		}
-	}
-	for _, file := range files {
-		header := cut.Of(file)
-		l.acceptCut(header, cut.Certificate(file).Header, signers[header.Ledger])
-	}
-	return nil
-}
-
-=======
-// acceptCuts takes the cuts of one or more peers, or none of them.
-func (l *Ledger) acceptCuts(encoded []byte) *wire.Fault {
-	all := new(wire.Succession)
-	if untrusted.Unmarshal(encoded, all) != nil || len(all.Handovers) == 0 {
-		return l.fault(contract.Invalid, reason.BadCut)
-	}
-	files, signers := cut.ByLedger(all), map[string]*wire.ValidatorSet{}
-	for _, file := range files {
-		header := cut.Of(file)
-		if header == nil || signers[header.Ledger] != nil {
-			return l.fault(contract.Invalid, reason.BadCut)
-		}
-		var fault *wire.Fault
-		signers[header.Ledger], fault = l.judgeCut(header, file)
-		if fault != nil {
-			return fault
-		}
-	}
-	for _, file := range files {
-		header := cut.Of(file)
-		l.acceptCut(header, cut.Certificate(file).Header, signers[header.Ledger])
-	}
-	return nil
-}
-
->>>>>>> theirs
 // judgeCut returns the set from which a peer's cut can be followed, or why it is refused.
-<<<<<<< main
 func (l *Ledger) judgeCut(
 	p *peer, header *wire.Header, s *wire.Succession, later []*wire.Certificate,
 ) (*wire.ValidatorSet, *wire.Fault) {
-	follows := p.Cut == nil || slices.ContainsFunc(header.Cut.Earlier, func(d []byte) bool { return bytes.Equal(d, p.Cut) })
-||||||| base
-func (l *Ledger) judgeCut(header *wire.Header, s *wire.Succession) (*wire.ValidatorSet, *wire.Fault) {
-	p := l.streams[header.Ledger]
-	if p == nil {
-		return nil, l.fault(contract.Invalid, reason.Unregistered, l.name, header.Ledger)
-	}
-	follows := p.Cut == nil || slices.ContainsFunc(header.Cut.Earlier, func(d []byte) bool { return bytes.Equal(d, p.Cut) })
-=======
-func (l *Ledger) judgeCut(header *wire.Header, s *wire.Succession) (*wire.ValidatorSet, *wire.Fault) {
-	p := l.streams[header.Ledger]
-	if p == nil {
-		return nil, l.fault(contract.Invalid, reason.Unregistered, l.name, header.Ledger)
-	}
 	follows := p.Cut == nil || certify.Succeeds(header.Cut, p.Cut)
->>>>>>> theirs
 	leads := func(from *wire.ValidatorSet) bool {
 		if from == nil || !cut.FitsFormat(l.format(), s.Handovers) {
 			return false
@@ -157,12 +89,8 @@ func (l *Ledger) acceptCut(header *wire.Header, encoded []byte, from *wire.Valid
 		p.Format = 0 // The cut may have lost a switch.
 	}
 	p.noteFormat(header)
-<<<<<<< main
 	p.AcceptedWhileClosed = l.closed() && l.has(rule.PeersCompared)
-||||||| base
-=======
 	p.trees.each(agenda{l.state}.holdLockedBy)
->>>>>>> theirs
 	if p.Expelled {
 		l.notePeerChange(p.Peer())
 		p.Expelled, p.fates.AdmittedMs = false, max(p.fates.AdmittedMs, l.clock.TimeMs)
@@ -231,7 +159,6 @@ func (l *Ledger) openIfLevel() {
 	if !l.closed() || l.unconfirmed() || len(l.awaited()) > 0 {
 		return
 	}
-<<<<<<< main
 	l.adoptExpulsions()
 	l.noteUnheard()
 	if l.changeCut().Closed = false; l.has(rule.GrantsRevoked) {
@@ -240,18 +167,6 @@ func (l *Ledger) openIfLevel() {
 	l.rooted.each(func(p *presence) {
 		p.KeptByCut = true
 		l.abort(p, l.retryLater(reason.CutOff), nil)
-||||||| base
-	l.changeCut().Closed = false
-	l.rooted.each(func(p *presence) { l.abort(p, l.retryLater(reason.CutOff), nil) })
-=======
-	l.changeCut().Closed = false
-	l.rooted.each(func(p *presence) {
-		if (unlisted{l.ids}).bars(p.Tree.Signers[0]) {
-			l.abandon(p)
-		} else {
-			l.abort(p, l.retryLater(reason.CutOff), nil)
-		}
->>>>>>> theirs
 	})
 	for _, p := range l.peers {
 		p.Withheld = true // Its questions have gone unanswered, and this has it ask again.

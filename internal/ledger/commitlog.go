@@ -73,13 +73,8 @@ func (l *Ledger) beginCommitLogs(p *peer) {
 	}
 	for _, owed := range p.owed {
 		p.sentLog.turnTo(owed.sequence)
-<<<<<<< main
-		p.sentLog.add(owed.Serial, counted[owed.Serial], []string{owed.Submitter}, owed.Id, owed.Proof)
-||||||| base
-		p.sentLog.add(owed.Serial, counted[owed.Serial], []string{owed.Submitter}, owed.Id)
-=======
-		p.sentLog.add(counted[owed.Serial], &ledgerpb.Tree{Serial: owed.Serial, Signers: []string{owed.Submitter}, Id: owed.Id})
->>>>>>> theirs
+		tree := &ledgerpb.Tree{Serial: owed.Serial, Signers: []string{owed.Submitter}, Id: owed.Id}
+		p.sentLog.add(counted[owed.Serial], tree, owed.Proof)
 	}
 }
 
@@ -98,40 +93,22 @@ func (c *commitLog) turnTo(sequence uint64) {
 	}
 }
 
-<<<<<<< main
-func (c *commitLog) add(serial uint64, counted uint32, signers []string, id string, proof []byte) {
-||||||| base
-func (c *commitLog) add(serial uint64, counted uint32, signers []string, id string) {
-=======
-func (c *commitLog) add(counted uint32, t *ledgerpb.Tree) {
->>>>>>> theirs
+func (c *commitLog) add(counted uint32, t *ledgerpb.Tree, proof []byte) {
 	if c.Records == nil || counted == 0 {
 		return
 	}
 	if len(c.pending) == 0 {
 		c.first = t.Serial
 	}
-<<<<<<< main
-	c.commit.Serial, c.commit.Counted, c.commit.Signers, c.commit.Id = serial, counted, signers, id
+	c.commit.Serial, c.commit.Counted, c.commit.Signers, c.commit.Id = t.Serial, counted, t.Signers, t.Id
+	c.commit.Parties = t.Firing.GetParties()
 	if c.ledger.has(rule.LostCommitsSent) {
 		c.commit.Proof = proof
 	}
-||||||| base
-	c.commit.Serial, c.commit.Counted, c.commit.Signers, c.commit.Id = serial, counted, signers, id
-=======
-	c.commit.Serial, c.commit.Counted, c.commit.Signers, c.commit.Id = t.Serial, counted, t.Signers, t.Id
-	c.commit.Parties = t.Firing.GetParties()
->>>>>>> theirs
 	c.pending = protowire.AppendVarint(protowire.AppendTag(c.pending, commitsField, protowire.BytesType), uint64(c.commit.SizeVT()))
 	c.pending = appendEncoded(c.pending, &c.commit)
-<<<<<<< main
-	if c.commit.Signers, c.commit.Id, c.commit.Proof = nil, "", nil; len(c.pending) > limits.RecordBytes {
-||||||| base
-	if c.commit.Signers, c.commit.Id = nil, ""; len(c.pending) > limits.RecordBytes {
-=======
-	c.commit.Signers, c.commit.Id, c.commit.Parties = nil, "", nil
+	c.commit.Signers, c.commit.Id, c.commit.Parties, c.commit.Proof = nil, "", nil, nil
 	if len(c.pending) > limits.RecordBytes {
->>>>>>> theirs
 		c.flush()
 	}
 }

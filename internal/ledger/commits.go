@@ -71,35 +71,17 @@ func (l *Ledger) roomFor(root *peer, batch *stream.Inbound) bool {
 // takeCommits applies the commits of a batch that is being consumed. It must not apply an early one again, since a faulty
 // ledger may have brought that tree back here in the meantime.
 func (l *Ledger) takeCommits(root *peer, batch *stream.Inbound) {
-<<<<<<< main
-	for i, serial := range warmed(l, batch.Commits, func(serial uint64) (*forest, uint64) { return root.trees, serial }) {
-		if i < int(root.EarlyCommits) {
-			l.compareWithSettlement(root, serial, batch.Counted[i] > 0, batch.Proof(i))
-		} else {
-			l.onDecision(root, serial, batch.Counted[i], batch.Proof(i))
-		}
-	}
-||||||| base
-	for i, serial := range warmed(l, batch.Commits, func(serial uint64) (*forest, uint64) { return root.trees, serial }) {
-		if i < int(root.EarlyCommits) {
-			l.compareWithSettlement(root, serial, batch.Counted[i] > 0)
-		} else {
-			l.onDecision(root, serial, batch.Counted[i], batch.Proof(i))
-		}
-	}
-=======
 	l.takeAll(inputs{
 		kind: &l.strides.commits, count: len(batch.Commits),
 		treeOf: func(i int) (*forest, uint64) { return root.trees, batch.Commits[i] },
 		take: func(on *strand, i int) {
 			if i < int(root.EarlyCommits) {
-				on.compareWithSettlement(root, batch.Commits[i], batch.Counted[i] > 0)
+				on.compareWithSettlement(root, batch.Commits[i], batch.Counted[i] > 0, batch.Proof(i))
 			} else {
 				on.onDecision(root, batch.Commits[i], batch.Counted[i], batch.Proof(i))
 			}
 		},
 	})
->>>>>>> theirs
 	root.EarlyCommits = 0
 }
 

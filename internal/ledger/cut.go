@@ -33,8 +33,6 @@ import (
 
 // CutTerms is what operators choose about a cut.
 type CutTerms struct {
-	// Branch must be drawn at random, so that no two drafts are the same cut.
-	Branch uint64
 	// Next are the validators of the new epoch, by seat. If it is nil, they are those of the epoch that ends.
 	Next []*wire.Validator
 	// Handovers is the longest chain from epoch 0 that anyone can show. It may lead past the state, and may be nil if it does not.
@@ -64,7 +62,6 @@ func (l *Ledger) DraftCut(terms CutTerms) (*wire.Succession, error) {
 	}
 	header := l.cutHeader(limits.Format, terms.Nonce)
 	header.Epoch, header.Next = ending.Epoch, ending.Successors(ending.Scheme)
-	header.Branch, header.Next.Branch = ending.Branch, terms.Branch
 	if terms.Next != nil {
 		header.Next.Validators = terms.Next
 	}
@@ -226,15 +223,9 @@ func (l *Ledger) EnterCut(s *wire.Succession) (*Result, error) {
 		c.ChecksTags = false
 	}
 	c.Cuts, c.Cut, c.CutEpoch = header.Cut.Number, state, next.Epoch
-<<<<<<< main
 	l.cutDigest, l.signedCut = digestOfCut(state), cut.ToSign(encoded)
-||||||| base
-	l.barKeys(header.Cut.Barred, "")
-=======
-	l.barKeys(header.Cut.Barred, "")
 	agenda{l.state}.holdCommitted()
 	l.eachPresence(agenda{l.state}.holdLockedBy)
->>>>>>> theirs
 	l.raiseFormat(header.Format())
 	c.HasLost = c.HasLost || state.Loss && l.has(rule.CommitsDenied)
 	l.barKeys(header.Cut.Barred, "")

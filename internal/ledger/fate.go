@@ -108,19 +108,9 @@ func (l *Ledger) onDecision(root *peer, serial uint64, counted uint32, proof []b
 		l.compareWithSettlement(root, serial, counted > 0, proof)
 		return
 	}
-<<<<<<< main
-	if counted = min(counted, p.Votes); counted > 0 && l.has(rule.FatesRecorded) {
-		root.fates.remember(p.Tree, proof)
-		root.takenLog.add(serial, counted, p.Tree.Signers, p.Tree.Id, proof)
-||||||| base
-	if counted = min(counted, p.Votes); counted > 0 && l.has(rule.FatesRecorded) {
-		root.fates.remember(p.Tree, proof)
-		root.takenLog.add(serial, counted, p.Tree.Signers, p.Tree.Id)
-=======
 	counted = min(counted, p.Votes)
 	if counted > 0 && l.has(rule.FatesRecorded) {
 		l.recordCommit(root, p.Tree, counted, string(proof))
->>>>>>> theirs
 	}
 	l.leave(p, counted)
 }
@@ -131,36 +121,24 @@ func (l *Ledger) recordCommit(root *peer, t *ledgerpb.Tree, counted uint32, proo
 		return
 	}
 	root.fates.remember(t, proof)
-	root.takenLog.add(counted, t)
+	root.takenLog.add(counted, t, []byte(proof))
 }
 
 // compareWithSettlement heeds only a root's first decision. It answers any later question about the tree with an abort,
 // since it has forgotten it.
-<<<<<<< main
 func (l *Ledger) compareWithSettlement(root *peer, serial uint64, commit bool, proof []byte) {
-||||||| base
-func (l *Ledger) compareWithSettlement(root *peer, serial uint64, commit bool) {
-=======
-func (l *Ledger) compareWithSettlement(root *peer, serial uint64, commit bool) {
 	l.inTurn()
->>>>>>> theirs
 	f := &root.fates
 	place, found := f.findSettled(serial)
 	if !found || f.Settled[place].Answered {
 		return
 	}
 	settled := f.Settled[place]
-<<<<<<< main
 	if commit {
 		l.recordSettled(root, settled, proof)
 	}
-	if settled.Answered = true; settled.Commit == commit {
-||||||| base
-	if settled.Answered = true; settled.Commit == commit {
-=======
 	settled.Answered = true
 	if settled.Commit == commit {
->>>>>>> theirs
 		return
 	}
 	f.Clashes, f.ClashSerial, f.ClashMs = f.Clashes+1, serial, l.clock.TimeMs
@@ -259,17 +237,11 @@ func (l *Ledger) finishCommit(c *committed) {
 // announceSplit puts a split in the history of the call's signers, which otherwise says only that the call committed.
 func (l *Ledger) announceSplit(c *ledgerpb.Committed, dropper *peer) {
 	if l.has(rule.SplitsAnnounced) {
-<<<<<<< main
-		t := &ledgerpb.Tree{Root: l.name, Id: c.Id, Signers: l.lookUp(c.Submitter, c.Id).outcome.Signers}
+		outcome := l.lookUp(c.Submitter, c.Id).outcome
+		t := &ledgerpb.Tree{Root: l.name, Id: c.Id, Signers: outcome.Signers, Firing: outcome.Firing}
 		if resent := (levelling{l, dropper}).resent(idKey(c.Submitter, c.Id)); len(resent.GetSigners()) > len(t.Signers) {
 			t.Signers = resent.Signers // A stub does not name the co-signers.
 		}
-||||||| base
-		t := &ledgerpb.Tree{Root: l.name, Id: c.Id, Signers: l.lookUp(c.Submitter, c.Id).outcome.Signers}
-=======
-		outcome := l.lookUp(c.Submitter, c.Id).outcome
-		t := &ledgerpb.Tree{Root: l.name, Id: c.Id, Signers: outcome.Signers, Firing: outcome.Firing}
->>>>>>> theirs
 		l.emitEvent(t, &ledgerpb.Emitted{Name: request.SplitEvent, Data: fmt.Appendf(nil, `{"dropped_by":%q}`, dropper.Peer())})
 	}
 }

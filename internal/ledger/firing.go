@@ -79,7 +79,7 @@ func (l firings) fire(q *ledgerpb.TimerQueue, t *timer) {
 	l.meter.spent += timerSteps
 	signer := request.ContractSigner(l.name, t.contract)
 	id, _ := t.next()
-	last := l.recollect(signer, id)
+	last := l.lookUp(signer, id)
 	switch {
 	case last != nil && last.running != nil:
 	case isFinal(last) || l.firedInLostBlocks(t.contract, t.SetTimer):
@@ -106,7 +106,7 @@ func isFinal(used *usedID) bool {
 // firedInLostBlocks reports whether a timer is there only because a cut has lost the commit of its firing.
 func (l *Ledger) firedInLostBlocks(contract string, set *ledgerpb.SetTimer) bool {
 	committed := func(id string) bool {
-		used := l.recollect(request.ContractSigner(l.name, contract), id)
+		used := l.lookUp(request.ContractSigner(l.name, contract), id)
 		return used != nil && used.outcome.Status == wire.Status_STATUS_COMMITTED
 	}
 	return l.charter.Cuts > 0 && (committed(set.Id) || committed(set.Id+onRejectSuffix))
@@ -135,7 +135,7 @@ func (l firings) endAsSplit(t *timer, signer string) {
 		return
 	}
 	told := func(id string) bool {
-		used := l.recollect(signer, id)
+		used := l.lookUp(signer, id)
 		return used != nil && used.outcome.Firing != nil && slices.Contains(used.outcome.DroppedBy, l.name)
 	}
 	if !told(t.Id) && !told(t.Id+onRejectSuffix) {

@@ -18,17 +18,9 @@ import (
 // Running a call never looks at the inbox, so an ordinary deal pays nothing for it. Instead, whoever reads an inbox looks up what
 // has become of each draft. A draft is dropped when a reader finds it expired, or has ended when its sender needs the room.
 //
-<<<<<<< main
-// A leader may order a query again for as long as that is valid. Signatures are only ever added, or replaced by those of a newer
-// key, and a draft that has ended is never stored again, so doing that changes nothing. But a send that was turned down might
-// pass later, so its fault is noted, as a dry run is, until its query expires.
-||||||| base
-// A leader may order a query again for as long as that is valid. Signatures are only ever added, or replaced by those of a newer
-// key, and a draft that has ended is never stored again, so doing that changes nothing.
-=======
 // A leader may order a query again for as long as that is valid. Signatures are only ever added, or replaced by those of a
-// weightier key, and a draft that has ended is never stored again, so doing that changes nothing.
->>>>>>> theirs
+// weightier key, and a draft that has ended is never stored again, so doing that changes nothing. But a send that was turned down
+// might pass later, so its fault is noted, as a dry run is, until its query expires.
 
 const (
 	// draftPrefix is followed by a digest, and inboxPrefix by member/sender/digest.
@@ -62,59 +54,29 @@ func (l *Ledger) draftAt(place string) sharedDraft {
 }
 
 // useInbox answers a query that request.CheckInbox has passed.
-<<<<<<< main
-func (l *Ledger) useInbox(query *request.Query) (answer *wire.Answer) {
+func (l *Ledger) useInbox(who asker, query *request.Query) (answer *wire.Answer) {
 	switch inbox := query.Inbox; {
 	case inbox.GetSend() != nil && l.has(rule.RefusedSendsNoted):
-		answer = l.sendUnlessTurnedDown(query)
-	case inbox.GetSend() != nil:
-		answer = l.sendDraft(query.Signer, l.openDraft(inbox.GetSend()))
+		answer = l.sendUnlessTurnedDown(who, query)
 	case inbox.GetList() != nil:
-		answer = l.listDrafts(query.Signer, inbox.GetList())
-	case inbox.GetLookUp() != nil:
-		call := l.openDraft(&wire.SharedDraft{Call: inbox.GetLookUp()}).call
-		answer = &wire.Answer{Outcomes: []*wire.Outcome{l.wholeOutcome(l.standing(call))}}
+		answer = l.listDrafts(who, inbox.GetList())
 	default:
-		answer = l.withdraw(query.Signer, l.openDraft(&wire.SharedDraft{Call: inbox.GetWithdraw()}))
-	}
-	answer.Digest = query.Claim.Digest[:]
-||||||| base
-func (l *Ledger) useInbox(query *request.Query) (answer *wire.Answer) {
-	switch inbox := query.Inbox; {
-	case inbox.GetSend() != nil:
-		answer = l.sendDraft(query.Signer, l.openDraft(inbox.GetSend()))
-	case inbox.GetList() != nil:
-		answer = l.listDrafts(query.Signer, inbox.GetList())
-	case inbox.GetLookUp() != nil:
-		call := l.openDraft(&wire.SharedDraft{Call: inbox.GetLookUp()}).call
-		answer = &wire.Answer{Outcomes: []*wire.Outcome{l.wholeOutcome(l.standing(call))}}
-	default:
-		answer = l.withdraw(query.Signer, l.openDraft(&wire.SharedDraft{Call: inbox.GetWithdraw()}))
-	}
-	answer.Digest = query.Claim.Digest[:]
-=======
-func (l *Ledger) useInbox(who asker, query *request.Query) (answer *wire.Answer) {
-	if listing := query.Inbox.GetList(); listing != nil {
-		answer = l.listDrafts(who, listing)
-	} else {
-		answer = l.useDraft(who, query.Inbox)
+		answer = l.useDraft(who, inbox)
 	}
 	answer.Digest = query.AnswerName(who.Delegate() != nil)
->>>>>>> theirs
 	return answer
 }
 
-<<<<<<< main
-func (l *Ledger) sendUnlessTurnedDown(query *request.Query) *wire.Answer {
+func (l *Ledger) sendUnlessTurnedDown(who asker, query *request.Query) *wire.Answer {
 	if lateMs := l.clock.TimeMs - query.ExpiresMs; lateMs > 0 { // It has waited for its turn, and its note may be gone.
 		return &wire.Answer{Fault: l.fault(contract.Expired, reason.QueryExpired, lateMs)}
 	}
 	l.meter.spent += operationSteps
-	key := dryRunsExpiring(query.ExpiresMs) + hex.EncodeToString(query.Claim.Digest[:])
+	key := dryRunsExpiring(query.ExpiresMs) + hex.EncodeToString(query.AnswerName(who.Delegate() != nil))
 	if noted := l.store.Get(key); noted != nil {
 		return &wire.Answer{Fault: decodeStored(noted, &wire.Fault{})}
 	}
-	answer := l.sendDraft(query.Signer, l.openDraft(query.Inbox.GetSend()))
+	answer := l.useDraft(who, query.Inbox)
 	switch {
 	case answer.Fault == nil:
 	case l.meter.disksFull:
@@ -123,8 +85,8 @@ func (l *Ledger) sendUnlessTurnedDown(query *request.Query) *wire.Answer {
 		l.noteUntil(query.ExpiresMs, key, encode(answer.Fault))
 	}
 	return answer
-||||||| base
-=======
+}
+
 func (l *Ledger) useDraft(who asker, asked *wire.InboxQuery) *wire.Answer {
 	shared, looks := asked.GetSend(), asked.GetLookUp() != nil
 	if looks {
@@ -142,7 +104,6 @@ func (l *Ledger) useDraft(who asker, asked *wire.InboxQuery) *wire.Answer {
 		return l.sendDraft(who.member, d)
 	}
 	return l.withdraw(who.String(), d)
->>>>>>> theirs
 }
 
 func (l *Ledger) sendDraft(member string, sent sharedDraft) *wire.Answer {
@@ -277,17 +238,11 @@ func (l *Ledger) listDrafts(who asker, asked *wire.InboxListing) *wire.Answer {
 		outcome := l.summary(d.call)
 		if d.call.ExpiresMs < l.clock.TimeMs {
 			l.dropDraft(d)
-<<<<<<< main
-		} else if asked.Ended || !request.Over(outcome) {
+		} else if (asked.Ended || !request.Over(outcome)) && who.SeesCall(d.call.Method) {
 			if fault := l.outdatedBy(d, outcome); fault != nil { // Earlier clients would refuse a leaf with a new field.
 				outcome = unstarted(d.call, wire.Status_STATUS_UNKNOWN)
 				outcome.Fault = fault
 			}
-||||||| base
-		} else if asked.Ended || !request.Over(outcome) {
-=======
-		} else if (asked.Ended || !request.Over(outcome)) && who.SeesCall(d.call.Method) {
->>>>>>> theirs
 			answer.Inbox.Drafts, answer.Outcomes = append(answer.Inbox.Drafts, l.shown(d, outcome)), append(answer.Outcomes, outcome)
 		}
 		room -= d.SizeVT() + outcome.SizeVT()

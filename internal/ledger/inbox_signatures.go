@@ -8,7 +8,6 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
-	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -91,7 +90,6 @@ func (l *Ledger) shown(d sharedDraft, outcome *wire.Outcome) *wire.SharedDraft {
 	if request.Over(outcome) {
 		return d.SharedDraft
 	}
-	d.Outdated = l.has(rule.OutdatedIsRefused) && outcome.Status != wire.Status_STATUS_RUNNING && l.checkTerms(d.call) != nil
 	for i, signer := range d.call.Signers {
 		good := l.stillGood(signer, d.call.Method, d.Signatures[i])
 		if good.Second == nil && l.weigh(signer, d.call.Method, good) == ofPairedDelegate {

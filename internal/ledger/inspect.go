@@ -19,34 +19,12 @@ func (l *Ledger) Inspect() *wire.Inspection {
 	inspection := &wire.Inspection{
 		Ledger: l.name, Height: l.chain.Height, TimeMs: l.clock.TimeMs, StateDigest: l.chain.StateDigest,
 		Validators: c.Validators, Rotation: c.Rotation, NextProposal: c.Enacted, Limits: c.Limits, Contracts: c.Contracts,
-<<<<<<< main
-		Undecided: uint32(l.undecided()), Unacknowledged: uint32(len(l.unapplied)), Queued: uint32(l.meter.queued), Members: c.Members,
-		Observers: c.Observers, Sites: c.Sites, Era: l.era().name(),
-||||||| base
-		Undecided: uint32(l.undecided()), Unacknowledged: uint32(len(l.unapplied)), Queued: uint32(l.meter.queued), Members: c.Members,
-		Observers: c.Observers, Sites: c.Sites,
-=======
 		Undecided: uint32(l.undecided()), Unacknowledged: uint32(l.unapplied.Len()), Queued: uint32(l.meter.queued), Members: c.Members,
-		Observers: c.Observers, Sites: c.Sites, HeldTimers: c.HeldTimers,
->>>>>>> theirs
+		Observers: c.Observers, Sites: c.Sites, HeldTimers: c.HeldTimers, Era: l.era().name(),
 	}
-<<<<<<< main
-	inspection.Cut = l.inspectCut()
+	inspection.Cut, inspection.Ports = l.inspectCut(), porting{l.state}.statuses()
 	highest := l.highestVersions()
 	inspection.SkippedVersions = c.SkippedVersions
-||||||| base
-	inspection.Cut = l.inspectCut()
-	highest := map[string]uint32{}
-	for _, known := range c.Known {
-		highest[known.Name] = max(highest[known.Name], known.Version)
-	}
-=======
-	inspection.Cut, inspection.Ports = l.inspectCut(), porting{l.state}.statuses()
-	highest := map[string]uint32{}
-	for _, known := range c.Known {
-		highest[known.Name] = max(highest[known.Name], known.Version)
-	}
->>>>>>> theirs
 	for _, name := range slices.Sorted(maps.Keys(highest)) {
 		inspection.HighestVersions = append(inspection.HighestVersions, &wire.ContractVersion{Name: name, Version: highest[name]})
 		if l.isUnlocated(name) {

@@ -1,15 +1,9 @@
 package ledger
 
 import (
-<<<<<<< main
 	"bytes"
 	"slices"
 
-||||||| base
-	"slices"
-
-=======
->>>>>>> theirs
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/limits"
@@ -82,7 +76,6 @@ func (v levelling) restart() {
 		v.sentLog.reach(v.Sent)
 	}
 	v.takenLog.reach(v.Received)
-<<<<<<< main
 	before := v.Restart
 	v.Restart = &ledgerpb.Restart{OwnCut: before.GetOwnCut() || v.OwnCuts() < c.Cuts}
 	v.Restart.Stranger = before.GetStranger() && v.OwnCuts() == c.Cuts
@@ -112,23 +105,6 @@ func (v levelling) restart() {
 	standing.OwnCut = v.Restart.OwnCut && v.l.has(rule.CommitsDenied)
 	v.namePeers(standing)
 	v.say(&ledgerpb.Levelling{Standing: standing})
-||||||| base
-	v.Restart = &ledgerpb.Restart{OwnCut: v.Restart.GetOwnCut() || v.OwnCuts() < c.Cuts}
-	v.StartAgain(c.Cuts, v.l.clock.ActiveMs)
-	v.say(&ledgerpb.Levelling{Standing: &ledgerpb.Standing{
-		SentEnds: v.sentLog.Ends, TakenEnds: v.takenLog.Ends, Fenced: v.Fenced, RetiredKeys: c.RetiredKeys,
-	}})
-=======
-	heard := decodeStored(v.Latest.GetHeader(), &wire.Header{}).Height
-	if v.Restart != nil { // What it has heard since then was only levelling.
-		heard = min(heard, v.Restart.HeardHeight)
-	}
-	v.Restart = &ledgerpb.Restart{OwnCut: v.Restart.GetOwnCut() || v.OwnCuts() < c.Cuts, HeardHeight: heard}
-	v.StartAgain(c.Cuts, c.Validators.Branch, v.l.clock.ActiveMs)
-	v.say(&ledgerpb.Levelling{Standing: &ledgerpb.Standing{
-		SentEnds: v.sentLog.Ends, TakenEnds: v.takenLog.Ends, Fenced: v.Fenced, RetiredKeys: c.RetiredKeys, HeardHeight: heard,
-	}})
->>>>>>> theirs
 }
 
 func (v levelling) say(step *ledgerpb.Levelling) (bytes int) { return v.l.sayOfCut(v.peer, step) }
@@ -180,7 +156,6 @@ func (v levelling) sendRecords() {
 		}
 		if step == nil {
 			v.reportSettled()
-<<<<<<< main
 			v.reportAborted()
 			unlistedMs := max(v.sentLog.unlistedMs(r.Theirs.TakenEnds), v.takenLog.unlistedMs(sharedEnds(r.Theirs)))
 			done := &ledgerpb.Done{UnlistedMs: unlistedMs, Missed: v.missed()}
@@ -189,15 +164,6 @@ func (v levelling) sendRecords() {
 			}
 			if r.Theirs.OwnCut {
 				done.SentUnfinished, done.ForgotMs = true, v.fates.ForgotMs
-||||||| base
-			unlistedMs := max(v.sentLog.unlistedMs(r.Theirs.TakenEnds), v.takenLog.unlistedMs(r.Theirs.SentEnds))
-			v.say(&ledgerpb.Levelling{Done: &ledgerpb.Done{UnlistedMs: unlistedMs}})
-=======
-			done := &ledgerpb.Done{RootsMs: v.takenLog.unlistedMs(r.Theirs.SentEnds), PartsMs: v.sentLog.unlistedMs(r.Theirs.TakenEnds)}
-			if done.PartsMs > 0 {
-				gap := &ledgerpb.Gap{AfterHeight: r.Theirs.HeardHeight, UntilHeight: v.l.chain.Height, UntilMs: done.PartsMs}
-				v.sentLog.Gaps = append(v.sentLog.Gaps, gap)
->>>>>>> theirs
 			}
 			v.say(&ledgerpb.Levelling{Done: done})
 			r.DoneIn = v.Filling()
@@ -263,14 +229,9 @@ func (v levelling) reportSettled() {
 
 // hear takes one of the peer's steps. One that is malformed or out of turn is passed over.
 func (v levelling) hear(encoded []byte) {
-<<<<<<< main
 	if v.l.has(rule.LevellingCharged) {
 		v.l.meter.spent += operationSteps + len(encoded)/bytesPerStep
 	}
-||||||| base
-=======
-	v.l.meter.spent += operationSteps + len(encoded)/bytesPerStep
->>>>>>> theirs
 	step, r := new(ledgerpb.Levelling), v.Restart
 	encoded = released.Hide(v.l.format(), encoded, step)
 	if (untrusted.Options{DiscardUnknown: true, SmallParts: limits.RecordBytes}).Unmarshal(encoded, step) != nil {
@@ -280,7 +241,6 @@ func (v levelling) hear(encoded []byte) {
 	case v.holdsCommits() && (step.Followed != nil || step.Sent != nil): // A sound root sends neither in its first batch.
 	case step.Followed != nil:
 		v.follow(step.Followed)
-<<<<<<< main
 	case step.Doubt != nil:
 		v.answerDoubt(step.Doubt)
 	case step.Deposit != nil:
@@ -293,11 +253,6 @@ func (v levelling) hear(encoded []byte) {
 		v.takeTestimony(step.Testimony)
 	case r == nil && step.Sent != nil && v.l.has(rule.LostCommitsSent):
 		v.takeLate(step.Sent)
-||||||| base
-=======
-	case step.Doubted != nil && len(v.sentLog.GetGaps()) > 0:
-		unlisted{v.l.ids}.noteDoubted(v.Peer(), step.Doubted.Commits)
->>>>>>> theirs
 	case r == nil:
 	case r.Theirs == nil:
 		v.hearStanding(step.Standing)
@@ -322,7 +277,6 @@ func (v levelling) hearStanding(theirs *ledgerpb.Standing) {
 	if theirs == nil || len(theirs.SentEnds)+len(theirs.TakenEnds) > 4*limits.Cuts || len(theirs.RetiredKeys) > limits.RetiredKeys {
 		return
 	}
-<<<<<<< main
 	v.Restart.Stranger, v.Restart.ForRival = false, len(theirs.Cut) > 0 && !bytes.Equal(theirs.Cut, v.l.cutDigest)
 	if v.Restart.ForRival {
 		return
@@ -332,13 +286,6 @@ func (v levelling) hearStanding(theirs *ledgerpb.Standing) {
 		HeardEpoch: theirs.HeardEpoch, Acknowledged: theirs.Acknowledged[:min(len(theirs.Acknowledged), 2*limits.Cuts)],
 	}
 	if v.noteUnshown(); v.Restart.OwnCut {
-||||||| base
-	v.Restart.Theirs = &ledgerpb.Standing{SentEnds: theirs.SentEnds, TakenEnds: theirs.TakenEnds}
-	if v.Restart.OwnCut {
-=======
-	v.Restart.Theirs = &ledgerpb.Standing{SentEnds: theirs.SentEnds, TakenEnds: theirs.TakenEnds, HeardHeight: theirs.HeardHeight}
-	if v.Restart.OwnCut {
->>>>>>> theirs
 		v.l.checkFenced(v.peer, theirs.Fenced)
 		v.regainMissed(theirs.Missed)
 		v.regainDeposit(theirs)
@@ -371,19 +318,7 @@ func (v levelling) hearDone(done *ledgerpb.Done) {
 		}
 	}
 	if r.OwnCut {
-<<<<<<< main
 		v.noteUnlisted(done.UnlistedMs)
 		v.sendUnshown(done)
-||||||| base
-	if done.UnlistedMs > 0 && r.OwnCut {
-		state := v.l.changeCut()
-		untilMs := min(done.UnlistedMs, v.l.clock.TimeMs) // A later time would bar new ids.
-		state.Unlisted = slices.DeleteFunc(state.Unlisted, func(u *wire.Unlisted) bool {
-			return u.Peer == v.Peer() && u.UntilMs <= untilMs
-		})
-		state.Unlisted = append(state.Unlisted, &wire.Unlisted{Peer: v.Peer(), UntilMs: untilMs})
-=======
-		unlisted{v.l.ids}.note(v, done)
->>>>>>> theirs
 	}
 }

@@ -188,16 +188,10 @@ func (v levelling) noteDropped(commit *ledgerpb.Commit) {
 	if proof := used.outcome.Nonce; len(proof) > 0 && !slices.Contains(request.LedgersOfProof(proof), v.Peer()) {
 		return
 	}
-<<<<<<< main
 	if l.isAnotherRun(used, commit) {
 		return
 	}
-	c := l.unapplied[key]
-||||||| base
-	c := l.unapplied[key]
-=======
 	c := l.unapplied.Get(key)
->>>>>>> theirs
 	if c != nil {
 		c.DroppedBy = append(c.DroppedBy, v.Peer())
 	} else {
@@ -242,7 +236,6 @@ func (v levelling) nameLostAtRoot(commit *ledgerpb.Commit) {
 	if before := l.store.Get(told); before != nil && (shown.Id == "" || decodeStored(before, &ledgerpb.Commit{}).Id != "") {
 		return
 	}
-<<<<<<< main
 	listed := slices.ContainsFunc(l.shownCommits(commit.Serial), func(other shownCommit) bool {
 		return other.Id == commit.Id && bytes.Equal(other.Proof, commit.Proof)
 	})
@@ -251,17 +244,6 @@ func (v levelling) nameLostAtRoot(commit *ledgerpb.Commit) {
 	case used.undecided() && !v.believes(commit):
 		return
 	case used.undecided():
-||||||| base
-	l.store.Set(told, encode(&ledgerpb.Commit{Serial: commit.Serial, Proof: commit.Proof}))
-	used := l.lookUp(commit.Signers[0], commit.Id)
-	switch {
-	case used == nil || used.running != nil || used.outcome.Status == wire.Status_STATUS_REFUSED:
-=======
-	l.store.Set(told, encode(&ledgerpb.Commit{Serial: commit.Serial, Proof: commit.Proof}))
-	used := l.recollect(commit.Signers[0], commit.Id)
-	switch {
-	case used == nil || used.running != nil || used.outcome.Status == wire.Status_STATUS_REFUSED:
->>>>>>> theirs
 		l.keepAsSplit(commit, used)
 		v.announceLoss(l.name, commit)
 	case slices.Contains(used.outcome.DroppedBy, l.name):
@@ -321,7 +303,7 @@ func (l *Ledger) keepAsSplit(commit *ledgerpb.Commit, used *usedID) {
 	if used != nil && used.running != nil {
 		agenda{l.state}.rewind(used.running)
 		l.leave(used.running, 0)
-		used = l.recollect(commit.Signers[0], commit.Id)
+		used = l.lookUp(commit.Signers[0], commit.Id)
 	}
 	if used != nil && used.memo != nil {
 		l.dropBulk(key, used.memo.Memo)
@@ -344,40 +326,16 @@ func (l *Ledger) presumesAbort(asker *peer, serial uint64) bool {
 	if l.charter.Cuts == 0 {
 		return true
 	}
-<<<<<<< main
 	followed, shown := &ledgerpb.Followed{Serial: serial}, v.l.shownCommits(serial)
 	for _, commit := range shown {
 		// A holder in format 5 would take a missing proof for an abort.
 		misleads := len(commit.Proof) == 0 && v.l.has(rule.CommitsDenied) && !v.has(rule.CommitsDenied)
 		if len(commit.Proof) <= usualProofBytes && !misleads {
 			followed.Proofs = append(followed.Proofs, commit.Proof)
-||||||| base
-	followed := &ledgerpb.Followed{Serial: serial}
-	v.l.store.Scan(lostKey(serial), "", func(_ string, value []byte) bool {
-		if proof := decodeStored(value, &ledgerpb.Commit{}).Proof; len(proof) <= usualProofBytes {
-			followed.Proofs = append(followed.Proofs, proof)
-=======
-	followed := &ledgerpb.Followed{Serial: serial}
-	l.store.Scan(lostKey(serial), "", func(_ string, value []byte) bool {
-		if proof := decodeStored(value, &ledgerpb.Commit{}).Proof; len(proof) <= usualProofBytes {
-			followed.Proofs = append(followed.Proofs, proof)
->>>>>>> theirs
 		}
-<<<<<<< main
 	}
 	if v.certify(followed, shown); len(followed.Proofs) > 0 && !v.l.withholds(v.peer) {
 		v.say(&ledgerpb.Levelling{Followed: followed})
-||||||| base
-		return true
-	})
-	if len(followed.Proofs) > 0 && !v.l.withholds(v.peer) {
-		v.say(&ledgerpb.Levelling{Followed: followed})
-=======
-		return true
-	})
-	if len(followed.Proofs) > 0 && !l.withholds(asker) {
-		l.sayOfCut(asker, &ledgerpb.Levelling{Followed: followed})
->>>>>>> theirs
 	}
 	return len(shown) == 0 || len(followed.Proofs) == 0 && !v.l.has(rule.CommitsDenied)
 }
@@ -397,7 +355,6 @@ func (v levelling) follow(followed *ledgerpb.Followed) {
 	}
 	l.onDecision(v.peer, followed.Serial, 0, nil)
 }
-<<<<<<< main
 
 // nameLostPart tells the signers and the root that this ledger lacks a deal, for which it has held until now.
 func (v levelling) nameLostPart(p *presence) {
@@ -409,15 +366,3 @@ func (v levelling) nameLostPart(p *presence) {
 func commitOf(t *ledgerpb.Tree) *ledgerpb.Commit {
 	return decodeStored(encode(&ledgerpb.Commit{Serial: t.Serial, Signers: t.Signers, Id: t.Id}), &ledgerpb.Commit{})
 }
-||||||| base
-
-// mayBeUnlisted reports whether an id is dated in or before a period whose lost commits some peer could not list. An id with no
-// date cannot be told from a new one.
-func (l *Ledger) mayBeUnlisted(id string) bool {
-	return slices.ContainsFunc(l.charter.Cut.GetUnlisted(), func(period *wire.Unlisted) bool {
-		dateMs, dated := request.IDDate(id)
-		return dated && dateMs <= period.UntilMs
-	})
-}
-=======
->>>>>>> theirs

@@ -55,7 +55,7 @@ func (l *Ledger) tooOld(call *request.Call) bool {
 // mayHaveRun reports whether an id of which nothing is remembered may have run all the same.
 func (l *Ledger) mayHaveRun(call *request.Call) bool {
 	r := l.retention
-	if call.ExpiresMs <= r.LostMs || l.usedByPredecessor(call.Signers[0], call.Id) {
+	if call.ExpiresMs <= r.LostMs || l.usedByPredecessor(call.Signers[0], call.Id) || l.mayBeUnlisted(call.Id) {
 		return true
 	}
 	if _, ok := l.forgettable(call.Id); ok {

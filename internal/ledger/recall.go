@@ -23,16 +23,8 @@ type usedID struct {
 	unlisted bool
 }
 
-// lookUp returns nil for an id that is new or forgotten, or whose refusal may be out of date since a cut.
+// lookUp returns nil for an id that is new or forgotten.
 func (l *Ledger) lookUp(submitter, id string) *usedID {
-	used := l.recollect(submitter, id)
-	if used != nil && used.outcome.Status == wire.Status_STATUS_REFUSED && (unlisted{l}).bars(submitter) {
-		return nil
-	}
-	return used
-}
-
-func (l *Ledger) recollect(submitter, id string) *usedID {
 	key := idKey(submitter, id)
 	if p := l.running.Get(key); p != nil {
 		l.inTurn()
@@ -64,16 +56,8 @@ func (l *Ledger) recollect(submitter, id string) *usedID {
 	}
 	used.outcome.Repeated = true
 	if used.outcome.Status == wire.Status_STATUS_COMMITTED {
-		alone := used.outcome.Applied // As it was decided, when no other ledger can have applied it yet.
 		l.noteApplied(key, used.outcome)
-<<<<<<< main
 		l.noteMissed(key, used.outcome)
-||||||| base
-=======
-		if !alone {
-			unlisted{l}.doubt(key, used.outcome)
-		}
->>>>>>> theirs
 	}
 	return used
 }
@@ -102,17 +86,11 @@ func (l *Ledger) isLostCall(used *usedID) bool {
 }
 
 func (l *Ledger) maySee(member string, used *usedID) bool {
-<<<<<<< main
 	return l.members[member].GetAuditor() || l.hasSigned(member, used)
 }
 
 func (l *Ledger) hasSigned(member string, used *usedID) bool {
-	return slices.Contains(used.outcome.Signers, member) ||
-||||||| base
-	return l.members[member].GetAuditor() || slices.Contains(used.outcome.Signers, member) ||
-=======
-	return l.members[member].GetAuditor() || slices.Contains(request.Audience(used.outcome), member) ||
->>>>>>> theirs
+	return slices.Contains(request.Audience(used.outcome), member) ||
 		used.stub != nil && slices.Contains(used.stub.cosigners, l.party(member).GetNumber())
 }
 
@@ -123,33 +101,16 @@ func (l *Ledger) allMaySee(members []string, used *usedID) bool {
 // recall answers an attempt from what is remembered of its id, or reports that it is fresh. A retry then gets the age
 // of the attempt before, unless that met an outage, and the latest expiry of any.
 func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
-<<<<<<< main
 	used := l.lookUpOrBarred(call.Signers[0], call.Id)
-||||||| base
-	used := l.lookUp(call.Signers[0], call.Id)
-=======
-	used := l.lookUp(call.Signers[0], call.Id)
-	if used == nil && !l.tooOld(call) && !(unlisted{l.ids}).stops(call) {
+	if used == nil && !l.tooOld(call) && !l.isUnlisted(call.Id, nil) {
 		return true
 	}
 	l.inTurn()
->>>>>>> theirs
 	switch {
-	case used == nil && l.tooOld(call), l.isUnlisted(call.Id, used):
+	case used == nil, l.isUnlisted(call.Id, used):
 		l.emitOutcome(l.declareTooOld(call))
 		return false
-	case used == nil:
-<<<<<<< main
-		return true
 	case !l.isOf(used, call):
-||||||| base
-		return true
-	case !used.isOf(call):
-=======
-		l.emitOutcome(unlisted{l.ids}.explain(unstarted(call, wire.Status_STATUS_UNKNOWN)))
-		return false
-	case !used.isOf(call):
->>>>>>> theirs
 		l.emitClash(call, used)
 		return false
 	case used.running != nil:
@@ -178,13 +139,6 @@ func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 		l.repeat(call, used)
 		return false
 	}
-<<<<<<< main
-	l.dropBulk(key, last.Memo)
-	next.ExpiresMs, next.InTurn, next.OneByOne = last.ExpiresMs, last.InTurn, last.OneByOne
-||||||| base
-	l.dropBulk(key, last.Memo)
-	next.ExpiresMs, next.InTurn = last.ExpiresMs, last.InTurn
-=======
 	l.succeed(key, outcome, last.Memo, next)
 	return true
 }
@@ -192,8 +146,7 @@ func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 // succeed prepares the memo of a retry, from that of the attempt that was refused.
 func (l *Ledger) succeed(key string, outcome *wire.Outcome, last, next *ledgerpb.Memo) {
 	l.dropBulk(key, last)
-	next.ExpiresMs, next.InTurn = last.ExpiresMs, last.InTurn
->>>>>>> theirs
+	next.ExpiresMs, next.InTurn, next.OneByOne = last.ExpiresMs, last.InTurn, last.OneByOne
 	// An outage's backlog would otherwise overtake a waiting writer for as long as it drains, and new readers wait for both.
 	if outcome.Fault.GetCode() != contract.Unavailable && !isCrowded(outcome.Fault, l.format()) {
 		next.Priority = last.Priority
@@ -240,21 +193,13 @@ func (l *Ledger) idReused(call *request.Call) *wire.Fault {
 	return &wire.Fault{
 		Code: request.IDReused, Ledger: l.name, Cause: string(reason.IDReused), Details: []string{call.Signers[0], call.Id},
 	}
-<<<<<<< main
 }
 
 func (l *Ledger) emitClash(call *request.Call, used *usedID) {
 	outcome := unstarted(call, wire.Status_STATUS_REJECTED)
 	outcome.Fault = l.idReused(call)
-	if !slices.ContainsFunc(call.Signers, func(signer string) bool { return !l.maySee(signer, used) }) {
-||||||| base
-	if !slices.ContainsFunc(call.Signers, func(signer string) bool { return !l.maySee(signer, used) }) {
-=======
 	if l.allMaySee(call.Signers, used) && l.actorsSee(call, used.outcome.Method) {
->>>>>>> theirs
 		outcome.Standing = brief(used.outcome)
-	} else if l.mayBeLost(call, used) {
-		outcome = l.declareLost(call)
 	}
 	l.emitOutcome(outcome)
 }
@@ -263,8 +208,7 @@ func (l *Ledger) emitClash(call *request.Call, used *usedID) {
 func (l *Ledger) status(member string, call *wire.CallRef) *wire.Outcome {
 	used := l.lookUpOrBarred(call.Submitter, call.Id)
 	if used == nil || !l.maySee(member, used) {
-		unknown := &wire.Outcome{Status: wire.Status_STATUS_UNKNOWN, Signers: []string{call.Submitter}, Id: call.Id}
-		return unlisted{l.ids}.explain(unknown)
+		return &wire.Outcome{Status: wire.Status_STATUS_UNKNOWN, Signers: []string{call.Submitter}, Id: call.Id}
 	}
 	if l.isUnlisted(call.Id, used) {
 		return &wire.Outcome{Status: wire.Status_STATUS_TOO_OLD, Signers: used.outcome.Signers, Id: call.Id, Repeated: true}

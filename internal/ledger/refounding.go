@@ -35,23 +35,13 @@ import (
 // ledger turns its memos into stubs, or forgets them.
 const (
 	// UsedPrefix begins those keys, in a first state and in the store.
-<<<<<<< main
 	UsedPrefix         = "#used/"
 	usedUUIDsKey       = UsedPrefix + "uuids-until"
 	rawIDsPrefix       = UsedPrefix + "raw-ids:"
 	unreconciledPrefix = UsedPrefix + "unreconciled:"
-||||||| base
-	UsedPrefix   = "#used/"
-	usedUUIDsKey = UsedPrefix + "uuids-until"
-	rawIDsPrefix = UsedPrefix + "raw-ids:"
-=======
-	UsedPrefix   = "#used/"
-	usedUUIDsKey = UsedPrefix + "uuids-until"
-	rawIDsPrefix = UsedPrefix + "raw-ids:"
-	usedCutsKey  = UsedPrefix + "cuts"
+	usedCutsKey        = UsedPrefix + "cuts"
 	// mostInheritedCuts leaves room in an order's id for the ledger's own.
 	mostInheritedCuts = 1 << 15
->>>>>>> theirs
 )
 
 // predecessor is what a ledger was told of the ids that were used before it was founded.
@@ -160,7 +150,6 @@ func checkUsed(key string, value []byte) (string, error) {
 	return key, nil
 }
 
-<<<<<<< main
 // unreconciledKeys names the peers that may have applied calls of which this ledger has no record.
 func (l *Ledger) unreconciledKeys() (keys []string) {
 	for _, period := range l.charter.Cut.GetUnlisted() {
@@ -176,16 +165,9 @@ func (l *Ledger) unreconciledKeys() (keys []string) {
 	return keys
 }
 
-// ExportUsed yields, in a fixed order and in the form that Import takes, every id that must never run again.
-func (l *Ledger) ExportUsed(yield func(key string, value []byte) bool) {
-||||||| base
-// ExportUsed yields, in a fixed order and in the form that Import takes, every id that must never run again.
-func (l *Ledger) ExportUsed(yield func(key string, value []byte) bool) {
-=======
 // exportUsed yields every id that must never run again.
 func (e Estate) exportUsed(yield func(key string, value []byte) bool) {
 	l := e.l
->>>>>>> theirs
 	untilMs := max(l.predecessor.untilMs, l.retention.LostMs)
 	for _, party := range l.retention.Parties {
 		untilMs = max(untilMs, party.ForgottenMs)

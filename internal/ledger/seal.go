@@ -38,7 +38,6 @@ func (l *Ledger) beginSeal(result *Result, next *wire.ValidatorSet) {
 	result.Header = &wire.Header{
 		Version: limits.Version, Consortium: l.config.Consortium, Ledger: l.name, Epoch: l.charter.Validators.Epoch,
 		Height: l.chain.Height, TimeMs: l.clock.TimeMs, Next: next, Setbacks: l.clock.Setbacks, Cuts: l.charter.Cuts,
-		Branch: l.charter.Validators.Branch,
 	}
 	writes := l.store.writes
 	result.seal = &seal{ledger: l, previous: l.store.last, random: l.random.whole, seed: l.chain.Seed, writes: writes}

@@ -45,9 +45,6 @@ func (l *Ledger) checkTerms(call *request.Call) *wire.Fault {
 	default:
 		return nil
 	}
-	if l.has(rule.OutdatedIsRefused) {
-		fault.Code = contract.Conflict
-	}
 	return fault
 }
 

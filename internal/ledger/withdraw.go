@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"encoding/base64"
-	"slices"
 	"strings"
 
 	"harbourline.example/calltree/contract"
@@ -132,7 +131,6 @@ func (l *Ledger) noteWithdrawal(member string, call *request.Call, before *wire.
 func (l *Ledger) standing(call *request.Call) *usedID {
 	l.meter.spent += 2 * operationSteps
 	used := l.lookUp(call.Signers[0], call.Id)
-<<<<<<< main
 	if l.isUnlisted(call.Id, used) {
 		return &usedID{outcome: l.unlistedOutcome(call), unlisted: true}
 	}
@@ -141,14 +139,6 @@ func (l *Ledger) standing(call *request.Call) *usedID {
 		return &usedID{outcome: unstarted(call, wire.Status_STATUS_TOO_OLD)}
 	}
 	if used != nil && l.isOf(used, call) {
-||||||| base
-	if used != nil && used.isOf(call) {
-=======
-	if l.mayBeLost(call, used) {
-		return &usedID{outcome: l.declareLost(call)}
-	}
-	if used != nil && used.isOf(call) {
->>>>>>> theirs
 		used.outcome.Signers, used.outcome.Intent, used.outcome.Method = call.Signers, call.Intent[:], call.Method
 	} else {
 		used = nil
@@ -156,14 +146,8 @@ func (l *Ledger) standing(call *request.Call) *usedID {
 	switch withdrawal := l.withdrawal(call); {
 	case used != nil && (withdrawal == nil || request.Over(used.outcome)):
 		return used
-<<<<<<< main
 	case used == nil && l.barMayHideCommit(call, withdrawal):
 		return &usedID{outcome: unstarted(call, wire.Status_STATUS_TOO_OLD)}
-||||||| base
-=======
-	case unlisted{l}.stops(call) && !l.tooOld(call):
-		return &usedID{outcome: unlisted{l}.explain(unstarted(call, wire.Status_STATUS_UNKNOWN))}
->>>>>>> theirs
 	case withdrawal != nil:
 		outcome, first := unstarted(call, wire.Status_STATUS_REJECTED), cmp.Or(withdrawal.Standing, withdrawal)
 		outcome.Fault, outcome.Height, outcome.DecidedMs, outcome.Brief = first.Fault, first.Height, first.DecidedMs, first.Brief
@@ -178,21 +162,4 @@ func (l *Ledger) standing(call *request.Call) *usedID {
 		return &usedID{outcome: l.declareTooOld(call)}
 	}
 	return &usedID{outcome: unstarted(call, wire.Status_STATUS_UNKNOWN)}
-}
-
-// mayBeLost reports whether a call may be the commit that this root has lost under its id, whose terms it no longer knows.
-// Peers name the signers of such a commit, but a reconciliation names only its submitter.
-func (l *Ledger) mayBeLost(call *request.Call, used *usedID) bool {
-	if used == nil || used.isOf(call) || !slices.Contains(used.outcome.DroppedBy, l.name) {
-		return false
-	}
-	return l.allMaySee(call.Signers, used) || len(used.outcome.Signers) == 1 && len(l.charter.Cut.GetUnlisted()) > 0
-}
-
-// declareLost ends such a call without a verdict. Its parties would take a withdrawal as leave to pay again, and a commit would
-// certify terms that anyone may have made up.
-func (l *Ledger) declareLost(call *request.Call) *wire.Outcome {
-	outcome := unstarted(call, wire.Status_STATUS_TOO_OLD)
-	outcome.Fault = l.fault(request.MaybeSplit, reason.LostUnderID, l.name)
-	return outcome
 }
