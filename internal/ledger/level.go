@@ -71,10 +71,7 @@ func (l *Ledger) level() {
 func (v levelling) restart() {
 	c := v.l.charter
 	v.sentLog.flush()
-	// A peer that has said nothing may have had other batches under these numbers, from a rival cut. These ones had no commits.
-	if v.Restart == nil || v.Restart.Theirs != nil {
-		v.sentLog.reach(v.Sent)
-	}
+	v.sentLog.reach(v.Sent)
 	v.takenLog.reach(v.Received)
 	before := v.Restart
 	v.Restart = &ledgerpb.Restart{OwnCut: before.GetOwnCut() || v.OwnCuts() < c.Cuts}

@@ -326,18 +326,19 @@ func (l *Ledger) presumesAbort(asker *peer, serial uint64) bool {
 	if l.charter.Cuts == 0 {
 		return true
 	}
-	followed, shown := &ledgerpb.Followed{Serial: serial}, v.l.shownCommits(serial)
+	followed, shown := &ledgerpb.Followed{Serial: serial}, l.shownCommits(serial)
 	for _, commit := range shown {
 		// A holder in format 5 would take a missing proof for an abort.
-		misleads := len(commit.Proof) == 0 && v.l.has(rule.CommitsDenied) && !v.has(rule.CommitsDenied)
+		misleads := len(commit.Proof) == 0 && l.has(rule.CommitsDenied) && !asker.has(rule.CommitsDenied)
 		if len(commit.Proof) <= usualProofBytes && !misleads {
 			followed.Proofs = append(followed.Proofs, commit.Proof)
 		}
 	}
-	if v.certify(followed, shown); len(followed.Proofs) > 0 && !v.l.withholds(v.peer) {
-		v.say(&ledgerpb.Levelling{Followed: followed})
+	levelling{l, asker}.certify(followed, shown)
+	if len(followed.Proofs) > 0 && !l.withholds(asker) {
+		l.sayOfCut(asker, &ledgerpb.Levelling{Followed: followed})
 	}
-	return len(shown) == 0 || len(followed.Proofs) == 0 && !v.l.has(rule.CommitsDenied)
+	return len(shown) == 0 || len(followed.Proofs) == 0 && !l.has(rule.CommitsDenied)
 }
 
 // follow ends one of the peer's trees as the participants did that had its commit.
@@ -364,5 +365,6 @@ func (v levelling) nameLostPart(p *presence) {
 
 // commitOf names a tree. It shares no memory with it.
 func commitOf(t *ledgerpb.Tree) *ledgerpb.Commit {
-	return decodeStored(encode(&ledgerpb.Commit{Serial: t.Serial, Signers: t.Signers, Id: t.Id}), &ledgerpb.Commit{})
+	commit := &ledgerpb.Commit{Serial: t.Serial, Signers: t.Signers, Id: t.Id, Parties: t.Firing.GetParties()}
+	return decodeStored(encode(commit), &ledgerpb.Commit{})
 }

@@ -181,9 +181,7 @@ func brief(o *wire.Outcome) *wire.Outcome {
 	if len(o.DroppedBy) > 0 {
 		short.Standing = o.Standing
 	}
-	if o.Status == wire.Status_STATUS_COMMITTED || o.Status == wire.Status_STATUS_UNKNOWN || o.Status == wire.Status_STATUS_TOO_OLD {
-		short.Fault = o.Fault // No block has its reason.
-	} else if o.Fault != nil {
+	if o.Fault != nil {
 		short.Fault = &wire.Fault{Code: o.Fault.Code, Ledger: o.Fault.Ledger, RetryAfterMs: o.Fault.RetryAfterMs}
 	}
 	return short
