@@ -24,7 +24,7 @@ func (s Scope) Calls(method string) bool {
 	if s.grant == nil {
 		return true
 	}
-	return !strings.HasSuffix(method, "/"+request.ReconcileMethod) && slices.ContainsFunc(s.grant.Methods, func(given string) bool {
+	return slices.ContainsFunc(s.grant.Methods, func(given string) bool {
 		contract, all := strings.CutSuffix(given, request.AnyMethod)
 		return given == method || all && strings.HasPrefix(method, contract)
 	})
