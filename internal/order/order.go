@@ -57,20 +57,9 @@ type Anticipation struct {
 
 // Application is what an engine orders blocks for. Its methods are safe for concurrent use.
 type Application interface {
-<<<<<<< main
-	// Propose returns the payload for a block at a height, or nil if there is no reason for one yet. It does not block.
-	// An engine that needs a block anyway orders an empty payload. What was proposed and is not delivered in time is
-	// offered again.
-||||||| base
-	// Propose returns the payload for the next block, or nil if there is no reason for one yet. It does not block.
-	// An engine that needs a block anyway orders an empty payload. What was proposed and is not delivered in time is
-	// offered again.
-	Propose() []byte
-=======
 	// Propose returns the payload for the block at a height, or nil if there is no reason for one yet. It does not block.
 	// An engine that needs a block anyway orders an empty payload. What was proposed is offered again if another block is
 	// delivered at that height, or none in time.
->>>>>>> theirs
 	Propose(height uint64) []byte
 	// Preview shows a payload that will probably be delivered, so that its checks can begin. It does not block.
 	Preview(payload []byte)
@@ -132,6 +121,8 @@ type Config struct {
 	// Dir is the engine's own folder. It may be empty, or older than the validator's last votes.
 	Dir        string
 	Consortium []byte
+	// Cut is the digest of the ledger's latest cut. It is nil if there is none, or if that cut is from before format 7.
+	Cut []byte
 	// Height is the last block that the application has executed. Delivery starts after it. The application may have
 	// got there by a snapshot, so the folder need hold nothing near it.
 	Height uint64

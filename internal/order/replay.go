@@ -23,19 +23,27 @@ type Replayer interface {
 	// Replay is called in place of Run. It executes the blocks that the folder proves final, up to any gap, and returns the
 	// highest height whose block a ledger that started from this folder would keep.
 	//
-	// If the validator has signed the next block in anticipation, that is shown last. It alone has Signed set.
+	// If the validator has signed the next blocks in anticipation, those are shown last. They alone have Signed set.
 	Replay(execute func(Block) (next *wire.ValidatorSet, err error)) (kept uint64, err error)
 }
 
-// Notarized names the block at a height to which a log's latest notarization leads. Of two that differ, the one with the lower
-// slot has been passed over. If a quorum had signed that, every later notarization would lead to it.
+// Notarized names the blocks from a height up to a log's latest notarization. Where two differ, the one with the lower slot has
+// been passed over. If a quorum had signed that block, every later notarization would lead to it.
 type Notarized struct {
 	Height, Slot uint64
-	ID           [32]byte
+	IDs          [][32]byte
+}
+
+// At returns the ID of the block at a height, or zero.
+func (n Notarized) At(height uint64) (id [32]byte) {
+	if height >= n.Height && height-n.Height < uint64(len(n.IDs)) {
+		id = n.IDs[height-n.Height]
+	}
+	return id
 }
 
 // Notarizer is a Replayer whose blocks may be signed before they are final.
 type Notarizer interface {
-	// Notarized is called after Replay, and is of the height after the last final block. It is zero if the log proves none.
+	// Notarized is called after Replay, and begins after the last final block. It is zero if the log proves none.
 	Notarized() Notarized
 }

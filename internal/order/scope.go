@@ -1,17 +1,7 @@
 package order
 
-import (
-	"encoding/binary"
-	"slices"
+import "slices"
 
-	"harbourline.example/calltree/wire"
-)
-
-// Scope is what an engine's signatures are bound to, beside the ledger and the epoch: the consortium, and the branch
-// after a cut. Blocks that were ordered after a rival cut, by the same keys and in the same epoch, then count for nothing.
-func Scope(consortium []byte, set *wire.ValidatorSet) []byte {
-	if set.GetBranch() == 0 {
-		return consortium
-	}
-	return binary.BigEndian.AppendUint64(slices.Clip(consortium), set.GetBranch())
-}
+// Scope is what an engine's signatures are bound to, beside the ledger and the epoch: the consortium, and the latest cut.
+// Blocks that were ordered after a rival cut, by the same keys and in the same epoch, then count for nothing.
+func (c *Config) Scope() []byte { return slices.Concat(c.Consortium, c.Cut) }

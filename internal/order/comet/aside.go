@@ -55,7 +55,7 @@ func (e *engine) stepAside(ctx context.Context) {
 
 func (e *engine) proposeNothing(to order.NodeKey, height uint64) error {
 	seat := e.Validators.Seat(e.Key.Public().(ed25519.PublicKey))
-	c := newChain(e.Consortium, e.Validators, height, seat)
+	c := newChain(e.Scope(), e.Validators, height, seat)
 	proposal := types.Proposal{Height: int64(height), POLRound: -1, BlockID: c.block(uint32(seat), nil).id(), Timestamp: time.Now()}
 	signature, err := e.Key.Sign(rand.Reader, types.ProposalSignBytes(c.id, proposal.ToProto()), crypto.Hash(0))
 	if err != nil {

@@ -11,7 +11,6 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"harbourline.example/calltree/identity"
-	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/order/comet/cometpb"
 	"harbourline.example/calltree/wire"
 )
@@ -27,9 +26,8 @@ type chain struct {
 	leader int // proposes in round 0; each later round passes to the next seat
 }
 
-func newChain(consortium []byte, set *wire.ValidatorSet, height uint64, leader int) chain {
-	id := identity.Hash("calltree/comet/chain", order.Scope(consortium, set), []byte(set.Ledger),
-		binary.BigEndian.AppendUint64(nil, set.Epoch))
+func newChain(scope []byte, set *wire.ValidatorSet, height uint64, leader int) chain {
+	id := identity.Hash("calltree/comet/chain", scope, []byte(set.Ledger), binary.BigEndian.AppendUint64(nil, set.Epoch))
 	return chain{id: hex.EncodeToString(id[:types.MaxChainIDLen/2]), height: height, set: set, leader: leader % set.Seats()}
 }
 

@@ -34,7 +34,7 @@ func (e *engine) replayOn(files vfs.FS, execute func(order.Block) (*wire.Validat
 	}()
 	for height, set := e.Height+1, e.Validators; ; height++ {
 		decision := log.decision(height)
-		if decision == nil || !newChain(e.Consortium, set, height, 0).proves(decision) {
+		if decision == nil || !newChain(e.Scope(), set, height, 0).proves(decision) {
 			return height - 1, log.endsAt(height - 1)
 		}
 		next, err := execute(order.Block{Height: height, Payload: decision.Payload})

@@ -44,7 +44,7 @@ func newReplica(e *engine, log *blockLog) *replica {
 		engine:      e,
 		log:         log,
 		self:        e.Key.Public().(ed25519.PublicKey),
-		chain:       newChain(e.Consortium, e.Validators, e.Height+1, 0),
+		chain:       newChain(e.Scope(), e.Validators, e.Height+1, 0),
 		leaderKnown: e.Height == 0,
 		peers:       map[order.NodeKey]*peer{},
 		watchers:    watchers{},
@@ -196,7 +196,7 @@ func (r *replica) deliver(decision *cometpb.Decision) error {
 	} else if decision.Height < r.startup.through {
 		r.startup.proved, r.startup.timeout = false, nil
 	}
-	r.chain, r.leaderKnown = newChain(r.Consortium, set, decision.Height+1, leader), true
+	r.chain, r.leaderKnown = newChain(r.Scope(), set, decision.Height+1, leader), true
 	r.next.Store(r.chain.height)
 	r.proposer.Store(int32(r.chain.leader))
 	clear(r.proposals[:])

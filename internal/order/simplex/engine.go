@@ -82,7 +82,7 @@ func (m Machine) New(config order.Config) (order.Engine, error) {
 	e := &engine{config: config, host: newHost(config, m.Verify), inbox: newInbox(config.Budget), log: log}
 	e.lead.Store(new(order.Lead))
 	e.replica, err = replica.New(replica.Config{
-		Consortium: order.Scope(config.Consortium, config.Validators), Height: config.Height, Validators: config.Validators,
+		Consortium: config.Scope(), Height: config.Height, Validators: config.Validators,
 		Self: order.NodeKey(self), Nonce: config.Runtime.Uint64() | 1, Log: log, Host: e.host, Pace: config.Pace, Budget: config.Budget,
 		Observes: config.Observes, Format: config.Format, Neighbours: config.Neighbours,
 	})

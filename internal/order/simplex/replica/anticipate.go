@@ -17,31 +17,6 @@ import (
 // anticipates only a block whose ancestor at a fixed depth is final, with no slot skipped since. All who anticipate a height know
 // that ancestor, and so mean the same slot. Counting from each one's own last final block would be simpler, but theirs differ.
 
-<<<<<<< main
-// anticipate goes by the vote that has been signed, since the sync before that covers both it and the block.
-func (r *Replica) anticipate() {
-	vote, parent := r.signed[finalize].GetStatement(), r.finalized
-	if vote.GetSlot() != parent.slot+1 || r.handed != vote.Height-1 || r.anticipated >= vote.Height || !r.far() {
-		return
-	}
-	r.anticipated = vote.Height
-	hash := blocklog.Hash(vote.Hash)
-	// A block that was signed before a restart waits until the two results can be compared.
-	if block := r.log.Block(hash); block != nil && r.signedBefore(vote.Height, hash) == nil {
-		r.host.Anticipate(r.number, order.Anticipation{Payload: r.payloadOf(hash, block), ID: vote.Hash})
-||||||| base
-// anticipate goes by the vote that has been signed, since the sync before that covers both it and the block.
-func (r *Replica) anticipate() {
-	vote, parent := r.signed[finalize].GetStatement(), r.finalized
-	if vote.GetSlot() != parent.slot+1 || r.handed != vote.Height-1 || r.anticipated >= vote.Height || !r.far() {
-		return
-	}
-	r.anticipated = vote.Height
-	hash := blocklog.Hash(vote.Hash)
-	// A block that was signed before a restart waits until the two results can be compared.
-	if block := r.log.Block(hash); block != nil && r.log.Signed(vote.Height, hash) == nil {
-		r.host.Anticipate(r.number, order.Anticipation{Payload: r.payloadOf(hash, block), ID: vote.Hash})
-=======
 // anticipator is what a replica knows of the blocks that it may show before they are final.
 type anticipator struct {
 	// anticipated is the last height that the host was shown before it was final.
@@ -57,7 +32,6 @@ func unbroken(a, b statement) bool { return b.slot-a.slot == b.height-a.height }
 func (r *Replica) noteRun(next statement) {
 	if r.unbrokenFrom == 0 || !unbroken(r.finalized.statement, next) {
 		r.unbrokenFrom = next.height
->>>>>>> theirs
 	}
 }
 
@@ -81,7 +55,7 @@ func (r *Replica) anticipate() {
 	for _, hash := range r.chainTo(top, first) {
 		// A block that was signed before a restart waits until the two results can be compared.
 		block := r.log.Block(hash)
-		if block == nil || block.Height > r.handed+depth || r.log.Signed(block.Height, hash) != nil {
+		if block == nil || block.Height > r.handed+depth || r.signedBefore(block.Height, hash) != nil {
 			return
 		}
 		r.anticipated = block.Height

@@ -16,14 +16,8 @@ import (
 // fill gives a block the application's next payload, and reports whether there was one.
 func (r *Replica) fill(block *simplexpb.Block) bool {
 	const worthwhile = 256
-<<<<<<< main
-	if block.Payload = r.host.Propose(block.Height); len(block.Payload) < worthwhile {
-||||||| base
-	if block.Payload = r.host.Propose(); len(block.Payload) < worthwhile {
-=======
 	block.Payload = r.host.Propose(block.Height)
 	if len(block.Payload) < worthwhile {
->>>>>>> theirs
 		return block.Payload != nil
 	}
 	encode := snappy.Encode

@@ -29,17 +29,9 @@ func (r *Replica) deliver() {
 			r.host.Preview(payload)
 		}
 		r.host.Deliver(r.number, order.Block{
-<<<<<<< main
-			Height: block.Height, Payload: r.payloadOf(final.Hash, block), Sync: r.lag, Packed: len(block.Payload),
-			Signed: r.signedBefore(r.handed, final.Hash), Behind: max(r.finalized.height, r.tip) - r.handed,
-||||||| base
-			Height: block.Height, Payload: r.payloadOf(final.Hash, block), Sync: r.lag, Packed: len(block.Payload),
-			Signed: r.log.Signed(r.handed, final.Hash), Behind: max(r.finalized.height, r.tip) - r.handed,
-=======
 			Height: block.Height, Payload: payload, ID: final.Hash[:], Sync: r.lag, Packed: len(block.Payload),
 			Signed: r.signedBefore(r.handed, final.Hash), Behind: max(r.finalized.height, r.tip) - r.handed, Trip: r.roundTrip(),
 			Proposer: r.proposerOf(block.Height, final.Hash),
->>>>>>> theirs
 		})
 	}
 }

@@ -40,7 +40,6 @@ func (r *Replica) Replay(execute func(order.Block) (*wire.ValidatorSet, error)) 
 	return 0, r.err
 }
 
-<<<<<<< main
 // proveNext returns the height of the next finalization in the log, if a quorum has signed it, and the blocks lead to it by their
 // hashes. Otherwise it returns that of the last block delivered. The log may be a liar's.
 func (r *Replica) proveNext() uint64 {
@@ -57,25 +56,30 @@ func (r *Replica) proveNext() uint64 {
 	}
 }
 
-// Notarized follows the pledge's certificate down to the next block. A replica syncs its pledge before it anticipates, so any
-// other block of that height has been given up, or made up.
+// Notarized follows the pledge's certificate down to the next block. A replica syncs its pledge before it records a signature,
+// so any other block of those heights has been given up, or made up.
 func (r *Replica) Notarized() (none order.Notarized) {
 	proof := r.log.Pledge().GetNotarization()
 	if !r.proves(proof, notarize) && !r.proves(proof, finalize) || proof.Statement.Epoch != r.number {
 		return none
 	}
-	for hash, height := proof.Statement.Hash, proof.Statement.Height; len(hash) == len(none.ID) && height > r.delivered; height-- {
+	chain := order.Notarized{Height: r.delivered + 1, Slot: proof.Statement.Slot}
+	for hash, height := proof.Statement.Hash, proof.Statement.Height; height > r.delivered; height-- {
+		if len(hash) != len(blocklog.Hash{}) {
+			return none
+		}
 		id := blocklog.Hash(hash)
 		block := r.log.Block(id)
-		switch {
-		case block != nil && hashBlock(block) != id:
+		if block != nil && hashBlock(block) != id {
 			return none
-		case height == r.delivered+1:
-			return order.Notarized{Height: height, Slot: proof.Statement.Slot, ID: id}
 		}
-		hash = block.GetParent()
+		chain.IDs, hash = append(chain.IDs, id), block.GetParent()
 	}
-	return none
+	if len(chain.IDs) == 0 {
+		return none
+	}
+	slices.Reverse(chain.IDs)
+	return chain
 }
 
 func (r *Replica) proves(proof *simplexpb.Certificate, kind simplexpb.Kind) bool {
@@ -86,29 +90,21 @@ func (r *Replica) proves(proof *simplexpb.Certificate, kind simplexpb.Kind) bool
 	return !slices.Contains(r.verify(proof.Statement, certify.Seats(proof.Signers), signature), false)
 }
 
-func (r *Replica) showAnticipated(execute func(order.Block) (*wire.ValidatorSet, error)) (err error) {
-	hash, digest := r.log.Anticipated(r.delivered + 1)
-	if block := r.log.Block(hash); block != nil && block.Epoch == r.number && hashBlock(block) == hash && r.Notarized().ID == hash {
-		_, err = execute(order.Block{Height: block.Height, Payload: r.payloadOf(hash, block), Signed: digest})
-||||||| base
-func (r *Replica) showAnticipated(execute func(order.Block) (*wire.ValidatorSet, error)) (err error) {
-	hash, digest := r.log.Anticipated(r.delivered + 1)
-	if block := r.log.Block(hash); block != nil && block.Epoch == r.number {
-		_, err = execute(order.Block{Height: block.Height, Payload: r.payloadOf(hash, block), Signed: digest})
-=======
-// showAnticipated goes through the blocks that had been signed before they were final.
+// showAnticipated goes through the blocks that had been signed before they were final, as far as the latest notarization proves them.
 func (r *Replica) showAnticipated(execute func(order.Block) (*wire.ValidatorSet, error)) error {
-	for height := r.delivered + 1; ; height++ {
+	proved := r.Notarized()
+	for n, id := range proved.IDs {
+		height := proved.Height + uint64(n)
 		hash, digest := r.log.Anticipated(height)
 		block := r.log.Block(hash)
-		if block == nil || block.Epoch != r.number {
+		if hash != id || block == nil || block.Epoch != r.number {
 			return nil
 		}
 		if _, err := execute(order.Block{Height: height, Payload: r.payloadOf(hash, block), Signed: digest}); err != nil {
 			return err
 		}
->>>>>>> theirs
 	}
+	return nil
 }
 
 // judgeLog says whether replicas that all had this log could go on from the last block that was delivered. Their next block

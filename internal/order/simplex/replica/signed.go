@@ -6,7 +6,6 @@ import (
 	"harbourline.example/calltree/internal/order/simplex/blocklog"
 )
 
-<<<<<<< main
 // signedBefore returns the digest of the header that the application signed for a block before the log was opened, or nil.
 //
 // A header does not name its slot. So if the payloads of abandoned blocks are ordered again, the shares that were made for them
@@ -17,19 +16,6 @@ func (r *Replica) signedBefore(height uint64, block blocklog.Hash) []byte {
 		return digest
 	}
 	return r.log.Signed(height, block)
-||||||| base
-=======
-// signedBefore returns the digest of the header that the application signed for a final block before the log was opened, or nil.
-//
-// A header does not name its slot. So if the payloads of abandoned blocks are ordered again, the shares that were made for them
-// count towards the certificates of the final ones, and must be remembered like any others.
-func (r *Replica) signedBefore(height uint64, final blocklog.Hash) []byte {
-	anticipated, digest := r.log.Anticipated(height)
-	if r.log.Has(anticipated) && r.samePayloads(anticipated, final) {
-		return digest
-	}
-	return r.log.Signed(height, final)
->>>>>>> theirs
 }
 
 // samePayloads reports whether two blocks of one height, and their ancestors, differ only in their slots.
