@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/contract"
@@ -123,25 +122,8 @@ func (s *session) findCut(ctx context.Context, name string) (*wire.Succession, e
 	if unaccepted := s.Trust().Unaccepted(name); unaccepted != nil {
 		return unaccepted.File, nil
 	}
-<<<<<<< main
 	if file := s.acceptedCut(name); file != nil {
 		return file, nil
-||||||| base
-	for file := (&wire.Succession{Handovers: s.Trust().Handovers(name)}); len(file.Handovers) > 0; {
-		if cut.Of(file) != nil {
-			return file, nil
-		}
-		file.Handovers = file.Handovers[:len(file.Handovers)-1]
-=======
-	if _, err := s.LookForCut(ctx, name); err != nil {
-		return nil, err
-	}
-	for file := (&wire.Succession{Handovers: s.Trust().Handovers(name)}); len(file.Handovers) > 0; {
-		if cut.Of(file) != nil {
-			return file, nil
-		}
-		file.Handovers = file.Handovers[:len(file.Handovers)-1]
->>>>>>> theirs
 	}
 	const why = "none of its validators has shown a cut; if it has had one, name the file that its operators signed"
 	return nil, &client.Error{Kind: client.ErrRefused, Code: contract.Unavailable, Ledger: name, Reason: why}
@@ -168,8 +150,8 @@ func (s *session) judgeCut(file *wire.Succession, peers charters) (string, error
 		case bytes.Equal(peer.Cut, digest[:]):
 			agreed = append(agreed, name)
 		case peer.Cuts == header.Cut.Number:
-			return "", fmt.Errorf("%s has accepted cut %.8x of %s, a rival of cut %s, so %w. %s",
-				name, peer.Cut, header.Ledger, cut.Name(encoded), errRivalCut, cut.Supersede)
+			return "", fmt.Errorf("%s has accepted cut %.8x of %s, a rival of cut %s, so %w",
+				name, peer.Cut, header.Ledger, cut.Name(encoded), errRivalCut)
 		case s.Trust().LatestCut(header.Ledger) < peer.Cuts:
 			fmt.Fprintf(s.notes, "%s has accepted a later cut of %s, so accept that one too.\n", name, header.Ledger)
 		}
@@ -191,35 +173,16 @@ func (s *session) judgeCut(file *wire.Succession, peers charters) (string, error
 	if s.Trust().LatestCut(header.Ledger) >= header.Cut.Number {
 		return strings.Join(append(lines, "This folder had accepted it already, or a later one.\n"), "\n"), nil
 	}
-<<<<<<< main
-	lines = append(lines, "This folder now follows it.")
-	if since, lost := lossSince(file, s.Trust().Handovers(header.Ledger)); lost {
-||||||| base
-	lines = append(lines, "This folder now follows it.")
-	if since, lost := lossSince(file, s.Trust().LatestCut(header.Ledger)); lost {
-=======
 	lines = append(lines, "This folder now follows it. Any delegates that you have there are suspended: see `delegate list`.",
 		"Its timers are held. Repeat any call that removed one before its operators release them: see `timers`.")
-	if since, lost := lossSince(file, s.Trust().Cuts(header.Ledger)); lost {
->>>>>>> theirs
+	if since, lost := lossSince(file, s.Trust().Handovers(header.Ledger)); lost {
 		lines = append(lines, fmt.Sprintf(`What you did on %s since %s may have been undone:
-<<<<<<< main
   - Repeat any change of key. Prepare and sign again, under the same id, any draft that is still wanted.
   - Once it is open, run `+"`health`"+`. If that names a period whose deals may be split without having been named, its calls
     are too_old. Look for each on the other ledgers, and NEVER SEND ONE AGAIN that you find there.
   - A REJECTION or a withdrawal may have been undone too. This folder signs no such id that --outcomes has shown it. Accept the
     cut with the same files in every other folder that has your keys.
   - Then run each batch again under its name. Lines that still stand are not paid twice.
-||||||| base
-  - Repeat any change of key, and any withdrawal of a draft. Send again any draft that you sent.
-  - Once it is open, run `+"`health`"+`. If that names a period whose deals may be split without having been named, SEND
-    NOTHING OF THAT PERIOD AGAIN until you have looked for it on the other ledgers, or it may be paid twice.
-  - Otherwise run each batch again, with --reuse-prefix if it had a prefix. Lines that still stand are not paid twice.
-=======
-  - Repeat any change of key, and any withdrawal of a draft. Send again any draft that you sent.
-  - Run each batch again, with --reuse-prefix if it had a prefix. Lines that still stand are not paid twice.
-  - If a call is answered with `+"`unreconciled`, see `reconcile --help`"+`.
->>>>>>> theirs
   - Run `+"`verify`"+` on the receipts that you saved. It names those from beyond the cut.
   - Look in `+"`events`"+` for deals that are SPLIT, which other ledgers have kept.`, header.Ledger, timestamp(since)))
 		if before := cut.Of(&wire.Succession{Handovers: file.Handovers[:len(file.Handovers)-1]}); before.GetCut().GetWhole() {
@@ -232,7 +195,6 @@ func (s *session) judgeCut(file *wire.Succession, peers charters) (string, error
 	return strings.Join(lines, "\n") + "\n", nil
 }
 
-<<<<<<< main
 // lossSince returns the earliest time from which blocks may be lost to one who has followed some handovers, and now follows a
 // file. If that leaves out a cut which was followed, even its whole cuts have lost what came after the rival.
 func lossSince(file *wire.Succession, followed []*wire.Certificate) (ms int64, lost bool) {
@@ -240,34 +202,9 @@ func lossSince(file *wire.Succession, followed []*wire.Certificate) (ms int64, l
 	for _, header := range append(cutsOnlyIn(file.Handovers, followed), rivals...) {
 		if (len(rivals) > 0 || !header.Cut.Whole) && (!lost || header.TimeMs < ms) {
 			ms, lost = header.TimeMs, true
-||||||| base
-// lossSince returns the earliest time from which some cut after a numbered one admits a loss.
-func lossSince(file *wire.Succession, after uint32) (ms int64, lost bool) {
-	for n := range file.Handovers {
-		header := cut.Of(&wire.Succession{Handovers: file.Handovers[:n+1]})
-		if header.GetCut().GetNumber() > after && !header.Cut.Whole && (!lost || header.TimeMs < ms) {
-			ms, lost = header.TimeMs, true
-=======
-// lossSince returns the earliest time from which a file undoes what a member believes. That is the time of a new cut that admits
-// a loss, or of an accepted one that the file lacks.
-func lossSince(file *wire.Succession, accepted []*wire.Header) (ms int64, lost bool) {
-	var times []int64
-	for n := range file.Handovers {
-		header := cut.Of(&wire.Succession{Handovers: file.Handovers[:n+1]})
-		if len(accepted) > 0 && proto.Equal(header, accepted[0]) {
-			accepted = accepted[1:]
-		} else if header != nil && !header.Cut.Whole {
-			times = append(times, header.TimeMs)
->>>>>>> theirs
 		}
 	}
-	for _, header := range accepted {
-		times = append(times, header.TimeMs)
-	}
-	if len(times) == 0 {
-		return 0, false
-	}
-	return slices.Min(times), true
+	return ms, lost
 }
 
 func cutsOnlyIn(handovers, others []*wire.Certificate) (cuts []*wire.Header) {

@@ -198,19 +198,13 @@ Its state and its history are read back whole, and its last blocks are executed 
 				})
 			}
 			fmt.Fprintf(out, "%s is a sound backup of %s: the checkpoint of block %d, with %d keys, and the history from block %d. "+
-<<<<<<< main
 				"Its last block is %d.\n", path, plain(found.Source), found.Height, found.Keys, found.HistoryFrom, found.Last)
-||||||| base
-				"Its last block is %d.\n", args[0], plain(found.Source), found.Height, found.Keys, found.HistoryFrom, found.Last)
-=======
-				"Its last block is %d.\n", args[0], plain(found.Source), found.Height, found.Keys, found.HistoryFrom, found.Last)
 			if exportTo != "" {
 				fmt.Fprintf(out, "%s has its keys, used ids, timers and ports. It leaves behind:\n", exportTo)
 			}
 			for _, left := range found.LeftBehind {
 				fmt.Fprintln(out, "-", plainLines(left))
 			}
->>>>>>> theirs
 			return nil
 		},
 	}

@@ -35,8 +35,8 @@ confirm at a terminal. They catch a row of totals, a row that is there twice, an
 line break, unless its last cell is summed.
 
 The name is LEDGER/MEMBER/NAME, and belongs to one file, whose lines may be in any order. --method must be of that ledger, and
---as must begin with that member. Nothing is sent if a line is bad, or unless that ledger confirms that the name is this file's.
-If some lines have other roots or submitters, the name ends in a seal of those, which --seal prints.
+--as must begin with that member or one of its delegates. Nothing is sent if a line is bad, or unless that ledger confirms that
+the name is this file's. If some lines have other roots or submitters, the name ends in a seal of those, which --seal prints.
 
 Under one name each line is paid at most once, so after any failure run the same command again. Lines that were decided before
 are marked as repeats. A new name means new payments. Once a file with no ids has been sent in full, only --outcomes reads it.
@@ -52,6 +52,8 @@ type batchFlags struct {
 	name, csvFile, subject string
 	rows                   int
 	sums                   []string
+	// keyOf has the key that signs for a member, which may be a delegate's.
+	keyOf map[string]string
 	// These two are of earlier releases, and only get advice.
 	idPrefix    string
 	reusePrefix bool
@@ -87,17 +89,9 @@ func (app App) batchCommand() *cobra.Command {
 	flags.BoolVar(&b.asJSON, "json", false, "print lines of JSON")
 	flags.StringVar(&b.csvFile, "csv", "", "write the outcomes to a `file` for a spreadsheet, or - for standard output")
 	command.MarkFlagsMutuallyExclusive("json", "csv")
-<<<<<<< main
 	command.MarkFlagsMutuallyExclusive("check", "seal", "csv")
 	command.MarkFlagsMutuallyExclusive("check", "seal", "dry-run", "outcomes")
-||||||| base
-	command.MarkFlagsMutuallyExclusive("check", "csv")
-	command.MarkFlagsMutuallyExclusive("check", "dry-run")
-=======
-	command.MarkFlagsMutuallyExclusive("check", "csv")
-	command.MarkFlagsMutuallyExclusive("check", "dry-run")
 	command.MarkFlagsMutuallyExclusive("booked", "dry-run")
->>>>>>> theirs
 	target := app.signerFlags(command, "the `members` who sign lines that name none, the submitter first")
 	run := target.run(func(ctx context.Context, s *session, args []string) error {
 		file, err := b.read(s, args[0], command.InOrStdin())
@@ -149,7 +143,7 @@ func (b *batchFlags) readName(signers []string) (err error) {
 		"If the file may have been sent before, they must be those of its first run", label)
 	if ledger, _, _ := strings.Cut(b.Method, "/"); ledger != "" && len(signers) > 0 {
 		advice += fmt.Sprintf(". If that had this command's --method and --as, or if there was none, give --name %s/%s/%s",
-			ledger, signers[0], label)
+			ledger, config.MemberOf(signers[0]), label)
 	}
 	return fmt.Errorf("%w: %s.\n%s", batch.ErrUnnamed, advice, rest)
 }
@@ -203,46 +197,21 @@ func (b *batchFlags) read(s *session, path string, stdin io.Reader) (*batch.File
 	if b.sender.Parallel < 1 {
 		return nil, errors.New("--parallel must be at least 1")
 	}
-<<<<<<< main
-	if b.Signers = s.target.as; len(b.Signers) == 0 && b.name == "" {
-		b.Signers = strings.Fields(s.defaultSigner())
-||||||| base
-	if b.IDPrefix != "" && (len(b.IDPrefix) > batch.PrefixBytes || !request.ValidID(b.IDPrefix)) {
-		return nil, fmt.Errorf("--id-prefix must be an id of at most %d characters", batch.PrefixBytes)
-	}
-	if b.Signers = s.target.as; len(b.Signers) == 0 {
-		b.Signers = strings.Fields(s.defaultSigner())
-=======
-	if b.IDPrefix != "" && (len(b.IDPrefix) > batch.PrefixBytes || !request.ValidID(b.IDPrefix)) {
-		return nil, fmt.Errorf("--id-prefix must be an id of at most %d characters", batch.PrefixBytes)
-	}
-	signsFor := map[string]string{} // A delegate also signs the lines that name its member.
+	// A line names only members, so its id and its file's name are the same whichever of a member's keys signs it.
+	b.keyOf = map[string]string{}
 	for _, signer := range s.signerNames() {
-		if member := config.MemberOf(signer); signer != "" {
-			b.Signers, signsFor[member] = append(b.Signers, member), signer
+		member := config.MemberOf(signer)
+		b.keyOf[member] = signer
+		if signer != "" && (len(s.target.as) > 0 || b.name == "") {
+			b.Signers = append(b.Signers, member)
 		}
->>>>>>> theirs
 	}
 	b.sender.Keys = map[string]client.Signer{}
 	roots := map[string]bool{}
 	b.Check = func(line *batch.Line) (err error) {
 		for _, name := range line.Signers {
-<<<<<<< main
 			if err := b.loadKey(s, name); err != nil {
 				return err
-||||||| base
-			if signer := b.sender.Keys[name]; signer.Key == nil {
-				if signer.Key, err = s.network.Key(name); err != nil {
-					return err
-				}
-				b.sender.Keys[name] = client.Signer{Name: name, Key: signer.Key}
-=======
-			if signer := b.sender.Keys[name]; signer.Key == nil {
-				if signer.Key, err = s.network.Key(cmp.Or(signsFor[name], name)); err != nil {
-					return err
-				}
-				b.sender.Keys[name] = client.Signer{Name: name, Key: signer.Key}
->>>>>>> theirs
 			}
 		}
 		if !roots[line.Method] {
@@ -251,19 +220,12 @@ func (b *batchFlags) read(s *session, path string, stdin io.Reader) (*batch.File
 		}
 		return err
 	}
-<<<<<<< main
 	if b.name != "" {
 		if err := b.Check(&batch.Line{Method: b.name, Signers: []string{b.Name.Member}}); err != nil {
 			return nil, fmt.Errorf("--name %s: %w", b.name, err)
 		}
 	}
 	if b.subject = path; path == "-" {
-||||||| base
-	if b.subject = path; path == "-" {
-=======
-	b.subject = path
-	if path == "-" {
->>>>>>> theirs
 		b.subject = "standard input"
 		return batch.Read(b.subject, stdin, b.Defaults)
 	}
@@ -279,7 +241,7 @@ func (b *batchFlags) loadKey(s *session, name string) error {
 	if b.sender.Keys[name].Key != nil {
 		return nil
 	}
-	key, err := s.network.Key(name)
+	key, err := s.network.Key(cmp.Or(b.keyOf[name], name))
 	if err == nil {
 		b.sender.Keys[name] = client.Signer{Name: name, Key: key}
 	}
@@ -295,45 +257,7 @@ func (b *batchFlags) send(ctx context.Context, job *batch.Job, out, notes io.Wri
 		fmt.Fprintf(notes, "%v.\n", job.Tally)
 		return buffered.Flush()
 	}
-<<<<<<< main
 	if err := cmp.Or(job.Send(ctx, report, progress), buffered.Flush()); err != nil {
-||||||| base
-	report := func(r batch.Result) error {
-		line := lineOutcome{r.Number, r.Repeat, view.OfCall(r.ID, r.Outcome, r.Err, r.Unapplied)}
-		line.Call = r.Method
-		if line.Outcome.Outcome == view.Split {
-			r.Err = cmp.Or(r.Err, r.Unapplied)
-		}
-		count.add(line, r.Err)
-		return printer(line)
-	}
-	var err error
-	if unclear != nil {
-		err = batch.GiveUp(lines, fmt.Errorf("the file could not be checked, so nothing was sent: %w", unclear), report)
-	} else {
-		err = b.sender.Send(ctx, lines, report)
-	}
-	if err := cmp.Or(err, buffered.Flush()); err != nil {
-=======
-	report := func(r batch.Result) error {
-		line := lineOutcome{r.Number, r.Repeat, view.OfCall(r.ID, r.Outcome, r.Err, r.Unapplied)}
-		line.Call = r.Method
-		if line.Outcome.Outcome == view.Split {
-			r.Err = cmp.Or(r.Err, r.Unapplied)
-		} else if line.Outcome.Outcome == view.Committed && b.sender.Booked {
-			r.Err = line.ShowBooking(r.Unbooked)
-		}
-		count.add(line, r.Err)
-		return printer(line)
-	}
-	var err error
-	if unclear != nil {
-		err = batch.GiveUp(lines, fmt.Errorf("the file could not be checked, so nothing was sent: %w", unclear), report)
-	} else {
-		err = b.sender.Send(ctx, lines, report)
-	}
-	if err := cmp.Or(err, buffered.Flush()); err != nil {
->>>>>>> theirs
 		return err
 	}
 	return progress()
@@ -400,145 +324,3 @@ func (b *batchFlags) printer(out io.Writer) func(lineOutcome) error {
 
 // noFlush hides that a writer is buffered, so that a CSV writer does not take its buffer over and flush it for each row.
 type noFlush struct{ io.Writer }
-<<<<<<< main
-||||||| base
-
-// batchCount sums up the lines that have been reported.
-type batchCount struct {
-	// tooOld counts the lines whose outcomes are unknown for good.
-	tooOld               int
-	began                time.Time
-	lines, done, repeats int
-	byOutcome            map[string]int
-	// firsts has an error of each outcome.
-	firsts map[string]error
-}
-
-func newBatchCount(lines int) *batchCount {
-	return &batchCount{began: time.Now(), lines: lines, byOutcome: map[string]int{}, firsts: map[string]error{}}
-}
-
-// worstFirst is the order in which outcomes decide the exit code.
-var worstFirst = []string{view.Split, view.Unknown, view.Refused, view.Invalid, view.Rejected, view.Rehearsed, view.Committed}
-
-func (c *batchCount) add(line lineOutcome, err error) {
-	c.done++
-	if line.Repeat {
-		c.repeats++
-	}
-	if line.IsTooOld() {
-		c.tooOld++
-	}
-	if c.byOutcome[line.Outcome.Outcome]++; err != nil && c.firsts[line.Outcome.Outcome] == nil {
-		c.firsts[line.Outcome.Outcome] = fmt.Errorf("line %d: %w", line.Line, err)
-	}
-}
-
-func (c *batchCount) String() string {
-	parts := []string{fmt.Sprintf("%d of %d lines in %.1f s", c.done, c.lines, time.Since(c.began).Seconds())}
-	for _, outcome := range slices.Backward(worstFirst) {
-		if c.byOutcome[outcome] > 0 {
-			parts = append(parts, fmt.Sprint(c.byOutcome[outcome], " ", outcome))
-		}
-	}
-	if c.repeats > 0 {
-		parts = append(parts, fmt.Sprintf("and %d of those are repeats", c.repeats))
-	}
-	return strings.Join(parts, ", ")
-}
-
-// isFinal reports whether running the file again could change no outcome.
-func (c *batchCount) isFinal() bool {
-	return c.byOutcome[view.Unknown]+c.byOutcome[view.Refused] == c.tooOld
-}
-
-func (c *batchCount) verdict() error {
-	for _, outcome := range worstFirst {
-		switch first := c.firsts[outcome]; {
-		case first == nil:
-		case outcome == view.Unknown && c.isFinal():
-			return fmt.Errorf("%w\nAnother run would change nothing. Look in your own records for each line that is too_old", first)
-		case outcome == view.Unknown || outcome == view.Refused:
-			return fmt.Errorf("%w\nRun the same file again to finish it. No line can commit twice", first)
-		default:
-			return first
-		}
-	}
-	return nil
-}
-=======
-
-// batchCount sums up the lines that have been reported.
-type batchCount struct {
-	// tooOld counts the lines whose outcomes are unknown for good, and unbooked the commits that were awaited in vain.
-	tooOld, unbooked     int
-	began                time.Time
-	lines, done, repeats int
-	byOutcome            map[string]int
-	// firsts has an error of each outcome.
-	firsts map[string]error
-}
-
-func newBatchCount(lines int) *batchCount {
-	return &batchCount{began: time.Now(), lines: lines, byOutcome: map[string]int{}, firsts: map[string]error{}}
-}
-
-// worstFirst is the order in which outcomes decide the exit code.
-var worstFirst = []string{view.Split, view.Unknown, view.Refused, view.Invalid, view.Rejected, view.Rehearsed, view.Committed}
-
-func (c *batchCount) add(line lineOutcome, err error) {
-	c.done++
-	if line.Repeat {
-		c.repeats++
-	}
-	if line.Unbooked != "" {
-		c.unbooked++
-		c.firsts[view.Unknown] = cmp.Or(c.firsts[view.Unknown], fmt.Errorf("line %d: %w", line.Line, errUnbooked))
-	}
-	if line.IsTooOld() {
-		c.tooOld++
-	}
-	c.byOutcome[line.Outcome.Outcome]++
-	if err != nil && c.firsts[line.Outcome.Outcome] == nil {
-		c.firsts[line.Outcome.Outcome] = fmt.Errorf("line %d: %w", line.Line, err)
-	}
-}
-
-func (c *batchCount) String() string {
-	parts := []string{fmt.Sprintf("%d of %d lines in %.1f s", c.done, c.lines, time.Since(c.began).Seconds())}
-	for _, outcome := range slices.Backward(worstFirst) {
-		if c.byOutcome[outcome] > 0 {
-			parts = append(parts, fmt.Sprint(c.byOutcome[outcome], " ", outcome))
-		}
-	}
-	if c.unbooked > 0 {
-		parts = append(parts, fmt.Sprintf("with %d of the commits not known to be booked", c.unbooked))
-	}
-	if c.repeats > 0 {
-		parts = append(parts, fmt.Sprintf("and %d of those are repeats", c.repeats))
-	}
-	return strings.Join(parts, ", ")
-}
-
-// isFinal reports whether running the file again could change no outcome.
-func (c *batchCount) isFinal() bool {
-	return c.byOutcome[view.Unknown]+c.byOutcome[view.Refused]+c.unbooked == c.tooOld
-}
-
-func (c *batchCount) verdict() error {
-	for _, outcome := range worstFirst {
-		switch first := c.firsts[outcome]; {
-		case first == nil:
-		case view.OfOutcome("", nil, first).IsDoubted():
-			return first
-		case outcome == view.Unknown && c.isFinal():
-			return fmt.Errorf("%w\nAnother run would change nothing. Look in your own records for each line that is too_old", first)
-		case outcome == view.Unknown || outcome == view.Refused:
-			return fmt.Errorf("%w\nRun the same file again to finish it. No line can commit twice", first)
-		default:
-			return first
-		}
-	}
-	return nil
-}
->>>>>>> theirs

@@ -118,12 +118,7 @@ func testABatchWithFailures(u user) {
 	batch("id,ledger,amount,memo\na,west,1,\nb,west,1,\nc,west,1,\nd,west,,\n", "--rows 4 --sum amount=3").
 		exits(2).says("line 5", "missing")
 	batch("id,method\na,east/wallet.steal\n", "--rows 1").exits(2).says("line 2", "no method")
-<<<<<<< main
-||||||| base
-	batch("id,method\na,east/wallet.steal", "--rows 1").exits(2).says("line 2", "no method")
-=======
 	batch("id,amount,ledger\na,1,we", one).exits(2).says("line 2", `ends in "we"`, "Nothing was sent")
->>>>>>> theirs
 	batch("id,method\na,north/wallet.pay", "").exits(2).says("line 2", "no ledger")
 	batch("id,signers\na,zed", "").exits(2).says("line 2", "no key")
 	batch("id,ledger,amount\na,west,1", "--csv "+file).exits(2).says("would replace")

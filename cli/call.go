@@ -130,10 +130,6 @@ func deliveryFlags(command *cobra.Command) *delivery {
 	return d
 }
 
-var errUnbooked error = &client.Error{
-	Kind: client.ErrUnknown, Code: client.CodePending, Reason: "the call has committed, but is not known to be booked",
-}
-
 func (d *delivery) submit(ctx context.Context, s *session, call client.Call) error {
 	call.Patience = d.patience
 	if d.patience <= 0 {
@@ -151,10 +147,9 @@ func (d *delivery) submit(ctx context.Context, s *session, call client.Call) err
 		err = shown.AwaitBooking(ctx, s.Client, s.askerOf(call))
 	}
 	if shown.Unbooked != "" {
-		err = errUnbooked
+		err = view.ErrUnbooked
 	}
 	switch {
-	case shown.IsDoubted(): // Its reason says what to do.
 	case shown.IsTooOld():
 		err = fmt.Errorf("%w\nTo find out, look for %s in the ledger's history, with the events command", err, shown.ID)
 	case errors.Is(err, client.ErrUnknown) && shown.Code == contract.Unauthorized:
@@ -203,6 +198,10 @@ func (app App) statusCommand() *cobra.Command {
 		outcome, err := s.Status(ctx, asker, ledger, cmp.Or(submitter, asker.Name), args[1])
 		if err != nil {
 			return notAsked(err)
+		}
+		failure, _ := errors.AsType[*client.Error](outcome.Err())
+		if failure != nil && failure.Code == client.CodeNoRecord && s.Trust().LatestCut(ledger) > 0 {
+			fmt.Fprintf(s.notes, "Ledger %s has had a cut. %s.\n", ledger, unlistedRisk)
 		}
 		shown := view.OfOutcome(args[1], outcome, outcome.Err())
 		split := shown.CheckBooking(ctx, s.Client, asker)

@@ -164,7 +164,7 @@ func (app App) rootCommand() *cobra.Command {
 			app.traceCommand(), app.explorerCommand(), app.gatewayCommand(),
 			app.listCommand(), app.timersCommand(), app.statementCommand(), app.eventsCommand(),
 			app.changesCommand(), app.historyCommand(), app.mirrorCommand(),
-			app.verifyCommand(), app.renewCommand(), app.checkpointCommand(), app.acceptCommand(), app.reconcileCommand(),
+			app.verifyCommand(), app.renewCommand(), app.checkpointCommand(), app.acceptCommand(),
 			app.delegateCommand(), app.profileCommand(),
 		}},
 		{"For operators:", []*cobra.Command{

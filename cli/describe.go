@@ -31,13 +31,9 @@ type description struct {
 	Members    []describedMember    `json:"members"`
 	Peers      []describedPeer      `json:"peers"`
 	Contracts  []describedContract  `json:"contracts"`
-<<<<<<< main
+	Ports      []*wire.Port         `json:"ports,omitempty"`
 	// Closed says what the ledger waits for after a cut.
 	Closed []string `json:"closed,omitempty"`
-||||||| base
-=======
-	Ports      []*wire.Port         `json:"ports,omitempty"`
->>>>>>> theirs
 }
 
 type describedValidator struct {
@@ -226,14 +222,6 @@ func (s *session) printSource(ctx context.Context, now *wire.Inspection, contrac
 
 // showChanges compares a proposed source with the one that a ledger runs. With no connection, it only says so.
 func (s *session) showChanges(ctx context.Context, out io.Writer, ledger string, proposed *wire.Activation) {
-<<<<<<< main
-||||||| base
-	ctx, cancel := context.WithTimeout(ctx, handoverPatience)
-	defer cancel()
-=======
-	ctx, cancel := s.Within(ctx, ledger, handoverPatience)
-	defer cancel()
->>>>>>> theirs
 	name := proposed.GetContract().GetName()
 	switch active, err := s.source(ctx, ledger, name); {
 	case err != nil:

@@ -31,7 +31,7 @@ func (app App) prepareCommand() *cobra.Command {
 		Use:   "prepare METHOD [ARGS]",
 		Short: "Write a call to a file, for its parties to sign on their own machines",
 		Long: "Write a call to a file, for its parties to sign on their own machines. It needs no connection.\n\n" +
-			"The call binds the version of the root's contract that is active now, and does not run if that has been replaced.\n" +
+			"The call binds the version of the root's contract that is active now, and is rejected if that has been replaced.\n" +
 			"With no connection, give --contract-version unless the contract has never been upgraded.\n\n" +
 			callHelp,
 		Example: app.examples(
@@ -88,18 +88,7 @@ func (s *session) activeVersion(ctx context.Context, method string, parties []st
 	if err != nil {
 		return 0
 	}
-<<<<<<< main
-	return view.ActiveVersion(ctx, s.Client, client.Signer{Name: name, Key: key}, method)
-||||||| base
-	ctx, cancel := context.WithTimeout(ctx, view.VersionWait)
-	defer cancel()
-	return s.ContractVersion(ctx, client.Signer{Name: name, Key: key}, method)
-=======
-	root, _, _ := strings.Cut(method, "/")
-	ctx, cancel := s.Within(ctx, root, view.VersionWait)
-	defer cancel()
-	return s.ContractVersion(ctx, client.Signer{Name: config.MemberOf(name), Key: key}, method)
->>>>>>> theirs
+	return view.ActiveVersion(ctx, s.Client, client.Signer{Name: config.MemberOf(name), Key: key}, method)
 }
 
 func (app App) showCommand() *cobra.Command {
@@ -135,18 +124,12 @@ func (app App) signCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			sign := draft.Sign
+			sign := s.Sign
 			if *second {
-				sign = draft.Countersign
+				sign = s.Countersign
 			}
 			for _, signer := range signers {
-<<<<<<< main
-				if err := s.Sign(signer, draft); err != nil {
-||||||| base
-				if err := draft.Sign(signer); err != nil {
-=======
-				if err := sign(signer); err != nil {
->>>>>>> theirs
+				if err := sign(signer, draft); err != nil {
 					return err
 				}
 			}
@@ -223,7 +206,7 @@ func boundVersion(call *wire.Call) string {
 	case call.ContractVersion != 0:
 		return fmt.Sprintf("version %d", call.ContractVersion)
 	case call.PreparedMs != 0:
-		return "its first version; the call does not run if the contract has ever been upgraded"
+		return "its first version; the call is rejected if the contract has ever been upgraded"
 	}
 	return "whichever version is active when it runs"
 }

@@ -27,19 +27,11 @@ func (app App) exportCommand() *cobra.Command {
 		Short: "Print a ledger's committed state, in the format of a first state",
 		Long: `Print a ledger's committed state, in the format of a first state. It is for auditors and operators.
 
-<<<<<<< main
 The state is one validator's, as of one block, and is not certified. It has every block that was certified when the command
 began. That takes the word of a quorum, so the command fails if fewer validators answer.
 
-It does not say which ids have been used. To found a ledger again, or to read one that has no quorum, compare the exports of
+It has no used ids, timers or ports. To found a ledger again, or to read one that has no quorum, compare the exports of
 more operators than may lie instead: see 'validator verify-backup --export'.`,
-||||||| base
-The state is one validator's, as of one block, and is not certified. It does not say which ids have been used. To found a ledger
-again, compare the exports of more operators than may lie instead: see 'validator verify-backup --export'.`,
-=======
-The state is one validator's, as of one block, and is not certified. It has no used ids, timers or ports. To found a ledger
-again, compare the exports of more operators than may lie instead: see 'validator verify-backup --export'.`,
->>>>>>> theirs
 		Example: app.examples("export cash > cash.jsonl"),
 		Args:    cobra.ExactArgs(1),
 	}

@@ -38,20 +38,10 @@ func (b *batchFlags) agree(ctx context.Context, command *cobra.Command, file *ba
 	if err != nil {
 		return err
 	}
-<<<<<<< main
 	if err := file.CheckEnd(found); err != nil {
 		return err
 	}
 	question := plain(fmt.Sprintf("%s has %s.", b.subject, found)) + "\nDo your own books say the same? Type yes to send it: "
-||||||| base
-	question := plain(fmt.Sprintf("%s has %s.", b.subject, found)) + "\nDo your own books say the same? Type yes to send it: "
-=======
-	facts := fmt.Sprintf("%s has %s.", b.subject, found)
-	if cell, unended := file.Unended(found); unended {
-		facts += fmt.Sprintf(" Its last cell is %.80q.", cell)
-	}
-	question := plain(facts) + "\nDo your own books say the same? Type yes to send it: "
->>>>>>> theirs
 	if !confirmed(ctx, keyboard, command.ErrOrStderr(), question) {
 		return errors.New("the figures were not confirmed")
 	}

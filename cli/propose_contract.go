@@ -2,13 +2,16 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/contract/script"
 	"harbourline.example/calltree/internal/ops/config"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
@@ -67,7 +70,7 @@ func (a activation) fill(app App, proposal *wire.Proposal, now standing) error {
 		err = app.checkContracts([]*wire.ContractVersion{contract})
 	default:
 		if source, err = config.ReadText(a.sourceFile); err == nil {
-			_, err = script.Compile(a.name, string(source))
+			err = checkSource(a.name, string(source), now)
 		}
 	}
 	if err == nil && present == 0 {
@@ -79,4 +82,15 @@ func (a activation) fill(app App, proposal *wire.Proposal, now standing) error {
 		activation.RawIds, err = a.rawIDs.stated(a.name, now.Inspection)
 	}
 	return err
+}
+
+// checkSource compiles a contract as its ledger will.
+func checkSource(name, source string, now standing) error {
+	if _, err := script.Compile(name, source); err != nil || rule.ScriptReckoning.In(now.Format) {
+		return err
+	}
+	if _, err := script.CompileFormat4(name, source); err != nil {
+		return fmt.Errorf("%w, until %s has switched to format %d: see `propose format`", err, now.Ledger, limits.Format)
+	}
+	return nil
 }

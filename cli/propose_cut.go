@@ -52,8 +52,8 @@ func (app App) proposeCut() *cobra.Command {
 	return command
 }
 
-// peersOfCuts leaves out a ledger that has only its own cut to accept, since that one need not be up yet. It waits for the
-// others, which may just have been started too.
+// peersOfCuts leaves out a ledger that has only its own cut to accept, since that one need not be up yet. It waits for those that
+// have been cut together, and may just have been started.
 func peersOfCuts(ctx context.Context, s *session, ledgers, files []string) []string {
 	var cutLedgers []string
 	for _, path := range files {
@@ -61,7 +61,6 @@ func peersOfCuts(ctx context.Context, s *session, ledgers, files []string) []str
 			cutLedgers = append(cutLedgers, cut.Of(file).Ledger)
 		}
 	}
-<<<<<<< main
 	mayBeForgotten := func(ledger string) bool {
 		isIt := func(founder *wire.LedgerGenesis) bool { return founder.Validators.Ledger == ledger }
 		latecomer := !slices.ContainsFunc(s.network.Genesis.Ledgers, isIt)
@@ -69,33 +68,10 @@ func peersOfCuts(ctx context.Context, s *session, ledgers, files []string) []str
 	}
 	if len(files) == 1 && !slices.ContainsFunc(s.Trust().Ledgers(), mayBeForgotten) {
 		return slices.DeleteFunc(ledgers, func(ledger string) bool { return slices.Contains(cutLedgers, ledger) })
-||||||| base
-	if len(files) == 1 {
-		return slices.DeleteFunc(ledgers, func(ledger string) bool { return slices.Contains(cutLedgers, ledger) })
-=======
-	if len(files) == 1 {
-		ledgers = slices.DeleteFunc(ledgers, func(ledger string) bool { return slices.Contains(cutLedgers, ledger) })
->>>>>>> theirs
 	}
 	for _, ledger := range ledgers {
-<<<<<<< main
 		if slices.Contains(cutLedgers, ledger) {
 			s.awaitStart(ctx, ledger)
-||||||| base
-		for slices.Contains(cutLedgers, ledger) && ctx.Err() == nil {
-			_, err := s.standing(ctx, ledger)
-			if failure, ok := errors.AsType[*client.Error](err); !ok || failure.Code != contract.Unavailable {
-				break
-			}
-			time.Sleep(limits.RetryAfterMs * time.Millisecond)
-=======
-		for ctx.Err() == nil {
-			_, err := s.standing(ctx, ledger)
-			if failure, ok := errors.AsType[*client.Error](err); !ok || failure.Code != contract.Unavailable {
-				break
-			}
-			time.Sleep(limits.RetryAfterMs * time.Millisecond)
->>>>>>> theirs
 		}
 	}
 	return ledgers
@@ -206,7 +182,6 @@ func (now standing) readCut(path string) (*wire.Succession, error) {
 func (now standing) handoversToCut(file *wire.Succession) []*wire.Certificate {
 	header := cut.Of(file)
 	peer, _ := now.peer(header.Ledger)
-<<<<<<< main
 	if peer == nil || peer.Cuts >= header.Cut.Number {
 		return nil
 	}
@@ -216,37 +191,10 @@ func (now standing) handoversToCut(file *wire.Succession) []*wire.Certificate {
 		if proto.Equal(cut.Of(accepted), header) {
 			return append([]*wire.Certificate{cut.Certificate(file)}, later[:min(peer.Epoch-header.Next.Epoch, uint64(len(later)))]...)
 		}
-||||||| base
-	if peer == nil || peer.Cuts >= header.Cut.Number {
-		return nil, nil
-=======
-	digest := certify.CutDigest(cut.Certificate(file).Header)
-	switch {
-	case peer == nil || peer.Cuts > header.Cut.Number || bytes.Equal(peer.Cut, digest[:]):
-		return nil, nil
-	case peer.Cut != nil && !certify.Succeeds(header.Cut, peer.Cut):
-		return nil, fmt.Errorf("%s has accepted cut %.8x of %s, a rival of %s. %s",
-			now.Ledger, peer.Cut, peer.Ledger, path, cut.Supersede)
 	}
-	from := min(peer.Epoch, header.Epoch)
-	accepted := func(handover *wire.Certificate) bool {
-		return cut.Name(handover.Header) == fmt.Sprintf("%.8x", peer.Cut)
-	}
-	if peer.Cut != nil && !slices.ContainsFunc(file.Handovers, accepted) {
-		from = 0 // A cut that supersedes another is followed from the validators that the peer knew before that one.
->>>>>>> theirs
-	}
-<<<<<<< main
 	// A cut that supersedes another is followed from the validators that signed that one.
 	from := min(peer.Epoch-min(peer.Epoch, uint64(peer.Cuts)), header.Epoch)
 	return file.Handovers[min(from, uint64(len(file.Handovers)-1)):]
-||||||| base
-	// A cut that supersedes another is followed from the validators that signed that one.
-	from := min(peer.Epoch-min(peer.Epoch, uint64(peer.Cuts)), header.Epoch)
-	return file.Handovers[min(from, uint64(len(file.Handovers)-1)):], nil
-=======
-	return file.Handovers[min(from, uint64(len(file.Handovers)-1)):], nil
->>>>>>> theirs
 }
 
 func describeCuts(t table, encoded []byte) {

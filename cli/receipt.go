@@ -28,17 +28,11 @@ func describeEntry(v view.Entry) string {
 		if v.Split() != nil {
 			return where + plain(fmt.Sprintf("call %s of %s: SPLIT %s", e.ID, signers, e.Data))
 		}
-<<<<<<< main
 		if v.IsMend() {
 			return where + plain(fmt.Sprintf("call %s of %s: mended %s", e.ID, signers, e.Data))
 		}
-		return where + plain(fmt.Sprintf("event %s.%s %s, in call %s of %s", e.Contract, e.Name, e.Data, e.ID, signers))
-||||||| base
-		return where + plain(fmt.Sprintf("event %s.%s %s, in call %s of %s", e.Contract, e.Name, e.Data, e.ID, signers))
-=======
 		name := strings.TrimPrefix(e.Contract+"."+e.Name, ".") // The ledger's own events have no contract.
 		return where + plain(fmt.Sprintf("event %s %s, in call %s of %s", name, e.Data, e.ID, signers))
->>>>>>> theirs
 	}
 	c, signers := v.Call, strings.Join(v.Call.Signers, ", ")
 	for _, actor := range c.Actors {

@@ -72,23 +72,8 @@ func (c *checker) verifyFile(ctx context.Context, path string, show func(view.En
 }
 
 func (c *checker) verify(ctx context.Context, evidence *wire.Receipt) (receipt.Statement, error) {
-<<<<<<< main
 	if err := c.meet(ctx, evidence.Ledger); err != nil {
 		return receipt.Statement{}, err
-||||||| base
-	if _, met := c.answered[evidence.Ledger]; !met {
-		c.answered[evidence.Ledger] = c.trustFile == "" && c.client.LookForCut(ctx, evidence.Ledger)
-=======
-	if _, met := c.answered[evidence.Ledger]; !met {
-		c.answered[evidence.Ledger] = false
-		if c.trustFile == "" {
-			answered, err := c.client.LookForCut(ctx, evidence.Ledger)
-			if err != nil {
-				return receipt.Statement{}, err
-			}
-			c.answered[evidence.Ledger] = answered
-		}
->>>>>>> theirs
 	}
 	statement, err := c.client.Trust().Verify(evidence)
 	if _, unaccepted := errors.AsType[*receipt.UnacceptedError](err); unaccepted && c.folder == nil {
@@ -137,18 +122,10 @@ func claimOf(evidence *wire.Receipt) string {
 	return fmt.Sprintf("The receipt of call %.200s", id)
 }
 
-<<<<<<< main
 // unlistedRisk is for a call that a ledger has no record of after a cut.
 const unlistedRisk = "If `health` names a period whose deals may be split without having been named, " +
 	"a call of that period may have committed on other ledgers, so look for it there before you send it again"
 
-||||||| base
-// unlistedRisk is for a call that a ledger has no record of after a cut.
-const unlistedRisk = "If `health` names a period whose deals may be split without having been named, " +
-	"a call of that period may have committed on other ledgers, and would be paid twice if it were sent again"
-
-=======
->>>>>>> theirs
 // conclude says what the check has left open, and fails if any receipt was from beyond a cut.
 func (c *checker) conclude(program string) error {
 	if c.unanchored > 0 {
@@ -161,8 +138,8 @@ func (c *checker) conclude(program string) error {
 			cmp.Or(c.trustFile, "the network folder"), plain(strings.Join(unheard, " or ")))
 	}
 	if c.lost > 0 {
-		return fmt.Errorf("receipts from beyond the cut: %d. `%s status` says whether each call is split, may be, or has run again",
-			c.lost, program)
+		return fmt.Errorf("receipts from beyond the cut: %d. `%s status` says whether each call is known to be split, or has run "+
+			"again. %s", c.lost, program, unlistedRisk)
 	}
 	return nil
 }

@@ -17,12 +17,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator"
-<<<<<<< main
 	"harbourline.example/calltree/internal/validator/recovery"
-||||||| base
-=======
-	"harbourline.example/calltree/receipt"
->>>>>>> theirs
 	"harbourline.example/calltree/wire"
 )
 
@@ -126,19 +121,11 @@ history there. It fails if any of that is damaged or missing.`,
 	flags.StringVar(&given.cut.File, "cut", "", "draft, sign or enter the cut in this `file`")
 	flags.StringArrayVar(&given.seats, "seat", nil, "in a new cut, give a lost validator's seat to a newcomer: `SEAT=FILE`")
 	flags.StringArrayVar(&given.barred, "bar", nil, "in a new cut, bar the key in a member's public `file`, since it was replaced")
-<<<<<<< main
 	flags.StringArrayVar(&given.rivals, "supersede", nil, "in a new cut, supersede a rival `file` that a peer has accepted")
 	flags.BoolVar(&given.admitLoss, "admit-loss", false, "")
 	flags.Lookup("admit-loss").Hidden = true
 	flags.StringVar(&given.export, "export", "", "only write the state and the used ids to a new `file`, as a first state")
 	command.MarkFlagsMutuallyExclusive("cut", "export")
-||||||| base
-	flags.StringArrayVar(&given.rivals, "supersede", nil, "in a new cut, supersede a rival `file` that a peer has accepted")
-	flags.BoolVar(&given.cut.AdmitLoss, "admit-loss", false, "in a new cut, say that blocks may be missing even if none seems to be")
-=======
-	flags.StringArrayVar(&given.rivals, "supersede", nil, "in a new cut, supersede the rival in a `file`, which may be a checkpoint")
-	flags.BoolVar(&given.cut.AdmitLoss, "admit-loss", false, "in a new cut, say that blocks may be missing even if none seems to be")
->>>>>>> theirs
 	asJSON = jsonFlag(command)
 	return command
 }
@@ -227,17 +214,11 @@ func (given recoverFlags) cutRequest() (request *validator.CutRequest, err error
 		request.Seats[seat], request.Sites = newcomer, append(request.Sites, &wire.Placement{Validator: newcomer.GetName(), Site: site})
 	}
 	for _, path := range given.rivals {
-		rivals, err := readRivals(path)
+		rival, err := cut.Read(path)
 		if err != nil {
 			return nil, err
 		}
-<<<<<<< main
 		request.Supersedes = append(request.Supersedes, cut.Certificate(rival))
-||||||| base
-		request.Supersedes, request.AdmitLoss = append(request.Supersedes, cut.Certificate(rival)), true
-=======
-		request.Supersedes, request.AdmitLoss = append(request.Supersedes, rivals...), true
->>>>>>> theirs
 	}
 	for _, path := range given.barred {
 		member, err := config.ReadPublicMember(path, false)
@@ -292,20 +273,4 @@ func (app App) addValidatorFolder(request *validator.Recovery, path string) erro
 	evidence, err := validator.EvidenceIn(peer, ours.Ledger.GetValidators().GetLedger())
 	request.Evidence = append(request.Evidence, evidence...)
 	return err
-}
-
-// readRivals returns the cut in a file. Operators may have lost that, so it also takes the handovers in anybody's checkpoint.
-func readRivals(path string) (handovers []*wire.Certificate, _ error) {
-	file, err := cut.Read(path)
-	if err == nil {
-		return []*wire.Certificate{cut.Certificate(file)}, nil
-	}
-	trust, notOne := receipt.Load(path)
-	if notOne != nil {
-		return nil, err
-	}
-	for _, ledger := range trust.Ledgers() {
-		handovers = append(handovers, trust.Handovers(ledger)...)
-	}
-	return handovers, nil
 }

@@ -96,19 +96,11 @@ func (d *display) alike(motion *govern.Motion) *govern.Motion {
 // show shows every field of a proposal, since whoever approves it signs them all.
 func (d *display) show(ctx context.Context, s *session, motion *govern.Motion) error {
 	// An approval by an unknown key is most likely that of a validator who has been seated since the folder last looked.
-<<<<<<< main
 	// A change of seats is described by who holds them, and may name no epoch.
 	seats := slices.ContainsFunc(motion.Parts(), func(p *wire.Proposal) bool { return p.GetRotation() != nil || p.GetSite() != nil })
 	if known := s.Trust().Validators(motion.Ledger); seats || motion.Strangers(known) > 0 || motion.Epoch > known.GetEpoch() {
 		validators, _ := s.Validators(motion.Ledger)
 		ctx, cancel := client.Within(ctx, handoverPatience, validators...)
-||||||| base
-	if known := s.Trust().Validators(motion.Ledger); motion.Strangers(known) > 0 || motion.Epoch > known.GetEpoch() {
-		ctx, cancel := context.WithTimeout(ctx, handoverPatience)
-=======
-	if known := s.Trust().Validators(motion.Ledger); motion.Strangers(known) > 0 || motion.Epoch > known.GetEpoch() {
-		ctx, cancel := s.Within(ctx, motion.Ledger, handoverPatience)
->>>>>>> theirs
 		defer cancel()
 		s.RefreshLedgers(ctx, motion.Ledger)
 	}
@@ -225,7 +217,6 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 		describeSettlement(t, proposal.Ledger, change.Settlement)
 	case *wire.Proposal_Cut:
 		describeCuts(t, change.Cut)
-<<<<<<< main
 	case *wire.Proposal_Reconciled:
 		t.row("Change", fmt.Sprintf("take the deals with %.80q that a cut has lost as RECONCILED", change.Reconciled))
 		t.row("  from then on", "such a call runs a second time if it is sent again, unless it is named as split or its id is a UUIDv7")
@@ -234,15 +225,12 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 		t.row("Change", fmt.Sprintf("trust the founder %.80q, so that the two can call each other", change.Trust))
 	case *wire.Proposal_Reopening:
 		describeReopening(t, change.Reopening)
-||||||| base
-=======
 	case *wire.Proposal_Port:
 		describePort(t, change.Port)
 	case *wire.Proposal_PortRepair:
 		describePortRepair(t, change.PortRepair)
 	case *wire.Proposal_HeldTimers:
 		describeRelease(t, change.HeldTimers)
->>>>>>> theirs
 	case *wire.Proposal_Upgrade:
 		describeUpgrade(t, change.Upgrade)
 	case *wire.Proposal_Fence:
@@ -255,9 +243,6 @@ func describeChange(t table, proposal *wire.Proposal, set *wire.ValidatorSet) {
 
 func describeSet(t table, set *wire.ValidatorSet) {
 	t.row("  certificates", genesis.SchemeName(set.Scheme))
-	if set.Branch != 0 {
-		t.row("  branch", fmt.Sprintf("%016x, which its last cut began", set.Branch))
-	}
 	for seat, validator := range set.Validators {
 		t.row(fmt.Sprint("Seat ", seat), validator.Name)
 		describeValidator(t, validator)

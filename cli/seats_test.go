@@ -59,15 +59,7 @@ func TestALedgerKeepsSevenSeatsUntilItAndItsPeersHaveSwitched(t *testing.T) {
 	user{T: t}.try("devnet --seats 7,3").exits(2).says("4 to 31 validators")
 	_, dir := startDevnet(t, "--format", "4")
 	u, file := user{t, "-n " + dir}, filepath.Join(t.TempDir(), "remove")
-<<<<<<< main
 	u.try("propose remove-seat east east-v6 --out %s", file).exits(1).says("ledger east is in format 4", "enact `propose format`")
-||||||| base
-	u.try("propose remove-seat east east-v6 --out %s", file).exits(1).says("'propose format' for east")
-=======
-	u.try("propose remove-seat east east-v6 --out %s", file).exits(1).says("'propose format' for east")
-	sums := write(t, filepath.Join(t.TempDir(), "sums.star"), "def add(ctx):\n    return sum([1])\nmethod(add)\n")
-	u.try("propose contract east sums --source %s --out %s", sums, file).exits(1).says("sum", "`propose format`")
->>>>>>> theirs
 	u.run("devnet switch east")
 	u.await("'propose format' for west", "propose remove-seat east east-v6 --out "+file)
 }

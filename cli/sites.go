@@ -76,14 +76,6 @@ func (s *session) describeLayout(ctx context.Context, t table, proposal *wire.Pr
 	if set == nil || !slices.ContainsFunc(parts, moves) {
 		return
 	}
-<<<<<<< main
-||||||| base
-	ctx, cancel := context.WithTimeout(ctx, handoverPatience)
-	defer cancel()
-=======
-	ctx, cancel := s.Within(ctx, proposal.Ledger, handoverPatience)
-	defer cancel()
->>>>>>> theirs
 	placements, err := watch.Sites(ctx, s.Client, proposal.Ledger)
 	if err != nil {
 		t.row("Sites", "not checked, since the ledger could not be asked")

@@ -31,7 +31,7 @@ func (s Sender) Check(ctx context.Context, name string, lines []*Line) error {
 		}
 		shapes[places[shape]] = append(shapes[places[shape]], line)
 	}
-	s.Terms.DryRun, s.Progress = true, nil
+	s.Terms.DryRun, s.Progress, s.Booked = true, nil, false
 	// A withdrawn line shows nothing of its shape, so the next ones stand in. A cut may have barred thousands in a row.
 	for count := 1; len(shapes) > 0; count *= 2 {
 		var samples []*Line
@@ -126,13 +126,10 @@ func (r Result) unfit() error {
 	if denied && errors.Is(denial, client.ErrInvalid) && denial.Code == contract.Unauthorized { // It is outside a delegate's scope.
 		return errors.New(denial.Reason)
 	}
-	if r.Outcome == nil || r.Outcome.Brief {
+	if r.Outcome == nil || r.Outcome.Brief || !errors.Is(r.Err, client.ErrRejected) {
 		return nil
 	}
 	fault := r.Outcome.Fault
-	if !errors.Is(r.Err, client.ErrRejected) && !reason.Cause(fault.GetCause()).Outdated() {
-		return nil
-	}
 	atRoot := len(fault.GetPath()) == 0 && fault.GetMethod() == r.Method
 	misread := len(fault.GetDetails()) > 0 && strings.HasPrefix(fault.Details[0], "arguments")
 	misaddressed := slices.Contains(

@@ -131,20 +131,8 @@ func (f *File) Agree(stated Figures) error {
 	}
 	switch names := slices.Sorted(maps.Keys(found.Sums)); {
 	case len(differences) > 0:
-<<<<<<< main
 		return fmt.Errorf("%s differs from your figures: %s.\n%s", f.source, strings.Join(differences, "; "), f.explain(excess, stated))
 	case stated.Rows != 0 && !f.isCSV:
-||||||| base
-		return fmt.Errorf("%s differs from your figures: %s.\n%s", f.name, strings.Join(differences, "; "), f.explain(excess))
-	case !f.isCSV || stated.Rows != 0 && (len(stated.Sums) > 0 || len(names) == 0):
-=======
-		return fmt.Errorf("%s differs from your figures: %s.\n%s", f.name, strings.Join(differences, "; "), f.explain(excess))
-	case !f.isCSV || stated.Rows != 0 && (len(stated.Sums) > 0 || len(names) == 0):
-		if cell, unended := f.Unended(stated); unended {
-			return blame(f.name, f.Lines[len(f.Lines)-1].Number, fmt.Errorf(
-				"the file ends in %.80q with no line break, so that cell may have been cut short: if it is whole, add the line break", cell))
-		}
->>>>>>> theirs
 		return nil
 	case stated.Rows != 0 && (len(stated.Sums) > 0 || len(names) == 0):
 		return f.CheckEnd(stated)
@@ -156,7 +144,6 @@ func (f *File) Agree(stated Figures) error {
 	}
 }
 
-<<<<<<< main
 // CheckEnd returns an error if a file that has some figures may still have been cut within its last cell. No count shows that,
 // and no sum of another column.
 func (f *File) CheckEnd(agreed Figures) error {
@@ -165,15 +152,6 @@ func (f *File) CheckEnd(agreed Figures) error {
 	}
 	return blame(f.source, f.Lines[len(f.Lines)-1].Number, fmt.Errorf("the file ends in %.80q with no line break, "+
 		"so that cell may have been cut short: if your own books say that it is whole, add the line break", f.unended.text))
-||||||| base
-=======
-// Unended returns the last cell if the file may have been cut within it. No count shows that, and no sum of another column.
-func (f *File) Unended(summed Figures) (cell string, unended bool) {
-	if f.unended == nil || summed.Sums[f.unended.argument] != nil {
-		return "", false
-	}
-	return f.unended.text, true
->>>>>>> theirs
 }
 
 // explain says where to look in a file that has too much or too little. It decides nothing.

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -135,7 +136,6 @@ func TestAnIDMustSurviveEditing(t *testing.T) {
 	}
 }
 
-<<<<<<< main
 func TestAFileThatIsCutAnywhereSendsNoOtherCalls(t *testing.T) {
 	for _, whole := range []string{
 		"id,amount,payee\na,100,inst02:7\nb,200,inst02:12\n",
@@ -167,47 +167,5 @@ func TestJSONLinesWithNoNumbersAreNotSentInPart(t *testing.T) {
 	}
 	if agree(first, 2) == nil {
 		t.Error("the first line would be sent alone")
-||||||| base
-func TestAFileThatIsCutInItsLastCellIsNotSent(t *testing.T) {
-	const whole = "amount,payee\n100,inst02:7\n200,inst02:12\n"
-	if err := agree(whole, 2, "amount=300"); err != nil {
-		t.Fatal(err)
-=======
-func TestAFileThatIsCutInItsLastCellIsNotSent(t *testing.T) {
-	for _, whole := range []string{
-		"amount,payee\n100,inst02:7\n200,inst02:12\n",
-		"amount,payee\n100,inst02:7\n200,\"inst02:12\"",
-		"amount,id\n100,INV-7\n200,INV-12\n",
-		"amount,fee\n100,7\n200,12\n",
-		"payee,amount\nann,100\nben,200",
-	} {
-		if err := agree(whole, 2, "amount=300"); err != nil {
-			t.Errorf("%q is refused: %v", whole, err)
-		}
-		for end := range len(whole) {
-			if agree(whole[:end], 2, "amount=300") == nil {
-				t.Errorf("%q is sent", whole[:end])
-			}
-		}
->>>>>>> theirs
 	}
-<<<<<<< main
-||||||| base
-	var verdict error
-	if agree(strings.TrimSuffix(whole, "2\n"), 2, "amount=300") == nil {
-		verdict = errors.New("another account would be paid")
-	}
-	knownbug.Expect(t, verdict, "another account")
-=======
-	for text, want := range map[string]string{
-		"amount,payee\n300,bo":      `line 2: the file ends in "bo" with no line break`,
-		"amount,note:skip\n300,bo":  "<nil>",
-		"amount,payee,\n300,bob,":   "<nil>",
-		"amount,payee\r\n300,bob\r": "<nil>",
-	} {
-		if got := fmt.Sprint(agree(text, 1, "amount=300")); !strings.Contains(got, want) {
-			t.Errorf("%q: got %s, want %s", text, got, want)
-		}
-	}
->>>>>>> theirs
 }

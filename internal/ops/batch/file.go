@@ -77,12 +77,7 @@ type File struct {
 	isCSV  bool
 	// title is the last line that was passed over as one, or zero.
 	title int
-<<<<<<< main
 	// unended is the last cell of a CSV file, if that is sent and no line break follows it.
-||||||| base
-=======
-	// unended is the cell in which a CSV file ends with no line break or closing quote, if that cell is sent.
->>>>>>> theirs
 	unended *lastCell
 }
 
@@ -153,8 +148,7 @@ func (f *file) hopeless() bool { return len(f.faults) >= mostFaults }
 func (f *file) isText(text []byte) bool {
 	number := 0
 	for line := range bytes.Lines(text) {
-		number++
-		if !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0 {
+		if number++; !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0 {
 			f.fail(number, errors.New("this is not text in UTF-8: save the file as JSON Lines or CSV, in UTF-8"))
 			return false
 		}
@@ -179,8 +173,7 @@ func (f *file) readJSON(text []byte) {
 		case errors.Is(err, io.EOF):
 			return
 		case err != nil:
-			f.faults = append(f.faults, err)
-			if errors.Is(err, jsonl.ErrTooLong) {
+			if f.faults = append(f.faults, err); errors.Is(err, jsonl.ErrTooLong) {
 				return
 			}
 		default:
@@ -221,15 +214,8 @@ func (f *file) reserveID(line *Line) bool {
 }
 
 func (f *file) complete(line *Line) (err error) {
-<<<<<<< main
 	line.ownCells = line.Method + " " + strings.Join(line.Signers, ",")
 	if line.Method = cmp.Or(line.Method, f.Method); line.Method == "" {
-||||||| base
-	if line.Method = cmp.Or(line.Method, f.Method); line.Method == "" {
-=======
-	line.Method = cmp.Or(line.Method, f.Method)
-	if line.Method == "" {
->>>>>>> theirs
 		return errors.New("the call has no method: give it one, or use --method")
 	}
 	if len(line.Signers) == 0 {

@@ -23,7 +23,7 @@ type Job struct {
 // Begin checks a file against the ledgers, and gives it its name. It fails if the file must not be sent. If it cannot find
 // that out, the job reports every line as not sent.
 func (s Sender) Begin(ctx context.Context, file *File) (*Job, error) {
-	job := &Job{Tally: newTally(len(file.Lines)), sender: s}
+	job := &Job{Tally: newTally(len(file.Lines), s.Booked), sender: s}
 	err := job.clear(ctx, file)
 	if _, unanswered := errors.AsType[*client.Error](err); unanswered {
 		job.claim.lines, job.unanswered = file.Lines, fmt.Errorf("the file could not be checked, so nothing was sent: %w", err)

@@ -5,11 +5,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
 
@@ -18,7 +18,7 @@ import (
 // signers. A cut may lose the mark. No line is paid twice even then, since the name fixes its root, its submitter and its id.
 
 const (
-	markMethod = "/batch-prefix.mark"
+	markMethod = "/" + request.MarkMethod
 	markBegun  = "-batch-begun"
 	markEnded  = "-batch-ended"
 )
@@ -206,8 +206,7 @@ func (s Sender) leave(ctx context.Context, c claim, marks []mark) error {
 	for _, m := range marks {
 		calls = append(calls, c.call(m))
 	}
-	// With this version, a mark does not run even if somebody has deployed a contract of that name.
-	s.Terms.ContractVersion, s.Progress, s.foresees = math.MaxUint32, nil, s.Terms.DryRun
+	s.Terms.ContractVersion, s.Progress, s.foresees = request.MarkVersion, nil, s.Terms.DryRun
 	return s.send(ctx, calls, func(r Result) error {
 		switch failure, _ := errors.AsType[*client.Error](r.Err); {
 		case failure != nil && failure.Code == client.CodeIDReused:

@@ -169,16 +169,10 @@ type progress struct {
 func (s Sender) send(ctx context.Context, lines []*Line, report func(Result) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-<<<<<<< main
-	r := &run{lines: lines, doubted: s.Parallel, results: map[int]*progress{}}
+	r := &run{lines: lines, doubted: s.Parallel, results: map[int]*progress{}, awaitsBookings: s.Booked}
 	if len(lines) > 0 && IsMark(lines[0].Method) {
 		r.doubted = 0 // A mark never commits, so looking it up would save nothing.
 	}
-||||||| base
-	r := &run{lines: lines, doubted: s.Parallel, results: map[int]*progress{}}
-=======
-	r := &run{lines: lines, doubted: s.Parallel, results: map[int]*progress{}, awaitsBookings: s.Booked}
->>>>>>> theirs
 	// A call says at most two things, so no callback ever waits.
 	arrivals := make(chan news, 2*len(lines))
 	bookings := make(chan news, len(lines))
@@ -291,7 +285,7 @@ func (r *run) take(arrival news) {
 		p.Outcome, p.Err, p.savedAt = arrival.outcome, arrival.err, time.Now()
 	}
 	p.ended = arrival.applied || arrival.err != nil
-	p.booking = r.awaitsBookings && arrival.applied
+	p.booking = r.awaitsBookings && arrival.applied && p.Err == nil
 	if p.ended && !p.booking {
 		r.close(p)
 	}

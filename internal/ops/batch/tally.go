@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,15 +14,18 @@ import (
 type Tally struct {
 	began                time.Time
 	lines, done, repeats int
-	// open counts the lines whose outcomes another run could change.
-	open      int
-	byOutcome map[string]int
+	// open counts the lines whose outcomes another run could change, and unbooked the commits that were awaited in vain.
+	open, unbooked int
+	byOutcome      map[string]int
+	awaitsBookings bool
 	// firsts has an error of each outcome.
 	firsts map[string]error
 }
 
-func newTally(lines int) *Tally {
-	return &Tally{began: time.Now(), lines: lines, byOutcome: map[string]int{}, firsts: map[string]error{}}
+func newTally(lines int, awaitsBookings bool) *Tally {
+	return &Tally{
+		began: time.Now(), lines: lines, awaitsBookings: awaitsBookings, byOutcome: map[string]int{}, firsts: map[string]error{},
+	}
 }
 
 // worstFirst is the order in which outcomes decide the exit code.
@@ -31,7 +35,11 @@ var worstFirst = []string{view.Split, view.Unknown, view.Refused, view.Invalid, 
 func (t *Tally) add(r Result) view.Outcome {
 	shown := view.OfCall(r.ID, r.Outcome, r.Err, r.Unapplied)
 	shown.Call = r.Method
-	kind, err := shown.Outcome, r.Err
+	err := r.Err
+	if shown.Outcome == view.Committed && t.awaitsBookings {
+		err = shown.ShowBooking(r.Unbooked)
+	}
+	kind := shown.Outcome
 	t.done++
 	t.byOutcome[kind]++
 	if r.Repeat {
@@ -39,6 +47,10 @@ func (t *Tally) add(r Result) view.Outcome {
 	}
 	if kind == view.Committed && r.Unapplied != nil {
 		kind, err = view.Unknown, fmt.Errorf("it has committed, but is not known to be applied on every ledger: %w", r.Unapplied)
+	}
+	if shown.Unbooked != "" {
+		kind, err = view.Unknown, cmp.Or(err, view.ErrUnbooked)
+		t.unbooked++
 	}
 	if (kind == view.Unknown || kind == view.Refused) && !shown.IsTooOld() && !view.Forgotten(r.Unapplied) {
 		t.open++
@@ -55,6 +67,9 @@ func (t *Tally) String() string {
 		if t.byOutcome[outcome] > 0 {
 			parts = append(parts, fmt.Sprint(t.byOutcome[outcome], " ", outcome))
 		}
+	}
+	if t.unbooked > 0 {
+		parts = append(parts, fmt.Sprintf("with %d of the commits not known to be booked", t.unbooked))
 	}
 	if t.repeats > 0 {
 		parts = append(parts, fmt.Sprintf("and %d of those are repeats", t.repeats))

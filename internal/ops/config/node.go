@@ -38,12 +38,7 @@ func (v *Validator) NodeWithoutKeys(contracts []contract.Definition, log io.Writ
 		PeerListen: v.PeerListen, APIListen: v.APIListen, AdminListen: v.AdminListen, Proxy: v.Proxy, Lineages: v.lineages,
 		PrivateLines: v.PrivateLines,
 		Contracts:    contracts, Compile: script.Compile, Engines: engines, Backup: backup,
-<<<<<<< main
-||||||| base
-		Contracts: contracts, Compile: script.Compile, Engines: engines, Backup: backup,
-=======
 		Threads:    int(v.Threads),
->>>>>>> theirs
 		CacheBytes: int64(v.CacheMiB) << 20, LogBytes: int64(v.BlockLogMiB) << 20, ArchiveBytes: int64(v.ArchiveMiB) << 20,
 		LocalHistoryBytes: int64(v.LocalHistoryMiB) << 20,
 		Log:               slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: v.LogLevel})),

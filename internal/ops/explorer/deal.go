@@ -33,15 +33,11 @@ type deal struct {
 	Fault   *fault   `json:"fault,omitempty"`
 	// Applied is set if a commit is known to have reached every ledger, so that it can no longer be split.
 	Applied bool `json:"applied"`
-<<<<<<< main
 	// LookedUp is set if the root has been asked since it decided. Only then is a commit known not to have been applied.
 	LookedUp bool `json:"lookedUp"`
-||||||| base
-=======
 	// Orders are a commit's holds in outside systems. Booked is set if it has been looked up, and they have all been carried out.
 	Orders []client.Order `json:"orders,omitempty"`
 	Booked bool           `json:"booked"`
->>>>>>> theirs
 	// Unheard is set for a split until the root has been asked which ledgers dropped it, and all of them have answered.
 	Unheard bool `json:"unheard"`
 	// DroppedBy is set in the notice of a split, which is about one ledger's part.
@@ -79,7 +75,6 @@ type segment struct {
 
 func took(outcome *wire.Outcome) int64 { return max(0, outcome.DecidedMs-outcome.StartedMs) }
 
-<<<<<<< main
 // crosses reports whether a tree is known to have left its root ledger.
 func crosses(outcome *client.Outcome) bool {
 	spans, _ := outcome.Spans()
@@ -87,28 +82,16 @@ func crosses(outcome *client.Outcome) bool {
 	return slices.ContainsFunc(spans, func(s *wire.Span) bool { return !strings.HasPrefix(s.Method, root) })
 }
 
-func describeFound(outcomes []*client.Outcome) []deal {
-||||||| base
-func describeAll(outcomes []*client.Outcome) []deal {
-=======
-// describeAll also asks ports whether the commits are booked.
-func describeAll(ctx context.Context, config Config, outcomes []*client.Outcome) []deal {
->>>>>>> theirs
+// describeFound also asks ports whether the commits are booked.
+func describeFound(ctx context.Context, config Config, outcomes []*client.Outcome) []deal {
 	deals := make([]deal, len(outcomes))
 	for i, outcome := range outcomes {
-<<<<<<< main
-		deals[i] = describe(outcome)
-		deals[i].LookedUp = true
-||||||| base
-		deals[i] = describe(outcome)
-=======
 		d, shown := &deals[i], view.OfOutcome(outcome.Id, outcome, outcome.Err())
 		*d = describe(outcome)
 		if shown.CheckBooking(ctx, config.Client, config.Viewer) != nil {
 			d.Status, d.Fault = split, &fault{Code: shown.Code, Ledger: shown.Ledger, Reason: shown.Reason}
 		}
-		d.Booked = shown.Booked
->>>>>>> theirs
+		d.LookedUp, d.Booked = true, shown.Booked
 	}
 	return deals
 }

@@ -120,14 +120,8 @@ func survey(ctx context.Context, config Config, name string, auditor bool) ledge
 	trust, inspection := config.Client.Trust(), health.Inspection
 	l := ledger{
 		Name: name, Condition: healthy, Problems: health.Problems, Height: health.Height, Trees: inspection.GetUndecided(),
-<<<<<<< main
 		Epochs: epochs(trust, name), Links: links(inspection, health.Unreachable), Inspected: inspection != nil,
-		noQuorum: health.NoQuorum,
-||||||| base
-		Epochs: epochs(trust, name), Links: links(inspection, health.Unreachable), Inspected: inspection != nil,
-=======
-		Epochs: epochs(trust, name), Links: links(inspection, health.Unreachable), Inspected: inspection != nil, Ports: health.Ports,
->>>>>>> theirs
+		Ports: health.Ports, noQuorum: health.NoQuorum,
 	}
 	if health.TurnedAway != nil {
 		l.TurnedAway = fmt.Sprintf("%.400s", health.TurnedAway)

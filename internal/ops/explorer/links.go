@@ -84,14 +84,8 @@ func (l *ledger) addFaults(isSevered func(from, to string) bool) {
 func judge(surveyed []ledger) []ledger {
 	times := make([]watch.Health, len(surveyed))
 	for i, l := range surveyed {
-<<<<<<< main
-		if times[i].Ledger, times[i].NoQuorum = l.Name, l.noQuorum; l.aheadMs != nil {
-||||||| base
-		if times[i].Ledger = l.Name; l.aheadMs != nil {
-=======
-		times[i].Ledger = l.Name
+		times[i].Ledger, times[i].NoQuorum = l.Name, l.noQuorum
 		if l.aheadMs != nil {
->>>>>>> theirs
 			times[i].TimeMs = time.Now().UnixMilli() + *l.aheadMs
 		}
 	}

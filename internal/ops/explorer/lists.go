@@ -146,14 +146,8 @@ func (l *lists) recent(splits []*wire.Event) (deals, failures []deal, unreadMs i
 		// The deal's own outcome may be long gone, so the event stands for it. That names no method.
 		event := entry.GetEvent()
 		d := describe(&client.Outcome{Outcome: &wire.Outcome{Id: event.Id, Signers: event.Signers}, Statement: entry.Statement})
-<<<<<<< main
-		d.Status, d.Unheard, d.Tree = split, true, []segment{}
-		d.DroppedBy = viewOf(entry).Event.About()
-||||||| base
-		d.Status, d.Unheard, d.Tree = split, true, []segment{}
-=======
 		d.Root, d.Status, d.Unheard, d.Tree = event.Root, split, true, []segment{}
->>>>>>> theirs
+		d.DroppedBy = viewOf(entry).Event.About()
 		failures = append(failures, d)
 	}
 	return deals, failures, unreadMs

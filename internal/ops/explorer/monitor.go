@@ -105,14 +105,8 @@ func (m *monitor) state() state {
 	var unreadMs int64
 	splits := m.splits()
 	for _, f := range m.watched() {
-<<<<<<< main
-		deals, failures, untilMs := f.lists.recent()
-		f.standings.amend(deals)
-||||||| base
-		deals, failures, untilMs := f.lists.recent()
-=======
 		deals, failures, untilMs := f.lists.recent(splits)
->>>>>>> theirs
+		f.standings.amend(deals)
 		s.Deals, s.Failures, unreadMs = append(s.Deals, deals...), append(s.Failures, failures...), max(unreadMs, untilMs)
 	}
 	s.Deals, s.DealsPartial = latest(s.Deals, unreadMs)
@@ -123,7 +117,6 @@ func (m *monitor) state() state {
 	return s
 }
 
-<<<<<<< main
 // isAuditor returns nil while no ledger has told, or while one that is still being asked may say yes.
 func isAuditor(feeds []*feed) *bool {
 	asked, told := true, false
@@ -136,15 +129,14 @@ func isAuditor(feeds []*feed) *bool {
 		return new(false)
 	}
 	return nil
-||||||| base
-=======
+}
+
 // splits gathers the notices of all ledgers, since a port's comes from its own ledger and not from the root.
 func (m *monitor) splits() (events []*wire.Event) {
 	for _, f := range m.watched() {
 		events = append(events, f.lists.splitEvents()...)
 	}
 	return events
->>>>>>> theirs
 }
 
 // listed returns what the feeds have read of the calls with an id, newest first.

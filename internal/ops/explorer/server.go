@@ -142,18 +142,7 @@ func (s *Server) find(w http.ResponseWriter, r *http.Request) {
 	// A page first takes what is known soon. If that leaves a ledger out, it asks again with patience.
 	patient := r.Form.Has("patient")
 	found := watch.Find(ctx, s.config.Client, s.config.Viewer, submitters, id, func(watch.Findings) bool { return patient })
-<<<<<<< main
-	answer.Deals, answer.Trouble = describeFound(found.Calls), trouble(found)
-||||||| base
-	if answer.Deals = describeAll(found.Calls); found.Incomplete != nil {
-		answer.Trouble = reasons(found.Incomplete)
-	}
-=======
-	answer.Deals = describeAll(r.Context(), s.config, found.Calls)
-	if found.Incomplete != nil {
-		answer.Trouble = reasons(found.Incomplete)
-	}
->>>>>>> theirs
+	answer.Deals, answer.Trouble = describeFound(r.Context(), s.config, found.Calls), trouble(found)
 	if found.TurnedAway != nil {
 		answer.TurnedAway = reasons(found.TurnedAway)
 	}

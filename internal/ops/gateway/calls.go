@@ -122,21 +122,9 @@ func (g *gateway) prepare(r *request) (any, error) {
 		call.Signers = append(call.Signers, client.Signer{Name: name})
 	}
 	lifetime := cmp.Or(time.Duration(asked.ValidForMs)*time.Millisecond, client.DraftLifetime)
-<<<<<<< main
-	if call.DryRun, call.Expires = asked.DryRun, time.Now().Add(lifetime); call.ContractVersion == 0 {
-		call.ContractVersion = view.ActiveVersion(r.ctx, g.Client, g.Member, call.Method)
-||||||| base
-	if call.DryRun, call.Expires = asked.DryRun, time.Now().Add(lifetime); call.ContractVersion == 0 {
-		ctx, cancel := context.WithTimeout(r.ctx, view.VersionWait)
-		defer cancel()
-		call.ContractVersion = g.Client.ContractVersion(ctx, g.Member, call.Method)
-=======
 	call.DryRun, call.Expires = asked.DryRun, time.Now().Add(lifetime)
 	if call.ContractVersion == 0 {
-		ctx, cancel := context.WithTimeout(r.ctx, view.VersionWait)
-		defer cancel()
-		call.ContractVersion = g.Client.ContractVersion(ctx, r.signer, call.Method)
->>>>>>> theirs
+		call.ContractVersion = view.ActiveVersion(r.ctx, g.Client, r.signer, call.Method)
 	}
 	d, err := g.Client.Prepare(call)
 	if err != nil {
@@ -189,21 +177,15 @@ func (g *gateway) show(r *request) (any, error) {
 }
 
 func (g *gateway) sign(r *request) (any, error) {
-	sign := (*client.Draft).Sign
+	sign := g.Client.Sign
 	if r.flag("second") {
-		sign = (*client.Draft).Countersign
+		sign = g.Client.Countersign
 	}
 	d, err := g.readDraft(r)
 	if err != nil {
 		return nil, err
 	}
-<<<<<<< main
-	if err := g.Client.Sign(g.Member, d); err != nil {
-||||||| base
-	if err := d.Sign(g.Member); err != nil {
-=======
-	if err := sign(d, r.signer); err != nil {
->>>>>>> theirs
+	if err := sign(r.signer, d); err != nil {
 		return nil, invalid("%v", err)
 	}
 	return view.OfDraft(d)
@@ -273,14 +255,6 @@ func (g *gateway) openReceipt(r *request, text []byte) ([]view.Entry, error) {
 	if err != nil {
 		return nil, invalid("%v", err)
 	}
-<<<<<<< main
-||||||| base
-	g.lookForCut(r.ctx, given.Ledger)
-=======
-	if err := g.lookForCut(r.ctx, given.Ledger); err != nil {
-		return nil, unproved(given.Ledger, err)
-	}
->>>>>>> theirs
 	statement, err := g.Client.Trust().Verify(given)
 	if err == nil || errors.Is(err, receipt.ErrUnanchored) {
 		if err := g.lookForCut(r.ctx, given.Ledger); err != nil {

@@ -13,7 +13,6 @@ import (
 // lookGap is less than it takes to recover a ledger.
 const lookGap = 5 * time.Second
 
-<<<<<<< main
 const lookPause = 500 * time.Millisecond
 
 // lookForCut comes before a receipt passes, since a gateway that only verifies would not otherwise meet the ledger.
@@ -34,31 +33,7 @@ func (g *gateway) lookForCut(ctx context.Context, ledger string) error {
 			const unasked = "too few validators have said whether a cut has lost the receipt's block"
 			return &client.Error{Kind: client.ErrRefused, Code: contract.Unavailable, Ledger: ledger, Reason: unasked}
 		}
-||||||| base
-// lookForCut comes before a receipt is verified, since a gateway that only verifies would not otherwise meet the ledger.
-func (g *gateway) lookForCut(ctx context.Context, ledger string) {
-	last, _ := g.lookedAt.Load(ledger)
-	if at, _ := last.(time.Time); time.Since(at) > lookGap && g.Client.Trust().Validators(ledger) != nil {
-		g.Client.LookForCut(ctx, ledger)
-		g.lookedAt.Store(ledger, time.Now())
-=======
-// look is when a ledger was last asked for its cuts, and the error if it showed a rival.
-type look struct {
-	at  time.Time
-	err error
-}
-
-// lookForCut comes before a receipt is verified, since a gateway that only verifies would not otherwise meet the ledger.
-func (g *gateway) lookForCut(ctx context.Context, ledger string) error {
-	stored, _ := g.lookedAt.Load(ledger)
-	last, _ := stored.(look)
-	if time.Since(last.at) > lookGap && g.Client.Trust().Validators(ledger) != nil {
-		_, err := g.Client.LookForCut(ctx, ledger)
-		last = look{time.Now(), err}
-		g.lookedAt.Store(ledger, last)
->>>>>>> theirs
 	}
-	return last.err
 }
 
 // unproved says why a receipt has not verified.
@@ -66,8 +41,7 @@ func unproved(ledger string, err error) error {
 	if client.Lost(err) {
 		return &client.Error{Kind: client.ErrRejected, Code: client.CodeBeyondCut, Ledger: ledger, Reason: err.Error()}
 	}
-	_, rival := errors.AsType[*receipt.RivalError](err)
-	if _, unaccepted := errors.AsType[*receipt.UnacceptedError](err); unaccepted || rival {
+	if _, ok := errors.AsType[*receipt.UnacceptedError](err); ok {
 		return &client.Error{Kind: client.ErrRefused, Code: client.CodeUnacceptedCut, Ledger: ledger, Reason: err.Error()}
 	}
 	return invalid("%v", err)

@@ -51,7 +51,7 @@ func (g *gateway) rehearse(r *request) (any, error) {
 
 // unshared says why a draft was not sent or rehearsed.
 func (g *gateway) unshared(r *request, d *client.Draft, err error) (any, error) {
-	clash, err := view.Unshared(r.ctx, g.Client, g.Member, d, err)
+	clash, err := view.Unshared(r.ctx, g.Client, r.signer, d, err)
 	if clash == nil {
 		return nil, err
 	}

@@ -8,6 +8,11 @@ import (
 	"harbourline.example/calltree/client"
 )
 
+// ErrUnbooked is the error of one who has waited in vain for a commit to be booked.
+var ErrUnbooked error = &client.Error{
+	Kind: client.ErrUnknown, Code: client.CodePending, Reason: "the call has committed, but is not known to be booked",
+}
+
 // AwaitBooking waits until a commit is booked, and shows how that wait has ended. Only a split is an error.
 func (o *Outcome) AwaitBooking(ctx context.Context, c *client.Client, asker client.Signer) error {
 	if o.Outcome != Committed {

@@ -41,17 +41,9 @@ func (e Entry) Split() error {
 	switch {
 	case e.Call != nil && e.Call.Outcome == Split:
 		return fmt.Errorf("call %s: %w", e.Call.ID, e.Call.Certified.Err())
-<<<<<<< main
 	case e.is(request.SplitEvent):
-		reason := fmt.Sprintf("a ledger has settled it as an abort, or lost it in a cut: %s", e.Event.Data)
-||||||| base
-	case e.Event != nil && e.Event.Contract == "" && e.Event.Name == request.SplitEvent:
-		reason := fmt.Sprintf("a ledger has settled it as an abort, or lost it in a cut: %s", e.Event.Data)
-=======
-	case e.Event != nil && e.Event.Contract == "" && e.Event.Name == request.SplitEvent:
 		reason := fmt.Sprintf("a ledger has settled it as an abort or lost it in a cut, or a port has not ended it alike: %s",
 			e.Event.Data)
->>>>>>> theirs
 		return fmt.Errorf("call %s: %w", e.Event.ID, &client.Error{Kind: client.ErrSplit, Code: client.CodeSplit, Reason: reason})
 	}
 	return nil

@@ -129,11 +129,6 @@ type Hold struct {
 // IsTooOld reports whether the ledger can never tell if the call ran. A contract may reject with the same code.
 func (o Outcome) IsTooOld() bool { return o.Outcome == Unknown && o.Code == client.CodeTooOld }
 
-// IsDoubted reports whether a cut has left an outcome in a doubt that only other ledgers' state can end.
-func (o Outcome) IsDoubted() bool {
-	return o.Outcome == Unknown && (o.Code == client.CodeUnreconciled || o.Code == client.CodeMaybeSplit)
-}
-
 // DescribeUnjudged says what a dry run has taken for granted.
 func DescribeUnjudged(unjudged *client.Unjudged) string {
 	var parts []string

@@ -57,15 +57,10 @@ func agreedCharter(set *wire.ValidatorSet, reports []*wire.Inspection) *wire.Ins
 	for i, r := range reports {
 		charters[i] = &wire.Inspection{
 			Ledger: r.Ledger, NextProposal: r.NextProposal, Limits: r.Limits, Contracts: r.Contracts, Members: r.Members,
-<<<<<<< main
 			Rotation: r.Rotation, Format: r.Format, Era: r.Era, SkippedVersions: r.SkippedVersions, HighestVersions: r.HighestVersions,
-||||||| base
-			Rotation: r.Rotation, Format: r.Format, HighestVersions: r.HighestVersions,
-=======
-			Rotation: r.Rotation, Format: r.Format, HighestVersions: r.HighestVersions, HeldTimers: r.HeldTimers,
->>>>>>> theirs
 			UnlocatedRawIds: r.UnlocatedRawIds, Observers: r.Observers, Validators: r.Validators, Sites: r.Sites,
-			Withheld: r.Withheld,
+			HeldTimers: r.HeldTimers,
+			Withheld:   r.Withheld,
 		}
 		if barred := r.Cut.GetBarred(); len(barred) > 0 || r.Cut.GetClosed() {
 			charters[i].Cut = &wire.CutState{Header: r.Cut.Header, Barred: barred, Closed: r.Cut.GetClosed()}

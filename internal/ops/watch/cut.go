@@ -103,8 +103,7 @@ func (h *Health) addCut(trust *receipt.Trust) {
 		}
 	}
 	state := h.Inspection.GetCut()
-	h.Cut = LatestCut(trust, h.Ledger)
-	if h.Cut == nil {
+	if h.Cut = LatestCut(trust, h.Ledger); h.Cut == nil {
 		return
 	}
 	h.Cut.Closed = h.closed
@@ -116,7 +115,6 @@ func (h *Health) addCut(trust *receipt.Trust) {
 	}
 	h.Cut.Notes = append(h.Cut.Notes, h.Cut.String())
 	for _, unlisted := range state.GetUnlisted() {
-<<<<<<< main
 		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf("deals with %s from the cut until %s may be split without having been named, "+
 			"so look there before you send one again",
 			unlisted.Peer, moment(unlisted.UntilMs)))
@@ -124,18 +122,6 @@ func (h *Health) addCut(trust *receipt.Trust) {
 			h.problem("runs only calls with a new UUIDv7, until members have looked for their lost calls on %s: see `propose reconciled`",
 				unlisted.Peer)
 		}
-||||||| base
-		h.Cut.Notes = append(h.Cut.Notes, fmt.Sprintf("deals with %s from the cut until %s may be split without having been named, "+
-			"so look there before you send one again",
-			unlisted.Peer, moment(unlisted.UntilMs)))
-=======
-		note := fmt.Sprintf("deals with %s from the cut until %s may be split without having been named",
-			unlisted.Peer, moment(unlisted.UntilMs))
-		if unlisted.RootedHere {
-			note += ", so a member's calls run only once it has used `reconcile`"
-		}
-		h.Cut.Notes = append(h.Cut.Notes, note)
->>>>>>> theirs
 	}
 	h.Cut.Notes = append(h.Cut.Notes, TakenAway(state)...)
 	h.Warnings = append(h.Warnings, h.Cut.Notes...)
@@ -216,27 +202,12 @@ func peerOf(inspection *wire.Inspection, ledger string) *wire.PeerState {
 func compareCuts(report []Health) {
 	for i, health := range report {
 		for _, peer := range health.Inspection.GetPeers() {
-<<<<<<< main
 			var other Health
 			if n := slices.IndexFunc(report, func(other Health) bool { return other.Ledger == peer.Ledger }); n >= 0 {
 				other = report[n]
 			}
 			if !peer.Expelled {
 				report[i].compareCut(peer, other)
-||||||| base
-			n := slices.IndexFunc(report, func(other Health) bool { return other.Ledger == peer.Ledger })
-			if n >= 0 && report[n].Cut != nil && !peer.Expelled && peer.Cuts < report[n].Cut.Number {
-				report[i].problem("has not accepted cut %s of %s: see `propose cut`", report[n].Cut.Name, peer.Ledger)
-=======
-			n := slices.IndexFunc(report, func(other Health) bool { return other.Ledger == peer.Ledger })
-			switch accepted := fmt.Sprintf("%.8x", peer.Cut); {
-			case n < 0 || report[n].Cut == nil || peer.Expelled:
-			case peer.Cuts < report[n].Cut.Number:
-				report[i].problem("has not accepted cut %s of %s: see `propose cut`", report[n].Cut.Name, peer.Ledger)
-			case peer.Cuts == report[n].Cut.Number && accepted != report[n].Cut.Name:
-				report[i].problem("has accepted cut %s of %s, a rival of cut %s. %s",
-					accepted, peer.Ledger, report[n].Cut.Name, cut.Supersede)
->>>>>>> theirs
 			}
 		}
 	}

@@ -193,33 +193,16 @@ func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthRespo
 	}
 	h.addStalled(replies)
 	h.addWarnings(replies)
-<<<<<<< main
 	h.addHistory(replies)
-||||||| base
-=======
-	h.addLostHistory(replies)
->>>>>>> theirs
 	h.addVersions(replies)
 	h.addFormat(set, replies)
 	h.addUnreachable(replies)
 	h.addBrokenLinks(replies)
 	h.addSites(answering)
-<<<<<<< main
 	h.addMissingBackup(answering)
 	h.checkQuorum()
-	if h.answers = len(answering) > 0; !h.answers {
-||||||| base
-	if h.Ready < set.Quorum() {
-		h.problem("no quorum: %d validators are ready, and it takes %d", h.Ready, set.Quorum())
-	}
-	if h.answers = len(answering) > 0; !h.answers {
-=======
-	if h.Ready < set.Quorum() {
-		h.problem("no quorum: %d validators are ready, and it takes %d", h.Ready, set.Quorum())
-	}
 	h.answers = len(answering) > 0
 	if !h.answers {
->>>>>>> theirs
 		return
 	}
 	typical := highestHonest(set, answering, func(a, b *wire.HealthResponse) int { return cmp.Compare(a.Height, b.Height) })

@@ -1,7 +1,6 @@
 package watch
 
 import (
-<<<<<<< main
 	"testing"
 
 	"harbourline.example/calltree/client"
@@ -26,33 +25,6 @@ func TestCopyingHistoryIsAProblemWhileFewHaveIt(t *testing.T) {
 		var health Health
 		if health.judge(seven.Set(), replies); [2]int{len(health.Problems), len(health.Warnings)} != want {
 			t.Errorf("with seats %s, the problems are %q and the warnings %q", seats, health.Problems, health.Warnings)
-||||||| base
-=======
-	"fmt"
-	"strings"
-	"testing"
-
-	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/testing/seven"
-	"harbourline.example/calltree/wire"
-)
-
-func TestHistoryThatNobodyHasIsNamed(t *testing.T) {
-	for _, c := range []struct {
-		whole, copying bool
-		named          int
-	}{{false, false, 1}, {true, false, 0}, {false, true, 0}} {
-		var replies []reply[*wire.HealthResponse]
-		for seat := range 7 {
-			from := &client.Validator{Validator: &wire.Validator{Name: fmt.Sprint("v", seat)}}
-			value := &wire.HealthResponse{Ready: true, HistoryFrom: 90, HistoryWhole: c.whole, HistoryCopying: c.copying}
-			replies = append(replies, reply[*wire.HealthResponse]{from: from, value: value})
-		}
-		var health Health
-		health.judge(seven.Set(), replies)
-		if strings.Count(fmt.Sprint(health.Warnings), "before block 90") != c.named {
-			t.Errorf("with %+v, the warnings are %q", c, health.Warnings)
->>>>>>> theirs
 		}
 	}
 }

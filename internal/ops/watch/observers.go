@@ -31,22 +31,12 @@ func (h *Health) addObservers(ctx context.Context, c *client.Client, seats []rep
 		said = append(said, seat.value)
 	}
 	observers := c.ObserversIn(h.Validators, said)
-<<<<<<< main
 	ctx, cancel := client.Within(ctx, patience, observers...)
 	defer cancel()
-||||||| base
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-=======
->>>>>>> theirs
 	replies := make([]*wire.HealthResponse, len(observers))
 	var asking sync.WaitGroup
 	for i, observer := range observers {
-		asking.Go(func() {
-			ctx, cancel := observer.Within(ctx, patience)
-			defer cancel()
-			replies[i], _ = observer.Health(ctx) // It is nil for one that is silent.
-		})
+		asking.Go(func() { replies[i], _ = observer.Health(ctx) }) // It is nil for one that is silent.
 	}
 	asking.Wait()
 	for i, observer := range observers {

@@ -43,13 +43,7 @@ func askAllWithin[T any](
 	if err != nil {
 		return nil, nil, err
 	}
-<<<<<<< main
 	ctx, cancel := client.Within(ctx, patience, validators...)
-||||||| base
-	ctx, cancel := context.WithTimeout(ctx, patience)
-=======
-	ctx, cancel := c.Within(ctx, ledger, patience)
->>>>>>> theirs
 	defer cancel()
 	replies := make([]reply[T], len(validators))
 	var asking sync.WaitGroup

@@ -3,33 +3,16 @@ import { badge, count, duration, html, list, note, show, table } from "./dom.js"
 const tones = { rejected: "bad", split: "bad", refused: "warning", rehearsed: "accent" };
 const ledgerColours = 8;
 
-<<<<<<< main
 /** Until its root has been asked, nothing is said of whether a commit has been applied. The list has room only for brief words. */
 function standing(deal, brief) {
   if (deal.status !== "committed") return badge(tones[deal.status] ?? "quiet", deal.status.replace("_", " "));
+  if (deal.applied && deal.booked) return badge("good", brief ? "booked" : "committed, applied and booked");
+  if (deal.applied && deal.orders && brief) return badge("quiet", "committed");
+  if (deal.applied && deal.orders) return badge(deal.lookedUp ? "warning" : "quiet", "committed, not known to be booked");
   if (deal.applied) return badge("good", brief ? "committed" : "committed, and applied");
   return deal.lookedUp ? badge("warning", brief ? "not yet applied" : "committed, not yet applied") : badge("quiet", "committed");
 }
 
-||||||| base
-const status = (deal) => badge(tones[deal.status] ?? "quiet", deal.status.replace("_", " "));
-/** The list has a commit as it was decided. Only a deal that has been looked up can be known to be applied. */
-const standing = (deal) => {
-  if (deal.status !== "committed") return status(deal);
-  if (deal.applied) return badge("good", "committed, and applied");
-  return deal.lookedUp ? badge("warning", "committed, not yet applied") : badge("quiet", "committed, perhaps not yet applied");
-};
-=======
-const status = (deal) => badge(tones[deal.status] ?? "quiet", deal.status.replace("_", " "));
-/** The list has a commit as it was decided. Only a deal that has been looked up can be known to be applied. */
-const standing = (deal) => {
-  if (deal.status !== "committed") return status(deal);
-  if (deal.applied && deal.booked) return badge("good", "committed, applied and booked");
-  if (deal.applied && deal.orders) return badge(deal.lookedUp ? "warning" : "quiet", "committed, not known to be booked");
-  if (deal.applied) return badge("good", "committed, and applied");
-  return deal.lookedUp ? badge("warning", "committed, not yet applied") : badge("quiet", "committed, perhaps not yet applied");
-};
->>>>>>> theirs
 const clock = (ms) => new Date(ms).toLocaleTimeString("en-GB");
 
 const keyOf = (deal) => [deal.method, deal.signers[0], deal.id, deal.attempt, deal.status, deal.atMs].join(" ");

@@ -44,21 +44,6 @@ function judge(ledgers, every) {
   return ["good", `${every} is healthy.`];
 }
 
-<<<<<<< main
-function card({ name, condition, height, trees, inspected, turnedAway, seats = [], problems = [], cut = [] }) {
-  const dot = ({ name, up, ready, leader }) => {
-    if (!up) return html("i", { class: "missing", title: `${name}, which does not answer` });
-    if (!ready) return html("i", { class: "unready", title: `${name}, which is up but not ready` });
-    return html("i", { class: leader ? "leader" : "", title: name + (leader ? ", the leader" : "") });
-  };
-  const [up, ready] = ["up", "ready"].map((state) => seats.filter((seat) => seat[state]).length);
-  const tally = ready === 0 && up > 0 ? `${up} of ${seats.length} up` : `${ready} of ${seats.length} ready`;
-||||||| base
-function card({ name, condition, height, trees, inspected, turnedAway, seats = [], problems = [], cut = [] }) {
-  const dot = ({ name, ready, leader }) =>
-    html("i", { class: ready ? (leader ? "leader" : "") : "missing", title: name + (leader ? ", the leader" : "") });
-  const ready = `${seats.filter((seat) => seat.ready).length} of ${seats.length} ready`;
-=======
 function portLine({ name, state, tries, held, endings, splits, booked }) {
   const open = Object.entries({ unanswered: tries, held, ending: endings, split: splits }).filter(([, orders]) => orders > 0);
   const counts = [["booked", booked], ...open].map(([stage, orders]) => ` · ${count(orders)} ${stage}`);
@@ -66,10 +51,13 @@ function portLine({ name, state, tries, held, endings, splits, booked }) {
 }
 
 function card({ name, condition, height, trees, inspected, turnedAway, seats = [], problems = [], cut = [], ports = [] }) {
-  const dot = ({ name, ready, leader }) =>
-    html("i", { class: ready ? (leader ? "leader" : "") : "missing", title: name + (leader ? ", the leader" : "") });
-  const ready = `${seats.filter((seat) => seat.ready).length} of ${seats.length} ready`;
->>>>>>> theirs
+  const dot = ({ name, up, ready, leader }) => {
+    if (!up) return html("i", { class: "missing", title: `${name}, which does not answer` });
+    if (!ready) return html("i", { class: "unready", title: `${name}, which is up but not ready` });
+    return html("i", { class: leader ? "leader" : "", title: name + (leader ? ", the leader" : "") });
+  };
+  const [up, ready] = ["up", "ready"].map((state) => seats.filter((seat) => seat[state]).length);
+  const tally = ready === 0 && up > 0 ? `${up} of ${seats.length} up` : `${ready} of ${seats.length} ready`;
   return html(
     "li",
     { class: tones[condition], "aria-label": name },

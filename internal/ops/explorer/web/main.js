@@ -116,24 +116,12 @@ function isLost(deal) {
 function sequel(picked, found) {
   const same = (deal) => deal.root === picked.root && deal.signers[0] === picked.signers[0];
   const now = found.find((deal) => same(deal) && !deal.status.startsWith("rehearsed"));
-<<<<<<< main
   // The notice of a split gives way to its deal, split or mended. But a root that has lost a deal may have run it again.
   const mended = now?.status === "committed" && picked.droppedBy !== picked.root;
   if (picked.droppedBy && (now?.status === "split" || mended)) return [now];
   if (now?.attempt === picked.attempt && (picked.status === "committed" || picked.unheard)) {
-    const { status, applied, unheard, fault } = now;
-    return [{ ...picked, status, applied, unheard, fault, lookedUp: true }];
-||||||| base
-  if (now?.status === "split" && picked.attempt === 0) return [now]; // What was picked is only the notice of that split.
-  if (now?.attempt === picked.attempt && maySplit(picked)) {
-    const { status, applied, unheard, fault } = now;
-    return [{ ...picked, status, applied, unheard, fault, lookedUp: true }];
-=======
-  if (now?.status === "split" && picked.attempt === 0) return [now]; // What was picked is only the notice of that split.
-  if (now?.attempt === picked.attempt && maySplit(picked)) {
     const { status, applied, booked, unheard, fault } = now;
     return [{ ...picked, status, applied, booked, unheard, fault, lookedUp: true }];
->>>>>>> theirs
   }
   const later = now && (now.attempt !== picked.attempt || now.status !== picked.status);
   return later ? [now, { ...picked, overtaken: true }] : [picked];
