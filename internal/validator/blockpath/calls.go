@@ -142,6 +142,25 @@ func (m *Machine) Limp() string { return m.fitness.cause }
 // is making blocks. One that stands still may have a block under way with batches that this validator has never seen.
 func (m *Machine) Current() bool { return m.rollback.current() }
 
+// Excludes reports whether the times of this validator's blocks rule a header out.
+func (m *Machine) Excludes(header *wire.Header) bool { return m.rollback.timeline.excludes(header) }
+
+// Hold takes a header whose certificate has been checked against the view's Certifiers. From then on this validator signs no
+// block that rules it out. It reports whether the header is beyond all that the validator has, or has been shown.
+func (m *Machine) Hold(now time.Time, witness string, header *wire.Header) (news bool) {
+	m.now = now
+	return m.rollback.hold(witness, header)
+}
+
+// Opened says how far the engine's log went when it was opened.
+func (m *Machine) Opened(logged uint64) { m.rollback.opened(logged) }
+
+// Witnessed reports whether an honest seat of a peer that witnesses this ledger has shown all that its log has of it.
+func (m *Machine) Witnessed() bool { return m.carrier.witnessed() }
+
+// CutOffFrom returns the ledgers whose carriers this validator cannot reach, though its batches get through.
+func (m *Machine) CutOffFrom(now time.Time) []string { return m.carrier.cutOffFrom(now) }
+
 // LatestOf returns the newest certificate of another ledger that this validator has, or nil.
 func (m *Machine) LatestOf(ledger string) *wire.Certificate { return m.carrier.latestOf(ledger) }
 

@@ -70,16 +70,8 @@ type certifier struct {
 	executed []*round
 	recent   [recentCertificates]*wire.Certificate
 	checking bool
-<<<<<<< main
 	// untold are the latest certificates in a row that it has made from shares that were meant for a leader, while it did not lead.
 	untold []*nodepb.Share
-	// anticipated is the last height whose share took the shortcut before its block was final.
-	anticipated uint64
-||||||| base
-	// anticipated is the last height whose share took the shortcut before its block was final.
-	anticipated uint64
-=======
->>>>>>> theirs
 
 	// askedAt is when the last question was sent, and asked the highest height that it covered.
 	askedAt   time.Time
@@ -209,19 +201,11 @@ func (c *certifier) takeNotice(from mesh.Peer, notice *nodepb.Notice) {
 	if notice.GetPrompt() || notice.GetWanted() > 0 {
 		c.prompt[from.Key] = c.now.Add(c.patience())
 	}
-<<<<<<< main
 	if notice.GetResigns() { // The engine may have moved the lead already.
-		m.judge.resignations.note(m.now, m.view.Validators.Seat(from.Key[:]))
+		c.judge.noteResignation(from.Key)
 	}
-	if notice.GetResigns() && m.isLeader(from.Key) {
-		m.complain(resigned)
-||||||| base
-	if notice.GetResigns() && m.isLeader(from.Key) {
-		m.complain(resigning)
-=======
 	if notice.GetResigns() && c.isLeader(from.Key) {
-		c.judge.complain(resigning)
->>>>>>> theirs
+		c.judge.complain(resigned)
 	}
 	for _, share := range notice.GetShares() {
 		if height := share.GetHeight(); c.height < height && height <= c.height+Window && proto.Size(share) <= shareBytes {
@@ -333,43 +317,15 @@ func (c *certifier) certify() {
 	oldest := c.executed[0]
 	since := later(oldest.at, c.replay.releasedAt)
 	waited := max(c.askedAt.Sub(since), 0)
-<<<<<<< main
-	askAt := since.Add(waited + min(waited, stuckAfter/2) + m.patience() + m.queueing())
-	replaying := (len(c.executed) >= replayBacklog || !m.caughtUp || c.asked == 0) && oldest.height > c.asked
-	if oldest.candidate() == nil && !c.checking && (replaying || m.passedOver(oldest) || m.due(askAt)) {
-		m.ask(oldest)
-||||||| base
-	askAt := since.Add(waited + min(waited, stuckAfter/2) + m.patience() + m.queueing())
-	replaying := (len(c.executed) >= replayBacklog || !m.caughtUp || c.asked == 0) && oldest.height > c.asked
-	if oldest.candidate() == nil && !c.checking && (replaying || m.due(askAt)) {
-		m.ask(oldest)
-=======
 	askAt := since.Add(waited + min(waited, stuckAfter/2) + c.patience() + c.links.queueing())
 	replaying := (len(c.executed) >= replayBacklog || !c.caughtUp || c.asked == 0) && oldest.height > c.asked
 	if oldest.candidate() == nil && !c.checking && (replaying || c.passedOver(oldest) || c.due(askAt)) {
 		c.ask(oldest)
->>>>>>> theirs
 	}
 }
 
 // passedOver reports whether a newcomer has a later certificate than that of a round for which it has not asked yet. It needs
 // them all before it takes its seat, and the new epoch may have no quorum without it. A liar can make it ask once for each block.
-<<<<<<< main
-func (m *Machine) passedOver(oldest *round) bool {
-	return m.isNewcomer() && !oldest.asked &&
-		slices.ContainsFunc(m.certifier.executed, func(r *round) bool { return r.certificate != nil || r.candidate() != nil })
-}
-
-func (m *Machine) ask(oldest *round) {
-	c := &m.certifier
-	if oldest.gone() > oldest.set.Faulty() && m.now.Sub(oldest.at) >= stuckAfter {
-		m.fail(ErrGone)
-||||||| base
-func (m *Machine) ask(oldest *round) {
-	c := &m.certifier
-	if oldest.gone() > oldest.set.Faulty() && m.now.Sub(oldest.at) >= stuckAfter {
-		m.fail(ErrGone)
-=======
 func (c *certifier) passedOver(oldest *round) bool {
 	return c.rotation.isNewcomer() && !oldest.asked &&
 		slices.ContainsFunc(c.executed, func(r *round) bool { return r.certificate != nil || r.candidate() != nil })
@@ -378,7 +334,6 @@ func (c *certifier) passedOver(oldest *round) bool {
 func (c *certifier) ask(oldest *round) {
 	if oldest.gone() > oldest.set.Faulty() && c.now.Sub(oldest.at) >= stuckAfter {
 		c.fail(ErrGone)
->>>>>>> theirs
 	}
 	c.askedAt, c.asked, oldest.asked = c.now, oldest.height+Window-1, true
 	c.after(c.patience())
@@ -431,93 +386,12 @@ func (c *certifier) checkRounds() {
 	})
 }
 
-<<<<<<< main
-func (m *Machine) publish(r *round) {
-	c := &m.certifier
-	delete(c.rounds, r.height)
-	m.learnTurnaround(r)
-	m.noteNeeded(r)
-	c.height, c.recent[r.height%recentCertificates] = r.height, r.certificate
-	if m.judge.lastLag = 0; !r.quorumAt.IsZero() {
-		m.judge.lastLag = max(r.at.Sub(r.quorumAt), 0)
-	}
-	m.reviewRound(r)
-	m.out.Certified = append(m.out.Certified, r.certificate)
-	if r.result.Header.GetNext() != nil {
-		m.rotation.handover = r.certificate
-		m.followRotation()
-	}
-	if r.joined && !m.leads() && !m.far() && !r.asked && r.result.Header.GetNext() == nil && len(c.untold) < leastWindow {
-		c.untold = append(c.untold, &nodepb.Share{Height: r.height, Certificate: r.certificate})
-	} else {
-		c.untold = nil
-	}
-	if m.leads() && m.caughtUp {
-		encoded := encode(&nodepb.Notice{Shares: []*nodepb.Share{{Height: r.height, Certificate: r.certificate}}})
-		for _, to := range m.subscribers() {
-			message := mesh.Message{To: to, Channel: mesh.Shares, Bytes: encoded}
-			if m.now.After(c.prompt[to]) {
-				message.Within = 2 * m.Gap()
-			}
-			m.out.Sends = append(m.out.Sends, message)
-		}
-	} else if m.caughtUp && r.asked && !r.fromLeader && !m.far() && m.judge.past(settledBlocks) {
-		m.charge(m.patience(), withholding)
-	}
-||||||| base
-func (m *Machine) publish(r *round) {
-	c := &m.certifier
-	delete(c.rounds, r.height)
-	m.learnTurnaround(r)
-	m.noteNeeded(r)
-	c.height, c.recent[r.height%recentCertificates] = r.height, r.certificate
-	if m.judge.lastLag = 0; !r.quorumAt.IsZero() {
-		m.judge.lastLag = max(r.at.Sub(r.quorumAt), 0)
-	}
-	m.out.Certified = append(m.out.Certified, r.certificate)
-	if r.result.Header.GetNext() != nil {
-		m.rotation.handover = r.certificate
-		m.followRotation()
-	}
-	if m.leads() && m.caughtUp {
-		encoded := encode(&nodepb.Notice{Shares: []*nodepb.Share{{Height: r.height, Certificate: r.certificate}}})
-		for _, to := range m.subscribers() {
-			message := mesh.Message{To: to, Channel: mesh.Shares, Bytes: encoded}
-			if m.now.After(c.prompt[to]) {
-				message.Within = 2 * m.Gap()
-			}
-			m.out.Sends = append(m.out.Sends, message)
-		}
-	} else if m.caughtUp && r.asked && !r.fromLeader && !m.far() && m.judge.past(settledBlocks) {
-		m.charge(m.patience(), withholding)
-	}
-=======
 // awaitsLeader reports whether a distant follower leaves a round's shares alone for now, in the hope of the leader's certificate.
 func (c *certifier) awaitsLeader(r *round) bool {
 	return c.pace.far() && c.caughtUp && !c.leads() && !c.hurried() && r.at.After(c.askedAt) &&
 		!c.due(r.at.Add(c.pace.trip+2*c.pace.gap()))
->>>>>>> theirs
 }
 
-<<<<<<< main
-// tellUntold is for a validator that the others took for their leader before it knew that itself. Nobody else will send those.
-func (m *Machine) tellUntold() {
-	if c := &m.certifier; m.leads() && len(c.untold) > 0 {
-		m.send(m.subscribers(), mesh.Shares, &nodepb.Notice{Shares: c.untold})
-		c.untold = nil
-	}
-}
-
-// Split says which seats have signed what, while a certificate is overdue and they differ. Otherwise it returns "".
-func (m *Machine) Split(now time.Time) string {
-	if c := &m.certifier; len(c.executed) > 0 && now.Sub(c.executed[0].at) >= stuckAfter {
-		return c.executed[0].split()
-||||||| base
-// Split says which seats have signed what, while a certificate is overdue and they differ. Otherwise it returns "".
-func (m *Machine) Split(now time.Time) string {
-	if c := &m.certifier; len(c.executed) > 0 && now.Sub(c.executed[0].at) >= stuckAfter {
-		return c.executed[0].split()
-=======
 func (c *certifier) publish(r *round) {
 	delete(c.rounds, r.height)
 	c.pace.learnTurnaround(c.leads() && c.caughtUp, c.now.Sub(r.seen))
@@ -528,10 +402,22 @@ func (c *certifier) publish(r *round) {
 	if r.result.Header.GetNext() != nil {
 		c.rotation.handOver(r.certificate)
 	}
+	if r.joined && !c.leads() && !c.pace.far() && !r.asked && r.result.Header.GetNext() == nil && len(c.untold) < leastWindow {
+		c.untold = append(c.untold, &nodepb.Share{Height: r.height, Certificate: r.certificate})
+	} else {
+		c.untold = nil
+	}
 	if c.leads() && c.caughtUp {
 		c.notify(c.subscribers(), &nodepb.Notice{Shares: []*nodepb.Share{{Height: r.height, Certificate: r.certificate}}})
 	} else if c.caughtUp && r.asked && !r.fromLeader && !c.pace.far() && c.judge.past(settledBlocks) {
 		c.judge.charge(c.patience(), withholding)
->>>>>>> theirs
+	}
+}
+
+// tellUntold is for a validator that the others took for their leader before it knew that itself. Nobody else will send those.
+func (c *certifier) tellUntold() {
+	if c.leads() && len(c.untold) > 0 {
+		c.send(c.subscribers(), mesh.Shares, &nodepb.Notice{Shares: c.untold})
+		c.untold = nil
 	}
 }

@@ -217,18 +217,9 @@ func (c *clock) hear(from mesh.Peer, reading *wire.Reading) {
 	if seat < 0 || !bytes.Equal(reading.GetSignature().GetPublicKey(), from.Key[:]) || reading.Signature.Second != nil {
 		return
 	}
-<<<<<<< main
-	waited := m.clock.late[seat].waited(m.now, m.Clock().Sub(time.UnixMilli(reading.GetTimeMs())))
-	if !waited && (!m.fresh(m.clock.heard[seat]) || reading.GetHeight() >= m.clock.heard[seat].GetHeight()) {
-		m.clock.heard[seat] = &heard{reading, from, m.now, from.Key == m.Self}
-||||||| base
-	if !m.fresh(m.clock.heard[seat]) || reading.GetHeight() >= m.clock.heard[seat].GetHeight() {
-		m.clock.heard[seat] = &heard{reading, from, m.now, from.Key == m.Self}
-=======
 	waited := c.late[seat].waited(c.now, c.Clock().Sub(time.UnixMilli(reading.GetTimeMs())))
 	if !waited && (!c.fresh(c.heard[seat]) || reading.GetHeight() >= c.heard[seat].GetHeight()) {
 		c.heard[seat] = &heard{reading, from, c.now, from.Key == c.Self}
->>>>>>> theirs
 	}
 	c.rotation.hearReadiness(seat, from, reading)
 }
@@ -300,18 +291,8 @@ func (c *clock) takePulse(from mesh.Peer, pulse *nodepb.Pulse) {
 }
 
 // followRotation drops the inputs of a rotation once they have done their work, and times the leader until then.
-<<<<<<< main
-func (m *Machine) followRotation() {
-	r := &m.rotation
-	if m.view.RotationHeld || !bytes.Equal(r.newcomer.GetSignature().GetPublicKey(), m.view.Rotation.GetNewcomer().GetNodeKey()) {
-||||||| base
-func (m *Machine) followRotation() {
-	r := &m.rotation
-	if !bytes.Equal(r.newcomer.GetSignature().GetPublicKey(), m.view.Rotation.GetNewcomer().GetNodeKey()) {
-=======
 func (r *rotation) followRotation() {
-	if !bytes.Equal(r.newcomer.GetSignature().GetPublicKey(), r.view.Rotation.GetNewcomer().GetNodeKey()) {
->>>>>>> theirs
+	if r.view.RotationHeld || !bytes.Equal(r.newcomer.GetSignature().GetPublicKey(), r.view.Rotation.GetNewcomer().GetNodeKey()) {
 		r.newcomer = nil
 	}
 	if !bytes.Equal(r.handover.GetHeader(), r.view.Unsealed) {

@@ -119,14 +119,8 @@ func TestReadingsThatHaveWaitedForAPausedLeaderDoNotSetTheTime(t *testing.T) {
 	w.cash.awaitHeartbeat()
 	leader, queued := w.cash.seat(0), map[int][]byte{}
 	for seat := 1; seat < seven.Seats; seat++ {
-<<<<<<< main
-		follower := w.cash.seat(seat).Machine
-		reading, err := follower.read(follower.view.Height)
-||||||| base
-=======
 		clock := &w.cash.seat(seat).clock
 		reading, err := clock.read(clock.view.Height)
->>>>>>> theirs
 		w.must(err)
 		queued[seat], err = proto.Marshal(&nodepb.Pulse{Reading: reading})
 		w.must(err)

@@ -14,6 +14,8 @@ import (
 //
 // A faulty ledger could treat every leader so. Each resignation therefore doubles the time until that validator's next.
 // And once more seats have resigned than can be at fault, the fault is taken to be the other ledger's for a while.
+//
+// From format 7 this is also a handicap (fitness.go), so that the lead is not handed back to such a validator.
 const (
 	// hailEvery is how often the seats are asked again, and cutOffAfter is more than their links need to come back.
 	hailEvery   = 500 * time.Millisecond
@@ -80,37 +82,45 @@ func (o *outbox) noteWord(now time.Time, from mesh.Key) {
 }
 
 // watchBypass goes on asking after the validator has resigned, so that it knows how it stands if it comes to lead again.
-func (m *Machine) watchBypass(p *peer) {
+func (c *carrier) watchBypass(p *peer) {
 	o := &p.out
-	if !o.bypass.stands(m.now) {
+	if !o.bypass.stands(c.now) {
 		return
 	}
-	if m.due(o.bypass.hailedAt.Add(hailEvery)) {
-		o.bypass.hailedAt = m.now
-		m.after(hailEvery)
-		o.follow(m.Validators(p.name))
+	if c.due(o.bypass.hailedAt.Add(hailEvery)) {
+		o.bypass.hailedAt = c.now
+		c.after(hailEvery)
+		o.follow(c.Validators(p.name))
 		for n := range o.seats { // Any may have become a carrier.
-			m.offer(p, n)
+			c.offer(p, n)
 		}
 	}
-	if j := &m.judge; m.leads() && o.bypass.cutsOff(m.now) {
-		if j.resigned = j.resigned || m.mayResign(); j.resigned && m.now.Sub(j.resignedAt) >= retryEvery {
-			j.resignedAt = m.now
-			m.after(retryEvery) // An engine passes over complaints of a leader that is new.
-			m.complain(cutOff)
-		}
+	if c.leads() && o.bypass.cutsOff(c.now) {
+		c.judge.resignCutOff()
 	}
 }
 
-// CutOffFrom returns the ledgers whose carriers this validator cannot reach, though its batches get through.
-func (m *Machine) CutOffFrom(now time.Time) (names []string) {
-	for _, p := range m.peers {
+func (c *carrier) cutOffFrom(now time.Time) (names []string) {
+	for _, p := range c.peers {
 		if p.out.bypass.cutsOff(now) {
 			names = append(names, p.name)
 		}
 	}
 	slices.Sort(names)
 	return names
+}
+
+func (j *judge) resignCutOff() {
+	j.resigned = j.resigned || j.mayResign()
+	if j.resigned && j.now.Sub(j.resignedAt) >= retryEvery {
+		j.resignedAt = j.now
+		j.after(retryEvery) // An engine passes over complaints of a leader that is new.
+		j.complain(cutOff)
+	}
+}
+
+func (j *judge) noteResignation(from mesh.Key) {
+	j.resignations.note(j.now, j.view.Validators.Seat(from[:]))
 }
 
 // resignations rations how often a validator gives up the lead on another ledger's account.
@@ -131,13 +141,13 @@ func (r *resignations) note(now time.Time, seat int) {
 }
 
 // mayResign counts a resignation if it allows one.
-func (m *Machine) mayResign() bool {
-	r := &m.judge.resignations
-	maps.DeleteFunc(r.lately, func(_ int, at time.Time) bool { return m.now.Sub(at) >= bypassLasts })
-	if len(r.lately) > m.view.Validators.Faulty() || !r.take(m.now) {
+func (j *judge) mayResign() bool {
+	r := &j.resignations
+	maps.DeleteFunc(r.lately, func(_ int, at time.Time) bool { return j.now.Sub(at) >= bypassLasts })
+	if len(r.lately) > j.view.Validators.Faulty() || !r.take(j.now) {
 		return false
 	}
-	r.note(m.now, m.seat)
+	r.note(j.now, j.seat)
 	return true
 }
 

@@ -4,54 +4,6 @@ import "time"
 
 const (
 	// A leader may waste one part in wasteAllowed of the time.
-<<<<<<< main
-	wasteAllowed = 10
-	// It may owe leastDebt beyond that, and leastExcusedDebt for the delays that may also befall an honest leader.
-	leastDebt        = 400 * time.Millisecond
-	leastExcusedDebt = 2 * time.Second
-	mostDoublings    = 10
-	// calmFor is how long without much debt undoes one doubling.
-	calmFor = time.Minute
-)
-
-// debt adds up the time that has been lost under one leader. A delay may be chance, so calm pays the debt off. If the delays were
-// not the leader's after all, the next leader will seem as bad, so each one that goes in debt doubles what the next is allowed.
-type debt struct {
-	// least is what is allowed before any doubling. One delay counts for at most half of it.
-	least     time.Duration
-	doublings int
-	owed      time.Duration
-
-	calmSince, chargedAt, wastedAt time.Time
-}
-
-// charge adds a delay, and reports whether that takes the debt past what is allowed.
-func (d *debt) charge(now time.Time, waste time.Duration) (over bool) {
-	// One delay can show in several blocks, and in several ways.
-	if waste = min(waste, now.Sub(d.wastedAt), d.least/2); waste > 0 {
-		d.wastedAt = now
-	}
-	d.owed = max(d.owed-now.Sub(d.chargedAt)/wasteAllowed, 0) + max(waste, 0)
-	d.chargedAt = now
-	if d.owed > d.least {
-		d.calmSince = now
-	} else if now.Sub(d.calmSince) >= calmFor {
-		d.doublings, d.calmSince = max(d.doublings-1, 0), now
-	}
-	if over = waste > 0 && d.owed > d.allowed(); over {
-		d.owed = d.allowed()
-	}
-	return over
-}
-
-func (d *debt) allowed() time.Duration { return d.least << d.doublings }
-
-// endTerm starts afresh for the next leader.
-func (d *debt) endTerm() {
-	if d.owed > d.allowed()/2 {
-		d.doublings = min(d.doublings+1, mostDoublings)
-||||||| base
-=======
 	wasteAllowed  = 10
 	mostDoublings = 10
 	// calmFor is how long without much debt undoes one doubling.
@@ -100,7 +52,6 @@ func (d *debt) endTerm(tested bool) {
 		d.doublings = min(d.doublings+1, mostDoublings)
 	case d.owed == 0 && tested:
 		d.doublings = 0
->>>>>>> theirs
 	}
 	d.owed = 0
 }

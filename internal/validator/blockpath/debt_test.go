@@ -2,6 +2,7 @@ package blockpath
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -41,12 +42,19 @@ func TestAnOldLargeCallBuysALeaderNoTime(t *testing.T) {
 	}
 }
 
-// Seats 1 and 2 stand in for the two liars, whose shares never come. Seats 3 and 4 get no block for 0.8 s in every 2 s.
-func TestALeaderThatKeepsBlocksFromTwoFollowersIsReplaced(t *testing.T) {
+// Seats 1 and 2 stand in for the two liars, whose shares never come.
+func TestALeaderThatKeepsBlocksFromTwoFollowersIsReplaced(t *testing.T) { keepBlocksFromTwo(t, 1, 2) }
+
+func TestALeaderWithOneAccompliceThatKeepsBlocksFromTwoFollowersIsReplaced(t *testing.T) {
+	keepBlocksFromTwo(t, 1)
+}
+
+// keepBlocksFromTwo gives seats 3 and 4 no block for 0.8 s in every 2 s, and loses the shares of some other seats.
+func keepBlocksFromTwo(t *testing.T, silent ...int) {
 	w := newWorld(t)
 	l := w.cash
 	w.tamper = func(from, _ *validator, m proto.Message) bool {
-		return from != l.seat(1) && from != l.seat(2) || sharesIn(m) == nil
+		return from.l != l || !slices.Contains(silent, from.seat) || sharesIn(m) == nil
 	}
 	w.must(l.staysFor(10*time.Second, func() {
 		l.seat(3).busy, l.seat(4).busy = true, true
@@ -88,10 +96,10 @@ func TestAFollowerThatStallsWhileTwoSeatsAreDownDeposesNobody(t *testing.T) {
 }
 
 func TestDelaysThatNoLeaderEndsCauseFewChanges(t *testing.T) {
-	d, changes, now := debt{least: leastExcusedDebt}, 0, time.Unix(0, 0)
+	d, changes, now := newDebts()[poorExcuse], 0, time.Unix(0, 0)
 	for range 3600 {
 		if now = now.Add(time.Second); d.charge(now, time.Second/2) {
-			d.endTerm()
+			d.endTerm(true)
 			changes++
 		}
 	}

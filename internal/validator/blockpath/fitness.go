@@ -78,6 +78,8 @@ func (g *gauge) mean() (mean time.Duration) {
 
 type fitness struct {
 	*core
+	carrier *carrier
+
 	gauges  [ailments]gauge
 	spellAt time.Time
 	// wakeAt is when the present nap should end, or zero.
@@ -137,15 +139,22 @@ func (f *fitness) endSpell() (own handicap) {
 			worst, own.cause = part, fmt.Sprintf(symptom.text, g.lasting().Round(time.Millisecond))
 		}
 	}
-	if f.CutOff == nil {
-		return own
-	}
-	if names := f.CutOff(); len(names) > 0 {
+	if names := f.unreached(); len(names) > 0 {
 		slowPath := offerWithin * time.Duration(len(names))
 		own.lasting, own.mean = own.lasting+slowPath, own.mean+slowPath
 		own.cause = "it cannot reach " + strings.Join(names, ", ") + ", which other seats can"
 	}
 	return own
+}
+
+// unreached names the ledgers of which this validator reaches no seat, or none that carries batches.
+func (f *fitness) unreached() []string {
+	names := f.carrier.cutOffFrom(f.now)
+	if f.CutOff != nil {
+		names = append(names, f.CutOff()...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 func (f *fitness) assess(own handicap) {

@@ -25,18 +25,8 @@ import (
 // neither slow links nor fast blocks look like censorship.
 //
 // It can waste time, which runs up a debt (debt.go). Every allowance follows from what this validator has measured itself, so
-<<<<<<< main
-// machines that are all equally starved find no fault with each other. Two delays may befall an honest leader, but a liar can
-// also bring them about: a large input that is old, and a certificate that nobody can make. Only trying another leader tells
-// which it was. So those run up a second debt, with a larger allowance.
-||||||| base
-// It can waste time. That may be chance, so waste runs up a debt, which calm pays off. Every allowance follows from what
-// this validator has measured itself, so machines that are all equally starved find no fault with each other. If the
-// waste was not the leader's after all, the next leader will seem as bad, so each that goes doubles the debt allowed.
-=======
 // machines that are all equally starved find no fault with each other. Some delays may befall an honest leader, but a liar can
 // also bring them about. No rule tells the two apart, and trying another leader does. So no excuse lasts for ever.
->>>>>>> theirs
 const (
 	overduePatiences = 5
 	overdueBlocks    = 8
@@ -81,8 +71,6 @@ const (
 	uncertified = "its blocks keep waiting for their certificates"
 	plodding    = "it keeps taking long over large inputs"
 	resigning   = "it is much slower than its followers"
-	uncertified = "its blocks keep waiting for their certificates"
-	plodding    = "it keeps taking long over old inputs"
 	cutOff      = "it cannot reach a ledger that its followers reach"
 	resigned    = "it has resigned"
 	unlinked    = "its link has broken"
@@ -116,31 +104,14 @@ type judge struct {
 	// views has the ledger as it was before each of the last few blocks, by height.
 	views [settledAfar]*ledger.View
 
-<<<<<<< main
-	// leader is that of the last block.
-	leader        int
-	debt, excused debt
+	debts [excuses]debt
 	// resigned says that this validator is giving up its present term, and resignedAt is when it last said so.
 	resigned     bool
 	resignedAt   time.Time
 	resignations resignations
-||||||| base
-	// leader is that of the last block.
-	leader, doublings              int
-	calmSince, chargedAt, wastedAt time.Time
-=======
-	debts [excuses]debt
->>>>>>> theirs
 	// A change of leader forgets these. Of the blocks, own were proposed by this validator, and the first few, the backlog,
 	// were final already when it began to execute them.
 	blocks, own, backlog int
-<<<<<<< main
-	// warned is the delay that the leader's warnings have excused, since its last large input.
-	warned time.Duration
-||||||| base
-	debt                 time.Duration
-=======
->>>>>>> theirs
 	// The term began at a height. By the ledger's time, its padded blocks will be forgiven at forgivenMs.
 	began      uint64
 	forgivenMs int64
@@ -160,26 +131,10 @@ func (j *judge) remember(before *ledger.View) (settled *ledger.View) {
 func (j *judge) past(blocks int) bool { return j.blocks-j.backlog > blocks }
 
 func (j *judge) newTerm(height uint64) {
-<<<<<<< main
-	j.debt.endTerm()
-	if j.excused.owed == 0 && j.own == 0 && j.past(inexcusableBlocks) { // The delays were an earlier leader's, then.
-		j.excused.doublings = 0
-||||||| base
-	if j.debt > leastDebt<<j.doublings/2 {
-		j.doublings = min(j.doublings+1, mostDoublings)
-=======
 	for with := range j.debts {
 		j.debts[with].endTerm(j.past(testedBlocks) && j.own == 0)
->>>>>>> theirs
 	}
-<<<<<<< main
-	j.excused.endTerm()
-	j.fedAt, j.complainedAt, j.blocks, j.own, j.backlog, j.warned, j.resigned = time.Time{}, time.Time{}, 0, 0, 0, 0, false
-||||||| base
-	j.fedAt, j.complainedAt, j.blocks, j.own, j.backlog, j.debt = time.Time{}, time.Time{}, 0, 0, 0, 0
-=======
-	j.fedAt, j.complainedAt, j.blocks, j.own, j.backlog = time.Time{}, time.Time{}, 0, 0, 0
->>>>>>> theirs
+	j.fedAt, j.complainedAt, j.blocks, j.own, j.backlog, j.resigned = time.Time{}, time.Time{}, 0, 0, 0, false
 	j.began, j.forgivenMs = height, 0
 }
 
@@ -292,20 +247,10 @@ func (j *judge) review(b Block, in inputs) {
 	if j.now.Sub(j.executedAt) > heartbeatEvery+overduePatiences*j.patience() {
 		j.returnedAt = j.now
 	}
-<<<<<<< main
-	if m.leader == 0 && 0 < j.leader && j.leader < m.view.Validators.Seats()-1 {
-		// The first seat has been given the lead back. A liar there would otherwise be allowed more waste each time.
-		j.debt.doublings = 0
-||||||| base
-	if m.leader == 0 && 0 < j.leader && j.leader < m.view.Validators.Seats()-1 {
-		// The first seat has been given the lead back. A liar there would otherwise be allowed more waste each time.
-		j.doublings = 0
-=======
 	j.executedAt = j.now
 	j.lag += (min(lag, longestLull) - j.lag) / 8
 	if in.fresh > 0 {
 		j.fedAt = j.now
->>>>>>> theirs
 	}
 	j.blocks++
 	if slices.ContainsFunc(j.proposer.proposals, func(p proposal) bool { return bytes.Equal(p.payload, b.Payload) }) {
@@ -322,15 +267,7 @@ func (j *judge) review(b Block, in inputs) {
 		slow = max(slow, lull-j.lull())
 	}
 	switch {
-<<<<<<< main
-	case m.inheritsLead(b):
-||||||| base
-	case b.Result.Header.GetNext() != nil && m.view.Previous.Seats() == m.view.Validators.Seats() &&
-		keyOf(m.view.Previous, m.leader) != keyOf(m.view.Validators, m.leader):
-=======
-	case b.Result.Header.GetNext() != nil && j.view.Previous.Seats() == j.view.Validators.Seats() &&
-		keyOf(j.view.Previous, j.leader) != keyOf(j.view.Validators, j.leader):
->>>>>>> theirs
+	case j.inheritsLead(b):
 		// Other ledgers link to a newcomer only once they have heard of it, so its streams would all take the slow path.
 		j.complain(replaced)
 	case j.leads() && j.own <= settledBlocks/2:
@@ -345,25 +282,17 @@ func (j *judge) review(b Block, in inputs) {
 	case lag > 0:
 		// The others were served sooner, so the delay was this validator's own.
 	default:
-<<<<<<< main
-		m.charge(slow, dawdling)
-		allowed := 2 * (m.Stretch() - m.usualStretch())
-		j.warned += max(min(slow+allowed, allowed), 0)
-||||||| base
-		m.charge(slow, dawdling)
-=======
 		j.charge(slow, dawdling)
 		j.chargeWarned(slow, in)
->>>>>>> theirs
 	}
 }
 
 // inheritsLead reports whether a block hands the leader's seat to a newcomer. A term's first blocks may be the last leader's, and
 // others may have executed them before the election. Then the newcomer alone decides, or else only some would complain, and
 // liars could join those at any time.
-func (m *Machine) inheritsLead(b Block) bool {
-	return b.Result.Header.GetNext() != nil && m.view.Previous.Seats() == m.view.Validators.Seats() &&
-		keyOf(m.view.Previous, m.leader) != keyOf(m.view.Validators, m.leader) && (m.leads() || m.judge.past(1))
+func (j *judge) inheritsLead(b Block) bool {
+	return b.Result.Header.GetNext() != nil && j.view.Previous.Seats() == j.view.Validators.Seats() &&
+		keyOf(j.view.Previous, j.leader) != keyOf(j.view.Validators, j.leader) && (j.leads() || j.past(1))
 }
 
 // isForged reports whether a block has something that no honest leader would have proposed. A decree may have been approved
@@ -379,25 +308,6 @@ func (j *judge) charge(waste time.Duration, fault string) {
 	if j.now.Sub(j.uncertifiedAt) < j.patience() {
 		waste = 0
 	}
-<<<<<<< main
-	if j.debt.charge(m.now, waste) {
-		m.complain(fault)
-||||||| base
-	// One delay can show in several blocks, and in several ways.
-	if waste = min(waste, m.now.Sub(j.wastedAt), leastDebt/2); waste > 0 {
-		j.wastedAt = m.now
-	}
-	j.debt = max(j.debt-m.now.Sub(j.chargedAt)/wasteAllowed, 0) + max(waste, 0)
-	j.chargedAt = m.now
-	if j.debt > leastDebt {
-		j.calmSince = m.now
-	} else if m.now.Sub(j.calmSince) >= calmFor {
-		j.doublings, j.calmSince = max(j.doublings-1, 0), m.now
-	}
-	if allowed := leastDebt << j.doublings; waste > 0 && j.debt > allowed {
-		j.debt = allowed
-		m.complain(fault)
-=======
 	j.owe(noExcuse, waste, fault)
 }
 
@@ -405,52 +315,15 @@ func (j *judge) owe(with excuse, waste time.Duration, fault string) {
 	over := j.debts[with].charge(j.now, waste)
 	if over {
 		j.complain(fault)
->>>>>>> theirs
 	}
 }
 
-<<<<<<< main
-// chargeExcused is for a delay that need not be the leader's doing.
-func (m *Machine) chargeExcused(delay time.Duration, fault string) {
-	if m.caughtUp && !m.leads() && m.judge.past(settledBlocks) && m.judge.excused.charge(m.now, delay) {
-		m.complain(fault)
-	}
-}
-
-// reviewRound counts the wait for a certificate that was overdue. A leader and its accomplices can bring that about by keeping
-// their shares back, and the block from f followers, who are too few to depose it.
-func (m *Machine) reviewRound(r *round) {
-	var delay time.Duration
-	if r.asked && m.judge.lastLag == 0 && m.hasSeatsToSpare() {
-		delay = m.now.Sub(r.at)
-	}
-	m.chargeExcused(delay, uncertified)
-}
-
-// hasSeatsToSpare reports whether fewer than f seats are down. Otherwise all the rest have voted for every final block, so a late
-// share is its sender's own fault.
-func (m *Machine) hasSeatsToSpare() bool {
-	down := slices.DeleteFunc(m.otherSeats(), func(seat mesh.Key) bool { return m.Speaks(seat[:]) > 0 })
-	return len(down) < m.view.Validators.Faulty()
-}
-
-// Lost reports that the link to a validator of this ledger has broken. That shows a crashed leader at once.
-func (m *Machine) Lost(now time.Time, peer mesh.Key) {
-	if m.now = now; m.caughtUp && m.isLeader(peer) {
-		m.complain(unlinked)
-||||||| base
-// Lost reports that the link to a validator of this ledger has broken. That shows a crashed leader at once.
-func (m *Machine) Lost(now time.Time, peer mesh.Key) {
-	if m.now = now; m.caughtUp && m.isLeader(peer) {
-		m.complain(unlinked)
-=======
 // chargeWarned counts the delay of a block that the leader's warning has excused.
 func (j *judge) chargeWarned(slow time.Duration, in inputs) {
 	var waste [excuses]time.Duration
 	with, allowed := goodExcuse, 2*(j.stretch()-j.pace.usualStretch())
 	if in.staleBytes > pool.LeastRoom {
 		with = poorExcuse
->>>>>>> theirs
 	}
 	waste[with] = min(slow+allowed, allowed)
 	j.owe(poorExcuse, waste[poorExcuse], plodding)

@@ -6,11 +6,7 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-<<<<<<< main
-||||||| base
-=======
 // The slot of a new leader's first proposal is often skipped, and the engine then orders an empty block at that height.
->>>>>>> theirs
 func TestAProposalWhoseHeightAnEmptyBlockTakesIsMadeAgainAtOnce(t *testing.T) {
 	l := newWorld(t).cash
 	l.censor = func(lost *wire.Payload) {

@@ -52,7 +52,6 @@ func TestANewcomerSoonAsksForACertificateThatWasLeftOut(t *testing.T) {
 	if err := follow(true); err != nil {
 		t.Fatal(err)
 	}
-<<<<<<< main
 }
 
 // The lead reaches a seat just as it changes hands. Two followers see those in one order, and the rest in the other.
@@ -76,8 +75,4 @@ func TestNobodyComplainsOfANewcomerThatWasElectedAfterItsHandover(t *testing.T) 
 	if w.run(50 * ms); l.complainers() > 0 || l.leader != 6 || late[0].view.Validators.Epoch != 1 {
 		t.Errorf("seat %d leads, and %d complain\n%s", l.leader, l.complainers(), &w.log)
 	}
-||||||| base
-	knownbug.Expect(t, follow(true), "the newcomer waits before it asks")
-=======
->>>>>>> theirs
 }

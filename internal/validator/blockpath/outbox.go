@@ -45,12 +45,11 @@ type outbox struct {
 
 // seat is one validator of the destination.
 type seat struct {
-	// resentIn is the latest epoch of this ledger in which it was sent batches again without the usual wait.
-	resentIn uint64
-
 	key    mesh.Key
 	pushed uint64
 	resent time.Time
+	// resentIn is the latest epoch of this ledger in which it was sent batches again without the usual wait.
+	resentIn uint64
 	// It was last sent an offer at offeredAt, and last said anything at spokeAt.
 	offeredAt, spokeAt time.Time
 

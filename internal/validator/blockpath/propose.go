@@ -180,19 +180,6 @@ func (p *proposer) wake() {
 	}
 }
 
-<<<<<<< main
-// Propose returns the payload for a block at a height, or nil if it is not yet time for one.
-func (m *Machine) Propose(now time.Time, height uint64) []byte {
-	m.now = now
-	p := &m.proposer
-	if !m.leads() || m.mayFollowSwitch(height) {
-||||||| base
-// Propose returns the payload for the next block, or nil if it is not yet time for one.
-func (m *Machine) Propose(now time.Time) []byte {
-	m.now = now
-	p := &m.proposer
-	if !m.leads() {
-=======
 // mayWakeAgain lets the next wake through, since the engine may have forgotten the last.
 func (p *proposer) mayWakeAgain() { p.wokenAt = time.Time{} }
 
@@ -205,45 +192,18 @@ func (p *proposer) newLeader() {
 func (p *proposer) demand() { p.dueAt = p.now }
 
 func (p *proposer) propose(height uint64) []byte {
-	if !p.leads() {
->>>>>>> theirs
+	if !p.leads() || p.mayFollowSwitch(height) {
 		return nil
 	}
 	p.mayWakeAgain()
 	if !p.mayPropose() || !p.prepared() {
 		return nil
 	}
-<<<<<<< main
-	payload := &wire.Payload{Version: limits.Written(m.view.Format), Handover: m.rotation.handover}
-	for _, h := range p.readings {
-		payload.Readings = append(payload.Readings, h.Reading)
-		if seat := m.view.Validators.Seat(h.from.Key[:]); seat >= 0 {
-			m.clock.proposed[seat] = h.GetHeight()
-		}
-	}
-	payload.Readings = m.rotation.withReadiness(payload.Readings)
-	made := proposal{at: now, height: height}
-	if m.view.Unsealed == nil {
-		requests := m.pool.Propose(limits.Requests, min(m.links.room, requestBytes))
-||||||| base
-	payload := &wire.Payload{Version: limits.Written(m.view.Format), Handover: m.rotation.handover}
-	for _, h := range p.readings {
-		payload.Readings = append(payload.Readings, h.Reading)
-		if seat := m.view.Validators.Seat(h.from.Key[:]); seat >= 0 {
-			m.clock.proposed[seat] = h.GetHeight()
-		}
-	}
-	payload.Readings = m.rotation.withReadiness(payload.Readings)
-	made := proposal{at: now}
-	if m.view.Unsealed == nil {
-		requests := m.pool.Propose(limits.Requests, min(m.links.room, requestBytes))
-=======
 	payload := &wire.Payload{Version: limits.Written(p.view.Format), Handover: p.rotation.handover}
 	payload.Readings = p.clock.propose(p.readings)
 	made := proposal{at: p.now, height: height}
 	if p.view.Unsealed == nil {
 		requests := p.pool.Propose(limits.Requests, min(p.links.room, requestBytes))
->>>>>>> theirs
 		payload.Calls, payload.Queries, payload.Decrees = byKind(requests)
 		made.bytes, made.switches = payload.SizeVT(), slices.ContainsFunc(payload.Decrees, p.isUpgrade)
 		payload.Deliveries, made.ends = p.carrier.takeDeliveries(deliveryBytes)
@@ -251,90 +211,30 @@ func (p *proposer) propose(height uint64) []byte {
 		made.largeBytes = largeBytes(requests)
 		p.links.warnIfLarge(requests, payload.Deliveries)
 	}
-<<<<<<< main
-	if made.payload = encode(payload); made.switches {
+	made.payload = encode(payload)
+	if made.switches {
 		p.switchHeights = append(p.switchHeights, height)
 	}
-	m.observeDeliveries(made)
-||||||| base
-	made.payload = encode(payload)
-	m.observeDeliveries(made)
-=======
-	made.payload = encode(payload)
 	p.carrier.observeDeliveries(made, p.openedAt)
->>>>>>> theirs
 	p.proposals, p.cutAt = append(p.proposals, made), p.openedAt
 	p.checked, p.readings, p.openedAt = false, nil, time.Time{}
 	return made.payload
 }
 
-<<<<<<< main
 // mayFollowSwitch reports whether a block at a height could come after a switch of this leader's that it has yet to execute.
 // It need not wait for a switch that is lost, since the engine then asks for that same height again, or fills it.
-func (m *Machine) mayFollowSwitch(height uint64) bool {
-	p := &m.proposer
-	p.switchHeights = slices.DeleteFunc(p.switchHeights, func(at uint64) bool { return at <= m.view.Height })
+func (p *proposer) mayFollowSwitch(height uint64) bool {
+	p.switchHeights = slices.DeleteFunc(p.switchHeights, func(at uint64) bool { return at <= p.view.Height })
 	return slices.ContainsFunc(p.switchHeights, func(at uint64) bool { return at < height })
 }
 
-// observeDeliveries divides the time for which each stream has waited for a proposal at the moment when the block opened.
-func (m *Machine) observeDeliveries(made proposal) {
-	for _, p := range m.peers {
-		if _, taken := made.ends[p]; taken && !p.urgentSince.IsZero() {
-			opened := later(p.urgentSince, m.proposer.openedAt)
-			m.observe("wait", opened.Sub(p.urgentSince))
-			m.observe("check", made.at.Sub(opened))
-		}
-		p.urgentSince = time.Time{}
-		if i := slices.IndexFunc(p.arrivals, func(a *arrival) bool { return !a.patient }); i >= 0 {
-			p.urgentSince = p.arrivals[i].at
-		}
-	}
-}
-
-func (m *Machine) observe(phase string, took time.Duration) {
-	if m.Observe != nil {
-		m.Observe(phase, took)
-	}
-}
-
-||||||| base
-// observeDeliveries divides the time for which each stream has waited for a proposal at the moment when the block opened.
-func (m *Machine) observeDeliveries(made proposal) {
-	for _, p := range m.peers {
-		if _, taken := made.ends[p]; taken && !p.urgentSince.IsZero() {
-			opened := later(p.urgentSince, m.proposer.openedAt)
-			m.observe("wait", opened.Sub(p.urgentSince))
-			m.observe("check", made.at.Sub(opened))
-		}
-		p.urgentSince = time.Time{}
-		if i := slices.IndexFunc(p.arrivals, func(a *arrival) bool { return !a.patient }); i >= 0 {
-			p.urgentSince = p.arrivals[i].at
-		}
-	}
-}
-
-func (m *Machine) observe(phase string, took time.Duration) {
-	if m.Observe != nil {
-		m.Observe(phase, took)
-	}
-}
-
-=======
->>>>>>> theirs
 // settle matches an executed block with its proposal, and notes when the next one is needed. A proposal is lost if a later one
 // has passed it, or if another block, even an empty one, has taken its height. A lower block that matches none proves nothing: it
 // is an earlier leader's, or its inputs have been offered again already.
 func (p *proposer) settle(b Block, in inputs) {
 	lost := b.Result.Skipped
 	if i := slices.IndexFunc(p.proposals, func(made proposal) bool { return bytes.Equal(made.payload, b.Payload) }); i < 0 {
-<<<<<<< main
-		lost = lost || len(p.proposals) > 0 && m.view.Height >= p.proposals[0].height
-||||||| base
-		lost = lost || len(p.proposals) > 0 && len(b.Payload) > 0 && !b.Seen.Before(p.proposals[0].at)
-=======
 		lost = lost || len(p.proposals) > 0 && p.view.Height >= p.proposals[0].height
->>>>>>> theirs
 	} else {
 		settled := p.proposals[i]
 		p.proposals, lost = p.proposals[i+1:], lost || i > 0
@@ -360,8 +260,8 @@ func (p *proposer) settle(b Block, in inputs) {
 		if in.parties >= crowd || p.streak >= steadyBlocks && p.pace.far() {
 			p.expectAt = p.now.Add(p.lull())
 		}
-	} else if m.view.ShowAtMs != 0 { // If the leader makes no block for that, the next heartbeat will do.
-		p.dueAt = m.now.Add(time.Duration(m.view.ShowAtMs-m.view.TimeMs) * time.Millisecond)
+	} else if p.view.ShowAtMs != 0 { // If the leader makes no block for that, the next heartbeat will do.
+		p.dueAt = p.now.Add(time.Duration(p.view.ShowAtMs-p.view.TimeMs) * time.Millisecond)
 	}
 }
 

@@ -37,23 +37,13 @@ func (c *carrier) takeRelayed(from mesh.Peer, message *relaypb.Message, size int
 	if source == c.name && message.GetDelivery() != nil {
 		source = message.GetSource()
 	}
-<<<<<<< main
-	a := &arrival{Delivery: message.GetDelivery(), from: from, at: m.now, size: size, patient: message.GetPatient()}
-	p := m.peer(source)
+	a := &arrival{Delivery: message.GetDelivery(), from: from, at: c.now, size: size, patient: message.GetPatient()}
+	p := c.peer(source)
 	if p == nil {
 		return
 	}
-	p.out.noteWord(m.now, from.Key)
+	p.out.noteWord(c.now, from.Key)
 	switch position := message.GetPosition(); {
-||||||| base
-	a := &arrival{Delivery: message.GetDelivery(), from: from, at: m.now, size: size, patient: message.GetPatient()}
-	switch p, position := m.peer(source), message.GetPosition(); {
-	case p == nil:
-=======
-	a := &arrival{Delivery: message.GetDelivery(), from: from, at: c.now, size: size, patient: message.GetPatient()}
-	switch p, position := c.peer(source), message.GetPosition(); {
-	case p == nil:
->>>>>>> theirs
 	case position != nil:
 		shown := cmp.Or(position.GetHandover(), position.GetLatest())
 		c.rollback.checkRollback(from, shown, func() { c.takePosition(from, p, position) })
@@ -174,17 +164,9 @@ func (c *carrier) position(p *peer, wants bool) *relaypb.Position {
 		Received: &relaypb.Progress{Sequence: received.sequence, Epoch: received.epoch},
 		Leader:   uint32(c.leader),
 		Latest:   p.in.latest(),
-<<<<<<< main
-		Current:  m.Current(),
-		Replayed: m.replayed(),
-		Epoch:    m.view.Validators.GetEpoch(),
-||||||| base
-		Current:  m.Current(),
-		Epoch:    m.view.Validators.GetEpoch(),
-=======
 		Current:  c.rollback.current(),
+		Replayed: c.rollback.replayed(),
 		Epoch:    c.view.Validators.GetEpoch(),
->>>>>>> theirs
 	}
 	if wants {
 		position.WantsAfter = new(p.in.held().sequence)

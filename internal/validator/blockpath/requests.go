@@ -8,14 +8,8 @@ import (
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/ledger"
-<<<<<<< main
-	"harbourline.example/calltree/internal/protocol/request"
-	"harbourline.example/calltree/internal/protocol/rule"
-||||||| base
-	"harbourline.example/calltree/internal/protocol/request"
-=======
 	"harbourline.example/calltree/internal/protocol/limits"
->>>>>>> theirs
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/pool"
@@ -58,39 +52,16 @@ func (t *intake) newLeader() {
 func (t *intake) submit(requests []pool.Request) []bool {
 	taken := make([]bool, len(requests))
 	for i, r := range requests {
-<<<<<<< main
-		if !m.admits(r) || !m.pool.Add(now, pool.Client, r) {
-			continue
-		}
-		if taken[i] = true; r.Kind == pool.Call {
-			m.admission.throttle.Take(r.Submitter)
-||||||| base
-		if r.Kind == pool.Call && !m.admission.throttle.HasRoom(r.Submitter) || !m.pool.Add(now, pool.Client, r) {
-			continue
-		}
-		if taken[i] = true; r.Kind == pool.Call {
-			m.admission.throttle.Take(r.Submitter)
-=======
 		before := t.pool.Len()
 		taken[i] = t.admits(r) && t.pool.Add(t.now, pool.Client, r) || t.pool.Has(r.Raw)
 		if t.pool.Len() > before {
 			t.admission.take(r)
->>>>>>> theirs
 		}
 	}
 	return taken
 }
 
 // admits judges a decree again, since the caller may have done so by another block than this validator's last.
-<<<<<<< main
-func (m *Machine) admits(r pool.Request) bool {
-	if r.Kind == pool.Decree {
-		_, ok := m.parse(r.Kind, r.Raw, m.view)
-		return ok
-	}
-	return r.Kind != pool.Call || m.admission.throttle.HasRoom(r.Submitter)
-||||||| base
-=======
 func (t *intake) admits(r pool.Request) bool {
 	if r.Kind == pool.Decree {
 		_, ok := t.parse(r.Kind, r.Raw, t.view)
@@ -100,7 +71,6 @@ func (t *intake) admits(r pool.Request) bool {
 		t.admission.throttle.Refund(t.now)
 	}
 	return t.admission.hasRoom(t.now, r)
->>>>>>> theirs
 }
 
 // passRequests gives the leader what a follower holds, once, and as fast as blocks take it. More would only wait there, and
@@ -163,13 +133,7 @@ func (t *intake) spread() {
 		return !ok
 	}
 	if slices.ContainsFunc(late, outdated) {
-<<<<<<< main
-		m.out.Dropped = append(m.out.Dropped, m.pool.Drop(outdated)...)
-||||||| base
-		m.pool.Drop(outdated)
-=======
 		t.out.Dropped = append(t.out.Dropped, t.pool.Drop(outdated)...)
->>>>>>> theirs
 	}
 	late = slices.DeleteFunc(late, outdated)
 	if len(late) > 0 {
@@ -188,19 +152,10 @@ func (t *intake) takeOffer(from mesh.Peer, offer *nodepb.Offer) {
 	if origin < 0 || countItems(offer) > offerRequests {
 		return
 	}
-<<<<<<< main
-	if len(offer.Decrees) > 0 && offer.GetHeight() > m.view.Height {
-		m.earlyOffers[origin] = earlyOffer{from, &nodepb.Offer{Height: offer.Height, Decrees: slices.Clone(offer.Decrees)}}
-	}
-	known := func(raw []byte) bool { return m.pool.Has(raw) || m.pool.DeliveredAfter(raw, offer.GetHeight()) }
-||||||| base
-	known := func(raw []byte) bool { return m.pool.Has(raw) || m.pool.DeliveredAfter(raw, offer.GetHeight()) }
-=======
 	if len(offer.Decrees) > 0 && offer.GetHeight() > t.view.Height {
 		t.early[origin] = earlyOffer{from, &nodepb.Offer{Height: offer.Height, Decrees: slices.Clone(offer.Decrees)}}
 	}
 	known := func(raw []byte) bool { return t.pool.Has(raw) || t.pool.DeliveredAfter(raw, offer.GetHeight()) }
->>>>>>> theirs
 	kinds := [...][][]byte{
 		pool.Call:   slices.DeleteFunc(offer.Calls, known),
 		pool.Query:  slices.DeleteFunc(offer.Queries, known),
@@ -231,35 +186,6 @@ func (t *intake) takeOffer(from mesh.Peer, offer *nodepb.Offer) {
 	})
 }
 
-<<<<<<< main
-// earlyOffer is a seat's last offer of decrees from a block that this validator had yet to execute.
-type earlyOffer struct {
-	from mesh.Peer
-	*nodepb.Offer
-}
-
-// takeEarlyOffers judges decrees again once this validator is level with their sender. The blocks between may have switched the
-// format, or enacted the proposal before.
-func (m *Machine) takeEarlyOffers() {
-	for seat := range m.earlyOffers {
-		if offer := m.earlyOffers[seat].Offer; offer != nil && offer.Height <= m.view.Height {
-			from := m.earlyOffers[seat].from
-			m.earlyOffers[seat], m.payer = earlyOffer{}, from.Key
-			m.takeOffer(from, offer)
-			m.payer = mesh.Key{}
-		}
-	}
-}
-
-// parse accepts a request that is for this ledger, and under its submitter's key or those of a quorum. A seat of an earlier
-// release may offer one that this release does not take in the ledger's format.
-func (m *Machine) parse(kind pool.Kind, raw []byte, view *ledger.View) (claimed, bool) {
-	c, name := claimed{Request: pool.Request{Kind: kind, Raw: raw}}, ""
-||||||| base
-// parse accepts a request that is for this ledger, and under its submitter's key or those of a quorum.
-func (m *Machine) parse(kind pool.Kind, raw []byte, view *ledger.View) (claimed, bool) {
-	c, name := claimed{Request: pool.Request{Kind: kind, Raw: raw}}, ""
-=======
 // takeEarlyOffers judges decrees again once this validator is level with their sender. The blocks between may have switched the
 // format, or enacted the proposal before.
 func (t *intake) takeEarlyOffers() {
@@ -272,20 +198,15 @@ func (t *intake) takeEarlyOffers() {
 	}
 }
 
-// parse accepts a request that is for this ledger, and under its submitter's key or those of a quorum.
+// parse accepts a request that is for this ledger, and under its submitter's key or those of a quorum. A seat of an earlier
+// release may offer one that this release does not take in the ledger's format.
 func (t *intake) parse(kind pool.Kind, raw []byte, view *ledger.View) (claimed, bool) {
 	c, name, keys := claimed{Request: pool.Request{Kind: kind, Raw: raw}}, "", view.KeysAt(0)
->>>>>>> theirs
 	switch kind {
 	case pool.Call:
-<<<<<<< main
-		if call, err := view.Parsers().Call(m.Consortium, raw); err == nil && (m.TakesAll || rule.FitToRun.In(view.Format)) {
-||||||| base
-		if call, err := view.Parsers().Call(m.Consortium, raw); err == nil {
-=======
 		call, err := view.Parsers().Call(t.Consortium, raw)
-		if err == nil && keys.Consent(call.Signers[0], call.Call, call.Claims[0].Signature) == nil {
->>>>>>> theirs
+		runs := t.TakesAll || rule.FitToRun.In(view.Format)
+		if err == nil && runs && keys.Consent(call.Signers[0], call.Call, call.Claims[0].Signature) == nil {
 			name, c.Submitter, c.claims = call.Ledger, call.Signers[0], call.Claims
 		}
 	case pool.Query:
@@ -293,19 +214,9 @@ func (t *intake) parse(kind pool.Kind, raw []byte, view *ledger.View) (claimed, 
 			name, c.Submitter, c.claims = query.Ledger, query.Share(), []identity.Claim{query.Claim}
 		}
 	case pool.Decree:
-<<<<<<< main
-		decree, err := view.Parsers().Decree(m.Consortium, raw)
-		if err == nil && view.Answers(decree) && decree.FitsFormat(view.Format) && (m.TakesAll || view.CheckTaken(decree) == nil) &&
-			view.CheckDecree(decree, m.Speaks) == nil {
-||||||| base
-		decree, err := view.Parsers().Decree(m.Consortium, raw)
-		if err == nil && view.Answers(decree) && decree.FitsFormat(view.Format) &&
-			view.CheckUpgrade(decree.Proposal, m.Speaks) == nil {
-=======
 		decree, err := view.Parsers().Decree(t.Consortium, raw)
-		if err == nil && view.Answers(decree) && decree.FitsFormat(view.Format) &&
-			view.CheckUpgrade(decree.Proposal, t.Speaks) == nil {
->>>>>>> theirs
+		if err == nil && view.Answers(decree) && decree.FitsFormat(view.Format) && (t.TakesAll || view.CheckTaken(decree) == nil) &&
+			view.CheckDecree(decree, t.Speaks) == nil {
 			name, c.claims = decree.Ledger, decree.Claims
 		}
 	}

@@ -35,19 +35,9 @@ type resize struct {
 }
 
 // awaitsSeats reports whether a change of size waits for nothing but the readings of the seats that stay.
-<<<<<<< main
-func (m *Machine) awaitsSeats() bool {
-	rotation := m.view.Rotation
-	return rotation.Resizes() && !m.view.RotationHeld && (rotation.Newcomer == nil || m.rotation.newcomer != nil)
-||||||| base
-func (m *Machine) awaitsSeats() bool {
-	rotation := m.view.Rotation
-	return rotation.Resizes() && (rotation.Newcomer == nil || m.rotation.newcomer != nil)
-=======
 func (r *rotation) awaitsSeats() bool {
 	rotation := r.view.Rotation
-	return rotation.Resizes() && (rotation.Newcomer == nil || r.newcomer != nil)
->>>>>>> theirs
+	return rotation.Resizes() && !r.view.RotationHeld && (rotation.Newcomer == nil || r.newcomer != nil)
 }
 
 func (r *rotation) showReadiness() {
@@ -94,16 +84,6 @@ func (r *rotation) followResize() {
 	if r.now.Sub(r.handedOverAt) < linkedAfter && r.view.Previous.Seat(next.Validators[0].NodeKey) < 0 {
 		return
 	}
-<<<<<<< main
-	next := m.view.Validators.After(m.view.Rotation)
-	// The first seat is about to lead, and its batches would be lost if it had no links.
-	if m.now.Sub(m.rotation.handedOverAt) < linkedAfter && m.view.Previous.Seat(next.Validators[0].NodeKey) < 0 {
-		return
-	}
-||||||| base
-	next := m.view.Validators.After(m.view.Rotation)
-=======
->>>>>>> theirs
 	var ready []*wire.Reading
 	for _, h := range z.bySeat {
 		if h.Reading != nil && r.now.Sub(h.at) < shownFor && next.Seat(h.from.Key[:]) >= 0 {
@@ -123,6 +103,7 @@ func (m *Machine) reseat(before, after *wire.ValidatorSet) {
 	order.Reseat(m.clock.heard[:], before, after)
 	order.Reseat(m.clock.late[:], before, after)
 	order.Reseat(m.clock.proposed[:], before, after)
+	order.Reseat(m.judge.heardAt[:], before, after)
 	order.Reseat(m.fitness.handicaps[:], before, after)
 	order.Reseat(m.pace.stretches[:], before, after)
 }

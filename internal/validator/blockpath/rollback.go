@@ -26,6 +26,16 @@ type rollback struct {
 	carrier   *carrier
 
 	timeline timeline
+	// held is the highest block that a witness has shown, and that this validator has yet to reach.
+	held sighting
+	// logged is the last block that the engine's log had when it was opened, or nil until then.
+	logged *uint64
+}
+
+// sighting is a genuine header of this ledger, and who has shown it.
+type sighting struct {
+	*wire.Header
+	witness string
 }
 
 const timelineMoments = 1024
@@ -68,65 +78,33 @@ func (t timeline) excludes(header *wire.Header) bool {
 	})
 }
 
-// sighting is a genuine header of this ledger, and who has shown it.
-type sighting struct {
-	*wire.Header
-	witness string
-}
-
 // checkRollback stops the machine if a peer shows a certificate of this ledger that is not in its history, and otherwise
-<<<<<<< main
 // goes on.
-func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn func()) {
-	header, err := certify.ParseHeader(m.Consortium, m.name, latest.GetHeader())
+func (r *rollback) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn func()) {
+	header, err := certify.ParseHeader(r.Consortium, r.name, latest.GetHeader())
 	var validators *wire.ValidatorSet
 	if err == nil {
-		validators = m.view.Certifiers(header, latest.GetSigners())
+		validators = r.view.Certifiers(header, latest.GetSigners())
 	}
 	if validators == nil {
-||||||| base
-// goes on. Only the current epoch's keys are believed, since retired ones may have been kept.
-func (m *Machine) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn func()) {
-	validators := m.view.Validators
-	header, err := certify.ParseHeader(m.Consortium, m.name, latest.GetHeader())
-	if err != nil || header.GetEpoch() != validators.GetEpoch() {
-=======
-// goes on. Only the current epoch's keys are believed, since retired ones may have been kept.
-func (r *rollback) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn func()) {
-	validators := r.view.Validators
-	header, err := certify.ParseHeader(r.Consortium, r.name, latest.GetHeader())
-	if err != nil || header.GetEpoch() != validators.GetEpoch() {
->>>>>>> theirs
 		goOn()
 		return
 	}
 	prove := func() {
-<<<<<<< main
-		m.verifyShown(from, validators, latest, func() { m.fail(RolledBack(from.Ledger, header)) }, goOn)
-||||||| base
-		m.verifyShown(from, validators, latest, func() { m.fail(rolledBack(from.Ledger, header)) }, goOn)
-=======
-		r.verifyShown(from, validators, latest, func() { r.fail(rolledBack(from.Ledger, header)) }, goOn)
->>>>>>> theirs
+		r.verifyShown(from, validators, latest, func() { r.fail(RolledBack(from.Ledger, header)) }, goOn)
 	}
 	switch p := r.carrier.peer(from.Ledger); {
 	case r.timeline.excludes(header):
 		prove()
-<<<<<<< main
-	case !m.Current() && header.GetHeight() > max(m.view.Height, m.held.GetHeight()):
-		m.verifyShown(from, validators, latest, func() {
-			if m.Hold(m.now, from.Ledger, header); m.out.Err == nil {
+	case !r.current() && header.GetHeight() > max(r.view.Height, r.held.GetHeight()):
+		r.verifyShown(from, validators, latest, func() {
+			r.hold(from.Ledger, header)
+			if r.out.Err == nil {
 				goOn()
 			}
 		}, goOn)
-	case header.GetHeight() > m.certifier.first,
-		p != nil && p.compared == certify.HeaderDigest(latest.GetHeader()) && m.now.Sub(p.comparedAt) < compareEvery:
-||||||| base
-	case p == nil || header.GetHeight() > m.certifier.first || p.compared == certify.HeaderDigest(latest.GetHeader()):
-=======
-	case p == nil || header.GetHeight() > r.certifier.first,
-		p.compared == certify.HeaderDigest(latest.GetHeader()) && r.now.Sub(p.comparedAt) < compareEvery:
->>>>>>> theirs
+	case header.GetHeight() > r.certifier.first,
+		p != nil && p.compared == certify.HeaderDigest(latest.GetHeader()) && r.now.Sub(p.comparedAt) < compareEvery:
 		goOn()
 	default: // The timeline begins at this validator's start, and a lost batch may have reached the peer since then.
 		var ours []*wire.Certificate
@@ -137,15 +115,9 @@ func (r *rollback) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn 
 				prove()
 				return
 			}
-<<<<<<< main
 			if p != nil {
-				p.compared, p.comparedAt = certify.HeaderDigest(latest.GetHeader()), m.now
+				p.compared, p.comparedAt = certify.HeaderDigest(latest.GetHeader()), r.now
 			}
-||||||| base
-			p.compared = certify.HeaderDigest(latest.GetHeader())
-=======
-			p.compared, p.comparedAt = certify.HeaderDigest(latest.GetHeader()), r.now
->>>>>>> theirs
 			goOn()
 		})
 	}
@@ -177,6 +149,47 @@ func (r *rollback) current() bool {
 	return r.caughtUp && !r.replay.catchingUp && r.now.Sub(r.judge.executedAt) < standsStillAfter
 }
 
+func (r *rollback) hold(witness string, header *wire.Header) (news bool) {
+	if r.timeline.excludes(header) {
+		r.fail(RolledBack(witness, header))
+	}
+	news = header.GetHeight() > max(r.view.Height, r.held.GetHeight())
+	if news {
+		r.held = sighting{header, witness}
+	}
+	return news
+}
+
+// followBlock adds the last block to the timeline, and stops the machine if that rules out the header which is held.
+func (r *rollback) followBlock() {
+	r.timeline.record(moment{height: r.view.Height, setbacks: r.view.Setbacks, timeMs: r.view.TimeMs})
+	if r.held.Header != nil && r.timeline.excludes(r.held.Header) {
+		r.fail(RolledBack(r.held.witness, r.held.Header))
+	} else if r.view.Height >= r.held.GetHeight() {
+		r.held = sighting{}
+	}
+}
+
+func (r *rollback) opened(logged uint64) { r.logged = &logged }
+
+// replayed reports whether this validator has all that it had before it started. Unlike current, that needs no running ledger.
+func (r *rollback) replayed() bool {
+	return r.logged != nil && r.view.Height >= *r.logged && (r.Stale == nil || !r.Stale())
+}
+
+// witnessed leaves out a peer that has yet to accept this ledger's cut, since that has nothing from after it.
+func (c *carrier) witnessed() bool {
+	return slices.ContainsFunc(c.peers, func(p *peer) bool {
+		answers := 0
+		for _, s := range p.out.seats {
+			if s.replayed && s.received.epoch >= c.view.CutEpoch {
+				answers++
+			}
+		}
+		return p.in.executed.Witness && answers > 0 && answers >= p.out.destination.Witnesses()
+	})
+}
+
 // askAboutRollback asks a peer's seats in turn, from this validator's start until an honest one that has caught up has
 // answered. A ledger that was put back by hand has nothing else to tell it so.
 func (c *carrier) askAboutRollback(p *peer) {
@@ -195,77 +208,8 @@ func (c *carrier) askAboutRollback(p *peer) {
 	c.offer(p, c.seat+o.asked)
 }
 
-<<<<<<< main
-// Shown takes a certificate of this ledger from a validator to which there is no link, such as one of a ledger that was
-// registered in a lost block. The mesh bounds how many of those are checked at once.
-func (m *Machine) Shown(now time.Time, ledger string, seen *wire.Certificate) {
-	m.now = now
-	m.checkRollback(mesh.Peer{Ledger: ledger}, seen, func() {})
-}
-
-// Excludes reports whether the times of this validator's blocks rule a header out.
-func (m *Machine) Excludes(header *wire.Header) bool { return m.timeline.excludes(header) }
-
-// Hold takes a header whose certificate has been checked against the view's Certifiers. From then on this validator signs no
-// block that rules it out. It reports whether the header is beyond all that the validator has, or has been shown.
-func (m *Machine) Hold(now time.Time, witness string, header *wire.Header) (news bool) {
-	if m.now = now; m.timeline.excludes(header) {
-		m.fail(RolledBack(witness, header))
-	}
-	if news = header.GetHeight() > max(m.view.Height, m.held.GetHeight()); news {
-		m.held = sighting{header, witness}
-	}
-	return news
-}
-
-func (m *Machine) checkHeld() {
-	if m.held.Header != nil && m.timeline.excludes(m.held.Header) {
-		m.fail(RolledBack(m.held.witness, m.held.Header))
-	} else if m.view.Height >= m.held.GetHeight() {
-		m.held = sighting{}
-	}
-}
-
-// Opened says how far the engine's log went when it was opened.
-func (m *Machine) Opened(logged uint64) { m.logged = &logged }
-
-// replayed reports whether this validator has all that it had before it started. Unlike Current, that needs no running ledger.
-func (m *Machine) replayed() bool {
-	return m.logged != nil && m.view.Height >= *m.logged && (m.Stale == nil || !m.Stale())
-}
-
-// Witnessed reports whether an honest seat of a peer that witnesses this ledger has shown all that its log has of it. A peer that
-// has yet to accept this ledger's cut has nothing from after that.
-func (m *Machine) Witnessed() bool {
-	return slices.ContainsFunc(m.peers, func(p *peer) bool {
-		answers := 0
-		for _, s := range p.out.seats {
-			if s.replayed && s.received.epoch >= m.view.CutEpoch {
-				answers++
-			}
-		}
-		return p.in.executed.Witness && answers > 0 && answers >= p.out.destination.Witnesses()
-	})
-}
-
-// LatestOf returns the newest certificate of another ledger that this validator has, or nil.
-func (m *Machine) LatestOf(ledger string) *wire.Certificate {
-	if p := m.peer(ledger); p != nil {
-||||||| base
-// Shown takes a certificate of this ledger from a validator to which there is no link, such as one of a ledger that was
-// registered in a lost block. The mesh bounds how many of those are checked at once.
-func (m *Machine) Shown(now time.Time, ledger string, seen *wire.Certificate) {
-	m.now = now
-	m.checkRollback(mesh.Peer{Ledger: ledger}, seen, func() {})
-}
-
-// LatestOf returns the newest certificate of another ledger that this validator has, or nil.
-func (m *Machine) LatestOf(ledger string) *wire.Certificate {
-	if p := m.peer(ledger); p != nil {
-=======
 func (c *carrier) latestOf(ledger string) *wire.Certificate {
 	if p := c.peer(ledger); p != nil {
->>>>>>> theirs
 		return p.in.latest()
 	}
 	return nil

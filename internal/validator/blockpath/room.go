@@ -212,12 +212,6 @@ func (l *links) followLinks(b Block, requests []pool.Request, in inputs) {
 	if in.staleBatches == 0 && !b.Result.Skipped {
 		largest = largeInput(requests, b.Decoded.Deliveries)
 	}
-	if largest > 0 {
-		if in.staleBytes > in.bytes-largest { // The new inputs are too small to include it.
-			m.chargeExcused(m.judge.warned, plodding)
-		}
-		m.judge.warned = 0
-	}
 	if i := slices.IndexFunc(l.warnings, func(w warning) bool { return !w.borne && w.bytes <= largest }); i >= 0 {
 		l.warnings[i].borne = true
 	}

@@ -38,6 +38,7 @@ const (
 type carrier struct {
 	*core
 	links    *links
+	judge    *judge
 	rollback *rollback
 
 	peers []*peer // turned at each proposal, so that no source always comes last
@@ -98,8 +99,8 @@ func (c *carrier) adoptStreams(batches []ledger.Batch) {
 		if !p.in.wait.Since.IsZero() {
 			p.in.wait.Excuse(c.now, pool.Grace(held-p.in.bytes))
 		}
-		if acknowledged > 0 && m.Current() {
-			p.out.noteAcknowledgement(m.now)
+		if acknowledged > 0 && c.rollback.current() {
+			p.out.noteAcknowledgement(c.now)
 		}
 		if o := &p.out; !o.offerAt.IsZero() && acknowledged > 0 {
 			o.offerAt = o.offerAt.Add(max(min(pool.Grace(acknowledged), c.now.Add(c.offerAfter(p)).Sub(o.offerAt)), 0))
@@ -127,21 +128,9 @@ func (c *carrier) carryFrom(tip *certified) {
 }
 
 // carries reports whether this validator pushes a stream's batches unasked.
-<<<<<<< main
-func (m *Machine) carries(p *peer) bool {
-	standsIn := m.seat >= 0 && mayCarry(m.view.Validators, m.leader, m.seat)
-	return m.leads() || standsIn && m.now.Sub(p.out.neglectedAt) < standInFor
-||||||| base
-func (m *Machine) carries(p *peer) bool {
-	set := m.view.Validators
-	standsIn := m.seat >= 0 && (m.seat-m.leader+set.Seats())%set.Seats() <= set.Faulty()
-	return m.leads() || standsIn && m.now.Sub(p.out.neglectedAt) < standInFor
-=======
 func (c *carrier) carries(p *peer) bool {
-	set := c.view.Validators
-	standsIn := c.seat >= 0 && (c.seat-c.leader+set.Seats())%set.Seats() <= set.Faulty()
+	standsIn := c.seat >= 0 && mayCarry(c.view.Validators, c.leader, c.seat)
 	return c.leads() || standsIn && c.now.Sub(p.out.neglectedAt) < standInFor
->>>>>>> theirs
 }
 
 // mayCarry reports whether a seat is the leader's, or one of the f after it.
@@ -189,25 +178,14 @@ func (c *carrier) offerAfter(p *peer) time.Duration {
 // watchStream is the slow path.
 func (c *carrier) watchStream(p *peer) {
 	o := &p.out
-<<<<<<< main
-	if m.seat < 0 {
-||||||| base
-	if m.seat < 0 || m.tip == nil {
-=======
-	if c.seat < 0 || c.tip == nil {
->>>>>>> theirs
+	if c.seat < 0 {
 		return
 	}
-<<<<<<< main
-	if m.askAboutRollback(p); m.tip == nil {
-		return
-	}
-	m.watchBypass(p)
-||||||| base
-	m.askAboutRollback(p)
-=======
 	c.askAboutRollback(p)
->>>>>>> theirs
+	if c.tip == nil {
+		return
+	}
+	c.watchBypass(p)
 	if o.offerAt.IsZero() || o.arrived(o.awaited) {
 		o.awaited, o.offerAt = c.tip.head(p.name), (time.Time{})
 		if o.arrived(o.awaited) {
@@ -238,15 +216,9 @@ func (c *carrier) offer(p *peer, seat int) {
 	destination := c.Validators(p.name)
 	position := c.position(p, false)
 	position.Offer = &relaypb.Progress{Sequence: p.out.awaited.sequence, Epoch: p.out.awaited.epoch}
-<<<<<<< main
 	to := p.out.seat(destination, seat%destination.Seats())
-	to.offeredAt = m.now
-	m.tell(to.key, position)
-||||||| base
-	m.tell(keyOf(destination, seat%destination.Seats()), position)
-=======
-	c.tell(keyOf(destination, seat%destination.Seats()), position)
->>>>>>> theirs
+	to.offeredAt = c.now
+	c.tell(to.key, position)
 }
 
 func (c *carrier) tell(to mesh.Key, position *relaypb.Position) {
@@ -270,16 +242,10 @@ func (c *carrier) takePosition(from mesh.Peer, p *peer, position *relaypb.Positi
 	s := o.seat(destination, n)
 	s.heard, s.received = true, progress{position.GetReceived().GetSequence(), position.GetReceived().GetEpoch()}
 	// A seat that knows of a later epoch is asked until it shows the handover, or this validator gets there.
-<<<<<<< main
-	if s.received.epoch <= m.view.Validators.GetEpoch() {
+	if s.received.epoch <= c.view.Validators.GetEpoch() {
 		s.informed = s.informed || position.GetCurrent()
 		s.replayed = s.replayed || s.informed || position.GetReplayed()
 	}
-||||||| base
-	s.informed = s.informed || position.GetCurrent() && s.received.epoch <= m.view.Validators.GetEpoch()
-=======
-	s.informed = s.informed || position.GetCurrent() && s.received.epoch <= c.view.Validators.GetEpoch()
->>>>>>> theirs
 	o.unanswered = 0
 	if position.WantsAfter != nil {
 		if n == o.leader && n == int(position.GetLeader()) && position.GetWantsAfter() < o.awaited.sequence {
@@ -302,22 +268,12 @@ func (c *carrier) serve(p *peer, to *seat, after uint64) {
 	if c.tip == nil || after < p.out.acknowledged {
 		return
 	}
-<<<<<<< main
-	if after < to.pushed || to.received.epoch < m.tip.Header.GetEpoch() {
-		if epoch := m.tip.Header.GetEpoch(); m.now.Sub(to.resent) < retryEvery {
+	if after < to.pushed || to.received.epoch < c.tip.Header.GetEpoch() {
+		if epoch := c.tip.Header.GetEpoch(); c.now.Sub(to.resent) < retryEvery {
 			if to.resentIn >= epoch {
 				return
 			}
 			to.resentIn = epoch // The last answer may have had the handover, at which a destination drops what it holds.
-||||||| base
-	if after < to.pushed || to.received.epoch < m.tip.Header.GetEpoch() {
-		if m.now.Sub(to.resent) < retryEvery {
-			return
-=======
-	if after < to.pushed || to.received.epoch < c.tip.Header.GetEpoch() {
-		if c.now.Sub(to.resent) < retryEvery {
-			return
->>>>>>> theirs
 		}
 		to.resent = c.now
 	}

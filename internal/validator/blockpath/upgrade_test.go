@@ -11,11 +11,6 @@ import (
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
-<<<<<<< main
-||||||| base
-=======
-	"harbourline.example/calltree/internal/validator/pool"
->>>>>>> theirs
 	"harbourline.example/calltree/wire"
 )
 
@@ -68,7 +63,6 @@ func TestABusyLedgerSwitchesWithoutLosingABlockOrItsLeader(t *testing.T) {
 	}
 }
 
-<<<<<<< main
 func TestALeaderThatOffersItsInputsAgainStillWaitsForItsSwitch(t *testing.T) {
 	for cause, arrange := range map[string]func(l *toy){
 		"the switch is overdue": func(l *toy) { l.ordering = (overduePatiences + 1) * l.seat(l.leader).patience() },
@@ -118,27 +112,5 @@ func TestALeaderTakesNoOfferThatItsFormatMustSwitchFor(t *testing.T) {
 		if calls != want.calls || decrees != want.decrees {
 			t.Errorf("in format %d, the blocks have %d calls and %d decrees", format, calls, decrees)
 		}
-||||||| base
-=======
-func TestAProposalBesideASwitchIsRefusedOrOrdered(t *testing.T) {
-	w := newWorldIn(t, limits.SharedFormat)
-	l := w.cash
-	l.each(func(v *validator) { v.Speaks = func([]byte) uint32 { return limits.Format } })
-	leader, upgrade := l.seat(l.leader), l.Decree(testbed.UpgradeProposal())
-	next := l.Decree(&wire.Proposal{
-		ExpiresMs: w.now.Add(time.Hour).UnixMilli(), Change: &wire.Proposal_Limits{Limits: &wire.Limits{Trees: 900}},
-	})
-	submit := func(decree []byte) (taken bool) {
-		leader.step(func() { taken = leader.Submit(w.now, []pool.Request{{Kind: pool.Decree, Raw: decree}})[0] })
-		return taken
-	}
-	if submit(next) || !submit(upgrade) {
-		t.Fatal("before the switch, the leader must take the switch and not the proposal that needs it")
-	}
-	// A follower executes the switch first, and passes the proposal on.
-	leader.hearFrom(l.seat(3), mesh.Pool, encode(&nodepb.Offer{Height: l.View().Height + 1, Decrees: [][]byte{next}}))
-	if w.run(time.Second); l.View().Enacted != 2 {
-		t.Fatalf("the ledger is in format %d, and has enacted %d proposals", l.View().Format, l.View().Enacted)
->>>>>>> theirs
 	}
 }

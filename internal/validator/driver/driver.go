@@ -79,8 +79,6 @@ type Config struct {
 	Role func(follows, needed, leads bool)
 	// Overhear, if it is set, is shown each delivery that a ledger's validator sends, before that has been checked.
 	Overhear func(source string, delivery *wire.Delivery)
-	// Dropped, if it is set, is given requests that had been taken, and that this validator will no longer get into a block.
-	Dropped func([]pool.Request)
 }
 
 // Driver runs a ledger from one checkpoint on. Its methods are safe for concurrent use.
@@ -148,7 +146,7 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 	config.Order.Observes = d.observes
 	config.Path.Budget, config.Order.Budget = d.accounts, d.accounts
 	d.sealing.Runtime, d.syncing.Runtime, d.path.tasks.Runtime = d.runtime, d.runtime, d.runtime
-	d.path.role, d.path.overhear, d.path.dropped = config.Role, config.Overhear, config.Dropped
+	d.path.role, d.path.overhear = config.Role, config.Overhear
 	d.follow(config.View)
 	d.path.machine = blockpath.New(config.Path, config.View, config.Outbox)
 	d.path.timer = d.runtime.AfterFunc(time.Hour, func() { d.stepAndWait(func(time.Time) { d.path.armed = time.Time{} }) })
@@ -163,14 +161,8 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 		d.marks = append(d.marks, mark{height, -bytes - int64(engine.Height-height)*blockOverhead})
 	}
 	engine.Opened = func(final uint64) error {
-<<<<<<< main
-		d.logged = final
-		d.Look(func(m *blockpath.Machine) { m.Opened(final) })
-||||||| base
-		d.logged = final
-=======
 		d.logged.Store(final)
->>>>>>> theirs
+		d.Look(func(m *blockpath.Machine) { m.Opened(final) })
 		d.progress.executedAt.Store(new(d.runtime.Now()))
 		return nil
 	}

@@ -20,7 +20,6 @@ type path struct {
 	gap, stretch, crowding, nextBlock atomic.Int64
 
 	overhear func(string, *wire.Delivery)
-	dropped  func([]pool.Request)
 
 	mu      sync.Mutex
 	machine *blockpath.Machine
@@ -183,18 +182,10 @@ func (d *Driver) advance(input func(now time.Time)) []blockpath.Task {
 			p.overhear(heard.Source, heard.Delivery)
 		}
 	}
-<<<<<<< main
 	if dropped := out.Dropped; len(dropped) > 0 {
 		d.runtime.Go(func() { d.host.Dropped(dropped) }) // This thread may be in Submit, and hold its caller's locks.
 	}
-||||||| base
-=======
-	if p.dropped != nil && len(out.Dropped) > 0 {
-		dropped := out.Dropped
-		d.runtime.Go(func() { p.dropped(dropped) }) // This thread may be in Submit, and hold its caller's locks.
-	}
 	d.Decline(limps)
->>>>>>> theirs
 	if out.Distrust {
 		d.engine.Distrust(leader)
 	}

@@ -26,14 +26,8 @@ func (m *Mesh) maintain(l *link) {
 			}
 		}
 		// A peer that hangs up at once must not make this loop spin.
-<<<<<<< main
-		if pause = firstRedialAfter; l.state().cloned || m.directory.isExpelled(l.Ledger) {
-||||||| base
-		if pause = firstRedialAfter; l.state().cloned {
-=======
 		pause = firstRedialAfter
-		if l.state().cloned {
->>>>>>> theirs
+		if l.state().cloned || m.directory.isExpelled(l.Ledger) {
 			pause = redialEvery
 		}
 	}

@@ -131,12 +131,7 @@ type Config struct {
 	Listener net.Listener
 	// Proxy is the address of a SOCKS5 proxy to dial through, with Name as the user, or empty.
 	Proxy string
-<<<<<<< main
 	// PrivateLines are networks on which other ledgers may be dialled, although they are less public than this validator.
-||||||| base
-=======
-	// PrivateLines are networks on which other ledgers may be dialled, however local they are.
->>>>>>> theirs
 	PrivateLines []netip.Prefix
 	// Founders are the ledgers of the consortium's genesis, whose addresses this validator's operator has seen.
 	Founders []*wire.LedgerGenesis

@@ -82,12 +82,7 @@ func (m *Mesh) isPrivateLine(ctx context.Context, to entry, resolved string) boo
 	}
 	ip := address.Addr().Unmap()
 	if slices.ContainsFunc(m.config.PrivateLines, func(line netip.Prefix) bool { return line.Contains(ip) }) {
-<<<<<<< main
 		return scopeOf(ip) > neighbours
-||||||| base
-=======
-		return true
->>>>>>> theirs
 	}
 	host := hostOf(to.address)
 	founded := slices.ContainsFunc(m.config.Founders, func(ledger *wire.LedgerGenesis) bool {

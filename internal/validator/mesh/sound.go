@@ -24,7 +24,6 @@ func (m *Mesh) Sound(ledger string, seat int, since time.Time) (heard time.Time)
 	return heard
 }
 
-<<<<<<< main
 // SoundSeats asks for a sign of life from each other seat of this ledger from which nothing has arrived since a time.
 func (m *Mesh) SoundSeats(since time.Time) {
 	for _, l := range m.silentSeats(since) {
@@ -56,8 +55,8 @@ func (l *link) lastHeard() time.Time {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.heard
-||||||| base
-=======
+}
+
 // Hail asks every validator of a ledger for a sign of life. It returns the shortest round trip that any has shown, or zero.
 func (m *Mesh) Hail(ledger string) (nearest time.Duration) {
 	for _, validator := range m.Validators(ledger).GetValidators() {
@@ -71,7 +70,6 @@ func (m *Mesh) Hail(ledger string) (nearest time.Duration) {
 		l.sound()
 	}
 	return nearest
->>>>>>> theirs
 }
 
 func (l *link) sound() {
