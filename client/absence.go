@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -15,16 +14,15 @@ const (
 	doubtGap   = 500 * time.Millisecond
 )
 
-var errAbsent = errors.New("the ledger is making no blocks, so the call was not sent")
-
 // absence notices that a root has stopped. A call that is signed must be followed to its end, so all those that were signed in an
 // outage would run when it is over, long past their patience. Further calls therefore wait unsigned.
 //
 // Silence alone does not show it, since all the undecided trees may be waiting for another ledger, and calls that do not need
-// that one must go on. So it also takes that no honest validator is known to be ready.
+// that one must go on. So it also takes that no honest validator is known to be ready. The courier's Quiet shows it sooner, but
+// only by the age of the last block, which validators of format 6 do not state.
 type absence struct {
 	absent, asking bool
-	askAt          time.Time
+	askAt, endedAt time.Time
 	// heard counts the ledger's statements. One that arrives while the validators are being asked overrules them.
 	heard uint64
 	// ask calls back on the ledger's loop.
@@ -32,8 +30,16 @@ type absence struct {
 }
 
 func (a *absence) end(now time.Time) {
-	a.absent, a.askAt = false, now.Add(doubtAfter)
+	a.absent, a.askAt, a.endedAt = false, now.Add(doubtAfter), now
 	a.heard++
+}
+
+// lasted returns how long a root that has stopped has been silent, or else zero.
+func (a *absence) lasted(now time.Time) time.Duration {
+	if !a.absent {
+		return 0
+	}
+	return now.Sub(a.endedAt)
 }
 
 func (a *absence) sweep(now time.Time, undecided int) {
@@ -46,7 +52,8 @@ func (a *absence) sweep(now time.Time, undecided int) {
 	heard := a.heard
 	a.asking = true
 	a.ask(func(now time.Time, stalled bool) {
-		if a.asking = false; a.heard == heard {
+		a.asking = false
+		if a.heard == heard {
 			a.absent, a.askAt = stalled, now.Add(doubtGap)
 		}
 	})

@@ -62,7 +62,7 @@ func (h *heard) complete(o *Outcome) {
 }
 
 func (o *Outcome) unconfirmed() bool {
-	return o.Status == wire.Status_STATUS_COMMITTED && !o.Applied && len(o.DroppedBy) == 0 && o.Fault == nil
+	return o.Status == wire.Status_STATUS_COMMITTED && !o.Applied && len(o.DroppedBy) == 0
 }
 
 // acknowledged takes commits that all their participants have applied.

@@ -40,16 +40,16 @@ func (c *calls) admit(now time.Time, f *flight) {
 	case !f.patientAt(now):
 		f.giveUp(now, c.route.unsent(f.lane.delay()))
 	default:
+		f.lane.foresee(now, f)
 		f.enter(held)
-		f.lane.hold(now, f)
 	}
 }
 
-func (c *calls) away() bool { return c.quiet >= courier.AwayAfter }
+func (c *calls) away() bool { return c.absence.absent || c.quiet >= courier.AwayAfter }
 
-// reaches lets a few calls go to a ledger that is away, which find out when it is back.
+// reaches lets a few calls go to a ledger that is away, which find out when it is back. One that is absent has enough of those.
 func (c *calls) reaches(l *callLane) bool {
-	return l.open < leastCalls || !c.away() && (!c.returning || c.allowance > 0)
+	return l.open < leastCalls && !c.absence.absent || !c.away() && (!c.returning || c.allowance > 0)
 }
 
 // paceReturn renews the allowance of a ledger that has been long away, until its backlog is gone. Sent as fast as the ledger

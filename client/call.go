@@ -122,16 +122,10 @@ func (c *Client) launch(call Call, callbacks Callbacks) *waiter {
 func (c *Client) newFlight(call Call) (*flight, error) {
 	f := new(flight)
 	if call.Draft != nil {
-<<<<<<< main
 		if field := call.unlikeDraft(); field != "" {
 			return nil, fmt.Errorf("the call's %s differs from its draft's, which cannot be changed; to try a draft, use Rehearsal", field)
 		}
-		f.draft = call.Draft.clone()
-||||||| base
-		f.draft = call.Draft.clone()
-=======
 		f.draft, f.given = call.Draft.clone(), slices.Clone(call.Draft.signatures)
->>>>>>> theirs
 		if err := f.draft.checkConsortium(c.Trust().Consortium()); err != nil {
 			return nil, err
 		}

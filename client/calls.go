@@ -36,20 +36,6 @@ type calls struct {
 	heard    heard
 	resting  *btree.BTreeG[*flight]
 	// slow has the flights that wait for a key which is not in memory, and since when.
-<<<<<<< main
-	slow    map[*flight]time.Time
-	lanes   map[string]*lane
-	outages outages
-	absence absence
-	toSign  []*flight
-	closed  bool
-||||||| base
-	slow    map[*flight]time.Time
-	lanes   map[string]*lane
-	outages outages
-	toSign  []*flight
-	closed  bool
-=======
 	slow  map[*flight]time.Time
 	lanes map[string]*callLane
 	// quiet is how long the ledger has given no sign of life. lookedAt is when that last had the flights looked at.
@@ -58,10 +44,10 @@ type calls struct {
 	// While it is returning, only allowance more attempts may begin before the next sweep.
 	returning bool
 	allowance int
+	absence   absence
 	outages   outages
 	toSign    []*flight
 	closed    bool
->>>>>>> theirs
 }
 
 func newCalls(r *route) calls {
@@ -90,13 +76,7 @@ func (c *calls) add(now time.Time, f *flight) {
 		return
 	}
 	if len(c.flights) >= flightsPerLedger {
-<<<<<<< main
-		f.waiters[0].saved(nil, c.unsent())
-||||||| base
-		f.waiters[0].saved(nil, c.overloaded())
-=======
-		f.waiters[0].saved(nil, overloaded(c.route.ledger, 0))
->>>>>>> theirs
+		f.waiters[0].saved(nil, c.route.unsent(0))
 		return
 	}
 	if c.lanes[key.submitter] == nil {
@@ -141,62 +121,12 @@ func (c *calls) succeed(f *flight, outcome *Outcome, err error) {
 	}
 }
 
-<<<<<<< main
-// admit begins a flight's next attempt, or holds it back while its submitter's window is full.
-func (c *calls) admit(now time.Time, f *flight) {
-	switch {
-	case c.hasRoom(now, f.lane) && f.lane.held.Len() == 0:
-		c.begin(f)
-	case !f.patientAt(now):
-		f.giveUp(now, c.unsent())
-	default:
-		f.enter(held)
-	}
-}
-
-func (c *calls) hasRoom(now time.Time, l *lane) bool { return !c.absence.absent && l.hasRoom(now) }
-
-||||||| base
-// admit begins a flight's next attempt, or holds it back while its submitter's window is full.
-func (c *calls) admit(now time.Time, f *flight) {
-	switch {
-	case f.lane.hasRoom(now) && f.lane.held.Len() == 0:
-		c.begin(f)
-	case !f.patientAt(now):
-		f.giveUp(now, c.overloaded())
-	default:
-		f.enter(held)
-		f.lane.held.ReplaceOrInsert(f)
-	}
-}
-
-=======
->>>>>>> theirs
 func (c *calls) begin(f *flight) {
 	f.enter(signing)
 	c.allowance--
 	c.toSign = append(c.toSign, f)
 }
 
-<<<<<<< main
-func (c *calls) unsent() *Error {
-	refusal := refused(contract.Overloaded, c.route.ledger, errors.New("the ledger is busy, so the call was not sent"))
-	if c.absence.absent {
-		refusal = refused(contract.Unavailable, c.route.ledger, errAbsent)
-	}
-	refusal.RetryAfter = overloadPause
-	return refusal
-}
-
-||||||| base
-func (c *calls) overloaded() *Error {
-	refusal := refused(contract.Overloaded, c.route.ledger, errors.New("the ledger is busy, so the call was not sent"))
-	refusal.RetryAfter = overloadPause
-	return refusal
-}
-
-=======
->>>>>>> theirs
 // sign works off the loop, since a key may be in an HSM.
 func (c *calls) sign(now time.Time) {
 	for _, f := range c.toSign {
@@ -260,40 +190,6 @@ func (c *calls) applied(applied *wire.Applied) {
 	}
 }
 
-<<<<<<< main
-// release begins held flights while there is room, oldest first, and gives up on those that are out of patience.
-func (c *calls) release(now time.Time, l *lane) {
-	for l.held.Len() > 0 {
-		switch f, _ := l.held.Min(); {
-		case !f.patientAt(now):
-			f.giveUp(now, c.unsent())
-		case c.hasRoom(now, l):
-			c.begin(f)
-		default:
-			return
-		}
-	}
-}
-
-||||||| base
-// release begins held flights while there is room, oldest first, and gives up on those that are out of patience.
-func (c *calls) release(now time.Time, l *lane) {
-	for l.held.Len() > 0 {
-		switch f, _ := l.held.Min(); {
-		case !f.patientAt(now):
-			l.held.DeleteMin()
-			f.giveUp(now, c.overloaded())
-		case l.hasRoom(now):
-			l.held.DeleteMin()
-			c.begin(f)
-		default:
-			return
-		}
-	}
-}
-
-=======
->>>>>>> theirs
 func (c *calls) sweep(now time.Time) {
 	c.newPerSweep += (float64(c.begun-c.swept) - c.newPerSweep) * courier.Tick.Seconds()
 	c.swept = c.begun

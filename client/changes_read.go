@@ -55,12 +55,13 @@ func (r *changeReader) begin(ctx context.Context) error {
 	if _, err := ParseCursor(r.From.String()); err != nil {
 		return rejected(contract.Invalid, r.ledger, err)
 	}
-	now, err := r.history().present(ctx)
-	if err != nil {
+	h := r.history()
+	if _, err := h.present(ctx); err != nil {
 		return err
 	}
+	now := h.head
 	if !rule.ChangeLogs.In(now.Format()) {
-		return rejected(contract.Invalid, r.ledger, errors.New("a ledger keeps changes only from format 5 on: see `propose format`"))
+		return rejected(contract.Invalid, r.ledger, errors.New("a ledger keeps changes only from format 7 on: see `propose format`"))
 	}
 	r.present, r.relay = now.Height, newRelay()
 	switch {

@@ -145,13 +145,8 @@ func (c *Client) startRoute(ledger string) *route {
 		})
 	}
 	r.courier = courier.New(c.ctx, courier.Config{
-<<<<<<< main
-		Trust: c.Trust(), Ledger: ledger, Seeds: c.config.Seeds, Loop: r.loop, Deliver: r.deliver, Recalled: c.config.Seen[ledger],
-||||||| base
-		Trust: c.Trust(), Ledger: ledger, Seeds: c.config.Seeds, Loop: r.loop, Deliver: r.deliver,
-=======
-		Trust: c.Trust(), Ledger: ledger, Seeds: c.config.Seeds, Loop: r.loop, Deliver: r.deliver, Applied: r.acknowledged,
->>>>>>> theirs
+		Trust: c.Trust(), Ledger: ledger, Seeds: c.config.Seeds, Recalled: c.config.Seen[ledger],
+		Loop: r.loop, Deliver: r.deliver, Applied: r.acknowledged,
 	})
 	c.loops.Go(func() {
 		r.loop.Run(c.ctx, r.endPass)
@@ -180,7 +175,7 @@ func (r *route) endPass(now time.Time) {
 	r.watchCuts()
 	if !now.Before(r.sweepAt) {
 		r.sweepAt = now.Add(courier.Tick)
-		r.calls.followAbsence(now, r.courier.Quiet())
+		r.calls.followAbsence(now, max(r.courier.Quiet(), r.calls.absence.lasted(now)))
 		r.calls.sweep(now)
 		r.queries.sweep(now)
 		r.courier.Sweep(now)

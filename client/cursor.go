@@ -70,12 +70,7 @@ func (c Cursor) inLastBlock() Cursor {
 // inNextBlock returns the same place, as one in the first block that it has not passed all of. That may cost it its mark.
 func (c Cursor) inNextBlock() Cursor {
 	if c.Index >= request.EndOfBlock {
-<<<<<<< main
-		return Cursor{Height: c.Height + 1, Cuts: c.Cuts}
-||||||| base
-=======
 		return Cursor{Height: c.Height + 1, Cuts: c.Cuts, Rules: c.Rules}
->>>>>>> theirs
 	}
 	return c
 }

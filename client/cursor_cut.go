@@ -51,9 +51,6 @@ func resumingBy(reached Cursor, err error) error {
 
 // lostCursor returns nil unless a place lies above where an accepted cut has ended the cursor's history.
 func (c *Client) lostCursor(ledger string, cursor Cursor) *LostCursorError {
-	if c.mayBeOfRival(ledger, cursor) {
-		return nil
-	}
 	var end *wire.Header
 	cuts := c.Trust().Cuts(ledger)
 	for _, cut := range cuts {
@@ -92,19 +89,6 @@ func staysWhole(cut *wire.Header, cuts []*wire.Header) bool {
 	return cut.Cut.Whole && !slices.ContainsFunc(cuts, admits)
 }
 
-// mayBeOfRival reports whether a cursor's number may be that of a cut which has been superseded. Nothing says where that history
-// left the ledger's, so there is no place to resume from.
-func (c *Client) mayBeOfRival(ledger string, cursor Cursor) bool {
-	var before, since int // how many had been superseded by the cursor's cut, and by the last
-	for n, cut := range c.Trust().Cuts(ledger) {
-		since = len(cut.Cut.Earlier) - n
-		if cut.Cut.Number <= cursor.Cuts {
-			before = since
-		}
-	}
-	return cursor.Cuts > 0 && since > before
-}
-
 // checkUnmarked refuses a cursor with no mark, if its height may have been used twice.
 func (c *Client) checkUnmarked(ledger string, cursor Cursor) error {
 	if cursor.Cuts > c.Trust().LatestCut(ledger) {
@@ -112,9 +96,6 @@ func (c *Client) checkUnmarked(ledger string, cursor Cursor) error {
 	}
 	if cursor.Mark != "" {
 		return nil
-	}
-	if c.mayBeOfRival(ledger, cursor) {
-		return rejected(CodeForeignCursor, ledger, fmt.Errorf("cursor %v may be from after a cut that has been superseded", cursor))
 	}
 	if lost := c.lostCursor(ledger, cursor); lost != nil {
 		return rejected(CodeForeignCursor, ledger, lost)

@@ -43,17 +43,8 @@ func Lost(unapplied error) bool {
 }
 
 // LookForCut asks a ledger's validators whether it has had a cut that the Trust has not been shown. It learns handovers only if
-<<<<<<< main
 // there is one. It returns false if less than a quorum has answered, since those may be lying, or have been left behind.
 func (c *Client) LookForCut(ctx context.Context, ledger string) (answered bool) {
-||||||| base
-// there is one. It returns false if so few have answered that they may all be lying.
-func (c *Client) LookForCut(ctx context.Context, ledger string) (answered bool) {
-=======
-// there is one. It returns false if so few have answered that they may all be lying. It fails, with a *receipt.RivalError, if the
-// ledger has gone on by a rival of a cut that the Trust has accepted. No receipt can then be relied on.
-func (c *Client) LookForCut(ctx context.Context, ledger string) (answered bool, _ error) {
->>>>>>> theirs
 	scout := c.Trust().Clone()
 	for set := scout.Validators(ledger); set != nil; set = scout.Validators(ledger) {
 		var conns []*dial.Conn
@@ -68,31 +59,14 @@ func (c *Client) LookForCut(ctx context.Context, ledger string) (answered bool, 
 		heard := dial.DiscoverOn(ctx, scout, ledger, conns)
 		search.Wait()
 		if cut := scout.Unaccepted(ledger); cut != nil {
-<<<<<<< main
 			c.Trust().Offer(ledger, cut.File)
 			return true
-||||||| base
-			_ = c.Trust().Follow(ledger, cut.File.Handovers) // It stops at the cut, and keeps that aside.
-			return true
-=======
-			_ = c.Trust().Follow(ledger, cut.File.Handovers) // It stops at the cut, and keeps that aside.
-			return true, nil
-		}
-		if len(heard.Rivals) >= set.Witnesses() {
-			return true, heard.Rivals[0]
->>>>>>> theirs
 		}
 		if scout.Validators(ledger) == set {
-<<<<<<< main
 			return heard >= set.Quorum()
-||||||| base
-			return heard >= set.Witnesses()
-=======
-			return heard.Agreed >= set.Witnesses(), nil
->>>>>>> theirs
 		}
 	}
-	return false, nil
+	return false
 }
 
 // watchCuts ends whatever a cut has overtaken. It comes before anything is signed or delivered.

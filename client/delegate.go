@@ -37,7 +37,7 @@ func (c *Client) AddDelegate(ctx context.Context, member Signer, ledger string, 
 	grant := &wire.Delegate{
 		Name: d.Name, PublicKey: d.PublicKey, ExpiresMs: d.Expires.UnixMilli(), Paired: d.Paired,
 		Methods: slices.Compact(slices.Sorted(slices.Values(d.Methods))), Reads: slices.Compact(slices.Sorted(slices.Values(d.Reads))),
-		Branch: c.Trust().Validators(ledger).GetBranch(),
+		Branch: wire.BranchOf(c.Trust().CutDigest(ledger)),
 	}
 	answer, err := c.askOfDelegates(ctx, member, ledger, &wire.DelegateQuery{Action: &wire.DelegateQuery_Add{Add: grant}})
 	return answer, asChange(err)
@@ -86,7 +86,7 @@ func delegatesIn(answer receipt.Statement) (delegates []Delegate) {
 	for _, d := range answer.GetAnswer().Delegates.GetDelegates() {
 		delegates = append(delegates, Delegate{
 			Name: d.Name, PublicKey: d.PublicKey, Methods: d.Methods, Reads: d.Reads, Expires: time.UnixMilli(d.ExpiresMs).UTC(),
-			Paired: d.Paired, Suspended: d.Branch != answer.Header().Branch,
+			Paired: d.Paired, Suspended: d.Branch != wire.BranchOf(answer.Header().AfterCut()),
 		})
 	}
 	slices.SortFunc(delegates, func(a, b Delegate) int { return strings.Compare(a.Name, b.Name) })

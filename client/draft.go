@@ -39,7 +39,6 @@ type Draft struct {
 // The draft names the root's latest cut that the Trust has accepted, and does not start after any later one.
 //
 // The draft binds the version of the root's contract: the one that the call names, or else the contract's first.
-<<<<<<< main
 // If that has been replaced when the draft is submitted, it is rejected. [Client.ContractVersion] asks which is active.
 func (c *Client) Prepare(call Call) (*Draft, error) {
 	return prepare(c.Trust().Consortium(), c.cutOf(call), call)
@@ -49,13 +48,6 @@ func (c *Client) Prepare(call Call) (*Draft, error) {
 func Prepare(consortium []byte, call Call) (*Draft, error) { return prepare(consortium, nil, call) }
 
 func prepare(consortium, cut []byte, call Call) (*Draft, error) {
-||||||| base
-// If that has been replaced when the draft is submitted, it is rejected. [Client.ContractVersion] asks which is active.
-func Prepare(consortium []byte, call Call) (*Draft, error) {
-=======
-// If that has been replaced when the draft is submitted, it is refused. [Client.ContractVersion] asks which is active.
-func Prepare(consortium []byte, call Call) (*Draft, error) {
->>>>>>> theirs
 	if call.Expires.IsZero() {
 		call.Expires = time.Now().Add(DraftLifetime)
 	}
@@ -130,39 +122,38 @@ func (d *Draft) Missing() []string {
 	return names
 }
 
-<<<<<<< main
 // Sign adds one party's signature, and needs no connection. Once all have signed, whoever has the draft can submit its first
 // attempt. It refuses a draft that does not name the latest cut which the Trust has accepted, or whose id the Trust bars.
-func (c *Client) Sign(signer Signer, draft *Draft) error {
+// It replaces what the party has signed with another key, unless the inbox has said that that wants a second.
+func (c *Client) Sign(signer Signer, draft *Draft) error { return c.signOffline(signer, draft, false) }
+
+// Countersign is Sign for a signature beside the one that another key of the same party has made, as a paired [Delegate] needs.
+// Either of the two keys can then submit the draft, and retry it.
+func (c *Client) Countersign(signer Signer, draft *Draft) error {
+	return c.signOffline(signer, draft, true)
+}
+
+func (c *Client) signOffline(signer Signer, draft *Draft, second bool) error {
 	if err := cmp.Or(c.checkMaySign(draft), c.checkLatestCut(draft)); err != nil {
 		return err
 	}
-	return draft.sign(signer)
+	return draft.sign(signer, second)
 }
 
 // Sign is [Client.Sign] for one who has no Trust, and so has accepted no cut. It refuses a draft that names one.
-func (d *Draft) Sign(signer Signer) error {
+func (d *Draft) Sign(signer Signer) error { return d.signUncut(signer, false) }
+
+// Countersign is [Client.Countersign] for one who has no Trust. It too refuses a draft that names a cut.
+func (d *Draft) Countersign(signer Signer) error { return d.signUncut(signer, true) }
+
+func (d *Draft) signUncut(signer Signer, second bool) error {
 	if len(d.call.Cut) > 0 {
 		return fmt.Errorf("the draft names cut %.8x of %s, so it is signed with Client.Sign, which checks that", d.call.Cut, d.ledger())
 	}
-	return d.sign(signer)
+	return d.sign(signer, second)
 }
 
-func (d *Draft) sign(signer Signer) error {
-||||||| base
-// Sign adds one party's signature. Once all have signed, whoever has the draft can submit its first attempt.
-func (d *Draft) Sign(signer Signer) error {
-=======
-// Sign adds one party's signature. Once all have signed, whoever has the draft can submit its first attempt.
-// It replaces what the party has signed with another key, unless the inbox has said that that wants a second.
-func (d *Draft) Sign(signer Signer) error { return d.sign(signer, false) }
-
-// Countersign adds a signature beside the one that another key of the same party has made, as a paired [Delegate] needs.
-// Either of the two keys can then submit the draft, and retry it.
-func (d *Draft) Countersign(signer Signer) error { return d.sign(signer, true) }
-
 func (d *Draft) sign(signer Signer, second bool) error {
->>>>>>> theirs
 	if err := request.CheckCurrent(d.call); err != nil {
 		return err
 	}

@@ -52,10 +52,6 @@ const (
 	CodePruned = "pruned"
 	// CodeNoRecord means that the ledger remembers no such call that the asker may see.
 	CodeNoRecord = "no_record"
-	// CodeUnreconciled means that a cut may have lost the id's commit. It does not run until its submitter has reconciled.
-	CodeUnreconciled = request.Unreconciled
-	// CodeMaybeSplit means that the call committed, and that the error's Ledger may have lost its part in a cut since.
-	CodeMaybeSplit = request.MaybeSplit
 )
 
 // Error says why a call did not commit, or why a question was not answered.
@@ -152,14 +148,8 @@ func faultError(fault *wire.Fault) *Error {
 	}
 	return &Error{
 		Kind:       kind,
-<<<<<<< main
-		Code:       codeOf(fault),
-||||||| base
-		Code:       fault.GetCode(),
-=======
 		Port:       port,
-		Code:       fault.GetCode(),
->>>>>>> theirs
+		Code:       codeOf(fault),
 		Ledger:     fault.GetLedger(),
 		Method:     fault.GetMethod(),
 		Reason:     fault.GetReason(),

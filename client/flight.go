@@ -10,13 +10,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/google/btree"
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/client/internal/courier"
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/protocol/limits"
-	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
@@ -210,13 +210,7 @@ func (f *flight) retry(now time.Time, refusal *Error) {
 	pause := min(backoffFirst<<min(f.attempt-1, 8), backoffCap)
 	f.retryAt = now.Add(max(refusal.RetryAfter, pause/2) + rand.N(pause/2))
 	switch {
-<<<<<<< main
 	case f.keys[0] == nil, request.ForOtherCut(f.outcome.Outcome), !inherited && !f.patientAt(f.retryAt):
-||||||| base
-	case f.keys[0] == nil, !inherited && !f.patientAt(f.retryAt):
-=======
-	case f.keys[0] == nil, !inherited && (!f.patientAt(f.retryAt) || reason.Cause(f.outcome.Fault.GetCause()).Outdated()):
->>>>>>> theirs
 		f.giveUp(now, nil)
 	case inherited:
 		f.enter(resting)
@@ -269,7 +263,7 @@ func (f *flight) send(now time.Time, signed []byte) {
 }
 
 // backlog returns the queue in which the flight waits at its present stage, or nil.
-func (f *flight) backlog() *backlog {
+func (f *flight) backlog() *btree.BTreeG[*flight] {
 	switch f.stage {
 	case resting:
 		return f.calls.resting
@@ -297,23 +291,12 @@ func (f *flight) enter(next stage) {
 	if left := f.backlog(); left != nil {
 		left.Delete(f)
 	}
-	if f.stage == held {
-		f.lane.held.Delete(f)
-	}
 	if next != stalled {
 		delete(f.calls.slow, f)
 	}
 	f.stage = next
-<<<<<<< main
 	if joined := f.backlog(); joined != nil {
 		joined.ReplaceOrInsert(f)
-||||||| base
-	if f.stage = next; next == resting {
-		f.calls.resting.ReplaceOrInsert(f)
-=======
-	if next == resting {
-		f.calls.resting.ReplaceOrInsert(f)
->>>>>>> theirs
 	}
 }
 

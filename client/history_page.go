@@ -36,6 +36,7 @@ func (h *history) request(wait time.Duration) *wire.HistoryRequest {
 		Mark:        h.place.markBytes(),
 		SharedPaths: true,
 		AsParty:     true,
+		Firings:     true,
 	}
 	if !h.ObserverAlone {
 		asked.CertifiedHeight = h.head.Height

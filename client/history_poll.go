@@ -38,7 +38,8 @@ func (h *history) askAll(ctx context.Context, validators []*Validator, epoch uin
 		h.panel.choose(senders, epoch)
 		entries := union(agreed, h.From, next)
 		h.pass(entries, next, mark)
-		if h.more = agreed[witnesses-1].more; time.Since(began) >= pollTime {
+		h.more = agreed[witnesses-1].more
+		if time.Since(began) >= pollTime {
 			h.pollSize.shrink()
 		} else if h.more {
 			h.pollSize.fit(time.Since(began), pageWait)
@@ -115,7 +116,8 @@ func (h *history) poll(ctx context.Context, validators []*Validator) (t tally) {
 		case <-late.C:
 			// f + 1 honest pages end a poll, so one who sends slowly gains nothing by this. Large pages are better asked for again.
 			arrived := received(validators) - before
-			if before += arrived; arrived < firstPageBytes || h.pollSize > firstPageBytes || time.Since(began) >= slowPollTime {
+			before += arrived
+			if arrived < firstPageBytes || h.pollSize > firstPageBytes || time.Since(began) >= slowPollTime {
 				cancel(context.DeadlineExceeded)
 			}
 		case <-grace:

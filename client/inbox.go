@@ -30,14 +30,9 @@ type SharedDraft struct {
 	Sent   time.Time
 	// Outcome is what has become of it. Its status is unknown until it has been submitted or withdrawn.
 	Outcome *Outcome
-<<<<<<< main
 	// Outdated means that it binds a version of its contract which has been replaced. Prepare it again, under the same id if you
 	// like. Submitting this one would use that up. It also means that another call has taken its id, and the outcome's Fault
 	// then has CodeIDReused. Or it was prepared before the ledger's latest cut.
-||||||| base
-=======
-	// Outdated says that it binds another version of its contract than the active one. Prepare it again, under the same id.
->>>>>>> theirs
 	Outdated bool
 
 	rehearsal *Draft
@@ -53,7 +48,7 @@ func (c *Client) Send(ctx context.Context, signer Signer, draft *Draft) (*Shared
 	signed := draft.clone()
 	err := c.checkMaySign(draft)
 	if err == nil {
-		err = signed.sign(signer)
+		err = signed.sign(signer, false)
 	}
 	if err != nil {
 		return nil, newError(ErrInvalid, contract.Invalid, "", err)
@@ -87,7 +82,7 @@ func (c *Client) share(ctx context.Context, signer Signer, draft *Draft) (*Share
 	rehearsal := draft.asDryRun(unsigned(draft.call))
 	err := c.checkKnownCut(draft)
 	if err == nil {
-		err = rehearsal.sign(signer)
+		err = rehearsal.sign(signer, false)
 	}
 	if err != nil {
 		return nil, newError(ErrInvalid, contract.Invalid, "", err)
@@ -180,14 +175,8 @@ func (c *Client) sharedDrafts(statement receipt.Statement) (drafts []*SharedDraf
 		draft := &Draft{call: call, encoded: shared.Call, signatures: shared.Signatures}
 		drafts = append(drafts, &SharedDraft{
 			Draft: draft, rehearsal: draft.asDryRun(shared.Rehearsal), Sender: shared.Sender, Sent: time.UnixMilli(shared.SentMs).UTC(),
-<<<<<<< main
 			Outcome:  &Outcome{Outcome: answer.Outcomes[i], Statement: statement},
 			Outdated: answer.Outcomes[i].Status == wire.Status_STATUS_UNKNOWN && answer.Outcomes[i].Fault != nil,
-||||||| base
-			Outcome: &Outcome{Outcome: answer.Outcomes[i], Statement: statement},
-=======
-			Outcome: &Outcome{Outcome: answer.Outcomes[i], Statement: statement}, Outdated: shared.Outdated,
->>>>>>> theirs
 		})
 	}
 	return drafts, nil

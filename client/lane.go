@@ -171,7 +171,8 @@ func (l *lane[Sent, _]) unpark(request Sent) {
 	}
 }
 
-func (l *lane[_, Unsent]) hold(now time.Time, request Unsent) {
+// foresee finds out whether a request that is about to be held overruns the lane.
+func (l *lane[_, Unsent]) foresee(now time.Time, request Unsent) {
 	if l.held.Len() == 0 {
 		l.overrunUntil, l.growth = time.Time{}, growth{}
 	}
@@ -179,6 +180,10 @@ func (l *lane[_, Unsent]) hold(now time.Time, request Unsent) {
 	if l.held.Len() > 0 && (grows || now.Add(l.delay()).After(due)) && due.After(l.overrunUntil) {
 		l.overrunUntil = due
 	}
+}
+
+func (l *lane[_, Unsent]) hold(now time.Time, request Unsent) {
+	l.foresee(now, request)
 	l.held.ReplaceOrInsert(request)
 }
 

@@ -52,17 +52,11 @@ func (c *Client) askObservers(ctx context.Context, ledger string) (_ []*Validato
 		}
 		return c.ObserversIn(set, heard), len(heard) >= set.Quorum(), nil
 	}
-<<<<<<< main
 }
 
 // healths returns what those of a set's validators say who have caught up. It waits for no more than a quorum.
 func healths(ctx context.Context, validators []*Validator) (heard []*wire.HealthResponse) {
 	ctx, cancel := Within(ctx, observersWait, validators...)
-||||||| base
-	ctx, cancel := context.WithTimeout(ctx, observersWait)
-=======
-	ctx, cancel := c.Within(ctx, ledger, observersWait)
->>>>>>> theirs
 	defer cancel()
 	replies := make(chan *wire.HealthResponse, len(validators))
 	for _, v := range validators {
@@ -178,13 +172,7 @@ func (c *Client) restObserver(ledger string) {
 }
 
 func (v *Validator) isReady(ctx context.Context) bool {
-<<<<<<< main
 	ctx, cancel := Within(ctx, observersWait, v)
-||||||| base
-	ctx, cancel := context.WithTimeout(ctx, observersWait)
-=======
-	ctx, cancel := v.Within(ctx, observersWait)
->>>>>>> theirs
 	defer cancel()
 	health, _ := v.Health(ctx) // It is nil for one that is silent.
 	return health.GetReady()

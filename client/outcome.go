@@ -68,10 +68,6 @@ func (o *Outcome) Unheard() []string {
 func (o *Outcome) failure() *Error {
 	var failure *Error
 	ledger := o.Statement.Header().Ledger
-	untold := o.Status == wire.Status_STATUS_TOO_OLD || o.Status == wire.Status_STATUS_UNKNOWN && o.Standing == nil
-	if o.Fault != nil && (o.Status == wire.Status_STATUS_COMMITTED || untold) {
-		return unknown(o.Fault.Code, o.Fault.Ledger, errors.New(reason.Text(o.Fault)))
-	}
 	switch o.Status {
 	case wire.Status_STATUS_COMMITTED, wire.Status_STATUS_REHEARSED:
 		if len(o.DroppedBy) == 0 {

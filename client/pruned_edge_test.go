@@ -12,24 +12,6 @@ import (
 )
 
 func TestACursorAtTheEndOfTheLastPrunedBlockMissesNothing(t *testing.T) {
-<<<<<<< main
-	b := newBank(t, 64<<10)
-	c, ctx := b.client(), patient(t)
-	ends := map[uint64]client.Cursor{}
-	oldest := func() uint64 {
-		first, next := b.archive.Span()
-		for height := max(first, uint64(len(ends))+1); height < next; height++ {
-			ends[height], _, _ = c.Bookmark(ctx, bob, "cash", client.AfterHeight(height))
-		}
-		return first
-	}
-	for oldest() < 3 {
-		b.credit("bob", slices.Repeat([]int64{1}, 50)...)
-	}
-	// Each returns the height of the first thing that it is given.
-	for name, read := range map[string]func(client.Cursor) (uint64, error){
-||||||| base
-=======
 	t.Parallel()
 	b := newBank(t, 64<<10)
 	c, ctx := b.client(), patient(t)
@@ -50,7 +32,6 @@ func TestACursorAtTheEndOfTheLastPrunedBlockMissesNothing(t *testing.T) {
 			block, err := first(c.Changes(ctx, bob, "cash", client.ChangeRange{From: from}), new(client.ChangedBlock))
 			return block.At.Height, err
 		},
->>>>>>> theirs
 		"events": func(from client.Cursor) (uint64, error) {
 			entry, err := first(c.History(ctx, bob, "cash", client.Range{From: from}), client.Entry{})
 			if err != nil {

@@ -63,11 +63,11 @@ func (c *Client) Timers(ctx context.Context, signer Signer, listing Listing) ite
 	}
 }
 
-// explainNoTimers is for a ledger of format 4, which takes the timers' prefix for a contract's name.
+// explainNoTimers is for a ledger in format 6, which takes the timers' prefix for a contract's name.
 func explainNoTimers(ledger string, err error) error {
 	failure, ok := errors.AsType[*Error](err)
 	if !ok || failure.Code != contract.NotFound || !strings.Contains(failure.Reason, strings.TrimSuffix(request.TimerPrefix, "/")) {
 		return err
 	}
-	return rejected(contract.Invalid, ledger, errors.New("a ledger has timers only from format 5 on: see `propose format`"))
+	return rejected(contract.Invalid, ledger, errors.New("a ledger has timers only from format 7 on: see `propose format`"))
 }

@@ -60,7 +60,6 @@ func (c *Client) LatestValidators(ledger string) ([]*Validator, error) {
 	return c.Validators(ledger)
 }
 
-<<<<<<< main
 // Within is context.WithTimeout for a question to some validators. Its time begins when their names have been looked up, so that
 // a slow name server is not taken for their silence.
 func Within(ctx context.Context, patience time.Duration, validators ...*Validator) (context.Context, context.CancelFunc) {
@@ -74,23 +73,6 @@ func lookUp(ctx context.Context, validators []*Validator) {
 		addresses[n] = v.ApiAddress
 	}
 	dial.LookUp(ctx, addresses)
-||||||| base
-=======
-// Within is context.WithTimeout for a question to a ledger's validators. Its time begins when their names have been looked up, so
-// that a slow name server is not taken for their silence.
-func (c *Client) Within(ctx context.Context, ledger string, patience time.Duration) (context.Context, context.CancelFunc) {
-	validators, _ := c.LatestValidators(ledger) // The question itself fails if there are none.
-	addresses := make([]string, len(validators))
-	for seat, v := range validators {
-		addresses[seat] = v.ApiAddress
-	}
-	return dial.Within(ctx, patience, addresses...)
-}
-
-// Within is Client.Within for one validator or observer.
-func (v *Validator) Within(ctx context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
-	return dial.Within(ctx, patience, v.ApiAddress)
->>>>>>> theirs
 }
 
 func (c *Client) connect(ledger string, set *wire.ValidatorSet) []*Validator {

@@ -75,19 +75,6 @@ func (e *UnacceptedError) Error() string {
 		time.UnixMilli(e.Cut.TimeMs).UTC().Format(time.RFC3339), loss)
 }
 
-// RivalError is the cause when a well signed cut does not know of the one that has been accepted, nor that one of it. If the
-// ledger has gone on by the rival, it has lost all that followed the accepted one.
-type RivalError struct {
-	Ledger string
-	// Rival and Accepted are the names of the two.
-	Rival, Accepted string
-}
-
-func (e *RivalError) Error() string {
-	return fmt.Sprintf("cut %s of %s is a rival of cut %s, which has been accepted. %s",
-		e.Rival, e.Ledger, e.Accepted, cut.Supersede)
-}
-
 // Unaccepted returns the latest cut of a ledger that the Trust has been shown and has not accepted, or nil.
 func (t *Trust) Unaccepted(ledger string) *UnacceptedError {
 	t.mu.RLock()
@@ -178,14 +165,8 @@ func (t *Trust) branch(line lineage, handovers []*wire.Certificate) (lineage, er
 			continue
 		}
 		from := line.upTo(header.Epoch)
-<<<<<<< main
 		if from.rivalOf(anchor.Header{Header: header}) >= 0 {
 			return line, errors.New("the handovers leave out the rival cut that they follow")
-||||||| base
-=======
-		if header.Branch != from.newest().Branch {
-			return line, otherBranch(header)
->>>>>>> theirs
 		}
 		next, err := certify.FollowCuts(t.verifier, t.consortium, from.newest(), []*wire.Certificate{handover})
 		if err != nil {
@@ -215,25 +196,10 @@ func (t *Trust) adopt(line lineage) error {
 			}
 		}
 		t.ledgers[name] = line
-<<<<<<< main
 	case line.cuts() == known.cuts() && line.cutName() != known.cutName():
 		return &RivalError{line, known}
-||||||| base
-	case theirs >= 0 && line.cuts() == known.cuts() && !bytes.Equal(line.ends[theirs].Encoded, known.ends[ours].Encoded):
-		return fmt.Errorf("cut %s of %s is a rival of cut %s, which has been accepted",
-			cut.Name(line.ends[theirs].Encoded), name, cut.Name(known.ends[ours].Encoded))
-=======
-	case theirs >= 0 && !known.knowsOf(line.ends[theirs].Header, line.handovers[theirs]):
-		return &RivalError{name, cut.Name(line.ends[theirs].Encoded), cut.Name(known.ends[ours].Encoded)}
->>>>>>> theirs
 	}
 	return nil
-}
-
-// knowsOf reports whether a cut is one of the lineage's own, or has been superseded by one.
-func (l lineage) knowsOf(header *wire.Header, handover *wire.Certificate) bool {
-	n, digest := l.lastCut(), certify.CutDigest(handover.Header)
-	return l.has(header, handover) || n >= 0 && certify.Succeeds(l.ends[n].Cut, digest[:])
 }
 
 // offer keeps aside the cut that some handovers lead to. It returns why they cannot be followed.
@@ -321,9 +287,6 @@ func (l lineage) lost(header anchor.Header) error {
 	if n < 0 || header.Epoch < l.sets[0].Epoch {
 		return nil
 	}
-	if !slices.ContainsFunc(l.sets, func(set *wire.ValidatorSet) bool { return set.Branch == header.Branch }) {
-		return &BeyondCutError{Cut: l.ends[n], Header: header, Rival: true}
-	}
 	epoch := int(min(header.Epoch-l.sets[0].Epoch, uint64(n)))
 	if end := anchor.End(l.ends, epoch); header.Cut == nil && anchor.Beyond(end, header) {
 		return &BeyondCutError{Cut: end, Header: header}
@@ -341,12 +304,5 @@ func (l lineage) checkCuts(header anchor.Header) error {
 		return fmt.Errorf("block %d of %s follows its cut number %d, which has not been accepted",
 			header.Height, header.Ledger, header.Cuts)
 	}
-	if header.Epoch >= l.sets[0].Epoch && header.Branch != l.upTo(header.Epoch).newest().Branch {
-		return otherBranch(header.Header)
-	}
 	return nil
-}
-
-func otherBranch(header *wire.Header) error {
-	return fmt.Errorf("block %d of %s follows a cut that has not been accepted", header.Height, header.Ledger)
 }

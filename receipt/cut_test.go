@@ -22,23 +22,6 @@ func (w *world) cut(kept, epoch uint64, terms *wire.Cut) (*certifytest.Chain, *w
 	return chain, file
 }
 
-// rivals makes two cuts from the same block of cash, and a third that follows the second and supersedes the first.
-func (w *world) rivals() (chains [3]*certifytest.Chain, files [3]*wire.Succession) {
-	cut := func(n int, from *certifytest.Chain, kept, epoch uint64, terms *wire.Cut) {
-		next := from.Committees[epoch].Rotate()
-		next.Set.Branch = uint64(n + 1)
-		chains[n], files[n] = from.Cut(kept, terms, next)
-		for range 5 {
-			chains[n].Append(&wire.Header{TimeMs: 1.9e12, LeafRoot: w.root[:]})
-		}
-	}
-	cut(0, w.chains["cash"], 5, 0, &wire.Cut{})
-	cut(1, w.chains["cash"], 5, 0, &wire.Cut{})
-	first := certify.CutDigest(files[0].Handovers[0].Header)
-	cut(2, chains[1], 11, 1, &wire.Cut{Earlier: [][]byte{first[:]}})
-	return chains, files
-}
-
 // receiptOf has the handovers up to a number of epochs.
 func (w *world) receiptOf(chain *certifytest.Chain, height uint64, epochs int) *wire.Receipt {
 	return &wire.Receipt{
@@ -181,7 +164,6 @@ func TestCutsThatAreRefused(t *testing.T) {
 	}
 }
 
-<<<<<<< main
 func TestABlockAfterARivalCutIsNotBelieved(t *testing.T) {
 	w := newWorld()
 	w.chains["cash"].NamesCuts = true
@@ -198,26 +180,4 @@ func TestABlockAfterARivalCutIsNotBelieved(t *testing.T) {
 	if unaccepted := trust.Unaccepted("cash"); unaccepted == nil || trust.Accept(unaccepted.File) == nil {
 		t.Errorf("the rival is %v, or has been accepted", unaccepted)
 	}
-||||||| base
-=======
-func TestARivalCutIsRefusedUntilTheFirstIsSuperseded(t *testing.T) {
-	w := newWorld()
-	chains, files := w.rivals()
-	trust := w.trusting(nil)
-	must(0, trust.Accept(files[0]))
-	for _, err := range []error{trust.Accept(files[1]), trust.Follow("cash", files[1].Handovers)} {
-		if _, ok := errors.AsType[*receipt.RivalError](err); !ok {
-			t.Errorf("the rival: %v", err)
-		}
-	}
-	if _, err := trust.Verify(w.receiptOf(chains[1], 8, 0)); err == nil {
-		t.Error("a block after the rival passes for one after the first cut")
-	}
-	if _ = trust.Follow("cash", files[2].Handovers[1:]); trust.Unaccepted("cash") != nil {
-		t.Error("the third cut is offered as if it followed the first")
-	}
-	must(0, errors.Join(trust.Accept(files[2]), trust.Accept(files[0])))
-	wantError[*receipt.BeyondCutError](t, "a block after the first cut", trust, w.receiptOf(chains[0], 8, 1))
-	wantGood(t, "a block after the third", trust, w.receiptOf(chains[2], 14, 2))
->>>>>>> theirs
 }

@@ -53,10 +53,10 @@ func TestCutVectors(t *testing.T) {
 	w := newWorld()
 	old := w.chains["cash"]
 	var vectors []cutVector
-	add := func(name string, known *receipt.Trust, file *wire.Succession, receipts ...*wire.Receipt) {
-		vector := cutVector{name, must(known.Checkpoint()), must(protojson.Marshal(file)), nil}
+	add := func(name string, known int, file *wire.Succession, receipts ...*wire.Receipt) {
+		vector := cutVector{name, must(w.trusting(old.Handovers[:known]).Checkpoint()), must(protojson.Marshal(file)), nil}
 		for _, r := range receipts {
-			before, after := known.Clone(), known.Clone()
+			before, after := w.trusting(old.Handovers[:known]), w.trusting(old.Handovers[:known])
 			_ = before.Follow("cash", file.Handovers) // It stops at the cut.
 			must(0, after.Accept(file))
 			vector.Receipts = append(vector.Receipts, judgedReceipt{must(receipt.Marshal(r)), verdictOf(before, r), verdictOf(after, r)})
@@ -69,26 +69,19 @@ func TestCutVectors(t *testing.T) {
 	covered, bare := w.receiptOf(chain, 5, 1), w.receiptOf(chain, 4, 0)
 	covered.Certificate = &wire.Certificate{Header: covered.Certificate.Header}
 	bare.Certificate = &wire.Certificate{Header: bare.Certificate.Header}
-	add("a whole cut lists a block", w.trusting(nil), file, covered, bare, w.receiptOf(old, 6, 0))
+	add("a whole cut lists a block", 0, file, covered, bare, w.receiptOf(old, 6, 0))
 
 	chain, file = w.cut(5, 1, &wire.Cut{})
 	kept := w.receiptOf(chain, 2, 2)
 	kept.Anchor = chain.Anchor(2)
-	add("a handover was lost", w.trusting(nil), file,
-		kept, w.receiptOf(old, 7, 0), w.receiptOf(old, 12, 0), w.receiptOf(chain, 8, 0))
+	add("a handover was lost", 0, file, kept, w.receiptOf(old, 7, 0), w.receiptOf(old, 12, 0), w.receiptOf(chain, 8, 0))
 
 	chain, file = w.cut(15, 1, &wire.Cut{})
 	later, lost := w.receiptOf(chain, 18, 0), w.receiptOf(old, 22, 0)
 	for _, r := range []*wire.Receipt{later, lost} {
 		r.Certificate = chain.Committees[2].Certify(r.Certificate.Header, 0, 1, 2, 4, 5)
 	}
-	add("only the member saw a handover", w.trusting(old.Handovers[:2]), file, later, lost)
-
-	chains, files := w.rivals()
-	ofFirst := w.trusting(nil)
-	must(0, ofFirst.Accept(files[0]))
-	add("a cut is superseded", ofFirst, files[2],
-		w.receiptOf(chains[0], 8, 1), w.receiptOf(chains[1], 8, 0), w.receiptOf(chains[2], 14, 2))
+	add("only the member saw a handover", 2, file, later, lost)
 
 	chain, file = w.cut(5, 0, &wire.Cut{})
 	outdated, shallow := w.receiptOf(old, 2, 1), w.receiptOf(old, 5, 1)

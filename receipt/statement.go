@@ -11,7 +11,6 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/reason"
-	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/untrusted"
 	"harbourline.example/calltree/wire"
 )
@@ -153,7 +152,6 @@ func (t *Trust) openStatements(ledger string, excerpt *wire.Excerpt) ([]Statemen
 		if err := leafOptions.UnmarshalExact(proof.Leaf, statements[i].Leaf); err != nil {
 			return nil, fmt.Errorf("the statement is malformed: %w", err)
 		}
-		request.ReadUnjudged(statements[i].GetOutcome())
 		reason.Explain(statements[i].Leaf)
 	}
 	return statements, nil

@@ -213,7 +213,7 @@ func (t *Trust) Follow(ledger string, handovers []*wire.Certificate) error {
 		switch {
 		case err != nil:
 			return err
-		case header.Cut != nil && !known.knowsOf(header, handover):
+		case header.Cut != nil && !known.has(header, handover) && header.Cut.Number >= known.cuts():
 			return t.offer(known, handovers)
 		case header.Epoch < known.newest().Epoch:
 			continue

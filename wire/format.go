@@ -2,6 +2,7 @@ package wire
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 
 	"harbourline.example/calltree/internal/protocol/rule"
 )
@@ -25,4 +26,12 @@ func (h *Header) AfterCut() []byte {
 		return nil
 	}
 	return digest[len(digest)-1-sha256.Size : len(digest)-1]
+}
+
+// BranchOf returns the Branch of a Delegate that is added while the cut with a digest is its ledger's latest. It is 0 before any.
+func BranchOf(cutDigest []byte) uint64 {
+	if len(cutDigest) < 8 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(cutDigest)
 }

@@ -33,18 +33,9 @@ const (
 
 // Owner is told what becomes of an errand, short of its certified answer.
 type Owner interface {
-<<<<<<< main
-	// Bounced says that a validator was busy. The errand will be sent again at a time, and newer ones should not go before it.
-	Bounced(now, again time.Time)
-||||||| base
-	// Bounced says that a validator was busy. The errand will be sent again at a time, and newer ones should not go before it.
-	Bounced(now, again time.Time)
-	// Denied says that so many validators have declined the errand that an honest one has. It has ended. If taken is
-=======
 	// Bounced says that a validator was busy. The errand will be sent again at a time, unless the owner parks it, and so
 	// undertakes to resume it after that.
 	Bounced(now, again time.Time) (parked bool)
->>>>>>> theirs
 	// Denied says that so many validators have given this code that an honest one has. The errand has ended. If taken is
 	// set, another validator had it before, so it may have run.
 	Denied(decline *wire.Decline, taken bool)
@@ -123,12 +114,8 @@ type Courier struct {
 	slowUntil time.Time
 	// busyAt is when more of a slow update last arrived, on any session.
 	busyAt time.Time
-<<<<<<< main
 	seen   seen
-||||||| base
-=======
 	quiet  time.Duration
->>>>>>> theirs
 }
 
 // New returns a courier that connects when it first has an errand, and hangs up when the context ends.
@@ -169,13 +156,7 @@ func (c *Courier) Progress(now time.Time, e *Errand, ran time.Duration) {
 	for ; blamed != 0 && bits.OnesCount32(blamed) <= c.seats.set.Faulty(); blamed &= blamed - 1 {
 		c.seats.shun(now, bits.TrailingZeros32(blamed))
 	}
-<<<<<<< main
-	e.denied, c.progressAt = denials{}, now
-||||||| base
-	e.denied, c.progressAt = 0, now
-=======
 	e.denied, c.progressAt, c.quiet = denials{}, now, 0
->>>>>>> theirs
 	c.beginWait(now, e)
 }
 
@@ -227,14 +208,8 @@ func (c *Courier) overdue(rescues int) time.Duration {
 
 // resend avoids the seats that have failed an errand, until that would leave too few.
 func (c *Courier) resend(now time.Time, e *Errand, avoid uint32) {
-<<<<<<< main
-	if avoid |= e.denied.seats(); bits.OnesCount32(avoid|e.slow) <= 2*c.seats.set.Faulty() {
-||||||| base
-	if avoid |= e.denied; bits.OnesCount32(avoid|e.slow) <= 2*c.seats.set.Faulty() {
-=======
 	avoid |= e.denied.seats()
 	if bits.OnesCount32(avoid|e.slow) <= 2*c.seats.set.Faulty() {
->>>>>>> theirs
 		avoid |= e.slow
 	}
 	c.dispatch(now, e, c.seats.other(now, avoid, e.seat))
@@ -349,14 +324,8 @@ func (c *Courier) decline(now time.Time, s *session, decline *wire.Decline) {
 		e.parked = e.owner.Bounced(now, e.sendAt)
 		return
 	}
-<<<<<<< main
-	if e.denied.add(s.seat, decline) <= c.seats.set.Faulty() {
-||||||| base
-	if e.denied |= 1 << s.seat; bits.OnesCount32(e.denied) <= c.seats.set.Faulty() {
-=======
 	agreeing := e.denied.add(s.seat, decline)
 	if agreeing <= c.seats.set.Faulty() {
->>>>>>> theirs
 		c.resend(now, e, 0)
 		return
 	}

@@ -8,20 +8,6 @@ import (
 )
 
 // denials has bitmaps of the seats that have declined an errand. Each code counts by itself, or the last liar would choose it.
-<<<<<<< main
-type denials struct{ invalid, unauthorized, other uint32 }
-
-func (d *denials) seats() uint32 { return d.invalid | d.unauthorized | d.other }
-
-// add returns how many seats have now given a code.
-func (d *denials) add(seat int, decline *wire.Decline) int {
-	agreeing := &d.other
-	switch decline.Code {
-	case request.Invalid:
-		agreeing = &d.invalid
-	case request.Unauthorized:
-||||||| base
-=======
 type denials struct{ invalid, unauthorized, outOfScope, other uint32 }
 
 func (d *denials) seats() uint32 { return d.invalid | d.unauthorized | d.outOfScope | d.other }
@@ -35,7 +21,6 @@ func (d *denials) add(seat int, decline *wire.Decline) int {
 	case decline.Code == request.Unauthorized && decline.OutOfScope:
 		agreeing = &d.outOfScope
 	case decline.Code == request.Unauthorized:
->>>>>>> theirs
 		agreeing = &d.unauthorized
 	}
 	*agreeing |= 1 << seat

@@ -62,15 +62,10 @@ func (s *session) clogged() bool {
 func (c *Courier) open(seat int) *session {
 	ctx, hangUp := context.WithCancel(c.ctx)
 	s := &session{seat: seat, validator: c.seats.set.Validators[seat], hangUp: hangUp, wake: make(chan struct{}, 1)}
-<<<<<<< main
 	first := &wire.SubmitRequest{
-		Epoch: c.seats.set.Epoch, Cuts: c.Trust.LatestCut(c.Ledger), Cut: c.Trust.CutDigest(c.Ledger), SharedPaths: true,
+		Epoch: c.seats.set.Epoch, Cuts: c.Trust.LatestCut(c.Ledger), Cut: c.Trust.CutDigest(c.Ledger),
+		SharedPaths: true, Acknowledgements: true,
 	}
-||||||| base
-	first := &wire.SubmitRequest{Epoch: c.seats.set.Epoch, Cuts: c.Trust.LatestCut(c.Ledger), SharedPaths: true}
-=======
-	first := &wire.SubmitRequest{Epoch: c.seats.set.Epoch, Branch: c.seats.set.Branch, SharedPaths: true, Acknowledgements: true}
->>>>>>> theirs
 	conn := dial.Validator(s.validator)
 	s.conn, s.received = conn, conn.Received
 	go func() {

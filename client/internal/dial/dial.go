@@ -124,7 +124,7 @@ func (s *socket) Close() error {
 
 // Discover asks a ledger's known validators, and the seeds, for handovers that the trust lacks, and follows them. It
 // returns when a newer set or a cut is known, or nobody has one, and says how many have answered by then.
-func Discover(ctx context.Context, trust *receipt.Trust, ledger string, seeds []string) (heard Heard) {
+func Discover(ctx context.Context, trust *receipt.Trust, ledger string, seeds []string) (heard int) {
 	addresses := slices.Clone(seeds)
 	for _, validator := range trust.Validators(ledger).GetValidators() {
 		addresses = append(addresses, validator.ApiAddress)
@@ -132,21 +132,9 @@ func Discover(ctx context.Context, trust *receipt.Trust, ledger string, seeds []
 	return DiscoverAt(ctx, trust, ledger, addresses)
 }
 
-// Heard counts the servers whose handovers could be followed, and lists those that showed a rival of an accepted cut.
-type Heard struct {
-	Agreed int
-	Rivals []*receipt.RivalError
-}
-
 // DiscoverAt is Discover for some addresses alone.
-<<<<<<< main
 func DiscoverAt(ctx context.Context, trust *receipt.Trust, ledger string, addresses []string) (heard int) {
 	addresses = slices.Compact(slices.Sorted(slices.Values(addresses))) // A seed that has a seat counts once.
-||||||| base
-func DiscoverAt(ctx context.Context, trust *receipt.Trust, ledger string, addresses []string) (heard int) {
-=======
-func DiscoverAt(ctx context.Context, trust *receipt.Trust, ledger string, addresses []string) (heard Heard) {
->>>>>>> theirs
 	LookUp(ctx, addresses)
 	conns := make([]*Conn, len(addresses))
 	for i, address := range addresses {
@@ -158,39 +146,25 @@ func DiscoverAt(ctx context.Context, trust *receipt.Trust, ledger string, addres
 }
 
 // DiscoverOn is Discover over some connections, which it leaves open.
-func DiscoverOn(ctx context.Context, trust *receipt.Trust, ledger string, conns []*Conn) (heard Heard) {
+func DiscoverOn(ctx context.Context, trust *receipt.Trust, ledger string, conns []*Conn) (heard int) {
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
 	type answer struct {
-<<<<<<< main
 		heard, news bool
 		rival       *receipt.RivalError
-||||||| base
-	type answer struct{ heard, news bool }
-=======
-		err  error
-		news bool
->>>>>>> theirs
 	}
 	answers := make(chan answer, len(conns))
 	for _, conn := range conns {
 		go func() {
 			moved, err := Follow(ctx, trust, ledger, conn) // Another may have what this one could not give.
 			_, cut := errors.AsType[*receipt.UnacceptedError](err)
-<<<<<<< main
 			rival, _ := errors.AsType[*receipt.RivalError](err)
 			answers <- answer{err == nil, moved || cut, rival}
-||||||| base
-			answers <- answer{err == nil, moved || cut}
-=======
-			answers <- answer{err, moved || cut}
->>>>>>> theirs
 		}()
 	}
 	rivals := 0
 	for range conns {
 		a := <-answers
-<<<<<<< main
 		if a.rival != nil {
 			if rivals++; rivals == trust.Validators(ledger).Witnesses() {
 				trust.Contest(a.rival)
@@ -199,15 +173,6 @@ func DiscoverOn(ctx context.Context, trust *receipt.Trust, ledger string, conns 
 		}
 		if a.heard {
 			heard++
-||||||| base
-		if a.heard {
-			heard++
-=======
-		if rival, ok := errors.AsType[*receipt.RivalError](a.err); ok {
-			heard.Rivals = append(heard.Rivals, rival)
-		} else if a.err == nil {
-			heard.Agreed++
->>>>>>> theirs
 		}
 		if a.news {
 			break
@@ -219,21 +184,13 @@ func DiscoverOn(ctx context.Context, trust *receipt.Trust, ledger string, conns 
 // Follow follows every handover that one server has, and reports whether a newer set is then known.
 func Follow(ctx context.Context, trust *receipt.Trust, ledger string, conn *Conn) (advanced bool, _ error) {
 	for {
-<<<<<<< main
 		epoch := trust.Validators(ledger).Epoch
 		asked := &wire.HandoversRequest{Epoch: epoch, Cuts: new(trust.LatestCut(ledger)), Cut: trust.CutDigest(ledger)}
-||||||| base
-		epoch := trust.Validators(ledger).Epoch
-		asked := &wire.HandoversRequest{Epoch: epoch, Cuts: new(trust.LatestCut(ledger))}
-=======
-		known := trust.Validators(ledger)
-		asked := &wire.HandoversRequest{Epoch: known.Epoch, Branch: known.Branch, Cuts: new(trust.LatestCut(ledger))}
->>>>>>> theirs
 		reply, err := conn.Wary.Handovers(ctx, connect.NewRequest(asked))
 		if err == nil {
 			err = trust.Follow(ledger, reply.Msg.Handovers)
 		}
-		if err != nil || trust.Validators(ledger).Epoch == known.Epoch {
+		if err != nil || trust.Validators(ledger).Epoch == epoch {
 			return advanced, err
 		}
 		advanced = true

@@ -27,7 +27,6 @@ type names struct {
 	known    sync.Map
 }
 
-<<<<<<< main
 // hosts reads the default resolver each time, since a program may replace that.
 var hosts = &names{resolve: func(ctx context.Context, host string) ([]string, error) {
 	return net.DefaultResolver.LookupHost(ctx, host)
@@ -78,62 +77,6 @@ func (n *names) await(ctx context.Context, addresses []string) {
 	for range len(addresses) - (len(addresses)-1)/3 {
 		<-ended
 	}
-||||||| base
-=======
-var hosts = &names{resolve: net.DefaultResolver.LookupHost}
-
-func (n *names) lookUp(ctx context.Context, host string) ([]string, error) {
-	if _, err := netip.ParseAddr(host); err == nil || host == "" {
-		return []string{host}, nil
-	}
-	answers := n.underWay.DoChan(host, func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookUpTimeout)
-		defer cancel()
-		ips, err := n.resolve(ctx, host)
-		if err == nil {
-			n.known.Store(host, ips)
-		}
-		return nil, err
-	})
-	var slow <-chan time.Time
-	if _, known := n.known.Load(host); known {
-		slow = time.After(freshWithin)
-	}
-	var answer singleflight.Result
-	select {
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	case answer = <-answers:
-	case <-slow:
-	}
-	if ips, known := n.known.Load(host); known {
-		return ips.([]string), nil
-	}
-	return nil, answer.Err
-}
-
-// await returns when over two thirds of some addresses have been looked up, since the rest may be a liar's.
-func (n *names) await(ctx context.Context, addresses []string) {
-	ended := make(chan struct{}, len(addresses))
-	for _, address := range addresses {
-		go func() {
-			host, _, _ := net.SplitHostPort(address) // Dialling reports what is wrong with an address, or its name.
-			if _, known := n.known.Load(host); !known {
-				_, _ = n.lookUp(ctx, host)
-			}
-			ended <- struct{}{}
-		}()
-	}
-	for range len(addresses) - (len(addresses)-1)/3 {
-		<-ended
-	}
-}
-
-// Within is context.WithTimeout for a question to some addresses. Its time begins when their names have been looked up.
-func Within(ctx context.Context, patience time.Duration, addresses ...string) (context.Context, context.CancelFunc) {
-	LookUp(ctx, addresses)
-	return context.WithTimeout(ctx, patience)
->>>>>>> theirs
 }
 
 // connect takes the first of a name's addresses that answers.
