@@ -34,7 +34,7 @@ func (l *Ledger) admitAll(calls []*request.Call) (started, repeatedBytes int) {
 // admit takes one signed attempt. It starts a tree only if the id is new, or if its latest attempt was an earlier one
 // and was refused. Anything else repeats what is known.
 func (l *Ledger) admit(call *request.Call, priority func() int64) (started bool) {
-	if call.DryRun || (unlisted{l.ids}).isReconciliation(call) {
+	if call.DryRun {
 		l.inTurn()
 	}
 	stranger, genuine := l.checkSigners(call)
@@ -45,17 +45,11 @@ func (l *Ledger) admit(call *request.Call, priority func() int64) (started bool)
 		l.emitOutcome(l.standing(call).outcome)
 		return false
 	}
-<<<<<<< main
 	if l.namesOtherCut(call) && !l.hasStanding(call) {
 		l.emitOutcome(l.refuseOtherCut(call))
 		return false
 	}
-	memo := &ledgerpb.Memo{Priority: l.nextPriority(), ExpiresMs: call.ExpiresMs}
-||||||| base
-	memo := &ledgerpb.Memo{Priority: l.nextPriority(), ExpiresMs: call.ExpiresMs}
-=======
 	memo := &ledgerpb.Memo{Priority: priority(), ExpiresMs: call.ExpiresMs}
->>>>>>> theirs
 	if !call.DryRun && !l.recall(call, memo) {
 		return false
 	}
@@ -68,27 +62,18 @@ func (l *Ledger) admit(call *request.Call, priority func() int64) (started bool)
 	if fault == nil && rerun {
 		fault = l.rationRerun(call.Signers[0])
 	}
-<<<<<<< main
-	p.keepCall(call)
-	l.startMethod(p, call.Method, call.Args, fault)
-	return !rerun
-}
-
-// startMethod starts the first segment of a tree, or aborts the tree if that fails or there is a fault already.
-func (l *Ledger) startMethod(p *presence, method string, args []byte, fault *wire.Fault) {
-||||||| base
-=======
-	if fault == nil && (unlisted{l.ids}).isReconciliation(call) {
-		l.reconcile(p, call.Args)
-		return !rerun
-	}
 	l.beginRoot(p, call, fault)
 	return !rerun
 }
 
-// beginRoot gives a new tree its first segment, unless there is a fault for which it must abort.
+// beginRoot runs the call of a tree that has just been started, unless there is a fault for which it must abort.
 func (l *Ledger) beginRoot(p *presence, call *request.Call, fault *wire.Fault) {
->>>>>>> theirs
+	p.keepCall(call)
+	l.startMethod(p, call.Method, call.Args, fault)
+}
+
+// startMethod starts the first segment of a tree, or aborts the tree if that fails or there is a fault already.
+func (l *Ledger) startMethod(p *presence, method string, args []byte, fault *wire.Fault) {
 	if fault == nil {
 		first := l.records.calls.New()
 		l.records.calls.Retire(first)
@@ -139,18 +124,7 @@ func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *prese
 	t := p.Tree
 	t.Root, t.Priority, t.DryRun = l.name, priority, call.DryRun
 	t.StartedMs, t.LeaseEnd, t.Keys = l.clock.TimeMs, deadline+limits.LeaseGraceMs, p.room.keys[:0]
-<<<<<<< main
 	t.Serial = l.newSerial(call.Signers[0], call.Id)
-||||||| base
-	for t.Serial = l.random.Uint64(); l.rooted.bySerial.Get(t.Serial) != nil; {
-		t.Serial = l.random.Uint64()
-	}
-=======
-	for t.Serial = l.random.Uint64(); l.rooted.bySerial.Get(t.Serial) != nil; {
-		l.inTurn()
-		t.Serial = l.random.Uint64()
-	}
->>>>>>> theirs
 	for i, signer := range call.Signers {
 		l.noteSigner(t, signer, call.Claims[i].Signature)
 	}
@@ -165,23 +139,17 @@ func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *prese
 	return p
 }
 
-<<<<<<< main
 func (l *Ledger) newSerial(submitter, id string) uint64 {
 	for {
-		if serial := l.tagged(l.random.Uint64(), submitter, id); l.rooted.bySerial.Get(serial) == nil {
+		serial := l.tagged(l.random.Uint64(), submitter, id)
+		if l.rooted.bySerial.Get(serial) == nil {
 			return serial
 		}
+		l.inTurn()
 	}
 }
 
-// turnAway returns the reason why a tree that has just been started may not run, if there is one. Once half of the
-// places for trees are taken, no submitter gets more than an eighth of them.
-||||||| base
-// turnAway returns the reason why a tree that has just been started may not run, if there is one. Once half of the
-// places for trees are taken, no submitter gets more than an eighth of them.
-=======
 // turnAway returns the reason why a tree that has just been started may not run, if there is one.
->>>>>>> theirs
 func (l *Ledger) turnAway(call *request.Call, stranger string) *wire.Fault {
 	switch withdrawal := l.withdrawal(call); {
 	case withdrawal != nil:

@@ -28,10 +28,14 @@ func (p *presence) mayRunAgain() bool {
 
 // keepCall is for a tree that has just begun. Its first segment may end long before it does.
 func (p *presence) keepCall(call *request.Call) {
-	if p.mayRunAgain() {
-		p.Attempt.Args, p.Attempt.StartsByMs = bytes.Clone(call.Args), call.ExpiresMs
-		p.charge(len(call.Args))
+	if !p.mayRunAgain() {
+		return
 	}
+	if p.Attempt.Args == nil { // The change log may have had them copied already.
+		p.Attempt.Args = bytes.Clone(call.Args)
+	}
+	p.Attempt.StartsByMs = call.ExpiresMs
+	p.charge(len(call.Args))
 }
 
 // runAgain reports whether a root has answered a fault by running its tree again.
@@ -50,7 +54,7 @@ func (l *Ledger) runAgain(p *presence, fault *wire.Fault) bool {
 	next.Attempt = &ledgerpb.Attempt{
 		Number: was.Number, Intent: was.Intent, Method: was.Method, Args: was.Args, ContractVersion: was.ContractVersion,
 		DeadlineMs: was.DeadlineMs, ExpiresMs: was.ExpiresMs, StartsByMs: was.StartsByMs, Nonce: was.Nonce, Rerun: was.Rerun,
-		Token: l.randomBytes(limits.TokenBytes), InTurn: true, OneByOne: was.InTurn, Due: true,
+		Token: l.randomBytes(limits.TokenBytes), InTurn: true, OneByOne: was.InTurn, Due: true, Firing: was.Firing,
 	}
 	l.sendAborts(p, wire.Status_STATUS_REFUSED)
 	l.leave(p, 0)

@@ -41,6 +41,7 @@ func (l *Ledger) noteLagOfVoter(from *peer, vote *ledgerpb.Vote, theirs *wire.He
 	if theirs.TimeMs >= l.clock.Horizon || !l.has(rule.VotesShowLags) {
 		return
 	}
+	l.inTurn() // That holds for every vote of the batch, so no trial goes by a lag that another vote changes.
 	if p := l.rooted.bySerial.Get(vote.Serial); p != nil {
 		from.LagMs = max(from.LagMs, p.Tree.StartedMs-max(theirs.TimeMs, 0))
 	}

@@ -69,7 +69,7 @@ func (l *Ledger) conclude(p *presence) {
 	case l.postpone(p):
 	case p.Tree.DryRun:
 		l.sendAborts(p, wire.Status_STATUS_REHEARSED)
-		l.decide(p, l.rehearsal(p))
+		l.decide(p, &wire.Outcome{Status: wire.Status_STATUS_REHEARSED, Result: p.Attempt.Value, Trace: l.rehearsalTrace(p)})
 	default:
 		outcome := &wire.Outcome{
 			Status: wire.Status_STATUS_COMMITTED, Result: p.Attempt.Value, Trace: p.committedTrace(), Applied: len(p.peers) == 0,
@@ -118,17 +118,8 @@ func (l *Ledger) decide(p *presence, outcome *wire.Outcome) {
 	outcome.Attempt, outcome.StartedMs, outcome.ExpiresMs = attempt.Number, t.StartedMs, attempt.ExpiresMs
 	outcome.DecidedMs, outcome.Height, outcome.ContractVersion = l.clock.TimeMs, l.chain.Height, attempt.ContractVersion
 	outcome.Nonce, outcome.Repeated, outcome.DryRun = attempt.Nonce, attempt.Rerun, t.DryRun && l.has(rule.DryRunsNoted)
-<<<<<<< main
-	leaf := l.emitDecision(outcome)
-||||||| base
-	leaf := l.emitOutcome(outcome)
-=======
 	outcome.Trace, outcome.Firing = wire.WithActors(outcome.Trace, t.Actors), attempt.Firing
-	if isCrowded(outcome.Fault, l.format()) {
-		outcome.Fault.RetryAfterMs = crowdedPauseMs(t)
-	}
-	leaf := l.emitOutcome(outcome)
->>>>>>> theirs
+	leaf := l.emitDecision(outcome)
 	if !t.DryRun {
 		priority := t.Priority
 		// It has waited for a tree that may be younger, and may need its locks. Retries that stayed ahead could starve that tree.
@@ -189,13 +180,7 @@ func (l *Ledger) announceCommit(p *presence, c *committed, outcome *wire.Outcome
 		batch.Commits, batch.Counted = append(batch.Commits, t.Serial), append(batch.Counted, p.counted(i))
 		c.Sequences, holder.lastCommits = append(c.Sequences, holder.Filling()), holder.Filling()
 		holder.sentLog.turnTo(holder.Filling())
-<<<<<<< main
-		holder.sentLog.add(t.Serial, p.counted(i), t.Signers, t.Id, c.Proof)
-||||||| base
-		holder.sentLog.add(t.Serial, p.counted(i), t.Signers, t.Id)
-=======
-		holder.sentLog.add(p.counted(i), t)
->>>>>>> theirs
+		holder.sentLog.add(p.counted(i), t, c.Proof)
 	}
 	l.awaitHolders(c)
 	l.rooted.sent = append(l.rooted.sent, sentCommit{outcome, c.Holders})

@@ -23,21 +23,13 @@ func (l *Ledger) deliver(block *Block) {
 			continue
 		}
 		fits := func(batch *stream.Inbound) bool {
-<<<<<<< main
-			from.takenLog.turnTo(from.Received + 1)
-			if (levelling{l, from}).waits(batch) {
+			from.consuming = from.Received + 1
+			from.takenLog.turnTo(from.consuming)
+			if (levelling{l.cuts, from}).waits(batch) {
 				return false
 			}
 			l.noteCommits(from, batch)
 			return l.roomFor(from, batch)
-||||||| base
-			from.takenLog.turnTo(from.Received + 1)
-			return !levelling{l, from}.waits() && l.roomFor(from, batch)
-=======
-			from.consuming = from.Received + 1
-			from.takenLog.turnTo(from.consuming)
-			return !levelling{l.cuts, from}.waits() && l.roomFor(from, batch)
->>>>>>> theirs
 		}
 		before, chain := from.Received, from.ReceivedChain
 		waits := func(batch *stream.Inbound) bool { return l.waitsForStamp(from, batch) }
@@ -88,19 +80,11 @@ const keptOfSeven = 48 << 10
 
 func (p *peer) keepHandover(handover *wire.Certificate, format uint32) {
 	kept, room := append(slices.Clip(p.Handovers), proto.CloneOf(handover)), keptHandoverBytes(p.Validators.Seats())
-<<<<<<< main
 	first, largest := len(kept), room
 	if rule.HandoversBounded.In(format) {
 		largest = keptOfSeven
 	}
 	for ; first > 0 && kept[first-1].SizeVT() <= min(room, largest); first-- {
-||||||| base
-	first := len(kept)
-	for ; first > 0 && kept[first-1].SizeVT() <= room; first-- {
-=======
-	first := len(kept)
-	for ; first > 0 && kept[first-1].SizeVT() <= min(room, keptOfSeven); first-- {
->>>>>>> theirs
 		room -= kept[first-1].SizeVT()
 	}
 	p.Handovers = slices.Clone(kept[first:])

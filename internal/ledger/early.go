@@ -34,8 +34,11 @@ func (l *Ledger) declineWork(from *peer, batch *stream.Inbound) {
 			l.failTree(p, l.clocksDiffer(from.Peer(), l.name), nil)
 		}
 	}
-	for call := range batch.EachCall() {
-		l.onCall(from, call, l.clocksDiffer(from.Peer(), l.name))
+	for i := range batch.CallCount() {
+		call := l.calls.Read(batch, i)
+		if call != nil {
+			l.onCall(from, call, l.clocksDiffer(from.Peer(), l.name))
+		}
 	}
 	for _, vote := range batch.Votes {
 		refuse(l.onNotice(from, vote.Serial))

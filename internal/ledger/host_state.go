@@ -17,6 +17,7 @@ type taker interface {
 	Read(owner *hold.Owner, at tree.Position, key string, mode hold.Mode) (hold.Value, hold.Verdict)
 	Write(owner *hold.Owner, at tree.Position, key string, value hold.Value) hold.Verdict
 	AddInAnyOrder(owner *hold.Owner, at tree.Position, key string, amount int64) hold.Verdict
+	AddBesideRivals(owner *hold.Owner, at tree.Position, key string, amount int64, order hold.Order) hold.Verdict
 }
 
 // table is for the rest, which no trial can take.
@@ -114,17 +115,9 @@ func (h *host) Add(key string, amount int64) {
 		verdict := h.add(key, amount)
 		h.awaitOtherBranches(verdict, key, amount)
 		h.obey(verdict, key)
-<<<<<<< main
 		h.segment.Passed = false
 		h.revive(key, amount)
-		h.noteRoom(key, amount)
-||||||| base
-		h.ledger.revive(h.segment, key)
-		h.noteRoom(key, amount)
-=======
-		h.ledger.revive(h.segment, key)
 		h.ledger.noteRoom(h.owner(), h.fullKey(key), amount)
->>>>>>> theirs
 		h.end('a', key, nil, 0)
 	}
 }
@@ -181,7 +174,6 @@ func (h *host) obey(verdict hold.Verdict, key string) {
 	case hold.Unclaimed:
 		h.ledger.trial.giveUp()
 	case hold.Queued, hold.Uncertain:
-		h.refuseIfCrowded()
 		h.wait = h.newestWait()
 		if h.ledger.has(rule.WaitsTimed) {
 			h.segment.WaitingSinceMs = h.ledger.clock.TimeMs

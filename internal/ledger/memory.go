@@ -142,7 +142,7 @@ func (l *Ledger) ownTree(p *presence, lent *ledgerpb.Tree) {
 		}
 	}
 	t.Provable = lent.Provable
-<<<<<<< main
+	p.ownActors(lent.Actors)
 	t.Latecomers, t.Expelled = p.ownNames(lent.Latecomers), p.ownNames(lent.Expelled)
 }
 
@@ -150,16 +150,6 @@ func (p *presence) ownNames(lent []string) (names []string) {
 	for _, name := range lent {
 		names = append(names, strings.Clone(name))
 		p.BytesKept += uint32(serialBytes + len(name))
-||||||| base
-	for _, ledger := range lent.Latecomers {
-		t.Latecomers = append(t.Latecomers, strings.Clone(ledger))
-		p.BytesKept += uint32(serialBytes + len(ledger))
-=======
-	p.ownActors(lent.Actors)
-	for _, ledger := range lent.Latecomers {
-		t.Latecomers = append(t.Latecomers, strings.Clone(ledger))
-		p.BytesKept += uint32(serialBytes + len(ledger))
->>>>>>> theirs
 	}
 	return names
 }

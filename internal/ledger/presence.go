@@ -81,7 +81,7 @@ func (p *presence) segmentAt(path []byte) *segment {
 func (l *Ledger) join(p *presence) {
 	t := p.Tree
 	p.segments, p.peers, p.events = p.room.segments[:0], p.room.peers[:0], p.room.events[:0]
-	p.owner.Age, p.owner.Submitter = p.ownAge(), t.Signers[0]
+	p.owner.Age = p.ownAge()
 	p.owner.Priority = cmp.Or(p.LentPriority, t.Priority)
 	p.owner.Private, p.owner.Votes, p.owner.JoinedMs = t.DryRun, p.Votes, p.JoinedMs
 	p.forest = l.forestOf(t.Root)

@@ -33,7 +33,6 @@ func (l *Ledger) receive(from *peer, parcel stream.Certified, batch *stream.Inbo
 	for _, serial := range batch.Notices {
 		l.onNotice(from, serial)
 	}
-<<<<<<< main
 	if declined {
 		l.declineWork(from, batch)
 	} else {
@@ -50,55 +49,16 @@ func (l *Ledger) receive(from *peer, parcel stream.Certified, batch *stream.Inbo
 }
 
 func (l *Ledger) takeWork(from *peer, parcel stream.Certified, batch *stream.Inbound) {
-	for call := range batch.EachCall() {
-		l.onCall(from, call, nil)
-		l.settle()
-	}
-||||||| base
-	for call := range batch.EachCall() {
-		l.onCall(from, call)
-		l.settle()
-	}
-=======
 	l.takeAll(inputs{kind: &l.strides.calls, count: batch.CallCount(), warm: batch.WarmCalls, take: func(on *strand, i int) {
 		call := on.calls.Read(batch, i)
 		if call != nil {
-			on.onCall(from, call)
+			on.onCall(from, call, nil)
 			on.settle()
 		}
 	}})
->>>>>>> theirs
 	for _, loan := range batch.Loans {
 		l.onLoan(from, loan)
 	}
-<<<<<<< main
-	answered := func(r *ledgerpb.Result) (*forest, uint64) { return l.forestOf(r.Root), r.Serial }
-	for _, result := range warmed(l, batch.Results, answered) {
-		if !from.Expelled {
-			l.onResult(from.Peer(), result)
-			l.settle()
-		} else if p := l.presenceOf(result.Root, result.Serial); p != nil && !p.Failed && l.has(rule.ForwardedCallsFail) {
-			l.failTree(p, l.unavailable(from), nil) // A third ledger has forwarded the call, and no other answer will come.
-		}
-	}
-	for _, vote := range warmed(l, batch.Votes, func(v *ledgerpb.Vote) (*forest, uint64) { return l.rooted, v.Serial }) {
-		l.noteLagOfVoter(from, vote, parcel.Header())
-		l.onVote(from, vote)
-	}
-||||||| base
-	answered := func(r *ledgerpb.Result) (*forest, uint64) { return l.forestOf(r.Root), r.Serial }
-	for _, result := range warmed(l, batch.Results, answered) {
-		if !from.Expelled {
-			l.onResult(from.Peer(), result)
-			l.settle()
-		} else if p := l.presenceOf(result.Root, result.Serial); p != nil && !p.Failed && l.has(rule.ForwardedCallsFail) {
-			l.failTree(p, l.unavailable(from), nil) // A third ledger has forwarded the call, and no other answer will come.
-		}
-	}
-	for _, vote := range warmed(l, batch.Votes, func(v *ledgerpb.Vote) (*forest, uint64) { return l.rooted, v.Serial }) {
-		l.onVote(from, vote)
-	}
-=======
 	l.takeAll(inputs{
 		kind: &l.strides.results, count: len(batch.Results), warm: batch.WarmResults,
 		treeOf: func(i int) (*forest, uint64) { return l.forestOf(batch.Results[i].Root), batch.Results[i].Serial },
@@ -107,9 +67,11 @@ func (l *Ledger) takeWork(from *peer, parcel stream.Certified, batch *stream.Inb
 	l.takeAll(inputs{
 		kind: &l.strides.votes, count: len(batch.Votes), warm: batch.WarmVotes,
 		treeOf: func(i int) (*forest, uint64) { return l.rooted, batch.Votes[i].Serial },
-		take:   func(on *strand, i int) { on.onVote(from, batch.Votes[i]) },
+		take: func(on *strand, i int) {
+			on.noteLagOfVoter(from, batch.Votes[i], parcel.Header())
+			on.onVote(from, batch.Votes[i])
+		},
 	})
->>>>>>> theirs
 	for _, failure := range batch.Failures {
 		l.onFailure(from, failure)
 	}
@@ -205,15 +167,9 @@ func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fa
 			p.RootCuts = p.forest.root.Cuts
 		}
 	}
-<<<<<<< main
-	if fault := l.takeSegment(p, call, from.Peer()); fault != nil {
-||||||| base
-	if fault := l.startSegment(p, call, from.Peer()); fault != nil {
-=======
 	l.noteGuess(p, call.Guessed)
 	p.noteUnasked(call.Unasked)
-	if fault := l.startSegment(p, call, from.Peer()); fault != nil {
->>>>>>> theirs
+	if fault := l.takeSegment(p, call, from.Peer()); fault != nil {
 		if p.SegmentsRun == 0 {
 			l.leave(p, 0)
 		}

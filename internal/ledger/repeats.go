@@ -18,20 +18,10 @@ func (l *Ledger) Starts(call *request.Call) bool {
 		return !l.has(rule.DryRunsNoted) || l.isInLifetime(call) && l.store.Get(key) == nil
 	}
 	spent := l.meter.spent
-<<<<<<< main
 	used, withdrawn := l.lookUpOrBarred(call.Signers[0], call.Id), l.isWithdrawn(call)
-	if l.meter.spent = spent; used == nil || withdrawn {
-		return !withdrawn && !l.tooOld(call)
-||||||| base
-	used, withdrawn := l.lookUp(call.Signers[0], call.Id), l.isWithdrawn(call)
-	if l.meter.spent = spent; used == nil || withdrawn {
-		return !withdrawn && !l.tooOld(call)
-=======
-	used, withdrawn := l.lookUp(call.Signers[0], call.Id), l.isWithdrawn(call)
 	l.meter.spent = spent
 	if used == nil || withdrawn {
-		return !withdrawn && !l.tooOld(call) && !unlisted{l.ids}.stops(call)
->>>>>>> theirs
+		return !withdrawn && !l.tooOld(call)
 	}
 	return l.isOf(used, call) && used.isRetriedBy(call) && !l.isUnlisted(call.Id, used)
 }

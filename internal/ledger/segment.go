@@ -214,12 +214,11 @@ func (l *Ledger) runSegment(ln *lane, s *segment) {
 		l.failSegment(s, l.overloaded(reason.StreamFull, p.Tree.Root))
 		return
 	}
-<<<<<<< main
 	if fault := l.checkRootsVersion(s); fault != nil {
-||||||| base
-=======
+		l.failSegment(s, fault)
+		return
+	}
 	if fault := l.checkActors(p.Tree); fault != nil {
->>>>>>> theirs
 		l.failSegment(s, fault)
 		return
 	}
@@ -235,15 +234,9 @@ func (l *Ledger) runSegment(ln *lane, s *segment) {
 		}
 		for _, call := range ended.calls {
 			call.Beside = call.Beside || p.Tree.Provable && !s.runsAlone()
-<<<<<<< main
 			call.Crossed = s.Crossed
-			if l.sendCall(ln, s, &call.Call); p.Failed {
-||||||| base
-			if l.sendCall(ln, s, &call.Call); p.Failed {
-=======
 			l.sendCall(ln, s, &call.Call)
 			if p.Failed {
->>>>>>> theirs
 				return
 			}
 		}

@@ -87,20 +87,12 @@ func (l *Ledger) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
 	}
 	p.need(to)
 	limitFormat(call, to.Format)
-<<<<<<< main
 	if len(call.Tree.GetExpelled()) > 0 && !to.has(rule.TreesNameExpelled) {
 		call.Tree = proto.CloneOf(call.Tree) // The presence shares it.
 		call.Tree.Expelled = nil
 	}
-	call.Share = l.random.Uint64()
-	p.Tally ^= call.Share
-||||||| base
-	call.Share = l.random.Uint64()
-	p.Tally ^= call.Share
-=======
 	call.Share, call.Guessed = l.random.Uint64(), p.restsOnGuess()
 	p.Tally, call.Unasked = p.Tally^call.Share, p.unaskedFor(to)
->>>>>>> theirs
 	if l.has(rule.ElapsedTimeSent) {
 		call.ElapsedMs = l.elapsedMs(p)
 	}
@@ -244,14 +236,8 @@ func (l *Ledger) sendFailure(to *peer, failure *ledgerpb.Failure) {
 }
 
 func (l *Ledger) sendAbort(to *peer, serial uint64) {
-<<<<<<< main
-	if !l.keepsInDoubt(to, serial) && !l.withholds(to) {
-||||||| base
-	if !l.withholds(to) {
-=======
 	l.inTurn()
-	if !l.withholds(to) {
->>>>>>> theirs
+	if !l.keepsInDoubt(to, serial) && !l.withholds(to) {
 		batch := to.Open(serialBytes)
 		batch.Aborts = append(batch.Aborts, serial)
 	}

@@ -229,14 +229,8 @@ func (l *Ledger) reviewWait(waiter *hold.Waiter, pressed *hold.Group) *wire.Faul
 		}
 		return nil
 	}
-<<<<<<< main
 	if l.yieldsToLater(waiter) {
 		return l.fault(contract.Conflict, reason.LineTooLong, waiter.Key())
-||||||| base
-=======
-	if l.holds.IsTooFarBack(waiter, l.leftMs(l.presenceOf(waiter.Owner.Root, waiter.Owner.Serial))) {
-		return crowded(l.fault(contract.Conflict, reason.Crowded, waiter.Key()))
->>>>>>> theirs
 	}
 	waited := l.clock.ActiveMs - waiter.SinceMs
 	for _, blocker := range l.holds.Blockers(waiter) {

@@ -71,7 +71,7 @@ func (h *host) addBesideRivals(key string, amount int64) hold.Verdict {
 	case !lastRun && !h.segment.Passed:
 		order = hold.Hopeful
 	}
-	verdict := h.ledger.holds.AddBesideRivals(h.owner(), h.at, h.fullKey(key), amount, order)
+	verdict := h.ledger.taker.AddBesideRivals(h.owner(), h.at, h.fullKey(key), amount, order)
 	if verdict == hold.Competing && (lastRun || !rule.BranchesTakeTurns.In(call.Format)) {
 		h.reject(contract.Conflict, reason.CannotTakeTurns, key)
 	}

@@ -56,8 +56,7 @@ func (l *Ledger) report() {
 			l.halt(p)
 		default:
 			vote := &ledgerpb.Vote{Serial: p.Tree.Serial, Tally: p.Tally, Trace: p.Trace}
-			vote.UnjudgedDebit, vote.UnjudgedCredit, vote.UnjudgedHuge = p.UnjudgedDebit, p.UnjudgedCredit, p.UnjudgedHuge
-			vote.Asks = p.asksSinceVote()
+			vote.UnjudgedDebit, vote.UnjudgedCredit, vote.Asks = p.UnjudgedDebit, p.UnjudgedCredit, p.asksSinceVote()
 			if l.has(rule.ProvableCommits) {
 				vote.Secret = l.random.Uint64()
 				p.Secrets = append(p.Secrets, vote.Secret)
@@ -78,7 +77,7 @@ func (l *Ledger) sendNotice(p *presence) {
 	switch root := p.forest.root; {
 	case l.withholds(root):
 	case l.awaitsDenial(p):
-		levelling{l, root}.sayDoubt(p)
+		levelling{l.cuts, root}.sayDoubt(p)
 	default:
 		p.notify()
 	}
@@ -128,7 +127,6 @@ func (l *Ledger) onVote(from *peer, vote *ledgerpb.Vote) {
 	p.Tally ^= vote.Tally
 	if p.Tree.DryRun && l.has(rule.HiddenNotJudged) {
 		p.noteUnjudged(from.Peer(), vote.UnjudgedDebit, vote.UnjudgedCredit)
-		p.UnjudgedHuge = p.UnjudgedHuge || vote.UnjudgedHuge
 	}
 	if len(vote.Asks) > 0 && l.has(rule.Ports) && !p.noteOrders(from.Peer(), vote.Asks) {
 		l.abort(p, l.fault(contract.Failed, reason.TooManyAsks, limits.PortAsks), nil)

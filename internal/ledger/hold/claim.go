@@ -23,6 +23,8 @@ type Claim struct {
 	mode    Mode
 	written bool
 	value   Value
+	// weighed is set if a change to a balance is to be weighed against its rivals.
+	weighed bool
 	// entry is the one that the key had, if any. It may have been used again since.
 	entry *entry
 }
@@ -84,6 +86,14 @@ func (c *Claims) AddInAnyOrder(owner *Owner, at tree.Position, key string, amoun
 	return c.add(owner, Claim{Key: key, at: at, mode: Reserved, Amount: amount})
 }
 
+// AddBesideRivals is as for a Table, but takes no change that has had a turn.
+func (c *Claims) AddBesideRivals(owner *Owner, at tree.Position, key string, amount int64, order Order) Verdict {
+	if order != Free {
+		return Unclaimed
+	}
+	return c.add(owner, Claim{Key: key, at: at, mode: Reserved, Amount: amount, weighed: true})
+}
+
 func (c *Claims) add(owner *Owner, claim Claim) Verdict {
 	c.awaited = append(c.awaited, claim.at.Above...) // The call that they belong to may not last.
 	claim.at.Above, claim.entry = c.awaited[len(c.awaited)-len(claim.at.Above):], c.Table.keys.Get(claim.Key)
@@ -135,7 +145,9 @@ func (t *Table) admitsLast(owner *Owner, claims []Claim, get func(string) []byte
 		e = &entry{committed: get(c.Key)}
 	}
 	switch {
-	case e.base(own).IsBalance() != (c.mode == Reserved), own != nil && !own.precedes(c.at, c.mode):
+	case e.base(own).IsBalance() != (c.mode == Reserved), own != nil && !own.precedes(c.at, c.Key, c.mode):
+		return false
+	case own != nil && len(own.stretches) > mostClaims:
 		return false
 	case (own == nil || own.modes&c.mode == 0) && e.blocks(owner, own, c.mode):
 		return false
@@ -144,11 +156,11 @@ func (t *Table) admitsLast(owner *Owner, claims []Claim, get func(string) []byte
 }
 
 // coversAll reports whether a balance covers a change together with all of a tree's earlier ones in the same direction, with no
-// help from those in the other. That is at least what AddInAnyOrder asks for.
+// help from those in the other. That is at least what AddInAnyOrder or AddBesideRivals asks for.
 func (e *entry) coversAll(own *Hold, change int64) bool {
 	least, most, before := e.base(own).Amount()+e.low, e.base(own).Amount()+e.high, uint64(0)
 	if own != nil {
-		least, most, before = least-own.low, most-own.high, own.flowOf(change).total
+		least, most, before = least-own.low, most-own.high, max(own.flowOf(change).total, own.unmatched(change))
 		if change < 0 {
 			before = max(before, magnitude(own.low))
 		} else {
@@ -159,6 +171,16 @@ func (e *entry) coversAll(own *Hold, change int64) bool {
 		return before <= largestAmount && least >= int64(before)-change
 	}
 	return before <= largestAmount && most <= math.MaxInt64-int64(before)-change
+}
+
+// unmatched is the most that the weighed changes in the direction of an amount can take in any order.
+func (h *Hold) unmatched(amount int64) uint64 {
+	var sum int64
+	for i := range h.stretches {
+		side, _ := h.stretches[i].sides(amount)
+		sum = plus(sum, side.unmatched)
+	}
+	return uint64(sum)
 }
 
 func (t *Table) hasPrefixOf(key string) bool {
@@ -173,11 +195,15 @@ func (t *Table) hasPrefixOf(key string) bool {
 // Reserves reports whether the claim is for a change to a balance.
 func (c *Claim) Reserves() bool { return c.mode == Reserved }
 
-// MostWork bounds what granting a claim can add to Work: loading its record, looking for prefixes, and going over its touches.
+// MostWork bounds what granting a claim can add to Work: loading its record, looking for prefixes, and going over its touches
+// and its stretches. It may find as many stretches as it had, and one for each claim.
 func (c *Claim) MostWork() int {
 	work := len(c.Key)*(1+len(c.Key)/hashedBytes) + limits.Segments
 	if c.mode != Reserved { // The record may have grown since a blind write was claimed.
 		work += (1 + limits.ValueBytes) / loadedBytes
+	}
+	if c.weighed {
+		work += 2 * mostClaims / stretchesPerWork
 	}
 	return work
 }
@@ -187,6 +213,8 @@ func (c *Claim) Grant(t *Table, owner *Owner) {
 	var verdict Verdict
 	before := t.Work
 	switch {
+	case c.weighed:
+		verdict = t.AddBesideRivals(owner, c.at, c.Key, c.Amount, Free)
 	case c.mode == Reserved:
 		verdict = t.AddInAnyOrder(owner, c.at, c.Key, c.Amount)
 	case c.written:

@@ -16,15 +16,13 @@ type lines struct {
 	waiters int
 }
 
-type line struct {
-	*btree.BTreeG[*Waiter]
-	pace
-	bySubmitter map[string]int64
-}
+type line = btree.BTreeG[*Waiter]
 
 func (w *Waiter) compare(other *Waiter) int {
 	return cmp.Or(w.Owner.Compare(other.Owner.Age), cmp.Compare(w.Path, other.Path), len(other.guess)-len(w.guess))
 }
+
+func (w *Waiter) line() *line { return *w.entry.lines.lineOf(w) }
 
 func (ls *lines) lineOf(w *Waiter) **line {
 	if w.ForFunds {
@@ -39,17 +37,14 @@ func (t *Table) join(e *entry, w *Waiter) {
 	}
 	place := e.lines.lineOf(w)
 	if *place == nil {
-		*place = &line{BTreeG: btree.NewWithFreeListG(degree, func(a, b *Waiter) bool { return a.compare(b) < 0 }, t.spareNodes)}
-		(*place).bySubmitter = map[string]int64{}
+		*place = btree.NewWithFreeListG(degree, func(a, b *Waiter) bool { return a.compare(b) < 0 }, t.spareNodes)
 	}
 	(*place).ReplaceOrInsert(w)
-	(*place).bySubmitter[w.Owner.Submitter]++
 	e.lines.waiters++
 }
 
 func (e *entry) leave(w *Waiter) {
 	place := e.lines.lineOf(w)
-	(*place).bySubmitter[w.Owner.Submitter]--
 	(*place).Delete(w)
 	if (*place).Len() == 0 {
 		(*place).Clear(true)
@@ -136,7 +131,7 @@ func (t *Table) LastKeptBack(h *Hold, w *Waiter) (behind []*Waiter) {
 			behind = append(behind, other)
 		}
 	}
-	last, _ := (*w.entry.lines.lineOf(w)).Max()
+	last, _ := w.line().Max()
 	take(last)
 	seen := 0
 	t.waiting.Descend(func(owner *Owner) bool {

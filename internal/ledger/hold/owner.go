@@ -9,8 +9,6 @@ import (
 // Owner is one tree's holds and waits.
 type Owner struct {
 	tree.Age
-	// Submitter is the member whose call it is.
-	Submitter string
 	// Account is charged for its holds. It is nil for a tree rooted here, which nobody else can strand.
 	Account *Account
 	// Votes counts the votes that this ledger has cast for the tree.

@@ -11,16 +11,10 @@ import (
 // Read returns a record as the tree sees it, under a shared or exclusive lock.
 func (t *Table) Read(owner *Owner, at tree.Position, key string, mode Mode) (Value, Verdict) {
 	e, own := t.findWhole(owner, Target{Key: key})
-<<<<<<< main
-	h, verdict := t.lockRecord(use{mode: Shared}, owner, at, e, own, mode)
-||||||| base
-	h, verdict := t.lockRecord(owner, at, e, own, mode)
-=======
 	if owner.Private && own != nil && own.modes == Reserved && !e.committed.IsBalance() {
 		e.committed = t.store.Get(key) // A dry run's append waited for nobody, so the log may have grown since.
 	}
-	h, verdict := t.lockRecord(owner, at, e, own, mode)
->>>>>>> theirs
+	h, verdict := t.lockRecord(use{mode: Shared}, owner, at, e, own, mode)
 	if verdict != Granted {
 		t.shed(owner, e)
 		return nil, verdict

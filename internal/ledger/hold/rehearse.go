@@ -91,14 +91,6 @@ func (t *Table) Assume(dry *Owner, at tree.Position, key string, amount int64) V
 	return Granted
 }
 
-// Assumed returns the sum of a dry run's changes to a balance so far.
-func (o *Owner) Assumed(key string) int64 {
-	if own := o.find(Target{Key: key}); own != nil {
-		return own.net
-	}
-	return 0
-}
-
 func clampedSum(a, b int64) int64 {
 	if b < 0 {
 		return max(a, math.MinInt64-b) + b

@@ -104,7 +104,8 @@ func weigh(stretches []stretch, at tree.Position, amount int64, order Order) wei
 	}
 	size := sizeOf(amount)
 	own, away := w.own.sides(amount)
-	if own.net, away.net = plus(own.net, size), plus(away.net, -size); own.net > own.peak {
+	own.net, away.net = plus(own.net, size), plus(away.net, -size)
+	if own.net > own.peak {
 		w.rise, own.peak = plus(own.net, -own.peak), own.net
 	}
 	w.claim, own.unclaimed = away.claim(size), clampedSum(own.unclaimed, size)

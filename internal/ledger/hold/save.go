@@ -35,7 +35,7 @@ func (o *Owner) Save() (holds []*ledgerpb.Hold, waits []*ledgerpb.Wait) {
 	for _, w := range o.waiters {
 		waits = append(waits, &ledgerpb.Wait{
 			Key: w.entry.Key, Prefix: w.entry.Prefix, Path: []byte(w.Path), Mode: uint32(w.Mode),
-			Amount: w.Amount, ForFunds: w.ForFunds, SinceMs: w.SinceMs, Pace: w.savedPace(),
+			Amount: w.Amount, ForFunds: w.ForFunds, SinceMs: w.SinceMs,
 			Forecast: w.Forecast, Guess: w.guess, Started: uint32(w.started),
 		})
 	}
@@ -79,12 +79,10 @@ func (t *Table) Restore(owner *Owner, holds []*ledgerpb.Hold, waits []*ledgerpb.
 	}
 	for _, saved := range waits {
 		e, _ := t.find(owner, Target{saved.Key, saved.Prefix})
-		w := &Waiter{
+		t.enqueue(e, &Waiter{
 			Owner: owner, Path: string(saved.Path), Mode: Mode(saved.Mode),
 			Amount: saved.Amount, ForFunds: saved.ForFunds, SinceMs: saved.SinceMs,
 			Forecast: saved.Forecast, guess: saved.Guess, started: int(saved.Started),
-		}
-		t.enqueue(e, w)
-		w.restorePace(saved.Pace)
+		})
 	}
 }

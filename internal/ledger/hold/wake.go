@@ -119,9 +119,6 @@ func (t *Table) Next() *Waiter {
 			t.nextEntry()
 			continue
 		}
-		if rule.LinesPaced.In(t.Format) && !w.Owner.Private {
-			w.line().serve(t.ActiveMs)
-		}
 		t.dequeue(w)
 		return w
 	}

@@ -2,7 +2,6 @@ package stream
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 
 	"harbourline.example/calltree/internal/protocol/limits"
 )
@@ -18,15 +17,6 @@ func Start(source, destination uint32) uint64 {
 	return (uint64(source)<<limits.CutBits | uint64(destination)) << countBits
 }
 
-// FirstChain returns the chain before the first batch between ledgers on two branches. Rival cuts have the same number, and this
-// keeps what was sent to one from the other.
-func FirstChain(source, destination uint64) []byte {
-	chain := make([]byte, sha256.Size)
-	binary.BigEndian.PutUint64(chain, source)
-	binary.BigEndian.PutUint64(chain[sha256.Size/2:], destination)
-	return chain
-}
-
 // StartOf returns the Start that a batch's number follows.
 func StartOf(sequence uint64) uint64 { return sequence >> countBits << countBits }
 
@@ -37,9 +27,9 @@ func (s *Stream) OwnCuts() uint32 { return uint32(s.Sent >> (countBits + limits.
 func (s *Stream) Outdated(ownCuts uint32) bool { return StartOf(s.Sent) != Start(ownCuts, s.Cuts) }
 
 // StartAgain throws away all that is in flight, in both directions. It must come before the block has sent anything.
-func (s *Stream) StartAgain(ownCuts uint32, ownBranch uint64, activeMs int64) {
+func (s *Stream) StartAgain(ownCuts uint32, activeMs int64) {
 	s.Sent, s.Received = Start(ownCuts, s.Cuts), Start(s.Cuts, ownCuts)
-	s.SentChain, s.ReceivedChain = FirstChain(ownBranch, s.Validators.Branch), FirstChain(s.Validators.Branch, ownBranch)
+	s.SentChain, s.ReceivedChain = make([]byte, sha256.Size), make([]byte, sha256.Size)
 	s.Unacknowledged, s.backlog, s.AnsweredAt, s.OwesAcknowledgement, s.Withheld = nil, 0, 0, false, false
 	s.EarlyCommits, s.WaitsUntilMs, s.HeardMs, s.Suspected = 0, 0, activeMs, false
 	s.HeldThrough, s.Previewed = 0, 0

@@ -98,7 +98,6 @@ func (s *Stream) Ask() {
 	s.probing = true
 }
 
-<<<<<<< main
 // unansweredShows is how many batches may be unacknowledged before Show asks for an acknowledgement.
 const unansweredShows = 64
 
@@ -109,8 +108,9 @@ func (s *Stream) Show(activeMs int64) {
 		s.owesAck = true
 	} else {
 		s.ProbeAgain(activeMs)
-||||||| base
-=======
+	}
+}
+
 // Meet takes a step towards knowing the round trip. The peer may not have started yet, and that must neither make it suspected
 // nor count as distance. So it is first only greeted, and is probed once it has spoken.
 func (s *Stream) Meet(activeMs int64) {
@@ -120,7 +120,6 @@ func (s *Stream) Meet(activeMs int64) {
 	case !s.Used():
 		s.Open(0)
 		s.greeting = true
->>>>>>> theirs
 	}
 }
 

@@ -52,14 +52,8 @@ func (l *Ledger) Upgrade(timeMs int64) error { return l.UpgradeTo(limits.Format,
 // UpgradeTo does the same with the program of any format that is enacted.
 func (l *Ledger) UpgradeTo(format uint32, timeMs int64) error {
 	err := l.Refound()
-<<<<<<< main
-	if l.Format = format; err != nil || l.View().Format >= format {
-||||||| base
-	if l.Format = limits.Format; err != nil || l.View().Format == limits.Format {
-=======
-	l.Format = limits.Format
-	if err != nil || l.View().Format == limits.Format {
->>>>>>> theirs
+	l.Format = format
+	if err != nil || l.View().Format >= format {
 		return err
 	}
 	if l.View().Format < limits.SharedFormat {
