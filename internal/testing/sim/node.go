@@ -331,7 +331,7 @@ func (n *node) propose() *wire.Payload {
 		payload.Handover = testbed.Certify(view.Previous, oneShort(view.Previous), view.Unsealed)
 	case view.Rotation != nil && w.chance(40):
 		payload.Readings = append(payload.Readings, n.readiness(view.Rotation)...)
-	case view.Rotation == nil && len(n.decrees) > 0 && n.readyDecree(payload):
+	case view.Rotation == nil && len(n.decrees) > 0:
 		payload.Decrees = [][]byte{n.nextDecree()}
 	}
 	return payload
