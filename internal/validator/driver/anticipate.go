@@ -45,12 +45,13 @@ type execution struct {
 }
 
 // next returns the block that can begin now, if any, and the ledger as it is before that block. None can follow a handover,
-// or a checkpoint whose state has not been captured.
+// a switch of format, or a checkpoint whose state has not been captured.
 func (a *lookahead) next(final *ledger.View) (*order.Anticipation, *ledger.View) {
 	view, parent := final, a.delivered
 	if len(a.begun) > 0 {
 		last := a.begun[len(a.begun)-1]
-		if last.Executed == nil || last.holdsLedger() || last.View.Validators.GetEpoch() != final.Validators.GetEpoch() {
+		if last.Executed == nil || last.holdsLedger() || last.View.Format != final.Format ||
+			last.View.Validators.GetEpoch() != final.Validators.GetEpoch() {
 			return nil, nil
 		}
 		view, parent = last.View, last.id

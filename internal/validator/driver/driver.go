@@ -155,6 +155,7 @@ func New(ctx context.Context, stop context.CancelCauseFunc, config Config) (d *D
 	engine.Consortium, engine.Key, engine.Runtime = d.config.Consortium, d.config.Keys.Node, d.runtime
 	engine.Height, engine.Validators, engine.Application, engine.Pace = config.View.Height, config.View.Validators, d, d
 	engine.Recorded, engine.Anticipate, d.cautiousUntil = d.recorded, d.anticipate, config.CautiousUntil
+	engine.Cut = config.View.SignedCut
 	engine.Format = func() uint32 { return d.View().Format }
 	engine.Neighbours, engine.Led = &neighbours{driver: d}, func() { d.step(func(time.Time) {}) }
 	engine.Kept = func(height uint64, bytes int64) {

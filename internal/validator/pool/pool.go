@@ -391,7 +391,6 @@ func (q *Queue) excuse(now time.Time, own, bytes int) {
 func (p *Pool) Drop(hopeless func(Request) bool) (dropped []Request) {
 	for key, waiting := range p.items {
 		if hopeless(waiting.Request) {
-			dropped = append(dropped, waiting.Request)
 			p.remove(key, waiting)
 			dropped = append(dropped, waiting.Request)
 		}
