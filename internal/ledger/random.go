@@ -17,7 +17,7 @@ import (
 
 // generator gives the random numbers of one block.
 type generator struct {
-	// whole is the block's only sequence, before format 5.
+	// whole is the block's only sequence, before format 7.
 	whole          *rand.ChaCha8
 	starts, stream cipher.Block
 	// numbered counts the inputs that have been named by their places in the block.
@@ -84,7 +84,8 @@ func (g *generator) Uint64() uint64 {
 	return order.Uint64(g.words[(g.drawn-1)%2*8:])
 }
 
-// nextTurnOf names a tree's next turn. No tree begins while the queues are run, so a serial cannot stand for two.
+// nextTurnOf names a tree's next turn. While the queues are run, a tree begins only to run another again, and
+// draws a new serial.
 func (l *Ledger) nextTurnOf(p *presence) inputName {
 	name := inputName{number: p.owner.Serial, root: uint32(slices.Index(l.peers, p.forest.root) + 2)}
 	if p.turnsAt == l.chain.Height {

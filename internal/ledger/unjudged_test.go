@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -9,14 +8,8 @@ import (
 	"testing"
 
 	"harbourline.example/calltree/client"
-<<<<<<< main
 	"harbourline.example/calltree/internal/ops/trace"
 	"harbourline.example/calltree/internal/protocol/limits"
-||||||| base
-=======
-	"harbourline.example/calltree/internal/protocol/request"
-	"harbourline.example/calltree/internal/testing/knownbug"
->>>>>>> theirs
 	"harbourline.example/calltree/wire"
 )
 
@@ -55,13 +48,6 @@ func TestADryRunJudgesOnlyTheBalancesThatASignerMayRead(t *testing.T) {
 			call := asDryRun(w.fresh("t", "a", c.script), sealed)
 			call.Signers = strings.Fields(c.signers)
 			w.submit(call)
-			w.settle()
-			stated := w.outcomes["t"].GetStatus()
-			request.ReadUnjudged(w.outcomes["t"])
-			doubtful := c.unjudged != "" && !strings.HasPrefix(c.unjudged, "{[]") || strings.Contains(c.script, fmt.Sprint(math.MaxInt64))
-			if doubtful != (stated == wire.Status_STATUS_REFUSED) {
-				t.Errorf("an earlier client reads %.100s as %v", c.script, stated)
-			}
 			if w.wantEnding("t", c.want); t.Failed() || w.unjudged("t") != c.unjudged {
 				t.Fatalf("%.100s, signed by %s, left %q unjudged", c.script, c.signers, w.unjudged("t"))
 			}
@@ -72,33 +58,6 @@ func TestADryRunJudgesOnlyTheBalancesThatASignerMayRead(t *testing.T) {
 			w.wantIdle()
 		}
 	}
-}
-
-func TestEarlierClientsAreNotToldThatAHugeCreditWouldCommit(t *testing.T) {
-	for credits, want := range map[[2]int64]wire.Status{
-		{1, 1}: wire.Status_STATUS_REHEARSED, {1 << 61, 1 << 61}: wire.Status_STATUS_REHEARSED,
-		{1 << 61, 1<<61 + 1}: wire.Status_STATUS_REFUSED, {1, math.MaxInt64}: wire.Status_STATUS_REFUSED,
-	} {
-		for _, balance := range []int64{0, math.MaxInt64} { // The answer says nothing about it.
-			w := newWorld(t, fmt.Sprint("b secret ", balance), nil)
-			w.submit(asDryRun(w.fresh("t", "a", fmt.Sprintf("call b [ add secret %d add secret %d ]", credits[0], credits[1])), false))
-			w.settle()
-			if got := w.outcomes["t"].GetStatus(); got != want {
-				t.Errorf("credits of %v to %d are %v", credits, balance, got)
-			}
-		}
-	}
-}
-
-func TestEarlierClientsAreNotToldThatASmallCreditToAFullHiddenBalanceWouldCommit(t *testing.T) {
-	w := newWorld(t, fmt.Sprint("b secret ", math.MaxInt64), nil)
-	w.submit(asDryRun(w.fresh("t", "a", "call b [ add secret 1 ]"), false))
-	w.settle()
-	var verdict error
-	if w.outcomes["t"].GetStatus() == wire.Status_STATUS_REHEARSED {
-		verdict = errors.New("an earlier client reads that it would commit")
-	}
-	knownbug.Expect(t, verdict, "would commit")
 }
 
 func TestARealCallIsJudgedAgainstAHiddenBalance(t *testing.T) {

@@ -31,7 +31,7 @@ func (l *Ledger) SignFate(question *wire.FateRequest, answer *wire.FateResponse,
 // InventFate has a quorum of any set state any answer, as of a block before its ledger's first.
 func InventFate(set *wire.ValidatorSet, question *wire.FateRequest, answer *wire.FateResponse) *wire.FateStatement {
 	statement := signFate(set, QuorumOf(set), 0, question, answer)
-	header := &wire.Header{Version: limits.Version, Consortium: Consortium, Ledger: set.Ledger, Epoch: set.Epoch, Branch: set.Branch}
+	header := &wire.Header{Version: limits.Version, Consortium: Consortium, Ledger: set.Ledger, Epoch: set.Epoch}
 	statement.Certificate = Certify(set, QuorumOf(set), Encode(header))
 	return statement
 }

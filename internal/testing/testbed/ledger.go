@@ -67,8 +67,7 @@ func (l *Ledger) Execute(payload *wire.Payload) (*ledger.Result, error) {
 	for _, batch := range result.Batches {
 		s := l.stream(batch.Destination)
 		if start := stream.StartOf(batch.Sequence); start != s.start {
-			first := stream.FirstChain(view.Validators.Branch, view.Peers[batch.Destination].Validators.Branch)
-			s.start, s.batches, s.chains = start, nil, [][]byte{first}
+			s.start, s.batches, s.chains = start, nil, s.chains[:1:1]
 		}
 		s.chains = append(s.chains, stream.Link(s.chains[len(s.batches)], batch.Digest[:]))
 		s.batches = append(s.batches, batch)

@@ -60,7 +60,7 @@ func (Verifier) Certificates(claims []certify.Claim) []bool {
 	valid := make([]bool, len(claims))
 	for i, claim := range claims {
 		signers := claim.Certificate.GetSigners()
-		valid[i] = claim.Fits() &&
+		valid[i] = claim.Set.IsQuorum(signers) &&
 			bytes.Equal(claim.Certificate.Signature, Certify(claim.Set, signers, claim.Certificate.Header).Signature)
 	}
 	return valid
