@@ -12,9 +12,9 @@ func (l *Ledger) stands(t *trial) bool {
 	if t == nil {
 		return false
 	}
-	l.counts.Tried++
+	l.trialCounts.Tried++
 	if t.open && l.isAsRead(t) && l.hasRoomFor(t) && l.hasTimeFor(t) {
-		l.counts.Accepted++
+		l.trialCounts.Accepted++
 		l.gained += inputSteps + t.steps
 		return true
 	}

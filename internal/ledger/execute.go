@@ -108,7 +108,7 @@ func (l *Ledger) runBlock(block *Block, mayHandOver bool) (*Result, error) {
 		l.beginEpoch(next, result.HeaderBytes)
 	}
 	result.Checkpoint = l.checkpoint(l.chain.Height == 1 || sealed || switched || l.charter.Rotation != rotation)
-	result.View, result.Trials = l.View(), l.counts
+	result.View, result.Trials = l.View(), l.trialCounts
 	return result, nil
 }
 

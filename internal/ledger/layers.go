@@ -95,10 +95,10 @@ type Ledger struct {
 	host      host
 	calls     stream.CallReader
 
-	helpers []*helper
-	strides strides
-	threads int
-	counts  Trials
+	helpers     []*helper
+	strides     strides
+	threads     int
+	trialCounts Trials
 	// The steps that the present wave has gained, and those that the block has wasted on heavy trials.
 	gained, wasted int
 	// foreseen are the queued jobs that may have trials.

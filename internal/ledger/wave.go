@@ -71,7 +71,7 @@ func (s *stride) learn(gained, least int) {
 
 // beginWaves chooses how many threads a block will use.
 func (l *Ledger) beginWaves() {
-	l.wasted, l.counts = 0, Trials{}
+	l.wasted, l.trialCounts = 0, Trials{}
 	l.takeThreads()
 }
 
