@@ -57,32 +57,15 @@ type Health struct {
 	Warnings []string `json:"warnings,omitempty"`
 	// Unreachable names the other ledgers of which no validator has answered for some seconds.
 	Unreachable []string `json:"unreachable,omitempty"`
-<<<<<<< main
 	// Unlinked names the other seats of its own ledger that have not answered it for some seconds.
 	Unlinked []string `json:"unlinked,omitempty"`
-||||||| base
-=======
 
 	lead order.Lead
->>>>>>> theirs
 }
 
 func (n *node) health() Health {
-<<<<<<< main
 	health := n.standing()
 	health.Warnings, health.Unlinked = n.warnings(), n.mesh.SilentSeats(time.Now().Add(-unlinkedAfter))
-||||||| base
-	health := Health{Ledger: n.ledgerName, Name: n.Name, Version: n.Version, Seat: -1, Leader: -1, Warnings: n.warnings()}
-=======
-	health := n.readiness()
-	health.Warnings = n.warnings()
-	return health
-}
-
-// readiness is the health without its warnings, which are too dear to work out for each batch of calls.
-func (n *node) readiness() Health {
-	health := Health{Ledger: n.ledgerName, Name: n.Name, Version: n.Version, Seat: -1, Leader: -1}
->>>>>>> theirs
 	if silent := n.unreachable.Load(); silent != nil {
 		health.Unreachable = *silent
 	}

@@ -25,22 +25,9 @@ var (
 type backend struct{ *node }
 
 func (b backend) Health() *wire.HealthResponse {
-<<<<<<< main
 	h := b.standing()
-||||||| base
-	h := b.health()
-=======
-	h := b.readiness()
->>>>>>> theirs
 	reply := &wire.HealthResponse{
-<<<<<<< main
 		Ledger: h.Ledger, Validator: h.Name, Version: h.Version, Ready: h.Ready, Stalled: h.Stalled,
-||||||| base
-		Ledger: h.Ledger, Validator: h.Name, Version: h.Version, Ready: h.Ready, Stalled: h.Stalled, Unreachable: h.Unreachable,
-		Height: h.Height, Epoch: h.Epoch, Seat: int32(h.Seat), Leader: int32(h.Leader), Warnings: h.Warnings, TimeMs: h.TimeMs,
-=======
-		Ledger: h.Ledger, Validator: h.Name, Version: h.Version, Ready: h.Ready, Stalled: h.Stalled, Unreachable: h.Unreachable,
->>>>>>> theirs
 		Height: h.Height, Epoch: h.Epoch, Seat: int32(h.Seat), Leader: int32(h.Leader), TimeMs: h.TimeMs,
 		Observer: h.Observer, BehindMs: h.BehindMs,
 	}

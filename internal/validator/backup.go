@@ -157,56 +157,6 @@ func (cfg Config) writeBackup(out io.Writer, about label, fill func(*tar.Writer)
 	return errors.Join(files.Close(), zipped.Close(), buffered.Flush())
 }
 
-<<<<<<< main
-||||||| base
-func addPart(files *tar.Writer, part, dir string) error {
-	return fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil:
-			return fmt.Errorf("reading %s: %w", dir, err)
-		case name == stagingDir || name == store.LostAndFound || name == store.Replaced:
-			return fs.SkipDir
-		case entry.IsDir():
-			return files.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: path.Join(part, name) + "/", Mode: 0o700})
-		}
-		file, err := os.Open(path.Join(dir, name))
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		info, err := file.Stat()
-		if err != nil {
-			return err
-		}
-		return addFile(files, path.Join(part, name), info.Size(), file)
-	})
-}
-
-=======
-func addPart(files *tar.Writer, part, dir string) error {
-	return fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil:
-			return fmt.Errorf("reading %s: %w", dir, err)
-		case name == stagingDir || name == store.LostAndFound || name == store.Replaced || name == store.ChangesDir:
-			return fs.SkipDir
-		case entry.IsDir():
-			return files.WriteHeader(&tar.Header{Typeflag: tar.TypeDir, Name: path.Join(part, name) + "/", Mode: 0o700})
-		}
-		file, err := os.Open(path.Join(dir, name))
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		info, err := file.Stat()
-		if err != nil {
-			return err
-		}
-		return addFile(files, path.Join(part, name), info.Size(), file)
-	})
-}
-
->>>>>>> theirs
 func addFile(files *tar.Writer, name string, size int64, contents io.Reader) error {
 	if err := files.WriteHeader(&tar.Header{Name: name, Size: size, Mode: 0o600}); err != nil {
 		return err

@@ -94,7 +94,7 @@ func (l *label) readHistory(dir string, limit int64, accepted, through uint64) e
 func (t *Taken) addPart(files *tar.Writer, part, dir string) error {
 	return fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, unread error) (err error) {
 		switch {
-		case name == stagingDir || name == store.LostAndFound || name == store.Replaced:
+		case name == stagingDir || name == store.LostAndFound || name == store.Replaced || name == store.ChangesDir:
 			return fs.SkipDir
 		case unread != nil:
 		case entry.IsDir():

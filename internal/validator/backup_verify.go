@@ -81,26 +81,8 @@ func Verify(config Config, in io.Reader, trial Trial) (found Verified, err error
 		if trial.Export == nil {
 			return nil
 		}
-<<<<<<< main
-		return exportPresent(r.ledger, r.store, trial.Export)
-||||||| base
-		if err := r.exportUsed(trial.Export); err != nil {
-			return err
-		}
-		present := exported{snapshot: r.store.Present()}
-		defer present.snapshot.Close()
-		ledger.Export(&present, trial.Export)
-		return present.err
-=======
-		found.LeftBehind, err = r.exportEstate(trial.Export)
-		if err != nil {
-			return err
-		}
-		present := exported{snapshot: r.store.Present()}
-		defer present.snapshot.Close()
-		ledger.Export(&present, trial.Export)
-		return present.err
->>>>>>> theirs
+		found.LeftBehind, err = exportPresent(r.ledger, r.store, trial.Export)
+		return err
 	})
 	return found, err
 }

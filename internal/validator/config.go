@@ -2,11 +2,7 @@ package validator
 
 import (
 	"log/slog"
-<<<<<<< main
-||||||| base
-=======
 	"net"
->>>>>>> theirs
 	"net/netip"
 	"time"
 

@@ -50,19 +50,6 @@ type folder struct {
 
 // lockFolder takes a folder, and leaves it so that the binary that wrote it can still open it.
 func lockFolder(dir string) (*folder, error) {
-	f, err := lockAnyFolder(dir)
-	if err != nil {
-		return nil, err
-	}
-	if err := f.refuseHalfFilled(); err != nil {
-		f.close()
-		return nil, err
-	}
-	return f, nil
-}
-
-// lockAnyFolder also takes one that a recovery has left half filled.
-func lockAnyFolder(dir string) (*folder, error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
@@ -221,8 +208,8 @@ func (f *folder) adopt(part string) error {
 }
 
 // moveContents moves what a folder holds into another, which it makes if need be.
-func moveContents(from, to string, except ...string) error {
-	names, err := store.Contents(from, except...)
+func moveContents(from, to string) error {
+	names, err := store.Contents(from)
 	if err == nil {
 		err = os.MkdirAll(to, 0o700)
 	}

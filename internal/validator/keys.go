@@ -23,7 +23,7 @@ func (n *node) indexKeys(ctx context.Context, index *keyindex.Index) error {
 		}
 		b := backend{n}
 		if view, past := b.View(), b.Archive(); view != nil && past != nil && b.Health().Answers() {
-			err := index.Extend(ctx, view.Validators.Branch, past)
+			err := index.Extend(ctx, view.CutDigest, past)
 			if err != nil && !failing && ctx.Err() == nil {
 				n.Log.Warn("could not index the versions of records", "error", err)
 			}

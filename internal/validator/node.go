@@ -57,17 +57,11 @@ type node struct {
 	// stopping is closed once the validator has been told to stop.
 	stopping <-chan struct{}
 	muster   *muster
-<<<<<<< main
 	impasse  impasse
 	backups  backupWait
+	aside    aside
 	// stoppedAt is the height that the last replica reached.
 	stoppedAt atomic.Uint64
-||||||| base
-	unmarked sync.Once
-=======
-	unmarked sync.Once
-	aside    aside
->>>>>>> theirs
 
 	// cautiousUntil is the driver's, and no leap is begun before replaysUntil. They change only between two replicas.
 	cautiousUntil, replaysUntil time.Time
@@ -190,15 +184,8 @@ func (n *node) run(ctx context.Context) error {
 	keys := &keyindex.Index{Dir: n.folder.path(keysDir)}
 	n.api = api.New(api.Config{
 		Consortium: n.consortium, Ledger: n.ledgerName, Verifier: n.verifier, Backend: backend{n}, NextBlock: n.nextBlock,
-<<<<<<< main
 		Fate: n.fate, Stranded: n.stranded, OwnDiskFull: n.ownDiskFull, Speaks: n.speaks, Diagnose: n.diagnose,
-		Show: n.show,
-||||||| base
-		Fate: n.fate, Stranded: n.stranded, OwnDiskFull: n.ownDiskFull, Speaks: n.speaks,
-=======
-		Fate: n.fate, Stranded: n.stranded, Warnings: n.warnings, OwnDiskFull: n.ownDiskFull, Speaks: n.speaks, Keys: keys,
-		Survey: n.survey,
->>>>>>> theirs
+		Show: n.show, Keys: keys, Survey: n.survey,
 	})
 
 	group, ctx := errgroup.WithContext(ctx)
@@ -214,14 +201,8 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() error { return n.seekUnreachable(ctx) })
 	group.Go(func() error { return n.replicate(ctx) })
 	group.Go(func() error { return n.runMuster(ctx) })
-<<<<<<< main
 	group.Go(func() error { return n.watchForImpasse(ctx) })
-	group.Go(func() error { return n.serveBackups(ctx) })
-||||||| base
-	group.Go(func() error { return n.serveBackups(ctx) })
-=======
 	group.Go(func() error { return n.serveOperator(ctx) })
->>>>>>> theirs
 	ended := make(chan error, 1)
 	go func() { ended <- group.Wait() }()
 	<-ctx.Done()
@@ -246,7 +227,6 @@ func (n *node) link(listener net.Listener) (err error) {
 	founders := n.Ledger.GetValidators()
 	n.noteSeat(founders)
 	n.mesh, err = mesh.New(mesh.Config{
-<<<<<<< main
 		Consortium:   n.consortium,
 		Founding:     n.founding(),
 		Name:         n.Name,
@@ -261,35 +241,6 @@ func (n *node) link(listener net.Listener) (err error) {
 		Cut:          n.cuts.add,
 		Witness:      witness{n},
 		Log:          n.Log,
-||||||| base
-		Consortium: n.consortium,
-		Founding:   n.founding(),
-		Name:       n.Name,
-		Key:        n.Keys.Node,
-		Listener:   listener,
-		Proxy:      n.Proxy,
-		Verifier:   n.verifier,
-		Roster:     mesh.Roster{Validators: founders},
-		Lost:       n.lost,
-		Cut:        n.cuts.add,
-		Witness:    witness{n},
-		Log:        n.Log,
-=======
-		Consortium: n.consortium,
-		Founding:   n.founding(),
-		Name:       n.Name,
-		Key:        n.Keys.Node,
-		Listener:   listener,
-		Proxy:      n.Proxy,
-		Verifier:   n.verifier,
-		Roster:     mesh.Roster{Validators: founders},
-		Lost:       n.lost,
-		Cut:        n.cuts.add,
-		Witness:    witness{n},
-		Log:        n.Log,
-
-		PrivateLines: n.PrivateLines, Founders: n.Genesis.Ledgers,
->>>>>>> theirs
 	})
 	if err != nil {
 		return err

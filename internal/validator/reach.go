@@ -14,29 +14,19 @@ const (
 	// A ledger that has been silent for soundAfter is pinged, at another of its seats every soundEvery.
 	soundEvery = time.Second
 	soundAfter = 4 * time.Second
-<<<<<<< main
 	// A seat of this ledger is pinged after the same silence, and its link counts as down if it is still silent after this.
 	unlinkedAfter = 10 * time.Second
-||||||| base
-=======
 	// The leader pings all the seats of one that has been silent for hailAfter though its stream has moved, and gives them
 	// answerWithin and two round trips.
 	hailAfter    = 500 * time.Millisecond
 	answerWithin = 750 * time.Millisecond
 	// cutOffFor is how long one batch shows that the other seats reach a ledger.
 	cutOffFor = 30 * time.Second
->>>>>>> theirs
 )
 
 // unreachableAfter leaves time to ping every seat.
 func unreachableAfter(seats int) time.Duration { return soundAfter + time.Duration(seats+1)*soundEvery }
 
-<<<<<<< main
-// watchReach finds the other ledgers of which no validator answers. The ledger itself notices that only when a tree needs one.
-// It also tries the idle links between seats, which a ledger may need only after its leader has failed.
-||||||| base
-// watchReach finds the other ledgers of which no validator answers. The ledger itself notices that only when a tree needs one.
-=======
 // reach is what a validator knows of its own links to one other ledger.
 type reach struct {
 	// heard is when any of its validators last spoke, or when the watch began. sent and received are the streams' last batches.
@@ -80,7 +70,8 @@ func (r *reach) worthHailing(now time.Time) bool {
 
 func (r *reach) cutOff(now time.Time) bool { return now.Sub(r.bypassedAt) < cutOffFor }
 
->>>>>>> theirs
+// watchReach finds the other ledgers of which no validator answers. The ledger itself notices that only when a tree needs one.
+// It also tries the idle links between seats, which a ledger may need only after its leader has failed.
 func (n *node) watchReach(ctx context.Context) error {
 	ticker := time.NewTicker(reachTick)
 	defer ticker.Stop()
@@ -91,23 +82,13 @@ func (n *node) watchReach(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 		}
-<<<<<<< main
 		n.mesh.SoundSeats(time.Now().Add(-soundAfter))
-		r := n.current.Load()
-		if r == nil {
-			continue
-||||||| base
-		r := n.current.Load()
-		if r == nil {
-			continue
-=======
 		switch r := n.current.Load(); {
 		case r == nil:
 		case r.driver.View().IsObserver(n.self[:]): // It has no links to other ledgers.
 			clear(watched)
 		default:
 			r.checkReach(watched, tick)
->>>>>>> theirs
 		}
 	}
 }

@@ -215,17 +215,9 @@ func (r *recoverer) admitOne(config Config) (p *patient, err error) {
 		return nil, fmt.Errorf("%s has been replaced: give its folder with --from", config.Name)
 	}
 	p = &patient{Config: config}
-<<<<<<< main
 	p.folder, err = lockFolder(config.Dir)
 	switch {
 	case errors.Is(err, errInUse) && r.DryRun:
-||||||| base
-	p.folder, err = lockFolder(config.Dir)
-	if errors.Is(err, errInUse) && r.DryRun {
-=======
-	p.folder, err = lockAnyFolder(config.Dir)
-	if errors.Is(err, errInUse) && r.DryRun {
->>>>>>> theirs
 		return p, nil
 	case errors.Is(err, errInUse):
 		return nil, fmt.Errorf("%w. Stop it first", err)
@@ -233,20 +225,10 @@ func (r *recoverer) admitOne(config Config) (p *patient, err error) {
 		return nil, fmt.Errorf("%w. If the folder cannot be written, give the validator a new one, and this one with --from", err)
 	}
 	r.locked = append(r.locked, p.folder)
-<<<<<<< main
 	if !r.DryRun {
 		err = p.folder.finishSwap()
 	}
 	if err = cmp.Or(err, p.folder.refuseSwap(clearingNote, fillingNote)); err != nil {
-||||||| base
-=======
-	if r.DryRun {
-		err = p.folder.refuseHalfFilled()
-	} else {
-		err = p.folder.undoFilling()
-	}
-	if err != nil {
->>>>>>> theirs
 		return nil, err
 	}
 	if p.mark, err = config.readMark(p.folder); err != nil {

@@ -29,7 +29,7 @@ type CutRequest struct {
 	Sites []*wire.Placement
 	// Barred are as in wire.Cut.
 	Barred [][]byte
-	// Supersedes are as in ledger.CutTerms. Any that is not a cut of this ledger is passed over.
+	// Supersedes are as in ledger.CutTerms.
 	Supersedes []*wire.Certificate
 }
 
@@ -75,26 +75,7 @@ func (r *recoverer) draftCut(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-<<<<<<< main
 	terms := ledger.CutTerms{Handovers: shown, Supersedes: r.Cut.Supersedes, Sites: r.Cut.Sites, Barred: r.Cut.Barred}
-||||||| base
-	terms := ledger.CutTerms{Whole: r.config.Uncertified, Handovers: r.handovers, Barred: r.Cut.Barred, Supersedes: r.Cut.Supersedes}
-	for _, evidence := range r.Evidence {
-		terms.Handovers = append(terms.Handovers, evidence.Certificate)
-	}
-=======
-	terms := ledger.CutTerms{Whole: r.config.Uncertified, Handovers: r.handovers, Barred: r.Cut.Barred}
-	terms.Supersedes = slices.DeleteFunc(slices.Clone(r.Cut.Supersedes), func(handover *wire.Certificate) bool {
-		header, err := certify.ParseHeader(r.Validators[0].Genesis.ID, r.Validators[0].nameOfLedger(), handover.GetHeader())
-		return err != nil || header.Cut == nil
-	})
-	if len(terms.Supersedes) == 0 && len(r.Cut.Supersedes) > 0 {
-		return errors.New("what is to be superseded holds no cut of this ledger")
-	}
-	for _, evidence := range r.Evidence {
-		terms.Handovers = append(terms.Handovers, evidence.Certificate)
-	}
->>>>>>> theirs
 	file, err := r.rebuilt.DraftCut(terms, r.Cut.Seats)
 	if err != nil {
 		return err
@@ -179,7 +160,7 @@ func (r *recoverer) takeUpCut(ctx context.Context, file *wire.Succession) error 
 		}
 	}
 	// A cut of format 5 kept blocks without certificates only if it said that it was whole.
-	r.config.AnticipatedAt = r.Draft.Height - 1
+	r.config.AnticipatedUpTo = r.Draft.Height - 1
 	r.config.Uncertified = r.Draft.Cut.GetWhole() || rule.FinalBlocksKept.In(r.Draft.Format())
 	if r.Draft.Missing() == 0 { // The others have decided, so whatever these sources have beyond it is given up.
 		r.config.UpTo, r.config.Settled = r.Draft.Height-1, r.Draft.Cut.GetStateHash()

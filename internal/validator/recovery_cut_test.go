@@ -108,23 +108,12 @@ func TestABackupThatMayLackBlocksStartsOnlyByACut(t *testing.T) {
 	})
 }
 
-<<<<<<< main
 // anticipateOneMore has one of some stopped validators sign a block that none knows to be final, and returns its height.
 // Its log shows the votes of so many seats for that block. It returns zero for the engine that never does so.
 func (c *cluster) anticipateOneMore(validators []*seated, votes int) (height uint64) {
-||||||| base
-// anticipateOneMore has one of some stopped validators sign a block that none knows to be final, and returns its height.
-// It returns zero for the engine that never does so.
-func (c *cluster) anticipateOneMore(validators []*seated) (height uint64) {
-=======
-// anticipateMore has one of some stopped validators sign three blocks that none knows to be final, and returns the last height.
-// It returns zero for the engine that never does so.
-func (c *cluster) anticipateMore(validators []*seated) (height uint64) {
->>>>>>> theirs
 	if validators[0].Ledger.Engine != "simplex" {
 		return 0
 	}
-<<<<<<< main
 	last, furthest := c.lastFinal(validators)
 	c.notarizeAfter(last, last.Slot+1, votes, furthest, true)
 	return last.Height + 1
@@ -137,29 +126,6 @@ func (c *cluster) lastFinal(validators []*seated) (last *simplexpb.Statement, fu
 				last, furthest = final, v
 			}
 		})
-||||||| base
-	for i, v := range slices.Backward(validators) {
-		log, err := blocklog.Open(blocklog.Config{FS: vfs.Default, Dir: filepath.Join(v.Dir, "order"), FileBytes: 1 << 20})
-		c.must(err)
-		height = max(height, log.Top()+1)
-		if hash := (blocklog.Hash{1}); i == 0 {
-			log.Add(hash, &simplexpb.Block{Height: height})
-			log.AddSigned([]order.Signed{{Height: height, Digest: hash[:], Anticipated: hash[:]}})
-		}
-		c.must(log.Close())
-=======
-	for i, v := range slices.Backward(validators) {
-		log, err := blocklog.Open(blocklog.Config{FS: vfs.Default, Dir: filepath.Join(v.Dir, "order"), FileBytes: 1 << 20})
-		c.must(err)
-		height = max(height, log.Top())
-		for n := byte(1); i == 0 && n <= 3; n++ {
-			hash := blocklog.Hash{n}
-			height++
-			log.Add(hash, &simplexpb.Block{Height: height})
-			log.AddSigned([]order.Signed{{Height: height, Digest: hash[:], Anticipated: hash[:]}})
-		}
-		c.must(log.Close())
->>>>>>> theirs
 	}
 	return last, furthest
 }
@@ -249,13 +215,7 @@ func TestFourSurvivorsSeatThreeNewcomersAndLoseNothing(t *testing.T) {
 		for _, v := range survivors {
 			c.must(os.RemoveAll(strings.TrimSuffix(v.MarkFile, ".mark") + ".farewell"))
 		}
-<<<<<<< main
 		signed := c.anticipateOneMore(survivors, seven.Quorum)
-||||||| base
-		signed := c.anticipateOneMore(survivors)
-=======
-		signed := c.anticipateMore(survivors)
->>>>>>> theirs
 		terms := &validator.CutRequest{File: filepath.Join(c.t.TempDir(), "main.cut"), Seats: map[int]*wire.Validator{}}
 		for seat := 4; seat < 7; seat++ {
 			newcomer := c.newValidator(fmt.Sprint("newcomer", seat))

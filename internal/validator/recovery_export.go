@@ -19,16 +19,21 @@ func (r *recoverer) export(ctx context.Context, show func(*Findings)) error {
 	case len(r.Missing) > 0 && !r.AcceptDamage:
 		return errors.New("blocks are missing: add a source, or export without them with --accept-damage")
 	}
-	return exportPresent(r.rebuilt.Machine, r.rebuilt.Store, r.Export)
+	leftBehind, err := exportPresent(r.rebuilt.Machine, r.rebuilt.Store, r.Export)
+	if r.LeftBehind != nil {
+		r.LeftBehind(leftBehind)
+	}
+	return err
 }
 
-// exportPresent shows a function the used ids and the committed state of a ledger, as of its last block.
-func exportPresent(l *replicated, state *store.Store, yield func(key string, json []byte) bool) error {
-	if err := (&replica{ledger: l, store: state}).exportUsed(yield); err != nil {
-		return err
+// exportPresent shows a function a first state for a ledger's successor, as of its last block, and says what that lacks.
+func exportPresent(l *replicated, state *store.Store, yield func(key string, json []byte) bool) (leftBehind []string, err error) {
+	leftBehind, err = (&replica{ledger: l, store: state}).exportEstate(yield)
+	if err != nil {
+		return nil, err
 	}
 	present := exported{snapshot: state.Present()}
 	defer present.snapshot.Close()
 	ledger.Export(&present, yield)
-	return present.err
+	return leftBehind, present.err
 }

@@ -152,7 +152,7 @@ func (r *recoverer) rebuildAlone(ctx context.Context, source *recovery.Source) (
 func (r *recoverer) rebuildOnly(ctx context.Context, sources ...*recovery.Source) ([]holder, error) {
 	config := r.config
 	config.Evidence, config.Chosen, config.Cold, config.ArchiveBytes = nil, nil, nil, 1
-	config.Uncertified, config.Anticipated, config.AnticipatedAt = true, false, 0
+	config.Uncertified, config.Anticipated, config.AnticipatedUpTo = true, false, 0
 	if err := r.rebuildFrom(ctx, config, sources); err != nil {
 		return nil, fmt.Errorf("%s: %w", sources[0].Name, err)
 	}

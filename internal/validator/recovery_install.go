@@ -126,14 +126,7 @@ const (
 	noVotes   = ""
 )
 
-<<<<<<< main
 // install gives a validator the rebuilt state and history, once that has been closed.
-||||||| base
-// install gives a validator the rebuilt state and history, once that has been closed. A crash leaves each part as it was, or
-// empty, or new, and the recovery can then be run again.
-=======
-// install gives a validator the rebuilt state and history, once that has been closed. After a crash it can be run again.
->>>>>>> theirs
 func (r *recoverer) install(p *patient, votes string, format uint32, aside string) error {
 	f, contents := p.folder, map[string]string{archiveDir: r.config.Archive, stateDir: r.config.State, orderDir: votes}
 	if votes == keepVotes {
@@ -160,37 +153,7 @@ func (r *recoverer) install(p *patient, votes string, format uint32, aside strin
 	if err := errors.Join(f.markFormat(limits.SharedFormat), f.noteFormat(format)); err != nil {
 		return err
 	}
-<<<<<<< main
 	return f.swap(cmp.Or(aside, asideName()), slices.Sorted(maps.Keys(contents)))
-||||||| base
-	for _, part := range parts {
-		if _, replaced := contents[part]; !replaced {
-			continue
-		}
-		if err := f.setAside(part, aside); err != nil {
-			return err
-		}
-		if err := f.adopt(part); err != nil {
-			return err
-		}
-	}
-	return nil
-=======
-	replaced := slices.DeleteFunc(slices.Clone(parts), func(part string) bool { return part == orderDir && votes == keepVotes })
-	aside = cmp.Or(aside, asideName())
-	if err := f.beginFilling(replaced, aside); err != nil {
-		return err
-	}
-	for _, part := range replaced {
-		if err := f.setAside(part, aside); err != nil {
-			return err
-		}
-		if err := f.adopt(part); err != nil {
-			return err
-		}
-	}
-	return f.endFilling()
->>>>>>> theirs
 }
 
 // setAside moves a part's contents to a folder within it, where nothing takes them for its contents.

@@ -35,14 +35,11 @@ func (n *node) warnings() []string {
 			warnings = append(warnings, fmt.Sprintf("this validator executes blocks %v after the others: its disk or its CPU is slow",
 				lag.Round(time.Millisecond)))
 		}
-<<<<<<< main
 		for _, name := range m.CutOffFrom(now) {
 			warnings = append(warnings, "this validator cannot reach the leader of "+name+": check routes and firewalls at both ends")
-||||||| base
-=======
+		}
 		if cause := m.Limp(); cause != "" {
 			warnings = append(warnings, "this validator declines to lead, because "+cause)
->>>>>>> theirs
 		}
 		ahead = m.Ahead(now)
 	})

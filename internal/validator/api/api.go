@@ -8,7 +8,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -54,7 +53,7 @@ type Config struct {
 	Verifier   Verifier
 	Backend    Backend
 	// NextBlock, if set, says when this validator will next close a block, and the time between its blocks. The gap is
-	// zero unless it leads. It is asked for every update, and must be cheap. It has no warnings.
+	// zero unless it leads. It is asked for every update, and must be cheap.
 	NextBlock func() (at time.Time, gap time.Duration)
 	// Keys, if set, finds the versions of a record quickly.
 	Keys *keyindex.Index
@@ -64,8 +63,6 @@ type Config struct {
 	Survey func(ctx context.Context, contract string, forValidator bool) (*wire.SurveyResponse, error)
 	// Stranded, if set, reports whether the validator has replayed its own blocks, and has had no other for some time.
 	Stranded func() bool
-	// Warnings, if set, returns what the validator's operator should see to.
-	Warnings func() []string
 	// OwnDiskFull, if set, reports whether the validator refuses calls for its own disk alone, so that others may take them.
 	OwnDiskFull func() bool
 	// Diagnose, if set, adds to the health what only those who ask for it need, and what is too costly to find for every batch.
@@ -91,16 +88,12 @@ type Server struct {
 	reading, following, inspecting *turns
 	// thawing is for history that is in storage, so that those who wait for that hold up nobody else.
 	thawing *turns
-<<<<<<< main
 	// showing is taken for each certificate that a client shows.
 	showing place
-||||||| base
-=======
 	// changing is for the newest changes, whose rules may be slow.
 	changing *turns
 	// surveying keeps surveys to one core.
 	surveying *turns
->>>>>>> theirs
 	// A key has one list of holds, or one export, at a time, since each pins a copy of the past.
 	listing places
 }
@@ -109,13 +102,7 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{
 		config: config, watchers: newWatchers(), reading: newTurns(), following: newTurns(), inspecting: newTurns(),
-<<<<<<< main
-		thawing: newTurns(), showing: make(place, 1),
-||||||| base
-		thawing: newTurns(),
-=======
-		thawing: newTurns(), changing: newTurns(), surveying: newTurns(),
->>>>>>> theirs
+		thawing: newTurns(), changing: newTurns(), surveying: newTurns(), showing: make(place, 1),
 	}
 	s.publishedAt.Store(new(time.Now()))
 	return s
@@ -145,14 +132,8 @@ func (s *Server) Health(
 	read := within > 0 && s.config.Backend.HistoryRead(within) // This comes first, so that the health allows for what was found.
 	health := s.config.Backend.Health()
 	health.HistoryRead = read
-<<<<<<< main
 	if s.config.Diagnose != nil {
 		s.config.Diagnose(health)
-||||||| base
-=======
-	if s.config.Warnings != nil {
-		health.Warnings = s.config.Warnings()
->>>>>>> theirs
 	}
 	if view := s.config.Backend.View(); view != nil {
 		health.Closed, health.Cut = view.Cut.GetClosed(), view.CutDigest
@@ -170,7 +151,6 @@ func (s *Server) Handovers(
 		return nil, errNotReady()
 	}
 	from := req.Msg.Epoch
-<<<<<<< main
 	if known := req.Msg.Cuts; known != nil && (*known < view.Cuts || isRival(view, *known, req.Msg.Cut)) {
 		for _, handover := range view.Handovers { // The client's epoch may have begun in a lost block.
 			header, _ := anchor.Decode(handover.Header)
@@ -179,36 +159,9 @@ func (s *Server) Handovers(
 				from = min(from, header.Cut.KeptEpoch)
 			}
 		}
-||||||| base
-	if known := req.Msg.Cuts; known != nil && *known < view.Cuts { // The client's epoch may have begun in a lost block.
-		for _, handover := range view.Handovers {
-			if header, _ := anchor.Decode(handover.Header); header.GetCut().GetNumber() > *known {
-				from = min(from, header.Cut.KeptEpoch)
-			}
-		}
-=======
-	if req.Msg.Cuts != nil && (req.Msg.GetCuts() < view.Cuts || req.Msg.Branch != view.Validators.GetBranch()) {
-		from = min(from, lastShared(view, req.Msg))
->>>>>>> theirs
 	}
 	page := certify.Fitting(handovers(view, from, from+limits.APIHandovers), limits.APIReplyBytes/2)
 	return connect.NewResponse(&wire.HandoversResponse{Handovers: page}), nil
-}
-
-// lastShared returns an epoch that a client on another branch has in common with the ledger.
-func lastShared(view *ledger.View, known *wire.HandoversRequest) uint64 {
-	shared := known.Epoch
-	for _, handover := range slices.Backward(view.Handovers) {
-		header, _ := anchor.Decode(handover.Header) // The ledger has followed it.
-		if header.GetCut() == nil {
-			continue
-		}
-		if header.Cut.Number <= known.GetCuts() && header.Next.GetBranch() == known.Branch {
-			break
-		}
-		shared = min(shared, header.Cut.KeptEpoch)
-	}
-	return shared
 }
 
 // handovers returns those that lead from one epoch towards another, as far as the view has them.

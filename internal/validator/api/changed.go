@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 
@@ -42,8 +43,8 @@ func readChanged(archived *nodepb.Archived, key string) (_ *changedBlock, err er
 // changed keeps the newest blocks that anyone has read, and those within which a page has ended, so that each is decoded once.
 type changed struct {
 	mu sync.Mutex
-	// cuts is how many the ledger had had when the blocks were read. Another may give their heights to others.
-	cuts   uint32
+	// cut is the digest of the ledger's latest when the blocks were read. Another may give their heights to others.
+	cut    []byte
 	blocks []*changedBlock // in the order of reading
 	bytes  int
 }
@@ -52,20 +53,20 @@ func (c *changed) index(height uint64) int {
 	return slices.IndexFunc(c.blocks, func(b *changedBlock) bool { return b.header.Height == height })
 }
 
-func (c *changed) find(cuts uint32, height uint64) *changedBlock {
+func (c *changed) find(cut []byte, height uint64) *changedBlock {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if i := c.index(height); i >= 0 && cuts == c.cuts {
+	if i := c.index(height); i >= 0 && bytes.Equal(cut, c.cut) {
 		return c.blocks[i]
 	}
 	return nil
 }
 
-func (c *changed) keep(cuts uint32, block *changedBlock) {
+func (c *changed) keep(cut []byte, block *changedBlock) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if cuts != c.cuts {
-		c.cuts, c.blocks, c.bytes = cuts, nil, 0
+	if !bytes.Equal(cut, c.cut) {
+		c.cut, c.blocks, c.bytes = cut, nil, 0
 	}
 	if c.index(block.header.Height) >= 0 {
 		return

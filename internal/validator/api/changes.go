@@ -64,10 +64,8 @@ func (s *Server) changesFor(ctx context.Context, who viewer, asked *wire.Changes
 		return nil, errNotReady()
 	case from > max(view.Height+1, next):
 		return nil, connect.NewError(connect.CodeOutOfRange, fmt.Errorf("height %d is ahead of this validator's %d", from, view.Height))
-	case from < oldest && s.config.Backend.Health().GetHistoryCopying():
-		return nil, errCopying()
 	case from < oldest:
-		return &wire.ChangesResponse{Oldest: oldest}, nil
+		return &wire.ChangesResponse{Oldest: oldest}, s.checkPruned(past, oldest)
 	case from >= next:
 		return new(wire.ChangesResponse), nil
 	}
@@ -116,13 +114,13 @@ func (s *Server) fillChanges(p *changePage, past *archive.Archive, view *ledger.
 	add := func(block *changedBlock) (consecutive bool) {
 		more, from = p.add(block), from+1
 		if more && p.key != "" && from < last && p.page.Next != nil {
-			wanted := s.config.Keys.Next(view.Validators.Branch, p.key, from, min(last, from+mostSkipped))
+			wanted := s.config.Keys.Next(view.CutDigest, p.key, from, min(last, from+mostSkipped))
 			from, p.scanned = wanted, p.scanned+int(wanted-from)*skippedBlockBytes
 		}
 		return more && from == block.header.Height+1
 	}
 	for more && from <= last && p.err == nil {
-		if block := s.changed.find(view.Cuts, from); block != nil {
+		if block := s.changed.find(view.CutDigest, from); block != nil {
 			add(block)
 			continue
 		}
@@ -138,9 +136,9 @@ func (s *Server) fillChanges(p *changePage, past *archive.Archive, view *ledger.
 			}
 			consecutive := add(block)
 			if block.whole && (archived.Height+followerBlocks >= next || p.page.Next.GetIndex() < request.EndOfBlock) {
-				s.changed.keep(view.Cuts, block)
+				s.changed.keep(view.CutDigest, block)
 			}
-			return consecutive && s.changed.find(view.Cuts, from) == nil
+			return consecutive && s.changed.find(view.CutDigest, from) == nil
 		})
 		if err != nil {
 			return err

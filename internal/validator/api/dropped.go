@@ -13,30 +13,6 @@ const whyDropped = "the ledger's members, validators or format changed while the
 func (s *Server) Dropped(requests []pool.Request) {
 	subjects := map[subject]bool{}
 	for _, r := range requests {
-<<<<<<< main
-		subjects[s.subjectOfRequest(r)] = true
-	}
-	s.watchers.drop(subjects)
-}
-
-func (s *Server) subjectOfRequest(r pool.Request) subject {
-	switch r.Kind {
-	case pool.Call:
-		if call, err := request.ParseCall(s.config.Consortium, r.Raw); err == nil {
-			return subject{submitter: r.Submitter, id: call.Id, digest: call.Intent}
-		}
-	case pool.Query:
-		if query, err := request.ParseQuery(s.config.Consortium, r.Raw); err == nil {
-			return subject{digest: query.Claim.Digest}
-		}
-	case pool.Decree:
-		if decree, err := request.ParseDecree(s.config.Consortium, r.Raw); err == nil {
-			return subject{digest: decree.Digest}
-		}
-	}
-	return subject{}
-||||||| base
-=======
 		for _, about := range s.subjectsOf(r) {
 			subjects[about] = true
 		}
@@ -60,7 +36,6 @@ func (s *Server) subjectsOf(r pool.Request) []subject {
 		}
 	}
 	return nil
->>>>>>> theirs
 }
 
 // drop ends the watches on some subjects, whatever their nonces, and declines their items.

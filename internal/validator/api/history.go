@@ -103,26 +103,12 @@ func (s *Server) historyPage(ctx context.Context, who viewer, asked *wire.Histor
 	p := &page{
 		excerpter: newExcerpter(view, past, asked.Epoch), member: who.name, scope: who.scope, asked: asked, mark: asked.Mark,
 	}
-<<<<<<< main
-	if p.reply.Oldest, _ = past.Span(); from < p.reply.Oldest {
+	p.reply.Oldest, _ = past.Span()
+	if from < p.reply.Oldest {
 		if err := s.checkPruned(past, p.reply.Oldest); err != nil {
 			return nil, err
 		}
 	} else {
-||||||| base
-	copying := s.config.Backend.Health().GetHistoryCopying()
-	if p.reply.Oldest, _ = past.Span(); from < p.reply.Oldest && copying {
-		return nil, errCopying()
-	}
-	if from >= p.reply.Oldest {
-=======
-	copying := s.config.Backend.Health().GetHistoryCopying()
-	p.reply.Oldest, _ = past.Span()
-	if from < p.reply.Oldest && copying {
-		return nil, errCopying()
-	}
-	if from >= p.reply.Oldest {
->>>>>>> theirs
 		p.reply.Next = &wire.Position{Height: from, Index: asked.From.GetIndex()}
 		switch err := errors.Join(s.fill(ctx, p, who, past, needed), p.err); {
 		case errors.Is(err, errForeign):

@@ -23,16 +23,10 @@ type viewer struct {
 	key  []byte
 	// seesAll is set for an auditor, and for one of this ledger's validators or observers, which has the data anyway.
 	seesAll bool
-<<<<<<< main
 	// seesOutline is set if the answer will be only an outline for one who is shut out.
 	seesOutline bool
-	claim       identity.Claim
-||||||| base
-	claim   identity.Claim
-=======
 	// scope narrows what a delegate is shown of its member's.
 	scope delegation.Scope
->>>>>>> theirs
 	// judged is the view by which the permit was accepted.
 	judged  *ledger.View
 	expires time.Time

@@ -267,9 +267,9 @@ func (sn *session) tellTimes(update *wire.Update, nextBlock time.Time, gap time.
 // be making them in the belief that lost ones stand.
 func (s *Server) readyFor(asked *wire.SubmitRequest) (*ledger.View, error) {
 	view, err := s.ready()
-	if err == nil && asked.Branch != view.Validators.GetBranch() {
+	if err == nil && asked.Cuts < view.Cuts {
 		err = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
-			"ledger %s is at its cut number %d, which is not the last that this client has accepted: see `calltree accept`",
+			"ledger %s has been recovered by its cut number %d, which this client has not accepted: see `calltree accept`",
 			s.config.Ledger, view.Cuts))
 	} else if err == nil && (asked.Cuts > view.Cuts || isRival(view, asked.Cuts, asked.Cut)) {
 		err = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(

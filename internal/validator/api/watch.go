@@ -135,13 +135,7 @@ func (ws *watchers) add(w *watch) {
 	}
 	for _, same := range ws.bySubject[w.subject] {
 		if same.session == w.session {
-<<<<<<< main
 			same.attempt, same.expiresMs, same.nonce, same.cut, same.tag = w.attempt, w.expiresMs, w.nonce, w.cut, w.tag
-||||||| base
-			same.attempt, same.expiresMs, same.nonce = w.attempt, w.expiresMs, w.nonce
-=======
-			same.tag, same.attempt, same.expiresMs, same.nonce = w.tag, w.attempt, w.expiresMs, w.nonce
->>>>>>> theirs
 			return
 		}
 	}
@@ -221,24 +215,12 @@ func (ws *watchers) decline(sn *session, declines []*wire.Decline) {
 	}
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-<<<<<<< main
-	sn.decline(declines...)
-}
-
-// decline needs the lock of the watchers.
-func (sn *session) decline(declines ...*wire.Decline) {
-	if sn.err != nil {
-		return
-||||||| base
-	if sn.err != nil {
-		return
-=======
 	if sn.err == nil {
 		sn.decline(declines...)
->>>>>>> theirs
 	}
 }
 
+// decline needs the lock of the watchers.
 func (sn *session) decline(declines ...*wire.Decline) {
 	for _, decline := range declines {
 		update := sn.room(len(decline.Reason) + declineOverhead)

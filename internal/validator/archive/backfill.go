@@ -153,14 +153,8 @@ func (b *Backfill) Run(ctx context.Context) error {
 	}
 	for pause := firstPatience; ctx.Err() == nil; {
 		missing, more := b.survey(pause > firstPatience)
-<<<<<<< main
-		if !more || !b.mayFill(missing) {
-||||||| base
-		if !more || b.Full() || missing.end <= b.Archive.LocalFrom() && b.Archive.awaitsStorage() {
-=======
 		yields := b.Replaying != nil && b.Replaying()
-		if !more || yields || b.Full() || missing.end <= b.Archive.LocalFrom() && b.Archive.awaitsStorage() {
->>>>>>> theirs
+		if !more || yields || !b.mayFill(missing) {
 			pause = firstPatience
 			sleep(ctx, pause)
 			continue

@@ -7,6 +7,7 @@
 package keyindex
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -35,20 +36,23 @@ type History interface {
 	Read(from uint64, yield func(*nodepb.Archived) bool) error
 }
 
-// Index is a folder, with another inside it for each branch of the ledger, since a cut gives heights to other blocks.
+// Index is a folder, with another inside it for the digest of the ledger's latest cut, since a cut gives heights to other blocks.
 type Index struct {
 	Dir    string
 	wanted atomic.Bool
-	// done is how far Extend has come, on which branch, and from where.
-	done struct{ branch, oldest, next uint64 }
+	// done is how far Extend has come, after which cut, and from where.
+	done struct {
+		cut          []byte
+		oldest, next uint64
+	}
 }
 
-func (x *Index) folder(branch uint64) string {
-	return filepath.Join(x.Dir, fmt.Sprintf("%016x", branch))
+func (x *Index) folder(cut []byte) string {
+	return filepath.Join(x.Dir, fmt.Sprintf("cut-%x", cut))
 }
 
-func (x *Index) file(branch, stretch uint64) string {
-	return filepath.Join(x.folder(branch), strconv.FormatUint(stretch, 10))
+func (x *Index) file(cut []byte, stretch uint64) string {
+	return filepath.Join(x.folder(cut), strconv.FormatUint(stretch, 10))
 }
 
 func hashOf(key string) uint64 {
@@ -57,14 +61,14 @@ func hashOf(key string) uint64 {
 }
 
 // Next returns the first height, from one above zero up to another, at which a record may have been written, or else that other.
-func (x *Index) Next(branch uint64, key string, from, last uint64) uint64 {
+func (x *Index) Next(cut []byte, key string, from, last uint64) uint64 {
 	if x == nil {
 		return from
 	}
 	x.wanted.Store(true)
 	for hash := hashOf(key); from < last; {
 		stretch, place := (from-1)/Stretch, (from-1)%Stretch
-		found, err := search(x.file(branch, stretch), hash+place)
+		found, err := search(x.file(cut, stretch), hash+place)
 		if err != nil {
 			return from
 		}
@@ -103,23 +107,23 @@ func search(path string, least uint64) (uint64, error) {
 }
 
 // Extend brings the index up to date with a history, if it has ever been used. Only one goroutine may call it.
-func (x *Index) Extend(ctx context.Context, branch uint64, past History) error {
+func (x *Index) Extend(ctx context.Context, cut []byte, past History) error {
 	if _, err := os.Stat(x.Dir); err != nil && !x.wanted.Load() {
 		return nil //nolint:nilerr // Nobody has asked for it.
 	}
 	oldest, next := past.Span()
 	first, end := (max(oldest, 1)+Stretch-2)/Stretch, (max(next, 1)-1)/Stretch
-	if x.done.next == 0 || x.done.branch != branch || first < x.done.oldest {
-		if err := x.tidy(branch, first); err != nil {
+	if x.done.next == 0 || !bytes.Equal(x.done.cut, cut) || first < x.done.oldest {
+		if err := x.tidy(cut, first); err != nil {
 			return err
 		}
-		x.done.branch, x.done.oldest, x.done.next = branch, first, first
+		x.done.cut, x.done.oldest, x.done.next = cut, first, first
 	}
 	for ; x.done.oldest < first; x.done.oldest++ {
-		_ = os.Remove(x.file(branch, x.done.oldest)) // The next start tries again.
+		_ = os.Remove(x.file(cut, x.done.oldest)) // The next start tries again.
 	}
 	for stretch := end; stretch > max(first, x.done.next); stretch-- { // The newest are wanted most.
-		if err := x.build(ctx, x.file(branch, stretch-1), past, (stretch-1)*Stretch+1); err != nil {
+		if err := x.build(ctx, x.file(cut, stretch-1), past, (stretch-1)*Stretch+1); err != nil {
 			return err
 		}
 	}
@@ -127,21 +131,21 @@ func (x *Index) Extend(ctx context.Context, branch uint64, past History) error {
 	return nil
 }
 
-// tidy removes the files of other branches, and of the stretches before one.
-func (x *Index) tidy(branch, first uint64) (err error) {
-	branches, _ := os.ReadDir(x.Dir) // There may be none.
-	for _, entry := range branches {
-		if path := filepath.Join(x.Dir, entry.Name()); path != x.folder(branch) {
+// tidy removes the files of other cuts, and of the stretches before one.
+func (x *Index) tidy(cut []byte, first uint64) (err error) {
+	folders, _ := os.ReadDir(x.Dir) // There may be none.
+	for _, entry := range folders {
+		if path := filepath.Join(x.Dir, entry.Name()); path != x.folder(cut) {
 			err = errors.Join(err, os.RemoveAll(path))
 		}
 	}
-	files, _ := os.ReadDir(x.folder(branch))
+	files, _ := os.ReadDir(x.folder(cut))
 	for _, entry := range files {
 		if stretch, notNumber := strconv.ParseUint(entry.Name(), 10, 64); notNumber != nil || stretch < first {
-			err = errors.Join(err, os.Remove(filepath.Join(x.folder(branch), entry.Name())))
+			err = errors.Join(err, os.Remove(filepath.Join(x.folder(cut), entry.Name())))
 		}
 	}
-	return errors.Join(err, durable.MkdirAll(x.folder(branch)))
+	return errors.Join(err, durable.MkdirAll(x.folder(cut)))
 }
 
 // build writes the file of the stretch that begins at a height, unless it exists.

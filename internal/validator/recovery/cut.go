@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"harbourline.example/calltree/internal/ledger"
@@ -27,14 +26,8 @@ func (r *Rebuilt) DraftCut(terms ledger.CutTerms, seats map[int]*wire.Validator)
 		}
 		terms.Next[seat] = newcomer
 	}
-<<<<<<< main
 	terms.Uncertified = r.listed()
 	rand.Read(terms.Nonce[:])
-||||||| base
-	terms.Uncertified = r.Headers
-=======
-	terms.Uncertified, terms.Branch = r.Headers, rand.Uint64()
->>>>>>> theirs
 	if terms.StateHash, err = r.hashPresent(); err != nil {
 		return nil, err
 	}

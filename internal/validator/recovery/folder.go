@@ -55,19 +55,13 @@ func (c Config) FromFolder(f Folder) (s *Source, err error) {
 		s.noteLatest(certificate)
 	}
 	s.Claimed, s.Shown = s.reach.Height, s.reach
-	s.blocks = func(_ context.Context, after uint64, set *wire.ValidatorSet) iter.Seq2[*nodepb.CertifiedBlock, error] {
+	s.blocks = func(_ context.Context, after uint64, set voters) iter.Seq2[*nodepb.CertifiedBlock, error] {
 		return func(yield func(*nodepb.CertifiedBlock, error) bool) {
 			if f.Order == "" {
 				return
 			}
-<<<<<<< main
-			end, err := c.readLog(f.Order, after, set, func(block order.Block) bool {
-||||||| base
-			err := c.readLog(f.Order, after, set, func(block order.Block) bool {
-=======
 			s.anticipated = nil
-			err := c.readLog(f.Order, after, set, func(block order.Block) bool {
->>>>>>> theirs
+			end, err := c.readLog(f.Order, after, set, func(block order.Block) bool {
 				if block.Signed != nil {
 					s.anticipated = append(s.anticipated, block)
 					return true
@@ -147,7 +141,7 @@ func (r *Rebuilt) EndOf(s *Source) LogEnd {
 		return LogWithin
 	}
 	view := r.Machine.View()
-	switch _, err := r.readLog(s.log, view.Height, view.Validators, func(order.Block) bool { return false }); {
+	switch _, err := r.readLog(s.log, view.Height, voters{view.Validators, view.SignedCut}, func(order.Block) bool { return false }); {
 	case errors.Is(err, errEnough):
 		return LogLeadsOn
 	case errors.Is(err, order.ErrGap):
@@ -165,7 +159,7 @@ func (r *Rebuilt) CutOff(s *Source) bool {
 		return false
 	}
 	// Its log may be on a disk of its own, and newer than the rest.
-	_, err := r.readLog(s.log, s.reach.Height, r.lineage.sets[s.reach.Epoch], func(order.Block) bool { return true })
+	_, err := r.readLog(s.log, s.reach.Height, r.lineage.votersOf(s.reach.Epoch), func(order.Block) bool { return true })
 	return !errors.Is(err, order.ErrGap)
 }
 
@@ -176,7 +170,7 @@ func (r *Rebuilt) Suffices(s *Source) bool {
 	}
 	at := s.checkpoints[0].Point
 	if at.Height < r.Checkpoint && at.Epoch == r.lineage.epochs.At(r.Checkpoint) && s.log != "" {
-		_, _ = r.readLog(s.log, at.Height, r.lineage.sets[at.Epoch], func(block order.Block) bool { // The height shows any fault.
+		_, _ = r.readLog(s.log, at.Height, r.lineage.votersOf(at.Epoch), func(block order.Block) bool { // The height shows any fault.
 			at.Height = block.Height
 			return at.Height < r.Checkpoint
 		})
@@ -202,7 +196,7 @@ type logTail struct {
 // readLog reads a copy of an engine's folder, since opening one changes it. An epoch may have ordered blocks
 // past its end, so the caller must stop there.
 func (c Config) readLog(
-	dir string, after uint64, set *wire.ValidatorSet, yield func(order.Block) bool,
+	dir string, after uint64, set voters, yield func(order.Block) bool,
 ) (end logTail, err error) {
 	copied, err := os.MkdirTemp(c.Scratch, "order-")
 	if err != nil {
@@ -213,8 +207,8 @@ func (c Config) readLog(
 		return end, err
 	}
 	engine, err := c.Engine(order.Config{
-		Dir: copied, Consortium: c.Ledger.Consortium, Height: after, Validators: set, Key: identity.GenerateKey(),
-		Log: slog.New(slog.DiscardHandler),
+		Dir: copied, Consortium: c.Ledger.Consortium, Cut: set.cut, Height: after, Validators: set.ValidatorSet,
+		Key: identity.GenerateKey(), Log: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		return end, err

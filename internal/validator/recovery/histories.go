@@ -196,7 +196,7 @@ func (c *Comparison) logForksAfter(ctx context.Context, log string, after uint64
 	isCutLater := slices.ContainsFunc(c.cuts.chain[len(l.ends):], func(end anchor.Header) bool { return end.Cut != nil })
 	for epoch := l.epochs.At(after + 1); !forks && epoch == l.epochs.At(after+1); epoch++ {
 		// What cannot be read shows nothing here, and EndOf reports it.
-		_, _ = c.r.readLog(log, after, l.sets[epoch], func(block order.Block) bool {
+		_, _ = c.r.readLog(log, after, l.votersOf(epoch), func(block order.Block) bool {
 			if block.Signed != nil || l.epochs.At(block.Height) != epoch || isCutLater && block.Height > c.last {
 				return false
 			}
@@ -222,7 +222,7 @@ func (c *Comparison) markAt(ctx context.Context, height uint64) []byte {
 		return mark
 	}
 	mark = c.traceAt(ctx, height).mark
-	set := c.r.lineage.sets[c.r.lineage.epochs.At(height)]
+	set := c.r.lineage.votersOf(c.r.lineage.epochs.At(height))
 	for _, s := range c.r.sources {
 		if mark != nil || height > min(c.proved[s], c.last) {
 			continue
@@ -285,7 +285,7 @@ func (c *Comparison) traceIn(ctx context.Context, s *Source, height uint64) trac
 		}
 	}
 	if s.storage != "" && !slices.ContainsFunc(offered, isOwn) {
-		for block, unread := range s.blocks(ctx, height-1, c.r.lineage.sets[c.r.lineage.epochs.At(height)]) {
+		for block, unread := range s.blocks(ctx, height-1, c.r.lineage.votersOf(c.r.lineage.epochs.At(height))) {
 			if unread == nil {
 				offered = append(offered, block.Certificate)
 			}

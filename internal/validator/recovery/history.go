@@ -48,14 +48,7 @@ func (r *Rebuilt) gatherHistory(ctx context.Context) error {
 			return err
 		}
 	}
-<<<<<<< main
 	all, bytes := slices.Clone(offered), int64(0)
-||||||| base
-	var bytes int64
-=======
-	listed := slices.Clone(offered)
-	var bytes int64
->>>>>>> theirs
 	for need, taken := r.Began+1, 0; ; taken++ {
 		for len(offered) > 0 && offered[len(offered)-1].First >= need {
 			offered = offered[:len(offered)-1]
@@ -68,9 +61,6 @@ func (r *Rebuilt) gatherHistory(ctx context.Context) error {
 			r.Faults = append(r.Faults, lacksHistory(oldest, from, need))
 		}
 		if len(offered) == 0 || ctx.Err() != nil {
-			if r.ArchiveBytes == 0 || r.Cold {
-				r.Faults = append(r.Faults, lostBelow(listed, need)...)
-			}
 			return errors.Join(context.Cause(ctx), store.SyncDir(r.Archive))
 		}
 		first, size, err := r.takeSegment(ctx, offered, need, taken >= rereadSegments)
@@ -89,7 +79,6 @@ func (r *Rebuilt) gatherHistory(ctx context.Context) error {
 	}
 }
 
-<<<<<<< main
 // oldestShipped returns the lowest height of history that a shelf's label says it has had. Its files cannot show that the oldest
 // of them have gone.
 func (r *Rebuilt) oldestShipped() (oldest *Source, from uint64) {
@@ -113,27 +102,6 @@ func (r *Rebuilt) forgotten(offered []segment) (below uint64) {
 		}
 	}
 	return below
-||||||| base
-=======
-// lostBelow names the blocks below a height that are in no segment of a sorted list. Unless a retention has been chosen, history
-// begins at block 1, so a list that begins later has lost something.
-func lostBelow(listed []segment, height uint64) (faults []Fault) {
-	next := uint64(1)
-	reach := func(first uint64) {
-		if end := min(first, height); next < end {
-			lost := fmt.Errorf("none has the history of blocks %d to %d", next, end-1)
-			faults = append(faults, Fault{Source: "all sources", Costly: true, Err: lost})
-		}
-	}
-	for _, s := range listed {
-		if s.First < s.End {
-			reach(s.First)
-			next = max(next, s.End)
-		}
-	}
-	reach(height)
-	return faults
->>>>>>> theirs
 }
 
 // takeSegment stores one that ends just below a height, and returns its first. It returns that same height if none is sound.

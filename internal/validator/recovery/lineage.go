@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/validator/shipment"
 	"harbourline.example/calltree/wire"
 )
@@ -50,6 +52,21 @@ func (l *lineage) extend(handover *wire.Certificate) {
 	header, _ := anchor.Decode(handover.GetHeader())
 	l.sets, l.handovers = append(l.sets, header.GetNext()), append(l.handovers, handover)
 	l.ends, l.known, l.epochs = append(l.ends, header.Header), append(l.known, header), shipment.EpochsOf(l.handovers)
+}
+
+// voters are those who order an epoch's blocks, with the cut to which their votes are bound, as in order.Config.
+type voters struct {
+	*wire.ValidatorSet
+	cut []byte
+}
+
+func (l *lineage) votersOf(epoch uint64) voters {
+	for n, end := range slices.Backward(l.ends[:epoch]) {
+		if end.GetCut() != nil {
+			return voters{l.sets[epoch], cut.ToSign(l.handovers[n].Header)}
+		}
+	}
+	return voters{ValidatorSet: l.sets[epoch]}
 }
 
 // cutEpoch returns the epoch that began with the last cut, or zero.

@@ -51,10 +51,10 @@ type Config struct {
 	Halt func(outage error)
 	// Uncertified lets the rebuilding go on through final blocks whose certificates are lost.
 	Uncertified bool
-	// Anticipated also takes a last block that was signed before it was final. It may have been certified, or given up.
+	// Anticipated also takes the last blocks that were signed before they were final. They may have been certified, or given up.
 	Anticipated bool
-	// AnticipatedAt takes such a block only at one height.
-	AnticipatedAt uint64
+	// AnticipatedUpTo takes such blocks only up to a height.
+	AnticipatedUpTo uint64
 	// Founding names the ledger's folder in storage, as in shipment.ShelfOf.
 	Founding []byte
 	// UpTo, if it is not zero, is the last block that is wanted.

@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/internal/ledger"
-	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -103,83 +102,48 @@ func (r *Rebuilt) replayRound(ctx context.Context, bare bool, failed map[*Source
 	return nil
 }
 
-<<<<<<< main
-// replayAnticipated takes a block that no source knows to be final, but that may have been certified since a validator signed it.
-// Only the block with the latest notarization can have been, so no source is believed against another that proves a later one.
-||||||| base
-// replayAnticipated takes a block that no source knows to be final, but that may have been certified since a validator signed it.
-// A height has at most one such block. If another was certified there, a source's log would have had that one.
-=======
 // replayAnticipated takes the blocks that no source knows to be final, but that may have been certified since a validator signed
-// them. A height has at most one such block. If another was certified there, a source's log would have had that one.
->>>>>>> theirs
+// them. Only those that lead to the latest notarization can have been, so no source is believed against one that proves a later.
 func (r *Rebuilt) replayAnticipated(ctx context.Context) error {
-<<<<<<< main
-	height := r.Reached().Height + 1
-	wanted := r.Anticipated || r.AnticipatedAt == height
-	sources := slices.DeleteFunc(slices.Clone(r.sources), func(s *Source) bool { return s.notarized.Height != height })
+	first := r.Reached().Height + 1
+	sources := slices.DeleteFunc(slices.Clone(r.sources), func(s *Source) bool { return s.notarized.Height != first })
 	slices.SortStableFunc(sources, func(a, b *Source) int { return cmp.Compare(b.notarized.Slot, a.notarized.Slot) })
-	for _, source := range sources {
-		early := source.anticipated
-		if early == nil || early.Height != height {
-			continue
-||||||| base
-	height := r.Reached().Height + 1
-	for _, source := range r.sources {
-		early := source.anticipated
-		if early == nil || early.Height != height {
-			continue
-=======
 	for {
-		source, early := r.anticipatedAt(r.Reached().Height + 1)
-		if source == nil {
-			return nil
->>>>>>> theirs
-		}
-		block := &nodepb.CertifiedBlock{Payload: early.Payload}
-<<<<<<< main
-		certificate, _ := r.certificateOf(block, height)
-		digest := certify.HeaderDigest(certificate.GetHeader())
-		passedOver := source.notarized.ID != sources[0].notarized.ID && r.Settled == nil
-		if certificate == nil && (!wanted || passedOver) || certificate != nil && !bytes.Equal(digest[:], early.Signed) {
-			continue
-		}
-		_, _, err := r.execute(ctx, source, []*nodepb.CertifiedBlock{block}, r.Uncertified)
-		if err != nil || r.Reached().Height == height {
-			r.Presumed = certificate == nil
-			return err
-||||||| base
-		certificate, _ := r.certificateOf(block, height)
-		if digest := certify.HeaderDigest(certificate.GetHeader()); certificate != nil && !bytes.Equal(digest[:], early.Signed) {
-			return nil
-=======
-		certificate, _ := r.certificateOf(block, early.Height)
-		if digest := certify.HeaderDigest(certificate.GetHeader()); certificate != nil && !bytes.Equal(digest[:], early.Signed) {
-			return nil
->>>>>>> theirs
-		}
-<<<<<<< main
-||||||| base
-		_, _, err := r.execute(ctx, source, []*nodepb.CertifiedBlock{block})
-		return err
-=======
-		more, _, err := r.execute(ctx, source, []*nodepb.CertifiedBlock{block})
+		height := r.Reached().Height + 1
+		taken, more, err := r.takeAnticipated(ctx, sources, height)
 		if !more {
 			return err
 		}
->>>>>>> theirs
+		if r.Presumed { // No certificate will show whether the next block was ordered after this one.
+			sources = slices.DeleteFunc(sources, func(s *Source) bool { return s.notarized.At(height) != taken })
+		}
 	}
 }
 
-func (r *Rebuilt) anticipatedAt(height uint64) (*Source, order.Block) {
-	for _, source := range r.sources {
-		for _, block := range source.anticipated {
-			if block.Height == height {
-				return source, block
-			}
+// takeAnticipated returns the ID of the block that it has taken at a height, if another may follow that.
+func (r *Rebuilt) takeAnticipated(ctx context.Context, sources []*Source, height uint64) (id [32]byte, more bool, err error) {
+	wanted := r.Anticipated || height <= r.AnticipatedUpTo
+	for _, source := range sources {
+		n := slices.IndexFunc(source.anticipated, func(b order.Block) bool { return b.Height == height })
+		if n < 0 {
+			continue
+		}
+		early := source.anticipated[n]
+		block := &nodepb.CertifiedBlock{Payload: early.Payload}
+		certificate, _ := r.certificateOf(block, height)
+		digest := certify.HeaderDigest(certificate.GetHeader())
+		id = source.notarized.At(height)
+		passedOver := id != sources[0].notarized.At(height) && r.Settled == nil
+		if certificate == nil && (!wanted || passedOver) || certificate != nil && !bytes.Equal(digest[:], early.Signed) {
+			continue
+		}
+		more, _, err = r.execute(ctx, source, []*nodepb.CertifiedBlock{block}, r.Uncertified)
+		if err != nil || r.Reached().Height == height {
+			r.Presumed = certificate == nil
+			return id, more, err
 		}
 	}
-	return nil, order.Block{}
+	return id, false, nil
 }
 
 // replayFrom goes as far as a source's blocks of the present epoch do. A flaw leaves the ledger as it was before the bad block.
@@ -189,7 +153,7 @@ func (r *Rebuilt) replayFrom(ctx context.Context, source *Source, bare bool) (fl
 	var run []*nodepb.CertifiedBlock
 	var bytes int
 	var unread error
-	for block, failure := range source.blocks(ctx, view.Height, view.Validators) {
+	for block, failure := range source.blocks(ctx, view.Height, voters{view.Validators, view.SignedCut}) {
 		if failure != nil {
 			unread = failure
 			break

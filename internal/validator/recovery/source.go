@@ -54,19 +54,11 @@ type Source struct {
 	certificates []*wire.Certificate
 	// blocks yields those that follow a height in a set's epoch, as far as it has them without a gap. A block's certificate may be
 	// nil. It may stop at the end of the epoch.
-	blocks func(ctx context.Context, after uint64, set *wire.ValidatorSet) iter.Seq2[*nodepb.CertifiedBlock, error]
-<<<<<<< main
-	// anticipated is set once blocks has met one that its validator signed before it was final.
-	anticipated *order.Block
-	// notarized is what its log proved when blocks last read it.
-	notarized order.Notarized
-||||||| base
-	// anticipated is set once blocks has met one that its validator signed before it was final.
-	anticipated *order.Block
-=======
+	blocks func(ctx context.Context, after uint64, set voters) iter.Seq2[*nodepb.CertifiedBlock, error]
 	// anticipated are those after the last that blocks gave, which its validator signed before they were final.
 	anticipated []order.Block
->>>>>>> theirs
+	// notarized is what its log proved when blocks last read it.
+	notarized order.Notarized
 	// reach is where its blocks seem to end.
 	reach shipment.Point
 }

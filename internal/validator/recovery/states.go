@@ -92,7 +92,7 @@ func (r *Rebuilt) compare(ctx context.Context, candidates []checkpoint) error {
 func (r *Rebuilt) carry(ctx context.Context, newer []examined) (*State, error) {
 	config, faults := r.Config, r.Faults
 	defer func() { r.Config, r.Faults = config, faults }()
-	r.Uncertified, r.Anticipated, r.AnticipatedAt = true, false, 0
+	r.Uncertified, r.Anticipated, r.AnticipatedUpTo = true, false, 0
 	own := &State{Height: r.Began, Hash: r.base.hash, set: r.Machine.View().Validators, trail: maps.Clone(r.trail)}
 	hash, joined := own.Hash, own
 	for _, next := range slices.Backward(newer) {
