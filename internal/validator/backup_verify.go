@@ -165,8 +165,8 @@ func (r *replica) replayAgainst(dir string, past *archive.Archive) error {
 func (r *replica) replayLog(dir string, check func(*ledger.Result) error) (kept uint64, err error) {
 	view := r.ledger.View()
 	engine, err := r.newEngine(order.Config{
-		Dir: dir, Consortium: r.consortium, Height: view.Height, Validators: view.Validators, Key: r.Keys.Node,
-		Log: slog.New(slog.DiscardHandler),
+		Dir: dir, Consortium: r.consortium, Cut: view.SignedCut, Height: view.Height, Validators: view.Validators,
+		Key: r.Keys.Node, Log: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		return 0, err

@@ -36,8 +36,10 @@ type Recovery struct {
 	Cut *CutRequest
 	// AcceptDamage goes on without what a damaged source would have given.
 	AcceptDamage bool
-	// Export, in a dry run, is shown the used ids and the committed state as of the last block. No validator is then judged.
+	// Export, in a dry run, is shown a first state for the ledger's successor, as of the last block. No validator is then judged.
 	Export func(key string, json []byte) bool
+	// LeftBehind, if it is set, is then told what that state lacks, as in Verified.
+	LeftBehind func([]string)
 	// DryRun changes nothing, and allows the validators to be running. Scratch is then an empty folder for all its work.
 	DryRun  bool
 	Scratch string

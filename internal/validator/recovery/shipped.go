@@ -102,7 +102,7 @@ func (c Config) shelfSource(shelf shipment.Shelf, contents *shipment.Contents) *
 			return stored, c.halting(err)
 		}})
 	}
-	s.blocks = func(ctx context.Context, after uint64, set *wire.ValidatorSet) iter.Seq2[*nodepb.CertifiedBlock, error] {
+	s.blocks = func(ctx context.Context, after uint64, set voters) iter.Seq2[*nodepb.CertifiedBlock, error] {
 		run := shipment.Following(contents.Log, shipment.Point{Epoch: set.GetEpoch(), Height: after})
 		return func(yield func(*nodepb.CertifiedBlock, error) bool) {
 			for block, err := range shippedBlocks(ctx, shelf, contents.Label, run, after+1) {
