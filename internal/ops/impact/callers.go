@@ -23,6 +23,10 @@ func (k *check) checkCallers(changes []change, contracts []string) {
 	}
 	var read []string
 	for i, caller := range each(contracts, k.other) {
+		if caller.err == nil && caller.value.port != nil {
+			k.add(Checked, Callers, "%s is a port, which calls nothing", contracts[i])
+			continue
+		}
 		if caller.err == nil && caller.value.source == "" {
 			caller.err = errGo
 		}
@@ -158,6 +162,8 @@ func (k *check) checkCalls() {
 			tried++
 			if callee.err != nil {
 				k.add(Breaks, Calls, "line %d calls %s, but %v", s.line, s.method, callee.err)
+			} else if callee.value.port != nil {
+				k.checkOrder(s, callee.value.port)
 			} else if problem := k.problemWith(s, k.next, callee.value, method); problem != "" {
 				k.add(Breaks, Calls, "line %d %s %s, which %s", s.line, s.verb(), s.method, problem)
 			}

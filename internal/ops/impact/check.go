@@ -41,6 +41,8 @@ type version struct {
 	sites  []site
 	// proposed is set for another contract's version that does not run yet.
 	proposed bool
+	// port is set for a port that passes calls on, which has no version and calls nothing.
+	port *wire.Port
 }
 
 // check is one comparison.
@@ -56,21 +58,32 @@ type check struct {
 
 var errNoContract = errors.New("there is no such contract")
 
-// Check reports on one of a proposal's activations. It returns nil for a new contract, and for the version that runs already.
+// Check reports on one of a proposal's activations. It returns nil for a new contract, and for the version that runs already,
+// unless a cut has stopped that.
 func (c Checker) Check(ctx context.Context, ledger string, proposed *wire.Activation, all []*wire.Activation) *Report {
 	k := &check{Checker: c, ctx: ctx, Report: &Report{Contract: proposed.Contract.GetName(), To: proposed.Contract.GetVersion()}}
 	k.beside = slices.DeleteFunc(slices.Clone(all), func(a *wire.Activation) bool { return a.Height > proposed.Height })
 	running, err := c.Source(ctx, ledger, k.Contract)
-	if err == nil && (running.Version == 0 || running.Version == k.To && running.Source == proposed.Source) {
+	if err == nil {
+		k.From = running.Version
+		k.charter, err = c.Charter(ctx, ledger)
+	}
+	if err == nil {
+		err = checkNotSkipped(k.charter, proposed)
+	}
+	stopped := isStopped(k.charter, k.Contract)
+	if err == nil && (k.From == 0 || k.From == k.To && running.Source == proposed.Source && !stopped) {
 		return nil
 	}
-	k.From = running.GetVersion()
 	if err == nil {
 		err = k.prepare(ledger, running.Source, proposed.Source)
 	}
 	if err != nil {
 		k.add(Unchecked, Everything, "%v", err)
 		return k.Report
+	}
+	if stopped {
+		k.noteStopped()
 	}
 	k.compareMethods()
 	k.checkCalls()
@@ -85,9 +98,6 @@ func (c Checker) Check(ctx context.Context, ledger string, proposed *wire.Activa
 }
 
 func (k *check) prepare(ledger, running, proposed string) (err error) {
-	if k.charter, err = k.Charter(k.ctx, ledger); err != nil {
-		return err
-	}
 	if k.old, err = k.load(ledger, k.Contract, k.From, running); err != nil {
 		return err
 	}
@@ -139,11 +149,17 @@ func (k *check) other(address string) (*version, error) {
 		}
 	}
 	running, err := k.Source(k.ctx, ledger, name)
+	if err != nil {
+		return nil, err
+	}
+	charter, err := k.Charter(k.ctx, ledger)
 	switch {
 	case err != nil:
 		return nil, err
 	case running.Version == 0:
-		return nil, errNoContract
+		return portIn(charter, name)
+	case isStopped(charter, name):
+		return nil, errStopped
 	}
 	return k.load(ledger, name, running.Version, running.Source)
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ops/impact"
@@ -26,6 +27,8 @@ type world struct {
 	builtIn []contract.Definition
 	surveys map[string]*wire.SurveyResponse
 	beside  []*wire.Activation
+	// amends has more of some ledgers' charters.
+	amends map[string]*wire.Inspection
 }
 
 var errDown = errors.New("it is down")
@@ -43,6 +46,7 @@ func (w world) Charter(_ context.Context, ledger string) (*wire.Inspection, erro
 			charter.Contracts = append(charter.Contracts, &wire.ContractVersion{Name: name, Version: 1})
 		}
 	}
+	proto.Merge(charter, w.amends[ledger])
 	return charter, nil
 }
 
@@ -67,10 +71,16 @@ func (w world) Evidence(context.Context, string, string) []impact.Evidence {
 // report has a line for each finding.
 type report []string
 
-func (w world) check(source string) (r report) {
-	proposed := &wire.Activation{Contract: &wire.ContractVersion{Name: "c", Version: 2}, Source: source}
+func (w world) check(source string) report { return w.checkAs("c", 2, source) }
+
+func (w world) checkAs(name string, version uint32, source string) (r report) {
+	proposed := &wire.Activation{Contract: &wire.ContractVersion{Name: name, Version: version}, Source: source}
 	checker := impact.Checker{Consortium: w, BuiltIn: w.builtIn}
-	for _, f := range checker.Check(context.Background(), "a", proposed, append(w.beside, proposed)).Findings {
+	found := checker.Check(context.Background(), "a", proposed, append(w.beside, proposed))
+	if found == nil {
+		return nil
+	}
+	for _, f := range found.Findings {
 		line := fmt.Sprintf("%s %s: %s", f.Verdict, f.Topic, f.Text)
 		if f.WordOf != nil {
 			line += fmt.Sprint(" ", f.WordOf)

@@ -39,10 +39,11 @@ func (n *Network) Charter(ctx context.Context, ledger string) (*wire.Inspection,
 		if n.Client.Trust().Validators(ledger) == nil {
 			return nil, fmt.Errorf("this folder knows no ledger %.80q", ledger)
 		}
-		seeking, stop := n.Client.Within(ctx, ledger, patience)
+		validators, _ := n.Client.Validators(ledger) // The ledger is known.
+		seeking, stop := client.Within(ctx, patience, validators...)
 		defer stop()
 		n.Client.RefreshLedgers(seeking, ledger)
-		ctx, cancel := n.Client.Within(ctx, ledger, patience)
+		ctx, cancel := client.Within(ctx, patience, validators...)
 		defer cancel()
 		return watch.Charter(ctx, n.Client, asker, ledger)
 	})

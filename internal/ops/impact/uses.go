@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/protocol/schema"
 	"harbourline.example/calltree/wire"
 )
@@ -39,17 +38,13 @@ func (k *check) judgeTimers(found claims, timers *wire.Uses) {
 }
 
 func (k *check) judgeDrafts(found claims, drafts *wire.Uses) {
-	outdated := "would be outdated, and must be prepared and signed again"
-	if !rule.OutdatedIsRefused.In(k.charter.Format) {
-		outdated = "would be rejected if submitted, and must be prepared and signed again"
-	}
 	eachUse(found, Drafts, "open draft", drafts, func(use *wire.Use, method string) (Verdict, string) {
 		signers := probe{ledger: k.charter.Ledger, signers: use.Signers}
 		switch {
 		case use.ContractVersion != 0 && use.ContractVersion != k.From: // It cannot run now either.
 			return "", ""
 		case use.ContractVersion != 0 || use.Prepared:
-			return Breaks, outdated
+			return Breaks, "would be outdated, and must be prepared and signed again"
 		case k.next.Method(method) != nil && signers.allowedBy(k.old.Method(method)) && !signers.allowedBy(k.next.Method(method)):
 			return Breaks, "would be rejected: the signers may no longer call it"
 		}

@@ -62,8 +62,8 @@ func agreedCharter(set *wire.ValidatorSet, reports []*wire.Inspection) *wire.Ins
 			HeldTimers: r.HeldTimers,
 			Withheld:   r.Withheld,
 		}
-		if barred := r.Cut.GetBarred(); len(barred) > 0 || r.Cut.GetClosed() {
-			charters[i].Cut = &wire.CutState{Header: r.Cut.Header, Barred: barred, Closed: r.Cut.GetClosed()}
+		if state := r.Cut; len(state.GetBarred())+len(state.GetStopped()) > 0 || state.GetClosed() {
+			charters[i].Cut = &wire.CutState{Header: state.Header, Barred: state.Barred, Stopped: state.Stopped, Closed: state.Closed}
 		}
 		if state := r.Cut; state.GetUnconfirmed() {
 			charters[i].Cut = &wire.CutState{

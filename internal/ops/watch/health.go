@@ -194,6 +194,7 @@ func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthRespo
 	h.addStalled(replies)
 	h.addWarnings(replies)
 	h.addHistory(replies)
+	h.addLostHistory(replies)
 	h.addVersions(replies)
 	h.addFormat(set, replies)
 	h.addUnreachable(replies)
