@@ -12,6 +12,7 @@ import (
 	"harbourline.example/calltree/internal/ledger/hold"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 )
 
@@ -199,7 +200,7 @@ const stuckAttempts = 8
 
 // stuckness is 1 for a timer that operators should hear of, and otherwise 0.
 func stuckness(progress *ledgerpb.TimerProgress) int32 {
-	if progress.GetAttempts() >= stuckAttempts || progress.GetRefusal().GetCode() == request.Unreconciled {
+	if progress.GetAttempts() >= stuckAttempts || progress.GetRefusal().GetCause() == string(reason.TimerInDoubt) {
 		return 1
 	}
 	return 0

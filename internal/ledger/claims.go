@@ -115,7 +115,7 @@ func (v levelling) heedsProofs(p *presence, answer *ledgerpb.Followed) bool {
 	if !l.has(rule.LostCommitsCertified) {
 		return v.followClaims(p, answer.Proofs)
 	}
-	counts := func(proof []byte) bool { return l.counts(p, proof) }
+	counts := func(proof []byte) bool { return l.isCountedIn(p, proof) }
 	switch i := slices.IndexFunc(answer.Certified, counts); {
 	case answer.AskAgain:
 		l.askNow(p)
@@ -138,7 +138,7 @@ func (p *presence) holdCommit(proof []byte) { p.CommitHeld, p.HeldProof = true, 
 
 // noteClaim reports whether a proof with no certificate may be that of a lost commit of the tree.
 func (v levelling) noteClaim(p *presence, proof []byte) bool {
-	if !v.l.predatesCut(p) || !v.l.counts(p, proof) {
+	if !v.l.predatesCut(p) || !v.l.isCountedIn(p, proof) {
 		return false
 	}
 	if v.claimOf(p) == nil {
@@ -147,7 +147,7 @@ func (v levelling) noteClaim(p *presence, proof []byte) bool {
 	return true
 }
 
-func (l *Ledger) counts(p *presence, proof []byte) bool {
+func (l *Ledger) isCountedIn(p *presence, proof []byte) bool {
 	return len(proof) <= limits.ProofBytes && l.provedVotes(p, proof) > 0
 }
 

@@ -37,7 +37,7 @@ func (l *Ledger) changeCut() *wire.CutState {
 func (l *Ledger) judgeCut(
 	p *peer, header *wire.Header, s *wire.Succession, later []*wire.Certificate,
 ) (*wire.ValidatorSet, *wire.Fault) {
-	follows := p.Cut == nil || certify.Succeeds(header.Cut, p.Cut)
+	follows := p.Cut == nil || slices.ContainsFunc(header.Cut.Earlier, func(d []byte) bool { return bytes.Equal(d, p.Cut) })
 	leads := func(from *wire.ValidatorSet) bool {
 		if from == nil || !cut.FitsFormat(l.format(), s.Handovers) {
 			return false

@@ -82,15 +82,8 @@ func (l *Ledger) DraftCut(terms CutTerms) (*wire.Succession, error) {
 		if earlier.Epoch >= ending.Epoch {
 			return nil, fmt.Errorf("a cut of epoch %d can be superseded only from a later one: enter a cut first", earlier.Epoch)
 		}
-		if earlier.Cut == nil {
-			continue
-		}
-		c.Number = max(c.Number, earlier.Cut.Number+1)
-		own := certify.CutDigest(handover.Header)
-		for _, digest := range append(earlier.Cut.Earlier, own[:]) {
-			if !certify.Succeeds(c, digest) {
-				c.Earlier = append(c.Earlier, digest)
-			}
+		if digest := certify.CutDigest(handover.Header); earlier.Cut != nil {
+			c.Number, c.Earlier = max(c.Number, earlier.Cut.Number+1), append(c.Earlier, digest[:])
 		}
 	}
 	if err := certify.CheckCut(l.config.Verifier, ending, header); err != nil {

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -13,7 +14,6 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
-	"harbourline.example/calltree/internal/ledger/stream"
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
@@ -258,47 +258,6 @@ func TestACutCanSupersedeOneThatLackedAHandover(t *testing.T) {
 	}
 }
 
-<<<<<<< main
-||||||| base
-func TestAWholeCutStaysClosedBelowAPeersLastBlock(t *testing.T) {
-	w := newCutWorld(t, nil)
-	a := w.ledger("a")
-	kept := a.Checkpoint()
-	w.submit(w.call("t", "a", "put k 1 call b [ put k 1 ]"))
-	w.run()
-	later := a.Checkpoint()
-	first := must(a.Cut(kept, ledger.CutTerms{Whole: true}))
-	w.accept(first, "b", "c", "d")
-	if state := a.Inspect().Cut; !state.Closed || len(state.Later) != 1 || state.Later[0].Peer != "b" || len(w.splits()) > 0 {
-		t.Fatalf("got %v", state)
-	}
-	w.accept(must(a.Cut(later, ledger.CutTerms{Handovers: first.Handovers})), "b", "c", "d")
-	if w.expect(map[string]bool{"a": true, "b": true}, "k"); a.View().Cut.Closed || len(w.splits()) > 0 {
-		t.Errorf("with the blocks found, got %v and %v", a.View().Cut, w.splits())
-	}
-}
-
-=======
-func TestAWholeCutStaysClosedBelowAPeersLastBlock(t *testing.T) {
-	w := newCutWorld(t, nil)
-	w.run()
-	a := w.ledger("a")
-	kept := a.Checkpoint()
-	w.submit(w.call("t", "a", "put k 1 call b [ put k 1 ]"))
-	w.run()
-	later := a.Checkpoint()
-	first := must(a.Cut(kept, ledger.CutTerms{Whole: true}))
-	w.accept(first, "b", "c", "d")
-	if state := a.Inspect().Cut; !state.Closed || len(state.Later) != 1 || state.Later[0].Peer != "b" || len(w.splits()) > 0 {
-		t.Fatalf("got %v", state)
-	}
-	w.accept(must(a.Cut(later, ledger.CutTerms{Handovers: first.Handovers})), "b", "c", "d")
-	if w.expect(map[string]bool{"a": true, "b": true}, "k"); a.View().Cut.Closed || len(w.splits()) > 0 {
-		t.Errorf("with the blocks found, got %v and %v", a.View().Cut, w.splits())
-	}
-}
-
->>>>>>> theirs
 func TestACutBarsTheKeysThatPeersHaveRetired(t *testing.T) {
 	w := newCutWorld(t, nil)
 	a := w.ledger("a")
@@ -394,12 +353,10 @@ func TestARootPresumesNoAbortBeforeItHasSentItsRecords(t *testing.T) {
 	w := newCutWorld(t, nil)
 	a, b := w.ledger("a"), w.ledger("b")
 	var votes []*wire.Delivery
-	from := uint64(1)
 	for id := range uint64(deals) {
 		w.submit(w.call(strconv.Itoa(int(id)), "a", "call b [ claim ]"))
 		w.flow("a", "b")
-		votes = append(votes, b.Delivery(a, from, b.View().Peers["a"].Sent))
-		from = b.View().Peers["a"].Sent + 1
+		votes = append(votes, b.Delivery(a, id+1, id+1))
 	}
 	for _, vote := range votes {
 		w.block(a, &wire.Payload{Deliveries: []*wire.Delivery{vote}})
@@ -453,8 +410,7 @@ func TestNoStepOfAFaultyPeerStopsALedgerThatIsLevelling(t *testing.T) {
 			fenced := testbed.Encode(&wire.Header{Epoch: number(), Height: number()})
 			lie.Levelling = append(lie.Levelling, testbed.Encode([]*ledgerpb.Levelling{
 				{Standing: &ledgerpb.Standing{SentEnds: []uint64{number()}, TakenEnds: []uint64{number(), number()}, Fenced: fenced}},
-				{Sent: record}, {Taken: record}, {Done: &ledgerpb.Done{RootsMs: int64(number()), PartsMs: int64(number())}},
-				{Doubted: record},
+				{Sent: record}, {Taken: record}, {Done: &ledgerpb.Done{UnlistedMs: int64(number())}},
 				{Followed: &ledgerpb.Followed{Serial: number(), Proofs: [][]byte{nil, []byte("a/12345678")}}},
 			}[random.IntN(5)]))
 		}
@@ -468,46 +424,30 @@ func TestNoStepOfAFaultyPeerStopsALedgerThatIsLevelling(t *testing.T) {
 	}
 }
 
-func datedID(ms int64) string {
-	return fmt.Sprintf("%08x-%04x-7000-8000-000000000000", ms>>16, ms&0xffff)
-}
-
-// Operators who have lost all trace of a cut draft another from the same state, with the same number, epoch and keys.
-func TestARivalCutHearsNobodyUntilTheFirstIsSuperseded(t *testing.T) {
-	w := newCutWorld(t, nil)
-	a := w.ledger("a")
-	kept := a.Checkpoint()
-	first := must(a.Cut(kept, ledger.CutTerms{Branch: 1}))
-	w.enact("b", testbed.Acceptance(first))
-	w.block(w.ledger("b"), &wire.Payload{})
-	w.block(a, &wire.Payload{})
-	forTheFirst := a.Undelivered([]*testbed.Ledger{w.ledger("b")})
-	w.accept(first, "c", "d")
-	w.submit(w.call("rooted", "a", "put rooted 1 call b [ put rooted 1 ]"))
-	w.submit(w.call("joined", "b", "put joined 1 call a [ put joined 1 ]"))
-	w.run()
-
-	second := must(a.Cut(kept, ledger.CutTerms{Branch: 2}))
-	if cause := w.enact("b", testbed.Acceptance(second)); cause != reason.OtherSuccessor {
-		t.Errorf("the peer's answer to the rival is %q", cause)
-	}
-	w.block(a, &wire.Payload{Deliveries: forTheFirst})
-	if taken := a.View().Peers["b"].Received; len(forTheFirst) == 0 || taken != stream.StartOf(taken) {
-		t.Errorf("the rival has taken batches of %d deliveries that were made for the first cut", len(forTheFirst))
-	}
-	for range 30 { // It uses the numbers of the first cut's batches again.
-		w.nowMs += 10_000
+func TestAnIDFromBeforeThePeersRecordsDoesNotRunAgain(t *testing.T) {
+	resend := func(id string) error {
+		w := cutWorld{newWorld(t, "b f 0", nil)}
+		w.ledgers = w.ledgers[:4]
+		w.upgrade(4)
 		w.run()
+		kept, call := w.ledger("a").Checkpoint(), w.call(id, "a", "call b [ add f 1 ]")
+		w.submit(call)
+		w.run()
+		file := must(w.ledger("a").Cut(kept, ledger.CutTerms{}))
+		for _, peer := range w.ledgers[1:] {
+			must(0, peer.Upgrade(w.nowMs))
+		}
+		w.accept(file, "b", "c", "d")
+		w.submit(call, w.call(datedID(w.nowMs), "a", "put k 1"))
+		w.run()
+		if w.expect(map[string]bool{"a": true}, "k"); w.ledger("b").State()["s/f"] != "1" {
+			return errors.New("it has run again")
+		}
+		return nil
 	}
-	if !a.View().Cut.Closed {
-		t.Error("the rival has opened")
+	if err := resend(datedID(testbed.StartMs + 1000)); err != nil {
+		t.Errorf("with a UUIDv7, %v", err)
 	}
-	terms := ledger.CutTerms{Branch: 3, Supersedes: []*wire.Certificate{cut.Certificate(first)}}
-	w.accept(must(a.Cut(a.Checkpoint(), terms)), "b", "c", "d")
-	if a.View().Cut.Closed || len(w.splits()) != 3 {
-		t.Errorf("it is closed: %t, after %v", a.View().Cut.Closed, w.splits())
-	}
-<<<<<<< main
 	if err := resend("INV-7"); err != nil {
 		t.Errorf("with an id that has no date, %v", err)
 	}
@@ -515,12 +455,4 @@ func TestARivalCutHearsNobodyUntilTheFirstIsSuperseded(t *testing.T) {
 
 func datedID(ms int64) string {
 	return fmt.Sprintf("%08x-%04x-7000-8000-000000000000", ms>>16, ms&0xffff)
-||||||| base
-	knownbug.Expect(t, resend("INV-7"), "it has run again")
-}
-
-func datedID(ms int64) string {
-	return fmt.Sprintf("%08x-%04x-7000-8000-000000000000", ms>>16, ms&0xffff)
-=======
->>>>>>> theirs
 }

@@ -39,14 +39,14 @@ func delegateKey(prefix, member string, key []byte) string {
 // keys judges signers as of now.
 func (l *Ledger) keys() delegation.Keys {
 	return delegation.Keys{
-		Ledger: l.name, Members: l.members, Delegates: l.delegates, Branch: l.charter.Validators.Branch, TimeMs: l.clock.TimeMs,
+		Ledger: l.name, Members: l.members, Delegates: l.delegates, Branch: wire.BranchOf(l.cutDigest), TimeMs: l.clock.TimeMs,
 	}
 }
 
 // KeysAt judges signers at a time, since that of an idle ledger stands still.
 func (v *View) KeysAt(timeMs int64) delegation.Keys {
 	return delegation.Keys{
-		Ledger: v.Validators.GetLedger(), Members: v.Members, Delegates: v.Delegates, Branch: v.Validators.GetBranch(),
+		Ledger: v.Validators.GetLedger(), Members: v.Members, Delegates: v.Delegates, Branch: wire.BranchOf(v.CutDigest),
 		TimeMs: max(timeMs, v.TimeMs),
 	}
 }
@@ -148,7 +148,7 @@ func (s staff) check(grant, before *wire.Delegate) *wire.Fault {
 	switch {
 	case s.isRevoked(grant.PublicKey):
 		return l.fault(contract.Invalid, reason.DelegateRevoked, s.member)
-	case grant.Branch != l.charter.Validators.Branch:
+	case grant.Branch != wire.BranchOf(l.cutDigest):
 		return l.fault(contract.Invalid, reason.DelegateStale, l.name)
 	case grant.ExpiresMs < l.clock.TimeMs:
 		return l.fault(contract.Invalid, reason.DelegateExpired)

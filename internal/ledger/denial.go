@@ -111,7 +111,7 @@ func soundNames(names []string) []string {
 // answerDoubt says nothing until the holder has been sent all the records that it lacks. It asks again.
 func (v levelling) answerDoubt(doubt *ledgerpb.Doubt) {
 	l, tree := v.l, doubt.Tree
-	if tree == nil || len(sound([]*ledgerpb.Commit{tree})) == 0 || l.charter.Cuts == 0 || l.closed() ||
+	if tree == nil || len(v.sound([]*ledgerpb.Commit{tree})) == 0 || l.charter.Cuts == 0 || l.closed() ||
 		v.Restart != nil && v.Restart.DoneIn == 0 || l.rooted.bySerial.Get(tree.Serial) != nil || l.withholds(v.peer) {
 		return
 	}

@@ -85,7 +85,7 @@ func (l firings) fire(q *ledgerpb.TimerQueue, t *timer) {
 	case isFinal(last) || l.firedInLostBlocks(t.contract, t.SetTimer):
 		l.endAsSplit(t, signer)
 	case l.mayHaveFired(t):
-		l.hold(t, l.fault(request.Unreconciled, reason.TimerInDoubt, l.name))
+		l.hold(t, l.fault(contract.Unavailable, reason.TimerInDoubt, l.name))
 	case a.isHeld(t.contract, t.name, t.SetTimer):
 	case l.activeVersion(t.contract) == nil: // A first state had the timer.
 		l.hold(t, l.fault(contract.Unavailable, reason.NoContract, l.name, t.contract))
@@ -112,11 +112,14 @@ func (l *Ledger) firedInLostBlocks(contract string, set *ledgerpb.SetTimer) bool
 	return l.charter.Cuts > 0 && (committed(set.Id) || committed(set.Id+onRejectSuffix))
 }
 
-// mayHaveFired reports whether a timer fell due in blocks that a cut has lost, and whose commits no peer could list.
+// mayHaveFired reports whether a timer may have fired in blocks that a cut has lost, and whose commits some peer has not listed.
+// Its id has no date, so it waits for the reconciliation as any such id does. No member can say that it has not fired, though. So
+// one from before the cut that was due by the end of such a period is barred for as long as a dated id would be.
 func (l firings) mayHaveFired(t *timer) bool {
 	return slices.ContainsFunc(l.charter.Cut.GetUnlisted(), func(period *wire.Unlisted) bool {
 		// The period is by the peer's time, and a peer runs no call from a root that is further ahead than this.
-		return period.RootedHere && t.Height <= period.Height && t.QueuedMs <= period.UntilMs+limits.ClockLeadMs
+		return period.Unreconciled || t.QueuedMs <= period.UntilMs+limits.ClockLeadMs &&
+			t.Height < decodeStored(l.charter.Cut.Header, &wire.Header{}).Height
 	})
 }
 
@@ -168,6 +171,7 @@ func (l firings) start(t *timer, signer string, last *usedID) {
 	p.Attempt.InTurn, p.Attempt.Firing = memo.InTurn, &wire.Firing{
 		Name: t.name, DueMs: t.DueMs, Parties: t.Parties, Rejection: rejection.GetCode(), RejectedBy: rejection.GetLedger(),
 	}
+	p.Attempt.OneByOne, call.ExpiresMs = memo.OneByOne, p.Attempt.DeadlineMs // It may run again until then.
 	l.beginRoot(p, call, nil)
 }
 

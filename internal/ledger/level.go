@@ -215,7 +215,8 @@ func (v levelling) reportSettled() {
 			commit := &ledgerpb.Commit{Serial: settled.Serial, Signers: []string{settled.Submitter}, Id: settled.Id, Proof: settled.Proof}
 			if settled.Tree != nil {
 				tree := decodeStored(settled.Tree, &ledgerpb.Commit{})
-				if commit.Signers = tree.Signers; v.l.has(rule.LostCommitsCertified) {
+				commit.Signers, commit.Parties = tree.Signers, tree.Parties
+				if v.l.has(rule.LostCommitsCertified) {
 					commit.Counted = tree.Counted // If a cut loses the settlement, the root gives back a decision and not a claim.
 				}
 			}

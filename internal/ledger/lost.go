@@ -36,11 +36,12 @@ const lostSerialPrefix = "#lu/"
 func lostKey(serial uint64) string { return fmt.Sprintf("%s%016x/", lostPrefix, serial) }
 
 // sound drops the commits that no sound ledger sends.
-func sound(commits []*ledgerpb.Commit) []*ledgerpb.Commit {
+func (v levelling) sound(commits []*ledgerpb.Commit) []*ledgerpb.Commit {
+	misnamed := func(member string) bool { return !request.ValidName(member) }
+	cannotSign := func(signer string) bool { return misnamed(signer) && !(v.l.has(rule.Timers) && request.ValidSubmitter(signer)) }
 	return slices.DeleteFunc(commits, func(c *ledgerpb.Commit) bool {
 		return len(c.Signers) == 0 || len(c.Signers) > limits.Signers || !request.ValidID(c.Id) || len(c.Proof) > limits.ProofBytes ||
-			slices.ContainsFunc(c.Signers, func(signer string) bool { return !request.ValidSubmitter(signer) }) ||
-			len(c.Parties) > limits.Parties || slices.ContainsFunc(c.Parties, func(party string) bool { return !request.ValidName(party) })
+			slices.ContainsFunc(c.Signers, cannotSign) || len(c.Parties) > limits.Parties || slices.ContainsFunc(c.Parties, misnamed)
 	})
 }
 
@@ -73,14 +74,14 @@ func (v levelling) takeSent(record *ledgerpb.Record) {
 		v.tell(&ledgerpb.Record{Mended: confirmed})
 	}
 	v.tellDropped(dropped...)
-	for _, commit := range sound(record.Dropped) {
+	for _, commit := range v.sound(record.Dropped) {
 		// Only an old record has a number. This ledger had the commit when that was made, but may have lost it since.
 		if record.Sequence > 0 && v.l.has(rule.LostCommitsSent) && v.l.lacks(commit) {
 			v.nameLostAtRoot(commit)
 		}
 		v.noteDropped(commit)
 	}
-	for _, commit := range sound(record.Mended) {
+	for _, commit := range v.sound(record.Mended) {
 		v.noteMended(commit)
 	}
 }
@@ -88,7 +89,7 @@ func (v levelling) takeSent(record *ledgerpb.Record) {
 // unrecorded leaves out the commits that this ledger has applied. It may have had a part of a batch, or of an earlier levelling,
 // and the root may have said since that those trees are finished.
 func (v levelling) unrecorded(record *ledgerpb.Record) []*ledgerpb.Commit {
-	commits := sound(record.Commits)
+	commits := v.sound(record.Commits)
 	if len(commits) == 0 || v.Restart == nil || !v.l.has(rule.OwnRecordsCount) {
 		return commits
 	}
@@ -173,8 +174,7 @@ func (v levelling) announceLoss(root string, commit *ledgerpb.Commit) {
 	state.Splits++
 	height := decodeStored(state.Header, &wire.Header{}).Height
 	data := fmt.Appendf(nil, `{"dropped_by":%q,"cut":%d,"says":%q}`, v.l.name, height, v.Peer())
-	v.l.emitEvent(&ledgerpb.Tree{Root: root, Id: commit.Id, Signers: commit.Signers, Firing: firingOf(commit)},
-		&ledgerpb.Emitted{Name: request.SplitEvent, Data: data})
+	v.l.emitEvent(treeOfCommit(root, commit), &ledgerpb.Emitted{Name: request.SplitEvent, Data: data})
 }
 
 // noteDropped takes the peer's word that it will never apply a commit of this ledger's in which it had a part.
@@ -204,8 +204,8 @@ func (v levelling) noteDropped(commit *ledgerpb.Commit) {
 
 // takeTaken takes a record of this ledger's own stream. It keeps a copy, since the peer may lose those commits in a later cut.
 func (v levelling) takeTaken(record *ledgerpb.Record) {
-	v.restate(sound(slices.Concat(record.Dropped, record.Mended)))
-	commits := slices.DeleteFunc(sound(record.Commits), func(commit *ledgerpb.Commit) bool {
+	v.restate(v.sound(slices.Concat(record.Dropped, record.Mended)))
+	commits := slices.DeleteFunc(v.sound(record.Commits), func(commit *ledgerpb.Commit) bool {
 		return v.l.isUnapplied(commit) && v.l.has(rule.CutsNamed) // Only its acknowledgement is lost.
 	})
 	for _, commit := range commits {
@@ -367,4 +367,9 @@ func (v levelling) nameLostPart(p *presence) {
 func commitOf(t *ledgerpb.Tree) *ledgerpb.Commit {
 	commit := &ledgerpb.Commit{Serial: t.Serial, Signers: t.Signers, Id: t.Id, Parties: t.Firing.GetParties()}
 	return decodeStored(encode(commit), &ledgerpb.Commit{})
+}
+
+// treeOfCommit is the reverse of commitOf.
+func treeOfCommit(root string, commit *ledgerpb.Commit) *ledgerpb.Tree {
+	return &ledgerpb.Tree{Root: root, Serial: commit.Serial, Id: commit.Id, Signers: commit.Signers, Firing: firingOf(commit)}
 }

@@ -22,6 +22,7 @@ func lostListKey(number uint64) string { return fmt.Sprintf("%s%016x", lostListP
 
 func (l *Ledger) listLost(commit *ledgerpb.Commit) {
 	listed := &ledgerpb.Commit{Serial: commit.Serial, Signers: commit.Signers, Id: commit.Id, Proof: commit.Proof}
+	listed.Parties = commit.Parties
 	l.store.Set(lostListKey(l.charter.LostCommits), encode(listed))
 	l.charter.LostCommits++
 }

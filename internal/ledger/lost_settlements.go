@@ -18,7 +18,7 @@ func (l *Ledger) recordSettled(root *peer, settled *ledgerpb.Settled, proof []by
 	}
 	commit := decodeStored(settled.Tree, &ledgerpb.Commit{})
 	if settled.Commit {
-		root.takenLog.add(commit.Serial, commit.Counted, commit.Signers, commit.Id, settled.Proof)
+		root.takenLog.add(commit.Counted, treeOfCommit(root.Peer(), commit), settled.Proof)
 		return
 	}
 	commit.Proof = proof // A root that loses the commit finds the other participants in it.

@@ -52,7 +52,7 @@ func (v levelling) noteMended(commit *ledgerpb.Commit) {
 	}
 	isPeer := func(name string) bool { return name == v.Peer() }
 	stored := decodeStored(l.store.Get(droppedPrefix+key), &wire.Applied{})
-	if c := l.unapplied[key]; c != nil {
+	if c := l.unapplied.Get(key); c != nil {
 		c.DroppedBy = slices.DeleteFunc(slices.Clone(c.DroppedBy), isPeer)
 	} else if stored.DroppedBy = slices.DeleteFunc(stored.DroppedBy, isPeer); len(stored.DroppedBy) > 0 {
 		l.store.Set(droppedPrefix+key, encode(stored))
@@ -60,7 +60,7 @@ func (v levelling) noteMended(commit *ledgerpb.Commit) {
 		l.store.Delete(droppedPrefix + key)
 	}
 	signers := slices.DeleteFunc(slices.Clone(commit.Signers), func(signer string) bool { return !l.hasSigned(signer, used) })
-	l.emitEvent(&ledgerpb.Tree{Root: l.name, Id: commit.Id, Signers: signers},
+	l.emitEvent(&ledgerpb.Tree{Root: l.name, Id: commit.Id, Signers: signers, Firing: used.outcome.Firing},
 		&ledgerpb.Emitted{Name: request.MendedEvent, Data: fmt.Appendf(nil, `{"applied_by":%q}`, v.Peer())})
 	v.keepNews(&ledgerpb.Record{Mended: []*ledgerpb.Commit{commit}}, commit.Serial)
 }

@@ -45,7 +45,7 @@ func (l *Ledger) answer(r *pendingRequest) (done bool) {
 	}
 	if l.closed() && l.has(rule.ClosedWithdraws) && !TakenWhileClosed(l.format(), l.charter.Cut, query) {
 		// It was waiting at the cut.
-		l.turnDown(query, l.retryLater(reason.Closed))
+		l.turnDown(r, l.retryLater(reason.Closed))
 		return true
 	}
 	if query.Inbox != nil {

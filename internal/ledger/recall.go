@@ -148,7 +148,7 @@ func (l *Ledger) succeed(key string, outcome *wire.Outcome, last, next *ledgerpb
 	l.dropBulk(key, last)
 	next.ExpiresMs, next.InTurn, next.OneByOne = last.ExpiresMs, last.InTurn, last.OneByOne
 	// An outage's backlog would otherwise overtake a waiting writer for as long as it drains, and new readers wait for both.
-	if outcome.Fault.GetCode() != contract.Unavailable && !isCrowded(outcome.Fault, l.format()) {
+	if outcome.Fault.GetCode() != contract.Unavailable {
 		next.Priority = last.Priority
 	}
 }

@@ -33,8 +33,8 @@ func (l *Ledger) listTimers(who asker, asked *wire.ListQuery) *wire.Answer {
 		isParty := l.members[who.member].GetAuditor() || slices.Contains(set.Parties, who.member)
 		if isParty && who.SeesCall(l.name+"/"+owner+"."+set.Method) {
 			listed := a.find(owner, name).listed(l.name)
-			if a.isHeld(owner, name, set) && listed.Refusal.GetCode() != request.Unreconciled {
-				listed.Refusal = l.fault(request.Unreconciled, reason.TimerHeld, l.name)
+			if a.isHeld(owner, name, set) && listed.Refusal.GetCause() != string(reason.TimerInDoubt) {
+				listed.Refusal = l.fault(contract.Unavailable, reason.TimerHeld, l.name)
 			}
 			page.Timers, room = append(page.Timers, listed), room-listed.SizeVT()
 			l.meter.spent += operationSteps

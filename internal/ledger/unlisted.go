@@ -76,7 +76,7 @@ func (l *Ledger) emitDecision(outcome *wire.Outcome) []byte {
 	}
 	l.emitOutcome(&wire.Outcome{
 		Signers: outcome.Signers, Id: outcome.Id, Intent: outcome.Intent, Method: outcome.Method, Attempt: outcome.Attempt,
-		Status: wire.Status_STATUS_TOO_OLD, ExpiresMs: outcome.ExpiresMs, Repeated: true,
+		Status: wire.Status_STATUS_TOO_OLD, ExpiresMs: outcome.ExpiresMs, Repeated: true, Firing: outcome.Firing,
 	})
 	return encode(&wire.Leaf{Statement: &wire.Leaf_Outcome{Outcome: outcome}})
 }
@@ -207,7 +207,7 @@ func (v levelling) noteKept(record *ledgerpb.Record) {
 	if !v.l.has(rule.UnlistedDoubted) || len(v.Missed) == 0 && v.missed() == nil {
 		return
 	}
-	for _, commit := range sound(slices.Clone(record.Commits)) {
+	for _, commit := range v.sound(slices.Clone(record.Commits)) {
 		if used := v.l.lookUp(commit.Signers[0], commit.Id); !used.undecided() && !v.l.isAnotherRun(used, commit) {
 			v.mark(listedPrefix, idKey(commit.Signers[0], commit.Id))
 		}
@@ -227,7 +227,7 @@ func (v levelling) sayStillHeld() {
 
 func (v levelling) takeStillHeld(held *ledgerpb.Doubt) {
 	tree := held.Tree
-	if tree == nil || len(v.Missed) == 0 || len(sound([]*ledgerpb.Commit{tree})) == 0 {
+	if tree == nil || len(v.Missed) == 0 || len(v.sound([]*ledgerpb.Commit{tree})) == 0 {
 		return
 	}
 	used := v.l.lookUp(tree.Signers[0], tree.Id)

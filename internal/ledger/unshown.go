@@ -51,7 +51,7 @@ func (v levelling) noteUnshown() {
 
 // noteShown takes a record of commits that the peer has applied.
 func (v levelling) noteShown(record *ledgerpb.Record) {
-	for _, commit := range sound(slices.Clone(record.Commits)) {
+	for _, commit := range v.sound(slices.Clone(record.Commits)) {
 		v.markSure(commit)
 	}
 	for _, commit := range record.Commits {
@@ -101,6 +101,6 @@ func (v levelling) sendUnshown(done *ledgerpb.Done) {
 
 // isUnapplied reports whether a commit is one of this ledger's own that some participant has yet to acknowledge.
 func (l *Ledger) isUnapplied(commit *ledgerpb.Commit) bool {
-	own := l.unapplied[idKey(commit.Signers[0], commit.Id)]
+	own := l.unapplied.Get(idKey(commit.Signers[0], commit.Id))
 	return own != nil && own.Serial == commit.Serial
 }

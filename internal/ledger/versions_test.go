@@ -7,7 +7,6 @@ import (
 	starlark "harbourline.example/calltree/contract/script"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
-	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 
@@ -145,7 +144,6 @@ func TestAVersionThatIsScheduledForLaterLeavesAnEarlierOneStanding(t *testing.T)
 	wantAt(30, "v1")
 }
 
-<<<<<<< main
 func TestATreeThatComesBackToItsRootsContractRunsNoOtherVersion(t *testing.T) {
 	for _, script := range []string{"call b [ ] call a [ version ]", "call b [ call a [ version ] ]"} {
 		w := newWorld(t, "", nil)
@@ -191,25 +189,4 @@ func TestRivalCutsGoOnFromNumbersThatAreFarApart(t *testing.T) {
 		}
 		taken = append(taken, last)
 	}
-||||||| base
-=======
-func TestAnOutdatedDraftShowsAsSuchAndKeepsItsID(t *testing.T) {
-	w := newWorld(t, "", nil)
-	w.runIn(limits.Format)
-	draft := w.joint("d", "version")
-	draft.ContractVersion = 1
-	outdated := func() bool { return w.answerTo(w.inboxQuery("bob", sending(draft, "bob"))).Inbox.Drafts[0].Outdated }
-	if outdated() {
-		t.Error("it is outdated before the upgrade")
-	}
-	w.activate(2)
-	if !outdated() {
-		t.Error("it is not outdated after the upgrade")
-	}
-	w.submit(draft)
-	w.wantEnding("d", "signed for version 1")
-	draft.ContractVersion = 2
-	w.block(w.ledger("a"), &wire.Payload{Calls: [][]byte{testbed.SignCall(draft, 2)}})
-	w.wantEnding("d", "committed {v2}")
->>>>>>> theirs
 }
