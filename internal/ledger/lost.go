@@ -38,7 +38,9 @@ func lostKey(serial uint64) string { return fmt.Sprintf("%s%016x/", lostPrefix, 
 // sound drops the commits that no sound ledger sends.
 func (v levelling) sound(commits []*ledgerpb.Commit) []*ledgerpb.Commit {
 	misnamed := func(member string) bool { return !request.ValidName(member) }
-	cannotSign := func(signer string) bool { return misnamed(signer) && !(v.l.has(rule.Timers) && request.ValidSubmitter(signer)) }
+	cannotSign := func(signer string) bool {
+		return misnamed(signer) && !(v.l.has(rule.Timers) && request.ValidSubmitter(signer))
+	}
 	return slices.DeleteFunc(commits, func(c *ledgerpb.Commit) bool {
 		return len(c.Signers) == 0 || len(c.Signers) > limits.Signers || !request.ValidID(c.Id) || len(c.Proof) > limits.ProofBytes ||
 			slices.ContainsFunc(c.Signers, cannotSign) || len(c.Parties) > limits.Parties || slices.ContainsFunc(c.Parties, misnamed)
