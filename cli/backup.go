@@ -200,10 +200,7 @@ Its state and its history are read back whole, and its last blocks are executed 
 			fmt.Fprintf(out, "%s is a sound backup of %s: the checkpoint of block %d, with %d keys, and the history from block %d. "+
 				"Its last block is %d.\n", path, plain(found.Source), found.Height, found.Keys, found.HistoryFrom, found.Last)
 			if exportTo != "" {
-				fmt.Fprintf(out, "%s has its keys, used ids, timers and ports. It leaves behind:\n", exportTo)
-			}
-			for _, left := range found.LeftBehind {
-				fmt.Fprintln(out, "-", plainLines(left))
+				printLeftBehind(out, exportTo, found.LeftBehind)
 			}
 			return nil
 		},
@@ -275,5 +272,12 @@ validator.toml, and keep a copy away from the machine. A file with only the publ
 			}
 			return err
 		},
+	}
+}
+
+func printLeftBehind(out io.Writer, firstState string, leftBehind []string) {
+	fmt.Fprintf(out, "%s has its keys, used ids, timers and ports. It leaves behind:\n", firstState)
+	for _, left := range leftBehind {
+		fmt.Fprintln(out, "-", plainLines(left))
 	}
 }

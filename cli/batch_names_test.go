@@ -19,6 +19,7 @@ func TestUnderOneNameNoLineIsPaidTwice(t *testing.T) {
 	testNoCellMovesALine(u)
 	testAnEarlierCommandGetsAdvice(u)
 	testARunOfAnEarlierReleaseIsTakenOver(u)
+	testNoKeyOfAMemberPaysALineAgain(u)
 	testOnlyTheNamesLedgerMatters(u)
 }
 
@@ -126,6 +127,31 @@ func testARunOfAnEarlierReleaseIsTakenOver(u user) {
 	sendUnderPrefix(u, "unmarked", nil, 10, 20)
 	batch("unmarked", "", "10", "20").exits(2).says("left no record")
 	batch("unmarked", "--outcomes", "10", "20").exits(5).says("1 committed, 1 unknown")
+}
+
+func testNoKeyOfAMemberPaysALineAgain(u user) {
+	defer paysBob(u, 3)()
+	for _, name := range []string{"first", "second"} {
+		u.run("delegate add %s --as alice --method east/wallet.pay --expires 1h", name)
+	}
+	const flags = "--name east/alice/%s --method east/wallet.pay --as %s"
+	own, made := oneLine(u, "id,ledger,amount\nINV-4,west,1\n"), oneLine(u, "ledger,amount\nwest,1\n")
+	own(flags, "staff-own", "alice/first").exits(0).omits("repeat")
+	made(flags, "staff-made", "alice/first").exits(0).omits("repeat")
+	u.run("delegate revoke first --as alice")
+	for _, key := range []string{"alice/second", "alice"} {
+		own(flags, "staff-own", key).exits(0).says("committed (repeat)")
+		made(flags, "staff-made", key).exits(2).says("which has ended")
+		made(flags+" --outcomes", "staff-made", key).exits(0).says("committed (repeat)")
+		made(flags, "staff-own", key).exits(2).says("a file with other lines")
+	}
+	made(flags, "staff-made", "bob/second").exits(2).says("--as must begin with the member alice")
+	made("--method east/wallet.pay --as alice/second").exits(2).says("--name east/alice/NAME")
+
+	desk := filepath.Dir(write(u.T, filepath.Join(u.TempDir(), "genesis.pb"), read(u.T, strings.Fields(u.flags)[1]+"/genesis.pb")))
+	key := strings.TrimSpace(user{T: u.T}.run("delegate init alice/desk %s", desk).stdout)
+	u.run("delegate add desk --as alice --method east/wallet.pay --expires 1h --public-key %s", key)
+	oneLine(user{u.T, "-n " + desk}, "ledger,amount\nwest,1\n")("--name east/alice/desk --method east/wallet.pay").exits(0)
 }
 
 func testOnlyTheNamesLedgerMatters(u user) {

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"path/filepath"
@@ -69,8 +70,16 @@ func TestADealIsFollowedUntilItIsBookedOrSplit(t *testing.T) {
 	gateway := startGateway(operator, "alice")
 	gateway.want(gateway.post("/v1/calls?until=booked", `{"id":"paid","method":"cash/core.pay"}`, http.StatusOK)["booked"], "true")
 
+	const line = `{"id":"%s","method":"cash/core.%s"}`
+	batch := func(id, method string) result {
+		file := write(t, filepath.Join(t.TempDir(), "f.jsonl"), fmt.Sprintf(line, id, method))
+		return alice.try("batch %s --rows 1 --name cash/alice/%s --json"+patient, file, id)
+	}
+	batch("line", "pay").exits(0).says(`"booked":true`)
+
 	var split view.Outcome
 	alice.try("call cash/core.lose --id lost --json" + patient).exits(8).decode(&split)
+	batch("lost", "lose").exits(8).says(`"outcome":"split"`)
 	operator.await("SPLIT: the outside system behind port core", "health")
 	shown, err := explorer.Serve(0, explorer.Config{Client: c, Viewer: client.Signer{Name: "alice", Key: keys["alice"]}})
 	must(t, err)

@@ -23,7 +23,7 @@ func testDelegates(u user, own caller) {
 	u.run("events west --as alice/clerk").omits("by-clerk")
 	u.run("events east --as alice/books").omits("by-clerk")
 	file := write(u.T, filepath.Join(u.TempDir(), "f.csv"), "ledger,amount\nwest,7\n")
-	const batch = "batch %s --as alice/clerk --method east/wallet.pay --id-prefix clerk --rows 1 --sum amount=7"
+	const batch = "batch %s --as alice/clerk --method east/wallet.pay --name east/alice/clerk --rows 1 --sum amount=7"
 	u.try(strings.ReplaceAll(batch, "clerk", "books"), file).exits(2).says("may not call", "Nothing was sent")
 	u.run(batch, file)
 	u.try(batch, file).says("a run which has ended")

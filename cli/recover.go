@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -87,7 +86,7 @@ history there. It fails if any of that is damaged or missing.`,
 				request.Scratch = scratch
 			}
 			report := recoveryReport{out: command.OutOrStdout(), asJSON: *asJSON, dryRun: given.dryRun}
-			switch err := given.run(command.Context(), request, report.show); {
+			switch err := given.run(command, request, report.show); {
 			case errors.Is(err, validator.ErrDamagedSource):
 				return fmt.Errorf("%w, so nothing has been changed: add a source, or go on without that part with --accept-damage", err)
 			case errors.Is(err, validator.ErrTwoHistories):
@@ -124,20 +123,26 @@ history there. It fails if any of that is damaged or missing.`,
 	flags.StringArrayVar(&given.rivals, "supersede", nil, "in a new cut, supersede a rival `file` that a peer has accepted")
 	flags.BoolVar(&given.admitLoss, "admit-loss", false, "")
 	flags.Lookup("admit-loss").Hidden = true
-	flags.StringVar(&given.export, "export", "", "only write the state and the used ids to a new `file`, as a first state")
+	flags.StringVar(&given.export, "export", "", "only write a first state, with used ids, timers and ports, to a new `file`")
 	command.MarkFlagsMutuallyExclusive("cut", "export")
 	asJSON = jsonFlag(command)
 	return command
 }
 
-func (given recoverFlags) run(ctx context.Context, request validator.Recovery, show func(*validator.Findings)) error {
+func (given recoverFlags) run(command *cobra.Command, request validator.Recovery, show func(*validator.Findings)) error {
+	ctx := command.Context()
 	if given.export == "" {
 		return validator.Recover(ctx, request, show)
 	}
-	return writeFirstState(request.Validators[0], given.export, func(yield func(string, []byte) bool) error {
-		request.Export = yield
+	var leftBehind []string
+	err := writeFirstState(request.Validators[0], given.export, func(yield func(string, []byte) bool) error {
+		request.Export, request.LeftBehind = yield, func(lines []string) { leftBehind = lines }
 		return validator.Recover(ctx, request, show)
 	})
+	if err == nil {
+		printLeftBehind(command.ErrOrStderr(), given.export, leftBehind)
+	}
+	return err
 }
 
 func (app App) planRecovery(folders []string, given recoverFlags) (request validator.Recovery, err error) {

@@ -108,6 +108,9 @@ func orderOf(line *Line) (o order) {
 	return o
 }
 
+// Booked has nothing to wait for, since no ledger has a port.
+func (*model) Booked(context.Context, client.Signer, *client.Outcome) error { return nil }
+
 func (m *model) Trust() *receipt.Trust {
 	trust, _ := certified()
 	return trust

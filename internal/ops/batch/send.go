@@ -20,6 +20,7 @@ type Client interface {
 	view.Recaller
 	Go(client.Call, client.Callbacks)
 	Statuses(ctx context.Context, signer client.Signer, ledger, submitter string, ids ...string) ([]*client.Outcome, error)
+	Booked(context.Context, client.Signer, *client.Outcome) error
 	Trust() *receipt.Trust
 }
 

@@ -52,7 +52,8 @@ func (t *Tally) add(r Result) view.Outcome {
 		kind, err = view.Unknown, cmp.Or(err, view.ErrUnbooked)
 		t.unbooked++
 	}
-	if (kind == view.Unknown || kind == view.Refused) && !shown.IsTooOld() && !view.Forgotten(r.Unapplied) {
+	forgotten := shown.IsTooOld() || view.Forgotten(cmp.Or(r.Unapplied, r.Unbooked))
+	if (kind == view.Unknown || kind == view.Refused) && !forgotten {
 		t.open++
 	}
 	if err != nil && t.firsts[kind] == nil {

@@ -16,6 +16,7 @@ import (
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ops/view"
+	"harbourline.example/calltree/internal/protocol/released"
 	"harbourline.example/calltree/receipt"
 )
 
@@ -69,7 +70,7 @@ func changeOf(ledger, state string, answer receipt.Statement, err error) Change 
 func hasNone(err error) bool {
 	failure, ok := errors.AsType[*client.Error](err)
 	return ok && (failure.Code == contract.Unauthorized && strings.HasSuffix(failure.Reason, " is not a member") ||
-		failure.Code == contract.Invalid && strings.Contains(failure.Reason, "needs a ledger in format 5"))
+		failure.Code == contract.Invalid && strings.Contains(failure.Reason, released.NeedsFormat))
 }
 
 func invalid(format string, args ...any) error {

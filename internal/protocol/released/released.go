@@ -117,8 +117,11 @@ func Check(format uint32, encoded []byte, message proto.Message) error {
 	for slices.Contains(Later(format, encoded, message), later[0]) {
 		format++
 	}
-	return fmt.Errorf("the field %s needs a ledger in format %d: see `propose format`", later[0], format)
+	return fmt.Errorf("the field %s %s %d: see `propose format`", later[0], NeedsFormat, format)
 }
+
+// NeedsFormat is in every error of Check. A client gets only its words.
+const NeedsFormat = "needs a ledger in format"
 
 // Hide returns an encoding in which the later fields are unknown ones, as format2.Hide does. It copies only if there are any.
 func Hide(format uint32, encoded []byte, message proto.Message) []byte {
