@@ -79,6 +79,7 @@ func (w office) revoke(ledgers, delegate string) {
 
 func (w office) begin(call *wire.Call, attempt uint32, signers ...string) {
 	delete(w.outcomes, call.Id)
+	call.Cut = w.ledger(call.Method).View().SignedCut
 	w.block(w.ledger(call.Method), &wire.Payload{Calls: [][]byte{testbed.SignCallAs(call, attempt, signers...)}})
 }
 
@@ -299,12 +300,12 @@ func TestACutBringsNoRevokedKeyBack(t *testing.T) {
 	}
 	kept, revocation := w.ledger("a").Checkpoint(), w.signed("a", "alice", &wire.Query{Delegates: testbed.Revoking("alice/x")})
 	w.answers("a", revocation)
-	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{Branch: 7})), "b", "c", "d")
+	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
 	w.change("a", "alice", testbed.Adding("alice/x", teller()), reason.DelegateStale)
 	w.wantCall("alice/x", "nothing")
 	w.wantCall("alice/y", "nothing")
 	renewed := teller()
-	renewed.Branch = 7
+	renewed.Branch = wire.BranchOf(w.ledger("a").View().CutDigest)
 	w.add("a", "alice/y", renewed)
 	w.wantCall("alice/y", "COMMITTED alice/y")
 	w.answers("a", revocation)

@@ -231,8 +231,11 @@ func TestTimersCatchUpSlowlyAfterALeap(t *testing.T) {
 	require.EqualValues(t, testbed.StartMs+hourMs, w.firings(wire.Status_STATUS_COMMITTED)[1].StartedMs)
 }
 
-func TestATimerWaitsForALedgerOfFormat4(t *testing.T) {
-	w := newWorldWithoutRecords(t)
+func TestATimerWaitsForALedgerOfFormat6(t *testing.T) {
+	w := cutWorld{newWorld(t, "b f 0", nil)}
+	w.ledgers = w.ledgers[:4]
+	w.upgrade(6)
+	w.run()
 	w.submit(w.call("early", "a", "at x 0 [ put k 1 ]"))
 	require.Equal(t, string(reason.NoTimers), w.outcomes["early"].Fault.GetCause())
 	require.NoError(t, w.ledger("a").Upgrade(w.nowMs))
@@ -306,7 +309,7 @@ func TestATimerIsHeldIfNoPeerCanSayWhetherItFired(t *testing.T) {
 	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
 	w.live(40_000)
 	require.Equal(t, "1", w.count("b"))
-	require.Equal(t, request.Unreconciled, w.timersOf("alice")[0].Refusal.GetCode())
+	require.EqualValues(t, reason.TimerInDoubt, w.timersOf("alice")[0].Refusal.GetCause())
 }
 
 func TestABurstOfTimersIsPacedAndLeavesRoomForCalls(t *testing.T) {
