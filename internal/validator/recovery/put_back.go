@@ -33,7 +33,7 @@ func (r *Rebuilt) IsPutBack(votes *Source, key []byte) bool {
 	case votes.log == "" || r.CutOff(votes):
 		return true
 	}
-	end, err := r.readLog(votes.log, signed.Height-1, r.lineage.sets[signed.Epoch], func(order.Block) bool { return false })
+	end, err := r.readLog(votes.log, signed.Height-1, r.lineage.votersOf(signed.Epoch), func(order.Block) bool { return false })
 	isShort := errors.Is(err, order.ErrUnsound) && !errors.Is(err, order.ErrGap) && !errors.Is(err, order.ErrDamaged)
 	return (err == nil || isShort) && end.kept < signed.Height
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/validator/archive"
 	"harbourline.example/calltree/internal/validator/nodepb"

@@ -12,7 +12,6 @@ import (
 	"harbourline.example/calltree/internal/validator/nodepb"
 	"harbourline.example/calltree/internal/validator/shipment"
 	"harbourline.example/calltree/internal/validator/store"
-	"harbourline.example/calltree/wire"
 )
 
 // shipmentsAhead is how many objects of a log are fetched at once.
