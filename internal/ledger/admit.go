@@ -42,6 +42,7 @@ func (l *Ledger) admit(call *request.Call, priority func() int64) (started bool)
 		return false
 	}
 	if l.isWithdrawn(call) {
+		l.inTurn()
 		l.emitOutcome(l.standing(call).outcome)
 		return false
 	}

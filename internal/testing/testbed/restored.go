@@ -21,23 +21,23 @@ var unsaved = strings.Fields(strings.Join([]string{
 	"ledger.shared.config ledger.shared.programs ledger.sources ledger.digestingStore",
 	// Memory for reuse. What is in use is reached by other fields.
 	"ledger.presence.room ledger.segment.room ledger.committed.room ledger.segment.kept reuse.Pool hold.Table.spareNodes",
-	"hold.Owner.firstHolds hold.Hold.firstTouch hold.entry.firstHolder btree.FreeListG",
+	"hold.Owner.firstHolds hold.Hold.firstTouch hold.Hold.firstStretch hold.entry.firstHolder btree.FreeListG",
 	// Places in tables. Their sizes are compared, and their contents are reached by other fields.
 	"flat.Map.slots btree.BTreeG.root hold.Hold.slot ledger.job.index",
 	// Set before they are used, in each block or each checkpoint.
 	"hold.Table.TimeMs hold.Table.ActiveMs hold.Table.Allowance hold.Table.Caps hold.Table.Format hold.Table.Work",
 	"ledger.meter.budget ledger.meter.extra ledger.meter.spent ledger.meter.jobBegan ledger.meter.disksFull ledger.generator",
-	"ledger.Ledger.passed ledger.forest.room ledger.trees.parkedBytes ledger.presence.turns ledger.presence.turnsAt",
-	"ledger.host ledger.spanWriter ledger.postings.deal ledger.postings.links ledger.postings.stored ledger.strand.calls",
+	"ledger.Ledger.passed ledger.forest.room ledger.Ledger.parkedBytes ledger.presence.turns ledger.presence.turnsAt",
+	"ledger.host ledger.spanWriter ledger.postings.deal ledger.postings.links ledger.postings.stored ledger.Ledger.calls",
 	"stream.Stream.Room stream.Stream.Deferred stream.Stream.openBytes ledgerpb.Stream.Fates",
 	"ledger.commitLog.first ledger.commitLog.sequence ledger.commitLog.commit ledger.delegateChanges hold.wakeState.searching",
 	// Built when first needed, or cleared late.
 	"hold.Table.obstacles hold.entry.indexed hold.Owner.scanned orders.Book.listed",
 	// Copies of what the store has, and never changes.
-	"ledger.ids.readPages",
+	"ledger.Ledger.readPages",
 	// Hints for speed, and figures for operators.
-	"ledger.alarm ledger.strides ledger.lane.lastSteps ledger.segment.lane ledger.waves.threads ledger.waves.helpers",
-	"ledger.waves.trialCounts ledger.state.commits stream.Stream.LastRoundTripMs",
+	"ledger.alarm ledger.strides ledger.lane.lastSteps ledger.segment.lane ledger.Ledger.threads ledger.Ledger.helpers",
+	"ledger.Ledger.trialCounts ledger.Ledger.commits stream.Stream.LastRoundTripMs",
 }, " "))
 
 // unordered has the collections whose layout depends on their past. Only their sizes are compared.
