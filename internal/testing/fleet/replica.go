@@ -97,7 +97,7 @@ func (m *machine) newReplica(ctx context.Context, stop context.CancelCauseFunc) 
 			LeastGap: m.leastGap, Log: log, Starts: r.ledger.Starts,
 			Speaks: func([]byte) uint32 { return limits.Format }, TakesAll: m.Earlier,
 		},
-		CautiousUntil: m.process.cautiousUntil, Overhear: r.overhear, Dropped: r.dropped,
+		CautiousUntil: m.process.cautiousUntil, Overhear: r.overhear,
 		NewEngine: r.newEngine, Order: order.Config{Network: orderNetwork{r}, Log: log},
 	}))
 	return r

@@ -1,7 +1,6 @@
 package drive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -26,8 +25,8 @@ func (a *author) cuts() []beat {
 	l := shuffled(a, ledgers...)
 	loss := func(unshipped time.Duration, spared string, among ...string) []beat {
 		return []beat{
-			a.beat(unshipped, each("kill %s observers", among...)...), a.beat(0, each("kill %s all", among...)...),
-			a.beat(0, each("lose %s "+spared, among...)...),
+			a.beat(unshipped, each("kill %s observers", among...)...), {commands: each("dismiss %s", among...)},
+			a.beat(0, each("kill %s all", among...)...), a.beat(0, each("lose %s "+spared, among...)...),
 		}
 	}
 	step := func(verb string) func(time.Duration, ...string) []beat {
@@ -35,7 +34,12 @@ func (a *author) cuts() []beat {
 			return []beat{a.beat(rest, verb+" "+strings.Join(among, " "))}
 		}
 	}
-	resume, reopen := step("resume"), step("reopen")
+	resume := step("resume")
+	// Timers that are due would show themselves before the release.
+	reopen := func(rest time.Duration, among ...string) []beat {
+		opening := beat{commands: []string{"reopen " + strings.Join(among, " ")}, rest: lasts / 2}
+		return append([]beat{opening}, step("release")(rest, among...)...)
+	}
 	outage := func(among ...string) []beat {
 		return []beat{a.beat(lasts/2, each("kill %s all", among...)...), a.beat(3*lasts, each("recover %s", among...)...)}
 	}
@@ -90,20 +94,37 @@ func (r *run) resume(ctx context.Context, lost []string) error {
 
 // reopen has the operators of some ledgers confirm all that those allow after their cuts.
 func (r *run) reopen(ctx context.Context, closed []string) error {
-	folder, err := os.MkdirTemp(r.Network, "reopen")
 	for _, ledger := range closed {
-		file := filepath.Join(folder, ledger+".proposal")
-		err = cmp.Or(err, r.commands(ctx, [][]string{
-			{"propose", "reopen", ledger, "--validator", r.folders(ledger)[0], "--out", file, "--timeout", "2m"},
-			{"devnet", "approve", file}, {"enact", file},
-		}))
+		if err := r.enact(ctx, "reopen", ledger, "--validator", r.folders(ledger)[0], "--timeout", "2m"); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
-func (r *run) commands(ctx context.Context, steps [][]string) error {
+// release puts back to work what the cuts of some ledgers have stopped: their timers, their delegates and the port.
+func (r *run) release(ctx context.Context, opened []string) error {
+	if err := errors.Join(r.releaseTimers(ctx, opened), r.review(ctx, opened)); err != nil {
+		return err
+	}
+	return r.repairPort(ctx)
+}
+
+// enact has a proposal drafted, approved and enacted.
+func (s Setting) enact(ctx context.Context, proposal ...string) error {
+	folder, err := os.MkdirTemp(s.Network, proposal[0])
+	if err != nil {
+		return err
+	}
+	file := filepath.Join(folder, "only.proposal")
+	return s.commands(ctx, [][]string{
+		slices.Concat([]string{"propose"}, proposal, []string{"--out", file}), {"devnet", "approve", file}, {"enact", file},
+	})
+}
+
+func (s Setting) commands(ctx context.Context, steps [][]string) error {
 	for _, step := range steps {
-		if err := r.command(ctx, step...); err != nil {
+		if err := s.command(ctx, step...); err != nil {
 			return err
 		}
 	}
@@ -132,7 +153,8 @@ func (r *run) collectLosses(ctx context.Context) error {
 		return err
 	}
 	r.askAfterLosses(ctx)
-	err := r.catchUp(ctx)
+	r.askBookings(ctx)
+	err := errors.Join(r.catchUp(ctx), r.closeFeeds(ctx))
 	for _, folder := range must(filepath.Glob(r.Validators)) {
 		err = errors.Join(err, r.noteStops(filepath.Base(folder), folder))
 	}

@@ -81,7 +81,7 @@ func (d Devnet) Run(ctx context.Context, s Setting) (*record.Record, error) {
 	s.observed, s.lossy = slices.Contains(d.shape(s), "--observers"), d.Trouble == Cuts
 	s.hot = slices.Contains([]Trouble{Sites, DistantLiars, Together, Trading}, d.Trouble)
 	s.stock = s.Rate * int(d.longestTrouble().Seconds()) / 5
-	s.extras = d.Trouble != Switch && !s.lossy
+	s.extras = d.Trouble != Switch
 	stop, err := d.start(ctx, s)
 	if err != nil {
 		return &record.Record{}, err

@@ -5,11 +5,16 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"regexp"
+	"strconv"
+	"time"
+
+	"harbourline.example/calltree/tools/promises/record"
 )
 
-var claimed = regexp.MustCompile(`(\w+): keeps \d+ trees of (\w+) in doubt`)
+var claimed = regexp.MustCompile(`(\w+): keeps (\d+) trees of (\w+) in doubt`)
 
 // guessClaims follows docs/operating.md for the trees that a report of health names as left in doubt by a cut. It does so only
 // if both the holder and the root have been cut, since no other tree may need a guess. The record shows a wrong one as a split.
@@ -19,19 +24,37 @@ func (r *run) guessClaims(ctx context.Context, report error) error {
 		return report
 	}
 	for _, doubt := range doubts {
-		holder, root := doubt[1], doubt[2]
+		holder, root := doubt[1], doubt[3]
 		if r.main.Trust().LatestCut(holder) == 0 || r.main.Trust().LatestCut(root) == 0 {
 			return report
 		}
-		if err := r.guessCommits(ctx, holder, root); err != nil {
+		since, err := r.heldSince(ctx, holder, root)
+		if err == nil {
+			err = r.guessCommits(ctx, holder, root, must(strconv.Atoi(doubt[2])))
+		}
+		if err != nil {
 			return errors.Join(report, err)
 		}
-		r.record.Guessed = append(r.record.Guessed, [2]string{holder, root})
+		r.record.Guesses = append(r.record.Guesses, record.Guess{Ledger: holder, Root: root, Since: since, Done: time.Now()})
 	}
 	return r.command(ctx, "health", "--wait", answerWithin.String())
 }
 
-func (r *run) guessCommits(ctx context.Context, holder, root string) error {
+// heldSince returns when the oldest hold of a root's began.
+func (r *run) heldSince(ctx context.Context, holder, root string) (time.Time, error) {
+	seats, err := r.canvass(r.main, holder).Inspect(ctx)
+	for _, inspection := range seats {
+		for _, holds := range inspection.GetRoots() {
+			if holds.Root == root {
+				return time.UnixMilli(inspection.TimeMs - holds.OldestMs), nil
+			}
+		}
+	}
+	return time.Time{}, errors.Join(fmt.Errorf("%s holds nothing for %s", holder, root), err)
+}
+
+// guessCommits fails if more trees are held than health has named, or if one could be settled with no guess.
+func (r *run) guessCommits(ctx context.Context, holder, root string, named int) error {
 	holds, err := r.calltree(ctx, "holds", holder, "--json").Output()
 	if err != nil {
 		return err
@@ -50,7 +73,11 @@ func (r *run) guessCommits(ctx context.Context, holder, root string) error {
 		}
 		guessed[tree.Serial] = true
 		file := filepath.Join(r.Network, holder+"-"+tree.Serial+".proposal")
-		steps := [][]string{{"propose", "settle", holder, root, tree.Serial, "commit", "--guess", "--out", file}}
+		settle := []string{"propose", "settle", holder, root, tree.Serial, "commit", "--out", file}
+		if len(guessed) > named || r.command(ctx, settle...) == nil {
+			return fmt.Errorf("%s still holds the tree %s of %s, which needs no guess", holder, tree.Serial, root)
+		}
+		steps := [][]string{append(settle, "--guess")}
 		for _, folder := range r.folders(holder) {
 			steps = append(steps, []string{"approve", file, "--validator", folder, "--guess"})
 		}

@@ -204,6 +204,10 @@ func (r *run) apply(ctx context.Context, words []string) error {
 		return r.resume(ctx, words[1:])
 	case "reopen":
 		return r.reopen(ctx, words[1:])
+	case "dismiss":
+		return r.dismiss(ctx, words[1])
+	case "release":
+		return r.release(ctx, words[1:])
 	case "threads":
 		return r.mixThreads(words[1])
 	case "step-down":

@@ -14,7 +14,7 @@ const feedSitting = 41
 
 type feedReader struct {
 	*record.Feed
-	cursor client.Cursor
+	first, cursor client.Cursor
 }
 
 // openFeeds takes cursors, while the ledgers are still in their first state.
@@ -29,7 +29,7 @@ func (r *run) openFeeds(ctx context.Context) error {
 		}
 		for _, asker := range []string{auditor, r.record.Member} {
 			feed := &record.Feed{Asker: asker, Ledger: ledger, Opened: time.Now()}
-			r.feeds, r.record.Feeds = append(r.feeds, &feedReader{feed, cursor}), append(r.record.Feeds, feed)
+			r.feeds, r.record.Feeds = append(r.feeds, &feedReader{feed, cursor, cursor}), append(r.record.Feeds, feed)
 		}
 	}
 	return nil
@@ -40,6 +40,10 @@ func (r *run) readFeed(ctx context.Context, f *feedReader, forever bool) error {
 		blocks = 0
 		span := client.ChangeRange{From: f.cursor, Follow: forever}
 		for block, err := range r.spare.Changes(ctx, r.signers[f.Asker], f.Ledger, span) {
+			if r.lossy && answer(err) == "foreign_cursor" && f.cursor != f.first {
+				f.Deals, f.cursor, blocks = nil, f.first, feedSitting // It has been told of a loss, and begins again.
+				break
+			}
 			if err != nil {
 				return fmt.Errorf("the changes of %s from %v: %w", f.Ledger, f.cursor, err)
 			}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -26,11 +25,8 @@ const (
 var witnesses = []string{member(institutions - 2), member(institutions - 3)}
 
 func (s Setting) openPort(ctx context.Context) error {
-	file := filepath.Join(s.Network, "port.proposal")
-	return errors.Join(
-		s.command(ctx, "propose", "port", portLedger, portName, "--witnesses", strings.Join(witnesses, ","),
-			"--callers", strings.Join(each("%s/probe", ledgers...), ","), "--place", hex.EncodeToString([]byte(portPlace)), "--out", file),
-		s.command(ctx, "devnet", "approve", file), s.command(ctx, "enact", file))
+	return s.enact(ctx, "port", portLedger, portName, "--witnesses", strings.Join(witnesses, ","),
+		"--callers", strings.Join(each("%s/probe", ledgers...), ","), "--place", hex.EncodeToString([]byte(portPlace)))
 }
 
 // usePort sends deals with a payment outside. The system rejects some, and others fail or run out of time once they are held.
@@ -42,15 +38,19 @@ func (r *run) usePort(ctx context.Context, stop <-chan struct{}) {
 		if a.chance(20) {
 			root.Steps = append(root.Steps, step{Op: plannedCode})
 		}
-		a.insert(root, pay)
+		if r.lossy {
+			a.insert(root, step{Op: "call", Calls: []*segment{{portLedger, r.withMark(a, portLedger, pay)}}})
+		} else {
+			a.insert(root, pay)
+		}
 		call := a.call(root)
 		if a.chance(20) {
 			call.Deadline = time.Duration(50+a.IntN(400)) * time.Millisecond
 		}
-		payment := &record.Payment{Call: call.Name(), Label: pay.Label}
+		payment := &record.Payment{Call: call.Name(), Label: pay.Label, Ledger: portLedger}
 		r.record.Payments = append(r.record.Payments, payment)
 		r.spawn(func() {
-			if r.send(ctx, r.main, call, usualPatience).Verdict == record.Accepted {
+			if r.send(ctx, r.main, call, usualPatience).Verdict == record.Accepted && !r.lossy {
 				r.awaitBooking(ctx, call, payment)
 			}
 		})
@@ -74,10 +74,15 @@ func (r *run) awaitBooking(ctx context.Context, call *record.Call, payment *reco
 	}
 }
 
-func (r *run) witness(ctx context.Context, name string, system *outsideSystem) {
-	w := connector.Witness{
-		Ledger: r.main, Signer: r.signers[name], Port: portLedger + "/" + portName, Outside: system, Log: slog.New(slog.DiscardHandler),
+func (r *run) witnessOf(name string) connector.Witness {
+	return connector.Witness{
+		Ledger: r.main, Signer: r.signers[name], Port: portLedger + "/" + portName, Outside: r.system,
+		Log: slog.New(slog.DiscardHandler),
 	}
+}
+
+func (r *run) witness(ctx context.Context, name string) {
+	w := r.witnessOf(name)
 	for ctx.Err() == nil {
 		life, end := context.WithTimeout(ctx, witnessLife)
 		err := w.Run(life)
@@ -93,11 +98,13 @@ func (r *run) witness(ctx context.Context, name string, system *outsideSystem) {
 // connectPort runs the port's witnesses until they are stopped.
 func (r *run) connectPort(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	system := &outsideSystem{states: map[port.ID]port.State{}, holds: map[string]*record.OutsideHold{}}
-	r.record.Outside = system.holds
+	system := &outsideSystem{
+		states: map[port.ID]port.State{}, terms: map[port.ID][]byte{}, holds: map[string]*record.OutsideHold{},
+	}
+	r.system, r.record.Outside = system, system.holds
 	var running sync.WaitGroup
 	for _, name := range witnesses {
-		running.Go(func() { r.witness(ctx, name, system) })
+		running.Go(func() { r.witness(ctx, name) })
 	}
 	return func() {
 		cancel()
@@ -119,6 +126,7 @@ func (r *run) awaitOrders(ctx context.Context) error {
 type outsideSystem struct {
 	mu     sync.Mutex
 	states map[port.ID]port.State
+	terms  map[port.ID][]byte
 	holds  map[string]*record.OutsideHold
 }
 
@@ -133,9 +141,13 @@ func (s *outsideSystem) Carry(_ context.Context, page connector.Page) (answers [
 	defer s.mu.Unlock()
 	for _, order := range page.Orders {
 		var terms struct{ Args step }
+		if len(order.Terms) == 0 { // A repair of a split need not give them.
+			order.Terms = s.terms[order.ID]
+		}
 		if err := json.Unmarshal(order.Terms, &terms); err != nil {
 			return answers, err
 		}
+		s.terms[order.ID] = order.Terms
 		answer := port.Answer{ID: order.ID, Verb: order.Verb, State: s.obey(order, terms.Args)}
 		if order.Verb == port.Try && answer.State == port.Held {
 			answer.Result = []byte("{}")
@@ -172,7 +184,7 @@ func (s *outsideSystem) Books(_ context.Context, inquiry connector.Inquiry) (con
 	defer s.mu.Unlock()
 	return connector.BooksOf(inquiry, func(yield func(connector.Hold, error) bool) {
 		for id, state := range s.states {
-			if !yield(connector.Hold{ID: id, State: state}, nil) {
+			if !yield(connector.Hold{ID: id, State: state, Terms: s.terms[id]}, nil) {
 				return
 			}
 		}

@@ -55,7 +55,10 @@ type run struct {
 	followers []*follower
 	keepers   []*bookkeeper
 	feeds     []*feedReader
-	record    *record.Record
+	// system is what stands behind the port, and staff has each ledger's clerks in a run with cuts.
+	system *outsideSystem
+	staff  map[string]*staff
+	record *record.Record
 }
 
 // During records a consortium that others run, for as long as a shell command lasts. Each line that the command prints is
@@ -123,16 +126,24 @@ func (r *run) prepare(ctx context.Context) error {
 	r.record.First = states[0]
 	// The first state holds what the funding did already.
 	r.calls[0].Plan.Moves, r.calls[0].Plan.Writes = nil, nil
-	if r.extras {
-		return r.openFeeds(ctx)
+	if r.extras && r.lossy {
+		err = r.hire(ctx, ledgers)
 	}
-	return nil
+	if r.extras && err == nil {
+		err = r.openFeeds(ctx)
+	}
+	return err
 }
 
 func (r *run) play(ctx context.Context, trouble func(context.Context, *run) error) error {
 	defer r.watch(ctx)()
 	waiting, giveUp := context.WithCancel(ctx)
 	defer giveUp()
+	disconnect := func() {}
+	if r.extras {
+		disconnect = r.connectPort(ctx)
+	}
+	defer disconnect()
 	var faultErr error
 	faultsOver := make(chan struct{})
 	go func() {
@@ -144,26 +155,27 @@ func (r *run) play(ctx context.Context, trouble func(context.Context, *run) erro
 		r.spawn(func() { r.useDelegates(waiting, faultsOver) })
 		r.users.Go(func() error { return r.sendBatches(waiting, faultsOver) })
 	}
-	disconnect := func() {}
 	if r.extras {
-		disconnect = r.connectPort(ctx)
 		r.spawn(func() { r.useTimers(waiting, faultsOver) })
 		r.spawn(func() { r.usePort(waiting, faultsOver) })
 	}
-	defer disconnect()
 	r.offer(waiting, r.Rate, faultsOver)
 	<-faultsOver
 	defer time.AfterFunc(answerWithin, giveUp).Stop()
 	if err := errors.Join(faultErr, r.users.Wait()); err != nil {
 		return err
 	}
+	var steps []func(context.Context) error
+	if r.extras && r.lossy { // A tree that waits for a guess may hold an order open, and keep a timer waiting.
+		steps = append(steps, r.awaitHealth)
+	}
 	if r.extras {
-		if err := errors.Join(r.awaitTimers(ctx), r.awaitOrders(ctx)); err != nil {
+		steps = append(steps, r.awaitTimers, r.awaitOrders)
+	}
+	for _, step := range append(steps, r.awaitHealth) {
+		if err := step(ctx); err != nil {
 			return err
 		}
-	}
-	if err := r.awaitHealth(ctx); err != nil {
-		return err
 	}
 	disconnect()
 	var err error

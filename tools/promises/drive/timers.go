@@ -3,10 +3,12 @@ package drive
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/tools/promises/record"
+	"harbourline.example/calltree/wire"
 )
 
 // drainWithin is twice the longest pause between two attempts of a firing.
@@ -18,6 +20,9 @@ func (r *run) extraEvery() time.Duration { return 10 * time.Second / time.Durati
 // useTimers sets timers that move money between two ledgers. Some are rejected, and half are removed at about their time.
 func (r *run) useTimers(ctx context.Context, stop <-chan struct{}) {
 	a := newAuthor(r.Seed, "tmr")
+	alone := func(ledger string, only step) *record.Call {
+		return a.call(&segment{ledger, r.withMark(a, ledger, only)})
+	}
 	for passed(r.extraEvery(), stop) {
 		l, name := shuffled(a, ledgers...), a.label()
 		firing, fallback := a.sweep(l[0], l[1]), a.sweep(l[0], l[2])
@@ -25,9 +30,9 @@ func (r *run) useTimers(ctx context.Context, stop <-chan struct{}) {
 			a.insert(firing, step{Op: plannedCode})
 		}
 		due := time.Now().Add(time.Duration(a.IntN(3000)) * time.Millisecond).Truncate(time.Millisecond)
-		set := a.call(&segment{l[0], []step{{Op: "schedule", Key: name, Amount: due.UnixMilli(), Calls: []*segment{firing, fallback}}}})
+		set := alone(l[0], step{Op: "schedule", Key: name, Amount: due.UnixMilli(), Calls: []*segment{firing, fallback}})
 		timer := &record.Timer{Due: due, Setter: set.Name(), Firing: a.call(firing).Plan, Fallback: a.call(fallback).Plan}
-		remove := a.call(&segment{l[0], []step{{Op: "unschedule", Key: name}}})
+		remove := alone(l[0], step{Op: "unschedule", Key: name})
 		removeAt := due.Add(time.Duration(a.IntN(600)-400) * time.Millisecond)
 		if a.chance(50) {
 			timer.Remover = remove.Name()
@@ -40,6 +45,28 @@ func (r *run) useTimers(ctx context.Context, stop <-chan struct{}) {
 			}
 		})
 	}
+}
+
+// withMark adds a mark to a step if blocks will be lost, so that the last state shows whether its ledger has kept it.
+func (r *run) withMark(a *author, ledger string, only step) []step {
+	if !r.lossy {
+		return []step{only}
+	}
+	return append(a.marked(ledger).Steps, only)
+}
+
+// releaseTimers is done by operators who do not ask which removals have been lost.
+func (r *run) releaseTimers(ctx context.Context, opened []string) error {
+	for _, ledger := range opened {
+		seats, err := r.canvass(r.main, ledger).Inspect(ctx)
+		if err == nil && slices.ContainsFunc(seats, func(seat *wire.Inspection) bool { return seat.GetHeldTimers() != nil }) {
+			err = r.enact(ctx, "timers", ledger)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // sweep takes no lock, and its events name nobody.

@@ -65,7 +65,9 @@ type judge struct {
 }
 
 func newJudge(r *record.Record) *judge {
-	return &judge{Record: r, registers: map[string]*register{}, balances: map[string]*balance{}, writers: map[string]*commit{}}
+	own := *r // Firings are added to its calls.
+	own.Calls = slices.Clip(r.Calls)
+	return &judge{Record: &own, registers: map[string]*register{}, balances: map[string]*balance{}, writers: map[string]*commit{}}
 }
 
 // Check returns every violation in a record.

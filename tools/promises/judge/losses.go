@@ -17,6 +17,7 @@ func (j *judge) checkLosses() {
 	if len(j.Last) == 0 {
 		return
 	}
+	j.checkTimersAcrossCuts()
 	last, named := j.Last[0], record.Splits(j.History)
 	want, bumps, events := maps.Clone(j.First), map[string]int64{}, map[string]int{}
 	for _, call := range j.Calls {
@@ -85,6 +86,8 @@ func (j *judge) checkLosses() {
 	j.checkOverdrafts()
 	j.checkOverdue()
 	j.checkLostRoots()
+	j.checkFeeds()
+	j.checkPortAcrossCuts(named)
 }
 
 func (j *judge) wasCut(ledger string) bool {

@@ -75,6 +75,27 @@ func TestAHoldThatACutBringsBackIsNotOverdue(t *testing.T) {
 	}
 }
 
+func TestAGuessExcusesOnlyItsOwnHold(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*lossy)
+		late   bool
+	}{
+		"the hold that was guessed":         {func(*lossy) {}, false},
+		"another hold of the same root":     {func(l *lossy) { l.Guesses[0].Since = at(35) }, true},
+		"a hold that outlasts its guess":    {func(l *lossy) { l.Guesses[0].Done = at(8) }, true},
+		"a hold that was late before a cut": {func(l *lossy) { l.Faults[1].Began, l.Faults[1].Done = at(45), at(46) }, true},
+	} {
+		l := newLossy()
+		l.linger(5)
+		l.Faults = append(l.Faults, record.Fault{Command: "resume a", Began: at(5), Done: at(6)})
+		l.Guesses = []record.Guess{{Ledger: "b", Root: "a", Since: at(-20), Done: at(50)}}
+		c.change(l)
+		if got := l.judged().Violations; len(got) > 0 != c.late {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+}
+
 func (l *lossy) judged() Report {
 	j := &judge{Record: &l.Record}
 	j.checkLosses()

@@ -35,10 +35,7 @@ func (j *judge) checkOverdue() {
 	}
 	late := map[[2]string][]string{}
 	for _, hold := range j.Overdue {
-		if slices.Contains(j.Guessed, [2]string{hold.Ledger, hold.Root}) {
-			continue // Only a guess could end it.
-		}
-		due := j.afterCuts(hold, j.lastDeadline(hold, deadline).Add(maxBehind))
+		due := j.afterGuesses(hold, j.afterCuts(hold, j.lastDeadline(hold, deadline).Add(maxBehind)))
 		link := [2]string{hold.Root, hold.Ledger}
 		seen := hold.At.Add(-maxAhead - j.Slack)
 		if slices.Contains(late[link], hold.Validator) || !j.roundTrip(link, j.roundTrip(link, due)).Before(seen) {

@@ -25,6 +25,9 @@ func (j *judge) findSurvivors() {
 			continue
 		}
 		maps.DeleteFunc(part.Plan.Moves, func(key string, _ int64) bool { return !has[ledgerOf(key)] })
+		part.Plan.Events, part.Plan.Accesses = maps.Clone(call.Plan.Events), slices.Clone(call.Plan.Accesses)
+		maps.DeleteFunc(part.Plan.Events, func(_, ledger string) bool { return !has[ledger] })
+		part.Plan.Accesses = slices.DeleteFunc(part.Plan.Accesses, func(a record.Access) bool { return !has[ledgerOf(a.Key)] })
 		c := &commit{Call: &part}
 		for _, send := range call.Sends {
 			c.sent = earlier(c.sent, send.Sent)
@@ -41,14 +44,32 @@ func (j *judge) findSurvivors() {
 // hold that a lost block had released.
 func (j *judge) afterCuts(hold record.Overdue, due time.Time) time.Time {
 	for _, fault := range j.Faults {
-		names, resumed := strings.CutPrefix(fault.Command, "resume ")
-		cut := strings.Fields(names)
-		if resumed && (slices.Contains(cut, hold.Ledger) || slices.Contains(cut, hold.Root)) &&
+		if (does(fault, "resume", hold.Ledger) || does(fault, "resume", hold.Root)) &&
 			fault.Began.Before(hold.At.Add(maxBehind)) && fault.Done.After(due) {
 			due = fault.Done
 		}
 	}
 	return due
+}
+
+// afterGuesses puts it off further, for the very hold that operators had to guess, once its root has been cut.
+func (j *judge) afterGuesses(hold record.Overdue, due time.Time) time.Time {
+	rootWasCut := slices.ContainsFunc(j.Faults, func(fault record.Fault) bool {
+		return does(fault, "resume", hold.Root) && fault.Began.Before(hold.At.Add(maxBehind))
+	})
+	for _, guess := range j.Guesses {
+		same := guess.Ledger == hold.Ledger && guess.Root == hold.Root && guess.Since.Equal(hold.At.Add(-hold.Age))
+		if same && rootWasCut && guess.Done.After(due) {
+			due = guess.Done
+		}
+	}
+	return due
+}
+
+// does reports whether a fault is some step of the runbook for a ledger.
+func does(fault record.Fault, step, ledger string) bool {
+	names, is := strings.CutPrefix(fault.Command, step+" ")
+	return is && slices.Contains(strings.Fields(names), ledger)
 }
 
 // checkLostRoots demands that an outcome with no method, which is learnt from peers after a cut, is from the call's root.
@@ -61,7 +82,8 @@ func (j *judge) checkLostRoots() {
 		}
 	}
 	for _, entry := range entries {
-		if o, by := entry.Outcome, entry.Receipt.GetLedger(); o != nil && o.Method == "" && !rooted[[2]string{by, o.Id}] {
+		o, by := entry.Outcome, entry.Receipt.GetLedger()
+		if o != nil && o.Method == "" && !rooted[[2]string{by, o.Id}] && !strings.HasPrefix(first(o.Signers), "@"+by+":") {
 			j.fail(record.Certified, "%s gives an outcome of %s, and is not its root", by, o.Id)
 		}
 	}

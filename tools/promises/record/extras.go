@@ -30,6 +30,8 @@ type Deal struct {
 // Payment is the part of a call that an outside system carries out.
 type Payment struct {
 	Call, Label string
+	// Ledger is the port's.
+	Ledger string
 	// Booked is when the client was told so, or zero.
 	Booked time.Time
 }

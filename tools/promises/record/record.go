@@ -26,8 +26,8 @@ type Record struct {
 	Outside map[string]*OutsideHold
 	// Cuts are the headers of the cuts that were made. With any, every call marks each ledger that it runs on.
 	Cuts []*wire.Header
-	// Guessed has the holder and the root of the trees that stayed in doubt after cuts of both, until operators guessed them.
-	Guessed [][2]string
+	// Guesses have ended the trees that stayed in doubt after cuts of both their holder and their root.
+	Guesses []Guess
 	// Overdue are the sightings of holds that were older than any call's deadline.
 	Overdue []Overdue
 
@@ -217,6 +217,12 @@ type Overdue struct {
 	Age                     time.Duration
 	// Seats is the size of the ledger at that time.
 	Seats int
+}
+
+// Guess is how operators ended a root's trees on a holder. Since is when the oldest of their holds began, by the holder's time.
+type Guess struct {
+	Ledger, Root string
+	Since, Done  time.Time
 }
 
 // Fault is one thing that was done to the network.
