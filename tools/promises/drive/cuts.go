@@ -37,7 +37,7 @@ func (a *author) cuts() []beat {
 	resume := step("resume")
 	// Timers that are due would show themselves before the release.
 	reopen := func(rest time.Duration, among ...string) []beat {
-		opening := beat{commands: []string{"reopen " + strings.Join(among, " ")}, rest: lasts / 2}
+		opening := beat{commands: []string{"reopen " + strings.Join(among, " ")}, rest: 3 * lasts / 2}
 		return append([]beat{opening}, step("release")(rest, among...)...)
 	}
 	outage := func(among ...string) []beat {

@@ -133,7 +133,7 @@ func (j *judge) findCommits() {
 }
 
 func (j *judge) addCommit(c *commit) {
-	c.decided = time.UnixMilli(c.outcome.DecidedMs).Add(-maxAhead - j.Slack)
+	c.decided = time.UnixMilli(c.outcome.GetDecidedMs()).Add(-maxAhead - j.Slack)
 	j.commits = append(j.commits, c)
 	c.place = serial.Commit{Name: c.Name(), Known: true, Times: serial.Times{
 		SentMs: ms(c.sent), EarliestMs: max(ms(c.sent), ms(c.decided)), SavedMs: ms(c.saved), AppliedMs: ms(c.applied),

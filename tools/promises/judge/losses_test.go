@@ -97,7 +97,7 @@ func TestAGuessExcusesOnlyItsOwnHold(t *testing.T) {
 }
 
 func (l *lossy) judged() Report {
-	j := &judge{Record: &l.Record}
+	j := newJudge(&l.Record)
 	j.checkLosses()
 	return j.Report
 }

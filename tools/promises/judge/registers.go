@@ -61,10 +61,14 @@ func (j *judge) checkOrder() {
 	for _, c := range j.order.Narrow() {
 		j.fail(record.Serializable, "each of these must come before the next, and cannot: %v", c.Chain())
 	}
-	j.order.Sweep(math.Inf(1), func(c *serial.Commit, key string) { j.fail(record.Solvent, "%s took %s below zero", c.Name, key) })
+	j.checkOverdrafts()
 	for _, s := range peeks {
 		j.checkUnlocked(s.Key, s.version, s.by.sent, s.by.saved)
 	}
+}
+
+func (j *judge) checkOverdrafts() {
+	j.order.Sweep(math.Inf(1), func(c *serial.Commit, key string) { j.fail(record.Solvent, "%s took %s below zero", c.Name, key) })
 }
 
 // replay checks that a commit saw its own writes, notes the versions that it left, and returns what it saw of others.

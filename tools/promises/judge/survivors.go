@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -35,8 +36,8 @@ func (j *judge) findSurvivors() {
 				c.saved, c.applied = earlier(c.saved, send.Saved), earlier(c.applied, send.Applied)
 			}
 		}
-		c.saved = earlier(c.saved, c.sent.Add(longestRun))
-		j.commits = append(j.commits, c)
+		c.saved = earlier(c.saved, cmp.Or(c.sent, origin).Add(longestRun))
+		j.addCommit(c)
 	}
 }
 

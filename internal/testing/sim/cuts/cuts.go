@@ -74,6 +74,8 @@ type node struct {
 	rivals []*wire.Certificate
 	// lossy says that a cut has lost some of its blocks, or those that its old validators went on to make.
 	lossy bool
+	// expels says that its operators have expelled a peer in order to open.
+	expels bool
 	records
 	loot
 	// expelled has the ledgers that its operators have ever expelled, and the tick from which they let each back.
@@ -324,7 +326,7 @@ func (w *world) govern(n *node, payload *wire.Payload) {
 	case state.HeldTimers != nil && !state.Cut.GetClosed() && w.chance(20):
 		propose(w.release(n, state.HeldTimers))
 	case w.stormy() && slices.Contains(state.Cut.GetAwaited(), other.name) && (w.tick < other.slowUntil || w.IntN(150) == 0):
-		n.expelled[other] = w.tick + w.IntN(100)
+		n.expelled[other], n.expels = w.tick+w.IntN(100), true
 		w.tally["peers expelled in order to open"]++
 		propose(expulsion(other.name))
 	case w.stormy() && w.IntN(200) == 0:
