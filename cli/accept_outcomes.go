@@ -31,7 +31,8 @@ type rejections map[receipt.CallID]bool
 // rootedOn returns the ids that may be of calls to a ledger.
 func (r rejections) rootedOn(ledger string) (ids []receipt.CallID) {
 	for id := range r {
-		if id.Root = cmp.Or(id.Root, ledger); id.Root == ledger {
+		id.Root = cmp.Or(id.Root, ledger)
+		if id.Root == ledger {
 			ids = append(ids, id)
 		}
 	}

@@ -225,7 +225,8 @@ func (b *batchFlags) read(s *session, path string, stdin io.Reader) (*batch.File
 			return nil, fmt.Errorf("--name %s: %w", b.name, err)
 		}
 	}
-	if b.subject = path; path == "-" {
+	b.subject = path
+	if path == "-" {
 		b.subject = "standard input"
 		return batch.Read(b.subject, stdin, b.Defaults)
 	}

@@ -106,7 +106,8 @@ and source. More validators than may lie must report the same.`,
 		if err != nil {
 			return err
 		}
-		if d.Closed = whyClosed(now.Inspection); *asJSON {
+		d.Closed = whyClosed(now.Inspection)
+		if *asJSON {
 			return printJSON(s.out, d)
 		}
 		return s.printDescription(d)

@@ -169,7 +169,8 @@ func beginsAsReceipts(text []byte) bool {
 	for fields, named := new(wire.Receipt).ProtoReflect().Descriptor().Fields(), false; ; {
 		name, _ := decoder.ReadToken()
 		// A cut has only fields that a receipt has too, but no ledger before its handovers.
-		if named = named || name.String() == "ledger"; name.String() == "handovers" {
+		named = named || name.String() == "ledger"
+		if name.String() == "handovers" {
 			return named
 		}
 		if name.Kind() == '"' && fields.ByJSONName(name.String()) == nil {

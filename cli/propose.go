@@ -179,7 +179,8 @@ func (s *session) writeMotions(ctx context.Context, motions []*govern.Motion, ou
 		s.remarks.flush(s.notes)
 		return errNoChange
 	}
-	if inFolder = inFolder || len(motions) > 1; inFolder {
+	inFolder = inFolder || len(motions) > 1
+	if inFolder {
 		if err := os.Mkdir(out, 0o777); err != nil {
 			return err
 		}

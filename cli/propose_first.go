@@ -34,7 +34,8 @@ func (o opinions) without(passed func(ledger string) bool) opinions {
 func (o opinions) count(ledger string) (known, expelled int) {
 	for _, other := range o {
 		if peer, _ := other.peer(ledger); peer != nil {
-			if known++; peer.Expelled {
+			known++
+			if peer.Expelled {
 				expelled++
 			}
 		}

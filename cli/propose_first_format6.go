@@ -17,7 +17,8 @@ func (now standing) registerInFormat6(proposal *wire.Proposal, parts []*wire.Pro
 	if len(expulsions) > 0 && err != nil {
 		return err
 	}
-	if parts = append(parts, expulsions...); len(parts) == 0 && now.lacksFoundersWord() {
+	parts = append(parts, expulsions...)
+	if len(parts) == 0 && now.lacksFoundersWord() {
 		parts = append(parts, now.restateLimits())
 	}
 	if len(parts) == 0 {

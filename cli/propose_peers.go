@@ -62,7 +62,8 @@ func (now standing) registerOthers(proposal *wire.Proposal, heard opinions) erro
 		return now.registerInFormat6(proposal, parts, heard)
 	}
 	founders, doubt := now.judgeFounders(heard)
-	if parts = append(parts, founders...); len(parts) == 0 {
+	parts = append(parts, founders...)
+	if len(parts) == 0 {
 		return cmp.Or(doubt, errOwnPeer)
 	}
 	if doubt != nil {

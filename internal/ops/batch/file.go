@@ -148,7 +148,8 @@ func (f *file) hopeless() bool { return len(f.faults) >= mostFaults }
 func (f *file) isText(text []byte) bool {
 	number := 0
 	for line := range bytes.Lines(text) {
-		if number++; !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0 {
+		number++
+		if !utf8.Valid(line) || bytes.IndexByte(line, 0) >= 0 {
 			f.fail(number, errors.New("this is not text in UTF-8: save the file as JSON Lines or CSV, in UTF-8"))
 			return false
 		}
@@ -173,7 +174,8 @@ func (f *file) readJSON(text []byte) {
 		case errors.Is(err, io.EOF):
 			return
 		case err != nil:
-			if f.faults = append(f.faults, err); errors.Is(err, jsonl.ErrTooLong) {
+			f.faults = append(f.faults, err)
+			if errors.Is(err, jsonl.ErrTooLong) {
 				return
 			}
 		default:
@@ -215,7 +217,8 @@ func (f *file) reserveID(line *Line) bool {
 
 func (f *file) complete(line *Line) (err error) {
 	line.ownCells = line.Method + " " + strings.Join(line.Signers, ",")
-	if line.Method = cmp.Or(line.Method, f.Method); line.Method == "" {
+	line.Method = cmp.Or(line.Method, f.Method)
+	if line.Method == "" {
 		return errors.New("the call has no method: give it one, or use --method")
 	}
 	if len(line.Signers) == 0 {

@@ -35,7 +35,8 @@ func (s Sender) Begin(ctx context.Context, file *File) (*Job, error) {
 func (j *Job) clear(ctx context.Context, file *File) (err error) {
 	s := j.sender
 	if file.name == (Name{}) {
-		if j.claim.lines = file.Lines; !s.Terms.DryRun {
+		j.claim.lines = file.Lines
+		if !s.Terms.DryRun {
 			return ErrUnnamed
 		}
 		return s.Check(ctx, file.source, file.Lines)

@@ -77,7 +77,8 @@ func (f *File) SealedName() Name {
 		}
 	}
 	name := f.name
-	if name.Seal = ""; len(away) > 0 {
+	name.Seal = ""
+	if len(away) > 0 {
 		slices.Sort(away)
 		name.Seal = digestOf(away)[:sealDigits]
 	}

@@ -121,7 +121,8 @@ func (m *monitor) state() state {
 func isAuditor(feeds []*feed) *bool {
 	asked, told := true, false
 	for _, f := range feeds {
-		if asked, told = asked && f.asked.Load(), told || f.told.Load(); f.seesAll.Load() {
+		asked, told = asked && f.asked.Load(), told || f.told.Load()
+		if f.seesAll.Load() {
 			return new(true)
 		}
 	}

@@ -48,7 +48,8 @@ type Splits struct {
 
 // Note takes entries in any order.
 func (s *Splits) Note(e Entry) {
-	if s.mends.Note(e); e.Split() != nil {
+	s.mends.Note(e)
+	if e.Split() != nil {
 		s.shown = append(s.shown, e)
 	}
 }

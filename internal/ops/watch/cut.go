@@ -103,7 +103,8 @@ func (h *Health) addCut(trust *receipt.Trust) {
 		}
 	}
 	state := h.Inspection.GetCut()
-	if h.Cut = LatestCut(trust, h.Ledger); h.Cut == nil {
+	h.Cut = LatestCut(trust, h.Ledger)
+	if h.Cut == nil {
 		return
 	}
 	h.Cut.Closed = h.closed

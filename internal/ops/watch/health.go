@@ -223,7 +223,8 @@ func (h *Health) judge(set *wire.ValidatorSet, replies []reply[*wire.HealthRespo
 // checkQuorum puts its problem first, since most others follow from it.
 func (h *Health) checkQuorum() {
 	quorum := h.Validators.Quorum()
-	if h.NoQuorum = h.Ready < quorum; !h.NoQuorum {
+	h.NoQuorum = h.Ready < quorum
+	if !h.NoQuorum {
 		return
 	}
 	count, state := h.Ready, "ready"

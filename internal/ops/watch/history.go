@@ -17,7 +17,8 @@ func (h *Health) addHistory(replies []reply[*wire.HealthResponse]) {
 	var reaches []uint64
 	for seat, reply := range replies {
 		if from := reply.value.GetHistoryFrom(); from > 0 && reply.value.Answers() {
-			if reaches = append(reaches, from); reply.value.HistoryCopying {
+			reaches = append(reaches, from)
+			if reply.value.HistoryCopying {
 				copying = append(copying,
 					fmt.Sprintf("%s (seat %d) is still copying the history below block %d", reply.from.Name, seat, from))
 			}

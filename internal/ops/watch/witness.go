@@ -43,7 +43,8 @@ func Current(ctx context.Context, c *client.Client, signer client.Signer, ledger
 			return Witness{}, err
 		}
 		if slices.ContainsFunc(witnesses, func(w Witness) bool { return w.Validators.GetEpoch() > set.Epoch }) {
-			if c.RefreshLedgers(ctx, ledger); c.Trust().Validators(ledger).Epoch > set.Epoch {
+			c.RefreshLedgers(ctx, ledger)
+			if c.Trust().Validators(ledger).Epoch > set.Epoch {
 				continue
 			}
 		}
