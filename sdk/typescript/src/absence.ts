@@ -14,7 +14,8 @@ const doubtGapMs = 500;
  * when it is over, long past their patience. Further calls therefore wait unsent.
  *
  * Silence alone does not show it, since all the trees under way may be waiting for another ledger, and calls that do not need
- * that one must go on. So it also takes that no honest validator is known to be ready.
+ * that one must go on. So it also takes that no honest validator is known to be ready. The backlog sees it sooner, but only by
+ * the age of the last block, which validators of format 6 do not state.
  */
 export class Absence {
   #underWay = 0;

@@ -161,7 +161,7 @@ export class Changes {
     } else if (oldest === undefined) {
       return idle >= size.witnesses && this.options.follow ? undefined : (trouble ?? "the ledger has not answered");
     } else if (oldest > this.#height && !this.#rules) {
-      throw invalid("a ledger keeps changes only from format 5 on: see `propose format`");
+      throw invalid("a ledger keeps changes only from format 7 on: see `propose format`");
     } else if (this.#anywhere) {
       this.#from[0] = placeOf({ height: oldest, index: 0 });
     } else if (oldest === nextHeight(this.#from[0])) {

@@ -1,25 +1,12 @@
 import { setTimeout as sleep } from "node:timers/promises";
-<<<<<<< main
-import pLimit, { type LimitFunction } from "p-limit";
-import { Absence } from "./absence.js";
-||||||| base
-import pLimit, { type LimitFunction } from "p-limit";
-=======
->>>>>>> theirs
 import { type Sign, signTogether } from "./batch.js";
 import { Bookings } from "./booked.js";
 import { Books, type Bound, type Sheet } from "./books.js";
 import type { ChangedBlock } from "./changed.js";
 import { type ChangeOptions, Changes } from "./changes.js";
 import { Courier } from "./courier.js";
-<<<<<<< main
-import { checkCommitted, orStatus } from "./denied.js";
-||||||| base
-import { orStatus } from "./denied.js";
-=======
 import { addDelegate, type Delegate, listDelegates, type ListedDelegate, revokeDelegate } from "./delegate.js";
-import { orStatus } from "./denied.js";
->>>>>>> theirs
+import { checkCommitted, orStatus } from "./denied.js";
 import { type Description, readDescription } from "./description.js";
 import { Draft, type Terms } from "./draft.js";
 import { describe, invalid, noVerdict, quote } from "./errors.js";
@@ -123,14 +110,8 @@ export class Client {
   readonly trust: Trust;
   readonly #seeds: Map<string, readonly string[]>;
   readonly #observers: Map<string, string>;
-<<<<<<< main
   readonly #recalled: Map<string, string>;
-  readonly #routes = new Map<string, { courier: Courier; absence: Absence; windows: Map<string, LimitFunction>; sign: Sign }>();
-||||||| base
-  readonly #routes = new Map<string, { courier: Courier; windows: Map<string, LimitFunction>; sign: Sign }>();
-=======
   readonly #routes = new Map<string, { courier: Courier; sign: Sign }>();
->>>>>>> theirs
   readonly #waits = new Set<Pick<Wait, "end">>();
   readonly #bookings = new Bookings(async (signer, name, ids) => {
     const port = { port: withinLedger(name), action: { case: "bookings" as const, value: { ids } } };
@@ -165,41 +146,21 @@ export class Client {
     const retryUntil = performance.now() + patienceMs;
     try {
       if (!draft.isFor(this.trust)) throw invalid("the call was prepared for another consortium");
-<<<<<<< main
       for (const term of ["dryRun", "id", "contractVersion"] as const) {
         const misplaced = (options as Partial<Terms>)[term];
         if (misplaced && misplaced !== draft[term]) throw invalid(`${term} is one of a call's terms, and not an option`);
       }
-      if (signers.length > 0) checkKnownCut(this.trust, draft);
-      const { courier, absence, windows, sign } = this.#route(ledgerOf(draft.method));
-      const [submitter = ""] = draft.signers;
-      const window = windows.get(submitter) ?? pLimit(limits.openCalls);
-      windows.set(submitter, window);
-      return await this.#within({ ...options, timeoutMs }, async (signal) => {
-        const admit = (run: () => Promise<Outcome>) => admitTo(window, signal, () => absence.admit(run, retryUntil, signal));
-        const flight = { courier, draft: draft.clone(), signers, sign, admit, until, retryUntil, signal, newId };
-        if (signers.length > 0 && isBarred(this.trust, draft)) await checkCommitted(flight);
-        return fly(flight).catch((error: unknown) => orStatus(flight, error));
-||||||| base
-      const { courier, windows, sign } = this.#route(ledgerOf(draft.method));
-      const [submitter = ""] = draft.signers;
-      const window = windows.get(submitter) ?? pLimit(limits.openCalls);
-      windows.set(submitter, window);
-      return await this.#within({ ...options, timeoutMs }, (signal) => {
-        const admit = (run: () => Promise<Outcome>) => admitTo(window, signal, run);
-        const flight = { courier, draft: draft.clone(), signers, sign, admit, until, retryUntil, signal, newId };
-        return fly(flight).catch((error: unknown) => orStatus(flight, error));
-=======
       const [asker] = signers;
       if (until === "booked" && !asker) throw invalid("nobody here signs this draft, so call `booked` with a signer afterwards");
+      if (asker) checkKnownCut(this.trust, draft);
       const { courier, sign } = this.#route(ledgerOf(draft.method));
       return await this.#within({ ...options, timeoutMs }, async (signal) => {
         const flown = until === "booked" ? "applied" : until;
         const flight = { courier, draft: draft.clone(), signers, sign, until: flown, retryUntil, signal, newId };
+        if (asker && isBarred(this.trust, draft)) await checkCommitted(flight);
         const outcome = await fly(flight).catch((error: unknown) => orStatus(flight, error));
         if (until === "booked" && asker) await this.booked(asker, outcome, { signal, timeoutMs: Infinity });
         return outcome;
->>>>>>> theirs
       });
     } catch (cause) {
       const error = noVerdict(cause);
@@ -341,7 +302,7 @@ export class Client {
         }
         const { applied, error } = outcome;
         if (applied) return outcome;
-        if (error?.kind === "rejected" || error?.kind === "split" || error?.code === "maybe_split") throw error;
+        if (error?.kind === "rejected" || error?.kind === "split") throw error;
         await sleep(pollMs);
       }
     });
@@ -422,21 +383,9 @@ export class Client {
       if (!ledgers.includes(ledger)) {
         throw new CalltreeError("rejected", "not_found", `there is no ledger ${quote(ledger)}, only ${ledgers.join(", ")}`);
       }
-<<<<<<< main
       const courier = new Courier(this.trust, ledger, this.#seeds.get(ledger) ?? [], this.#observers.get(ledger));
       courier.seen.recall(this.#recalled.get(ledger));
-      route = { courier, absence: new Absence(courier), windows: new Map(), sign: signTogether() };
-||||||| base
-      const name = this.#observers.get(ledger);
-      const observer = name === undefined ? undefined : new Observer(this.trust, ledger, name);
-      const courier = new Courier(this.trust, ledger, this.#seeds.get(ledger) ?? [], observer);
-      route = { courier, windows: new Map(), sign: signTogether() };
-=======
-      const name = this.#observers.get(ledger);
-      const observer = name === undefined ? undefined : new Observer(this.trust, ledger, name);
-      const courier = new Courier(this.trust, ledger, this.#seeds.get(ledger) ?? [], observer);
       route = { courier, sign: signTogether() };
->>>>>>> theirs
       this.#routes.set(ledger, route);
     }
     return route;

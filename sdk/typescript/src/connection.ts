@@ -21,12 +21,8 @@ export const endpointOf = ({ nodeKey, apiAddress }: { nodeKey: Uint8Array; apiAd
 export class Connection {
   readonly service: Client<typeof ValidatorService>;
   readonly #socket = new Socket().unref();
-<<<<<<< main
-||||||| base
-=======
   /** Until this is set, no request has left. */
   established = false;
->>>>>>> theirs
   /** While this is set, it is the name server that is silent. */
   lookingUp = false;
 

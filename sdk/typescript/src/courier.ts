@@ -1,3 +1,4 @@
+import { Absence } from "./absence.js";
 import { Backlog, type Place, type Turn } from "./backlog.js";
 import { Discovery } from "./discovery.js";
 import { describe } from "./errors.js";
@@ -5,14 +6,8 @@ import { endpointOf } from "./connection.js";
 import { hex } from "./format.js";
 import type { Validator, ValidatorSet } from "./gen/calltree/v1/consortium_pb.js";
 import { type Item, Line, type Setback } from "./line.js";
-<<<<<<< main
 import { Observer } from "./observer.js";
-||||||| base
-import type { Observer } from "./observer.js";
-=======
-import type { Observer } from "./observer.js";
 import { aboutCall, Heard } from "./participants.js";
->>>>>>> theirs
 import { CalltreeError, type Statement } from "./results.js";
 import { Seen } from "./seen.js";
 import { sizeOf } from "./size.js";
@@ -78,16 +73,13 @@ interface Seat {
  */
 export class Courier {
   readonly discovery: Discovery;
-<<<<<<< main
   readonly observer?: Observer;
   readonly seen: Seen;
+  readonly heard = new Heard();
   /** When the ledger last certified something, by `performance.now()`. */
   heardAt = 0;
-||||||| base
-=======
-  readonly heard = new Heard();
+  readonly #absence = new Absence(this);
   readonly #backlog: Backlog;
->>>>>>> theirs
   readonly #seats = new Map<string, Seat>();
   readonly #listeners = new Map<string, Set<(statement: Statement) => void>>();
   readonly #cutWatchers = new Set<() => boolean>();
@@ -101,12 +93,8 @@ export class Courier {
     seeds: readonly string[],
     observer?: string,
   ) {
-<<<<<<< main
     this.seen = new Seen(trust, ledger);
-||||||| base
-=======
     this.#backlog = new Backlog(ledger);
->>>>>>> theirs
     this.discovery = new Discovery(trust, ledger, seeds, () => this.#cutWatchers.forEach((stop) => stop()));
     if (observer !== undefined) this.observer = new Observer(trust, ledger, observer, this.discovery);
   }
@@ -127,21 +115,19 @@ export class Courier {
    * accepted, or the signal ends the wait.
    */
   deliver<T>(errand: Errand<T>, signal: AbortSignal): Promise<T> {
-    const carry = (place?: Place) => this.#carry(errand, signal, place);
-    return errand.turn ? this.#backlog.run(errand.signed.case, errand.turn, signal, carry) : carry();
+    const { signed, turn } = errand;
+    if (!turn) return this.#carry(errand, signal);
+    return this.#backlog.run(signed.case, turn, signal, (place) => {
+      const carry = () => this.#carry(errand, signal, place);
+      return signed.case === "call" ? this.#absence.admit(carry, turn.by, signal) : carry();
+    });
   }
 
   #carry<T>({ signed, paged, subject, settle, overtaken }: Errand<T>, signal: AbortSignal, place?: Place): Promise<T> {
     const item = { tag: ++this.#lastTag, signed, paged };
     const isCall = signed.case === "call";
     const lines = new Set<Line>();
-<<<<<<< main
-    const deniers = { invalid: new Set<Seat>(), unauthorized: new Set<Seat>() };
-||||||| base
-    const deniers = new Set<Seat>();
-=======
     const deniers = { invalid: new Set<Seat>(), unauthorized: new Set<Seat>(), outOfScope: new Set<Seat>() };
->>>>>>> theirs
     let timer: NodeJS.Timeout | undefined;
     let unsentCheck: NodeJS.Timeout | undefined;
     let overdueMs = firstOverdueMs;
@@ -188,20 +174,12 @@ export class Courier {
         }
         const { code, reason, retryAfterMs } = setback.decline;
         trouble = `${seat.validator.name} said: ${reason.slice(0, 1024)}`;
-<<<<<<< main
-        if (code !== "invalid" && code !== "unauthorized") return moveOn(seat, Math.min(sends * busyPauseMs, firstOverdueMs));
-        if (deniers[code].add(seat).size < witnesses) return moveOn(seat, pauseMs);
-||||||| base
-        if (code !== "invalid" && code !== "unauthorized") return moveOn(seat, Math.min(sends * busyPauseMs, firstOverdueMs));
-        if (deniers.add(seat).size < witnesses) return moveOn(seat, pauseMs);
-=======
         if (code !== "invalid" && code !== "unauthorized") {
           place?.bounce();
           return moveOn(seat, Math.min(Math.max(sends * busyPauseMs, retryAfterMs), firstOverdueMs));
         }
         const denial = code === "unauthorized" && setback.decline.outOfScope ? "outOfScope" : code;
         if (deniers[denial].add(seat).size < witnesses) return moveOn(seat, pauseMs);
->>>>>>> theirs
         if (!isCall) return fail(new CalltreeError("rejected", code, trouble, { ledger: this.ledger }));
         // Another key may have run the id, so this is no verdict on that.
         if (denial === "outOfScope") return fail(new CalltreeError("invalid", code, trouble, { ledger: this.ledger }));
@@ -221,16 +199,8 @@ export class Courier {
         return !!refusal;
       };
       const send = () => {
-<<<<<<< main
-        if (stopAtCut()) return;
-        const seat = this.#choose(new Set([...deniers.invalid, ...deniers.unauthorized]));
-||||||| base
-        if (stopAtCut()) return;
-        const seat = this.#choose(deniers);
-=======
         if (stopAtCut() || stopUnsent()) return;
         const seat = this.#choose(new Set([...deniers.invalid, ...deniers.unauthorized, ...deniers.outOfScope]));
->>>>>>> theirs
         const line = (seat.line ??= this.#connect(seat));
         sends++;
         lines.add(line);
@@ -314,7 +284,7 @@ export class Courier {
   /** Moves to the leader that the seat in use names, which saves a hop. What that seat holds, it passes on itself. */
   #follow(from: Seat, leader: number): void {
     const named = this.trust.validators(this.ledger).validators[leader];
-    const seat = named && this.#seats.get(hex(named.nodeKey));
+    const seat = named && this.#seats.get(endpointOf(named));
     if (!seat || seat === from || performance.now() < (seat.shunned?.until ?? 0)) return;
     if (this.#choose(new Set()) === from) seat.rank = from.rank - 1;
   }
@@ -326,22 +296,16 @@ export class Courier {
       seen: this.seen,
       validator: seat.validator,
       silenceMs: seat.silenceMs,
-<<<<<<< main
       onStatement: (statement) => {
         this.heardAt = performance.now();
-        this.#listeners.get(subjectOf(statement) ?? "")?.forEach((listener) => listener(statement));
+        this.#show(statement);
       },
-||||||| base
-      onStatement: (statement) => this.#listeners.get(subjectOf(statement) ?? "")?.forEach((listener) => listener(statement)),
-=======
-      onStatement: (statement) => this.#show(statement),
       onApplied: (outcome, statement) => {
         this.heard.add(outcome, statement);
         this.#show(statement);
       },
       onLeader: (leader) => this.#follow(seat, leader),
       onBlock: (ageMs) => this.#backlog.sawBlock(ageMs),
->>>>>>> theirs
       onBreak: (silent) => {
         seat.line = undefined;
         if (silent) seat.silenceMs = Math.min(2 * seat.silenceMs, longestWaitMs);

@@ -91,11 +91,9 @@ export class UnacceptedError extends ProofError {
 export class BeyondCutError extends ProofError {
   readonly cut: Cut;
 
-  constructor({ height, ledger, epoch }: Header, end: Certified, ofRival = false) {
+  constructor({ height, ledger, epoch }: Header, end: Certified) {
     const cut = cutOf(end);
-    const lost = ofRival
-      ? "it follows a cut that has been superseded, and what blocks of that history said no longer stands"
-      : `the ledger was recovered ${recoveredFrom(cut)}, and what later blocks of that history said no longer stands`;
+    const lost = `the ledger was recovered ${recoveredFrom(cut)}, and what later blocks of that history said no longer stands`;
     super(`block ${height} of ${ledger}, in epoch ${epoch}, is beyond the cut: ${lost}`);
     this.cut = cut;
   }

@@ -1,13 +1,8 @@
 import { Connection } from "./connection.js";
 import { UnacceptedError } from "./cut.js";
-<<<<<<< main
 import { RivalError } from "./lineage.js";
 import { lookedUp } from "./names.js";
 import { sizeOf } from "./size.js";
-||||||| base
-=======
-import { lookedUp } from "./names.js";
->>>>>>> theirs
 import type { Trust } from "./trust.js";
 import { beginWait } from "./wait.js";
 
@@ -77,13 +72,7 @@ export async function followAt(trust: Trust, ledger: string, connection: Connect
   for (let asked; asked !== trust.validators(ledger).epoch;) {
     asked = trust.validators(ledger).epoch;
     const { handovers } = await connection.service.handovers(
-<<<<<<< main
       { epoch: asked, cuts: trust.latestCut(ledger)?.number ?? 0, cut: trust.cutDigest(ledger) },
-||||||| base
-      { epoch: asked, cuts: trust.latestCut(ledger)?.number ?? 0 },
-=======
-      { epoch: asked, branch: trust.validators(ledger).branch, cuts: trust.latestCut(ledger)?.number ?? 0 },
->>>>>>> theirs
       { signal },
     );
     trust.follow(ledger, handovers);

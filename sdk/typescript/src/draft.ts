@@ -127,19 +127,9 @@ export class Draft implements Required<Terms> {
     if (signatures.length !== call.signers.length) {
       throw new ProofError(`the call has ${call.signers.length} signers and room for ${signatures.length} signatures`);
     }
-<<<<<<< main
     const draft = new Draft(trust, call, encoded, signatures, openingKey);
-    const forged = signatures.findIndex(
-      (s, place) => draft.#signed(place) && !verifies(s, signerDigest(draft.#digest, place, 1)),
-||||||| base
-    const draft = new Draft(call, encoded, signatures, openingKey);
-    const forged = signatures.findIndex(
-      (s, place) => draft.#signed(place) && !verifies(s, signerDigest(draft.#digest, place, 1)),
-=======
-    const draft = new Draft(call, encoded, signatures, openingKey);
     const forged = signatures.findIndex((first, place) =>
       [first, first.second].some((s) => s?.signature.length && !verifies(s, signerDigest(draft.#digest, place, 1))),
->>>>>>> theirs
     );
     if (forged >= 0) throw new ProofError(`signature ${forged + 1} does not match: the call has been changed since`);
     return draft;
@@ -255,34 +245,35 @@ export class Draft implements Required<Terms> {
    * does not name the latest cut which its Trust has accepted, or whose id that bars.
    */
   async sign(signer: Signer): Promise<void> {
-<<<<<<< main
-    checkKnownCut(this.#trust, this);
-    checkLatestCut(this.#trust, this);
+    this.#checkLatest();
     return this.signToSend(this.#trust, signer);
   }
 
-  /** Is `sign` for a draft that goes to an inbox, where one from before the latest cut is answered with its outcome. */
-  async signToSend(trust: Trust, signer: Signer): Promise<void> {
-    checkKnownCut(trust, this);
-    checkBarred(trust, this);
-||||||| base
-=======
-    this.#checkCurrent();
-    return this.#sign(signAlone, signer, 1, false);
-  }
-
-  /** Signs beside another key of the same party, as a paired delegate needs. Either can then submit the draft, and retry it. */
+  /** Is `sign` beside another key of the same party, as a paired delegate needs. Either can then submit the draft, and retry it. */
   async countersign(signer: Signer): Promise<void> {
     const first = this.#signatures[this.signers.indexOf(signer.name)];
     if (![first, first?.second].some((s) => s?.signature.length && !same(s.publicKey, signer.publicKey))) {
       throw noVerdict(invalid(`no other key has signed for ${quote(signer.name)}, so there is nothing to countersign`));
     }
-    this.#checkCurrent();
+    this.#checkLatest();
+    this.#checkMaySign(this.#trust);
     return this.#sign(signAlone, signer, 1, true);
   }
 
-  #checkCurrent(): void {
->>>>>>> theirs
+  /** Is `sign` for a draft that goes to an inbox, where one from before the latest cut is answered with its outcome. */
+  async signToSend(trust: Trust, signer: Signer): Promise<void> {
+    this.#checkMaySign(trust);
+    return this.#sign(signAlone, signer, 1, false);
+  }
+
+  #checkLatest(): void {
+    checkKnownCut(this.#trust, this);
+    checkLatestCut(this.#trust, this);
+  }
+
+  #checkMaySign(trust: Trust): void {
+    checkKnownCut(trust, this);
+    checkBarred(trust, this);
     if (this.#call.version < limits.version) {
       const advice = `check the status of id ${this.id}, and unless it has an outcome, prepare the call again with the same id`;
       throw noVerdict(invalid(`the call is of format 1, which is no longer accepted: ${advice}`));

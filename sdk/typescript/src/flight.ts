@@ -78,14 +78,7 @@ async function follow(flight: Flight): Promise<Outcome> {
     const ofEarlierSubmission = outcome.attempt > attempt || (attempt === 1 && certified.repeated && !nonce);
     const backoffMs = Math.min(firstBackoffMs * 2 ** (outcome.attempt - 1), longestBackoffMs);
     const pauseMs = Math.max(error.retryAfterMs, backoffMs / 2) + (Math.random() * backoffMs) / 2;
-<<<<<<< main
     const patient = !nonce && !forOtherCut(certified) && performance.now() + pauseMs <= retryUntil;
-||||||| base
-    const patient = !nonce && performance.now() + pauseMs <= retryUntil;
-=======
-    const outdated = ["other_version", "upgraded_since", "no_version"].includes(certified.fault?.cause ?? "");
-    const patient = !nonce && !outdated && performance.now() + pauseMs <= retryUntil;
->>>>>>> theirs
     current ||= Boolean(nonce);
     nonce = undefined;
     const doubt = (cause: unknown) => {
@@ -135,7 +128,7 @@ async function decide(
       return finished || forgotten ? finish(saved, certified.droppedBy, certified.standing) : undefined;
     }
     const decision = { certified, statement, applied: applied || certified.applied };
-    if (certified.status !== Status.COMMITTED || certified.fault || finished || until === "saved") return decision;
+    if (certified.status !== Status.COMMITTED || finished || until === "saved") return decision;
     saved = decision;
     return undefined;
   };

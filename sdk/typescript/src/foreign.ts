@@ -8,7 +8,6 @@ import { CalltreeError } from "./results.js";
 
 /** Returns an error if a place lies above where an accepted cut has ended the cursor's history. */
 export function lostCursor(courier: Courier, [place, mark, cuts]: Cursor): LostCursorError | undefined {
-  if (mayBeOfRival(courier, cuts)) return undefined;
   let end: Certified | undefined;
   const accepted = courier.trust.cuts(courier.ledger);
   for (const later of accepted) {
@@ -32,23 +31,11 @@ export function lostCursor(courier: Courier, [place, mark, cuts]: Cursor): LostC
   return marked || place > start ? new LostCursorError(courier.ledger, cut, marked, parted) : undefined;
 }
 
-/**
- * Reports whether a cursor's number may be that of a cut which has been superseded. Nothing says where that history left the
- * ledger's, so there is no place to resume from.
- */
-function mayBeOfRival({ trust, ledger }: Courier, cuts: number): boolean {
-  const accepted = trust.cuts(ledger).map(({ header }) => header.cut);
-  const superseded = (n: number) => (accepted[n]?.earlier.length ?? n) - n;
-  return cuts > 0 && superseded(accepted.length - 1) > superseded(accepted.findLastIndex((cut) => !!cut && cut.number <= cuts));
-}
-
 /** Refuses a cursor with no mark, if its height may have been used twice. */
 export function checkUnmarked(courier: Courier, cursor: Cursor): void {
   const [, mark, cuts] = cursor;
   if (cuts > courier.cuts) throw foreign(courier, `it is from after a cut that ${courier.ledger} has not had`);
-  if (mark.length > 0) return;
-  if (mayBeOfRival(courier, cuts)) throw foreign(courier, "it may be from after a cut that has been superseded");
-  const lost = lostCursor(courier, cursor);
+  const lost = mark.length === 0 && lostCursor(courier, cursor);
   if (lost) throw lost;
 }
 

@@ -2,13 +2,7 @@ import { UnacceptedError } from "./cut.js";
 import { Draft } from "./draft.js";
 import { invalid, noVerdict, ProofError, quote } from "./errors.js";
 import { CertifiedOutcome } from "./outcome.js";
-<<<<<<< main
-import { ask, type Asker, type Questions, readStatus } from "./query.js";
-||||||| base
-import { ask, type Asker, type Questions } from "./query.js";
-=======
-import { ask, type Asker, confirmed, type Questions } from "./query.js";
->>>>>>> theirs
+import { ask, type Asker, confirmed, type Questions, readStatus } from "./query.js";
 import { CalltreeError, type Outcome } from "./results.js";
 
 /** A draft as its root ledger keeps it for its signers. */
@@ -22,12 +16,7 @@ export interface SharedDraft {
   sent: Date;
   /** What has become of it. Its status is unknown until it has been submitted or withdrawn. */
   outcome: Outcome;
-<<<<<<< main
   /** Its contract's version has been replaced, another call has taken its id, or it is from before a cut. Prepare it again. */
-||||||| base
-=======
-  /** Whether it binds another version of its contract than the active one. Prepare it again, under the same id. */
->>>>>>> theirs
   outdated: boolean;
 }
 
@@ -42,37 +31,24 @@ function sharedDrafts({ courier: { trust } }: Asker, { inbox, outcomes, statemen
       rehearsal: Draft.ofLedger(trust, shared.call, []).rehearsal(shared.rehearsal),
       sender: shared.sender,
       sent: new Date(Number(shared.sentMs)),
-<<<<<<< main
       outcome,
       outdated: outcome.status === "unknown" && outcomes[n].fault !== undefined,
-||||||| base
-      outcome: new CertifiedOutcome(outcomes[n], statement),
-=======
-      outcome: new CertifiedOutcome(outcomes[n], statement),
-      outdated: shared.outdated,
->>>>>>> theirs
     };
   });
 }
 
-<<<<<<< main
 /**
- * Never fails as rejected, which would be a verdict on the call. With no answer, the query may yet be ordered, and so may a copy
- * of one that met an overload. If a cut ends the wait, it may have been ordered in a block that the cut has kept.
+ * A query that may change something never fails as rejected, which would be a verdict on a call. With no answer, it may yet be
+ * ordered, and so may a copy of one that met an overload. If a cut ends the wait, it may have been ordered in a block that the cut
+ * has kept.
  */
-||||||| base
-/** Never fails as rejected, which would be a verdict on the call. With no answer, the query may yet be ordered. */
-=======
-/** A query that may change something never fails as rejected, which is a verdict on a call. With no answer, it may yet be ordered. */
 export function asChange(error: unknown): unknown {
-  if (!(error instanceof CalltreeError)) return error;
+  if (!(error instanceof CalltreeError) || error.code === "over_quota") return error;
   const details = { ledger: error.ledger, cause: error };
-  if (error.code === "over_quota") return new CalltreeError("refused", error.code, error.reason, details);
-  if (error.code === "unavailable") return new CalltreeError("unknown", "pending", error.reason, details);
-  return noVerdict(error);
+  if (["unavailable", "overloaded"].includes(error.code)) return new CalltreeError("unknown", "pending", error.reason, details);
+  return error.cause instanceof UnacceptedError ? error.cause.failure("unknown") : noVerdict(error);
 }
 
->>>>>>> theirs
 async function change(asker: Asker, draft: Draft, questions: () => Promise<Questions>): Promise<Answer> {
   asker.courier.checkAccepted();
   try {
@@ -82,22 +58,7 @@ async function change(asker: Asker, draft: Draft, questions: () => Promise<Quest
     if (draft.dryRun) throw invalid("a dry run cannot be sent or withdrawn: send the real call, which its signers can rehearse");
     return await ask(asker, await questions());
   } catch (error) {
-<<<<<<< main
-    if (!(error instanceof CalltreeError)) throw error;
-    const details = { ledger: error.ledger, cause: error };
-    if (error.code === "over_quota") throw error;
-    if (["unavailable", "overloaded"].includes(error.code)) throw new CalltreeError("unknown", "pending", error.reason, details);
-    if (error.cause instanceof UnacceptedError) throw error.cause.failure("unknown");
-    throw noVerdict(error);
-||||||| base
-    if (!(error instanceof CalltreeError)) throw error;
-    const details = { ledger: error.ledger, cause: error };
-    if (error.code === "over_quota") throw new CalltreeError("refused", error.code, error.reason, details);
-    if (error.code === "unavailable") throw new CalltreeError("unknown", "pending", error.reason, details);
-    throw noVerdict(error);
-=======
     throw asChange(error);
->>>>>>> theirs
   }
 }
 

@@ -127,37 +127,23 @@ export class Line {
   }
 
   async #listen(): Promise<never> {
-<<<<<<< main
-    const { trust, ledger, seen, onStatement } = this.#options;
+    const { trust, ledger, seen, onStatement, onApplied } = this.#options;
+    const participants = new Participants(trust, ledger, onApplied);
     await seen.show(this.#connection, this.#hangUp.signal);
     this.#quietMs = 0;
-||||||| base
-    const { trust, ledger, onStatement } = this.#options;
-=======
-    const { trust, ledger, onStatement, onApplied } = this.#options;
-    const participants = new Participants(trust, ledger, onApplied);
->>>>>>> theirs
     for await (const update of this.#connection.service.session(this.#batches(), { signal: this.#hangUp.signal })) {
       [this.#quietMs, this.#counted, this.#arrivedAt] = [0, this.#connection.received, -Infinity];
-<<<<<<< main
-      for (const excerpt of update.excerpts) {
-        const statements = trust.openFresh(ledger, excerpt);
-        if (statements.length > 0) seen.note(excerpt.certificate);
-        statements.forEach(onStatement);
-      }
-||||||| base
-      for (const excerpt of update.excerpts) trust.openFresh(ledger, excerpt).forEach(onStatement);
-=======
       this.#options.onLeader(update.leader);
       this.#options.onBlock?.(update.excerpts.length > 0 ? 0 : update.blockAgeMs);
       for (const excerpt of update.excerpts) {
-        for (const statement of trust.openFresh(ledger, excerpt)) {
+        const statements = trust.openFresh(ledger, excerpt);
+        if (statements.length > 0) seen.note(excerpt.certificate);
+        for (const statement of statements) {
           participants.note(statement);
           onStatement(statement);
         }
       }
       for (const acknowledgement of update.acknowledgements.slice(0, mostHeads)) participants.hear(acknowledgement);
->>>>>>> theirs
       for (const decline of update.declines) {
         this.#owed.get(decline.tag)?.({ decline });
         this.#owed.delete(decline.tag);
@@ -179,20 +165,8 @@ export class Line {
         bytes += item.signed.value.length;
         if (items.push(item) === limits.requestItems || bytes >= limits.requestBytes) break;
       }
-<<<<<<< main
-      if (items.length > 0)
-        yield {
-          items,
-          epoch: trust.validators(ledger).epoch,
-          cuts: trust.latestCut(ledger)?.number,
-          cut: trust.cutDigest(ledger),
-        };
-||||||| base
-      if (items.length > 0) yield { items, epoch: trust.validators(ledger).epoch, cuts: trust.latestCut(ledger)?.number };
-=======
-      const { epoch, branch } = trust.validators(ledger);
-      if (items.length > 0) yield { items, epoch, branch, acknowledgements: true };
->>>>>>> theirs
+      const [{ epoch }, cuts, cut] = [trust.validators(ledger), trust.latestCut(ledger)?.number, trust.cutDigest(ledger)];
+      if (items.length > 0) yield { items, epoch, cuts, cut, acknowledgements: true };
     }
   }
 

@@ -1,16 +1,9 @@
 import type { Certified } from "./anchor.js";
 import { Committee } from "./committee.js";
-<<<<<<< main
 import { BeyondCutError, cutOf, followsRival, isMalformedCut, isBeyond, supersede } from "./cut.js";
-||||||| base
-import { BeyondCutError, isBeyond } from "./cut.js";
-=======
-import { BeyondCutError, isBeyond } from "./cut.js";
-import { digest } from "./digest.js";
->>>>>>> theirs
 import { ProofError } from "./errors.js";
 import { same } from "./format.js";
-import type { Certificate, Header } from "./gen/calltree/v1/block_pb.js";
+import type { Certificate } from "./gen/calltree/v1/block_pb.js";
 import type { ValidatorSet } from "./gen/calltree/v1/consortium_pb.js";
 import { checkSeats } from "./seats.js";
 import { sizeOf } from "./size.js";
@@ -58,12 +51,6 @@ export class Lineage {
     return header.epoch < this.first.epoch || (!!own && same(own.certificate.header, certificate.header));
   }
 
-  /** Reports whether a cut is one of its own, or has been superseded by one. */
-  knowsOf(cut: Certified): boolean {
-    const sought = digest("cut", cut.certificate.header);
-    return this.has(cut) || !!this.lastCut?.header.cut?.earlier.some((listed) => same(listed, sought));
-  }
-
   /** Leaves out the end of an epoch, and all that follows. */
   upTo(epoch: bigint): Lineage {
     const end = this.ended[this.#age(epoch)];
@@ -78,24 +65,9 @@ export class Lineage {
       throw new ProofError("the handover does not name the next epoch's validators");
     }
     if (epoch !== present) throw this.unknownEpoch(epoch);
-<<<<<<< main
     if (isMalformedCut(header)) throw new ProofError("the cut is malformed");
     if (this.ended.some((end) => followsRival(end, header))) {
       throw new ProofError("the handovers leave out the rival cut that they follow");
-||||||| base
-    if (
-      cut &&
-      (cut.number === 0 || cut.keptEpoch > epoch || header.height === 0n || (!cut.whole && cut.uncertified.length > 0))
-    ) {
-      throw new ProofError("the cut is malformed");
-=======
-    if (header.branch !== this.present.set.branch) throw otherBranch(header);
-    if (
-      cut &&
-      (cut.number === 0 || cut.keptEpoch > epoch || header.height === 0n || (!cut.whole && cut.uncertified.length > 0))
-    ) {
-      throw new ProofError("the cut is malformed");
->>>>>>> theirs
     }
     if (cut) this.present.checkCut(certificate);
     else this.present.signersOf(certificate);
@@ -117,19 +89,10 @@ export class Lineage {
 
   /** Returns the error for a block that a later cut has left behind. That needs no signature, since it believes nothing. */
   lost(block: Certified): BeyondCutError | undefined {
-<<<<<<< main
     const { epoch, cuts, cut } = block.header;
     const rival = cuts > 0 && this.ended.find((end) => followsRival(end, block.header));
     if (rival) return new BeyondCutError(block.header, rival);
-||||||| base
-    const { epoch, cuts, cut } = block.header;
-=======
-    const { epoch, branch, cuts, cut } = block.header;
->>>>>>> theirs
     const next = this.cuts > cuts && !cut && this.ended.find(({ header }) => (header.cut?.number ?? 0) > cuts);
-    if (next && ![this.first, ...this.ended.map(({ header }) => header.next)].some((set) => set?.branch === branch)) {
-      return new BeyondCutError(block.header, next, true);
-    }
     const end = next && this.end(epoch < next.header.epoch ? epoch : next.header.epoch);
     return end && isBeyond(end, block) ? new BeyondCutError(block.header, end) : undefined;
   }
@@ -146,7 +109,6 @@ export class Lineage {
     if (!cut && cuts !== this.upTo(epoch).cuts) {
       throw new ProofError(`block ${height} of ${ledger} follows its cut number ${cuts}, which has not been accepted`);
     }
-    if (block.header.branch !== this.committee(epoch)?.set.branch) throw otherBranch(block.header);
   }
 
   /**
@@ -167,7 +129,6 @@ export class Lineage {
   }
 }
 
-<<<<<<< main
 /**
  * A well signed cut has the number of the accepted one. That it was signed does not show that it was entered, so it stops nothing
  * until it is given to `Trust.contest`.
@@ -182,8 +143,3 @@ export class RivalError extends ProofError {
     );
   }
 }
-||||||| base
-=======
-const otherBranch = ({ height, ledger }: Header) =>
-  new ProofError(`block ${height} of ${ledger} follows a cut that has not been accepted`);
->>>>>>> theirs

@@ -86,13 +86,7 @@ export class Observer {
 }
 
 /** Returns what those say who have caught up. It waits for no more once it has enough. */
-<<<<<<< main
 export async function healths(validators: Validator[], enough: number): Promise<HealthResponse[]> {
-||||||| base
-async function healths(validators: Validator[], enough: number): Promise<HealthResponse[]> {
-=======
-async function healths(validators: Validator[], enough: number): Promise<HealthResponse[]> {
->>>>>>> theirs
   await lookedUp(validators.map((validator) => validator.apiAddress));
   const { signal, end } = beginWait(undefined, answerMs);
   const heard: HealthResponse[] = [];

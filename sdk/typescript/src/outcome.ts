@@ -121,9 +121,6 @@ export class CertifiedOutcome implements Outcome {
       const reason = `the submitter has used the id ${this.id} for another call; ${describeStanding(this.#rival)}`;
       return new CalltreeError("invalid", "id_reused", reason, details);
     }
-    if (fault && (this.status === "committed" || this.status === "unknown" || this.status === "too_old")) {
-      return new CalltreeError("unknown", fault.code, reasonOf(fault), details);
-    }
     if (fault) return faultError(fault, this);
     if (this.status !== "too_old" && this.status !== "running" && this.status !== "unknown") return undefined;
     const [code, reason] = doubts[this.status];
@@ -184,16 +181,6 @@ export class CertifiedOutcome implements Outcome {
     const { holds, hiddenHolds } = decode("sealed span", SpanSchema, opened);
     return { ...span, holds, hiddenHolds };
   }
-}
-
-/**
- * Turns the refusal that stands for an unjudged debit or port into a rehearsal, since this SDK shows what was not judged.
- * Another ledger could give a real refusal the same cause, but not a result.
- */
-export function readUnjudged(certified: Certified): void {
-  if (certified.fault?.cause !== "not_judged_in_a_dry_run" || certified.result.length === 0) return;
-  certified.status = Status.REHEARSED;
-  certified.fault = undefined;
 }
 
 /** Tells a span that names actors, what was not judged, or a commit's orders, from those of segments. */

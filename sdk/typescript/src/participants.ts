@@ -26,8 +26,8 @@ export const aboutCall = (submitter: string, id: string) => `${submitter}/${id}`
 const aboutOutcome = ({ signers, id }: Certified) => aboutCall(signers[0] ?? "", id);
 
 /** Whether an outcome is a commit of which the root has yet to say what has become of it. */
-export const unconfirmed = ({ status, applied, droppedBy, fault }: Certified) =>
-  status === Status.COMMITTED && !applied && droppedBy.length === 0 && !fault;
+export const unconfirmed = ({ status, applied, droppedBy }: Certified) =>
+  status === Status.COMMITTED && !applied && droppedBy.length === 0;
 
 /** The commits that their participants have applied, and of which the root has not yet said so. */
 export class Heard {

@@ -14,23 +14,11 @@ import { checkId } from "./id.js";
 import { decodeJson } from "./json.js";
 import * as limits from "./limits.js";
 import { CertifiedOutcome } from "./outcome.js";
-<<<<<<< main
-import { CalltreeError, type Json, type Outcome, type Statement } from "./results.js";
-||||||| base
-import type { Json, Outcome, Statement } from "./results.js";
-=======
 import { unconfirmed } from "./participants.js";
-import type { Json, Outcome, Statement } from "./results.js";
->>>>>>> theirs
+import { CalltreeError, type Json, type Outcome, type Statement } from "./results.js";
 import { signatureOf, signedInTime, type Signer } from "./signer.js";
-<<<<<<< main
 import { hasFormat } from "./statement.js";
-import { staleness } from "./wait.js";
-||||||| base
-import { staleness } from "./wait.js";
-=======
 import { beginWait, staleness } from "./wait.js";
->>>>>>> theirs
 
 /** It has to cover the difference between the client's clock and the ledger's. */
 const lifetimeMs = 10 * 60_000;

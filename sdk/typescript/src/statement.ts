@@ -6,7 +6,7 @@ import { type Certificate, type Header, type Leaf, LeafSchema, type Proof } from
 import { ReceiptSchema } from "./gen/calltree/v1/receipt_pb.js";
 import { decodeJson } from "./json.js";
 import * as limits from "./limits.js";
-import { CertifiedOutcome, readUnjudged } from "./outcome.js";
+import { CertifiedOutcome } from "./outcome.js";
 import type { ContractEvent, Outcome, Statement } from "./results.js";
 
 /** A block whose certificate has been checked. */
@@ -34,7 +34,6 @@ export class CertifiedStatement implements Statement {
     this.#block = block;
     this.proof = proof;
     this.leaf = decode("statement", LeafSchema, proof.leaf, true).statement;
-    if (this.leaf.case === "outcome") readUnjudged(this.leaf.value);
     this.ledger = block.header.ledger;
     this.epoch = block.header.epoch;
     this.height = block.header.height;

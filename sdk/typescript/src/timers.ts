@@ -50,9 +50,9 @@ export async function readTimers(asker: Asker, prefix: string, cursor?: string, 
   const { ledger } = asker.courier;
   const asking = askForPage(asker, `${ledger}/#timer/${prefix.slice(ledger.length + 1)}`, cursor, limit);
   const { answer, at, next } = await asking.catch((error: unknown) => {
-    // A ledger of format 4 takes the timers' prefix for a contract's name.
+    // A ledger in format 6 takes the timers' prefix for a contract's name.
     if (!(error instanceof CalltreeError) || error.code !== "not_found" || !error.reason.includes("#timer")) throw error;
-    throw new CalltreeError("rejected", "invalid", "a ledger has timers only from format 5 on: see `propose format`", { ledger });
+    throw new CalltreeError("rejected", "invalid", "a ledger has timers only from format 7 on: see `propose format`", { ledger });
   });
   const timers = (answer.timers?.timers ?? []).map((timer) => ({
     key: `${ledger}/${timer.contract}/${timer.name}`,

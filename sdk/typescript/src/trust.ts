@@ -260,7 +260,7 @@ export class Trust {
     for (const certificate of handovers) {
       const [known, header] = [this.#lineage(ledger), this.#header(ledger, certificate)];
       const handover = { header, certificate };
-      if (header.cut && !known.knowsOf(handover)) throw this.#offer(known, handovers);
+      if (header.cut && !known.has(handover) && header.cut.number >= known.cuts) throw this.#offer(known, handovers);
       if (header.epoch < known.present.set.epoch) continue;
       if (header.cut) throw superseded();
       known.checkCuts(handover);
@@ -344,21 +344,6 @@ export class Trust {
 
 const superseded = () => new ProofError("the handovers lead through a cut that has been superseded");
 
-<<<<<<< main
 function checkRival(line: Lineage, known: Lineage): void {
   if (line.cuts === known.cuts && line.cutName !== known.cutName) throw new RivalError(line, known);
-||||||| base
-function checkRival({ lastCut: theirs, cuts }: Lineage, { lastCut: ours, cuts: accepted }: Lineage): void {
-  if (theirs && ours && cuts === accepted && !same(theirs.certificate.header, ours.certificate.header)) {
-    const rival = `cut ${cutOf(theirs).name} of ${theirs.header.ledger} is a rival of cut ${cutOf(ours).name}`;
-    throw new ProofError(`${rival}, which has been accepted`);
-  }
-=======
-function checkRival({ lastCut: theirs, cuts }: Lineage, known: Lineage): void {
-  const ours = known.lastCut;
-  if (theirs && ours && cuts <= known.cuts && !known.knowsOf(theirs)) {
-    const rival = `cut ${cutOf(theirs).name} of ${theirs.header.ledger} is a rival of cut ${cutOf(ours).name}`;
-    throw new ProofError(`${rival}, which has been accepted`);
-  }
->>>>>>> theirs
 }

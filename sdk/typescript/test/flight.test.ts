@@ -75,21 +75,9 @@ test("a commit whose id has been forgotten since has been applied", async (t) =>
   assert.deepEqual({ status, applied }, { status: "committed", applied: true });
 });
 
-<<<<<<< main
 test("a commit that a root of format 5 has forgotten is not known to be applied", async (t) => {
   const { status, applied } = await flyAgainst(() => [commit, { status: Status.TOO_OLD, attempt: 1 }], t.signal, false, 5);
   assert.deepEqual({ status, applied }, { status: "committed", applied: false });
-||||||| base
-=======
-test("what a cut has left in doubt is not known, and is not sent again", async (t) => {
-  for (const [status, code] of [
-    [Status.UNKNOWN, "unreconciled"],
-    [Status.COMMITTED, "maybe_split"],
-  ] as const) {
-    const flying = flyAgainst(() => [{ status, attempt: 1, fault: { code } }], t.signal);
-    await assert.rejects(flying, { kind: "unknown", code });
-  }
->>>>>>> theirs
 });
 
 test("a commit that a ledger has dropped fails as split, whether that is known at once or later", async (t) => {

@@ -55,11 +55,7 @@ test("a cursor at the end of the last pruned block misses nothing", async () => 
     );
   const end = (height: number) => `${height}.999999999.0123456789abcdef`;
   for (const read of [
-<<<<<<< main
-||||||| base
-=======
     (from: string) => collect(client.changes(alice, "home", { from })),
->>>>>>> theirs
     (from: string) => collect(client.history(alice, "home", { from })),
     (from: string) => collect(client.statement(bob, "home/accounts/of/bob", { from })),
   ]) {
