@@ -16,12 +16,16 @@ import (
 // A client hears from a commit's participants that they have applied it, before the root has put that in a block. The root's
 // answers must not take that back. So a client remembers what it has heard until the root says the same, and a client that has
 // not heard it waits for the root's word when it asks about a commit, since another client may have.
+//
+// But the root does take "applied" back if a participant's cut may have lost the commit, and its answer does not say why. So what
+// was heard counts only against blocks made within moments of the decision. Losing blocks, cutting and having the root accept that
+// takes far longer.
 
 const (
 	// confirmWithin is longer than a participant takes to bring its word to a new leader.
 	confirmWithin = 3 * time.Second
 	// heardLife is how long the participants' word is kept, if the session that would have brought the root's has ended.
-	heardLife = time.Hour
+	heardLife = time.Minute
 )
 
 // heard has the commits that their participants have applied, and of which the root has not yet said so.
@@ -49,9 +53,9 @@ func (h *heard) sweep(now time.Time) {
 	}
 }
 
-// complete marks a new outcome as applied, if its participants have said that it is.
+// complete marks a new outcome as applied, if its participants have said that it is, and its root may not have heard that yet.
 func (h *heard) complete(o *Outcome) {
-	if !o.unconfirmed() || len(o.Signers) == 0 {
+	if !o.unconfirmed() || len(o.Signers) == 0 || o.Statement.Header().TimeMs-o.DecidedMs > confirmWithin.Milliseconds() {
 		return
 	}
 	commit, ok := h.commits[flightKey{o.Signers[0], o.Id, ""}]

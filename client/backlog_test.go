@@ -26,7 +26,7 @@ func (n *narrowLane) submit(t *testing.T, count int, patience time.Duration) {
 	t.Helper()
 	for range count {
 		call := Call{Method: "cash/bank.pay", Signers: []Signer{{Name: "alice"}}, Expires: time.Now().Add(time.Hour)}
-		draft, err := newDraft(make([]byte, 32), call, 0)
+		draft, err := newDraft(make([]byte, 32), nil, call, 0)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -31,6 +31,8 @@ type changeReader struct {
 	// begun is the block after From, if a page has ended in it. Its cursor is where.
 	begun *ChangedBlock
 
+	// pilot reads nothing. It waits as History does, and finds out as that does whose word counts.
+	pilot    *history
 	relay    relay
 	permit   *wire.SignedPermit
 	signedAt time.Time
@@ -46,20 +48,17 @@ func (r *changeReader) read(ctx context.Context, yield func(*ChangedBlock, error
 	}
 }
 
-// history is for waiting as History does.
-func (r *changeReader) history() *history {
-	return &history{client: r.client, signer: r.signer, ledger: r.ledger, Range: Range{Follow: r.Follow}}
-}
-
 func (r *changeReader) begin(ctx context.Context) error {
 	if _, err := ParseCursor(r.From.String()); err != nil {
 		return rejected(contract.Invalid, r.ledger, err)
 	}
-	h := r.history()
-	if _, err := h.present(ctx); err != nil {
+	r.pilot = &history{client: r.client, signer: r.signer, ledger: r.ledger}
+	r.pilot.Range = Range{Follow: r.Follow, ObserverAlone: r.ObserverAlone}
+	r.pilot.locator = sources{client: r.client, signer: r.signer, ledger: r.ledger}
+	if _, err := r.pilot.present(ctx); err != nil {
 		return err
 	}
-	now := h.head
+	now := r.pilot.head
 	if !rule.ChangeLogs.In(now.Format()) {
 		return rejected(contract.Invalid, r.ledger, errors.New("a ledger keeps changes only from format 7 on: see `propose format`"))
 	}
@@ -112,8 +111,8 @@ func (r *changeReader) run(ctx context.Context, yield func(*ChangedBlock, error)
 		default:
 			trouble = err
 		}
-		if r.history().pause(ctx, rest, trouble) != nil {
-			return r.history().stopped(ctx, trouble)
+		if r.pilot.pause(ctx, rest, trouble) != nil {
+			return r.pilot.stopped(ctx, trouble)
 		}
 	}
 	return nil
@@ -151,14 +150,14 @@ func (r *changeReader) blocksOf(page *wire.ChangePage) (whole []*ChangedBlock) {
 	return whole
 }
 
-// renew signs a permit every minute. Pages have no certificates, so it also learns afresh whose word counts.
+// renew signs a permit every minute. It also learns afresh whose word counts, since retired seats could feign an idle ledger.
 func (r *changeReader) renew(ctx context.Context) error {
 	if !r.client.now.stale(r.signedAt) {
 		return nil
 	}
 	signedAt := r.client.now()
 	if r.permit != nil {
-		if _, err := r.history().present(ctx); err != nil {
+		if _, err := r.pilot.present(ctx); err != nil {
 			return err
 		}
 	}
@@ -194,13 +193,17 @@ func (r *changeReader) nextPage(ctx context.Context) (*vouchedPage, error) {
 	if err != nil {
 		return nil, err
 	}
-	cuts := r.client.Trust().LatestCut(r.ledger)
+	r.pilot.cuts = r.client.Trust().LatestCut(r.ledger)
 	page, failures := r.relay.race(ctx, round)
 	if page == nil {
 		return nil, r.judge(ctx, failures, round.seats[0].set)
 	}
-	if n := len(page.Blocks); n > 0 && page.Blocks[n-1].Cuts > cuts {
+	if n := len(page.Blocks); n > 0 && page.Blocks[n-1].Cuts > r.pilot.cuts {
 		return nil, refused(contract.Unavailable, r.ledger, errors.New("the ledger has had a cut that this client has yet to see"))
+	}
+	end := Cursor{Height: page.Next.Height, Index: page.Next.Index}
+	if err := r.pilot.confirm(ctx, round.seats[0].set.Epoch, end, time.Now()); err != nil {
+		return nil, err
 	}
 	return page, nil
 }

@@ -48,7 +48,7 @@ type OrderPage struct {
 const reportBytes = limits.RequestBytes - 4<<10
 
 // ExchangeOrders gives a witness's answers to the port that is named ledger/port, and returns the next orders. Answers that do
-// not fit into one query go ahead in others.
+// not fit into one query go ahead in others. Each names the latest cut that the Trust has accepted, and counts under no other.
 func (c *Client) ExchangeOrders(ctx context.Context, witness Signer, name string, report PortReport) (*OrderPage, error) {
 	ledger, name, err := request.SplitPort(name)
 	if err != nil {
@@ -58,7 +58,9 @@ func (c *Client) ExchangeOrders(ctx context.Context, witness Signer, name string
 	last := parts[len(parts)-1]
 	last.After, last.Limit, last.Audit = report.After, uint32(min(max(report.Limit, 0), port.PageOrders)), report.Audit
 	var answer receipt.Statement
+	cut := c.Trust().CutToSign(ledger)
 	for _, part := range parts {
+		part.Cut = cut
 		answer, err = c.AskPort(ctx, witness, ledger, &wire.PortQuery{Port: name, Action: &wire.PortQuery_Report{Report: part}})
 		if err != nil {
 			return nil, err

@@ -50,8 +50,9 @@ type question struct {
 
 // fail does not refuse a change that has been postponed, since a copy of the earlier query may yet be ordered and take effect.
 func (q *question) fail(err *Error) {
-	if q.changesInbox() && q.postponed() && errors.Is(err, ErrRefused) {
-		if err.Kind = ErrUnknown; err.Code != CodeUnacceptedCut {
+	if q.isChange() && q.postponed() && errors.Is(err, ErrRefused) {
+		err.Kind = ErrUnknown
+		if err.Code != CodeUnacceptedCut {
 			err.Code = CodePending
 		}
 	}
@@ -60,9 +61,9 @@ func (q *question) fail(err *Error) {
 
 func (q *question) postponed() bool { return !q.retryAt.IsZero() }
 
-func (q *question) changesInbox() bool {
-	inbox := q.alone.GetInbox()
-	return inbox.GetSend() != nil || inbox.GetWithdraw() != nil
+func (q *question) isChange() bool {
+	inbox, delegates := q.alone.GetInbox(), q.alone.GetDelegates()
+	return inbox.GetSend() != nil || inbox.GetWithdraw() != nil || delegates.GetAdd() != nil || delegates.GetRevoke() != nil
 }
 
 // arrivalStall is how long an answer that was arriving may pause.
@@ -219,7 +220,8 @@ func (qs *queries) answered(now time.Time, statement receipt.Statement) {
 	}
 	if answer.Fault.GetCode() == CodeOverQuota {
 		failure := faultError(answer.Fault)
-		if failure.Kind = ErrRefused; !rule.RefusedSendsNoted.In(statement.Header().Format()) || in.questions[0].postponed() {
+		failure.Kind = ErrRefused
+		if !rule.RefusedSendsNoted.In(statement.Header().Format()) || in.questions[0].postponed() {
 			failure.Kind, failure.Reason = ErrUnknown, failure.Reason+"; a copy of this send may yet be taken once there is room"
 		}
 		in.fail(failure)
@@ -340,7 +342,7 @@ func (in *inquiry) isDecree() bool { return in.questions[0].key == "" && in.ques
 
 // mayHaveActed reports whether a request that changes the ledger has left the client.
 func (in *inquiry) mayHaveActed() bool {
-	return in.errand.Sent() && (in.isDecree() || in.questions[0].changesInbox())
+	return in.errand.Sent() && (in.isDecree() || in.questions[0].isChange())
 }
 
 func (in *inquiry) stale() bool {

@@ -86,7 +86,9 @@ type AwaitedStream struct {
 	// The newest epoch of that ledger that this one knows. A certificate of an older one shows nothing.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The batch that the ledger must have applied.
-	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The digest of that ledger's latest cut that this one has accepted. A head from after another cut shows nothing. From format 7.
+	Cut           []byte `protobuf:"bytes,215,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +144,13 @@ func (x *AwaitedStream) GetSequence() uint64 {
 	return 0
 }
 
+func (x *AwaitedStream) GetCut() []byte {
+	if x != nil {
+		return x.Cut
+	}
+	return nil
+}
+
 var File_calltree_v1_applied_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_applied_proto_rawDesc = "" +
@@ -149,11 +158,12 @@ const file_calltree_v1_applied_proto_rawDesc = "" +
 	"\x19calltree/v1/applied.proto\x12\vcalltree.v1\"c\n" +
 	"\aAwaited\x124\n" +
 	"\astreams\x18\x01 \x03(\v2\x1a.calltree.v1.AwaitedStreamR\astreams\x12\"\n" +
-	"\fparticipants\x18\x02 \x01(\fR\fparticipants\"Y\n" +
+	"\fparticipants\x18\x02 \x01(\fR\fparticipants\"l\n" +
 	"\rAwaitedStream\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequenceB#Z!harbourline.example/calltree/wireb\x06proto3"
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x11\n" +
+	"\x03cut\x18\xd7\x01 \x01(\fR\x03cutB#Z!harbourline.example/calltree/wireb\x06proto3"
 
 var (
 	file_calltree_v1_applied_proto_rawDescOnce sync.Once

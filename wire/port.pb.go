@@ -567,8 +567,10 @@ type PortReport struct {
 	// The page has the orders that were listed after this cursor, oldest first. Zero is the beginning.
 	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// The most orders in the page. With zero there is no page.
-	Limit         uint32     `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	Audit         *PortAudit `protobuf:"bytes,4,opt,name=audit,proto3" json:"audit,omitempty"`
+	Limit uint32     `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Audit *PortAudit `protobuf:"bytes,4,opt,name=audit,proto3" json:"audit,omitempty"`
+	// The ledger's latest cut, as in a Call. What a witness has said under another does not count.
+	Cut           []byte `protobuf:"bytes,216,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -627,6 +629,13 @@ func (x *PortReport) GetLimit() uint32 {
 func (x *PortReport) GetAudit() *PortAudit {
 	if x != nil {
 		return x.Audit
+	}
+	return nil
+}
+
+func (x *PortReport) GetCut() []byte {
+	if x != nil {
+		return x.Cut
 	}
 	return nil
 }
@@ -1197,13 +1206,14 @@ const file_calltree_v1_port_proto_rawDesc = "" +
 	"open_after\x18\x03 \x01(\fH\x00R\topenAfter\x127\n" +
 	"\bbookings\x18\x04 \x01(\v2\x19.calltree.v1.BookingQueryH\x00R\bbookings\x12\x14\n" +
 	"\x05brief\x18\x05 \x01(\bR\x05briefB\b\n" +
-	"\x06action\"\x99\x01\n" +
+	"\x06action\"\xac\x01\n" +
 	"\n" +
 	"PortReport\x121\n" +
 	"\aanswers\x18\x01 \x03(\v2\x17.calltree.v1.PortAnswerR\aanswers\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12,\n" +
-	"\x05audit\x18\x04 \x01(\v2\x16.calltree.v1.PortAuditR\x05audit\"\x8a\x01\n" +
+	"\x05audit\x18\x04 \x01(\v2\x16.calltree.v1.PortAuditR\x05audit\x12\x11\n" +
+	"\x03cut\x18\xd8\x01 \x01(\fR\x03cut\"\x8a\x01\n" +
 	"\n" +
 	"PortAnswer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +

@@ -29,6 +29,9 @@ func (l *Ledger) emitAwaited() {
 	for _, p := range l.peers {
 		if p.Filling() > 0 {
 			stream := &wire.AwaitedStream{Ledger: p.Peer(), Epoch: p.Validators.Epoch, Sequence: p.Filling()}
+			if l.has(rule.AwaitedCutsNamed) {
+				stream.Cut = p.Cut
+			}
 			awaited.Streams = append(awaited.Streams, stream)
 		}
 	}

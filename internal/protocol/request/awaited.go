@@ -1,6 +1,8 @@
 package request
 
 import (
+	"bytes"
+
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
@@ -45,8 +47,10 @@ func AppendParticipants(
 
 // Acknowledges reports whether a participant's certified head shows that it has applied an awaited batch. A batch's number begins
 // with the two ledgers' counts of cuts. After another cut the numbers are higher, but only the root can tell what was lost.
+// Rival cuts share their count, so a participant that has had a cut must be after the very one that the root names.
 func Acknowledges(header *wire.Header, head *wire.StreamHead, awaited *wire.AwaitedStream) bool {
 	const countBits = 64 - 2*limits.CutBits
-	return header.Ledger == awaited.Ledger && header.Epoch >= awaited.Epoch &&
+	sameCut := bytes.Equal(header.AfterCut(), awaited.Cut) && (header.Cuts == 0 || len(awaited.Cut) > 0)
+	return header.Ledger == awaited.Ledger && header.Epoch >= awaited.Epoch && sameCut &&
 		head.Applied >= awaited.Sequence && head.Applied>>countBits == awaited.Sequence>>countBits
 }

@@ -1,17 +1,19 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { type ChangedBlock, extend } from "./changed.js";
-import { ascending, type Cursor, endOfBlock, nextHeight, parseCursor, placeOf, positionOf, rulesOf, withCuts } from "./cursor.js";
+import { ascending, type Cursor, endOfBlock, inLastBlock, nextHeight, parseCursor, placeOf, positionOf, rulesOf, withCuts } from "./cursor.js";
 import { describe, invalid } from "./errors.js";
 import { checkUnmarked, foreignCursor } from "./foreign.js";
 import { hex } from "./format.js";
 import { type ChangePage, ChangesRequestSchema, type SignedPermit } from "./gen/calltree/v1/api_pb.js";
+import { Head } from "./head.js";
+import { lookedUp } from "./names.js";
 import { signPermit } from "./permit.js";
-import { awaitPresent, vouchers } from "./present.js";
 import { ask, type Asker } from "./query.js";
 import { type Failures, Relay } from "./relay.js";
-import { CalltreeError, type Statement } from "./results.js";
+import { CalltreeError } from "./results.js";
 import type { Size } from "./size.js";
+import { noVouchers, vouchersOf } from "./vouchers.js";
 import { patience, staleness, within } from "./wait.js";
 
 /** The least time between two pages for a follower that has caught up, and between two rounds that fail. */
@@ -31,6 +33,7 @@ export interface ChangeOptions {
 /** Reads a member's changes. It turns pages, which may end anywhere, into whole blocks. */
 export class Changes {
   readonly #relay = new Relay();
+  readonly #head: Head;
   /** The end of the last block that has been yielded, and the fingerprint of the rules by which that was shown. */
   #from: Cursor;
   #rules: string;
@@ -51,6 +54,7 @@ export class Changes {
   ) {
     const from = options.from === undefined || options.from === "now" ? "0" : options.from;
     [this.#from, this.#rules] = [parseCursor(from), rulesOf(from)];
+    this.#head = new Head(asker, (validator, signal) => this.#relay.healthOf(validator, signal));
   }
 
   async *read(): AsyncGenerator<ChangedBlock, void> {
@@ -71,6 +75,7 @@ export class Changes {
         if (trouble !== undefined || (follow && !full && caughtUp())) await sleep(Math.max(0, began + gapMs - performance.now()));
       }
     } finally {
+      this.#head.close();
       this.#relay.close();
     }
   }
@@ -79,14 +84,16 @@ export class Changes {
     return new CalltreeError("refused", "unavailable", reason, { ledger: this.asker.courier.ledger });
   }
 
-  async #present(): Promise<Statement> {
-    if (this.options.follow) return awaitPresent(this.asker);
-    return (await within(this.asker.signal, patienceMs, (signal) => ask({ ...this.asker, signal }, {}))).statement;
+  /** Returns the ledger's height, by a certified answer. */
+  async #present(): Promise<bigint> {
+    if (this.options.follow) return this.#head.begin();
+    const { statement } = await within(this.asker.signal, patienceMs, (signal) => ask({ ...this.asker, signal }, {}));
+    return this.#head.begin(statement);
   }
 
   async #begin(): Promise<void> {
     const { courier } = this.asker;
-    const { height } = await this.#present();
+    const height = await this.#present();
     const [place, mark, cuts] = this.#from;
     const start = (at: bigint): Cursor => [placeOf({ height: at, index: 0 }), new Uint8Array(), courier.cuts];
     if (this.options.from === "now") this.#from = start(height);
@@ -124,7 +131,7 @@ export class Changes {
     return whole;
   }
 
-  /** Signs a permit every minute. Pages have no certificates, so it also learns afresh whose word counts. */
+  /** Signs a permit every minute. It also learns afresh whose word counts, since retired seats could feign an idle ledger. */
   async #renew(): Promise<void> {
     if (!this.#stale()) return;
     const stale = staleness();
@@ -141,10 +148,16 @@ export class Changes {
     const [[place, mark], { cuts }] = [this.#begun?.at ?? this.#from, courier];
     const request = create(ChangesRequestSchema, { permit: this.#permit, from: positionOf(place), mark, key: this.key });
     const observer = observerAlone ? undefined : await courier.observer?.ready();
-    const { validators, size } = await vouchers(courier, observerAlone);
+    const { validators, size, epoch } = await vouchersOf(courier, observerAlone);
+    if (validators.length === 0) return { trouble: noVouchers };
+    const addresses = validators.map(({ apiAddress }) => apiAddress);
+    await lookedUp(addresses, signal);
     const result = await this.#relay.race({ request, seats: validators, size, observer }, signal);
     if (!("page" in result)) return { trouble: await this.#judge(result, size) };
-    return result.page.blocks.some((block) => block.cuts > cuts) ? { trouble: "the ledger has had a cut" } : result;
+    const { blocks, next } = result.page;
+    if (blocks.some((block) => block.cuts > cuts)) return { trouble: "the ledger has had a cut" };
+    const trouble = observerAlone ? undefined : await this.#head.doubt(epoch, inLastBlock(next ? placeOf(next) : 0n).height, []);
+    return trouble === undefined ? result : { trouble };
   }
 
   /** Says why no page has come. */

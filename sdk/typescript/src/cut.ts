@@ -45,11 +45,15 @@ export function isMalformedCut(header: Header): boolean {
   return cut.number === 0 || cut.keptEpoch > epoch || height === 0n;
 }
 
+/** Returns the digest of the ledger's latest cut before a block. It is empty before format 6, and before any cut. */
+export const afterCut = (header: Header): Uint8Array =>
+  header.cuts > 0 && namesCuts(header) ? header.stateDigest.subarray(-1 - hashBytes, -1) : new Uint8Array();
+
 /** Reports whether a header follows another cut than this one, though of the same number. */
 export function followsRival(end: Certified, header: Header): boolean {
   if (header.cuts !== end.header.cut?.number) return false;
   if (!namesCuts(header)) return namesCuts(end.header);
-  return !same(header.stateDigest.subarray(-1 - hashBytes, -1), digest("cut", end.certificate.header));
+  return !same(afterCut(header), digest("cut", end.certificate.header));
 }
 
 export const supersede = "its operators must draft another cut, with `recover --supersede FILE` for each that it has not entered";

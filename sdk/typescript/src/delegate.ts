@@ -1,9 +1,11 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
+import { afterCut } from "./cut.js";
 import { invalid, noVerdict } from "./errors.js";
 import type { DelegateQuerySchema } from "./gen/calltree/v1/delegate_pb.js";
 import { asChange } from "./inbox.js";
 import { ask, type Asker } from "./query.js";
 import type { Statement } from "./results.js";
+import { headerOf } from "./statement.js";
 
 /** A key that a member has given to one of its staff or its programs. Its Signer has the member's name. */
 export interface Delegate {
@@ -25,7 +27,11 @@ export interface ListedDelegate extends Required<Delegate> {
   suspended: boolean;
 }
 
+/** A grant names the start of the digest of its ledger's latest cut, or 0 before any. */
+const branchOf = (cut?: Uint8Array) => (cut?.length ? Buffer.from(cut).readBigUInt64BE() : 0n);
+
 async function change(asker: Asker, delegates: MessageInitShape<typeof DelegateQuerySchema>): Promise<Statement> {
+  asker.courier.checkAccepted();
   try {
     return (await ask(asker, { delegates })).statement;
   } catch (error) {
@@ -42,7 +48,7 @@ function sorted(what: string, texts: readonly string[] = []): string[] {
 export async function addDelegate(asker: Asker, delegate: Delegate): Promise<Statement> {
   const { name, publicKey, paired, expires } = delegate;
   if (!(expires instanceof Date && expires.getTime() > 0)) throw noVerdict(invalid("a delegate's expiry must be a date"));
-  const { branch } = asker.courier.trust.validators(asker.courier.ledger);
+  const branch = branchOf(asker.courier.trust.cutDigest(asker.courier.ledger));
   const [methods, reads] = [sorted("methods", delegate.methods), sorted("reads", delegate.reads)];
   const value = { name, publicKey, methods, reads, expiresMs: BigInt(expires.getTime()), paired, branch };
   return change(asker, { action: { case: "add", value } });
@@ -52,7 +58,8 @@ export const revokeDelegate = (asker: Asker, value: Uint8Array) => change(asker,
 
 export async function listDelegates(asker: Asker): Promise<ListedDelegate[]> {
   const answer = await ask(asker, { delegates: { action: { case: "list", value: true } } });
-  const present = asker.courier.trust.validators(asker.courier.ledger);
+  const header = headerOf(answer.statement);
+  const present = branchOf(header && afterCut(header));
   return (answer.delegates?.delegates ?? [])
     .map(({ name, publicKey, methods, reads, expiresMs, paired, branch }) => {
       return {
@@ -62,7 +69,7 @@ export async function listDelegates(asker: Asker): Promise<ListedDelegate[]> {
         reads,
         expires: new Date(Number(expiresMs)),
         paired,
-        suspended: branch !== present.branch,
+        suspended: branch !== present,
       };
     })
     .sort((a, b) => (a.name < b.name ? -1 : 1));

@@ -1,12 +1,14 @@
 import { create, fromBinary } from "@bufbuild/protobuf";
 import { LRUCache } from "lru-cache";
+import { afterCut } from "./cut.js";
 import { Discovery } from "./discovery.js";
+import { same } from "./format.js";
 import { type Acknowledgement, ExcerptSchema } from "./gen/calltree/v1/api_pb.js";
 import { LeafSchema } from "./gen/calltree/v1/block_pb.js";
 import type { Awaited, AwaitedStream } from "./gen/calltree/v1/applied_pb.js";
 import { type Outcome as Certified, Status } from "./gen/calltree/v1/call_pb.js";
 import type { Statement } from "./results.js";
-import { CertifiedStatement } from "./statement.js";
+import { headerOf } from "./statement.js";
 import type { Trust } from "./trust.js";
 
 // A commit is applied when its root says so, or a block sooner, when each of its participants has. The deciding block names the
@@ -15,12 +17,12 @@ import type { Trust } from "./trust.js";
 // The root's word takes about as long again as the participants have taken. A BLS certificate is slow to check here, so theirs
 // are checked only if that is sooner, and for no more than a small share of the thread's time.
 
+/** It is longer than a participant takes to bring its word to a new leader. */
+export const confirmWithinMs = 3000;
 const mostCommits = 4096;
 const restPerCheck = 4;
 /** A batch's number begins with the two ledgers' counts of cuts. After another cut, only the root can tell what was lost. */
 const countBits = 40n;
-
-const headerOf = (statement: Statement) => (statement instanceof CertifiedStatement ? statement.block.header : undefined);
 
 export const aboutCall = (submitter: string, id: string) => `${submitter}/${id}`;
 const aboutOutcome = ({ signers, id }: Certified) => aboutCall(signers[0] ?? "", id);
@@ -29,7 +31,13 @@ const aboutOutcome = ({ signers, id }: Certified) => aboutCall(signers[0] ?? "",
 export const unconfirmed = ({ status, applied, droppedBy }: Certified) =>
   status === Status.COMMITTED && !applied && droppedBy.length === 0;
 
-/** The commits that their participants have applied, and of which the root has not yet said so. */
+/**
+ * The commits that their participants have applied, and of which the root has not yet said so.
+ *
+ * The root takes "applied" back if a participant's cut may have lost the commit, and its answer does not say why. So what was heard
+ * counts only against blocks made within moments of the decision. Losing blocks, cutting and having the root accept that takes far
+ * longer.
+ */
 export class Heard {
   readonly #blocks = new LRUCache<string, string>({ max: mostCommits });
 
@@ -38,6 +46,8 @@ export class Heard {
   }
 
   has(outcome: Certified, statement: Statement): boolean {
+    const header = headerOf(statement);
+    if (!header || header.timeMs - outcome.decidedMs > confirmWithinMs) return false;
     return unconfirmed(outcome) && this.#blocks.get(aboutOutcome(outcome)) === decidedIn(outcome, statement);
   }
 
@@ -117,9 +127,12 @@ export class Participants {
     if (this.trust.validators(ledger).epoch < epoch) new Discovery(this.trust, ledger, [], () => undefined).prompt();
   }
 
-  #proves(word: Word, { epoch, sequence }: AwaitedStream): boolean {
+  #proves(word: Word, { epoch, sequence, cut }: AwaitedStream): boolean {
     if (word.head === undefined) word.head = this.#check(word.acknowledgement);
     if (word.head?.leaf.case !== "streamHead" || word.head.epoch < epoch) return false;
+    // Rival cuts share their count, so a participant that has had a cut must be after the very one that the root names.
+    const header = headerOf(word.head);
+    if (!header || !same(afterCut(header), cut) || (header.cuts > 0 && cut.length === 0)) return false;
     const { destination, applied } = word.head.leaf.value;
     return destination === this.root && applied >= sequence && applied >> countBits === sequence >> countBits;
   }

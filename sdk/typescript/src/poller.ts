@@ -3,7 +3,6 @@ import { create } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 import { Connection, endpointOf } from "./connection.js";
 import { type Place, placeOf, positionOf } from "./cursor.js";
-import { invalid, quote } from "./errors.js";
 import { decode, hex } from "./format.js";
 import { type Excerpt, type HistoryRequest, PositionSchema } from "./gen/calltree/v1/api_pb.js";
 import { HeaderSchema } from "./gen/calltree/v1/block_pb.js";
@@ -12,7 +11,8 @@ import { agree, agreeAt, type Ending } from "./marks.js";
 import { lookedUp } from "./names.js";
 import type { Asker } from "./query.js";
 import type { Statement } from "./results.js";
-import { type Size, sizeOf } from "./size.js";
+import type { Size } from "./size.js";
+import { noVouchers, type Vouchers, vouchersOf } from "./vouchers.js";
 import { following, staleness, within } from "./wait.js";
 
 export const pageWaitMs = 5000;
@@ -35,13 +35,6 @@ interface Page extends Ending {
   entries: Map<Place, Statement>;
   /** Shows its last block. It has not been checked. */
   last?: Excerpt;
-}
-
-/** Those on whose word a stretch is whole, and the epoch in which they are that. */
-interface Vouchers {
-  validators: Validator[];
-  size: Size;
-  epoch: bigint;
 }
 
 /** What the validators said of the stretch that begins at one place. */
@@ -109,14 +102,8 @@ export class Poller {
     for (const connection of this.#connections.values()) connection.close();
   }
 
-  /** There are none while it is not known whether the ledger still lists the observer that alone is to be asked. */
-  async vouchers(): Promise<Vouchers> {
-    const { trust, ledger, observer } = this.asker.courier;
-    const set = trust.validators(ledger);
-    if (!this.observerAlone) return { validators: set.validators, size: sizeOf(set), epoch: set.epoch };
-    if (!observer) throw invalid(`the client names no observer of ${quote(ledger)}`);
-    const listed = await observer.listed();
-    return { validators: listed ? [listed] : [], size: { seats: 1, quorum: 1, witnesses: 1 }, epoch: set.epoch };
+  vouchers(): Promise<Vouchers> {
+    return vouchersOf(this.asker.courier, this.observerAlone);
   }
 
   /** Returns an observer that is to send the entries, though it vouches for nothing. */
@@ -174,7 +161,7 @@ export class Poller {
     const began = performance.now();
     const { quorum, witnesses } = vouchers.size;
     const round = newRound(vouchers);
-    if (validators.length === 0) return { ...round, trouble: "too few validators have said who its observers are" };
+    if (validators.length === 0) return { ...round, trouble: noVouchers };
     const over = following(this.asker.signal);
     const end = () => over.abort();
     const connections = validators.map((validator) => this.connection(validator));

@@ -14,7 +14,7 @@ import { checkId } from "./id.js";
 import { decodeJson } from "./json.js";
 import * as limits from "./limits.js";
 import { CertifiedOutcome } from "./outcome.js";
-import { unconfirmed } from "./participants.js";
+import { confirmWithinMs, unconfirmed } from "./participants.js";
 import { CalltreeError, type Json, type Outcome, type Statement } from "./results.js";
 import { signatureOf, signedInTime, type Signer } from "./signer.js";
 import { hasFormat } from "./statement.js";
@@ -23,8 +23,6 @@ import { beginWait, staleness } from "./wait.js";
 /** It has to cover the difference between the client's clock and the ledger's. */
 const lifetimeMs = 10 * 60_000;
 const shortestPauseMs = 20;
-/** It is longer than a participant takes to bring its word to a new leader. */
-const confirmWithinMs = 3000;
 
 export interface Asker {
   courier: Courier;

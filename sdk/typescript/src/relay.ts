@@ -5,9 +5,9 @@
 import { createHash, randomInt } from "node:crypto";
 import { fromBinary } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
-import { Connection } from "./connection.js";
-import { hex, same } from "./format.js";
-import { type ChangePage, ChangePageSchema, type ChangesRequest, type ChangesResponse } from "./gen/calltree/v1/api_pb.js";
+import { Connection, endpointOf } from "./connection.js";
+import { same } from "./format.js";
+import { type ChangePage, ChangePageSchema, type ChangesRequest, type ChangesResponse, type HealthResponse } from "./gen/calltree/v1/api_pb.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
 import type { Size } from "./size.js";
 import { beginWait } from "./wait.js";
@@ -85,6 +85,11 @@ export class Relay {
     timers.forEach(clearInterval);
     end();
     return won ?? failures;
+  }
+
+  /** Returns nothing for a validator that is silent. */
+  healthOf(validator: Validator, signal: AbortSignal): Promise<HealthResponse | undefined> {
+    return this.#use(validator, signal, ({ service }) => service.health({}, { signal })).catch(() => undefined);
   }
 
   close(): void {
@@ -178,13 +183,17 @@ export class Relay {
   }
 
   async #ask(validator: Validator, request: ChangesRequest, signal: AbortSignal): Promise<ChangesResponse> {
-    const key = hex(validator.nodeKey);
+    const reply = await this.#use(validator, signal, ({ service }) => service.changes(request, { signal }));
+    if (reply.leads) this.#bench(validator);
+    return reply;
+  }
+
+  async #use<T>(validator: Validator, signal: AbortSignal, ask: (connection: Connection) => Promise<T>): Promise<T> {
+    const key = endpointOf(validator);
     const connection = this.#connections.get(key) ?? new Connection(validator.apiAddress, validator.nodeKey);
     this.#connections.set(key, connection);
     try {
-      const reply = await connection.service.changes(request, { signal });
-      if (reply.leads) this.#bench(validator);
-      return reply;
+      return await ask(connection);
     } catch (error) {
       // One that was only not needed keeps its connection, unless it has been slow before.
       if ((!signal.aborted || this.#isBenched(validator)) && this.#connections.get(key) === connection) {

@@ -68,6 +68,9 @@ export class CertifiedStatement implements Statement {
   }
 }
 
+export const headerOf = (statement: Statement): Header | undefined =>
+  statement instanceof CertifiedStatement ? statement.block.header : undefined;
+
 /** Reports whether a statement is from a block of that format, or of a later one. */
 export const hasFormat = (statement: Statement, format: number): boolean =>
   statement instanceof CertifiedStatement && formatOf(statement.block.header) >= format;

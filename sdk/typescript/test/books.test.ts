@@ -46,12 +46,14 @@ describe("books, while two validators leave entries out", () => {
   test("a dry run judges a balance only for its owner, and otherwise says so", async () => {
     const overflow = { method: "home/accounts.pay", args: { to: "bob", amount: 2n ** 62n }, dryRun: true };
     const outcome = await client.call({ ...overflow, signers: [alice] }, patient);
-    assert.deepEqual([outcome.status, outcome.unjudged], ["rehearsed", { debits: [], credits: ["home"] }]);
+    assert.deepEqual([outcome.status, outcome.unjudged], ["rehearsed", { debits: [], credits: ["home"], ports: [] }]);
     assert.deepEqual(
       outcome.segments.map(({ method, holds }) => [method, holds]),
       [[overflow.method, []]],
     );
     await assert.rejects(client.call({ ...overflow, signers: [bob] }, patient), { kind: "rejected", code: "invalid" });
+    const charged = await client.call({ ...overflow, method: "home/accounts.charge", signers: [alice] }, patient);
+    assert.deepEqual([charged.status, charged.unjudged], ["rehearsed", { debits: ["home"], credits: [], ports: [] }]);
   });
 
   test("a payee's statement is whole, and the omission is noticed", async () => {

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/applied.proto.
  */
 export const file_calltree_v1_applied: GenFile = /*@__PURE__*/
-  fileDesc("ChljYWxsdHJlZS92MS9hcHBsaWVkLnByb3RvEgtjYWxsdHJlZS52MSJMCgdBd2FpdGVkEisKB3N0cmVhbXMYASADKAsyGi5jYWxsdHJlZS52MS5Bd2FpdGVkU3RyZWFtEhQKDHBhcnRpY2lwYW50cxgCIAEoDCJACg1Bd2FpdGVkU3RyZWFtEg4KBmxlZGdlchgBIAEoCRINCgVlcG9jaBgCIAEoBBIQCghzZXF1ZW5jZRgDIAEoBEIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw");
+  fileDesc("ChljYWxsdHJlZS92MS9hcHBsaWVkLnByb3RvEgtjYWxsdHJlZS52MSJMCgdBd2FpdGVkEisKB3N0cmVhbXMYASADKAsyGi5jYWxsdHJlZS52MS5Bd2FpdGVkU3RyZWFtEhQKDHBhcnRpY2lwYW50cxgCIAEoDCJOCg1Bd2FpdGVkU3RyZWFtEg4KBmxlZGdlchgBIAEoCRINCgVlcG9jaBgCIAEoBBIQCghzZXF1ZW5jZRgDIAEoBBIMCgNjdXQY1wEgASgMQiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z");
 
 /**
  * Awaited is a leaf of each block that sends commits. It says whose acknowledgements will show that they have been applied.
@@ -66,6 +66,13 @@ export type AwaitedStream = Message<"calltree.v1.AwaitedStream"> & {
    * @generated from field: uint64 sequence = 3;
    */
   sequence: bigint;
+
+  /**
+   * The digest of that ledger's latest cut that this one has accepted. A head from after another cut shows nothing. From format 7.
+   *
+   * @generated from field: bytes cut = 215;
+   */
+  cut: Uint8Array;
 };
 
 /**
