@@ -1,6 +1,8 @@
 package archive_test
 
 import (
+	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -11,8 +13,9 @@ import (
 
 // A request for a statement follows links through many files, and begins again whenever one of them is late.
 func TestReadersOfSlowStorageGetOnByAskingAgain(t *testing.T) {
-	for name, readers := range map[string]uint64{"one reader of many files": 1, "many readers of one each": 8} {
-		t.Run(name, func(t *testing.T) {
+	// Which of many readers get in each other's way is a matter of chance.
+	for _, readers := range append(slices.Repeat([]uint64{8}, 30), 1) {
+		t.Run(fmt.Sprint(readers, " readers"), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				dir, b := moved(t, nil)
 				restarted := newNetwork(t).add(cooled(t, dir, blocks, b, "first", nil), 0)

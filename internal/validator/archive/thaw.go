@@ -53,6 +53,9 @@ func (c *cold) holdBlock(block *nodepb.Archived) {
 // Most readers want one block, and the others many. So it checks one at first, and twice as many together each time.
 func (a *Archive) readStored(from uint64, yield func(*nodepb.Archived) bool) (next uint64, more bool, err error) {
 	next, more = from, true
+	if err := a.fetchAnchor(from); err != nil {
+		return next, more, err
+	}
 	err = a.cold.use(from, func(in extent) error {
 		anchors := a.cold.judge.anchors(a)
 		for count := uint64(1); more && next < in.end; count = min(2*count, checkedTogether) {
@@ -70,6 +73,23 @@ func (a *Archive) readStored(from uint64, yield func(*nodepb.Archived) bool) (ne
 		return nil
 	})
 	return next, more, err
+}
+
+// fetchAnchor gets the headers that a block's check needs, one segment at a time, and each is kept. So no reader needs two segments
+// in memory at once, where the one that comes could push out the other for ever.
+func (a *Archive) fetchAnchor(height uint64) error {
+	header, err := a.coldHeader(height)
+	if err != nil {
+		return err
+	}
+	err = anchored(a.cold.judge.anchors(a), header)
+	if errors.Is(err, errUnjudged) {
+		return fmt.Errorf("%w: height %d: %w", ErrMissing, height, err)
+	}
+	if err != nil { // The check of its block finds the same, and blames the segment.
+		a.cold.headers.Remove(height)
+	}
+	return nil
 }
 
 func (in extent) scanContents(from uint64, yield func(*nodepb.Archived) bool) (more bool, err error) {
