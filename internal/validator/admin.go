@@ -87,6 +87,9 @@ func (n *node) standing() Health {
 			if view.Validators.Scheme == wire.Scheme_SCHEME_BLS && n.lacksBLSKey(view) {
 				health.Stalled = wrongBLSKey + ", so nothing that it signs counts"
 			}
+			if health.Seat >= 0 && n.muster.mark.Stale() { // If it stopped now, it would leave no farewell.
+				health.Stalled = cmp.Or(health.Stalled, "its data folder was empty or out of date, and is not yet marked as the latest")
+			}
 			if r.shownCut.Load() || n.backups.ended.Load() {
 				health.Stalled = endedByShownCut
 			}

@@ -188,6 +188,24 @@ func TestAValidatorThatThrowsADamagedLogAwayIsStale(t *testing.T) {
 	c.ready(c.seats...)
 }
 
+func TestASeatThatWasEmptiedLeavesAFarewellIfItIsStoppedAsSoonAsItIsReady(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	c.runOnce()
+	c.start(c.seats[1:]...)
+	v := c.seats[0]
+	for range 4 {
+		c.watchdog.Reset(patience)
+		c.empty(v)
+		c.start(v)
+		c.until("it is ready", func() bool { return v.health().Ready })
+		c.stop(v)
+		if left, _ := filepath.Glob(strings.TrimSuffix(v.MarkFile, ".mark") + ".farewell/*"); len(left) == 0 {
+			t.Fatal("it was ready while its folder was stale")
+		}
+	}
+}
+
 func TestALeaverWhoseFolderWasEmptiedErasesItsKeys(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "simplex")
