@@ -31,8 +31,8 @@ func TestWhicheverPartsAreLostABlockIsKeptOrItsLossAdmitted(t *testing.T) {
 		for _, v := range up {
 			c.replaceFolder(filepath.Join(current, v.Name), v.Dir)
 		}
-		// With no current archive, nothing may have a block by which an old part can be compared with a newer state. Only then
-		// may recover ask which history to keep, and the operators name the longest.
+		// With no current archive, nothing may have a block by which an old part can be compared with a newer state.
+		// Only then may recover ask which history to keep. The operators name the longest, and no other may be taken for a fork.
 		mayAsk := false
 		try := func(cut *validator.CutRequest) (validator.Findings, error) {
 			request := validator.Recovery{Cut: cut, AcceptDamage: true, DryRun: true, Scratch: c.t.TempDir()}
@@ -42,7 +42,11 @@ func TestWhicheverPartsAreLostABlockIsKeptOrItsLossAdmitted(t *testing.T) {
 			}
 			longest := slices.MaxFunc(found.Histories, func(a, b validator.History) int { return cmp.Compare(a.Height, b.Height) })
 			request.Keep, request.Scratch = longest.Name, c.t.TempDir()
-			return c.recover(request, c.seats...)
+			found, err = c.recover(request, c.seats...)
+			if strings.Contains(fmt.Sprint(found.Missing), "another history") {
+				err = errors.Join(err, fmt.Errorf("there is one history, and a fork is found: %v", found.Missing))
+			}
+			return found, err
 		}
 		unharmed, err := try(nil)
 		c.must(err)
