@@ -36,6 +36,8 @@ type Block struct {
 	Proposer NodeKey
 	// Signed is the digest that was recorded for this height before the engine was opened, or nil.
 	Signed []byte
+	// Anticipated is set only by a Replayer, for a block that its log does not prove final.
+	Anticipated bool
 	// Packed is the size in which the payload was sent, or 0 if the engine does not compress.
 	Packed int
 	// Behind is how many later blocks are known to be final, and Age is how long that news has waited for this validator.

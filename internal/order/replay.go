@@ -23,7 +23,7 @@ type Replayer interface {
 	// Replay is called in place of Run. It executes the blocks that the folder proves final, up to any gap, and returns the
 	// highest height whose block a ledger that started from this folder would keep.
 	//
-	// If the validator has signed the next blocks in anticipation, those are shown last. They alone have Signed set.
+	// If the validator has signed later blocks in anticipation, those and their ancestors are shown last, as Anticipated.
 	Replay(execute func(Block) (next *wire.ValidatorSet, err error)) (kept uint64, err error)
 }
 

@@ -32,8 +32,8 @@ func TestAnOrderToStepDownLastsThroughARestart(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []struct {
 		engine string
-		format uint32 // A genesis of format 4 does not state it.
-	}{{"simplex", limits.Format}, {"simplex", 0}, {"comet", limits.Format}} {
+		format uint32
+	}{{"simplex", limits.Format}, {"simplex", 6}, {"comet", limits.Format}} {
 		t.Run(fmt.Sprint(kind.engine, kind.format), func(t *testing.T) {
 			t.Parallel()
 			c := newClusterIn(t, kind.engine, kind.format)

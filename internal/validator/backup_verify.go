@@ -176,7 +176,7 @@ func (r *replica) replayLog(dir string, check func(*ledger.Result) error) (kept 
 		return 0, fmt.Errorf("the %s engine cannot check its log", r.Ledger.GetEngine())
 	}
 	return replayer.Replay(func(block order.Block) (_ *wire.ValidatorSet, err error) {
-		if block.Signed != nil { // It may never have become final.
+		if block.Anticipated { // It may never have become final.
 			return nil, nil //nolint:nilnil // The epoch goes on.
 		}
 		defer r.survive(&err)

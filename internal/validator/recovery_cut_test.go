@@ -108,6 +108,18 @@ func TestABackupThatMayLackBlocksStartsOnlyByACut(t *testing.T) {
 	})
 }
 
+// anticipateMore has one of some stopped validators sign the third of three blocks that none knows to be final, and returns its
+// height. Its log shows the votes of so many seats for that block alone. It returns zero for the engine that never does so.
+func (c *cluster) anticipateMore(validators []*seated, votes int) (height uint64) {
+	if validators[0].Ledger.Engine != "simplex" {
+		return 0
+	}
+	last, furthest := c.lastFinal(validators)
+	last = c.notarizeAfter(last, last.Slot+1, 0, furthest, true)
+	last = c.notarizeAfter(last, last.Slot+1, 0, furthest, false)
+	return c.notarizeAfter(last, last.Slot+1, votes, furthest, true).Height
+}
+
 // anticipateOneMore has one of some stopped validators sign a block that none knows to be final, and returns its height.
 // Its log shows the votes of so many seats for that block. It returns zero for the engine that never does so.
 func (c *cluster) anticipateOneMore(validators []*seated, votes int) (height uint64) {
@@ -131,7 +143,9 @@ func (c *cluster) lastFinal(validators []*seated) (last *simplexpb.Statement, fu
 }
 
 // notarizeAfter gives a stopped validator an empty block with so many votes, and may have it sign that.
-func (c *cluster) notarizeAfter(last *simplexpb.Statement, slot uint64, votes int, holder *seated, signs bool) {
+func (c *cluster) notarizeAfter(
+	last *simplexpb.Statement, slot uint64, votes int, holder *seated, signs bool,
+) *simplexpb.Statement {
 	block := &simplexpb.Block{Slot: slot, Height: last.Height + 1, Parent: last.Hash}
 	numbers, err := binary.Append(nil, binary.BigEndian, []uint64{limits.OrderVersion, 0, block.Slot, block.Height})
 	c.must(err)
@@ -151,6 +165,7 @@ func (c *cluster) notarizeAfter(last *simplexpb.Statement, slot uint64, votes in
 			log.AddSigned([]order.Signed{{Height: block.Height, Digest: hash[:], Anticipated: hash[:]}})
 		}
 	})
+	return proof.Statement
 }
 
 func (c *cluster) changeLog(v *seated, change func(*blocklog.Log)) {
@@ -215,7 +230,7 @@ func TestFourSurvivorsSeatThreeNewcomersAndLoseNothing(t *testing.T) {
 		for _, v := range survivors {
 			c.must(os.RemoveAll(strings.TrimSuffix(v.MarkFile, ".mark") + ".farewell"))
 		}
-		signed := c.anticipateOneMore(survivors, seven.Quorum)
+		signed := c.anticipateMore(survivors, seven.Quorum)
 		terms := &validator.CutRequest{File: filepath.Join(c.t.TempDir(), "main.cut"), Seats: map[int]*wire.Validator{}}
 		for seat := 4; seat < 7; seat++ {
 			newcomer := c.newValidator(fmt.Sprint("newcomer", seat))

@@ -49,39 +49,42 @@ func TestOnlyTheBlocksOfARecordsVersionsAreRead(t *testing.T) {
 	t.Parallel()
 	index := &keyindex.Index{Dir: filepath.Join(t.TempDir(), "index")}
 	past := &history{oldest: 1, next: 6*stretch + 3, rare: []uint64{1, 7, stretch, stretch + 1, 5 * stretch}}
-	extend := func(branch uint64) {
+	extend := func(cut string) {
 		t.Helper()
-		if err := index.Extend(t.Context(), branch, past); err != nil {
+		if err := index.Extend(t.Context(), []byte(cut), past); err != nil {
 			t.Fatal(err)
 		}
 	}
-	candidates := func(branch uint64) (heights []uint64) {
+	candidates := func(cut string) (heights []uint64) {
 		for height := past.oldest; ; height++ {
-			height = index.Next(branch, "c/rare", height, past.next)
+			height = index.Next([]byte(cut), "c/rare", height, past.next)
 			if height == past.next {
 				return heights
 			}
 			heights = append(heights, height)
 		}
 	}
-	extend(0)
-	if past.reads > 0 || len(candidates(0)) != 6*stretch+2 {
+	extend("")
+	if past.reads > 0 || len(candidates("")) != 6*stretch+2 {
 		t.Fatalf("before anyone had asked, %d blocks were indexed", past.reads)
 	}
-	extend(0)
+	extend("")
 	index = &keyindex.Index{Dir: index.Dir}
-	extend(0)
-	if got := candidates(0); !slices.Equal(got, append(past.rare, 6*stretch+1, 6*stretch+2)) || past.reads != 6*stretch {
+	extend("")
+	if got := candidates(""); !slices.Equal(got, append(past.rare, 6*stretch+1, 6*stretch+2)) || past.reads != 6*stretch {
 		t.Errorf("after %d reads, the candidates are %v", past.reads, got)
 	}
 
 	past.oldest, past.next, past.rare = 2*stretch, 4*stretch+1, []uint64{3 * stretch}
-	if got := candidates(1); len(got) != 2*stretch+1 {
+	if got := candidates("a cut"); len(got) != 2*stretch+1 {
 		t.Errorf("after a cut, only %d blocks are candidates", len(got))
 	}
-	extend(1)
-	branches, _ := os.ReadDir(index.Dir)
-	if got := candidates(1); !slices.Equal(got, []uint64{2 * stretch, 3 * stretch}) || len(branches) != 1 {
-		t.Errorf("with %d branches, the candidates are %v", len(branches), got)
+	extend("a cut")
+	folders, _ := os.ReadDir(index.Dir)
+	if got := candidates("a cut"); !slices.Equal(got, []uint64{2 * stretch, 3 * stretch}) || len(folders) != 1 {
+		t.Errorf("with %d folders, the candidates are %v", len(folders), got)
+	}
+	if got := candidates("its rival"); len(got) != 2*stretch+1 {
+		t.Errorf("after a rival cut, only %d blocks are candidates", len(got))
 	}
 }

@@ -62,7 +62,7 @@ func (c Config) FromFolder(f Folder) (s *Source, err error) {
 			}
 			s.anticipated = nil
 			end, err := c.readLog(f.Order, after, set, func(block order.Block) bool {
-				if block.Signed != nil {
+				if block.Anticipated {
 					s.anticipated = append(s.anticipated, block)
 					return true
 				}

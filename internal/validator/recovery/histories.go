@@ -197,7 +197,7 @@ func (c *Comparison) logForksAfter(ctx context.Context, log string, after uint64
 	for epoch := l.epochs.At(after + 1); !forks && epoch == l.epochs.At(after+1); epoch++ {
 		// What cannot be read shows nothing here, and EndOf reports it.
 		_, _ = c.r.readLog(log, after, l.votersOf(epoch), func(block order.Block) bool {
-			if block.Signed != nil || l.epochs.At(block.Height) != epoch || isCutLater && block.Height > c.last {
+			if block.Anticipated || l.epochs.At(block.Height) != epoch || isCutLater && block.Height > c.last {
 				return false
 			}
 			theirs, ours := markOf(block.Payload), c.markAt(ctx, block.Height)
@@ -229,7 +229,7 @@ func (c *Comparison) markAt(ctx context.Context, height uint64) []byte {
 		}
 		if s.log != "" {
 			_, _ = c.r.readLog(s.log, height-1, set, func(block order.Block) bool { // Another source may have it.
-				if block.Signed == nil {
+				if !block.Anticipated {
 					mark = markOf(block.Payload)
 				}
 				return false

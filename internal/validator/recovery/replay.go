@@ -135,7 +135,11 @@ func (r *Rebuilt) takeAnticipated(ctx context.Context, sources []*Source, height
 		digest := certify.HeaderDigest(certificate.GetHeader())
 		id = source.notarized.At(height)
 		passedOver := id != sources[0].notarized.At(height) && r.Settled == nil
-		if certificate == nil && (!wanted || passedOver) || certificate != nil && !bytes.Equal(digest[:], early.Signed) {
+		fits := (wanted || certificate != nil) && !passedOver
+		if certificate != nil && early.Signed != nil {
+			fits = bytes.Equal(digest[:], early.Signed)
+		}
+		if !fits {
 			continue
 		}
 		more, _, err = r.execute(ctx, source, []*nodepb.CertifiedBlock{block}, r.Uncertified)

@@ -55,7 +55,7 @@ type Source struct {
 	// blocks yields those that follow a height in a set's epoch, as far as it has them without a gap. A block's certificate may be
 	// nil. It may stop at the end of the epoch.
 	blocks func(ctx context.Context, after uint64, set voters) iter.Seq2[*nodepb.CertifiedBlock, error]
-	// anticipated are those after the last that blocks gave, which its validator signed before they were final.
+	// anticipated follow those that blocks gave, up to the last that its validator signed before it was final.
 	anticipated []order.Block
 	// notarized is what its log proved when blocks last read it.
 	notarized order.Notarized

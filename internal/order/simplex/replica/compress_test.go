@@ -38,7 +38,7 @@ func TestPayloadsTravelCompressedOnlyIfThatShortensThem(t *testing.T) {
 	}
 }
 
-func TestFormat5CompressesMoreInTheSameEncoding(t *testing.T) {
+func TestFormat7CompressesMoreInTheSameEncoding(t *testing.T) {
 	noise := make([]byte, 100<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	var payload []byte
@@ -56,10 +56,10 @@ func TestFormat5CompressesMoreInTheSameEncoding(t *testing.T) {
 		}
 		return block.Payload
 	}
-	if !bytes.Equal(packed(4), snappy.Encode(nil, payload)) {
-		t.Error("a block of format 4 has changed")
+	if !bytes.Equal(packed(6), snappy.Encode(nil, payload)) {
+		t.Error("a block of format 6 has changed")
 	}
-	if before, after := len(packed(4)), len(packed(5)); after > before*3/4 {
+	if before, after := len(packed(6)), len(packed(7)); after > before*3/4 {
 		t.Errorf("%d bytes travel, where %d did", after, before)
 	}
 }

@@ -90,17 +90,24 @@ func (r *Replica) proves(proof *simplexpb.Certificate, kind simplexpb.Kind) bool
 	return !slices.Contains(r.verify(proof.Statement, certify.Seats(proof.Signers), signature), false)
 }
 
-// showAnticipated goes through the blocks that had been signed before they were final, as far as the latest notarization proves them.
+// showAnticipated goes along the latest notarization's chain, up to the last block that had been signed before it was final.
+// That signature covers the blocks before it, whether or not they were signed too.
 func (r *Replica) showAnticipated(execute func(order.Block) (*wire.ValidatorSet, error)) error {
 	proved := r.Notarized()
+	var chain []order.Block
+	covered := 0
 	for n, id := range proved.IDs {
-		height := proved.Height + uint64(n)
-		hash, digest := r.log.Anticipated(height)
-		block := r.log.Block(hash)
-		if hash != id || block == nil || block.Epoch != r.number {
-			return nil
+		block := r.log.Block(id)
+		if block == nil || block.Epoch != r.number {
+			break
 		}
-		if _, err := execute(order.Block{Height: height, Payload: r.payloadOf(hash, block), Signed: digest}); err != nil {
+		chain = append(chain, order.Block{Height: proved.Height + uint64(n), Payload: r.payloadOf(id, block), Anticipated: true})
+		if hash, digest := r.log.Anticipated(chain[n].Height); hash == id {
+			chain[n].Signed, covered = digest, n+1
+		}
+	}
+	for _, block := range chain[:covered] {
+		if _, err := execute(block); err != nil {
 			return err
 		}
 	}
