@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 type (
@@ -280,9 +281,15 @@ func (h namedHost) MarshalText() ([]byte, error) { return h.WithZone(h.Name).Mar
 
 func wantRead[T any](t *testing.T, lostField string) {
 	t.Helper()
+	wantReadBefore[T](t, 5, lostField)
+}
+
+// wantReadBefore is for a type that is refused from some format on, if it would lose a field.
+func wantReadBefore[T any](t *testing.T, first uint32, lostField string) {
+	t.Helper()
 	put := waysOut(*new(T))["put"]
 	take := contract.Func(func(contract.Context, struct{ Bills []T }) (none, error) { return none{}, nil })
-	for format, lost := range map[uint32]bool{4: false, 5: lostField != ""} {
+	for format, lost := range map[uint32]bool{first - 1: false, first: lostField != "", limits.Format: lostField != ""} {
 		if got := failureOf(format, put); lost != strings.Contains(got, unreadable) || !lost && got != "" {
 			t.Errorf("a put of a %T in format %d: got %q", *new(T), format, got)
 		}
@@ -299,9 +306,9 @@ func TestAFieldThatAnInheritedReaderPassesOverIsNotLost(t *testing.T) {
 	wantRead[struct {
 		Checked `json:"sum"`
 	}](t, "Checked")
-	wantRead[halfNull](t, "Valid")
-	wantRead[struct{ halfNull }](t, "Valid")
-	wantRead[namedHost](t, "Name")
+	wantReadBefore[halfNull](t, 6, "Valid")
+	wantReadBefore[struct{ halfNull }](t, 6, "Valid")
+	wantReadBefore[namedHost](t, 6, "Name")
 	wantRead[nullTime](t, "")
 	wantRead[ownBill](t, "")
 	wantRead[struct{ Sum Checked }](t, "")
