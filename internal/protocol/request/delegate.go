@@ -86,13 +86,21 @@ func (q *Query) ManagesDelegates() bool {
 }
 
 // Share names the queue in which a query waits for a block. Delegates use their member's, so changes to them have another, or a
-// stolen key could crowd out its own revocation.
+// stolen key could crowd out its own revocation. Withdrawals have a third, since each is in a race with the call that it bars.
 func (q *Query) Share() string {
-	if q.ManagesDelegates() {
+	switch {
+	case q.ManagesDelegates():
 		return q.Signer + "/delegates"
+	case q.GetInbox().GetWithdraw() != nil:
+		return q.Signer + withdrawalsShare
 	}
 	return q.Signer
 }
+
+const withdrawalsShare = "/withdrawals"
+
+// IsOfWithdrawals reports whether a name from Share is that of a member's withdrawals.
+func IsOfWithdrawals(share string) bool { return strings.HasSuffix(share, withdrawalsShare) }
 
 // A query does not say which key is to sign it, and a delegate is shown less than its member. A liar with a delegate's key could
 // sign the member's own query, and pass off the answer. So the answer to a delegate is named by that key and then the digest.

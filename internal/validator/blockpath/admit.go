@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/validator/mesh"
 	"harbourline.example/calltree/internal/validator/nodepb"
@@ -31,10 +32,10 @@ type admission struct {
 
 func newAdmission() admission { return admission{throttle: throttle.New()} }
 
-// hasRoom is for a call or a query.
+// hasRoom is for a call or a query. Only the pool bounds withdrawals, since the calls that they bar may be what fills the ledger.
 func (a *admission) hasRoom(now time.Time, r pool.Request) bool {
 	if r.Kind == pool.Query {
-		return a.queries.HasRoom(r.Submitter)
+		return request.IsOfWithdrawals(r.Submitter) || a.queries.HasRoom(r.Submitter)
 	}
 	return a.throttle.HasRoom(now, r.Submitter)
 }
@@ -61,6 +62,10 @@ type Load struct {
 
 func (t *intake) admit(b Block) {
 	a := &t.admission
+	if t.view.Cut.GetClosed() { // It decides no tree, however much time it has to spare.
+		*a = newAdmission()
+		return
+	}
 	a.gauge.Begin(b.Began)
 	a.gauge.End(t.now)
 	told := rule.ToldShedding.In(t.view.Format)

@@ -260,8 +260,10 @@ func (p *proposer) settle(b Block, in inputs) {
 		if in.parties >= crowd || p.streak >= steadyBlocks && p.pace.far() {
 			p.expectAt = p.now.Add(p.lull())
 		}
-	} else if p.view.ShowAtMs != 0 { // If the leader makes no block for that, the next heartbeat will do.
-		p.dueAt = p.now.Add(time.Duration(p.view.ShowAtMs-p.view.TimeMs) * time.Millisecond)
+	}
+	// If the leader makes no block to show the outcomes, the next heartbeat will do. So will a tick, but a timer may be further off.
+	if show, wake := p.view.ShowAtMs, p.view.WakeAtMs; show != 0 && (wake == 0 || wake > show+limits.TickMs) {
+		p.dueAt = p.now.Add(time.Duration(show-p.view.TimeMs) * time.Millisecond)
 	}
 }
 

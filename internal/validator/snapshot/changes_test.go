@@ -171,3 +171,62 @@ func TestALeapNeedsThreeSeatsThatAreFarAhead(t *testing.T) {
 		}
 	}
 }
+
+func TestStaleSeatsVouchForNoChanges(t *testing.T) {
+	t.Parallel()
+	l := &ledger{t: t}
+	for seat := 1; seat < 6; seat++ {
+		f := l.follower(seat).pass("good", small, large)
+		if seat > 2 {
+			f.server.Stale = func() *nodepb.Stale { return &nodepb.Stale{Mustered: true} }
+		}
+	}
+	// Two seats hold the changes. A liar lists them too, so that the asker pins them everywhere.
+	l.nodes.Store(key(6), lister{link{ledger: l, from: key(6)}, 2})
+	if _, err := l.follower(asker).pass("good", small).leap(); !errors.Is(err, snapshot.ErrUnavailable) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// lister says that it has a checkpoint, and does no more.
+type lister struct {
+	link
+	height uint64
+}
+
+func (l lister) Receive(from order.NodeKey, _ []byte) {
+	l.Send(from, encode(&nodepb.Transfer{Step: &nodepb.Transfer_Held{Held: &nodepb.Held{Heights: []uint64{l.height}}}}))
+}
+
+// No block leads into a cut, so its checkpoint comes without changes.
+func TestNoChangesLeadOverACut(t *testing.T) {
+	t.Parallel()
+	l := &ledger{t: t}
+	for seat := 1; seat < 6; seat++ {
+		f := l.follower(seat).pass("good", small, large)
+		f.height++
+		f.server.Follow(f.height, snapshot.Name(savedAt("cut", f.height)), nil, 1<<30)
+		f.pass("cut", large)
+	}
+	for _, sizes := range [][]int{{small}, {small, large}} {
+		if _, err := l.follower(asker).pass("good", sizes...).leap(); !errors.Is(err, snapshot.ErrUnavailable) {
+			t.Errorf("from checkpoint %d, got %v", len(sizes), err)
+		}
+	}
+}
+
+type mailbox chan []byte
+
+func (m mailbox) Receive(_ order.NodeKey, message []byte) { m <- message }
+
+// A validator that is stuck would otherwise tell its operator that too few seats have a snapshot.
+func TestAListOfChangesIsNotTakenForAListOfSnapshots(t *testing.T) {
+	t.Parallel()
+	l, answers := &ledger{t: t}, make(mailbox)
+	l.follower(1).pass("good", small)
+	l.nodes.Store(key(asker), answers)
+	snapshot.NewLookout(l.config(asker, nil)).Ask(snapshot.Name(savedAt("older", 0)), 1, key(1))
+	if held, _ := snapshot.ParseAnswer(<-answers); held != nil {
+		t.Errorf("the seat seems to hold the checkpoints %v", held.Heights)
+	}
+}

@@ -75,7 +75,7 @@ func (f *Fetcher) Receive(from order.NodeKey, encoded []byte) {
 		return
 	}
 	if transfer.GetList() { // It has nothing to offer, but the asker may need its seat to make a quorum.
-		f.answer(from, &nodepb.Held{})
+		f.answer(from, &nodepb.Held{}, nil)
 		return
 	}
 	select {

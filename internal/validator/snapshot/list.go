@@ -7,7 +7,7 @@ import (
 )
 
 // listBytes is more than any list of checkpoints takes.
-const listBytes = 128
+const listBytes = 192
 
 // AskForList asks a validator which checkpoints it holds, only in order to see whether it answers.
 func AskForList(network order.Network, whom order.NodeKey) {
@@ -19,6 +19,9 @@ func ParseAnswer(message []byte) (*nodepb.Held, *nodepb.Stale) {
 	var transfer nodepb.Transfer
 	if len(message) > listBytes || untrusted.UnmarshalPeer(message, &transfer) != nil {
 		return nil, nil
+	}
+	if len(transfer.GetSince()) > 0 { // It leaves out the checkpoints that can only be copied whole.
+		return nil, transfer.GetStale()
 	}
 	return transfer.GetHeld(), transfer.GetStale()
 }

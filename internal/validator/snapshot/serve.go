@@ -185,10 +185,13 @@ func (s *Server) list(to order.NodeKey, request *nodepb.Transfer) {
 	if p := s.pins[to]; p != nil && bytes.Equal(p.since(), since) {
 		held.Heights, p.used = append(held.Heights, p.height), time.Now()
 	}
-	s.answer(to, held)
+	s.answer(to, held, since)
 }
 
 func (s *Server) pin(peer order.NodeKey, height uint64, since []byte) {
+	if len(since) > 0 && s.stale() != nil {
+		return
+	}
 	p := s.pins[peer]
 	if p == nil || p.height != height || !bytes.Equal(p.since(), since) {
 		newest := s.pinnable()

@@ -59,18 +59,24 @@ func Digest(consortium []byte, ledger string, manifest []byte) identity.Digest {
 // listing asks which checkpoints a validator holds. It also keeps the asker's pin there.
 var listing = &nodepb.Transfer{Step: &nodepb.Transfer_List{List: true}}
 
-// answer says which checkpoints this validator holds, unless that would confirm a set which has been replaced.
-func (c *Config) answer(asker order.NodeKey, held *nodepb.Held) {
+// answer says which checkpoints this validator holds, unless that would confirm a set which has been replaced. A list of
+// those that changes lead to repeats the question's since.
+func (c *Config) answer(asker order.NodeKey, held *nodepb.Held, since []byte) {
 	if !c.Agrees(asker) {
 		return
 	}
-	reply := &nodepb.Transfer{Step: &nodepb.Transfer_Held{Held: held}}
-	if c.Stale != nil {
-		if stale := c.Stale(); stale != nil {
-			reply.Step = &nodepb.Transfer_Stale{Stale: stale}
-		}
+	reply := &nodepb.Transfer{Step: &nodepb.Transfer_Held{Held: held}, Since: since}
+	if stale := c.stale(); stale != nil {
+		reply.Step = &nodepb.Transfer_Stale{Stale: stale}
 	}
 	c.send(asker, reply)
+}
+
+func (c *Config) stale() *nodepb.Stale {
+	if c.Stale == nil {
+		return nil
+	}
+	return c.Stale()
 }
 
 func listOf(since []byte) *nodepb.Transfer { return &nodepb.Transfer{Step: listing.Step, Since: since} }

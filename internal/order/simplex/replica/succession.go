@@ -64,7 +64,7 @@ func (r *Replica) restNewcomers(previous *wire.ValidatorSet) {
 func (r *Replica) isResting(seat int) bool {
 	witnesses := 0
 	for witness, p := range r.seated() {
-		if p.survey != nil && p.survey.resting&(1<<seat) != 0 && !r.isAbsent(witness) {
+		if r.fits(p.survey) && p.survey.resting&(1<<seat) != 0 && !r.isAbsent(witness) {
 			witnesses++
 		}
 	}
@@ -94,11 +94,17 @@ func (r *Replica) successors(chart *placement.Map) []int {
 	var able []int
 	for steps := 1; steps <= len(r.keys); steps++ {
 		seat := (last + steps) % len(r.keys)
-		if s := r.peers[seat].survey; seat != r.Leader() && s != nil && s.willing && !r.isAbsent(seat) && !r.isBarred(seat) {
+		if seat != r.Leader() && r.isWilling(seat) && !r.isAbsent(seat) && !r.isBarred(seat) {
 			able = append(able, seat)
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(able), func(seat int) bool { return isOutdone(chart, seat, able) })
+}
+
+// isWilling does not go by the survey alone. A seat that is back with a folder from before the switch sends no new one.
+func (r *Replica) isWilling(seat int) bool {
+	p := &r.peers[seat]
+	return p.survey != nil && p.survey.willing && !p.abstaining
 }
 
 func isOutdone(chart *placement.Map, seat int, by []int) bool {

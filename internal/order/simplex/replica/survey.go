@@ -35,10 +35,13 @@ func (r *Replica) ownVerdict() (v verdict) {
 	return v
 }
 
+// fits reports whether there is a survey, and it is of this many seats. One from across a change of size names the wrong seats.
+func (r *Replica) fits(s *survey) bool { return s != nil && len(s.Trips) == len(r.keys) }
+
 // backers counts the seats that find a seat better placed than the leader.
 func (r *Replica) backers(seat int) (seats int) {
 	for backer, p := range r.seated() {
-		if s := p.survey; s != nil && s.better&(1<<seat) != 0 && s.than == uint32(r.Leader()) && !r.isAbsent(backer) {
+		if s := p.survey; r.fits(s) && s.better&(1<<seat) != 0 && s.than == uint32(r.Leader()) && !r.isAbsent(backer) {
 			seats++
 		}
 	}
@@ -123,7 +126,7 @@ func (r *Replica) chart() *placement.Map {
 	for seat, p := range r.seated() {
 		if !all && r.isAbsent(seat) {
 			down++
-		} else if p.survey != nil && len(p.survey.Trips) == len(r.keys) {
+		} else if r.fits(p.survey) {
 			surveys[seat] = &p.survey.Survey
 		}
 	}

@@ -47,7 +47,7 @@ func (r *Replica) lastProposed() uint64 {
 
 func (r *Replica) receiveTransfer(seat int, m *Message) {
 	heard := m.Transfer
-	if heard == nil || seat != r.seatOfTerm(heard.From) || r.seat == guest {
+	if heard == nil || seat != r.seatOfTerm(heard.From) || r.seat == guest || !r.placed() {
 		return
 	}
 	if heard.From == r.former && heard.To == r.term { // The wishes have overtaken it.
