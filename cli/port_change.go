@@ -136,7 +136,7 @@ func (c *chainChange) change(ctx context.Context, s *session, config evm.Config)
 		if err != nil {
 			return nil, err
 		}
-		follower, err := evm.DeployFollower(ctx, config.Carrier, s.Trust().Consortium(), validators)
+		follower, err := evm.DeployFollower(ctx, config.Carrier, s.Trust().Consortium(), validators, s.Trust().CutDigest(c.follow))
 		return evm.SetFollower(follower), err
 	case c.retire+c.restore != "":
 		token, err := allowedToken(ctx, config.Latest(), c.retire+c.restore)

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harbourline.example/calltree/port/connector"
+	"harbourline.example/calltree/port/web"
 )
 
 func (app App) portCheckCommand() *cobra.Command {
@@ -41,6 +42,13 @@ leaves the two accounts as they were. To see that the system loses nothing, kill
 		defer closeOutside(check.Outside)
 		check.Forth, check.Back = forth, back
 		check.Beginning = func(rule string) { fmt.Fprintf(out, "Testing that %s.\n", rule) }
+		if service, ok := check.Outside.(*web.Service); ok {
+			const rule = "an order for another place is refused"
+			check.Beginning(rule)
+			if err := service.CheckRefusal(ctx); err != nil {
+				return &connector.BreachError{Rule: rule, Cause: err}
+			}
+		}
 		if err := check.Run(ctx); err != nil {
 			return err
 		}

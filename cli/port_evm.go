@@ -190,7 +190,7 @@ func (c *chainSystem) deploy(ctx context.Context, s *session, at portAt) (*wire.
 		return nil, err
 	}
 	place, err := evm.Deploy(ctx, config.Carrier, evm.Deployment{
-		Consortium: s.Trust().Consortium(), Validators: validators,
+		Consortium: s.Trust().Consortium(), Validators: validators, Cut: s.Trust().CutDigest(at.ledger),
 		Port: at.name, Tokens: list, Authority: authority, Delay: c.delay,
 	})
 	return &wire.Port{Place: place.Encode(), ChecksCertificates: true, PatienceMs: uint32(timing.Patience().Milliseconds())}, err

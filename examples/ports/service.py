@@ -88,7 +88,8 @@ def serve(method, url, body):
     match method, url.path:
         case "POST", "/try" | "/confirm" | "/cancel":
             order = json.loads(body)
-            return carry(url.path[1:], order["id"], order["terms"])
+            if order["place"] == place:  # Any other is for another service.
+                return carry(url.path[1:], order["id"], order["terms"])
         case "GET", "/holds":
             rows = db.execute("select id, state from holds where id > ? order by id limit 10000", parse_qs(url.query)["after"])
             return {"holds": [{"id": id, "state": state} for id, state in rows]}

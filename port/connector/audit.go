@@ -104,6 +104,8 @@ func (w Witness) audit(ctx context.Context, thorough bool) (*Audit, error) {
 func (w Witness) ask(ctx context.Context, query *wire.PortQuery) (*wire.PortReply, error) {
 	ledger, name, _ := strings.Cut(w.Port, "/")
 	query.Port = name
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
 	answer, err := w.Ledger.AskPort(ctx, w.Signer, ledger, query)
 	return answer.GetAnswer().GetPort(), err
 }

@@ -31,11 +31,13 @@ func (r *run) carryInHalves(ctx context.Context, page Page) (fits bool) {
 	switch {
 	case err == nil || errors.Is(err, ErrUnreachable):
 		r.schedule.putOff(rest, promptly)
-		if back := r.troubles.note(ctx, reaching, err); back { // It may have come back without its latest commits.
+		back := r.troubles.note(ctx, reaching, err)
+		if back { // It may have come back without its latest commits.
 			r.suspect.raise()
 		}
 		return true
-	case len(rest) == 0:
+	case len(rest) == 0 || errors.Is(err, ErrOwnFailure):
+		r.schedule.putOff(rest, warily)
 		r.troubles.mention(ctx, "an order has failed", err)
 		return true
 	case len(page.Orders) == 1:
@@ -56,31 +58,67 @@ func (r *run) carryInHalves(ctx context.Context, page Page) (fits bool) {
 // delivery is one call of Carry.
 type delivery struct {
 	*run
-	mu       sync.Mutex
+	// began is the count of breaks before the call.
+	began uint64
+	mu    sync.Mutex
+	// answered is false for a try whose answer has been withheld.
 	answered map[orderKey]bool
 }
 
 // deliver calls Carry, passes its answers on, and returns the orders that have none.
 func (r *run) deliver(ctx context.Context, page Page) (unanswered []port.Order, _ error) {
-	d := &delivery{run: r, answered: make(map[orderKey]bool, len(page.Orders))}
+	d := &delivery{run: r, began: r.breaks(), answered: make(map[orderKey]bool, len(page.Orders))}
 	page.Early = func(answers []port.Answer) { d.passOn(ctx, answers) }
 	answers, err := r.Outside.Carry(ctx, page)
+	if errors.Is(err, ErrUnreachable) {
+		r.outages.Add(1)
+	}
+	if r.breaks() != d.began {
+		r.suspect.raise()
+	}
 	d.passOn(ctx, answers)
-	var answered []port.Order
+	var answered, withheld []port.Order
 	for _, order := range page.Orders {
-		if d.answered[keyOf(order)] {
+		switch passed, given := d.answered[keyOf(order)]; {
+		case passed:
 			answered = append(answered, order)
-		} else {
+		case given:
+			withheld = append(withheld, order)
+		default:
 			unanswered = append(unanswered, order)
 		}
 	}
 	r.schedule.putOff(answered, patiently)
+	r.schedule.putOff(withheld, promptly)
 	return unanswered, err
 }
 
+var errUnvouched = errors.New("no audit has reconciled since the outside system may have lost commits")
+
+// passOn reports answers. Those to tries need an audit that vouches for them, and the others do not wait for that.
 func (d *delivery) passOn(ctx context.Context, answers []port.Answer) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	tries := slices.DeleteFunc(slices.Clone(answers), func(a port.Answer) bool { return a.Verb != port.Try })
+	if covered, _ := d.assurance.covers(d.began); len(tries) == 0 || covered && d.breaks() == d.began {
+		d.send(ctx, answers)
+		return
+	}
+	d.send(ctx, slices.DeleteFunc(slices.Clone(answers), func(a port.Answer) bool { return a.Verb == port.Try }))
+	if d.vouchesFor(ctx, d.began) {
+		d.send(ctx, tries)
+		return
+	}
+	d.troubles.mention(ctx, "new deals wait for an audit", errUnvouched)
+	for _, try := range tries {
+		key := orderKey{try.ID, port.Try}
+		if !d.answered[key] {
+			d.answered[key] = false
+		}
+	}
+}
+
+func (d *delivery) send(ctx context.Context, answers []port.Answer) {
 	var sound []port.Answer
 	for _, given := range answers {
 		key := orderKey{given.ID, given.Verb}

@@ -15,7 +15,8 @@ import (
 
 // Outside is the system behind a port. Its methods are called from several goroutines.
 type Outside interface {
-	// Place returns the system's identity. It is given no orders unless governance has opened the port for that place.
+	// Place returns the system's identity. It is given no orders unless governance has opened the port for that place. If its
+	// address can come to lead to another system, Carry must return no answer of that one's.
 	Place(ctx context.Context) ([]byte, error)
 	// Pace says how fast it takes pages.
 	Pace() Pace
@@ -23,14 +24,28 @@ type Outside interface {
 	// undo. An order with no answer comes again soon, and one that stays listed despite its answer comes again at longer and
 	// longer intervals. No order is in two calls at once.
 	//
-	// Answers count even beside an error. The other orders are then offered again in halves, unless the error is ErrUnreachable.
+	// Answers count even beside an error. The other orders are then offered again in halves, unless the error is ErrUnreachable
+	// or ErrOwnFailure.
 	Carry(ctx context.Context, page Page) ([]port.Answer, error)
 	// Books reads the system's own records, as far as it will never undo them.
 	Books(ctx context.Context, inquiry Inquiry) (Books, error)
 }
 
-// ErrUnreachable marks a failure that is not the fault of any order, so that a smaller page would fail too.
-var ErrUnreachable = errors.New("the outside system cannot be reached")
+// Watched is an Outside that can tell when its system may have lost commits. Any other is taken to have done so whenever it was
+// unreachable. No answer to a try is reported until an audit that began after that has reconciled.
+type Watched interface {
+	// Breaks counts those times. It must have risen by the time that Carry or Books returns anything from after one.
+	Breaks() uint64
+}
+
+var (
+	// ErrUnreachable marks a failure that is not the fault of any order, so that a smaller page would fail too.
+	ErrUnreachable = errors.New("the outside system cannot be reached")
+	// ErrOwnFailure marks a page in which each order that has no answer has failed by itself, and has held up no other.
+	ErrOwnFailure = errors.New("the outside system has not answered")
+	// ErrOtherPlace marks a system that is not the one for which governance has opened the port.
+	ErrOtherPlace = errors.New("this is not the port's outside system")
+)
 
 // Pace says how an outside system takes pages.
 type Pace struct {

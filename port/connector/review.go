@@ -1,7 +1,9 @@
 package connector
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -15,6 +17,8 @@ const (
 	reviewEvery = 3 * time.Second
 	// It rests this many times as long as an audit has taken, if that is longer.
 	reviewRest = 10
+	// reviewAgain follows an audit that has failed.
+	reviewAgain = 500 * time.Millisecond
 	// reviewTimeout is for books that must be read from the first id.
 	reviewTimeout = 10 * time.Minute
 )
@@ -23,14 +27,18 @@ const (
 func (r *run) review(ctx context.Context) {
 	var noted []string
 	for ctx.Err() == nil {
-		began := time.Now()
+		began, breaks := time.Now(), r.breaks()
 		reviewing, cancel := context.WithTimeout(ctx, reviewTimeout)
 		audit, err := r.audit(reviewing, false)
+		if errors.Is(err, ErrOtherPlace) {
+			audit, err = r.displaced(reviewing, err)
+		}
 		cancel()
 		r.troubles.note(ctx, auditing, err)
-		rest := reviewEvery
+		rest := max(reviewAgain, 2*time.Since(began))
 		if err == nil {
-			rest = max(rest, reviewRest*audit.reading)
+			rest = max(reviewEvery, reviewRest*audit.reading)
+			r.assure(audit, breaks, rest)
 			r.testify(ctx, audit)
 			for _, note := range audit.Notes {
 				if !slices.Contains(noted, note) {
@@ -39,12 +47,34 @@ func (r *run) review(ctx context.Context) {
 			}
 			noted = audit.Notes
 		}
+		if err == nil && r.breaks() != breaks {
+			r.suspect.raise()
+		}
 		select {
 		case <-time.After(rest - time.Since(began)):
 		case <-r.suspect:
 		case <-ctx.Done():
 		}
 	}
+}
+
+// displaced is the audit of a system whose address has come to lead to another. A witness that was given a wrong address from the
+// start has nothing to say of the port.
+func (r *run) displaced(ctx context.Context, cause error) (*Audit, error) {
+	status, err := r.Status(ctx)
+	if err := cmp.Or(err, r.checkPlace(status.GetPort().GetPlace(), r.place)); err != nil {
+		return nil, err
+	}
+	return &Audit{Status: status, Findings: []Finding{{Kind: Problem, Text: cause.Error()}}}, nil
+}
+
+// assure lets the answers to tries through until the next audit is overdue, if this one has reconciled.
+func (r *run) assure(audit *Audit, breaks uint64, rest time.Duration) {
+	var until time.Time
+	if len(audit.Findings) == 0 {
+		until = time.Now().Add(rest + max(overdueAfter, overdueTimes*audit.reading) + r.pace.Lag)
+	}
+	r.assurance.set(breaks, until)
 }
 
 func (r *run) testify(ctx context.Context, audit *Audit) {

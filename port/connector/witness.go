@@ -64,6 +64,9 @@ type run struct {
 	schedule *schedule
 	outbox   *outbox
 	troubles *troubles
+	// assurance says whether answers to tries may be reported, and outages counts the pages that found the system unreachable.
+	assurance *assurance
+	outages   atomic.Uint64
 	// pageOrders is the size of the next page.
 	pageOrders atomic.Int64
 	// suspect asks for an audit now.
@@ -79,7 +82,7 @@ func (w Witness) Run(ctx context.Context) error {
 	if r.pace.PageOrders < 1 || r.pace.PageOrders > port.PageOrders || r.pace.Pages < 1 || r.pace.Timeout <= 0 {
 		return fmt.Errorf("a pace needs pages of 1 to %d orders, at least one page at once, and a timeout", port.PageOrders)
 	}
-	r.troubles = newTroubles(w.Log)
+	r.troubles, r.assurance = newTroubles(w.Log), newAssurance()
 	r.pageOrders.Store(int64(r.pace.PageOrders))
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -117,8 +120,8 @@ func (w Witness) checkPlace(opened, found []byte) error {
 	if bytes.Equal(opened, found) {
 		return nil
 	}
-	return fmt.Errorf("port %s has been opened for the place %q, but this outside system is %q",
-		w.Port, fmt.Sprintf("%x", opened), fmt.Sprintf("%x", found))
+	return fmt.Errorf("%w: port %s has been opened for the place %q, and this one has %q",
+		ErrOtherPlace, w.Port, fmt.Sprintf("%x", opened), fmt.Sprintf("%x", found))
 }
 
 // lasting are the codes of the failures that asking again cannot mend.

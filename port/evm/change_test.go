@@ -3,6 +3,7 @@
 package evm_test
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"time"
@@ -15,13 +16,13 @@ import (
 )
 
 func (w *world) newFollower(l *ledger) chain.Address {
-	return must(evm.DeployFollower(w.Context(), w.bob, consortium[:], l.set))
+	return must(evm.DeployFollower(w.Context(), w.bob, consortium[:], l.set, l.cut))
 }
 
 func TestOutsideTheAuthorityRecoversAPortAfterItsDelay(t *testing.T) {
 	w := newWorld(t)
 	paid := w.want("held", w.pay(w.coin, 10))
-	lost, recovered := w.ledger, newLedger(5, 1, 0x0102030405060708)
+	lost, recovered := w.ledger, newLedger(5, 1, bytes.Repeat([]byte{1}, 32))
 	cut := lost.header()
 	cut.Next, cut.Cut = recovered.set, &wire.Cut{Number: 1}
 	recovered.handovers = []*wire.Certificate{{Header: must(cut.MarshalVT())}}
@@ -82,7 +83,7 @@ func TestOutsideNoInstructionStrandsThePort(t *testing.T) {
 	for _, change := range []evm.Change{
 		nil, evm.SetStepGas(1000), evm.SetStepGas(20_000_000), evm.SetAuthority(w.bob.Address()), evm.Overrule(cancel(paid)),
 		evm.Allow(renamed), evm.SetFollower(w.bob.Address()), evm.SetFollower(w.coin.Address),
-		evm.SetFollower(w.newFollower(newLedger(7, 3, 0))), chain.Input("step(uint8,bytes)", int(port.Cancel), paid.Terms),
+		evm.SetFollower(w.newFollower(newLedger(7, 3, nil))), chain.Input("step(uint8,bytes)", int(port.Cancel), paid.Terms),
 	} {
 		w.want("rejected", w.order(port.Instruct, change))
 	}

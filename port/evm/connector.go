@@ -45,14 +45,18 @@ func (c Config) at(block chain.At) chain.View {
 
 // Check fails unless the node has the port's contract.
 func (c Config) Check(ctx context.Context) error {
-	id, err := c.Node.ID(ctx)
-	if err != nil {
+	if err := c.checkChain(ctx); err != nil {
 		return err
 	}
-	if id != c.Place.Chain {
-		return fmt.Errorf("the port is at %s, and this node is of chain %d", c.Place, id)
+	_, err := c.Latest().Word(ctx, "follower()")
+	return err
+}
+
+func (c Config) checkChain(ctx context.Context) error {
+	id, err := c.Node.ID(ctx)
+	if err == nil && id != c.Place.Chain {
+		return fmt.Errorf("%w: the port is at %s, and this node is of chain %d", connector.ErrOtherPlace, c.Place, id)
 	}
-	_, err = c.Latest().Word(ctx, "follower()")
 	return err
 }
 
@@ -85,6 +89,9 @@ func Open(ctx context.Context, config Config) (*Connector, error) {
 func (c *Connector) Place(ctx context.Context) ([]byte, error) {
 	return c.config.Place.Encode(), unreachable(c.config.Check(ctx))
 }
+
+// Breaks implements connector.Watched. Only final blocks are read, and no outage undoes those.
+func (c *Connector) Breaks() uint64 { return 0 }
 
 // Pace implements connector.Outside.
 func (c *Connector) Pace() connector.Pace {
@@ -156,6 +163,9 @@ func (c *Connector) watch(ctx context.Context, orders []port.Order, pass func([]
 			}
 		}
 		if len(answers) > 0 {
+			if err := c.config.checkChain(ctx); err != nil { // The URL may have come to lead to another chain's node.
+				return nil, err
+			}
 			pass(answers)
 		}
 		orders = rest

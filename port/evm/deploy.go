@@ -5,7 +5,6 @@ import (
 	_ "embed" // for the compiled contracts
 	"errors"
 	"fmt"
-	"math/bits"
 	"time"
 
 	"harbourline.example/calltree/port/evm/chain"
@@ -46,6 +45,8 @@ type Deployment struct {
 	Consortium []byte
 	// Validators are the present ones of the port's ledger.
 	Validators *wire.ValidatorSet
+	// Cut is the digest of that ledger's latest cut, if it has had one.
+	Cut []byte
 	// Port is the port's name on that ledger.
 	Port   string
 	Tokens []Token
@@ -66,7 +67,7 @@ func Deploy(ctx context.Context, payer *chain.Account, d Deployment) (Place, err
 	if err != nil {
 		return Place{}, err
 	}
-	follower, err := DeployFollower(ctx, payer, d.Consortium, d.Validators)
+	follower, err := DeployFollower(ctx, payer, d.Consortium, d.Validators, d.Cut)
 	if err != nil {
 		return Place{}, err
 	}
@@ -74,8 +75,11 @@ func Deploy(ctx context.Context, payer *chain.Account, d Deployment) (Place, err
 	return Place{id, address}, err
 }
 
-// DeployFollower puts on a chain the contract that checks a ledger's certificates, from some validators on.
-func DeployFollower(ctx context.Context, payer *chain.Account, consortium []byte, set *wire.ValidatorSet) (chain.Address, error) {
+// DeployFollower puts on a chain the contract that checks a ledger's certificates, from some validators on. It believes only
+// the blocks whose latest cut has a digest, which is nil for a ledger that has had none.
+func DeployFollower(
+	ctx context.Context, payer *chain.Account, consortium []byte, set *wire.ValidatorSet, cut []byte,
+) (chain.Address, error) {
 	keys, err := keysOf(set)
 	if err != nil {
 		return chain.Address{}, err
@@ -83,7 +87,7 @@ func DeployFollower(ctx context.Context, payer *chain.Account, consortium []byte
 	if err := checkPrecompiles(ctx, payer.Node()); err != nil {
 		return chain.Address{}, err
 	}
-	return payer.Create(ctx, followerCode, chain.Left(consortium), set.Ledger, bits.ReverseBytes64(set.Branch), set.Epoch, keys)
+	return payer.Create(ctx, followerCode, chain.Left(consortium), set.Ledger, chain.Left(cut), set.Epoch, keys)
 }
 
 // checkPrecompiles adds the point at infinity to itself.

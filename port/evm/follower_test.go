@@ -46,7 +46,7 @@ func TestOutsideTheChainObeysOnlyItsOwnCertifiedPages(t *testing.T) {
 		{"OtherLedger", func(h *wire.Header, _ *wire.Proof) { h.Consortium = make([]byte, 32) }},
 		{"OtherLedger", func(h *wire.Header, _ *wire.Proof) { h.Ledger = "title" }},
 		{"OtherEpoch", func(h *wire.Header, _ *wire.Proof) { h.Epoch++ }},
-		{"OtherEpoch", func(h *wire.Header, _ *wire.Proof) { h.Branch++ }},
+		{"OtherEpoch", func(h *wire.Header, _ *wire.Proof) { h.Cuts++ }},
 		{"OtherEpoch", func(h *wire.Header, _ *wire.Proof) { h.Cut = &wire.Cut{} }},
 		{"NotInBlock", func(_ *wire.Header, p *wire.Proof) { p.Leaf[len(p.Leaf)-1]++ }},
 		{"NotInBlock", func(_ *wire.Header, p *wire.Proof) { p.Index += 8 }},
@@ -70,9 +70,36 @@ func TestOutsideTheChainObeysOnlyItsOwnCertifiedPages(t *testing.T) {
 	w.want("held", orders[0])
 }
 
+func TestOutsideTheChainTellsRivalCutsApart(t *testing.T) {
+	w := newWorld(t)
+	own, rival := bytes.Repeat([]byte{1}, 32), append(bytes.Repeat([]byte{1}, 31), 2)
+	w.ledger = newLedger(4, 1, own)
+	deployment := w.deployment(w.coin)
+	deployment.Cut = own
+	w.place = must(evm.Deploy(t.Context(), w.carrier, deployment))
+	leaf := w.leaf(w.pay(w.coin, 1))
+	for _, spoil := range []func(*wire.Header){
+		func(h *wire.Header) { h.StateDigest = newLedger(4, 1, rival).header().StateDigest },
+		func(h *wire.Header) { h.Cuts = 0 },
+		func(h *wire.Header) { h.StateDigest[len(h.StateDigest)-1] = 5 },
+		func(h *wire.Header) { h.StateDigest = h.StateDigest[:len(h.StateDigest)-1] },
+		func(h *wire.Header) { h.StateDigest = h.StateDigest[len(h.StateDigest)-33:] },
+	} {
+		header, proof := w.ledger.prove(leaf)
+		spoil(header)
+		if bytes.Equal(header.AfterCut(), own) {
+			t.Fatalf("%v still follows the cut", header)
+		}
+		w.reverts("OtherEpoch", w.bob, w.message(&wire.Receipt{Certificate: w.ledger.certify(header, 4), Proof: proof}))
+	}
+	rivalsHandover := newLedger(4, 1, rival).rotate(4).handovers[0]
+	w.reverts("OtherEpoch", w.bob, chain.Message{To: w.follower(), Input: must(evm.FollowInput(rivalsHandover))})
+	w.do(w.bob, w.message(w.ledger.receipt(leaf)))
+}
+
 func TestOutsideTheChainTakesOnlyTheHandoverThatWasSigned(t *testing.T) {
 	w := newWorld(t)
-	next, strangers := w.ledger.rotate(4), newLedger(4, 9, 0)
+	next, strangers := w.ledger.rotate(4), newLedger(4, 9, nil)
 	follow := func(handover *wire.Certificate) chain.Message {
 		return chain.Message{To: w.follower(), Input: must(evm.FollowInput(handover))}
 	}

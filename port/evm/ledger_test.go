@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/certify/blskey"
@@ -22,10 +23,12 @@ type ledger struct {
 	set       *wire.ValidatorSet
 	keys      []certify.Keys
 	handovers []*wire.Certificate
+	// cut is the digest of the latest cut, if there has been one.
+	cut []byte
 }
 
-func newLedger(seats int, epoch, branch uint64) *ledger {
-	l := &ledger{set: &wire.ValidatorSet{Ledger: "cash", Epoch: epoch, Scheme: wire.Scheme_SCHEME_BLS, Branch: branch}}
+func newLedger(seats int, epoch uint64, cut []byte) *ledger {
+	l := &ledger{set: &wire.ValidatorSet{Ledger: "cash", Epoch: epoch, Scheme: wire.Scheme_SCHEME_BLS}, cut: cut}
 	for seat := range seats {
 		name := fmt.Sprintf("v%d-%d", epoch, seat)
 		seed := sha256.Sum256([]byte(name))
@@ -38,8 +41,9 @@ func newLedger(seats int, epoch, branch uint64) *ledger {
 
 func (l *ledger) header() *wire.Header {
 	return &wire.Header{
-		Version: limits.Version, Consortium: consortium[:], Ledger: l.set.Ledger, Epoch: l.set.Epoch, Branch: l.set.Branch,
-		Height: 1000, TimeMs: 1 << 41, StateDigest: make([]byte, 65), Listed: new(uint32(1)),
+		Version: limits.Version, Consortium: consortium[:], Ledger: l.set.Ledger, Epoch: l.set.Epoch,
+		Height: 1000, TimeMs: 1 << 41, Listed: new(uint32(1)), Cuts: uint32(min(len(l.cut), 1)),
+		StateDigest: slices.Concat(make([]byte, 2*sha256.Size), l.cut, []byte{limits.Format}),
 	}
 }
 
@@ -83,7 +87,7 @@ func (l *ledger) handover(next *wire.ValidatorSet, signers int) *wire.Certificat
 
 // rotate returns the next epoch, whose validators are all new.
 func (l *ledger) rotate(seats int) *ledger {
-	next := newLedger(seats, l.set.Epoch+1, l.set.Branch)
+	next := newLedger(seats, l.set.Epoch+1, l.cut)
 	next.handovers = append(next.handovers, l.handovers...)
 	next.handovers = append(next.handovers, l.handover(next.set, l.set.Quorum()))
 	return next

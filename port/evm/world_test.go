@@ -37,7 +37,7 @@ type world struct {
 
 func newWorld(t *testing.T) *world {
 	t.Parallel()
-	w := &world{T: t, chain: anvil.For(t, anvil.Options{}), ledger: newLedger(7, 0, 0), supply: map[string]int64{}}
+	w := &world{T: t, chain: anvil.For(t, anvil.Options{}), ledger: newLedger(7, 0, nil), supply: map[string]int64{}}
 	w.alice, w.bob, w.authority, w.carrier = w.account("alice"), w.account("bob"), w.account("authority"), w.account("carrier")
 	w.coin, w.unruly, w.deed = w.token("COIN", anvil.Coin), w.token("UNRULY", anvil.Unruly), w.token("DEED", anvil.Deed)
 	w.place = must(evm.Deploy(t.Context(), w.carrier, w.deployment(w.coin, w.unruly, w.deed)))

@@ -19,10 +19,15 @@ func (db *Database) Books(ctx context.Context, inquiry connector.Inquiry) (conne
 	if err != nil {
 		return connector.Books{}, err
 	}
-	r := reading{Inquiry: inquiry, place: place}
+	if !inquiry.Thorough {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, queryTimeout)
+		defer cancel()
+	}
+	r := reading{Inquiry: inquiry, place: place, found: db.watch.begin()}
 	snapshot := pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}
 	err = pgx.BeginTxFunc(ctx, db.pool, snapshot, func(tx pgx.Tx) error {
-		steps := []func(context.Context, pgx.Tx) error{otherPlans("off"), r.readTally, r.readHolds}
+		steps := []func(context.Context, pgx.Tx) error{otherPlans("off"), r.readMark, r.readTally, r.readHolds}
 		if inquiry.Thorough {
 			steps = append(steps, otherPlans("default"), r.recount, r.askBank)
 		}
@@ -48,6 +53,7 @@ func otherPlans(value string) func(context.Context, pgx.Tx) error {
 type reading struct {
 	connector.Inquiry
 	place []byte
+	found func(mark, int64)
 	books connector.Books
 }
 
@@ -61,13 +67,23 @@ func tally(ctx context.Context, tx pgx.Tx, query string, args ...any) (t port.Ta
 
 const sumConfirmed = "select count(*), coalesce(sum(calltree_weight(id)), 0) from calltree_holds where state = 'confirmed'"
 
+func (r *reading) readMark(ctx context.Context, tx pgx.Tx) error {
+	var m mark
+	const query = "select pg_postmaster_start_time(), pages from calltree_port where place = $1"
+	err := tx.QueryRow(ctx, query, r.place).Scan(&m.started, &m.pages)
+	if errors.Is(err, pgx.ErrNoRows) || hasCode(err, undefinedTable) {
+		return fmt.Errorf("%w: it is another database than the one that the port has been opened for", connector.ErrOtherPlace)
+	}
+	if err == nil {
+		r.found(m, 0)
+	}
+	return err
+}
+
 func (r *reading) readTally(ctx context.Context, tx pgx.Tx) (err error) {
 	const query = "select confirmed - later.n, weight - later.total " +
-		"from calltree_port, (" + sumConfirmed + " and id > $1) as later (n, total) where place = $2"
-	r.books.Confirmed, err = tally(ctx, tx, query, [16]byte(r.Through), r.place)
-	if errors.Is(err, pgx.ErrNoRows) {
-		return errors.New("this is another database than the one that the port has been opened for")
-	}
+		"from calltree_port, (" + sumConfirmed + " and id > $1) as later (n, total)"
+	r.books.Confirmed, err = tally(ctx, tx, query, [16]byte(r.Through))
 	return err
 }
 

@@ -29,8 +29,17 @@ type Database struct {
 	// place is the first that was read. Every page names it, in case the address comes to lead to another database.
 	place atomic.Pointer[[]byte]
 	// turn is held for each page. They would take turns anyway, but would fail each other under a stricter isolation level.
-	turn sync.Mutex
+	turn  sync.Mutex
+	watch watch
 }
+
+const (
+	// queryTimeout bounds a page, and an audit that is not thorough.
+	queryTimeout = 10 * time.Second
+	// After a failover, the old connections may stay open and carry nothing, and the old server's address may not answer.
+	pingTimeout    = time.Second
+	connectTimeout = 4 * time.Second
+)
 
 // errAddress stands in for the parser's error, which may quote a password.
 var errAddress = errors.New("the address of the database is neither a URL such as postgres://user@host/name " +
@@ -42,6 +51,10 @@ func Open(address string) (*Database, error) {
 	if err != nil {
 		return nil, errAddress
 	}
+	config.PingTimeout = cmp.Or(config.PingTimeout, pingTimeout)
+	config.ConnConfig.ConnectTimeout = cmp.Or(config.ConnConfig.ConnectTimeout, connectTimeout)
+	config.ConnConfig.OnNotice = heedNotice
+	config.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"
 	pool, err := pgxpool.NewWithConfig(context.Background(), config)
 	return &Database{pool: pool}, err
 }
@@ -52,7 +65,7 @@ func (db *Database) Close() { db.pool.Close() }
 // Pace implements connector.Outside. One page is listed while another is carried. A page is kept short because it holds its rows'
 // locks to its end, and because each change to a row is slower than the one before it in the same transaction.
 func (db *Database) Pace() connector.Pace {
-	return connector.Pace{PageOrders: 1000, Pages: 2, Timeout: 10 * time.Second}
+	return connector.Pace{PageOrders: 1000, Pages: 2, Timeout: queryTimeout}
 }
 
 // Place implements connector.Outside.
@@ -77,15 +90,17 @@ func (db *Database) Place(ctx context.Context) ([]byte, error) {
 
 // PostgreSQL's codes for errors, and for classes of them.
 const (
-	badData        = "22"
-	badConstraint  = "23"
+	badConnection  = "08"
 	readOnly       = "25006"
 	badCredentials = "28"
 	noDatabase     = "3D"
-	rolledBack     = "40"
 	notAllowed     = "42501"
 	undefinedTable = "42P01"
-	raised         = "P0"
+	diskFull       = "53100"
+	tooManyClients = "53300"
+	timedOut       = "57014"
+	shutDown       = "57P"
+	badSystem      = "58"
 )
 
 func hasCode(err error, prefixes ...string) bool {
@@ -93,8 +108,16 @@ func hasCode(err error, prefixes ...string) bool {
 	return ok && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(failure.Code, prefix) })
 }
 
+// isOutage reports whether a smaller page would fail too. Whatever else a server that answers says may be one order's doing, or
+// come of the page's size.
+func isOutage(err error) bool {
+	_, unconnected := errors.AsType[*pgconn.ConnectError](err)
+	return err != nil && !hasCode(err, "") || unconnected ||
+		hasCode(err, badConnection, readOnly, noDatabase, diskFull, tooManyClients, shutDown, badSystem)
+}
+
 func (db *Database) unreachable(err error) error {
-	if hasCode(err, readOnly) { // A new connection may find the server that has taken over.
+	if hasCode(err, readOnly, noDatabase) { // A new connection may find the server that has taken over.
 		db.pool.Reset()
 	}
 	return fmt.Errorf("%w: %w", connector.ErrUnreachable, err)
@@ -109,22 +132,24 @@ func (db *Database) Carry(ctx context.Context, page connector.Page) ([]port.Answ
 	db.turn.Lock()
 	defer db.turn.Unlock()
 	rows, err := db.carry(ctx, place, page.Orders, false)
-	if hasCode(err, "") {
+	if err != nil && !isOutage(err) && !hasCode(err, timedOut) {
 		rows, err = db.carry(ctx, place, page.Orders, true)
 	}
 	switch {
-	case hasCode(err, badData, badConstraint, rolledBack, raised), err != nil && ctx.Err() != nil:
-		return nil, err // A deferred check has failed the commit, or the page has taken too long.
-	case err != nil:
+	case err == nil:
+		return answersIn(rows, page.Orders)
+	case isOutage(err) && ctx.Err() == nil:
 		return nil, db.unreachable(err)
 	}
-	return answersIn(rows, page.Orders)
+	return nil, err
 }
 
 // carried is a row that calltree_carry returns.
 type carried struct {
 	Reply   reply.Reply
 	Failure *string
+	Started time.Time
+	Page    int64
 }
 
 func (db *Database) carry(ctx context.Context, place []byte, orders []port.Order, carefully bool) ([]carried, error) {
@@ -132,11 +157,26 @@ func (db *Database) carry(ctx context.Context, place []byte, orders []port.Order
 	for i, order := range orders {
 		verbs[i], ids[i], terms[i] = order.Verb.String(), order.ID, append([]byte{}, order.Terms...) // Nil would be null.
 	}
-	rows, err := db.pool.Query(ctx, "select * from calltree_carry($1, $2, $3, $4, $5)", place, verbs, ids, terms, carefully)
+	conn, err := db.pool.Acquire(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return pgx.CollectRows(rows, pgx.RowToStructByPos[carried]) // This waits for the commit.
+	defer conn.Release()
+	found, warnings := db.watch.begin(), conn.Conn().PgConn().CustomData()
+	delete(warnings, unreplicated)
+	rows, err := conn.Query(ctx, "select * from calltree_carry($1, $2, $3, $4, $5)", place, verbs, ids, terms, carefully)
+	if err != nil {
+		return nil, err
+	}
+	all, err := pgx.CollectRows(rows, pgx.RowToStructByPos[carried]) // This waits for the commit.
+	if err != nil || len(all) == 0 {
+		return nil, err
+	}
+	found(mark{all[0].Started, all[0].Page}, 1)
+	if warning, warned := warnings[unreplicated]; warned {
+		return nil, fmt.Errorf("the synchronous standby may lack the commit: %v", warning)
+	}
+	return all, nil
 }
 
 // answersIn also returns one of the errors that the bank's functions have raised.
@@ -147,7 +187,8 @@ func answersIn(rows []carried, orders []port.Order) (answers []port.Answer, fail
 		answer, err := row.Reply.To(order)
 		switch {
 		case err != nil:
-			return answers, err
+			failure = fmt.Errorf("%v %v: %w", order.Verb, order.ID, err)
+			continue
 		case order.Verb == port.Instruct:
 			answer = reply.NoInstructions(order)
 		case row.Failure != nil:

@@ -57,7 +57,7 @@ begin
   answer := calltree_judge(id, terms);
 exception when others or assert_failure then
   if terms is null and left(sqlstate, 2) in ('22', '54') then
-    answer := calltree_rejected('invalid', 'the terms are not JSON that PostgreSQL can store');
+    answer := calltree_rejected('invalid', 'the terms are not JSON that PostgreSQL can store in ' || getdatabaseencoding());
   else
     answer := calltree_busy();
     failure := sqlerrm;
@@ -84,24 +84,22 @@ end $$;
 
 -- Carries out a page of orders, and returns a row for each.
 create or replace function calltree_carry(for_place bytea, verbs text[], ids uuid[], encoded bytea[], carefully boolean)
-returns table (reply jsonb, failure text) language plpgsql as $$
+returns table (reply jsonb, failure text, started timestamptz, page bigint) language plpgsql as $$
 declare
   given record;
   hold calltree_holds;
   confirms bigint := 0;
   weights numeric := 0;
 begin
-  perform from calltree_port where place = for_place for update;
+  started := pg_postmaster_start_time();
+  select pages + 1 into page from calltree_port where place = for_place for update;
   if not found then
     raise 'this is another database than the one that the port has been opened for' using errcode = 'invalid_catalog_name';
-  end if;
-  if current_setting('synchronous_commit') = 'off' then
-    perform set_config('synchronous_commit', 'on', true);
   end if;
   -- A page gives way to the bank's own transactions, well before PostgreSQL would end one of them as deadlocked.
   perform set_config('lock_timeout', case when carefully then '2ms' else '200ms' end, true);
 
-  for given in select * from unnest(verbs, ids, encoded) as page (verb, id, terms) loop
+  for given in select * from unnest(verbs, ids, encoded) as orders (verb, id, terms) loop
     failure := null;
     select * into hold from calltree_holds where id = given.id;
     if hold.state is null and given.verb = 'try' then
@@ -137,4 +135,10 @@ begin
 
   -- Even a page of repeated orders writes, so that its commit waits until all that it has read is as safe as a commit.
   update calltree_port set pages = pages + 1, confirmed = confirmed + confirms, weight = weight + weights;
+  -- These come last, so that the bank's functions cannot undo them. The commit waits for the disk of any synchronous standby, and
+  -- the connector is warned if that wait is cancelled.
+  if current_setting('synchronous_commit') <> 'remote_apply' then
+    perform set_config('synchronous_commit', 'on', true);
+  end if;
+  perform set_config('client_min_messages', 'warning', true);
 end $$;

@@ -43,7 +43,7 @@ func (s *Service) holdsAfter(ctx context.Context, after port.ID) (holds []connec
 			Terms json.RawMessage `json:"terms"`
 		} `json:"holds"`
 	}
-	if err := s.request(ctx, to, nil, &said); err != nil {
+	if err := s.get(ctx, to, &said); err != nil {
 		return nil, err
 	}
 	if said.Holds == nil {

@@ -17,6 +17,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -41,6 +42,13 @@ type Service struct {
 	base   *url.URL
 	token  string
 	client *http.Client
+	// place is the first that was read.
+	place  atomic.Pointer[[]byte]
+	breaks atomic.Uint64
+
+	mu       sync.Mutex
+	newest   port.ID
+	setbacks map[port.ID]setback
 }
 
 // Open takes the URL beneath which the service has its paths. A token, if it is not empty, goes with every request as a bearer's.
@@ -57,7 +65,8 @@ func Open(address, token string) (*Service, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &Service{base, token, &http.Client{Transport: transport, CheckRedirect: stay, Timeout: requestTimeout}}, nil
+	client := &http.Client{Transport: transport, CheckRedirect: stay, Timeout: requestTimeout}
+	return &Service{base: base, token: token, client: client, setbacks: map[port.ID]setback{}}, nil
 }
 
 // Close ends the connections.
@@ -70,9 +79,9 @@ func PlaceFor(consortium []byte, name string) []byte {
 	return digest[:placeBytes]
 }
 
-// Pace implements connector.Outside.
+// Pace implements connector.Outside. A page has time for the place twice, and for an order that is begun at the last moment.
 func (s *Service) Pace() connector.Pace {
-	return connector.Pace{PageOrders: 256, Pages: pagesAtOnce, Timeout: requestTimeout}
+	return connector.Pace{PageOrders: 256, Pages: pagesAtOnce, Timeout: 4 * requestTimeout}
 }
 
 // Place implements connector.Outside.
@@ -80,44 +89,73 @@ func (s *Service) Place(ctx context.Context) ([]byte, error) {
 	var said struct {
 		Place string `json:"place"`
 	}
-	if err := s.request(ctx, s.base.JoinPath("place"), nil, &said); err != nil {
+	if err := s.get(ctx, s.base.JoinPath("place"), &said); err != nil {
 		return nil, err
 	}
 	place, err := hex.DecodeString(said.Place)
 	if err != nil {
 		return nil, fmt.Errorf("the service's place %.80q is not hexadecimal", said.Place)
 	}
+	s.place.CompareAndSwap(nil, &place)
 	return place, nil
 }
 
-// Carry implements connector.Outside, with a request for each order. It begins no more of them once the service is unreachable.
-func (s *Service) Carry(ctx context.Context, page connector.Page) (answers []port.Answer, failure error) {
-	var mu sync.Mutex
-	requests, reachable := errgroup.WithContext(ctx)
-	requests.SetLimit(requestsAtOnce)
-	for _, order := range page.Orders {
-		if reachable.Err() != nil {
-			break
+// Carry implements connector.Outside, with a request for each order. The service says its place before and after those. So an order
+// that fails while the service answers has failed by itself, whatever its status.
+func (s *Service) Carry(ctx context.Context, page connector.Page) ([]port.Answer, error) {
+	if err := s.checkPlace(ctx); err != nil {
+		return nil, err
+	}
+	held := s.newestHold()
+	answers, failure := s.sendAll(ctx, s.inTurn(page.Orders))
+	var checks errgroup.Group
+	checks.Go(func() error { return s.checkPlace(ctx) })
+	isTry := func(a port.Answer) bool { return a.Verb == port.Try }
+	if slices.ContainsFunc(answers, isTry) {
+		if err := s.checkMemory(ctx, held); err != nil {
+			answers, failure = slices.DeleteFunc(answers, isTry), err
 		}
+	}
+	if err := checks.Wait(); err != nil {
+		return nil, err
+	}
+	s.noteHolds(answers)
+	if failure != nil {
+		failure = fmt.Errorf("%w: %w", connector.ErrOwnFailure, failure)
+	}
+	return answers, failure
+}
+
+// sendAll returns the answers, and one of the failures. It leaves out the orders whose turn has not come within one request's time.
+func (s *Service) sendAll(ctx context.Context, orders []port.Order) (answers []port.Answer, failure error) {
+	var mu sync.Mutex
+	var requests errgroup.Group
+	requests.SetLimit(requestsAtOnce)
+	until := time.Now().Add(requestTimeout)
+	for _, order := range orders {
 		requests.Go(func() error {
-			answer, err := s.carry(ctx, order)
-			if errors.Is(err, connector.ErrUnreachable) {
+			if !time.Now().Before(until) {
+				return nil
+			}
+			if err := s.standing(order.ID); err != nil {
 				return err
+			}
+			answer, err := s.send(ctx, *s.place.Load(), order)
+			s.setBack(order.ID, err)
+			if err != nil {
+				return fmt.Errorf("%v: %w", order.ID, err)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			failure = cmp.Or(failure, err)
-			if err == nil {
-				answers = append(answers, answer)
-			}
+			answers = append(answers, answer)
 			return nil
 		})
 	}
-	unreachable := requests.Wait()
-	return answers, cmp.Or(ctx.Err(), unreachable, failure)
+	failure = requests.Wait()
+	return answers, failure
 }
 
-func (s *Service) carry(ctx context.Context, order port.Order) (port.Answer, error) {
+func (s *Service) send(ctx context.Context, place []byte, order port.Order) (port.Answer, error) {
 	if order.Verb == port.Instruct {
 		return reply.NoInstructions(order), nil
 	}
@@ -126,12 +164,27 @@ func (s *Service) carry(ctx context.Context, order port.Order) (port.Answer, err
 		terms = []byte("null") // The service rejects it, and so has a record of the id like any other.
 	}
 	var said reply.Reply
-	body := fmt.Appendf(nil, `{"id":"%v","terms":%s}`, order.ID, terms)
+	body := fmt.Appendf(nil, `{"id":"%v","place":"%x","terms":%s}`, order.ID, place, terms)
 	if err := s.request(ctx, s.base.JoinPath(order.Verb.String()), body, &said); err != nil {
 		return port.Answer{}, err
 	}
 	return said.To(order)
 }
+
+// get asks about the service as a whole, which is unreachable if that meets silence or a status that may pass.
+func (s *Service) get(ctx context.Context, to *url.URL, into any) error {
+	err := s.standing(port.ID{})
+	if err == nil {
+		err = s.request(ctx, to, nil, into)
+		s.setBack(port.ID{}, err)
+	}
+	if refusal, ok := errors.AsType[*statusError](err); ok && refusal.passes() || errors.Is(err, errNoReply) {
+		return fmt.Errorf("%w: %w", connector.ErrUnreachable, err)
+	}
+	return err
+}
+
+var errNoReply = errors.New("has had no reply")
 
 // request is a GET if it has no body. Its errors leave out the URL, which may hold a secret, and the body, which may repeat one.
 func (s *Service) request(ctx context.Context, to *url.URL, body []byte, into any) error {
@@ -150,16 +203,12 @@ func (s *Service) request(ctx context.Context, to *url.URL, body []byte, into an
 	}
 	response, err := s.client.Do(request.WithContext(ctx))
 	if err != nil {
-		return fmt.Errorf("%w: %s: %w", connector.ErrUnreachable, what, errors.Unwrap(err))
+		return fmt.Errorf("%s %w: %w", what, errNoReply, errors.Unwrap(err))
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, replyBytes))
-	switch response.StatusCode {
-	case http.StatusOK:
-	case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
-		return fmt.Errorf("%w: %s has status %d", connector.ErrUnreachable, what, response.StatusCode)
-	default:
-		return fmt.Errorf("%s has status %d, and only 200 is an answer", what, response.StatusCode)
+	if response.StatusCode != http.StatusOK {
+		return &statusError{what, response.StatusCode, retryAfter(response.Header.Get("Retry-After"))}
 	}
 	if err := cmp.Or(err, json.Unmarshal(text, into)); err != nil {
 		return fmt.Errorf("reading the reply to %s: %w", what, err)

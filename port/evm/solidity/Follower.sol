@@ -37,6 +37,8 @@ contract Follower {
     event Seated(uint64 epoch, uint256 seats);
 
     uint256 private constant HEADER_VERSION = 2;
+    /// The first format whose headers name their cut.
+    uint8 private constant CUTS_NAMED = 6;
     uint256 private constant SCHEME_BLS = 1;
     uint256 private constant FEWEST_SEATS = 4;
     uint256 private constant MOST_SEATS = 31;
@@ -44,15 +46,15 @@ contract Follower {
     bytes32 public immutable consortium;
     /// The Keccak-256 of the ledger's name.
     bytes32 public immutable ledger;
-    /// The validators' branch, with its bytes in protobuf's order. Only a cut changes it.
-    uint64 public immutable branch;
+    /// The digest of the ledger's latest cut, or zero. Rival cuts share their epoch and validators, so only this tells them apart.
+    bytes32 public immutable cut;
 
     uint64 public epoch;
     /// The keys are this account's code, after one zero byte, since code is cheaper to read than storage.
     address public keys;
 
-    constructor(bytes32 consortium_, string memory ledger_, uint64 branch_, uint64 epoch_, bytes memory keys_) {
-        (consortium, ledger, branch) = (consortium_, keccak256(bytes(ledger_)), branch_);
+    constructor(bytes32 consortium_, string memory ledger_, bytes32 cut_, uint64 epoch_, bytes memory keys_) {
+        (consortium, ledger, cut) = (consortium_, keccak256(bytes(ledger_)), cut_);
         seat(epoch_, keys_);
     }
 
@@ -104,20 +106,30 @@ contract Follower {
         bytes32 itsConsortium;
         bytes32 itsLedger;
         uint256 itsEpoch;
-        uint256 itsBranch;
+        uint256 cuts;
+        bytes calldata state = header[:0];
         for (uint256 from; from < header.length;) {
             (uint256 number, uint256 value, uint256 end) = header.field(from);
             if (number == 1) version = value;
             else if (number == 2) itsConsortium = bytes32(header[end - value:end]);
             else if (number == 3) itsLedger = keccak256(header[end - value:end]);
             else if (number == 4) itsEpoch = value;
+            else if (number == 7) state = header[end - value:end];
             else if (number == 8) root = bytes32(header[end - value:end]);
             else if (number == 30) revert OtherEpoch(); // Header.cut
-            else if (number == 39) itsBranch = value;
+            else if (number == 31) cuts = value;
             from = end;
         }
         require(version == HEADER_VERSION && itsConsortium == consortium && itsLedger == ledger, OtherLedger());
-        require(itsEpoch == epoch && itsBranch == branch, OtherEpoch());
+        require(itsEpoch == epoch && afterCut(cuts, state) == cut, OtherEpoch());
+    }
+
+    /// Reads Header.state_digest, which ends with the digest of the latest cut and one byte of format. A block that follows a cut
+    /// and does not name it is never believed.
+    function afterCut(uint256 cuts, bytes calldata state) private pure returns (bytes32) {
+        if (cuts == 0) return 0;
+        require(state.length % 32 == 1 && state.length > 64 && uint8(state[state.length - 1]) >= CUTS_NAMED, OtherEpoch());
+        return bytes32(state[state.length - 33:]);
     }
 
     function sumOfQuorum(uint256 signers) private view returns (bytes memory sum) {

@@ -19,7 +19,11 @@ type Reply struct {
 // To returns the reply as the answer to an order.
 func (r Reply) To(order port.Order) (port.Answer, error) {
 	state, err := ParseState(r.State)
-	return port.Answer{ID: order.ID, Verb: order.Verb, State: state, Result: r.Result, Code: r.Code, Reason: r.Reason}, err
+	answer := port.Answer{ID: order.ID, Verb: order.Verb, State: state, Code: r.Code, Reason: r.Reason}
+	if err == nil && order.Verb == port.Try && state == port.Held && len(r.Result) > 0 {
+		answer.Result, err = readable(r.Result)
+	}
+	return answer, err
 }
 
 // ParseState reads the name of a state.
