@@ -19,7 +19,7 @@ func TestALeaseEndsOnTimeThoughTheTreeCameLate(t *testing.T) {
 		w := newWorld(t, "", nil)
 		w.runIn(limits.Format)
 		w.restarts = true
-		w.meet(10) // Or else b would find out that it is cut off before the tree came.
+		w.greet(10) // Or else b would find out that it is cut off before the tree came.
 		locked := func() bool {
 			return slices.ContainsFunc(w.holds(), func(hold string) bool { return strings.HasPrefix(hold, "b:") })
 		}

@@ -9,8 +9,8 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// meet gives every ledger some blocks, 100 ms apart, whether or not it wants them. Ledgers that are idle meet in those.
-func (w *world) meet(blocks int) {
+// greet gives every ledger some blocks, 100 ms apart, whether or not it wants them. Ledgers that are idle meet in those.
+func (w *world) greet(blocks int) {
 	for range blocks {
 		w.nowMs += 100
 		for _, l := range w.ledgers {
@@ -25,7 +25,7 @@ func (w *world) meet(blocks int) {
 func TestAPeerThatIsCutOffBeforeItsFirstUseIsSuspectedAsSoonAsAnyOther(t *testing.T) {
 	suspectedAfter := func(used bool) (ms int64) {
 		w := newWorld(t, "", nil)
-		w.meet(10)
+		w.greet(10)
 		if used {
 			w.submit(w.fresh("first", "a", "call b [ ]"))
 		}
@@ -45,12 +45,12 @@ func TestAPeerThatIsCutOffBeforeItsFirstUseIsSuspectedAsSoonAsAnyOther(t *testin
 func TestAPeerThatStartsLateIsNeitherSuspectedNorTakenForDistant(t *testing.T) {
 	w := newWorld(t, "", nil)
 	w.cut["a>b"], w.cut["b>a"] = true, true
-	w.meet(40)
+	w.greet(40)
 	if w.ledger("a").View().Peers["b"].Suspected {
 		t.Error("it is suspected, though nothing needs it")
 	}
 	clear(w.cut)
-	w.meet(10)
+	w.greet(10)
 	if trip := w.ledger("a").View().Peers["b"].RoundTripMs; trip == 0 || trip > 2*limits.TickMs {
 		t.Errorf("its round trip is %d ms", trip)
 	}
