@@ -69,9 +69,9 @@ func (v *View) Reader(member string) (Reader, bool) {
 	if programs == nil {
 		return Reader{}, false
 	}
-	return Reader{&catalogue{state: &state{shared: &shared{
+	return Reader{&catalogue{shared: &shared{
 		version: v.Format, members: v.Members, charter: &ledgerpb.Charter{Contracts: v.sources.of}, programs: *programs,
-	}}}, member}, true
+	}}, member}, true
 }
 
 // MayRead asks the read rule about a key that has some value. The rule may have failed, and then it has not judged.

@@ -34,7 +34,8 @@ func (w *world) drain(l *testbed.Ledger, first *wire.Payload) (leaves []ledger.L
 	for payload := first; payload == first || l.Inspect().Queued > 0; payload = (&wire.Payload{}) {
 		size, result := 0, w.block(l, payload)
 		for _, leaf := range result.Leaves {
-			if size += len(leaf.Bytes); leaf.GetStreamHead() == nil {
+			size += len(leaf.Bytes)
+			if _, logs := leaf.Statement.(*wire.Leaf_ChangeLog); !logs && leaf.GetStreamHead() == nil {
 				leaves = append(leaves, ledger.Leaf{Leaf: leaf.Leaf})
 			}
 		}
