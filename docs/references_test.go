@@ -10,7 +10,7 @@ import (
 	"testing"
 )
 
-func TestGuaranteesNameTestsThatExist(t *testing.T) {
+func TestThePageOnTestingNamesTestsThatExist(t *testing.T) {
 	var tests []byte
 	err := filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
 		if err == nil && strings.HasSuffix(path, "_test.go") {
@@ -23,7 +23,7 @@ func TestGuaranteesNameTestsThatExist(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	page, err := os.ReadFile("guarantees.md")
+	page, err := os.ReadFile("design/testing.md")
 	if err != nil {
 		t.Fatal(err)
 	}

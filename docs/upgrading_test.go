@@ -41,15 +41,7 @@ func TestUpgrading(t *testing.T) {
 			t.Errorf("nothing printed %q:\n%s", words, output)
 		}
 	}
-<<<<<<< main
-	if !regexp.MustCompile(` 7\n(cash: no validator or observer ships a backup.*\n)?$`).MatchString(output) {
+	if !regexp.MustCompile(`FORMAT +LEADS BECAUSE\ncash .* 7 +\S+\n(cash: no validator or observer ships a backup.*\n)?$`).MatchString(output) {
 		t.Errorf("health does not show format 7:\n%s", output)
-||||||| base
-	if !strings.HasSuffix(output, " 5\n") {
-		t.Errorf("health does not show format 5:\n%s", output)
-=======
-	if !regexp.MustCompile(`FORMAT +LEADS BECAUSE\ncash .* 5 +\S+\n$`).MatchString(output) {
-		t.Errorf("health does not show format 5:\n%s", output)
->>>>>>> theirs
 	}
 }

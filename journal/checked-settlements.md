@@ -90,39 +90,4 @@ A second model read the design before it was built.
 | ledgers ask each other through their streams | holders must have registered each other and be in touch, and approvers would sign before the evidence exists |
 | f + 1 signatures | enough for permanent facts, but one retired key and f liars would then pass for the ledger |
 | statements outside the proposal, fetched by `enact` | they would never be of a past epoch, but anyone could strip them, and approvers would not see them |
-<<<<<<< main
 | participants keep the root's certified batch | it would close the faulty ledger's false commit, but it holds other members' deals, and costs a certificate for each unfinished commit. Format 6 has [vouchers](vouchers.md) instead |
-||||||| base
-| participants keep the root's certified batch | it would close the faulty ledger's false commit, but it holds other members' deals, and costs a certificate for each unfinished commit |
-=======
-| participants keep the root's certified batch | it would close the faulty ledger's false commit, but it holds other members' deals, and costs a certificate for each unfinished commit |
-
-## The rules in full, at 314880b
-
-**A settlement carries its evidence, and every validator checks it.** A *statement* says what became of the tree on another ledger. A quorum of that ledger signs it, and it
-comes with a certificate of a block in which it was true. It must be of the epoch that the settling ledger knows, or a later one. That ledger keeps the certificate, and so
-notices if the other is ever put back to before that block. Only permanent facts are used, so a statement may be of any age.
-
-**A commit needs a receipt, or a statement of the root or of an unexpelled ledger that has the root's commit.** Each vote carries a random secret. The root's commit has a *proof*:
-the names of the participants, and for each a hash of those names and of the secret of its last counted vote. A participant keeps it until the root says that all have applied the tree.
-The settling ledger finds its own hash in the proof, and commits exactly the votes that the root counted. From then on it refuses any other tree of that root with the same submitter and id.
-
-**An abort is a guess**, unless the tree never voted on that ledger. It needs the approvers' consent, and a lease that has lapsed, so that a root with sound clocks can no longer commit.
-It also needs a statement from every unexpelled ledger that may have taken part: the founders, and the later ledgers that the tree names. A ledger that has not voted
-counts as having no part only once it has expelled the root and the lease has ended. If it lets the root back, it refuses the trees whose leases had ended by then.
-
-**Ledgers guess in the order of their names.** All holders but the first are fenced beforehand. A fenced ledger leaves the batch with the root's commit unconsumed,
-and is settled only once the holders before it have stated how they ended the tree, and as they did. The first holder is never fenced, so the root's commit still wins if it arrives there first.
-A ledger also states whether that commit waits behind a fence, or may lie unread behind one, and no first guess is then made. It stops waiting for unread batches a minute after the fence has gone.
-If a holder has not registered the ledger that relies on its fence or guess, a third ledger must have acknowledged a batch from that block.
-
-| what is taken on the approvers' word | when |
-| --- | --- |
-| everything but the proof's hash, the consent and the lease | the settling ledger is in format 4. Each `approve` applies the rules above to the word of the other ledgers' validators |
-| an unsigned statement | it is of an unexpelled peer whose certified blocks show format 4. Each `approve` asks that peer again |
-| that a ledger has looked in its books (`--checked`) | it states that it kept no record, as before format 3 |
-| how many votes a commit counts, which makes it a guess | the tree began before format 4, and has no proof |
-
-The validators of a voter and of the root can compute that voter's hash. So a participant that is faulty as a whole can state a commit that never was, if one of them helps it.
-Expel any ledger that you doubt before you settle.
->>>>>>> theirs

@@ -41,13 +41,7 @@ number. The two lists are prefixes of one list. After a restart each end says wh
 
 On opening, the root aborts its other undecided trees. Nobody presumes an abort before it has sent all its records, and a closed root presumes none.
 Records are kept for the id retention (an hour), counted back from the newest record of that stream, so an outage expires none. If a cut goes back further, the peer says
-<<<<<<< main
 so, and `health` says that deals with that peer before that time cannot be listed ([what follows](bugs/cut-past-the-records.md)). Commits that a peer settled by proposal are sent like records.
-||||||| base
-so, and `health` says that deals with that peer before that time cannot be listed ([an open bug](bugs/cut-past-the-records.md)). Commits that a peer settled by proposal are sent like records.
-=======
-so, and `health` says that deals with that peer before that time cannot be listed. Ids that may be among them [do not run until their submitter has reconciled](bugs/cut-past-the-records.md). Commits that a peer settled by proposal are sent like records.
->>>>>>> theirs
 
 A peer also sends the members' keys that it has retired. After a cut that admits a loss, the ledger bars those keys until a proposal names that member again.
 

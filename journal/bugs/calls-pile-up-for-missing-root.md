@@ -1,6 +1,5 @@
 # Calls for a missing root piled up in the client
 
-<<<<<<< main
 **Found by** a tester of 397c831.
 
 **How it showed.** While `title` had no quorum, a client signed every new call for it. They all began when it returned, whatever their patience, and crowded out new deals.
@@ -17,13 +16,3 @@ cannot be taken back, since any validator may hold it. Its caller is never told 
 A caller who needs a bound sets `Expires`, or prepares the call with `--valid-for`. Letting each call expire with its patience would turn every short outage, and every slow clock, into rejections that use up ids.
 
 **Test.** `TestCallsDoNotPileUpForARootThatHasStopped`, `TestACallThatOutlastsItsPatienceInAnOutageIsNeverCalledRefused`, and `absence.test.ts`.
-||||||| base
-=======
-**How it showed.** With `title` away for 130 s, a client kept 218,000 calls past their patience. They all ran when it came back, and held up everyone else.
-
-**Cause.** Only a bounce narrowed a window, and silence did not. A call that has been signed was always followed to its outcome, even if it had never left.
-
-**Fix.** Validators say how old their last block is. After 2.5 s with no block, both SDKs [keep new calls back](../on-time.md#the-client), and refuse them when their patience ends.
-
-**Tests.** `TestALedgerThatMakesNoBlocksIsSentNoMoreCalls`, `TestACallThatReachesNoValidatorEndsWithItsPatience`, `backlog.test.ts`, and `tools/overload.sh PEAK away`.
->>>>>>> theirs

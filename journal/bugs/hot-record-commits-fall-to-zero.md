@@ -1,4 +1,3 @@
-<<<<<<< main
 # A record that was offered more than it could serve committed nothing
 
 **Found by** a tester of 397c831.
@@ -18,17 +17,3 @@ A first version compared the time that the two trees had left. That refused a cr
 **Cost.** A tree that might just have made it can be refused at half of its time. A refused tree has kept its other locks until then.
 
 **Tests.** `TestARecordThatIsOfferedTenTimesWhatItCanServeKeepsItsRate` and `TestABurstThatARecordCanServeInTimeIsNotRefused` in `internal/ledger`.
-||||||| base
-=======
-# A record that was offered more than it could serve soon committed nothing
-
-**Found by** a model that tested overload.
-
-**How it showed.** Fifteen deals a second wanted a record that serves about four. Once the queue was one deadline long, no deal committed.
-
-**Cause.** The oldest waiter goes first, and in such a queue it gets the lock just before its deadline. It then holds the lock until its abort arrives, by when the next is as late.
-
-**Fix.** A tree is refused at once if its queue is too long for its time. [hot-keys.md](../hot-keys.md#a-queue-that-is-too-long) has the options.
-
-**Test.** `TestARecordThatIsOfferedTooMuchKeepsItsRate`.
->>>>>>> theirs

@@ -1,12 +1,6 @@
 # Two ways in which a lying leader slowed its ledger and stayed
 
-<<<<<<< main
 **Found by** a model that reviewed the block path, by reading and in the simulator. Neither lost a call or changed an answer. The first two sections tell why no rule blames only the liar, and [the last](#the-fix) what ended both.
-||||||| base
-**Found by** a model that reviewed the block path, by reading and in the simulator. Both are open. Neither loses a call or changes an answer.
-=======
-**Found by** a model that reviewed the block path, by reading and in the simulator. Neither lost a call or changed an answer. The first two sections tell why no rule of blame could end them, and [the last](#the-fix) what did.
->>>>>>> theirs
 
 ## An old large call in each block
 
@@ -23,7 +17,7 @@ path's test world. [The patch](../paths/no-warning-for-repeats.patch) has both, 
 | large repeats are dropped | A client that has missed its answer never gets one |
 
 With either, a liar that has one member's key stayed, by using new calls. So they would give members a new way to do harm, and take little from a liar.
-**Test:** `TestAnOldLargeCallBuysALeaderNoTime`.
+**Test:** `TestAnOldLargeCallBuysALeaderNoTime`, which is expected to fail.
 
 ## Two followers that are kept in the dark
 
@@ -47,7 +41,6 @@ So the first lets two liars depose an honest leader before it catches a lying on
 It would not help to have the two followers say that they were kept in the dark. The other three would then see four prompt shares, two late ones that blame the leader, and one
 that is missing. Two liars can show them the same under an honest leader, whenever one honest follower is slow.
 
-<<<<<<< main
 **Test:** `TestALeaderThatKeepsBlocksFromTwoFollowersIsReplaced`, which is expected to fail.
 
 ## The fix
@@ -61,17 +54,3 @@ A large input that is new is not charged. Nor is a late certificate while f seat
 Each such change doubles the allowance, so an hour of that causes ten at most. A liar that has a member's key can still fill its blocks with large calls that are new.
 
 **More tests.** `TestALeaderMayTakeLongOverLargeCallsThatAreNew`, `TestAFollowerThatStallsWhileTwoSeatsAreDownDeposesNobody` and `TestDelaysThatNoLeaderEndsCauseFewChanges`.
-||||||| base
-**Test:** `TestALeaderThatKeepsBlocksFromTwoFollowersIsReplaced`, which is expected to fail.
-=======
-**Test:** `TestALeaderThatKeepsBlocksFromTwoFollowersIsReplaced`.
-
-## The fix
-
-Both attempts looked for a rule that blames only a liar, and there is none. So we gave that up. A delay that is excused now runs up a debt of its own, of which 2 s are allowed, and the validators then
-try another leader. A large input that is new is allowed 30 s, so a liar with a member's key goes too.
-
-The price is the one that had ruled these fixes out: two liars beside a stalling follower, or a member that repeats large calls to a leader on the slowest uplink, can have an honest leader replaced.
-That is now a cheap change, and each one doubles the allowance, so an hour of such an attack causes about ten. The doublings of one debt add nothing to the others, so a liar that gets
-the lead in this way may dawdle no more than before.
->>>>>>> theirs

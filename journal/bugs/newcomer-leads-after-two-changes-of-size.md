@@ -7,9 +7,5 @@
 **Fix.** A change of size that would give the lead to the last handover's newcomer waits until half a second after that handover.
 
 **Test.** `TestAChangeOfSizeDoesNotGiveTheLeadToAValidatorThatHasJustJoined`.
-<<<<<<< main
 
 **Cost.** Such a change of size takes up to a second longer.
-||||||| base
-=======
->>>>>>> theirs

@@ -12,10 +12,5 @@ epoch, so the new one had no quorum without the newcomer. The engine's timeout o
 **Fix.** A newcomer that holds a later certificate asks for the missing one at once. It does so once for each block, so a liar that shows it gaps costs it no more than that.
 
 **Test.** `TestANewcomerSoonAsksForACertificateThatWasLeftOut`.
-<<<<<<< main
 
 **Cost.** At most one more question for each block, until the newcomer is seated.
-||||||| base
-**Test.** `TestANewcomerSoonAsksForACertificateThatWasLeftOut` is expected to fail. It covers the newcomer's wait.
-=======
->>>>>>> theirs

@@ -4,15 +4,8 @@
 
 **Cause.** The room for a peer's handovers grows with the square of its seats, to 940 KB. One handover with a padded header fitted into that.
 
-<<<<<<< main
 **Fix.** From format 6, no handover of over 48 KiB is kept, at any size. That was already so for seven seats.
 
 **Test.** `TestAPaddedHandoverIsNotKeptHoweverManySeatsItsLedgerHas`.
 
 **Cost.** It changes what checkpoints hold, so a ledger of format 5 keeps the old bound.
-||||||| base
-=======
-**Fix.** No handover of over 48 KiB is kept, at any size. That was already so for seven seats.
-
-**Test.** `TestAPaddedHandoverIsNotKeptHoweverManySeatsItsLedgerHas`.
->>>>>>> theirs

@@ -10,9 +10,5 @@
 Comparing readings with the leader's clock alone would have stopped a leader whose own clock is wrong.
 
 **Test.** `TestReadingsThatHaveWaitedForAPausedLeaderDoNotSetTheTime` in `internal/validator/blockpath`.
-<<<<<<< main
 
 **Cost.** After a clock is set by over a second, its readings are passed over for 250 ms.
-||||||| base
-=======
->>>>>>> theirs

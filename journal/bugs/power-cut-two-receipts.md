@@ -18,15 +18,7 @@ stops an upgrade that follows a crash, which is when one is often needed.
 
 **Cost.** Each block takes one more sync on each validator, before it is certified. That is two in place of one with `simplex`.
 
-<<<<<<< main
 **Distant validators** record a digest when they anticipate a block, and that record names the block. A model that read the rule again found a gap.
 A lying leader could have a block abandoned and order its payload again. Two honest validators' shares of the first block then counted for the second, but their records did not.
 With a power cut before they had recorded again, and a changed binary, they could sign another header. We did not reproduce the whole sequence. The record now binds any block with
 the same payloads (`TestAShareOfAnAbandonedBlockIsRememberedIfItsPayloadsBecomeFinal`). That costs reading the abandoned block after a restart.
-||||||| base
-=======
-**Distant validators** sync the digest once, when they anticipate the block, and that record names the block. Reading the rule again showed a gap that 397c831 has too.
-A lying leader could have a block abandoned and order its payload again. Two honest validators' shares of the first block then counted for the second, but their records did not.
-With a power cut before they had recorded again, and a changed binary, they could sign another header. We did not reproduce the whole sequence. The record now binds any final block with
-the same payloads (`TestAShareOfAnAbandonedBlockIsRememberedIfItsPayloadsBecomeFinal`).
->>>>>>> theirs

@@ -1,6 +1,5 @@
 # A dead name server looked like dead validators
 
-<<<<<<< main
 **Found by** a tester of 397c831.
 
 **How it showed.** With the first of two name servers down, each look-up took 5 s. `health` found no quorum, `propose` failed, and the TypeScript SDK never connected.
@@ -13,15 +12,3 @@ over two thirds of the names are known, since a liar may choose a name that neve
 **Cost.** A name that has moved may be dialled once at its old address, where the pinned key fails.
 
 **Test.** `names_test.go` in `client/internal/dial`, and `names.test.ts`.
-||||||| base
-=======
-**How it showed.** With the first of two name servers down, each look-up took 5 s. `health` found no quorum, `propose` failed, and the TypeScript SDK never connected.
-
-**Cause.** The look-up counted against the few seconds that a validator has to answer. Hanging up threw it away, so the next attempt began again. Node also runs only two look-ups at a time, and the abandoned ones queued.
-
-**Fix.** In both SDKs, connections share a look-up, which outlives them. Its answer stands in for a later one that takes over 100 ms. A question's time begins when two thirds of the names are known, since a liar may choose a name that never answers.
-
-**The other option** was to stop each timer during a look-up. Every connection would then still have cost 5 s, and one liar's name could have held up every survey.
-
-**Tests.** `names_test.go` in `client/internal/dial`, and `names.test.ts`.
->>>>>>> theirs
