@@ -93,7 +93,10 @@ func combine(readings []reading) pulse {
 		for _, s := range r.samples {
 			if s.failed {
 				p.Failed += r.perSecond
-			} else if p.Committed += r.perSecond; !s.local {
+				continue
+			}
+			p.Committed += r.perSecond
+			if !s.local {
 				commits, timed = append(commits, commit{s.tookMs, r.perSecond}), timed+r.perSecond
 			}
 		}
