@@ -59,7 +59,7 @@ func (n *Network) apply(ctx context.Context, f fault.Fault) error {
 		case "pause":
 			return v.pause()
 		case "restart":
-			return v.reinstall(ctx, v.earlier)
+			return n.reinstall(ctx, f.Ledger, []*seated{v}, v.earlier)
 		case "throttle":
 			return v.throttle()
 		case "slow-disk":

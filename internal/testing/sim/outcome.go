@@ -5,21 +5,14 @@ import (
 	"cmp"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
-	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
 
 func (w *world) onOutcome(outcome *wire.Outcome) {
-	if outcome.Fault.GetCause() == string(reason.NotJudged) {
-		outcome = proto.CloneOf(outcome)
-		request.ReadUnjudged(outcome)
-	}
 	c := w.byID[outcome.Id]
 	switch {
 	case c == nil:
@@ -53,9 +46,6 @@ func (w *world) onDecision(c *call, outcome *wire.Outcome) {
 	cause := reason.Cause(outcome.Fault.GetCause())
 	if cause == reason.FundsDepend || cause == reason.OrderDepends && rule.UncertainTurnsEnd.In(c.root.before.Format) {
 		c.renewedMs, c.renewedAtMs = outcome.DecidedMs, w.nowMs
-	}
-	if n := len(c.outcomes); n > 1 && c.outcomes[n-2].Fault.GetCause() == string(reason.Crowded) {
-		c.renewedMs, c.renewedAtMs = max(c.renewedMs, outcome.StartedMs), w.nowMs
 	}
 	if outcome.Fault.GetCause() == string(reason.Guessed) {
 		w.tally["refusals after a guess"]++
