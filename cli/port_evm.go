@@ -122,8 +122,8 @@ func (c *chainSystem) reach(ctx context.Context, node, place string) (config evm
 
 // presentValidators fails if the ledger does not answer, or has had a cut that has not been accepted.
 func (s *session) presentValidators(ctx context.Context, ledger string) (*wire.ValidatorSet, error) {
-	answered, err := s.LookForCut(ctx, ledger)
-	if err == nil && !answered {
+	var err error
+	if !s.LookForCut(ctx, ledger) {
 		err = fmt.Errorf("too few validators of %.80q answer", ledger)
 	}
 	if cut := s.Trust().Unaccepted(ledger); cut != nil {
