@@ -46,7 +46,8 @@ func (n *node) isOld() bool { return n.View().Format < n.world.lastFormat() }
 func (n *node) switchFormat() {
 	if n.isOld() && !n.switching {
 		n.switching = true
-		if n.decree(testbed.SwitchTo(n.world.lastFormat())); n.world.hasty {
+		n.decree(testbed.SwitchTo(n.world.lastFormat()))
+		if n.world.hasty {
 			n.decree(&wire.Proposal{Change: &wire.Proposal_Expulsion{Expulsion: "stranger"}})
 		}
 	}

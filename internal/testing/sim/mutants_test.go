@@ -2,6 +2,7 @@ package sim
 
 import (
 	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -119,6 +120,20 @@ func TestBugsInTheLedgersSourceAreCaught(t *testing.T) {
 		plant(t, settlementMutants, "ledger", func(breaks string) []string {
 			return []string{"-run", "^TestSettlementSeeds$", "-until", breaks, "-seeds", strconv.Itoa(rareSeeds)}
 		})
+	}
+}
+
+// Most of these are planted only by `make mutants`, so nothing else would show that their source has moved.
+func TestEveryMutantOfTheLedgerStillFits(t *testing.T) {
+	for folder, mutants := range map[string][]mutant{
+		"ledger": slices.Concat(commonMutants, uncommonMutants, rareMutants, twinMutants, tariffMutants, settlementMutants, portMutants),
+		"":       evidenceMutants,
+	} {
+		for _, mutant := range mutants {
+			t.Run(mutant.name, func(t *testing.T) {
+				overlay.Edit{File: filepath.Join("..", "..", folder, mutant.file), Text: mutant.text}.Apply(t)
+			})
+		}
 	}
 }
 

@@ -140,7 +140,8 @@ func (r *rogue) speakUnasked() {
 // certifyAnything changes what surrounds the batches: the delivery, its header, or a handover to other validators.
 func (r *rogue) certifyAnything(l *link) {
 	w := r.node.world
-	if r.send(l.to, &ledgerpb.Batch{}); r.silent {
+	r.send(l.to, &ledgerpb.Batch{})
+	if r.silent {
 		return
 	}
 	delivery, header := proto.CloneOf(l.play(l.to.Received(r.Name)+1, l.sent())), &wire.Header{}
@@ -152,7 +153,8 @@ func (r *rogue) certifyAnything(l *link) {
 	if w.chance(3) {
 		header.StateDigest = make([]byte, paddedBytes)
 	}
-	if r.Mutate(pick[proto.Message](w, header, header, delivery)); header.Next != nil {
+	r.Mutate(pick[proto.Message](w, header, header, delivery))
+	if header.Next != nil {
 		delivery.Handovers = []*wire.Certificate{testbed.Certify(l.trusted(), testbed.QuorumOf(l.trusted()), testbed.Encode(header))}
 	}
 	if w.chance(70) {

@@ -70,7 +70,8 @@ func wrap(ctx contract.Context, r request) {
 
 // sink forwards from beneath so many frames.
 func sink(ctx contract.Context, r request) {
-	if r.Depth--; r.Depth < 0 {
+	r.Depth--
+	if r.Depth < 0 {
 		_, _ = pay.Forward(ctx, none{})
 	} else {
 		sink(ctx, r)
