@@ -84,10 +84,15 @@ func (v *View) Certifiers(header *wire.Header, signers uint32) *wire.ValidatorSe
 	case header.Epoch == present:
 		return v.Validators
 	}
+	return v.PastCertifiers(header.Epoch, signers)
+}
+
+// PastCertifiers returns the validators of an earlier epoch, or nil unless enough of some signers still have seats.
+func (v *View) PastCertifiers(epoch uint64, signers uint32) *wire.ValidatorSet {
 	then := v.founders
-	if header.Epoch > 0 {
+	if epoch > 0 {
 		var handover wire.Header
-		_ = proto.Unmarshal(v.Handovers[header.Epoch-1].GetHeader(), &handover) // The ledger has checked it.
+		_ = proto.Unmarshal(v.Handovers[epoch-1].GetHeader(), &handover) // The ledger has checked it.
 		then = handover.Next
 	}
 	seated := slices.DeleteFunc(certify.Seats(signers), func(seat int) bool {

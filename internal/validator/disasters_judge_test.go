@@ -47,16 +47,24 @@ func (c *confirmed) isOfRival(l line) bool {
 	return !begins(own, theirs) && !begins(theirs, own)
 }
 
-// canStop reports whether the call follows all of a line's handovers, and then no cut but one that ends the line's present epoch.
-// No other block stops a ledger, since it may be of a rival that has been given up, or be signed with keys that have retired.
-func (c *confirmed) canStop(l line) bool {
-	epoch := len(l.handovers)
-	isSame := func(a, b *wire.Certificate) bool { return slices.Equal(a.Header, b.Header) }
-	if epoch > len(c.handovers) || !slices.EqualFunc(c.handovers[:epoch], l.handovers, isSame) {
-		return false
+// sharedEpoch returns the last epoch that the call's line has begun as another has.
+func (c *confirmed) sharedEpoch(l line) (epoch int) {
+	for epoch < min(len(c.handovers), len(l.handovers)) && slices.Equal(c.handovers[epoch].Header, l.handovers[epoch].Header) {
+		epoch++
 	}
-	later := c.handovers[epoch:]
-	return len(cutsIn(later)) == 0 || len(cutsIn(later[:1])) > 0
+	return epoch
+}
+
+// backupCanStop reports whether a line has had no cut since it parted from the call's, however many seats have changed hands.
+func (c *confirmed) backupCanStop(l line) bool {
+	return len(cutsIn(l.handovers[c.sharedEpoch(l):])) == 0
+}
+
+// memberCanStop reports whether the call follows all of a line's handovers, and then no cut but one that ends the line's present
+// epoch. No other receipt stops a ledger, since it may be of a rival that has been given up, or be signed with retired keys.
+func (c *confirmed) memberCanStop(l line) bool {
+	later := c.handovers[c.sharedEpoch(l):]
+	return c.sharedEpoch(l) == len(l.handovers) && (len(cutsIn(later)) == 0 || len(cutsIn(later[:1])) > 0)
 }
 
 // judgeAnswer takes a call that has been confirmed. No witness at hand may know of one that the ledger has lost without a cut.
@@ -69,11 +77,12 @@ func (s *series) judgeAnswer(id string, ids []string, receipt *wire.Receipt) {
 	}
 	s.machines.ids = ids
 	for _, call := range s.calls {
-		isShipped := s.shipped[call] && !s.isAway
-		if !call.isOwedBy(s.machines) || !call.canStop(s.machines) {
+		if !call.isOwedBy(s.machines) {
 			continue
 		}
-		if s.mustStop = s.mustStop || isShipped; slices.Contains(s.member.calls, call) || isShipped && s.awaitsBackup {
+		isShipped := s.shipped[call] && !s.isAway && call.backupCanStop(s.machines)
+		s.mustStop = s.mustStop || isShipped
+		if slices.Contains(s.member.calls, call) && call.memberCanStop(s.machines) || isShipped && s.awaitsBackup {
 			s.t.Fatalf("the ledger confirms calls although a witness knows that it has lost %s", call.id)
 		}
 	}
@@ -98,7 +107,7 @@ func (s *series) judgeRecovery(found validator.Findings, isNamed bool, receipts 
 		case !call.isOwedBy(before):
 		case found.Draft == nil && (isHeld || isShown) && (!isNamed || !call.isOfRival(before)):
 			s.t.Fatalf("recover gives up %s with no cut", call.id)
-		case !isNamed && (isHeld || isShown && call.header.Height <= found.Height):
+		case !isNamed && (isHeld || isShown && (call.header.Height <= found.Height || call.header.TimeMs < found.TimeMs)):
 			s.t.Fatalf("recover gives up %s unasked", call.id)
 		}
 	}

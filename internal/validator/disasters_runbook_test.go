@@ -132,7 +132,7 @@ func (s *series) business(ctx context.Context) error {
 			return err
 		}
 	}
-	if s.oneIn(5) && !s.mustStop {
+	if s.oneIn(5) {
 		if err := s.rotate(ctx); err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/rule"
@@ -119,12 +120,32 @@ func (r *replica) noteShippedCuts(reports, passed backupReports, cuts map[mesh.K
 func (r *replica) claimsToEndEpoch(cut *wire.Certificate) bool {
 	view := r.driver.View()
 	header, err := certify.ParseHeader(r.consortium, r.ledgerName, cut.GetHeader())
-	if err != nil || header.Cut == nil || header.Epoch != view.Validators.GetEpoch() {
-		return false
-	}
-	// A cut whose state is from before the ledger's own latest cut names that one only among its earlier ones.
+	return err == nil && header.Cut != nil && header.Epoch == view.Validators.GetEpoch() && followsCutOf(view, header)
+}
+
+// followsCutOf allows for a cut whose state is from before the ledger's own latest cut. It names that one among its earlier ones.
+func followsCutOf(view *ledger.View, header *wire.Header) bool {
 	isOwn := func(earlier []byte) bool { return bytes.Equal(earlier, view.CutDigest) }
-	return view.SharesCut(header) || slices.ContainsFunc(header.Cut.Earlier, isOwn)
+	return view.SharesCut(header) || slices.ContainsFunc(header.Cut.GetEarlier(), isOwn)
+}
+
+// otherEnd returns the header of a genuine handover or cut that has ended an epoch since the ledger's last cut, if the ledger has
+// ended that epoch by another. It has then been put back, and has changed a seat since.
+func (r *replica) otherEnd(end *wire.Certificate) *wire.Header {
+	view := r.driver.View()
+	header, err := certify.ParseHeader(r.consortium, r.ledgerName, end.GetHeader())
+	if err != nil || header.Next == nil || header.Epoch < view.CutEpoch || header.Epoch >= uint64(len(view.Handovers)) ||
+		!followsCutOf(view, header) || bytes.Equal(end.Header, view.Handovers[header.Epoch].Header) {
+		return nil
+	}
+	signers := view.PastCertifiers(header.Epoch, end.Signers)
+	if signers == nil {
+		return nil
+	}
+	if _, err := certify.FollowCuts(r.verifier, r.consortium, signers, []*wire.Certificate{end}); err != nil {
+		return nil
+	}
+	return header
 }
 
 func (r *replica) endsEpoch(cut *wire.Certificate) bool {
@@ -166,6 +187,9 @@ func (r *replica) seatsAndObservers() []*wire.Validator {
 func (r *replica) checkShipped(last *wire.Certificate) (done bool) {
 	height := r.driver.View().Height
 	found, _ := r.compare(last)
+	if end := r.otherEnd(last); end != nil {
+		found = finding{end, true}
+	}
 	r.heed("a shipped backup", found)
 	return height >= found.GetHeight()
 }

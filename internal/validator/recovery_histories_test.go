@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"harbourline.example/calltree/internal/protocol/anchor"
 	"harbourline.example/calltree/internal/protocol/cut"
 	"harbourline.example/calltree/internal/storage"
 	"harbourline.example/calltree/internal/validator"
@@ -141,6 +142,37 @@ func TestFoldersAndReceiptsAreComparedToo(t *testing.T) {
 		Header: shown.Certificate.Header, Signers: shown.Certificate.Signers, Signature: make([]byte, len(shown.Certificate.Signature)),
 	}}
 	c.wantFate(validator.Intact, validator.Recovery{Evidence: []validator.Evidence{forged}}, up...)
+	c.wantKept(found.on(c, "the folder of"), c.count, request, up)
+}
+
+func TestAReceiptBeyondTheFoldersShowsASecondHistoryByItsTime(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up, putBack := c.withImages()
+	up[0].Backup = nil
+	before := c.count
+	c.start(up...)
+	for range 60 {
+		c.add(0)
+	}
+	outcome, err := c.client.Do(c.ctx, addition)
+	c.must(err)
+	c.stopTogether(up...)
+	putBack()
+	shown := outcome.Statement.Receipt().Certificate
+	request := validator.Recovery{Evidence: []validator.Evidence{{Holder: "a receipt", Certificate: shown}}}
+	if found := c.wantFate(validator.Forgetful, request, up...); len(found.Missing) == 0 {
+		t.Errorf("folders that have only lost blocks give %+v", found)
+	}
+
+	c.count = before
+	c.changeClient()
+	c.runCalls(up, 1)
+	found := c.wantHistories(request, up...)
+	header, err := anchor.Decode(shown.Header)
+	if c.must(err); header.Height <= found[0].Height {
+		t.Fatalf("the receipt is of block %d, and the folders reach %d", header.Height, found[0].Height)
+	}
 	c.wantKept(found.on(c, "the folder of"), c.count, request, up)
 }
 

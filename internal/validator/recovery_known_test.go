@@ -36,36 +36,3 @@ func TestTwoLiarsHideNoBlockFromAWholeCut(t *testing.T) {
 		t.Error("the cut is whole without the last call")
 	}
 }
-
-// The backup's last block follows the ledger's latest cut, and contradicts its blocks. But it also follows another handover,
-// so the shipper takes it for a rival's, warns, and shows it to nobody.
-func TestABackupStopsALedgerThatWasPutBackAndHasChangedASeatSince(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, "simplex")
-	up, putBack := c.withImages()
-	shipper, backup, before := up[0], up[0].Backup, c.count
-	changeASeat := func() {
-		c.start(up...)
-		c.rotate(6)
-		c.stop(c.seats[6])
-	}
-	changeASeat()
-	c.awaitCheckpoint(shipper)
-	c.stopTogether(up...)
-	putBack()
-	c.watchdog.Reset(patience)
-	shipper.Backup, c.count, c.decrees = nil, before, 0
-	c.changeClient()
-	changeASeat()
-	c.stopTogether(up...)
-
-	shipper.Backup = backup
-	c.start(up...)
-	c.until("the shipper has read its backup", func() bool { return shipper.warns("rival cut") })
-	c.awaitBlocks(shipper, 2)
-	var verdict error
-	if _, err := c.client.Do(c.ctx, addition); err == nil {
-		verdict = errors.New("the ledger confirms a call beside that backup")
-	}
-	knownbug.Expect(t, verdict, "confirms a call")
-}

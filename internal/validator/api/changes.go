@@ -101,6 +101,7 @@ func (s *Server) readChanges(who viewer, past *archive.Archive, asked *wire.Chan
 		return &wire.ChangesResponse{Oldest: first}, err
 	case errors.Is(err, errForeign):
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	case errors.Is(err, archive.ErrMissing) && p.page.Next != nil && asked.DigestUntil == nil: // Only the next page fails.
 	case err != nil:
 		return nil, unavailable(err)
 	}

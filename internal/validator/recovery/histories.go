@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -128,13 +129,26 @@ func (c *Comparison) certificate(ctx context.Context, shown *wire.Certificate, h
 		return Shared
 	}
 	standing := c.place(ctx, placeOf(header), holder)
-	if standing == Ahead && header.Cut != nil && c.keepsAnother(ctx, header) {
+	if standing == Ahead && (header.Cut != nil && c.keepsAnother(ctx, header) || c.precedesLast(header)) {
 		standing = Forked
 	}
 	if standing != Shared && !c.cuts.isGenuine(shown, header) {
 		return Shared
 	}
 	return standing
+}
+
+// precedesLast reports whether a block that is past the last one has an earlier time. A ledger's time goes back only with a
+// setback or a cut, and both are counted, so that block cannot follow the last. The machines were put back after it was made.
+func (c *Comparison) precedesLast(header anchor.Header) bool {
+	last := c.r.Machine.View()
+	if c.r.Presumed {
+		last = c.r.lastFinal
+	}
+	if header.Cut != nil || last.Height > c.last || !last.SharesCut(header.Header) {
+		return false
+	}
+	return cmp.Or(cmp.Compare(header.Setbacks, last.Setbacks), cmp.Compare(header.TimeMs, last.TimeMs)) < 0
 }
 
 // keepsAnother reports whether a cut that the rebuilt ledger has yet to enter has kept other blocks than it has.

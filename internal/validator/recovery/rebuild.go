@@ -106,6 +106,8 @@ type Rebuilt struct {
 	searched map[*segment]bool
 	// unstored is the first block of history that a source has and a Cold storage lacks.
 	unstored uint64
+	// lastFinal is the ledger as it was before any anticipated block was taken.
+	lastFinal *ledger.View
 	// trail has the blocks that were executed, here or on the way from an agreeing checkpoint, by height.
 	trail map[uint64]trace
 	// misfits are the blocks that could not be kept when they were executed on the base, with the reasons.

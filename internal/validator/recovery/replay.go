@@ -106,7 +106,8 @@ func (r *Rebuilt) replayRound(ctx context.Context, bare bool, failed map[*Source
 // replayAnticipated takes the blocks that no source knows to be final, but that may have been certified since a validator signed
 // them. Only those that lead to the latest notarization can have been, so no source is believed against one that proves a later.
 func (r *Rebuilt) replayAnticipated(ctx context.Context) error {
-	first := r.Reached().Height + 1
+	r.lastFinal = r.Machine.View()
+	first := r.lastFinal.Height + 1
 	sources := slices.DeleteFunc(slices.Clone(r.sources), func(s *Source) bool { return s.notarized.Height != first })
 	slices.SortStableFunc(sources, func(a, b *Source) int { return cmp.Compare(b.notarized.Slot, a.notarized.Slot) })
 	for {

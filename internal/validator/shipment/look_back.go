@@ -60,7 +60,15 @@ func (s *Shipper) readShelves(ctx context.Context, present *Contents) (last answ
 			continue
 		}
 		var found answer
-		if _, err = s.lineFor(ctx, shelf, c); err == nil || errors.Is(err, errLaterEpoch) {
+		noted, err := s.lineFor(ctx, shelf, c)
+		if errors.Is(err, errRival) || errors.Is(err, errLaterEpoch) {
+			if end, err := s.otherEndOn(ctx, shelf, c, noted); err != nil {
+				return last, fmt.Errorf("%s: %w", shelf.Dir, err)
+			} else if end.certificate != nil {
+				return end, nil
+			}
+		}
+		if err == nil || errors.Is(err, errLaterEpoch) {
 			found, err = shelf.lastCertificate(ctx, c, epoch)
 		}
 		if err != nil && !errors.Is(err, errRival) {
@@ -71,6 +79,22 @@ func (s *Shipper) readShelves(ctx context.Context, present *Contents) (last answ
 		}
 	}
 	return last, nil
+}
+
+// otherEndOn looks, on a shelf whose last handover the ledger lacks, for the one at which the two have parted since the ledger's
+// last cut. That is signed by validators that both have had. A rival cut's shelf has none.
+func (s *Shipper) otherEndOn(ctx context.Context, shelf Shelf, c *Contents, noted line) (answer, error) {
+	handovers := s.Handovers()
+	var epoch uint64
+	if cuts := cutsOf(handovers); len(cuts) > 0 {
+		epoch = cuts[len(cuts)-1].Epoch
+	}
+	for ; s.IsOtherEnd != nil && epoch < min(noted.epoch, uint64(len(handovers))); epoch++ {
+		if end, err := shelf.lastCertificate(ctx, c, epoch); err != nil || s.IsOtherEnd(end.certificate) {
+			return end, err
+		}
+	}
+	return answer{}, nil
 }
 
 // isSpoilt reports whether a read has failed for a reason that no later attempt would change.

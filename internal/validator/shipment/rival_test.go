@@ -57,6 +57,23 @@ func TestTheBackupOfARivalCutIsNeitherCountedNorTouched(t *testing.T) {
 	b.settle()
 }
 
+func TestNoThreadWarnsOfARivalOnceAnotherHasShippedAgain(t *testing.T) {
+	b := newLightBench(t)
+	b.Handovers = func() []*wire.Certificate { return cutAt(1000, 1) }
+	b.settle()
+	b.Handovers = func() []*wire.Certificate { return cutAt(1000, 2) }
+	b.restart()
+	b.note(&b.failures[2], b.survey(t.Context()))
+	if warning := b.Status().Warning; !strings.Contains(warning, "rival") {
+		t.Fatalf("it warns %q", warning)
+	}
+	b.check(os.Rename(b.files("")[0], filepath.Join(t.TempDir(), "rival")))
+	b.check(b.shipLog(t.Context()))
+	if warning := b.Status().Warning; strings.Contains(warning, "rival") {
+		t.Errorf("it warns %q", warning)
+	}
+}
+
 func TestALedgerThatIsPutBackAnEpochIsShownItsBackup(t *testing.T) {
 	b := newLightBench(t)
 	first, handover := b.Handovers, &wire.Certificate{Header: must(proto.Marshal(&wire.Header{Height: 1000}))}

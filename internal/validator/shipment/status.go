@@ -100,6 +100,8 @@ func (s *Shipper) warning(late, silent time.Duration) string {
 	for _, failed := range s.failures {
 		if refusal := refusalIn(failed.err); errors.Is(refusal, errDoubt) {
 			return "its backup fails: its folder in storage has been replaced. Restart it, and it begins a new one beside that"
+		} else if errors.Is(refusal, errRival) && s.unread.err != nil { // It may not be a rival's, and should be read first.
+			return s.unread.err.Error()
 		} else if refusal != nil {
 			return fmt.Sprintf("its backup fails: %v", refusal)
 		}

@@ -56,6 +56,11 @@ func (s *Shipper) survey(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	for n, failed := range s.failures { // A thread that has met a refusal may not try again for some seconds.
+		if refusalIn(failed.err) != nil && s.own.Load() {
+			s.failures[n] = trouble{}
+		}
+	}
 	for _, span := range s.lately {
 		found.Log = withSpan(found.Log, span)
 	}
