@@ -8,7 +8,7 @@ import (
 )
 
 // stands reports whether an input, if it were taken now, would do just what its trial did. If not, the trial is undone.
-func (l *Ledger) stands(t *trial) bool {
+func (l *waves) stands(t *trial) bool {
 	if t == nil {
 		return false
 	}
@@ -27,7 +27,7 @@ func (l *Ledger) stands(t *trial) bool {
 	return false
 }
 
-func (l *Ledger) isAsRead(t *trial) bool {
+func (l *waves) isAsRead(t *trial) bool {
 	p := t.tree
 	if t.fresh && (p.forest.bySerial.Get(p.Tree.Serial) != nil || p.isRoot() && l.running.Get(p.key) != nil) {
 		return false
@@ -35,7 +35,7 @@ func (l *Ledger) isAsRead(t *trial) bool {
 	return (!t.settles || len(l.ready) == 0 && l.holds.IsQuiet()) && l.store.confirm(t.reads)
 }
 
-func (l *Ledger) hasRoomFor(t *trial) bool {
+func (l *waves) hasRoomFor(t *trial) bool {
 	p, quota, bytes := t.tree, &t.tree.forest.quota, t.mostKept-t.kept
 	if t.fresh {
 		bytes += presenceBytes
@@ -53,7 +53,7 @@ func (l *Ledger) hasRoomFor(t *trial) bool {
 func (t *trial) mayCrowd(to *peer) bool { return to != nil && to.Backlog()+t.sentBytes > to.Window/2 }
 
 // hasTimeFor reports whether the meter would let each of a trial's jobs run at once, and to its end.
-func (l *Ledger) hasTimeFor(t *trial) bool {
+func (l *waves) hasTimeFor(t *trial) bool {
 	ln, m, steps := t.lane, &l.meter, t.steps
 	for i := range t.claims {
 		steps += t.claims[i].MostWork()
@@ -75,7 +75,7 @@ func (l *Ledger) hasTimeFor(t *trial) bool {
 }
 
 // accept carries out the notes of a trial that stands.
-func (l *Ledger) accept(t *trial) {
+func (l *waves) accept(t *trial) {
 	p := t.tree
 	t.open, p.trial = false, atomic.Pointer[trial]{} // Store would wait until this core owned the memory.
 	if !t.fresh {

@@ -22,7 +22,7 @@ type acceptance struct {
 }
 
 // judgeCuts returns the cuts among a proposal's parts, or why one is refused.
-func (l *Ledger) judgeCuts(parts []*wire.Proposal) (acceptances []acceptance, _ *wire.Fault) {
+func (l *governance) judgeCuts(parts []*wire.Proposal) (acceptances []acceptance, _ *wire.Fault) {
 	i := slices.IndexFunc(parts, func(part *wire.Proposal) bool {
 		_, accepts := part.Change.(*wire.Proposal_Cut)
 		return accepts
@@ -57,7 +57,7 @@ func (l *Ledger) judgeCuts(parts []*wire.Proposal) (acceptances []acceptance, _ 
 }
 
 // peerAfter returns a peer, or a stand-in for one that some parts register for the first time.
-func (l *Ledger) peerAfter(parts []*wire.Proposal, name string) (*peer, *wire.Fault) {
+func (l *governance) peerAfter(parts []*wire.Proposal, name string) (*peer, *wire.Fault) {
 	i := slices.IndexFunc(parts, func(part *wire.Proposal) bool { return part.GetPeer() != nil && part.GetPeer().Ledger == name })
 	switch known := l.streams[name]; {
 	case known != nil && i >= 0:
@@ -70,7 +70,7 @@ func (l *Ledger) peerAfter(parts []*wire.Proposal, name string) (*peer, *wire.Fa
 	return &peer{Stream: stream.New(parts[i].GetPeer()), trees: newForest(nil)}, l.checkPeer(parts[i].GetPeer())
 }
 
-func (l *Ledger) acceptCuts(acceptances []acceptance) {
+func (l *cuts) acceptCuts(acceptances []acceptance) {
 	for _, a := range acceptances {
 		l.acceptCut(cut.Of(a.file), cut.Certificate(a.file).Header, a.from)
 	}

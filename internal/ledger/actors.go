@@ -36,22 +36,22 @@ func (a asker) String() string {
 }
 
 // askerOf reports false if the query's key may not act for its signer now. Its scope then covers nothing.
-func (l *Ledger) askerOf(query *request.Query) (asker, bool) {
+func (l *roster) askerOf(query *request.Query) (asker, bool) {
 	scope, err := l.keys().Scope(query.Signer, query.Claim.Signature.PublicKey)
 	return asker{query.Signer, scope}, err == nil
 }
 
-func (l *Ledger) outOfScope(who asker, what string) *wire.Fault {
+func (l *roster) outOfScope(who asker, what string) *wire.Fault {
 	return l.fault(contract.Unauthorized, reason.OutOfScope, who.member, who.Delegate().Name, what)
 }
 
 // consents reports whether a signature binds one of a call's signers.
-func (l *Ledger) consents(member string, call *wire.Call, signature *wire.Signature) bool {
+func (l *roster) consents(member string, call *wire.Call, signature *wire.Signature) bool {
 	return signature.Second == nil && l.signedBy(member, signature) || l.keys().Consent(member, call, signature) == nil
 }
 
 // noteSigner adds to a tree the keys of a signer that consents. A delegate's member is known by the key that granted it.
-func (l *Ledger) noteSigner(t *ledgerpb.Tree, member string, signature *wire.Signature) {
+func (l *roster) noteSigner(t *ledgerpb.Tree, member string, signature *wire.Signature) {
 	if len(l.delegates) > 0 && (signature.Second != nil || !l.signedBy(member, signature)) {
 		keys := l.keys()
 		t.Actors = keys.AppendActors(t.Actors, member, signature)
@@ -63,7 +63,7 @@ func (l *Ledger) noteSigner(t *ledgerpb.Tree, member string, signature *wire.Sig
 }
 
 // checkActors returns why a tree may go no further here, if one of its delegates is not accepted.
-func (l *Ledger) checkActors(t *ledgerpb.Tree) *wire.Fault {
+func (l *shared) checkActors(t *ledgerpb.Tree) *wire.Fault {
 	for _, actor := range t.Actors {
 		if _, err := l.keys().Scope(actor.Member, actor.PublicKey); err != nil {
 			return l.refuseActors(reason.DelegateUnknown, actor.Member, actor.Name, l.name)
@@ -72,14 +72,14 @@ func (l *Ledger) checkActors(t *ledgerpb.Tree) *wire.Fault {
 	return nil
 }
 
-func (l *Ledger) refuseActors(cause reason.Cause, details ...any) *wire.Fault {
+func (l *shared) refuseActors(cause reason.Cause, details ...any) *wire.Fault {
 	fault := l.fault(contract.Conflict, cause, details...)
 	fault.RetryAfterMs = limits.RetryAfterMs
 	return fault
 }
 
 // signerMayRead reports whether one of a dry run's signers may read a key, under every key with which it has signed.
-func (l *Ledger) signerMayRead(t *ledgerpb.Tree, signer, key string) bool {
+func (l *catalogue) signerMayRead(t *ledgerpb.Tree, signer, key string) bool {
 	barred := func(actor *wire.Actor) bool {
 		scope, _ := l.keys().Scope(actor.Member, actor.PublicKey) // After an error it covers nothing.
 		return actor.Member == signer && !scope.Reads(key)
@@ -88,7 +88,7 @@ func (l *Ledger) signerMayRead(t *ledgerpb.Tree, signer, key string) bool {
 }
 
 // actorsSee reports whether every key that has signed a call may see its member's calls of a method.
-func (l *Ledger) actorsSee(call *request.Call, method string) bool {
+func (l *shared) actorsSee(call *request.Call, method string) bool {
 	for i, member := range call.Signers {
 		for _, actor := range l.keys().AppendActors(nil, member, call.Claims[i].Signature) {
 			if scope, _ := l.keys().Scope(member, actor.PublicKey); !scope.SeesCall(method) {

@@ -13,7 +13,7 @@ import (
 )
 
 // admitAll takes a block's calls. It returns how many have started a tree, and the size of the others.
-func (l *Ledger) admitAll(calls []*request.Call) (started, repeatedBytes int) {
+func (l *waves) admitAll(calls []*request.Call) (started, repeatedBytes int) {
 	priority := func(int) int64 { return l.nextPriority() }
 	if len(calls) > 0 && l.has(rule.IndependentInputs) {
 		first := l.nextPriority()
@@ -33,7 +33,7 @@ func (l *Ledger) admitAll(calls []*request.Call) (started, repeatedBytes int) {
 
 // admit takes one signed attempt. It starts a tree only if the id is new, or if its latest attempt was an earlier one
 // and was refused. Anything else repeats what is known.
-func (l *Ledger) admit(call *request.Call, priority func() int64) (started bool) {
+func (l *strand) admit(call *request.Call, priority func() int64) (started bool) {
 	if call.DryRun {
 		l.inTurn()
 	}
@@ -68,13 +68,13 @@ func (l *Ledger) admit(call *request.Call, priority func() int64) (started bool)
 }
 
 // beginRoot runs the call of a tree that has just been started, unless there is a fault for which it must abort.
-func (l *Ledger) beginRoot(p *presence, call *request.Call, fault *wire.Fault) {
+func (l *strand) beginRoot(p *presence, call *request.Call, fault *wire.Fault) {
 	p.keepCall(call)
 	l.startMethod(p, call.Method, call.Args, fault)
 }
 
 // startMethod starts the first segment of a tree, or aborts the tree if that fails or there is a fault already.
-func (l *Ledger) startMethod(p *presence, method string, args []byte, fault *wire.Fault) {
+func (l *trees) startMethod(p *presence, method string, args []byte, fault *wire.Fault) {
 	if fault == nil {
 		first := l.records.calls.New()
 		l.records.calls.Retire(first)
@@ -93,7 +93,7 @@ func (l *Ledger) startMethod(p *presence, method string, args []byte, fault *wir
 
 // nextPriority makes each call younger than the last, though many start within one tick of the clock. Otherwise a call
 // could wound the one that started just before it and rightly has the lock.
-func (l *Ledger) nextPriority() int64 {
+func (l *state) nextPriority() int64 {
 	l.chain.Priority = max(l.chain.Priority+1, l.clock.TimeMs*1000)
 	return l.chain.Priority
 }
@@ -101,7 +101,7 @@ func (l *Ledger) nextPriority() int64 {
 // checkSigners returns a co-signer who is no member, if there is one. A call is not genuine if anyone could have put a
 // wrong key on it in transit. Such a call must get no outcome, which would stand for the real one. Any key is wrong for one
 // who is no member, though the formats before 4 let that through.
-func (l *Ledger) checkSigners(call *request.Call) (stranger string, genuine bool) {
+func (l *roster) checkSigners(call *request.Call) (stranger string, genuine bool) {
 	for i, name := range call.Signers {
 		switch {
 		case l.consents(name, call.Call, call.Claims[i].Signature):
@@ -114,13 +114,13 @@ func (l *Ledger) checkSigners(call *request.Call) (stranger string, genuine bool
 	return stranger, true
 }
 
-func (l *Ledger) emitOutcome(outcome *wire.Outcome) []byte {
+func (l *state) emitOutcome(outcome *wire.Outcome) []byte {
 	leaf, statement := newLeaf[wire.Leaf_Outcome]()
 	leaf.Statement, statement.Outcome = statement, outcome
 	return l.emit(leaf)
 }
 
-func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *presence {
+func (l *strand) startTree(call *request.Call, priority, expiresMs int64) *presence {
 	p, deadline := l.newPresence(l.name), l.clock.TimeMs+int64(cmp.Or(call.DeadlineMs, limits.DefaultDeadlineMs))
 	t := p.Tree
 	t.Root, t.Priority, t.DryRun = l.name, priority, call.DryRun
@@ -140,7 +140,7 @@ func (l *Ledger) startTree(call *request.Call, priority, expiresMs int64) *prese
 	return p
 }
 
-func (l *Ledger) newSerial(submitter, id string) uint64 {
+func (l *presences) newSerial(submitter, id string) uint64 {
 	for {
 		serial := l.tagged(l.random.Uint64(), submitter, id)
 		if l.rooted.bySerial.Get(serial) == nil {
@@ -151,7 +151,7 @@ func (l *Ledger) newSerial(submitter, id string) uint64 {
 }
 
 // turnAway returns the reason why a tree that has just been started may not run, if there is one.
-func (l *Ledger) turnAway(call *request.Call, stranger string) *wire.Fault {
+func (l *strand) turnAway(call *request.Call, stranger string) *wire.Fault {
 	switch withdrawal := l.withdrawal(call); {
 	case withdrawal != nil:
 		return withdrawal.Fault
@@ -172,7 +172,7 @@ func (l *Ledger) turnAway(call *request.Call, stranger string) *wire.Fault {
 
 // lacksPlace reports whether there are too many trees, with some of a submitter's that have not been counted yet. Once half of
 // the places are taken, no submitter gets more than an eighth of them.
-func (l *Ledger) lacksPlace(submitter string, uncounted int) bool {
+func (l *shared) lacksPlace(submitter string, uncounted int) bool {
 	places, all := int(l.charter.Limits.Trees), l.undecided()+uncounted
 	return all > places || all > places/2 && l.bySubmitter[submitter]+uncounted > places/8
 }

@@ -39,7 +39,7 @@ func (p *presence) keepCall(call *request.Call) {
 }
 
 // runAgain reports whether a root has answered a fault by running its tree again.
-func (l *Ledger) runAgain(p *presence, fault *wire.Fault) bool {
+func (l *trees) runAgain(p *presence, fault *wire.Fault) bool {
 	if cause := reason.Cause(fault.Cause); cause != reason.BranchesCompete && cause != reason.CannotTakeTurns || !p.mayRunAgain() {
 		return false
 	}
@@ -63,7 +63,7 @@ func (l *Ledger) runAgain(p *presence, fault *wire.Fault) bool {
 	return true
 }
 
-func (l *Ledger) startDue() {
+func (l *strand) startDue() {
 	if l.rooted.due > 0 {
 		l.rooted.each(l.startIfDue)
 		l.settle()
@@ -71,7 +71,7 @@ func (l *Ledger) startDue() {
 }
 
 // startIfDue starts a tree that is to run again, once its time has come. Its signers agreed to the version that it first had.
-func (l *Ledger) startIfDue(p *presence) {
+func (l *trees) startIfDue(p *presence) {
 	a := p.Attempt
 	if !a.Due || p.Failed || l.clock.TimeMs+1 == p.Tree.StartedMs { // A time that has been set back is not waited for.
 		return

@@ -18,7 +18,7 @@ type sentCommit struct {
 }
 
 // emitAwaited must follow every outcome of the block, in its final place.
-func (l *Ledger) emitAwaited() {
+func (l *peering) emitAwaited() {
 	sent := l.rooted.sent
 	l.rooted.sent = sent[:0]
 	defer clear(sent)
@@ -52,7 +52,7 @@ func (l *Ledger) emitAwaited() {
 
 // head also tells how far the peer's commits have been applied. Once a settlement here has contradicted that peer, consuming a
 // batch no longer means applying all of it, and only the root can say what became of each commit.
-func (l *Ledger) head(p *peer) *wire.StreamHead {
+func (l *peering) head(p *peer) *wire.StreamHead {
 	head := p.Head()
 	if l.has(rule.AppliedInHeads) && p.fates.Clashes == 0 && p.Restart == nil {
 		head.Applied = p.Received

@@ -26,18 +26,18 @@ import (
 const longestWaitMs = limits.LeaseGraceMs
 
 // behind reports whether a peer would leave a batch with the horizon waiting for longer than that.
-func (l *Ledger) behind(p *peer) bool {
+func (l *peering) behind(p *peer) bool {
 	return l.has(rule.LagsMeasured) && l.clock.Horizon > l.clock.TimeMs-p.LagMs+limits.StampSlackMs+longestWaitMs
 }
 
 // lagIsStale reports whether a lag that could refuse trees must be measured again, since the clocks may have been put right.
 // Each block of an idle ledger adds StallMs to its active time, so that one asks in every block.
-func (l *Ledger) lagIsStale(p *peer) bool {
+func (l *peering) lagIsStale(p *peer) bool {
 	return l.has(rule.LagsMeasured) && p.LagMs > longestWaitMs && !p.Expelled && l.clock.ActiveMs-p.HeardMs >= limits.StallMs
 }
 
 // noteLagOfVoter matters if a third ledger has called the voter, which then acknowledges nothing. It voted after the tree began.
-func (l *Ledger) noteLagOfVoter(from *peer, vote *ledgerpb.Vote, theirs *wire.Header) {
+func (l *peering) noteLagOfVoter(from *peer, vote *ledgerpb.Vote, theirs *wire.Header) {
 	if theirs.TimeMs >= l.clock.Horizon || !l.has(rule.VotesShowLags) {
 		return
 	}
@@ -48,26 +48,26 @@ func (l *Ledger) noteLagOfVoter(from *peer, vote *ledgerpb.Vote, theirs *wire.He
 }
 
 // leftBehind is why a tree is refused that needs such a peer. The probe will show whether its clocks have been put right.
-func (l *Ledger) leftBehind(p *peer) *wire.Fault {
+func (l *peering) leftBehind(p *peer) *wire.Fault {
 	l.inTurn()
 	p.ProbeAgain(l.clock.ActiveMs)
 	return l.clocksDiffer(l.name, p.Peer())
 }
 
-func (l *Ledger) clocksDiffer(ahead, behind string) *wire.Fault {
+func (l *peering) clocksDiffer(ahead, behind string) *wire.Fault {
 	fault := l.fault(contract.Deadline, reason.ClocksDiffer, ahead, behind)
 	fault.RetryAfterMs = limits.RetryAfterMs
 	return fault
 }
 
 // mayDepend notes that a message for a peer may depend on any lapse that this ledger has heard of.
-func (l *Ledger) mayDepend(to *peer) { to.stamp = l.clock.Horizon }
+func (l *peering) mayDepend(to *peer) { to.stamp = l.clock.Horizon }
 
 // refusalsKept is how many refused trees a root remembers, for the participants that report late.
 const refusalsKept = 1024
 
 // stampAbort is for a tree that is being decided here.
-func (l *Ledger) stampAbort(to *peer, serial uint64, status wire.Status) {
+func (l *peering) stampAbort(to *peer, serial uint64, status wire.Status) {
 	switch kept := l.clock.Refused; {
 	case status != wire.Status_STATUS_REFUSED:
 		l.mayDepend(to)
@@ -85,14 +85,14 @@ func (l *Ledger) stampAbort(to *peer, serial uint64, status wire.Status) {
 
 // stampLateAbort is for a tree that the root has forgotten. It may have been rejected for what it read on that peer, so the
 // abort is stamped even if it must then wait, unless the tree is known to have been refused.
-func (l *Ledger) stampLateAbort(to *peer, serial uint64) {
+func (l *peering) stampLateAbort(to *peer, serial uint64) {
 	if spared := to.refused[serial] || l.behind(to) && slices.Contains(l.clock.Refused, serial); !spared {
 		l.mayDepend(to)
 	}
 }
 
 // takeStamp returns the stamp of the block's batches for a peer.
-func (l *Ledger) takeStamp(to *peer) int64 {
+func (l *peering) takeStamp(to *peer) int64 {
 	stamp := to.stamp
 	to.stamp, to.refused = 0, nil
 	if !l.has(rule.LagsMeasured) {

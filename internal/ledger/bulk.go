@@ -15,7 +15,7 @@ const bulkPrefix = "#b/"
 func bulkKey(idKey string) string { return bulkPrefix + idKey[len(memoPrefix):] }
 
 // setBulkAside makes a large memo small. Like a page, the bulk passes the state digest by.
-func (l *Ledger) setBulkAside(key string, m *ledgerpb.Memo) {
+func (l *ids) setBulkAside(key string, m *ledgerpb.Memo) {
 	if len(m.Leaf) <= smallOutcome || m.Bulky || !l.has(rule.BulkSetAside) {
 		return
 	}
@@ -34,7 +34,7 @@ func (l *Ledger) setBulkAside(key string, m *ledgerpb.Memo) {
 func (u *usedID) bulky() bool { return u.memo != nil && u.memo.Bulky }
 
 // wholeOutcome is for jobs, which pay for the outcomes that they state.
-func (l *Ledger) wholeOutcome(used *usedID) *wire.Outcome {
+func (l *ids) wholeOutcome(used *usedID) *wire.Outcome {
 	if outcome := used.outcome; used.bulky() {
 		bulk := decodeStored(l.store.Get(bulkKey(idKey(outcome.Signers[0], outcome.Id))), &wire.Outcome{})
 		outcome.Result, outcome.Trace = bulk.Result, bulk.Trace
@@ -43,7 +43,7 @@ func (l *Ledger) wholeOutcome(used *usedID) *wire.Outcome {
 }
 
 // dropBulk is called when a memo is retired, or is about to be replaced by that of a retry.
-func (l *Ledger) dropBulk(key string, m *ledgerpb.Memo) {
+func (l *ids) dropBulk(key string, m *ledgerpb.Memo) {
 	if m.Bulky {
 		l.store.Delete(bulkKey(key))
 	}

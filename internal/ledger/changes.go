@@ -12,7 +12,7 @@ var changeLogLeaf = &wire.Leaf{Statement: &wire.Leaf_ChangeLog{}}
 
 // logDeal begins a tree's entry in the change log, just before its writes are applied. A commit from another ledger is in the
 // batch that is being consumed. One that a settlement has decided counts as in the first, so that no mirror waits for it.
-func (l *Ledger) logDeal(p *presence) {
+func (l *books) logDeal(p *presence) {
 	if !p.isRoot() {
 		l.changes.Deal(p.Tree, nil, max(p.forest.root.consuming, 1))
 		return
@@ -26,7 +26,7 @@ func (l *Ledger) logDeal(p *presence) {
 // lightRecordBytes is how large an old value the charge for an operation covers.
 const lightRecordBytes = 256
 
-func (l *Ledger) logWrite(key string, before, after hold.Value, logHead bool) {
+func (l *books) logWrite(key string, before, after hold.Value, logHead bool) {
 	if !l.changes.Full() {
 		if before.IsShed() {
 			before = l.store.Get(key)
@@ -40,7 +40,7 @@ func (l *Ledger) logWrite(key string, before, after hold.Value, logHead bool) {
 
 // emitChangeLog comes once the block's batches are sealed. A ledger of format 4 gathers its log and drops it, so that the block
 // which switches, and whose header has the new format, has one too.
-func (l *Ledger) emitChangeLog() {
+func (l *books) emitChangeLog() {
 	for _, p := range l.peers {
 		if p.Used() || p.Received > 0 || p.Expelled {
 			l.changes.Stream(&wire.StreamCount{
@@ -69,9 +69,9 @@ func (v *View) Reader(member string) (Reader, bool) {
 	if programs == nil {
 		return Reader{}, false
 	}
-	return Reader{&catalogue{shared: &shared{
+	return Reader{&catalogue{losses: &losses{&state{shared: &shared{
 		version: v.Format, members: v.Members, charter: &ledgerpb.Charter{Contracts: v.sources.of}, programs: *programs,
-	}}, member}, true
+	}}}}, member}, true
 }
 
 // MayRead asks the read rule about a key that has some value. The rule may have failed, and then it has not judged.

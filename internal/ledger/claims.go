@@ -37,41 +37,40 @@ func checkedKey(serial uint64, claimant string) string {
 	return fmt.Sprintf("%s%016x/%s", checkedPrefix, serial, claimant)
 }
 
-func (v levelling) claimedKey(serial uint64) string {
+func (v peerLosses) claimedKey(serial uint64) string {
 	return fmt.Sprintf("%s%s/%016x", claimedPrefix, v.Peer(), serial)
 }
 
 // trustsClaims reports whether the peer would commit on a claim, though this ledger's format forbids that.
-func (v levelling) trustsClaims() bool {
+func (v peerLosses) trustsClaims() bool {
 	return v.l.has(rule.LostCommitsCertified) && !v.has(rule.LostCommitsCertified)
 }
 
 // certify completes a root's answer to a holder, and asks for the certificates that it lacks.
-func (v levelling) certify(answer *ledgerpb.Followed, shown []shownCommit) {
-	l := v.l
+func (l *peering) certify(asker *peer, answer *ledgerpb.Followed, shown []shownCommit) {
 	if !l.has(rule.LostCommitsCertified) {
 		return
 	}
 	for _, commit := range shown {
 		switch {
-		case !slices.Contains(request.LedgersOfProof(commit.Proof), v.Peer()):
+		case !slices.Contains(request.LedgersOfProof(commit.Proof), asker.Peer()):
 		case bytes.Equal(l.store.Get(checkedKey(answer.Serial, commit.by)), commit.Proof):
 			answer.Certified = append(answer.Certified, commit.Proof)
 		default:
 			answer.Claimants = append(answer.Claimants, commit.by)
-			levelling{l, l.streams[commit.by]}.askForCertificate(answer.Serial)
+			l.askForCertificate(l.streams[commit.by], answer.Serial)
 		}
 	}
 	slices.SortFunc(answer.Certified, bytes.Compare)
 	answer.Certified = slices.CompactFunc(answer.Certified, bytes.Equal)
-	if v.trustsClaims() && len(answer.Claimants) > 0 {
+	if l.lossesWith(asker).trustsClaims() && len(answer.Claimants) > 0 {
 		answer.Proofs, answer.Unheard = answer.Certified, slices.Concat(answer.Unheard, answer.Claimants)
 	}
 }
 
-func (v levelling) askForCertificate(serial uint64) {
-	if v.has(rule.LostCommitsCertified) && v.mayBeAsked() && v.l.store.Get(checkedKey(serial, v.Peer())) == nil {
-		v.say(&ledgerpb.Levelling{Inquiry: &ledgerpb.Doubt{Tree: &ledgerpb.Commit{Serial: serial}, WantsCertificate: true}})
+func (l *peering) askForCertificate(claimant *peer, serial uint64) {
+	if claimant.has(rule.LostCommitsCertified) && l.lossesWith(claimant).mayBeAsked() && l.store.Get(checkedKey(serial, claimant.Peer())) == nil {
+		l.sayOfCut(claimant, &ledgerpb.Levelling{Inquiry: &ledgerpb.Doubt{Tree: &ledgerpb.Commit{Serial: serial}, WantsCertificate: true}})
 	}
 }
 
@@ -103,7 +102,7 @@ func (v levelling) checkCertificate(serial uint64, certified *ledgerpb.Certified
 	l.store.Set(key, claim)
 	for _, holder := range l.peers {
 		named := slices.Contains(request.LedgersOfProof(claim), holder.Peer())
-		if h := (levelling{l, holder}); named && holder != v.peer && h.has(rule.LostCommitsCertified) && h.mayBeAsked() {
+		if h := l.levellingWith(holder); named && holder != v.peer && h.has(rule.LostCommitsCertified) && h.mayBeAsked() {
 			h.say(&ledgerpb.Levelling{Followed: &ledgerpb.Followed{Serial: serial, AskAgain: true}})
 		}
 	}
@@ -147,12 +146,12 @@ func (v levelling) noteClaim(p *presence, proof []byte) bool {
 	return true
 }
 
-func (l *Ledger) isCountedIn(p *presence, proof []byte) bool {
+func (l *settlements) isCountedIn(p *presence, proof []byte) bool {
 	return len(proof) <= limits.ProofBytes && l.provedVotes(p, proof) > 0
 }
 
 // claimOf is nil unless a claim has kept the tree in doubt.
-func (v levelling) claimOf(p *presence) []byte {
+func (v peerLosses) claimOf(p *presence) []byte {
 	return bytes.Clone(v.l.store.Get(v.claimedKey(p.Tree.Serial)))
 }
 

@@ -32,7 +32,7 @@ import (
 const latestTime = math.MaxInt64 / 4 / 1000
 
 // readClocks reports whether an honest seat's reading is sure to be among those that it took.
-func (l *Ledger) readClocks(readings []*wire.Reading) (timed bool) {
+func (l *timers) readClocks(readings []*wire.Reading) (timed bool) {
 	c, set := l.clock, l.charter.Validators
 	var seats uint
 	for _, reading := range readings {
@@ -56,7 +56,7 @@ func (l *Ledger) readClocks(readings []*wire.Reading) (timed bool) {
 
 // setTime also forgets how far the highest readings were ahead. Their seats may be in no later block, and f + 1 clocks that
 // were each wrong at another time must not add up to a leap.
-func (l *Ledger) setTime(now int64) {
+func (l *timers) setTime(now int64) {
 	c := l.clock
 	c.TimeMs, c.ChangedAt = now, l.chain.Height
 	if l.has(rule.ReadingsClamped) {
@@ -66,7 +66,7 @@ func (l *Ledger) setTime(now int64) {
 	}
 }
 
-func (l *Ledger) seatsFarBehind() (seats int) {
+func (l *timers) seatsFarBehind() (seats int) {
 	c := l.clock
 	for seat, reading := range c.Readings {
 		if c.Heights[seat] >= c.ChangedAt && reading < c.TimeMs-limits.SetBackMs {
@@ -77,7 +77,7 @@ func (l *Ledger) seatsFarBehind() (seats int) {
 }
 
 // setBack also ends the trees rooted here, whose deadlines were counted from the wrong time.
-func (l *Ledger) setBack(now int64) {
+func (l *timers) setBack(now int64) {
 	c := l.clock
 	l.setTime(now)
 	c.Setbacks++
@@ -90,6 +90,6 @@ func (l *Ledger) setBack(now int64) {
 }
 
 // latestStamp is the latest stamp that a batch may have, if it is to be consumed now.
-func (l *Ledger) latestStamp() int64 {
+func (l *shared) latestStamp() int64 {
 	return max(l.clock.Horizon, l.clock.TimeMs+limits.StampSlackMs)
 }

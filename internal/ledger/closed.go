@@ -25,16 +25,16 @@ import (
 //
 // Having the peers fence first, and starting only then, would be simpler. But a peer that is down cannot.
 
-func (l *Ledger) closed() bool { return l.charter.Cut.GetClosed() }
+func (l *shared) closed() bool { return l.charter.Cut.GetClosed() }
 
 // changeCut returns the state of the cut, to be changed. Views share the old one.
-func (l *Ledger) changeCut() *wire.CutState {
+func (l *losses) changeCut() *wire.CutState {
 	l.charter.Cut = proto.CloneOf(l.charter.Cut)
 	return l.charter.Cut
 }
 
 // judgeCut returns the set from which a peer's cut can be followed, or why it is refused.
-func (l *Ledger) judgeCut(
+func (l *cuts) judgeCut(
 	p *peer, header *wire.Header, s *wire.Succession, later []*wire.Certificate,
 ) (*wire.ValidatorSet, *wire.Fault) {
 	follows := p.Cut == nil || slices.ContainsFunc(header.Cut.Earlier, func(d []byte) bool { return bytes.Equal(d, p.Cut) })
@@ -63,7 +63,7 @@ func (l *Ledger) judgeCut(
 }
 
 // leadsOn reports whether some handovers lead from a cut to a set, and are of the history that follows it.
-func (l *Ledger) leadsOn(cut *wire.Header, handovers []*wire.Certificate, to *wire.ValidatorSet) bool {
+func (l *losses) leadsOn(cut *wire.Header, handovers []*wire.Certificate, to *wire.ValidatorSet) bool {
 	if certify.CheckSet(l.config.Verifier, cut.Next) != nil {
 		return false
 	}
@@ -73,7 +73,7 @@ func (l *Ledger) leadsOn(cut *wire.Header, handovers []*wire.Certificate, to *wi
 }
 
 // acceptCut fences a peer's old validators, and takes their successors. Its streams restart in the next block.
-func (l *Ledger) acceptCut(header *wire.Header, encoded []byte, from *wire.ValidatorSet) {
+func (l *cuts) acceptCut(header *wire.Header, encoded []byte, from *wire.ValidatorSet) {
 	p := l.streams[header.Ledger]
 	l.settleHeldCommits(p)
 	p.BeforeCut = from
@@ -99,7 +99,7 @@ func (l *Ledger) acceptCut(header *wire.Header, encoded []byte, from *wire.Valid
 
 // keepsFenced reports whether the header from before a peer's earlier cut is to be shown again after a whole one. The peer has
 // listed nothing since, so it may have yet to answer for that block. A last block that the new cut lacks serves as well.
-func (l *Ledger) keepsFenced(p *peer, last *wire.Certificate, next *wire.Header) bool {
+func (l *losses) keepsFenced(p *peer, last *wire.Certificate, next *wire.Header) bool {
 	r := p.Restart
 	if !l.has(rule.WholeCutsDoubted) || !rule.WholeCutsDoubted.In(next.Format()) || !next.Cut.Whole || len(p.Fenced) == 0 ||
 		r == nil || r.HeardAll {
@@ -113,13 +113,13 @@ func (l *Ledger) keepsFenced(p *peer, last *wire.Certificate, next *wire.Header)
 
 // isOfRival reports whether a peer's header follows another cut than the latest that has been accepted here, though of its
 // number.
-func (l *Ledger) isOfRival(p *peer, header *wire.Header) bool {
+func (l *losses) isOfRival(p *peer, header *wire.Header) bool {
 	named := header.AfterCut() != nil || p.has(rule.CutsNamed)
 	return l.has(rule.CutsNamed) && header.Cuts == p.Cuts && named && !bytes.Equal(header.AfterCut(), p.Cut)
 }
 
 // certifiesRival is isOfRival for a certificate. It passes over those of epochs that have ended.
-func (l *Ledger) certifiesRival(p *peer, certificate *wire.Certificate) bool {
+func (l *losses) certifiesRival(p *peer, certificate *wire.Certificate) bool {
 	header := new(wire.Header)
 	return p.Cuts > 0 && untrusted.Unmarshal(certificate.GetHeader(), header) == nil && header.Epoch >= p.Validators.Epoch &&
 		l.isOfRival(p, header)
@@ -128,7 +128,7 @@ func (l *Ledger) certifiesRival(p *peer, certificate *wire.Certificate) bool {
 // freeze stops the trees that are rooted here, without deciding them. The others fail when the stream to their root restarts.
 // No tree may go on after a cut. A lost block may have run it further, and sent its results. If it ran again it could answer
 // differently, and yet its vote would tally.
-func (l *Ledger) freeze() {
+func (l *cuts) freeze() {
 	l.rooted.each(func(p *presence) {
 		l.halt(p)
 		p.Attempt.Returned, p.Attempt.Postponed = false, false
@@ -137,16 +137,16 @@ func (l *Ledger) freeze() {
 	porting{l.state}.stopForCut()
 }
 
-func (l *Ledger) retryLater(cause reason.Cause) *wire.Fault {
+func (l *losses) retryLater(cause reason.Cause) *wire.Fault {
 	fault := l.fault(contract.Unavailable, cause, l.name)
 	fault.RetryAfterMs = limits.RetryAfterMs
 	return fault
 }
 
 // awaited names the ledgers that keep the ledger closed.
-func (l *Ledger) awaited() (names []string) {
+func (l *cuts) awaited() (names []string) {
 	for _, p := range l.peers {
-		untold := levelling{l, p}.owedLostCommits() || p.Acknowledged() < p.ToldIn
+		untold := l.lossesWith(p).owedLostCommits() || p.Acknowledged() < p.ToldIn
 		if !p.Expelled && !p.isStranger() && (untold || p.Outdated(l.charter.Cuts) || p.Restart != nil && !p.Restart.HeardAll) {
 			names = append(names, p.Peer())
 		}
@@ -155,7 +155,7 @@ func (l *Ledger) awaited() (names []string) {
 }
 
 // openIfLevel refuses the trees that were undecided at the cut, once it is known that no peer has applied them.
-func (l *Ledger) openIfLevel() {
+func (l *cuts) openIfLevel() {
 	if !l.closed() || l.unconfirmed() || len(l.awaited()) > 0 {
 		return
 	}
@@ -175,7 +175,7 @@ func (l *Ledger) openIfLevel() {
 
 // checkFenced notes a peer whose last block from the old validators is one that a whole cut lacks, unless a cut since that block
 // has admitted a loss.
-func (l *Ledger) checkFenced(p *peer, fenced []byte) {
+func (l *cuts) checkFenced(p *peer, fenced []byte) {
 	header, err := anchor.Decode(released.Hide(l.format(), fenced, &wire.Header{}))
 	handovers := l.charter.Handovers
 	if !l.closed() || l.charter.Cut.Loss || len(fenced) == 0 || err != nil || header.Epoch >= uint64(len(handovers)) {
@@ -196,12 +196,12 @@ func (l *Ledger) checkFenced(p *peer, fenced []byte) {
 }
 
 // objects reports whether a peer keeps the ledger closed with such a block.
-func (l *Ledger) objects(p *peer) bool {
+func (l *cuts) objects(p *peer) bool {
 	return l.closed() && slices.ContainsFunc(l.charter.Cut.Later, func(b *wire.LaterBlock) bool { return b.Peer == p.Peer() })
 }
 
 // inspectCut is nil for a ledger that has had none. It does not name a peer that has answered, and only waits for another to.
-func (l *Ledger) inspectCut() *wire.CutState {
+func (l *cuts) inspectCut() *wire.CutState {
 	state := proto.CloneOf(l.charter.Cut)
 	for _, lost := range l.charter.LostSchedule.GetActivations() {
 		state.Revoked = append(state.Revoked, describeEnd(lost))
@@ -213,7 +213,7 @@ func (l *Ledger) inspectCut() *wire.CutState {
 	} else if l.closed() {
 		state.Awaited = slices.DeleteFunc(l.awaited(), func(name string) bool {
 			p := l.streams[name]
-			return p != nil && p.Restart != nil && levelling{l, p}.awaitsDeposits()
+			return p != nil && p.Restart != nil && l.lossesWith(p).awaitsDeposits()
 		})
 	}
 	return state

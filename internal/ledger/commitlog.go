@@ -49,14 +49,14 @@ type commitLog struct {
 	commit          ledgerpb.Commit
 }
 
-func (l *Ledger) openCommitLogs(p *peer) {
+func (l *peering) openCommitLogs(p *peer) {
 	prefix := commitLogPrefix + p.Peer() + "/"
 	p.sentLog = &commitLog{Records: p.SentRecords, ledger: l, peer: p, prefix: prefix + sentMark}
 	p.takenLog = &commitLog{Records: p.TakenRecords, ledger: l, peer: p, prefix: prefix + takenMark}
 }
 
 // beginCommitLogs starts the records with a peer, unless there are some. The commits that are on their way get theirs now.
-func (l *Ledger) beginCommitLogs(p *peer) {
+func (l *peering) beginCommitLogs(p *peer) {
 	if p.SentRecords != nil || !l.has(rule.Cuts) {
 		return
 	}

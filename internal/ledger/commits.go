@@ -21,7 +21,7 @@ import (
 const lightBytes = 4 << 10
 
 // makeRoom gives each root its room in a new block.
-func (l *Ledger) makeRoom() {
+func (l *trees) makeRoom() {
 	room := limits.CommittedBytes
 	if !l.has(rule.RoomForCommits) {
 		room = math.MaxInt
@@ -86,7 +86,7 @@ func (l *Ledger) takeCommits(root *peer, batch *stream.Inbound) {
 }
 
 // postpone reports whether a tree rooted here, which is ready to commit, must wait for a block with room.
-func (l *Ledger) postpone(p *presence) bool {
+func (l *trees) postpone(p *presence) bool {
 	size := int(p.BytesUsed) + len(p.Attempt.Value) + len(p.Trace)
 	if size <= lightBytes {
 		return false
@@ -119,7 +119,7 @@ func (l *Ledger) concludePostponed() {
 }
 
 // chargeCommit counts the work of applying what a tree has held.
-func (l *Ledger) chargeCommit(p *presence) {
+func (l *presences) chargeCommit(p *presence) {
 	if p.BytesUsed > lightBytes && l.has(rule.WorkIsMetered) {
 		l.meter.spent += int(p.BytesUsed) / bytesPerStep
 	}

@@ -30,7 +30,7 @@ func (k programKey) sourceKey() string {
 }
 
 // activeVersion returns the version of a contract that new segments run, or nil.
-func (l *Ledger) activeVersion(name string) *wire.ContractVersion {
+func (l *catalogue) activeVersion(name string) *wire.ContractVersion {
 	for _, active := range l.charter.Contracts {
 		if active.Name == name {
 			return active
@@ -41,7 +41,7 @@ func (l *Ledger) activeVersion(name string) *wire.ContractVersion {
 
 // program returns a version that has been active. If this validator lacks it, the validator is broken: others may have
 // it, so no answer that it could give would be theirs.
-func (l *Ledger) program(name string, version uint32) contract.Program {
+func (l *catalogue) program(name string, version uint32) contract.Program {
 	key := programKey{name, version, l.format()}
 	program := l.programs[key]
 	if program == nil {
@@ -58,7 +58,7 @@ func (l *Ledger) program(name string, version uint32) contract.Program {
 }
 
 // CheckScheduled fails if this binary lacks a version that has been approved, and is not active yet.
-func (l *Ledger) CheckScheduled() error {
+func (l *catalogue) CheckScheduled() error {
 	for _, activation := range l.charter.Activations {
 		l.program(activation.Contract.Name, activation.Contract.Version)
 	}
@@ -73,7 +73,7 @@ type MissingContract struct { //nolint:errname // It reads better in errors.As w
 
 func (MissingContract) Error() string { return "this binary does not have it" }
 
-func (l *Ledger) loadProgram(key programKey) (contract.Program, error) {
+func (l *catalogue) loadProgram(key programKey) (contract.Program, error) {
 	if book := l.port(key.name); book.PassesCallsOn() {
 		return passage{book}, nil
 	}
@@ -92,7 +92,7 @@ func (l *Ledger) loadProgram(key programKey) (contract.Program, error) {
 	return nil, MissingContract{key.name, key.version}
 }
 
-func (l *Ledger) compile(name, source string) (contract.Program, error) {
+func (l *catalogue) compile(name, source string) (contract.Program, error) {
 	if l.config.Compile == nil {
 		l.broken = errors.New("this binary cannot run deployed contracts")
 		return nil, l.broken
@@ -110,7 +110,7 @@ func (k programKey) is(v *wire.ContractVersion) bool {
 	return v != nil && v.Name == k.name && v.Version == k.version
 }
 
-func (l *Ledger) checkActivation(activation *wire.Activation) *wire.Fault {
+func (l *catalogue) checkActivation(activation *wire.Activation) *wire.Fault {
 	if name := activation.Contract.GetName(); !request.ValidName(name) {
 		return l.fault(contract.Invalid, reason.BadName, "contract", name, limits.NameBytes)
 	}
@@ -136,7 +136,7 @@ func (l *Ledger) checkActivation(activation *wire.Activation) *wire.Fault {
 	return nil
 }
 
-func (l *Ledger) scheduleActivation(activation *wire.Activation) {
+func (l *revocations) scheduleActivation(activation *wire.Activation) {
 	key := programKey{name: activation.Contract.Name, version: activation.Contract.Version}
 	if activation.Source != "" && !slices.ContainsFunc(l.charter.Known, key.is) {
 		l.store.Set(key.sourceKey(), []byte(activation.Source))
@@ -160,7 +160,7 @@ func (l *Ledger) scheduleActivation(activation *wire.Activation) {
 
 // checkSource looks at a new version's source. A version's meaning never changes, since segments in flight depend on it.
 // One that is running or due may be named again with the same source, to call another off or to put itself off.
-func (l *Ledger) checkSource(key programKey, source string) *wire.Fault {
+func (l *catalogue) checkSource(key programKey, source string) *wire.Fault {
 	due := slices.ContainsFunc(l.charter.Activations, func(a *wire.Activation) bool { return key.is(a.Contract) })
 	if l.has(rule.ActivationsChecked) && (due || key.is(l.activeVersion(key.name))) &&
 		string(l.store.Get(key.sourceKey())) == source {
@@ -184,7 +184,7 @@ func (l *Ledger) checkSource(key programKey, source string) *wire.Fault {
 	return nil
 }
 
-func (l *Ledger) activateContracts() {
+func (l *revocations) activateContracts() {
 	defer l.stopSuperseded()
 	c := l.charter
 	due := func(a *wire.Activation) bool { return a.Height <= l.chain.Height }

@@ -31,7 +31,7 @@ type owedCommit struct {
 }
 
 // takeOwnResult takes the result of the call that began a tree.
-func (l *Ledger) takeOwnResult(p *presence, result *ledgerpb.Result) {
+func (l *trees) takeOwnResult(p *presence, result *ledgerpb.Result) {
 	value, fault := l.resultValue(result)
 	if fault == nil && p.Tally != 0 && !l.keep(p, len(value)) {
 		fault = l.overloaded(reason.HoldsCapped, l.name)
@@ -46,7 +46,7 @@ func (l *Ledger) takeOwnResult(p *presence, result *ledgerpb.Result) {
 }
 
 // conclude decides a tree once its method has returned and every participant has voted.
-func (l *Ledger) conclude(p *presence) {
+func (l *trees) conclude(p *presence) {
 	if !p.Attempt.Returned || p.Tally != 0 || p.unfinished() {
 		return
 	}
@@ -81,17 +81,17 @@ func (l *Ledger) conclude(p *presence) {
 
 // overdue reports whether it is too late to commit a tree or to reject it for good. Once the horizon has reached its lease,
 // what it read on other ledgers may have changed.
-func (l *Ledger) overdue(p *presence) bool {
+func (l *trees) overdue(p *presence) bool {
 	return l.clock.TimeMs > p.Attempt.DeadlineMs || len(p.peers) > 0 && l.clock.Horizon >= p.Tree.LeaseEnd
 }
 
-func (l *Ledger) deadlinePassed() *wire.Fault {
+func (l *trees) deadlinePassed() *wire.Fault {
 	return l.fault(contract.Deadline, reason.DeadlinePassed)
 }
 
 // abort ends a tree rooted here. The root forgets it at once: streams lose nothing, and a participant that it did not
 // know of will send a notice or a vote.
-func (l *Ledger) abort(p *presence, fault *wire.Fault, trace []byte) {
+func (l *trees) abort(p *presence, fault *wire.Fault, trace []byte) {
 	l.inTurn()
 	if !contract.Retryable(fault.Code) && l.overdue(p) {
 		fault = l.deadlinePassed()
@@ -112,7 +112,7 @@ func (l *Ledger) abort(p *presence, fault *wire.Fault, trace []byte) {
 }
 
 // decide applies a decision here, states it, and remembers it. A dry run leaves no memo.
-func (l *Ledger) decide(p *presence, outcome *wire.Outcome) {
+func (l *trees) decide(p *presence, outcome *wire.Outcome) {
 	t, attempt := p.Tree, p.Attempt
 	outcome.Signers, outcome.Id, outcome.Intent, outcome.Method = t.Signers, t.Id, attempt.Intent, attempt.Method
 	outcome.Attempt, outcome.StartedMs, outcome.ExpiresMs = attempt.Number, t.StartedMs, attempt.ExpiresMs
@@ -138,7 +138,7 @@ func (l *Ledger) decide(p *presence, outcome *wire.Outcome) {
 	l.leave(p, counted)
 }
 
-func (l *Ledger) sendAborts(p *presence, status wire.Status) {
+func (l *trees) sendAborts(p *presence, status wire.Status) {
 	if !p.KeptByCut {
 		l.noteAborted(p)
 	}
@@ -148,7 +148,7 @@ func (l *Ledger) sendAborts(p *presence, status wire.Status) {
 	}
 }
 
-func (l *Ledger) sendCommits(p *presence, outcome *wire.Outcome) {
+func (l *trees) sendCommits(p *presence, outcome *wire.Outcome) {
 	if len(p.peers) == 0 {
 		return
 	}
@@ -163,7 +163,7 @@ func (l *Ledger) sendCommits(p *presence, outcome *wire.Outcome) {
 }
 
 // announceCommit puts a commit into its holders' streams, and waits for them.
-func (l *Ledger) announceCommit(p *presence, c *committed, outcome *wire.Outcome) {
+func (l *trees) announceCommit(p *presence, c *committed, outcome *wire.Outcome) {
 	if l.trial != nil {
 		l.trial.commit = c
 		l.trial.later(func(l *strand) { l.announceCommit(p, c, outcome) })
@@ -187,7 +187,7 @@ func (l *Ledger) announceCommit(p *presence, c *committed, outcome *wire.Outcome
 	l.chain.Commits++
 }
 
-func (l *Ledger) awaitHolders(c *committed) {
+func (l *trees) awaitHolders(c *committed) {
 	l.unapplied.Set(c.key, c)
 	for i, name := range c.Holders {
 		if c.Sequences[i] != 0 {
@@ -200,7 +200,7 @@ func (l *Ledger) awaitHolders(c *committed) {
 
 // onAcknowledged reports the commits that every holder has now applied. A holder applies a commit in the block that
 // consumes it, so the stream's acknowledgement is the only one needed.
-func (l *Ledger) onAcknowledged(holder *peer, dropped []uint64) {
+func (l *trees) onAcknowledged(holder *peer, dropped []uint64) {
 	dropped = slices.Sorted(slices.Values(dropped))
 	done := slices.IndexFunc(holder.owed, func(o owedCommit) bool { return o.sequence > holder.Acknowledged() })
 	if done < 0 {

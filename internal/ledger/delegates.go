@@ -37,7 +37,7 @@ func delegateKey(prefix, member string, key []byte) string {
 }
 
 // keys judges signers as of now.
-func (l *Ledger) keys() delegation.Keys {
+func (l *shared) keys() delegation.Keys {
 	return delegation.Keys{
 		Ledger: l.name, Members: l.members, Delegates: l.delegates, Branch: wire.BranchOf(l.cutDigest), TimeMs: l.clock.TimeMs,
 	}
@@ -63,7 +63,7 @@ type staff struct {
 	member string
 }
 
-func (l *Ledger) loadDelegates() {
+func (l *roster) loadDelegates() {
 	l.delegates = map[string][]*wire.Delegate{}
 	l.store.Scan(delegatePrefix, "", func(key string, stored []byte) bool {
 		member, _, _ := strings.Cut(strings.Clone(key[len(delegatePrefix):]), "/")
@@ -232,7 +232,7 @@ func (s staff) list(scope delegation.Scope) *wire.Answer {
 }
 
 // manageDelegates answers a query under the member's own key at once, though the member's lane pays for it.
-func (l *Ledger) manageDelegates(query *request.Query) {
+func (l *queries) manageDelegates(query *request.Query) {
 	defer l.charge(l.laneFor(l.name, query.Signer), l.spent())
 	asked := proto.CloneOf(query.Delegates)
 	if grant := asked.GetAdd(); grant != nil {

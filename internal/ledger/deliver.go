@@ -25,7 +25,7 @@ func (l *Ledger) deliver(block *Block) {
 		fits := func(batch *stream.Inbound) bool {
 			from.consuming = from.Received + 1
 			from.takenLog.turnTo(from.consuming)
-			if (levelling{l.cuts, from}).waits(batch) {
+			if l.levellingWith(from).waits(batch) {
 				return false
 			}
 			l.noteCommits(from, batch)
@@ -53,7 +53,7 @@ func (l *Ledger) deliver(block *Block) {
 	l.recoverFromJams()
 }
 
-func (l *Ledger) validatorsOf(ledger string) *wire.ValidatorSet {
+func (l *peering) validatorsOf(ledger string) *wire.ValidatorSet {
 	if from := l.streams[ledger]; from != nil {
 		return from.Validators
 	}
@@ -91,7 +91,7 @@ func (p *peer) keepHandover(handover *wire.Certificate, format uint32) {
 }
 
 // asReleased makes a handover malformed if it has a field that this ledger's format lacks, as it is to that format's release.
-func (l *Ledger) asReleased(handovers []*wire.Certificate) []*wire.Certificate {
+func (l *peering) asReleased(handovers []*wire.Certificate) []*wire.Certificate {
 	handovers = slices.Clone(handovers)
 	for i, handover := range handovers {
 		if hidden := released.Hide(l.format(), handover.Header, &wire.Header{}); !bytes.Equal(hidden, handover.Header) {
@@ -101,7 +101,7 @@ func (l *Ledger) asReleased(handovers []*wire.Certificate) []*wire.Certificate {
 	return handovers
 }
 
-func (l *Ledger) followHandovers(deliveries []*wire.Delivery) {
+func (l *peering) followHandovers(deliveries []*wire.Delivery) {
 	followed := map[*peer]int{}
 	for _, delivery := range deliveries {
 		first := &wire.Header{}

@@ -24,16 +24,16 @@ import (
 // Having the root choose whom to hear would be simpler, but it would choose from the state that it has gone back to.
 
 // predatesCut reports whether a block that a foreign root has lost may have committed a tree.
-func (l *Ledger) predatesCut(p *presence) bool {
+func (l *losses) predatesCut(p *presence) bool {
 	return p.RootCuts < p.forest.root.Cuts && l.has(rule.CommitsDenied) && p.mayHaveCommitted()
 }
 
 // awaitsDenial is predatesCut for a root that can say whom it has heard.
-func (l *Ledger) awaitsDenial(p *presence) bool {
+func (l *losses) awaitsDenial(p *presence) bool {
 	return l.predatesCut(p) && p.forest.root.has(rule.CommitsDenied)
 }
 
-func (l *Ledger) onAbort(root *peer, serial uint64) {
+func (l *trees) onAbort(root *peer, serial uint64) {
 	if p := root.trees.bySerial.Get(serial); p != nil && l.awaitsDenial(p) {
 		l.askNow(p)
 		return
@@ -42,30 +42,30 @@ func (l *Ledger) onAbort(root *peer, serial uint64) {
 }
 
 // askNow has a holder ask its root for the decision without waiting for the usual time.
-func (l *Ledger) askNow(p *presence) {
+func (l *trees) askNow(p *presence) {
 	p.AskAtMs = l.clock.ActiveMs
 	l.setAlarm(p)
 }
 
-func (v levelling) sayDoubt(p *presence) {
+func (l *peering) sayDoubt(root *peer, p *presence) {
 	ledgers := slices.Clone(p.Tree.Latecomers)
-	for _, founder := range v.l.config.Genesis.Ledgers {
+	for _, founder := range l.config.Genesis.Ledgers {
 		ledgers = append(ledgers, founder.Validators.Ledger)
 	}
-	ledgers = slices.DeleteFunc(ledgers, func(name string) bool { return name == v.l.name || name == v.Peer() })
+	ledgers = slices.DeleteFunc(ledgers, func(name string) bool { return name == l.name || name == root.Peer() })
 	doubt := p.doubt()
 	for _, name := range ledgers {
-		if v.l.disowns(name) && slices.Contains(p.Tree.Expelled, name) {
+		if l.disowns(name) && slices.Contains(p.Tree.Expelled, name) {
 			doubt.Expelled = append(doubt.Expelled, name)
 		} else {
 			doubt.Ledgers = append(doubt.Ledgers, name)
 		}
 	}
-	v.say(&ledgerpb.Levelling{Doubt: doubt})
+	l.sayOfCut(root, &ledgerpb.Levelling{Doubt: doubt})
 }
 
 // shutOut names the ledgers that can have no part in a tree which begins here now.
-func (l *Ledger) shutOut() (names []string) {
+func (l *losses) shutOut() (names []string) {
 	for _, other := range l.peers {
 		if other.Expelled && l.has(rule.TreesNameExpelled) && len(names) < limits.Latecomers {
 			names = append(names, other.Peer())
@@ -79,7 +79,7 @@ func (p *presence) doubt() *ledgerpb.Doubt {
 }
 
 // disowns reports whether this ledger's own operators have expelled another.
-func (l *Ledger) disowns(name string) bool {
+func (l *losses) disowns(name string) bool {
 	if other := l.streams[name]; other != nil {
 		return other.Expelled && !slices.ContainsFunc(l.charter.Cut.GetAdopted(), isExpulsionOf(name))
 	}
@@ -87,7 +87,7 @@ func (l *Ledger) disowns(name string) bool {
 }
 
 // staysInDoubt reports whether an answer that proves no commit falls short of a denial.
-func (v levelling) staysInDoubt(p *presence, answer *ledgerpb.Followed) bool {
+func (v peerLosses) staysInDoubt(p *presence, answer *ledgerpb.Followed) bool {
 	unproved := slices.ContainsFunc(answer.Proofs, func(proof []byte) bool { return len(proof) == 0 })
 	if !v.l.awaitsDenial(p) {
 		stays := unproved && v.l.predatesCut(p) && !p.KeptByCut
@@ -127,7 +127,7 @@ func (v levelling) answerDoubt(doubt *ledgerpb.Doubt) {
 		// If its record has expired, only the holder knows the id.
 		if commit.Id == "" && !v.Expelled && l.lacks(tree) && v.believesID(tree, commit.by) {
 			tree.Proof = commit.Proof
-			levelling{l, l.streams[commit.by]}.nameLostAtRoot(tree)
+			l.levellingWith(l.streams[commit.by]).nameLostAtRoot(tree)
 		}
 	}
 	slices.SortFunc(answer.Proofs, slices.Compare)
@@ -135,33 +135,33 @@ func (v levelling) answerDoubt(doubt *ledgerpb.Doubt) {
 	expelled := slices.DeleteFunc(doubt.Expelled, func(name string) bool { return l.didWithout(name, doubt.StartedMs) })
 	answer.Unheard = slices.DeleteFunc(append(doubt.Ledgers, expelled...), func(name string) bool {
 		other := l.streams[name]
-		return other != nil && (other.isStranger() || levelling{l, other}.hasShownAll(doubt, shown))
+		return other != nil && (other.isStranger() || l.lossesWith(other).hasShownAll(doubt, shown))
 	})
 	for _, other := range l.peers {
 		if slices.Contains(answer.Unheard, other.Peer()) {
-			levelling{l, other}.inquire(doubt)
+			l.levellingWith(other).inquire(doubt)
 		}
 	}
 	for _, other := range l.peers { // The holder may have expelled one that this ledger is about to hear.
-		awaited := !other.Expelled && !other.isStranger() && !(levelling{l, other}).heard()
+		awaited := !other.Expelled && !other.isStranger() && !l.lossesWith(other).heard()
 		if awaited && !slices.Contains(answer.Unheard, other.Peer()) {
 			answer.Unheard = append(answer.Unheard, other.Peer())
 		}
 	}
-	v.certify(answer, shown)
+	v.l.certify(v.peer, answer, shown)
 	answer.AllHeard, answer.Unheard = len(answer.Unheard) == 0, soundNames(answer.Unheard)
 	v.say(&ledgerpb.Levelling{Followed: answer})
 }
 
 // heard reports whether the peer has sent all that it has since this ledger's latest cut.
-func (v levelling) heard() bool {
+func (v peerLosses) heard() bool {
 	return !v.Outdated(v.l.charter.Cuts) && (!v.Restart.GetOwnCut() || v.Restart.HeardAll)
 }
 
 // hasShownAll reports whether the peer would have shown the proof, had it committed the tree. One in format 5 has none for a
 // commit that every participant has applied. A holder that may have applied it in lost blocks therefore does without,
 // and names the deal as split.
-func (v levelling) hasShownAll(doubt *ledgerpb.Doubt, shown []shownCommit) bool {
+func (v peerLosses) hasShownAll(doubt *ledgerpb.Doubt, shown []shownCommit) bool {
 	if !v.heard() || v.Done.GetSentUnfinished() && v.Done.ForgotMs < doubt.StartedMs {
 		return v.heard()
 	}
@@ -176,7 +176,7 @@ func (v levelling) hasShownAll(doubt *ledgerpb.Doubt, shown []shownCommit) bool 
 }
 
 // unfinished returns, in order, the serials of the commits that a peer which has been cut has yet to be shown.
-func (v levelling) unfinished() []uint64 {
+func (v peerLosses) unfinished() []uint64 {
 	r := v.Restart
 	if !r.Theirs.OwnCut {
 		return nil
@@ -193,7 +193,7 @@ func (v levelling) unfinished() []uint64 {
 }
 
 // nextUnfinished returns a step with the first few of those, or nil if there are none.
-func (v levelling) nextUnfinished(serials []uint64) (_ *ledgerpb.Levelling, rest []uint64) {
+func (v peerLosses) nextUnfinished(serials []uint64) (_ *ledgerpb.Levelling, rest []uint64) {
 	if len(serials) == 0 {
 		return nil, nil
 	}
@@ -207,7 +207,7 @@ func (v levelling) nextUnfinished(serials []uint64) (_ *ledgerpb.Levelling, rest
 }
 
 // takeUnfinished keeps the proofs for those who will ask. Some may be of commits that the cut has kept.
-func (v levelling) takeUnfinished(record *ledgerpb.Record) {
+func (v peerLosses) takeUnfinished(record *ledgerpb.Record) {
 	for _, commit := range record.Commits {
 		if key := lostKey(commit.Serial) + v.Peer(); len(commit.Proof) <= limits.ProofBytes {
 			shown := decodeStored(v.l.store.Get(key), &ledgerpb.Commit{})
@@ -218,7 +218,7 @@ func (v levelling) takeUnfinished(record *ledgerpb.Record) {
 }
 
 // inspectDoubts says what a peer's cut has left in doubt.
-func (l *Ledger) inspectDoubts(root *peer) (trees uint32, unheard []string) {
+func (l *cuts) inspectDoubts(root *peer) (trees uint32, unheard []string) {
 	if root.Cuts > 0 {
 		root.trees.each(func(p *presence) {
 			if l.predatesCut(p) {

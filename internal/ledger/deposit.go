@@ -38,14 +38,14 @@ func (p *presence) token(kind string) uint64 {
 }
 
 // makeDeposits waits while the ledger is closed, since it has yet to get the last ones back.
-func (l *Ledger) makeDeposits() {
+func (l *cuts) makeDeposits() {
 	if !l.has(rule.DepositsKept) || l.closed() {
 		return
 	}
 	l.reviseDeposit()
 	for _, p := range l.peers {
 		if own := l.charter.Deposit; p.Deposited < own.GetVersion() && p.has(rule.DepositsKept) && !l.outOfReach(p) {
-			levelling{l, p}.say(&ledgerpb.Levelling{Deposit: own})
+			l.levellingWith(p).say(&ledgerpb.Levelling{Deposit: own})
 			p.Deposited = own.Version
 		}
 	}
@@ -55,7 +55,7 @@ func (l *Ledger) makeDeposits() {
 func firstDepositAfter(cuts uint32) uint64 { return uint64(cuts) << 32 }
 
 // reviseDeposit makes a new one after each cut too, which replaces any from the lost blocks.
-func (l *Ledger) reviseDeposit() {
+func (l *cuts) reviseDeposit() {
 	c := l.charter
 	sinceCut := firstDepositAfter(c.Cuts)
 	if c.DepositChecked == sinceCut+c.Enacted {
@@ -82,7 +82,7 @@ func (l *Ledger) reviseDeposit() {
 	}
 }
 
-func (l *Ledger) tokens() (tokens []uint64) {
+func (l *cuts) tokens() (tokens []uint64) {
 	var guesses []*ledgerpb.Settled
 	for _, root := range l.peers {
 		root.trees.each(func(p *presence) {
@@ -101,7 +101,7 @@ func (l *Ledger) tokens() (tokens []uint64) {
 	return tokens[:min(len(tokens), limits.DepositedTrees)]
 }
 
-func (v levelling) keepDeposit(deposit *ledgerpb.Deposit) {
+func (v peerLosses) keepDeposit(deposit *ledgerpb.Deposit) {
 	if deposit.SizeVT() <= limits.DepositBytes {
 		v.Deposit = deposit
 	}
@@ -126,7 +126,7 @@ func (v levelling) regainDeposit(theirs *ledgerpb.Standing) {
 }
 
 // regainAcceptances takes a deposit that has passed the check of its tag. It does not accept those cuts, which takes their files.
-func (l *Ledger) regainAcceptances(deposit *ledgerpb.Deposit) {
+func (l *cuts) regainAcceptances(deposit *ledgerpb.Deposit) {
 	for _, accepted := range deposit.Accepted {
 		if p := l.streams[accepted.Ledger]; p != nil && accepted.Cuts > max(p.Cuts, p.DepositedCuts) {
 			p.DepositedCuts, l.charter.DepositChecked = accepted.Cuts, 0
@@ -150,7 +150,7 @@ func (f *fates) keepToken(token uint64) {
 }
 
 // regainTokens makes the fences and guesses again that the cut has lost.
-func (l *Ledger) regainTokens(tokens []uint64) {
+func (l *cuts) regainTokens(tokens []uint64) {
 	slices.Sort(tokens)
 	has := func(token uint64) bool {
 		_, found := slices.BinarySearch(tokens, token)
@@ -172,7 +172,7 @@ func (l *Ledger) regainTokens(tokens []uint64) {
 }
 
 // awaitsDeposits reports whether a root's commits must wait, since another peer may yet return a fence or a guess.
-func (v levelling) awaitsDeposits() bool {
+func (v peerLosses) awaitsDeposits() bool {
 	silent := func(p *peer) bool {
 		return p.Restart.GetOwnCut() && p.Restart.Theirs == nil && !p.Expelled && !p.isStranger()
 	}

@@ -14,7 +14,7 @@ import (
 // depends on the seats. They only replace a field of the charter, so they are made at once, and are put back after a refusal.
 
 // enact makes all of a proposal's changes, or says why it makes none.
-func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
+func (l *governance) enact(proposal *wire.Proposal) *wire.Fault {
 	switch change := proposal.Change.(type) {
 	case *wire.Proposal_Successors:
 		return l.changeScheme(change.Successors)
@@ -81,7 +81,7 @@ func (l *Ledger) enact(proposal *wire.Proposal) *wire.Fault {
 	return nil
 }
 
-func (l *Ledger) changeSeating(part *wire.Proposal) *wire.Fault {
+func (l *governance) changeSeating(part *wire.Proposal) *wire.Fault {
 	switch change := part.Change.(type) {
 	case *wire.Proposal_Rotation:
 		return l.approveRotation(change.Rotation)
@@ -91,7 +91,7 @@ func (l *Ledger) changeSeating(part *wire.Proposal) *wire.Fault {
 	return nil
 }
 
-func (l *Ledger) checkChange(part *wire.Proposal) *wire.Fault {
+func (l *governance) checkChange(part *wire.Proposal) *wire.Fault {
 	switch change := part.Change.(type) {
 	case *wire.Proposal_Site:
 		return l.place(change.Site)
@@ -115,7 +115,7 @@ func (l *Ledger) checkChange(part *wire.Proposal) *wire.Fault {
 	return nil
 }
 
-func (l *Ledger) setLimits(set *wire.Limits) {
+func (l *revocations) setLimits(set *wire.Limits) {
 	l.charter.Limits = limits.WithDefaults(set)
 	for _, p := range l.peers {
 		p.Window = int(l.charter.Limits.StreamWindowBytes)

@@ -24,7 +24,7 @@ type era struct {
 	first bool
 }
 
-func (l *Ledger) era() era {
+func (l *losses) era() era {
 	switched := l.has(rule.EnactedFormats) && l.version != l.config.Ledger.Format
 	return era{format: l.version, cut: l.charter.Cut, first: l.charter.Cut == nil && !switched}
 }

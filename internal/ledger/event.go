@@ -56,7 +56,7 @@ func (h *host) EmitTo(members []string, name string, data []byte) {
 
 // emitEvent states an event of a tree that has committed. Parties who did not sign get a copy of their own, since they may
 // not learn who signed besides the submitter, whose name is part of the call's id.
-func (l *Ledger) emitEvent(t *ledgerpb.Tree, e *ledgerpb.Emitted) {
+func (l *state) emitEvent(t *ledgerpb.Tree, e *ledgerpb.Emitted) {
 	l.emit(eventLeaf(t, e, t.Signers, nil))
 	parties := e.Parties
 	if t.Firing != nil {

@@ -41,12 +41,12 @@ type shownBlock struct {
 	token uint64
 }
 
-func (l *Ledger) newHearing(p *presence) *hearing {
+func (l *settlements) newHearing(p *presence) *hearing {
 	return &hearing{Facts: fate.Facts{Ledger: l.name, Root: p.Tree.Root}, ledger: l, tree: p}
 }
 
 // settleOnEvidence ends a tree as a settlement says, or returns why its evidence does not justify that.
-func (l *Ledger) settleOnEvidence(p *presence, s *wire.Settlement) *wire.Fault {
+func (l *cuts) settleOnEvidence(p *presence, s *wire.Settlement) *wire.Fault {
 	h := l.newHearing(p)
 	h.considerCertified(h.Hear(l.name, l.describeDoubt(p, nil)))
 	for _, encoded := range s.GetEvidence().GetStatements() {
@@ -68,13 +68,13 @@ func (l *Ledger) settleOnEvidence(p *presence, s *wire.Settlement) *wire.Fault {
 		}
 	}
 	if !s.Commit && h.Here.Voted && h.HasLostVote() {
-		levelling{l, p.forest.root}.nameLostPart(p)
+		l.levellingWith(p.forest.root).nameLostPart(p)
 		l.leave(p, 0)
 		return nil
 	}
 	if h.consider(h.Here.Claim); !s.Commit {
 		h.Proof, h.voucher, h.receipt = nil, nil, nil
-		levelling{l, p.forest.root}.overruleClaim(p)
+		l.levellingWith(p.forest.root).overruleClaim(p)
 	}
 	f, leaseEnd := &p.forest.root.fates, p.Tree.LeaseEnd
 	l.endSettled(p, s.Commit, h.Proof)

@@ -190,7 +190,7 @@ func (l *Ledger) closeBlock(result *Result) {
 }
 
 // emit adds a leaf to the block, and returns its encoding.
-func (l *Ledger) emit(leaf *wire.Leaf) []byte {
+func (l *state) emit(leaf *wire.Leaf) []byte {
 	encoded := encode(leaf)
 	l.meter.spent += len(encoded) / bytesPerStep
 	l.leaves = append(l.leaves, Leaf{Leaf: leaf, Bytes: encoded})

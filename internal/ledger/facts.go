@@ -18,7 +18,7 @@ import (
 // raw form could name its other keys and the escaped form could miss some, so it is told neither.
 
 // noteOldContracts runs once, as the ledger comes into format 4.
-func (l *Ledger) noteOldContracts() {
+func (l *catalogue) noteOldContracts() {
 	r := l.retention
 	if !l.hasRunFormat2() {
 		return
@@ -38,14 +38,14 @@ func (l *Ledger) noteOldContracts() {
 }
 
 // hasRunFormat2 is for a ledger that has yet to come into format 4.
-func (l *Ledger) hasRunFormat2() bool {
+func (l *catalogue) hasRunFormat2() bool {
 	if !l.has(rule.EscapedIDs) {
 		return l.retention.MovedMs > 0 // One that comes straight from format 1 has never moved its horizon.
 	}
 	return l.chain.PostingsFrom != 0
 }
 
-func (l *Ledger) oldContract(name string) *ledgerpb.OldContract {
+func (l *catalogue) oldContract(name string) *ledgerpb.OldContract {
 	for _, old := range l.retention.OldContracts {
 		if old.Name == name {
 			return old
@@ -55,7 +55,7 @@ func (l *Ledger) oldContract(name string) *ledgerpb.OldContract {
 }
 
 // idForms returns a tree's id in the form that a segment is told, and in the other.
-func (l *Ledger) idForms(s *segment) (told, other string) {
+func (l *catalogue) idForms(s *segment) (told, other string) {
 	raw := s.presence.Tree.Id
 	if !rule.EscapedIDs.In(s.presence.Format) || slices.Contains(l.oldContract(s.contract).GetUnescaped(), s.ContractVersion) {
 		return raw, contract.KeyPart(raw)

@@ -102,7 +102,7 @@ func (f *fates) findSettled(serial uint64) (place int, found bool) {
 }
 
 // onDecision applies a root's decision. Counting no votes is an abort.
-func (l *Ledger) onDecision(root *peer, serial uint64, counted uint32, proof []byte) {
+func (l *trees) onDecision(root *peer, serial uint64, counted uint32, proof []byte) {
 	p := l.treeIn(root.trees, serial)
 	if p == nil {
 		l.compareWithSettlement(root, serial, counted > 0, proof)
@@ -115,7 +115,7 @@ func (l *Ledger) onDecision(root *peer, serial uint64, counted uint32, proof []b
 	l.leave(p, counted)
 }
 
-func (l *Ledger) recordCommit(root *peer, t *ledgerpb.Tree, counted uint32, proof string) {
+func (l *trees) recordCommit(root *peer, t *ledgerpb.Tree, counted uint32, proof string) {
 	if l.trial != nil {
 		l.trial.later(func(l *strand) { l.recordCommit(root, t, counted, proof) })
 		return
@@ -126,7 +126,7 @@ func (l *Ledger) recordCommit(root *peer, t *ledgerpb.Tree, counted uint32, proo
 
 // compareWithSettlement heeds only a root's first decision. It answers any later question about the tree with an abort,
 // since it has forgotten it.
-func (l *Ledger) compareWithSettlement(root *peer, serial uint64, commit bool, proof []byte) {
+func (l *trees) compareWithSettlement(root *peer, serial uint64, commit bool, proof []byte) {
 	l.inTurn()
 	f := &root.fates
 	place, found := f.findSettled(serial)
@@ -148,7 +148,7 @@ func (l *Ledger) compareWithSettlement(root *peer, serial uint64, commit bool, p
 }
 
 // rememberSettlement passes over a tree that has not voted here, since no commit can count on this ledger then.
-func (l *Ledger) rememberSettlement(p *presence, commit bool, proof []byte, height uint64) {
+func (l *settlements) rememberSettlement(p *presence, commit bool, proof []byte, height uint64) {
 	f := &p.forest.root.fates
 	if place, found := f.findSettled(p.Tree.Serial); !found && p.Votes > 0 && l.has(rule.FatesRecorded) {
 		settled := &ledgerpb.Settled{Serial: p.Tree.Serial, Commit: commit, Proof: slices.Clone(proof), Height: height}
@@ -213,7 +213,7 @@ func (p *peer) tellFates() {
 const finishedTogether = 1024
 
 // finishCommit states that every participant has taken a commit, and has them forget it.
-func (l *Ledger) finishCommit(c *committed) {
+func (l *trees) finishCommit(c *committed) {
 	l.unapplied.Delete(c.key)
 	l.records.commits.Retire(c)
 	applied := &wire.Applied{Submitter: c.Submitter, Id: c.Id, DroppedBy: c.DroppedBy}
@@ -235,11 +235,11 @@ func (l *Ledger) finishCommit(c *committed) {
 }
 
 // announceSplit puts a split in the history of the call's signers, which otherwise says only that the call committed.
-func (l *Ledger) announceSplit(c *ledgerpb.Committed, dropper *peer) {
+func (l *trees) announceSplit(c *ledgerpb.Committed, dropper *peer) {
 	if l.has(rule.SplitsAnnounced) {
 		outcome := l.lookUp(c.Submitter, c.Id).outcome
 		t := &ledgerpb.Tree{Root: l.name, Id: c.Id, Signers: outcome.Signers, Firing: outcome.Firing}
-		if resent := (levelling{l, dropper}).resent(idKey(c.Submitter, c.Id)); len(resent.GetSigners()) > len(t.Signers) {
+		if resent := l.lossesWith(dropper).resent(idKey(c.Submitter, c.Id)); len(resent.GetSigners()) > len(t.Signers) {
 			t.Signers = resent.Signers // A stub does not name the co-signers.
 		}
 		l.emitEvent(t, &ledgerpb.Emitted{Name: request.SplitEvent, Data: fmt.Appendf(nil, `{"dropped_by":%q}`, dropper.Peer())})
@@ -247,7 +247,7 @@ func (l *Ledger) announceSplit(c *ledgerpb.Committed, dropper *peer) {
 }
 
 // noteApplied tells, in the outcome of a commit, how far that has been applied.
-func (l *Ledger) noteApplied(key string, outcome *wire.Outcome) {
+func (l *ids) noteApplied(key string, outcome *wire.Outcome) {
 	if c := l.unapplied.Get(key); c != nil {
 		outcome.Applied, outcome.DroppedBy = false, slices.Clone(c.DroppedBy)
 		if len(c.DroppedBy) > 0 && l.has(rule.SplitsAnnounced) {

@@ -11,7 +11,7 @@ import (
 )
 
 // fault returns a fault that this ledger found. Its details are strings and integers.
-func (l *Ledger) fault(code string, cause reason.Cause, details ...any) *wire.Fault {
+func (l *shared) fault(code string, cause reason.Cause, details ...any) *wire.Fault {
 	texts := make([]string, len(details))
 	for i, detail := range details {
 		texts[i] = fmt.Sprint(detail)
@@ -20,7 +20,7 @@ func (l *Ledger) fault(code string, cause reason.Cause, details ...any) *wire.Fa
 }
 
 // faultOf cuts the details to fit. A long one leaves room for a name in each of those after it.
-func (l *Ledger) faultOf(code string, cause reason.Cause, details []string) *wire.Fault {
+func (l *shared) faultOf(code string, cause reason.Cause, details []string) *wire.Fault {
 	fault := &wire.Fault{Code: code, Ledger: l.name, Cause: string(cause)}
 	details, room := details[:min(len(details), limits.Details)], limits.ReasonBytes
 	for i, detail := range details {
@@ -30,7 +30,7 @@ func (l *Ledger) faultOf(code string, cause reason.Cause, details []string) *wir
 	return fault
 }
 
-func (l *Ledger) overloaded(cause reason.Cause, details ...any) *wire.Fault {
+func (l *shared) overloaded(cause reason.Cause, details ...any) *wire.Fault {
 	fault := l.fault(contract.Overloaded, cause, details...)
 	fault.RetryAfterMs = limits.RetryAfterMs
 	return fault

@@ -104,7 +104,7 @@ func isFinal(used *usedID) bool {
 }
 
 // firedInLostBlocks reports whether a timer is there only because a cut has lost the commit of its firing.
-func (l *Ledger) firedInLostBlocks(contract string, set *ledgerpb.SetTimer) bool {
+func (l *ids) firedInLostBlocks(contract string, set *ledgerpb.SetTimer) bool {
 	committed := func(id string) bool {
 		used := l.lookUp(request.ContractSigner(l.name, contract), id)
 		return used != nil && used.outcome.Status == wire.Status_STATUS_COMMITTED
@@ -177,7 +177,7 @@ func (l firings) start(t *timer, signer string, last *usedID) {
 
 // failFiring is told of a firing's abort while that still has its locks. One that is rejected has its timer's, unless the
 // timer is gone.
-func (l *Ledger) failFiring(p *presence, fault *wire.Fault) {
+func (l *trees) failFiring(p *presence, fault *wire.Fault) {
 	a, attempt := agenda{l.state}, p.Attempt
 	name, _ := partsOf(attempt.Method)
 	switch t := a.find(name, attempt.Firing.Name); {

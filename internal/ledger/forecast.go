@@ -21,7 +21,7 @@ import (
 // each other outside the queues, where wound-wait does not see it.
 
 // forecast is for a segment that has just begun to wait for a hold. A writer that needs no other ledger is nearly sure to commit.
-func (l *Ledger) forecast(s *segment, w *hold.Waiter) {
+func (l *strand) forecast(s *segment, w *hold.Waiter) {
 	p := s.presence
 	if w.Mode != hold.Exclusive || s.path != "" || len(s.Children) > 0 || !l.has(rule.Forecasts) {
 		return
@@ -55,7 +55,7 @@ func (h *host) read(key string) (hold.Value, hold.Verdict) {
 }
 
 // confirm is for a guess whose turn has come.
-func (l *Ledger) confirm(w *hold.Waiter) {
+func (l *trees) confirm(w *hold.Waiter) {
 	p := l.presenceOf(w.Owner.Root, w.Owner.Serial)
 	switch right := l.holds.Confirm(w); {
 	case !right:
@@ -73,12 +73,12 @@ func (p *presence) unfinished() bool { return len(p.segments) > 0 || p.owner.Gue
 func (p *presence) restsOnGuess() bool { return p.ToldGuess || p.owner.Guesses() }
 
 // noteGuess takes the mark of a call or a result.
-func (l *Ledger) noteGuess(p *presence, guessed bool) {
+func (l *trees) noteGuess(p *presence, guessed bool) {
 	p.ToldGuess = p.ToldGuess || guessed && l.has(rule.Forecasts)
 }
 
 // doubtGuess replaces a final fault that a wrong guess may have caused.
-func (l *Ledger) doubtGuess(p *presence, fault *wire.Fault) *wire.Fault {
+func (l *trees) doubtGuess(p *presence, fault *wire.Fault) *wire.Fault {
 	if !p.restsOnGuess() || contract.Retryable(fault.Code) {
 		return fault
 	}

@@ -78,7 +78,7 @@ func (f *forest) each(visit func(*presence)) {
 }
 
 // forestOf returns nil if the root is not registered.
-func (l *Ledger) forestOf(root string) *forest {
+func (l *shared) forestOf(root string) *forest {
 	if root == l.name {
 		return l.rooted
 	}
@@ -89,7 +89,7 @@ func (l *Ledger) forestOf(root string) *forest {
 }
 
 // presenceOf returns nil if the tree is not present.
-func (l *Ledger) presenceOf(root string, serial uint64) *presence {
+func (l *state) presenceOf(root string, serial uint64) *presence {
 	if f := l.forestOf(root); f != nil {
 		return l.treeIn(f, serial)
 	}
@@ -97,13 +97,13 @@ func (l *Ledger) presenceOf(root string, serial uint64) *presence {
 }
 
 // eachForest begins with the trees that are rooted here, and goes on by the names of the roots.
-func (l *Ledger) eachForest(visit func(*forest)) {
+func (l *shared) eachForest(visit func(*forest)) {
 	visit(l.rooted)
 	for _, root := range l.peers {
 		visit(root.trees)
 	}
 }
 
-func (l *Ledger) eachPresence(visit func(*presence)) {
+func (l *shared) eachPresence(visit func(*presence)) {
 	l.eachForest(func(f *forest) { f.each(visit) })
 }

@@ -17,28 +17,28 @@ import (
 // oldestFormat is the first whose rules this package has. Package migrate has those of format 1.
 const oldestFormat = 2
 
-func (l *Ledger) format() uint32 { return l.version }
+func (l *shared) format() uint32 { return l.version }
 
 // has reports whether the ledger follows a rule.
-func (l *Ledger) has(r rule.Rule) bool { return r.In(l.version) }
+func (l *shared) has(r rule.Rule) bool { return r.In(l.version) }
 
 // has reports whether the peer has certified that it follows a rule. Only a ledger of format 5 or later takes note of that.
 func (p *peer) has(r rule.Rule) bool { return r.In(p.Format) }
 
 // isUnfit reports whether a peer is known to be in a format that must not run. Its own validators cannot keep a call out, since
 // that comes in one stream with the decisions that it needs. A peer that switches tells every other at once.
-func (l *Ledger) isUnfit(p *peer) bool {
+func (l *peering) isUnfit(p *peer) bool {
 	return l.has(rule.UnfitPeersRefused) && p.Format != 0 && !p.has(rule.FitToRun)
 }
 
-func (l *Ledger) mustSwitch(p *peer) *wire.Fault {
+func (l *peering) mustSwitch(p *peer) *wire.Fault {
 	fault := l.fault(contract.Unavailable, reason.MustSwitch, p.Peer())
 	fault.RetryAfterMs = limits.RetryAfterMs
 	return fault
 }
 
 // PeersWithout names the registered ledgers that have not certified that they follow a rule, but for those that are expelled.
-func (l *Ledger) PeersWithout(r rule.Rule) (names []string) {
+func (l *peering) PeersWithout(r rule.Rule) (names []string) {
 	for _, p := range l.peers {
 		if !p.Expelled && !p.has(r) {
 			names = append(names, p.Peer())
@@ -73,7 +73,7 @@ func (l *Ledger) raiseFormat(format uint32) {
 
 // askAgain asks for every acknowledgement that is owed. A batch of format 1 is consumed unread, so the one that it carried
 // may have been lost. Its sender would not give another, and would be taken for missing for ever.
-func (l *Ledger) askAgain() {
+func (l *peering) askAgain() {
 	for _, p := range l.peers {
 		if p.Silence(l.clock.ActiveMs) >= 0 {
 			p.Ask()

@@ -28,7 +28,7 @@ func nextToken(token []byte, hop *ledgerpb.Hop) [limits.TokenBytes]byte {
 }
 
 // forward ends a segment with a call that answers in its place.
-func (l *Ledger) forward(ln *lane, s *segment, call *callRecord, fields []byte) {
+func (l *strand) forward(ln *lane, s *segment, call *callRecord, fields []byte) {
 	call.hop.Ledger, call.hop.Fields = ledgerOf(call.Method), fields
 	call.token = nextToken(s.Call.Token, &call.hop)
 	call.Hops, call.Token = append(append(call.hops[:0], s.Call.Hops...), &call.hop), call.token[:]
@@ -61,7 +61,7 @@ func answers(from string, result *ledgerpb.Result, method string, token []byte) 
 
 // resultValue returns a copy of a result's value, joined with the fields that were added on the way. A name that came twice
 // would let the last ledger overwrite what an earlier one said, for any reader that takes the last.
-func (l *Ledger) resultValue(result *ledgerpb.Result) ([]byte, *wire.Fault) {
+func (l *trees) resultValue(result *ledgerpb.Result) ([]byte, *wire.Fault) {
 	added := fieldBytes(result.Hops)
 	if added == 0 {
 		return slices.Clone(result.Value), nil

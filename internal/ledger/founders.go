@@ -9,7 +9,7 @@ import (
 // A ledger that joins later knows every founder from the genesis, even those that are now expelled. So it deals with none of them
 // until a proposal of its own has named it.
 
-func (l *Ledger) checkTrust(name string) *wire.Fault {
+func (l *governance) checkTrust(name string) *wire.Fault {
 	switch founder := l.streams[name]; {
 	case founder == nil:
 		return l.fault(contract.Invalid, reason.Unregistered, l.name, name)
@@ -19,4 +19,4 @@ func (l *Ledger) checkTrust(name string) *wire.Fault {
 	return nil
 }
 
-func (l *Ledger) trust(name string) { l.streams[name].Unnamed = false }
+func (l *governance) trust(name string) { l.streams[name].Unnamed = false }

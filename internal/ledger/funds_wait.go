@@ -18,7 +18,7 @@ import (
 // instead, and so a slow tree cuts short no more than one wait of a call that does not need it.
 
 // fundsWaitIsOver is for a waiter that can still be neither granted nor rejected.
-func (l *Ledger) fundsWaitIsOver(waiter *hold.Waiter, pressed *hold.Group) bool {
+func (l *timers) fundsWaitIsOver(waiter *hold.Waiter, pressed *hold.Group) bool {
 	waited := l.clock.ActiveMs - waiter.SinceMs
 	if waited > limits.FundsWaitMs || !l.has(rule.FundsWaitsEnd) {
 		return waited > limits.FundsWaitMs
@@ -32,10 +32,10 @@ func (l *Ledger) fundsWaitIsOver(waiter *hold.Waiter, pressed *hold.Group) bool 
 }
 
 // pressedForTime reports whether a tree has used half of the time with which it came here, and may yet commit in the rest.
-func (l *Ledger) pressedForTime(owner *hold.Owner) bool {
+func (l *trees) pressedForTime(owner *hold.Owner) bool {
 	p := l.presenceOf(owner.Root, owner.Serial)
 	left := l.leftMs(p)
 	return left > 0 && l.clock.ActiveMs-p.JoinedMs > left && (p.isRoot() || !p.forest.root.absent())
 }
 
-func (l *Ledger) leftMs(p *presence) int64 { return allowedMs(p.Tree) - int64(l.elapsedMs(p)) }
+func (l *trees) leftMs(p *presence) int64 { return allowedMs(p.Tree) - int64(l.elapsedMs(p)) }

@@ -35,7 +35,7 @@ import (
 
 // govern enacts a decree, or says why not. One without a quorum of approvals gets no first answer, since anyone can strip them
 // from a good one.
-func (l *Ledger) govern(decree *request.Decree) {
+func (l *governance) govern(decree *request.Decree) {
 	key := decreePrefix + strconv.FormatUint(decree.Number, 10)
 	if decree.StaysOpen() {
 		key = decreePrefix + hex.EncodeToString(decree.Digest[:])
@@ -71,7 +71,7 @@ func (l *Ledger) govern(decree *request.Decree) {
 }
 
 // judgeProposal counts a proposal, and enacts it if it can.
-func (l *Ledger) judgeProposal(proposal *wire.Proposal) *wire.Fault {
+func (l *governance) judgeProposal(proposal *wire.Proposal) *wire.Fault {
 	subjects := l.subjectsOf(proposal)
 	fault := l.checkOpen(proposal, subjects)
 	if fault == nil {
@@ -83,7 +83,7 @@ func (l *Ledger) judgeProposal(proposal *wire.Proposal) *wire.Fault {
 	return fault
 }
 
-func (l *Ledger) subjectsOf(proposal *wire.Proposal) (subjects []string) {
+func (l *governance) subjectsOf(proposal *wire.Proposal) (subjects []string) {
 	for _, part := range proposal.Parts() {
 		if cuts := new(wire.Succession); len(part.GetCut()) > 0 && untrusted.Unmarshal(part.GetCut(), cuts) == nil {
 			for _, file := range cut.ByLedger(cuts) {
@@ -100,16 +100,16 @@ func (l *Ledger) subjectsOf(proposal *wire.Proposal) (subjects []string) {
 }
 
 // revokesAbsent reports whether a removal or dismissal counts although nobody has the name.
-func (l *Ledger) revokesAbsent(name string) bool {
+func (l *shared) revokesAbsent(name string) bool {
 	return l.has(rule.RevocationsCount) && request.ValidName(name)
 }
 
-func (l *Ledger) isCutSince(proposal *wire.Proposal) bool {
+func (l *governance) isCutSince(proposal *wire.Proposal) bool {
 	return proposal.StaysOpen() && proposal.Epoch < l.charter.CutEpoch
 }
 
 // checkOpen refuses a proposal that has expired, or whose approvers may have reviewed it against another state.
-func (l *Ledger) checkOpen(proposal *wire.Proposal, subjects []string) *wire.Fault {
+func (l *governance) checkOpen(proposal *wire.Proposal, subjects []string) *wire.Fault {
 	switch {
 	case !proposal.StaysOpen():
 		return nil
@@ -129,7 +129,7 @@ func (l *Ledger) checkOpen(proposal *wire.Proposal, subjects []string) *wire.Fau
 	return nil
 }
 
-func (l *Ledger) noteChanged(subjects ...string) {
+func (l *revocations) noteChanged(subjects ...string) {
 	if !l.has(rule.OpenProposals) {
 		return
 	}
@@ -139,12 +139,12 @@ func (l *Ledger) noteChanged(subjects ...string) {
 }
 
 // voidProposalsOf follows a change that no proposal has made. That is counted as one, so that later proposals stand.
-func (l *Ledger) voidProposalsOf(subject string) {
+func (l *revocations) voidProposalsOf(subject string) {
 	l.count(false)
 	l.noteChanged(subject)
 }
 
-func (l *Ledger) count(enacted bool) {
+func (l *revocations) count(enacted bool) {
 	if !enacted && l.awaitsFirstProposal() {
 		l.charter.RefusedFirst++
 	}

@@ -43,7 +43,7 @@ func (g grant) isRevokedIn(deposit *ledgerpb.Deposit) bool {
 }
 
 // grants is empty in a format that keeps no record of them.
-func (l *Ledger) grants() (all []grant) {
+func (l *revocations) grants() (all []grant) {
 	if !l.has(rule.GrantsRevoked) {
 		return nil
 	}
@@ -87,7 +87,7 @@ func versionGrant(v *wire.ContractVersion) string {
 
 // grantsOfActivation are three, so that a deposit shows what became of it. Another schedule takes only the height away, its start
 // takes the wait too, and whatever cancels or replaces it takes all. The version is last, since the oldest are forgotten first.
-func (l *Ledger) grantsOfActivation(due *wire.Activation) []grant {
+func (l *revocations) grantsOfActivation(due *wire.Activation) []grant {
 	stands := enactedSinceCut(l.charter.LostSchedule, due.Contract)
 	version := grant{versionGrant(due.Contract), func(*ledgerpb.Deposit) {
 		if !stands {
@@ -108,7 +108,7 @@ func (l *Ledger) grantsOfActivation(due *wire.Activation) []grant {
 }
 
 // noteRevoked follows a change, before which the ledger had some grants.
-func (l *Ledger) noteRevoked(before []grant) {
+func (l *revocations) noteRevoked(before []grant) {
 	c := l.charter
 	revoked := slices.Clone(c.Revoked)
 	for _, g := range before {
@@ -128,7 +128,7 @@ func (l *Ledger) noteRevoked(before []grant) {
 }
 
 // tagOf shows the ledger that a deposit is its own, so that a faulty peer can stop no contract and lower no limit.
-func (l *Ledger) tagOf(deposit *ledgerpb.Deposit) []byte {
+func (l *revocations) tagOf(deposit *ledgerpb.Deposit) []byte {
 	tagged := &ledgerpb.Deposit{Version: deposit.Version, Revoked: deposit.Revoked, Limits: deposit.Limits}
 	tagged.Activations, tagged.Accepted = deposit.Activations, deposit.Accepted
 	tag := identity.Hash("calltree deposit", l.charter.SerialKey, encode(tagged))
@@ -136,7 +136,7 @@ func (l *Ledger) tagOf(deposit *ledgerpb.Deposit) []byte {
 }
 
 // revokeAgain takes a deposit that may be from a lost block. A ledger that cannot check the tag takes the safe side.
-func (l *Ledger) revokeAgain(deposit *ledgerpb.Deposit) {
+func (l *cuts) revokeAgain(deposit *ledgerpb.Deposit) {
 	c := l.charter
 	if len(deposit.Revoked) > limits.RevokedGrants || c.ChecksTags && !bytes.Equal(deposit.Tag, l.tagOf(deposit)) {
 		return
@@ -161,7 +161,7 @@ func (l *Ledger) revokeAgain(deposit *ledgerpb.Deposit) {
 	l.regainAcceptances(deposit)
 }
 
-func (l *Ledger) demote(auditor *wire.Member) {
+func (l *revocations) demote(auditor *wire.Member) {
 	members, plain := slices.Clone(l.charter.Members), proto.CloneOf(auditor)
 	members[slices.Index(members, auditor)], plain.Auditor = plain, false
 	l.setMembers(members)
@@ -169,7 +169,7 @@ func (l *Ledger) demote(auditor *wire.Member) {
 }
 
 // tighten takes one lost limit, if that is the safer: a longer retention, or less of anything else.
-func (l *Ledger) tighten(field protoreflect.FieldDescriptor, lost *wire.Limits) {
+func (l *revocations) tighten(field protoreflect.FieldDescriptor, lost *wire.Limits) {
 	set, lost := proto.CloneOf(l.charter.Limits), limits.WithDefaults(lost)
 	if value := lost.ProtoReflect().Get(field); field.Kind() != protoreflect.Uint32Kind {
 		set.IdRetentionMs = max(set.IdRetentionMs, lost.IdRetentionMs)
@@ -182,36 +182,36 @@ func (l *Ledger) tighten(field protoreflect.FieldDescriptor, lost *wire.Limits) 
 	}
 }
 
-func (l *Ledger) callOff(due *wire.Activation) {
+func (l *revocations) callOff(due *wire.Activation) {
 	c := l.charter
 	c.Activations = slices.DeleteFunc(slices.Clone(c.Activations), func(a *wire.Activation) bool { return a == due })
 	c.Cancelled = append(c.Cancelled, due.Contract)
 }
 
-func (l *Ledger) bringForward(due *wire.Activation) {
+func (l *revocations) bringForward(due *wire.Activation) {
 	c := l.charter
 	c.Activations = slices.Clone(c.Activations)
 	c.Activations[slices.Index(c.Activations, due)] = &wire.Activation{Contract: due.Contract}
 }
 
 // stop leaves a version in its place, since a call of a missing contract would be rejected for good.
-func (l *Ledger) stop(active *wire.ContractVersion) {
+func (l *revocations) stop(active *wire.ContractVersion) {
 	state := l.changeCut()
 	state.Stopped = append(state.Stopped, active)
 }
 
-func (l *Ledger) isStopped(name string) bool {
+func (l *losses) isStopped(name string) bool {
 	return slices.ContainsFunc(l.charter.Cut.GetStopped(), func(v *wire.ContractVersion) bool { return v.Name == name })
 }
 
-func (l *Ledger) resume(name string) {
+func (l *revocations) resume(name string) {
 	if l.isStopped(name) {
 		state := l.changeCut()
 		state.Stopped = slices.DeleteFunc(state.Stopped, func(v *wire.ContractVersion) bool { return v.Name == name })
 	}
 }
 
-func (l *Ledger) stoppedFault(stopped *wire.ContractVersion) *wire.Fault {
+func (l *losses) stoppedFault(stopped *wire.ContractVersion) *wire.Fault {
 	fault := l.fault(contract.Conflict, reason.ContractStopped, l.name, stopped.Version, stopped.Name)
 	fault.RetryAfterMs = limits.RetryAfterMs
 	return fault

@@ -24,7 +24,7 @@ import (
 // A change of scheme has nobody to wait for, so the block that enacts it ends the epoch. A rotation that is waiting
 // for its newcomer goes on waiting in the next. resize.go has the rotations that add or remove a seat.
 
-func (l *Ledger) approveRotation(rotation *wire.Rotation) *wire.Fault {
+func (l *seating) approveRotation(rotation *wire.Rotation) *wire.Fault {
 	c := l.charter
 	if callsOff(c.Validators, rotation, c.Rotation) {
 		c.Rotation, c.ResizingFrom = nil, 0
@@ -44,7 +44,7 @@ func (l *Ledger) approveRotation(rotation *wire.Rotation) *wire.Fault {
 	return nil
 }
 
-func (l *Ledger) checkRotation(rotation *wire.Rotation) *wire.Fault {
+func (l *seating) checkRotation(rotation *wire.Rotation) *wire.Fault {
 	set, waiting := l.charter.Validators, l.charter.Rotation
 	if rotation.Resizes() {
 		if fault := l.checkResize(rotation); fault != nil {
@@ -72,7 +72,7 @@ func (l *Ledger) checkRotation(rotation *wire.Rotation) *wire.Fault {
 }
 
 // hasLeft reports whether a node key has had a seat, and has none now. Its validator may be erasing it at any moment.
-func (l *Ledger) hasLeft(key []byte) bool {
+func (l *seating) hasLeft(key []byte) bool {
 	seats := func(handover *wire.Certificate) bool {
 		header, _ := certify.ParseHeader(l.config.Consortium, l.name, handover.Header) // This ledger made it.
 		return header.Next.Seat(key) >= 0
@@ -82,7 +82,7 @@ func (l *Ledger) hasLeft(key []byte) bool {
 }
 
 // changeScheme checks the set as those who follow the handover will, which includes every proof of a BLS key.
-func (l *Ledger) changeScheme(successors *wire.ValidatorSet) *wire.Fault {
+func (l *seating) changeScheme(successors *wire.ValidatorSet) *wire.Fault {
 	next := l.charter.Validators.Successors(successors.GetScheme())
 	switch {
 	case !proto.Equal(successors, next):
@@ -101,7 +101,7 @@ func (l *Ledger) changeScheme(successors *wire.ValidatorSet) *wire.Fault {
 
 // nextValidators returns the next epoch's set if the scheme has changed or the newcomer has reported, or nil. A newcomer
 // that format 1 approved with a bad address is never seated, since nobody would follow that handover.
-func (l *Ledger) nextValidators(readings []*wire.Reading) *wire.ValidatorSet {
+func (l *seating) nextValidators(readings []*wire.Reading) *wire.ValidatorSet {
 	if l.successors != nil {
 		return l.successors
 	}
@@ -119,7 +119,7 @@ func (l *Ledger) nextValidators(readings []*wire.Reading) *wire.ValidatorSet {
 }
 
 // anchor ties a header that is about to be encoded to the earlier ones of its epoch.
-func (l *Ledger) anchor(header *wire.Header) {
+func (l *seating) anchor(header *wire.Header) {
 	peaks := anchor.Peaks(l.chain.EpochPeaks)
 	if header.Next == nil {
 		header.Joins = peaks.Joins()
@@ -134,11 +134,11 @@ func (l *Ledger) anchor(header *wire.Header) {
 }
 
 // accumulate adds an encoded header to those of its epoch. It comes before beginEpoch, which starts afresh.
-func (l *Ledger) accumulate(header []byte) {
+func (l *seating) accumulate(header []byte) {
 	l.chain.EpochPeaks = anchor.Peaks(l.chain.EpochPeaks).Add(header)
 }
 
-func (l *Ledger) beginEpoch(next *wire.ValidatorSet, lastHeader []byte) {
+func (l *revocations) beginEpoch(next *wire.ValidatorSet, lastHeader []byte) {
 	c := l.charter
 	l.chain.EpochPeaks = nil
 	switch {
@@ -156,7 +156,7 @@ func (l *Ledger) beginEpoch(next *wire.ValidatorSet, lastHeader []byte) {
 }
 
 // sealHandover reports whether a certificate is the one that the epoch was waiting for.
-func (l *Ledger) sealHandover(certificate *wire.Certificate) bool {
+func (l *seating) sealHandover(certificate *wire.Certificate) bool {
 	c := l.charter
 	if c.Unsealed == nil || !bytes.Equal(certificate.GetHeader(), c.Unsealed) ||
 		!l.config.Verifier.Certificates([]certify.Claim{{Set: c.Previous, Certificate: certificate}})[0] {

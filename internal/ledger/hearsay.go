@@ -35,7 +35,7 @@ var rootsOwn = []reason.Cause{
 	reason.UpgradedSince, reason.NoVersion, reason.Withdrawn, reason.KeyChanging,
 }
 
-func (l *Ledger) mayBePassedOn(fault *wire.Fault) bool {
+func (l *peering) mayBePassedOn(fault *wire.Fault) bool {
 	cause := reason.Cause(fault.Cause)
 	if cause == reason.SettledBefore && !l.has(rule.SettlementsChecked) ||
 		cause == reason.DelegateUnknown && !l.has(rule.Delegates) {
@@ -45,7 +45,7 @@ func (l *Ledger) mayBePassedOn(fault *wire.Fault) bool {
 }
 
 // believe returns what this ledger may say of a fault that another has sent it.
-func (l *Ledger) believe(from string, fault *wire.Fault, atRoot bool) *wire.Fault {
+func (l *peering) believe(from string, fault *wire.Fault, atRoot bool) *wire.Fault {
 	own := fault.Ledger == from && (fault.Method == "" || ledgerOf(fault.Method) == from)
 	switch {
 	case own && atRoot && fault.Code != contract.IDReused && !slices.Contains(rootsOwn, reason.Cause(fault.Cause)):

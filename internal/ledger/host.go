@@ -49,7 +49,7 @@ type ending struct {
 	suspended bool
 }
 
-func (l *Ledger) run(s *segment) ending {
+func (l *strand) run(s *segment) ending {
 	h := &l.host
 	*h = host{ledger: l, segment: s, unread: s.Log, written: h.written[:0], ending: ending{calls: h.calls[:0]}}
 	l.meter.spent += len(s.Call.Args)/bytesPerStep + len(s.Log)/replayedBytesPerStep
@@ -112,7 +112,7 @@ func (h *host) call(program contract.Program) (value []byte, panicked any) {
 
 // panicked certifies a panic's words only if they are a string, and so the contract's own. An error may be worded by Go or
 // by a library, and may hold an address.
-func (l *Ledger) panicked(s *segment, value any) *wire.Fault {
+func (l *strand) panicked(s *segment, value any) *wire.Fault {
 	l.inTurn()
 	if words, own := value.(string); own {
 		return l.fault(contract.Failed, reason.PanickedWith, words)

@@ -37,7 +37,7 @@ type sharedDraft struct {
 	digest string
 }
 
-func (l *Ledger) openDraft(shared *wire.SharedDraft) sharedDraft {
+func (l *inbox) openDraft(shared *wire.SharedDraft) sharedDraft {
 	l.meter.spent += operationSteps + len(shared.Call)/bytesPerStep
 	call, digest := decodeStored(shared.Call, &wire.Call{}), request.CallDigest(shared.Call)
 	return sharedDraft{shared, &request.Call{Call: call, Intent: request.Intent(call)}, hex.EncodeToString(digest[:])}
@@ -48,13 +48,13 @@ func (d sharedDraft) place(member string) string {
 }
 
 // draftAt returns the draft that has a place in an inbox.
-func (l *Ledger) draftAt(place string) sharedDraft {
+func (l *inbox) draftAt(place string) sharedDraft {
 	digest := place[strings.LastIndexByte(place, '/')+1:]
 	return l.openDraft(decodeStored(l.store.Get(draftPrefix+digest), &wire.SharedDraft{}))
 }
 
 // useInbox answers a query that request.CheckInbox has passed.
-func (l *Ledger) useInbox(who asker, query *request.Query) (answer *wire.Answer) {
+func (l *inbox) useInbox(who asker, query *request.Query) (answer *wire.Answer) {
 	switch inbox := query.Inbox; {
 	case inbox.GetSend() != nil && l.has(rule.RefusedSendsNoted):
 		answer = l.sendUnlessTurnedDown(who, query)
@@ -67,7 +67,7 @@ func (l *Ledger) useInbox(who asker, query *request.Query) (answer *wire.Answer)
 	return answer
 }
 
-func (l *Ledger) sendUnlessTurnedDown(who asker, query *request.Query) *wire.Answer {
+func (l *inbox) sendUnlessTurnedDown(who asker, query *request.Query) *wire.Answer {
 	if lateMs := l.clock.TimeMs - query.ExpiresMs; lateMs > 0 { // It has waited for its turn, and its note may be gone.
 		return &wire.Answer{Fault: l.fault(contract.Expired, reason.QueryExpired, lateMs)}
 	}
@@ -87,7 +87,7 @@ func (l *Ledger) sendUnlessTurnedDown(who asker, query *request.Query) *wire.Ans
 	return answer
 }
 
-func (l *Ledger) useDraft(who asker, asked *wire.InboxQuery) *wire.Answer {
+func (l *inbox) useDraft(who asker, asked *wire.InboxQuery) *wire.Answer {
 	shared, looks := asked.GetSend(), asked.GetLookUp() != nil
 	if looks {
 		shared = &wire.SharedDraft{Call: asked.GetLookUp()}
@@ -106,7 +106,7 @@ func (l *Ledger) useDraft(who asker, asked *wire.InboxQuery) *wire.Answer {
 	return l.withdraw(who.String(), d)
 }
 
-func (l *Ledger) sendDraft(member string, sent sharedDraft) *wire.Answer {
+func (l *inbox) sendDraft(member string, sent sharedDraft) *wire.Answer {
 	if fault := l.checkDraft(sent.call); fault != nil {
 		return &wire.Answer{Fault: fault}
 	}
@@ -138,7 +138,7 @@ func (l *Ledger) sendDraft(member string, sent sharedDraft) *wire.Answer {
 
 // outdatedBy returns why a draft that has yet to run would be turned away for its id, its cut or its contract's version. Saying
 // so does not end it, so an unused id stays free for a new draft. A draft may be sent ahead of the version that it binds.
-func (l *Ledger) outdatedBy(d sharedDraft, stands *wire.Outcome) *wire.Fault {
+func (l *inbox) outdatedBy(d sharedDraft, stands *wire.Outcome) *wire.Fault {
 	call := d.call
 	// Anyone can make up a draft, so only one that its submitter has signed or rehearsed says anything of the submitter's ids.
 	consented := len(d.Signatures[0].GetSignature()) > 0 || len(d.Rehearsal[0].GetSignature()) > 0
@@ -160,7 +160,7 @@ func (l *Ledger) outdatedBy(d sharedDraft, stands *wire.Outcome) *wire.Fault {
 	return l.checkTerms(call)
 }
 
-func (l *Ledger) checkDraft(call *request.Call) *wire.Fault {
+func (l *inbox) checkDraft(call *request.Call) *wire.Fault {
 	for _, signer := range call.Signers {
 		if l.members[signer] == nil {
 			return l.fault(contract.Unauthorized, reason.NotAMember, signer)
@@ -178,7 +178,7 @@ func (l *Ledger) checkDraft(call *request.Call) *wire.Fault {
 }
 
 // keepDraft stores a draft in place of what was stored for it. A new one counts against its sender's quota.
-func (l *Ledger) keepDraft(d sharedDraft, stored []byte) *wire.Fault {
+func (l *inbox) keepDraft(d sharedDraft, stored []byte) *wire.Fault {
 	if stored == nil {
 		sender := l.enrolParty(strings.Clone(d.Sender))
 		fits := func() bool {
@@ -203,7 +203,7 @@ func (l *Ledger) keepDraft(d sharedDraft, stored []byte) *wire.Fault {
 	return nil
 }
 
-func (l *Ledger) dropEnded(sender string) {
+func (l *inbox) dropEnded(sender string) {
 	for _, place := range l.places(inboxPrefix+sender+"/"+sender+"/", "", limits.SentDrafts) {
 		d := l.draftAt(place)
 		if d.call.ExpiresMs < l.clock.TimeMs || l.namesOtherCut(d.call) || request.Over(l.standing(d.call).outcome) {
@@ -212,7 +212,7 @@ func (l *Ledger) dropEnded(sender string) {
 	}
 }
 
-func (l *Ledger) dropDraft(d sharedDraft) {
+func (l *inbox) dropDraft(d sharedDraft) {
 	sender := l.party(d.Sender)
 	sender.Drafts, sender.DraftBytes = sender.Drafts-1, sender.DraftBytes-uint64(len(d.Call))
 	l.store.Delete(draftPrefix + d.digest)
@@ -222,7 +222,7 @@ func (l *Ledger) dropDraft(d sharedDraft) {
 	}
 }
 
-func (l *Ledger) places(prefix, after string, most int) (places []string) {
+func (l *inbox) places(prefix, after string, most int) (places []string) {
 	l.store.Scan(prefix, after, func(place string, _ []byte) bool {
 		places = append(places, strings.Clone(place))
 		return len(places) < most
@@ -231,7 +231,7 @@ func (l *Ledger) places(prefix, after string, most int) (places []string) {
 	return places
 }
 
-func (l *Ledger) listDrafts(who asker, asked *wire.InboxListing) *wire.Answer {
+func (l *inbox) listDrafts(who asker, asked *wire.InboxListing) *wire.Answer {
 	prefix, answer, room := inboxPrefix+who.member+"/", &wire.Answer{Inbox: &wire.InboxPage{}}, limits.InboxPageBytes
 	for n, place := range l.places(prefix, prefix+asked.Cursor, limits.InboxPageDrafts) {
 		d := l.draftAt(place)
@@ -255,7 +255,7 @@ func (l *Ledger) listDrafts(who asker, asked *wire.InboxListing) *wire.Answer {
 }
 
 // summary is a call's standing outcome, in brief if that is large.
-func (l *Ledger) summary(call *request.Call) *wire.Outcome {
+func (l *inbox) summary(call *request.Call) *wire.Outcome {
 	used := l.standing(call)
 	if used.bulky() || used.outcome.SizeVT() > smallOutcome {
 		return brief(used.outcome)

@@ -24,7 +24,7 @@ const (
 	ofOwnKey
 )
 
-func (l *Ledger) weigh(member, method string, signature *wire.Signature) weight {
+func (l *inbox) weigh(member, method string, signature *wire.Signature) weight {
 	if len(signature.Signature) == 0 {
 		return weightless
 	}
@@ -42,7 +42,7 @@ func (l *Ledger) weigh(member, method string, signature *wire.Signature) weight 
 }
 
 // stillGood returns what is left of a place without the signatures of keys that have ended.
-func (l *Ledger) stillGood(member, method string, kept *wire.Signature) *wire.Signature {
+func (l *inbox) stillGood(member, method string, kept *wire.Signature) *wire.Signature {
 	good := slices.DeleteFunc([]*wire.Signature{kept.First(), kept.Second.Alone()}, func(s *wire.Signature) bool {
 		return l.weigh(member, method, s) == weightless
 	})
@@ -56,7 +56,7 @@ func (l *Ledger) stillGood(member, method string, kept *wire.Signature) *wire.Si
 }
 
 // addSignatures takes the given signatures of an encoded call where they add something.
-func (l *Ledger) addSignatures(call *request.Call, encoded []byte, kept, given []*wire.Signature) *wire.Fault {
+func (l *inbox) addSignatures(call *request.Call, encoded []byte, kept, given []*wire.Signature) *wire.Fault {
 	digest := request.CallDigest(encoded)
 	for i, signer := range call.Signers {
 		for _, offered := range []*wire.Signature{given[i].First(), given[i].Second.Alone()} {
@@ -86,7 +86,7 @@ func (l *Ledger) addSignatures(call *request.Call, encoded []byte, kept, given [
 
 // shown takes from an open draft the signatures of keys that have ended, and marks those that lack their second, so that its
 // signers can see who must sign it yet. One key is enough for a rehearsal.
-func (l *Ledger) shown(d sharedDraft, outcome *wire.Outcome) *wire.SharedDraft {
+func (l *inbox) shown(d sharedDraft, outcome *wire.Outcome) *wire.SharedDraft {
 	if request.Over(outcome) {
 		return d.SharedDraft
 	}

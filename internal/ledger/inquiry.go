@@ -51,13 +51,13 @@ func AnswerFate(asked *wire.FateRequest, look func(func(*Ledger)) error) (*wire.
 }
 
 // mayBeHeldAgain reports whether a settlement may ask about a commit that every participant had applied. A cut can undo that.
-func (l *Ledger) mayBeHeldAgain(root *peer) bool {
+func (l *settlements) mayBeHeldAgain(root *peer) bool {
 	return root != nil && (root.Expelled || l.settlesAfterCut(root)) && l.has(rule.LostCommitsSent) &&
 		slices.ContainsFunc(l.peers, func(holder *peer) bool { return holder != root && holder.Cuts > 0 })
 }
 
 // finishedCommits returns the proofs, by serial, in one page of the records after a key. The last page has no next key.
-func (l *Ledger) finishedCommits(asked *wire.FateRequest, after string) (proofs map[uint64][]byte, next string) {
+func (l *settlements) finishedCommits(asked *wire.FateRequest, after string) (proofs map[uint64][]byte, next string) {
 	earliestMs := asked.LeaseEnd - limits.LeaseGraceMs - limits.DeadlineMs - limits.ClockLeadMs
 	proofs, room := map[uint64][]byte{}, limits.LevelledBytes
 	root := l.streams[asked.Root]
@@ -82,7 +82,7 @@ func (l *Ledger) finishedCommits(asked *wire.FateRequest, after string) (proofs 
 }
 
 // describeRoot adds what holds for any tree of the root.
-func (l *Ledger) describeRoot(asked *wire.FateRequest, answer *wire.FateResponse) {
+func (l *settlements) describeRoot(asked *wire.FateRequest, answer *wire.FateResponse) {
 	root := l.streams[asked.Root]
 	answer.Closed = asked.LeaseEnd > 0 && l.clock.TimeMs >= asked.LeaseEnd && l.has(rule.ClosedTrees) &&
 		(root == nil || root.Expelled)
@@ -97,13 +97,13 @@ func (l *Ledger) describeRoot(asked *wire.FateRequest, answer *wire.FateResponse
 
 // mayHaveDisowned reports whether this ledger may have told a settlement that it has no part in a tree, before it let the root
 // in. Clocks that were ahead made every lease look over, so that goes for any tree from before they were put right.
-func (l *Ledger) mayHaveDisowned(root *peer, t *ledgerpb.Tree) bool {
+func (l *peering) mayHaveDisowned(root *peer, t *ledgerpb.Tree) bool {
 	admitted, setBack := root.fates.AdmittedMs, l.clock.SetBackMs
 	return t.LeaseEnd <= min(admitted, l.clock.TimeMs) ||
 		0 < setBack && setBack <= admitted && t.StartedMs <= setBack+limits.ClockLeadMs
 }
 
-func (l *Ledger) fateOf(asked *wire.FateRequest, serial uint64) *wire.FateResponse {
+func (l *settlements) fateOf(asked *wire.FateRequest, serial uint64) *wire.FateResponse {
 	if p := l.presenceOf(asked.Root, serial); p != nil {
 		return l.describeDoubt(p, asked)
 	}
@@ -124,7 +124,7 @@ func (l *Ledger) fateOf(asked *wire.FateRequest, serial uint64) *wire.FateRespon
 }
 
 // knownSerials returns those of a root's trees that are here or are remembered, in no order.
-func (l *Ledger) knownSerials(root string) (serials []uint64) {
+func (l *settlements) knownSerials(root string) (serials []uint64) {
 	if other := l.streams[root]; other != nil {
 		serials = slices.AppendSeq(slices.Collect(other.trees.bySerial.Keys()), other.fates.applied.Keys())
 		for _, settled := range other.fates.Settled {
@@ -139,13 +139,13 @@ func (l *Ledger) knownSerials(root string) (serials []uint64) {
 	return serials
 }
 
-func (l *Ledger) settlesAfterCut(root *peer) bool {
+func (l *settlements) settlesAfterCut(root *peer) bool {
 	return root.Cuts > 0 && l.has(rule.CutTreesSettled)
 }
 
 // maySettle reports whether operators may end a tree, because its root has been expelled or has lost the power to decide it. A
 // root that has been cut must first have sent the decisions of the blocks that it has kept.
-func (l *Ledger) maySettle(p *presence) bool {
+func (l *settlements) maySettle(p *presence) bool {
 	if p.isRoot() {
 		return false
 	}
@@ -153,13 +153,13 @@ func (l *Ledger) maySettle(p *presence) bool {
 	return root.Expelled || l.settlesAfterCut(root) && l.predatesCut(p) && root.Restart == nil && !root.Outdated(l.charter.Cuts)
 }
 
-func (l *Ledger) describeDoubt(p *presence, asked *wire.FateRequest) *wire.FateResponse {
+func (l *settlements) describeDoubt(p *presence, asked *wire.FateRequest) *wire.FateResponse {
 	doubt := &wire.FateResponse{Fate: wire.Fate_FATE_IN_DOUBT}
 	if !l.maySettle(p) {
 		return doubt
 	}
 	if root := p.forest.root; l.settlesAfterCut(root) {
-		doubt.RootCuts, doubt.BeforeCut, doubt.Claim = root.Cuts, l.predatesCut(p), levelling{l, root}.claimOf(p)
+		doubt.RootCuts, doubt.BeforeCut, doubt.Claim = root.Cuts, l.predatesCut(p), l.lossesWith(root).claimOf(p)
 	}
 	// A tree that a cut has brought back may have finished, and the others' records of it may have expired.
 	doubt.Voted, doubt.Unrecorded, doubt.Fenced = p.mayHaveCommitted(), !p.Recorded || p.KeptByCut, p.Fenced

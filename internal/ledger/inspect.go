@@ -41,7 +41,7 @@ func (l *Ledger) Inspect() *wire.Inspection {
 			MayBeStranger: l.mayBeStranger(p), HeardBefore: l.has(rule.StrangersExcused) && p.heardBefore(),
 			Unvouched: !p.Expelled && l.unvouched(p),
 		}
-		if (levelling{l, p}).isHeldBack() { // Neither its clocks nor its links are to blame.
+		if l.levellingWith(p).isHeldBack() { // Neither its clocks nor its links are to blame.
 			state.WaitsUntilMs, state.Suspected = 0, false
 		}
 		inspection.Peers = append(inspection.Peers, state)
@@ -82,7 +82,7 @@ func (l *Ledger) Inspect() *wire.Inspection {
 }
 
 // holdAge gives a hold its tree's age here if the time has been set back since that came, which spoils the hold's own date.
-func (l *Ledger) holdAge(p *presence, sinceMs int64) int64 {
+func (l *shared) holdAge(p *presence, sinceMs int64) int64 {
 	age, present := l.clock.TimeMs-sinceMs, l.clock.ActiveMs-p.JoinedMs
 	if age < 0 || present > l.clock.TimeMs-l.clock.SetBackMs {
 		return max(age, present)
@@ -106,7 +106,7 @@ func count(counts *wire.HoldCounts, kind hold.Kind) {
 }
 
 // Grants lists all that the ledger allows, in the words that its operators would confirm after a cut.
-func (l *Ledger) Grants() []string {
+func (l *cuts) Grants() []string {
 	names := l.namedGrants()
 	for _, g := range l.grants() {
 		names = append(names, g.name)

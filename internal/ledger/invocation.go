@@ -38,7 +38,7 @@ func (b *Block) EachInvocation(yield func(Invocation)) {
 	}
 }
 
-func (l *Ledger) sample(key string) {
+func (l *strand) sample(key string) {
 	switch {
 	case l.config.Sampled == nil:
 	case strings.HasPrefix(key, memoPrefix):

@@ -10,7 +10,7 @@ import "harbourline.example/calltree/internal/protocol/rule"
 // that it has, which brings the aborts. Some of the trees that fail would have committed, but all can be retried.
 
 // withholds reports whether a message must be left out of a stream, and if so remembers that.
-func (l *Ledger) withholds(to *peer) bool {
+func (l *peering) withholds(to *peer) bool {
 	if !to.Jammed() {
 		return false
 	}

@@ -14,7 +14,8 @@ import (
 )
 
 // A ledger is built in layers, lowest first in this file. Each has one job and embeds the layers that it may use, so none can
-// call one above it. Every receiver is named l, since each is the ledger as far as that job can see it.
+// call one above it. Every receiver is named l, since each is the ledger as far as that job can see it. A layer that could reach
+// another by two ways embeds that one too, or Go would find its methods ambiguous.
 
 // shared is what all the strands of a ledger have in common.
 type shared struct {
@@ -60,12 +61,9 @@ type shared struct {
 	ports []*orders.Book
 }
 
-// Ledger is one replica of one ledger. It is not safe for concurrent use.
-type Ledger struct {
+// state is one strand's way to the store and the holds, and what it has produced in this block.
+type state struct {
 	*shared
-	// Each of these is the ledger itself, under the name of a layer.
-	state, strand, ids, cuts *Ledger
-
 	store *digestingStore
 	holds *hold.Table
 	meter meter
@@ -76,63 +74,188 @@ type Ledger struct {
 	random  generator
 	leaves  []Leaf
 	commits uint64
+}
 
+// losses knows what cuts have closed, stopped, barred or left unlisted. It sends nothing to any peer.
+type losses struct{ *state }
+
+// roster knows the members and their keys.
+type roster struct{ *losses }
+
+// peering judges other ledgers: whether they are missing, behind or jammed, and what to believe of them.
+type peering struct{ *losses }
+
+// scheduler shares a block's budget among lanes.
+type scheduler struct{ *state }
+
+// books states the changes to balances and records.
+type books struct {
+	*state
 	postings *postings
 	changes  *changelog.Writer
-	sources  sources
+}
+
+// catalogue has the contracts' versions, and asks their rules.
+type catalogue struct {
+	*losses
+	sources sources
 	// broken is why this validator cannot go on.
-	broken      error
-	pages       *pages
-	readPages   map[address][]byte
-	spans       spanWriter
+	broken error
+}
+
+// ids remembers what has become of each call.
+type ids struct {
+	*losses
+	pages     *pages
+	readPages map[address][]byte
+}
+
+// tracer writes spans.
+type tracer struct {
+	*state
+	*catalogue
+	spans spanWriter
+}
+
+// presences keeps the records of the undecided trees and of their segments.
+type presences struct {
+	*state
+	*losses
+	*roster
+	*peering
+	*scheduler
+	*books
+	*tracer
 	records     records
 	touched     []*presence
 	parkedBytes int
+	ready       []*segment
+}
+
+// trees begins and ends trees, by their votes, failures and decisions.
+type trees struct {
+	*state
+	*losses
+	*presences
+	*ids
+}
+
+// inbox keeps drafts, and withdraws them.
+type inbox struct{ *trees }
+
+// queries answers members.
+type queries struct {
+	*inbox
 	// requested has the keys of the requests that wait for their turn.
 	requested map[string]bool
 	answered  []answered
-	ready     []*segment
-	host      host
-	calls     stream.CallReader
+}
 
-	helpers     []*helper
-	strides     strides
+// strand takes calls and results, and runs their segments.
+type strand struct {
+	*state
+	*trees
+	*queries
+	host  host
+	calls stream.CallReader
+}
+
+// waves takes a block's inputs and jobs, with the help of other strands.
+type waves struct {
+	*strand
+	helpers []*helper
+	strides strides
+
+	// The rest lasts for one block.
 	threads     int
 	trialCounts Trials
 	// The steps that the present wave has gained, and those that the block has wasted on heavy trials.
 	gained, wasted int
 	// foreseen are the queued jobs that may have trials.
 	foreseen []*job
+}
 
+// timers keeps the time, and ends the trees that do not end by themselves.
+type timers struct{ *strand }
+
+// settlements ends the trees whose root has gone for good.
+type settlements struct{ *strand }
+
+// seating changes the validators and the observers.
+type seating struct {
+	*peering
 	// successors are the next epoch's validators, if this block has changed their scheme.
 	successors *wire.ValidatorSet
+}
+
+// revocations makes the changes that take a grant away, and keeps the record by which no cut gives one back.
+type revocations struct {
+	*state
+	*losses
+	*roster
+	*catalogue
+	*seating
+}
+
+// cuts brings two ledgers level after one has lost blocks.
+type cuts struct {
+	*state
+	*losses
+	*roster
+	*peering
+	*catalogue
+	*settlements
+	*revocations
+}
+
+// governance judges proposals, and enacts them.
+type governance struct {
+	*state
+	*cuts
 	// judged has the digests of the proposals whose answers are stored.
 	judged map[identity.Digest]bool
 	// nextFormat is the one that this block has enacted, or 0.
 	nextFormat uint32
+}
+
+// Ledger is one replica of one ledger. It is not safe for concurrent use.
+type Ledger struct {
+	*state
+	*losses
+	*catalogue
+	*presences
+	*trees
+	*strand
+	*waves
+	*timers
+	*governance
 	// passed is unset once any check of the block has failed.
 	passed bool
 }
 
-type (
-	state       = Ledger
-	strand      = Ledger
-	ids         = Ledger
-	cuts        = Ledger
-	peering     = Ledger
-	catalogue   = Ledger
-	settlements = Ledger
-)
-
 // newStrand leaves out what only the first strand has, so that no other can mistake an empty copy for that.
 func newStrand(s *state) *strand {
-	s.state, s.strand, s.ids, s.cuts = s, s, s, s
-	return s
+	lost := &losses{s}
+	p := &presences{
+		state: s, losses: lost, roster: &roster{lost}, peering: &peering{lost}, scheduler: &scheduler{s}, books: &books{state: s},
+		tracer: &tracer{state: s, catalogue: &catalogue{losses: lost}},
+	}
+	return &strand{state: s, trees: &trees{state: s, losses: lost, presences: p, ids: &ids{losses: lost}}}
 }
 
 func newLedger(s *state) *Ledger {
 	first := newStrand(s)
 	first.pages, first.postings, first.changes = new(pages), new(postings), new(changelog.Writer)
-	first.requested = map[string]bool{}
-	return first
+	first.queries = &queries{inbox: &inbox{first.trees}, requested: map[string]bool{}}
+	r := &revocations{
+		state: s, losses: first.losses, roster: first.roster, catalogue: first.catalogue, seating: &seating{peering: first.peering},
+	}
+	c := &cuts{
+		state: s, losses: first.losses, roster: first.roster, peering: first.peering, catalogue: first.catalogue,
+		settlements: &settlements{first}, revocations: r,
+	}
+	return &Ledger{
+		state: s, losses: first.losses, catalogue: first.catalogue, presences: first.presences, trees: first.trees, strand: first,
+		waves: &waves{strand: first}, timers: &timers{first}, governance: &governance{state: s, cuts: c},
+	}
 }

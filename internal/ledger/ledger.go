@@ -133,7 +133,7 @@ func New(config Config) (*Ledger, error) {
 	return load(config, saved)
 }
 
-func (l *Ledger) addPeer(s *stream.Stream) {
+func (l *peering) addPeer(s *stream.Stream) {
 	s.Window = int(l.charter.Limits.StreamWindowBytes)
 	added := &peer{Stream: s, fates: restoreFates(s.Fates)}
 	added.trees = newForest(added)

@@ -31,16 +31,26 @@ import (
 // levelling is the ledger's end of that, with one peer.
 type levelling struct {
 	l *cuts
+	peerLosses
+}
+
+func (l *cuts) levellingWith(p *peer) levelling { return levelling{l, l.lossesWith(p)} }
+
+// peerLosses is the part of levelling that only keeps and reads notes, and so may be used beneath the trees.
+type peerLosses struct {
+	l *losses
 	*peer
 }
 
+func (l *losses) lossesWith(p *peer) peerLosses { return peerLosses{l, p} }
+
 // restartStreams comes first in a block.
-func (l *Ledger) restartStreams() {
+func (l *cuts) restartStreams() {
 	var restarted []*peer
 	for _, p := range l.peers {
 		l.beginCommitLogs(p)
 		if p.Outdated(l.charter.Cuts) {
-			levelling{l, p}.restart()
+			l.levellingWith(p).restart()
 			restarted = append(restarted, p)
 		}
 	}
@@ -54,14 +64,14 @@ func (l *Ledger) restartStreams() {
 }
 
 // level comes after a block's deliveries and proposals.
-func (l *Ledger) level() {
+func (l *cuts) level() {
 	for _, p := range l.peers {
 		if p.Restart != nil {
-			levelling{l, p}.advance()
+			l.levellingWith(p).advance()
 		}
 	}
 	for _, p := range l.peers {
-		levelling{l, p}.sendLostCommits()
+		l.levellingWith(p).sendLostCommits()
 	}
 	l.adoptOnceAnswered()
 	l.openIfLevel()
@@ -106,7 +116,7 @@ func (v levelling) restart() {
 
 func (v levelling) say(step *ledgerpb.Levelling) (bytes int) { return v.l.sayOfCut(v.peer, step) }
 
-func (l *Ledger) sayOfCut(to *peer, step *ledgerpb.Levelling) (bytes int) {
+func (l *peering) sayOfCut(to *peer, step *ledgerpb.Levelling) (bytes int) {
 	l.mayDepend(to)
 	to.Ask()
 	return to.Send(&ledgerpb.Batch{Levelling: [][]byte{encode(step)}}, messageBytes)

@@ -92,7 +92,7 @@ func (p *presence) noteFinished(s *segment, forward *ledgerpb.Call) {
 
 // checkPlace returns why a call cannot be where it claims to be in its tree, or nil. A call that disagrees with an earlier one
 // may be the honest one of the two, or may have been sent in format 2, so that is no reason to reject the tree for good.
-func (l *Ledger) checkPlace(p *presence, call *ledgerpb.Call, source string) *wire.Fault {
+func (l *presences) checkPlace(p *presence, call *ledgerpb.Call, source string) *wire.Fault {
 	switch {
 	case !p.fits(call):
 		return l.fault(contract.Failed, reason.FalseCall, source)
@@ -125,7 +125,7 @@ func (p *presence) fits(call *ledgerpb.Call) bool {
 }
 
 // proves reports whether a call that fits has the secrets and the marks for all that it claims.
-func (l *Ledger) proves(p *presence, call *ledgerpb.Call) bool {
+func (l *presences) proves(p *presence, call *ledgerpb.Call) bool {
 	l.meter.spent += placeSteps * int(p.SegmentsRun)
 	var room [2][limits.Depth * levelBytes]byte
 	own := appendPlace(room[0][:0], call)

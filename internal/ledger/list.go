@@ -28,7 +28,7 @@ const (
 )
 
 // list answers with the next keys that a member may read.
-func (l *Ledger) list(member string, asked *wire.ListQuery) *wire.Answer {
+func (l *queries) list(member string, asked *wire.ListQuery) *wire.Answer {
 	prefixes := l.prefixesUnder(asked.Prefix)
 	if len(prefixes) == 0 {
 		name, _, _ := strings.Cut(asked.Prefix, "/")
@@ -73,13 +73,13 @@ func (l *Ledger) list(member string, asked *wire.ListQuery) *wire.Answer {
 }
 
 // endOfPage returns the count of the block's work at which a page ends.
-func (l *Ledger) endOfPage() int {
+func (l *queries) endOfPage() int {
 	quarter := l.meter.budget/4 + 1
 	return l.meter.spent + quarter + int(l.random.Uint64()%uint64(quarter))
 }
 
 // prefixesUnder splits a prefix by the contracts that it covers, in the order of their keys.
-func (l *Ledger) prefixesUnder(prefix string) (prefixes []string) {
+func (l *queries) prefixesUnder(prefix string) (prefixes []string) {
 	for _, active := range l.charter.Contracts {
 		if base := active.Name + "/"; strings.HasPrefix(base, prefix) || strings.HasPrefix(prefix, base) {
 			prefixes = append(prefixes, max(base, prefix))
@@ -90,7 +90,7 @@ func (l *Ledger) prefixesUnder(prefix string) (prefixes []string) {
 }
 
 // cursorCipher draws the ledger's secret when that is first needed.
-func (l *Ledger) cursorCipher() cipher.AEAD {
+func (l *queries) cursorCipher() cipher.AEAD {
 	secret := l.store.Get(cursorSecretKey)
 	if secret == nil {
 		secret = l.randomBytes(cursorSecretBytes)
@@ -102,14 +102,14 @@ func (l *Ledger) cursorCipher() cipher.AEAD {
 }
 
 // sealCursor ties a place to one member's listing of one prefix.
-func (l *Ledger) sealCursor(after string, listing []byte) []byte {
+func (l *queries) sealCursor(after string, listing []byte) []byte {
 	sealer := l.cursorCipher()
 	nonce, plain := l.randomBytes(aes.BlockSize)[:sealer.NonceSize()], appendField(nil, after)
 	plain = append(plain, make([]byte, cursorPadding-len(plain)%cursorPadding)...)
 	return sealer.Seal(nonce, nonce, plain, listing)
 }
 
-func (l *Ledger) openCursor(cursor, listing []byte) (after string, ok bool) {
+func (l *queries) openCursor(cursor, listing []byte) (after string, ok bool) {
 	if len(cursor) == 0 {
 		return "", true
 	}

@@ -16,7 +16,7 @@ import (
 // that it knows of, then or later. It does so with its timers, which bounds what a faulty participant can make it send.
 
 // lendAge is for a waiter for funds. Most trees end by themselves in a moment, and are not worth a message.
-func (l *Ledger) lendAge(waiter *hold.Waiter) {
+func (l *trees) lendAge(waiter *hold.Waiter) {
 	if !l.has(rule.AgesLent) {
 		return
 	}
@@ -36,7 +36,7 @@ func (l *Ledger) lendAge(waiter *hold.Waiter) {
 }
 
 // sendLoan may leave the loan out of a jammed stream, whose trees then fail anyway.
-func (l *Ledger) sendLoan(to *peer, p *presence, priority int64) {
+func (l *trees) sendLoan(to *peer, p *presence, priority int64) {
 	if to.has(rule.AgesLent) && !l.withholds(to) {
 		loan := &ledgerpb.Loan{Root: p.Tree.Root, Serial: p.Tree.Serial, Priority: priority}
 		l.meter.spent += to.Send(&ledgerpb.Batch{Loans: []*ledgerpb.Loan{loan}}, messageBytes) / bytesPerStep
@@ -44,14 +44,14 @@ func (l *Ledger) sendLoan(to *peer, p *presence, priority int64) {
 }
 
 // onLoan believes a root about its own trees, and any participant about a tree that is rooted here. Only those know its serial.
-func (l *Ledger) onLoan(from *peer, loan *ledgerpb.Loan) {
+func (l *trees) onLoan(from *peer, loan *ledgerpb.Loan) {
 	p := l.presenceOf(loan.Root, loan.Serial)
 	if p != nil && l.has(rule.AgesLent) && !from.Expelled && (p.isRoot() || p.forest.root == from) {
 		l.borrowAge(p, loan.Priority)
 	}
 }
 
-func (l *Ledger) borrowAge(p *presence, priority int64) {
+func (l *trees) borrowAge(p *presence, priority int64) {
 	if p.Tree.DryRun || priority <= 0 || priority >= p.owner.Priority {
 		return
 	}
@@ -64,7 +64,7 @@ func (l *Ledger) borrowAge(p *presence, priority int64) {
 }
 
 // spreadAge tells the participants that have yet to hear of a root's latest loan.
-func (l *Ledger) spreadAge(p *presence) {
+func (l *trees) spreadAge(p *presence) {
 	if p.LentPriority == 0 {
 		return
 	}

@@ -15,7 +15,7 @@ import (
 // age keeps its place, since others wait for its funds.
 
 // yieldsToLater is for a waiter for a lock.
-func (l *Ledger) yieldsToLater(waiter *hold.Waiter) bool {
+func (l *timers) yieldsToLater(waiter *hold.Waiter) bool {
 	p, waited := l.presenceOf(waiter.Owner.Root, waiter.Owner.Serial), l.clock.ActiveMs-waiter.SinceMs
 	isFresh := func(last *hold.Waiter) bool { return 2*(l.clock.ActiveMs-last.SinceMs) < waited }
 	return l.has(rule.LateWaitersYield) && waited > l.leftMs(p) && p.LentPriority == 0 &&
@@ -24,7 +24,7 @@ func (l *Ledger) yieldsToLater(waiter *hold.Waiter) bool {
 
 // lastToBeServed is for waiters that could go on together by what they ask for, but each take more once they are let in, as when
 // they read a record and then write it. That shows when the lock changes hands and the waiter is still kept back.
-func (l *Ledger) lastToBeServed(waiter *hold.Waiter, waited int64) []*hold.Waiter {
+func (l *timers) lastToBeServed(waiter *hold.Waiter, waited int64) []*hold.Waiter {
 	for _, blocker := range l.holds.Blockers(waiter) {
 		if h := blocker.InTheWayOf(waiter); l.holdAge(l.presenceOf(blocker.Root, blocker.Serial), h.SinceMs) < waited {
 			return l.holds.LastKeptBack(h, waiter)

@@ -36,7 +36,7 @@ const lostSerialPrefix = "#lu/"
 func lostKey(serial uint64) string { return fmt.Sprintf("%s%016x/", lostPrefix, serial) }
 
 // sound drops the commits that no sound ledger sends.
-func (v levelling) sound(commits []*ledgerpb.Commit) []*ledgerpb.Commit {
+func (v peerLosses) sound(commits []*ledgerpb.Commit) []*ledgerpb.Commit {
 	misnamed := func(member string) bool { return !request.ValidName(member) }
 	cannotSign := func(signer string) bool {
 		return misnamed(signer) && !(v.l.has(rule.Timers) && request.ValidSubmitter(signer))
@@ -151,12 +151,12 @@ func (v levelling) makeGood(commit *ledgerpb.Commit) bool {
 	return false
 }
 
-func (v levelling) announcedKey(serial uint64) string {
+func (v peerLosses) announcedKey(serial uint64) string {
 	return fmt.Sprintf("%s%s/%016x", announcedPrefix, v.Peer(), serial)
 }
 
 // announceLostPart is announceLoss for one of the peer's trees, of which a root that is cut again may tell twice.
-func (v levelling) announceLostPart(commit *ledgerpb.Commit) {
+func (v peerLosses) announceLostPart(commit *ledgerpb.Commit) {
 	key := v.announcedKey(commit.Serial)
 	if v.l.charter.Cuts == 0 {
 		return
@@ -171,7 +171,7 @@ func (v levelling) announceLostPart(commit *ledgerpb.Commit) {
 }
 
 // announceLoss says in the history of a deal's signers that this ledger has lost its part.
-func (v levelling) announceLoss(root string, commit *ledgerpb.Commit) {
+func (v peerLosses) announceLoss(root string, commit *ledgerpb.Commit) {
 	state := v.l.changeCut()
 	state.Splits++
 	height := decodeStored(state.Header, &wire.Header{}).Height
@@ -265,7 +265,7 @@ func (u *usedID) undecided() bool {
 }
 
 // lacks reports whether a cut has surely lost a commit of this ledger's.
-func (l *Ledger) lacks(commit *ledgerpb.Commit) bool {
+func (l *ids) lacks(commit *ledgerpb.Commit) bool {
 	used := l.lookUp(commit.Signers[0], commit.Id)
 	if l.charter.Cuts == 0 || used == nil && l.mayBeForgotten(commit.Signers[0], commit.Id) {
 		return false
@@ -274,7 +274,7 @@ func (l *Ledger) lacks(commit *ledgerpb.Commit) bool {
 }
 
 // isAnotherRun reports whether an id has been decided for another tree than a commit's.
-func (l *Ledger) isAnotherRun(used *usedID, commit *ledgerpb.Commit) bool {
+func (l *losses) isAnotherRun(used *usedID, commit *ledgerpb.Commit) bool {
 	proof := used.outcome.Nonce
 	return l.has(rule.LostCommitsSent) && (used.outcome.Status == wire.Status_STATUS_REJECTED ||
 		len(proof) > 0 && len(commit.Proof) > 0 && !bytes.Equal(proof, commit.Proof))
@@ -286,7 +286,7 @@ type shownCommit struct {
 	by string
 }
 
-func (l *Ledger) shownCommits(serial uint64) (shown []shownCommit) {
+func (l *losses) shownCommits(serial uint64) (shown []shownCommit) {
 	prefix := lostKey(serial)
 	l.store.Scan(prefix, "", func(key string, value []byte) bool {
 		shown = append(shown, shownCommit{decodeStored(value, &ledgerpb.Commit{}), strings.Clone(key[len(prefix):])})
@@ -296,7 +296,7 @@ func (l *Ledger) shownCommits(serial uint64) (shown []shownCommit) {
 }
 
 // keepAsSplit decides an id as committed everywhere but here. Nobody but its signers knows what the call was.
-func (l *Ledger) keepAsSplit(commit *ledgerpb.Commit, used *usedID) {
+func (l *trees) keepAsSplit(commit *ledgerpb.Commit, used *usedID) {
 	key := idKey(commit.Signers[0], commit.Id)
 	outcome := &wire.Outcome{
 		Signers: commit.Signers, Id: commit.Id, Status: wire.Status_STATUS_COMMITTED, DroppedBy: []string{l.name}, Brief: true,
@@ -321,7 +321,7 @@ func (l *Ledger) keepAsSplit(commit *ledgerpb.Commit, used *usedID) {
 
 // presumesAbort reports whether a tree that is not here has aborted, as far as the peer's part goes. Otherwise it has given
 // another answer, or the peer must ask again.
-func (l *Ledger) presumesAbort(asker *peer, serial uint64) bool {
+func (l *trees) presumesAbort(asker *peer, serial uint64) bool {
 	if asker.Restart != nil && asker.Restart.DoneIn == 0 {
 		return false
 	}
@@ -336,7 +336,7 @@ func (l *Ledger) presumesAbort(asker *peer, serial uint64) bool {
 			followed.Proofs = append(followed.Proofs, commit.Proof)
 		}
 	}
-	levelling{l, asker}.certify(followed, shown)
+	l.certify(asker, followed, shown)
 	if len(followed.Proofs) > 0 && !l.withholds(asker) {
 		l.sayOfCut(asker, &ledgerpb.Levelling{Followed: followed})
 	}

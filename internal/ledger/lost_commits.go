@@ -20,19 +20,19 @@ const lostListPrefix = "#ll/"
 
 func lostListKey(number uint64) string { return fmt.Sprintf("%s%016x", lostListPrefix, number) }
 
-func (l *Ledger) listLost(commit *ledgerpb.Commit) {
+func (l *losses) listLost(commit *ledgerpb.Commit) {
 	listed := &ledgerpb.Commit{Serial: commit.Serial, Signers: commit.Signers, Id: commit.Id, Proof: commit.Proof}
 	listed.Parties = commit.Parties
 	l.store.Set(lostListKey(l.charter.LostCommits), encode(listed))
 	l.charter.LostCommits++
 }
 
-func (v levelling) owedLostCommits() bool {
+func (v peerLosses) owedLostCommits() bool {
 	return v.Told < v.l.charter.LostCommits && v.takesLostCommits()
 }
 
 // takesLostCommits is false for a peer whose format has no such records, or would apply one that nobody has checked.
-func (v levelling) takesLostCommits() bool { return v.has(rule.LostCommitsSent) && !v.trustsClaims() }
+func (v peerLosses) takesLostCommits() bool { return v.has(rule.LostCommitsSent) && !v.trustsClaims() }
 
 func (v levelling) sendLostCommits() {
 	if !v.owedLostCommits() || v.Expelled || !v.heard() || v.l.objects(v.peer) || v.Acknowledged() < v.ToldIn {
@@ -55,14 +55,14 @@ func (v levelling) sendLostCommits() {
 
 // lacksLost reports whether the peer had a part in a lost commit, and has not applied it. One that could not list all its commits
 // may have applied it and forgotten that.
-func (v levelling) lacksLost(commit *ledgerpb.Commit) bool {
+func (v peerLosses) lacksLost(commit *ledgerpb.Commit) bool {
 	return slices.Contains(request.LedgersOfProof(commit.Proof), v.Peer()) && v.Done.GetUnlistedMs() == 0 &&
 		v.l.store.Get(lostKey(commit.Serial)+v.Peer()) == nil
 }
 
 // mayLackToo names the peers that may have lost a commit along with this ledger or since, and that it has no way to ask. Without
 // the proof, any of them may have taken part.
-func (l *Ledger) mayLackToo(key string, droppedBy []string) (names []string) {
+func (l *losses) mayLackToo(key string, droppedBy []string) (names []string) {
 	lost := l.store.Get(lostSerialPrefix + key)
 	if lost == nil {
 		return nil
@@ -73,7 +73,7 @@ func (l *Ledger) mayLackToo(key string, droppedBy []string) (names []string) {
 	}
 	for _, p := range l.peers {
 		unlisted := slices.ContainsFunc(l.charter.Cut.Unlisted, func(period *wire.Unlisted) bool { return period.Peer == p.Peer() })
-		untold := (participants == nil || unlisted || !(levelling{l, p}).takesLostCommits()) && !slices.Contains(showers, p.Peer())
+		untold := (participants == nil || unlisted || !l.lossesWith(p).takesLostCommits()) && !slices.Contains(showers, p.Peer())
 		concerned := participants == nil || slices.Contains(participants, p.Peer())
 		if p.Cuts > 0 && concerned && (untold || len(p.Missed) > 0) && !slices.Contains(droppedBy, p.Peer()) {
 			names = append(names, p.Peer())

@@ -15,7 +15,7 @@ import (
 // side of each difference, until a proposal of its own names the ledger in question. It stays closed for one that a peer deals
 // with, since that may have lost commits to show. And it expels one that a peer has expelled.
 
-func (v levelling) namePeers(standing *ledgerpb.Standing) {
+func (v peerLosses) namePeers(standing *ledgerpb.Standing) {
 	if !v.l.has(rule.PeersCompared) {
 		return
 	}
@@ -32,7 +32,7 @@ func (v levelling) namePeers(standing *ledgerpb.Standing) {
 }
 
 // notePeers counts, as a peer's word, the expulsions that it has lost in a cut of its own and is about to get back from here.
-func (v levelling) notePeers(theirs *ledgerpb.Standing) {
+func (v peerLosses) notePeers(theirs *ledgerpb.Standing) {
 	if v.l.closed() && v.l.has(rule.PeersCompared) {
 		if theirs.OwnCut && v.Deposit.GetVersion() > theirs.KeptDeposit {
 			theirs.Expelled = append(theirs.Expelled, v.Deposit.Expelled...)
@@ -44,7 +44,7 @@ func (v levelling) notePeers(theirs *ledgerpb.Standing) {
 }
 
 // forgottenPeers names the ledgers that peers deal with, and that this one may have dealt with in lost blocks.
-func (l *Ledger) forgottenPeers() (names []string) {
+func (l *losses) forgottenPeers() (names []string) {
 	for _, p := range l.peers {
 		for _, name := range p.Standing.GetTrusted() {
 			other := l.streams[name]
@@ -57,7 +57,7 @@ func (l *Ledger) forgottenPeers() (names []string) {
 }
 
 // judgedSinceCut names the ledgers that this one has registered or expelled while it has been closed.
-func (l *Ledger) judgedSinceCut() []string {
+func (l *losses) judgedSinceCut() []string {
 	names := slices.Clip(l.charter.Cut.Named)
 	for _, adopted := range l.charter.Cut.Adopted {
 		if p := l.streams[adopted.Ledger]; l.mustBeReopened() && p.Restart.GetTheirs() != nil {
@@ -78,7 +78,7 @@ func (v levelling) adoptLate(expelled []*ledgerpb.ExpelledPeer) {
 
 // adoptExpulsions comes once every peer has answered, and again as the ledger opens. It takes all the peers' words at once, so
 // that a faulty one cannot silence those that have expelled it.
-func (l *Ledger) adoptExpulsions() {
+func (l *cuts) adoptExpulsions() {
 	state := l.changeCut()
 	before := len(state.Adopted)
 	for _, p := range l.peers {
@@ -100,7 +100,7 @@ func (l *Ledger) adoptExpulsions() {
 
 // mayHaveLost reports whether a peer's expulsion may be one that the cut has undone. Accepting a cut lets its ledger back, so
 // this ledger has overruled a peer that had yet to accept one which it has just accepted itself.
-func (l *Ledger) mayHaveLost(expelled *ledgerpb.ExpelledPeer) bool {
+func (l *losses) mayHaveLost(expelled *ledgerpb.ExpelledPeer) bool {
 	other := l.streams[expelled.Ledger]
 	if other == nil || other.Expelled || slices.Contains(l.charter.Cut.Named, expelled.Ledger) {
 		return false
@@ -109,7 +109,7 @@ func (l *Ledger) mayHaveLost(expelled *ledgerpb.ExpelledPeer) bool {
 }
 
 // notePeerChange follows a proposal that has registered a ledger, let it back or expelled it.
-func (l *Ledger) notePeerChange(name string) {
+func (l *losses) notePeerChange(name string) {
 	if l.charter.Cut == nil || !l.has(rule.PeersCompared) {
 		return
 	}

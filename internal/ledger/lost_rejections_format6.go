@@ -16,7 +16,7 @@ import (
 // withdrawn. It reads them from its handovers and stores nothing, so a later cut bars them too, however far back it goes. A call
 // that was rejected also keeps its id, so that its status is final.
 
-func (l *Ledger) loadBarredCalls() {
+func (l *losses) loadBarredCalls() {
 	if l.charter.Cuts == 0 {
 		return
 	}
@@ -32,7 +32,7 @@ func (l *Ledger) loadBarredCalls() {
 }
 
 // barredByCut returns what stands in for the note of a withdrawal, or nil.
-func (l *Ledger) barredByCut(call *request.Call) *wire.Outcome {
+func (l *losses) barredByCut(call *request.Call) *wire.Outcome {
 	if len(l.barredCalls) == 0 {
 		return nil
 	}
@@ -51,7 +51,7 @@ func (l *Ledger) barredByCut(call *request.Call) *wire.Outcome {
 
 // lookUpOrBarred is lookUp for a member's request. It also knows the id of a rejection that a cut has lost and bars, unless
 // something else has used that id, or may have.
-func (l *Ledger) lookUpOrBarred(submitter, id string) *usedID {
+func (l *ids) lookUpOrBarred(submitter, id string) *usedID {
 	if used := l.lookUp(submitter, id); used != nil || len(l.barredIDs) == 0 {
 		return used
 	}
@@ -67,7 +67,7 @@ func (l *Ledger) lookUpOrBarred(submitter, id string) *usedID {
 
 // barMayHideCommit is for an id of which nothing is remembered. Its call may have committed between the cut that lost its
 // rejection and the one that bars it.
-func (l *Ledger) barMayHideCommit(call *request.Call, withdrawal *wire.Outcome) bool {
+func (l *ids) barMayHideCommit(call *request.Call, withdrawal *wire.Outcome) bool {
 	if withdrawal.GetFault().GetCause() != string(reason.RejectedBeforeCut) {
 		return false
 	}

@@ -19,7 +19,7 @@ import (
 // The lost version does not start. Its source may be gone, and a block that no peer heard of may have called it off.
 
 // stillToCome returns the earliest activations, lost ones too, for a deposit.
-func (l *Ledger) stillToCome() []*wire.Activation {
+func (l *losses) stillToCome() []*wire.Activation {
 	if !l.has(rule.GrantsRevoked) {
 		return nil
 	}
@@ -29,7 +29,7 @@ func (l *Ledger) stillToCome() []*wire.Activation {
 }
 
 // awaitLostSchedule comes with a cut. A closed ledger has made no deposit, so what it has enacted is still later than any.
-func (l *Ledger) awaitLostSchedule(cut *wire.Header) {
+func (l *revocations) awaitLostSchedule(cut *wire.Header) {
 	if !rule.GrantsRevoked.In(cut.Format()) {
 		return
 	}
@@ -43,7 +43,7 @@ func (l *Ledger) awaitLostSchedule(cut *wire.Header) {
 }
 
 // yieldToDeposit forgets what was enacted on the closed ledger that a cut has kept, if a deposit is from after that had opened.
-func (l *Ledger) yieldToDeposit(deposit *ledgerpb.Deposit) {
+func (l *revocations) yieldToDeposit(deposit *ledgerpb.Deposit) {
 	if lost := l.charter.LostSchedule; lost != nil && deposit.Version >= firstDepositAfter(lost.CarriedCuts) {
 		lost.Named = slices.DeleteFunc(lost.Named, func(name string) bool { return slices.Contains(lost.Carried, name) })
 		lost.Carried = nil
@@ -61,22 +61,22 @@ func isActivationOf(v *wire.ContractVersion) func(*wire.Activation) bool {
 
 // holdsVersions reports whether no version may start or stop, since a deposit may yet change the schedule. The ledger runs no
 // calls meanwhile.
-func (l *Ledger) holdsVersions() bool { return l.closed() && l.has(rule.GrantsRevoked) }
+func (l *losses) holdsVersions() bool { return l.closed() && l.has(rule.GrantsRevoked) }
 
 // holdsRotation reports whether a deposit may yet call off the rotation that waits. One that is enacted after the cut goes ahead,
 // so that a closed ledger can replace a dead seat.
-func (l *Ledger) holdsRotation() bool {
+func (l *losses) holdsRotation() bool {
 	return l.closed() && l.charter.Rotation != nil && l.charter.LostSchedule.GetKeptRotation()
 }
 
-func (l *Ledger) overruleKeptRotation() {
+func (l *revocations) overruleKeptRotation() {
 	if lost := l.charter.LostSchedule; lost != nil {
 		lost.KeptRotation = false
 	}
 }
 
 // regainSchedule goes by the latest of the deposits from lost blocks.
-func (l *Ledger) regainSchedule(deposit *ledgerpb.Deposit) {
+func (l *revocations) regainSchedule(deposit *ledgerpb.Deposit) {
 	c, lost := l.charter, l.charter.LostSchedule
 	if lost == nil || deposit.Version <= lost.Version || len(deposit.Activations) > limits.DepositedActivations {
 		return
@@ -92,7 +92,7 @@ func (l *Ledger) regainSchedule(deposit *ledgerpb.Deposit) {
 	l.stopSuperseded()
 }
 
-func (l *Ledger) overruleLostSchedule(v *wire.ContractVersion) {
+func (l *revocations) overruleLostSchedule(v *wire.ContractVersion) {
 	lost := l.charter.LostSchedule
 	if lost == nil {
 		return
@@ -105,7 +105,7 @@ func (l *Ledger) overruleLostSchedule(v *wire.ContractVersion) {
 }
 
 // stopSuperseded stops the contracts whose lost successors are due.
-func (l *Ledger) stopSuperseded() {
+func (l *revocations) stopSuperseded() {
 	lost := l.charter.LostSchedule
 	due := func(a *wire.Activation) bool { return a.Height <= l.chain.Height }
 	if l.holdsVersions() || !slices.ContainsFunc(lost.GetActivations(), due) {

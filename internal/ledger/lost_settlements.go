@@ -12,7 +12,7 @@ import (
 // cut of the participant can undo the settlement itself. Neither may change what the root says of the deal.
 
 // recordSettled follows the root's commit of a settled tree.
-func (l *Ledger) recordSettled(root *peer, settled *ledgerpb.Settled, proof []byte) {
+func (l *peering) recordSettled(root *peer, settled *ledgerpb.Settled, proof []byte) {
 	if settled.Tree == nil {
 		return
 	}

@@ -30,7 +30,7 @@ func versionPlace(cutDigest []byte) uint64 {
 }
 
 // highestVersions has the highest version of each contract that has ever been enacted.
-func (l *Ledger) highestVersions() map[string]uint32 {
+func (l *losses) highestVersions() map[string]uint32 {
 	highest := map[string]uint32{}
 	for _, known := range l.charter.Known {
 		highest[known.Name] = max(highest[known.Name], known.Version)
@@ -38,7 +38,7 @@ func (l *Ledger) highestVersions() map[string]uint32 {
 	return highest
 }
 
-func (l *Ledger) skipLostVersions(entered *wire.Cut) {
+func (l *losses) skipLostVersions(entered *wire.Cut) {
 	if !l.has(rule.CutsSkipVersions) {
 		return
 	}
@@ -52,7 +52,7 @@ func (l *Ledger) skipLostVersions(entered *wire.Cut) {
 	}
 }
 
-func (l *Ledger) checkNotSkipped(key programKey) *wire.Fault {
+func (l *losses) checkNotSkipped(key programKey) *wire.Fault {
 	if last := wire.LastSkipped(l.charter.SkippedVersions, key.name); last > 0 && key.version <= last {
 		return l.fault(contract.Invalid, reason.VersionSkipped, key.name, last)
 	}

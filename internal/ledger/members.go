@@ -21,7 +21,7 @@ import (
 // Ledgers change one by one, so a member that changes its key has two for a while. Every ledger first adds the new one, the
 // member then moves its programs over, and every ledger finally retires the old one. At each step, all accept the key in use.
 
-func (l *Ledger) checkMember(member *wire.Member) *wire.Fault {
+func (l *roster) checkMember(member *wire.Member) *wire.Fault {
 	known, old, stays := l.members[member.Name], member.OldKey, len(member.PublicKey) > 0
 	switch {
 	case len(old) > 0 && (!known.HasKey(old) || !stays || bytes.Equal(old, member.PublicKey)):
@@ -37,7 +37,7 @@ func (l *Ledger) checkMember(member *wire.Member) *wire.Fault {
 }
 
 // changeMembers admits or replaces each member that has a key, and removes the others.
-func (l *Ledger) changeMembers(changed []*wire.Member) {
+func (l *roster) changeMembers(changed []*wire.Member) {
 	if len(changed) == 0 {
 		return
 	}
@@ -56,7 +56,7 @@ func (l *Ledger) changeMembers(changed []*wire.Member) {
 }
 
 // setMembers takes a new list. Once the members are in the store, it writes those that differ.
-func (l *Ledger) setMembers(members []*wire.Member) {
+func (l *roster) setMembers(members []*wire.Member) {
 	former, known := l.charter.Members, l.members
 	l.indexMembers(members)
 	if !l.charter.MembersStored {
@@ -77,14 +77,14 @@ func (l *Ledger) setMembers(members []*wire.Member) {
 }
 
 // storeMembers moves the members into the store, at the end of the first block whose format keeps them there.
-func (l *Ledger) storeMembers() {
+func (l *roster) storeMembers() {
 	if l.has(rule.MembersStored) && !l.charter.MembersStored {
 		l.charter.MembersStored, l.members = true, nil
 		l.setMembers(slices.Clone(l.charter.Members))
 	}
 }
 
-func (l *Ledger) loadMembers() {
+func (l *roster) loadMembers() {
 	members := l.charter.Members
 	if l.charter.MembersStored {
 		l.store.Scan(memberPrefix, "", func(_ string, stored []byte) bool {
@@ -96,7 +96,7 @@ func (l *Ledger) loadMembers() {
 }
 
 // indexMembers makes a new map, since views share the old one.
-func (l *Ledger) indexMembers(members []*wire.Member) {
+func (l *roster) indexMembers(members []*wire.Member) {
 	known, knownPrints := l.members, l.fingerprints
 	l.charter.Members, l.members = members, make(map[string]*wire.Member, len(members))
 	l.fingerprints = make(map[string]fingerprints, len(members))
@@ -121,16 +121,16 @@ func Fingerprint(publicKey []byte) []byte {
 	return digest[:limits.FingerprintBytes]
 }
 
-func (l *Ledger) signedBy(member string, signature *wire.Signature) bool {
+func (l *roster) signedBy(member string, signature *wire.Signature) bool {
 	return l.members[member].HasKey(signature.GetPublicKey())
 }
 
-func (l *Ledger) signedByOldKey(member string, signature *wire.Signature) bool {
+func (l *roster) signedByOldKey(member string, signature *wire.Signature) bool {
 	return l.signedBy(member, signature) && !bytes.Equal(l.members[member].PublicKey, signature.PublicKey)
 }
 
 // fingerprintOf returns the fingerprint of the key with which a member has signed, or nil for one who is no member.
-func (l *Ledger) fingerprintOf(member string, signature *wire.Signature) []byte {
+func (l *roster) fingerprintOf(member string, signature *wire.Signature) []byte {
 	prints := l.fingerprints[member]
 	if prints.oldKey != nil && l.signedByOldKey(member, signature) {
 		return prints.oldKey
@@ -140,7 +140,7 @@ func (l *Ledger) fingerprintOf(member string, signature *wire.Signature) []byte 
 
 // acceptsSigner reports whether one of a tree's signers is a member here, under the key that it used. A tree of format 1
 // does not say which that was.
-func (l *Ledger) acceptsSigner(t *ledgerpb.Tree, place int) bool {
+func (l *roster) acceptsSigner(t *ledgerpb.Tree, place int) bool {
 	if len(t.Keys) != len(t.Signers)*limits.FingerprintBytes {
 		return false
 	}
@@ -150,7 +150,7 @@ func (l *Ledger) acceptsSigner(t *ledgerpb.Tree, place int) bool {
 
 // allowForKeyChange has a root refuse a tree, and not reject it for good, if another ledger does not accept a key that is
 // being replaced. One of the two is a step behind, so the same call can work later, or with the signer's other key.
-func (l *Ledger) allowForKeyChange(p *presence, fault *wire.Fault) *wire.Fault {
+func (l *roster) allowForKeyChange(p *presence, fault *wire.Fault) *wire.Fault {
 	if !p.isRoot() || fault.Cause != string(reason.OtherKey) || len(fault.Details) == 0 {
 		return fault
 	}

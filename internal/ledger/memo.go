@@ -29,31 +29,31 @@ func splitIDKey(key string) (submitter, id string) {
 
 // forgettable returns the date of an id that may be forgotten. One from the time of format 1 is kept, because a draft of
 // that time may be prepared again under a UUIDv7 that is days old.
-func (l *Ledger) forgettable(id string) (dateMs int64, ok bool) {
+func (l *ids) forgettable(id string) (dateMs int64, ok bool) {
 	dateMs, ok = request.IDDate(id)
 	return dateMs, ok && dateMs > max(l.retention.LostMs, l.retention.UpgradedMs)
 }
 
 // mayBeForgotten reports whether the submitter has had an id of this date or a later one forgotten.
-func (l *Ledger) mayBeForgotten(submitter, id string) bool {
+func (l *ids) mayBeForgotten(submitter, id string) bool {
 	dateMs, ok := l.forgettable(id)
 	return ok && dateMs <= l.party(submitter).GetForgottenMs()
 }
 
 // pastHorizon returns the date of an id that would be due to be forgotten, had it been used.
-func (l *Ledger) pastHorizon(id string) (dateMs int64, past bool) {
+func (l *ids) pastHorizon(id string) (dateMs int64, past bool) {
 	dateMs, ok := l.forgettable(id)
 	return dateMs, ok && dateMs+limits.IDGraceMs <= l.retention.HorizonMs
 }
 
 // tooOld reports whether an id of which nothing is remembered must not run.
-func (l *Ledger) tooOld(call *request.Call) bool {
+func (l *ids) tooOld(call *request.Call) bool {
 	_, past := l.pastHorizon(call.Id)
 	return past || l.mayHaveRun(call)
 }
 
 // mayHaveRun reports whether an id of which nothing is remembered may have run all the same.
-func (l *Ledger) mayHaveRun(call *request.Call) bool {
+func (l *ids) mayHaveRun(call *request.Call) bool {
 	r := l.retention
 	if call.ExpiresMs <= r.LostMs || l.usedByPredecessor(call.Signers[0], call.Id) || l.mayBeUnlisted(call.Id) {
 		return true
@@ -72,7 +72,7 @@ func memoOutcome(memo *ledgerpb.Memo) *wire.Outcome {
 }
 
 // remember keeps the memo of a UUIDv7 until that can be forgotten. One dated far ahead leaves a stub instead.
-func (l *Ledger) remember(key string, memo *ledgerpb.Memo) {
+func (l *ids) remember(key string, memo *ledgerpb.Memo) {
 	if l.trial != nil {
 		l.trial.outcome = memo.Leaf
 		l.trial.later(func(l *strand) { l.remember(key, memo) })
@@ -89,7 +89,7 @@ func (l *Ledger) remember(key string, memo *ledgerpb.Memo) {
 }
 
 // prolong gives a memo a later expiry.
-func (l *Ledger) prolong(key string, m *memo, expiresMs int64) {
+func (l *ids) prolong(key string, m *memo, expiresMs int64) {
 	if m.at.height > 0 {
 		l.store.Set(expiryKey(expirySecond(m.Memo), m.at), []byte(revised))
 	}
@@ -100,7 +100,7 @@ func (l *Ledger) prolong(key string, m *memo, expiresMs int64) {
 // moveHorizon keeps the horizon one retention behind the ledger's time. It advances at a pace set by active time, so
 // that clocks which jump a year ahead do not make every id old. Only new ground is paced: after clocks that were behind, it
 // returns at once to where it has been.
-func (l *Ledger) moveHorizon() {
+func (l *ids) moveHorizon() {
 	r := l.retention
 	horizon := l.clock.TimeMs - l.charter.Limits.IdRetentionMs
 	if l.has(rule.HorizonRemembered) {
@@ -118,7 +118,7 @@ func (l *Ledger) moveHorizon() {
 }
 
 // forget moves the horizon, and retires the memos behind it.
-func (l *Ledger) forget() {
+func (l *ids) forget() {
 	l.moveHorizon()
 	r := l.retention
 	if r.NextMs == 0 || r.NextMs > r.HorizonMs {
@@ -159,7 +159,7 @@ type expired struct {
 	doubtful bool
 }
 
-func (l *Ledger) appendPage(old []expired, at address, doubtful bool) []expired {
+func (l *ids) appendPage(old []expired, at address, doubtful bool) []expired {
 	for rest := l.readPage(at); len(rest) > 0; at.line++ {
 		var encoded []byte
 		encoded, rest = cutField(rest)
@@ -169,7 +169,7 @@ func (l *Ledger) appendPage(old []expired, at address, doubtful bool) []expired 
 }
 
 // appendList takes a list of format 1, which may name an id that a later one names too.
-func (l *Ledger) appendList(old []expired, list []byte) []expired {
+func (l *ids) appendList(old []expired, list []byte) []expired {
 	for _, key := range decodeStored(list, &ledgerpb.ExpiryList{}).Keys {
 		if m := l.readMemo(key); m != nil && m.at.height == 0 && m.ExpiresMs <= l.retention.HorizonMs {
 			old = append(old, expired{*m, true})
@@ -178,7 +178,7 @@ func (l *Ledger) appendList(old []expired, list []byte) []expired {
 	return old
 }
 
-func (l *Ledger) retire(m expired) {
+func (l *ids) retire(m expired) {
 	outcome := memoOutcome(m.Memo)
 	submitter, id := outcome.Signers[0], outcome.Id
 	key := idKey(submitter, id)

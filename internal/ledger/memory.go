@@ -57,7 +57,7 @@ func (r *records) newCall(at *ledgerpb.Call) *callRecord {
 
 // tidy has the segments that must wait copy what they have borrowed, and frees the records that have ended. It is called
 // whenever nothing is left to run, so that the next segment gets records which are still in the processor's cache.
-func (l *Ledger) tidy() {
+func (l *presences) tidy() {
 	r := &l.records
 	for _, s := range r.borrowing {
 		if !s.ended {
@@ -128,7 +128,7 @@ func copyTogether(texts []*string, runs []*[]byte) {
 }
 
 // ownTree copies into a presence a tree whose root and signers this ledger knows.
-func (l *Ledger) ownTree(p *presence, lent *ledgerpb.Tree) {
+func (l *presences) ownTree(p *presence, lent *ledgerpb.Tree) {
 	t := &p.room.tree
 	t.Root, t.Serial, t.Id, t.Priority = l.streams[lent.Root].Peer(), lent.Serial, strings.Clone(lent.Id), lent.Priority
 	t.StartedMs, t.LeaseEnd, t.DryRun = lent.StartedMs, lent.LeaseEnd, lent.DryRun
@@ -167,7 +167,7 @@ type attemptRecord struct {
 
 // ownRequest gives a root its attempt, and copies what it needs of a signed call, whose payload would otherwise stay as long
 // as the tree.
-func (l *Ledger) ownRequest(p *presence, call *request.Call) {
+func (l *presences) ownRequest(p *presence, call *request.Call) {
 	t, a := p.Tree, &attemptRecord{intent: call.Intent}
 	a.Method, a.Intent, a.Token, a.Votes = call.Method, a.intent[:], a.token[:0], a.votes[:0]
 	t.Id, t.Signers, t.SealingKey = call.Id, append(a.signers[:0], call.Signers...), call.SealingKey

@@ -158,7 +158,7 @@ func (m *meter) beginBlock(budget int, heldBack func(*lane) bool) {
 func (m *meter) heavy(ln *lane) bool { return ln.Served > int64(m.budget) }
 
 // prompt reports whether a lane's next job may run as it comes.
-func (l *Ledger) prompt(ln *lane) bool {
+func (l *scheduler) prompt(ln *lane) bool {
 	if l.trial != nil {
 		return l.trial.prompt(ln)
 	}
@@ -167,9 +167,9 @@ func (l *Ledger) prompt(ln *lane) bool {
 }
 
 // promptSteps is how many more the block can surely take before no job runs as it comes.
-func (l *Ledger) promptSteps() int { return l.meter.budget/2 + l.meter.extra - l.counted() }
+func (l *scheduler) promptSteps() int { return l.meter.budget/2 + l.meter.extra - l.counted() }
 
-func (l *Ledger) laneFor(source, member string) *lane {
+func (l *scheduler) laneFor(source, member string) *lane {
 	if known := l.meter.byName[hold.Payer{Ledger: source, Member: member}]; known != nil {
 		return known
 	}
@@ -178,14 +178,14 @@ func (l *Ledger) laneFor(source, member string) *lane {
 }
 
 // heldBack reports whether a lane must wait for room in the stream that takes its results.
-func (l *Ledger) heldBack(ln *lane) bool {
+func (l *scheduler) heldBack(ln *lane) bool {
 	source := l.streams[ln.Source]
 	return source != nil && l.has(rule.FullStreamsHoldBack) && l.full(ln, source)
 }
 
-func (l *Ledger) runnable(ln *lane) bool { return len(ln.jobs) > 0 && !l.heldBack(ln) }
+func (l *scheduler) runnable(ln *lane) bool { return len(ln.jobs) > 0 && !l.heldBack(ln) }
 
-func (l *Ledger) queueFull(ln *lane) bool {
+func (l *scheduler) queueFull(ln *lane) bool {
 	return ln.bytes >= cmp.Or(l.config.QueueBytes, limits.QueueBytes)
 }
 
@@ -206,7 +206,7 @@ func (m *meter) remove(j *job) {
 }
 
 // neediest returns the lane whose turn it is, or nil if none has a job that can run.
-func (l *Ledger) neediest() (best *lane) {
+func (l *scheduler) neediest() (best *lane) {
 	for _, ln := range l.meter.lanes {
 		if l.runnable(ln) &&
 			(best == nil || cmp.Or(cmp.Compare(*ln.sourceServed, *best.sourceServed), cmp.Compare(ln.Served, best.Served)) < 0) {
@@ -217,7 +217,7 @@ func (l *Ledger) neediest() (best *lane) {
 }
 
 // spent is the block's work so far.
-func (l *Ledger) spent() int {
+func (l *scheduler) spent() int {
 	if l.trial == nil {
 		l.meter.spent, l.holds.Work = l.counted(), 0
 	}
@@ -226,10 +226,10 @@ func (l *Ledger) spent() int {
 
 // counted is spent for code that not every validator runs. Some rules look at the meter's own count, so it matters when that is
 // brought up to date.
-func (l *Ledger) counted() int { return l.meter.spent + l.holds.Work }
+func (l *scheduler) counted() int { return l.meter.spent + l.holds.Work }
 
 // beginJob returns the number that charge needs.
-func (l *Ledger) beginJob() int {
+func (l *scheduler) beginJob() int {
 	if l.trial != nil {
 		l.trial.later(func(l *strand) { l.meter.jobBegan = l.spent() })
 	}
@@ -237,7 +237,7 @@ func (l *Ledger) beginJob() int {
 }
 
 // charge adds to a lane the work that has been done since the block's count was at a number.
-func (l *Ledger) charge(ln *lane, since int) {
+func (l *scheduler) charge(ln *lane, since int) {
 	if l.trial != nil {
 		l.trial.later(func(l *strand) { l.charge(ln, l.meter.jobBegan) })
 		return

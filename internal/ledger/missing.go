@@ -21,18 +21,18 @@ func (p *peer) absent() bool {
 }
 
 // outOfReach reports whether a root's decision could not be counted on to come.
-func (l *Ledger) outOfReach(root *peer) bool {
+func (l *peering) outOfReach(root *peer) bool {
 	return root.absent() || l.unheard(root) || l.unvouched(root)
 }
 
 // unheard reports whether a peer may never have registered this ledger. Every ledger registers the founders. It
 // hears a latecomer only once it has registered that one by a proposal, and then it sends a greeting.
-func (l *Ledger) unheard(p *peer) bool { return l.latecomer && p.Received == 0 || p.isStranger() }
+func (l *peering) unheard(p *peer) bool { return l.latecomer && p.Received == 0 || p.isStranger() }
 
 // excused reports whether a peer's silence is no sign of trouble, since it need never register this ledger.
-func (l *Ledger) excused(p *peer) bool { return l.has(rule.LatecomersExcused) && l.unheard(p) }
+func (l *peering) excused(p *peer) bool { return l.has(rule.LatecomersExcused) && l.unheard(p) }
 
-func (l *Ledger) unavailable(missing *peer) *wire.Fault {
+func (l *peering) unavailable(missing *peer) *wire.Fault {
 	cause := reason.NoAnswer
 	if missing.Expelled {
 		cause = reason.Expelled
@@ -47,7 +47,7 @@ func (l *Ledger) unavailable(missing *peer) *wire.Fault {
 	return fault
 }
 
-func (l *Ledger) rootUnavailable(root *peer) *wire.Fault {
+func (l *peering) rootUnavailable(root *peer) *wire.Fault {
 	fault := l.unavailable(root)
 	fault.Ledger = l.name
 	if l.unheard(root) && !root.Expelled {
@@ -59,7 +59,7 @@ func (l *Ledger) rootUnavailable(root *peer) *wire.Fault {
 }
 
 // lose fails the trees that need a ledger which has just become absent.
-func (l *Ledger) lose(missing *peer) {
+func (l *trees) lose(missing *peer) {
 	missing.trees.each(l.returnSpare)
 	l.eachPresence(func(p *presence) {
 		switch {
@@ -73,22 +73,22 @@ func (l *Ledger) lose(missing *peer) {
 }
 
 // returnSpare is for a tree whose decision may be long in coming.
-func (l *Ledger) returnSpare(p *presence) {
+func (l *presences) returnSpare(p *presence) {
 	if l.holds.ReturnSpare(&p.owner) {
 		l.unpark(p)
 	}
 }
 
 // blameIfSilent is for a fault that a holder has given in its own name, and that now goes to the root.
-func (l *Ledger) blameIfSilent(root *peer, fault *wire.Fault) {
+func (l *peering) blameIfSilent(root *peer, fault *wire.Fault) {
 	if fault.Code == contract.Unavailable && root != nil && l.silent(root) && !l.cutOff() {
 		fault.Ledger = root.Peer()
 	}
 }
 
-func (l *Ledger) silent(p *peer) bool { return p.Suspected || p.Late(l.clock.ActiveMs) }
+func (l *peering) silent(p *peer) bool { return p.Suspected || p.Late(l.clock.ActiveMs) }
 
-func (l *Ledger) cutOff() bool {
+func (l *peering) cutOff() bool {
 	silent := 0
 	for _, p := range l.peers {
 		switch {

@@ -20,7 +20,7 @@ import (
 // the list.
 
 // changeObserver admits an observer, replaces the one of its name, or removes that one if there is no node key.
-func (l *Ledger) changeObserver(observer *wire.Validator) *wire.Fault {
+func (l *seating) changeObserver(observer *wire.Validator) *wire.Fault {
 	if !l.has(rule.Observers) {
 		return l.fault(contract.Invalid, reason.NoChange)
 	}
@@ -43,7 +43,7 @@ func (l *Ledger) changeObserver(observer *wire.Validator) *wire.Fault {
 
 // dismiss leaves only the other observers, and calls off a rotation that waits for this one. A dismissal never takes a seat away,
 // so one that names a validator is refused.
-func (l *Ledger) dismiss(name string, others []*wire.Validator) *wire.Fault {
+func (l *seating) dismiss(name string, others []*wire.Validator) *wire.Fault {
 	c := l.charter
 	known := nodeNamed(c.Observers, name)
 	if known == nil && (!l.revokesAbsent(name) || nodeNamed(c.Validators.Validators, name) != nil) {
@@ -58,7 +58,7 @@ func (l *Ledger) dismiss(name string, others []*wire.Validator) *wire.Fault {
 }
 
 // callOffSeatFor calls off a rotation that waits for a node's key. The node may be nil.
-func (l *Ledger) callOffSeatFor(node *wire.Validator) {
+func (l *seating) callOffSeatFor(node *wire.Validator) {
 	c := l.charter
 	if l.has(rule.RevocationsCount) && node != nil && bytes.Equal(c.Rotation.GetNewcomer().GetNodeKey(), node.NodeKey) {
 		c.Rotation, c.ResizingFrom = nil, 0
@@ -74,7 +74,7 @@ func nodeNamed(nodes []*wire.Validator, name string) *wire.Validator {
 
 // nodeSubjects names whoever a change of seats or observers lets in or shuts out. A seat and a place as an observer give the same
 // access, so the two kinds of change conflict if they have a name or a key in common.
-func (l *Ledger) nodeSubjects(part *wire.Proposal) (subjects []string) {
+func (l *seating) nodeSubjects(part *wire.Proposal) (subjects []string) {
 	node := cmp.Or(part.GetObserver(), part.GetRotation().GetNewcomer())
 	if node == nil {
 		return nil
@@ -87,7 +87,7 @@ func (l *Ledger) nodeSubjects(part *wire.Proposal) (subjects []string) {
 	return slices.Insert(subjects, 0, request.ObserverSubject(node.Name))
 }
 
-func (l *Ledger) checkObserver(observer *wire.Validator, others []*wire.Validator) *wire.Fault {
+func (l *seating) checkObserver(observer *wire.Validator, others []*wire.Validator) *wire.Fault {
 	if request.CheckName("name", observer.Name) != nil || certify.CheckAddresses(observer) != nil ||
 		l.config.Verifier.Validator(observer) != nil {
 		return l.fault(contract.Invalid, reason.BadObserver)

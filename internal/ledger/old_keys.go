@@ -22,12 +22,12 @@ import (
 // whether the key is there or not.
 
 // isUnlocated reports whether governance has yet to say where a contract has keys from raw ids.
-func (l *Ledger) isUnlocated(name string) bool {
+func (l *catalogue) isUnlocated(name string) bool {
 	old := l.oldContract(name)
 	return l.has(rule.RawIDsLocated) && old != nil && !old.Located
 }
 
-func (l *Ledger) checkRawIDs(activation *wire.Activation) *wire.Fault {
+func (l *catalogue) checkRawIDs(activation *wire.Activation) *wire.Fault {
 	name, prefixes := activation.Contract.Name, activation.RawIds.GetPrefixes()
 	tooLong := func(prefix string) bool { return len(name)+len("/")+len(prefix) > limits.KeyBytes }
 	switch {
@@ -40,7 +40,7 @@ func (l *Ledger) checkRawIDs(activation *wire.Activation) *wire.Fault {
 }
 
 // locateRawIDs takes effect at once, for every version, since it is about the keys that are there already.
-func (l *Ledger) locateRawIDs(name string, located *wire.RawIds) {
+func (l *catalogue) locateRawIDs(name string, located *wire.RawIds) {
 	if located == nil {
 		return
 	}
@@ -123,7 +123,7 @@ func (h *host) keysRead() (keys []string) {
 	return keys
 }
 
-func (l *Ledger) isStored(target hold.Target) (found bool) {
+func (l *catalogue) isStored(target hold.Target) (found bool) {
 	l.meter.spent += operationSteps
 	if target.Prefix {
 		l.store.Scan(target.Key, "", func(string, []byte) bool { found = true; return false })

@@ -21,7 +21,7 @@ func (s *segment) mayBeOvertaken() bool {
 }
 
 // overtake reports whether a segment whose wait for funds is over goes on to wait for its own tree.
-func (l *Ledger) overtake(waiter *hold.Waiter) bool {
+func (l *strand) overtake(waiter *hold.Waiter) bool {
 	s := l.segmentOf(waiter)
 	if !s.mayBeOvertaken() {
 		return false
@@ -32,7 +32,7 @@ func (l *Ledger) overtake(waiter *hold.Waiter) bool {
 }
 
 // askAgainFor has a waiter's segment repeat its request.
-func (l *Ledger) askAgainFor(waiter *hold.Waiter) {
+func (l *strand) askAgainFor(waiter *hold.Waiter) {
 	l.holds.EndWait(waiter)
 	l.wake(l.segmentOf(waiter))
 }
@@ -52,7 +52,7 @@ func (h *host) givesWay(verdict hold.Verdict) bool {
 }
 
 // dependsOnOthers reports whether a tree was refused after it had waited for other trees' funds.
-func (l *Ledger) dependsOnOthers(fault *wire.Fault) bool {
+func (l *shared) dependsOnOthers(fault *wire.Fault) bool {
 	cause := reason.Cause(fault.GetCause())
 	return cause == reason.FundsDepend || cause == reason.OrderDepends && l.has(rule.UncertainTurnsEnd)
 }

@@ -21,7 +21,7 @@ import (
 const certificateSteps = 10 * signatureSteps
 
 // hasCertified reports whether this ledger's validators have certified the commit of a tree with some proof.
-func (l *Ledger) hasCertified(serial uint64, proof []byte, certified *ledgerpb.Certified) bool {
+func (l *settlements) hasCertified(serial uint64, proof []byte, certified *ledgerpb.Certified) bool {
 	voucher, receipt := new(wire.Voucher), new(wire.Receipt)
 	switch {
 	case untrusted.Unmarshal(certified.Voucher, voucher) != nil || untrusted.Unmarshal(certified.Receipt, receipt) != nil:
@@ -36,7 +36,7 @@ func (l *Ledger) hasCertified(serial uint64, proof []byte, certified *ledgerpb.C
 	return slices.ContainsFunc(fate.CommitsIn(receipt.Proof.GetLeaf()), hasProof) && l.hasEmitted(receipt)
 }
 
-func (l *Ledger) hasStated(question *wire.FateRequest, proof []byte, statement *wire.FateStatement) bool {
+func (l *settlements) hasStated(question *wire.FateRequest, proof []byte, statement *wire.FateStatement) bool {
 	word, err := fate.Answer(statement)
 	set := l.cutSignersOf(statement.Certificate)
 	if err != nil || set == nil || statement.Ledger != l.name || !fate.ShowsCommit(word) || !bytes.Equal(word.CommitProof, proof) {
@@ -46,7 +46,7 @@ func (l *Ledger) hasStated(question *wire.FateRequest, proof []byte, statement *
 	return fate.Exchange{Consortium: l.config.Consortium, Question: question}.Check(l.config.Verifier, statement, set) == nil
 }
 
-func (l *Ledger) hasEmitted(receipt *wire.Receipt) bool {
+func (l *settlements) hasEmitted(receipt *wire.Receipt) bool {
 	set := l.cutSignersOf(receipt.Certificate)
 	if set == nil {
 		return false
@@ -57,7 +57,7 @@ func (l *Ledger) hasEmitted(receipt *wire.Receipt) bool {
 
 // cutSignersOf returns this ledger's validators in the epoch that a certificate names. It is nil unless a cut has gone back into
 // that epoch or past it, since no other has lost a block.
-func (l *Ledger) cutSignersOf(certificate *wire.Certificate) *wire.ValidatorSet {
+func (l *settlements) cutSignersOf(certificate *wire.Certificate) *wire.ValidatorSet {
 	header, err := certify.ParseHeader(l.config.Consortium, l.name, certificate.GetHeader())
 	handovers := l.charter.Handovers
 	if err != nil || header.Epoch >= uint64(len(handovers)) {

@@ -76,7 +76,7 @@ func parseExpiry(key string) (second int64, at address) {
 	return second, at
 }
 
-func (l *Ledger) writeMemo(key string, m *ledgerpb.Memo) {
+func (l *ids) writeMemo(key string, m *ledgerpb.Memo) {
 	second, size := expirySecond(m), m.SizeVT()
 	p := l.pages.bySecond[second]
 	if p == nil || len(p.text)+size > pageBytes {
@@ -92,7 +92,7 @@ func (l *Ledger) writeMemo(key string, m *ledgerpb.Memo) {
 }
 
 // turnPage begins a page for a second, and writes the one before it, if there is one.
-func (l *Ledger) turnPage(second int64, full *page) *page {
+func (l *ids) turnPage(second int64, full *page) *page {
 	p := &page{number: l.pages.begun}
 	if full != nil {
 		l.writePage(full)
@@ -109,19 +109,19 @@ func (l *Ledger) turnPage(second int64, full *page) *page {
 }
 
 // writePage passes the state digest by, which has each outcome already as a leaf.
-func (l *Ledger) writePage(p *page) {
+func (l *ids) writePage(p *page) {
 	l.store.Store.Set(pagePrefix+address{height: l.chain.Height, page: p.number}.suffix(), slices.Clone(p.text))
 	l.chain.BytesSinceCheckpoint += uint64(len(p.text))
 }
 
-func (l *Ledger) writePages() {
+func (l *ids) writePages() {
 	for _, second := range slices.Sorted(maps.Keys(l.pages.bySecond)) {
 		l.writePage(l.pages.bySecond[second])
 	}
 	*l.pages = pages{}
 }
 
-func (l *Ledger) readPage(at address) []byte {
+func (l *ids) readPage(at address) []byte {
 	if at.height == l.chain.Height {
 		for _, p := range l.pages.bySecond {
 			if p.number == at.page {
@@ -137,7 +137,7 @@ const mostReadPages = 1024
 
 // rereadPage keeps the pages that it has read until the next checkpoint. Calls that were refused together are retried together,
 // just when the ledger has no time to spare, and a page is too large for the store's cache of keys.
-func (l *Ledger) rereadPage(at address) []byte {
+func (l *ids) rereadPage(at address) []byte {
 	at.line = 0
 	text, kept := l.readPages[at]
 	if kept {
@@ -153,13 +153,13 @@ func (l *Ledger) rereadPage(at address) []byte {
 	return text
 }
 
-func (l *Ledger) deletePage(at address) {
+func (l *ids) deletePage(at address) {
 	delete(l.readPages, at)
 	l.store.Delete(pagePrefix + at.suffix())
 }
 
 // findMemo returns the address of an id's memo, or else the memo of format 1 that it has, or neither.
-func (l *Ledger) findMemo(key string) (at address, old []byte) {
+func (l *ids) findMemo(key string) (at address, old []byte) {
 	stored := l.store.Get(key)
 	if stored == nil || stored[0] != addressMark {
 		return at, stored
@@ -172,7 +172,7 @@ func (l *Ledger) findMemo(key string) (at address, old []byte) {
 	return at, nil
 }
 
-func (l *Ledger) readMemo(key string) *memo {
+func (l *ids) readMemo(key string) *memo {
 	at, encoded := l.findMemo(key)
 	if at.height > 0 {
 		l.inTurn()

@@ -17,7 +17,7 @@ func parkedKey(p *presence) string {
 }
 
 // park stores a tree's holds and events, unless it still works or waits, or this sweep has stored enough.
-func (l *Ledger) park(p *presence) {
+func (l *presences) park(p *presence) {
 	switch {
 	case p.unfinished():
 		p.ParkAtMs = l.clock.ActiveMs + limits.CheckpointEveryMs
@@ -34,7 +34,7 @@ func (l *Ledger) park(p *presence) {
 }
 
 // parkSoon brings the parking of a very heavy tree forward to the next sweep, since every checkpoint until then would copy it.
-func (l *Ledger) parkSoon(p *presence) {
+func (l *presences) parkSoon(p *presence) {
 	if p.BytesUsed >= veryHeavyBytes && l.has(rule.HeavyTreesParked) {
 		p.ParkAtMs = l.clock.ActiveMs
 		l.setAlarm(p)
@@ -43,7 +43,7 @@ func (l *Ledger) parkSoon(p *presence) {
 
 const veryHeavyBytes = 1 << 20
 
-func (l *Ledger) unpark(p *presence) {
+func (l *presences) unpark(p *presence) {
 	if p.Parked {
 		l.store.Delete(parkedKey(p))
 		p.Parked, p.ParkAtMs = false, l.clock.ActiveMs+limits.CheckpointEveryMs
@@ -51,7 +51,7 @@ func (l *Ledger) unpark(p *presence) {
 	}
 }
 
-func (l *Ledger) fetchParked(p *presence) {
+func (l *presences) fetchParked(p *presence) {
 	stored := decodeStored(l.store.Get(parkedKey(p)), &ledgerpb.Presence{})
 	p.Holds, p.Events = stored.Holds, stored.Events
 }

@@ -16,21 +16,21 @@ import (
 // lowestID is the highest id of a submitter that has used none.
 const lowestID = " "
 
-func (l *Ledger) findParty(name string) (place int, found bool) {
+func (l *ids) findParty(name string) (place int, found bool) {
 	return slices.BinarySearchFunc(l.retention.Parties, name, func(p *ledgerpb.Party, name string) int {
 		return strings.Compare(p.Name, name)
 	})
 }
 
 // party returns nil for a member that nothing is kept for.
-func (l *Ledger) party(name string) *ledgerpb.Party {
+func (l *ids) party(name string) *ledgerpb.Party {
 	if place, found := l.findParty(name); found {
 		return l.retention.Parties[place]
 	}
 	return nil
 }
 
-func (l *Ledger) enrolParty(name string) *ledgerpb.Party {
+func (l *ids) enrolParty(name string) *ledgerpb.Party {
 	place, found := l.findParty(name)
 	if !found {
 		l.retention.Parties = slices.Insert(l.retention.Parties, place, &ledgerpb.Party{Name: name, Highest: lowestID})
@@ -51,7 +51,7 @@ func unprecedented(submitter *ledgerpb.Party, id string) bool {
 
 func higherID(id, than string) bool { return len(id) > len(than) || len(id) == len(than) && id > than }
 
-func (l *Ledger) noteHighest(submitter, id string) {
+func (l *ids) noteHighest(submitter, id string) {
 	party := l.enrolParty(submitter)
 	if !unprecedented(party, id) {
 		return

@@ -14,7 +14,7 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-func (l *Ledger) checkPeer(validators *wire.ValidatorSet) *wire.Fault {
+func (l *cuts) checkPeer(validators *wire.ValidatorSet) *wire.Fault {
 	misaddressed := func(v *wire.Validator) bool { return certify.CheckAddresses(v) != nil }
 	if certify.CheckSetIn(l.format(), l.config.Verifier, validators) != nil ||
 		slices.ContainsFunc(validators.Validators, misaddressed) {
@@ -40,7 +40,7 @@ func (l *Ledger) checkPeer(validators *wire.ValidatorSet) *wire.Fault {
 }
 
 // registerPeer admits another ledger, brings its validators up to date, or lets it back after an expulsion.
-func (l *Ledger) registerPeer(validators *wire.ValidatorSet) {
+func (l *governance) registerPeer(validators *wire.ValidatorSet) {
 	l.notePeerChange(validators.Ledger)
 	known := l.streams[validators.Ledger]
 	switch {
@@ -71,7 +71,7 @@ func (l *Ledger) registerPeer(validators *wire.ValidatorSet) {
 	}
 }
 
-func (l *Ledger) checkExpulsion(name string) *wire.Fault {
+func (l *governance) checkExpulsion(name string) *wire.Fault {
 	if l.streams[name] == nil && (!l.has(rule.SettlementsChecked) || name == l.name || !request.ValidName(name)) {
 		return l.fault(contract.Invalid, reason.Unregistered, l.name, name)
 	}
@@ -80,7 +80,7 @@ func (l *Ledger) checkExpulsion(name string) *wire.Fault {
 
 // expel stops all business with a ledger. It decides none of that ledger's trees, since it may have committed them
 // elsewhere. Their holds stay until its decision comes, or until a settlement.
-func (l *Ledger) expel(name string) {
+func (l *cuts) expel(name string) {
 	l.notePeerChange(name)
 	other := l.streams[name]
 	if other == nil {

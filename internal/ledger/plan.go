@@ -13,7 +13,7 @@ const sealSteps = 2000
 
 // planHolds lists what a segment of a dry run would hold, as far as every signer may know: all see the outcome. The span
 // passes through other ledgers unless this one is the root, so the list is then sealed to the client.
-func (l *Ledger) planHolds(span *wire.Span, s *segment) {
+func (l *tracer) planHolds(span *wire.Span, s *segment) {
 	plan := l.listHolds(s)
 	if s.presence.isRoot() || len(plan.Holds) == 0 {
 		span.Holds, span.HiddenHolds = plan.Holds, plan.HiddenHolds
@@ -28,7 +28,7 @@ func (l *Ledger) planHolds(span *wire.Span, s *segment) {
 }
 
 // listHolds counts a hold as hidden once the checks have taken as much work as one segment may spend on them.
-func (l *Ledger) listHolds(s *segment) *wire.Span {
+func (l *tracer) listHolds(s *segment) *wire.Span {
 	plan, holds := new(wire.Span), s.presence.owner.Holds()
 	l.meter.spent += len(holds)
 	checks, end := 0, l.meter.spent+limits.ScriptSteps

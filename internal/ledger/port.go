@@ -32,7 +32,7 @@ import (
 type porting struct{ *state }
 
 // port returns nil if there is none of that name.
-func (l *Ledger) port(name string) *orders.Book {
+func (l *shared) port(name string) *orders.Book {
 	for _, book := range l.ports {
 		if book.Port.Name == name {
 			return book
@@ -41,7 +41,7 @@ func (l *Ledger) port(name string) *orders.Book {
 	return nil
 }
 
-func (l *Ledger) fullName(book *orders.Book) string { return l.name + "/" + book.Port.Name }
+func (l *shared) fullName(book *orders.Book) string { return l.name + "/" + book.Port.Name }
 
 // The operations of a port in a segment's log. The ledger itself adds the answer, while the segment waits.
 const askOperation, answerOperation, placeOperation, reconciledOperation = '?', '!', '@', '='
@@ -148,7 +148,7 @@ func (l porting) turnAway(book *orders.Book, s *segment, size int) *wire.Fault {
 	return nil
 }
 
-func (l *Ledger) portUnavailable(book *orders.Book, cause reason.Cause) *wire.Fault {
+func (l *shared) portUnavailable(book *orders.Book, cause reason.Cause) *wire.Fault {
 	fault := l.fault(contract.Unavailable, cause, l.fullName(book))
 	fault.RetryAfterMs = limits.RetryAfterMs
 	return fault

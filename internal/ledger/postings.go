@@ -99,7 +99,7 @@ var (
 )
 
 // post notes a committed change to a balance, and returns the balance's new value.
-func (l *Ledger) post(key string, before hold.Value, amount int64) hold.Value {
+func (l *books) post(key string, before hold.Value, amount int64) hold.Value {
 	if !l.has(rule.Postings) {
 		return hold.Balance(before.Amount() + amount)
 	}
@@ -126,7 +126,7 @@ const postingsTogether = 128
 
 // emitPostings puts the block's postings before its other leaves. So the cursor of an answer or of an event comes after
 // all the changes that it reflects.
-func (l *Ledger) emitPostings() {
+func (l *waves) emitPostings() {
 	ps := l.postings
 	count, others := len(ps.begun), len(l.leaves)
 	if count == 0 {
@@ -183,7 +183,7 @@ func (ps *postings) warm(p *posting) {
 }
 
 // readHead tells a member where a balance's postings have got to, which lets it ask any validator for them.
-func (l *Ledger) readHead(member, key string) *wire.Answer {
+func (l *queries) readHead(member, key string) *wire.Answer {
 	if fault := l.withheld(member, key, l.maySeeStatement(member, key), reason.StatementBarred); fault != nil {
 		return &wire.Answer{Fault: fault}
 	}

@@ -50,7 +50,7 @@ type presence struct {
 }
 
 // newPresence returns a presence whose state and tree must be filled in before it joins.
-func (l *Ledger) newPresence(payer string) *presence {
+func (l *presences) newPresence(payer string) *presence {
 	p := l.records.presences.New()
 	p.Presence = &p.room.state
 	p.Tree, p.Trace, p.Payer, p.JoinedMs = &p.room.tree, p.room.span[:0], payer, l.clock.ActiveMs
@@ -78,7 +78,7 @@ func (p *presence) segmentAt(path []byte) *segment {
 }
 
 // join begins a presence.
-func (l *Ledger) join(p *presence) {
+func (l *presences) join(p *presence) {
 	t := p.Tree
 	p.segments, p.peers, p.events = p.room.segments[:0], p.room.peers[:0], p.room.events[:0]
 	p.owner.Age = p.ownAge()
@@ -101,7 +101,7 @@ func (l *Ledger) join(p *presence) {
 }
 
 // enlist gives a presence its place among the others.
-func (l *Ledger) enlist(p *presence) {
+func (l *presences) enlist(p *presence) {
 	t := p.Tree
 	p.forest.add(p)
 	l.setAlarm(p)
@@ -121,7 +121,7 @@ func (l *Ledger) enlist(p *presence) {
 const presenceBytes = 768
 
 // keep charges a tree for memory, unless its root's trees have too much already.
-func (l *Ledger) keep(p *presence, bytes int) bool {
+func (l *presences) keep(p *presence, bytes int) bool {
 	fits := l.hasRoomToKeep(p, bytes)
 	if fits {
 		p.charge(bytes)
@@ -129,7 +129,7 @@ func (l *Ledger) keep(p *presence, bytes int) bool {
 	return fits
 }
 
-func (l *Ledger) hasRoomToKeep(p *presence, bytes int) bool {
+func (l *presences) hasRoomToKeep(p *presence, bytes int) bool {
 	if t := l.trial; t != nil {
 		t.mostKept = max(t.mostKept, int(p.BytesKept)+bytes, 1)
 		return true
@@ -164,7 +164,7 @@ func appendNames(names []string, peers []*peer) []string {
 }
 
 // halt stops a tree's segments. Its holds stay.
-func (l *Ledger) halt(p *presence) {
+func (l *presences) halt(p *presence) {
 	for _, s := range p.segments {
 		l.endSegment(s)
 		if s.job != nil {
@@ -179,7 +179,7 @@ func (l *Ledger) halt(p *presence) {
 
 // leave ends a presence, and commits what the tree had done when it cast the last of the counted votes. Counting none is an
 // abort. A root casts no votes, and counts one to commit everything.
-func (l *Ledger) leave(p *presence, counted uint32) {
+func (l *presences) leave(p *presence, counted uint32) {
 	t := p.Tree
 	if t.DryRun {
 		counted = 0
@@ -208,7 +208,7 @@ func (l *Ledger) leave(p *presence, counted uint32) {
 }
 
 // release ends a tree's holds, undoes enlist, and gives the presence back to some records.
-func (l *Ledger) release(p *presence, counted uint32, to *records) {
+func (l *presences) release(p *presence, counted uint32, to *records) {
 	l.postings.deal, l.commits = p.Tree, l.commits+uint64(min(counted, 1))
 	if counted > 0 {
 		l.logDeal(p)
@@ -230,11 +230,11 @@ func (l *Ledger) release(p *presence, counted uint32, to *records) {
 	}
 }
 
-func (l *Ledger) countUndecided(submitter string, change int) {
+func (l *state) countUndecided(submitter string, change int) {
 	l.bySubmitter[submitter] += change
 	if l.bySubmitter[submitter] == 0 {
 		delete(l.bySubmitter, submitter)
 	}
 }
 
-func (l *Ledger) undecided() int { return l.rooted.bySerial.Len() }
+func (l *shared) undecided() int { return l.rooted.bySerial.Len() }

@@ -16,7 +16,7 @@ import (
 )
 
 // takeQuery gives a query its turn, now or later. As with a call, one under a wrong key gets nothing.
-func (l *Ledger) takeQuery(query *request.Query) {
+func (l *queries) takeQuery(query *request.Query) {
 	who, known := l.askerOf(query)
 	r := &pendingRequest{&ledgerpb.Request{Query: query.Raw, Delegated: who.Delegate() != nil}, query}
 	switch {
@@ -30,13 +30,13 @@ func (l *Ledger) takeQuery(query *request.Query) {
 	}
 }
 
-func (l *Ledger) turnDown(r *pendingRequest, fault *wire.Fault) {
+func (l *queries) turnDown(r *pendingRequest, fault *wire.Fault) {
 	l.emitAnswer(&wire.Answer{Digest: r.query.AnswerName(r.Delegated), Fault: fault})
 }
 
 // answer answers a query from committed state alone, so it waits for no tree. Read rules may take several turns, and it
 // reports false if they need another. The values are all read at one moment after that.
-func (l *Ledger) answer(r *pendingRequest) (done bool) {
+func (l *queries) answer(r *pendingRequest) (done bool) {
 	query := r.query
 	who, fault := l.stillAsks(r)
 	if fault != nil {
@@ -66,7 +66,7 @@ func (l *Ledger) answer(r *pendingRequest) (done bool) {
 }
 
 // stillAsks returns the signer of a query that may have waited, unless its key is no longer what it was.
-func (l *Ledger) stillAsks(r *pendingRequest) (asker, *wire.Fault) {
+func (l *queries) stillAsks(r *pendingRequest) (asker, *wire.Fault) {
 	switch who, known := l.askerOf(r.query); {
 	case known && r.Delegated == (who.Delegate() != nil):
 		return who, nil
@@ -78,7 +78,7 @@ func (l *Ledger) stillAsks(r *pendingRequest) (asker, *wire.Fault) {
 }
 
 // judge asks the read rule about a query's next key. If the rule looks at the value, its verdict is good for that value alone.
-func (l *Ledger) judge(r *pendingRequest) {
+func (l *queries) judge(r *pendingRequest) {
 	n := len(r.Allowed)
 	p := l.askAbout(r.query.Signer, r.query.Keys[n], func() hold.Value {
 		value := l.store.Get(r.query.Keys[n])
@@ -93,14 +93,14 @@ func (l *Ledger) judge(r *pendingRequest) {
 }
 
 // outdated reports whether the verdict on a key was about a value that has since changed.
-func (l *Ledger) outdated(r *pendingRequest, n int) bool {
+func (l *queries) outdated(r *pendingRequest, n int) bool {
 	if n >= len(r.Judged) || len(r.Judged[n]) == 0 {
 		return false
 	}
 	return sha256.Sum256(l.store.Get(r.query.Keys[n])) != [sha256.Size]byte(r.Judged[n])
 }
 
-func (l *Ledger) compose(r *pendingRequest) (answer *wire.Answer) {
+func (l *queries) compose(r *pendingRequest) (answer *wire.Answer) {
 	who, fault := asker{member: r.query.Signer}, (*wire.Fault)(nil)
 	if r.Delegated { // An answer may be revised after its key has ended.
 		who, fault = l.stillAsks(r)
@@ -138,7 +138,7 @@ type answered struct {
 // reviseAnswers makes every answer show the state that its block ends with, so that a height says exactly what has been read.
 // Queries come after a block's calls, so there is something to do only if a tree that had to wait its turn has committed since.
 // An answer that there is no room to revise is withdrawn, and its query waits for another block.
-func (l *Ledger) reviseAnswers() {
+func (l *queries) reviseAnswers() {
 	end, withdrawn := l.spent()+l.meter.budget/2, false
 	for _, given := range l.answered {
 		if given.commits == l.commits {
@@ -163,11 +163,11 @@ func (l *Ledger) reviseAnswers() {
 	l.answered = slices.Delete(l.answered, 0, len(l.answered))
 }
 
-func (l *Ledger) emitAnswer(answer *wire.Answer) {
+func (l *state) emitAnswer(answer *wire.Answer) {
 	l.emit(&wire.Leaf{Statement: &wire.Leaf_Answer{Answer: answer}})
 }
 
-func (l *Ledger) readAll(who asker, r *pendingRequest) *wire.Answer {
+func (l *queries) readAll(who asker, r *pendingRequest) *wire.Answer {
 	query, answer, room, end := r.query, new(wire.Answer), limits.AnswerBytes, l.meter.spent+l.meter.budget
 	fits := func(size int) bool {
 		l.meter.spent += operationSteps + size/replayedBytesPerStep

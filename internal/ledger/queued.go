@@ -8,7 +8,7 @@ import (
 
 // runQueued spends the rest of the block's budget on the jobs that wait. They get half of it however the block began, so
 // that a stream of new heavy jobs cannot starve them. No turn begins unless one as long as the last would fit.
-func (l *Ledger) runQueued() {
+func (l *waves) runQueued() {
 	m := &l.meter
 	end := max(m.budget, l.spent()-m.extra+m.budget/2+1)
 	defer l.endTurns()
@@ -24,7 +24,7 @@ func (l *Ledger) runQueued() {
 }
 
 // runJob gives a job its turn, in a block that has so many steps left.
-func (l *Ledger) runJob(next *job, left int) {
+func (l *waves) runJob(next *job, left int) {
 	if next.segment == nil {
 		l.meter.remove(next)
 		l.random.turnToNext()
@@ -56,7 +56,7 @@ func (l *Ledger) runJob(next *job, left int) {
 }
 
 // tryTurns tries the queued segments that are likely to run next.
-func (l *Ledger) tryTurns(next *job, left int) {
+func (l *waves) tryTurns(next *job, left int) {
 	kind := &l.strides.turns
 	kind.steps = next.lane.lastSteps
 	if !l.isWorthTrying(kind, l.meter.queued) {
@@ -73,7 +73,7 @@ func (l *Ledger) tryTurns(next *job, left int) {
 	l.foreseen = append(l.foreseen, jobs...)
 }
 
-func (l *Ledger) tryTurn() {
+func (l *strand) tryTurn() {
 	j := l.trial.job
 	l.turnTo(j.segment.presence)
 	j.segment.job, j.segment.Queued = nil, false
@@ -101,7 +101,7 @@ func (j *job) trial() *trial {
 }
 
 // foresee returns the next job, and the untried segments that would follow if each took as long as the last of its lane.
-func (l *Ledger) foresee(next *job, left, most int) (untried []*job) {
+func (l *waves) foresee(next *job, left, most int) (untried []*job) {
 	var passed []*job
 	count := func(ln *lane, jobs int) {
 		ln.Served += int64(jobs * ln.lastSteps)
@@ -125,7 +125,7 @@ func (l *Ledger) foresee(next *job, left, most int) (untried []*job) {
 }
 
 // endTurns undoes the trials of the jobs whose turns did not come.
-func (l *Ledger) endTurns() {
+func (l *waves) endTurns() {
 	l.random.turnToNext()
 	if len(l.foreseen) == 0 {
 		return

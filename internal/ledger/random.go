@@ -86,7 +86,7 @@ func (g *generator) Uint64() uint64 {
 
 // nextTurnOf names a tree's next turn. While the queues are run, a tree begins only to run another again, and
 // draws a new serial.
-func (l *Ledger) nextTurnOf(p *presence) inputName {
+func (l *shared) nextTurnOf(p *presence) inputName {
 	name := inputName{number: p.owner.Serial, root: uint32(slices.Index(l.peers, p.forest.root) + 2)}
 	if p.turnsAt == l.chain.Height {
 		name.turns = p.turns
@@ -94,7 +94,7 @@ func (l *Ledger) nextTurnOf(p *presence) inputName {
 	return name
 }
 
-func (l *Ledger) randomBytes(size int) []byte { return appendRandom(nil, &l.random, size) }
+func (l *state) randomBytes(size int) []byte { return appendRandom(nil, &l.random, size) }
 
 // appendRandom uses only the generator's words, whose sequence is specified. The size is a multiple of eight.
 func appendRandom(to []byte, from *generator, size int) []byte {

@@ -24,7 +24,7 @@ type usedID struct {
 }
 
 // lookUp returns nil for an id that is new or forgotten.
-func (l *Ledger) lookUp(submitter, id string) *usedID {
+func (l *ids) lookUp(submitter, id string) *usedID {
 	key := idKey(submitter, id)
 	if p := l.running.Get(key); p != nil {
 		l.inTurn()
@@ -63,7 +63,7 @@ func (l *Ledger) lookUp(submitter, id string) *usedID {
 }
 
 // isOf reports whether a call is the one that has used an id.
-func (l *Ledger) isOf(used *usedID, call *request.Call) bool {
+func (l *ids) isOf(used *usedID, call *request.Call) bool {
 	return used.hasIntent(call.Intent[:]) || l.mayBeLostCall(used, call)
 }
 
@@ -76,31 +76,31 @@ func (u *usedID) hasIntent(intent []byte) bool {
 
 // mayBeLostCall reports whether an id is that of a lost call, and a call's signers are among that one's.
 // Nothing else is known of it, and calling it another call would let it be withdrawn, and paid again.
-func (l *Ledger) mayBeLostCall(used *usedID, call *request.Call) bool {
+func (l *ids) mayBeLostCall(used *usedID, call *request.Call) bool {
 	return l.isLostCall(used) && !slices.ContainsFunc(call.Signers, func(signer string) bool { return !l.hasSigned(signer, used) })
 }
 
 // isLostCall reports whether an id is that of a split deal, whose call this ledger has lost or forgotten.
-func (l *Ledger) isLostCall(used *usedID) bool {
+func (l *ids) isLostCall(used *usedID) bool {
 	return l.has(rule.LostIDsMatch) && len(used.outcome.DroppedBy) > 0 && used.hasIntent(nil)
 }
 
-func (l *Ledger) maySee(member string, used *usedID) bool {
+func (l *ids) maySee(member string, used *usedID) bool {
 	return l.members[member].GetAuditor() || l.hasSigned(member, used)
 }
 
-func (l *Ledger) hasSigned(member string, used *usedID) bool {
+func (l *ids) hasSigned(member string, used *usedID) bool {
 	return slices.Contains(request.Audience(used.outcome), member) ||
 		used.stub != nil && slices.Contains(used.stub.cosigners, l.party(member).GetNumber())
 }
 
-func (l *Ledger) allMaySee(members []string, used *usedID) bool {
+func (l *ids) allMaySee(members []string, used *usedID) bool {
 	return !slices.ContainsFunc(members, func(member string) bool { return !l.maySee(member, used) })
 }
 
 // recall answers an attempt from what is remembered of its id, or reports that it is fresh. A retry then gets the age
 // of the attempt before, unless that met an outage, and the latest expiry of any.
-func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
+func (l *strand) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 	used := l.lookUpOrBarred(call.Signers[0], call.Id)
 	if used == nil && !l.tooOld(call) && !l.isUnlisted(call.Id, nil) {
 		return true
@@ -144,7 +144,7 @@ func (l *Ledger) recall(call *request.Call, next *ledgerpb.Memo) (fresh bool) {
 }
 
 // succeed prepares the memo of a retry, from that of the attempt that was refused.
-func (l *Ledger) succeed(key string, outcome *wire.Outcome, last, next *ledgerpb.Memo) {
+func (l *ids) succeed(key string, outcome *wire.Outcome, last, next *ledgerpb.Memo) {
 	l.dropBulk(key, last)
 	next.ExpiresMs, next.InTurn, next.OneByOne = last.ExpiresMs, last.InTurn, last.OneByOne
 	// An outage's backlog would otherwise overtake a waiting writer for as long as it drains, and new readers wait for both.
@@ -154,7 +154,7 @@ func (l *Ledger) succeed(key string, outcome *wire.Outcome, last, next *ledgerpb
 }
 
 // declareTooOld counts an id as forgotten from now on, so that it stays too old if the horizon goes back.
-func (l *Ledger) declareTooOld(call *request.Call) *wire.Outcome {
+func (l *ids) declareTooOld(call *request.Call) *wire.Outcome {
 	if dateMs, past := l.pastHorizon(call.Id); past && l.has(rule.TooOldStaysSo) {
 		party := l.enrolParty(strings.Clone(call.Signers[0]))
 		party.ForgottenMs = max(party.ForgottenMs, dateMs)
@@ -187,13 +187,13 @@ func brief(o *wire.Outcome) *wire.Outcome {
 	return short
 }
 
-func (l *Ledger) idReused(call *request.Call) *wire.Fault {
+func (l *ids) idReused(call *request.Call) *wire.Fault {
 	return &wire.Fault{
 		Code: request.IDReused, Ledger: l.name, Cause: string(reason.IDReused), Details: []string{call.Signers[0], call.Id},
 	}
 }
 
-func (l *Ledger) emitClash(call *request.Call, used *usedID) {
+func (l *ids) emitClash(call *request.Call, used *usedID) {
 	outcome := unstarted(call, wire.Status_STATUS_REJECTED)
 	outcome.Fault = l.idReused(call)
 	if l.allMaySee(call.Signers, used) && l.actorsSee(call, used.outcome.Method) {
@@ -203,7 +203,7 @@ func (l *Ledger) emitClash(call *request.Call, used *usedID) {
 }
 
 // status does not tell a call that the member may not see from one that does not exist.
-func (l *Ledger) status(member string, call *wire.CallRef) *wire.Outcome {
+func (l *queries) status(member string, call *wire.CallRef) *wire.Outcome {
 	used := l.lookUpOrBarred(call.Submitter, call.Id)
 	if used == nil || !l.maySee(member, used) {
 		return &wire.Outcome{Status: wire.Status_STATUS_UNKNOWN, Signers: []string{call.Submitter}, Id: call.Id}

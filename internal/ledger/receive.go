@@ -27,7 +27,7 @@ func (l *Ledger) receive(from *peer, parcel stream.Certified, batch *stream.Inbo
 	}
 	l.takeCommits(from, batch)
 	for _, step := range batch.Levelling {
-		levelling{l.cuts, from}.hear(step)
+		l.levellingWith(from).hear(step)
 	}
 	from.fates.forget(batch.Finished)
 	for _, serial := range batch.Notices {
@@ -79,7 +79,7 @@ func (l *Ledger) takeWork(from *peer, parcel stream.Certified, batch *stream.Inb
 
 // onCall starts a segment, or refuses the call. A refusal leaves nothing behind, and goes back to the sender, which passes
 // it on. A faulty ledger therefore cannot use this one to flood a third. The fault, if any, is one that is known already.
-func (l *Ledger) onCall(from *peer, call *ledgerpb.Call, fault *wire.Fault) {
+func (l *strand) onCall(from *peer, call *ledgerpb.Call, fault *wire.Fault) {
 	limitFormat(call, l.format())
 	t := call.Tree
 	if root := l.streams[t.Root]; root != nil {
@@ -105,7 +105,7 @@ func (l *Ledger) onCall(from *peer, call *ledgerpb.Call, fault *wire.Fault) {
 }
 
 // checkCall returns why a call may not run for its tree, which is present here or nil.
-func (l *Ledger) checkCall(from *peer, p *presence, t *ledgerpb.Tree) *wire.Fault {
+func (l *strand) checkCall(from *peer, p *presence, t *ledgerpb.Tree) *wire.Fault {
 	root := l.streams[t.Root]
 	switch {
 	case from.Expelled || from.Unnamed:
@@ -152,7 +152,7 @@ func sameTree(a, b *ledgerpb.Tree) bool {
 		slices.Equal(a.Firing.GetParties(), b.Firing.GetParties())
 }
 
-func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fault {
+func (l *strand) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fault {
 	t := call.Tree
 	if p == nil {
 		p = l.newPresence(from.Peer())
@@ -191,7 +191,7 @@ func (l *Ledger) takeCall(from *peer, p *presence, call *ledgerpb.Call) *wire.Fa
 	return nil
 }
 
-func (l *Ledger) receiveResult(from *peer, result *ledgerpb.Result) {
+func (l *strand) receiveResult(from *peer, result *ledgerpb.Result) {
 	if !from.Expelled {
 		l.onResult(from.Peer(), result)
 		l.settle()
@@ -200,7 +200,7 @@ func (l *Ledger) receiveResult(from *peer, result *ledgerpb.Result) {
 	}
 }
 
-func (l *Ledger) onResult(from string, result *ledgerpb.Result) {
+func (l *strand) onResult(from string, result *ledgerpb.Result) {
 	p := l.presenceOf(result.Root, result.Serial)
 	if p == nil || p.Failed {
 		return
@@ -218,7 +218,7 @@ func (l *Ledger) onResult(from string, result *ledgerpb.Result) {
 }
 
 // onFailure fails a tree in which this ledger takes part. Only those that take part know a tree's serial.
-func (l *Ledger) onFailure(from *peer, failure *ledgerpb.Failure) {
+func (l *strand) onFailure(from *peer, failure *ledgerpb.Failure) {
 	if p := l.presenceOf(failure.Root, failure.Serial); p != nil && !p.Failed {
 		if l.has(rule.FaultsDoubted) {
 			failure.Fault = l.allowForKeyChange(p, l.believe(from.Peer(), failure.Fault, p.isRoot()))

@@ -78,7 +78,7 @@ func readPredecessor(store Store) (p predecessor) {
 }
 
 // cutsEver counts the ledger's cuts, with those of its predecessors.
-func (l *Ledger) cutsEver() uint32 { return l.predecessor.cuts + l.charter.Cuts }
+func (l *shared) cutsEver() uint32 { return l.predecessor.cuts + l.charter.Cuts }
 
 func keysWith(store Scanner, prefix string) (keys []string) {
 	store.Scan(prefix, "", func(key string, _ []byte) bool {
@@ -117,7 +117,7 @@ func importOwn(key string, value []byte) (storedKey string, stored []byte, err e
 	return storedKey, bytes.Clone(value), err
 }
 
-func (l *Ledger) usedByPredecessor(submitter, id string) bool {
+func (l *ids) usedByPredecessor(submitter, id string) bool {
 	dateMs, dated := request.IDDate(id)
 	return l.predecessor.exists && (dated && dateMs <= l.predecessor.untilMs || l.store.Get(usedKey(submitter, id)) != nil)
 }
@@ -151,14 +151,14 @@ func checkUsed(key string, value []byte) (string, error) {
 }
 
 // unreconciledKeys names the peers that may have applied calls of which this ledger has no record.
-func (l *Ledger) unreconciledKeys() (keys []string) {
+func (l *losses) unreconciledKeys() (keys []string) {
 	for _, period := range l.charter.Cut.GetUnlisted() {
 		if period.Unreconciled {
 			keys = append(keys, unreconciledPrefix+period.Peer)
 		}
 	}
 	for _, p := range l.peers {
-		if l.closed() && !p.isStranger() && !(levelling{l, p}).heard() {
+		if l.closed() && !p.isStranger() && !l.lossesWith(p).heard() {
 			keys = append(keys, unreconciledPrefix+p.Peer())
 		}
 	}

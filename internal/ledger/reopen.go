@@ -22,28 +22,28 @@ import (
 // The words of the inventory are hashed, so they must not change within a format.
 
 // mustBeReopened reports whether the latest cut is under this rule.
-func (l *Ledger) mustBeReopened() bool {
+func (l *losses) mustBeReopened() bool {
 	return l.charter.Cut != nil && rule.ReopeningsConfirmed.In(decodeStored(l.charter.Cut.Header, &wire.Header{}).Format())
 }
 
-func (l *Ledger) unconfirmed() bool { return l.charter.Cut.GetUnconfirmed() }
+func (l *losses) unconfirmed() bool { return l.charter.Cut.GetUnconfirmed() }
 
 // holdsCommits reports whether the peer is the root of trees that must not commit here yet.
-func (v levelling) holdsCommits() bool { return v.l.unconfirmed() && v.trees.first != nil }
+func (v peerLosses) holdsCommits() bool { return v.l.unconfirmed() && v.trees.first != nil }
 
 // awaitsReopening reports whether such a root has said all that can be heard meanwhile. Its commits come next.
-func (v levelling) awaitsReopening() bool { return v.holdsCommits() && v.Restart.GetTheirs() != nil }
+func (v peerLosses) awaitsReopening() bool { return v.holdsCommits() && v.Restart.GetTheirs() != nil }
 
 // hasAnswered reports whether the peer's standing has come since the cut, with its deposit. The rest of its records are waited
 // for too, unless they may be waiting themselves, for this ledger's reopening or for the peer's own.
-func (v levelling) hasAnswered() bool {
+func (v peerLosses) hasAnswered() bool {
 	return v.heard() || !v.Outdated(v.l.charter.Cuts) && (v.awaitsReopening() || v.Restart.GetTheirs().GetOwnCut())
 }
 
 // unanswered names the ledgers that must answer, or be expelled, before the inventory is made.
-func (l *Ledger) unanswered() (names []string) {
+func (l *losses) unanswered() (names []string) {
 	for _, p := range l.peers {
-		if !p.Expelled && !p.isStranger() && !(levelling{l, p}).hasAnswered() {
+		if !p.Expelled && !p.isStranger() && !l.lossesWith(p).hasAnswered() {
 			names = append(names, p.Peer())
 		}
 	}
@@ -51,13 +51,13 @@ func (l *Ledger) unanswered() (names []string) {
 }
 
 // adoptOnceAnswered lets the operators see the expulsions that peers ask for, and undo them, before they confirm.
-func (l *Ledger) adoptOnceAnswered() {
+func (l *cuts) adoptOnceAnswered() {
 	if l.unconfirmed() && len(l.unanswered()) == 0 {
 		l.adoptExpulsions()
 	}
 }
 
-func (l *Ledger) inventory() *wire.Inventory {
+func (l *cuts) inventory() *wire.Inventory {
 	inventory := &wire.Inventory{Grants: l.Grants()}
 	for _, root := range l.peers {
 		root.trees.each(func(p *presence) {
@@ -80,7 +80,7 @@ func (l *Ledger) inventory() *wire.Inventory {
 }
 
 // namedGrants are the grants that grants() leaves out, since no hash in a deposit takes them away.
-func (l *Ledger) namedGrants() (names []string) {
+func (l *cuts) namedGrants() (names []string) {
 	for seat, v := range l.charter.Validators.Validators {
 		names = append(names, fmt.Sprintf("seat %d of %s, of key %x", seat, v.Name, v.NodeKey))
 	}
@@ -100,7 +100,7 @@ func (l *Ledger) namedGrants() (names []string) {
 
 // mayHaveGuessed names the ledgers that this one does without. One of them may have aborted a tree behind a fence that the cut
 // has lost, and be the only one to know.
-func (l *Ledger) mayHaveGuessed(p *presence) []string {
+func (l *cuts) mayHaveGuessed(p *presence) []string {
 	names := slices.Clone(l.charter.Cut.Named)
 	for _, period := range l.charter.Cut.Unlisted {
 		if period.Unheard && p.Tree.StartedMs <= period.UntilMs+limits.ClockLeadMs {
@@ -109,12 +109,12 @@ func (l *Ledger) mayHaveGuessed(p *presence) []string {
 	}
 	return slices.DeleteFunc(names, func(name string) bool {
 		other := l.streams[name]
-		return other != nil && (other.isStranger() || other.Restart.GetTheirs() != nil || levelling{l, other}.heard())
+		return other != nil && (other.isStranger() || other.Restart.GetTheirs() != nil || l.lossesWith(other).heard())
 	})
 }
 
 // reopen takes the operators' word. The ledger opens as soon as it is level with its peers.
-func (l *Ledger) reopen(reopening *wire.Reopening) *wire.Fault {
+func (l *cuts) reopen(reopening *wire.Reopening) *wire.Fault {
 	if !l.unconfirmed() {
 		return l.fault(contract.Invalid, reason.NoChange)
 	}

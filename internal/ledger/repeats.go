@@ -9,7 +9,7 @@ import (
 
 // Starts reports whether a call would count in Result.Started if the next block had it. It changes nothing, so a validator may
 // ask at any time between two blocks.
-func (l *Ledger) Starts(call *request.Call) bool {
+func (l *queries) Starts(call *request.Call) bool {
 	if _, genuine := l.checkSigners(call); !genuine {
 		return false
 	}
@@ -30,6 +30,6 @@ func (u *usedID) isRetriedBy(call *request.Call) bool {
 	return u.outcome.Status == wire.Status_STATUS_REFUSED && call.Attempt > u.outcome.Attempt
 }
 
-func (l *Ledger) isInLifetime(call *request.Call) bool {
+func (l *ids) isInLifetime(call *request.Call) bool {
 	return l.clock.TimeMs <= call.ExpiresMs && call.ExpiresMs <= l.clock.TimeMs+limits.LifetimeMs
 }

@@ -31,7 +31,7 @@ func (r *pendingRequest) key(member string) string {
 }
 
 // schedule runs a member's request or queues it, and reports false if there is no room for it.
-func (l *Ledger) schedule(member string, r *pendingRequest) bool {
+func (l *queries) schedule(member string, r *pendingRequest) bool {
 	switch ln := l.laneFor(l.name, member); {
 	case l.requested[r.key(member)]:
 	case l.prompt(ln):
@@ -44,7 +44,7 @@ func (l *Ledger) schedule(member string, r *pendingRequest) bool {
 	return true
 }
 
-func (l *Ledger) queueRequest(ln *lane, r *pendingRequest) {
+func (l *queries) queueRequest(ln *lane, r *pendingRequest) {
 	if r.Priority == 0 {
 		r.Priority = l.nextPriority()
 	}
@@ -54,7 +54,7 @@ func (l *Ledger) queueRequest(ln *lane, r *pendingRequest) {
 	l.meter.push(ln, &job{age: tree.Age{Priority: r.Priority}, path: key, request: r, bytes: size})
 }
 
-func (l *Ledger) runRequest(ln *lane, r *pendingRequest) {
+func (l *queries) runRequest(ln *lane, r *pendingRequest) {
 	defer l.charge(ln, l.spent())
 	delete(l.requested, r.key(ln.Member))
 	if r.query == nil {
@@ -74,7 +74,7 @@ func (ln *lane) savedRequests() (saved []*ledgerpb.Request) {
 	return saved
 }
 
-func (l *Ledger) restoreLane(state *ledgerpb.Lane) (err error) {
+func (l *queries) restoreLane(state *ledgerpb.Lane) (err error) {
 	ln := l.meter.addLane(state)
 	for _, saved := range state.Requests {
 		r := &pendingRequest{Request: saved}
@@ -91,7 +91,7 @@ func (l *Ledger) restoreLane(state *ledgerpb.Lane) (err error) {
 
 // repeat answers an attempt with the outcome that its id already has. A refusal answers only the attempt at hand, so it
 // cannot wait, and is shortened instead.
-func (l *Ledger) repeat(call *request.Call, used *usedID) {
+func (l *queries) repeat(call *request.Call, used *usedID) {
 	outcome := used.outcome
 	switch submitter := call.Signers[0]; {
 	case outcome.SizeVT() <= smallOutcome && !used.bulky(), slices.Contains(outcome.DroppedBy, l.name):
@@ -104,7 +104,7 @@ func (l *Ledger) repeat(call *request.Call, used *usedID) {
 	}
 }
 
-func (l *Ledger) repeatLatest(submitter, id string) {
+func (l *queries) repeatLatest(submitter, id string) {
 	if used := l.lookUp(submitter, id); used != nil {
 		l.emitOutcome(l.wholeOutcome(used))
 	}

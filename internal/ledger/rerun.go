@@ -33,12 +33,12 @@ func dryRunKey(expiresMs int64, intent []byte, id string, sealingKey []byte, att
 
 // rehearsing reports whether an attempt is under way with the same nonce. Its sender has then only lost patience, and that
 // run will answer it. A second run would race the first, and could be refused for the ration or the expiry.
-func (l *Ledger) rehearsing(call *request.Call) bool {
+func (l *ids) rehearsing(call *request.Call) bool {
 	return l.running.Get(dryRunKey(call.ExpiresMs, call.Intent[:], call.Id, call.SealingKey, call.Attempt)+string(call.Nonce)) != nil
 }
 
 // noteDryRun reports whether an attempt may have been seen before. One that is outside its lifetime gets no note.
-func (l *Ledger) noteDryRun(call *request.Call) (rerun bool) {
+func (l *ids) noteDryRun(call *request.Call) (rerun bool) {
 	if !l.isInLifetime(call) {
 		return true
 	}
@@ -51,7 +51,7 @@ func (l *Ledger) noteDryRun(call *request.Call) (rerun bool) {
 }
 
 // noteUntil stores a note for forgetDryRuns to drop. Its key must begin with dryRunsExpiring of that time.
-func (l *Ledger) noteUntil(expiresMs int64, key string, note []byte) {
+func (l *ids) noteUntil(expiresMs int64, key string, note []byte) {
 	l.store.Set(key, note)
 	if r := l.retention; r.DryRunMs == 0 || expiresMs < r.DryRunMs {
 		r.DryRunMs = expiresMs
@@ -59,7 +59,7 @@ func (l *Ledger) noteUntil(expiresMs int64, key string, note []byte) {
 }
 
 // rationRerun refuses a rerun if its submitter has had too many. The submitter can always sign another attempt.
-func (l *Ledger) rationRerun(submitter string) *wire.Fault {
+func (l *ids) rationRerun(submitter string) *wire.Fault {
 	party, now := l.enrolParty(submitter), l.clock.ActiveMs
 	if party.RerunsMs >= now+limits.Reruns*limits.RerunEveryMs {
 		return l.overloaded(reason.QueueFull, submitter)
@@ -69,7 +69,7 @@ func (l *Ledger) rationRerun(submitter string) *wire.Fault {
 }
 
 // forgetDryRuns drops the notes of those that have expired.
-func (l *Ledger) forgetDryRuns() {
+func (l *ids) forgetDryRuns() {
 	r := l.retention
 	if r.DryRunMs == 0 || r.DryRunMs >= l.clock.TimeMs {
 		return

@@ -12,7 +12,7 @@ import (
 // resentPrefix is followed by a peer and an id's key. The value is a Commit, with the signers and the id.
 const resentPrefix = "#ls/"
 
-func (v levelling) noteResent(commit *ledgerpb.Commit) {
+func (v peerLosses) noteResent(commit *ledgerpb.Commit) {
 	if commit.Unsure { // The peer has lost the block in which it answered.
 		v.markUnsure(commit)
 	}
@@ -23,7 +23,7 @@ func (v levelling) noteResent(commit *ledgerpb.Commit) {
 }
 
 // resent is nil unless the peer has been sent a record of the commit of an id.
-func (v levelling) resent(key string) *ledgerpb.Commit {
+func (v peerLosses) resent(key string) *ledgerpb.Commit {
 	if stored := v.l.store.Get(resentPrefix + v.Peer() + "/" + key); stored != nil {
 		return decodeStored(stored, &ledgerpb.Commit{})
 	}

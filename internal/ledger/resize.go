@@ -34,7 +34,7 @@ func callsOff(set *wire.ValidatorSet, rotation, waiting *wire.Rotation) bool {
 }
 
 // checkResize is what approveRotation asks of a change of size, in place of a seat that exists.
-func (l *Ledger) checkResize(rotation *wire.Rotation) *wire.Fault {
+func (l *seating) checkResize(rotation *wire.Rotation) *wire.Fault {
 	if set := l.charter.Validators; !isOneStep(set, rotation) {
 		return l.fault(contract.Invalid, reason.NotOneSeat, set.Seats())
 	}
@@ -43,7 +43,7 @@ func (l *Ledger) checkResize(rotation *wire.Rotation) *wire.Fault {
 
 // checkPeersTakeAnySize is given peers that have not certified that they can follow a set of any size. One that is not seven
 // itself can.
-func (l *Ledger) checkPeersTakeAnySize(names []string) *wire.Fault {
+func (l *seating) checkPeersTakeAnySize(names []string) *wire.Fault {
 	old := slices.DeleteFunc(names, func(name string) bool { return l.streams[name].Validators.Seats() != limits.FixedSeats })
 	if len(old) > 0 {
 		return l.fault(contract.Invalid, reason.PeersNeedSeven, strings.Join(old, ", "))
@@ -52,7 +52,7 @@ func (l *Ledger) checkPeersTakeAnySize(names []string) *wire.Fault {
 }
 
 // checkPeersSize also keeps a peer of an old format from arriving between the approval of a change of size and its handover.
-func (l *Ledger) checkPeersSize(peer *wire.ValidatorSet) *wire.Fault {
+func (l *seating) checkPeersSize(peer *wire.ValidatorSet) *wire.Fault {
 	switch waiting := l.charter.Rotation; {
 	case waiting.Resizes():
 		return l.fault(contract.Invalid, reason.ResizeWaits, waiting.Seats)
@@ -66,7 +66,7 @@ func (l *Ledger) checkPeersSize(peer *wire.ValidatorSet) *wire.Fault {
 }
 
 // unsoundSet words the refusal of a set as the ledger's format does.
-func (l *Ledger) unsoundSet() *wire.Fault {
+func (l *seating) unsoundSet() *wire.Fault {
 	if l.has(rule.AnySize) {
 		return l.fault(contract.Invalid, reason.UnsoundSet)
 	}
@@ -87,7 +87,7 @@ func isReady(present, next *wire.ValidatorSet, readings []*wire.Reading, from ui
 }
 
 // reseatClocks gives each validator of a set of another size its own last reading.
-func (l *Ledger) reseatClocks(next *wire.ValidatorSet) {
+func (l *seating) reseatClocks(next *wire.ValidatorSet) {
 	c := l.clock
 	readings, heights := make([]int64, next.Seats()), make([]uint64, next.Seats())
 	for seat, validator := range next.Validators {

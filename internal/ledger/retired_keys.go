@@ -16,7 +16,7 @@ import (
 // new key, so the member is then without one until a proposal of this ledger's own names it again.
 
 // noteKeyChange follows a proposal that has changed a member, who was nil if it is new.
-func (l *Ledger) noteKeyChange(was, is *wire.Member) {
+func (l *roster) noteKeyChange(was, is *wire.Member) {
 	if !l.has(rule.Cuts) {
 		return
 	}
@@ -31,7 +31,7 @@ func (l *Ledger) noteKeyChange(was, is *wire.Member) {
 }
 
 // barKeys stops accepting some keys, on the word of a peer or of the cut itself.
-func (l *Ledger) barKeys(keys [][]byte, peer string) {
+func (l *revocations) barKeys(keys [][]byte, peer string) {
 	var members []*wire.Member
 	for _, member := range l.charter.Members {
 		switch {
@@ -53,21 +53,21 @@ func (l *Ledger) barKeys(keys [][]byte, peer string) {
 }
 
 // retireBarred puts a key into the next deposit, since another cut may go back to a state that still has it.
-func (l *Ledger) retireBarred(key []byte) {
+func (l *roster) retireBarred(key []byte) {
 	if l.has(rule.DepositsKept) && !listsKey(l.charter.RetiredKeys, key) {
 		l.keepRetired(append(l.charter.RetiredKeys, key))
 	}
 }
 
 // regainRetired does so for the other keys of a returned deposit. They count as the oldest, so made-up ones push out none.
-func (l *Ledger) regainRetired(keys [][]byte) {
+func (l *roster) regainRetired(keys [][]byte) {
 	known := l.charter.RetiredKeys
 	l.keepRetired(append(slices.DeleteFunc(slices.Clone(keys), func(key []byte) bool {
 		return listsKey(known, key) || identity.CheckKey(key) != nil
 	}), known...))
 }
 
-func (l *Ledger) keepRetired(keys [][]byte) {
+func (l *roster) keepRetired(keys [][]byte) {
 	l.charter.RetiredKeys = keys[max(len(keys)-limits.RetiredKeys, 0):]
 }
 

@@ -12,7 +12,7 @@ import (
 // who may yet join have stopped. So timing has no part in who joins, or in their order.
 
 // openRound is for a tree that is stuck everywhere, so that all which its segments have heard so far is settled.
-func (l *Ledger) openRound(p *presence) {
+func (l *strand) openRound(p *presence) {
 	for _, s := range p.segments {
 		if s.Call.InTurn && !s.Call.OneByOne && l.has(rule.RoundsGoOn) {
 			s.InRound, s.RoundCalls, s.Passed = true, s.started()&^s.Outstanding, false

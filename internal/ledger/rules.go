@@ -23,7 +23,7 @@ type permission struct {
 }
 
 // askContract puts a question about a key to its contract, unless the member is an auditor.
-func (l *Ledger) askContract(member, key string, ask func(_ contract.Judge, rest string) (bool, int, error)) (p permission) {
+func (l *catalogue) askContract(member, key string, ask func(_ contract.Judge, rest string) (bool, int, error)) (p permission) {
 	l.meter.spent += replaySteps
 	name, rest, _ := strings.Cut(key, "/")
 	active := l.activeVersion(name)
@@ -52,22 +52,22 @@ func placeOf(err error) (place string) {
 	return cmp.Or(place, "it returned an error")
 }
 
-func (l *Ledger) maySeeStatement(member, key string) permission {
+func (l *catalogue) maySeeStatement(member, key string) permission {
 	return l.askContract(member, key, func(judge contract.Judge, rest string) (bool, int, error) {
 		return judge.JudgeStatement(member, rest)
 	})
 }
 
-func (l *Ledger) mayRead(member, key string) bool { return l.askAboutStored(member, key).allowed }
+func (l *catalogue) mayRead(member, key string) bool { return l.askAboutStored(member, key).allowed }
 
-func (l *Ledger) askAboutStored(member, key string) permission {
+func (l *catalogue) askAboutStored(member, key string) permission {
 	return l.askAbout(member, key, func() hold.Value { return l.store.Get(key) })
 }
 
 // askAbout asks the read rule, with a way to get the committed value. That is used once if the rule looks at the value, and
 // otherwise never. A rule that fails on a missing record has only denied it: it hides nothing, and an error would tell those
 // who are denied a record whether it exists.
-func (l *Ledger) askAbout(member, key string, get func() hold.Value) permission {
+func (l *catalogue) askAbout(member, key string, get func() hold.Value) permission {
 	var value hold.Value
 	var got bool
 	p := l.askContract(member, key, func(judge contract.Judge, rest string) (bool, int, error) {
@@ -86,7 +86,7 @@ func (l *Ledger) askAbout(member, key string, get func() hold.Value) permission 
 }
 
 // withheld returns why a member is not shown something about a key, or nil.
-func (l *Ledger) withheld(member, key string, p permission, barred reason.Cause) *wire.Fault {
+func (l *catalogue) withheld(member, key string, p permission, barred reason.Cause) *wire.Fault {
 	name, _, _ := strings.Cut(key, "/")
 	switch active := l.activeVersion(name); {
 	case active == nil:

@@ -38,7 +38,7 @@ func (l *Ledger) Save() []byte {
 }
 
 // concatenate spreads the copying too, since the first use of so much memory is slow.
-func (l *Ledger) concatenate(parts [][]byte) []byte {
+func (l *waves) concatenate(parts [][]byte) []byte {
 	starts := make([]int, len(parts)+1)
 	for n, part := range parts {
 		starts[n+1] = starts[n] + len(part)

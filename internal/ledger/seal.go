@@ -58,7 +58,7 @@ func (l *Ledger) beginSeal(result *Result, next *wire.ValidatorSet) {
 	}
 }
 
-func (l *Ledger) sealAll() { l.store.last.Seal() }
+func (l *state) sealAll() { l.store.last.Seal() }
 
 // Seal completes a result that Run returned, and all before it. It may be called more than once, and on any goroutine.
 func (r *Result) Seal() {

@@ -63,14 +63,14 @@ func (s *segment) addChild() *childRecord {
 
 // startSegment takes a well-formed call for a tree that is present, or returns why it cannot. Its work is charged to the
 // source.
-func (l *Ledger) startSegment(p *presence, call *ledgerpb.Call, source string) *wire.Fault {
+func (l *presences) startSegment(p *presence, call *ledgerpb.Call, source string) *wire.Fault {
 	if fault := l.checkStopped(call); fault != nil {
 		return fault
 	}
 	return l.takeSegment(p, call, source)
 }
 
-func (l *Ledger) checkStopped(call *ledgerpb.Call) *wire.Fault {
+func (l *catalogue) checkStopped(call *ledgerpb.Call) *wire.Fault {
 	if name, _ := partsOf(call.Method); l.isStopped(name) && l.activeVersion(name) != nil {
 		return l.stoppedFault(l.activeVersion(name))
 	}
@@ -78,7 +78,7 @@ func (l *Ledger) checkStopped(call *ledgerpb.Call) *wire.Fault {
 }
 
 // takeSegment is startSegment for a caller that sees to a stopped contract itself.
-func (l *Ledger) takeSegment(p *presence, call *ledgerpb.Call, source string) *wire.Fault {
+func (l *presences) takeSegment(p *presence, call *ledgerpb.Call, source string) *wire.Fault {
 	name, _ := partsOf(call.Method)
 	active, size, ln := l.activeVersion(name), segmentBytes+callBytes(call), l.laneFor(source, p.Tree.Signers[0])
 	switch misplaced := l.checkPlace(p, call, source); {
@@ -106,7 +106,7 @@ func (l *Ledger) takeSegment(p *presence, call *ledgerpb.Call, source string) *w
 }
 
 // endSegment frees what a segment has taken.
-func (l *Ledger) endSegment(s *segment) {
+func (l *presences) endSegment(s *segment) {
 	s.ended = true
 	l.shortfalls.remove(s)
 	s.presence.charge(-int(s.BytesKept))
@@ -120,7 +120,7 @@ func (l *Ledger) endSegment(s *segment) {
 // segmentBytes is about what a segment takes in memory, besides its call.
 const segmentBytes = 512
 
-func (l *Ledger) wake(s *segment) {
+func (l *presences) wake(s *segment) {
 	if !s.ready {
 		s.ready = true
 		l.ready = append(l.ready, s)
@@ -128,7 +128,7 @@ func (l *Ledger) wake(s *segment) {
 }
 
 // settle runs segments until every one is waiting for another ledger, another tree or its turn.
-func (l *Ledger) settle() {
+func (l *strand) settle() {
 	for next := 0; ; {
 		waiter := l.nextWaiter()
 		if waiter != nil {
@@ -159,25 +159,25 @@ func (l *Ledger) settle() {
 }
 
 // nextWaiter finds none for a trial. That is right until its tree ends, and then it has nothing more to run.
-func (l *Ledger) nextWaiter() *hold.Waiter {
+func (l *strand) nextWaiter() *hold.Waiter {
 	if l.trial != nil {
 		return nil
 	}
 	return l.holds.Next()
 }
 
-func (l *Ledger) segmentOf(waiter *hold.Waiter) *segment {
+func (l *strand) segmentOf(waiter *hold.Waiter) *segment {
 	return l.presenceOf(waiter.Owner.Root, waiter.Owner.Serial).segmentAt([]byte(waiter.Path))
 }
 
-func (l *Ledger) laneOf(s *segment) *lane {
+func (l *strand) laneOf(s *segment) *lane {
 	if s.lane == nil || s.lane.ended {
 		s.lane = l.laneFor(s.Source, s.presence.Tree.Signers[0])
 	}
 	return s.lane
 }
 
-func (l *Ledger) runOrQueue(s *segment) (ran bool) {
+func (l *strand) runOrQueue(s *segment) (ran bool) {
 	if s.WaitingSinceMs != 0 {
 		s.WaitedMs, s.WaitingSinceMs = l.waited(s), 0
 	}
@@ -191,7 +191,7 @@ func (l *Ledger) runOrQueue(s *segment) (ran bool) {
 	return ran
 }
 
-func (l *Ledger) queueSegment(ln *lane, s *segment) {
+func (l *strand) queueSegment(ln *lane, s *segment) {
 	if l.trial != nil && l.trial.queues {
 		l.trial.queued = s
 		l.trial.later(func(l *strand) { l.queueSegment(ln, s) })
@@ -206,7 +206,7 @@ func (l *Ledger) queueSegment(ln *lane, s *segment) {
 }
 
 // runSegment runs a segment as far as it goes, and sends what that produces.
-func (l *Ledger) runSegment(ln *lane, s *segment) {
+func (l *strand) runSegment(ln *lane, s *segment) {
 	defer l.charge(ln, l.beginJob())
 	p := s.presence
 	s.Needed = 0
@@ -265,7 +265,7 @@ func (l *Ledger) runSegment(ln *lane, s *segment) {
 }
 
 // takeResult gives a segment the result of one of its calls.
-func (l *Ledger) takeResult(from string, p *presence, result *ledgerpb.Result) {
+func (l *strand) takeResult(from string, p *presence, result *ledgerpb.Result) {
 	last := len(result.Path) - 1
 	s, child := p.segmentAt(result.Path[:last]), int(result.Path[last])
 	if s == nil || s.Outstanding>>child&1 == 0 || !answers(from, result, s.Children[child].Method, s.Children[child].Token) {
@@ -303,7 +303,7 @@ func (l *Ledger) takeResult(from string, p *presence, result *ledgerpb.Result) {
 }
 
 // finish ends a segment that has nothing outstanding, or only the call that it forwards to.
-func (l *Ledger) finish(s *segment, forward *ledgerpb.Call) {
+func (l *strand) finish(s *segment, forward *ledgerpb.Call) {
 	p := s.presence
 	if l.has(rule.ProvenLineage) {
 		p.noteFinished(s, forward)
@@ -316,7 +316,7 @@ func (l *Ledger) finish(s *segment, forward *ledgerpb.Call) {
 	l.touch(p)
 }
 
-func (l *Ledger) reply(ln *lane, s *segment) { l.sendResult(ln, s, s.result()) }
+func (l *strand) reply(ln *lane, s *segment) { l.sendResult(ln, s, s.result()) }
 
 // result addresses a segment's value to its caller.
 func (s *segment) result() *ledgerpb.Result {

@@ -38,7 +38,7 @@ func partsOf(full string) (contract, method string) {
 
 // full reports whether a lane may add no more to a stream. A heavy one may fill only half of the window, so that the
 // others' calls still get through.
-func (l *Ledger) full(ln *lane, to *peer) bool {
+func (l *scheduler) full(ln *lane, to *peer) bool {
 	if l.meter.heavy(ln) {
 		return to.Backlog() > to.Window/2
 	}
@@ -47,7 +47,7 @@ func (l *Ledger) full(ln *lane, to *peer) bool {
 
 // crowdsRoot is full for the votes and failures of a tree that a third ledger has called. That ledger named the root, and
 // may have made the tree up only to fill the stream to it.
-func (l *Ledger) crowdsRoot(p *presence) bool {
+func (l *scheduler) crowdsRoot(p *presence) bool {
 	if root := p.forest.root; root == nil || root.Backlog() <= root.Window/2 || !l.has(rule.RootsUncrowded) {
 		return false
 	}
@@ -56,7 +56,7 @@ func (l *Ledger) crowdsRoot(p *presence) bool {
 }
 
 // sendCall starts a call of a segment's, or fails the segment.
-func (l *Ledger) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
+func (l *strand) sendCall(ln *lane, from *segment, call *ledgerpb.Call) {
 	p, destination := from.presence, ledgerOf(call.Method)
 	if destination == l.name {
 		if fault := l.startSegment(p, call, from.Source); fault != nil {
@@ -112,7 +112,7 @@ func limitFormat(call *ledgerpb.Call, format uint32) {
 
 // sendResult ends a segment with its result. One for the caller's ledger had room when its job began. One for a third ledger
 // is refused if that stream is full: the caller chose that ledger, and may have done so only to fill the stream.
-func (l *Ledger) sendResult(ln *lane, from *segment, result *ledgerpb.Result) {
+func (l *strand) sendResult(ln *lane, from *segment, result *ledgerpb.Result) {
 	destination := from.Call.ReplyTo
 	if destination == l.name {
 		from.answerInRound(result.Path)
@@ -133,7 +133,7 @@ func (l *Ledger) sendResult(ln *lane, from *segment, result *ledgerpb.Result) {
 }
 
 // send sends a job's message, and charges for it.
-func (l *Ledger) send(to *peer, message *ledgerpb.Batch, hops int) {
+func (l *trees) send(to *peer, message *ledgerpb.Batch, hops int) {
 	overhead := messageBytes + hopBytes*hops
 	if t := l.trial; t != nil { // It sends no refusals.
 		encoded := t.helper.encode(message)
@@ -152,7 +152,7 @@ func (l *Ledger) send(to *peer, message *ledgerpb.Batch, hops int) {
 }
 
 // reach returns a ledger that a segment must send to. If that is unknown, absent or behind, the segment fails instead.
-func (l *Ledger) reach(from *segment, ledger string) *peer {
+func (l *strand) reach(from *segment, ledger string) *peer {
 	switch to := l.streams[ledger]; {
 	case to == nil:
 		l.failSegment(from, l.fault(contract.NotFound, reason.Unregistered, l.name, ledger))
@@ -170,14 +170,14 @@ func (l *Ledger) reach(from *segment, ledger string) *peer {
 	return nil
 }
 
-func (l *Ledger) failSegment(s *segment, fault *wire.Fault) {
+func (l *trees) failSegment(s *segment, fault *wire.Fault) {
 	fault.Method, fault.Path = s.Call.Method, s.Call.Path
 	l.failTree(s.presence, fault, l.appendSpan(extendTrace(nil, s.Call.Trail), s, true))
 }
 
 // failTree stops a tree here, and has its root abort it. If the tree has nothing here that a commit could apply or an abort
 // could free, it is forgotten at once, unless a jam has kept the root from hearing of it.
-func (l *Ledger) failTree(p *presence, fault *wire.Fault, trace []byte) {
+func (l *trees) failTree(p *presence, fault *wire.Fault, trace []byte) {
 	l.inTurn()
 	fault = l.doubtGuess(p, fault)
 	if p.isRoot() {
@@ -195,7 +195,7 @@ func (l *Ledger) failTree(p *presence, fault *wire.Fault, trace []byte) {
 
 // tellRoot sends a failure to a foreign root, or through the ledger that called this one if the root is out of reach
 // or crowded.
-func (l *Ledger) tellRoot(p *presence, fault *wire.Fault, trace []byte) {
+func (l *trees) tellRoot(p *presence, fault *wire.Fault, trace []byte) {
 	to := p.forest.root
 	if via := l.streams[p.Via]; l.crowdsRoot(p) {
 		if !l.mayBePassedOn(fault) {
@@ -221,7 +221,7 @@ func (l *Ledger) tellRoot(p *presence, fault *wire.Fault, trace []byte) {
 }
 
 // sendFailure may leave out the trace, or on a jammed stream the whole failure.
-func (l *Ledger) sendFailure(to *peer, failure *ledgerpb.Failure) {
+func (l *trees) sendFailure(to *peer, failure *ledgerpb.Failure) {
 	l.inTurn()
 	if to.Backlog() > to.Window/4 {
 		failure.Trace = nil
@@ -235,7 +235,7 @@ func (l *Ledger) sendFailure(to *peer, failure *ledgerpb.Failure) {
 	}
 }
 
-func (l *Ledger) sendAbort(to *peer, serial uint64) {
+func (l *trees) sendAbort(to *peer, serial uint64) {
 	l.inTurn()
 	if !l.keepsInDoubt(to, serial) && !l.withholds(to) {
 		batch := to.Open(serialBytes)

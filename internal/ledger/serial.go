@@ -23,7 +23,7 @@ const serialTagBits = 16
 
 // beginTags comes first in a block. A ledger that has had a cut before then never checks tags, since peers may yet show it lost
 // commits that have none.
-func (l *Ledger) beginTags() {
+func (l *losses) beginTags() {
 	c := l.charter
 	if !l.has(rule.SerialsTagged) || c.ChecksTags || c.Cuts > 0 {
 		return
@@ -37,7 +37,7 @@ func (l *Ledger) beginTags() {
 }
 
 // tagged replaces the last bits of a serial.
-func (l *Ledger) tagged(serial uint64, submitter, id string) uint64 {
+func (l *losses) tagged(serial uint64, submitter, id string) uint64 {
 	if l.charter.SerialKey == nil {
 		return serial
 	}
@@ -47,12 +47,12 @@ func (l *Ledger) tagged(serial uint64, submitter, id string) uint64 {
 	return drawn | binary.BigEndian.Uint64(hash[:])>>(64-serialTagBits)
 }
 
-func (l *Ledger) isTagged(commit *ledgerpb.Commit) bool {
+func (l *losses) isTagged(commit *ledgerpb.Commit) bool {
 	return l.tagged(commit.Serial, commit.Signers[0], commit.Id) == commit.Serial
 }
 
 // isMadeUp reports whether this ledger surely never began a tree. One whose id has been forgotten may be older than the key.
-func (l *Ledger) isMadeUp(commit *ledgerpb.Commit) bool {
+func (l *ids) isMadeUp(commit *ledgerpb.Commit) bool {
 	return l.charter.ChecksTags && !l.isTagged(commit) && !l.mayBeForgotten(commit.Signers[0], commit.Id)
 }
 

@@ -32,7 +32,7 @@ const fenceRetryMs = 1000
 const drainMs = 60_000
 
 // orphan returns a tree that operators may end, or why governance may not touch it.
-func (l *Ledger) orphan(root string, serial uint64) (*presence, *wire.Fault) {
+func (l *settlements) orphan(root string, serial uint64) (*presence, *wire.Fault) {
 	other, p := l.streams[root], l.presenceOf(root, serial)
 	switch {
 	case p != nil && l.maySettle(p):
@@ -43,7 +43,7 @@ func (l *Ledger) orphan(root string, serial uint64) (*presence, *wire.Fault) {
 	return nil, l.fault(contract.Invalid, reason.NotExpelled, root)
 }
 
-func (l *Ledger) fence(fence *wire.Fence) *wire.Fault {
+func (l *settlements) fence(fence *wire.Fence) *wire.Fault {
 	p, fault := l.orphan(fence.Root, fence.Serial)
 	if fault == nil {
 		l.raiseFence(p)
@@ -51,7 +51,7 @@ func (l *Ledger) fence(fence *wire.Fence) *wire.Fault {
 	return fault
 }
 
-func (l *Ledger) raiseFence(p *presence) {
+func (l *settlements) raiseFence(p *presence) {
 	if !p.Fenced {
 		p.Fenced, p.FencedAt = true, l.noteSettling()
 		p.forest.fences++
@@ -59,7 +59,7 @@ func (l *Ledger) raiseFence(p *presence) {
 }
 
 // heldByFence reports whether a batch must wait, because it would commit a fenced tree.
-func (l *Ledger) heldByFence(root *peer, batch *stream.Inbound) bool {
+func (l *settlements) heldByFence(root *peer, batch *stream.Inbound) bool {
 	for i := 0; i < len(batch.Commits) && root.trees.fences > 0; i++ {
 		if p := root.trees.bySerial.Get(batch.Commits[i]); p != nil && p.Fenced && batch.Counted[i] > 0 {
 			root.WaitsUntilMs, root.HeldBy = l.latestStamp()+fenceRetryMs, p.Tree.Serial
@@ -81,7 +81,7 @@ func (p *peer) noteHeldCommits(batch *stream.Inbound) {
 
 // settleHeldCommits comes as a root's cut is accepted, which no fence outlasts. The batches that brought those commits are thrown
 // away, and the cut may have lost them. Another holder may have followed them already, and the rest must not hear a denial.
-func (l *Ledger) settleHeldCommits(root *peer) {
+func (l *settlements) settleHeldCommits(root *peer) {
 	root.trees.each(func(p *presence) {
 		if p.CommitHeld && l.has(rule.HeldCommitsKept) && !l.unconfirmed() && !p.Fenced {
 			l.endSettled(p, true, p.HeldProof)
@@ -91,7 +91,7 @@ func (l *Ledger) settleHeldCommits(root *peer) {
 
 // readBehindFence notes the commits of a parcel that could not be consumed, and how many more batches its certificate covers. It
 // returns the room that it has spent on decoding.
-func (l *Ledger) readBehindFence(root *peer, parcel stream.Certified) (decoded int) {
+func (l *settlements) readBehindFence(root *peer, parcel stream.Certified) (decoded int) {
 	if root.isHeldUp() {
 		root.HeldThrough = max(root.HeldThrough, parcel.Head())
 	}
@@ -109,14 +109,14 @@ func (p *peer) isHeldUp() bool { return p.isHeldBy(p.trees.bySerial.Get(p.HeldBy
 
 // mayHideCommit reports whether a tree's commit may lie further behind a fence than the blocks so far could show. That never goes
 // for the tree that holds up the rest, so settling that one is always a way out.
-func (l *Ledger) mayHideCommit(p *presence) bool {
+func (l *settlements) mayHideCommit(p *presence) bool {
 	root := p.forest.root
 	return !p.CommitHeld && root.HeldThrough > max(root.Received, root.Previewed) &&
 		(root.isHeldUp() || l.clock.ActiveMs < root.FreedMs+drainMs)
 }
 
 // settleTree stands in for the decision of a root.
-func (l *Ledger) settleTree(settlement *wire.Settlement) *wire.Fault {
+func (l *cuts) settleTree(settlement *wire.Settlement) *wire.Fault {
 	p, fault := l.orphan(settlement.Root, settlement.Serial)
 	if fault != nil {
 		return fault
@@ -135,7 +135,7 @@ func (l *Ledger) settleTree(settlement *wire.Settlement) *wire.Fault {
 	return nil
 }
 
-func (l *Ledger) endSettled(p *presence, commit bool, proof []byte) {
+func (l *settlements) endSettled(p *presence, commit bool, proof []byte) {
 	var counted uint32
 	if commit {
 		counted = cmp.Or(l.provedVotes(p, proof), p.Votes) // A tree from before format 4 has no proof.
@@ -153,7 +153,7 @@ func (p *presence) mayHaveCommitted() bool { return p.Votes > 0 && !p.Tree.DryRu
 func (p *presence) provable() bool { return p.Tree.Provable && len(p.Secrets) == int(p.Votes) }
 
 // provedVotes returns how many of this ledger's votes a proof shows that the root has committed.
-func (l *Ledger) provedVotes(p *presence, proof []byte) uint32 {
+func (l *settlements) provedVotes(p *presence, proof []byte) uint32 {
 	if !p.provable() {
 		return 0
 	}

@@ -11,7 +11,7 @@ import (
 
 // judgeUnchecked judges a settlement before format 5, when a ledger checked only what it could know by itself. The approvers
 // check the rest.
-func (l *Ledger) judgeUnchecked(p *presence, s *wire.Settlement) (proof []byte, _ *wire.Fault) {
+func (l *settlements) judgeUnchecked(p *presence, s *wire.Settlement) (proof []byte, _ *wire.Fault) {
 	if cause := l.ownObjection(p, s); cause != "" {
 		return nil, l.fault(contract.Invalid, cause)
 	}
@@ -19,7 +19,7 @@ func (l *Ledger) judgeUnchecked(p *presence, s *wire.Settlement) (proof []byte, 
 	return s.Proof, nil
 }
 
-func (l *Ledger) ownObjection(p *presence, s *wire.Settlement) reason.Cause {
+func (l *settlements) ownObjection(p *presence, s *wire.Settlement) reason.Cause {
 	switch {
 	case s.Commit && p.Votes == 0:
 		return reason.NeverVoted
@@ -47,7 +47,7 @@ func (l *Ledger) ownObjection(p *presence, s *wire.Settlement) reason.Cause {
 
 // keepRootsCertificate is for a commit that no batch has brought. A root that was restored without it would run the call again.
 // The settlement rests on its proof, so it stands even if the certificate is of an epoch that is not known here.
-func (l *Ledger) keepRootsCertificate(root *peer, encoded []byte) {
+func (l *settlements) keepRootsCertificate(root *peer, encoded []byte) {
 	certificate := new(wire.Certificate)
 	if len(encoded) == 0 || untrusted.Unmarshal(encoded, certificate) != nil {
 		return

@@ -15,7 +15,7 @@ import (
 // cost the validators work too. So until it has emptied, trees that have no more time than that one wait for an eighth of it.
 
 // takeTurn runs a segment that has waited in its lane, or refuses it.
-func (l *Ledger) takeTurn(ln *lane, s *segment) {
+func (l *strand) takeTurn(ln *lane, s *segment) {
 	if l.has(rule.LateSegmentsShed) && l.tooLateToBegin(ln, s) {
 		l.inTurn()
 		ln.OutlastedMs = max(ln.OutlastedMs, allowedMs(s.presence.Tree))
@@ -29,7 +29,7 @@ func (l *Ledger) takeTurn(ln *lane, s *segment) {
 func allowedMs(t *ledgerpb.Tree) int64 { return t.LeaseEnd - limits.LeaseGraceMs - t.StartedMs }
 
 // tooLateToBegin always asks for a wait of an eighth of the tree's time, because the deadline is by the root's clock.
-func (l *Ledger) tooLateToBegin(ln *lane, s *segment) bool {
+func (l *scheduler) tooLateToBegin(ln *lane, s *segment) bool {
 	p := s.presence
 	allowed, waited := allowedMs(p.Tree), l.clock.ActiveMs-p.JoinedMs
 	return p.SegmentsRun == 1 && len(s.Log) == 0 && !s.Returned && waited > allowed/8 &&

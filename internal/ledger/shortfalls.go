@@ -56,7 +56,7 @@ func (f shortfalls) remove(s *segment) {
 }
 
 // noteRoom marks the short segments that a change which has just been granted may cover. A trial has been granted none yet.
-func (l *Ledger) noteRoom(owner *hold.Owner, key string, amount int64) {
+func (l *state) noteRoom(owner *hold.Owner, key string, amount int64) {
 	f := l.shortfalls
 	if l.trial != nil || f.Len() == 0 || owner.Private {
 		return

@@ -14,7 +14,7 @@ import (
 // Sites are kept beside the set of validators and not in it, since that set goes into headers, and older clients refuse a header
 // with a field that they do not know. No rule of execution looks at them.
 
-func (l *Ledger) place(placement *wire.Placement) *wire.Fault {
+func (l *seating) place(placement *wire.Placement) *wire.Fault {
 	switch {
 	case !l.isPlaceable(placement.GetValidator()):
 		return l.fault(contract.Invalid, reason.NoValidator, placement.GetValidator())
@@ -26,7 +26,7 @@ func (l *Ledger) place(placement *wire.Placement) *wire.Fault {
 }
 
 // isPlaceable reports whether a name is that of a validator, a newcomer or an observer.
-func (l *Ledger) isPlaceable(name string) bool {
+func (l *seating) isPlaceable(name string) bool {
 	c := l.charter
 	named := func(v *wire.Validator) bool { return v != nil && v.Name == name }
 	return slices.ContainsFunc(c.Validators.Validators, named) || named(c.Rotation.GetNewcomer()) ||
@@ -34,7 +34,7 @@ func (l *Ledger) isPlaceable(name string) bool {
 }
 
 // forgetSites drops the sites of those who have left.
-func (l *Ledger) forgetSites() {
+func (l *seating) forgetSites() {
 	gone := func(p *wire.Placement) bool { return !l.isPlaceable(p.Validator) }
 	l.charter.Sites = slices.DeleteFunc(slices.Clone(l.charter.Sites), gone)
 }

@@ -18,7 +18,7 @@ type sources struct {
 	format   uint32
 }
 
-func (l *Ledger) activeSources() map[string]*wire.SourceResponse {
+func (l *catalogue) activeSources() map[string]*wire.SourceResponse {
 	active, programs := l.charter.Contracts, l.sources.programs
 	if slices.Equal(l.sources.of, active) && l.sources.format == l.format() {
 		return l.sources.byName

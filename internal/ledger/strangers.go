@@ -14,7 +14,7 @@ import (
 // The stranger is not expelled, and the two get level as usual if it registers the ledger after all.
 
 // mayBeStranger reports whether the ledger waits for a peer that it has never heard.
-func (l *Ledger) mayBeStranger(p *peer) bool {
+func (l *losses) mayBeStranger(p *peer) bool {
 	if p == nil || p.Expelled || !l.has(rule.StrangersExcused) || !l.latecomer || !p.Restart.GetOwnCut() {
 		return false
 	}

@@ -52,7 +52,7 @@ func (s *stub) isOf(intent []byte) bool {
 	return bytes.Equal(s.tag, intentTag(s.salt, s.height, intent))
 }
 
-func (l *Ledger) writeStub(outcome *wire.Outcome) {
+func (l *ids) writeStub(outcome *wire.Outcome) {
 	key := stubKey(outcome.Signers[0], outcome.Id)
 	salt := binary.BigEndian.AppendUint64(nil, l.random.Uint64())[:stubSaltBytes]
 	value := slices.Concat(salt, intentTag(salt, outcome.Height, outcome.Intent))
@@ -71,7 +71,7 @@ func (l *Ledger) writeStub(outcome *wire.Outcome) {
 }
 
 // numberCosigners passes over names that are not members, since a submitter can make up any number of those.
-func (l *Ledger) numberCosigners(names []string) []uint64 {
+func (l *ids) numberCosigners(names []string) []uint64 {
 	var numbers []uint64
 	for _, name := range names {
 		if l.members[name] == nil && l.party(name) == nil {
@@ -88,7 +88,7 @@ func (l *Ledger) numberCosigners(names []string) []uint64 {
 	return numbers
 }
 
-func (l *Ledger) readStub(submitter, id string) *stub {
+func (l *ids) readStub(submitter, id string) *stub {
 	value := l.store.Get(stubKey(submitter, id))
 	if value == nil {
 		return nil

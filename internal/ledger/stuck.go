@@ -77,7 +77,7 @@ func (h *host) revive(key string, amount int64) {
 }
 
 // noteRevival has no effect on a segment that revives itself.
-func (l *Ledger) noteRevival(by, revived *segment) {
+func (l *strand) noteRevival(by, revived *segment) {
 	revival := l.random.Uint64()
 	by.Revivals ^= revival
 	revived.Revivals ^= revival
@@ -99,7 +99,7 @@ func (s *segment) stuck() bool {
 }
 
 // reportIfStuck follows each run of a segment that goes on waiting, and each word from one of its calls.
-func (l *Ledger) reportIfStuck(s *segment) {
+func (l *strand) reportIfStuck(s *segment) {
 	if !s.stuck() {
 		return
 	}
@@ -124,7 +124,7 @@ func (l *Ledger) reportIfStuck(s *segment) {
 	}
 }
 
-func (l *Ledger) takeReport(from string, s *segment, child *ledgerpb.Child, report *ledgerpb.Result) {
+func (l *strand) takeReport(from string, s *segment, child *ledgerpb.Child, report *ledgerpb.Result) {
 	l.inTurn()
 	hops := uint32(len(report.Hops))
 	if hops < child.StuckHops {
@@ -137,7 +137,7 @@ func (l *Ledger) takeReport(from string, s *segment, child *ledgerpb.Child, repo
 	l.reportIfStuck(s)
 }
 
-func (l *Ledger) check(s *segment) {
+func (l *strand) check(s *segment) {
 	p := s.presence
 	if s.Short != nil && s.ShortOf == 0 {
 		l.failSegment(s, l.fault(contract.Conflict, reason.FundsDepend, s.shortKey()))
@@ -153,7 +153,7 @@ func (l *Ledger) check(s *segment) {
 	}
 }
 
-func (l *Ledger) giveUp(s *segment) {
+func (l *strand) giveUp(s *segment) {
 	if s.Short != nil {
 		l.failSegment(s, s.Short)
 		return
@@ -161,7 +161,7 @@ func (l *Ledger) giveUp(s *segment) {
 	l.tellStuck(s, bits.TrailingZeros64(s.Outstanding), &ledgerpb.Result{GiveUp: true})
 }
 
-func (l *Ledger) tellStuck(s *segment, call int, word *ledgerpb.Result) {
+func (l *strand) tellStuck(s *segment, call int, word *ledgerpb.Result) {
 	child, t := s.Children[call], s.presence.Tree
 	word.Root, word.Serial, word.Token = t.Root, t.Serial, child.StuckToken
 	at := child.StuckAt
@@ -172,7 +172,7 @@ func (l *Ledger) tellStuck(s *segment, call int, word *ledgerpb.Result) {
 }
 
 // onCallersWord needs the token, which only the segment's caller and those who forwarded to it know.
-func (l *Ledger) onCallersWord(from string, p *presence, word *ledgerpb.Result) {
+func (l *strand) onCallersWord(from string, p *presence, word *ledgerpb.Result) {
 	l.inTurn()
 	named := func(s *segment) bool {
 		return s.Call.Beside && s.Call.ReplyTo == from && bytes.Equal(s.Call.Token, word.Token)
@@ -192,7 +192,7 @@ func (l *Ledger) onCallersWord(from string, p *presence, word *ledgerpb.Result) 
 // sendReport leaves a quarter of a stream's window for calls, since a faulty ledger can cause any number of reports. It goes past
 // the half that heavy members fill, or they would fail the others' trees. A report that finds no room is never just dropped: its
 // tree is refused.
-func (l *Ledger) sendReport(from *segment, destination string, report *ledgerpb.Result) {
+func (l *strand) sendReport(from *segment, destination string, report *ledgerpb.Result) {
 	if destination == l.name {
 		l.onResult(l.name, report)
 		return

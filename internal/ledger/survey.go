@@ -87,7 +87,7 @@ func (s surveyor) hasEnded(call *wire.Call) bool {
 		return true
 	}
 	later := &shared{version: s.view.Format, chain: &ledgerpb.Chain{Height: math.MaxUint64}}
-	used := (&ids{state: &state{shared: later, store: store}}).readMemo(idKey(call.Signers[0], call.Id))
+	used := (&ids{losses: &losses{&state{shared: later, store: store}}}).readMemo(idKey(call.Signers[0], call.Id))
 	return used != nil && request.Over(memoOutcome(used.Memo))
 }
 

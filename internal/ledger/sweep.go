@@ -14,7 +14,7 @@ import (
 )
 
 // sweep is every timer of the protocol.
-func (l *Ledger) sweep() {
+func (l *timers) sweep() {
 	l.startDue()
 	if l.clock.TimeMs-l.chain.SweepMs < limits.SweepMs {
 		return
@@ -41,14 +41,14 @@ type alarm struct {
 	timeMs, activeMs, askMs int64
 }
 
-func (l *Ledger) rings(f *forest) bool {
+func (l *timers) rings(f *forest) bool {
 	c := l.clock
 	return max(c.TimeMs, c.Horizon) >= f.alarm.timeMs || c.ActiveMs >= f.alarm.activeMs ||
 		f.root != nil && !f.root.Suspected && c.ActiveMs >= f.alarm.askMs
 }
 
 // setAlarm makes sure that checkTimers is called by the time that it has something to do for a tree.
-func (l *Ledger) setAlarm(p *presence) {
+func (l *presences) setAlarm(p *presence) {
 	a, t := &p.forest.alarm, p.Tree
 	if p.isRoot() {
 		a.timeMs = min(a.timeMs, p.Attempt.DeadlineMs, t.LeaseEnd)
@@ -70,7 +70,7 @@ func (l *Ledger) setAlarm(p *presence) {
 	}
 }
 
-func (l *Ledger) checkTimers(p *presence) {
+func (l *timers) checkTimers(p *presence) {
 	switch {
 	case l.timedOut(p):
 		l.timeOut(p)
@@ -89,7 +89,7 @@ func (l *Ledger) checkTimers(p *presence) {
 
 // reviewSome reviews as many waiting trees as a budget covers. The oldest come first for half of it, and the rest goes to a
 // run that begins at random, so that none is passed over for good.
-func (l *Ledger) reviewSome(waiting []*hold.Owner) {
+func (l *timers) reviewSome(waiting []*hold.Owner) {
 	pressed := &hold.Group{Has: l.pressedForTime}
 	review := func(trees []*hold.Owner) (left []*hold.Owner) {
 		for end := l.spent() + l.meter.budget/2; len(trees) > 0 && l.spent() <= end; trees = trees[1:] {
@@ -103,7 +103,7 @@ func (l *Ledger) reviewSome(waiting []*hold.Owner) {
 }
 
 // wakeAt returns when the next block is wanted, or 0 if there is nothing to run or to watch.
-func (l *Ledger) wakeAt() int64 {
+func (l *timers) wakeAt() int64 {
 	if l.meter.queued > 0 && l.neediest() != nil || l.rooted.postponed > 0 {
 		return l.clock.TimeMs
 	}
@@ -122,7 +122,7 @@ func (l *Ledger) wakeAt() int64 {
 }
 
 // waitsUntil returns the stamp of a peer's next batch, if that could not be consumed now.
-func (l *Ledger) waitsUntil(p *peer) int64 {
+func (l *peering) waitsUntil(p *peer) int64 {
 	if p.WaitsUntilMs <= l.latestStamp() {
 		return 0
 	}
@@ -131,7 +131,7 @@ func (l *Ledger) waitsUntil(p *peer) int64 {
 
 // watchPeers probes the ledgers that trees need, and fails those trees when one goes missing. While one is late it
 // probes them all, to learn whether this ledger is the one that is cut off.
-func (l *Ledger) watchPeers() {
+func (l *timers) watchPeers() {
 	now := l.clock.ActiveMs
 	doubt := slices.ContainsFunc(l.peers, func(p *peer) bool { return !p.Suspected && p.Late(now) })
 	for _, other := range l.peers {
@@ -146,7 +146,7 @@ func (l *Ledger) watchPeers() {
 
 // meetPeers measures the round trips that no tree has needed yet. A peer that is cut off before its first use would otherwise be
 // given as long as a very distant one. It waits for a block that has nothing else to do, which even a busy ledger starts with.
-func (l *Ledger) meetPeers(block *Block) {
+func (l *timers) meetPeers(block *Block) {
 	work := len(block.Calls) + len(block.Queries) + len(block.Decrees) + l.undecided() + l.meter.queued
 	if !l.has(rule.PeersGreeted) || work > 0 {
 		return
@@ -160,7 +160,7 @@ func (l *Ledger) meetPeers(block *Block) {
 
 // timedOut reports whether a root must abort a tree, or a participant may let its lease lapse. A participant asks its active
 // time as well, so that a leap of its clocks ends no lease early.
-func (l *Ledger) timedOut(p *presence) bool {
+func (l *timers) timedOut(p *presence) bool {
 	if p.isRoot() {
 		return l.overdue(p)
 	}
@@ -173,7 +173,7 @@ func (p *presence) shortestLease() int64 {
 }
 
 // elapsedMs is how much of a tree's time has surely passed. Only the root may read that off its clock.
-func (l *Ledger) elapsedMs(p *presence) uint32 {
+func (l *presences) elapsedMs(p *presence) uint32 {
 	elapsed := int64(p.ElapsedMs) + l.clock.ActiveMs - p.JoinedMs
 	if p.isRoot() {
 		elapsed = l.clock.TimeMs - p.Tree.StartedMs
@@ -181,7 +181,7 @@ func (l *Ledger) elapsedMs(p *presence) uint32 {
 	return uint32(min(max(elapsed, 0), allowedMs(p.Tree)))
 }
 
-func (l *Ledger) timeOut(p *presence) {
+func (l *timers) timeOut(p *presence) {
 	if p.isRoot() || p.unfinished() {
 		l.failTree(p, l.deadlinePassed(), nil)
 	}
@@ -196,7 +196,7 @@ func (l *Ledger) timeOut(p *presence) {
 }
 
 // reviewWaits also has a dry run look again, since nothing else wakes it.
-func (l *Ledger) reviewWaits(owner *hold.Owner, pressed *hold.Group) {
+func (l *timers) reviewWaits(owner *hold.Owner, pressed *hold.Group) {
 	if owner.Private {
 		for _, waiter := range owner.Waiters() {
 			l.wake(l.segmentOf(waiter))
@@ -218,7 +218,7 @@ func (l *Ledger) reviewWaits(owner *hold.Owner, pressed *hold.Group) {
 
 // reviewWait wounds the younger trees that have kept a waiter too long, or returns why it should wait no longer.
 // Nothing waits behind a tree whose root is suspected, since one waiting writer would then block every reader.
-func (l *Ledger) reviewWait(waiter *hold.Waiter, pressed *hold.Group) *wire.Fault {
+func (l *timers) reviewWait(waiter *hold.Waiter, pressed *hold.Group) *wire.Fault {
 	if l.holds.Recheck(waiter) {
 		return nil
 	}
@@ -249,7 +249,7 @@ func (l *Ledger) reviewWait(waiter *hold.Waiter, pressed *hold.Group) *wire.Faul
 
 // patience is how long a younger holder is given to finish by itself. A deadlock lasts that long, and the calls that queue up
 // meanwhile make the next one likelier, so it is no more than one round trip.
-func (l *Ledger) patience(holder *presence) int64 {
+func (l *timers) patience(holder *presence) int64 {
 	var slowest int64
 	for _, other := range holder.peers {
 		slowest = max(slowest, other.RoundTripMs)
@@ -262,7 +262,7 @@ func (l *Ledger) patience(holder *presence) int64 {
 
 // wound asks a tree's root to abort it. The root may have committed it already, so it goes on running here.
 // The reason names the tree's own hold. Where either is a prefix, the waiter's key is the other tree's business.
-func (l *Ledger) wound(p *presence, waiter *hold.Waiter) {
+func (l *timers) wound(p *presence, waiter *hold.Waiter) {
 	if !p.isRoot() && (p.Wounded || p.Failed) {
 		return
 	}

@@ -17,14 +17,14 @@ import (
 // no other version. The date can still turn it away, if the contract was not there at all by then.
 
 // noteActivation records that a version of a contract becomes active now.
-func (l *Ledger) noteActivation(name string) {
+func (l *catalogue) noteActivation(name string) {
 	r := l.retention
 	r.Activated = slices.DeleteFunc(r.Activated, func(a *ledgerpb.Activated) bool { return a.Contract == name })
 	r.Activated = append(r.Activated, &ledgerpb.Activated{Contract: name, TimeMs: l.clock.TimeMs})
 }
 
 // checkTerms returns a fault if the contract that would run is not the one that the signers agreed to.
-func (l *Ledger) checkTerms(call *request.Call) *wire.Fault {
+func (l *catalogue) checkTerms(call *request.Call) *wire.Fault {
 	if call.ContractVersion == 0 && call.PreparedMs == 0 {
 		return nil
 	}
@@ -50,7 +50,7 @@ func (l *Ledger) checkTerms(call *request.Call) *wire.Fault {
 
 // checkRootsVersion refuses a tree that has come back to its root's contract after an upgrade. Its outcome names one version, and
 // its signers may have bound that.
-func (l *Ledger) checkRootsVersion(s *segment) *wire.Fault {
+func (l *catalogue) checkRootsVersion(s *segment) *wire.Fault {
 	a := s.presence.Attempt
 	if a == nil || s.ContractVersion == a.ContractVersion || !rule.RootKeepsVersion.In(s.presence.Format) {
 		return nil
@@ -62,7 +62,7 @@ func (l *Ledger) checkRootsVersion(s *segment) *wire.Fault {
 }
 
 // hasBeenUpgraded reports whether a contract may ever have run another version than its active one.
-func (l *Ledger) hasBeenUpgraded(name string, active uint32) bool {
+func (l *catalogue) hasBeenUpgraded(name string, active uint32) bool {
 	count := func(versions ...*wire.ContractVersion) (others int) {
 		for _, v := range versions {
 			if v.Name == name && v.Version != active {

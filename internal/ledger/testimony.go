@@ -14,17 +14,17 @@ import (
 // testifiedPrefix is followed by a serial, and a peer that has answered for that tree.
 const testifiedPrefix = "#lt/"
 
-func (v levelling) testifiedKey(serial uint64) string {
+func (v peerLosses) testifiedKey(serial uint64) string {
 	return fmt.Sprintf("%s%016x/%s", testifiedPrefix, serial, v.Peer())
 }
 
 // owesTestimony reports whether the peer has been heard since this ledger's cut, but without its unfinished commits.
-func (v levelling) owesTestimony() bool {
+func (v peerLosses) owesTestimony() bool {
 	return v.l.charter.Cuts > 0 && v.heard() && !v.Done.GetSentUnfinished() && !v.Expelled && v.has(rule.CommitsDenied)
 }
 
 // mayBeAsked keeps a faulty holder's questions from filling the peer's stream.
-func (v levelling) mayBeAsked() bool { return !v.absent() && v.Backlog() <= v.Window/2 }
+func (v peerLosses) mayBeAsked() bool { return !v.absent() && v.Backlog() <= v.Window/2 }
 
 func (v levelling) inquire(doubt *ledgerpb.Doubt) {
 	if v.owesTestimony() && v.mayBeAsked() {

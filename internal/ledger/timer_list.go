@@ -14,7 +14,7 @@ import (
 
 // listTimers answers with the next timers of which a member is a party. Its pages end as those of keys do, and for the same
 // reasons.
-func (l *Ledger) listTimers(who asker, asked *wire.ListQuery) *wire.Answer {
+func (l *queries) listTimers(who asker, asked *wire.ListQuery) *wire.Answer {
 	if prefix := asked.Prefix[len(request.TimerPrefix):]; prefix != "" && len(l.prefixesUnder(prefix)) == 0 {
 		name, _, _ := strings.Cut(prefix, "/")
 		return &wire.Answer{Fault: l.fault(contract.NotFound, reason.NoContract, l.name, name)}

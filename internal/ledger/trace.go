@@ -14,12 +14,12 @@ import (
 const usualTraceBytes = 192
 
 // sinceStart is never negative, though this ledger's time may be a little behind the root's.
-func (l *Ledger) sinceStart(p *presence) int32 {
+func (l *tracer) sinceStart(p *presence) int32 {
 	return int32(min(max(l.clock.TimeMs-p.Tree.StartedMs, 0), math.MaxInt32))
 }
 
 // waited is how long a segment has waited for holds so far.
-func (l *Ledger) waited(s *segment) uint32 {
+func (l *tracer) waited(s *segment) uint32 {
 	if s.WaitingSinceMs == 0 {
 		return s.WaitedMs
 	}
@@ -54,7 +54,7 @@ func (w *spanWriter) appendTo(trace []byte) []byte {
 	return trace
 }
 
-func (l *Ledger) appendSpan(trace []byte, s *segment, ended bool) []byte {
+func (l *tracer) appendSpan(trace []byte, s *segment, ended bool) []byte {
 	span := l.spans.begin(s.Call.Path, s.Call.Method, s.StartedMs)
 	// A ledger whose time is behind the root's shows the span as beginning later than it did.
 	span.WaitedMs = min(l.waited(s), uint32(max(l.sinceStart(s.presence)-s.StartedMs, 0)))
@@ -68,7 +68,7 @@ func (l *Ledger) appendSpan(trace []byte, s *segment, ended bool) []byte {
 }
 
 // traceSoFar is what the root knows of a tree that has not finished.
-func (l *Ledger) traceSoFar(p *presence) []byte {
+func (l *tracer) traceSoFar(p *presence) []byte {
 	top := l.spans.begin(nil, p.Attempt.Method, 0)
 	if s := p.segmentAt(nil); s != nil {
 		top.WaitedMs = l.waited(s)

@@ -79,7 +79,7 @@ func (t *trial) giveUp() {
 }
 
 // inTurn returns only on the first strand.
-func (l *Ledger) inTurn() {
+func (l *state) inTurn() {
 	if l.trial != nil {
 		l.trial.giveUp()
 	}
@@ -104,7 +104,7 @@ func (t *trial) prompt(ln *lane) bool {
 }
 
 // treeIn returns nil if the tree is not present.
-func (l *Ledger) treeIn(f *forest, serial uint64) *presence {
+func (l *state) treeIn(f *forest, serial uint64) *presence {
 	if t := l.trial; t != nil && t.fresh && t.tree.forest == f && t.tree.Tree.Serial == serial {
 		return t.tree
 	}
@@ -112,7 +112,7 @@ func (l *Ledger) treeIn(f *forest, serial uint64) *presence {
 }
 
 // turnTo must come before a tree is looked at, while any trial may be open. It returns the tree, which may be nil.
-func (l *Ledger) turnTo(p *presence) *presence {
+func (l *state) turnTo(p *presence) *presence {
 	switch {
 	case p == nil:
 	case l.trial != nil:

@@ -115,7 +115,7 @@ func (s *segment) wantsTurn() bool {
 }
 
 // giveTurn is for a stuck segment that wants one.
-func (l *Ledger) giveTurn(s *segment) {
+func (l *strand) giveTurn(s *segment) {
 	if s.Turn != ledgerpb.Turn_TURN_WANTED {
 		l.tellStuck(s, s.firstToWantTurn(), &ledgerpb.Result{Turn: true})
 		return
@@ -131,7 +131,7 @@ func (l *Ledger) giveTurn(s *segment) {
 }
 
 // endTurn follows each run of a segment. One that waits for another tree, or for room in a block, keeps its turn.
-func (l *Ledger) endTurn(s *segment) {
+func (l *strand) endTurn(s *segment) {
 	if s.Turn == ledgerpb.Turn_TURN_HELD && (s.ended || s.Needed != 0 || s.Short != nil) {
 		s.Turn = ledgerpb.Turn_TURN_UNSPECIFIED
 	}
@@ -139,7 +139,7 @@ func (l *Ledger) endTurn(s *segment) {
 }
 
 // passTurn wakes the first segment that has been promised a turn, unless one has it or may yet ask for it.
-func (l *Ledger) passTurn(p *presence) {
+func (l *strand) passTurn(p *presence) {
 	l.meter.spent += len(p.segments)
 	var next *segment
 	for _, s := range p.segments {

@@ -22,8 +22,8 @@ const abortedPrefix = "#lb/"
 func abortedKey(serial uint64) string { return fmt.Sprintf("%s%016x", abortedPrefix, serial) }
 
 // didWithout reports whether this ledger has not heard another since its cut, and had no need to for a tree of some time.
-func (l *Ledger) didWithout(name string, startedMs int64) bool {
-	if other := l.streams[name]; other != nil && (levelling{l, other}).heard() {
+func (l *losses) didWithout(name string, startedMs int64) bool {
+	if other := l.streams[name]; other != nil && l.lossesWith(other).heard() {
 		return false
 	}
 	return !slices.ContainsFunc(l.charter.Cut.Unlisted, func(period *wire.Unlisted) bool {
@@ -32,19 +32,19 @@ func (l *Ledger) didWithout(name string, startedMs int64) bool {
 }
 
 // mayMislead reports whether a holder would act on a presumed abort, although an unheard ledger may have committed.
-func (l *Ledger) mayMislead(holder *peer) bool {
+func (l *losses) mayMislead(holder *peer) bool {
 	return !holder.has(rule.CommitsDenied) &&
 		(l.charter.HasLost || slices.ContainsFunc(l.charter.Cut.GetUnlisted(), (*wire.Unlisted).GetUnheard))
 }
 
 // noteAborted is for a tree that has begun since the cut.
-func (l *Ledger) noteAborted(p *presence) {
-	mayAsk := func(holder *peer) bool { return l.mayMislead(holder) && levelling{l, holder}.heard() }
+func (l *losses) noteAborted(p *presence) {
+	mayAsk := func(holder *peer) bool { return l.mayMislead(holder) && l.lossesWith(holder).heard() }
 	if l.charter.Cuts > 0 && len(p.peers) > 0 && slices.ContainsFunc(l.peers, mayAsk) {
 		l.store.Set(abortedKey(p.Tree.Serial), []byte{1})
 	}
 }
 
-func (l *Ledger) keepsInDoubt(holder *peer, serial uint64) bool {
+func (l *losses) keepsInDoubt(holder *peer, serial uint64) bool {
 	return l.mayMislead(holder) && l.store.Get(abortedKey(serial)) == nil
 }

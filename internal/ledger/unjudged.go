@@ -60,7 +60,7 @@ func (p *presence) noteUnjudged(ledger string, debit, credit bool) {
 }
 
 // rehearsalTrace is the trace of a dry run that would commit, after a span that says what was not judged, if anything.
-func (l *Ledger) rehearsalTrace(p *presence) []byte {
+func (l *tracer) rehearsalTrace(p *presence) []byte {
 	p.noteUnjudged(l.name, p.UnjudgedDebit, p.UnjudgedCredit)
 	marks := slices.Concat(p.Attempt.Unjudged, p.orderMarks())
 	if len(marks) == 0 || !l.has(rule.UnjudgedDrawn) {

@@ -34,18 +34,18 @@ const (
 	periodPrefix = "#lmp/"
 )
 
-func (v levelling) mark(prefix, key string) {
+func (v peerLosses) mark(prefix, key string) {
 	v.l.store.Set(prefix+v.Peer()+"/"+key, binary.AppendUvarint(nil, uint64(v.Cuts)))
 }
 
 // marked returns the value of a mark, or 0.
-func (v levelling) marked(prefix, key string) uint64 {
+func (v peerLosses) marked(prefix, key string) uint64 {
 	cuts, _ := binary.Uvarint(v.l.store.Get(prefix + v.Peer() + "/" + key))
 	return cuts
 }
 
 // mayBeUnlisted reports whether an id with no final outcome here may have committed in a period that some peer has not listed.
-func (l *Ledger) mayBeUnlisted(id string) bool {
+func (l *losses) mayBeUnlisted(id string) bool {
 	return slices.ContainsFunc(l.charter.Cut.GetUnlisted(), func(period *wire.Unlisted) bool {
 		dateMs, dated := request.IDDate(id)
 		return dated && dateMs <= period.UntilMs || !dated && period.Unreconciled
@@ -53,12 +53,12 @@ func (l *Ledger) mayBeUnlisted(id string) bool {
 }
 
 // isUnlisted is mayBeUnlisted for an id that may be known. A lost block may have committed a later attempt than a refused one.
-func (l *Ledger) isUnlisted(id string, used *usedID) bool {
+func (l *losses) isUnlisted(id string, used *usedID) bool {
 	return l.has(rule.UnlistedDoubted) && l.mayBeUnlisted(id) && (used == nil || used.outcome.Status == wire.Status_STATUS_REFUSED)
 }
 
 // unlistedOutcome is what stands for such a call. Unless its date bars it for good, it says that the call may yet run.
-func (l *Ledger) unlistedOutcome(call *request.Call) *wire.Outcome {
+func (l *losses) unlistedOutcome(call *request.Call) *wire.Outcome {
 	outcome := unstarted(call, wire.Status_STATUS_TOO_OLD)
 	dateMs, dated := request.IDDate(call.Id)
 	bars := func(period *wire.Unlisted) bool { return dated && dateMs <= period.UntilMs && !period.Unheard }
@@ -70,7 +70,7 @@ func (l *Ledger) unlistedOutcome(call *request.Call) *wire.Outcome {
 
 // emitDecision returns the leaf for the memo. A tree that the cut has left undecided may have committed on a peer that has
 // not listed it. Its refusal is then only remembered, for the day when the id can run again.
-func (l *Ledger) emitDecision(outcome *wire.Outcome) []byte {
+func (l *ids) emitDecision(outcome *wire.Outcome) []byte {
 	if outcome.Fault.GetCause() != string(reason.CutOff) || outcome.DryRun || !l.isUnlisted(outcome.Id, nil) {
 		return l.emitOutcome(outcome)
 	}
@@ -82,7 +82,7 @@ func (l *Ledger) emitDecision(outcome *wire.Outcome) []byte {
 }
 
 // noteUnlisted takes the peer's Done after this ledger's own cut.
-func (v levelling) noteUnlisted(unlistedMs int64) {
+func (v peerLosses) noteUnlisted(unlistedMs int64) {
 	l, state := v.l, v.l.changeCut()
 	period := &wire.Unlisted{Peer: v.Peer(), Unreconciled: l.has(rule.UnlistedDoubted)}
 	if period.UntilMs = min(unlistedMs, l.clock.TimeMs); period.Unreconciled { // A later time would bar new ids.
@@ -100,16 +100,16 @@ func (v levelling) noteUnlisted(unlistedMs int64) {
 
 // noteUnheard comes as a closed ledger opens or is cut again, for the ledgers that it has expelled in order to open. That goes
 // for a whole cut too, since only they could have shown that it is not.
-func (l *Ledger) noteUnheard() {
+func (l *losses) noteUnheard() {
 	state := l.changeCut()
 	for _, name := range l.judgedSinceCut() {
-		if other := l.streams[name]; other == nil || !other.isStranger() && !(levelling{l, other}).heard() {
+		if other := l.streams[name]; other == nil || !other.isStranger() && !l.lossesWith(other).heard() {
 			state.Unlisted = append(state.Unlisted, &wire.Unlisted{Peer: name, UntilMs: l.clock.TimeMs, Unreconciled: true, Unheard: true})
 		}
 	}
 }
 
-func (l *Ledger) checkReconciled(peer string) *wire.Fault {
+func (l *losses) checkReconciled(peer string) *wire.Fault {
 	if l.mayBeStranger(l.streams[peer]) {
 		return nil
 	}
@@ -119,7 +119,7 @@ func (l *Ledger) checkReconciled(peer string) *wire.Fault {
 	return nil
 }
 
-func (l *Ledger) reconcile(peer string) {
+func (l *trees) reconcile(peer string) {
 	if p := l.streams[peer]; l.mayBeStranger(p) {
 		p.Restart.Stranger = true
 	}
@@ -129,7 +129,7 @@ func (l *Ledger) reconcile(peer string) {
 }
 
 // noteHeard gives a new Restart the peer's last block whose commits this ledger has had.
-func (v levelling) noteHeard(before *ledgerpb.Restart) {
+func (v peerLosses) noteHeard(before *ledgerpb.Restart) {
 	r := v.Restart
 	if !v.l.has(rule.UnlistedDoubted) {
 		return
@@ -160,7 +160,7 @@ func (v levelling) missed() *ledgerpb.Missed {
 	return &ledgerpb.Missed{AfterHeight: heard, LastHeight: v.l.chain.Height, UntilMs: untilMs, Gone: v.sentLog.Gone}
 }
 
-func (v levelling) addMissed(period *ledgerpb.Missed) {
+func (v peerLosses) addMissed(period *ledgerpb.Missed) {
 	v.mark(periodPrefix, strconv.Itoa(len(v.Missed)))
 	v.Missed = append(v.Missed, period)
 }
@@ -240,7 +240,7 @@ func (v levelling) takeStillHeld(held *ledgerpb.Doubt) {
 }
 
 // hasMissed reports whether a commit has gone unlisted since the latest cut after which the peer may lack it.
-func (v levelling) hasMissed(key string, outcome *wire.Outcome) bool {
+func (v peerLosses) hasMissed(key string, outcome *wire.Outcome) bool {
 	if len(v.Missed) == 0 {
 		return false
 	}
@@ -255,10 +255,10 @@ func (v levelling) hasMissed(key string, outcome *wire.Outcome) bool {
 
 // noteMissed completes the outcome of a commit. An old id keeps no proof to say who took part, so that is just not called
 // applied.
-func (l *Ledger) noteMissed(key string, outcome *wire.Outcome) {
+func (l *ids) noteMissed(key string, outcome *wire.Outcome) {
 	for _, p := range l.peers {
 		switch {
-		case !(levelling{l, p}).hasMissed(key, outcome):
+		case !l.lossesWith(p).hasMissed(key, outcome):
 		case outcome.DecidedMs == 0:
 			outcome.Applied = false
 		case slices.Contains(request.LedgersOfProof(outcome.Nonce), p.Peer()) && !slices.Contains(outcome.DroppedBy, p.Peer()):

@@ -19,12 +19,12 @@ import (
 // unshownPrefix is followed by a peer and a serial. The value is a Commit. None outlasts the levelling.
 const unshownPrefix = "#ln/"
 
-func (v levelling) unshownKey(serial uint64) string {
+func (v peerLosses) unshownKey(serial uint64) string {
 	return fmt.Sprintf("%s%s/%016x", unshownPrefix, v.Peer(), serial)
 }
 
 // goesByNumbers reports whether the peer has answered in format 5, which shows no records under numbers that both have used.
-func (v levelling) goesByNumbers() bool { return len(v.Restart.Theirs.Acknowledged) == 0 }
+func (v peerLosses) goesByNumbers() bool { return len(v.Restart.Theirs.Acknowledged) == 0 }
 
 // noteUnshown follows the peer's standing. It lists the commits that only a batch's number says the peer has had.
 func (v levelling) noteUnshown() {
@@ -50,7 +50,7 @@ func (v levelling) noteUnshown() {
 }
 
 // noteShown takes a record of commits that the peer has applied.
-func (v levelling) noteShown(record *ledgerpb.Record) {
+func (v peerLosses) noteShown(record *ledgerpb.Record) {
 	for _, commit := range v.sound(slices.Clone(record.Commits)) {
 		v.markSure(commit)
 	}
@@ -62,7 +62,7 @@ func (v levelling) noteShown(record *ledgerpb.Record) {
 }
 
 // takeUnshown empties the list.
-func (v levelling) takeUnshown() (commits []*ledgerpb.Commit) {
+func (v peerLosses) takeUnshown() (commits []*ledgerpb.Commit) {
 	var keys []string
 	v.l.store.Scan(unshownPrefix+v.Peer()+"/", "", func(key string, value []byte) bool {
 		keys, commits = append(keys, strings.Clone(key)), append(commits, decodeStored(slices.Clone(value), &ledgerpb.Commit{}))
@@ -100,7 +100,7 @@ func (v levelling) sendUnshown(done *ledgerpb.Done) {
 }
 
 // isUnapplied reports whether a commit is one of this ledger's own that some participant has yet to acknowledge.
-func (l *Ledger) isUnapplied(commit *ledgerpb.Commit) bool {
+func (l *losses) isUnapplied(commit *ledgerpb.Commit) bool {
 	own := l.unapplied.Get(idKey(commit.Signers[0], commit.Id))
 	return own != nil && own.Serial == commit.Serial
 }

@@ -18,7 +18,7 @@ import (
 const unsurePrefix = "#lq/"
 
 // unsureOf is nil unless some peer has yet to confirm the commit of an id.
-func (l *Ledger) unsureOf(key string) *ledgerpb.Doubt {
+func (l *losses) unsureOf(key string) *ledgerpb.Doubt {
 	if l.charter.Cuts == 0 || !l.has(rule.AppliedOnlyIfShown) {
 		return nil
 	}
@@ -28,7 +28,7 @@ func (l *Ledger) unsureOf(key string) *ledgerpb.Doubt {
 	return nil
 }
 
-func (v levelling) markUnsure(commit *ledgerpb.Commit) {
+func (v peerLosses) markUnsure(commit *ledgerpb.Commit) {
 	key := idKey(commit.Signers[0], commit.Id)
 	if peers := v.l.unsureOf(key).GetLedgers(); !slices.Contains(peers, v.Peer()) {
 		doubt := &ledgerpb.Doubt{Tree: &ledgerpb.Commit{Serial: commit.Serial}, Ledgers: append(peers, v.Peer())}
@@ -37,7 +37,7 @@ func (v levelling) markUnsure(commit *ledgerpb.Commit) {
 }
 
 // markSure takes the peer's word that it has applied a commit.
-func (v levelling) markSure(commit *ledgerpb.Commit) {
+func (v peerLosses) markSure(commit *ledgerpb.Commit) {
 	key := idKey(commit.Signers[0], commit.Id)
 	doubt := v.l.unsureOf(key)
 	if doubt == nil || doubt.Tree.Serial != commit.Serial {
@@ -51,7 +51,7 @@ func (v levelling) markSure(commit *ledgerpb.Commit) {
 }
 
 // noteUnsure completes the outcome of a commit. If that is split already, it names the peers that may lack it too.
-func (l *Ledger) noteUnsure(key string, outcome *wire.Outcome) {
+func (l *losses) noteUnsure(key string, outcome *wire.Outcome) {
 	doubt := l.unsureOf(key)
 	if doubt == nil {
 		return
@@ -64,6 +64,6 @@ func (l *Ledger) noteUnsure(key string, outcome *wire.Outcome) {
 }
 
 // hasNoTrace reports whether this ledger neither holds one of the peer's trees nor remembers how it ended.
-func (v levelling) hasNoTrace(serial uint64) bool {
+func (v peerLosses) hasNoTrace(serial uint64) bool {
 	return v.trees.bySerial.Get(serial) == nil && v.fates.of(serial) == wire.Fate_FATE_UNSPECIFIED
 }

@@ -67,7 +67,7 @@ func (v *View) CheckUpgrade(proposal *wire.Proposal, speaks func(nodeKey []byte)
 }
 
 // switchFormat comes after all that a block executes, so that every input runs in the format in which it was read.
-func (l *Ledger) switchFormat() (switched bool) {
+func (l *governance) switchFormat() (switched bool) {
 	if l.nextFormat == 0 {
 		return false
 	}

@@ -27,7 +27,7 @@ import (
 // Having each result list the ledgers beneath it is simpler, and lets any ledger on the way leave one out.
 
 // touch notes that a tree may have something to tell its root at the end of the block.
-func (l *Ledger) touch(p *presence) {
+func (l *presences) touch(p *presence) {
 	if !p.touched && !p.isRoot() {
 		p.touched = true
 		if l.trial == nil { // Otherwise it is listed when the trial is accepted.
@@ -38,7 +38,7 @@ func (l *Ledger) touch(p *presence) {
 
 // report casts the block's votes. A tree that must wait sends a notice instead, so that an abort can find it.
 // It follows the last settling, so it may end no hold and no wait: a checkpoint does not say whom that would wake.
-func (l *Ledger) report() {
+func (l *trees) report() {
 	for i, p := range l.touched {
 		warm.Record(l.touched[min(i+partsLead, len(l.touched)-1)])
 		root := p.forest.root
@@ -73,11 +73,11 @@ func (l *Ledger) report() {
 	l.touched = l.touched[:0]
 }
 
-func (l *Ledger) sendNotice(p *presence) {
+func (l *trees) sendNotice(p *presence) {
 	switch root := p.forest.root; {
 	case l.withholds(root):
 	case l.awaitsDenial(p):
-		levelling{l.cuts, root}.sayDoubt(p)
+		l.sayDoubt(root, p)
 	default:
 		p.notify()
 	}
@@ -90,7 +90,7 @@ func (p *presence) notify() {
 
 // onNotice learns of a participant, and returns the tree if it is still undecided. A commit has been sent to all that it
 // concerns already, so any other participant is told to abort.
-func (l *Ledger) onNotice(from *peer, serial uint64) *presence {
+func (l *trees) onNotice(from *peer, serial uint64) *presence {
 	p := l.treeIn(l.rooted, serial)
 	if p == nil {
 		l.inTurn()
@@ -111,7 +111,7 @@ func (l *Ledger) onNotice(from *peer, serial uint64) *presence {
 	return p
 }
 
-func (l *Ledger) onVote(from *peer, vote *ledgerpb.Vote) {
+func (l *trees) onVote(from *peer, vote *ledgerpb.Vote) {
 	p := l.onNotice(from, vote.Serial)
 	if p == nil {
 		return

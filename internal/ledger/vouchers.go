@@ -17,7 +17,7 @@ import (
 
 // noteCommits comes before a batch's commits are taken or held up. A batch that waits is delivered many times, and is noted only
 // while it has news.
-func (l *Ledger) noteCommits(root *peer, batch *stream.Inbound) {
+func (l *peering) noteCommits(root *peer, batch *stream.Inbound) {
 	if !l.has(rule.CommitsVouched) || len(batch.Proofs) != len(batch.Commits) {
 		return
 	}

@@ -14,13 +14,13 @@ import (
 // Fewer would not do, since those that speak first may all have been expelled.
 
 // awaitsFirstProposal counts none that has been refused, since that has expelled nobody.
-func (l *Ledger) awaitsFirstProposal() bool {
+func (l *losses) awaitsFirstProposal() bool {
 	return l.latecomer && l.charter.Enacted == l.charter.RefusedFirst && l.has(rule.FoundersVouched) &&
 		!rule.FoundersNamed.In(l.config.Ledger.Format)
 }
 
 // unvouched reports whether a founder lacks that word. One of an earlier format makes no deposit, and vouches for none.
-func (l *Ledger) unvouched(founder *peer) bool {
+func (l *losses) unvouched(founder *peer) bool {
 	if !l.awaitsFirstProposal() {
 		return founder.Unnamed
 	}
@@ -32,7 +32,7 @@ func (l *Ledger) unvouched(founder *peer) bool {
 
 // endVouching keeps a switch to format 7 that is the ledger's first proposal from letting in a founder that it has refused so
 // far.
-func (l *Ledger) endVouching() {
+func (l *governance) endVouching() {
 	for _, p := range l.peers {
 		p.Unnamed = rule.FoundersNamed.In(l.nextFormat) && l.unvouched(p)
 	}

@@ -179,7 +179,7 @@ func warmAttempts(calls []*request.Call) {
 }
 
 // warmOwed fetches the commits that an acknowledgement will come to after the first of these.
-func (l *Ledger) warmOwed(owed []owedCommit) {
+func (l *shared) warmOwed(owed []owedCommit) {
 	ahead := func(lead int) *committed { return owed[min(lead, len(owed)-1)].committed }
 	warm.Record(ahead(slotLead))
 	if c := ahead(partsLead); c.waiting == 1 {
@@ -192,7 +192,7 @@ func (l *Ledger) warmOwed(owed []owedCommit) {
 }
 
 // warmTrials fetches what accepting the trials after the first of these will need. Other cores have written most of it.
-func (l *Ledger) warmTrials(trials []*trial) {
+func (l *waves) warmTrials(trials []*trial) {
 	ahead := func(lead int) *trial {
 		if lead < len(trials) && trials[lead] != nil && trials[lead].open {
 			return trials[lead]

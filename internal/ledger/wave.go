@@ -70,13 +70,13 @@ func (s *stride) learn(gained, least int) {
 }
 
 // beginWaves chooses how many threads a block will use.
-func (l *Ledger) beginWaves() {
+func (l *waves) beginWaves() {
 	l.wasted, l.trialCounts = 0, Trials{}
 	l.takeThreads()
 }
 
 // takeThreads takes as many as the crew lends now.
-func (l *Ledger) takeThreads() {
+func (l *waves) takeThreads() {
 	l.threads = 1
 	store, shares := l.config.Store.(SharedStore)
 	if shares && l.config.Crew != nil {
@@ -88,7 +88,7 @@ func (l *Ledger) takeThreads() {
 }
 
 // spread does jobs that have nothing in common.
-func (l *Ledger) spread(jobs int, do func(thread, job int)) {
+func (l *waves) spread(jobs int, do func(thread, job int)) {
 	if l.threads > 1 && jobs > 1 {
 		l.config.Crew.Spread(l.threads, jobs, do)
 		return
@@ -99,18 +99,18 @@ func (l *Ledger) spread(jobs int, do func(thread, job int)) {
 }
 
 // spreadOver is spread for the stretches of a list.
-func (l *Ledger) spreadOver(count, together int, do func(from, to int)) {
+func (l *waves) spreadOver(count, together int, do func(from, to int)) {
 	l.spread((count+together-1)/together, func(_, job int) { do(job*together, min((job+1)*together, count)) })
 }
 
 // isWorthTrying is false for the rest of a block that has wasted a budget on heavy trials.
-func (l *Ledger) isWorthTrying(kind *stride, count int) bool {
+func (l *waves) isWorthTrying(kind *stride, count int) bool {
 	return l.threads > 1 && l.has(rule.IndependentInputs) && kind.rest == 0 && l.wasted <= l.meter.budget &&
 		count*(1+kind.steps/lightSteps) >= l.config.Crew.Least()
 }
 
 // takeAll takes a list of inputs, with the result of taking each in its turn.
-func (l *Ledger) takeAll(in inputs) {
+func (l *waves) takeAll(in inputs) {
 	if in.count == 0 {
 		return
 	}
@@ -160,7 +160,7 @@ func (s *stride) pass(from, count int) (to int) {
 }
 
 // tryInputs returns the trials of a stretch of a list, whose first input has some number.
-func (l *Ledger) tryInputs(in inputs, first uint64, from, to int) []*trial {
+func (l *waves) tryInputs(in inputs, first uint64, from, to int) []*trial {
 	trials := make([]*trial, to-from)
 	var treeOf func(int) (*forest, uint64)
 	if in.treeOf != nil {
@@ -174,7 +174,7 @@ func (l *Ledger) tryInputs(in inputs, first uint64, from, to int) []*trial {
 }
 
 // tryAll fills a list with trials, but leaves the rest nil once the heavy ones have used so many steps.
-func (l *Ledger) tryAll(trials []*trial, steps int, treeOf func(n int) (*forest, uint64), try func(h *helper, n int) *trial) {
+func (l *waves) tryAll(trials []*trial, steps int, treeOf func(n int) (*forest, uint64), try func(h *helper, n int) *trial) {
 	lot := (len(trials)-1)/(l.threads*lotsPerThread) + 1
 	var left atomic.Int64
 	left.Store(int64(max(steps, 0)))
@@ -193,7 +193,7 @@ func (l *Ledger) tryAll(trials []*trial, steps int, treeOf func(n int) (*forest,
 	})
 }
 
-func (l *Ledger) endWave(kind *stride) {
+func (l *waves) endWave(kind *stride) {
 	kind.learn(l.gained, l.config.Crew.Least())
 	l.gained = 0
 	l.store.forgetWrites()

@@ -32,7 +32,7 @@ func withdrawnKey(call *request.Call) string {
 
 // withdrawal returns who withdrew a call and at which height, as an outcome, or nil. An id that is higher than all of its
 // submitter's withdrawn ones needs no search.
-func (l *Ledger) withdrawal(call *request.Call) *wire.Outcome {
+func (l *ids) withdrawal(call *request.Call) *wire.Outcome {
 	if higherID(call.Id, l.party(call.Signers[0]).GetHighestWithdrawn()) && higherID(call.Id, l.retention.HighestWithdrawn) {
 		return l.barredByCut(call)
 	}
@@ -55,13 +55,13 @@ func realCall(dry *request.Call) *request.Call {
 
 // outlivesDraft reports whether a call rehearses a joint draft that has ended. A dry run with a sealing key was signed as such,
 // and not along with a draft, so it runs whatever has become of its id.
-func (l *Ledger) outlivesDraft(call *request.Call) bool {
+func (l *ids) outlivesDraft(call *request.Call) bool {
 	ofDraft := call.DryRun && len(call.Signers) > 1 && len(call.SealingKey) == 0
 	return ofDraft && l.has(rule.WithdrawalsStand) && request.Over(l.standing(realCall(call)).outcome)
 }
 
 // isWithdrawn reports whether an attempt is of a withdrawn call that has no final outcome of its own.
-func (l *Ledger) isWithdrawn(call *request.Call) bool {
+func (l *ids) isWithdrawn(call *request.Call) bool {
 	if call.DryRun || !l.has(rule.WithdrawalsStand) || l.withdrawal(call) == nil {
 		return false
 	}
@@ -70,7 +70,7 @@ func (l *Ledger) isWithdrawn(call *request.Call) bool {
 }
 
 // isStranger reports whether a name may be made up.
-func (l *Ledger) isStranger(name string) bool { return l.members[name] == nil && l.party(name) == nil }
+func (l *ids) isStranger(name string) bool { return l.members[name] == nil && l.party(name) == nil }
 
 // TakenWhileClosed reports whether a ledger that is closed after a cut takes a query. Only a cut of format 6 left it any.
 func TakenWhileClosed(format uint32, cut *wire.CutState, query *request.Query) bool {
@@ -78,7 +78,7 @@ func TakenWhileClosed(format uint32, cut *wire.CutState, query *request.Query) b
 }
 
 // withdraw answers with the outcome that stands afterwards, which no later one can replace.
-func (l *Ledger) withdraw(member string, draft sharedDraft) *wire.Answer {
+func (l *inbox) withdraw(member string, draft sharedDraft) *wire.Answer {
 	call, submitter := draft.call, draft.call.Signers[0]
 	stranger := l.isStranger(submitter)
 	if stranger && !l.has(rule.WithdrawalsStand) {
@@ -105,7 +105,7 @@ func (l *Ledger) withdraw(member string, draft sharedDraft) *wire.Answer {
 }
 
 // noteWithdrawal keeps an earlier rejection in the note, which outlasts the id's memo.
-func (l *Ledger) noteWithdrawal(member string, call *request.Call, before *wire.Outcome, stranger bool) *wire.Fault {
+func (l *ids) noteWithdrawal(member string, call *request.Call, before *wire.Outcome, stranger bool) *wire.Fault {
 	fault := l.fault(request.Withdrawn, reason.Withdrawn, member)
 	fault.Method = call.Method
 	note := &wire.Outcome{Fault: fault, Height: l.chain.Height, DecidedMs: l.clock.TimeMs}
@@ -128,7 +128,7 @@ func (l *Ledger) noteWithdrawal(member string, call *request.Call, before *wire.
 }
 
 // standing returns what is known of one call. Another call with its id counts for nothing, so that nobody learns of that.
-func (l *Ledger) standing(call *request.Call) *usedID {
+func (l *ids) standing(call *request.Call) *usedID {
 	l.meter.spent += 2 * operationSteps
 	used := l.lookUp(call.Signers[0], call.Id)
 	if l.isUnlisted(call.Id, used) {

@@ -12,11 +12,11 @@ import (
 // a guess could take the root's commit after all, so no other ledger acts on those until the batch has been acknowledged.
 
 // mayWitness reports whether a peer would take a batch.
-func (l *Ledger) mayWitness(p *peer) bool {
+func (l *peering) mayWitness(p *peer) bool {
 	return l.has(rule.Witnesses) && !p.Expelled && !l.unheard(p)
 }
 
-func (l *Ledger) announceRegistration() {
+func (l *settlements) announceRegistration() {
 	for _, p := range l.peers {
 		if l.mayWitness(p) && !p.Jammed() {
 			p.Ask()
@@ -25,7 +25,7 @@ func (l *Ledger) announceRegistration() {
 }
 
 // noteSettling returns the height of a block that fences or settles a tree, or zero if its format keeps none.
-func (l *Ledger) noteSettling() uint64 {
+func (l *settlements) noteSettling() uint64 {
 	if l.has(rule.Witnesses) {
 		l.charter.SettledAt = l.chain.Height
 	}
@@ -33,7 +33,7 @@ func (l *Ledger) noteSettling() uint64 {
 }
 
 // seekWitnesses shows the last fence or settlement to each peer, as soon as that peer can be sent a batch.
-func (l *Ledger) seekWitnesses() {
+func (l *settlements) seekWitnesses() {
 	for _, p := range l.peers {
 		if l.charter.SettledAt == 0 && len(p.fates.Settled) > 0 { // It is from format 3.
 			l.noteSettling()
@@ -55,7 +55,7 @@ func (p *peer) witnessed() uint64 {
 }
 
 // nameWitnesses says who has seen the block of a fence or a settlement. The height is zero for one of format 3.
-func (l *Ledger) nameWitnesses(answer *wire.FateResponse, height uint64) {
+func (l *settlements) nameWitnesses(answer *wire.FateResponse, height uint64) {
 	for _, p := range l.peers {
 		if p.witnessed() >= max(height, 1) {
 			answer.Witnesses = append(answer.Witnesses, p.Peer())

@@ -23,7 +23,7 @@ const (
 )
 
 // witnesses yields the peers that follow this ledger by name and would take a batch. The first name follows the last.
-func (l *Ledger) witnesses() iter.Seq[*peer] {
+func (l *peering) witnesses() iter.Seq[*peer] {
 	return func(yield func(*peer) bool) {
 		first, found := max(slices.IndexFunc(l.peers, func(p *peer) bool { return p.Peer() > l.name }), 0), 0
 		for n := 0; n < len(l.peers) && found < witnessCount; n++ {
@@ -37,14 +37,14 @@ func (l *Ledger) witnesses() iter.Seq[*peer] {
 }
 
 // noteOutcome is for a block that decides something on which a member or an operator will rely.
-func (l *Ledger) noteOutcome() {
+func (l *shared) noteOutcome() {
 	if l.has(rule.OutcomesWitnessed) && len(l.peers) > 0 {
 		l.chain.Unwitnessed = true
 	}
 }
 
 // showOutcomes comes just before the block's batches are sealed.
-func (l *Ledger) showOutcomes() {
+func (l *peering) showOutcomes() {
 	if slices.ContainsFunc(l.leaves, func(leaf Leaf) bool { return leaf.GetOutcome() != nil }) {
 		l.noteOutcome()
 	}
@@ -58,7 +58,7 @@ func (l *Ledger) showOutcomes() {
 }
 
 // nextShowingMs is zero if there is nothing to show.
-func (l *Ledger) nextShowingMs() int64 {
+func (l *peering) nextShowingMs() int64 {
 	switch {
 	case !l.chain.Unwitnessed:
 		return 0

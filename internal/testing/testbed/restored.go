@@ -27,17 +27,17 @@ var unsaved = strings.Fields(strings.Join([]string{
 	// Set before they are used, in each block or each checkpoint.
 	"hold.Table.TimeMs hold.Table.ActiveMs hold.Table.Allowance hold.Table.Caps hold.Table.Format hold.Table.Work",
 	"ledger.meter.budget ledger.meter.extra ledger.meter.spent ledger.meter.jobBegan ledger.meter.disksFull ledger.generator",
-	"ledger.Ledger.passed ledger.forest.room ledger.Ledger.parkedBytes ledger.presence.turns ledger.presence.turnsAt",
-	"ledger.host ledger.spanWriter ledger.postings.deal ledger.postings.links ledger.postings.stored ledger.Ledger.calls",
+	"ledger.Ledger.passed ledger.forest.room ledger.presences.parkedBytes ledger.presence.turns ledger.presence.turnsAt",
+	"ledger.host ledger.spanWriter ledger.postings.deal ledger.postings.links ledger.postings.stored ledger.strand.calls",
 	"stream.Stream.Room stream.Stream.Deferred stream.Stream.openBytes ledgerpb.Stream.Fates",
 	"ledger.commitLog.first ledger.commitLog.sequence ledger.commitLog.commit ledger.delegateChanges hold.wakeState.searching",
 	// Built when first needed, or cleared late.
 	"hold.Table.obstacles hold.entry.indexed hold.Owner.scanned orders.Book.listed",
 	// Copies of what the store has, and never changes.
-	"ledger.Ledger.readPages",
+	"ledger.ids.readPages",
 	// Hints for speed, and figures for operators.
-	"ledger.alarm ledger.strides ledger.lane.lastSteps ledger.segment.lane ledger.Ledger.threads ledger.Ledger.helpers",
-	"ledger.Ledger.trialCounts ledger.Ledger.commits stream.Stream.LastRoundTripMs",
+	"ledger.alarm ledger.strides ledger.lane.lastSteps ledger.segment.lane ledger.waves.threads ledger.waves.helpers",
+	"ledger.waves.trialCounts ledger.state.commits stream.Stream.LastRoundTripMs",
 }, " "))
 
 // unordered has the collections whose layout depends on their past. Only their sizes are compared.
