@@ -18,7 +18,7 @@ timers=${TIMERS:-100000} due=$((($(date +%s) + ${LEAD:-15}) * 1000))
 for i in $(seq $((timers / 500))); do
   echo "{\"id\":\"arm-$i\",\"args\":{\"prefix\":\"t$i-\",\"count\":500,\"at\":$due}}"
 done >arm.jsonl
-run batch arm.jsonl --method $a/timers.arm --as $member --parallel 4
+run batch $(named arm.jsonl $a/$member) --method $a/timers.arm --as $member --parallel 4
 (($(date +%s%3N) < due)) || give_up "setting the timers took longer than LEAD"
 [[ -z ${DELAY:-} ]] || run devnet delay "$DELAY"
 counted_once() {

@@ -66,7 +66,7 @@ for sizes in "100 1" "100000 100"; do
   read -r more_deals more_keys <<<"$sizes"
   for key in $(seq $((keys + 1)) "$more_keys"); do must "$calltree" delegate add "k$key" --as x --method a/loans.lend --expires 1h; done
   seq -f '{"id":"d%06.0f","args":{"count":1}}' $((deals + 1)) "$more_deals" >calls.jsonl
-  must "$calltree" batch calls.jsonl --method a/loans.lend --as x/k1
+  must "$calltree" batch $(named calls.jsonl a/x) --method a/loans.lend --as x/k1
   deals=$more_deals keys=$more_keys
   node time.mjs "$root/sdk/typescript/dist/src/index.js" "$url" "$deals" "$keys" || exit 1
 done

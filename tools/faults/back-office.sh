@@ -44,7 +44,7 @@ work() {
     for lane in {0..19}; do
       echo "{\"id\":\"d$file-$lane\",\"args\":{\"name\":\"d$file-$lane\",\"lane\":$lane,\"padding\":\"$(head -c $padding /dev/urandom | base64 -w0)\"}}"
     done | tee -a all.jsonl >file.jsonl
-    timeout -k 1 10 "$calltree" batch file.jsonl --method a/books.deal --as bob/clerk >>work.log 2>&1
+    timeout -k 1 10 "$calltree" batch $(named file.jsonl a/bob) --method a/books.deal --as bob/clerk >>work.log 2>&1
     sleep 0.3
   done
 }
@@ -57,8 +57,9 @@ cut_of() { # LEDGER PEER
   wipe net/validators/"$1"-v*
   step recover net/validators/"$1"-v* --from backup.tar.gz --cut the.cut
   run devnet recover "$1"
-  step accept the.cut
+  step accept the.cut --none
   enact cut "$2" the.cut
+  confirm
   step health --as auditor --wait 90s
   step delegate renew clerk --as bob
   if [[ $1 == a ]]; then enact timers a; fi
@@ -134,7 +135,7 @@ esac
 
 sleep 3
 touch stop && wait $worker
-says batch all.jsonl --method a/books.deal --as bob/clerk --patience 60s || [[ $? == 8 && $lossy ]] || fault "the clerk got: $(tail -n 3 out)"
+says batch $(named all.jsonl a/bob) --method a/books.deal --as bob/clerk --patience 60s || [[ $? == 8 && $lossy ]] || fault "the clerk got: $(tail -n 3 out)"
 no_timers() { says timers a --as auditor && grep -q '^0 timers' out; }
 eventually "timers are left" no_timers
 sleep 2

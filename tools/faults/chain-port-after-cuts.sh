@@ -84,7 +84,7 @@ balanced() {
 }
 
 seq -f '{"id":"s%g","method":"title/shop.sell","args":{}}' 100000 >sales.jsonl
-"$calltree" batch sales.jsonl --as bob --parallel 100 --json --patience 2s >sales.log 2>&1 &
+"$calltree" batch $(named sales.jsonl title/bob) --as bob --parallel 100 --json --patience 2s >sales.log 2>&1 &
 trader=$!
 sleep 5
 # Late in a block, the tries for the next one have been sent, so the ledger never hears that they are held.
@@ -106,8 +106,9 @@ for v in cash3 cash0 cash1 cash2; do step recover $v $sources --cut first.cut; d
 seated="cash0 cash1 cash2 cash3 n4 n5 n6"
 reopen_cash() {
   start $seated
-  step accept "$1"
+  step accept "$1" --none
   decree cut "$1"
+  confirm
   change --follow cash
 }
 reopen_cash first.cut

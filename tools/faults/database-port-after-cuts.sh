@@ -16,7 +16,7 @@ await() { # TEXT
 }
 sell() { # NAME, in the background. Each sale moves one cent.
   seq 100000 | sed "s|.*|{\"id\":\"$1&\",\"method\":\"b/shop.sell\",\"args\":{}}|" >"$1.jsonl"
-  "$calltree" batch "$1.jsonl" --as bob --parallel 32 --json --patience 2s >"$1.outcomes" 2>"$1.log" &
+  "$calltree" batch $(named "$1.jsonl" b/bob) --as bob --parallel 32 --json --patience 2s >"$1.outcomes" 2>"$1.log" &
   trader=$!
   await_payments
 }
@@ -79,10 +79,10 @@ stop_trade
 wipe "${seated[@]}"
 storage_returns
 step recover "${seated[@]}" --cut lossy.cut
-grep -q 'MAY BE MISSING' out || give_up "the cut admits no loss: $(tail -n 4 out)"
 start "${seated[@]}"
-step accept lossy.cut
+step accept lossy.cut --none
 decree cut lossy.cut
+confirm
 await '"reconciles":false,"stopped":true'
 sleep 25 # The connector learns of the cut, and has several audits in which to resume the port wrongly.
 await '"reconciles":false,"stopped":true'

@@ -13,7 +13,7 @@ heights() { grep -o '"height":[0-9]*' | cut -d: -f2 | sort -n; }
 shift_of() {
   step delegate add "$1" --as x --method a/bank.pay --read a/bank/ --expires 1h
   seq -f "{\"id\":\"$1-%g\",\"method\":\"a/bank.pay\",\"args\":{\"payee\":\"$1\",\"amount\":1}}" 100000 >calls.jsonl
-  "$calltree" batch calls.jsonl --as "x/$1" --parallel 16 --json >paid 2>batch.log &
+  "$calltree" batch $(named calls.jsonl a/x) --as "x/$1" --parallel 16 --json >paid 2>batch.log &
   local payer=$!
   timeout 100 "$calltree" events a --as "x/$1" --follow --json >followed 2>follow.log &
   local follower=$!
@@ -63,7 +63,7 @@ step health --wait 90s
 until ! "$calltree" events a --as x/stays --from 2.0 >out 2>&1 && grep -q pruned out; do
   ((SECONDS < 280)) || give_up "nothing was pruned: $(tail -n 2 out)"
   sed "s/forge/filler$SECONDS/g; 3000q" calls.jsonl >filler.jsonl
-  step batch filler.jsonl --as x
+  step batch $(named filler.jsonl a/x) --as x
 done
 step call a/bank.fund '{"amount":1,"note":""}' --as x/stays
 "$calltree" delegate add rotated --as x --read a/ --expires 1h >out 2>&1

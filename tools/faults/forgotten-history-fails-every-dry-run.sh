@@ -3,7 +3,6 @@
 # The backup must then pass its dry run again. CONTROL=1: the backup keeps that history.
 SEATS=${SEATS:-4} CALLTREE=${1:-${CALLTREE:-}}
 source "$(dirname "$0")/cuts.inc"
-stop() { for v; do kill "${pid[$v]}"; done; for v; do wait "${pid[$v]}"; unset "pid[$v]"; done; } 2>/dev/null
 all=$(folders a)
 
 found a

@@ -36,7 +36,7 @@ send() {
   seq "$3" | awk -v name="$1" -v pattern="$2" '{
     printf "{\"id\":\"%s-%d\",\"args\":{\"pattern\":\"%s\",\"fail\":%s}}\n", name, $1, pattern, name == "crashes" && $1 % 10 == 0 ? "true" : "false"
   }' >"$1.jsonl"
-  "$calltree" batch "$1.jsonl" --method shop/hot.deal --as alice --json "${@:4}" >"$1.out" 2>"$1.said"
+  "$calltree" batch $(named "$1.jsonl" shop/alice) --method shop/hot.deal --as alice --json "${@:4}" >"$1.out" 2>"$1.said"
 }
 
 # rate FROM TO FILE... prints the commits a second, by the root's clock, between two fractions of the time that they span.

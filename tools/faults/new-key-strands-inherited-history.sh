@@ -4,7 +4,6 @@
 # passes without it." Once both hold, the new key alone must bring back all the history. CONTROL=1: the validator was never replaced.
 SEATS=${SEATS:-4} CALLTREE=${1:-${CALLTREE:-}}
 source "$(dirname "$0")/cuts.inc"
-stop() { for v; do kill "${pid[$v]}"; done; for v; do wait "${pid[$v]}"; unset "pid[$v]"; done; } 2>/dev/null
 await() { local until=$((SECONDS + $1)); until "${@:2}"; do ((SECONDS < until)) || return 1; sleep 1; done; }
 
 found a

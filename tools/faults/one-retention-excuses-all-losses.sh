@@ -3,7 +3,6 @@
 # it chose to prune, so readers must get an error for the lost history. CONTROL=1: no validator has a limit.
 SEATS=${SEATS:-4} CALLTREE=${1:-${CALLTREE:-}}
 source "$(dirname "$0")/cuts.inc"
-stop() { for v; do kill "${pid[$v]}"; done; for v; do wait "${pid[$v]}"; unset "pid[$v]"; done; } 2>/dev/null
 all=$(folders a)
 
 found a

@@ -3,7 +3,6 @@
 # must ship a new checkpoint or warn, and must not say at a clean stop that its backup has all its blocks. CONTROL=1: there is no pause.
 SEATS=${SEATS:-4} CALLTREE=${1:-${CALLTREE:-}}
 source "$(dirname "$0")/cuts.inc"
-stop() { for v; do kill "${pid[$v]}"; done; for v; do wait "${pid[$v]}"; unset "pid[$v]"; done; }
 # s3_up starts SeaweedFS on loopback, with a bucket at $bucket whose keys are in $work/s3.keys.
 s3_up() {
   command -v weed >/dev/null || give_up "there is no weed on the PATH"

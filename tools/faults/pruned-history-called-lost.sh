@@ -5,7 +5,6 @@
 # WAY=back: the pruning happens while the validators have gone back to the program EARLIER. CONTROL=1: they do not go back.
 SEATS=${SEATS:-4} FORMAT=6 CALLTREE=${1:-${CALLTREE:-}}
 source "$(dirname "$0")/cuts.inc"
-stop() { for v; do kill "${pid[$v]}"; done; for v; do wait "${pid[$v]}"; unset "pid[$v]"; done; } 2>/dev/null
 all=$(folders a)
 restart_with_limit() {
   stop $all

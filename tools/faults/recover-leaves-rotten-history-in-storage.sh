@@ -4,7 +4,6 @@
 SEATS=4 CALLTREE=${1:-${CALLTREE:-}}
 source "$(dirname "$0")/cuts.inc"
 all=$(folders a)
-stop() { for v; do kill "${pid[$v]}"; done; for v; do wait "${pid[$v]}"; unset "pid[$v]"; done; }
 
 found a
 stop $all

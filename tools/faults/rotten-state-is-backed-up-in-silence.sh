@@ -3,7 +3,6 @@
 # CONTROL=1: no byte is changed.
 SEATS=${SEATS:-4} CALLTREE=${1:-${CALLTREE:-}}
 source "$(dirname "$0")/cuts.inc"
-stop() { for v; do kill "${pid[$v]}"; done; for v; do wait "${pid[$v]}"; unset "pid[$v]"; done; }
 
 found a
 trade x 1500

@@ -3,7 +3,6 @@
 # and `validator backup` must end too ("The disk may be read-only or damaged"). CONTROL=1: no byte is changed.
 SEATS=${SEATS:-4} CALLTREE=${1:-${CALLTREE:-}}
 source "$(dirname "$0")/cuts.inc"
-stop() { for v; do kill "${pid[$v]}"; done; for v; do wait "${pid[$v]}"; unset "pid[$v]"; done; }
 
 found a
 await_shipment a

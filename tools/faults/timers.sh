@@ -32,7 +32,7 @@ done >cancels.jsonl
 run devnet lie a leader equivocate
 run devnet lie a 4 forge
 sleep 6
-says batch cancels.jsonl --method a/timers.cancel --as bob --json
+says batch $(named cancels.jsonl a/bob) --method a/timers.cancel --as bob --json
 echo "$(grep -c '"committed"' out) removals committed, and $(grep -c '"not_found"' out) came too late"
 enact removal @all leaver
 sleep 10
@@ -58,8 +58,9 @@ seated=$(ls -d net/validators/a-v* | grep -v 'a-v2$')
 wipe $seated
 step recover $seated --from backup.tar.gz --cut a.cut
 run devnet recover a
-step accept a.cut
+step accept a.cut --none
 enact cut b a.cut
+confirm
 arm later 10 0 0 false bob
 await_timers
 counts a 1210

@@ -16,7 +16,7 @@ func TestPortSeeds(t *testing.T) {
 var portMutants = []mutant{
 	{"two witnesses of seven are believed", Booked, "orders/witness.go", ">= port.Quorum(len(b.Port.Witnesses))", ">= 2"},
 	{"a hold that no vote counted is confirmed", Booked, "port.go", "case ask.Votes < counted:", "case counted > 0:"},
-	{"a vote does not name its orders", Booked, "vote.go", "vote.Asks = p.asksSinceVote()", ""},
+	{"a vote does not name its orders", Booked, "vote.go", ", p.asksSinceVote()", ", nil"},
 	{
 		"a try that has waited too long is forgotten", Booked,
 		"port_report.go", "\t\t\tbook.List(e, port.Cancel, l.clock)", "\t\t\tbook.Close(e)",
