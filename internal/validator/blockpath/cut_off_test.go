@@ -2,10 +2,13 @@ package blockpath
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/protocol/limits"
 )
 
 // sever loses all messages between those validators of cash and of fx that a rule picks.
@@ -60,7 +63,7 @@ func TestALeaderThatReachesTooFewSeatsToLearnWhoLeadsResigns(t *testing.T) {
 		for _, silentSeats := range []int{5, 6} {
 			w := newWorld(t)
 			first := w.cash.seat(0)
-			first.Machine.peer("fx").out.leader = believed
+			first.carrier.peer("fx").out.leader = believed
 			w.sever(func(cash, fx *validator) bool { return cash == first && fx.seat < silentSeats })
 			if w.dealFor(15*time.Second, w.cash, "fx put"); w.cash.changes != 1 || first.CutOffFrom(w.now) == nil {
 				t.Errorf("%d changes of leader, with %d seats silent and seat %d believed to lead", w.cash.changes, silentSeats, believed)
@@ -109,5 +112,18 @@ func TestALedgerThatShunsEveryLeaderCausesEverFewerChanges(t *testing.T) {
 	}
 	if count < 2 || count > 12 {
 		t.Errorf("%d resignations in an hour", count)
+	}
+}
+
+// The engine would otherwise hand the lead back to it. Most of the other ledger's seats still answer its pings.
+func TestAValidatorThatIsCutOffFromTheCarriersOfALedgerLimpsFromFormat7(t *testing.T) {
+	for format, limps := range map[uint32]bool{limits.Format - 1: false, limits.Format: true} {
+		w := newWorldIn(t, format)
+		first := w.cash.seat(0)
+		w.sever(func(cash, fx *validator) bool { return cash == first && fx.seat < 3 })
+		w.dealFor(10*time.Second, w.cash, "fx put")
+		if w.cash.changes != 1 || strings.Contains(first.Limp(), "cannot reach fx") != limps {
+			t.Errorf("in format %d there are %d changes of leader, and the first limps for %q", format, w.cash.changes, first.Limp())
+		}
 	}
 }

@@ -22,14 +22,14 @@ func TestNoLeaderIsTimedForARotationThatIsHeld(t *testing.T) {
 			if view.Rotation, view.RotationHeld = change, held; change.Resizes() {
 				view.ResizingFrom = view.Height
 			}
-			v.view, v.rotation = &view, rotation{resize: resize{from: view.ResizingFrom}}
+			v.view, v.rotation = &view, rotation{core: &v.core, clock: &v.clock, resize: resize{from: view.ResizingFrom}}
 			v.rotation.newcomer = l.Reading(newcomer, w.now.UnixMilli())
 			for seat, validator := range set.Validators {
 				h := &v.rotation.resize.bySeat[seat]
 				h.Reading, h.at = l.Reading(validator, w.now.UnixMilli()), v.now
 				copy(h.from.Key[:], validator.NodeKey)
 			}
-			if v.followRotation(); v.rotation.pending() == held {
+			if v.rotation.followRotation(); v.rotation.pending() == held {
 				t.Errorf("%v is held: %t, and is awaited: %t", change, held, held)
 			}
 		}

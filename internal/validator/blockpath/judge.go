@@ -219,16 +219,11 @@ func (j *judge) silences() (silences [limits.MostSeats]time.Duration) {
 	return silences
 }
 
-// hasSeatsToSpare reports whether fewer than f followers are down. Otherwise all the rest have voted for every final block, so a
-// late share is its sender's own fault. A follower that is only being kept from blocks still answers questions.
+// hasSeatsToSpare reports whether fewer than f seats are down. Otherwise all the rest have voted for every final block, so a late
+// share is its sender's own fault. It goes by the links, since liars can vote and yet say nothing to this validator.
 func (j *judge) hasSeatsToSpare() bool {
-	down := 0
-	for seat, silence := range j.silences() {
-		if seat != j.leader && silence > stuckAfter+2*j.patience() {
-			down++
-		}
-	}
-	return down < j.view.Validators.Faulty()
+	down := slices.DeleteFunc(j.otherSeats(), func(seat mesh.Key) bool { return j.Speaks(seat[:]) > 0 })
+	return len(down) < j.view.Validators.Faulty()
 }
 
 // review judges a block's leader.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/testing/testbed"
@@ -95,5 +96,17 @@ func TestACertificateOfAnEndedEpochCountsIfEnoughOfItsSignersStillHaveSeats(t *t
 	v.hearFrom(w.fx.seat(0), mesh.Relay, positioned(&relaypb.Position{Latest: testbed.Certify(ended, testbed.Quorum, lost)}))
 	if w.run(ms); !errors.Is(v.err, ErrRolledBack) {
 		t.Fatal("it has gone on with", v.err)
+	}
+}
+
+func TestATimerThatIsNearDoesNotPutOffShowingAnOutcome(t *testing.T) {
+	w := newWorld(t)
+	v := w.cash.seat(0)
+	view := *v.view
+	view.ShowAtMs, view.WakeAtMs = view.TimeMs+500, view.TimeMs+3000
+	v.view = &view
+	v.proposer.settle(Block{Result: &ledger.Result{View: &view}}, inputs{})
+	if wait := v.proposer.dueAt.Sub(v.now); wait != 500*ms {
+		t.Errorf("the next block is due in %v", wait)
 	}
 }

@@ -49,6 +49,8 @@ type world struct {
 	delay, crossDelay time.Duration
 	// tamper sees each message as it arrives, and returns false to lose it.
 	tamper func(from, to *validator, message proto.Message) bool
+	// overhear, if it is set, sees each message as it leaves.
+	overhear func(mesh.Message)
 	// What has been sent on each channel, and how many batches of certificates have been checked.
 	messages, bytes map[mesh.Channel]int
 	checks          int
@@ -291,8 +293,10 @@ func (v *validator) step(input func()) {
 	v.Follow(w.now, l.leader, !v.behind)
 	input()
 	out := v.Advance(w.now)
-	v.dropped = append(v.dropped, out.Dropped...)
 	for _, message := range out.Sends {
+		if w.overhear != nil {
+			w.overhear(message)
+		}
 		v.transmit(message)
 	}
 	for _, task := range out.Tasks {
