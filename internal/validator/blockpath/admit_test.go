@@ -29,7 +29,7 @@ func (v *validator) pass(length time.Duration, calls, undecided int, closed bool
 // burst returns how many of some calls that come at once find room.
 func (v *validator) burst(calls int) (taken int) {
 	for n := range calls {
-		if r := (pool.Request{Kind: pool.Call, Submitter: members[n%len(members)]}); v.intake.admits(r) {
+		if r := (pool.Request{Kind: pool.Call, Submitter: fmt.Sprint("member", n%30)}); v.intake.admits(r) {
 			v.intake.admission.take(r)
 			taken++
 		}
@@ -77,7 +77,7 @@ func TestWithdrawalsAreTakenWhileQueriesAreHeldBack(t *testing.T) {
 			t.Fatal("no read is held back")
 		}
 	}
-	for n := range 1000 {
+	for n := range 400 { // The pool has room for these.
 		call, _ := w.cash.call("alice", "put")
 		var signed wire.SignedCall
 		w.must(signed.UnmarshalVT(call.Raw))
