@@ -36,7 +36,7 @@ func testDelegates(u user, own caller) {
 	books.get("/v1/values?key=east/wallet/of/alice", 403)
 	books.get("/v1/listing?prefix=east/wallet/", 403)
 	books.want(len(books.get("/v1/delegates", 200)["delegates"].([]any)), "1")
-	own.want(len(own.get("/v1/delegates", 200)["delegates"].([]any)), "4")
+	own.want(len(own.get("/v1/delegates", 200)["delegates"].([]any)), "5")
 	books.post("/v1/delegates/revoke", `{"name":"clerk"}`, 403)
 	key := strings.TrimSpace(user{T: u.T}.run("delegate init alice/remote %s", u.TempDir()).stdout)
 	expiresMs := time.Now().Add(time.Hour).UnixMilli()
@@ -80,6 +80,14 @@ func testPairedDelegates(u user) {
 	u.run("inbox rehearse %s --as alice/maker", fingerprint).says("would commit")
 	u.run("inbox sign %s --as alice/maker", fingerprint).lineWith("Yet to sign").says("alice")
 	u.run("inbox sign %s --as alice/checker", fingerprint).says("committed", "alice/maker", "alice/checker")
+
+	u.run("delegate add boss --as alice --method east/wallet.* --expires 1h")
+	file, fingerprint = prepare("approved")
+	u.run("send %s --as alice/maker", file)
+	u.run("inbox sign %s --as alice/boss --receipt %s.receipt", fingerprint, file).says("committed", "alice/maker", "alice/boss")
+	u.run("verify %s.receipt", file).says("alice/maker", "alice/boss")
+	u.run("trace approved --as alice").says("alice/maker", "alice/boss")
+	awaitPage(u.T, startExplorer(u, "alice").url+"find?patient&id=approved", `"actors":["alice/boss","alice/maker"]`)
 }
 
 func testARevocationEndsAStream(own, books caller) {

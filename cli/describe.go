@@ -32,6 +32,8 @@ type description struct {
 	Peers      []describedPeer      `json:"peers"`
 	Contracts  []describedContract  `json:"contracts"`
 	Ports      []*wire.Port         `json:"ports,omitempty"`
+	// HeldTimers do not fire, since a cut may have lost their removal.
+	HeldTimers *wire.HeldTimers `json:"held_timers,omitempty"`
 	// Closed says what the ledger waits for after a cut.
 	Closed []string `json:"closed,omitempty"`
 }
@@ -84,9 +86,9 @@ func (app App) describeCommand() *cobra.Command {
 	var only string
 	command := &cobra.Command{
 		Use:   "describe LEDGER",
-		Short: "Show a ledger's validators, members, limits, peers and contracts",
-		Long: `Show a ledger's validators, its members and their keys, its limits, its peers, and its contracts with their versions
-and source. More validators than may lie must report the same.`,
+		Short: "Show a ledger's validators, members, limits, peers, ports and contracts",
+		Long: `Show a ledger's validators, its members and their keys, its limits, its peers, its ports, any timers that are
+held, and its contracts with their versions and source. More validators than may lie must report the same.`,
 		Example: app.examples("describe cash", "describe cash --json", "describe trade --contract credits > credits.star"),
 		Args:    cobra.ExactArgs(1),
 	}
@@ -127,7 +129,7 @@ func (s *session) describe(ctx context.Context, now *wire.Inspection) (*descript
 	set := s.Trust().Validators(now.Ledger)
 	d := &description{
 		Ledger: now.Ledger, Epoch: set.GetEpoch(), Scheme: genesis.SchemeName(set.GetScheme()), Proposals: now.NextProposal,
-		Limits: now.Limits, Peers: []describedPeer{}, Contracts: []describedContract{},
+		Limits: now.Limits, Peers: []describedPeer{}, Contracts: []describedContract{}, HeldTimers: now.HeldTimers,
 	}
 	for _, v := range set.GetValidators() {
 		d.Validators = append(d.Validators, validatorOf(v, now.Sites))
@@ -187,6 +189,9 @@ func (s *session) printDescription(d *description) error {
 	for _, p := range d.Ports {
 		t.row("Port", p.Name)
 		describePortSettings(t, p)
+	}
+	for _, prefix := range d.HeldTimers.GetPrefixes() {
+		t.row("Held timers", fmt.Sprintf("those under %q, set up to block %d: see `propose timers`", prefix, d.HeldTimers.Height))
 	}
 	var sources strings.Builder
 	for _, c := range d.Contracts {

@@ -58,6 +58,9 @@ A cut brings back whatever its lost blocks had taken away, such as a stolen key.
 no held tree commits until the ledger has enacted this proposal. It needs a seat's key, and waits until every peer has
 accepted the cut and answered. It then lists every grant and every held tree, and what the peers' word has taken away.
 
+The list has each port's terms, the members' delegates, and the contracts that have timers. This proposal sets none of them
+going: a port waits for 'port audit', a delegate for 'delegate renew', and timers for 'propose timers'.
+
 Compare that list with your own records. Put right what is wrong with the usual proposals, and then propose this again.`
 	return command
 }
@@ -95,6 +98,18 @@ func (s *session) confirmedBy(ctx context.Context, motion *govern.Motion) (*wire
 		return nil, fmt.Errorf("%s has been reopened, or has changed, since this was proposed: see `propose reopen`", motion.Ledger)
 	}
 	return now.Cut, nil
+}
+
+// inventoryOf returns what a proposal confirms, or nil if it is no reopening. If the ledger does not show that, a note says why.
+func (s *session) inventoryOf(ctx context.Context, motion *govern.Motion) *wire.Inventory {
+	if motion.GetReopening() == nil {
+		return nil
+	}
+	state, err := s.confirmedBy(ctx, motion)
+	if err != nil {
+		fmt.Fprintf(s.notes, "The inventory is not shown: %s\n", plain(err.Error()))
+	}
+	return state.GetInventory()
 }
 
 // inventoryPatience is for commands that have no --timeout, since they seldom need a connection.

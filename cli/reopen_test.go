@@ -91,3 +91,49 @@ func TestNobodyButItsSeatsReadsALedgerUntilItIsReopened(t *testing.T) {
 	operator.run("export east --as auditor").says("wallet/of/bob")
 	seat.try("propose reopen east --out %s/late", files).says("does not wait to be reopened")
 }
+
+const alarm = `
+def set(ctx): ctx.schedule("far", ctx.time_ms + 86400000, "ring")
+def ring(ctx): pass
+method(set, any_member = True)
+method(ring)
+`
+
+func TestAReopeningShowsPortsDelegatesAndTimersAndSetsNoneGoing(t *testing.T) {
+	t.Parallel()
+	_, dir := startDevnet(t, "--ledgers", "cash", "--members", "alice,bank", "--seats", "4", "--scheme", "ed25519")
+	files, bare, operator := t.TempDir(), user{t, ""}, user{t, "--network " + dir}
+	alice, clerk := user{t, "--as alice --network " + dir}, user{t, "--as alice/clerk --network " + dir}
+	folders, err := filepath.Glob(filepath.Join(dir, "validators", "cash-v?"))
+	must(t, err)
+	seat := user{t, "--validator " + folders[0] + " --network " + dir}
+	operator.decree("port cash core --witnesses bank --callers alice")
+	operator.run("devnet deploy cash %s", write(t, filepath.Join(files, "alarm.star"), alarm))
+	alice.run("delegate add clerk --method cash/alarm.set --expires 1h")
+	clerk.run("call cash/alarm.set")
+	operator.run("devnet stop cash 0")
+	bare.run("validator backup %s %s/backup.tar.gz", folders[0], files)
+	operator.run("devnet kill cash all")
+	for _, folder := range folders {
+		must(t, os.RemoveAll(filepath.Join(folder, "data")))
+	}
+	bare.run("recover %s --from %s/backup.tar.gz --cut %[2]s/cash.cut", strings.Join(folders, " "), files)
+	operator.run("devnet recover cash")
+	operator.run("accept %s/cash.cut --none", files).says("delegates", "timers")
+
+	listed := []string{"port core, with the witness bank", "delegate alice/clerk", "the timers of contract alarm", "no timer under"}
+	seat.run("propose reopen cash --out %s/reopen --timeout 4m", files).says(listed...)
+	seat.run("review %s/reopen", files).says(listed...)
+	seat.run("review %s/reopen --json", files).says(listed...)
+	seat.run("describe cash").says("Port", "core", "Held timers")
+	operator.run("devnet approve %s/reopen", files)
+	operator.run("enact %s/reopen", files)
+
+	alice.await("suspended", "delegate list")
+	alice.await("its port core takes no deals", "health")
+	alice.await("`propose timers`", "health")
+	alice.run("delegate renew clerk")
+	operator.decree("timers cash")
+	alice.run("describe cash").omits("Held timers")
+	clerk.run("call cash/alarm.set")
+}

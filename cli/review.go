@@ -69,6 +69,8 @@ type shownMotion struct {
 	Approvers   []string `json:"approvers"`
 	// Proposal is the whole message, in the API's JSON.
 	Proposal json.RawMessage `json:"proposal"`
+	// Inventory is what a reopening confirms, if its ledger has shown that.
+	Inventory *wire.Inventory `json:"inventory,omitempty"`
 	// Impact has a report for each contract that it upgrades.
 	Impact []*impact.Report `json:"impact,omitempty"`
 }
@@ -114,8 +116,10 @@ func (d *display) show(ctx context.Context, s *session, motion *govern.Motion) e
 		if err != nil {
 			return err
 		}
-		fingerprint := fmt.Sprintf("%x", motion.Digest())
-		return printJSON(s.out, shownMotion{motion.Ledger, motion.Number, fingerprint, approvers, proposal, d.impacts[motion]})
+		return printJSON(s.out, shownMotion{
+			Ledger: motion.Ledger, Number: motion.Number, Fingerprint: fmt.Sprintf("%x", motion.Digest()), Approvers: approvers,
+			Proposal: proposal, Inventory: s.inventoryOf(ctx, motion), Impact: d.impacts[motion],
+		})
 	}
 	table := newTable(s.out)
 	describeTerms(table, motion, s.network.Genesis.Name)

@@ -1,12 +1,14 @@
 package batch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ops/view"
 )
 
@@ -56,7 +58,11 @@ func (j *Job) clear(ctx context.Context, file *File) (err error) {
 		return ahead(func() (bool, error) { return true, s.Check(ctx, file.source, lines) })
 	}
 	rehearsed := rehearse(file.Lines)
-	if j.claim, err = s.findClaim(ctx, file.name, file.Lines); err != nil {
+	j.claim, err = s.findClaim(ctx, file.name, file.Lines)
+	if denial, ok := errors.AsType[*client.Error](err); ok && denial.Code == contract.Unauthorized {
+		_, unfit := rehearsed() // A delegate that may call nothing sees no mark, and running it again would not help.
+		return cmp.Or(unfit, err)
+	} else if err != nil {
 		return err
 	}
 	if !slices.Equal(j.claim.lines, file.Lines) { // They have the ids of an earlier release.

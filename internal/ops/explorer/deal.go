@@ -31,6 +31,9 @@ type deal struct {
 	TookMs  int64    `json:"tookMs"`
 	Result  string   `json:"result,omitempty"`
 	Fault   *fault   `json:"fault,omitempty"`
+	// Actors are the delegates that signed, as MEMBER/NAME. Timer names the timer that started the deal, if one did.
+	Actors []string `json:"actors,omitempty"`
+	Timer  string   `json:"timer,omitempty"`
 	// Applied is set if a commit is known to have reached every ledger, so that it can no longer be split.
 	Applied bool `json:"applied"`
 	// LookedUp is set if the root has been asked since it decided. Only then is a commit known not to have been applied.
@@ -102,10 +105,13 @@ func describe(outcome *client.Outcome) deal {
 	d := deal{
 		ID: outcome.Id, Root: header.Ledger, Method: outcome.Method, Signers: outcome.Signers, Status: statusName(outcome.Status),
 		Attempt: outcome.Attempt, AtMs: outcome.DecidedMs, TookMs: took(outcome.Outcome), Applied: outcome.Applied,
-		Unheard: len(outcome.Unheard()) > 0, Brief: outcome.Brief, Orders: outcome.Orders(),
+		Unheard: len(outcome.Unheard()) > 0, Brief: outcome.Brief, Orders: outcome.Orders(), Timer: outcome.Firing.GetName(),
 		Result:    fmt.Sprintf("%.*s", resultRunes, outcome.Result),
 		DecidedIn: outcome.Height, Height: header.Height, Epoch: header.Epoch, CertifiedBy: outcome.Statement.SignedBy(),
 		blockMs: header.TimeMs, dryRun: outcome.DryRun || outcome.Status == wire.Status_STATUS_REHEARSED,
+	}
+	for _, actor := range outcome.Actors() {
+		d.Actors = append(d.Actors, actor.Member+"/"+actor.Name)
 	}
 	if len(outcome.DroppedBy) > 0 {
 		d.Status = split

@@ -76,6 +76,8 @@ function account(deal, ledgers) {
   const when = deal.brief ? "where the ledger's history has the rest" : `at ${clock(deal.atMs)}, after ${duration(deal.tookMs)}`;
   const facts = [
     deal.brief ? fact("Submitted by", deal.signers[0]) : fact("Signed by", list(deal.signers)),
+    deal.actors ? fact("Acting", list(deal.actors)) : [],
+    deal.timer ? fact("Timer", html("code", {}, html("bdi", {}, deal.timer))) : [],
     deal.status === "running" || isNotice(deal) ? [] : fact("Decided", `${block}${when}, on attempt ${deal.attempt}`),
     fact(
       "Certified by",
