@@ -936,7 +936,9 @@ type PortStatus struct {
 	// How many tries may wait at once, going by how fast they have been answered.
 	Window uint32 `protobuf:"varint,12,opt,name=window,proto3" json:"window,omitempty"`
 	// The ledger's time at each witness's last report, or zero.
-	HeardMs       []int64 `protobuf:"varint,13,rep,packed,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
+	HeardMs []int64 `protobuf:"varint,13,rep,packed,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
+	// What the port allows that a lost block had taken away. While there is any, it takes no deal and no report.
+	Revoked       []string `protobuf:"bytes,185,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1058,6 +1060,13 @@ func (x *PortStatus) GetWindow() uint32 {
 func (x *PortStatus) GetHeardMs() []int64 {
 	if x != nil {
 		return x.HeardMs
+	}
+	return nil
+}
+
+func (x *PortStatus) GetRevoked() []string {
+	if x != nil {
+		return x.Revoked
 	}
 	return nil
 }
@@ -1235,7 +1244,7 @@ const file_calltree_v1_port_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12*\n" +
 	"\x04open\x18\x04 \x03(\v2\x16.calltree.v1.OpenOrderR\x04open\x124\n" +
-	"\bbookings\x18\x05 \x03(\x0e2\x14.calltree.v1.BookingB\x02\x10\x00R\bbookings\"\x8d\x03\n" +
+	"\bbookings\x18\x05 \x03(\x0e2\x14.calltree.v1.BookingB\x02\x10\x00R\bbookings\"\xa8\x03\n" +
 	"\n" +
 	"PortStatus\x12%\n" +
 	"\x04port\x18\x01 \x01(\v2\x11.calltree.v1.PortR\x04port\x12\x14\n" +
@@ -1251,7 +1260,8 @@ const file_calltree_v1_port_proto_rawDesc = "" +
 	" \x01(\rR\x06splits\x12(\n" +
 	"\x10oldest_ending_ms\x18\v \x01(\x03R\x0eoldestEndingMs\x12\x16\n" +
 	"\x06window\x18\f \x01(\rR\x06window\x12\x19\n" +
-	"\bheard_ms\x18\r \x03(\x03R\aheardMs\"\xda\x01\n" +
+	"\bheard_ms\x18\r \x03(\x03R\aheardMs\x12\x19\n" +
+	"\arevoked\x18\xb9\x01 \x03(\tR\arevoked\"\xda\x01\n" +
 	"\tOpenOrder\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.calltree.v1.PortOrderR\x05order\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\rR\x05found\x12\x14\n" +

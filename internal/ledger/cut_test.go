@@ -353,13 +353,17 @@ func TestARootPresumesNoAbortBeforeItHasSentItsRecords(t *testing.T) {
 	w := newCutWorld(t, nil)
 	a, b := w.ledger("a"), w.ledger("b")
 	var votes []*wire.Delivery
-	for id := range uint64(deals) {
-		w.submit(w.call(strconv.Itoa(int(id)), "a", "call b [ claim ]"))
+	for id, from := 0, uint64(1); id < deals; id++ { // The first delivery also has b's greeting.
+		w.submit(w.call(strconv.Itoa(id), "a", "call b [ claim ]"))
 		w.flow("a", "b")
-		votes = append(votes, b.Delivery(a, id+1, id+1))
+		sent := b.View().Peers["a"].Sent
+		votes, from = append(votes, b.Delivery(a, from, sent)), sent+1
 	}
 	for _, vote := range votes {
 		w.block(a, &wire.Payload{Deliveries: []*wire.Delivery{vote}})
+	}
+	if owed := a.Inspect().Unacknowledged; owed != deals {
+		t.Fatalf("a owes %d of %d commits before its cut", owed, deals)
 	}
 	w.enact("a", &wire.Proposal{Change: &wire.Proposal_Limits{Limits: &wire.Limits{StreamWindowBytes: 1}}})
 	w.accept(must(a.Cut(a.Checkpoint(), ledger.CutTerms{})), "b", "c", "d")

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"encoding/hex"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -20,7 +21,7 @@ import (
 // A member adds and revokes delegates on each ledger by queries. A leader may order a query again for as long as that is valid,
 // so each change only moves forward: a key keeps its scope, its expiry only grows, and a revocation is kept for good.
 //
-// A cut may lose a revocation of which no other ledger knows. So a grant names the ledger's branch, and counts on no other.
+// A cut may lose a revocation of which no other ledger knows. So a grant names the ledger's latest cut, and counts after no other.
 //
 // Changes wait in no lane, since a stolen key could fill its member's. They are thus never made while a trial is outstanding.
 
@@ -190,6 +191,7 @@ func (s staff) revoke(key []byte) *wire.Fault {
 	}
 	s.l.meter.spent += operationSteps
 	s.l.store.Set(delegateKey(revokedPrefix, s.member, key), []byte{1})
+	s.l.noteOutcome()
 	s.drop(func(d *wire.Delegate) bool { return bytes.Equal(d.PublicKey, key) })
 	return nil
 }
@@ -229,6 +231,18 @@ func (s staff) list(scope delegation.Scope) *wire.Answer {
 		return &wire.Answer{Delegates: &wire.DelegatePage{Delegates: []*wire.Delegate{own}}}
 	}
 	return &wire.Answer{Delegates: &wire.DelegatePage{Delegates: s.l.delegates[s.member]}}
+}
+
+// named has a line for each delegate. Only its member knows whether a lost block has revoked it, so no reopening renews it.
+func (s staff) named() (names []string) {
+	for _, d := range s.l.delegates[s.member] {
+		name := fmt.Sprintf("delegate %s/%s, of key %x", s.member, d.Name, d.PublicKey)
+		if d.Branch != wire.BranchOf(s.l.cutDigest) {
+			name += ", once its member has renewed it"
+		}
+		names = append(names, name)
+	}
+	return names
 }
 
 // manageDelegates answers a query under the member's own key at once, though the member's lane pays for it.

@@ -364,14 +364,15 @@ func TestADelegatesDryRunLearnsNothingOutsideItsPrefixes(t *testing.T) {
 		signer, script, want string
 		shown                bool
 	}{
-		{"auditor/x", "call b [ add f -9 ]", "not_judged", false}, {"auditor/wide", "call b [ add f -9 ]", "REJECTED", false},
+		{"auditor/x", "call b [ add f -9 ]", "REHEARSED auditor/x{[b/s/f] []}", false},
+		{"auditor/wide", "call b [ add f -9 ]", "REJECTED", false},
 		{"auditor/x", "put k 1", "REHEARSED", false}, {"auditor/wide", "put k 1", "REHEARSED", true},
 	} {
 		call := w.fresh(fmt.Sprint(n), "a", c.script)
 		call.DryRun, call.Signers = true, []string{testbed.Auditor}
 		w.begin(call, 1, c.signer)
 		w.run()
-		require.Contains(t, w.fate(call.Id), c.want)
+		require.Contains(t, w.fate(call.Id)+w.unjudged(call.Id), c.want)
 		require.Equal(t, c.shown, strings.Contains(string(w.outcomes[call.Id].Trace), "a/s/k"))
 	}
 }

@@ -19,6 +19,7 @@ func (l *governance) enact(proposal *wire.Proposal) *wire.Fault {
 	case *wire.Proposal_Successors:
 		return l.changeScheme(change.Successors)
 	case *wire.Proposal_Port:
+		defer l.noteRevoked(l.grants())
 		return porting{l.state}.change(change.Port, cmp.Or(l.successors, l.charter.Validators).Scheme)
 	case *wire.Proposal_PortRepair:
 		return porting{l.state}.repair(change.PortRepair)

@@ -72,6 +72,9 @@ func (l *revocations) grants() (all []grant) {
 			add(versionGrant(active), func() { l.stop(active) })
 		}
 	}
+	for _, book := range l.ports {
+		all = append(all, porting{l.state}.grantsOf(book)...)
+	}
 	set := c.Limits.ProtoReflect()
 	for fields, i := set.Descriptor().Fields(), 0; i < fields.Len(); i++ {
 		field := fields.Get(i)
@@ -149,6 +152,7 @@ func (l *cuts) revokeAgain(deposit *ledgerpb.Deposit) {
 		}
 	}
 	l.forgetSites()
+	l.noteSuspensions()
 	c.Revoked = slices.Concat(deposit.Revoked, c.Revoked) // Another cut may go back to a state that has the others.
 	l.noteRevoked(before)
 	for _, g := range before {

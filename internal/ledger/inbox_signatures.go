@@ -12,7 +12,8 @@ import (
 )
 
 // Each signer of a draft has one place, for a signature or for two by paired delegates. What is there gives way only once its key
-// has ended, or to a weightier key, so that a leader undoes nothing by ordering an old query again.
+// has ended, or to a weightier key, so that a leader undoes nothing by ordering an old query again. The second of a place is its
+// maker: the key that signed first, and that another has approved. It stays whoever approves, so that the receipt names it.
 
 type weight int
 
@@ -59,15 +60,16 @@ func (l *inbox) stillGood(member, method string, kept *wire.Signature) *wire.Sig
 func (l *inbox) addSignatures(call *request.Call, encoded []byte, kept, given []*wire.Signature) *wire.Fault {
 	digest := request.CallDigest(encoded)
 	for i, signer := range call.Signers {
-		for _, offered := range []*wire.Signature{given[i].First(), given[i].Second.Alone()} {
+		for _, offered := range []*wire.Signature{given[i].Second.Alone(), given[i].First()} {
 			known := bytes.Equal(offered.Signature, kept[i].Signature) || bytes.Equal(offered.Signature, kept[i].Second.GetSignature())
 			if len(offered.Signature) == 0 || known {
 				continue
 			}
 			good := l.stillGood(signer, call.Method, kept[i])
 			has, gets := l.weigh(signer, call.Method, good), l.weigh(signer, call.Method, offered)
-			completes := has == ofPairedDelegate && gets == has && good.Second == nil && !bytes.Equal(good.PublicKey, offered.PublicKey)
-			if has != weightless && has >= gets && !completes {
+			isMaker := has == ofPairedDelegate || has != weightless && bytes.Equal(good.Signature, given[i].Second.GetSignature())
+			approves := isMaker && gets >= has && good.Second == nil && !bytes.Equal(good.PublicKey, offered.PublicKey)
+			if has != weightless && has >= gets && !approves {
 				continue
 			}
 			l.meter.spent += signatureSteps
@@ -75,10 +77,12 @@ func (l *inbox) addSignatures(call *request.Call, encoded []byte, kept, given []
 			if gets == weightless || !l.config.Verifier.Signatures([]identity.Claim{claim})[0] {
 				return l.fault(contract.Unauthorized, reason.DraftSignature, signer)
 			}
-			kept[i] = offered.First()
-			if completes {
-				kept[i].Second = good.AsSecond()
+			maker := good.Second
+			if approves {
+				maker = good.AsSecond()
 			}
+			kept[i] = offered.First()
+			kept[i].Second = maker
 		}
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"harbourline.example/calltree/internal/protocol/numbered"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/rule"
+	"harbourline.example/calltree/wire"
 )
 
 // An entry of a numbered log waits among its tree's events, and is given the next number when the tree is applied. So an abort
@@ -84,15 +85,19 @@ func number(l *state, entry *ledgerpb.Emitted) *ledgerpb.Emitted {
 // logCutsPrefix is followed by a log's head. The value is what cutsEver was at its last entry.
 const logCutsPrefix = "#logcuts/"
 
-// skipForCuts returns how many numbers a log must skip before its next entry, since lost blocks may have given them.
+// skipForCuts returns how many numbers a log must skip before its next entry, since lost blocks may have given them. The count of
+// cuts chooses a range. The latest one's digest chooses a place in its first half, since rival cuts have the same count.
 func skipForCuts(l *state, head string) int64 {
 	cuts := uint64(l.cutsEver())
 	if cuts == 0 {
 		return 0
 	}
 	before, _ := binary.Uvarint(l.store.Get(logCutsPrefix + head))
-	if before != cuts {
-		l.store.Set(logCutsPrefix+head, binary.AppendUvarint(nil, cuts))
+	if before == cuts {
+		return 0
 	}
-	return int64(min(cuts-before, limits.Cuts)) * numbered.CutStep
+	l.store.Set(logCutsPrefix+head, binary.AppendUvarint(nil, cuts))
+	length, _ := numbered.Length(hold.Value(l.store.Get(head)).JSON())
+	place := int64(wire.BranchOf(l.cutDigest) % (numbered.CutStep / 2))
+	return int64(min(cuts-before, limits.Cuts))*numbered.CutStep - length%numbered.CutStep + place
 }

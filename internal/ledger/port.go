@@ -26,6 +26,7 @@ import (
 //	port_report.go   witnesses answer, and are given pages
 //	port_query.go    members ask whether a deal is booked, and operators what is open
 //	port_govern.go   governance opens, changes and repairs a port
+//	port_grants.go   a cut gives back no term that a lost block had changed
 //	port_export.go   a ledger that is founded again takes it over
 
 // porting is the part of that which runs no segment.
@@ -111,6 +112,8 @@ func (h *host) RequireReconciled(part string) {
 		return
 	}
 	switch book := h.ownPort(); {
+	case book.Suspended():
+		h.fail(h.ledger.portUnavailable(book, reason.PortSuspended))
 	case book.Stopped():
 		h.fail(h.ledger.portUnavailable(book, reason.PortStopped))
 	case slices.Contains(book.LeftOut, part):
@@ -136,6 +139,8 @@ func (l porting) turnAway(book *orders.Book, s *segment, size int) *wire.Fault {
 		return l.fault(contract.Failed, reason.TooManyAsks, limits.PortAsks)
 	case !rule.Ports.In(s.Call.Format): // Its root would not name the order, so a client would take the deal for booked.
 		return l.portUnavailable(book, reason.PortNeedsFormat)
+	case book.Suspended():
+		return l.portUnavailable(book, reason.PortSuspended)
 	case book.Port.Closed:
 		return l.portUnavailable(book, reason.PortClosed)
 	case book.Stopped():

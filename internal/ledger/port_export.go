@@ -56,6 +56,8 @@ type exportedPort struct {
 	Booked             uint64    `json:"booked"`
 	BookedSum          uint64    `json:"booked_sum,string"`
 	LeftOut            []string  `json:"left_out,omitempty"`
+	// Revoked is set for a suspended port, which no first state may have.
+	Revoked []string `json:"revoked,omitempty"`
 }
 
 func (p *exportedPort) settings(name string) *wire.Port {
@@ -146,7 +148,7 @@ func (l porting) export(yield func(key string, value []byte) bool) {
 		exported := exportedPort{
 			Witnesses: p.Witnesses, Callers: p.Callers, Place: p.Place, ChecksCertificates: p.ChecksCertificates,
 			PatienceMs: p.PatienceMs, OpenOrders: p.OpenOrders, Closed: p.Closed, DryResult: p.DryResult,
-			Booked: book.Booked.GetCount(), BookedSum: book.Booked.GetSum(), LeftOut: book.LeftOut,
+			Booked: book.Booked.GetCount(), BookedSum: book.Booked.GetSum(), LeftOut: book.LeftOut, Revoked: book.Revoked,
 		}
 		for _, id := range book.Drawn {
 			exported.Drawn = append(exported.Drawn, port.ID(id))
@@ -208,6 +210,9 @@ func parsePortLine(key string, value []byte) (line portLine, err error) {
 func (p *exportedPort) check(name string) error {
 	if len(p.Drawn) == 0 || !slices.IsSortedFunc(p.Drawn, port.ID.Compare) || orders.CutsOf(p.lastDrawn()) >= mostInheritedCuts {
 		return errors.New("its drawn ids are missing, out of order or too high")
+	}
+	if len(p.Revoked) > 0 {
+		return fmt.Errorf("a block that a cut has lost took away %.200s: correct its terms, and remove \"revoked\"", p.Revoked[0])
 	}
 	return request.FlawOfPort(p.settings(name)).Err()
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -56,7 +57,7 @@ func (l porting) answerAbout(who asker, query *wire.PortQuery) *wire.Answer {
 	oversees := witnesses || l.members[who.member].GetAuditor() && who.Whole()
 	switch {
 	case query.GetReport() != nil && witnesses:
-		return &wire.Answer{Fault: l.overloaded(reason.TooManyReports, limits.PortReports)}
+		return &wire.Answer{Fault: cmp.Or(l.distrust(book, query.GetReport()), l.overloaded(reason.TooManyReports, limits.PortReports))}
 	case query.GetReport() != nil, query.GetBookings() == nil && !oversees:
 		return &wire.Answer{Fault: l.fault(contract.Unauthorized, reason.NotAWitness, who, l.fullName(book))}
 	case oversees:

@@ -64,7 +64,7 @@ func (l witnessing) takeReports(queries []*request.Query) (taken []portReport, o
 
 func (l witnessing) witnessOf(query *request.Query) (_ portWitness, isReport bool) {
 	book := l.port(query.Port.GetPort())
-	if book == nil || query.Port.GetReport() == nil {
+	if book == nil || query.Port.GetReport() == nil || (porting{l.state}).distrust(book, query.Port.GetReport()) != nil {
 		return portWitness{}, false
 	}
 	seat := book.Seat(query.Signer)

@@ -62,7 +62,16 @@ func (w portWorld) askPort(signed []byte) *wire.Answer {
 
 // report returns what is listed after a witness's answers.
 func (w portWorld) report(witness string, answers ...port.Answer) []port.Order {
-	return must(port.ParsePage(w.askPort(outside.Report("b", "s", witness, w.nowMs, 0, answers)).Orders)).Orders
+	return must(port.ParsePage(w.askPort(w.signedReport(witness, answers...)).Orders)).Orders
+}
+
+func (w portWorld) signedReport(witness string, answers ...port.Answer) []byte {
+	return outside.ReportAfter(w.ledger("b").View().SignedCut, "b", "s", witness, w.nowMs, 0, answers)
+}
+
+func (w portWorld) audit(witness string, review uint64, reconciles bool) *wire.Answer {
+	report := &wire.PortReport{Audit: &wire.PortAudit{Review: review, Reconciles: reconciles}, Cut: w.ledger("b").View().SignedCut}
+	return w.askPort(outside.Query("b", witness, w.nowMs, &wire.PortQuery{Port: "s", Action: &wire.PortQuery_Report{Report: report}}))
 }
 
 // carry has the outside system obey what is listed, once.
@@ -245,20 +254,16 @@ func TestAHoldThatTheOutsideHasLostIsASplitUntilItIsRepaired(t *testing.T) {
 
 func TestAfterACutOnlyANewAuditResumesAPort(t *testing.T) {
 	w := newPortWorld(t)
-	audit := func(review uint64, reconciles bool) {
-		report := &wire.PortReport{Audit: &wire.PortAudit{Review: review, Reconciles: reconciles}}
-		w.askPort(outside.Query("b", "bob", w.nowMs, &wire.PortQuery{Port: "s", Action: &wire.PortQuery_Report{Report: report}}))
-	}
 	kept := w.ledger("b").Checkpoint()
 	orphan := w.try("lost")
-	audit(w.status().Review, false)
+	w.audit("bob", w.status().Review, false)
 	w.wantRefusal("differs", reason.PortStopped)
 	lostReview := w.status().Review
 	w.accept(must(w.ledger("b").Cut(kept, ledger.CutTerms{})), "a", "c", "d")
 
-	audit(lostReview, true)
+	w.audit("bob", lostReview, true)
 	w.wantRefusal("cut", reason.PortStopped)
-	audit(w.status().Review, true)
+	w.audit("bob", w.status().Review, true)
 	require.Positive(t, w.try("later").Compare(orphan))
 	w.wantBooking(orphan, wire.Booking_BOOKING_SPLIT)
 }

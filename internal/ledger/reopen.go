@@ -94,8 +94,9 @@ func (l *cuts) namedGrants() (names []string) {
 		if len(member.OldKey) > 0 {
 			names = append(names, fmt.Sprintf("member %s, of the old key %x", member.Name, member.OldKey))
 		}
+		names = append(names, staff{l.state, member.Name}.named()...)
 	}
-	return names
+	return append(names, agenda{l.state}.named()...)
 }
 
 // mayHaveGuessed names the ledgers that this one does without. One of them may have aborted a tree behind a fence that the cut

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -66,4 +67,19 @@ func (a agenda) release(kept *wire.HeldTimers) *wire.Fault {
 		q.Cursor, q.NextMs = "", 0
 	}
 	return nil
+}
+
+// named has a line for each contract with timers, and one for each part of the hold. A release changes them, and so voids a
+// reopening that was reviewed before it.
+func (a agenda) named() (names []string) {
+	for _, q := range a.l.clock.Agenda.GetQueues() {
+		if q.Timers > 0 {
+			names = append(names, fmt.Sprintf("the timers of contract %s, which number %d", q.Contract, q.Timers))
+		}
+	}
+	slices.Sort(names)
+	for _, prefix := range a.l.charter.HeldTimers.GetPrefixes() {
+		names = append(names, fmt.Sprintf("no timer under %q fires until it is released or set again", prefix))
+	}
+	return names
 }

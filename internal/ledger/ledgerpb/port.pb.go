@@ -45,6 +45,8 @@ type PortBook struct {
 	SilentAtMs int64 `protobuf:"varint,10,opt,name=silent_at_ms,json=silentAtMs,proto3" json:"silent_at_ms,omitempty"`
 	// How many tries have been answered.
 	Answered uint64 `protobuf:"varint,12,opt,name=answered,proto3" json:"answered,omitempty"`
+	// As in PortStatus.
+	Revoked []string `protobuf:"bytes,185,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// It is filled only in a saved ledger, in the order of the ids.
 	Entries       []*PortEntry `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -163,6 +165,13 @@ func (x *PortBook) GetAnswered() uint64 {
 		return x.Answered
 	}
 	return 0
+}
+
+func (x *PortBook) GetRevoked() []string {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
 }
 
 func (x *PortBook) GetEntries() []*PortEntry {
@@ -336,7 +345,7 @@ var File_calltree_ledger_v1_port_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_port_proto_rawDesc = "" +
 	"\n" +
-	"\x1dcalltree/ledger/v1/port.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/port.proto\"\xce\x03\n" +
+	"\x1dcalltree/ledger/v1/port.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/port.proto\"\xe9\x03\n" +
 	"\bPortBook\x12%\n" +
 	"\x04port\x18\x01 \x01(\v2\x11.calltree.v1.PortR\x04port\x12\x14\n" +
 	"\x05drawn\x18\x02 \x03(\fR\x05drawn\x12.\n" +
@@ -351,7 +360,8 @@ const file_calltree_ledger_v1_port_proto_rawDesc = "" +
 	"\fsilent_at_ms\x18\n" +
 	" \x01(\x03R\n" +
 	"silentAtMs\x12\x1a\n" +
-	"\banswered\x18\f \x01(\x04R\banswered\x127\n" +
+	"\banswered\x18\f \x01(\x04R\banswered\x12\x19\n" +
+	"\arevoked\x18\xb9\x01 \x03(\tR\arevoked\x127\n" +
 	"\aentries\x18\v \x03(\v2\x1d.calltree.ledger.v1.PortEntryR\aentries\"\xa0\x02\n" +
 	"\tPortEntry\x12*\n" +
 	"\x04open\x18\x01 \x01(\v2\x16.calltree.v1.OpenOrderR\x04open\x12\x16\n" +

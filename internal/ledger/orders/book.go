@@ -271,7 +271,7 @@ func (b *Book) Status(now *ledgerpb.Clock) *wire.PortStatus {
 		Port: b.Port, Drawn: slices.Clone(b.Drawn), Booked: b.Booked, Stop: b.Stop, Review: b.Review, Silent: b.Silent(now),
 		Tries: uint32(b.counts[Trying]), Held: uint32(b.counts[Holding]), Endings: uint32(b.counts[Ending]),
 		Splits: uint32(b.counts[Split]),
-		Window: b.Window, HeardMs: slices.Clone(b.HeardMs),
+		Window: b.Window, HeardMs: slices.Clone(b.HeardMs), Revoked: slices.Clone(b.Revoked),
 	}
 	for e := range b.Listed(0) {
 		if e.Stage() == Ending {

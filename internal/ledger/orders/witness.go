@@ -28,7 +28,7 @@ func (b *Book) Change(changed *wire.Port) {
 			e.Testimonies = nil
 		}
 	}
-	b.Port = changed
+	b.Port, b.Revoked = changed, nil
 }
 
 // Seat returns a member's place among the witnesses, or -1.
@@ -114,3 +114,6 @@ func (b *Book) Stopped() bool { return b.Stop != wire.PortStop_PORT_STOP_UNSPECI
 
 // SetStop stops or resumes the port.
 func (b *Book) SetStop(stop wire.PortStop) { b.Stop, b.Review, b.Audits = stop, b.Review+1, nil }
+
+// Suspended reports whether the port's terms are in doubt, so that no witness is believed until governance has stated them again.
+func (b *Book) Suspended() bool { return len(b.Revoked) > 0 }

@@ -20,7 +20,8 @@ const (
 	EntryBytes = len("/") + digits
 	digits     = 15
 
-	// CutStep is how many numbers every log skips at each cut of its ledger. No cut can lose so many entries.
+	// CutStep is the size of the range of numbers to which every log goes on at each cut of its ledger. No log has half as many
+	// entries between two cuts.
 	CutStep = 1_000_000_000_000
 	// Longest leaves room in an entry's key for all the cuts that a ledger can have.
 	Longest = 1e15 - (limits.Cuts+1)*CutStep

@@ -7,6 +7,7 @@ var (
 	PortSilent      = define("port_silent", "the outside system behind port %s does not answer")
 	PortClosed      = define("port_closed", "governance has closed port %s")
 	PortStopped     = define("port_stopped", "port %s takes no deals until its audit reconciles")
+	PortSuspended   = define("port_suspended", "a cut has lost a change to port %s, so it is off until its terms are proposed again")
 	PortLeftOut     = define("port_left_out", "port %s does not vouch for this asset, which is retired or cannot be audited")
 	PortNeedsFormat = define("port_needs_format", "port %s can be used only if every ledger on the way from the root has format 7")
 	PortFull        = define("port_full", "port %s has as many orders as it can carry")
@@ -15,17 +16,21 @@ var (
 
 // IsOfPort reports whether a refusal is a port's, and says nothing of that port's ledger.
 func (c Cause) IsOfPort() bool {
-	return slices.Contains([]Cause{PortSilent, PortClosed, PortStopped, PortLeftOut, PortNeedsFormat, PortFull, PortBusy}, c)
+	return slices.Contains([]Cause{
+		PortSilent, PortClosed, PortStopped, PortSuspended, PortLeftOut, PortNeedsFormat, PortFull, PortBusy,
+	}, c)
 }
 
 // Why a port could not be used.
 var (
-	NoPort         = define("no_port", "ledger %s has no port %s")
-	TermsTooLarge  = define("terms_too_large", "the terms of an order are larger than %s bytes")
-	TooManyAsks    = define("too_many_asks", "the tree has placed more than %s orders through ports")
-	BadPortResult  = define("bad_port_result", "the result from the outside system behind port %s is not JSON")
-	BadPortArgs    = define("bad_port_args", "the arguments for port %s are not JSON")
-	NotAWitness    = define("not_a_witness", "%s is not a witness of port %s")
+	NoPort           = define("no_port", "ledger %s has no port %s")
+	TermsTooLarge    = define("terms_too_large", "the terms of an order are larger than %s bytes")
+	TooManyAsks      = define("too_many_asks", "the tree has placed more than %s orders through ports")
+	BadPortResult    = define("bad_port_result", "the result from the outside system behind port %s is not JSON")
+	BadPortArgs      = define("bad_port_args", "the arguments for port %s are not JSON")
+	NotAWitness      = define("not_a_witness", "%s is not a witness of port %s")
+	ReportOfOtherCut = define("report_of_other_cut",
+		"the report was not signed under the latest cut of ledger %s: its witness must accept that cut")
 	TooManyReports = define("too_many_reports", "a block takes only %s reports from one witness of a port")
 )
 

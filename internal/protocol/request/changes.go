@@ -37,6 +37,9 @@ func treeSubject(root string, serial uint64) string {
 	return subject(fmt.Sprintf("tree %016x of", serial), root)
 }
 
+// PortSubject is that of a port's terms and of its repairs.
+func PortSubject(name string) string { return subject("port", name) }
+
 // Subject names what one change changes. It is empty for cuts, whose subjects are the ledgers that they name.
 func Subject(part *wire.Proposal) string {
 	switch change := part.Change.(type) {
@@ -65,9 +68,9 @@ func Subject(part *wire.Proposal) string {
 	case *wire.Proposal_Fence:
 		return treeSubject(change.Fence.GetRoot(), change.Fence.GetSerial())
 	case *wire.Proposal_Port:
-		return subject("port", change.Port.GetName())
+		return PortSubject(change.Port.GetName())
 	case *wire.Proposal_PortRepair:
-		return subject("port", change.PortRepair.GetPort())
+		return PortSubject(change.PortRepair.GetPort())
 	case *wire.Proposal_HeldTimers:
 		return "the hold on timers"
 	case *wire.Proposal_Upgrade:

@@ -21,6 +21,8 @@ type Connector struct {
 	System
 	*rand.Rand
 	Ledger, Name string
+	// Cut is what its reports name as the ledger's latest.
+	Cut []byte
 	// Counts tallies what it has done.
 	Counts map[string]int
 
@@ -67,9 +69,9 @@ func (c *Connector) Step(nowMs int64, stormy bool) (reports [][]byte) {
 	answers, lies, after := c.Carry(orders), Lies(orders, c.IntN(2) == 0), c.next*c.Uint64N(2)
 	for seat, witness := range Witnesses {
 		if seat < Liars {
-			reports = append(reports, Report(c.Ledger, c.Name, witness, nowMs, after, lies))
+			reports = append(reports, ReportAfter(c.Cut, c.Ledger, c.Name, witness, nowMs, after, lies))
 		} else if !happens("lost reports", 5) {
-			reports = append(reports, Report(c.Ledger, c.Name, witness, nowMs, after, answers))
+			reports = append(reports, ReportAfter(c.Cut, c.Ledger, c.Name, witness, nowMs, after, answers))
 		}
 	}
 	if len(orders) > 0 {

@@ -61,7 +61,12 @@ func Lies(orders []port.Order, done bool) (answers []port.Answer) {
 
 // Report returns a witness's signed report, which asks for the orders after a cursor.
 func Report(ledger, name, witness string, nowMs int64, after uint64, answers []port.Answer) []byte {
-	report := &wire.PortReport{After: after, Limit: port.PageOrders}
+	return ReportAfter(nil, ledger, name, witness, nowMs, after, answers)
+}
+
+// ReportAfter is Report for a ledger that has had a cut.
+func ReportAfter(cut []byte, ledger, name, witness string, nowMs int64, after uint64, answers []port.Answer) []byte {
+	report := &wire.PortReport{After: after, Limit: port.PageOrders, Cut: cut}
 	for _, answer := range answers {
 		report.Answers = append(report.Answers, answer.Message())
 	}

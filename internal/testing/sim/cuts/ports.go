@@ -40,6 +40,7 @@ func (w *world) openPort(n *node) {
 // connect adds the witnesses' reports to a payload, and after the storm the operators' repairs.
 func (w *world) connect(n *node, payload *wire.Payload) {
 	o, status := n.outside, n.View().Ports[0]
+	o.Cut = n.View().SignedCut
 	if outside.IsBusy(status) {
 		payload.Queries = o.Step(w.nowMs(), w.stormy())
 	}
@@ -52,7 +53,8 @@ func (w *world) connect(n *node, payload *wire.Payload) {
 		payload.Decrees = [][]byte{n.Decree(&wire.Proposal{Change: &wire.Proposal_PortRepair{PortRepair: w.audit(n)}})}
 	case status.Stop != wire.PortStop_PORT_STOP_UNSPECIFIED:
 		w.tally["ports that an audit resumed"]++
-		report := &wire.PortQuery_Report{Report: &wire.PortReport{Audit: &wire.PortAudit{Review: status.Review, Reconciles: true}}}
+		audit := &wire.PortAudit{Review: status.Review, Reconciles: true}
+		report := &wire.PortQuery_Report{Report: &wire.PortReport{Audit: audit, Cut: o.Cut}}
 		for _, witness := range outside.Witnesses[outside.Liars:] {
 			payload.Queries = append(payload.Queries,
 				outside.Query(n.name, witness, w.nowMs(), &wire.PortQuery{Port: contractName, Action: report}))
