@@ -38,7 +38,7 @@ func (l *books) logWrite(key string, before, after hold.Value, logHead bool) {
 	l.changes.Write(key, before, after, logHead)
 }
 
-// emitChangeLog comes once the block's batches are sealed. A ledger of format 4 gathers its log and drops it, so that the block
+// emitChangeLog comes once the block's batches are sealed. A ledger of format 6 gathers its log and drops it, so that the block
 // which switches, and whose header has the new format, has one too.
 func (l *books) emitChangeLog() {
 	for _, p := range l.peers {
@@ -70,7 +70,7 @@ func (v *View) Reader(member string) (Reader, bool) {
 		return Reader{}, false
 	}
 	return Reader{&catalogue{losses: &losses{&state{shared: &shared{
-		version: v.Format, members: v.Members, charter: &ledgerpb.Charter{Contracts: v.sources.of}, programs: *programs,
+		version: v.Format, members: v.Members, charter: &ledgerpb.Charter{Contracts: v.sources.of, Cut: v.Cut}, programs: *programs,
 	}}}}, member}, true
 }
 

@@ -50,7 +50,7 @@ func (l porting) grantsOf(book *orders.Book) (all []grant) {
 }
 
 // noteSuspensions voids the proposals about each suspended port, since they were reviewed against its old terms.
-func (l *Ledger) noteSuspensions() {
+func (l *revocations) noteSuspensions() {
 	for _, book := range l.ports {
 		if book.Suspended() {
 			l.voidProposalsOf(request.PortSubject(book.Port.Name))
