@@ -69,8 +69,10 @@ func (l *peering) certify(asker *peer, answer *ledgerpb.Followed, shown []shownC
 }
 
 func (l *peering) askForCertificate(claimant *peer, serial uint64) {
-	if claimant.has(rule.LostCommitsCertified) && l.lossesWith(claimant).mayBeAsked() && l.store.Get(checkedKey(serial, claimant.Peer())) == nil {
-		l.sayOfCut(claimant, &ledgerpb.Levelling{Inquiry: &ledgerpb.Doubt{Tree: &ledgerpb.Commit{Serial: serial}, WantsCertificate: true}})
+	mayAsk := claimant.has(rule.LostCommitsCertified) && l.lossesWith(claimant).mayBeAsked()
+	if mayAsk && l.store.Get(checkedKey(serial, claimant.Peer())) == nil {
+		inquiry := &ledgerpb.Doubt{Tree: &ledgerpb.Commit{Serial: serial}, WantsCertificate: true}
+		l.sayOfCut(claimant, &ledgerpb.Levelling{Inquiry: inquiry})
 	}
 }
 

@@ -104,12 +104,7 @@ type entry struct {
 type Table struct {
 	// Caps is the most that the trees of one root may hold.
 	Caps Amounts
-	// Work counts the holds that have been walked over, for the ledger's meter. It is the same on every validator.
-	Work int
-	// Allowance is how much of the block's work may still go on searching for waiters that can go on.
-	Allowance int
-	// Format is the ledger's.
-	Format uint32
+	effort
 	// TimeMs dates new holds, and ActiveMs new waits.
 	TimeMs, ActiveMs int64
 	// Post, if it is set, is told of each change that is committed to a balance, and returns the value to store.

@@ -1,7 +1,5 @@
 package hold
 
-import "harbourline.example/calltree/internal/protocol/rule"
-
 // When a holder or a waiter leaves, the table looks for waiters that can now go on. That happens outside any job, so nobody
 // pays for it, and it must not grow with the number of waiters.
 //
@@ -26,21 +24,6 @@ type wakeState struct {
 	// due are waiters that are known to be able to go on, unless something has come between.
 	due []*Waiter
 }
-
-// paying reports whether the rules of format 3 apply, under which all the table's work is counted or bounded.
-func (t *Table) paying() bool { return rule.WorkIsMetered.In(t.Format) }
-
-// count adds work that format 2 did not count.
-func (t *Table) count(work int) {
-	if t.paying() {
-		t.Work += work
-	}
-}
-
-func (t *Table) maySearch() bool { return t.Allowance > 0 || !t.paying() }
-
-// spend takes from the allowance the work that has been done since the count was at a number.
-func (t *Table) spend(since int) { t.Allowance -= t.Work - since }
 
 // changed notes that a holder or a waiter has left an entry.
 func (t *Table) changed(e *entry) {

@@ -148,7 +148,8 @@ func (s *Stream) Seal(sealed []Batch, format uint32, stamp, timeMs, activeMs int
 		s.summarize()
 	}
 	for i, batch := range s.open {
-		if batch.Version = limits.Version; i < filled {
+		batch.Version = limits.Version
+		if i < filled {
 			batch.Stamp = stamp
 		}
 		last := i == filled-1

@@ -25,7 +25,7 @@ var unsaved = strings.Fields(strings.Join([]string{
 	// Places in tables. Their sizes are compared, and their contents are reached by other fields.
 	"flat.Map.slots btree.BTreeG.root hold.Hold.slot ledger.job.index",
 	// Set before they are used, in each block or each checkpoint.
-	"hold.Table.TimeMs hold.Table.ActiveMs hold.Table.Allowance hold.Table.Caps hold.Table.Format hold.Table.Work",
+	"hold.Table.TimeMs hold.Table.ActiveMs hold.Table.Caps hold.effort",
 	"ledger.meter.budget ledger.meter.extra ledger.meter.spent ledger.meter.jobBegan ledger.meter.disksFull ledger.generator",
 	"ledger.Ledger.passed ledger.forest.room ledger.presences.parkedBytes ledger.presence.turns ledger.presence.turnsAt",
 	"ledger.host ledger.spanWriter ledger.postings.deal ledger.postings.links ledger.postings.stored ledger.strand.calls",
