@@ -143,7 +143,7 @@ func (g *governor) upgrade(ctx context.Context) {
 		g.err = g.deploy(ctx, version)
 		for binding, draft := range drafts {
 			_, err := g.spare.Do(ctx, draft)
-			g.expect(record.Governed, "a draft from before an upgrade that names "+binding, answer(err), "conflict")
+			g.expect(record.Governed, "a draft from before an upgrade that names "+binding, answer(err), "invalid")
 		}
 		call := g.own.call(&segment{g.ledger, []step{{Op: "version"}}})
 		call.Plan.Doom, call.Plan.Calm = "version"+strconv.Itoa(version), true

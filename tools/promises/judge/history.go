@@ -46,7 +46,7 @@ func (j *judge) checkHistory() {
 		delete(listed, key)
 	}
 	for key, outcomes := range listed {
-		trial := strings.HasPrefix(key.id, record.TrialPrefix) && !slices.ContainsFunc(outcomes, unfitForTrial)
+		trial := strings.HasPrefix(key.id, record.TrialPrefix) && outcomes[0].Status == wire.Status_STATUS_REJECTED
 		if !trial && slices.ContainsFunc(outcomes, func(o *wire.Outcome) bool { return !isBatchsOwn(o) }) {
 			j.fail(record.Certified, "nobody sent %v", outcomes[0])
 		}
@@ -57,12 +57,6 @@ func (j *judge) checkHistory() {
 	if j.Observed != nil {
 		j.checkFollowed(j.History, j.Observed)
 	}
-}
-
-// unfitForTrial is false of a rejection, and of the refusal of a call for another version.
-func unfitForTrial(o *wire.Outcome) bool {
-	otherVersion := slices.Contains([]string{"other_version", "upgraded_since"}, o.Fault.GetCause())
-	return o.Status != wire.Status_STATUS_REJECTED && (o.Status != wire.Status_STATUS_REFUSED || !otherVersion)
 }
 
 // checkFollowed checks that following a history gave what reading it afterwards did, in that order and each once.

@@ -88,16 +88,8 @@ func (v *verifier) proven(entry record.Entry) (*wire.Header, error) {
 	return header, nil
 }
 
-// sameOutcome allows for the sentence that an SDK writes for a fault that was certified with only its cause, and for its showing
-// a dry run with an unjudged debit as rehearsed. The ledger must certify that one as refused.
+// sameOutcome allows for the sentence that an SDK writes for a fault that was certified with only its cause.
 func sameOutcome(certified, shown *wire.Outcome) bool {
-	if shown.GetDryRun() && bytes.Contains(shown.Trace, []byte("unjudged debit")) {
-		if certified.GetStatus() != wire.Status_STATUS_REFUSED || certified.Fault.GetCause() != "not_judged_in_a_dry_run" {
-			return false
-		}
-		certified = proto.CloneOf(certified)
-		certified.Status, certified.Fault = wire.Status_STATUS_REHEARSED, nil
-	}
 	if certified.GetFault().GetReason() == "" && shown.GetFault() != nil {
 		shown = proto.CloneOf(shown)
 		shown.Fault.Reason = ""
