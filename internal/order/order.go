@@ -154,6 +154,8 @@ type Config struct {
 	Pace Pace
 	// Format returns the ledger's format, as of the last block that was executed. If it is nil, the engine follows the oldest.
 	Format func() uint32
+	// Forgetful, if set, reports whether the folder is known to lack some of the validator's votes. It does not block.
+	Forgetful func() bool
 	// Neighbours may be nil, which stands for a ledger with no others.
 	Neighbours Neighbours
 	// Led, if set, is called when Engine.Leader has changed. It does not block.
@@ -197,3 +199,9 @@ type Engine interface {
 
 // Factory opens an engine.
 type Factory func(Config) (Engine, error)
+
+// Rejoiner is an Engine whose validator may have voted for several blocks past the last that its peers can prove.
+type Rejoiner interface {
+	// PastForgotten reports whether its log now has a final block that is as late as any vote from before it started.
+	PastForgotten() bool
+}

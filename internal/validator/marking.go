@@ -89,5 +89,8 @@ func lockStopped(dir string) (*folder, error) {
 func (n *node) newMarkedEngine(config order.Config) (order.Engine, error) {
 	opened := config.Opened
 	config.Opened = func(final uint64) error { return errors.Join(n.muster.mark.Opened(), opened(final)) }
-	return n.newEngine(config)
+	config.Forgetful = n.muster.mark.Stale
+	engine, err := n.newEngine(config)
+	n.muster.engine.Store(&engine)
+	return engine, err
 }

@@ -3,6 +3,7 @@ package validator_test
 import (
 	"errors"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -205,6 +206,30 @@ func TestARivalsBackupReplacesNoSoundFolder(t *testing.T) {
 	if len(draft.File.Handovers) != 2 || !slices.Equal(draft.File.Handovers[0].Header, own.Header) {
 		t.Errorf("the next cut follows %v", draft.File.Handovers)
 	}
+}
+
+// The same keys have ordered them, in an epoch of the same number, and no certificate is at hand to show their headers.
+func TestBlocksThatWereOrderedAfterARivalCutCountForNothing(t *testing.T) {
+	eachEngine(t, func(c *cluster) {
+		up, putBack := c.withImages()
+		up[0].Backup = nil
+		votes, rivals := filepath.Join(up[1].Dir, "order"), c.t.TempDir()
+		c.wantFate(validator.Entering, validator.Recovery{Cut: c.byCut()}, up...)
+		up[1].LogBytes = 0
+		c.start(up...)
+		c.ready(up...)
+		c.awaitBlocks(up[1], 1)
+		c.stopTogether(up...)
+		c.replaceFolder(rivals, votes)
+
+		putBack()
+		own := c.wantFate(validator.Entering, validator.Recovery{Cut: c.byCut()}, up...).Draft.Height
+		c.replaceFolder(votes, rivals)
+		request := c.dryRun(validator.Recovery{Files: c.handIn(up[1]), Cut: c.byCut(), AcceptDamage: true})
+		if kept := c.wantFate(validator.Awaiting, request, up[0]).Height; kept != own {
+			c.t.Errorf("after the cut at block %d, it keeps block %d", own, kept)
+		}
+	})
 }
 
 func TestEmptyBlocksMakeNoSecondHistory(t *testing.T) {

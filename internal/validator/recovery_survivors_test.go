@@ -21,13 +21,7 @@ import (
 // keepsSkippedBlock has the first of three survivors show a block that it has signed, and that was then passed over. The second
 // may have seen the block that took its place, and a member may have its certificate.
 func keepsSkippedBlock(t *testing.T, seen, certified bool) bool {
-	c, up := threeSurvive(t)
-	last, furthest := c.lastFinal(up[:3])
-	for _, v := range up[:3] {
-		if v != furthest {
-			c.replaceFolder(filepath.Join(v.Dir, "order"), filepath.Join(furthest.Dir, "order"))
-		}
-	}
+	c, up, last := threeLevel(t)
 	if c.notarizeAfter(last, last.Slot+100, seven.Quorum, up[0], true); seen {
 		c.notarizeAfter(last, last.Slot+101, seven.Quorum, up[1], false)
 	}

@@ -6,8 +6,10 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"harbourline.example/calltree/internal/order"
 	"harbourline.example/calltree/internal/validator/driver"
 	"harbourline.example/calltree/internal/validator/mark"
 	"harbourline.example/calltree/internal/validator/mesh"
@@ -27,7 +29,8 @@ const (
 // At every start an engine asks the others how far the ledger has come, and votes only once they make a quorum with it. Their
 // answers are worth nothing if they have forgotten too. So a stale validator lists no snapshots when it is asked, and its
 // engine hears only the seats that do, and only once those are enough. A ledger in which too many are stale therefore stands
-// still, however often they are restarted. A folder stops being stale when it has a new block.
+// still, however often they are restarted. A folder stops being stale when it has a new block, and one for every
+// slot in which the validator may have voted ahead.
 //
 // A folder that an earlier release left unstamped has the same bytes as an old copy of itself, and if a whole ledger is upgraded
 // at once no seat is sound. Only the absent seats could show that the others are copies. So such a folder also stops being
@@ -35,6 +38,8 @@ const (
 type muster struct {
 	mark  *mark.Mark
 	began time.Time
+	// engine is the latest that has been opened.
+	engine atomic.Pointer[order.Engine]
 
 	mu    sync.Mutex
 	sound map[mesh.Key]bool
@@ -104,6 +109,12 @@ func (m *muster) isOpen() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.enough
+}
+
+// isPastForgotten is called only while a replica runs.
+func (m *muster) isPastForgotten() bool {
+	rejoiner, is := (*m.engine.Load()).(order.Rejoiner)
+	return !is || rejoiner.PastForgotten()
 }
 
 // renew makes the folder sound.
@@ -207,7 +218,7 @@ func (n *node) callRoll() (audible []mesh.Key, err error) {
 		snapshot.AskForList(n.channel(mesh.Snapshot), seat)
 	}
 	switch r := n.unstamped(); {
-	case m.isOpen() && n.keepsUp(), r != nil && m.noneIsBeyond(r.driver.View().Height, n.self, set):
+	case m.isOpen() && n.keepsUp() && m.isPastForgotten(), r != nil && m.noneIsBeyond(r.driver.View().Height, n.self, set):
 		return append(sound, silent...), m.renew()
 	case m.isOpen() || len(sound) >= set.Quorum()-1:
 		return sound, m.open()

@@ -43,6 +43,8 @@ type engine struct {
 	leader   atomic.Int32
 	lead     atomic.Pointer[order.Lead]
 	caughtUp atomic.Bool
+	// pastForgotten is as in order.Rejoiner.
+	pastForgotten atomic.Bool
 	// Blocks below floor may be pruned.
 	floor atomic.Uint64
 	// notarized is set by Replay.
@@ -84,7 +86,7 @@ func (m Machine) New(config order.Config) (order.Engine, error) {
 	e.replica, err = replica.New(replica.Config{
 		Consortium: config.Scope(), Height: config.Height, Validators: config.Validators,
 		Self: order.NodeKey(self), Nonce: config.Runtime.Uint64() | 1, Log: log, Host: e.host, Pace: config.Pace, Budget: config.Budget,
-		Observes: config.Observes, Format: config.Format, Neighbours: config.Neighbours,
+		Observes: config.Observes, Format: config.Format, Neighbours: config.Neighbours, Forgetful: config.Forgetful,
 	})
 	if err == nil && config.Opened != nil {
 		err = config.Opened(max(log.Top(), config.Height))
@@ -133,6 +135,7 @@ func (e *engine) step() (next time.Duration, err error) {
 	e.publishLeader()
 	next, err = e.replica.Advance()
 	e.publishLeader()
+	e.pastForgotten.Store(e.replica.PastForgotten())
 	e.caughtUp.Store(e.replica.CaughtUp())
 	if err == nil && len(signed) > 0 {
 		if err = e.log.Sync(); err == nil { // It costs nothing if a vote has just been synced.
@@ -215,6 +218,8 @@ func (e *engine) StandAside(cause order.Cause) {
 func (e *engine) Lead() order.Lead { return *e.lead.Load() }
 
 func (e *engine) Leader() int { return int(e.leader.Load()) }
+
+func (e *engine) PastForgotten() bool { return e.pastForgotten.Load() }
 
 func (e *engine) CaughtUp() bool { return e.caughtUp.Load() }
 

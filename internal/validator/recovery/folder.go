@@ -126,8 +126,8 @@ type LogEnd int
 // The ends of a log.
 const (
 	LogUnknown LogEnd = iota // It is lost or damaged.
-	LogWithin                // It shows that its validator has signed no later block.
-	LogLeadsOn               // It has the next block.
+	LogWithin                // It shows that its validator has signed no later block, except in anticipation.
+	LogLeadsOn               // It proves the next block final.
 	LogBeyond                // It has later blocks, but not the next.
 	LogPutBack               // It lacks a block that its validator has signed, so it shows nothing of that one's last votes.
 )
@@ -141,7 +141,8 @@ func (r *Rebuilt) EndOf(s *Source) LogEnd {
 		return LogWithin
 	}
 	view := r.Machine.View()
-	switch _, err := r.readLog(s.log, view.Height, voters{view.Validators, view.SignedCut}, func(order.Block) bool { return false }); {
+	isAnticipated := func(block order.Block) bool { return block.Anticipated }
+	switch _, err := r.readLog(s.log, view.Height, voters{view.Validators, view.SignedCut}, isAnticipated); {
 	case errors.Is(err, errEnough):
 		return LogLeadsOn
 	case errors.Is(err, order.ErrGap):

@@ -9,6 +9,7 @@ package blocklog
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"maps"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -145,6 +146,9 @@ func (l *Log) Anticipated(height uint64) (Hash, []byte) {
 	return toHash(l.signed[height].GetBlock()), l.signed[height].GetDigest()
 }
 
+// SignedHeights returns those for which a digest had been recorded when the log was opened, in no order.
+func (l *Log) SignedHeights() iter.Seq[uint64] { return maps.Keys(l.signed) }
+
 // Add stores a block, unless it is there already or has been pruned.
 func (l *Log) Add(hash Hash, block *simplexpb.Block) {
 	if l.Has(hash) || block.Height < l.floor {
@@ -245,13 +249,8 @@ func (l *Log) Top() (height uint64) {
 	return height
 }
 
-// GoesPast reports whether it holds a final block above a position in that epoch, or was opened with a signature above it.
+// GoesPast reports whether it holds a final block above a position in that epoch.
 func (l *Log) GoesPast(end Position) bool {
-	for height := range l.signed {
-		if height > end.Height {
-			return true
-		}
-	}
 	for at, final := range l.finals {
 		if at.Epoch == end.Epoch && at.Height > end.Height && l.Has(final.Hash) {
 			return true

@@ -24,6 +24,7 @@ func (r *Replica) deliver() {
 			return
 		}
 		r.handed++
+		r.rejoin.finalSlot = block.Slot
 		payload := r.payloadOf(final.Hash, block)
 		if r.tip > r.handed+Deliveries { // It was fetched or is being replayed, so it has had no preview.
 			r.host.Preview(payload)

@@ -25,6 +25,8 @@ type rejoin struct {
 	fellows uint
 	// height is the finalized height that they proved, and horizon the last slot to abstain in.
 	height, horizon uint64
+	// finalSlot is that of the last block that it has handed to the host.
+	finalSlot uint64
 	// resumeAt is when to stop abstaining if the ledger is still where it was stuckAt.
 	resumeAt time.Duration
 	stuckAt  uint64
@@ -54,6 +56,11 @@ func (r *Replica) horizon() uint64 {
 
 func (r *Replica) maySign(slot uint64) bool {
 	return r.inStep() && (slot > r.horizon() || r.rejoin.resumed)
+}
+
+// PastForgotten is as in order.Rejoiner. With one slot open at a time, any new block will do.
+func (r *Replica) PastForgotten() bool {
+	return !r.othersMayBeAhead() || r.rejoin.proved && r.rejoin.finalSlot >= r.horizon()
 }
 
 // showsItsVotes reports whether the replica's status is as recent as its votes, which it is not while it replays an
@@ -86,6 +93,11 @@ func (r *Replica) considerRejoining() {
 	// The ledger may have gone far past the proved height while this replica worked its way there.
 	atTip := j.proved && r.delivered >= j.height && r.keepsUp()
 	r.caughtUp = r.caughtUp || atTip && (r.seat != guest || r.finalized.slot >= r.horizon())
+	// Its folder counts as stale until then, even if it resumes, and an idle ledger would take long to get there.
+	if r.inStep() && !r.PastForgotten() && r.demanded < r.horizon() && r.config.Forgetful != nil && r.config.Forgetful() {
+		r.greet = true
+		r.grant(r.horizon())
+	}
 	if !r.inStep() || r.maySign(r.slot()) {
 		j.resumeAt = 0
 		return

@@ -34,6 +34,27 @@ func TestWipedValidatorAbstainsWhereverItMayHaveVoted(t *testing.T) {
 	})
 }
 
+// The ledger is idle. If all start together, each resumes at once, and nobody else has a reason to ask for blocks.
+func TestAForgetfulValidatorAsksForABlockInEverySlotThatWasOpen(t *testing.T) {
+	for _, starters := range []int{1, 7} {
+		play(t, settledWorld(1), func(w *world) {
+			n, tip := w.seats[0], w.seats[0].replica.finalized.slot
+			for _, starter := range w.seats[:starters] {
+				starter.kill()
+			}
+			for _, starter := range w.seats[:starters] {
+				starter.start()
+			}
+			n.replica.config.Forgetful = func() bool { return true }
+			began := w.now
+			w.await("it is past what it has forgotten", func() bool { return n.replica.othersMayBeAhead() && n.replica.PastForgotten() })
+			if final := n.replica.finalized.slot; final < tip+2+2*mostAhead || w.now-began > time.Second {
+				t.Errorf("of %d starters, it took %v to get from slot %d to %d", starters, w.now-began, tip, final)
+			}
+		})
+	}
+}
+
 func TestStarterResumesIfNoQuorumFormsWithoutIt(t *testing.T) {
 	play(t, settledWorld(1), func(w *world) {
 		for _, n := range w.seats[4:] {

@@ -75,9 +75,6 @@ func (r *Replica) Notarized() (none order.Notarized) {
 		}
 		chain.IDs, hash = append(chain.IDs, id), block.GetParent()
 	}
-	if len(chain.IDs) == 0 {
-		return none
-	}
 	slices.Reverse(chain.IDs)
 	return chain
 }
@@ -114,6 +111,23 @@ func (r *Replica) showAnticipated(execute func(order.Block) (*wire.ValidatorSet,
 	return nil
 }
 
+// hasSignedUnshown reports whether the log has a signature of a later block than was delivered, unless that was anticipated, and
+// the latest notarization either leads to it or has passed it over.
+func (r *Replica) hasSignedUnshown() bool {
+	proved := r.Notarized()
+	for height := range r.log.SignedHeights() {
+		if height <= r.delivered {
+			continue
+		}
+		hash, _ := r.log.Anticipated(height)
+		block := r.log.Block(hash)
+		if block == nil || block.Epoch != r.number || block.Slot > proved.Slot || len(proved.IDs) > 0 && !r.log.Has(proved.IDs[0]) {
+			return true
+		}
+	}
+	return false
+}
+
 // judgeLog says whether replicas that all had this log could go on from the last block that was delivered. Their next block
 // would follow the latest notarized one, so they must hold that and its ancestors, and it must not be behind their state.
 func (r *Replica) judgeLog() (kept uint64, err error) {
@@ -122,7 +136,7 @@ func (r *Replica) judgeLog() (kept uint64, err error) {
 	switch {
 	case r.log.Pledge().GetEpoch() > r.number || r.log.Latest(r.number+1) != nil:
 		err = fmt.Errorf("%w: it knows of a later epoch, but lacks block %d", order.ErrGap, r.delivered+1)
-	case r.log.GoesPast(r.at(r.delivered)):
+	case r.log.GoesPast(r.at(r.delivered)) || r.hasSignedUnshown():
 		err = fmt.Errorf("%w: it knows of block %d, but lacks some after block %d", order.ErrGap, known, r.delivered)
 	case r.log.Damaged() > 0:
 		err = order.ErrDamaged

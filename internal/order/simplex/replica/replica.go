@@ -66,6 +66,7 @@ type Config struct {
 	Host  Host
 	// The rest may be nil.
 	Format     func() uint32
+	Forgetful  func() bool
 	Neighbours order.Neighbours
 	Pace       order.Pace
 	Budget     *budget.Accounts
