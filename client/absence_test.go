@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/identity"
 	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/wire"
 	"harbourline.example/calltree/wire/wireconnect"
@@ -39,6 +40,11 @@ func TestCallsDoNotPileUpForARootThatHasStopped(t *testing.T) {
 				d.ValidatorServiceHandler = unready{d.server, func() bool { return stopped && !back.Load() }}
 				d.take = func(requests []pool.Request) bool { return !back.Load() || s.order(requests) }
 			}
+			go func() { // So the age of the last block shows nothing, as with validators that do not state it.
+				for ; !back.Load(); time.Sleep(time.Second) {
+					s.with(func() { s.seal(nil) })
+				}
+			}()
 			c := s.client()
 			submit := func(id string, patience time.Duration) *client.Pending {
 				call := pay(id, alice)
@@ -62,20 +68,28 @@ func TestCallsDoNotPileUpForARootThatHasStopped(t *testing.T) {
 			for _, pending := range awaited {
 				must(pending.Saved(patient(t)))
 			}
+			time.Sleep(time.Second)
 		})
 	}
 }
 
 // A copy of the query that is ordered later takes effect.
-func TestAChangeToAnInboxThatMetAnOverloadIsNotRefused(t *testing.T) {
+func TestAChangeToAnInboxOrADelegateThatMetAnOverloadIsNotRefused(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := newScriptOn(t, listenInMemory)
 		s.overloadedQueries = 1 << 30
+		s.enterNewestFormat()
 		c, draft := s.client(), must(client.Prepare(s.genesis.ID, pay("d", alice, bob)))
 		_, err := c.Send(t.Context(), alice, draft)
 		wantError(t, err, client.ErrUnknown, client.CodePending)
 		_, err = c.Withdraw(t.Context(), alice, draft)
+		wantError(t, err, client.ErrUnknown, client.CodePending)
+		key := must(identity.PublicKey(bob.Key))
+		_, err = c.AddDelegate(t.Context(), alice, "cash", client.Delegate{Name: "clerk", PublicKey: key, Reads: []string{"cash/"},
+			Expires: time.Now().Add(time.Hour)})
+		wantError(t, err, client.ErrUnknown, client.CodePending)
+		_, err = c.RevokeDelegate(t.Context(), alice, "cash", key)
 		wantError(t, err, client.ErrUnknown, client.CodePending)
 		_, err = c.Inbox(t.Context(), alice, "cash", false)
 		wantError(t, err, client.ErrRefused, "overloaded")

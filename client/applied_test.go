@@ -5,12 +5,14 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/client/internal/dial"
 	"harbourline.example/calltree/internal/ledger/stream"
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/certify/certifytest"
 	"harbourline.example/calltree/internal/protocol/merkle"
 	"harbourline.example/calltree/internal/protocol/request"
@@ -27,6 +29,8 @@ type participants struct {
 	atLeader          atomic.Bool
 	// titleEpoch is the one that the root knows.
 	titleEpoch uint64
+	// titleCut is the digest of the cut that the root has accepted.
+	titleCut []byte
 }
 
 func newParticipants(t *testing.T) *participants {
@@ -51,7 +55,8 @@ func newParticipants(t *testing.T) *participants {
 			go p.with(func() {
 				leaves := p.execute(requests[0])
 				awaited := &wire.Awaited{Participants: make([]byte, len(leaves)), Streams: []*wire.AwaitedStream{
-					{Ledger: "idle", Sequence: 10}, {Ledger: "port", Sequence: 10}, {Ledger: "title", Sequence: 10, Epoch: p.titleEpoch},
+					{Ledger: "idle", Sequence: 10}, {Ledger: "port", Sequence: 10},
+					{Ledger: "title", Sequence: 10, Epoch: p.titleEpoch, Cut: p.titleCut},
 				}}
 				request.SetParticipants(awaited, 0, leaves[0].GetOutcome(), func(ledger string) bool { return ledger != "idle" })
 				p.seal(nil, append(leaves, &wire.Leaf{Statement: &wire.Leaf_Awaited{Awaited: awaited}})...)
@@ -81,10 +86,15 @@ func (p *participants) commit() (applied *atomic.Bool) {
 func (p *participants) read() { must(p.client.Read(patient(p.t), alice, "cash/bank/key")) }
 
 func (p *participants) head(signers *certifytest.Committee, destination string, applied uint64) *wire.Delivery {
+	return p.headIn(&wire.Header{Height: 5}, signers, destination, applied)
+}
+
+func (p *participants) headIn(block *wire.Header, signers *certifytest.Committee, destination string, applied uint64) *wire.Delivery {
 	head := &wire.StreamHead{Destination: destination, Applied: applied}
 	proof := &wire.Proof{Leaf: must(proto.Marshal(&wire.Leaf{Statement: &wire.Leaf_StreamHead{StreamHead: head}})), Salt: []byte{1}}
 	root := merkle.New([][32]byte{merkle.LeafHash(proof.Salt, proof.Leaf)}).Root()
-	return &wire.Delivery{Certificate: signers.Seal(p.genesis.ID, &wire.Header{Height: 5, LeafRoot: root[:]}), Head: proof}
+	block.LeafRoot = root[:]
+	return &wire.Delivery{Certificate: signers.Seal(p.genesis.ID, block), Head: proof}
 }
 
 // hear has the root's validators receive a delivery.
@@ -140,6 +150,50 @@ func TestStatusNeverTakesBackApplied(t *testing.T) {
 	check()
 	if p.apply("alice", "deal"); !check() {
 		t.Error("the root's own word does not count")
+	}
+}
+
+// A participant's cut has lost the commit, and the root has accepted that cut. Its word that the commit was applied never came.
+func TestWhatWasHeardDoesNotOverrideARootThatHasTakenAppliedBack(t *testing.T) {
+	p := newParticipants(t)
+	applied := p.commit()
+	p.hear("port", p.head(p.port, "cash", 10))
+	p.hear("title", p.head(p.title, "cash", 10))
+	p.read()
+	p.read()
+	if !applied.Load() {
+		t.Fatal("both participants have applied it, and the client still waits")
+	}
+	p.with(func() { p.timeMs += (10 * time.Second).Milliseconds() })
+	if must(p.client.Status(patient(t), alice, "cash", "alice", "deal")).Applied {
+		t.Error("its status is applied")
+	}
+	repeat := client.Call{ID: "deal", Method: "cash/bank.pay", Signers: []client.Signer{alice}}
+	if must(p.client.Submit(repeat).Saved(patient(t))).Applied {
+		t.Error("its repeat is applied")
+	}
+}
+
+// The client has accepted a cut of title. Its rival has the same number, epoch and validators.
+func TestAHeadCountsOnlyAfterTheCutThatTheRootHasAccepted(t *testing.T) {
+	for _, rootKnows := range []string{"the same cut", "its rival", "a cut that it does not name"} {
+		t.Run(rootKnows, func(t *testing.T) {
+			p := newParticipants(t)
+			chain, next := certifytest.NewChain(p.genesis.ID, p.title), p.title.Rotate()
+			chain.NamesCuts = true
+			chain.Append(&wire.Header{})
+			chain.Append(&wire.Header{})
+			after, file := chain.Cut(1, &wire.Cut{}, next)
+			_, rival := chain.Cut(2, &wire.Cut{}, next)
+			must(0, p.client.Trust().Accept(file))
+			own, other := certify.CutDigest(file.Handovers[0].Header), certify.CutDigest(rival.Handovers[0].Header)
+			p.titleCut = map[string][]byte{"the same cut": own[:], "its rival": other[:]}[rootKnows]
+			block := new(wire.Header)
+			after.Append(block)
+			if counts := p.counts(p.headIn(block, next, "cash", 10)); counts != (rootKnows == "the same cut") {
+				t.Errorf("that it counts is %v", counts)
+			}
+		})
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"harbourline.example/calltree/client"
-	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/port"
 	"harbourline.example/calltree/wire"
@@ -27,10 +26,8 @@ func TestABriefCommitIsNotTakenForBooked(t *testing.T) {
 	mark := &wire.PlannedHold{
 		Key: "cash/core/" + port.NewID(1, uint64(wire.Booking_BOOKING_SPLIT)).String(), Mode: request.OutsideHold,
 	}
+	s.enterNewestFormat()
 	s.with(func() {
-		view := *s.view.Load()
-		view.Format = limits.Format
-		s.view.Store(&view)
 		whole := &wire.Outcome{Signers: []string{"alice"}, Id: "split", Status: wire.Status_STATUS_COMMITTED, Applied: true}
 		for _, id := range []string{"split", "unread"} {
 			brief := proto.CloneOf(whole)

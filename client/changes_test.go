@@ -202,6 +202,38 @@ func TestTwoLiarsCanNeitherAddNorHideAChange(t *testing.T) {
 	}
 }
 
+// unshowing ends a wait when it is asked for a header.
+type unshowing struct {
+	wireconnect.ValidatorServiceHandler
+	end context.CancelFunc
+}
+
+func (u unshowing) Locate(context.Context, *connect.Request[wire.LocateRequest]) (*connect.Response[wire.LocateResponse], error) {
+	u.end()
+	return nil, connect.NewError(connect.CodeUnavailable, nil)
+}
+
+// Seats that have retired, or those of a ledger that has since grown, can all agree on a page. They cannot certify its blocks.
+func TestNoChangeIsTakenFromABlockThatHasNoCertificate(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, 0)
+	b.credit("bob", 5)
+	ctx, end := context.WithCancel(patient(t))
+	defer end()
+	invent := func(_ context.Context, p *wire.ChangePage, r *wire.ChangesResponse) error {
+		p.Blocks = append(p.Blocks, &wire.ChangedBlock{Height: 1000, Deals: []*wire.DealPart{{Method: "forged"}}})
+		p.Next = &wire.Position{Height: 1001}
+		r.Next = p.Next
+		return nil
+	}
+	for _, d := range b.doors {
+		d.become(unshowing{changeLiar{d.server, invent}, end})
+	}
+	if got, _, err := describeChanges(b.client().Changes(ctx, bob, "cash", client.ChangeRange{})); len(got) > 0 || err == nil {
+		t.Errorf("got %v and %v", got, err)
+	}
+}
+
 func TestLargeDealsComeWholeAndALogHasABound(t *testing.T) {
 	t.Parallel()
 	const deals, each = 3, 100

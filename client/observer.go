@@ -91,7 +91,7 @@ func (c *Client) ObserversIn(set *wire.ValidatorSet, replies []*wire.HealthRespo
 			}
 			alone := &wire.ValidatorSet{Ledger: set.Ledger, Epoch: set.Epoch, Validators: []*wire.Validator{named[key]}}
 			observers = append(observers, &Validator{
-				Validator: named[key], consortium: c.Trust().Consortium(), ledger: set.Ledger, set: alone, conn: c.conn(named[key]),
+				Validator: named[key], client: c, ledger: set.Ledger, set: alone, conn: c.conn(named[key]),
 			})
 		}
 	}

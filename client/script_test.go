@@ -82,6 +82,8 @@ type script struct {
 	inboxFull         bool
 	// statesFormat is the format that its headers state, if any.
 	statesFormat byte
+	// timeMs is the time of its blocks.
+	timeMs int64
 }
 
 // door is one validator. What it does with requests can be changed before it is used, and what it says at any time.
@@ -264,6 +266,13 @@ func (s *script) with(change func()) {
 	change()
 }
 
+// enterNewestFormat has the validators take the requests of that format.
+func (s *script) enterNewestFormat() {
+	view := *s.view.Load()
+	view.Format = limits.Format
+	s.view.Store(&view)
+}
+
 func (s *script) count() (attempts, queries int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -367,9 +376,9 @@ func (s *script) seal(next *wire.ValidatorSet, leaves ...*wire.Leaf) *wire.Certi
 	result.Tree = merkle.New(hashes)
 	root := result.Tree.Root()
 	s.seed = root[:4]
-	result.Header = &wire.Header{Height: s.height, LeafRoot: root[:], Next: next, Cuts: result.View.Cuts}
+	result.Header = &wire.Header{Height: s.height, LeafRoot: root[:], Next: next, Cuts: result.View.Cuts, TimeMs: s.timeMs}
 	if s.statesFormat != 0 {
-		result.Header.StateDigest = append(root[:], s.statesFormat)
+		result.Header.StateDigest = slices.Concat(root[:], result.View.CutDigest, []byte{s.statesFormat})
 	}
 	if result.Header.Joins = s.peaks.Joins(); next != nil {
 		result.Header.Earlier = s.peaks.Commitment(0)

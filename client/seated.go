@@ -59,7 +59,8 @@ func (h *history) epochLasts(ctx context.Context) bool {
 	}
 	for _, v := range validators {
 		if <-answers {
-			if agreed++; agreed == v.set.Quorum() {
+			agreed++
+			if agreed == v.set.Quorum() {
 				return true
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/client/internal/dial"
+	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
@@ -35,7 +36,8 @@ func (c *Client) Seen() map[string]*wire.Certificate {
 }
 
 // Show has a ledger's validators compare some certificates with their own blocks, such as those of receipts. They must have
-// been verified. It fails with CodeRolledBack if more validators than may lie have found one that is not of their history.
+// been verified. It fails with CodeRolledBack if more validators than may lie have found one that is not of their history, or
+// have other handovers than the Trust. It is refused as unavailable if less than a quorum has taken them all.
 func (c *Client) Show(ctx context.Context, ledger string, certificates []*wire.Certificate) error {
 	validators, err := c.Validators(ledger)
 	if err != nil {
@@ -48,18 +50,42 @@ func (c *Client) Show(ctx context.Context, ledger string, certificates []*wire.C
 		go func() { answers <- dial.Show(ctx, c.Trust(), ledger, v.conn, certificates) }()
 	}
 	set, agreeing, contradicting := validators[0].set, 0, 0
+	var trouble error
 	for range validators {
 		err := <-answers
 		if _, contradicts := errors.AsType[*dial.ContradictedError](err); contradicts {
-			if contradicting++; contradicting == set.Witnesses() {
-				cause := fmt.Errorf("%s has lost a block that it had certified, and has stopped: %w", ledger, err)
-				return refused(CodeRolledBack, ledger, cause)
-			}
-		} else if err == nil {
-			if agreeing++; agreeing == set.Quorum() {
-				break
-			}
+			contradicting++
+		}
+		if err == nil {
+			agreeing++
+		} else {
+			trouble = err
+		}
+		switch {
+		case contradicting == set.Witnesses():
+			return refused(CodeRolledBack, ledger, fmt.Errorf("%s has lost a block that it had certified: %w", ledger, err))
+		case agreeing == set.Quorum():
+			return nil
 		}
 	}
-	return nil
+	cause := fmt.Errorf("too few validators of %s have taken the certificates for their own, so it may have lost those blocks: %w",
+		ledger, trouble)
+	return refused(contract.Unavailable, ledger, cause)
+}
+
+// showSeen is for a request that no session carries, and whose answer would miss what a ledger has lost.
+func (v *Validator) showSeen(ctx context.Context) error {
+	r, failure := v.client.route(v.ledger)
+	if failure != nil {
+		return failure
+	}
+	err := r.courier.Show(ctx, v.conn)
+	if err == nil {
+		return nil
+	}
+	failure = v.failure(err)
+	if _, contradicts := errors.AsType[*dial.ContradictedError](err); contradicts {
+		failure.Code = CodeRolledBack
+	}
+	return failure
 }

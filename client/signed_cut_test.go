@@ -1,13 +1,20 @@
 package client_test
 
 import (
+	"encoding/binary"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/identity"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/internal/validator/pool"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
 )
@@ -44,4 +51,42 @@ func TestABarredIDIsNotSignedAfterARestart(t *testing.T) {
 		}
 	}
 	must(c.Do(patient(t), pay("d1", bob)))
+}
+
+func TestPortReportsGrantsAndCountersignaturesNameTheLatestCut(t *testing.T) {
+	t.Parallel()
+	s := newScript(t)
+	s.enterNewestFormat()
+	s.with(func() { s.statesFormat = limits.Format })
+	s.publish([]string{"kept", "lost"})
+	before := must(s.client().Prepare(pay("d1", alice)))
+	must(0, before.Sign(alice))
+	c, asked := s.accepting(s.cut(1)), make(chan *request.Query, 64)
+	for _, d := range s.doors {
+		d.take = func(requests []pool.Request) bool {
+			asked <- must(request.ParseQuery(s.genesis.ID, requests[0].Raw))
+			return s.order(requests)
+		}
+	}
+	cut := c.Trust().CutToSign("cash")
+	require.NotEmpty(t, cut)
+	must(c.ExchangeOrders(patient(t), alice, "cash/core", client.PortReport{}))
+	require.Equal(t, cut, (<-asked).Port.GetReport().Cut)
+
+	clerk := client.Delegate{
+		Name: "clerk", PublicKey: must(identity.PublicKey(bob.Key)), Reads: []string{"cash/"}, Expires: time.Now().Add(time.Hour),
+	}
+	must(c.AddDelegate(patient(t), alice, "cash", clerk))
+	query := <-asked
+	for query.Delegates == nil { // The report may have been sent twice.
+		query = <-asked
+	}
+	require.Equal(t, binary.BigEndian.Uint64(cut), query.Delegates.GetAdd().Branch)
+
+	second := client.Signer{Name: "alice", Key: bob.Key}
+	require.ErrorContains(t, c.Countersign(second, before), "not prepared under cut")
+	after := must(c.Prepare(pay("d1", alice)))
+	must(0, c.Sign(alice, after))
+	require.ErrorContains(t, after.Countersign(second), "names cut")
+	require.NoError(t, c.Countersign(second, after))
 }

@@ -14,5 +14,5 @@ func TestAListingOfTimersNamesTheFormatThatItNeeds(t *testing.T) {
 	b.format = 4
 	b.found(0)
 	b.credit("bob", 1)
-	require.ErrorContains(t, firstError(b.client().Timers(patient(t), bob, client.Listing{Prefix: "cash"})), "format 5")
+	require.ErrorContains(t, firstError(b.client().Timers(patient(t), bob, client.Listing{Prefix: "cash"})), "format 7")
 }

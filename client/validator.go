@@ -20,10 +20,10 @@ import (
 // Validator is a connection to one validator, for watching it. What it says is its own word, and is not certified.
 type Validator struct {
 	*wire.Validator
-	consortium []byte
-	ledger     string
-	set        *wire.ValidatorSet
-	conn       *dial.Conn
+	client *Client
+	ledger string
+	set    *wire.ValidatorSet
+	conn   *dial.Conn
 }
 
 // Set returns the set in which the validator has its seat. That says how many of those who were asked with it may lie.
@@ -79,7 +79,7 @@ func (c *Client) connect(ledger string, set *wire.ValidatorSet) []*Validator {
 	validators := make([]*Validator, len(set.Validators))
 	for seat, validator := range set.Validators {
 		validators[seat] = &Validator{
-			Validator: validator, consortium: c.Trust().Consortium(), ledger: ledger, set: set, conn: c.conn(validator),
+			Validator: validator, client: c, ledger: ledger, set: set, conn: c.conn(validator),
 		}
 	}
 	return validators
@@ -188,10 +188,13 @@ func (v *Validator) Fate(ctx context.Context, question *wire.FateRequest, serial
 }
 
 // Export yields every committed key, as contract/rest, in order and as of one height. It stops at yield's first error.
-// Only auditors and validators may ask.
+// Only auditors and validators may ask. The validator is first shown what the client has seen, as before a call.
 func (v *Validator) Export(ctx context.Context, signer Signer, yield func(key string, json []byte) error) error {
 	permit, err := v.permit(ctx, signer, "Export")
 	if err != nil {
+		return err
+	}
+	if err := v.showSeen(ctx); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -220,7 +223,7 @@ func (v *Validator) permit(ctx context.Context, signer Signer, method string) (*
 	}
 	terms := &wire.Permit{
 		Version:    limits.Version,
-		Consortium: v.consortium,
+		Consortium: v.client.Trust().Consortium(),
 		Ledger:     v.ledger,
 		Signer:     signer.Name,
 		Method:     method,

@@ -15,7 +15,7 @@ func TestWhatReleasedClientsVerifyHasNoNewField(t *testing.T) {
 		message protoreflect.ProtoMessage
 		fields  int
 	}{
-		{&wire.Header{}, 13 + 3},  // These three are set only from a cut on, which those SDKs could not follow anyway.
+		{&wire.Header{}, 13 + 2},  // These two are set only from a cut on, which those SDKs could not follow anyway.
 		{&wire.Leaf{}, 7 + 1},     // No client is sent a change log.
 		{&wire.Outcome{}, 21 + 1}, // A timer's firing is shown only to a client that asks for those.
 		{&wire.Answer{}, 7 + 4},   // These answer only new kinds of query.

@@ -26,7 +26,10 @@ const (
 type ShowRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 32 certificates of this ledger. A cut counts only if the certificates that follow it lead to a later block.
-	Certificates  []*Certificate `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	Certificates []*Certificate `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	// The handovers that the client knows. They are compared unless the ledger has had more cuts than the client has accepted.
+	Handovers     *HandoverMarks `protobuf:"bytes,215,opt,name=handovers,proto3" json:"handovers,omitempty"`
+	Cuts          uint32         `protobuf:"varint,216,opt,name=cuts,proto3" json:"cuts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -68,6 +71,75 @@ func (x *ShowRequest) GetCertificates() []*Certificate {
 	return nil
 }
 
+func (x *ShowRequest) GetHandovers() *HandoverMarks {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
+}
+
+func (x *ShowRequest) GetCuts() uint32 {
+	if x != nil {
+		return x.Cuts
+	}
+	return 0
+}
+
+// HandoverMarks stands for at most 32 handovers in a row.
+type HandoverMarks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch that the first of them ended.
+	FirstEpoch uint64 `protobuf:"varint,1,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	// The first eight bytes of each header's digest, highest first.
+	Marks         []uint64 `protobuf:"fixed64,2,rep,packed,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandoverMarks) Reset() {
+	*x = HandoverMarks{}
+	mi := &file_calltree_v1_witness_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandoverMarks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandoverMarks) ProtoMessage() {}
+
+func (x *HandoverMarks) ProtoReflect() protoreflect.Message {
+	mi := &file_calltree_v1_witness_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandoverMarks.ProtoReflect.Descriptor instead.
+func (*HandoverMarks) Descriptor() ([]byte, []int) {
+	return file_calltree_v1_witness_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HandoverMarks) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
+func (x *HandoverMarks) GetMarks() []uint64 {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 // ShowResponse is one validator's own word.
 type ShowResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -75,13 +147,16 @@ type ShowResponse struct {
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Why it has stopped signing, if one of the certificates is not of its history.
 	Contradiction string `protobuf:"bytes,2,opt,name=contradiction,proto3" json:"contradiction,omitempty"`
+	// The first epoch that it has ended by another handover than the client's. It has then looked at no certificate, since it would
+	// take later ones for forgeries. The client shows that handover next.
+	PartedAt      *uint64 `protobuf:"varint,215,opt,name=parted_at,json=partedAt,proto3,oneof" json:"parted_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShowResponse) Reset() {
 	*x = ShowResponse{}
-	mi := &file_calltree_v1_witness_proto_msgTypes[1]
+	mi := &file_calltree_v1_witness_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -93,7 +168,7 @@ func (x *ShowResponse) String() string {
 func (*ShowResponse) ProtoMessage() {}
 
 func (x *ShowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_calltree_v1_witness_proto_msgTypes[1]
+	mi := &file_calltree_v1_witness_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -106,7 +181,7 @@ func (x *ShowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowResponse.ProtoReflect.Descriptor instead.
 func (*ShowResponse) Descriptor() ([]byte, []int) {
-	return file_calltree_v1_witness_proto_rawDescGZIP(), []int{1}
+	return file_calltree_v1_witness_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ShowResponse) GetEpoch() uint64 {
@@ -123,16 +198,32 @@ func (x *ShowResponse) GetContradiction() string {
 	return ""
 }
 
+func (x *ShowResponse) GetPartedAt() uint64 {
+	if x != nil && x.PartedAt != nil {
+		return *x.PartedAt
+	}
+	return 0
+}
+
 var File_calltree_v1_witness_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_witness_proto_rawDesc = "" +
 	"\n" +
-	"\x19calltree/v1/witness.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\"K\n" +
+	"\x19calltree/v1/witness.proto\x12\vcalltree.v1\x1a\x17calltree/v1/block.proto\"\x9b\x01\n" +
 	"\vShowRequest\x12<\n" +
-	"\fcertificates\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\fcertificates\"J\n" +
+	"\fcertificates\x18\x01 \x03(\v2\x18.calltree.v1.CertificateR\fcertificates\x129\n" +
+	"\thandovers\x18\xd7\x01 \x01(\v2\x1a.calltree.v1.HandoverMarksR\thandovers\x12\x13\n" +
+	"\x04cuts\x18\xd8\x01 \x01(\rR\x04cuts\"F\n" +
+	"\rHandoverMarks\x12\x1f\n" +
+	"\vfirst_epoch\x18\x01 \x01(\x04R\n" +
+	"firstEpoch\x12\x14\n" +
+	"\x05marks\x18\x02 \x03(\x06R\x05marks\"{\n" +
 	"\fShowResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12$\n" +
-	"\rcontradiction\x18\x02 \x01(\tR\rcontradictionB#Z!harbourline.example/calltree/wireb\x06proto3"
+	"\rcontradiction\x18\x02 \x01(\tR\rcontradiction\x12!\n" +
+	"\tparted_at\x18\xd7\x01 \x01(\x04H\x00R\bpartedAt\x88\x01\x01B\f\n" +
+	"\n" +
+	"_parted_atB#Z!harbourline.example/calltree/wireb\x06proto3"
 
 var (
 	file_calltree_v1_witness_proto_rawDescOnce sync.Once
@@ -146,19 +237,21 @@ func file_calltree_v1_witness_proto_rawDescGZIP() []byte {
 	return file_calltree_v1_witness_proto_rawDescData
 }
 
-var file_calltree_v1_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_calltree_v1_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_calltree_v1_witness_proto_goTypes = []any{
-	(*ShowRequest)(nil),  // 0: calltree.v1.ShowRequest
-	(*ShowResponse)(nil), // 1: calltree.v1.ShowResponse
-	(*Certificate)(nil),  // 2: calltree.v1.Certificate
+	(*ShowRequest)(nil),   // 0: calltree.v1.ShowRequest
+	(*HandoverMarks)(nil), // 1: calltree.v1.HandoverMarks
+	(*ShowResponse)(nil),  // 2: calltree.v1.ShowResponse
+	(*Certificate)(nil),   // 3: calltree.v1.Certificate
 }
 var file_calltree_v1_witness_proto_depIdxs = []int32{
-	2, // 0: calltree.v1.ShowRequest.certificates:type_name -> calltree.v1.Certificate
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: calltree.v1.ShowRequest.certificates:type_name -> calltree.v1.Certificate
+	1, // 1: calltree.v1.ShowRequest.handovers:type_name -> calltree.v1.HandoverMarks
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_calltree_v1_witness_proto_init() }
@@ -167,13 +260,14 @@ func file_calltree_v1_witness_proto_init() {
 		return
 	}
 	file_calltree_v1_block_proto_init()
+	file_calltree_v1_witness_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_calltree_v1_witness_proto_rawDesc), len(file_calltree_v1_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

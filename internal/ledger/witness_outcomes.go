@@ -103,3 +103,18 @@ func (v *View) PastCertifiers(epoch uint64, signers uint32) *wire.ValidatorSet {
 	}
 	return then
 }
+
+// HandoverOf returns the handover that ended an epoch since the latest cut, or nil.
+func (v *View) HandoverOf(epoch uint64) *wire.Certificate {
+	if epoch < v.CutEpoch || epoch >= uint64(len(v.Handovers)) {
+		return nil
+	}
+	return v.Handovers[epoch]
+}
+
+// EndedOtherwise reports whether a header is a handover of an epoch that another has ended. That needs no archive to show that one
+// of the two has been lost.
+func (v *View) EndedOtherwise(header *wire.Header, encoded []byte) bool {
+	own := v.HandoverOf(header.Epoch)
+	return header.Next != nil && own != nil && !bytes.Equal(own.Header, encoded)
+}

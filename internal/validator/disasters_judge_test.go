@@ -60,11 +60,11 @@ func (c *confirmed) backupCanStop(l line) bool {
 	return len(cutsIn(l.handovers[c.sharedEpoch(l):])) == 0
 }
 
-// memberCanStop reports whether the call follows all of a line's handovers, and then no cut but one that ends the line's present
-// epoch. No other receipt stops a ledger, since it may be of a rival that has been given up, or be signed with retired keys.
+// memberCanStop reports whether a line has had no cut since it parted from the call's, and the call follows none but one at which
+// they parted. No other receipt stops a ledger, since it may be of a rival that has been given up.
 func (c *confirmed) memberCanStop(l line) bool {
 	later := c.handovers[c.sharedEpoch(l):]
-	return c.sharedEpoch(l) == len(l.handovers) && (len(cutsIn(later)) == 0 || len(cutsIn(later[:1])) > 0)
+	return c.backupCanStop(l) && (len(cutsIn(later)) == 0 || len(cutsIn(later[:1])) > 0)
 }
 
 // judgeAnswer takes a call that has been confirmed. No witness at hand may know of one that the ledger has lost without a cut.

@@ -134,8 +134,7 @@ func followsCutOf(view *ledger.View, header *wire.Header) bool {
 func (r *replica) otherEnd(end *wire.Certificate) *wire.Header {
 	view := r.driver.View()
 	header, err := certify.ParseHeader(r.consortium, r.ledgerName, end.GetHeader())
-	if err != nil || header.Next == nil || header.Epoch < view.CutEpoch || header.Epoch >= uint64(len(view.Handovers)) ||
-		!followsCutOf(view, header) || bytes.Equal(end.Header, view.Handovers[header.Epoch].Header) {
+	if err != nil || !view.EndedOtherwise(header, end.Header) || !followsCutOf(view, header) {
 		return nil
 	}
 	signers := view.PastCertifiers(header.Epoch, end.Signers)

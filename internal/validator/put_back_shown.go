@@ -39,7 +39,8 @@ func (r *replica) compare(shown *wire.Certificate) (finding, error) {
 	if err != nil {
 		return finding{}, api.ErrForged
 	}
-	validators := r.driver.View().Certifiers(header, shown.Signers)
+	view := r.driver.View()
+	validators := view.Certifiers(header, shown.Signers)
 	if validators == nil {
 		return finding{}, nil
 	}
@@ -50,7 +51,7 @@ func (r *replica) compare(shown *wire.Certificate) (finding, error) {
 	if _, err := certify.Open(r.verifier, r.consortium, validators, shown); err != nil {
 		return finding{}, api.ErrForged
 	}
-	found := finding{header, len(ours) > 0}
+	found := finding{header, len(ours) > 0 || view.EndedOtherwise(header, shown.Header)}
 	r.driver.Look(func(m *blockpath.Machine) { found.contradicts = found.contradicts || m.Excludes(header) })
 	return found, nil
 }
@@ -68,18 +69,22 @@ func (r *replica) heed(witness string, found finding) (news bool) {
 	return news
 }
 
-// enteredCut returns those of some certificates that show that a cut has ended the present epoch, and that a quorum has gone on
-// from it. A cut alone may have been signed and then given up.
+// enteredCut returns those of some certificates that show that a cut has ended the present epoch, or one that the ledger has
+// ended otherwise, and that a quorum has gone on from it. A cut alone may have been signed and then given up.
 func (r *replica) enteredCut(shown []*wire.Certificate) (proof []*wire.Certificate, err error) {
-	if !r.claimsToEndEpoch(shown[0]) {
-		return nil, nil
-	}
 	set := r.driver.View().Validators
+	if !r.claimsToEndEpoch(shown[0]) {
+		end := r.otherEnd(shown[0])
+		if end.GetCut() == nil {
+			return nil, nil
+		}
+		set = r.driver.View().PastCertifiers(end.Epoch, shown[0].Signers)
+	}
 	for n, certificate := range shown {
 		header, err := certify.ParseHeader(r.consortium, r.ledgerName, certificate.GetHeader())
 		switch {
 		case err != nil:
-		case header.Epoch != set.Epoch:
+		case set == nil || header.Epoch != set.Epoch:
 			return nil, nil
 		case header.Cut != nil:
 			set, err = certify.FollowCuts(r.verifier, r.consortium, set, shown[n:n+1])

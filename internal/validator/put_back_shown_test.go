@@ -38,6 +38,20 @@ func (c *cluster) loseCalls(up []*seated) (witness *client.Client) {
 	return c.changeClient()
 }
 
+// emptyDecree returns a ledger's first decree, which changes nothing.
+func (c *cluster) emptyDecree(approvers []*seated) []byte {
+	var keys []crypto.Signer
+	for _, v := range approvers {
+		keys = append(keys, v.Keys.Node)
+	}
+	decree, err := request.SignDecree(&wire.Proposal{
+		Version: limits.Version, Consortium: approvers[0].Genesis.ID, Ledger: "main",
+		Change: &wire.Proposal_Limits{Limits: &wire.Limits{}},
+	}, keys...)
+	c.must(err)
+	return decree
+}
+
 // wantStoppedBy fails unless a witness's next call gets no outcome, and all of some validators stop for good.
 func (c *cluster) wantStoppedBy(witness *client.Client, validators ...*seated) {
 	c.t.Helper()
@@ -114,25 +128,55 @@ func TestAMemberStopsALedgerThatIsPutBackToBeforeARotation(t *testing.T) {
 	c.wantStoppedBy(c.client, up...)
 }
 
+// The member's certificates have the lost newcomer among their signers, so the validators take them for forgeries.
+func TestAMemberStopsALedgerThatIsPutBackAndSeatsOtherKeys(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	founders := slices.Clone(c.seats)
+	c.runCalls(founders, 1)
+	putBack, count := c.takeImages(founders...), c.count
+	c.start(founders...)
+	c.stopTogether(c.rotate(seven.Seats-1), c.seats[0], c.seats[1])
+	c.add(2)
+	c.stopTogether(c.seats[2:]...)
+	witness := c.changeClient()
+	putBack()
+	c.seats, c.count = slices.Clone(founders), count
+	c.start(founders...)
+	c.ready(founders...)
+	c.enact(c.emptyDecree(founders)) // It has the number of the lost rotation, so the next newcomer has another name.
+	c.stopTogether(c.rotate(seven.Seats - 1))
+	c.wantStoppedBy(witness, c.seats...)
+}
+
+func TestAnExportStopsALedgerThatIsPutBack(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "simplex")
+	up := c.seats[:seven.Quorum]
+	witness := c.loseCalls(up)
+	c.start(up...)
+	c.add(0)
+	c.ready(up...)
+	validators, err := witness.Validators("main")
+	c.must(err)
+	operator := client.Signer{Name: up[0].Name, Key: up[0].Keys.Node}
+	failure, _ := errors.AsType[*client.Error](validators[0].Export(c.ctx, operator, func(string, []byte) error { return nil }))
+	if failure == nil || failure.Code != client.CodeRolledBack {
+		t.Fatal("the export gave", failure)
+	}
+}
+
 func TestAMembersCutHoldsALedgerOnlyWithABlockFromAfterIt(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "simplex")
 	up := c.seats[:seven.Quorum]
 	c.runCalls(up, 1)
 	putBack := c.takeImages(up...)
-	var keys []crypto.Signer
-	for _, v := range up {
-		keys = append(keys, v.Keys.Node)
-	}
 	file := c.wantFate(validator.Entering, validator.Recovery{Cut: c.byCut()}, up...).Draft.File
 	c.must(c.client.Trust().Accept(file))
 	c.start(up...)
-	decree, err := request.SignDecree(&wire.Proposal{
-		Version: limits.Version, Consortium: up[0].Genesis.ID, Ledger: "main", Change: &wire.Proposal_Limits{Limits: &wire.Limits{}},
-	}, keys...)
-	c.must(err)
 	c.ready(up...)
-	_ = c.client.Enact(c.ctx, decree) // Its verdict has a certificate, whatever it is.
+	_ = c.client.Enact(c.ctx, c.emptyDecree(up)) // Its verdict has a certificate, whatever it is.
 	witness := c.changeClient()
 	c.stopTogether(up...)
 	c.watchdog.Reset(patience)
@@ -178,7 +222,10 @@ func TestNoForgeryStopsALedger(t *testing.T) {
 	encoded, err := header.MarshalVT()
 	c.must(err)
 	forged := &wire.Certificate{Header: encoded, Signers: genuine.Signers, Signature: genuine.Signature}
-	c.must(c.client.Show(c.ctx, "main", []*wire.Certificate{forged}))
+	failure, _ := errors.AsType[*client.Error](c.client.Show(c.ctx, "main", []*wire.Certificate{forged}))
+	if failure == nil || failure.Code != "unavailable" {
+		t.Error("showing a forgery gave", failure)
+	}
 	// A client whose file has been spoilt does not show that, and so is not hung up on.
 	c.client = client.New(client.Config{Trust: c.client.Trust(), Seen: map[string]*wire.Certificate{"main": forged}})
 	defer c.client.Close()

@@ -58,11 +58,11 @@ func (s *seen) noteAll(statements []receipt.Statement) {
 	}
 }
 
-// show does nothing for a validator that could not be reached, since its session says why.
-func (c *Courier) show(ctx context.Context, conn *dial.Conn) error {
-	latest := c.Seen()
-	if latest == nil || conn.Received.Load() == 0 {
-		return nil
+// Show has a validator compare the latest certificate, and the known handovers, with its own blocks. Any goroutine may call it.
+func (c *Courier) Show(ctx context.Context, conn *dial.Conn) error {
+	var shown []*wire.Certificate
+	if latest := c.Seen(); latest != nil {
+		shown = append(shown, latest)
 	}
-	return dial.Show(ctx, c.Trust, c.Ledger, conn, []*wire.Certificate{latest})
+	return dial.Show(ctx, c.Trust, c.Ledger, conn, shown)
 }

@@ -75,7 +75,10 @@ func (c *Courier) open(seat int) *session {
 		var writer sync.WaitGroup
 		_ = stream.Send(first) // The reader gets the better account of an error.
 		writer.Go(func() { s.write(ctx, stream, first) })
-		err := c.show(ctx, conn)
+		var err error
+		if conn.Received.Load() > 0 { // Otherwise the validator could not be reached, and its session says why.
+			err = c.Show(ctx, conn)
+		}
 		if err == nil {
 			err = c.read(ctx, s, stream)
 		}

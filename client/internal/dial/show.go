@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/receipt"
 	"harbourline.example/calltree/wire"
@@ -17,31 +18,51 @@ type ContradictedError struct{ Reason string }
 
 func (e *ContradictedError) Error() string { return fmt.Sprintf("it says %.400q", e.Reason) }
 
-// Show has a validator compare some genuine certificates with its own blocks. One that is in an epoch which has ended can check
-// nothing later, so it is also shown the handovers from there on.
+// Show has a validator compare the trust's handovers, and some genuine certificates, with its own blocks. One that is in an epoch
+// which has ended can check nothing later, so it is also shown the handovers from there on. So is one that has ended an epoch
+// otherwise, which is of no use even if it runs on.
 func Show(ctx context.Context, trust *receipt.Trust, ledger string, conn *Conn, certificates []*wire.Certificate) error {
-	var epoch uint64
-	show := func(certificates []*wire.Certificate) error {
-		reply, err := conn.Wary.Show(ctx, connect.NewRequest(&wire.ShowRequest{Certificates: certificates}))
-		if err != nil {
-			return err
-		}
-		if epoch = reply.Msg.Epoch; reply.Msg.Contradiction != "" {
-			return &ContradictedError{reply.Msg.Contradiction}
-		}
+	trust = trust.Clone()
+	handovers, newest := trust.Handovers(ledger), trust.Validators(ledger).Epoch
+	if len(certificates)+len(handovers) == 0 {
 		return nil
 	}
-	for some := range slices.Chunk(certificates, limits.ShownCertificates) {
-		if err := show(some); connect.CodeOf(err) == connect.CodeUnimplemented { // It is of an earlier release.
+	showFrom := func(epoch uint64) error {
+		if epoch >= newest || newest-epoch > uint64(len(handovers)) {
 			return nil
-		} else if err != nil {
+		}
+		missed := slices.Concat(handovers[uint64(len(handovers))-(newest-epoch):], certificates[max(len(certificates)-1, 0):])
+		_, err := show(ctx, conn, &wire.ShowRequest{Certificates: missed[:min(len(missed), limits.ShownCertificates)]})
+		return err
+	}
+	first := certificates[:min(len(certificates), limits.ShownCertificates)]
+	reply, err := show(ctx, conn, &wire.ShowRequest{
+		Certificates: first, Handovers: certify.MarkHandovers(handovers, newest), Cuts: trust.LatestCut(ledger),
+	})
+	switch {
+	case connect.CodeOf(err) == connect.CodeUnimplemented: // It is of an earlier release.
+		return nil
+	case err != nil:
+		return err
+	case reply.PartedAt != nil:
+		_ = showFrom(*reply.PartedAt) // It may take them for forgeries, if too many of their signers have retired.
+		return &ContradictedError{fmt.Sprintf("its epoch %d has ended by another handover than the one shown", *reply.PartedAt)}
+	}
+	for some := range slices.Chunk(certificates[len(first):], limits.ShownCertificates) {
+		if _, err := show(ctx, conn, &wire.ShowRequest{Certificates: some}); err != nil {
 			return err
 		}
 	}
-	handovers := trust.Handovers(ledger)
-	if newest := trust.Validators(ledger).Epoch; len(certificates) > 0 && epoch < newest && newest-epoch <= uint64(len(handovers)) {
-		missed := slices.Concat(handovers[uint64(len(handovers))-(newest-epoch):], certificates[len(certificates)-1:])
-		return show(missed[:min(len(missed), limits.ShownCertificates)])
+	return showFrom(reply.Epoch)
+}
+
+func show(ctx context.Context, conn *Conn, shown *wire.ShowRequest) (*wire.ShowResponse, error) {
+	reply, err := conn.Wary.Show(ctx, connect.NewRequest(shown))
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	if reply.Msg.Contradiction != "" {
+		return nil, &ContradictedError{reply.Msg.Contradiction}
+	}
+	return reply.Msg, nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"harbourline.example/calltree/internal/protocol/certify"
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/wire"
 )
@@ -26,9 +27,14 @@ func (s *Server) Show(ctx context.Context, req *connect.Request[wire.ShowRequest
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	reply := &wire.ShowResponse{Epoch: view.Validators.GetEpoch()}
+	if epoch, parted := certify.Parting(req.Msg.Handovers, view.HandoverOf); parted && req.Msg.Cuts >= view.Cuts {
+		reply.PartedAt = &epoch
+		return connect.NewResponse(reply), nil
+	}
 	for ; len(shown) > 0 && s.config.Show != nil && reply.Contradiction == ""; shown = shown[1:] {
 		err := from.inTurn(ctx, s.showing, func() (err error) {
-			if reply.Contradiction, err = s.config.Show(shown); errors.Is(err, ErrForged) {
+			reply.Contradiction, err = s.config.Show(shown)
+			if errors.Is(err, ErrForged) {
 				from.hangUp()
 			}
 			return err

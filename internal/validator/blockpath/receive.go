@@ -45,8 +45,7 @@ func (c *carrier) takeRelayed(from mesh.Peer, message *relaypb.Message, size int
 	p.out.noteWord(c.now, from.Key)
 	switch position := message.GetPosition(); {
 	case position != nil:
-		shown := cmp.Or(position.GetHandover(), position.GetLatest())
-		c.rollback.checkRollback(from, shown, func() { c.takePosition(from, p, position) })
+		c.rollback.checkPosition(from, position, func() { c.takePosition(from, p, position) })
 	case message.GetShare() != nil:
 		c.takeShortcut(p, message.GetShare(), a)
 	case a.Delivery != nil:

@@ -10,7 +10,9 @@ import (
 
 	"harbourline.example/calltree/internal/budget"
 	"harbourline.example/calltree/internal/protocol/certify"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/validator/mesh"
+	"harbourline.example/calltree/internal/validator/relay/relaypb"
 	"harbourline.example/calltree/wire"
 )
 
@@ -78,6 +80,14 @@ func (t timeline) excludes(header *wire.Header) bool {
 	})
 }
 
+// checkPosition is checkRollback for all that a peer has shown. A rival handover comes first, since the certificates that follow
+// it look like forgeries.
+func (r *rollback) checkPosition(from mesh.Peer, position *relaypb.Position, goOn func()) {
+	r.checkRollback(from, position.GetRivalHandover(), func() {
+		r.checkRollback(from, cmp.Or(position.GetHandover(), position.GetLatest()), goOn)
+	})
+}
+
 // checkRollback stops the machine if a peer shows a certificate of this ledger that is not in its history, and otherwise
 // goes on.
 func (r *rollback) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn func()) {
@@ -94,7 +104,7 @@ func (r *rollback) checkRollback(from mesh.Peer, latest *wire.Certificate, goOn 
 		r.verifyShown(from, validators, latest, func() { r.fail(RolledBack(from.Ledger, header)) }, goOn)
 	}
 	switch p := r.carrier.peer(from.Ledger); {
-	case r.timeline.excludes(header):
+	case r.timeline.excludes(header), r.view.EndedOtherwise(header, latest.GetHeader()):
 		prove()
 	case !r.current() && header.GetHeight() > max(r.view.Height, r.held.GetHeight()):
 		r.verifyShown(from, validators, latest, func() {
@@ -211,6 +221,24 @@ func (c *carrier) askAboutRollback(p *peer) {
 func (c *carrier) latestOf(ledger string) *wire.Certificate {
 	if p := c.peer(ledger); p != nil {
 		return p.in.latest()
+	}
+	return nil
+}
+
+// ownHandovers lets a peer find one that it knows otherwise.
+func (c *carrier) ownHandovers() *wire.HandoverMarks {
+	if !rule.OutcomesWitnessed.In(c.view.Format) {
+		return nil
+	}
+	all := c.view.Handovers
+	return certify.MarkHandovers(all[min(c.view.CutEpoch, uint64(len(all))):], uint64(len(all)))
+}
+
+// rivalHandover returns the first of a ledger's handovers that is not the one which its validator has marked, or nil.
+func (c *carrier) rivalHandover(ledger string, marks *wire.HandoverMarks) *wire.Certificate {
+	known := func(epoch uint64) *wire.Certificate { return c.handoverOf(ledger, epoch) }
+	if epoch, parted := certify.Parting(marks, known); parted {
+		return known(epoch)
 	}
 	return nil
 }

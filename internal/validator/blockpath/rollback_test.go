@@ -74,6 +74,22 @@ func TestALedgerThatWasPutBackToBeforeARotationStops(t *testing.T) {
 	w.cash.wantRolledBack()
 }
 
+func TestAPeerStopsALedgerThatWasPutBackAndHasSeatedOtherKeys(t *testing.T) {
+	w := newWorld(t)
+	rollBack := w.cash.rollBack()
+	w.cash.rotate(0)
+	w.cross(slowCrossing)
+	w.settle()
+	w.tamper = partition
+	rollBack()
+	w.cash.restart()
+	w.run(2 * time.Second)
+	w.cash.rotate(0)
+	w.tamper = nil
+	w.run(10 * time.Second)
+	w.cash.wantRolledBack()
+}
+
 // The peer was cut off during the rotation, and its validators have the handover only from their operators' checkpoint.
 func TestAHandoverThatNoBlockOfAPeerHasStopsALedgerThatWasPutBack(t *testing.T) {
 	w := newWorld(t)

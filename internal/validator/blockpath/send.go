@@ -216,6 +216,7 @@ func (c *carrier) offer(p *peer, seat int) {
 	destination := c.Validators(p.name)
 	position := c.position(p, false)
 	position.Offer = &relaypb.Progress{Sequence: p.out.awaited.sequence, Epoch: p.out.awaited.epoch}
+	position.OwnHandovers = c.ownHandovers()
 	to := p.out.seat(destination, seat%destination.Seats())
 	to.offeredAt = c.now
 	c.tell(to.key, position)
@@ -236,6 +237,7 @@ func (c *carrier) takePosition(from mesh.Peer, p *peer, position *relaypb.Positi
 		lacks := !p.in.held().covers(progress{offer.GetSequence(), offer.GetEpoch()})
 		answer := c.position(p, lacks && !p.in.holding())
 		answer.Handover = c.handoverOf(p.name, position.GetEpoch())
+		answer.RivalHandover = c.rivalHandover(p.name, position.GetOwnHandovers())
 		c.tell(from.Key, answer)
 	}
 	o := &p.out

@@ -1,7 +1,18 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { type ChangedBlock, extend } from "./changed.js";
-import { ascending, type Cursor, endOfBlock, inLastBlock, nextHeight, parseCursor, placeOf, positionOf, rulesOf, withCuts } from "./cursor.js";
+import {
+  ascending,
+  type Cursor,
+  endOfBlock,
+  inLastBlock,
+  nextHeight,
+  parseCursor,
+  placeOf,
+  positionOf,
+  rulesOf,
+  withCuts,
+} from "./cursor.js";
 import { describe, invalid } from "./errors.js";
 import { checkUnmarked, foreignCursor } from "./foreign.js";
 import { hex } from "./format.js";

@@ -7,7 +7,13 @@ import { fromBinary } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 import { Connection, endpointOf } from "./connection.js";
 import { same } from "./format.js";
-import { type ChangePage, ChangePageSchema, type ChangesRequest, type ChangesResponse, type HealthResponse } from "./gen/calltree/v1/api_pb.js";
+import {
+  type ChangePage,
+  ChangePageSchema,
+  type ChangesRequest,
+  type ChangesResponse,
+  type HealthResponse,
+} from "./gen/calltree/v1/api_pb.js";
 import type { Validator } from "./gen/calltree/v1/consortium_pb.js";
 import type { Size } from "./size.js";
 import { beginWait } from "./wait.js";

@@ -2,6 +2,7 @@ import { clone, create, toJsonString } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 import type { Connection } from "./connection.js";
 import { UnanchoredError } from "./anchor.js";
+import { digest } from "./digest.js";
 import { decode, decodeText } from "./format.js";
 import { ExcerptSchema } from "./gen/calltree/v1/api_pb.js";
 import { type Certificate, CertificateSchema, type Header, HeaderSchema } from "./gen/calltree/v1/block_pb.js";
@@ -46,21 +47,33 @@ export class Seen {
     return this.#latest && toJsonString(CertificateSchema, this.#latest.certificate);
   }
 
-  /** A validator in an epoch that has ended can check nothing later, so it is also shown the handovers from there on. */
+  /**
+   * Has a validator compare that and the known handovers with its own blocks. One in an epoch that has ended can check nothing
+   * later, so it is also shown the handovers from there on. So is one that has ended an epoch otherwise.
+   */
   async show({ service }: Connection, signal: AbortSignal): Promise<void> {
-    const show = async (certificates: Certificate[]) => {
-      const { epoch, contradiction } = await service.show({ certificates }, { signal });
-      if (contradiction) throw new Error(`it says ${JSON.stringify(contradiction.slice(0, 400))}`);
-      return epoch;
+    const { trust, ledger } = this;
+    const show = async (certificates: Certificate[], more = {}) => {
+      const reply = await service.show({ certificates, ...more }, { signal });
+      if (reply.contradiction) throw new Error(`it says ${JSON.stringify(reply.contradiction.slice(0, 400))}`);
+      return reply;
     };
-    const latest = this.#latest?.certificate;
-    if (!latest) return;
+    const latest = this.#latest ? [this.#latest.certificate] : [];
+    const marks = trust.handoversFrom(ledger, 0n).slice(-limits.shownCertificates).map(markOf);
+    if (latest.length + marks.length === 0) return;
     try {
-      const missed = this.trust.handoversFrom(this.ledger, await show([latest]));
-      if (missed.length > 0) await show([...missed, latest].slice(0, limits.shownCertificates));
+      const handovers = { firstEpoch: trust.validators(ledger).epoch - BigInt(marks.length), marks };
+      const { epoch, partedAt } = await show(latest, { handovers, cuts: trust.latestCut(ledger)?.number });
+      const missed = trust.handoversFrom(ledger, partedAt ?? epoch);
+      const showing = missed.length > 0 ? show([...missed, ...latest].slice(0, limits.shownCertificates)) : Promise.resolve();
+      if (partedAt === undefined) return void (await showing);
+      await showing.catch(() => undefined); // It is of no use, even if it runs on.
+      throw new Error(`its epoch ${partedAt} has ended by another handover than the one shown`);
     } catch (error) {
       const ofEarlierRelease = error instanceof ConnectError && error.code === Code.Unimplemented;
       if (!ofEarlierRelease) throw error;
     }
   }
 }
+
+const markOf = (handover: Certificate) => Buffer.from(digest("header", handover.header)).readBigUInt64BE();

@@ -346,7 +346,11 @@ type Position struct {
 	// In answer to an offer from an epoch that has ended: the handover that ended it.
 	Handover *wire.Certificate `protobuf:"bytes,8,opt,name=handover,proto3" json:"handover,omitempty"`
 	// The sender has executed all of its own log again since it started, though its ledger may not be running yet.
-	Replayed      bool `protobuf:"varint,130,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	Replayed bool `protobuf:"varint,130,opt,name=replayed,proto3" json:"replayed,omitempty"`
+	// In an offer: the handovers of the sender's ledger since its latest cut. From format 7.
+	OwnHandovers *wire.HandoverMarks `protobuf:"bytes,215,opt,name=own_handovers,json=ownHandovers,proto3" json:"own_handovers,omitempty"`
+	// In answer to that: the first of the receiver's handovers that the sender knows otherwise.
+	RivalHandover *wire.Certificate `protobuf:"bytes,216,opt,name=rival_handover,json=rivalHandover,proto3" json:"rival_handover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,11 +448,25 @@ func (x *Position) GetReplayed() bool {
 	return false
 }
 
+func (x *Position) GetOwnHandovers() *wire.HandoverMarks {
+	if x != nil {
+		return x.OwnHandovers
+	}
+	return nil
+}
+
+func (x *Position) GetRivalHandover() *wire.Certificate {
+	if x != nil {
+		return x.RivalHandover
+	}
+	return nil
+}
+
 var File_calltree_relay_v1_relay_proto protoreflect.FileDescriptor
 
 const file_calltree_relay_v1_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x1dcalltree/relay/v1/relay.proto\x12\x11calltree.relay.v1\x1a\x17calltree/v1/block.proto\"\xaa\x02\n" +
+	"\x1dcalltree/relay/v1/relay.proto\x12\x11calltree.relay.v1\x1a\x17calltree/v1/block.proto\x1a\x19calltree/v1/witness.proto\"\xaa\x02\n" +
 	"\aMessage\x123\n" +
 	"\bdelivery\x18\x01 \x01(\v2\x15.calltree.v1.DeliveryH\x00R\bdelivery\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1b.calltree.relay.v1.PositionH\x00R\bposition\x12-\n" +
@@ -467,7 +485,7 @@ const file_calltree_relay_v1_relay_proto_rawDesc = "" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"<\n" +
 	"\bProgress\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xf9\x02\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xfd\x03\n" +
 	"\bPosition\x127\n" +
 	"\breceived\x18\x01 \x01(\v2\x1b.calltree.relay.v1.ProgressR\breceived\x12$\n" +
 	"\vwants_after\x18\x02 \x01(\x04H\x00R\n" +
@@ -478,7 +496,9 @@ const file_calltree_relay_v1_relay_proto_rawDesc = "" +
 	"\acurrent\x18\x06 \x01(\bR\acurrent\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x124\n" +
 	"\bhandover\x18\b \x01(\v2\x18.calltree.v1.CertificateR\bhandover\x12\x1b\n" +
-	"\breplayed\x18\x82\x01 \x01(\bR\breplayedB\x0e\n" +
+	"\breplayed\x18\x82\x01 \x01(\bR\breplayed\x12@\n" +
+	"\rown_handovers\x18\xd7\x01 \x01(\v2\x1a.calltree.v1.HandoverMarksR\fownHandovers\x12@\n" +
+	"\x0erival_handover\x18\xd8\x01 \x01(\v2\x18.calltree.v1.CertificateR\rrivalHandoverB\x0e\n" +
 	"\f_wants_afterB?Z=harbourline.example/calltree/internal/validator/relay/relaypbb\x06proto3"
 
 var (
@@ -495,28 +515,31 @@ func file_calltree_relay_v1_relay_proto_rawDescGZIP() []byte {
 
 var file_calltree_relay_v1_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_calltree_relay_v1_relay_proto_goTypes = []any{
-	(*Message)(nil),          // 0: calltree.relay.v1.Message
-	(*Roll)(nil),             // 1: calltree.relay.v1.Roll
-	(*Share)(nil),            // 2: calltree.relay.v1.Share
-	(*Progress)(nil),         // 3: calltree.relay.v1.Progress
-	(*Position)(nil),         // 4: calltree.relay.v1.Position
-	(*wire.Delivery)(nil),    // 5: calltree.v1.Delivery
-	(*wire.Certificate)(nil), // 6: calltree.v1.Certificate
+	(*Message)(nil),            // 0: calltree.relay.v1.Message
+	(*Roll)(nil),               // 1: calltree.relay.v1.Roll
+	(*Share)(nil),              // 2: calltree.relay.v1.Share
+	(*Progress)(nil),           // 3: calltree.relay.v1.Progress
+	(*Position)(nil),           // 4: calltree.relay.v1.Position
+	(*wire.Delivery)(nil),      // 5: calltree.v1.Delivery
+	(*wire.Certificate)(nil),   // 6: calltree.v1.Certificate
+	(*wire.HandoverMarks)(nil), // 7: calltree.v1.HandoverMarks
 }
 var file_calltree_relay_v1_relay_proto_depIdxs = []int32{
-	5, // 0: calltree.relay.v1.Message.delivery:type_name -> calltree.v1.Delivery
-	4, // 1: calltree.relay.v1.Message.position:type_name -> calltree.relay.v1.Position
-	1, // 2: calltree.relay.v1.Message.roll:type_name -> calltree.relay.v1.Roll
-	2, // 3: calltree.relay.v1.Message.share:type_name -> calltree.relay.v1.Share
-	3, // 4: calltree.relay.v1.Position.received:type_name -> calltree.relay.v1.Progress
-	6, // 5: calltree.relay.v1.Position.latest:type_name -> calltree.v1.Certificate
-	3, // 6: calltree.relay.v1.Position.offer:type_name -> calltree.relay.v1.Progress
-	6, // 7: calltree.relay.v1.Position.handover:type_name -> calltree.v1.Certificate
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	5,  // 0: calltree.relay.v1.Message.delivery:type_name -> calltree.v1.Delivery
+	4,  // 1: calltree.relay.v1.Message.position:type_name -> calltree.relay.v1.Position
+	1,  // 2: calltree.relay.v1.Message.roll:type_name -> calltree.relay.v1.Roll
+	2,  // 3: calltree.relay.v1.Message.share:type_name -> calltree.relay.v1.Share
+	3,  // 4: calltree.relay.v1.Position.received:type_name -> calltree.relay.v1.Progress
+	6,  // 5: calltree.relay.v1.Position.latest:type_name -> calltree.v1.Certificate
+	3,  // 6: calltree.relay.v1.Position.offer:type_name -> calltree.relay.v1.Progress
+	6,  // 7: calltree.relay.v1.Position.handover:type_name -> calltree.v1.Certificate
+	7,  // 8: calltree.relay.v1.Position.own_handovers:type_name -> calltree.v1.HandoverMarks
+	6,  // 9: calltree.relay.v1.Position.rival_handover:type_name -> calltree.v1.Certificate
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_calltree_relay_v1_relay_proto_init() }

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/witness.proto.
  */
 export const file_calltree_v1_witness: GenFile = /*@__PURE__*/
-  fileDesc("ChljYWxsdHJlZS92MS93aXRuZXNzLnByb3RvEgtjYWxsdHJlZS52MSI9CgtTaG93UmVxdWVzdBIuCgxjZXJ0aWZpY2F0ZXMYASADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZSI0CgxTaG93UmVzcG9uc2USDQoFZXBvY2gYASABKAQSFQoNY29udHJhZGljdGlvbhgCIAEoCUIjWiFoYXJib3VybGluZS5leGFtcGxlL2NhbGx0cmVlL3dpcmViBnByb3RvMw", [file_calltree_v1_block]);
+  fileDesc("ChljYWxsdHJlZS92MS93aXRuZXNzLnByb3RvEgtjYWxsdHJlZS52MSJ8CgtTaG93UmVxdWVzdBIuCgxjZXJ0aWZpY2F0ZXMYASADKAsyGC5jYWxsdHJlZS52MS5DZXJ0aWZpY2F0ZRIuCgloYW5kb3ZlcnMY1wEgASgLMhouY2FsbHRyZWUudjEuSGFuZG92ZXJNYXJrcxINCgRjdXRzGNgBIAEoDSIzCg1IYW5kb3Zlck1hcmtzEhMKC2ZpcnN0X2Vwb2NoGAEgASgEEg0KBW1hcmtzGAIgAygGIlsKDFNob3dSZXNwb25zZRINCgVlcG9jaBgBIAEoBBIVCg1jb250cmFkaWN0aW9uGAIgASgJEhcKCXBhcnRlZF9hdBjXASABKARIAIgBAUIMCgpfcGFydGVkX2F0QiNaIWhhcmJvdXJsaW5lLmV4YW1wbGUvY2FsbHRyZWUvd2lyZWIGcHJvdG8z", [file_calltree_v1_block]);
 
 /**
  * @generated from message calltree.v1.ShowRequest
@@ -26,6 +26,18 @@ export type ShowRequest = Message<"calltree.v1.ShowRequest"> & {
    * @generated from field: repeated calltree.v1.Certificate certificates = 1;
    */
   certificates: Certificate[];
+
+  /**
+   * The handovers that the client knows. They are compared unless the ledger has had more cuts than the client has accepted.
+   *
+   * @generated from field: calltree.v1.HandoverMarks handovers = 215;
+   */
+  handovers?: HandoverMarks | undefined;
+
+  /**
+   * @generated from field: uint32 cuts = 216;
+   */
+  cuts: number;
 };
 
 /**
@@ -34,6 +46,34 @@ export type ShowRequest = Message<"calltree.v1.ShowRequest"> & {
  */
 export const ShowRequestSchema: GenMessage<ShowRequest> = /*@__PURE__*/
   messageDesc(file_calltree_v1_witness, 0);
+
+/**
+ * HandoverMarks stands for at most 32 handovers in a row.
+ *
+ * @generated from message calltree.v1.HandoverMarks
+ */
+export type HandoverMarks = Message<"calltree.v1.HandoverMarks"> & {
+  /**
+   * The epoch that the first of them ended.
+   *
+   * @generated from field: uint64 first_epoch = 1;
+   */
+  firstEpoch: bigint;
+
+  /**
+   * The first eight bytes of each header's digest, highest first.
+   *
+   * @generated from field: repeated fixed64 marks = 2;
+   */
+  marks: bigint[];
+};
+
+/**
+ * Describes the message calltree.v1.HandoverMarks.
+ * Use `create(HandoverMarksSchema)` to create a new message.
+ */
+export const HandoverMarksSchema: GenMessage<HandoverMarks> = /*@__PURE__*/
+  messageDesc(file_calltree_v1_witness, 1);
 
 /**
  * ShowResponse is one validator's own word.
@@ -54,6 +94,14 @@ export type ShowResponse = Message<"calltree.v1.ShowResponse"> & {
    * @generated from field: string contradiction = 2;
    */
   contradiction: string;
+
+  /**
+   * The first epoch that it has ended by another handover than the client's. It has then looked at no certificate, since it would
+   * take later ones for forgeries. The client shows that handover next.
+   *
+   * @generated from field: optional uint64 parted_at = 215;
+   */
+  partedAt?: bigint | undefined;
 };
 
 /**
@@ -61,5 +109,5 @@ export type ShowResponse = Message<"calltree.v1.ShowResponse"> & {
  * Use `create(ShowResponseSchema)` to create a new message.
  */
 export const ShowResponseSchema: GenMessage<ShowResponse> = /*@__PURE__*/
-  messageDesc(file_calltree_v1_witness, 1);
+  messageDesc(file_calltree_v1_witness, 2);
 
