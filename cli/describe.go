@@ -32,6 +32,8 @@ type description struct {
 	Peers      []describedPeer      `json:"peers"`
 	Contracts  []describedContract  `json:"contracts"`
 	Ports      []*wire.Port         `json:"ports,omitempty"`
+	// Suspended says, by their names, what the ports wait for that a cut has suspended.
+	Suspended map[string]string `json:"suspended_ports,omitempty"`
 	// HeldTimers do not fire, since a cut may have lost their removal.
 	HeldTimers *wire.HeldTimers `json:"held_timers,omitempty"`
 	// Closed says what the ledger waits for after a cut.
@@ -130,6 +132,7 @@ func (s *session) describe(ctx context.Context, now *wire.Inspection) (*descript
 	d := &description{
 		Ledger: now.Ledger, Epoch: set.GetEpoch(), Scheme: genesis.SchemeName(set.GetScheme()), Proposals: now.NextProposal,
 		Limits: now.Limits, Peers: []describedPeer{}, Contracts: []describedContract{}, HeldTimers: now.HeldTimers,
+		Suspended: map[string]string{},
 	}
 	for _, v := range set.GetValidators() {
 		d.Validators = append(d.Validators, validatorOf(v, now.Sites))
@@ -145,6 +148,9 @@ func (s *session) describe(ctx context.Context, now *wire.Inspection) (*descript
 	}
 	for _, status := range now.Ports {
 		d.Ports = append(d.Ports, status.Port)
+		if why := watch.WhySuspended(status); why != "" {
+			d.Suspended[status.Port.GetName()] = why
+		}
 	}
 	for _, active := range now.Contracts {
 		if len((standing{Inspection: now}).port(active.Name).GetCallers()) > 0 {
@@ -188,6 +194,9 @@ func (s *session) printDescription(d *description) error {
 	}
 	for _, p := range d.Ports {
 		t.row("Port", p.Name)
+		if why := d.Suspended[p.Name]; why != "" {
+			t.row("  SUSPENDED", "it "+why)
+		}
 		describePortSettings(t, p)
 	}
 	for _, prefix := range d.HeldTimers.GetPrefixes() {

@@ -63,7 +63,8 @@ func (app App) proposePort() *cobra.Command {
 			if i := slices.IndexFunc(p.Witnesses, func(name string) bool { return now.member(name) == nil }); i >= 0 {
 				return usageError("the witness %.80q is not a member of %s", p.Witnesses[i], now.Ledger)
 			}
-			if proto.Equal(known, p) {
+			suspended := func(status *wire.PortStatus) bool { return status.Port.GetName() == p.Name && len(status.Revoked) > 0 }
+			if proto.Equal(known, p) && !slices.ContainsFunc(now.Ports, suspended) {
 				return fmt.Errorf("port %s is so already, so %w", p.Name, errNoChange)
 			}
 			if len(p.Callers) == 0 && versionAmong(now.HighestVersions, p.Name) == 0 {

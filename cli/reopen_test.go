@@ -96,23 +96,33 @@ const alarm = `
 def set(ctx): ctx.schedule("far", ctx.time_ms + 86400000, "ring")
 def ring(ctx): pass
 method(set, any_member = True)
-method(ring)
+method(ring, called_by = ["peer/relay"])
+`
+
+const relay = `
+def ring(ctx): ctx.call("cash/alarm.ring")
+method(ring, any_member = True)
 `
 
 func TestAReopeningShowsPortsDelegatesAndTimersAndSetsNoneGoing(t *testing.T) {
 	t.Parallel()
-	_, dir := startDevnet(t, "--ledgers", "cash", "--members", "alice,bank", "--seats", "4", "--scheme", "ed25519")
+	_, dir := startDevnet(t, "--ledgers", "cash,peer", "--members", "alice,bank", "--seats", "4", "--scheme", "ed25519")
 	files, bare, operator := t.TempDir(), user{t, ""}, user{t, "--network " + dir}
 	alice, clerk := user{t, "--as alice --network " + dir}, user{t, "--as alice/clerk --network " + dir}
 	folders, err := filepath.Glob(filepath.Join(dir, "validators", "cash-v?"))
 	must(t, err)
 	seat := user{t, "--validator " + folders[0] + " --network " + dir}
 	operator.decree("port cash core --witnesses bank --callers alice")
+	operator.decree("port cash old --witnesses bank --callers alice")
 	operator.run("devnet deploy cash %s", write(t, filepath.Join(files, "alarm.star"), alarm))
 	alice.run("delegate add clerk --method cash/alarm.set --expires 1h")
 	clerk.run("call cash/alarm.set")
 	operator.run("devnet stop cash 0")
 	bare.run("validator backup %s %s/backup.tar.gz", folders[0], files)
+	operator.run("devnet recover cash")
+	operator.decree("port cash old --closed")
+	operator.run("devnet deploy peer %s", write(t, filepath.Join(files, "relay.star"), relay))
+	alice.run("call peer/relay.ring") // The peer then has the deposit that names what the port has lost.
 	operator.run("devnet kill cash all")
 	for _, folder := range folders {
 		must(t, os.RemoveAll(filepath.Join(folder, "data")))
@@ -120,20 +130,25 @@ func TestAReopeningShowsPortsDelegatesAndTimersAndSetsNoneGoing(t *testing.T) {
 	bare.run("recover %s --from %s/backup.tar.gz --cut %[2]s/cash.cut", strings.Join(folders, " "), files)
 	operator.run("devnet recover cash")
 	operator.run("accept %s/cash.cut --none", files).says("delegates", "timers")
+	operator.decree("cut peer %s/cash.cut", files)
 
 	listed := []string{"port core, with the witness bank", "delegate alice/clerk", "the timers of contract alarm", "no timer under"}
 	seat.run("propose reopen cash --out %s/reopen --timeout 4m", files).says(listed...)
 	seat.run("review %s/reopen", files).says(listed...)
 	seat.run("review %s/reopen --json", files).says(listed...)
-	seat.run("describe cash").says("Port", "core", "Held timers")
+	seat.run("describe cash").says("Port", "core", "Held timers", "SUSPENDED", "port old, open to new deals")
 	operator.run("devnet approve %s/reopen", files)
 	operator.run("enact %s/reopen", files)
 
 	alice.await("suspended", "delegate list")
 	alice.await("its port core takes no deals", "health")
 	alice.await("`propose timers`", "health")
+	alice.await("its port old takes no deal and no report", "health")
+	operator.decree("port cash old")
 	alice.run("delegate renew clerk")
 	operator.decree("timers cash")
-	alice.run("describe cash").omits("Held timers")
+	described := alice.run("describe cash")
+	described.omits("Held timers")
+	described.omits("SUSPENDED")
 	clerk.run("call cash/alarm.set")
 }

@@ -72,7 +72,7 @@ func agreedCharter(set *wire.ValidatorSet, reports []*wire.Inspection) *wire.Ins
 			}
 		}
 		for _, status := range r.Ports {
-			charters[i].Ports = append(charters[i].Ports, &wire.PortStatus{Port: status.Port})
+			charters[i].Ports = append(charters[i].Ports, &wire.PortStatus{Port: status.Port, Revoked: status.Revoked})
 		}
 		for _, peer := range r.Peers {
 			charters[i].Peers = append(charters[i].Peers, &wire.PeerState{

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"harbourline.example/calltree/wire"
@@ -10,7 +11,7 @@ import (
 // Port is the state of one port.
 type Port struct {
 	Name string `json:"name"`
-	// State is open, closed, stopped or silent.
+	// State is open, suspended, closed, stopped or silent.
 	State string `json:"state"`
 	// Tries await an answer, Held await their deals' decisions, and Endings await the outside system.
 	Tries          uint32 `json:"tries"`
@@ -23,6 +24,8 @@ type Port struct {
 
 func portState(status *wire.PortStatus) string {
 	switch {
+	case len(status.Revoked) > 0:
+		return "suspended"
 	case status.Port.GetClosed():
 		return "closed"
 	case status.Stop != wire.PortStop_PORT_STOP_UNSPECIFIED:
@@ -33,6 +36,15 @@ func portState(status *wire.PortStatus) string {
 	return "open"
 }
 
+// WhySuspended says what a port waits for, if a cut has brought back terms that had gone. Otherwise it is empty.
+func WhySuspended(status *wire.PortStatus) string {
+	if len(status.Revoked) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("takes no deal and no report until `propose port` states its terms, since a lost block had done away with %.500s",
+		strings.Join(status.Revoked, "; "))
+}
+
 // judgePort leaves splits to the validators' warnings, which need no key.
 func (h *Health) judgePort(status *wire.PortStatus, nowMs int64) {
 	p := Port{
@@ -41,6 +53,9 @@ func (h *Health) judgePort(status *wire.PortStatus, nowMs int64) {
 	}
 	h.Ports = append(h.Ports, p)
 	tooLong := stuckAfter + time.Duration(status.Port.GetPatienceMs())*time.Millisecond
+	if len(status.Revoked) > 0 {
+		h.problem("its port %s %s", p.Name, WhySuspended(status))
+	}
 	if status.Stop == wire.PortStop_PORT_STOP_CUT {
 		h.problem("its port %s takes no deals since a cut or a new founding, until `port audit` reconciles", p.Name)
 	}
