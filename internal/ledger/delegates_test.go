@@ -364,7 +364,7 @@ func TestADelegatesDryRunLearnsNothingOutsideItsPrefixes(t *testing.T) {
 		signer, script, want string
 		shown                bool
 	}{
-		{"auditor/x", "call b [ add f -9 ]", "REHEARSED auditor/x{[b/s/f] []}", false},
+		{"auditor/x", "call b [ add f -9 ]", "REHEARSED auditor/x{[b] []}", false},
 		{"auditor/wide", "call b [ add f -9 ]", "REJECTED", false},
 		{"auditor/x", "put k 1", "REHEARSED", false}, {"auditor/wide", "put k 1", "REHEARSED", true},
 	} {
@@ -416,4 +416,38 @@ func TestPairedDelegatesCosignThroughTheInbox(t *testing.T) {
 	}
 	require.Equal(t, []string{"bob/x"}, w.asks("a", "bob/x", &wire.Query{Inbox: withdrawing(call)}).Outcomes[0].Fault.Details)
 	w.wantOf(w.joint("u", "put k 1"), 1, "COMMITTED bob/z bob/x", "alice", "bob/z+x")
+}
+
+func TestADraftKeepsItsMakerWhoeverApprovesIt(t *testing.T) {
+	for _, approvers := range [][]string{{"bob/sue"}, {"bob"}, {"bob/y", "bob/sue", "bob"}} {
+		w := newOffice(t, "")
+		w.add("a", "bob/x", paired())
+		w.add("a", "bob/y", paired())
+		w.add("a", "bob/sue", teller())
+		call := w.joint("t", "put k 1")
+		var kept *wire.SharedDraft
+		// The second round is a leader that orders the same signatures again.
+		for _, signer := range slices.Repeat(append([]string{"bob/x"}, approvers...), 2) {
+			action := sending(call, "alice")
+			action.GetSend().Signatures[1] = must(identity.Sign(testbed.KeyOf(signer), request.CallDigest(action.GetSend().Call)))
+			kept = w.asks("a", signer, &wire.Query{Inbox: action}).Inbox.Drafts[0]
+		}
+		last := approvers[len(approvers)-1]
+		require.EqualValues(t, testbed.KeyOf(last), kept.Signatures[1].PublicKey)
+		signed := testbed.Encode(&wire.SignedCall{Call: kept.Call, Attempt: 1, Signatures: kept.Signatures})
+		w.block(w.ledger("a"), &wire.Payload{Calls: [][]byte{signed}})
+		require.Equal(t, map[string]string{"bob/sue": "COMMITTED bob/sue bob/x", "bob": "COMMITTED bob/x"}[last], w.fate("t"))
+	}
+}
+
+func TestADraftThatIsSentWithACountersignatureKeepsBothKeys(t *testing.T) {
+	w := newOffice(t, "")
+	w.add("a", "bob/x", teller())
+	w.add("a", "bob/sue", teller())
+	action := sending(w.joint("t", "put k 1"))
+	sent := action.GetSend()
+	sent.Signatures[1] = must(identity.Sign(testbed.KeyOf("bob/sue"), request.CallDigest(sent.Call)))
+	sent.Signatures[1].Second = must(identity.Sign(testbed.KeyOf("bob/x"), request.CallDigest(sent.Call))).AsSecond()
+	kept := w.asks("a", "bob/sue", &wire.Query{Inbox: action}).Inbox.Drafts[0].Signatures[1]
+	require.Equal(t, testbed.Encode(sent.Signatures[1]), testbed.Encode(kept))
 }

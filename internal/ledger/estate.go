@@ -67,7 +67,15 @@ func (e Estate) LeftBehind() []string {
 	})
 	count("Undecided deals, of which it has nothing", undecided, "Enter by hand those that their roots have committed")
 	count("Commits that another ledger may not have applied", l.unapplied.Len(), "Enter them there by hand")
-	count("Periods whose deals a cut has left unreconciled", len(c.Cut.GetUnlisted()), "Enter those deals and their ids by hand")
+	count("Splits that it has named", len(keysWith(l.store, droppedPrefix))+len(keysWith(l.store, announcedPrefix)),
+		"Put right by hand those that their parties have not")
+	count("Periods whose deals a cut has left unreconciled", e.unreconciledPeriods(), "Enter those deals and their ids by hand")
+	count("Rejections that a cut has barred", len(l.barredCalls)+len(l.barredIDs), "Their signers must not sign those ids again")
+	if l.unconfirmed() {
+		left = append(left, "The confirmation of its last cut. Lost blocks may have taken away anything that it allows.")
+	}
+	name("Contracts that a lost block had replaced, or was to", e.replacedContracts(), "Give the new plan their successors")
+	name("Ledgers that it has expelled", e.expelled(), "Leave them out of the new plan, or expel them again")
 	name("Members who have joined, left or changed keys since the genesis", e.changedMembers(), "Give the new plan today's")
 	name("Contracts that the genesis did not have", e.laterContracts(),
 		"Name them in the new plan, under later_contracts if they must be proposed again")
@@ -91,6 +99,35 @@ func (e Estate) LeftBehind() []string {
 	count("Revoked delegates' keys", len(keysWith(l.store, revokedPrefix)), "They have no power unless a member adds one again")
 	count("Drafts in members' inboxes", len(keysWith(l.store, draftPrefix)), "Those still wanted must be prepared and signed again")
 	return left
+}
+
+func (e Estate) unreconciledPeriods() (count int) {
+	for _, period := range e.l.charter.Cut.GetUnlisted() {
+		if period.Unreconciled {
+			count++
+		}
+	}
+	return count
+}
+
+func (e Estate) replacedContracts() (names []string) {
+	for _, stopped := range e.l.charter.Cut.GetStopped() {
+		names = append(names, stopped.Name)
+	}
+	for _, lost := range e.l.charter.LostSchedule.GetActivations() {
+		names = append(names, lost.Contract.Name)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(names)))
+}
+
+func (e Estate) expelled() []string {
+	names := slices.Clone(e.l.charter.Barred)
+	for _, p := range e.l.peers {
+		if p.Expelled {
+			names = append(names, p.Peer())
+		}
+	}
+	return slices.Sorted(slices.Values(names))
 }
 
 func (e Estate) changedMembers() (names []string) {

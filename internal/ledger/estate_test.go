@@ -106,7 +106,7 @@ func TestALedgerThatIsFoundedAgainGivesNoNumberTwice(t *testing.T) {
 	w.foundOn("b", old.exportOf("b"))
 	w.submit(w.call("next", "b", "append idle 3 append busy 3"))
 	require.Subset(t, slices.Collect(maps.Keys(w.ledger("b").State())),
-		[]string{"s/idle/@log/002000000000002", "s/busy/@log/002000000000003"})
+		[]string{"s/idle/@log/002000000000001", "s/busy/@log/002000000000001"})
 }
 
 func TestATimerThatWasRejectedStillFallsBackOnTheNextLedger(t *testing.T) {
@@ -137,18 +137,52 @@ func TestAnExportNamesWhatItLeavesBehind(t *testing.T) {
 	require.Contains(t, left[2], "Limits")
 }
 
+func TestAnExportNamesWhatACutHasLeft(t *testing.T) {
+	w := newCutWorld(t, nil)
+	a := w.ledger("a")
+	kept := a.Checkpoint()
+	w.submit(w.call("sale", "a", "call b [ put k 1 ]"))
+	w.enactAtA(builtInVersion(2, 0), expulsion("d"))
+	w.acceptOnly(must(a.Cut(kept, ledger.CutTerms{})), "b", "c", "d")
+	left := func() string { return strings.Join(a.Estate().LeftBehind(), " ") }
+	require.Contains(t, left(), "The confirmation of its last cut")
+	w.run()
+	require.NotContains(t, left(), "The confirmation")
+	for _, words := range []string{"Splits that it has named: 1.", "had replaced, or was to: s.", "it has expelled: d."} {
+		require.Contains(t, left(), words)
+	}
+}
+
+func TestALedgerThatIsFoundedAgainFiresNoTimerASecondTime(t *testing.T) {
+	old, w := newTimerWorld(t), newTimerWorld(t)
+	old.submit(old.call("set", "a", `at x 1500 [ "charge" ]`))
+	kept := old.ledger("a").Checkpoint()
+	old.pass(1000)
+	old.acceptOnly(must(old.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
+	require.Equal(t, "1", old.count("b"))
+	require.Equal(t, 1, old.ledger("a").View().Timers.Count)
+
+	w.foundOn("a", old.exportOf("a"))
+	require.Len(t, w.timersOf("alice"), 1)
+	w.releaseTimers()
+	w.live(10_000)
+	require.Equal(t, "0", w.count("b"))
+	w.requireNoTimers()
+}
+
 // This fails when a ledger is given a new kind of state, until someone has decided what an export does about it.
 func TestNothingIsLeftBehindInSilence(t *testing.T) {
 	decided := strings.Fields(strings.Join([]string{
 		// Exported, or made again from what is.
 		"#used/ #i/ #o/ #port/ #inherited-port/ #inherited/ #logcuts/ #due/ #tried/ #sponsor/ retention ports cuts held_timers",
-		"port drawn booked stop review window heard_ms audits left_out cursor silent_at_ms answered entries",
+		"port drawn booked stop review window heard_ms audits left_out cursor silent_at_ms answered entries revoked",
 		// Named as left behind.
-		"#delegate/ #revoked/ #holder/ #f/ #g/ #m/ #s/ #h/ #b/ #p/ #x/ #k/ #l/ #doubted/ presences committed",
-		"charter validators members limits contracts activations observers sites cut",
+		"#delegate/ #revoked/ #holder/ #f/ #g/ #m/ #s/ #h/ #b/ #p/ #x/ #k/ #l/ #la/ #lu/ #lr/ #lm/ #lmp/ #lq/ presences committed",
+		"charter validators members limits contracts activations observers sites cut lost_schedule barred",
 		// Of use only with this consortium's signatures and certificates.
 		"#c #c/ #d/ #t/ #r/ #w/ version chain clock streams lanes rotation unsealed previous handovers enacted known cancelled",
-		"settled_at barred cut_epoch retired_keys resizing_from members_stored",
+		"settled_at cut_epoch retired_keys resizing_from members_stored skipped_versions lost_commits deposit deposit_checked",
+		"has_lost refused_first serial_key checks_tags #lv/ #lc/ #ll/ #ls/ #lf/ #lt/ #lb/ #ln/",
 	}, " "))
 	for _, message := range []proto.Message{new(ledgerpb.Saved), new(ledgerpb.Charter), new(ledgerpb.PortBook)} {
 		fields := message.ProtoReflect().Descriptor().Fields()

@@ -82,9 +82,10 @@ func (l firings) fire(q *ledgerpb.TimerQueue, t *timer) {
 	last := l.lookUp(signer, id)
 	switch {
 	case last != nil && last.running != nil:
-	case isFinal(last) || l.firedInLostBlocks(t.contract, t.SetTimer):
+	case isFinal(last) || l.firedInLostBlocks(t.contract, t.SetTimer),
+		l.usedByPredecessor(signer, id) || l.usedByPredecessor(signer, t.Id+onRejectSuffix):
 		l.endAsSplit(t, signer)
-	case l.mayHaveFired(t):
+	case a.mayHaveFired(t):
 		l.hold(t, l.fault(contract.Unavailable, reason.TimerInDoubt, l.name))
 	case a.isHeld(t.contract, t.name, t.SetTimer):
 	case l.activeVersion(t.contract) == nil: // A first state had the timer.
@@ -110,17 +111,6 @@ func (l *ids) firedInLostBlocks(contract string, set *ledgerpb.SetTimer) bool {
 		return used != nil && used.outcome.Status == wire.Status_STATUS_COMMITTED
 	}
 	return l.charter.Cuts > 0 && (committed(set.Id) || committed(set.Id+onRejectSuffix))
-}
-
-// mayHaveFired reports whether a timer may have fired in blocks that a cut has lost, and whose commits some peer has not listed.
-// Its id has no date, so it waits for the reconciliation as any such id does. No member can say that it has not fired, though. So
-// one from before the cut that was due by the end of such a period is barred for as long as a dated id would be.
-func (l firings) mayHaveFired(t *timer) bool {
-	return slices.ContainsFunc(l.charter.Cut.GetUnlisted(), func(period *wire.Unlisted) bool {
-		// The period is by the peer's time, and a peer runs no call from a root that is further ahead than this.
-		return period.Unreconciled || t.QueuedMs <= period.UntilMs+limits.ClockLeadMs &&
-			t.Height < decodeStored(l.charter.Cut.Header, &wire.Header{}).Height
-	})
 }
 
 // hold puts off a timer without an attempt.

@@ -68,7 +68,7 @@ func (l *revocations) grants() (all []grant) {
 		all = append(all, l.grantsOfActivation(due)...)
 	}
 	for _, active := range c.Contracts {
-		if !l.isStopped(active.Name) {
+		if !l.isStopped(active.Name) && !l.port(active.Name).PassesCallsOn() {
 			add(versionGrant(active), func() { l.stop(active) })
 		}
 	}

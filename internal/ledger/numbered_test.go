@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/numbered"
 	"harbourline.example/calltree/internal/protocol/reason"
+	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
 
@@ -118,7 +120,12 @@ func TestNoNumberIsGivenAgainAfterACut(t *testing.T) {
 	w.submit(w.call("voted", "a", "call b [ append n voted ]"))
 	w.flow("a", "b")
 	kept := w.ledger("b").Checkpoint()
-	cut := func() { w.accept(must(w.ledger("b").Cut(kept, ledger.CutTerms{})), "a", "c", "d") }
+	// starts has the number after which the log goes on, for each cut.
+	starts := []int64{0}
+	cut := func() {
+		w.accept(must(w.ledger("b").Cut(kept, ledger.CutTerms{})), "a", "c", "d")
+		starts = append(starts, int64(len(starts))*1e12+int64(wire.BranchOf(w.ledger("b").View().CutDigest)%5e11))
+	}
 	add("lost")
 	w.run()
 	cut()
@@ -138,22 +145,48 @@ func TestNoNumberIsGivenAgainAfterACut(t *testing.T) {
 		}
 	}
 	want := []string{
-		`kept:1}`, `lost:2}`, `voted:3}`, `voted:1000000000002,"after":1}`, `later:1000000000003}`, `lost2:1000000000004}`,
-		`lost3:2000000000004,"after":1000000000003}`, `last:3000000000004,"after":1000000000003}`,
+		`kept:1}`, `lost:2}`, `voted:3}`, fmt.Sprintf(`voted:%d,"after":1}`, starts[1]+1), fmt.Sprintf(`later:%d}`, starts[1]+2),
+		fmt.Sprintf(`lost2:%d}`, starts[1]+3), fmt.Sprintf(`lost3:%d,"after":%d}`, starts[2]+1, starts[1]+2),
+		fmt.Sprintf(`last:%d,"after":%d}`, starts[3]+1, starts[1]+2),
 	}
 	if !slices.Equal(told, want) {
 		t.Errorf("the signers were told %v", told)
 	}
 	stored := w.ledger("b").State()
 	for number, entry := range map[int64]string{
-		1: `"kept"`, 2: "", 3: "", 1e12 + 2: `"voted"`, 1e12 + 3: `"later"`, 1e12 + 4: "", 2e12 + 4: "", 3e12 + 4: `"last"`,
+		1: `"kept"`, 2: "", 3: "", starts[1] + 1: `"voted"`, starts[1] + 2: `"later"`, starts[1] + 3: "", starts[2] + 1: "",
+		starts[3] + 1: `"last"`,
 	} {
 		if got := stored[numbered.Entry("s/n/@log", number)]; got != entry {
 			t.Errorf("entry %d is %q, not %q", number, got, entry)
 		}
 	}
-	if head := stored["s/n/@log"]; head != string(numbered.HeadValue(3e12+4)) {
+	if head := stored["s/n/@log"]; head != string(numbered.HeadValue(starts[3]+1)) {
 		t.Errorf("the log's head is %s", head)
+	}
+}
+
+func TestRivalCutsGiveNoNumberTwice(t *testing.T) {
+	w := newCutWorld(t, nil)
+	w.submit(w.call("kept", "b", "append n kept"))
+	var kept []testbed.Checkpoint
+	for _, l := range w.ledgers {
+		kept = append(kept, l.Checkpoint())
+	}
+	var lengths []int64
+	for nonce := range byte(4) {
+		for i, l := range w.ledgers {
+			must(0, l.Restart(kept[i]))
+		}
+		w.accept(must(w.ledger("b").Cut(kept[1], ledger.CutTerms{Nonce: [32]byte{nonce}})), "a", "c", "d")
+		w.submit(w.call("next", "b", "append n next"))
+		length, _ := numbered.Length([]byte(w.ledger("b").State()["s/n/@log"]))
+		for _, other := range append(lengths, 1) {
+			if max(length, other)-min(length, other) < 1e6 {
+				t.Errorf("one history goes on from number %d, and another from %d", other, length)
+			}
+		}
+		lengths = append(lengths, length)
 	}
 }
 

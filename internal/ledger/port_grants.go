@@ -49,6 +49,19 @@ func (l porting) grantsOf(book *orders.Book) (all []grant) {
 	return all
 }
 
+// named has a line for each port that would take no deal although its ledger were open.
+func (l porting) named() (names []string) {
+	for _, book := range l.ports {
+		if book.Suspended() {
+			names = append(names, fmt.Sprintf("port %s, once its terms have been proposed again", book.Port.Name))
+		}
+		if book.Stopped() {
+			names = append(names, fmt.Sprintf("port %s, once its audit reconciles", book.Port.Name))
+		}
+	}
+	return names
+}
+
 // noteSuspensions voids the proposals about each suspended port, since they were reviewed against its old terms.
 func (l *revocations) noteSuspensions() {
 	for _, book := range l.ports {

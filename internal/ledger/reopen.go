@@ -96,7 +96,7 @@ func (l *cuts) namedGrants() (names []string) {
 		}
 		names = append(names, staff{l.state, member.Name}.named()...)
 	}
-	return append(names, agenda{l.state}.named()...)
+	return slices.Concat(names, porting{l.state}.named(), agenda{l.state}.named())
 }
 
 // mayHaveGuessed names the ledgers that this one does without. One of them may have aborted a tree behind a fence that the cut

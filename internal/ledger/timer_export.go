@@ -32,6 +32,8 @@ type exportedTimer struct {
 	// These are set if its method has been rejected, and its fallback is still to run.
 	Rejection  string `json:"rejection,omitempty"`
 	RejectedBy string `json:"rejected_by,omitempty"`
+	// InDoubt is set if it may have fired in a lost block. No first state may have that.
+	InDoubt bool `json:"in_doubt,omitempty"`
 }
 
 // export yields every timer, in the order of their keys.
@@ -45,6 +47,7 @@ func (a agenda) export(yield func(key string, value []byte) bool) {
 		rejection := t.progress.GetRejection()
 		value, _ := json.Marshal(exportedTimer{ // Args is JSON.
 			t.Id, t.DueMs, t.Method, t.OnReject, t.Args, t.Parties, t.Sponsor, rejection.GetCode(), rejection.GetLedger(),
+			a.mayHaveFired(t),
 		})
 		return yield(key, value)
 	})
@@ -73,6 +76,9 @@ func (t *exportedTimer) check(contract, name string) error {
 	if !validTimerName(name) || !timerIDs.MatchString(t.ID) || !request.ValidSubmitter(t.Sponsor) ||
 		t.DueMs < 0 || t.DueMs > limits.LatestTimerMs || len(t.Parties) > limits.Parties || len(t.Args) > limits.ArgsBytes {
 		errs = append(errs, errors.New("its name, id, sponsor, time, parties or arguments are past a limit"))
+	}
+	if t.InDoubt {
+		errs = append(errs, errors.New(`it may have fired in a block that a cut has lost: remove the line, or else its "in_doubt"`))
 	}
 	return errors.Join(errs...)
 }

@@ -7,6 +7,7 @@ import (
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/wire"
 )
@@ -52,6 +53,18 @@ func (a agenda) holdLockedBy(p *presence) {
 func (a agenda) isHeld(contract, name string, set *ledgerpb.SetTimer) bool {
 	held := a.l.charter.HeldTimers
 	return held != nil && set.Height <= held.Height && request.HoldsTimers(held, contract+"/"+name)
+}
+
+// mayHaveFired reports whether a timer may have fired in blocks that a cut has lost, and whose commits some peer has not listed.
+// Its id has no date, so it waits for the reconciliation as any such id does. No member can say that it has not fired, though. So
+// one from before the cut that was due by the end of such a period is barred for as long as a dated id would be.
+func (a agenda) mayHaveFired(t *timer) bool {
+	state := a.l.charter.Cut
+	return slices.ContainsFunc(state.GetUnlisted(), func(period *wire.Unlisted) bool {
+		// The period is by the peer's time, and a peer runs no call from a root that is further ahead than this.
+		wasDue := t.QueuedMs <= period.UntilMs+limits.ClockLeadMs
+		return period.Unreconciled || wasDue && t.Height < decodeStored(state.Header, &wire.Header{}).Height
+	})
 }
 
 // release ends the hold, except on what is kept of it.

@@ -43,6 +43,8 @@ func (r *scriptRun) timerStep(verb string) {
 	case "breed":
 		host.Schedule(firing.Name+"0", 0, "run", []byte("breed"), "", nil)
 		host.Schedule(firing.Name+"1", 0, "run", []byte("breed"), "", nil)
+	case `"charge"`: // An export needs arguments that are JSON.
+		script{}.Run(r.Host, []byte("call b [ add n 1 ]"))
 	case "cancel":
 		host.Unschedule(r.word())
 	case "due":
@@ -291,7 +293,8 @@ func TestATimerWhoseFiringIsLostCannotBeRemoved(t *testing.T) {
 	require.Equal(t, string(reason.NoTimer), w.outcomes["cancel"].Fault.GetCause())
 }
 
-func TestATimerIsHeldIfNoPeerCanSayWhetherItFired(t *testing.T) {
+// A peer keeps the record of an id with no date for good.
+func TestATimerDoesNotFireAgainAfterItsPeersRetention(t *testing.T) {
 	w := cutWorld{newWorld(t, "b n 0", &wire.Limits{IdRetentionMs: 1000})}
 	w.ledgers = w.ledgers[:4]
 	w.run()
@@ -309,7 +312,8 @@ func TestATimerIsHeldIfNoPeerCanSayWhetherItFired(t *testing.T) {
 	w.accept(must(w.ledger("a").Cut(kept, ledger.CutTerms{})), "b", "c", "d")
 	w.live(40_000)
 	require.Equal(t, "1", w.count("b"))
-	require.EqualValues(t, reason.TimerInDoubt, w.timersOf("alice")[0].Refusal.GetCause())
+	require.Contains(t, w.splits(), "a: event split of "+w.firings(wire.Status_STATUS_COMMITTED)[0].Id)
+	w.requireNoTimers()
 }
 
 func TestABurstOfTimersIsPacedAndLeavesRoomForCalls(t *testing.T) {

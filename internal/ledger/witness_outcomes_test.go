@@ -41,6 +41,7 @@ func (w *world) beat(seconds int) {
 func TestTheNextTwoPeersAreShownEveryOutcome(t *testing.T) {
 	w := newWorld(t, "", nil)
 	w.restarts = true
+	w.greet(10) // Or else the batches in which idle ledgers first meet would be counted.
 	local := func(id string) func() { return func() { w.submit(w.fresh(id, "c", "")) } }
 	for _, step := range []struct {
 		what string
