@@ -119,8 +119,6 @@ func StateOf(shared *client.SharedDraft) string {
 	switch outcome := shared.Outcome; {
 	case outcome.Fault.GetCause() == string(reason.Withdrawn):
 		return client.CodeWithdrawn
-	case shared.Outdated:
-		return "outdated"
 	case len(outcome.DroppedBy) > 0:
 		return Split
 	case shared.Outdated:

@@ -41,8 +41,8 @@ func WhySuspended(status *wire.PortStatus) string {
 	if len(status.Revoked) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("takes no deal and no report until `propose port` states its terms, since a lost block had done away with %.500s",
-		strings.Join(status.Revoked, "; "))
+	return fmt.Sprintf("takes no deal and no report until `propose port` states its terms, "+
+		"since a lost block had done away with %.500s", strings.Join(status.Revoked, "; "))
 }
 
 // judgePort leaves splits to the validators' warnings, which need no key.
