@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -23,6 +24,7 @@ func (app App) portAuditCommand() *cobra.Command {
 		Long: `Compare a port with its outside system's own books. It exits with 1 if they differ.
 
 It finds confirms and holds that the system has lost, holds that no order will end, and an escrow that differs from its holds.
+It names each lost order with its deal, and with --json gives the file that propose port-repair --again takes.
 It changes nothing, and is exact while deals go on.`,
 		Example: app.examples("port audit cash/core --postgres env:CORE_DATABASE --as auditor"),
 		Args:    cobra.ExactArgs(1),
@@ -78,8 +80,13 @@ func (s *session) printAudit(name string, audit *connector.Audit) {
 	case len(audit.Findings) == 0:
 		fmt.Fprintf(s.out, "The books of %s reconcile.\n", name)
 	}
-	if lost := lostBy(audit); lost != "" {
-		fmt.Fprintf(s.out, "If that cannot be put right, `propose port-repair --lost=%s` accepts the difference.\n", lost)
+	if slices.ContainsFunc(audit.Findings, func(f connector.Finding) bool { return f.Kind == connector.Lost || f.HoldLost }) {
+		fmt.Fprintln(s.out, "If the lost commits cannot be recovered, save this audit with --json. "+
+			"`propose port-repair --again FILE` then has the lost orders carried out again, and --write-off ID gives one up.")
+	}
+	if rest := audit.Unnamed(); rest != (port.Tally{}) {
+		fmt.Fprintf(s.out, "If that cannot be put right, `propose port-repair --lost=%d:%d` accepts the difference that has no ids.\n",
+			rest.Count, rest.Sum)
 	}
 	if status.Stop != wire.PortStop_PORT_STOP_UNSPECIFIED {
 		fmt.Fprintln(s.out, "The port takes no new deals until its running witnesses find that the books reconcile.")
@@ -111,7 +118,13 @@ type findingView struct {
 	Text  string                `json:"text"`
 	ID    port.ID               `json:"id,omitzero"`
 	State string                `json:"state,omitzero"`
-	// Terms that are not JSON are in TermsHex.
+	// HoldLost marks a split whose deal has committed, and which can be placed again like a lost order.
+	HoldLost bool `json:"hold_lost,omitzero"`
+	// Root, Submitter and Deal name the deal of an order that is lost.
+	Root      string `json:"root,omitzero"`
+	Submitter string `json:"submitter,omitzero"`
+	Deal      string `json:"deal,omitzero"`
+	// Terms that are not JSON are in TermsHex. So are those of a lost order, since printing JSON may change its bytes.
 	Terms    json.RawMessage `json:"terms,omitzero"`
 	TermsHex string          `json:"terms_hex,omitzero"`
 }
@@ -123,12 +136,15 @@ func viewAudit(name string, audit *connector.Audit) auditView {
 		Findings: []findingView{}, Notes: audit.Notes,
 	}
 	for _, finding := range audit.Findings {
-		shown := findingView{Kind: finding.Kind, Text: finding.Text}
+		shown := findingView{Kind: finding.Kind, Text: finding.Text, HoldLost: finding.HoldLost}
 		if hold := finding.Hold; hold != nil {
 			shown.ID, shown.State, shown.Terms = hold.ID, hold.State.String(), hold.Terms
 			if !json.Valid(hold.Terms) {
 				shown.Terms, shown.TermsHex = nil, hex.EncodeToString(hold.Terms)
 			}
+		}
+		if booked := finding.Booked; booked != nil {
+			shown.Root, shown.Submitter, shown.Deal, shown.TermsHex = booked.Root, booked.Submitter, booked.ID, hex.EncodeToString(booked.Terms)
 		}
 		view.Findings = append(view.Findings, shown)
 	}

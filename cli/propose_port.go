@@ -91,22 +91,32 @@ func (app App) proposePort() *cobra.Command {
 type portRepair struct {
 	confirms, cancels, writeOff []string
 	instruction                 []byte
-	lost                        string
+	lost, again                 string
 	resume                      bool
 }
 
 func (app App) proposePortRepair() *cobra.Command {
 	var r portRepair
 	command := app.proposal("port-repair LEDGER NAME",
-		"End a port's orphaned or split holds, resume it, or instruct its outside system",
+		"End a port's orphaned or split holds, place lost orders again, resume it, or instruct its outside system",
 		"port-repair cash deposits --cancel 0000c3a1f00d5eed000000000000002a:7b7d --out repair.proposal", 1,
 		func(proposal *wire.Proposal, args []string, now standing) error {
 			if now.port(args[0]) == nil {
 				return usageError("%s has no port %.80q", now.Ledger, args[0])
 			}
 			repair, err := r.message(args[0])
+			left := 0
+			if err == nil && r.again != "" {
+				left, err = placeAgain(repair, now.Ledger, r.again)
+			}
+			if err == nil {
+				err = request.FlawOfRepair(repair).Err()
+			}
 			if err != nil {
 				return usageError("%v", err)
+			}
+			if left > 0 {
+				now.note("%d later orders do not fit into this proposal, so audit again once it has been carried out", left)
 			}
 			proposal.Change = &wire.Proposal_PortRepair{PortRepair: repair}
 			return nil
@@ -114,7 +124,8 @@ func (app App) proposePortRepair() *cobra.Command {
 	flags := command.Flags()
 	flags.StringSliceVar(&r.confirms, "confirm", nil, "confirm these `holds`: each is a split's ID, or ID:TERMS in hexadecimal")
 	flags.StringSliceVar(&r.cancels, "cancel", nil, "cancel these `holds`, which are named in the same way")
-	flags.StringSliceVar(&r.writeOff, "write-off", nil, "the `ids` of splits or endings that will never be carried out")
+	flags.StringSliceVar(&r.writeOff, "write-off", nil, "the `ids` of splits, endings or lost orders that will never be carried out")
+	flags.StringVar(&r.again, "again", "", "carry out again the lost orders in this `file`, which port audit --json has printed")
 	flags.BytesHexVar(&r.instruction, "instruct", nil, "an instruction to the outside end of the port, in `hexadecimal`")
 	flags.StringVar(&r.lost, "lost", "", "accept that the outside system has lost the confirms with this `COUNT:SUM`, in decimal")
 	flags.BoolVar(&r.resume, "resume", false, "let a stopped port take deals again without an audit")
@@ -167,7 +178,7 @@ func (r portRepair) message(name string) (*wire.PortRepair, error) {
 		}
 		repair.Lost = &wire.PortTally{Count: count, Sum: sum}
 	}
-	return repair, request.FlawOfRepair(repair).Err()
+	return repair, nil
 }
 
 func describePort(t table, proposed *wire.Port) {
@@ -200,18 +211,22 @@ func describePortSettings(t table, p *wire.Port) {
 func describePortRepair(t table, repair *wire.PortRepair) {
 	t.row("Change", "repair port "+repair.Port)
 	for _, order := range repair.Orders {
-		t.row("  "+strings.ToUpper(port.Verb(min(order.Verb, 255)).String()), strings.TrimSpace(
+		verb := strings.ToUpper(port.Verb(min(order.Verb, 255)).String())
+		if order.Verb == uint32(port.Try) {
+			verb = "TRY AND CONFIRM AGAIN"
+		}
+		t.row("  "+verb, strings.TrimSpace(
 			fmt.Sprintf("%x with the terms %s", order.Id, cmp.Or(hex.EncodeToString(order.Terms), "of its split, or else with none"))))
 		for _, reading := range readTerms(order) {
 			t.row("    which read", reading)
 		}
 	}
 	for _, id := range repair.WriteOff {
-		t.row("  WRITE OFF", fmt.Sprintf("%x; the outside system keeps whatever it holds for that order", id))
+		t.row("  WRITE OFF", fmt.Sprintf("%x; its deal stays split, and the outside system keeps whatever it holds for it", id))
 	}
 	if lost := repair.Lost; lost != nil {
-		t.row("  ACCEPT THE LOSS", fmt.Sprintf("of %d booked confirms with the sum %d; their deals stay split", int64(lost.Count),
-			lost.Sum))
+		t.row("  ACCEPT THE LOSS", fmt.Sprintf("of %d booked confirms with the sum %d; no deal that may be among them "+
+			"is called booked any more", int64(lost.Count), lost.Sum))
 	}
 	if repair.Resume {
 		t.row("  RESUME", "it takes deals again, whether or not its books reconcile")

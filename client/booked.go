@@ -89,9 +89,18 @@ func (c *Client) IsBooked(ctx context.Context, signer Signer, outcome *Outcome) 
 		if failure == nil && found[0] == wire.Booking_BOOKING_SPLIT {
 			return false, order.split()
 		}
+		if failure == nil && found[0] == wire.Booking_BOOKING_DOUBTED {
+			failure = order.doubted()
+		}
 		booked, err = booked && failure == nil && found[0] == wire.Booking_BOOKING_BOOKED, cmp.Or(err, failure)
 	}
 	return booked, err
+}
+
+func (o Order) doubted() *Error {
+	ledger, _, _ := strings.Cut(o.Port, "/")
+	return unknown(contract.Unavailable, ledger, fmt.Errorf(
+		"the outside system behind port %s has lost payments, and its order %s may be one of them; `port audit` says", o.Port, o.ID))
 }
 
 func (o Order) split() *Error {

@@ -176,7 +176,7 @@ func (n *Network) execute(l *testbed.Ledger, payload *wire.Payload) *ledger.Resu
 		}
 		if e := leaf.GetEvent(); request.ForParties(leaf.Leaf) {
 			n.events[len(n.events)-1].Parties = e.Parties // The copy comes just after the event.
-		} else if e != nil {
+		} else if e != nil && !request.IsJournal(e) {
 			n.events = append(n.events, Event{Contract: l.Name + "/" + e.Contract, Name: e.Name, ID: e.Id, Data: e.Data})
 		}
 	}

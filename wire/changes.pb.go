@@ -497,8 +497,10 @@ type StreamCount struct {
 	Sent     uint64 `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"`
 	Received uint64 `protobuf:"varint,3,opt,name=received,proto3" json:"received,omitempty"`
 	// The last batch in which this block sent commits, or zero.
-	Commits       uint64 `protobuf:"varint,4,opt,name=commits,proto3" json:"commits,omitempty"`
-	Expelled      bool   `protobuf:"varint,5,opt,name=expelled,proto3" json:"expelled,omitempty"`
+	Commits  uint64 `protobuf:"varint,4,opt,name=commits,proto3" json:"commits,omitempty"`
+	Expelled bool   `protobuf:"varint,5,opt,name=expelled,proto3" json:"expelled,omitempty"`
+	// After a cut, the commits of batches that count as received may still be to come.
+	Levelling     bool `protobuf:"varint,225,opt,name=levelling,proto3" json:"levelling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +570,13 @@ func (x *StreamCount) GetExpelled() bool {
 	return false
 }
 
+func (x *StreamCount) GetLevelling() bool {
+	if x != nil {
+		return x.Levelling
+	}
+	return false
+}
+
 var File_calltree_v1_changes_proto protoreflect.FileDescriptor
 
 const file_calltree_v1_changes_proto_rawDesc = "" +
@@ -611,13 +620,14 @@ const file_calltree_v1_changes_proto_rawDesc = "" +
 	"\tDealEvent\x12\x1a\n" +
 	"\bcontract\x18\x01 \x01(\tR\bcontract\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x8b\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xaa\x01\n" +
 	"\vStreamCount\x12\x16\n" +
 	"\x06ledger\x18\x01 \x01(\tR\x06ledger\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x04R\x04sent\x12\x1a\n" +
 	"\breceived\x18\x03 \x01(\x04R\breceived\x12\x18\n" +
 	"\acommits\x18\x04 \x01(\x04R\acommits\x12\x1a\n" +
-	"\bexpelled\x18\x05 \x01(\bR\bexpelledB#Z!harbourline.example/calltree/wireb\x06proto3"
+	"\bexpelled\x18\x05 \x01(\bR\bexpelled\x12\x1d\n" +
+	"\tlevelling\x18\xe1\x01 \x01(\bR\tlevellingB#Z!harbourline.example/calltree/wireb\x06proto3"
 
 var (
 	file_calltree_v1_changes_proto_rawDescOnce sync.Once

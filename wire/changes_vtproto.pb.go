@@ -477,6 +477,18 @@ func (m *StreamCount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Levelling {
+		i--
+		if m.Levelling {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Expelled {
 		i--
 		if m.Expelled {
@@ -720,6 +732,9 @@ func (m *StreamCount) SizeVT() (n int) {
 	}
 	if m.Expelled {
 		n += 2
+	}
+	if m.Levelling {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2061,6 +2076,26 @@ func (m *StreamCount) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Expelled = bool(v != 0)
+		case 225:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Levelling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Levelling = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3445,6 +3480,26 @@ func (m *StreamCount) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Expelled = bool(v != 0)
+		case 225:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Levelling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Levelling = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

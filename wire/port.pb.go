@@ -31,6 +31,8 @@ const (
 	Booking_BOOKING_BOOKED      Booking = 2
 	// The outside system has not done its part, or a cut has lost the order. Governance must look into it.
 	Booking_BOOKING_SPLIT Booking = 3
+	// It was booked, but the witnesses find that the outside system has lost confirms, and this may be one of them.
+	Booking_BOOKING_DOUBTED Booking = 4
 )
 
 // Enum value maps for Booking.
@@ -40,12 +42,14 @@ var (
 		1: "BOOKING_PENDING",
 		2: "BOOKING_BOOKED",
 		3: "BOOKING_SPLIT",
+		4: "BOOKING_DOUBTED",
 	}
 	Booking_value = map[string]int32{
 		"BOOKING_UNSPECIFIED": 0,
 		"BOOKING_PENDING":     1,
 		"BOOKING_BOOKED":      2,
 		"BOOKING_SPLIT":       3,
+		"BOOKING_DOUBTED":     4,
 	}
 )
 
@@ -250,13 +254,16 @@ func (x *Port) GetDryResult() []byte {
 type PortRepair struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Port  string                 `protobuf:"bytes,1,opt,name=port,proto3" json:"port,omitempty"`
-	// Confirms or cancels of holds that no deal is waiting for, or one instruction, which has no id yet.
+	// Confirms or cancels of holds that no deal is waiting for, or one instruction, which has no id yet. A try names an order that
+	// the outside system has lost. Those are tried and confirmed again under their own ids, one after another.
 	Orders []*PortOrder `protobuf:"bytes,2,rep,name=orders,proto3" json:"orders,omitempty"`
-	// The ids of endings or instructions that will never be carried out. A confirm's deal is then split for good.
+	// The ids of endings or instructions that will never be carried out, or of booked confirms that the outside system has lost.
+	// A confirm's deal is then split for good.
 	WriteOff [][]byte `protobuf:"bytes,3,rep,name=write_off,json=writeOff,proto3" json:"write_off,omitempty"`
 	// Lets a stopped port take deals again without an audit.
 	Resume bool `protobuf:"varint,4,opt,name=resume,proto3" json:"resume,omitempty"`
-	// Is taken from the port's tally, modulo 2^64, to accept that the outside system has lost those confirms.
+	// Is taken from the port's tally, modulo 2^64, to accept that the outside system has lost those confirms. No order that may be
+	// among them is called booked any more.
 	Lost          *PortTally `protobuf:"bytes,5,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -732,7 +739,9 @@ type PortAudit struct {
 	Review     uint64 `protobuf:"varint,1,opt,name=review,proto3" json:"review,omitempty"`
 	Reconciles bool   `protobuf:"varint,2,opt,name=reconciles,proto3" json:"reconciles,omitempty"`
 	// The parts of the books for which that does not vouch, in order.
-	LeftOut       []string `protobuf:"bytes,3,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	LeftOut []string `protobuf:"bytes,3,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
+	// The lowest id of a booked confirm that the outside system may have lost, or nothing.
+	DoubtedFrom   []byte `protobuf:"bytes,225,opt,name=doubted_from,json=doubtedFrom,proto3" json:"doubted_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,6 +793,13 @@ func (x *PortAudit) GetReconciles() bool {
 func (x *PortAudit) GetLeftOut() []string {
 	if x != nil {
 		return x.LeftOut
+	}
+	return nil
+}
+
+func (x *PortAudit) GetDoubtedFrom() []byte {
+	if x != nil {
+		return x.DoubtedFrom
 	}
 	return nil
 }
@@ -938,7 +954,9 @@ type PortStatus struct {
 	// The ledger's time at each witness's last report, or zero.
 	HeardMs []int64 `protobuf:"varint,13,rep,packed,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
 	// What the port allows that a lost block had taken away. While there is any, it takes no deal and no report.
-	Revoked       []string `protobuf:"bytes,185,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked []string `protobuf:"bytes,185,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// The id of the lost order that governance is having carried out again, if there is one.
+	Again         []byte `protobuf:"bytes,225,opt,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1067,6 +1085,13 @@ func (x *PortStatus) GetHeardMs() []int64 {
 func (x *PortStatus) GetRevoked() []string {
 	if x != nil {
 		return x.Revoked
+	}
+	return nil
+}
+
+func (x *PortStatus) GetAgain() []byte {
+	if x != nil {
+		return x.Again
 	}
 	return nil
 }
@@ -1230,13 +1255,14 @@ const file_calltree_v1_port_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\rR\x05state\x12\x16\n" +
 	"\x06result\x18\x04 \x01(\fR\x06result\x12\x12\n" +
 	"\x04code\x18\x05 \x01(\tR\x04code\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"^\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\x82\x01\n" +
 	"\tPortAudit\x12\x16\n" +
 	"\x06review\x18\x01 \x01(\x04R\x06review\x12\x1e\n" +
 	"\n" +
 	"reconciles\x18\x02 \x01(\bR\n" +
 	"reconciles\x12\x19\n" +
-	"\bleft_out\x18\x03 \x03(\tR\aleftOut\" \n" +
+	"\bleft_out\x18\x03 \x03(\tR\aleftOut\x12\"\n" +
+	"\fdoubted_from\x18\xe1\x01 \x01(\fR\vdoubtedFrom\" \n" +
 	"\fBookingQuery\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\fR\x03ids\"\xc6\x01\n" +
 	"\tPortReply\x12/\n" +
@@ -1244,7 +1270,7 @@ const file_calltree_v1_port_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12*\n" +
 	"\x04open\x18\x04 \x03(\v2\x16.calltree.v1.OpenOrderR\x04open\x124\n" +
-	"\bbookings\x18\x05 \x03(\x0e2\x14.calltree.v1.BookingB\x02\x10\x00R\bbookings\"\xa8\x03\n" +
+	"\bbookings\x18\x05 \x03(\x0e2\x14.calltree.v1.BookingB\x02\x10\x00R\bbookings\"\xbf\x03\n" +
 	"\n" +
 	"PortStatus\x12%\n" +
 	"\x04port\x18\x01 \x01(\v2\x11.calltree.v1.PortR\x04port\x12\x14\n" +
@@ -1261,7 +1287,8 @@ const file_calltree_v1_port_proto_rawDesc = "" +
 	"\x10oldest_ending_ms\x18\v \x01(\x03R\x0eoldestEndingMs\x12\x16\n" +
 	"\x06window\x18\f \x01(\rR\x06window\x12\x19\n" +
 	"\bheard_ms\x18\r \x03(\x03R\aheardMs\x12\x19\n" +
-	"\arevoked\x18\xb9\x01 \x03(\tR\arevoked\"\xda\x01\n" +
+	"\arevoked\x18\xb9\x01 \x03(\tR\arevoked\x12\x15\n" +
+	"\x05again\x18\xe1\x01 \x01(\fR\x05again\"\xda\x01\n" +
 	"\tOpenOrder\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.calltree.v1.PortOrderR\x05order\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\rR\x05found\x12\x14\n" +
@@ -1270,12 +1297,13 @@ const file_calltree_v1_port_proto_rawDesc = "" +
 	"\x06serial\x18\x04 \x01(\x06R\x06serial\x12\x18\n" +
 	"\asigners\x18\x05 \x03(\tR\asigners\x12\x12\n" +
 	"\x04call\x18\x06 \x01(\tR\x04call\x12\x19\n" +
-	"\bsince_ms\x18\a \x01(\x03R\asinceMs*^\n" +
+	"\bsince_ms\x18\a \x01(\x03R\asinceMs*s\n" +
 	"\aBooking\x12\x17\n" +
 	"\x13BOOKING_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fBOOKING_PENDING\x10\x01\x12\x12\n" +
 	"\x0eBOOKING_BOOKED\x10\x02\x12\x11\n" +
-	"\rBOOKING_SPLIT\x10\x03*T\n" +
+	"\rBOOKING_SPLIT\x10\x03\x12\x13\n" +
+	"\x0fBOOKING_DOUBTED\x10\x04*T\n" +
 	"\bPortStop\x12\x19\n" +
 	"\x15PORT_STOP_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPORT_STOP_CUT\x10\x01\x12\x1a\n" +

@@ -45,6 +45,7 @@ func (l *books) emitChangeLog() {
 		if p.Used() || p.Received > 0 || p.Expelled {
 			l.changes.Stream(&wire.StreamCount{
 				Ledger: p.Peer(), Sent: p.Sent, Received: p.Received, Commits: p.lastCommits, Expelled: p.Expelled,
+				Levelling: p.Restart != nil,
 			})
 		}
 		p.lastCommits, p.consuming = 0, 0

@@ -27,6 +27,7 @@ import (
 //	port_query.go    members ask whether a deal is booked, and operators what is open
 //	port_govern.go   governance opens, changes and repairs a port
 //	port_grants.go   a cut gives back no term that a lost block had changed
+//	port_lost.go     the outside system has lost orders that were booked
 //	port_export.go   a ledger that is founded again takes it over
 
 // porting is the part of that which runs no segment.
@@ -166,7 +167,7 @@ func (l porting) undecidedEntry(ask *ledgerpb.Ask) (book *orders.Book, e orders.
 	}
 	book = l.port(ask.Port)
 	e, open := book.Find(port.ID(ask.Id))
-	return book, e, open && e.Stage() <= orders.Holding
+	return book, e, open && e.Stage() <= orders.Holding && !book.IsTriedAgain(e)
 }
 
 // listEndings is for a tree that ends here, and commits what it had done by the last of the counted votes.

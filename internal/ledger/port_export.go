@@ -56,6 +56,9 @@ type exportedPort struct {
 	Booked             uint64    `json:"booked"`
 	BookedSum          uint64    `json:"booked_sum,string"`
 	LeftOut            []string  `json:"left_out,omitempty"`
+	// DoubtedFrom and Forgone say which booked orders the outside system may have lost.
+	DoubtedFrom *port.ID     `json:"doubted_from,omitempty"`
+	Forgone     [][2]port.ID `json:"forgone,omitempty"`
 	// Revoked is set for a suspended port, which no first state may have.
 	Revoked []string `json:"revoked,omitempty"`
 }
@@ -79,14 +82,17 @@ type exportedOrder struct {
 	Parties []string `json:"parties,omitempty"`
 }
 
-func exportOrder(e orders.Entry) exportedOrder {
+func exportOrder(book *orders.Book, e orders.Entry) exportedOrder {
 	open := e.Open
 	o := exportedOrder{
 		Verb: e.Verb().String(), Terms: open.Order.Terms, Root: open.Root, Signers: open.Signers, Call: open.Call, Parties: e.Parties,
 	}
-	if stage := e.Stage(); stage == orders.Trying {
+	switch stage := e.Stage(); {
+	case book.IsTriedAgain(e):
+		o.Verb, o.Split = port.Confirm.String(), port.Unknown.String()
+	case stage == orders.Trying:
 		o.Verb = port.Cancel.String()
-	} else if stage != orders.Ending {
+	case stage != orders.Ending:
 		o.Split = port.State(open.Found).String()
 	}
 	return o
@@ -153,9 +159,15 @@ func (l porting) export(yield func(key string, value []byte) bool) {
 		for _, id := range book.Drawn {
 			exported.Drawn = append(exported.Drawn, port.ID(id))
 		}
+		if from, doubted := book.DoubtedFrom(); doubted {
+			exported.DoubtedFrom = &from
+		}
+		for ends := range slices.Chunk(book.Forgone, 2) {
+			exported.Forgone = append(exported.Forgone, [2]port.ID{port.ID(ends[0]), port.ID(ends[1])})
+		}
 		line(p.Name, exported)
 		for e := range book.All() {
-			line(p.Name+"/open/"+e.ID().String(), exportOrder(e))
+			line(p.Name+"/open/"+e.ID().String(), exportOrder(book, e))
 		}
 	}
 	l.store.Scan(bookingPrefix, "", func(key string, mark []byte) bool {
@@ -278,6 +290,12 @@ func (l porting) inheritPort(name string, p *exportedPort) error {
 	}
 	book := l.port(name)
 	book.LeftOut = p.LeftOut
+	if p.DoubtedFrom != nil {
+		book.Doubt(*p.DoubtedFrom)
+	}
+	for _, ends := range p.Forgone {
+		book.Forgone = append(book.Forgone, ends[0][:], ends[1][:])
+	}
 	book.Succeed(p.Drawn, port.Tally{Count: p.Booked, Sum: p.BookedSum})
 	return nil
 }

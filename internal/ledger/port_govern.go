@@ -80,7 +80,11 @@ func (l porting) repair(repair *wire.PortRepair) *wire.Fault {
 		return fault
 	}
 	for _, id := range repair.WriteOff {
-		e, _ := book.Find(port.ID(id))
+		e, open := book.Find(port.ID(id))
+		if !open {
+			l.unbook(book, port.ID(id))
+			continue
+		}
 		if e.Stage() == orders.Ending && e.Verb() == port.Confirm {
 			l.announceSplit(book, e)
 		}
@@ -88,10 +92,15 @@ func (l porting) repair(repair *wire.PortRepair) *wire.Fault {
 		l.markBooking(book, e.ID(), wire.Booking_BOOKING_SPLIT)
 	}
 	for _, order := range repair.Orders {
-		l.placeForGovernance(book, order)
+		if port.Verb(order.Verb) == port.Try {
+			l.placeAgain(book, order)
+		} else {
+			l.placeForGovernance(book, order)
+		}
 	}
+	book.TryNext(l.clock)
 	if repair.Lost != nil {
-		book.Booked = &wire.PortTally{Count: book.Booked.GetCount() - repair.Lost.Count, Sum: book.Booked.GetSum() - repair.Lost.Sum}
+		l.acceptLoss(book, port.TallyOf(repair.Lost))
 	}
 	if repair.Resume {
 		book.SetStop(wire.PortStop_PORT_STOP_UNSPECIFIED)
@@ -112,7 +121,7 @@ func (l porting) placeForGovernance(book *orders.Book, order *wire.PortOrder) {
 	} else {
 		e = book.Place(&wire.OpenOrder{Order: proto.CloneOf(order)}, l.clock)
 	}
-	e.Doubtful = true
+	e.Doubtful, e.Queued = true, false
 }
 
 func (l porting) checkRepair(book *orders.Book, repair *wire.PortRepair) *wire.Fault {
@@ -120,7 +129,9 @@ func (l porting) checkRepair(book *orders.Book, repair *wire.PortRepair) *wire.F
 		return l.faultOf(contract.Invalid, flaw.Cause, flaw.Details)
 	}
 	for _, id := range repair.WriteOff {
-		if e, open := book.Find(port.ID(id)); !open || e.Stage() < orders.Ending {
+		e, open := book.Find(port.ID(id))
+		owed := open && (e.Stage() >= orders.Ending || book.IsTriedAgain(e))
+		if !owed && (open || l.lastBooking(book, port.ID(id)) != wire.Booking_BOOKING_BOOKED) {
 			return l.fault(contract.Invalid, reason.OrderNotOwed, port.ID(id))
 		}
 	}
@@ -137,7 +148,8 @@ func inTheWayOf(book *orders.Book, order *wire.PortOrder) (id port.ID, blocked b
 	if port.Verb(order.Verb) != port.Instruct {
 		id = port.ID(order.Id)
 		e, open := book.Find(id)
-		return id, open && (e.Stage() != orders.Split || e.Verb() == port.Instruct) ||
+		revivesCancel := open && port.Verb(order.Verb) == port.Try && e.Verb() == port.Cancel
+		return id, revivesCancel || open && (e.Stage() != orders.Split || e.Verb() == port.Instruct) ||
 			id.Series() == book.LastDrawn().Series() && !id.DrawnBy(book.Drawn)
 	}
 	for e := range book.Listed(0) {

@@ -38,10 +38,19 @@ func (l porting) booking(book *orders.Book, id port.ID) wire.Booking {
 	} else if open {
 		return wire.Booking_BOOKING_PENDING
 	}
+	found := l.lastBooking(book, id)
+	if from, doubted := book.DoubtedFrom(); found == wire.Booking_BOOKING_BOOKED && doubted && from.Compare(id) <= 0 {
+		return wire.Booking_BOOKING_DOUBTED
+	}
+	return found
+}
+
+// lastBooking is how an id was closed, whatever the witnesses have found since.
+func (l porting) lastBooking(book *orders.Book, id port.ID) wire.Booking {
 	if mark := l.store.Get(bookingKey(book, id)); mark != nil {
 		return wire.Booking(mark[0])
 	}
-	if id.DrawnBy(book.Drawn) {
+	if id.DrawnBy(book.Drawn) && !book.IsForgone(id) {
 		return wire.Booking_BOOKING_BOOKED
 	}
 	return wire.Booking_BOOKING_SPLIT
@@ -98,7 +107,7 @@ func (l porting) listOpen(book *orders.Book, query *wire.PortQuery, reply *wire.
 func (l porting) statuses() (all []*wire.PortStatus) {
 	for _, book := range l.ports {
 		status := book.Status(l.clock)
-		status.Drawn, all = nil, append(all, status)
+		status.Drawn, status.Again, all = nil, nil, append(all, status)
 	}
 	return all
 }

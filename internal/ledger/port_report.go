@@ -75,19 +75,28 @@ func (l witnessing) witnessOf(query *request.Query) (_ portWitness, isReport boo
 func (l witnessing) take(r portReport) {
 	report := r.query.Port.GetReport()
 	r.book.HeardMs[r.seat] = l.clock.TimeMs
+	var booked []orders.Entry
 	for _, answer := range report.Answers {
 		e, agreed := r.book.Testify(r.seat, answer)
 		if !agreed {
 			continue
 		}
-		if e.Stage() == orders.Trying {
+		switch state := port.State(answer.State); {
+		case r.book.IsTriedAgain(e): // If it has found no hold, the confirm shows that as a split.
+			r.book.List(e, port.Confirm, l.clock)
+		case e.Stage() == orders.Trying:
 			l.answerTry(r.book, e, answer)
-		} else {
-			porting{l.state}.answerEnding(r.book, e, port.State(answer.State))
+		default:
+			porting{l.state}.answerEnding(r.book, e, state)
+			if e.Verb() == port.Confirm && state == port.Confirmed {
+				booked = append(booked, e)
+			}
 		}
+		r.book.TryNext(l.clock)
 		r.book.EndSilence(l.clock)
 		l.settle()
 	}
+	porting{l.state}.journal(r.book, booked)
 	if report.Audit != nil {
 		r.book.TakeAudit(r.seat, report.Audit)
 	}
@@ -153,7 +162,7 @@ func (l porting) closeUnbooked(book *orders.Book, e orders.Entry) {
 // noteBooked counts each id once, though governance may have had an outside system that lost a confirm carry it out again.
 func (l porting) noteBooked(book *orders.Book, e orders.Entry) {
 	if e.Open.Root == "" {
-		if l.booking(book, e.ID()) == wire.Booking_BOOKING_BOOKED {
+		if l.lastBooking(book, e.ID()) == wire.Booking_BOOKING_BOOKED {
 			return
 		}
 		l.markBooking(book, e.ID(), wire.Booking_BOOKING_BOOKED)

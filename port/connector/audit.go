@@ -35,6 +35,10 @@ type Audit struct {
 	LeftOut, Notes []string
 	// reading is how long the outside system took over its books.
 	reading time.Duration
+	// at is the block as which the ledger was read.
+	at *wire.Header
+	// displaced is set if another system has answered, so that no books were read.
+	displaced bool
 }
 
 // Finding is one way in which the books differ.
@@ -44,6 +48,10 @@ type Finding struct {
 	Hold *Hold
 	// Text says it in a sentence.
 	Text string
+	// Booked is what the ledger has of an order that is Lost.
+	Booked *port.Booked
+	// HoldLost marks a Split whose deal has committed, and of which the outside system knows nothing. It can be placed again too.
+	HoldLost bool
 }
 
 // FindingKind sorts findings by what must be done about them.
@@ -52,6 +60,8 @@ type FindingKind string
 const (
 	// Split means that the outside system has lost or contradicted something that the ledger relies on.
 	Split FindingKind = "split"
+	// Lost is an order that was booked, and that the outside system no longer has as confirmed.
+	Lost FindingKind = "lost"
 	// Orphan is a hold that no order will end.
 	Orphan FindingKind = "orphan"
 	// Problem is what the outside system has found wrong with its own books.
@@ -59,14 +69,23 @@ const (
 )
 
 // Audit compares the port with everything in the outside system's own books. It changes nothing.
-func (w Witness) Audit(ctx context.Context) (*Audit, error) { return w.audit(ctx, true) }
+func (w Witness) Audit(ctx context.Context) (*Audit, error) {
+	audit, err := w.audit(ctx, true)
+	if err != nil || audit.Booked == audit.Confirmed {
+		return audit, err
+	}
+	if err := w.nameLost(ctx, audit); err != nil {
+		audit.Notes = append(audit.Notes, err.Error())
+	}
+	return audit, nil
+}
 
 func (w Witness) audit(ctx context.Context, thorough bool) (*Audit, error) {
 	place, err := w.Outside.Place(ctx)
 	if err != nil {
 		return nil, err
 	}
-	reply, err := w.openOrders(ctx)
+	reply, at, err := w.openOrders(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -95,34 +114,37 @@ func (w Witness) audit(ctx context.Context, thorough bool) (*Audit, error) {
 			return nil, err
 		}
 		if len(audit.Findings) == 0 || !began.Before(caughtUp) {
-			audit.reading = reading
+			audit.reading, audit.at = reading, at
 			return audit, nil
 		}
 	}
 }
 
-func (w Witness) ask(ctx context.Context, query *wire.PortQuery) (*wire.PortReply, error) {
+func (w Witness) ask(ctx context.Context, query *wire.PortQuery) (*wire.PortReply, *wire.Header, error) {
 	ledger, name, _ := strings.Cut(w.Port, "/")
 	query.Port = name
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	answer, err := w.Ledger.AskPort(ctx, w.Signer, ledger, query)
-	return answer.GetAnswer().GetPort(), err
+	if err != nil {
+		return nil, nil, err
+	}
+	return answer.GetAnswer().GetPort(), answer.Header(), nil
 }
 
 // Status returns the port as its ledger has it now.
 func (w Witness) Status(ctx context.Context) (*wire.PortStatus, error) {
-	reply, err := w.openOrders(ctx)
+	reply, _, err := w.openOrders(ctx)
 	return reply.GetStatus(), err
 }
 
 // openOrders returns the status and all the open orders, without their terms, as one block has left them.
-func (w Witness) openOrders(ctx context.Context) (*wire.PortReply, error) {
-	reply, err := w.ask(ctx, &wire.PortQuery{Action: &wire.PortQuery_OpenAfter{OpenAfter: []byte{}}, Brief: true})
+func (w Witness) openOrders(ctx context.Context) (*wire.PortReply, *wire.Header, error) {
+	reply, at, err := w.ask(ctx, &wire.PortQuery{Action: &wire.PortQuery_OpenAfter{OpenAfter: []byte{}}, Brief: true})
 	if reply.GetMore() {
-		return nil, errors.New("the port has more open orders than one reply can hold")
+		return nil, nil, errors.New("the port has more open orders than one reply can hold")
 	}
-	return reply, err
+	return reply, at, err
 }
 
 func lastDrawn(status *wire.PortStatus) port.ID {
@@ -144,27 +166,39 @@ func (w Witness) drawnSince(ctx context.Context, status *wire.PortStatus, held [
 // excuseWrittenOff makes notes of the orphans that governance has given up on, which would otherwise keep the port stopped for
 // good.
 func (w Witness) excuseWrittenOff(ctx context.Context, audit *Audit) error {
-	var ids [][]byte
+	var ids []port.ID
 	for _, f := range audit.Findings {
 		if f.Kind == Orphan && f.Hold.ID.DrawnBy(audit.Status.Drawn) {
-			ids = append(ids, f.Hold.ID[:])
+			ids = append(ids, f.Hold.ID)
 		}
 	}
-	excused := map[port.ID]bool{}
+	bookings, err := w.bookings(ctx, ids)
+	audit.Findings = slices.DeleteFunc(audit.Findings, func(f Finding) bool {
+		excused := f.Kind == Orphan && bookings[f.Hold.ID] == wire.Booking_BOOKING_SPLIT
+		if excused {
+			audit.Notes = append(audit.Notes, fmt.Sprintf("%v is still held outside, and the ledger has written it off", f.Hold.ID))
+		}
+		return excused
+	})
+	return err
+}
+
+func (w Witness) bookings(ctx context.Context, ids []port.ID) (map[port.ID]wire.Booking, error) {
+	found := make(map[port.ID]wire.Booking, len(ids))
 	for part := range slices.Chunk(ids, limits.QueryItems) {
-		reply, err := w.ask(ctx, &wire.PortQuery{Action: &wire.PortQuery_Bookings{Bookings: &wire.BookingQuery{Ids: part}}})
-		if err != nil {
-			return err
+		query := new(wire.BookingQuery)
+		for _, id := range part {
+			query.Ids = append(query.Ids, id[:])
 		}
-		for i, booking := range reply.GetBookings() {
-			if i < len(part) && booking == wire.Booking_BOOKING_SPLIT {
-				excused[port.ID(part[i])] = true
-				audit.Notes = append(audit.Notes, fmt.Sprintf("%x is still held outside, and the ledger has written it off", part[i]))
-			}
+		reply, _, err := w.ask(ctx, &wire.PortQuery{Action: &wire.PortQuery_Bookings{Bookings: query}})
+		if err != nil {
+			return nil, err
+		}
+		for i, booking := range reply.GetBookings()[:min(len(reply.GetBookings()), len(part))] {
+			found[part[i]] = booking
 		}
 	}
-	audit.Findings = slices.DeleteFunc(audit.Findings, func(f Finding) bool { return f.Kind == Orphan && excused[f.Hold.ID] })
-	return nil
+	return found, nil
 }
 
 func compare(status *wire.PortStatus, open []*wire.OpenOrder, books Books, drawnSince [][]byte) *Audit {
@@ -173,7 +207,7 @@ func compare(status *wire.PortStatus, open []*wire.OpenOrder, books Books, drawn
 		LeftOut: slices.Sorted(slices.Values(books.LeftOut)), Notes: books.Notes,
 	}
 	find := func(kind FindingKind, hold *Hold, text string) {
-		audit.Findings = append(audit.Findings, Finding{kind, hold, text})
+		audit.Findings = append(audit.Findings, Finding{Kind: kind, Hold: hold, Text: text})
 	}
 	isOpen, terms := make(map[port.ID]bool, len(open)), make(map[port.ID][]byte, len(books.Held))
 	for _, hold := range books.Held {
@@ -196,6 +230,7 @@ func compare(status *wire.PortStatus, open []*wire.OpenOrder, books Books, drawn
 		}
 		if text := contradiction(verb, port.State(o.Found), state); text != "" {
 			find(Split, &Hold{ID: id, State: state}, text)
+			audit.Findings[len(audit.Findings)-1].HoldLost = o.Split && verb == port.Confirm && state == port.Unknown
 		}
 	}
 	for _, hold := range books.Held {

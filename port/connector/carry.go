@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,7 @@ func (r *run) carryInHalves(ctx context.Context, page Page) (fits bool) {
 	default:
 		r.troubles.mention(ctx, "a page has failed, and is carried in halves", err)
 		for half := range slices.Chunk(rest, (len(rest)+1)/2) {
-			r.carryInHalves(ctx, Page{Orders: half, Receipt: page.Receipt})
+			r.carryInHalves(ctx, Page{Orders: half, Receipt: page.Receipt, again: page.again})
 		}
 	}
 	return false
@@ -60,6 +61,7 @@ type delivery struct {
 	*run
 	// began is the count of breaks before the call.
 	began uint64
+	again []byte
 	mu    sync.Mutex
 	// answered is false for a try whose answer has been withheld.
 	answered map[orderKey]bool
@@ -67,7 +69,7 @@ type delivery struct {
 
 // deliver calls Carry, passes its answers on, and returns the orders that have none.
 func (r *run) deliver(ctx context.Context, page Page) (unanswered []port.Order, _ error) {
-	d := &delivery{run: r, began: r.breaks(), answered: make(map[orderKey]bool, len(page.Orders))}
+	d := &delivery{run: r, began: r.breaks(), again: page.again, answered: make(map[orderKey]bool, len(page.Orders))}
 	page.Early = func(answers []port.Answer) { d.passOn(ctx, answers) }
 	answers, err := r.Outside.Carry(ctx, page)
 	if errors.Is(err, ErrUnreachable) {
@@ -95,16 +97,17 @@ func (r *run) deliver(ctx context.Context, page Page) (unanswered []port.Order, 
 
 var errUnvouched = errors.New("no audit has reconciled since the outside system may have lost commits")
 
-// passOn reports answers. Those to tries need an audit that vouches for them, and the others do not wait for that.
+// passOn reports answers. Those to deals' tries need an audit that vouches for them, and the others do not wait for that.
 func (d *delivery) passOn(ctx context.Context, answers []port.Answer) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	tries := slices.DeleteFunc(slices.Clone(answers), func(a port.Answer) bool { return a.Verb != port.Try })
+	forDeal := func(a port.Answer) bool { return a.Verb == port.Try && !bytes.Equal(a.ID[:], d.again) }
+	tries := slices.DeleteFunc(slices.Clone(answers), func(a port.Answer) bool { return !forDeal(a) })
 	if covered, _ := d.assurance.covers(d.began); len(tries) == 0 || covered && d.breaks() == d.began {
 		d.send(ctx, answers)
 		return
 	}
-	d.send(ctx, slices.DeleteFunc(slices.Clone(answers), func(a port.Answer) bool { return a.Verb == port.Try }))
+	d.send(ctx, slices.DeleteFunc(slices.Clone(answers), forDeal))
 	if d.vouchesFor(ctx, d.began) {
 		d.send(ctx, tries)
 		return

@@ -69,6 +69,8 @@ type Page struct {
 	Receipt func() *wire.Receipt
 	// Early takes final answers before Carry returns, so that they need not wait for the rest of the page. It may be nil.
 	Early func([]port.Answer)
+	// again is the id of a lost order that governance is having tried again. The books differ until that is done.
+	again []byte
 }
 
 // Inquiry is what an audit asks of an outside system's books.

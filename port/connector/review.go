@@ -26,6 +26,7 @@ const (
 // review tells the ledger whether the books reconcile. A quorum that says no stops the port, and one that says yes resumes it.
 func (r *run) review(ctx context.Context) {
 	var noted []string
+	var known doubt
 	for ctx.Err() == nil {
 		began, breaks := time.Now(), r.breaks()
 		reviewing, cancel := context.WithTimeout(ctx, reviewTimeout)
@@ -39,7 +40,7 @@ func (r *run) review(ctx context.Context) {
 		if err == nil {
 			rest = max(reviewEvery, reviewRest*audit.reading)
 			r.assure(audit, breaks, rest)
-			r.testify(ctx, audit)
+			r.testifyAndSearch(ctx, audit, &known)
 			for _, note := range audit.Notes {
 				if !slices.Contains(noted, note) {
 					r.troubles.log.Warn(note)
@@ -65,7 +66,7 @@ func (r *run) displaced(ctx context.Context, cause error) (*Audit, error) {
 	if err := cmp.Or(err, r.checkPlace(status.GetPort().GetPlace(), r.place)); err != nil {
 		return nil, err
 	}
-	return &Audit{Status: status, Findings: []Finding{{Kind: Problem, Text: cause.Error()}}}, nil
+	return &Audit{Status: status, Findings: []Finding{{Kind: Problem, Text: cause.Error()}}, displaced: true}, nil
 }
 
 // assure lets the answers to tries through until the next audit is overdue, if this one has reconciled.
@@ -77,13 +78,13 @@ func (r *run) assure(audit *Audit, breaks uint64, rest time.Duration) {
 	r.assurance.set(breaks, until)
 }
 
-func (r *run) testify(ctx context.Context, audit *Audit) {
+func (r *run) testify(ctx context.Context, audit *Audit, doubtedFrom []byte) {
 	reconciles := len(audit.Findings) == 0
 	if !reconciles {
 		last := audit.Findings[len(audit.Findings)-1]
 		r.troubles.mention(ctx, "the books differ, so the port must take no new deals",
 			fmt.Errorf("%d findings, such as: %v", len(audit.Findings), last))
 	}
-	verdict := &wire.PortAudit{Review: audit.Status.Review, Reconciles: reconciles, LeftOut: audit.LeftOut}
+	verdict := &wire.PortAudit{Review: audit.Status.Review, Reconciles: reconciles, LeftOut: audit.LeftOut, DoubtedFrom: doubtedFrom}
 	r.exchange(ctx, client.PortReport{Audit: verdict})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"slices"
 	"sync"
@@ -32,6 +33,7 @@ import (
 type Ledger interface {
 	ExchangeOrders(ctx context.Context, witness client.Signer, name string, report client.PortReport) (*client.OrderPage, error)
 	AskPort(ctx context.Context, signer client.Signer, ledger string, query *wire.PortQuery) (receipt.Statement, error)
+	History(ctx context.Context, signer client.Signer, ledger string, span client.Range) iter.Seq2[client.Entry, error]
 }
 
 // Witness is one member who looks at a port and at its outside system.
@@ -210,7 +212,7 @@ func (r *run) hand(ctx context.Context, page *client.OrderPage, orders []port.Or
 	r.tasks.Go(func() {
 		defer carriers.free()
 		if len(orders) > 0 {
-			r.carry(ctx, Page{Orders: orders, Receipt: page.Statement.Receipt})
+			r.carry(ctx, Page{Orders: orders, Receipt: page.Statement.Receipt, again: page.Status.GetAgain()})
 		}
 	})
 }

@@ -47,6 +47,12 @@ type PortBook struct {
 	Answered uint64 `protobuf:"varint,12,opt,name=answered,proto3" json:"answered,omitempty"`
 	// As in PortStatus.
 	Revoked []string `protobuf:"bytes,185,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// The doubted_from of each witness's last audit, by their places. It is empty if none has one.
+	Doubts [][]byte `protobuf:"bytes,225,rep,name=doubts,proto3" json:"doubts,omitempty"`
+	// The first and the last id of each stretch in which governance has accepted the loss of confirms that it did not name.
+	Forgone [][]byte `protobuf:"bytes,226,rep,name=forgone,proto3" json:"forgone,omitempty"`
+	// The ids of the lost orders that are to be carried out again, in turn. The first is under way.
+	Again [][]byte `protobuf:"bytes,227,rep,name=again,proto3" json:"again,omitempty"`
 	// It is filled only in a saved ledger, in the order of the ids.
 	Entries       []*PortEntry `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -174,6 +180,27 @@ func (x *PortBook) GetRevoked() []string {
 	return nil
 }
 
+func (x *PortBook) GetDoubts() [][]byte {
+	if x != nil {
+		return x.Doubts
+	}
+	return nil
+}
+
+func (x *PortBook) GetForgone() [][]byte {
+	if x != nil {
+		return x.Forgone
+	}
+	return nil
+}
+
+func (x *PortBook) GetAgain() [][]byte {
+	if x != nil {
+		return x.Again
+	}
+	return nil
+}
+
 func (x *PortBook) GetEntries() []*PortEntry {
 	if x != nil {
 		return x.Entries
@@ -196,7 +223,9 @@ type PortEntry struct {
 	// Its deal may have been certified as committed although this ledger cancels it.
 	Doubtful bool `protobuf:"varint,7,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	// The members who see its deal although they did not sign, since a timer has fired it.
-	Parties       []string `protobuf:"bytes,8,rep,name=parties,proto3" json:"parties,omitempty"`
+	Parties []string `protobuf:"bytes,8,rep,name=parties,proto3" json:"parties,omitempty"`
+	// It is a split that waits for its turn to be carried out again.
+	Queued        bool `protobuf:"varint,225,opt,name=queued,proto3" json:"queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +316,13 @@ func (x *PortEntry) GetParties() []string {
 	return nil
 }
 
+func (x *PortEntry) GetQueued() bool {
+	if x != nil {
+		return x.Queued
+	}
+	return false
+}
+
 // Testimony is an answer that too few witnesses have given so far.
 type Testimony struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -345,7 +381,7 @@ var File_calltree_ledger_v1_port_proto protoreflect.FileDescriptor
 
 const file_calltree_ledger_v1_port_proto_rawDesc = "" +
 	"\n" +
-	"\x1dcalltree/ledger/v1/port.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/port.proto\"\xe9\x03\n" +
+	"\x1dcalltree/ledger/v1/port.proto\x12\x12calltree.ledger.v1\x1a\x16calltree/v1/port.proto\"\xb4\x04\n" +
 	"\bPortBook\x12%\n" +
 	"\x04port\x18\x01 \x01(\v2\x11.calltree.v1.PortR\x04port\x12\x14\n" +
 	"\x05drawn\x18\x02 \x03(\fR\x05drawn\x12.\n" +
@@ -361,8 +397,11 @@ const file_calltree_ledger_v1_port_proto_rawDesc = "" +
 	" \x01(\x03R\n" +
 	"silentAtMs\x12\x1a\n" +
 	"\banswered\x18\f \x01(\x04R\banswered\x12\x19\n" +
-	"\arevoked\x18\xb9\x01 \x03(\tR\arevoked\x127\n" +
-	"\aentries\x18\v \x03(\v2\x1d.calltree.ledger.v1.PortEntryR\aentries\"\xa0\x02\n" +
+	"\arevoked\x18\xb9\x01 \x03(\tR\arevoked\x12\x17\n" +
+	"\x06doubts\x18\xe1\x01 \x03(\fR\x06doubts\x12\x19\n" +
+	"\aforgone\x18\xe2\x01 \x03(\fR\aforgone\x12\x15\n" +
+	"\x05again\x18\xe3\x01 \x03(\fR\x05again\x127\n" +
+	"\aentries\x18\v \x03(\v2\x1d.calltree.ledger.v1.PortEntryR\aentries\"\xb9\x02\n" +
 	"\tPortEntry\x12*\n" +
 	"\x04open\x18\x01 \x01(\v2\x16.calltree.v1.OpenOrderR\x04open\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\x04R\x06cursor\x12\x1b\n" +
@@ -371,7 +410,8 @@ const file_calltree_ledger_v1_port_proto_rawDesc = "" +
 	"\x04path\x18\x05 \x01(\fR\x04path\x12?\n" +
 	"\vtestimonies\x18\x06 \x03(\v2\x1d.calltree.ledger.v1.TestimonyR\vtestimonies\x12\x1a\n" +
 	"\bdoubtful\x18\a \x01(\bR\bdoubtful\x12\x18\n" +
-	"\aparties\x18\b \x03(\tR\aparties\"A\n" +
+	"\aparties\x18\b \x03(\tR\aparties\x12\x17\n" +
+	"\x06queued\x18\xe1\x01 \x01(\bR\x06queued\"A\n" +
 	"\tTestimony\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1c\n" +
 	"\twitnesses\x18\x02 \x01(\rR\twitnessesB7Z5harbourline.example/calltree/internal/ledger/ledgerpbb\x06proto3"

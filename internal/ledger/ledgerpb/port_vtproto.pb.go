@@ -49,6 +49,39 @@ func (m *PortBook) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Again) > 0 {
+		for iNdEx := len(m.Again) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Again[iNdEx])
+			copy(dAtA[i:], m.Again[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Again[iNdEx])))
+			i--
+			dAtA[i] = 0xe
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
+	if len(m.Forgone) > 0 {
+		for iNdEx := len(m.Forgone) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Forgone[iNdEx])
+			copy(dAtA[i:], m.Forgone[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Forgone[iNdEx])))
+			i--
+			dAtA[i] = 0xe
+			i--
+			dAtA[i] = 0x92
+		}
+	}
+	if len(m.Doubts) > 0 {
+		for iNdEx := len(m.Doubts) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Doubts[iNdEx])
+			copy(dAtA[i:], m.Doubts[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Doubts[iNdEx])))
+			i--
+			dAtA[i] = 0xe
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
 	if len(m.Revoked) > 0 {
 		for iNdEx := len(m.Revoked) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Revoked[iNdEx])
@@ -205,6 +238,18 @@ func (m *PortEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Queued {
+		i--
+		if m.Queued {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.Parties) > 0 {
 		for iNdEx := len(m.Parties) - 1; iNdEx >= 0; iNdEx-- {
@@ -386,6 +431,24 @@ func (m *PortBook) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Doubts) > 0 {
+		for _, b := range m.Doubts {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Forgone) > 0 {
+		for _, b := range m.Forgone {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Again) > 0 {
+		for _, b := range m.Again {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -427,6 +490,9 @@ func (m *PortEntry) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Queued {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -904,6 +970,102 @@ func (m *PortBook) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Revoked = append(m.Revoked, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 225:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubts", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Doubts = append(m.Doubts, make([]byte, postIndex-iNdEx))
+			copy(m.Doubts[len(m.Doubts)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 226:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forgone", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Forgone = append(m.Forgone, make([]byte, postIndex-iNdEx))
+			copy(m.Forgone[len(m.Forgone)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 227:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Again", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Again = append(m.Again, make([]byte, postIndex-iNdEx))
+			copy(m.Again[len(m.Again)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1168,6 +1330,26 @@ func (m *PortEntry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Parties = append(m.Parties, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 225:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Queued", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Queued = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

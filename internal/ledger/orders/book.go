@@ -203,7 +203,7 @@ func (b *Book) move(e Entry, now *ledgerpb.Clock, change func()) {
 func (b *Book) count(e Entry, change int) {
 	b.counts[e.Stage()] += change
 	b.bytes += change * len(e.Open.Order.Terms)
-	if e.Stage() != Trying {
+	if e.Stage() != Trying || len(e.Open.Signers) == 0 {
 		return
 	}
 	submitter := e.Open.Signers[0]
@@ -272,6 +272,9 @@ func (b *Book) Status(now *ledgerpb.Clock) *wire.PortStatus {
 		Tries: uint32(b.counts[Trying]), Held: uint32(b.counts[Holding]), Endings: uint32(b.counts[Ending]),
 		Splits: uint32(b.counts[Split]),
 		Window: b.Window, HeardMs: slices.Clone(b.HeardMs), Revoked: slices.Clone(b.Revoked),
+	}
+	if len(b.Again) > 0 {
+		status.Again = b.Again[0]
 	}
 	for e := range b.Listed(0) {
 		if e.Stage() == Ending {

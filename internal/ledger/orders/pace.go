@@ -50,7 +50,7 @@ func (b *Book) Overdue(now *ledgerpb.Clock) (tries []Entry) {
 		if now.ActiveMs-e.ListedMs < b.patienceMs() {
 			break
 		}
-		if e.Stage() == Trying {
+		if e.Stage() == Trying && !b.IsTriedAgain(e) {
 			tries = append(tries, e)
 		}
 	}

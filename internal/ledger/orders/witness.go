@@ -14,8 +14,9 @@ import (
 )
 
 // Change takes what governance has decided. If the witnesses differ, all that the earlier ones have said without a quorum is
-// forgotten.
+// forgotten, and the new ones take over their doubt.
 func (b *Book) Change(changed *wire.Port) {
+	from, doubted := b.DoubtedFrom()
 	if !slices.Equal(b.Port.GetWitnesses(), changed.Witnesses) {
 		heard := make([]int64, len(changed.Witnesses))
 		for seat, name := range changed.Witnesses {
@@ -23,7 +24,10 @@ func (b *Book) Change(changed *wire.Port) {
 				heard[seat] = b.HeardMs[was]
 			}
 		}
-		b.HeardMs, b.Audits = heard, nil
+		b.HeardMs, b.Audits, b.Doubts, b.Port = heard, nil, nil, changed
+		if doubted {
+			b.Doubt(from)
+		}
 		for _, e := range b.entries {
 			e.Testimonies = nil
 		}
@@ -84,11 +88,12 @@ func heeded(answer *wire.PortAnswer, in port.State, part string) []byte {
 }
 
 // TakeAudit stops the port once a quorum have found that the books differ. Once a quorum have found that they agree, apart from
-// the same parts, it resumes the port and leaves those out.
+// the same parts, it resumes the port and leaves those out, unless lost orders are still to be carried out again.
 func (b *Book) TakeAudit(seat int, audit *wire.PortAudit) {
 	if audit.Review != b.Review {
 		return
 	}
+	b.noteDoubt(seat, audit.DoubtedFrom)
 	var digest []byte
 	if audit.Reconciles {
 		hash := identity.Hash("calltree audit", fmt.Appendf(nil, "%x", audit.LeftOut))
@@ -97,7 +102,7 @@ func (b *Book) TakeAudit(seat int, audit *wire.PortAudit) {
 	var agreed bool
 	b.Audits, agreed = b.add(b.Audits, 1<<seat, digest)
 	switch {
-	case !agreed:
+	case !agreed, audit.Reconciles && len(b.Again) > 0:
 	case !audit.Reconciles && !b.Stopped():
 		b.SetStop(wire.PortStop_PORT_STOP_BOOKS_DIFFER)
 	case audit.Reconciles && (b.Stopped() || !slices.Equal(b.LeftOut, audit.LeftOut)):

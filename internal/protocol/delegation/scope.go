@@ -73,6 +73,9 @@ func (s Scope) SeesLeaf(leaf *wire.Leaf) bool {
 		return s.SeesCall(statement.Outcome.Method)
 	case *wire.Leaf_Event:
 		event := statement.Event
+		if request.IsJournal(event) { // It has terms, which are not for those who merely read the port's contract.
+			return s.Whole() || s.Witnesses(contractOf(event))
+		}
 		return s.Reads(contractOf(event)+"/") || event.Contract == "" && event.Name == request.SplitEvent
 	case *wire.Leaf_Posting:
 		return s.Reads(statement.Posting.Key)
@@ -90,7 +93,7 @@ func contractOf(event *wire.Event) string {
 	switch event.Name {
 	case request.ScheduledEvent, request.UnscheduledEvent:
 		return about.Contract
-	case request.BookedEvent:
+	case request.BookedEvent, request.JournalEvent:
 		_, port, _ := strings.Cut(about.Port, "/")
 		return port
 	}

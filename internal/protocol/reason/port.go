@@ -43,12 +43,12 @@ var (
 	BadDryResult  = define("bad_dry_result",
 		"a port's result for dry runs has at most %s bytes, and is JSON if the port has callers")
 	BadRepair = define("bad_repair",
-		"a repair names each id once, and can order confirms, cancels and one instruction, with terms of at most %s bytes")
+		"a repair names each id once, and can order tries, confirms, cancels and one instruction, with terms of at most %s bytes")
 	TooManyPorts   = define("too_many_ports", "a ledger can have %s ports")
 	PortOrContract = define("port_or_contract",
 		"%s can be a contract or a port with callers, and cannot change from one to the other")
 	PortInUse    = define("port_in_use", "port %s has been used, so its place and whether it checks certificates are fixed")
 	PortNeedsBLS = define("port_needs_bls", "the outside system behind port %s can check only BLS certificates")
 	OrderInUse   = define("order_in_use", "order %s is still in use, or its id has yet to be drawn")
-	OrderNotOwed = define("order_not_owed", "order %s is not an open ending, instruction or split")
+	OrderNotOwed = define("order_not_owed", "order %s is neither booked, nor an open ending, instruction or split")
 )

@@ -23,18 +23,25 @@ const (
 	UnjudgedPort = "unjudged port"
 	// BookedEvent names the event, of no contract, by which a port's ledger says that the outside system has carried out a confirm.
 	BookedEvent = "booked"
+	// JournalEvent names the event, of no contract and no deal, by which it keeps booked orders for the witnesses as a port.Journal.
+	JournalEvent = "journal"
 )
+
+// IsJournal reports whether an event, which may be nil, is part of a port's journal.
+func IsJournal(event *wire.Event) bool {
+	return event.GetName() == JournalEvent && event.Contract == ""
+}
 
 // CheckPortQuery refuses a query that is malformed or past a limit.
 func CheckPortQuery(query *wire.PortQuery) error {
 	report, ids := query.GetReport(), query.GetBookings().GetIds()
-	leftOut := report.GetAudit().GetLeftOut()
+	leftOut, doubted := report.GetAudit().GetLeftOut(), report.GetAudit().GetDoubtedFrom()
 	switch after := query.GetOpenAfter(); {
 	case len(report.GetAnswers()) > limits.PortPageOrders || report.GetLimit() > limits.PortPageOrders:
 		return fmt.Errorf("a report can have %d answers at most, and ask for as many orders", limits.PortPageOrders)
 	case len(ids) > limits.QueryItems:
 		return fmt.Errorf("the query asks after %d orders, and the limit is %d", len(ids), limits.QueryItems)
-	case slices.ContainsFunc(ids, isNoOrderID) || len(after) > 0 && isNoOrderID(after):
+	case slices.ContainsFunc(ids, isNoOrderID) || len(after) > 0 && isNoOrderID(after), len(doubted) > 0 && isNoOrderID(doubted):
 		return errOrderID
 	case len(leftOut) > limits.PortLeftOut || slices.ContainsFunc(leftOut, isNoPart):
 		return fmt.Errorf("an audit can leave out %d parts, each named by 1 to %d bytes", limits.PortLeftOut, limits.NameBytes)
@@ -139,7 +146,7 @@ func FlawOfRepair(repair *wire.PortRepair) *Flaw {
 		ids[string(id)] = true
 	}
 	for _, order := range repair.Orders {
-		ends := (order.Verb == uint32(port.Confirm) || order.Verb == uint32(port.Cancel)) && !isNoOrderID(order.Id)
+		ends := order.Verb >= uint32(port.Try) && order.Verb <= uint32(port.Cancel) && !isNoOrderID(order.Id)
 		instructs := order.Verb == uint32(port.Instruct) && len(order.Id) == 0
 		ids[string(order.Id)], sound = true, sound && (ends || instructs) && len(order.Terms) <= limits.PortTermsBytes
 	}

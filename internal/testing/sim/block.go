@@ -41,6 +41,7 @@ func (n *node) checkBlock(payload *wire.Payload, result *ledger.Result) {
 	}
 	n.dropFoundReads()
 	leaves := slices.DeleteFunc(slices.DeleteFunc(slices.Clone(result.Leaves), isNumber), isBooking)
+	leaves = slices.DeleteFunc(leaves, func(leaf ledger.Leaf) bool { return request.IsJournal(leaf.GetEvent()) })
 	for i, leaf := range leaves {
 		switch statement := leaf.Statement.(type) {
 		case *wire.Leaf_Outcome:

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file calltree/v1/port.proto.
  */
 export const file_calltree_v1_port: GenFile = /*@__PURE__*/
-  fileDesc("ChZjYWxsdHJlZS92MS9wb3J0LnByb3RvEgtjYWxsdHJlZS52MSKyAQoEUG9ydBIMCgRuYW1lGAEgASgJEhEKCXdpdG5lc3NlcxgCIAMoCRIPCgdjYWxsZXJzGAMgAygJEg0KBXBsYWNlGAQgASgMEhsKE2NoZWNrc19jZXJ0aWZpY2F0ZXMYBSABKAgSEwoLcGF0aWVuY2VfbXMYBiABKA0SEwoLb3Blbl9vcmRlcnMYByABKA0SDgoGY2xvc2VkGAggASgIEhIKCmRyeV9yZXN1bHQYCSABKAwiiwEKClBvcnRSZXBhaXISDAoEcG9ydBgBIAEoCRImCgZvcmRlcnMYAiADKAsyFi5jYWxsdHJlZS52MS5Qb3J0T3JkZXISEQoJd3JpdGVfb2ZmGAMgAygMEg4KBnJlc3VtZRgEIAEoCBIkCgRsb3N0GAUgASgLMhYuY2FsbHRyZWUudjEuUG9ydFRhbGx5IjQKCVBvcnRPcmRlchIMCgR2ZXJiGAEgASgNEgoKAmlkGAIgASgMEg0KBXRlcm1zGAMgASgMIicKCVBvcnRUYWxseRINCgVjb3VudBgBIAEoBBILCgNzdW0YAiABKAYiogEKCVBvcnRRdWVyeRIMCgRwb3J0GAEgASgJEikKBnJlcG9ydBgCIAEoCzIXLmNhbGx0cmVlLnYxLlBvcnRSZXBvcnRIABIUCgpvcGVuX2FmdGVyGAMgASgMSAASLQoIYm9va2luZ3MYBCABKAsyGS5jYWxsdHJlZS52MS5Cb29raW5nUXVlcnlIABINCgVicmllZhgFIAEoCEIICgZhY3Rpb24iiQEKClBvcnRSZXBvcnQSKAoHYW5zd2VycxgBIAMoCzIXLmNhbGx0cmVlLnYxLlBvcnRBbnN3ZXISDQoFYWZ0ZXIYAiABKAQSDQoFbGltaXQYAyABKA0SJQoFYXVkaXQYBCABKAsyFi5jYWxsdHJlZS52MS5Qb3J0QXVkaXQSDAoDY3V0GNgBIAEoDCJjCgpQb3J0QW5zd2VyEgoKAmlkGAEgASgMEgwKBHZlcmIYAiABKA0SDQoFc3RhdGUYAyABKA0SDgoGcmVzdWx0GAQgASgMEgwKBGNvZGUYBSABKAkSDgoGcmVhc29uGAYgASgJIkEKCVBvcnRBdWRpdBIOCgZyZXZpZXcYASABKAQSEgoKcmVjb25jaWxlcxgCIAEoCBIQCghsZWZ0X291dBgDIAMoCSIbCgxCb29raW5nUXVlcnkSCwoDaWRzGAEgAygMIqIBCglQb3J0UmVwbHkSJwoGc3RhdHVzGAEgASgLMhcuY2FsbHRyZWUudjEuUG9ydFN0YXR1cxIMCgRuZXh0GAIgASgEEgwKBG1vcmUYAyABKAgSJAoEb3BlbhgEIAMoCzIWLmNhbGx0cmVlLnYxLk9wZW5PcmRlchIqCghib29raW5ncxgFIAMoDjIULmNhbGx0cmVlLnYxLkJvb2tpbmdCAhAAIrUCCgpQb3J0U3RhdHVzEh8KBHBvcnQYASABKAsyES5jYWxsdHJlZS52MS5Qb3J0Eg0KBWRyYXduGAIgAygMEiYKBmJvb2tlZBgDIAEoCzIWLmNhbGx0cmVlLnYxLlBvcnRUYWxseRIjCgRzdG9wGAQgASgOMhUuY2FsbHRyZWUudjEuUG9ydFN0b3ASDgoGcmV2aWV3GAUgASgEEg4KBnNpbGVudBgGIAEoCBINCgV0cmllcxgHIAEoDRIMCgRoZWxkGAggASgNEg8KB2VuZGluZ3MYCSABKA0SDgoGc3BsaXRzGAogASgNEhgKEG9sZGVzdF9lbmRpbmdfbXMYCyABKAMSDgoGd2luZG93GAwgASgNEhAKCGhlYXJkX21zGA0gAygDEhAKB3Jldm9rZWQYuQEgAygJIp8BCglPcGVuT3JkZXISJQoFb3JkZXIYASABKAsyFi5jYWxsdHJlZS52MS5Qb3J0T3JkZXISDQoFZm91bmQYAiABKA0SDQoFc3BsaXQYCCABKAgSDAoEcm9vdBgDIAEoCRIOCgZzZXJpYWwYBCABKAYSDwoHc2lnbmVycxgFIAMoCRIMCgRjYWxsGAYgASgJEhAKCHNpbmNlX21zGAcgASgDKl4KB0Jvb2tpbmcSFwoTQk9PS0lOR19VTlNQRUNJRklFRBAAEhMKD0JPT0tJTkdfUEVORElORxABEhIKDkJPT0tJTkdfQk9PS0VEEAISEQoNQk9PS0lOR19TUExJVBADKlQKCFBvcnRTdG9wEhkKFVBPUlRfU1RPUF9VTlNQRUNJRklFRBAAEhEKDVBPUlRfU1RPUF9DVVQQARIaChZQT1JUX1NUT1BfQk9PS1NfRElGRkVSEAJCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM");
+  fileDesc("ChZjYWxsdHJlZS92MS9wb3J0LnByb3RvEgtjYWxsdHJlZS52MSKyAQoEUG9ydBIMCgRuYW1lGAEgASgJEhEKCXdpdG5lc3NlcxgCIAMoCRIPCgdjYWxsZXJzGAMgAygJEg0KBXBsYWNlGAQgASgMEhsKE2NoZWNrc19jZXJ0aWZpY2F0ZXMYBSABKAgSEwoLcGF0aWVuY2VfbXMYBiABKA0SEwoLb3Blbl9vcmRlcnMYByABKA0SDgoGY2xvc2VkGAggASgIEhIKCmRyeV9yZXN1bHQYCSABKAwiiwEKClBvcnRSZXBhaXISDAoEcG9ydBgBIAEoCRImCgZvcmRlcnMYAiADKAsyFi5jYWxsdHJlZS52MS5Qb3J0T3JkZXISEQoJd3JpdGVfb2ZmGAMgAygMEg4KBnJlc3VtZRgEIAEoCBIkCgRsb3N0GAUgASgLMhYuY2FsbHRyZWUudjEuUG9ydFRhbGx5IjQKCVBvcnRPcmRlchIMCgR2ZXJiGAEgASgNEgoKAmlkGAIgASgMEg0KBXRlcm1zGAMgASgMIicKCVBvcnRUYWxseRINCgVjb3VudBgBIAEoBBILCgNzdW0YAiABKAYiogEKCVBvcnRRdWVyeRIMCgRwb3J0GAEgASgJEikKBnJlcG9ydBgCIAEoCzIXLmNhbGx0cmVlLnYxLlBvcnRSZXBvcnRIABIUCgpvcGVuX2FmdGVyGAMgASgMSAASLQoIYm9va2luZ3MYBCABKAsyGS5jYWxsdHJlZS52MS5Cb29raW5nUXVlcnlIABINCgVicmllZhgFIAEoCEIICgZhY3Rpb24iiQEKClBvcnRSZXBvcnQSKAoHYW5zd2VycxgBIAMoCzIXLmNhbGx0cmVlLnYxLlBvcnRBbnN3ZXISDQoFYWZ0ZXIYAiABKAQSDQoFbGltaXQYAyABKA0SJQoFYXVkaXQYBCABKAsyFi5jYWxsdHJlZS52MS5Qb3J0QXVkaXQSDAoDY3V0GNgBIAEoDCJjCgpQb3J0QW5zd2VyEgoKAmlkGAEgASgMEgwKBHZlcmIYAiABKA0SDQoFc3RhdGUYAyABKA0SDgoGcmVzdWx0GAQgASgMEgwKBGNvZGUYBSABKAkSDgoGcmVhc29uGAYgASgJIlgKCVBvcnRBdWRpdBIOCgZyZXZpZXcYASABKAQSEgoKcmVjb25jaWxlcxgCIAEoCBIQCghsZWZ0X291dBgDIAMoCRIVCgxkb3VidGVkX2Zyb20Y4QEgASgMIhsKDEJvb2tpbmdRdWVyeRILCgNpZHMYASADKAwiogEKCVBvcnRSZXBseRInCgZzdGF0dXMYASABKAsyFy5jYWxsdHJlZS52MS5Qb3J0U3RhdHVzEgwKBG5leHQYAiABKAQSDAoEbW9yZRgDIAEoCBIkCgRvcGVuGAQgAygLMhYuY2FsbHRyZWUudjEuT3Blbk9yZGVyEioKCGJvb2tpbmdzGAUgAygOMhQuY2FsbHRyZWUudjEuQm9va2luZ0ICEAAixQIKClBvcnRTdGF0dXMSHwoEcG9ydBgBIAEoCzIRLmNhbGx0cmVlLnYxLlBvcnQSDQoFZHJhd24YAiADKAwSJgoGYm9va2VkGAMgASgLMhYuY2FsbHRyZWUudjEuUG9ydFRhbGx5EiMKBHN0b3AYBCABKA4yFS5jYWxsdHJlZS52MS5Qb3J0U3RvcBIOCgZyZXZpZXcYBSABKAQSDgoGc2lsZW50GAYgASgIEg0KBXRyaWVzGAcgASgNEgwKBGhlbGQYCCABKA0SDwoHZW5kaW5ncxgJIAEoDRIOCgZzcGxpdHMYCiABKA0SGAoQb2xkZXN0X2VuZGluZ19tcxgLIAEoAxIOCgZ3aW5kb3cYDCABKA0SEAoIaGVhcmRfbXMYDSADKAMSEAoHcmV2b2tlZBi5ASADKAkSDgoFYWdhaW4Y4QEgASgMIp8BCglPcGVuT3JkZXISJQoFb3JkZXIYASABKAsyFi5jYWxsdHJlZS52MS5Qb3J0T3JkZXISDQoFZm91bmQYAiABKA0SDQoFc3BsaXQYCCABKAgSDAoEcm9vdBgDIAEoCRIOCgZzZXJpYWwYBCABKAYSDwoHc2lnbmVycxgFIAMoCRIMCgRjYWxsGAYgASgJEhAKCHNpbmNlX21zGAcgASgDKnMKB0Jvb2tpbmcSFwoTQk9PS0lOR19VTlNQRUNJRklFRBAAEhMKD0JPT0tJTkdfUEVORElORxABEhIKDkJPT0tJTkdfQk9PS0VEEAISEQoNQk9PS0lOR19TUExJVBADEhMKD0JPT0tJTkdfRE9VQlRFRBAEKlQKCFBvcnRTdG9wEhkKFVBPUlRfU1RPUF9VTlNQRUNJRklFRBAAEhEKDVBPUlRfU1RPUF9DVVQQARIaChZQT1JUX1NUT1BfQk9PS1NfRElGRkVSEAJCI1ohaGFyYm91cmxpbmUuZXhhbXBsZS9jYWxsdHJlZS93aXJlYgZwcm90bzM");
 
 /**
  * Port is what governance decides about a port. A proposal opens one, or replaces all of this.
@@ -104,14 +104,16 @@ export type PortRepair = Message<"calltree.v1.PortRepair"> & {
   port: string;
 
   /**
-   * Confirms or cancels of holds that no deal is waiting for, or one instruction, which has no id yet.
+   * Confirms or cancels of holds that no deal is waiting for, or one instruction, which has no id yet. A try names an order that
+   * the outside system has lost. Those are tried and confirmed again under their own ids, one after another.
    *
    * @generated from field: repeated calltree.v1.PortOrder orders = 2;
    */
   orders: PortOrder[];
 
   /**
-   * The ids of endings or instructions that will never be carried out. A confirm's deal is then split for good.
+   * The ids of endings or instructions that will never be carried out, or of booked confirms that the outside system has lost.
+   * A confirm's deal is then split for good.
    *
    * @generated from field: repeated bytes write_off = 3;
    */
@@ -125,7 +127,8 @@ export type PortRepair = Message<"calltree.v1.PortRepair"> & {
   resume: boolean;
 
   /**
-   * Is taken from the port's tally, modulo 2^64, to accept that the outside system has lost those confirms.
+   * Is taken from the port's tally, modulo 2^64, to accept that the outside system has lost those confirms. No order that may be
+   * among them is called booked any more.
    *
    * @generated from field: calltree.v1.PortTally lost = 5;
    */
@@ -360,6 +363,13 @@ export type PortAudit = Message<"calltree.v1.PortAudit"> & {
    * @generated from field: repeated string left_out = 3;
    */
   leftOut: string[];
+
+  /**
+   * The lowest id of a booked confirm that the outside system may have lost, or nothing.
+   *
+   * @generated from field: bytes doubted_from = 225;
+   */
+  doubtedFrom: Uint8Array;
 };
 
 /**
@@ -526,6 +536,13 @@ export type PortStatus = Message<"calltree.v1.PortStatus"> & {
    * @generated from field: repeated string revoked = 185;
    */
   revoked: string[];
+
+  /**
+   * The id of the lost order that governance is having carried out again, if there is one.
+   *
+   * @generated from field: bytes again = 225;
+   */
+  again: Uint8Array;
 };
 
 /**
@@ -622,6 +639,13 @@ export enum Booking {
    * @generated from enum value: BOOKING_SPLIT = 3;
    */
   SPLIT = 3,
+
+  /**
+   * It was booked, but the witnesses find that the outside system has lost confirms, and this may be one of them.
+   *
+   * @generated from enum value: BOOKING_DOUBTED = 4;
+   */
+  DOUBTED = 4,
 }
 
 /**

@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"encoding/base64"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"harbourline.example/calltree/internal/ledger/ledgerpb"
+	"harbourline.example/calltree/internal/ledger/orders"
+	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/port"
+	"harbourline.example/calltree/wire"
+)
+
+// The state has nothing of a booked order. So each goes into the witnesses' history with its deal and its terms, where an audit
+// finds those that an outside system has lost. Governance then has each carried out again, or gives it up.
+
+// journalBytes ends one event of the journal.
+const journalBytes = 32 << 10
+
+// journal writes the JSON of a port.Journal itself, so that no release of a library can change it.
+func (l porting) journal(book *orders.Book, booked []orders.Entry) {
+	var data []byte
+	for i, e := range booked {
+		if data == nil {
+			data = fmt.Appendf(nil, `{"port":"%s","orders":[`, l.fullName(book))
+		}
+		data = fmt.Appendf(data, `{"order":"%s",`, e.ID())
+		if deal := e.Open; deal.Root != "" {
+			data = fmt.Appendf(data, `"root":"%s","submitter":"%s","id":"%s",`, deal.Root, deal.Signers[0], deal.Call)
+		}
+		data = append(base64.StdEncoding.AppendEncode(append(data, `"terms":"`...), e.Open.Order.Terms), `"},`...)
+		if len(data) >= journalBytes || i == len(booked)-1 {
+			l.emitEvent(&ledgerpb.Tree{Root: l.name, Signers: book.Port.Witnesses},
+				&ledgerpb.Emitted{Name: request.JournalEvent, Data: append(data[:len(data)-1], "]}"...)})
+			data = nil
+		}
+	}
+}
+
+// unbook takes a closed id out of the tally, unless it has been already.
+func (l porting) unbook(book *orders.Book, id port.ID) {
+	if l.lastBooking(book, id) == wire.Booking_BOOKING_BOOKED {
+		book.Booked = port.TallyOf(book.Booked).Without(id).Message()
+	}
+	l.markBooking(book, id, wire.Booking_BOOKING_SPLIT)
+}
+
+// placeAgain keeps a lost order's id, so it cannot be paid twice even if the outside system gets it back. No new deal may take
+// what it needs meanwhile.
+func (l porting) placeAgain(book *orders.Book, order *wire.PortOrder) {
+	e, open := book.Find(port.ID(order.Id))
+	if !open {
+		l.unbook(book, port.ID(order.Id))
+		confirm := proto.CloneOf(order)
+		confirm.Verb = uint32(port.Confirm)
+		e = book.Place(&wire.OpenOrder{Order: confirm}, l.clock)
+		book.Split(e, port.Unknown, l.clock)
+	}
+	e.Doubtful = true
+	book.Queue(e)
+	if !book.Stopped() {
+		book.SetStop(wire.PortStop_PORT_STOP_BOOKS_DIFFER)
+	}
+}
+
+// acceptLoss takes confirms that nobody has named out of the tally. A count below zero adds those that a cut has lost instead.
+func (l porting) acceptLoss(book *orders.Book, lost port.Tally) {
+	book.Booked = &wire.PortTally{Count: book.Booked.GetCount() - lost.Count, Sum: book.Booked.GetSum() - lost.Sum}
+	if int64(lost.Count) < 0 || lost == (port.Tally{}) {
+		return
+	}
+	first := bookingKey(book, book.Forgo())
+	for _, key := range keysWith(l.store, bookingPrefix+book.Port.Name+"/") {
+		if key >= first {
+			l.store.Set(key, []byte{byte(wire.Booking_BOOKING_SPLIT)})
+		}
+	}
+}

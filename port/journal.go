@@ -1,0 +1,19 @@
+package port
+
+// Journal is the data of the event named journal, which a port's ledger puts into the history of its witnesses. Auditors see it too.
+type Journal struct {
+	// Port is ledger/port.
+	Port string `json:"port"`
+	// Orders are confirms, in the order in which they were booked.
+	Orders []Booked `json:"orders"`
+}
+
+// Booked is an order that an outside system has confirmed.
+type Booked struct {
+	Order ID `json:"order"`
+	// Root, Submitter and ID name its deal. They are empty if governance placed the order.
+	Root      string `json:"root,omitempty"`
+	Submitter string `json:"submitter,omitempty"`
+	ID        string `json:"id,omitempty"`
+	Terms     []byte `json:"terms"`
+}
