@@ -8,9 +8,16 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"harbourline.example/calltree/client"
 )
 
 //go:embed schema.sql
@@ -22,10 +29,18 @@ const layout = 1
 // errUnsuitable marks a database that cannot have this mirror.
 var errUnsuitable = errors.New("the database cannot be used")
 
-// database is the one connection that may write a schema. Its statements are in a transaction from begin to commit.
+// errOvertaken means that the tables are not as a mirror has left them, so that it must load them again.
+var errOvertaken = errors.New("another mirror has written to this schema")
+
+// database is one mirror's connection. Its statements are in a transaction from begin to commit.
 // It runs one script in the background while the next is prepared, so a script's failure is returned by a later call.
 type database struct {
-	conn *pgx.Conn
+	conn   *pgx.Conn
+	schema string
+	// turn is that of the table mirror, as the statements so far will leave it.
+	turn int64
+	// singly gives each record and deal statements of its own, so that a failure names it.
+	singly bool
 	// next has yet to be sent. inTransaction is as that will leave it.
 	next          script
 	inTransaction bool
@@ -51,37 +66,40 @@ func (d *database) wait() error {
 	return d.failure
 }
 
-// lock waits until no other mirror has the schema. The server ends a session whose client has vanished within a minute.
-func (d *database) lock(ctx context.Context, name string, waits func()) error {
-	const keepAlive = "SET tcp_keepalives_idle = 20; SET tcp_keepalives_interval = 10; SET tcp_keepalives_count = 3;"
-	if _, err := d.conn.Exec(ctx, keepAlive+"SET search_path = "+pgx.Identifier{name}.Sanitize()); err != nil {
-		return err
+// opening begins every transaction. Nothing is set for the session, which a pooler may share with others or change at each commit.
+// The server ends a transaction whose client has vanished within a minute.
+func (d *database) opening() []string {
+	return []string{
+		"BEGIN ISOLATION LEVEL READ COMMITTED", "SET LOCAL search_path = " + pgx.Identifier{d.schema}.Sanitize(),
+		"SET LOCAL tcp_keepalives_idle = 20", "SET LOCAL tcp_keepalives_interval = 10", "SET LOCAL tcp_keepalives_count = 3",
 	}
-	var locked bool
-	err := d.conn.QueryRow(ctx, "SELECT pg_try_advisory_lock(hashtextextended($1, 0))", "calltree "+name).Scan(&locked)
-	if err == nil && !locked {
-		waits()
-		_, err = d.conn.Exec(ctx, "SELECT pg_advisory_lock(hashtextextended($1, 0))", "calltree "+name)
-	}
-	return err
+}
+
+// transact is for what comes before the scripts.
+func (d *database) transact(ctx context.Context, do func(pgx.Tx) error) error {
+	return pgx.BeginTxFunc(ctx, d.conn, pgx.TxOptions{BeginQuery: strings.Join(d.opening(), ";")}, do)
 }
 
 // create makes the tables, unless they are there.
-func (d *database) create(ctx context.Context, name, consortium, member string) error {
-	var encoding string
-	var hasSchema, hasTables bool
-	const look = "SELECT current_setting('server_encoding'), current_schema() IS NOT NULL, to_regclass('mirror') IS NOT NULL"
-	if err := d.conn.QueryRow(ctx, look).Scan(&encoding, &hasSchema, &hasTables); err != nil || hasTables {
-		return err
-	}
-	if encoding != "UTF8" {
-		return fmt.Errorf("%w: its encoding is %s, and must be UTF8", errUnsuitable, encoding)
-	}
-	statements := schema
-	if !hasSchema {
-		statements = "CREATE SCHEMA " + pgx.Identifier{name}.Sanitize() + ";" + schema
-	}
-	return pgx.BeginFunc(ctx, d.conn, func(tx pgx.Tx) error {
+func (d *database) create(ctx context.Context, consortium, member string) error {
+	return d.transact(ctx, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, "SELECT pg_advisory_xact_lock(hashtextextended($1, 0))", "calltree "+d.schema); err != nil {
+			return err
+		}
+		var encoding string
+		var hasSchema, hasTables bool
+		const look = `SELECT current_setting('server_encoding'), EXISTS (SELECT FROM pg_namespace WHERE nspname = $1),
+			EXISTS (SELECT FROM pg_tables WHERE schemaname = $1 AND tablename = 'mirror')`
+		if err := tx.QueryRow(ctx, look, d.schema).Scan(&encoding, &hasSchema, &hasTables); err != nil || hasTables {
+			return err
+		}
+		if encoding != "UTF8" {
+			return fmt.Errorf("%w: its encoding is %s, and must be UTF8", errUnsuitable, encoding)
+		}
+		statements := schema
+		if !hasSchema {
+			statements = "CREATE SCHEMA " + pgx.Identifier{d.schema}.Sanitize() + ";" + schema
+		}
 		if _, err := tx.Exec(ctx, statements); err != nil {
 			return err
 		}
@@ -96,9 +114,12 @@ func (d *database) load(ctx context.Context, consortium, member string) (*sieve,
 		itsConsortium, itsMember string
 		progress                 []byte
 	)
-	row := d.conn.QueryRow(ctx, "SELECT layout, consortium, member, progress FROM mirror")
+	err := d.transact(ctx, func(tx pgx.Tx) error {
+		row := tx.QueryRow(ctx, "SELECT layout, consortium, member, turn, progress FROM mirror")
+		return row.Scan(&version, &itsConsortium, &itsMember, &d.turn, &progress)
+	})
 	saved := &sieve{Lanes: map[string]*lane{}}
-	switch err := row.Scan(&version, &itsConsortium, &itsMember, &progress); {
+	switch {
 	case err != nil:
 		return nil, err
 	case version != layout:
@@ -113,11 +134,33 @@ func (d *database) load(ctx context.Context, consortium, member string) (*sieve,
 	return saved, nil
 }
 
-func (d *database) begin() {
-	if !d.inTransaction {
-		d.next.add("BEGIN")
+// awaitRest returns once no other mirror has committed for a while.
+func (d *database) awaitRest(ctx context.Context) error {
+	for since := time.Now(); time.Since(since) < takeOverAfter; sleep(ctx, retryAfter) {
+		last := d.turn
+		err := d.transact(ctx, func(tx pgx.Tx) error { return tx.QueryRow(ctx, "SELECT turn FROM mirror").Scan(&d.turn) })
+		if err != nil {
+			return err
+		}
+		if d.turn != last {
+			since = time.Now()
+		}
 	}
-	d.inTransaction = true
+	return nil
+}
+
+// begin locks out every other mirror until the commit, and fails unless the tables are as this one has loaded or left them.
+func (d *database) begin() {
+	if d.inTransaction {
+		return
+	}
+	for _, sql := range d.opening() {
+		d.next.add(sql)
+	}
+	last := d.turn
+	d.turn, d.inTransaction = rand.Int64(), true
+	d.next.add("UPDATE mirror SET turn = $2 WHERE turn = $1", fields{}.bigint(last).bigint(d.turn).parameters()...)
+	d.next[len(d.next)-1].ifNoRow = errOvertaken
 }
 
 // commit saves the sieve together with all that it has let through.
@@ -126,6 +169,7 @@ func (d *database) commit(ctx context.Context, s *sieve) error {
 	if err := gob.NewEncoder(&progress).Encode(s); err != nil {
 		return err
 	}
+	d.begin()
 	d.next.add("UPDATE mirror SET progress = $1", progress.Bytes())
 	d.next.ledgers(s.Lanes)
 	d.next.add("COMMIT")
@@ -144,6 +188,10 @@ func (d *database) forgetState(ledger string) {
 // write adds what has been sifted to the tables.
 func (d *database) write(s *sifted) {
 	d.begin()
+	if d.singly {
+		d.writeSingly(s)
+		return
+	}
 	d.next.deals(s.parts)
 	d.next.records(s.records)
 	d.next.balances(s.balances)
@@ -151,8 +199,24 @@ func (d *database) write(s *sifted) {
 	d.next.adopt(s.parts)
 }
 
+func (d *database) writeSingly(s *sifted) {
+	for _, p := range merge(s.parts) {
+		d.next.about(p.name(), func() { d.next.deals([]*part{p}) })
+	}
+	for _, key := range slices.Sorted(maps.Keys(s.records)) {
+		d.next.about(fmt.Sprintf("the record %q", key), func() { d.next.records(map[string]record{key: s.records[key]}) })
+	}
+	for _, key := range slices.Sorted(maps.Keys(s.balances)) {
+		d.next.about(fmt.Sprintf("the balance %q", key), func() { d.next.balances(map[string]client.BalanceChange{key: s.balances[key]}) })
+	}
+	for _, p := range s.parts {
+		d.next.about("an event or a posting of "+p.name(), func() { d.next.eventsAndPostings([]*part{p}) })
+	}
+	d.next.adopt(s.parts)
+}
+
 // undo deletes what came from a ledger's blocks from a height on, and returns the sums of those postings. A deal stays if
-// anything else refers to it. The ledger's records must have been forgotten.
+// anything else refers to it, and then has the place of one of its other rows. The ledger's records must have been forgotten.
 func (d *database) undo(ctx context.Context, ledger string, height uint64) (map[string]int64, error) {
 	if err := cmp.Or(d.send(ctx), d.wait()); err != nil {
 		return nil, err
@@ -170,5 +234,10 @@ func (d *database) undo(ctx context.Context, ledger string, height uint64) (map[
 	batch.Queue(`DELETE FROM deals d WHERE ledger = $1 AND height >= $2 AND NOT EXISTS (SELECT FROM events WHERE deal = d.deal)
 		AND NOT EXISTS (SELECT FROM postings WHERE deal = d.deal) AND NOT EXISTS (SELECT FROM records WHERE deal = d.deal)`,
 		ledger, height)
+	batch.Queue(`UPDATE deals d SET (ledger, height, time) = (SELECT ledger, height, time FROM (
+			SELECT 1 AS rank, ledger, height, time FROM postings WHERE deal = d.deal UNION ALL
+			SELECT 2, ledger, height, time FROM events WHERE deal = d.deal UNION ALL
+			SELECT 3, split_part(ltrim(key, '"'), '/', 1), height, d.time FROM records WHERE deal = d.deal) AS rest
+		ORDER BY rank, ledger, height LIMIT 1) WHERE ledger = $1 AND height >= $2`, ledger, height)
 	return sums, d.conn.SendBatch(ctx, &batch).Close()
 }

@@ -4,7 +4,10 @@ package mirror
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,14 +25,20 @@ type tables struct {
 }
 
 func newTables(t *testing.T) tables {
-	url := postgres.For(t).URL + "&timezone=UTC"
+	return tablesAt(t, postgres.For(t).URL+"&timezone=UTC")
+}
+
+func tablesAt(t *testing.T, url string) tables {
 	writer, badWriter := pgx.Connect(t.Context(), url)
 	reader, badReader := pgx.Connect(t.Context(), url)
 	if err := cmp.Or(badWriter, badReader); err != nil {
 		t.Fatal(err)
 	}
-	d := &database{conn: writer}
-	if err := d.create(t.Context(), "public", "consortium", "alice"); err != nil {
+	d := &database{conn: writer, schema: "public"}
+	if err := d.create(t.Context(), "consortium", "alice"); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := d.load(t.Context(), "consortium", "alice"); err != nil {
 		t.Fatal(err)
 	}
 	return tables{t, d, reader}
@@ -95,4 +104,125 @@ func TestOutsideNoTransactionFollowsOneThatFailed(t *testing.T) {
 		t.Error("no failure was reported")
 	}
 	ts.expect("SELECT name, ledgers.height FROM events, ledgers", "(same,1)")
+}
+
+func (ts tables) run(sql string) {
+	ts.Helper()
+	if _, err := ts.reader.Exec(ts.Context(), sql); err != nil {
+		ts.Fatal(err)
+	}
+}
+
+// saveParts commits parts as they are.
+func (ts tables) saveParts(parts ...*part) {
+	ts.Helper()
+	ts.write(&sifted{parts: parts})
+	if err := cmp.Or(ts.commit(ts.Context(), new(sieve)), ts.wait()); err != nil {
+		ts.Fatal(err)
+	}
+}
+
+func (ts tables) cut(ledger string, height uint64) {
+	ts.Helper()
+	ts.forgetState(ledger)
+	if _, err := ts.undo(ts.Context(), ledger, height); err != nil {
+		ts.Fatal(err)
+	}
+	ts.saveParts()
+}
+
+func paying(ledger string, height uint64) *part {
+	p := &part{Ledger: ledger, Height: height, Deal: client.Deal{
+		Reference: fmt.Sprintf("ab%030d", 1), Root: "title", Submitter: "alice", ID: "sale",
+		Postings: []client.BalanceChange{{Key: ledger + "/bank/a", Amount: 1}}, Events: []client.DealEvent{{Contract: "bank", Name: "paid"}},
+	}}
+	if ledger == p.Root {
+		p.Method = "bank.sell"
+	}
+	return p
+}
+
+func TestOutsideOfTwoMirrorsThatLoadedTheSameOnlyOneStores(t *testing.T) {
+	t.Parallel()
+	url := postgres.For(t).URL
+	first, second := tablesAt(t, url), tablesAt(t, url)
+	first.saveParts(paying("cash", 1))
+	if err := cmp.Or(second.save(1, paying("cash", 1).Deal), second.wait()); !errors.Is(err, errOvertaken) {
+		t.Errorf("the second mirror ends with %v", err)
+	}
+	first.expect("SELECT count(*) FROM postings", "(1)")
+}
+
+func TestOutsideAMirrorLeavesNothingInItsSessionAndNeedsNothingFromIt(t *testing.T) {
+	t.Parallel()
+	ts := newTables(t)
+	if _, err := ts.conn.Exec(t.Context(), "SET search_path = elsewhere"); err != nil {
+		t.Fatal(err)
+	}
+	ts.saveParts(paying("cash", 1))
+	ts.expect("SELECT count(*) FROM postings", "(1)")
+	ts.expect("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'", "(0)")
+}
+
+func TestOutsideAPublishedMirrorStoresAndUndoes(t *testing.T) {
+	t.Parallel()
+	ts := newTables(t)
+	ts.run("CREATE PUBLICATION everything FOR ALL TABLES")
+	ts.saveParts(paying("cash", 1))
+	ts.cut("cash", 1)
+	ts.expect("SELECT (SELECT count(*) FROM postings), (SELECT count(*) FROM events), count(*) FROM deals", "(0,0,0)")
+}
+
+func TestOutsideWhatAnIndexRefusesIsNamed(t *testing.T) {
+	t.Parallel()
+	url, long := postgres.For(t).URL, []byte(`"`)
+	for random := rand.New(rand.NewPCG(1, 1)); len(long) < 8000; {
+		long = fmt.Appendf(long, "%x", random.Uint64())
+	}
+	long = append(long, '"')
+	tablesAt(t, url).run("CREATE INDEX ON records (value); CREATE INDEX ON events (data); CREATE INDEX ON deals (args)")
+	for want, deal := range map[string]client.Deal{
+		`the record "cash/bills/long"`: {Records: []client.RecordChange{{Key: "cash/bills/a", JSON: []byte("1")}, {Key: "cash/bills/long", JSON: long}}},
+		`(id "event"`:                  {ID: "event", Events: []client.DealEvent{{Name: "long", Data: long}}},
+		`(id "args"`:                   {ID: "args", Args: long},
+	} {
+		ts := tablesAt(t, url)
+		ts.singly = true
+		if err := cmp.Or(ts.save(1, deal), ts.wait()); !refusesRow(err) || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, and want %s", err, want)
+		}
+	}
+}
+
+func TestOutsideADealFollowsItsPartsThroughCuts(t *testing.T) {
+	t.Parallel()
+	ts := newTables(t)
+	const deals = "SELECT method, ledger, height FROM deals"
+	ts.saveParts(paying("cash", 7))
+	ts.saveParts(paying("title", 5)) // A later cut has brought the root's block back.
+	ts.expect(deals, "(bank.sell,title,5)")
+	ts.cut("title", 5)
+	ts.expect(deals, "(bank.sell,cash,7)")
+	ts.cut("cash", 7)
+	ts.expect("SELECT count(*) FROM deals", "(0)")
+}
+
+func TestOutsideALaterEventTakesASplitBack(t *testing.T) {
+	t.Parallel()
+	ts := newTables(t)
+	ts.saveParts(paying("title", 1))
+	for height, step := range []struct{ name, data, want string }{
+		{"split", `{"dropped_by":"cash"}`, "cash"},
+		{"mended", `{"applied_by":"tax"}`, "cash"},
+		{"mended", `{"applied_by":"cash"}`, "none"},
+		{"split", `{"dropped_by":"title/core","order":"01"}`, "title/core"},
+		{"booked", `{"order":"01"}`, "none"},
+		{"split", `{"dropped_by":"cash"}`, "cash"},
+	} {
+		notice := paying("title", uint64(2+height))
+		notice.Reference, notice.Postings = fmt.Sprintf("%032d", 1), nil
+		notice.Events = []client.DealEvent{{Name: step.name, Data: []byte(step.data)}}
+		ts.saveParts(notice)
+		ts.expect("SELECT coalesce(min(dropped_by), 'none') FROM splits JOIN deals USING (deal) WHERE method = 'bank.sell'", "("+step.want+")")
+	}
 }

@@ -30,6 +30,8 @@ const (
 	gapForPart = 20 * time.Microsecond
 	longestGap = 150 * time.Millisecond
 	retryAfter = time.Second
+	// A mirror that another has overtaken tries again once that one has saved nothing for this long.
+	takeOverAfter = 3 * time.Second
 	// A ledger is read at most this far ahead of the tables.
 	aheadBlocks, aheadDeals = 500, 10_000
 )
@@ -64,21 +66,44 @@ type Config struct {
 
 // Run mirrors until the context ends, or something fails that waiting cannot put right.
 func Run(ctx context.Context, config Config) error {
-	for connected, last := false, ""; ; {
-		conn, err := pgx.ConnectConfig(ctx, config.Postgres)
+	connection := config.Postgres.Copy()
+	connection.RuntimeParams["client_encoding"] = "UTF8"
+	if connection.DefaultQueryExecMode == pgx.QueryExecModeCacheStatement { // A pooler may not keep statements that have names.
+		connection.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
+	}
+	var last error
+	for connected := false; ; {
+		p := &pass{Config: config, spare: errors.Is(last, errOvertaken), db: database{schema: config.Schema, singly: refusesRow(last)}}
+		conn, err := pgx.ConnectConfig(ctx, connection)
 		if err == nil {
-			connected, err = true, (&pass{Config: config, db: database{conn: conn}}).run(ctx)
+			p.db.conn = conn
+			connected, err = true, p.run(ctx)
 			_ = conn.Close(ctx) // Whatever was not committed is dropped either way.
 		}
 		switch {
-		case err == nil || !connected || ctx.Err() != nil || !mayPass(err):
+		case err == nil || !connected || ctx.Err() != nil:
 			return err
-		case err.Error() != last:
-			last = err.Error()
+		case refusesRow(err) && p.db.singly:
+			return fmt.Errorf("%w. The mirror leaves nothing out, so change the index, constraint or trigger that refuses it", err)
+		case refusesRow(err):
+		case !mayPass(err):
+			return err
+		case last != nil && err.Error() == last.Error():
+		case errors.Is(err, errOvertaken):
+			config.Note("Another mirror has this schema. Waiting to take over from it.")
+		default:
 			config.Note("Trying again: %v", err)
 		}
+		last = err
 		sleep(ctx, retryAfter)
 	}
+}
+
+// refusesRow reports whether an error is about some value, as when that is too long for an index of the owner's.
+func refusesRow(err error) bool {
+	refusal, ok := errors.AsType[*pgconn.PgError](err)
+	// The classes of data, constraints, limits, and errors that a function has raised.
+	return ok && slices.Contains([]string{"22", "23", "54", "P0"}, refusal.Code[:2])
 }
 
 func mayPass(err error) bool {
@@ -110,6 +135,8 @@ type pass struct {
 	sieve   *sieve
 	feeds   map[string]*feed
 	readers sync.WaitGroup
+	// spare is set if another mirror has overtaken this one.
+	spare bool
 	// unsaved is set while the sieve is ahead of the database, and level once the user has been told that it has caught up.
 	unsaved, level bool
 }
@@ -143,12 +170,13 @@ func (p *pass) gap() time.Duration {
 
 func (p *pass) open(ctx context.Context) (err error) {
 	consortium := hex.EncodeToString(p.Consortium)
-	waits := func() { p.Note("Another mirror has this schema. Waiting to take over from it.") }
-	if err := p.db.lock(ctx, p.Schema, waits); err != nil {
+	if err := p.db.create(ctx, consortium, p.Member.Name); err != nil {
 		return err
 	}
-	if err := p.db.create(ctx, p.Schema, consortium, p.Member.Name); err != nil {
-		return err
+	if p.spare {
+		if err := p.db.awaitRest(ctx); err != nil {
+			return err
+		}
 	}
 	p.feeds = map[string]*feed{}
 	p.sieve, err = p.db.load(ctx, consortium, p.Member.Name)
@@ -191,6 +219,7 @@ func (p *pass) step(ctx context.Context) error {
 		if err := p.db.wait(); err != nil {
 			return err
 		}
+		p.db.singly = false
 		p.Note("The mirror is up to date.")
 	}
 	p.unsaved, p.level = false, caughtUp

@@ -28,3 +28,21 @@ func TestANoticeIsNotShownBeforeItsDeal(t *testing.T) {
 	booked.ID = "of a deal that is not seen"
 	want(1, "cash", received, booked)
 }
+
+func TestADealWaitsForACommitThatComesByLevelling(t *testing.T) {
+	s := &sieve{Lanes: map[string]*lane{"title": {Listed: true}, "cash": {Listed: true}}}
+	add := func(name string, count *wire.StreamCount, deals ...client.Deal) (shown int) {
+		height := s.Lanes[name].Cursor.Height + 1
+		at := client.Moment{Height: height, Cursor: client.Cursor{Height: height}}
+		s.add(name, &client.ChangedBlock{At: at, Deals: deals, Streams: []*wire.StreamCount{count}})
+		return len(s.sift().parts)
+	}
+	sale := client.Deal{Root: "title", Reference: "sale"}
+	early := add("title", &wire.StreamCount{Ledger: "cash", Sent: 1, Commits: 1}, sale) +
+		add("title", &wire.StreamCount{Ledger: "cash", Sent: 3}) +
+		add("cash", &wire.StreamCount{Ledger: "title", Received: 2, Levelling: true})
+	sale.Batch = 3
+	if late := add("cash", &wire.StreamCount{Ledger: "title", Received: 3}, sale); early != 0 || late != 2 {
+		t.Errorf("%d parts are shown during levelling, and %d after it", early, late)
+	}
+}

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -58,11 +59,19 @@ func merge(parts []*part) (deals []*part) {
 	return deals
 }
 
-// A deal comes twice if a ledger has lost its part in a cut, and has applied it again.
+// name is for an error.
+func (p *part) name() string {
+	return fmt.Sprintf("the deal %s (id %q, in block %d of %s)", p.Reference, p.ID, p.Height, p.Ledger)
+}
+
+// A deal comes twice if a ledger has lost its part in a cut, and has it again. The root's part then says more than any other.
 const insertDeals = `INSERT INTO deals SELECT unnest($1::uuid[]), unnest($2::text[]), unnest($3::text[]), unnest($4::text[]),
 		string_to_array(unnest($5::text[]), ' '), unnest($6::text[]), unnest($7::jsonb[]), unnest($8::jsonb[]), unnest($9::text[]),
 		unnest($10::bigint[]), unnest($11::timestamptz[])
-	ON CONFLICT DO NOTHING`
+	ON CONFLICT (deal) DO UPDATE SET submitter = coalesce(deals.submitter, excluded.submitter), id = coalesce(deals.id, excluded.id),
+		(signers, method, args, result, ledger, height, time) = (coalesce(excluded.signers, deals.signers),
+			excluded.method, excluded.args, excluded.result, excluded.ledger, excluded.height, excluded.time)
+	WHERE excluded.ledger = excluded.root`
 
 func (s *script) deals(parts []*part) {
 	var references, roots, submitters, ids, signers, methods, args, results, ledgers, heights, times fields

@@ -2,7 +2,10 @@ CREATE TABLE mirror (
     layout     integer NOT NULL,
     consortium text NOT NULL,
     member     text NOT NULL,
-    progress   bytea
+    -- Each transaction changes this, and only if it is still what its mirror last saw.
+    turn       bigint NOT NULL DEFAULT 0,
+    progress   bytea,
+    only_one   boolean PRIMARY KEY DEFAULT true CHECK (only_one)
 );
 ALTER TABLE mirror ALTER progress SET STORAGE EXTERNAL;
 
@@ -43,6 +46,9 @@ CREATE TABLE events (
     data     jsonb
 );
 CREATE INDEX ON events (deal);
+CREATE INDEX ON events (deal) WHERE contract = '' AND name = 'split';
+-- A table with no key needs this, or PostgreSQL refuses to change its rows once it is published.
+ALTER TABLE events REPLICA IDENTITY FULL;
 
 CREATE TABLE postings (
     deal     uuid NOT NULL,
@@ -55,6 +61,7 @@ CREATE TABLE postings (
     balance  bigint NOT NULL
 );
 CREATE INDEX ON postings (deal);
+ALTER TABLE postings REPLICA IDENTITY FULL;
 
 CREATE TABLE records (
     key    text COLLATE "C" PRIMARY KEY,
@@ -67,3 +74,14 @@ CREATE TABLE balances (
     key     text COLLATE "C" PRIMARY KEY,
     balance bigint NOT NULL
 ) WITH (fillfactor = 70);
+
+-- The parts of committed deals that a ledger or an outside system lacks now. A later event takes a split back.
+CREATE VIEW splits AS
+SELECT DISTINCT split.deal, split.data->>'dropped_by' AS dropped_by
+FROM events split
+WHERE split.contract = '' AND split.name = 'split' AND NOT EXISTS (
+    SELECT FROM events later
+    WHERE later.deal = split.deal AND later.ledger = split.ledger AND later.contract = ''
+        AND (later.height, later.position, later.number) > (split.height, split.position, split.number)
+        AND (later.name = 'mended' AND later.data->'applied_by' = split.data->'dropped_by'
+            OR later.name = 'booked' AND later.data->'order' = split.data->'order'));

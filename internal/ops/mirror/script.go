@@ -3,6 +3,7 @@ package mirror
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"strings"
 
@@ -18,10 +19,23 @@ type statement struct {
 	sql        string
 	parameters [][]byte
 	rows       fields
+	// ifNoRow, if it is set, is the failure of a statement that changes nothing.
+	ifNoRow error
+	// subject is the one thing that it stores, if there is one.
+	subject string
 }
 
 func (s *script) add(sql string, parameters ...[]byte) {
 	*s = append(*s, statement{sql: sql, parameters: parameters})
+}
+
+// about names the subject of the statements that a function adds.
+func (s *script) about(subject string, add func()) {
+	first := len(*s)
+	add()
+	for i := range (*s)[first:] {
+		(*s)[first+i].subject = subject
+	}
 }
 
 // copy takes a table with its columns.
@@ -33,7 +47,9 @@ func (s *script) copy(into string, rows fields) {
 
 func (s script) run(ctx context.Context, conn *pgconn.PgConn) error {
 	for _, next := range s {
-		if err := next.run(ctx, conn); err != nil {
+		if err := next.run(ctx, conn); err != nil && next.subject != "" {
+			return fmt.Errorf("storing %s: %w", next.subject, err)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -42,11 +58,15 @@ func (s script) run(ctx context.Context, conn *pgconn.PgConn) error {
 
 func (s statement) run(ctx context.Context, conn *pgconn.PgConn) (err error) {
 	const header, trailer = "PGCOPY\n\xff\r\n\x00" + "\x00\x00\x00\x00\x00\x00\x00\x00", "\xff\xff"
+	var done pgconn.CommandTag
 	if s.rows == nil {
-		_, err = conn.ExecParams(ctx, s.sql, s.parameters, nil, []int16{pgx.BinaryFormatCode}, nil).Close()
+		done, err = conn.ExecParams(ctx, s.sql, s.parameters, nil, []int16{pgx.BinaryFormatCode}, nil).Close()
 	} else {
 		data := io.MultiReader(strings.NewReader(header), bytes.NewReader(s.rows), strings.NewReader(trailer))
-		_, err = conn.CopyFrom(ctx, data, s.sql)
+		done, err = conn.CopyFrom(ctx, data, s.sql)
+	}
+	if err == nil && done.RowsAffected() == 0 {
+		return s.ifNoRow
 	}
 	return err
 }

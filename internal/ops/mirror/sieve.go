@@ -59,6 +59,8 @@ type lane struct {
 type count struct {
 	Sent, Received uint64
 	Expelled       bool
+	// Levelling is set while a cut's lost commits are being sent again. Those of the batches received may then be still to come.
+	Levelling bool
 }
 
 type sending struct {
@@ -89,13 +91,13 @@ func (l *lane) cover(prefixes []string) {
 func (s *sieve) add(ledger string, block *client.ChangedBlock) {
 	l, height := s.Lanes[ledger], block.At.Height
 	if block.At.Cursor.Cuts > l.Cursor.Cuts {
-		l.Listed, l.Unsure = false, true
+		l.Listed, l.Unsure, l.target, l.atTarget = false, true, 0, nil // The target may be a height that was lost.
 	}
 	l.Cursor, l.Time, l.caughtUp = block.At.Cursor, block.At.Time, block.CaughtUp
 	l.Listed = l.Listed && block.ListAgain == ""
 	counts, sent := make(map[string]count, len(block.Streams)), map[string]batches{}
 	for _, c := range block.Streams {
-		counts[c.Ledger] = count{c.Sent, c.Received, c.Expelled}
+		counts[c.Ledger] = count{c.Sent, c.Received, c.Expelled, c.Levelling}
 		last := c.Commits
 		if l.Unsure {
 			last = c.Sent
@@ -132,7 +134,11 @@ func put[K comparable, V any](m *map[K]V, key K, value V) {
 // arrived reports whether a peer has been read past one of a root's batches, or need not be.
 func (s *sieve) arrived(root, peer string, batch uint64) bool {
 	to := s.Lanes[peer]
-	return to == nil || to.Counts[root].Received >= batch || to.Counts[root].Expelled || s.Lanes[root].Counts[peer].Expelled
+	if to == nil {
+		return true
+	}
+	from := to.Counts[root]
+	return from.Received >= batch && !from.Levelling || from.Expelled || s.Lanes[root].Counts[peer].Expelled
 }
 
 // departed is arrived for the root's end.
