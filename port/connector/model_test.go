@@ -1,7 +1,11 @@
 package connector_test
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
+	"fmt"
+	"iter"
 	"log/slog"
 	"maps"
 	"slices"
@@ -10,6 +14,7 @@ import (
 	"time"
 
 	"harbourline.example/calltree/client"
+	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/port"
 	"harbourline.example/calltree/port/connector"
 	"harbourline.example/calltree/receipt"
@@ -42,6 +47,15 @@ type world struct {
 	cannotEnd       port.ID
 	splits          []*wire.OpenOrder
 	beforeBooksRead func()
+	// place is the outside system's, and breaks counts the times at which it may have lost commits.
+	place  []byte
+	breaks uint64
+	// journal has each booked id at a height of its own. History has none below kept, and counts those that it has yielded.
+	journal     []port.ID
+	kept        uint64
+	read        int
+	doubtedFrom []byte
+	again       []byte
 }
 
 type listing struct {
@@ -51,7 +65,7 @@ type listing struct {
 
 func newWorld(t *testing.T) *world {
 	return &world{
-		t: t, states: map[port.ID]port.State{}, carried: map[port.ID]int{}, beforeBooksRead: func() {},
+		t: t, states: map[port.ID]port.State{}, carried: map[port.ID]int{}, beforeBooksRead: func() {}, place: place,
 		pace:        connector.Pace{PageOrders: 64, Pages: 2, Timeout: 10 * time.Second},
 		beforeCarry: func(connector.Page) error { return nil },
 	}
@@ -111,7 +125,7 @@ func (w *world) expectBooked(within time.Duration, want uint64) {
 func (w *world) status() *wire.PortStatus {
 	last := idOf(w.drawn)
 	status := &wire.PortStatus{
-		Port: &wire.Port{Place: place}, Drawn: [][]byte{last[:]}, Booked: w.booked.Message(), Review: w.review,
+		Port: &wire.Port{Place: place}, Drawn: [][]byte{last[:]}, Booked: w.booked.Message(), Review: w.review, Again: w.again,
 	}
 	if w.stopped {
 		status.Stop = wire.PortStop_PORT_STOP_BOOKS_DIFFER
@@ -138,6 +152,9 @@ func (w *world) ExchangeOrders(_ context.Context, _ client.Signer, _ string, r c
 		for _, answer := range r.Answers {
 			w.hear(answer)
 		}
+		if r.Audit != nil && r.Audit.Review == w.review {
+			w.doubtedFrom = r.Audit.DoubtedFrom
+		}
 		if r.Audit != nil && r.Audit.Review == w.review && r.Audit.Reconciles == w.stopped {
 			w.stopped, w.review = !w.stopped, w.review+1
 		}
@@ -163,12 +180,15 @@ func (w *world) hear(answer port.Answer) {
 		w.list(port.Confirm, answer.ID)
 	case answer.State == port.Confirmed:
 		w.listed, w.booked = slices.Delete(w.listed, i, i+1), w.booked.With(answer.ID)
+		w.journal = append(w.journal, answer.ID)
 	}
 }
 
 func (w *world) AskPort(_ context.Context, _ client.Signer, _ string, query *wire.PortQuery) (receipt.Statement, error) {
 	reply := new(wire.PortReply)
+	var height uint64
 	err := w.block(func() {
+		height = uint64(len(w.journal)) + 1
 		reply.Status, reply.Open = w.status(), slices.Clone(w.splits)
 		for _, l := range w.listed {
 			reply.Open = append(reply.Open, &wire.OpenOrder{Order: &wire.PortOrder{Verb: uint32(l.Verb), Id: l.ID[:]}})
@@ -181,10 +201,36 @@ func (w *world) AskPort(_ context.Context, _ client.Signer, _ string, query *wir
 		}
 		reply.Bookings = append(reply.Bookings, booking)
 	}
-	return receipt.Statement{Leaf: &wire.Leaf{Statement: &wire.Leaf_Answer{Answer: &wire.Answer{Port: reply}}}}, err
+	return certified(height, &wire.Leaf{Statement: &wire.Leaf_Answer{Answer: &wire.Answer{Port: reply}}}), err
 }
 
-func (w *world) Place(context.Context) ([]byte, error) { return place, nil }
+func (w *world) History(_ context.Context, _ client.Signer, _ string, span client.Range) iter.Seq2[client.Entry, error] {
+	return func(yield func(client.Entry, error) bool) {
+		var journal []port.ID
+		var kept uint64
+		w.with(func() { journal, kept = w.journal, max(w.kept, 1) })
+		first := cmp.Or(span.From.Height, kept)
+		if first < kept {
+			yield(client.Entry{}, &client.Error{Kind: client.ErrRejected, Code: client.CodePruned})
+			return
+		}
+		for height := first; height <= uint64(len(journal)); height++ {
+			id := journal[height-1]
+			booked := port.Booked{Order: id, Root: "title", Submitter: "alice", ID: fmt.Sprint("sale-", id.Count()), Terms: id[:]}
+			data := must(json.Marshal(port.Journal{Port: "cash/core", Orders: []port.Booked{booked}}))
+			w.with(func() { w.read++ })
+			leaf := &wire.Leaf{Statement: &wire.Leaf_Event{Event: &wire.Event{Name: request.JournalEvent, Data: data}}}
+			if !yield(client.Entry{Statement: certified(height, leaf)}, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (w *world) Place(context.Context) (place []byte, _ error) {
+	w.with(func() { place = w.place })
+	return place, nil
+}
 
 func (w *world) Pace() connector.Pace { return w.pace }
 

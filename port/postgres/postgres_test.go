@@ -91,6 +91,8 @@ func TestOutsidePostgres(t *testing.T) {
 		"rules": theExampleKeepsTheRules, "failures": aFailureTouchesOnlyItsOrder, "locks": aLockedRowHoldsUpNoOther,
 		"commit": aFailedCommitGivesNoAnswers, "books": theBooksShowWhatWasChanged, "place": aSchemaServesOnePort,
 		"attempts": onlyADealsOwnHoldsRejectIt, "crash": func(b *bank) { aHoldSurvivesACrash(b, s) },
+		"silence": anAuditOutlastsSilentConnections, "timeout": aPageThatTimesOutIsHalved,
+		"breaks": func(b *bank) { lostCommitsAndRestartsAreBreaks(b, s) },
 	} {
 		t.Run(name, func(t *testing.T) { test(newBank(t, s)) })
 	}

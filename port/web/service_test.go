@@ -11,8 +11,8 @@ import (
 
 // bank is a service that keeps the rules, but for one flaw.
 type bank struct {
-	flaw string
-	mu   sync.Mutex
+	flaw, place string
+	mu          sync.Mutex
 	// These are by account.
 	balance, outgoing, incoming map[string]int
 	records                     map[string]*record
@@ -36,21 +36,28 @@ type record struct {
 
 func newBank(flaw string) *bank {
 	return &bank{
-		flaw: flaw, balance: map[string]int{"a": 100, "b": 0}, outgoing: map[string]int{}, incoming: map[string]int{},
+		flaw: flaw, place: "01",
+		balance: map[string]int{"a": 100, "b": 0}, outgoing: map[string]int{}, incoming: map[string]int{},
 		records: map[string]*record{}, overlap: make(chan struct{}),
 	}
 }
 
 func (b *bank) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	var order struct {
-		ID    string
-		Terms payment
+		ID, Place string
+		Terms     payment
 	}
 	_ = json.NewDecoder(request.Body).Decode(&order) // Bad terms leave the amount at zero.
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var reply any
+	if order.ID != "" && order.Place != b.place && b.flaw != "the place is not checked" {
+		w.WriteHeader(http.StatusConflict)
+		return
+	}
 	switch request.URL.Path {
+	case "/port/place":
+		reply = map[string]string{"place": b.place}
 	case "/port/try":
 		reply = b.try(order.ID, order.Terms)
 	case "/port/confirm":

@@ -89,8 +89,14 @@ func TestTheCheckCatchesAServiceThatBreaksEachRule(t *testing.T) {
 
 func TestFailuresAreSortedAndShowNoSecret(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch strings.Split(r.URL.Path, "/")[1] {
-		case "down":
+		how := strings.Split(r.URL.Path, "/")[1]
+		if strings.HasSuffix(r.URL.Path, "/place") && how != "down" {
+			how = "place"
+		}
+		switch how {
+		case "place":
+			_, _ = w.Write([]byte(`{"place": "01"}`))
+		case "down", "partly":
 			http.Error(w, "sesame", http.StatusServiceUnavailable)
 		case "broken":
 			http.Error(w, "sesame", http.StatusInternalServerError)
@@ -107,7 +113,7 @@ func TestFailuresAreSortedAndShowNoSecret(t *testing.T) {
 	defer hangsUp.Close()
 	for address, unreachable := range map[string]bool{
 		server.URL + "/down": true, hangsUp.URL: true,
-		server.URL + "/broken": false, server.URL + "/moved": false, server.URL + "/odd": false,
+		server.URL + "/partly": false, server.URL + "/broken": false, server.URL + "/moved": false, server.URL + "/odd": false,
 	} {
 		page := connector.Page{Orders: []port.Order{{Verb: port.Try, ID: port.NewID(1, 1), Terms: forth}}}
 		answers, err := open(t, address+"/sesame?key=sesame", "sesame").Carry(t.Context(), page)
