@@ -43,7 +43,8 @@ func (c *Client) askObservers(ctx context.Context, ledger string) (_ []*Validato
 		}
 		set, heard := validators[0].set, healths(ctx, validators)
 		if slices.ContainsFunc(heard, func(health *wire.HealthResponse) bool { return health.Epoch > set.Epoch }) {
-			if c.discover(ctx, ledger); c.Trust().Validators(ledger) != set {
+			c.discover(ctx, ledger)
+			if c.Trust().Validators(ledger) != set {
 				continue
 			}
 		}

@@ -92,3 +92,12 @@ These are medians of 15 single calls from TypeScript across two ledgers, in ms, 
 | --- | --- | --- | --- |
 | BLS | 214 and 214 | 336 and 332 | 862 and 706 |
 | Ed25519 | 139 and 34 | 325 and 188 | 866 and 714 |
+
+## After a participant's cut
+
+- **Rivals.** Two cuts can share their number, so counts of cuts do not tell their heads apart. From format 7 the `Awaited` leaf has the digest of each participant's cut, and a head must
+  follow that one. Under a root in format 6, a participant that has had a cut gives no head start.
+- **Taking it back.** A root takes "applied" back if a participant's cut may have lost the commit, and its outcome looks like one that is still awaited. A new field would say which, but
+  released clients refuse an outcome that has one. So what a client has heard now counts only against a block within 3 s of the decision, by the root's certified time. That is a bound, and no
+  proof: it rests on a cut and its acceptance taking longer. The price is that a client can be told "applied" and later "not confirmed", if the root goes 3 s without the acknowledgement.
+- **Readers of changes** took the word of f + 1 seats for up to a minute after those had retired. They now pass a block only as readers of history do, with a certificate at or above it.

@@ -21,7 +21,8 @@ func (t *Trust) RivalsFrom(ledger string, cuts uint32) uint64 {
 	for _, certificate := range known.superseded {
 		rival, err := anchor.Decode(certificate.Header)
 		if name := digestOf(certificate); err == nil && rivals[name] {
-			if delete(rivals, name); rival.Cut.GetNumber() > cuts {
+			delete(rivals, name)
+			if rival.Cut.GetNumber() > cuts {
 				continue
 			}
 			from = min(from, rival.Height)

@@ -28,7 +28,8 @@ func (l *peering) witnesses() iter.Seq[*peer] {
 		first, found := max(slices.IndexFunc(l.peers, func(p *peer) bool { return p.Peer() > l.name }), 0), 0
 		for n := 0; n < len(l.peers) && found < witnessCount; n++ {
 			if p := l.peers[(first+n)%len(l.peers)]; l.mayWitness(p) {
-				if found++; !yield(p) {
+				found++
+				if !yield(p) {
 					return
 				}
 			}

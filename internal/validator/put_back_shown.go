@@ -62,7 +62,8 @@ func (r *replica) heed(witness string, found finding) (news bool) {
 	if !found.contradicts {
 		return found.Header != nil && r.driver.Hold(witness, found.Header)
 	}
-	if news = !r.backups.contradicted.Swap(true); news {
+	news = !r.backups.contradicted.Swap(true)
+	if news {
 		cause := r.folder.noteRollback(blockpath.RolledBack(witness, found.Header))
 		time.AfterFunc(lastWordsTake, func() { r.stop(cause) })
 	}

@@ -1,14 +1,18 @@
-# No witness stops a ledger that was put back past a rotation, and has seated other keys
+# No witness stopped a ledger that was put back past a rotation, and had seated other keys
 
-It is open. The scripts `put-back-with-rival-rotation` and `put-back-with-rival-rotation-and-peer` are expected to fail.
+**How it showed.** A ledger with no backup rotated a seat, confirmed calls, and was put back to before the rotation. Its operators rotated again, to other keys. `verify` then passed the lost
+receipts, `health` passed, and a confirmed id committed again.
 
-**How it shows.** A ledger with no backup rotates a seat, confirms calls, and is put back to before the rotation. Its operators rotate again, to other keys. `verify` then passes the lost
-receipts, `health` passes, and a confirmed id commits again.
+**Cause.** Both histories were in the same epoch, with different sets. The validators checked a witness's certificate against their own set, and took it for a forgery. A witness sent its
+handovers only to a validator of an earlier epoch, and `verify` passed over a refusal.
 
-**Cause.** Both histories are in the same epoch, with different sets. The validators check a witness's certificate against their own set, and take it for a forgery. A client sends its
-handovers only to a validator of an earlier epoch, and passes over a refusal.
+**Fix.** A client's first `Show`, and a validator's offer to a peer, carry eight bytes for each of the last 32 handovers. The side that finds a difference names the first such epoch, and the
+witness shows that handover. The shared set has signed it, so it stops the ledger, with no need of the archive. `verify` fails unless a quorum takes its certificates. The scripts are
+`put-back-with-rival-rotation` and `put-back-with-rival-rotation-and-peer`.
 
-**A possible fix,** which has not been tried. Show the handovers first: the lost one is signed by the shared epoch, and contradicts the archive. `verify` should fail if its certificate is refused.
+Always showing the handovers themselves would cost each new connection kilobytes and a read of the archive for every rotation. Showing only the last misses a history that has lost two.
 
-Two smaller gaps were found with it. `export` shows no certificate (`put-back-answers-its-witness`). `recover --cut` asks for no `--keep` if the other history has only receipts above the
-folders' last block (`FROM=receipts two-histories-in-other-sources`).
+**What is left.** If fewer than f + 1 of the lost handover's signers still have seats, it may be the work of retired keys, and the ledger runs on. A client that knows the handover refuses that ledger.
+
+`export` showed no certificate either (`put-back-answers-its-witness`), and now does. One smaller gap was found with these: `recover --cut` asks for no `--keep` if the other history has only
+receipts above the folders' last block (`FROM=receipts two-histories-in-other-sources`).

@@ -166,7 +166,8 @@ func DiscoverOn(ctx context.Context, trust *receipt.Trust, ledger string, conns 
 	for range conns {
 		a := <-answers
 		if a.rival != nil {
-			if rivals++; rivals == trust.Validators(ledger).Witnesses() {
+			rivals++
+			if rivals == trust.Validators(ledger).Witnesses() {
 				trust.Contest(a.rival)
 				break
 			}

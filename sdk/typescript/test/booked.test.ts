@@ -40,7 +40,8 @@ const troubles = (error: { code: number; stdout: string; stderr: string }) => `$
 async function batch(id: string, timeout: string): Promise<string> {
   const file = join(devnet.scratch, "calls.jsonl");
   await writeFile(file, `${JSON.stringify({ id, method: "cash/core.pay", args: { amount: 1 } })}\n`);
-  return devnet.cli("batch", file, "--as", "alice", "--booked", "--timeout", timeout, "--json").catch(troubles);
+  const named = ["--rows", "1", "--name", `cash/alice/${id}`];
+  return devnet.cli("batch", file, ...named, "--as", "alice", "--booked", "--timeout", timeout, "--json").catch(troubles);
 }
 
 before(async () => {

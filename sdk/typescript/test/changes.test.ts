@@ -1,6 +1,10 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
+import { create } from "@bufbuild/protobuf";
+import { ChangePageSchema } from "../src/gen/calltree/v1/api_pb.js";
 import type { ChangedBlock, Client, Signer } from "../src/index.js";
+import { Relay } from "../src/relay.js";
+import { Sources } from "../src/sources.js";
 import { collect, Devnet, inRepository } from "./devnet.js";
 
 const patient = { patienceMs: 120_000, timeoutMs: 120_000 };
@@ -71,4 +75,16 @@ test("a follower resumes from a cursor, learns of new rules, and gets blocks tha
 test("a cursor of another history is refused", async () => {
   const from = (await now(bob))?.replace(/\.[0-9a-f]{16}/, ".0123456789abcdef");
   await assert.rejects(collect(client.changes(bob, "home", { from })), { kind: "rejected", code: "foreign_cursor" });
+});
+
+// Seats that have retired, or those of a ledger that has since grown, can all agree on a page. They cannot certify its blocks.
+test("no change is taken from a block that has no certificate", async (t) => {
+  const page = create(ChangePageSchema, { blocks: [{ height: 1_000_000n, deals: [{}] }], next: { height: 1_000_001n } });
+  const stop = new AbortController();
+  t.mock.method(Relay.prototype, "race", () => Promise.resolve({ page, full: false }));
+  t.mock.method(Sources.prototype, "headers", () => {
+    stop.abort();
+    return Promise.reject(new Error("there is no such block"));
+  });
+  await assert.rejects(client.changes(bob, "home", { signal: stop.signal }).next(), { kind: "refused", code: "unavailable" });
 });

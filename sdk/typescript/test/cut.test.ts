@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
+import { generateKeyPairSync } from "node:crypto";
 import { cp, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { BeyondCutError, CalltreeError, Draft, LostCursorError, Trust, UnacceptedError } from "../src/index.js";
+import { BeyondCutError, CalltreeError, createSigner, Draft, LostCursorError, Trust, UnacceptedError } from "../src/index.js";
 import { collect, Devnet, inRepository, run } from "./devnet.js";
 
 const patient = { patienceMs: 120_000, timeoutMs: 120_000 };
@@ -150,6 +151,27 @@ test("a member learns what a cut has lost, and no reader skips or repeats an ent
   await assert.rejects(harmed.next(), LostCursorError);
   assert.equal((await unharmed.next()).value?.outcome?.id, "new-0");
   await unharmed.return();
+});
+
+test("a cut suspends a delegate, which signs under that cut once it has been added again", async (t) => {
+  const { client, alice, backUp, lose } = await start(t);
+  const clerk = createSigner("alice", generateKeyPairSync("ed25519").privateKey);
+  const [method, expires] = ["home/accounts.pay", new Date(Date.now() + 3600_000)];
+  const add = () =>
+    client.addDelegate(alice, "home", { name: "clerk", publicKey: clerk.publicKey, methods: [method], expires }, patient);
+  const suspended = async () => (await client.delegates(alice, "home", patient)).map((delegate) => delegate.suspended);
+  const terms = { method, args: { to: "alice", amount: 1 } };
+  await add();
+  const early = Draft.prepare(client.trust, { ...terms, signers: ["alice"] });
+  await early.sign(alice);
+  await backUp();
+  client.trust.accept(await lose());
+  assert.deepEqual(await suspended(), [true]);
+  await assert.rejects(early.countersign(clerk), /not prepared under cut/);
+  await assert.rejects(client.call({ ...terms, signers: [clerk] }, patient), { code: "unauthorized" });
+  await add();
+  assert.deepEqual(await suspended(), [false]);
+  assert.equal((await client.call({ ...terms, signers: [clerk] }, patient)).status, "committed");
 });
 
 test("nothing runs for a client that has accepted a rival of the ledger's cut", async (t) => {

@@ -76,9 +76,14 @@ export class Devnet {
     return client;
   }
 
+  /** Ends its processes, and leaves its folder for another start. */
+  async halt(): Promise<void> {
+    await Promise.all(this.#processes.filter((child) => child.kill()).map((child) => once(child, "exit")));
+  }
+
   async stop(): Promise<void> {
     for (const client of this.#clients) client.close();
-    await Promise.all(this.#processes.filter((child) => child.kill()).map((child) => once(child, "exit")));
+    await this.halt();
     await rm(this.scratch, { recursive: true });
   }
 }

@@ -39,3 +39,34 @@ test("a client stops a ledger that has lost a block which an earlier client saw"
     assert.match(await readFile(join(machines, name, "data", "rolled-back"), "utf8"), /a client has seen its block/);
   }
 });
+
+test("a client stops a ledger that was put back past a rotation, and has seated other keys", async (t) => {
+  const devnet = new Devnet();
+  t.after(() => devnet.stop());
+  await devnet.start("--ledgers", "home", "--members", "alice", "--seats", "4");
+  await devnet.cli("devnet", "deploy", "home", inRepository("sdk/typescript/test/contracts/notes.star"));
+  const [machines, images] = [join(devnet.dir, "validators"), join(devnet.scratch, "images")];
+  const signers = [await devnet.signer("alice")];
+  const write = (client: Client, timeoutMs = 60_000) =>
+    client.call({ method: "home/notes.write", args: { key: "k", text: "" }, signers }, { timeoutMs, patienceMs: timeoutMs });
+  const rotate = async () => {
+    await devnet.start();
+    await devnet.cli("devnet", "rotate", "home", "3");
+  };
+
+  await devnet.halt();
+  await cp(devnet.dir, images, { recursive: true });
+  await rotate();
+  const first = await devnet.client();
+  await write(first);
+  await devnet.halt();
+  await rm(devnet.dir, { recursive: true });
+  await cp(images, devnet.dir, { recursive: true });
+  await rotate();
+
+  await assert.rejects(write(await devnet.client({ trust: first.trust }), 3000));
+  await sleep(500);
+  for (const name of ["home-v0", "home-v1", "home-v2"]) {
+    assert.match(await readFile(join(machines, name, "data", "rolled-back"), "utf8"), /a client has seen its block/);
+  }
+});
