@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"harbourline.example/calltree/client"
 	"harbourline.example/calltree/port"
 	"harbourline.example/calltree/port/connector"
 	"harbourline.example/calltree/tools/promises/record"
@@ -60,7 +59,13 @@ func (r *run) askBookings(ctx context.Context) {
 		if send.Outcome.GetStatus() != wire.Status_STATUS_COMMITTED || r.record.Lost(send.Receipt) {
 			continue
 		}
-		booked, err := persist(ctx, func() (bool, error) { return r.spare.IsBooked(ctx, signer, &client.Outcome{Outcome: send.Outcome}) })
+		booked, err := persist(ctx, func() (bool, error) {
+			outcome, err := r.spare.Status(ctx, signer, send.Receipt.Ledger, signer.Name, call.ID)
+			if err != nil {
+				return false, err
+			}
+			return r.spare.IsBooked(ctx, signer, outcome)
+		})
 		r.expect(record.Matched, "the booking of "+call.Name(), answer(err), succeeded, "split")
 		if booked {
 			payment.Booked = time.Now()
