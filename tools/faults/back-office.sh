@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # A delegate and timers make deals through one fault, while members follow the changes and mirror them. Changes, a record's history
 # and the mirrors must then agree with the ledgers, with every deal once. FAULT is liars, rotation, catch-up, removal, pruning,
-# root-cut or participant-cut. It needs jq, and PostgreSQL's programs on the PATH.
-root=$PWD
+# participant-cut, or root-cut by default. It needs jq, and PostgreSQL's programs on the PATH.
+root=$PWD FAULT=${FAULT:-root-cut}
 source "$(dirname "$0")/cuts.inc"
 trap 'kill $(jobs -p) 2>/dev/null; touch "$work/over"; wait; rm -rf "$work"' EXIT
 

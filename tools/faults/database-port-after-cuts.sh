@@ -1,11 +1,13 @@
 #!/usr/bin/env bash
 # Titles on b are paid for in PostgreSQL, through a port on a. Under load, a loses three validators with their keys, and a cut replaces
 # its quorum. The port must resume by itself, with every balance right. Then a loses its latest blocks. The port must stay stopped
-# until governance has repaired what the audit names. Run it with: go run ./tools/ports sandbox tools/faults/database-port-after-cuts.sh
+# until governance has repaired what the audit names. It needs PostgreSQL's programs on the PATH.
 SEATS=7 bank=$PWD/examples/ports/bank.sql
 source "$(dirname "$0")/cuts.inc"
+source "$checkout/tools/postgres.inc"
+new_database "$work"
+export DATABASE=postgres://
 
-sql() { psql "$DATABASE" -XAtq -v ON_ERROR_STOP=1 "$@"; }
 audit() { says port audit a/core --postgres env:DATABASE --as auditor --json; }
 await() { # TEXT
   local until=$((SECONDS + 90))

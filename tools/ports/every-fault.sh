@@ -16,7 +16,7 @@ erc20() { on_chain erc20; }
 vault() { on_chain vault; }
 # Without liars, the other witnesses are a quorum when the carrier has died.
 standby() { FROM= load --outside erc20 --liars 0 --share 50 --faults kill-carrier,dead-port; }
-cuts() { "$work/ports" sandbox tools/faults/database-port-after-cuts.sh && tools/faults/chain-port-after-cuts.sh; }
+cuts() { tools/faults/database-port-after-cuts.sh && tools/faults/chain-port-after-cuts.sh; }
 
 for name in ${*:-postgres erc20 vault standby cuts}; do
   if "$name"; then echo "ok: $name"; else echo "FAULT: $name" && status=1; fi
