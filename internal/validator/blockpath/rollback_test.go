@@ -77,14 +77,15 @@ func TestALedgerThatWasPutBackToBeforeARotationStops(t *testing.T) {
 func TestAPeerStopsALedgerThatWasPutBackAndHasSeatedOtherKeys(t *testing.T) {
 	w := newWorld(t)
 	rollBack := w.cash.rollBack()
-	w.cash.rotate(0)
+	w.cash.rotate(4)
+	w.cash.seat(5).dead, w.cash.seat(6).dead = true, true // So the newcomer is among the signers of the peer's certificate.
 	w.cross(slowCrossing)
 	w.settle()
 	w.tamper = partition
 	rollBack()
 	w.cash.restart()
 	w.run(2 * time.Second)
-	w.cash.rotate(0)
+	w.cash.rotate(4)
 	w.tamper = nil
 	w.run(10 * time.Second)
 	w.cash.wantRolledBack()

@@ -1,8 +1,8 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import type { Courier } from "./courier.js";
 import { healths } from "./observer.js";
 import { CalltreeError } from "./results.js";
 import { sizeOf } from "./size.js";
+import type { Trust } from "./trust.js";
 
 /** A ledger's validators are asked how they are once it has certified nothing for a time, with so many calls under way. */
 const pile = 64;
@@ -22,15 +22,24 @@ export class Absence {
   #piledAt = 0;
   #stalled = Promise.resolve(false);
   #askAt = 0;
+  #heardAt = 0;
 
-  constructor(private readonly courier: Courier) {}
+  constructor(
+    private readonly trust: Trust,
+    private readonly ledger: string,
+  ) {}
+
+  /** Notes that the ledger has certified something. */
+  end(): void {
+    this.#heardAt = performance.now();
+  }
 
   /** Runs a call unless the ledger is absent until a time, by `performance.now()`. */
   async admit<T>(run: () => Promise<T>, until: number, signal: AbortSignal): Promise<T> {
     while (this.#doubted() && (await this.#isStalled()) && this.#doubted()) {
       if (signal.aborted || performance.now() + doubtGapMs > until) {
         const reason = "the ledger is making no blocks, so the call was not sent";
-        throw new CalltreeError("refused", "unavailable", reason, { ledger: this.courier.ledger, retryAfterMs: doubtGapMs });
+        throw new CalltreeError("refused", "unavailable", reason, { ledger: this.ledger, retryAfterMs: doubtGapMs });
       }
       await sleep(doubtGapMs);
     }
@@ -39,12 +48,12 @@ export class Absence {
   }
 
   #doubted(): boolean {
-    return this.#underWay >= pile && performance.now() - Math.max(this.#piledAt, this.courier.heardAt) > doubtAfterMs;
+    return this.#underWay >= pile && performance.now() - Math.max(this.#piledAt, this.#heardAt) > doubtAfterMs;
   }
 
   #isStalled(): Promise<boolean> {
     if (performance.now() >= this.#askAt) {
-      const set = this.courier.trust.validators(this.courier.ledger);
+      const set = this.trust.validators(this.ledger);
       const { quorum, witnesses } = sizeOf(set);
       this.#askAt = Infinity;
       this.#stalled = healths(set.validators, quorum).then((heard) => {

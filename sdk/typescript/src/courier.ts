@@ -76,9 +76,7 @@ export class Courier {
   readonly observer?: Observer;
   readonly seen: Seen;
   readonly heard = new Heard();
-  /** When the ledger last certified something, by `performance.now()`. */
-  heardAt = 0;
-  readonly #absence = new Absence(this);
+  readonly #absence: Absence;
   readonly #backlog: Backlog;
   readonly #seats = new Map<string, Seat>();
   readonly #listeners = new Map<string, Set<(statement: Statement) => void>>();
@@ -94,6 +92,7 @@ export class Courier {
     observer?: string,
   ) {
     this.seen = new Seen(trust, ledger);
+    this.#absence = new Absence(trust, ledger);
     this.#backlog = new Backlog(ledger);
     this.discovery = new Discovery(trust, ledger, seeds, () => this.#cutWatchers.forEach((stop) => stop()));
     if (observer !== undefined) this.observer = new Observer(trust, ledger, observer, this.discovery);
@@ -297,7 +296,7 @@ export class Courier {
       validator: seat.validator,
       silenceMs: seat.silenceMs,
       onStatement: (statement) => {
-        this.heardAt = performance.now();
+        this.#absence.end();
         this.#show(statement);
       },
       onApplied: (outcome, statement) => {
