@@ -7,7 +7,7 @@
 // old validators may run on, and be heard by whoever has not fenced them. Operators accept cuts late and in any order. They
 // also expel ledgers, let them back and register one that has joined later, in blocks that may then be lost. Hazards adds
 // ledgers of format 6, records that expire, rival cuts, settlements, other governance, a faulty peer, a thief,
-// timers and ports.
+// timers, ports and delegates.
 package cuts
 
 import (
@@ -78,6 +78,7 @@ type node struct {
 	expels bool
 	records
 	loot
+	staff
 	// expelled has the ledgers that its operators have ever expelled, and the tick from which they let each back.
 	expelled map[*node]int
 	// slowUntil is the tick before which its operators accept no cut.
@@ -158,7 +159,7 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 func (w *world) found() {
 	w.busy, w.linked = pick(w, 40, 70, 100), pick(w, 30, 60, 95)
 	config := testbed.Config{Members: []string{submitter}}
-	if w.Ports {
+	if w.Ports || w.Governance {
 		config.Members = append(config.Members, outside.Witnesses...)
 	}
 	window, steps := pick[uint32](w, 0, 0, 4000), pick[uint32](w, 0, 100) // A small budget leaves segments waiting at a cut.
@@ -246,6 +247,10 @@ func (w *world) lead(n *node, payload *wire.Payload) {
 	}
 	if w.Ports {
 		w.connect(n, payload)
+	}
+	if w.Delegates {
+		w.manageStaff(n, payload)
+		defer w.judgeStaff(n)
 	}
 	w.execute(n, n.replica, payload)
 }

@@ -64,6 +64,26 @@ func TestAnOutsideSystemsBooksMatchAfterCutsAndRepairs(t *testing.T) {
 		"orders that are BOOKING_BOOKED", "orders that are BOOKING_SPLIT")
 }
 
+func TestNoCutBringsARevokedDelegateBack(t *testing.T) {
+	t.Parallel()
+	search(t, max(*seeds/5, 1), Hazards{Delegates: true, Rivals: true},
+		"renewals after a cut", "calls with temporary keys", "calls with revoked keys")
+}
+
+func TestTimersPortsAndDelegatesHoldAmongHazards(t *testing.T) {
+	t.Parallel()
+	for name, hazards := range map[string]Hazards{
+		"timers":   {Timers: true, Expiry: true, Rivals: true, Settlements: true, Faulty: true},
+		"ports":    {Ports: true, Expiry: true, Rivals: true, Settlements: true, Faulty: true},
+		"together": {Timers: true, Ports: true, Delegates: true, Governance: true, Thief: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			search(t, max(*seeds/5, 1), hazards)
+		})
+	}
+}
+
 func TestSeedsThatHaveFoundBugs(t *testing.T) {
 	t.Parallel()
 	together := Hazards{Expiry: true, Rivals: true, Settlements: true}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger"
@@ -101,7 +102,7 @@ func (w *world) calls(n *node, r *replica) (calls [][]byte) {
 			d.attempt, d.sendAt = d.attempt+1, w.tick+20
 			call := root.call(d.id)
 			call.DeadlineMs = deadlineMs
-			calls = append(calls, r.SignCall(call, d.attempt))
+			calls = append(calls, w.sign(r, call, d.attempt))
 			w.steal(n, r, call)
 		}
 	}
@@ -112,6 +113,9 @@ func (w *world) calls(n *node, r *replica) (calls [][]byte) {
 func (w *world) hear(result *ledger.Result) {
 	for _, leaf := range result.Leaves {
 		o := leaf.GetOutcome()
+		if strings.HasPrefix(o.GetId(), temporary) {
+			continue
+		}
 		ofTimer := w.hearOfTimer(leaf.Leaf)
 		if o == nil {
 			continue
@@ -128,9 +132,15 @@ func (w *world) hear(result *ledger.Result) {
 
 type program struct{ *world }
 
-func (p program) Method(string) contract.Handler { return p }
-func (program) MayRead(_, _ string) bool         { return true }
-func (program) Allows(contract.Host) bool        { return true }
+func (p program) Method(name string) contract.Handler {
+	if name != "run" {
+		return nil
+	}
+	return p
+}
+
+func (program) MayRead(_, _ string) bool  { return true }
+func (program) Allows(contract.Host) bool { return true }
 
 func (p program) Run(host contract.Host, args []byte) []byte {
 	var deal, place int

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"harbourline.example/calltree/contract"
+	"harbourline.example/calltree/internal/testing/outside"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
 )
@@ -20,6 +21,7 @@ var subjectNames = []string{"x", "y", rogue}
 // scripted are the kinds that operators make only for a purpose, elsewhere in this package. A cut names its own validators.
 var scripted = []protoreflect.Name{
 	"rotation", "successors", "peer", "settlement", "fence", "cut", "reconciled", "upgrade", "reopening", "trust",
+	"port_repair", "held_timers",
 }
 
 const (
@@ -63,9 +65,27 @@ func (w *world) draw(n *node) *wire.Proposal {
 
 func (w *world) drawChange() *wire.Proposal {
 	proposal, kind := new(wire.Proposal), pick(w, drawnKinds()...)
+	if kind.Name() == "port" {
+		return &wire.Proposal{Change: &wire.Proposal_Port{Port: w.drawPort()}}
+	}
 	message := proposal.ProtoReflect()
 	message.Set(kind, w.drawValue(message, kind, pick(w, subjectNames...)))
 	return proposal
+}
+
+// drawPort knows which terms fit together. Its witnesses are members that no proposal removes, so that it can be repeated.
+func (w *world) drawPort() *wire.Port {
+	some := func(names []string) []string {
+		names = slices.Clone(names)
+		w.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+		return names[:1+w.IntN(len(names))]
+	}
+	p := &wire.Port{Name: pick(w, "x", "passing"), Witnesses: some(outside.Witnesses[:3]), Closed: w.chance(30)}
+	p.Place = pick(w, nil, []byte("here"), []byte("there"))
+	if p.Name == "passing" {
+		p.Callers = some(subjectNames)
+	}
+	return p
 }
 
 // drawValue returns a value for a field, or for one element of it, in a change that is about some name.

@@ -10,6 +10,7 @@ import (
 
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/request"
+	"harbourline.example/calltree/port"
 	"harbourline.example/calltree/wire"
 )
 
@@ -42,13 +43,14 @@ func (n *node) allowance() allowance { return allowance{n.Grants(), facts(n.Insp
 // passedOver are the messages in an inspection that are not plain grants of drawn proposals. Any other is taken for one.
 var passedOver = []protoreflect.Name{
 	"validators", "rotation", "peers", "roots", "highest_versions", "skipped_versions", "cut", "sites", "limits",
+	"ports", "held_timers",
 }
 
 // harmless are the fields of a grant that allow nothing. An observer signs no header, and is known by its node key.
 var harmless = []protoreflect.Name{"bls_key", "bls_possession", "peer_address", "api_address"}
 
 func facts(state *wire.Inspection) []string {
-	all := factsOfLimits(state.Limits.ProtoReflect())
+	all := append(factsOfLimits(state.Limits.ProtoReflect()), factsOfPorts(state.Ports)...)
 	state.Contracts = slices.DeleteFunc(slices.Clone(state.Contracts), func(active *wire.ContractVersion) bool {
 		return slices.ContainsFunc(state.Cut.GetStopped(), func(v *wire.ContractVersion) bool { return v.Name == active.Name })
 	})
@@ -76,6 +78,24 @@ func facts(state *wire.Inspection) []string {
 	}
 	if slices.ContainsFunc(state.Peers, func(p *wire.PeerState) bool { return p.Ledger == rogue && !p.Expelled }) {
 		all = append(all, "the faulty ledger as a peer")
+	}
+	return all
+}
+
+// factsOfPorts passes over one that is suspended, since it allows nothing.
+func factsOfPorts(ports []*wire.PortStatus) (all []string) {
+	for _, status := range ports {
+		p := status.Port
+		if len(status.Revoked) > 0 {
+			continue
+		}
+		all = append(all, fmt.Sprintf("port %s at %q", p.Name, p.Place), fmt.Sprintf("port %s for %d", p.Name, port.Quorum(len(p.Witnesses))))
+		for _, name := range slices.Concat(p.Witnesses, p.Callers) {
+			all = append(all, "port "+p.Name+" for "+name)
+		}
+		if !p.Closed {
+			all = append(all, "deals through port "+p.Name)
+		}
 	}
 	return all
 }

@@ -30,6 +30,8 @@ type Hazards struct {
 	Timers bool
 	// Ports gives each ledger an outside system.
 	Ports bool
+	// Delegates has a delegate sign every deal, and a thief keep the keys of those that are revoked.
+	Delegates bool
 }
 
 const (

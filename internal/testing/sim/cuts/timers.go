@@ -107,6 +107,9 @@ func (w *world) hearOfTimer(leaf *wire.Leaf) bool {
 	if t.removed && o.Status == wire.Status_STATUS_COMMITTED {
 		panic(fmt.Sprintf("timer %s has come back, and has fired unasked", o.Firing.Name))
 	}
+	if o.Status == wire.Status_STATUS_TOO_OLD { // It stands for a refusal, and has no times.
+		return true
+	}
 	// A block before the leap may have left some active time uncounted.
 	activeMs := int64(w.tick-w.leapAt)*tickMs + limits.StallMs
 	leapt := t.setAt < w.leapAt && w.leapAt <= w.tick
