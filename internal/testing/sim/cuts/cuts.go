@@ -292,7 +292,7 @@ func (w *world) execute(n *node, r *replica, payload *wire.Payload) {
 	if r == n.replica && len(result.View.Handovers) > len(n.handovers) {
 		n.handovers = result.View.Handovers
 	}
-	w.hear(result)
+	w.hear(r, result)
 	if n.outside != nil {
 		w.hearOfPorts(n, r, result)
 	}

@@ -110,13 +110,13 @@ func (w *world) calls(n *node, r *replica) (calls [][]byte) {
 }
 
 // hear is the clients, who also hear blocks that are then lost.
-func (w *world) hear(result *ledger.Result) {
+func (w *world) hear(r *replica, result *ledger.Result) {
 	for _, leaf := range result.Leaves {
 		o := leaf.GetOutcome()
 		if strings.HasPrefix(o.GetId(), temporary) {
 			continue
 		}
-		ofTimer := w.hearOfTimer(leaf.Leaf)
+		ofTimer := w.hearOfTimer(r, leaf.Leaf)
 		if o == nil {
 			continue
 		}

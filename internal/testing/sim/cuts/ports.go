@@ -114,10 +114,13 @@ func (w *world) hearOfPorts(n *node, r *replica, result *ledger.Result) {
 		}
 		trace := new(wire.Trace)
 		must(0, trace.UnmarshalVT(leaf.GetOutcome().GetTrace()))
-		if len(trace.Spans) == 0 || !request.IsMarks(trace.Spans[0]) {
-			continue
+		var marks []*wire.PlannedHold
+		for _, span := range trace.Spans {
+			if request.IsMarks(span) && span.Holds[0].Mode == request.OutsideHold {
+				marks = append(marks, span.Holds...)
+			}
 		}
-		for _, mark := range trace.Spans[0].Holds {
+		for _, mark := range marks {
 			var at int
 			var digits string
 			must(fmt.Sscanf(mark.Key, "l%d/"+contractName+"/%s", &at, &digits))

@@ -47,7 +47,7 @@ func (w *world) falseSteps(root *node, r *replica) []*ledgerpb.Levelling {
 				claim := &ledgerpb.Record{Commits: []*ledgerpb.Commit{{Serial: t.Serial, Signers: t.Signers, Id: t.Id, Proof: proof}}}
 				steps = append(steps, pick(w, &ledgerpb.Levelling{Taken: claim}, &ledgerpb.Levelling{Unfinished: claim}),
 					&ledgerpb.Levelling{Testimony: &ledgerpb.Commit{Serial: t.Serial, Certified: w.falseReceipt(r, proof)}})
-				w.deal(t.Id).slandered = true
+				w.deal(w.dealOf(t.Id)).slandered = true
 				w.tally["false claims"]++
 			}
 		}

@@ -83,7 +83,7 @@ func (w *world) settlement(n *node) *wire.Proposal {
 		w.tally["fences"]++
 		return &wire.Proposal{Change: &wire.Proposal_Fence{Fence: &wire.Fence{Root: root.name, Serial: hold.Serial}}}
 	}
-	d := w.deal(hold.Id)
+	d := w.deal(w.dealOf(hold.Id))
 	settlement.Evidence, settlement.Guess = evidence, !settlement.Commit || evidence.Voucher == nil && !own.CommitHeld
 	evidence.Checked = !slices.ContainsFunc(d.parts, func(p *part) bool { return p.at != root && p.runs(p.at.State()) != "" })
 	if lostVote {
@@ -125,7 +125,7 @@ func (w *world) noteSettlement(n *node, settlement *wire.Settlement, before []*w
 	switch {
 	case ended == wire.Fate_FATE_ABORTED:
 		w.tally["guesses"]++
-		w.deal(held.Id).guessed = true
+		w.deal(w.dealOf(held.Id)).guessed = true
 	case ended == wire.Fate_FATE_COMMITTED && settlement.Commit:
 		w.tally["settled commits"]++
 	}

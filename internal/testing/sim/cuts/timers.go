@@ -1,6 +1,8 @@
 package cuts
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"harbourline.example/calltree/contract"
 	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/protocol/limits"
+	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/wire"
@@ -30,11 +33,15 @@ type timer struct {
 	setAt int
 	// removed is set from its removal, even in a block that is then lost, until it is set again or operators release it.
 	removed bool
+	// branch is the latest on which it was set or released. Old validators that run on cannot remove it from a later one.
+	branch int
 }
 
 const (
 	removal = "remove-"
-	leapMs  = 15_000
+	// late follows that in the id of a call which removes a timer that is in doubt.
+	late   = "late-"
+	leapMs = 15_000
 )
 
 func (w *world) newTimer() *timer {
@@ -46,8 +53,14 @@ func (w *world) newTimer() *timer {
 	return t
 }
 
-// removals are sent once each.
+// removals are sent once each. Those of timers that are in doubt are sent until none is left, since nothing else ends them.
 func (w *world) removals(n *node, r *replica) (calls [][]byte) {
+	if view := r.View(); !w.stormy() && view.Timers.Stuck > 0 && len(view.Cut.GetUnlisted()) > 0 && w.tick%20 == 0 {
+		for _, name := range w.timersInDoubt(n) {
+			w.tally["removals of timers in doubt"]++
+			calls = append(calls, r.SignCall(w.deal(name).parts[0].call(removal+late+name), uint32(w.tick)))
+		}
+	}
 	for _, d := range w.deals {
 		if root := d.parts[0]; root.at == n && d.timer != nil && d.timer.removeAt != 0 && w.tick >= d.timer.removeAt {
 			d.timer.removeAt = 0
@@ -57,12 +70,23 @@ func (w *world) removals(n *node, r *replica) (calls [][]byte) {
 	return calls
 }
 
+func (w *world) timersInDoubt(n *node) (names []string) {
+	n.Estate().Export(func(key string, value []byte) bool {
+		if name, isTimer := strings.CutPrefix(key, request.TimerPrefix+contractName+"/"); isTimer &&
+			bytes.Contains(value, []byte(`"in_doubt"`)) {
+			names = append(names, name)
+		}
+		return true
+	})
+	return names
+}
+
 // release is the proposal of operators who do not ask which removals have been lost.
 func (w *world) release(n *node, held *wire.HeldTimers) *wire.Proposal {
 	w.tally["releases of timers"]++
 	for _, d := range w.deals {
 		if d.parts[0].at == n && d.timer != nil {
-			d.timer.removed = false
+			d.timer.removed, d.timer.branch = false, n.branch
 		}
 	}
 	return &wire.Proposal{Change: &wire.Proposal_HeldTimers{HeldTimers: &wire.HeldTimers{Height: held.Height}}}
@@ -90,19 +114,22 @@ func (d *deal) rejectIfDefaults(host contract.Host) {
 }
 
 // hearOfTimer reports whether a leaf is of no concern to a deal's client.
-func (w *world) hearOfTimer(leaf *wire.Leaf) bool {
+func (w *world) hearOfTimer(r *replica, leaf *wire.Leaf) bool {
 	if e := leaf.GetEvent(); e.GetName() == request.ScheduledEvent {
 		t := w.deal(e.Id).timer
-		t.setAt, t.removed = w.tick, false
+		t.setAt, t.removed, t.branch = w.tick, false, max(t.branch, r.branch)
+		var set struct{ ID string }
+		must(0, json.Unmarshal(e.Data, &set))
+		w.firings[set.ID], w.firings[set.ID+"-rejected"] = e.Id, e.Id
 	} else if e.GetName() == request.UnscheduledEvent {
-		w.deal(strings.TrimPrefix(e.Id, removal)).timer.removed = true
+		t := w.deal(strings.TrimPrefix(strings.TrimPrefix(e.Id, removal), late)).timer
+		t.removed = t.removed || r.branch >= t.branch
 	}
 	o := leaf.GetOutcome()
 	if o.GetFiring().GetName() == "" {
 		return strings.HasPrefix(o.GetId(), removal) || o != nil && o.Signers[0] != submitter
 	}
 	t := w.deal(o.Firing.Name).timer
-	w.firings[o.Id] = o.Firing.Name
 	w.tally["firings "+o.Status.String()]++
 	if t.removed && o.Status == wire.Status_STATUS_COMMITTED {
 		panic(fmt.Sprintf("timer %s has come back, and has fired unasked", o.Firing.Name))
@@ -129,15 +156,19 @@ func (w *world) dealOf(id string) string {
 
 // judgeTimer goes by the blocks that a deal's root has kept.
 func (w *world) judgeTimer(d *deal, states map[*node]map[string]string, ended bool) error {
-	told := func(event, id string) bool {
-		return slices.ContainsFunc(d.parts[0].at.history, func(b block) bool {
-			return slices.ContainsFunc(b.leaves, func(leaf ledger.Leaf) bool {
-				return leaf.GetEvent().GetName() == event && leaf.GetEvent().Id == id
-			})
-		})
+	kept := func(sought func(ledger.Leaf) bool) bool {
+		return slices.ContainsFunc(d.parts[0].at.history, func(b block) bool { return slices.ContainsFunc(b.leaves, sought) })
 	}
+	told := func(event, id string) bool {
+		return kept(func(leaf ledger.Leaf) bool { return leaf.GetEvent().GetName() == event && leaf.GetEvent().Id == id })
+	}
+	// A deal with a ledger that has yet to be registered is rejected for good, as a client's would be.
+	ended = ended || kept(func(leaf ledger.Leaf) bool {
+		o := leaf.GetOutcome()
+		return o.GetFiring().GetName() == d.id && o.Firing.Rejection != "" && o.Fault.GetCause() == string(reason.Unregistered)
+	})
 	ran := slices.ContainsFunc(d.parts, func(p *part) bool { return states[p.at][contractName+"/runs/"+p.name] != "" })
-	switch removed := told(request.UnscheduledEvent, removal+d.id); {
+	switch removed := told(request.UnscheduledEvent, removal+d.id) || told(request.UnscheduledEvent, removal+late+d.id); {
 	case removed && ran && !d.parts[0].at.expels:
 		return errors.New("its timer has both fired and been removed")
 	case removed:
