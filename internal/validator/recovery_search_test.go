@@ -14,6 +14,7 @@ import (
 
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator"
+	"harbourline.example/calltree/internal/validator/recovery"
 )
 
 var (
@@ -26,6 +27,7 @@ var (
 func TestWhicheverPartsAreLostABlockIsKeptOrItsLossAdmitted(t *testing.T) {
 	eachEngine(t, func(c *cluster) {
 		up, old := c.outgrown()
+		c.levelArchives(up)
 		c.ctx = c.t.Context() // The cluster's deadline would limit the number of seeds.
 		current := c.t.TempDir()
 		for _, v := range up {
@@ -81,6 +83,21 @@ func TestWhicheverPartsAreLostABlockIsKeptOrItsLossAdmitted(t *testing.T) {
 					seed, fates, byCut.Height, unharmed.Height, able, byCut.Draft.Cut)
 			}
 		}
+	})
+}
+
+// levelArchives runs some stopped validators again until each has the block of the newest checkpoint. One may have stopped just
+// before that block, and its archive would then prove no more about that state than an old one does.
+func (c *cluster) levelArchives(up []*seated) {
+	c.until("every archive reaches the newest checkpoint", func() bool {
+		found, err := c.recover(c.dryRun(validator.Recovery{}), up...)
+		c.must(err)
+		if !slices.ContainsFunc(found.Sources, func(s *recovery.Source) bool { return s.Shown.Height < found.Began }) {
+			return true
+		}
+		c.runCalls(up, 1)
+		c.loseFarewells(up...)
+		return false
 	})
 }
 

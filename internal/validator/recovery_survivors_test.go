@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -37,6 +38,7 @@ func (c *cluster) certifyAfter(height uint64) *wire.Certificate {
 	hash, first := make([]byte, sha256.Size), c.seats[0]
 	header, err := proto.Marshal(&wire.Header{
 		Version: limits.Version, Consortium: first.Genesis.ID, Ledger: "main", Height: height + 1, LeafRoot: hash, StateDigest: hash,
+		TimeMs: time.Now().UnixMilli(),
 	})
 	c.must(err)
 	certificate := &wire.Certificate{Header: header, Signers: 1<<seven.Quorum - 1}
