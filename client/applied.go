@@ -18,8 +18,8 @@ import (
 // not heard it waits for the root's word when it asks about a commit, since another client may have.
 //
 // But the root does take "applied" back if a participant's cut may have lost the commit, and its answer does not say why. So what
-// was heard counts only against blocks made within moments of the decision. Losing blocks, cutting and having the root accept that
-// takes far longer.
+// was heard counts only against blocks made within moments of the decision. Losing blocks, cutting and having the root accept
+// that takes far longer.
 
 const (
 	// confirmWithin is longer than a participant takes to bring its word to a new leader.

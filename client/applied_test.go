@@ -89,8 +89,8 @@ func (p *participants) head(signers *certifytest.Committee, destination string, 
 	return p.headIn(&wire.Header{Height: 5}, signers, destination, applied)
 }
 
-func (p *participants) headIn(block *wire.Header, signers *certifytest.Committee, destination string, applied uint64) *wire.Delivery {
-	head := &wire.StreamHead{Destination: destination, Applied: applied}
+func (p *participants) headIn(block *wire.Header, signers *certifytest.Committee, to string, applied uint64) *wire.Delivery {
+	head := &wire.StreamHead{Destination: to, Applied: applied}
 	proof := &wire.Proof{Leaf: must(proto.Marshal(&wire.Leaf{Statement: &wire.Leaf_StreamHead{StreamHead: head}})), Salt: []byte{1}}
 	root := merkle.New([][32]byte{merkle.LeafHash(proof.Salt, proof.Leaf)}).Root()
 	block.LeafRoot = root[:]

@@ -8,10 +8,10 @@ import (
 )
 
 // A ledger that is put back past a handover can end the same epoch again, with other keys. Each history's later certificates then
-// look like forgeries in the other. Only the first two handovers that differ are signed by validators whom both know, so a witness
-// and a validator compare marks of their handovers to find that epoch.
+// look like forgeries in the other. Only the first two handovers that differ are signed by validators whom both know, so a
+// witness and a validator compare marks of their handovers to find that epoch.
 
-// MarkHandovers returns the marks of the last few of some handovers, of which the last began an epoch. It is nil if there are none.
+// MarkHandovers returns the marks of the last few of some handovers, which lead to an epoch. It is nil if there are none.
 func MarkHandovers(handovers []*wire.Certificate, epoch uint64) *wire.HandoverMarks {
 	handovers = handovers[max(len(handovers)-limits.ShownCertificates, 0):]
 	if len(handovers) == 0 {
