@@ -17,11 +17,12 @@ eventually() { # COMPLAINT COMMAND...
     sleep 0.5
   done
 }
+declare -A mirrors
 mirror() {
   "$calltree" mirror --postgres postgres:// --as "$1" --schema "$1" "${@:2}" 2>>"$1.mirror" &
-  pid[$1]=$!
+  mirrors[$1]=$!
 }
-has_ended() { ! kill -0 "${pid[$1]}" 2>/dev/null; }
+has_ended() { ! kill -0 "${mirrors[$1]}" 2>/dev/null; }
 
 # follow LEDGER is bob's program. It resumes from its last cursor every few seconds, and undoes what a cut has lost.
 follow() {
@@ -118,7 +119,7 @@ removal)
   members="auditor bob"
   ;;
 pruning)
-  kill "${pid[leaver]}" && wait "${pid[leaver]}"
+  kill "${mirrors[leaver]}" && wait "${mirrors[leaver]}"
   is_pruned() { ! says changes a --as leaver --from "$1" && grep -q 'rejected: pruned' out; }
   eventually "nothing was pruned" is_pruned "$(sql -c "SELECT cursor FROM leaver.ledgers WHERE ledger = 'a'")"
   step timers a --as leaver
