@@ -19,17 +19,20 @@ func beforeALapse(t *testing.T, behindMs int64) *world { return nearALapse(t, be
 
 func nearALapse(t *testing.T, behindMs int64, dealt bool) *world {
 	w := newWorld(t, "a x \"old\"\nb y \"old\"", nil)
-	w.skew["b"], w.restarts = -behindMs, true
+	w.restarts = true
 	if dealt {
+		w.skew["b"] = -behindMs
 		w.submit(w.fresh("earlier", "a", "call b [ ]"))
 		w.settle()
-	} else {
-		w.setBack("b")
 	}
 	w.submit(w.fresh("lease", "c", "call a [ get x ]"))
 	w.deliver(w.ledger("c"), w.ledger("a"))
 	w.stalled = w.ledger("c")
 	w.pass(11_000)
+	if !dealt { // Any earlier, and the ledgers' greetings would show the lag.
+		w.skew["b"] = -behindMs
+		w.setBack("b")
+	}
 	return w
 }
 

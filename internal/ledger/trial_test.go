@@ -29,6 +29,9 @@ type throng struct {
 	keys, rarity int
 	sent         map[string][]*wire.Call
 	trials       ledger.Trials
+	// trouble, if it is set, comes before each round, and amend sees each payload before its block.
+	trouble func(round int)
+	amend   func(l *testbed.Ledger, payload *wire.Payload)
 }
 
 var throngLedgers = []string{"a", "b", "c"}
@@ -89,14 +92,16 @@ func (g *throng) script(depth int) string {
 
 // payload has new calls, and repeats, retries and questions about recent ones.
 func (g *throng) payload(name string, calls int) *wire.Payload {
-	payload := &wire.Payload{}
+	payload, view := &wire.Payload{}, g.ledger(name).View()
 	if g.IntN(5) > 0 {
 		payload.Deliveries = g.ledger(name).Undelivered(g.ledgers)
 	}
 	// Delegates come and go, on one ledger at a time, while their trees run.
 	clerk := func(age int) string { return fmt.Sprint("alice/", len(g.executed)/12-age) }
 	for _, change := range []*wire.DelegateQuery{
-		testbed.Adding(clerk(-1), &wire.Delegate{Methods: []string{name + "/s.run"}, ExpiresMs: testbed.StartMs + 60_000}),
+		testbed.Adding(clerk(-1), &wire.Delegate{
+			Methods: []string{name + "/s.run"}, ExpiresMs: testbed.StartMs + 60_000, Branch: wire.BranchOf(view.CutDigest),
+		}),
 		testbed.Revoking(clerk(len(g.executed) % 7)),
 	} {
 		query := &wire.Query{Ledger: name, ExpiresMs: g.nowMs + 9000, Delegates: change}
@@ -115,7 +120,7 @@ func (g *throng) payload(name string, calls int) *wire.Payload {
 		}
 		call := &wire.Call{
 			Id: fmt.Sprint("d", len(sent)), Method: name + "/s.run", Args: []byte(g.script(0)), ExpiresMs: g.nowMs + 60_000,
-			Signers: []string{oneOf(g.Rand, "alice", "alice", "bob", testbed.Auditor)}, DeadlineMs: 1500,
+			Signers: []string{oneOf(g.Rand, "alice", "alice", "bob", testbed.Auditor)}, DeadlineMs: 1500, Cut: view.SignedCut,
 		}
 		signer := call.Signers[0]
 		if signer == "alice" && len(sent)%4 == 0 {
@@ -126,14 +131,21 @@ func (g *throng) payload(name string, calls int) *wire.Payload {
 	return payload
 }
 
-func (g *throng) run() {
-	const rounds, loaded = 24, 18
+// run sends no new calls in the last few rounds.
+func (g *throng) run(rounds int) {
+	loaded := rounds - 6
 	system, answers := new(outside.System), map[string][]port.Answer{}
 	for round := range rounds {
 		g.nowMs += oneOf[int64](g.Rand, 20, 20, 20, 150, 600)
+		if g.trouble != nil {
+			g.trouble(round)
+		}
 		for i, name := range throngLedgers {
 			replica, payload := g.replicas[i], g.payload(name, g.IntN(50)*min(max(loaded-round, 0), 1))
 			payload.Queries = append(payload.Queries, outside.Report(name, "s", "bob", g.nowMs, 0, answers[name]))
+			if g.amend != nil {
+				g.amend(g.ledger(name), payload)
+			}
 			got, err := replica.Repeat(payload, g.block(g.ledger(name), payload))
 			require.NoError(g.t, err, "threads have changed a result")
 			for _, leaf := range got.Leaves {
@@ -150,15 +162,20 @@ func (g *throng) run() {
 	}
 }
 
+// crewFor gives two seeds in seven real threads.
+func crewFor(seed int) testbed.Crew {
+	crew := testbed.Crew{Size: 2 + seed%3}
+	if seed%7 > 1 {
+		crew.Shuffle = rand.NewPCG(uint64(seed), 1)
+	}
+	return crew
+}
+
 func TestThreadsChangeNoResult(t *testing.T) {
 	for seed := range *throngSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			crew := testbed.Crew{Size: 2 + seed%3}
-			if seed%7 > 1 {
-				crew.Shuffle = rand.NewPCG(uint64(seed), 1)
-			}
-			g := newThrong(t, seed, crew)
-			g.run()
+			g := newThrong(t, seed, crewFor(seed))
+			g.run(24)
 			t.Log(g.trials)
 			require.Positive(t, g.trials.Accepted)
 			require.Greater(t, g.trials.Tried, g.trials.Accepted)

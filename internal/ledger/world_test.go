@@ -26,7 +26,8 @@ type world struct {
 	cut map[string]bool
 	// stalled makes no blocks.
 	stalled *testbed.Ledger
-	// restarts makes every ledger start again from its saved state after every block.
+	// restarts makes every ledger start again from its saved state after every block. A replica with several threads then
+	// repeats the block too.
 	restarts bool
 
 	log      []string
@@ -72,7 +73,11 @@ func (w *world) note(format string, args ...any) { w.log = append(w.log, fmt.Spr
 func (w *world) block(l *testbed.Ledger, payload *wire.Payload) *ledger.Result {
 	w.t.Helper()
 	payload.Readings = append(payload.Readings, l.Readings(w.nowMs+w.skew[l.Name])...)
-	result, err := l.Execute(payload)
+	execute := l.Execute
+	if w.restarts {
+		execute = l.ExecuteTwice
+	}
+	result, err := execute(payload)
 	if err == nil && w.restarts {
 		err = cmp.Or(l.CheckRestored(), l.Restart(l.Checkpoint()))
 	}

@@ -2,6 +2,7 @@ package testbed
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"math/rand/v2"
 
 	"harbourline.example/calltree/internal/ledger"
+	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/internal/thread"
 	"harbourline.example/calltree/wire"
 )
@@ -63,6 +65,28 @@ func (l *Ledger) Repeat(payload *wire.Payload, want *ledger.Result) (*ledger.Res
 		return nil, fmt.Errorf("block %d of %s has %s instead of %s", want.Header.Height, l.Name, own, other)
 	}
 	return got, nil
+}
+
+// ExecuteTwice is Execute, and fails unless a replica that tries every input ahead of its turn comes to the same.
+func (l *Ledger) ExecuteTwice(payload *wire.Payload) (*ledger.Result, error) {
+	if len(payload.Calls)+len(payload.Deliveries) == 0 || !rule.IndependentInputs.In(l.View().Format) || l.View().Height == 0 {
+		return l.Execute(payload)
+	}
+	config := l.Config
+	config.Crew = Crew{Size: 2, Shuffle: rand.NewPCG(l.View().Height, 0)}
+	replica, err := l.Replica(config)
+	if err != nil {
+		return nil, err
+	}
+	result, err := l.Execute(payload)
+	if err != nil {
+		return nil, err
+	}
+	_, err = replica.Repeat(payload, result)
+	if err := cmp.Or(err, replica.Equals(l)); err != nil {
+		return nil, fmt.Errorf("threads have changed a result: %w", err)
+	}
+	return result, nil
 }
 
 // Equals fails unless two replicas have the same state.

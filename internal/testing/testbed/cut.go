@@ -72,6 +72,9 @@ func (l *Ledger) cutWith(from Checkpoint, terms ledger.CutTerms, amend func(*wir
 	if err == nil {
 		_, err = l.EnterCut(file)
 	}
+	if err == nil { // Every validator starts from the cut's checkpoint.
+		err = l.Restart(l.Checkpoint())
+	}
 	l.Format, l.sent = 0, map[string]*sent{}
 	return file, err
 }
