@@ -89,7 +89,7 @@ func checkSource(name, source string, now standing) error {
 	if _, err := script.Compile(name, source); err != nil || rule.ScriptReckoning.In(now.Format) {
 		return err
 	}
-	if _, err := script.CompileFormat4(name, source); err != nil {
+	if _, err := script.CompileFormat6(name, source); err != nil {
 		return fmt.Errorf("%w, until %s has switched to format %d: see `propose format`", err, now.Ledger, limits.Format)
 	}
 	return nil

@@ -55,7 +55,8 @@ func holdsStruct(t reflect.Type, wanted func(reflect.Type) bool, seen map[reflec
 	if seen[t] {
 		return false
 	}
-	if seen[t] = true; t.Kind() != reflect.Struct {
+	seen[t] = true
+	if t.Kind() != reflect.Struct {
 		return slices.Contains(containerKinds, t.Kind()) && holdsStruct(t.Elem(), wanted, seen)
 	}
 	for f := range t.Fields() {

@@ -39,7 +39,8 @@ func (t *tape) operation(i int) string {
 func ask[T any](t *tape, live func() T, format string, args ...any) T {
 	i := len(t.steps)
 	t.steps = append(t.steps, step{operation: fmt.Sprintf(format, args...)})
-	if t.asking = true; t.original == nil {
+	t.asking = true
+	if t.original == nil {
 		answer := live()
 		t.steps[i].answered, t.steps[i].answer, t.asking = true, answer, false
 		return answer

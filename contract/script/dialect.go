@@ -6,8 +6,8 @@ import "harbourline.example/calltree/contract"
 type dialect struct {
 	// format2 lacks the conversions and raw_id, takes |= on a dict for update, and has lower prices for some work.
 	format2 bool
-	// format4 lacks the functions for dates and numbers, as format2 does too.
-	format4 bool
+	// format6 lacks the functions for dates and numbers, as format2 does too.
+	format6 bool
 }
 
 // CompileFormat2 is Compile as ledgers of formats 1 and 2 had it. It is for replaying their blocks.
@@ -15,12 +15,12 @@ func CompileFormat2(name, source string) (contract.Program, error) {
 	return dialect{format2: true}.build(name, source)
 }
 
-// CompileFormat4 is the same for ledgers of formats 3 and 4.
-func CompileFormat4(name, source string) (contract.Program, error) {
-	return dialect{format4: true}.build(name, source)
+// CompileFormat6 is the same for ledgers of formats 3 to 6.
+func CompileFormat6(name, source string) (contract.Program, error) {
+	return dialect{format6: true}.build(name, source)
 }
 
 func (rules dialect) predeclares(name string) bool {
 	return predeclared.Has(name) && (!rules.format2 || conversions[name] == nil) &&
-		(!rules.format2 && !rules.format4 || reckoning[name] == nil)
+		(!rules.format2 && !rules.format6 || reckoning[name] == nil)
 }

@@ -33,8 +33,8 @@ func TestDatesAndNumbers(t *testing.T) {
 	} {
 		_, err := script.Compile("c", demanding(truth))
 		assert.NoError(t, err, truth)
-		_, err = script.CompileFormat4("c", demanding(truth))
-		assert.Error(t, err, "in format 4, %s", truth)
+		_, err = script.CompileFormat6("c", demanding(truth))
+		assert.Error(t, err, "in format 6, %s", truth)
 	}
 	for expression, want := range map[string]string{
 		`format_date(1 << 62)`:         "between the years",

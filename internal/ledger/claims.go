@@ -125,7 +125,8 @@ func (v levelling) heedsProofs(p *presence, answer *ledgerpb.Followed) bool {
 	case i >= 0:
 		l.onDecision(v.peer, answer.Serial, l.provedVotes(p, answer.Certified[i]), answer.Certified[i])
 	case slices.ContainsFunc(answer.Proofs, func(proof []byte) bool { return v.noteClaim(p, proof) }):
-		if v.Unheard = soundNames(answer.Claimants); len(v.Unheard) == 0 { // The root must switch before it can ask them.
+		v.Unheard = soundNames(answer.Claimants)
+		if len(v.Unheard) == 0 { // The root must switch before it can ask them.
 			v.Unheard = []string{v.Peer()}
 		}
 	default:
@@ -161,7 +162,8 @@ func (v peerLosses) claimOf(p *presence) []byte {
 // among those that lack the deal.
 func (v levelling) overruleClaim(p *presence) {
 	commit := commitOf(p.Tree)
-	if commit.Proof = v.claimOf(p); commit.Proof != nil {
+	commit.Proof = v.claimOf(p)
+	if commit.Proof != nil {
 		v.tellDropped(commit)
 	}
 }

@@ -161,7 +161,8 @@ func (l *cuts) openIfLevel() {
 	}
 	l.adoptExpulsions()
 	l.noteUnheard()
-	if l.changeCut().Closed = false; l.has(rule.GrantsRevoked) {
+	l.changeCut().Closed = false
+	if l.has(rule.GrantsRevoked) {
 		l.activateContracts()
 	}
 	l.rooted.each(func(p *presence) {
@@ -207,7 +208,8 @@ func (l *cuts) inspectCut() *wire.CutState {
 		state.Revoked = append(state.Revoked, describeEnd(lost))
 	}
 	if l.unconfirmed() {
-		if state.Awaited = l.unanswered(); len(state.Awaited) == 0 {
+		state.Awaited = l.unanswered()
+		if len(state.Awaited) == 0 {
 			state.Inventory = l.inventory()
 		}
 	} else if l.closed() {

@@ -101,7 +101,7 @@ func (l *catalogue) compile(name, source string) (contract.Program, error) {
 		return script.CompileFormat2(name, source)
 	}
 	if !l.has(rule.ScriptReckoning) {
-		return script.CompileFormat4(name, source)
+		return script.CompileFormat6(name, source)
 	}
 	return l.config.Compile(name, source)
 }

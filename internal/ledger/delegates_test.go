@@ -254,9 +254,9 @@ func TestOnlyADelegateThatNamesAPortIsItsWitness(t *testing.T) {
 	}
 }
 
-func TestADelegatesTreeNeverReachesFormatFour(t *testing.T) {
+func TestADelegatesTreeNeverReachesFormatSix(t *testing.T) {
 	w := newOffice(t, "")
-	w.upgrade(4)
+	w.upgrade(6)
 	w.change("a", "alice", testbed.Adding("alice/x", teller()), "unanswered")
 	require.NoError(t, w.ledger("a").Upgrade(w.nowMs))
 	w.add("a", "alice/x", teller())

@@ -64,7 +64,8 @@ func (l *cuts) reviseDeposit() {
 	c.DepositChecked = sinceCut + c.Enacted
 	last := cmp.Or(c.Deposit, &ledgerpb.Deposit{})
 	next := &ledgerpb.Deposit{Version: last.Version, RetiredKeys: slices.Clone(c.RetiredKeys), Tokens: l.tokens()}
-	if next.Activations = l.stillToCome(); len(c.Revoked) > 0 {
+	next.Activations = l.stillToCome()
+	if len(c.Revoked) > 0 {
 		next.Revoked, next.Limits = slices.Clone(c.Revoked), c.Limits
 	}
 	for _, p := range l.peers {
@@ -76,7 +77,8 @@ func (l *cuts) reviseDeposit() {
 		}
 	}
 	awaited := last.Version == 0 && len(l.latecomers) > 0 // See vouching_format6.go.
-	if next.Tag = last.Tag; awaited || last.Version < sinceCut || !proto.Equal(last, next) {
+	next.Tag = last.Tag
+	if awaited || last.Version < sinceCut || !proto.Equal(last, next) {
 		c.Deposit, next.Version = next, max(c.DepositChecked, last.Version+1)
 		next.Tag = l.tagOf(next)
 	}

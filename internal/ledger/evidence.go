@@ -63,7 +63,8 @@ func (l *cuts) settleOnEvidence(p *presence, s *wire.Settlement) *wire.Fault {
 		return l.faultOf(contract.Invalid, refusal.Cause, refusal.Details)
 	}
 	for _, block := range h.shown {
-		if h.keep(block); !s.Commit && l.has(rule.DepositsKept) {
+		h.keep(block)
+		if !s.Commit && l.has(rule.DepositsKept) {
 			block.peer.fates.keepToken(block.token)
 		}
 	}
@@ -72,7 +73,8 @@ func (l *cuts) settleOnEvidence(p *presence, s *wire.Settlement) *wire.Fault {
 		l.leave(p, 0)
 		return nil
 	}
-	if h.consider(h.Here.Claim); !s.Commit {
+	h.consider(h.Here.Claim)
+	if !s.Commit {
 		h.Proof, h.voucher, h.receipt = nil, nil, nil
 		l.levellingWith(p.forest.root).overruleClaim(p)
 	}
@@ -80,7 +82,8 @@ func (l *cuts) settleOnEvidence(p *presence, s *wire.Settlement) *wire.Fault {
 	l.endSettled(p, s.Commit, h.Proof)
 	if place, found := f.findSettled(s.Serial); found {
 		settled := f.Settled[place]
-		if settled.Voucher = h.voucher; s.Commit && l.has(rule.LostCommitsCertified) {
+		settled.Voucher = h.voucher
+		if s.Commit && l.has(rule.LostCommitsCertified) {
 			settled.Receipt, settled.LeaseEnd = h.receipt, leaseEnd
 		}
 	}
@@ -99,7 +102,8 @@ func (h *hearing) consider(proof []byte) {
 // considerCertified takes a proof that the root has certified, and reports whether that is news. It replaces any other, which
 // may have been made up to count other votes.
 func (h *hearing) considerCertified(proof []byte) bool {
-	if h.consider(proof); h.Certified || !h.ledger.has(rule.CommitsVouched) || !h.counts(proof) {
+	h.consider(proof)
+	if h.Certified || !h.ledger.has(rule.CommitsVouched) || !h.counts(proof) {
 		return false
 	}
 	h.Proof, h.Certified = proof, true

@@ -142,7 +142,8 @@ func (l *trees) compareWithSettlement(root *peer, serial uint64, commit bool, pr
 		return
 	}
 	f.Clashes, f.ClashSerial, f.ClashMs = f.Clashes+1, serial, l.clock.TimeMs
-	if settled.Denied = !commit && l.has(rule.DropsOutlastCuts); commit {
+	settled.Denied = !commit && l.has(rule.DropsOutlastCuts)
+	if commit {
 		f.dropped = append(f.dropped, serial)
 	}
 }
@@ -258,7 +259,8 @@ func (l *ids) noteApplied(key string, outcome *wire.Outcome) {
 	if l.has(rule.DroppedCommits) {
 		outcome.DroppedBy = decodeStored(l.store.Get(droppedPrefix+key), &wire.Applied{}).DroppedBy
 	}
-	if outcome.Applied = len(outcome.DroppedBy) == 0; !outcome.Applied && l.has(rule.LostCommitsSent) {
+	outcome.Applied = len(outcome.DroppedBy) == 0
+	if !outcome.Applied && l.has(rule.LostCommitsSent) {
 		outcome.Standing = mayHaveDropped(l.mayLackToo(key, outcome.DroppedBy))
 	}
 	l.noteUnsure(key, outcome)

@@ -77,7 +77,8 @@ func (l *governance) judgeProposal(proposal *wire.Proposal) *wire.Fault {
 	if fault == nil {
 		fault = l.enact(proposal)
 	}
-	if l.count(fault == nil); fault == nil {
+	l.count(fault == nil)
+	if fault == nil {
 		l.noteChanged(subjects...)
 	}
 	return fault

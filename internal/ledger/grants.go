@@ -125,7 +125,8 @@ func (l *revocations) noteRevoked(before []grant) {
 		seen, passed[hash] = passed[hash], true
 		return seen
 	})
-	if revoked = revoked[max(len(revoked)-limits.RevokedGrants, 0):]; !slices.Equal(revoked, c.Revoked) {
+	revoked = revoked[max(len(revoked)-limits.RevokedGrants, 0):]
+	if !slices.Equal(revoked, c.Revoked) {
 		c.Revoked, c.DepositChecked = revoked, 0
 	}
 }

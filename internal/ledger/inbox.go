@@ -125,7 +125,8 @@ func (l *inbox) sendDraft(member string, sent sharedDraft) *wire.Answer {
 	}
 	outcome := l.summary(sent.call)
 	if fault == nil && !request.Over(outcome) {
-		if fault = l.outdatedBy(kept, outcome); fault == nil {
+		fault = l.outdatedBy(kept, outcome)
+		if fault == nil {
 			fault = l.keepDraft(kept, stored)
 		}
 	}

@@ -73,7 +73,8 @@ func (l *settlements) finishedCommits(asked *wire.FateRequest, after string) (pr
 				}
 			}
 		}
-		if room -= len(key) + len(value); room <= 0 {
+		room -= len(key) + len(value)
+		if room <= 0 {
 			next = strings.Clone(key)
 		}
 		return room > 0
@@ -183,7 +184,8 @@ func (l *settlements) describeDoubt(p *presence, asked *wire.FateRequest) *wire.
 		}
 	}
 	doubt.Expelled, doubt.ChecksEvidence = append(doubt.Expelled, l.charter.Barred...), l.has(rule.SettlementsChecked)
-	if doubt.DemandsCertificate = l.has(rule.CommitsVouched); doubt.DemandsCertificate && len(asked.GetVoucher()) > 0 {
+	doubt.DemandsCertificate = l.has(rule.CommitsVouched)
+	if doubt.DemandsCertificate && len(asked.GetVoucher()) > 0 {
 		if h := l.newHearing(p); h.takeVoucher(asked.Voucher) {
 			doubt.VouchedProof = h.Proof
 		}

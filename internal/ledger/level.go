@@ -90,7 +90,8 @@ func (v levelling) restart() {
 		v.Restart.Acknowledged = before.GetAcknowledged()
 	}
 	v.noteHeard(before)
-	if v.Restart.KeptDeposit = c.Deposit.GetVersion(); before.GetOwnCut() {
+	v.Restart.KeptDeposit = c.Deposit.GetVersion()
+	if before.GetOwnCut() {
 		v.Restart.KeptDeposit = before.KeptDeposit
 	}
 	if v.l.has(rule.CutsNamed) {
@@ -269,7 +270,8 @@ func (v levelling) hear(encoded []byte) {
 	case r.HeardAll:
 	case step.Taken != nil:
 		v.noteShown(step.Taken)
-		if v.noteKept(step.Taken); v.l.charter.Cuts > 0 {
+		v.noteKept(step.Taken)
+		if v.l.charter.Cuts > 0 {
 			v.takeTaken(step.Taken)
 		}
 	case step.Unfinished != nil && r.OwnCut:
@@ -293,7 +295,8 @@ func (v levelling) hearStanding(theirs *ledgerpb.Standing) {
 		SentEnds: theirs.SentEnds, TakenEnds: theirs.TakenEnds, OwnCut: theirs.OwnCut, HeardHeight: theirs.HeardHeight,
 		HeardEpoch: theirs.HeardEpoch, Acknowledged: theirs.Acknowledged[:min(len(theirs.Acknowledged), 2*limits.Cuts)],
 	}
-	if v.noteUnshown(); v.Restart.OwnCut {
+	v.noteUnshown()
+	if v.Restart.OwnCut {
 		v.l.checkFenced(v.peer, theirs.Fenced)
 		v.regainMissed(theirs.Missed)
 		v.regainDeposit(theirs)
@@ -308,7 +311,8 @@ func (v levelling) hearStanding(theirs *ledgerpb.Standing) {
 
 func (v levelling) hearDone(done *ledgerpb.Done) {
 	r := v.Restart
-	if r.HeardAll = true; r.OwnCut && v.l.has(rule.CommitsDenied) {
+	r.HeardAll = true
+	if r.OwnCut && v.l.has(rule.CommitsDenied) {
 		v.Done = done
 		if done.Missed != nil && len(v.OwnMissed) < limits.Cuts {
 			v.OwnMissed = append(v.OwnMissed, done.Missed)

@@ -115,7 +115,8 @@ func (v levelling) tellDropped(dropped ...*ledgerpb.Commit) {
 
 // tell sends news of a split. A closed ledger opens only once the peer has acted on it.
 func (v levelling) tell(record *ledgerpb.Record) {
-	if v.say(&ledgerpb.Levelling{Sent: record}); v.l.has(rule.LostCommitsSent) {
+	v.say(&ledgerpb.Levelling{Sent: record})
+	if v.l.has(rule.LostCommitsSent) {
 		v.ToldIn = v.Filling()
 	}
 }

@@ -40,7 +40,8 @@ func (v levelling) sendLostCommits() {
 	}
 	for room := limits.LevelledBytes; room > 0 && v.owedLostCommits(); v.Told++ {
 		commit := decodeStored(v.l.store.Get(lostListKey(v.Told)), &ledgerpb.Commit{})
-		if room -= messageBytes + commit.SizeVT(); v.lacksLost(commit) {
+		room -= messageBytes + commit.SizeVT()
+		if v.lacksLost(commit) {
 			v.Open(0)
 			record := &ledgerpb.Record{Sequence: v.Filling(), Commits: []*ledgerpb.Commit{commit}}
 			v.tell(record)

@@ -114,7 +114,8 @@ func (l *losses) notePeerChange(name string) {
 		return
 	}
 	state := l.changeCut()
-	if state.Adopted = slices.DeleteFunc(state.Adopted, isExpulsionOf(name)); !slices.Contains(state.Named, name) {
+	state.Adopted = slices.DeleteFunc(state.Adopted, isExpulsionOf(name))
+	if !slices.Contains(state.Named, name) {
 		state.Named = append(state.Named, name)
 	}
 }

@@ -36,7 +36,8 @@ func (l *revocations) awaitLostSchedule(cut *wire.Header) {
 	last := l.charter.LostSchedule
 	l.charter.LostSchedule = &ledgerpb.LostSchedule{Activations: last.GetActivations(), Kept: slices.Clone(l.charter.Activations)}
 	next := l.charter.LostSchedule
-	if next.KeptRotation = l.charter.Rotation != nil; l.closed() {
+	next.KeptRotation = l.charter.Rotation != nil
+	if l.closed() {
 		next.Named, next.Carried, next.CarriedCuts = last.GetNamed(), slices.Clone(last.GetNamed()), l.charter.Cuts
 		next.Kept = slices.DeleteFunc(next.Kept, func(a *wire.Activation) bool { return enactedSinceCut(last, a.Contract) })
 	}
@@ -98,7 +99,8 @@ func (l *revocations) overruleLostSchedule(v *wire.ContractVersion) {
 		return
 	}
 	lost.Carried = slices.DeleteFunc(lost.Carried, func(name string) bool { return name == v.Name })
-	if lost.Kept = slices.DeleteFunc(lost.Kept, isActivationOf(v)); !slices.Contains(lost.Named, v.Name) {
+	lost.Kept = slices.DeleteFunc(lost.Kept, isActivationOf(v))
+	if !slices.Contains(lost.Named, v.Name) {
 		lost.Named = append(lost.Named, v.Name)
 		lost.Activations = slices.DeleteFunc(lost.Activations, func(a *wire.Activation) bool { return a.Contract.Name == v.Name })
 	}

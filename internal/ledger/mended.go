@@ -18,7 +18,8 @@ import (
 
 // keepNews records what the peer has said of one commit, in the batch that is being consumed.
 func (v levelling) keepNews(record *ledgerpb.Record, serial uint64) {
-	if record.Sequence = v.Received; v.l.has(rule.SplitsMended) && v.Cuts > 0 {
+	record.Sequence = v.Received
+	if v.l.has(rule.SplitsMended) && v.Cuts > 0 {
 		v.takenLog.write(record, serial, nil)
 	}
 }
@@ -43,7 +44,8 @@ func (v levelling) restate(commits []*ledgerpb.Commit) {
 // noteMended takes the peer's word that it has applied a commit of this ledger's, if it has said the opposite before.
 func (v levelling) noteMended(commit *ledgerpb.Commit) {
 	l, key := v.l, idKey(commit.Signers[0], commit.Id)
-	if v.markSure(commit); v.Cuts < 2 || v.Restart == nil || !v.hasDropped(commit) {
+	v.markSure(commit)
+	if v.Cuts < 2 || v.Restart == nil || !v.hasDropped(commit) {
 		return
 	}
 	used := l.lookUp(commit.Signers[0], commit.Id)
@@ -52,9 +54,10 @@ func (v levelling) noteMended(commit *ledgerpb.Commit) {
 	}
 	isPeer := func(name string) bool { return name == v.Peer() }
 	stored := decodeStored(l.store.Get(droppedPrefix+key), &wire.Applied{})
+	stored.DroppedBy = slices.DeleteFunc(stored.DroppedBy, isPeer)
 	if c := l.unapplied.Get(key); c != nil {
 		c.DroppedBy = slices.DeleteFunc(slices.Clone(c.DroppedBy), isPeer)
-	} else if stored.DroppedBy = slices.DeleteFunc(stored.DroppedBy, isPeer); len(stored.DroppedBy) > 0 {
+	} else if len(stored.DroppedBy) > 0 {
 		l.store.Set(droppedPrefix+key, encode(stored))
 	} else {
 		l.store.Delete(droppedPrefix + key)

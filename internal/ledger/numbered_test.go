@@ -107,9 +107,11 @@ func TestOnlyTheLedgerWritesALogsKeys(t *testing.T) {
 	if w.ledger("b").State()[numbered.Entry("s/n/@log", 42)] != `"x"` {
 		t.Error("the log does not go on from the length in its first state")
 	}
-	old := newWorldOfFormatFour(t, "")
-	if old.submit(old.call("t", "b", "put n/@log x")); old.outcomes["t"].Status != wire.Status_STATUS_COMMITTED {
-		t.Errorf("in format 4: %s", describe(old.outcomes["t"]))
+	old := newWorld(t, "", nil)
+	old.upgrade(6)
+	old.submit(old.call("t", "b", "put n/@log x"))
+	if old.outcomes["t"].Status != wire.Status_STATUS_COMMITTED {
+		t.Errorf("in format 6: %s", describe(old.outcomes["t"]))
 	}
 }
 

@@ -85,7 +85,8 @@ func (l *ids) emitDecision(outcome *wire.Outcome) []byte {
 func (v peerLosses) noteUnlisted(unlistedMs int64) {
 	l, state := v.l, v.l.changeCut()
 	period := &wire.Unlisted{Peer: v.Peer(), Unreconciled: l.has(rule.UnlistedDoubted)}
-	if period.UntilMs = min(unlistedMs, l.clock.TimeMs); period.Unreconciled { // A later time would bar new ids.
+	period.UntilMs = min(unlistedMs, l.clock.TimeMs)
+	if period.Unreconciled { // A later time would bar new ids.
 		period.GraceMs = min(limits.IDGraceMs, l.clock.TimeMs-period.UntilMs) // A submitter's clock may have been ahead.
 		period.UntilMs += period.GraceMs
 	}
@@ -182,7 +183,8 @@ func (v levelling) markListedAgain(m *ledgerpb.Missed) {
 	var listed []*ledgerpb.Commit
 	v.l.store.Scan(v.sentLog.prefix, v.sentLog.past(m.Gone), func(_ string, value []byte) bool {
 		record := decodeStored(value, &ledgerpb.Record{})
-		if v.l.meter.spent += len(value) / bytesPerStep; record.TimeMs <= m.UntilMs {
+		v.l.meter.spent += len(value) / bytesPerStep
+		if record.TimeMs <= m.UntilMs {
 			listed = append(listed, record.Commits...)
 		}
 		return record.TimeMs <= m.UntilMs

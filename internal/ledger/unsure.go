@@ -43,7 +43,8 @@ func (v peerLosses) markSure(commit *ledgerpb.Commit) {
 	if doubt == nil || doubt.Tree.Serial != commit.Serial {
 		return
 	}
-	if doubt.Ledgers = slices.DeleteFunc(doubt.Ledgers, func(name string) bool { return name == v.Peer() }); len(doubt.Ledgers) > 0 {
+	doubt.Ledgers = slices.DeleteFunc(doubt.Ledgers, func(name string) bool { return name == v.Peer() })
+	if len(doubt.Ledgers) > 0 {
 		v.l.store.Set(unsurePrefix+key, encode(doubt))
 	} else {
 		v.l.store.Delete(unsurePrefix + key)
@@ -56,7 +57,8 @@ func (l *losses) noteUnsure(key string, outcome *wire.Outcome) {
 	if doubt == nil {
 		return
 	}
-	if outcome.Applied = false; len(outcome.DroppedBy) > 0 {
+	outcome.Applied = false
+	if len(outcome.DroppedBy) > 0 {
 		named := slices.Concat(outcome.DroppedBy, outcome.Standing.GetDroppedBy())
 		more := slices.DeleteFunc(doubt.Ledgers, func(name string) bool { return slices.Contains(named, name) })
 		outcome.Standing = mayHaveDropped(append(outcome.Standing.GetDroppedBy(), more...))

@@ -43,7 +43,8 @@ func (p *peer) keepParcel(parcel stream.Certified, received uint64, chain []byte
 		kept.Serials = append(kept.Serials, batch.Commits...)
 	}
 	f.noted = nil
-	if f.PruneIn -= int64(len(kept.Certified)); f.PruneIn < 0 {
+	f.PruneIn -= int64(len(kept.Certified))
+	if f.PruneIn < 0 {
 		p.pruneParcels()
 	}
 	if size := f.ParcelBytes + uint64(len(kept.Certified)); size <= limits.KeptParcelBytes {

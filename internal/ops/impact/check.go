@@ -102,7 +102,7 @@ func (k *check) prepare(ledger, running, proposed string) (err error) {
 		return err
 	}
 	if proposed != "" {
-		compile := script.CompileFormat4
+		compile := script.CompileFormat6
 		if rule.ScriptReckoning.In(k.charter.Format) {
 			compile = script.Compile
 		}

@@ -113,11 +113,13 @@ func run(seed uint64, w *world) (tally Tally, err error) {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("a ledger stopped: %v\n%s", cause, debug.Stack())
 		}
-		if tally = w.tally; err != nil {
+		tally = w.tally
+		if err != nil {
 			err = fmt.Errorf("seed %d, tick %d: %w", seed, w.tick, err)
 		}
 	}()
-	if w.stormTicks = shortStorm; w.Hazards != (Hazards{}) {
+	w.stormTicks = shortStorm
+	if w.Hazards != (Hazards{}) {
 		w.stormTicks *= 2
 	}
 	if w.Timers {
@@ -236,11 +238,13 @@ func (w *world) lead(n *node, payload *wire.Payload) {
 		proposal = w.repeat(n)
 	}
 	if proposal == nil {
-		if proposal = w.draw(n); proposal != nil {
+		proposal = w.draw(n)
+		if proposal != nil {
 			defer w.record(n, proposal, n.allowance())
 		}
 	}
-	if payload.Calls = append(payload.Calls, w.replays(n)...); proposal != nil {
+	payload.Calls = append(payload.Calls, w.replays(n)...)
+	if proposal != nil {
 		payload.Decrees = [][]byte{n.Decree(proposal)}
 	} else {
 		w.govern(n, payload)
@@ -383,7 +387,8 @@ func (w *world) cut(n *node, lost int) {
 	if n.View().Unsealed != nil { // Peers may be about to see the handover, so operators would find it.
 		w.execute(n, n.replica, &wire.Payload{})
 	}
-	if n.zombie = nil; w.stormy() && n.View().Rotation == nil && w.chance(30) {
+	n.zombie = nil
+	if w.stormy() && n.View().Rotation == nil && w.chance(30) {
 		n.zombie = &replica{Ledger: must(n.Twin()), branch: n.branch}
 		w.tally["old sets that ran on"]++
 	}
@@ -406,7 +411,8 @@ func (w *world) cut(n *node, lost int) {
 	if w.Rivals {
 		terms.Nonce[0] = byte(w.tally["cuts"])
 	}
-	if n.kept = kept; old {
+	n.kept = kept
+	if old {
 		w.tally["cuts in format 6"]++
 		n.file = must(n.CutInFormat6(n.history[kept-1].after, terms, false))
 	} else {
@@ -420,7 +426,8 @@ func (w *world) cut(n *node, lost int) {
 
 // afterCut is told whether the cut is one that the rules of the newest format bind.
 func (w *world) afterCut(n *node, bound bool) {
-	if n.undone, n.reviewed, n.pending = nil, false, nil; bound {
+	n.undone, n.reviewed, n.pending = nil, false, nil
+	if bound {
 		n.pending = slices.Clone(n.stolen)
 	} else {
 		clear(n.taken)

@@ -161,7 +161,8 @@ func (p program) Run(host contract.Host, args []byte) []byte {
 	var t trace
 	hear := func(child int) { t.Heard = append(t.Heard, must(strconv.Unquote(string(host.Wait(child))))) }
 	for i, child := range own.children {
-		if host.Start(child.method(), child.args()); !own.parallel {
+		host.Start(child.method(), child.args())
+		if !own.parallel {
 			hear(i)
 		}
 	}

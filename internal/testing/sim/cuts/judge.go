@@ -144,7 +144,8 @@ func (w *world) judgeDeal(d *deal, states map[*node]map[string]string, namers []
 	again := false
 	for _, p := range d.parts {
 		runs := p.runs(states[p.at])
-		if where, again = append(where, p.at.name+":"+runs), again || runs != "" && runs != "1"; runs != "" {
+		where, again = append(where, p.at.name+":"+runs), again || runs != "" && runs != "1"
+		if runs != "" {
 			var t trace
 			must(0, json.Unmarshal([]byte(states[p.at][contractName+"/trace/"+p.name]), &t))
 			traces[p] = t

@@ -106,7 +106,8 @@ func (n *node) cannotFollow(hold *wire.HoldDetail, word *wire.FateResponse) bool
 func (n *node) voucherFrom(other *node, hold *wire.HoldDetail) []byte {
 	there, here := fate.Question(other.name, hold.Root, hold.Serial, 0), fate.Question(n.name, hold.Root, hold.Serial, 0)
 	there.WantsVoucher = true
-	if here.Voucher = other.Fate(there).Voucher; n.Fate(here).VouchedProof == nil {
+	here.Voucher = other.Fate(there).Voucher
+	if n.Fate(here).VouchedProof == nil {
 		return nil
 	}
 	return here.Voucher
