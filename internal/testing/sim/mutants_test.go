@@ -126,8 +126,9 @@ func TestBugsInTheLedgersSourceAreCaught(t *testing.T) {
 // Most of these are planted only by `make mutants`, so nothing else would show that their source has moved.
 func TestEveryMutantOfTheLedgerStillFits(t *testing.T) {
 	for folder, mutants := range map[string][]mutant{
-		"ledger": slices.Concat(commonMutants, uncommonMutants, rareMutants, twinMutants, tariffMutants, settlementMutants, portMutants),
-		"":       evidenceMutants,
+		"ledger": slices.Concat(
+			commonMutants, uncommonMutants, rareMutants, twinMutants, tariffMutants, settlementMutants, portMutants),
+		"": evidenceMutants,
 	} {
 		for _, mutant := range mutants {
 			t.Run(mutant.name, func(t *testing.T) {

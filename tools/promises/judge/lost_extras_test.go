@@ -46,7 +46,9 @@ func newBusy() *busy {
 	}
 	committed("alice", "set", 1)
 	b.firing = committed("@b:c", "t", 21)
-	b.Faults = []record.Fault{{Command: "resume b", Began: at(10), Done: at(11)}, {Command: "release b", Began: at(20), Done: at(21)}}
+	b.Faults = []record.Fault{
+		{Command: "resume b", Began: at(10), Done: at(11)}, {Command: "release b", Began: at(20), Done: at(21)},
+	}
 	b.Payments = []*record.Payment{{Call: deal.Name(), Label: "p", Ledger: "b", Booked: at(30)}}
 	b.Outside = map[string]*record.OutsideHold{"1": b.hold}
 	return b
