@@ -114,6 +114,15 @@ and this test then found three wrong results at once. None was released.
 
 Reading found a fourth: the bound on a claim's work used the size that its record had at the trial, so one that had grown since could have stopped the node.
 
+### Beside the rules of formats 6 and 7
+
+Those rules were written without trials in mind, and a trial that is given up changes no result. So the comparison of replicas passed while no payment stood: weighing a change against its rivals reached for the table of holds. `TestPaymentsStandSideBySide` now counts the trials that stand, in each phase and after cuts.
+
+- A claim's funds must cover the tree's unmatched debits. Its lowest running sum is not enough, since a credit in one branch hides a debit in another. Without that, a claim was admitted and then refused, which stops the node.
+- A vote can raise its sender's lag, on which the other votes of its batch depend. So a batch whose time is before the horizon is not tried at all.
+- The throng also runs through two cuts, and while one ledger's clocks fall behind. Every test whose ledgers restart after each block repeats the block with threads too.
+- Greetings measure a lag before the first deal. That had made the tests of an unknown lag pass with their rule taken out, so their clocks now fall behind after the greetings.
+
 ## The review
 
 A second reading of the design made these findings.

@@ -41,3 +41,20 @@ func TestBugsInTheChecksOfATrialAreCaught(t *testing.T) {
 		})
 	}
 }
+
+func TestBugsInTheChecksOfATrialAmidCutsAndRivalsAreCaught(t *testing.T) {
+	for test, edit := range map[string]overlay.Edit{
+		"TestPaymentsStandSideBySide":               {File: "turns.go", Text: "taker.AddBesideRivals", Wrong: "holds.AddBesideRivals"},
+		"TestNoTrialGoesByALagThatAnotherVoteShows": {File: "behind.go", Text: "l.inTurn() // That holds", Wrong: "// That holds"},
+		"TestThreadsChangeNoResultThroughCuts": {
+			File: "lost_rejections_format6.go", Text: "len(l.barredIDs) == 0", Wrong: "l.trial != nil || len(l.barredIDs) == 0",
+		},
+	} {
+		t.Run(test, func(t *testing.T) {
+			edit.Apply(t)
+			if *throngSeeds > usualThrongs {
+				overlay.Catch(t, edit, "--- FAIL", "-run", "^"+test+"$", "-failfast")
+			}
+		})
+	}
+}
