@@ -47,8 +47,6 @@ type machine struct {
 
 	// decodable is the last message of its own that is known to be well formed.
 	decodable []byte
-	// abstaining is what its engine last said.
-	abstaining bool
 
 	// process is nil while none runs, and replica is also nil while the process looks for a snapshot.
 	process *process

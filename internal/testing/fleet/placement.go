@@ -27,15 +27,6 @@ func (r *replica) movedForPlace(former *machine) bool {
 	return r.moves == 1 || r.lies() || r.rotates()
 }
 
-// awaitsLateStarter reports whether a quorum needs either a liar or a founder that started after the others had begun to vote.
-// That one cannot tell its start from a restart with an empty disk, so it abstains until a change of leader has not helped.
-func (g *group) awaitsLateStarter() bool {
-	voters := slices.DeleteFunc(g.seated(), func(m *machine) bool {
-		return !m.honest() || m.abstaining && g.sets[0].Seat(m.key[:]) >= 0
-	})
-	return len(voters) < g.present().Quorum()
-}
-
 // exileEnds goes by the removals of the first seat that f + 1 honest seats have seen, so that they can keep it waiting. A
 // newcomer has seen none of those before its time, and a few may have followed the seat as an heir whose term never began.
 func (r *replica) exileEnds() time.Duration {

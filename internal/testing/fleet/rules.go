@@ -109,8 +109,8 @@ func (m *machine) checkForm(message mesh.Message) {
 	var wellFormed bool
 	m.decodable = message.Bytes
 	if message.Channel == mesh.Order {
-		decoded, err := simplex.Decode(message.Bytes)
-		wellFormed, m.abstaining = err == nil, err == nil && decoded.Abstaining
+		_, err := simplex.Decode(message.Bytes)
+		wellFormed = err == nil
 	} else {
 		wellFormed = blockpath.Decode(message.Channel, message.Bytes) != nil
 	}
@@ -186,11 +186,8 @@ func (r *replica) checkDeposed(seat int) {
 	})
 	// A newcomer gives up the lead as it executes its handover, which may be after its term has begun.
 	replaced := r.changedHands(seat, min(r.ledFrom, max(leader.published, 1)-1))
-	// A newcomer does not know who has had a turn, so the election that a handover begins may pass through a seat.
-	electing := r.chain[r.heightBefore(r.Usual())].View.Validators.Epoch < r.present().Epoch
 	steppedDown := r.sawStepDown(leader)
-	if r.calmAt == 0 && leader.honest() && (led || r.Calm() && !electing) && !replaced && !steppedDown &&
-		!r.movedForPlace(leader) && !r.awaitsLateStarter() {
+	if r.calmAt == 0 && leader.honest() && (led || r.Calm()) && !replaced && !steppedDown && !r.movedForPlace(leader) {
 		r.unlessWelcomingBack(seat, func() { r.Violate(Tenure, "%s no longer follows %s", r.member.Name, leader.member.Name) })
 	}
 }
@@ -215,7 +212,9 @@ func (r *replica) unlessWelcomingBack(seat int, violate func()) {
 }
 
 func (r *replica) followFirstSeat(former, leader int) {
-	passedOver := r.driver.View().Height == r.ledFrom && r.changedHands(0, r.heightBefore(newcomerSitsOut))
+	// An election that only passes through the first seat does not remove it. That takes less than any timeout.
+	passing := r.driver.Plans() && r.Now() < r.ledSince+50*time.Millisecond
+	passedOver := r.driver.View().Height == r.ledFrom && (passing || r.changedHands(0, r.heightBefore(newcomerSitsOut)))
 	if leader == 0 {
 		r.returns++
 		if r.honest() {

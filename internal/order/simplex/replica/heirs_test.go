@@ -77,3 +77,37 @@ func TestAReplicaThatLacksAChangeOfSizeFollowsNoPlanFromAfterIt(t *testing.T) {
 		}
 	})
 }
+
+// The lead would otherwise stop at the seat after the first, on its way to the one that the others wish for.
+func TestANewcomerTakesTheOthersWordForWhoseTurnItIs(t *testing.T) {
+	play(t, worldAt("LLLLLLL"), func(w *world) {
+		w.seats[0].standAside(order.StoodAside)
+		w.run(2 * time.Second)
+		w.seats[0].standAside(order.Unchanged)
+		r := w.seats[6].replica
+		w.await("the first seat leads again", func() bool { return r.term > 0 && r.Leader() == preferredSeat })
+		w.run(5 * time.Second)
+		r.former = 0
+		if got := r.seatOfTerm(r.nextTerm()); got != 2 {
+			t.Errorf("it would wish for seat %d", got)
+		}
+	})
+}
+
+func TestAFounderThatStartsLateAbstainsInNoOpenSlot(t *testing.T) {
+	play(t, newWorld(1), func(w *world) {
+		for _, n := range w.seats[:6] {
+			n.start()
+		}
+		w.filter = func(_, _ *node, m *Message) *Message { return without(m, withheld{finalizations: true}) }
+		w.submit(w.seats[:6]...)
+		w.await("a notarization", func() bool { return w.seats[0].replica.slot() > 1 })
+		w.run(5 * time.Millisecond)
+		late, slot := w.seats[6], w.seats[0].replica.slot()
+		late.start()
+		w.await("it has its proof", func() bool { return late.replica.rejoin.proved })
+		if horizon := late.replica.horizon(); horizon != slot+1 {
+			t.Errorf("with the others in slot %d, it abstains through %d", slot, horizon)
+		}
+	})
+}

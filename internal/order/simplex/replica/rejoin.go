@@ -48,8 +48,10 @@ func (r *Replica) keepsUp() bool {
 
 // horizon returns the last slot to abstain in.
 func (r *Replica) horizon() uint64 {
-	if r.rejoin.horizon == 0 {
-		return 0
+	// Nobody votes ahead before a voteWindow of blocks is final, and the proof would show such a slot. So a founder that has only
+	// missed the first votes is not one more fault for long.
+	if j := &r.rejoin; j.horizon == 0 || r.number == 0 && j.height == 0 && j.horizon < voteWindow {
+		return j.horizon
 	}
 	return r.rejoin.horizon + r.unseenSlots()
 }

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"harbourline.example/calltree/internal/order/simplex/placement"
+	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/rule"
 	"harbourline.example/calltree/wire"
 )
@@ -85,12 +87,7 @@ func (r *Replica) isBarred(seat int) bool {
 
 // successors returns the seats that are fit to follow the leader, in turn.
 func (r *Replica) successors(chart *placement.Map) []int {
-	// If the first seat goes again soon after it was given the lead back, the turns go on from where they had got to. Two liars
-	// could otherwise pass the lead back and forth until their rests had grown longer than their terms.
-	last := r.Leader()
-	if last == preferredSeat && r.now < r.ledSince+onTrialFor {
-		last = r.seatOfTerm(r.former)
-	}
+	last := r.lastTurn()
 	var able []int
 	for steps := 1; steps <= len(r.keys); steps++ {
 		seat := (last + steps) % len(r.keys)
@@ -99,6 +96,30 @@ func (r *Replica) successors(chart *placement.Map) []int {
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(able), func(seat int) bool { return isOutdone(chart, seat, able) })
+}
+
+// lastTurn returns the seat after which the turns go on. If the first seat goes again soon after it was given the lead back, that
+// is where they had got to. Two liars could otherwise pass the lead back and forth until their rests had grown longer than their
+// terms. A newcomer has not seen that, and takes the word of f + 1 seats, which would bring it along anyway.
+func (r *Replica) lastTurn() int {
+	if own := r.formerSeat(); r.Leader() != preferredSeat || own != preferredSeat {
+		return cmp.Or(own, r.Leader())
+	}
+	var witnesses [limits.MostSeats]int
+	for witness, p := range r.seated() {
+		if r.fits(p.survey) && p.survey.former != preferredSeat && p.survey.former < len(r.keys) && !r.isAbsent(witness) {
+			witnesses[p.survey.former]++
+		}
+	}
+	return max(slices.IndexFunc(witnesses[:], func(seats int) bool { return seats >= r.set.Witnesses() }), preferredSeat)
+}
+
+// formerSeat returns the seat from which this replica has lately seen the lead go back to the first, or else the first.
+func (r *Replica) formerSeat() int {
+	if r.Leader() == preferredSeat && r.now < r.ledSince+onTrialFor {
+		return r.seatOfTerm(r.former)
+	}
+	return preferredSeat
 }
 
 // isWilling does not go by the survey alone. A seat that is back with a folder from before the switch sends no new one.

@@ -19,6 +19,8 @@ type survey struct {
 	willing bool
 	// resting has a bit for each seat that must rest, by its record.
 	resting uint32
+	// former is from formerSeat.
+	former int
 	verdict
 }
 
@@ -51,6 +53,7 @@ func (r *Replica) backers(seat int) (seats int) {
 // resurvey tells everyone if this replica's survey has changed.
 func (r *Replica) resurvey(willing bool) {
 	next := &survey{Survey: placement.Survey{Trips: make([]time.Duration, len(r.keys))}, willing: willing, verdict: r.ownVerdict()}
+	next.former = r.formerSeat()
 	for seat, key := range r.keys {
 		if seat != r.seat {
 			next.Trips[seat] = coarse(r.peers[seat].trip.follow(r.now, r.config.Pace.RoundTrip(key)))
@@ -65,7 +68,7 @@ func (r *Replica) resurvey(willing bool) {
 	}
 	last := r.peers[r.seat].survey
 	if last == nil || last.willing != willing || last.resting != next.resting || last.verdict != next.verdict ||
-		next.Differs(&last.Survey) {
+		last.former != next.former || next.Differs(&last.Survey) {
 		r.peers[r.seat].survey, r.planner.stale = next, true
 		r.broadcast(&simplexpb.Message{Survey: r.ownSurvey()})
 	}
@@ -86,7 +89,7 @@ func (r *Replica) ownSurvey() *simplexpb.Survey {
 		return nil
 	}
 	m := &simplexpb.Survey{PeersMs: uint32(own.Peers.Milliseconds()), Willing: own.willing, Resting: own.resting}
-	m.Better, m.Than = own.better, own.than
+	m.Better, m.Than, m.Former = own.better, own.than, uint32(own.former)
 	for _, trip := range own.Trips {
 		m.TripsMs = binary.BigEndian.AppendUint16(m.TripsMs, uint16(trip.Milliseconds()))
 	}
@@ -97,7 +100,7 @@ func (r *Replica) receiveSurvey(seat int, m *simplexpb.Survey) {
 	if m == nil {
 		return
 	}
-	heard := &survey{willing: m.Willing, resting: m.Resting, verdict: verdict{m.Better, m.Than}}
+	heard := &survey{willing: m.Willing, resting: m.Resting, former: int(m.Former), verdict: verdict{m.Better, m.Than}}
 	heard.Peers = time.Duration(m.PeersMs) * time.Millisecond
 	for trip := range slices.Chunk(m.TripsMs, 2) {
 		heard.Trips = append(heard.Trips, time.Duration(binary.BigEndian.Uint16(trip))*time.Millisecond)

@@ -594,8 +594,10 @@ type Survey struct {
 	// Bit n says that seat n is sitting out, by the sender's record.
 	Resting uint32 `protobuf:"varint,4,opt,name=resting,proto3" json:"resting,omitempty"`
 	// Bit n says that the sender finds seat n better placed than the seat `than`, which it takes to lead.
-	Better        uint32 `protobuf:"varint,5,opt,name=better,proto3" json:"better,omitempty"`
-	Than          uint32 `protobuf:"varint,6,opt,name=than,proto3" json:"than,omitempty"`
+	Better uint32 `protobuf:"varint,5,opt,name=better,proto3" json:"better,omitempty"`
+	Than   uint32 `protobuf:"varint,6,opt,name=than,proto3" json:"than,omitempty"`
+	// If the first seat leads and has lately been given the lead back: the seat that had it before. Otherwise 0.
+	Former        uint32 `protobuf:"varint,200,opt,name=former,proto3" json:"former,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,6 +670,13 @@ func (x *Survey) GetBetter() uint32 {
 func (x *Survey) GetThan() uint32 {
 	if x != nil {
 		return x.Than
+	}
+	return 0
+}
+
+func (x *Survey) GetFormer() uint32 {
+	if x != nil {
+		return x.Former
 	}
 	return 0
 }
@@ -1371,14 +1380,15 @@ const file_calltree_simplex_v1_simplex_proto_rawDesc = "" +
 	"\bwelcomed\x18\x12 \x01(\x04R\bwelcomed\x12\x17\n" +
 	"\async_ms\x18\x13 \x01(\rR\x06syncMs\x123\n" +
 	"\x06survey\x18\x18 \x01(\v2\x1b.calltree.simplex.v1.SurveyR\x06survey\x129\n" +
-	"\btransfer\x18\x19 \x01(\v2\x1d.calltree.simplex.v1.TransferR\btransfer\"\x9e\x01\n" +
+	"\btransfer\x18\x19 \x01(\v2\x1d.calltree.simplex.v1.TransferR\btransfer\"\xb7\x01\n" +
 	"\x06Survey\x12\x19\n" +
 	"\btrips_ms\x18\x01 \x01(\fR\atripsMs\x12\x19\n" +
 	"\bpeers_ms\x18\x02 \x01(\rR\apeersMs\x12\x18\n" +
 	"\awilling\x18\x03 \x01(\bR\awilling\x12\x18\n" +
 	"\aresting\x18\x04 \x01(\rR\aresting\x12\x16\n" +
 	"\x06better\x18\x05 \x01(\rR\x06better\x12\x12\n" +
-	"\x04than\x18\x06 \x01(\rR\x04than\"a\n" +
+	"\x04than\x18\x06 \x01(\rR\x04than\x12\x17\n" +
+	"\x06former\x18\xc8\x01 \x01(\rR\x06former\"a\n" +
 	"\bTransfer\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x1b\n" +
