@@ -99,7 +99,12 @@ func TestAFounderThatStartsLateAbstainsInNoOpenSlot(t *testing.T) {
 		for _, n := range w.seats[:6] {
 			n.start()
 		}
-		w.filter = func(_, _ *node, m *Message) *Message { return without(m, withheld{finalizations: true}) }
+		w.filter = func(_, _ *node, m *Message) *Message {
+			if m.Finalize == nil {
+				return m
+			}
+			return without(m, withheld{finalizations: true})
+		}
 		w.submit(w.seats[:6]...)
 		w.await("a notarization", func() bool { return w.seats[0].replica.slot() > 1 })
 		w.run(5 * time.Millisecond)
