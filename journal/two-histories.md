@@ -43,5 +43,4 @@ a lost one, and the storage may lose no block. A seed takes about 7 s of CPU, si
 | a log's other block passed where the header had no mark of its payload | the payloads themselves are compared |
 | `/health` did not say why a running ledger stood still once its backup had shown a cut | it says so |
 | a cut that was drafted from before the ledger's own latest cut did not stop it, though it named that cut among its earlier ones | it does |
-
-One find is open, and the search leaves it out: [a backup does not stop a ledger that has changed a seat since it was put back](bugs/backup-misses-put-back-that-changed-a-seat.md).
+| a backup did not stop a ledger that had changed a seat since it was put back | [it shows the handover at which they parted](bugs/backup-misses-put-back-that-changed-a-seat.md) |

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/testing/seven"
 	"harbourline.example/calltree/internal/validator"
@@ -163,7 +165,13 @@ func TestEmptiedValidatorsAndLaggardsDoNotWaitForEachOtherInSilence(t *testing.T
 			c.empty(c.seats[4:]...)
 			c.start(slices.Concat(c.seats[:laggards], c.seats[4:])...)
 			// A seat that has needed a snapshot on a crowded machine may have kept the others from pruning.
+			told := rate.Sometimes{Interval: patience / 4}
 			c.until("the ledger goes on, or asks for recover", func() bool {
+				told.Do(func() {
+					for _, v := range c.seats {
+						t.Logf("%+v", v.health())
+					}
+				})
 				health := c.seats[6].health()
 				return health.Ready || laggards == 2 && strings.Contains(fmt.Sprint(health.Warnings), "it needs a snapshot")
 			})

@@ -63,7 +63,8 @@ func (r *replica) foundInBackup(last *wire.Certificate) {
 }
 
 func (r *replica) hearOfBackup(from mesh.Key, report *nodepb.BackupReport) {
-	if r.shipped.add(from, report); report.Asks {
+	r.shipped.add(from, report)
+	if report.Asks {
 		r.reportBackup(from, false)
 	}
 }

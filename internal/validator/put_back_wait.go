@@ -80,7 +80,8 @@ func (w *backupWait) begin(file string, keptNoList bool, until time.Time) {
 	}
 	listed, err := os.ReadFile(file) // Without it, no backup is known.
 	w.listed, w.unlisted, w.until = strings.Fields(string(listed)), keptNoList && err != nil, until
-	if w.shippers, w.unseen = w.listed, slices.Clone(w.listed); len(w.listed) > 0 || w.unlisted {
+	w.shippers, w.unseen = w.listed, slices.Clone(w.listed)
+	if len(w.listed) > 0 || w.unlisted {
 		w.awaited.Store(new("it is waiting for its ledger's backups to show that no block has been lost"))
 	}
 }
@@ -95,7 +96,8 @@ func (w *backupWait) weigh(now time.Time, heard hearing) (inVain bool) {
 		w.unseen = slices.DeleteFunc(w.unseen, func(unseen string) bool { return unseen == key })
 		// A backup that is new has nothing from before this start, so its answer is worth nothing.
 		ships := slices.Contains(w.listed, key) || w.unlisted && (report.GetReadable() || report == nil && patient)
-		if answered = answered || ships && report.GetReadable() && report.GetAnswered(); ships && !isFinal(report) {
+		answered = answered || ships && report.GetReadable() && report.GetAnswered()
+		if ships && !isFinal(report) {
 			silent = append(silent, v.Name)
 		}
 		if report.GetRunning() && heard.seats.Seat(v.NodeKey) >= 0 {

@@ -334,7 +334,8 @@ func (r *recoverer) weighEvidence() {
 		r.Missing = append(r.Missing, fmt.Sprintf("a handover shows that %v", err))
 	}
 	for _, source := range r.Sources {
-		if r.logs[source] = r.rebuilt.EndOf(source); r.logs[source] == recovery.LogBeyond {
+		r.logs[source] = r.rebuilt.EndOf(source)
+		if r.logs[source] == recovery.LogBeyond {
 			r.Missing = append(r.Missing, fmt.Sprintf("%s has later blocks, but none has block %d", source.Name, r.Height+1))
 		}
 	}

@@ -31,7 +31,8 @@ func (r *recoverer) takeFaults(ctx context.Context, faults []recovery.Fault) err
 			r.config.Halt(fmt.Errorf("%s: %w", fault.Source, fault.Err))
 		}
 	}
-	if r.Faults = faults; ctx.Err() != nil {
+	r.Faults = faults
+	if ctx.Err() != nil {
 		r.Faults, r.States = nil, nil
 	}
 	return context.Cause(ctx)

@@ -177,7 +177,8 @@ func (r *recoverer) onlySpeaker(ctx context.Context, holders []holder) (only *re
 		if _, err := r.rebuildAlone(ctx, source); err != nil {
 			continue
 		}
-		if spoken[source] = r.rebuilt.LastSpoken(); only == nil || spoken[source].Height() > spoken[only].Height() {
+		spoken[source] = r.rebuilt.LastSpoken()
+		if only == nil || spoken[source].Height() > spoken[only].Height() {
 			only = source
 		}
 	}
@@ -238,7 +239,8 @@ func (r *recoverer) leaveOut(ctx context.Context, holders []holder) {
 		if h.source != nil {
 			r.leftOut[h.source] = true
 		}
-		if names[h.name] = true; !slices.Contains(r.LeftOut, h.name) {
+		names[h.name] = true
+		if !slices.Contains(r.LeftOut, h.name) {
 			r.LeftOut = append(r.LeftOut, h.name)
 		}
 		if h.standing == recovery.Forked && !slices.Contains(r.forks, h.name) {

@@ -77,7 +77,8 @@ func (r *recoverer) addOwn(p *patient) {
 	if err = errors.Join(err, unlisted); err != nil {
 		r.unread = append(r.unread, recovery.Fault{Source: found.Name, Err: err})
 	}
-	if p.own = own; p.farewell != nil {
+	p.own = own
+	if p.farewell != nil {
 		p.lastVotes = r.addFarewell(p.Name, p.farewell)
 	} else if !p.mark.Stale() {
 		p.lastVotes = own

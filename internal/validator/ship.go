@@ -27,7 +27,8 @@ type shipping struct{ *shipment.Shipper }
 // shelf is the validator's own place in its storage.
 func (cfg Config) shelf() shipment.Shelf {
 	shelf := shipment.ShelfOf(cfg.Backup, cfg.shelvedUnder(), cfg.nameOfLedger(), cfg.Name)
-	if shelf.NoteFile = filepath.Join(cfg.Dir, shipment.NoteName); cfg.MarkFile != "" {
+	shelf.NoteFile = filepath.Join(cfg.Dir, shipment.NoteName)
+	if cfg.MarkFile != "" {
 		shelf.NoteFile = shippingNote(cfg.MarkFile)
 	}
 	return shelf

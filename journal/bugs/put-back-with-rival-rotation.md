@@ -14,5 +14,4 @@ Always showing the handovers themselves would cost each new connection kilobytes
 
 **What is left.** If fewer than f + 1 of the lost handover's signers still have seats, it may be the work of retired keys, and the ledger runs on. A client that knows the handover refuses that ledger.
 
-`export` showed no certificate either (`put-back-answers-its-witness`), and now does. One smaller gap was found with these: `recover --cut` asks for no `--keep` if the other history has only
-receipts above the folders' last block (`FROM=receipts two-histories-in-other-sources`).
+`export` showed no certificate either (`put-back-answers-its-witness`), and now does. [One smaller gap in `recover`](later-receipts-showed-no-second-history.md) was found with these.

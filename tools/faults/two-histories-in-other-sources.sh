@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # The machines are put back, and both histories confirm something. The first is left only in the source that FROM names, and LONGER
 # says which has more blocks. SECOND is what the second has confirmed. recover must not choose.
-# FROM=receipts shows the fault.
 SEATS=${SEATS:-4} UNSHIPPED=1 CALLTREE=${1:+$(realpath "$1")}
 source "$(dirname "$0")/cuts.inc"
 all=$(folders a)

@@ -75,7 +75,8 @@ func (j *judge) certified(anchors *anchor.Prover, block *nodepb.Archived, height
 	}
 	header, err := certify.Open(j.Verifier, j.Consortium, set, block.GetCertificate())
 	if err != nil {
-		if header = anchors.ByCut(block.GetCertificate().GetHeader()); header != nil {
+		header = anchors.ByCut(block.GetCertificate().GetHeader())
+		if header != nil {
 			block.Certificate = j.standIn(header, block.Certificate.Header)
 		}
 	}

@@ -24,7 +24,8 @@ func (k *keeper) safe(ctx context.Context) bool {
 	content := k.poller.poll(ctx, seats, func(ctx context.Context, n int, seat wireconnect.ValidatorServiceClient) bool {
 		k.follow(handoversAfter(ctx, seat, seats.GetEpoch()))
 		health := healthOf(ctx, seat, asked)
-		if unmet[n] = len(health.GetUnmet()) > 0; unmet[n] {
+		unmet[n] = len(health.GetUnmet()) > 0
+		if unmet[n] {
 			k.trace(handoversAfter(ctx, seat, k.trace(nil)))
 		}
 		if !health.GetReady() || health.GetHeight()+1 < next || asked.HistoryReadWithinMs != 0 && !health.GetHistoryRead() {

@@ -266,7 +266,8 @@ func (m *Mark) raise(count uint64) error {
 	if err := kept.write(m.file); err != nil {
 		return fmt.Errorf("writing its mark: %w", err)
 	}
-	if m.kept = kept; m.count == count { // The farewell still holds, and a kill must not leave half of it.
+	m.kept = kept
+	if m.count == count { // The farewell still holds, and a kill must not leave half of it.
 		return nil
 	}
 	m.count = count

@@ -104,7 +104,8 @@ func (c *Comparison) source(ctx context.Context, s *Source) Standing {
 	standing, isOfRival := c.certificate(ctx, s.Latest, s), false
 	if header, err := anchor.Decode(s.Latest.GetHeader()); err == nil && s.Latest != nil {
 		_, isKnown := c.cuts.find(placeOf(header))
-		if isOfRival = !isKnown; standing == Shared && isKnown {
+		isOfRival = !isKnown
+		if standing == Shared && isKnown {
 			c.proved[s] = max(c.proved[s], header.Height)
 		}
 	}
@@ -216,7 +217,8 @@ func (c *Comparison) logForksAfter(ctx context.Context, log string, after uint64
 			}
 			theirs, ours := markOf(block.Payload), c.markAt(ctx, block.Height)
 			if block.Height > c.last {
-				if ours = c.beyond[block.Height]; ours == nil {
+				ours = c.beyond[block.Height]
+				if ours == nil {
 					c.beyond[block.Height] = theirs
 				}
 			}

@@ -33,7 +33,8 @@ func (s *Source) readLatest(ctx context.Context, shelf shipment.Shelf, contents 
 			return err
 		}
 		if err == nil && uint64(len(manifest.Handovers)) == at.Epoch && pointOf(manifest.Certificate).Height == at.Height {
-			if s.Handovers = manifest.Handovers; at.Compare(s.Shown) > 0 {
+			s.Handovers = manifest.Handovers
+			if at.Compare(s.Shown) > 0 {
 				s.Latest, s.Shown = manifest.Certificate, at
 			}
 		}

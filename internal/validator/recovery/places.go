@@ -126,7 +126,8 @@ func (e ends) leadsOn(next anchor.Header) bool {
 			continue
 		}
 		digest := placeOf(end).cut
-		if isOwn = isOwn || bytes.Equal(digest, next.AfterCut()); !hasKey(next.Cut.Earlier, digest) {
+		isOwn = isOwn || bytes.Equal(digest, next.AfterCut())
+		if !hasKey(next.Cut.Earlier, digest) {
 			return false
 		}
 	}

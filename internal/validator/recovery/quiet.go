@@ -26,7 +26,8 @@ func (r *Rebuilt) LastSpoken() Spoken {
 		if err != nil || malformed != nil {
 			break
 		}
-		if at = placeOf(header); header.Next != nil || !bytes.Equal(header.LeafRoot, none[:]) {
+		at = placeOf(header)
+		if header.Next != nil || !bytes.Equal(header.LeafRoot, none[:]) {
 			break
 		}
 	}

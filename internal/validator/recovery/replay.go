@@ -265,7 +265,8 @@ func (r *Rebuilt) executeOne(block prepared, certificate *wire.Certificate) (end
 	defer r.survive(&err)
 	execute := r.Machine.Execute
 	if r.next() == r.Last {
-		if execute = r.Machine.ExecuteBeforeCut; isHandover(certificate) { // The cut's signers did not have it.
+		execute = r.Machine.ExecuteBeforeCut
+		if isHandover(certificate) { // The cut's signers did not have it.
 			certificate = nil
 		}
 	}

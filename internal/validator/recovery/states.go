@@ -65,7 +65,8 @@ func (r *Rebuilt) compare(ctx context.Context, candidates []checkpoint) error {
 	var newer []examined
 	for len(candidates) > 0 {
 		err := r.begin(ctx, candidates[0])
-		if candidates = candidates[1:]; errors.Is(err, errNoCheckpoint) {
+		candidates = candidates[1:]
+		if errors.Is(err, errNoCheckpoint) {
 			continue
 		} else if err != nil {
 			return err
@@ -96,7 +97,8 @@ func (r *Rebuilt) carry(ctx context.Context, newer []examined) (*State, error) {
 	own := &State{Height: r.Began, Hash: r.base.hash, set: r.Machine.View().Validators, trail: maps.Clone(r.trail)}
 	hash, joined := own.Hash, own
 	for _, next := range slices.Backward(newer) {
-		if r.UpTo = next.Height; r.Reached() != next.Point {
+		r.UpTo = next.Height
+		if r.Reached() != next.Point {
 			err := r.replayAround(ctx, r.replay)
 			if errors.Is(err, errCannotExecute) || err == nil && r.Reached().Height < next.Height {
 				break
@@ -138,7 +140,8 @@ func (r *Rebuilt) countOperators(state *State) int {
 				keys[string(c.signer)] = true
 			}
 		case source.Owner != "":
-			if files[source.Owner] = true; source.signer != nil && r.believes(source.signer, r.States[0].set) {
+			files[source.Owner] = true
+			if source.signer != nil && r.believes(source.signer, r.States[0].set) {
 				keys[string(source.signer)] = true
 			}
 		default:
@@ -185,7 +188,8 @@ func (r *Rebuilt) isOwn(c examined) bool {
 // take rebuilds the ledger from a state, and names the sources that contradict it.
 func (r *Rebuilt) take(ctx context.Context, state *State) error {
 	for _, other := range r.States {
-		if other.Taken = other == state; !slices.Contains(state.contradicted, other) {
+		other.Taken = other == state
+		if !slices.Contains(state.contradicted, other) {
 			continue
 		}
 		for _, c := range other.checkpoints {

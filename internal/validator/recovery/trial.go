@@ -33,7 +33,8 @@ func (r *Rebuilt) segmentsOf(sources ...*Source) (all []segment) {
 	for _, source := range sources {
 		for _, s := range source.history {
 			s.Span = r.lineage.epochs.Kept(s.Span)
-			if s.End = min(s.End, r.Reached().Height+1); s.First < s.End {
+			s.End = min(s.End, r.Reached().Height+1)
+			if s.First < s.End {
 				all = append(all, s)
 			}
 		}

@@ -96,7 +96,8 @@ func (s *Shipper) shipCheckpoint(ctx context.Context, label Label) error {
 	s.Log.Info("shipped a checkpoint", "height", at.Height, "parts", len(manifest.Parts))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.logged -= logged; s.contents != nil {
+	s.logged -= logged
+	if s.contents != nil {
 		s.reach = s.contents.reach()
 	}
 	s.judge()

@@ -39,7 +39,8 @@ func (s *Shipper) findExposureIfDue(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if e.of, e.lookAt = label, time.Now().Add(e.looks.pauseAfter(time.Since(began))); found.warning == reason.BackupExposed {
+	e.of, e.lookAt = label, time.Now().Add(e.looks.pauseAfter(time.Since(began)))
+	if found.warning == reason.BackupExposed {
 		e.lookAt = time.Now().Add(listShare * e.looks.usual()) // It will usually have mended that in a moment.
 	}
 	s.mu.Lock()

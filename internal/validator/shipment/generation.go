@@ -28,7 +28,8 @@ func (s Shelf) number() int {
 
 func (s Shelf) split() (owner string, number int) {
 	owner, suffix, _ := strings.Cut(s.Name(), ".")
-	if number, _ = strconv.Atoi(suffix); number < 2 || suffix != strconv.Itoa(number) {
+	number, _ = strconv.Atoi(suffix)
+	if number < 2 || suffix != strconv.Itoa(number) {
 		return s.Name(), 1
 	}
 	return owner, number

@@ -203,7 +203,8 @@ func (s *Shipper) weighHistory(ctx context.Context, label Label, covered coverag
 		return nil
 	}
 	return s.relabel(ctx, label, func(l *Label) {
-		if l.HistoryFrom, l.Floors = from, floors; inherits {
+		l.HistoryFrom, l.Floors = from, floors
+		if inherits {
 			l.renewBelow = max(l.renewBelow, onlyInherited)
 		}
 	})

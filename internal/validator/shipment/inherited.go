@@ -41,7 +41,8 @@ func (s *Shipper) renewInherited(ctx context.Context, until time.Time) (done boo
 	}
 	in, own := s.renewal.inherited, EpochsOf(s.Handovers()).coverage(s.history.spans)
 	for {
-		if in.left.First = own.lacking(in.left.First, in.left.End).First; in.left.First >= in.left.End {
+		in.left.First = own.lacking(in.left.First, in.left.End).First
+		if in.left.First >= in.left.End {
 			in.offered = nil
 			return true, nil
 		}

@@ -122,7 +122,8 @@ func (s Shelf) lastCertificate(ctx context.Context, c *Contents, epoch uint64) (
 		last, err := from.certificate(ctx, s, epoch)
 		switch {
 		case errors.Is(err, storage.ErrKey) && !s.hasKeyAt(c.Label, from.Point):
-			if unread = errUnread; from.Epoch == lowest {
+			unread = errUnread
+			if from.Epoch == lowest {
 				return answer{}, unread
 			}
 		case last != nil || err != nil && !isSpoilt(err):

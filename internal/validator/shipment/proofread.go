@@ -57,7 +57,8 @@ func (s *Shipper) proofread(ctx context.Context, now time.Time) {
 		default:
 			p.compressed, p.readAt = nil, now.Add(roundsApart)
 		}
-		if p.readAt = p.readAt.Add(time.Duration(max(read, objectBytes)) * time.Second / proofBytesPerSecond); err != nil {
+		p.readAt = p.readAt.Add(time.Duration(max(read, objectBytes)) * time.Second / proofBytesPerSecond)
+		if err != nil {
 			p.readAt = time.Now().Add(roundsApart)
 			return
 		}

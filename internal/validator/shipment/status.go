@@ -31,7 +31,8 @@ func (t trouble) lasted() time.Duration {
 func (s *Shipper) note(t *trouble, err error) (isNew bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if isNew = t.err == nil && err != nil; isNew {
+	isNew = t.err == nil && err != nil
+	if isNew {
 		t.since = time.Now()
 	}
 	t.err = err
@@ -47,7 +48,8 @@ func (s *Shipper) judge() {
 		s.brokenAt, s.wholeTo = time.Time{}, s.reach.Height
 		return
 	}
-	if s.wholeTo = min(s.wholeTo, s.reach.Height); s.brokenAt.IsZero() {
+	s.wholeTo = min(s.wholeTo, s.reach.Height)
+	if s.brokenAt.IsZero() {
 		s.brokenAt = time.Now()
 	}
 }

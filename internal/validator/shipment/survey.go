@@ -101,7 +101,8 @@ func (s *Shipper) listAndLabel(ctx context.Context) (*Contents, error) {
 		return found, err
 	}
 	label, isNew := found.Label, found.Label.shelf == 0
-	if label.line = line; isNew {
+	label.line = line
+	if isNew {
 		label.shelf = 1 + rand.Uint64N(math.MaxUint64)
 	}
 	// With only a public key, what was shipped under another second key cannot be read.

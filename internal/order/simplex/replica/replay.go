@@ -50,7 +50,8 @@ func (r *Replica) proveNext() uint64 {
 		if block == nil || hashBlock(block) != final.Hash || height > r.delivered+1 && !bytes.Equal(block.Parent, parent[:]) {
 			return r.delivered
 		}
-		if parent = final.Hash; r.proves(r.log.Finalization(final), finalize) {
+		parent = final.Hash
+		if r.proves(r.log.Finalization(final), finalize) {
 			return height
 		}
 	}
