@@ -75,7 +75,8 @@ func (o *outbox) noteAcknowledgement(now time.Time) {
 // noteWord is called for any message from one of the destination's validators.
 func (o *outbox) noteWord(now time.Time, from mesh.Key) {
 	if n := slices.IndexFunc(o.seats, func(s seat) bool { return s.key == from }); n >= 0 {
-		if o.seats[n].spokeAt = now; o.isCarrier(n) {
+		o.seats[n].spokeAt = now
+		if o.isCarrier(n) {
 			o.bypass = bypass{}
 		}
 	}

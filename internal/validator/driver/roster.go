@@ -23,7 +23,8 @@ func rosterOf(self mesh.Key, view *ledger.View) mesh.Roster {
 		roster.Observers = view.Observers
 	}
 	for name, peer := range view.Peers {
-		if roster.Peers = append(roster.Peers, peer.Validators); peer.Expelled {
+		roster.Peers = append(roster.Peers, peer.Validators)
+		if peer.Expelled {
 			roster.Expelled = append(roster.Expelled, name)
 		}
 	}

@@ -108,7 +108,8 @@ func (l *Listener) remove(c *Conn) {
 func (c *Conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	first := n > 0 && !c.left.Load() && !c.hadTurn.Swap(true)
-	if c.Charge(n); first && c.awaitTurn() != nil {
+	c.Charge(n)
+	if first && c.awaitTurn() != nil {
 		return 0, net.ErrClosed
 	}
 	return n, err

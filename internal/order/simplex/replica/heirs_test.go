@@ -100,10 +100,9 @@ func TestAFounderThatStartsLateAbstainsInNoOpenSlot(t *testing.T) {
 			n.start()
 		}
 		w.filter = func(_, _ *node, m *Message) *Message {
-			if m.Finalize == nil {
-				return m
-			}
-			return without(m, withheld{finalizations: true})
+			told := proto.CloneOf(m.Message)
+			told.Finalize = nil
+			return &Message{told, m.hash}
 		}
 		w.submit(w.seats[:6]...)
 		w.await("a notarization", func() bool { return w.seats[0].replica.slot() > 1 })
