@@ -19,16 +19,20 @@ import (
 // rejoining is an engine that is past its forgotten votes when a test says so.
 type rejoining struct {
 	order.Engine
-	past *atomic.Bool
+	past  *atomic.Bool
+	asked *atomic.Int32
 }
 
-func (e rejoining) PastForgotten() bool { return e.past.Load() }
+func (e rejoining) PastForgotten() bool {
+	e.asked.Add(1)
+	return e.past.Load()
+}
 
 func TestAFolderStaysStaleUntilItHasABlockForEveryOpenSlot(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "simplex")
 	c.runOnce()
-	v, past := c.seats[6], new(atomic.Bool)
+	v, past, asked := c.seats[6], new(atomic.Bool), new(atomic.Int32)
 	v.Engines = map[string]order.Factory{"simplex": func(config order.Config) (order.Engine, error) {
 		if !config.Forgetful() {
 			t.Error("the engine is not told that its folder is stale")
@@ -37,12 +41,12 @@ func TestAFolderStaysStaleUntilItHasABlockForEveryOpenSlot(t *testing.T) {
 		if _, is := engine.(order.Rejoiner); !is {
 			t.Error("the engine cannot say when it is past its votes")
 		}
-		return rejoining{engine, past}, err
+		return rejoining{engine, past, asked}, err
 	}}
 	c.empty(v)
 	c.start(c.seats...)
 	c.until("it signs", func() bool { c.add(0); return v.health().Signing })
-	c.awaitBlocks(v, 2)
+	c.until("it has had three chances", func() bool { return asked.Load() >= 3 || v.health().Ready })
 	if v.health().Ready {
 		t.Fatal("its folder counts as sound")
 	}

@@ -117,8 +117,8 @@ func (r *recoverer) rebuildWithinCuts(ctx context.Context, shown []*wire.Certifi
 	return nil
 }
 
-// mayPresume reports whether a cut may keep a last block that was signed before it was final. Its call may have been confirmed.
-// Had another block been certified at that height, it would be in one of any logs that are too many for a quorum to avoid.
+// mayPresume reports whether a cut may keep last blocks that were signed before they were final, and may have been confirmed.
+// Had another block been certified at such a height, it would be in one of any logs that are too many for a quorum to avoid.
 func (r *recoverer) mayPresume() bool {
 	set := r.rebuilt.Machine.View().Validators
 	return len(r.Missing) == 0 && r.logsWithin() > set.Seats()-set.Quorum()

@@ -75,8 +75,8 @@ func (a *Archive) readStored(from uint64, yield func(*nodepb.Archived) bool) (ne
 	return next, more, err
 }
 
-// fetchAnchor gets the headers that a block's check needs, one segment at a time, and each is kept. So no reader needs two segments
-// in memory at once, where the one that comes could push out the other for ever.
+// fetchAnchor gets the headers that a block's check needs, one segment at a time, and each is kept. So no reader needs two
+// segments in memory at once, where the one that comes could push out the other for ever.
 func (a *Archive) fetchAnchor(height uint64) error {
 	header, err := a.coldHeader(height)
 	if err != nil {
