@@ -48,7 +48,7 @@ by giving it to propose port-repair --instruct.` + addressHelp,
 	flags.StringVar(&c.follow, "follow", "", "believe the present validators of this `ledger`, as is needed after a cut")
 	flags.StringVar(&c.retire, "retire", "", "keep this `token` out of new deals, other than withdrawals")
 	flags.StringVar(&c.restore, "restore", "", "let this retired `token` into deals again")
-	flags.Uint32Var(&c.stepGas, "step-gas", 0, "the `gas` with which each order runs, from 400000 to 4000000")
+	flags.Uint32Var(&c.stepGas, "step-gas", 0, "the `gas` with which each order runs, from 1000000 to 4000000")
 	flags.StringVar(&c.authority, "authority", "", "pass the authority on to this `address`")
 	flags.StringSliceVar(&c.cancels, "cancel", nil, "cancel these `holds` of a ledger that is gone, each ID:TERMS in hexadecimal")
 	flags.StringSliceVar(&c.deposits, "deposit", nil, "move `tokens` into the vault on the chain alone, as TOKEN:AMOUNT:ADDRESS")

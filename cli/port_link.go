@@ -50,7 +50,11 @@ func linkAddress(ctx context.Context, config evm.Config, member string, names []
 		if err != nil {
 			return err
 		}
-		messages = append(messages, config.Place.Approve(token))
+		approvals, err := config.Place.Approvals(ctx, config.Latest(), token, config.Carrier.Address())
+		if err != nil {
+			return err
+		}
+		messages = append(messages, approvals...)
 	}
 	for _, message := range messages {
 		if _, err := config.Carrier.Do(ctx, message); err != nil {

@@ -42,7 +42,7 @@ var (
 	// ErrUnreachable marks a failure that is not the fault of any order, so that a smaller page would fail too.
 	ErrUnreachable = errors.New("the outside system cannot be reached")
 	// ErrOwnFailure marks a page in which each order that has no answer has failed by itself, and has held up no other.
-	ErrOwnFailure = errors.New("the outside system has not answered")
+	ErrOwnFailure = errors.New("the outside system could not do it")
 	// ErrOtherPlace marks a system that is not the one for which governance has opened the port.
 	ErrOtherPlace = errors.New("this is not the port's outside system")
 )

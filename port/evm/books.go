@@ -2,7 +2,6 @@ package evm
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -16,11 +15,18 @@ import (
 
 // Books implements connector.Outside. It reads one final block, and asks each token itself what the port has.
 func (c *Connector) Books(ctx context.Context, inquiry connector.Inquiry) (books connector.Books, err error) {
-	block, err := c.final.last(ctx)
+	final, err := c.snapshot(ctx)
 	if err != nil {
 		return books, err
 	}
-	final := snapshot{c.config.at(chain.Height(block)), block}
+	confirmed, known, err := final.runningTally(ctx, inquiry.Through)
+	if err == nil && (inquiry.Thorough || !known) {
+		confirmed, final, err = c.recount(ctx, final, inquiry.Through)
+	}
+	if err != nil {
+		return books, err
+	}
+	books.Confirmed = confirmed
 	entries, err := look(ctx, final.View, inquiry.IDs)
 	if err != nil {
 		return books, err
@@ -28,9 +34,6 @@ func (c *Connector) Books(ctx context.Context, inquiry connector.Inquiry) (books
 	books.States = make(map[port.ID]port.State, len(entries))
 	for i, id := range inquiry.IDs {
 		books.States[id] = entries[i].state
-	}
-	if books.Confirmed, err = final.tally(ctx, inquiry.Through, inquiry.Thorough); err != nil {
-		return books, err
 	}
 	if books.Held, err = c.holds.in(ctx, final); err != nil {
 		return books, err
@@ -133,7 +136,7 @@ type tokenReview struct {
 // ask returns the token's answer to a question that the port's contract puts to it.
 func (r *tokenReview) ask(ctx context.Context, signature string, args ...any) (_ chain.Word, answered bool, _ error) {
 	answer, err := r.final.Word(ctx, signature, append([]any{chain.Left(r.Name[:])}, args...)...)
-	if _, refused := errors.AsType[*chain.Error](err); refused {
+	if chain.Failed(err) {
 		r.silence = err
 		return answer, false, nil
 	}

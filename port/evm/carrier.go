@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// mostGas is the most that a transaction may have, by EIP-7825.
-	mostGas = 1 << 24
 	// A transaction costs baseGas, and at most byteGas for each byte, before it runs.
 	baseGas, byteGas = 21_000, 40
 	// A carrier on standby waits for standbyBlocks, and then takes over for reliefBlocks.
@@ -93,7 +91,7 @@ func (c *Connector) rehearse(ctx context.Context, due []port.Order, receipt *wir
 	head, err := c.config.Node.Block(ctx, chain.Latest)
 	for err == nil && slices.Contains(skip, 0) {
 		var next rehearsal
-		if next, err = c.rehearseOne(ctx, receipt, all, skip, min(uint64(head.GasLimit), mostGas)); err == nil {
+		if next, err = c.rehearseOne(ctx, receipt, all, skip, min(uint64(head.GasLimit), chain.MostGas)); err == nil {
 			err = use(next)
 		}
 	}

@@ -27,7 +27,7 @@ func Retire(token tokens.Name, retired bool) Change {
 
 // A port begins with LeastStepGas.
 const (
-	LeastStepGas = 400_000
+	LeastStepGas = 1_000_000
 	MostStepGas  = 4_000_000
 )
 
@@ -88,6 +88,23 @@ func (p Place) Enact() chain.Message {
 // Link returns the message with which an address lets a member spend what it has approved.
 func (p Place) Link(member string) chain.Message {
 	return chain.Message{To: p.Address, Input: chain.Input("link(string)", member)}
+}
+
+// Approvals returns the messages that an address has yet to send so that the port may take any amount of a token. Some tokens, such
+// as USDT, change an allowance only from or to zero.
+func (p Place) Approvals(ctx context.Context, at chain.View, token Token, owner chain.Address) ([]chain.Message, error) {
+	if token.Unique {
+		return []chain.Message{p.Approve(token)}, nil
+	}
+	allowed, err := at.Of(token.Address).Word(ctx, "allowance(address,address)", owner, p.Address)
+	const ampleBits = 200
+	switch bits := allowed.Int().BitLen(); {
+	case err != nil || bits > ampleBits:
+		return nil, err
+	case bits == 0:
+		return []chain.Message{p.Approve(token)}, nil
+	}
+	return []chain.Message{{To: token.Address, Input: chain.Input("approve(address,uint256)", p.Address, 0)}, p.Approve(token)}, nil
 }
 
 // Approve returns the message with which an address lets the port take any amount of a token.

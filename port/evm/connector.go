@@ -1,6 +1,7 @@
 package evm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -112,7 +113,9 @@ func (c *Connector) Carry(ctx context.Context, page connector.Page) (answers []p
 	if c.config.Carrier != nil {
 		carrying.Go(func() { undelivered = c.keepDelivering(ctx, page, watched) })
 	}
-	rest, err := c.watch(ctx, page.Orders, func(final []port.Answer) {
+	var starved error
+	rest, err := c.watch(ctx, page.Orders, func(final []port.Answer, outOfGas error) {
+		starved = cmp.Or(starved, outOfGas)
 		answers = append(answers, final...)
 		if page.Early != nil {
 			page.Early(final)
@@ -130,7 +133,7 @@ func (c *Connector) Carry(ctx context.Context, page connector.Page) (answers []p
 			return nil
 		})
 	}
-	return answers, unreachable(errors.Join(undelivered, err))
+	return answers, cmp.Or(unreachable(errors.Join(undelivered, err)), starved)
 }
 
 // unreachable marks any failure, since the chain runs each order by itself and no order can fail its page.
@@ -142,7 +145,9 @@ func unreachable(err error) error {
 }
 
 // watch passes on the answers in each of the next few final blocks, and returns the orders that have none.
-func (c *Connector) watch(ctx context.Context, orders []port.Order, pass func([]port.Answer)) (_ []port.Order, err error) {
+func (c *Connector) watch(
+	ctx context.Context, orders []port.Order, pass func(final []port.Answer, outOfGas error),
+) (_ []port.Order, err error) {
 	until := time.Now().Add(c.timing.answered())
 	for seen := chain.Quantity(0); len(orders) > 0 && time.Now().Before(until); {
 		seen, err = c.final.after(ctx, seen, until)
@@ -155,7 +160,11 @@ func (c *Connector) watch(ctx context.Context, orders []port.Order, pass func([]
 		}
 		var answers []port.Answer
 		var rest []port.Order
+		var starved error
 		for i, order := range orders {
+			if entries[i].state == port.Busy && entries[i].why == outOfGas && order.Verb == port.Try {
+				starved = fmt.Errorf("%w: try %v has run out of gas, which `port change --step-gas` raises", connector.ErrOwnFailure, order.ID)
+			}
 			if entries[i].answers(order.Verb) {
 				answers = append(answers, entries[i].answer(order))
 			} else {
@@ -166,7 +175,7 @@ func (c *Connector) watch(ctx context.Context, orders []port.Order, pass func([]
 			if err := c.config.checkChain(ctx); err != nil { // The URL may have come to lead to another chain's node.
 				return nil, err
 			}
-			pass(answers)
+			pass(answers, starved)
 		}
 		orders = rest
 	}

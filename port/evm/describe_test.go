@@ -18,7 +18,7 @@ func TestNoTwoInstructionsReadAlike(t *testing.T) {
 	for want, change := range map[string]evm.Change{
 		`retire the token "USD"`: evm.Retire(usd.Name, true),
 		`"USD" into deals again`: evm.Retire(usd.Name, false),
-		"500000 gas":             evm.SetStepGas(500_000),
+		"1500000 gas":            evm.SetStepGas(1_500_000),
 		usd.Address.String():     evm.SetFollower(usd.Address),
 		`10^16; allow the token`: evm.Allow(usd, deed),
 	} {

@@ -52,6 +52,9 @@ func (f *finalBlocks) last(ctx context.Context) (chain.Quantity, error) {
 		tag = chain.Finalized
 	}
 	block, err := f.node.Block(ctx, tag)
+	if err != nil && tag != chain.Latest {
+		err = fmt.Errorf("%w; if the chain names no %s block, give --final a depth, which is 0 if it never undoes one", err, tag)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -92,6 +95,9 @@ func Time(ctx context.Context, node *chain.Node, finality Finality) (Timing, err
 		return Timing{}, err
 	}
 	gap, behind := slowest, block.Number-min(final, block.Number)
+	if err := checkStates(ctx, node, block.Number, max(behind, finality.depth)); err != nil {
+		return Timing{}, err
+	}
 	for range min(samples, block.Number) {
 		earlier, err := node.Block(ctx, chain.Height(block.Number-1))
 		if err != nil {
@@ -101,6 +107,25 @@ func Time(ctx context.Context, node *chain.Node, finality Finality) (Timing, err
 	}
 	gap = max(gap, time.Second)
 	return Timing{gap, gap * time.Duration(behind)}, nil
+}
+
+// checkStates fails unless a node keeps the state of a block until some time after that has become final.
+func checkStates(ctx context.Context, node *chain.Node, latest, depth chain.Quantity) error {
+	// Geth and Besu keep at least usualStates by default.
+	const margin, usualStates = 16, 128
+	needed := depth + margin
+	if needed > latest {
+		if needed < usualStates {
+			return nil
+		}
+		return fmt.Errorf("blocks are final at a depth of %d, and the chain is too short to show that its node keeps %d states",
+			depth, needed)
+	}
+	var balance any
+	if err := node.Ask(ctx, &balance, "eth_getBalance", chain.Address{}, chain.Height(latest-needed)); err != nil {
+		return fmt.Errorf("blocks are final at a depth of %d, so the node must keep the last %d states: %w", depth, needed, err)
+	}
+	return nil
 }
 
 // answered is how long an order may take to be final. It leaves room for three blocks, since some are full or missed.

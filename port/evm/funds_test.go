@@ -59,7 +59,7 @@ func TestOutsideNobodyElseMayCallWhatThePortCallsOnItself(t *testing.T) {
 	for _, input := range [][]byte{
 		chain.Input("step(uint8,bytes)", int(port.Confirm), held.Terms),
 		chain.Input("rehearse((address,bool,uint8,bool),address,uint256)", w.coin.Address, false, 0, false, thief, 10),
-		evm.Overrule(confirm(held)), evm.SetFollower(w.coin.Address), evm.SetAuthority(thief), evm.SetStepGas(500_000),
+		evm.Overrule(confirm(held)), evm.SetFollower(w.coin.Address), evm.SetAuthority(thief), evm.SetStepGas(1_500_000),
 		evm.Allow(w.coin), evm.Retire(w.coin.Name, true),
 	} {
 		w.reverts("NotAnnounced", w.bob, chain.Message{To: w.place.Address, Input: input})
@@ -99,7 +99,7 @@ func TestOutsideNoOrderSpendsAnothersEscrow(t *testing.T) {
 	w.want("confirmed", confirm(w.want("held", w.pay(w.coin, 900, func(t *tokens.Terms) { t.Payee = t.Payer }))))
 
 	// An instruction under a hold's id would overwrite its state.
-	w.force(port.Order{Verb: port.Instruct, ID: held.ID, Terms: evm.SetStepGas(500_000)})
+	w.force(port.Order{Verb: port.Instruct, ID: held.ID, Terms: evm.SetStepGas(1_500_000)})
 	w.has(w.coin, 900, 0, 100)
 	w.want("confirmed", confirm(held))
 	w.has(w.coin, 900, 100, 0)

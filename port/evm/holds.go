@@ -28,15 +28,28 @@ type snapshot struct {
 	block chain.Quantity
 }
 
-// holds yields every hold that has ever been placed, from the latest blocks back.
-func (s snapshot) holds(ctx context.Context) iter.Seq2[connector.Hold, error] {
+func (c *Connector) snapshot(ctx context.Context) (snapshot, error) {
+	block, err := c.final.last(ctx)
+	return snapshot{c.config.at(chain.Height(block)), block}, err
+}
+
+func (s snapshot) itself(context.Context) (snapshot, error) { return s, nil }
+
+// holds yields every hold that has been placed since a block, from the latest back. Their states are as of what a function gives.
+func (s snapshot) holds(
+	ctx context.Context, since chain.Quantity, statesOf func(context.Context) (snapshot, error),
+) iter.Seq2[connector.Hold, error] {
 	return func(yield func(connector.Hold, error) bool) {
 		born, err := s.Word(ctx, "born()")
-		first := chain.Quantity(born.Uint64())
+		first := max(since, chain.Quantity(born.Uint64()))
 		for end, span := s.block+1, chain.Quantity(firstSpan); err == nil && end > first; {
 			span = min(span, longestSpan, end-first)
 			var placed []connector.Hold
-			placed, err = s.placed(ctx, end-span, end-1)
+			var states snapshot
+			states, err = statesOf(ctx)
+			if err == nil {
+				placed, err = states.placed(ctx, end-span, end-1)
+			}
 			if _, refused := errors.AsType[*chain.Error](err); refused && span > 1 {
 				span, err = span/2, nil // Nodes limit the blocks or the events of one request.
 				continue
@@ -89,18 +102,54 @@ func (s snapshot) withStates(ctx context.Context, holds []connector.Hold) ([]con
 	return holds, nil
 }
 
-// tally returns that of the confirmed holds up to an id. Unless it is to be thorough, it starts from the contract's running
-// total.
-func (s snapshot) tally(ctx context.Context, through port.ID, thorough bool) (port.Tally, error) {
+// recount returns the tally up to an id from every hold, and the block of which that is true. Reading them all may take longer
+// than a node keeps one block's state. So those that have ended are read as of ever newer blocks, and the others at the end.
+func (c *Connector) recount(ctx context.Context, first snapshot, through port.ID) (port.Tally, snapshot, error) {
+	var tally port.Tally
+	var open []port.ID
+	count := func(holds iter.Seq2[connector.Hold, error]) error {
+		for hold, err := range holds {
+			switch {
+			case err != nil:
+				return err
+			case hold.ID.Compare(through) > 0:
+			case hold.State == port.Confirmed:
+				tally = tally.With(hold.ID)
+			case hold.State == port.Held:
+				open = append(open, hold.ID)
+			}
+		}
+		return nil
+	}
+	if err := count(first.holds(ctx, 0, c.snapshot)); err != nil {
+		return tally, first, err
+	}
+	last, err := c.snapshot(ctx)
+	if err == nil {
+		err = count(last.holds(ctx, first.block+1, last.itself))
+	}
+	if err != nil {
+		return tally, first, err
+	}
+	entries, err := look(ctx, last.View, open)
+	for i, entry := range entries {
+		if entry.state == port.Confirmed {
+			tally = tally.With(open[i])
+		}
+	}
+	return tally, last, err
+}
+
+// runningTally returns that of the confirmed holds up to an id, from the contract's running total, unless too many are later.
+func (s snapshot) runningTally(ctx context.Context, through port.ID) (_ port.Tally, known bool, _ error) {
 	words, err := s.Words(ctx, 3, "tally()")
 	if err != nil {
-		return port.Tally{}, err
+		return port.Tally{}, false, err
 	}
 	highest, tally := port.ID(words[0][:]), port.Tally{Count: words[1].Uint64(), Sum: words[2].Uint64()}
 	beyond := highest.Compare(through) > 0
-	if thorough || beyond && (highest.Series() != through.Series() || highest.Count()-through.Count() > mostLateIDs) {
-		books, err := connector.BooksOf(connector.Inquiry{Through: through}, s.holds(ctx))
-		return books.Confirmed, err
+	if beyond && (highest.Series() != through.Series() || highest.Count()-through.Count() > mostLateIDs) {
+		return port.Tally{}, false, nil
 	}
 	var late []port.ID
 	for count := highest.Count(); beyond && count > through.Count(); count-- {
@@ -112,7 +161,7 @@ func (s snapshot) tally(ctx context.Context, through port.ID, thorough bool) (po
 			tally = tally.Without(late[i])
 		}
 	}
-	return tally, err
+	return tally, true, err
 }
 
 // openHolds finds the holds that have not ended. The contract says how many there are, so it reads events only until it has them
@@ -143,7 +192,7 @@ func (o *openHolds) in(ctx context.Context, s snapshot) ([]connector.Hold, error
 		return uint64(len(found)) == count.Uint64()
 	}
 	if !note(known...) {
-		for hold, err := range s.holds(ctx) {
+		for hold, err := range s.holds(ctx, 0, s.itself) {
 			if err != nil {
 				return nil, err
 			}

@@ -55,6 +55,9 @@ func (e entry) answers(verb port.Verb) bool {
 	return e.state != port.Unknown && e.state.After(verb) == e.state
 }
 
+// outOfGas is Port.sol's reason for a try that has used up its gas.
+const outOfGas = 255
+
 // rejections words TokenPort.sol's Why. Witnesses must agree on these to the byte, so no release may change one.
 var rejections = map[uint8]struct{ code, reason string }{
 	1: {contract.Invalid, "the chain's end of the port does not take these terms"},

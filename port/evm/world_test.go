@@ -4,6 +4,7 @@ package evm_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -162,7 +163,11 @@ func (w *world) force(orders ...port.Order) { w.do(w.bob, w.message(w.page(order
 // answers offers a page until it has any.
 func (w *world) answers(witness *evm.Connector, page connector.Page) (got []port.Answer) {
 	for until := time.Now().Add(2 * time.Minute); len(got) == 0 && time.Now().Before(until); {
-		got = must(witness.Carry(w.Context(), page))
+		var err error
+		got, err = witness.Carry(w.Context(), page)
+		if !errors.Is(err, connector.ErrOwnFailure) {
+			check(err)
+		}
 	}
 	return got
 }

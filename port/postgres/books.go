@@ -25,7 +25,7 @@ func (db *Database) Books(ctx context.Context, inquiry connector.Inquiry) (conne
 		defer cancel()
 	}
 	r := reading{Inquiry: inquiry, place: place, found: db.watch.begin()}
-	snapshot := pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}
+	snapshot := db.opening("isolation level repeatable read read only")
 	err = pgx.BeginTxFunc(ctx, db.pool, snapshot, func(tx pgx.Tx) error {
 		steps := []func(context.Context, pgx.Tx) error{otherPlans("off"), r.readMark, r.readTally, r.readHolds}
 		if inquiry.Thorough {

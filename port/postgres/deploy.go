@@ -20,7 +20,7 @@ const placeBytes = 16
 func (db *Database) Deploy(ctx context.Context, consortium []byte, name string) ([]byte, error) {
 	place := make([]byte, placeBytes)
 	rand.Read(place)
-	err := pgx.BeginFunc(ctx, db.pool, func(tx pgx.Tx) error {
+	err := pgx.BeginTxFunc(ctx, db.pool, db.opening(""), func(tx pgx.Tx) error {
 		if err := checkFunctions(ctx, tx); err != nil {
 			return err
 		}

@@ -25,7 +25,8 @@ import (
 
 // Database is a connector.Outside. It uses the first schema of the connection's search path, so each port needs a schema.
 type Database struct {
-	pool *pgxpool.Pool
+	pool       *pgxpool.Pool
+	searchPath string
 	// place is the first that was read. Every page names it, in case the address comes to lead to another database.
 	place atomic.Pointer[[]byte]
 	// turn is held for each page. They would take turns anyway, but would fail each other under a stricter isolation level.
@@ -55,8 +56,33 @@ func Open(address string) (*Database, error) {
 	config.ConnConfig.ConnectTimeout = cmp.Or(config.ConnConfig.ConnectTimeout, connectTimeout)
 	config.ConnConfig.OnNotice = heedNotice
 	config.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"
-	pool, err := pgxpool.NewWithConfig(context.Background(), config)
-	return &Database{pool: pool}, err
+	db := &Database{searchPath: config.ConnConfig.RuntimeParams["search_path"]}
+	delete(config.ConnConfig.RuntimeParams, "search_path")
+	db.pool, err = pgxpool.NewWithConfig(context.Background(), config)
+	return db, err
+}
+
+// session is a connection or a transaction.
+type session interface {
+	Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error)
+}
+
+// opening returns how to begin a transaction. Each sets the search path itself, since a pooler refuses that in an address.
+func (db *Database) opening(modes string) pgx.TxOptions {
+	query := "begin " + modes
+	if db.searchPath != "" {
+		literal := strings.NewReplacer(`'`, `''`, `\`, `\\`).Replace(db.searchPath)
+		query += "; select set_config('search_path', E'" + literal + "', true)"
+	}
+	return pgx.TxOptions{BeginQuery: query}
+}
+
+// commit runs one query as a transaction, and spares it two round trips if there is no search path to set.
+func (db *Database) commit(ctx context.Context, conn *pgxpool.Conn, query func(session) error) error {
+	if db.searchPath == "" {
+		return query(conn)
+	}
+	return pgx.BeginTxFunc(ctx, conn, db.opening(""), func(tx pgx.Tx) error { return query(tx) })
 }
 
 // Close ends the connections.
@@ -74,7 +100,9 @@ func (db *Database) Place(ctx context.Context) ([]byte, error) {
 		return *known, nil
 	}
 	var place []byte
-	err := db.pool.QueryRow(ctx, "select place from calltree_port").Scan(&place)
+	err := pgx.BeginTxFunc(ctx, db.pool, db.opening("read only"), func(tx pgx.Tx) error {
+		return tx.QueryRow(ctx, "select place from calltree_port").Scan(&place)
+	})
 	if errors.Is(err, pgx.ErrNoRows) || hasCode(err, undefinedTable) {
 		return nil, errors.New("no port has been deployed in this database, or in this schema of it")
 	}
@@ -164,11 +192,14 @@ func (db *Database) carry(ctx context.Context, place []byte, orders []port.Order
 	defer conn.Release()
 	found, warnings := db.watch.begin(), conn.Conn().PgConn().CustomData()
 	delete(warnings, unreplicated)
-	rows, err := conn.Query(ctx, "select * from calltree_carry($1, $2, $3, $4, $5)", place, verbs, ids, terms, carefully)
-	if err != nil {
-		return nil, err
-	}
-	all, err := pgx.CollectRows(rows, pgx.RowToStructByPos[carried]) // This waits for the commit.
+	var all []carried
+	err = db.commit(ctx, conn, func(s session) error {
+		rows, err := s.Query(ctx, "select * from calltree_carry($1, $2, $3, $4, $5)", place, verbs, ids, terms, carefully)
+		if err == nil {
+			all, err = pgx.CollectRows(rows, pgx.RowToStructByPos[carried]) // Outside a transaction, this waits for the commit.
+		}
+		return err
+	})
 	if err != nil || len(all) == 0 {
 		return nil, err
 	}

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"path"
@@ -25,6 +24,7 @@ import (
 
 	"harbourline.example/calltree/port"
 	"harbourline.example/calltree/port/connector"
+	"harbourline.example/calltree/port/internal/endpoint"
 	"harbourline.example/calltree/port/internal/reply"
 )
 
@@ -58,14 +58,11 @@ func Open(address, token string) (*Service, error) {
 	if err != nil || base.Hostname() == "" || base.Scheme != "http" && base.Scheme != "https" {
 		return nil, errors.New("the address of the service is not a URL such as https://core.example/port")
 	}
-	if host := base.Hostname(); base.Scheme == "http" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
-		return nil, fmt.Errorf("%.80q is not a loopback address, so the service needs https", host)
+	client, err := endpoint.Client(base, requestTimeout)
+	if err != nil {
+		return nil, err
 	}
 	base.Path = cmp.Or(base.Path, "/")
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
-	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	client := &http.Client{Transport: transport, CheckRedirect: stay, Timeout: requestTimeout}
 	return &Service{base: base, token: token, client: client, setbacks: map[port.ID]setback{}}, nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -72,53 +73,117 @@ func TestOutsideTheBooksMatchAfterFaults(t *testing.T) {
 	must(t, run(t.Context(), o))
 }
 
-func TestOutsideLostCommitsAreASplitAndStopThePort(t *testing.T) {
+// restored is a rig whose database has been put back, so that it lacks the last two of three sales.
+type restored struct {
+	*testing.T
+	*rig
+	db    *database
+	sales []string
+	// audit is what port audit has printed, and saved is a file with that.
+	audit struct {
+		Lost     string
+		Findings []struct{ Kind, Text, Deal string }
+	}
+	saved string
+}
+
+func restore(t *testing.T) *restored {
 	db := new(database)
-	r, ctx := rigFor(t, db), t.Context()
+	r, ctx := &restored{T: t, rig: rigFor(t, db), db: db, saved: filepath.Join(t.TempDir(), "audit.json")}, t.Context()
 	data := db.server.Data()
 	whileDown := func(script string) {
 		must(t, r.awaitIdle(ctx))
 		must(t, errors.Join(db.server.Crash(), exec.Command("sh", "-ec", script, data).Run(), db.server.Start()))
 	}
-	must(t, r.sell(ctx, 1, transfer{"1", "2", 10}))
-	whileDown(`cp -a "$0" "$0.old"`)
-	must(t, errors.Join(r.sell(ctx, 2, transfer{"1", "2", 20}), r.sell(ctx, 3, transfer{"1", "2", 30})))
+	// The last sale spends what the one before it has paid in.
+	for cargo, args := range []transfer{{"1", "2", 10}, {"1", "2", 20}, {"2", "3", openingBalance + 30}} {
+		call := r.call(registry+".sell", sale{Cargo: cargo, Via: "cash/core.pay", Args: args})
+		call.ID = fmt.Sprint("sale-", cargo)
+		outcome, err := r.client.Do(ctx, call)
+		must(t, err)
+		must(t, r.client.Booked(ctx, r.signer(buyer), outcome))
+		r.sales = append(r.sales, call.ID)
+		if cargo == 0 {
+			whileDown(`cp -a "$0" "$0.old"`)
+		}
+	}
 	whileDown(`rm -r "$0"; mv "$0.old" "$0"`)
 
-	awaitStop := func(want wire.PortStop) {
-		must(t, eventually(ctx, func() error {
-			status, _, err := r.client.OpenOrders(ctx, r.signer(auditor), r.portName())
-			if status.GetStop() != want {
-				return fmt.Errorf("the port's status is %v", status)
-			}
-			return err
-		}))
-	}
-	awaitStop(wire.PortStop_PORT_STOP_BOOKS_DIFFER)
+	r.awaitStop(wire.PortStop_PORT_STOP_BOOKS_DIFFER)
 	r.retry = time.Millisecond
 	if err := r.sell(ctx, 4, transfer{"1", "2", 40}); !errors.Is(err, client.ErrRefused) {
 		t.Errorf("a sale through the stopped port ends with %v", err)
 	}
-	said, err := r.command([]string{"audit", r.portName(), "--json"}, db.flags(0)...).Output()
-	var audit struct {
-		Lost     string
-		Findings []struct{ Kind, Text string }
+	r.retry = time.Minute
+	for _, asker := range []string{auditor, "w0"} {
+		said, err := r.command([]string{"audit", r.portName(), "--json", "--as", asker}, db.flags(0)...).Output()
+		must(t, errors.Join(json.Unmarshal(said, &r.audit), os.WriteFile(r.saved, said, 0o600)))
+		found := r.audit.Findings
+		if err == nil || len(found) != 3 || found[0].Deal != r.sales[1] || found[1].Deal != r.sales[2] ||
+			!strings.Contains(found[2].Text, "the outside system has lost commits: it lacks 2 ") {
+			t.Fatalf("the audit says %s, and ends with %v", said, err)
+		}
 	}
-	must(t, json.Unmarshal(said, &audit))
-	if err == nil || !strings.Contains(fmt.Sprint(audit.Findings), "split the outside system has lost commits: it lacks 2 ") {
-		t.Fatalf("the audit says %s, and ends with %v", said, err)
-	}
+	r.wantBooked(true, false, false)
+	return r
+}
 
-	proposal := filepath.Join(t.TempDir(), "repair.proposal")
+func (r *restored) awaitStop(want wire.PortStop) {
+	must(r.T, eventually(r.Context(), func() error {
+		status, _, err := r.client.OpenOrders(r.Context(), r.signer(auditor), r.portName())
+		if status.GetStop() != want {
+			return fmt.Errorf("the port's status is %v", status)
+		}
+		return err
+	}))
+}
+
+// wantBooked waits for the sales that are to be called booked. No other may be meanwhile.
+func (r *restored) wantBooked(want ...bool) {
+	must(r.T, eventually(r.Context(), func() (err error) {
+		for i, id := range r.sales {
+			said, _ := r.says("trace", title, id, "--as", buyer) // It fails for a split.
+			switch booked := strings.Contains(said, "in every outside system"); {
+			case booked && !want[i]:
+				r.Fatalf("a lost sale is traced as\n%s", said)
+			case !booked && want[i]:
+				err = fmt.Errorf("a sound sale is traced as\n%s", said)
+			}
+		}
+		return err
+	}))
+}
+
+func (r *restored) repair(flags ...string) {
+	proposal := filepath.Join(r.TempDir(), "repair.proposal")
 	for _, args := range [][]string{
-		{"propose", "port-repair", cash, "core", "--lost", audit.Lost, "--out"}, {"devnet", "approve"}, {"enact"},
+		slices.Concat([]string{"propose", "port-repair", cash, "core"}, flags, []string{"--out"}), {"devnet", "approve"}, {"enact"},
 	} {
 		_, err := r.says(append(args, proposal)...)
-		must(t, err)
+		must(r.T, err)
 	}
-	awaitStop(wire.PortStop_PORT_STOP_UNSPECIFIED)
-	r.retry = time.Minute
-	must(t, r.sell(ctx, 5, transfer{"1", "2", 50}))
+	r.awaitStop(wire.PortStop_PORT_STOP_UNSPECIFIED)
+}
+
+func TestOutsideLostCommitsAreASplitAndStopThePort(t *testing.T) {
+	r := restore(t)
+	r.repair("--lost", r.audit.Lost)
+	r.wantBooked(true, false, false)
+	must(t, r.sell(t.Context(), 5, transfer{"1", "2", 50}))
+}
+
+func TestOutsideLostCommitsArePaidAgainOnce(t *testing.T) {
+	r := restore(t)
+	for range 2 {
+		r.repair("--again", r.saved)
+		r.wantBooked(true, true, true)
+		balances, escrow, err := r.db.balances(t.Context())
+		must(t, err)
+		if want := []int64{openingBalance - 30, 0, 2*openingBalance + 30}; !slices.Equal(balances[1:4], want) || escrow != 0 {
+			t.Fatalf("the balances are %v, and %d is in escrow", balances, escrow)
+		}
+	}
+	must(t, r.sell(t.Context(), 5, transfer{"1", "2", 50}))
 }
 
 // service is the example's bank in Python.

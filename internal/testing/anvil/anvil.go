@@ -2,11 +2,18 @@
 package anvil
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -28,6 +35,8 @@ type Options struct {
 	Hardfork string
 	// Free gives the chain no base fee, as private chains have. Otherwise the fee grows while blocks are over half full.
 	Free bool
+	// Gratis also has it take transactions that pay no tip.
+	Gratis bool
 }
 
 // Chain is one anvil process. It calls each block finalized at once, so witnesses of one that has reorgs must be given a depth.
@@ -88,7 +97,10 @@ func (c *Chain) start(options Options) error {
 	if options.BlockTime > 0 {
 		process.Args = append(process.Args, "--block-time", fmt.Sprint(options.BlockTime.Seconds()))
 	}
-	if options.Free {
+	if options.Gratis {
+		process.Args = append(process.Args, "--gas-price", "0", "--disable-min-priority-fee")
+	}
+	if options.Free || options.Gratis {
 		process.Args = append(process.Args, "--block-base-fee-per-gas", "0")
 	}
 	process.Stdout, process.Stderr = log, log
@@ -164,4 +176,31 @@ func (c *Chain) mineEvery(ctx context.Context, gap time.Duration) error {
 // Skip moves the chain's clock on, and makes a block.
 func (c *Chain) Skip(ctx context.Context, by time.Duration) error {
 	return errors.Join(c.Ask(ctx, nil, "evm_increaseTime", chain.Quantity(by.Seconds())), c.Mine(ctx, 1))
+}
+
+// Relay returns a node that passes requests on to the chain, but for those to which a function gives the body of a reply.
+func (c *Chain) Relay(t testing.TB, reply func(method string, params []json.RawMessage) string) *chain.Node {
+	t.Helper()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var asked struct {
+			Method string
+			Params []json.RawMessage
+		}
+		body, _ := io.ReadAll(r.Body) // The chain refuses whatever is not whole.
+		if json.Unmarshal(body, &asked) == nil {
+			if own := reply(asked.Method, asked.Params); own != "" {
+				_, _ = io.WriteString(w, own)
+				return
+			}
+		}
+		to, _ := url.Parse(c.URL) // It was made from an address.
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		httputil.NewSingleHostReverseProxy(to).ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	node, err := chain.NewNode(server.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return node
 }

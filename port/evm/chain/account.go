@@ -17,6 +17,8 @@ const (
 	Gwei = 1_000_000_000
 	// DefaultMostPrice is the most that an Account pays for a unit of gas, unless it is given another limit.
 	DefaultMostPrice = 500 * Gwei
+	// MostGas is the most that a transaction may have, by EIP-7825.
+	MostGas = 1 << 24
 	// Poll is how often a node is asked whether there is a new block.
 	Poll = 50 * time.Millisecond
 	// patientBlocks is how many blocks may pass an account's next transaction over before it is taken for lost.
@@ -102,12 +104,13 @@ func (a *Account) Create(ctx context.Context, code string, args ...any) (Address
 // Send signs a message, and gives it to the node.
 func (a *Account) Send(ctx context.Context, m Message) (Sent, error) {
 	m.From = a.Address()
+	var estimate uint64
 	if m.Gas == 0 {
-		gas, err := a.node.quantity(ctx, "eth_estimateGas", m)
+		var err error
+		estimate, err = a.node.quantity(ctx, "eth_estimateGas", m)
 		if err != nil {
 			return Sent{}, err
 		}
-		m.Gas = gas + gas/4
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -115,6 +118,30 @@ func (a *Account) Send(ctx context.Context, m Message) (Sent, error) {
 	if err != nil {
 		return Sent{}, err
 	}
+	m.Gas = cmp.Or(m.Gas, withMargin(estimate, uint64(head.GasLimit)))
+	sent, err := a.offer(ctx, m, head)
+	if _, refused := errors.AsType[*Error](err); !refused {
+		return sent, err
+	}
+	switch pending, unknown := a.nonce(ctx, "pending"); {
+	case pending > a.next: // The node has a transaction with this nonce already, such as one from before a restart.
+		a.contest(pending)
+	case unknown == nil && a.raises > 0: // There is nothing to outbid, and the raise may be past the balance or the node's cap.
+		a.raises = 0
+		return a.offer(ctx, m, head)
+	}
+	return sent, err
+}
+
+// withMargin adds a quarter to an estimate of gas, as far as the chain's limits allow.
+func withMargin(estimate, blockGas uint64) uint64 {
+	if estimate <= MostGas {
+		blockGas = min(blockGas, MostGas)
+	}
+	return max(estimate, min(estimate+estimate/4, blockGas))
+}
+
+func (a *Account) offer(ctx context.Context, m Message, head Block) (Sent, error) {
 	offer, err := a.price(ctx, head)
 	if err != nil {
 		return Sent{}, err
@@ -122,10 +149,6 @@ func (a *Account) Send(ctx context.Context, m Message) (Sent, error) {
 	sent := Sent{nonce: a.next, round: a.round}
 	signed := transaction{m, a.chain, sent.nonce, offer}.sign(a.key)
 	if err := a.node.Ask(ctx, &sent.hash, "eth_sendRawTransaction", Data(signed)); err != nil {
-		// The node may have a transaction with this nonce already, such as one from before a restart.
-		if pending, _ := a.nonce(ctx, "pending"); pending > a.next {
-			a.contest(pending)
-		}
 		return Sent{}, err
 	}
 	a.signed[a.next] = signed
@@ -237,6 +260,12 @@ func (a *Account) price(ctx context.Context, head Block) (price, error) {
 		return price{}, fmt.Errorf("gas costs %g gwei, and this account may pay only %g", float64(base)/Gwei, float64(a.mostPrice)/Gwei)
 	}
 	tip, err := a.node.quantity(ctx, "eth_maxPriorityFeePerGas")
+	if err != nil {
+		return price{}, err
+	}
+	// Besu may suggest no tip, although its peers drop whatever offers less than this.
+	least, err := a.node.quantity(ctx, "eth_gasPrice")
+	tip = max(tip, least-min(base, least))
 	double := func(wei uint64) uint64 { return wei + min(max(wei, 1), a.mostPrice-wei) }
 	offer := price{tip: min(tip, a.mostPrice), most: base + min(base, a.mostPrice-base)}
 	offer.most += min(offer.tip, a.mostPrice-offer.most)

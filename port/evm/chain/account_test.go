@@ -3,6 +3,7 @@
 package chain_test
 
 import (
+	"encoding/json"
 	"errors"
 	"strings"
 	"testing"
@@ -55,5 +56,44 @@ func TestOutsideALostTransactionHoldsUpNoOther(t *testing.T) {
 	mine(chain.DefaultMostPrice + 1)
 	if _, err := account.Send(ctx, message); err == nil || !strings.Contains(err.Error(), "may pay only 500") {
 		t.Errorf("dear gas gives %v", err)
+	}
+}
+
+func TestOutsideACarrierWithNoEtherOutlastsALossOnAFreeChain(t *testing.T) {
+	ctx, node := t.Context(), anvil.For(t, anvil.Options{Gratis: true})
+	relay := node.Relay(t, func(method string, _ []json.RawMessage) string {
+		return map[bool]string{true: `{"result": "0x0"}`}[method == "eth_maxPriorityFeePerGas"]
+	})
+	key, badKey := chain.ParseKey(anvil.Key("poor"))
+	account, message := chain.NewAccount(relay, key, 0), chain.Message{To: key.Address(), Gas: 21_000}
+	setUp := errors.Join(badKey, node.Mine(ctx, 1), node.Ask(ctx, nil, "evm_setAutomine", false))
+	_, err := account.Send(ctx, message)
+	err = errors.Join(setUp, err, node.Ask(ctx, nil, "anvil_dropAllTransactions"), node.Mine(ctx, 5))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := account.Send(ctx, message); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOutsideAnOfferIsWhatTheChainsPeersTakeAndItsBlocksHold(t *testing.T) {
+	ctx, node := t.Context(), anvil.For(t, anvil.Options{Gratis: true})
+	funded, err := node.Account(ctx, "carrier")
+	key, badKey := chain.ParseKey(anvil.Key("carrier"))
+	if err := errors.Join(err, badKey); err != nil {
+		t.Fatal(err)
+	}
+	relay := node.Relay(t, func(method string, _ []json.RawMessage) string {
+		return map[string]string{
+			"eth_maxPriorityFeePerGas": `{"result": "0x0"}`, "eth_gasPrice": `{"result": "0x3e8"}`,
+			"eth_estimateGas": `{"result": "0x1c00000"}`,
+		}[method]
+	})
+	mined, err := chain.NewAccount(relay, key, 0).Do(ctx, chain.Message{To: funded.Address()})
+	var sent struct{ Gas, MaxPriorityFeePerGas chain.Quantity }
+	err = errors.Join(err, node.Ask(ctx, &sent, "eth_getTransactionByBlockNumberAndIndex", mined.BlockNumber, "0x0"))
+	if err != nil || sent.Gas != 30_000_000 || sent.MaxPriorityFeePerGas != 1000 {
+		t.Errorf("it has sent %+v: %v", sent, err)
 	}
 }

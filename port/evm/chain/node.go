@@ -10,14 +10,16 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strconv"
 	"time"
+
+	"harbourline.example/calltree/port/internal/endpoint"
 )
 
 const (
-	requestTimeout  = time.Minute
-	mostReplyBytes  = 256 << 20
-	idleConnections = 32
+	requestTimeout = time.Minute
+	mostReplyBytes = 256 << 20
 )
 
 // Node is the JSON-RPC interface of a chain's node. It is safe for concurrent use. No error shows its URL, which may hold a
@@ -27,15 +29,17 @@ type Node struct {
 	client *http.Client
 }
 
-// NewNode returns the node at an HTTP or HTTPS URL, without asking it anything.
+// NewNode returns the node at an HTTP or HTTPS URL, without asking it anything. One on another machine needs HTTPS.
 func NewNode(address string) (*Node, error) {
 	parsed, err := url.Parse(address)
 	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" {
 		return nil, errors.New("a chain's node is named by a URL that begins with http:// or https://")
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost = idleConnections
-	return &Node{address, &http.Client{Transport: transport, Timeout: requestTimeout}}, nil
+	client, err := endpoint.Client(parsed, requestTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return &Node{address, client}, nil
 }
 
 // Close ends the connections that are not in use.
@@ -43,12 +47,24 @@ func (n *Node) Close() { n.client.CloseIdleConnections() }
 
 // Error is a node's refusal of a request.
 type Error struct {
+	Code    int
 	Message string
 	// Data is what a contract reverted with, in most nodes.
 	Data json.RawMessage
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%.300s", e.Message) }
+
+// revertCode is that of a call that has reverted with data. Nodes have no common code for the other ways in which one fails.
+const revertCode = 3
+
+var failedRun = regexp.MustCompile(`(?i)revert|out ?of ?gas|insufficient_gas|opcode|invalid ?jump|evm error|stack (under|over)flow`)
+
+// Failed reports whether a call has run and failed. A node that limits its rate, or lacks the state, has not run it.
+func Failed(err error) bool {
+	refusal, refused := errors.AsType[*Error](err)
+	return refused && (refusal.Code == revertCode || failedRun.MatchString(refusal.Message))
+}
 
 // Reverted reports whether a contract reverted with a Solidity error, whose signature is written like "NotDue()".
 func Reverted(err error, signature string) bool {
@@ -90,7 +106,7 @@ func (n *Node) ask(ctx context.Context, result any, method string, params []any)
 	}
 	err = json.NewDecoder(io.LimitReader(response.Body, mostReplyBytes)).Decode(&reply)
 	switch {
-	case err == nil && reply.Error != nil:
+	case err == nil && reply.Error != nil && response.StatusCode != http.StatusTooManyRequests:
 		return reply.Error
 	case response.StatusCode != http.StatusOK:
 		return errors.New(response.Status)

@@ -37,16 +37,21 @@ abstract contract Port is Delayed {
 
     uint8 private constant PAGE_FORMAT = 1;
     uint256 private constant ORDER_HEAD_BYTES = 19;
-    uint256 private constant LEAST_STEP_GAS = 400_000;
+    /// A first payment writes several new slots, each of which takes 120,000 gas from the Amsterdam fork on.
+    uint256 private constant LEAST_STEP_GAS = 1_000_000;
     uint256 private constant MOST_STEP_GAS = 4_000_000;
     uint256 private constant INSTRUCTION_GAS = 2_000_000;
     /// The ids of the authority's own tries begin with this, which is no ledger's series.
     bytes8 private constant OWN_SERIES = 0xffffffffffffffff;
     /// Enough to make a step's call, and then to record how it went.
-    uint256 private constant SPARE_GAS = 150_000;
+    uint256 private constant SPARE_GAS = 400_000;
+    /// The reason of a try that is busy because it has used up stepGas.
+    uint8 private constant OUT_OF_GAS = 255;
+    /// On Arbitrum's chains block.number is the parent chain's, and this precompile has the chain's own.
+    address private constant ARB_SYS = address(100);
 
     /// The block from which the port's events are to be read.
-    uint256 public immutable born = block.number;
+    uint256 public immutable born = height();
     /// The port's name on its ledger.
     string public name;
     Follower public follower;
@@ -68,6 +73,11 @@ abstract contract Port is Delayed {
     constructor(Follower follower_, string memory name_, address authority_, uint256 delay_) Delayed(authority_, delay_) {
         require(bytes(name_).length < 256 && address(follower_).code.length != 0, BadChange());
         (follower, name) = (follower_, name_);
+    }
+
+    function height() private view returns (uint256) {
+        (bool answered, bytes memory own) = ARB_SYS.staticcall(abi.encodeWithSignature("arbBlockNumber()"));
+        return answered && own.length == 32 ? abi.decode(own, (uint256)) : block.number;
     }
 
     /// Takes all that either ending needs, or calls refuse. If it reverts in any other way, the try is busy.
@@ -200,6 +210,7 @@ abstract contract Port is Delayed {
     }
 
     function attempt(Order memory order) private {
+        uint256 before = gasleft();
         try this.step{gas: stepGas}(Verb.Try, order.terms) {
             record(order, State.Held, 0);
             open++;
@@ -207,7 +218,10 @@ abstract contract Port is Delayed {
         } catch (bytes memory failure) {
             bool refused = failure.length == 68 && bytes4(failure) == Refusal.selector;
             bool rejected = refused && uint8(failure[35]) == uint8(State.Rejected);
-            record(order, rejected ? State.Rejected : State.Busy, refused ? uint8(failure[67]) : 0);
+            // Each call on the way down keeps a 64th of its gas.
+            bool starved = !rejected && before - gasleft() > stepGas - stepGas / 8;
+            uint8 why = starved ? OUT_OF_GAS : refused ? uint8(failure[67]) : 0;
+            record(order, rejected ? State.Rejected : State.Busy, why);
         }
     }
 
