@@ -194,13 +194,18 @@ func TestOutsideAMirrorIsRightAfterACut(t *testing.T) {
 	}
 	bare.run("recover %s --from %s/backup.tar.gz --cut %[2]s/east.cut", strings.Join(folders, " "), files)
 	u.run("devnet recover east")
-	u.run("accept %s/east.cut", files)
+	u.run("accept %s/east.cut --none", files)
+	b.mirror(dir, "alice") // It begins while the ledger is closed.
 	u.run("propose cut west %s/east.cut --out %[1]s/accept.proposal", files)
 	u.run("devnet approve %s/accept.proposal", files)
 	u.run("enact %s/accept.proposal", files)
+	b.await(deals, "kept:3 undone:3 split:3") // The tables stay as they were until the ledger can be listed.
+	u.reopen(dir, "east")
 	u.awaitHealth()
 	pay("later", "west")
 	b.await(deals, "kept:3 split:1 later:3")
 	b.await("SELECT string_agg(DISTINCT id, ' ') FROM auditor.events JOIN auditor.deals USING (deal) WHERE name = 'split'", "split")
+	b.await("SELECT string_agg(id || ' ' || dropped_by, ',') FROM auditor.splits JOIN auditor.deals USING (deal)", "split east")
+	b.await("SELECT balance FROM alice.balances WHERE key = 'east/wallet/of/alice'", firstBalance-2*11)
 	b.await("SELECT balance FROM auditor.balances WHERE key = 'east/wallet/of/alice'", firstBalance-2*11)
 }

@@ -152,7 +152,7 @@ func TestOutsideTooLittleGasFailsNoOrder(t *testing.T) {
 	w := newWorld(t)
 	orders := []port.Order{w.pay(w.coin, 1), w.pay(w.coin, 2)}
 	message, seen := w.message(w.page(orders...).Receipt()), map[[2]port.State]bool{}
-	for message.Gas = 150_000; message.Gas < 1_100_000; message.Gas += 25_000 {
+	for message.Gas = 150_000; message.Gas < evm.LeastStepGas+950_000; message.Gas += 25_000 {
 		_, _ = w.bob.Do(t.Context(), message) // It reverts while the gas does not cover the certificate.
 		books := w.books(orders[0].ID, orders[1].ID)
 		seen[[2]port.State{books.States[orders[0].ID], books.States[orders[1].ID]}] = true

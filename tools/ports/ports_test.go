@@ -142,7 +142,7 @@ func (r *restored) awaitStop(want wire.PortStop) {
 func (r *restored) wantBooked(want ...bool) {
 	must(r.T, eventually(r.Context(), func() (err error) {
 		for i, id := range r.sales {
-			said, _ := r.says("trace", title, id, "--as", buyer) // It fails for a split.
+			said, _ := r.says("trace", id, "--as", buyer) // It fails for a split.
 			switch booked := strings.Contains(said, "in every outside system"); {
 			case booked && !want[i]:
 				r.Fatalf("a lost sale is traced as\n%s", said)

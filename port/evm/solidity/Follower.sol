@@ -126,10 +126,11 @@ contract Follower {
 
     /// Reads Header.state_digest, which ends with the digest of the latest cut and one byte of format. A block that follows a cut
     /// and does not name it is never believed.
-    function afterCut(uint256 cuts, bytes calldata state) private pure returns (bytes32) {
+    function afterCut(uint256 cuts, bytes calldata state) private pure returns (bytes32 digest) {
         if (cuts == 0) return 0;
         require(state.length % 32 == 1 && state.length > 64 && uint8(state[state.length - 1]) >= CUTS_NAMED, OtherEpoch());
-        return bytes32(state[state.length - 33:]);
+        digest = bytes32(state[state.length - 33:]);
+        require(digest != 0, OtherEpoch());
     }
 
     function sumOfQuorum(uint256 signers) private view returns (bytes memory sum) {
