@@ -144,7 +144,8 @@ func viewAudit(name string, audit *connector.Audit) auditView {
 			}
 		}
 		if booked := finding.Booked; booked != nil {
-			shown.Root, shown.Submitter, shown.Deal, shown.TermsHex = booked.Root, booked.Submitter, booked.ID, hex.EncodeToString(booked.Terms)
+			shown.Root, shown.Submitter, shown.Deal = booked.Root, booked.Submitter, booked.ID
+			shown.TermsHex = hex.EncodeToString(booked.Terms)
 		}
 		view.Findings = append(view.Findings, shown)
 	}

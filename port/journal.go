@@ -1,6 +1,6 @@
 package port
 
-// Journal is the data of the event named journal, which a port's ledger puts into the history of its witnesses. Auditors see it too.
+// Journal is the data of the event named journal, which a port's ledger puts into the history of its witnesses.
 type Journal struct {
 	// Port is ledger/port.
 	Port string `json:"port"`

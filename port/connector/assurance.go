@@ -7,8 +7,8 @@ import (
 )
 
 // A system that has lost commits would hold the same money for a second deal. So a witness reports the answer to a try only while
-// its own last audit vouches for the system: that audit has reconciled, the next is not overdue, and there has been no break since
-// it began. A try that is never answered is cancelled, and its deal is refused.
+// its own last audit vouches for the system: that has reconciled, the next is not overdue, and there has been no break since it
+// began. A try that is never answered is cancelled, and its deal is refused.
 
 const (
 	// assuranceWait is how long the answers to tries wait for an audit, before those tries are left to come again.

@@ -24,7 +24,12 @@ func (w *world) runWatched() {
 	ctx, cancel := context.WithCancel(w.t.Context())
 	done := make(chan error)
 	go func() { done <- witness.Run(ctx) }()
-	w.t.Cleanup(func() { cancel(); <-done })
+	w.t.Cleanup(func() {
+		cancel()
+		if err := <-done; err != nil {
+			w.t.Error(err)
+		}
+	})
 }
 
 func TestNoDealGoesThroughWhileAnAuditHangs(t *testing.T) {

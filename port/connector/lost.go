@@ -13,9 +13,9 @@ import (
 	"harbourline.example/calltree/wire"
 )
 
-// The tallies show only that confirms have been lost. The port's journal, in the ledger's history, says which were booked. A system
-// that is restored has lost the latest, so the journal is read from its end, until the orders that the system lacks make up the
-// difference of the tallies.
+// The tallies show only that confirms have been lost. The port's journal, in the ledger's history, says which were booked. A
+// system that is restored has lost the latest, so the journal is read from its end, until the orders that the system lacks make
+// up the difference of the tallies.
 
 const (
 	// The last firstStretch blocks are read first, and each stretch before them is stretchGrowth times as long.
@@ -67,7 +67,8 @@ func (a *Audit) doubtedFrom() []byte {
 // nameLost adds a finding for each booked order that the outside system lacks, in the order in which they were booked.
 func (w Witness) nameLost(ctx context.Context, audit *Audit) error {
 	s := &search{Witness: w, audit: audit, named: map[port.ID]bool{}}
-	for end, size := audit.at.GetHeight()+1, uint64(firstStretch); end > 1 && audit.Unnamed() != (port.Tally{}); size *= stretchGrowth {
+	end := audit.at.Height + 1
+	for size := uint64(firstStretch); end > 1 && audit.Unnamed() != (port.Tally{}); size *= stretchGrowth {
 		first := end - min(size, end-1)
 		lost, err := s.between(ctx, first, end)
 		if failure, ok := errors.AsType[*client.Error](err); ok && failure.Code == client.CodePruned {

@@ -90,8 +90,8 @@ func (p Place) Link(member string) chain.Message {
 	return chain.Message{To: p.Address, Input: chain.Input("link(string)", member)}
 }
 
-// Approvals returns the messages that an address has yet to send so that the port may take any amount of a token. Some tokens, such
-// as USDT, change an allowance only from or to zero.
+// Approvals returns the messages that an address has yet to send so that the port may take any amount of a token. Some tokens,
+// such as USDT, change an allowance only from or to zero.
 func (p Place) Approvals(ctx context.Context, at chain.View, token Token, owner chain.Address) ([]chain.Message, error) {
 	if token.Unique {
 		return []chain.Message{p.Approve(token)}, nil

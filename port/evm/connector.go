@@ -163,7 +163,8 @@ func (c *Connector) watch(
 		var starved error
 		for i, order := range orders {
 			if entries[i].state == port.Busy && entries[i].why == outOfGas && order.Verb == port.Try {
-				starved = fmt.Errorf("%w: try %v has run out of gas, which `port change --step-gas` raises", connector.ErrOwnFailure, order.ID)
+				const advice = "%w: try %v has run out of gas, which `port change --step-gas` raises"
+				starved = fmt.Errorf(advice, connector.ErrOwnFailure, order.ID)
 			}
 			if entries[i].answers(order.Verb) {
 				answers = append(answers, entries[i].answer(order))

@@ -89,7 +89,7 @@ func relay(t *testing.T, address string) (through string, silence func()) {
 		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
 			far, born := must(net.Dial("tcp", to.Host)), age.Load()
 			context.AfterFunc(t.Context(), func() { near.Close(); far.Close() })
-			go io.Copy(near, far) //nolint:errcheck // It ends with the test.
+			go func() { _, _ = io.Copy(near, far) }()
 			go func() {
 				buffer := make([]byte, 1<<16)
 				for n, err := near.Read(buffer); err == nil && age.Load() == born; n, err = near.Read(buffer) {

@@ -66,7 +66,7 @@ func (d *database) wait() error {
 	return d.failure
 }
 
-// opening begins every transaction. Nothing is set for the session, which a pooler may share with others or change at each commit.
+// opening begins every transaction. Nothing is set for the session, which a pooler may share, or change at each commit.
 // The server ends a transaction whose client has vanished within a minute.
 func (d *database) opening() []string {
 	return []string{
@@ -207,7 +207,8 @@ func (d *database) writeSingly(s *sifted) {
 		d.next.about(fmt.Sprintf("the record %q", key), func() { d.next.records(map[string]record{key: s.records[key]}) })
 	}
 	for _, key := range slices.Sorted(maps.Keys(s.balances)) {
-		d.next.about(fmt.Sprintf("the balance %q", key), func() { d.next.balances(map[string]client.BalanceChange{key: s.balances[key]}) })
+		one := map[string]client.BalanceChange{key: s.balances[key]}
+		d.next.about(fmt.Sprintf("the balance %q", key), func() { d.next.balances(one) })
 	}
 	for _, p := range s.parts {
 		d.next.about("an event or a posting of "+p.name(), func() { d.next.eventsAndPostings([]*part{p}) })

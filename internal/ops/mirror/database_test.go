@@ -134,7 +134,8 @@ func (ts tables) cut(ledger string, height uint64) {
 func paying(ledger string, height uint64) *part {
 	p := &part{Ledger: ledger, Height: height, Deal: client.Deal{
 		Reference: fmt.Sprintf("ab%030d", 1), Root: "title", Submitter: "alice", ID: "sale",
-		Postings: []client.BalanceChange{{Key: ledger + "/bank/a", Amount: 1}}, Events: []client.DealEvent{{Contract: "bank", Name: "paid"}},
+		Postings: []client.BalanceChange{{Key: ledger + "/bank/a", Amount: 1}},
+		Events:   []client.DealEvent{{Contract: "bank", Name: "paid"}},
 	}}
 	if ledger == p.Root {
 		p.Method = "bank.sell"
@@ -182,9 +183,11 @@ func TestOutsideWhatAnIndexRefusesIsNamed(t *testing.T) {
 	long = append(long, '"')
 	tablesAt(t, url).run("CREATE INDEX ON records (value); CREATE INDEX ON events (data); CREATE INDEX ON deals (args)")
 	for want, deal := range map[string]client.Deal{
-		`the record "cash/bills/long"`: {Records: []client.RecordChange{{Key: "cash/bills/a", JSON: []byte("1")}, {Key: "cash/bills/long", JSON: long}}},
-		`(id "event"`:                  {ID: "event", Events: []client.DealEvent{{Name: "long", Data: long}}},
-		`(id "args"`:                   {ID: "args", Args: long},
+		`the record "cash/bills/long"`: {
+			Records: []client.RecordChange{{Key: "cash/bills/a", JSON: []byte("1")}, {Key: "cash/bills/long", JSON: long}},
+		},
+		`(id "event"`: {ID: "event", Events: []client.DealEvent{{Name: "long", Data: long}}},
+		`(id "args"`:  {ID: "args", Args: long},
 	} {
 		ts := tablesAt(t, url)
 		ts.singly = true
@@ -223,6 +226,7 @@ func TestOutsideALaterEventTakesASplitBack(t *testing.T) {
 		notice.Reference, notice.Postings = fmt.Sprintf("%032d", 1), nil
 		notice.Events = []client.DealEvent{{Name: step.name, Data: []byte(step.data)}}
 		ts.saveParts(notice)
-		ts.expect("SELECT coalesce(min(dropped_by), 'none') FROM splits JOIN deals USING (deal) WHERE method = 'bank.sell'", "("+step.want+")")
+		ts.expect("SELECT coalesce(min(dropped_by), 'none') FROM splits JOIN deals USING (deal) WHERE method = 'bank.sell'",
+			"("+step.want+")")
 	}
 }

@@ -78,7 +78,9 @@ func TestNoErrorShowsANodesURL(t *testing.T) {
 }
 
 func TestOnlyANodeOnLoopbackGoesWithoutTLS(t *testing.T) {
-	for address, opens := range map[string]bool{"https://node.example": true, "http://127.0.0.1:8545": true, "http://node.example": false} {
+	for address, opens := range map[string]bool{
+		"https://node.example": true, "http://127.0.0.1:8545": true, "http://node.example": false,
+	} {
 		if _, err := chain.NewNode(address); (err == nil) != opens {
 			t.Errorf("%q: %v", address, err)
 		}

@@ -58,7 +58,7 @@ func (e *Error) Error() string { return fmt.Sprintf("%.300s", e.Message) }
 // revertCode is that of a call that has reverted with data. Nodes have no common code for the other ways in which one fails.
 const revertCode = 3
 
-var failedRun = regexp.MustCompile(`(?i)revert|out ?of ?gas|insufficient_gas|opcode|invalid ?jump|evm error|stack (under|over)flow`)
+var failedRun = regexp.MustCompile(`(?i)revert|out ?of ?gas|insufficient_gas|opcode|invalid ?jump|evm error|stack \w+flow`)
 
 // Failed reports whether a call has run and failed. A node that limits its rate, or lacks the state, has not run it.
 func Failed(err error) bool {
