@@ -88,6 +88,10 @@ func (s *session) printAudit(name string, audit *connector.Audit) {
 		fmt.Fprintf(s.out, "If that cannot be put right, `propose port-repair --lost=%d:%d` accepts the difference that has no ids.\n",
 			rest.Count, rest.Sum)
 	}
+	if len(status.Revoked) > 0 {
+		fmt.Fprintf(s.out, "The port is suspended until `propose port` states its terms again, since a lost block had revoked %q.\n",
+			status.Revoked)
+	}
 	if status.Stop != wire.PortStop_PORT_STOP_UNSPECIFIED {
 		fmt.Fprintln(s.out, "The port takes no new deals until its running witnesses find that the books reconcile.")
 	}
@@ -110,6 +114,7 @@ type auditView struct {
 	Lost       string        `json:"lost,omitzero"`
 	Held       int           `json:"held"`
 	Findings   []findingView `json:"findings"`
+	Revoked    []string      `json:"revoked,omitzero"`
 	Notes      []string      `json:"notes,omitzero"`
 }
 
@@ -133,7 +138,7 @@ func viewAudit(name string, audit *connector.Audit) auditView {
 	view := auditView{
 		Port: name, Reconciles: len(audit.Findings) == 0, Stopped: audit.Status.Stop != wire.PortStop_PORT_STOP_UNSPECIFIED,
 		Booked: audit.Booked.Count, Confirmed: audit.Confirmed.Count, Lost: lostBy(audit), Held: audit.Held,
-		Findings: []findingView{}, Notes: audit.Notes,
+		Findings: []findingView{}, Notes: audit.Notes, Revoked: audit.Status.Revoked,
 	}
 	for _, finding := range audit.Findings {
 		shown := findingView{Kind: finding.Kind, Text: finding.Text, HoldLost: finding.HoldLost}

@@ -28,7 +28,7 @@ func TestAPortIsInTheInventoryAndTakesNoReportBeforeItIsConfirmed(t *testing.T) 
 		w.wantGrant("b", "port s, "+words, true)
 	}
 	require.Nil(t, w.askPort(w.signedReport("bob", port.Answer{ID: id, Verb: port.Confirm, State: port.Confirmed})))
-	require.Nil(t, w.audit("bob", w.status().Review, true))
+	require.Nil(t, w.audit(w.status().Review, true))
 	require.EqualValues(t, 1, w.status().Endings)
 
 	for _, change := range []*wire.Proposal{
@@ -63,7 +63,7 @@ func TestNoCutGivesBackATermOfAPortThatAPeerKnowsToHaveChanged(t *testing.T) {
 				require.Contains(t, w.ledger("b").Inspect().Cut.Revoked, "port s, "+revoked)
 				require.NotContains(t, w.ledger("b").Grants(), "port s, "+revoked)
 			}
-			require.EqualValues(t, reason.PortSuspended, w.audit("bob", w.status().Review, true).Fault.GetCause())
+			require.EqualValues(t, reason.PortSuspended, w.audit(w.status().Review, true).Fault.GetCause())
 			require.ErrorContains(t, ledger.Import(testbed.Store{}, "#port/s", []byte(w.exportOf("b")["#port/s"])), revoked)
 			require.Empty(t, w.enact("b", repairing(&wire.PortRepair{Resume: true})))
 			w.wantRefusal("suspended", reason.PortSuspended)

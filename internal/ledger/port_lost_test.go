@@ -9,7 +9,6 @@ import (
 	"harbourline.example/calltree/internal/protocol/limits"
 	"harbourline.example/calltree/internal/protocol/reason"
 	"harbourline.example/calltree/internal/protocol/request"
-	"harbourline.example/calltree/internal/testing/outside"
 	"harbourline.example/calltree/internal/testing/testbed"
 	"harbourline.example/calltree/port"
 	"harbourline.example/calltree/wire"
@@ -27,8 +26,7 @@ func (w portWorld) book(deals ...string) (ids []port.ID) {
 
 // doubt reports an audit, which reconciles if it doubts nothing.
 func (w portWorld) doubt(witness string, from []byte) {
-	report := &wire.PortReport{Audit: &wire.PortAudit{Review: w.status().Review, Reconciles: from == nil, DoubtedFrom: from}}
-	w.askPort(outside.Query("b", witness, w.nowMs, &wire.PortQuery{Port: "s", Action: &wire.PortQuery_Report{Report: report}}))
+	w.testify(witness, &wire.PortAudit{Review: w.status().Review, Reconciles: from == nil, DoubtedFrom: from})
 }
 
 func tryingAgain(ids ...port.ID) *wire.Proposal {
@@ -43,7 +41,7 @@ func TestOnlyItsWitnessesHaveABookedOrdersTermsInTheirHistory(t *testing.T) {
 	w := newPortWorld(t)
 	id := w.try("x")
 	w.carry()
-	report := outside.Report("b", "s", "bob", w.nowMs, 0, w.Carry(w.report("bob")))
+	report := w.signedReport("bob", w.Carry(w.report("bob"))...)
 	var journal port.Journal
 	for _, leaf := range w.block(w.ledger("b"), &wire.Payload{Queries: [][]byte{report}}).Leaves {
 		if request.IsJournal(leaf.GetEvent()) {

@@ -69,8 +69,12 @@ func (w portWorld) signedReport(witness string, answers ...port.Answer) []byte {
 	return outside.ReportAfter(w.ledger("b").View().SignedCut, "b", "s", witness, w.nowMs, 0, answers)
 }
 
-func (w portWorld) audit(witness string, review uint64, reconciles bool) *wire.Answer {
-	report := &wire.PortReport{Audit: &wire.PortAudit{Review: review, Reconciles: reconciles}, Cut: w.ledger("b").View().SignedCut}
+func (w portWorld) audit(review uint64, reconciles bool) *wire.Answer {
+	return w.testify("bob", &wire.PortAudit{Review: review, Reconciles: reconciles})
+}
+
+func (w portWorld) testify(witness string, audit *wire.PortAudit) *wire.Answer {
+	report := &wire.PortReport{Audit: audit, Cut: w.ledger("b").View().SignedCut}
 	return w.askPort(outside.Query("b", witness, w.nowMs, &wire.PortQuery{Port: "s", Action: &wire.PortQuery_Report{Report: report}}))
 }
 
@@ -256,14 +260,14 @@ func TestAfterACutOnlyANewAuditResumesAPort(t *testing.T) {
 	w := newPortWorld(t)
 	kept := w.ledger("b").Checkpoint()
 	orphan := w.try("lost")
-	w.audit("bob", w.status().Review, false)
+	w.audit(w.status().Review, false)
 	w.wantRefusal("differs", reason.PortStopped)
 	lostReview := w.status().Review
 	w.accept(must(w.ledger("b").Cut(kept, ledger.CutTerms{})), "a", "c", "d")
 
-	w.audit("bob", lostReview, true)
+	w.audit(lostReview, true)
 	w.wantRefusal("cut", reason.PortStopped)
-	w.audit("bob", w.status().Review, true)
+	w.audit(w.status().Review, true)
 	require.Positive(t, w.try("later").Compare(orphan))
 	w.wantBooking(orphan, wire.Booking_BOOKING_SPLIT)
 }
