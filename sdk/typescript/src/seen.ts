@@ -65,10 +65,12 @@ export class Seen {
       const handovers = { firstEpoch: trust.validators(ledger).epoch - BigInt(marks.length), marks };
       const { epoch, partedAt } = await show(latest, { handovers, cuts: trust.latestCut(ledger)?.number });
       const missed = trust.handoversFrom(ledger, partedAt ?? epoch);
-      const showing = missed.length > 0 ? show([...missed, ...latest].slice(0, limits.shownCertificates)) : Promise.resolve();
-      if (partedAt === undefined) return void (await showing);
-      await showing.catch(() => undefined); // It is of no use, even if it runs on.
-      throw new Error(`its epoch ${partedAt} has ended by another handover than the one shown`);
+      const showMissed = async () => missed.length > 0 && show([...missed, ...latest].slice(0, limits.shownCertificates));
+      if (partedAt !== undefined) {
+        await showMissed().catch(() => undefined); // It is of no use, even if it runs on.
+        throw new Error(`its epoch ${partedAt} has ended by another handover than the one shown`);
+      }
+      await showMissed();
     } catch (error) {
       const ofEarlierRelease = error instanceof ConnectError && error.code === Code.Unimplemented;
       if (!ofEarlierRelease) throw error;

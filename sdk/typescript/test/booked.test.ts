@@ -37,11 +37,11 @@ const payment = (id: string) => ({ id, method: "cash/core.pay", args: { amount: 
 
 const troubles = (error: { code: number; stdout: string; stderr: string }) => `${error.stdout}${error.stderr}exit ${error.code}`;
 
-async function batch(id: string, timeout: string): Promise<string> {
+async function batch(id: string, timeout: string, until = ["--booked"]): Promise<string> {
   const file = join(devnet.scratch, "calls.jsonl");
   await writeFile(file, `${JSON.stringify({ id, method: "cash/core.pay", args: { amount: 1 } })}\n`);
   const named = ["--rows", "1", "--name", `cash/alice/${id}`];
-  return devnet.cli("batch", file, ...named, "--as", "alice", "--booked", "--timeout", timeout, "--json").catch(troubles);
+  return devnet.cli("batch", file, ...named, "--as", "alice", ...until, "--timeout", timeout, "--json").catch(troubles);
 }
 
 before(async () => {
@@ -99,7 +99,8 @@ test("a hold that has ended the other way is a split, for clients, health and th
 
   confirmed = "held";
   await client.call({ id: "sale", method: "title/shop.sell", args: {}, signers: [alice] }, patient);
-  await client.call(payment("split"), patient);
+  // A file's first run rehearses its lines, which a port that has stopped refuses.
+  assert.match(await batch("split", "2m", []), /"outcome":"committed"/);
   await shows("#deal h2", /not known to be booked/);
   await shows("[aria-label=cash]", /port core is open · 22 booked · 2 ending/);
   confirmed = "cancelled";
