@@ -102,7 +102,10 @@ func TestLostOrdersAreCarriedOutAgainInTurnAndOnlyOnce(t *testing.T) {
 	}
 	for range 2 {
 		require.Empty(t, w.enact("b", tryingAgain(ids...)))
-		w.pass(2 * limits.DefaultPortPatienceMs)
+		for range 2 * limits.DefaultPortPatienceMs / limits.TickMs { // No patience ends such a try.
+			w.nowMs += limits.TickMs
+			w.report("bob")
+		}
 		w.doubt("bob", nil)
 		require.Equal(t, wire.PortStop_PORT_STOP_BOOKS_DIFFER, w.status().Stop)
 		for range 2 * len(ids) {
