@@ -24,6 +24,7 @@ A first state, or format 4, can leave other values under those keys. The first p
 
 At first a cut that lost entries gave their numbers again, since nobody knows how many were lost. So two signers could each hold a certified invoice number 8.
 Now **each cut adds 10^12 to every later number**. The high digits tell the histories apart, the low twelve still count the entries with no gap, and the first event after the step names the entry before it.
+Rival cuts then gave the same numbers, so [the cut's digest now chooses the low twelve too](features-across-cuts.md).
 
 | option | why not |
 | --- | --- |

@@ -3,7 +3,9 @@ package ledger_test
 import (
 	"testing"
 
+	"harbourline.example/calltree/internal/ledger"
 	"harbourline.example/calltree/internal/ledger/changelog"
+	"harbourline.example/calltree/internal/ledger/hold"
 )
 
 // A mirror goes by these numbers to tell that it has all of a deal.
@@ -32,5 +34,21 @@ func TestALogNamesTheBatchInWhichItsRootSentACommit(t *testing.T) {
 	}
 	if taken == 0 {
 		t.Error("no deal had a participant")
+	}
+}
+
+func TestAReaderOfChangesAsksNoRuleOfAStoppedContract(t *testing.T) {
+	w := newCutWorld(t, nil)
+	a := w.ledger("a")
+	mayRead := func() bool {
+		reader, _ := a.View().Reader("alice")
+		allowed, _ := reader.MayRead("s/k", func() hold.Value { return nil })
+		return allowed
+	}
+	kept, before := a.Checkpoint(), mayRead()
+	w.enactAtA(builtInVersion(2, 0))
+	w.accept(must(a.Cut(kept, ledger.CutTerms{})), "b", "c", "d")
+	if !before || mayRead() {
+		t.Errorf("alice may read before the cut: %t, and after it: %t", before, mayRead())
 	}
 }

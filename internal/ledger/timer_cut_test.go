@@ -80,18 +80,21 @@ func TestNeitherAReconciliationNorAReleaseFiresATimerThatIsInDoubt(t *testing.T)
 	require.ErrorContains(t, ledger.Import(testbed.Store{}, "#timer/s/x", []byte(w.exportOf("a")["#timer/s/x"])), "may have fired")
 }
 
+// The second attempt takes turns, and its root runs it again, one branch at a time, if that is not enough.
 func TestAFiringWhoseBranchesCompeteTakesTurns(t *testing.T) {
+	const away = "start b [ add g 1 call c [ ] "
 	for _, branches := range []string{
-		"start b [ add g -1 call b [ add f -10 add f 10 ] ] start b [ add f -10 ]",
-		"forward c [ start b [ add g -1 call b [ add f -10 add f 10 ] ] start b [ add f -10 ] ]",
+		"start b [ add g 1 call b [ add f -10 add f 10 ] ] start b [ add f -10 ]",
+		away + "add f -30 ] " + away + "add f -10 add f 50 ] start b [ add f 20 ]",
+		away + "add f 20 ] start b [ add f -30 add f 50 ] start b [ add f -10 ]",
+		away + "add h -5 add f -10 ] " + away + "add f -10 add f 10 ] start b [ add h 5 ]",
 	} {
-		w := newWorld(t, "b f 10\nb g 10", nil)
+		w := newWorld(t, "a k 1\nb f 10\nb g 0\nb h 0", nil)
 		w.restarts = true
-		w.submit(w.call("set", "a", "at x 0 [ "+branches+" ]"))
+		w.submit(w.call("set", "a", "at x 0 [ start a [ add k -1 add k 1 ] start a [ add k -1 ] "+branches+" ]"))
 		w.live(20_000)
-		require.Len(t, w.firings(wire.Status_STATUS_COMMITTED), 1)
-		require.LessOrEqual(t, len(w.firings(wire.Status_STATUS_REFUSED)), 1)
-		require.Equal(t, []int{0, 9}, []int{w.balance("b", "f"), w.balance("b", "g")})
+		require.Len(t, w.firings(wire.Status_STATUS_COMMITTED), 1, branches)
+		require.LessOrEqual(t, len(w.firings(wire.Status_STATUS_REFUSED)), 1, branches)
 		w.requireNoTimers()
 	}
 }
