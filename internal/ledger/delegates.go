@@ -21,7 +21,7 @@ import (
 // A member adds and revokes delegates on each ledger by queries. A leader may order a query again for as long as that is valid,
 // so each change only moves forward: a key keeps its scope, its expiry only grows, and a revocation is kept for good.
 //
-// A cut may lose a revocation of which no other ledger knows. So a grant names the ledger's latest cut, and counts after no other.
+// A cut may lose a revocation of which no other ledger knows. So a grant counts only under the cut that it names.
 //
 // Changes wait in no lane, since a stolen key could fill its member's. They are thus never made while a trial is outstanding.
 

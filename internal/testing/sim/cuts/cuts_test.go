@@ -91,6 +91,7 @@ func TestSeedsThatHaveFoundBugs(t *testing.T) {
 		19: {Expiry: true}, 200116: {Expiry: true}, 200217: {Expiry: true}, 2874: {},
 		788: together, 891: together, 1628: together, 200302: together,
 		1831: {Faulty: true}, 102235: {Faulty: true},
+		1034: {Timers: true}, 1035: {Timers: true, Expiry: true, Rivals: true, Settlements: true, Faulty: true},
 		101882: {Faulty: true, Settlements: true}, 2318: {Faulty: true, Settlements: true},
 	} {
 		if _, err := Run(seed, hazards); err != nil {

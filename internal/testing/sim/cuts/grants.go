@@ -89,7 +89,8 @@ func factsOfPorts(ports []*wire.PortStatus) (all []string) {
 		if len(status.Revoked) > 0 {
 			continue
 		}
-		all = append(all, fmt.Sprintf("port %s at %q", p.Name, p.Place), fmt.Sprintf("port %s for %d", p.Name, port.Quorum(len(p.Witnesses))))
+		all = append(all, fmt.Sprintf("port %s at %q", p.Name, p.Place))
+		all = append(all, fmt.Sprintf("port %s for %d", p.Name, port.Quorum(len(p.Witnesses))))
 		for _, name := range slices.Concat(p.Witnesses, p.Callers) {
 			all = append(all, "port "+p.Name+" for "+name)
 		}
@@ -117,7 +118,10 @@ func factsOfLimits(set protoreflect.Message) (all []string) {
 
 // record follows the block that has judged a drawn proposal.
 func (w *world) record(n *node, proposal *wire.Proposal, before allowance) {
-	enacts := func(leaf ledger.Leaf) bool { return leaf.GetAnswer() != nil && leaf.GetAnswer().Fault == nil }
+	enacts := func(leaf ledger.Leaf) bool {
+		answer := leaf.GetAnswer()
+		return answer != nil && answer.Fault == nil && answer.Port == nil && answer.Delegates == nil
+	}
 	if !slices.ContainsFunc(n.history[len(n.history)-1].leaves, enacts) {
 		return
 	}

@@ -125,6 +125,9 @@ func (w *world) lookUp(d *deal) *wire.Outcome {
 	root := d.parts[0].at
 	query := &wire.Query{Ledger: root.name, Signer: submitter, ExpiresMs: w.nowMs() + 60_000}
 	query.Calls = []*wire.CallRef{{Submitter: submitter, Id: d.id}}
+	if d.timer != nil && d.timer.dealID != "" {
+		query.Calls = []*wire.CallRef{{Submitter: request.ContractSigner(root.name, contractName), Id: d.timer.dealID}}
+	}
 	for range 1000 { // It may have to wait its turn.
 		payload := &wire.Payload{Queries: [][]byte{testbed.SignQuery(query)}, Readings: root.Readings(w.nowMs())}
 		for _, leaf := range must(root.Execute(payload)).Leaves {

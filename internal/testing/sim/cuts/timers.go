@@ -35,6 +35,10 @@ type timer struct {
 	removed bool
 	// branch is the latest on which it was set or released. Old validators that run on cannot remove it from a later one.
 	branch int
+	// removedOn is the branch of the removal. On an earlier one the timer may still fire.
+	removedOn int
+	// dealID is that of the firing which is the deal, once the timer has been set.
+	dealID string
 }
 
 const (
@@ -121,9 +125,15 @@ func (w *world) hearOfTimer(r *replica, leaf *wire.Leaf) bool {
 		var set struct{ ID string }
 		must(0, json.Unmarshal(e.Data, &set))
 		w.firings[set.ID], w.firings[set.ID+"-rejected"] = e.Id, e.Id
+		t.dealID = set.ID
+		if t.defaults {
+			t.dealID += "-rejected"
+		}
 	} else if e.GetName() == request.UnscheduledEvent {
 		t := w.deal(strings.TrimPrefix(strings.TrimPrefix(e.Id, removal), late)).timer
-		t.removed = t.removed || r.branch >= t.branch
+		if !t.removed && r.branch >= t.branch {
+			t.removed, t.removedOn = true, r.branch
+		}
 	}
 	o := leaf.GetOutcome()
 	if o.GetFiring().GetName() == "" {
@@ -131,7 +141,7 @@ func (w *world) hearOfTimer(r *replica, leaf *wire.Leaf) bool {
 	}
 	t := w.deal(o.Firing.Name).timer
 	w.tally["firings "+o.Status.String()]++
-	if t.removed && o.Status == wire.Status_STATUS_COMMITTED {
+	if t.removed && r.branch >= t.removedOn && o.Status == wire.Status_STATUS_COMMITTED {
 		panic(fmt.Sprintf("timer %s has come back, and has fired unasked", o.Firing.Name))
 	}
 	if o.Status == wire.Status_STATUS_TOO_OLD { // It stands for a refusal, and has no times.
