@@ -29,3 +29,6 @@ resume its port, and two rival cuts gave a log the same numbers.
 
 A timer that is set again after a cut, by a lost call that members have reconciled, has the id of the first. If its firing committed only on a
 peer that is never heard again, it fires again. That is the risk of any call that is run again after `propose reconciled`.
+
+A participant may lose a firing from before its root's retention of ids. The root then no longer calls that firing applied, but cannot name
+the ledger or emit a split, as for any old id. Seed 1035 of the search shows that.

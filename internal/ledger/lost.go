@@ -39,7 +39,7 @@ func lostKey(serial uint64) string { return fmt.Sprintf("%s%016x/", lostPrefix, 
 func (v peerLosses) sound(commits []*ledgerpb.Commit) []*ledgerpb.Commit {
 	misnamed := func(member string) bool { return !request.ValidName(member) }
 	cannotSign := func(signer string) bool {
-		return misnamed(signer) && !(v.l.has(rule.Timers) && request.ValidSubmitter(signer))
+		return misnamed(signer) && (!v.l.has(rule.Timers) || !request.ValidSubmitter(signer))
 	}
 	return slices.DeleteFunc(commits, func(c *ledgerpb.Commit) bool {
 		return len(c.Signers) == 0 || len(c.Signers) > limits.Signers || !request.ValidID(c.Id) || len(c.Proof) > limits.ProofBytes ||

@@ -113,8 +113,8 @@ func (v *View) HandoverOf(epoch uint64) *wire.Certificate {
 	return v.Handovers[epoch]
 }
 
-// EndedOtherwise reports whether a header is a handover of an epoch that another has ended. That needs no archive to show that one
-// of the two has been lost.
+// EndedOtherwise reports whether a header is a handover of an epoch that another has ended. That needs no archive to show that
+// one of the two has been lost.
 func (v *View) EndedOtherwise(header *wire.Header, encoded []byte) bool {
 	own := v.HandoverOf(header.Epoch)
 	return header.Next != nil && own != nil && !bytes.Equal(own.Header, encoded)
