@@ -40,12 +40,12 @@ func (v *validator) burst(calls int) (taken int) {
 // The trees that were undecided at the cut stay so until it opens, and then all end in one block.
 func TestALedgerThatHasBeenClosedIsNotTakenForOverloaded(t *testing.T) {
 	v := newWorld(t).cash.seat(0)
-	v.intake.admission.othersShedAt = v.now.Add(time.Hour)
+	view := *v.view
+	view.Limits, v.view = &wire.Limits{Trees: 460_000}, &view // An idle ledger then takes a burst of 20,000.
 	v.pass(5*time.Minute, 0, 2400, true)
-	v.pass(100*ms, 0, 0, false)
-	v.pass(10*time.Second, 0, 0, false)
-	if taken := v.burst(2000); taken < 2000 {
-		t.Errorf("once it is open, it takes %d calls of 2000", taken)
+	v.pass(time.Second, 0, 0, false)
+	if taken := v.burst(15_000); taken < 15_000 {
+		t.Errorf("once it is open, it takes %d calls of 15,000", taken)
 	}
 }
 

@@ -175,14 +175,12 @@ func TestALeapNeedsThreeSeatsThatAreFarAhead(t *testing.T) {
 func TestStaleSeatsVouchForNoChanges(t *testing.T) {
 	t.Parallel()
 	l := &ledger{t: t}
-	for seat := 1; seat < 6; seat++ {
-		f := l.follower(seat).pass("good", small, large)
-		if seat > 2 {
-			f.server.Stale = func() *nodepb.Stale { return &nodepb.Stale{Mustered: true} }
-		}
+	l.follower(1).pass("good", small, large)
+	l.follower(2).pass("good", small, large)
+	l.follower(3).pass("good", small, large).server.Stale = func() *nodepb.Stale { return &nodepb.Stale{Mustered: true} }
+	for seat := 4; seat < 7; seat++ { // They have the asker pin the changes everywhere.
+		l.nodes.Store(key(seat), lister{link{ledger: l, from: key(seat)}, 2})
 	}
-	// Two seats hold the changes. A liar lists them too, so that the asker pins them everywhere.
-	l.nodes.Store(key(6), lister{link{ledger: l, from: key(6)}, 2})
 	if _, err := l.follower(asker).pass("good", small).leap(); !errors.Is(err, snapshot.ErrUnavailable) {
 		t.Errorf("got %v", err)
 	}
