@@ -41,7 +41,7 @@ The first six met load averages of 400 to 620 on 32 cores, and the last three ab
 | The judge's move to `serial` (4971cd59, aea73fcd) | As strict or stricter. It now shares its model of deals with the benchmark's audit |
 | The client's tests (314880b7, bc5703e0) | The first gave up real sockets. The second restored them, and added cases |
 | Tenure in the simulator (44438da0, ae2c5880) | Narrow excuses, for newcomers and seats that change hands |
-| `awaitsLateStarter` (8833f3f2) | **Weaker than its comment.** It takes any founder's word that it abstains, at any time, even with no liar. Limited to a first abstention beside a liar, it still excuses seeds 325 (delegates) and 7201239 (sizes), but not 7100553 (across a switch), whose cause was not found. It is unchanged |
+| `awaitsLateStarter` (8833f3f2) | **Weaker than its comment.** It takes any founder's word that it abstains, at any time, even with no liar. Limited to a first abstention beside a liar, it still excuses seeds 325 (delegates) and 7201239 (sizes), but not 7100553 (across a switch), whose cause was not found. It has [since been removed](restoring-the-check-of-tenure.md) |
 
 ## Not judged by these runs
 

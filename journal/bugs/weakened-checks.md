@@ -64,7 +64,7 @@ Each of the six searches then ran for ten minutes without a find. Their costlies
 | --- | --- | --- | --- |
 | 5503f406 | A seat that had once been told to step down could lose any later term | Each validator excuses the one term | Nothing |
 | 38e851ad | A leader far from its quorum could be timed out | It may not | 2 of 500 seeds at sites. A timeout now allows for a remote leader. Doing so for only 3 s failed another seed, whose leader rightly stayed near the other ledgers |
-| 39218e93 | After any rotation, the lead of a calm ledger could pass through any seat | Only within one usual step of a handover, and only through a seat that has made no block | With no excuse at all, 1 of 300 seeds. Newcomers and elders wished for different seats, and agreed 10 ms later. **This is still more than was allowed before** |
+| 39218e93 | After any rotation, the lead of a calm ledger could pass through any seat | Only within one usual step of a handover, and only through a seat that has made no block | With no excuse at all, 1 of 300 seeds. Newcomers and elders wished for different seats, and agreed 10 ms later. That excuse is now gone too: [see how](../restoring-the-check-of-tenure.md) |
 | fb6b19e2 | A ledger could refuse a sound statement of any peer that had handed over | Nothing is excused. The statements are signed as their block is made | The simulator's own certificate left out the rogue's branch |
 
 Two of 450 seeds failed for other reasons. In one, a near liar voted rightly to notarize and wrongly to finalize. It still counted as near, so followers blamed an honest leader for the distant quorum's pace.

@@ -9,7 +9,11 @@ import (
 )
 
 var ailments = map[string]func(*machine){
-	"its disk is slow": func(m *machine) { m.slowSync = 50 * time.Millisecond },
+	// A write that begins a file syncs three times. At 50 ms each, that outlasts a timeout which has learnt nothing yet.
+	"its disk is slow": func(m *machine) {
+		m.slowSync = 25 * time.Millisecond
+		m.After(200*time.Millisecond, func() { m.slowSync = 50 * time.Millisecond })
+	},
 	"throttled": func(m *machine) {
 		(&survivors{group: m.group}).every(70*time.Millisecond, func() { m.freeze(60 * time.Millisecond) })
 	},

@@ -39,13 +39,17 @@ func (v *validator) burst(calls int) (taken int) {
 
 // The trees that were undecided at the cut stay so until it opens, and then all end in one block.
 func TestALedgerThatHasBeenClosedIsNotTakenForOverloaded(t *testing.T) {
-	v := newWorld(t).cash.seat(0)
-	view := *v.view
-	view.Limits, v.view = &wire.Limits{Trees: 460_000}, &view // An idle ledger then takes a burst of 20,000.
-	v.pass(5*time.Minute, 0, 2400, true)
-	v.pass(time.Second, 0, 0, false)
-	if taken := v.burst(15_000); taken < 15_000 {
-		t.Errorf("once it is open, it takes %d calls of 15,000", taken)
+	for _, format := range []uint32{6, 7} {
+		v := newWorldIn(t, format).cash.seat(0)
+		view := *v.view
+		view.Limits, v.view = &wire.Limits{Trees: 460_000}, &view // An idle ledger then takes a burst of 20,000.
+		v.pass(5*time.Minute, 0, 2400, true)
+		v.pass(400*ms, 0, 0, false)
+		for range 100 {
+			if v.pass(200*ms, 0, 0, false); v.Load().Limit < 20_000 {
+				t.Fatalf("once it is open in format %d, it takes only %d calls", format, v.Load().Limit)
+			}
+		}
 	}
 }
 
