@@ -54,7 +54,8 @@ func (k *key) addSecond(file string) error {
 			continue
 		}
 		secret := secrets[0]
-		if k.secret = append(k.secret, secret); entry.For == k.name() {
+		k.secret = append(k.secret, secret)
+		if entry.For == k.name() {
 			k.second = secret
 			continue
 		}

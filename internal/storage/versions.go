@@ -74,7 +74,8 @@ func (b *bucket) copies(ctx context.Context, dir string, deep, withVersions bool
 		if withVersions && !object.IsLatest {
 			found.Version = object.VersionID
 		}
-		if copies = append(copies, found); len(copies) == mostCopies {
+		copies = append(copies, found)
+		if len(copies) == mostCopies {
 			break
 		}
 	}

@@ -26,7 +26,8 @@ func (c *Chain) Cut(kept uint64, terms *wire.Cut, next *Committee) (*Chain, *wir
 	var blocks uint64
 	var last anchor.Header
 	for _, certificate := range c.Certificates[:kept] {
-		if last = must(anchor.Decode(certificate.Header)); last.Next != nil {
+		last = must(anchor.Decode(certificate.Header))
+		if last.Next != nil {
 			peaks, blocks, terms.KeptEpoch = nil, 0, last.Next.Epoch
 		} else {
 			peaks, blocks = peaks.Add(certificate.Header), blocks+1
@@ -37,11 +38,13 @@ func (c *Chain) Cut(kept uint64, terms *wire.Cut, next *Committee) (*Chain, *wir
 		Version: c.Version, Consortium: c.consortium, Ledger: next.Set.Ledger, Epoch: epoch, Height: kept + 1, TimeMs: last.GetTimeMs(),
 		Next: next.Set, Earlier: peaks.Commitment(blocks), Cut: terms,
 	}
-	if after.NamesCuts = c.NamesCuts; c.NamesCuts {
+	after.NamesCuts = c.NamesCuts
+	if c.NamesCuts {
 		header.StateDigest = append(make([]byte, 2*sha256.Size), byte(rule.CutsNamed))
 	}
 	signed := c.Committees[epoch].SignCut(must(proto.Marshal(header)), certify.Majority(c.Committees[epoch].Set))
-	if digest := certify.CutDigest(signed.Header); c.NamesCuts {
+	digest := certify.CutDigest(signed.Header)
+	if c.NamesCuts {
 		after.afterCut = slices.Concat(digest[:], []byte{byte(rule.CutsNamed)})
 	}
 	after.Certificates = append(slices.Clip(c.Certificates[:kept]), signed)
