@@ -41,7 +41,8 @@ func TestUpgrading(t *testing.T) {
 			t.Errorf("nothing printed %q:\n%s", words, output)
 		}
 	}
-	if !regexp.MustCompile(`FORMAT +LEADS BECAUSE\ncash .* 7 +\S+\n(cash: no validator or observer ships a backup.*\n)?$`).MatchString(output) {
+	switched := regexp.MustCompile(`FORMAT +LEADS BECAUSE\ncash .* 7 +\S+\n(cash: no validator or observer ships a backup.*\n)?$`)
+	if !switched.MatchString(output) {
 		t.Errorf("health does not show format 7:\n%s", output)
 	}
 }
