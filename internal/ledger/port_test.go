@@ -75,7 +75,8 @@ func (w portWorld) audit(review uint64, reconciles bool) *wire.Answer {
 
 func (w portWorld) testify(witness string, audit *wire.PortAudit) *wire.Answer {
 	report := &wire.PortReport{Audit: audit, Cut: w.ledger("b").View().SignedCut}
-	return w.askPort(outside.Query("b", witness, w.nowMs, &wire.PortQuery{Port: "s", Action: &wire.PortQuery_Report{Report: report}}))
+	query := &wire.PortQuery{Port: "s", Action: &wire.PortQuery_Report{Report: report}}
+	return w.askPort(outside.Query("b", witness, w.nowMs, query))
 }
 
 // carry has the outside system obey what is listed, once.

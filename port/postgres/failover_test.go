@@ -46,20 +46,23 @@ func TestOutsideNothingIsAnsweredThatAStandbyMayLack(t *testing.T) {
 	defer cancel()
 	// Until its checkpointer has read the setting, a server that has just started waits for no standby.
 	for waiting := must(pgx.Connect(ctx, s.URL)); ; {
-		done := make(chan error, 1)
-		go func() { _, err := waiting.Exec(ctx, "create table t (); drop table t"); done <- err }()
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			must(waiting.Exec(ctx, "create table t (); drop table t"))
+		}()
 		if cancelWait(admin, done) {
 			break
 		}
 	}
 	for level, b := range banks {
-		done := make(chan error, 1)
+		done := make(chan struct{})
 		go func() {
+			defer close(done)
 			answers, err := b.Carry(ctx, connector.Page{Orders: []port.Order{order(port.Try, 1, pay("a", "b", 1))}})
 			if len(answers) > 0 || !errors.Is(err, connector.ErrUnreachable) {
 				t.Errorf("with synchronous_commit = %s, the answers are %v and the error is %v", level, answers, err)
 			}
-			done <- err
 		}()
 		if !cancelWait(admin, done) {
 			t.Errorf("with synchronous_commit = %s, a page does not wait for the standby", level)
@@ -68,7 +71,7 @@ func TestOutsideNothingIsAnsweredThatAStandbyMayLack(t *testing.T) {
 }
 
 // cancelWait cancels any wait for a standby until something is done, and reports whether there was one.
-func cancelWait(admin *bank, done <-chan error) (waited bool) {
+func cancelWait(admin *bank, done <-chan struct{}) (waited bool) {
 	for {
 		const query = "select pg_cancel_backend(pid) from pg_stat_activity where wait_event = 'SyncRep'"
 		waited = must(admin.own.Exec(admin.t.Context(), query)).RowsAffected() > 0 || waited

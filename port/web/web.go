@@ -97,8 +97,8 @@ func (s *Service) Place(ctx context.Context) ([]byte, error) {
 	return place, nil
 }
 
-// Carry implements connector.Outside, with a request for each order. The service says its place before and after those. So an order
-// that fails while the service answers has failed by itself, whatever its status.
+// Carry implements connector.Outside, with a request for each order. The service says its place before and after those. So an
+// order that fails while the service answers has failed by itself, whatever its status.
 func (s *Service) Carry(ctx context.Context, page connector.Page) ([]port.Answer, error) {
 	if err := s.checkPlace(ctx); err != nil {
 		return nil, err
@@ -123,7 +123,7 @@ func (s *Service) Carry(ctx context.Context, page connector.Page) ([]port.Answer
 	return answers, failure
 }
 
-// sendAll returns the answers, and one of the failures. It leaves out the orders whose turn has not come within one request's time.
+// sendAll returns the answers, and one of the failures. It sends no order whose turn has not come within one request's time.
 func (s *Service) sendAll(ctx context.Context, orders []port.Order) (answers []port.Answer, failure error) {
 	var mu sync.Mutex
 	var requests errgroup.Group
