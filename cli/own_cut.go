@@ -15,10 +15,10 @@ import (
 )
 
 // followOwnCut spares an operator the acceptance of a cut that its own validator has entered. That goes only for a folder with no
-// member's key, since a member must say what the cut may have undone.
+// key of a member or its staff, since a member must say what the cut may have undone.
 func (s *session) followOwnCut(ctx context.Context, ledger string) {
 	offered := s.Trust().Unaccepted(ledger)
-	if offered == nil || s.target.validator == "" || len(s.network.Signers()) > 0 {
+	if offered == nil || s.target.validator == "" || len(s.network.AllSigners()) > 0 {
 		return
 	}
 	operator, _, err := s.target.operator()

@@ -71,7 +71,7 @@ func (app App) profileCommand() *cobra.Command {
 				return err
 			}
 			network, err := config.OpenNetwork(dir)
-			if err == nil && as != "" && !slices.Contains(network.Signers(), as) {
+			if err == nil && as != "" && !slices.Contains(network.AllSigners(), as) {
 				err = fmt.Errorf("%s holds no key for member %.80q", dir, as)
 			}
 			if err != nil {
